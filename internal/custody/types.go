@@ -1,0 +1,206 @@
+package custody
+
+import (
+	"net/netip"
+	"time"
+
+	"passvpn/internal/fleet"
+)
+
+// Spec is what both sides of the link know about a stream. It never changes.
+type Spec struct {
+	// DeviceAddress is the engineer's end. Its port is 0 for a stream of the HTTP API.
+	DeviceAddress  netip.AddrPort
+	PayloadAddress netip.AddrPort
+	Customer       fleet.CustomerID
+	Priority       fleet.Priority
+	Lifetime       time.Duration
+	// ConnectDeadline is when the far side stops trying to connect.
+	ConnectDeadline fleet.Time
+}
+
+// End says how one direction of a stream ends after its last byte.
+type End uint8
+
+// The ways in which a direction ends.
+const (
+	EndNone  End = iota // more bytes may follow
+	EndFIN              // complete
+	EndReset            // cut: the receiver gets the prefix, then a RST
+)
+
+// Stop says why a receiving side delivers no more bytes.
+type Stop uint8
+
+// The reasons for which delivery stops.
+const (
+	StopNone        Stop = iota
+	StopComplete         // every byte and the end were delivered
+	StopCut              // the deadline passed, or the sender asked for the cut
+	StopRefused          // the receiver refused the connection
+	StopReset            // the receiver reset the connection
+	StopUnreachable      // the receiver stopped answering
+	StopStateLost        // the spacecraft lost its record of the stream
+	StopForbidden        // the addresses belong to different customers
+	StopCount
+)
+
+// Report is one side's committed view of a stream. The sides synchronize by
+// exchanging their latest reports; a report replaces all earlier ones.
+type Report struct {
+	Number uint64
+	// Spec is set while the peer may have to create the stream.
+	Spec *Spec `cbor:",omitempty"`
+	// After, if not 0, is a stream whose first SYN must precede this one's.
+	After uint64 `cbor:",omitempty"`
+
+	// Saved and End describe what the reporter sends. With an End, Saved is the final length.
+	Saved uint64 `cbor:",omitempty"`
+	End   End    `cbor:",omitempty"`
+	// IsCut asks the peer to stop delivering and to say how far it got.
+	IsCut bool `cbor:",omitempty"`
+
+	// Durable and Delivered describe what the reporter receives.
+	Durable   uint64 `cbor:",omitempty"`
+	Delivered uint64 `cbor:",omitempty"`
+	// IsPaused asks the peer to send no new bytes for now.
+	IsPaused bool `cbor:",omitempty"`
+	// Stop makes Delivered final. InDoubtBytes further bytes may have been delivered.
+	Stop         Stop   `cbor:",omitempty"`
+	InDoubtBytes uint64 `cbor:",omitempty"`
+
+	// IsClosed comes from the ground: the spacecraft may delete the stream.
+	IsClosed bool `cbor:",omitempty"`
+	// IsUnknown says that the reporter has no record of the stream.
+	IsUnknown bool `cbor:",omitempty"`
+}
+
+// OpeningBytes is how much of a stream is released with its Spec, so that a
+// server sees the start of a request as soon as it sees the connection.
+const OpeningBytes = 4096
+
+// LinkStream is what the link needs to know about a stream.
+type LinkStream struct {
+	Customer fleet.CustomerID
+	Priority fleet.Priority
+	// Sequence orders streams by age.
+	Sequence uint64
+	// IsReleased is false until a release has been committed. Until then the
+	// link transmits nothing about the stream, not even Report.
+	IsReleased bool
+	// The link may transmit bytes from SendStart, which the peer has durably,
+	// up to SendLimit. It asks for more to be released, up to SendEnd.
+	// SendStart equals SendEnd once nothing is left to send, as after a cut.
+	SendStart, SendLimit, SendEnd uint64
+	// IsPaused says that the peer takes retransmissions only.
+	IsPaused bool
+	// IsReceiving is false once arriving bytes are of no use.
+	IsReceiving bool
+	// Report is this side's current report.
+	Report Report
+}
+
+// PeerBoot identifies the run of the spacecraft process behind a link session.
+type PeerBoot struct {
+	ID uint64
+	// StartedBefore is an upper bound on when that run began.
+	StartedBefore fleet.Time
+}
+
+// DatagramBacklog counts the waiting datagrams of one customer and priority.
+type DatagramBacklog struct {
+	Customer fleet.CustomerID
+	Priority fleet.Priority
+	Bytes    uint64
+}
+
+// State is a stream's state as its sender sees it. It describes the uplink
+// direction, or the downlink direction of a stream that a payload opened.
+type State string
+
+// The states. The last four are outcomes, and never change.
+const (
+	StateQueued      State = "queued"      // nothing has been transmitted
+	StateActive      State = "active"      // released to the link
+	StateUnconfirmed State = "unconfirmed" // cut, and the spacecraft has not yet said where
+	StateDelivered   State = "delivered"
+	StateExpired     State = "expired"
+	StateCancelled   State = "cancelled"
+	StateFailed      State = "failed"
+)
+
+// IsOutcome reports whether the state is final.
+func (s State) IsOutcome() bool {
+	return s == StateDelivered || s == StateExpired || s == StateCancelled || s == StateFailed
+}
+
+// StreamInfo describes a stream to the edge and the API.
+type StreamInfo struct {
+	ID       fleet.StreamID
+	Spec     Spec
+	Engineer fleet.EngineerID
+	Device   fleet.DeviceID
+	// Label is the sender's own text, such as a job ID.
+	Label string
+	// Connection is the edge's record of the local TCP connection, or nil.
+	Connection []byte
+	// IsEstablished says that the local receiver may have been given bytes.
+	IsEstablished bool
+	// IsDetached says that the local connection or upload has ended.
+	IsDetached bool
+
+	State State
+	// Reason names the cause of an expired or failed state.
+	Reason                               string
+	OpenedAt, EndedAt                    fleet.Time
+	Deadline, EstimatedDelivery          fleet.Time
+	SavedBytes, DeliveredBytes           uint64
+	InDoubtBytes                         uint64
+	End                                  End
+	ReplySavedBytes, ReplyDeliveredBytes uint64
+	ReplyEnd                             End
+}
+
+// EventKind is the type of an Event.
+type EventKind string
+
+// The event kinds.
+const (
+	EventDelivered       EventKind = "delivered"
+	EventExpired         EventKind = "expired"
+	EventCancelled       EventKind = "cancelled"
+	EventFailed          EventKind = "failed"
+	EventUnconfirmed     EventKind = "unconfirmed"
+	EventRefused         EventKind = "refused"
+	EventDelayed         EventKind = "delayed" // the estimate slipped to a later pass
+	EventReplyExpired    EventKind = "reply_expired"
+	EventDatagramExpired EventKind = "datagram_expired"
+)
+
+// Event is a durable notice to a sender. Sequence orders the events of one shard.
+type Event struct {
+	Shard    fleet.GroupID
+	Sequence uint64
+	Time     fleet.Time
+	Kind     EventKind
+	Customer fleet.CustomerID
+	Engineer fleet.EngineerID
+	// Stream.Number is 0 for a datagram or a refused connection.
+	Stream                                   fleet.StreamID
+	DeviceAddress, PayloadAddress            netip.AddrPort
+	IsDatagram                               bool   `cbor:",omitempty"`
+	Reason                                   string `cbor:",omitempty"`
+	SavedBytes, DeliveredBytes, InDoubtBytes uint64 `cbor:",omitempty"`
+	// RetryAt is set for a refusal, EstimatedDelivery for a delay.
+	RetryAt, EstimatedDelivery fleet.Time `cbor:",omitempty"`
+	// Count is the number of repeats that the event stands for, at least 1.
+	Count uint64
+}
+
+// DeviceOwner records which gateway serves a device. Epoch rises with each change of gateway.
+type DeviceOwner struct {
+	Device   fleet.DeviceID
+	Gateway  string
+	Epoch    uint64
+	Endpoint netip.AddrPort
+}

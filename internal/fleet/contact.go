@@ -1,0 +1,32 @@
+package fleet
+
+// ContactID identifies a contact. It survives a shift of the contact's times.
+type ContactID string
+
+// Contact is one planned pass of a spacecraft over a station, from Start (AOS) to End (LOS).
+type Contact struct {
+	ID         ContactID
+	Station    string
+	Spacecraft string
+	Start, End Time
+	// Rates is sorted by Start, and Rates[0].Start equals the contact's Start.
+	Rates []RateSegment
+}
+
+// RateSegment gives a contact's rates in bit/s from Start until the next
+// segment. An UplinkBPS of 0 is receive-only.
+type RateSegment struct {
+	Start                  Time
+	UplinkBPS, DownlinkBPS uint64
+}
+
+// GetRate returns the segment in force at the given time, or the nearest one.
+func (c *Contact) GetRate(at Time) RateSegment {
+	current := c.Rates[0]
+	for _, segment := range c.Rates[1:] {
+		if segment.Start <= at {
+			current = segment
+		}
+	}
+	return current
+}

@@ -1,0 +1,158 @@
+package fleet
+
+import (
+	"encoding/base64"
+	"fmt"
+	"net/netip"
+	"time"
+)
+
+// Defaults for limits and lifetimes.
+const (
+	DefaultQueueLimitBytes    = 2 << 30
+	DefaultDownlinkLimitBytes = 16 << 30
+	DefaultStreamLifetime     = 72 * time.Hour
+	DefaultDatagramLifetime   = 6 * time.Hour
+	MaxLifetime               = 365 * 24 * time.Hour
+)
+
+// Key is a Curve25519 public or private key. Its text form is base64, as in WireGuard.
+type Key [32]byte
+
+func (k Key) String() string { return base64.StdEncoding.EncodeToString(k[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k Key) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *Key) UnmarshalText(text []byte) error {
+	decoded, err := base64.StdEncoding.DecodeString(string(text))
+	if err != nil || len(decoded) != len(k) {
+		return fmt.Errorf("invalid key: expected %d bytes in base64", len(k))
+	}
+	copy(k[:], decoded)
+	return nil
+}
+
+// Records is the stored content of the registry.
+type Records struct {
+	Version    uint64       `json:"version"`
+	Gateways   []Gateway    `json:"gateways"`
+	Groups     []Placement  `json:"groups"`
+	Stations   []Station    `json:"stations"`
+	Spacecraft []Spacecraft `json:"spacecraft"`
+	Payloads   []Payload    `json:"payloads"`
+	Customers  []Customer   `json:"customers"`
+	Engineers  []Engineer   `json:"engineers"`
+	Devices    []Device     `json:"devices"`
+	Tokens     []Token      `json:"tokens"`
+}
+
+// Gateway is a gateway's registry record. Addresses are host:port.
+type Gateway struct {
+	Name             string `json:"name"`
+	Zone             string `json:"zone,omitempty"`
+	NodeAddress      string `json:"node_address"`
+	APIAddress       string `json:"api_address"`
+	WireGuardAddress string `json:"wireguard_address"`
+	IsDraining       bool   `json:"is_draining,omitempty"`
+}
+
+// Placement names the gateways that should hold a Raft group. The first is the
+// preferred leader. Shards are numbered from 1 without gaps, and their count never changes.
+type Placement struct {
+	Group    GroupID  `json:"group"`
+	Epoch    uint64   `json:"epoch"`
+	Replicas []string `json:"replicas"`
+}
+
+// Station is a ground station's registry record.
+type Station struct {
+	Name       string  `json:"name"`
+	Latitude   float64 `json:"latitude,omitempty"`
+	Longitude  float64 `json:"longitude,omitempty"`
+	IsDraining bool    `json:"is_draining,omitempty"`
+}
+
+// Spacecraft is a spacecraft's registry record. A zero limit means the default.
+type Spacecraft struct {
+	ID                 SpacecraftID `json:"id"`
+	Name               string       `json:"name"`
+	Prefix             netip.Prefix `json:"prefix"`
+	Shard              GroupID      `json:"shard"`
+	LinkPublicKey      Key          `json:"link_public_key"`
+	QueueLimitBytes    uint64       `json:"queue_limit_bytes,omitempty"`
+	DownlinkLimitBytes uint64       `json:"downlink_limit_bytes,omitempty"`
+}
+
+// Payload is one customer's host on a spacecraft. Name is unique in the fleet.
+type Payload struct {
+	Name       string       `json:"name"`
+	Spacecraft SpacecraftID `json:"spacecraft"`
+	Customer   CustomerID   `json:"customer"`
+	Address    netip.Addr   `json:"address"`
+}
+
+// Customer owns payloads and engineers.
+type Customer struct {
+	ID        CustomerID `json:"id"`
+	Name      string     `json:"name"`
+	PortRules []PortRule `json:"port_rules,omitempty"`
+}
+
+// PortRule sets the defaults for traffic to one port. A zero Lifetime means the
+// default. IsLiveOnly refuses traffic while the spacecraft is out of contact.
+type PortRule struct {
+	Port       uint16        `json:"port"`
+	Priority   Priority      `json:"priority"`
+	Lifetime   time.Duration `json:"lifetime_ns,omitempty"`
+	IsLiveOnly bool          `json:"is_live_only,omitempty"`
+}
+
+// GetPortRule returns the rule for port, or the zero rule.
+func (c *Customer) GetPortRule(port uint16) PortRule {
+	for _, rule := range c.PortRules {
+		if rule.Port == port {
+			return rule
+		}
+	}
+	return PortRule{}
+}
+
+// AccessRole is what an account may do.
+type AccessRole string
+
+// The access roles.
+const (
+	AccessOperator      AccessRole = "operator"
+	AccessAdministrator AccessRole = "administrator"
+	AccessEngineer      AccessRole = "engineer"
+)
+
+// Engineer is an account. An operator's account has no customer.
+type Engineer struct {
+	ID       EngineerID `json:"id"`
+	Name     string     `json:"name"`
+	Customer CustomerID `json:"customer,omitempty"`
+	Role     AccessRole `json:"role"`
+}
+
+// Device is one WireGuard key of an engineer, with its VPN address.
+type Device struct {
+	ID        DeviceID   `json:"id"`
+	Name      string     `json:"name"`
+	Engineer  EngineerID `json:"engineer"`
+	PublicKey Key        `json:"public_key"`
+	Address   netip.Addr `json:"address"`
+	IsRevoked bool       `json:"is_revoked,omitempty"`
+}
+
+// Token is an API credential. Hash is the SHA-256 of its secret, in hex.
+// Streams sent with it come from Device's address, and revoking Device revokes it.
+type Token struct {
+	Hash     string     `json:"hash"`
+	Name     string     `json:"name"`
+	Engineer EngineerID `json:"engineer"`
+	Device   DeviceID   `json:"device,omitempty"`
+	Expiry   Time       `json:"expiry,omitempty"`
+}

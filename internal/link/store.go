@@ -1,0 +1,52 @@
+package link
+
+import (
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+)
+
+// Store is one spacecraft's custody queue on this side of the link. It is used
+// on the loop, never blocks, and never calls back before a method returns.
+// Writes are committed in call order; their effects appear as change notifications.
+type Store interface {
+	// Subscribe sets the callbacks for a stream whose LinkStream changed, vanished
+	// or has bytes ready after a nil ReadStream, and for newly queued datagrams.
+	Subscribe(onStream func(number uint64), onDatagrams func())
+	// StartSession must be called for each new session, before anything is
+	// released, sent or saved in it. On board, peer is the zero value. The link
+	// then discards its state of all streams, and sends every report again.
+	StartSession(peer custody.PeerBoot)
+
+	// ListStreams returns the streams that the link has to serve, oldest first.
+	ListStreams() []uint64
+	// GetStream returns false once the link has nothing more to do for the
+	// stream. For a stream that only the peer knows, it returns an IsUnknown report for a while.
+	GetStream(number uint64) (custody.LinkStream, bool)
+	// ReleaseStream commits IsReleased and a send limit of at least limit. It
+	// also releases the first custody.OpeningBytes of any stream that must connect earlier.
+	ReleaseStream(number, limit uint64)
+	// ReadStream returns between 1 and maxBytes read-only bytes at offset, or
+	// nil while they are loaded from disk. It reads ahead. A result is short at
+	// the end of an extent, so call again to fill a frame. The bytes never
+	// change, and the link keeps them for retransmission.
+	ReadStream(number, offset uint64, maxBytes int) []byte
+
+	// SaveReports commits the peer's reports. For each stream, the link must
+	// never pass a report older than one that it passed before in this session.
+	SaveReports(reports []custody.Report)
+	// SaveData commits at most 1 MiB of received bytes, and takes ownership of
+	// data. In a session, calls for a stream are contiguous from Report.Durable
+	// or earlier. The stream must be known, or its Spec already passed to SaveReports.
+	SaveData(number, offset uint64, data []byte)
+	// CountPendingBytes returns the bytes given to SaveData and not yet committed.
+	CountPendingBytes() int
+
+	// ListDatagrams returns the backlog of datagrams not yet taken.
+	ListDatagrams() []custody.DatagramBacklog
+	// TakeDatagrams commits the removal of the oldest datagrams of a class, at
+	// least one and otherwise up to maxBytes, then passes their IP packets to
+	// done, possibly none. Each must be transmitted at most once.
+	TakeDatagrams(customer fleet.CustomerID, priority fleet.Priority, maxBytes int, done func(packets [][]byte))
+	// DeliverDatagram hands a received IP packet to the edge, which owns it afterwards.
+	DeliverDatagram(packet []byte)
+}

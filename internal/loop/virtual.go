@@ -1,0 +1,151 @@
+package loop
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// Scheduler runs any number of Virtual loops on the calling goroutine, in
+// virtual time. The same seed and inputs give the same order of callbacks.
+type Scheduler struct {
+	// Random is the source for everything random in one simulation.
+	Random *rand.Rand
+
+	now    time.Duration
+	timers timerQueue
+}
+
+// NewScheduler returns a scheduler at time zero.
+func NewScheduler(seed uint64) *Scheduler {
+	scheduler := &Scheduler{Random: rand.New(rand.NewPCG(seed, 0))}
+	scheduler.timers.now = scheduler.Now
+	return scheduler
+}
+
+// Now returns the virtual time since the scheduler was created.
+func (s *Scheduler) Now() time.Duration { return s.now }
+
+// Schedule runs callback after delay, outside any loop.
+func (s *Scheduler) Schedule(delay time.Duration, callback func()) {
+	s.timers.newTimer(callback).Reset(delay)
+}
+
+// RunFor advances virtual time by duration.
+func (s *Scheduler) RunFor(duration time.Duration) {
+	s.RunUntil(duration, func() bool { return false })
+}
+
+// RunUntil advances virtual time until condition holds, or by timeout, and
+// reports whether it holds. It evaluates condition after every callback.
+func (s *Scheduler) RunUntil(timeout time.Duration, condition func() bool) bool {
+	limit := s.now + timeout
+	for !condition() {
+		timer := s.timers.popDue(limit)
+		if timer == nil {
+			s.now = limit
+			return condition()
+		}
+		s.now = timer.deadline
+		timer.callback()
+	}
+	return true
+}
+
+// Virtual is the Loop of one simulated process. It is not safe for concurrent use.
+type Virtual struct {
+	// MaxBackgroundDelay bounds the random delay before background work runs,
+	// and again before its completion is delivered.
+	MaxBackgroundDelay time.Duration
+
+	scheduler *Scheduler
+	origin    time.Duration
+	isKilled  bool
+	isPaused  bool
+	deferred  []func()
+}
+
+// NewLoop returns a running loop whose monotonic clock has a random origin.
+func (s *Scheduler) NewLoop() *Virtual {
+	origin := time.Hour + time.Duration(s.Random.Int64N(int64(time.Hour)))
+	return &Virtual{MaxBackgroundDelay: time.Millisecond, scheduler: s, origin: origin}
+}
+
+// Kill discards every pending and future callback, as SIGKILL does.
+func (v *Virtual) Kill() { v.isKilled, v.deferred = true, nil }
+
+// Pause defers callbacks until Resume, as SIGSTOP does.
+func (v *Virtual) Pause() { v.isPaused = true }
+
+// Resume runs the callbacks deferred since Pause.
+func (v *Virtual) Resume() {
+	deferred := v.deferred
+	v.isPaused, v.deferred = false, nil
+	for _, callback := range deferred {
+		v.dispatch(callback)
+	}
+}
+
+func (v *Virtual) dispatch(callback func()) {
+	switch {
+	case v.isKilled:
+	case v.isPaused:
+		v.deferred = append(v.deferred, callback)
+	default:
+		callback()
+	}
+}
+
+func (v *Virtual) postAfter(delay time.Duration, callback func()) {
+	v.scheduler.Schedule(delay, func() { v.dispatch(callback) })
+}
+
+// Now implements Loop.
+func (v *Virtual) Now() time.Duration { return v.origin + v.scheduler.now }
+
+// Post implements Loop.
+func (v *Virtual) Post(callback func()) { v.postAfter(0, callback) }
+
+// RunInBackground implements Loop.
+func (v *Virtual) RunInBackground(work, done func()) {
+	drawDelay := func() time.Duration {
+		return time.Duration(v.scheduler.Random.Int64N(int64(v.MaxBackgroundDelay) + 1))
+	}
+	v.postAfter(drawDelay(), func() {
+		work()
+		v.postAfter(drawDelay(), done)
+	})
+}
+
+// NewTimer implements Loop.
+func (v *Virtual) NewTimer(callback func()) Timer {
+	timer := &virtualTimer{}
+	fire := func() {
+		if timer.isDue {
+			timer.isDue = false
+			callback()
+		}
+	}
+	timer.queued = v.scheduler.timers.newTimer(func() {
+		timer.isDue = true
+		v.dispatch(fire)
+	})
+	return timer
+}
+
+// virtualTimer can still be stopped after it became due during a pause.
+type virtualTimer struct {
+	queued *queuedTimer
+	isDue  bool
+}
+
+func (t *virtualTimer) Reset(delay time.Duration) {
+	t.isDue = false
+	t.queued.Reset(delay)
+}
+
+func (t *virtualTimer) Stop() {
+	t.isDue = false
+	t.queued.Stop()
+}
+
+func (t *virtualTimer) IsArmed() bool { return t.isDue || t.queued.IsArmed() }

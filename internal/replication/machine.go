@@ -1,0 +1,51 @@
+package replication
+
+import (
+	"errors"
+
+	"passvpn/internal/fleet"
+)
+
+// ErrNotLeader reports that this replica does not lead the group, or stopped
+// leading it. A proposal that fails with it may still be committed.
+var ErrNotLeader = errors.New("not the leader")
+
+// ErrPayloadUnavailable reports that a payload was released or cannot be read here.
+var ErrPayloadUnavailable = errors.New("payload unavailable")
+
+// Entry is a committed proposal. Index names its payload on every replica.
+type Entry struct {
+	Index        uint64
+	Command      []byte
+	PayloadBytes int
+}
+
+// StateMachine is one replica of a group's state. Its methods run on the loop.
+type StateMachine interface {
+	// Apply executes an entry deterministically and returns the proposer's
+	// result. It must not retain entry.Command. A non-empty payload stays
+	// readable, on every replica, until ReleasePayload.
+	Apply(entry Entry) any
+	// Snapshot captures the state. The returned function encodes it off the loop.
+	Snapshot() (encode func() []byte)
+	// Restore replaces the state with a snapshot's. Nil means the initial state.
+	Restore(snapshot []byte) error
+	// StartLeading runs once this replica leads and has applied every entry of earlier terms.
+	StartLeading(fence fleet.Fence)
+	// StopLeading runs when leadership ends, before pending proposals fail.
+	StopLeading()
+}
+
+// Group is a state machine's handle on its Raft group. It is used on the loop,
+// also from within Apply and from callbacks. Callbacks never run before the call returns.
+type Group interface {
+	// Propose appends an entry, and takes ownership of command and payload.
+	// Within one leadership, proposals apply in order and none is skipped. done,
+	// if not nil, runs right after the entry's Apply, or with ErrNotLeader.
+	Propose(command, payload []byte, done func(result any, err error))
+	// ReadPayload returns the whole verified payload of an applied entry. The
+	// caller must not modify it.
+	ReadPayload(index uint64, done func(payload []byte, err error))
+	// ReleasePayload frees an entry's payload. Only Apply may call it.
+	ReleasePayload(index uint64)
+}

@@ -1,0 +1,256 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+)
+
+// Errors of Service and Attachment, besides *RefusalError and context errors.
+var (
+	ErrNotFound    = errors.New("stream not found")
+	ErrForbidden   = errors.New("the device may not reach this payload")
+	ErrFenced      = errors.New("another gateway owns the device")
+	ErrConflict    = errors.New("the stream's state does not allow this")
+	ErrUnavailable = errors.New("the shard has no reachable leader")
+	ErrCut         = errors.New("the stream was cut")
+	ErrReleased    = errors.New("the bytes are no longer in custody")
+)
+
+// The reasons of a RefusalError.
+const (
+	ReasonQueueFull     = "queue_full"
+	ReasonContactVolume = "contact_volume"
+	ReasonStreamLimit   = "stream_limit"
+	ReasonDiskFull      = "disk_full"
+	ReasonNoQuorum      = "no_quorum"
+	ReasonNotInContact  = "not_in_contact"
+)
+
+// RefusalError is an explicit refusal (P3). The service has already recorded its event.
+type RefusalError struct {
+	Reason  string
+	RetryAt fleet.Time
+}
+
+func (e *RefusalError) Error() string {
+	return fmt.Sprintf("refused: %s; retry at %s", e.Reason, e.RetryAt)
+}
+
+// Service is custody as the edge and the HTTP API use it, on a gateway or on
+// board. It is safe for concurrent use. Calls find the shard's leader, and
+// survive a change of leader. After a few seconds without one they fail with
+// ErrUnavailable, or, for new traffic, with a ReasonNoQuorum refusal. Calls
+// that read several shards return what they got together with the error.
+type Service interface {
+	// OpenStream commits a new stream and attaches to it.
+	OpenStream(ctx context.Context, request OpenRequest) (Attachment, error)
+	// Attach takes over an existing stream, and fences attachments of a lower ownerEpoch.
+	Attach(ctx context.Context, id fleet.StreamID, ownerEpoch uint64) (Attachment, error)
+	// ListConnections returns a device's streams that have a connection record
+	// and are not detached, linearizably. Spacecraft 0 means all of the
+	// customer's. On board, pass 0 for both.
+	ListConnections(ctx context.Context, spacecraft fleet.SpacecraftID, device fleet.DeviceID) ([]custody.StreamInfo, error)
+
+	// SendDatagram queues an IP packet without blocking, and takes ownership of
+	// it. Datagrams keep their order. done runs on the loop, so it must not block.
+	SendDatagram(datagram Datagram, done func(err error))
+	// SetNoticeHandler sets the edge's receiver of notices. It runs on the loop, so it must not block.
+	SetNoticeHandler(handler func(Notice))
+
+	// ClaimDevice makes this gateway the device's owner, or updates its endpoint.
+	// If expectedEpoch is not 0 and not the current epoch, it fails with ErrFenced.
+	ClaimDevice(ctx context.Context, device fleet.DeviceID, endpoint netip.AddrPort, expectedEpoch uint64) (custody.DeviceOwner, error)
+	// ListDevices returns the devices that a gateway owns, linearizably.
+	ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error)
+	// ListLiveGateways returns this gateway and those heard within the last half second, sorted.
+	ListLiveGateways() []string
+
+	// GetStream returns a stream. The caller checks who may see it.
+	GetStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error)
+	// WaitForOutcome blocks until the stream's state is an outcome.
+	WaitForOutcome(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error)
+	// ListStreams returns matching streams, newest first.
+	ListStreams(ctx context.Context, filter StreamFilter) ([]custody.StreamInfo, error)
+	// ReadReply blocks until bytes from the far side are saved at offset, and
+	// returns up to about 1 MiB, read-only. At the end it returns io.EOF after a
+	// FIN and ErrCut after a cut. Delivered or expired bytes give ErrReleased.
+	ReadReply(ctx context.Context, id fleet.StreamID, offset uint64) ([]byte, error)
+	// ReadUndelivered reads back the sender's own bytes from DeliveredBytes on, then io.EOF.
+	ReadUndelivered(ctx context.Context, id fleet.StreamID, offset uint64) ([]byte, error)
+	// CancelStream cuts a stream in both directions, and discards what it holds.
+	CancelStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error)
+	// RetryStream moves the bytes of a failed stream that is still whole to a new stream.
+	RetryStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error)
+	// SetPriority changes the priority of a stream's remaining uplink bytes.
+	SetPriority(ctx context.Context, id fleet.StreamID, priority fleet.Priority) (custody.StreamInfo, error)
+	// ListEvents returns events after filter.Cursor, oldest first, and the next cursor.
+	ListEvents(ctx context.Context, filter EventFilter) ([]custody.Event, string, error)
+	// ListQueues returns the queues that hold traffic. Customer 0 means all spacecraft.
+	ListQueues(ctx context.Context, customer fleet.CustomerID) ([]QueueInfo, error)
+}
+
+// OpenRequest describes a new stream. On the ground the service authorizes the
+// two addresses and applies the customer's port rules.
+type OpenRequest struct {
+	DeviceAddress, PayloadAddress netip.AddrPort
+	// Key makes the call idempotent for one engineer and spacecraft: a repeat
+	// attaches to the first stream. If empty, a unique one is generated.
+	Key string
+	// Priority and Lifetime override the port rule unless nil and 0.
+	Priority *fleet.Priority
+	Lifetime time.Duration
+	// ExpectedBytes, if known, has the stream refused at once if that many do not fit.
+	ExpectedBytes uint64
+	// After, if not 0, is the number of a stream to the same spacecraft. The new
+	// stream is held until that one is delivered, and fails if it is not.
+	After      uint64
+	Label      string
+	Connection []byte
+	OwnerEpoch uint64
+}
+
+// Attachment is the local end of a stream. It is safe for concurrent use.
+// Writes and progress are repeated to each new leader for as long as it is open.
+type Attachment interface {
+	// GetInfo returns the stream as it was when attached.
+	GetInfo() custody.StreamInfo
+	// GetStatus returns the latest status, and a channel that is closed when it changes.
+	GetStatus() (Status, <-chan struct{})
+	// Write queues data for commit without blocking, and takes ownership of it.
+	// Writes are contiguous from Status.Saved or earlier, and end at or below Status.Credit.
+	Write(offset uint64, data []byte)
+	// CloseWrite queues the FIN after length bytes.
+	CloseWrite(length uint64)
+	// Read is Service.ReadReply, but waits for a leader indefinitely.
+	Read(ctx context.Context, offset uint64) ([]byte, error)
+	// MarkDelivered records that the local receiver acknowledged the bytes below
+	// offset, and the FIN if isComplete. It does not block, and coalesces calls.
+	MarkDelivered(offset uint64, isComplete bool)
+	// SaveConnection commits the connection record of a stream that the far side
+	// opened: before its first SYN, and again with isEstablished before its
+	// first byte. It fails with ErrCut if the stream must no longer be connected.
+	SaveConnection(ctx context.Context, connection []byte, isEstablished bool) error
+	// Detach commits the end of the local connection, after queued writes, and
+	// closes the attachment. Saved bytes are still delivered; without a FIN, a RST follows them.
+	Detach(ctx context.Context, request Detachment) error
+	// Close frees the attachment and its credit, and leaves the stream for a later Attach.
+	Close()
+}
+
+// Detachment says how a local connection ended.
+type Detachment struct {
+	// Stop is the cause. On the ground, StopReset stops the download, whereas
+	// after StopUnreachable the reply is still collected, to be read by stream ID.
+	Stop custody.Stop
+	// Delivered is what the receiver acknowledged. Sent is the most that it can have received.
+	Delivered, Sent uint64
+}
+
+// Status is the committed progress of a stream, as its local end sees it.
+type Status struct {
+	// Saved bytes, and the FIN if IsFINSaved, may be acknowledged to the sender.
+	Saved      uint64
+	IsFINSaved bool
+	// Credit is the offset up to which writes are accepted. It never decreases.
+	Credit uint64
+	// Refusal is set while Credit is used up and admission grants no more.
+	Refusal *RefusalError
+	// IsWriteCut says that no more bytes will be saved: the stream expired, failed
+	// or was cancelled. The edge delivers what is readable, then sends a RST.
+	IsWriteCut bool
+
+	// Readable bytes of the far side are saved here, and ReadEnd follows them.
+	Readable uint64
+	ReadEnd  custody.End
+	// HasMore says that the far side holds saved bytes beyond Readable.
+	HasMore bool
+	// Delivered is the committed result of MarkDelivered.
+	Delivered uint64
+	// IsReadCut orders the edge to hand over no more bytes, wait briefly for
+	// outstanding acknowledgements, send a RST, and Detach with StopCut.
+	IsReadCut bool
+
+	// Err ends the attachment: ErrFenced (drop the connection silently) or ErrNotFound (reset it).
+	Err error `cbor:"-"`
+}
+
+// Datagram is an IP packet other than TCP. Ports are 0 unless it is UDP.
+type Datagram struct {
+	DeviceAddress, PayloadAddress netip.AddrPort
+	Packet                        []byte
+}
+
+// MaxDatagramBytes is the largest IP packet that fits one frame. It is also the tunnel MTU.
+const MaxDatagramBytes = 1420
+
+// NoticeKind is the type of a Notice.
+type NoticeKind uint8
+
+// The notice kinds. On the ground, a notice goes to the gateway that owns the device.
+const (
+	// NoticeStream asks the edge to attach to Stream, which the far side opened,
+	// and connect it. It repeats while nothing is attached. First SYNs must be
+	// sent in the order of the notices.
+	NoticeStream NoticeKind = iota + 1
+	// NoticeDatagram carries a Packet from the far side, at most once. On the ground it is authorized.
+	NoticeDatagram
+	// NoticeDatagramExpired carries the start of an expired Packet, for ICMP Time Exceeded.
+	NoticeDatagramExpired
+	// NoticeDeviceLost says that another gateway claimed Device at OwnerEpoch. It may be lost.
+	NoticeDeviceLost
+)
+
+// Notice is a message from custody to the edge.
+type Notice struct {
+	Kind       NoticeKind
+	Stream     fleet.StreamID
+	Device     fleet.DeviceID
+	OwnerEpoch uint64
+	Packet     []byte
+}
+
+// StreamFilter selects streams. A zero field matches everything.
+type StreamFilter struct {
+	Customer   fleet.CustomerID
+	Engineer   fleet.EngineerID
+	Device     fleet.DeviceID
+	Spacecraft fleet.SpacecraftID
+	Label      string
+	// IsPending selects streams without an outcome; IsFromSpace those that payloads opened.
+	IsPending, IsFromSpace bool
+	Limit                  int
+}
+
+// EventFilter selects events. A zero field matches everything.
+type EventFilter struct {
+	Customer fleet.CustomerID
+	Engineer fleet.EngineerID
+	// Cursor comes from an earlier ListEvents. An invalid one gives ErrInvalidCursor.
+	Cursor string
+	Limit  int
+}
+
+// ErrInvalidCursor reports an EventFilter.Cursor that ListEvents did not return.
+var ErrInvalidCursor = errors.New("invalid event cursor")
+
+// QueueInfo describes one spacecraft's queue.
+type QueueInfo struct {
+	Spacecraft fleet.SpacecraftID
+	LimitBytes uint64
+	// EstimatedDrain is when the plan has carried all uplink bytes, or 0 if it does not.
+	EstimatedDrain fleet.Time
+	Customers      []CustomerUsage
+}
+
+// CustomerUsage is one customer's part of a queue.
+type CustomerUsage struct {
+	Customer                   fleet.CustomerID
+	UplinkBytes, DownlinkBytes uint64
+	StreamCount, DatagramCount int
+}

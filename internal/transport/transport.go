@@ -1,0 +1,56 @@
+// Package transport carries messages between authenticated nodes.
+//
+// Messages of one Class to one peer arrive in order and at most once, but any
+// of them may be lost: a connection can break, and send queues are bounded.
+// Protocols above it repeat what matters.
+package transport
+
+import "passvpn/internal/fleet"
+
+// MaxMessageBytes is the size limit of one message.
+const MaxMessageBytes = 64 << 20
+
+// Protocol selects the handler that receives a message.
+type Protocol uint8
+
+// The protocols. A handler must check the sender's role.
+const (
+	ProtocolReplication Protocol = iota + 1 // gateway and gateway: Raft, recovery, snapshots
+	ProtocolRPC                             // gateway and gateway: calls to group leaders
+	ProtocolClock                           // gateway or station, and gateway: cluster time
+	ProtocolControl                         // gateway to station or gateway: plan and registry
+	ProtocolBackhaul                        // station and gateway: routes and frames
+	ProtocolModem                           // station or spacecraft, and radio
+)
+
+// Class selects the connection, so that urgent messages never wait behind bulk.
+type Class uint8
+
+// The classes.
+const (
+	ClassUrgent Class = iota
+	ClassBulk
+	ClassCount
+)
+
+// Peer is the authenticated identity of a node.
+type Peer struct {
+	Name string
+	Role fleet.Role
+}
+
+// Handler receives a message on the node's loop, and owns it afterwards.
+type Handler func(from Peer, message []byte)
+
+// Network is one node's view of the others. It is used on the node's loop.
+type Network interface {
+	// Send queues the concatenation of parts for the named node, and reports
+	// false if it dropped them at once. It never blocks. The caller must not
+	// modify parts or their bytes afterwards.
+	Send(to string, protocol Protocol, class Class, parts ...[]byte) bool
+	// SetHandler sets the receiver of a protocol's messages.
+	SetHandler(protocol Protocol, handler Handler)
+	// OnDisconnect adds a callback for a peer whose connection was closed, as
+	// when its process dies. It is a hint: a pause or a partition gives none.
+	OnDisconnect(callback func(peer Peer))
+}

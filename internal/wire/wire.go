@@ -1,0 +1,64 @@
+// Package wire encodes the structured messages and records that nodes exchange
+// and store, except radio frames.
+//
+// A value is one version byte followed by deterministic CBOR (RFC 8949) whose
+// map keys are Go field names. Adding a field is compatible; renaming one
+// changes the format. Bulk bytes follow the value, outside the CBOR, so that
+// they are never copied by the encoder.
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Version is the first byte of every encoded value.
+const Version = 1
+
+const maxElementCount = 1 << 26
+
+// ErrMalformed is wrapped by every decoding error.
+var ErrMalformed = errors.New("malformed message")
+
+var encoder, decoder = buildModes()
+
+func buildModes() (cbor.UserBufferEncMode, cbor.DecMode) {
+	encodeMode, encodeErr := cbor.CoreDetEncOptions().UserBufferEncMode()
+	decodeMode, decodeErr := cbor.DecOptions{
+		MaxArrayElements: maxElementCount,
+		MaxMapPairs:      maxElementCount,
+		// The encoder accepts any Go string, so what it wrote must decode.
+		UTF8: cbor.UTF8DecodeInvalid,
+	}.DecMode()
+	if err := errors.Join(encodeErr, decodeErr); err != nil {
+		panic(err)
+	}
+	return encodeMode, decodeMode
+}
+
+// Encode returns the encoding of value. It panics if the type cannot be encoded.
+func Encode(value any) []byte {
+	buffer := bytes.NewBuffer(append(make([]byte, 0, 192), Version))
+	if err := encoder.MarshalToBuffer(value, buffer); err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return buffer.Bytes()
+}
+
+// Decode decodes the start of data into the pointer value, and returns the
+// bytes after it, which alias data.
+func Decode(data []byte, value any) (payload []byte, err error) {
+	if len(data) == 0 {
+		return nil, fmt.Errorf("%w: empty", ErrMalformed)
+	}
+	if data[0] != Version {
+		return nil, fmt.Errorf("%w: version %d, expected %d", ErrMalformed, data[0], Version)
+	}
+	if payload, err = decoder.UnmarshalFirst(data[1:], value); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return payload, nil
+}
