@@ -1,0 +1,94 @@
+package plan
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+)
+
+// UplinkEfficiency is the share of the uplink rate that is left for stream
+// bytes after frame headers, authentication tags and acknowledgements.
+const UplinkEfficiency = 0.97
+
+// interval is a time range with at least one contact and a constant best uplink rate.
+type interval struct {
+	start, end fleet.Time
+	uplinkBPS  uint64
+}
+
+func (i interval) getByteRate() float64 { return float64(i.uplinkBPS) * UplinkEfficiency / 8 }
+func (i interval) getVolume() float64   { return i.getByteRate() * i.end.Sub(i.start).Seconds() }
+
+// iterateIntervals yields a spacecraft's intervals after from, in order. The
+// spacecraft has one receiver, so overlapping contacts give their highest rate.
+func (p *Plan) iterateIntervals(spacecraft string, from fleet.Time) iter.Seq[interval] {
+	return func(yield func(interval) bool) {
+		upcoming := p.bySpacecraft[spacecraft].listCandidates(from)
+		active := make([]*fleet.Contact, 0, 4)
+		for now := from; now < MaxTime; {
+			for len(upcoming) > 0 && upcoming[0].Start <= now {
+				active, upcoming = append(active, upcoming[0]), upcoming[1:]
+			}
+			active = slices.DeleteFunc(active, func(contact *fleet.Contact) bool { return contact.End <= now })
+			current := interval{start: now, end: MaxTime}
+			if len(upcoming) > 0 {
+				current.end = upcoming[0].Start
+			}
+			for _, contact := range active {
+				current.end = min(current.end, findSegmentEnd(contact, now))
+				current.uplinkBPS = max(current.uplinkBPS, contact.GetRate(now).UplinkBPS)
+			}
+			if len(active) > 0 && !yield(current) {
+				return
+			}
+			now = current.end
+		}
+	}
+}
+
+func findSegmentEnd(contact *fleet.Contact, at fleet.Time) fleet.Time {
+	for _, segment := range contact.Rates {
+		if segment.Start > at {
+			return segment.Start
+		}
+	}
+	return contact.End
+}
+
+// GetUplinkVolume returns the stream bytes that the plan can carry to a
+// spacecraft between from and to. isKnown reports whether the horizon reaches to.
+func (p *Plan) GetUplinkVolume(spacecraft string, from, to fleet.Time) (bytes uint64, isKnown bool) {
+	var volume float64
+	for current := range p.iterateIntervals(spacecraft, from) {
+		if current.start >= to {
+			break
+		}
+		current.end = min(current.end, to)
+		volume += current.getVolume()
+	}
+	return uint64(min(volume, math.MaxInt64)), p.horizon >= to
+}
+
+// EstimateDelivery returns when the last of bytes, queued at from, is
+// transmitted, and the end of that pass. Overlapping contacts are one pass.
+// Both are 0 if the plan's contacts lack the volume.
+func (p *Plan) EstimateDelivery(spacecraft string, from fleet.Time, bytes uint64) (arrival, passEnd fleet.Time) {
+	var volume float64
+	for current := range p.iterateIntervals(spacecraft, from) {
+		switch {
+		case arrival != 0 && current.start > passEnd:
+			return arrival, passEnd
+		case arrival != 0:
+			passEnd = current.end
+		case current.uplinkBPS > 0 && volume+current.getVolume() >= float64(bytes):
+			duration := time.Duration(math.Ceil((float64(bytes) - volume) / current.getByteRate() * float64(time.Second)))
+			arrival, passEnd = min(current.start.Add(duration), current.end), current.end
+		default:
+			volume += current.getVolume()
+		}
+	}
+	return arrival, passEnd
+}
