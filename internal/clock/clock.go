@@ -1,0 +1,193 @@
+// Package clock gives every node cluster time without trusting any one wall clock.
+//
+// Cluster time is the node's monotonic time plus an offset, and never
+// decreases. On a control gateway the offset slews, at a bounded rate, toward
+// the wall clocks of a majority of control gateways that agree within
+// AgreementBound; without such a majority it holds over. Other nodes follow the
+// control gateways' cluster time and never read a wall clock.
+//
+// Now and GetStatus are safe for concurrent use; the rest runs on the loop.
+package clock
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/transport"
+	"passvpn/internal/wire"
+)
+
+// AgreementBound is the largest difference between clocks that agree.
+const AgreementBound = 100 * time.Millisecond
+
+const (
+	startupProbeInterval = 50 * time.Millisecond
+	probeInterval        = time.Second
+	sampleLifetime       = 5 * time.Second
+	// maxRoundTrip bounds a sample's error, which is half of its round trip.
+	maxRoundTrip = time.Second
+	// The first probe may wait for a connection, so one sample is not enough.
+	minSampleCount = 2
+	maxSampleCount = 4
+)
+
+// Config describes a node's clock.
+type Config struct {
+	// Name is this node's name.
+	Name    string
+	Loop    loop.Loop
+	Network transport.Network
+	// ListSources returns the names of the control gateways. A station may list all gateways.
+	ListSources func() []string
+	// ReadWallClock is nil on a station. It is read only while ListSources includes Name.
+	ReadWallClock func() time.Time
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Status describes the clock's health.
+type Status struct {
+	IsSynchronized bool
+	// IsHoldover says that the node has no reference, and keeps its last offset.
+	IsHoldover bool
+	// SkewedGateways lists the control gateways whose wall clock differs from
+	// cluster time by more than AgreementBound.
+	SkewedGateways []Skew
+	// DroppedMessageCount counts malformed, unauthorized and late messages.
+	DroppedMessageCount uint64
+}
+
+// Skew is a gateway's wall clock minus cluster time.
+type Skew struct {
+	Gateway string
+	Offset  time.Duration
+}
+
+// Clock implements fleet.Clock on a gateway or a station.
+type Clock struct {
+	config         Config
+	time           slewedTime
+	samples        map[string][]sample
+	timer          loop.Timer
+	readyCallbacks []func()
+	status         atomic.Pointer[Status]
+	droppedCount   atomic.Uint64
+}
+
+// message is a probe or its reply. SentAt is the prober's monotonic time.
+type message struct {
+	IsReply               bool
+	SentAt                time.Duration
+	WallTime, ClusterTime fleet.Time
+}
+
+// sample is one source's clocks minus the local monotonic time.
+type sample struct {
+	receivedAt, roundTrip       time.Duration
+	wallOffset, clusterOffset   time.Duration
+	hasWallTime, hasClusterTime bool
+}
+
+// New starts a clock, which handles transport.ProtocolClock.
+func New(config Config) *Clock {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	clock := &Clock{config: config, time: slewedTime{loop: config.Loop}, samples: map[string][]sample{}}
+	clock.status.Store(&Status{})
+	config.Network.SetHandler(transport.ProtocolClock, clock.handleMessage)
+	clock.timer = config.Loop.NewTimer(clock.probeSources)
+	clock.timer.Reset(0)
+	return clock
+}
+
+// Now implements fleet.Clock.
+func (c *Clock) Now() fleet.Time { return c.time.readTime() }
+
+// GetStatus returns the clock's health.
+func (c *Clock) GetStatus() Status {
+	status := *c.status.Load()
+	status.DroppedMessageCount = c.droppedCount.Load()
+	return status
+}
+
+// OnReady adds a callback that runs once on the loop, as soon as Now is not zero.
+func (c *Clock) OnReady(callback func()) {
+	if c.Now() != 0 {
+		c.config.Loop.Post(callback)
+		return
+	}
+	c.readyCallbacks = append(c.readyCallbacks, callback)
+}
+
+func (c *Clock) isSource() bool {
+	return c.config.ReadWallClock != nil && slices.Contains(c.config.ListSources(), c.config.Name)
+}
+
+func (c *Clock) probeSources() {
+	for _, name := range c.config.ListSources() {
+		if name != c.config.Name {
+			c.sendProbe(name)
+		}
+	}
+	c.adjustTime()
+	if c.Now() == 0 {
+		c.timer.Reset(startupProbeInterval)
+	} else {
+		c.timer.Reset(probeInterval)
+	}
+}
+
+func (c *Clock) sendProbe(to string) { c.sendMessage(to, message{SentAt: c.config.Loop.Now()}) }
+
+func (c *Clock) sendMessage(to string, value message) {
+	c.config.Network.Send(to, transport.ProtocolClock, transport.ClassUrgent, wire.Encode(value))
+}
+
+func (c *Clock) handleMessage(from transport.Peer, data []byte) {
+	var received message
+	if _, err := wire.Decode(data, &received); err != nil {
+		c.droppedCount.Add(1)
+		return
+	}
+	if received.IsReply {
+		c.recordSample(from, received)
+		return
+	}
+	reply := message{IsReply: true, SentAt: received.SentAt, ClusterTime: c.Now()}
+	if c.isSource() {
+		reply.WallTime = fleet.FromTime(c.config.ReadWallClock())
+	}
+	c.sendMessage(from.Name, reply)
+}
+
+func (c *Clock) recordSample(from transport.Peer, reply message) {
+	now := c.config.Loop.Now()
+	roundTrip := now - reply.SentAt
+	if from.Role != fleet.RoleGateway || !slices.Contains(c.config.ListSources(), from.Name) || roundTrip < 0 || roundTrip > maxRoundTrip {
+		c.droppedCount.Add(1)
+		return
+	}
+	midpoint := now - roundTrip/2
+	latest := sample{
+		receivedAt: now, roundTrip: roundTrip,
+		wallOffset: time.Duration(reply.WallTime) - midpoint, hasWallTime: reply.WallTime > 0,
+		clusterOffset: time.Duration(reply.ClusterTime) - midpoint, hasClusterTime: reply.ClusterTime > 0,
+	}
+	samples := slices.DeleteFunc(c.listFreshSamples(from.Name), func(old sample) bool { return old.hasClusterTime != latest.hasClusterTime })
+	samples = append(samples, latest)
+	c.samples[from.Name] = samples[max(0, len(samples)-maxSampleCount):]
+	if len(samples) < minSampleCount {
+		c.sendProbe(from.Name)
+	}
+	c.adjustTime()
+}
+
+func (c *Clock) listFreshSamples(source string) []sample {
+	now := c.config.Loop.Now()
+	c.samples[source] = slices.DeleteFunc(c.samples[source], func(old sample) bool { return now-old.receivedAt > sampleLifetime })
+	return c.samples[source]
+}
