@@ -38,14 +38,38 @@ type Timer interface {
 // Call runs function on the loop and returns its result. It must be called from
 // another goroutine. If ctx ends first, function may still run.
 func Call[T any](ctx context.Context, target Loop, function func() T) (T, error) {
-	results := make(chan T, 1)
-	target.Post(func() { results <- function() })
+	return Await(ctx, target, func(done func(T, error)) func() {
+		done(function(), nil)
+		return nil
+	})
+}
+
+// Await starts an operation on the loop and blocks until it calls done, which
+// it must do at most once. If ctx ends first, the operation's cancel function,
+// unless nil, runs on the loop, possibly after done. Await must be called from another goroutine.
+func Await[T any](ctx context.Context, target Loop, start func(done func(T, error)) (cancel func())) (T, error) {
+	var (
+		result T
+		err    error
+		cancel func()
+	)
+	finished := make(chan struct{})
+	target.Post(func() {
+		cancel = start(func(value T, failure error) {
+			result, err = value, failure
+			close(finished)
+		})
+	})
 	select {
-	case result := <-results:
-		return result, nil
+	case <-finished:
+		return result, err
 	case <-ctx.Done():
-		var zero T
-		return zero, ctx.Err()
+		target.Post(func() {
+			if cancel != nil {
+				cancel()
+			}
+		})
+		return *new(T), ctx.Err()
 	}
 }
 

@@ -1,0 +1,150 @@
+package rpc
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/wire"
+)
+
+// Payloads above this size travel on the bulk connection.
+const maxUrgentPayloadBytes = 16 << 10
+
+// Method names a call and fixes its request and response types. Values are not
+// copied within one node, so neither side may modify one after passing it on.
+type Method[Request, Response any] string
+
+// Options are the optional parts of a call.
+type Options struct {
+	// Payload is passed to the handler without being encoded.
+	Payload []byte
+	// Timeout fails the call with ErrUnavailable. Zero waits indefinitely.
+	Timeout time.Duration
+}
+
+// body is a request or response: a value and its payload, or their encoding.
+type body struct {
+	value   any
+	payload []byte
+	encoded []byte
+}
+
+func (b body) isBulk() bool { return len(b.payload) > maxUrgentPayloadBytes }
+
+func decodeBody[T any](content body) (T, []byte, error) {
+	if value, isLocal := content.value.(*T); isLocal {
+		return *value, content.payload, nil
+	}
+	var value T
+	payload, err := wire.Decode(content.encoded, &value)
+	return value, payload, err
+}
+
+type outgoing struct {
+	id      uint64
+	group   fleet.GroupID
+	method  string
+	request body
+	leader  leader
+	timer   loop.Timer
+	done    func(body, error)
+}
+
+// Call sends request to the group's leader. done runs later, exactly once,
+// unless the returned function cancels the call first.
+func (m Method[Request, Response]) Call(
+	router *Router, group fleet.GroupID, request Request, options Options,
+	done func(response Response, payload []byte, err error),
+) (cancel func()) {
+	router.lastCallID++
+	call := &outgoing{
+		id: router.lastCallID, group: group, method: string(m),
+		request: body{value: &request, payload: options.Payload},
+		done: func(content body, err error) {
+			if err != nil {
+				done(*new(Response), nil, err)
+				return
+			}
+			done(decodeBody[Response](content))
+		},
+	}
+	if options.Timeout > 0 {
+		call.timer = router.config.Loop.NewTimer(func() {
+			router.sendCancel(call)
+			router.finishCall(call.id, body{}, ErrUnavailable)
+		})
+		call.timer.Reset(options.Timeout)
+	}
+	router.outgoing[call.id] = call
+	router.sendCall(call)
+	return func() {
+		if router.removeCall(call.id) != nil {
+			router.sendCancel(call)
+		}
+	}
+}
+
+// Invoke is Call for goroutines other than the loop's. It blocks until the response arrives.
+func (m Method[Request, Response]) Invoke(
+	ctx context.Context, router *Router, group fleet.GroupID, request Request, options Options,
+) (Response, error) {
+	return loop.Await(ctx, router.config.Loop, func(done func(Response, error)) func() {
+		return m.Call(router, group, request, options, func(response Response, _ []byte, err error) { done(response, err) })
+	})
+}
+
+func (r *Router) sendCall(call *outgoing) {
+	if call.leader.name != r.leaders[call.group].name {
+		r.sendCancel(call)
+	}
+	call.leader = r.leaders[call.group]
+	switch call.leader.name {
+	case "":
+	case r.config.Name:
+		r.config.Loop.Post(func() { r.acceptCall(callKey{r.config.Name, call.id}, call.group, call.method, call.request) })
+	default:
+		r.sendMessage(call.leader.name, header{Kind: kindCall, CallID: call.id, Group: call.group, Method: call.method}, call.request)
+	}
+}
+
+func (r *Router) sendCancel(call *outgoing) {
+	switch call.leader.name {
+	case "":
+	case r.config.Name:
+		r.config.Loop.Post(func() { r.incoming[callKey{r.config.Name, call.id}].cancel() })
+	default:
+		r.sendMessage(call.leader.name, header{Kind: kindCancel, CallID: call.id}, body{})
+	}
+}
+
+// repeatCalls sends the selected calls again, in their original order.
+func (r *Router) repeatCalls(isSelected func(*outgoing) bool) {
+	var ids []uint64
+	for id, call := range r.outgoing {
+		if isSelected(call) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range ids {
+		r.sendCall(r.outgoing[id])
+	}
+}
+
+func (r *Router) removeCall(id uint64) *outgoing {
+	call := r.outgoing[id]
+	if call != nil && call.timer != nil {
+		call.timer.Stop()
+	}
+	delete(r.outgoing, id)
+	return call
+}
+
+func (r *Router) finishCall(id uint64, response body, err error) {
+	if call := r.removeCall(id); call != nil {
+		call.done(response, err)
+	}
+}

@@ -1,0 +1,35 @@
+package rpc
+
+// Notification names a one-way message to a named gateway. It arrives at most once.
+type Notification[Message any] string
+
+// Send sends message to the gateway, which may be this node.
+func (n Notification[Message]) Send(router *Router, to string, message Message) {
+	content := body{value: &message}
+	if to == router.config.Name {
+		router.config.Loop.Post(func() { router.acceptNotification(string(n), content) })
+	} else {
+		router.sendMessage(to, header{Kind: kindNotify, Method: string(n)}, content)
+	}
+}
+
+// Handle sets the receiver of the notification.
+func (n Notification[Message]) Handle(router *Router, handler func(Message)) {
+	router.handlers[string(n)] = func(call *incoming, content body) {
+		message, _, err := decodeBody[Message](content)
+		if err != nil || call != nil {
+			router.MalformedCount.Add(1)
+			call.cancel()
+			return
+		}
+		handler(message)
+	}
+}
+
+func (r *Router) acceptNotification(name string, content body) {
+	if handler := r.handlers[name]; handler != nil {
+		handler(nil, content)
+	} else {
+		r.MalformedCount.Add(1)
+	}
+}

@@ -1,0 +1,273 @@
+// Package rpc routes calls to the gateway that leads a Raft group.
+//
+// Each gateway announces the groups that it serves. A call is sent again
+// whenever its group's leader changes or a message may have been lost, so every
+// method must be idempotent. Loss shows as a gap in the sequence numbers of a
+// connection, so a call that waits for hours costs no traffic.
+//
+// Everything runs on the node's loop, except where a comment says otherwise.
+package rpc
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/transport"
+	"passvpn/internal/wire"
+)
+
+const (
+	announceInterval = 100 * time.Millisecond
+	// Liveness counts ticks, not time, so a gateway that wakes from a pause does not declare its peers dead.
+	maxSilentTicks = 5
+)
+
+// ErrUnavailable reports that no leader answered within the call's timeout. The call may still take effect.
+var ErrUnavailable = errors.New("no reachable leader")
+
+// Config configures a Router. A node without peers leaves Network and GetRegistry nil.
+type Config struct {
+	Name        string
+	Loop        loop.Loop
+	Network     transport.Network
+	Random      *rand.Rand
+	GetRegistry func() *fleet.Registry
+}
+
+// Router is one node's client and server of calls.
+type Router struct {
+	config       Config
+	incarnation  uint64
+	served       map[fleet.GroupID]fleet.Fence
+	peers        map[string]*peer
+	leaders      map[fleet.GroupID]leader
+	handlers     map[string]func(*incoming, body)
+	outgoing     map[uint64]*outgoing
+	incoming     map[callKey]*incoming
+	lastCallID   uint64
+	liveGateways atomic.Pointer[[]string]
+
+	// MalformedCount counts dropped messages.
+	MalformedCount atomic.Uint64
+}
+
+type leader struct {
+	name  string
+	fence fleet.Fence
+}
+
+type peer struct {
+	name           string
+	incarnation    uint64
+	sent, received [transport.ClassCount]uint64
+	served         map[fleet.GroupID]fleet.Fence
+	isLive         bool
+	silentTicks    int
+	hasLostReplies bool
+	hasLostCalls   bool
+}
+
+type messageKind uint8
+
+const (
+	kindAnnounce messageKind = iota
+	kindProbe                // carries only a sequence number
+	kindResync               // asks the receiver to repeat its calls
+	kindCall
+	kindReply
+	kindCancel
+	kindNotify
+)
+
+// header precedes the encoded request or response, and then the payload.
+type header struct {
+	_           struct{} `cbor:",toarray"`
+	Kind        messageKind
+	Incarnation uint64
+	Class       transport.Class
+	Sequence    uint64
+	CallID      uint64
+	Group       fleet.GroupID
+	Method      string
+	Served      map[fleet.GroupID]fleet.Fence
+}
+
+// NewRouter returns a router that serves no group.
+func NewRouter(config Config) *Router {
+	router := &Router{
+		config:      config,
+		incarnation: config.Random.Uint64(),
+		served:      map[fleet.GroupID]fleet.Fence{},
+		peers:       map[string]*peer{},
+		handlers:    map[string]func(*incoming, body){},
+		outgoing:    map[uint64]*outgoing{},
+		incoming:    map[callKey]*incoming{},
+		// A random origin keeps a reply to an earlier process from matching a call of this one.
+		lastCallID: config.Random.Uint64() >> 1,
+	}
+	router.updateLeaders()
+	if config.Network != nil {
+		config.Network.SetHandler(transport.ProtocolRPC, router.receiveMessage)
+		config.Network.OnDisconnect(func(from transport.Peer) {
+			if known := router.peers[from.Name]; known != nil {
+				router.markDead(known)
+			}
+		})
+		loop.StartTicker(config.Loop, announceInterval, router.runTick)
+	}
+	return router
+}
+
+// Serve announces that this node leads group and handles its calls.
+func (r *Router) Serve(group fleet.GroupID, fence fleet.Fence) {
+	r.served[group] = fence
+	r.announceGroups()
+	r.updateLeaders()
+}
+
+// Resign cancels the group's unanswered calls; their callers repeat them to the next leader.
+func (r *Router) Resign(group fleet.GroupID) {
+	delete(r.served, group)
+	r.cancelIncoming(func(call *incoming) bool { return call.group == group })
+	r.announceGroups()
+	r.updateLeaders()
+}
+
+// GetLeader returns the live gateway that serves group, or "".
+func (r *Router) GetLeader(group fleet.GroupID) string { return r.leaders[group].name }
+
+// ListLiveGateways returns this node and the gateways heard recently, sorted
+// and read-only. It may be called from any goroutine.
+func (r *Router) ListLiveGateways() []string { return *r.liveGateways.Load() }
+
+func (r *Router) getPeer(name string) *peer {
+	if r.peers[name] == nil {
+		r.peers[name] = &peer{name: name}
+	}
+	return r.peers[name]
+}
+
+func (r *Router) announceGroups() {
+	if r.config.Network == nil {
+		return
+	}
+	for _, gateway := range r.config.GetRegistry().Gateways {
+		if gateway.Name != r.config.Name {
+			r.sendMessage(gateway.Name, header{Kind: kindAnnounce, Served: r.served}, body{})
+			r.sendMessage(gateway.Name, header{Kind: kindProbe, Class: transport.ClassBulk}, body{})
+		}
+	}
+}
+
+func (r *Router) runTick() {
+	r.announceGroups()
+	for _, name := range slices.Sorted(maps.Keys(r.peers)) {
+		remote := r.peers[name]
+		if remote.silentTicks++; remote.silentTicks > maxSilentTicks {
+			r.markDead(remote)
+		}
+		if remote.hasLostCalls {
+			r.sendMessage(name, header{Kind: kindResync}, body{})
+		}
+		if remote.hasLostReplies {
+			r.repeatCalls(func(call *outgoing) bool { return call.leader.name == name })
+		}
+		remote.hasLostCalls, remote.hasLostReplies = false, false
+	}
+}
+
+func (r *Router) markDead(remote *peer) {
+	if !remote.isLive {
+		return
+	}
+	remote.isLive, remote.served = false, nil
+	// The skipped number makes the peer repeat the calls that are cancelled here.
+	remote.sent[transport.ClassUrgent]++
+	r.cancelIncoming(func(call *incoming) bool { return call.key.from == remote.name })
+	r.updateLeaders()
+}
+
+func (r *Router) updateLeaders() {
+	claims := map[string]map[fleet.GroupID]fleet.Fence{r.config.Name: r.served}
+	for name, remote := range r.peers {
+		if remote.isLive {
+			claims[name] = remote.served
+		}
+	}
+	live := slices.Sorted(maps.Keys(claims))
+	r.liveGateways.Store(&live)
+	r.leaders = map[fleet.GroupID]leader{}
+	for _, name := range live {
+		for group, fence := range claims[name] {
+			if current, exists := r.leaders[group]; !exists || current.fence.IsBelow(fence) {
+				r.leaders[group] = leader{name, fence}
+			}
+		}
+	}
+	r.repeatCalls(func(call *outgoing) bool { return call.leader != r.leaders[call.group] })
+}
+
+func (r *Router) sendMessage(to string, head header, content body) {
+	remote := r.getPeer(to)
+	if content.isBulk() {
+		head.Class = transport.ClassBulk
+	}
+	remote.sent[head.Class]++
+	head.Incarnation, head.Sequence = r.incarnation, remote.sent[head.Class]
+	parts := [][]byte{wire.Encode(&head)}
+	if content.value != nil {
+		parts = append(append(parts, wire.Encode(content.value)), content.payload)
+	}
+	r.config.Network.Send(to, transport.ProtocolRPC, head.Class, parts...)
+}
+
+func (r *Router) receiveMessage(from transport.Peer, message []byte) {
+	var head header
+	rest, err := wire.Decode(message, &head)
+	if err != nil || from.Role != fleet.RoleGateway || head.Class >= transport.ClassCount {
+		r.MalformedCount.Add(1)
+		return
+	}
+	remote := r.getPeer(from.Name)
+	r.trackPeer(remote, &head)
+	key, content := callKey{from.Name, head.CallID}, body{encoded: rest}
+	switch head.Kind {
+	case kindAnnounce:
+		if !maps.Equal(remote.served, head.Served) {
+			remote.served = head.Served
+			r.updateLeaders()
+		}
+	case kindResync:
+		remote.hasLostReplies = true
+	case kindCall:
+		r.acceptCall(key, head.Group, head.Method, content)
+	case kindReply:
+		r.finishCall(head.CallID, content, nil)
+	case kindCancel:
+		r.incoming[key].cancel()
+	case kindNotify:
+		r.acceptNotification(head.Method, content)
+	case kindProbe:
+	}
+}
+
+func (r *Router) trackPeer(remote *peer, head *header) {
+	if remote.incarnation != head.Incarnation {
+		r.markDead(remote)
+		remote.incarnation, remote.received = head.Incarnation, [transport.ClassCount]uint64{}
+	}
+	if head.Sequence != remote.received[head.Class]+1 {
+		remote.hasLostCalls, remote.hasLostReplies = true, true
+	}
+	remote.received[head.Class], remote.silentTicks = head.Sequence, 0
+	if !remote.isLive {
+		remote.isLive = true
+		r.updateLeaders()
+	}
+}

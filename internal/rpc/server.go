@@ -1,0 +1,102 @@
+package rpc
+
+import (
+	"cmp"
+	"slices"
+
+	"passvpn/internal/fleet"
+)
+
+type callKey struct {
+	from string
+	id   uint64
+}
+
+type incoming struct {
+	router   *Router
+	key      callKey
+	group    fleet.GroupID
+	onCancel func()
+}
+
+// Incoming is a call that awaits its response.
+type Incoming[Request, Response any] struct {
+	Group   fleet.GroupID
+	Request Request
+	Payload []byte
+
+	call *incoming
+}
+
+// Handle sets the method's handler. It runs only for groups that this node
+// serves. A handler that loses leadership resigns instead of replying.
+func (m Method[Request, Response]) Handle(router *Router, handler func(*Incoming[Request, Response])) {
+	router.handlers[string(m)] = func(call *incoming, content body) {
+		request, payload, err := decodeBody[Request](content)
+		if err != nil || call == nil {
+			router.MalformedCount.Add(1)
+			call.cancel()
+			return
+		}
+		handler(&Incoming[Request, Response]{Group: call.group, Request: request, Payload: payload, call: call})
+	}
+}
+
+// Reply answers the call. It does nothing after an earlier reply or a cancellation.
+func (i *Incoming[Request, Response]) Reply(response Response, payload []byte) {
+	if !i.call.remove() {
+		return
+	}
+	router, key, content := i.call.router, i.call.key, body{value: &response, payload: payload}
+	if key.from == router.config.Name {
+		router.config.Loop.Post(func() { router.finishCall(key.id, content, nil) })
+	} else {
+		router.sendMessage(key.from, header{Kind: kindReply, CallID: key.id}, content)
+	}
+}
+
+// OnCancel sets a callback for when the caller cancels or dies, or the group is resigned, before Reply.
+func (i *Incoming[Request, Response]) OnCancel(callback func()) { i.call.onCancel = callback }
+
+func (c *incoming) remove() bool {
+	if c == nil || c.router.incoming[c.key] != c {
+		return false
+	}
+	delete(c.router.incoming, c.key)
+	return true
+}
+
+func (c *incoming) cancel() {
+	if c.remove() && c.onCancel != nil {
+		c.onCancel()
+	}
+}
+
+func (r *Router) acceptCall(key callKey, group fleet.GroupID, method string, request body) {
+	if _, isServed := r.served[group]; !isServed || r.incoming[key] != nil {
+		return
+	}
+	handler := r.handlers[method]
+	if handler == nil {
+		r.MalformedCount.Add(1)
+		return
+	}
+	call := &incoming{router: r, key: key, group: group}
+	r.incoming[key] = call
+	handler(call, request)
+}
+
+func (r *Router) cancelIncoming(isSelected func(*incoming) bool) {
+	var calls []*incoming
+	for _, call := range r.incoming {
+		if isSelected(call) {
+			calls = append(calls, call)
+		}
+	}
+	slices.SortFunc(calls, func(a, b *incoming) int {
+		return cmp.Or(cmp.Compare(a.key.from, b.key.from), cmp.Compare(a.key.id, b.key.id))
+	})
+	for _, call := range calls {
+		call.cancel()
+	}
+}
