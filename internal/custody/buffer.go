@@ -1,0 +1,98 @@
+package custody
+
+import (
+	"slices"
+	"sort"
+
+	"passvpn/internal/fleet"
+)
+
+// Extent maps the stream bytes from Offset to End to the payload of log entry Index.
+type Extent struct {
+	_           struct{} `cbor:",toarray"`
+	Index       uint64
+	Offset, End uint64
+	Deadline    fleet.Time
+}
+
+// Buffer indexes the bytes of one direction that are in custody: those from Start to Saved.
+type Buffer struct {
+	// Extents may overlap, and their ends ascend. Snapshots share the array, so
+	// an element is never modified.
+	Extents      []Extent `cbor:",omitempty"`
+	Start, Saved uint64   `cbor:",omitempty"`
+	End          End      `cbor:",omitempty"`
+}
+
+// CountHeldBytes returns the number of bytes in custody.
+func (b *Buffer) CountHeldBytes() uint64 { return b.Saved - b.Start }
+
+// FindExtents returns the extents from the one that holds offset onward, or
+// none if offset is not in custody.
+func (b *Buffer) FindExtents(offset uint64) []Extent {
+	if offset < b.Start {
+		return nil
+	}
+	return b.Extents[sort.Search(len(b.Extents), func(index int) bool { return b.Extents[index].End > offset }):]
+}
+
+// appendExtent reports whether extent was contiguous and added at least one byte.
+func (b *Buffer) appendExtent(extent Extent) bool {
+	if extent.Offset > b.Saved || extent.End <= b.Saved {
+		return false
+	}
+	b.Extents, b.Saved = append(b.Extents, extent), extent.End
+	return true
+}
+
+// releaseBelow frees the bytes below offset.
+func (b *Buffer) releaseBelow(offset uint64, result *Result) {
+	b.Start = max(b.Start, min(offset, b.Saved))
+	for len(b.Extents) > 0 && b.Extents[0].End <= b.Start {
+		result.ReleasedPayloads = append(result.ReleasedPayloads, b.Extents[0].Index)
+		b.Extents = b.Extents[1:]
+	}
+	if len(b.Extents) == 0 {
+		b.Extents = nil
+	}
+}
+
+func (b *Buffer) releaseAll(result *Result) { b.releaseBelow(b.Saved, result) }
+
+// getDeadline returns when the oldest byte expires, or 0 without bytes.
+func (b *Buffer) getDeadline() fleet.Time {
+	if len(b.Extents) == 0 {
+		return 0
+	}
+	return b.Extents[0].Deadline
+}
+
+// hasExpired reports whether the oldest byte's deadline has passed.
+func (b *Buffer) hasExpired(now fleet.Time) bool {
+	if len(b.Extents) > 0 && anchorDeadline(b.getDeadline(), now) != b.getDeadline() {
+		b.Extents = slices.Clone(b.Extents)
+		for index := range b.Extents {
+			b.Extents[index].Deadline = anchorDeadline(b.Extents[index].Deadline, now)
+		}
+	}
+	return isDue(b.getDeadline(), now)
+}
+
+// anchorDeadline makes a deadline absolute. A spacecraft that has not yet heard
+// the ground logs time 0, so what it saves starts to age once it has the time.
+func anchorDeadline(deadline, now fleet.Time) fleet.Time {
+	if deadline <= fleet.Time(fleet.MaxLifetime) {
+		return now + deadline
+	}
+	return deadline
+}
+
+func isDue(deadline, now fleet.Time) bool { return deadline != 0 && deadline <= now }
+
+// PickEarlier returns the earlier of two times, where 0 means never.
+func PickEarlier(a, b fleet.Time) fleet.Time {
+	if a == 0 || b != 0 && b < a {
+		return b
+	}
+	return a
+}

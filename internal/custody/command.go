@@ -1,0 +1,152 @@
+package custody
+
+import (
+	"net/netip"
+
+	"passvpn/internal/fleet"
+)
+
+// Command is one log entry. The leader sets Now, so that applying an entry
+// reads no clock. At most one operation is set; with none, the entry is a barrier.
+type Command struct {
+	Now        fleet.Time
+	Stream     fleet.StreamID
+	OwnerEpoch uint64 `cbor:",omitempty"`
+
+	// Operations of the edge on Stream, which OwnerEpoch fences.
+	Append        *Append        `cbor:",omitempty"`
+	Attach        *Attach        `cbor:",omitempty"`
+	MarkDelivered *MarkDelivered `cbor:",omitempty"`
+	Detach        *Detach        `cbor:",omitempty"`
+
+	// Other operations on Stream.
+	Release     *Release        `cbor:",omitempty"`
+	Receive     *Receive        `cbor:",omitempty"`
+	SetPriority *fleet.Priority `cbor:",omitempty"`
+	Cancel      bool            `cbor:",omitempty"`
+	Retry       bool            `cbor:",omitempty"`
+
+	// Operations on the queue of Stream.Spacecraft.
+	Open          *Open          `cbor:",omitempty"`
+	SaveReports   *SaveReports   `cbor:",omitempty"`
+	SaveDatagram  *SaveDatagram  `cbor:",omitempty"`
+	TakeDatagrams *TakeDatagrams `cbor:",omitempty"`
+	SetEstimates  []Estimate     `cbor:",omitempty"`
+	Expire        bool           `cbor:",omitempty"`
+
+	// Operations on the shard.
+	AddEvent    *Event       `cbor:",omitempty"`
+	ClaimDevice *ClaimDevice `cbor:",omitempty"`
+}
+
+// Open creates a stream, or finds the one with the same Engineer and Key.
+type Open struct {
+	Spec       Spec
+	Engineer   fleet.EngineerID
+	Device     fleet.DeviceID
+	Key, Label string `cbor:",omitempty"`
+	Dependency uint64 `cbor:",omitempty"`
+	Connection []byte `cbor:",omitempty"`
+	BootID     uint64 `cbor:",omitempty"`
+}
+
+// Append saves the entry's payload at Offset of the outbound direction, then the FIN if IsFIN.
+type Append struct {
+	Offset uint64
+	IsFIN  bool `cbor:",omitempty"`
+}
+
+// Attach raises the stream's owner epoch, and saves Connection unless it is nil.
+type Attach struct {
+	Connection    []byte `cbor:",omitempty"`
+	IsEstablished bool   `cbor:",omitempty"`
+}
+
+// MarkDelivered records what the local receiver has acknowledged.
+type MarkDelivered struct {
+	Offset     uint64
+	IsComplete bool `cbor:",omitempty"`
+}
+
+// Detach records the end of the local connection.
+type Detach struct {
+	Stop            Stop
+	Delivered, Sent uint64
+}
+
+// Release raises the send limit. BootID is the peer's boot in the current session.
+type Release struct{ Limit, BootID uint64 }
+
+// Receive saves the entry's payload at Offset of the inbound direction.
+type Receive struct{ Offset uint64 }
+
+// SaveReports applies the peer's reports.
+type SaveReports struct {
+	Peer    PeerBoot
+	Reports []PeerReport
+}
+
+// PeerReport is a report and, on the ground, the recipient that its Spec addresses.
+type PeerReport struct {
+	Report
+	Engineer fleet.EngineerID `cbor:",omitempty"`
+	Device   fleet.DeviceID   `cbor:",omitempty"`
+}
+
+// SaveDatagram queues the entry's payload, unless the edge with this
+// Incarnation has already saved Counter or a later one.
+type SaveDatagram struct {
+	Incarnation, Counter uint64
+	Class                Class
+	Datagram             Datagram
+}
+
+// TakeDatagrams removes a class's datagrams up to and including log entry LastIndex.
+type TakeDatagrams struct {
+	Class     Class
+	LastIndex uint64
+}
+
+// Estimate says when, and in which pass, a stream is expected to be delivered. Both are 0 beyond the plan.
+type Estimate struct {
+	Number           uint64
+	Arrival, PassEnd fleet.Time
+}
+
+// ClaimDevice moves a device to Gateway, if ExpectedEpoch is 0 or its current epoch.
+type ClaimDevice struct {
+	Device        fleet.DeviceID
+	Gateway       string
+	Endpoint      netip.AddrPort
+	ExpectedEpoch uint64
+}
+
+// Failure says why a command changed nothing.
+type Failure uint8
+
+// The failures.
+const (
+	FailureNone Failure = iota
+	FailureNotFound
+	FailureFenced
+	FailureConflict
+	FailureCut
+)
+
+// Result holds the effects of one command.
+type Result struct {
+	Failure Failure
+	// Stream is the stream that the command addressed or created.
+	Stream *Stream
+	// Changed lists the streams of the command's spacecraft that changed or were deleted.
+	Changed []uint64
+	// Unknown lists the streams on which the peer must be sent an IsUnknown report.
+	Unknown []uint64
+	// ReleasedPayloads lists the log entries whose payloads are no longer needed.
+	ReleasedPayloads []uint64
+	// TakenDatagrams lists the log entries of the datagrams that may now be transmitted.
+	TakenDatagrams   []uint64
+	ExpiredDatagrams []Datagram
+	// Owner and PreviousOwner result from ClaimDevice.
+	Owner, PreviousOwner DeviceOwner
+}

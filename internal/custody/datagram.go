@@ -1,0 +1,134 @@
+package custody
+
+import (
+	"cmp"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"passvpn/internal/fleet"
+)
+
+const (
+	// QuoteBytes is how much of a packet an ICMP error needs: the longest IPv4 header and 8 bytes.
+	QuoteBytes = 68
+	// maxDatagramMarks bounds the edge processes whose latest datagram a queue remembers.
+	maxDatagramMarks = 256
+)
+
+// Class is the traffic of one customer at one priority.
+type Class struct {
+	_        struct{} `cbor:",toarray"`
+	Customer fleet.CustomerID
+	Priority fleet.Priority
+}
+
+// Datagram is a queued IP packet, held as the payload of log entry Index.
+type Datagram struct {
+	_                             struct{} `cbor:",toarray"`
+	Index                         uint64
+	Length                        int
+	Deadline                      fleet.Time
+	Engineer                      fleet.EngineerID
+	Device                        fleet.DeviceID
+	DeviceAddress, PayloadAddress netip.AddrPort
+	Quote                         []byte
+}
+
+type datagramMark struct{ Incarnation, Counter uint64 }
+
+// ListDatagrams returns a class's datagrams, oldest first and read-only.
+func (q *Queue) ListDatagrams(class Class) []Datagram { return q.datagrams[class] }
+
+// ListDatagramBacklog returns the classes that have datagrams, in a fixed order.
+func (q *Queue) ListDatagramBacklog() []DatagramBacklog {
+	var backlog []DatagramBacklog
+	for _, class := range q.listDatagramClasses() {
+		backlog = append(backlog, DatagramBacklog{class.Customer, class.Priority, uint64(q.datagramBytes[class])})
+	}
+	return backlog
+}
+
+func (q *Queue) listDatagramClasses() []Class {
+	return slices.SortedFunc(maps.Keys(q.datagrams), func(a, b Class) int {
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Customer, b.Customer))
+	})
+}
+
+func (q *Queue) chargeDatagram(class Class, datagram *Datagram, sign int) {
+	usage, byteCount := q.GetCustomerUsage(class.Customer), int64(sign*datagram.Length)
+	usage.DatagramCount += sign
+	usage.OutboundBytes += byteCount
+	usage.AddPending(class.Priority, byteCount)
+	q.datagramBytes[class] += byteCount
+}
+
+func (q *Queue) setDatagrams(class Class, datagrams []Datagram) {
+	if len(datagrams) == 0 {
+		delete(q.datagrams, class)
+	} else {
+		q.datagrams[class] = datagrams
+	}
+}
+
+// advanceMark reports whether counter is new for an edge process.
+func (q *Queue) advanceMark(incarnation, counter uint64) bool {
+	index := slices.IndexFunc(q.datagramMarks, func(mark datagramMark) bool { return mark.Incarnation == incarnation })
+	if index >= 0 {
+		if counter <= q.datagramMarks[index].Counter {
+			return false
+		}
+		q.datagramMarks = slices.Delete(q.datagramMarks, index, index+1)
+	}
+	q.datagramMarks = append(q.datagramMarks, datagramMark{incarnation, counter})
+	q.datagramMarks = q.datagramMarks[max(0, len(q.datagramMarks)-maxDatagramMarks):]
+	return true
+}
+
+func (t *transaction) saveDatagram(command *SaveDatagram) {
+	if t.payloadBytes == 0 || !t.queue.advanceMark(command.Incarnation, command.Counter) {
+		return
+	}
+	datagram := command.Datagram
+	datagram.Index, datagram.Length, t.isPayloadKept = t.index, int(t.payloadBytes), true
+	t.queue.datagrams[command.Class] = append(t.queue.datagrams[command.Class], datagram)
+	t.queue.chargeDatagram(command.Class, &datagram, +1)
+}
+
+func (t *transaction) removeDatagram(class Class, datagram *Datagram) {
+	t.queue.chargeDatagram(class, datagram, -1)
+	t.result.ReleasedPayloads = append(t.result.ReleasedPayloads, datagram.Index)
+	if isDue(anchorDeadline(datagram.Deadline, t.now), t.now) {
+		t.result.ExpiredDatagrams = append(t.result.ExpiredDatagrams, *datagram)
+		t.addEvent(Event{
+			Kind: EventDatagramExpired, Customer: class.Customer, Engineer: datagram.Engineer, IsDatagram: true,
+			Stream: fleet.StreamID{Spacecraft: t.queue.spacecraft}, Reason: reasonLifetime,
+			DeviceAddress: datagram.DeviceAddress, PayloadAddress: datagram.PayloadAddress,
+		})
+	} else {
+		t.result.TakenDatagrams = append(t.result.TakenDatagrams, datagram.Index)
+	}
+}
+
+func (t *transaction) takeDatagrams(command *TakeDatagrams) {
+	datagrams := t.queue.datagrams[command.Class]
+	for len(datagrams) > 0 && datagrams[0].Index <= command.LastIndex {
+		t.removeDatagram(command.Class, &datagrams[0])
+		datagrams = datagrams[1:]
+	}
+	t.queue.setDatagrams(command.Class, datagrams)
+}
+
+func (t *transaction) expireDatagrams() {
+	for _, class := range t.queue.listDatagramClasses() {
+		var remaining []Datagram // a new array, because snapshots share the old one
+		for _, datagram := range t.queue.datagrams[class] {
+			if datagram.Deadline = anchorDeadline(datagram.Deadline, t.now); isDue(datagram.Deadline, t.now) {
+				t.removeDatagram(class, &datagram)
+			} else {
+				remaining = append(remaining, datagram)
+			}
+		}
+		t.queue.setDatagrams(class, remaining)
+	}
+}

@@ -1,0 +1,41 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+
+	"passvpn/internal/fleet"
+)
+
+func (t *transaction) claimDevice(claim *ClaimDevice) {
+	owner := t.devices[claim.Device]
+	t.result.PreviousOwner = owner
+	isRepeat := owner.Gateway == claim.Gateway && owner.Epoch == claim.ExpectedEpoch+1
+	if claim.ExpectedEpoch != 0 && claim.ExpectedEpoch != owner.Epoch && !isRepeat {
+		t.result.Failure, t.result.Owner = FailureFenced, owner
+		return
+	}
+	if owner.Gateway != claim.Gateway {
+		owner.Epoch++
+	}
+	owner.Device, owner.Gateway = claim.Device, claim.Gateway
+	if claim.Endpoint.IsValid() {
+		owner.Endpoint = claim.Endpoint
+	}
+	t.devices[claim.Device], t.result.Owner = owner, owner
+}
+
+// GetDeviceOwner returns a device's owner, or the zero value.
+func (m *Machine) GetDeviceOwner(device fleet.DeviceID) DeviceOwner { return m.devices[device] }
+
+// ListDevices returns the devices that a gateway owns, in order.
+func (m *Machine) ListDevices(gateway string) []DeviceOwner {
+	var owners []DeviceOwner
+	for _, owner := range m.devices {
+		if owner.Gateway == gateway {
+			owners = append(owners, owner)
+		}
+	}
+	slices.SortFunc(owners, func(a, b DeviceOwner) int { return cmp.Compare(a.Device, b.Device) })
+	return owners
+}

@@ -1,0 +1,172 @@
+package custody
+
+import (
+	"strconv"
+
+	"passvpn/internal/fleet"
+)
+
+// This file applies the commands of the local end: the edge and the API.
+
+func (t *transaction) openStream(open *Open, ownerEpoch uint64) {
+	if existing := t.queue.GetStreamByKey(open.Engineer, open.Key); existing != nil {
+		t.result.Stream = existing
+		if existing.Spec.PayloadAddress != open.Spec.PayloadAddress {
+			t.result.Failure = FailureConflict
+		}
+		return
+	}
+	dependency := t.queue.streams[open.Dependency]
+	if open.Dependency != 0 && (dependency == nil || dependency.Spec.Customer != open.Spec.Customer) {
+		t.result.Failure = FailureNotFound
+		return
+	}
+	number := (t.queue.lastSequence + 1) << 1
+	if t.isOnBoard {
+		number = open.BootID<<bootNumberShift + number | 1
+	}
+	stream := t.createStream(number, open)
+	t.updateStream(stream, func() {
+		stream.OwnerEpoch = ownerEpoch
+		stream.Spec.ConnectDeadline = t.now.Add(open.Spec.Lifetime)
+		if dependency != nil {
+			dependency.HasDependents = true
+			t.resolveDependency(stream, dependency)
+		}
+	})
+	t.result.Stream = stream
+}
+
+// bootNumberShift leaves 40 bits of the boot ID in the number of a stream opened on board.
+const bootNumberShift = 24
+
+func (t *transaction) createStream(number uint64, open *Open) *Stream {
+	t.queue.lastSequence++
+	stream := &Stream{
+		ID: fleet.StreamID{Spacecraft: t.queue.spacecraft, Number: number}, Sequence: t.queue.lastSequence,
+		Spec: open.Spec, Engineer: open.Engineer, Device: open.Device, Key: open.Key, Label: open.Label,
+		Dependency: open.Dependency, Connection: open.Connection, IsEstablished: open.Connection != nil,
+		State: StateQueued, OpenedAt: t.now, ActiveAt: t.now,
+	}
+	t.insertStream(stream)
+	return stream
+}
+
+// IsWriteCut reports whether the local sender's further bytes would be refused.
+// On board, output that the ground has stopped is discarded for as long as the
+// payload has input to read, since a payload that cannot write may stop reading.
+func (m *Machine) IsWriteCut(stream *Stream) bool {
+	if stream.Out.Cut != "" {
+		return true
+	}
+	isStopped := stream.Out.Stop != StopNone && stream.Out.Stop != StopComplete
+	return isStopped && (!m.isOnBoard || stream.In.Stop != StopNone) || stream.Out.End == EndReset
+}
+
+func (t *transaction) appendBytes(stream *Stream, command *Append) {
+	out := &stream.Out
+	if out.End != EndNone || t.IsWriteCut(stream) {
+		return
+	}
+	t.savePayload(stream, &out.Buffer, command.Offset)
+	if command.IsFIN && command.Offset+t.payloadBytes == out.Saved {
+		out.End = EndFIN
+	}
+}
+
+func (t *transaction) savePayload(stream *Stream, buffer *Buffer, offset uint64) {
+	stream.ActiveAt = t.now
+	t.isPayloadKept = buffer.appendExtent(Extent{
+		Index: t.index, Offset: offset, End: offset + t.payloadBytes, Deadline: t.now.Add(stream.Spec.Lifetime),
+	})
+}
+
+func (t *transaction) attachEdge(stream *Stream, command *Attach, ownerEpoch uint64) {
+	stream.OwnerEpoch = max(stream.OwnerEpoch, ownerEpoch)
+	switch {
+	case command.Connection == nil:
+	case stream.IsDetached || stream.In.IsCut:
+		t.result.Failure = FailureCut
+	case command.IsEstablished || !stream.IsEstablished:
+		stream.Connection, stream.IsEstablished = command.Connection, command.IsEstablished
+	}
+}
+
+func (t *transaction) markDelivered(stream *Stream, command MarkDelivered) {
+	in := &stream.In
+	if in.Stop != StopNone {
+		return
+	}
+	in.Delivered = max(in.Delivered, min(command.Offset, in.Saved))
+	if command.IsComplete && in.End == EndFIN && in.Delivered == in.Saved {
+		in.Stop = StopComplete
+	}
+}
+
+func (t *transaction) detachEdge(stream *Stream, command Detach) {
+	in := &stream.In
+	t.markDelivered(stream, MarkDelivered{Offset: command.Delivered, IsComplete: command.Stop == StopComplete})
+	if stream.IsDetached {
+		return
+	}
+	stream.IsDetached, stream.Connection = true, nil
+	if stream.Out.End == EndNone && (t.isOnBoard || stream.Out.IsSending()) {
+		stream.Out.End = EndReset
+	}
+	switch {
+	case in.Stop != StopNone:
+	case t.isOnBoard:
+		in.Stop = command.Stop
+		if in.Stop == StopNone || in.Stop == StopComplete {
+			in.Stop = StopReset
+		}
+		in.InDoubtBytes = max(min(command.Sent, in.Saved), in.Delivered) - in.Delivered
+	default:
+		in.IsAbandoned = command.Stop == StopReset && !stream.ID.IsFromSpace()
+	}
+}
+
+func (t *transaction) setPriority(stream *Stream, priority fleet.Priority) {
+	if stream.State.IsOutcome() {
+		t.result.Failure = FailureConflict
+		return
+	}
+	stream.Spec.Priority = priority
+}
+
+// retryStream moves the bytes of a failed stream, with their deadlines, to a new one.
+func (t *transaction) retryStream(failed *Stream) {
+	open := &Open{
+		Spec: failed.Spec, Engineer: failed.Engineer, Device: failed.Device, Label: failed.Label,
+		Key: "\x00retry-" + strconv.FormatUint(failed.ID.Number, 16),
+	}
+	if existing := t.queue.GetStreamByKey(open.Engineer, open.Key); existing != nil {
+		t.result.Stream = existing
+		return
+	}
+	buffer := failed.Out.Buffer
+	if failed.State != StateFailed || failed.ID.IsFromSpace() || buffer.Start != 0 || buffer.End != EndFIN {
+		t.result.Failure = FailureConflict
+		return
+	}
+	t.updateStream(failed, func() { failed.Out.Extents, failed.Out.Start = nil, buffer.Saved })
+	t.openStream(open, 0)
+	stream := t.result.Stream
+	t.updateStream(stream, func() { stream.Out.Buffer = buffer })
+}
+
+func (t *transaction) resolveDependents(dependency *Stream) {
+	for _, stream := range t.queue.ListStreams(func(other *Stream) bool { return other.Dependency == dependency.ID.Number }) {
+		t.updateStream(stream, func() { t.resolveDependency(stream, dependency) })
+	}
+}
+
+// resolveDependency requires a complete upload: the prefix of an aborted one counts as delivered too.
+func (t *transaction) resolveDependency(stream, dependency *Stream) {
+	switch {
+	case dependency.State == StateDelivered && dependency.Out.End != EndReset:
+		stream.Dependency = 0
+	case dependency.State.IsOutcome():
+		t.cutOutbound(stream, StateFailed, "dependency_not_delivered")
+	}
+}

@@ -1,0 +1,95 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"passvpn/internal/fleet"
+)
+
+const (
+	// A repeat is counted in an event that is at most this old and among the customer's latest.
+	repeatWindow     = 10 * time.Second
+	repeatEventCount = 64
+)
+
+type eventLog struct {
+	ByCustomer   map[fleet.CustomerID][]Event
+	Count        int
+	LastSequence uint64
+}
+
+// BuildEvent returns an event about the stream, with the offsets of the direction that kind concerns.
+func (s *Stream) BuildEvent(kind EventKind) Event {
+	event := Event{
+		Kind: kind, Customer: s.Spec.Customer, Engineer: s.Engineer, Stream: s.ID, Reason: s.Reason,
+		DeviceAddress: s.Spec.DeviceAddress, PayloadAddress: s.Spec.PayloadAddress,
+		SavedBytes: s.Out.Saved, DeliveredBytes: s.Out.Delivered, InDoubtBytes: s.BuildInfo().InDoubtBytes,
+	}
+	if kind != EventRefused && s.ID.IsFromSpace() != (kind == EventReplyExpired) {
+		event.SavedBytes, event.DeliveredBytes, event.InDoubtBytes = max(s.In.Saved, s.In.PeerSaved), s.In.Delivered, 0
+	}
+	return event
+}
+
+// MergeEvent counts event in a recent equal one of events, or else appends it.
+// Only refusals and datagram expiries are merged.
+func MergeEvent(events []Event, event Event) []Event {
+	event.Count = max(event.Count, 1)
+	if event.Kind != EventRefused && event.Kind != EventDatagramExpired {
+		return append(events, event)
+	}
+	for index := len(events) - 1; index >= max(0, len(events)-repeatEventCount); index-- {
+		recent := &events[index]
+		if recent.Kind == event.Kind && recent.Engineer == event.Engineer && recent.Stream == event.Stream &&
+			recent.PayloadAddress == event.PayloadAddress && recent.Reason == event.Reason &&
+			recent.IsDatagram == event.IsDatagram && event.Time.Sub(recent.Time).Abs() < repeatWindow {
+			recent.Count += event.Count
+			recent.SavedBytes, recent.DeliveredBytes, recent.RetryAt = event.SavedBytes, event.DeliveredBytes, event.RetryAt
+			return events
+		}
+	}
+	return append(events, event)
+}
+
+func (t *transaction) addEvent(event Event) {
+	if t.isOnBoard {
+		return
+	}
+	log := &t.events
+	log.LastSequence++
+	event.Shard, event.Sequence, event.Time = t.shard, log.LastSequence, cmp.Or(event.Time, t.now)
+	events := MergeEvent(log.ByCustomer[event.Customer], event)
+	for len(events) > 1 && t.now.Sub(events[0].Time) > retention {
+		events = events[1:]
+	}
+	log.Count += len(events) - len(log.ByCustomer[event.Customer])
+	log.ByCustomer[event.Customer] = events
+	if log.Count > MaxHistoryCount {
+		customer := findLargestCustomer(log.ByCustomer, func(events []Event) int { return len(events) })
+		log.ByCustomer[customer] = log.ByCustomer[customer][1:]
+		log.Count--
+	}
+}
+
+// ListEvents returns up to limit events with a sequence above after, in order.
+// Customer 0 and engineer 0 match all.
+func (m *Machine) ListEvents(customer fleet.CustomerID, engineer fleet.EngineerID, after uint64, limit int) []Event {
+	var selected []Event
+	for owner, events := range m.events.ByCustomer {
+		if customer != 0 && owner != customer {
+			continue
+		}
+		countBefore := len(selected)
+		start := sort.Search(len(events), func(index int) bool { return events[index].Sequence > after })
+		for index := start; index < len(events) && len(selected)-countBefore < limit; index++ {
+			if engineer == 0 || events[index].Engineer == engineer {
+				selected = append(selected, events[index])
+			}
+		}
+	}
+	slices.SortFunc(selected, func(a, b Event) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return selected[:min(limit, len(selected))]
+}

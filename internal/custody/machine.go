@@ -1,0 +1,178 @@
+// Package custody is the replicated state of a shard: the streams and datagrams
+// held for its spacecraft, their outcomes, and the owners of devices.
+//
+// It is a deterministic state machine without I/O, the same on the ground and
+// on board. It holds no payload bytes, only the log indexes that do. Invariants:
+//
+//   - Bytes are named by stream and offset, so a repeated command adds nothing.
+//   - The ground frees uplink bytes once they are delivered; a spacecraft frees
+//     downlink bytes once the ground has them durably.
+//   - Nothing at or above a stream's send limit has been transmitted, so an
+//     outcome that excludes those bytes is true.
+//   - A stream reaches exactly one outcome, and produces one event for it.
+package custody
+
+import "passvpn/internal/fleet"
+
+// Machine is one replica of a shard. It is not safe for concurrent use.
+type Machine struct {
+	shard     fleet.GroupID
+	isOnBoard bool
+	queues    map[fleet.SpacecraftID]*Queue
+	devices   map[fleet.DeviceID]DeviceOwner
+	events    eventLog
+
+	// Derived from queues.
+	connections map[fleet.DeviceID]map[fleet.StreamID]*Stream
+	history     history
+}
+
+// NewMachine returns the initial state of a shard.
+func NewMachine(shard fleet.GroupID, isOnBoard bool) *Machine {
+	return &Machine{
+		shard: shard, isOnBoard: isOnBoard,
+		queues:      map[fleet.SpacecraftID]*Queue{},
+		devices:     map[fleet.DeviceID]DeviceOwner{},
+		events:      eventLog{ByCustomer: map[fleet.CustomerID][]Event{}},
+		connections: map[fleet.DeviceID]map[fleet.StreamID]*Stream{},
+		history:     newHistory(),
+	}
+}
+
+// transaction is the application of one command.
+type transaction struct {
+	*Machine
+	queue         *Queue
+	now           fleet.Time
+	index         uint64
+	payloadBytes  uint64
+	isPayloadKept bool
+	result        *Result
+}
+
+// Apply executes the command of log entry index, whose payload has payloadBytes bytes.
+func (m *Machine) Apply(index uint64, command *Command, payloadBytes int) *Result {
+	t := transaction{
+		Machine: m, queue: m.GetQueue(command.Stream.Spacecraft),
+		now: command.Now, index: index, payloadBytes: uint64(payloadBytes), result: &Result{},
+	}
+	switch {
+	case command.Stream.Number != 0:
+		t.applyToStream(command)
+	case command.Open != nil:
+		t.openStream(command.Open, command.OwnerEpoch)
+	case command.SaveReports != nil:
+		for _, report := range command.SaveReports.Reports {
+			t.applyReport(&report, command.SaveReports.Peer)
+		}
+	case command.SaveDatagram != nil:
+		t.saveDatagram(command.SaveDatagram)
+	case command.TakeDatagrams != nil:
+		t.takeDatagrams(command.TakeDatagrams)
+	case command.SetEstimates != nil:
+		t.setEstimates(command.SetEstimates)
+	case command.Expire:
+		t.expireQueue()
+	case command.AddEvent != nil:
+		t.addEvent(*command.AddEvent)
+	case command.ClaimDevice != nil:
+		t.claimDevice(command.ClaimDevice)
+	}
+	t.trimHistory()
+	if payloadBytes > 0 && !t.isPayloadKept {
+		t.result.ReleasedPayloads = append(t.result.ReleasedPayloads, index)
+	}
+	return t.result
+}
+
+func (t *transaction) applyToStream(command *Command) {
+	stream := t.queue.streams[command.Stream.Number]
+	if stream == nil {
+		t.result.Failure = FailureNotFound
+		return
+	}
+	t.result.Stream = stream
+	isFromEdge := command.Append != nil || command.Attach != nil || command.MarkDelivered != nil || command.Detach != nil
+	switch {
+	case isFromEdge && stream.IsFenced(command.OwnerEpoch):
+		t.result.Failure = FailureFenced
+	case command.Append != nil:
+		t.updateStream(stream, func() { t.appendBytes(stream, command.Append) })
+	case command.Attach != nil:
+		t.updateStream(stream, func() { t.attachEdge(stream, command.Attach, command.OwnerEpoch) })
+	case command.MarkDelivered != nil:
+		t.updateStream(stream, func() { t.markDelivered(stream, *command.MarkDelivered) })
+	case command.Detach != nil:
+		t.updateStream(stream, func() { t.detachEdge(stream, *command.Detach) })
+	case command.Release != nil:
+		t.releaseStream(stream, command.Release)
+	case command.Receive != nil:
+		t.updateStream(stream, func() { t.receiveBytes(stream, command.Receive) })
+	case command.SetPriority != nil:
+		t.updateStream(stream, func() { t.setPriority(stream, *command.SetPriority) })
+	case command.Cancel:
+		t.updateStream(stream, func() { t.cutStream(stream, StateCancelled, "") })
+	case command.Retry:
+		t.retryStream(stream)
+	}
+}
+
+// updateStream is the only way to modify a stream: it runs modify, draws the
+// consequences, and keeps the derived indexes in step.
+func (t *transaction) updateStream(stream *Stream, modify func()) {
+	hadOutcome, orderBefore := stream.State.IsOutcome(), t.buildOrderKey(stream)
+	t.indexStream(stream, -1)
+	modify()
+	t.settleStream(stream)
+	t.indexStream(stream, +1)
+	t.result.Changed = append(t.result.Changed, stream.ID.Number)
+	t.updateOrder(orderBefore, t.buildOrderKey(stream))
+	if stream.HasDependents && !hadOutcome && stream.State.IsOutcome() {
+		t.resolveDependents(stream)
+	}
+}
+
+// indexStream adds a stream to the derived indexes (sign +1) or removes it (sign -1).
+func (m *Machine) indexStream(stream *Stream, sign int) {
+	if stream.isFinished() {
+		m.history.update(stream, sign)
+		return
+	}
+	m.GetQueue(stream.ID.Spacecraft).chargeStream(stream, sign)
+	switch {
+	case !stream.hasConnection():
+	case sign < 0:
+		delete(m.connections[stream.Device], stream.ID)
+	case m.connections[stream.Device] == nil:
+		m.connections[stream.Device] = map[fleet.StreamID]*Stream{stream.ID: stream}
+	default:
+		m.connections[stream.Device][stream.ID] = stream
+	}
+}
+
+func (m *Machine) insertStream(stream *Stream) {
+	queue := m.GetQueue(stream.ID.Spacecraft)
+	queue.streams[stream.ID.Number] = stream
+	if stream.Key != "" {
+		queue.streamsByKey[streamKey{stream.Engineer, stream.Key}] = stream
+	}
+	if key := m.buildOrderKey(stream); key.number != 0 {
+		queue.connectOrder.ReplaceOrInsert(key)
+	}
+	m.indexStream(stream, +1)
+}
+
+func (m *Machine) deleteStream(stream *Stream) {
+	queue := m.GetQueue(stream.ID.Spacecraft)
+	m.indexStream(stream, -1)
+	delete(queue.streams, stream.ID.Number)
+	delete(queue.streamsByKey, streamKey{stream.Engineer, stream.Key})
+}
+
+// GetStream returns a stream, or nil.
+func (m *Machine) GetStream(id fleet.StreamID) *Stream {
+	if queue := m.queues[id.Spacecraft]; queue != nil {
+		return queue.streams[id.Number]
+	}
+	return nil
+}

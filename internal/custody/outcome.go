@@ -1,0 +1,155 @@
+package custody
+
+// abandonedReplyBytes is how much of a reply is collected after the client's
+// RST. A longer reply is a download that the client stopped.
+const abandonedReplyBytes = 1 << 20
+
+const reasonLifetime = "lifetime_exceeded"
+
+var stopReasons = [StopCount]string{
+	StopCut:         reasonLifetime,
+	StopRefused:     "connection_refused",
+	StopReset:       "connection_reset",
+	StopUnreachable: "payload_unreachable",
+	StopStateLost:   "spacecraft_state_lost",
+	StopForbidden:   "forbidden",
+}
+
+// cutOutbound stops sending, and asks the peer how far it got.
+func (t *transaction) cutOutbound(stream *Stream, outcome State, reason string) {
+	if !stream.Out.IsSending() {
+		return
+	}
+	stream.Out.Cut = outcome
+	if !stream.State.IsOutcome() {
+		stream.Reason = reason
+	}
+}
+
+// cutInbound stops delivering, unless delivery has ended.
+func (t *transaction) cutInbound(stream *Stream) {
+	if stream.In.Stop == StopNone {
+		stream.In.IsCut = true
+	}
+}
+
+func (t *transaction) cutStream(stream *Stream, outcome State, reason string) {
+	t.cutOutbound(stream, outcome, reason)
+	t.cutInbound(stream)
+	stream.Out.releaseAll(t.result)
+	if stream.ID.IsFromSpace() {
+		t.setState(stream, outcome, reason)
+	}
+}
+
+// settleStream draws the consequences of a change to a stream.
+func (t *transaction) settleStream(stream *Stream) {
+	in, out := &stream.In, &stream.Out
+	if in.IsReceiving() && in.Saved >= in.PeerSaved {
+		in.End = in.PeerEnd
+	}
+	if t.isOnBoard {
+		t.settleOnBoard(stream)
+	} else {
+		t.settleOnGround(stream)
+	}
+	in.releaseBelow(in.Delivered, t.result)
+	if in.IsCut || in.Stop != StopNone {
+		in.releaseAll(t.result)
+	}
+	out.releaseBelow(out.Delivered, t.result)
+	if out.Stop == StopComplete || stream.State == StateExpired {
+		out.releaseAll(t.result)
+	}
+}
+
+func (t *transaction) settleOnBoard(stream *Stream) {
+	// With an established connection, only the edge knows how far delivery got.
+	if stream.In.IsCut && !stream.IsEstablished {
+		t.detachEdge(stream, Detach{Stop: StopCut})
+	}
+	stream.Out.releaseBelow(stream.Out.Durable, t.result)
+	if !stream.Out.IsSending() {
+		stream.Out.releaseAll(t.result)
+	}
+}
+
+func (t *transaction) settleOnGround(stream *Stream) {
+	in, out := &stream.In, &stream.Out
+	if in.IsAbandoned && max(in.Saved, in.PeerSaved)-in.Delivered > abandonedReplyBytes {
+		t.cutInbound(stream)
+	}
+	if in.IsCut {
+		in.Stop, in.End = StopCut, EndReset
+	}
+	if stream.ID.IsFromSpace() {
+		t.settleDownlinkState(stream)
+		return
+	}
+	if out.End == EndReset && out.Saved == 0 && !stream.IsPeerKnown {
+		t.cutOutbound(stream, StateCancelled, "")
+	}
+	if out.Cut != "" && !stream.IsReleased {
+		stream.IsLinkDone = true
+		in.endEarly()
+	}
+	t.settleUplinkState(stream)
+}
+
+func (t *transaction) settleUplinkState(stream *Stream) {
+	out := &stream.Out
+	wasConnected := out.Delivered > 0 || stream.In.PeerSaved > 0 || out.Stop == StopComplete
+	switch {
+	case out.End != EndNone && out.Delivered == out.Saved && wasConnected:
+		t.setState(stream, StateDelivered, "")
+	case out.Stop == StopStateLost:
+		t.setState(stream, StateFailed, stopReasons[out.Stop])
+	case out.Cut != "" && (out.Stop != StopNone || out.Delivered == out.SendLimit):
+		t.setState(stream, out.Cut, stream.Reason)
+	case out.Cut != "":
+		t.setState(stream, StateUnconfirmed, stream.Reason)
+	case out.Stop == StopCut && out.End == EndReset && out.Saved == 0:
+		t.setState(stream, StateCancelled, "")
+	case out.Stop == StopCut:
+		t.setState(stream, StateExpired, stopReasons[out.Stop])
+	case out.Stop != StopNone:
+		t.setState(stream, StateFailed, stopReasons[out.Stop])
+	case stream.IsReleased:
+		t.setState(stream, StateActive, "")
+	}
+}
+
+func (t *transaction) settleDownlinkState(stream *Stream) {
+	switch in := &stream.In; {
+	case in.End == EndNone || in.Delivered < in.Saved:
+		t.setState(stream, StateActive, "")
+	case in.End == EndFIN:
+		t.setState(stream, StateDelivered, "")
+	default:
+		t.setState(stream, StateFailed, stopReasons[StopReset])
+	}
+}
+
+// setState changes the state, unless it is already an outcome, and reports it.
+func (t *transaction) setState(stream *Stream, state State, reason string) {
+	if stream.State.IsOutcome() || stream.State == state {
+		return
+	}
+	stream.State, stream.Reason = state, reason
+	if state.IsOutcome() {
+		stream.EndedAt = t.now
+	}
+	if state != StateActive {
+		t.addEvent(stream.BuildEvent(EventKind(state)))
+	}
+}
+
+// reportDownlinkExpiry tells the engineer that bytes from the payload were discarded.
+func (t *transaction) reportDownlinkExpiry(stream *Stream) {
+	if stream.ID.IsFromSpace() {
+		t.cutOutbound(stream, StateExpired, reasonLifetime)
+		t.setState(stream, StateExpired, reasonLifetime)
+	} else {
+		t.addEvent(stream.BuildEvent(EventReplyExpired))
+	}
+}

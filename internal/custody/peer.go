@@ -1,0 +1,146 @@
+package custody
+
+import "passvpn/internal/fleet"
+
+// This file synchronizes a stream with the other side of the link.
+
+// mayOpen reports whether the peer may still be asked to create the stream. If
+// an earlier boot of the spacecraft could have received bytes, sending them
+// again could run a command twice.
+func (m *Machine) mayOpen(stream *Stream, peer PeerBoot) bool {
+	return !stream.IsPeerKnown && (m.isOnBoard || stream.Out.SendLimit == 0 ||
+		stream.ReleaseBoot == peer.ID || stream.ReleasedAt > peer.StartedBefore)
+}
+
+// isClosed reports, on the ground, whether the spacecraft has nothing more to say or do.
+func (s *Stream) isClosed() bool { return s.Out.Stop != StopNone && !s.In.IsReceiving() }
+
+// NeedsLink reports whether the link has to serve the stream.
+func (s *Stream) NeedsLink() bool { return !s.IsLinkDone && s.Dependency == 0 }
+
+// BuildLinkStream returns the link's view of a stream that needs it.
+func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
+	in, out := &stream.In, &stream.Out
+	view := LinkStream{
+		Customer: stream.Spec.Customer, Priority: stream.Spec.Priority, Sequence: stream.Sequence,
+		IsReleased: stream.IsReleased, IsPaused: out.IsPaused, IsReceiving: in.IsReceiving(),
+		SendStart: out.Durable, SendLimit: out.SendLimit, SendEnd: out.Saved,
+		Report: Report{
+			Number: stream.ID.Number, After: m.findPredecessor(stream),
+			Saved: out.Saved, End: out.End, IsCut: out.Cut != "",
+			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.Saved > 0),
+			Durable:     in.Saved, Delivered: in.Delivered, Stop: in.Stop, InDoubtBytes: in.InDoubtBytes,
+			IsClosed: !m.isOnBoard && stream.isClosed(),
+		},
+	}
+	if !m.isOnBoard {
+		// The spacecraft has no use for the client's progress, and uplink bytes are scarce.
+		view.Report.Delivered = in.Saved
+	}
+	if !out.IsSending() {
+		view.SendStart, view.SendEnd = out.SendLimit, out.SendLimit
+	}
+	if m.mayOpen(stream, peer) {
+		view.Report.Spec = &stream.Spec
+	}
+	return view
+}
+
+func (t *transaction) releaseStream(stream *Stream, command *Release) {
+	if !stream.IsReleased {
+		for _, earlier := range t.listUnreleasedPredecessors(stream) {
+			t.raiseSendLimit(earlier, OpeningBytes, command.BootID)
+		}
+	}
+	t.raiseSendLimit(stream, command.Limit, command.BootID)
+}
+
+func (t *transaction) raiseSendLimit(stream *Stream, limit, bootID uint64) {
+	// The leader's expiry timer may lag, and expired bytes must not be released.
+	t.updateStream(stream, func() { t.expireOutbound(stream) })
+	if !stream.NeedsLink() {
+		return
+	}
+	t.updateStream(stream, func() {
+		if !stream.IsReleased {
+			stream.IsReleased = true
+			stream.Spec.ConnectDeadline = max(stream.Spec.ConnectDeadline, stream.Out.getDeadline())
+		}
+		if stream.Out.SendLimit == 0 {
+			stream.ReleasedAt, stream.ReleaseBoot = t.now, bootID
+		}
+		if stream.Out.IsSending() {
+			stream.Out.SendLimit = max(stream.Out.SendLimit, min(limit, stream.Out.Saved))
+		}
+	})
+}
+
+func (t *transaction) receiveBytes(stream *Stream, command *Receive) {
+	if stream.In.IsReceiving() {
+		t.savePayload(stream, &stream.In.Buffer, command.Offset)
+	}
+}
+
+func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
+	stream := t.queue.streams[report.Number]
+	isOpenedByPeer := fleet.StreamID{Number: report.Number}.IsFromSpace() != t.isOnBoard
+	if stream == nil && report.Spec != nil && report.Number != 0 && isOpenedByPeer {
+		stream = t.createStream(report.Number, &Open{Spec: *report.Spec, Engineer: report.Engineer, Device: report.Device})
+	}
+	if stream != nil && t.isOnBoard && report.IsClosed {
+		t.deleteStream(stream)
+		stream.In.releaseAll(t.result)
+		stream.Out.releaseAll(t.result)
+		t.result.Changed, stream = append(t.result.Changed, report.Number), nil
+	}
+	switch {
+	case stream == nil || stream.IsLinkDone:
+		if !report.IsUnknown {
+			t.result.Unknown = append(t.result.Unknown, report.Number)
+		}
+	case !stream.IsReleased && !isOpenedByPeer:
+	case !report.IsUnknown:
+		t.updateStream(stream, func() { t.mergeReport(stream, &report.Report) })
+	case !t.isOnBoard && !t.mayOpen(stream, peer):
+		t.updateStream(stream, func() {
+			t.failLostStream(stream)
+			stream.IsLinkDone = true
+		})
+	}
+}
+
+func (t *transaction) mergeReport(stream *Stream, report *Report) {
+	in, out := &stream.In, &stream.Out
+	stream.IsPeerKnown, stream.IsReleased, stream.ConnectAfter = true, true, report.After
+	// Reports show committed state, so a contradiction means that the spacecraft runs from an old disk.
+	if report.Durable < out.Durable || report.Durable > out.SendLimit || report.Stop >= StopCount ||
+		report.Stop == StopStateLost || t.isOnBoard && report.IsConnected && !stream.IsEstablished {
+		t.failLostStream(stream)
+		return
+	}
+	if out.Stop == StopNone {
+		out.Durable, out.IsPaused, out.Stop = report.Durable, report.IsPaused, report.Stop
+		out.Delivered = max(out.Delivered, min(report.Delivered, report.Durable))
+		out.InDoubtBytes = min(report.InDoubtBytes, out.SendLimit-out.Delivered)
+	}
+	in.PeerSaved, in.PeerEnd = max(in.PeerSaved, report.Saved), min(report.End, EndReset)
+	switch {
+	case !report.IsCut:
+	case t.isOnBoard:
+		t.cutInbound(stream)
+	case in.IsReceiving() && (in.Saved < in.PeerSaved || in.PeerEnd != EndFIN):
+		in.endEarly()
+		t.reportDownlinkExpiry(stream)
+	}
+}
+
+// failLostStream ends a stream whose record on board is missing or out of date.
+func (t *transaction) failLostStream(stream *Stream) {
+	if out := &stream.Out; out.Stop == StopNone {
+		out.Stop, out.InDoubtBytes = StopStateLost, out.SendLimit-out.Delivered
+	}
+	if t.isOnBoard {
+		stream.In.IsCut, stream.In.Stop = true, StopStateLost
+	}
+	stream.In.endEarly()
+}

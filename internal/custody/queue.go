@@ -1,0 +1,115 @@
+package custody
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/google/btree"
+
+	"passvpn/internal/custody/admission"
+	"passvpn/internal/fleet"
+)
+
+const treeDegree = 16
+
+// Queue holds one spacecraft's streams and datagrams. Only Machine modifies it.
+type Queue struct {
+	spacecraft    fleet.SpacecraftID
+	lastSequence  uint64
+	streams       map[uint64]*Stream
+	datagrams     map[Class][]Datagram
+	datagramMarks []datagramMark
+
+	// Derived from streams and datagrams.
+	streamsByKey  map[streamKey]*Stream
+	connectOrder  *btree.BTreeG[orderKey]
+	usage         map[fleet.CustomerID]*admission.Usage
+	datagramBytes map[Class]int64
+}
+
+type streamKey struct {
+	engineer fleet.EngineerID
+	key      string
+}
+
+// GetQueue returns a spacecraft's queue, which may be empty.
+func (m *Machine) GetQueue(spacecraft fleet.SpacecraftID) *Queue {
+	if m.queues[spacecraft] == nil {
+		m.queues[spacecraft] = &Queue{
+			spacecraft:    spacecraft,
+			streams:       map[uint64]*Stream{},
+			datagrams:     map[Class][]Datagram{},
+			streamsByKey:  map[streamKey]*Stream{},
+			connectOrder:  btree.NewG(treeDegree, orderKey.isBefore),
+			usage:         map[fleet.CustomerID]*admission.Usage{},
+			datagramBytes: map[Class]int64{},
+		}
+	}
+	return m.queues[spacecraft]
+}
+
+// ListSpacecraft returns the spacecraft that have ever had traffic, in order.
+func (m *Machine) ListSpacecraft() []fleet.SpacecraftID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.queues)), func(id fleet.SpacecraftID) bool {
+		return m.queues[id].lastSequence == 0 && len(m.queues[id].datagramMarks) == 0
+	})
+}
+
+// GetStream returns a stream, or nil.
+func (q *Queue) GetStream(number uint64) *Stream { return q.streams[number] }
+
+// GetStreamByKey returns the stream that an engineer opened with key, or nil.
+func (q *Queue) GetStreamByKey(engineer fleet.EngineerID, key string) *Stream {
+	return q.streamsByKey[streamKey{engineer, key}]
+}
+
+// ListStreams returns the selected streams, oldest first.
+func (q *Queue) ListStreams(isSelected func(*Stream) bool) []*Stream {
+	return sortStreams(maps.Values(q.streams), isSelected)
+}
+
+// ListConnections returns the streams that have a connection to a device.
+// Spacecraft 0 means all. On board, every stream has device 0.
+func (m *Machine) ListConnections(spacecraft fleet.SpacecraftID, device fleet.DeviceID) []*Stream {
+	return sortStreams(maps.Values(m.connections[device]), func(stream *Stream) bool {
+		return spacecraft == 0 || stream.ID.Spacecraft == spacecraft
+	})
+}
+
+func sortStreams(streams iter.Seq[*Stream], isSelected func(*Stream) bool) []*Stream {
+	var selected []*Stream
+	for stream := range streams {
+		if isSelected(stream) {
+			selected = append(selected, stream)
+		}
+	}
+	slices.SortFunc(selected, compareStreams)
+	return selected
+}
+
+func compareStreams(a, b *Stream) int {
+	return cmp.Or(cmp.Compare(a.ID.Spacecraft, b.ID.Spacecraft), cmp.Compare(a.Sequence, b.Sequence))
+}
+
+// GetUsage returns what each customer holds in the queue, read-only.
+func (q *Queue) GetUsage() map[fleet.CustomerID]*admission.Usage { return q.usage }
+
+// GetCustomerUsage returns what one customer holds in the queue, read-only.
+func (q *Queue) GetCustomerUsage(customer fleet.CustomerID) *admission.Usage {
+	if q.usage[customer] == nil {
+		q.usage[customer] = &admission.Usage{}
+	}
+	return q.usage[customer]
+}
+
+func (q *Queue) chargeStream(stream *Stream, sign int) {
+	usage := q.GetCustomerUsage(stream.Spec.Customer)
+	usage.StreamCount += sign
+	usage.OutboundExtentCount += sign * len(stream.Out.Extents)
+	usage.InboundExtentCount += sign * len(stream.In.Extents)
+	usage.OutboundBytes += int64(sign) * int64(stream.Out.CountHeldBytes())
+	usage.InboundBytes += int64(sign) * int64(stream.In.CountHeldBytes())
+	usage.AddPending(stream.Spec.Priority, int64(sign)*int64(stream.Out.CountPendingBytes()))
+}

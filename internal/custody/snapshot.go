@@ -1,0 +1,75 @@
+package custody
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/wire"
+)
+
+type snapshot struct {
+	Queues  []queueSnapshot
+	Devices map[fleet.DeviceID]DeviceOwner
+	Events  eventLog
+}
+
+type queueSnapshot struct {
+	Spacecraft    fleet.SpacecraftID
+	LastSequence  uint64
+	Streams       []*Stream
+	Datagrams     map[Class][]Datagram
+	DatagramMarks []datagramMark `cbor:",omitempty"`
+}
+
+// Snapshot captures the state. The returned function encodes it, and may run on another goroutine.
+func (m *Machine) Snapshot() (encode func() []byte) {
+	state := snapshot{Devices: maps.Clone(m.devices), Events: m.events}
+	state.Events.ByCustomer = make(map[fleet.CustomerID][]Event, len(m.events.ByCustomer))
+	for customer, events := range m.events.ByCustomer {
+		state.Events.ByCustomer[customer] = slices.Clone(events)
+	}
+	for _, spacecraft := range m.ListSpacecraft() {
+		queue := m.queues[spacecraft]
+		streams := make([]*Stream, 0, len(queue.streams))
+		for _, stream := range queue.streams {
+			streams = append(streams, new(*stream))
+		}
+		state.Queues = append(state.Queues, queueSnapshot{
+			spacecraft, queue.lastSequence, streams, maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks),
+		})
+	}
+	return func() []byte {
+		for _, queue := range state.Queues {
+			slices.SortFunc(queue.Streams, compareStreams)
+		}
+		return wire.Encode(&state)
+	}
+}
+
+// RestoreMachine returns the state that an encoded snapshot holds.
+func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machine, error) {
+	machine := NewMachine(shard, isOnBoard)
+	var state snapshot
+	if _, err := wire.Decode(encoded, &state); err != nil {
+		return nil, fmt.Errorf("decode the snapshot of shard %d: %w", shard, err)
+	}
+	maps.Copy(machine.devices, state.Devices)
+	maps.Copy(machine.events.ByCustomer, state.Events.ByCustomer)
+	machine.events.Count, machine.events.LastSequence = state.Events.Count, state.Events.LastSequence
+	for _, saved := range state.Queues {
+		queue := machine.GetQueue(saved.Spacecraft)
+		queue.lastSequence, queue.datagramMarks = saved.LastSequence, saved.DatagramMarks
+		for _, stream := range saved.Streams {
+			machine.insertStream(stream)
+		}
+		for class, datagrams := range saved.Datagrams {
+			queue.setDatagrams(class, datagrams)
+			for index := range datagrams {
+				queue.chargeDatagram(class, &datagrams[index], +1)
+			}
+		}
+	}
+	return machine, nil
+}

@@ -1,0 +1,118 @@
+package custody
+
+import "passvpn/internal/fleet"
+
+// Stream is one side's record of a stream. Only Machine modifies it.
+type Stream struct {
+	ID       fleet.StreamID
+	Sequence uint64
+	Spec     Spec
+	Engineer fleet.EngineerID `cbor:",omitempty"`
+	Device   fleet.DeviceID   `cbor:",omitempty"`
+	Key      string           `cbor:",omitempty"`
+	Label    string           `cbor:",omitempty"`
+	// Dependency is the stream that must be delivered before this one is released.
+	Dependency    uint64 `cbor:",omitempty"`
+	HasDependents bool   `cbor:",omitempty"`
+
+	Connection                []byte `cbor:",omitempty"`
+	OwnerEpoch                uint64 `cbor:",omitempty"`
+	IsEstablished, IsDetached bool   `cbor:",omitempty"`
+
+	// State, Reason and EndedAt are kept on the ground only.
+	State                       State
+	Reason                      string     `cbor:",omitempty"`
+	OpenedAt, ActiveAt, EndedAt fleet.Time `cbor:",omitempty"`
+	// EstimatedPassEnd is the end of the pass in which delivery was last expected.
+	EstimatedPassEnd fleet.Time `cbor:",omitempty"`
+
+	Out Outbound
+	In  Inbound
+
+	IsReleased bool `cbor:",omitempty"`
+	// ReleasedAt and ReleaseBoot describe the first release that could carry a byte.
+	ReleasedAt  fleet.Time `cbor:",omitempty"`
+	ReleaseBoot uint64     `cbor:",omitempty"`
+	// IsPeerKnown says that the peer has reported on the stream.
+	IsPeerKnown bool `cbor:",omitempty"`
+	// IsLinkDone says that the peer has no record of the stream and never will.
+	IsLinkDone bool `cbor:",omitempty"`
+	// ConnectAfter is the peer's Report.After.
+	ConnectAfter uint64 `cbor:",omitempty"`
+}
+
+// Outbound is the direction from the local edge to the link.
+type Outbound struct {
+	Buffer
+	SendLimit uint64 `cbor:",omitempty"`
+	// Cut is the outcome that this side asked for, or empty.
+	Cut State `cbor:",omitempty"`
+	// The remaining fields come from the peer's report.
+	Durable, Delivered, InDoubtBytes uint64 `cbor:",omitempty"`
+	IsPaused                         bool   `cbor:",omitempty"`
+	Stop                             Stop   `cbor:",omitempty"`
+}
+
+// Inbound is the direction from the link to the local edge.
+type Inbound struct {
+	Buffer
+	PeerSaved               uint64 `cbor:",omitempty"`
+	PeerEnd                 End    `cbor:",omitempty"`
+	Delivered, InDoubtBytes uint64 `cbor:",omitempty"`
+	Stop                    Stop   `cbor:",omitempty"`
+	// IsCut says that the edge must hand over no more bytes.
+	IsCut bool `cbor:",omitempty"`
+	// IsAbandoned says that the client reset its connection.
+	IsAbandoned bool `cbor:",omitempty"`
+}
+
+// IsSending reports whether saved bytes are still meant to reach the peer.
+func (o *Outbound) IsSending() bool { return o.Cut == "" && o.Stop == StopNone }
+
+// CountPendingBytes returns the bytes that still need the link.
+func (o *Outbound) CountPendingBytes() uint64 {
+	if !o.IsSending() {
+		return 0
+	}
+	return o.Saved - o.Durable
+}
+
+// IsReceiving reports whether more bytes from the link would be saved.
+func (i *Inbound) IsReceiving() bool { return i.End == EndNone && i.Stop == StopNone && !i.IsCut }
+
+// endEarly ends the direction with a RST after the bytes saved so far, unless it has ended.
+func (i *Inbound) endEarly() {
+	if i.End == EndNone {
+		i.End = EndReset
+	}
+}
+
+// isFinished reports whether the record remains only as history.
+func (s *Stream) isFinished() bool {
+	return s.IsLinkDone && s.State.IsOutcome() && !s.hasConnection() &&
+		s.Out.CountHeldBytes() == 0 && s.In.CountHeldBytes() == 0
+}
+
+func (s *Stream) hasConnection() bool { return s.Connection != nil && !s.IsDetached }
+
+// IsFenced reports whether a newer edge than the one with ownerEpoch holds the connection.
+func (s *Stream) IsFenced(ownerEpoch uint64) bool { return ownerEpoch < s.OwnerEpoch && !s.IsDetached }
+
+// BuildInfo describes the stream, without a delivery estimate.
+func (s *Stream) BuildInfo() StreamInfo {
+	info := StreamInfo{
+		ID: s.ID, Spec: s.Spec, Engineer: s.Engineer, Device: s.Device, Label: s.Label,
+		Connection: s.Connection, IsEstablished: s.IsEstablished, IsDetached: s.IsDetached,
+		State: s.State, Reason: s.Reason, OpenedAt: s.OpenedAt, EndedAt: s.EndedAt,
+		Deadline:   s.Out.getDeadline(),
+		SavedBytes: s.Out.Saved, DeliveredBytes: s.Out.Delivered, InDoubtBytes: s.Out.InDoubtBytes, End: s.Out.End,
+		ReplySavedBytes: s.In.Saved, ReplyDeliveredBytes: s.In.Delivered, ReplyEnd: s.In.End,
+	}
+	if info.Deadline == 0 {
+		info.Deadline = s.In.getDeadline()
+	}
+	if s.State == StateUnconfirmed {
+		info.InDoubtBytes = s.Out.SendLimit - s.Out.Delivered
+	}
+	return info
+}
