@@ -5,19 +5,21 @@ type ContactID string
 
 // Contact is one planned pass of a spacecraft over a station, from Start (AOS) to End (LOS).
 type Contact struct {
-	ID         ContactID
-	Station    string
-	Spacecraft string
-	Start, End Time
+	ID         ContactID `json:"id,omitempty"`
+	Station    string    `json:"station"`
+	Spacecraft string    `json:"spacecraft"`
+	Start      Time      `json:"start"`
+	End        Time      `json:"end"`
 	// Rates is sorted by Start, and Rates[0].Start equals the contact's Start.
-	Rates []RateSegment
+	Rates []RateSegment `json:"rates"`
 }
 
 // RateSegment gives a contact's rates in bit/s from Start until the next
 // segment. An UplinkBPS of 0 is receive-only.
 type RateSegment struct {
-	Start                  Time
-	UplinkBPS, DownlinkBPS uint64
+	Start       Time   `json:"start"`
+	UplinkBPS   uint64 `json:"uplink_bps"`
+	DownlinkBPS uint64 `json:"downlink_bps"`
 }
 
 // GetRate returns the segment in force at the given time, or the nearest one.

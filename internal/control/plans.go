@@ -1,0 +1,157 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+)
+
+// The history keeps the current and the previous version, and older ones within both limits.
+const (
+	maxHistoryVersionCount = 10
+	maxHistoryChangeCount  = 250_000
+)
+
+// PlanChange is an operator's request to change the plan. See plan.Edit for the first three fields.
+type PlanChange struct {
+	Contacts []fleet.Contact
+	IsMerge  bool
+	Horizon  fleet.Time
+	// ExpectedVersion, if not 0, must be the current version.
+	ExpectedVersion uint64
+	// IsForced allows a replacement to remove more than half of the contacts that have not ended.
+	IsForced bool
+	// IsDryRun computes the result without changing anything. It needs no force.
+	IsDryRun        bool
+	Author, Comment string
+}
+
+// PlanCommand is a PlanChange resolved against one version. It applies only to that version.
+type PlanCommand struct {
+	Diff            plan.Diff
+	Author, Comment string
+}
+
+// PlanVersion describes one version of the plan.
+type PlanVersion struct {
+	Version                   uint64
+	Time, Horizon             fleet.Time
+	Author, Comment           string
+	ContactCount, ChangeCount int
+}
+
+// History holds the retained plan versions, oldest first. Plans[i] is described by Versions[i].
+type History struct {
+	Versions []PlanVersion
+	Plans    []*plan.Plan
+}
+
+// GetPlan returns a retained version.
+func (h History) GetPlan(version uint64) (*plan.Plan, error) {
+	retained := make([]uint64, len(h.Plans))
+	for index, candidate := range h.Plans {
+		if retained[index] = candidate.GetVersion(); retained[index] == version {
+			return candidate, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: plan version %d; the retained versions are %v", ErrNotFound, version, retained)
+}
+
+// PreparePlanChange validates a change against view and computes its diff. It
+// is the costly part of a change, so callers run it off the loop.
+func PreparePlanChange(view View, change PlanChange, now fleet.Time) (*PlanCommand, plan.Summary, error) {
+	if change.ExpectedVersion != 0 {
+		if err := checkVersion("plan", change.ExpectedVersion, view.Plan.GetVersion()); err != nil {
+			return nil, plan.Summary{}, err
+		}
+	}
+	if len(change.Comment) > maxCommentBytes {
+		return nil, plan.Summary{}, fmt.Errorf("%w: comment has %d bytes, expected at most %d", ErrInvalid, len(change.Comment), maxCommentBytes)
+	}
+	diff, summary, err := view.Plan.PrepareEdit(plan.Edit{Contacts: change.Contacts, IsMerge: change.IsMerge, Horizon: change.Horizon, Now: now})
+	if err != nil {
+		return nil, plan.Summary{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if err := checkContactNames(view.Registry, diff); err != nil {
+		return nil, plan.Summary{}, err
+	}
+	if !change.IsMerge && !change.IsForced && !change.IsDryRun {
+		if err := checkRemovedShare(view.Plan, summary, now); err != nil {
+			return nil, plan.Summary{}, err
+		}
+	}
+	return &PlanCommand{Diff: diff, Author: change.Author, Comment: change.Comment}, summary, nil
+}
+
+func checkVersion(subject string, expected, actual uint64) error {
+	if expected != actual {
+		return fmt.Errorf("%w: the %s is at version %d, expected %d", ErrVersionMismatch, subject, actual, expected)
+	}
+	return nil
+}
+
+func checkContactNames(registry *fleet.Registry, diff plan.Diff) error {
+	for _, change := range diff.Changes {
+		for _, contact := range change.Added {
+			if registry.GetSpacecraftByName(contact.Spacecraft) == nil {
+				return fmt.Errorf("%w: the contact at %s names spacecraft %q, which is not registered", ErrInvalid, contact.Start, contact.Spacecraft)
+			}
+			if registry.GetStation(contact.Station) == nil {
+				return fmt.Errorf("%w: the contact at %s names station %q, which is not registered", ErrInvalid, contact.Start, contact.Station)
+			}
+		}
+	}
+	return nil
+}
+
+func checkRemovedShare(current *plan.Plan, summary plan.Summary, now fleet.Time) error {
+	removedCount := 0
+	for _, contact := range summary.Removed {
+		if contact.End > now {
+			removedCount++
+		}
+	}
+	if upcomingCount := len(current.ListContacts(now, plan.MaxTime)); 2*removedCount > upcomingCount {
+		return fmt.Errorf("%w: the replacement removes %d of %d upcoming contacts; merge to keep them, or force the change",
+			ErrForceRequired, removedCount, upcomingCount)
+	}
+	return nil
+}
+
+// applyPlanCommand creates no version for a diff that changes nothing.
+func (s *State) applyPlanCommand(command PlanCommand, now fleet.Time) error {
+	if err := checkVersion("plan", command.Diff.BaseVersion, s.view.Plan.GetVersion()); err != nil {
+		return err
+	}
+	if len(command.Diff.Changes) == 0 && command.Diff.Horizon == s.view.Plan.GetHorizon() {
+		return nil
+	}
+	if err := checkContactNames(s.view.Registry, command.Diff); err != nil {
+		return err
+	}
+	command.Diff.Version = command.Diff.BaseVersion + 1
+	next, err := s.view.Plan.ApplyDiff(command.Diff)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	s.recordPlan(next, PlanVersion{Time: now, Author: command.Author, Comment: command.Comment, ChangeCount: command.Diff.CountChanges()})
+	return nil
+}
+
+func (s *State) recordPlan(next *plan.Plan, version PlanVersion) {
+	version.Version, version.Horizon, version.ContactCount = next.GetVersion(), next.GetHorizon(), next.CountContacts()
+	first, changeCount := max(0, len(s.history.Versions)-1), version.ChangeCount
+	for first > 0 && len(s.history.Versions)-first+1 < maxHistoryVersionCount {
+		if changeCount += s.history.Versions[first].ChangeCount; changeCount > maxHistoryChangeCount {
+			break
+		}
+		first--
+	}
+	s.view.Plan = next
+	s.history = History{
+		Versions: append(slices.Clone(s.history.Versions[first:]), version),
+		Plans:    append(slices.Clone(s.history.Plans[first:]), next),
+	}
+}

@@ -1,0 +1,147 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+)
+
+// RegistryChange is one atomic change of the registry. Gateways, stations and
+// payloads are keyed by Name, placements by Group, tokens by Hash, the rest by ID.
+type RegistryChange struct {
+	// ExpectedVersion, if not 0, must be the registry's version.
+	ExpectedVersion uint64
+	// Add creates records. A zero ID, Prefix, Shard, Address or Epoch is
+	// allocated. A zero reference (Payload.Spacecraft, Payload.Customer,
+	// Engineer.Customer, Device.Engineer, Token.Engineer, Token.Device) means the
+	// record of that kind in Add, if there is exactly one.
+	Add fleet.Records
+	// Update replaces whole records. Addresses, shards and owners cannot change,
+	// and a revoked device stays revoked. Revoking a device removes its tokens.
+	// Updating a placement raises its epoch.
+	Update fleet.Records
+	// Remove deletes records; only their keys are read. Removing an engineer
+	// revokes their devices and removes their tokens. Removing a spacecraft removes
+	// its payloads. Removing a device revokes it, so its address is never reused.
+	Remove fleet.Records
+}
+
+func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (added fleet.Records, err error) {
+	current, lastIDs := s.view.Registry, s.lastIDs
+	if err := checkVersion("registry", cmp.Or(change.ExpectedVersion, current.Version), current.Version); err != nil {
+		return added, err
+	}
+	change.Add, change.Update, change.Remove = cloneRecords(change.Add), cloneRecords(change.Update), cloneRecords(change.Remove)
+	if err := cmp.Or(checkUpdates(current, change.Update), checkRemovals(s.view, change.Remove, now), completeRecords(current, &change.Add, &lastIDs)); err != nil {
+		return added, err
+	}
+	cascadeChange(current, &change)
+	records, err := applyToTables(current.Records, &change)
+	if err != nil {
+		return added, err
+	}
+	records.Version++
+	next := fleet.NewRegistry(records)
+	if err := validateRegistry(next); err != nil {
+		return added, err
+	}
+	s.view.Registry, s.lastIDs = next, lastIDs
+	return change.Add, nil
+}
+
+func cloneRecords(r fleet.Records) fleet.Records {
+	return fleet.Records{
+		Gateways: slices.Clone(r.Gateways), Groups: slices.Clone(r.Groups), Stations: slices.Clone(r.Stations),
+		Spacecraft: slices.Clone(r.Spacecraft), Payloads: slices.Clone(r.Payloads), Customers: slices.Clone(r.Customers),
+		Engineers: slices.Clone(r.Engineers), Devices: slices.Clone(r.Devices), Tokens: slices.Clone(r.Tokens),
+	}
+}
+
+// checkUpdates rejects a change of a field on which queued traffic depends.
+func checkUpdates(current *fleet.Registry, update fleet.Records) error {
+	for _, row := range update.Spacecraft {
+		if old := current.GetSpacecraft(row.ID); old != nil && (old.Name != row.Name || old.Prefix != row.Prefix || old.Shard != row.Shard) {
+			return fmt.Errorf("%w: the name, prefix and shard of spacecraft %q cannot change", ErrInvalid, old.Name)
+		}
+	}
+	for _, row := range update.Payloads {
+		if old := current.GetPayloadByName(row.Name); old != nil && *old != row {
+			return fmt.Errorf("%w: the spacecraft, customer and address of payload %q cannot change", ErrInvalid, old.Name)
+		}
+	}
+	for _, row := range update.Engineers {
+		if old := current.GetEngineer(row.ID); old != nil && old.Customer != row.Customer {
+			return fmt.Errorf("%w: the customer of engineer %q cannot change", ErrInvalid, old.Name)
+		}
+	}
+	for _, row := range update.Devices {
+		old := current.GetDevice(row.ID)
+		if old != nil && (old.Engineer != row.Engineer || old.Address != row.Address || old.PublicKey != row.PublicKey || old.IsRevoked && !row.IsRevoked) {
+			return fmt.Errorf("%w: the engineer, address, key and revocation of device %q cannot change", ErrInvalid, old.Name)
+		}
+	}
+	return nil
+}
+
+func checkRemovals(view View, remove fleet.Records, now fleet.Time) error {
+	if len(remove.Groups) > 0 {
+		return fmt.Errorf("%w: group %d cannot be removed", ErrInvalid, remove.Groups[0].Group)
+	}
+	for _, row := range remove.Stations {
+		if contacts := view.Plan.ListStationContacts(row.Name, now, plan.MaxTime); len(contacts) > 0 {
+			return fmt.Errorf("%w: station %q has %d planned contacts; remove them from the plan first", ErrConflict, row.Name, len(contacts))
+		}
+	}
+	for _, row := range remove.Spacecraft {
+		if old := view.Registry.GetSpacecraft(row.ID); old != nil {
+			if contacts := view.Plan.ListSpacecraftContacts(old.Name, now, plan.MaxTime); len(contacts) > 0 {
+				return fmt.Errorf("%w: spacecraft %q has %d planned contacts; remove them from the plan first", ErrConflict, old.Name, len(contacts))
+			}
+		}
+	}
+	for _, row := range remove.Devices {
+		if view.Registry.GetDevice(row.ID) == nil {
+			return fmt.Errorf("%w: device %d", ErrNotFound, row.ID)
+		}
+	}
+	return nil
+}
+
+// cascadeChange adds to change its effects on other records.
+func cascadeChange(current *fleet.Registry, change *RegistryChange) {
+	for index, row := range change.Update.Groups {
+		if old := current.GetPlacement(row.Group); old != nil {
+			change.Update.Groups[index].Epoch = max(row.Epoch, old.Epoch+1)
+		}
+	}
+	for _, row := range change.Remove.Spacecraft {
+		for _, payload := range current.ListSpacecraftPayloads(row.ID) {
+			change.Remove.Payloads = append(change.Remove.Payloads, *payload)
+		}
+	}
+	isEngineerRemoved, isDeviceRevoked := map[fleet.EngineerID]bool{}, map[fleet.DeviceID]bool{}
+	for _, row := range change.Remove.Engineers {
+		isEngineerRemoved[row.ID] = true
+	}
+	for _, row := range change.Update.Devices {
+		isDeviceRevoked[row.ID] = row.IsRevoked
+	}
+	for _, row := range change.Remove.Devices {
+		isDeviceRevoked[row.ID] = true
+	}
+	change.Remove.Devices = nil
+	for _, device := range current.Devices {
+		if isEngineerRemoved[device.Engineer] || isDeviceRevoked[device.ID] {
+			device.IsRevoked, isDeviceRevoked[device.ID] = true, true
+			change.Update.Devices = append(change.Update.Devices, device)
+		}
+	}
+	for _, token := range current.Tokens {
+		if isEngineerRemoved[token.Engineer] || isDeviceRevoked[token.Device] {
+			change.Remove.Tokens = append(change.Remove.Tokens, token)
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package control
+
+import (
+	"fmt"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+)
+
+// Bootstrap is the first content of a cluster. Its JSON form is the bootstrap
+// file. Records are completed as in RegistryChange.Add.
+type Bootstrap struct {
+	Records  fleet.Records   `json:"records"`
+	Contacts []fleet.Contact `json:"contacts,omitempty"`
+	// Horizon is how far the plan is known. 0 means the latest end in Contacts.
+	Horizon fleet.Time `json:"horizon,omitempty"`
+}
+
+// Seed is a validated Bootstrap: version 1 of the registry and of the plan.
+type Seed struct {
+	Records fleet.Records
+	Plan    plan.Diff
+}
+
+// PrepareSeed validates a bootstrap, and allocates its missing IDs, addresses and shards.
+func PrepareSeed(bootstrap Bootstrap) (*Seed, error) {
+	state := NewState()
+	if _, err := state.applyRegistryChange(RegistryChange{Add: bootstrap.Records}, 0); err != nil {
+		return nil, err
+	}
+	command, _, err := PreparePlanChange(state.view, PlanChange{Contacts: bootstrap.Contacts, Horizon: bootstrap.Horizon}, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &Seed{Records: state.view.Registry.Records, Plan: command.Diff}, nil
+}
+
+// applySeed ignores every seed after the first.
+func (s *State) applySeed(seed Seed, now fleet.Time) error {
+	if s.IsSeeded() {
+		return nil
+	}
+	first, err := s.view.Plan.ApplyDiff(seed.Plan)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if _, err := s.applyRegistryChange(RegistryChange{Add: seed.Records}, now); err != nil {
+		return err
+	}
+	s.recordPlan(first, PlanVersion{Time: now, Comment: "bootstrap", ChangeCount: first.CountContacts()})
+	return nil
+}

@@ -1,0 +1,122 @@
+// Package control is the replicated state of the control group: the contact
+// plan with its recent versions, and the registry with shard placement.
+//
+// It has no I/O and reads no clock. Apply is deterministic and atomic: a
+// rejected command changes nothing. A State is used by one goroutine; the Views
+// and histories that it returns are immutable and safe for concurrent use.
+package control
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+)
+
+// The causes of a rejected change, for errors.Is.
+var (
+	ErrInvalid         = errors.New("invalid change")
+	ErrNotFound        = errors.New("not found")
+	ErrConflict        = errors.New("conflict")
+	ErrVersionMismatch = errors.New("version mismatch")
+	ErrForceRequired   = errors.New("force required")
+)
+
+const maxRequestCount = 1024
+
+// View is the registry and the plan at one point of the control group's log.
+type View struct {
+	Registry *fleet.Registry
+	Plan     *plan.Plan
+}
+
+// NewView returns the empty view, whose revision is 0.
+func NewView() View { return View{Registry: fleet.NewRegistry(fleet.Records{}), Plan: &plan.Plan{}} }
+
+// GetRevision returns a number that rises with every change of the registry or the plan.
+func (v View) GetRevision() uint64 { return v.Registry.Version + v.Plan.GetVersion() }
+
+// Command is one log entry. At most one of Seed, Plan and Registry is set;
+// with none it is a barrier, which only reports the current versions.
+type Command struct {
+	// RequestID, if not empty, makes a repeat of a successful command return the first result.
+	RequestID string
+	// PlanRequestID makes a barrier return the result of that plan request, if it has completed.
+	PlanRequestID string `cbor:",omitempty"`
+	// Time is the proposer's cluster time.
+	Time     fleet.Time
+	Seed     *Seed           `cbor:",omitempty"`
+	Plan     *PlanCommand    `cbor:",omitempty"`
+	Registry *RegistryChange `cbor:",omitempty"`
+}
+
+// Result is the effect of a command.
+type Result struct {
+	PlanVersion, RegistryVersion uint64
+	// IsRepeat says that this is the stored result of an earlier command.
+	IsRepeat bool
+	// Added holds the records of RegistryChange.Add with their allocated IDs and addresses.
+	Added fleet.Records
+}
+
+// GetRevision returns the revision of the first View that includes the command.
+func (r Result) GetRevision() uint64 { return r.PlanVersion + r.RegistryVersion }
+
+type completedRequest struct {
+	ID     string
+	IsPlan bool
+	Result Result
+}
+
+// State is one replica's state.
+type State struct {
+	view     View
+	history  History
+	lastIDs  idCounters
+	requests []completedRequest
+}
+
+// NewState returns the state before the seed.
+func NewState() *State { return &State{view: NewView()} }
+
+// GetView returns the current registry and plan.
+func (s *State) GetView() View { return s.view }
+
+// GetHistory returns the retained plan versions.
+func (s *State) GetHistory() History { return s.history }
+
+// IsSeeded reports whether a Seed has been applied.
+func (s *State) IsSeeded() bool { return s.view.Registry.Version > 0 }
+
+// Apply executes a command.
+func (s *State) Apply(command Command) (Result, error) {
+	requestID, isPlan := cmp.Or(command.PlanRequestID, command.RequestID), command.Plan != nil || command.PlanRequestID != ""
+	for _, request := range s.requests {
+		if request.ID == requestID && request.IsPlan == isPlan {
+			request.Result.IsRepeat = true
+			return request.Result, nil
+		}
+	}
+	var result Result
+	var err error
+	switch {
+	case command.Seed != nil:
+		err = s.applySeed(*command.Seed, command.Time)
+	case !s.IsSeeded():
+		err = fmt.Errorf("%w: the control group has not been seeded from a bootstrap file", ErrConflict)
+	case command.Plan != nil:
+		err = s.applyPlanCommand(*command.Plan, command.Time)
+	case command.Registry != nil:
+		result.Added, err = s.applyRegistryChange(*command.Registry, command.Time)
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	result.PlanVersion, result.RegistryVersion = s.view.Plan.GetVersion(), s.view.Registry.Version
+	if command.RequestID != "" {
+		s.requests = append(s.requests[max(0, len(s.requests)+1-maxRequestCount):], completedRequest{requestID, isPlan, result})
+	}
+	return result, nil
+}

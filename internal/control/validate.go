@@ -1,0 +1,239 @@
+package control
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"passvpn/internal/fleet"
+)
+
+const (
+	maxNameBytes    = 128
+	maxCommentBytes = 1024
+)
+
+// validator keeps the first error found in a registry. A key is duplicated if
+// the registry's index of it points to another record.
+type validator struct {
+	registry *fleet.Registry
+	// kind and name identify the record under validation.
+	kind, name string
+	nodeKinds  map[string]string
+	err        error
+}
+
+func validateRegistry(registry *fleet.Registry) error {
+	v := &validator{registry: registry, nodeKinds: map[string]string{}}
+	v.checkGateways()
+	v.checkGroups()
+	v.checkStations()
+	v.checkSpacecraft()
+	v.checkCustomers()
+	v.checkPayloads()
+	v.checkEngineers()
+	v.checkDevices()
+	v.checkTokens()
+	return v.err
+}
+
+func (v *validator) reportError(cause error, format string, arguments ...any) {
+	if v.err == nil {
+		v.err = fmt.Errorf("%w: %s %q: %s", cause, v.kind, v.name, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func isAlphanumeric(character rune) bool {
+	return character < utf8.RuneSelf && (unicode.IsLetter(character) || unicode.IsDigit(character))
+}
+
+// checkLabel starts a record whose name is free text.
+func (v *validator) checkLabel(kind, name string) {
+	v.kind, v.name = kind, name
+	if len(name) > maxNameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		v.reportError(ErrInvalid, "name must be UTF-8 of at most %d bytes without control characters", maxNameBytes)
+	}
+}
+
+// checkName starts a record whose name appears in URLs, file names and certificates.
+func (v *validator) checkName(kind, name string) {
+	v.checkLabel(kind, name)
+	isForbidden := func(character rune) bool {
+		return !isAlphanumeric(character) && !strings.ContainsRune("-_.@+", character)
+	}
+	if name == "" || !isAlphanumeric(rune(name[0])) || strings.ContainsFunc(name, isForbidden) {
+		v.reportError(ErrInvalid, "name must begin with an ASCII letter or digit, and contain only those and - _ . @ +")
+	}
+}
+
+func (v *validator) checkNodeName(kind, name string) {
+	v.checkName(kind, name)
+	if otherKind := v.nodeKinds[name]; otherKind != "" {
+		v.reportError(ErrConflict, "a %s with this name already exists", otherKind)
+	}
+	v.nodeKinds[name] = kind
+}
+
+func (v *validator) checkHostPort(field, address string) {
+	host, portText, splitErr := net.SplitHostPort(address)
+	port, parseErr := strconv.ParseUint(portText, 10, 16)
+	if address != "" && (splitErr != nil || parseErr != nil || port == 0 || host == "" || strings.ContainsFunc(host, unicode.IsSpace)) {
+		v.reportError(ErrInvalid, "%s is %q, expected host:port", field, address)
+	}
+}
+
+func (v *validator) checkGateways() {
+	for _, row := range v.registry.Gateways {
+		v.checkNodeName("gateway", row.Name)
+		v.checkHostPort("node_address", row.NodeAddress)
+		v.checkHostPort("api_address", row.APIAddress)
+		v.checkHostPort("wireguard_address", row.WireGuardAddress)
+	}
+}
+
+func (v *validator) checkGroups() {
+	for group := range fleet.GroupID(max(len(v.registry.Groups), 2)) {
+		v.kind, v.name = "group", strconv.Itoa(int(group))
+		row := v.registry.GetPlacement(group)
+		if row == nil {
+			v.reportError(ErrInvalid, "placement is missing; expected the control group 0 and shards numbered from 1")
+			return
+		}
+		if len(row.Replicas) == 0 || len(row.Replicas) > maxControlReplicaCount {
+			v.reportError(ErrInvalid, "has %d replicas, expected 1 to %d", len(row.Replicas), maxControlReplicaCount)
+		}
+		for index, name := range row.Replicas {
+			if v.registry.GetGateway(name) == nil {
+				v.reportError(ErrConflict, "has a replica on gateway %q, which would not be registered", name)
+			}
+			if slices.Contains(row.Replicas[:index], name) {
+				v.reportError(ErrInvalid, "lists gateway %q twice", name)
+			}
+		}
+	}
+}
+
+func (v *validator) checkStations() {
+	for _, row := range v.registry.Stations {
+		v.checkNodeName("station", row.Name)
+		if isInRange := math.Abs(row.Latitude) <= 90 && math.Abs(row.Longitude) <= 180; !isInRange {
+			v.reportError(ErrInvalid, "latitude %g or longitude %g is outside ±90 and ±180 degrees", row.Latitude, row.Longitude)
+		}
+	}
+}
+
+func (v *validator) checkSpacecraft() {
+	rows := slices.Clone(v.registry.Spacecraft)
+	slices.SortFunc(rows, func(a, b fleet.Spacecraft) int {
+		return cmp.Or(a.Prefix.Addr().Compare(b.Prefix.Addr()), cmp.Compare(a.ID, b.ID))
+	})
+	for index, row := range rows {
+		v.checkNodeName("spacecraft", row.Name)
+		switch {
+		case !row.Prefix.IsValid() || !row.Prefix.Addr().Is4() || row.Prefix != row.Prefix.Masked() || row.Prefix.Overlaps(DeviceRange):
+			v.reportError(ErrInvalid, "prefix is %s, expected an IPv4 network outside %s", row.Prefix, DeviceRange)
+		case index > 0 && rows[index-1].Prefix.Overlaps(row.Prefix):
+			v.reportError(ErrConflict, "prefix %s overlaps that of spacecraft %q", row.Prefix, rows[index-1].Name)
+		case v.registry.GetPlacement(row.Shard) == nil:
+			v.reportError(ErrInvalid, "shard is %d, expected 1 to %d", row.Shard, v.registry.CountShards())
+		case row.LinkPublicKey == fleet.Key{}:
+			v.reportError(ErrInvalid, "link_public_key is missing")
+		}
+	}
+}
+
+func (v *validator) checkCustomers() {
+	for index, row := range v.registry.Customers {
+		v.checkName("customer", row.Name)
+		if v.registry.GetCustomerByName(row.Name) != &v.registry.Customers[index] {
+			v.reportError(ErrConflict, "already exists")
+		}
+		hasRule := map[uint16]bool{}
+		for _, rule := range row.PortRules {
+			switch {
+			case hasRule[rule.Port]:
+				v.reportError(ErrInvalid, "has two rules for port %d", rule.Port)
+			case rule.Priority < fleet.PriorityBulk || rule.Priority > fleet.PriorityExpedited:
+				v.reportError(ErrInvalid, "port %d has the unknown priority %d", rule.Port, rule.Priority)
+			case rule.Lifetime < 0 || rule.Lifetime > fleet.MaxLifetime:
+				v.reportError(ErrInvalid, "port %d has lifetime %s, expected 0 to %s", rule.Port, rule.Lifetime, fleet.MaxLifetime)
+			}
+			hasRule[rule.Port] = true
+		}
+	}
+}
+
+func (v *validator) checkPayloads() {
+	for index, row := range v.registry.Payloads {
+		v.checkName("payload", row.Name)
+		switch spacecraft := v.registry.GetSpacecraft(row.Spacecraft); {
+		case spacecraft == nil:
+			v.reportError(ErrConflict, "refers to spacecraft %d, which would not be registered", row.Spacecraft)
+		case v.registry.GetCustomer(row.Customer) == nil:
+			v.reportError(ErrConflict, "refers to customer %d, which would not be registered", row.Customer)
+		case !spacecraft.Prefix.Contains(row.Address.Prev().Prev()) || !spacecraft.Prefix.Contains(row.Address.Next()):
+			v.reportError(ErrInvalid, "address is %s, expected one of %s other than the first two and the last", row.Address, spacecraft.Prefix)
+		case v.registry.GetPayloadByAddress(row.Address) != &v.registry.Payloads[index]:
+			v.reportError(ErrConflict, "shares address %s with another payload", row.Address)
+		}
+	}
+}
+
+func (v *validator) checkEngineers() {
+	for index, row := range v.registry.Engineers {
+		v.checkName("engineer", row.Name)
+		switch {
+		case v.registry.GetEngineerByName(row.Name) != &v.registry.Engineers[index]:
+			v.reportError(ErrConflict, "already exists")
+		case row.Role == fleet.AccessOperator:
+			if row.Customer != 0 {
+				v.reportError(ErrInvalid, "an operator cannot belong to customer %d", row.Customer)
+			}
+		case row.Role != fleet.AccessAdministrator && row.Role != fleet.AccessEngineer:
+			v.reportError(ErrInvalid, "role is %q, expected operator, administrator or engineer", row.Role)
+		case v.registry.GetCustomer(row.Customer) == nil:
+			v.reportError(ErrConflict, "refers to customer %d, which would not be registered", row.Customer)
+		}
+	}
+}
+
+func (v *validator) checkDevices() {
+	for index, row := range v.registry.Devices {
+		v.checkLabel("device", row.Name)
+		switch {
+		case !row.IsRevoked && v.registry.GetEngineer(row.Engineer) == nil:
+			v.reportError(ErrConflict, "refers to engineer %d, who would not be registered", row.Engineer)
+		case row.PublicKey == fleet.Key{}:
+			v.reportError(ErrInvalid, "public_key is missing")
+		case !DeviceRange.Contains(row.Address):
+			v.reportError(ErrInvalid, "address %s is outside %s", row.Address, DeviceRange)
+		case v.registry.GetDeviceByAddress(row.Address) != &v.registry.Devices[index]:
+			v.reportError(ErrConflict, "shares address %s with another device", row.Address)
+		case v.registry.GetDeviceByKey(row.PublicKey) != &v.registry.Devices[index]:
+			// The error names the new device, because the old one may be another customer's.
+			v.name = v.registry.GetDeviceByKey(row.PublicKey).Name
+			v.reportError(ErrConflict, "public key %s is already registered or revoked", row.PublicKey)
+		}
+	}
+}
+
+func (v *validator) checkTokens() {
+	for _, row := range v.registry.Tokens {
+		v.checkLabel("token", row.Name)
+		switch device := v.registry.GetDevice(row.Device); {
+		case len(row.Hash) != 2*sha256.Size || strings.Trim(row.Hash, "0123456789abcdef") != "":
+			v.reportError(ErrInvalid, "hash must be a SHA-256 digest in lower-case hex")
+		case v.registry.GetEngineer(row.Engineer) == nil:
+			v.reportError(ErrConflict, "refers to engineer %d, who would not be registered", row.Engineer)
+		case row.Device != 0 && (device == nil || device.IsRevoked || device.Engineer != row.Engineer):
+			v.reportError(ErrConflict, "device %d is not an active device of engineer %d", row.Device, row.Engineer)
+		}
+	}
+}
