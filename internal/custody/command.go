@@ -101,10 +101,10 @@ type SaveDatagram struct {
 	Datagram             Datagram
 }
 
-// TakeDatagrams removes a class's datagrams up to and including log entry LastIndex.
+// TakeDatagrams removes a class's datagrams from log entry FirstIndex to LastIndex, inclusive.
 type TakeDatagrams struct {
-	Class     Class
-	LastIndex uint64
+	Class                 Class
+	FirstIndex, LastIndex uint64
 }
 
 // Estimate says when, and in which pass, a stream is expected to be delivered. Both are 0 beyond the plan.

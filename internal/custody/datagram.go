@@ -112,9 +112,16 @@ func (t *transaction) removeDatagram(class Class, datagram *Datagram) {
 
 func (t *transaction) takeDatagrams(command *TakeDatagrams) {
 	datagrams := t.queue.datagrams[command.Class]
-	for len(datagrams) > 0 && datagrams[0].Index <= command.LastIndex {
-		t.removeDatagram(command.Class, &datagrams[0])
-		datagrams = datagrams[1:]
+	var earlier []Datagram
+	for ; len(datagrams) > 0 && datagrams[0].Index <= command.LastIndex; datagrams = datagrams[1:] {
+		if datagrams[0].Index < command.FirstIndex {
+			earlier = append(earlier, datagrams[0])
+		} else {
+			t.removeDatagram(command.Class, &datagrams[0])
+		}
+	}
+	if earlier != nil {
+		datagrams = append(earlier, datagrams...)
 	}
 	t.queue.setDatagrams(command.Class, datagrams)
 }

@@ -9,6 +9,7 @@ import (
 
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
+	"passvpn/internal/rpc"
 )
 
 // Errors of Service and Attachment, besides *RefusalError and context errors.
@@ -17,7 +18,7 @@ var (
 	ErrForbidden   = errors.New("the device may not reach this payload")
 	ErrFenced      = errors.New("another gateway owns the device")
 	ErrConflict    = errors.New("the stream's state does not allow this")
-	ErrUnavailable = errors.New("the shard has no reachable leader")
+	ErrUnavailable = rpc.ErrUnavailable
 	ErrCut         = errors.New("the stream was cut")
 	ErrReleased    = errors.New("the bytes are no longer in custody")
 )

@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/loop"
+)
+
+const (
+	minReadAheadBytes  = 32 << 10
+	maxReadAheadBytes  = 4 << 20
+	cacheSweepInterval = 2 * time.Second
+	readRetryDelay     = 100 * time.Millisecond
+)
+
+// extentCache holds the outbound bytes that the link is about to transmit.
+type extentCache struct {
+	streams    map[uint64]*streamCache
+	sweepTimer loop.Timer
+}
+
+type streamCache struct {
+	extents []*cachedExtent
+	// current is the extent that was read last.
+	current *cachedExtent
+	wasUsed bool
+}
+
+type cachedExtent struct {
+	custody.Extent
+	data []byte // nil while loading
+}
+
+// ReadStream implements link.Store.
+func (q *queueLeader) ReadStream(number, offset uint64, maxBytes int) []byte {
+	cache := q.store.cache.streams[number]
+	if cache == nil || cache.current == nil || offset < cache.current.Offset || offset >= cache.current.End {
+		if cache = q.seekStream(number, offset); cache == nil {
+			return nil
+		}
+	}
+	cache.wasUsed = true
+	if cache.current.data == nil {
+		return nil
+	}
+	data := cache.current.data[offset-cache.current.Offset:]
+	return slices.Clip(data[:min(len(data), maxBytes)])
+}
+
+// seekStream makes the extent at offset current, reads ahead of it, and drops what is behind it.
+func (q *queueLeader) seekStream(number, offset uint64) *streamCache {
+	stream := q.queue.GetStream(number)
+	if stream == nil || len(stream.Out.FindExtents(offset)) == 0 {
+		return nil
+	}
+	extent := stream.Out.FindExtents(offset)[0]
+	cache := q.loadExtents(stream, offset, max(stream.Out.SendLimit, extent.End+minReadAheadBytes))
+	cache.extents = slices.DeleteFunc(cache.extents, func(cached *cachedExtent) bool { return cached.End <= offset && cached.data != nil })
+	cache.current = cache.findExtent(extent.Index)
+	return cache
+}
+
+func (c *streamCache) findExtent(index uint64) *cachedExtent {
+	for _, cached := range c.extents {
+		if cached.Index == index {
+			return cached
+		}
+	}
+	return nil
+}
+
+// loadExtents starts to read the extents that hold the bytes from start to end.
+func (q *queueLeader) loadExtents(stream *custody.Stream, start, end uint64) *streamCache {
+	number := stream.ID.Number
+	cache := q.store.cache.streams[number]
+	if cache == nil {
+		cache = &streamCache{}
+		q.store.cache.streams[number] = cache
+		armTimer(q.store.cache.sweepTimer, cacheSweepInterval)
+	}
+	cache.wasUsed = true
+	for _, extent := range stream.Out.FindExtents(start) {
+		if extent.Offset >= min(end, start+maxReadAheadBytes) {
+			break
+		}
+		if cache.findExtent(extent.Index) == nil {
+			cached := &cachedExtent{Extent: extent}
+			cache.extents = append(cache.extents, cached)
+			q.loadExtent(number, cache, cached)
+		}
+	}
+	return cache
+}
+
+func (q *queueLeader) loadExtent(number uint64, cache *streamCache, cached *cachedExtent) {
+	q.shard.group.ReadPayload(cached.Index, func(payload []byte, err error) {
+		if err == nil {
+			cached.data = payload
+			q.notifyLink(number)
+			return
+		}
+		q.host.config.Loop.NewTimer(func() {
+			cache.extents = slices.DeleteFunc(cache.extents, func(other *cachedExtent) bool { return other == cached })
+			cache.current = nil
+			q.notifyLink(number)
+		}).Reset(readRetryDelay)
+	})
+}
+
+func (q *queueLeader) sweepCache() {
+	for number, cache := range q.store.cache.streams {
+		if !cache.wasUsed {
+			delete(q.store.cache.streams, number)
+		}
+		cache.wasUsed = false
+	}
+	if len(q.store.cache.streams) > 0 {
+		q.store.cache.sweepTimer.Reset(cacheSweepInterval)
+	}
+}

@@ -1,0 +1,184 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/rpc"
+)
+
+// callTimeout outlasts an election and a slow commit.
+const callTimeout = 5 * time.Second
+
+// getCallOptions sets no timeout on board, where only a slow disk can delay a call.
+func (h *Host) getCallOptions() rpc.Options {
+	if h.isOnBoard() {
+		return rpc.Options{}
+	}
+	return rpc.Options{Timeout: callTimeout}
+}
+
+// resolveTraffic authorizes new traffic and applies the port rule of its destination.
+func (h *Host) resolveTraffic(deviceAddress, payloadAddress netip.AddrPort, defaultLifetime time.Duration) (openCall, error) {
+	registry := h.config.GetRegistry()
+	flow, isAllowed := registry.AuthorizeFlow(deviceAddress.Addr(), payloadAddress.Addr())
+	port := payloadAddress.Port()
+	if payload := registry.GetPayloadByAddress(payloadAddress.Addr()); h.isOnBoard() && payload != nil {
+		// Only the ground knows the devices, and it authorizes the traffic on arrival.
+		customer := cmp.Or(registry.GetCustomer(payload.Customer), &fleet.Customer{ID: payload.Customer})
+		flow, isAllowed, port = fleet.Flow{Device: &fleet.Device{}, Payload: payload, Customer: customer}, true, deviceAddress.Port()
+	}
+	if !isAllowed {
+		return openCall{}, ErrForbidden
+	}
+	rule := flow.Customer.GetPortRule(port)
+	spec := custody.Spec{
+		DeviceAddress: deviceAddress, PayloadAddress: payloadAddress, Customer: flow.Customer.ID,
+		Priority: rule.Priority, Lifetime: cmp.Or(rule.Lifetime, defaultLifetime),
+	}
+	return openCall{
+		Spacecraft: flow.Payload.Spacecraft, IsLiveOnly: rule.IsLiveOnly,
+		Open: custody.Open{Spec: spec, Engineer: flow.Device.Engineer, Device: flow.Device.ID, BootID: h.config.BootID},
+	}, nil
+}
+
+// StartOpen is Service.OpenStream for code on the loop.
+func (h *Host) StartOpen(request OpenRequest, done func(*Handle, error)) {
+	call, err := h.resolveTraffic(request.DeviceAddress, request.PayloadAddress, fleet.DefaultStreamLifetime)
+	if err != nil {
+		h.config.Loop.Post(func() { done(nil, err) })
+		return
+	}
+	open := &call.Open
+	h.lastCounter++
+	open.Key = cmp.Or(request.Key, fmt.Sprintf("\x00%x-%x", h.incarnation, h.lastCounter))
+	open.Label, open.Dependency, open.Connection = request.Label, request.After, request.Connection
+	open.Spec.Priority = *cmp.Or(request.Priority, &open.Spec.Priority)
+	open.Spec.Lifetime = min(cmp.Or(max(request.Lifetime, 0), open.Spec.Lifetime), fleet.MaxLifetime)
+	call.OwnerEpoch, call.ExpectedBytes = request.OwnerEpoch, request.ExpectedBytes
+
+	// The call outlives its timeout, because a stream that is committed after it was refused must be cancelled.
+	timeout := h.config.Loop.NewTimer(func() {
+		done(nil, h.refuseLocally(call.Spacecraft, buildRefusalEvent(&open.Spec, open.Engineer), ReasonNoQuorum))
+		done = func(handle *Handle, _ error) { handle.abandon(request.Key == "" || request.Connection != nil) }
+	})
+	if !h.isOnBoard() {
+		timeout.Reset(callTimeout)
+	}
+	options := rpc.Options{Timeout: 20 * h.getCallOptions().Timeout}
+	methodOpen.Call(h.router, h.findShard(call.Spacecraft), call, options, func(reply streamReply, _ []byte, err error) {
+		timeout.Stop()
+		done(h.newHandle(reply, reply.getError(err), request.OwnerEpoch))
+	})
+}
+
+// OpenStream implements Service.
+func (h *Host) OpenStream(ctx context.Context, request OpenRequest) (Attachment, error) {
+	return h.awaitHandle(ctx, request.Key == "", func(done func(*Handle, error)) { h.StartOpen(request, done) })
+}
+
+// StartAttach is Service.Attach for code on the loop.
+func (h *Host) StartAttach(id fleet.StreamID, ownerEpoch uint64, done func(*Handle, error)) {
+	command := custody.Command{Stream: id, OwnerEpoch: ownerEpoch, Attach: &custody.Attach{}}
+	h.sendCommand(command, h.getCallOptions(), func(reply streamReply, err error) { done(h.newHandle(reply, err, ownerEpoch)) })
+}
+
+// Attach implements Service.
+func (h *Host) Attach(ctx context.Context, id fleet.StreamID, ownerEpoch uint64) (Attachment, error) {
+	return h.awaitHandle(ctx, false, func(done func(*Handle, error)) { h.StartAttach(id, ownerEpoch, done) })
+}
+
+// awaitHandle abandons a handle that arrives after ctx has ended.
+func (h *Host) awaitHandle(ctx context.Context, isUnreachable bool, start func(done func(*Handle, error))) (Attachment, error) {
+	handle, err := loop.Await(ctx, h.config.Loop, func(done func(*Handle, error)) func() {
+		var result *Handle
+		isCancelled := false
+		start(func(handle *Handle, err error) {
+			if result = handle; isCancelled {
+				handle.abandon(isUnreachable)
+			}
+			done(handle, err)
+		})
+		return func() {
+			isCancelled = true
+			result.abandon(isUnreachable)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return handle, nil
+}
+
+func (h *Host) sendCommand(command custody.Command, options rpc.Options, done func(streamReply, error)) (cancel func()) {
+	return callForStream(h, command.Stream, methodCommand, command, options, done)
+}
+
+func callForStream[Request any](
+	host *Host, id fleet.StreamID, method rpc.Method[Request, streamReply], request Request, options rpc.Options,
+	done func(streamReply, error),
+) (cancel func()) {
+	shard := host.findShard(id.Spacecraft)
+	if shard == 0 {
+		host.config.Loop.Post(func() { done(streamReply{}, ErrNotFound) })
+		return func() {}
+	}
+	return method.Call(host.router, shard, request, options, func(reply streamReply, _ []byte, err error) {
+		done(reply, reply.getError(err))
+	})
+}
+
+func startFetchInfo[Request any](
+	host *Host, id fleet.StreamID, method rpc.Method[Request, streamReply], request Request, options rpc.Options,
+	done func(custody.StreamInfo, error),
+) (cancel func()) {
+	return callForStream(host, id, method, request, options, func(reply streamReply, err error) {
+		if err != nil || reply.Info == nil {
+			done(custody.StreamInfo{}, cmp.Or(err, ErrNotFound))
+		} else {
+			done(*reply.Info, nil)
+		}
+	})
+}
+
+func fetchInfo[Request any](
+	ctx context.Context, host *Host, id fleet.StreamID, method rpc.Method[Request, streamReply], request Request, options rpc.Options,
+) (custody.StreamInfo, error) {
+	return loop.Await(ctx, host.config.Loop, func(done func(custody.StreamInfo, error)) func() {
+		return startFetchInfo(host, id, method, request, options, done)
+	})
+}
+
+// StartCancel is Service.CancelStream for code on the loop.
+func (h *Host) StartCancel(id fleet.StreamID, done func(custody.StreamInfo, error)) (cancel func()) {
+	return startFetchInfo(h, id, methodCommand, custody.Command{Stream: id, Cancel: true}, h.getCallOptions(), done)
+}
+
+// CancelStream implements Service.
+func (h *Host) CancelStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
+	return loop.Await(ctx, h.config.Loop, func(done func(custody.StreamInfo, error)) func() { return h.StartCancel(id, done) })
+}
+
+// RetryStream implements Service.
+func (h *Host) RetryStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
+	return fetchInfo(ctx, h, id, methodCommand, custody.Command{Stream: id, Retry: true}, h.getCallOptions())
+}
+
+// SetPriority implements Service.
+func (h *Host) SetPriority(ctx context.Context, id fleet.StreamID, priority fleet.Priority) (custody.StreamInfo, error) {
+	return fetchInfo(ctx, h, id, methodCommand, custody.Command{Stream: id, SetPriority: &priority}, h.getCallOptions())
+}
+
+// GetLeadingMachine returns, on the loop, the read-only state of a shard that this node serves, or nil.
+func (h *Host) GetLeadingMachine(shard fleet.GroupID) *custody.Machine {
+	if local := h.replicas[shard]; local != nil && local.isServing() {
+		return local.machine
+	}
+	return nil
+}

@@ -1,0 +1,267 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/custody/admission"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+)
+
+const (
+	minWindowBytes = 4 << 10
+	maxWindowBytes = 4 << 20
+	// Credit is memory on the edge. Past this much on one leader, windows stay at pressureWindowBytes.
+	hostCreditBytes     = 48 << 20
+	pressureWindowBytes = 64 << 10
+	// TCP window scaling can leave this much credit unusable.
+	exhaustedCreditBytes = 1 << 10
+
+	creditRetryInterval = 100 * time.Millisecond
+	// An attachment that has not renewed its watch for this long is taken to be gone.
+	watchGracePeriod  = 3 * time.Second
+	defaultRetryDelay = 10 * time.Minute
+	minRetryDelay     = time.Second
+
+	// With this much waiting for the downlink, a spacecraft saves its payloads'
+	// bulk output at a limited rate, so that the disk stays fast for small commits.
+	ingestThrottleBytes  = 64 << 20
+	ingestBytesPerSecond = 10 << 20
+)
+
+// creditState tracks the bytes that attachments may still write. Credit is not
+// replicated: an attachment tells a new leader how much it holds, and keeps it.
+type creditState struct {
+	writers       map[uint64]*writer
+	reservedBytes map[fleet.CustomerID]int64
+	starved       map[uint64]struct{}
+	lastVersion   uint64
+	// ingestReadyAt is when the throttled bytes granted so far are paid for.
+	ingestReadyAt time.Duration
+	retryTimer    loop.Timer
+	sweepTimer    loop.Timer
+}
+
+// writer is the leader's state of a stream that has an attachment.
+type writer struct {
+	customer      fleet.CustomerID
+	credit        uint64
+	reservedBytes int64
+	refusal       *RefusalError
+	status        Status
+	version       uint64
+	// proposedEnd is the end of the bytes in the log, and parked has the appends that arrived ahead of it.
+	proposedEnd uint64
+	parked      []*appendCall
+	watchCount  int
+	lastSeenAt  time.Duration
+}
+
+func (q *queueLeader) initializeCredit() {
+	q.credit = creditState{
+		writers: map[uint64]*writer{}, reservedBytes: map[fleet.CustomerID]int64{}, starved: map[uint64]struct{}{},
+		retryTimer: q.newTimer(q.retryStarvedWriters), sweepTimer: q.newTimer(q.sweepWriters),
+	}
+}
+
+// attachWriter returns the stream's writer, which holds at least heldCredit.
+func (q *queueLeader) attachWriter(stream *custody.Stream, heldCredit uint64) *writer {
+	number := stream.ID.Number
+	w := q.credit.writers[number]
+	if w == nil {
+		w = &writer{customer: stream.Spec.Customer}
+		q.credit.writers[number] = w
+	}
+	w.credit, w.lastSeenAt = max(w.credit, heldCredit), q.host.config.Loop.Now()
+	armTimer(q.credit.sweepTimer, watchGracePeriod)
+	q.refreshWriter(number)
+	return w
+}
+
+func (q *queueLeader) removeWriter(number uint64) {
+	if w := q.credit.writers[number]; w != nil && len(w.parked) == 0 {
+		q.setReservedBytes(w, 0)
+		delete(q.credit.writers, number)
+		delete(q.credit.starved, number)
+	}
+}
+
+func (q *queueLeader) sweepWriters() {
+	now, hasUnwatched := q.host.config.Loop.Now(), false
+	for number, w := range q.credit.writers {
+		if w.watchCount == 0 && now-w.lastSeenAt >= watchGracePeriod {
+			q.removeWriter(number)
+		}
+		hasUnwatched = hasUnwatched || w.watchCount == 0
+	}
+	if hasUnwatched {
+		q.credit.sweepTimer.Reset(watchGracePeriod)
+	}
+}
+
+func (q *queueLeader) releaseAllCredit() {
+	for _, w := range q.credit.writers {
+		q.setReservedBytes(w, 0)
+	}
+	clear(q.credit.writers)
+}
+
+func (q *queueLeader) setReservedBytes(w *writer, byteCount int64) {
+	q.credit.reservedBytes[w.customer] += byteCount - w.reservedBytes
+	q.host.reservedBytes += byteCount - w.reservedBytes
+	w.reservedBytes = byteCount
+}
+
+// refreshWriter tops up an attached stream's credit and recomputes its status.
+func (q *queueLeader) refreshWriter(number uint64) {
+	w, stream := q.credit.writers[number], q.queue.GetStream(number)
+	if w == nil || stream == nil {
+		return
+	}
+	w.credit, w.proposedEnd = max(w.credit, stream.Out.Saved), max(w.proposedEnd, stream.Out.Saved)
+	delete(q.credit.starved, number)
+	isWriteCut := q.shard.machine.IsWriteCut(stream)
+	if stream.Out.End == custody.EndNone && !isWriteCut {
+		q.grantCredit(stream, w)
+	} else {
+		w.refusal = nil
+		q.setReservedBytes(w, 0)
+	}
+	in := &stream.In
+	status := Status{
+		Saved: stream.Out.Saved, IsFINSaved: stream.Out.End == custody.EndFIN,
+		Credit: w.credit, Refusal: w.refusal, IsWriteCut: isWriteCut,
+		Readable: in.Saved, ReadEnd: in.End, HasMore: in.IsReceiving() && in.PeerSaved > in.Saved,
+		Delivered: in.Delivered, IsReadCut: in.IsCut,
+	}
+	if status != w.status || w.version == 0 {
+		q.credit.lastVersion++
+		w.status, w.version = status, q.credit.lastVersion
+	}
+}
+
+func (q *queueLeader) retryStarvedWriters() {
+	for _, number := range slices.Sorted(maps.Keys(q.credit.starved)) {
+		q.refreshWriter(number)
+		q.shard.wakeWaiters(q.buildID(number))
+	}
+}
+
+// computeWindow starts small and grows with use, so that idle connections cannot fill a queue.
+func (q *queueLeader) computeWindow(savedBytes uint64) int64 {
+	initial := min(max(q.getLimitBytes()/1024, minWindowBytes), admission.SmallStreamBytes)
+	limit := int64(maxWindowBytes)
+	if q.host.reservedBytes > hostCreditBytes {
+		limit = pressureWindowBytes
+	}
+	return min(initial+2*int64(min(savedBytes, maxWindowBytes)), limit)
+}
+
+func (q *queueLeader) grantCredit(stream *custody.Stream, w *writer) {
+	q.setReservedBytes(w, int64(w.credit-stream.Out.Saved))
+	window := q.computeWindow(stream.Out.Saved)
+	if w.reservedBytes >= window*3/4 {
+		w.refusal = nil
+		return
+	}
+	freeBytes, reason := q.countAdmissibleBytes(&stream.Spec, w.credit)
+	// Near the limit grants are small, so that little free space is tied up in unused credit.
+	grant := min(window-w.reservedBytes, freeBytes, max(freeBytes/8, admission.SmallStreamBytes))
+	if w.credit >= admission.SmallStreamBytes {
+		grant = q.throttleIngest(w.customer, grant)
+	}
+	w.credit += uint64(grant)
+	q.setReservedBytes(w, w.reservedBytes+grant)
+	isStarved := grant == 0 && w.reservedBytes < exhaustedCreditBytes
+	if grant == 0 {
+		q.credit.starved[stream.ID.Number] = struct{}{}
+		armTimer(q.credit.retryTimer, creditRetryInterval)
+	}
+	switch {
+	case !isStarved || freeBytes > 0:
+		w.refusal = nil
+	case w.refusal == nil || w.status.Saved != stream.Out.Saved:
+		w.refusal = q.refuse(stream.BuildEvent(custody.EventRefused), reason, nil)
+	}
+}
+
+func (q *queueLeader) throttleIngest(customer fleet.CustomerID, grant int64) int64 {
+	if !q.host.isOnBoard() || q.queue.GetCustomerUsage(customer).SumPending() < ingestThrottleBytes {
+		return grant
+	}
+	now := q.host.config.Loop.Now()
+	if q.credit.ingestReadyAt > now+creditRetryInterval {
+		return 0
+	}
+	grant = min(grant, ingestBytesPerSecond/10)
+	q.credit.ingestReadyAt = max(q.credit.ingestReadyAt, now) + time.Duration(grant)*time.Second/ingestBytesPerSecond
+	return grant
+}
+
+func (q *queueLeader) getLimitBytes() int64 {
+	if q.host.isOnBoard() {
+		return q.getDownlinkLimitBytes()
+	}
+	return int64(cmp.Or(q.spacecraft.QueueLimitBytes, fleet.DefaultQueueLimitBytes))
+}
+
+func (q *queueLeader) getDownlinkLimitBytes() int64 {
+	return int64(cmp.Or(q.spacecraft.DownlinkLimitBytes, fleet.DefaultDownlinkLimitBytes))
+}
+
+// countAdmissibleBytes returns how many bytes may follow offset in a stream or
+// datagram described by spec, and the refusal reason for any more.
+func (q *queueLeader) countAdmissibleBytes(spec *custody.Spec, offset uint64) (int64, string) {
+	sizes := admission.Queue{LimitBytes: q.getLimitBytes(), UsedBytes: map[fleet.CustomerID]int64{}}
+	for _, payload := range q.host.config.GetRegistry().ListSpacecraftPayloads(q.spacecraft.ID) {
+		sizes.UsedBytes[payload.Customer] = q.queue.GetCustomerUsage(payload.Customer).OutboundBytes + q.credit.reservedBytes[payload.Customer]
+	}
+	smallBytes := admission.SmallStreamBytes - int64(min(offset, admission.SmallStreamBytes))
+	freeBytes, reason := sizes.CountFreeBytes(spec.Customer, spec.Priority == fleet.PriorityExpedited), ReasonQueueFull
+	if spec.Priority == fleet.PriorityNormal {
+		freeBytes = max(freeBytes, min(smallBytes, sizes.CountFreeBytes(spec.Customer, true)))
+	}
+	if diskBytes := max(int64(min(q.host.config.GetFreeBytes(), 1<<62))-q.host.reservedBytes, 0); diskBytes < freeBytes {
+		freeBytes, reason = diskBytes, ReasonDiskFull
+	}
+	if volumeBytes, isKnown := q.countFreeVolume(spec, smallBytes); isKnown && volumeBytes < freeBytes {
+		freeBytes, reason = volumeBytes, ReasonContactVolume
+	}
+	if q.queue.GetCustomerUsage(spec.Customer).OutboundExtentCount >= admission.MaxExtentCount {
+		return 0, ReasonQueueFull
+	}
+	return freeBytes, reason
+}
+
+// countFreeVolume returns the contact volume left for new bytes before their
+// deadline. Up to smallBytes of them overtake the backlog of their own priority.
+func (q *queueLeader) countFreeVolume(spec *custody.Spec, smallBytes int64) (int64, bool) {
+	if q.host.isOnBoard() {
+		return 0, false
+	}
+	now := q.host.config.Clock.Now()
+	volume, isKnown := q.host.config.GetPlan().GetUplinkVolume(q.spacecraft.Name, now, now.Add(spec.Lifetime))
+	countLeft := func(ownBytes int64) int64 {
+		return int64(min(volume, 1<<62)) - admission.CountLinkBytes(q.queue.GetUsage(), spec.Customer, spec.Priority, ownBytes)
+	}
+	return max(countLeft(q.queue.GetCustomerUsage(spec.Customer).GetPending(spec.Priority)), min(countLeft(0), smallBytes), 0), isKnown
+}
+
+// refuse logs a refusal's event, and calls done, if not nil, once it is committed.
+func (q *queueLeader) refuse(event custody.Event, reason string, done func(*RefusalError)) *RefusalError {
+	now := q.host.config.Clock.Now()
+	retryAt, _ := q.estimateDelivery(pressureWindowBytes)
+	refusal := &RefusalError{Reason: reason, RetryAt: max(cmp.Or(retryAt, now.Add(defaultRetryDelay)), now.Add(minRetryDelay))}
+	event.Kind, event.Reason, event.RetryAt, event.Stream.Spacecraft = custody.EventRefused, reason, refusal.RetryAt, q.spacecraft.ID
+	q.host.Counters.Refusals.Add(1)
+	q.propose(0, custody.Command{AddEvent: &event}, nil, func(*custody.Result) {
+		if done != nil {
+			done(refusal)
+		}
+	})
+	return refusal
+}

@@ -1,0 +1,201 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"net/netip"
+	"slices"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/custody/admission"
+	"passvpn/internal/fleet"
+	"passvpn/internal/rpc"
+)
+
+const (
+	maxUnsentDatagrams = 2048
+	ipv4HeaderBytes    = 20
+)
+
+// ErrDatagramSize reports an empty datagram, or one above MaxDatagramBytes.
+var ErrDatagramSize = errors.New("invalid datagram size")
+
+// datagramSender has one batch in flight for a spacecraft, so that counters
+// reach the log in order and one number detects every repeat.
+type datagramSender struct {
+	requests  []datagramRequest
+	packets   [][]byte
+	callbacks []func(error)
+}
+
+// SendDatagram implements Service.
+func (h *Host) SendDatagram(datagram Datagram, done func(err error)) {
+	h.config.Loop.Post(func() {
+		if err := h.queueDatagram(datagram, done); err != nil {
+			done(err)
+		}
+	})
+}
+
+func (h *Host) queueDatagram(datagram Datagram, done func(error)) error {
+	packet := datagram.Packet
+	if len(packet) == 0 || len(packet) > MaxDatagramBytes {
+		return ErrDatagramSize
+	}
+	call, err := h.resolveTraffic(datagram.DeviceAddress, datagram.PayloadAddress, fleet.DefaultDatagramLifetime)
+	if err != nil {
+		return err
+	}
+	h.lastCounter++
+	request := datagramRequest{Spec: call.Open.Spec, IsLiveOnly: call.IsLiveOnly, Save: custody.SaveDatagram{
+		Incarnation: h.incarnation, Counter: h.lastCounter,
+		Class: custody.Class{Customer: call.Open.Spec.Customer, Priority: call.Open.Spec.Priority},
+		Datagram: custody.Datagram{
+			Length: len(packet), Engineer: call.Open.Engineer, Device: call.Open.Device,
+			DeviceAddress: datagram.DeviceAddress, PayloadAddress: datagram.PayloadAddress,
+			Quote: packet[:min(len(packet), custody.QuoteBytes)],
+		},
+	}}
+	sender := h.datagramSenders[call.Spacecraft]
+	if sender == nil {
+		sender = &datagramSender{}
+		h.datagramSenders[call.Spacecraft] = sender
+		defer h.sendDatagramBatch(call.Spacecraft)
+	}
+	if len(sender.requests) >= maxUnsentDatagrams {
+		return h.refuseLocally(call.Spacecraft, request.buildRefusalEvent(), ReasonQueueFull)
+	}
+	sender.requests, sender.packets = append(sender.requests, request), append(sender.packets, packet)
+	sender.callbacks = append(sender.callbacks, done)
+	return nil
+}
+
+func (d *datagramRequest) buildRefusalEvent() custody.Event {
+	event := buildRefusalEvent(&d.Spec, d.Save.Datagram.Engineer)
+	event.IsDatagram = true
+	return event
+}
+
+func (h *Host) sendDatagramBatch(spacecraft fleet.SpacecraftID) {
+	batch := h.datagramSenders[spacecraft]
+	if len(batch.requests) == 0 {
+		delete(h.datagramSenders, spacecraft)
+		return
+	}
+	h.datagramSenders[spacecraft] = &datagramSender{}
+	request, options := datagramBatch{Spacecraft: spacecraft, Datagrams: batch.requests}, h.getCallOptions()
+	options.Payload = bytes.Join(batch.packets, nil)
+	methodSendDatagrams.Call(h.router, h.findShard(spacecraft), request, options, func(refusals []*RefusalError, _ []byte, err error) {
+		for index, done := range batch.callbacks {
+			switch {
+			case err != nil:
+				done(h.refuseLocally(spacecraft, batch.requests[index].buildRefusalEvent(), ReasonNoQuorum))
+			case index >= len(refusals):
+				done(ErrForbidden)
+			case refusals[index] != nil:
+				done(refusals[index])
+			default:
+				done(nil)
+			}
+		}
+		h.sendDatagramBatch(spacecraft)
+	})
+}
+
+func (r *replica) handleSendDatagrams(call *rpc.Incoming[datagramBatch, []*RefusalError]) {
+	var refusals []*RefusalError
+	q, packets := r.queues[call.Request.Spacecraft], call.Payload
+	// Datagrams of this batch are not yet in the queue's usage.
+	batchBytes := map[fleet.CustomerID]uint64{}
+	for _, request := range call.Request.Datagrams {
+		length, spec := request.Save.Datagram.Length, &request.Spec
+		if q == nil || length <= 0 || length > len(packets) {
+			break
+		}
+		reason := q.findRefusalReason(spec, batchBytes[spec.Customer]+uint64(length), request.IsLiveOnly)
+		if q.queue.GetCustomerUsage(spec.Customer).DatagramCount >= admission.MaxDatagramCount {
+			reason = ReasonQueueFull
+		}
+		var refusal *RefusalError
+		if reason == "" {
+			batchBytes[spec.Customer] += uint64(length)
+			request.Save.Datagram.Deadline = r.host.config.Clock.Now().Add(min(spec.Lifetime, fleet.MaxLifetime))
+			q.propose(0, custody.Command{SaveDatagram: &request.Save}, packets[:length:length], nil)
+		} else {
+			refusal = q.refuse(request.buildRefusalEvent(), reason, nil)
+		}
+		refusals, packets = append(refusals, refusal), packets[length:]
+	}
+	r.propose(custody.Command{}, nil, func(*custody.Result) { call.Reply(refusals, nil) })
+}
+
+// takenDatagrams describes the datagrams of a class whose removal is under way.
+type takenDatagrams struct {
+	lastIndex uint64
+	byteCount uint64
+}
+
+// ListDatagrams implements link.Store.
+func (q *queueLeader) ListDatagrams() []custody.DatagramBacklog {
+	backlog := q.queue.ListDatagramBacklog()
+	for index, entry := range backlog {
+		if taken := q.store.takenDatagrams[custody.Class{Customer: entry.Customer, Priority: entry.Priority}]; taken != nil {
+			backlog[index].Bytes -= min(taken.byteCount, entry.Bytes)
+		}
+	}
+	return slices.DeleteFunc(backlog, func(entry custody.DatagramBacklog) bool { return entry.Bytes == 0 })
+}
+
+// TakeDatagrams implements link.Store. It reads the packets first, because committing their removal frees them.
+func (q *queueLeader) TakeDatagrams(customer fleet.CustomerID, priority fleet.Priority, maxBytes int, done func(packets [][]byte)) {
+	class := custody.Class{Customer: customer, Priority: priority}
+	if q.store.takenDatagrams[class] == nil {
+		q.store.takenDatagrams[class] = &takenDatagrams{}
+	}
+	taken, byteCount := q.store.takenDatagrams[class], 0
+	var indexes []uint64
+	for _, datagram := range q.queue.ListDatagrams(class) {
+		if datagram.Index <= taken.lastIndex {
+			continue
+		}
+		if len(indexes) > 0 && byteCount+datagram.Length > maxBytes {
+			break
+		}
+		indexes, byteCount = append(indexes, datagram.Index), byteCount+datagram.Length
+	}
+	if len(indexes) == 0 {
+		q.host.config.Loop.Post(func() { done(nil) })
+		return
+	}
+	command := &custody.TakeDatagrams{Class: class, FirstIndex: indexes[0], LastIndex: indexes[len(indexes)-1]}
+	taken.lastIndex, taken.byteCount = command.LastIndex, taken.byteCount+uint64(byteCount)
+	q.shard.readPayloads(indexes, func(payloads [][]byte) {
+		q.propose(0, custody.Command{TakeDatagrams: command}, nil, func(result *custody.Result) {
+			taken.byteCount -= uint64(byteCount)
+			var packets [][]byte
+			for _, index := range result.TakenDatagrams {
+				if position, isFound := slices.BinarySearch(indexes, index); isFound && payloads[position] != nil {
+					packets = append(packets, payloads[position])
+				}
+			}
+			done(packets)
+		})
+	})
+}
+
+// DeliverDatagram implements link.Store.
+func (q *queueLeader) DeliverDatagram(packet []byte) {
+	notice := Notice{Kind: NoticeDatagram, Packet: packet}
+	if !q.host.isOnBoard() {
+		var source, destination netip.Addr
+		if len(packet) >= ipv4HeaderBytes && packet[0]>>4 == 4 {
+			source, destination = netip.AddrFrom4([4]byte(packet[12:16])), netip.AddrFrom4([4]byte(packet[16:20]))
+		}
+		flow, isAllowed := q.authorizeFromSpace(destination, source)
+		if !isAllowed {
+			return
+		}
+		notice.Device = flow.Device.ID
+	}
+	q.host.sendNotice(notice)
+}

@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/rpc"
+)
+
+// This file records which gateway serves each device, and sends notices there.
+
+const maxPendingNotices = 4096
+
+// ClaimDevice implements Service.
+func (h *Host) ClaimDevice(
+	ctx context.Context, device fleet.DeviceID, endpoint netip.AddrPort, expectedEpoch uint64,
+) (custody.DeviceOwner, error) {
+	claim := custody.ClaimDevice{Device: device, Gateway: h.config.Name, Endpoint: endpoint, ExpectedEpoch: expectedEpoch}
+	reply, err := methodClaimDevice.Invoke(ctx, h.router, h.findDeviceShard(device), claim, h.getCallOptions())
+	return reply.Owner, cmp.Or(err, failureErrors[reply.Failure])
+}
+
+func (r *replica) handleClaimDevice(call *rpc.Incoming[custody.ClaimDevice, claimReply]) {
+	r.propose(custody.Command{ClaimDevice: &call.Request}, nil, func(result *custody.Result) {
+		if previous, owner := result.PreviousOwner, result.Owner; previous.Gateway != "" && previous.Gateway != owner.Gateway {
+			noticeNotification.Send(r.host.router, previous.Gateway, Notice{Kind: NoticeDeviceLost, Device: owner.Device, OwnerEpoch: owner.Epoch})
+		}
+		call.Reply(claimReply{Failure: failure(result.Failure), Owner: result.Owner}, nil)
+	})
+}
+
+// ListDevices implements Service.
+func (h *Host) ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error) {
+	return gatherFromShards(ctx, h, h.listShards(0, 0), methodListDevices, gateway)
+}
+
+func (r *replica) handleListDevices(call *rpc.Incoming[string, []custody.DeviceOwner]) {
+	r.propose(custody.Command{}, nil, func(*custody.Result) { call.Reply(r.machine.ListDevices(call.Request), nil) })
+}
+
+func (r *replica) handleGetDevice(call *rpc.Incoming[fleet.DeviceID, custody.DeviceOwner]) {
+	call.Reply(r.machine.GetDeviceOwner(call.Request), nil)
+}
+
+// sendNotice passes a notice to the edge that serves its device. Notices for one device keep their order.
+func (h *Host) sendNotice(notice Notice) {
+	if h.isOnBoard() {
+		noticeNotification.Send(h.router, h.config.Name, notice)
+		return
+	}
+	device := notice.Device
+	pendingCount := len(h.pendingNotices[device])
+	if pendingCount >= maxPendingNotices {
+		h.Counters.UndeliverableNotices.Add(1)
+		return
+	}
+	h.pendingNotices[device] = append(h.pendingNotices[device], notice)
+	if pendingCount > 0 {
+		return
+	}
+	methodGetDevice.Call(h.router, h.findDeviceShard(device), device, h.getCallOptions(), func(owner custody.DeviceOwner, _ []byte, _ error) {
+		for _, pending := range h.pendingNotices[device] {
+			if owner.Gateway == "" {
+				h.Counters.UndeliverableNotices.Add(1)
+			} else {
+				noticeNotification.Send(h.router, owner.Gateway, pending)
+			}
+		}
+		delete(h.pendingNotices, device)
+	})
+}
+
+func (h *Host) deliverNotice(notice Notice) {
+	if handler := h.noticeHandler.Load(); handler != nil {
+		(*handler)(notice)
+	} else {
+		h.Counters.UndeliverableNotices.Add(1)
+	}
+}

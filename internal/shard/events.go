@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"maps"
+	"slices"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/rpc"
+	"passvpn/internal/wire"
+)
+
+const (
+	maxLocalEventCount       = 16384
+	localEventCommitInterval = time.Second
+	noQuorumRetryDelay       = 5 * time.Second
+)
+
+// localEvents holds the refusals that this gateway made without a quorum, until
+// they can be committed. Such an event has Shard 0, and its time as its Sequence.
+type localEvents struct {
+	events []custody.Event
+	timer  loop.Timer
+}
+
+func (h *Host) refuseLocally(spacecraft fleet.SpacecraftID, event custody.Event, reason string) *RefusalError {
+	now, local := h.config.Clock.Now(), &h.localEvents
+	event.Stream.Spacecraft, event.Reason = spacecraft, reason
+	event.Time, event.Sequence, event.RetryAt = now, uint64(now)+1, now.Add(noQuorumRetryDelay)
+	local.events = custody.MergeEvent(local.events, event)
+	local.events = local.events[max(0, len(local.events)-maxLocalEventCount):]
+	armTimer(local.timer, localEventCommitInterval)
+	h.Counters.Refusals.Add(1)
+	return &RefusalError{Reason: event.Reason, RetryAt: event.RetryAt}
+}
+
+func (h *Host) commitLocalEvents() {
+	h.localEvents.events = slices.DeleteFunc(h.localEvents.events, func(event custody.Event) bool {
+		shard := h.findShard(event.Stream.Spacecraft)
+		if shard != 0 && h.router.GetLeader(shard) == "" {
+			armTimer(h.localEvents.timer, localEventCommitInterval)
+			return false
+		}
+		h.sendCommand(custody.Command{Stream: fleet.StreamID{Spacecraft: event.Stream.Spacecraft}, AddEvent: &event},
+			rpc.Options{}, func(streamReply, error) {})
+		return true
+	})
+}
+
+// ListEvents implements Service. The cursor holds the last sequence returned from each shard.
+func (h *Host) ListEvents(ctx context.Context, filter EventFilter) ([]custody.Event, string, error) {
+	request := eventsRequest{Customer: filter.Customer, Engineer: filter.Engineer, Limit: cmp.Or(max(filter.Limit, 0), defaultListLimit)}
+	var err error
+	if request.After, err = decodeCursor(filter.Cursor); err != nil {
+		return nil, "", ErrInvalidCursor
+	}
+	events, err := gatherFromShards(ctx, h, h.listShards(filter.Customer, 0), methodListEvents, request)
+	local, localErr := loop.Call(ctx, h.config.Loop, func() []custody.Event {
+		return slices.DeleteFunc(slices.Clone(h.localEvents.events), func(event custody.Event) bool {
+			return event.Sequence <= request.After[0] ||
+				!matchesUnlessZero(filter.Customer, event.Customer) || !matchesUnlessZero(filter.Engineer, event.Engineer)
+		})
+	})
+	events = interleaveEvents(append(events, local...))
+	events = events[:min(len(events), request.Limit)]
+	return events, encodeCursor(request.After, events), cmp.Or(err, localErr)
+}
+
+// interleaveEvents sorts by time, but keeps each shard's events in sequence so that any prefix has a cursor.
+func interleaveEvents(events []custody.Event) []custody.Event {
+	sortTimes, order := make([]fleet.Time, len(events)), make([]int, len(events))
+	latestTimes := map[fleet.GroupID]fleet.Time{}
+	for index := range events {
+		shard := events[index].Shard
+		latestTimes[shard] = max(latestTimes[shard], events[index].Time)
+		sortTimes[index], order[index] = latestTimes[shard], index
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Or(cmp.Compare(sortTimes[a], sortTimes[b]), a-b) })
+	sorted := make([]custody.Event, len(events))
+	for position, index := range order {
+		sorted[position] = events[index]
+	}
+	return sorted
+}
+
+func encodeCursor(after map[fleet.GroupID]uint64, events []custody.Event) string {
+	next := map[fleet.GroupID]uint64{}
+	maps.Copy(next, after)
+	for index := range events {
+		next[events[index].Shard] = events[index].Sequence
+	}
+	return base64.RawURLEncoding.EncodeToString(wire.Encode(next))
+}
+
+func decodeCursor(cursor string) (after map[fleet.GroupID]uint64, err error) {
+	encoded, err := base64.RawURLEncoding.DecodeString(cursor)
+	if err == nil && cursor != "" {
+		_, err = wire.Decode(encoded, &after)
+	}
+	return after, err
+}
+
+func (r *replica) handleListEvents(call *rpc.Incoming[eventsRequest, []custody.Event]) {
+	request := &call.Request
+	call.Reply(r.machine.ListEvents(request.Customer, request.Engineer, request.After[r.id], request.Limit), nil)
+}

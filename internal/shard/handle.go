@@ -1,0 +1,226 @@
+package shard
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/loop"
+	"passvpn/internal/rpc"
+)
+
+// Delivery progress costs a commit, so it is recorded at most this often.
+const progressInterval = 100 * time.Millisecond
+
+// Handle implements Attachment. Its Start and Subscribe methods are for code on the loop.
+type Handle struct {
+	host       *Host
+	info       custody.StreamInfo
+	ownerEpoch uint64
+
+	mutex   sync.Mutex
+	status  Status // written only on the loop
+	changed chan struct{}
+
+	// The remaining fields belong to the loop.
+	version    statusVersion
+	subscriber func()
+	isClosed   bool
+	calls      map[uint64]func()
+	lastCallID uint64
+	writes     writeQueue
+
+	progress, sentProgress custody.MarkDelivered
+	isProgressPending      bool
+	progressTimer          loop.Timer
+}
+
+func (h *Host) newHandle(reply streamReply, err error, ownerEpoch uint64) (*Handle, error) {
+	if err != nil {
+		return nil, err
+	}
+	if reply.Info == nil {
+		return nil, ErrNotFound
+	}
+	handle := &Handle{host: h, info: *reply.Info, ownerEpoch: ownerEpoch, changed: make(chan struct{}), calls: map[uint64]func(){}}
+	handle.progressTimer = h.config.Loop.NewTimer(handle.sendProgress)
+	handle.writes.stallTimer = h.config.Loop.NewTimer(handle.reportStall)
+	handle.acceptReply(reply, nil)
+	handle.watchStatus()
+	return handle, nil
+}
+
+// GetInfo implements Attachment.
+func (h *Handle) GetInfo() custody.StreamInfo { return h.info }
+
+// GetStatus implements Attachment.
+func (h *Handle) GetStatus() (Status, <-chan struct{}) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.status, h.changed
+}
+
+// Subscribe sets a callback that is posted to the loop after each change of the status.
+func (h *Handle) Subscribe(callback func()) { h.subscriber = callback }
+
+func (h *Handle) publishStatus(status Status) {
+	if status == h.status {
+		return
+	}
+	h.mutex.Lock()
+	close(h.changed)
+	h.status, h.changed = status, make(chan struct{})
+	h.mutex.Unlock()
+	if h.subscriber != nil {
+		h.host.config.Loop.Post(h.subscriber)
+	}
+}
+
+func (h *Handle) buildKey() attachmentKey {
+	return attachmentKey{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, Credit: h.status.Credit}
+}
+
+// callLeader makes a call that lasts until it is answered or the handle closes.
+func callLeader[Request any](h *Handle, method rpc.Method[Request, streamReply], request Request, payload []byte, onSuccess func()) {
+	if h.isClosed {
+		return
+	}
+	h.lastCallID++
+	callID := h.lastCallID
+	h.calls[callID] = callForStream(h.host, h.info.ID, method, request, rpc.Options{Payload: payload}, func(reply streamReply, err error) {
+		delete(h.calls, callID)
+		if h.acceptReply(reply, err); err == nil {
+			onSuccess()
+		}
+	})
+}
+
+func (h *Handle) acceptReply(reply streamReply, err error) {
+	status := h.status
+	switch {
+	case h.isClosed:
+		return
+	case err != nil:
+		status.Err = err
+		defer h.closeOnLoop()
+	case reply.Status != nil && h.version.isBefore(reply.Version):
+		status, h.version = *reply.Status, reply.Version
+		status.Credit = max(status.Credit, h.status.Credit)
+	}
+	h.publishStatus(status)
+}
+
+func (h *Handle) watchStatus() {
+	callLeader(h, methodWatch, watchRequest{Attachment: h.buildKey(), Known: h.version}, nil, h.watchStatus)
+}
+
+// Read implements Attachment.
+func (h *Handle) Read(ctx context.Context, offset uint64) ([]byte, error) {
+	return h.host.ReadReply(ctx, h.info.ID, offset)
+}
+
+// MarkDelivered implements Attachment.
+func (h *Handle) MarkDelivered(offset uint64, isComplete bool) {
+	h.host.config.Loop.Post(func() {
+		h.progress = custody.MarkDelivered{Offset: max(offset, h.progress.Offset), IsComplete: isComplete || h.progress.IsComplete}
+		if !h.progressTimer.IsArmed() || h.hasDeliveredAll() {
+			h.sendProgress()
+		}
+	})
+}
+
+func (h *Handle) hasDeliveredAll() bool {
+	return h.status.ReadEnd != custody.EndNone && h.progress.Offset >= h.status.Readable
+}
+
+func (h *Handle) sendProgress() {
+	if h.isProgressPending || h.progress == h.sentProgress {
+		return
+	}
+	h.sentProgress, h.isProgressPending = h.progress, true
+	h.progressTimer.Reset(progressInterval)
+	command := custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, MarkDelivered: new(h.progress)}
+	callLeader(h, methodCommand, command, nil, func() {
+		if h.isProgressPending = false; !h.progressTimer.IsArmed() || h.hasDeliveredAll() {
+			h.sendProgress()
+		}
+	})
+}
+
+// StartSaveConnection is Attachment.SaveConnection for code on the loop.
+func (h *Handle) StartSaveConnection(connection []byte, isEstablished bool, done func(error)) {
+	h.sendCommand(custody.Command{Attach: &custody.Attach{Connection: connection, IsEstablished: isEstablished}}, done)
+}
+
+// SaveConnection implements Attachment.
+func (h *Handle) SaveConnection(ctx context.Context, connection []byte, isEstablished bool) error {
+	return h.awaitError(ctx, func(done func(error)) { h.StartSaveConnection(connection, isEstablished, done) })
+}
+
+// StartDetach is Attachment.Detach for code on the loop. It follows the calls posted before it.
+func (h *Handle) StartDetach(request Detachment, done func(error)) {
+	h.host.config.Loop.Post(func() {
+		h.runAfterWrites(func() {
+			if h.progress.IsComplete {
+				request.Stop = custody.StopComplete
+			}
+			detach := &custody.Detach{Stop: request.Stop, Delivered: max(request.Delivered, h.progress.Offset), Sent: request.Sent}
+			h.sendCommand(custody.Command{Detach: detach}, func(err error) {
+				h.closeOnLoop()
+				done(err)
+			})
+		})
+	})
+}
+
+// Detach implements Attachment. If ctx ends first, the detachment still completes.
+func (h *Handle) Detach(ctx context.Context, request Detachment) error {
+	return h.awaitError(ctx, func(done func(error)) { h.StartDetach(request, done) })
+}
+
+func (h *Handle) sendCommand(command custody.Command, done func(error)) {
+	command.Stream, command.OwnerEpoch = h.info.ID, h.ownerEpoch
+	h.host.sendCommand(command, rpc.Options{}, func(_ streamReply, err error) { done(err) })
+}
+
+func (h *Handle) awaitError(ctx context.Context, start func(done func(error))) error {
+	_, err := loop.Await(ctx, h.host.config.Loop, func(done func(struct{}, error)) func() {
+		start(func(err error) { done(struct{}{}, err) })
+		return nil
+	})
+	return err
+}
+
+// Close implements Attachment. Delivery progress that was marked before it is still recorded.
+func (h *Handle) Close() {
+	h.host.config.Loop.Post(func() {
+		if !h.isClosed && (h.isProgressPending || h.progress != h.sentProgress) {
+			h.sendCommand(custody.Command{MarkDelivered: new(h.progress)}, func(error) {})
+		}
+		h.closeOnLoop()
+	})
+}
+
+func (h *Handle) closeOnLoop() {
+	h.isClosed = true
+	for _, callID := range slices.Sorted(maps.Keys(h.calls)) {
+		h.calls[callID]()
+	}
+	clear(h.calls)
+	h.discardWrites()
+}
+
+// abandon closes a handle, if not nil, that no caller received. If nobody can
+// find its stream again, the stream is ended too.
+func (h *Handle) abandon(isUnreachable bool) {
+	switch {
+	case h == nil:
+	case isUnreachable:
+		h.StartDetach(Detachment{Stop: custody.StopReset}, func(error) {})
+	default:
+		h.closeOnLoop()
+	}
+}

@@ -1,0 +1,146 @@
+// Package shard is custody as the edge, the HTTP API and the link use it.
+//
+// A Host has three parts, all on the node's loop. A replica applies one shard's
+// log to a custody.Machine. While the replica leads, a queueLeader for each of
+// its spacecraft holds what need not survive a crash: credit, waiting calls,
+// cached bytes and timers. The client part (Service and Attachment) takes calls
+// from other goroutines to the leader, on whichever gateway that is.
+//
+// Every status and report shows committed state, so nothing that a deposed
+// leader said becomes false. A spacecraft runs the same Host with one replica.
+package shard
+
+import (
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/link"
+	"passvpn/internal/loop"
+	"passvpn/internal/plan"
+	"passvpn/internal/rpc"
+)
+
+// Links runs the link of each spacecraft while this node leads its shard.
+type Links interface {
+	Start(spacecraft *fleet.Spacecraft, fence fleet.Fence, store link.Store)
+	Stop(spacecraft fleet.SpacecraftID)
+}
+
+// Config configures a Host.
+type Config struct {
+	Name   string
+	Loop   loop.Loop
+	Router *rpc.Router
+	Clock  fleet.Clock
+	Random *rand.Rand
+	Logger *slog.Logger
+	Links  Links
+	// GetRegistry must be safe for concurrent use. On board, the registry has
+	// only the spacecraft itself, its payloads and their customers.
+	GetRegistry func() *fleet.Registry
+	// GetFreeBytes returns the disk space that new traffic may use.
+	GetFreeBytes func() uint64
+	// GetPlan and IsInContact are nil on board.
+	GetPlan     func() *plan.Plan
+	IsInContact func(fleet.SpacecraftID) bool
+	// BootID is 0 on the ground.
+	BootID uint64
+}
+
+// Counters counts traffic that was dropped or refused. It is safe for concurrent use.
+type Counters struct {
+	Refusals atomic.Uint64
+	// ForbiddenFromSpace counts streams and datagrams from payloads to addresses that they may not reach.
+	ForbiddenFromSpace atomic.Uint64
+	// UndeliverableNotices counts notices, such as datagrams, for a device that no gateway serves.
+	UndeliverableNotices atomic.Uint64
+}
+
+// Host is one node's custody. It implements Service.
+type Host struct {
+	Counters Counters
+
+	config        Config
+	router        *rpc.Router
+	incarnation   uint64
+	replicas      map[fleet.GroupID]*replica
+	noticeHandler atomic.Pointer[func(Notice)]
+
+	// Leader side.
+	reservedBytes  int64
+	pendingNotices map[fleet.DeviceID][]Notice
+
+	// Client side.
+	lastCounter     uint64
+	datagramSenders map[fleet.SpacecraftID]*datagramSender
+	localEvents     localEvents
+}
+
+var _ Service = (*Host)(nil)
+
+// NewHost returns a host without replicas.
+func NewHost(config Config) *Host {
+	host := &Host{
+		config: config, router: config.Router, incarnation: config.Random.Uint64(),
+		replicas:        map[fleet.GroupID]*replica{},
+		pendingNotices:  map[fleet.DeviceID][]Notice{},
+		datagramSenders: map[fleet.SpacecraftID]*datagramSender{},
+	}
+	host.localEvents.timer = config.Loop.NewTimer(host.commitLocalEvents)
+	host.registerHandlers()
+	return host
+}
+
+// UpdateRegistry starts and stops links after spacecraft were added or retired. It runs on the loop.
+func (h *Host) UpdateRegistry() {
+	for _, id := range slices.Sorted(maps.Keys(h.replicas)) {
+		if shard := h.replicas[id]; shard.isServing() {
+			shard.updateQueues()
+		}
+	}
+}
+
+// SetNoticeHandler implements Service.
+func (h *Host) SetNoticeHandler(handler func(Notice)) { h.noticeHandler.Store(&handler) }
+
+// ListLiveGateways implements Service.
+func (h *Host) ListLiveGateways() []string { return h.router.ListLiveGateways() }
+
+func (h *Host) isOnBoard() bool { return h.config.BootID != 0 }
+
+// findShard returns a spacecraft's shard, or 0 if the spacecraft is unknown.
+func (h *Host) findShard(id fleet.SpacecraftID) fleet.GroupID {
+	if spacecraft := h.config.GetRegistry().GetSpacecraft(id); spacecraft != nil {
+		return spacecraft.Shard
+	}
+	return 0
+}
+
+// findDeviceShard returns the shard that records a device's owner.
+func (h *Host) findDeviceShard(device fleet.DeviceID) fleet.GroupID {
+	return fleet.GroupID(int(device)%max(h.config.GetRegistry().CountShards(), 1) + 1)
+}
+
+// listShards returns the shard of spacecraft unless that is 0, else the shards
+// of customer's spacecraft unless that is 0, else all shards.
+func (h *Host) listShards(customer fleet.CustomerID, spacecraft fleet.SpacecraftID) []fleet.GroupID {
+	var shards []fleet.GroupID
+	switch registry := h.config.GetRegistry(); {
+	case spacecraft != 0:
+		shards = append(shards, h.findShard(spacecraft))
+	case customer != 0:
+		for _, payload := range registry.ListCustomerPayloads(customer) {
+			shards = append(shards, h.findShard(payload.Spacecraft))
+		}
+	default:
+		for index := range registry.CountShards() {
+			shards = append(shards, fleet.GroupID(index+1))
+		}
+	}
+	slices.Sort(shards)
+	return slices.DeleteFunc(slices.Compact(shards), func(shard fleet.GroupID) bool { return shard == 0 })
+}

@@ -1,0 +1,184 @@
+package shard
+
+import (
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+)
+
+const (
+	// Expiry scans a whole queue, so deadlines this close together share one scan.
+	minExpiryInterval = 200 * time.Millisecond
+	// Cluster time can step, so a far deadline is compared with it again this often.
+	maxExpiryInterval = time.Minute
+	estimateInterval  = 5 * time.Second
+)
+
+// queueLeader is the leader's volatile state for one spacecraft. It implements link.Store.
+type queueLeader struct {
+	shard      *replica
+	host       *Host
+	spacecraft *fleet.Spacecraft
+	queue      *custody.Queue
+	isStopped  bool
+	timers     []loop.Timer
+
+	nextDeadline  fleet.Time
+	expiryTimer   loop.Timer
+	estimateTimer loop.Timer
+
+	credit creditState
+	store  storeState
+	offers offerState
+}
+
+func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader {
+	q := &queueLeader{shard: shard, host: shard.host, spacecraft: spacecraft, queue: shard.machine.GetQueue(spacecraft.ID)}
+	q.expiryTimer, q.estimateTimer = q.newTimer(q.runExpiry), q.newTimer(q.updateEstimates)
+	q.initializeCredit()
+	q.initializeStore()
+	q.initializeOffers()
+	q.scheduleExpiry(shard.machine.FindNextDeadline(q.queue))
+	q.scheduleEstimates()
+	q.host.config.Links.Start(spacecraft, shard.fence, q)
+	return q
+}
+
+func (q *queueLeader) stop() {
+	q.host.config.Links.Stop(q.spacecraft.ID)
+	q.releaseAllCredit()
+	q.isStopped = true
+	for _, timer := range q.timers {
+		timer.Stop()
+	}
+}
+
+func (q *queueLeader) newTimer(callback func()) loop.Timer {
+	timer := q.host.config.Loop.NewTimer(func() {
+		if !q.isStopped {
+			callback()
+		}
+	})
+	q.timers = append(q.timers, timer)
+	return timer
+}
+
+// armTimer starts a timer unless it is already running.
+func armTimer(timer loop.Timer, delay time.Duration) {
+	if !timer.IsArmed() {
+		timer.Reset(delay)
+	}
+}
+
+func (q *queueLeader) buildID(number uint64) fleet.StreamID {
+	return fleet.StreamID{Spacecraft: q.spacecraft.ID, Number: number}
+}
+
+// propose logs a command for stream number, or for the queue if number is 0.
+func (q *queueLeader) propose(number uint64, command custody.Command, payload []byte, done func(*custody.Result)) {
+	if !q.isStopped {
+		command.Stream = q.buildID(number)
+		q.shard.propose(command, payload, done)
+	}
+}
+
+// observeResult updates the volatile state after a command for this queue was applied.
+func (q *queueLeader) observeResult(command *custody.Command, result *custody.Result) {
+	if command.SaveReports != nil {
+		q.confirmStreams(command.SaveReports.Reports)
+	}
+	for _, number := range result.Changed {
+		stream := q.queue.GetStream(number)
+		if stream != nil {
+			q.scheduleExpiry(q.shard.machine.GetNextDeadline(stream))
+		}
+		q.refreshWriter(number)
+		q.updateOffer(number, stream)
+		q.notifyLink(number)
+	}
+	for _, number := range result.Unknown {
+		q.reportUnknown(number)
+	}
+	for _, datagram := range result.ExpiredDatagrams {
+		q.host.sendNotice(Notice{Kind: NoticeDatagramExpired, Device: datagram.Device, Packet: datagram.Quote})
+	}
+	if command.SaveDatagram != nil {
+		q.scheduleExpiry(command.SaveDatagram.Datagram.Deadline)
+		q.notifyDatagrams()
+	}
+	if command.Append != nil {
+		q.scheduleEstimates()
+	}
+}
+
+func (q *queueLeader) scheduleExpiry(deadline fleet.Time) {
+	if earliest := custody.PickEarlier(q.nextDeadline, deadline); earliest != q.nextDeadline {
+		q.nextDeadline = earliest
+		q.armExpiryTimer()
+	}
+}
+
+func (q *queueLeader) armExpiryTimer() {
+	q.expiryTimer.Reset(min(max(q.nextDeadline.Sub(q.host.config.Clock.Now()), minExpiryInterval), maxExpiryInterval))
+}
+
+func (q *queueLeader) runExpiry() {
+	if q.host.config.Clock.Now() < q.nextDeadline {
+		q.armExpiryTimer()
+		return
+	}
+	q.propose(0, custody.Command{Expire: true}, nil, func(*custody.Result) {
+		q.nextDeadline = 0
+		q.scheduleExpiry(q.shard.machine.FindNextDeadline(q.queue))
+	})
+}
+
+// estimateDelivery returns when the plan has carried byteCount more uplink bytes, or zeros.
+func (q *queueLeader) estimateDelivery(byteCount uint64) (arrival, passEnd fleet.Time) {
+	if q.host.isOnBoard() {
+		return 0, 0
+	}
+	return q.host.config.GetPlan().EstimateDelivery(q.spacecraft.Name, q.host.config.Clock.Now(), max(byteCount, 1))
+}
+
+func (q *queueLeader) scheduleEstimates() {
+	if !q.host.isOnBoard() {
+		armTimer(q.estimateTimer, time.Second)
+	}
+}
+
+// updateEstimates logs the streams whose delivery moved to another pass.
+func (q *queueLeader) updateEstimates() {
+	var changed []custody.Estimate
+	for _, position := range q.queue.ListPositions() {
+		armTimer(q.estimateTimer, estimateInterval)
+		if arrival, passEnd := q.estimateDelivery(position.Bytes); passEnd != position.Stream.EstimatedPassEnd {
+			changed = append(changed, custody.Estimate{Number: position.Stream.ID.Number, Arrival: arrival, PassEnd: passEnd})
+		}
+	}
+	if len(changed) > 0 {
+		q.propose(0, custody.Command{SetEstimates: changed}, nil, nil)
+	}
+}
+
+// describeStreams adds delivery estimates to the streams' descriptions.
+func (q *queueLeader) describeStreams(streams ...*custody.Stream) []custody.StreamInfo {
+	var positions map[*custody.Stream]uint64
+	infos := make([]custody.StreamInfo, len(streams))
+	for index, stream := range streams {
+		infos[index] = stream.BuildInfo()
+		if stream.State.IsOutcome() || !stream.Out.IsSending() {
+			continue
+		}
+		if positions == nil {
+			positions = map[*custody.Stream]uint64{}
+			for _, position := range q.queue.ListPositions() {
+				positions[position.Stream] = position.Bytes
+			}
+		}
+		infos[index].EstimatedDelivery, _ = q.estimateDelivery(positions[stream])
+	}
+	return infos
+}

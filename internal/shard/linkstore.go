@@ -1,0 +1,232 @@
+package shard
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/custody/admission"
+	"passvpn/internal/fleet"
+	"passvpn/internal/link"
+	"passvpn/internal/loop"
+)
+
+const (
+	maxUnknownCount      = admission.MaxStreamCount
+	pressurePollInterval = 250 * time.Millisecond
+	// Receiving pauses this far before the disk is full, which leaves room for the bytes in flight.
+	receiveHeadroomBytes = 32 << 20
+)
+
+// storeState is the volatile state behind link.Store.
+type storeState struct {
+	onStream    func(number uint64)
+	onDatagrams func()
+	peer        custody.PeerBoot
+
+	// Notifications are batched, so that the link sees each batch of commands as one change.
+	changed         map[uint64]struct{}
+	hasNewDatagrams bool
+	notifyTimer     loop.Timer
+
+	// unknown has the latest streams that only the peer knows. They stay until
+	// they are displaced, because the report may have to wait for the next pass.
+	unknown recentSet
+
+	requestedLimits map[uint64]uint64
+	pendingBytes    int
+	pressure        map[fleet.CustomerID]admission.Pressure
+	pressureTimer   loop.Timer
+	takenDatagrams  map[custody.Class]*takenDatagrams
+	cache           extentCache
+}
+
+var _ link.Store = (*queueLeader)(nil)
+
+func (q *queueLeader) initializeStore() {
+	q.store = storeState{
+		onStream: func(uint64) {}, onDatagrams: func() {},
+		changed: map[uint64]struct{}{}, notifyTimer: q.newTimer(q.flushNotifications),
+		unknown: recentSet{capacity: maxUnknownCount}, requestedLimits: map[uint64]uint64{},
+		pressure: map[fleet.CustomerID]admission.Pressure{}, pressureTimer: q.newTimer(q.updatePressure),
+		takenDatagrams: map[custody.Class]*takenDatagrams{},
+		cache:          extentCache{streams: map[uint64]*streamCache{}, sweepTimer: q.newTimer(q.sweepCache)},
+	}
+	q.store.pressureTimer.Reset(0)
+}
+
+func (q *queueLeader) notifyLink(number uint64) {
+	q.store.changed[number] = struct{}{}
+	armTimer(q.store.notifyTimer, 0)
+}
+
+func (q *queueLeader) notifyDatagrams() {
+	q.store.hasNewDatagrams = true
+	armTimer(q.store.notifyTimer, 0)
+}
+
+func (q *queueLeader) flushNotifications() {
+	changed, hasNewDatagrams := slices.Sorted(maps.Keys(q.store.changed)), q.store.hasNewDatagrams
+	q.store.changed, q.store.hasNewDatagrams = map[uint64]struct{}{}, false
+	for _, number := range changed {
+		q.store.onStream(number)
+	}
+	if hasNewDatagrams {
+		q.store.onDatagrams()
+	}
+}
+
+func (q *queueLeader) reportUnknown(number uint64) {
+	if evicted := q.store.unknown.add(number); evicted != 0 {
+		q.notifyLink(evicted)
+	}
+	q.notifyLink(number)
+}
+
+func (q *queueLeader) Subscribe(onStream func(number uint64), onDatagrams func()) {
+	q.store.onStream, q.store.onDatagrams = onStream, onDatagrams
+}
+
+func (q *queueLeader) StartSession(peer custody.PeerBoot) {
+	q.store.peer, q.store.unknown = peer, recentSet{capacity: maxUnknownCount}
+}
+
+func (q *queueLeader) ListStreams() []uint64 {
+	var numbers []uint64
+	for _, stream := range q.queue.ListStreams((*custody.Stream).NeedsLink) {
+		numbers = append(numbers, stream.ID.Number)
+	}
+	return numbers
+}
+
+func (q *queueLeader) GetStream(number uint64) (custody.LinkStream, bool) {
+	if stream := q.queue.GetStream(number); stream != nil && stream.NeedsLink() {
+		view := q.shard.machine.BuildLinkStream(stream, q.store.peer)
+		view.Report.IsPaused = view.IsReceiving && q.store.pressure[view.Customer].ShouldPause(stream.In.CountHeldBytes())
+		return view, true
+	}
+	report := custody.Report{Number: number, IsUnknown: true, IsClosed: !q.host.isOnBoard()}
+	return custody.LinkStream{IsReleased: true, Report: report}, q.store.unknown.contains(number)
+}
+
+func (q *queueLeader) ReleaseStream(number, limit uint64) {
+	stream := q.queue.GetStream(number)
+	if stream == nil {
+		return
+	}
+	limit = min(limit, stream.Out.Saved)
+	if requested, isPending := q.store.requestedLimits[number]; isPending && requested >= limit {
+		return
+	}
+	q.store.requestedLimits[number] = limit
+	q.loadExtents(stream, stream.Out.SendLimit, limit)
+	q.propose(number, custody.Command{Release: &custody.Release{Limit: limit, BootID: q.store.peer.ID}}, nil, func(*custody.Result) {
+		if q.store.requestedLimits[number] == limit {
+			delete(q.store.requestedLimits, number)
+		}
+	})
+}
+
+func (q *queueLeader) SaveReports(reports []custody.Report) {
+	command := &custody.SaveReports{Peer: q.store.peer, Reports: make([]custody.PeerReport, len(reports))}
+	for index, report := range reports {
+		command.Reports[index] = q.authorizeReport(report)
+	}
+	q.propose(0, custody.Command{SaveReports: command}, nil, nil)
+}
+
+// authorizeReport removes a Spec that must not create a stream, and on the ground finds its recipient.
+func (q *queueLeader) authorizeReport(report custody.Report) custody.PeerReport {
+	result := custody.PeerReport{Report: report}
+	if q.host.isOnBoard() {
+		if report.IsClosed {
+			q.offers.tombstones.add(report.Number)
+		}
+		if q.offers.tombstones.contains(report.Number) {
+			result.Spec = nil
+		}
+		return result
+	}
+	if report.Spec == nil {
+		return result
+	}
+	spec := *report.Spec
+	result.Spec = nil
+	if flow, isAllowed := q.authorizeFromSpace(spec.DeviceAddress.Addr(), spec.PayloadAddress.Addr()); isAllowed {
+		spec.Customer, spec.Lifetime = flow.Customer.ID, min(max(spec.Lifetime, time.Second), fleet.MaxLifetime)
+		result.Spec, result.Engineer, result.Device = &spec, flow.Device.Engineer, flow.Device.ID
+	}
+	return result
+}
+
+func (q *queueLeader) authorizeFromSpace(deviceAddress, payloadAddress netip.Addr) (fleet.Flow, bool) {
+	flow, isAllowed := q.host.config.GetRegistry().AuthorizeFlow(deviceAddress, payloadAddress)
+	if !isAllowed || flow.Payload.Spacecraft != q.spacecraft.ID {
+		q.host.Counters.ForbiddenFromSpace.Add(1)
+		return fleet.Flow{}, false
+	}
+	return flow, true
+}
+
+func (q *queueLeader) SaveData(number, offset uint64, data []byte) {
+	byteCount := len(data)
+	q.store.pendingBytes += byteCount
+	q.propose(number, custody.Command{Receive: &custody.Receive{Offset: offset}}, data, func(*custody.Result) {
+		q.store.pendingBytes -= byteCount
+		armTimer(q.store.pressureTimer, pressurePollInterval)
+	})
+}
+
+func (q *queueLeader) CountPendingBytes() int { return q.store.pendingBytes }
+
+// updatePressure pauses and resumes the peer's streams as each customer's received bytes reach its share.
+func (q *queueLeader) updatePressure() {
+	customers := map[fleet.CustomerID]struct{}{}
+	for _, payload := range q.host.config.GetRegistry().ListSpacecraftPayloads(q.spacecraft.ID) {
+		customers[payload.Customer] = struct{}{}
+	}
+	diskBytes := int64(min(q.host.config.GetFreeBytes(), 1<<62)) - receiveHeadroomBytes
+	for _, customer := range slices.Sorted(maps.Keys(customers)) {
+		usage := q.queue.GetCustomerUsage(customer)
+		pressure := usage.GetPressure(min(q.getDownlinkLimitBytes()/int64(len(customers)), usage.InboundBytes+diskBytes))
+		if pressure != admission.PressureNone {
+			armTimer(q.store.pressureTimer, pressurePollInterval)
+		}
+		if pressure == q.store.pressure[customer] {
+			continue
+		}
+		q.store.pressure[customer] = pressure
+		for _, stream := range q.queue.ListStreams(func(stream *custody.Stream) bool { return stream.Spec.Customer == customer && stream.NeedsLink() }) {
+			q.notifyLink(stream.ID.Number)
+		}
+	}
+}
+
+// recentSet holds the latest stream numbers added to it, up to capacity.
+type recentSet struct {
+	capacity int
+	members  map[uint64]struct{}
+	order    []uint64
+}
+
+func (s *recentSet) contains(number uint64) bool {
+	_, isMember := s.members[number]
+	return isMember
+}
+
+func (s *recentSet) add(number uint64) (evicted uint64) {
+	if s.contains(number) {
+		return 0
+	}
+	if s.members == nil {
+		s.members = map[uint64]struct{}{}
+	}
+	s.members[number], s.order = struct{}{}, append(s.order, number)
+	if len(s.order) > s.capacity {
+		evicted, s.order = s.order[0], s.order[1:]
+		delete(s.members, evicted)
+	}
+	return evicted
+}

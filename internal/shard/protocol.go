@@ -1,0 +1,145 @@
+package shard
+
+import (
+	"io"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/rpc"
+)
+
+// The calls from a client to a shard's leader.
+const (
+	methodOpen            rpc.Method[openCall, streamReply]               = "open"
+	methodCommand         rpc.Method[custody.Command, streamReply]        = "command"
+	methodAppend          rpc.Method[appendRequest, streamReply]          = "append"
+	methodWatch           rpc.Method[watchRequest, streamReply]           = "watch"
+	methodGetStream       rpc.Method[getStreamRequest, streamReply]       = "get_stream"
+	methodRead            rpc.Method[readRequest, failure]                = "read"
+	methodSendDatagrams   rpc.Method[datagramBatch, []*RefusalError]      = "send_datagrams"
+	methodClaimDevice     rpc.Method[custody.ClaimDevice, claimReply]     = "claim_device"
+	methodGetDevice       rpc.Method[fleet.DeviceID, custody.DeviceOwner] = "get_device"
+	methodListDevices     rpc.Method[string, []custody.DeviceOwner]       = "list_devices"
+	methodListConnections rpc.Method[StreamFilter, []custody.StreamInfo]  = "list_connections"
+	methodListStreams     rpc.Method[StreamFilter, []custody.StreamInfo]  = "list_streams"
+	methodListEvents      rpc.Method[eventsRequest, []custody.Event]      = "list_events"
+	methodListQueues      rpc.Method[fleet.CustomerID, []QueueInfo]       = "list_queues"
+
+	noticeNotification rpc.Notification[Notice] = "notice"
+)
+
+// failure is an error code in a reply. It extends custody.Failure.
+type failure custody.Failure
+
+const (
+	failureReleased failure = iota + 128
+	failureEOF
+)
+
+var failureErrors = map[failure]error{
+	failure(custody.FailureNotFound): ErrNotFound,
+	failure(custody.FailureFenced):   ErrFenced,
+	failure(custody.FailureConflict): ErrConflict,
+	failure(custody.FailureCut):      ErrCut,
+	failureReleased:                  ErrReleased,
+	failureEOF:                       io.EOF,
+}
+
+var replyNotFound = streamReply{Failure: failure(custody.FailureNotFound)}
+
+type openCall struct {
+	Spacecraft    fleet.SpacecraftID
+	Open          custody.Open
+	OwnerEpoch    uint64
+	ExpectedBytes uint64
+	IsLiveOnly    bool
+}
+
+// statusVersion orders the statuses of one stream across leaders.
+type statusVersion struct {
+	_       struct{} `cbor:",toarray"`
+	Fence   fleet.Fence
+	Counter uint64
+}
+
+func (v statusVersion) isBefore(other statusVersion) bool {
+	return v.Fence.IsBelow(other.Fence) || v.Fence == other.Fence && v.Counter < other.Counter
+}
+
+type streamReply struct {
+	Failure failure             `cbor:",omitempty"`
+	Refusal *RefusalError       `cbor:",omitempty"`
+	Info    *custody.StreamInfo `cbor:",omitempty"`
+	Status  *Status             `cbor:",omitempty"`
+	Version statusVersion
+}
+
+// getError returns callErr, or else the failure that the reply carries.
+func (r *streamReply) getError(callErr error) error {
+	switch {
+	case callErr != nil:
+		return callErr
+	case r.Refusal != nil:
+		return r.Refusal
+	default:
+		return failureErrors[r.Failure]
+	}
+}
+
+// attachmentKey identifies an attachment, and carries its credit to a new leader.
+type attachmentKey struct {
+	Stream     fleet.StreamID
+	OwnerEpoch uint64
+	Credit     uint64
+}
+
+type appendRequest struct {
+	Attachment attachmentKey
+	Append     custody.Append
+}
+
+type appendCall = rpc.Incoming[appendRequest, streamReply]
+
+// watchRequest is answered once the stream's status has another version than Known.
+type watchRequest struct {
+	Attachment attachmentKey
+	Known      statusVersion
+}
+
+type getStreamRequest struct {
+	Stream        fleet.StreamID
+	AwaitsOutcome bool
+}
+
+// readRequest is answered once there are bytes at Offset, or none can come.
+type readRequest struct {
+	Stream     fleet.StreamID
+	Offset     uint64
+	IsOutbound bool `cbor:",omitempty"`
+	// IsProbe leaves the bytes out of the reply, for a caller that has its own replica.
+	IsProbe bool `cbor:",omitempty"`
+}
+
+// datagramBatch describes the packets that are concatenated in the call's payload.
+type datagramBatch struct {
+	Spacecraft fleet.SpacecraftID
+	Datagrams  []datagramRequest
+}
+
+type datagramRequest struct {
+	Save       custody.SaveDatagram
+	Spec       custody.Spec
+	IsLiveOnly bool
+}
+
+type claimReply struct {
+	Failure failure
+	Owner   custody.DeviceOwner
+}
+
+type eventsRequest struct {
+	Customer fleet.CustomerID
+	Engineer fleet.EngineerID
+	After    map[fleet.GroupID]uint64
+	Limit    int
+}

@@ -1,0 +1,151 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/rpc"
+)
+
+// This file has both sides of the calls that describe streams and queues.
+
+const defaultListLimit = 100_000
+
+// gatherFromShards concatenates the replies of the shards that answer.
+func gatherFromShards[Request, Item any](
+	ctx context.Context, host *Host, shards []fleet.GroupID, method rpc.Method[Request, []Item], request Request,
+) ([]Item, error) {
+	replies, errs := make([][]Item, len(shards)), make([]error, len(shards))
+	var group sync.WaitGroup
+	for index, shard := range shards {
+		group.Go(func() {
+			replies[index], errs[index] = method.Invoke(ctx, host.router, shard, request, host.getCallOptions())
+		})
+	}
+	group.Wait()
+	return slices.Concat(replies...), errors.Join(slices.Compact(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))...)
+}
+
+// GetStream implements Service.
+func (h *Host) GetStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
+	return fetchInfo(ctx, h, id, methodGetStream, getStreamRequest{Stream: id}, h.getCallOptions())
+}
+
+// WaitForOutcome implements Service.
+func (h *Host) WaitForOutcome(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
+	return fetchInfo(ctx, h, id, methodGetStream, getStreamRequest{Stream: id, AwaitsOutcome: true}, rpc.Options{})
+}
+
+func (r *replica) handleGetStream(call *rpc.Incoming[getStreamRequest, streamReply]) {
+	call.OnCancel(r.waitForStream(call.Request.Stream, func() bool {
+		switch q, stream := r.findStream(call.Request.Stream); {
+		case stream == nil:
+			// A deposed leader cannot commit the barrier, so it never denies a newer stream.
+			r.propose(custody.Command{}, nil, func(*custody.Result) { call.Reply(replyNotFound, nil) })
+		case call.Request.AwaitsOutcome && !stream.State.IsOutcome():
+			return false
+		default:
+			call.Reply(streamReply{Info: &q.describeStreams(stream)[0]}, nil)
+		}
+		return true
+	}))
+}
+
+// ListConnections implements Service.
+func (h *Host) ListConnections(ctx context.Context, spacecraft fleet.SpacecraftID, device fleet.DeviceID) ([]custody.StreamInfo, error) {
+	var customer fleet.CustomerID
+	registry := h.config.GetRegistry()
+	if record := registry.GetDevice(device); record != nil && registry.GetEngineer(record.Engineer) != nil {
+		customer = registry.GetEngineer(record.Engineer).Customer
+	}
+	filter := StreamFilter{Spacecraft: spacecraft, Device: device}
+	return gatherFromShards(ctx, h, h.listShards(customer, spacecraft), methodListConnections, filter)
+}
+
+func (r *replica) handleListConnections(call *rpc.Incoming[StreamFilter, []custody.StreamInfo]) {
+	r.propose(custody.Command{}, nil, func(*custody.Result) {
+		var infos []custody.StreamInfo
+		for _, stream := range r.machine.ListConnections(call.Request.Spacecraft, call.Request.Device) {
+			infos = append(infos, stream.BuildInfo())
+		}
+		call.Reply(infos, nil)
+	})
+}
+
+// ListStreams implements Service.
+func (h *Host) ListStreams(ctx context.Context, filter StreamFilter) ([]custody.StreamInfo, error) {
+	infos, err := gatherFromShards(ctx, h, h.listShards(filter.Customer, filter.Spacecraft), methodListStreams, filter)
+	return filter.keepNewest(infos), err
+}
+
+func (r *replica) handleListStreams(call *rpc.Incoming[StreamFilter, []custody.StreamInfo]) {
+	var infos []custody.StreamInfo
+	for id, q := range r.queues {
+		if matchesUnlessZero(call.Request.Spacecraft, id) {
+			infos = append(infos, q.describeStreams(q.queue.ListStreams(call.Request.matchesStream)...)...)
+		}
+	}
+	call.Reply(call.Request.keepNewest(infos), nil)
+}
+
+func matchesUnlessZero[T comparable](expected, actual T) bool {
+	return expected == *new(T) || expected == actual
+}
+
+func (f StreamFilter) matchesStream(stream *custody.Stream) bool {
+	return matchesUnlessZero(f.Customer, stream.Spec.Customer) && matchesUnlessZero(f.Engineer, stream.Engineer) &&
+		matchesUnlessZero(f.Device, stream.Device) && matchesUnlessZero(f.Label, stream.Label) &&
+		matchesUnlessZero(f.IsPending, !stream.State.IsOutcome()) && matchesUnlessZero(f.IsFromSpace, stream.ID.IsFromSpace())
+}
+
+func (f StreamFilter) keepNewest(infos []custody.StreamInfo) []custody.StreamInfo {
+	slices.SortFunc(infos, func(a, b custody.StreamInfo) int {
+		return cmp.Or(cmp.Compare(b.OpenedAt, a.OpenedAt), cmp.Compare(b.ID.Spacecraft, a.ID.Spacecraft), cmp.Compare(b.ID.Number, a.ID.Number))
+	})
+	return infos[:min(len(infos), cmp.Or(max(f.Limit, 0), defaultListLimit))]
+}
+
+// ListQueues implements Service.
+func (h *Host) ListQueues(ctx context.Context, customer fleet.CustomerID) ([]QueueInfo, error) {
+	queues, err := gatherFromShards(ctx, h, h.listShards(customer, 0), methodListQueues, customer)
+	slices.SortFunc(queues, func(a, b QueueInfo) int { return cmp.Compare(a.Spacecraft, b.Spacecraft) })
+	return queues, err
+}
+
+func (r *replica) handleListQueues(call *rpc.Incoming[fleet.CustomerID, []QueueInfo]) {
+	var queues []QueueInfo
+	isOfCustomer := func(payload *fleet.Payload) bool { return payload.Customer == call.Request }
+	for _, id := range slices.Sorted(maps.Keys(r.queues)) {
+		if call.Request != 0 && !slices.ContainsFunc(r.host.config.GetRegistry().ListSpacecraftPayloads(id), isOfCustomer) {
+			continue
+		}
+		if info := r.queues[id].describeQueue(); len(info.Customers) > 0 {
+			queues = append(queues, info)
+		}
+	}
+	call.Reply(queues, nil)
+}
+
+func (q *queueLeader) describeQueue() QueueInfo {
+	info := QueueInfo{Spacecraft: q.spacecraft.ID, LimitBytes: uint64(q.getLimitBytes())}
+	var pendingBytes int64
+	for _, customer := range slices.Sorted(maps.Keys(q.queue.GetUsage())) {
+		if usage := q.queue.GetCustomerUsage(customer); usage.StreamCount+usage.DatagramCount > 0 {
+			pendingBytes += usage.SumPending()
+			info.Customers = append(info.Customers, CustomerUsage{
+				Customer: customer, UplinkBytes: uint64(usage.OutboundBytes), DownlinkBytes: uint64(usage.InboundBytes),
+				StreamCount: usage.StreamCount, DatagramCount: usage.DatagramCount,
+			})
+		}
+	}
+	if pendingBytes > 0 {
+		info.EstimatedDrain, _ = q.estimateDelivery(uint64(pendingBytes))
+	}
+	return info
+}

@@ -1,0 +1,214 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/rpc"
+)
+
+const (
+	// Small extents are joined until a read has this many bytes, or this many extents.
+	minReadBytes       = 64 << 10
+	maxReadExtentCount = 64
+	// A follower that lags the leader by more than this is bypassed.
+	followerLagTimeout = 30 * time.Millisecond
+)
+
+// findReadable returns the extents for one read, or the reason why there will
+// never be any. With neither, the reader has to wait.
+func (r *replica) findReadable(request *readRequest) ([]custody.Extent, failure) {
+	stream := r.machine.GetStream(request.Stream)
+	if stream == nil {
+		return nil, failure(custody.FailureNotFound)
+	}
+	buffer := &stream.In.Buffer
+	if request.IsOutbound {
+		buffer = &stream.Out.Buffer
+	}
+	extents := buffer.FindExtents(request.Offset)
+	for index, extent := range extents {
+		if extent.End-request.Offset >= minReadBytes || index+1 == min(len(extents), maxReadExtentCount) {
+			return extents[:index+1], 0
+		}
+	}
+	switch {
+	case request.Offset < buffer.Start:
+		return nil, failureReleased
+	case request.IsOutbound || buffer.End == custody.EndFIN:
+		return nil, failureEOF
+	case buffer.End == custody.EndReset || stream.In.IsCut || stream.In.Stop != custody.StopNone:
+		return nil, failure(custody.FailureCut)
+	default:
+		return nil, 0
+	}
+}
+
+// readPayloads passes done the payloads of log entries, with nil for one that cannot be read.
+func (r *replica) readPayloads(indexes []uint64, done func(payloads [][]byte)) {
+	payloads, pendingCount := make([][]byte, len(indexes)), len(indexes)
+	for position, index := range indexes {
+		r.group.ReadPayload(index, func(payload []byte, err error) {
+			if err == nil {
+				payloads[position] = payload
+			}
+			if pendingCount--; pendingCount == 0 {
+				done(payloads)
+			}
+		})
+	}
+}
+
+// readExtents passes done the extents' bytes from offset on, or nil if one cannot be read.
+func (r *replica) readExtents(extents []custody.Extent, offset uint64, done func(data []byte)) {
+	indexes := make([]uint64, len(extents))
+	for position, extent := range extents {
+		indexes[position] = extent.Index
+	}
+	r.readPayloads(indexes, func(parts [][]byte) {
+		for position, extent := range extents {
+			if parts[position] == nil {
+				done(nil)
+				return
+			}
+			parts[position], offset = parts[position][offset-extent.Offset:], extent.End
+		}
+		done(joinParts(parts))
+	})
+}
+
+// joinParts concatenates parts, without copying a single one.
+func joinParts(parts [][]byte) []byte {
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	return bytes.Join(parts, nil)
+}
+
+func (r *replica) handleRead(call *rpc.Incoming[readRequest, failure]) {
+	isCancelled := false
+	retryRead := func() {
+		if !isCancelled {
+			r.handleRead(call)
+		}
+	}
+	stopWaiting := r.waitForStream(call.Request.Stream, func() bool {
+		extents, reason := r.findReadable(&call.Request)
+		switch {
+		case reason == 0 && extents == nil:
+			return false
+		case reason != 0 || call.Request.IsProbe:
+			call.Reply(reason, nil)
+		default:
+			r.readExtents(extents, call.Request.Offset, func(data []byte) {
+				if data == nil {
+					r.host.config.Loop.NewTimer(retryRead).Reset(readRetryDelay)
+				} else {
+					call.Reply(0, data)
+				}
+			})
+		}
+		return true
+	})
+	call.OnCancel(func() {
+		isCancelled = true
+		stopWaiting()
+	})
+}
+
+// reader is one read in progress. Committed bytes never change, so it prefers
+// this node's replica to moving them over the network again.
+type reader struct {
+	host        *Host
+	shard       fleet.GroupID
+	request     readRequest
+	done        func([]byte, error)
+	cancelStep  func()
+	isCancelled bool
+}
+
+// StartRead is Service.ReadReply for code on the loop.
+func (h *Host) StartRead(id fleet.StreamID, offset uint64, done func([]byte, error)) (cancel func()) {
+	return h.startRead(readRequest{Stream: id, Offset: offset}, done)
+}
+
+func (h *Host) startRead(request readRequest, done func([]byte, error)) (cancel func()) {
+	read := &reader{host: h, shard: h.findShard(request.Stream.Spacecraft), request: request, done: done, cancelStep: func() {}}
+	if local := h.replicas[read.shard]; read.shard == 0 {
+		h.config.Loop.Post(func() { done(nil, ErrNotFound) })
+	} else if local == nil || !read.tryLocalRead(local) {
+		read.askLeader(local != nil && !local.isServing() && local.machine.GetStream(request.Stream) != nil)
+	}
+	return func() {
+		read.isCancelled = true
+		read.cancelStep()
+	}
+}
+
+func (r *reader) tryLocalRead(local *replica) bool {
+	extents, _ := local.findReadable(&r.request)
+	if extents == nil {
+		return false
+	}
+	local.readExtents(extents, r.request.Offset, func(data []byte) {
+		switch {
+		case r.isCancelled:
+		case data == nil:
+			r.askLeader(false)
+		default:
+			r.done(data, nil)
+		}
+	})
+	return true
+}
+
+func (r *reader) askLeader(isProbe bool) {
+	r.request.IsProbe = isProbe
+	r.cancelStep = methodRead.Call(r.host.router, r.shard, r.request, rpc.Options{}, func(reason failure, data []byte, err error) {
+		if err = cmp.Or(err, failureErrors[reason]); err != nil {
+			r.done(nil, err)
+		} else if isProbe {
+			r.waitForFollower(r.host.replicas[r.shard])
+		} else {
+			r.done(data, nil)
+		}
+	})
+}
+
+func (r *reader) waitForFollower(local *replica) {
+	timeout := r.host.config.Loop.NewTimer(func() {
+		r.cancelStep()
+		r.askLeader(false)
+	})
+	timeout.Reset(followerLagTimeout)
+	stopWaiting := local.waitForStream(r.request.Stream, func() bool {
+		hasStarted := r.tryLocalRead(local)
+		if hasStarted {
+			timeout.Stop()
+		}
+		return hasStarted
+	})
+	r.cancelStep = func() {
+		timeout.Stop()
+		stopWaiting()
+	}
+}
+
+func (h *Host) readBytes(ctx context.Context, request readRequest) ([]byte, error) {
+	return loop.Await(ctx, h.config.Loop, func(done func([]byte, error)) func() { return h.startRead(request, done) })
+}
+
+// ReadReply implements Service.
+func (h *Host) ReadReply(ctx context.Context, id fleet.StreamID, offset uint64) ([]byte, error) {
+	return h.readBytes(ctx, readRequest{Stream: id, Offset: offset})
+}
+
+// ReadUndelivered implements Service.
+func (h *Host) ReadUndelivered(ctx context.Context, id fleet.StreamID, offset uint64) ([]byte, error) {
+	return h.readBytes(ctx, readRequest{Stream: id, Offset: offset, IsOutbound: true})
+}

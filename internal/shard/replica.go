@@ -1,0 +1,158 @@
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/replication"
+	"passvpn/internal/wire"
+)
+
+const clockPollInterval = 20 * time.Millisecond
+
+// replica is this node's copy of one shard.
+type replica struct {
+	host    *Host
+	id      fleet.GroupID
+	group   replication.Group
+	machine *custody.Machine
+	// waiters are woken, on leaders and followers, after each change of their stream.
+	waiters map[fleet.StreamID][]*waiter
+
+	fence      fleet.Fence
+	startTimer loop.Timer
+	// queues is nil unless this replica serves the shard.
+	queues map[fleet.SpacecraftID]*queueLeader
+}
+
+// NewStateMachine returns the replica of a shard, which replaces any earlier one.
+func (h *Host) NewStateMachine(id fleet.GroupID, group replication.Group) replication.StateMachine {
+	shard := &replica{
+		host: h, id: id, group: group,
+		machine: custody.NewMachine(id, h.isOnBoard()),
+		waiters: map[fleet.StreamID][]*waiter{},
+	}
+	shard.startTimer = h.config.Loop.NewTimer(shard.startServing)
+	h.replicas[id] = shard
+	return shard
+}
+
+func (r *replica) Apply(entry replication.Entry) any {
+	var command custody.Command
+	if _, err := wire.Decode(entry.Command, &command); err != nil {
+		panic(fmt.Sprintf("shard %d cannot apply entry %d: %v", r.id, entry.Index, err))
+	}
+	result := r.machine.Apply(entry.Index, &command, entry.PayloadBytes)
+	for _, index := range result.ReleasedPayloads {
+		r.group.ReleasePayload(index)
+	}
+	if queue := r.queues[command.Stream.Spacecraft]; queue != nil {
+		queue.observeResult(&command, result)
+	}
+	for _, number := range result.Changed {
+		r.wakeWaiters(fleet.StreamID{Spacecraft: command.Stream.Spacecraft, Number: number})
+	}
+	return result
+}
+
+func (r *replica) Snapshot() func() []byte { return r.machine.Snapshot() }
+
+func (r *replica) Restore(snapshot []byte) error {
+	if len(snapshot) == 0 {
+		r.machine = custody.NewMachine(r.id, r.host.isOnBoard())
+		return nil
+	}
+	machine, err := custody.RestoreMachine(r.id, r.host.isOnBoard(), snapshot)
+	if err == nil {
+		r.machine = machine
+	}
+	return err
+}
+
+func (r *replica) StartLeading(fence fleet.Fence) {
+	r.fence = fence
+	r.startTimer.Reset(0)
+}
+
+// startServing waits, on the ground, for the cluster time that deadlines are computed from.
+func (r *replica) startServing() {
+	if !r.host.isOnBoard() && r.host.config.Clock.Now() == 0 {
+		r.startTimer.Reset(clockPollInterval)
+		return
+	}
+	r.queues = map[fleet.SpacecraftID]*queueLeader{}
+	r.updateQueues()
+	r.host.router.Serve(r.id, r.fence)
+}
+
+func (r *replica) StopLeading() {
+	r.startTimer.Stop()
+	for _, id := range slices.Sorted(maps.Keys(r.queues)) {
+		r.queues[id].stop()
+	}
+	r.queues = nil
+	r.host.router.Resign(r.id)
+}
+
+func (r *replica) isServing() bool { return r.queues != nil }
+
+func (r *replica) updateQueues() {
+	registry := r.host.config.GetRegistry()
+	for _, id := range slices.Sorted(maps.Keys(r.queues)) {
+		if registry.GetSpacecraft(id) == nil {
+			r.queues[id].stop()
+			delete(r.queues, id)
+		}
+	}
+	for index := range registry.Spacecraft {
+		switch spacecraft := &registry.Spacecraft[index]; {
+		case spacecraft.Shard != r.id:
+		case r.queues[spacecraft.ID] == nil:
+			r.queues[spacecraft.ID] = startQueueLeader(r, spacecraft)
+		default:
+			r.queues[spacecraft.ID].spacecraft = spacecraft
+		}
+	}
+}
+
+// propose logs a command. done runs only if the command is applied under this leadership.
+func (r *replica) propose(command custody.Command, payload []byte, done func(*custody.Result)) {
+	command.Now = r.host.config.Clock.Now()
+	r.group.Propose(wire.Encode(&command), payload, func(result any, err error) {
+		if err == nil && done != nil {
+			done(result.(*custody.Result))
+		}
+	})
+}
+
+type waiter struct{ tryFinish func() bool }
+
+// waitForStream calls tryFinish now and after each change of the stream, until it returns true.
+func (r *replica) waitForStream(id fleet.StreamID, tryFinish func() bool) (cancel func()) {
+	entry := &waiter{tryFinish}
+	if !tryFinish() {
+		r.waiters[id] = append(r.waiters[id], entry)
+	}
+	return func() { r.removeWaiter(id, entry) }
+}
+
+func (r *replica) removeWaiter(id fleet.StreamID, entry *waiter) {
+	entry.tryFinish = nil
+	r.waiters[id] = slices.DeleteFunc(r.waiters[id], func(other *waiter) bool { return other == entry })
+	if len(r.waiters[id]) == 0 {
+		delete(r.waiters, id)
+	}
+}
+
+func (r *replica) wakeWaiters(id fleet.StreamID) {
+	for _, entry := range slices.Clone(r.waiters[id]) {
+		if entry.tryFinish != nil && entry.tryFinish() {
+			r.removeWaiter(id, entry)
+		}
+	}
+}

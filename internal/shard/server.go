@@ -1,0 +1,194 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/custody/admission"
+	"passvpn/internal/fleet"
+	"passvpn/internal/rpc"
+)
+
+// This file handles, on a leader, the calls that change streams.
+
+func handleMethod[Request, Response any](
+	host *Host, method rpc.Method[Request, Response], handler func(*replica, *rpc.Incoming[Request, Response]),
+) {
+	method.Handle(host.router, func(call *rpc.Incoming[Request, Response]) {
+		if shard := host.replicas[call.Group]; shard != nil {
+			handler(shard, call)
+		}
+	})
+}
+
+func (h *Host) registerHandlers() {
+	handleMethod(h, methodOpen, (*replica).handleOpen)
+	handleMethod(h, methodCommand, (*replica).handleCommand)
+	handleMethod(h, methodAppend, (*replica).handleAppend)
+	handleMethod(h, methodWatch, (*replica).handleWatch)
+	handleMethod(h, methodGetStream, (*replica).handleGetStream)
+	handleMethod(h, methodRead, (*replica).handleRead)
+	handleMethod(h, methodSendDatagrams, (*replica).handleSendDatagrams)
+	handleMethod(h, methodClaimDevice, (*replica).handleClaimDevice)
+	handleMethod(h, methodGetDevice, (*replica).handleGetDevice)
+	handleMethod(h, methodListDevices, (*replica).handleListDevices)
+	handleMethod(h, methodListConnections, (*replica).handleListConnections)
+	handleMethod(h, methodListStreams, (*replica).handleListStreams)
+	handleMethod(h, methodListEvents, (*replica).handleListEvents)
+	handleMethod(h, methodListQueues, (*replica).handleListQueues)
+	noticeNotification.Handle(h.router, h.deliverNotice)
+}
+
+// findStream returns a stream and its queue's leader, or nils.
+func (r *replica) findStream(id fleet.StreamID) (*queueLeader, *custody.Stream) {
+	q, stream := r.queues[id.Spacecraft], r.machine.GetStream(id)
+	if q == nil || stream == nil {
+		return nil, nil
+	}
+	return q, stream
+}
+
+func (q *queueLeader) buildStatusReply(w *writer) streamReply {
+	return streamReply{Status: new(w.status), Version: statusVersion{Fence: q.shard.fence, Counter: w.version}}
+}
+
+// buildCommandReply describes a command's stream, and attaches to it if isAttaching.
+func (r *replica) buildCommandReply(result *custody.Result, isAttaching bool) streamReply {
+	if result.Failure != custody.FailureNone || result.Stream == nil {
+		return streamReply{Failure: failure(result.Failure)}
+	}
+	q, stream := r.findStream(result.Stream.ID)
+	if stream == nil {
+		return replyNotFound
+	}
+	var reply streamReply
+	if isAttaching {
+		reply = q.buildStatusReply(q.attachWriter(stream, 0))
+	}
+	reply.Info = new(stream.BuildInfo())
+	return reply
+}
+
+func (r *replica) handleCommand(call *rpc.Incoming[custody.Command, streamReply]) {
+	r.propose(call.Request, nil, func(result *custody.Result) {
+		if call.Request.MarkDelivered != nil {
+			call.Reply(streamReply{Failure: failure(result.Failure)}, nil)
+		} else {
+			call.Reply(r.buildCommandReply(result, call.Request.Attach != nil), nil)
+		}
+	})
+}
+
+func (r *replica) handleOpen(call *rpc.Incoming[openCall, streamReply]) {
+	request, open := &call.Request, &call.Request.Open
+	q := r.queues[request.Spacecraft]
+	if q == nil {
+		call.Reply(replyNotFound, nil)
+		return
+	}
+	reason := q.findRefusalReason(&open.Spec, request.ExpectedBytes, request.IsLiveOnly)
+	if q.queue.GetCustomerUsage(open.Spec.Customer).StreamCount >= admission.MaxStreamCount {
+		reason = ReasonStreamLimit
+	}
+	if reason != "" && q.queue.GetStreamByKey(open.Engineer, open.Key) == nil {
+		q.refuse(buildRefusalEvent(&open.Spec, open.Engineer), reason, func(refusal *RefusalError) {
+			call.Reply(streamReply{Refusal: refusal}, nil)
+		})
+		return
+	}
+	q.propose(0, custody.Command{Open: open, OwnerEpoch: request.OwnerEpoch}, nil, func(result *custody.Result) {
+		call.Reply(r.buildCommandReply(result, true), nil)
+	})
+}
+
+// findRefusalReason returns why new traffic of expectedBytes, 0 if unknown, cannot be admitted, or "".
+func (q *queueLeader) findRefusalReason(spec *custody.Spec, expectedBytes uint64, isLiveOnly bool) string {
+	if isLiveOnly && !q.host.isOnBoard() && !q.host.config.IsInContact(q.spacecraft.ID) {
+		return ReasonNotInContact
+	}
+	if freeBytes, reason := q.countAdmissibleBytes(spec, 0); uint64(freeBytes) < max(expectedBytes, 1) {
+		return reason
+	}
+	return ""
+}
+
+func buildRefusalEvent(spec *custody.Spec, engineer fleet.EngineerID) custody.Event {
+	return custody.Event{
+		Kind: custody.EventRefused, Customer: spec.Customer, Engineer: engineer,
+		DeviceAddress: spec.DeviceAddress, PayloadAddress: spec.PayloadAddress,
+	}
+}
+
+func (r *replica) handleAppend(call *appendCall) {
+	q, stream := r.findStream(call.Request.Attachment.Stream)
+	if stream == nil {
+		call.Reply(replyNotFound, nil)
+		return
+	}
+	w := q.attachWriter(stream, call.Request.Attachment.Credit)
+	call.OnCancel(func() { w.parked = slices.DeleteFunc(w.parked, func(other *appendCall) bool { return other == call }) })
+	w.parked = append(w.parked, call)
+	slices.SortStableFunc(w.parked, func(a, b *appendCall) int { return cmp.Compare(a.Request.Append.Offset, b.Request.Append.Offset) })
+	q.proposeContiguousAppends(w)
+}
+
+func (q *queueLeader) proposeContiguousAppends(w *writer) {
+	for len(w.parked) > 0 && (w.parked[0].Request.Append.Offset <= w.proposedEnd || w.status.IsWriteCut) {
+		next := w.parked[0]
+		w.parked = slices.Delete(w.parked, 0, 1)
+		w.proposedEnd = max(w.proposedEnd, next.Request.Append.Offset+uint64(len(next.Payload)))
+		q.proposeAppend(next)
+	}
+}
+
+func (q *queueLeader) proposeAppend(call *appendCall) {
+	key, command := call.Request.Attachment, call.Request.Append
+	q.propose(key.Stream.Number, custody.Command{Append: &command, OwnerEpoch: key.OwnerEpoch}, call.Payload, func(result *custody.Result) {
+		if result.Failure != custody.FailureNone {
+			call.Reply(streamReply{Failure: failure(result.Failure)}, nil)
+			return
+		}
+		w := q.attachWriter(result.Stream, key.Credit)
+		if w.status.Saved < command.Offset && !w.status.IsWriteCut && !w.status.IsFINSaved {
+			// The bytes before it came from an edge that was fenced before they applied.
+			w.proposedEnd = w.status.Saved
+			q.shard.handleAppend(call)
+			return
+		}
+		call.Reply(q.buildStatusReply(w), nil)
+		q.proposeContiguousAppends(w)
+	})
+}
+
+func (r *replica) handleWatch(call *rpc.Incoming[watchRequest, streamReply]) {
+	key := call.Request.Attachment
+	q, stream := r.findStream(key.Stream)
+	if stream == nil {
+		call.Reply(replyNotFound, nil)
+		return
+	}
+	w := q.attachWriter(stream, key.Credit)
+	w.watchCount++
+	stopWaiting := r.waitForStream(key.Stream, func() bool {
+		reply := q.buildStatusReply(w)
+		switch {
+		case r.machine.GetStream(key.Stream) == nil:
+			reply = replyNotFound
+		case stream.IsFenced(key.OwnerEpoch):
+			reply = streamReply{Failure: failure(custody.FailureFenced)}
+		case reply.Version == call.Request.Known:
+			return false
+		}
+		w.watchCount, w.lastSeenAt = w.watchCount-1, r.host.config.Loop.Now()
+		armTimer(q.credit.sweepTimer, watchGracePeriod)
+		call.Reply(reply, nil)
+		return true
+	})
+	call.OnCancel(func() {
+		stopWaiting()
+		if w.watchCount--; w.watchCount == 0 {
+			q.removeWriter(key.Stream.Number)
+		}
+	})
+}

@@ -1,0 +1,45 @@
+package shardtest
+
+import (
+	"fmt"
+
+	"passvpn/internal/loop"
+	"passvpn/internal/replication"
+)
+
+// memoryGroup is a replication.Group with one replica that always leads.
+type memoryGroup struct {
+	loop      loop.Loop
+	machine   replication.StateMachine
+	lastIndex uint64
+	payloads  map[uint64][]byte
+}
+
+func (g *memoryGroup) Propose(command, payload []byte, done func(any, error)) {
+	g.loop.Post(func() {
+		if g.lastIndex++; len(payload) > 0 {
+			g.payloads[g.lastIndex] = payload
+		}
+		result := g.machine.Apply(replication.Entry{Index: g.lastIndex, Command: command, PayloadBytes: len(payload)})
+		if done != nil {
+			done(result, nil)
+		}
+	})
+}
+
+func (g *memoryGroup) ReadPayload(index uint64, done func([]byte, error)) {
+	g.loop.Post(func() {
+		if payload := g.payloads[index]; payload != nil {
+			done(payload, nil)
+		} else {
+			done(nil, replication.ErrPayloadUnavailable)
+		}
+	})
+}
+
+func (g *memoryGroup) ReleasePayload(index uint64) {
+	if g.payloads[index] == nil {
+		panic(fmt.Sprintf("payload %d was released twice", index))
+	}
+	delete(g.payloads, index)
+}

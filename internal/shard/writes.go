@@ -1,0 +1,108 @@
+package shard
+
+import (
+	"passvpn/internal/custody"
+	"passvpn/internal/loop"
+)
+
+const (
+	// maxAppendBytes is the size limit of an extent that the local end writes.
+	maxAppendBytes = 256 << 10
+	// Beyond this many appends in flight, bytes wait until they fill an extent.
+	maxPartialAppends = 2
+)
+
+// writeQueue turns a handle's writes into pipelined appends.
+type writeQueue struct {
+	// parts holds the bytes not yet sent, which end at end.
+	parts        [][]byte
+	queuedBytes  int
+	end          uint64
+	isFINQueued  bool
+	pendingCount int
+	onFlushed    []func()
+	stallTimer   loop.Timer
+}
+
+// Write implements Attachment.
+func (h *Handle) Write(offset uint64, data []byte) {
+	h.host.config.Loop.Post(func() {
+		queue, end := &h.writes, offset+uint64(len(data))
+		if h.isClosed || end <= queue.end {
+			return
+		}
+		data = data[max(queue.end, offset)-offset:]
+		queue.parts, queue.queuedBytes, queue.end = append(queue.parts, data), queue.queuedBytes+len(data), end
+		h.flushWrites()
+	})
+}
+
+// CloseWrite implements Attachment.
+func (h *Handle) CloseWrite(length uint64) {
+	h.host.config.Loop.Post(func() {
+		h.writes.end, h.writes.isFINQueued = max(h.writes.end, length), !h.isClosed
+		h.flushWrites()
+	})
+}
+
+func (h *Handle) flushWrites() {
+	queue := &h.writes
+	for queue.queuedBytes >= maxAppendBytes || queue.isFINQueued || queue.queuedBytes > 0 && queue.pendingCount < maxPartialAppends {
+		command := custody.Append{Offset: queue.end - uint64(queue.queuedBytes)}
+		payload := queue.takeBytes(min(queue.queuedBytes, maxAppendBytes))
+		if queue.queuedBytes == 0 {
+			command.IsFIN, queue.isFINQueued = queue.isFINQueued, false
+		}
+		queue.pendingCount++
+		callLeader(h, methodAppend, appendRequest{Attachment: h.buildKey(), Append: command}, payload, func() {
+			queue.pendingCount--
+			queue.stallTimer.Stop()
+			h.flushWrites()
+		})
+	}
+	if queue.pendingCount > 0 {
+		armTimer(queue.stallTimer, callTimeout)
+		return
+	}
+	callbacks := queue.onFlushed
+	queue.onFlushed = nil
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+func (q *writeQueue) takeBytes(byteCount int) []byte {
+	var taken [][]byte
+	q.queuedBytes -= byteCount
+	for byteCount > 0 {
+		part := q.parts[0][:min(len(q.parts[0]), byteCount)]
+		taken, byteCount = append(taken, part), byteCount-len(part)
+		if q.parts[0] = q.parts[0][len(part):]; len(q.parts[0]) == 0 {
+			q.parts[0], q.parts = nil, q.parts[1:]
+		}
+	}
+	return joinParts(taken)
+}
+
+// runAfterWrites runs callback once every write so far is committed or discarded.
+func (h *Handle) runAfterWrites(callback func()) {
+	h.writes.onFlushed = append(h.writes.onFlushed, callback)
+	h.flushWrites()
+}
+
+func (h *Handle) discardWrites() {
+	h.writes.stallTimer.Stop()
+	h.writes = writeQueue{onFlushed: h.writes.onFlushed, stallTimer: h.writes.stallTimer}
+	h.flushWrites()
+}
+
+// reportStall tells the sender that its bytes are not being saved. The leader's next status clears the refusal.
+func (h *Handle) reportStall() {
+	if h.host.isOnBoard() {
+		return
+	}
+	status, event := h.status, buildRefusalEvent(&h.info.Spec, h.info.Engineer)
+	event.Stream, event.SavedBytes = h.info.ID, status.Saved
+	status.Refusal = h.host.refuseLocally(h.info.ID.Spacecraft, event, ReasonNoQuorum)
+	h.publishStatus(status)
+}
