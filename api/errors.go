@@ -1,0 +1,44 @@
+// Package api holds the JSON types of the HTTP API, its OpenAPI description and
+// the profile file format. Types only ever gain fields. Times are RFC 3339 in
+// cluster time, and sizes are bytes.
+package api
+
+import "time"
+
+// ErrorCode is the stable name of a failure.
+type ErrorCode string
+
+// The error codes, with their HTTP status.
+const (
+	CodeInvalidRequest   ErrorCode = "invalid_request"    // 400
+	CodeUnauthenticated  ErrorCode = "unauthenticated"    // 401
+	CodeForbidden        ErrorCode = "forbidden"          // 403
+	CodeNotFound         ErrorCode = "not_found"          // 404, also for what another customer owns
+	CodeMethodNotAllowed ErrorCode = "method_not_allowed" // 405
+	CodeConflict         ErrorCode = "conflict"           // 409
+	CodeForceRequired    ErrorCode = "force_required"     // 409
+	CodeStreamCut        ErrorCode = "stream_cut"         // 410: the direction ended without a FIN
+	CodeReleased         ErrorCode = "released"           // 410: the bytes were delivered or expired
+	CodeTooLarge         ErrorCode = "too_large"          // 413
+	CodeTooManyRequests  ErrorCode = "too_many_requests"  // 429
+	CodeInternal         ErrorCode = "internal"           // 500
+	CodeUnavailable      ErrorCode = "unavailable"        // 503: try another gateway
+	CodeRefused          ErrorCode = "refused"            // 507
+)
+
+// ReasonNoQuorum is the reason of a refusal that another gateway may not give.
+const ReasonNoQuorum = "no_quorum"
+
+// Error is the body of every response with a status of 400 or above.
+type Error struct {
+	Code    ErrorCode `json:"code"`
+	Message string    `json:"message"`
+	// Reason and RetryAt are set for CodeRefused.
+	Reason  string    `json:"reason,omitempty"`
+	RetryAt time.Time `json:"retry_at,omitzero"`
+	// StreamID and SavedBytes say where a failed upload can resume.
+	StreamID   string  `json:"stream_id,omitempty"`
+	SavedBytes *uint64 `json:"saved_bytes,omitempty"`
+}
+
+func (e *Error) Error() string { return e.Message }

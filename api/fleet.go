@@ -1,0 +1,85 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+)
+
+// Fleet is the registry, or the part of it that belongs to the caller's customer.
+type Fleet struct {
+	Version    uint64       `json:"version"`
+	Stations   []Station    `json:"stations"`
+	Spacecraft []Spacecraft `json:"spacecraft"`
+	Payloads   []Payload    `json:"payloads"`
+	Customers  []Customer   `json:"customers"`
+	Engineers  []Engineer   `json:"engineers"`
+	Devices    []Device     `json:"devices"`
+	Tokens     []Token      `json:"tokens"`
+}
+
+// Station is a ground station.
+type Station struct {
+	Name      string  `json:"name"`
+	Latitude  float64 `json:"latitude,omitempty"`
+	Longitude float64 `json:"longitude,omitempty"`
+}
+
+// Spacecraft is a spacecraft. An absent Prefix is allocated, and an absent limit is the default.
+type Spacecraft struct {
+	Name            string       `json:"name"`
+	Prefix          netip.Prefix `json:"prefix,omitzero"`
+	LinkPublicKey   string       `json:"link_public_key"`
+	QueueLimitBytes uint64       `json:"queue_limit_bytes,omitempty"`
+}
+
+// Payload is a customer's host on a spacecraft. An absent Address is allocated.
+type Payload struct {
+	Name       string     `json:"name"`
+	Spacecraft string     `json:"spacecraft"`
+	Customer   string     `json:"customer"`
+	Address    netip.Addr `json:"address,omitzero"`
+}
+
+// Customer owns payloads and engineers.
+type Customer struct {
+	Name      string     `json:"name"`
+	PortRules []PortRule `json:"port_rules,omitempty"`
+}
+
+// PortRule sets the defaults for a customer's traffic to one port. IsLiveOnly
+// refuses traffic while the spacecraft is out of contact.
+type PortRule struct {
+	Port            uint16  `json:"port"`
+	Priority        string  `json:"priority,omitempty"`
+	LifetimeSeconds float64 `json:"lifetime_s,omitempty"`
+	IsLiveOnly      bool    `json:"is_live_only,omitempty"`
+}
+
+// Engineer is an account. Role is engineer (the default), administrator or
+// operator. An operator has no customer.
+type Engineer struct {
+	Name     string `json:"name"`
+	Customer string `json:"customer,omitempty"`
+	Role     string `json:"role,omitempty"`
+}
+
+// Device is one WireGuard key of an engineer. The server assigns ID and Address.
+type Device struct {
+	ID        uint32     `json:"id,omitempty"`
+	Name      string     `json:"name"`
+	Engineer  string     `json:"engineer"`
+	PublicKey string     `json:"public_key"`
+	Address   netip.Addr `json:"address,omitzero"`
+	IsRevoked bool       `json:"is_revoked,omitempty"`
+}
+
+// Token is an API credential. It can open streams only if it has a device. The
+// server assigns ID and Secret, and returns Secret only once.
+type Token struct {
+	ID        string    `json:"id,omitempty"`
+	Name      string    `json:"name"`
+	Engineer  string    `json:"engineer"`
+	DeviceID  uint32    `json:"device_id,omitempty"`
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	Secret    string    `json:"secret,omitempty"`
+}

@@ -1,0 +1,89 @@
+package api
+
+import "time"
+
+// Pass is a period of uninterrupted contact with a spacecraft. Overlapping contacts are one pass.
+type Pass struct {
+	Spacecraft string    `json:"spacecraft"`
+	Stations   []string  `json:"stations"`
+	Start      time.Time `json:"start"`
+	End        time.Time `json:"end"`
+	// UplinkBytes is the volume of the part of the pass that is still to come,
+	// and FreeUplinkBytes what the queued traffic leaves of it.
+	UplinkBytes     uint64 `json:"uplink_bytes"`
+	FreeUplinkBytes uint64 `json:"free_uplink_bytes"`
+}
+
+// PassList holds the passes that have not ended at Time, by start time.
+type PassList struct {
+	Time        time.Time `json:"time"`
+	Passes      []Pass    `json:"passes"`
+	IsTruncated bool      `json:"is_truncated"`
+}
+
+// Contact is one row of a plan. Adjacent rows of one link are one contact with a rate change.
+type Contact struct {
+	ID          string    `json:"id,omitempty"`
+	Station     string    `json:"station"`
+	Spacecraft  string    `json:"spacecraft"`
+	Start       time.Time `json:"start"`
+	End         time.Time `json:"end"`
+	UplinkBPS   uint64    `json:"uplink_bps"`
+	DownlinkBPS uint64    `json:"downlink_bps"`
+}
+
+// Plan is one version of the contact plan. It is complete up to Horizon.
+type Plan struct {
+	Version  uint64    `json:"version"`
+	Horizon  time.Time `json:"horizon,omitzero"`
+	Contacts []Contact `json:"contacts"`
+}
+
+// PlanRequest replaces the plan with Contacts, or merges them into it.
+type PlanRequest struct {
+	Contacts []Contact `json:"contacts"`
+	IsMerge  bool      `json:"is_merge,omitempty"`
+	// Horizon defaults to the latest end of a contact.
+	Horizon time.Time `json:"horizon,omitzero"`
+	// ExpectedVersion, if not 0, must be the current version.
+	ExpectedVersion uint64 `json:"expected_version,omitempty"`
+	// IsForced allows a replacement to remove more than half of the contacts that have not ended.
+	IsForced bool   `json:"is_forced,omitempty"`
+	Comment  string `json:"comment,omitempty"`
+}
+
+// RollbackRequest makes a new version with the contacts of an earlier Version.
+type RollbackRequest struct {
+	Version         uint64 `json:"version"`
+	ExpectedVersion uint64 `json:"expected_version,omitempty"`
+}
+
+// PlanDiff describes a change of the plan. Version is the current version after the request.
+type PlanDiff struct {
+	Version uint64          `json:"version"`
+	Changes []ContactChange `json:"changes"`
+}
+
+// ContactChange gives the rows of one contact before and after a change.
+type ContactChange struct {
+	// Kind is added, removed or modified.
+	Kind   string    `json:"kind"`
+	Before []Contact `json:"before,omitempty"`
+	After  []Contact `json:"after,omitempty"`
+	// IsLive says that the contact was in progress.
+	IsLive bool `json:"is_live"`
+}
+
+// PlanVersion describes a retained version of the plan.
+type PlanVersion struct {
+	Version      uint64    `json:"version"`
+	Time         time.Time `json:"time,omitzero"`
+	Author       string    `json:"author"`
+	Comment      string    `json:"comment"`
+	ContactCount int       `json:"contact_count"`
+}
+
+// PlanHistory holds the retained versions, oldest first.
+type PlanHistory struct {
+	Versions []PlanVersion `json:"versions"`
+}

@@ -1,0 +1,81 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+)
+
+// Health is the response of a gateway that can save traffic.
+type Health struct {
+	Gateway string `json:"gateway"`
+}
+
+// Severity ranks a Problem.
+type Severity string
+
+// The severities. With an error, some traffic is refused or stalled.
+const (
+	SeverityWarning Severity = "warning"
+	SeverityError   Severity = "error"
+)
+
+// Problem is one cause of reduced health.
+type Problem struct {
+	Code     string   `json:"code"`
+	Severity Severity `json:"severity"`
+	Message  string   `json:"message"`
+	// Remedy says what an operator can do.
+	Remedy string `json:"remedy,omitempty"`
+}
+
+// Status is the cluster as one gateway sees it. Only operators get Gateways, Groups and Stations.
+type Status struct {
+	Gateway string    `json:"gateway"`
+	Time    time.Time `json:"time"`
+	// IsHealthy says that no problem has SeverityError.
+	IsHealthy       bool          `json:"is_healthy"`
+	Problems        []Problem     `json:"problems"`
+	PlanVersion     uint64        `json:"plan_version"`
+	PlanHorizon     time.Time     `json:"plan_horizon,omitzero"`
+	RegistryVersion uint64        `json:"registry_version"`
+	Gateways        []NodeStatus  `json:"gateways,omitempty"`
+	Groups          []GroupStatus `json:"groups,omitempty"`
+	Stations        []NodeStatus  `json:"stations,omitempty"`
+}
+
+// NodeStatus says whether the answering gateway hears a node.
+type NodeStatus struct {
+	Name        string `json:"name"`
+	IsReachable bool   `json:"is_reachable"`
+}
+
+// GroupStatus describes a Raft group: 0 is the control group, the others are shards.
+type GroupStatus struct {
+	Group uint32 `json:"group"`
+	// Leader is empty while no leader is known.
+	Leader   string   `json:"leader"`
+	Replicas []string `json:"replicas"`
+	// LocalState is the state of the answering gateway's replica, if it has one.
+	LocalState string `json:"local_state,omitempty"`
+}
+
+// Route is a station's lease on a spacecraft's address block.
+type Route struct {
+	Spacecraft string       `json:"spacecraft"`
+	Prefix     netip.Prefix `json:"prefix"`
+	Station    string       `json:"station"`
+	ContactID  string       `json:"contact_id"`
+	// IsSelected marks the preferred route of the spacecraft.
+	IsSelected  bool      `json:"is_selected"`
+	IsDraining  bool      `json:"is_draining"`
+	ExpiresAt   time.Time `json:"expires_at"`
+	UplinkBPS   uint64    `json:"uplink_bps"`
+	DownlinkBPS uint64    `json:"downlink_bps"`
+	// Reason says why the route is or is not selected.
+	Reason string `json:"reason,omitempty"`
+}
+
+// RouteList holds the current routes.
+type RouteList struct {
+	Routes []Route `json:"routes"`
+}

@@ -1,0 +1,157 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+)
+
+// State is a stream's state as its sender sees it.
+type State string
+
+// The states. The last four are outcomes, and never change.
+const (
+	StateQueued      State = "queued"
+	StateActive      State = "active"
+	StateUnconfirmed State = "unconfirmed"
+	StateDelivered   State = "delivered"
+	StateExpired     State = "expired"
+	StateCancelled   State = "cancelled"
+	StateFailed      State = "failed"
+)
+
+// OpenStreamRequest describes a new stream to a payload's TCP port.
+type OpenStreamRequest struct {
+	// Target is a payload's name or address, or the name of a spacecraft on
+	// which the customer has one payload.
+	Target string `json:"target"`
+	Port   uint16 `json:"port"`
+	// Priority (expedited, normal, bulk) and LifetimeSeconds override the port rule.
+	Priority        string  `json:"priority,omitempty"`
+	LifetimeSeconds float64 `json:"lifetime_s,omitempty"`
+	// IdempotencyKey makes a repeat by the same engineer to the same spacecraft return the first stream.
+	IdempotencyKey string `json:"idempotency_key,omitempty"`
+	// After is the ID of a stream to the same spacecraft that must be delivered first.
+	After string `json:"after,omitempty"`
+	Label string `json:"label,omitempty"`
+	// ExpectedBytes has the stream refused at once if that many bytes do not fit.
+	ExpectedBytes uint64 `json:"expected_bytes,omitempty"`
+}
+
+// UpdateStreamRequest changes a stream that has no outcome yet.
+type UpdateStreamRequest struct {
+	Priority string `json:"priority"`
+}
+
+// ReplyAcknowledgement releases the reply bytes below Offset from custody.
+type ReplyAcknowledgement struct {
+	Offset uint64 `json:"offset"`
+}
+
+// Stream describes a stream. For one that a payload opened, the Reply fields describe the payload's bytes.
+type Stream struct {
+	ID             string     `json:"stream_id"`
+	State          State      `json:"state"`
+	Reason         string     `json:"reason,omitempty"`
+	Spacecraft     string     `json:"spacecraft"`
+	Payload        string     `json:"payload"`
+	PayloadAddress netip.Addr `json:"payload_address"`
+	Port           uint16     `json:"port"`
+	Customer       string     `json:"customer"`
+	Engineer       string     `json:"engineer"`
+	Label          string     `json:"label,omitempty"`
+	Priority       string     `json:"priority"`
+	IsFromPayload  bool       `json:"is_from_payload"`
+	// IsDetached says that the client's connection has ended.
+	IsDetached bool `json:"is_detached"`
+
+	SavedBytes     uint64 `json:"saved_bytes"`
+	DeliveredBytes uint64 `json:"delivered_bytes"`
+	// InDoubtBytes after DeliveredBytes may have been delivered.
+	InDoubtBytes uint64 `json:"in_doubt_bytes"`
+	// IsComplete says that the sender's FIN is saved.
+	IsComplete bool `json:"is_complete"`
+
+	ReplySavedBytes     uint64 `json:"reply_saved_bytes"`
+	ReplyDeliveredBytes uint64 `json:"reply_delivered_bytes"`
+	IsReplyComplete     bool   `json:"is_reply_complete"`
+
+	OpenedAt time.Time `json:"opened_at"`
+	EndedAt  time.Time `json:"ended_at,omitzero"`
+	Deadline time.Time `json:"deadline,omitzero"`
+	// EstimatedDelivery is null if the plan has no pass with enough volume.
+	EstimatedDelivery *time.Time `json:"estimated_delivery"`
+}
+
+// StreamList holds streams, newest first.
+type StreamList struct {
+	Streams []Stream `json:"streams"`
+	// IsTruncated says that more streams match than the limit.
+	IsTruncated bool `json:"is_truncated"`
+}
+
+// UploadProgress is one line of the response to an upload with progress=true.
+// The last line has Stream or Error.
+type UploadProgress struct {
+	SavedBytes uint64  `json:"saved_bytes"`
+	Stream     *Stream `json:"stream,omitempty"`
+	Error      *Error  `json:"error,omitempty"`
+}
+
+// Event is a durable notice to a sender.
+type Event struct {
+	Time time.Time `json:"time"`
+	// Kind is delivered, expired, cancelled, failed, unconfirmed, refused,
+	// delayed, reply_expired or datagram_expired.
+	Kind   string `json:"kind"`
+	Reason string `json:"reason,omitempty"`
+	// StreamID is absent for a datagram or a refused connection.
+	StreamID          string         `json:"stream_id,omitempty"`
+	Spacecraft        string         `json:"spacecraft"`
+	Payload           string         `json:"payload"`
+	PayloadAddress    netip.Addr     `json:"payload_address"`
+	Port              uint16         `json:"port"`
+	DeviceAddress     netip.AddrPort `json:"device_address"`
+	Customer          string         `json:"customer"`
+	Engineer          string         `json:"engineer"`
+	IsDatagram        bool           `json:"is_datagram"`
+	SavedBytes        uint64         `json:"saved_bytes"`
+	DeliveredBytes    uint64         `json:"delivered_bytes"`
+	InDoubtBytes      uint64         `json:"in_doubt_bytes"`
+	RetryAt           time.Time      `json:"retry_at,omitzero"`
+	EstimatedDelivery time.Time      `json:"estimated_delivery,omitzero"`
+	// Count is the number of repeats that the event stands for.
+	Count uint64 `json:"count"`
+}
+
+// EventPage holds events, oldest first, and the cursor that follows them.
+type EventPage struct {
+	Events []Event `json:"events"`
+	Cursor string  `json:"cursor"`
+	// IsPartial says that some shards did not answer. Their events follow Cursor.
+	IsPartial bool `json:"is_partial"`
+}
+
+// Queue is the custody queue of one spacecraft. An engineer sees only their own customer's part.
+type Queue struct {
+	Spacecraft    string `json:"spacecraft"`
+	LimitBytes    uint64 `json:"limit_bytes"`
+	UplinkBytes   uint64 `json:"uplink_bytes"`
+	DownlinkBytes uint64 `json:"downlink_bytes"`
+	// EstimatedDrain, for operators, is when the plan has carried all uplink bytes.
+	EstimatedDrain time.Time    `json:"estimated_drain,omitzero"`
+	Customers      []QueueUsage `json:"customers"`
+}
+
+// QueueUsage is one customer's part of a queue.
+type QueueUsage struct {
+	Customer      string `json:"customer"`
+	UplinkBytes   uint64 `json:"uplink_bytes"`
+	DownlinkBytes uint64 `json:"downlink_bytes"`
+	StreamCount   int    `json:"stream_count"`
+	DatagramCount int    `json:"datagram_count"`
+}
+
+// QueueList holds the queues that have traffic.
+type QueueList struct {
+	Queues []Queue `json:"queues"`
+}

@@ -1,0 +1,97 @@
+// Package cli implements the passvpn command. Results go to stdout and progress
+// to stderr. A command's RunE gets a context that SIGINT and SIGTERM cancel.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"passvpn/api"
+	"passvpn/internal/connect/display"
+)
+
+// The exit codes.
+const (
+	exitSuccess = iota
+	exitFailure
+	exitUsage
+	exitRefused
+	exitExpired
+)
+
+// exitError is an error with an exit code other than exitFailure.
+type exitError struct {
+	code int
+	error
+}
+
+func newUsageError(format string, arguments ...any) error {
+	return &exitError{exitUsage, fmt.Errorf(format, arguments...)}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "passvpn",
+		Short:         "A VPN to satellite payloads across scheduled passes",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	addCommandGroup(root, "Local cluster")
+
+	addCommandGroup(root, "Engineers")
+	addCommandGroup(root, "Operators")
+
+	addCommandGroup(root, "Nodes")
+	return root
+}
+
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// Run executes one command line and returns its exit code.
+func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	isParsed := false
+	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
+		isParsed = err == nil
+		return err
+	}
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	for line := range strings.Lines("passvpn: " + err.Error()) {
+		fmt.Fprintln(stderr, display.EscapeText(strings.TrimSpace(line)))
+	}
+	code := getExitCode(err)
+	if !isParsed || code == exitUsage {
+		fmt.Fprintf(stderr, "Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())
+		return exitUsage
+	}
+	return code
+}
+
+func getExitCode(err error) int {
+	if exit, ok := errors.AsType[*exitError](err); ok {
+		return exit.code
+	}
+	if failure, ok := errors.AsType[*api.Error](err); ok && failure.Code == api.CodeRefused {
+		return exitRefused
+	}
+	return exitFailure
+}

@@ -1,0 +1,76 @@
+// Package display formats values of the HTTP API for a terminal. Its functions are pure.
+package display
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"passvpn/api"
+)
+
+// EscapeText replaces control and format characters by Go escape sequences, so
+// that text cannot move the cursor, reorder a line or add one.
+func EscapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		if strconv.IsGraphic(character) {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return escaped.String()
+}
+
+// FormatTime returns RFC 3339 in UTC, or "-" for the zero time.
+func FormatTime(value time.Time) string {
+	if value.IsZero() {
+		return "-"
+	}
+	return value.UTC().Format(time.RFC3339)
+}
+
+// FormatEvent returns one line that describes event.
+func FormatEvent(event api.Event) string {
+	line := fmt.Sprintf("%s %s %s:%d", FormatTime(event.Time), event.Kind, event.Payload, event.Port)
+	if event.Reason != "" {
+		line += " (" + event.Reason + ")"
+	}
+	switch {
+	case event.StreamID != "":
+		line += fmt.Sprintf(", stream %s, %s saved, %s delivered",
+			event.StreamID, humanize.IBytes(event.SavedBytes), humanize.IBytes(event.DeliveredBytes))
+	case event.IsDatagram:
+		line += ", datagram"
+	}
+	if event.InDoubtBytes > 0 {
+		line += ", " + humanize.IBytes(event.InDoubtBytes) + " in doubt"
+	}
+	if !event.RetryAt.IsZero() {
+		line += ", retry at " + FormatTime(event.RetryAt)
+	}
+	if !event.EstimatedDelivery.IsZero() {
+		line += ", estimated delivery " + FormatTime(event.EstimatedDelivery)
+	}
+	if event.Count > 1 {
+		line += fmt.Sprintf(", %d times", event.Count)
+	}
+	return EscapeText(line)
+}
+
+// FormatGap says when the next pass of target starts. It returns "" during a pass.
+func FormatGap(target string, list api.PassList) string {
+	if len(list.Passes) == 0 {
+		return EscapeText(target) + " is out of contact, and the plan has no pass for it"
+	}
+	start := list.Passes[0].Start
+	if !start.After(list.Time) {
+		return ""
+	}
+	return fmt.Sprintf("%s is out of contact; next pass at %s (in %s)",
+		EscapeText(target), FormatTime(start), start.Sub(list.Time).Round(time.Second))
+}
