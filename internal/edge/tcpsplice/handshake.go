@@ -1,0 +1,107 @@
+package tcpsplice
+
+import "context"
+
+// backoffUndoCount is the number of doublings of the peer's retransmission timeout that a rebuild reverts.
+const backoffUndoCount = 10
+
+// WaitForHandshake waits for the SYN-ACK of a dialled connection, and returns
+// the completed record. The caller commits it, then calls Establish.
+func (c *Conn) WaitForHandshake(ctx context.Context) (Record, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.phase == phaseSYNSent {
+		if err := c.waitForSignal(ctx, &c.stateChanged); err != nil {
+			return Record{}, err
+		}
+	}
+	return c.record, c.state.Err
+}
+
+// Establish acknowledges the SYN-ACK. Until then, nothing but SYNs is sent.
+func (c *Conn) Establish() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.phase == phaseCommitting {
+		c.setPhase(phaseOpen)
+		c.markPeerAlive()
+		c.sendACK(sackList{})
+		c.timer.Reset(c.stack.config.KeepaliveInterval)
+	}
+}
+
+// sendSYN sends the SYN or the SYN-ACK. All copies carry the record's
+// timestamp, so that those of a later process are not older.
+func (c *Conn) sendSYN() {
+	syn := c.buildSegment(-1)
+	syn.window, syn.timestamp, syn.mss = c.advertiseWindow(0), c.record.LocalTimestamp, c.stack.getMSS()
+	if c.record.IsActive {
+		syn.flags, syn.ack = flagSYN, 0
+		syn.hasTimestamp, syn.isSACKPermitted = true, true
+		syn.hasWindowScale, syn.windowScale = true, localWindowScale
+	} else {
+		syn.flags = flagSYN | flagACK
+		syn.isSACKPermitted = c.record.HasSACK
+		syn.hasWindowScale, syn.windowScale = c.record.HasWindowScale, c.record.LocalWindowScale
+	}
+	c.stack.sendSegment(&syn)
+}
+
+func (c *Conn) handleInSYNSent(inbound *segment) {
+	switch {
+	case !inbound.hasFlag(flagACK): // simultaneous open is not supported
+		c.stack.rejectedSegments.Add(1)
+	case inbound.ack != toSequence(c.record.LocalISN, 0):
+		c.stack.rejectedSegments.Add(1)
+		if !inbound.hasFlag(flagRST) {
+			// The peer holds an earlier connection of this flow. The RST clears it for the next SYN.
+			reset := inbound.buildReset()
+			c.stack.sendSegment(&reset)
+		}
+	case inbound.hasFlag(flagRST):
+		c.endConnection(ErrRefused, false)
+	case inbound.hasFlag(flagSYN):
+		c.record = c.record.applySYN(inbound)
+		c.receiver.setTimestamp(inbound.timestamp)
+		c.sender.peerWindowEnd = int64(inbound.window)
+		c.setPhase(phaseCommitting)
+	}
+}
+
+// handleRepeatedSYN handles a SYN or SYN-ACK after the record is established.
+func (c *Conn) handleRepeatedSYN(inbound *segment) {
+	if inbound.sequence == c.record.PeerISN && c.needsSYNACK() {
+		c.receiver.setTimestamp(inbound.timestamp)
+		c.sendSYN()
+		return
+	}
+	// This completes the peer's handshake, or, if the peer has restarted, makes it
+	// send the RST that ends this connection (RFC 5961, section 4).
+	c.sendACK(sackList{})
+}
+
+// needsSYNACK reports whether the peer may still be waiting for the SYN-ACK.
+func (c *Conn) needsSYNACK() bool {
+	return c.phase == phaseSynchronizing && !c.record.IsActive && c.receiver.committed == 0 && c.sender.peerAck == 0
+}
+
+// finishSynchronizing opens the connection at the first acceptable segment.
+func (c *Conn) finishSynchronizing(inbound *segment) {
+	c.setPhase(phaseOpen)
+	c.markPeerAlive()
+	c.receiver.setTimestamp(inbound.timestamp)
+	if !c.isRecovered {
+		return
+	}
+	c.sendACK(sackList{})
+	if c.receiver.committed == 0 || c.receiver.finOffset != noFIN {
+		// During its handshake a peer treats an ICMP error as fatal.
+		return
+	}
+	// Each ICMP error reverts one doubling that the outage caused (RFC 6069).
+	packets := make([][]byte, backoffUndoCount)
+	for index := range packets {
+		packets[index] = buildHostUnreachable(c.record.Flow, toSequence(c.record.PeerISN, c.receiver.acked))
+	}
+	c.stack.config.Output(packets)
+}

@@ -1,0 +1,116 @@
+package tcpsplice
+
+// maxSequenceDistance bounds how far a valid sequence or ACK number can be from
+// the expected one. It exceeds any window that this or an earlier owner offered.
+const maxSequenceDistance = 4 * maxBufferBytes
+
+// handleRun processes consecutive segments of this flow. A SYN or a RST is
+// always alone in its run. It returns false if the flow has no connection any more.
+func (c *Conn) handleRun(run []segment) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	first := &run[0]
+	switch {
+	case c.phase == phaseClosed:
+		return false
+	case c.phase == phaseTimeWait:
+		return c.handleInTimeWait(&run[len(run)-1])
+	case c.phase == phaseSYNSent:
+		c.handleInSYNSent(first)
+	case first.hasFlag(flagRST):
+		c.handleReset(first)
+	case c.phase == phaseCommitting:
+	case first.hasFlag(flagSYN):
+		c.handleRepeatedSYN(first)
+	default:
+		c.handleSegments(run)
+	}
+	return true
+}
+
+func (c *Conn) handleSegments(run []segment) {
+	remainingBytes := 0
+	for index := range run {
+		remainingBytes += len(run[index].payload)
+	}
+	for index := range run {
+		inbound := &run[index]
+		offset := toOffset(c.record.PeerISN, inbound.sequence, c.receiver.next)
+		ack := toOffset(c.record.LocalISN, inbound.ack, c.sender.peerAck)
+		if !inbound.hasFlag(flagACK) || !c.isAcceptable(offset, ack) {
+			c.stack.rejectedSegments.Add(1)
+			continue
+		}
+		c.followTimestampEcho(inbound)
+		c.handleACK(inbound, ack)
+		if c.phase == phaseSynchronizing {
+			c.finishSynchronizing(inbound)
+		}
+		c.receiveSegment(inbound, offset, remainingBytes)
+		remainingBytes -= len(inbound.payload)
+		if index == len(run)-1 {
+			c.markPeerAlive()
+		}
+	}
+	if c.receiver.isACKDue {
+		c.holdACK(sackList{})
+	}
+	c.publishState()
+}
+
+// isAcceptable reports whether a segment belongs to this connection. The current
+// window does not decide that, because an earlier owner may have offered a larger one.
+func (c *Conn) isAcceptable(offset, ack int64) bool {
+	lowestACK, highestACK := max(c.sender.peerAck-maxSequenceDistance, 0), c.sender.sent
+	if c.phase == phaseSynchronizing {
+		lowestACK = c.sender.peerAck
+	}
+	if c.isRecovered {
+		// A fenced owner may have continued to send after Progress was read.
+		highestACK = max(highestACK, c.sender.sentByEarlierOwners+maxSequenceDistance)
+	}
+	distance := offset - c.receiver.next
+	return max(distance, -distance) <= maxSequenceDistance && lowestACK <= ack && ack <= highestACK
+}
+
+// followTimestampEcho advances the timestamp clock to where an earlier owner
+// left it. The peer discards segments with older timestamps (RFC 7323, PAWS).
+func (c *Conn) followTimestampEcho(inbound *segment) {
+	if !c.isRecovered || !inbound.hasTimestamp || inbound.timestampEcho == 0 {
+		return
+	}
+	if lead := inbound.timestampEcho - c.getTimestamp(); int32(lead) > 0 || c.phase == phaseSynchronizing && int32(lead) < -maxEchoAgeMilliseconds {
+		c.timestampOffset += lead
+	}
+}
+
+// handleReset follows RFC 5961, except that both the peer's SND.NXT and our
+// latest ACK number, which lags it by the uncommitted bytes, are exact matches.
+func (c *Conn) handleReset(inbound *segment) {
+	offset := toOffset(c.record.PeerISN, inbound.sequence, c.receiver.next)
+	if c.receiver.acked <= offset && offset <= c.receiver.next {
+		c.endConnection(ErrReset, false)
+		return
+	}
+	c.stack.rejectedSegments.Add(1)
+	if c.phase != phaseCommitting && c.isAcceptable(offset, c.sender.peerAck) {
+		c.sendACK(sackList{})
+	}
+}
+
+// handleInTimeWait returns false if inbound is the SYN of a new connection.
+func (c *Conn) handleInTimeWait(inbound *segment) bool {
+	switch {
+	case inbound.hasFlag(flagRST): // ignored, as RFC 1337 recommends
+	case inbound.hasFlag(flagSYN) && !inbound.hasFlag(flagACK) && inbound.sequence != c.record.PeerISN:
+		c.leaveStack()
+		return false
+	case c.state.Err != nil:
+		reset := inbound.buildReset()
+		c.stack.sendSegment(&reset)
+	case inbound.hasFlag(flagFIN) || len(inbound.payload) > 0:
+		c.followTimestampEcho(inbound)
+		c.sendACK(sackList{})
+	}
+	return true
+}

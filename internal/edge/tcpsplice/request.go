@@ -1,0 +1,90 @@
+package tcpsplice
+
+const (
+	maxRequests        = 16384
+	maxRequestsPerPeer = 2048
+)
+
+// Request is a flow that has no connection. Further segments of the flow are
+// dropped until Accept, Reset, Ignore or Stack.Rebuild resolves the request.
+type Request struct {
+	Flow Flow
+	// Record is set for a SYN. The caller commits it before Accept.
+	Record Record
+
+	stack *Stack
+	reset segment
+}
+
+// Accept sends the SYN-ACK, with a window of at most credit bytes.
+func (r *Request) Accept(credit uint64) (*Conn, error) {
+	defer r.Ignore()
+	return r.stack.startConn(r.Record, Progress{Credit: credit}, false)
+}
+
+// Reset answers with a RST, unless the request is already resolved.
+func (r *Request) Reset() {
+	if r.stack.resolveRequest(r) {
+		r.stack.sendSegment(&r.reset)
+	}
+}
+
+// Ignore resolves the request silently. The flow's next segment raises a new one.
+func (r *Request) Ignore() {
+	r.stack.resolveRequest(r)
+}
+
+// raiseRequest reports a segment that has no connection.
+func (s *Stack) raiseRequest(inbound *segment) {
+	if inbound.hasFlag(flagRST) || !inbound.hasFlag(flagSYN|flagACK) {
+		s.rejectedSegments.Add(1)
+		return
+	}
+	request := s.addRequest(inbound)
+	switch {
+	case request == nil:
+	case inbound.hasFlag(flagACK):
+		s.config.OnUnknownFlow(request)
+	default:
+		request.Record = s.newRecord(request.Flow).applySYN(inbound)
+		s.config.OnSYN(request)
+	}
+}
+
+// addRequest returns nil if the flow has a request or a connection, or at a limit.
+func (s *Stack) addRequest(inbound *segment) *Request {
+	flow := inbound.getInboundFlow()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed || s.requests[flow] != nil || s.conns[flow] != nil {
+		return nil
+	}
+	if len(s.requests) >= maxRequests || s.requestCountByPeer[flow.Peer.Addr()] >= maxRequestsPerPeer {
+		s.requestDrops.Add(1)
+		return nil
+	}
+	request := &Request{Flow: flow, stack: s, reset: inbound.buildReset()}
+	s.requests[flow] = request
+	s.requestCountByPeer[flow.Peer.Addr()]++
+	return request
+}
+
+// resolveRequest returns false if request was already resolved.
+func (s *Stack) resolveRequest(request *Request) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.requests[request.Flow] != request {
+		return false
+	}
+	s.deleteRequest(request)
+	return true
+}
+
+// deleteRequest requires s.mutex.
+func (s *Stack) deleteRequest(request *Request) {
+	delete(s.requests, request.Flow)
+	peer := request.Flow.Peer.Addr()
+	if s.requestCountByPeer[peer]--; s.requestCountByPeer[peer] == 0 {
+		delete(s.requestCountByPeer, peer)
+	}
+}

@@ -1,0 +1,275 @@
+package tcpsplice
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The causes of a connection's end, and ErrFlowInUse.
+var (
+	ErrRefused   = errors.New("connection refused by the peer")
+	ErrReset     = errors.New("connection reset by the peer")
+	ErrTimeout   = errors.New("connection timed out")
+	ErrClosed    = errors.New("connection closed locally")
+	ErrFlowInUse = errors.New("another connection has the same addresses and ports")
+)
+
+const (
+	minMTU                   = 576
+	defaultMemoryBudgetBytes = 64 << 20
+	defaultKeepaliveInterval = time.Minute
+	defaultPeerTimeout       = 15 * time.Minute
+)
+
+// Config configures a Stack.
+type Config struct {
+	// MTU is the largest IP packet on the path to the peers.
+	MTU int
+	// IsInputAuthenticated skips checksum verification, as is safe behind WireGuard.
+	IsInputAuthenticated bool
+	// MemoryBudgetBytes bounds the unacknowledged and uncommitted bytes of all
+	// connections together. Beyond it, a connection may hold only 32 KiB in each
+	// direction. The default is 64 MiB.
+	MemoryBudgetBytes int64
+	// KeepaliveInterval is the idle time after which a peer is probed. The default is 1 minute.
+	KeepaliveInterval time.Duration
+	// PeerTimeout is how long probes may go unanswered. The default is 15 minutes.
+	PeerTimeout time.Duration
+
+	// Output takes ownership of packets, which are all for one peer. It is called
+	// concurrently and with locks held, so it must not block or call this package.
+	Output func(packets [][]byte)
+	// OnSYN reports a new connection, and OnUnknownFlow any other segment that has
+	// no connection. Input calls them without locks, once for each Request. They must not block.
+	OnSYN, OnUnknownFlow func(*Request)
+}
+
+// Counters describes a Stack's load and what it has dropped.
+type Counters struct {
+	OpenConnections, TimeWaitConnections, BufferedBytes int64
+	// MalformedPackets failed parsing or a checksum.
+	MalformedPackets uint64
+	// RejectedSegments had sequence or ACK numbers that do not fit their connection.
+	RejectedSegments uint64
+	// BufferDrops are segments dropped at a memory limit.
+	BufferDrops uint64
+	// RequestDrops are segments dropped at the limit on unresolved Requests.
+	RequestDrops uint64
+}
+
+// Stack holds the connections of one packet device.
+type Stack struct {
+	config   Config
+	netstack *netstack
+	budget   memoryBudget
+	isnSeed  maphash.Seed
+
+	openCount, timeWaitCount                                      atomic.Int64
+	malformedPackets, rejectedSegments, bufferDrops, requestDrops atomic.Uint64
+
+	mutex              sync.RWMutex
+	isClosed           bool
+	conns              map[Flow]*Conn
+	requests           map[Flow]*Request
+	requestCountByPeer map[netip.Addr]int
+}
+
+// New returns a Stack without connections.
+func New(config Config) (*Stack, error) {
+	if config.MTU < minMTU {
+		return nil, fmt.Errorf("tcpsplice: MTU %d, expected at least %d", config.MTU, minMTU)
+	}
+	if config.Output == nil || config.OnSYN == nil || config.OnUnknownFlow == nil {
+		return nil, errors.New("tcpsplice: Output, OnSYN and OnUnknownFlow must not be nil")
+	}
+	config.KeepaliveInterval = cmp.Or(config.KeepaliveInterval, defaultKeepaliveInterval)
+	config.PeerTimeout = cmp.Or(config.PeerTimeout, defaultPeerTimeout)
+	inner, err := newNetstack()
+	if err != nil {
+		return nil, err
+	}
+	return &Stack{
+		config:             config,
+		netstack:           inner,
+		budget:             memoryBudget{limitBytes: cmp.Or(config.MemoryBudgetBytes, defaultMemoryBudgetBytes)},
+		isnSeed:            maphash.MakeSeed(),
+		conns:              map[Flow]*Conn{},
+		requests:           map[Flow]*Request{},
+		requestCountByPeer: map[netip.Addr]int{},
+	}, nil
+}
+
+// Close drops every connection silently, so that another process can rebuild it.
+func (s *Stack) Close() {
+	s.mutex.Lock()
+	wasClosed := s.isClosed
+	s.isClosed = true
+	conns := slices.Collect(maps.Values(s.conns))
+	clear(s.requests)
+	s.mutex.Unlock()
+	if wasClosed {
+		return
+	}
+	for _, conn := range conns {
+		conn.Drop()
+		conn.endTimeWait()
+	}
+	s.netstack.destroyStack()
+}
+
+// GetCounters returns the current counters.
+func (s *Stack) GetCounters() Counters {
+	return Counters{
+		OpenConnections:     s.openCount.Load(),
+		TimeWaitConnections: s.timeWaitCount.Load(),
+		BufferedBytes:       s.budget.usedBytes.Load(),
+		MalformedPackets:    s.malformedPackets.Load(),
+		RejectedSegments:    s.rejectedSegments.Load(),
+		BufferDrops:         s.bufferDrops.Load(),
+		RequestDrops:        s.requestDrops.Load(),
+	}
+}
+
+// maxRunSegments is about 64 KiB at the tunnel's MTU, as with generic receive offload.
+const maxRunSegments = 48
+
+var runPool = sync.Pool{New: func() any { return new([maxRunSegments]segment) }}
+
+// Input processes IPv4 TCP packets from peers, and neither changes nor retains
+// them. A run of consecutive packets of one flow shares a lock, a buffer and an ACK.
+func (s *Stack) Input(packets [][]byte) {
+	storage, _ := runPool.Get().(*[maxRunSegments]segment)
+	defer runPool.Put(storage)
+	run := storage[:0]
+	for _, packet := range packets {
+		var next segment
+		if !next.parsePacket(packet, !s.config.IsInputAuthenticated) {
+			s.malformedPackets.Add(1)
+			continue
+		}
+		if len(run) == maxRunSegments || len(run) > 0 && !canShareRun(&run[0], &next) {
+			s.dispatchRun(run)
+			run = run[:0]
+		}
+		run = append(run, next)
+	}
+	if len(run) > 0 {
+		s.dispatchRun(run)
+	}
+}
+
+func canShareRun(first, next *segment) bool {
+	return first.getInboundFlow() == next.getInboundFlow() && !first.hasFlag(flagSYN|flagRST) && !next.hasFlag(flagSYN|flagRST)
+}
+
+func (s *Stack) dispatchRun(run []segment) {
+	if conn := s.findConn(run[0].getInboundFlow()); conn == nil || !conn.handleRun(run) {
+		s.raiseRequest(&run[0])
+	}
+	clear(run)
+}
+
+func (s *Stack) findConn(flow Flow) *Conn {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.conns[flow]
+}
+
+func (s *Stack) sendSegment(outbound *segment) {
+	s.config.Output([][]byte{outbound.encodePacket()})
+}
+
+func (s *Stack) getMSS() uint16 {
+	return uint16(min(s.config.MTU-minHeaderBytes, maxMSS))
+}
+
+// newRecord chooses an ISN (RFC 6528) and a timestamp above those of the flow's
+// previous connection, so that a peer in TIME-WAIT accepts them.
+func (s *Stack) newRecord(flow Flow) Record {
+	now := time.Now()
+	record := Record{
+		Flow:           flow,
+		LocalISN:       uint32(maphash.Comparable(s.isnSeed, flow)) + uint32(now.UnixNano()>>6),
+		LocalTimestamp: uint32(now.UnixMilli()),
+	}
+	if previous := s.findConn(flow); previous != nil {
+		record.LocalISN = previous.getSuccessorISN()
+	}
+	return record
+}
+
+// NewDialRecord returns the record to commit before Dial.
+func (s *Stack) NewDialRecord(flow Flow) Record {
+	record := s.newRecord(flow)
+	record.IsActive = true
+	return record
+}
+
+// Dial sends the SYN of a record from NewDialRecord, of this or an earlier
+// process, and repeats it until the peer answers or the connection is ended.
+// The caller continues with Conn.WaitForHandshake.
+func (s *Stack) Dial(record Record, credit uint64) (*Conn, error) {
+	if record.IsEstablished {
+		return nil, fmt.Errorf("dial %v: the record has IsEstablished, so it needs Rebuild", record.Flow)
+	}
+	return s.startConn(record, Progress{Credit: credit}, false)
+}
+
+// Rebuild continues an established connection without blocking, and resolves
+// the Request of its flow, if there is one.
+func (s *Stack) Rebuild(record Record, progress Progress) (*Conn, error) {
+	if !record.IsEstablished {
+		return nil, fmt.Errorf("rebuild %v: the record lacks IsEstablished, so it needs Dial", record.Flow)
+	}
+	return s.startConn(record, progress, true)
+}
+
+func (s *Stack) startConn(record Record, progress Progress, isRecovered bool) (*Conn, error) {
+	if err := record.validate(); err != nil {
+		return nil, err
+	}
+	if previous := s.findConn(record.Flow); previous != nil {
+		previous.endTimeWait()
+	}
+	conn := newConn(s, record, progress, isRecovered)
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	if err := s.addConn(conn); err != nil {
+		return nil, err
+	}
+	conn.startProbing()
+	conn.publishState()
+	return conn, nil
+}
+
+func (s *Stack) addConn(conn *Conn) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	flow := conn.record.Flow
+	if s.isClosed {
+		return ErrClosed
+	}
+	if s.conns[flow] != nil {
+		return ErrFlowInUse
+	}
+	if request := s.requests[flow]; request != nil {
+		s.deleteRequest(request)
+	}
+	s.conns[flow] = conn
+	s.openCount.Add(1)
+	return nil
+}
+
+func (s *Stack) removeConn(conn *Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.conns, conn.record.Flow)
+}
