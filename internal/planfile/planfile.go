@@ -1,0 +1,93 @@
+// Package planfile reads and writes contact plans in the native CSV and JSON formats.
+//
+// A row is one contact, or one rate segment of a contact. Readers return
+// validated contacts with millisecond times, sorted by start, with adjacent rows
+// of one link merged. Errors name the line and the cause.
+package planfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+	"passvpn/internal/planfile/table"
+)
+
+// File is the content of a plan file. Only JSON can state a Horizon; otherwise it is 0.
+type File struct {
+	Contacts []fleet.Contact
+	Horizon  fleet.Time
+}
+
+// Row is a contact, or a part of one, with constant rates.
+type Row struct {
+	Station     string          `json:"station"`
+	Spacecraft  string          `json:"spacecraft"`
+	Start       fleet.Time      `json:"start"`
+	End         fleet.Time      `json:"end"`
+	UplinkBPS   uint64          `json:"uplink_bps"`
+	DownlinkBPS uint64          `json:"downlink_bps"`
+	ID          fleet.ContactID `json:"id,omitempty"`
+}
+
+// ToContact returns the row as a contact with one rate segment.
+func (r Row) ToContact() fleet.Contact {
+	return fleet.Contact{
+		ID: r.ID, Station: r.Station, Spacecraft: r.Spacecraft, Start: r.Start, End: r.End,
+		Rates: []fleet.RateSegment{{Start: r.Start, UplinkBPS: r.UplinkBPS, DownlinkBPS: r.DownlinkBPS}},
+	}
+}
+
+// ListRows returns one row for each rate segment of contacts.
+func ListRows(contacts []fleet.Contact) []Row {
+	rows := make([]Row, 0, len(contacts))
+	for _, contact := range contacts {
+		for index, segment := range contact.Rates {
+			end := contact.End
+			if index+1 < len(contact.Rates) {
+				end = contact.Rates[index+1].Start
+			}
+			rows = append(rows, Row{contact.Station, contact.Spacecraft, segment.Start, end, segment.UplinkBPS, segment.DownlinkBPS, contact.ID})
+		}
+	}
+	return rows
+}
+
+// ReadPlan reads JSON if the text begins with { or [, and CSV otherwise.
+func ReadPlan(input io.Reader) (File, error) {
+	text, err := table.ReadText(input)
+	if err != nil {
+		return File{}, err
+	}
+	if trimmed := bytes.TrimSpace(text); bytes.HasPrefix(trimmed, []byte("{")) || bytes.HasPrefix(trimmed, []byte("[")) {
+		return parseJSON(text)
+	}
+	contacts, err := ReadCSV(bytes.NewReader(text))
+	return File{Contacts: contacts}, err
+}
+
+// Builder collects the rows of a file, so that validation errors name their lines.
+type Builder struct {
+	contacts []fleet.Contact
+	lines    []int
+}
+
+// AddRow adds the row that was read at line.
+func (b *Builder) AddRow(line int, row Row) {
+	b.contacts, b.lines = append(b.contacts, row.ToContact()), append(b.lines, line)
+}
+
+// BuildContacts validates and merges the rows, as plan.Normalize does.
+func (b *Builder) BuildContacts() ([]fleet.Contact, error) {
+	contacts, err := plan.Normalize(b.contacts)
+	if contactErr, isContactErr := errors.AsType[*plan.ContactError](err); isContactErr {
+		return nil, fmt.Errorf("line %d: %w", b.lines[contactErr.Index], contactErr.Cause)
+	}
+	return contacts, err
+}
+
+func roundTime(value time.Time) fleet.Time { return fleet.FromTime(value.Round(time.Millisecond)) }

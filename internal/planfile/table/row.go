@@ -1,0 +1,133 @@
+package table
+
+import (
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// maxExactInteger is the largest integer below which a float64 holds every integer.
+const maxExactInteger = 1 << 53
+
+// Row is one data row. An accessor that fails returns zero and records the
+// error, which ReadRows returns, so callers need not check each value.
+type Row struct {
+	// Line is the row's line number in the file, from 1.
+	Line int
+
+	layout *header
+	cells  []string
+	err    error
+}
+
+// GetOptionalText returns a cell, or "" if it is empty or its column is absent.
+func (r *Row) GetOptionalText(column string) string {
+	if index, isPresent := r.layout.indexes[column]; isPresent && index < len(r.cells) {
+		return r.cells[index]
+	}
+	return ""
+}
+
+// GetText returns a cell that must not be empty.
+func (r *Row) GetText(column string) string {
+	text := r.GetOptionalText(column)
+	if text == "" && r.err == nil {
+		r.err = fmt.Errorf("%s is empty", column)
+	}
+	return text
+}
+
+func (r *Row) reportInvalid(column, expected string) {
+	if r.err == nil {
+		r.err = fmt.Errorf("%s is %.80q, expected %s", column, r.GetOptionalText(column), expected)
+	}
+}
+
+// GetFloat returns a finite number. It accepts a decimal comma and grouped digits.
+func (r *Row) GetFloat(column string) float64 {
+	text := r.GetText(column)
+	if strings.Contains(text, ",") && ambiguousNumber.MatchString(text) {
+		r.reportInvalid(column, "a number without that comma, which could be a decimal or a thousands separator")
+		return 0
+	}
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		value, err = strconv.ParseFloat(normalizeNumber(text), 64)
+	}
+	if err != nil || math.IsNaN(value) || math.IsInf(value, 0) {
+		r.reportInvalid(column, "a number")
+		return 0
+	}
+	return value
+}
+
+// GetUint returns a non-negative integer, which may be written as 2000000, 2,000,000, 2000000.0 or 2E+06.
+func (r *Row) GetUint(column string) uint64 {
+	if ambiguousNumber.MatchString(r.GetText(column)) {
+		r.reportInvalid(column, "an integer without that separator, which could be a decimal or a thousands separator")
+		return 0
+	}
+	value := r.GetFloat(column)
+	if value < 0 || value >= maxExactInteger || value != math.Trunc(value) {
+		r.reportInvalid(column, "a non-negative integer below 2^53")
+		return 0
+	}
+	return uint64(value)
+}
+
+var (
+	ambiguousNumber    = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}[.,]\d{3}$`)
+	decimalPointNumber = regexp.MustCompile(`^([-+]?[1-9]\d{0,2}(?:[,'\p{Zs}]\d{3})+)(?:\.(\d+))?$`)
+	decimalCommaNumber = regexp.MustCompile(`^([-+]?[1-9]\d{0,2}(?:[.'\p{Zs}]\d{3})+)(?:,(\d+))?$`)
+	groupSeparator     = regexp.MustCompile(`[^-+\d]`)
+)
+
+// normalizeNumber removes thousands separators and turns a decimal comma into a point.
+func normalizeNumber(text string) string {
+	for _, pattern := range []*regexp.Regexp{decimalPointNumber, decimalCommaNumber} {
+		if match := pattern.FindStringSubmatch(text); match != nil {
+			return groupSeparator.ReplaceAllString(match[1], "") + "." + match[2]
+		}
+	}
+	return strings.Replace(text, ",", ".", 1)
+}
+
+// GetTime returns a time as ParseTime reads it.
+func (r *Row) GetTime(column string) time.Time {
+	value, err := ParseTime(r.GetText(column))
+	if err != nil {
+		r.reportInvalid(column, expectedTime)
+	}
+	return value
+}
+
+const expectedTime = "a date and time with the year first, between 1970 and 2200, such as 2027-01-08T12:00:00Z"
+
+var timeLayouts = buildTimeLayouts()
+
+func buildTimeLayouts() []string {
+	layouts := []string{time.RFC3339}
+	for _, date := range []string{"2006-1-2T", "2006-1-2 ", "2006/1/2 ", "2006/1/2T", "2006-002T", "2 Jan 2006 ", "2-Jan-2006 ", "Jan 2, 2006 "} {
+		for _, timeOfDay := range []string{"15:04:05", "15:04"} {
+			for _, zone := range []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " UTC", " GMT"} {
+				layouts = append(layouts, date+timeOfDay+zone)
+			}
+		}
+	}
+	return append(layouts, "20060102T150405Z0700")
+}
+
+// ParseTime reads RFC 3339 and its common variants. A time without a zone is
+// UTC. Dates such as 01/08/2027 are rejected, because their order is ambiguous.
+func ParseTime(text string) (time.Time, error) {
+	normalized := strings.ToUpper(strings.TrimSpace(text))
+	for _, layout := range timeLayouts {
+		if value, err := time.Parse(layout, normalized); err == nil && value.Year() >= 1970 && value.Year() <= 2200 {
+			return value.UTC(), nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("invalid time %.80q: expected %s", text, expectedTime)
+}

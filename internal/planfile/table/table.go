@@ -1,0 +1,202 @@
+// Package table reads CSV files as spreadsheets and editors save them.
+//
+// It accepts UTF-8 or UTF-16 with a byte order mark, any line ending, comma,
+// semicolon, tab or pipe separators, title lines before the header, columns in
+// any order and letter case, unknown columns, padding, empty rows, repeated
+// headers and # comments. Every error names its line and cause.
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf16"
+)
+
+// MaxFileBytes is the size limit of an input.
+const MaxFileBytes = 256 << 20
+
+// maxTitleLineCount bounds the non-empty lines, other than comments, before the header.
+const maxTitleLineCount = 20
+
+// Column describes a column. A header matches Name or an alias if their letters and digits do, ignoring case.
+type Column struct {
+	Name       string
+	Aliases    []string
+	IsOptional bool
+}
+
+// header is the layout of a file.
+type header struct {
+	separator rune
+	cells     []string
+	indexes   map[string]int
+	// line is the header's line number, and body the text after that line.
+	line int
+	body []byte
+}
+
+// ReadText reads a whole text file as UTF-8 with \n line endings.
+func ReadText(input io.Reader) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(input, MaxFileBytes+1))
+	switch {
+	case err != nil:
+		return nil, err
+	case len(data) > MaxFileBytes:
+		return nil, fmt.Errorf("the file exceeds the limit of %d bytes", MaxFileBytes)
+	case bytes.HasPrefix(data, []byte{0xff, 0xfe}):
+		data = decodeUTF16(data, binary.LittleEndian)
+	case bytes.HasPrefix(data, []byte{0xfe, 0xff}):
+		data = decodeUTF16(data, binary.BigEndian)
+	}
+	if bytes.IndexByte(data, 0) >= 0 {
+		return nil, errors.New("the file contains NUL bytes: expected text in UTF-8, or in UTF-16 with a byte order mark")
+	}
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	return bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n")), nil
+}
+
+func decodeUTF16(data []byte, order binary.ByteOrder) []byte {
+	units := make([]uint16, len(data)/2)
+	for index := range units {
+		units[index] = order.Uint16(data[2*index:])
+	}
+	return []byte(string(utf16.Decode(units)))
+}
+
+// ReadRows calls visit for each data row. It stops at the first error of the
+// file, of a Row accessor or of visit, and prefixes it with the line number.
+func ReadRows(input io.Reader, columns []Column, visit func(row *Row) error) error {
+	text, err := ReadText(input)
+	if err != nil {
+		return err
+	}
+	layout, err := findHeader(text, columns)
+	if err != nil {
+		return err
+	}
+	reader := newReader(layout.body, layout.separator)
+	reader.Comment = '#'
+	for {
+		cells, err := readCells(reader)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if parseErr, isParseErr := errors.AsType[*csv.ParseError](err); isParseErr {
+			return fmt.Errorf("line %d: %w", layout.line+parseErr.StartLine, parseErr.Err)
+		}
+		if len(cells) == 0 || slices.Equal(cells, layout.cells) {
+			continue
+		}
+		line, _ := reader.FieldPos(0)
+		row := &Row{Line: layout.line + line, layout: &layout, cells: cells}
+		if len(cells) > len(layout.cells) {
+			return fmt.Errorf("line %d: %d fields, but the header has %d; quote values that contain %q", row.Line, len(cells), len(layout.cells), layout.separator)
+		}
+		if err = visit(row); row.err != nil {
+			err = row.err
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", row.Line, err)
+		}
+	}
+}
+
+func newReader(text []byte, separator rune) *csv.Reader {
+	reader := csv.NewReader(bytes.NewReader(text))
+	// TrimLeadingSpace would also remove tab separators.
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
+	return reader
+}
+
+// readCells returns the next record without padding and trailing empty cells.
+func readCells(reader *csv.Reader) ([]string, error) {
+	cells, err := reader.Read()
+	length := 0
+	for index := range cells {
+		if cells[index] = strings.TrimSpace(cells[index]); cells[index] != "" {
+			length = index + 1
+		}
+	}
+	return cells[:length], err
+}
+
+func findHeader(text []byte, columns []Column) (header, error) {
+	var best header
+	lineNumber, titleLineCount := 0, 0
+	for line := range bytes.Lines(text) {
+		lineNumber++
+		text = text[len(line):]
+		if len(bytes.Trim(line, ",;|\t \n")) == 0 || line[0] == '#' {
+			continue
+		}
+		for _, separator := range ",;\t|" {
+			cells, err := readCells(newReader(line, separator))
+			if err != nil {
+				continue
+			}
+			indexes, err := matchColumns(cells, columns)
+			if err != nil {
+				return header{}, fmt.Errorf("line %d: %w", lineNumber, err)
+			}
+			candidate := header{separator: separator, cells: cells, indexes: indexes, line: lineNumber, body: text}
+			if len(listMissingColumns(indexes, columns)) == 0 {
+				return candidate, nil
+			}
+			if len(indexes) > len(best.indexes) {
+				best = candidate
+			}
+		}
+		if titleLineCount++; titleLineCount > maxTitleLineCount {
+			break
+		}
+	}
+	missing := strings.Join(listMissingColumns(best.indexes, columns), ", ")
+	if best.line == 0 {
+		return header{}, fmt.Errorf("no header line found: expected the columns %s", missing)
+	}
+	return header{}, fmt.Errorf("line %d: the header lacks the columns %s", best.line, missing)
+}
+
+func matchColumns(cells []string, columns []Column) (map[string]int, error) {
+	indexes := map[string]int{}
+	for index, cell := range cells {
+		key := normalizeName(cell)
+		isMatch := func(name string) bool { return normalizeName(name) == key }
+		for _, column := range columns {
+			if !isMatch(column.Name) && !slices.ContainsFunc(column.Aliases, isMatch) {
+				continue
+			}
+			if first, isDuplicate := indexes[column.Name]; isDuplicate {
+				return nil, fmt.Errorf("columns %d and %d of the header both mean %s", first+1, index+1, column.Name)
+			}
+			indexes[column.Name] = index
+		}
+	}
+	return indexes, nil
+}
+
+func listMissingColumns(indexes map[string]int, columns []Column) []string {
+	var missing []string
+	for _, column := range columns {
+		if _, isPresent := indexes[column.Name]; !isPresent && !column.IsOptional {
+			missing = append(missing, column.Name)
+		}
+	}
+	return missing
+}
+
+func normalizeName(name string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsLetter(character) || unicode.IsDigit(character) {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, name)
+}
