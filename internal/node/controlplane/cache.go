@@ -1,0 +1,75 @@
+package controlplane
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io/fs"
+	"log/slog"
+
+	"passvpn/internal/control"
+	"passvpn/internal/loop"
+	"passvpn/internal/wire"
+)
+
+// Store is the file in which a follower keeps its view.
+type Store interface {
+	// Load returns the content, or an error that wraps fs.ErrNotExist.
+	Load() ([]byte, error)
+	// Save replaces the content atomically. It runs off the loop.
+	Save(data []byte) error
+}
+
+// viewCache stores a view as a control.Update from revision 0, followed by its
+// SHA-256. The view can be fetched again, so a disk error is only logged.
+type viewCache struct {
+	loop     loop.Loop
+	store    Store
+	logger   *slog.Logger
+	latest   control.View
+	isSaving bool
+}
+
+func (c *viewCache) loadView() control.View {
+	view, err := c.readView()
+	if err == nil {
+		return view
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		c.logger.Warn("ignoring the stored plan and registry", "error", err)
+	}
+	return control.NewView()
+}
+
+func (c *viewCache) readView() (control.View, error) {
+	data, err := c.store.Load()
+	if err != nil {
+		return control.View{}, err
+	}
+	bodyLength := max(0, len(data)-sha256.Size)
+	if digest := sha256.Sum256(data[:bodyLength]); !bytes.Equal(digest[:], data[bodyLength:]) {
+		return control.View{}, errors.New("checksum mismatch")
+	}
+	return applyEncodedUpdate(control.NewView(), data[:bodyLength])
+}
+
+// saveView runs one write at a time, and skips views that are superseded meanwhile.
+func (c *viewCache) saveView(view control.View) {
+	if c.latest = view; c.isSaving {
+		return
+	}
+	c.isSaving = true
+	var err error
+	c.loop.RunInBackground(func() {
+		body := wire.Encode(control.ComputeUpdate(control.NewView(), view))
+		digest := sha256.Sum256(body)
+		err = c.store.Save(append(body, digest[:]...))
+	}, func() {
+		if c.isSaving = false; err != nil {
+			c.logger.Warn("cannot store the plan and registry", "revision", view.GetRevision(), "error", err)
+		}
+		if c.latest != view {
+			c.saveView(c.latest)
+		}
+	})
+}

@@ -1,0 +1,142 @@
+package controlplane
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+	"passvpn/internal/rpc"
+	"passvpn/internal/wire"
+)
+
+// ErrUnavailable reports that the control group's leader did not answer. The change may still be committed.
+var ErrUnavailable = rpc.ErrUnavailable
+
+const callTimeout = 10 * time.Second
+
+// catchUpTimeout bounds the wait for this gateway's view to include a committed change.
+const catchUpTimeout = 5 * time.Second
+
+// PlanResult is the effect of a plan change.
+type PlanResult struct {
+	// Version is the plan's version after the change. A dry run, or a change without effect, keeps the current one.
+	Version uint64
+	Horizon fleet.Time
+	plan.Summary
+}
+
+// SubmitCommand commits a command through the leader. It is used on the loop.
+// The command may be proposed more than once, so it needs a RequestID.
+func (s *Service) SubmitCommand(command control.Command, done func(control.Result, error)) {
+	options := rpc.Options{Payload: wire.Encode(command), Timeout: callTimeout}
+	proposeMethod.Call(s.config.Router, fleet.ControlGroup, struct{}{}, options, func(reply response, _ []byte, err error) {
+		done(reply.Result, reply.getError(err))
+	})
+}
+
+// ChangeRegistry commits a registry change. A repeat of a recent successful
+// requestID returns the first result; an empty requestID is never a repeat.
+func (s *Service) ChangeRegistry(ctx context.Context, requestID string, change control.RegistryChange) (control.Result, error) {
+	return s.commitCommand(ctx, control.Command{RequestID: cmp.Or(requestID, rand.Text()), Registry: &change})
+}
+
+// ChangePlan commits a plan change. Without an ExpectedVersion it is recomputed
+// if another change commits first. requestID is as in ChangeRegistry.
+func (s *Service) ChangePlan(ctx context.Context, requestID string, change control.PlanChange) (PlanResult, error) {
+	requestID = cmp.Or(requestID, rand.Text())
+	for {
+		// The barrier keeps a stale view from rejecting a valid change.
+		barrier, err := s.commitCommand(ctx, control.Command{PlanRequestID: requestID})
+		if err != nil {
+			return PlanResult{}, err
+		}
+		view := s.GetView()
+		if barrier.IsRepeat {
+			return PlanResult{Version: barrier.PlanVersion, Horizon: view.Plan.GetHorizon()}, nil
+		}
+		if view.GetRevision() < barrier.GetRevision() {
+			return PlanResult{}, fmt.Errorf("%w: this gateway is at revision %d of %d", ErrUnavailable, view.GetRevision(), barrier.GetRevision())
+		}
+		command, summary, err := control.PreparePlanChange(view, change, s.config.Clock.Now())
+		if err != nil {
+			return PlanResult{}, err
+		}
+		if change.IsDryRun {
+			return PlanResult{Version: view.Plan.GetVersion(), Horizon: command.Diff.Horizon, Summary: summary}, nil
+		}
+		result, err := s.commitCommand(ctx, control.Command{RequestID: requestID, Plan: command})
+		if err == nil {
+			return PlanResult{Version: result.PlanVersion, Horizon: command.Diff.Horizon, Summary: summary}, nil
+		}
+		if !errors.Is(err, control.ErrVersionMismatch) {
+			return PlanResult{}, err
+		}
+	}
+}
+
+// RollbackPlan commits the contacts and horizon of a retained version as a new
+// version. Version 0 means the one before the current one. Of options it reads
+// ExpectedVersion, IsDryRun, Author and Comment; a rollback needs no force.
+func (s *Service) RollbackPlan(ctx context.Context, requestID string, version uint64, options control.PlanChange) (PlanResult, error) {
+	if version == 0 {
+		barrier, err := s.commitCommand(ctx, control.Command{})
+		if err != nil {
+			return PlanResult{}, err
+		}
+		version, options.ExpectedVersion = barrier.PlanVersion-1, cmp.Or(options.ExpectedVersion, barrier.PlanVersion)
+	}
+	retained, err := s.GetPlanVersion(ctx, version)
+	if err != nil {
+		return PlanResult{}, err
+	}
+	options.Contacts, options.Horizon, options.IsMerge, options.IsForced = nil, retained.GetHorizon(), false, true
+	options.Comment = cmp.Or(options.Comment, fmt.Sprintf("rollback to version %d", version))
+	for _, contact := range retained.ListContacts(0, plan.MaxTime) {
+		options.Contacts = append(options.Contacts, *contact)
+	}
+	return s.ChangePlan(ctx, requestID, options)
+}
+
+// ListPlanVersions returns the retained plan versions, oldest first.
+func (s *Service) ListPlanVersions(ctx context.Context) ([]control.PlanVersion, error) {
+	reply, err := s.fetchHistory(ctx, 0)
+	return reply.Versions, err
+}
+
+// GetPlanVersion returns a retained version of the plan.
+func (s *Service) GetPlanVersion(ctx context.Context, version uint64) (*plan.Plan, error) {
+	reply, err := s.fetchHistory(ctx, version)
+	if err != nil {
+		return nil, err
+	}
+	if reply.Plan == nil {
+		return nil, fmt.Errorf("%w: plan version %d; versions start at 1", control.ErrNotFound, version)
+	}
+	return (&plan.Plan{}).ApplyDiff(*reply.Plan)
+}
+
+func (s *Service) commitCommand(ctx context.Context, command control.Command) (control.Result, error) {
+	command.Time = s.config.Clock.Now()
+	options := rpc.Options{Payload: wire.Encode(command), Timeout: callTimeout}
+	reply, err := proposeMethod.Invoke(ctx, s.config.Router, fleet.ControlGroup, struct{}{}, options)
+	if err := reply.getError(err); err != nil {
+		return control.Result{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	if err := s.waitForRevision(ctx, reply.Result.GetRevision()); err != nil {
+		s.config.Logger.Warn("a committed control change is not yet visible on this gateway", "revision", reply.Result.GetRevision(), "error", err)
+	}
+	return reply.Result, nil
+}
+
+func (s *Service) fetchHistory(ctx context.Context, version uint64) (response, error) {
+	reply, err := historyMethod.Invoke(ctx, s.config.Router, fleet.ControlGroup, version, rpc.Options{Timeout: callTimeout})
+	return reply, reply.getError(err)
+}

@@ -1,0 +1,132 @@
+package controlplane
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/transport"
+	"passvpn/internal/wire"
+)
+
+const subscriptionLifetime = 10 * time.Second
+
+type messageKind uint8
+
+// A follower subscribes to every gateway that it knows, and fetches from one
+// that gives notice of a later revision. Any message may be lost.
+const (
+	kindSubscribe messageKind = iota + 1 // repeated
+	kindNotice                           // Revision is the gateway's; sent after a subscription and a change
+	kindFetch                            // Revision is the follower's
+	kindUpdate                           // an encoded control.Update follows
+)
+
+type message struct {
+	Kind     messageKind
+	Revision uint64
+	payload  []byte
+}
+
+func (p *publisher) decodeMessage(data []byte) (decoded message, isValid bool) {
+	payload, err := wire.Decode(data, &decoded)
+	if err != nil || decoded.Kind < kindSubscribe || decoded.Kind > kindUpdate {
+		p.droppedCount.Add(1)
+		return message{}, false
+	}
+	decoded.payload = payload
+	return decoded, true
+}
+
+// distributor serves followers from a gateway's view, once that is current.
+type distributor struct {
+	loop        loop.Loop
+	network     transport.Network
+	source      *publisher
+	subscribers map[string]*subscriber
+}
+
+type subscriber struct {
+	peer    transport.Peer
+	heardAt time.Duration
+	// noticed and base are the views of the last two revisions announced to the
+	// subscriber. It normally holds base when it fetches.
+	noticed, base control.View
+	isSending     bool
+}
+
+func newDistributor(nodeLoop loop.Loop, network transport.Network, source *publisher) *distributor {
+	d := &distributor{loop: nodeLoop, network: network, source: source, subscribers: map[string]*subscriber{}}
+	source.OnChange(d.notifySubscribers)
+	return d
+}
+
+func (d *distributor) isRegistered(peer transport.Peer) bool {
+	registry := d.source.GetRegistry()
+	return peer.Role == fleet.RoleStation && registry.GetStation(peer.Name) != nil ||
+		peer.Role == fleet.RoleGateway && registry.GetGateway(peer.Name) != nil
+}
+
+func (d *distributor) handleMessage(from transport.Peer, received message) {
+	if received.Kind != kindSubscribe && received.Kind != kindFetch || !d.source.IsCurrent() {
+		return
+	}
+	if !d.isRegistered(from) {
+		d.source.droppedCount.Add(1)
+		return
+	}
+	target := d.subscribers[from.Name]
+	if target == nil || target.peer != from {
+		target = &subscriber{peer: from, noticed: d.source.GetView(), base: d.source.GetView()}
+		d.subscribers[from.Name] = target
+	}
+	target.heardAt = d.loop.Now()
+	if received.Revision == target.noticed.GetRevision() {
+		target.base = target.noticed
+	}
+	if received.Kind == kindSubscribe {
+		d.sendNotice(target)
+	} else if !target.isSending {
+		d.sendUpdate(target, received.Revision)
+	}
+}
+
+func (d *distributor) notifySubscribers() {
+	for _, name := range slices.Sorted(maps.Keys(d.subscribers)) {
+		if target := d.subscribers[name]; d.loop.Now()-target.heardAt > subscriptionLifetime {
+			delete(d.subscribers, name)
+		} else {
+			d.sendNotice(target)
+		}
+	}
+}
+
+func (d *distributor) sendNotice(target *subscriber) {
+	if view := d.source.GetView(); view != target.noticed {
+		target.base, target.noticed = target.noticed, view
+	}
+	notice := message{Kind: kindNotice, Revision: target.noticed.GetRevision()}
+	d.network.Send(target.peer.Name, transport.ProtocolControl, transport.ClassUrgent, wire.Encode(notice))
+}
+
+// sendUpdate sends the difference from the subscriber's revision if that view is at hand, else everything.
+func (d *distributor) sendUpdate(target *subscriber, revision uint64) {
+	base, latest, peer := target.base, d.source.GetView(), target.peer
+	if base.GetRevision() != revision {
+		base = control.NewView()
+	}
+	target.isSending = true
+	var encoded []byte
+	d.loop.RunInBackground(func() {
+		if peer.Role == fleet.RoleStation {
+			base, latest = base.SelectStation(peer.Name), latest.SelectStation(peer.Name)
+		}
+		encoded = wire.Encode(control.ComputeUpdate(base, latest))
+	}, func() {
+		target.isSending = false
+		d.network.Send(peer.Name, transport.ProtocolControl, transport.ClassBulk, wire.Encode(message{Kind: kindUpdate}), encoded)
+	})
+}

@@ -1,0 +1,87 @@
+// Package controlplane runs the control group's state on a gateway, and
+// distributes the plan and the registry to the nodes outside that group.
+//
+// A Service is a gateway's part; a Follower is a station's. Both publish views
+// whose revision never decreases, and keep serving the last one while the
+// control group is unreachable. GetRegistry, GetPlan, GetView and IsCurrent are
+// safe for concurrent use. Methods that take a context block, and must be called
+// off the loop. Everything else runs on the loop.
+package controlplane
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/rpc"
+	"passvpn/internal/transport"
+	"passvpn/internal/wire"
+)
+
+// Config describes a gateway's control plane.
+type Config struct {
+	Name    string
+	Loop    loop.Loop
+	Network transport.Network
+	// Store holds the last view while the gateway is outside the control group.
+	Store Store
+	Clock fleet.Clock
+	// Seed is proposed if this gateway leads a control group that has no state
+	// yet. Until there is state, its gateways and placement are the registry.
+	Seed   *control.Seed
+	Router *rpc.Router
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Service is a gateway's access to the plan and the registry.
+type Service struct {
+	*publisher
+	config  Config
+	machine *machine
+}
+
+// New starts a gateway's control plane, which handles transport.ProtocolControl.
+func New(config Config) *Service {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	initial := control.NewView()
+	initial.Registry = fleet.NewRegistry(fleet.Records{Gateways: config.Seed.Records.Gateways, Groups: config.Seed.Records.Groups})
+	service := &Service{publisher: newPublisher(config.Loop, initial), config: config}
+	follower := startFollower(FollowerConfig{Loop: config.Loop, Network: config.Network, Store: config.Store, Logger: config.Logger},
+		service.publisher, service.listUpstreamGateways)
+	distributor := newDistributor(config.Loop, config.Network, service.publisher)
+	config.Network.SetHandler(transport.ProtocolControl, func(from transport.Peer, data []byte) {
+		if received, isValid := service.decodeMessage(data); isValid {
+			follower.handleMessage(from, received)
+			distributor.handleMessage(from, received)
+		}
+	})
+	proposeMethod.Handle(config.Router, service.handlePropose)
+	historyMethod.Handle(config.Router, service.handleHistory)
+	service.sendBarrier()
+	return service
+}
+
+// ListControlGateways returns the names of the control group's replicas.
+func (s *Service) ListControlGateways() []string {
+	return s.GetRegistry().GetPlacement(fleet.ControlGroup).Replicas
+}
+
+// listUpstreamGateways returns nothing on a replica, which gets its views from the log.
+func (s *Service) listUpstreamGateways() []string {
+	if replicas := s.ListControlGateways(); !slices.Contains(replicas, s.config.Name) {
+		return replicas
+	}
+	return nil
+}
+
+// sendBarrier learns which revision was committed when this process started.
+func (s *Service) sendBarrier() {
+	options := rpc.Options{Payload: wire.Encode(control.Command{})}
+	proposeMethod.Call(s.config.Router, fleet.ControlGroup, struct{}{}, options, func(reply response, _ []byte, _ error) {
+		s.confirmRevision(reply.Result.GetRevision())
+	})
+}
