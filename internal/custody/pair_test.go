@@ -1,0 +1,142 @@
+package custody
+
+import (
+	"bytes"
+	"net/netip"
+	"testing"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/wire"
+)
+
+const testLifetime = time.Hour
+
+// testSide applies each command to a machine, and to a twin that is restored from a snapshot first.
+type testSide struct {
+	*Machine
+	pair     *testPair
+	index    uint64
+	retained map[uint64]bool
+}
+
+// testPair is the ground and one spacecraft.
+type testPair struct {
+	t             *testing.T
+	now           fleet.Time
+	boot          PeerBoot
+	ground, space *testSide
+}
+
+func newTestPair(t *testing.T) *testPair {
+	pair := &testPair{t: t, now: fleet.FromTime(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))}
+	pair.ground = &testSide{Machine: NewMachine(1, false), pair: pair, retained: map[uint64]bool{}}
+	pair.rebootWithEmptyDisk()
+	return pair
+}
+
+func (p *testPair) rebootWithEmptyDisk() {
+	p.now++
+	p.boot = PeerBoot{ID: p.boot.ID + 1, StartedBefore: p.now}
+	p.space = &testSide{Machine: NewMachine(1, true), pair: p, retained: map[uint64]bool{}}
+	p.now++
+}
+
+func (s *testSide) apply(number uint64, command Command, payloadBytes int) *Result {
+	t := s.pair.t
+	t.Helper()
+	command.Now, command.Stream = s.pair.now, fleet.StreamID{Spacecraft: 1, Number: number}
+	var decoded Command
+	if _, err := wire.Decode(wire.Encode(&command), &decoded); err != nil {
+		t.Fatal(err)
+	}
+	twin, err := RestoreMachine(1, s.isOnBoard, s.Snapshot()())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s.index++; payloadBytes > 0 {
+		s.retained[s.index] = true
+	}
+	result := s.Apply(s.index, &decoded, payloadBytes)
+	twin.Apply(s.index, &decoded, payloadBytes)
+	if !bytes.Equal(s.Snapshot()(), twin.Snapshot()()) {
+		t.Fatalf("a restored replica diverged on %+v", command)
+	}
+	if actual, expected := *s.GetQueue(1).GetCustomerUsage(1), *twin.GetQueue(1).GetCustomerUsage(1); actual != expected {
+		t.Fatalf("usage is %+v, recomputed %+v", actual, expected)
+	}
+	for _, index := range result.ReleasedPayloads {
+		if !s.retained[index] {
+			t.Fatalf("payload %d was released twice", index)
+		}
+		delete(s.retained, index)
+	}
+	return result
+}
+
+func (s *testSide) getStream(number uint64) *Stream { return s.GetQueue(1).GetStream(number) }
+
+func (s *testSide) openStream(dependency uint64) uint64 {
+	spec := Spec{Customer: 1, Lifetime: testLifetime, PayloadAddress: netip.MustParseAddrPort("10.128.1.2:80")}
+	open := &Open{Spec: spec, Engineer: 1, Dependency: dependency, BootID: s.pair.boot.ID, Connection: []byte{1}}
+	return s.apply(0, Command{Open: open}, 0).Stream.ID.Number
+}
+
+func (p *testPair) saveUpload(byteCount int) uint64 {
+	number := p.ground.openStream(0)
+	p.ground.apply(number, Command{Append: &Append{IsFIN: true}}, byteCount)
+	return number
+}
+
+func (s *testSide) release(number, limit uint64) {
+	s.apply(number, Command{Release: &Release{Limit: limit, BootID: s.pair.boot.ID}}, 0)
+}
+
+// transmit sends a stream's report and released bytes, and returns any IsUnknown report.
+func (s *testSide) transmit(number uint64, peer *testSide) {
+	stream := s.getStream(number)
+	if stream == nil || !stream.NeedsLink() || !stream.IsReleased {
+		return
+	}
+	view := s.BuildLinkStream(stream, s.pair.boot)
+	if len(peer.saveReport(view.Report).Unknown) > 0 {
+		s.saveReport(Report{Number: number, IsUnknown: true, IsClosed: !peer.isOnBoard})
+	} else if view.SendLimit > view.SendStart {
+		peer.apply(number, Command{Receive: &Receive{Offset: view.SendStart}}, int(view.SendLimit-view.SendStart))
+	}
+}
+
+func (s *testSide) saveReport(report Report) *Result {
+	return s.apply(0, Command{SaveReports: &SaveReports{Peer: s.pair.boot, Reports: []PeerReport{{Report: report}}}}, 0)
+}
+
+func (p *testPair) exchangeReports(number uint64) {
+	for range 3 {
+		p.ground.transmit(number, p.space)
+		p.space.transmit(number, p.ground)
+	}
+}
+
+// deliverToPayload acts as the spacecraft's edge, and returns how many bytes the payload has.
+func (p *testPair) deliverToPayload(number, limit uint64) uint64 {
+	stream := p.space.getStream(number)
+	if stream == nil || p.space.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0).Failure != FailureNone {
+		return 0
+	}
+	offset := min(limit, stream.In.Saved)
+	p.space.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: offset, IsComplete: true}}, 0)
+	return offset
+}
+
+func (p *testPair) advanceTime(duration time.Duration) {
+	p.now = p.now.Add(duration)
+	p.ground.apply(0, Command{Expire: true}, 0)
+}
+
+func (p *testPair) requireState(number uint64, state State, delivered, inDoubt uint64) {
+	p.t.Helper()
+	if info := p.ground.getStream(number).BuildInfo(); info.State != state || info.DeliveredBytes != delivered || info.InDoubtBytes != inDoubt {
+		p.t.Fatalf("stream is %s with %d delivered and %d in doubt, expected %s, %d, %d",
+			info.State, info.DeliveredBytes, info.InDoubtBytes, state, delivered, inDoubt)
+	}
+}

@@ -1,0 +1,106 @@
+package rpc
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/transport"
+)
+
+const methodDouble Method[int, int] = "double"
+
+type testCluster struct {
+	*loop.Scheduler
+	network *transport.Memory
+	routers map[string]*Router
+	loops   map[string]*loop.Virtual
+}
+
+// newTestCluster starts gateways a, b and c, whose handlers answer after replyDelay.
+func newTestCluster(seed uint64, replyDelay time.Duration) *testCluster {
+	scheduler := loop.NewScheduler(seed)
+	cluster := &testCluster{scheduler, transport.NewMemory(scheduler), map[string]*Router{}, map[string]*loop.Virtual{}}
+	registry := fleet.NewRegistry(fleet.Records{Gateways: []fleet.Gateway{{Name: "a"}, {Name: "b"}, {Name: "c"}}})
+	for _, gateway := range registry.Gateways {
+		nodeLoop := scheduler.NewLoop()
+		router := NewRouter(Config{
+			Name: gateway.Name, Loop: nodeLoop, Random: scheduler.Random, GetRegistry: func() *fleet.Registry { return registry },
+			Network: cluster.network.AddNode(transport.Peer{Name: gateway.Name, Role: fleet.RoleGateway}, nodeLoop),
+		})
+		methodDouble.Handle(router, func(call *Incoming[int, int]) {
+			nodeLoop.NewTimer(func() { call.Reply(2*call.Request, call.Payload) }).Reset(replyDelay)
+		})
+		cluster.routers[gateway.Name], cluster.loops[gateway.Name] = router, nodeLoop
+	}
+	return cluster
+}
+
+func TestEveryCallCompletesOnceDespiteLossAndAPausedLeader(t *testing.T) {
+	for seed := range uint64(30) {
+		cluster := newTestCluster(seed, 300*time.Millisecond)
+		cluster.network.Route = func(transport.Peer, transport.Peer, transport.Protocol, []byte) (time.Duration, bool) {
+			return time.Duration(cluster.Random.IntN(20)) * time.Millisecond, cluster.Now() > 2*time.Second || cluster.Random.IntN(4) > 0
+		}
+		cluster.routers["b"].Serve(1, fleet.Fence{Term: 1})
+		if seed%2 == 0 {
+			cluster.Schedule(time.Second, func() {
+				cluster.loops["b"].Pause()
+				cluster.routers["c"].Serve(1, fleet.Fence{Term: 2})
+			})
+		}
+		var replyCounts [40]int
+		for index := range replyCounts {
+			methodDouble.Call(cluster.routers["a"], 1, index, Options{Payload: make([]byte, index<<10)}, func(response int, payload []byte, err error) {
+				if replyCounts[index]++; err != nil || response != 2*index || len(payload) != index<<10 {
+					t.Errorf("seed %d: call %d returned %d, %d bytes, %v", seed, index, response, len(payload), err)
+				}
+			})
+			cluster.RunFor(50 * time.Millisecond)
+		}
+		cluster.RunFor(2 * time.Second)
+		for index, count := range replyCounts {
+			if count != 1 {
+				t.Fatalf("seed %d: call %d completed %d times", seed, index, count)
+			}
+		}
+	}
+}
+
+func TestCallWithoutALeaderTimesOut(t *testing.T) {
+	cluster := newTestCluster(1, 0)
+	var result error
+	methodDouble.Call(cluster.routers["a"], 1, 1, Options{Timeout: time.Second}, func(_ int, _ []byte, err error) { result = err })
+	if cluster.RunFor(time.Second); !errors.Is(result, ErrUnavailable) {
+		t.Fatalf("the call returned %v", result)
+	}
+}
+
+func TestCallsOfADeadGatewayAreCancelled(t *testing.T) {
+	cluster := newTestCluster(1, time.Hour)
+	server := cluster.routers["b"]
+	server.Serve(1, fleet.Fence{Term: 1})
+	methodDouble.Call(cluster.routers["a"], 1, 1, Options{}, func(int, []byte, error) {})
+	if cluster.RunFor(time.Second); len(server.incoming) != 1 {
+		t.Fatalf("the server holds %d calls", len(server.incoming))
+	}
+	cluster.loops["a"].Kill()
+	if cluster.RunFor(time.Second); len(server.incoming) != 0 || len(server.ListLiveGateways()) != 2 {
+		t.Fatalf("the server holds %d calls and sees %v", len(server.incoming), server.ListLiveGateways())
+	}
+}
+
+func FuzzMessageFromAStationIsDropped(f *testing.F) {
+	f.Add([]byte{1, 0x88, 3, 1, 0, 1, 1, 1, 0x66, 'd', 'o', 'u', 'b', 'l', 'e', 0xf6, 1, 2})
+	f.Fuzz(func(t *testing.T, message []byte) {
+		router := newTestCluster(1, 0).routers["a"]
+		router.Serve(1, fleet.Fence{})
+		router.receiveMessage(transport.Peer{Name: "gs-01", Role: fleet.RoleStation}, message)
+		if router.MalformedCount.Load() != 1 || len(router.incoming) != 0 {
+			t.Fatal("a station's message was accepted")
+		}
+		router.receiveMessage(transport.Peer{Name: "b", Role: fleet.RoleGateway}, message)
+	})
+}
