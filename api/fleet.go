@@ -83,3 +83,8 @@ type Token struct {
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	Secret    string    `json:"secret,omitempty"`
 }
+
+// Removal gives the registry's version after a record was removed or revoked.
+type Removal struct {
+	Version uint64 `json:"version"`
+}

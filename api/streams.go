@@ -123,6 +123,9 @@ type Event struct {
 	Count uint64 `json:"count"`
 }
 
+// CursorNow is the event cursor that follows all existing events.
+const CursorNow = "now"
+
 // EventPage holds events, oldest first, and the cursor that follows them.
 type EventPage struct {
 	Events []Event `json:"events"`
@@ -155,3 +158,7 @@ type QueueUsage struct {
 type QueueList struct {
 	Queues []Queue `json:"queues"`
 }
+
+// IdempotencyKeyHeader names the request header that makes it safe to repeat
+// the opening of a stream, or a change of the plan or the registry.
+const IdempotencyKeyHeader = "Idempotency-Key"

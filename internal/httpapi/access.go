@@ -1,0 +1,150 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"passvpn/api"
+	"passvpn/internal/fleet"
+)
+
+const revocationCheckInterval = time.Second
+
+// findAccount returns a valid token and its account, or nils.
+func findAccount(registry *fleet.Registry, tokenHash string, now fleet.Time) (*fleet.Token, *fleet.Engineer) {
+	token := registry.GetToken(tokenHash)
+	if token == nil || token.Expiry != 0 && token.Expiry <= now {
+		return nil, nil
+	}
+	if device := registry.GetDevice(token.Device); token.Device != 0 && (device == nil || device.IsRevoked || device.Engineer != token.Engineer) {
+		return nil, nil
+	}
+	// Filters read customer 0 as all customers, so only an operator may have it.
+	account := registry.GetEngineer(token.Engineer)
+	if account == nil || (account.Role == fleet.AccessOperator) != (account.Customer == 0) {
+		return nil, nil
+	}
+	return token, account
+}
+
+func (r *request) authorizeRequest(required access) error {
+	scheme, secret, _ := strings.Cut(r.incoming.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return newError(api.CodeUnauthenticated, "expected the header Authorization: Bearer TOKEN")
+	}
+	now := r.Clock.Now()
+	r.token, r.account = findAccount(r.registry, api.HashToken(strings.TrimSpace(secret)), now)
+	switch {
+	case (now == 0 || !r.Control.IsCurrent()) && (required != accessDiagnostic || r.account == nil):
+		return newError(api.CodeUnavailable, "%s has not caught up with the cluster since it started", r.Gateway)
+	case r.account == nil:
+		return newError(api.CodeUnauthenticated, "the token is unknown, expired or revoked")
+	case required == accessOperator && !r.isOperator():
+		return newError(api.CodeForbidden, "account %q has the role %s, expected operator", r.account.Name, r.account.Role)
+	case required == accessAdministrator && !r.isAdministrator():
+		return newError(api.CodeForbidden, "account %q has the role %s, expected administrator or operator", r.account.Name, r.account.Role)
+	}
+	return nil
+}
+
+// watchRevocation ends a long request once its token is no longer valid.
+func (r *request) watchRevocation(cancel context.CancelCauseFunc) {
+	for sleepFor(r.ctx, revocationCheckInterval) == nil {
+		if token, _ := findAccount(r.Control.GetView().Registry, r.token.Hash, r.Clock.Now()); token == nil {
+			cancel(newError(api.CodeUnauthenticated, "the token expired or was revoked"))
+		}
+	}
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-time.After(duration):
+		return nil
+	}
+}
+
+func (r *request) isOperator() bool { return r.account.Role == fleet.AccessOperator }
+
+func (r *request) isAdministrator() bool {
+	return r.isOperator() || r.account.Role == fleet.AccessAdministrator
+}
+
+func (r *request) canSeeCustomer(customer fleet.CustomerID) bool {
+	return r.isOperator() || customer == r.account.Customer
+}
+
+func (r *request) canSeeSpacecraft(spacecraft *fleet.Spacecraft) bool {
+	return spacecraft != nil && (r.isOperator() || len(r.listVisiblePayloads(spacecraft.ID)) > 0)
+}
+
+func (r *request) listVisiblePayloads(spacecraft fleet.SpacecraftID) []*fleet.Payload {
+	return slices.DeleteFunc(slices.Clone(r.registry.ListSpacecraftPayloads(spacecraft)), func(payload *fleet.Payload) bool {
+		return !r.canSeeCustomer(payload.Customer)
+	})
+}
+
+// parseEngineerFilter selects the caller's own records, or with all=true those of the whole customer.
+func (r *request) parseEngineerFilter() fleet.EngineerID {
+	if r.parseBool("all", false) || r.isOperator() {
+		return 0
+	}
+	return r.account.ID
+}
+
+// findPayload looks up a visible payload by address or name. Like a host name, the name may be in upper case.
+func (r *request) findPayload(target string) *fleet.Payload {
+	payload := cmp.Or(r.registry.GetPayloadByName(target), r.registry.GetPayloadByName(strings.ToLower(target)))
+	if address, err := netip.ParseAddr(target); err == nil {
+		payload = r.registry.GetPayloadByAddress(address)
+	}
+	if payload == nil || !r.canSeeCustomer(payload.Customer) {
+		return nil
+	}
+	return payload
+}
+
+func (r *request) resolveSpacecraft(target string) (*fleet.Spacecraft, error) {
+	spacecraft := cmp.Or(r.registry.GetSpacecraftByName(target), r.registry.GetSpacecraftByName(strings.ToLower(target)))
+	if payload := r.findPayload(target); payload != nil {
+		spacecraft = r.registry.GetSpacecraft(payload.Spacecraft)
+	}
+	if !r.canSeeSpacecraft(spacecraft) {
+		return nil, newNotFoundError("target", target)
+	}
+	return spacecraft, nil
+}
+
+func (r *request) resolvePayload(target string) (*fleet.Payload, error) {
+	if payload := r.findPayload(target); payload != nil {
+		return payload, nil
+	}
+	spacecraft, err := r.resolveSpacecraft(target)
+	if err != nil {
+		return nil, err
+	}
+	payloads := r.listVisiblePayloads(spacecraft.ID)
+	if len(payloads) != 1 {
+		names := convertAll(payloads, func(payload *fleet.Payload) string { return payload.Name })
+		return nil, newError(api.CodeInvalidRequest, "target %q has %d payloads; name one of %v", target, len(payloads), names)
+	}
+	return payloads[0], nil
+}
+
+// parseSpacecraftFilter resolves the query parameter target. Without it the result is 0.
+func (r *request) parseSpacecraftFilter() fleet.SpacecraftID {
+	if !r.query.Has("target") {
+		return 0
+	}
+	spacecraft, err := r.resolveSpacecraft(r.query.Get("target"))
+	if err != nil {
+		r.parameterErr = err
+		return 0
+	}
+	return spacecraft.ID
+}

@@ -1,0 +1,133 @@
+package httpapi
+
+import (
+	"cmp"
+	"strconv"
+
+	"passvpn/api"
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+)
+
+// A token's ID is the start of its hash.
+const tokenIDLength = 16
+
+func (r *request) convertEngineer(engineer fleet.Engineer) api.Engineer {
+	return api.Engineer{Name: engineer.Name, Customer: r.getCustomerName(engineer.Customer), Role: string(engineer.Role)}
+}
+
+func (r *request) convertDevice(device fleet.Device) api.Device {
+	return api.Device{
+		ID: uint32(device.ID), Name: device.Name, Engineer: r.getEngineerName(device.Engineer),
+		PublicKey: device.PublicKey.String(), Address: device.Address, IsRevoked: device.IsRevoked,
+	}
+}
+
+func (r *request) convertToken(token fleet.Token) api.Token {
+	return api.Token{
+		ID: token.Hash[:min(len(token.Hash), tokenIDLength)], Name: token.Name, Engineer: r.getEngineerName(token.Engineer),
+		DeviceID: uint32(token.Device), ExpiresAt: token.Expiry.ToTime(),
+	}
+}
+
+func (r *request) canManageAccount(engineer *fleet.Engineer) bool {
+	return engineer != nil && r.isAdministrator() && r.canSeeCustomer(engineer.Customer)
+}
+
+func (r *request) resolveEngineer(name string) (*fleet.Engineer, error) {
+	engineer := r.registry.GetEngineerByName(name)
+	if !r.canManageAccount(engineer) {
+		return nil, newNotFoundError("engineer", name)
+	}
+	return engineer, nil
+}
+
+func (r *request) addEngineer() (any, error) {
+	var body api.Engineer
+	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	engineer := fleet.Engineer{Name: body.Name, Customer: r.account.Customer, Role: cmp.Or(fleet.AccessRole(body.Role), fleet.AccessEngineer)}
+	if engineer.Role == fleet.AccessOperator && !r.isOperator() {
+		return nil, newError(api.CodeForbidden, "only an operator can add an operator")
+	}
+	if body.Customer != "" {
+		customer, err := r.resolveCustomer(body.Customer)
+		if err != nil {
+			return nil, err
+		}
+		engineer.Customer = customer.ID
+	}
+	return r.addRecords(fleet.Records{Engineers: []fleet.Engineer{engineer}},
+		func(added fleet.Records) any { return r.convertEngineer(added.Engineers[0]) })
+}
+
+func (r *request) removeEngineer() (any, error) {
+	engineer, err := r.resolveEngineer(r.incoming.PathValue("name"))
+	if err != nil {
+		return nil, err
+	}
+	if engineer.ID == r.account.ID {
+		return nil, newError(api.CodeConflict, "account %q cannot remove itself", engineer.Name)
+	}
+	return r.removeRecords(fleet.Records{Engineers: []fleet.Engineer{*engineer}})
+}
+
+func (r *request) addDevice() (any, error) {
+	var body api.Device
+	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	engineer, engineerErr := r.resolveEngineer(body.Engineer)
+	key, keyErr := parseKey("public_key", body.PublicKey)
+	if err := cmp.Or(engineerErr, keyErr); err != nil {
+		return nil, err
+	}
+	records := fleet.Records{Devices: []fleet.Device{{Name: body.Name, Engineer: engineer.ID, PublicKey: key}}}
+	return r.addRecords(records, func(added fleet.Records) any { return r.convertDevice(added.Devices[0]) })
+}
+
+func (r *request) revokeDevice() (any, error) {
+	id, err := strconv.ParseUint(r.incoming.PathValue("id"), 10, 32)
+	device := r.registry.GetDevice(fleet.DeviceID(id))
+	if err != nil || device == nil || !r.canManageAccount(r.registry.GetEngineer(device.Engineer)) {
+		return nil, newNotFoundError("device", r.incoming.PathValue("id"))
+	}
+	return r.removeRecords(fleet.Records{Devices: []fleet.Device{*device}})
+}
+
+func (r *request) addToken() (any, error) {
+	var body api.Token
+	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	engineer, engineerErr := r.resolveEngineer(body.Engineer)
+	expiry, expiryErr := parseTime("expires_at", body.ExpiresAt)
+	if err := cmp.Or(engineerErr, expiryErr); err != nil {
+		return nil, err
+	}
+	if device := r.registry.GetDevice(fleet.DeviceID(body.DeviceID)); body.DeviceID != 0 && (device == nil || device.Engineer != engineer.ID) {
+		return nil, newError(api.CodeNotFound, "engineer %q has no device %d", engineer.Name, body.DeviceID)
+	}
+	secret := api.GenerateToken()
+	token := fleet.Token{Hash: api.HashToken(secret), Name: body.Name, Engineer: engineer.ID, Device: fleet.DeviceID(body.DeviceID), Expiry: expiry}
+	// No request ID: a repeat could not return the first secret.
+	_, err := r.Control.ChangeRegistry(r.ctx, "", control.RegistryChange{Add: fleet.Records{Tokens: []fleet.Token{token}}})
+	response := r.convertToken(token)
+	response.Secret = secret
+	return response, err
+}
+
+func (r *request) revokeToken() (any, error) {
+	id := r.incoming.PathValue("id")
+	for _, token := range r.registry.Tokens {
+		if r.convertToken(token).ID != id || !r.canManageAccount(r.registry.GetEngineer(token.Engineer)) {
+			continue
+		}
+		if token.Hash == r.token.Hash && r.isOperator() {
+			return nil, newError(api.CodeConflict, "an operator's token cannot revoke itself; use another token")
+		}
+		return r.removeRecords(fleet.Records{Tokens: []fleet.Token{token}})
+	}
+	return nil, newNotFoundError("token", id)
+}

@@ -1,0 +1,118 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"passvpn/api"
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+)
+
+// convertAll never returns nil, so that an empty list is [] in JSON.
+func convertAll[Input, Output any](values []Input, convert func(Input) Output) []Output {
+	return convertSelected(values, func(Input) bool { return true }, convert)
+}
+
+func convertSelected[Input, Output any](values []Input, isSelected func(Input) bool, convert func(Input) Output) []Output {
+	converted := []Output{}
+	for _, value := range values {
+		if isSelected(value) {
+			converted = append(converted, convert(value))
+		}
+	}
+	return converted
+}
+
+// The names of removed records are empty.
+
+func (r *request) getSpacecraftName(id fleet.SpacecraftID) string {
+	return cmp.Or(r.registry.GetSpacecraft(id), &fleet.Spacecraft{}).Name
+}
+
+func (r *request) getCustomerName(id fleet.CustomerID) string {
+	return cmp.Or(r.registry.GetCustomer(id), &fleet.Customer{}).Name
+}
+
+func (r *request) getEngineerName(id fleet.EngineerID) string {
+	return cmp.Or(r.registry.GetEngineer(id), &fleet.Engineer{}).Name
+}
+
+func (r *request) getPayloadName(address netip.Addr) string {
+	if payload := r.registry.GetPayloadByAddress(address); payload != nil && r.canSeeCustomer(payload.Customer) {
+		return payload.Name
+	}
+	return address.String()
+}
+
+func (r *request) convertStream(info custody.StreamInfo) api.Stream {
+	address := info.Spec.PayloadAddress
+	stream := api.Stream{
+		ID: info.ID.String(), State: api.State(info.State), Reason: info.Reason,
+		Spacecraft: r.getSpacecraftName(info.ID.Spacecraft),
+		Payload:    r.getPayloadName(address.Addr()), PayloadAddress: address.Addr(), Port: address.Port(),
+		Customer: r.getCustomerName(info.Spec.Customer), Engineer: r.getEngineerName(info.Engineer),
+		Label: info.Label, Priority: info.Spec.Priority.String(), IsFromPayload: info.ID.IsFromSpace(), IsDetached: info.IsDetached,
+		SavedBytes: info.SavedBytes, DeliveredBytes: info.DeliveredBytes, InDoubtBytes: info.InDoubtBytes,
+		IsComplete:      info.End == custody.EndFIN,
+		ReplySavedBytes: info.ReplySavedBytes, ReplyDeliveredBytes: info.ReplyDeliveredBytes,
+		IsReplyComplete: info.ReplyEnd == custody.EndFIN,
+		OpenedAt:        info.OpenedAt.ToTime(), EndedAt: info.EndedAt.ToTime(), Deadline: info.Deadline.ToTime(),
+	}
+	if info.State == custody.StateDelivered {
+		stream.EstimatedDelivery = &stream.EndedAt
+	} else if info.EstimatedDelivery != 0 {
+		stream.EstimatedDelivery = new(info.EstimatedDelivery.ToTime())
+	}
+	return stream
+}
+
+func (r *request) convertEvent(event custody.Event) api.Event {
+	address := event.PayloadAddress
+	converted := api.Event{
+		Time: event.Time.ToTime(), Kind: string(event.Kind), Reason: event.Reason,
+		Spacecraft: r.getSpacecraftName(event.Stream.Spacecraft),
+		Payload:    r.getPayloadName(address.Addr()), PayloadAddress: address.Addr(), Port: address.Port(),
+		DeviceAddress: event.DeviceAddress, IsDatagram: event.IsDatagram,
+		Customer: r.getCustomerName(event.Customer), Engineer: r.getEngineerName(event.Engineer),
+		SavedBytes: event.SavedBytes, DeliveredBytes: event.DeliveredBytes, InDoubtBytes: event.InDoubtBytes,
+		RetryAt: event.RetryAt.ToTime(), EstimatedDelivery: event.EstimatedDelivery.ToTime(), Count: event.Count,
+	}
+	if event.Stream.Number != 0 {
+		converted.StreamID = event.Stream.String()
+	}
+	return converted
+}
+
+func parsePriority(text string) (priority fleet.Priority, err error) {
+	if err := priority.UnmarshalText([]byte(text)); err != nil {
+		return 0, newError(api.CodeInvalidRequest, "%v", err)
+	}
+	return priority, nil
+}
+
+func parseLifetime(seconds float64) (time.Duration, error) {
+	if seconds != 0 && (seconds < 0.001 || seconds > fleet.MaxLifetime.Seconds()) {
+		return 0, newError(api.CodeInvalidRequest, "lifetime_s is %g, expected 0.001 to %.0f", seconds, fleet.MaxLifetime.Seconds())
+	}
+	return time.Duration(seconds * float64(time.Second)), nil
+}
+
+// parseTime rejects times that do not fit a fleet.Time. The zero time gives 0.
+func parseTime(name string, value time.Time) (parsed fleet.Time, err error) {
+	if value.IsZero() {
+		return 0, nil
+	}
+	if err := parsed.UnmarshalText([]byte(value.Format(time.RFC3339Nano))); err != nil {
+		return 0, newError(api.CodeInvalidRequest, "%s: %v", name, err)
+	}
+	return parsed, nil
+}
+
+func parseKey(name, text string) (key fleet.Key, err error) {
+	if err := key.UnmarshalText([]byte(text)); err != nil {
+		return key, newError(api.CodeInvalidRequest, "%s: %v", name, err)
+	}
+	return key, nil
+}

@@ -1,0 +1,90 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"passvpn/api"
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+)
+
+const contentTypeBytes = "application/octet-stream"
+
+func (r *request) readReply() (any, error) {
+	offset, awaitsEnd := r.parseUint("offset", math.MaxInt64), r.parseBool("wait", true)
+	info, err := r.authorizeStream(actionRead)
+	if err := cmp.Or(r.parameterErr, err, checkOffset(offset, info.ReplySavedBytes)); err != nil {
+		return nil, err
+	}
+	endOffset := uint64(math.MaxUint64)
+	if !awaitsEnd && info.ReplyEnd == custody.EndNone {
+		endOffset = info.ReplySavedBytes
+	}
+	return nil, r.copyStreamBytes(r.Shards.ReadReply, info.ID, offset, endOffset)
+}
+
+func (r *request) readUndelivered() (any, error) {
+	offset := r.parseUint("offset", math.MaxInt64)
+	info, err := r.authorizeStream(actionRead)
+	if err := cmp.Or(r.parameterErr, err, checkOffset(offset, info.SavedBytes)); err != nil {
+		return nil, err
+	}
+	return nil, r.copyStreamBytes(r.Shards.ReadUndelivered, info.ID, offset, math.MaxUint64)
+}
+
+func checkOffset(offset, savedBytes uint64) error {
+	if offset > savedBytes {
+		return newError(api.CodeConflict, "offset is %d, but only %d bytes are saved", offset, savedBytes)
+	}
+	return nil
+}
+
+func (r *request) copyStreamBytes(
+	read func(context.Context, fleet.StreamID, uint64) ([]byte, error), id fleet.StreamID, offset, endOffset uint64,
+) error {
+	for offset < endOffset {
+		data, err := read(r.ctx, id, offset)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return fmt.Errorf("stream %s at offset %d: %w", id, offset, err)
+		}
+		if err := r.writeChunk(contentTypeBytes, data); err != nil {
+			return err
+		}
+		offset += uint64(len(data))
+	}
+	return r.writeChunk(contentTypeBytes, nil)
+}
+
+func (r *request) acknowledgeReply() (any, error) {
+	var body api.ReplyAcknowledgement
+	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	attachment, err := r.attachStream()
+	if err != nil {
+		return nil, err
+	}
+	defer attachment.Close()
+	status, changed := attachment.GetStatus()
+	if err := checkOffset(body.Offset, status.Readable); err != nil {
+		return nil, err
+	}
+	attachment.MarkDelivered(body.Offset, status.ReadEnd == custody.EndFIN && body.Offset == status.Readable)
+	for status.Delivered < body.Offset && !status.IsReadCut && status.Err == nil {
+		select {
+		case <-changed:
+			status, changed = attachment.GetStatus()
+		case <-r.ctx.Done():
+			return nil, r.ctx.Err()
+		}
+	}
+	return api.ReplyAcknowledgement{Offset: status.Delivered}, status.Err
+}

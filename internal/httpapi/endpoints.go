@@ -1,0 +1,99 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+
+	"passvpn/api"
+)
+
+// access is the least privilege that an endpoint requires.
+type access int
+
+const (
+	accessPublic access = iota
+	// accessDiagnostic accepts a token even if the registry may be out of date.
+	accessDiagnostic
+	accessEngineer
+	accessAdministrator
+	accessOperator
+)
+
+// endpoint is one operation. serve returns the JSON response, or nil if it wrote the response itself.
+type endpoint struct {
+	method, path string
+	access       access
+	// parameters lists the query parameters, separated by spaces. Any other is an error.
+	parameters string
+	serve      func(*request) (any, error)
+}
+
+var endpoints = []endpoint{
+	{"GET", "/v1/health", accessPublic, "", (*request).getHealth},
+	{"GET", "/v1/openapi.json", accessPublic, "", (*request).getDescription},
+	{"GET", "/v1/status", accessDiagnostic, "", (*request).getStatus},
+	{"GET", "/v1/routes", accessEngineer, "target", (*request).listRoutes},
+	{"GET", "/v1/queues", accessEngineer, "", (*request).listQueues},
+	{"GET", "/v1/passes", accessEngineer, "target limit", (*request).listPasses},
+	{"GET", "/v1/events", accessEngineer, "cursor all limit follow", (*request).listEvents},
+
+	{"POST", "/v1/streams", accessEngineer, "", (*request).openStream},
+	{"GET", "/v1/streams", accessEngineer, "target label pending all device_id limit", (*request).listStreams},
+	{"GET", "/v1/streams/{id}", accessEngineer, "wait", (*request).getStream},
+	{"PATCH", "/v1/streams/{id}", accessEngineer, "", (*request).updateStream},
+	{"POST", "/v1/streams/{id}/cancel", accessEngineer, "", (*request).cancelStream},
+	{"POST", "/v1/streams/{id}/retry", accessEngineer, "", (*request).retryStream},
+	{"POST", "/v1/streams/{id}/abort", accessEngineer, "", (*request).abortStream},
+	{"PUT", "/v1/streams/{id}/data", accessEngineer, "offset final progress", (*request).uploadData},
+	{"GET", "/v1/streams/{id}/data", accessEngineer, "offset", (*request).readUndelivered},
+	{"GET", "/v1/streams/{id}/reply", accessEngineer, "offset wait", (*request).readReply},
+	{"POST", "/v1/streams/{id}/reply/acknowledge", accessEngineer, "", (*request).acknowledgeReply},
+
+	{"GET", "/v1/plan", accessOperator, "version", (*request).getPlan},
+	{"POST", "/v1/plan", accessOperator, "", (*request).applyPlan},
+	{"POST", "/v1/plan/diff", accessOperator, "", (*request).diffPlan},
+	{"POST", "/v1/plan/rollback", accessOperator, "", (*request).rollbackPlan},
+	{"GET", "/v1/plan/versions", accessOperator, "", (*request).listPlanVersions},
+
+	{"GET", "/v1/fleet", accessEngineer, "", (*request).getFleet},
+	{"GET", "/v1/targets/{target}", accessEngineer, "", (*request).getTarget},
+	{"POST", "/v1/fleet/stations", accessOperator, "", (*request).addStation},
+	{"DELETE", "/v1/fleet/stations/{name}", accessOperator, "", (*request).removeStation},
+	{"POST", "/v1/fleet/spacecraft", accessOperator, "", (*request).addSpacecraft},
+	{"DELETE", "/v1/fleet/spacecraft/{name}", accessOperator, "", (*request).removeSpacecraft},
+	{"POST", "/v1/fleet/payloads", accessOperator, "", (*request).addPayload},
+	{"DELETE", "/v1/fleet/payloads/{name}", accessOperator, "", (*request).removePayload},
+	{"POST", "/v1/fleet/customers", accessOperator, "", (*request).addCustomer},
+	{"DELETE", "/v1/fleet/customers/{name}", accessOperator, "", (*request).removeCustomer},
+	{"POST", "/v1/fleet/customers/{name}/port-rules", accessAdministrator, "", (*request).setPortRule},
+	{"POST", "/v1/fleet/engineers", accessAdministrator, "", (*request).addEngineer},
+	{"DELETE", "/v1/fleet/engineers/{name}", accessAdministrator, "", (*request).removeEngineer},
+	{"POST", "/v1/fleet/devices", accessAdministrator, "", (*request).addDevice},
+	{"DELETE", "/v1/fleet/devices/{id}", accessAdministrator, "", (*request).revokeDevice},
+	{"POST", "/v1/fleet/tokens", accessAdministrator, "", (*request).addToken},
+	{"DELETE", "/v1/fleet/tokens/{id}", accessAdministrator, "", (*request).revokeToken},
+}
+
+func (h *handler) buildMux() *http.ServeMux {
+	mux, methodsByPath := http.NewServeMux(), map[string][]string{}
+	for _, operation := range endpoints {
+		methodsByPath[operation.path] = append(methodsByPath[operation.path], operation.method)
+		mux.HandleFunc(operation.method+" "+operation.path, func(writer http.ResponseWriter, incoming *http.Request) {
+			h.serveEndpoint(operation, writer, incoming)
+		})
+	}
+	for path, methods := range methodsByPath {
+		allowed := strings.Join(methods, ", ")
+		mux.HandleFunc(path, func(writer http.ResponseWriter, incoming *http.Request) {
+			writer.Header().Set("Allow", allowed)
+			h.writeError(writer, newError(api.CodeMethodNotAllowed, "method %s is not one of %s", incoming.Method, allowed))
+		})
+	}
+	mux.HandleFunc("/", func(writer http.ResponseWriter, incoming *http.Request) {
+		h.writeError(writer, newError(api.CodeNotFound, "no endpoint has the path %q; see /v1/openapi.json", incoming.URL.Path))
+	})
+	return mux
+}
+
+func (r *request) getDescription() (any, error) { return json.RawMessage(api.OpenAPI), nil }

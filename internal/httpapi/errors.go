@@ -1,0 +1,94 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+
+	"passvpn/api"
+	"passvpn/internal/control"
+	"passvpn/internal/node/controlplane"
+	"passvpn/internal/plan"
+	"passvpn/internal/shard"
+)
+
+var statusByCode = map[api.ErrorCode]int{
+	api.CodeInvalidRequest:   http.StatusBadRequest,
+	api.CodeUnauthenticated:  http.StatusUnauthorized,
+	api.CodeForbidden:        http.StatusForbidden,
+	api.CodeNotFound:         http.StatusNotFound,
+	api.CodeMethodNotAllowed: http.StatusMethodNotAllowed,
+	api.CodeConflict:         http.StatusConflict,
+	api.CodeForceRequired:    http.StatusConflict,
+	api.CodeStreamCut:        http.StatusGone,
+	api.CodeReleased:         http.StatusGone,
+	api.CodeTooLarge:         http.StatusRequestEntityTooLarge,
+	api.CodeTooManyRequests:  http.StatusTooManyRequests,
+	api.CodeInternal:         http.StatusInternalServerError,
+	api.CodeUnavailable:      http.StatusServiceUnavailable,
+	api.CodeRefused:          http.StatusInsufficientStorage,
+}
+
+var codesByCause = []struct {
+	cause error
+	code  api.ErrorCode
+}{
+	{shard.ErrNotFound, api.CodeNotFound},
+	{shard.ErrForbidden, api.CodeForbidden},
+	{shard.ErrFenced, api.CodeConflict},
+	{shard.ErrConflict, api.CodeConflict},
+	{shard.ErrUnavailable, api.CodeUnavailable},
+	{shard.ErrCut, api.CodeStreamCut},
+	{shard.ErrReleased, api.CodeReleased},
+	{shard.ErrInvalidCursor, api.CodeInvalidRequest},
+	{plan.ErrInvalid, api.CodeInvalidRequest},
+	{plan.ErrVersionMismatch, api.CodeConflict},
+	{control.ErrInvalid, api.CodeInvalidRequest},
+	{control.ErrNotFound, api.CodeNotFound},
+	{control.ErrConflict, api.CodeConflict},
+	{control.ErrVersionMismatch, api.CodeConflict},
+	{control.ErrForceRequired, api.CodeForceRequired},
+	{controlplane.ErrUnavailable, api.CodeUnavailable},
+	{context.Canceled, api.CodeUnavailable},
+	{context.DeadlineExceeded, api.CodeUnavailable},
+}
+
+func newError(code api.ErrorCode, format string, arguments ...any) error {
+	return &api.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newNotFoundError(kind, name string) error {
+	return newError(api.CodeNotFound, "%s %q not found", kind, name)
+}
+
+func (h *handler) convertError(err error) *api.Error {
+	if failure, ok := errors.AsType[*api.Error](err); ok {
+		return failure
+	}
+	if refusal, ok := errors.AsType[*shard.RefusalError](err); ok {
+		return &api.Error{Code: api.CodeRefused, Message: err.Error(), Reason: refusal.Reason, RetryAt: refusal.RetryAt.ToTime()}
+	}
+	for _, entry := range codesByCause {
+		if errors.Is(err, entry.cause) {
+			return &api.Error{Code: entry.code, Message: err.Error()}
+		}
+	}
+	h.Logger.Error("API request failed", "error", err)
+	return &api.Error{Code: api.CodeInternal, Message: "internal error; see the log of " + h.Gateway}
+}
+
+func (h *handler) writeError(writer http.ResponseWriter, err error) {
+	failure := h.convertError(err)
+	switch failure.Code {
+	case api.CodeRefused, api.CodeUnavailable, api.CodeTooManyRequests:
+		delay := failure.RetryAt.Sub(h.Clock.Now().ToTime())
+		writer.Header().Set("Retry-After", strconv.Itoa(int(max(1, math.Ceil(delay.Seconds())))))
+	case api.CodeUnauthenticated:
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	default:
+	}
+	writeJSON(writer, statusByCode[failure.Code], failure)
+}

@@ -1,0 +1,55 @@
+package httpapi
+
+import (
+	"slices"
+
+	"passvpn/api"
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+)
+
+func (r *request) listPasses() (any, error) {
+	selected, limit, now := r.parseSpacecraftFilter(), r.parseLimit(), r.Clock.Now()
+	if r.parameterErr != nil {
+		return nil, r.parameterErr
+	}
+	queues, err := r.Shards.ListQueues(r.ctx, r.account.Customer)
+	if err != nil {
+		return nil, err
+	}
+	backlogBytes := map[fleet.SpacecraftID]uint64{}
+	for _, queue := range queues {
+		for _, usage := range queue.Customers {
+			backlogBytes[queue.Spacecraft] += usage.UplinkBytes
+		}
+	}
+	passes := []api.Pass{}
+	for _, spacecraft := range r.registry.Spacecraft {
+		if (selected == 0 || selected == spacecraft.ID) && r.canSeeSpacecraft(&spacecraft) {
+			passes = append(passes, buildPasses(r.plan, spacecraft.Name, now, backlogBytes[spacecraft.ID], limit+1)...)
+		}
+	}
+	slices.SortStableFunc(passes, func(a, b api.Pass) int { return a.Start.Compare(b.Start) })
+	return api.PassList{Time: now.ToTime(), Passes: passes[:min(limit, len(passes))], IsTruncated: len(passes) > limit}, nil
+}
+
+// buildPasses joins a spacecraft's overlapping contacts, and charges backlogBytes to the earliest passes.
+func buildPasses(contactPlan *plan.Plan, spacecraft string, now fleet.Time, backlogBytes uint64, limit int) []api.Pass {
+	var passes []api.Pass
+	contacts := contactPlan.ListSpacecraftContacts(spacecraft, now, plan.MaxTime)
+	for len(contacts) > 0 && len(passes) < limit {
+		start, end := contacts[0].Start, contacts[0].End
+		var stations []string
+		for ; len(contacts) > 0 && contacts[0].Start <= end; contacts = contacts[1:] {
+			end, stations = max(end, contacts[0].End), append(stations, contacts[0].Station)
+		}
+		volumeBytes, _ := contactPlan.GetUplinkVolume(spacecraft, max(start, now), end)
+		usedBytes := min(volumeBytes, backlogBytes)
+		backlogBytes -= usedBytes
+		passes = append(passes, api.Pass{
+			Spacecraft: spacecraft, Stations: stations, Start: start.ToTime(), End: end.ToTime(),
+			UplinkBytes: volumeBytes, FreeUplinkBytes: volumeBytes - usedBytes,
+		})
+	}
+	return passes
+}

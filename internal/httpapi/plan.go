@@ -1,0 +1,124 @@
+package httpapi
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"math"
+
+	"passvpn/api"
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/node/controlplane"
+	"passvpn/internal/plan"
+)
+
+// maxPlanBytes holds about 500,000 contacts.
+const maxPlanBytes = 96 << 20
+
+// buildRequestID scopes the idempotency key to the account and the operation.
+func (r *request) buildRequestID() string {
+	key := r.incoming.Header.Get(api.IdempotencyKeyHeader)
+	if key == "" {
+		return ""
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%d %s %q %s", r.account.ID, r.incoming.Method, r.incoming.URL.Path, key)))
+}
+
+func (r *request) getPlan() (any, error) {
+	selected, version := r.plan, r.parseUint("version", math.MaxInt64)
+	err := r.parameterErr
+	if err == nil && version != 0 {
+		selected, err = r.Control.GetPlanVersion(r.ctx, version)
+	}
+	if err != nil {
+		return nil, err
+	}
+	response := api.Plan{Version: selected.GetVersion(), Horizon: selected.GetHorizon().ToTime(), Contacts: []api.Contact{}}
+	for _, contact := range selected.ListContacts(0, plan.MaxTime) {
+		response.Contacts = append(response.Contacts, ConvertContact(contact)...)
+	}
+	return response, nil
+}
+
+// ConvertContact returns one row for each of a contact's rates.
+func ConvertContact(contact *fleet.Contact) []api.Contact {
+	rows := make([]api.Contact, len(contact.Rates))
+	for index, rate := range contact.Rates {
+		end := contact.End
+		if index+1 < len(rows) {
+			end = contact.Rates[index+1].Start
+		}
+		rows[index] = api.Contact{
+			ID: string(contact.ID), Station: contact.Station, Spacecraft: contact.Spacecraft,
+			Start: rate.Start.ToTime(), End: end.ToTime(), UplinkBPS: rate.UplinkBPS, DownlinkBPS: rate.DownlinkBPS,
+		}
+	}
+	return rows
+}
+
+func (r *request) applyPlan() (any, error) { return r.changePlan(false) }
+
+func (r *request) diffPlan() (any, error) { return r.changePlan(true) }
+
+func (r *request) changePlan(isDryRun bool) (any, error) {
+	var body api.PlanRequest
+	if err := r.decodeBody(&body, maxPlanBytes); err != nil {
+		return nil, err
+	}
+	horizon, err := parseTime("horizon", body.Horizon)
+	if err := cmp.Or(err, checkTextLength("comment", body.Comment)); err != nil {
+		return nil, err
+	}
+	change := control.PlanChange{
+		IsMerge: body.IsMerge, Horizon: horizon, ExpectedVersion: body.ExpectedVersion, IsForced: body.IsForced,
+		IsDryRun: isDryRun, Author: r.account.Name, Comment: body.Comment,
+	}
+	for index, row := range body.Contacts {
+		start, startErr := parseTime("start", row.Start)
+		end, endErr := parseTime("end", row.End)
+		if err := cmp.Or(startErr, endErr); err != nil {
+			return nil, newError(api.CodeInvalidRequest, "contacts[%d].%v", index, err)
+		}
+		change.Contacts = append(change.Contacts, fleet.Contact{
+			ID: fleet.ContactID(row.ID), Station: row.Station, Spacecraft: row.Spacecraft, Start: start, End: end,
+			Rates: []fleet.RateSegment{{Start: start, UplinkBPS: row.UplinkBPS, DownlinkBPS: row.DownlinkBPS}},
+		})
+	}
+	return r.buildPlanDiff(r.Control.ChangePlan(r.ctx, r.buildRequestID(), change))
+}
+
+func (r *request) rollbackPlan() (any, error) {
+	var body api.RollbackRequest
+	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	options := control.PlanChange{ExpectedVersion: body.ExpectedVersion, Author: r.account.Name}
+	return r.buildPlanDiff(r.Control.RollbackPlan(r.ctx, r.buildRequestID(), body.Version, options))
+}
+
+func (r *request) buildPlanDiff(result controlplane.PlanResult, err error) (any, error) {
+	diff, now := api.PlanDiff{Version: result.Version, Changes: []api.ContactChange{}}, r.Clock.Now()
+	isLive := func(contact *fleet.Contact) bool { return contact.Start <= now && now < contact.End }
+	for _, contact := range result.Removed {
+		diff.Changes = append(diff.Changes, api.ContactChange{Kind: "removed", Before: ConvertContact(contact), IsLive: isLive(contact)})
+	}
+	for _, change := range result.Modified {
+		diff.Changes = append(diff.Changes, api.ContactChange{
+			Kind: "modified", Before: ConvertContact(change.Before), After: ConvertContact(change.After), IsLive: isLive(change.Before),
+		})
+	}
+	for _, contact := range result.Added {
+		diff.Changes = append(diff.Changes, api.ContactChange{Kind: "added", After: ConvertContact(contact)})
+	}
+	return diff, err
+}
+
+func (r *request) listPlanVersions() (any, error) {
+	versions, err := r.Control.ListPlanVersions(r.ctx)
+	return api.PlanHistory{Versions: convertAll(versions, func(version control.PlanVersion) api.PlanVersion {
+		return api.PlanVersion{
+			Version: version.Version, Time: version.Time.ToTime(), Author: version.Author, Comment: version.Comment, ContactCount: version.ContactCount,
+		}
+	})}, err
+}

@@ -1,0 +1,170 @@
+package httpapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"passvpn/api"
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+)
+
+const (
+	maxBodyBytes    = 64 << 10
+	bodyReadTimeout = 2 * time.Minute
+	// maxTextBytes limits labels, idempotency keys and comments.
+	maxTextBytes     = 256
+	defaultListLimit = 1000
+	maxListLimit     = 50_000
+)
+
+// request is one call in progress, with the registry and plan of its start.
+type request struct {
+	*handler
+	ctx      context.Context
+	writer   http.ResponseWriter
+	incoming *http.Request
+	query    url.Values
+	registry *fleet.Registry
+	plan     *plan.Plan
+	token    *fleet.Token
+	account  *fleet.Engineer
+	// parameterErr is the first error of parseBool and parseUint.
+	parameterErr error
+	isStreaming  bool
+}
+
+func (h *handler) serveEndpoint(operation endpoint, writer http.ResponseWriter, incoming *http.Request) {
+	ctx, cancel := context.WithCancelCause(incoming.Context())
+	defer cancel(nil)
+	view := h.Control.GetView()
+	call := &request{handler: h, ctx: ctx, writer: writer, incoming: incoming, registry: view.Registry, plan: view.Plan}
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	writer.Header().Set("Cache-Control", "no-store")
+	response, err := call.runEndpoint(operation, cancel)
+	switch {
+	case err != nil && call.isStreaming:
+		// A clean end would tell the client that the body is complete.
+		panic(http.ErrAbortHandler)
+	case errors.Is(err, context.Canceled):
+		h.writeError(writer, cmp.Or(context.Cause(ctx), err))
+	case err != nil:
+		h.writeError(writer, err)
+	case response != nil:
+		writeJSON(writer, http.StatusOK, response)
+	}
+}
+
+func (r *request) runEndpoint(operation endpoint, cancel context.CancelCauseFunc) (any, error) {
+	var err error
+	if operation.access != accessPublic {
+		if err := r.authorizeRequest(operation.access); err != nil {
+			return nil, err
+		}
+		defer r.changeRequestCount(r.account.ID, -1)
+		if r.changeRequestCount(r.account.ID, 1) > maxAccountRequestCount {
+			return nil, newError(api.CodeTooManyRequests, "account %q has %d requests in progress", r.account.Name, maxAccountRequestCount)
+		}
+		go r.watchRevocation(cancel)
+	}
+	if r.query, err = url.ParseQuery(r.incoming.URL.RawQuery); err != nil {
+		return nil, newError(api.CodeInvalidRequest, "invalid query: %v", err)
+	}
+	for name, values := range r.query {
+		if !slices.Contains(strings.Fields(operation.parameters), name) || len(values) > 1 {
+			return nil, newError(api.CodeInvalidRequest, "query parameter %q is unknown or repeated; expected any of [%s]", name, operation.parameters)
+		}
+	}
+	return operation.serve(r)
+}
+
+func (r *request) parseBool(name string, defaultValue bool) bool {
+	if !r.query.Has(name) {
+		return defaultValue
+	}
+	value, err := strconv.ParseBool(r.query.Get(name))
+	if err != nil && r.parameterErr == nil {
+		r.parameterErr = newError(api.CodeInvalidRequest, "%s is %q, expected true or false", name, r.query.Get(name))
+	}
+	return value
+}
+
+func (r *request) parseUint(name string, maxValue uint64) uint64 {
+	if !r.query.Has(name) {
+		return 0
+	}
+	value, err := strconv.ParseUint(r.query.Get(name), 10, 64)
+	if (err != nil || value > maxValue) && r.parameterErr == nil {
+		r.parameterErr = newError(api.CodeInvalidRequest, "%s is %q, expected an integer from 0 to %d", name, r.query.Get(name), maxValue)
+	}
+	return value
+}
+
+func (r *request) parseLimit() int {
+	return int(cmp.Or(r.parseUint("limit", maxListLimit), defaultListLimit))
+}
+
+func (r *request) decodeBody(target any, maxBytes int64) error {
+	controller := http.NewResponseController(r.writer)
+	_ = controller.SetReadDeadline(time.Now().Add(bodyReadTimeout))
+	data, err := io.ReadAll(http.MaxBytesReader(r.writer, r.incoming.Body, maxBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return newError(api.CodeTooLarge, "the request body exceeds %d bytes", maxBytes)
+	} else if err != nil {
+		return newError(api.CodeInvalidRequest, "read request body: %v", err)
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\ufeff")))
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil {
+		return newError(api.CodeInvalidRequest, "invalid JSON body: %v", err)
+	}
+	if data[0] != '{' || decoder.InputOffset() != int64(len(data)) {
+		return newError(api.CodeInvalidRequest, "invalid JSON body: expected exactly one object")
+	}
+	return nil
+}
+
+func checkTextLength(name, value string) error {
+	if len(value) > maxTextBytes {
+		return newError(api.CodeInvalidRequest, "%s has %d bytes, expected at most %d", name, len(value), maxTextBytes)
+	}
+	return nil
+}
+
+func writeJSON(writer http.ResponseWriter, status int, value any) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(value) // It fails only if the client has gone.
+}
+
+// writeChunk sends part of a streamed response at once.
+func (r *request) writeChunk(contentType string, data []byte) error {
+	if !r.isStreaming {
+		r.isStreaming = true
+		r.writer.Header().Set("Content-Type", contentType)
+	}
+	if _, err := r.writer.Write(data); err != nil {
+		return err
+	}
+	return http.NewResponseController(r.writer).Flush()
+}
+
+func (r *request) writeLine(value any) error {
+	line, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return r.writeChunk("application/x-ndjson", append(line, '\n'))
+}

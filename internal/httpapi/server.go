@@ -1,0 +1,98 @@
+// Package httpapi serves the HTTP API of one gateway. It keeps no state between
+// requests, so a client can continue any operation on another gateway.
+//
+// What belongs to another customer is reported exactly as what does not exist.
+// Each request runs on its own goroutine, off the node's loop.
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"passvpn/api"
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/node/controlplane"
+	"passvpn/internal/plan"
+	"passvpn/internal/shard"
+)
+
+// Control reads and changes the plan and the registry. *controlplane.Service implements it.
+type Control interface {
+	GetView() control.View
+	// IsCurrent is false until the view has caught up after a restart.
+	IsCurrent() bool
+	ChangePlan(ctx context.Context, requestID string, change control.PlanChange) (controlplane.PlanResult, error)
+	RollbackPlan(ctx context.Context, requestID string, version uint64, options control.PlanChange) (controlplane.PlanResult, error)
+	GetPlanVersion(ctx context.Context, version uint64) (*plan.Plan, error)
+	ListPlanVersions(ctx context.Context) ([]control.PlanVersion, error)
+	ChangeRegistry(ctx context.Context, requestID string, change control.RegistryChange) (control.Result, error)
+}
+
+// Monitor reports the gateway's view of the cluster. It is safe for concurrent use.
+type Monitor interface {
+	// CheckHealth fails, within about half a second of the cause, while the
+	// gateway has no quorum. Clients poll it, so it must be cheap. Its error text is public.
+	CheckHealth(ctx context.Context) error
+	// GetStatus fills in Problems, Gateways, Groups and Stations. It needs no quorum.
+	GetStatus(ctx context.Context) (api.Status, error)
+	ListRoutes(ctx context.Context) ([]api.Route, error)
+}
+
+// Config holds what the API serves.
+type Config struct {
+	// Gateway is this gateway's name.
+	Gateway string
+	Shards  shard.Service
+	Control Control
+	Monitor Monitor
+	Clock   fleet.Clock
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// maxAccountRequestCount limits the concurrent requests of one account on one gateway.
+const maxAccountRequestCount = 1024
+
+type handler struct {
+	Config
+	mutex         sync.Mutex
+	requestCounts map[fleet.EngineerID]int
+}
+
+// NewHandler returns the handler of all paths below /v1/.
+func NewHandler(config Config) http.Handler {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	return (&handler{Config: config, requestCounts: map[fleet.EngineerID]int{}}).buildMux()
+}
+
+// NewServer returns a server with the timeouts and buffers that the API needs.
+// Start it with ServeTLS(listener, "", ""). Requests can last for hours, so stop it with Close.
+func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		TLSConfig:         tlsConfig,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    32 << 10,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxReceiveBufferPerStream:     1 << 20,
+			MaxReceiveBufferPerConnection: 3 << 20,
+			SendPingTimeout:               30 * time.Second,
+		},
+	}
+}
+
+// changeRequestCount adds delta to an account's requests in progress, and returns the sum.
+func (h *handler) changeRequestCount(account fleet.EngineerID, delta int) int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.requestCounts[account] += delta
+	return h.requestCounts[account]
+}

@@ -1,0 +1,69 @@
+package httpapi
+
+import (
+	"slices"
+
+	"passvpn/api"
+	"passvpn/internal/shard"
+)
+
+func (r *request) getHealth() (any, error) {
+	if err := r.Monitor.CheckHealth(r.ctx); err != nil {
+		return nil, newError(api.CodeUnavailable, "%s: %v", r.Gateway, err)
+	}
+	if r.Clock.Now() == 0 || !r.Control.IsCurrent() {
+		return nil, newError(api.CodeUnavailable, "%s has not caught up with the cluster since it started", r.Gateway)
+	}
+	return api.Health{Gateway: r.Gateway}, nil
+}
+
+func (r *request) getStatus() (any, error) {
+	status, err := r.Monitor.GetStatus(r.ctx)
+	isHealthy := !slices.ContainsFunc(status.Problems, func(problem api.Problem) bool { return problem.Severity == api.SeverityError })
+	if !r.isOperator() {
+		// The texts can name other customers' spacecraft.
+		status = api.Status{Problems: slices.Compact(convertAll(status.Problems, func(problem api.Problem) api.Problem {
+			return api.Problem{Code: problem.Code, Severity: problem.Severity, Message: "an operator's profile shows the details"}
+		}))}
+	}
+	status.Gateway, status.Time, status.IsHealthy = r.Gateway, r.Clock.Now().ToTime(), isHealthy
+	status.PlanVersion, status.PlanHorizon, status.RegistryVersion = r.plan.GetVersion(), r.plan.GetHorizon().ToTime(), r.registry.Version
+	status.Problems = append([]api.Problem{}, status.Problems...)
+	return status, err
+}
+
+func (r *request) listRoutes() (any, error) {
+	selected := r.parseSpacecraftFilter()
+	if r.parameterErr != nil {
+		return nil, r.parameterErr
+	}
+	routes, err := r.Monitor.ListRoutes(r.ctx)
+	return api.RouteList{Routes: slices.DeleteFunc(append([]api.Route{}, routes...), func(route api.Route) bool {
+		spacecraft := r.registry.GetSpacecraftByName(route.Spacecraft)
+		return !r.canSeeSpacecraft(spacecraft) || selected != 0 && spacecraft.ID != selected
+	})}, err
+}
+
+func (r *request) listQueues() (any, error) {
+	infos, err := r.Shards.ListQueues(r.ctx, r.account.Customer)
+	queues := slices.DeleteFunc(convertAll(infos, r.convertQueue), func(queue api.Queue) bool { return len(queue.Customers) == 0 })
+	return api.QueueList{Queues: queues}, err
+}
+
+func (r *request) convertQueue(info shard.QueueInfo) api.Queue {
+	queue := api.Queue{Spacecraft: r.getSpacecraftName(info.Spacecraft), LimitBytes: info.LimitBytes}
+	if r.isOperator() {
+		queue.EstimatedDrain = info.EstimatedDrain.ToTime()
+	}
+	for _, usage := range info.Customers {
+		if r.canSeeCustomer(usage.Customer) {
+			queue.UplinkBytes += usage.UplinkBytes
+			queue.DownlinkBytes += usage.DownlinkBytes
+			queue.Customers = append(queue.Customers, api.QueueUsage{
+				Customer: r.getCustomerName(usage.Customer), UplinkBytes: usage.UplinkBytes, DownlinkBytes: usage.DownlinkBytes,
+				StreamCount: usage.StreamCount, DatagramCount: usage.DatagramCount,
+			})
+		}
+	}
+	return queue
+}

@@ -1,0 +1,183 @@
+package httpapi
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"net/netip"
+
+	"passvpn/api"
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/shard"
+)
+
+// streamAction is what a request does to a stream.
+type streamAction int
+
+const (
+	actionView   streamAction = iota // the customer's accounts, and operators
+	actionManage                     // the sender, the customer's administrators, and operators
+	actionRead                       // the sender and the customer's administrators
+	actionWrite                      // the sender, on a stream that the API opened
+)
+
+// authorizeStream returns the stream that the path names, if the caller may do action to it.
+func (r *request) authorizeStream(action streamAction) (custody.StreamInfo, error) {
+	id, err := fleet.ParseStreamID(r.incoming.PathValue("id"))
+	if err != nil {
+		return custody.StreamInfo{}, newError(api.CodeInvalidRequest, "%v", err)
+	}
+	info, err := r.Shards.GetStream(r.ctx, id)
+	isSender := info.Engineer == r.account.ID
+	switch {
+	case errors.Is(err, shard.ErrNotFound), err == nil && !r.canSeeCustomer(info.Spec.Customer):
+		err = newNotFoundError("stream", id.String())
+	case err != nil:
+	case action == actionManage && !isSender && !r.isAdministrator(),
+		action == actionRead && !isSender && r.account.Role != fleet.AccessAdministrator,
+		action == actionWrite && !isSender:
+		err = newError(api.CodeForbidden, "stream %s belongs to engineer %q", id, r.getEngineerName(info.Engineer))
+	case action == actionWrite && info.Spec.DeviceAddress.Port() != 0:
+		err = newError(api.CodeConflict, "stream %s belongs to a TCP connection in the tunnel", id)
+	}
+	return info, err
+}
+
+func (r *request) buildStreamResponse(info custody.StreamInfo, err error) (any, error) {
+	return r.convertStream(info), err
+}
+
+func (r *request) parseOpenRequest(body api.OpenStreamRequest) (shard.OpenRequest, error) {
+	open := shard.OpenRequest{Label: body.Label, ExpectedBytes: body.ExpectedBytes}
+	device := r.registry.GetDevice(r.token.Device)
+	if device == nil {
+		return open, newError(api.CodeForbidden, "token %q has no device, so it cannot open streams; use an engineer's profile", r.token.Name)
+	}
+	if body.Port == 0 {
+		return open, newError(api.CodeInvalidRequest, "port is 0, expected 1 to 65535")
+	}
+	payload, targetErr := r.resolvePayload(body.Target)
+	priority, priorityErr := parsePriority(cmp.Or(body.Priority, "normal"))
+	lifetime, lifetimeErr := parseLifetime(body.LifetimeSeconds)
+	if err := cmp.Or(targetErr, priorityErr, lifetimeErr,
+		checkTextLength("label", body.Label), checkTextLength("idempotency_key", body.IdempotencyKey)); err != nil {
+		return open, err
+	}
+	open.DeviceAddress, open.PayloadAddress = netip.AddrPortFrom(device.Address, 0), netip.AddrPortFrom(payload.Address, body.Port)
+	open.Lifetime = lifetime
+	if body.Priority != "" {
+		open.Priority = &priority
+	}
+	if body.IdempotencyKey != "" {
+		open.Key = "api:" + body.IdempotencyKey // The prefix separates it from the keys of the edge and of retries.
+	}
+	if body.After != "" {
+		after, err := fleet.ParseStreamID(body.After)
+		if err != nil || after.Spacecraft != payload.Spacecraft || after.Number == 0 {
+			return open, newError(api.CodeInvalidRequest, "after is %q, expected the ID of a stream to the same spacecraft", body.After)
+		}
+		open.After = after.Number
+	}
+	return open, nil
+}
+
+func (r *request) openStream() (any, error) {
+	var body api.OpenStreamRequest
+	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	body.IdempotencyKey = cmp.Or(body.IdempotencyKey, r.incoming.Header.Get(api.IdempotencyKeyHeader))
+	open, err := r.parseOpenRequest(body)
+	if err != nil {
+		return nil, err
+	}
+	attachment, err := r.Shards.OpenStream(r.ctx, open)
+	switch {
+	case errors.Is(err, shard.ErrConflict):
+		return nil, newError(api.CodeConflict, "idempotency_key %q was used for another payload or port", body.IdempotencyKey)
+	case errors.Is(err, shard.ErrNotFound) && open.After != 0:
+		return nil, newNotFoundError("after: stream", body.After)
+	case err != nil:
+		return nil, err
+	}
+	attachment.Close()
+	return r.convertStream(attachment.GetInfo()), nil
+}
+
+func (r *request) listStreams() (any, error) {
+	limit := r.parseLimit()
+	filter := shard.StreamFilter{
+		Customer: r.account.Customer, Engineer: r.parseEngineerFilter(), Spacecraft: r.parseSpacecraftFilter(),
+		Device: fleet.DeviceID(r.parseUint("device_id", math.MaxUint32)),
+		Label:  r.query.Get("label"), IsPending: r.parseBool("pending", false), Limit: limit + 1,
+	}
+	if r.parameterErr != nil {
+		return nil, r.parameterErr
+	}
+	infos, err := r.Shards.ListStreams(r.ctx, filter)
+	return api.StreamList{Streams: convertAll(infos[:min(limit, len(infos))], r.convertStream), IsTruncated: len(infos) > limit}, err
+}
+
+func (r *request) getStream() (any, error) {
+	awaitsOutcome := r.parseBool("wait", false)
+	info, err := r.authorizeStream(actionView)
+	if err = cmp.Or(r.parameterErr, err); err == nil && awaitsOutcome {
+		info, err = r.Shards.WaitForOutcome(r.ctx, info.ID)
+	}
+	return r.buildStreamResponse(info, err)
+}
+
+func (r *request) updateStream() (any, error) {
+	var body api.UpdateStreamRequest
+	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	priority, priorityErr := parsePriority(body.Priority)
+	info, err := r.authorizeStream(actionManage)
+	if err := cmp.Or(err, priorityErr); err != nil {
+		return nil, err
+	}
+	return r.buildStreamResponse(r.Shards.SetPriority(r.ctx, info.ID, priority))
+}
+
+func (r *request) cancelStream() (any, error) {
+	info, err := r.authorizeStream(actionManage)
+	if err != nil {
+		return nil, err
+	}
+	return r.buildStreamResponse(r.Shards.CancelStream(r.ctx, info.ID))
+}
+
+func (r *request) retryStream() (any, error) {
+	info, err := r.authorizeStream(actionRead)
+	if err != nil {
+		return nil, err
+	}
+	retried, err := r.Shards.RetryStream(r.ctx, info.ID)
+	if errors.Is(err, shard.ErrConflict) {
+		err = newError(api.CodeConflict, "stream %s is %s with %d bytes delivered; only a failed stream that is still whole can be retried",
+			info.ID, info.State, info.DeliveredBytes)
+	}
+	return r.buildStreamResponse(retried, err)
+}
+
+func (r *request) attachStream() (shard.Attachment, error) {
+	info, err := r.authorizeStream(actionWrite)
+	if err := cmp.Or(r.parameterErr, err); err != nil {
+		return nil, err
+	}
+	return r.Shards.Attach(r.ctx, info.ID, 0)
+}
+
+// abortStream is the API's RST: saved bytes are still delivered, and a download stops.
+func (r *request) abortStream() (any, error) {
+	attachment, err := r.attachStream()
+	if err != nil {
+		return nil, err
+	}
+	if err := attachment.Detach(r.ctx, shard.Detachment{Stop: custody.StopReset}); err != nil {
+		return nil, err
+	}
+	return r.buildStreamResponse(r.Shards.GetStream(r.ctx, attachment.GetInfo().ID))
+}
