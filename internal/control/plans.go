@@ -34,6 +34,14 @@ type PlanCommand struct {
 	Author, Comment string
 }
 
+// PlanResult is the effect of a plan change.
+type PlanResult struct {
+	// Version is the plan's version after the change. A dry run, or a change without effect, keeps the current one.
+	Version uint64
+	Horizon fleet.Time
+	plan.Summary
+}
+
 // PlanVersion describes one version of the plan.
 type PlanVersion struct {
 	Version                   uint64

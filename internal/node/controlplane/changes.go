@@ -23,14 +23,6 @@ const callTimeout = 10 * time.Second
 // catchUpTimeout bounds the wait for this gateway's view to include a committed change.
 const catchUpTimeout = 5 * time.Second
 
-// PlanResult is the effect of a plan change.
-type PlanResult struct {
-	// Version is the plan's version after the change. A dry run, or a change without effect, keeps the current one.
-	Version uint64
-	Horizon fleet.Time
-	plan.Summary
-}
-
 // SubmitCommand commits a command through the leader. It is used on the loop.
 // The command may be proposed more than once, so it needs a RequestID.
 func (s *Service) SubmitCommand(command control.Command, done func(control.Result, error)) {
@@ -48,34 +40,34 @@ func (s *Service) ChangeRegistry(ctx context.Context, requestID string, change c
 
 // ChangePlan commits a plan change. Without an ExpectedVersion it is recomputed
 // if another change commits first. requestID is as in ChangeRegistry.
-func (s *Service) ChangePlan(ctx context.Context, requestID string, change control.PlanChange) (PlanResult, error) {
+func (s *Service) ChangePlan(ctx context.Context, requestID string, change control.PlanChange) (control.PlanResult, error) {
 	requestID = cmp.Or(requestID, rand.Text())
 	for {
 		// The barrier keeps a stale view from rejecting a valid change.
 		barrier, err := s.commitCommand(ctx, control.Command{PlanRequestID: requestID})
 		if err != nil {
-			return PlanResult{}, err
+			return control.PlanResult{}, err
 		}
 		view := s.GetView()
 		if barrier.IsRepeat {
-			return PlanResult{Version: barrier.PlanVersion, Horizon: view.Plan.GetHorizon()}, nil
+			return control.PlanResult{Version: barrier.PlanVersion, Horizon: view.Plan.GetHorizon()}, nil
 		}
 		if view.GetRevision() < barrier.GetRevision() {
-			return PlanResult{}, fmt.Errorf("%w: this gateway is at revision %d of %d", ErrUnavailable, view.GetRevision(), barrier.GetRevision())
+			return control.PlanResult{}, fmt.Errorf("%w: this gateway is at revision %d of %d", ErrUnavailable, view.GetRevision(), barrier.GetRevision())
 		}
 		command, summary, err := control.PreparePlanChange(view, change, s.config.Clock.Now())
 		if err != nil {
-			return PlanResult{}, err
+			return control.PlanResult{}, err
 		}
 		if change.IsDryRun {
-			return PlanResult{Version: view.Plan.GetVersion(), Horizon: command.Diff.Horizon, Summary: summary}, nil
+			return control.PlanResult{Version: view.Plan.GetVersion(), Horizon: command.Diff.Horizon, Summary: summary}, nil
 		}
 		result, err := s.commitCommand(ctx, control.Command{RequestID: requestID, Plan: command})
 		if err == nil {
-			return PlanResult{Version: result.PlanVersion, Horizon: command.Diff.Horizon, Summary: summary}, nil
+			return control.PlanResult{Version: result.PlanVersion, Horizon: command.Diff.Horizon, Summary: summary}, nil
 		}
 		if !errors.Is(err, control.ErrVersionMismatch) {
-			return PlanResult{}, err
+			return control.PlanResult{}, err
 		}
 	}
 }
@@ -83,17 +75,17 @@ func (s *Service) ChangePlan(ctx context.Context, requestID string, change contr
 // RollbackPlan commits the contacts and horizon of a retained version as a new
 // version. Version 0 means the one before the current one. Of options it reads
 // ExpectedVersion, IsDryRun, Author and Comment; a rollback needs no force.
-func (s *Service) RollbackPlan(ctx context.Context, requestID string, version uint64, options control.PlanChange) (PlanResult, error) {
+func (s *Service) RollbackPlan(ctx context.Context, requestID string, version uint64, options control.PlanChange) (control.PlanResult, error) {
 	if version == 0 {
 		barrier, err := s.commitCommand(ctx, control.Command{})
 		if err != nil {
-			return PlanResult{}, err
+			return control.PlanResult{}, err
 		}
 		version, options.ExpectedVersion = barrier.PlanVersion-1, cmp.Or(options.ExpectedVersion, barrier.PlanVersion)
 	}
 	retained, err := s.GetPlanVersion(ctx, version)
 	if err != nil {
-		return PlanResult{}, err
+		return control.PlanResult{}, err
 	}
 	options.Contacts, options.Horizon, options.IsMerge, options.IsForced = nil, retained.GetHorizon(), false, true
 	options.Comment = cmp.Or(options.Comment, fmt.Sprintf("rollback to version %d", version))
