@@ -1,0 +1,107 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"sync"
+)
+
+const (
+	sourceReadBytes = 64 << 10
+	// maxUnsavedBytes exceeds a gateway's largest credit, so the buffer does not limit throughput.
+	maxUnsavedBytes = 8 << 20
+)
+
+// sendBuffer holds the bytes that were read from a source and are not yet
+// saved, so that an upload from a pipe can resume too.
+type sendBuffer struct {
+	condition *sync.Cond
+	// unsaved starts at the stream offset savedBytes.
+	unsaved    bytes.Buffer
+	savedBytes uint64
+	sourceErr  error
+	isClosed   bool
+}
+
+// newSendBuffer starts a goroutine that reads source, whose first byte is at offset.
+func newSendBuffer(source io.Reader, offset uint64) *sendBuffer {
+	buffer := &sendBuffer{condition: sync.NewCond(&sync.Mutex{}), savedBytes: offset}
+	go func() {
+		for chunk := make([]byte, sourceReadBytes); buffer.waitForSpace(); {
+			byteCount, err := source.Read(chunk)
+			buffer.updateState(func() {
+				buffer.unsaved.Write(chunk[:byteCount])
+				buffer.sourceErr = err
+			})
+		}
+	}()
+	return buffer
+}
+
+func (b *sendBuffer) updateState(update func()) {
+	b.condition.L.Lock()
+	defer b.condition.L.Unlock()
+	update()
+	b.condition.Broadcast()
+}
+
+func (b *sendBuffer) waitForSpace() bool {
+	b.condition.L.Lock()
+	defer b.condition.L.Unlock()
+	for b.unsaved.Len() >= maxUnsavedBytes && !b.isClosed {
+		b.condition.Wait()
+	}
+	return b.sourceErr == nil && !b.isClosed
+}
+
+func (b *sendBuffer) stopReading() { b.updateState(func() { b.isClosed = true }) }
+
+func (b *sendBuffer) getSourceFailure() error {
+	b.condition.L.Lock()
+	defer b.condition.L.Unlock()
+	if errors.Is(b.sourceErr, io.EOF) {
+		return nil
+	}
+	return b.sourceErr
+}
+
+// requestBody reads a sendBuffer for one attempt.
+type requestBody struct {
+	buffer   *sendBuffer
+	offset   uint64
+	isClosed bool
+}
+
+// markSaved frees the bytes below offset that this attempt has read. An earlier
+// attempt can have saved more than that.
+func (r *requestBody) markSaved(offset uint64) {
+	b := r.buffer
+	b.updateState(func() {
+		offset = max(b.savedBytes, min(offset, r.offset))
+		b.unsaved.Next(int(offset - b.savedBytes))
+		b.savedBytes = offset
+	})
+}
+
+func (r *requestBody) Read(destination []byte) (int, error) {
+	b := r.buffer
+	b.condition.L.Lock()
+	defer b.condition.L.Unlock()
+	for ; !r.isClosed; b.condition.Wait() {
+		if unread := b.unsaved.Bytes()[r.offset-b.savedBytes:]; len(unread) > 0 {
+			byteCount := copy(destination, unread)
+			r.offset += uint64(byteCount)
+			return byteCount, nil
+		}
+		if b.sourceErr != nil {
+			return 0, b.sourceErr
+		}
+	}
+	return 0, io.ErrClosedPipe
+}
+
+func (r *requestBody) Close() error {
+	r.buffer.updateState(func() { r.isClosed = true })
+	return nil
+}

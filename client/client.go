@@ -1,0 +1,156 @@
+// Package client is the Go client of the passvpn HTTP API.
+//
+// A call moves to another gateway when its own fails, is paused or loses quorum.
+// Uploads, downloads and event follows continue there by offset or cursor, so
+// no byte or event is lost or repeated. A failure that the server reports is an
+// *api.Error. A Client is safe for concurrent use.
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	mathrand "math/rand/v2"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"passvpn/api"
+)
+
+const (
+	connectTimeout = 5 * time.Second
+	// callTimeout limits one attempt of a call that does not wait for a pass.
+	callTimeout   = 3 * time.Minute
+	maxErrorBytes = 1 << 20
+)
+
+// Client calls the gateways of one profile.
+type Client struct {
+	// RetryTimeout is how long a call is retried without progress; the default
+	// is 30 seconds. Set it before the first call. Calls that wait for a pass,
+	// such as WaitForOutcome, are retried until their context ends.
+	RetryTimeout time.Duration
+
+	token    string
+	gateways []*gateway
+	probes   singleflight.Group
+
+	mutex   sync.Mutex
+	current *gateway
+	// confirmedAt is when current last answered a probe. It is zero after a failure.
+	confirmedAt  time.Time
+	hasConnected bool
+}
+
+type gateway struct {
+	api.ProfileGateway
+	index int
+	// Probes have a connection of their own, so that they never queue behind an upload.
+	callTransport, probeTransport *http.Transport
+}
+
+// New returns a client. It makes no connection yet.
+func New(profile *api.Profile) (*Client, error) {
+	if err := profile.Validate(); err != nil {
+		return nil, fmt.Errorf("invalid profile: %w", err)
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(profile.CACertificate))
+	client := &Client{RetryTimeout: 30 * time.Second, token: profile.Token}
+	for index, entry := range profile.Gateways {
+		entry.APIURL = strings.TrimRight(entry.APIURL, "/")
+		client.gateways = append(client.gateways, &gateway{entry, index, newTransport(entry.Name, roots), newTransport(entry.Name, roots)})
+	}
+	client.current = client.gateways[mathrand.IntN(len(client.gateways))]
+	return client, nil
+}
+
+func newTransport(serverName string, roots *x509.CertPool) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:     &tls.Config{ServerName: serverName, RootCAs: roots, MinVersion: tls.VersionTLS13},
+		TLSHandshakeTimeout: connectTimeout,
+		IdleConnTimeout:     time.Minute,
+		ForceAttemptHTTP2:   true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: 15 * time.Second},
+	}
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() {
+	for _, server := range c.gateways {
+		server.callTransport.CloseIdleConnections()
+		server.probeTransport.CloseIdleConnections()
+	}
+}
+
+// HasCode reports whether err is an *api.Error with the given code.
+func HasCode(err error, code api.ErrorCode) bool {
+	failure, ok := errors.AsType[*api.Error](err)
+	return ok && failure.Code == code
+}
+
+// operation is one HTTP request. path includes the query.
+type operation struct {
+	method, path, idempotencyKey string
+	body                         io.Reader
+}
+
+// sendRequest passes the body of a successful response to readBody.
+func (c *Client) sendRequest(ctx context.Context, server *gateway, call operation, readBody func(io.Reader) error) error {
+	request, err := http.NewRequestWithContext(ctx, call.method, server.APIURL+call.path, call.body)
+	if err != nil {
+		return localError{err}
+	}
+	transport := server.probeTransport
+	if call.path != healthPath {
+		transport = server.callTransport
+		request.Header.Set("Authorization", "Bearer "+c.token)
+		request.Header.Set(api.IdempotencyKeyHeader, call.idempotencyKey)
+	}
+	response, err := transport.RoundTrip(request)
+	if err != nil {
+		return fmt.Errorf("%s: %w", server.Name, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK {
+		return readBody(response.Body)
+	}
+	var failure api.Error
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&failure); err != nil {
+		return fmt.Errorf("%s: unexpected response %s", server.Name, response.Status)
+	}
+	return &failure
+}
+
+// callJSON makes a call whose repeats have one idempotency key. body may be nil.
+func callJSON[Response any](ctx context.Context, c *Client, method, path string, body any) (response Response, err error) {
+	var encoded []byte
+	if body != nil {
+		if encoded, err = json.Marshal(body); err != nil {
+			return response, err
+		}
+	}
+	key := rand.Text()
+	err = c.retryCall(ctx, c.RetryTimeout, func(ctx context.Context, server *gateway, _ func()) error {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		return c.sendRequest(ctx, server, operation{method, path, key, bytes.NewReader(encoded)}, decodeInto(&response))
+	})
+	return response, err
+}
+
+func decodeInto(target any) func(io.Reader) error {
+	return func(body io.Reader) error { return json.NewDecoder(body).Decode(target) }
+}

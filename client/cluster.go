@@ -1,0 +1,55 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+
+	"passvpn/api"
+)
+
+// GetStatus returns the cluster's health, with the causes of any problem.
+func (c *Client) GetStatus(ctx context.Context) (api.Status, error) {
+	return callJSON[api.Status](ctx, c, http.MethodGet, "/v1/status", nil)
+}
+
+// ListRoutes returns the current routes to target, or to all spacecraft if it is empty.
+func (c *Client) ListRoutes(ctx context.Context, target string) (api.RouteList, error) {
+	return callJSON[api.RouteList](ctx, c, http.MethodGet, "/v1/routes"+buildQuery(map[string]string{"target": target}), nil)
+}
+
+// ListQueues returns the queues that hold traffic.
+func (c *Client) ListQueues(ctx context.Context) (api.QueueList, error) {
+	return callJSON[api.QueueList](ctx, c, http.MethodGet, "/v1/queues", nil)
+}
+
+// ListPasses returns the current and next passes of target, or of all spacecraft if it is empty.
+func (c *Client) ListPasses(ctx context.Context, target string, limit int) (api.PassList, error) {
+	query := buildQuery(map[string]string{"target": target, "limit": strconv.Itoa(limit)})
+	return callJSON[api.PassList](ctx, c, http.MethodGet, "/v1/passes"+query, nil)
+}
+
+// GetPlan returns a retained version of the plan, or the current one for version 0.
+func (c *Client) GetPlan(ctx context.Context, version uint64) (api.Plan, error) {
+	return callJSON[api.Plan](ctx, c, http.MethodGet, "/v1/plan?version="+strconv.FormatUint(version, 10), nil)
+}
+
+// ListPlanVersions returns the versions that GetPlan and RollbackPlan accept.
+func (c *Client) ListPlanVersions(ctx context.Context) (api.PlanHistory, error) {
+	return callJSON[api.PlanHistory](ctx, c, http.MethodGet, "/v1/plan/versions", nil)
+}
+
+// ApplyPlan commits a new version of the plan.
+func (c *Client) ApplyPlan(ctx context.Context, request api.PlanRequest) (api.PlanDiff, error) {
+	return callJSON[api.PlanDiff](ctx, c, http.MethodPost, "/v1/plan", request)
+}
+
+// DiffPlan returns what ApplyPlan would change.
+func (c *Client) DiffPlan(ctx context.Context, request api.PlanRequest) (api.PlanDiff, error) {
+	return callJSON[api.PlanDiff](ctx, c, http.MethodPost, "/v1/plan/diff", request)
+}
+
+// RollbackPlan commits an earlier version again. Version 0 is the one before the current one.
+func (c *Client) RollbackPlan(ctx context.Context, request api.RollbackRequest) (api.PlanDiff, error) {
+	return callJSON[api.PlanDiff](ctx, c, http.MethodPost, "/v1/plan/rollback", request)
+}

@@ -1,0 +1,167 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"passvpn/api"
+)
+
+const (
+	healthPath = "/v1/health"
+	// probeInterval is how often the gateway of a call in progress is probed.
+	probeInterval = 400 * time.Millisecond
+	// probeHeadStart is how long the current gateway has before the others are
+	// probed too. The first healthy answer wins, so a slow network causes no change.
+	probeHeadStart = 400 * time.Millisecond
+	maxRetryDelay  = 500 * time.Millisecond
+
+	retryForever time.Duration = math.MaxInt64
+)
+
+// ErrUnreachable reports that no gateway of the profile answered.
+var ErrUnreachable = errors.New("no gateway is reachable")
+
+// localError wraps a failure of the caller's own reader, writer or callback. It is never retried.
+type localError struct{ error }
+
+// CheckGateway returns nil if the gateway at index in the profile can save traffic.
+func (c *Client) CheckGateway(ctx context.Context, index int) error {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return c.sendRequest(ctx, c.gateways[index], operation{method: http.MethodGet, path: healthPath}, decodeInto(&api.Health{}))
+}
+
+// SelectGateway returns the profile index of the gateway to use: the previous
+// one while it is healthy, else another healthy one, else any that answers.
+// A result is reused for a fraction of a second.
+func (c *Client) SelectGateway(ctx context.Context) (int, error) {
+	server, err := c.findGateway(ctx, probeInterval/2)
+	if err != nil {
+		return 0, err
+	}
+	return server.index, nil
+}
+
+func (c *Client) findGateway(ctx context.Context, maxAge time.Duration) (*gateway, error) {
+	c.mutex.Lock()
+	current, isConfirmed := c.current, time.Since(c.confirmedAt) < maxAge
+	c.mutex.Unlock()
+	if isConfirmed {
+		return current, nil
+	}
+	results := c.probes.DoChan("", func() (any, error) {
+		server, err := c.raceProbes(context.WithoutCancel(ctx), current)
+		if err == nil {
+			c.mutex.Lock()
+			c.current, c.confirmedAt, c.hasConnected = server, time.Now(), true
+			c.mutex.Unlock()
+		}
+		return server, err
+	})
+	select {
+	case result := <-results:
+		return result.Val.(*gateway), result.Err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (c *Client) raceProbes(ctx context.Context, preferred *gateway) (*gateway, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	headStart, endHeadStart := context.WithTimeout(ctx, probeHeadStart)
+	defer endHeadStart()
+	errs, finished := make([]error, len(c.gateways)), make(chan *gateway, len(c.gateways))
+	for _, server := range c.gateways {
+		go func() {
+			if server != preferred {
+				<-headStart.Done()
+			}
+			errs[server.index] = c.CheckGateway(ctx, server.index)
+			finished <- server
+		}()
+	}
+	var unhealthy *gateway
+	for range c.gateways {
+		server := <-finished
+		if errs[server.index] == nil {
+			cancel()
+			return server, nil
+		}
+		endHeadStart()
+		if HasCode(errs[server.index], api.CodeUnavailable) && unhealthy == nil {
+			unhealthy = server
+			time.AfterFunc(time.Second, cancel)
+		}
+	}
+	if unhealthy == nil {
+		return nil, fmt.Errorf("%w:\n%w", ErrUnreachable, errors.Join(errs...))
+	}
+	return unhealthy, nil
+}
+
+// attemptFunc is one attempt of a call. It calls markProgress, on its own goroutine, to restart the retry timeout.
+type attemptFunc func(ctx context.Context, server *gateway, markProgress func()) error
+
+// retryCall repeats attempt until it has a final result, or has failed for timeout without progress.
+func (c *Client) retryCall(ctx context.Context, timeout time.Duration, attempt attemptFunc) error {
+	var failingSince time.Time
+	for {
+		server, err := c.findGateway(ctx, time.Minute)
+		if err == nil {
+			err = c.runAttempt(ctx, server, func(ctx context.Context) error {
+				return attempt(ctx, server, func() { failingSince = time.Time{} })
+			})
+		}
+		if local, ok := errors.AsType[localError](err); ok {
+			return local.error
+		}
+		if _, isReported := errors.AsType[*api.Error](err); err == nil || isReported && !HasCode(err, api.CodeUnavailable) {
+			return err
+		}
+		failingSince = cmp.Or(failingSince, time.Now())
+		elapsed := time.Since(failingSince)
+		if hasConnected := c.recordFailure(); !hasConnected || elapsed >= timeout {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+		if err := sleepFor(ctx, min(elapsed, maxRetryDelay)); err != nil {
+			return err
+		}
+	}
+}
+
+// recordFailure makes the next attempt probe first, and reports whether any gateway ever answered.
+func (c *Client) recordFailure() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.confirmedAt = time.Time{}
+	return c.hasConnected
+}
+
+// runAttempt cancels attempt as soon as the probes select another gateway.
+func (c *Client) runAttempt(ctx context.Context, server *gateway, attempt func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for sleepFor(ctx, probeInterval) == nil {
+			if index, err := c.SelectGateway(ctx); err != nil || index != server.index {
+				cancel(fmt.Errorf("%s stopped answering or lost quorum", server.Name))
+			}
+		}
+	}()
+	return attempt(ctx)
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return context.Cause(ctx)
+}

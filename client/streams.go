@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+
+	"passvpn/api"
+)
+
+// escapeSegment keeps any text, even "" or "..", within one path segment.
+func escapeSegment(text string) string {
+	if text == "" {
+		return "%20"
+	}
+	return strings.ReplaceAll(url.PathEscape(text), ".", "%2E")
+}
+
+func buildStreamPath(id string) string { return "/v1/streams/" + escapeSegment(id) }
+
+// buildQuery encodes the parameters that are not empty.
+func buildQuery(parameters map[string]string) string {
+	query := url.Values{}
+	for name, value := range parameters {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	return "?" + query.Encode()
+}
+
+// OpenStream commits a new, empty stream. Upload fills it.
+func (c *Client) OpenStream(ctx context.Context, request api.OpenStreamRequest) (api.Stream, error) {
+	return callJSON[api.Stream](ctx, c, http.MethodPost, "/v1/streams", request)
+}
+
+// GetStream returns a stream's state and offsets.
+func (c *Client) GetStream(ctx context.Context, id string) (api.Stream, error) {
+	return callJSON[api.Stream](ctx, c, http.MethodGet, buildStreamPath(id), nil)
+}
+
+// WaitForOutcome blocks until the stream is delivered, expired, cancelled or failed.
+func (c *Client) WaitForOutcome(ctx context.Context, id string) (stream api.Stream, err error) {
+	err = c.retryCall(ctx, retryForever, func(ctx context.Context, server *gateway, _ func()) error {
+		return c.sendRequest(ctx, server, operation{method: http.MethodGet, path: buildStreamPath(id) + "?wait=true"}, decodeInto(&stream))
+	})
+	return stream, err
+}
+
+// StreamFilter selects streams. The zero value selects the caller's latest 1,000.
+type StreamFilter struct {
+	Target, Label string
+	DeviceID      uint32
+	// IsPending selects the streams without an outcome.
+	IsPending bool
+	// IncludesAll adds the streams of the customer's other engineers.
+	IncludesAll bool
+	Limit       int
+}
+
+// ListStreams returns streams, newest first.
+func (c *Client) ListStreams(ctx context.Context, filter StreamFilter) (api.StreamList, error) {
+	return callJSON[api.StreamList](ctx, c, http.MethodGet, "/v1/streams"+buildQuery(map[string]string{
+		"target": filter.Target, "label": filter.Label, "device_id": strconv.FormatUint(uint64(filter.DeviceID), 10),
+		"pending": strconv.FormatBool(filter.IsPending), "all": strconv.FormatBool(filter.IncludesAll), "limit": strconv.Itoa(filter.Limit),
+	}), nil)
+}
+
+// CancelStream discards a stream's undelivered bytes, in both directions.
+func (c *Client) CancelStream(ctx context.Context, id string) (api.Stream, error) {
+	return callJSON[api.Stream](ctx, c, http.MethodPost, buildStreamPath(id)+"/cancel", nil)
+}
+
+// AbortStream gives up an upload. The payload gets the saved bytes, then a RST.
+func (c *Client) AbortStream(ctx context.Context, id string) (api.Stream, error) {
+	return callJSON[api.Stream](ctx, c, http.MethodPost, buildStreamPath(id)+"/abort", nil)
+}
+
+// RetryStream moves the bytes of a failed stream that is still whole to a new stream.
+func (c *Client) RetryStream(ctx context.Context, id string) (api.Stream, error) {
+	return callJSON[api.Stream](ctx, c, http.MethodPost, buildStreamPath(id)+"/retry", nil)
+}
+
+// SetPriority changes the priority of a stream's remaining bytes.
+func (c *Client) SetPriority(ctx context.Context, id, priority string) (api.Stream, error) {
+	return callJSON[api.Stream](ctx, c, http.MethodPatch, buildStreamPath(id), api.UpdateStreamRequest{Priority: priority})
+}
