@@ -132,3 +132,6 @@ func (s *Service) fetchHistory(ctx context.Context, version uint64) (response, e
 	reply, err := historyMethod.Invoke(ctx, s.config.Router, fleet.ControlGroup, version, rpc.Options{Timeout: callTimeout})
 	return reply, reply.getError(err)
 }
+
+// PlanResult is the result type of ChangePlan and RollbackPlan.
+type PlanResult = control.PlanResult
