@@ -1,0 +1,50 @@
+// Package gateway wires a gateway process.
+//
+// Core holds everything that runs on the loop, and takes its loop, network,
+// disk, wall clock and randomness as parameters, so that the seeded simulator
+// runs it unchanged. Run adds the real runtime, the edge and the HTTPS API.
+package gateway
+
+import (
+	"fmt"
+
+	"passvpn/internal/fleet"
+)
+
+// Config is a gateway's configuration file.
+type Config struct {
+	// BootstrapFile holds a control.Bootstrap in JSON. It seeds a new cluster,
+	// and names the peers of a gateway whose data directory is empty.
+	BootstrapFile string `json:"bootstrap_file"`
+	// APIListenAddress (TCP) and WireGuardListenAddress (UDP) are host:port.
+	APIListenAddress       string `json:"api_listen_address"`
+	WireGuardListenAddress string `json:"wireguard_listen_address"`
+	// WireGuardPrivateKey and LinkPrivateKey are the same on every gateway.
+	WireGuardPrivateKey fleet.Key `json:"wireguard_private_key"`
+	LinkPrivateKey      fleet.Key `json:"link_private_key"`
+	// MemoryLimitBytes is the Go runtime's soft limit. 0 means 400 MiB, which fits 512 MiB of RSS.
+	MemoryLimitBytes int64 `json:"memory_limit_bytes,omitempty"`
+}
+
+// Validate reports the first missing or invalid setting.
+func (c *Config) Validate() error {
+	switch {
+	case c.BootstrapFile == "":
+		return newMissingError("bootstrap_file")
+	case c.APIListenAddress == "":
+		return newMissingError("api_listen_address")
+	case c.WireGuardListenAddress == "":
+		return newMissingError("wireguard_listen_address")
+	case c.WireGuardPrivateKey == fleet.Key{}:
+		return newMissingError("wireguard_private_key")
+	case c.LinkPrivateKey == fleet.Key{}:
+		return newMissingError("link_private_key")
+	case c.MemoryLimitBytes < 0:
+		return fmt.Errorf("invalid gateway configuration: memory_limit_bytes is %d, expected 0 or more", c.MemoryLimitBytes)
+	}
+	return nil
+}
+
+func newMissingError(setting string) error {
+	return fmt.Errorf("invalid gateway configuration: %s is missing", setting)
+}
