@@ -119,10 +119,14 @@ func (c *Clock) adjustSourceTime(collected readings) bool {
 
 func (c *Clock) publishStatus(collected readings, hasReference bool) {
 	current, isSet := c.time.readOffset()
+	now := c.config.Loop.Now()
+	if hasReference || !isSet {
+		c.referencedAt = now
+	}
 	if !isSet {
 		return
 	}
-	status := &Status{IsSynchronized: true, IsHoldover: !hasReference}
+	status := &Status{IsSynchronized: true, IsHoldover: now-c.referencedAt > sampleLifetime}
 	for _, wall := range collected.wall {
 		if skew := wall.offset - current; skew.Abs() > AgreementBound+wall.maxError {
 			status.SkewedGateways = append(status.SkewedGateways, Skew{wall.gateway, skew.Round(time.Millisecond)})

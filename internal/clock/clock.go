@@ -75,6 +75,7 @@ type Clock struct {
 	samples        map[string][]sample
 	timer          loop.Timer
 	readyCallbacks []func()
+	referencedAt   time.Duration
 	status         atomic.Pointer[Status]
 	droppedCount   atomic.Uint64
 }
@@ -169,6 +170,10 @@ func (c *Clock) recordSample(from transport.Peer, reply message) {
 	roundTrip := now - reply.SentAt
 	if from.Role != fleet.RoleGateway || !slices.Contains(c.config.ListSources(), from.Name) || roundTrip < 0 || roundTrip > maxRoundTrip {
 		c.droppedCount.Add(1)
+		return
+	}
+	// Probes that waited in the same queue have the same bias, so only the first counts.
+	if samples := c.samples[from.Name]; len(samples) > 0 && reply.SentAt < samples[len(samples)-1].receivedAt {
 		return
 	}
 	midpoint := now - roundTrip/2

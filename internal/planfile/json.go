@@ -6,18 +6,33 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"strconv"
 
 	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
 	"passvpn/internal/planfile/table"
 )
 
 // jsonRow shadows the fields of Row that need tolerant parsing or must be present.
 type jsonRow struct {
 	Row
-	Start       string  `json:"start"`
-	End         string  `json:"end"`
-	UplinkBPS   *uint64 `json:"uplink_bps"`
-	DownlinkBPS *uint64 `json:"downlink_bps"`
+	Start       string    `json:"start"`
+	End         string    `json:"end"`
+	UplinkBPS   *jsonRate `json:"uplink_bps"`
+	DownlinkBPS *jsonRate `json:"downlink_bps"`
+}
+
+// jsonRate accepts 2000000, 2000000.0, 2e6 and "2000000".
+type jsonRate uint64
+
+func (r *jsonRate) UnmarshalJSON(data []byte) error {
+	value, err := strconv.ParseFloat(string(bytes.Trim(data, `"`)), 64)
+	if err != nil || value < 0 || value > plan.MaxRateBPS || value != math.Trunc(value) {
+		return fmt.Errorf("rate is %.80s, expected an integer from 0 to %d bit/s", data, uint64(plan.MaxRateBPS))
+	}
+	*r = jsonRate(value)
+	return nil
 }
 
 // parseJSON reads {"horizon": TIME, "contacts": [ROW, ...]}, or the array alone.
@@ -91,7 +106,7 @@ func parseJSONRow(element []byte) (Row, error) {
 		return Row{}, fmt.Errorf("end: %w", err)
 	}
 	row := parsed.Row
-	row.Start, row.End, row.UplinkBPS, row.DownlinkBPS = roundTime(start), roundTime(end), *parsed.UplinkBPS, *parsed.DownlinkBPS
+	row.Start, row.End, row.UplinkBPS, row.DownlinkBPS = roundTime(start), roundTime(end), uint64(*parsed.UplinkBPS), uint64(*parsed.DownlinkBPS)
 	return row, nil
 }
 
