@@ -30,6 +30,9 @@ type exitError struct {
 	error
 }
 
+// errSilentFailure gives exitFailure without a message.
+var errSilentFailure = errors.New("failed")
+
 func newUsageError(format string, arguments ...any) error {
 	return &exitError{exitUsage, fmt.Errorf(format, arguments...)}
 }
@@ -43,8 +46,8 @@ func newRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Local cluster")
 
-	addCommandGroup(root, "Engineers")
-	addCommandGroup(root, "Operators")
+	addCommandGroup(root, "Engineers", newProxyCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
+	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newPlanCommand(), newFleetCommand())
 
 	addCommandGroup(root, "Nodes")
 	return root
@@ -74,6 +77,9 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess
+	}
+	if errors.Is(err, errSilentFailure) {
+		return exitFailure
 	}
 	for line := range strings.Lines("passvpn: " + err.Error()) {
 		fmt.Fprintln(stderr, display.EscapeText(strings.TrimSpace(line)))

@@ -10,7 +10,6 @@ import (
 
 	"passvpn/api"
 	"passvpn/internal/control"
-	"passvpn/internal/node/controlplane"
 	"passvpn/internal/plan"
 	"passvpn/internal/shard"
 )
@@ -51,7 +50,6 @@ var codesByCause = []struct {
 	{control.ErrConflict, api.CodeConflict},
 	{control.ErrVersionMismatch, api.CodeConflict},
 	{control.ErrForceRequired, api.CodeForceRequired},
-	{controlplane.ErrUnavailable, api.CodeUnavailable},
 	{context.Canceled, api.CodeUnavailable},
 	{context.DeadlineExceeded, api.CodeUnavailable},
 }

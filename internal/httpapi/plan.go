@@ -9,8 +9,8 @@ import (
 	"passvpn/api"
 	"passvpn/internal/control"
 	"passvpn/internal/fleet"
-	"passvpn/internal/node/controlplane"
 	"passvpn/internal/plan"
+	"passvpn/internal/planfile"
 )
 
 // maxPlanBytes holds about 500,000 contacts.
@@ -43,18 +43,29 @@ func (r *request) getPlan() (any, error) {
 
 // ConvertContact returns one row for each of a contact's rates.
 func ConvertContact(contact *fleet.Contact) []api.Contact {
-	rows := make([]api.Contact, len(contact.Rates))
-	for index, rate := range contact.Rates {
-		end := contact.End
-		if index+1 < len(rows) {
-			end = contact.Rates[index+1].Start
+	return convertAll(planfile.ListRows([]fleet.Contact{*contact}), func(row planfile.Row) api.Contact {
+		return api.Contact{
+			ID: string(row.ID), Station: row.Station, Spacecraft: row.Spacecraft,
+			Start: row.Start.ToTime(), End: row.End.ToTime(), UplinkBPS: row.UplinkBPS, DownlinkBPS: row.DownlinkBPS,
 		}
-		rows[index] = api.Contact{
-			ID: string(contact.ID), Station: contact.Station, Spacecraft: contact.Spacecraft,
-			Start: rate.Start.ToTime(), End: end.ToTime(), UplinkBPS: rate.UplinkBPS, DownlinkBPS: rate.DownlinkBPS,
+	})
+}
+
+// ParseContacts returns one contact for each row.
+func ParseContacts(rows []api.Contact) ([]fleet.Contact, error) {
+	contacts := make([]fleet.Contact, len(rows))
+	for index, row := range rows {
+		start, startErr := parseTime("start", row.Start)
+		end, endErr := parseTime("end", row.End)
+		if err := cmp.Or(startErr, endErr); err != nil {
+			return nil, newError(api.CodeInvalidRequest, "contacts[%d].%v", index, err)
 		}
+		contacts[index] = planfile.Row{
+			ID: fleet.ContactID(row.ID), Station: row.Station, Spacecraft: row.Spacecraft,
+			Start: start, End: end, UplinkBPS: row.UplinkBPS, DownlinkBPS: row.DownlinkBPS,
+		}.ToContact()
 	}
-	return rows
+	return contacts, nil
 }
 
 func (r *request) applyPlan() (any, error) { return r.changePlan(false) }
@@ -74,16 +85,8 @@ func (r *request) changePlan(isDryRun bool) (any, error) {
 		IsMerge: body.IsMerge, Horizon: horizon, ExpectedVersion: body.ExpectedVersion, IsForced: body.IsForced,
 		IsDryRun: isDryRun, Author: r.account.Name, Comment: body.Comment,
 	}
-	for index, row := range body.Contacts {
-		start, startErr := parseTime("start", row.Start)
-		end, endErr := parseTime("end", row.End)
-		if err := cmp.Or(startErr, endErr); err != nil {
-			return nil, newError(api.CodeInvalidRequest, "contacts[%d].%v", index, err)
-		}
-		change.Contacts = append(change.Contacts, fleet.Contact{
-			ID: fleet.ContactID(row.ID), Station: row.Station, Spacecraft: row.Spacecraft, Start: start, End: end,
-			Rates: []fleet.RateSegment{{Start: start, UplinkBPS: row.UplinkBPS, DownlinkBPS: row.DownlinkBPS}},
-		})
+	if change.Contacts, err = ParseContacts(body.Contacts); err != nil {
+		return nil, err
 	}
 	return r.buildPlanDiff(r.Control.ChangePlan(r.ctx, r.buildRequestID(), change))
 }
@@ -97,7 +100,7 @@ func (r *request) rollbackPlan() (any, error) {
 	return r.buildPlanDiff(r.Control.RollbackPlan(r.ctx, r.buildRequestID(), body.Version, options))
 }
 
-func (r *request) buildPlanDiff(result controlplane.PlanResult, err error) (any, error) {
+func (r *request) buildPlanDiff(result control.PlanResult, err error) (any, error) {
 	diff, now := api.PlanDiff{Version: result.Version, Changes: []api.ContactChange{}}, r.Clock.Now()
 	isLive := func(contact *fleet.Contact) bool { return contact.Start <= now && now < contact.End }
 	for _, contact := range result.Removed {

@@ -17,7 +17,6 @@ import (
 	"passvpn/api"
 	"passvpn/internal/control"
 	"passvpn/internal/fleet"
-	"passvpn/internal/node/controlplane"
 	"passvpn/internal/plan"
 	"passvpn/internal/shard"
 )
@@ -27,8 +26,8 @@ type Control interface {
 	GetView() control.View
 	// IsCurrent is false until the view has caught up after a restart.
 	IsCurrent() bool
-	ChangePlan(ctx context.Context, requestID string, change control.PlanChange) (controlplane.PlanResult, error)
-	RollbackPlan(ctx context.Context, requestID string, version uint64, options control.PlanChange) (controlplane.PlanResult, error)
+	ChangePlan(ctx context.Context, requestID string, change control.PlanChange) (control.PlanResult, error)
+	RollbackPlan(ctx context.Context, requestID string, version uint64, options control.PlanChange) (control.PlanResult, error)
 	GetPlanVersion(ctx context.Context, version uint64) (*plan.Plan, error)
 	ListPlanVersions(ctx context.Context) ([]control.PlanVersion, error)
 	ChangeRegistry(ctx context.Context, requestID string, change control.RegistryChange) (control.Result, error)

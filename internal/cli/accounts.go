@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"crypto/ecdh"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"passvpn/api"
+	"passvpn/internal/fleet"
+)
+
+func newFleetEngineerCommand() *cobra.Command {
+	engineers := collection[api.Engineer]{
+		noun: "engineer", name: "engineers", listRecords: func(registry api.Fleet) []api.Engineer { return registry.Engineers },
+		header:   []any{"NAME", "CUSTOMER", "ROLE"},
+		buildRow: func(engineer api.Engineer) []any { return []any{engineer.Name, engineer.Customer, engineer.Role} },
+	}
+	var role string
+	add := engineers.newChangeCommand("add NAME [CUSTOMER]", "Register an account", func(s *session) (api.Engineer, error) {
+		return s.client.AddEngineer(s.ctx, api.Engineer{Name: s.arguments[0], Customer: s.getArgument(1), Role: role})
+	})
+	add.Flags().StringVar(&role, "role", "engineer", "engineer, administrator or operator")
+	return engineers.newCommand(add, engineers.newRemoveCommand("remove NAME", "Remove an account, and revoke its devices and tokens"))
+}
+
+func newFleetDeviceCommand() *cobra.Command {
+	devices := collection[api.Device]{
+		noun: "device", name: "devices", listRecords: func(registry api.Fleet) []api.Device { return registry.Devices },
+		header: []any{"ID", "NAME", "ENGINEER", "ADDRESS", "STATE"},
+		buildRow: func(device api.Device) []any {
+			return []any{device.ID, device.Name, device.Engineer, device.Address, selectText(device.IsRevoked, "revoked", "active")}
+		},
+	}
+	return devices.newCommand(
+		devices.newChangeCommand("add NAME ENGINEER PROFILE_FILE", "Register a device, and write its key and token to a new profile", addDevice),
+		devices.newRemoveCommand("revoke ID", "Revoke a device and its tokens; its saved streams stay queued"))
+}
+
+func addDevice(s *session) (device api.Device, err error) {
+	name, engineer, path := s.arguments[0], s.arguments[1], s.arguments[2]
+	// The file is created first, so that a bad path changes nothing.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return device, err
+	}
+	defer func() {
+		if _ = file.Close(); err != nil {
+			_ = os.Remove(path)
+		}
+	}()
+	key, err := ecdh.X25519().GenerateKey(rand.Reader)
+	if err != nil {
+		return device, err
+	}
+	device, err = s.client.AddDevice(s.ctx, api.Device{Name: name, Engineer: engineer, PublicKey: fleet.Key(key.PublicKey().Bytes()).String()})
+	if err != nil {
+		return device, err
+	}
+	token, err := s.client.AddToken(s.ctx, api.Token{Name: name, Engineer: engineer, DeviceID: device.ID})
+	if err != nil {
+		return device, fmt.Errorf("device %d is registered without a token, so revoke it: %w", device.ID, err)
+	}
+	profile := *s.profile
+	profile.Token, profile.DevicePrivateKey, profile.DeviceAddress = token.Secret, fleet.Key(key.Bytes()).String(), device.Address
+	return device, profile.Save(path)
+}
+
+func newFleetTokenCommand() *cobra.Command {
+	tokens := collection[api.Token]{
+		noun: "token", name: "tokens", listRecords: func(registry api.Fleet) []api.Token { return registry.Tokens },
+		header: []any{"ID", "NAME", "ENGINEER", "DEVICE", "EXPIRES"},
+		buildRow: func(token api.Token) []any {
+			return []any{token.ID, token.Name, token.Engineer, selectText(token.DeviceID != 0, fmt.Sprint(token.DeviceID), ""), token.ExpiresAt}
+		},
+	}
+	var request api.Token
+	var lifetime durationValue
+	add := newReportCommand("add NAME ENGINEER", "Create an API token, and print its secret", func(s *session) error {
+		request.Name, request.Engineer = s.arguments[0], s.arguments[1]
+		if lifetime.Duration != 0 {
+			request.ExpiresAt = time.Now().Add(lifetime.Duration)
+		}
+		token, err := s.client.AddToken(s.ctx, request)
+		if err != nil {
+			return err
+		}
+		return s.printResult(token, func(output *table) { output.addRow(token.Secret) })
+	})
+	add.Flags().Uint32Var(&request.DeviceID, "device", 0, "`ID` of the device that the token's streams come from; without one it cannot send")
+	add.Flags().Var(&lifetime, "lifetime", "how long the token is valid (default: until revoked)")
+	return tokens.newCommand(add, tokens.newRemoveCommand("revoke ID", "Revoke a token"))
+}

@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"passvpn/api"
+)
+
+// collection describes one list of the registry.
+type collection[Record any] struct {
+	// noun names the subcommand, and name is the list's JSON name in api.Fleet.
+	noun, name  string
+	listRecords func(api.Fleet) []Record
+	header      []any
+	buildRow    func(Record) []any
+}
+
+func (c collection[Record]) newCommand(children ...*cobra.Command) *cobra.Command {
+	list := newReportCommand("list", "List "+c.name, func(s *session) error {
+		registry, err := s.client.GetFleet(s.ctx)
+		if err != nil {
+			return err
+		}
+		records := c.listRecords(registry)
+		return c.printRecords(s, map[string]any{c.name: records}, records...)
+	})
+	return newParentCommand(c.noun, "Manage "+c.name, append([]*cobra.Command{list}, children...)...)
+}
+
+func (c collection[Record]) printRecords(s *session, result any, records ...Record) error {
+	return s.printResult(result, func(output *table) {
+		output.addRow(c.header...)
+		for _, record := range records {
+			output.addRow(c.buildRow(record)...)
+		}
+	})
+}
+
+func (c collection[Record]) newChangeCommand(use, summary string, change func(*session) (Record, error)) *cobra.Command {
+	return newReportCommand(use, summary, func(s *session) error {
+		record, err := change(s)
+		if err != nil {
+			return err
+		}
+		return c.printRecords(s, record, record)
+	})
+}
+
+func (c collection[Record]) newRemoveCommand(use, summary string) *cobra.Command {
+	return newReportCommand(use, summary, func(s *session) error {
+		removal, err := s.client.RemoveRecord(s.ctx, c.name, s.arguments[0])
+		if err != nil {
+			return err
+		}
+		return s.printResult(removal, func(output *table) {
+			output.addRow(fmt.Sprintf("%s %s %s", selectText(strings.HasPrefix(use, "revoke"), "revoked", "removed"), c.noun, s.arguments[0]))
+		})
+	})
+}
+
+func newFleetCommand() *cobra.Command {
+	return newParentCommand("fleet", "Manage customers, accounts, spacecraft and stations",
+		newFleetCustomerCommand(), newFleetEngineerCommand(), newFleetDeviceCommand(), newFleetTokenCommand(),
+		newFleetSpacecraftCommand(), newFleetPayloadCommand(), newFleetStationCommand())
+}
+
+func newFleetStationCommand() *cobra.Command {
+	stations := collection[api.Station]{
+		noun: "station", name: "stations", listRecords: func(registry api.Fleet) []api.Station { return registry.Stations },
+		header:   []any{"NAME", "LATITUDE", "LONGITUDE"},
+		buildRow: func(station api.Station) []any { return []any{station.Name, station.Latitude, station.Longitude} },
+	}
+	var station api.Station
+	add := stations.newChangeCommand("add NAME", "Register a ground station", func(s *session) (api.Station, error) {
+		station.Name = s.arguments[0]
+		return s.client.AddStation(s.ctx, station)
+	})
+	add.Flags().Float64Var(&station.Latitude, "latitude", 0, "degrees north")
+	add.Flags().Float64Var(&station.Longitude, "longitude", 0, "degrees east")
+	return stations.newCommand(add, stations.newRemoveCommand("remove NAME", "Remove a ground station"))
+}
+
+func newFleetSpacecraftCommand() *cobra.Command {
+	spacecraft := collection[api.Spacecraft]{
+		noun: "spacecraft", name: "spacecraft", listRecords: func(registry api.Fleet) []api.Spacecraft { return registry.Spacecraft },
+		header: []any{"NAME", "PREFIX", "QUEUE LIMIT"},
+		buildRow: func(record api.Spacecraft) []any {
+			return []any{record.Name, record.Prefix, humanize.IBytes(record.QueueLimitBytes)}
+		},
+	}
+	var queueLimit sizeValue
+	add := spacecraft.newChangeCommand("add NAME LINK_PUBLIC_KEY", "Register a spacecraft", func(s *session) (api.Spacecraft, error) {
+		return s.client.AddSpacecraft(s.ctx, api.Spacecraft{Name: s.arguments[0], LinkPublicKey: s.arguments[1], QueueLimitBytes: uint64(queueLimit)})
+	})
+	add.Flags().Var(&queueLimit, "queue-limit", "limit of undelivered uplink bytes (default 2GiB)")
+	return spacecraft.newCommand(add, spacecraft.newRemoveCommand("remove NAME", "Remove a spacecraft and its payloads"))
+}
+
+func newFleetPayloadCommand() *cobra.Command {
+	payloads := collection[api.Payload]{
+		noun: "payload", name: "payloads", listRecords: func(registry api.Fleet) []api.Payload { return registry.Payloads },
+		header: []any{"NAME", "ADDRESS", "SPACECRAFT", "CUSTOMER"},
+		buildRow: func(payload api.Payload) []any {
+			return []any{payload.Name, payload.Address, payload.Spacecraft, payload.Customer}
+		},
+	}
+	add := payloads.newChangeCommand("add NAME SPACECRAFT CUSTOMER", "Register a payload", func(s *session) (api.Payload, error) {
+		return s.client.AddPayload(s.ctx, api.Payload{Name: s.arguments[0], Spacecraft: s.arguments[1], Customer: s.arguments[2]})
+	})
+	return payloads.newCommand(add, payloads.newRemoveCommand("remove NAME", "Remove a payload"))
+}
+
+func formatPortRules(rules []api.PortRule) string {
+	var texts []string
+	for _, rule := range rules {
+		lifetime := time.Duration(rule.LifetimeSeconds * float64(time.Second))
+		texts = append(texts, fmt.Sprintf("%d: %s%s%s", rule.Port, rule.Priority,
+			selectText(lifetime > 0, " "+lifetime.String(), ""), selectText(rule.IsLiveOnly, " live-only", "")))
+	}
+	return strings.Join(texts, "; ")
+}
+
+func newFleetCustomerCommand() *cobra.Command {
+	customers := collection[api.Customer]{
+		noun: "customer", name: "customers", listRecords: func(registry api.Fleet) []api.Customer { return registry.Customers },
+		header:   []any{"NAME", "PORT RULES"},
+		buildRow: func(customer api.Customer) []any { return []any{customer.Name, formatPortRules(customer.PortRules)} },
+	}
+	add := customers.newChangeCommand("add NAME", "Register a customer", func(s *session) (api.Customer, error) {
+		return s.client.AddCustomer(s.ctx, api.Customer{Name: s.arguments[0]})
+	})
+	var rule api.PortRule
+	var lifetime durationValue
+	setRule := customers.newChangeCommand("rule NAME PORT", "Set the defaults for traffic to a port; without flags, remove them",
+		func(s *session) (customer api.Customer, err error) {
+			if rule.Port, err = parsePort(s.arguments[1]); err != nil {
+				return customer, err
+			}
+			rule.LifetimeSeconds = lifetime.Seconds()
+			return s.client.SetPortRule(s.ctx, s.arguments[0], rule)
+		})
+	setRule.Flags().Var((*priorityValue)(&rule.Priority), "priority", "expedited, normal or bulk")
+	setRule.Flags().Var(&lifetime, "lifetime", "how long a saved byte may wait")
+	setRule.Flags().BoolVar(&rule.IsLiveOnly, "live-only", false, "refuse traffic while the spacecraft is out of contact")
+	return customers.newCommand(add, setRule, customers.newRemoveCommand("remove NAME", "Remove a customer"))
+}

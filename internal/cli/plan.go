@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"passvpn/api"
+	"passvpn/client"
+	"passvpn/internal/httpapi"
+	"passvpn/internal/planfile"
+)
+
+func newPlanCommand() *cobra.Command {
+	return newParentCommand("plan", "Show and change the contact plan",
+		newPlanApplyCommand(), newPlanDiffCommand(),
+		newReportCommand("show [VERSION]", "Print the plan as CSV", showPlan),
+		newReportCommand("history", "List the retained versions", listPlanVersions),
+		newReportCommand("rollback [VERSION]", "Restore a version, by default the previous one", rollbackPlan))
+}
+
+func (s *session) readPlanFile(request *api.PlanRequest) error {
+	input, closeInput, err := s.openInput(s.arguments[0])
+	if err != nil {
+		return err
+	}
+	defer closeInput()
+	file, err := planfile.ReadPlan(input)
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.arguments[0], err)
+	}
+	request.Horizon = file.Horizon.ToTime()
+	for index := range file.Contacts {
+		request.Contacts = append(request.Contacts, httpapi.ConvertContact(&file.Contacts[index])...)
+	}
+	return nil
+}
+
+const mergeFlagUsage = "keep the contacts that FILE neither names nor overlaps, instead of replacing the plan"
+
+func newPlanApplyCommand() *cobra.Command {
+	var request api.PlanRequest
+	command := newReportCommand("apply FILE", "Replace the plan with a CSV or JSON file", func(s *session) error {
+		if err := s.readPlanFile(&request); err != nil {
+			return err
+		}
+		diff, err := s.client.ApplyPlan(s.ctx, request)
+		if client.HasCode(err, api.CodeForceRequired) {
+			return fmt.Errorf("%w\npass --merge to keep the other contacts, or --force to remove them", err)
+		}
+		return s.printPlanChange(diff, err)
+	})
+	flags := command.Flags()
+	flags.BoolVar(&request.IsMerge, "merge", false, mergeFlagUsage)
+	flags.BoolVar(&request.IsForced, "force", false, "allow the removal of more than half of the future contacts")
+	flags.Uint64Var(&request.ExpectedVersion, "expected-version", 0, "fail unless the plan has this `VERSION`")
+	flags.StringVar(&request.Comment, "comment", "", "`TEXT` for plan history")
+	return command
+}
+
+func newPlanDiffCommand() *cobra.Command {
+	var request api.PlanRequest
+	command := newReportCommand("diff FILE", "Show what plan apply would change", func(s *session) error {
+		if err := s.readPlanFile(&request); err != nil {
+			return err
+		}
+		diff, err := s.client.DiffPlan(s.ctx, request)
+		if err != nil {
+			return err
+		}
+		return s.printResult(diff, func(output *table) {
+			for _, change := range diff.Changes {
+				note := change.Kind + selectText(change.IsLive, " while in progress", "")
+				addContactRows(output, "-", change.Before, note)
+				addContactRows(output, "+", change.After, note)
+			}
+			output.addRow(fmt.Sprintf("against version %d: %s", diff.Version, summarizePlanDiff(diff)))
+		})
+	})
+	command.Flags().BoolVar(&request.IsMerge, "merge", false, mergeFlagUsage)
+	return command
+}
+
+func addContactRows(output *table, sign string, rows []api.Contact, note string) {
+	for _, row := range rows {
+		output.addRow(sign, row.Station, row.Spacecraft, row.Start, row.End, formatRate(row.UplinkBPS), formatRate(row.DownlinkBPS), note)
+	}
+}
+
+func summarizePlanDiff(diff api.PlanDiff) string {
+	countsByKind, liveCount := map[string]int{}, 0
+	for _, change := range diff.Changes {
+		if countsByKind[change.Kind]++; change.IsLive {
+			liveCount++
+		}
+	}
+	return fmt.Sprintf("%d added, %d modified, %d removed; %d in progress affected",
+		countsByKind["added"], countsByKind["modified"], countsByKind["removed"], liveCount)
+}
+
+func (s *session) printPlanChange(diff api.PlanDiff, err error) error {
+	if err != nil {
+		return err
+	}
+	return s.printResult(diff, func(output *table) {
+		output.addRow(fmt.Sprintf("plan version %d: %s", diff.Version, summarizePlanDiff(diff)))
+	})
+}
+
+// parseVersionArgument returns 0 if the argument is absent.
+func (s *session) parseVersionArgument() (uint64, error) {
+	version, err := strconv.ParseUint(s.getArgument(0), 10, 63)
+	if len(s.arguments) > 0 && (err != nil || version == 0) {
+		return 0, newUsageError("VERSION is %q, expected a number from plan history", s.arguments[0])
+	}
+	return version, nil
+}
+
+func showPlan(s *session) error {
+	version, err := s.parseVersionArgument()
+	if err != nil {
+		return err
+	}
+	contactPlan, err := s.client.GetPlan(s.ctx, version)
+	if err != nil {
+		return err
+	}
+	if s.isJSON {
+		return s.printResult(contactPlan, nil)
+	}
+	contacts, err := httpapi.ParseContacts(contactPlan.Contacts)
+	if err != nil {
+		return err
+	}
+	return planfile.WriteCSV(s.stdout, contacts)
+}
+
+func listPlanVersions(s *session) error {
+	history, err := s.client.ListPlanVersions(s.ctx)
+	if err != nil {
+		return err
+	}
+	return s.printResult(history, func(output *table) {
+		output.addRow("VERSION", "TIME", "CONTACTS", "AUTHOR", "COMMENT")
+		for _, version := range history.Versions {
+			output.addRow(version.Version, version.Time, version.ContactCount, version.Author, version.Comment)
+		}
+	})
+}
+
+func rollbackPlan(s *session) error {
+	version, err := s.parseVersionArgument()
+	if err != nil {
+		return err
+	}
+	return s.printPlanChange(s.client.RollbackPlan(s.ctx, api.RollbackRequest{Version: version}))
+}

@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"io"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"passvpn/api"
+	"passvpn/client"
+	"passvpn/internal/connect/display"
+)
+
+func newProxyCommand() *cobra.Command {
+	var options sendOptions
+	command := newClientCommand("proxy TARGET PORT", "Carry one stream on stdin and stdout, for ssh's ProxyCommand", options.runProxy)
+	command.Example = "  ssh -o ProxyCommand='passvpn proxy %h %p' root@sat-001"
+	options.addStreamFlags(command)
+	return command
+}
+
+func (o *sendOptions) runProxy(s *session) (err error) {
+	o.request.Target, o.request.LifetimeSeconds = s.arguments[0], o.lifetime.Seconds()
+	if o.request.Port, err = parsePort(s.arguments[1]); err != nil {
+		return err
+	}
+	// ssh ends its ProxyCommand with SIGHUP. The stream must be closed first.
+	ctx, stop := signal.NotifyContext(s.ctx, syscall.SIGHUP, syscall.SIGPIPE)
+	defer stop()
+	stream, err := s.client.OpenStream(ctx, o.request)
+	if err != nil {
+		return err
+	}
+	gapReported := make(chan struct{})
+	go func() {
+		defer close(gapReported)
+		passes, err := s.client.ListPasses(ctx, o.request.Target, 1)
+		if gap := display.FormatGap(o.request.Target, passes); err == nil && gap != "" {
+			s.printNotice("passvpn: %s", gap)
+		}
+	}()
+	err = s.client.Relay(ctx, stream.ID, s.stdin, outputCloser{s.stdout}, client.WithRefusalWait(func(refusal *api.Error) {
+		s.printNotice("passvpn: stream %s is waiting: %v", stream.ID, refusal)
+	}))
+	isHungUp := ctx.Err() != nil && s.ctx.Err() == nil
+	stop()
+	<-gapReported
+	if isHungUp && err != nil {
+		return errSilentFailure
+	}
+	return s.explainCut(stream.ID, err)
+}
+
+// outputCloser passes the payload's FIN on, if its writer can be closed.
+type outputCloser struct{ io.Writer }
+
+func (o outputCloser) Close() error {
+	if closer, ok := o.Writer.(io.Closer); ok {
+		return closer.Close()
+	}
+	return nil
+}

@@ -1,0 +1,197 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+	"unicode/utf8"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"passvpn/api"
+	"passvpn/client"
+	"passvpn/internal/connect/display"
+)
+
+const (
+	progressInterval = time.Second
+	// After send --wait, a reply up to this size stays in custody for stream read.
+	maxKeptReplyBytes = 1 << 20
+)
+
+type sendOptions struct {
+	request    api.OpenStreamRequest
+	lifetime   durationValue
+	isWaiting  bool
+	outputPath string
+}
+
+// sendResult is the JSON output of send. Stream is nil if none was opened.
+type sendResult struct {
+	*api.Stream
+	SavedBytes  uint64     `json:"saved_bytes"`
+	Reply       string     `json:"reply,omitempty"`
+	ReplyBase64 []byte     `json:"reply_base64,omitempty"`
+	Error       *api.Error `json:"error,omitempty"`
+}
+
+func newSendCommand() *cobra.Command {
+	var options sendOptions
+	command := newReportCommand("send TARGET:PORT [FILE]", "Save a file or stdin for delivery to a payload's TCP port", options.runSend)
+	command.Example = "  passvpn send sat-001:9000 firmware.bin --priority bulk\n  echo hello | passvpn send sat-001:7 --wait"
+	options.addStreamFlags(command)
+	flags := command.Flags()
+	flags.BoolVar(&options.isWaiting, "wait", false, "wait for the outcome, and print the reply")
+	flags.StringVarP(&options.outputPath, "output", "o", "", "write the reply to `FILE`; implies --wait")
+	flags.StringVar(&options.request.IdempotencyKey, "idempotency-key", "", "a repeat with this `KEY` resumes the first stream instead of sending again")
+	flags.StringVar(&options.request.After, "after", "", "deliver only after the stream `ID` is delivered")
+	return command
+}
+
+func (o *sendOptions) addStreamFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.Var((*priorityValue)(&o.request.Priority), "priority", "expedited, normal or bulk (default: the port rule, else normal)")
+	flags.Var(&o.lifetime, "lifetime", "how long a saved byte may wait (default: the port rule, else 72h)")
+	flags.StringVar(&o.request.Label, "label", "", "`TEXT` to find the stream by, such as a job ID")
+}
+
+func (o *sendOptions) runSend(s *session) (err error) {
+	if o.request.Target, o.request.Port, err = parseTargetPort(s.arguments[0]); err != nil {
+		return err
+	}
+	stream, err := o.uploadInput(s)
+	isWaiting := err == nil && (o.isWaiting || o.outputPath != "")
+	var reply bytes.Buffer
+	if isWaiting {
+		s.printNotice("%s", describeSavedStream(stream))
+		err = o.receiveOutcome(s, &stream, &reply)
+	}
+	if outcomeErr := getOutcomeError(stream); err == nil || client.HasCode(err, api.CodeStreamCut) {
+		err = cmp.Or(outcomeErr, err)
+	}
+	result := sendResult{SavedBytes: stream.SavedBytes}
+	result.Error, _ = errors.AsType[*api.Error](err)
+	if stream.ID != "" {
+		result.Stream = &stream
+	} else if result.Error == nil {
+		return err
+	}
+	if utf8.Valid(reply.Bytes()) {
+		result.Reply = reply.String()
+	} else {
+		result.ReplyBase64 = reply.Bytes()
+	}
+	return cmp.Or(err, s.printResult(result, func(output *table) {
+		if err == nil && !isWaiting {
+			output.addRow(describeSavedStream(stream))
+		}
+	}))
+}
+
+func (o *sendOptions) uploadInput(s *session) (api.Stream, error) {
+	input, closeInput, err := s.openInput(s.getArgument(1))
+	if err != nil {
+		return api.Stream{}, err
+	}
+	defer closeInput()
+	o.request.LifetimeSeconds, o.request.ExpectedBytes = o.lifetime.Seconds(), countRemainingBytes(input)
+	reportedAt := time.Now()
+	stream, err := s.client.Send(s.ctx, o.request, input, client.WithProgress(func(savedBytes uint64) {
+		if time.Since(reportedAt) >= progressInterval {
+			reportedAt = time.Now()
+			s.printNotice("%s saved", humanize.IBytes(savedBytes))
+		}
+	}))
+	switch {
+	case err == nil || stream.SavedBytes == 0 || stream.IsComplete || !stream.EndedAt.IsZero() || errors.Is(err, client.ErrContentMismatch):
+	case o.request.IdempotencyKey != "":
+		s.printNotice("stream %s has %d bytes saved; repeat the command to resume", stream.ID, stream.SavedBytes)
+	default:
+		s.printNotice("the payload gets the %d saved bytes, then a RST; to discard them, run: passvpn stream cancel %s", stream.SavedBytes, stream.ID)
+	}
+	return stream, err
+}
+
+// countRemainingBytes returns 0 unless input is a regular file.
+func countRemainingBytes(input io.Reader) uint64 {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return 0
+	}
+	info, statErr := file.Stat()
+	offset, seekErr := file.Seek(0, io.SeekCurrent)
+	if statErr != nil || seekErr != nil || !info.Mode().IsRegular() {
+		return 0
+	}
+	return uint64(max(info.Size()-offset, 0))
+}
+
+// receiveOutcome updates stream, and copies its reply to --output, to jsonReply or to stdout.
+func (o *sendOptions) receiveOutcome(s *session, stream *api.Stream, jsonReply io.Writer) error {
+	destination := s.stdout
+	if s.isJSON {
+		destination = jsonReply
+	}
+	return writeOutput(o.outputPath, destination, func(destination io.Writer) error {
+		ended, err := s.client.WaitForOutcome(s.ctx, stream.ID)
+		if err != nil {
+			return err
+		}
+		*stream = ended
+		readReply := s.client.ReadSavedReply
+		if stream.State == api.StateDelivered || stream.State == api.StateFailed && stream.DeliveredBytes > 0 {
+			readReply = s.client.ReadReply
+		}
+		stream.ReplySavedBytes, err = readReply(s.ctx, stream.ID, 0, destination)
+		if err != nil || stream.State != api.StateDelivered {
+			return err
+		}
+		stream.IsReplyComplete = true
+		s.printNotice("stream %s delivered", stream.ID)
+		if stream.ReplySavedBytes > maxKeptReplyBytes && o.request.IdempotencyKey == "" {
+			return s.client.AcknowledgeReply(s.ctx, stream.ID, stream.ReplySavedBytes)
+		}
+		return nil
+	})
+}
+
+// writeOutput passes write the file at path, or defaultDestination if path is empty.
+func writeOutput(path string, defaultDestination io.Writer, write func(io.Writer) error) error {
+	if path == "" {
+		return write(defaultDestination)
+	}
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(write(file), file.Close())
+}
+
+func describeSavedStream(stream api.Stream) string {
+	delivery := "no planned pass has the volume yet"
+	if stream.State == api.StateDelivered {
+		delivery = "delivered"
+	} else if stream.EstimatedDelivery != nil {
+		delivery = "estimated delivery " + display.FormatTime(*stream.EstimatedDelivery)
+	}
+	return fmt.Sprintf("stream %s: %s saved for %s:%d, %s", stream.ID, humanize.IBytes(stream.SavedBytes), stream.Payload, stream.Port, delivery)
+}
+
+// getOutcomeError returns an error if the stream was cut.
+func getOutcomeError(stream api.Stream) error {
+	err := fmt.Errorf("stream %s %s: %d of %d saved bytes delivered, %d in doubt",
+		stream.ID, formatState(stream), stream.DeliveredBytes, stream.SavedBytes, stream.InDoubtBytes)
+	switch stream.State {
+	case api.StateExpired:
+		return &exitError{exitExpired, err}
+	case api.StateFailed, api.StateCancelled, api.StateUnconfirmed:
+		return err
+	default:
+		return nil
+	}
+}

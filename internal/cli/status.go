@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"passvpn/api"
+	"passvpn/internal/connect/display"
+)
+
+func newStatusCommand() *cobra.Command {
+	return newReportCommand("status", "Show the cluster's health, with causes", func(s *session) error {
+		status, err := s.client.GetStatus(s.ctx)
+		if err != nil {
+			return err
+		}
+		return s.printResult(status, func(output *table) {
+			output.addRow("health", selectText(status.IsHealthy, "healthy", "unhealthy")+", as "+status.Gateway+" sees it")
+			output.addRow("cluster time", status.Time)
+			output.addRow("plan", fmt.Sprintf("version %d, until %s", status.PlanVersion, display.FormatTime(status.PlanHorizon)))
+			addNodeRow(output, "gateways", status.Gateways)
+			addNodeRow(output, "stations", status.Stations)
+			for _, problem := range status.Problems {
+				output.addRow(problem.Severity, problem.Code+": "+problem.Message)
+				if problem.Remedy != "" {
+					output.addRow("  remedy", problem.Remedy)
+				}
+			}
+			if len(status.Groups) > 0 {
+				output.addRow()
+				output.addRow("GROUP", "LEADER", "REPLICAS", "LOCAL STATE")
+			}
+			for _, group := range status.Groups {
+				name := selectText(group.Group == 0, "control", fmt.Sprint("shard ", group.Group))
+				output.addRow(name, group.Leader, strings.Join(group.Replicas, ","), group.LocalState)
+			}
+		})
+	})
+}
+
+func addNodeRow(output *table, title string, nodes []api.NodeStatus) {
+	var unreachable []string
+	for _, node := range nodes {
+		if !node.IsReachable {
+			unreachable = append(unreachable, node.Name)
+		}
+	}
+	if len(nodes) > 0 {
+		output.addRow(title, fmt.Sprintf("%d of %d reachable", len(nodes)-len(unreachable), len(nodes))+
+			selectText(len(unreachable) > 0, "; unreachable: "+strings.Join(unreachable, ", "), ""))
+	}
+}
+
+func newRouteCommand() *cobra.Command {
+	listRoutes := func(s *session) error {
+		list, err := s.client.ListRoutes(s.ctx, s.getArgument(0))
+		if err != nil {
+			return err
+		}
+		return s.printResult(list, func(output *table) { addRouteRows(output, list.Routes) })
+	}
+	return newParentCommand("route", "Show which station reaches which spacecraft",
+		newReportCommand("list [TARGET]", "List the current routes", listRoutes),
+		newReportCommand("explain TARGET", "Say why a spacecraft has its route, or has none", explainRoute))
+}
+
+func addRouteRows(output *table, routes []api.Route) {
+	output.addRow("SPACECRAFT", "PREFIX", "STATION", "STATE", "EXPIRES", "UPLINK", "DOWNLINK", "REASON")
+	for _, route := range routes {
+		state := selectText(route.IsSelected, "selected", "standby") + selectText(route.IsDraining, ",draining", "")
+		output.addRow(route.Spacecraft, route.Prefix, route.Station, state, route.ExpiresAt,
+			formatRate(route.UplinkBPS), formatRate(route.DownlinkBPS), route.Reason)
+	}
+}
+
+func explainRoute(s *session) (err error) {
+	var result struct {
+		api.RouteList
+		Explanation string `json:"explanation"`
+	}
+	target := s.arguments[0]
+	if result.RouteList, err = s.client.ListRoutes(s.ctx, target); err != nil {
+		return err
+	}
+	passes, err := s.client.ListPasses(s.ctx, target, 1)
+	if err != nil {
+		return err
+	}
+	result.Explanation = display.FormatGap(target, passes)
+	if len(result.Routes) > 0 {
+		result.Explanation = target + " is in a planned contact, and these stations announce it"
+	} else if result.Explanation == "" {
+		result.Explanation = fmt.Sprintf("%s has a planned pass over %s, but no announcement: there is no carrier lock, or the station is unreachable",
+			target, strings.Join(passes.Passes[0].Stations, ", "))
+	}
+	return s.printResult(result, func(output *table) {
+		if output.addRow(result.Explanation); len(result.Routes) > 0 {
+			addRouteRows(output, result.Routes)
+		}
+	})
+}
+
+func newQueueCommand() *cobra.Command {
+	listQueues := func(s *session) error {
+		list, err := s.client.ListQueues(s.ctx)
+		if err != nil {
+			return err
+		}
+		return s.printResult(list, func(output *table) {
+			output.addRow("SPACECRAFT", "CUSTOMER", "UPLINK", "DOWNLINK", "STREAMS", "DATAGRAMS", "QUEUE LIMIT", "ESTIMATED DRAIN")
+			for _, queue := range list.Queues {
+				for _, usage := range queue.Customers {
+					output.addRow(queue.Spacecraft, usage.Customer, humanize.IBytes(usage.UplinkBytes), humanize.IBytes(usage.DownlinkBytes),
+						usage.StreamCount, usage.DatagramCount, humanize.IBytes(queue.LimitBytes), queue.EstimatedDrain)
+				}
+			}
+		})
+	}
+	return newParentCommand("queue", "Show the custody queues", newReportCommand("list", "List the queues that hold traffic", listQueues))
+}
+
+func newPassesCommand() *cobra.Command {
+	var limit int
+	command := newReportCommand("passes [TARGET]", "List the next passes and their free uplink volume", func(s *session) error {
+		list, err := s.client.ListPasses(s.ctx, s.getArgument(0), limit)
+		if err != nil {
+			return err
+		}
+		return s.printResult(list, func(output *table) {
+			output.addRow("SPACECRAFT", "STATIONS", "START", "END", "STARTS IN", "UPLINK VOLUME", "FREE")
+			for _, pass := range list.Passes {
+				delay := pass.Start.Sub(list.Time)
+				output.addRow(pass.Spacecraft, strings.Join(pass.Stations, ","), pass.Start, pass.End,
+					selectText(delay > 0, delay.Round(time.Second).String(), "now"), humanize.IBytes(pass.UplinkBytes), humanize.IBytes(pass.FreeUplinkBytes))
+			}
+		})
+	})
+	command.Flags().IntVar(&limit, "limit", 20, "maximum number of passes")
+	return command
+}

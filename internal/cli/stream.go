@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"cmp"
+	"io"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"passvpn/api"
+	"passvpn/client"
+)
+
+func newStreamCommand() *cobra.Command {
+	return newParentCommand("stream", "Inspect, read, cancel and retry streams",
+		newStreamListCommand(), newStreamShowCommand(), newStreamReadCommand(),
+		newReportCommand("cancel ID", "Discard a stream's undelivered bytes and its reply", func(s *session) error {
+			return s.printStream(s.client.CancelStream(s.ctx, s.arguments[0]))
+		}),
+		newReportCommand("retry ID", "Send the bytes of a failed stream again, as a new stream", func(s *session) error {
+			return s.printStream(s.client.RetryStream(s.ctx, s.arguments[0]))
+		}),
+		newReportCommand("priority ID expedited|normal|bulk", "Change the priority of a waiting stream", func(s *session) error {
+			if err := new(priorityValue).Set(s.arguments[1]); err != nil {
+				return newUsageError("%w", err)
+			}
+			return s.printStream(s.client.SetPriority(s.ctx, s.arguments[0], s.arguments[1]))
+		}))
+}
+
+func formatState(stream api.Stream) string {
+	if stream.EndedAt.IsZero() && stream.IsDetached {
+		stream.Reason = cmp.Or(stream.Reason, "detached")
+	}
+	return string(stream.State) + selectText(stream.Reason != "", " ("+stream.Reason+")", "")
+}
+
+func getEstimatedDelivery(stream api.Stream) time.Time {
+	return *cmp.Or(stream.EstimatedDelivery, &time.Time{})
+}
+
+func newStreamListCommand() *cobra.Command {
+	var filter client.StreamFilter
+	command := newReportCommand("list [TARGET]", "List streams, newest first", func(s *session) error {
+		filter.Target = s.getArgument(0)
+		list, err := s.client.ListStreams(s.ctx, filter)
+		if err != nil {
+			return err
+		}
+		if list.IsTruncated {
+			s.printNotice("showing the newest %d streams; raise --limit for more", len(list.Streams))
+		}
+		return s.printResult(list, func(output *table) {
+			output.addRow("ID", "STATE", "PAYLOAD", "PORT", "PRIORITY", "SAVED", "DELIVERED", "REPLY", "DELIVERY", "ENGINEER", "LABEL")
+			for _, stream := range list.Streams {
+				output.addRow(stream.ID, formatState(stream), stream.Payload, stream.Port, stream.Priority, humanize.IBytes(stream.SavedBytes),
+					humanize.IBytes(stream.DeliveredBytes), humanize.IBytes(stream.ReplySavedBytes), getEstimatedDelivery(stream), stream.Engineer, stream.Label)
+			}
+		})
+	})
+	flags := command.Flags()
+	flags.BoolVar(&filter.IsPending, "pending", false, "only streams without an outcome")
+	flags.BoolVar(&filter.IncludesAll, "all", false, "include the customer's other engineers")
+	flags.StringVar(&filter.Label, "label", "", "only streams with the label `TEXT`")
+	flags.Uint32Var(&filter.DeviceID, "device", 0, "only streams of the device `ID`")
+	flags.IntVar(&filter.Limit, "limit", 1000, "maximum number of streams")
+	return command
+}
+
+func newStreamShowCommand() *cobra.Command {
+	var isWaiting bool
+	command := newReportCommand("show ID", "Show a stream's state and offsets", func(s *session) error {
+		if !isWaiting {
+			return s.printStream(s.client.GetStream(s.ctx, s.arguments[0]))
+		}
+		stream, err := s.client.WaitForOutcome(s.ctx, s.arguments[0])
+		return cmp.Or(s.printStream(stream, err), getOutcomeError(stream))
+	})
+	command.Flags().BoolVar(&isWaiting, "wait", false, "wait for the outcome, and fail unless it is delivered")
+	return command
+}
+
+func (s *session) printStream(stream api.Stream, err error) error {
+	if err != nil {
+		return err
+	}
+	return s.printResult(stream, func(output *table) {
+		output.addRow("stream", stream.ID)
+		output.addRow("state", formatState(stream))
+		output.addRow("payload", stream.Payload+" ("+stream.PayloadAddress.String()+") on "+stream.Spacecraft)
+		output.addRow("port", stream.Port)
+		output.addRow("opened by", selectText(stream.IsFromPayload, "the payload, to ", "")+stream.Engineer)
+		output.addRow("label", stream.Label)
+		output.addRow("priority", stream.Priority)
+		output.addRow("saved bytes", humanize.Comma(int64(stream.SavedBytes))+selectText(stream.IsComplete, " (complete)", ""))
+		output.addRow("delivered bytes", humanize.Comma(int64(stream.DeliveredBytes)))
+		output.addRow("bytes in doubt", humanize.Comma(int64(stream.InDoubtBytes)))
+		output.addRow("reply bytes", humanize.Comma(int64(stream.ReplySavedBytes))+selectText(stream.IsReplyComplete, " (complete)", ""))
+		output.addRow("opened", stream.OpenedAt)
+		if !stream.EndedAt.IsZero() {
+			output.addRow("ended", stream.EndedAt)
+		} else {
+			output.addRow("estimated delivery", getEstimatedDelivery(stream))
+		}
+		output.addRow("deadline", stream.Deadline)
+	})
+}
+
+type readOptions struct {
+	outputPath                              string
+	offset                                  int64
+	isUndelivered, isImmediate, isReleasing bool
+}
+
+func newStreamReadCommand() *cobra.Command {
+	var options readOptions
+	command := newClientCommand("read ID", "Print the payload's reply, waiting until it ends", options.runRead)
+	flags := command.Flags()
+	flags.StringVarP(&options.outputPath, "output", "o", "", "write to `FILE` instead of stdout")
+	flags.Int64Var(&options.offset, "offset", -1, "first byte to print; -1 is the first one still in custody")
+	flags.BoolVar(&options.isUndelivered, "undelivered", false, "print the sender's own undelivered bytes instead")
+	flags.BoolVar(&options.isImmediate, "no-wait", false, "print only what has arrived")
+	flags.BoolVar(&options.isReleasing, "release", false, "then remove the printed reply from custody")
+	command.MarkFlagsMutuallyExclusive("undelivered", "release")
+	return command
+}
+
+func (o *readOptions) runRead(s *session) error {
+	stream, err := s.client.GetStream(s.ctx, s.arguments[0])
+	if err != nil {
+		return err
+	}
+	readBytes, offset := s.client.ReadReply, stream.ReplyDeliveredBytes
+	if o.isUndelivered {
+		readBytes, offset = s.client.ReadUndelivered, stream.DeliveredBytes
+	} else if o.isImmediate {
+		readBytes = s.client.ReadSavedReply
+	} else if stream.State == api.StateQueued {
+		s.printNotice("waiting for the reply to %s", describeSavedStream(stream))
+	}
+	if o.offset >= 0 {
+		offset = uint64(o.offset)
+	} else if offset > 0 {
+		s.printNotice("starting at offset %d: earlier bytes were already delivered", offset)
+	}
+	err = writeOutput(o.outputPath, s.stdout, func(destination io.Writer) error {
+		offset, err = readBytes(s.ctx, stream.ID, offset, destination)
+		return err
+	})
+	if err == nil && o.isReleasing {
+		return s.client.AcknowledgeReply(s.ctx, stream.ID, offset)
+	}
+	return s.explainCut(stream.ID, err)
+}
+
+// explainCut replaces the error of a cut stream by its outcome.
+func (s *session) explainCut(id string, err error) error {
+	if !client.HasCode(err, api.CodeStreamCut) && !client.HasCode(err, api.CodeReleased) {
+		return err
+	}
+	stream, _ := s.client.GetStream(s.ctx, id)
+	return cmp.Or(getOutcomeError(stream), err)
+}
