@@ -26,6 +26,7 @@ type endpointParameters struct {
 	// startOffset is the stream offset of the endpoint's first byte.
 	startOffset  int64
 	payloadBytes int
+	windowBytes  int64
 	windowScale  uint8
 	hasSACK      bool
 	// transmit receives each segment that has a payload or a FIN. It must not retain payload.
@@ -87,6 +88,7 @@ func (n *netstack) connectEndpoint(parameters endpointParameters) (*endpoint, er
 func (e *endpoint) buildSYNACK() segment {
 	synACK := e.buildACK(e.startOffset, 0)
 	synACK.flags, synACK.sequence = flagSYN|flagACK, syntheticISN
+	synACK.window = uint16(min(e.windowBytes, math.MaxUint16))
 	synACK.hasWindowScale, synACK.windowScale = true, e.windowScale
 	e.setEchoAge(&synACK, initialRoundTripMilliseconds)
 	// gVisor subtracts the largest options that it could send from the MSS.

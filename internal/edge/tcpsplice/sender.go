@@ -166,7 +166,7 @@ func (c *Conn) createEndpoint() error {
 	s := &c.sender
 	parameters := endpointParameters{
 		startOffset: s.written, payloadBytes: c.getPayloadBytes(), hasSACK: c.record.HasSACK,
-		windowScale: c.record.PeerWindowScale, transmit: c.transmitData,
+		windowBytes: s.peerWindowEnd - s.peerAck, windowScale: c.record.PeerWindowScale, transmit: c.transmitData,
 	}
 	c.mutex.Unlock()
 	created, err := c.stack.netstack.connectEndpoint(parameters)
