@@ -18,7 +18,7 @@ const (
 	syntheticPort = 1
 	syntheticISN  = 0
 	// initialRoundTripMilliseconds is the round trip that the synthetic handshake
-	// reports. Its true duration, about 0, would cause spurious tail loss probes.
+	// reports. Its true duration, about 0, would cause spurious timeouts on long paths.
 	initialRoundTripMilliseconds = 100
 )
 

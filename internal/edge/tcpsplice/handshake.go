@@ -40,7 +40,7 @@ func (c *Conn) sendSYN() {
 		syn.hasTimestamp, syn.isSACKPermitted = true, true
 		syn.hasWindowScale, syn.windowScale = true, localWindowScale
 	} else {
-		syn.flags = flagSYN | flagACK
+		syn.flags, syn.timestampEcho = flagSYN|flagACK, c.receiver.recentTimestamp
 		syn.isSACKPermitted = c.record.HasSACK
 		syn.hasWindowScale, syn.windowScale = c.record.HasWindowScale, c.record.LocalWindowScale
 	}

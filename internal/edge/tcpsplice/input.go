@@ -79,7 +79,9 @@ func (c *Conn) followTimestampEcho(inbound *segment) {
 	if !c.isRecovered || !inbound.hasTimestamp || inbound.timestampEcho == 0 {
 		return
 	}
-	if lead := inbound.timestampEcho - c.getTimestamp(); int32(lead) > 0 || c.phase == phaseSynchronizing && int32(lead) < -maxEchoAgeMilliseconds {
+	// An echo that seems far behind at the rebuild is ahead by more than half of the 32-bit range.
+	lead := inbound.timestampEcho - c.getTimestamp()
+	if int32(lead) > 0 || c.phase == phaseSynchronizing && int32(lead) < -maxEchoAgeMilliseconds {
 		c.timestampOffset += lead
 	}
 }

@@ -56,11 +56,15 @@ func newNetstack() (*netstack, error) {
 	sendBuffer := tcpip.TCPSendBufferSizeRangeOption{Min: 2 * maxBufferBytes, Default: 1 << 30, Max: 1 << 30}
 	maxRetries := tcpip.TCPMaxRetriesOption(math.MaxUint32)
 	maxTimeout := tcpip.TCPMaxRTOOption(maxRetransmissionTimeout)
+	// RFC 6675 recovery replaces RACK, with which gVisor retransmits only two segments
+	// for each timeout after a whole flight is lost. See journal/tcp-termination.md.
+	recovery := tcpip.TCPRecovery(0)
 	address := tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: tcpip.AddrFrom4(netstackAddress.As4()).WithPrefix()}
 	for _, err := range []tcpip.Error{
 		n.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &sendBuffer),
 		n.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &maxRetries),
 		n.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &maxTimeout),
+		n.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &recovery),
 		n.stack.CreateNIC(netstackNIC, n),
 		n.stack.AddProtocolAddress(netstackNIC, address, stack.AddressProperties{}),
 	} {

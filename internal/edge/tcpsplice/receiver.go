@@ -56,7 +56,9 @@ func newReceiver(record Record, progress Progress) receiver {
 	if progress.IsFINSaved {
 		r.finOffset = int64(progress.Saved)
 	}
-	r.setTimestamp(record.PeerTimestamp)
+	// timestampEcho stays 0, which peers ignore. From an echo of its SYN, a peer
+	// would take the connection's age as a round-trip sample.
+	r.recentTimestamp = record.PeerTimestamp
 	return r
 }
 
