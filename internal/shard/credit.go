@@ -18,8 +18,8 @@ const (
 	// Credit is memory on the edge. Past this much on one leader, windows stay at pressureWindowBytes.
 	hostCreditBytes     = 48 << 20
 	pressureWindowBytes = 64 << 10
-	// TCP window scaling can leave this much credit unusable.
-	exhaustedCreditBytes = 1 << 10
+	// Window scaling and avoidance of short segments can leave this much credit unusable.
+	exhaustedCreditBytes = 2 << 10
 
 	creditRetryInterval = 100 * time.Millisecond
 	// An attachment that has not renewed its watch for this long is taken to be gone.
