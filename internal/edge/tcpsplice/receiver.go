@@ -17,7 +17,9 @@ const (
 )
 
 // heldACK is an ACK as an ordinary receiver would have sent it. Releasing these
-// in order, SACK blocks intact, makes a commit look like a longer path.
+// in order, SACK blocks intact, makes a commit look like a longer path. No other
+// ACK number is sent: one inside a range that arrived out of order would look
+// like reneging, or give the peer a round-trip sample as long as the recovery.
 type heldACK struct {
 	offset        int64
 	timestampEcho uint32
@@ -100,7 +102,6 @@ func (c *Conn) Read(ctx context.Context) (offset uint64, data []byte, err error)
 
 // Commit acknowledges the bytes below saved, and the FIN if isFINSaved, and lets
 // the peer send up to credit. It does not block, and ignores values that decrease.
-// saved may exceed what Read has returned, if an earlier owner's write commits late.
 func (c *Conn) Commit(saved uint64, isFINSaved bool, credit uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -114,8 +115,7 @@ func (c *Conn) Commit(saved uint64, isFINSaved bool, credit uint64) {
 		return
 	}
 	c.releaseACKs()
-	if r.acked < r.committed || c.needsWindowUpdate() {
-		r.acked = r.committed
+	if c.needsWindowUpdate() {
 		c.sendACK(sackList{})
 	}
 	c.publishState()
