@@ -1,0 +1,98 @@
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"sync"
+)
+
+const bufferBytes = 1 << 20
+
+// Writer appends records to a history. It keeps the first error for Flush to return.
+type Writer struct {
+	mutex  sync.Mutex
+	output *bufio.Writer
+	err    error
+}
+
+// NewWriter returns a Writer that has written header with the current Version.
+func NewWriter(output io.Writer, header Header) *Writer {
+	header.Version = Version
+	writer := &Writer{output: bufio.NewWriterSize(output, bufferBytes)}
+	writer.Write(Record{Type: TypeHeader, Header: &header})
+	return writer
+}
+
+// Write appends record, with its Time rounded to a microsecond.
+func (w *Writer) Write(record Record) {
+	record.Time = math.Round(record.Time*1e6) / 1e6
+	line, err := json.Marshal(&record)
+	line = append(line, '\n')
+
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err == nil {
+		_, err = w.output.Write(line)
+	}
+	if err != nil && w.err == nil {
+		w.err = fmt.Errorf("write %s record: %w", record.Type, err)
+	}
+}
+
+// Flush writes the buffered records, and returns the first error of any call.
+func (w *Writer) Flush() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.err == nil {
+		w.err = w.output.Flush()
+	}
+	return w.err
+}
+
+// SampleInterval is the resolution of a Progress, in seconds.
+const SampleInterval = 0.025
+
+// Progress reduces the updates of one byte counter to samples. Every sample is
+// a real update with its own time, and every update is followed by a sample
+// within SampleInterval, so both ends of any longer stall are exact. It is not
+// safe for concurrent use.
+type Progress struct {
+	writer       *Writer
+	latest       Record
+	writtenBytes int64
+	pendingSince float64
+}
+
+// NewProgress returns a Progress that writes records of recordType for row.
+func (w *Writer) NewProgress(recordType Type, row int) *Progress {
+	return &Progress{writer: w, latest: Record{Type: recordType, Row: row}}
+}
+
+// Update notes that the counter reached totalBytes at time now. Call it for
+// every read or ACK. It ignores a total that has not grown.
+func (p *Progress) Update(now float64, totalBytes int64) {
+	if totalBytes <= p.latest.Bytes {
+		return
+	}
+	followsStall := p.latest.Bytes == 0 || now-p.latest.Time >= SampleInterval
+	if followsStall || now-p.pendingSince >= SampleInterval {
+		p.Flush()
+		p.pendingSince = now
+	}
+	p.latest.Time, p.latest.Bytes = now, totalBytes
+	if followsStall {
+		p.Flush()
+	}
+}
+
+// Flush writes the latest update if it is not written yet. Call it when the
+// connection ends, and for every open connection before TypeEnd.
+func (p *Progress) Flush() {
+	if p.latest.Bytes > p.writtenBytes {
+		p.writer.Write(p.latest)
+		p.writtenBytes = p.latest.Bytes
+	}
+}
