@@ -1,0 +1,115 @@
+package tunnel
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"sync/atomic"
+
+	"golang.org/x/net/ipv4"
+	"golang.zx2c4.com/wireguard/conn"
+)
+
+const (
+	udpBufferBytes = 7 << 20
+	// maxSegmentCount full-size messages fit in one UDP write.
+	maxSegmentCount = 44
+)
+
+// newBind returns a UDP transport for WireGuard on address. The library's own can only listen on all addresses.
+func newBind(address netip.Addr) conn.Bind {
+	if !address.IsValid() || address.IsUnspecified() {
+		return conn.NewStdNetBind()
+	}
+	return &addressBind{address: address}
+}
+
+// addressBind is a conn.Bind on one local address.
+type addressBind struct {
+	address netip.Addr
+	socket  atomic.Pointer[ipv4.PacketConn]
+}
+
+func (b *addressBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
+	udp, err := listenUDP(netip.AddrPortFrom(b.address, port))
+	if err != nil {
+		return nil, 0, err
+	}
+	socket := ipv4.NewPacketConn(udp)
+	b.socket.Store(socket)
+	messages := make([]ipv4.Message, batchSize)
+	receive := func(packets [][]byte, sizes []int, endpoints []conn.Endpoint) (int, error) {
+		for index := range packets {
+			messages[index].Buffers = packets[index : index+1]
+		}
+		count, err := socket.ReadBatch(messages[:len(packets)], 0)
+		if err != nil {
+			return 0, err
+		}
+		for index, message := range messages[:count] {
+			sizes[index] = message.N
+			endpoints[index] = &conn.StdNetEndpoint{AddrPort: message.Addr.(*net.UDPAddr).AddrPort()}
+		}
+		return count, nil
+	}
+	return []conn.ReceiveFunc{receive}, udp.LocalAddr().(*net.UDPAddr).AddrPort().Port(), nil
+}
+
+// listenUDP opens a socket with large buffers. The kernel caps them at net.core.rmem_max and wmem_max.
+func listenUDP(address netip.AddrPort) (*net.UDPConn, error) {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(socket.SetReadBuffer(udpBufferBytes), socket.SetWriteBuffer(udpBufferBytes)); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return socket, nil
+}
+
+func (b *addressBind) Send(packets [][]byte, endpoint conn.Endpoint) error {
+	socket := b.socket.Load()
+	if socket == nil {
+		return net.ErrClosed
+	}
+	return writeDatagrams(socket, packets, endpoint.(*conn.StdNetEndpoint).AddrPort)
+}
+
+// writeDatagrams sends each run of packets of one size in one write, where the route allows it.
+func writeDatagrams(socket *ipv4.PacketConn, packets [][]byte, destination netip.AddrPort) error {
+	address := net.UDPAddrFromAddrPort(destination)
+	for canSegment := hasSegmentOffload; len(packets) > 0; {
+		count, size := 1, len(packets[0])
+		for canSegment && count < min(len(packets), maxSegmentCount) && len(packets[count-1]) == size && len(packets[count]) <= size {
+			count++
+		}
+		message := ipv4.Message{Buffers: packets[:count], Addr: address}
+		if count > 1 {
+			message.OOB = encodeSegmentSize(size)
+		}
+		switch _, err := socket.WriteBatch([]ipv4.Message{message}, 0); {
+		case err == nil:
+			packets = packets[count:]
+		case count > 1: // The kernel refuses to segment on a route that needs IP fragmentation.
+			canSegment = false
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *addressBind) Close() error {
+	if socket := b.socket.Swap(nil); socket != nil {
+		return socket.Close()
+	}
+	return nil
+}
+
+func (b *addressBind) ParseEndpoint(text string) (conn.Endpoint, error) {
+	address, err := netip.ParseAddrPort(text)
+	return &conn.StdNetEndpoint{AddrPort: address}, err
+}
+
+func (b *addressBind) SetMark(uint32) error { return errors.ErrUnsupported }
+func (b *addressBind) BatchSize() int       { return batchSize }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package tunnel
+
+const hasSegmentOffload = false
+
+func encodeSegmentSize(int) []byte { return nil }

@@ -1,0 +1,54 @@
+package tunnel
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"golang.zx2c4.com/wireguard/device"
+
+	"passvpn/internal/fleet"
+)
+
+// keepaliveSeconds keeps NAT mappings open, so that a gateway can reach a silent client.
+const keepaliveSeconds = 25
+
+// ClientConfig configures a WireGuard client.
+type ClientConfig struct {
+	PrivateKey, ServerPublicKey fleet.Key
+	// Endpoint is the first gateway. If it is unset, the client waits for SetEndpoint.
+	Endpoint netip.AddrPort
+	// ListenAddress is the local UDP address. The default is a free port on all addresses.
+	ListenAddress netip.AddrPort
+}
+
+// Client is a Device that tunnels to a gateway through wireguard-go. It roams to
+// any gateway that starts a handshake with it.
+type Client struct {
+	*engine
+	peer *device.Peer
+}
+
+// NewClient opens a UDP socket and starts a handshake, without waiting for the response.
+func NewClient(config ClientConfig) (*Client, error) {
+	client := &Client{engine: newEngine(engineHooks{})}
+	if err := client.start(config.PrivateKey, config.ListenAddress); err != nil {
+		return nil, err
+	}
+	settings := fmt.Sprintf("public_key=%x\nallowed_ip=0.0.0.0/0\npersistent_keepalive_interval=%d\n", config.ServerPublicKey[:], keepaliveSeconds)
+	err := client.device.IpcSet(settings)
+	client.peer = client.device.LookupPeer(device.NoisePublicKey(config.ServerPublicKey))
+	if err != nil || client.peer == nil {
+		return nil, errors.Join(fmt.Errorf("invalid server public key %s", config.ServerPublicKey), err, client.Close())
+	}
+	if config.Endpoint.IsValid() {
+		client.SetEndpoint(config.Endpoint)
+	}
+	return client, nil
+}
+
+// SetEndpoint ends the current session and starts a handshake with the gateway at endpoint.
+func (c *Client) SetEndpoint(endpoint netip.AddrPort) { initiateHandshake(c.peer, endpoint) }
+
+// GetEndpoint returns the address of the current gateway.
+func (c *Client) GetEndpoint() netip.AddrPort { return getEndpoint(c.peer) }

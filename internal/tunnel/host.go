@@ -1,0 +1,210 @@
+package tunnel
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/buffer"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/link/channel"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/stack"
+	"gvisor.dev/gvisor/pkg/tcpip/stack/gro"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/icmp"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
+	"gvisor.dev/gvisor/pkg/waiter"
+)
+
+const hostNIC tcpip.NICID = 1
+
+// Host is a user-space IPv4 host with one address. It answers ping.
+type Host struct {
+	address netip.Addr
+	device  Device
+	stack   *stack.Stack
+
+	inputMutex sync.Mutex
+	coalescer  gro.GRO
+
+	mutex       sync.Mutex
+	dialed      map[uint16]*TCPConn // by local port
+	onICMPError func(ICMPError)
+}
+
+// ICMPError is an ICMP error message that a Host received.
+type ICMPError struct {
+	Type, Code uint8
+	// Packet is the start of the packet that caused the error.
+	Packet []byte
+}
+
+// NewHost starts a host on device, and takes ownership of the device.
+func NewHost(device Device, address netip.Addr) (*Host, error) {
+	if !address.Is4() {
+		return nil, fmt.Errorf("host address is %s, expected an IPv4 address", address)
+	}
+	host := &Host{address: address, device: device, dialed: map[uint16]*TCPConn{}}
+	host.stack = stack.New(stack.Options{
+		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
+		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol, icmp.NewProtocol4},
+	})
+	host.coalescer.Init(true)
+	hasSACK := tcpip.TCPSACKEnabled(true)
+	err := host.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &hasSACK)
+	if err == nil {
+		err = host.stack.CreateNIC(hostNIC, &hostLink{Endpoint: channel.New(0, uint32(device.GetMTU()), ""), host: host})
+	}
+	if err == nil {
+		local := tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: tcpip.AddrFrom4(address.As4()).WithPrefix()}
+		err = host.stack.AddProtocolAddress(hostNIC, local, stack.AddressProperties{})
+	}
+	if err != nil {
+		host.stack.Destroy()
+		return nil, fmt.Errorf("create host %s: %s", address, err)
+	}
+	host.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: hostNIC}})
+	device.SetReceiver(host.receivePackets)
+	return host, nil
+}
+
+// GetAddress returns the host's address.
+func (h *Host) GetAddress() netip.Addr { return h.address }
+
+// Close closes the device and then ends all connections, so peers are not notified.
+func (h *Host) Close() error {
+	err := h.device.Close()
+	h.stack.Destroy()
+	return err
+}
+
+// SetICMPErrorHandler sets a function that sees every ICMP error. It must not block.
+func (h *Host) SetICMPErrorHandler(handler func(ICMPError)) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.onICMPError = handler
+}
+
+// ListenUDP opens a UDP socket on port, or on a free port if it is 0.
+func (h *Host) ListenUDP(port uint16) (net.PacketConn, error) {
+	local := toFullAddress(netip.AddrPortFrom(h.address, port))
+	socket, err := gonet.DialUDP(h.stack, &local, nil, ipv4.ProtocolNumber)
+	if err != nil {
+		return nil, err
+	}
+	return socket, nil
+}
+
+// DialUDP opens a UDP socket that is connected to remote.
+func (h *Host) DialUDP(remote netip.AddrPort) (net.Conn, error) {
+	address := toFullAddress(remote)
+	socket, err := gonet.DialUDP(h.stack, nil, &address, ipv4.ProtocolNumber)
+	if err != nil {
+		return nil, err
+	}
+	return socket, nil
+}
+
+// Ping sends one echo request, and returns the time until its reply.
+func (h *Host) Ping(ctx context.Context, remote netip.Addr) (time.Duration, error) {
+	var queue waiter.Queue
+	endpoint, stackErr := h.stack.NewEndpoint(icmp.ProtocolNumber4, ipv4.ProtocolNumber, &queue)
+	if stackErr != nil {
+		return 0, fmt.Errorf("ping %s: %s", remote, stackErr)
+	}
+	defer endpoint.Close()
+	if stackErr := endpoint.Connect(toFullAddress(netip.AddrPortFrom(remote, 0))); stackErr != nil {
+		return 0, fmt.Errorf("ping %s: %s", remote, stackErr)
+	}
+	socket := gonet.NewUDPConn(&queue, endpoint)
+	defer context.AfterFunc(ctx, func() { _ = socket.SetDeadline(time.Now()) })()
+	message := make(header.ICMPv4, header.ICMPv4MinimumSize+56)
+	message.SetType(header.ICMPv4Echo)
+	start := time.Now()
+	_, err := socket.Write(message)
+	if err == nil {
+		_, err = socket.Read(message)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("ping %s: %w", remote, err)
+	}
+	return time.Since(start), nil
+}
+
+func (h *Host) receivePackets(packets [][]byte) {
+	h.inputMutex.Lock()
+	defer h.inputMutex.Unlock()
+	for _, packet := range packets {
+		if !header.IPv4(packet).IsValid(len(packet)) {
+			h.stack.Stats().IP.MalformedPacketsReceived.Increment()
+			continue
+		}
+		h.inspectPacket(packet)
+		inbound := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})
+		inbound.NetworkProtocolNumber, inbound.RXChecksumValidated = ipv4.ProtocolNumber, true
+		h.coalescer.Enqueue(inbound)
+		inbound.DecRef()
+	}
+	h.coalescer.Flush()
+}
+
+// inspectPacket extracts what netstack does not expose: ACK numbers and ICMP errors.
+func (h *Host) inspectPacket(packet header.IPv4) {
+	payload, protocol := packet.Payload(), packet.TransportProtocol()
+	switch {
+	case packet.FragmentOffset() != 0:
+	case protocol == tcp.ProtocolNumber && len(payload) >= header.TCPMinimumSize:
+		h.mutex.Lock()
+		connection := h.dialed[header.TCP(payload).DestinationPort()]
+		h.mutex.Unlock()
+		if connection != nil {
+			connection.recordSegment(payload)
+		}
+	case protocol == icmp.ProtocolNumber4 && len(payload) >= header.ICMPv4MinimumSize:
+		h.mutex.Lock()
+		handler := h.onICMPError
+		h.mutex.Unlock()
+		if kind := header.ICMPv4(payload).Type(); handler != nil && (kind == header.ICMPv4DstUnreachable || kind == header.ICMPv4TimeExceeded) {
+			handler(ICMPError{Type: payload[0], Code: payload[1], Packet: bytes.Clone(payload[header.ICMPv4MinimumSize:])})
+		}
+	}
+}
+
+func toFullAddress(address netip.AddrPort) tcpip.FullAddress {
+	return tcpip.FullAddress{NIC: hostNIC, Addr: tcpip.AddrFromSlice(address.Addr().Unmap().AsSlice()), Port: address.Port()}
+}
+
+// hostLink is netstack's view of a Device.
+type hostLink struct {
+	*channel.Endpoint
+	host *Host
+}
+
+func (l *hostLink) Attach(dispatcher stack.NetworkDispatcher) {
+	l.Endpoint.Attach(dispatcher)
+	if dispatcher != nil {
+		l.host.coalescer.Dispatcher = dispatcher
+	}
+}
+
+func (l *hostLink) Capabilities() stack.LinkEndpointCapabilities {
+	return stack.CapabilityRXChecksumOffload
+}
+
+func (l *hostLink) SupportedGSO() stack.SupportedGSO { return stack.GVisorGSOSupported }
+
+func (l *hostLink) WritePackets(list stack.PacketBufferList) (int, tcpip.Error) {
+	packets := make([][]byte, list.Len())
+	for index, packet := range list.AsSlice() {
+		packets[index] = bytes.Join(packet.AsSlices(), nil)
+	}
+	l.host.device.Send(packets)
+	return len(packets), nil
+}

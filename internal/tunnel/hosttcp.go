@@ -1,0 +1,208 @@
+package tunnel
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/network/ipv4"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
+	"gvisor.dev/gvisor/pkg/waiter"
+)
+
+const listenBacklog = 4096
+
+// TCPConn is a connection of a Host. It has no idle timeout. A reset is reported
+// as syscall.ECONNRESET, never as io.EOF.
+type TCPConn struct {
+	*gonet.TCPConn
+	host      *Host
+	endpoint  tcpip.Endpoint
+	localPort uint16
+	isClosed  atomic.Bool
+	written   atomic.Uint64
+
+	mutex       sync.Mutex
+	hasSYN      bool
+	lastACK     uint32
+	acked       uint64
+	ackAdvanced chan struct{}
+}
+
+// DialTCP connects to remote. A refusal is reported as syscall.ECONNREFUSED.
+func (h *Host) DialTCP(ctx context.Context, remote netip.AddrPort) (*TCPConn, error) {
+	var queue waiter.Queue
+	endpoint, port, err := h.bindTCP(&queue, 0)
+	if err != nil {
+		return nil, err
+	}
+	connection := &TCPConn{TCPConn: gonet.NewTCPConn(&queue, endpoint), host: h, endpoint: endpoint, localPort: port}
+	h.mutex.Lock()
+	h.dialed[port] = connection
+	h.mutex.Unlock()
+
+	entry, writable := waiter.NewChannelEntry(waiter.WritableEvents)
+	queue.EventRegister(&entry)
+	defer queue.EventUnregister(&entry)
+	stackErr := endpoint.Connect(toFullAddress(remote))
+	if _, isStarted := stackErr.(*tcpip.ErrConnectStarted); isStarted {
+		select {
+		case <-writable:
+			stackErr = endpoint.LastError()
+		case <-ctx.Done():
+		}
+	}
+	switch stackErr.(type) {
+	case nil, *tcpip.ErrConnectionReset: // A reset after the handshake is for Read to report, after any data.
+		return connection, nil
+	case *tcpip.ErrConnectStarted:
+		err = ctx.Err()
+	case *tcpip.ErrConnectionRefused:
+		err = syscall.ECONNREFUSED
+	default:
+		err = errors.New(stackErr.String())
+	}
+	connection.Abort()
+	return nil, fmt.Errorf("connect to %s: %w", remote, err)
+}
+
+func (h *Host) bindTCP(queue *waiter.Queue, port uint16) (tcpip.Endpoint, uint16, error) {
+	endpoint, err := h.stack.NewEndpoint(tcp.ProtocolNumber, ipv4.ProtocolNumber, queue)
+	if err != nil {
+		return nil, 0, fmt.Errorf("create TCP socket: %s", err)
+	}
+	endpoint.SocketOptions().SetReuseAddress(port != 0)
+	if err := endpoint.Bind(toFullAddress(netip.AddrPortFrom(h.address, port))); err != nil {
+		endpoint.Close()
+		return nil, 0, fmt.Errorf("bind TCP port %d: %s", port, err)
+	}
+	local, _ := endpoint.GetLocalAddress()
+	return endpoint, local.Port, nil
+}
+
+// Read implements net.Conn.
+func (c *TCPConn) Read(data []byte) (int, error) {
+	count, err := c.TCPConn.Read(data)
+	return count, c.translateError(err)
+}
+
+// Write implements net.Conn.
+func (c *TCPConn) Write(data []byte) (int, error) {
+	c.written.Add(uint64(len(data)))
+	count, err := c.TCPConn.Write(data)
+	c.written.Add(uint64(count - len(data)))
+	return count, c.translateError(err)
+}
+
+// translateError makes a reset persistent. Netstack reports it to one call only, and io.EOF to later ones.
+func (c *TCPConn) translateError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case c.isClosed.Load():
+		return net.ErrClosed
+	case tcp.EndpointState(c.endpoint.State()) == tcp.StateError:
+		return syscall.ECONNRESET
+	}
+	return err
+}
+
+// Close sends a FIN after the written bytes, and stops counting acknowledgements.
+func (c *TCPConn) Close() error {
+	c.isClosed.Store(true)
+	c.host.mutex.Lock()
+	if c.host.dialed[c.localPort] == c {
+		delete(c.host.dialed, c.localPort)
+	}
+	c.host.mutex.Unlock()
+	return c.TCPConn.Close()
+}
+
+// Abort sends a RST and closes the connection.
+func (c *TCPConn) Abort() {
+	c.endpoint.SocketOptions().SetLinger(tcpip.LingerOption{Enabled: true})
+	_ = c.Close()
+}
+
+// GetAckedBytes returns how many written bytes the peer has acknowledged, and a
+// channel that is closed when that may have changed. Only connections from DialTCP count them.
+func (c *TCPConn) GetAckedBytes() (uint64, <-chan struct{}) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ackAdvanced == nil {
+		c.ackAdvanced = make(chan struct{})
+	}
+	return min(c.acked, c.written.Load()), c.ackAdvanced // The FIN takes a sequence number too.
+}
+
+func (c *TCPConn) recordSegment(segment header.TCP) {
+	if !segment.Flags().Contains(header.TCPFlagAck) || segment.Flags().Contains(header.TCPFlagRst) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.hasSYN {
+		c.hasSYN, c.lastACK = segment.Flags().Contains(header.TCPFlagSyn), segment.AckNumber()
+	} else if advance := int32(segment.AckNumber() - c.lastACK); advance > 0 {
+		c.lastACK = segment.AckNumber()
+		c.acked += uint64(advance)
+		if c.ackAdvanced != nil {
+			close(c.ackAdvanced)
+			c.ackAdvanced = nil
+		}
+	}
+}
+
+// ListenTCP listens on port, or on a free port if it is 0. Accepted connections are of type *TCPConn.
+func (h *Host) ListenTCP(port uint16) (net.Listener, error) {
+	listener := &tcpListener{host: h}
+	var err error
+	if listener.endpoint, listener.port, err = h.bindTCP(&listener.queue, port); err != nil {
+		return nil, err
+	}
+	if err := listener.endpoint.Listen(listenBacklog); err != nil {
+		listener.endpoint.Close()
+		return nil, fmt.Errorf("listen on TCP port %d: %s", port, err)
+	}
+	return listener, nil
+}
+
+type tcpListener struct {
+	host     *Host
+	port     uint16
+	endpoint tcpip.Endpoint
+	queue    waiter.Queue
+}
+
+func (l *tcpListener) Accept() (net.Conn, error) {
+	entry, readable := waiter.NewChannelEntry(waiter.ReadableEvents)
+	l.queue.EventRegister(&entry)
+	defer l.queue.EventUnregister(&entry)
+	for {
+		switch endpoint, queue, err := l.endpoint.Accept(nil); err.(type) {
+		case nil:
+			return &TCPConn{TCPConn: gonet.NewTCPConn(queue, endpoint), host: l.host, endpoint: endpoint}, nil
+		case *tcpip.ErrWouldBlock:
+			<-readable
+		default:
+			return nil, fmt.Errorf("accept on TCP port %d: %s: %w", l.port, err, net.ErrClosed)
+		}
+	}
+}
+
+func (l *tcpListener) Addr() net.Addr {
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(l.host.address, l.port))
+}
+
+func (l *tcpListener) Close() error {
+	l.endpoint.Close()
+	return nil
+}

@@ -1,0 +1,34 @@
+package tunnel
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+
+	"github.com/vishvananda/netlink"
+)
+
+// Configure gives the interface an address, brings it up, and routes the given networks through it.
+func (t *TUN) Configure(address netip.Addr, routes []netip.Prefix) error {
+	name, err := t.device.Name()
+	if err != nil {
+		return fmt.Errorf("get the TUN interface's name: %w", err)
+	}
+	link, err := netlink.LinkByName(name)
+	if err != nil {
+		return fmt.Errorf("find interface %q: %w", name, err)
+	}
+	if err := netlink.AddrReplace(link, &netlink.Addr{IPNet: netlink.NewIPNet(address.AsSlice())}); err != nil {
+		return fmt.Errorf("set address %s on %q: %w", address, name, err)
+	}
+	if err := netlink.LinkSetUp(link); err != nil {
+		return fmt.Errorf("bring up %q: %w", name, err)
+	}
+	for _, route := range routes {
+		network := &net.IPNet{IP: route.Masked().Addr().AsSlice(), Mask: net.CIDRMask(route.Bits(), route.Addr().BitLen())}
+		if err := netlink.RouteReplace(&netlink.Route{LinkIndex: link.Attrs().Index, Dst: network, Scope: netlink.SCOPE_LINK}); err != nil {
+			return fmt.Errorf("route %s through %q: %w", route, name, err)
+		}
+	}
+	return nil
+}
