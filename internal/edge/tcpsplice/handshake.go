@@ -90,10 +90,9 @@ func (c *Conn) finishSynchronizing(inbound *segment) {
 	c.setPhase(phaseOpen)
 	c.markPeerAlive()
 	c.receiver.setTimestamp(inbound.timestamp)
-	if !c.isRecovered {
-		return
+	if c.isRecovered || c.needsWindowUpdate() {
+		c.sendACK(sackList{})
 	}
-	c.sendACK(sackList{})
 	if c.receiver.committed == 0 || c.receiver.finOffset != noFIN {
 		// During its handshake a peer treats an ICMP error as fatal.
 		return
