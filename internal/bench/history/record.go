@@ -19,6 +19,7 @@
 //     its sending side. The payload answers with Content(row, Downlink) and closes.
 //   - datagram: the client sends one UDP packet of Content(row, Uplink).
 //
+// A paced sender writes at least every 50 ms.
 // Clients and payloads never time out and always read at once. The comment on
 // each Type says when a runner must record it, and with which fields.
 //

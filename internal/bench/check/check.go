@@ -1,0 +1,88 @@
+// Package check judges a benchmark history: it finds broken promises and
+// computes the figures of report.json, as docs/benchmark.md defines them.
+//
+// It is written from docs/guarantees.md and docs/custody.md, and imports none
+// of the code that it judges, so that one mistake cannot appear on both sides.
+// Events are claims to be compared with what clients, payloads and the radio
+// saw. The report depends only on the history, and costs O(n log n) in its
+// records. The functions share no state, and are safe for concurrent use.
+package check
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"passvpn/internal/bench/history"
+)
+
+// ReportFileName is the name of the report in a run's output directory.
+const ReportFileName = "report.json"
+
+// WriteReport checks the history in outputDirectory, and writes its report beside it.
+func WriteReport(outputDirectory string) (*Report, error) {
+	file, err := os.Open(filepath.Join(outputDirectory, history.FileName))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	report, err := BuildReport(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	encoded, err := json.MarshalIndent(report, "", "  ")
+	if err != nil {
+		return nil, fmt.Errorf("encode report: %w", err)
+	}
+	return report, os.WriteFile(filepath.Join(outputDirectory, ReportFileName), append(encoded, '\n'), 0o644)
+}
+
+// BuildReport checks the history in input. It returns an error only if the history cannot be read.
+func BuildReport(input io.Reader) (*Report, error) {
+	r, err := loadRun(input)
+	if err != nil {
+		return nil, err
+	}
+	r.checkValidity()
+	r.checkProblemRecords()
+	r.checkForwarding()
+	for _, row := range r.rows {
+		r.checkRow(row)
+	}
+	for _, craft := range r.spacecraft {
+		craft.buildBacklog()
+		r.checkQueueLimit(craft)
+		r.checkSYNOrder(craft)
+		for _, pass := range craft.passes.clip(interval{0, r.Duration}) {
+			r.checkUplinkPassUsed(craft, pass)
+			r.checkDownlinkPassUsed(craft, pass)
+		}
+	}
+
+	r.scorePasses()
+	r.measureCommands()
+	r.measureHandovers()
+	r.measureFailovers()
+	r.countBrokenConnections()
+	r.measureDatagrams()
+	r.countTotals()
+	r.measureGateways()
+	return r.report, nil
+}
+
+func (r *run) checkRow(row *row) {
+	if row.startedAt == never {
+		return
+	}
+	r.checkRefusals(row)
+	if row.isDatagram() {
+		r.checkDatagram(row)
+		return
+	}
+	r.checkStream(row)
+	r.checkReply(row)
+	r.checkOutcome(row)
+	r.checkDeadlines(row)
+}

@@ -1,0 +1,94 @@
+package check
+
+import (
+	"slices"
+	"strings"
+
+	"passvpn/internal/bench/history"
+)
+
+// recoverySeconds is how long after a fault is undone its effects are attributed to it.
+const recoverySeconds = 10.0
+
+// faultSchedule holds the faults of a run, and the time sets derived from them.
+type faultSchedule struct {
+	list []history.Fault
+	// active is the time in which any fault held.
+	active intervalSet
+	// failover is the time of gateway faults and their recovery; stable is its complement.
+	failover, stable intervalSet
+	// gatewayIsolated is the time in which a running gateway may have reached no majority.
+	gatewayIsolated intervalSet
+	// majorityLost is the time in which a shard may have had no majority at all.
+	majorityLost intervalSet
+}
+
+func isGateway(node string) bool { return strings.HasPrefix(node, "gateway-") }
+
+func isPartition(action string) bool {
+	return action == history.ActionPartition || action == history.ActionPartitionIn || action == history.ActionPartitionOut
+}
+
+// isOutage reports whether action stops a node or cuts it off.
+func isOutage(action string) bool { return isStop(action) || isPartition(action) }
+
+// isStop reports whether action keeps a node's process from running.
+func isStop(action string) bool { return action == history.ActionPause || isRestart(action) }
+
+func isRestart(action string) bool {
+	return action == history.ActionKill || action == history.ActionKillDuringRecovery || isDiskLoss(action)
+}
+
+func isDiskLoss(action string) bool {
+	return slices.Contains([]string{history.ActionWipe, history.ActionOldDisk, history.ActionTruncateDisk, history.ActionFlipBits}, action)
+}
+
+func (f *faultSchedule) buildIndexes() {
+	var active, failover, isolated, majorityLost []interval
+	var outages []history.Fault
+	for _, fault := range f.list {
+		active = append(active, interval{fault.Start, fault.End})
+		if !isGateway(fault.Target) {
+			continue
+		}
+		withRecovery := interval{fault.Start, fault.End + recoverySeconds}
+		failover = append(failover, withRecovery)
+		if isPartition(fault.Action) {
+			isolated = append(isolated, withRecovery)
+		}
+		if !isOutage(fault.Action) {
+			continue
+		}
+		// A restarted replica needs both of its peers, so two overlapping outages block a shard until both have ended.
+		for _, other := range outages {
+			start := max(fault.Start, other.Start)
+			if other.Target != fault.Target && start < min(fault.End, other.End)+restartSeconds {
+				majorityLost = append(majorityLost, interval{start, max(fault.End, other.End) + recoverySeconds})
+			}
+		}
+		outages = append(outages, fault)
+	}
+	f.active = newIntervalSet(active...)
+	f.failover = newIntervalSet(failover...)
+	f.stable = f.failover.complement()
+	f.gatewayIsolated = newIntervalSet(isolated...)
+	f.majorityLost = newIntervalSet(majorityLost...)
+}
+
+// restartSeconds is how long a gateway may take to rejoin its shards after a fault is undone.
+const restartSeconds = 5.0
+
+// selectIntervals returns the time in which target had a fault whose action matches.
+func (f *faultSchedule) selectIntervals(target string, matches func(action string) bool) intervalSet {
+	var intervals []interval
+	for _, fault := range f.list {
+		if fault.Target == target && matches(fault.Action) {
+			intervals = append(intervals, interval{fault.Start, fault.End})
+		}
+	}
+	return newIntervalSet(intervals...)
+}
+
+func (f *faultSchedule) isQuorumLost(time float64) bool {
+	return f.majorityLost.contains(time) || f.gatewayIsolated.contains(time)
+}

@@ -1,0 +1,115 @@
+package check
+
+import "passvpn/internal/bench/history"
+
+const (
+	// eventMergeSeconds is the time within which equal events are counted in one.
+	eventMergeSeconds = 10.0
+	// refusalWindowSeconds is the length from which a zero window is a refusal and not flow control.
+	refusalWindowSeconds = 10.0
+	// probeIntervalSeconds and maxProbeCount set how often the accounting is consulted during a zero window.
+	probeIntervalSeconds = 1.0
+	maxProbeCount        = 10_000
+)
+
+// checkRefusals checks P3 for row, and sets its isRightlyRefused.
+func (r *run) checkRefusals(row *row) {
+	switch {
+	case row.refusedAt != never:
+		r.checkRefusedRow(row)
+	case row.isDatagram():
+		if row.findEventTime(kindRefused) != never && r.faults.stable.contains(row.startedAt) {
+			r.report.addViolation(PromiseP3, "%v has a refused event, but its client got no ICMP error", row)
+		}
+	case row.connectedAt == never:
+		r.report.addViolation(PromiseP3, "%v was neither accepted nor refused", row)
+	default:
+		for _, window := range row.listZeroWindows().clip(interval{0, r.Duration}).intersect(r.faults.stable) {
+			if window.length() >= refusalWindowSeconds {
+				r.checkZeroWindow(row, window)
+			}
+		}
+		r.checkSilentStalls(row)
+	}
+}
+
+func (r *run) checkRefusedRow(row *row) {
+	isQuorumLost := r.faults.isQuorumLost(row.refusedAt)
+	row.isRightlyRefused = isQuorumLost || r.isLimitReached(row, row.refusedAt) || r.isLimitReached(row, row.startedAt)
+	if !row.isRightlyRefused {
+		r.report.addViolation(PromiseRefusal, "%v was refused at %.3f s with quorum, queue space and contact volume; its customer held at most %d bytes",
+			row, row.refusedAt, r.getUsedBytes(row, row.refusedAt))
+	}
+	if !r.hasEventSince(row, kindRefused, row.startedAt) {
+		r.report.addViolation(PromiseP3, "%v was refused at %.3f s without a refused event", row, row.refusedAt)
+	}
+	if len(row.delivered) > 0 && !isQuorumLost {
+		r.report.addViolation(PromiseOutcome, "%v was refused at %.3f s, but reached the payload", row, row.refusedAt)
+	}
+}
+
+func (r *run) checkZeroWindow(row *row, window interval) {
+	if !r.hasEventSince(row, kindRefused, row.startedAt) {
+		r.report.addViolation(PromiseP3, "%v had a zero window from %.3f s to %.3f s without a refused event", row, window.start, window.end)
+	}
+	probeCount := int(min(maxProbeCount, window.length()/probeIntervalSeconds))
+	justifiedAt := window.start
+	for probe := 1; probe <= probeCount; probe++ {
+		time := window.start + window.length()*float64(probe)/float64(probeCount)
+		if r.isLimitReached(row, time) {
+			justifiedAt = time
+		} else if time-justifiedAt >= refusalWindowSeconds {
+			r.report.addViolation(PromiseRefusal, "%v had a zero window from %.3f s to %.3f s with quorum, queue space and contact volume; its customer held at most %d bytes",
+				row, justifiedAt, time, r.getUsedBytes(row, time))
+			return
+		}
+	}
+}
+
+// checkSilentStalls finds bytes that were neither acknowledged nor refused by a zero window.
+func (r *run) checkSilentStalls(row *row) {
+	sending := newIntervalSet(row.findSendingInterval()).clip(interval{row.firstByteAt, r.Duration})
+	for gap := range row.acknowledged.gapsIn(sending.intersect(r.faults.stable).subtract(row.listZeroWindows())) {
+		if gap.length() >= refusalWindowSeconds {
+			r.report.addViolation(PromiseP3, "%v got neither an ACK nor a zero window from %.3f s to %.3f s", row, gap.start, gap.end)
+			return
+		}
+	}
+}
+
+func (r *run) getUsedBytes(row *row, time float64) int64 {
+	return r.getSpacecraft(row.Spacecraft).getAccounting().customers[row.Customer].sumBytesAbove(rankCount, time)
+}
+
+// hasEventSince reports whether the row's sender read an event of kind that can stand for an occurrence at time.
+func (r *run) hasEventSince(row *row, kind string, time float64) bool {
+	readAt, isFound := r.lastEventAt[eventKey{kind, row.Engineer, row.Spacecraft}]
+	return isFound && readAt >= time-eventMergeSeconds-clockToleranceSeconds
+}
+
+// checkQueueLimit checks that a full queue did refuse: a lower bound on its bytes must stay within the limit.
+func (r *run) checkQueueLimit(craft *spacecraft) {
+	var held series
+	for _, row := range craft.rows {
+		if row.isDatagram() || row.findCutTime() != never {
+			continue
+		}
+		for next, growth := range row.acknowledged.changes() {
+			held = append(held, sample{next.time, growth})
+		}
+		for next, growth := range row.delivered.changes() {
+			// The payload's TCP acknowledges a byte before its program reads it.
+			held = append(held, sample{next.time - history.SampleInterval - saveLeadSeconds, -growth})
+		}
+	}
+	held.accumulate()
+	peak := held.findPeak()
+	excessBytes := peak.value - r.QueueLimitBytes
+	if excessBytes > 0 && r.faults.failover.overlaps(interval{0, peak.time}) {
+		// Credit that was outstanding at a change of leader may exceed the limit.
+		excessBytes -= craft.getAccounting().credit.findPeak().value
+	}
+	if excessBytes > 0 {
+		r.report.addViolation(PromiseP3, "%s held %d undelivered bytes at %.3f s, over its limit of %d", craft.name, peak.value, peak.time, r.QueueLimitBytes)
+	}
+}

@@ -1,0 +1,176 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+
+	"passvpn/internal/bench/history"
+)
+
+// checkStream checks P1 for the uplink direction of a stream row.
+func (r *run) checkStream(row *row) {
+	savedBytes, deliveredBytes := row.acknowledged.lastValue(), row.delivered.lastValue()
+	isCut := row.findCutTime() != never
+	if len(row.acceptTimes) > 1 && !r.isRollbackRepeat(row) {
+		r.report.addViolation(PromiseP1, "%v reached the payload on %d connections, at %.3f s", row, len(row.acceptTimes), row.acceptTimes)
+	}
+	if max(savedBytes, deliveredBytes) > row.UplinkBytes() {
+		r.report.addViolation(PromiseP1, "%v has more bytes than were sent: %d acknowledged, %d delivered", row, savedBytes, deliveredBytes)
+	}
+	if deliveredBytes < savedBytes && !isCut {
+		r.report.addViolation(PromiseP1, "%v lost bytes: %d acknowledged, %d delivered after the drain, and no expiry or failure reported", row, savedBytes, deliveredBytes)
+	}
+	if row.payloadFINAt != never && deliveredBytes < row.UplinkBytes() {
+		r.report.addViolation(PromiseOutcome, "%v was cut at offset %d, but ended with a FIN at the payload", row, deliveredBytes)
+	}
+	if row.findArrivalTime() != never && row.payloadFINAt == never && !isCut && row.clientResetAt == never {
+		r.report.addViolation(PromiseP1, "%v arrived whole, but its FIN did not", row)
+	}
+	if row.clientResetAt != never && !isCut && row.findEventTime(kindReplyExpired) == never &&
+		!r.faults.active.overlaps(interval{row.startedAt - recoverySeconds, row.clientResetAt}) {
+		r.report.addViolation(PromiseOutcome, "%v was reset at %.3f s without a fault, an expiry or a failure", row, row.clientResetAt)
+	}
+}
+
+// isRollbackRepeat reports whether a second delivery falls under the documented limit of P1: the
+// spacecraft's disk was rolled back before a report of the first delivery could reach the ground.
+func (r *run) isRollbackRepeat(row *row) bool {
+	rollbacks := r.faults.selectIntervals(row.Spacecraft, func(action string) bool { return action == history.ActionOldDisk })
+	reportedAt := r.getSpacecraft(row.Spacecraft).twoWay.advance(row.acceptTimes[0], releaseLagSeconds)
+	return len(row.acceptTimes) == 2 && rollbacks.overlaps(interval{row.acceptTimes[0], min(reportedAt, row.acceptTimes[1])})
+}
+
+// checkReply checks P1 for the downlink direction of a stream row.
+func (r *run) checkReply(row *row) {
+	var expectedBytes int64
+	if row.isPull() {
+		expectedBytes = row.Bytes
+	}
+	switch receivedBytes := row.received.lastValue(); {
+	case receivedBytes == expectedBytes:
+	case receivedBytes > expectedBytes:
+		r.report.addViolation(PromiseP1, "%v has more bytes than were sent: a reply of %d, expected %d", row, receivedBytes, expectedBytes)
+	case row.clientFINAt != never:
+		r.report.addViolation(PromiseOutcome, "the reply of %v was cut at offset %d, but ended with a FIN at the client", row, receivedBytes)
+	case row.findArrivalTime() != never && min(row.clientResetAt, row.findCutTime(), row.findEventTime(kindReplyExpired)) == never:
+		r.report.addViolation(PromiseP1, "the reply of %v stopped at offset %d without a RST or an event", row, receivedBytes)
+	}
+}
+
+// checkOutcome checks that a stream row has exactly one outcome, and that it is true.
+func (r *run) checkOutcome(row *row) {
+	outcomes := row.listOutcomes()
+	if len(outcomes) == 0 {
+		if row.acknowledged.lastValue() > 0 || len(row.acceptTimes) > 0 {
+			r.report.addViolation(PromiseOutcome, "%v has no outcome event after the drain", row)
+		}
+		return
+	}
+	outcome := outcomes[0]
+	if len(outcomes) > 1 {
+		r.report.addViolation(PromiseOutcome, "%v has %d outcome events: %s of stream %s, then %s of stream %s",
+			row, len(outcomes), outcome.Kind, outcome.StreamID, outcomes[1].Kind, outcomes[1].StreamID)
+	}
+	for _, state := range row.finalStates {
+		if state.StreamID == outcome.StreamID && (state.Kind != outcome.Kind || state.DeliveredBytes != outcome.DeliveredBytes) {
+			r.report.addViolation(PromiseOutcome, "%v was reported %s at offset %d, but its final state is %s at offset %d",
+				row, outcome.Kind, outcome.DeliveredBytes, state.Kind, state.DeliveredBytes)
+		}
+	}
+	r.checkOutcomeOffsets(row, outcome)
+	r.checkOutcomeCause(row, outcome)
+}
+
+func (r *run) checkOutcomeOffsets(row *row, outcome notice) {
+	if savedBytes := row.acknowledged.lastValue(); outcome.SavedBytes < savedBytes {
+		r.report.addViolation(PromiseP1, "%v had %d bytes acknowledged, but its %s event counts %d saved", row, savedBytes, outcome.Kind, outcome.SavedBytes)
+	}
+	readBytes := row.delivered.lastValue()
+	// A RST discards bytes that the payload's TCP had acknowledged and its program had not read.
+	isOverstated := readBytes < outcome.DeliveredBytes && row.payloadResetAt == never
+	if isOverstated || readBytes > outcome.DeliveredBytes+outcome.InDoubtBytes {
+		r.report.addViolation(PromiseOutcome, "%v was reported %s with %d bytes delivered and %d in doubt, but the payload read %d",
+			row, outcome.Kind, outcome.DeliveredBytes, outcome.InDoubtBytes, readBytes)
+	}
+}
+
+// checkOutcomeCause relies on the runner: its senders never cancel, and its payloads never refuse or reset.
+func (r *run) checkOutcomeCause(row *row, outcome notice) {
+	switch outcome.Kind {
+	case kindExpired:
+		if reportedAt := row.findCutTime(); reportedAt < row.startedAt+row.Lifetime-clockToleranceSeconds {
+			r.report.addViolation(PromiseP5, "%v expired at %.3f s, before the end of its lifetime of %g s", row, reportedAt, row.Lifetime)
+		}
+		if len(row.acceptTimes) > 0 && min(row.payloadResetAt, row.payloadFINAt) == never && !r.hasSpacecraftFault(row, isDiskLoss, never) {
+			r.report.addViolation(PromiseOutcome, "%v expired, but the payload's connection got no RST", row)
+		}
+	case kindCancelled:
+		if outcome.SavedBytes > 0 || min(row.clientResetAt, row.refusedAt) == never {
+			r.report.addViolation(PromiseOutcome, "%v was reported cancelled, but its sender did not cancel it", row)
+		}
+	case kindFailed:
+		if !r.hasSpacecraftFault(row, isRestart, outcome.time) {
+			r.report.addViolation(PromiseOutcome, "%v was reported failed (%s) at %.3f s without a restart of its spacecraft", row, outcome.Reason, outcome.time)
+		}
+	}
+}
+
+// hasSpacecraftFault reports whether a matching fault before time can have affected row. The
+// ground learns of a new boot only over the link, so the fault may be older than the row.
+func (r *run) hasSpacecraftFault(row *row, matches func(action string) bool, time float64) bool {
+	twoWay := r.getSpacecraft(row.Spacecraft).twoWay
+	return slices.ContainsFunc(r.faults.selectIntervals(row.Spacecraft, matches), func(fault interval) bool {
+		return fault.start < time && row.startedAt < twoWay.advance(fault.end, recoverySeconds)
+	})
+}
+
+// checkSYNOrder checks that no stream's first SYN overtakes that of a stream of the same engineer,
+// payload and priority whose first byte was acknowledged before it started.
+func (r *run) checkSYNOrder(craft *spacecraft) {
+	type orderKey struct{ engineer, priority string }
+	byStart := slices.DeleteFunc(slices.Clone(craft.rows), func(row *row) bool { return row.synAt == never })
+	bySave := slices.Clone(byStart)
+	slices.SortStableFunc(byStart, func(a, b *row) int { return cmp.Compare(a.startedAt, b.startedAt) })
+	slices.SortStableFunc(bySave, func(a, b *row) int { return cmp.Compare(a.acknowledged.findTime(1), b.acknowledged.findTime(1)) })
+
+	latestSYN := map[orderKey]*row{}
+	for _, later := range byStart {
+		for ; len(bySave) > 0 && bySave[0].acknowledged.findTime(1) < later.startedAt; bySave = bySave[1:] {
+			saved := bySave[0]
+			key := orderKey{saved.Engineer, saved.Priority}
+			if latestSYN[key] == nil || saved.synAt > latestSYN[key].synAt {
+				latestSYN[key] = saved
+			}
+		}
+		if earlier := latestSYN[orderKey{later.Engineer, later.Priority}]; earlier != nil && later.synAt < earlier.synAt {
+			r.report.addViolation(PromiseSYNOrder, "the SYN of %v arrived at %.6f s, before that of %v at %.6f s", later, later.synAt, earlier, earlier.synAt)
+		}
+	}
+}
+
+// checkDatagram checks P4, and P5 for a datagram that cannot have been transmitted.
+func (r *run) checkDatagram(row *row) {
+	if row.arrivalCount > 1 {
+		r.report.addViolation(PromiseP4, "%v arrived %d times, first at %.3f s and %.3f s", row, row.arrivalCount, row.delivered[0].time, row.delivered[1].time)
+	}
+	if row.arrivalCount > 0 && row.delivered.lastValue() != row.Bytes {
+		r.report.addViolation(PromiseP4, "%v arrived with %d bytes", row, row.delivered.lastValue())
+	}
+	deadline := row.startedAt + row.Lifetime
+	expiredAt := min(row.timeExceededAt, row.findEventTime(kindDatagramExpired))
+	if expiredAt != never && row.arrivalCount > 0 {
+		r.report.addViolation(PromiseOutcome, "%v was reported expired at %.3f s, but arrived at %.3f s", row, expiredAt, row.delivered[0].time)
+	}
+	if expiredAt < deadline-clockToleranceSeconds {
+		r.report.addViolation(PromiseP5, "%v expired at %.3f s, before the end of its lifetime of %g s", row, expiredAt, row.Lifetime)
+	}
+	if row.arrivalCount > 0 || row.refusedAt != never || r.faults.stable.advance(deadline, reportDelaySeconds) >= r.endAt {
+		return
+	}
+	// A datagram may be lost on the radio, or by a gateway that fails before it commits.
+	mayBeLost := r.getSpacecraft(row.Spacecraft).usable[uplink].overlaps(interval{row.startedAt - maxLateSeconds, deadline + clockToleranceSeconds}) ||
+		r.faults.failover.overlaps(interval{row.startedAt, row.startedAt + saveLeadSeconds})
+	if (expiredAt != never || !mayBeLost) && !r.hasEventSince(row, kindDatagramExpired, deadline) {
+		r.report.addViolation(PromiseP5, "%v reached its deadline at %.3f s without a datagram_expired event", row, deadline)
+	}
+}

@@ -1,0 +1,175 @@
+package check
+
+import (
+	"slices"
+	"sort"
+
+	"passvpn/internal/bench/history"
+)
+
+const (
+	uplink   = history.Uplink
+	downlink = history.Downlink
+)
+
+var directions = [...]history.Direction{uplink, downlink}
+
+// link is one (station, spacecraft) pair.
+type link struct {
+	station    string
+	contacts   []history.Contact
+	conditions []history.Radio
+	// lockChanges has the value 1 while the radio reported lock.
+	lockChanges series
+
+	planned intervalSet
+	// carrier is the planned time without loss of carrier.
+	carrier intervalSet
+	// available is the time with carrier in which both nodes were up and reachable.
+	available intervalSet
+}
+
+// segment is an interval in which a spacecraft's rates are constant. Rates are in bytes a second.
+type segment struct {
+	interval
+	// bestRate is, for each direction, the largest rate x (1 - loss) of any available link.
+	bestRate [2]float64
+	// plannedUplinkRate is the largest uplink rate in the plan.
+	plannedUplinkRate float64
+}
+
+// spacecraft holds the rows and links of one spacecraft. Arrays are indexed by direction.
+type spacecraft struct {
+	name       string
+	rows       []*row
+	links      []*link
+	uplinkIdle []interval
+
+	// passes is the union of the planned contacts.
+	passes   intervalSet
+	segments []segment
+	// usable is the time with a positive best rate; twoWay is the time in which both directions have one.
+	usable [2]intervalSet
+	twoWay intervalSet
+
+	// backlog is the time with offered bytes that are not delivered, expired or rightly refused.
+	backlog [2]intervalSet
+	// delivered counts the scored bytes; progress has a sample for each delivery that is not a keep-alive.
+	delivered, progress [2]series
+
+	accounting *queueAccounting
+}
+
+func (s *spacecraft) getLink(station string) *link {
+	for _, existing := range s.links {
+		if existing.station == station {
+			return existing
+		}
+	}
+	s.links = append(s.links, &link{station: station})
+	return s.links[len(s.links)-1]
+}
+
+// buildTimeline derives what the links could carry from the workload and the applied faults.
+func (s *spacecraft) buildTimeline(faults *faultSchedule) {
+	// A partition does not cut a spacecraft off from its radio.
+	stopped := faults.selectIntervals(s.name, isStop)
+	var planned []interval
+	var boundaries []float64
+	for _, link := range s.links {
+		boundaries = append(boundaries, link.buildTimeline(stopped, faults.selectIntervals(link.station, isOutage))...)
+		planned = append(planned, link.planned...)
+	}
+	s.passes = newIntervalSet(planned...)
+
+	slices.Sort(boundaries)
+	boundaries = slices.Compact(boundaries)
+	for i := 1; i < len(boundaries); i++ {
+		s.segments = append(s.segments, segment{interval: interval{boundaries[i-1], boundaries[i]}})
+	}
+	for _, link := range s.links {
+		s.addRates(link)
+	}
+	for _, direction := range directions {
+		var usable []interval
+		for _, segment := range s.segments {
+			if segment.bestRate[direction] > 0 {
+				usable = append(usable, segment.interval)
+			}
+		}
+		s.usable[direction] = newIntervalSet(usable...)
+	}
+	s.twoWay = s.usable[uplink].intersect(s.usable[downlink])
+}
+
+// buildTimeline fills the link's time sets, and returns the times at which its rates may change.
+func (l *link) buildTimeline(spacecraftOutages, stationOutages intervalSet) (boundaries []float64) {
+	var planned, withoutCarrier []interval
+	for _, contact := range l.contacts {
+		planned = append(planned, interval{contact.Start, contact.End})
+		boundaries = append(boundaries, contact.Start, contact.End)
+	}
+	for _, condition := range l.conditions {
+		boundaries = append(boundaries, condition.Start, condition.End)
+		if condition.Loss >= 1 {
+			withoutCarrier = append(withoutCarrier, interval{condition.Start, condition.End})
+		}
+	}
+	l.lockChanges.sortByTime()
+	l.planned = newIntervalSet(planned...)
+	l.carrier = l.planned.subtract(newIntervalSet(withoutCarrier...))
+	l.available = l.carrier.subtract(spacecraftOutages).subtract(stationOutages)
+	for _, part := range l.available {
+		boundaries = append(boundaries, part.start, part.end)
+	}
+	return boundaries
+}
+
+func (s *spacecraft) addRates(link *link) {
+	lossByStart := map[float64]float64{}
+	for _, condition := range link.conditions {
+		for _, segment := range s.findSegments(interval{condition.Start, condition.End}) {
+			lossByStart[segment.start] = max(lossByStart[segment.start], condition.Loss)
+		}
+	}
+	for _, contact := range link.contacts {
+		rates := [2]float64{uplink: float64(contact.UplinkBPS) / 8, downlink: float64(contact.DownlinkBPS) / 8}
+		segments := s.findSegments(interval{contact.Start, contact.End})
+		for i := range segments {
+			segment := &segments[i]
+			segment.plannedUplinkRate = max(segment.plannedUplinkRate, rates[uplink])
+			if !link.available.contains(segment.start) {
+				continue
+			}
+			for direction, rate := range rates {
+				segment.bestRate[direction] = max(segment.bestRate[direction], rate*(1-lossByStart[segment.start]))
+			}
+		}
+	}
+}
+
+// findSegments returns the subslice of segments that overlap window.
+func (s *spacecraft) findSegments(window interval) []segment {
+	rest := s.segments[sort.Search(len(s.segments), func(i int) bool { return s.segments[i].end > window.start }):]
+	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].start >= window.end })]
+}
+
+func (s *spacecraft) integrateRate(windows intervalSet, getRate func(segment) float64) float64 {
+	total := 0.0
+	for _, window := range windows {
+		for _, segment := range s.findSegments(window) {
+			total += getRate(segment) * (min(segment.end, window.end) - max(segment.start, window.start))
+		}
+	}
+	return total
+}
+
+// computeCapacity returns the bytes that the best link could carry in direction during windows.
+func (s *spacecraft) computeCapacity(direction history.Direction, windows intervalSet) float64 {
+	return s.integrateRate(windows, func(part segment) float64 { return part.bestRate[direction] })
+}
+
+// computePlannedVolume returns the uplink bytes that the plan offers during window.
+func (s *spacecraft) computePlannedVolume(window interval) float64 {
+	return s.integrateRate(newIntervalSet(window), func(part segment) float64 { return part.plannedUplinkRate })
+}

@@ -1,0 +1,62 @@
+package check
+
+import (
+	"slices"
+
+	"passvpn/internal/bench/history"
+)
+
+// maxHarnessLagSeconds is how late the runner may start a row, and the radio acquire lock.
+const maxHarnessLagSeconds = 1.0
+
+// checkValidity checks that the runner and the radio did what the workload says.
+func (r *run) checkValidity() {
+	if r.drainAt == never {
+		r.report.addInvalidReason("the history has no drain record")
+	}
+	if r.endAt == never {
+		r.report.addInvalidReason("the history has no end record")
+	}
+	for _, row := range r.rows {
+		if row.startedAt == never {
+			r.report.addInvalidReason("%v was never started", row)
+		} else if lag := row.startedAt - row.Start; lag > maxHarnessLagSeconds {
+			r.report.addInvalidReason("%v started %.3f s late", row, lag)
+		}
+	}
+	for _, craft := range r.spacecraft {
+		for _, link := range craft.links {
+			// A restarted node may take a while to reach its modem, so any lock in the interval suffices.
+			for _, part := range link.available.clip(interval{0, r.Duration}) {
+				if part.length() > restartSeconds && !link.hasLockIn(interval{part.start + maxHarnessLagSeconds, part.end}) {
+					r.report.addInvalidReason("the radio reported no lock between %s and %s from %.3f s to %.3f s", link.station, craft.name, part.start, part.end)
+				}
+			}
+		}
+	}
+}
+
+func (l *link) hasLockIn(window interval) bool {
+	changes := l.lockChanges[max(0, l.lockChanges.countUntil(window.start)-1):l.lockChanges.countUntil(window.end)]
+	return slices.ContainsFunc(changes, func(change sample) bool { return change.value == 1 })
+}
+
+// checkProblemRecords reports what the runner itself found wrong.
+func (r *run) checkProblemRecords() {
+	for _, record := range r.problemRecords {
+		switch record.Type {
+		case history.TypeSaturation:
+			if record.Time < r.drainAt {
+				r.report.addInvalidReason("saturation at %.3f s: %s", record.Time, record.Detail)
+			}
+		case history.TypeMismatch:
+			r.report.addViolation(PromiseP1, "row %d has wrong content at offset %d, at %.3f s: %s", record.Row, record.Bytes, record.Time, record.Detail)
+		case history.TypeAccepted:
+			r.report.addViolation(PromiseP1, "a payload accepted a connection that no client opened, at %.3f s: %s", record.Time, record.Detail)
+		case history.TypeDatagram:
+			r.report.addViolation(PromiseP4, "a payload received a datagram that no client sent, at %.3f s: %s", record.Time, record.Detail)
+		default:
+			r.report.addInvalidReason("at %.3f s, row %d: %s", record.Time, record.Row, record.Detail)
+		}
+	}
+}

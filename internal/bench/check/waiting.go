@@ -1,0 +1,102 @@
+package check
+
+import (
+	"maps"
+	"slices"
+)
+
+const (
+	// reportDelaySeconds is how long after a deadline, outside gateway faults, its event must have been read.
+	reportDelaySeconds = 10.0
+	// minUsableSeconds is the link time from which a pass counts as usable for a waiting byte.
+	minUsableSeconds = 5.0
+	// minUsedShare is the share of a pass below which traffic ahead does not explain why a byte waited.
+	// It is far below the yield target, because P5 is about skipped passes and not about speed.
+	minUsedShare = 0.25
+)
+
+// checkDeadlines checks that each saved byte was delivered or reported by its deadline (P5).
+func (r *run) checkDeadlines(row *row) {
+	reportedAt := min(row.findCutTime(), r.endAt)
+	for _, saved := range row.acknowledged {
+		deadline := saved.time + row.Lifetime
+		dueAt := r.faults.stable.advance(deadline, reportDelaySeconds)
+		if dueAt >= reportedAt {
+			return
+		}
+		if row.delivered.valueAt(dueAt) < saved.value {
+			r.report.addViolation(PromiseP5, "%v passed its deadline at %.3f s, and was neither delivered nor reported by %.3f s", row, deadline, dueAt)
+			return
+		}
+	}
+}
+
+// checkUplinkPassUsed checks that bytes which waited through pass had traffic ahead of them (P5).
+// It examines the oldest such byte of each customer, for bulk and for higher priorities.
+func (r *run) checkUplinkPassUsed(craft *spacecraft, pass interval) {
+	type waiter struct {
+		row     *row
+		savedAt float64
+	}
+	oldest := [2]map[string]waiter{{}, {}}
+	for _, row := range craft.rows {
+		savedAt := row.acknowledged.findTime(row.delivered.valueAt(pass.end+maxLateSeconds) + 1)
+		if savedAt >= pass.end || min(savedAt+row.Lifetime, row.findCutTime()-reportDelaySeconds) < pass.end {
+			continue
+		}
+		group := oldest[row.priorityRank()/rankBulk]
+		if other, isFound := group[row.Customer]; !isFound || savedAt < other.savedAt {
+			group[row.Customer] = waiter{row, savedAt}
+		}
+	}
+	for _, group := range oldest {
+		for _, customer := range slices.Sorted(maps.Keys(group)) {
+			r.checkWait(craft, group[customer].row, interval{max(pass.start, group[customer].savedAt), pass.end})
+		}
+	}
+}
+
+func (r *run) checkWait(craft *spacecraft, waiting *row, wait interval) {
+	usable := craft.twoWay.clip(wait).intersect(r.faults.stable)
+	capacity := craft.computeCapacity(uplink, usable)
+	if usable.length() < minUsableSeconds || capacity < smallStreamBytes {
+		return
+	}
+	deliveredBytes := craft.delivered[uplink].growthIn(interval{wait.start, wait.end + maxLateSeconds})
+	if float64(deliveredBytes) < minUsedShare*capacity {
+		r.report.addViolation(PromiseP5, "%v waited from %.3f s to %.3f s in a usable pass that delivered %d of %.0f possible bytes",
+			waiting, wait.start, wait.end, deliveredBytes, capacity)
+		return
+	}
+	if waiting.priorityRank() == rankBulk {
+		return
+	}
+	var bulkBytes int64
+	for _, row := range craft.rows {
+		if row.Customer == waiting.Customer && row.priorityRank() == rankBulk {
+			bulkBytes += row.delivered.growthIn(interval{wait.start + maxLateSeconds, wait.end})
+		}
+	}
+	if float64(bulkBytes) > minUsedShare*craft.computeCapacity(uplink, intervalSet{wait}) {
+		r.report.addViolation(PromiseP5, "%v waited from %.3f s to %.3f s behind %d bulk bytes of its own customer", waiting, wait.start, wait.end, bulkBytes)
+	}
+}
+
+// checkDownlinkPassUsed checks that a pass through which a reply waited delivered some reply bytes (P5).
+func (r *run) checkDownlinkPassUsed(craft *spacecraft, pass interval) {
+	var oldest *row
+	requestedAt := pass.end
+	for _, row := range craft.rows {
+		if row.isPull() && row.findArrivalTime() < requestedAt &&
+			min(row.received.findTime(row.Bytes), row.clientResetAt, row.findCutTime(), row.findEventTime(kindReplyExpired)) > pass.end {
+			oldest, requestedAt = row, row.findArrivalTime()
+		}
+	}
+	wait := interval{max(pass.start, requestedAt), pass.end}
+	if craft.twoWay.clip(wait).intersect(r.faults.stable).length() < minUsableSeconds {
+		return
+	}
+	if !slices.ContainsFunc(craft.rows, func(row *row) bool { return row.received.growthIn(wait) > 0 }) {
+		r.report.addViolation(PromiseP5, "the reply of %v waited from %.3f s to %.3f s in a usable pass that delivered nothing", oldest, wait.start, wait.end)
+	}
+}

@@ -1,0 +1,132 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"passvpn/internal/bench/history"
+)
+
+const (
+	// minBacklogSeconds is the backlog time below which a pass is not scored.
+	minBacklogSeconds = 10.0
+	// keepAliveBytes is the largest delivery that does not end a stall: a spacecraft
+	// hands a paused stream's payload a few bytes at a time to prevent its timeout.
+	keepAliveBytes = 16
+	// minStallSeconds and stallCountPerPass select the stalls that a pass's detail lists.
+	minStallSeconds   = 0.1
+	stallCountPerPass = 5
+)
+
+// buildBacklog fills backlog, delivered and progress. It needs each row's isRightlyRefused.
+func (s *spacecraft) buildBacklog() {
+	var backlog [2][]interval
+	for _, row := range s.rows {
+		backlog[uplink] = append(backlog[uplink], findUplinkBacklog(row))
+		s.addDeliveries(uplink, row.delivered, row.UplinkBytes())
+		if row.isPull() && row.RateBPS == 0 {
+			backlog[downlink] = append(backlog[downlink], s.findDownlinkBacklog(row))
+			s.addDeliveries(downlink, row.received, row.Bytes)
+		}
+	}
+	for _, direction := range directions {
+		s.backlog[direction] = newIntervalSet(backlog[direction]...)
+		s.delivered[direction].accumulate()
+		s.progress[direction].sortByTime()
+	}
+}
+
+func (s *spacecraft) addDeliveries(direction history.Direction, counter series, totalBytes int64) {
+	for next, growth := range counter.changes() {
+		s.delivered[direction] = append(s.delivered[direction], sample{next.time, growth})
+		if growth > keepAliveBytes || next.value == totalBytes {
+			s.progress[direction] = append(s.progress[direction], next)
+		}
+	}
+}
+
+func findUplinkBacklog(row *row) interval {
+	end := row.findArrivalTime()
+	switch {
+	case row.isRightlyRefused:
+		end = min(end, row.refusedAt)
+	case row.refusedAt != never:
+		end = min(end, row.startedAt+row.Lifetime)
+	case row.isDatagram() && end == never:
+		// Nothing shows when a lost datagram was transmitted.
+		return interval{}
+	case row.findCutTime() != never:
+		deadline := row.acknowledged.findTime(row.delivered.lastValue()+1) + row.Lifetime
+		end = min(end, deadline, row.findCutTime())
+	}
+	return interval{row.startedAt, end}
+}
+
+// findDownlinkBacklog starts a pull's backlog when its request first had an uplink, so that a delayed request lowers the yield.
+func (s *spacecraft) findDownlinkBacklog(row *row) interval {
+	end := min(row.received.findTime(row.Bytes), row.findCutTime(), row.findEventTime(kindReplyExpired))
+	if row.findArrivalTime() == never {
+		end = min(end, findUplinkBacklog(row).end)
+	}
+	return interval{s.usable[uplink].findNext(row.startedAt), end}
+}
+
+// scorePasses computes each pass's detail, and the yield figures.
+func (r *run) scorePasses() {
+	var yields [2][]Measurement
+	for _, craft := range r.spacecraft {
+		for _, pass := range craft.passes.clip(interval{0, r.Duration}) {
+			detail := Pass{Spacecraft: craft.name, Start: pass.start, End: pass.end}
+			for _, link := range craft.links {
+				if link.planned.overlaps(pass) {
+					detail.Stations = append(detail.Stations, link.station)
+				}
+			}
+			slices.Sort(detail.Stations)
+			// Bytes that crossed the link in this pass may reach the application after LOS.
+			deliveryWindow := interval{pass.start, min(craft.passes.findNext(pass.end), r.Duration)}
+			for direction, target := range []*PassDirection{uplink: &detail.Uplink, downlink: &detail.Downlink} {
+				*target = craft.scorePass(directions[direction], pass, deliveryWindow)
+				if target.Yield != nil {
+					subject := fmt.Sprintf("%s through %v", craft.name, detail.Stations)
+					yields[direction] = append(yields[direction], Measurement{Value: *target.Yield, Time: pass.start, Subject: subject})
+				}
+			}
+			r.report.Passes = append(r.report.Passes, detail)
+		}
+	}
+	r.report.UplinkYield = r.summarizeYields("uplink_yield", yields[uplink])
+	r.report.DownlinkYield = r.summarizeYields("downlink_yield", yields[downlink])
+}
+
+func (s *spacecraft) scorePass(direction history.Direction, pass, deliveryWindow interval) PassDirection {
+	scored := s.backlog[direction].clip(pass).intersect(s.usable[direction])
+	result := PassDirection{
+		BacklogSeconds: scored.length(),
+		CapacityBytes:  s.computeCapacity(direction, scored),
+		DeliveredBytes: s.delivered[direction].growthIn(deliveryWindow),
+	}
+	if result.BacklogSeconds >= minBacklogSeconds {
+		result.Yield = new(float64(result.DeliveredBytes) / result.CapacityBytes)
+	}
+	for gap := range s.progress[direction].gapsIn(scored) {
+		if gap.length() >= minStallSeconds {
+			result.LongestStalls = append(result.LongestStalls, measureInterval(gap, ""))
+		}
+	}
+	result.LongestStalls = selectLargest(result.LongestStalls, stallCountPerPass)
+	return result
+}
+
+func (r *run) summarizeYields(figure string, yields []Measurement) Yield {
+	if len(yields) == 0 {
+		return Yield{}
+	}
+	sortMeasurements(yields)
+	r.report.Worst[figure] = yields[:min(len(yields), worstCount)]
+	total := 0.0
+	for _, yield := range yields {
+		total += yield.Value
+	}
+	return Yield{Mean: new(total / float64(len(yields))), Worst: findPercentile(yields, 1), PassCount: len(yields)}
+}
