@@ -1,0 +1,81 @@
+package edge
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/shard"
+)
+
+const (
+	// One byte of holdBackBytes each defaultTrickleInterval lasts for 170 minutes.
+	holdBackBytes          = 512
+	defaultTrickleInterval = 20 * time.Second
+	// requestHeaderBytes at the start of a stream are never held back, because
+	// servers limit the total time for a request's headers.
+	requestHeaderBytes = custody.OpeningBytes - holdBackBytes
+
+	// Once all connections together have read readAheadBudgetBytes that their
+	// peers have no window for, each keeps only minReadAheadBytes of a read.
+	readAheadBudgetBytes = 32 << 20
+	minReadAheadBytes    = 32 << 10
+)
+
+var errCustodyRead = errors.New("cannot read from custody")
+
+// deliverBytes writes the far side's bytes to the peer, and its FIN unless the stream is cut.
+func (s *stream) deliverBytes(ctx context.Context) error {
+	offset, lastWrite := s.startOffset, time.Now()
+	trickleInterval := s.peer.edge.policy.trickleInterval
+	for ctx.Err() == nil {
+		status, changed := s.attachment.GetStatus()
+		limit := status.Readable
+		var trickleDue <-chan time.Time
+		if trickleInterval != 0 && status.HasMore && offset < limit && limit > requestHeaderBytes {
+			limit = max(limit-holdBackBytes, requestHeaderBytes)
+			if delay := trickleInterval - time.Since(lastWrite); delay > 0 {
+				trickleDue = time.After(delay)
+			} else {
+				limit = max(limit, offset+1)
+			}
+		}
+		switch {
+		case status.IsReadCut:
+			return shard.ErrCut
+		case offset < limit:
+			count, err := s.copyRange(ctx, offset, limit)
+			if err != nil {
+				return err
+			}
+			offset, lastWrite = offset+uint64(count), time.Now()
+		case offset == status.Readable && status.ReadEnd == custody.EndFIN && !status.IsWriteCut:
+			return s.conn.CloseWrite(ctx)
+		default:
+			select {
+			case <-changed:
+			case <-trickleDue:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// copyRange writes some of the bytes from offset to limit, and returns how many.
+func (s *stream) copyRange(ctx context.Context, offset, limit uint64) (int, error) {
+	data, err := s.attachment.Read(ctx, offset)
+	if err != nil {
+		return 0, errors.Join(errCustodyRead, err)
+	}
+	data = data[:min(uint64(len(data)), limit-offset)]
+	readAhead := &s.peer.edge.readAheadBytes
+	if readAhead.Load() > readAheadBudgetBytes {
+		data = bytes.Clone(data[:min(len(data), minReadAheadBytes)])
+	}
+	readAhead.Add(int64(len(data)))
+	defer readAhead.Add(-int64(len(data)))
+	return s.conn.Write(ctx, data)
+}

@@ -1,0 +1,128 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"passvpn/internal/edge/tcpsplice"
+	"passvpn/internal/fleet"
+	"passvpn/internal/shard"
+)
+
+const firstEphemeralPort = 32768
+
+// dialOrder links a stream to the one offered before it, so that their commits
+// overlap and their first SYNs keep their order. Its methods accept a nil receiver.
+type dialOrder struct {
+	previous <-chan struct{}
+	done     chan struct{}
+	once     sync.Once
+}
+
+func (o *dialOrder) releaseNext() {
+	if o != nil {
+		o.once.Do(func() { close(o.done) })
+	}
+}
+
+// finishDial lets the next stream dial, once all earlier ones have.
+func (o *dialOrder) finishDial(ctx context.Context) {
+	if o != nil {
+		waitForSignal(ctx, o.previous)
+		o.releaseNext()
+	}
+}
+
+// handleOffer connects a stream that the far side opened. It does not block.
+func (p *peer) handleOffer(id fleet.StreamID) {
+	if !p.reserveStream(id) {
+		return
+	}
+	p.mutex.Lock()
+	order := &dialOrder{previous: p.lastDial, done: make(chan struct{})}
+	p.lastDial = order.done
+	p.mutex.Unlock()
+	p.workers.startTask(func() {
+		defer p.releaseStream(id)
+		defer order.finishDial(p.ctx)
+		if waitForSignal(p.ctx, p.listed) {
+			p.attachStream(id, order)
+		}
+	})
+}
+
+// dialConnection sets s.conn. It repeats the SYN until the peer answers or the stream is cut.
+func (s *stream) dialConnection(order *dialOrder) error {
+	ctx, cancel := context.WithCancelCause(s.peer.ctx)
+	defer cancel(nil)
+	go func() { cancel(s.waitForCut(ctx)) }()
+	err := s.sendFirstSYN(ctx, order)
+	if err == nil {
+		order.releaseNext()
+		err = s.completeHandshake(ctx)
+	}
+	if errors.Is(err, context.Canceled) {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (s *stream) waitForCut(ctx context.Context) error {
+	for {
+		switch status, changed := s.attachment.GetStatus(); {
+		case status.Err != nil:
+			return status.Err
+		case status.IsReadCut:
+			return shard.ErrCut
+		case !waitForSignal(ctx, changed):
+			return ctx.Err()
+		}
+	}
+}
+
+// sendFirstSYN dials from the far side's own port if that is known and free, and otherwise from a random one.
+func (s *stream) sendFirstSYN(ctx context.Context, order *dialOrder) error {
+	info, stack := s.attachment.GetInfo(), s.peer.network.stack
+	record, err := tcpsplice.DecodeRecord(info.Connection)
+	if err != nil { // No earlier edge has dialled.
+		var flow tcpsplice.Flow
+		flow.Peer, flow.Local = s.peer.orderAddresses(info.Spec.DeviceAddress, info.Spec.PayloadAddress)
+		record = stack.NewDialRecord(flow)
+	}
+	for attempt := 0; ; attempt++ {
+		flow := record.Flow
+		if flow.Local.Port() != 0 && s.peer.reserveFlow(info.ID, flow) {
+			if err := s.attachment.SaveConnection(ctx, record.Encode(), false); err != nil {
+				return err
+			}
+			if !waitForSignal(ctx, order.previous) {
+				return ctx.Err()
+			}
+			status, _ := s.attachment.GetStatus()
+			if s.conn, err = stack.Dial(record, status.Credit); !errors.Is(err, tcpsplice.ErrFlowInUse) {
+				return err
+			}
+		}
+		if !waitForSignal(ctx, time.After(min(time.Duration(attempt)*time.Millisecond, retryInterval))) {
+			return ctx.Err()
+		}
+		flow.Local = netip.AddrPortFrom(flow.Local.Addr(), firstEphemeralPort+rand.N[uint16](1<<16-firstEphemeralPort))
+		record = stack.NewDialRecord(flow)
+	}
+}
+
+func (s *stream) completeHandshake(ctx context.Context) error {
+	record, err := s.conn.WaitForHandshake(ctx)
+	if err != nil {
+		return err
+	}
+	if err := s.attachment.SaveConnection(ctx, record.Encode(), true); err != nil {
+		return err
+	}
+	s.conn.Establish()
+	return nil
+}

@@ -1,0 +1,213 @@
+// Package edge turns the TCP connections and datagrams of IP hosts into custody
+// streams and datagrams, and back. The same code serves engineers' devices on a
+// gateway (gateway.go, ownership.go) and payloads on a spacecraft (spacecraft.go).
+//
+// # Invariants
+//
+//   - A byte is acknowledged to its sender only once custody has saved it, and
+//     released from custody only once its receiver has acknowledged it.
+//   - A cut stream ends with a RST, never a FIN.
+//   - An unknown flow is reset only after custody has confirmed that it has no record of it.
+//   - A fenced or closed edge sends nothing, so that its successor can rebuild the connections.
+//
+// # Concurrency
+//
+// Each device or payload is a peer, whose context ends all of its goroutines.
+// A connection has three. Callbacks from packet devices, tcpsplice and the
+// node's loop never block. No mutex of this package is held while calling tcpsplice.
+package edge
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"passvpn/internal/edge/tcpsplice"
+	"passvpn/internal/shard"
+	"passvpn/internal/tunnel"
+)
+
+// Edge is the running edge of one node.
+type Edge struct {
+	service    shard.Service
+	policy     policy
+	ctx        context.Context
+	cancel     context.CancelFunc
+	workers    taskGroup
+	interfaces []*netInterface
+
+	counters         [counterCount]atomic.Uint64
+	readAheadBytes   atomic.Int64
+	pendingDatagrams atomic.Int64
+}
+
+// policy holds what differs between the ground and a spacecraft.
+type policy struct {
+	// isAllowed reports whether a peer may exchange traffic with a remote address.
+	isAllowed func(peer, remote netip.Addr) bool
+	// trickleInterval, if not 0, enables hold-back.
+	trickleInterval time.Duration
+	// After the prefix of a cut stream, the RST waits until the peer has sent
+	// nothing for lingerTimeout, but for no longer than maxLinger.
+	lingerTimeout, maxLinger time.Duration
+	// drainTimeout, if not 0, limits how long a peer whose writes were cut may leave its reply unread.
+	drainTimeout time.Duration
+}
+
+type counter int
+
+const (
+	malformedPackets counter = iota
+	forbiddenPackets
+	suspendedPackets
+	refusedConnections
+	rebuiltConnections
+	unknownFlowResets
+	refusedDatagrams
+	oversizeDatagrams
+	expiredDatagrams
+	undeliverableNotices
+	adoptedDevices
+	fencedDevices
+	counterCount
+)
+
+var counterNames = [counterCount]string{
+	malformedPackets: "malformed_packets", forbiddenPackets: "forbidden_packets", suspendedPackets: "suspended_packets",
+	refusedConnections: "refused_connections", rebuiltConnections: "rebuilt_connections", unknownFlowResets: "unknown_flow_resets",
+	refusedDatagrams: "refused_datagrams", oversizeDatagrams: "oversize_datagrams", expiredDatagrams: "expired_datagrams",
+	undeliverableNotices: "undeliverable_notices", adoptedDevices: "adopted_devices", fencedDevices: "fenced_devices",
+}
+
+// Counters describes an edge's load and history.
+type Counters struct {
+	OpenConnections, BufferedBytes int64
+	// Totals counts drops and other events by name. docs/edge.md lists the names.
+	Totals map[string]uint64
+}
+
+func newEdge(service shard.Service, policy policy) *Edge {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Edge{service: service, policy: policy, ctx: ctx, cancel: cancel}
+}
+
+// GetCounters returns the current counters.
+func (e *Edge) GetCounters() Counters {
+	counters := Counters{BufferedBytes: e.readAheadBytes.Load(), Totals: map[string]uint64{}}
+	for index, name := range counterNames {
+		counters.Totals[name] = e.counters[index].Load()
+	}
+	for _, network := range e.interfaces {
+		tcp := network.stack.GetCounters()
+		counters.OpenConnections += tcp.OpenConnections
+		counters.BufferedBytes += tcp.BufferedBytes
+		counters.Totals[counterNames[malformedPackets]] += tcp.MalformedPackets
+		counters.Totals["rejected_segments"] += tcp.RejectedSegments
+		counters.Totals["overload_segments"] += tcp.BufferDrops + tcp.RequestDrops
+		counters.Totals["device_drops"] += network.device.CountDrops()
+	}
+	return counters
+}
+
+// Close closes the packet devices and drops all connections silently, leaving them for a successor to rebuild.
+func (e *Edge) Close() (err error) {
+	e.cancel()
+	e.workers.closeAndWait()
+	for _, network := range e.interfaces {
+		err = errors.Join(err, network.device.Close())
+		network.stack.Close()
+	}
+	return err
+}
+
+func (e *Edge) incrementCounter(index counter) { e.counters[index].Add(1) }
+
+// netInterface is a packet device with its TCP stack.
+type netInterface struct {
+	edge   *Edge
+	device tunnel.Device
+	stack  *tcpsplice.Stack
+	// findPeer returns the peer that may send from source, or nil.
+	findPeer    func(source netip.Addr) *peer
+	sendPackets func(packets [][]byte)
+}
+
+// addInterface completes network. The caller then sets receivePackets as its device's receiver.
+func (e *Edge) addInterface(network *netInterface, config tcpsplice.Config) (err error) {
+	dispatchTo := func(handle func(*peer, *tcpsplice.Request) bool) func(*tcpsplice.Request) {
+		return func(request *tcpsplice.Request) {
+			if peer := network.findPeer(request.Flow.Peer.Addr()); peer == nil || !handle(peer, request) {
+				request.Ignore()
+			}
+		}
+	}
+	config.MTU, config.Output = network.device.GetMTU(), network.sendPackets
+	config.OnSYN, config.OnUnknownFlow = dispatchTo((*peer).handleSYN), dispatchTo((*peer).handleUnknownFlow)
+	network.edge = e
+	if network.stack, err = tcpsplice.New(config); err == nil {
+		e.interfaces = append(e.interfaces, network)
+	}
+	return err
+}
+
+func (n *netInterface) receivePackets(packets [][]byte) {
+	segments := make([][]byte, 0, len(packets))
+	var sender *peer
+	for _, packet := range packets {
+		ip := header.IPv4(packet)
+		if !ip.IsValid(len(packet)) || !getDestination(ip).IsGlobalUnicast() {
+			n.edge.incrementCounter(malformedPackets)
+			continue
+		}
+		if source := getSource(ip); sender == nil || sender.address != source {
+			sender = n.findPeer(source)
+		}
+		switch {
+		case sender == nil:
+			n.edge.incrementCounter(forbiddenPackets)
+		case ip.TransportProtocol() == header.TCPProtocolNumber:
+			segments = append(segments, packet)
+		default:
+			sender.forwardDatagram(ip[:ip.TotalLength()])
+		}
+	}
+	n.stack.Input(segments)
+}
+
+// taskGroup is a sync.WaitGroup that rejects new goroutines once waiting has begun.
+type taskGroup struct {
+	mutex    sync.Mutex
+	isClosed bool
+	running  sync.WaitGroup
+}
+
+func (g *taskGroup) startTask(task func()) (isStarted bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.isClosed {
+		g.running.Go(task)
+	}
+	return !g.isClosed
+}
+
+func (g *taskGroup) closeAndWait() {
+	g.mutex.Lock()
+	g.isClosed = true
+	g.mutex.Unlock()
+	g.running.Wait()
+}
+
+// waitForSignal returns false if ctx ends before signal fires.
+func waitForSignal[T any](ctx context.Context, signal <-chan T) bool {
+	select {
+	case <-signal:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,259 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/edge/tcpsplice"
+	"passvpn/internal/fleet"
+	"passvpn/internal/shard"
+	"passvpn/internal/tunnel"
+)
+
+const (
+	// After a takeover, the handshake or a keepalive is repeated at doubling delays. That
+	// repairs a lost message, and a last message of the old owner that made the client roam back.
+	firstConnectDelay = 250 * time.Millisecond
+	lastConnectDelay  = 4 * time.Second
+	// A device may have moved to another gateway during a claim that took slowClaimDuration.
+	slowClaimDuration     = time.Second
+	endpointCheckInterval = 250 * time.Millisecond
+)
+
+// GatewayConfig configures the edge of a gateway.
+type GatewayConfig struct {
+	// Name is this gateway's name in the registry.
+	Name    string
+	Service shard.Service
+	// Registry returns the current registry, or nil if there is none yet.
+	Registry func() *fleet.Registry
+	// Server becomes the property of the edge.
+	Server *tunnel.Server
+}
+
+type gateway struct {
+	*Edge
+	config  GatewayConfig
+	network *netInterface
+	gate    transmitGate
+
+	mutex   sync.RWMutex
+	devices map[netip.Addr]*ownedDevice
+}
+
+// ownedDevice is a device that this gateway owns or is claiming.
+type ownedDevice struct {
+	*peer
+	// lastReceive is the transmitGate time of the latest authenticated message.
+	lastReceive atomic.Int64
+	// activity is signalled by each authenticated message.
+	activity chan struct{}
+}
+
+// adoption describes a device that is taken over without traffic from it.
+type adoption struct {
+	owner           custody.DeviceOwner
+	listConnections connectionLister
+}
+
+// NewGateway starts the edge of a gateway. It does not block.
+func NewGateway(config GatewayConfig) (*Edge, error) {
+	g := &gateway{config: config, devices: map[netip.Addr]*ownedDevice{}}
+	g.gate.start = time.Now()
+	g.Edge = newEdge(config.Service, policy{
+		isAllowed: func(device, payload netip.Addr) bool {
+			_, isAllowed := config.Registry().AuthorizeFlow(device, payload)
+			return isAllowed
+		},
+		// Some systems discard unread bytes at a RST, so the client gets a moment to read them.
+		lingerTimeout: 200 * time.Millisecond, maxLinger: 200 * time.Millisecond, drainTimeout: time.Minute,
+	})
+	g.network = &netInterface{device: config.Server, findPeer: g.recordActivity, sendPackets: g.sendPackets}
+	if err := g.addInterface(g.network, tcpsplice.Config{IsInputAuthenticated: true}); err != nil {
+		return nil, errors.Join(err, g.Close(), config.Server.Close())
+	}
+	config.Server.SetSessionHandler(g)
+	config.Server.SetReceiver(g.network.receivePackets)
+	config.Service.SetNoticeHandler(g.handleNotice)
+	g.workers.startTask(g.monitorOwnership)
+	return g.Edge, nil
+}
+
+// HandleKeepalive implements tunnel.SessionHandler.
+func (g *gateway) HandleKeepalive(address netip.Addr) { g.recordActivity(address) }
+
+// MayTransmit implements tunnel.SessionHandler.
+func (g *gateway) MayTransmit(isUnsolicited bool) bool {
+	return !g.gate.isStalled() && (!isUnsolicited || g.gate.isOpen())
+}
+
+func (g *gateway) sendPackets(packets [][]byte) {
+	if len(packets) > 0 && !g.gate.isOpen() {
+		if device := g.getDevice(getDestination(packets[0])); device == nil || !g.gate.isOpenFor(device.lastReceive.Load()) {
+			g.counters[suspendedPackets].Add(uint64(len(packets)))
+			return
+		}
+	}
+	g.config.Server.Send(packets)
+}
+
+func (g *gateway) getDevice(address netip.Addr) *ownedDevice {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	return g.devices[address]
+}
+
+func (g *gateway) getPeer(address netip.Addr) *peer {
+	if device := g.getDevice(address); device != nil && device.ctx.Err() == nil {
+		return device.peer
+	}
+	return nil
+}
+
+// recordActivity returns the peer that sent an authenticated message, and claims it if it is new.
+func (g *gateway) recordActivity(address netip.Addr) *peer {
+	device := g.getDevice(address)
+	if device == nil {
+		if device = g.addDevice(g.config.Registry().GetDeviceByAddress(address), nil); device == nil {
+			return nil
+		}
+	}
+	device.lastReceive.Store(g.gate.getTime())
+	select {
+	case device.activity <- struct{}{}:
+	default:
+	}
+	return device.peer
+}
+
+// addDevice starts serving a device unless it is served already. It returns nil if record is nil or revoked.
+func (g *gateway) addDevice(record *fleet.Device, adopted *adoption) *ownedDevice {
+	if record == nil || record.IsRevoked {
+		return nil
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.devices[record.Address] == nil {
+		device := &ownedDevice{peer: newPeer(g.network, record.Address, record.ID), activity: make(chan struct{}, 1)}
+		g.devices[record.Address] = device
+		g.workers.startTask(func() { g.serveDevice(device, adopted) })
+	}
+	return g.devices[record.Address]
+}
+
+// serveDevice runs one period of ownership. The device stays in g.devices until its
+// session and connections are gone, so only a new handshake can claim it again.
+func (g *gateway) serveDevice(device *ownedDevice, adopted *adoption) {
+	endpoint, err := g.claimDevice(device, adopted)
+	if err == nil {
+		err = g.followEndpoint(device, endpoint)
+	}
+	device.cancel(err)
+	if errors.Is(context.Cause(device.ctx), shard.ErrFenced) {
+		g.incrementCounter(fencedDevices)
+	}
+	g.config.Server.Disconnect(device.address)
+	device.waitForEnd()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	delete(g.devices, device.address)
+}
+
+// claimDevice commits the ownership, starts the recovery of connections, and returns the committed endpoint.
+func (g *gateway) claimDevice(device *ownedDevice, adopted *adoption) (netip.AddrPort, error) {
+	start, listFirst := time.Now(), connectionLister(device.listConnections)
+	if adopted != nil && adopted.listConnections != nil {
+		listFirst = adopted.listConnections
+	}
+	owner, err := g.commitClaim(device, adopted)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	device.epoch.Store(owner.Epoch)
+	isSlow := time.Since(start) > slowClaimDuration
+	if isSlow {
+		g.config.Server.Disconnect(device.address)
+	}
+	if adopted != nil {
+		g.incrementCounter(adoptedDevices)
+	}
+	if adopted != nil || isSlow {
+		g.config.Server.Connect(device.address, owner.Endpoint)
+		device.workers.startTask(func() {
+			for delay := firstConnectDelay; delay <= lastConnectDelay && waitForSignal(device.ctx, time.After(delay)); delay *= 2 {
+				g.config.Server.Connect(device.address, owner.Endpoint)
+			}
+			if device.ctx.Err() != nil { // Connect may have raced with serveDevice's Disconnect.
+				g.config.Server.Disconnect(device.address)
+			}
+		})
+	}
+	close(device.claimed)
+	device.workers.startTask(func() { device.recoverConnections(listFirst) })
+	return owner.Endpoint, nil
+}
+
+// commitClaim claims unconditionally only on new traffic from the device. An
+// adoption without traffic succeeds only if the device has not moved since it was listed.
+func (g *gateway) commitClaim(device *ownedDevice, adopted *adoption) (owner custody.DeviceOwner, err error) {
+	if adopted == nil && !waitForSignal(device.ctx, device.activity) {
+		return owner, device.ctx.Err()
+	}
+	for hasTraffic := adopted == nil; ; {
+		var expectedEpoch uint64
+		if !hasTraffic {
+			expectedEpoch = adopted.owner.Epoch
+		}
+		owner, err = g.service.ClaimDevice(device.ctx, device.device, g.config.Server.GetEndpoint(device.address), expectedEpoch)
+		if err == nil || !waitForSignal(device.ctx, time.After(retryInterval)) {
+			return owner, err
+		}
+		hasTraffic = adopted == nil || len(device.activity) > 0
+		if hasTraffic && !waitForSignal(device.ctx, device.activity) || !hasTraffic && errors.Is(err, shard.ErrFenced) {
+			return owner, err
+		}
+	}
+}
+
+// followEndpoint commits each change of the device's endpoint, for a successor to use, until ownership ends.
+func (g *gateway) followEndpoint(device *ownedDevice, committed netip.AddrPort) error {
+	for waitForSignal(device.ctx, device.activity) {
+		if endpoint := g.config.Server.GetEndpoint(device.address); endpoint.IsValid() && endpoint != committed {
+			if _, err := g.service.ClaimDevice(device.ctx, device.device, endpoint, device.epoch.Load()); err == nil {
+				committed = endpoint
+			} else if errors.Is(err, shard.ErrFenced) {
+				return err
+			}
+		}
+		waitForSignal(device.ctx, time.After(endpointCheckInterval))
+	}
+	return nil
+}
+
+func (g *gateway) handleNotice(notice shard.Notice) {
+	if notice.Kind == shard.NoticeDatagram || notice.Kind == shard.NoticeDatagramExpired {
+		g.handleDatagramNotice(notice, g.getPeer)
+		return
+	}
+	var device *peer
+	if registry := g.config.Registry(); registry != nil && registry.GetDevice(notice.Device) != nil {
+		device = g.getPeer(registry.GetDevice(notice.Device).Address)
+	}
+	switch {
+	case device == nil:
+		g.incrementCounter(undeliverableNotices)
+	case notice.Kind == shard.NoticeStream:
+		device.handleOffer(notice.Stream)
+	case notice.Kind == shard.NoticeDeviceLost:
+		device.workers.startTask(func() {
+			if waitForSignal(device.ctx, device.claimed) && device.epoch.Load() < notice.OwnerEpoch {
+				device.cancel(shard.ErrFenced)
+			}
+		})
+	}
+}

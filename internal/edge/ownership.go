@@ -1,0 +1,189 @@
+package edge
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/shard"
+)
+
+const (
+	monitorInterval = 25 * time.Millisecond
+	// stallTimeout is below the half second of silence after which other gateways take over.
+	stallTimeout = 350 * time.Millisecond
+	// A device that still sends here takeoverTimeout into a suspension has not been taken over.
+	takeoverTimeout = 2 * time.Second
+	// verifyInterval bounds the effect of a lost shard.NoticeDeviceLost.
+	verifyInterval = 30 * time.Second
+	// A takeover of more than maxIndividualLookups devices lists all connections once instead.
+	maxIndividualLookups = 16
+)
+
+// transmitGate suspends transmission while this gateway may have lost devices
+// without knowing it: after a pause, and without quorum. Any message
+// from a former owner would make the client roam back to it.
+type transmitGate struct {
+	start time.Time
+	// Times are nanoseconds since start. suspendedAt is 0 while ownership is verified.
+	lastTick, suspendedAt atomic.Int64
+}
+
+func (t *transmitGate) getTime() int64  { return max(int64(time.Since(t.start)), 1) }
+func (t *transmitGate) suspend()        { t.suspendedAt.Store(t.getTime()) }
+func (t *transmitGate) isStalled() bool { return t.getTime()-t.lastTick.Load() > int64(stallTimeout) }
+func (t *transmitGate) isOpen() bool    { return !t.isStalled() && t.suspendedAt.Load() == 0 }
+
+// isOpenFor reports whether a device that last sent at lastReceive may be answered during a suspension.
+func (t *transmitGate) isOpenFor(lastReceive int64) bool {
+	return !t.isStalled() && lastReceive > t.suspendedAt.Load()+int64(takeoverTimeout)
+}
+
+// recordTick suspends the gate if the process has been paused since the last call.
+func (t *transmitGate) recordTick() (wasStalled bool) {
+	now := t.getTime()
+	if wasStalled = now-t.lastTick.Load() > int64(stallTimeout); wasStalled {
+		t.suspend()
+	}
+	t.lastTick.Store(now)
+	return wasStalled
+}
+
+// monitorOwnership reconciles ownership after each pause or change of the live gateways, and periodically.
+func (g *gateway) monitorOwnership() {
+	var (
+		registry      *fleet.Registry
+		live          []string
+		lastReconcile time.Time
+		hadQuorum     bool
+	)
+	// known also keeps gateways that have left the registry, since they may still own devices.
+	known, stopReconciling := map[string]bool{}, func() {}
+	for ticks := time.Tick(monitorInterval); waitForSignal(g.ctx, ticks); {
+		if g.gate.recordTick() {
+			lastReconcile = time.Time{}
+		}
+		if current := g.config.Registry(); current == nil {
+			continue
+		} else if current != registry {
+			registry = current
+			g.removeRevokedDevices()
+			for _, record := range registry.Gateways {
+				known[record.Name] = true
+			}
+		}
+		previous := live
+		live = g.service.ListLiveGateways()
+		hasQuorum := registry.CountShards() > 0 && 2*len(live) > len(registry.Gateways)
+		switch {
+		case !hasQuorum && hadQuorum:
+			stopReconciling()
+			g.gate.suspend()
+		case hasQuorum && (!hadQuorum || !slices.Equal(live, previous) || time.Since(lastReconcile) > verifyInterval):
+			stopReconciling()
+			stopReconciling, lastReconcile = g.startReconciling(known, live), time.Now()
+		}
+		hadQuorum = hasQuorum
+	}
+}
+
+// startReconciling verifies this gateway's devices, and takes over its share of those of gateways that are not live.
+func (g *gateway) startReconciling(known map[string]bool, live []string) context.CancelFunc {
+	ctx, cancel := context.WithCancel(g.ctx)
+	startRetrying := func(attempt func() error) {
+		g.workers.startTask(func() {
+			for attempt() != nil {
+				if !waitForSignal(ctx, time.After(retryInterval)) {
+					return
+				}
+			}
+		})
+	}
+	suspendedAt := g.gate.suspendedAt.Load()
+	startRetrying(func() error { return g.verifyOwnership(ctx, suspendedAt) })
+	for name := range known {
+		if slices.Contains(live, name) {
+			continue
+		}
+		startRetrying(func() error {
+			owners, err := g.service.ListDevices(ctx, name)
+			g.adoptDevices(ctx, slices.DeleteFunc(owners, func(owner custody.DeviceOwner) bool {
+				return live[int(owner.Device)%len(live)] != g.config.Name
+			}))
+			return err
+		})
+	}
+	return cancel
+}
+
+// verifyOwnership fences the devices that have moved, ends the suspension that
+// began at suspendedAt, and adopts the devices that an earlier process of this gateway owned.
+func (g *gateway) verifyOwnership(ctx context.Context, suspendedAt int64) error {
+	claimed := slices.DeleteFunc(g.listDevices(), func(device *ownedDevice) bool { return device.epoch.Load() == 0 })
+	owners, err := g.service.ListDevices(ctx, g.config.Name)
+	if err == nil {
+		epochs := map[fleet.DeviceID]uint64{}
+		for _, owner := range owners {
+			epochs[owner.Device] = owner.Epoch
+		}
+		for _, device := range claimed {
+			if device.ctx.Err() == nil && epochs[device.device] != device.epoch.Load() {
+				g.config.Server.Disconnect(device.address)
+				device.cancel(shard.ErrFenced)
+			}
+		}
+		g.gate.suspendedAt.CompareAndSwap(suspendedAt, 0)
+	}
+	g.adoptDevices(ctx, owners)
+	return err
+}
+
+func (g *gateway) adoptDevices(ctx context.Context, owners []custody.DeviceOwner) {
+	if ctx.Err() != nil {
+		return
+	}
+	registry := g.config.Registry()
+	owners = slices.DeleteFunc(owners, func(owner custody.DeviceOwner) bool {
+		record := registry.GetDevice(owner.Device)
+		return record == nil || record.IsRevoked || g.getDevice(record.Address) != nil
+	})
+	listAll := sync.OnceValues(func() (map[fleet.DeviceID][]custody.StreamInfo, error) {
+		infos, err := g.service.ListConnections(g.ctx, 0, 0)
+		byDevice := map[fleet.DeviceID][]custody.StreamInfo{}
+		for _, info := range infos {
+			byDevice[info.Device] = append(byDevice[info.Device], info)
+		}
+		return byDevice, err
+	})
+	for _, owner := range owners {
+		adopted := &adoption{owner: owner}
+		if len(owners) > maxIndividualLookups {
+			adopted.listConnections = func() ([]custody.StreamInfo, error) {
+				byDevice, err := listAll()
+				return byDevice[owner.Device], err
+			}
+		}
+		g.addDevice(registry.GetDevice(owner.Device), adopted)
+	}
+}
+
+func (g *gateway) listDevices() []*ownedDevice {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	return slices.Collect(maps.Values(g.devices))
+}
+
+func (g *gateway) removeRevokedDevices() {
+	devices := g.listDevices()
+	registry := g.config.Registry() // Read second, so that it is no older than any of the devices.
+	for _, device := range devices {
+		if record := registry.GetDevice(device.device); record == nil || record.IsRevoked || record.Address != device.address {
+			device.cancel(errRevoked)
+		}
+	}
+}

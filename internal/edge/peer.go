@@ -1,0 +1,288 @@
+package edge
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/edge/tcpsplice"
+	"passvpn/internal/fleet"
+	"passvpn/internal/shard"
+)
+
+const (
+	// retryInterval separates the lookups of one peer, and the attempts of a failed call.
+	retryInterval = 100 * time.Millisecond
+	// claimTimeout is how long a SYN waits for its device's owner epoch.
+	claimTimeout = 2 * time.Second
+)
+
+// errRevoked ends a peer whose streams no successor will attach to.
+var errRevoked = errors.New("the device was revoked")
+
+// peer is one local IP host: a payload, or a device for as long as this gateway owns it.
+type peer struct {
+	edge    *Edge
+	network *netInterface
+	address netip.Addr
+	// device is 0 for a payload.
+	device fleet.DeviceID
+
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers taskGroup
+	// claimed is closed once epoch is set, and listed once the flows of existing connections are reserved.
+	claimed, listed chan struct{}
+	epoch           atomic.Uint64
+
+	mutex sync.Mutex
+	// streams has the streams that a goroutine serves, each with its flow once that is known.
+	streams map[fleet.StreamID]tcpsplice.Flow
+	flows   map[tcpsplice.Flow]fleet.StreamID
+	// opening has the records of SYNs whose OpenStream call is in progress.
+	opening         map[tcpsplice.Record]bool
+	unknownFlows    []*tcpsplice.Request
+	isLookupRunning bool
+	// lastDial is closed once the most recently offered stream has sent its first SYN, or failed.
+	lastDial <-chan struct{}
+}
+
+func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *peer {
+	p := &peer{
+		edge: network.edge, network: network, address: address, device: device,
+		claimed: make(chan struct{}), listed: make(chan struct{}),
+		streams: map[fleet.StreamID]tcpsplice.Flow{}, flows: map[tcpsplice.Flow]fleet.StreamID{}, opening: map[tcpsplice.Record]bool{},
+		isLookupRunning: true, // by recoverConnections
+	}
+	p.lastDial = p.listed
+	p.ctx, p.cancel = context.WithCancelCause(p.edge.ctx)
+	return p
+}
+
+// waitForEnd returns once the peer has ended and holds no flow in the TCP stack.
+func (p *peer) waitForEnd() {
+	<-p.ctx.Done()
+	p.workers.closeAndWait()
+	for _, request := range p.takeUnknownFlows() {
+		request.Ignore()
+	}
+}
+
+// orderAddresses says which of the peer's own address and a remote one is the device's.
+func (p *peer) orderAddresses(own, remote netip.AddrPort) (device, payload netip.AddrPort) {
+	if p.device == 0 {
+		return remote, own
+	}
+	return own, remote
+}
+
+// reserveStream returns false if another goroutine serves the stream.
+func (p *peer) reserveStream(id fleet.StreamID) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_, isServed := p.streams[id]
+	if !isServed {
+		p.streams[id] = tcpsplice.Flow{}
+	}
+	return !isServed
+}
+
+// reserveFlow replaces the flow of a reserved stream. It returns false if another stream has that flow.
+func (p *peer) reserveFlow(id fleet.StreamID, flow tcpsplice.Flow) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if owner, isTaken := p.flows[flow]; isTaken {
+		return owner == id
+	}
+	delete(p.flows, p.streams[id])
+	p.streams[id], p.flows[flow] = flow, id
+	return true
+}
+
+func (p *peer) releaseStream(id fleet.StreamID) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.flows, p.streams[id])
+	delete(p.streams, id)
+}
+
+func (p *peer) handleSYN(request *tcpsplice.Request) bool {
+	if !p.edge.policy.isAllowed(p.address, request.Flow.Local.Addr()) {
+		p.edge.incrementCounter(forbiddenPackets)
+		request.Reset()
+		return true
+	}
+	return p.workers.startTask(func() { p.acceptConnection(request) })
+}
+
+func (p *peer) acceptConnection(request *tcpsplice.Request) {
+	defer request.Ignore()
+	attachment, isReserved, err := p.openStream(request.Record)
+	if errors.Is(err, shard.ErrFenced) {
+		p.cancel(err)
+	}
+	if err != nil {
+		if p.ctx.Err() == nil {
+			p.edge.incrementCounter(refusedConnections)
+			request.Reset()
+		}
+		return
+	}
+	defer attachment.Close()
+	if !isReserved {
+		return
+	}
+	info, s := attachment.GetInfo(), &stream{peer: p, attachment: attachment}
+	defer p.releaseStream(info.ID)
+	switch status, _ := attachment.GetStatus(); {
+	case info.IsDetached:
+		request.Reset()
+	case bytes.Equal(info.Connection, request.Record.Encode()):
+		s.conn, err = request.Accept(status.Credit)
+		s.serveConnection(err)
+	default: // An earlier edge committed this SYN. Attach fences it.
+		attachment.Close()
+		p.attachStream(info.ID, nil)
+	}
+}
+
+func (p *peer) openStream(record tcpsplice.Record) (attachment shard.Attachment, isReserved bool, err error) {
+	// Without a claim the call goes ahead at epoch 0, which any owner can fence,
+	// so that a gateway without quorum records its refusal.
+	select {
+	case <-p.claimed:
+	case <-p.ctx.Done():
+		return nil, false, p.ctx.Err()
+	case <-time.After(claimTimeout):
+	}
+	p.mutex.Lock()
+	p.opening[record] = true
+	p.mutex.Unlock()
+	defer func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.opening, record)
+	}()
+	request := shard.OpenRequest{
+		Key:        fmt.Sprintf("\x00tcp-%s-%s-%x", record.Flow.Peer, record.Flow.Local, record.PeerISN),
+		Connection: record.Encode(), OwnerEpoch: p.epoch.Load(),
+	}
+	request.DeviceAddress, request.PayloadAddress = p.orderAddresses(record.Flow.Peer, record.Flow.Local)
+	attachment, err = p.edge.service.OpenStream(p.ctx, request)
+	return attachment, err == nil && p.reserveStream(attachment.GetInfo().ID), err
+}
+
+// attachStream serves an existing stream until its connection ends. It dials only if order is not nil.
+func (p *peer) attachStream(id fleet.StreamID, order *dialOrder) {
+	attachment, err := p.edge.service.Attach(p.ctx, id, p.epoch.Load())
+	for errors.Is(err, shard.ErrUnavailable) && waitForSignal(p.ctx, time.After(retryInterval)) {
+		order.releaseNext() // One unavailable shard must not delay the streams of others.
+		attachment, err = p.edge.service.Attach(p.ctx, id, p.epoch.Load())
+	}
+	if errors.Is(err, shard.ErrFenced) {
+		p.cancel(err)
+	}
+	if err != nil {
+		return
+	}
+	defer attachment.Close()
+	switch info, s := attachment.GetInfo(), (&stream{peer: p, attachment: attachment}); {
+	case info.IsDetached:
+	case info.IsEstablished:
+		order.finishDial(p.ctx)
+		s.serveConnection(s.rebuildConnection())
+	case order != nil:
+		err := s.dialConnection(order)
+		order.finishDial(p.ctx)
+		s.serveConnection(err)
+	}
+}
+
+func (p *peer) handleUnknownFlow(request *tcpsplice.Request) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.ctx.Err() != nil {
+		return false
+	}
+	p.unknownFlows = append(p.unknownFlows, request) // tcpsplice bounds the unresolved requests.
+	if !p.isLookupRunning {
+		p.isLookupRunning = p.workers.startTask(p.resolveUnknownFlows)
+	}
+	return true
+}
+
+func (p *peer) takeUnknownFlows() []*tcpsplice.Request {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	requests := p.unknownFlows
+	p.unknownFlows, p.isLookupRunning = nil, requests != nil
+	return requests
+}
+
+// connectionLister returns at least the connections of one peer.
+type connectionLister func() ([]custody.StreamInfo, error)
+
+func (p *peer) listConnections() ([]custody.StreamInfo, error) {
+	return p.edge.service.ListConnections(p.ctx, 0, p.device)
+}
+
+// recoverConnections rebuilds all connections of a new peer, since one that only receives stays silent.
+func (p *peer) recoverConnections(listFirst connectionLister) {
+	infos, err := listFirst()
+	p.rebuildConnections(infos)
+	close(p.listed)
+	for err != nil && waitForSignal(p.ctx, time.After(retryInterval)) {
+		infos, err = p.listConnections()
+		p.rebuildConnections(infos)
+	}
+	p.resolveUnknownFlows()
+}
+
+// resolveUnknownFlows answers all waiting requests with one lookup at a time.
+func (p *peer) resolveUnknownFlows() {
+	for requests := p.takeUnknownFlows(); requests != nil; requests = p.takeUnknownFlows() {
+		infos, err := p.listConnections()
+		isRecorded := p.rebuildConnections(infos)
+		for _, request := range requests {
+			if err == nil && !isRecorded[request.Flow] {
+				p.edge.incrementCounter(unknownFlowResets)
+				request.Reset()
+			}
+			request.Ignore()
+		}
+		waitForSignal(p.ctx, time.After(retryInterval))
+	}
+}
+
+// rebuildConnections serves the peer's established connections among infos, and returns all of its recorded flows.
+func (p *peer) rebuildConnections(infos []custody.StreamInfo) map[tcpsplice.Flow]bool {
+	isRecorded := map[tcpsplice.Flow]bool{}
+	for _, info := range infos {
+		record, err := tcpsplice.DecodeRecord(info.Connection)
+		if err != nil {
+			slog.Warn("cannot decode connection record", "stream", info.ID, "error", err)
+		}
+		if err != nil || record.Flow.Peer.Addr() != p.address {
+			continue
+		}
+		isRecorded[record.Flow] = true
+		p.mutex.Lock()
+		isOpening := p.opening[record]
+		p.mutex.Unlock()
+		if info.IsEstablished && !isOpening && p.reserveStream(info.ID) {
+			p.reserveFlow(info.ID, record.Flow)
+			p.workers.startTask(func() {
+				defer p.releaseStream(info.ID)
+				p.attachStream(info.ID, nil)
+			})
+		}
+	}
+	return isRecorded
+}

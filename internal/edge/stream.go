@@ -1,0 +1,209 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/edge/tcpsplice"
+	"passvpn/internal/shard"
+)
+
+// cutACKTimeout is how long a read cut waits for acknowledgements, which make the reported offset exact.
+const cutACKTimeout = time.Second
+
+// stream joins a custody stream to a TCP connection.
+type stream struct {
+	peer       *peer
+	attachment shard.Attachment
+	conn       *tcpsplice.Conn
+	pumps      sync.WaitGroup
+	// startOffset is the offset of the first byte written to conn.
+	startOffset uint64
+}
+
+func (s *stream) rebuildConnection() error {
+	record, err := tcpsplice.DecodeRecord(s.attachment.GetInfo().Connection)
+	if err != nil {
+		return err
+	}
+	if !s.peer.edge.policy.isAllowed(s.peer.address, record.Flow.Local.Addr()) {
+		return shard.ErrForbidden
+	}
+	status, _ := s.attachment.GetStatus()
+	s.startOffset = status.Delivered
+	s.conn, err = s.peer.network.stack.Rebuild(record, tcpsplice.Progress{
+		Saved: status.Saved, IsFINSaved: status.IsFINSaved, Credit: status.Credit, Delivered: status.Delivered, Sent: status.Readable,
+	})
+	if err == nil {
+		s.peer.edge.incrementCounter(rebuiltConnections)
+	}
+	return err
+}
+
+// serveConnection moves bytes until the connection ends, and commits how it ended.
+// If err is not nil, it is the reason why the connection could not be made.
+func (s *stream) serveConnection(err error) {
+	if err == nil {
+		err = s.runPumps()
+	}
+	if errors.Is(err, shard.ErrFenced) {
+		s.peer.cancel(err)
+	}
+	cause := context.Cause(s.peer.ctx)
+	detachment := shard.Detachment{Stop: classifyEnd(err)}
+	if s.conn != nil {
+		if cause == nil {
+			s.conn.Abort()
+		}
+		s.conn.Drop()
+		s.pumps.Wait()
+		state, _ := s.conn.GetState()
+		detachment.Delivered, detachment.Sent = state.Acked, state.Sent
+	} else if status, _ := s.attachment.GetStatus(); s.attachment.GetInfo().IsEstablished {
+		detachment.Sent = status.Readable
+	}
+	ctx := s.peer.ctx
+	if errors.Is(cause, errRevoked) {
+		ctx = s.peer.edge.ctx
+	} else if cause != nil {
+		return
+	}
+	if err := s.attachment.Detach(ctx, detachment); err != nil {
+		slog.Debug("cannot detach", "stream", s.attachment.GetInfo().ID, "error", err)
+	}
+}
+
+func classifyEnd(err error) custody.Stop {
+	switch {
+	case err == nil:
+		return custody.StopComplete
+	case errors.Is(err, shard.ErrCut), errors.Is(err, shard.ErrReleased):
+		return custody.StopCut
+	case errors.Is(err, tcpsplice.ErrRefused):
+		return custody.StopRefused
+	case errors.Is(err, tcpsplice.ErrReset), errors.Is(err, errRevoked):
+		return custody.StopReset
+	case errors.Is(err, shard.ErrForbidden):
+		return custody.StopForbidden
+	default:
+		return custody.StopUnreachable
+	}
+}
+
+// saveBytes passes the peer's bytes to custody until the connection ends. The TCP window limits them to the credit.
+func (s *stream) saveBytes() {
+	for {
+		offset, data, err := s.conn.Read(s.peer.ctx)
+		if errors.Is(err, io.EOF) {
+			s.attachment.CloseWrite(offset)
+		}
+		if err != nil {
+			return
+		}
+		s.attachment.Write(offset, data)
+	}
+}
+
+// runPumps starts both directions, and relays acknowledgements between custody
+// and TCP. It returns nil once everything that will ever be readable was delivered.
+func (s *stream) runPumps() error {
+	deliveryContext, stopDelivery := context.WithCancel(s.peer.ctx)
+	defer stopDelivery()
+	readFailed := make(chan struct{})
+	s.pumps.Go(s.saveBytes)
+	s.pumps.Go(func() {
+		if err := s.deliverBytes(deliveryContext); errors.Is(err, errCustodyRead) {
+			close(readFailed)
+		}
+	})
+	cut := cutTimer{policy: &s.peer.edge.policy}
+	var reported tcpsplice.State
+	for {
+		status, statusChanged := s.attachment.GetStatus()
+		if errors.Is(status.Err, shard.ErrFenced) {
+			return status.Err
+		}
+		s.conn.Commit(status.Saved, status.IsFINSaved, status.Credit)
+		state, stateChanged := s.conn.GetState()
+		if state.Acked != reported.Acked || state.IsFINAcked != reported.IsFINAcked {
+			s.attachment.MarkDelivered(state.Acked, state.IsFINAcked)
+			reported = state
+		}
+		if state.IsComplete || state.Err != nil || status.Err != nil {
+			return errors.Join(state.Err, status.Err)
+		}
+		if status.IsReadCut = status.IsReadCut || readFailed == nil; status.IsReadCut {
+			stopDelivery()
+		}
+		var resetDue <-chan time.Time
+		deadline, cause := cut.computeDeadline(time.Now(), &status, state)
+		if !deadline.IsZero() {
+			resetDue = time.After(time.Until(deadline))
+		}
+		select {
+		case <-statusChanged:
+		case <-stateChanged:
+		case <-readFailed:
+			readFailed = nil
+		case <-resetDue:
+			return cause
+		case <-s.peer.ctx.Done():
+			return context.Cause(s.peer.ctx)
+		}
+	}
+}
+
+type cutPhase uint8
+
+const (
+	phaseUncut     cutPhase = iota
+	phaseDraining           // the peer has yet to acknowledge the prefix
+	phaseLingering          // the peer has the prefix, and may reply
+	phaseStopping           // no more bytes may be handed over
+)
+
+// cutTimer decides when a cut stream gets its RST.
+type cutTimer struct {
+	policy                  *policy
+	phase                   cutPhase
+	progress                uint64
+	enteredAt, progressedAt time.Time
+}
+
+// computeDeadline returns the time and cause of the RST, or the zero time if none is due.
+func (c *cutTimer) computeDeadline(now time.Time, status *shard.Status, state tcpsplice.State) (deadline time.Time, cause error) {
+	phase := phaseLingering
+	switch {
+	case status.IsReadCut:
+		phase = phaseStopping
+	case !status.IsWriteCut && status.ReadEnd != custody.EndReset:
+		phase = phaseUncut
+	case status.HasMore || state.Acked < status.Readable:
+		phase = phaseDraining
+	}
+	if phase != c.phase {
+		c.phase, c.enteredAt, c.progressedAt = phase, now, now
+	}
+	if progress := status.Saved + status.Readable + state.Acked; progress != c.progress {
+		c.progress, c.progressedAt = progress, now
+	}
+	switch {
+	case phase == phaseStopping && state.Acked >= state.Sent:
+		return now, shard.ErrCut
+	case phase == phaseStopping:
+		return c.enteredAt.Add(cutACKTimeout), shard.ErrCut
+	case phase == phaseLingering && status.IsFINSaved:
+		return now, nil
+	case phase == phaseLingering:
+		return c.enteredAt.Add(min(c.progressedAt.Sub(c.enteredAt)+c.policy.lingerTimeout, c.policy.maxLinger)), nil
+	case phase == phaseDraining && status.IsWriteCut && state.Acked < status.Readable && c.policy.drainTimeout != 0:
+		return c.progressedAt.Add(c.policy.drainTimeout), tcpsplice.ErrTimeout
+	default:
+		return time.Time{}, nil
+	}
+}
