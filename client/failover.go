@@ -48,6 +48,15 @@ func (c *Client) SelectGateway(ctx context.Context) (int, error) {
 	return server.index, nil
 }
 
+// PreferGateway makes the gateway at index in the profile the current one, for as long as it is healthy.
+func (c *Client) PreferGateway(index int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current.index != index {
+		c.current, c.confirmedAt = c.gateways[index], time.Time{}
+	}
+}
+
 func (c *Client) findGateway(ctx context.Context, maxAge time.Duration) (*gateway, error) {
 	c.mutex.Lock()
 	current, isConfirmed := c.current, time.Since(c.confirmedAt) < maxAge

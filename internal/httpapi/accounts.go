@@ -58,6 +58,9 @@ func (r *request) addEngineer() (any, error) {
 		}
 		engineer.Customer = customer.ID
 	}
+	if engineer.Customer == 0 && engineer.Role != fleet.AccessOperator {
+		return nil, newError(api.CodeInvalidRequest, "customer is empty, but only an operator has none")
+	}
 	return r.addRecords(fleet.Records{Engineers: []fleet.Engineer{engineer}},
 		func(added fleet.Records) any { return r.convertEngineer(added.Engineers[0]) })
 }

@@ -1,0 +1,185 @@
+// Package apitest serves the real HTTP API on loopback for tests: three
+// gateways that can fail separately, over one in-memory custody cluster.
+// Its methods are safe for concurrent use.
+package apitest
+
+import (
+	"context"
+	"encoding/pem"
+	"errors"
+	"net"
+	"net/http/httptest"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"passvpn/api"
+	"passvpn/client"
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/httpapi"
+	"passvpn/internal/shard/shardtest"
+)
+
+// The accounts. Each one's name is also its token.
+const (
+	Engineer      = "demo-engineer"
+	OtherCustomer = "other-engineer"
+	Colleague     = "demo-colleague"
+	Administrator = "demo-administrator"
+	Operator      = "operator"
+)
+
+// QueueLimitBytes is the queue limit of sat-001.
+const QueueLimitBytes = 16 << 20
+
+// Cluster has the fleet of shardtest.NewRecords, the station gs-01, and sat-002,
+// which only the customer "other" uses. It starts out of contact.
+type Cluster struct {
+	*shardtest.Cluster
+	Gateways []*Gateway
+	t        testing.TB
+}
+
+// Start runs a cluster until the test ends.
+func Start(t testing.TB) *Cluster {
+	state := control.NewState()
+	seed, err := control.PrepareSeed(control.Bootstrap{Records: buildRecords()})
+	if err == nil {
+		_, err = state.Apply(control.Command{Seed: seed})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := &Cluster{Cluster: shardtest.Start(t, state.GetView().Registry.Records), t: t}
+	controlGroup := &localControl{state: state, cluster: cluster.Cluster}
+	cluster.Plan.Store(state.GetView().Plan)
+	startPayload(t, cluster.Space[1])
+	for range 3 {
+		gateway := &Gateway{}
+		gateway.Server = httptest.NewUnstartedServer(nil)
+		gateway.Config = httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
+			Gateway: shardtest.GatewayName, Shards: cluster.Ground, Control: controlGroup, Monitor: gateway, Clock: cluster,
+		}), nil)
+		gateway.Listener, gateway.EnableHTTP2 = pausableListener{gateway.Listener, gateway}, true
+		gateway.StartTLS()
+		t.Cleanup(gateway.Kill)
+		cluster.Gateways = append(cluster.Gateways, gateway)
+	}
+	return cluster
+}
+
+func buildRecords() fleet.Records {
+	records := shardtest.NewRecords()
+	records.Gateways[0].NodeAddress, records.Gateways[0].APIAddress, records.Gateways[0].WireGuardAddress = "127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"
+	records.Groups = control.BuildPlacement([]string{shardtest.GatewayName}, 1)
+	records.Stations = []fleet.Station{{Name: "gs-01"}, {Name: "gs-02"}}
+	records.Spacecraft[0].QueueLimitBytes, records.Spacecraft[0].LinkPublicKey = QueueLimitBytes, fleet.Key{1}
+	records.Spacecraft = append(records.Spacecraft, fleet.Spacecraft{ID: 2, Name: "sat-002", LinkPublicKey: fleet.Key{2}})
+	records.Payloads = append(records.Payloads, fleet.Payload{Name: "other-camera", Spacecraft: 2, Customer: 2})
+	records.Engineers = append(records.Engineers,
+		fleet.Engineer{ID: 3, Name: Colleague, Customer: 1, Role: fleet.AccessEngineer},
+		fleet.Engineer{ID: 4, Name: Administrator, Customer: 1, Role: fleet.AccessAdministrator},
+		fleet.Engineer{ID: 5, Name: Operator, Role: fleet.AccessOperator})
+	for index, engineer := range records.Engineers {
+		token := fleet.Token{Hash: api.HashToken(engineer.Name), Name: engineer.Name, Engineer: engineer.ID}
+		if index < len(records.Devices) {
+			token.Device = records.Devices[index].ID
+		}
+		records.Tokens = append(records.Tokens, token)
+	}
+	return records
+}
+
+// NewProfile returns a profile without WireGuard keys.
+func (c *Cluster) NewProfile(token string) *api.Profile {
+	certificate := c.Gateways[0].Certificate()
+	profile := &api.Profile{
+		Version: api.ProfileVersion, Token: token, Prefixes: []netip.Prefix{control.SpacecraftRange},
+		CACertificate: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})),
+	}
+	for _, gateway := range c.Gateways {
+		profile.Gateways = append(profile.Gateways, api.ProfileGateway{Name: certificate.DNSNames[0], APIURL: gateway.URL})
+	}
+	return profile
+}
+
+// NewClient returns a client that starts on Gateways[0].
+func (c *Cluster) NewClient(token string) *client.Client {
+	apiClient, err := client.New(c.NewProfile(token))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	apiClient.PreferGateway(0)
+	c.t.Cleanup(apiClient.Close)
+	return apiClient
+}
+
+// Gateway is one API server, and its httpapi.Monitor.
+type Gateway struct {
+	*httptest.Server
+	// HasNoQuorum makes the health endpoint fail.
+	HasNoQuorum atomic.Bool
+	pauseLock   sync.RWMutex
+}
+
+// Kill closes the listener and all connections.
+func (g *Gateway) Kill() { _ = g.Config.Close() }
+
+// Pause stops all reads and writes, as SIGSTOP does, until resume is called.
+func (g *Gateway) Pause() (resume func()) {
+	g.pauseLock.Lock()
+	return sync.OnceFunc(g.pauseLock.Unlock)
+}
+
+func (g *Gateway) waitUntilResumed() {
+	g.pauseLock.RLock()
+	defer g.pauseLock.RUnlock()
+}
+
+// CheckHealth implements httpapi.Monitor.
+func (g *Gateway) CheckHealth(context.Context) error {
+	if g.HasNoQuorum.Load() {
+		return errors.New("no quorum")
+	}
+	return nil
+}
+
+// GetStatus implements httpapi.Monitor with one warning about sat-002.
+func (g *Gateway) GetStatus(context.Context) (api.Status, error) {
+	return api.Status{
+		Problems: []api.Problem{{Code: "no_route", Severity: api.SeverityWarning, Message: "sat-002 has no route", Remedy: "check gs-01"}},
+		Stations: []api.NodeStatus{{Name: "gs-01"}, {Name: "gs-02", IsReachable: true}},
+	}, nil
+}
+
+// ListRoutes implements httpapi.Monitor with one route for each spacecraft.
+func (g *Gateway) ListRoutes(context.Context) ([]api.Route, error) {
+	return []api.Route{{Spacecraft: "sat-001", Station: "gs-01", IsSelected: true}, {Spacecraft: "sat-002", Station: "gs-02"}}, nil
+}
+
+type pausableListener struct {
+	net.Listener
+	gateway *Gateway
+}
+
+func (l pausableListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	return &pausableConnection{socket, l.gateway}, err
+}
+
+type pausableConnection struct {
+	net.Conn
+	gateway *Gateway
+}
+
+func (c *pausableConnection) Read(buffer []byte) (int, error) {
+	defer c.gateway.waitUntilResumed()
+	return c.Conn.Read(buffer)
+}
+
+func (c *pausableConnection) Write(data []byte) (int, error) {
+	c.gateway.waitUntilResumed()
+	return c.Conn.Write(data)
+}

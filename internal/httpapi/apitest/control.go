@@ -1,0 +1,72 @@
+package apitest
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"passvpn/internal/control"
+	"passvpn/internal/plan"
+	"passvpn/internal/shard/shardtest"
+)
+
+// localControl implements httpapi.Control on the real state machine, without replication.
+type localControl struct {
+	mutex   sync.Mutex
+	state   *control.State
+	cluster *shardtest.Cluster
+}
+
+func (c *localControl) IsCurrent() bool { return true }
+
+func (c *localControl) GetView() control.View {
+	return control.View{Registry: c.cluster.Registry.Load(), Plan: c.cluster.Plan.Load()}
+}
+
+func (c *localControl) applyCommand(command control.Command) (control.Result, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	command.Time = c.cluster.Now()
+	result, err := c.state.Apply(command)
+	c.cluster.Registry.Store(c.state.GetView().Registry)
+	c.cluster.Plan.Store(c.state.GetView().Plan)
+	return result, err
+}
+
+func (c *localControl) getHistory() control.History {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.state.GetHistory()
+}
+
+func (c *localControl) ChangeRegistry(_ context.Context, requestID string, change control.RegistryChange) (control.Result, error) {
+	return c.applyCommand(control.Command{RequestID: requestID, Registry: &change})
+}
+
+func (c *localControl) ChangePlan(_ context.Context, requestID string, change control.PlanChange) (control.PlanResult, error) {
+	command, summary, err := control.PreparePlanChange(c.GetView(), change, c.cluster.Now())
+	if err == nil && !change.IsDryRun {
+		_, err = c.applyCommand(control.Command{RequestID: requestID, Plan: command})
+	}
+	return control.PlanResult{Version: c.GetView().Plan.GetVersion(), Summary: summary}, err
+}
+
+func (c *localControl) RollbackPlan(ctx context.Context, requestID string, version uint64, change control.PlanChange) (control.PlanResult, error) {
+	retained, err := c.GetPlanVersion(ctx, cmp.Or(version, c.GetView().Plan.GetVersion()-1))
+	if err != nil {
+		return control.PlanResult{}, err
+	}
+	change.IsForced = true
+	for _, contact := range retained.ListContacts(0, plan.MaxTime) {
+		change.Contacts = append(change.Contacts, *contact)
+	}
+	return c.ChangePlan(ctx, requestID, change)
+}
+
+func (c *localControl) GetPlanVersion(_ context.Context, version uint64) (*plan.Plan, error) {
+	return c.getHistory().GetPlan(version)
+}
+
+func (c *localControl) ListPlanVersions(context.Context) ([]control.PlanVersion, error) {
+	return c.getHistory().Versions, nil
+}

@@ -1,0 +1,71 @@
+package apitest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"testing"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/shard"
+)
+
+// The ports of the payloads on sat-001. Any other port refuses connections.
+const (
+	EchoPort = 7
+	// ResetPort echoes, then answers the FIN with a RST.
+	ResetPort = 8
+)
+
+func startPayload(t testing.TB, service shard.Service) {
+	ctx, cancel := context.WithCancel(context.Background())
+	t.Cleanup(cancel)
+	var servedStreams sync.Map
+	service.SetNoticeHandler(func(notice shard.Notice) {
+		if _, isServed := servedStreams.LoadOrStore(notice.Stream, true); !isServed && notice.Kind == shard.NoticeStream {
+			go func() {
+				if attachment, err := service.Attach(ctx, notice.Stream, 0); err == nil {
+					_ = attachment.Detach(ctx, shard.Detachment{Stop: serveEcho(ctx, attachment)})
+				}
+			}()
+		}
+	})
+}
+
+func serveEcho(ctx context.Context, attachment shard.Attachment) custody.Stop {
+	port := attachment.GetInfo().Spec.PayloadAddress.Port()
+	if port != EchoPort && port != ResetPort {
+		return custody.StopRefused
+	}
+	err := attachment.SaveConnection(ctx, []byte{1}, true)
+	var offset uint64
+	for err == nil {
+		status, changed := attachment.GetStatus()
+		if offset >= status.Credit {
+			select {
+			case <-changed:
+				continue
+			case <-ctx.Done():
+				return custody.StopCut
+			}
+		}
+		var data []byte
+		if data, err = attachment.Read(ctx, offset); err == nil {
+			data = data[:min(uint64(len(data)), status.Credit-offset)]
+			attachment.Write(offset, bytes.Clone(data))
+			offset += uint64(len(data))
+			attachment.MarkDelivered(offset, false)
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return custody.StopCut
+	}
+	if port == ResetPort {
+		return custody.StopReset
+	}
+	attachment.CloseWrite(offset)
+	attachment.MarkDelivered(offset, true)
+	return custody.StopComplete
+}

@@ -1,0 +1,113 @@
+package httpapi_test
+
+import (
+	"fmt"
+	"path"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"passvpn/api"
+	"passvpn/internal/httpapi/apitest"
+)
+
+func TestUploadResumesByOffset(t *testing.T) {
+	c := newCaller(t)
+	stream := c.openStream(echoRequest)
+	fetchJSON[api.Stream](c, 200, "PUT "+stream+"/data?final=false", "abcdef")
+	if failure := c.expectError(409, "PUT "+stream+"/data?offset=7", "h"); *failure.SavedBytes != 6 {
+		t.Errorf("saved_bytes = %d after a gap, expected 6", *failure.SavedBytes)
+	}
+	c.expectError(409, "PUT "+stream+"/data", "abc")
+	for range 2 {
+		if saved := fetchJSON[api.Stream](c, 200, "PUT "+stream+"/data?offset=3", "defghi"); saved.SavedBytes != 9 || !saved.IsComplete {
+			t.Fatalf("stream = %+v, expected 9 bytes and the FIN", saved)
+		}
+	}
+	c.expectError(409, "PUT "+stream+"/data?offset=9", "j")
+	if body := c.sendRequest("GET "+stream+"/data?offset=2", "").body; body != "cdefghi" {
+		t.Errorf("undelivered bytes = %q", body)
+	}
+	if early := c.sendRequest("GET "+stream+"/reply?wait=false", ""); early.status != 200 || early.body != "" {
+		t.Errorf("reply in a gap = %+v, expected an empty body", early)
+	}
+	c.cluster.SetContact(true)
+	if reply := c.sendRequest("GET "+stream+"/reply", ""); reply.body != "abcdefghi" || reply.readErr != nil {
+		t.Errorf("reply = %+v", reply)
+	}
+	c.expectError(409, "POST "+stream+"/reply/acknowledge", `{"offset": 10}`)
+	fetchJSON[api.ReplyAcknowledgement](c, 200, "POST "+stream+"/reply/acknowledge", `{"offset": 9}`)
+	c.expectError(410, "GET "+stream+"/reply", "")
+}
+
+func TestCutReplyNeverEndsCleanly(t *testing.T) {
+	c := newCaller(t)
+	c.cluster.SetContact(true)
+	stream := c.sendStream(`{"target": "sat-001", "port": 8}`, "prefix")
+	if reply := c.sendRequest("GET "+stream+"/reply", ""); reply.body != "prefix" || reply.readErr == nil {
+		t.Errorf("reply = %+v, expected the prefix and a read error", reply)
+	}
+	if failure := c.expectError(410, "GET "+stream+"/reply?offset=6", ""); failure.Code != api.CodeStreamCut {
+		t.Errorf("code = %s", failure.Code)
+	}
+}
+
+func TestFullQueueRefusesWithSavedOffset(t *testing.T) {
+	c := newCaller(t)
+	early := c.sendRequest("POST /v1/streams", `{"target": "sat-001", "port": 7, "expected_bytes": 99999999}`)
+	if seconds, _ := strconv.Atoi(early.header.Get("Retry-After")); early.status != 507 || seconds < 1 {
+		t.Errorf("response = %+v, expected 507 with Retry-After", early)
+	}
+	stream := c.openStream(echoRequest)
+	refusal := c.expectError(507, "PUT "+stream+"/data", strings.Repeat("x", apitest.QueueLimitBytes+1))
+	saved := fetchJSON[api.Stream](c, 200, "GET "+stream, "")
+	if refusal.Reason != "queue_full" || *refusal.SavedBytes != saved.SavedBytes || saved.SavedBytes == 0 || saved.IsComplete {
+		t.Errorf("refusal %+v at %d does not match stream %+v", refusal, *refusal.SavedBytes, saved)
+	}
+	events := fetchJSON[api.EventPage](c, 200, "GET /v1/events", "").Events
+	if len(events) != 2 || events[1].Kind != "refused" || events[1].StreamID != saved.ID {
+		t.Errorf("events = %+v, expected both refusals", events)
+	}
+}
+
+func TestIdempotencyKeyDependencyAndPriority(t *testing.T) {
+	c := newCaller(t)
+	const open = `{"target": "SAT-001", "port": 7, "idempotency_key": "k", "label": "job-1", "priority": "Bulk"}`
+	first := c.sendStream(open, "firmware")
+	if repeat := c.sendStream(open, "firmware"); repeat != first {
+		t.Errorf("the repeat opened %s, expected %s", repeat, first)
+	}
+	c.expectError(409, "POST /v1/streams", `{"target": "sat-001", "port": 8, "idempotency_key": "k"}`)
+	if updated := fetchJSON[api.Stream](c, 200, "PATCH "+first, `{"priority": "expedited"}`); updated.Priority != "expedited" {
+		t.Errorf("priority = %s", updated.Priority)
+	}
+	second := c.sendStream(`{"target": "10.128.1.2", "port": 7, "after": "`+path.Base(first)+`"}`, "activate")
+	if list := fetchJSON[api.StreamList](c, 200, "GET /v1/streams?label=job-1", ""); len(list.Streams) != 1 {
+		t.Errorf("streams with the label = %+v", list)
+	}
+	if list := fetchJSON[api.StreamList](c, 200, "GET /v1/streams?limit=1", ""); len(list.Streams) != 1 || !list.IsTruncated {
+		t.Errorf("limited list = %+v", list)
+	}
+	fetchJSON[api.Stream](c, 200, "POST "+first+"/cancel", "")
+	if ended := fetchJSON[api.Stream](c, 200, "GET "+second+"?wait=true", ""); ended.State != api.StateFailed {
+		t.Errorf("the dependent stream is %s, expected failed", ended.State)
+	}
+}
+
+func TestPassesJoinOverlapsAndSubtractBacklog(t *testing.T) {
+	c := newCaller(t)
+	start := time.Now().Add(time.Hour).Truncate(time.Second)
+	buildRow := func(station string, from, to time.Duration) string {
+		return fmt.Sprintf(`{"station": %q, "spacecraft": "sat-001", "start": %q, "end": %q, "uplink_bps": 8000, "downlink_bps": 8000}`,
+			station, start.Add(from*time.Second).Format(time.RFC3339), start.Add(to*time.Second).Format(time.RFC3339))
+	}
+	rows := []string{buildRow("gs-01", 0, 60), buildRow("gs-02", 50, 100), buildRow("gs-01", 500, 600)}
+	fetchJSON[api.PlanDiff](c.withToken(apitest.Operator), 200, "POST /v1/plan", `{"contacts": [`+strings.Join(rows, ",")+`]}`)
+	c.sendStream(echoRequest, strings.Repeat("x", 100_000))
+	passes := fetchJSON[api.PassList](c, 200, "GET /v1/passes?target=demo-payload", "").Passes
+	if len(passes) != 2 || len(passes[0].Stations) != 2 || passes[0].UplinkBytes != passes[1].UplinkBytes ||
+		passes[0].FreeUplinkBytes != 0 || passes[1].FreeUplinkBytes != 2*passes[0].UplinkBytes-100_000 {
+		t.Errorf("passes = %+v", passes)
+	}
+}
