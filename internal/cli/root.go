@@ -46,7 +46,7 @@ func newRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Local cluster")
 
-	addCommandGroup(root, "Engineers", newProxyCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
+	addCommandGroup(root, "Engineers", newConnectCommand(), newProxyCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
 	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newPlanCommand(), newFleetCommand())
 
 	addCommandGroup(root, "Nodes")

@@ -1,0 +1,84 @@
+package connect
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"passvpn/api"
+	"passvpn/internal/tunnel"
+)
+
+const gatewayCheckInterval = 300 * time.Millisecond
+
+func openWireGuard(profile *api.Profile) (*tunnel.Client, error) {
+	if profile.DevicePrivateKey == "" || !profile.DeviceAddress.Is4() || len(profile.Prefixes) == 0 {
+		return nil, errors.New("the profile lacks device_private_key, device_address or prefixes; use an engineer's profile")
+	}
+	var config tunnel.ClientConfig
+	if err := config.PrivateKey.UnmarshalText([]byte(profile.DevicePrivateKey)); err != nil {
+		return nil, fmt.Errorf("device_private_key: %w", err)
+	}
+	if err := config.ServerPublicKey.UnmarshalText([]byte(profile.GatewayPublicKey)); err != nil {
+		return nil, fmt.Errorf("gateway_public_key: %w", err)
+	}
+	for index, gateway := range profile.Gateways {
+		if _, _, err := net.SplitHostPort(gateway.WireGuardEndpoint); err != nil {
+			return nil, fmt.Errorf("gateways[%d].wireguard_endpoint: %w", index, err)
+		}
+	}
+	return tunnel.NewClient(config)
+}
+
+// resolveEndpoint returns the zero value if the gateway's host name does not resolve.
+func resolveEndpoint(gateway api.ProfileGateway) netip.AddrPort {
+	resolved, _ := net.ResolveUDPAddr("udp", gateway.WireGuardEndpoint)
+	return netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), resolved.AddrPort().Port())
+}
+
+// gatewayFollower keeps the tunnel on the gateway that the API client's health probes select.
+type gatewayFollower struct {
+	*Session
+	// index is the tunnel's gateway in the profile, or -1 if a handshake is due.
+	index         int
+	endpoint      netip.AddrPort
+	isUnreachable bool
+}
+
+func (s *Session) followGateways() {
+	for follower := (gatewayFollower{Session: s, index: -1}); s.ctx.Err() == nil; time.Sleep(gatewayCheckInterval) {
+		follower.checkGateway()
+	}
+}
+
+func (f *gatewayFollower) checkGateway() {
+	gateways := f.config.Profile.Gateways
+	selected, err := f.client.SelectGateway(f.ctx)
+	if current := f.wireGuard.GetEndpoint(); current != f.endpoint {
+		// Another gateway took the device over. Moving on would rebuild every connection again.
+		f.endpoint = current
+		if index := slices.IndexFunc(gateways, func(gateway api.ProfileGateway) bool { return resolveEndpoint(gateway) == current }); index >= 0 {
+			f.index, f.isUnreachable = index, false
+			f.client.PreferGateway(index)
+			f.notify("%s took the tunnel over", gateways[index].Name)
+			return
+		}
+	}
+	switch {
+	case err != nil && !f.isUnreachable:
+		f.index, f.isUnreachable = -1, true
+		f.notify("no gateway is reachable; connections stay open")
+	case err != nil || selected == f.index:
+	case f.isUnreachable && f.client.CheckGateway(f.ctx, selected) != nil:
+		// A restarted gateway cannot take the device before it has quorum.
+	default:
+		if endpoint := resolveEndpoint(gateways[selected]); endpoint.IsValid() {
+			f.index, f.endpoint, f.isUnreachable = selected, endpoint, false
+			f.wireGuard.SetEndpoint(endpoint)
+			f.notify("using %s at %s", gateways[selected].Name, endpoint)
+		}
+	}
+}

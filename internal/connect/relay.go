@@ -1,0 +1,130 @@
+package connect
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"passvpn/internal/tunnel"
+)
+
+// A RST discards unacknowledged bytes, so it waits up to this long behind them.
+const (
+	localDrainTimeout  = 30 * time.Second
+	remoteDrainTimeout = 2 * time.Second
+)
+
+// connection is a TCP connection whose Read returns io.EOF only after a FIN.
+type connection interface {
+	net.Conn
+	CloseWrite() error
+	// Abort closes the connection with a RST.
+	Abort()
+}
+
+// relayConnections copies in both directions, passing a FIN on as a FIN and a RST as a RST.
+func (s *Session) relayConnections(local, remote connection) {
+	s.relayLock.RLock()
+	defer s.relayLock.RUnlock()
+	defer context.AfterFunc(s.ctx, func() {
+		_ = local.Close()
+		remote.Abort()
+	})()
+	var group sync.WaitGroup
+	var isRemoteBroken, isLocalBroken bool
+	group.Go(func() { isRemoteBroken = copyDirection(remote, local) })
+	isLocalBroken = copyDirection(local, remote)
+	group.Wait()
+	if isLocalBroken || isRemoteBroken {
+		local.Abort()
+		remote.Abort()
+	}
+	_, _ = remote.Close(), local.Close()
+}
+
+// copyDirection reports whether a write failed. It then leaves the connections
+// open, because the other direction may still have bytes that precede the RST.
+func copyDirection(destination, source connection) bool {
+	buffer := make([]byte, 64<<10)
+	for {
+		byteCount, err := source.Read(buffer)
+		if byteCount > 0 {
+			if _, err := destination.Write(buffer[:byteCount]); err != nil {
+				return true
+			}
+		}
+		if errors.Is(err, io.EOF) {
+			return destination.CloseWrite() != nil
+		}
+		if err != nil {
+			destination.Abort()
+			return false
+		}
+	}
+}
+
+// localConnection is a kernel socket to a local tool.
+type localConnection struct {
+	*net.TCPConn
+	// reader has any bytes that were buffered during the proxy handshake, then the socket's.
+	reader        io.Reader
+	isWriteClosed atomic.Bool
+}
+
+func serveSocket(socket net.Conn, serve func(*localConnection)) {
+	defer socket.Close()
+	local := &localConnection{TCPConn: socket.(*net.TCPConn), reader: socket}
+	// Until the FIN, even the death of this process reaches the tool as a RST.
+	_ = local.SetLinger(0)
+	serve(local)
+}
+
+func (c *localConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.reader.Read(buffer)
+	// The kernel reports a RST once. If a write got that error, a read sees EOF.
+	if errors.Is(err, io.EOF) && !isConnected(c.TCPConn) && !c.isWriteClosed.Load() {
+		err = syscall.ECONNRESET
+	}
+	return byteCount, err
+}
+
+func (c *localConnection) CloseWrite() error {
+	c.isWriteClosed.Store(true)
+	_ = c.SetLinger(-1)
+	return c.TCPConn.CloseWrite()
+}
+
+func (c *localConnection) Abort() {
+	waitUntilSent(c.TCPConn, localDrainTimeout)
+	_ = c.SetLinger(0)
+	_ = c.Close()
+}
+
+// remoteConnection is a connection through the tunnel.
+type remoteConnection struct {
+	*tunnel.TCPConn
+	writtenBytes atomic.Uint64
+}
+
+func (c *remoteConnection) Write(data []byte) (int, error) {
+	byteCount, err := c.TCPConn.Write(data)
+	c.writtenBytes.Add(uint64(byteCount))
+	return byteCount, err
+}
+
+func (c *remoteConnection) Abort() {
+	defer c.TCPConn.Abort()
+	timeout := time.After(remoteDrainTimeout)
+	for ackedBytes, changed := c.GetAckedBytes(); ackedBytes < c.writtenBytes.Load(); ackedBytes, changed = c.GetAckedBytes() {
+		select {
+		case <-changed:
+		case <-timeout:
+			return
+		}
+	}
+}

@@ -1,0 +1,199 @@
+// Package connect is the engineer's end of the tunnel in user space. It offers
+// the VPN as a SOCKS5 proxy, an HTTP proxy and port forwards, or as a TUN interface.
+//
+// A connection has no timeout, and one that was cut never ends with a FIN. Each
+// connection has its own goroutines; a Session is safe for concurrent use.
+package connect
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"passvpn/api"
+	"passvpn/client"
+	"passvpn/internal/connect/display"
+	"passvpn/internal/tunnel"
+)
+
+const (
+	acceptRetryDelay = 100 * time.Millisecond
+	// flushDelay lets the last RSTs leave the WireGuard device before it closes.
+	flushDelay = 50 * time.Millisecond
+)
+
+// Config describes a Session. Addresses are HOST:PORT, and an empty one disables its listener.
+type Config struct {
+	Profile                   *api.Profile
+	SOCKSAddress, HTTPAddress string
+	Forwards                  []Forward
+	// TUNName, if set, creates a kernel interface instead of listeners.
+	TUNName string
+	// Notify, if set, gets lines about refusals, expiries, gaps and gateway changes. Calls may be concurrent.
+	Notify func(line string)
+}
+
+// Forward carries the connections to a local address to TARGET:PORT.
+type Forward struct {
+	ListenAddress string `json:"listen_address"`
+	Destination   string `json:"destination"`
+}
+
+// Listeners gives the addresses that a Session has bound.
+type Listeners struct {
+	SOCKSAddress string    `json:"socks_address,omitempty"`
+	HTTPAddress  string    `json:"http_address,omitempty"`
+	Forwards     []Forward `json:"forwards,omitempty"`
+	TUNName      string    `json:"tun_name,omitempty"`
+}
+
+// Session is a running tunnel.
+type Session struct {
+	config    Config
+	ctx       context.Context
+	cancel    context.CancelFunc
+	client    *client.Client
+	wireGuard *tunnel.Client
+	host      *tunnel.Host
+	listeners Listeners
+	// closeDevices runs once no relay holds relayLock for reading.
+	closeDevices func() error
+	relayLock    sync.RWMutex
+
+	resolvedTargets, reportedTargets sync.Map
+}
+
+// Start opens the listeners and starts to connect, without waiting for a gateway.
+func Start(config Config) (*Session, error) {
+	apiClient, err := client.New(config.Profile)
+	if err != nil {
+		return nil, err
+	}
+	s := &Session{config: config, client: apiClient}
+	if s.wireGuard, err = openWireGuard(config.Profile); err != nil {
+		return nil, err
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.closeDevices = s.wireGuard.Close
+	if config.TUNName != "" {
+		err = s.startTUN()
+	} else {
+		err = s.startListeners()
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	go s.followGateways()
+	if config.Notify != nil {
+		go s.reportEvents()
+	}
+	return s, nil
+}
+
+// GetListeners returns the bound addresses.
+func (s *Session) GetListeners() Listeners { return s.listeners }
+
+// GetSOCKSAddress returns the bound address of the SOCKS5 proxy.
+func (s *Session) GetSOCKSAddress() string { return s.listeners.SOCKSAddress }
+
+// Close resets the open connections and ends the tunnel. Saved bytes are still delivered.
+func (s *Session) Close() error {
+	s.cancel()
+	s.relayLock.Lock()
+	defer s.relayLock.Unlock()
+	s.client.Close()
+	time.Sleep(flushDelay)
+	closeDevices := s.closeDevices
+	s.closeDevices = func() error { return nil }
+	return closeDevices()
+}
+
+func (s *Session) startTUN() error {
+	device, err := tunnel.OpenTUN(s.config.TUNName)
+	if err != nil {
+		return fmt.Errorf("%w; a TUN interface needs root or CAP_NET_ADMIN", err)
+	}
+	s.closeDevices = func() error { return errors.Join(s.wireGuard.Close(), device.Close()) }
+	s.listeners.TUNName = s.config.TUNName
+	tunnel.Bridge(device, s.wireGuard)
+	return device.Configure(s.config.Profile.DeviceAddress, s.config.Profile.Prefixes)
+}
+
+func (s *Session) startListeners() (err error) {
+	if s.host, err = tunnel.NewHost(s.wireGuard, s.config.Profile.DeviceAddress); err != nil {
+		return err
+	}
+	s.closeDevices = s.host.Close
+	if s.listeners.SOCKSAddress, err = s.openListener(s.config.SOCKSAddress, s.newAcceptLoop(s.serveSOCKS)); err != nil {
+		return err
+	}
+	if s.listeners.HTTPAddress, err = s.openListener(s.config.HTTPAddress, s.serveHTTPProxy); err != nil {
+		return err
+	}
+	for _, forward := range s.config.Forwards {
+		address, err := s.openListener(forward.ListenAddress, s.newAcceptLoop(func(local *localConnection) {
+			if remote, err := s.dialDestination(s.ctx, forward.Destination); err == nil {
+				s.relayConnections(local, remote)
+			}
+		}))
+		if err != nil {
+			return err
+		}
+		s.listeners.Forwards = append(s.listeners.Forwards, Forward{address, forward.Destination})
+	}
+	return nil
+}
+
+// openListener starts serve on address, and returns the bound address.
+func (s *Session) openListener(address string, serve func(net.Listener)) (string, error) {
+	if address == "" {
+		return "", nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return "", err
+	}
+	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		s.notify("warning: %s has no authentication, so anyone who reaches it can reach the payloads", address)
+	}
+	context.AfterFunc(s.ctx, func() { _ = listener.Close() })
+	go serve(listener)
+	return listener.Addr().String(), nil
+}
+
+func (s *Session) newAcceptLoop(serve func(*localConnection)) func(net.Listener) {
+	return func(listener net.Listener) {
+		for s.ctx.Err() == nil {
+			if socket, err := listener.Accept(); err == nil {
+				go serveSocket(socket, serve)
+			} else {
+				time.Sleep(acceptRetryDelay)
+			}
+		}
+	}
+}
+
+func (s *Session) notify(format string, arguments ...any) {
+	if s.config.Notify != nil && s.ctx.Err() == nil {
+		s.config.Notify(display.EscapeText(fmt.Sprintf(format, arguments...)))
+	}
+}
+
+func (s *Session) reportEvents() {
+	for s.ctx.Err() == nil {
+		err := s.client.FollowEvents(s.ctx, client.EventFilter{Cursor: api.CursorNow}, func(event api.Event) error {
+			if event.Kind != string(api.StateDelivered) {
+				s.notify("%s", display.FormatEvent(event))
+			}
+			return nil
+		})
+		if !errors.Is(err, client.ErrUnreachable) {
+			s.notify("events are no longer reported: %v", err)
+			return
+		}
+		time.Sleep(gatewayCheckInterval)
+	}
+}
