@@ -55,12 +55,6 @@ type ownedDevice struct {
 	activity chan struct{}
 }
 
-// adoption describes a device that is taken over without traffic from it.
-type adoption struct {
-	owner           custody.DeviceOwner
-	listConnections connectionLister
-}
-
 // NewGateway starts the edge of a gateway. It does not block.
 func NewGateway(config GatewayConfig) (*Edge, error) {
 	g := &gateway{config: config, devices: map[netip.Addr]*ownedDevice{}}
@@ -132,7 +126,8 @@ func (g *gateway) recordActivity(address netip.Addr) *peer {
 }
 
 // addDevice starts serving a device unless it is served already. It returns nil if record is nil or revoked.
-func (g *gateway) addDevice(record *fleet.Device, adopted *adoption) *ownedDevice {
+// adopted is the listed owner of a device that is taken over, and nil for one that sent traffic here.
+func (g *gateway) addDevice(record *fleet.Device, adopted *custody.DeviceOwner) *ownedDevice {
 	if record == nil || record.IsRevoked {
 		return nil
 	}
@@ -148,7 +143,7 @@ func (g *gateway) addDevice(record *fleet.Device, adopted *adoption) *ownedDevic
 
 // serveDevice runs one period of ownership. The device stays in g.devices until its
 // session and connections are gone, so only a new handshake can claim it again.
-func (g *gateway) serveDevice(device *ownedDevice, adopted *adoption) {
+func (g *gateway) serveDevice(device *ownedDevice, adopted *custody.DeviceOwner) {
 	endpoint, err := g.claimDevice(device, adopted)
 	if err == nil {
 		err = g.followEndpoint(device, endpoint)
@@ -165,11 +160,8 @@ func (g *gateway) serveDevice(device *ownedDevice, adopted *adoption) {
 }
 
 // claimDevice commits the ownership, starts the recovery of connections, and returns the committed endpoint.
-func (g *gateway) claimDevice(device *ownedDevice, adopted *adoption) (netip.AddrPort, error) {
-	start, listFirst := time.Now(), connectionLister(device.listConnections)
-	if adopted != nil && adopted.listConnections != nil {
-		listFirst = adopted.listConnections
-	}
+func (g *gateway) claimDevice(device *ownedDevice, adopted *custody.DeviceOwner) (netip.AddrPort, error) {
+	start := time.Now()
 	owner, err := g.commitClaim(device, adopted)
 	if err != nil {
 		return netip.AddrPort{}, err
@@ -194,20 +186,20 @@ func (g *gateway) claimDevice(device *ownedDevice, adopted *adoption) (netip.Add
 		})
 	}
 	close(device.claimed)
-	device.workers.startTask(func() { device.recoverConnections(listFirst) })
+	device.workers.startTask(device.recoverConnections)
 	return owner.Endpoint, nil
 }
 
 // commitClaim claims unconditionally only on new traffic from the device. An
 // adoption without traffic succeeds only if the device has not moved since it was listed.
-func (g *gateway) commitClaim(device *ownedDevice, adopted *adoption) (owner custody.DeviceOwner, err error) {
+func (g *gateway) commitClaim(device *ownedDevice, adopted *custody.DeviceOwner) (owner custody.DeviceOwner, err error) {
 	if adopted == nil && !waitForSignal(device.ctx, device.activity) {
 		return owner, device.ctx.Err()
 	}
 	for hasTraffic := adopted == nil; ; {
 		var expectedEpoch uint64
 		if !hasTraffic {
-			expectedEpoch = adopted.owner.Epoch
+			expectedEpoch = adopted.Epoch
 		}
 		owner, err = g.service.ClaimDevice(device.ctx, device.device, g.config.Server.GetEndpoint(device.address), expectedEpoch)
 		if err == nil || !waitForSignal(device.ctx, time.After(retryInterval)) {

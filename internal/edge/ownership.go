@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +20,6 @@ const (
 	takeoverTimeout = 2 * time.Second
 	// verifyInterval bounds the effect of a lost shard.NoticeDeviceLost.
 	verifyInterval = 30 * time.Second
-	// A takeover of more than maxIndividualLookups devices lists all connections once instead.
-	maxIndividualLookups = 16
 )
 
 // transmitGate suspends transmission while this gateway may have lost devices
@@ -148,27 +145,8 @@ func (g *gateway) adoptDevices(ctx context.Context, owners []custody.DeviceOwner
 		return
 	}
 	registry := g.config.Registry()
-	owners = slices.DeleteFunc(owners, func(owner custody.DeviceOwner) bool {
-		record := registry.GetDevice(owner.Device)
-		return record == nil || record.IsRevoked || g.getDevice(record.Address) != nil
-	})
-	listAll := sync.OnceValues(func() (map[fleet.DeviceID][]custody.StreamInfo, error) {
-		infos, err := g.service.ListConnections(g.ctx, 0, 0)
-		byDevice := map[fleet.DeviceID][]custody.StreamInfo{}
-		for _, info := range infos {
-			byDevice[info.Device] = append(byDevice[info.Device], info)
-		}
-		return byDevice, err
-	})
 	for _, owner := range owners {
-		adopted := &adoption{owner: owner}
-		if len(owners) > maxIndividualLookups {
-			adopted.listConnections = func() ([]custody.StreamInfo, error) {
-				byDevice, err := listAll()
-				return byDevice[owner.Device], err
-			}
-		}
-		g.addDevice(registry.GetDevice(owner.Device), adopted)
+		g.addDevice(registry.GetDevice(owner.Device), &owner)
 	}
 }
 

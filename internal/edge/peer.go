@@ -226,16 +226,13 @@ func (p *peer) takeUnknownFlows() []*tcpsplice.Request {
 	return requests
 }
 
-// connectionLister returns at least the connections of one peer.
-type connectionLister func() ([]custody.StreamInfo, error)
-
 func (p *peer) listConnections() ([]custody.StreamInfo, error) {
 	return p.edge.service.ListConnections(p.ctx, 0, p.device)
 }
 
 // recoverConnections rebuilds all connections of a new peer, since one that only receives stays silent.
-func (p *peer) recoverConnections(listFirst connectionLister) {
-	infos, err := listFirst()
+func (p *peer) recoverConnections() {
+	infos, err := p.listConnections()
 	p.rebuildConnections(infos)
 	close(p.listed)
 	for err != nil && waitForSignal(p.ctx, time.After(retryInterval)) {

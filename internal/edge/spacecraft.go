@@ -50,7 +50,7 @@ func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
 		close(payload.claimed)
 		payload.network.device.SetReceiver(payload.network.receivePackets)
 		edge.workers.startTask(func() {
-			payload.recoverConnections(payload.listConnections)
+			payload.recoverConnections()
 			payload.waitForEnd()
 		})
 	}
