@@ -1,0 +1,87 @@
+package node
+
+import (
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/transport"
+)
+
+const maxDelayedEventCount = 1 << 18
+
+// impairedNetwork delays and partitions every protocol except the modem's. It is used on the loop.
+type impairedNetwork struct {
+	loop                loop.Loop
+	inner               transport.Network
+	delay               time.Duration
+	partition           Partition
+	timer               loop.Timer
+	events              []delayedEvent
+	droppedMessageCount uint64
+}
+
+type delayedEvent struct {
+	deadline time.Duration
+	callback func()
+}
+
+func newImpairedNetwork(nodeLoop loop.Loop, inner transport.Network, delay time.Duration) *impairedNetwork {
+	network := &impairedNetwork{loop: nodeLoop, inner: inner, delay: delay}
+	network.timer = nodeLoop.NewTimer(network.runDueEvents)
+	return network
+}
+
+func (n *impairedNetwork) Send(to string, protocol transport.Protocol, class transport.Class, parts ...[]byte) bool {
+	if protocol == transport.ProtocolModem || n.delay == 0 && !n.partition.IsOutboundBlocked {
+		return n.inner.Send(to, protocol, class, parts...)
+	}
+	n.scheduleEvent(n.partition.IsOutboundBlocked, func() { n.inner.Send(to, protocol, class, parts...) })
+	return true
+}
+
+func (n *impairedNetwork) SetHandler(protocol transport.Protocol, handler transport.Handler) {
+	if protocol == transport.ProtocolModem {
+		n.inner.SetHandler(protocol, handler)
+		return
+	}
+	n.inner.SetHandler(protocol, func(from transport.Peer, message []byte) {
+		n.scheduleEvent(n.partition.IsInboundBlocked, func() { handler(from, message) })
+	})
+}
+
+func (n *impairedNetwork) OnDisconnect(callback func(transport.Peer)) {
+	n.inner.OnDisconnect(func(peer transport.Peer) {
+		if peer.Role == fleet.RoleRadio {
+			callback(peer)
+			return
+		}
+		n.scheduleEvent(n.partition.IsInboundBlocked, func() { callback(peer) })
+	})
+}
+
+func (n *impairedNetwork) scheduleEvent(isBlocked bool, callback func()) {
+	switch {
+	case isBlocked || len(n.events) >= maxDelayedEventCount:
+		n.droppedMessageCount++
+	case n.delay == 0:
+		callback()
+	default:
+		n.events = append(n.events, delayedEvent{n.loop.Now() + n.delay, callback})
+		if len(n.events) == 1 {
+			n.timer.Reset(n.delay)
+		}
+	}
+}
+
+func (n *impairedNetwork) runDueEvents() {
+	for now := n.loop.Now(); len(n.events) > 0 && n.events[0].deadline <= now; {
+		callback := n.events[0].callback
+		n.events[0] = delayedEvent{}
+		n.events = n.events[1:]
+		callback()
+	}
+	if len(n.events) > 0 {
+		n.timer.Reset(n.events[0].deadline - n.loop.Now())
+	}
+}

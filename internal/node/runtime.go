@@ -1,0 +1,132 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/pki"
+	"passvpn/internal/transport"
+)
+
+// Runtime is the real environment of one node. Build the core on its fields, then call Run.
+type Runtime struct {
+	Loop *loop.Real
+	// Network is Transport, with the simulated delay and partitions if they are configured.
+	Network transport.Network
+	// Transport changes peer addresses and authorization. It starts with Config.Peers.
+	Transport *transport.TLS
+	Identity  *pki.Identity
+	Logger    *slog.Logger
+
+	wallClockOffset atomic.Int64
+	closers         []io.Closer
+}
+
+// NewRuntime loads the identity, creates and locks the data directory, binds
+// the node's addresses and starts to dial its peers. The caller must call Close.
+func NewRuntime(config Config, role fleet.Role) (*Runtime, error) {
+	identity, err := loadIdentity(config, role)
+	if err != nil {
+		return nil, err
+	}
+	handler := slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})
+	runtime := &Runtime{Loop: loop.NewReal(), Identity: identity, Logger: slog.New(handler).With("node", config.Name)}
+	if err := runtime.openResources(config); err != nil {
+		runtime.Close()
+		return nil, err
+	}
+	runtime.Transport.SetPeerAddresses(config.Peers)
+	return runtime, nil
+}
+
+func (r *Runtime) openResources(config Config) error {
+	lock, err := LockDirectory(config.DataDirectory)
+	if err != nil {
+		return fmt.Errorf("data_dir: %w", err)
+	}
+	r.closers = append(r.closers, lock)
+	r.Transport, err = transport.NewTLS(transport.TLSConfig{Identity: r.Identity, Loop: r.Loop, ListenAddress: config.ListenAddress, Logger: r.Logger})
+	if err != nil {
+		return fmt.Errorf("listen_address: %w", err)
+	}
+	r.Network = r.Transport
+	if config.Simulation != (SimulationConfig{}) {
+		if err := r.startSimulation(config.Simulation); err != nil {
+			return fmt.Errorf("simulation.control_socket: %w", err)
+		}
+	}
+	if config.PprofAddress != "" {
+		mux := http.NewServeMux()
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		address, err := r.startHTTPServer("tcp", config.PprofAddress, mux)
+		if err != nil {
+			return fmt.Errorf("pprof_address: %w", err)
+		}
+		r.Logger.Info("serving pprof", "address", address)
+	}
+	return nil
+}
+
+func (r *Runtime) startHTTPServer(network, address string, handler http.Handler) (net.Addr, error) {
+	listener, err := net.Listen(network, address)
+	if err != nil {
+		return nil, err
+	}
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
+	r.closers = append(r.closers, listener, server)
+	go func() { _ = server.Serve(listener) }() // It returns when Close closes the server.
+	return listener.Addr(), nil
+}
+
+// Run accepts connections and runs the loop on the calling goroutine until ctx ends.
+func (r *Runtime) Run(ctx context.Context) {
+	r.Transport.StartAccepting()
+	r.Loop.Run(ctx)
+}
+
+// Close ends the connections and servers, and unlocks the data directory.
+func (r *Runtime) Close() {
+	if r.Transport != nil {
+		r.Transport.Close()
+	}
+	for _, closer := range slices.Backward(r.closers) {
+		closer.Close()
+	}
+}
+
+// ReadWallClock returns the machine's wall clock plus any simulated step.
+func (r *Runtime) ReadWallClock() time.Time {
+	return time.Now().Round(0).Add(time.Duration(r.wallClockOffset.Load()))
+}
+
+func loadIdentity(config Config, role fleet.Role) (*pki.Identity, error) {
+	var contents [3]string
+	for index, path := range []string{config.CAFile, config.CertificateFile, config.PrivateKeyFile} {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("load identity: %w", err)
+		}
+		contents[index] = string(content)
+	}
+	identity, err := pki.ParseIdentity(contents[0], pki.KeyPair{Certificate: contents[1], PrivateKey: contents[2]})
+	if err != nil {
+		return nil, fmt.Errorf("load identity %s: %w", config.CertificateFile, err)
+	}
+	if identity.Name != config.Name || identity.Role != role {
+		return nil, fmt.Errorf("certificate_file %s belongs to %s %q, expected %s %q", config.CertificateFile, identity.Role, identity.Name, role, config.Name)
+	}
+	return identity, nil
+}

@@ -1,0 +1,107 @@
+package transport
+
+const (
+	// maxQueueBytes bounds a channel's send queue, except for the message that crosses it.
+	maxQueueBytes = 32 << 20
+	// messageOverheadBytes is charged to each queued message, so that empty ones are bounded too.
+	messageOverheadBytes = 64
+)
+
+type outboundMessage struct {
+	protocol  Protocol
+	byteCount int
+	parts     [][]byte
+}
+
+// channel is the state of one class to one peer. It outlives connections.
+type channel struct {
+	connection  *connection
+	isFirstDial bool
+	queue       []outboundMessage
+	queuedBytes int
+	// generation counts the connections. deliveredGeneration, which only the
+	// loop uses, is that of the last message delivered.
+	generation, deliveredGeneration uint64
+}
+
+func (c *channel) enqueueMessage(message outboundMessage) bool {
+	if c.queuedBytes >= maxQueueBytes {
+		return false
+	}
+	c.queue = append(c.queue, message)
+	c.queuedBytes += message.byteCount + messageOverheadBytes
+	if len(c.queue) == 1 && c.connection != nil {
+		sendSignal(c.connection.sendReady)
+	}
+	return true
+}
+
+func sendSignal(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// attachConnection makes c its channel's connection. If two processes dialed
+// each other at once, both keep the connection dialed by the lower name.
+func (n *TLS) attachConnection(c *connection) error {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	// The authorizer may have changed since the handshake.
+	if err := n.checkAuthorization(c.peer); err != nil {
+		return err
+	}
+	channel := &n.ensurePeer(c.peer.Name).channels[c.class]
+	if previous := channel.connection; previous != nil {
+		isSimultaneous := previous.incarnation == c.incarnation && previous.isDialed != c.isDialed
+		if isSimultaneous && previous.isDialed == (n.config.Identity.Name < c.peer.Name) {
+			c.close()
+			return nil
+		}
+		previous.close()
+		if !isSimultaneous {
+			n.reportDisconnect(previous.peer)
+		}
+	}
+	channel.connection, channel.isFirstDial = c, false
+	channel.generation++
+	c.channel, c.generation = channel, channel.generation
+	sendSignal(c.sendReady)
+	n.goroutines.Go(c.writeMessages)
+	n.goroutines.Go(func() { n.detachConnection(c, c.readMessages()) })
+	return nil
+}
+
+func (n *TLS) detachConnection(c *connection, cause error) {
+	n.mutex.Lock()
+	isCurrent := c.channel.connection == c
+	if isCurrent {
+		c.channel.connection = nil
+		n.discardUnconnectedQueues(n.peers[c.peer.Name])
+		n.reportDisconnect(c.peer)
+	}
+	n.mutex.Unlock()
+	c.close()
+	if isCurrent && n.ctx.Err() == nil {
+		n.config.Logger.Info("connection closed", "peer", c.peer.Name, "class", c.class, "cause", cause)
+	}
+}
+
+// discardUnconnectedQueues runs with n.mutex held.
+func (n *TLS) discardUnconnectedQueues(peer *peerState) {
+	for class := range peer.channels {
+		if channel := &peer.channels[class]; channel.connection == nil && !channel.isFirstDial {
+			n.droppedMessageCount.Add(uint64(len(channel.queue)))
+			channel.queue, channel.queuedBytes = nil, 0
+		}
+	}
+}
+
+func (n *TLS) reportDisconnect(peer Peer) {
+	n.config.Loop.Post(func() {
+		for _, callback := range n.disconnectCallbacks {
+			callback(peer)
+		}
+	})
+}
