@@ -1,0 +1,113 @@
+// Package generate builds the benchmark scenarios of docs/benchmark.md, and
+// writes them as workload directories.
+//
+// A workload depends only on its scenario's name and Options. The functions
+// share no state, and are safe for concurrent use.
+package generate
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"passvpn/internal/bench/history"
+)
+
+// maxScale and maxGatewayCount bound Options.
+const (
+	maxScale        = 100
+	maxGatewayCount = 1000
+)
+
+// Options are the parameters of a scenario. Start from DefaultOptions.
+type Options struct {
+	Seed uint64
+	// Scale repeats the scenario on that many separate fleets, which share the gateways.
+	Scale        int
+	GatewayCount int
+	// DownlinkShare is the share of passes whose downlink is saturated. Single links always are.
+	DownlinkShare float64
+	// IsShort selects the form of at most 30 s, with a fleet that fits two cores.
+	IsShort bool
+}
+
+// DefaultOptions returns the options of the standard run.
+func DefaultOptions() Options {
+	return Options{Seed: 1, Scale: 1, GatewayCount: 3, DownlinkShare: 0.25}
+}
+
+// Scenario is a named kind of workload.
+type Scenario struct {
+	Name    string
+	Summary string
+	// addFleet adds one fleet's rows, and sets the duration.
+	addFleet func(*builder)
+}
+
+// ListScenarios returns every scenario.
+func ListScenarios() []Scenario {
+	return []Scenario{
+		{"standard", "full-length passes, uneven traffic and a mixed fault schedule", addStandard},
+		{"mass-los", "many passes end together while stations are paused or cut off", addMassLOS},
+		{"overfull-queue", "one spacecraft is offered 56 GB in a gap while other queues fill", addOverfullQueue},
+		{"handover-chain", "chains of overlapping contacts with fades and gateway faults", addHandoverChains},
+		{"gateway-faults", "every process, network and clock fault on gateways", addGatewayFaults},
+		{"gateway-disk-faults", "every disk fault on gateways", addGatewayDiskFaults},
+		{"station-faults", "every fault on stations", addStationFaults},
+		{"spacecraft-faults", "every fault on spacecraft", addSpacecraftFaults},
+		{"wrong-plan", "late AOS, early LOS, failed, receive-only, changing and slow passes", addWrongPlan},
+		{"link-120ms", "one saturated link with a 120 ms round trip and 1 % loss", addTypicalLink},
+		{"link-300ms", "one saturated link with a 300 ms round trip and 10 % loss", addLossyLink},
+		{"link-fast", "one saturated link with a 1.2 Gbit/s downlink", addFastLink},
+	}
+}
+
+// Workload holds the content of a workload directory.
+type Workload struct {
+	Scenario history.Header
+	Contacts []history.Contact
+	Radio    []history.Radio
+	Traffic  []history.Traffic
+	Faults   []history.Fault
+}
+
+// BuildWorkload returns the workload of the scenario called name.
+func BuildWorkload(name string, options Options) (*Workload, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, scenario := range ListScenarios() {
+		if scenario.Name == name {
+			return scenario.buildWorkload(options), nil
+		}
+		names = append(names, scenario.Name)
+	}
+	return nil, fmt.Errorf("unknown scenario %q, expected one of %s", name, strings.Join(names, ", "))
+}
+
+func (o Options) validate() error {
+	if o.Scale < 1 || o.Scale > maxScale {
+		return fmt.Errorf("scale is %d, expected 1 to %d", o.Scale, maxScale)
+	}
+	if o.GatewayCount < 3 || o.GatewayCount > maxGatewayCount {
+		return fmt.Errorf("gateway count is %d, expected 3 to %d", o.GatewayCount, maxGatewayCount)
+	}
+	if isInRange := o.DownlinkShare >= 0 && o.DownlinkShare <= 1; !isInRange {
+		return fmt.Errorf("downlink share is %g, expected 0 to 1", o.DownlinkShare)
+	}
+	return nil
+}
+
+func (s Scenario) buildWorkload(options Options) *Workload {
+	b := &builder{Options: options, random: rand.New(rand.NewPCG(options.Seed, 0))}
+	b.Scenario = history.Header{GatewayCount: options.GatewayCount, BackhaulDelayMS: backhaulDelayMS, QueueLimitBytes: 1e9}
+	for b.fleetIndex = range options.Scale {
+		s.addFleet(b)
+	}
+	slices.SortStableFunc(b.Traffic, func(x, y history.Traffic) int { return cmp.Compare(x.Start, y.Start) })
+	slices.SortStableFunc(b.Faults, func(x, y history.Fault) int { return cmp.Compare(x.Start, y.Start) })
+	return &b.Workload
+}
