@@ -1,5 +1,11 @@
 package fleet
 
+// The rates in bit/s of a contact whose source states none.
+const (
+	DefaultUplinkBPS   = 2_000_000
+	DefaultDownlinkBPS = 50_000_000
+)
+
 // ContactID identifies a contact. It survives a shift of the contact's times.
 type ContactID string
 

@@ -83,6 +83,8 @@ type Spacecraft struct {
 	LinkPublicKey      Key          `json:"link_public_key"`
 	QueueLimitBytes    uint64       `json:"queue_limit_bytes,omitempty"`
 	DownlinkLimitBytes uint64       `json:"downlink_limit_bytes,omitempty"`
+	// TLE optionally holds the two lines of an element set, for display only.
+	TLE string `json:"tle,omitempty"`
 }
 
 // Payload is one customer's host on a spacecraft. Name is unique in the fleet.

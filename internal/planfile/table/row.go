@@ -31,6 +31,9 @@ func (r *Row) GetOptionalText(column string) string {
 	return ""
 }
 
+// HasValue reports whether a cell is present and not empty.
+func (r *Row) HasValue(column string) bool { return r.GetOptionalText(column) != "" }
+
 // GetText returns a cell that must not be empty.
 func (r *Row) GetText(column string) string {
 	text := r.GetOptionalText(column)
