@@ -1,4 +1,5 @@
-// Package planfile reads and writes contact plans in the native CSV and JSON formats.
+// Package planfile reads and writes contact plans in the native CSV and JSON formats,
+// and imports the schedules of other tools.
 //
 // A row is one contact, or one rate segment of a contact. Readers return
 // validated contacts with millisecond times, sorted by start, with adjacent rows
@@ -63,7 +64,7 @@ func ReadPlan(input io.Reader) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	if trimmed := bytes.TrimSpace(text); bytes.HasPrefix(trimmed, []byte("{")) || bytes.HasPrefix(trimmed, []byte("[")) {
+	if table.IsJSON(text) {
 		return parseJSON(text)
 	}
 	contacts, err := ReadCSV(bytes.NewReader(text))

@@ -1,0 +1,150 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/orbit"
+	"passvpn/internal/planfile"
+)
+
+// planGenerator holds the flags of plan generate.
+type planGenerator struct {
+	request                               orbit.Request
+	elementsPath, sitesPath, previousPath string
+	duration                              durationValue
+	defaultSite                           orbit.Site
+	nameMap                               map[string]string
+	skipUnsupported, isStrict             bool
+}
+
+func newPlanGenerateCommand() *cobra.Command {
+	g := &planGenerator{request: orbit.Request{Policy: orbit.NewDefaultPolicy()}, duration: durationValue{24 * time.Hour}}
+	command := newOfflinePlanCommand("generate", "Print a plan booked from orbits and station sites", g.generatePlan)
+	flags, policy := command.Flags(), &g.request.Policy
+	flags.StringVar(&g.elementsPath, "tle", "", "`FILE` of elements: TLE, or OMM as XML, JSON or CSV (required)")
+	flags.StringVar(&g.sitesPath, "stations", "", "`FILE` of station sites: GeoJSON or CSV (required)")
+	flags.Var((*planTimeValue)(&g.request.Start), "start", "`TIME` at which the plan starts (default now)")
+	flags.Var(&g.duration, "duration", "length of the plan, at most 31d")
+	flags.StringVar(&g.previousPath, "previous", "", "native plan `FILE` to continue, whose bookings and IDs are kept")
+	flags.IntVar(&policy.MinPassesPerDay, "min-passes", policy.MinPassesPerDay, "target `COUNT` of passes a day for each spacecraft")
+	flags.IntVar(&policy.MaxPassesPerDay, "max-passes", policy.MaxPassesPerDay, "maximum `COUNT` of passes a day for each spacecraft")
+	flags.DurationVar(&policy.MinPassDuration, "min-pass-duration", policy.MinPassDuration, "shortest pass")
+	flags.DurationVar(&policy.MaxPassDuration, "max-pass-duration", policy.MaxPassDuration, "longest pass")
+	flags.DurationVar(&policy.MaxGap, "max-gap", policy.MaxGap, "target for the longest time between passes")
+	flags.DurationVar(&policy.Turnaround, "turnaround", policy.Turnaround, "time that an antenna needs between passes")
+	flags.Float64Var(&policy.HandoverShare, "handover-share", policy.HandoverShare, "`FRACTION` of passes for which an overlapping successor is sought")
+	flags.Float64Var(&g.defaultSite.ElevationMask, "elevation-mask", orbit.DefaultElevationMask, "mask in `DEGREES` of a site that states none")
+	flags.IntVar(&g.defaultSite.AntennaCount, "antenna-count", orbit.DefaultAntennaCount, "antenna `COUNT` of a site that states none")
+	flags.BoolVar(&g.skipUnsupported, "skip-unsupported", false, "omit deep-space and decayed objects instead of failing")
+	flags.BoolVar(&g.isStrict, "strict", false, "fail, and print no plan, if there is a shortfall")
+	addContactFlags(command, &g.nameMap, &policy.UplinkBPS, &policy.DownlinkBPS)
+	return command
+}
+
+func (g *planGenerator) generatePlan(s *session) error {
+	if g.elementsPath == "" || g.sitesPath == "" {
+		return newUsageError("--tle FILE and --stations FILE are required")
+	}
+	g.request.Start = cmp.Or(g.request.Start, fleet.FromTime(time.Now().Truncate(time.Second)))
+	g.request.End = g.request.Start.Add(g.duration.Duration)
+	if err := g.request.ValidateLimits(); err != nil {
+		return newUsageError("%w", err)
+	}
+	for _, file := range []struct {
+		path string
+		read func(*session, io.Reader) error
+	}{{g.elementsPath, g.readSpacecraft}, {g.sitesPath, g.readSites}, {g.previousPath, g.readPreviousPlan}} {
+		if file.path == "" {
+			continue
+		}
+		if err := s.parseInput(file.path, func(input io.Reader) error { return file.read(s, input) }); err != nil {
+			return err
+		}
+	}
+	booking, err := orbit.BookPasses(g.request)
+	if err != nil {
+		return err
+	}
+	return g.printBooking(s, booking)
+}
+
+func (g *planGenerator) readSpacecraft(s *session, input io.Reader) error {
+	elementSets, err := orbit.ReadElements(input)
+	if err != nil {
+		return err
+	}
+	var failures []error
+	for _, elements := range elementSets {
+		elements.Name = cmp.Or(g.nameMap[elements.Name], g.nameMap[elements.CatalogNumber], elements.Name)
+		switch propagator, err := orbit.NewPropagator(elements); {
+		case err == nil:
+			g.request.Spacecraft = append(g.request.Spacecraft, propagator)
+		case g.skipUnsupported:
+			s.printNotice("skipped: %v", err)
+		default:
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) > 0 {
+		return fmt.Errorf("%w\npass --skip-unsupported to omit these objects", errors.Join(failures...))
+	}
+	return nil
+}
+
+func (g *planGenerator) readSites(s *session, input io.Reader) error {
+	sites, defaultedCount, err := orbit.ReadSites(input, g.defaultSite)
+	if defaultedCount > 0 {
+		s.printNotice("%d stations lack elevation_mask or antenna_count: used --elevation-mask %g and --antenna-count %d for the missing values",
+			defaultedCount, g.defaultSite.ElevationMask, g.defaultSite.AntennaCount)
+	}
+	for _, site := range sites {
+		site.Name = cmp.Or(g.nameMap[site.Name], site.Name)
+		g.request.Sites = append(g.request.Sites, site)
+	}
+	return err
+}
+
+func (g *planGenerator) readPreviousPlan(_ *session, input io.Reader) error {
+	file, err := planfile.ReadPlan(input)
+	g.request.Previous = file.Contacts
+	return err
+}
+
+func (g *planGenerator) printBooking(s *session, booking orbit.Booking) error {
+	countsByKind := map[orbit.ShortfallKind]int{}
+	isAbridged := false
+	for _, shortfall := range booking.Shortfalls {
+		if countsByKind[shortfall.Kind]++; countsByKind[shortfall.Kind] <= maxListedCount {
+			s.printNotice("%s: %s", shortfall.Spacecraft, shortfall.Message)
+		} else {
+			isAbridged = true
+		}
+	}
+	s.printNotice("booked %d passes with %d handovers for %d spacecraft and %d stations; %d shortfalls%s", len(booking.Contacts), booking.HandoverCount,
+		len(g.request.Spacecraft), len(g.request.Sites), len(booking.Shortfalls), selectText(isAbridged, " (--json lists all)", ""))
+	if g.isStrict && len(booking.Shortfalls) > 0 {
+		return errors.New("--strict is set and the booking has shortfalls")
+	}
+	// The output replaces the previous plan, so it must retain the passes before --start.
+	var contacts []fleet.Contact
+	for _, contact := range g.request.Previous {
+		if contact.Start < g.request.Start {
+			contacts = append(contacts, contact)
+		}
+	}
+	if contacts = append(contacts, booking.Contacts...); !s.isJSON {
+		return planfile.WriteCSV(s.stdout, contacts)
+	}
+	return s.printResult(struct {
+		Horizon    fleet.Time        `json:"horizon"`
+		Contacts   []planfile.Row    `json:"contacts"`
+		Shortfalls []orbit.Shortfall `json:"shortfalls"`
+	}{g.request.End, planfile.ListRows(contacts), append([]orbit.Shortfall{}, booking.Shortfalls...)}, nil)
+}

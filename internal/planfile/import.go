@@ -1,0 +1,172 @@
+package planfile
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+	"passvpn/internal/planfile/table"
+)
+
+// Options supply what a format does not state.
+type Options struct {
+	// Format is one of ListFormats. Empty means native.
+	Format string
+	// Stations and Spacecraft select contacts by original or mapped name. They
+	// also assign roles to nodes, and supply the names that a file lacks.
+	Stations, Spacecraft []string
+	// NameMap maps names in the file to registered names.
+	NameMap map[string]string
+	// Epoch is second 0 of relative times. If it is unset, FallbackEpoch is used
+	// with a notice. If both are unset, a relative time is an error.
+	Epoch, FallbackEpoch fleet.Time
+	// UplinkBPS and DownlinkBPS apply where the file has no rate.
+	UplinkBPS, DownlinkBPS uint64
+	// MinConfidence is the confidence below which an ION contact is skipped.
+	MinConfidence float64
+}
+
+// Notice reports the records that were skipped, or read with an assumption, for one cause.
+type Notice struct {
+	Message     string `json:"message"`
+	RecordCount int    `json:"record_count"`
+	Lines       []int  `json:"lines,omitempty"`
+}
+
+// importer is the state of one ImportPlan call.
+type importer struct {
+	Options
+	builder Builder
+	links   []directedLink
+	notices []Notice
+}
+
+var parsersByFormat = map[string]func(*importer, []byte) error{
+	"ion": (*importer).parseION, "hdtn": (*importer).parseHDTN, "ccsds": (*importer).parseCCSDS,
+	"stk": (*importer).parseSTK, "gmat": (*importer).parseGMAT, "aws": (*importer).parseAWS,
+}
+
+// ListFormats returns the values of Options.Format.
+func ListFormats() []string {
+	return append([]string{"native", "csv", "json"}, slices.Sorted(maps.Keys(parsersByFormat))...)
+}
+
+// ImportPlan reads a schedule in any supported format.
+func ImportPlan(input io.Reader, options Options) (File, []Notice, error) {
+	if options.Format != "" && !slices.Contains(ListFormats(), options.Format) {
+		return File{}, nil, fmt.Errorf("format is %q, expected one of %s", options.Format, strings.Join(ListFormats(), ", "))
+	}
+	im := &importer{Options: options}
+	parse := parsersByFormat[options.Format]
+	if parse == nil {
+		file, err := im.readNative(input)
+		return file, im.notices, err
+	}
+	text, err := table.ReadText(input)
+	if err != nil {
+		return File{}, nil, err
+	}
+	if len(bytes.TrimSpace(text)) == 0 {
+		return File{}, nil, fmt.Errorf("line 1: the file is empty, expected the %s format", options.Format)
+	}
+	if err := parse(im, text); err != nil {
+		return File{}, nil, err
+	}
+	if err := im.pairLinks(); err != nil {
+		return File{}, nil, err
+	}
+	contacts, err := im.builder.BuildContacts()
+	return File{Contacts: contacts}, im.notices, err
+}
+
+func (im *importer) readNative(input io.Reader) (File, error) {
+	file, err := ReadPlan(input)
+	if err != nil {
+		return File{}, err
+	}
+	var selected []fleet.Contact
+	for _, contact := range file.Contacts {
+		if im.selectLink(0, contact.Station, contact.Spacecraft) {
+			contact.Station, contact.Spacecraft = im.mapName(contact.Station), im.mapName(contact.Spacecraft)
+			selected = append(selected, contact)
+		}
+	}
+	file.Contacts, err = plan.Normalize(selected)
+	return file, err
+}
+
+// addNotice records message for line, which is 0 if unknown.
+func (im *importer) addNotice(line int, message string) {
+	index := slices.IndexFunc(im.notices, func(notice Notice) bool { return notice.Message == message })
+	if index < 0 {
+		index, im.notices = len(im.notices), append(im.notices, Notice{Message: message})
+	}
+	if im.notices[index].RecordCount++; line > 0 {
+		im.notices[index].Lines = append(im.notices[index].Lines, line)
+	}
+}
+
+func (im *importer) mapName(name string) string { return cmp.Or(im.NameMap[name], name) }
+
+func (im *importer) isListed(names []string, name string) bool {
+	return slices.Contains(names, name) || slices.Contains(names, im.mapName(name))
+}
+
+// selectLink reports whether the options select a link, and adds a notice if not.
+func (im *importer) selectLink(line int, station, spacecraft string) bool {
+	if len(im.Stations) > 0 && !im.isListed(im.Stations, station) || len(im.Spacecraft) > 0 && !im.isListed(im.Spacecraft, spacecraft) {
+		im.addNotice(line, "skipped: not selected by --station or --spacecraft")
+		return false
+	}
+	return true
+}
+
+// addWindows adds the rows of a format without rates. If the rows name at most one
+// station and the options name exactly one, that is its name; likewise for spacecraft.
+func (im *importer) addWindows(lines []int, rows []Row) error {
+	for _, role := range []struct {
+		flag    string
+		names   []string
+		getName func(*Row) *string
+	}{
+		{"station", im.Stations, func(row *Row) *string { return &row.Station }},
+		{"spacecraft", im.Spacecraft, func(row *Row) *string { return &row.Spacecraft }},
+	} {
+		hasSeveralNames := slices.ContainsFunc(rows, func(row Row) bool { return *role.getName(&row) != *role.getName(&rows[0]) })
+		for index := range rows {
+			name := role.getName(&rows[index])
+			if len(role.names) == 1 && !hasSeveralNames && !im.isListed(role.names, *name) {
+				if *name != "" {
+					im.addNotice(lines[index], fmt.Sprintf("renamed %s %q to %q", role.flag, *name, role.names[0]))
+				}
+				*name = role.names[0]
+			}
+			if *name == "" {
+				return fmt.Errorf("line %d: the record names no %s: pass one --station NAME and one --spacecraft NAME", lines[index], role.flag)
+			}
+		}
+	}
+	for index, row := range rows {
+		im.addWindow(lines[index], row)
+	}
+	return nil
+}
+
+func (im *importer) addWindow(line int, row Row) {
+	if im.selectLink(line, row.Station, row.Spacecraft) {
+		row.Station, row.Spacecraft = im.mapName(row.Station), im.mapName(row.Spacecraft)
+		row.UplinkBPS, row.DownlinkBPS = im.UplinkBPS, im.DownlinkBPS
+		im.addDefaultRateNotice(line)
+		im.builder.AddRow(line, row)
+	}
+}
+
+func (im *importer) addDefaultRateNotice(line int) {
+	im.addNotice(line, fmt.Sprintf("no rate limit in the file: used --uplink-bps %d and --downlink-bps %d", im.UplinkBPS, im.DownlinkBPS))
+}
