@@ -10,16 +10,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	mathrand "math/rand/v2"
-	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
@@ -53,13 +50,6 @@ type Client struct {
 	hasConnected bool
 }
 
-type gateway struct {
-	api.ProfileGateway
-	index int
-	// Probes have a connection of their own, so that they never queue behind an upload.
-	callTransport, probeTransport *http.Transport
-}
-
 // New returns a client. It makes no connection yet.
 func New(profile *api.Profile) (*Client, error) {
 	if err := profile.Validate(); err != nil {
@@ -69,29 +59,16 @@ func New(profile *api.Profile) (*Client, error) {
 	roots.AppendCertsFromPEM([]byte(profile.CACertificate))
 	client := &Client{RetryTimeout: 30 * time.Second, token: profile.Token}
 	for index, entry := range profile.Gateways {
-		entry.APIURL = strings.TrimRight(entry.APIURL, "/")
-		client.gateways = append(client.gateways, &gateway{entry, index, newTransport(entry.Name, roots), newTransport(entry.Name, roots)})
+		client.gateways = append(client.gateways, newGateway(entry, index, roots))
 	}
 	client.current = client.gateways[mathrand.IntN(len(client.gateways))]
 	return client, nil
 }
 
-func newTransport(serverName string, roots *x509.CertPool) *http.Transport {
-	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSClientConfig:     &tls.Config{ServerName: serverName, RootCAs: roots, MinVersion: tls.VersionTLS13},
-		TLSHandshakeTimeout: connectTimeout,
-		IdleConnTimeout:     time.Minute,
-		ForceAttemptHTTP2:   true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: 15 * time.Second},
-	}
-}
-
-// Close closes the idle connections.
+// Close closes all connections.
 func (c *Client) Close() {
 	for _, server := range c.gateways {
-		server.callTransport.CloseIdleConnections()
-		server.probeTransport.CloseIdleConnections()
+		server.closeSockets()
 	}
 }
 

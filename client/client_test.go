@@ -85,7 +85,10 @@ func runWithEachFault(t *testing.T, test func(t *testing.T, cluster *apitest.Clu
 func TestUploadResumesOnAnotherGateway(t *testing.T) {
 	runWithEachFault(t, func(t *testing.T, cluster *apitest.Cluster, c *client.Client, injectFault func()) {
 		content := generateContent(6 << 20)
-		stream, err := c.Send(t.Context(), echoRequest, bytes.NewBuffer(content), client.WithProgress(func(uint64) { injectFault() }))
+		// The timeout precedes HTTP/2's own, which would also end a blocked socket write.
+		ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+		defer cancel()
+		stream, err := c.Send(ctx, echoRequest, bytes.NewBuffer(content), client.WithProgress(func(uint64) { injectFault() }))
 		if err != nil || !stream.IsComplete {
 			t.Fatalf("Send = %+v, %v", stream, err)
 		}

@@ -153,14 +153,17 @@ func (c *Client) recordFailure() bool {
 	return c.hasConnected
 }
 
-// runAttempt cancels attempt as soon as the probes select another gateway.
+// runAttempt makes attempt fail as soon as the probes select another gateway.
 func (c *Client) runAttempt(ctx context.Context, server *gateway, attempt func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	probeCtx, stopProbes := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopProbes()
 	go func() {
-		for sleepFor(ctx, probeInterval) == nil {
-			if index, err := c.SelectGateway(ctx); err != nil || index != server.index {
+		for sleepFor(probeCtx, probeInterval) == nil {
+			if index, err := c.SelectGateway(probeCtx); probeCtx.Err() == nil && (err != nil || index != server.index) {
 				cancel(fmt.Errorf("%s stopped answering or lost quorum", server.Name))
+				server.closeSockets()
 			}
 		}
 	}()

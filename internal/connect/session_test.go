@@ -109,13 +109,13 @@ func TestConnectionSurvivesGatewayChanges(t *testing.T) {
 	successor := (first + 1) % 3
 	f.servers[successor].Connect(device, f.servers[first].GetEndpoint(device))
 	f.waitForNotice("took the tunnel over")
-	transferText(t, local, remote, "after the takeover")
+	transferText(t, local, remote, strings.Repeat("after the takeover", 100_000))
 
 	faultTime := time.Now()
 	t.Cleanup(f.cluster.Gateways[successor].Pause())
 	f.servers[successor].SetReceiver(func([][]byte) {})
-	transferText(t, local, remote, "after the pause")
-	t.Logf("traffic resumed %s after the pause", time.Since(faultTime))
+	transferText(t, local, remote, strings.Repeat("after the pause", 100_000))
+	t.Logf("1.5 MB arrived %s after the pause", time.Since(faultTime))
 	transferText(t, remote, local, "reply")
 }
 

@@ -22,6 +22,7 @@ import (
 const (
 	maxBodyBytes    = 64 << 10
 	bodyReadTimeout = 2 * time.Minute
+	resetDelay      = 500 * time.Millisecond
 	// maxTextBytes limits labels, idempotency keys and comments.
 	maxTextBytes     = 256
 	defaultListLimit = 1000
@@ -60,8 +61,18 @@ func (h *handler) serveEndpoint(operation endpoint, writer http.ResponseWriter, 
 		h.writeError(writer, cmp.Or(context.Cause(ctx), err))
 	case err != nil:
 		h.writeError(writer, err)
+		call.delayReset()
 	case response != nil:
 		writeJSON(writer, http.StatusOK, response)
+	}
+}
+
+// delayReset separates an error response from the reset that ends an unread
+// request body. If both arrive together, curl discards the response.
+func (r *request) delayReset() {
+	if length := r.incoming.ContentLength; length < 0 || length > maxBodyBytes {
+		_ = http.NewResponseController(r.writer).Flush()
+		_ = sleepFor(r.ctx, resetDelay)
 	}
 }
 
