@@ -14,21 +14,16 @@ import (
 
 func newPlanCommand() *cobra.Command {
 	return newParentCommand("plan", "Show and change the contact plan",
-		newPlanApplyCommand(), newPlanDiffCommand(),
+		newPlanApplyCommand(), newPlanDiffCommand(), newPlanConvertCommand(), newPlanGenerateCommand(),
 		newReportCommand("show [VERSION]", "Print the plan as CSV", showPlan),
 		newReportCommand("history", "List the retained versions", listPlanVersions),
 		newReportCommand("rollback [VERSION]", "Restore a version, by default the previous one", rollbackPlan))
 }
 
-func (s *session) readPlanFile(request *api.PlanRequest) error {
-	input, closeInput, err := s.openInput(s.arguments[0])
+func (s *session) readPlanFile(request *api.PlanRequest, options planfile.Options) error {
+	file, _, err := s.importPlan(options)
 	if err != nil {
 		return err
-	}
-	defer closeInput()
-	file, err := planfile.ReadPlan(input)
-	if err != nil {
-		return fmt.Errorf("%s: %w", s.arguments[0], err)
 	}
 	request.Horizon = file.Horizon.ToTime()
 	for index := range file.Contacts {
@@ -41,8 +36,9 @@ const mergeFlagUsage = "keep the contacts that FILE neither names nor overlaps, 
 
 func newPlanApplyCommand() *cobra.Command {
 	var request api.PlanRequest
-	command := newReportCommand("apply FILE", "Replace the plan with a CSV or JSON file", func(s *session) error {
-		if err := s.readPlanFile(&request); err != nil {
+	var options planfile.Options
+	command := newReportCommand("apply FILE", "Replace the plan with a schedule file", func(s *session) error {
+		if err := s.readPlanFile(&request, options); err != nil {
 			return err
 		}
 		diff, err := s.client.ApplyPlan(s.ctx, request)
@@ -51,6 +47,7 @@ func newPlanApplyCommand() *cobra.Command {
 		}
 		return s.printPlanChange(diff, err)
 	})
+	addImportFlags(command, &options)
 	flags := command.Flags()
 	flags.BoolVar(&request.IsMerge, "merge", false, mergeFlagUsage)
 	flags.BoolVar(&request.IsForced, "force", false, "allow the removal of more than half of the future contacts")
@@ -61,8 +58,9 @@ func newPlanApplyCommand() *cobra.Command {
 
 func newPlanDiffCommand() *cobra.Command {
 	var request api.PlanRequest
+	var options planfile.Options
 	command := newReportCommand("diff FILE", "Show what plan apply would change", func(s *session) error {
-		if err := s.readPlanFile(&request); err != nil {
+		if err := s.readPlanFile(&request, options); err != nil {
 			return err
 		}
 		diff, err := s.client.DiffPlan(s.ctx, request)
@@ -78,6 +76,7 @@ func newPlanDiffCommand() *cobra.Command {
 			output.addRow(fmt.Sprintf("against version %d: %s", diff.Version, summarizePlanDiff(diff)))
 		})
 	})
+	addImportFlags(command, &options)
 	command.Flags().BoolVar(&request.IsMerge, "merge", false, mergeFlagUsage)
 	return command
 }

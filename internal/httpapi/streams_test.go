@@ -98,9 +98,9 @@ func TestIdempotencyKeyDependencyAndPriority(t *testing.T) {
 func TestPassesJoinOverlapsAndSubtractBacklog(t *testing.T) {
 	c := newCaller(t)
 	start := time.Now().Add(time.Hour).Truncate(time.Second)
-	buildRow := func(station string, from, to time.Duration) string {
+	buildRow := func(station string, from, to int) string {
 		return fmt.Sprintf(`{"station": %q, "spacecraft": "sat-001", "start": %q, "end": %q, "uplink_bps": 8000, "downlink_bps": 8000}`,
-			station, start.Add(from*time.Second).Format(time.RFC3339), start.Add(to*time.Second).Format(time.RFC3339))
+			station, start.Add(time.Duration(from)*time.Second).Format(time.RFC3339), start.Add(time.Duration(to)*time.Second).Format(time.RFC3339))
 	}
 	rows := []string{buildRow("gs-01", 0, 60), buildRow("gs-02", 50, 100), buildRow("gs-01", 500, 600)}
 	fetchJSON[api.PlanDiff](c.withToken(apitest.Operator), 200, "POST /v1/plan", `{"contacts": [`+strings.Join(rows, ",")+`]}`)
