@@ -7,7 +7,13 @@ import (
 )
 
 // antenna holds sorted, disjoint reservations.
-type antenna []interval
+type antenna []reservation
+
+// reservation is an antenna's time for pass, which is nil for a contact that starts before the request.
+type reservation struct {
+	interval
+	pass *candidate
+}
 
 // station is a site with its reservations.
 type station struct {
@@ -38,10 +44,23 @@ func (s *station) findFreeInterval(window interval) (longest interval, antennaIn
 	return longest, antennaIndex
 }
 
-func (a *antenna) addReservation(span interval) {
-	*a = slices.Insert(*a, sort.Search(len(*a), func(i int) bool { return (*a)[i].start > span.start }), span)
+func (a *antenna) addReservation(span interval, pass *candidate) {
+	*a = slices.Insert(*a, sort.Search(len(*a), func(i int) bool { return (*a)[i].start > span.start }), reservation{span, pass})
 }
 
 func (a *antenna) removeReservation(span interval) {
-	*a = slices.DeleteFunc(*a, func(other interval) bool { return other == span })
+	*a = slices.DeleteFunc(*a, func(other reservation) bool { return other.interval == span })
+}
+
+func (s *station) listBookedPasses(window interval) []*candidate {
+	var passes []*candidate
+	for _, reservations := range s.antennas {
+		index := sort.Search(len(reservations), func(i int) bool { return reservations[i].end > window.start })
+		for ; index < len(reservations) && reservations[index].start < window.end; index++ {
+			if pass := reservations[index].pass; pass != nil {
+				passes = append(passes, pass)
+			}
+		}
+	}
+	return passes
 }

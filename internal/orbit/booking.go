@@ -35,7 +35,9 @@ func BookPasses(request Request) (Booking, error) {
 			}
 		}
 	}
-	for _, runPhase := range []func(*schedule){(*schedule).removeExcessPasses, (*schedule).fillGaps, (*schedule).bookHandovers, (*schedule).extendPasses} {
+	for _, runPhase := range []func(*schedule){
+		(*schedule).removeExcessPasses, (*schedule).fillGaps, (*schedule).repairGaps, (*schedule).bookHandovers, (*schedule).extendPasses,
+	} {
 		for _, s := range schedules {
 			runPhase(s)
 		}
@@ -54,6 +56,7 @@ func BookPasses(request Request) (Booking, error) {
 			})
 		}
 	}
+	booking.reportDroppedContacts(&request)
 	booking.Contacts, err = plan.Normalize(booking.Contacts)
 	return booking, err
 }
@@ -76,7 +79,7 @@ func buildStations(request *Request) ([]*station, error) {
 	for _, contact := range slices.SortedFunc(slices.Values(request.Previous), byDescendingEnd) {
 		if site := stationsByName[contact.Station]; site != nil && contact.Start < request.Start {
 			if index := slices.IndexFunc(site.antennas, func(a antenna) bool { return len(a) == 0 }); index >= 0 {
-				site.antennas[index].addReservation(interval{contact.Start, contact.End})
+				site.antennas[index].addReservation(interval{contact.Start, contact.End}, nil)
 			}
 		}
 	}

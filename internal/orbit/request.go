@@ -52,6 +52,7 @@ type ShortfallKind string
 const (
 	ShortfallPassCount     ShortfallKind = "pass_count"
 	ShortfallGap           ShortfallKind = "gap"
+	ShortfallDropped       ShortfallKind = "dropped"
 	ShortfallDecayed       ShortfallKind = "decayed"
 	ShortfallStaleElements ShortfallKind = "stale_elements"
 )
@@ -68,6 +69,21 @@ type Booking struct {
 	Contacts      []fleet.Contact
 	HandoverCount int
 	Shortfalls    []Shortfall
+}
+
+func (b *Booking) reportDroppedContacts(request *Request) {
+	spansByLink := map[[2]string][]interval{}
+	for _, contact := range b.Contacts {
+		link := [2]string{contact.Station, contact.Spacecraft}
+		spansByLink[link] = append(spansByLink[link], interval{contact.Start, contact.End})
+	}
+	for _, contact := range request.Previous {
+		isOverlapping := func(span interval) bool { return span.start < contact.End && contact.Start < span.end }
+		if contact.Start >= request.Start && !slices.ContainsFunc(spansByLink[[2]string{contact.Station, contact.Spacecraft}], isOverlapping) {
+			b.Shortfalls = append(b.Shortfalls, Shortfall{contact.Spacecraft, ShortfallDropped,
+				fmt.Sprintf("the previous contact with %s at %s is dropped: the elements, sites, duration or limits exclude it", contact.Station, contact.Start)})
+		}
+	}
 }
 
 // ValidateLimits checks the window and the policy.

@@ -25,11 +25,13 @@ const (
 // candidate is a visibility window in which a pass can be booked.
 type candidate struct {
 	id      fleet.ContactID
+	owner   *schedule
 	station *station
 	window  interval
 	// remainingCost is the cost of the best sequence of later passes, ignoring reservations.
 	remainingCost float64
 
+	isRestored   bool
 	isBooked     bool
 	span         interval
 	antennaIndex int
@@ -69,7 +71,7 @@ func newSchedule(request *Request, propagator *Propagator, stations []*station) 
 				window.end = min(window.end, request.End)
 			}
 			if id != lastID && window.start < request.End && window.getDuration() >= request.Policy.MinPassDuration {
-				s.candidates, lastID = append(s.candidates, &candidate{id: id, station: site, window: window}), id
+				s.candidates, lastID = append(s.candidates, &candidate{id: id, owner: s, station: site, window: window}), id
 			}
 		}
 	}
@@ -87,7 +89,7 @@ func (s *schedule) restoreContact(contact fleet.Contact) {
 		s.candidates = slices.DeleteFunc(s.candidates, isSamePass)
 	} else if index := slices.IndexFunc(s.candidates, isSamePass); index >= 0 {
 		pass := s.candidates[index]
-		pass.id = cmp.Or(contact.ID, pass.id)
+		pass.id, pass.isRestored = cmp.Or(contact.ID, pass.id), true
 		if !s.reserveWithin(pass, interval{contact.Start, contact.End}) {
 			// The smallest shift is the least likely to displace a contact that is restored later.
 			duration := s.request.Policy.MinPassDuration
@@ -182,11 +184,15 @@ func (s *schedule) reserveWithin(pass *candidate, bounds interval) bool {
 	if pass.isBooked || !isFree {
 		return false
 	}
+	s.reserveSlot(pass, slot, antennaIndex)
+	return true
+}
+
+func (s *schedule) reserveSlot(pass *candidate, slot interval, antennaIndex int) {
 	pass.isBooked, pass.span, pass.antennaIndex = true, slot, antennaIndex
-	pass.station.antennas[antennaIndex].addReservation(slot)
+	pass.station.antennas[antennaIndex].addReservation(slot, pass)
 	s.booked = slices.Insert(s.booked, sort.Search(len(s.booked), func(i int) bool { return s.booked[i].span.start > slot.start }), pass)
 	s.passCounts[s.getDayIndex(slot.start)]++
-	return true
 }
 
 func (s *schedule) releasePass(pass *candidate) {
@@ -258,6 +264,11 @@ func (s *schedule) fillGap(gap interval) bool {
 		maxPassCount = policy.MinPassesPerDay
 		gap.end = min(gap.end, s.getDay(len(s.passCounts)-1).start)
 	}
+	return slices.ContainsFunc(s.listCandidatesInGap(gap), func(pass *candidate) bool { return s.reserveUpToCount(pass, gap, maxPassCount) })
+}
+
+// listCandidatesInGap sorts its result by distance from the midpoint of gap.
+func (s *schedule) listCandidatesInGap(gap interval) []*candidate {
 	var inside []*candidate
 	for _, pass := range s.candidates {
 		if pass.window.end > gap.start && pass.window.start < gap.end {
@@ -268,7 +279,7 @@ func (s *schedule) fillGap(gap interval) bool {
 	slices.SortStableFunc(inside, func(a, b *candidate) int {
 		return cmp.Compare(a.window.start.Sub(middle).Abs(), b.window.start.Sub(middle).Abs())
 	})
-	return slices.ContainsFunc(inside, func(pass *candidate) bool { return s.reserveUpToCount(pass, gap, maxPassCount) })
+	return inside
 }
 
 func (s *schedule) bookHandovers() {
@@ -310,5 +321,5 @@ func (s *schedule) extendPass(pass *candidate) {
 	start := pass.span.start.Add(-((duration - pass.span.getDuration()) / 2).Truncate(time.Second))
 	start = min(max(start, free.start), free.end.Add(-duration))
 	pass.span = interval{start, start.Add(duration)}
-	reservations[index] = pass.span
+	reservations[index].interval = pass.span
 }

@@ -109,7 +109,11 @@ func (im *importer) pairLinks() error {
 		if !im.selectLink(link.line, station, spacecraft) {
 			continue
 		}
-		if link.end <= link.start {
+		if link.end == link.start {
+			im.addNotice(link.line, "skipped: the duration is 0")
+			continue
+		}
+		if link.end < link.start {
 			return fmt.Errorf("line %d: end %s is not after start %s", link.line, link.end, link.start)
 		}
 		if link.isUnlimited {
@@ -144,7 +148,11 @@ func (im *importer) addSegments(row Row, links []directedLink) error {
 		for ; len(links) > 0 && links[0].start == start; links = links[1:] {
 			link := links[0]
 			if other := latest[link.direction]; other.end > start {
-				return fmt.Errorf("line %d: the contact from %s to %s overlaps the one at line %d", link.line, link.source, link.destination, other.line)
+				if other.rateBPS != link.rateBPS {
+					return fmt.Errorf("line %d: the contact from %s to %s overlaps the one at line %d, which has another rate", link.line, link.source, link.destination, other.line)
+				}
+				im.addNotice(link.line, "merged with an overlapping contact of the same direction and rate")
+				link.end = max(link.end, other.end)
 			}
 			latest[link.direction] = link
 		}
