@@ -2,12 +2,13 @@ package check
 
 // The admission rules of docs/custody.md.
 const (
-	reserveDivisor     = 32
-	smallStreamBytes   = 16 << 10
-	initialCreditBytes = 16 << 10
-	maxCreditBytes     = 4 << 20
-	maxDatagramCount   = 16384
-	maxStreamCount     = 32768
+	defaultQueueLimitBytes = 2 << 30
+	reserveDivisor         = 32
+	smallStreamBytes       = 16 << 10
+	initialCreditBytes     = 16 << 10
+	maxCreditBytes         = 4 << 20
+	maxDatagramCount       = 16384
+	maxStreamCount         = 32768
 )
 
 // Tolerances for what a gateway knows earlier or later than clients and payloads observe it.

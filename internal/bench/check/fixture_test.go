@@ -116,7 +116,7 @@ func (f *fixture) startRow(kind string, byteCount int64, start float64) *rowFixt
 // saveRow adds a stream whose bytes are all acknowledged 10 ms after start.
 func (f *fixture) saveRow(kind string, byteCount int64, start float64) *rowFixture {
 	row := f.startRow(kind, byteCount, start).connect(start)
-	return row.observe(history.TypeAcknowledged, start+0.01, row.UplinkBytes())
+	return row.observe(history.TypeAcknowledged, start+0.01, history.GetUplinkBytes(row.Traffic))
 }
 
 func (f *fixture) saveCommand(start float64) *rowFixture {
@@ -165,11 +165,11 @@ func (r *rowFixture) finish(time float64) *rowFixture {
 	if r.Kind != history.KindPull {
 		r.observe(history.TypeClientFIN, time+0.1, 0)
 	}
-	return r.observe(history.TypePayloadFIN, time, r.UplinkBytes()).report(kindDelivered, time+1, r.UplinkBytes())
+	return r.observe(history.TypePayloadFIN, time, history.GetUplinkBytes(r.Traffic)).report(kindDelivered, time+1, history.GetUplinkBytes(r.Traffic))
 }
 
 func (r *rowFixture) deliver(start, end float64) *rowFixture {
-	return r.accept(start).transfer(history.TypeDelivered, interval{start, end}, 0, r.UplinkBytes()).finish(end)
+	return r.accept(start).transfer(history.TypeDelivered, interval{start, end}, 0, history.GetUplinkBytes(r.Traffic)).finish(end)
 }
 
 func (r *rowFixture) reply(start, end float64) *rowFixture {
@@ -179,7 +179,7 @@ func (r *rowFixture) reply(start, end float64) *rowFixture {
 func (r *rowFixture) report(kind string, time float64, deliveredBytes int64) *rowFixture {
 	r.fixture.add(history.Record{Type: history.TypeEvent, Time: time, Row: r.number, Notice: &history.Notice{
 		Kind: kind, StreamID: fmt.Sprintf("1-%x", r.number), Spacecraft: r.Spacecraft, Engineer: r.Engineer,
-		SavedBytes: r.UplinkBytes(), DeliveredBytes: deliveredBytes,
+		SavedBytes: history.GetUplinkBytes(r.Traffic), DeliveredBytes: deliveredBytes,
 	}})
 	return r
 }

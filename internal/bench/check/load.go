@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -49,6 +50,7 @@ func loadRun(input io.Reader) (*run, error) {
 		unmatchedStates:  map[string]notice{},
 		report:           newReport(),
 	}
+	r.QueueLimitBytes = cmp.Or(r.QueueLimitBytes, defaultQueueLimitBytes)
 	for {
 		record, err := reader.Read()
 		if errors.Is(err, io.EOF) {

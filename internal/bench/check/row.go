@@ -131,6 +131,8 @@ func (r *row) sortRecords() {
 	slices.SortStableFunc(r.events, func(a, b notice) int { return cmp.Compare(a.time, b.time) })
 }
 
+func (r *row) getUplinkBytes() int64 { return history.GetUplinkBytes(r.Traffic) }
+
 func (r *row) isDatagram() bool { return r.Kind == history.KindDatagram }
 
 func (r *row) isPull() bool { return r.Kind == history.KindPull }
@@ -169,10 +171,10 @@ func (r *row) findCutTime() float64 {
 
 // findArrivalTime returns when the payload had read all that the client sends, or never.
 func (r *row) findArrivalTime() float64 {
-	if r.UplinkBytes() == 0 && !r.isDatagram() {
+	if r.getUplinkBytes() == 0 && !r.isDatagram() {
 		return r.payloadFINAt
 	}
-	return r.delivered.findTime(r.UplinkBytes())
+	return r.delivered.findTime(r.getUplinkBytes())
 }
 
 // listOutcomes returns the row's outcome events. A SYN repeated across a
@@ -209,8 +211,8 @@ func (r *row) listZeroWindows() intervalSet {
 
 // findSendingInterval returns the time from the handshake until the client had nothing more to send.
 func (r *row) findSendingInterval() interval {
-	if r.UplinkBytes() == 0 {
+	if r.getUplinkBytes() == 0 {
 		return interval{}
 	}
-	return interval{r.connectedAt, min(r.acknowledged.findTime(r.UplinkBytes()), r.clientResetAt, r.findCutTime())}
+	return interval{r.connectedAt, min(r.acknowledged.findTime(r.getUplinkBytes()), r.clientResetAt, r.findCutTime())}
 }

@@ -14,13 +14,13 @@ func (r *run) checkStream(row *row) {
 	if len(row.acceptTimes) > 1 && !r.isRollbackRepeat(row) {
 		r.report.addViolation(PromiseP1, "%v reached the payload on %d connections, at %.3f s", row, len(row.acceptTimes), row.acceptTimes)
 	}
-	if max(savedBytes, deliveredBytes) > row.UplinkBytes() {
+	if max(savedBytes, deliveredBytes) > row.getUplinkBytes() {
 		r.report.addViolation(PromiseP1, "%v has more bytes than were sent: %d acknowledged, %d delivered", row, savedBytes, deliveredBytes)
 	}
 	if deliveredBytes < savedBytes && !isCut {
 		r.report.addViolation(PromiseP1, "%v lost bytes: %d acknowledged, %d delivered after the drain, and no expiry or failure reported", row, savedBytes, deliveredBytes)
 	}
-	if row.payloadFINAt != never && deliveredBytes < row.UplinkBytes() {
+	if row.payloadFINAt != never && deliveredBytes < row.getUplinkBytes() {
 		r.report.addViolation(PromiseOutcome, "%v was cut at offset %d, but ended with a FIN at the payload", row, deliveredBytes)
 	}
 	if row.findArrivalTime() != never && row.payloadFINAt == never && !isCut && row.clientResetAt == never {

@@ -23,7 +23,7 @@ func (s *spacecraft) buildBacklog() {
 	var backlog [2][]interval
 	for _, row := range s.rows {
 		backlog[uplink] = append(backlog[uplink], findUplinkBacklog(row))
-		s.addDeliveries(uplink, row.delivered, row.UplinkBytes())
+		s.addDeliveries(uplink, row.delivered, row.getUplinkBytes())
 		if row.isPull() && row.RateBPS == 0 {
 			backlog[downlink] = append(backlog[downlink], s.findDownlinkBacklog(row))
 			s.addDeliveries(downlink, row.received, row.Bytes)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"passvpn/internal/bench/history"
+	"passvpn/internal/sim/workload"
 )
 
 const (
@@ -41,7 +42,7 @@ func roundTime(seconds float64) float64 { return math.Round(seconds*1000) / 1000
 // builder accumulates a workload, one fleet after another.
 type builder struct {
 	Options
-	Workload
+	workload.Workload
 	random *rand.Rand
 
 	fleetIndex                    int
@@ -60,8 +61,8 @@ func selectForm[T any](b *builder, full, short T) T {
 
 // setDuration sets and returns the duration for the scenario's form.
 func (b *builder) setDuration(full, short float64) float64 {
-	b.Scenario.Duration = selectForm(b, full, short)
-	return b.Scenario.Duration
+	b.Duration = selectForm(b, full, short)
+	return b.Duration
 }
 
 func (b *builder) newStation() station {
@@ -108,14 +109,14 @@ func (b *builder) newContact(from station, to spacecraft, window interval) conta
 }
 
 func (b *builder) addContact(c contact) {
-	b.Contacts = append(b.Contacts, history.Contact{
+	b.Contacts = append(b.Contacts, workload.Contact{
 		Station: c.station.String(), Spacecraft: c.spacecraft.String(),
 		Start: roundTime(c.start), End: roundTime(c.end), UplinkBPS: c.uplinkBPS, DownlinkBPS: c.downlinkBPS,
 	})
 	start := roundTime(c.start)
 	extendRadio := func(end, loss float64) {
 		if end = roundTime(end); end > start {
-			b.Radio = append(b.Radio, history.Radio{
+			b.Radio = append(b.Radio, workload.Radio{
 				Station: c.station.String(), Spacecraft: c.spacecraft.String(),
 				Start: start, End: end, DelayMS: c.delayMS, Loss: loss, BurstFrames: burstFrames,
 			})
@@ -158,8 +159,8 @@ var (
 )
 
 func (b *builder) addFault(kind faultKind, target string, start, duration float64) {
-	b.Faults = append(b.Faults, history.Fault{
-		Action: kind.action, Target: target, Start: roundTime(start), End: roundTime(start + duration), Value: kind.value,
+	b.Faults = append(b.Faults, workload.Fault{
+		Action: kind.action, Target: target, At: roundTime(start), Duration: roundTime(duration), Value: kind.value,
 	})
 }
 

@@ -10,7 +10,7 @@ var (
 // addFaultLoad adds passes that last the whole run, with new streams throughout, and
 // a failed pass whose traffic expires. It returns the passes that do not fail.
 func (b *builder) addFaultLoad(passCount int) []contact {
-	window := interval{selectForm(b, 15.0, 2), b.Scenario.Duration}
+	window := interval{selectForm(b, 15.0, 2), b.Duration}
 	passes := make([]contact, passCount)
 	for i := range passes {
 		passes[i] = b.newContact(b.newStation(), b.newSpacecraft(), window)
@@ -33,7 +33,7 @@ func (b *builder) addFaultLoad(passCount int) []contact {
 
 // listFaultTimes returns evenly spaced starts for count faults, and a duration that leaves time to recover between them.
 func (b *builder) listFaultTimes(count int) (starts []float64, duration float64) {
-	window := interval{selectForm(b, 30.0, 4), b.Scenario.Duration}
+	window := interval{selectForm(b, 30.0, 4), b.Duration}
 	return listEvenTimes(window, count), min(20, 0.4*window.length()/float64(count))
 }
 

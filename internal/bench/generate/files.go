@@ -10,24 +10,19 @@ import (
 	"strconv"
 	"strings"
 
-	"passvpn/internal/bench/history"
+	"passvpn/internal/sim/workload"
 )
 
-// WriteFiles writes the workload into outputDirectory, which it creates if needed.
-func (w *Workload) WriteFiles(outputDirectory string) error {
-	scenario, err := json.MarshalIndent(map[string]any{
-		"duration_s":        w.Scenario.Duration,
-		"gateways":          w.Scenario.GatewayCount,
-		"backhaul_delay_ms": w.Scenario.BackhaulDelayMS,
-		"queue_limit_bytes": w.Scenario.QueueLimitBytes,
-	}, "", "  ")
+// WriteWorkload writes the files of w into outputDirectory, which it creates if needed.
+func WriteWorkload(w *workload.Workload, outputDirectory string) error {
+	scenario, err := json.MarshalIndent(w.Scenario, "", "  ")
 	if err != nil {
 		return fmt.Errorf("encode scenario.json: %w", err)
 	}
 	if err := os.MkdirAll(outputDirectory, 0o755); err != nil {
 		return err
 	}
-	for name, records := range w.formatTables() {
+	for name, records := range formatTables(w) {
 		var content bytes.Buffer
 		if err := csv.NewWriter(&content).WriteAll(records); err != nil {
 			return fmt.Errorf("encode %s: %w", name, err)
@@ -40,19 +35,19 @@ func (w *Workload) WriteFiles(outputDirectory string) error {
 }
 
 // formatTables returns the records of each CSV file by its name.
-func (w *Workload) formatTables() map[string][][]string {
+func formatTables(w *workload.Workload) map[string][][]string {
 	return map[string][][]string{
-		"contacts.csv": formatTable("station,spacecraft,start_s,end_s,uplink_bps,downlink_bps", w.Contacts, func(c history.Contact) []any {
+		"contacts.csv": formatTable("station,spacecraft,start_s,end_s,uplink_bps,downlink_bps", w.Contacts, func(c workload.Contact) []any {
 			return []any{c.Station, c.Spacecraft, c.Start, c.End, c.UplinkBPS, c.DownlinkBPS}
 		}),
-		"radio.csv": formatTable("station,spacecraft,start_s,end_s,delay_ms,loss,burst_frames", w.Radio, func(r history.Radio) []any {
+		"radio.csv": formatTable("station,spacecraft,start_s,end_s,delay_ms,loss,burst_frames", w.Radio, func(r workload.Radio) []any {
 			return []any{r.Station, r.Spacecraft, r.Start, r.End, r.DelayMS, r.Loss, r.BurstFrames}
 		}),
-		"traffic.csv": formatTable("start_s,customer,engineer,spacecraft,kind,bytes,rate_bps,priority,lifetime_s", w.Traffic, func(t history.Traffic) []any {
+		"traffic.csv": formatTable("start_s,customer,engineer,spacecraft,kind,bytes,rate_bps,priority,lifetime_s", w.Traffic, func(t workload.Traffic) []any {
 			return []any{t.Start, t.Customer, t.Engineer, t.Spacecraft, t.Kind, t.Bytes, t.RateBPS, t.Priority, t.Lifetime}
 		}),
-		"faults.csv": formatTable("at_s,action,target,duration_s,value", w.Faults, func(f history.Fault) []any {
-			return []any{f.Start, f.Action, f.Target, roundTime(f.End - f.Start), f.Value}
+		"faults.csv": formatTable("at_s,action,target,duration_s,value", w.Faults, func(f workload.Fault) []any {
+			return []any{f.At, f.Action, f.Target, f.Duration, f.Value}
 		}),
 	}
 }

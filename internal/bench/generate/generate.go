@@ -12,7 +12,7 @@ import (
 	"slices"
 	"strings"
 
-	"passvpn/internal/bench/history"
+	"passvpn/internal/sim/workload"
 )
 
 // maxScale and maxGatewayCount bound Options.
@@ -64,17 +64,8 @@ func ListScenarios() []Scenario {
 	}
 }
 
-// Workload holds the content of a workload directory.
-type Workload struct {
-	Scenario history.Header
-	Contacts []history.Contact
-	Radio    []history.Radio
-	Traffic  []history.Traffic
-	Faults   []history.Fault
-}
-
 // BuildWorkload returns the workload of the scenario called name.
-func BuildWorkload(name string, options Options) (*Workload, error) {
+func BuildWorkload(name string, options Options) (*workload.Workload, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
@@ -101,13 +92,13 @@ func (o Options) validate() error {
 	return nil
 }
 
-func (s Scenario) buildWorkload(options Options) *Workload {
+func (s Scenario) buildWorkload(options Options) *workload.Workload {
 	b := &builder{Options: options, random: rand.New(rand.NewPCG(options.Seed, 0))}
-	b.Scenario = history.Header{GatewayCount: options.GatewayCount, BackhaulDelayMS: backhaulDelayMS, QueueLimitBytes: 1e9}
+	b.Scenario = workload.Scenario{GatewayCount: options.GatewayCount, BackhaulDelayMS: backhaulDelayMS, QueueLimitBytes: 1e9}
 	for b.fleetIndex = range options.Scale {
 		s.addFleet(b)
 	}
-	slices.SortStableFunc(b.Traffic, func(x, y history.Traffic) int { return cmp.Compare(x.Start, y.Start) })
-	slices.SortStableFunc(b.Faults, func(x, y history.Fault) int { return cmp.Compare(x.Start, y.Start) })
+	slices.SortStableFunc(b.Traffic, func(x, y workload.Traffic) int { return cmp.Compare(x.Start, y.Start) })
+	slices.SortStableFunc(b.Faults, func(x, y workload.Fault) int { return cmp.Compare(x.At, y.At) })
 	return &b.Workload
 }

@@ -43,7 +43,7 @@ func (b *builder) replacePasses(pair []contact, window interval) float64 {
 	for i, ended := range pair {
 		ended.end = los
 		b.addLoadedContact(ended)
-		pair[i] = b.newContact(ended.station, next, interval{los + turnaroundSeconds, b.Scenario.Duration})
+		pair[i] = b.newContact(ended.station, next, interval{los + turnaroundSeconds, b.Duration})
 		los, next = b.drawTime(interval{los, min(los+1, window.end)}), ended.spacecraft
 	}
 	return firstLOS
@@ -54,7 +54,7 @@ func (b *builder) replacePasses(pair []contact, window interval) float64 {
 func addOverfullQueue(b *builder) {
 	duration := b.setDuration(300, 30)
 	limit := selectForm(b, 250e6, 8e6)
-	b.Scenario.QueueLimitBytes = int64(limit)
+	b.QueueLimitBytes = int64(limit)
 	fileBytes := limit / 10
 	gap := interval{0, selectForm(b, 240.0, 16)}
 
@@ -83,7 +83,7 @@ func addOverfullQueue(b *builder) {
 // addHandoverChains passes each spacecraft around three stations with unequal delays. Every
 // second spacecraft has overlaps so long that all three stations are in contact at once.
 func addHandoverChains(b *builder) {
-	duration := b.setDuration(300, 30)
+	duration := b.setDuration(335, 30)
 	aos, period := selectForm(b, 15.0, 2), selectForm(b, 40.0, 7)
 	delaysMS := []float64{10, 120, 45}
 	for chainIndex := range selectForm(b, 8, 2) {

@@ -31,7 +31,7 @@ func addStandard(b *builder) {
 		handoverCount: 1, firstOverlap: interval{12, 14}, expiring: interval{8, 11}, expiringLifetime: 15,
 		floodCount: 28, floodFileBytes: 3e6, queueLimitBytes: 32e6, gapPushCount: 100,
 	})
-	b.Scenario.QueueLimitBytes = shape.queueLimitBytes
+	b.QueueLimitBytes = shape.queueLimitBytes
 
 	firstPasses := b.addTurnarounds(shape)
 	for i := range shape.handoverCount {
@@ -66,7 +66,7 @@ func (b *builder) addTurnarounds(shape standardShape) []contact {
 		firstPasses = append(firstPasses, pass)
 	}
 	for i, previous := range firstPasses {
-		pass := b.newContact(previous.station, b.newSpacecraft(), interval{previous.end + shape.turnaroundSeconds, b.Scenario.Duration})
+		pass := b.newContact(previous.station, b.newSpacecraft(), interval{previous.end + shape.turnaroundSeconds, b.Duration})
 		if i == len(firstPasses)-1 {
 			pass.outages = []interval{pass.interval}
 			b.addRows(withLifetime(expeditedCommand, shape.expiringLifetime), pass.spacecraft, 10, shape.expiring)

@@ -48,7 +48,7 @@ func (b *builder) addCustomerRow(row history.Traffic, to spacecraft, slot int, s
 	customer := b.fleetIndex*customersPerFleet + (int(to)+slot*(customersPerFleet/3))%customersPerFleet
 	row.Customer = fmt.Sprintf("cust-%03d", customer+1)
 	row.Engineer = fmt.Sprintf("eng-%04d", customer*engineersPerCustomer+b.random.IntN(engineersPerCustomer)+1)
-	row.Spacecraft, row.Start = to.String(), roundTime(start)
+	row.Spacecraft, row.Start = to.String(), math.Floor(start*1000)/1000
 	b.Traffic = append(b.Traffic, row)
 }
 
@@ -101,7 +101,7 @@ func (b *builder) fillDownlink(pass contact) {
 // addGapTraffic gives each of targets a command with no contact before its deadline, and
 // spreads pushCount files over them by Zipf's law.
 func (b *builder) addGapTraffic(targets []spacecraft, pushCount int) {
-	whole := interval{0, b.Scenario.Duration}
+	whole := interval{0, b.Duration}
 	lifetime := selectForm(b, 120.0, 5)
 	for _, target := range targets {
 		b.addRows(withLifetime(normalCommand, lifetime), target, 1, whole.slice(0, 0.7))

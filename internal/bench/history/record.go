@@ -19,9 +19,9 @@
 //     its sending side. The payload answers with Content(row, Downlink) and closes.
 //   - datagram: the client sends one UDP packet of Content(row, Uplink).
 //
-// A paced sender writes at least every 50 ms.
-// Clients and payloads never time out and always read at once. The comment on
-// each Type says when a runner must record it, and with which fields.
+// A paced client writes, or for a pull reads, at least every 50 ms. Otherwise
+// clients and payloads read at once. They never time out. The comment on each
+// Type says when a runner must record it, and with which fields.
 //
 // A Writer is safe for concurrent use. A Reader and a Content are not.
 package history

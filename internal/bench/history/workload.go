@@ -1,6 +1,8 @@
 package history
 
-// Header holds the format version and the workload's scenario.
+import "passvpn/internal/sim/workload"
+
+// Header holds the format version and the workload's scenario. A QueueLimitBytes of 0 means the product's default.
 type Header struct {
 	Version         int     `json:"version"`
 	Duration        float64 `json:"duration_s"`
@@ -9,33 +11,22 @@ type Header struct {
 	QueueLimitBytes int64   `json:"queue_limit_bytes"`
 }
 
-// Contact is one row of the plan.
-type Contact struct {
-	Station     string  `json:"station"`
-	Spacecraft  string  `json:"spacecraft"`
-	Start       float64 `json:"start_s"`
-	End         float64 `json:"end_s"`
-	UplinkBPS   int64   `json:"uplink_bps"`
-	DownlinkBPS int64   `json:"downlink_bps"`
-}
-
-// Radio gives the real conditions of one link for an interval. A Loss of 1 is loss of carrier.
-type Radio struct {
-	Station     string  `json:"station"`
-	Spacecraft  string  `json:"spacecraft"`
-	Start       float64 `json:"start_s"`
-	End         float64 `json:"end_s"`
-	DelayMS     float64 `json:"delay_ms"`
-	Loss        float64 `json:"loss"`
-	BurstFrames float64 `json:"burst_frames"`
-}
+// The rows of a workload.
+type (
+	// Contact is one row of the plan.
+	Contact = workload.Contact
+	// Radio gives the real conditions of one link for an interval.
+	Radio = workload.Radio
+	// Traffic is one row of offered traffic.
+	Traffic = workload.Traffic
+)
 
 // Kinds of traffic.
 const (
-	KindPush     = "push"
-	KindCommand  = "command"
-	KindPull     = "pull"
-	KindDatagram = "datagram"
+	KindPush     = workload.KindPush
+	KindCommand  = workload.KindCommand
+	KindPull     = workload.KindPull
+	KindDatagram = workload.KindDatagram
 )
 
 // Priorities of traffic, highest first.
@@ -48,25 +39,12 @@ const (
 // PullRequestBytes is the size of the request that a pull sends up.
 const PullRequestBytes = 64
 
-// Traffic is one row of offered traffic.
-type Traffic struct {
-	Start      float64 `json:"start_s"`
-	Customer   string  `json:"customer"`
-	Engineer   string  `json:"engineer"`
-	Spacecraft string  `json:"spacecraft"`
-	Kind       string  `json:"kind"`
-	Bytes      int64   `json:"bytes"`
-	RateBPS    int64   `json:"rate_bps"`
-	Priority   string  `json:"priority"`
-	Lifetime   float64 `json:"lifetime_s"`
-}
-
-// UplinkBytes returns the number of bytes that the row's client sends.
-func (t *Traffic) UplinkBytes() int64 {
-	if t.Kind == KindPull {
+// GetUplinkBytes returns the number of bytes that the client of row sends.
+func GetUplinkBytes(row *Traffic) int64 {
+	if row.Kind == KindPull {
 		return PullRequestBytes
 	}
-	return t.Bytes
+	return row.Bytes
 }
 
 // Fault actions, as docs/benchmark.md defines them.

@@ -1,0 +1,33 @@
+# A checker that sees only the outside
+
+## Problem
+
+The promises are about what clients and payloads experience, but several depend on state that only a gateway has: the bytes in a
+queue, the credit outstanding, the moment a byte was saved. A checker that read those from the nodes would share their mistakes.
+This one was written from `docs/guarantees.md` and `docs/custody.md`, without reading the implementation.
+
+## Choices
+
+- **Refusals are judged against an upper bound.** Acknowledged minus delivered bytes is too low: credit is reserved before it is
+  used, and a gateway hears of a delivery only over the link, perhaps one pass later. So the checker adds the largest credit that
+  the rules allow, and releases bytes after 2 s of two-way link. The cost: a refusal that comes up to 4 MiB too early for each
+  sending stream goes unnoticed. A second rule uses a lower bound, to catch a queue that never refuses.
+- **Counters are sampled with exact stall ends.** A sample for each read would be about a million records a second at 10 Gbit/s.
+  A fixed timer would blur stalls by its period, and the targets are as low as 0.1 s. The writer keeps the last update before a
+  pause and the first after it, and one for each 25 ms between.
+- **A lost datagram is not backlog.** Read literally, it is never delivered and would keep every later pass scored as busy.
+- **A pull is backlog once its request has an uplink,** and not once it arrives. Otherwise holding back requests would raise the
+  downlink yield.
+- **Deliveries of up to 16 bytes do not end a stall,** because the spacecraft sends such bytes to keep a paused stream alive.
+- **P5 is not a speed test.** A pass counts as skipped only below a quarter of its volume; yield reports the rest.
+
+## Known gaps
+
+Frames are encrypted, so the radio cannot tell new bytes from retransmissions. The handover stall is therefore the radio's idle
+time, with the halt at the payload reported beside it. The radio also cannot see what a station forwards to a gateway, so a
+history checks P2 upward only.
+
+## Measurements
+
+One core generates and verifies row content at 2.4 GB/s, both steps together. A synthetic history of 100,000 rows and 5 million
+records (316 MB) is checked in 15 s. Each figure is from one run on a busy machine.
