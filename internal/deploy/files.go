@@ -1,0 +1,112 @@
+package deploy
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"passvpn/api"
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/node"
+	"passvpn/internal/pki"
+	"passvpn/internal/tunnel"
+)
+
+// WriteFile replaces a file atomically and durably. Only its owner can read it.
+func WriteFile(path string, content []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(file.Name(), path), directory.Sync())
+}
+
+// WriteJSONFile is WriteFile for the indented JSON of value.
+func WriteJSONFile(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, append(content, '\n'))
+}
+
+// WriteIdentity issues a node's certificate, writes its identity files into
+// directory, and returns a configuration that names them. See pki.Authority.IssueCertificate for hosts.
+func (d *Deployment) WriteIdentity(directory, name string, role fleet.Role, hosts ...string) (node.Config, error) {
+	config := node.Config{
+		Version: node.ConfigVersion, Name: name, CAFile: filepath.Join(directory, "ca.pem"),
+		CertificateFile: filepath.Join(directory, "certificate.pem"), PrivateKeyFile: filepath.Join(directory, "key.pem"),
+	}
+	pair, err := d.Authority.IssueCertificate(name, role, hosts...)
+	if err != nil {
+		return config, err
+	}
+	return config, errors.Join(
+		WriteFile(config.CAFile, []byte(d.Authority.Certificate)),
+		WriteFile(config.CertificateFile, []byte(pair.Certificate)),
+		WriteFile(config.PrivateKeyFile, []byte(pair.PrivateKey)),
+	)
+}
+
+// ListGatewayAddresses returns the node address of each gateway, as node.Config.Peers holds them.
+func (d *Deployment) ListGatewayAddresses() map[string]string {
+	addresses := map[string]string{}
+	for _, gateway := range d.Records.Gateways {
+		addresses[gateway.Name] = gateway.NodeAddress
+	}
+	return addresses
+}
+
+// BuildProfile returns the profile of one of the deployment's Credentials.
+func (d *Deployment) BuildProfile(credential Credential) *api.Profile {
+	profile := &api.Profile{
+		Version: api.ProfileVersion, CACertificate: d.Authority.Certificate, Token: credential.Token,
+		GatewayPublicKey: pki.DerivePublicKey(d.WireGuardPrivateKey).String(),
+		Prefixes:         []netip.Prefix{control.SpacecraftRange},
+	}
+	for _, gateway := range d.Records.Gateways {
+		profile.Gateways = append(profile.Gateways, api.ProfileGateway{
+			Name: gateway.Name, APIURL: "https://" + gateway.APIAddress, WireGuardEndpoint: gateway.WireGuardAddress,
+		})
+	}
+	if credential.Device != 0 {
+		profile.DevicePrivateKey, profile.DeviceAddress = credential.PrivateKey.String(), d.Records.Devices[credential.Device-1].Address
+	}
+	return profile
+}
+
+// FormatWireGuardConfig returns the wg-quick file of a profile that has a device.
+func FormatWireGuardConfig(profile *api.Profile) []byte {
+	var prefixes []string
+	for _, prefix := range profile.Prefixes {
+		prefixes = append(prefixes, prefix.String())
+	}
+	return fmt.Appendf(nil, `[Interface]
+PrivateKey = %s
+Address = %s/32
+MTU = %d
+
+[Peer]
+PublicKey = %s
+Endpoint = %s
+AllowedIPs = %s
+PersistentKeepalive = 25
+`, profile.DevicePrivateKey, profile.DeviceAddress, tunnel.MTU, profile.GatewayPublicKey, profile.Gateways[0].WireGuardEndpoint, strings.Join(prefixes, ", "))
+}

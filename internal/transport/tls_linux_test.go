@@ -1,0 +1,254 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/pki"
+)
+
+const testTimeout = 30 * time.Second
+
+var testAuthority, _ = pki.GenerateAuthority()
+
+type testNode struct {
+	*TLS
+	messages    chan []byte
+	disconnects chan Peer
+}
+
+func issueIdentity(t testing.TB, authority pki.Authority, name string) *pki.Identity {
+	pair, _ := authority.IssueCertificate(name, fleet.RoleGateway)
+	identity, err := pki.ParseIdentity(authority.Certificate+testAuthority.Certificate, pair)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return identity
+}
+
+func startNode(t testing.TB, authority pki.Authority, name string) *testNode {
+	nodeLoop := loop.NewReal()
+	network, err := NewTLS(TLSConfig{Identity: issueIdentity(t, authority, name), Loop: nodeLoop, ListenAddress: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := &testNode{network, make(chan []byte, 16), make(chan Peer, 1024)}
+	network.SetHandler(ProtocolRPC, func(_ Peer, message []byte) {
+		select {
+		case node.messages <- message:
+		case <-t.Context().Done():
+		}
+	})
+	network.OnDisconnect(func(peer Peer) { node.disconnects <- peer })
+	network.StartAccepting()
+	go nodeLoop.Run(t.Context())
+	t.Cleanup(network.Close)
+	return node
+}
+
+func (n *testNode) dialNode(peer *testNode) {
+	n.SetPeerAddresses(map[string]string{peer.config.Identity.Name: peer.GetListenAddress()})
+}
+
+func (n *testNode) isConnected() bool { return len(n.ListConnectedPeers()) > 0 }
+
+func receiveValue[T any](t testing.TB, source chan T) T {
+	t.Helper()
+	select {
+	case value := <-source:
+		return value
+	case <-time.After(testTimeout):
+		t.Fatal("timeout while receiving")
+		return *new(T)
+	}
+}
+
+func waitUntil(t testing.TB, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("timeout while waiting for a condition")
+		}
+	}
+}
+
+func requireDelivery(t *testing.T, sender, receiver *testNode, class Class, byteCounts ...int) {
+	t.Helper()
+	buildMessage := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, byteCounts[index]) }
+	for index := range byteCounts {
+		message := buildMessage(index)
+		if !sender.Send(receiver.config.Identity.Name, ProtocolRPC, class, message[:len(message)/3], message[len(message)/3:]) {
+			t.Fatalf("message %d was dropped", index)
+		}
+	}
+	for index := range byteCounts {
+		if message := receiveValue(t, receiver.messages); !bytes.Equal(message, buildMessage(index)) {
+			t.Fatalf("message %d has %d bytes or wrong content, expected %d", index, len(message), byteCounts[index])
+		}
+	}
+}
+
+func TestMessagesArriveInOrderInBothDirections(t *testing.T) {
+	dialer, listener := startNode(t, testAuthority, "a"), startNode(t, testAuthority, "b")
+	dialer.dialNode(listener)
+	byteCounts := slices.Repeat([]int{0, 1, 1500, tlsRecordBytes, 2 * maxInboxBytes, 7}, 4)
+	for class := range ClassCount {
+		requireDelivery(t, dialer, listener, class, byteCounts...)
+		requireDelivery(t, listener, dialer, class, byteCounts...)
+		requireDelivery(t, dialer, dialer, class, 3)
+	}
+}
+
+func TestSimultaneousDialsAgreeOnOneConnection(t *testing.T) {
+	for range 10 {
+		a, b := startNode(t, testAuthority, "a"), startNode(t, testAuthority, "b")
+		a.dialNode(b)
+		b.dialNode(a)
+		previous := uint32(0)
+		for sequence, receivedCount := uint32(1), 0; receivedCount < 50; sequence++ {
+			b.Send("a", ProtocolRPC, ClassBulk, binary.BigEndian.AppendUint32(nil, sequence))
+			if time.Sleep(time.Millisecond); sequence > 30_000 {
+				t.Fatalf("%d of %d messages arrived", receivedCount, sequence)
+			}
+			for ; len(a.messages) > 0; receivedCount++ {
+				current := binary.BigEndian.Uint32(<-a.messages)
+				if current <= previous {
+					t.Fatalf("message %d arrived after %d", current, previous)
+				}
+				previous = current
+			}
+		}
+	}
+}
+
+func TestPeerIsReconnectedAtItsNewAddress(t *testing.T) {
+	dialer, first := startNode(t, testAuthority, "a"), startNode(t, testAuthority, "b")
+	dialer.dialNode(first)
+	waitUntil(t, dialer.isConnected)
+	first.Close()
+	for range ClassCount {
+		if peer := receiveValue(t, dialer.disconnects); peer != (Peer{"b", fleet.RoleGateway}) {
+			t.Fatalf("disconnected peer is %+v", peer)
+		}
+	}
+	if dialer.Send("b", ProtocolRPC, ClassBulk, []byte("stale")) {
+		t.Fatal("Send accepted a message for a disconnected peer")
+	}
+	second := startNode(t, testAuthority, "b")
+	dialer.dialNode(second)
+	waitUntil(t, dialer.isConnected)
+	requireDelivery(t, dialer, second, ClassBulk, 100)
+}
+
+func TestRestartedPeerReplacesItsHalfOpenConnection(t *testing.T) {
+	listener := startNode(t, testAuthority, "a")
+	writeToNode(t, listener, []byte{wireVersion, byte(ClassBulk), 0, 0, 0, 0, 0, 0, 0, 0, byte(ProtocolRPC), 0, 0, 0, 0})
+	receiveValue(t, listener.messages)
+	restarted := startNode(t, testAuthority, "b")
+	restarted.dialNode(listener)
+	receiveValue(t, listener.disconnects)
+	requireDelivery(t, listener, restarted, ClassBulk, 100)
+}
+
+func TestUntrustedPeersAreRejected(t *testing.T) {
+	for name, connect := range map[string]func(listener *testNode){
+		"another authority": func(listener *testNode) {
+			authority, _ := pki.GenerateAuthority()
+			startNode(t, authority, "b").dialNode(listener)
+		},
+		"wrong name": func(listener *testNode) {
+			startNode(t, testAuthority, "b").SetPeerAddresses(map[string]string{"c": listener.GetListenAddress()})
+		},
+		"revoked": func(listener *testNode) {
+			startNode(t, testAuthority, "b").dialNode(listener)
+			waitUntil(t, listener.isConnected)
+			listener.SetAuthorizer(func(peer Peer) bool { return peer.Name != "b" })
+		},
+	} {
+		listener := startNode(t, testAuthority, "a")
+		connect(listener)
+		waitUntil(t, func() bool { return listener.GetCounters().RejectedConnectionCount >= 4 })
+		if listener.isConnected() {
+			t.Errorf("%s: the peer is connected", name)
+		}
+	}
+}
+
+func TestQueueToABlockedPeerIsBounded(t *testing.T) {
+	sender, receiver := startNode(t, testAuthority, "a"), startNode(t, testAuthority, "b")
+	sender.dialNode(receiver)
+	waitUntil(t, sender.isConnected)
+	message := make([]byte, 64<<10)
+	for sentBytes := 0; sender.Send("b", ProtocolRPC, ClassBulk, message); sentBytes += len(message) {
+		if sentBytes > 4*maxQueueBytes {
+			t.Fatalf("Send accepted %d bytes", sentBytes)
+		}
+	}
+	if counters := sender.GetCounters(); counters.DroppedMessageCount != 1 || !sender.Send("b", ProtocolRPC, ClassUrgent, message) {
+		t.Errorf("counters are %+v, expected 1 drop and an unaffected urgent class", counters)
+	}
+}
+
+// writeToNode completes the TLS handshake as node b, and writes data.
+func writeToNode(t *testing.T, listener *testNode, data []byte) *tls.Conn {
+	config := issueIdentity(t, testAuthority, "b").BuildNodeTLSConfig(func(string, fleet.Role) error { return nil })
+	stream, err := tls.Dial("tcp", listener.GetListenAddress(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { stream.Close() })
+	_, _ = stream.Write(data)
+	return stream
+}
+
+var malformedStreams = [][]byte{
+	{wireVersion + 1, 0, 0, 0, 0, 0, 0, 0, 0, 0},
+	{wireVersion, byte(ClassCount), 0, 0, 0, 0, 0, 0, 0, 0},
+	{wireVersion, 0, 0, 0, 0, 0, 0, 0, 0, 0, byte(ProtocolRPC), 255, 255, 255, 255},
+}
+
+func TestMalformedStreamIsCounted(t *testing.T) {
+	listener := startNode(t, testAuthority, "a")
+	for index, data := range malformedStreams {
+		writeToNode(t, listener, data)
+		waitUntil(t, func() bool { return listener.GetCounters().RejectedConnectionCount == uint64(index+1) })
+	}
+}
+
+func FuzzListenerClosesAnyEndedStream(f *testing.F) {
+	for _, data := range malformedStreams {
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		stream := writeToNode(t, startNode(t, testAuthority, "a"), data)
+		_ = stream.CloseWrite()
+		waitUntil(t, func() bool {
+			_, err := stream.Read(make([]byte, 64))
+			return err != nil
+		})
+	})
+}
+
+func BenchmarkThroughput(b *testing.B) {
+	for _, byteCount := range []int{1500, 256 << 10} {
+		b.Run(fmt.Sprint(byteCount), func(b *testing.B) {
+			sender, receiver := startNode(b, testAuthority, "a"), startNode(b, testAuthority, "b")
+			message, window := make([]byte, byteCount), make(chan struct{}, 4<<20/byteCount)
+			receiver.config.Loop.Post(func() { receiver.SetHandler(ProtocolRPC, func(Peer, []byte) { <-window }) })
+			sender.dialNode(receiver)
+			b.SetBytes(int64(byteCount))
+			for b.Loop() {
+				window <- struct{}{}
+				sender.Send("b", ProtocolRPC, ClassBulk, message)
+			}
+		})
+	}
+}
