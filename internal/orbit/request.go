@@ -3,6 +3,7 @@ package orbit
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"passvpn/internal/fleet"

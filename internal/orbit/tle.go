@@ -30,7 +30,7 @@ func parseTLEFile(text []byte) ([]Elements, error) {
 	for line := range strings.Lines(string(text)) {
 		lineNumber++
 		var err error
-		switch line = strings.TrimSpace(strings.ReplaceAll(line, "\u00a0", " ")); {
+		switch line = strings.TrimSpace(line); {
 		case line == "" || line[0] == '#':
 		case hasFirstLine != strings.HasPrefix(line, "2 "):
 			err = fmt.Errorf("found %.30q, expected TLE line 1 followed by TLE line 2", line)

@@ -49,7 +49,7 @@ func (im *importer) addTimedLink(link directedLink, row *table.Row, startColumn,
 
 func (im *importer) parseHDTN(text []byte) error {
 	return table.ReadJSONRows(text, "contacts", hdtnColumns, func(row *table.Row) error {
-		link := directedLink{line: row.Line, source: row.GetText("source"), destination: row.GetText("dest")}
+		link := directedLink{line: row.Line, source: strings.TrimSuffix(row.GetText("source"), ".0"), destination: strings.TrimSuffix(row.GetText("dest"), ".0")}
 		if row.HasValue("rateBitsPerSec") || !row.HasValue("rate") {
 			link.rateBPS = row.GetUint("rateBitsPerSec")
 		} else if megabits := row.GetFloat("rate"); megabits >= 0 && megabits*1e6 <= plan.MaxRateBPS {

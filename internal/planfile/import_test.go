@@ -35,6 +35,7 @@ var importCases = []struct{ format, text, expected string }{
 	{"ccsds", "source,destination,contact_start(s),contact_end(s),data_rate(bps),link_type \n1,mcc,0,-1,9,eth\n1,2,1.25,60,64000,low_ul\n2,1,1.25,60,80,low_dl\n",
 		"gs sat 1.25-60 64000/80; [2] skipped: a permanent link"},
 	{"stk", stkReport + "\nStatistics\nMin Duration,1,8 Jan 2027 00:01:00.5,8 Jan 2027 00:06:00.0,299.5\n", "gs sat 60.5-360 30/70; [2] no rate"},
+	{"ccsds", "source;destination;contact_start(s);contact_end(s);data_rate(bps)\n1;2;1\u00a0271,538;1 300.125;64 000\n1;2;0;\u22121;1\n", "gs sat 1271.538-1300.125 64000/0; [3] skipped"},
 	{"stk", stkReport + stkReport, "line 4: access 1 is also at line 2"},
 	{"gmat", gmatReport + "Number of events : 1\n", `gs sat 60.5-360 30/70; [5] renamed station "Site"`},
 	{"gmat", gmatReport, "line 5: the report is truncated"},

@@ -51,7 +51,7 @@ func (r *Row) reportInvalid(column, expected string) {
 
 // GetFloat returns a finite number. It accepts a decimal comma and grouped digits.
 func (r *Row) GetFloat(column string) float64 {
-	text := r.GetText(column)
+	text := strings.ReplaceAll(r.GetText(column), "\u2212", "-")
 	if strings.Contains(text, ",") && ambiguousNumber.MatchString(text) {
 		r.reportInvalid(column, "a number without that comma, which could be a decimal or a thousands separator")
 		return 0
@@ -83,8 +83,8 @@ func (r *Row) GetUint(column string) uint64 {
 
 var (
 	ambiguousNumber    = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}[.,]\d{3}$`)
-	decimalPointNumber = regexp.MustCompile(`^([-+]?[1-9]\d{0,2}(?:[,'\p{Zs}]\d{3})+)(?:\.(\d+))?$`)
-	decimalCommaNumber = regexp.MustCompile(`^([-+]?[1-9]\d{0,2}(?:[.'\p{Zs}]\d{3})+)(?:,(\d+))?$`)
+	decimalPointNumber = regexp.MustCompile(`^([-+]?[1-9]\d{0,2}(?:(?:,\d{3})+|(?:['\p{Zs}]\d{3})+))(?:\.(\d+))?$`)
+	decimalCommaNumber = regexp.MustCompile(`^([-+]?[1-9]\d{0,2}(?:(?:\.\d{3})+|(?:['\p{Zs}]\d{3})+))(?:,(\d+))?$`)
 	groupSeparator     = regexp.MustCompile(`[^-+\d]`)
 )
 

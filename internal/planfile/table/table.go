@@ -42,7 +42,7 @@ type header struct {
 	body []byte
 }
 
-// ReadText reads a whole text file as UTF-8 with \n line endings.
+// ReadText reads a whole text file as UTF-8 with \n line endings, and replaces no-break spaces.
 func ReadText(input io.Reader) ([]byte, error) {
 	data, err := io.ReadAll(io.LimitReader(input, MaxFileBytes+1))
 	switch {
@@ -59,6 +59,7 @@ func ReadText(input io.Reader) ([]byte, error) {
 		return nil, errors.New("the file contains NUL bytes: expected text in UTF-8, or in UTF-16 with a byte order mark")
 	}
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	data = bytes.ReplaceAll(data, []byte("\u00a0"), []byte(" "))
 	return bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n")), nil
 }
 
