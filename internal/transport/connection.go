@@ -13,9 +13,8 @@ import (
 
 const (
 	// A message is its protocol (1 byte), its length (4 bytes, big-endian) and its bytes.
-	headerBytes       = 5
-	tlsRecordBytes    = 16 << 10
-	socketBufferBytes = 128 << 10
+	headerBytes    = 5
+	tlsRecordBytes = 16 << 10
 	// maxInboxBytes stops a connection's reader until the loop catches up.
 	maxInboxBytes = 1 << 20
 )
@@ -28,7 +27,6 @@ type inboundMessage struct {
 // connection has one goroutine that reads and one that writes.
 type connection struct {
 	network  *TLS
-	socket   *corkedSocket
 	stream   *tls.Conn
 	ctx      context.Context
 	close    func()
@@ -49,11 +47,10 @@ type connection struct {
 	spareInbox []inboundMessage // Used on the loop only.
 }
 
-func newConnection(network *TLS, socket net.Conn, isDialed bool) *connection {
+func newConnection(network *TLS, isDialed bool) *connection {
 	ctx, cancel := context.WithCancel(network.ctx)
 	return &connection{
 		network: network, ctx: ctx, close: cancel, isDialed: isDialed,
-		socket:    &corkedSocket{Conn: socket},
 		sendReady: make(chan struct{}, 1), inboxDrained: make(chan struct{}, 1),
 	}
 }
@@ -82,9 +79,8 @@ func (c *connection) writeMessages() {
 	}
 }
 
-// writeBatch joins small messages into full TLS records, and records into large writes.
+// writeBatch joins small messages into full TLS records.
 func (c *connection) writeBatch(writer *bufio.Writer, batch []outboundMessage) error {
-	c.socket.cork()
 	for _, message := range batch {
 		// A bufio.Writer keeps its first error for Flush.
 		header := append(writer.AvailableBuffer(), byte(message.protocol))
@@ -93,10 +89,7 @@ func (c *connection) writeBatch(writer *bufio.Writer, batch []outboundMessage) e
 			_, _ = writer.Write(part)
 		}
 	}
-	if err := writer.Flush(); err != nil {
-		return err
-	}
-	return c.socket.uncork()
+	return writer.Flush()
 }
 
 func (c *connection) readMessages() error {
@@ -153,42 +146,4 @@ func (c *connection) deliverInbox() {
 	}
 	clear(batch)
 	c.spareInbox = batch[:0]
-}
-
-// corkedSocket buffers writes between cork and uncork, because crypto/tls makes
-// one system call for each record. The reading goroutine writes too: TLS alerts.
-type corkedSocket struct {
-	net.Conn
-	mutex    sync.Mutex
-	isCorked bool
-	buffer   []byte
-}
-
-func (s *corkedSocket) Write(data []byte) (int, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.buffer = append(s.buffer, data...)
-	if s.isCorked && len(s.buffer) < socketBufferBytes {
-		return len(data), nil
-	}
-	return len(data), s.flushBuffer()
-}
-
-func (s *corkedSocket) cork() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isCorked = true
-}
-
-func (s *corkedSocket) uncork() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isCorked = false
-	return s.flushBuffer()
-}
-
-func (s *corkedSocket) flushBuffer() error {
-	_, err := s.Conn.Write(s.buffer)
-	s.buffer = s.buffer[:0]
-	return err
 }

@@ -35,7 +35,7 @@ type hello struct {
 // establishConnection takes ownership of socket, authenticates the peer and
 // starts the connection. dialedName is empty for an accepted socket.
 func (n *TLS) establishConnection(socket net.Conn, dialedName string, class Class) error {
-	c := newConnection(n, socket, dialedName != "")
+	c := newConnection(n, dialedName != "")
 	context.AfterFunc(c.ctx, func() { socket.Close() })
 	config := n.config.Identity.BuildNodeTLSConfig(func(name string, role fleet.Role) error {
 		c.peer = Peer{name, role}
@@ -48,9 +48,9 @@ func (n *TLS) establishConnection(socket net.Conn, dialedName string, class Clas
 	})
 	config.DynamicRecordSizingDisabled = true
 	if c.isDialed {
-		c.stream = tls.Client(c.socket, config)
+		c.stream = tls.Client(socket, config)
 	} else {
-		c.stream = tls.Server(c.socket, config)
+		c.stream = tls.Server(socket, config)
 	}
 	timeout := time.AfterFunc(handshakeTimeout, c.close)
 	err := c.exchangeHello(class)
