@@ -94,41 +94,50 @@ func (h *Host) SetICMPErrorHandler(handler func(ICMPError)) {
 
 // ListenUDP opens a UDP socket on port, or on a free port if it is 0.
 func (h *Host) ListenUDP(port uint16) (net.PacketConn, error) {
-	local := toFullAddress(netip.AddrPortFrom(h.address, port))
-	socket, err := gonet.DialUDP(h.stack, &local, nil, ipv4.ProtocolNumber)
-	if err != nil {
-		return nil, err
-	}
-	return socket, nil
+	return h.openDatagramSocket(udp.ProtocolNumber, tcpip.Endpoint.Bind, netip.AddrPortFrom(h.address, port))
 }
 
 // DialUDP opens a UDP socket that is connected to remote.
 func (h *Host) DialUDP(remote netip.AddrPort) (net.Conn, error) {
-	address := toFullAddress(remote)
-	socket, err := gonet.DialUDP(h.stack, nil, &address, ipv4.ProtocolNumber)
+	return h.openDatagramSocket(udp.ProtocolNumber, tcpip.Endpoint.Connect, remote)
+}
+
+type datagramSocket interface {
+	net.Conn
+	net.PacketConn
+}
+
+func (h *Host) openDatagramSocket(
+	protocol tcpip.TransportProtocolNumber, setAddress func(tcpip.Endpoint, tcpip.FullAddress) tcpip.Error, address netip.AddrPort,
+) (datagramSocket, error) {
+	var queue waiter.Queue
+	endpoint, err := h.stack.NewEndpoint(protocol, ipv4.ProtocolNumber, &queue)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("create socket for %s: %s", address, err)
 	}
-	return socket, nil
+	// Netstack does not learn a path's MTU, so its packets must be allowed to be fragmented.
+	if err = endpoint.SetSockOptInt(tcpip.MTUDiscoverOption, int(tcpip.PMTUDiscoveryDont)); err == nil {
+		err = setAddress(endpoint, toFullAddress(address))
+	}
+	if err != nil {
+		endpoint.Close()
+		return nil, fmt.Errorf("open socket for %s: %s", address, err)
+	}
+	return gonet.NewUDPConn(&queue, endpoint), nil
 }
 
 // Ping sends one echo request, and returns the time until its reply.
 func (h *Host) Ping(ctx context.Context, remote netip.Addr) (time.Duration, error) {
-	var queue waiter.Queue
-	endpoint, stackErr := h.stack.NewEndpoint(icmp.ProtocolNumber4, ipv4.ProtocolNumber, &queue)
-	if stackErr != nil {
-		return 0, fmt.Errorf("ping %s: %s", remote, stackErr)
+	socket, err := h.openDatagramSocket(icmp.ProtocolNumber4, tcpip.Endpoint.Connect, netip.AddrPortFrom(remote, 0))
+	if err != nil {
+		return 0, err
 	}
-	defer endpoint.Close()
-	if stackErr := endpoint.Connect(toFullAddress(netip.AddrPortFrom(remote, 0))); stackErr != nil {
-		return 0, fmt.Errorf("ping %s: %s", remote, stackErr)
-	}
-	socket := gonet.NewUDPConn(&queue, endpoint)
+	defer func() { _ = socket.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = socket.SetDeadline(time.Now()) })()
 	message := make(header.ICMPv4, header.ICMPv4MinimumSize+56)
 	message.SetType(header.ICMPv4Echo)
 	start := time.Now()
-	_, err := socket.Write(message)
+	_, err = socket.Write(message)
 	if err == nil {
 		_, err = socket.Read(message)
 	}

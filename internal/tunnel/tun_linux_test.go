@@ -1,0 +1,47 @@
+package tunnel
+
+import (
+	"bytes"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+const namespaceVariable = "PASSVPN_TEST_IN_NAMESPACE"
+
+func TestKernelTCPThroughTUN(t *testing.T) {
+	if os.Getenv(namespaceVariable) == "" {
+		runInNetworkNamespace(t)
+		return
+	}
+	device := requireValue(OpenTUN("payload0"))
+	startEchoHost(t, device)
+	if err := device.Configure(clientAddress, []netip.Prefix{netip.PrefixFrom(echoService.Addr(), 24)}); err != nil {
+		t.Fatal(err)
+	}
+	checkEcho(t, requireValue(net.DialTimeout("tcp", echoService.String(), testTimeout)), 4<<20)
+}
+
+func runInNetworkNamespace(t *testing.T) {
+	if err := unix.Access("/dev/net/tun", unix.R_OK|unix.W_OK); err != nil {
+		t.Skipf("cannot open /dev/net/tun: %v", err)
+	}
+	var output bytes.Buffer
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), namespaceVariable+"=1"), &output, &output
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+	}
+	if err := command.Start(); err != nil {
+		t.Skipf("cannot create a network namespace: %v", err)
+	}
+	if err := command.Wait(); err != nil {
+		t.Fatalf("%v\n%s", err, &output)
+	}
+}
