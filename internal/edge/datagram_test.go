@@ -1,0 +1,111 @@
+package edge
+
+import (
+	"bytes"
+	"net/netip"
+	"testing"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/checksum"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/shard"
+	"passvpn/internal/shard/shardtest"
+	"passvpn/internal/tunnel"
+)
+
+func buildPacket(source, destination netip.Addr, length int, flags uint8) []byte {
+	packet := make(header.IPv4, length)
+	packet.Encode(&header.IPv4Fields{
+		TotalLength: uint16(length), TTL: 64, Protocol: uint8(header.UDPProtocolNumber), Flags: flags,
+		SrcAddr: tcpip.AddrFrom4(source.As4()), DstAddr: tcpip.AddrFrom4(destination.As4()),
+	})
+	packet.SetChecksum(^packet.CalculateChecksum())
+	return packet
+}
+
+func TestPingAndUDPCrossInBothDirections(t *testing.T) {
+	f := startFixture(t, shardtest.NewRecords())
+	f.connectPair() // The payload's socket is connected after this.
+	requireValue(f.engineer.Ping(f.ctx, payloadService.Addr()))
+	requireValue(f.payload.Ping(f.ctx, deviceAddress))
+	server, client := requireValue(f.payload.ListenUDP(payloadService.Port())), requireValue(f.engineer.DialUDP(payloadService))
+	_, _ = server.SetDeadline(time.Now().Add(testTimeout)), client.SetDeadline(time.Now().Add(testTimeout))
+	for _, length := range []int{1, 1392, 1393, 5000} {
+		data, received := generateBytes(length), make([]byte, 2*length)
+		requireValue(client.Write(data))
+		count, source, err := server.ReadFrom(received)
+		if err != nil {
+			t.Fatal(err)
+		}
+		requireValue(server.WriteTo(received[:count], source))
+		f.expectBytes(client, data)
+	}
+}
+
+func TestUndeliverableDatagramsGetICMPErrors(t *testing.T) {
+	records := shardtest.NewRecords()
+	records.Customers[0].PortRules = []fleet.PortRule{{Port: 1, IsLiveOnly: true}, {Port: 2, Lifetime: 50 * time.Millisecond}}
+	f, received := startFixture(t, records), make(chan tunnel.ICMPError, 8)
+	f.engineer.SetICMPErrorHandler(func(message tunnel.ICMPError) { received <- message })
+	f.waitUntil("the device is claimed", func() bool { return len(requireValue(f.Ground.ListDevices(f.ctx, shardtest.GatewayName))) == 1 })
+	for remote, expected := range map[netip.AddrPort]icmpError{
+		netip.AddrPortFrom(payloadService.Addr(), 1): icmpRefused, netip.AddrPortFrom(payloadService.Addr(), 2): icmpExpired, otherService: icmpForbidden,
+	} {
+		requireValue(requireValue(f.engineer.DialUDP(remote)).Write([]byte("data")))
+		f.waitUntil("an ICMP error arrives", func() bool { return len(received) > 0 })
+		message := <-received
+		port := header.UDP(message.Packet[header.IPv4MinimumSize:]).DestinationPort()
+		if message.Type != uint8(expected.kind) || message.Code != uint8(expected.code) || port != remote.Port() {
+			t.Errorf("%s gave %+v, expected %+v", remote, message, expected)
+		}
+	}
+}
+
+func TestPayloadPacketsAreValidated(t *testing.T) {
+	f, replies := startSpaceSegment(t, shardtest.NewRecords()), make(chan header.IPv4, 8)
+	edgeEnd, payloadEnd := tunnel.NewPipe(tunnel.SocketMTU)
+	f.closeAtEnd(payloadEnd)
+	payloadEnd.SetReceiver(func(packets [][]byte) { replies <- bytes.Clone(packets[0]) })
+	edge := requireValue(NewSpacecraft(SpacecraftConfig{Service: f.Space[1], Payloads: map[netip.Addr]tunnel.Device{payloadService.Addr(): edgeEnd}}))
+	f.closeAtEnd(edge)
+	payloadEnd.Send([][]byte{
+		{0x45, 0},
+		buildPacket(otherService.Addr(), deviceAddress, 100, 0),
+		buildPacket(payloadService.Addr(), deviceAddress, 2000, header.IPv4FlagDontFragment),
+	})
+	f.waitUntil("an ICMP error arrives", func() bool { return len(replies) > 0 })
+	if message := header.ICMPv4((<-replies).Payload()); message.Code() != icmpOversize.code || message.MTU() != shard.MaxDatagramBytes {
+		t.Errorf("ICMP code is %d with MTU %d, expected fragmentation needed", message.Code(), message.MTU())
+	}
+	if totals := edge.GetCounters().Totals; totals["malformed_packets"] != 1 || totals["forbidden_packets"] != 1 || totals["oversize_datagrams"] != 1 {
+		t.Errorf("counters are %v, expected one malformed, one forbidden and one oversize packet", totals)
+	}
+}
+
+func FuzzDatagram(f *testing.F) {
+	f.Add(buildPacket(deviceAddress, payloadService.Addr(), 20, 0))
+	f.Add(buildPacket(deviceAddress, payloadService.Addr(), 3000, 0))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		packet := header.IPv4(data)
+		if !packet.IsValid(len(data)) {
+			return
+		}
+		packet = packet[:packet.TotalLength()]
+		var payload []byte
+		for _, fragment := range fragmentPacket(packet) {
+			if !fragment.IsValid(len(fragment)) || len(fragment) > shard.MaxDatagramBytes {
+				t.Fatalf("invalid fragment of %d bytes", len(fragment))
+			}
+			payload = append(payload, fragment.Payload()...)
+		}
+		if !bytes.Equal(payload, packet.Payload()) {
+			t.Fatal("the fragments differ from the payload")
+		}
+		if reply := header.IPv4(buildICMPError(packet, icmpRefused)); reply != nil && (!reply.IsChecksumValid() || checksum.Checksum(reply.Payload(), 0) != 0xffff) {
+			t.Fatal("the ICMP error has an invalid checksum")
+		}
+	})
+}

@@ -1,0 +1,252 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/shard"
+	"passvpn/internal/shard/shardtest"
+	"passvpn/internal/tunnel"
+)
+
+var gatewayNames = []string{"gateway-1", "gateway-2", "gateway-3"}
+
+// gatewayGroup models device ownership and liveness for three edges whose streams are in one real host.
+type gatewayGroup struct {
+	mutex     sync.Mutex
+	owners    map[fleet.DeviceID]custody.DeviceOwner
+	edges     [3]*Edge
+	endpoints [3]netip.AddrPort
+	// isFirstAbsent hides gateway-1 from the others. pause blocks its ownership monitor.
+	isFirstAbsent atomic.Bool
+	pause         sync.RWMutex
+}
+
+type groupMember struct {
+	shard.Service
+	group *gatewayGroup
+	name  string
+}
+
+func startGatewayGroup(t testing.TB, records fleet.Records) (*fixture, *gatewayGroup) {
+	records.Gateways = append(records.Gateways, fleet.Gateway{Name: gatewayNames[1]}, fleet.Gateway{Name: gatewayNames[2]})
+	f, group := startSpaceSegment(t, records), &gatewayGroup{owners: map[fleet.DeviceID]custody.DeviceOwner{}}
+	f.startPayload()
+	for index, name := range gatewayNames {
+		group.edges[index], group.endpoints[index] = f.startGateway(name, groupMember{f.Ground, group, name})
+	}
+	f.gateway, f.endpoint = group.edges[0], group.endpoints[0]
+	f.startEngineer()
+	return f, group
+}
+
+func (g *gatewayGroup) getOwner(device fleet.DeviceID) custody.DeviceOwner {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.owners[device]
+}
+
+func (m groupMember) isAbsent() bool {
+	return m.name == gatewayNames[0] && m.group.isFirstAbsent.Load()
+}
+
+func (m groupMember) ListLiveGateways() []string {
+	if m.name == gatewayNames[0] {
+		m.group.pause.RLock()
+		defer m.group.pause.RUnlock()
+	}
+	switch {
+	case m.isAbsent():
+		return gatewayNames[:1]
+	case m.name != gatewayNames[0] && m.group.isFirstAbsent.Load():
+		return gatewayNames[1:]
+	default:
+		return gatewayNames
+	}
+}
+
+func (m groupMember) OpenStream(ctx context.Context, request shard.OpenRequest) (shard.Attachment, error) {
+	if m.isAbsent() {
+		return nil, &shard.RefusalError{Reason: shard.ReasonNoQuorum}
+	}
+	return m.Service.OpenStream(ctx, request)
+}
+
+func (m groupMember) ClaimDevice(_ context.Context, device fleet.DeviceID, endpoint netip.AddrPort, expectedEpoch uint64) (custody.DeviceOwner, error) {
+	m.group.mutex.Lock()
+	defer m.group.mutex.Unlock()
+	owner := m.group.owners[device]
+	switch {
+	case m.isAbsent():
+		return owner, shard.ErrUnavailable
+	case expectedEpoch != 0 && expectedEpoch != owner.Epoch:
+		return owner, shard.ErrFenced
+	case owner.Gateway != m.name:
+		owner.Device, owner.Gateway, owner.Epoch = device, m.name, owner.Epoch+1
+	}
+	if endpoint.IsValid() {
+		owner.Endpoint = endpoint
+	}
+	m.group.owners[device] = owner
+	return owner, nil
+}
+
+func (m groupMember) ListDevices(_ context.Context, gateway string) ([]custody.DeviceOwner, error) {
+	if m.isAbsent() {
+		return nil, shard.ErrUnavailable
+	}
+	m.group.mutex.Lock()
+	defer m.group.mutex.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(m.group.owners)), func(owner custody.DeviceOwner) bool { return owner.Gateway != gateway }), nil
+}
+
+func TestSuccessorRebuildsConnectionOfSilentClient(t *testing.T) {
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	client, server := f.connectPair()
+	data := generateBytes(1 << 20)
+	requireValue(server.Write(data[:1000]))
+	f.expectBytes(client, data[:1000])
+	_ = f.gateway.Close()
+	group.isFirstAbsent.Store(true)
+	go sendAndClose(server, data[1000:])
+	f.expectBytes(client, data[1000:])
+	f.expectEnd(client, io.EOF)
+	if owner, endpoint := group.getOwner(1), f.client.GetEndpoint(); owner.Epoch != 2 || endpoint != group.endpoints[2] {
+		t.Errorf("owner is %+v and the client uses %s, expected gateway-3 at epoch 2", owner, endpoint)
+	}
+}
+
+func TestClientThatChangesGatewayFencesTheOldOne(t *testing.T) {
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	client, server := f.connectPair()
+	f.client.SetEndpoint(group.endpoints[1])
+	f.waitUntil("the old gateway is fenced", func() bool {
+		counters := f.gateway.GetCounters()
+		return counters.Totals["fenced_devices"] == 1 && counters.OpenConnections == 0
+	})
+	sendAndClose(client, []byte("command"))
+	f.expectBytes(server, []byte("command"))
+	f.expectEnd(server, io.EOF)
+}
+
+func TestPausedGatewayVerifiesOwnershipBeforeSending(t *testing.T) {
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	f.waitUntil("the device is claimed", func() bool { return group.getOwner(1).Epoch == 1 })
+	group.pause.Lock()
+	time.Sleep(stallTimeout + 2*monitorInterval)
+	group.isFirstAbsent.Store(true)
+	f.waitUntil("the client roams", func() bool { return f.client.GetEndpoint() == group.endpoints[2] })
+	f.gateway.interfaces[0].sendPackets([][]byte{buildPacket(payloadService.Addr(), deviceAddress, 100, 0)})
+	if count := f.gateway.GetCounters().Totals["suspended_packets"]; count != 1 {
+		t.Errorf("the paused gateway suppressed %d packets, expected 1", count)
+	}
+	group.isFirstAbsent.Store(false)
+	group.pause.Unlock()
+	f.waitUntil("the session is removed", func() bool { return f.gateway.interfaces[0].device.(*tunnel.Server).CountSessions() == 0 })
+	if endpoint := f.client.GetEndpoint(); endpoint != group.endpoints[2] {
+		t.Errorf("the client roamed back to %s", endpoint)
+	}
+}
+
+func TestGatewayWithoutQuorumRefuses(t *testing.T) {
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	client, server := f.connectPair()
+	_, _ = group.edges[1].Close(), group.edges[2].Close()
+	group.isFirstAbsent.Store(true)
+	time.Sleep(4 * monitorInterval)
+	if _, err := f.engineer.DialTCP(f.ctx, payloadService); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Fatalf("dialling gave %v, expected a refusal", err)
+	}
+	group.isFirstAbsent.Store(false)
+	sendAndClose(server, []byte("reply"))
+	f.expectBytes(client, []byte("reply"))
+}
+
+type unavailableLookups struct {
+	shard.Service
+	failureCount *atomic.Int64
+}
+
+func (s unavailableLookups) ListConnections(context.Context, fleet.SpacecraftID, fleet.DeviceID) ([]custody.StreamInfo, error) {
+	if s.failureCount.Add(1) == 1 {
+		return nil, nil // Recovery finds nothing, so the client's segments are of an unknown flow.
+	}
+	return nil, shard.ErrUnavailable
+}
+
+func TestUnknownFlowIsResetOnlyOnCustodysAnswer(t *testing.T) {
+	f := startFixture(t, shardtest.NewRecords())
+	client, server := f.connectPair()
+	_ = f.gateway.Close()
+	service := unavailableLookups{f.Ground, new(atomic.Int64)}
+	f.gateway, _ = f.startGateway(shardtest.GatewayName, service)
+	requireValue(client.Write([]byte("first")))
+	f.waitUntil("two lookups have failed", func() bool { return service.failureCount.Load() >= 3 })
+	_ = f.gateway.Close()
+	f.gateway, _ = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.expectBytes(server, []byte("first"))
+
+	_ = f.gateway.Close()
+	if err := requireValue(f.Ground.Attach(f.ctx, f.getNewestStream().ID, 1)).Detach(f.ctx, shard.Detachment{Stop: custody.StopUnreachable}); err != nil {
+		t.Fatal(err)
+	}
+	f.startGateway(shardtest.GatewayName, f.Ground)
+	requireValue(client.Write([]byte("second")))
+	f.expectEnd(client, syscall.ECONNRESET)
+}
+
+func TestRevocationEndsConnections(t *testing.T) {
+	f := startFixture(t, shardtest.NewRecords())
+	_, server := f.connectPair()
+	records := f.Registry.Load().Records
+	records.Devices = slices.Clone(records.Devices)
+	records.Devices[0].IsRevoked = true
+	f.Registry.Store(fleet.NewRegistry(records))
+	f.expectEnd(server, syscall.ECONNRESET)
+	f.waitForDetachment()
+}
+
+// BenchmarkTakeover measures from the detection of a gateway's death until each of its silent clients has received a byte.
+func BenchmarkTakeover(b *testing.B) {
+	const deviceCount = 700
+	for range b.N {
+		b.StopTimer()
+		records := shardtest.NewRecords()
+		for index := range deviceCount {
+			address := netip.AddrFrom4([4]byte{10, 145, byte(index / 250), byte(index%250 + 1)})
+			records.Devices = append(records.Devices, fleet.Device{ID: fleet.DeviceID(index + 3), Engineer: 1, Address: address})
+		}
+		f, group := startGatewayGroup(b, records)
+		f.SetContact(true)
+		var clients, servers []*tunnel.TCPConn
+		for _, device := range records.Devices[2:] {
+			config, source := f.buildClientConfig(device.ID), device.Address.As4()
+			source[0] = 127
+			config.ListenAddress = netip.AddrPortFrom(netip.AddrFrom4(source), 0)
+			host := requireValue(tunnel.NewHost(requireValue(tunnel.NewLightClient(config)), device.Address))
+			f.closeAtEnd(host)
+			clients, servers = append(clients, f.dialFrom(host, payloadService)), append(servers, f.acceptFrom(f.listener))
+		}
+		_ = f.gateway.Close()
+		b.StartTimer()
+		group.isFirstAbsent.Store(true)
+		for _, server := range servers {
+			requireValue(server.Write([]byte{1}))
+		}
+		for _, client := range clients {
+			f.expectBytes(client, []byte{1})
+		}
+		b.StopTimer()
+	}
+}
