@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -148,4 +149,35 @@ func FuzzSplitFrames(f *testing.F) {
 			t.Fatal("the packets differ from the consumed bytes")
 		}
 	})
+}
+
+// lossyDevice discards what it sends while isDown is set.
+type lossyDevice struct {
+	Device
+	isDown atomic.Bool
+}
+
+func (d *lossyDevice) Send(packets [][]byte) {
+	if !d.isDown.Load() {
+		d.Device.Send(packets)
+	}
+}
+
+func TestHostRecoversLostFlightInFewTimeouts(t *testing.T) {
+	const flightBytes = 200_000
+	first, second := NewPipe(MTU)
+	startEchoHost(t, first)
+	link := &lossyDevice{Device: second}
+	host := startHost(t, link, clientAddress)
+	conn, timeouts := dialEcho(t, host), host.stack.Stats().TCP.Timeouts
+	checkEcho(t, conn, 1<<20)
+	link.isDown.Store(true)
+	initialCount := timeouts.Value()
+	requireValue(conn.Write(make([]byte, flightBytes)))
+	waitUntil(t, "the flight times out", func() bool { return timeouts.Value() > initialCount })
+	link.isDown.Store(false)
+	requireValue(io.ReadFull(conn, make([]byte, flightBytes)))
+	if count := timeouts.Value() - initialCount; count > 10 {
+		t.Errorf("recovery took %d timeouts", count)
+	}
 }

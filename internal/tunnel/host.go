@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"sync"
@@ -57,8 +58,7 @@ func NewHost(device Device, address netip.Addr) (*Host, error) {
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol, icmp.NewProtocol4},
 	})
 	host.coalescer.Init(true)
-	hasSACK := tcpip.TCPSACKEnabled(true)
-	err := host.stack.SetTransportProtocolOption(tcp.ProtocolNumber, &hasSACK)
+	err := configureTCP(host.stack)
 	if err == nil {
 		err = host.stack.CreateNIC(hostNIC, &hostLink{Endpoint: channel.New(0, uint32(device.GetMTU()), ""), host: host})
 	}
@@ -73,6 +73,22 @@ func NewHost(device Device, address netip.Addr) (*Host, error) {
 	host.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: hostNIC}})
 	device.SetReceiver(host.receivePackets)
 	return host, nil
+}
+
+// configureTCP makes connections outlast any outage, and resume soon after it.
+func configureTCP(netstack *stack.Stack) tcpip.Error {
+	for _, option := range []tcpip.SettableTransportProtocolOption{
+		new(tcpip.TCPSACKEnabled(true)),
+		new(tcpip.TCPMaxRetriesOption(math.MaxUint32)),
+		new(tcpip.TCPMaxRTOOption(2 * time.Second)),
+		// With RACK, netstack resends only two segments for each timeout after it loses a whole flight.
+		new(tcpip.TCPRecovery(0)),
+	} {
+		if err := netstack.SetTransportProtocolOption(tcp.ProtocolNumber, option); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // GetAddress returns the host's address.
