@@ -1,0 +1,201 @@
+// Package backhaul is a gateway's side of its sessions with stations: the route
+// table, subscriptions, and frames in both directions. It also defines the
+// messages, which docs/routing.md describes. The caller chooses paths and paces.
+//
+// Stations are not trusted: a route or a downlink frame is accepted only within
+// a planned contact of the station that sent it.
+//
+// Every method and callback runs on the node's loop. No method calls a callback.
+package backhaul
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/radio"
+	"passvpn/internal/route"
+	"passvpn/internal/transport"
+)
+
+// Control gives the plan and the registry, and reports their changes on the loop.
+type Control interface {
+	route.View
+	OnChange(callback func())
+}
+
+// Config describes a gateway's backhaul.
+type Config struct {
+	Loop    loop.Loop
+	Network transport.Network
+	Clock   fleet.Clock
+	Control Control
+}
+
+// Route is a path to a spacecraft. Its Contact identifies it.
+type Route struct {
+	route.Route
+	// RoundTrip is the latest round trip of a keepalive between this gateway and the station, or 0 before the first.
+	RoundTrip time.Duration
+}
+
+// RouteStatus is a route with the result of route selection.
+type RouteStatus struct {
+	Route
+	IsSelected bool
+	Reason     string
+}
+
+// Counters are totals since the process started.
+type Counters struct {
+	// DroppedMessageCount counts malformed and unauthorized messages, and those before the clock was set.
+	DroppedMessageCount       uint64
+	RejectedAnnouncementCount uint64
+	// LateFrameCount counts downlink frames past their deadline or outside a planned contact.
+	LateFrameCount uint64
+	// UnroutableFrameCount counts frames without a subscription, a route or a connection.
+	UnroutableFrameCount uint64
+}
+
+// Backhaul connects a gateway to all stations.
+type Backhaul struct {
+	config          Config
+	table           *route.Table
+	sessions        map[string]*session
+	fences          map[fleet.SpacecraftID]fleet.Fence
+	paths           map[fleet.SpacecraftID][]*path
+	changeCallbacks []func(fleet.SpacecraftID)
+	handleFrames    func(fleet.SpacecraftID, fleet.ContactID, radio.Batch)
+	handleFeedback  func(fleet.SpacecraftID, fleet.ContactID, PathSample)
+	counters        Counters
+}
+
+// New returns a backhaul without sessions. It handles transport.ProtocolBackhaul.
+func New(config Config) *Backhaul {
+	b := &Backhaul{
+		config: config, table: route.NewTable(config.Control), sessions: map[string]*session{},
+		fences: map[fleet.SpacecraftID]fleet.Fence{}, paths: map[fleet.SpacecraftID][]*path{},
+		handleFrames:   func(fleet.SpacecraftID, fleet.ContactID, radio.Batch) {},
+		handleFeedback: func(fleet.SpacecraftID, fleet.ContactID, PathSample) {},
+	}
+	config.Network.SetHandler(transport.ProtocolBackhaul, func(from transport.Peer, message []byte) {
+		isStation := from.Role == fleet.RoleStation && config.Control.GetRegistry().GetStation(from.Name) != nil
+		if !isStation || config.Clock.Now() == 0 || !b.handleMessage(from.Name, message) {
+			b.counters.DroppedMessageCount++
+		}
+	})
+	config.Network.OnDisconnect(func(peer transport.Peer) { b.closeSession(peer.Name) })
+	config.Control.OnChange(func() {
+		for _, station := range slices.Sorted(maps.Keys(b.sessions)) {
+			b.revalidateSession(b.sessions[station])
+		}
+	})
+	return b
+}
+
+// OnRouteChange adds a callback for any change of a spacecraft's routes, prepared ones included, except of RoundTrip.
+func (b *Backhaul) OnRouteChange(callback func(fleet.SpacecraftID)) {
+	b.changeCallbacks = append(b.changeCallbacks, callback)
+}
+
+// OnFrames sets the receiver of the subscribed spacecraft's downlink frames. It owns the batch.
+func (b *Backhaul) OnFrames(callback func(fleet.SpacecraftID, fleet.ContactID, radio.Batch)) {
+	b.handleFrames = callback
+}
+
+// OnFeedback sets the receiver of samples, which arrive every radio.StatusInterval from a locked route that was sent frames.
+func (b *Backhaul) OnFeedback(callback func(fleet.SpacecraftID, fleet.ContactID, PathSample)) {
+	b.handleFeedback = callback
+}
+
+// Subscribe declares that this gateway serves a spacecraft, in this and all later contacts. At a station, the highest live fence wins.
+func (b *Backhaul) Subscribe(spacecraft fleet.SpacecraftID, fence fleet.Fence) {
+	b.fences[spacecraft] = fence
+	b.scheduleSubscriptions(spacecraft)
+}
+
+// Unsubscribe ends a subscription.
+func (b *Backhaul) Unsubscribe(spacecraft fleet.SpacecraftID) {
+	delete(b.fences, spacecraft)
+	b.scheduleSubscriptions(spacecraft)
+}
+
+// ListRoutes returns a spacecraft's active and draining routes, preferred first.
+func (b *Backhaul) ListRoutes(spacecraft fleet.SpacecraftID) []Route {
+	return b.selectRoutes(spacecraft, route.State.IsForwarding)
+}
+
+// ListPreparedRoutes returns the routes that wait for their first lock. Their
+// stations buffer up to a second of frames, and transmit them at AOS.
+func (b *Backhaul) ListPreparedRoutes(spacecraft fleet.SpacecraftID) []Route {
+	return b.selectRoutes(spacecraft, func(state route.State) bool { return state == route.StatePrepared })
+}
+
+// IsInContact reports whether a spacecraft has an active or draining route.
+func (b *Backhaul) IsInContact(spacecraft fleet.SpacecraftID) bool {
+	return len(b.ListRoutes(spacecraft)) > 0
+}
+
+// ListAllRoutes returns the active and draining routes, by spacecraft ID and then by preference.
+func (b *Backhaul) ListAllRoutes() []RouteStatus {
+	var statuses []RouteStatus
+	for _, spacecraft := range b.table.ListSpacecraft() {
+		routes := b.ListRoutes(spacecraft)
+		for index, listed := range routes {
+			_, reason := route.CompareRoutes(routes[0].Route, listed.Route)
+			statuses = append(statuses, RouteStatus{Route: listed, IsSelected: index == 0, Reason: cmp.Or(reason, "preferred")})
+		}
+	}
+	return statuses
+}
+
+// GetCounters returns the drop counters.
+func (b *Backhaul) GetCounters() Counters {
+	counters := b.counters
+	counters.RejectedAnnouncementCount = b.table.CountRejectedAnnouncements()
+	return counters
+}
+
+func (b *Backhaul) selectRoutes(spacecraft fleet.SpacecraftID, matchState func(route.State) bool) []Route {
+	var routes []Route
+	for _, selected := range b.table.ListRoutes(b.config.Clock.Now(), spacecraft, matchState) {
+		routes = append(routes, Route{Route: selected, RoundTrip: b.sessions[selected.Station].roundTrip})
+	}
+	return routes
+}
+
+func (b *Backhaul) handleMessage(station string, message []byte) (isValid bool) {
+	switch radio.GetKind(message) {
+	case KindUpdate:
+		if update, err := radio.DecodeValue[Update](message); err == nil {
+			b.applyUpdate(station, update)
+			return true
+		}
+	case KindFeedback:
+		if feedback, err := radio.DecodeValue[Feedback](message); err == nil {
+			b.applyFeedback(station, feedback)
+			return true
+		}
+	case KindDownlink:
+		if downlink, err := DecodeDownlink(message); err == nil {
+			b.receiveDownlink(station, downlink)
+			return true
+		}
+	}
+	return false
+}
+
+func (b *Backhaul) publishChanges() {
+	changed := b.table.TakeChanges()
+	for _, spacecraft := range changed {
+		b.updatePaths(spacecraft)
+	}
+	for _, spacecraft := range changed {
+		for _, callback := range b.changeCallbacks {
+			callback(spacecraft)
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package backhaul
+
+import (
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/radio"
+	"passvpn/internal/route"
+	"passvpn/internal/transport"
+)
+
+// SessionStatus describes this gateway's session with a station.
+type SessionStatus struct {
+	Station     string
+	IsReachable bool
+	RoundTrip   time.Duration
+}
+
+type session struct {
+	station                     string
+	holdExpiry, roundTrip       time.Duration
+	expiryTimer, subscribeTimer loop.Timer
+}
+
+// ListSessions returns one entry for each station of the registry, in its order.
+func (b *Backhaul) ListSessions() []SessionStatus {
+	var statuses []SessionStatus
+	for _, station := range b.config.Control.GetRegistry().Stations {
+		status := SessionStatus{Station: station.Name}
+		if current := b.sessions[station.Name]; current != nil && b.config.Loop.Now() < current.holdExpiry {
+			status.IsReachable, status.RoundTrip = true, current.roundTrip
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func (b *Backhaul) applyUpdate(station string, update Update) {
+	current, now := b.sessions[station], b.config.Loop.Now()
+	if current == nil {
+		current = &session{station: station}
+		current.expiryTimer = b.config.Loop.NewTimer(func() { b.revalidateSession(current) })
+		current.subscribeTimer = b.config.Loop.NewTimer(func() { b.sendSubscriptions(station) })
+		b.sessions[station] = current
+	}
+	current.holdExpiry = now + route.HoldTime
+	// A longer sample measures a pause, not the path.
+	if sample := now - update.GatewayTime; update.GatewayTime != 0 && sample >= 0 && sample < route.HoldTime {
+		current.roundTrip = sample
+	}
+	b.table.ApplyUpdate(b.config.Clock.Now(), station, update.Update)
+	b.sendSubscriptions(station)
+	b.revalidateSession(current)
+}
+
+func (b *Backhaul) revalidateSession(current *session) {
+	now := b.config.Clock.Now()
+	if nextExpiry := b.table.RevalidateLeases(now, current.station); nextExpiry != 0 {
+		current.expiryTimer.Reset(nextExpiry.Sub(now))
+	}
+	b.publishChanges()
+}
+
+func (b *Backhaul) closeSession(station string) {
+	if current := b.sessions[station]; current != nil {
+		current.holdExpiry = 0
+		b.table.CloseSession(station)
+		b.publishChanges()
+	}
+}
+
+// scheduleSubscriptions sends one message to each affected station, however many spacecraft change in this callback.
+func (b *Backhaul) scheduleSubscriptions(spacecraft fleet.SpacecraftID) {
+	for _, affected := range b.paths[spacecraft] {
+		b.sessions[affected.station].subscribeTimer.Reset(0)
+	}
+}
+
+// sendSubscriptions covers the contacts that the station tracks, so the message does not grow with the fleet.
+func (b *Backhaul) sendSubscriptions(station string) {
+	now, registry := b.config.Clock.Now(), b.config.Control.GetRegistry()
+	message := Subscriptions{GatewayTime: b.config.Loop.Now(), Fences: map[fleet.ContactID]fleet.Fence{}}
+	for _, contact := range b.config.Control.GetPlan().ListStationContacts(station, now.Add(-MaxTransitTime), now.Add(route.PrepareTime)) {
+		if spacecraft := registry.GetSpacecraftByName(contact.Spacecraft); spacecraft != nil {
+			if fence, isSubscribed := b.fences[spacecraft.ID]; isSubscribed {
+				message.Fences[contact.ID] = fence
+			}
+		}
+	}
+	b.config.Network.Send(station, transport.ProtocolBackhaul, transport.ClassUrgent, radio.EncodeValue(KindSubscriptions, message))
+}

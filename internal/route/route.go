@@ -1,0 +1,101 @@
+// Package route holds routes as leases: the Announcer of a station, and the
+// Table of a gateway. docs/routing.md describes the protocol.
+//
+// A lease is keyed by contact ID, station and station incarnation. An
+// announcement changes only its own lease, and only if its sequence number is
+// not lower. A lease ends at LOS, or HoldTime after it was last sent, so no
+// withdrawal has to arrive.
+//
+// The package has no I/O, and its types are not safe for concurrent use.
+package route
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"passvpn/internal/fleet"
+)
+
+const (
+	// UpdateInterval is how often a station repeats its Update.
+	UpdateInterval = 250 * time.Millisecond
+	// HoldTime is how long a session, a lease or a subscription lasts without a repeat.
+	HoldTime = 1500 * time.Millisecond
+	// PrepareTime is how long before the planned AOS a station announces StatePrepared.
+	PrepareTime = 2 * time.Second
+	// DrainTime is how long before the planned LOS a station announces StateDraining.
+	DrainTime = time.Second
+)
+
+// State is the phase of a lease.
+type State uint8
+
+// The states.
+const (
+	StatePrepared  State = iota + 1 // The station waits for the first lock, and buffers uplink frames.
+	StateActive                     // The contact is planned and locked.
+	StateDraining                   // The station still forwards, but another route is preferred.
+	StateWithdrawn                  // Lock was lost, or the contact ended.
+)
+
+// IsForwarding reports whether a station in this state reaches the spacecraft.
+func (s State) IsForwarding() bool { return s == StateActive || s == StateDraining }
+
+// Announcement is the state of one lease. The rates are in bit/s: the radio's, or the planned ones while prepared.
+type Announcement struct {
+	Contact                fleet.ContactID
+	Sequence               uint64
+	Prefix                 netip.Prefix
+	State                  State
+	End                    fleet.Time
+	UplinkBPS, DownlinkBPS uint64
+}
+
+// Update holds all announcements of a station.
+type Update struct {
+	// Incarnation is random for each station process.
+	Incarnation   uint64
+	SentAt        fleet.Time
+	Announcements []Announcement
+}
+
+// Route is a lease that the plan and the registry permit.
+type Route struct {
+	Spacecraft fleet.SpacecraftID
+	Prefix     netip.Prefix
+	Station    string
+	// Contact identifies the route: no two current routes have the same.
+	Contact fleet.ContactID
+	State   State
+	// Start is the planned AOS. End is the earlier of the planned and the announced LOS.
+	Start, End fleet.Time
+	// The rates are in bit/s. An UplinkBPS of 0 is receive-only.
+	UplinkBPS, DownlinkBPS uint64
+
+	// rankedBPS is UplinkBPS capped by the plan, so that a false rate attracts no traffic.
+	rankedBPS uint64
+}
+
+// preferences lists the criteria of route selection in order. A negative result prefers a.
+var preferences = []struct {
+	reason  string
+	compare func(a, b Route) int
+}{
+	{"receive-only", func(a, b Route) int { return cmp.Compare(min(b.UplinkBPS, 1), min(a.UplinkBPS, 1)) }},
+	{"draining", func(a, b Route) int { return cmp.Compare(a.State, b.State) }},
+	{"lower uplink rate", func(a, b Route) int { return cmp.Compare(b.rankedBPS, a.rankedBPS) }},
+	{"later AOS", func(a, b Route) int { return cmp.Compare(a.Start, b.Start) }},
+	{"station name sorts later", func(a, b Route) int { return cmp.Compare(a.Station, b.Station) }},
+}
+
+// CompareRoutes orders two forwarding routes of one spacecraft. order is
+// negative if a is preferred, and reason describes the route that is not.
+func CompareRoutes(a, b Route) (order int, reason string) {
+	for _, preference := range preferences {
+		if order := preference.compare(a, b); order != 0 {
+			return order, preference.reason
+		}
+	}
+	return 0, ""
+}
