@@ -75,6 +75,7 @@ func addImportFlags(command *cobra.Command, options *planfile.Options) {
 	flags.StringSliceVar(&options.Stations, "station", nil, "`NAME`s or nodes of the stations to import; for stk and gmat, the name to use")
 	flags.StringSliceVar(&options.Spacecraft, "spacecraft", nil, "`NAME`s or nodes of the spacecraft to import; for stk and gmat, the name to use")
 	flags.Var((*planTimeValue)(&options.Epoch), "epoch", "`TIME` from which relative times count, or now")
+	flags.DurationVar(&options.MaxDuration, "max-pass-duration", 2*time.Hour, "skip longer ion, hdtn and ccsds contacts; 0 keeps all")
 	flags.Float64Var(&options.MinConfidence, "min-confidence", 0, "skip ion contacts with a confidence below `FRACTION`")
 	addContactFlags(command, &options.NameMap, &options.UplinkBPS, &options.DownlinkBPS)
 }

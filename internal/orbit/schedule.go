@@ -175,6 +175,12 @@ func (s *schedule) findSlot(pass *candidate, bounds interval) (slot interval, an
 	free, antennaIndex := pass.station.findFreeInterval(interval{max(bounds.start, pass.window.start), min(bounds.end, pass.window.end)})
 	excess := free.getDuration() - s.request.Policy.MinPassDuration
 	start := free.start.Add((excess / 2).Truncate(time.Second))
+	// A slot adjacent to another reservation leaves no unusable fragment between them.
+	if free.start > max(bounds.start, pass.window.start) {
+		start = free.start
+	} else if free.end < min(bounds.end, pass.window.end) {
+		start = free.start.Add(excess)
+	}
 	return interval{start, start.Add(s.request.Policy.MinPassDuration)}, antennaIndex, excess >= 0 && start < s.request.End
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/plan"
@@ -30,6 +31,8 @@ type Options struct {
 	UplinkBPS, DownlinkBPS uint64
 	// MinConfidence is the confidence below which an ION contact is skipped.
 	MinConfidence float64
+	// MaxDuration, if not 0, is the duration above which an ION, HDTN or CCSDS contact is skipped.
+	MaxDuration time.Duration
 }
 
 // Notice reports the records that were skipped, or read with an assumption, for one cause.

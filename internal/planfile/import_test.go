@@ -26,6 +26,7 @@ var importCases = []struct{ format, text, expected string }{
 		"gs sat 60-120 24/0; [5] skipped: a registration"},
 	{"ion", "a contact +0 +60 1 2 1\na contact +30 +90 1 2 1\n", "gs sat 0-90 8/0; [2] merged"},
 	{"ion", "a contact +0 +60 1 2 1\na contact +30 +90 1 2 2\n", "line 2: the contact from 1 to 2 overlaps the one at line 1"},
+	{"ion", "a contact +0 +3601 1 2 1\na contact +5 +9 1 2 1\n", "gs sat 5-9 8/0; [1] skipped: longer"},
 	{"ion", "a contact +5 +5 1 2 1\n", "[1] skipped: the duration is 0"},
 	{"ion", "a contact +0 +60 1 2 1 20\n", `line 1: confidence is "20"`},
 	{"ion", "a contact +0 +60 3 2 1\n", `line 1: no contact from here on has the node "gs"`},
@@ -50,7 +51,7 @@ var importCases = []struct{ format, text, expected string }{
 func buildImportOptions(format string) Options {
 	return Options{
 		Format: format, Stations: []string{"gs"}, Spacecraft: []string{"sat"}, NameMap: map[string]string{"1": "gs", "2": "sat"},
-		Epoch: importEpoch, UplinkBPS: 30, DownlinkBPS: 70,
+		Epoch: importEpoch, UplinkBPS: 30, DownlinkBPS: 70, MaxDuration: time.Hour,
 	}
 }
 

@@ -116,6 +116,10 @@ func (im *importer) pairLinks() error {
 		if link.end < link.start {
 			return fmt.Errorf("line %d: end %s is not after start %s", link.line, link.end, link.start)
 		}
+		if im.MaxDuration > 0 && link.end.Sub(link.start) > im.MaxDuration {
+			im.addNotice(link.line, "skipped: longer than --max-pass-duration "+im.MaxDuration.String())
+			continue
+		}
 		if link.isUnlimited {
 			link.rateBPS = defaultRate
 			im.addDefaultRateNotice(link.line)
