@@ -13,6 +13,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+	"gvisor.dev/gvisor/pkg/tcpip/transport/tcp"
 )
 
 const testTimeout = time.Minute
@@ -179,5 +182,37 @@ func TestHostRecoversLostFlightInFewTimeouts(t *testing.T) {
 	requireValue(io.ReadFull(conn, make([]byte, flightBytes)))
 	if count := timeouts.Value() - initialCount; count > 10 {
 		t.Errorf("recovery took %d timeouts", count)
+	}
+}
+
+// shiftingDevice raises the sequence number of pure ACKs, as a sender does whose last bytes were lost.
+type shiftingDevice struct {
+	Device
+	shift atomic.Uint32
+}
+
+func (d *shiftingDevice) Send(packets [][]byte) {
+	for _, packet := range packets {
+		if segment := header.TCP(header.IPv4(packet).Payload()); len(segment.Payload()) == 0 {
+			segment.SetSequenceNumber(segment.SequenceNumber() + d.shift.Load())
+		}
+	}
+	d.Device.Send(packets)
+}
+
+func TestHostWithClosedWindowAcceptsACKs(t *testing.T) {
+	first, second := NewPipe(MTU)
+	link := &shiftingDevice{Device: second}
+	serverHost := startHost(t, first, echoService.Addr())
+	listener := requireValue(serverHost.ListenTCP(echoService.Port()))
+	client := dialEcho(t, startHost(t, link, clientAddress))
+	server := requireValue(listener.Accept()).(*TCPConn)
+	go func() { _, _ = client.Write(make([]byte, 8<<20)) }()
+	waitUntil(t, "the server's window closes", func() bool { return server.endpoint.Stats().(*tcp.Stats).ReceiveErrors.ZeroRcvWindowState.Value() > 0 })
+	link.shift.Store(50)
+	go func() { _, _ = server.Write(make([]byte, 1<<20)) }()
+	_ = client.SetReadDeadline(time.Now().Add(testTimeout))
+	if count, err := io.ReadFull(client, make([]byte, 1<<20)); err != nil {
+		t.Fatalf("the reply stalled after %d bytes: %v", count, err)
 	}
 }

@@ -28,9 +28,10 @@ const hostNIC tcpip.NICID = 1
 
 // Host is a user-space IPv4 host with one address. It answers ping.
 type Host struct {
-	address netip.Addr
-	device  Device
-	stack   *stack.Stack
+	address     netip.Addr
+	device      Device
+	stack       *stack.Stack
+	zeroWindows zeroWindowFilter
 
 	inputMutex sync.Mutex
 	coalescer  gro.GRO
@@ -58,6 +59,7 @@ func NewHost(device Device, address netip.Addr) (*Host, error) {
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol, icmp.NewProtocol4},
 	})
 	host.coalescer.Init(true)
+	host.zeroWindows.nextSequence = map[hostFlow]uint32{}
 	err := configureTCP(host.stack)
 	if err == nil {
 		err = host.stack.CreateNIC(hostNIC, &hostLink{Endpoint: channel.New(0, uint32(device.GetMTU()), ""), host: host})
@@ -172,7 +174,7 @@ func (h *Host) receivePackets(packets [][]byte) {
 			continue
 		}
 		h.inspectPacket(packet)
-		inbound := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(packet)})
+		inbound := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(h.zeroWindows.filterInbound(packet))})
 		inbound.NetworkProtocolNumber, inbound.RXChecksumValidated = ipv4.ProtocolNumber, true
 		h.coalescer.Enqueue(inbound)
 		inbound.DecRef()
@@ -229,6 +231,7 @@ func (l *hostLink) WritePackets(list stack.PacketBufferList) (int, tcpip.Error) 
 	packets := make([][]byte, list.Len())
 	for index, packet := range list.AsSlice() {
 		packets[index] = bytes.Join(packet.AsSlices(), nil)
+		l.host.zeroWindows.recordOutbound(packets[index])
 	}
 	l.host.device.Send(packets)
 	return len(packets), nil
