@@ -187,3 +187,17 @@ func BenchmarkBookDay(b *testing.B) {
 		b.ReportMetric(float64(len(booking.Shortfalls)), "shortfalls")
 	}
 }
+
+func TestRestOfAnEarlierPassIsNotBookedAgain(t *testing.T) {
+	request := buildRequest(t, 1, 1, 1)
+	request.Policy.MinPassDuration = time.Minute
+	before, err := BookPasses(request)
+	requireNoError(t, err)
+	ended := before.Contacts[slices.IndexFunc(before.Contacts, func(c fleet.Contact) bool { return c.End.Sub(c.Start) > 5*time.Minute })]
+	ended.End = ended.Start.Add(time.Minute)
+	request.Start, request.Previous = ended.End.Add(time.Minute), []fleet.Contact{ended}
+	after, err := BookPasses(request)
+	requireNoError(t, err)
+	_, err = plan.Normalize(append(after.Contacts, ended)) // Rejects a duplicate ID.
+	requireNoError(t, err)
+}

@@ -86,7 +86,7 @@ func (s *schedule) restoreContact(contact fleet.Contact) {
 	}
 	if contact.Start < s.request.Start {
 		s.previousEnd = max(s.previousEnd, contact.End)
-		s.candidates = slices.DeleteFunc(s.candidates, isSamePass)
+		s.candidates = slices.DeleteFunc(s.candidates, func(c *candidate) bool { return c.id == contact.ID || isSamePass(c) })
 	} else if index := slices.IndexFunc(s.candidates, isSamePass); index >= 0 {
 		pass := s.candidates[index]
 		pass.id, pass.isRestored = cmp.Or(contact.ID, pass.id), true
