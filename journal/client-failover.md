@@ -32,6 +32,9 @@ Time from the fault to the end of the operation, on loopback, with three API ser
   the request was blocked in a socket write, which cancellation does not interrupt. The client now closes that gateway's sockets.
 - Over HTTP/2, curl printed no body for a 507 in mid-upload. Go resets a stream with an unread body right after the response.
   The server now flushes the error, and waits 500 ms before it ends the request.
+- The first failover test of `connect` sent only a few bytes, and hid a stall. With 1.5 MB to send, the transfer ended 3.7 to 19 s after
+  the pause (three runs) under gVisor's defaults. With RACK off and the retransmission timeout capped at 1 s, it took 0.65 to 0.69 s
+  (four runs). The two settings were not measured separately.
 
 ## Decisions that follow
 
