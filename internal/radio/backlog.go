@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"passvpn/internal/fleet"
 )
 
 const maxUnreportedCount = 4096
@@ -79,4 +81,9 @@ func (e *BacklogEstimator) drainQueue(until time.Duration) {
 		e.bytes = max(0, e.bytes-(until-e.updatedAt).Seconds()*float64(e.rateBPS)/8)
 		e.updatedAt = until
 	}
+}
+
+// ComputeQueueLimit returns the bytes at which a transmit queue refuses batches: one second at rateBPS, from 16 frames to 64 MiB.
+func ComputeQueueLimit(rateBPS uint64) int {
+	return int(min(max(rateBPS/8, 16*fleet.MaxFrameBytes), 64<<20))
 }

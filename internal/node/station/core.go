@@ -1,0 +1,218 @@
+// Package station wires a ground station: it tracks its planned contacts,
+// announces routes to every gateway, and forwards opaque frames between its
+// modem and the gateway that serves each spacecraft. It has no custody, so a
+// restart loses only frames in transit.
+//
+// Core holds everything that runs on the loop, and takes its environment as
+// parameters, so that the seeded simulator runs it unchanged. Run adds the real runtime.
+package station
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/node/backhaul"
+	"passvpn/internal/radio"
+	"passvpn/internal/route"
+	"passvpn/internal/transport"
+)
+
+// Control gives the station's part of the plan and the registry. controlplane.Follower implements it.
+type Control interface {
+	backhaul.Control
+	// IsCurrent reports whether the plan has caught up with the cluster since the process started.
+	IsCurrent() bool
+	ListGateways() []string
+}
+
+// CoreConfig is the environment of a Core.
+type CoreConfig struct {
+	Name    string
+	Loop    loop.Loop
+	Network transport.Network
+	Clock   fleet.Clock
+	Control Control
+	Radios  []string
+	// Incarnation must be random for each process.
+	Incarnation uint64
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Counters are totals since the process started.
+type Counters struct {
+	// DroppedMessageCount counts malformed, unauthorized and unsendable messages.
+	DroppedMessageCount uint64
+	// GatedFrameCount counts frames outside a locked contact, or beyond the queue limit.
+	GatedFrameCount uint64
+	// FencedFrameCount counts uplink frames of a superseded gateway.
+	FencedFrameCount uint64
+	// UnsubscribedFrameCount counts downlink frames for which no gateway had a subscription.
+	UnsubscribedFrameCount uint64
+}
+
+// Core is a station. Its methods are used on the loop.
+type Core struct {
+	config    CoreConfig
+	modem     *radio.StationModem
+	announcer *route.Announcer
+	timer     loop.Timer
+	passes    []*pass
+	// gatewayOffsets holds each gateway's last GatewayTime minus the local time of its arrival.
+	gatewayOffsets map[string]time.Duration
+	counters       Counters
+}
+
+// NewCore starts a station. It handles transport.ProtocolBackhaul and transport.ProtocolModem.
+func NewCore(config CoreConfig) *Core {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	core := &Core{config: config, announcer: route.NewAnnouncer(config.Incarnation), gatewayOffsets: map[string]time.Duration{}}
+	core.modem = radio.NewStationModem(radio.StationConfig{
+		Loop: config.Loop, Network: config.Network, Radios: config.Radios,
+		HandleStatus: core.handleStatus, HandleFrames: core.forwardDownlink,
+	})
+	core.timer = config.Loop.NewTimer(core.applyPlan)
+	core.timer.Reset(0)
+	config.Control.OnChange(core.applyPlan)
+	config.Network.SetHandler(transport.ProtocolBackhaul, func(from transport.Peer, message []byte) {
+		isGateway := from.Role == fleet.RoleGateway && config.Control.GetRegistry().GetGateway(from.Name) != nil
+		if !isGateway || !core.handleMessage(from.Name, message) {
+			core.counters.DroppedMessageCount++
+		}
+	})
+	config.Network.OnDisconnect(func(peer transport.Peer) {
+		delete(core.gatewayOffsets, peer.Name)
+		for _, current := range core.passes {
+			current.removeSubscription(peer.Name)
+		}
+	})
+	return core
+}
+
+// GetCounters returns the drop counters.
+func (c *Core) GetCounters() Counters {
+	counters := c.counters
+	counters.DroppedMessageCount += c.modem.CountDroppedMessages()
+	return counters
+}
+
+// applyPlan updates the passes, the modem's tracks and the announcements.
+func (c *Core) applyPlan() {
+	// A pause between these two reads makes the deadlines earlier, never later.
+	monotonicNow := c.config.Loop.Now()
+	now := c.config.Clock.Now()
+	if now == 0 || !c.config.Control.IsCurrent() {
+		c.timer.Reset(startupPollInterval)
+		return
+	}
+	hadPasses := len(c.passes) > 0
+	c.selectPasses(now)
+	var tracks []radio.Track
+	delay := route.UpdateInterval
+	for _, current := range c.passes {
+		contact, rates := current.contact, current.contact.GetRate(now)
+		track := radio.Track{
+			Contact: contact.ID, Spacecraft: contact.Spacecraft, UplinkBPS: rates.UplinkBPS, DownlinkBPS: rates.DownlinkBPS,
+			Start: monotonicNow + contact.Start.Sub(now), End: monotonicNow + contact.End.Sub(now),
+		}
+		current.gate.SetWindow(track.Start, track.End)
+		c.flushUplink(current)
+		tracks = append(tracks, track)
+		delay = min(delay, findNextTransition(contact, now).Sub(now))
+	}
+	if hadPasses || len(tracks) > 0 {
+		c.modem.SetTracks(tracks)
+	}
+	c.sendUpdates()
+	c.timer.Reset(delay)
+}
+
+const startupPollInterval = 20 * time.Millisecond
+
+func findNextTransition(contact *fleet.Contact, now fleet.Time) fleet.Time {
+	next := contact.End
+	if drainStart := contact.End.Add(-route.DrainTime); drainStart > now {
+		next = drainStart
+	}
+	for _, segment := range contact.Rates {
+		if segment.Start > now {
+			return min(next, segment.Start)
+		}
+	}
+	return next
+}
+
+// selectPasses makes c.passes the contacts that are in progress or within route.PrepareTime.
+func (c *Core) selectPasses(now fleet.Time) {
+	var passes []*pass
+	for _, contact := range c.config.Control.GetPlan().ListStationContacts(c.config.Name, now, now.Add(route.PrepareTime)) {
+		spacecraft := c.config.Control.GetRegistry().GetSpacecraftByName(contact.Spacecraft)
+		if spacecraft == nil {
+			continue
+		}
+		current := c.findPass(contact.ID)
+		if current == nil || current.contact.Spacecraft != contact.Spacecraft {
+			current = &pass{}
+		}
+		current.contact, current.prefix = contact, spacecraft.Prefix
+		passes = append(passes, current)
+	}
+	for _, previous := range c.passes {
+		if !slices.Contains(passes, previous) {
+			c.counters.GatedFrameCount += previous.gate.DiscardQueue()
+			c.config.Logger.Info("contact ended", "contact", previous.contact.ID, "spacecraft", previous.contact.Spacecraft, "total_drops", c.GetCounters())
+		}
+	}
+	c.passes = passes
+}
+
+func (c *Core) findPass(id fleet.ContactID) *pass {
+	for _, current := range c.passes {
+		if current.contact.ID == id {
+			return current
+		}
+	}
+	return nil
+}
+
+func (c *Core) sendUpdates() {
+	now, record := c.config.Clock.Now(), c.config.Control.GetRegistry().GetStation(c.config.Name)
+	observations := make([]route.Observation, len(c.passes))
+	for index, current := range c.passes {
+		observations[index] = route.Observation{Contact: current.contact, Prefix: current.prefix, IsStationDraining: record != nil && record.IsDraining}
+		if now >= current.contact.Start {
+			observations[index].Link = current.link
+		}
+	}
+	announcements := c.announcer.BuildUpdate(now, observations)
+	for _, gateway := range c.config.Control.ListGateways() {
+		update := backhaul.Update{Update: announcements}
+		if offset, isKnown := c.gatewayOffsets[gateway]; isKnown {
+			update.GatewayTime = c.config.Loop.Now() + offset
+		}
+		c.config.Network.Send(gateway, transport.ProtocolBackhaul, transport.ClassUrgent, radio.EncodeValue(backhaul.KindUpdate, update))
+	}
+}
+
+func (c *Core) handleStatus(contact fleet.ContactID, link radio.Link, lockExpiry time.Duration) {
+	current := c.findPass(contact)
+	if current == nil {
+		return
+	}
+	current.gate.SetLock(link.IsLocked, lockExpiry)
+	c.flushUplink(current)
+	if !link.IsLocked {
+		c.counters.GatedFrameCount += current.gate.DiscardQueue()
+	}
+	if link != current.link {
+		current.link = link
+		c.sendUpdates()
+		c.config.Logger.Info("link changed", "contact", contact, "spacecraft", current.contact.Spacecraft,
+			"is_locked", link.IsLocked, "uplink_bps", link.UplinkBPS, "downlink_bps", link.DownlinkBPS)
+	}
+	c.sendFeedback(current)
+}

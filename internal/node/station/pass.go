@@ -1,0 +1,59 @@
+package station
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/forwarder"
+	"passvpn/internal/radio"
+	"passvpn/internal/route"
+)
+
+// pass is the state of one tracked contact.
+type pass struct {
+	contact       *fleet.Contact
+	prefix        netip.Prefix
+	gate          forwarder.Gate
+	link          radio.Link
+	subscriptions []subscription
+	lastUplink    uplinkReceipt
+}
+
+type subscription struct {
+	gateway string
+	fence   fleet.Fence
+	expiry  time.Duration
+}
+
+// uplinkReceipt identifies an uplink batch. sentAt is on the gateway's clock.
+type uplinkReceipt struct {
+	gateway            string
+	fence              fleet.Fence
+	sentAt, receivedAt time.Duration
+}
+
+func (p *pass) renewSubscription(now time.Duration, gateway string, fence fleet.Fence) {
+	renewed := subscription{gateway, fence, now + route.HoldTime}
+	if index := slices.IndexFunc(p.subscriptions, func(old subscription) bool { return old.gateway == gateway }); index >= 0 {
+		p.subscriptions[index] = renewed
+	} else {
+		p.subscriptions = append(p.subscriptions, renewed)
+	}
+}
+
+func (p *pass) removeSubscription(gateway string) {
+	p.subscriptions = slices.DeleteFunc(p.subscriptions, func(old subscription) bool { return old.gateway == gateway })
+}
+
+// findServingGateway returns the gateway whose unexpired subscription has the highest fence, or "".
+func (p *pass) findServingGateway(now time.Duration) string {
+	var highest subscription
+	for _, candidate := range p.subscriptions {
+		if now < candidate.expiry && (highest.gateway == "" || highest.fence.IsBelow(candidate.fence)) {
+			highest = candidate
+		}
+	}
+	return highest.gateway
+}

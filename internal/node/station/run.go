@@ -1,0 +1,90 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"passvpn/internal/clock"
+	"passvpn/internal/fleet"
+	"passvpn/internal/node"
+	"passvpn/internal/node/controlplane"
+)
+
+// Config is a station's configuration file.
+type Config struct {
+	node.Config
+	// Radios names the peers that provide modems. Every other peer is a gateway.
+	Radios []string `json:"radios"`
+}
+
+// Validate reports the first missing or invalid setting.
+func (c *Config) Validate() error {
+	for _, name := range c.Radios {
+		if c.Peers[name] == "" {
+			return fmt.Errorf("radios has %q, which has no address in peers", name)
+		}
+	}
+	switch {
+	case len(c.Radios) == 0:
+		return errors.New("radios is missing")
+	case len(c.listGateways()) == 0:
+		return errors.New("peers has only radios, expected at least one gateway")
+	}
+	return nil
+}
+
+func (c *Config) listGateways() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.Peers)), func(name string) bool { return slices.Contains(c.Radios, name) })
+}
+
+// Run runs a station until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	runtime, err := node.NewRuntime(config.Config, fleet.RoleStation)
+	if err != nil {
+		return err
+	}
+	defer runtime.Close()
+	follower := controlplane.NewFollower(controlplane.FollowerConfig{
+		Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger,
+		Store: viewFile(filepath.Join(config.DataDirectory, "view")), Gateways: config.listGateways(),
+	})
+	follower.OnChange(func() {
+		addresses := map[string]string{}
+		for _, gateway := range follower.GetRegistry().Gateways {
+			addresses[gateway.Name] = gateway.NodeAddress
+		}
+		maps.Copy(addresses, config.Peers)
+		runtime.Transport.SetPeerAddresses(addresses)
+	})
+	clusterClock := clock.New(clock.Config{
+		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger, ListSources: follower.ListGateways,
+	})
+	NewCore(CoreConfig{
+		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger,
+		Clock: clusterClock, Control: follower, Radios: config.Radios, Incarnation: rand.Uint64(),
+	})
+	runtime.Run(ctx)
+	return nil
+}
+
+// viewFile implements controlplane.Store. It needs no fsync: the content has a checksum, and can be fetched again.
+type viewFile string
+
+func (f viewFile) Load() ([]byte, error) { return os.ReadFile(string(f)) }
+
+func (f viewFile) Save(data []byte) error {
+	temporaryPath := string(f) + ".tmp"
+	if err := os.WriteFile(temporaryPath, data, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(temporaryPath, string(f))
+}

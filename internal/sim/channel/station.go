@@ -1,0 +1,119 @@
+package channel
+
+import (
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+	"passvpn/internal/radio"
+)
+
+const (
+	maxTrackCount     = 1024
+	maxContactIDBytes = 255
+	// maxDriftPerSample is how far two monotonic clocks may diverge between Tracking messages.
+	maxDriftPerSample = 100 * time.Microsecond
+	// originResetThreshold is the rise of a sample that replaces the estimate, since the station may have restarted.
+	originResetThreshold = 100 * time.Millisecond
+)
+
+// station is the modem of one station.
+type station struct {
+	channel *Channel
+	name    string
+	// clockOrigin is an upper bound of the time at which the station's monotonic clock read 0.
+	clockOrigin fleet.Time
+	links       []*link
+}
+
+func isValidTracking(tracking radio.Tracking) bool {
+	contacts := map[fleet.ContactID]bool{}
+	for _, track := range tracking.Tracks {
+		if contacts[track.Contact] || len(track.Contact) > maxContactIDBytes || max(track.UplinkBPS, track.DownlinkBPS) > plan.MaxRateBPS {
+			return false
+		}
+		contacts[track.Contact] = true
+	}
+	return len(contacts) <= maxTrackCount
+}
+
+func (s *station) applyTracking(tracking radio.Tracking) {
+	sample := s.channel.readTime().Add(-tracking.StationTime)
+	if len(s.links) > 0 && sample.Sub(s.clockOrigin) < originResetThreshold {
+		sample = min(sample, s.clockOrigin.Add(maxDriftPerSample))
+	}
+	s.clockOrigin = sample
+	s.setTracks(tracking.Tracks)
+}
+
+func (s *station) setTracks(tracks []radio.Track) {
+	s.links = slices.DeleteFunc(s.links, func(current *link) bool {
+		isTracked := slices.ContainsFunc(tracks, func(track radio.Track) bool {
+			return track.Contact == current.contact && track.Spacecraft == current.track.Spacecraft
+		})
+		if !isTracked {
+			current.spacecraft.applyChange(func() { current.isTracked = false })
+		}
+		return !isTracked
+	})
+	for _, track := range tracks {
+		target := s.channel.ensureSpacecraft(track.Spacecraft)
+		target.applyChange(func() { s.applyTrack(target, track) })
+		if target.wasAttached && !target.isAttached {
+			target.sendCarrierStatus(s.channel.readTime())
+		}
+	}
+}
+
+func (s *station) applyTrack(target *spacecraft, track radio.Track) {
+	current := s.findLink(track.Contact)
+	if current == nil {
+		current = &link{station: s, spacecraft: target, contact: track.Contact, isTracked: true}
+		current.source.link = current
+		s.links, target.links = append(s.links, current), append(target.links, current)
+	}
+	window := Window{Station: s.name, Spacecraft: target.name, Start: s.clockOrigin.Add(track.Start), End: s.clockOrigin.Add(track.End)}
+	if current.state.IsLocked {
+		// Jitter of clockOrigin must not undo a lock just after AOS.
+		window.Start = min(window.Start, current.track.Start)
+	}
+	current.track = Contact{Window: window, UplinkBPS: track.UplinkBPS, DownlinkBPS: track.DownlinkBPS}
+}
+
+func (s *station) findLink(contact fleet.ContactID) *link {
+	for _, current := range s.links {
+		if current.contact == contact {
+			return current
+		}
+	}
+	return nil
+}
+
+func (s *station) acceptUplink(frames radio.Frames) {
+	current := s.findLink(frames.Contact)
+	if current == nil {
+		s.channel.config.WriteRecord(Record{
+			Type: TypeRejectedFrame, Time: s.channel.readTime().ToTime(), Station: s.name, Contact: frames.Contact,
+			Reason: ReasonUntracked, FrameCount: frames.Batch.CountFrames(),
+		})
+		return
+	}
+	current.spacecraft.runAtPresent(func(now fleet.Time) {
+		record, modemTime := current.buildRecord(TypeRejectedFrame, now), now.Sub(s.channel.clockOrigin)
+		switch {
+		case frames.Incarnation != s.channel.incarnation:
+			record.Reason = ReasonIncarnation
+		case modemTime >= frames.Deadline:
+			record.Reason, record.Lateness = ReasonDeadline, modemTime-frames.Deadline
+		case !current.state.IsLocked:
+			record.Type, record.Lateness = TypeLateFrame, now.Sub(max(current.unlockedAt, current.track.Start))
+		case !current.spacecraft.uplink.enqueueBatch(&current.source, frames):
+			record.Type, record.Reason = TypeDroppedFrame, ReasonNoCapacity
+		default:
+			return
+		}
+		record.FrameCount = frames.Batch.CountFrames()
+		s.channel.config.WriteRecord(record)
+	})
+}
