@@ -27,11 +27,20 @@ type connection interface {
 	Abort()
 }
 
-// relayConnections copies in both directions, passing a FIN on as a FIN and a RST as a RST.
+// Relay joins a kernel socket to a user-space connection until both or ctx end, and closes them.
+func Relay(ctx context.Context, socket *net.TCPConn, remote *tunnel.TCPConn) {
+	serveSocket(socket, func(local *localConnection) { copyBothDirections(ctx, local, &remoteConnection{TCPConn: remote}) })
+}
+
 func (s *Session) relayConnections(local, remote connection) {
 	s.relayLock.RLock()
 	defer s.relayLock.RUnlock()
-	defer context.AfterFunc(s.ctx, func() {
+	copyBothDirections(s.ctx, local, remote)
+}
+
+// copyBothDirections passes a FIN on as a FIN and a RST as a RST.
+func copyBothDirections(ctx context.Context, local, remote connection) {
+	defer context.AfterFunc(ctx, func() {
 		_ = local.Close()
 		remote.Abort()
 	})()
