@@ -44,12 +44,12 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	addCommandGroup(root, "Local cluster")
+	addCommandGroup(root, "Local cluster", newDemoCommand(), newUpCommand())
 
 	addCommandGroup(root, "Engineers", newConnectCommand(), newProxyCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
 	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newPlanCommand(), newFleetCommand())
 
-	addCommandGroup(root, "Nodes")
+	addCommandGroup(root, "Nodes", newNodeCommands()...)
 	return root
 }
 

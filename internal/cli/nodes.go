@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/node"
+	"passvpn/internal/node/station"
+	"passvpn/internal/sim/channel"
+)
+
+func newNodeCommands() []*cobra.Command {
+	return []*cobra.Command{
+		newNodeCommand(fleet.RoleStation, "Run a ground station", station.Run),
+		newNodeCommand(fleet.RoleRadio, "Run a simulated radio", channel.Run),
+	}
+}
+
+func newNodeCommand[Config any, Pointer interface {
+	*Config
+	node.RoleConfig
+}](role fleet.Role, summary string, run func(context.Context, Config) error) *cobra.Command {
+	var path string
+	command := &cobra.Command{
+		Use:   string(role) + " --config FILE",
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if path == "" {
+				return newUsageError("--config is required")
+			}
+			var config Config
+			if err := node.LoadConfig(path, Pointer(&config)); err != nil {
+				return err
+			}
+			return run(command.Context(), config)
+		},
+	}
+	command.Flags().StringVar(&path, "config", "", "the node's JSON configuration `file`")
+	return command
+}

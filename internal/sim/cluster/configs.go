@@ -1,0 +1,189 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"passvpn/internal/control"
+	"passvpn/internal/deploy"
+	"passvpn/internal/fleet"
+	"passvpn/internal/node"
+	"passvpn/internal/node/gateway"
+	"passvpn/internal/node/spacecraft"
+	"passvpn/internal/node/station"
+	"passvpn/internal/pki"
+	"passvpn/internal/sim/channel"
+)
+
+const (
+	// maxSocketDirectoryBytes leaves room for a file name within the 107 bytes of a Unix socket's path.
+	maxSocketDirectoryBytes = 85
+	// configWriterCount lets the fsync calls of many nodes share a journal commit.
+	configWriterCount = 64
+)
+
+type commonConfig = node.Config
+
+func (c *Cluster) createSocketDirectory() (err error) {
+	if c.socketDirectory = c.joinPath(".sockets"); len(c.socketDirectory) <= maxSocketDirectoryBytes {
+		return os.MkdirAll(c.socketDirectory, 0o700)
+	}
+	c.socketDirectory, err = os.MkdirTemp("/tmp", "passvpn-sockets-") // TMPDIR may be too long as well.
+	return err
+}
+
+func (c *Cluster) getPayloadSocket(payload *fleet.Payload) string {
+	return filepath.Join(c.socketDirectory, payload.Address.String())
+}
+
+func (c *Cluster) getBootstrapFile() string { return c.joinPath("config", "bootstrap.json") }
+
+func formatRadioName(index int) string { return fmt.Sprintf("radio-%d", index+1) }
+
+// nodeSpec is what distinguishes one node's configuration.
+type nodeSpec struct {
+	name          string
+	role          fleet.Role
+	listenAddress string
+	peers         map[string]string
+	buildConfig   func(common node.Config) any
+}
+
+func (c *Cluster) writeConfigs() error {
+	specs := slices.Concat(c.listGatewaySpecs(), c.listStationSpecs(), c.listRadioSpecs(), c.listSpacecraftSpecs())
+	roleByName := map[string]fleet.Role{}
+	for _, spec := range specs {
+		if otherRole := roleByName[spec.name]; otherRole != "" {
+			return fmt.Errorf("%q names both a %s and a %s", spec.name, otherRole, spec.role)
+		}
+		roleByName[spec.name] = spec.role
+	}
+	var writers errgroup.Group
+	writers.SetLimit(configWriterCount)
+	for index, spec := range specs {
+		path := c.joinPath("config", spec.name, "config.json")
+		description := ManifestNode{
+			Name: spec.name, Role: spec.role, Command: []string{c.options.Executable, string(spec.role), "--config", path},
+			DataDirectory: c.joinPath("data", spec.name), LogFile: c.joinPath("logs", spec.name+".log"),
+			ControlSocket: filepath.Join(c.socketDirectory, fmt.Sprint("node-", index)),
+		}
+		c.processes = append(c.processes, &process{node: description, peers: slices.Sorted(maps.Keys(spec.peers)), logger: c.options.Logger})
+		writers.Go(func() error { return c.writeNodeConfig(path, spec, description) })
+	}
+	writers.Go(c.writeProfiles)
+	writers.Go(c.writeRadioSchedule)
+	writers.Go(func() error {
+		return deploy.WriteJSONFile(c.getBootstrapFile(), control.Bootstrap{Records: c.registry.Records})
+	})
+	return writers.Wait()
+}
+
+func (c *Cluster) writeNodeConfig(path string, spec nodeSpec, description ManifestNode) error {
+	common, err := c.state.Deployment.WriteIdentity(filepath.Dir(path), spec.name, spec.role, loopbackHost, "localhost")
+	if err != nil {
+		return err
+	}
+	common.DataDirectory, common.ListenAddress, common.Peers = description.DataDirectory, spec.listenAddress, spec.peers
+	common.Simulation.ControlSocket = description.ControlSocket
+	if c.options.IsPprofEnabled {
+		common.PprofAddress = formatAddress(0)
+	}
+	return deploy.WriteJSONFile(path, spec.buildConfig(common))
+}
+
+func (c *Cluster) listGatewaySpecs() (specs []nodeSpec) {
+	deployment := c.state.Deployment
+	for _, record := range c.registry.Gateways {
+		peers := deployment.ListGatewayAddresses()
+		delete(peers, record.Name)
+		specs = append(specs, nodeSpec{record.Name, fleet.RoleGateway, record.NodeAddress, peers, func(common node.Config) any {
+			return struct {
+				commonConfig
+				gateway.Config
+			}{common, gateway.Config{
+				BootstrapFile: c.getBootstrapFile(), APIListenAddress: record.APIAddress, WireGuardListenAddress: record.WireGuardAddress,
+				WireGuardPrivateKey: deployment.WireGuardPrivateKey, LinkPrivateKey: deployment.LinkPrivateKey,
+			}}
+		}})
+	}
+	return specs
+}
+
+func (c *Cluster) listStationSpecs() (specs []nodeSpec) {
+	peers, radios := c.state.Deployment.ListGatewayAddresses(), []string{}
+	for _, radio := range c.listRadioSpecs() {
+		peers[radio.name], radios = radio.listenAddress, append(radios, radio.name)
+	}
+	for _, record := range c.registry.Stations {
+		specs = append(specs, nodeSpec{record.Name, fleet.RoleStation, "", peers, func(common node.Config) any {
+			common.Simulation.BackhaulDelayMS = c.state.Fleet.BackhaulDelayMS
+			return station.Config{Config: common, Radios: radios}
+		}})
+	}
+	return specs
+}
+
+func (c *Cluster) listRadioSpecs() (specs []nodeSpec) {
+	for index, recordFile := range c.ListRadioRecordFiles() {
+		specs = append(specs, nodeSpec{formatRadioName(index), fleet.RoleRadio, c.state.getRadioAddress(index), nil, func(common node.Config) any {
+			config := channel.Config{Config: common, ScheduleFile: c.getRadioScheduleFile()}
+			if c.options.IsRadioRecorded {
+				config.RecordFile = recordFile
+			}
+			return config
+		}})
+	}
+	return specs
+}
+
+func (c *Cluster) listSpacecraftSpecs() (specs []nodeSpec) {
+	deployment := c.state.Deployment
+	for index, record := range c.registry.Spacecraft {
+		radioIndex := index % c.state.Fleet.countRadios()
+		radio := formatRadioName(radioIndex)
+		peers := map[string]string{radio: c.state.getRadioAddress(radioIndex)}
+		specs = append(specs, nodeSpec{record.Name, fleet.RoleSpacecraft, "", peers, func(common node.Config) any {
+			return struct {
+				commonConfig
+				spacecraft.Config
+			}{common, spacecraft.Config{
+				ID: record.ID, Prefix: record.Prefix, Radio: radio, QueueLimitBytes: record.QueueLimitBytes, Payloads: c.listPayloadConfigs(record.ID),
+				LinkPrivateKey: deployment.SpacecraftKeys[record.Name], GroundPublicKey: pki.DerivePublicKey(deployment.LinkPrivateKey),
+			}}
+		}})
+	}
+	return specs
+}
+
+func (c *Cluster) listPayloadConfigs(id fleet.SpacecraftID) (configs []spacecraft.PayloadConfig) {
+	for _, payload := range c.registry.ListSpacecraftPayloads(id) {
+		config := spacecraft.PayloadConfig{
+			Address: payload.Address, Customer: payload.Customer,
+			PortRules: c.registry.GetCustomer(payload.Customer).PortRules, TUNName: c.options.TUNNames[payload.Name],
+		}
+		if config.TUNName == "" {
+			config.SocketPath = c.getPayloadSocket(payload)
+		}
+		configs = append(configs, config)
+	}
+	return configs
+}
+
+func (c *Cluster) writeProfiles() (err error) {
+	for account, file := range map[string]string{Operator: operatorProfileFile, DemoEngineer: engineerProfileFile, SecondEngineer: SecondEngineer + ".json"} {
+		if profile := c.BuildProfile(account); profile != nil {
+			err = errors.Join(err, deploy.WriteJSONFile(c.joinPath(file), profile))
+		}
+	}
+	if deployment := c.state.Deployment; c.hasDemoEngineer() {
+		profile := deployment.BuildProfile(deployment.Credentials[DemoEngineer][wireGuardDeviceIndex])
+		err = errors.Join(err, deploy.WriteFile(c.joinPath(wireGuardConfigFile), deploy.FormatWireGuardConfig(profile)))
+	}
+	return err
+}

@@ -1,0 +1,132 @@
+package cluster
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"passvpn/internal/fleet"
+)
+
+const (
+	terminationTimeout = 5 * time.Second
+	logTailBytes       = 2048
+)
+
+// process is the successive operating system processes of one node.
+type process struct {
+	node   ManifestNode // Constant; its PID is unset.
+	peers  []string     // The names of the nodes that it dials.
+	logger *slog.Logger
+
+	mutex          sync.Mutex
+	command        *exec.Cmd
+	exited         chan struct{} // Nil while no process runs.
+	isExitExpected bool
+}
+
+func (c *Cluster) startProcesses() error {
+	for _, process := range c.processes {
+		if err := process.start(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *process) start() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.exited != nil {
+		return fmt.Errorf("%s is already running", p.node.Name)
+	}
+	if err := os.MkdirAll(filepath.Dir(p.node.LogFile), 0o700); err != nil {
+		return err
+	}
+	logFile, err := os.OpenFile(p.node.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer logFile.Close()
+	command := exec.Command(p.node.Command[0], p.node.Command[1:]...)
+	command.Stdout, command.Stderr = logFile, logFile
+	if p.node.Role == fleet.RoleSpacecraft || p.node.Role == fleet.RoleStation {
+		// Each of hundreds of processes would otherwise keep threads and caches for every core.
+		command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	}
+	if err := startChild(command); err != nil {
+		return fmt.Errorf("start %s: %w", p.node.Name, err)
+	}
+	p.command, p.exited, p.isExitExpected = command, make(chan struct{}), false
+	go p.waitForExit(command)
+	return nil
+}
+
+func (p *process) waitForExit(command *exec.Cmd) {
+	_ = command.Wait() // ProcessState holds the result.
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isExitExpected {
+		p.logger.Warn("node exited", "node", p.node.Name, "status", command.ProcessState.String(), "log", p.node.LogFile)
+	}
+	close(p.exited)
+	p.exited = nil
+}
+
+// sendSignal returns the channel that is closed when the process has exited, or an error if it is not running.
+func (p *process) sendSignal(signal os.Signal) (<-chan struct{}, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.exited == nil {
+		return nil, fmt.Errorf("%s is not running", p.node.Name)
+	}
+	p.isExitExpected = p.isExitExpected || signal == os.Kill || signal == syscall.SIGTERM
+	_ = p.command.Process.Signal(signal) // It fails only if the process has just exited.
+	return p.exited, nil
+}
+
+func (p *process) kill() {
+	if exited, err := p.sendSignal(os.Kill); err == nil {
+		<-exited
+	}
+}
+
+func (p *process) terminate() {
+	exited, err := p.sendSignal(syscall.SIGTERM)
+	if err != nil {
+		return
+	}
+	_, _ = p.sendSignal(continueSignal)
+	select {
+	case <-exited:
+	case <-time.After(terminationTimeout):
+		p.logger.Warn("node did not exit on SIGTERM; sending SIGKILL", "node", p.node.Name)
+		p.kill()
+	}
+}
+
+// checkRunning returns an error with the end of the node's log if it has exited.
+func (p *process) checkRunning() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.exited != nil {
+		return nil
+	}
+	content, _ := os.ReadFile(p.node.LogFile)
+	tail := bytes.TrimSpace(content[max(0, len(content)-logTailBytes):])
+	return fmt.Errorf("%s exited (%s); %s ends with:\n%s", p.node.Name, p.command.ProcessState, p.node.LogFile, tail)
+}
+
+func (p *process) describeNode() ManifestNode {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	description := p.node
+	description.PID = p.command.Process.Pid
+	return description
+}

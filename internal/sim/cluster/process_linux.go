@@ -1,0 +1,31 @@
+package cluster
+
+import (
+	"os/exec"
+	"runtime"
+	"sync"
+	"syscall"
+)
+
+const stopSignal, continueSignal = syscall.SIGSTOP, syscall.SIGCONT
+
+// getForkQueue starts a thread that never exits. The kernel sends Pdeathsig when
+// the forking thread exits, which can be long before the process does.
+var getForkQueue = sync.OnceValue(func() chan<- func() {
+	queue := make(chan func())
+	go func() {
+		runtime.LockOSThread()
+		for fork := range queue {
+			fork()
+		}
+	}()
+	return queue
+})
+
+// startChild starts a process that dies with this one, and that a terminal's Ctrl-C does not reach.
+func startChild(command *exec.Cmd) error {
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	result := make(chan error)
+	getForkQueue() <- func() { result <- command.Start() }
+	return <-result
+}

@@ -1,0 +1,13 @@
+//go:build !linux
+
+package cluster
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+)
+
+var stopSignal, continueSignal os.Signal
+
+func startChild(*exec.Cmd) error { return errors.New("nodes run only on Linux") }

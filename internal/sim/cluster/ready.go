@@ -1,0 +1,111 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"passvpn/internal/node"
+)
+
+const (
+	readyTimeout      = 5 * time.Minute
+	readyPollInterval = 50 * time.Millisecond
+)
+
+// WaitUntilReady returns when every node is running and connected to its peers,
+// every gateway can save traffic and every group has a leader.
+func (c *Cluster) WaitUntilReady(ctx context.Context) error {
+	pending := c.processes
+	err := pollWhileRunning(ctx, c.processes, func(ctx context.Context) error {
+		for ; len(pending) > 0; pending = pending[1:] {
+			if err := pending[0].checkConnections(ctx); err != nil {
+				return fmt.Errorf("%s: %w", pending[0].node.Name, err)
+			}
+		}
+		return c.checkGateways(ctx)
+	})
+	if err != nil {
+		return fmt.Errorf("the cluster is not ready: %w", err)
+	}
+	return nil
+}
+
+// pollWhileRunning repeats attempt until it succeeds, one of processes exits, or the time is up.
+func pollWhileRunning(ctx context.Context, processes []*process, attempt func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	for {
+		for _, process := range processes {
+			if err := process.checkRunning(); err != nil {
+				return err
+			}
+		}
+		err := attempt(ctx)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(readyPollInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ctx.Err(), err)
+		}
+	}
+}
+
+func (p *process) checkConnections(ctx context.Context) error {
+	response, err := node.SendControlRequest(ctx, p.node.ControlSocket, node.ControlRequest{})
+	if err != nil {
+		return err
+	}
+	for _, peer := range p.peers {
+		if !slices.Contains(response.ConnectedPeers, peer) {
+			return fmt.Errorf("not connected to %s", peer)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) checkGateways(ctx context.Context) error {
+	for index, gateway := range c.registry.Gateways {
+		if err := c.operator.CheckGateway(ctx, index); err != nil {
+			return fmt.Errorf("%s: %w", gateway.Name, err)
+		}
+	}
+	status, err := c.operator.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	for _, group := range status.Groups {
+		if group.Leader == "" {
+			return fmt.Errorf("group %d has no leader", group.Group)
+		}
+	}
+	for _, station := range status.Stations {
+		if !station.IsReachable {
+			return fmt.Errorf("%s has no session with %s", station.Name, status.Gateway)
+		}
+	}
+	return nil
+}
+
+// FindShardLeader waits until the shard of a spacecraft has a leader, and returns that gateway's name.
+func (c *Cluster) FindShardLeader(ctx context.Context, spacecraftName string) (leader string, err error) {
+	record := c.registry.GetSpacecraftByName(spacecraftName)
+	if record == nil {
+		return "", fmt.Errorf("the cluster has no spacecraft %q", spacecraftName)
+	}
+	err = pollWhileRunning(ctx, nil, func(ctx context.Context) error {
+		status, err := c.operator.GetStatus(ctx)
+		for _, group := range status.Groups {
+			if group.Group == uint32(record.Shard) && group.Leader != "" {
+				leader = group.Leader
+				return nil
+			}
+		}
+		return cmp.Or(err, fmt.Errorf("shard %d has no leader", record.Shard))
+	})
+	return leader, err
+}

@@ -1,0 +1,100 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"time"
+
+	"passvpn/internal/deploy"
+	"passvpn/internal/fleet"
+	"passvpn/internal/node"
+)
+
+const (
+	stateVersion       = 1
+	shardsPerGateway   = 4
+	spacecraftPerRadio = 64
+	// The port indexes are SOCKS, then node, API and WireGuard of each gateway, then the radios.
+	socksPortIndex  = 0
+	portsPerGateway = 3
+)
+
+// state is what the launcher keeps in order to resume a cluster.
+type state struct {
+	Version    int                `json:"version"`
+	Fleet      *Fleet             `json:"fleet"`
+	Deployment *deploy.Deployment `json:"deployment"`
+	Ports      portRange          `json:"ports"`
+	// StartTime is zero until the cluster has been ready once.
+	StartTime time.Time `json:"start_time"`
+	// PlannedPeriodCount is the number of periods of Fleet.Contacts that were added to the plan.
+	PlannedPeriodCount int `json:"planned_period_count"`
+}
+
+func (f *Fleet) countRadios() int { return max(len(f.Spacecraft)-1, 0)/spacecraftPerRadio + 1 }
+
+func (s *state) getRadioAddress(index int) string {
+	return s.Ports.getAddress(1 + portsPerGateway*s.Fleet.GatewayCount + index)
+}
+
+func (c *Cluster) joinPath(elements ...string) string {
+	return filepath.Join(c.options.Directory, filepath.Join(elements...))
+}
+
+func (c *Cluster) saveState() error {
+	return deploy.WriteJSONFile(c.joinPath("launcher.json"), c.state)
+}
+
+// loadState resumes or creates the state, and reserves its ports. It saves nothing.
+func (c *Cluster) loadState() error {
+	path := c.joinPath("launcher.json")
+	switch err := node.ReadJSONFile(path, &c.state); {
+	case errors.Is(err, fs.ErrNotExist):
+		return c.createState(cmp.Or(c.options.Fleet, BuildSmallFleet()))
+	case err != nil:
+		return err
+	case c.state.Version != stateVersion || c.state.Fleet == nil || c.state.Deployment == nil:
+		return fmt.Errorf("%s has version %d, expected %d with a fleet and a deployment", path, c.state.Version, stateVersion)
+	case c.options.Fleet != nil && !reflect.DeepEqual(c.options.Fleet, c.state.Fleet):
+		return fmt.Errorf("%s holds a cluster with a different fleet (%s): name no fleet to resume it, or use another directory", c.options.Directory, c.state.Fleet.Name)
+	}
+	listeners, err := c.state.Ports.reserveBlocks()
+	if err != nil {
+		return fmt.Errorf("resume on the cluster's previous ports: %w", err)
+	}
+	c.closers = append(c.closers, listeners...)
+	return nil
+}
+
+func (c *Cluster) createState(source *Fleet) error {
+	if err := source.validateContacts(); err != nil {
+		return err
+	}
+	ports, listeners, err := allocatePorts(1 + portsPerGateway*source.GatewayCount + source.countRadios())
+	if err != nil {
+		return err
+	}
+	c.closers = append(c.closers, listeners...)
+	description := deploy.Description{
+		ShardCount: shardsPerGateway * source.GatewayCount, Stations: source.Stations, Customers: source.Customers,
+		Accounts: append(slices.Clone(source.Accounts), deploy.Account{Name: Operator}),
+	}
+	for _, spacecraft := range source.Spacecraft {
+		spacecraft.QueueLimitBytes = cmp.Or(spacecraft.QueueLimitBytes, uint64(source.QueueLimitBytes))
+		description.Spacecraft = append(description.Spacecraft, spacecraft)
+	}
+	for index, name := range source.ListGateways() {
+		first := 1 + portsPerGateway*index
+		description.Gateways = append(description.Gateways, fleet.Gateway{
+			Name: name, NodeAddress: ports.getAddress(first), APIAddress: ports.getAddress(first + 1), WireGuardAddress: ports.getAddress(first + 2),
+		})
+	}
+	deployment, err := deploy.Generate(description)
+	c.state = state{Version: stateVersion, Fleet: source, Deployment: deployment, Ports: ports}
+	return err
+}
