@@ -1,0 +1,215 @@
+package link
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/netip"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+)
+
+// This file encodes the chunks of a frame's plaintext. docs/link-protocol.md has the layout.
+
+type chunkKind uint8
+
+const (
+	chunkAck chunkKind = iota + 1
+	chunkTime
+	chunkReport
+	chunkDatagram
+	chunkData
+	chunkDataToEnd
+)
+
+const maxOffset = 1 << 62
+
+var errMalformedChunk = errors.New("malformed chunk")
+
+// chunk is one decoded chunk. Its bytes alias the frame.
+type chunk struct {
+	kind           chunkKind
+	number, offset uint64
+	data           []byte
+	time           fleet.Time
+	ack            *acknowledgement
+	report         *custody.Report
+}
+
+// numberRange is the frame numbers from start up to, but not including, end.
+type numberRange struct{ start, end uint64 }
+
+// acknowledgement lists received frames, highest first.
+type acknowledgement struct {
+	delay  time.Duration
+	ranges []numberRange
+}
+
+func appendVarints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+func appendAck(buffer []byte, ack *acknowledgement) []byte {
+	buffer = appendVarints(buffer, uint64(chunkAck), uint64(ack.delay/time.Millisecond), uint64(len(ack.ranges)), ack.ranges[0].end)
+	for index, received := range ack.ranges {
+		if index > 0 {
+			buffer = appendVarints(buffer, ack.ranges[index-1].start-received.end)
+		}
+		buffer = appendVarints(buffer, received.end-received.start)
+	}
+	return buffer
+}
+
+// listReportFields gives the order of a report's presence bits. The frequent fields come first, to fit one byte.
+func listReportFields(report *custody.Report, end, stop *uint64, isDelivered, hasSpec *bool) ([7]*uint64, [7]*bool) {
+	return [...]*uint64{&report.Saved, &report.Durable, &report.Delivered, end, stop, &report.After, &report.InDoubtBytes},
+		[...]*bool{isDelivered, &report.IsConnected, hasSpec, &report.IsClosed, &report.IsUnknown, &report.IsCut, &report.IsPaused}
+}
+
+func appendReport(buffer []byte, report custody.Report) []byte {
+	end, stop, isDelivered, hasSpec := uint64(report.End), uint64(report.Stop), report.Delivered == report.Durable, report.Spec != nil
+	if isDelivered {
+		report.Delivered = 0
+	}
+	numbers, flags := listReportFields(&report, &end, &stop, &isDelivered, &hasSpec)
+	var mask uint64
+	for index := range numbers {
+		if *numbers[index] != 0 {
+			mask |= 1 << (2 * index)
+		}
+		if *flags[index] {
+			mask |= 2 << (2 * index)
+		}
+	}
+	buffer = appendVarints(buffer, uint64(chunkReport), report.Number, mask)
+	for _, number := range numbers {
+		if *number != 0 {
+			buffer = appendVarints(buffer, *number)
+		}
+	}
+	if spec := report.Spec; spec != nil {
+		buffer = appendAddress(appendAddress(buffer, spec.DeviceAddress), spec.PayloadAddress)
+		buffer = appendVarints(buffer, uint64(spec.Customer), uint64(spec.Priority-fleet.PriorityBulk),
+			roundUpToMilliseconds(int64(spec.Lifetime)), roundUpToMilliseconds(int64(spec.ConnectDeadline)))
+	}
+	return buffer
+}
+
+func roundUpToMilliseconds(nanoseconds int64) uint64 {
+	return uint64((time.Duration(nanoseconds) + time.Millisecond - 1) / time.Millisecond)
+}
+
+func appendAddress(buffer []byte, address netip.AddrPort) []byte {
+	ip := address.Addr().As16()
+	return binary.BigEndian.AppendUint16(append(buffer, ip[12:]...), address.Port())
+}
+
+// chunkReader returns zeros after the first error.
+type chunkReader struct {
+	rest      []byte
+	hasFailed bool
+}
+
+func (r *chunkReader) readVarint(limit uint64) uint64 {
+	value, length := binary.Uvarint(r.rest)
+	if length <= 0 || value > limit {
+		r.rest, r.hasFailed = nil, true
+		return 0
+	}
+	r.rest = r.rest[length:]
+	return value
+}
+
+func (r *chunkReader) readBytes(length uint64) []byte {
+	if length > uint64(len(r.rest)) {
+		r.rest, r.hasFailed = nil, true
+		return make([]byte, length)
+	}
+	data := r.rest[:length:length]
+	r.rest = r.rest[length:]
+	return data
+}
+
+func (r *chunkReader) readMilliseconds() time.Duration {
+	return time.Duration(r.readVarint(maxOffset/uint64(time.Millisecond))) * time.Millisecond
+}
+
+func (r *chunkReader) readAddress() netip.AddrPort {
+	data := r.readBytes(6)
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(data)), binary.BigEndian.Uint16(data[4:]))
+}
+
+func (r *chunkReader) readAck() *acknowledgement {
+	ack := &acknowledgement{delay: r.readMilliseconds(), ranges: make([]numberRange, r.readVarint(maxAckRanges))}
+	r.hasFailed = r.hasFailed || len(ack.ranges) == 0
+	position := r.readVarint(maxOffset)
+	for index := range ack.ranges {
+		if index > 0 {
+			position -= r.readVarint(position)
+		}
+		ack.ranges[index] = numberRange{position - r.readVarint(position), position}
+		position = ack.ranges[index].start
+	}
+	return ack
+}
+
+func (r *chunkReader) readReport() *custody.Report {
+	report := &custody.Report{Number: r.readVarint(^uint64(0))}
+	var end, stop uint64
+	var isDelivered, hasSpec bool
+	numbers, flags := listReportFields(report, &end, &stop, &isDelivered, &hasSpec)
+	mask := r.readVarint(1<<(2*len(numbers)) - 1)
+	for index := range numbers {
+		if mask&(1<<(2*index)) != 0 {
+			*numbers[index] = r.readVarint(maxOffset)
+		}
+		*flags[index] = mask&(2<<(2*index)) != 0
+	}
+	r.hasFailed = r.hasFailed || end > uint64(custody.EndReset) || stop >= uint64(custody.StopCount) || report.Number == 0
+	if report.End, report.Stop = custody.End(end), custody.Stop(stop); isDelivered {
+		report.Delivered = report.Durable
+	}
+	if hasSpec {
+		report.Spec = &custody.Spec{
+			DeviceAddress: r.readAddress(), PayloadAddress: r.readAddress(), Customer: fleet.CustomerID(r.readVarint(1<<32 - 1)),
+			Priority: fleet.Priority(r.readVarint(uint64(fleet.PriorityExpedited-fleet.PriorityBulk))) + fleet.PriorityBulk,
+			Lifetime: r.readMilliseconds(), ConnectDeadline: fleet.Time(r.readMilliseconds()),
+		}
+	}
+	return report
+}
+
+// decodeChunks appends all chunks of plaintext to chunks, or fails.
+func decodeChunks(chunks []chunk, plaintext []byte) ([]chunk, error) {
+	reader := chunkReader{rest: plaintext}
+	for len(reader.rest) > 0 && !reader.hasFailed {
+		next := chunk{kind: chunkKind(reader.readVarint(uint64(chunkDataToEnd)))}
+		switch next.kind {
+		case chunkAck:
+			next.ack = reader.readAck()
+		case chunkTime:
+			next.time = fleet.Time(reader.readMilliseconds())
+		case chunkReport:
+			next.report = reader.readReport()
+		case chunkDatagram:
+			next.data = reader.readBytes(reader.readVarint(maxPlaintextBytes))
+		case chunkData:
+			next.number, next.offset = reader.readVarint(^uint64(0)), reader.readVarint(maxOffset)
+			next.data = reader.readBytes(reader.readVarint(maxPlaintextBytes))
+		case chunkDataToEnd:
+			next.kind, next.number, next.offset = chunkData, reader.readVarint(^uint64(0)), reader.readVarint(maxOffset)
+			next.data = reader.readBytes(uint64(len(reader.rest)))
+		default:
+			reader.hasFailed = true
+		}
+		chunks = append(chunks, next)
+	}
+	if reader.hasFailed {
+		return chunks[:0], errMalformedChunk
+	}
+	return chunks, nil
+}

@@ -1,0 +1,80 @@
+package link
+
+import (
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/link/schedule"
+)
+
+// Datagrams leave custody for good when they are taken, so only this much airtime of them is taken ahead.
+const datagramAheadTime = 50 * time.Millisecond
+
+type datagramQueue struct {
+	// items has one entry, without a stream, for each class that may be taken from.
+	items []*schedule.Item[*stream]
+	// isStale says that custody's backlog changed, and isOpen that items reflects it.
+	isStale, isOpen bool
+	packets         [][]byte
+	takenBytes      int
+}
+
+func (t *transfer) getDatagramAheadBytes() int {
+	return max(t.carrier.countBytes(datagramAheadTime), maxPlaintextBytes)
+}
+
+// rankDatagrams offers the datagram classes to the scheduler while the path is known to work.
+func (t *transfer) rankDatagrams() {
+	queue := &t.datagrams
+	isOpen := t.flight.isPathConfirmed && queue.takenBytes < t.getDatagramAheadBytes()
+	if !queue.isStale && isOpen == queue.isOpen {
+		return
+	}
+	for _, item := range queue.items {
+		t.releases.Update(item, schedule.Rank{}, false)
+	}
+	if queue.items, queue.isStale, queue.isOpen = nil, false, isOpen; !isOpen {
+		return
+	}
+	for _, backlog := range t.store.ListDatagrams() {
+		item := &schedule.Item[*stream]{}
+		t.releases.Update(item, schedule.Rank{Customer: backlog.Customer, Priority: backlog.Priority, IsSmall: backlog.Bytes <= custody.OpeningBytes}, true)
+		queue.items = append(queue.items, item)
+	}
+}
+
+func (t *transfer) takeDatagrams(rank schedule.Rank) {
+	queue, maxBytes := &t.datagrams, t.getDatagramAheadBytes()/2
+	queue.isStale, queue.takenBytes = true, queue.takenBytes+maxBytes
+	t.store.TakeDatagrams(rank.Customer, rank.Priority, maxBytes, func(packets [][]byte) {
+		queue.packets, queue.takenBytes, queue.isStale = append(queue.packets, packets...), queue.takenBytes-maxBytes, true
+		for _, packet := range packets {
+			queue.takenBytes += len(packet)
+			t.releases.Charge(rank, len(packet))
+		}
+		if !t.carrier.isTwoWay() {
+			t.dropDatagrams()
+		}
+		t.onWork()
+	})
+}
+
+func (t *transfer) appendDatagrams(plaintext []byte) []byte {
+	const headerBytes = 3
+	queue := &t.datagrams
+	for len(queue.packets) > 0 && len(plaintext)+headerBytes+len(queue.packets[0]) <= maxPlaintextBytes {
+		packet := queue.packets[0]
+		plaintext = append(appendVarints(plaintext, uint64(chunkDatagram), uint64(len(packet))), packet...)
+		queue.packets[0], queue.packets, queue.takenBytes = nil, queue.packets[1:], queue.takenBytes-len(packet)
+	}
+	return plaintext
+}
+
+// dropDatagrams discards the taken datagrams, which could otherwise be delivered after their deadline.
+func (t *transfer) dropDatagrams() {
+	for _, packet := range t.datagrams.packets {
+		t.datagrams.takenBytes -= len(packet)
+		t.config.Counters.DroppedDatagrams++
+	}
+	t.datagrams.packets = nil
+}

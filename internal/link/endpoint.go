@@ -1,0 +1,296 @@
+// Package link moves custody across the radio, end to end between a spacecraft
+// and the gateway that leads its shard.
+//
+// An Endpoint is a state machine without I/O, the same at both ends: frames and
+// the time go in, and frames and the next deadline come out. Its caller paces,
+// so loss never lowers the rate. Data is named by stream and offset, and reports
+// by their latest value, so repeats and reordering are harmless. A new session
+// discards all link state and resumes from what custody has committed.
+package link
+
+import (
+	"errors"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/link/session"
+)
+
+const (
+	maxPlaintextBytes = fleet.MaxFrameBytes - session.OverheadBytes
+
+	// Never is the deadline of an endpoint that has nothing to wait for.
+	Never = time.Duration(1<<63 - 1)
+
+	handshakeInterval = 30 * time.Millisecond
+	// After this many quick repeats, an initiation is sent ten times less often.
+	quickHandshakeCount = 8
+	// A hint is ignored while the session has carried a frame this recently.
+	hintHoldTime = 500 * time.Millisecond
+	// A spacecraft's uptime is discounted by 1/uptimeDriftDivisor, for the drift of its clock.
+	uptimeDriftDivisor = 1000
+)
+
+// Config configures an Endpoint.
+type Config struct {
+	Keys     session.Keys
+	Store    Store
+	Counters *Counters
+	// Fence and Clock are set on the ground.
+	Fence fleet.Fence
+	Clock fleet.Clock
+	// BootID, BootTime and SetTime are set on board. BootTime is on the monotonic clock.
+	BootID   uint64
+	BootTime time.Duration
+	SetTime  func(fleet.Time)
+}
+
+// Counters are totals over any number of endpoints.
+type Counters struct {
+	SentFrames, ReceivedFrames, LostFrames uint64
+	// DuplicateFrames are mostly a second station's copies.
+	DuplicateFrames, UnauthenticFrames, MalformedFrames uint64
+	// DeferredFrames were not acknowledged, for want of memory or of their stream's record.
+	DeferredFrames uint64
+	// DroppedDatagrams had left custody when the carrier was lost.
+	DroppedDatagrams        uint64
+	Sessions, RefusedFences uint64
+}
+
+// Carrier describes the radio path. The zero value is a gap.
+type Carrier struct {
+	// Path is not 0, and differs for each route and each lock.
+	Path                uint64
+	SendBPS, ReceiveBPS uint64
+	// IsEnding says that a frame sent now may miss the pass.
+	IsEnding bool
+}
+
+// countBytes returns how much the carrier sends in duration.
+func (c Carrier) countBytes(duration time.Duration) int {
+	return int(float64(c.SendBPS) / 8 * duration.Seconds())
+}
+
+// computeAirtime returns how long the carrier takes to send byteCount bytes.
+func (c Carrier) computeAirtime(byteCount int) time.Duration {
+	return ComputeAirtime(byteCount, c.SendBPS)
+}
+
+// ComputeAirtime returns how long byteCount bytes take at rateBPS, or 0 at rate 0.
+func ComputeAirtime(byteCount int, rateBPS uint64) time.Duration {
+	if rateBPS == 0 {
+		return 0
+	}
+	return time.Duration(float64(byteCount) * 8 / float64(rateBPS) * float64(time.Second))
+}
+
+// Endpoint is one end of one spacecraft's link. Times are monotonic.
+type Endpoint struct {
+	config  Config
+	carrier Carrier
+	onWork  func()
+	// transfer is nil until the first session.
+	transfer *transfer
+
+	initiator       *session.Initiator
+	initiationCount int
+	responder       session.Responder
+	// controlFrame is a response or hint that waits to be sent.
+	controlFrame    []byte
+	nextHandshakeAt time.Duration
+	lastHeardAt     time.Duration
+}
+
+// NewEndpoint returns an endpoint in a gap. It calls onWork, from a Store callback, when it may have more to send.
+func NewEndpoint(config Config, onWork func()) *Endpoint {
+	endpoint := &Endpoint{config: config, onWork: onWork}
+	config.Store.Subscribe(func(number uint64) {
+		if endpoint.transfer != nil {
+			endpoint.transfer.refreshStream(number)
+			onWork()
+		}
+	}, func() {
+		if endpoint.transfer != nil {
+			endpoint.transfer.datagrams.isStale = true
+			onWork()
+		}
+	})
+	return endpoint
+}
+
+func (e *Endpoint) isOnBoard() bool { return e.config.BootID != 0 }
+
+// HasSession reports whether a session is established.
+func (e *Endpoint) HasSession() bool { return e.transfer != nil }
+
+// SetCarrier selects the path for the frames that follow.
+func (e *Endpoint) SetCarrier(carrier Carrier) {
+	if carrier.Path != e.carrier.Path {
+		e.initiationCount, e.nextHandshakeAt = 0, 0
+	}
+	if e.carrier = carrier; e.transfer != nil {
+		e.transfer.setCarrier(carrier)
+	}
+}
+
+// IsPathStalled reports whether the current path has stopped returning acknowledgements.
+func (e *Endpoint) IsPathStalled(now time.Duration) bool {
+	return e.transfer != nil && e.transfer.isStalled(now)
+}
+
+// ReceiveFrame processes a frame, and takes ownership of it. Call Advance after a batch of frames.
+func (e *Endpoint) ReceiveFrame(now time.Duration, frame []byte) {
+	err := session.ErrUnauthentic
+	switch kind := session.GetKind(frame); {
+	case kind == session.KindData:
+		err = e.receiveData(now, frame)
+	case kind == session.KindInitiation && e.isOnBoard():
+		err = e.receiveInitiation(now, frame)
+	case kind == session.KindResponse && !e.isOnBoard():
+		err = e.receiveResponse(now, frame)
+	case kind == session.KindNoSession && !e.isOnBoard():
+		if err = nil; now-e.lastHeardAt > hintHoldTime+e.carrier.computeAirtime(4*fleet.MaxFrameBytes) {
+			e.startHandshake()
+		}
+	}
+	switch counters := e.config.Counters; {
+	case err == nil:
+		counters.ReceivedFrames++
+	case errors.Is(err, session.ErrReplayed):
+		counters.DuplicateFrames++
+	case errors.Is(err, errMalformedChunk):
+		counters.MalformedFrames++
+	default:
+		counters.UnauthenticFrames++
+	}
+}
+
+func (e *Endpoint) getSession() *session.Session {
+	if e.transfer == nil {
+		return nil
+	}
+	return e.transfer.session
+}
+
+func (e *Endpoint) receiveData(now time.Duration, frame []byte) error {
+	addressed := e.getSession()
+	if !addressed.IsAddressed(frame) {
+		addressed = e.responder.Candidate
+	}
+	plaintext, number, err := addressed.Open(frame)
+	if errors.Is(err, session.ErrUnauthentic) && e.isOnBoard() && e.controlFrame == nil && now >= e.nextHandshakeAt {
+		e.controlFrame, e.nextHandshakeAt = []byte{byte(session.KindNoSession), session.Version}, now+handshakeInterval
+	}
+	if err != nil {
+		return err
+	}
+	if e.lastHeardAt = now; addressed != e.getSession() {
+		e.startSession(addressed, custody.PeerBoot{})
+	}
+	return e.transfer.receiveFrame(now, number, plaintext)
+}
+
+func (e *Endpoint) receiveInitiation(now time.Duration, frame []byte) error {
+	response, err := e.responder.Respond(&e.config.Keys, frame, e.getSession(), e.config.BootID, now-e.config.BootTime)
+	if err == nil {
+		e.controlFrame = response
+	}
+	return err
+}
+
+func (e *Endpoint) receiveResponse(now time.Duration, frame []byte) error {
+	if e.initiator == nil {
+		return session.ErrReplayed
+	}
+	established, answer, err := e.initiator.Finish(frame)
+	if err != nil {
+		return err
+	}
+	if e.initiator, e.lastHeardAt = nil, now; established == nil {
+		e.config.Counters.RefusedFences++
+		return nil
+	}
+	startedBefore := e.config.Clock.Now().Add(answer.Uptime/uptimeDriftDivisor - answer.Uptime)
+	e.startSession(established, custody.PeerBoot{ID: answer.BootID, StartedBefore: startedBefore})
+	return nil
+}
+
+func (e *Endpoint) startHandshake() {
+	if e.initiator != nil {
+		return
+	}
+	initiator, err := session.NewInitiator(&e.config.Keys, session.Offer{Fence: e.config.Fence, Time: e.config.Clock.Now()})
+	if err != nil { // the registry's key for the spacecraft is not a valid public key
+		e.config.Counters.UnauthenticFrames++
+		return
+	}
+	e.initiator = initiator
+}
+
+func (e *Endpoint) startSession(established *session.Session, peer custody.PeerBoot) {
+	if e.transfer != nil {
+		e.transfer.flushReceived(Never)
+	}
+	e.config.Counters.Sessions++
+	e.config.Store.StartSession(peer)
+	e.transfer = newTransfer(&e.config, established, e.onWork)
+	e.transfer.setCarrier(e.carrier)
+}
+
+// GetInitiation returns a frame that a station may hold until AOS, or nil if there is a session.
+func (e *Endpoint) GetInitiation() []byte {
+	if e.transfer == nil && !e.isOnBoard() {
+		e.startHandshake()
+	}
+	if e.initiator == nil {
+		return nil
+	}
+	return e.initiator.Frame
+}
+
+// Advance hands received data to custody, and handles timeouts.
+func (e *Endpoint) Advance(now time.Duration) {
+	if e.transfer != nil {
+		e.transfer.advance(now)
+	}
+}
+
+// AppendFrame appends the next frame to buffer, if there is anything to send.
+func (e *Endpoint) AppendFrame(now time.Duration, buffer []byte) []byte {
+	start := len(buffer)
+	switch {
+	case e.carrier.SendBPS == 0:
+	case e.controlFrame != nil:
+		buffer, e.controlFrame = append(buffer, e.controlFrame...), nil
+	case now >= e.nextHandshakeAt && e.GetInitiation() != nil:
+		buffer = append(buffer, e.initiator.Frame...)
+		interval := max(handshakeInterval, e.carrier.computeAirtime(4*len(e.initiator.Frame)))
+		if e.initiationCount++; e.initiationCount > quickHandshakeCount {
+			interval *= 10
+		}
+		e.nextHandshakeAt = now + interval
+	case e.transfer != nil:
+		buffer = e.transfer.appendFrame(now, buffer)
+	}
+	if len(buffer) > start {
+		e.config.Counters.SentFrames++
+	}
+	return buffer
+}
+
+// GetDeadlines returns when Advance is next due, and when AppendFrame will have
+// something to send although nothing else has happened.
+func (e *Endpoint) GetDeadlines() (advanceAt, sendAt time.Duration) {
+	advanceAt, sendAt = Never, Never
+	if e.transfer != nil {
+		advanceAt, sendAt = e.transfer.getDeadlines()
+	}
+	if e.initiator != nil {
+		sendAt = min(sendAt, e.nextHandshakeAt)
+	}
+	if e.carrier.SendBPS == 0 {
+		sendAt = Never
+	}
+	return advanceAt, sendAt
+}

@@ -1,0 +1,129 @@
+package link
+
+import (
+	"time"
+
+	"passvpn/internal/custody"
+)
+
+const (
+	// Progress alone is reported this often, or less often if that would take more than about 1 % of the link.
+	progressInterval      = 100 * time.Millisecond
+	progressSpacingBytes  = 2000
+	slowLinkProgressBytes = 64 << 10
+	maxProgressInterval   = 250 * time.Millisecond
+)
+
+type reportState struct {
+	sentReport    custody.Report
+	hasSentReport bool
+	isSpecAcked   bool
+	// reportCount identifies the latest transmission, whose loss alone matters.
+	reportCount                uint64
+	isReportDue, isProgressDue bool
+}
+
+type reportQueue struct {
+	due, progress  []*stream
+	nextProgressAt time.Duration
+}
+
+// sentReport is a report in a frame.
+type sentReport struct {
+	stream *stream
+	count  uint64
+}
+
+func (q *reportQueue) getDeadline() time.Duration {
+	if len(q.progress) == 0 {
+		return Never
+	}
+	return q.nextProgressAt
+}
+
+func (q *reportQueue) markDue(s *stream) {
+	if !s.isReportDue {
+		s.isReportDue, q.due = true, append(q.due, s)
+	}
+}
+
+// updateReport queues a stream's report: at once if its state changed, and later if only offsets did.
+func (t *transfer) updateReport(s *stream) {
+	current, sent := s.view.Report, s.sentReport
+	hasProgress := current.Durable != sent.Durable || current.Delivered != sent.Delivered
+	sent.Saved, sent.Durable, sent.Delivered, sent.IsConnected, sent.Spec = current.Saved, current.Durable, current.Delivered, current.IsConnected, current.Spec
+	switch {
+	case !s.view.IsReleased:
+	case !s.hasSentReport || current != sent:
+		t.reports.markDue(s)
+	case hasProgress && !s.isProgressDue:
+		s.isProgressDue, t.reports.progress = true, append(t.reports.progress, s)
+	}
+}
+
+// needsReportBeforeData reports whether the peer could not place the next bytes, or would take them for the last ones.
+func (s *stream) needsReportBeforeData() bool {
+	frameEnd := s.nextOffset + maxPlaintextBytes
+	return !s.hasSentReport || s.sentReport.Saved <= frameEnd && s.view.Report.Saved > frameEnd
+}
+
+func (t *transfer) appendReports(now time.Duration, plaintext []byte, record *sentFrame) []byte {
+	queue := &t.reports
+	if now >= queue.getDeadline() {
+		queue.nextProgressAt = now + max(progressInterval,
+			min(t.carrier.computeAirtime(slowLinkProgressBytes), maxProgressInterval),
+			t.carrier.computeAirtime(progressSpacingBytes*min(len(queue.progress), 64)))
+		for _, s := range queue.progress {
+			if s.isProgressDue {
+				queue.markDue(s)
+			}
+		}
+		queue.progress = nil
+	}
+	// A backlog of reports, as at the start of a session, leaves half of each frame to commands.
+	for len(queue.due) > 0 && (len(plaintext) < maxPlaintextBytes/2 || t.transmissions.Peek() == nil) {
+		if s, lengthBefore := queue.due[0], len(plaintext); s.isReportDue && !s.isRemoved {
+			if plaintext = t.appendStreamReport(plaintext, s, record); len(plaintext) == lengthBefore {
+				break
+			}
+		}
+		queue.due[0], queue.due = nil, queue.due[1:]
+	}
+	return plaintext
+}
+
+// appendStreamReport appends the stream's current report, if it fits.
+func (t *transfer) appendStreamReport(plaintext []byte, s *stream, record *sentFrame) []byte {
+	report := s.view.Report
+	if s.isSpecAcked {
+		report.Spec = nil
+	}
+	extended := appendReport(plaintext, report)
+	if len(extended) > maxPlaintextBytes {
+		return plaintext
+	}
+	s.sentReport, s.hasSentReport, s.isReportDue, s.isProgressDue = report, true, false, false
+	s.reportCount++
+	record.reports = append(record.reports, sentReport{s, s.reportCount})
+	t.rankStream(s)
+	return extended
+}
+
+func (t *transfer) receiveReport(frameNumber uint64, report *custody.Report) {
+	s := t.streams[report.Number]
+	if s == nil {
+		s = t.refreshStream(report.Number)
+	}
+	if s == nil && report.Spec != nil {
+		// Custody creates the stream, or reports it unknown, before it sees the bytes that follow.
+		s = t.addStream(report.Number)
+		s.view.IsReceiving = true
+	}
+	if s != nil {
+		if frameNumber < s.lastReportFrame {
+			return
+		}
+		s.lastReportFrame, s.peerSaved = frameNumber, report.Saved
+	}
+	t.receiver.reports = append(t.receiver.reports, *report)
+}

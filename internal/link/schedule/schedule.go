@@ -1,0 +1,171 @@
+// Package schedule chooses what a link sends next. It has no I/O.
+//
+// The order is strict priority, then equal bytes for each customer, then, within
+// a customer, small items before the oldest. Two rules keep priority from
+// starving another customer: expedited bytes above an allowance compete as
+// normal, and every waiting customer gets a minimum share.
+package schedule
+
+import (
+	"container/heap"
+
+	"passvpn/internal/fleet"
+)
+
+const (
+	// A customer's expedited allowance holds this much, and gains 1/allowanceDivisor of all bytes sent.
+	maxAllowanceBytes = 256 << 10
+	allowanceDivisor  = 8
+	// A waiting customer is owed 1/minShareDivisor of all bytes sent, and is served once owed minShareBytes.
+	minShareDivisor = 20
+	minShareBytes   = 8 << 10
+)
+
+// Item is something that waits to be sent. Change its Rank only through Scheduler.Update.
+type Item[T any] struct {
+	Value T
+
+	rank     Rank
+	position int // 1 + the index in its heap, or 0
+}
+
+// Rank decides an item's turn.
+type Rank struct {
+	Customer fleet.CustomerID
+	Priority fleet.Priority
+	IsSmall  bool
+	Sequence uint64
+}
+
+// GetRank returns the rank of the last Update.
+func (i *Item[T]) GetRank() Rank { return i.rank }
+
+// Scheduler orders items. The zero value is empty. Its cost is logarithmic in
+// the items, and linear in the customers of one spacecraft.
+type Scheduler[T any] struct {
+	customers []*customer[T]
+	// virtualBytes is, for each priority, the served bytes of the customer served last.
+	virtualBytes [levelCount]int64
+}
+
+// The priorities as array indexes.
+const (
+	levelBulk = iota
+	levelNormal
+	levelExpedited
+	levelCount
+)
+
+type customer[T any] struct {
+	id                         fleet.CustomerID
+	items                      itemHeap[T]
+	servedBytes                [levelCount]int64
+	allowanceBytes, owedShares int64
+}
+
+func (s *Scheduler[T]) getCustomer(id fleet.CustomerID) *customer[T] {
+	for _, known := range s.customers {
+		if known.id == id {
+			return known
+		}
+	}
+	s.customers = append(s.customers, &customer[T]{id: id, allowanceBytes: maxAllowanceBytes})
+	return s.customers[len(s.customers)-1]
+}
+
+// Update adds, moves or removes an item.
+func (s *Scheduler[T]) Update(item *Item[T], rank Rank, isWaiting bool) {
+	if isWaiting && item.position != 0 && item.rank == rank {
+		return
+	}
+	if item.position != 0 {
+		heap.Remove(&s.getCustomer(item.rank.Customer).items, item.position-1)
+	}
+	if item.rank = rank; isWaiting {
+		heap.Push(&s.getCustomer(rank.Customer).items, item)
+	}
+}
+
+func (c *customer[T]) getLevel(priority fleet.Priority) int {
+	switch {
+	case priority < fleet.PriorityNormal:
+		return levelBulk
+	case priority > fleet.PriorityNormal && c.allowanceBytes > 0:
+		return levelExpedited
+	default:
+		return levelNormal
+	}
+}
+
+// Peek returns the item whose turn it is, or nil.
+func (s *Scheduler[T]) Peek() *Item[T] {
+	var best *Item[T]
+	bestLevel, bestServed := -1, int64(0)
+	for _, candidate := range s.customers {
+		if len(candidate.items) == 0 {
+			continue
+		}
+		first := candidate.items[0]
+		if candidate.owedShares >= minShareBytes*minShareDivisor {
+			return first
+		}
+		level := candidate.getLevel(first.rank.Priority)
+		if served := candidate.servedBytes[level]; level > bestLevel || level == bestLevel && served < bestServed {
+			best, bestLevel, bestServed = first, level, served
+		}
+	}
+	return best
+}
+
+// Charge records that byteCount bytes of the given rank were sent.
+func (s *Scheduler[T]) Charge(rank Rank, byteCount int) {
+	served, cost := s.getCustomer(rank.Customer), int64(byteCount)
+	level := served.getLevel(rank.Priority)
+	// A customer that was idle starts level with the others, and has saved nothing up.
+	s.virtualBytes[level] = max(s.virtualBytes[level], served.servedBytes[level])
+	served.servedBytes[level] = s.virtualBytes[level] + cost
+	for _, other := range s.customers {
+		other.allowanceBytes = min(other.allowanceBytes+cost/allowanceDivisor, maxAllowanceBytes)
+		if len(other.items) > 0 {
+			other.owedShares += cost
+		}
+	}
+	if level == levelExpedited {
+		served.allowanceBytes -= cost
+	}
+	served.owedShares = max(served.owedShares, 0) - cost*minShareDivisor
+}
+
+type itemHeap[T any] []*Item[T]
+
+func (h *itemHeap[T]) Len() int { return len(*h) }
+
+func (h *itemHeap[T]) Less(i, j int) bool {
+	switch a, b := (*h)[i].rank, (*h)[j].rank; {
+	case a.Priority != b.Priority:
+		return a.Priority > b.Priority
+	case a.IsSmall != b.IsSmall:
+		return a.IsSmall
+	default:
+		return a.Sequence < b.Sequence
+	}
+}
+
+func (h *itemHeap[T]) Swap(i, j int) {
+	items := *h
+	items[i], items[j] = items[j], items[i]
+	items[i].position, items[j].position = i+1, j+1
+}
+
+func (h *itemHeap[T]) Push(value any) {
+	*h = append(*h, value.(*Item[T]))
+	value.(*Item[T]).position = len(*h)
+}
+
+func (h *itemHeap[T]) Pop() any {
+	last := len(*h) - 1
+	item := (*h)[last]
+	(*h)[last], item.position = nil, 0
+	*h = (*h)[:last]
+	return item
+}

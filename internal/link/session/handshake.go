@@ -1,0 +1,142 @@
+package session
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"passvpn/internal/fleet"
+)
+
+// Version is the second byte of every frame that is not data. It covers the whole link protocol.
+const Version = 1
+
+var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+
+// Keys identifies the two ends of a link.
+type Keys struct {
+	Private, Public, PeerPublic fleet.Key
+	// Entropy supplies ephemeral keys.
+	Entropy io.Reader
+}
+
+func (k *Keys) startHandshake(isInitiator bool) (*noise.HandshakeState, error) {
+	return noise.NewHandshakeState(noise.Config{
+		CipherSuite: cipherSuite, Pattern: noise.HandshakeKK, Initiator: isInitiator, Random: k.Entropy,
+		Prologue:      fmt.Appendf(nil, "passvpn link %d", Version),
+		StaticKeypair: noise.DHKey{Private: k.Private[:], Public: k.Public[:]}, PeerStatic: k.PeerPublic[:],
+	})
+}
+
+// Offer is the content of an initiation. Under one Fence, Time orders the offers.
+type Offer struct {
+	Fence fleet.Fence
+	Time  fleet.Time
+}
+
+// Answer is the content of a response. A Fence above the offer's is a refusal.
+type Answer struct {
+	Fence  fleet.Fence
+	BootID uint64
+	Uptime time.Duration
+	Index  uint8
+}
+
+func writeMessage(state *noise.HandshakeState, kind Kind, content any) ([]byte, *noise.CipherState, *noise.CipherState, error) {
+	payload, err := binary.Append(nil, binary.BigEndian, content)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	return state.WriteMessage([]byte{byte(kind), Version}, payload)
+}
+
+func readMessage(state *noise.HandshakeState, frame []byte, content any) (uplink, downlink *noise.CipherState, err error) {
+	// A failed read of the right length leaves the state usable for the genuine message.
+	if len(frame) != 2+cipherSuite.DHLen()+binary.Size(content)+tagBytes || frame[1] != Version {
+		return nil, nil, ErrUnauthentic
+	}
+	if _, err := cipherSuite.DH(make([]byte, cipherSuite.DHLen()), frame[2:2+cipherSuite.DHLen()]); err != nil {
+		return nil, nil, ErrUnauthentic // a low-order point, after which the library would not roll back
+	}
+	payload, uplink, downlink, err := state.ReadMessage(nil, frame[2:])
+	if err != nil {
+		return nil, nil, ErrUnauthentic
+	}
+	_, err = binary.Decode(payload, binary.BigEndian, content)
+	return uplink, downlink, err
+}
+
+// Initiator is the ground's side of one handshake.
+type Initiator struct {
+	// Frame is the initiation. It may be transmitted any number of times.
+	Frame []byte
+
+	offer Offer
+	state *noise.HandshakeState
+}
+
+// NewInitiator starts a handshake.
+func NewInitiator(keys *Keys, offer Offer) (*Initiator, error) {
+	state, err := keys.startHandshake(true)
+	if err != nil {
+		return nil, err
+	}
+	frame, _, _, err := writeMessage(state, KindInitiation, &offer)
+	return &Initiator{Frame: frame, offer: offer, state: state}, err
+}
+
+// Finish reads the response. After a refusal the session is nil. Unless it returns an error, the initiator is spent.
+func (i *Initiator) Finish(frame []byte) (*Session, Answer, error) {
+	var answer Answer
+	uplink, downlink, err := readMessage(i.state, frame, &answer)
+	if err != nil || i.offer.Fence.IsBelow(answer.Fence) {
+		return nil, answer, err
+	}
+	return &Session{firstByte: byte(KindData) | answer.Index, sealer: uplink.Cipher(), opener: downlink.Cipher()}, answer, nil
+}
+
+// Responder is the spacecraft's side of all handshakes of one boot.
+type Responder struct {
+	// Candidate is the latest accepted session. It must replace the current one
+	// only after it has opened a frame, because an initiation can be replayed.
+	Candidate *Session
+
+	highest              Offer
+	index                uint8
+	initiation, response []byte
+}
+
+// Respond returns the response to an initiation. current is the session in use, or nil.
+func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, bootID uint64, uptime time.Duration) ([]byte, error) {
+	if r.response != nil && bytes.Equal(frame, r.initiation) {
+		return r.response, nil
+	}
+	state, err := keys.startHandshake(false)
+	if err != nil {
+		return nil, err
+	}
+	var offer Offer
+	if _, _, err := readMessage(state, frame, &offer); err != nil {
+		return nil, err
+	}
+	if offer.Fence == r.highest.Fence && offer.Time <= r.highest.Time {
+		return nil, ErrReplayed
+	}
+	isAccepted := !offer.Fence.IsBelow(r.highest.Fence)
+	if isAccepted {
+		r.highest = offer
+	}
+	if r.index++; current != nil && current.firstByte == byte(KindData)|r.index {
+		r.index++
+	}
+	response, uplink, downlink, err := writeMessage(state, KindResponse, &Answer{r.highest.Fence, bootID, uptime, r.index})
+	if err == nil && isAccepted {
+		r.initiation, r.response = bytes.Clone(frame), response
+		r.Candidate = &Session{firstByte: byte(KindData) | r.index, sealer: downlink.Cipher(), opener: uplink.Cipher()}
+	}
+	return response, err
+}

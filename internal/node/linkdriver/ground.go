@@ -1,0 +1,131 @@
+package linkdriver
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/link"
+	"passvpn/internal/link/session"
+	"passvpn/internal/loop"
+	"passvpn/internal/node/backhaul"
+	"passvpn/internal/radio"
+)
+
+// A route that stopped returning acknowledgements is tried again after this, or when no other is left.
+const stalledRouteHoldTime = 30 * time.Second
+
+// GroundConfig configures a gateway's links.
+type GroundConfig struct {
+	Loop     loop.Loop
+	Clock    fleet.Clock
+	Backhaul *backhaul.Backhaul
+	// Keys has no PeerPublic, which comes from each spacecraft's record.
+	Keys session.Keys
+}
+
+// Ground runs the links of the spacecraft whose shards this gateway leads.
+type Ground struct {
+	Counters link.Counters
+
+	config GroundConfig
+	links  map[fleet.SpacecraftID]*groundLink
+}
+
+type groundLink struct {
+	*pacer
+	config     *GroundConfig
+	spacecraft fleet.SpacecraftID
+	contact    fleet.ContactID
+	path       uint64
+	stalledAt  map[fleet.ContactID]time.Duration
+	preloaded  fleet.ContactID
+}
+
+// NewGround returns a driver without links.
+func NewGround(config GroundConfig) *Ground {
+	ground := &Ground{config: config, links: map[fleet.SpacecraftID]*groundLink{}}
+	config.Backhaul.OnRouteChange(func(id fleet.SpacecraftID) {
+		if served := ground.links[id]; served != nil {
+			served.handleCarrierChange()
+		}
+	})
+	config.Backhaul.OnFrames(func(id fleet.SpacecraftID, _ fleet.ContactID, batch radio.Batch) {
+		if served := ground.links[id]; served != nil {
+			served.receiveFrames(batch)
+		}
+	})
+	return ground
+}
+
+// Start begins to serve a spacecraft.
+func (g *Ground) Start(spacecraft *fleet.Spacecraft, fence fleet.Fence, store link.Store) {
+	keys := g.config.Keys
+	keys.PeerPublic = spacecraft.LinkPublicKey
+	served := &groundLink{config: &g.config, spacecraft: spacecraft.ID, stalledAt: map[fleet.ContactID]time.Duration{}}
+	served.pacer = newPacer(g.config.Loop, link.Config{Keys: keys, Store: store, Counters: &g.Counters, Fence: fence, Clock: g.config.Clock}, served)
+	g.links[spacecraft.ID] = served
+	g.config.Backhaul.Subscribe(spacecraft.ID, fence)
+	served.scheduleRun()
+}
+
+// Stop ends a spacecraft's session.
+func (g *Ground) Stop(spacecraft fleet.SpacecraftID) {
+	g.links[spacecraft].stop()
+	delete(g.links, spacecraft)
+	g.config.Backhaul.Unsubscribe(spacecraft)
+}
+
+func (l *groundLink) selectCarrier(now time.Duration) link.Carrier {
+	routes := l.config.Backhaul.ListRoutes(l.spacecraft)
+	if len(routes) == 0 {
+		l.contact = ""
+		clear(l.stalledAt)
+		l.preloadInitiation()
+		return link.Carrier{}
+	}
+	if l.contact != "" && l.endpoint.IsPathStalled(now) {
+		l.stalledAt[l.contact] = now
+	}
+	// Routes come preferred first, and MinFunc returns the first of equals.
+	best := slices.MinFunc(routes, func(a, b backhaul.Route) int {
+		return cmp.Compare(l.computePenalty(now, &a), l.computePenalty(now, &b))
+	})
+	if best.Contact != l.contact {
+		l.contact, l.path, l.refillAt = best.Contact, l.path+1, 0
+	}
+	carrier := link.Carrier{Path: l.path, SendBPS: best.UplinkBPS, IsEnding: best.End.Sub(l.config.Clock.Now()) < best.RoundTrip+2*targetBacklogTime}
+	for index := range routes {
+		carrier.ReceiveBPS = max(carrier.ReceiveBPS, routes[index].DownlinkBPS)
+	}
+	return carrier
+}
+
+// computePenalty is 0 for a route that works. Among stalled routes, the one that stalled longest ago is best.
+func (l *groundLink) computePenalty(now time.Duration, route *backhaul.Route) time.Duration {
+	if route.UplinkBPS == 0 {
+		return link.Never
+	}
+	if stalledAt, hasStalled := l.stalledAt[route.Contact]; hasStalled {
+		return max(stalledAt+stalledRouteHoldTime-now, 0)
+	}
+	return 0
+}
+
+// preloadInitiation gives the next station a handshake to transmit at AOS.
+func (l *groundLink) preloadInitiation() {
+	prepared := l.config.Backhaul.ListPreparedRoutes(l.spacecraft)
+	if len(prepared) == 0 || prepared[0].Contact == l.preloaded {
+		return
+	}
+	if frame := l.endpoint.GetInitiation(); frame != nil && l.config.Backhaul.SendFrames(l.spacecraft, prepared[0].Contact, radio.Batch{}.AppendFrame(frame)) {
+		l.preloaded = prepared[0].Contact
+	}
+}
+
+func (l *groundLink) getBacklog() int { return l.config.Backhaul.GetBacklog(l.spacecraft, l.contact) }
+
+func (l *groundLink) sendFrames(batch radio.Batch) {
+	l.config.Backhaul.SendFrames(l.spacecraft, l.contact, batch)
+}

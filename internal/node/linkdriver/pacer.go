@@ -1,0 +1,115 @@
+// Package linkdriver runs link endpoints on a node's loop: on a gateway over the
+// stations' routes, and on a spacecraft over its modem. It chooses the path, and
+// paces frames so that the radio's queue is short but never empty.
+package linkdriver
+
+import (
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/link"
+	"passvpn/internal/loop"
+	"passvpn/internal/radio"
+)
+
+const (
+	// The radio's queue covers this much delay of the sender or the backhaul, and delays a command by as much.
+	targetBacklogTime = 60 * time.Millisecond
+	// A saturated link is refilled in batches of this much airtime.
+	batchTime = 12 * time.Millisecond
+)
+
+// transmitter is the transmit queue of the current path.
+type transmitter interface {
+	// selectCarrier runs before each use of the other methods.
+	selectCarrier(now time.Duration) link.Carrier
+	getBacklog() int
+	sendFrames(batch radio.Batch)
+}
+
+// pacer drives one endpoint.
+type pacer struct {
+	loop        loop.Loop
+	endpoint    *link.Endpoint
+	transmitter transmitter
+	timer       loop.Timer
+	refillAt    time.Duration
+	isStopped   bool
+}
+
+func newPacer(nodeLoop loop.Loop, config link.Config, output transmitter) *pacer {
+	p := &pacer{loop: nodeLoop, transmitter: output}
+	p.timer = nodeLoop.NewTimer(p.runEndpoint)
+	p.endpoint = link.NewEndpoint(config, p.scheduleRun)
+	return p
+}
+
+func (p *pacer) scheduleRun() {
+	if !p.isStopped {
+		p.timer.Reset(0)
+	}
+}
+
+func (p *pacer) handleCarrierChange() {
+	p.refillAt = 0
+	p.scheduleRun()
+}
+
+func (p *pacer) stop() {
+	p.isStopped = true
+	p.timer.Stop()
+}
+
+func (p *pacer) receiveFrames(batch radio.Batch) {
+	now := p.loop.Now()
+	for frame := range batch.All() {
+		p.endpoint.ReceiveFrame(now, frame)
+	}
+	p.scheduleRun()
+}
+
+func (p *pacer) runEndpoint() {
+	now := p.loop.Now()
+	carrier := p.transmitter.selectCarrier(now)
+	p.endpoint.SetCarrier(carrier)
+	p.endpoint.Advance(now)
+	isSaturated := now < p.refillAt
+	if carrier.SendBPS > 0 && !isSaturated {
+		isSaturated = p.fillQueue(now, carrier.SendBPS)
+		p.endpoint.Advance(now)
+	}
+	advanceAt, sendAt := p.endpoint.GetDeadlines()
+	if isSaturated {
+		sendAt = p.refillAt
+	}
+	if deadline := min(advanceAt, sendAt); deadline != link.Never {
+		p.timer.Reset(max(deadline-now, time.Millisecond))
+	}
+}
+
+// fillQueue reports whether it stopped because the queue is full.
+func (p *pacer) fillQueue(now time.Duration, rateBPS uint64) bool {
+	targetBytes := max(int(float64(rateBPS)/8*targetBacklogTime.Seconds()), 1)
+	backlog := p.transmitter.getBacklog()
+	var batch radio.Batch
+	for backlog < targetBytes {
+		lengthBefore := len(batch)
+		batch = batch.BuildFrame(func(buffer []byte) []byte { return p.endpoint.AppendFrame(now, buffer) })
+		frameBytes := len(batch) - lengthBefore - radio.LengthBytes
+		if frameBytes <= 0 {
+			break
+		}
+		if backlog += frameBytes; lengthBefore == 0 && frameBytes == fleet.MaxFrameBytes && backlog < targetBytes {
+			batch = slices.Grow(batch, ((targetBytes-backlog)/frameBytes+1)*len(batch))
+		}
+	}
+	if len(batch) > 0 {
+		p.transmitter.sendFrames(batch)
+	}
+	if backlog < targetBytes {
+		return false
+	}
+	p.refillAt = now + batchTime + link.ComputeAirtime(backlog-targetBytes, rateBPS)
+	return true
+}
