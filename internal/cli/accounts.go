@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"crypto/ecdh"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"time"
@@ -10,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"passvpn/api"
-	"passvpn/internal/fleet"
+	"passvpn/internal/pki"
 )
 
 func newFleetEngineerCommand() *cobra.Command {
@@ -52,11 +50,8 @@ func addDevice(s *session) (device api.Device, err error) {
 			_ = os.Remove(path)
 		}
 	}()
-	key, err := ecdh.X25519().GenerateKey(rand.Reader)
-	if err != nil {
-		return device, err
-	}
-	device, err = s.client.AddDevice(s.ctx, api.Device{Name: name, Engineer: engineer, PublicKey: fleet.Key(key.PublicKey().Bytes()).String()})
+	key := pki.GeneratePrivateKey()
+	device, err = s.client.AddDevice(s.ctx, api.Device{Name: name, Engineer: engineer, PublicKey: pki.DerivePublicKey(key).String()})
 	if err != nil {
 		return device, err
 	}
@@ -65,7 +60,7 @@ func addDevice(s *session) (device api.Device, err error) {
 		return device, fmt.Errorf("device %d is registered without a token, so revoke it: %w", device.ID, err)
 	}
 	profile := *s.profile
-	profile.Token, profile.DevicePrivateKey, profile.DeviceAddress = token.Secret, fleet.Key(key.Bytes()).String(), device.Address
+	profile.Token, profile.DevicePrivateKey, profile.DeviceAddress = token.Secret, key.String(), device.Address
 	return device, profile.Save(path)
 }
 

@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math"
-	"net"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -82,9 +82,11 @@ func (v *validator) checkNodeName(kind, name string) {
 }
 
 func (v *validator) checkHostPort(field, address string) {
-	host, portText, splitErr := net.SplitHostPort(address)
-	port, parseErr := strconv.ParseUint(portText, 10, 16)
-	if address != "" && (splitErr != nil || parseErr != nil || port == 0 || host == "" || strings.ContainsFunc(host, unicode.IsSpace)) {
+	authority := url.URL{Host: address}
+	host := authority.Hostname()
+	isBareIPv6 := strings.Contains(host, ":") && !strings.HasPrefix(address, "[")
+	port, parseErr := strconv.ParseUint(authority.Port(), 10, 16)
+	if address != "" && (isBareIPv6 || strings.ContainsAny(host, "[]") || parseErr != nil || port == 0 || host == "" || strings.ContainsFunc(host, unicode.IsSpace)) {
 		v.reportError(ErrInvalid, "%s is %q, expected host:port", field, address)
 	}
 }

@@ -16,7 +16,7 @@ import (
 type Description struct {
 	Gateways   []fleet.Gateway  `json:"gateways"`
 	ShardCount int              `json:"shard_count"`
-	Stations   []string         `json:"stations"`
+	Stations   []fleet.Station  `json:"stations"`
 	Spacecraft []Spacecraft     `json:"spacecraft"`
 	Customers  []fleet.Customer `json:"customers"`
 	Accounts   []Account        `json:"accounts"`
@@ -25,6 +25,7 @@ type Description struct {
 // Spacecraft has one payload, named CUSTOMER.SPACECRAFT, for each of Customers.
 type Spacecraft struct {
 	Name            string   `json:"name"`
+	TLE             string   `json:"tle,omitempty"`
 	Customers       []string `json:"customers"`
 	QueueLimitBytes uint64   `json:"queue_limit_bytes,omitempty"`
 }
@@ -72,9 +73,7 @@ func Generate(description Description) (*Deployment, error) {
 		gatewayNames = append(gatewayNames, gateway.Name)
 	}
 	records.Gateways, records.Groups = description.Gateways, control.BuildPlacement(gatewayNames, description.ShardCount)
-	for _, name := range description.Stations {
-		records.Stations = append(records.Stations, fleet.Station{Name: name})
-	}
+	records.Stations = description.Stations
 	customerIDs := map[string]fleet.CustomerID{}
 	for index, customer := range description.Customers {
 		customer.ID = fleet.CustomerID(index + 1)
@@ -99,7 +98,7 @@ func (d *Deployment) addSpacecraft(spacecraft Spacecraft, customerIDs map[string
 	id, key := fleet.SpacecraftID(len(d.Records.Spacecraft)+1), pki.GeneratePrivateKey()
 	d.SpacecraftKeys[spacecraft.Name] = key
 	d.Records.Spacecraft = append(d.Records.Spacecraft, fleet.Spacecraft{
-		ID: id, Name: spacecraft.Name, LinkPublicKey: pki.DerivePublicKey(key), QueueLimitBytes: spacecraft.QueueLimitBytes,
+		ID: id, Name: spacecraft.Name, TLE: spacecraft.TLE, LinkPublicKey: pki.DerivePublicKey(key), QueueLimitBytes: spacecraft.QueueLimitBytes,
 	})
 	for _, customer := range spacecraft.Customers {
 		d.Records.Payloads = append(d.Records.Payloads, fleet.Payload{

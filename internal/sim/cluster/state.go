@@ -13,6 +13,7 @@ import (
 	"passvpn/internal/deploy"
 	"passvpn/internal/fleet"
 	"passvpn/internal/node"
+	"passvpn/internal/orbit"
 )
 
 const (
@@ -80,21 +81,45 @@ func (c *Cluster) createState(source *Fleet) error {
 		return err
 	}
 	c.closers = append(c.closers, listeners...)
+	description, err := source.buildDescription(ports)
+	if err != nil {
+		return err
+	}
+	deployment, err := deploy.Generate(description)
+	c.state = state{Version: stateVersion, Fleet: source, Deployment: deployment, Ports: ports}
+	return err
+}
+
+func (f *Fleet) buildDescription(ports portRange) (deploy.Description, error) {
 	description := deploy.Description{
-		ShardCount: shardsPerGateway * source.GatewayCount, Stations: source.Stations, Customers: source.Customers,
-		Accounts: append(slices.Clone(source.Accounts), deploy.Account{Name: Operator}),
+		ShardCount: shardsPerGateway * f.GatewayCount, Customers: f.Customers,
+		Accounts: append(slices.Clone(f.Accounts), deploy.Account{Name: Operator}),
 	}
-	for _, spacecraft := range source.Spacecraft {
-		spacecraft.QueueLimitBytes = cmp.Or(spacecraft.QueueLimitBytes, uint64(source.QueueLimitBytes))
-		description.Spacecraft = append(description.Spacecraft, spacecraft)
-	}
-	for index, name := range source.ListGateways() {
+	for index, name := range f.ListGateways() {
 		first := 1 + portsPerGateway*index
 		description.Gateways = append(description.Gateways, fleet.Gateway{
 			Name: name, NodeAddress: ports.getAddress(first), APIAddress: ports.getAddress(first + 1), WireGuardAddress: ports.getAddress(first + 2),
 		})
 	}
-	deployment, err := deploy.Generate(description)
-	c.state = state{Version: stateVersion, Fleet: source, Deployment: deployment, Ports: ports}
-	return err
+	for _, name := range f.Stations {
+		description.Stations = append(description.Stations, fleet.Station{Name: name})
+	}
+	for _, spacecraft := range f.Spacecraft {
+		spacecraft.QueueLimitBytes = cmp.Or(spacecraft.QueueLimitBytes, uint64(f.QueueLimitBytes))
+		description.Spacecraft = append(description.Spacecraft, spacecraft)
+	}
+	if f.OrbitSeed == 0 {
+		return description, nil
+	}
+	constellation, err := orbit.GenerateConstellation(f.OrbitSeed, len(f.Spacecraft), len(f.Stations))
+	if err != nil {
+		return description, err
+	}
+	for index, site := range constellation.Sites {
+		description.Stations[index].Latitude, description.Stations[index].Longitude = site.Latitude, site.Longitude
+	}
+	for index, spacecraft := range constellation.Spacecraft {
+		description.Spacecraft[index].TLE = spacecraft.TLE
+	}
+	return description, nil
 }
