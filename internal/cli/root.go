@@ -47,9 +47,10 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Local cluster", newDemoCommand(), newUpCommand())
 
 	addCommandGroup(root, "Engineers", newConnectCommand(), newProxyCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
+	addCommandGroup(root, "Files", newPushCommand(), newJobCommand(), newPullCommand(), newReceiveCommand())
 	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newPlanCommand(), newFleetCommand())
 
-	addCommandGroup(root, "Nodes", newNodeCommands()...)
+	addCommandGroup(root, "Nodes", append(newNodeCommands(), newAgentCommand())...)
 	return root
 }
 

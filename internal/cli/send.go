@@ -54,10 +54,14 @@ func newSendCommand() *cobra.Command {
 }
 
 func (o *sendOptions) addStreamFlags(command *cobra.Command) {
+	o.addQueueFlags(command)
+	command.Flags().StringVar(&o.request.Label, "label", "", "`TEXT` to find the stream by, such as a job ID")
+}
+
+func (o *sendOptions) addQueueFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.Var((*priorityValue)(&o.request.Priority), "priority", "expedited, normal or bulk (default: the port rule, else normal)")
 	flags.Var(&o.lifetime, "lifetime", "how long a saved byte may wait (default: the port rule, else 72h)")
-	flags.StringVar(&o.request.Label, "label", "", "`TEXT` to find the stream by, such as a job ID")
 }
 
 func (o *sendOptions) runSend(s *session) (err error) {

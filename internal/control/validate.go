@@ -214,6 +214,8 @@ func (v *validator) checkDevices() {
 			v.reportError(ErrConflict, "refers to engineer %d, who would not be registered", row.Engineer)
 		case row.PublicKey == fleet.Key{}:
 			v.reportError(ErrInvalid, "public_key is missing")
+		case row.Address == fleet.InboxAddress:
+			v.reportError(ErrInvalid, "address %s is reserved for the inbox", row.Address)
 		case !DeviceRange.Contains(row.Address):
 			v.reportError(ErrInvalid, "address %s is outside %s", row.Address, DeviceRange)
 		case v.registry.GetDeviceByAddress(row.Address) != &v.registry.Devices[index]:

@@ -1,5 +1,7 @@
 package custody
 
+import "passvpn/internal/fleet"
+
 // abandonedReplyBytes is how much of a reply is collected after the client's
 // RST. A longer reply is a download that the client stopped.
 const abandonedReplyBytes = 1 << 20
@@ -79,6 +81,9 @@ func (t *transaction) settleOnGround(stream *Stream) {
 	if in.IsAbandoned && max(in.Saved, in.PeerSaved)-in.Delivered > abandonedReplyBytes {
 		t.cutInbound(stream)
 	}
+	if stream.Device == fleet.InboxDevice {
+		t.settleInbox(stream)
+	}
 	if in.IsCut {
 		in.Stop, in.End = StopCut, EndReset
 	}
@@ -94,6 +99,18 @@ func (t *transaction) settleOnGround(stream *Stream) {
 		in.endEarly()
 	}
 	t.settleUplinkState(stream)
+}
+
+// settleInbox answers the payload's FIN, which tells it that all its bytes are
+// saved. A stream that was cut is discarded, because its sender still has the bytes.
+func (t *transaction) settleInbox(stream *Stream) {
+	switch in, out := &stream.In, &stream.Out; {
+	case out.End != EndNone:
+	case in.IsCut || in.End == EndReset:
+		t.cutStream(stream, StateFailed, stopReasons[StopReset])
+	case in.End == EndFIN && out.IsSending():
+		out.End = EndFIN
+	}
 }
 
 func (t *transaction) settleUplinkState(stream *Stream) {

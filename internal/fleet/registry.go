@@ -134,9 +134,14 @@ type Flow struct {
 }
 
 // AuthorizeFlow is the isolation rule, for both directions: it succeeds only if
-// the addresses are an unrevoked device and a payload of the same customer.
+// the addresses are an unrevoked device and a payload of the same customer, or
+// InboxAddress and a payload.
 func (r *Registry) AuthorizeFlow(deviceAddress, payloadAddress netip.Addr) (Flow, bool) {
 	device, payload := r.GetDeviceByAddress(deviceAddress), r.GetPayloadByAddress(payloadAddress)
+	if deviceAddress == InboxAddress && payload != nil {
+		customer := r.GetCustomer(payload.Customer)
+		return Flow{Device: &Device{ID: InboxDevice, Address: InboxAddress}, Payload: payload, Customer: customer}, customer != nil
+	}
 	if device == nil || device.IsRevoked || payload == nil {
 		return Flow{}, false
 	}

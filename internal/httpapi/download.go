@@ -68,7 +68,7 @@ func (r *request) acknowledgeReply() (any, error) {
 	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
 		return nil, err
 	}
-	attachment, err := r.attachStream()
+	attachment, err := r.attachStream(actionRelease)
 	if err != nil {
 		return nil, err
 	}

@@ -12,14 +12,16 @@ import (
 	"passvpn/internal/shard"
 )
 
-// streamAction is what a request does to a stream.
+// streamAction is what a request does to a stream. All of a customer's accounts
+// may manage, read and release the streams in its inbox.
 type streamAction int
 
 const (
-	actionView   streamAction = iota // the customer's accounts, and operators
-	actionManage                     // the sender, the customer's administrators, and operators
-	actionRead                       // the sender and the customer's administrators
-	actionWrite                      // the sender, on a stream that the API opened
+	actionView    streamAction = iota // the customer's accounts, and operators
+	actionManage                      // the sender, the customer's administrators, and operators
+	actionRead                        // the sender and the customer's administrators
+	actionWrite                       // the sender, on a stream that the API opened
+	actionRelease                     // as actionWrite
 )
 
 // authorizeStream returns the stream that the path names, if the caller may do action to it.
@@ -34,11 +36,12 @@ func (r *request) authorizeStream(action streamAction) (custody.StreamInfo, erro
 	case errors.Is(err, shard.ErrNotFound), err == nil && !r.canSeeCustomer(info.Spec.Customer):
 		err = newNotFoundError("stream", id.String())
 	case err != nil:
+	case info.Device == fleet.InboxDevice && action != actionWrite && !r.isOperator():
 	case action == actionManage && !isSender && !r.isAdministrator(),
 		action == actionRead && !isSender && r.account.Role != fleet.AccessAdministrator,
-		action == actionWrite && !isSender:
+		action >= actionWrite && !isSender:
 		err = newError(api.CodeForbidden, "stream %s belongs to engineer %q", id, r.getEngineerName(info.Engineer))
-	case action == actionWrite && info.Spec.DeviceAddress.Port() != 0:
+	case action >= actionWrite && info.Spec.DeviceAddress.Port() != 0:
 		err = newError(api.CodeConflict, "stream %s belongs to a TCP connection in the tunnel", id)
 	}
 	return info, err
@@ -162,8 +165,8 @@ func (r *request) retryStream() (any, error) {
 	return r.buildStreamResponse(retried, err)
 }
 
-func (r *request) attachStream() (shard.Attachment, error) {
-	info, err := r.authorizeStream(actionWrite)
+func (r *request) attachStream(action streamAction) (shard.Attachment, error) {
+	info, err := r.authorizeStream(action)
 	if err := cmp.Or(r.parameterErr, err); err != nil {
 		return nil, err
 	}
@@ -172,7 +175,7 @@ func (r *request) attachStream() (shard.Attachment, error) {
 
 // abortStream is the API's RST: saved bytes are still delivered, and a download stops.
 func (r *request) abortStream() (any, error) {
-	attachment, err := r.attachStream()
+	attachment, err := r.attachStream(actionWrite)
 	if err != nil {
 		return nil, err
 	}

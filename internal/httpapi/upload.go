@@ -35,7 +35,7 @@ func (r *request) uploadData() (any, error) {
 		isFinal: r.parseBool("final", true), hasProgress: r.parseBool("progress", false),
 	}
 	var err error
-	if u.attachment, err = r.attachStream(); err != nil {
+	if u.attachment, err = r.attachStream(actionWrite); err != nil {
 		return nil, err
 	}
 	defer u.attachment.Close()

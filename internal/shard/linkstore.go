@@ -156,6 +156,9 @@ func (q *queueLeader) authorizeReport(report custody.Report) custody.PeerReport 
 	result.Spec = nil
 	if flow, isAllowed := q.authorizeFromSpace(spec.DeviceAddress.Addr(), spec.PayloadAddress.Addr()); isAllowed {
 		spec.Customer, spec.Lifetime = flow.Customer.ID, min(max(spec.Lifetime, time.Second), fleet.MaxLifetime)
+		if flow.Device.ID == fleet.InboxDevice {
+			spec.Lifetime = fleet.InboxRetention
+		}
 		result.Spec, result.Engineer, result.Device = &spec, flow.Device.Engineer, flow.Device.ID
 	}
 	return result

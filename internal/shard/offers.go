@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
 	"passvpn/internal/loop"
 )
 
@@ -44,7 +45,7 @@ func (q *queueLeader) initializeOffers() {
 
 func (q *queueLeader) needsConnection(stream *custody.Stream) bool {
 	return stream.ID.IsFromSpace() != q.host.isOnBoard() && !stream.IsEstablished && !stream.IsDetached &&
-		stream.In.Stop == custody.StopNone
+		stream.In.Stop == custody.StopNone && stream.Device != fleet.InboxDevice
 }
 
 // updateOffer follows a change of a stream, which is nil if it was deleted.

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"passvpn/internal/filetransfer/agent"
+	"passvpn/internal/filetransfer/protocol"
+	"passvpn/internal/node"
+)
+
+// agentConfig is the configuration file of passvpn agent.
+type agentConfig struct {
+	// Address is the payload's address. It has no default, because the VPN is the agent's only access control.
+	Address        netip.Addr `json:"address"`
+	Directory      string     `json:"directory"`
+	BaseLimitBytes int64      `json:"base_limit_bytes"`
+}
+
+func newAgentCommand() *cobra.Command {
+	var configPath string
+	command := &cobra.Command{Use: "agent --config FILE", Short: "Run the file agent on a payload", Args: cobra.NoArgs}
+	command.Flags().StringVar(&configPath, "config", "", "JSON `FILE` with address and directory")
+	_ = command.MarkFlagRequired("config")
+	command.RunE = func(*cobra.Command, []string) error {
+		var config agentConfig
+		if err := node.ReadJSONFile(configPath, &config); err != nil {
+			return err
+		}
+		if !config.Address.Is4() || config.Directory == "" || config.BaseLimitBytes < 0 {
+			return fmt.Errorf("%s: expected an IPv4 address, a directory, and no negative base_limit_bytes", configPath)
+		}
+		if !filepath.IsAbs(config.Directory) {
+			config.Directory = filepath.Join(filepath.Dir(configPath), config.Directory)
+		}
+		listener, err := net.Listen("tcp", netip.AddrPortFrom(config.Address, protocol.Port).String())
+		if err != nil {
+			return err
+		}
+		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		logger.Info("file agent started", "address", listener.Addr(), "directory", config.Directory)
+		dialer := net.Dialer{Timeout: time.Minute, LocalAddr: &net.TCPAddr{IP: config.Address.AsSlice()}}
+		return agent.Run(command.Context(), agent.Config{
+			Directory: config.Directory, BaseLimitBytes: config.BaseLimitBytes, Listener: listener, Logger: logger,
+			Dial: func(ctx context.Context, inbox netip.AddrPort) (net.Conn, error) {
+				return dialer.DialContext(ctx, "tcp", inbox.String())
+			},
+		})
+	}
+	return command
+}

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+
+	"passvpn/internal/connect/display"
+	"passvpn/internal/filetransfer"
+)
+
+// progressBars shows named byte counts and a status. On a terminal it draws bars;
+// otherwise it prints a line when the status changes, at most once in progressInterval.
+type progressBars struct {
+	session   *session
+	container *mpb.Progress
+	bars      []*mpb.Bar
+	status    atomic.Pointer[string]
+	printedAt time.Time
+}
+
+func (s *session) startProgressBars(names ...string) *progressBars {
+	p := &progressBars{session: s}
+	p.status.Store(new(""))
+	file, _ := s.stderr.(*os.File)
+	if info, err := file.Stat(); err != nil || info.Mode()&os.ModeCharDevice == 0 {
+		return p
+	}
+	p.container = mpb.New(mpb.WithOutput(file), mpb.WithWidth(40))
+	for _, name := range names {
+		p.bars = append(p.bars, p.container.AddBar(0,
+			mpb.PrependDecorators(decor.Name(name, decor.WCSyncSpaceR)), mpb.AppendDecorators(decor.CountersKibiByte("% .1f / % .1f"))))
+	}
+	p.bars = append(p.bars, p.container.New(0, mpb.NopStyle(), mpb.PrependDecorators(decor.Any(func(decor.Statistics) string { return *p.status.Load() }))))
+	return p
+}
+
+func (p *progressBars) updateBars(status string, totalBytes int64, byteCounts ...int64) {
+	if status = display.EscapeText(status); p.container != nil {
+		p.status.Store(&status)
+		for index, byteCount := range byteCounts {
+			p.bars[index].SetTotal(totalBytes, false)
+			p.bars[index].SetCurrent(byteCount)
+		}
+	} else if status != *p.status.Load() && time.Since(p.printedAt) >= progressInterval {
+		p.status.Store(&status)
+		p.printedAt = time.Now()
+		p.session.printNotice("%s", status)
+	}
+}
+
+func (p *progressBars) stop() {
+	for _, bar := range p.bars {
+		bar.Abort(false)
+	}
+	if p.container != nil {
+		p.container.Wait()
+	}
+}
+
+// pushProgress sums the transfers of a job. It is safe for concurrent use.
+type pushProgress struct {
+	*progressBars
+	mutex   sync.Mutex
+	targets map[string]targetResult
+}
+
+func (s *session) startPushProgress(job filetransfer.Job) *pushProgress {
+	p := &pushProgress{progressBars: s.startProgressBars("saved", "delivered"), targets: map[string]targetResult{}}
+	for _, transfer := range job {
+		p.targets[transfer.Target] = describeTransfer(transfer)
+	}
+	p.updateTransfer(job[0])
+	return p
+}
+
+func (p *pushProgress) updateTransfer(transfer *filetransfer.Transfer) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.targets[transfer.Target] = describeTransfer(transfer)
+	targets := slices.Collect(maps.Values(p.targets))
+	var totalBytes, savedBytes, deliveredBytes int64
+	var arrival time.Time
+	for _, target := range targets {
+		totalBytes, savedBytes, deliveredBytes = totalBytes+target.UplinkBytes, savedBytes+target.SavedBytes, deliveredBytes+target.DeliveredBytes
+		if estimate := cmp.Or(target.EstimatedDelivery, &time.Time{}); !target.State.IsFinal() && estimate.After(arrival) {
+			arrival = *estimate
+		}
+	}
+	status := fmt.Sprintf("%s: %s", transfer.JobID, summarizeStates(targets))
+	if !arrival.IsZero() {
+		status += ", estimated arrival " + display.FormatTime(arrival)
+	}
+	p.updateBars(status, totalBytes, savedBytes, deliveredBytes)
+}

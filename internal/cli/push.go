@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"passvpn/internal/filetransfer"
+	"passvpn/internal/filetransfer/image"
+	"passvpn/internal/filetransfer/protocol"
+)
+
+const stateVariable = "PASSVPN_STATE_DIR"
+
+// newTransferCommand returns a report command that has a file transfer client.
+func newTransferCommand(use, summary string, run func(*session, *filetransfer.Client) error) *cobra.Command {
+	return newReportCommand(use, summary, func(s *session) error {
+		directory := os.Getenv(stateVariable)
+		if directory == "" {
+			cacheDirectory, err := os.UserCacheDir()
+			if err != nil {
+				return newUsageError("%v; set %s", err, stateVariable)
+			}
+			directory = filepath.Join(cacheDirectory, "passvpn")
+		}
+		transfers, err := filetransfer.NewClient(s.client, filepath.Join(directory, protocol.HashNames(s.profile.CACertificate, s.profile.Token)[:16]))
+		if err != nil {
+			return err
+		}
+		defer transfers.Close()
+		return run(s, transfers)
+	})
+}
+
+type pushOptions struct {
+	sendOptions
+	basePath        string
+	isRaw, isDryRun bool
+}
+
+func newPushCommand() *cobra.Command {
+	var options pushOptions
+	command := newTransferCommand("push FILE TARGET...:PATH", "Queue a file or container image for one or many payloads", options.runPush)
+	command.Args = cobra.MinimumNArgs(2)
+	command.Example = `  passvpn push firmware.bin sat-001:firmware/main.bin --wait
+  passvpn push firmware.bin sat-001,sat-002:firmware/
+  passvpn push detector.tar 'sat-*:images/detector' --dry-run`
+	options.addQueueFlags(command)
+	flags := command.Flags()
+	flags.BoolVar(&options.isWaiting, "wait", false, "wait for each payload's receipt, and resume after interruptions")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the uplink bytes and arrival times, and queue nothing")
+	flags.BoolVar(&options.isRaw, "raw", false, "send an image archive as a plain file")
+	flags.StringVar(&options.basePath, "base", "", "a copy of the `FILE` now at PATH, to send a delta from (default: the last one pushed)")
+	flags.StringVar(&options.request.After, "after", "", "deliver only after the stream `ID` is delivered")
+	command.MarkFlagsMutuallyExclusive("wait", "dry-run")
+	return command
+}
+
+// parseDestinations accepts targets separated by commas or spaces, with one path after the last or after each.
+func parseDestinations(arguments []string, defaultName string) (targets []string, remotePath string, err error) {
+	_, remotePath, hasPath := strings.Cut(arguments[len(arguments)-1], ":")
+	for _, argument := range arguments {
+		list, otherPath, hasOtherPath := strings.Cut(argument, ":")
+		if hasOtherPath && otherPath != remotePath && hasPath {
+			return nil, "", newUsageError("paths are %q and %q, expected one PATH for all targets", otherPath, remotePath)
+		}
+		targets = append(targets, strings.Split(list, ",")...)
+	}
+	if !hasPath || slices.Contains(targets, "") {
+		return nil, "", newUsageError("destination is %q, expected TARGET:PATH such as sat-001:firmware.bin", strings.Join(arguments, " "))
+	}
+	if remotePath == "" || remotePath == "." || strings.HasSuffix(remotePath, "/") {
+		remotePath += "/" + defaultName
+	}
+	if remotePath, err = protocol.CleanPath(remotePath); err != nil {
+		return nil, "", newUsageError("%w", err)
+	}
+	return targets, remotePath, nil
+}
+
+func (o *pushOptions) runPush(s *session, transfers *filetransfer.Client) (err error) {
+	o.request.LifetimeSeconds = o.lifetime.Seconds()
+	push := filetransfer.PushOptions{SourcePath: s.arguments[0], BasePath: o.basePath, Stream: o.request}
+	if push.Targets, push.RemotePath, err = parseDestinations(s.arguments[1:], filepath.Base(push.SourcePath)); err != nil {
+		return err
+	}
+	if push.Targets, err = transfers.ResolveTargets(s.ctx, push.Targets); err != nil {
+		return err
+	}
+	push.IsImage = !o.isRaw && image.IsImage(push.SourcePath)
+	job, err := transfers.PrepareJob(s.ctx, push)
+	if err != nil {
+		return err
+	}
+	if o.isDryRun {
+		return cmp.Or(transfers.EstimateDelivery(s.ctx, job), s.printJob(describeDryRun(job)))
+	}
+	return s.runJob(transfers, job, o.isWaiting)
+}

@@ -1,0 +1,142 @@
+// Package agent is the file agent that runs on a payload. It serves push and
+// pull, and sends the files of its outbox to the customer's inbox.
+//
+// Every file access goes through an os.Root, so no path or symbolic link leaves
+// the agent's directory. A pushed file appears only by rename, after its SHA-256
+// is verified, and the receipt follows the fsync. Each connection has a goroutine.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"passvpn/internal/filetransfer/protocol"
+)
+
+const (
+	outboxDirectory = "outbox"
+	// partialDirectory has the bodies of unfinished pushes, and temporary files.
+	partialDirectory = protocol.StateDirectory + "/partial"
+	// baseDirectory has hard links to pushed files by digest, so that a base outlives its path.
+	baseDirectory = protocol.StateDirectory + "/bases"
+	// versionDirectory has the installed version of each path.
+	versionDirectory = protocol.StateDirectory + "/versions"
+
+	defaultBaseLimitBytes = 4 << 30
+	partialRetention      = 7 * 24 * time.Hour
+	maxConnectionCount    = 256
+	// maxCodecCount bounds the memory of concurrent decompression.
+	maxCodecCount = 8
+	// drainTimeout lets an early receipt leave before unread input causes a RST.
+	drainTimeout = time.Second
+)
+
+// Config describes an agent.
+type Config struct {
+	Directory string
+	// BaseLimitBytes limits the earlier versions that are kept for deltas. The default is 4 GiB.
+	BaseLimitBytes int64
+	// Listener accepts connections to protocol.Port. Run closes it.
+	Listener net.Listener
+	// Dial connects to the inbox. The connection must have a CloseWrite method.
+	Dial   func(context.Context, netip.AddrPort) (net.Conn, error)
+	Logger *slog.Logger
+}
+
+type agent struct {
+	Config
+	root       *os.Root
+	codecSlots chan struct{}
+	// installMutex makes the version check and the rename of a push one step.
+	installMutex sync.Mutex
+
+	pushMutex sync.Mutex
+	// pushes has the latest connection for each partial file.
+	pushes map[string]*activePush
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	defer config.Listener.Close()
+	if err := os.MkdirAll(config.Directory, 0o755); err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(config.Directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, directory := range []string{outboxDirectory, partialDirectory, baseDirectory, versionDirectory} {
+		if err := root.MkdirAll(directory, 0o755); err != nil {
+			return err
+		}
+	}
+	config.BaseLimitBytes, config.Logger = cmp.Or(config.BaseLimitBytes, defaultBaseLimitBytes), cmp.Or(config.Logger, slog.Default())
+	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, codecSlots: make(chan struct{}, maxCodecCount)}
+	if err := a.acceptConnections(ctx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (a *agent) acceptConnections(ctx context.Context) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	listener := netutil.LimitListener(a.Listener, maxConnectionCount)
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	group.Go(func() { a.watchOutbox(ctx) })
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		group.Go(func() {
+			defer connection.Close()
+			defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+			if err := a.serveRequest(connection); err != nil {
+				a.Logger.Warn("file transfer failed", "client", connection.RemoteAddr(), "error", err)
+			}
+			_ = connection.SetReadDeadline(time.Now().Add(drainTimeout))
+			_, _ = io.Copy(io.Discard, connection)
+		})
+	}
+}
+
+func (a *agent) serveRequest(connection net.Conn) error {
+	request, err := protocol.ReadMessage[protocol.Request](connection)
+	if err == nil {
+		request.Path, err = protocol.CleanPath(request.Path)
+	}
+	var receipt protocol.Receipt
+	switch {
+	case err != nil:
+	case request.Operation == protocol.OperationPush || request.Operation == protocol.OperationPushImage:
+		receipt, err = a.receivePush(connection, request)
+	case request.Operation == protocol.OperationPull:
+		var file *os.File
+		if file, receipt, err = a.openDownload(request); err == nil {
+			defer file.Close()
+			return sendDownload(connection, file, receipt)
+		}
+	default:
+		err = fmt.Errorf("operation %d is unknown", request.Operation)
+	}
+	if err != nil {
+		receipt = protocol.Receipt{Status: protocol.StatusFailed, Message: fmt.Sprintf("%.2000s", err)}
+	}
+	_, writeErr := connection.Write(protocol.EncodeMessage(receipt))
+	return errors.Join(err, writeErr)
+}

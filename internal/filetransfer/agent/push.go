@@ -1,0 +1,186 @@
+package agent
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path"
+	"time"
+
+	"passvpn/internal/filetransfer/delta"
+	"passvpn/internal/filetransfer/image"
+	"passvpn/internal/filetransfer/protocol"
+	"passvpn/internal/wire"
+)
+
+const syncInterval = time.Second
+
+type activePush struct {
+	connection net.Conn
+	ended      chan struct{}
+}
+
+// lockPartial closes an earlier connection for the same body, which a reboot of the spacecraft can leave half-open.
+func (a *agent) lockPartial(name string, connection net.Conn) (unlock func()) {
+	current := &activePush{connection, make(chan struct{})}
+	a.pushMutex.Lock()
+	previous := a.pushes[name]
+	a.pushes[name] = current
+	a.pushMutex.Unlock()
+	if previous != nil {
+		_ = previous.connection.Close()
+		<-previous.ended
+	}
+	return func() {
+		a.pushMutex.Lock()
+		defer a.pushMutex.Unlock()
+		if close(current.ended); a.pushes[name] == current {
+			delete(a.pushes, name)
+		}
+	}
+}
+
+func (a *agent) receivePush(connection net.Conn, request protocol.Request) (receipt protocol.Receipt, err error) {
+	if request.Offset < 0 || request.Offset > request.BodyBytes || request.Version <= 0 {
+		return receipt, fmt.Errorf("invalid request: offset %d, body length %d, version %d", request.Offset, request.BodyBytes, request.Version)
+	}
+	name := path.Join(partialDirectory, protocol.HashNames(request.Path, fmt.Sprint(request.Version, request.Digest, request.Base, request.BodyBytes)))
+	defer a.lockPartial(name, connection)()
+	if receipt.Status = a.checkVersion(request); receipt.Status != 0 {
+		_ = a.root.Remove(name)
+		return receipt, nil
+	}
+	base := a.openBase(request)
+	if base != nil {
+		defer base.Close()
+	} else if !request.Base.IsZero() {
+		return protocol.Receipt{Status: protocol.StatusBaseMissing}, nil
+	}
+	protocol.PruneDirectory(a.root, partialDirectory, 0, partialRetention)
+	body, err := a.root.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return receipt, err
+	}
+	defer body.Close()
+	if storedBytes, err := storeBody(body, connection, request); err != nil || storedBytes < request.BodyBytes {
+		return protocol.Receipt{Status: protocol.StatusIncomplete, Offset: storedBytes}, err
+	}
+	receipt.Status, err = a.installFile(request, request.VerifyContent(func(output io.Writer) error {
+		return protocol.Decompress(io.NewSectionReader(body, 0, request.BodyBytes), func(input io.Reader) error {
+			if base != nil {
+				return delta.Apply(output, base, input)
+			}
+			return protocol.CopyFrom(input)(output)
+		})
+	}))
+	if errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) {
+		return receipt, err // The body is kept, so that a retry after a full disk sends nothing.
+	}
+	if _ = a.root.Remove(name); err != nil {
+		receipt = protocol.Receipt{Status: protocol.StatusCorrupt, Message: fmt.Sprintf("%.2000s", err)}
+	}
+	return receipt, nil
+}
+
+// storeBody writes input to body at request.Offset until either ends, and returns the length of body.
+func storeBody(body *os.File, input io.Reader, request protocol.Request) (int64, error) {
+	storedBytes, err := body.Seek(0, io.SeekEnd)
+	if err != nil || storedBytes < request.Offset {
+		return storedBytes, err
+	}
+	input = io.LimitReader(input, request.BodyBytes-request.Offset)
+	chunk, offset, syncedAt := make([]byte, 256<<10), request.Offset, time.Now()
+	for {
+		byteCount, readErr := input.Read(chunk)
+		_, err := body.WriteAt(chunk[:byteCount], offset)
+		if offset += int64(byteCount); time.Since(syncedAt) >= syncInterval {
+			err, syncedAt = cmp.Or(err, body.Sync()), time.Now()
+		}
+		if err != nil || readErr != nil {
+			return max(storedBytes, offset), err
+		}
+	}
+}
+
+// openBase returns nil unless it finds a file with the digest request.Base.
+func (a *agent) openBase(request protocol.Request) *os.File {
+	if request.Base.IsZero() {
+		return nil
+	}
+	for _, name := range []string{path.Join(baseDirectory, request.Base.String()), request.Path} {
+		if file, receipt, err := a.openDownload(protocol.Request{File: protocol.File{Path: name}}); err == nil {
+			if receipt.Digest == request.Base {
+				return file
+			}
+			_ = file.Close()
+		}
+	}
+	return nil
+}
+
+type installedVersion struct {
+	Version int64
+	Digest  protocol.Digest
+}
+
+func getVersionName(request protocol.Request) string {
+	return path.Join(versionDirectory, protocol.HashNames(request.Path))
+}
+
+// checkVersion returns 0 if the request is still to be installed.
+func (a *agent) checkVersion(request protocol.Request) protocol.Status {
+	var installed installedVersion
+	encoded, _ := a.root.ReadFile(getVersionName(request))
+	switch _, err := wire.Decode(encoded, &installed); {
+	case err == nil && installed == installedVersion{request.Version, request.Digest}:
+		return protocol.StatusOK
+	case err == nil && installed.Version > request.Version:
+		return protocol.StatusSuperseded
+	default:
+		return 0
+	}
+}
+
+func (a *agent) saveVersion(request protocol.Request, digest protocol.Digest) error {
+	encoded := wire.Encode(installedVersion{request.Version, digest})
+	return protocol.WriteAtomically(a.root, partialDirectory, getVersionName(request), 0, protocol.CopyFrom(bytes.NewReader(encoded)))
+}
+
+func (a *agent) installFile(request protocol.Request, writeContent func(io.Writer) error) (protocol.Status, error) {
+	verifiedName := path.Join(partialDirectory, protocol.HashNames(fmt.Sprint(request)))
+	a.codecSlots <- struct{}{}
+	err := protocol.WriteAtomically(a.root, partialDirectory, verifiedName, request.Mode, writeContent)
+	if <-a.codecSlots; err != nil {
+		return 0, err
+	}
+	defer func() { _ = a.root.Remove(verifiedName) }()
+	a.installMutex.Lock()
+	defer a.installMutex.Unlock()
+	if status := a.checkVersion(request); status != 0 {
+		return status, nil
+	}
+	// The version is raised first, so that a crash after the rename cannot admit an older push.
+	if err := a.saveVersion(request, protocol.Digest{}); err != nil {
+		return 0, err
+	}
+	baseName := path.Join(baseDirectory, request.Digest.String())
+	_ = a.root.Remove(baseName)
+	if err := a.root.Link(verifiedName, baseName); err != nil {
+		a.Logger.Warn("cannot keep a delta base", "path", request.Path, "error", err)
+	}
+	protocol.PruneDirectory(a.root, baseDirectory, a.BaseLimitBytes, 0)
+	if request.Operation == protocol.OperationPushImage {
+		err = image.Unpack(a.root, partialDirectory, verifiedName, request.Path)
+	} else {
+		err = protocol.RenameDurably(a.root, verifiedName, request.Path)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return protocol.StatusOK, a.saveVersion(request, request.Digest)
+}

@@ -1,0 +1,125 @@
+package filetransfer
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"passvpn/internal/filetransfer/delta"
+	"passvpn/internal/filetransfer/image"
+	"passvpn/internal/filetransfer/protocol"
+)
+
+const (
+	contentLimitBytes = 8 << 30
+	minContentAge     = 4 * 24 * time.Hour
+	// A longer file is compressed at a faster level.
+	maxBestLevelBytes = 256 << 20
+)
+
+func getContentName(digest protocol.Digest) string {
+	return path.Join(contentDirectory, digest.String())
+}
+
+func getBodyName(digest, base protocol.Digest) string {
+	return getContentName(digest) + "-" + base.String()
+}
+
+// storeContent copies a file or image to the state directory, so that a later edit cannot change a transfer.
+func (c *Client) storeContent(sourcePath string, isImage bool) (file protocol.File, imageID string, err error) {
+	source, err := os.Open(sourcePath)
+	if err != nil {
+		return file, "", err
+	}
+	defer source.Close()
+	info, err := source.Stat()
+	if err != nil {
+		return file, "", err
+	}
+	if info.IsDir() && !isImage {
+		return file, "", fmt.Errorf("%s is a directory, expected a file or an OCI layout; push an uncompressed tar archive of it", sourcePath)
+	}
+	hash, name := sha256.New(), path.Join(contentDirectory, rand.Text())
+	err = protocol.WriteAtomically(c.state, contentDirectory, name, 0, func(output io.Writer) (err error) {
+		if output = io.MultiWriter(output, hash); !isImage {
+			return protocol.CopyFrom(source)(output)
+		}
+		imageID, err = image.Pack(output, sourcePath)
+		return err
+	})
+	if err != nil {
+		return file, "", fmt.Errorf("%s: %w", sourcePath, err)
+	}
+	stored, err := c.state.Stat(name)
+	if err != nil {
+		return file, "", err
+	}
+	file = protocol.File{Bytes: stored.Size(), Mode: info.Mode().Perm(), Digest: protocol.Digest(hash.Sum(nil))}
+	return file, imageID, c.state.Rename(name, getContentName(file.Digest))
+}
+
+// selectBody sets request.BodyBytes, and clears request.Base unless the delta saves a tenth of the bytes.
+func (c *Client) selectBody(request *protocol.Request) error {
+	if info, err := c.state.Stat(getContentName(request.Base)); err != nil || info.Size() > delta.MaxBaseBytes {
+		request.Base = protocol.Digest{}
+	}
+	var err error
+	// Compression alone is very unlikely to beat a delta of 1/20 of the file.
+	if request.BodyBytes, err = c.encodeBody(request.File, request.Base); err != nil || request.BodyBytes < request.Bytes/20 {
+		return err
+	}
+	fullBytes, err := c.encodeBody(request.File, protocol.Digest{})
+	if request.BodyBytes+sha256.Size > fullBytes*9/10 {
+		request.Base, request.BodyBytes = protocol.Digest{}, fullBytes
+	}
+	return err
+}
+
+// encodeBody creates a body once for all targets, and returns its length.
+func (c *Client) encodeBody(file protocol.File, base protocol.Digest) (int64, error) {
+	name := getBodyName(file.Digest, base)
+	_, err, _ := c.encodings.Do(name, func() (any, error) {
+		if c.state.Chtimes(name, time.Time{}, time.Now()) == nil {
+			return nil, nil
+		}
+		c.encoderSlot <- struct{}{}
+		defer func() { <-c.encoderSlot }()
+		return nil, protocol.WriteAtomically(c.state, contentDirectory, name, 0, func(output io.Writer) error { return c.writeBody(output, file, base) })
+	})
+	if err != nil {
+		return 0, err
+	}
+	info, err := c.state.Stat(name)
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (c *Client) writeBody(output io.Writer, file protocol.File, base protocol.Digest) error {
+	content, err := c.state.Open(getContentName(file.Digest))
+	if err != nil {
+		return fmt.Errorf("the local copy is gone; push the file again: %w", err)
+	}
+	defer content.Close()
+	level := zstd.SpeedBestCompression
+	if file.Bytes > maxBestLevelBytes {
+		level = zstd.SpeedDefault
+	}
+	return protocol.Compress(output, level, func(encoder *zstd.Encoder) error {
+		if base.IsZero() {
+			return protocol.CopyFrom(content)(encoder)
+		}
+		baseContent, err := c.state.ReadFile(getContentName(base))
+		if err != nil {
+			return err
+		}
+		return delta.Encode(encoder, baseContent, content)
+	})
+}

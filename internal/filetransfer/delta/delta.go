@@ -1,0 +1,111 @@
+// Package delta encodes a file as its difference from a base file.
+//
+// As in bsdiff, a match may be approximate: it is stored as bytewise differences,
+// which are mostly zero when only the addresses in a binary moved. The output is
+// as long as the input, and is meant to be compressed. It is a series of windows:
+//
+//	uvarint control length, uvarint literal length, control, literals, differences
+//
+// control is a series of (uvarint match length, uvarint literal length, varint
+// base seek). The base offset is 0 at the start of a window. The functions keep no state.
+package delta
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+)
+
+const (
+	// MaxBaseBytes limits the base, which the encoder holds in memory.
+	MaxBaseBytes = 4 << 30
+	windowBytes  = 16 << 20
+)
+
+// ErrMalformed reports a delta that is invalid, or that does not fit its base.
+var ErrMalformed = errors.New("malformed delta")
+
+// Compressor is flushed after each section, because sections have different statistics.
+type Compressor interface {
+	io.Writer
+	Flush() error
+}
+
+// Encode writes the difference of target from base to output.
+func Encode(output Compressor, base []byte, target io.Reader) error {
+	index := newMatchIndex(base)
+	var buffer bytes.Buffer
+	var encoded window
+	for {
+		buffer.Reset()
+		if byteCount, err := buffer.ReadFrom(io.LimitReader(target, windowBytes)); err != nil || byteCount == 0 {
+			return err
+		}
+		encoded = window{control: encoded.control[:0], literals: encoded.literals[:0], differences: encoded.differences[:0]}
+		encoded.encodeTarget(index, buffer.Bytes())
+		header := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(encoded.control))), uint64(len(encoded.literals)))
+		for _, section := range [][]byte{append(header, encoded.control...), encoded.literals, encoded.differences} {
+			_, err := output.Write(section)
+			if err := cmp.Or(err, output.Flush()); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// Apply writes the target that patch describes to output.
+func Apply(output io.Writer, base io.ReaderAt, patch io.Reader) error {
+	input := bufio.NewReader(patch)
+	for {
+		controlBytes, err := binary.ReadUvarint(input)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		literalBytes, literalErr := binary.ReadUvarint(input)
+		if err != nil || literalErr != nil || controlBytes > windowBytes || literalBytes > windowBytes {
+			return fmt.Errorf("%w: invalid window header", ErrMalformed)
+		}
+		sections := make([]byte, controlBytes+literalBytes)
+		if _, err := io.ReadFull(input, sections); err != nil {
+			return fmt.Errorf("%w: %w", ErrMalformed, err)
+		}
+		if err := applyWindow(output, base, input, bytes.NewReader(sections[:controlBytes]), sections[controlBytes:]); err != nil {
+			return err
+		}
+	}
+}
+
+func applyWindow(output io.Writer, base io.ReaderAt, differences io.Reader, control *bytes.Reader, literals []byte) error {
+	var baseChunk, chunk [32 << 10]byte
+	for baseOffset := int64(0); control.Len() > 0; {
+		matchBytes, matchErr := binary.ReadUvarint(control)
+		literalBytes, literalErr := binary.ReadUvarint(control)
+		seekBytes, seekErr := binary.ReadVarint(control)
+		if cmp.Or(matchErr, literalErr, seekErr) != nil || literalBytes > uint64(len(literals)) {
+			return fmt.Errorf("%w: invalid control entry", ErrMalformed)
+		}
+		for matchBytes > 0 {
+			length := min(matchBytes, uint64(len(chunk)))
+			_, err := io.ReadFull(differences, chunk[:length])
+			if readBytes, baseErr := base.ReadAt(baseChunk[:length], baseOffset); err != nil || uint64(readBytes) < length {
+				return fmt.Errorf("%w: match at base offset %d: %w", ErrMalformed, baseOffset, cmp.Or(err, baseErr))
+			}
+			for index := range length {
+				chunk[index] += baseChunk[index]
+			}
+			if _, err := output.Write(chunk[:length]); err != nil {
+				return err
+			}
+			matchBytes, baseOffset = matchBytes-length, baseOffset+int64(length)
+		}
+		if _, err := output.Write(literals[:literalBytes]); err != nil {
+			return err
+		}
+		literals, baseOffset = literals[literalBytes:], baseOffset+seekBytes
+	}
+	return nil
+}

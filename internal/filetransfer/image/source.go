@@ -1,0 +1,147 @@
+package image
+
+import (
+	"archive/tar"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+)
+
+const (
+	maxJSONBytes   = 16 << 20
+	maxIndexDepth  = 4
+	dockerManifest = "manifest.json"
+)
+
+// source is a directory or a tar archive.
+type source struct {
+	io.Closer
+	openEntry func(name string) (io.ReadCloser, error)
+}
+
+// imageEntries names the entries of one image. Its exported fields are those of docker's manifest.json.
+type imageEntries struct {
+	Config           string
+	Layers, RepoTags []string
+	annotations      map[string]string
+}
+
+// IsImage reports whether sourcePath is an OCI layout, an OCI archive or a docker save archive.
+func IsImage(sourcePath string) bool {
+	// Reading a pipe would consume its first bytes.
+	if info, err := os.Stat(sourcePath); err != nil || !info.IsDir() && !info.Mode().IsRegular() {
+		return false
+	}
+	input, err := openSource(sourcePath)
+	if err != nil {
+		return false
+	}
+	defer input.Close()
+	var images []imageEntries
+	_, err = input.readJSON(dockerManifest, &images)
+	return input.isLayout() || err == nil && len(images) > 0 && images[0].Config != ""
+}
+
+func openSource(sourcePath string) (*source, error) {
+	if root, err := os.OpenRoot(sourcePath); err == nil {
+		return &source{root, func(name string) (io.ReadCloser, error) { return root.Open(name) }}, nil
+	}
+	file, err := os.Open(sourcePath)
+	if err != nil {
+		return nil, err
+	}
+	sections, links := map[string]*io.SectionReader{}, map[string]string{}
+	archive := tar.NewReader(file)
+	for header, err := archive.Next(); err == nil; header, err = archive.Next() {
+		name := path.Clean(header.Name)
+		if offset, err := file.Seek(0, io.SeekCurrent); err == nil && header.Typeflag == tar.TypeReg {
+			sections[name] = io.NewSectionReader(file, offset, header.Size)
+		} else if header.Typeflag == tar.TypeSymlink {
+			links[name] = path.Join(path.Dir(name), header.Linkname)
+		}
+	}
+	return &source{file, func(name string) (io.ReadCloser, error) {
+		section := sections[cmp.Or(links[path.Clean(name)], path.Clean(name))]
+		if section == nil {
+			return nil, fmt.Errorf("archive entry %s: %w", name, fs.ErrNotExist)
+		}
+		return io.NopCloser(io.NewSectionReader(section, 0, section.Size())), nil
+	}}, nil
+}
+
+func (s *source) isLayout() bool {
+	_, err := s.readJSON(markerName, &struct{}{})
+	return err == nil
+}
+
+func (s *source) readJSON(name string, value any) ([]byte, error) {
+	file, err := s.openEntry(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	encoded, err := io.ReadAll(io.LimitReader(file, maxJSONBytes))
+	if err := cmp.Or(err, json.Unmarshal(encoded, value)); err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return encoded, nil
+}
+
+func newImageCountError(imageCount int) error {
+	return fmt.Errorf("found %d images or platforms, expected 1; select one with skopeo copy", imageCount)
+}
+
+func (s *source) findImage() (imageEntries, error) {
+	if s.isLayout() {
+		return s.findLayoutImage()
+	}
+	var images []imageEntries
+	if _, err := s.readJSON(dockerManifest, &images); err != nil || len(images) != 1 {
+		return imageEntries{}, cmp.Or(err, newImageCountError(len(images)))
+	}
+	if names := images[0].RepoTags; len(names) > 0 {
+		images[0].annotations = map[string]string{"io.containerd.image.name": names[0], tagAnnotation: names[0][strings.LastIndex(names[0], ":")+1:]}
+	}
+	return images[0], nil
+}
+
+func (s *source) findLayoutImage() (entries imageEntries, err error) {
+	name := indexName
+	for range maxIndexDepth {
+		var current manifest
+		if _, err := s.readJSON(name, &current); err != nil {
+			return entries, err
+		}
+		if current.Config.Digest != "" {
+			entries.Config = current.Config.getBlobName()
+			for _, layer := range current.Layers {
+				entries.Layers = append(entries.Layers, layer.getBlobName())
+			}
+			return entries, nil
+		}
+		candidates := slices.CompactFunc(current.Manifests, func(a, b descriptor) bool { return a.Digest == b.Digest })
+		if len(candidates) > 1 {
+			candidates = slices.DeleteFunc(candidates, s.isAbsentOrAttestation)
+		}
+		if len(candidates) != 1 {
+			return entries, newImageCountError(len(candidates))
+		}
+		if name == indexName {
+			entries.annotations = candidates[0].Annotations
+		}
+		name = candidates[0].getBlobName()
+	}
+	return entries, fmt.Errorf("image indexes are nested more than %d deep", maxIndexDepth)
+}
+
+// isAbsentOrAttestation selects what docker save lists beside the one platform that it exported.
+func (s *source) isAbsentOrAttestation(entry descriptor) bool {
+	_, err := s.readJSON(entry.getBlobName(), &struct{}{})
+	return err != nil || entry.Annotations["vnd.docker.reference.type"] == "attestation-manifest"
+}

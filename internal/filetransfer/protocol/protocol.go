@@ -1,0 +1,134 @@
+// Package protocol has the messages and file operations that the file agent and its clients share.
+//
+// One TCP connection carries one transfer. A message is a big-endian uint16 length and a wire value.
+//
+//	push    Request, then the body from Request.Offset; the agent answers with a Receipt
+//	pull    Request; the agent answers with a Receipt, then the file from Receipt.Offset as zstd
+//	outbox  the agent connects to the inbox, and sends what it would answer to a pull
+//
+// The body of a push is zstd of the file, or of its delta from Request.Base.
+// The functions keep no state.
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"strings"
+
+	"passvpn/internal/wire"
+)
+
+const (
+	// Port is the TCP port of the agent and of the inbox.
+	Port = 7070
+	// StateDirectory, in the agent's directory, cannot be the path of a transfer.
+	StateDirectory = ".passvpn"
+	maxPathBytes   = 1024
+)
+
+// Digest is a SHA-256 value. The zero value stands for none.
+type Digest [sha256.Size]byte
+
+func (d Digest) String() string { return hex.EncodeToString(d[:]) }
+
+// IsZero reports whether the digest is absent.
+func (d Digest) IsZero() bool { return d == Digest{} }
+
+// HashNames returns a file name that identifies a list of strings.
+func HashNames(names ...string) string { return Digest(sha256.Sum256(wire.Encode(names))).String() }
+
+// CopyWithDigest copies input to output, and returns the digest and length of what it copied.
+func CopyWithDigest(output io.Writer, input io.Reader) (Digest, int64, error) {
+	hash := sha256.New()
+	byteCount, err := io.Copy(io.MultiWriter(output, hash), input)
+	return Digest(hash.Sum(nil)), byteCount, err
+}
+
+// File describes a file's content and where it belongs.
+type File struct {
+	Path   string      `cbor:",omitempty"`
+	Bytes  int64       `cbor:",omitempty"`
+	Mode   fs.FileMode `cbor:",omitempty"`
+	Digest Digest      `cbor:",omitzero"`
+}
+
+// Operation is the type of a Request.
+type Operation uint8
+
+// The operations.
+const (
+	OperationPush      Operation = iota + 1
+	OperationPushImage           // the file is a tar archive of an OCI layout
+	OperationPull
+)
+
+// Request opens a transfer. In a pull, Digest is that of the Offset bytes that the client already has.
+type Request struct {
+	File
+	Operation Operation
+	Offset    int64  `cbor:",omitempty"`
+	BodyBytes int64  `cbor:",omitempty"`
+	Base      Digest `cbor:",omitzero"`
+	// Version is the job's creation in cluster time. A push never replaces a higher version of its path.
+	Version int64 `cbor:",omitempty"`
+}
+
+// Status is the agent's result for a request.
+type Status uint8
+
+// The statuses.
+const (
+	StatusOK          Status = iota + 1
+	StatusIncomplete         // the agent has the body only up to Receipt.Offset
+	StatusBaseMissing        // the agent has no file with the digest Request.Base
+	StatusCorrupt            // the body did not decode to the digest, and was discarded
+	StatusSuperseded         // a later push to the path is installed
+	StatusFailed
+)
+
+// Receipt answers a Request.
+type Receipt struct {
+	File
+	Status  Status
+	Offset  int64  `cbor:",omitempty"`
+	Message string `cbor:",omitempty"`
+}
+
+// EncodeMessage returns a Request or Receipt with its length.
+func EncodeMessage(message any) []byte {
+	encoded := wire.Encode(message)
+	return append(binary.BigEndian.AppendUint16(nil, uint16(len(encoded))), encoded...)
+}
+
+// ReadMessage reads one message, and nothing after it.
+func ReadMessage[Message Request | Receipt](input io.Reader) (message Message, err error) {
+	var length uint16
+	if err := binary.Read(input, binary.BigEndian, &length); err != nil {
+		return message, err
+	}
+	encoded := make([]byte, length)
+	if _, err = io.ReadFull(input, encoded); err == nil {
+		_, err = wire.Decode(encoded, &message)
+	}
+	return message, err
+}
+
+// CleanPath returns a remote path relative to the agent's directory, for which a leading slash stands.
+func CleanPath(remotePath string) (string, error) {
+	cleaned := path.Clean(strings.TrimLeft(remotePath, "/"))
+	firstElement, _, _ := strings.Cut(cleaned, "/")
+	switch {
+	case len(remotePath) > maxPathBytes:
+		return "", fmt.Errorf("path has %d bytes, expected at most %d", len(remotePath), maxPathBytes)
+	case cleaned == "." || !fs.ValidPath(cleaned) || strings.ContainsRune(cleaned, 0):
+		return "", fmt.Errorf("path is %q, expected a file inside the agent's directory", remotePath)
+	case strings.EqualFold(firstElement, StateDirectory):
+		return "", fmt.Errorf("path %q is reserved for the agent's state", remotePath)
+	}
+	return cleaned, nil
+}

@@ -1,0 +1,19 @@
+package fleet
+
+import (
+	"math"
+	"net/netip"
+	"time"
+)
+
+// InboxAddress is where a payload sends streams for its customer as a whole. No
+// device has it: the gateways keep such a stream until one of the customer's
+// engineers reads it through the API, and answer its FIN once all of it is saved.
+var InboxAddress = netip.AddrFrom4([4]byte{10, 144, 0, 1})
+
+const (
+	// InboxDevice is the device ID of the streams to InboxAddress.
+	InboxDevice DeviceID = math.MaxUint32
+	// InboxRetention is how long the gateways keep an unread byte of such a stream.
+	InboxRetention = 30 * 24 * time.Hour
+)
