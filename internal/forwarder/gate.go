@@ -31,7 +31,7 @@ func (g *Gate) SetLock(isLocked bool, lockExpiry time.Duration) {
 	g.isLocked, g.lockExpiry = isLocked, lockExpiry
 }
 
-// GetDeadline reports whether a batch may be forwarded at now, and the deadline that it must carry.
+// GetDeadline reports whether a batch may be forwarded at now, and when the gate closes.
 func (g *Gate) GetDeadline(now time.Duration) (deadline time.Duration, isOpen bool) {
 	deadline = min(g.end, g.lockExpiry)
 	return deadline, g.isLocked && g.start <= now && now < deadline
@@ -47,16 +47,16 @@ func (g *Gate) EnqueueUplink(batch radio.Batch, limitBytes int) bool {
 	return true
 }
 
-// DequeueUplink returns the oldest batch and its deadline, or nil if the queue is empty or the gate is closed.
+// DequeueUplink returns the oldest batch, or nil if the queue is empty or the gate is closed.
+// The batch's deadline is the planned LOS; the modem client adds the lock lease, on the radio's own clock.
 func (g *Gate) DequeueUplink(now time.Duration) (radio.Batch, time.Duration) {
-	deadline, isOpen := g.GetDeadline(now)
-	if !isOpen || len(g.queue) == 0 {
+	if _, isOpen := g.GetDeadline(now); !isOpen || len(g.queue) == 0 {
 		return nil, 0
 	}
 	batch := g.queue[0]
 	g.queue[0], g.queue = nil, g.queue[1:]
 	g.queuedBytes -= batch.CountBytes()
-	return batch, deadline
+	return batch, g.end
 }
 
 // GetQueuedBytes returns the length of the queued frames.

@@ -16,7 +16,7 @@ func TestGateNeedsPlanAndFreshLock(t *testing.T) {
 		{"before AOS", true, 30, 9, 0},
 		{"at AOS", true, 30, 10, 20},
 		{"at LOS", true, 30, 20, 0},
-		{"fresh lock", true, 15, 14, 15},
+		{"fresh lock", true, 15, 14, 20},
 		{"expired lock", true, 15, 15, 0},
 		{"no lock", false, 30, 15, 0},
 	} {

@@ -23,6 +23,8 @@ const (
 	// LockTimeout is how long a client reports lock without a Status.
 	LockTimeout = time.Second
 
+	// writeMargin is the end of LockLease in which a station starts no write, because it could arrive too late.
+	writeMargin = 50 * time.Millisecond
 	// repeatInterval is how often a client repeats Tracking, or an unanswered attach.
 	repeatInterval = 100 * time.Millisecond
 )

@@ -155,5 +155,5 @@ func (m *StationModem) handleStatus(radioName string, status Status) {
 	lock.backlog.SetRate(now, status.UplinkBPS)
 	lock.backlog.ApplyReport(now, status.Backlog)
 	// The lease starts when the radio wrote the status, which may have waited in a socket during a pause.
-	m.config.HandleStatus(status.Contact, status.Link, min(now, status.StationTime)+LockLease)
+	m.config.HandleStatus(status.Contact, status.Link, min(now, status.StationTime)+LockLease-writeMargin)
 }

@@ -119,3 +119,17 @@ func FuzzMessage(f *testing.F) {
 		f.assertRoutesAt(0.2, "gs-1")
 	})
 }
+
+func TestPauseInsideContactLosesNoUplinkFrame(t *testing.T) {
+	f := newFixture(t, buildContact("gs-1", "sat-1", 1, 60))
+	f.runUntil(2)
+	f.startUnroutedUplink()
+	f.runUntil(3)
+	f.loops["gs-1"].Pause()
+	f.runUntil(3.8)
+	f.loops["gs-1"].Resume()
+	f.runUntil(4)
+	f.loops["gateway-1"].Pause()
+	f.runUntil(6)
+	f.assertArrivals("sat-1", 0, 6, 200, 200)
+}
