@@ -62,6 +62,15 @@ type RollbackRequest struct {
 type PlanDiff struct {
 	Version uint64          `json:"version"`
 	Changes []ContactChange `json:"changes"`
+	// LateStreams, in a preview, holds the saved streams that the change would make miss their deadline.
+	LateStreams []LateStream `json:"late_streams,omitempty"`
+}
+
+// LateStream is a saved stream with its delivery estimate under the changed plan.
+type LateStream struct {
+	Stream Stream `json:"stream"`
+	// IsBeyondHorizon says that the plan would end before the deadline, so later contacts can still deliver the stream.
+	IsBeyondHorizon bool `json:"is_beyond_horizon"`
 }
 
 // ContactChange gives the rows of one contact before and after a change.
@@ -72,6 +81,8 @@ type ContactChange struct {
 	After  []Contact `json:"after,omitempty"`
 	// IsLive says that the contact was in progress.
 	IsLive bool `json:"is_live"`
+	// IsCut says that the change ends a contact in progress, at once or earlier than planned.
+	IsCut bool `json:"is_cut"`
 }
 
 // PlanVersion describes a retained version of the plan.

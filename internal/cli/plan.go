@@ -69,16 +69,30 @@ func newPlanDiffCommand() *cobra.Command {
 		}
 		return s.printResult(diff, func(output *table) {
 			for _, change := range diff.Changes {
-				note := change.Kind + selectText(change.IsLive, " while in progress", "")
+				note := change.Kind + selectText(change.IsLive, " while in progress", "") + selectText(change.IsCut, ": cuts a live pass", "")
 				addContactRows(output, "-", change.Before, note)
 				addContactRows(output, "+", change.After, note)
 			}
 			output.addRow(fmt.Sprintf("against version %d: %s", diff.Version, summarizePlanDiff(diff)))
+			addLateStreamRows(output, diff.LateStreams)
 		})
 	})
 	addImportFlags(command, &options)
 	command.Flags().BoolVar(&request.IsMerge, "merge", false, mergeFlagUsage)
 	return command
+}
+
+func addLateStreamRows(output *table, streams []api.LateStream) {
+	if output.addRow(fmt.Sprint("saved streams that would no longer arrive by their deadline: ", len(streams))); len(streams) > 0 {
+		output.addRow("STREAM", "SPACECRAFT", "CUSTOMER", "ENGINEER", "DEADLINE", "NEW ESTIMATE")
+	}
+	for _, late := range streams {
+		var estimate any = selectText(late.IsBeyondHorizon, "none unless the plan is extended", "none")
+		if late.Stream.EstimatedDelivery != nil {
+			estimate = *late.Stream.EstimatedDelivery
+		}
+		output.addRow(late.Stream.ID, late.Stream.Spacecraft, late.Stream.Customer, late.Stream.Engineer, late.Stream.Deadline, estimate)
+	}
 }
 
 func addContactRows(output *table, sign string, rows []api.Contact, note string) {

@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 
 	addCommandGroup(root, "Engineers", newConnectCommand(), newProxyCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
 	addCommandGroup(root, "Files", newPushCommand(), newJobCommand(), newPullCommand(), newReceiveCommand())
-	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newPlanCommand(), newFleetCommand())
+	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newReportsCommand(), newPlanCommand(), newFleetCommand())
 
 	addCommandGroup(root, "Nodes", append(newNodeCommands(), newAgentCommand())...)
 	return root

@@ -77,25 +77,10 @@ func addRouteRows(output *table, routes []api.Route) {
 	}
 }
 
-func explainRoute(s *session) (err error) {
-	var result struct {
-		api.RouteList
-		Explanation string `json:"explanation"`
-	}
-	target := s.arguments[0]
-	if result.RouteList, err = s.client.ListRoutes(s.ctx, target); err != nil {
-		return err
-	}
-	passes, err := s.client.ListPasses(s.ctx, target, 1)
+func explainRoute(s *session) error {
+	result, err := s.client.ExplainRoute(s.ctx, s.arguments[0])
 	if err != nil {
 		return err
-	}
-	result.Explanation = display.FormatGap(target, passes)
-	if len(result.Routes) > 0 {
-		result.Explanation = target + " is in a planned contact, and these stations announce it"
-	} else if result.Explanation == "" {
-		result.Explanation = fmt.Sprintf("%s has a planned pass over %s, but no announcement: there is no carrier lock, or the station is unreachable",
-			target, strings.Join(passes.Passes[0].Stations, ", "))
 	}
 	return s.printResult(result, func(output *table) {
 		if output.addRow(result.Explanation); len(result.Routes) > 0 {

@@ -32,6 +32,7 @@ type Command struct {
 	SaveDatagram  *SaveDatagram  `cbor:",omitempty"`
 	TakeDatagrams *TakeDatagrams `cbor:",omitempty"`
 	SetEstimates  []Estimate     `cbor:",omitempty"`
+	ObservePasses *ObservePasses `cbor:",omitempty"`
 	Expire        bool           `cbor:",omitempty"`
 
 	// Operations on the shard.

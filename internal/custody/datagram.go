@@ -106,6 +106,7 @@ func (t *transaction) removeDatagram(class Class, datagram *Datagram) {
 			DeviceAddress: datagram.DeviceAddress, PayloadAddress: datagram.PayloadAddress,
 		})
 	} else {
+		t.countTraffic(Traffic{Customer: class.Customer, UplinkBytes: uint64(datagram.Length)})
 		t.result.TakenDatagrams = append(t.result.TakenDatagrams, datagram.Index)
 	}
 }

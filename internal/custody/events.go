@@ -93,3 +93,19 @@ func (m *Machine) ListEvents(customer fleet.CustomerID, engineer fleet.EngineerI
 	slices.SortFunc(selected, func(a, b Event) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return selected[:min(limit, len(selected))]
 }
+
+// ListLatestEvents returns at least the latest limit events, in no order. Customer 0 and spacecraft 0 match all.
+func (m *Machine) ListLatestEvents(customer fleet.CustomerID, spacecraft fleet.SpacecraftID, limit int) (selected []Event) {
+	for owner, events := range m.events.ByCustomer {
+		if customer != 0 && owner != customer {
+			continue
+		}
+		countBefore := len(selected)
+		for index := len(events) - 1; index >= 0 && len(selected)-countBefore < limit; index-- {
+			if spacecraft == 0 || events[index].Stream.Spacecraft == spacecraft {
+				selected = append(selected, events[index])
+			}
+		}
+	}
+	return selected
+}

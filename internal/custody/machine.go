@@ -56,6 +56,7 @@ func (m *Machine) Apply(index uint64, command *Command, payloadBytes int) *Resul
 		Machine: m, queue: m.GetQueue(command.Stream.Spacecraft),
 		now: command.Now, index: index, payloadBytes: uint64(payloadBytes), result: &Result{},
 	}
+	t.queue.advancePasses(command)
 	switch {
 	case command.Stream.Number != 0:
 		t.applyToStream(command)
@@ -71,6 +72,8 @@ func (m *Machine) Apply(index uint64, command *Command, payloadBytes int) *Resul
 		t.takeDatagrams(command.TakeDatagrams)
 	case command.SetEstimates != nil:
 		t.setEstimates(command.SetEstimates)
+	case command.ObservePasses != nil:
+		t.observePasses(command.ObservePasses)
 	case command.Expire:
 		t.expireQueue()
 	case command.AddEvent != nil:
@@ -122,7 +125,9 @@ func (t *transaction) applyToStream(command *Command) {
 func (t *transaction) updateStream(stream *Stream, modify func()) {
 	hadOutcome, orderBefore := stream.State.IsOutcome(), t.buildOrderKey(stream)
 	t.indexStream(stream, -1)
+	uplinkBefore, downlinkBefore := stream.Out.Durable, stream.In.Saved
 	modify()
+	t.countTraffic(Traffic{stream.Spec.Customer, stream.Out.Durable - uplinkBefore, stream.In.Saved - downlinkBefore})
 	t.settleStream(stream)
 	t.indexStream(stream, +1)
 	t.result.Changed = append(t.result.Changed, stream.ID.Number)

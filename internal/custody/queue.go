@@ -21,6 +21,7 @@ type Queue struct {
 	streams       map[uint64]*Stream
 	datagrams     map[Class][]Datagram
 	datagramMarks []datagramMark
+	passLog       passLog
 
 	// Derived from streams and datagrams.
 	streamsByKey  map[streamKey]*Stream
@@ -50,10 +51,10 @@ func (m *Machine) GetQueue(spacecraft fleet.SpacecraftID) *Queue {
 	return m.queues[spacecraft]
 }
 
-// ListSpacecraft returns the spacecraft that have ever had traffic, in order.
+// ListSpacecraft returns the spacecraft that have ever had traffic or a pass, in order.
 func (m *Machine) ListSpacecraft() []fleet.SpacecraftID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.queues)), func(id fleet.SpacecraftID) bool {
-		return m.queues[id].lastSequence == 0 && len(m.queues[id].datagramMarks) == 0
+		return m.queues[id].lastSequence == 0 && len(m.queues[id].datagramMarks) == 0 && len(m.queues[id].passLog.Passes) == 0
 	})
 }
 

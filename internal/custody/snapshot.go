@@ -21,6 +21,7 @@ type queueSnapshot struct {
 	Streams       []*Stream
 	Datagrams     map[Class][]Datagram
 	DatagramMarks []datagramMark `cbor:",omitempty"`
+	PassLog       passLog
 }
 
 // Snapshot captures the state. The returned function encodes it, and may run on another goroutine.
@@ -37,7 +38,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 			streams = append(streams, new(*stream))
 		}
 		state.Queues = append(state.Queues, queueSnapshot{
-			spacecraft, queue.lastSequence, streams, maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks),
+			spacecraft, queue.lastSequence, streams, maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.clone(),
 		})
 	}
 	return func() []byte {
@@ -60,7 +61,7 @@ func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machi
 	machine.events.Count, machine.events.LastSequence = state.Events.Count, state.Events.LastSequence
 	for _, saved := range state.Queues {
 		queue := machine.GetQueue(saved.Spacecraft)
-		queue.lastSequence, queue.datagramMarks = saved.LastSequence, saved.DatagramMarks
+		queue.lastSequence, queue.datagramMarks, queue.passLog = saved.LastSequence, saved.DatagramMarks, saved.PassLog
 		for _, stream := range saved.Streams {
 			machine.insertStream(stream)
 		}

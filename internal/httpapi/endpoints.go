@@ -37,6 +37,12 @@ var endpoints = []endpoint{
 	{"GET", "/v1/queues", accessEngineer, "", (*request).listQueues},
 	{"GET", "/v1/passes", accessEngineer, "target limit", (*request).listPasses},
 	{"GET", "/v1/events", accessEngineer, "cursor all limit follow", (*request).listEvents},
+	{"GET", "/v1/events/latest", accessEngineer, "target limit", (*request).listLatestEvents},
+	{"GET", "/v1/routes/{target}", accessEngineer, "", (*request).explainRoute},
+	{"GET", "/v1/pass-reports", accessEngineer, "target from to limit", (*request).listPassReports},
+	{"GET", "/v1/usage", accessEngineer, "target from to", (*request).listUsage},
+	{"GET", "/v1/positions", accessEngineer, "target", (*request).listPositions},
+	{"GET", "/metrics", accessOperator, "", (*request).getMetrics},
 
 	{"POST", "/v1/streams", accessEngineer, "", (*request).openStream},
 	{"GET", "/v1/streams", accessEngineer, "target label pending all device_id limit", (*request).listStreams},

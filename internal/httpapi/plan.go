@@ -88,7 +88,11 @@ func (r *request) changePlan(isDryRun bool) (any, error) {
 	if change.Contacts, err = ParseContacts(body.Contacts); err != nil {
 		return nil, err
 	}
-	return r.buildPlanDiff(r.Control.ChangePlan(r.ctx, r.buildRequestID(), change))
+	diff, err := r.buildPlanDiff(r.Control.ChangePlan(r.ctx, r.buildRequestID(), change))
+	if err == nil && isDryRun {
+		diff.LateStreams, err = r.listLateStreams(change)
+	}
+	return diff, err
 }
 
 func (r *request) rollbackPlan() (any, error) {
@@ -100,15 +104,16 @@ func (r *request) rollbackPlan() (any, error) {
 	return r.buildPlanDiff(r.Control.RollbackPlan(r.ctx, r.buildRequestID(), body.Version, options))
 }
 
-func (r *request) buildPlanDiff(result control.PlanResult, err error) (any, error) {
+func (r *request) buildPlanDiff(result control.PlanResult, err error) (api.PlanDiff, error) {
 	diff, now := api.PlanDiff{Version: result.Version, Changes: []api.ContactChange{}}, r.Clock.Now()
 	isLive := func(contact *fleet.Contact) bool { return contact.Start <= now && now < contact.End }
 	for _, contact := range result.Removed {
-		diff.Changes = append(diff.Changes, api.ContactChange{Kind: "removed", Before: ConvertContact(contact), IsLive: isLive(contact)})
+		diff.Changes = append(diff.Changes, api.ContactChange{Kind: "removed", Before: ConvertContact(contact), IsLive: isLive(contact), IsCut: isLive(contact)})
 	}
 	for _, change := range result.Modified {
 		diff.Changes = append(diff.Changes, api.ContactChange{
 			Kind: "modified", Before: ConvertContact(change.Before), After: ConvertContact(change.After), IsLive: isLive(change.Before),
+			IsCut: isLive(change.Before) && (!isLive(change.After) || change.After.End < change.Before.End || change.After.Station != change.Before.Station),
 		})
 	}
 	for _, contact := range result.Added {

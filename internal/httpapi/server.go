@@ -17,6 +17,7 @@ import (
 	"passvpn/api"
 	"passvpn/internal/control"
 	"passvpn/internal/fleet"
+	"passvpn/internal/httpapi/metrics"
 	"passvpn/internal/plan"
 	"passvpn/internal/shard"
 )
@@ -43,14 +44,22 @@ type Monitor interface {
 	ListRoutes(ctx context.Context) ([]api.Route, error)
 }
 
+// Shards is custody with its reports. *shard.Host implements it.
+type Shards interface {
+	shard.Service
+	shard.Reporter
+}
+
 // Config holds what the API serves.
 type Config struct {
 	// Gateway is this gateway's name.
 	Gateway string
-	Shards  shard.Service
+	Shards  Shards
 	Control Control
 	Monitor Monitor
 	Clock   fleet.Clock
+	// ReadCounters, if set, adds the counters of the process to the metrics. It is safe for concurrent use.
+	ReadCounters func(ctx context.Context) (metrics.Set, error)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

@@ -47,6 +47,8 @@ type Config struct {
 	// GetPlan and IsInContact are nil on board.
 	GetPlan     func() *plan.Plan
 	IsInContact func(fleet.SpacecraftID) bool
+	// Routes is nil on board. Without it, no pass is recorded.
+	Routes Routes
 	// BootID is 0 on the ground.
 	BootID uint64
 }
@@ -92,6 +94,7 @@ func NewHost(config Config) *Host {
 	}
 	host.localEvents.timer = config.Loop.NewTimer(host.commitLocalEvents)
 	host.registerHandlers()
+	host.registerReportHandlers()
 	return host
 }
 

@@ -32,11 +32,14 @@ type queueLeader struct {
 	credit creditState
 	store  storeState
 	offers offerState
+	passes passState
 }
 
 func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader {
 	q := &queueLeader{shard: shard, host: shard.host, spacecraft: spacecraft, queue: shard.machine.GetQueue(spacecraft.ID)}
 	q.expiryTimer, q.estimateTimer = q.newTimer(q.runExpiry), q.newTimer(q.updateEstimates)
+	q.passes.timer = q.newTimer(q.observePasses)
+	q.observePasses()
 	q.initializeCredit()
 	q.initializeStore()
 	q.initializeOffers()

@@ -116,6 +116,7 @@ func (r *replica) updateQueues() {
 			r.queues[spacecraft.ID] = startQueueLeader(r, spacecraft)
 		default:
 			r.queues[spacecraft.ID].spacecraft = spacecraft
+			r.queues[spacecraft.ID].observePasses()
 		}
 	}
 }

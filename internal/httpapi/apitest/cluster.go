@@ -156,7 +156,7 @@ func (g *Gateway) GetStatus(context.Context) (api.Status, error) {
 
 // ListRoutes implements httpapi.Monitor with one route for each spacecraft.
 func (g *Gateway) ListRoutes(context.Context) ([]api.Route, error) {
-	return []api.Route{{Spacecraft: "sat-001", Station: "gs-01", IsSelected: true}, {Spacecraft: "sat-002", Station: "gs-02"}}, nil
+	return []api.Route{{Spacecraft: "sat-001", Station: "gs-01", IsSelected: true, UplinkBPS: fleet.DefaultUplinkBPS}, {Spacecraft: "sat-002", Station: "gs-02"}}, nil
 }
 
 type pausableListener struct {

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"encoding/csv"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"passvpn/api"
+	"passvpn/client"
+)
+
+func newReportsCommand() *cobra.Command {
+	return newParentCommand("report", "Show what passes carried", newPassReportCommand(), newUsageCommand())
+}
+
+func addPeriodFlags(command *cobra.Command, filter *client.ReportFilter) {
+	command.Flags().StringVar(&filter.From, "from", "", "start of the period, a UTC `DATE` such as 2027-01-01")
+	command.Flags().StringVar(&filter.To, "to", "", "end of the period, a UTC `DATE` that is excluded")
+}
+
+func newPassReportCommand() *cobra.Command {
+	var filter client.ReportFilter
+	var limit int
+	command := newReportCommand("passes [TARGET]", "Compare the latest passes with their plan", func(s *session) error {
+		filter.Target = s.getArgument(0)
+		list, err := s.client.ListPassReports(s.ctx, filter, limit)
+		if err != nil {
+			return err
+		}
+		if list.IsTruncated {
+			s.printNotice("showing the latest %d passes; raise --limit for more", len(list.Reports))
+		}
+		return s.printResult(list, func(output *table) {
+			output.addRow("SPACECRAFT", "STATION", "START", "STATE", "PLANNED", "LOCKED", "UPLINK", "DOWNLINK", "YIELD", "SHORTFALL")
+			for index := range list.Reports {
+				addPassReportRow(output, &list.Reports[index])
+			}
+		})
+	})
+	addPeriodFlags(command, &filter)
+	command.Flags().IntVar(&limit, "limit", 50, "maximum number of passes")
+	return command
+}
+
+func addPassReportRow(output *table, report *api.PassReport) {
+	var lockTime time.Duration
+	for _, lock := range report.Locks {
+		lockTime += lock.End.Sub(lock.Start)
+	}
+	yield := "-"
+	if report.UplinkYield != nil {
+		yield = fmt.Sprintf("%.1f%%", *report.UplinkYield*100)
+	}
+	var causes []string
+	for index, shortfall := range report.Shortfalls {
+		if index == 0 || shortfall.IsFault {
+			causes = append(causes, shortfall.Cause+" "+humanize.IBytes(shortfall.UplinkBytes))
+		}
+	}
+	output.addRow(report.Spacecraft, report.Station, report.Start, report.State, report.End.Sub(report.Start).Round(time.Second),
+		lockTime.Round(time.Second), humanize.IBytes(report.UplinkBytes), humanize.IBytes(report.DownlinkBytes), yield, strings.Join(causes, ", "))
+}
+
+func newUsageCommand() *cobra.Command {
+	var filter client.ReportFilter
+	command := newReportCommand("usage [TARGET]", "Print bytes by day, customer, spacecraft and station as CSV", func(s *session) error {
+		filter.Target = s.getArgument(0)
+		list, err := s.client.ListUsage(s.ctx, filter)
+		if err != nil {
+			return err
+		}
+		if s.isJSON {
+			return s.printResult(list, nil)
+		}
+		// Registry names start with a letter or a digit, so no cell is a spreadsheet formula.
+		rows := [][]string{{"date", "customer", "spacecraft", "station", "uplink_bytes", "downlink_bytes"}}
+		for _, usage := range list.Usage {
+			rows = append(rows, []string{usage.Date, usage.Customer, usage.Spacecraft, usage.Station, fmt.Sprint(usage.UplinkBytes), fmt.Sprint(usage.DownlinkBytes)})
+		}
+		return csv.NewWriter(s.stdout).WriteAll(rows)
+	})
+	addPeriodFlags(command, &filter)
+	return command
+}

@@ -1,0 +1,230 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+)
+
+// Pass records and usage derive from the commands that move bytes, so every
+// replica has the same figures, and a change of leader neither loses nor repeats a byte.
+
+const (
+	// MaxPassCount limits the pass records of one spacecraft.
+	MaxPassCount = 64
+	// UsageRetention is how long a UsageRecord is kept after the start of its day.
+	UsageRetention = 62 * dayLength
+
+	dayLength = 24 * time.Hour
+	// maxLockCount limits PassRecord.Locks. Further locks extend the last interval.
+	maxLockCount = 32
+)
+
+// ObservePasses gives a spacecraft's planned contacts in progress, preferred route first.
+type ObservePasses struct {
+	Passes []PassObservation
+	// IsNewLeader says that the routes were not observed since the previous command.
+	IsNewLeader bool `cbor:",omitempty"`
+}
+
+// PassObservation is the state of one contact. UplinkBPS is the radio's rate while locked.
+type PassObservation struct {
+	Contact                      *fleet.Contact
+	IsLocked, IsStationReachable bool
+	UplinkBPS                    uint64
+}
+
+// Interval is the time from Start to End.
+type Interval struct{ Start, End fleet.Time }
+
+// Traffic counts a customer's bytes that the far side of the link has saved, and its uplink datagrams.
+type Traffic struct {
+	Customer                   fleet.CustomerID
+	UplinkBytes, DownlinkBytes uint64
+}
+
+// PassRecord is what happened in one contact, up to AccountedAt.
+type PassRecord struct {
+	PassObservation
+	FirstObservedAt, AccountedAt fleet.Time
+	IsEnded                      bool       `cbor:",omitempty"`
+	Locks                        []Interval `cbor:",omitempty"`
+	Traffic                      []Traffic  `cbor:",omitempty"`
+	LeaderChangeCount            int        `cbor:",omitempty"`
+	// The uplink volume that was not used during lock, by cause.
+	ReducedRateBits, StandbyBits, IdleBits, LeaderChangeBits uint64 `cbor:",omitempty"`
+}
+
+// UsageRecord is a customer's traffic through one station in the UTC day that starts at Day.
+type UsageRecord struct {
+	Day     fleet.Time
+	Station string
+	Traffic
+}
+
+// passLog holds one spacecraft's records, oldest first.
+type passLog struct {
+	Passes []PassRecord  `cbor:",omitempty"`
+	Usage  []UsageRecord `cbor:",omitempty"`
+	// Selected is the latest preferred route. Commits that follow its LOS still count toward it.
+	Selected  fleet.ContactID `cbor:",omitempty"`
+	OpenCount int             `cbor:",omitempty"`
+}
+
+func (l *passLog) clone() passLog {
+	return passLog{l.listPasses(func(*fleet.Contact) bool { return true }), slices.Clone(l.Usage), l.Selected, l.OpenCount}
+}
+
+func (l *passLog) listPasses(isSelected func(*fleet.Contact) bool) (passes []PassRecord) {
+	for _, pass := range l.Passes {
+		if isSelected(pass.Contact) {
+			pass.Locks, pass.Traffic = slices.Clone(pass.Locks), slices.Clone(pass.Traffic)
+			passes = append(passes, pass)
+		}
+	}
+	return passes
+}
+
+func (l *passLog) findPass(id fleet.ContactID) *PassRecord {
+	for index := len(l.Passes) - 1; index >= 0; index-- {
+		if l.Passes[index].Contact.ID == id {
+			return &l.Passes[index]
+		}
+	}
+	return nil
+}
+
+// HasOpenPass reports whether the latest ObservePasses had a contact.
+func (q *Queue) HasOpenPass() bool { return q.passLog.OpenCount > 0 }
+
+// ListPasses returns copies of the records with End > from and Start < to, accounted up to now.
+func (q *Queue) ListPasses(from, to, now fleet.Time) []PassRecord {
+	passes := q.passLog.listPasses(func(contact *fleet.Contact) bool { return contact.End > from && contact.Start < to })
+	for index := range passes {
+		q.advancePass(&passes[index], now, false)
+	}
+	return passes
+}
+
+// ListUsageRecords returns the usage records by day, read-only.
+func (q *Queue) ListUsageRecords() []UsageRecord { return q.passLog.Usage }
+
+// advancePasses runs before each command, while the queue is as it was since the previous one.
+func (q *Queue) advancePasses(command *Command) {
+	isNewLeader := command.ObservePasses != nil && command.ObservePasses.IsNewLeader
+	for index, openCount := len(q.passLog.Passes)-1, q.passLog.OpenCount; index >= 0 && openCount > 0; index-- {
+		if pass := &q.passLog.Passes[index]; !pass.IsEnded {
+			q.advancePass(pass, command.Now, isNewLeader)
+			openCount--
+		}
+	}
+}
+
+func (q *Queue) advancePass(pass *PassRecord, now fleet.Time, isNewLeader bool) {
+	from, to := pass.AccountedAt, min(now, pass.Contact.End)
+	if pass.IsEnded || to <= from {
+		return
+	}
+	if pass.AccountedAt = to; !pass.IsLocked {
+		return
+	}
+	pass.Locks[len(pass.Locks)-1].End = to
+	plannedBits := CountPlannedBits(pass.Contact, from, to)
+	availableBits := min(countBits(pass.UplinkBPS, to.Sub(from)), plannedBits)
+	pass.ReducedRateBits += plannedBits - availableBits
+	switch {
+	case pass.Contact.ID != q.passLog.Selected:
+		pass.StandbyBits += availableBits
+	case !q.hasPendingBytes():
+		pass.IdleBits += availableBits
+	case isNewLeader:
+		pass.LeaderChangeBits += availableBits
+	}
+}
+
+func (q *Queue) hasPendingBytes() bool {
+	for _, usage := range q.usage {
+		if usage.SumPending() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func countBits(rateBPS uint64, duration time.Duration) uint64 {
+	return uint64(float64(rateBPS) * max(duration, 0).Seconds())
+}
+
+// CountPlannedBits returns a contact's planned uplink volume between from and to.
+func CountPlannedBits(contact *fleet.Contact, from, to fleet.Time) (bitCount uint64) {
+	to = min(to, contact.End)
+	for _, segment := range slices.Backward(contact.Rates) {
+		bitCount += countBits(segment.UplinkBPS, to.Sub(max(from, segment.Start)))
+		to = min(to, segment.Start)
+	}
+	return bitCount
+}
+
+func (t *transaction) observePasses(command *ObservePasses) {
+	log := &t.queue.passLog
+	for index := range log.Passes {
+		if pass := &log.Passes[index]; !pass.IsEnded {
+			if pass.IsEnded = true; command.IsNewLeader {
+				pass.LeaderChangeCount++
+			}
+		}
+	}
+	for _, observation := range slices.Backward(command.Passes) {
+		pass := log.findPass(observation.Contact.ID)
+		if pass == nil {
+			log.Passes = append(log.Passes, PassRecord{FirstObservedAt: t.now})
+			if pass = &log.Passes[len(log.Passes)-1]; command.IsNewLeader {
+				pass.LeaderChangeCount++
+			}
+		}
+		// AccountedAt is behind if the plan dropped the contact and then restored it.
+		wasLocked := pass.IsLocked && pass.AccountedAt >= t.now
+		pass.PassObservation, pass.AccountedAt, pass.IsEnded = observation, max(pass.AccountedAt, t.now), false
+		if observation.IsLocked {
+			if log.Selected = observation.Contact.ID; !wasLocked && len(pass.Locks) < maxLockCount {
+				pass.Locks = append(pass.Locks, Interval{pass.AccountedAt, pass.AccountedAt})
+			}
+		}
+	}
+	log.Passes, log.OpenCount = log.Passes[max(0, len(log.Passes)-MaxPassCount):], len(command.Passes)
+}
+
+func (t *transaction) countTraffic(added Traffic) {
+	if added.UplinkBytes+added.DownlinkBytes == 0 {
+		return
+	}
+	log := &t.queue.passLog
+	pass := log.findPass(log.Selected)
+	if pass == nil {
+		return
+	}
+	index := slices.IndexFunc(pass.Traffic, func(traffic Traffic) bool { return traffic.Customer == added.Customer })
+	if index < 0 {
+		index, pass.Traffic = len(pass.Traffic), append(pass.Traffic, Traffic{Customer: added.Customer})
+	}
+	for _, total := range [...]*Traffic{&pass.Traffic[index], log.getUsage(t.now, pass.Contact.Station, added.Customer)} {
+		total.UplinkBytes += added.UplinkBytes
+		total.DownlinkBytes += added.DownlinkBytes
+	}
+}
+
+// getUsage returns the counters of now's day, which it creates if needed.
+func (l *passLog) getUsage(now fleet.Time, station string, customer fleet.CustomerID) *Traffic {
+	day := now - now%fleet.Time(dayLength)
+	for index := len(l.Usage) - 1; index >= 0 && l.Usage[index].Day >= day; index-- {
+		if record := &l.Usage[index]; record.Day == day && record.Customer == customer && record.Station == station {
+			return &record.Traffic
+		}
+	}
+	for len(l.Usage) > 0 && day.Sub(l.Usage[0].Day) > UsageRetention {
+		l.Usage = l.Usage[1:]
+	}
+	l.Usage = append(l.Usage, UsageRecord{day, station, Traffic{Customer: customer}})
+	return &l.Usage[len(l.Usage)-1].Traffic
+}

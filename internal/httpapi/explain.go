@@ -1,0 +1,74 @@
+package httpapi
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"passvpn/api"
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+)
+
+// planWarningTime is how long before the plan's horizon the status has a warning.
+const planWarningTime = 6 * time.Hour
+
+func listPlanProblems(contactPlan *plan.Plan, now fleet.Time) []api.Problem {
+	horizon := contactPlan.GetHorizon()
+	problem := api.Problem{Code: "plan_ended", Severity: api.SeverityWarning, Remedy: "add contacts with: passvpn plan apply --merge FILE"}
+	switch {
+	case now == 0 || horizon.Sub(now) > planWarningTime:
+		return nil
+	case horizon > now:
+		problem.Code, problem.Message = "plan_ending", fmt.Sprintf("the plan ends in %s, at %s", horizon.Sub(now).Round(time.Second), horizon)
+	default:
+		problem.Message = "the plan has no future contact, so saved traffic waits until it expires"
+	}
+	return []api.Problem{problem}
+}
+
+func (r *request) explainRoute() (any, error) {
+	spacecraft, err := r.resolveSpacecraft(r.incoming.PathValue("target"))
+	if err != nil {
+		return nil, err
+	}
+	routes, err := r.Monitor.ListRoutes(r.ctx)
+	if err != nil {
+		return nil, err
+	}
+	status, err := r.Monitor.GetStatus(r.ctx)
+	routes = slices.DeleteFunc(append([]api.Route{}, routes...), func(route api.Route) bool { return route.Spacecraft != spacecraft.Name })
+	cause, detail := r.findRouteCause(spacecraft, routes, &status)
+	result := api.RouteExplanation{Spacecraft: spacecraft.Name, IsReachable: cause == "in_contact", Cause: cause, Routes: routes}
+	if result.Explanation = spacecraft.Name + " is not reachable: " + detail; result.IsReachable {
+		result.Explanation = spacecraft.Name + " is reachable: " + detail
+	}
+	return result, err
+}
+
+func (r *request) findRouteCause(spacecraft *fleet.Spacecraft, routes []api.Route, status *api.Status) (cause, detail string) {
+	now := r.Clock.Now()
+	formatDelay := func(at fleet.Time) time.Duration { return at.Sub(now).Round(time.Second) }
+	if slices.ContainsFunc(status.Groups, func(group api.GroupStatus) bool { return group.Group == uint32(spacecraft.Shard) && group.Leader == "" }) {
+		return "no_leader", fmt.Sprintf("%s knows no leader of its shard %d; see passvpn status", r.Gateway, spacecraft.Shard)
+	}
+	if len(routes) > 0 {
+		selected := routes[max(0, slices.IndexFunc(routes, func(route api.Route) bool { return route.IsSelected }))]
+		if selected.UplinkBPS == 0 {
+			return "receive_only", selected.Station + " has lock, but the pass has no uplink"
+		}
+		return "in_contact", fmt.Sprintf("%s has lock in a planned pass, which ends in %s", selected.Station, formatDelay(fleet.FromTime(selected.ExpiresAt)))
+	}
+	contacts := r.plan.ListSpacecraftContacts(spacecraft.Name, now, plan.MaxTime)
+	if len(contacts) == 0 {
+		return "no_planned_pass", fmt.Sprintf("plan version %d has no further pass for it", r.plan.GetVersion())
+	}
+	switch next := contacts[0]; {
+	case next.Start > now:
+		return "between_passes", fmt.Sprintf("its next pass is over %s in %s, at %s", next.Station, formatDelay(next.Start), next.Start)
+	case !slices.Contains(status.Stations, api.NodeStatus{Name: next.Station, IsReachable: true}):
+		return "station_unreachable", fmt.Sprintf("a pass over %s is in progress, but %s does not hear that station", next.Station, r.Gateway)
+	default:
+		return "no_lock", fmt.Sprintf("a pass over %s began %s ago, but the station has no carrier lock", next.Station, -formatDelay(next.Start))
+	}
+}

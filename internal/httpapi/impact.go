@@ -1,0 +1,60 @@
+package httpapi
+
+import (
+	"fmt"
+
+	"passvpn/api"
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+	"passvpn/internal/shard"
+)
+
+// deliveryForecast is what a plan does for a stream, from best to worst.
+type deliveryForecast int
+
+const (
+	forecastOnTime deliveryForecast = iota
+	// forecastBeyondHorizon: the plan lacks the volume, but ends before the deadline.
+	forecastBeyondHorizon
+	forecastLate
+)
+
+func forecastDelivery(contactPlan *plan.Plan, spacecraft string, stream *shard.BacklogStream, now fleet.Time) (forecast deliveryForecast) {
+	for _, waiting := range []shard.BacklogByte{stream.First, stream.Last} {
+		switch arrival, _ := contactPlan.EstimateDelivery(spacecraft, now, waiting.Position); {
+		case arrival == 0 && contactPlan.GetHorizon() < waiting.Deadline:
+			forecast = max(forecast, forecastBeyondHorizon)
+		case arrival == 0 || arrival > waiting.Deadline:
+			forecast = forecastLate
+		}
+	}
+	return forecast
+}
+
+// listLateStreams returns the saved streams whose forecast change makes worse.
+func (r *request) listLateStreams(change control.PlanChange) ([]api.LateStream, error) {
+	now := r.Clock.Now()
+	command, _, err := control.PreparePlanChange(control.View{Registry: r.registry, Plan: r.plan}, change, now)
+	if err != nil || command == nil {
+		return nil, err
+	}
+	changed, err := r.plan.ApplyDiff(command.Diff)
+	if err != nil {
+		return nil, err
+	}
+	backlog, err := r.Shards.ListBacklog(r.ctx)
+	if err != nil {
+		return nil, fmt.Errorf("check the deadlines of saved streams: %w", err)
+	}
+	var late []api.LateStream
+	for index := range backlog {
+		stream := &backlog[index]
+		spacecraft := r.getSpacecraftName(stream.Info.ID.Spacecraft)
+		if forecast := forecastDelivery(changed, spacecraft, stream, now); forecast > forecastDelivery(r.plan, spacecraft, stream, now) {
+			stream.Info.EstimatedDelivery, _ = changed.EstimateDelivery(spacecraft, now, stream.Last.Position)
+			late = append(late, api.LateStream{Stream: r.convertStream(stream.Info), IsBeyondHorizon: forecast == forecastBeyondHorizon})
+		}
+	}
+	return late, nil
+}

@@ -1,0 +1,67 @@
+// Package metrics builds the Prometheus metrics of one scrape. Other packages
+// keep plain counters, so that no hot path depends on a metrics library.
+package metrics
+
+import (
+	"net/http"
+	"reflect"
+	"regexp"
+	"strings"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// Set holds the samples of one scrape. It is not safe for concurrent use.
+type Set []prometheus.Metric
+
+// Labels maps label names to values.
+type Labels = prometheus.Labels
+
+func (s *Set) addSample(kind prometheus.ValueType, name, help string, value float64, labels Labels) {
+	*s = append(*s, prometheus.MustNewConstMetric(prometheus.NewDesc("passvpn_"+name, help, nil, labels), kind, value))
+}
+
+// AddGauge adds the gauge passvpn_<name>.
+func (s *Set) AddGauge(name, help string, value float64, labels Labels) {
+	s.addSample(prometheus.GaugeValue, name, help, value, labels)
+}
+
+// AddBool adds a gauge that is 1 for true and 0 for false.
+func (s *Set) AddBool(name, help string, value bool, labels Labels) {
+	s.AddGauge(name, help, map[bool]float64{true: 1}[value], labels)
+}
+
+var wordBoundary = regexp.MustCompile(`([a-z0-9])([A-Z])|([A-Z])([A-Z][a-z]{2})`)
+
+// AddCounters adds each exported uint64 and atomic.Uint64 field of the struct
+// that counters points to. LateFrameCount becomes passvpn_<subsystem>_late_frame_total.
+func (s *Set) AddCounters(subsystem string, counters any) {
+	for field, value := range reflect.ValueOf(counters).Elem().Fields() {
+		if !field.IsExported() {
+			continue
+		}
+		words := strings.ToLower(wordBoundary.ReplaceAllString(strings.TrimSuffix(field.Name, "Count"), "${1}${3}_${2}${4}"))
+		name, help := subsystem+"_"+words+"_total", "The counter "+field.Name+" of package "+subsystem+"."
+		switch counter := value.Addr().Interface().(type) {
+		case *uint64:
+			s.addSample(prometheus.CounterValue, name, help, float64(*counter), nil)
+		case *atomic.Uint64:
+			s.addSample(prometheus.CounterValue, name, help, float64(counter.Load()), nil)
+		}
+	}
+}
+
+// ServeHTTP writes the samples, with those of the Go runtime and the process.
+func (s *Set) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.CollectorFunc(func(samples chan<- prometheus.Metric) {
+			for _, sample := range *s {
+				samples <- sample
+			}
+		}))
+	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
+}

@@ -1,0 +1,52 @@
+package httpapi
+
+import (
+	"math"
+	"time"
+
+	"passvpn/api"
+	"passvpn/internal/fleet"
+	"passvpn/internal/orbit"
+)
+
+const (
+	trackStep = 30 * time.Second
+	// A fleet's tracks suffice to interpolate between polls. One target's covers a low orbit.
+	fleetTrackPointCount  = 2
+	targetTrackPointCount = 200
+)
+
+func (r *request) listPositions() (any, error) {
+	selected, pointCount := r.parseSpacecraftFilter(), fleetTrackPointCount
+	if selected != 0 {
+		pointCount = targetTrackPointCount
+	}
+	list := api.PositionList{Time: r.Clock.Now().ToTime(), StepSeconds: trackStep.Seconds()}
+	list.Stations = convertAll(r.registry.Stations, func(station fleet.Station) api.Position {
+		if station.Latitude == 0 && station.Longitude == 0 {
+			return api.Position{Name: station.Name, Track: [][2]float64{}}
+		}
+		return api.Position{Name: station.Name, Track: [][2]float64{{station.Longitude, station.Latitude}}}
+	})
+	list.Spacecraft = convertSelected(r.registry.Spacecraft,
+		func(spacecraft fleet.Spacecraft) bool {
+			return (selected == 0 || selected == spacecraft.ID) && r.canSeeSpacecraft(&spacecraft)
+		},
+		func(spacecraft fleet.Spacecraft) api.Position {
+			return api.Position{Name: spacecraft.Name, Track: computeTrack(spacecraft.TLE, list.Time, pointCount)}
+		})
+	return list, r.parameterErr
+}
+
+// computeTrack returns no points for missing elements, and none after decay.
+func computeTrack(elements string, start time.Time, pointCount int) [][2]float64 {
+	track := [][2]float64{}
+	propagator, err := orbit.ParseTLE(elements)
+	for index := 0; err == nil && index < pointCount; index++ {
+		var point orbit.GroundPoint
+		if point, err = propagator.ComputeGroundPoint(start.Add(time.Duration(index) * trackStep)); err == nil {
+			track = append(track, [2]float64{math.Round(point.Longitude*100) / 100, math.Round(point.Latitude*100) / 100})
+		}
+	}
+	return track
+}

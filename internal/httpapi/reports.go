@@ -1,0 +1,103 @@
+package httpapi
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"passvpn/api"
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+	"passvpn/internal/shard"
+)
+
+// parseTimeParameter accepts an RFC 3339 time, or a date for its start in UTC.
+func (r *request) parseTimeParameter(name string, defaultValue fleet.Time) (value fleet.Time) {
+	text := r.query.Get(name)
+	if !r.query.Has(name) {
+		return defaultValue
+	}
+	if value.UnmarshalText([]byte(text)) != nil && value.UnmarshalText([]byte(text+"T00:00:00Z")) != nil && r.parameterErr == nil {
+		r.parameterErr = newError(api.CodeInvalidRequest, "%s is %q, expected a date such as 2027-01-31 or an RFC 3339 time", name, text)
+	}
+	return value
+}
+
+func (r *request) parseReportFilter(defaultTo fleet.Time) (shard.ReportFilter, error) {
+	filter := shard.ReportFilter{
+		Customer: r.account.Customer, Spacecraft: r.parseSpacecraftFilter(), Limit: r.parseLimit(),
+		From: r.parseTimeParameter("from", 0), To: r.parseTimeParameter("to", defaultTo),
+	}
+	if r.parameterErr == nil && filter.From >= filter.To {
+		return filter, newError(api.CodeInvalidRequest, "from is %s, expected a time before to (%s), which is exclusive", filter.From, filter.To)
+	}
+	return filter, r.parameterErr
+}
+
+func (r *request) listPassReports() (any, error) {
+	now := r.Clock.Now()
+	filter, err := r.parseReportFilter(now)
+	if err != nil {
+		return nil, err
+	}
+	records, err := r.Shards.ListPasses(r.ctx, filter)
+	if err != nil {
+		return nil, err
+	}
+	isRecorded := map[fleet.ContactID]bool{}
+	for _, record := range records {
+		isRecorded[record.Contact.ID] = true
+	}
+	for _, contact := range r.plan.ListContacts(filter.From, filter.To) {
+		if !isRecorded[contact.ID] {
+			records = append(records, custody.PassRecord{PassObservation: custody.PassObservation{Contact: contact}})
+		}
+	}
+	records = slices.DeleteFunc(records, func(record custody.PassRecord) bool {
+		spacecraft := r.registry.GetSpacecraftByName(record.Contact.Spacecraft)
+		return !r.canSeeSpacecraft(spacecraft) || filter.Spacecraft != 0 && spacecraft.ID != filter.Spacecraft
+	})
+	slices.SortFunc(records, func(a, b custody.PassRecord) int {
+		return cmp.Or(cmp.Compare(a.Contact.Start, b.Contact.Start), cmp.Compare(a.Contact.ID, b.Contact.ID))
+	})
+	reports := convertAll(records[max(0, len(records)-filter.Limit):], func(record custody.PassRecord) api.PassReport {
+		return buildPassReport(&record, r.account.Customer, now)
+	})
+	return api.PassReportList{Reports: reports, IsTruncated: len(records) > filter.Limit}, nil
+}
+
+func (r *request) listUsage() (any, error) {
+	filter, err := r.parseReportFilter(plan.MaxTime)
+	if err != nil {
+		return nil, err
+	}
+	for _, bound := range []fleet.Time{filter.From, filter.To} {
+		if bound != plan.MaxTime && bound%fleet.Time(24*time.Hour) != 0 {
+			return nil, newError(api.CodeInvalidRequest, "usage is counted by UTC day, so from and to must be dates, not %s", bound)
+		}
+	}
+	records, err := r.Shards.ListUsage(r.ctx, filter)
+	usage := convertAll(records, func(record shard.SpacecraftUsage) api.Usage {
+		return api.Usage{
+			Date:     record.Day.ToTime().Format(time.DateOnly),
+			Customer: cmp.Or(r.getCustomerName(record.Customer), fmt.Sprint("removed customer ", record.Customer)),
+			Station:  record.Station, Spacecraft: r.getSpacecraftName(record.Spacecraft),
+			UplinkBytes: record.UplinkBytes, DownlinkBytes: record.DownlinkBytes,
+		}
+	})
+	slices.SortFunc(usage, func(a, b api.Usage) int {
+		return slices.Compare([]string{a.Date, a.Customer, a.Spacecraft, a.Station}, []string{b.Date, b.Customer, b.Spacecraft, b.Station})
+	})
+	return api.UsageList{Usage: usage}, err
+}
+
+func (r *request) listLatestEvents() (any, error) {
+	filter, err := r.parseReportFilter(plan.MaxTime)
+	if err != nil {
+		return nil, err
+	}
+	events, err := r.Shards.ListLatestEvents(r.ctx, filter)
+	return api.EventList{Events: convertAll(events, r.convertEvent)}, err
+}

@@ -1,0 +1,146 @@
+package httpapi
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"passvpn/api"
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+)
+
+const (
+	// lockTolerance covers the delay from a change of lock to its record. Less is no fault.
+	lockTolerance = time.Second
+	// maxOverheadShare is the most of a faultless pass that headers, acknowledgements and round trips take.
+	maxOverheadShare = 0.15
+)
+
+// buildPassReport describes a contact to a customer, or to an operator for customer 0.
+// A record with an AccountedAt of 0 has only its Contact.
+func buildPassReport(record *custody.PassRecord, customer fleet.CustomerID, now fleet.Time) api.PassReport {
+	contact := record.Contact
+	report := api.PassReport{
+		ContactID: string(contact.ID), Spacecraft: contact.Spacecraft, Station: contact.Station, State: getPassState(record, now),
+		Start: contact.Start.ToTime(), End: contact.End.ToTime(), LeaderChangeCount: record.LeaderChangeCount,
+		PlannedUplinkBytes: custody.CountPlannedBits(contact, contact.Start, contact.End) / 8,
+		Locks: convertAll(record.Locks, func(lock custody.Interval) api.Interval {
+			return api.Interval{Start: lock.Start.ToTime(), End: lock.End.ToTime()}
+		}),
+		Shortfalls: []api.Shortfall{},
+	}
+	if record.AccountedAt == 0 {
+		return report
+	}
+	for _, traffic := range record.Traffic {
+		if customer == 0 || traffic.Customer == customer {
+			report.UplinkBytes += traffic.UplinkBytes
+			report.DownlinkBytes += traffic.DownlinkBytes
+		}
+	}
+	report.Shortfalls = listLockShortfalls(record)
+	if customer == 0 { // The remaining figures depend on other customers' traffic.
+		addVolumeShortfalls(&report, record)
+	}
+	slices.SortStableFunc(report.Shortfalls, func(a, b api.Shortfall) int { return cmp.Compare(b.UplinkBytes, a.UplinkBytes) })
+	return report
+}
+
+func getPassState(record *custody.PassRecord, now fleet.Time) api.PassState {
+	switch {
+	case record.AccountedAt == 0 && now < record.Contact.Start.Add(lockTolerance):
+		return api.PassPlanned
+	case record.AccountedAt == 0:
+		return api.PassUnobserved
+	case !record.IsEnded:
+		return api.PassInProgress
+	case len(record.Locks) == 0:
+		return api.PassMissed
+	default:
+		return api.PassCompleted
+	}
+}
+
+// listLockShortfalls explains the parts of a contact that had no lock.
+func listLockShortfalls(record *custody.PassRecord) []api.Shortfall {
+	contact, locks, shortfalls := record.Contact, record.Locks, []api.Shortfall{}
+	addShortfall := func(cause, format string, gaps ...custody.Interval) {
+		var duration time.Duration
+		var byteCount uint64
+		for _, gap := range gaps {
+			duration += gap.End.Sub(gap.Start)
+			byteCount += custody.CountPlannedBits(contact, gap.Start, gap.End) / 8
+		}
+		if duration > lockTolerance {
+			message := fmt.Sprintf(format, duration.Round(100*time.Millisecond))
+			shortfalls = append(shortfalls, api.Shortfall{Cause: cause, Message: message, UplinkBytes: byteCount, IsFault: true})
+		}
+	}
+	beforeLock := custody.Interval{Start: contact.Start, End: record.AccountedAt}
+	if record.FirstObservedAt.Sub(contact.Start) > lockTolerance {
+		beforeLock.Start = record.FirstObservedAt
+		addShortfall("late_service", "for the first %s the shard had no leader, or the plan lacked the contact",
+			custody.Interval{Start: contact.Start, End: record.FirstObservedAt})
+	}
+	switch {
+	case len(locks) > 0:
+		var interruptions []custody.Interval
+		for index := 1; index < len(locks); index++ {
+			interruptions = append(interruptions, custody.Interval{Start: locks[index-1].End, End: locks[index].Start})
+		}
+		beforeLock.End = locks[0].Start
+		addShortfall("late_lock", "lock came %s late", beforeLock)
+		addShortfall("lock_interrupted", "lock was interrupted for %s", interruptions...)
+		afterLock := custody.Interval{Start: locks[len(locks)-1].End, End: record.AccountedAt}
+		if record.IsStationReachable {
+			addShortfall("early_loss", "lock was missing for the last %s", afterLock)
+		} else {
+			addShortfall("station_unreachable", "the station was unreachable for the last %s", afterLock)
+		}
+	case record.IsStationReachable:
+		addShortfall("no_lock", "the station had no lock for %s", beforeLock)
+	default:
+		addShortfall("station_unreachable", "the station was unreachable for %s", beforeLock)
+	}
+	if record.IsEnded {
+		addShortfall("plan_changed", "a plan change removed the last %s", custody.Interval{Start: record.AccountedAt, End: contact.End})
+	}
+	return shortfalls
+}
+
+// addVolumeShortfalls sets the yield, and explains the volume that was unused during lock.
+func addVolumeShortfalls(report *api.PassReport, record *custody.PassRecord) {
+	plannedBytes := report.PlannedUplinkBytes
+	if !record.IsEnded {
+		plannedBytes = custody.CountPlannedBits(record.Contact, 0, record.AccountedAt) / 8
+	}
+	if plannedBytes == 0 {
+		return
+	}
+	report.UplinkYield = new(float64(report.UplinkBytes) / float64(plannedBytes))
+	unexplainedBytes := plannedBytes - min(report.UplinkBytes, plannedBytes)
+	for _, shortfall := range report.Shortfalls {
+		unexplainedBytes -= min(shortfall.UplinkBytes, unexplainedBytes)
+	}
+	for _, candidate := range []struct {
+		cause, message string
+		byteCount      uint64
+		faultShare     float64
+	}{
+		{"reduced_rate", "the radio's rate was below the planned rate", record.ReducedRateBits / 8, 0.01},
+		{"leader_change", "the shard changed its leader", record.LeaderChangeBits / 8, 0},
+		{"other_station", "an overlapping contact carried the traffic", record.StandbyBits / 8, 1},
+		{"queue_empty", "no traffic was waiting", record.IdleBits / 8, 1},
+		{"link_overhead", "headers, retransmissions, or a spacecraft that took no data", plannedBytes, maxOverheadShare},
+	} {
+		if byteCount := min(candidate.byteCount, unexplainedBytes); byteCount > 0 {
+			unexplainedBytes -= byteCount
+			report.Shortfalls = append(report.Shortfalls, api.Shortfall{
+				Cause: candidate.cause, Message: candidate.message, UplinkBytes: byteCount,
+				IsFault: float64(byteCount) > candidate.faultShare*float64(report.PlannedUplinkBytes),
+			})
+		}
+	}
+}

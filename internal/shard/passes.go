@@ -1,0 +1,65 @@
+package shard
+
+import (
+	"slices"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+)
+
+// Routes is the route table as pass records need it. It is used on the loop.
+type Routes interface {
+	// ListLocks returns the contacts that have carrier lock, preferred route first.
+	ListLocks(spacecraft fleet.SpacecraftID) []Lock
+	IsStationReachable(station string) bool
+}
+
+// Lock is a contact with carrier lock, and the radio's uplink rate.
+type Lock struct {
+	Contact   fleet.ContactID
+	UplinkBPS uint64
+}
+
+// passState is what a leader last logged about a spacecraft's contacts.
+type passState struct {
+	timer       loop.Timer
+	logged      []custody.PassObservation
+	hasObserved bool
+}
+
+// ObserveRoutes updates the pass records after a change of a spacecraft's routes. It runs on the loop.
+func (h *Host) ObserveRoutes(spacecraft fleet.SpacecraftID) {
+	if shard := h.replicas[h.findShard(spacecraft)]; shard != nil && shard.queues[spacecraft] != nil {
+		shard.queues[spacecraft].observePasses()
+	}
+}
+
+// observePasses logs the contacts in progress if they changed, and waits for the next planned AOS or LOS.
+func (q *queueLeader) observePasses() {
+	config, state := &q.host.config, &q.passes
+	if config.Routes == nil {
+		return
+	}
+	now := config.Clock.Now()
+	next, locks := now.Add(maxExpiryInterval), config.Routes.ListLocks(q.spacecraft.ID)
+	passes := make([]custody.PassObservation, len(locks))
+	for _, contact := range config.GetPlan().ListSpacecraftContacts(q.spacecraft.Name, now, next) {
+		if contact.Start > now {
+			next = min(next, contact.Start)
+			break
+		}
+		next = min(next, contact.End)
+		if index := slices.IndexFunc(locks, func(lock Lock) bool { return lock.Contact == contact.ID }); index >= 0 {
+			passes[index] = custody.PassObservation{Contact: contact, IsLocked: true, IsStationReachable: true, UplinkBPS: locks[index].UplinkBPS}
+		} else {
+			passes = append(passes, custody.PassObservation{Contact: contact, IsStationReachable: config.Routes.IsStationReachable(contact.Station)})
+		}
+	}
+	passes = slices.DeleteFunc(passes, func(pass custody.PassObservation) bool { return pass.Contact == nil })
+	if !slices.Equal(passes, state.logged) || !state.hasObserved && q.queue.HasOpenPass() {
+		q.propose(0, custody.Command{ObservePasses: &custody.ObservePasses{Passes: passes, IsNewLeader: !state.hasObserved}}, nil, nil)
+	}
+	state.logged, state.hasObserved = passes, true
+	state.timer.Reset(next.Sub(now))
+}

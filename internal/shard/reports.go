@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/rpc"
+)
+
+// Reporter answers the monitoring queries of the HTTP API. It is safe for
+// concurrent use. Each call returns what it got together with the error.
+type Reporter interface {
+	// ListPasses returns the records of the contacts that overlap the filter's period, by spacecraft.
+	ListPasses(ctx context.Context, filter ReportFilter) ([]custody.PassRecord, error)
+	// ListUsage returns the records of the days that start in the filter's period.
+	ListUsage(ctx context.Context, filter ReportFilter) ([]SpacecraftUsage, error)
+	// ListLatestEvents returns up to filter.Limit events, newest first.
+	ListLatestEvents(ctx context.Context, filter ReportFilter) ([]custody.Event, error)
+	// ListBacklog returns the streams whose saved bytes wait for the uplink.
+	ListBacklog(ctx context.Context) ([]BacklogStream, error)
+}
+
+// ReportFilter selects records from From, inclusive, to To. Customer 0 and Spacecraft 0 match all.
+type ReportFilter struct {
+	Customer   fleet.CustomerID
+	Spacecraft fleet.SpacecraftID
+	From, To   fleet.Time
+	Limit      int
+}
+
+// SpacecraftUsage is a usage record with its spacecraft.
+type SpacecraftUsage struct {
+	Spacecraft fleet.SpacecraftID
+	custody.UsageRecord
+}
+
+// BacklogStream is a stream with the first and the last of its bytes that wait for the uplink.
+type BacklogStream struct {
+	Info        custody.StreamInfo
+	First, Last BacklogByte
+}
+
+// BacklogByte is on time if the uplink carries Position bytes before Deadline.
+type BacklogByte struct {
+	Position uint64
+	Deadline fleet.Time
+}
+
+const (
+	methodListPasses       rpc.Method[ReportFilter, []custody.PassRecord] = "shard.list_passes"
+	methodListUsage        rpc.Method[ReportFilter, []SpacecraftUsage]    = "shard.list_usage"
+	methodListLatestEvents rpc.Method[ReportFilter, []custody.Event]      = "shard.list_latest_events"
+	methodListBacklog      rpc.Method[ReportFilter, []BacklogStream]      = "shard.list_backlog"
+)
+
+var _ Reporter = (*Host)(nil)
+
+func (h *Host) registerReportHandlers() {
+	handleQueueReport(h, methodListPasses, func(q *queueLeader, filter ReportFilter) []custody.PassRecord {
+		return q.queue.ListPasses(filter.From, filter.To, h.config.Clock.Now())
+	})
+	handleQueueReport(h, methodListUsage, (*queueLeader).listUsage)
+	handleQueueReport(h, methodListBacklog, (*queueLeader).listBacklog)
+	methodListLatestEvents.Handle(h.router, func(call *rpc.Incoming[ReportFilter, []custody.Event]) {
+		filter := call.Request
+		call.Reply(filter.keepLatest(h.replicas[call.Group].machine.ListLatestEvents(filter.Customer, filter.Spacecraft, filter.Limit)), nil)
+	})
+}
+
+func handleQueueReport[Item any](host *Host, method rpc.Method[ReportFilter, []Item], list func(*queueLeader, ReportFilter) []Item) {
+	method.Handle(host.router, func(call *rpc.Incoming[ReportFilter, []Item]) {
+		var items []Item
+		queues := host.replicas[call.Group].queues
+		for _, id := range slices.Sorted(maps.Keys(queues)) {
+			if matchesUnlessZero(call.Request.Spacecraft, id) {
+				items = append(items, list(queues[id], call.Request)...)
+			}
+		}
+		call.Reply(items, nil)
+	})
+}
+
+// ListPasses implements Reporter.
+func (h *Host) ListPasses(ctx context.Context, filter ReportFilter) ([]custody.PassRecord, error) {
+	return gatherFromShards(ctx, h, h.listShards(filter.Customer, filter.Spacecraft), methodListPasses, filter)
+}
+
+// ListUsage implements Reporter.
+func (h *Host) ListUsage(ctx context.Context, filter ReportFilter) ([]SpacecraftUsage, error) {
+	return gatherFromShards(ctx, h, h.listShards(filter.Customer, filter.Spacecraft), methodListUsage, filter)
+}
+
+// ListLatestEvents implements Reporter.
+func (h *Host) ListLatestEvents(ctx context.Context, filter ReportFilter) ([]custody.Event, error) {
+	events, err := gatherFromShards(ctx, h, h.listShards(filter.Customer, filter.Spacecraft), methodListLatestEvents, filter)
+	return filter.keepLatest(events), err
+}
+
+// ListBacklog implements Reporter.
+func (h *Host) ListBacklog(ctx context.Context) ([]BacklogStream, error) {
+	return gatherFromShards(ctx, h, h.listShards(0, 0), methodListBacklog, ReportFilter{})
+}
+
+func (f ReportFilter) keepLatest(events []custody.Event) []custody.Event {
+	slices.SortFunc(events, func(a, b custody.Event) int {
+		return cmp.Or(cmp.Compare(b.Time, a.Time), cmp.Compare(b.Shard, a.Shard), cmp.Compare(b.Sequence, a.Sequence))
+	})
+	return events[:min(len(events), max(f.Limit, 0))]
+}
+
+func (q *queueLeader) listUsage(filter ReportFilter) (usage []SpacecraftUsage) {
+	for _, record := range q.queue.ListUsageRecords() {
+		if matchesUnlessZero(filter.Customer, record.Customer) && filter.From <= record.Day && record.Day < filter.To {
+			usage = append(usage, SpacecraftUsage{q.spacecraft.ID, record})
+		}
+	}
+	return usage
+}
+
+func (q *queueLeader) listBacklog(ReportFilter) (backlog []BacklogStream) {
+	for _, position := range q.queue.ListPositions() {
+		out := &position.Stream.Out
+		if extents := out.FindExtents(out.Durable); len(extents) > 0 {
+			backlog = append(backlog, BacklogStream{
+				Info:  position.Stream.BuildInfo(),
+				First: BacklogByte{position.Bytes - out.CountPendingBytes() + 1, extents[0].Deadline},
+				Last:  BacklogByte{position.Bytes, extents[len(extents)-1].Deadline},
+			})
+		}
+	}
+	return backlog
+}
