@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,9 +36,7 @@ func newAgentCommand() *cobra.Command {
 		if !config.Address.Is4() || config.Directory == "" || config.BaseLimitBytes < 0 {
 			return fmt.Errorf("%s: expected an IPv4 address, a directory, and no negative base_limit_bytes", configPath)
 		}
-		if !filepath.IsAbs(config.Directory) {
-			config.Directory = filepath.Join(filepath.Dir(configPath), config.Directory)
-		}
+		config.Directory = resolveConfigPath(configPath, config.Directory)
 		listener, err := net.Listen("tcp", netip.AddrPortFrom(config.Address, protocol.Port).String())
 		if err != nil {
 			return err

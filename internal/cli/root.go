@@ -46,11 +46,11 @@ func newRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Local cluster", newDemoCommand(), newUpCommand())
 
-	addCommandGroup(root, "Engineers", newConnectCommand(), newProxyCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
+	addCommandGroup(root, "Engineers", newConnectCommand(), newProxyCommand(), newSSHConfigCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
 	addCommandGroup(root, "Files", newPushCommand(), newJobCommand(), newPullCommand(), newReceiveCommand())
 	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newReportsCommand(), newPlanCommand(), newFleetCommand())
 
-	addCommandGroup(root, "Nodes", append(newNodeCommands(), newAgentCommand())...)
+	addCommandGroup(root, "Nodes", append(newNodeCommands(), newAgentCommand(), newWebhookCommand())...)
 	return root
 }
 

@@ -135,6 +135,8 @@ type netInterface struct {
 	// findPeer returns the peer that may send from source, or nil.
 	findPeer    func(source netip.Addr) *peer
 	sendPackets func(packets [][]byte)
+	// serveLocally, if set, returns true for a datagram that the edge answers itself.
+	serveLocally func(header.IPv4) bool
 }
 
 // addInterface completes network. The caller then sets receivePackets as its device's receiver.
@@ -172,6 +174,7 @@ func (n *netInterface) receivePackets(packets [][]byte) {
 			n.edge.incrementCounter(forbiddenPackets)
 		case ip.TransportProtocol() == header.TCPProtocolNumber:
 			segments = append(segments, packet)
+		case n.serveLocally != nil && n.serveLocally(ip):
 		default:
 			sender.forwardDatagram(ip[:ip.TotalLength()])
 		}

@@ -67,7 +67,7 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 		// Some systems discard unread bytes at a RST, so the client gets a moment to read them.
 		lingerTimeout: 200 * time.Millisecond, maxLinger: 200 * time.Millisecond, drainTimeout: time.Minute,
 	})
-	g.network = &netInterface{device: config.Server, findPeer: g.recordActivity, sendPackets: g.sendPackets}
+	g.network = &netInterface{device: config.Server, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS}
 	if err := g.addInterface(g.network, tcpsplice.Config{IsInputAuthenticated: true}); err != nil {
 		return nil, errors.Join(err, g.Close(), config.Server.Close())
 	}

@@ -85,7 +85,7 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		if !errors.Is(err, errInterrupted) && !errors.Is(err, protocol.ErrCorrupt) || stalledCount == maxStalledAttempts {
 			return err
 		}
-		if err := sleepFor(ctx, time.Duration(stalledCount)*time.Second); err != nil {
+		if err := protocol.SleepFor(ctx, time.Duration(stalledCount)*time.Second); err != nil {
 			return err
 		}
 	}

@@ -129,7 +129,7 @@ func (c *Client) WaitForJob(ctx context.Context, job Job, report func(*Transfer)
 			if stalledCount == maxStalledAttempts {
 				return nil
 			}
-			if err := sleepFor(ctx, time.Duration(stalledCount)*time.Second); err != nil {
+			if err := protocol.SleepFor(ctx, time.Duration(stalledCount)*time.Second); err != nil {
 				return err
 			}
 			if err := c.startAttempt(t, true); err != nil {
@@ -145,7 +145,7 @@ func (c *Client) WaitForJob(ctx context.Context, job Job, report func(*Transfer)
 func (c *Client) waitForAttempt(ctx context.Context, t *Transfer, report func(*Transfer)) error {
 	for startedAt := time.Now(); !t.State.IsFinal(); report(t) {
 		interval := min(max(time.Since(startedAt)/10, minPollInterval), maxPollInterval)
-		if err := sleepFor(ctx, max(interval, c.pollLimiter.Reserve().Delay())); err != nil {
+		if err := protocol.SleepFor(ctx, max(interval, c.pollLimiter.Reserve().Delay())); err != nil {
 			return err
 		}
 		// An outage of all gateways only delays the receipt.
@@ -163,13 +163,4 @@ func isPermanent(err error) bool {
 		return failure.Code == api.CodeUnauthenticated || failure.Code == api.CodeForbidden
 	}
 	return errors.As(err, new(*fs.PathError))
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

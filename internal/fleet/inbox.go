@@ -9,7 +9,7 @@ import (
 // InboxAddress is where a payload sends streams for its customer as a whole. No
 // device has it: the gateways keep such a stream until one of the customer's
 // engineers reads it through the API, and answer its FIN once all of it is saved.
-var InboxAddress = netip.AddrFrom4([4]byte{10, 144, 0, 1})
+var InboxAddress = netip.AddrFrom4([4]byte{10, 145, 255, 254})
 
 const (
 	// InboxDevice is the device ID of the streams to InboxAddress.

@@ -110,6 +110,7 @@ func (r *request) findPayload(target string) *fleet.Payload {
 }
 
 func (r *request) resolveSpacecraft(target string) (*fleet.Spacecraft, error) {
+	target = strings.TrimSuffix(target, fleet.DNSSuffix)
 	spacecraft := cmp.Or(r.registry.GetSpacecraftByName(target), r.registry.GetSpacecraftByName(strings.ToLower(target)))
 	if payload := r.findPayload(target); payload != nil {
 		spacecraft = r.registry.GetSpacecraft(payload.Spacecraft)
@@ -121,6 +122,7 @@ func (r *request) resolveSpacecraft(target string) (*fleet.Spacecraft, error) {
 }
 
 func (r *request) resolvePayload(target string) (*fleet.Payload, error) {
+	target = strings.TrimSuffix(target, fleet.DNSSuffix)
 	if payload := r.findPayload(target); payload != nil {
 		return payload, nil
 	}

@@ -34,7 +34,7 @@ func (a *agent) watchOutbox(ctx context.Context) {
 	group.SetLimit(maxConnectionCount)
 	var activeNames sync.Map
 	var previous map[string]fs.FileInfo
-	for sleepFor(ctx, scanInterval) {
+	for protocol.SleepFor(ctx, scanInterval) == nil {
 		current := map[string]fs.FileInfo{}
 		a.walkOutbox(func(name string, info fs.FileInfo) {
 			current[name] = info
@@ -49,7 +49,7 @@ func (a *agent) watchOutbox(ctx context.Context) {
 				err := a.sendOutboxFile(ctx, name, info, markWritten)
 				if markWritten(); err != nil && ctx.Err() == nil {
 					a.Logger.Warn("outbox file will be sent again", "path", name, "error", err)
-					sleepFor(ctx, outboxRetryDelay)
+					_ = protocol.SleepFor(ctx, outboxRetryDelay)
 				}
 				return nil
 			})
@@ -106,14 +106,4 @@ func (a *agent) sendOutboxFile(ctx context.Context, name string, info fs.FileInf
 		return fmt.Errorf("%s changed during its transfer", name)
 	}
 	return a.root.Remove(name)
-}
-
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"passvpn/internal/connect"
 	"passvpn/internal/deploy"
+	"passvpn/internal/filetransfer/protocol"
 	"passvpn/internal/fleet"
 	"passvpn/internal/sim/payload"
 	"passvpn/internal/tunnel"
@@ -71,7 +72,11 @@ func (c *Cluster) startSimulatedPayload(record fleet.Payload, device tunnel.Devi
 		return nil, err
 	}
 	c.payloadHosts[record.Name] = started.GetHost()
-	return started, nil
+	if c.forwards[record.Name][protocol.Port] != "" {
+		return started, nil
+	}
+	c.closers = append(c.closers, started)
+	return startFileAgent(started.GetHost(), c.GetPayloadDirectory(record.Name))
 }
 
 func (c *Cluster) startSOCKSProxy() error {

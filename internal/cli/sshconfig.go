@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"passvpn/internal/fleet"
+)
+
+// sshHostFormat turns off the timeouts that would end a session in a gap.
+const sshHostFormat = `Host %s
+    ProxyCommand %s proxy --profile %s %s %%p
+    HostKeyAlias %s
+    ServerAliveInterval 0
+    ConnectTimeout 259200
+    Compression yes
+
+`
+
+func newSSHConfigCommand() *cobra.Command {
+	var command *cobra.Command
+	command = newClientCommand("ssh-config", "Print an ssh configuration for your payloads", func(s *session) error {
+		return s.printSSHConfig(cmp.Or(command.Flag("profile").Value.String(), os.Getenv(profileVariable)))
+	})
+	command.Example = "  passvpn ssh-config > ssh.conf\n  ssh -F ssh.conf root@sat-001"
+	return command
+}
+
+// quoteProxyArgument protects text from the shell and from ssh's % tokens.
+func quoteProxyArgument(text string) string {
+	return "'" + strings.NewReplacer("'", `'\''`, "%", "%%").Replace(text) + "'"
+}
+
+func (s *session) printSSHConfig(profilePath string) error {
+	executablePath, executableErr := os.Executable()
+	profilePath, pathErr := filepath.Abs(profilePath)
+	registry, err := s.client.GetFleet(s.ctx)
+	if err := cmp.Or(executableErr, pathErr, err); err != nil {
+		return err
+	}
+	if strings.ContainsAny(executablePath+profilePath, "\r\n") {
+		return fmt.Errorf("path %q or %q has a line break, which ssh cannot read", executablePath, profilePath)
+	}
+	payloadCounts := map[string]int{}
+	for _, payload := range registry.Payloads {
+		payloadCounts[payload.Spacecraft]++
+	}
+	for _, payload := range registry.Payloads {
+		names := []string{payload.Name, payload.Name + fleet.DNSSuffix}
+		if payloadCounts[payload.Spacecraft] == 1 {
+			names = append(names, payload.Spacecraft, payload.Spacecraft+fleet.DNSSuffix)
+		}
+		if _, err := fmt.Fprintf(s.stdout, sshHostFormat, strings.Join(names, " "),
+			quoteProxyArgument(executablePath), quoteProxyArgument(profilePath), quoteProxyArgument(payload.Name), names[1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"passvpn/internal/connect/webhook"
+	"passvpn/internal/node"
+)
+
+func newWebhookCommand() *cobra.Command {
+	var configPath string
+	command := newClientCommand("webhook", "Post customers' events to the listed URLs, with signatures", func(s *session) error {
+		var config webhook.Config
+		if err := node.ReadJSONFile(configPath, &config); err != nil {
+			return err
+		}
+		if err := config.Validate(); err != nil {
+			return fmt.Errorf("%s: %w", configPath, err)
+		}
+		config.StateDirectory = resolveConfigPath(configPath, config.StateDirectory)
+		return webhook.Run(s.ctx, s.client, config, slog.New(slog.NewTextHandler(s.stderr, nil)))
+	})
+	command.Flags().StringVar(&configPath, "config", "", "JSON `FILE` with state_directory and endpoints")
+	_ = command.MarkFlagRequired("config")
+	return command
+}
+
+// resolveConfigPath makes a relative path in a configuration file relative to that file.
+func resolveConfigPath(configPath, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(configPath), path)
+}

@@ -1,0 +1,165 @@
+// Package webhook posts each customer's events to the URLs that the operator
+// lists, signed as the Standard Webhooks specification describes.
+//
+// Delivery is at least once: an endpoint's cursor is saved only after it has
+// answered a page of events with 2xx, and a repeat has the same webhook-id.
+// Each endpoint has a goroutine, so one that fails delays no other.
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"passvpn/api"
+	"passvpn/client"
+	"passvpn/internal/filetransfer/protocol"
+)
+
+const (
+	minSecretBytes = 24
+	postTimeout    = 15 * time.Second
+	pollInterval   = 500 * time.Millisecond
+	maxRetryDelay  = time.Minute
+)
+
+// Config is the operator's list of endpoints.
+type Config struct {
+	// StateDirectory holds each endpoint's cursor.
+	StateDirectory string     `json:"state_directory"`
+	Endpoints      []Endpoint `json:"endpoints"`
+}
+
+// Endpoint receives the events of one customer. Secret is base64 in JSON.
+type Endpoint struct {
+	Customer string `json:"customer"`
+	URL      string `json:"url"`
+	Secret   []byte `json:"secret"`
+}
+
+// Validate reports the first missing or invalid setting.
+func (c Config) Validate() error {
+	if c.StateDirectory == "" || len(c.Endpoints) == 0 {
+		return errors.New("expected a state_directory and at least one of endpoints")
+	}
+	for index, endpoint := range c.Endpoints {
+		switch parsed, err := url.Parse(endpoint.URL); {
+		case err != nil || parsed.Host == "" || parsed.Scheme != "https" && (parsed.Scheme != "http" || !net.ParseIP(parsed.Hostname()).IsLoopback()):
+			return fmt.Errorf("endpoints[%d].url is %q, expected https, or http to a loopback address", index, endpoint.URL)
+		case len(endpoint.Secret) < minSecretBytes:
+			return fmt.Errorf("endpoints[%d].secret has %d bytes, expected at least %d", index, len(endpoint.Secret), minSecretBytes)
+		case endpoint.Customer == "":
+			return fmt.Errorf("endpoints[%d].customer is missing", index)
+		}
+	}
+	return nil
+}
+
+// Run posts events until ctx ends. A new endpoint starts at the oldest retained event.
+func Run(ctx context.Context, apiClient *client.Client, config Config, logger *slog.Logger) error {
+	if err := os.MkdirAll(config.StateDirectory, 0o700); err != nil {
+		return err
+	}
+	state, err := os.OpenRoot(config.StateDirectory)
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, endpoint := range config.Endpoints {
+		poster := &poster{endpoint, apiClient, state, logger.With("customer", endpoint.Customer)}
+		group.Go(func() error { return poster.followEvents(groupContext) })
+	}
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+type poster struct {
+	Endpoint
+	api    *client.Client
+	state  *os.Root
+	logger *slog.Logger
+}
+
+func (p *poster) followEvents(ctx context.Context) error {
+	cursorName := protocol.HashNames(p.Customer, p.URL)
+	cursor, err := p.state.ReadFile(cursorName)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	for err == nil {
+		var page api.EventPage
+		err = p.retryUntilSuccess(ctx, func() (err error) {
+			page, err = p.api.ListEvents(ctx, client.EventFilter{Cursor: string(cursor), IncludesAll: true})
+			return err
+		})
+		for _, event := range page.Events {
+			if err == nil && event.Customer == p.Customer {
+				err = p.retryUntilSuccess(ctx, func() error { return p.postEvent(ctx, event) })
+			}
+		}
+		if cursor = []byte(page.Cursor); err == nil && len(page.Events) > 0 {
+			err = protocol.WriteAtomically(p.state, ".", cursorName, 0, protocol.CopyFrom(bytes.NewReader(cursor)))
+		} else if err == nil {
+			err = protocol.SleepFor(ctx, pollInterval)
+		}
+	}
+	return err
+}
+
+func (p *poster) retryUntilSuccess(ctx context.Context, attempt func() error) error {
+	for delay := pollInterval; ; delay = min(2*delay, maxRetryDelay) {
+		err := attempt()
+		if err == nil || ctx.Err() != nil || client.HasCode(err, api.CodeUnauthenticated) {
+			return err
+		}
+		p.logger.Warn("webhook delivery failed", "error", err, "retry_delay", delay)
+		if err := protocol.SleepFor(ctx, delay); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *poster) postEvent(ctx context.Context, event api.Event) error {
+	ctx, cancel := context.WithTimeout(ctx, postTimeout)
+	defer cancel()
+	body, encodeErr := json.Marshal(event)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.URL, bytes.NewReader(body))
+	if err := errors.Join(encodeErr, err); err != nil {
+		return err
+	}
+	id, timestamp := "evt_"+protocol.HashNames(string(body))[:32], strconv.FormatInt(time.Now().Unix(), 10)
+	signature := hmac.New(sha256.New, p.Secret)
+	fmt.Fprintf(signature, "%s.%s.%s", id, timestamp, body)
+	request.Header = http.Header{
+		"Content-Type": {"application/json"}, "Webhook-Id": {id}, "Webhook-Timestamp": {timestamp},
+		"Webhook-Signature": {"v1," + base64.StdEncoding.EncodeToString(signature.Sum(nil))},
+	}
+	// RoundTrip follows no redirect, so a request goes only to the listed URL.
+	response, err := http.DefaultTransport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("%s answered %s, expected 2xx", request.URL.Host, response.Status)
+	}
+	return nil
+}

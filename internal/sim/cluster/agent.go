@@ -1,0 +1,41 @@
+package cluster
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+
+	"passvpn/internal/filetransfer/agent"
+	"passvpn/internal/filetransfer/protocol"
+	"passvpn/internal/tunnel"
+)
+
+// runningAgent is the file agent of a simulated payload.
+type runningAgent struct {
+	cancel context.CancelFunc
+	result chan error
+}
+
+func startFileAgent(host *tunnel.Host, directory string) (io.Closer, error) {
+	listener, err := host.ListenTCP(protocol.Port)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	running := runningAgent{cancel, make(chan error, 1)}
+	go func() {
+		defer close(running.result)
+		running.result <- agent.Run(ctx, agent.Config{
+			Directory: directory, Listener: listener, Logger: slog.New(slog.DiscardHandler),
+			Dial: func(ctx context.Context, inbox netip.AddrPort) (net.Conn, error) { return host.DialTCP(ctx, inbox) },
+		})
+	}()
+	return running, nil
+}
+
+func (r runningAgent) Close() error {
+	r.cancel()
+	return <-r.result
+}
