@@ -7,12 +7,16 @@ import (
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/node"
+	"passvpn/internal/node/gateway"
+	"passvpn/internal/node/spacecraft"
 	"passvpn/internal/node/station"
 	"passvpn/internal/sim/channel"
 )
 
 func newNodeCommands() []*cobra.Command {
 	return []*cobra.Command{
+		newNodeCommand(fleet.RoleGateway, "Run a gateway", gateway.Run),
+		newNodeCommand(fleet.RoleSpacecraft, "Run the process on board a spacecraft", spacecraft.Run),
 		newNodeCommand(fleet.RoleStation, "Run a ground station", station.Run),
 		newNodeCommand(fleet.RoleRadio, "Run a simulated radio", channel.Run),
 	}

@@ -9,6 +9,7 @@ import (
 	"passvpn/internal/custody"
 	"passvpn/internal/custody/admission"
 	"passvpn/internal/fleet"
+	"passvpn/internal/replication"
 	"passvpn/internal/rpc"
 )
 
@@ -169,7 +170,7 @@ func (q *queueLeader) TakeDatagrams(customer fleet.CustomerID, priority fleet.Pr
 	}
 	command := &custody.TakeDatagrams{Class: class, FirstIndex: indexes[0], LastIndex: indexes[len(indexes)-1]}
 	taken.lastIndex, taken.byteCount = command.LastIndex, taken.byteCount+uint64(byteCount)
-	q.shard.readPayloads(indexes, func(payloads [][]byte) {
+	replication.ReadPayloads(q.shard.group, indexes, func(payloads [][]byte) {
 		q.propose(0, custody.Command{TakeDatagrams: command}, nil, func(result *custody.Result) {
 			taken.byteCount -= uint64(byteCount)
 			var packets [][]byte

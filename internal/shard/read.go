@@ -9,6 +9,7 @@ import (
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
 	"passvpn/internal/loop"
+	"passvpn/internal/replication"
 	"passvpn/internal/rpc"
 )
 
@@ -49,28 +50,13 @@ func (r *replica) findReadable(request *readRequest) ([]custody.Extent, failure)
 	}
 }
 
-// readPayloads passes done the payloads of log entries, with nil for one that cannot be read.
-func (r *replica) readPayloads(indexes []uint64, done func(payloads [][]byte)) {
-	payloads, pendingCount := make([][]byte, len(indexes)), len(indexes)
-	for position, index := range indexes {
-		r.group.ReadPayload(index, func(payload []byte, err error) {
-			if err == nil {
-				payloads[position] = payload
-			}
-			if pendingCount--; pendingCount == 0 {
-				done(payloads)
-			}
-		})
-	}
-}
-
 // readExtents passes done the extents' bytes from offset on, or nil if one cannot be read.
 func (r *replica) readExtents(extents []custody.Extent, offset uint64, done func(data []byte)) {
 	indexes := make([]uint64, len(extents))
 	for position, extent := range extents {
 		indexes[position] = extent.Index
 	}
-	r.readPayloads(indexes, func(parts [][]byte) {
+	replication.ReadPayloads(r.group, indexes, func(parts [][]byte) {
 		for position, extent := range extents {
 			if parts[position] == nil {
 				done(nil)

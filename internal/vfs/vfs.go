@@ -1,8 +1,5 @@
-// Package vfs is the disk as a node's core sees it: one flat directory of
-// append-only files. OS is the real disk; Memory simulates one, with faults.
-//
-// Every call may block, so a core makes it through loop.RunInBackground. An FS
-// is safe for concurrent use; one File is not.
+// Package vfs is a node's data directory: one flat set of append-only files,
+// on the real disk or in memory with simulated crashes.
 package vfs
 
 import (
@@ -10,62 +7,60 @@ import (
 	"io"
 )
 
-// TemporarySuffix ends the name of a file that ReplaceFile has not completed.
-const TemporarySuffix = ".tmp"
-
-// FS is a directory. Create, Rename and Remove are durable after SyncDirectory.
-// The error for a missing file wraps fs.ErrNotExist.
+// FS is a directory. It is safe for concurrent use. A change of its entries is durable after SyncDirectory.
 type FS interface {
-	// Create returns a new, empty file for appending. It replaces any file of that name.
-	Create(name string) (File, error)
-	// Open returns an existing file for reading and syncing.
-	Open(name string) (File, error)
-	Rename(oldName, newName string) error
-	Remove(name string) error
-	// ListFiles returns the sorted names of the files.
+	// OpenWriter opens or creates a file, cuts it to size, and appends from there.
+	OpenWriter(name string, size int64) (Writer, error)
+	OpenReader(name string) (reader Reader, size int64, err error)
 	ListFiles() ([]string, error)
+	Remove(name string) error
+	Rename(oldName, newName string) error
 	SyncDirectory() error
-	// GetFreeBytes returns the space that this process can still write.
 	GetFreeBytes() (uint64, error)
 }
 
-// File is an open file.
-type File interface {
+// Writer appends to a file.
+type Writer interface {
+	io.WriteCloser
+	Sync() error
+}
+
+// Reader reads a file.
+type Reader interface {
 	io.ReaderAt
 	io.Closer
-	// Append writes the concatenation of parts at the end. It is durable after Sync.
-	Append(parts ...[]byte) error
-	Sync() error
-	GetSize() (int64, error)
 }
 
-// ReadFile returns the content of the named file.
-func ReadFile(disk FS, name string) ([]byte, error) {
-	file, err := disk.Open(name)
+// AtomicFile is a file that is replaced whole.
+type AtomicFile struct {
+	FS   FS
+	Name string
+}
+
+// Load returns the content, or an error that wraps fs.ErrNotExist.
+func (f AtomicFile) Load() ([]byte, error) {
+	reader, size, err := f.FS.OpenReader(f.Name)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	size, err := file.GetSize()
-	if err != nil {
-		return nil, err
-	}
-	content := make([]byte, size)
-	_, err = file.ReadAt(content, 0)
-	return content, err
+	data := make([]byte, size)
+	_, err = io.ReadFull(io.NewSectionReader(reader, 0, size), data)
+	return data, errors.Join(err, reader.Close())
 }
 
-// ReplaceFile sets the content of the named file, atomically and durably.
-func ReplaceFile(disk FS, name string, parts ...[]byte) error {
-	file, err := disk.Create(name + TemporarySuffix)
+// Save replaces the content durably. After a crash the file has the old or the new content.
+func (f AtomicFile) Save(data []byte) error {
+	temporaryName := f.Name + ".new"
+	writer, err := f.FS.OpenWriter(temporaryName, 0)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(file.Append(parts...), file.Sync(), file.Close()); err != nil {
+	_, err = writer.Write(data)
+	if err := errors.Join(err, writer.Sync(), writer.Close()); err != nil {
 		return err
 	}
-	if err := disk.Rename(name+TemporarySuffix, name); err != nil {
+	if err := f.FS.Rename(temporaryName, f.Name); err != nil {
 		return err
 	}
-	return disk.SyncDirectory()
+	return f.FS.SyncDirectory()
 }

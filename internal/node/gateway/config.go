@@ -9,10 +9,12 @@ import (
 	"fmt"
 
 	"passvpn/internal/fleet"
+	"passvpn/internal/node"
 )
 
 // Config is a gateway's configuration file.
 type Config struct {
+	node.Config
 	// BootstrapFile holds a control.Bootstrap in JSON. It seeds a new cluster,
 	// and names the peers of a gateway whose data directory is empty.
 	BootstrapFile string `json:"bootstrap_file"`

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"passvpn/internal/fleet"
+	"passvpn/internal/node"
 )
 
 // onboardGroup is the spacecraft's only custody group. It has one replica.
@@ -19,6 +20,7 @@ const onboardGroup fleet.GroupID = 1
 
 // Config is a spacecraft's configuration file.
 type Config struct {
+	node.Config
 	// ID and Prefix must equal those of the spacecraft's registry record.
 	ID     fleet.SpacecraftID `json:"id"`
 	Prefix netip.Prefix       `json:"prefix"`

@@ -28,8 +28,6 @@ const (
 	configWriterCount = 64
 )
 
-type commonConfig = node.Config
-
 func (c *Cluster) createSocketDirectory() (err error) {
 	if c.socketDirectory = c.joinPath(".sockets"); len(c.socketDirectory) <= maxSocketDirectoryBytes {
 		return os.MkdirAll(c.socketDirectory, 0o700)
@@ -103,13 +101,11 @@ func (c *Cluster) listGatewaySpecs() (specs []nodeSpec) {
 		peers := deployment.ListGatewayAddresses()
 		delete(peers, record.Name)
 		specs = append(specs, nodeSpec{record.Name, fleet.RoleGateway, record.NodeAddress, peers, func(common node.Config) any {
-			return struct {
-				commonConfig
-				gateway.Config
-			}{common, gateway.Config{
+			return gateway.Config{
+				Config:        common,
 				BootstrapFile: c.getBootstrapFile(), APIListenAddress: record.APIAddress, WireGuardListenAddress: record.WireGuardAddress,
 				WireGuardPrivateKey: deployment.WireGuardPrivateKey, LinkPrivateKey: deployment.LinkPrivateKey,
-			}}
+			}
 		}})
 	}
 	return specs
@@ -149,13 +145,11 @@ func (c *Cluster) listSpacecraftSpecs() (specs []nodeSpec) {
 		radio := formatRadioName(radioIndex)
 		peers := map[string]string{radio: c.state.getRadioAddress(radioIndex)}
 		specs = append(specs, nodeSpec{record.Name, fleet.RoleSpacecraft, "", peers, func(common node.Config) any {
-			return struct {
-				commonConfig
-				spacecraft.Config
-			}{common, spacecraft.Config{
-				ID: record.ID, Prefix: record.Prefix, Radio: radio, QueueLimitBytes: record.QueueLimitBytes, Payloads: c.listPayloadConfigs(record.ID),
+			return spacecraft.Config{
+				Config: common,
+				ID:     record.ID, Prefix: record.Prefix, Radio: radio, QueueLimitBytes: record.QueueLimitBytes, Payloads: c.listPayloadConfigs(record.ID),
 				LinkPrivateKey: deployment.SpacecraftKeys[record.Name], GroundPublicKey: pki.DerivePublicKey(deployment.LinkPrivateKey),
-			}}
+			}
 		}})
 	}
 	return specs

@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"passvpn/internal/clock"
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/link/session"
+	"passvpn/internal/loop"
+	"passvpn/internal/node/backhaul"
+	"passvpn/internal/node/controlplane"
+	"passvpn/internal/node/linkdriver"
+	"passvpn/internal/pki"
+	"passvpn/internal/replication"
+	"passvpn/internal/rpc"
+	"passvpn/internal/shard"
+	"passvpn/internal/transport"
+	"passvpn/internal/vfs"
+)
+
+// CoreConfig is the environment of a Core.
+type CoreConfig struct {
+	Name          string
+	Loop          loop.Loop
+	Network       transport.Network
+	FS            vfs.FS
+	ReadWallClock func() time.Time
+	Random        *rand.Rand
+	// Entropy supplies key material.
+	Entropy        io.Reader
+	Logger         *slog.Logger
+	Seed           *control.Seed
+	LinkPrivateKey fleet.Key
+	// OnFatal and SegmentBytes are as in replication.Config.
+	OnFatal      func(error)
+	SegmentBytes uint32
+}
+
+// Core is the part of a gateway that runs on its loop.
+type Core struct {
+	Router      *rpc.Router
+	Clock       *clock.Clock
+	Control     *controlplane.Service
+	Backhaul    *backhaul.Backhaul
+	Links       *linkdriver.Ground
+	Shards      *shard.Host
+	Replication *replication.Host
+
+	config CoreConfig
+}
+
+// NewCore reads the gateway's disk and starts its parts. Call it before the loop runs.
+func NewCore(config CoreConfig) (*Core, error) {
+	core := &Core{config: config}
+	getRegistry := func() *fleet.Registry { return core.Control.GetRegistry() }
+	core.Router = rpc.NewRouter(rpc.Config{Name: config.Name, Loop: config.Loop, Network: config.Network, Random: config.Random, GetRegistry: getRegistry})
+	core.Control = controlplane.New(controlplane.Config{
+		Name: config.Name, Loop: config.Loop, Network: config.Network, Store: vfs.AtomicFile{FS: config.FS, Name: "view"},
+		Clock: fleet.ClockFunc(func() fleet.Time { return core.Clock.Now() }), Seed: config.Seed, Router: core.Router, Logger: config.Logger,
+	})
+	core.Clock = clock.New(clock.Config{
+		Name: config.Name, Loop: config.Loop, Network: config.Network, Logger: config.Logger,
+		ListSources: core.Control.ListControlGateways, ReadWallClock: config.ReadWallClock,
+	})
+	core.Backhaul = backhaul.New(backhaul.Config{Loop: config.Loop, Network: config.Network, Clock: core.Clock, Control: core.Control})
+	core.Links = linkdriver.NewGround(linkdriver.GroundConfig{
+		Loop: config.Loop, Clock: core.Clock, Backhaul: core.Backhaul,
+		Keys: session.Keys{Private: config.LinkPrivateKey, Public: pki.DerivePublicKey(config.LinkPrivateKey), Entropy: config.Entropy},
+	})
+	core.Shards = shard.NewHost(shard.Config{
+		Name: config.Name, Loop: config.Loop, Router: core.Router, Clock: core.Clock, Random: config.Random, Logger: config.Logger,
+		Links: core.Links, GetRegistry: getRegistry, GetPlan: core.Control.GetPlan, IsInContact: core.Backhaul.IsInContact,
+		GetFreeBytes: func() uint64 { return core.Replication.GetFreeBytes() },
+	})
+	var err error
+	core.Replication, err = replication.Open(replication.Config{
+		Name: config.Name, Loop: config.Loop, Network: config.Network, FS: config.FS, Random: config.Random, Logger: config.Logger,
+		NewStateMachine: core.newStateMachine, OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes,
+	})
+	if err != nil {
+		return nil, err
+	}
+	core.Control.OnChange(core.applyRegistry)
+	core.applyRegistry()
+	return core, nil
+}
+
+func (c *Core) newStateMachine(id fleet.GroupID, group replication.Group) replication.StateMachine {
+	if id == fleet.ControlGroup {
+		return c.Control.NewStateMachine(group)
+	}
+	return c.Shards.NewStateMachine(id, group)
+}
+
+func (c *Core) applyRegistry() {
+	c.Replication.SetPlacements(c.Control.GetRegistry().Groups, c.Control.IsCurrent())
+	c.Shards.UpdateRegistry()
+}

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"passvpn/api"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/replication"
+	"passvpn/internal/route"
+)
+
+// This file implements httpapi.Monitor. Its exported methods are called off the loop.
+
+// CheckHealth fails unless this gateway hears a majority of the replicas of most groups.
+func (c *Core) CheckHealth(context.Context) error {
+	live, groups := c.Router.ListLiveGateways(), c.Control.GetRegistry().Groups
+	quorumCount := 0
+	for _, placement := range groups {
+		silent := slices.DeleteFunc(slices.Clone(placement.Replicas), func(name string) bool { return slices.Contains(live, name) })
+		if 2*len(silent) < len(placement.Replicas) {
+			quorumCount++
+		}
+	}
+	if 2*quorumCount <= len(groups) {
+		return errors.New("no quorum")
+	}
+	return nil
+}
+
+// GetStatus describes the cluster as this gateway sees it.
+func (c *Core) GetStatus(ctx context.Context) (api.Status, error) {
+	return loop.Call(ctx, c.config.Loop, func() api.Status {
+		var status api.Status
+		c.describeNodes(&status)
+		c.describeGroups(&status)
+		c.describeClock(&status)
+		if c.Replication.GetFreeBytes() == 0 {
+			addProblem(&status, api.SeverityError, "disk_full", "free disk space", "%s has only its reserve of disk space left", c.config.Name)
+		}
+		return status
+	})
+}
+
+func addProblem(status *api.Status, severity api.Severity, code, remedy, format string, arguments ...any) {
+	status.Problems = append(status.Problems, api.Problem{Code: code, Severity: severity, Message: fmt.Sprintf(format, arguments...), Remedy: remedy})
+}
+
+func (c *Core) describeNodes(status *api.Status) {
+	const remedy = "start it, or repair its network"
+	for _, gateway := range c.Control.GetRegistry().Gateways {
+		isLive := slices.Contains(c.Router.ListLiveGateways(), gateway.Name)
+		if status.Gateways = append(status.Gateways, api.NodeStatus{Name: gateway.Name, IsReachable: isLive}); !isLive {
+			addProblem(status, api.SeverityWarning, "gateway_unreachable", remedy, "%s does not answer", gateway.Name)
+		}
+	}
+	for _, session := range c.Backhaul.ListSessions() {
+		if status.Stations = append(status.Stations, api.NodeStatus{Name: session.Station, IsReachable: session.IsReachable}); !session.IsReachable {
+			addProblem(status, api.SeverityWarning, "station_unreachable", remedy, "%s has no session", session.Station)
+		}
+	}
+}
+
+func (c *Core) describeGroups(status *api.Status) {
+	localStates := map[fleet.GroupID]replication.ReplicaState{}
+	var leaderless, rebuilding []fleet.GroupID
+	var awaited []string
+	for _, replica := range c.Replication.GetStatus() {
+		localStates[replica.Group], awaited = replica.State, append(awaited, replica.Awaited...)
+		if replica.State == replication.StateRebuilding || replica.State == replication.StateRecovering && len(replica.Awaited) == 0 {
+			rebuilding = append(rebuilding, replica.Group)
+		}
+	}
+	for _, placement := range c.Control.GetRegistry().Groups {
+		leader := c.Router.GetLeader(placement.Group)
+		status.Groups = append(status.Groups, api.GroupStatus{
+			Group: uint32(placement.Group), Leader: leader, Replicas: placement.Replicas, LocalState: string(localStates[placement.Group]),
+		})
+		if leader == "" {
+			leaderless = append(leaderless, placement.Group)
+		}
+	}
+	if len(leaderless) > 0 {
+		addProblem(status, api.SeverityError, "no_leader", "restore a majority of their replicas", "groups %v have no leader", leaderless)
+	}
+	if len(rebuilding) > 0 {
+		addProblem(status, api.SeverityWarning, "rebuilding", "stop no other gateway until it finishes", "%s is catching up on groups %v", c.config.Name, rebuilding)
+	}
+	if slices.Sort(awaited); len(awaited) > 0 {
+		remedy := "start them; only if they are lost for good, run `passvpn cluster override-recovery " + c.config.Name + "`"
+		addProblem(status, api.SeverityError, "recovery_blocked", remedy,
+			"%s restarted, and cannot vote until it hears from %s", c.config.Name, strings.Join(slices.Compact(awaited), ", "))
+	}
+}
+
+func (c *Core) describeClock(status *api.Status) {
+	const remedy = "check NTP on the gateways"
+	state := c.Clock.GetStatus()
+	if !state.IsSynchronized {
+		addProblem(status, api.SeverityError, "clock_unset", remedy, "no majority of gateways agrees on the time")
+	} else if state.IsHoldover {
+		addProblem(status, api.SeverityWarning, "clock_holdover", remedy, "cluster time runs without a majority of agreeing clocks")
+	}
+	for _, skew := range state.SkewedGateways {
+		addProblem(status, api.SeverityWarning, "clock_skew", remedy, "the clock of %s is off by %s", skew.Gateway, skew.Offset.Round(time.Millisecond))
+	}
+}
+
+// ListRoutes returns this gateway's route table.
+func (c *Core) ListRoutes(ctx context.Context) ([]api.Route, error) {
+	return loop.Call(ctx, c.config.Loop, func() (routes []api.Route) {
+		for _, entry := range c.Backhaul.ListAllRoutes() {
+			if spacecraft := c.Control.GetRegistry().GetSpacecraft(entry.Spacecraft); spacecraft != nil {
+				routes = append(routes, api.Route{
+					Spacecraft: spacecraft.Name, Prefix: entry.Prefix, Station: entry.Station, ContactID: string(entry.Contact),
+					IsSelected: entry.IsSelected, IsDraining: entry.State == route.StateDraining, ExpiresAt: entry.End.ToTime(),
+					UplinkBPS: entry.UplinkBPS, DownlinkBPS: entry.DownlinkBPS, Reason: entry.Reason,
+				})
+			}
+		}
+		return routes
+	})
+}

@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"net/netip"
+	"runtime/debug"
+	"time"
+
+	"passvpn/internal/control"
+	"passvpn/internal/edge"
+	"passvpn/internal/fleet"
+	"passvpn/internal/httpapi"
+	"passvpn/internal/loop"
+	"passvpn/internal/node"
+	"passvpn/internal/transport"
+	"passvpn/internal/tunnel"
+	"passvpn/internal/vfs"
+)
+
+const (
+	defaultMemoryLimitBytes = 400 << 20
+	// The live heap is small and most garbage is payload buffers, so the memory limit should set the pace of collection.
+	garbagePercent       = 400
+	handoverTimeout      = 2 * time.Second
+	handoverPollInterval = 20 * time.Millisecond
+)
+
+// Run runs a gateway until ctx ends, and then hands over its leadership.
+func Run(ctx context.Context, config Config) error {
+	seed, err := readSeed(config.BootstrapFile)
+	if err != nil {
+		return err
+	}
+	debug.SetMemoryLimit(cmp.Or(config.MemoryLimitBytes, defaultMemoryLimitBytes))
+	debug.SetGCPercent(garbagePercent)
+	runtime, err := node.NewRuntime(config.Config, fleet.RoleGateway)
+	if err != nil {
+		return err
+	}
+	defer runtime.Close()
+	directory, err := vfs.OpenDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	loopContext, stopLoop := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer stopLoop(nil)
+	core, err := NewCore(CoreConfig{
+		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, FS: directory, ReadWallClock: runtime.ReadWallClock,
+		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop,
+	})
+	if err != nil {
+		return err
+	}
+	core.followPeers(runtime.Transport, config.Peers)
+	stopServices, err := core.startServices(&config, runtime, stopLoop)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() {
+		core.handOverLeadership(loopContext)
+		stopServices()
+		stopLoop(nil)
+	})
+	runtime.Run(loopContext)
+	if err := context.Cause(loopContext); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func readSeed(path string) (*control.Seed, error) {
+	var bootstrap control.Bootstrap
+	if err := node.ReadJSONFile(path, &bootstrap); err != nil {
+		return nil, err
+	}
+	seed, err := control.PrepareSeed(bootstrap)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return seed, nil
+}
+
+// followPeers dials the registry's gateways, and admits only registered nodes once the registry is current.
+func (c *Core) followPeers(network *transport.TLS, configured map[string]string) {
+	update := func() {
+		registry, isCurrent, addresses := c.Control.GetRegistry(), c.Control.IsCurrent(), map[string]string{}
+		for _, gateway := range registry.Gateways {
+			addresses[gateway.Name] = gateway.NodeAddress
+		}
+		maps.Copy(addresses, configured)
+		delete(addresses, c.config.Name)
+		network.SetPeerAddresses(addresses)
+		network.SetAuthorizer(func(peer transport.Peer) bool {
+			return peer.Role == fleet.RoleGateway && (!isCurrent || registry.GetGateway(peer.Name) != nil) ||
+				peer.Role == fleet.RoleStation && (!isCurrent || registry.GetStation(peer.Name) != nil)
+		})
+	}
+	c.Control.OnChange(update)
+	update()
+}
+
+// getCurrentRegistry returns nil while the registry may predate a revocation.
+func (c *Core) getCurrentRegistry() *fleet.Registry {
+	if !c.Control.IsCurrent() {
+		return nil
+	}
+	return c.Control.GetRegistry()
+}
+
+func (c *Core) startServices(config *Config, runtime *node.Runtime, onFatal func(error)) (stop func(), err error) {
+	tunnelAddress, err := net.ResolveUDPAddr("udp", config.WireGuardListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("wireguard_listen_address: %w", err)
+	}
+	server, err := tunnel.NewServer(tunnel.ServerConfig{
+		PrivateKey: config.WireGuardPrivateKey, Registry: c.getCurrentRegistry,
+		ListenAddress: netip.AddrPortFrom(cmp.Or(tunnelAddress.AddrPort().Addr().Unmap(), netip.IPv4Unspecified()), uint16(tunnelAddress.Port)),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("wireguard_listen_address: %w", err)
+	}
+	customerEdge, err := edge.NewGateway(edge.GatewayConfig{Name: config.Name, Service: c.Shards, Registry: c.getCurrentRegistry, Server: server})
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", config.APIListenAddress)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("api_listen_address: %w", err), customerEdge.Close())
+	}
+	apiServer := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
+		Gateway: config.Name, Shards: c.Shards, Control: c.Control, Monitor: c, Clock: c.Clock, Logger: runtime.Logger,
+	}), runtime.Identity.BuildAPITLSConfig())
+	go func() {
+		if err := apiServer.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+			onFatal(err)
+		}
+	}()
+	return func() {
+		if err := errors.Join(apiServer.Close(), customerEdge.Close()); err != nil {
+			runtime.Logger.Warn("shutdown failed", "error", err)
+		}
+	}, nil
+}
+
+func (c *Core) handOverLeadership(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	for c.CheckHealth(ctx) == nil {
+		if leadingCount, err := loop.Call(ctx, c.config.Loop, c.Replication.TransferLeadership); err != nil || leadingCount == 0 {
+			return
+		}
+		time.Sleep(handoverPollInterval)
+	}
+}

@@ -1,0 +1,72 @@
+package spacecraft
+
+import (
+	"cmp"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+
+	"passvpn/internal/clock"
+	"passvpn/internal/fleet"
+	"passvpn/internal/link/session"
+	"passvpn/internal/loop"
+	"passvpn/internal/node/linkdriver"
+	"passvpn/internal/pki"
+	"passvpn/internal/radio"
+	"passvpn/internal/replication"
+	"passvpn/internal/rpc"
+	"passvpn/internal/shard"
+	"passvpn/internal/transport"
+	"passvpn/internal/vfs"
+)
+
+const defaultSegmentBytes = 8 << 20
+
+// CoreConfig is the environment of a Core.
+type CoreConfig struct {
+	Config  *Config
+	Loop    loop.Loop
+	Network transport.Network
+	FS      vfs.FS
+	Random  *rand.Rand
+	// Entropy supplies key material.
+	Entropy io.Reader
+	Logger  *slog.Logger
+	// OnFatal and SegmentBytes are as in replication.Config.
+	OnFatal      func(error)
+	SegmentBytes uint32
+}
+
+// Core is the part of a spacecraft that runs on its loop.
+type Core struct {
+	Shards *shard.Host
+	Link   *linkdriver.Space
+}
+
+// NewCore reads the spacecraft's disk and starts a new boot. Call it before the loop runs.
+func NewCore(environment CoreConfig) (*Core, error) {
+	config, nodeLoop := environment.Config, environment.Loop
+	registry, bootID, onboardClock := config.BuildRegistry(config.Name), max(environment.Random.Uint64(), 1), clock.NewOnboard(nodeLoop)
+	core := &Core{Link: linkdriver.NewSpace(linkdriver.SpaceConfig{
+		Loop: nodeLoop, Modem: radio.NewSpacecraftModem(nodeLoop, environment.Network, config.Radio), BootID: bootID, SetTime: onboardClock.SetTime,
+		Keys: session.Keys{
+			Private: config.LinkPrivateKey, Public: pki.DerivePublicKey(config.LinkPrivateKey), PeerPublic: config.GroundPublicKey, Entropy: environment.Entropy,
+		},
+	})}
+	var storage *replication.Host
+	core.Shards = shard.NewHost(shard.Config{
+		Name: config.Name, Loop: nodeLoop, Clock: onboardClock, Random: environment.Random, Logger: environment.Logger, Links: core.Link, BootID: bootID,
+		Router:       rpc.NewRouter(rpc.Config{Name: config.Name, Loop: nodeLoop, Random: environment.Random}),
+		GetRegistry:  func() *fleet.Registry { return registry },
+		GetFreeBytes: func() uint64 { return storage.GetFreeBytes() },
+	})
+	storage, err := replication.Open(replication.Config{
+		Name: config.Name, Loop: nodeLoop, FS: environment.FS, Random: environment.Random, Logger: environment.Logger,
+		NewStateMachine: core.Shards.NewStateMachine, OnFatal: environment.OnFatal, SegmentBytes: cmp.Or(environment.SegmentBytes, defaultSegmentBytes),
+	})
+	if err != nil {
+		return nil, err
+	}
+	storage.SetPlacements(registry.Groups, true)
+	return core, nil
+}

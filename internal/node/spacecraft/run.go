@@ -1,0 +1,61 @@
+package spacecraft
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"passvpn/internal/edge"
+	"passvpn/internal/fleet"
+	"passvpn/internal/node"
+	"passvpn/internal/tunnel"
+	"passvpn/internal/vfs"
+)
+
+// Run runs a spacecraft until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	runtime, err := node.NewRuntime(config.Config, fleet.RoleSpacecraft)
+	if err != nil {
+		return err
+	}
+	defer runtime.Close()
+	directory, err := vfs.OpenDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	ctx, stopLoop := context.WithCancel(ctx)
+	defer stopLoop()
+	var fatalErr error
+	core, err := NewCore(CoreConfig{
+		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: directory, Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger,
+		OnFatal: func(err error) {
+			fatalErr = err
+			stopLoop()
+		},
+	})
+	if err != nil {
+		return err
+	}
+	devices := map[netip.Addr]tunnel.Device{}
+	for _, payload := range config.Payloads {
+		if devices[payload.Address], err = payload.openDevice(); err != nil {
+			return fmt.Errorf("attach payload %s: %w", payload.Address, err)
+		}
+	}
+	payloadEdge, err := edge.NewSpacecraft(edge.SpacecraftConfig{Service: core.Shards, Payloads: devices})
+	if err != nil {
+		return err
+	}
+	runtime.Run(ctx)
+	return errors.Join(fatalErr, payloadEdge.Close())
+}
+
+func (p *PayloadConfig) openDevice() (tunnel.Device, error) {
+	if p.TUNName != "" {
+		return tunnel.OpenTUN(p.TUNName)
+	}
+	return tunnel.ListenSocket(p.SocketPath)
+}

@@ -1,0 +1,139 @@
+package replication
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/wal"
+	"passvpn/internal/wire"
+)
+
+const (
+	// A checkpoint follows this many segments of log, or this many times its own size if that is more.
+	checkpointSegmentCount = 8
+	checkpointSizeFactor   = 16
+	// Metadata is decoded and applied at start, so it counts this many times.
+	metadataWeight = 16
+	// After any write, a checkpoint within this time returns the space that was released.
+	checkpointDelay = 30 * time.Second
+	// Payloads are copied out of a segment once it has been at most 1/sparseDivisor full for sparseHoldTime.
+	sparseDivisor  = 2
+	sparseHoldTime = 25 * time.Second
+	copyBatchBytes = 1 << 20
+	copyBatchCount = 256
+)
+
+type checkpointState struct {
+	timer                   loop.Timer
+	isRunning, isCopying    bool
+	writtenBytes, sizeBytes int64
+	sparseSince             map[uint32]time.Duration
+}
+
+func (h *Host) countWrittenBytes(metadataBytes, payloadBytes int) {
+	state := &h.checkpoints
+	state.writtenBytes += int64(metadataWeight*metadataBytes + payloadBytes)
+	if state.writtenBytes > max(checkpointSegmentCount*int64(h.config.SegmentBytes), checkpointSizeFactor*state.sizeBytes) && !state.isRunning {
+		state.timer.Reset(0)
+	} else if !state.timer.IsArmed() {
+		state.timer.Reset(checkpointDelay)
+	}
+}
+
+func (h *Host) startCheckpoint() {
+	state := &h.checkpoints
+	if state.isRunning {
+		state.timer.Reset(checkpointDelay)
+		return
+	}
+	if h.cache.evictAll(); len(h.log.GetSegmentSizes()) == 0 && state.writtenBytes < int64(h.config.SegmentBytes) {
+		return
+	}
+	builders, usedBytes := map[fleet.GroupID]func() *image{}, map[uint32]int64{}
+	for id, g := range h.groups {
+		builders[id] = g.captureImage()
+		for _, locations := range []map[uint64]wal.Location{g.storage.Payloads, g.listStagedPayloads()} {
+			for _, location := range locations {
+				usedBytes[location.Segment] += int64(location.Length)
+			}
+		}
+	}
+	saved := checkpoint{Groups: map[fleet.GroupID]*image{}, PeerNames: h.listNames(slices.Collect(maps.Keys(h.peers)))}
+	var sizeBytes int
+	state.isRunning, state.writtenBytes = true, 0
+	h.log.WriteCheckpoint(func() []byte {
+		for id, buildImage := range builders {
+			saved.Groups[id] = buildImage()
+		}
+		encoded := wire.Encode(&saved)
+		sizeBytes = len(encoded)
+		return encoded
+	}, func(segment uint32) bool { return usedBytes[segment] > 0 }, func(err error) {
+		if state.isRunning, state.sizeBytes = false, int64(sizeBytes); err != nil {
+			h.config.Logger.Warn("checkpoint failed", "error", err)
+			h.countWrittenBytes(0, 0)
+		} else if !state.isCopying {
+			h.copyPayloads(h.listSparsePayloads(usedBytes))
+		}
+	})
+}
+
+type payloadKey struct {
+	group *group
+	index uint64
+}
+
+// listSparsePayloads returns the payloads that keep a mostly released segment from being deleted.
+func (h *Host) listSparsePayloads(usedBytes map[uint32]int64) (keys []payloadKey) {
+	now, sparseSince := h.config.Loop.Now(), map[uint32]time.Duration{}
+	for segment, size := range h.log.GetSegmentSizes() {
+		if usedBytes[segment] > 0 && usedBytes[segment] <= size/sparseDivisor {
+			sparseSince[segment] = cmp.Or(h.checkpoints.sparseSince[segment], now)
+			h.countWrittenBytes(0, 0)
+		}
+	}
+	h.checkpoints.sparseSince = sparseSince
+	for _, g := range h.listGroups() {
+		start := len(keys)
+		for index, location := range g.storage.Payloads {
+			if since, isSparse := sparseSince[location.Segment]; isSparse && now-since >= sparseHoldTime {
+				keys = append(keys, payloadKey{g, index})
+			}
+		}
+		slices.SortFunc(keys[start:], func(a, b payloadKey) int { return cmp.Compare(a.index, b.index) })
+	}
+	return keys
+}
+
+// copyPayloads moves payloads to the end of the log, one batch at a time. The next checkpoint records the new locations.
+func (h *Host) copyPayloads(keys []payloadKey) {
+	h.checkpoints.isCopying = len(keys) > 0
+	pendingCount := 0
+	finishCopy := func() {
+		if pendingCount--; pendingCount == 0 {
+			h.copyPayloads(keys)
+		}
+	}
+	for batchBytes := uint32(0); len(keys) > 0 && batchBytes < copyBatchBytes && pendingCount < copyBatchCount; keys = keys[1:] {
+		g, index := keys[0].group, keys[0].index
+		source := g.storage.Payloads[index]
+		batchBytes, pendingCount = batchBytes+source.Length, pendingCount+1
+		g.ReadPayload(index, func(payload []byte, err error) {
+			if err != nil {
+				finishCopy()
+				return
+			}
+			h.log.Append(copyStream, wire.Encode(&record{Group: g.id}), payload, func(target wal.Location) {
+				if g.storage.Payloads[index] == source {
+					g.storage.Payloads[index] = target
+				}
+				h.countWrittenBytes(0, len(payload))
+				finishCopy()
+			})
+		})
+	}
+}

@@ -1,0 +1,153 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/wal"
+	"passvpn/internal/wire"
+)
+
+// This file defines what is stored in the segment log, and reads it at start.
+
+// copyStream is the log stream of all copied payloads, so that they delay no group's commits.
+const copyStream = ^uint64(0)
+
+// record is the metadata of a log record. With nothing but Group set, the record only holds a payload.
+type record struct {
+	Group fleet.GroupID
+	Vote  *vote     `cbor:",omitempty"`
+	Entry *logEntry `cbor:",omitempty"`
+	// IsImage says that the payload is an image, which replaces everything but the vote.
+	IsImage   bool `cbor:",omitempty"`
+	IsDropped bool `cbor:",omitempty"`
+}
+
+// image is a replica: its state machine as of Storage.Base, and the entries after it.
+type image struct {
+	Storage *storage
+	Machine []byte
+}
+
+type checkpoint struct {
+	Groups    map[fleet.GroupID]*image
+	PeerNames []string
+}
+
+// captureImage returns a function that builds, off the loop, the image of the replica as it is now.
+func (g *group) captureImage() func() *image {
+	saved, encodeMachine := *g.storage, g.machine.Snapshot()
+	saved.Payloads, saved.released = maps.Clone(saved.Payloads), slices.Clone(saved.released)
+	saved.trimLog(saved.appliedIndex)
+	saved.Log = slices.Clone(saved.Log)
+	return func() *image { return &image{Storage: &saved, Machine: encodeMachine()} }
+}
+
+// prepare completes a decoded image, and reports whether it is whole.
+func (i *image) prepare() bool {
+	if i == nil || i.Storage == nil || i.Storage.Payloads == nil {
+		return false
+	}
+	i.Storage.appliedIndex = i.Storage.Base.Index
+	return true
+}
+
+func decodeImage(encoded []byte) (*image, error) {
+	decoded := &image{}
+	if _, err := wire.Decode(encoded, decoded); err != nil {
+		return nil, err
+	}
+	if !decoded.prepare() {
+		return nil, fmt.Errorf("%w: incomplete image", wire.ErrMalformed)
+	}
+	return decoded, nil
+}
+
+func (h *Host) loadFromDisk() error {
+	state, err := h.replayLog()
+	if errors.Is(err, wal.ErrCorrupt) {
+		h.config.Logger.Error("erasing a corrupt log", "error", err)
+		if err = wal.Erase(h.config.FS); err == nil {
+			state, err = h.replayLog()
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("open the log: %w", err)
+	}
+	for _, name := range state.PeerNames {
+		h.addPeer(name)
+	}
+	for _, id := range slices.Sorted(maps.Keys(state.Groups)) {
+		if err := h.addGroup(id, state.Groups[id].Storage).machine.Restore(state.Groups[id].Machine); err != nil {
+			return fmt.Errorf("restore group %d: %w", id, err)
+		}
+	}
+	return nil
+}
+
+func (h *Host) replayLog() (*checkpoint, error) {
+	log, recovered, err := wal.Open(wal.Config{Loop: h.config.Loop, FS: h.config.FS, SegmentBytes: h.config.SegmentBytes, OnFatal: h.config.OnFatal})
+	if err != nil {
+		return nil, err
+	}
+	state := &checkpoint{Groups: map[fleet.GroupID]*image{}}
+	if h.log = log; recovered.State != nil {
+		if _, err := wire.Decode(recovered.State, state); err != nil {
+			return nil, err
+		}
+	}
+	maps.DeleteFunc(state.Groups, func(_ fleet.GroupID, saved *image) bool { return !saved.prepare() })
+	for _, stored := range recovered.Records {
+		if err := h.replayRecord(state, stored); err != nil {
+			return nil, err
+		}
+		h.checkpoints.writtenBytes += int64(len(stored.Metadata)) + int64(stored.Payload.Length)
+	}
+	return state, nil
+}
+
+func (h *Host) replayRecord(state *checkpoint, stored wal.Record) error {
+	var next record
+	if _, err := wire.Decode(stored.Metadata, &next); err != nil {
+		return err
+	}
+	if state.Groups[next.Group] == nil && next != (record{Group: next.Group}) {
+		state.Groups[next.Group] = &image{Storage: newStorage()}
+	}
+	switch current := state.Groups[next.Group]; {
+	case next.IsDropped:
+		delete(state.Groups, next.Group)
+	case next.Vote != nil:
+		current.Storage.Vote = *next.Vote
+	case next.Entry != nil && !current.Storage.appendEntry(*next.Entry, stored.Payload):
+		return fmt.Errorf("%w: entry %d does not continue group %d", wal.ErrCorrupt, next.Entry.Position.Index, next.Group)
+	case next.IsImage:
+		encoded, err := wal.ReadPayload(h.config.FS, stored.Payload)
+		if err != nil {
+			return err
+		}
+		if state.Groups[next.Group], err = decodeImage(encoded); err != nil {
+			return err
+		}
+		state.Groups[next.Group].Storage.Vote = current.Storage.Vote
+	}
+	return nil
+}
+
+// writeRecord calls done once the record is durable, unless the replica has been dropped by then.
+func (g *group) writeRecord(next record, payload []byte, done func(wal.Location)) {
+	next.Group = g.id
+	stream, metadata := uint64(g.id), wire.Encode(&next)
+	if next == (record{Group: g.id}) {
+		stream = copyStream
+	}
+	g.host.log.Append(stream, metadata, payload, func(location wal.Location) {
+		if !g.isDropped {
+			done(location)
+		}
+		g.host.countWrittenBytes(len(metadata), len(payload))
+	})
+}

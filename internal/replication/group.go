@@ -1,0 +1,284 @@
+package replication
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/wal"
+)
+
+const (
+	heartbeatTicks = 2
+	// A leader that hears no quorum for one to two times this many ticks steps down.
+	checkQuorumTicks = 20
+	maxInflightCount = 256
+	// The high bits of a Raft term are the fence's epoch, which an override raises.
+	epochShift = 32
+)
+
+// group is this node's replica of one Raft group. It implements Group.
+type group struct {
+	host    *Host
+	id      fleet.GroupID
+	storage *storage
+	machine StateMachine
+	// node is nil while the replica recovers.
+	node      *raft.RawNode
+	isDropped bool
+
+	// unstable holds payloads from their proposal or arrival until they are durable.
+	unstable, arrived map[position][]byte
+	damaged           map[uint64]wal.Location
+	// writtenVote and writtenLast include the writes that are not yet durable.
+	writtenVote vote
+	writtenLast position
+	lastWrite   *pendingWrite
+
+	// leadingTerm is not 0 between StartLeading and StopLeading.
+	leadingTerm uint64
+	// proposals ends with the unsentCount that Raft has not seen yet.
+	proposals   []proposal
+	unsentCount int
+
+	recovery recoveryState
+	election electionState
+	upkeep   upkeepState
+	uploads  map[uint64]*upload
+	download *download
+}
+
+type proposal struct {
+	data, payload []byte
+	done          func(any, error)
+}
+
+// pendingWrite holds the messages that may be sent once a write is durable.
+type pendingWrite struct{ responses []*raftpb.Message }
+
+func (h *Host) addGroup(id fleet.GroupID, stored *storage) *group {
+	g := &group{
+		host: h, id: id, storage: stored, uploads: map[uint64]*upload{},
+		unstable: map[position][]byte{}, arrived: map[position][]byte{}, damaged: map[uint64]wal.Location{},
+		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*answer{}},
+	}
+	g.machine, h.groups[id] = h.config.NewStateMachine(id, g), g
+	return g
+}
+
+func (g *group) startRaft() {
+	g.writtenVote, g.writtenLast = g.storage.Vote, g.storage.getLast()
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: g.host.id, Storage: g.storage, Applied: g.storage.appliedIndex,
+		ElectionTick: checkQuorumTicks, HeartbeatTick: heartbeatTicks, CheckQuorum: true, PreVote: true,
+		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: 16 * maxMessageBytes, MaxInflightMsgs: maxInflightCount,
+		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	if err != nil {
+		g.host.config.OnFatal(fmt.Errorf("start group %d: %w", g.id, err))
+		return
+	}
+	if g.node = node; len(g.storage.Members.Voters) == 1 {
+		g.campaign()
+	}
+	g.suspectLeader()
+}
+
+// drop deletes the replica.
+func (g *group) drop() {
+	g.stopLeading()
+	g.writeRecord(record{IsDropped: true}, nil, func(wal.Location) {})
+	g.isDropped, g.node = true, nil
+	delete(g.host.groups, g.id)
+	if err := g.machine.Restore(nil); err != nil {
+		g.host.config.OnFatal(err)
+	}
+}
+
+// Propose implements Group.
+func (g *group) Propose(command, payload []byte, done func(any, error)) {
+	if done == nil {
+		done = func(any, error) {}
+	}
+	if g.leadingTerm == 0 {
+		g.host.config.Loop.Post(func() { done(nil, ErrNotLeader) })
+		return
+	}
+	data := append(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32+len(command)), uint64(len(payload))), command...)
+	g.proposals, g.unsentCount = append(g.proposals, proposal{data, payload, done}), g.unsentCount+1
+	g.host.scheduleFlush()
+}
+
+// submitProposals runs when Raft has nothing else to write, so the new entries follow writtenLast.
+// During a transfer of leadership Raft refuses them, and they wait.
+func (g *group) submitProposals() bool {
+	if g.unsentCount == 0 || g.node.BasicStatus().LeadTransferee != 0 {
+		return false
+	}
+	unsent := g.proposals[len(g.proposals)-g.unsentCount:]
+	request := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(g.host.id)}
+	for index := range unsent {
+		request.Entries = append(request.Entries, &raftpb.Entry{Data: unsent[index].data})
+	}
+	if g.node.Step(request) != nil {
+		return false
+	}
+	for index := range unsent {
+		g.arrived[position{Term: g.leadingTerm, Index: g.writtenLast.Index + 1 + uint64(index)}] = unsent[index].payload
+		unsent[index].data, unsent[index].payload = nil, nil
+	}
+	g.unsentCount = 0
+	return true
+}
+
+func (g *group) processReady() {
+	for g.node != nil {
+		if g.updateLeadership(); !g.node.HasReady() && !g.submitProposals() {
+			break
+		}
+		var committed *raftpb.Message
+		for _, output := range g.node.Ready().Messages {
+			switch output.GetTo() {
+			case raft.LocalAppendThread:
+				g.writeEntries(output)
+			case raft.LocalApplyThread:
+				committed = output
+			default:
+				g.sendRaftMessage(output)
+			}
+		}
+		// Applying comes last, so that a snapshot sent above has the state that Raft was told of.
+		for _, entry := range committed.GetEntries() {
+			g.applyEntry(convertEntry(entry))
+		}
+		g.deliverResponses(committed.GetResponses())
+	}
+	if clear(g.arrived); g.host.config.Network == nil {
+		g.storage.trimLog(g.storage.appliedIndex)
+	}
+}
+
+func (g *group) deliverResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() == g.host.id {
+			_ = g.node.Step(response) // fails only if this node has left the group
+		} else {
+			g.sendRaftMessage(response)
+		}
+	}
+}
+
+func (g *group) writeEntries(request *raftpb.Message) {
+	// The commit index is not stored: the leader gives it again.
+	if next := (vote{request.GetTerm(), request.GetVote()}); next.Term != 0 && next != g.writtenVote {
+		g.writtenVote = next
+		g.writeInOrder(record{Vote: &next}, nil, func(wal.Location) { g.storage.Vote = next })
+	}
+	if request.GetSnapshot() != nil {
+		g.installDownload()
+	}
+	for _, raftEntry := range request.GetEntries() {
+		entry := convertEntry(raftEntry)
+		payload := g.findUnstablePayload(entry.Position)
+		if len(payload) != entry.countPayloadBytes() {
+			panic(fmt.Sprintf("group %d: entry %v has %d payload bytes, expected %d", g.id, entry.Position, len(payload), entry.countPayloadBytes()))
+		}
+		g.unstable[entry.Position], g.writtenLast = payload, entry.Position
+		g.writeInOrder(record{Entry: &entry}, payload, func(location wal.Location) {
+			if !g.storage.appendEntry(entry, location) {
+				panic(fmt.Sprintf("group %d: entry %v does not continue the log at %v", g.id, entry.Position, g.storage.getLast()))
+			}
+			if delete(g.unstable, entry.Position); len(payload) > 0 {
+				g.host.cache.add(location, payload)
+			}
+		})
+	}
+	if g.lastWrite == nil {
+		g.host.config.Loop.Post(func() { g.finishWrite(request.GetResponses()) })
+	} else {
+		g.lastWrite.responses = append(g.lastWrite.responses, request.GetResponses()...)
+	}
+}
+
+func (g *group) findUnstablePayload(at position) []byte {
+	if payload := g.unstable[at]; payload != nil {
+		return payload
+	}
+	return g.arrived[at]
+}
+
+func (g *group) writeInOrder(next record, payload []byte, done func(wal.Location)) {
+	write := &pendingWrite{}
+	g.lastWrite = write
+	g.writeRecord(next, payload, func(location wal.Location) {
+		if done(location); g.lastWrite == write {
+			g.lastWrite = nil
+		}
+		g.finishWrite(write.responses)
+	})
+}
+
+func (g *group) finishWrite(responses []*raftpb.Message) {
+	if g.node != nil && len(responses) > 0 {
+		g.deliverResponses(responses)
+		g.host.scheduleFlush()
+	}
+}
+
+func (g *group) applyEntry(entry logEntry) {
+	g.storage.appliedIndex = entry.Position.Index
+	if entry.Type == raftpb.EntryConfChange {
+		change := &raftpb.ConfChange{}
+		if err := proto.Unmarshal(entry.Data, change); err != nil {
+			panic(fmt.Sprintf("group %d: decode the configuration change at %v: %v", g.id, entry.Position, err))
+		}
+		configuration := g.node.ApplyConfChange(change)
+		g.storage.Members = members{configuration.GetVoters(), configuration.GetLearners()}
+		g.upkeep.isChanging = false
+		g.host.config.Logger.Info("membership changed", "group", g.id, "voters", g.host.listNames(g.storage.Members.Voters),
+			"learners", g.host.listNames(g.storage.Members.Learners))
+		return
+	}
+	if len(entry.Data) == 0 {
+		return
+	}
+	payloadBytes, command := entry.splitData()
+	result := g.machine.Apply(Entry{Index: entry.Position.Index, Command: command, PayloadBytes: payloadBytes})
+	if entry.Position.Term == g.leadingTerm {
+		done := g.proposals[0].done
+		g.proposals[0], g.proposals = proposal{}, g.proposals[1:]
+		done(result, nil)
+	}
+}
+
+func (g *group) updateLeadership() {
+	status := g.node.BasicStatus()
+	term, isLeader := status.GetTerm(), status.RaftState == raft.StateLeader
+	if !isLeader || term != g.leadingTerm {
+		g.stopLeading()
+	}
+	if isLeader && g.leadingTerm == 0 && g.storage.getPosition(g.storage.appliedIndex).Term == term {
+		g.leadingTerm, g.upkeep = term, upkeepState{trimIndex: g.upkeep.trimIndex}
+		g.host.config.Logger.Info("leading", "group", g.id, "term", term)
+		g.machine.StartLeading(fleet.Fence{Epoch: term >> epochShift, Term: term & (1<<epochShift - 1)})
+	}
+}
+
+func (g *group) stopLeading() {
+	if g.leadingTerm == 0 {
+		return
+	}
+	failed := g.proposals
+	g.leadingTerm, g.proposals, g.unsentCount = 0, nil, 0
+	g.machine.StopLeading()
+	for _, pending := range failed {
+		pending.done(nil, ErrNotLeader)
+	}
+}

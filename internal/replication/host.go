@@ -1,0 +1,232 @@
+// Package replication runs many Raft groups of opaque state machines over one
+// segment log and one pair of connections to each other gateway.
+//
+// Payload bytes travel and are stored beside their Raft entry, never in it, so
+// they are written once and memory holds only their locations. A replica that
+// starts cannot know whether its disk is current, and asks its peers before it
+// votes or answers (recovery.go). Raft's own election timer is never run, so a
+// seeded simulation is reproducible (election.go).
+//
+// Everything runs on the node's loop.
+package replication
+
+import (
+	"cmp"
+	"hash/fnv"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/transport"
+	"passvpn/internal/vfs"
+	"passvpn/internal/wal"
+)
+
+const (
+	tickInterval        = 50 * time.Millisecond
+	defaultSegmentBytes = 32 << 20
+	// This many segments of disk are kept for checkpoints, copying, releases and events.
+	reservedSegmentCount = 8
+	freeBytesCacheTime   = 100 * time.Millisecond
+)
+
+// Config configures a Host.
+type Config struct {
+	Name string
+	Loop loop.Loop
+	// Network is nil on a node whose groups have one replica.
+	Network         transport.Network
+	FS              vfs.FS
+	Random          *rand.Rand
+	Logger          *slog.Logger
+	NewStateMachine func(fleet.GroupID, Group) StateMachine
+	// OnFatal must stop the node. It is called after a failed write.
+	OnFatal func(error)
+	// SegmentBytes defaults to 32 MiB. The cache of recent payloads has the same size.
+	SegmentBytes uint32
+}
+
+// Host holds one node's replicas.
+type Host struct {
+	// DroppedMessageCount counts malformed and unauthorized messages.
+	DroppedMessageCount uint64
+
+	config     Config
+	id         uint64
+	log        *wal.Log
+	cache      payloadCache
+	groups     map[fleet.GroupID]*group
+	placements map[fleet.GroupID]fleet.Placement
+	peers      map[uint64]*peer
+	// incarnation identifies this process to its peers.
+	incarnation                   uint64
+	tickCount                     int
+	isLeaving, isPlacementCurrent bool
+	flushTimer                    loop.Timer
+	checkpoints                   checkpointState
+
+	freeBytes       uint64
+	freeBytesExpiry time.Duration
+}
+
+// computeRaftID derives a gateway's Raft ID, which is the same in every group, from its name.
+func computeRaftID(name string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(name))
+	return hash.Sum64()>>1 + 1
+}
+
+// Open restores the replicas on disk. It blocks, so call it before the loop
+// runs. A log that is corrupt is erased, and the node starts empty.
+func Open(config Config) (*Host, error) {
+	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
+	host := &Host{
+		config: config, id: computeRaftID(config.Name), incarnation: config.Random.Uint64(),
+		cache:  payloadCache{capacityBytes: int(config.SegmentBytes), payloads: map[wal.Location][]byte{}},
+		groups: map[fleet.GroupID]*group{}, peers: map[uint64]*peer{},
+	}
+	host.flushTimer, host.checkpoints.timer = config.Loop.NewTimer(host.flush), config.Loop.NewTimer(host.startCheckpoint)
+	if err := host.loadFromDisk(); err != nil {
+		return nil, err
+	}
+	if config.Network != nil {
+		config.Network.SetHandler(transport.ProtocolReplication, host.receiveEnvelope)
+		config.Network.OnDisconnect(host.handleDisconnect)
+		loop.StartTicker(config.Loop, tickInterval, host.runTick)
+	}
+	return host, nil
+}
+
+// SetPlacements says which gateways should hold each group. This node starts the
+// replicas that it lacks, and moves the groups that it leads toward their placement.
+// Until isCurrent, the placements may be those of before a restart, and move nothing.
+func (h *Host) SetPlacements(placements []fleet.Placement, isCurrent bool) {
+	h.placements, h.isPlacementCurrent = map[fleet.GroupID]fleet.Placement{}, isCurrent
+	for _, placement := range placements {
+		h.placements[placement.Group] = placement
+		for _, name := range placement.Replicas {
+			h.addPeer(name)
+		}
+		if h.groups[placement.Group] == nil && slices.Contains(placement.Replicas, h.config.Name) {
+			h.addGroup(placement.Group, newStorage())
+		}
+	}
+	for _, g := range h.listGroups() {
+		g.tryFinishRecovery()
+	}
+}
+
+func (h *Host) listGroups() []*group {
+	return slices.SortedFunc(maps.Values(h.groups), func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+}
+
+func (h *Host) runTick() {
+	h.tickCount++
+	for _, g := range h.listGroups() {
+		g.runTick()
+	}
+	for _, remote := range h.peers {
+		remote.needsProbe = remote.sentBytes > remote.ackedBytes
+	}
+	h.scheduleFlush()
+}
+
+func (h *Host) scheduleFlush() {
+	if !h.flushTimer.IsArmed() {
+		h.flushTimer.Reset(0)
+	}
+}
+
+// flush lets every group act on its inputs, then sends each peer one envelope of each class.
+func (h *Host) flush() {
+	for _, g := range h.listGroups() {
+		g.processReady()
+	}
+	for _, id := range slices.Sorted(maps.Keys(h.peers)) {
+		h.flushPeer(h.peers[id])
+	}
+}
+
+// GetFreeBytes returns the disk space that new payloads may use.
+func (h *Host) GetFreeBytes() uint64 {
+	if now := h.config.Loop.Now(); now >= h.freeBytesExpiry {
+		freeBytes, err := h.config.FS.GetFreeBytes()
+		if err != nil {
+			h.config.Logger.Warn("cannot read free disk space", "error", err)
+		}
+		h.freeBytes, h.freeBytesExpiry = freeBytes-min(freeBytes, reservedSegmentCount*uint64(h.config.SegmentBytes)), now+freeBytesCacheTime
+	}
+	return h.freeBytes
+}
+
+// TransferLeadership makes this node hand over every group and seek no more, as
+// before a shutdown. It returns the number of groups that it still leads.
+func (h *Host) TransferLeadership() (leadingCount int) {
+	h.isLeaving = true
+	for _, g := range h.groups {
+		if g.leadingTerm != 0 {
+			leadingCount++
+		}
+	}
+	return leadingCount
+}
+
+// ReplicaState is the state of this node's replica of a group.
+type ReplicaState string
+
+// The replica states.
+const (
+	StateRecovering ReplicaState = "recovering" // waits for its peers' answers
+	StateRebuilding ReplicaState = "rebuilding" // catches up, and is not yet a full voter
+	StateFollower   ReplicaState = "follower"
+	StateLeader     ReplicaState = "leader"
+)
+
+// GroupStatus describes one replica. Nodes are given by name.
+type GroupStatus struct {
+	Group            fleet.GroupID
+	State            ReplicaState
+	AppliedIndex     uint64
+	Voters, Learners []string
+	// Awaited lists the voters that a recovering replica has not heard from.
+	Awaited []string
+	// Lagging lists, on a leader, the members that are unreachable or catching up.
+	Lagging []string
+}
+
+// GetStatus describes this node's replicas, in order.
+func (h *Host) GetStatus() []GroupStatus {
+	var statuses []GroupStatus
+	for _, g := range h.listGroups() {
+		members := g.storage.Members
+		status := GroupStatus{
+			Group: g.id, State: StateFollower, AppliedIndex: g.storage.appliedIndex,
+			Voters: h.listNames(members.Voters), Learners: h.listNames(members.Learners),
+		}
+		switch {
+		case g.node == nil:
+			status.State, status.Awaited = StateRecovering, h.listNames(g.listAwaitedVoters())
+		case g.leadingTerm != 0:
+			status.State, status.Lagging = StateLeader, h.listNames(slices.DeleteFunc(members.listAll(), g.isCaughtUp))
+		case !g.mayCampaign() || g.download != nil:
+			status.State = StateRebuilding
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func (h *Host) listNames(ids []uint64) []string {
+	var names []string
+	for _, id := range ids {
+		if remote := h.peers[id]; remote != nil {
+			names = append(names, remote.name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}

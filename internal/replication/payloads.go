@@ -1,0 +1,119 @@
+package replication
+
+import (
+	"errors"
+
+	"passvpn/internal/wal"
+)
+
+// payloadCache holds the payloads written last, which are the likeliest to be read.
+type payloadCache struct {
+	capacityBytes, sizeBytes int
+	payloads                 map[wal.Location][]byte
+	order                    []wal.Location
+}
+
+// entryOverheadBytes is roughly what the cache spends on a payload besides its bytes.
+const entryOverheadBytes = 256
+
+func (c *payloadCache) add(location wal.Location, payload []byte) {
+	c.payloads[location], c.order, c.sizeBytes = payload, append(c.order, location), c.sizeBytes+len(payload)+entryOverheadBytes
+	for c.sizeBytes > c.capacityBytes {
+		delete(c.payloads, c.order[0])
+		c.order, c.sizeBytes = c.order[1:], c.sizeBytes-int(c.order[0].Length)-entryOverheadBytes
+	}
+}
+
+// evictAll empties the cache, so that an idle node holds no payloads.
+func (c *payloadCache) evictAll() {
+	c.payloads, c.order, c.sizeBytes = map[wal.Location][]byte{}, nil, 0
+}
+
+// ReadPayload implements Group.
+func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
+	host := g.host
+	location, exists := g.storage.Payloads[index]
+	if !exists || g.isDropped {
+		host.config.Loop.Post(func() { done(nil, ErrPayloadUnavailable) })
+		return
+	}
+	payload := host.cache.payloads[location]
+	if payload != nil {
+		host.config.Loop.Post(func() { done(payload, nil) })
+		return
+	}
+	var err error
+	host.config.Loop.RunInBackground(func() { payload, err = wal.ReadPayload(host.config.FS, location) }, func() {
+		switch {
+		case err == nil:
+			done(payload, nil)
+		case g.isDropped || g.storage.Payloads[index] != location:
+			g.ReadPayload(index, done) // it was moved or released, and its segment deleted
+		default:
+			host.config.Logger.Error("cannot read a payload", "group", g.id, "index", index, "error", err)
+			if errors.Is(err, wal.ErrCorrupt) && len(g.storage.Members.Voters) > 1 {
+				g.fetchFromPeers(index, location, done)
+			} else {
+				done(nil, ErrPayloadUnavailable)
+			}
+		}
+	})
+}
+
+// ReadPayloads passes done the payloads of one or more entries, with nil for one that cannot be read.
+func ReadPayloads(source Group, indexes []uint64, done func(payloads [][]byte)) {
+	payloads, pendingCount := make([][]byte, len(indexes)), len(indexes)
+	for position, index := range indexes {
+		source.ReadPayload(index, func(payload []byte, err error) {
+			if err == nil {
+				payloads[position] = payload
+			}
+			if pendingCount--; pendingCount == 0 {
+				done(payloads)
+			}
+		})
+	}
+}
+
+// ReleasePayload implements Group.
+func (g *group) ReleasePayload(index uint64) { g.storage.released = append(g.storage.released, index) }
+
+// repair is a request for one damaged payload, or the answer to it.
+type repair struct {
+	Index    uint64
+	IsAnswer bool
+}
+
+// fetchFromPeers asks the other replicas for a damaged payload. The reader fails now, and succeeds when it tries again.
+func (g *group) fetchFromPeers(index uint64, location wal.Location, done func([]byte, error)) {
+	g.damaged[index] = location
+	for _, id := range g.storage.Members.Voters {
+		g.sendMessage(id, &message{Repair: &repair{Index: index}})
+	}
+	done(nil, ErrPayloadUnavailable)
+}
+
+func (g *group) handleRepair(from uint64, request *repair, payloads [][]byte) {
+	index := request.Index
+	if !request.IsAnswer {
+		if _, isDamaged := g.damaged[index]; isDamaged {
+			return
+		}
+		g.ReadPayload(index, func(payload []byte, err error) {
+			if err == nil {
+				g.sendMessage(from, &message{Repair: &repair{Index: index, IsAnswer: true}, payloads: [][]byte{payload}})
+			}
+		})
+		return
+	}
+	source, isDamaged := g.damaged[index]
+	if !isDamaged || len(payloads) != 1 || !source.Matches(payloads[0]) {
+		return
+	}
+	delete(g.damaged, index)
+	g.writeRecord(record{}, payloads[0], func(target wal.Location) {
+		if g.storage.Payloads[index] == source {
+			g.storage.Payloads[index] = target
+		}
+	})
+}

@@ -1,0 +1,317 @@
+package replication
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/transport"
+	"passvpn/internal/wire"
+)
+
+const (
+	maxMessageBytes = 512 << 10
+	maxUrgentBytes  = 16 << 10
+	// A peer may have this many bulk bytes that it has not acknowledged.
+	peerWindowBytes = 8 << 20
+	// A node stops acknowledging bulk bytes while its log has this many to write.
+	maxLogBacklogBytes = 16 << 20
+	// Appends for a peer that does not acknowledge are dropped beyond this count, and Raft repeats them.
+	maxQueuedAppends = 2 * maxInflightCount
+)
+
+// envelope carries the messages of all groups to one peer, followed by their payloads.
+type envelope struct {
+	_           struct{} `cbor:",toarray"`
+	Incarnation uint64
+	// SentBytes counts the bulk bytes sent so far, and is 0 in an urgent envelope.
+	// AckedBytes is the last SentBytes taken in from the process AckedIncarnation.
+	SentBytes, AckedBytes, AckedIncarnation uint64
+	Messages                                []*message
+}
+
+// message has one of its pointers set.
+type message struct {
+	Group          fleet.GroupID
+	Raft           *raftMessage `cbor:",omitempty"`
+	Query          *query       `cbor:",omitempty"`
+	Answer         *answer      `cbor:",omitempty"`
+	Offer          *offer       `cbor:",omitempty"`
+	Pull           *pull        `cbor:",omitempty"`
+	Part           *pull        `cbor:",omitempty"`
+	Repair         *repair      `cbor:",omitempty"`
+	PayloadLengths []uint32     `cbor:",omitempty"`
+
+	// payloads has one element for each entry of an append.
+	payloads [][]byte
+}
+
+type raftMessage struct {
+	_                                        struct{} `cbor:",toarray"`
+	Type                                     raftpb.MessageType
+	Term, LogTerm, Index, Commit, RejectHint uint64
+	IsRejected                               bool
+	Context                                  []byte
+	Entries                                  []logEntry
+}
+
+func (m *message) countBytes() (byteCount int) {
+	if m.Raft == nil {
+		for _, payload := range m.payloads {
+			byteCount += len(payload)
+		}
+		return byteCount
+	}
+	for _, entry := range m.Raft.Entries {
+		byteCount += len(entry.Data) + entry.countPayloadBytes()
+	}
+	return byteCount
+}
+
+type peer struct {
+	id           uint64
+	name         string
+	urgent, bulk []*message
+	appends      map[fleet.GroupID]*appendQueue
+
+	sentBytes, ackedBytes                     uint64
+	incarnation, receivedBytes, reportedBytes uint64
+	needsProbe, needsAck                      bool
+}
+
+// appendQueue keeps one group's appends to one peer in order. Their payloads are attached only when they are sent.
+type appendQueue struct {
+	messages  []*message
+	isLoading bool
+	// bulkMark is the peer's sentBytes after the last append that went as bulk.
+	bulkMark uint64
+}
+
+func (h *Host) addPeer(name string) *peer {
+	id := computeRaftID(name)
+	if h.peers[id] == nil {
+		h.peers[id] = &peer{id: id, name: name, appends: map[fleet.GroupID]*appendQueue{}}
+	}
+	return h.peers[id]
+}
+
+func (p *peer) addBulk(next *message) {
+	p.bulk, p.sentBytes = append(p.bulk, next), p.sentBytes+uint64(next.countBytes())+1
+}
+
+func (g *group) sendMessage(to uint64, next *message) {
+	remote := g.host.peers[to]
+	switch next.Group = g.id; {
+	case remote == nil || to == g.host.id:
+		return
+	case next.Raft != nil && next.Raft.Type == raftpb.MsgApp:
+		if remote.appends[g.id] == nil {
+			remote.appends[g.id] = &appendQueue{}
+		}
+		if queue := remote.appends[g.id]; len(queue.messages) < maxQueuedAppends {
+			queue.messages = append(queue.messages, next)
+		}
+	case next.countBytes() > maxUrgentBytes:
+		remote.addBulk(next)
+	default:
+		remote.urgent = append(remote.urgent, next)
+	}
+	g.host.scheduleFlush()
+}
+
+// sendRaftMessage splits a long append, because Raft limits its size without seeing payloads.
+func (g *group) sendRaftMessage(output *raftpb.Message) {
+	if output.GetType() == raftpb.MsgSnap {
+		g.startUpload(output)
+		return
+	}
+	part := raftMessage{
+		Type: output.GetType(), Term: output.GetTerm(), LogTerm: output.GetLogTerm(), Index: output.GetIndex(),
+		Commit: output.GetCommit(), RejectHint: output.GetRejectHint(), IsRejected: output.GetReject(), Context: output.GetContext(),
+	}
+	partBytes := 0
+	for _, raftEntry := range output.GetEntries() {
+		if partBytes >= maxMessageBytes {
+			g.sendMessage(output.GetTo(), &message{Raft: new(part)})
+			last := part.Entries[len(part.Entries)-1].Position
+			part.LogTerm, part.Index, part.Entries, partBytes = last.Term, last.Index, nil, 0
+		}
+		entry := convertEntry(raftEntry)
+		part.Entries, partBytes = append(part.Entries, entry), partBytes+len(entry.Data)+entry.countPayloadBytes()
+	}
+	g.sendMessage(output.GetTo(), &message{Raft: &part})
+}
+
+// advanceQueue moves a queue's first append to an envelope, if its payloads are in memory and the window allows.
+func (h *Host) advanceQueue(remote *peer, queue *appendQueue) bool {
+	if len(queue.messages) == 0 || queue.isLoading {
+		return false
+	}
+	next := queue.messages[0]
+	g, isSmall := h.groups[next.Group], next.countBytes() <= maxUrgentBytes
+	switch {
+	case g == nil || g.node == nil || next.Raft.Term != g.writtenVote.Term:
+	case !isSmall && remote.sentBytes-remote.ackedBytes >= peerWindowBytes, next.payloads == nil && !g.attachPayloads(remote, queue):
+		return false
+	case isSmall && queue.bulkMark <= remote.ackedBytes:
+		remote.urgent = append(remote.urgent, next)
+	default:
+		remote.addBulk(next)
+		queue.bulkMark = remote.sentBytes
+	}
+	queue.messages[0], queue.messages = nil, queue.messages[1:]
+	return true
+}
+
+// attachPayloads reports whether all payloads of the queue's first append were in memory. It starts to read the others.
+func (g *group) attachPayloads(remote *peer, queue *appendQueue) bool {
+	next := queue.messages[0]
+	next.payloads = make([][]byte, len(next.Raft.Entries))
+	var missing []uint64
+	for index, entry := range next.Raft.Entries {
+		if next.payloads[index] = g.findUnstablePayload(entry.Position); next.payloads[index] == nil {
+			next.payloads[index] = g.host.cache.payloads[g.storage.Payloads[entry.Position.Index]]
+		}
+		if len(next.payloads[index]) != entry.countPayloadBytes() {
+			missing = append(missing, entry.Position.Index)
+		}
+	}
+	if queue.isLoading = len(missing) > 0; !queue.isLoading {
+		return true
+	}
+	g.readPayloads(missing, func(payloads [][]byte) {
+		for index, payload := range payloads {
+			next.payloads[missing[index]-next.Raft.Index-1] = payload
+		}
+		if queue.isLoading = false; payloads == nil {
+			if queue.messages = nil; g.node != nil {
+				g.node.ReportUnreachable(remote.id)
+			}
+		}
+		g.host.scheduleFlush()
+	})
+	return false
+}
+
+// readPayloads passes done all the payloads, or nil if one cannot be read.
+func (g *group) readPayloads(indexes []uint64, done func([][]byte)) {
+	ReadPayloads(g, indexes, func(payloads [][]byte) {
+		if slices.ContainsFunc(payloads, func(payload []byte) bool { return payload == nil }) {
+			payloads = nil
+		}
+		done(payloads)
+	})
+}
+
+func (h *Host) flushPeer(remote *peer) {
+	// The queue that sent bulk longest ago goes first, so that a full window starves none.
+	ids := slices.Sorted(maps.Keys(remote.appends))
+	slices.SortStableFunc(ids, func(a, b fleet.GroupID) int {
+		return cmp.Compare(remote.appends[a].bulkMark, remote.appends[b].bulkMark)
+	})
+	for len(ids) > 0 {
+		ids = slices.DeleteFunc(ids, func(id fleet.GroupID) bool { return !h.advanceQueue(remote, remote.appends[id]) })
+	}
+	isAcking := remote.needsAck && h.log.CountPendingBytes() < maxLogBacklogBytes
+	if isAcking {
+		remote.reportedBytes, remote.needsAck = remote.receivedBytes, false
+	}
+	if len(remote.urgent) > 0 || isAcking {
+		h.sendEnvelope(remote, transport.ClassUrgent, remote.urgent, 0)
+	}
+	if len(remote.bulk) > 0 || remote.needsProbe {
+		h.sendEnvelope(remote, transport.ClassBulk, remote.bulk, remote.sentBytes)
+	}
+	remote.urgent, remote.bulk, remote.needsProbe = nil, nil, false
+}
+
+func (h *Host) sendEnvelope(remote *peer, class transport.Class, messages []*message, sentBytes uint64) {
+	parts := [][]byte{nil}
+	for _, next := range messages {
+		for _, payload := range next.payloads {
+			next.PayloadLengths, parts = append(next.PayloadLengths, uint32(len(payload))), append(parts, payload)
+		}
+	}
+	parts[0] = wire.Encode(&envelope{
+		Incarnation: h.incarnation, SentBytes: sentBytes, AckedBytes: remote.reportedBytes, AckedIncarnation: remote.incarnation, Messages: messages,
+	})
+	h.config.Network.Send(remote.name, transport.ProtocolReplication, class, parts...)
+}
+
+func decodeEnvelope(data []byte) (*envelope, bool) {
+	received := &envelope{}
+	rest, err := wire.Decode(data, received)
+	for _, next := range received.Messages {
+		if err != nil || next == nil {
+			return nil, false
+		}
+		for _, length := range next.PayloadLengths {
+			if int(length) > len(rest) {
+				return nil, false
+			}
+			next.payloads, rest = append(next.payloads, rest[:length:length]), rest[length:]
+		}
+		isComplete := func(entry logEntry, payload []byte) bool { return entry.countPayloadBytes() == len(payload) }
+		if next.Raft != nil && !slices.EqualFunc(next.Raft.Entries, next.payloads, isComplete) {
+			return nil, false
+		}
+	}
+	return received, err == nil
+}
+
+func (h *Host) receiveEnvelope(from transport.Peer, data []byte) {
+	if from.Role != fleet.RoleGateway {
+		h.DroppedMessageCount++
+		return
+	}
+	received, isValid := decodeEnvelope(data)
+	if !isValid {
+		h.DroppedMessageCount++
+		return
+	}
+	remote := h.addPeer(from.Name)
+	if remote.incarnation != received.Incarnation {
+		remote.incarnation, remote.receivedBytes, remote.reportedBytes = received.Incarnation, 0, 0
+	}
+	remote.receivedBytes, remote.needsAck = max(remote.receivedBytes, received.SentBytes), remote.needsAck || received.SentBytes > 0
+	if received.AckedIncarnation == h.incarnation {
+		remote.ackedBytes = min(max(remote.ackedBytes, received.AckedBytes), remote.sentBytes)
+	}
+	for _, next := range received.Messages {
+		if next.Query != nil {
+			h.answerQuery(remote, next)
+		} else if g := h.groups[next.Group]; g != nil {
+			g.receiveMessage(remote.id, next)
+		}
+	}
+	h.scheduleFlush()
+}
+
+func (g *group) receiveMessage(from uint64, received *message) {
+	switch input := received.Raft; {
+	case received.Answer != nil:
+		g.handleAnswer(from, received.Answer)
+	case g.node == nil:
+	case received.Offer != nil:
+		g.handleOffer(from, received.Offer)
+	case received.Pull != nil:
+		g.handlePull(from, received.Pull)
+	case received.Part != nil:
+		g.handlePart(received.Part, received.payloads)
+	case received.Repair != nil:
+		g.handleRepair(from, received.Repair, received.payloads)
+	case input != nil && g.admitRaftMessage(from, input):
+		converted := &raftpb.Message{
+			Type: &input.Type, From: &from, To: new(g.host.id), Term: &input.Term, LogTerm: &input.LogTerm, Index: &input.Index,
+			Commit: &input.Commit, RejectHint: &input.RejectHint, Reject: &input.IsRejected, Context: input.Context,
+		}
+		for index, entry := range input.Entries {
+			converted.Entries, g.arrived[entry.Position] = append(converted.Entries, entry.toRaft()), received.payloads[index]
+		}
+		g.markHeard(from)
+		_ = g.node.Step(converted) // fails only for a response from a node that is not a member
+	}
+}

@@ -1,0 +1,207 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"passvpn/internal/wal"
+	"passvpn/internal/wire"
+)
+
+// A replica that is too far behind pulls the leader's image, then the payloads
+// that it lacks, one part at a time and each written before the next is asked
+// for. Only then does Raft see the snapshot. The group commits meanwhile.
+
+const (
+	partBytes        = 1 << 20
+	partPayloadCount = 256
+	pullRetryTicks   = 20
+	// A transfer that makes no progress for this many ticks is abandoned, and Raft starts another.
+	transferTimeoutTicks = 100
+)
+
+type offer struct {
+	ID, Term   uint64
+	ImageBytes int
+}
+
+// pull asks for the payloads Indexes or, without any, for the image from Offset on.
+type pull struct {
+	ID      uint64
+	Offset  int
+	Indexes []uint64
+}
+
+type upload struct {
+	offer     offer
+	image     []byte
+	idleTicks int
+}
+
+type download struct {
+	from    uint64
+	offer   offer
+	encoded []byte
+	image   *image
+	// missing lists the payloads still to be pulled; staged locates the others in this node's log.
+	missing      []uint64
+	staged       map[uint64]wal.Location
+	request      *pull
+	idleTicks    int
+	isInstalling bool
+}
+
+func (g *group) listStagedPayloads() map[uint64]wal.Location {
+	if g.download == nil {
+		return nil
+	}
+	return g.download.staged
+}
+
+// startUpload may capture a later state than Raft asked for, which Raft accepts.
+func (g *group) startUpload(request *raftpb.Message) {
+	to, buildImage := request.GetTo(), g.captureImage()
+	started := &upload{offer: offer{ID: g.host.config.Random.Uint64(), Term: request.GetTerm()}}
+	g.uploads[to] = started
+	var encoded []byte
+	g.host.config.Loop.RunInBackground(func() {
+		captured := buildImage()
+		captured.Storage.Log = nil
+		encoded = wire.Encode(captured)
+	}, func() {
+		started.image, started.offer.ImageBytes = encoded, len(encoded)
+		g.sendMessage(to, &message{Offer: &started.offer})
+	})
+}
+
+func (g *group) tickTransfers() {
+	for _, to := range slices.Sorted(maps.Keys(g.uploads)) {
+		current := g.uploads[to]
+		switch current.idleTicks++; {
+		case g.getProgress(to).PendingSnapshot == 0:
+			delete(g.uploads, to)
+		case current.idleTicks > transferTimeoutTicks:
+			delete(g.uploads, to)
+			g.node.ReportSnapshot(to, raft.SnapshotFailure)
+		case current.idleTicks%pullRetryTicks == 0 && current.image != nil:
+			g.sendMessage(to, &message{Offer: &current.offer})
+		}
+	}
+	if current := g.download; current != nil && current.request != nil {
+		if current.idleTicks++; current.idleTicks > transferTimeoutTicks {
+			g.download = nil
+		} else if current.idleTicks%pullRetryTicks == 0 {
+			g.sendMessage(current.from, &message{Pull: current.request})
+		}
+	}
+}
+
+func (g *group) handlePull(from uint64, request *pull) {
+	current := g.uploads[from]
+	if current == nil || current.offer.ID != request.ID || request.Offset < 0 || request.Offset >= len(current.image) {
+		return
+	}
+	sendPart := func(payloads [][]byte) {
+		if payloads != nil {
+			current.idleTicks = 0
+			g.sendMessage(from, &message{Part: request, payloads: payloads})
+		}
+	}
+	if len(request.Indexes) == 0 {
+		sendPart([][]byte{current.image[request.Offset:min(request.Offset+partBytes, len(current.image))]})
+	} else {
+		g.readPayloads(request.Indexes, sendPart)
+	}
+}
+
+func (g *group) handleOffer(from uint64, received *offer) {
+	previous := g.download
+	if received.Term < g.writtenVote.Term || previous != nil && (previous.offer.ID == received.ID || previous.isInstalling) {
+		return
+	}
+	g.download = &download{from: from, offer: *received, staged: map[uint64]wal.Location{}}
+	if previous != nil {
+		g.download.staged = previous.staged
+	}
+	g.requestPart(&pull{})
+}
+
+func (g *group) requestPart(request *pull) {
+	current := g.download
+	request.ID, current.request, current.idleTicks = current.offer.ID, request, 0
+	g.sendMessage(current.from, &message{Pull: request})
+}
+
+func (g *group) handlePart(part *pull, payloads [][]byte) {
+	current := g.download
+	if current == nil || current.request == nil || part.ID != current.offer.ID || part.Offset != current.request.Offset ||
+		!slices.Equal(part.Indexes, current.request.Indexes) || len(payloads) != max(len(part.Indexes), 1) {
+		return
+	}
+	if current.request = nil; len(part.Indexes) == 0 {
+		g.extendImage(payloads[0])
+	}
+	for position, index := range part.Indexes {
+		g.writeRecord(record{}, payloads[position], func(location wal.Location) {
+			if current.staged[index] = location; position == len(payloads)-1 && g.download == current {
+				g.pullPayloads()
+			}
+		})
+	}
+}
+
+func (g *group) extendImage(part []byte) {
+	current := g.download
+	if current.encoded = append(current.encoded, part...); len(current.encoded) < current.offer.ImageBytes {
+		g.requestPart(&pull{Offset: len(current.encoded)})
+		return
+	}
+	var err error
+	if current.image, err = decodeImage(current.encoded); err != nil {
+		g.download = nil
+		g.host.DroppedMessageCount++
+		return
+	}
+	for _, index := range slices.Sorted(maps.Keys(current.image.Storage.Payloads)) {
+		if own, exists := g.storage.Payloads[index]; exists && index <= g.storage.appliedIndex {
+			current.staged[index] = own
+		} else if _, isStaged := current.staged[index]; !isStaged {
+			current.missing = append(current.missing, index)
+		}
+	}
+	g.pullPayloads()
+}
+
+func (g *group) pullPayloads() {
+	current, count := g.download, 0
+	for byteCount := uint32(0); count < min(len(current.missing), partPayloadCount) && byteCount < partBytes; count++ {
+		byteCount += current.image.Storage.Payloads[current.missing[count]].Length
+	}
+	if count > 0 {
+		g.requestPart(&pull{Indexes: current.missing[:count]})
+		current.missing = current.missing[count:]
+		return
+	}
+	received := current.image.Storage
+	_ = g.node.Step(&raftpb.Message{ // Raft ignores a snapshot that it no longer needs
+		Type: raftpb.MsgSnap.Enum(), From: new(current.from), To: new(g.host.id), Term: new(current.offer.Term),
+		Snapshot: buildRaftSnapshot(received.Base, received.Members),
+	})
+	if g.processReady(); !current.isInstalling {
+		g.download = nil
+	}
+}
+
+// installDownload runs when Raft has accepted the downloaded snapshot.
+func (g *group) installDownload() {
+	current := g.download
+	for index := range current.image.Storage.Payloads {
+		current.image.Storage.Payloads[index] = current.staged[index]
+	}
+	current.isInstalling, g.writtenLast = true, current.image.Storage.Base
+	g.host.config.Logger.Info("installing a snapshot", "group", g.id, "index", g.writtenLast.Index)
+	g.writeImage(current.image)
+}

@@ -1,0 +1,169 @@
+package replication
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"passvpn/internal/wal"
+)
+
+// position identifies a log entry. Two logs that share a position share everything before it.
+type position struct {
+	_           struct{} `cbor:",toarray"`
+	Term, Index uint64
+}
+
+func (p position) isBefore(other position) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}
+
+// logEntry is a Raft entry. The Data of a proposal is the length of its payload, then its command.
+type logEntry struct {
+	_        struct{} `cbor:",toarray"`
+	Position position
+	Type     raftpb.EntryType
+	Data     []byte
+}
+
+func convertEntry(entry *raftpb.Entry) logEntry {
+	return logEntry{Position: position{Term: entry.GetTerm(), Index: entry.GetIndex()}, Type: entry.GetType(), Data: entry.GetData()}
+}
+
+func (e logEntry) toRaft() *raftpb.Entry {
+	return &raftpb.Entry{Term: &e.Position.Term, Index: &e.Position.Index, Type: &e.Type, Data: e.Data}
+}
+
+func (e logEntry) splitData() (payloadBytes int, command []byte) {
+	length, lengthBytes := binary.Uvarint(e.Data)
+	if e.Type != raftpb.EntryNormal || lengthBytes <= 0 {
+		return 0, nil
+	}
+	return int(uint32(length)), e.Data[lengthBytes:]
+}
+
+func (e logEntry) countPayloadBytes() int {
+	payloadBytes, _ := e.splitData()
+	return payloadBytes
+}
+
+type vote struct{ Term, Candidate uint64 }
+
+type members struct{ Voters, Learners []uint64 }
+
+func (m members) listAll() []uint64 { return slices.Concat(m.Voters, m.Learners) }
+
+func (m members) toRaft() *raftpb.ConfState {
+	return &raftpb.ConfState{Voters: slices.Clone(m.Voters), Learners: slices.Clone(m.Learners), AutoLeave: new(false)}
+}
+
+// storage is the durable part of a replica. It changes only after the segment
+// log has synced the change, and implements raft.Storage.
+type storage struct {
+	Vote vote
+	// Members is the configuration at appliedIndex.
+	Members members
+	// Base is the entry before Log[0].
+	Base position
+	Log  []logEntry
+	// Payloads locates, by entry index, the payloads that are retained or listed in released.
+	Payloads map[uint64]wal.Location
+
+	appliedIndex uint64
+	// released lists the payloads that only a lagging peer may still need.
+	released []uint64
+}
+
+func newStorage() *storage { return &storage{Payloads: map[uint64]wal.Location{}} }
+
+func (s *storage) getLast() position {
+	if len(s.Log) == 0 {
+		return s.Base
+	}
+	return s.Log[len(s.Log)-1].Position
+}
+
+// getPosition returns term 0 for an index outside the log.
+func (s *storage) getPosition(index uint64) position {
+	term, _ := s.Term(index)
+	return position{Term: term, Index: index}
+}
+
+// appendEntry replaces any entries from the new one's index on. It reports false if that index does not fit the log.
+func (s *storage) appendEntry(entry logEntry, payload wal.Location) bool {
+	index := entry.Position.Index
+	if index <= s.appliedIndex || index > s.getLast().Index+1 {
+		return false
+	}
+	for _, replaced := range s.Log[index-s.Base.Index-1:] {
+		delete(s.Payloads, replaced.Position.Index)
+	}
+	if s.Log = append(s.Log[:index-s.Base.Index-1], entry); payload.Length > 0 {
+		s.Payloads[index] = payload
+	}
+	return true
+}
+
+// trimLog drops the applied entries up to index, and the released payloads among all dropped entries.
+func (s *storage) trimLog(index uint64) {
+	if index = min(index, s.appliedIndex); index > s.Base.Index {
+		s.Base, s.Log = s.getPosition(index), slices.Clone(s.Log[index-s.Base.Index:])
+	}
+	s.released = slices.DeleteFunc(s.released, func(released uint64) bool {
+		if released <= s.Base.Index {
+			delete(s.Payloads, released)
+		}
+		return released <= s.Base.Index
+	})
+}
+
+func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(s.Vote.Term), Vote: new(s.Vote.Candidate), Commit: new(s.appliedIndex)}, s.Members.toRaft(), nil
+}
+
+// Entries counts payload bytes toward maxBytes, although Raft does not see them.
+func (s *storage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if low <= s.Base.Index {
+		return nil, raft.ErrCompacted
+	}
+	if high > s.getLast().Index+1 {
+		return nil, raft.ErrUnavailable
+	}
+	var entries []*raftpb.Entry
+	var totalBytes uint64
+	for _, entry := range s.Log[low-s.Base.Index-1 : high-s.Base.Index-1] {
+		if totalBytes += uint64(len(entry.Data) + entry.countPayloadBytes()); totalBytes > maxBytes && len(entries) > 0 {
+			break
+		}
+		entries = append(entries, entry.toRaft())
+	}
+	return entries, nil
+}
+
+func (s *storage) Term(index uint64) (uint64, error) {
+	switch {
+	case index < s.Base.Index:
+		return 0, raft.ErrCompacted
+	case index > s.getLast().Index:
+		return 0, raft.ErrUnavailable
+	case index == s.Base.Index:
+		return s.Base.Term, nil
+	default:
+		return s.Log[index-s.Base.Index-1].Position.Term, nil
+	}
+}
+
+func (s *storage) LastIndex() (uint64, error) { return s.getLast().Index, nil }
+
+func (s *storage) FirstIndex() (uint64, error) { return s.Base.Index + 1, nil }
+
+// Snapshot gives Raft only the metadata. The content travels separately (snapshot.go).
+func (s *storage) Snapshot() (*raftpb.Snapshot, error) {
+	return buildRaftSnapshot(s.getPosition(s.appliedIndex), s.Members), nil
+}
+
+func buildRaftSnapshot(at position, configuration members) *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: configuration.toRaft()}}
+}

@@ -1,0 +1,133 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// This file trims the Raft log and, on a leader, moves the group toward its placement.
+
+const (
+	trimTicks = 100
+	// The log is kept for a lagging member only up to this length; beyond it, a snapshot is cheaper.
+	maxLogLength = 100_000
+	// A member is caught up if it has what was applied between one and two times this many ticks ago.
+	catchUpTicks = 4
+	// A member that has not answered for this many ticks is unreachable.
+	unreachableTicks = 10
+	// Leadership returns to the preferred replica once that has been caught up for this many ticks.
+	returnTicks = 200
+)
+
+type upkeepState struct {
+	trimIndex      uint64
+	recentIndexes  [2]uint64
+	heardAtTick    map[uint64]int
+	preferredTicks int
+	isChanging     bool
+}
+
+func (g *group) getProgress(member uint64) (result tracker.Progress) {
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == member {
+			result = progress
+		}
+	})
+	return result
+}
+
+func (g *group) markHeard(member uint64) {
+	if g.upkeep.heardAtTick == nil {
+		g.upkeep.heardAtTick = map[uint64]int{}
+	}
+	g.upkeep.heardAtTick[member] = g.host.tickCount
+}
+
+func (g *group) isReachable(member uint64) bool {
+	heardAt, wasHeard := g.upkeep.heardAtTick[member]
+	return wasHeard && g.host.tickCount-heardAt <= unreachableTicks
+}
+
+func (g *group) isCaughtUp(member uint64) bool {
+	return member == g.host.id || g.isReachable(member) && g.getProgress(member).Match >= max(g.upkeep.recentIndexes[0], 1)
+}
+
+func (g *group) tickUpkeep() {
+	state := &g.upkeep
+	if g.host.tickCount%trimTicks == 0 && len(g.uploads) == 0 {
+		index := state.trimIndex
+		for _, member := range g.storage.Members.listAll() {
+			if progress := g.getProgress(member); g.leadingTerm != 0 && g.isReachable(member) && len(g.storage.Log) < maxLogLength {
+				index = min(index, progress.Match)
+			}
+		}
+		g.storage.trimLog(index)
+		state.trimIndex = g.storage.appliedIndex
+	}
+	if g.leadingTerm == 0 {
+		return
+	}
+	if g.host.tickCount%catchUpTicks == 0 {
+		state.recentIndexes = [2]uint64{state.recentIndexes[1], g.storage.appliedIndex}
+		g.reconcileMembers()
+	}
+	g.reconcileLeader()
+}
+
+func (g *group) proposeChange(kind raftpb.ConfChangeType, member uint64) {
+	if g.leadingTerm != 0 && !g.upkeep.isChanging {
+		g.upkeep.isChanging = g.node.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &member}) == nil
+		g.host.scheduleFlush()
+	}
+}
+
+// resetMember makes Raft forget what a member acknowledged, by removing it. The
+// placement then brings it back as a learner.
+func (g *group) resetMember(member uint64) { g.proposeChange(raftpb.ConfChangeRemoveNode, member) }
+
+// reconcileMembers takes one step: add a learner, promote one that has caught up, and only then remove.
+func (g *group) reconcileMembers() {
+	placed, current := g.listPlacedIDs(), g.storage.Members
+	if !g.host.isPlacementCurrent {
+		return
+	}
+	isComplete := len(placed) > 0
+	for _, member := range placed {
+		switch {
+		case slices.Contains(current.Voters, member):
+			continue
+		case !slices.Contains(current.Learners, member):
+			g.proposeChange(raftpb.ConfChangeAddLearnerNode, member)
+		case g.isCaughtUp(member):
+			g.proposeChange(raftpb.ConfChangeAddNode, member)
+		}
+		isComplete = false
+	}
+	isComplete = isComplete && len(slices.DeleteFunc(slices.Clone(placed), g.isCaughtUp)) <= (len(placed)-1)/2
+	for _, member := range current.listAll() {
+		if isComplete && member != g.host.id && !slices.Contains(placed, member) {
+			g.proposeChange(raftpb.ConfChangeRemoveNode, member)
+		}
+	}
+}
+
+func (g *group) reconcileLeader() {
+	placed := g.listPlacedIDs()
+	isEligible := func(member uint64) bool {
+		return member != g.host.id && slices.Contains(g.storage.Members.Voters, member) && g.isCaughtUp(member)
+	}
+	mustLeave := !g.host.mayLead() || g.host.isPlacementCurrent && !slices.Contains(placed, g.host.id)
+	if !mustLeave {
+		placed = placed[:min(len(placed), 1)]
+	}
+	index := slices.IndexFunc(placed, isEligible)
+	if g.upkeep.preferredTicks++; index < 0 {
+		g.upkeep.preferredTicks = 0
+	} else if mustLeave || g.upkeep.preferredTicks >= returnTicks {
+		g.upkeep.preferredTicks = 0
+		g.node.TransferLeader(placed[index])
+	}
+}

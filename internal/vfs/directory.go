@@ -1,0 +1,81 @@
+package vfs
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+// Directory is an FS on the real disk.
+type Directory struct {
+	path   string
+	handle *os.File
+}
+
+// OpenDirectory creates path if needed.
+func OpenDirectory(path string) (*Directory, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	parent, err := os.Open(filepath.Dir(filepath.Clean(path)))
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
+		return nil, err
+	}
+	handle, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return &Directory{path, handle}, nil
+}
+
+// Close closes the directory.
+func (d *Directory) Close() error { return d.handle.Close() }
+
+// OpenWriter implements FS.
+func (d *Directory) OpenWriter(name string, size int64) (Writer, error) {
+	file, err := os.OpenFile(filepath.Join(d.path, name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := file.Truncate(size); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// OpenReader implements FS.
+func (d *Directory) OpenReader(name string) (Reader, int64, error) {
+	file, err := os.Open(filepath.Join(d.path, name))
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, info.Size(), nil
+}
+
+// ListFiles implements FS. The names are sorted.
+func (d *Directory) ListFiles() ([]string, error) {
+	entries, err := os.ReadDir(d.path)
+	names := make([]string, len(entries))
+	for index, entry := range entries {
+		names[index] = entry.Name()
+	}
+	return names, err
+}
+
+// Remove implements FS.
+func (d *Directory) Remove(name string) error { return os.Remove(filepath.Join(d.path, name)) }
+
+// Rename implements FS.
+func (d *Directory) Rename(oldName, newName string) error {
+	return os.Rename(filepath.Join(d.path, oldName), filepath.Join(d.path, newName))
+}
+
+// SyncDirectory implements FS.
+func (d *Directory) SyncDirectory() error { return d.handle.Sync() }

@@ -1,0 +1,187 @@
+// Package wal is a node's one segment log, and the checkpoint that lets it be cut.
+//
+// A record has small metadata, which is replayed at start, and a payload, which
+// is written once and read back by Location. Records are group-committed: one
+// batch is written and synced while the next collects. Records of one stream
+// keep their order, and short streams go first, so a small commit waits for at
+// most one batch of another stream's bulk. docs/storage.md has the format.
+//
+// A Log is used on the node's loop, and does its I/O in the background.
+package wal
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"syscall"
+	"time"
+
+	"passvpn/internal/loop"
+	"passvpn/internal/vfs"
+)
+
+const (
+	maxBatchBytes    = 2 << 20
+	writeBufferBytes = 32 << 10
+	fullDiskDelay    = 200 * time.Millisecond
+)
+
+// Config configures a Log.
+type Config struct {
+	Loop         loop.Loop
+	FS           vfs.FS
+	SegmentBytes uint32
+	// OnFatal receives a write error other than a full disk. No append completes after it.
+	OnFatal func(error)
+}
+
+// Log appends records.
+type Log struct {
+	config Config
+	// end follows the last record whose callback has run.
+	end          Position
+	segmentSizes map[uint32]int64
+	queues       map[uint64]*queue
+	pendingBytes int
+	isWriting    bool
+	startedAt    time.Duration
+	writer       segmentWriter
+}
+
+type queue struct {
+	stream    uint64
+	records   []*record
+	byteCount int
+}
+
+type record struct {
+	metadata, payload []byte
+	location          Location
+	done              func(Location)
+}
+
+func (r *record) countBytes() int { return headerBytes + len(r.metadata) + len(r.payload) }
+
+// Append calls done, later, once the record is durable.
+func (l *Log) Append(stream uint64, metadata, payload []byte, done func(Location)) {
+	if l.queues[stream] == nil {
+		l.queues[stream] = &queue{stream: stream}
+	}
+	next, q := &record{metadata: metadata, payload: payload, done: done}, l.queues[stream]
+	q.records, q.byteCount, l.pendingBytes = append(q.records, next), q.byteCount+next.countBytes(), l.pendingBytes+next.countBytes()
+	if !l.isWriting {
+		l.isWriting, l.startedAt = true, l.config.Loop.Now()
+		l.config.Loop.Post(l.startBatch)
+	}
+}
+
+// CountPendingBytes returns the size of the records that are not yet durable.
+func (l *Log) CountPendingBytes() int { return l.pendingBytes }
+
+// GetStallTime returns how long the current batch has taken so far.
+func (l *Log) GetStallTime() time.Duration {
+	if !l.isWriting {
+		return 0
+	}
+	return l.config.Loop.Now() - l.startedAt
+}
+
+// GetSegmentSizes returns the size of each segment before the one being written.
+func (l *Log) GetSegmentSizes() map[uint32]int64 {
+	sizes := maps.Clone(l.segmentSizes)
+	delete(sizes, l.end.Segment)
+	return sizes
+}
+
+func (l *Log) startBatch() {
+	queues := slices.SortedFunc(maps.Values(l.queues), func(a, b *queue) int {
+		return cmp.Or(cmp.Compare(a.byteCount, b.byteCount), cmp.Compare(a.stream, b.stream))
+	})
+	var batch []*record
+	batchBytes := 0
+	for index, q := range queues {
+		// Each stream gets an equal part of what the shorter ones left, and at least one record.
+		for limit := batchBytes + max((maxBatchBytes-batchBytes)/(len(queues)-index), 1); len(q.records) > 0 && batchBytes < limit; {
+			next := q.records[0]
+			batch, batchBytes = append(batch, next), batchBytes+next.countBytes()
+			q.records[0], q.records, q.byteCount = nil, q.records[1:], q.byteCount-next.countBytes()
+		}
+		if len(q.records) == 0 {
+			delete(l.queues, q.stream)
+		}
+	}
+	if l.isWriting, l.startedAt = len(batch) > 0, l.config.Loop.Now(); l.isWriting {
+		l.writeBatch(batch)
+	}
+}
+
+func (l *Log) writeBatch(batch []*record) {
+	start := l.end
+	if start.Offset >= l.config.SegmentBytes {
+		start = Position{Segment: start.Segment + 1}
+	}
+	var err error
+	l.config.Loop.RunInBackground(func() { err = l.writer.writeBatch(l.config.FS, start, batch) }, func() {
+		switch {
+		case errors.Is(err, syscall.ENOSPC):
+			l.config.Loop.NewTimer(func() { l.writeBatch(batch) }).Reset(fullDiskDelay)
+		case err != nil:
+			l.config.OnFatal(fmt.Errorf("write %s: %w", formatSegmentName(start.Segment), err))
+		default:
+			for _, written := range batch {
+				l.end = Position{written.location.Segment, written.location.Offset + written.location.Length}
+				l.segmentSizes[l.end.Segment], l.pendingBytes = int64(l.end.Offset), l.pendingBytes-written.countBytes()
+				written.done(written.location)
+			}
+			l.startBatch()
+		}
+	})
+}
+
+// segmentWriter belongs to the one background write in progress.
+type segmentWriter struct {
+	file   vfs.Writer
+	buffer *bufio.Writer
+	// end is the synced end of file, or zero after a failure.
+	end Position
+}
+
+func (w *segmentWriter) writeBatch(directory vfs.FS, start Position, batch []*record) error {
+	if w.end != start {
+		if err := w.openSegment(directory, start); err != nil {
+			return err
+		}
+	}
+	position := start
+	w.end = Position{}
+	for _, next := range batch {
+		head := header{uint32(len(next.metadata)), uint32(len(next.payload)), crc32.Checksum(next.payload, castagnoli), start.Offset}
+		for _, part := range [...][]byte{head.encode(position, next.metadata), next.metadata, next.payload} {
+			if _, err := w.buffer.Write(part); err != nil {
+				return err
+			}
+		}
+		next.location = head.locatePayload(position)
+		position.Offset += uint32(next.countBytes())
+	}
+	if err := cmp.Or(w.buffer.Flush(), w.file.Sync()); err != nil {
+		return err
+	}
+	w.end = position
+	return nil
+}
+
+func (w *segmentWriter) openSegment(directory vfs.FS, start Position) (err error) {
+	if w.file != nil {
+		_ = w.file.Close() // everything in it that matters has been synced
+	}
+	if w.file, err = directory.OpenWriter(formatSegmentName(start.Segment), int64(start.Offset)); err != nil {
+		return err
+	}
+	w.buffer = bufio.NewWriterSize(w.file, writeBufferBytes)
+	return directory.SyncDirectory()
+}

@@ -1,0 +1,126 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"passvpn/internal/vfs"
+)
+
+// Recovered is what a directory held.
+type Recovered struct {
+	// State is that of the checkpoint, or nil.
+	State []byte
+	// Records were appended after the checkpoint.
+	Records []Record
+}
+
+// Record is a replayed record.
+type Record struct {
+	Metadata []byte
+	Payload  Location
+}
+
+// Open reads the checkpoint and the records after it, and cuts off a batch that
+// a crash left incomplete. Damage to anything synced gives ErrCorrupt. It blocks.
+func Open(config Config) (*Log, Recovered, error) {
+	state, position, err := loadCheckpoint(config.FS)
+	if err != nil {
+		return nil, Recovered{}, err
+	}
+	log, recovered := &Log{config: config, queues: map[uint64]*queue{}}, Recovered{State: state}
+	var lastSegment uint32
+	if log.segmentSizes, lastSegment, err = listSegments(config.FS); err != nil {
+		return nil, Recovered{}, err
+	}
+	if log.segmentSizes[position.Segment] < int64(position.Offset) {
+		return nil, Recovered{}, fmt.Errorf("%w: %s ends before the checkpoint", ErrCorrupt, formatSegmentName(position.Segment))
+	}
+	for log.end = position; position.Segment <= lastSegment; position = (Position{Segment: position.Segment + 1}) {
+		if _, exists := log.segmentSizes[position.Segment]; !exists {
+			return nil, Recovered{}, fmt.Errorf("%w: %s is missing", ErrCorrupt, formatSegmentName(position.Segment))
+		}
+		if log.end, err = scanSegment(config.FS, position, position.Segment == lastSegment, &recovered); err != nil {
+			return nil, Recovered{}, err
+		}
+	}
+	if lastSegment < log.end.Segment {
+		return log, recovered, nil
+	}
+	// After a kill, what was just read may be only in the page cache.
+	if err := log.writer.writeBatch(config.FS, log.end, nil); err != nil {
+		return nil, Recovered{}, err
+	}
+	return log, recovered, nil
+}
+
+// Erase deletes a directory's log and checkpoint.
+func Erase(directory vfs.FS) error {
+	// An invalid checkpoint goes first, so that a half-erased log is never taken for a whole one.
+	if err := (vfs.AtomicFile{FS: directory, Name: checkpointName}).Save(nil); err != nil {
+		return err
+	}
+	sizes, _, err := listSegments(directory)
+	for segment := range sizes {
+		err = errors.Join(err, directory.Remove(formatSegmentName(segment)))
+	}
+	if err := errors.Join(err, directory.SyncDirectory()); err != nil {
+		return err
+	}
+	return errors.Join(directory.Remove(checkpointName), directory.SyncDirectory())
+}
+
+func listSegments(directory vfs.FS) (sizes map[uint32]int64, lastSegment uint32, err error) {
+	names, err := directory.ListFiles()
+	sizes = map[uint32]int64{}
+	for _, name := range names {
+		var segment uint32
+		if _, parseErr := fmt.Sscanf(name, segmentNameFormat, &segment); parseErr != nil || name != formatSegmentName(segment) {
+			continue
+		}
+		reader, size, openErr := directory.OpenReader(name)
+		if openErr != nil {
+			return nil, 0, openErr
+		}
+		sizes[segment], lastSegment, err = size, max(lastSegment, segment), errors.Join(err, reader.Close())
+	}
+	return sizes, lastSegment, err
+}
+
+func scanSegment(directory vfs.FS, position Position, isLast bool, recovered *Recovered) (Position, error) {
+	name := formatSegmentName(position.Segment)
+	data, err := vfs.AtomicFile{FS: directory, Name: name}.Load()
+	if err != nil {
+		return position, err
+	}
+	for int(position.Offset) < len(data) {
+		head, metadata, isValid := decodeRecord(data, position)
+		payload := head.locatePayload(position)
+		isIntact := isValid && (!isLast || payload.Matches(data[payload.Offset:][:payload.Length]))
+		if !isIntact && isLast && !wasSynced(data, position) {
+			break
+		}
+		if !isValid {
+			return position, fmt.Errorf("%w: invalid record in %s at offset %d", ErrCorrupt, name, position.Offset)
+		}
+		// A damaged payload is found when it is read, since most are never needed again.
+		recovered.Records = append(recovered.Records, Record{bytes.Clone(metadata), payload})
+		position.Offset = payload.Offset + payload.Length
+	}
+	return position, nil
+}
+
+// wasSynced reports whether a later record says that the byte at position was durable.
+func wasSynced(data []byte, position Position) bool {
+	for next := position; ; {
+		distance := bytes.Index(data[next.Offset+1:], []byte(recordMagic))
+		if distance < 0 {
+			return false
+		}
+		next.Offset += uint32(distance) + 1
+		if head, _, isValid := decodeRecord(data, next); isValid && head.syncedOffset > position.Offset {
+			return true
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"passvpn/internal/vfs"
+)
+
+// recordMagic starts each record. Its last byte is the format version.
+const (
+	recordMagic = "PVL\x01"
+	headerBytes = 24
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ErrCorrupt reports that synced data is missing or fails its checksum.
+var ErrCorrupt = errors.New("log is corrupt")
+
+// Position is a byte position in the log. Segments are numbered from 1.
+type Position struct{ Segment, Offset uint32 }
+
+// Location identifies a record's payload.
+type Location struct {
+	_                                 struct{} `cbor:",toarray"`
+	Segment, Offset, Length, Checksum uint32
+}
+
+// Matches reports whether payload is the one that was written at the location.
+func (l Location) Matches(payload []byte) bool {
+	return len(payload) == int(l.Length) && crc32.Checksum(payload, castagnoli) == l.Checksum
+}
+
+// header follows the magic and its own checksum, and precedes the metadata and the payload.
+type header struct {
+	metadataBytes, payloadBytes, payloadChecksum uint32
+	// syncedOffset is how much of the segment was durable when the record was written.
+	syncedOffset uint32
+}
+
+// computeChecksum covers the position, so that a log stored as a payload cannot pass for records.
+func computeChecksum(position Position, fields, metadata []byte) uint32 {
+	return crc32.Update(crc32.Update(position.Segment*0x9e3779b1^position.Offset, castagnoli, fields), castagnoli, metadata)
+}
+
+func (h header) encode(position Position, metadata []byte) []byte {
+	encoded := append(make([]byte, 0, headerBytes), recordMagic...)
+	for _, field := range [...]uint32{0, h.metadataBytes, h.payloadBytes, h.payloadChecksum, h.syncedOffset} {
+		encoded = binary.LittleEndian.AppendUint32(encoded, field)
+	}
+	binary.LittleEndian.PutUint32(encoded[4:], computeChecksum(position, encoded[8:], metadata))
+	return encoded
+}
+
+// decodeRecord parses the record at position of a segment's data, without verifying its payload.
+func decodeRecord(data []byte, position Position) (head header, metadata []byte, isValid bool) {
+	data = data[position.Offset:]
+	if len(data) < headerBytes || string(data[:4]) != recordMagic {
+		return head, nil, false
+	}
+	readField := func(index int) uint32 { return binary.LittleEndian.Uint32(data[4*index:]) }
+	head = header{readField(2), readField(3), readField(4), readField(5)}
+	if headerBytes+uint64(head.metadataBytes)+uint64(head.payloadBytes) > uint64(len(data)) {
+		return head, nil, false
+	}
+	metadata = data[headerBytes:][:head.metadataBytes]
+	return head, metadata, readField(1) == computeChecksum(position, data[8:headerBytes], metadata)
+}
+
+func (h header) locatePayload(position Position) Location {
+	return Location{Segment: position.Segment, Offset: position.Offset + headerBytes + h.metadataBytes, Length: h.payloadBytes, Checksum: h.payloadChecksum}
+}
+
+const segmentNameFormat = "%010d.log"
+
+func formatSegmentName(segment uint32) string { return fmt.Sprintf(segmentNameFormat, segment) }
+
+// ReadPayload returns a verified payload. It blocks.
+func ReadPayload(directory vfs.FS, location Location) ([]byte, error) {
+	name, payload := formatSegmentName(location.Segment), make([]byte, location.Length)
+	reader, _, err := directory.OpenReader(name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err == nil {
+		_, err = io.ReadFull(io.NewSectionReader(reader, int64(location.Offset), int64(location.Length)), payload)
+		err = errors.Join(err, reader.Close())
+	}
+	if err == nil && !location.Matches(payload) {
+		err = errors.New("checksum mismatch")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupt, name, location.Offset, err)
+	}
+	return payload, nil
+}
