@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"passvpn/internal/edge"
+	"passvpn/internal/filetransfer/agent"
+	"passvpn/internal/filetransfer/protocol"
+	"passvpn/internal/httpapi/apitest"
+	"passvpn/internal/tunnel"
+)
+
+// transferFixture is an API cluster with the real edge and file agent on sat-001.
+// The working directory is temporary, and has the agent's directory, "payload".
+type transferFixture struct {
+	*apitest.Cluster
+	net.Listener
+	// bytesUntilReset, if positive, counts down the agent's TCP bytes to one RST.
+	bytesUntilReset atomic.Int64
+	agentBytes      atomic.Int64
+}
+
+func requireResult[T any](value T, err error) T {
+	requireSuccess(err)
+	return value
+}
+
+func requireSuccess(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func startTransferFixture(t *testing.T) *transferFixture {
+	t.Chdir(t.TempDir())
+	t.Setenv(stateVariable, t.TempDir())
+	f := &transferFixture{Cluster: startAPICluster(t, apitest.Engineer)}
+	address := netip.MustParseAddr("10.128.1.2")
+	hostEnd, edgeEnd := tunnel.NewPipe(tunnel.SocketMTU)
+	host := requireResult(tunnel.NewHost(hostEnd, address))
+	f.Listener = requireResult(host.ListenTCP(protocol.Port))
+	onBoard := requireResult(edge.NewSpacecraft(edge.SpacecraftConfig{Service: f.Space[1], Payloads: map[netip.Addr]tunnel.Device{address: edgeEnd}}))
+	stopped := make(chan error)
+	go func() {
+		stopped <- agent.Run(t.Context(), agent.Config{
+			Directory: "payload", Listener: f, Logger: slog.New(slog.DiscardHandler),
+			Dial: func(ctx context.Context, inbox netip.AddrPort) (net.Conn, error) { return host.DialTCP(ctx, inbox) },
+		})
+	}()
+	t.Cleanup(func() {
+		requireSuccess(<-stopped)
+		_, _ = onBoard.Close(), host.Close()
+	})
+	return f
+}
+
+func (f *transferFixture) Accept() (net.Conn, error) {
+	connection, err := f.Listener.Accept()
+	return countedConnection{connection, f}, err
+}
+
+type countedConnection struct {
+	net.Conn
+	fixture *transferFixture
+}
+
+func (c countedConnection) Read(data []byte) (int, error)  { return c.countBytes(c.Conn.Read(data)) }
+func (c countedConnection) Write(data []byte) (int, error) { return c.countBytes(c.Conn.Write(data)) }
+
+func (c countedConnection) countBytes(byteCount int, err error) (int, error) {
+	c.fixture.agentBytes.Add(int64(byteCount))
+	if remaining := &c.fixture.bytesUntilReset; remaining.Load() > 0 && remaining.Add(-int64(byteCount)) <= 0 {
+		c.Conn.(*tunnel.TCPConn).Abort()
+	}
+	return byteCount, err
+}
+
+func writeRandomFile(name string, byteCount int, seed byte) []byte {
+	content := make([]byte, byteCount)
+	requireResult(rand.NewChaCha8([32]byte{seed}).Read(content))
+	requireSuccess(os.MkdirAll(filepath.Dir(name), 0o755))
+	requireSuccess(os.WriteFile(name, content, 0o755))
+	return content
+}
+
+func expectFileContent(t *testing.T, name string, expected []byte) {
+	t.Helper()
+	if actual, err := os.ReadFile(name); err != nil || !bytes.Equal(actual, expected) {
+		t.Fatalf("%s has %d bytes with error %v, expected %d matching bytes", name, len(actual), err, len(expected))
+	}
+}
+
+func runForJob(t *testing.T, line, expectedState string) (job jobResult) {
+	t.Helper()
+	output := runCommandCases(t, commandCase{line: line + " --json", stdout: `"state": "` + expectedState + `"`})
+	requireSuccess(json.Unmarshal([]byte(output), &job))
+	return job
+}
+
+func waitForFileCount(t *testing.T, pattern string, expectedCount int) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); len(requireResult(filepath.Glob(pattern))) != expectedCount; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting for %d matches of %s", expectedCount, pattern)
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package image
+
+import (
+	"archive/tar"
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func buildDockerArchive(layer, listedLayer string) (content []byte, imageID string) {
+	var output, compressed bytes.Buffer
+	encoder := gzip.NewWriter(&compressed)
+	_, _ = io.WriteString(encoder, layer)
+	_ = encoder.Close()
+	config := fmt.Appendf(nil, `{"rootfs": {"diff_ids": ["sha256:%x"]}}`, sha256.Sum256([]byte(listedLayer)))
+	archive := &archiveWriter{Writer: tar.NewWriter(&output)}
+	archive.addFile("./layer.tar", compressed.Bytes())
+	archive.addFile("config.json", config)
+	archive.addFile(dockerManifest, []byte(`[{"Config": "config.json", "Layers": ["layer.tar"], "RepoTags": ["detector:7"]}]`))
+	_ = archive.Close()
+	return output.Bytes(), fmt.Sprintf("sha256:%x", sha256.Sum256(config))
+}
+
+func TestUnpackKeepsImageIDAndRemovesOldBlobs(t *testing.T) {
+	t.Chdir(t.TempDir())
+	root, err := os.OpenRoot(".")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer root.Close()
+	for _, layer := range []string{"first", "second"} {
+		var packed, repacked bytes.Buffer
+		content, expectedID := buildDockerArchive(layer, layer)
+		writeErr := root.WriteFile("source", content, 0o600)
+		_, packErr := Pack(&packed, "source")
+		unpackErr := errors.Join(root.WriteFile("packed", packed.Bytes(), 0o600), Unpack(root, ".", "packed", "layout"))
+		imageID, err := Pack(&repacked, "layout")
+		blobs, _ := os.ReadDir("layout/" + blobDirectory)
+		if err := errors.Join(writeErr, packErr, unpackErr, err); err != nil || imageID != expectedID || len(blobs) != 3 || packed.String() != repacked.String() {
+			t.Fatalf("layout has ID %s and %d blobs with error %v, expected %s and 3", imageID, len(blobs), err, expectedID)
+		}
+	}
+	if !IsImage("source") || !IsImage("packed") || !IsImage("layout") || IsImage(".") || IsImage("layout/index.json") {
+		t.Error("IsImage misclassified a path")
+	}
+	content, _ := buildDockerArchive("corrupt", "first")
+	writeErr := root.WriteFile("source", content, 0o600)
+	if _, err := Pack(io.Discard, "source"); writeErr != nil || err == nil {
+		t.Error("a layer with the wrong digest was accepted")
+	}
+}
+
+func FuzzPack(f *testing.F) {
+	content, _ := buildDockerArchive("layer", "layer")
+	f.Add(content)
+	f.Add(content[:len(content)/2])
+	f.Fuzz(func(t *testing.T, content []byte) {
+		name := filepath.Join(t.TempDir(), "source")
+		if err := os.WriteFile(name, content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if imageID, err := Pack(io.Discard, name); err == nil && imageID == "" {
+			t.Fatal("Pack succeeded without an image ID")
+		}
+	})
+}

@@ -1,0 +1,39 @@
+package protocol
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestWrongContentLeavesFileUnchanged(t *testing.T) {
+	root, err := os.OpenRoot(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer root.Close()
+	file := File{Bytes: 5, Digest: sha256.Sum256([]byte("valid"))}
+	for _, content := range []string{"valid", "other", "val", "valid and longer"} {
+		err := WriteAtomically(root, ".", "file", 0, file.VerifyContent(CopyFrom(strings.NewReader(content))))
+		actual, _ := root.ReadFile("file")
+		if entries, _ := os.ReadDir(root.Name()); errors.Is(err, ErrCorrupt) == (content == "valid") || string(actual) != "valid" || len(entries) != 1 {
+			t.Errorf("writing %q gave error %v, content %q and %d files", content, err, actual, len(entries))
+		}
+	}
+}
+
+func FuzzRequest(f *testing.F) {
+	for _, name := range []string{"/a/b", "a/../../b", "a/../.passvpn/x", "//", "."} {
+		f.Add(EncodeMessage(Request{File: File{Path: name}}))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		request, _ := ReadMessage[Request](bytes.NewReader(data))
+		if name, err := CleanPath(request.Path); err == nil && (!filepath.IsLocal(name) || name == "." || strings.HasPrefix(name+"/", StateDirectory+"/")) {
+			t.Fatalf("path %q was accepted as %q", request.Path, name)
+		}
+	})
+}
