@@ -140,7 +140,7 @@ type Queue struct {
 	LimitBytes    uint64 `json:"limit_bytes"`
 	UplinkBytes   uint64 `json:"uplink_bytes"`
 	DownlinkBytes uint64 `json:"downlink_bytes"`
-	// EstimatedDrain, for operators, is when the plan has carried all uplink bytes.
+	// EstimatedDrain is when the plan has carried these uplink bytes.
 	EstimatedDrain time.Time    `json:"estimated_drain,omitzero"`
 	Customers      []QueueUsage `json:"customers"`
 }

@@ -116,8 +116,8 @@ func parsePayloadForward(text string) (cluster.Forward, error) {
 }
 
 func printManifest(output io.Writer, manifest cluster.Manifest) {
-	fmt.Fprintf(output, "Description       %s\nSOCKS5 proxy      %s\nEngineer profile  %s\nOperator profile  %s\nWireGuard config  %s\n",
-		filepath.Join(filepath.Dir(manifest.OperatorProfile), cluster.ManifestFile),
+	fmt.Fprintf(output, "Description       %s\nDashboard         %s\nSOCKS5 proxy      %s\nEngineer profile  %s\nOperator profile  %s\nWireGuard config  %s\n",
+		filepath.Join(filepath.Dir(manifest.OperatorProfile), cluster.ManifestFile), manifest.DashboardURL,
 		manifest.SOCKSAddress, manifest.EngineerProfile, manifest.OperatorProfile, manifest.WireGuardConfig)
 	if len(manifest.Spacecraft) > 0 {
 		fmt.Fprintf(output, `

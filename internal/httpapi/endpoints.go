@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"passvpn/api"
+	"passvpn/internal/dashboard"
 )
 
 // access is the least privilege that an endpoint requires.
@@ -89,6 +90,7 @@ func (h *handler) buildMux() *http.ServeMux {
 			h.serveEndpoint(operation, writer, incoming)
 		})
 	}
+	dashboard.RegisterAssets(mux)
 	for path, methods := range methodsByPath {
 		allowed := strings.Join(methods, ", ")
 		mux.HandleFunc(path, func(writer http.ResponseWriter, incoming *http.Request) {

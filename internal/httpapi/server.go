@@ -73,7 +73,7 @@ type handler struct {
 	requestCounts map[fleet.EngineerID]int
 }
 
-// NewHandler returns the handler of all paths below /v1/.
+// NewHandler returns the handler of the API, the metrics and the dashboard.
 func NewHandler(config Config) http.Handler {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	return (&handler{Config: config, requestCounts: map[fleet.EngineerID]int{}}).buildMux()

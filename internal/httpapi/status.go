@@ -58,6 +58,9 @@ func (r *request) convertQueue(info shard.QueueInfo) api.Queue {
 	}
 	for _, usage := range info.Customers {
 		if r.canSeeCustomer(usage.Customer) {
+			if !r.isOperator() {
+				queue.EstimatedDrain = usage.EstimatedDrain.ToTime()
+			}
 			queue.UplinkBytes += usage.UplinkBytes
 			queue.DownlinkBytes += usage.DownlinkBytes
 			queue.Customers = append(queue.Customers, api.QueueUsage{

@@ -140,7 +140,7 @@ func (q *queueLeader) describeQueue() QueueInfo {
 			pendingBytes += usage.SumPending()
 			info.Customers = append(info.Customers, CustomerUsage{
 				Customer: customer, UplinkBytes: uint64(usage.OutboundBytes), DownlinkBytes: uint64(usage.InboundBytes),
-				StreamCount: usage.StreamCount, DatagramCount: usage.DatagramCount,
+				StreamCount: usage.StreamCount, DatagramCount: usage.DatagramCount, EstimatedDrain: q.estimateCustomerDrain(customer),
 			})
 		}
 	}

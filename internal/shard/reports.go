@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"passvpn/internal/custody"
+	"passvpn/internal/custody/admission"
 	"passvpn/internal/fleet"
 	"passvpn/internal/rpc"
 )
@@ -119,6 +120,17 @@ func (q *queueLeader) listUsage(filter ReportFilter) (usage []SpacecraftUsage) {
 		}
 	}
 	return usage
+}
+
+// estimateCustomerDrain returns when the last of a customer's uplink bytes arrives, or 0.
+func (q *queueLeader) estimateCustomerDrain(customer fleet.CustomerID) fleet.Time {
+	for priority := fleet.PriorityBulk; priority <= fleet.PriorityExpedited; priority++ {
+		if byteCount := q.queue.GetCustomerUsage(customer).GetPending(priority); byteCount > 0 {
+			arrival, _ := q.estimateDelivery(uint64(admission.CountLinkBytes(q.queue.GetUsage(), customer, priority, byteCount)))
+			return arrival
+		}
+	}
+	return 0
 }
 
 func (q *queueLeader) listBacklog(ReportFilter) (backlog []BacklogStream) {

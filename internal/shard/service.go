@@ -254,4 +254,6 @@ type CustomerUsage struct {
 	Customer                   fleet.CustomerID
 	UplinkBytes, DownlinkBytes uint64
 	StreamCount, DatagramCount int
+	// EstimatedDrain is as in QueueInfo, for this customer's bytes.
+	EstimatedDrain fleet.Time
 }

@@ -51,6 +51,7 @@ type Cluster struct {
 	registry        *fleet.Registry
 	operator        *client.Client
 	socketDirectory string
+	dashboardURL    string
 	processes       []*process
 	closers         []io.Closer
 	stopPlanner     context.CancelFunc
@@ -80,7 +81,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	for _, step := range []func() error{
 		c.removeManifest, c.loadState, c.createOperatorClient, c.resolveForwards, c.saveState,
 		c.createSocketDirectory, c.writeConfigs, c.startProcesses, c.startPayloads,
-		func() error { return c.WaitUntilReady(ctx) }, c.startSOCKSProxy,
+		func() error { return c.WaitUntilReady(ctx) }, c.startSOCKSProxy, c.startDashboard,
 		func() error { return c.startPlan(ctx) }, c.writeManifest,
 	} {
 		if err := cmp.Or(step(), ctx.Err()); err != nil {

@@ -51,7 +51,7 @@ type ManifestNode struct {
 // BuildManifest describes the cluster as it is now.
 func (c *Cluster) BuildManifest() Manifest {
 	manifest := Manifest{
-		StartTime: fleet.FromTime(c.state.StartTime), DashboardURL: "https://" + c.registry.Gateways[0].APIAddress + "/",
+		StartTime: fleet.FromTime(c.state.StartTime), DashboardURL: c.dashboardURL,
 		OperatorProfile: c.joinPath(operatorProfileFile), Spacecraft: []ManifestSpacecraft{},
 	}
 	if c.hasDemoEngineer() {

@@ -1,0 +1,43 @@
+// The fields of api/openapi.json that the dashboard reads.
+declare namespace API {
+  interface NodeStatus { name: string; is_reachable: boolean }
+  interface Problem { code: string; severity: "warning" | "error"; message: string; remedy?: string }
+  interface GroupStatus { group: number; leader: string; replicas: string[]; local_state?: string }
+  interface Status {
+    gateway: string; time: string; is_healthy: boolean; problems: Problem[]; plan_version: number; plan_horizon?: string;
+    gateways?: NodeStatus[]; stations?: NodeStatus[]; groups?: GroupStatus[];
+  }
+  interface Route {
+    spacecraft: string; station: string; contact_id: string; is_selected: boolean; expires_at: string;
+    uplink_bps: number; downlink_bps: number;
+  }
+  interface RouteList { routes: Route[] }
+  interface RouteExplanation { is_reachable: boolean; cause: string; explanation: string }
+  interface QueueUsage { customer: string; stream_count: number }
+  interface Queue {
+    spacecraft: string; limit_bytes: number; uplink_bytes: number; downlink_bytes: number; estimated_drain?: string; customers: QueueUsage[];
+  }
+  interface QueueList { queues: Queue[] }
+  interface Interval { start: string; end: string }
+  interface Shortfall { cause: string; message: string; uplink_bytes: number; is_fault: boolean }
+  interface PassReport {
+    contact_id: string; spacecraft: string; station: string; state: string; start: string; end: string; locks: Interval[];
+    planned_uplink_bytes: number; uplink_bytes: number; downlink_bytes: number; uplink_yield?: number;
+    shortfalls: Shortfall[]; leader_change_count: number;
+  }
+  interface PassReportList { reports: PassReport[]; is_truncated: boolean }
+  interface Pass { spacecraft: string; stations: string[]; start: string; end: string; free_uplink_bytes: number }
+  interface PassList { passes: Pass[] }
+  interface Event {
+    time: string; kind: string; reason?: string; stream_id?: string; spacecraft: string; port: number; engineer: string;
+    saved_bytes: number; delivered_bytes: number; count: number;
+  }
+  interface EventList { events: Event[] }
+  interface Stream {
+    stream_id: string; state: string; engineer: string; label?: string; port: number; priority: string;
+    saved_bytes: number; delivered_bytes: number; deadline?: string; estimated_delivery: string | null;
+  }
+  interface StreamList { streams: Stream[]; is_truncated: boolean }
+  interface Position { name: string; track: number[][] }
+  interface PositionList { time: string; step_s: number; stations: Position[]; spacecraft: Position[] }
+}

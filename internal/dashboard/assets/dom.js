@@ -1,0 +1,80 @@
+// DOM construction. A string always becomes a text node, never markup.
+
+/** @typedef {Node | string} Content */
+/** @typedef {"success" | "warning" | "error" | "info" | "muted"} Color */
+
+const MAX_ROW_COUNT = 200;
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag @param {Record<string, string>} attributes @param {Content[]} children
+ */
+export function createElement(tag, attributes = {}, ...children) {
+  const element = document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+/**
+ * Replaces only the nodes that differ, so that focus, selection and scrolling survive a poll.
+ * @param {Node} parent @param {Node[]} children
+ */
+export function updateChildren(parent, children) {
+  const current = [...parent.childNodes];
+  current.slice(children.length).forEach((node) => node.remove());
+  children.forEach((child, index) => {
+    if (index >= current.length) parent.appendChild(child);
+    else if (current[index].isEqualNode(child)) return;
+    else if (current[index].cloneNode().isEqualNode(child.cloneNode())) updateChildren(current[index], [...child.childNodes]);
+    else current[index].replaceWith(child);
+  });
+}
+
+/** @param {string[]} segments */
+export const buildPageURL = (...segments) => `#/${segments.map(encodeURIComponent).join("/")}`;
+
+/** @param {string} name */
+export const createSpacecraftLink = (name) => createElement("a", { href: buildPageURL("spacecraft", name) }, name);
+
+/** @param {{spacecraft: string, contact_id: string}} contact @param {Content[]} children */
+export const createPassLink = (contact, ...children) =>
+  createElement("a", { href: buildPageURL("passes", contact.spacecraft, contact.contact_id) }, ...children);
+
+/** @param {string} text @param {Color} color */
+export const createBadge = (text, color) => createElement("span", { class: `badge ${color}` }, text);
+
+/** @param {string} text */
+export const createNote = (text) => createElement("p", { class: "note" }, text);
+
+/** @param {Partial<Record<Color, string>>} labels */
+export const createLegend = (labels) => Object.entries(labels).map(([color, label]) => createElement("span", { class: `legend ${color}` }, label));
+
+/** @param {string} label @param {string} value @param {string} detail */
+export const createTile = (label, value, detail) => createElement("div", { class: "tile" }, label, createElement("strong", {}, value), detail);
+
+/** @param {string} title @param {5 | 6 | 7 | 12} columnCount @param {Node} body @param {Content[]} controls */
+export const createPanel = (title, columnCount, body, ...controls) =>
+  createElement("section", { class: `panel columns-${columnCount}`, "aria-label": title },
+    createElement("div", { class: "panel-title" }, createElement("h2", {}, title), ...controls), body);
+
+/**
+ * Returns a table that shows the first MAX_ROW_COUNT rows.
+ * @template Row
+ * @param {Record<string, (row: Row) => Content>} columns Cell renderers by heading.
+ * @param {string} emptyText
+ */
+export function createTable(columns, emptyText) {
+  const element = createElement("div", { class: "scroll" }, createNote("Loading…"));
+  /** @param {Row} row */
+  const createRow = (row) => createElement("tr", {}, ...Object.values(columns).map((renderCell) => createElement("td", {}, renderCell(row))));
+  /** @param {Row[]} rows */
+  function setRows(rows, isTruncated = false) {
+    const shown = rows.slice(0, MAX_ROW_COUNT);
+    const headings = createElement("tr", {}, ...Object.keys(columns).map((heading) => createElement("th", {}, heading)));
+    const table = createElement("table", {}, createElement("thead", {}, headings), createElement("tbody", {}, ...shown.map(createRow)));
+    const notes = isTruncated || shown.length < rows.length ? [createNote(`Only the first ${shown.length} rows are shown.`)] : [];
+    updateChildren(element, rows.length === 0 ? [createNote(emptyText)] : [table, ...notes]);
+  }
+  return { element, setRows };
+}

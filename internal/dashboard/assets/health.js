@@ -1,0 +1,52 @@
+// The health page. The API gives gateways, groups and stations only to operators.
+import { pollAPI } from "./api.js";
+import { createBadge, createElement, createPanel, createTable, updateChildren } from "./dom.js";
+import { createStatusTiles } from "./overview.js";
+
+/** @type {import("./tables.js").Columns<API.Problem>} */
+const PROBLEM_COLUMNS = {
+  Problem: (problem) => createBadge(problem.code, problem.severity),
+  Cause: (problem) => createElement("div", { class: "wrapped" }, problem.message),
+  Remedy: (problem) => createElement("div", { class: "wrapped" }, problem.remedy ?? ""),
+};
+
+/** @type {import("./tables.js").Columns<API.NodeStatus & {groups: API.GroupStatus[]}>} */
+const GATEWAY_COLUMNS = {
+  Gateway: ({ name }) => name,
+  State: (node) => (node.is_reachable ? createBadge("reachable", "success") : createBadge("unreachable", "error")),
+  "Groups led": ({ name, groups }) => String(groups.filter((group) => group.leader === name).length),
+  Replicas: ({ name, groups }) => String(groups.filter((group) => group.replicas.includes(name)).length),
+};
+
+/** @type {import("./tables.js").Columns<API.GroupStatus>} */
+const GROUP_COLUMNS = {
+  Group: ({ group }) => (group === 0 ? "control" : `shard ${group}`),
+  Leader: ({ leader }) => leader || createBadge("none", "error"),
+  Replicas: ({ replicas }) => replicas.join(", "),
+  "Local state": (group) => group.local_state ?? "",
+};
+
+/** @param {API.Status} status */
+export function createHealthBadge({ is_healthy, problems }) {
+  if (!is_healthy) return createBadge("unhealthy", "error");
+  return problems.length === 0 ? createBadge("healthy", "success") : createBadge(`${problems.length} warning${problems.length > 1 ? "s" : ""}`, "warning");
+}
+
+/** @param {AbortSignal} signal */
+export function createHealthPage(signal) {
+  const [heading, tiles, stations] = [createElement("h1"), createElement("div", { class: "tiles" }), createElement("div", { class: "badges" })];
+  const problems = createTable(PROBLEM_COLUMNS, "No problems.");
+  const [gateways, groups] = [createTable(GATEWAY_COLUMNS, "None."), createTable(GROUP_COLUMNS, "None.")];
+  const operatorPanels = [createPanel("Gateways", 6, gateways.element), createPanel("Stations", 6, stations), createPanel("Raft groups", 12, groups.element)];
+  pollAPI(signal, { path: "status" }, (/** @type {API.Status} */ status) => {
+    heading.textContent = `Health, as ${status.gateway} sees it`;
+    updateChildren(tiles, createStatusTiles(status));
+    problems.setRows(status.problems);
+    for (const panel of operatorPanels) panel.hidden = !status.gateways;
+    gateways.setRows((status.gateways ?? []).map((gateway) => ({ ...gateway, groups: status.groups ?? [] })));
+    groups.setRows(status.groups ?? []);
+    updateChildren(stations, (status.stations ?? []).map((station) =>
+      (station.is_reachable ? createBadge(station.name, "success") : createBadge(`${station.name} unreachable`, "error"))));
+  });
+  return [heading, tiles, createPanel("Problems", 12, problems.element), ...operatorPanels];
+}

@@ -1,0 +1,63 @@
+// Pass reports: the list, and the page of one pass.
+import { getClusterTime, pollAPI } from "./api.js";
+import { createBadge, createElement, createNote, createPanel, createSpacecraftLink, createTable, createTile, updateChildren } from "./dom.js";
+import { formatBytes, formatDuration, formatIdentifier, formatPercent, formatTime } from "./format.js";
+import { createPassBadge, createReportTable, sumDurations } from "./tables.js";
+import { createLockBars, getPassColor, parseInterval } from "./timeline.js";
+
+const FLEET_HISTORY_MS = 3_600_000;
+
+/** @type {import("./tables.js").Columns<API.Interval & {label: string}>} */
+const INTERVAL_COLUMNS = {
+  Period: (interval) => interval.label,
+  Start: (interval) => formatTime(interval.start),
+  End: (interval) => formatTime(interval.end),
+  Duration: (interval) => formatDuration(sumDurations([interval])),
+};
+
+/** @type {import("./tables.js").Columns<API.Shortfall>} */
+const SHORTFALL_COLUMNS = {
+  Cause: (shortfall) => createBadge(formatIdentifier(shortfall.cause), shortfall.is_fault ? "warning" : "muted"),
+  Volume: (shortfall) => formatBytes(shortfall.uplink_bytes),
+  Explanation: (shortfall) => shortfall.message,
+};
+
+/** @param {AbortSignal} signal @param {string} [target] */
+export function createReportPanel(signal, target) {
+  const table = createReportTable();
+  const getQuery = () => ({ target, limit: 200, from: target ? undefined : new Date(getClusterTime() - FLEET_HISTORY_MS).toISOString() });
+  pollAPI(signal, { path: "pass-reports", getQuery }, (/** @type {API.PassReportList} */ list) => table.setRows(list.reports.reverse(), list.is_truncated));
+  return createPanel(target ? "Pass reports" : "Pass reports of the last hour", 12, table.element);
+}
+
+/** @param {API.PassReport} report */
+const createPassTiles = (report) => [
+  createTile("Locked", formatDuration(sumDurations(report.locks)), `of ${formatDuration(sumDurations([report]))} planned`),
+  createTile("Uplink", formatBytes(report.uplink_bytes), `of ${formatBytes(report.planned_uplink_bytes)} planned`),
+  createTile("Downlink", formatBytes(report.downlink_bytes), "saved on the ground"),
+  createTile("Uplink yield", formatPercent(report.uplink_yield), "of the planned volume so far"),
+  createTile("Leader changes", String(report.leader_change_count), "of the spacecraft's shard"),
+];
+
+/** @param {AbortSignal} signal @param {string} target @param {string} contactID */
+export function createPassPage(signal, target, contactID) {
+  const [heading, tiles, bar] = [createElement("div"), createElement("div", { class: "tiles" }), createElement("div")];
+  const [intervals, shortfalls] = [createTable(INTERVAL_COLUMNS, "None."), createTable(SHORTFALL_COLUMNS, "None.")];
+  pollAPI(signal, { path: "pass-reports", getQuery: () => ({ target, to: "2200-01-01", limit: 50_000 }) }, (/** @type {API.PassReportList} */ list) => {
+    const report = list.reports.find((candidate) => candidate.contact_id === contactID);
+    shortfalls.setRows(report?.shortfalls ?? []);
+    intervals.setRows(report ? [{ ...report, label: "Planned" }, ...report.locks.map((lock) => ({ ...lock, label: "Locked" }))] : []);
+    if (!report) {
+      updateChildren(heading, [createNote(`${target} has no planned or recorded pass with the ID ${contactID}.`)]);
+      return;
+    }
+    updateChildren(heading, [createElement("h1", {}, createSpacecraftLink(target), ` over ${report.station} `, createPassBadge(report))]);
+    updateChildren(tiles, createPassTiles(report));
+    updateChildren(bar, [createElement("div", { class: `pass large ${getPassColor(report)}` }, ...createLockBars(report, parseInterval(report)))]);
+  });
+  return [
+    heading, tiles,
+    createPanel("Planned and actual lock", 6, createElement("div", { class: "scroll" }, bar, intervals.element)),
+    createPanel("Unused uplink volume", 6, shortfalls.element),
+  ];
+}
