@@ -39,8 +39,13 @@ type TCPConn struct {
 
 // DialTCP connects to remote. A refusal is reported as syscall.ECONNREFUSED.
 func (h *Host) DialTCP(ctx context.Context, remote netip.AddrPort) (*TCPConn, error) {
+	return h.DialTCPFrom(ctx, 0, remote)
+}
+
+// DialTCPFrom is DialTCP from localPort, or from a free port if that is 0.
+func (h *Host) DialTCPFrom(ctx context.Context, localPort uint16, remote netip.AddrPort) (*TCPConn, error) {
 	var queue waiter.Queue
-	endpoint, port, err := h.bindTCP(&queue, 0)
+	endpoint, port, err := h.bindTCP(&queue, localPort)
 	if err != nil {
 		return nil, err
 	}

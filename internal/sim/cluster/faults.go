@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -26,6 +27,17 @@ func (c *Cluster) GetNode(name string) (description ManifestNode, err error) {
 	})
 	return description, err
 }
+
+// CheckNodes returns an error, with the end of its log, for each node that is not running.
+func (c *Cluster) CheckNodes() (err error) {
+	for _, process := range c.processes {
+		err = errors.Join(err, process.checkRunning())
+	}
+	return err
+}
+
+// CheckNode is CheckNodes for one node.
+func (c *Cluster) CheckNode(name string) error { return c.applyToNode(name, (*process).checkRunning) }
 
 // KillNode sends SIGKILL to a node, if it is running, and waits for its exit.
 func (c *Cluster) KillNode(name string) error {
