@@ -27,6 +27,7 @@ type TCPConn struct {
 	host      *Host
 	endpoint  tcpip.Endpoint
 	localPort uint16
+	remote    netip.AddrPort
 	isClosed  atomic.Bool
 	written   atomic.Uint64
 
@@ -49,7 +50,7 @@ func (h *Host) DialTCPFrom(ctx context.Context, localPort uint16, remote netip.A
 	if err != nil {
 		return nil, err
 	}
-	connection := &TCPConn{TCPConn: gonet.NewTCPConn(&queue, endpoint), host: h, endpoint: endpoint, localPort: port}
+	connection := &TCPConn{TCPConn: gonet.NewTCPConn(&queue, endpoint), host: h, endpoint: endpoint, localPort: port, remote: remote}
 	h.mutex.Lock()
 	h.dialed[port] = connection
 	h.mutex.Unlock()
@@ -92,6 +93,9 @@ func (h *Host) bindTCP(queue *waiter.Queue, port uint16) (tcpip.Endpoint, uint16
 	local, _ := endpoint.GetLocalAddress()
 	return endpoint, local.Port, nil
 }
+
+// RemoteAddr implements net.Conn. Netstack's own method returns nil after a reset.
+func (c *TCPConn) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(c.remote) }
 
 // Read implements net.Conn.
 func (c *TCPConn) Read(data []byte) (int, error) {
@@ -192,9 +196,11 @@ func (l *tcpListener) Accept() (net.Conn, error) {
 	l.queue.EventRegister(&entry)
 	defer l.queue.EventUnregister(&entry)
 	for {
-		switch endpoint, queue, err := l.endpoint.Accept(nil); err.(type) {
+		var peer tcpip.FullAddress
+		switch endpoint, queue, err := l.endpoint.Accept(&peer); err.(type) {
 		case nil:
-			return &TCPConn{TCPConn: gonet.NewTCPConn(queue, endpoint), host: l.host, endpoint: endpoint}, nil
+			remote := netip.AddrPortFrom(netip.AddrFrom4(peer.Addr.As4()), peer.Port)
+			return &TCPConn{TCPConn: gonet.NewTCPConn(queue, endpoint), host: l.host, endpoint: endpoint, remote: remote}, nil
 		case *tcpip.ErrWouldBlock:
 			<-readable
 		default:

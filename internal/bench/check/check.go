@@ -18,9 +18,6 @@ import (
 	"passvpn/internal/bench/history"
 )
 
-// ReportFileName is the name of the report in a run's output directory.
-const ReportFileName = "report.json"
-
 // WriteReport checks the history in outputDirectory, and writes its report beside it.
 func WriteReport(outputDirectory string) (*Report, error) {
 	file, err := os.Open(filepath.Join(outputDirectory, history.FileName))
@@ -36,7 +33,7 @@ func WriteReport(outputDirectory string) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("encode report: %w", err)
 	}
-	return report, os.WriteFile(filepath.Join(outputDirectory, ReportFileName), append(encoded, '\n'), 0o644)
+	return report, os.WriteFile(filepath.Join(outputDirectory, history.ReportFileName), append(encoded, '\n'), 0o644)
 }
 
 // BuildReport checks the history in input. It returns an error only if the history cannot be read.

@@ -32,6 +32,9 @@ const Version = 1
 // FileName is the name of the history in a run's output directory.
 const FileName = "history.jsonl"
 
+// ReportFileName is the name of the report that is made from it, in the same directory.
+const ReportFileName = "report.json"
+
 // Type says what a Record describes.
 type Type string
 

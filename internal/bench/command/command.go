@@ -1,0 +1,129 @@
+// Package command implements passvpn-bench. Results go to stdout and progress to stderr.
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os/exec"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"passvpn/internal/bench/generate"
+	"passvpn/internal/bench/runner"
+	"passvpn/internal/cli"
+	"passvpn/internal/fleet"
+	"passvpn/internal/sim/workload"
+)
+
+// The exit codes.
+const (
+	exitSuccess = iota
+	exitFailure
+	exitUsage
+)
+
+var nodeRoles = []fleet.Role{fleet.RoleGateway, fleet.RoleStation, fleet.RoleSpacecraft, fleet.RoleRadio}
+
+// Run executes one command line and returns its exit code. It also accepts the
+// node commands of passvpn, so that a run needs no second program.
+func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	if len(arguments) > 0 && slices.Contains(nodeRoles, fleet.Role(arguments[0])) {
+		return cli.Run(ctx, arguments, stdin, stdout, stderr)
+	}
+	isParsed := false
+	root := &cobra.Command{
+		Use: "passvpn-bench", Short: "Measure a local passvpn cluster, and check its promises", SilenceErrors: true, SilenceUsage: true,
+		PersistentPreRun: func(command *cobra.Command, _ []string) { isParsed = command.ValidateRequiredFlags() == nil },
+	}
+	root.AddCommand(newRunCommand(), newCheckCommand(), newGenerateCommand())
+	root.SetArgs(arguments)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	fmt.Fprintln(stderr, "passvpn-bench:", err)
+	if isParsed {
+		return exitFailure
+	}
+	fmt.Fprintf(stderr, "Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())
+	return exitUsage
+}
+
+func addJSONFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("json", false, "print the whole report as JSON")
+}
+
+func newRunCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "run WORKLOAD_DIRECTORY --output DIRECTORY",
+		Short: "Drive a workload through a real cluster; fail on any violation",
+		Args:  cobra.ExactArgs(1),
+	}
+	var options runner.Options
+	flags, isJSON := command.Flags(), addJSONFlag(command)
+	flags.StringVar(&options.OutputDirectory, "output", "", "`directory` for history.jsonl, report.json and logs")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "`directory` under which the nodes keep their data during the run (default: the output directory)")
+	flags.StringVar(&options.Executable, "binary", "", "passvpn `program` that the nodes run (default: this program)")
+	flags.BoolVar(&options.IsProfiled, "pprof", false, "save CPU and heap profiles of the gateways every 10 s")
+	_ = command.MarkFlagRequired("output") // The flag exists.
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if options.Workload, err = workload.Load(arguments[0]); err != nil {
+			return err
+		}
+		if options.Executable != "" {
+			if options.Executable, err = exec.LookPath(options.Executable); err != nil {
+				return fmt.Errorf("--binary: %w", err)
+			}
+		}
+		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		if err := runner.Run(command.Context(), options); errors.Is(err, context.Canceled) {
+			return errors.New("the run was interrupted, and has no report")
+		} else if err != nil {
+			return err
+		}
+		return checkHistory(command.OutOrStdout(), options.OutputDirectory, *isJSON)
+	}
+	return command
+}
+
+func newCheckCommand() *cobra.Command {
+	command := &cobra.Command{Use: "check DIRECTORY", Short: "Check the history of a run again, and rewrite its report", Args: cobra.ExactArgs(1)}
+	isJSON := addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return checkHistory(command.OutOrStdout(), arguments[0], *isJSON)
+	}
+	return command
+}
+
+func newGenerateCommand() *cobra.Command {
+	options := generate.DefaultOptions()
+	command := &cobra.Command{
+		Use:   "generate SCENARIO DIRECTORY",
+		Short: "Write a scenario's workload",
+		Long:  "Write a scenario's workload. The scenarios are:\n",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			built, err := generate.BuildWorkload(arguments[0], options)
+			if err != nil {
+				return err
+			}
+			return generate.WriteWorkload(built, arguments[1])
+		},
+	}
+	for _, scenario := range generate.ListScenarios() {
+		command.Long += fmt.Sprintf("\n  %-20s %s", scenario.Name, scenario.Summary)
+	}
+	flags := command.Flags()
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "seed of the random data")
+	flags.IntVar(&options.Scale, "scale", options.Scale, "multiple of the scenario's fleet")
+	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
+	flags.Float64Var(&options.DownlinkShare, "downlink-share", options.DownlinkShare, "share of passes whose downlink is saturated")
+	flags.BoolVar(&options.IsShort, "short", false, "write the form of at most 30 s, which fits two cores")
+	return command
+}

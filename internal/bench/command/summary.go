@@ -1,0 +1,81 @@
+package command
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"passvpn/internal/bench/check"
+	"passvpn/internal/bench/history"
+)
+
+// maxPrintedCount bounds the printed violations of each promise, and the printed reasons for invalidity.
+const maxPrintedCount = 3
+
+// checkHistory writes and prints the report of the run in outputDirectory. It fails unless the run is valid.
+func checkHistory(output io.Writer, outputDirectory string, isJSON bool) error {
+	report, err := check.WriteReport(outputDirectory)
+	if err != nil {
+		return err
+	}
+	if !isJSON {
+		printSummary(output, report)
+	} else if err := json.NewEncoder(output).Encode(report); err != nil {
+		return err
+	}
+	reportPath := filepath.Join(outputDirectory, history.ReportFileName)
+	if len(report.Violations) > 0 {
+		return fmt.Errorf("promises were violated; see %s", reportPath)
+	} else if !report.IsValid {
+		return fmt.Errorf("the run is invalid; see %s", reportPath)
+	}
+	return nil
+}
+
+func formatFigure(format string, value *float64) string {
+	switch {
+	case value == nil:
+		return "-"
+	case *value >= check.Infinite:
+		return "infinite"
+	}
+	return fmt.Sprintf(format, *value)
+}
+
+func formatYield(yield check.Yield) string {
+	return fmt.Sprintf("mean %s, worst %s (scored passes: %d)", formatFigure("%.4f", yield.Mean), formatFigure("%.4f", yield.Worst), yield.PassCount)
+}
+
+func printSummary(output io.Writer, report *check.Report) {
+	var rssMiB *float64
+	if report.GatewayRSSMaxBytes != nil {
+		rssMiB = new(float64(*report.GatewayRSSMaxBytes) / (1 << 20))
+	}
+	printLine := func(name string, value any) { fmt.Fprintf(output, "%-24s %v\n", name, value) }
+	printLine("uplink yield", formatYield(report.UplinkYield))
+	printLine("downlink yield", formatYield(report.DownlinkYield))
+	printLine("command delay p99", formatFigure("%.3f s", report.CommandDelayP99))
+	printLine("handover stall max", formatFigure("%.3f s", &report.HandoverStallMax))
+	printLine("failover stall max", formatFigure("%.3f s", &report.FailoverStallMax))
+	printLine("late forwarding max", formatFigure("%.3f s", &report.LateForwardingMax))
+	printLine("save latency p99", formatFigure("%.4f s", report.SaveLatencyP99))
+	printLine("connection resets", report.ConnectionResetCount)
+	printLine("datagram delivery ratio", formatFigure("%.4f", report.DatagramDeliveryRatio))
+	printLine("gateway RSS max", formatFigure("%.0f MiB", rssMiB))
+	printLine("gateway CPU", formatFigure("%.1f s/GB", report.GatewayCPUPerGB))
+	printLine("rows", fmt.Sprintf("%d (%d refused)", report.Totals.RowCount, report.Totals.RefusedRowCount))
+	printLine("valid", report.IsValid)
+	for _, reason := range report.InvalidReasons[:min(len(report.InvalidReasons), maxPrintedCount)] {
+		fmt.Fprintln(output, " ", reason)
+	}
+	for _, promise := range slices.Sorted(maps.Keys(report.ViolationCounts)) {
+		printLine(promise+" violations", report.ViolationCounts[promise])
+		violations := slices.DeleteFunc(slices.Clone(report.Violations), func(violation check.Violation) bool { return violation.Promise != promise })
+		for _, violation := range violations[:min(len(violations), maxPrintedCount)] {
+			fmt.Fprintln(output, " ", violation.Detail)
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"syscall"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"passvpn/internal/bench/history"
+	"passvpn/internal/sim/workload"
+	"passvpn/internal/tunnel"
+)
+
+// startEngineerHost starts the IP stack of an engineer's device.
+func (r *runner) startEngineerHost(device tunnel.Device, address netip.Addr) (*tunnel.Host, error) {
+	host, err := tunnel.NewHost(observedDevice{device, r.inspectClientPacket}, address)
+	if err == nil {
+		host.SetICMPErrorHandler(r.recordICMPError)
+	}
+	return host, err
+}
+
+func (r *runner) inspectClientPacket(packet header.IPv4) {
+	parsed, _ := parseFlow(packet)
+	if row := r.rows.findRow(parsed.destination); row != nil && parsed.segment != nil {
+		if tracker := row.acknowledgements.Load(); tracker != nil {
+			tracker.inspectSegment(parsed.segment)
+		}
+	}
+}
+
+func (r *runner) recordICMPError(message tunnel.ICMPError) {
+	quoted, isValid := parseFlow(message.Packet)
+	row := r.rows.findRow(quoted.source)
+	if !isValid || row == nil {
+		return
+	}
+	detail := history.ICMPUnreachable
+	if header.ICMPv4Type(message.Type) == header.ICMPv4TimeExceeded {
+		detail = history.ICMPTimeExceeded
+	}
+	if row.isDatagram() {
+		r.recordRow(history.TypeICMP, row, 0, detail)
+	}
+	row.markSettled()
+}
+
+// runRow acts as the client of row, until its connection ends or ctx does.
+func (r *runner) runRow(ctx context.Context, row *row) {
+	defer row.isClientDone.Store(true)
+	host, releaseHost, err := r.tunnels.acquireHost(row.Engineer)
+	if err != nil {
+		r.recordInvalid(row, err)
+		return
+	}
+	defer releaseHost()
+	r.recordRow(history.TypeStart, row, 0, row.source.String())
+	if row.isDatagram() {
+		r.recordInvalid(row, sendDatagram(ctx, host, row))
+	} else {
+		r.runStream(ctx, host, row)
+	}
+}
+
+// sendDatagram returns once no ICMP error can come any more, so that the tunnel stays open for it.
+func sendDatagram(ctx context.Context, host *tunnel.Host, row *row) error {
+	socket, err := host.ListenUDP(row.source.Port())
+	if err != nil {
+		return err
+	}
+	data := make([]byte, row.Bytes)
+	history.NewContent(row.number, history.Uplink).Fill(data, 0)
+	_, err = socket.WriteTo(data, net.UDPAddrFromAddrPort(row.destination))
+	if err := errors.Join(err, socket.Close()); err != nil {
+		return err
+	}
+	select {
+	case <-row.settled:
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+func (r *runner) runStream(ctx context.Context, host *tunnel.Host, row *row) {
+	counter := r.openCounter(history.TypeAcknowledged, row)
+	defer counter.close()
+	row.acknowledgements.Store(&acknowledgementTracker{row: row, counter: counter})
+	defer row.acknowledgements.Store(nil)
+	connection, err := host.DialTCPFrom(ctx, row.source.Port(), row.destination)
+	if err != nil {
+		r.recordDialError(row, err)
+		return
+	}
+	defer connection.Close()
+	r.recordRow(history.TypeConnected, row, 0, "")
+	if replyBytes, err := r.exchangeContent(ctx, connection, row); err != nil {
+		r.recordRow(history.TypeClientReset, row, 0, err.Error())
+	} else {
+		r.recordRow(history.TypeClientFIN, row, replyBytes, "")
+	}
+}
+
+// recordDialError records nothing for a SYN that timed out: the checker finds that it had no answer.
+func (r *runner) recordDialError(row *row, err error) {
+	select {
+	case <-row.settled:
+	default:
+		if !errors.Is(err, syscall.ECONNREFUSED) {
+			return
+		}
+	}
+	r.recordRow(history.TypeRefused, row, 0, err.Error())
+}
+
+func (r *runner) exchangeContent(ctx context.Context, connection *tunnel.TCPConn, row *row) (replyBytes int64, err error) {
+	request := transfer{row: row, direction: history.Uplink, totalBytes: row.getUplinkBytes()}
+	reply := transfer{row: row, direction: history.Downlink, totalBytes: row.getReplyBytes()}
+	if row.Kind == workload.KindPull {
+		reply.rateBPS = row.RateBPS
+	} else {
+		request.rateBPS = row.RateBPS
+	}
+	r.recordRow(history.TypeFirstByte, row, 0, "")
+	if err := request.writeContent(ctx, connection); err != nil {
+		return 0, err
+	}
+	if err := connection.CloseWrite(); err != nil {
+		return 0, err
+	}
+	return r.verifyContent(ctx, reply, connection, history.TypeReceived, &row.receivedBytes)
+}

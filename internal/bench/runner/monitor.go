@@ -1,0 +1,155 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"passvpn/client"
+	"passvpn/internal/bench/history"
+	"passvpn/internal/deploy"
+	"passvpn/internal/fleet"
+)
+
+const (
+	usageInterval    = time.Second
+	progressInterval = 10 * time.Second
+	profileSeconds   = 10
+	// The runner is saturated if a timer of lagProbeInterval fires more than maxSchedulingLag late.
+	lagProbeInterval   = 20 * time.Millisecond
+	maxSchedulingLag   = 250 * time.Millisecond
+	diagnosticsTimeout = 10 * time.Second
+)
+
+func (r *runner) sampleUsage(ctx context.Context) {
+	for isRunning := r.sleepUntil(ctx, 0); isRunning; isRunning = sleepFor(ctx, usageInterval) {
+		r.recordAllUsage()
+	}
+}
+
+func (r *runner) recordAllUsage() {
+	for _, name := range r.Workload.ListGateways() {
+		r.recordUsage(name)
+	}
+}
+
+// recordUsage does nothing unless name is a running gateway.
+func (r *runner) recordUsage(name string) {
+	description, err := r.cluster.GetNode(name)
+	if err != nil || description.Role != fleet.RoleGateway || r.cluster.CheckNode(name) != nil {
+		return
+	}
+	process, err := procfs.NewProc(description.PID)
+	if err != nil {
+		return
+	}
+	times, timesErr := process.Stat()
+	if memory, err := process.NewStatus(); err == nil && timesErr == nil {
+		r.recordNow(history.Record{Type: history.TypeUsage, Usage: &history.Usage{
+			Node: name, ProcessID: description.PID, RSSBytes: int64(memory.VmHWM), CPUSeconds: times.CPUTime(),
+		}})
+	}
+}
+
+func (r *runner) detectSaturation(ctx context.Context) {
+	for start := time.Now(); sleepFor(ctx, lagProbeInterval); start = time.Now() {
+		if lag := time.Since(start) - lagProbeInterval; lag > maxSchedulingLag {
+			r.recordNow(history.Record{Type: history.TypeSaturation, Detail: fmt.Sprintf("a timer of the runner fired %s late", lag.Round(time.Millisecond))})
+		}
+	}
+}
+
+func (r *runner) logProgress(ctx context.Context) {
+	for r.sleepUntil(ctx, 0) && sleepFor(ctx, progressInterval) {
+		var uplinkBytes, downlinkBytes, pendingCount int64
+		now := r.readClock()
+		for _, row := range r.rows.byStart {
+			uplinkBytes += row.deliveredBytes.Load()
+			downlinkBytes += row.receivedBytes.Load()
+			if row.Start <= now && row.isPending() {
+				pendingCount++
+			}
+		}
+		r.Logger.Info("progress", "at_s", math.Round(now), "duration_s", r.Workload.Duration,
+			"uplink_bytes", uplinkBytes, "downlink_bytes", downlinkBytes, "open_streams", pendingCount)
+	}
+}
+
+// saveDiagnostics saves the cluster's own view beside the logs. No figure depends on it.
+func (r *runner) saveDiagnostics(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, diagnosticsTimeout)
+	defer cancel()
+	operator := r.cluster.GetOperatorClient()
+	status, statusErr := operator.GetStatus(ctx)
+	queues, queuesErr := operator.ListQueues(ctx)
+	streams, streamsErr := operator.ListStreams(ctx, client.StreamFilter{IsPending: true})
+	content := map[string]any{"status": status, "queues": queues.Queues, "pending_streams": streams.Streams}
+	writeErr := deploy.WriteJSONFile(filepath.Join(r.OutputDirectory, LogDirectoryName, "final-state.json"), content)
+	if err := errors.Join(statusErr, queuesErr, streamsErr, writeErr); err != nil {
+		r.Logger.Warn("final-state.json is incomplete", "error", err)
+	}
+}
+
+func (r *runner) collectProfiles(ctx context.Context) {
+	if !r.IsProfiled || !r.sleepUntil(ctx, 0) {
+		return
+	}
+	var collectors sync.WaitGroup
+	for _, name := range r.Workload.ListGateways() {
+		collectors.Go(func() {
+			for ctx.Err() == nil {
+				if err := r.saveProfiles(ctx, name); err != nil { // Every fault of the gateway causes one.
+					r.Logger.Debug("cannot save a profile", "node", name, "error", err)
+					sleepFor(ctx, time.Second)
+				}
+			}
+		})
+	}
+	collectors.Wait()
+}
+
+var pprofAddressPattern = regexp.MustCompile(`serving pprof.*?(127\.0\.0\.1:\d+)`)
+
+// saveProfiles saves a CPU profile of the next profileSeconds, and then a heap profile.
+func (r *runner) saveProfiles(ctx context.Context, name string) error {
+	description, nodeErr := r.cluster.GetNode(name)
+	log, logErr := os.ReadFile(description.LogFile)
+	if err := errors.Join(nodeErr, logErr, r.cluster.CheckNode(name)); err != nil {
+		return err
+	}
+	matches := pprofAddressPattern.FindAllSubmatch(log, -1)
+	if len(matches) == 0 {
+		return fmt.Errorf("%s has no pprof address", description.LogFile)
+	}
+	baseURL := fmt.Sprintf("http://%s/debug/pprof/", matches[len(matches)-1][1])
+	prefix := filepath.Join(r.OutputDirectory, ProfileDirectoryName, fmt.Sprintf("%s-%04.0f", name, r.readClock()))
+	if err := downloadFile(ctx, fmt.Sprint(baseURL, "profile?seconds=", profileSeconds), prefix+"-cpu.pprof"); err != nil {
+		return err
+	}
+	return downloadFile(ctx, baseURL+"heap", prefix+"-heap.pprof")
+}
+
+func downloadFile(ctx context.Context, url, path string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s answered %s", url, response.Status)
+	}
+	return saveFile(path, response.Body)
+}

@@ -1,0 +1,129 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/netip"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"passvpn/internal/bench/history"
+	"passvpn/internal/fleet"
+	"passvpn/internal/tunnel"
+)
+
+// payloadServer is a payload that verifies what it reads, and answers pulls.
+type payloadServer struct {
+	*recorder
+	rows    *rowTable
+	address netip.Addr
+	// hasSYN belongs to the goroutine that reads the payload's device.
+	hasSYN map[*row]bool
+}
+
+// attachPayload listens on the ports of the payload's rows. Closing the result ends all its goroutines.
+func (r *runner) attachPayload(payload fleet.Payload, device tunnel.Device) (io.Closer, error) {
+	server := &payloadServer{recorder: r.recorder, rows: r.rows, address: payload.Address, hasSYN: map[*row]bool{}}
+	host, err := tunnel.NewHost(observedDevice{device, server.inspectPacket}, payload.Address)
+	if err != nil {
+		return nil, err
+	}
+	tcpPorts, udpPorts := map[uint16]bool{}, map[uint16]bool{}
+	for _, row := range r.rows.byPayload[payload.Name] {
+		if row.isDatagram() {
+			udpPorts[row.destination.Port()] = true
+		} else {
+			tcpPorts[row.destination.Port()] = true
+		}
+	}
+	for port := range tcpPorts {
+		listener, err := host.ListenTCP(port)
+		if err != nil {
+			return nil, errors.Join(err, host.Close())
+		}
+		go server.acceptConnections(listener)
+	}
+	for port := range udpPorts {
+		socket, err := host.ListenUDP(port)
+		if err != nil {
+			return nil, errors.Join(err, host.Close())
+		}
+		go server.receiveDatagrams(socket)
+	}
+	return host, nil
+}
+
+func (s *payloadServer) inspectPacket(packet header.IPv4) {
+	parsed, isValid := parseFlow(packet)
+	if !isValid || parsed.segment != nil && !parsed.segment.Flags().Contains(header.TCPFlagSyn) {
+		return
+	}
+	switch row := s.rows.findRow(parsed.source); {
+	case row == nil:
+	case parsed.destination != row.destination:
+		s.recordRow(history.TypeMismatch, row, 0, fmt.Sprintf("arrived for %s, expected %s", parsed.destination, row.destination))
+	case s.address != row.destination.Addr():
+		s.recordRow(history.TypeMismatch, row, 0, fmt.Sprintf("arrived at payload %s, expected %s", s.address, row.destination.Addr()))
+	case parsed.segment != nil && !s.hasSYN[row]:
+		s.hasSYN[row] = true
+		s.recordRow(history.TypeSYN, row, 0, "")
+	}
+}
+
+func (s *payloadServer) findSender(address net.Addr) *row {
+	source, _ := netip.ParseAddrPort(address.String())
+	return s.rows.findRow(source)
+}
+
+func (s *payloadServer) acceptConnections(listener net.Listener) {
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go s.serveConnection(connection)
+	}
+}
+
+func (s *payloadServer) serveConnection(connection net.Conn) {
+	defer connection.Close()
+	row := s.findSender(connection.RemoteAddr())
+	if row == nil {
+		s.recordRow(history.TypeAccepted, nil, 0, fmt.Sprint("from ", connection.RemoteAddr(), " to ", s.address))
+		return
+	}
+	row.needsOutcome.Store(true)
+	s.recordRow(history.TypeAccepted, row, 0, "")
+	request := transfer{row: row, direction: history.Uplink, totalBytes: row.getUplinkBytes()}
+	readBytes, err := s.verifyContent(context.Background(), request, connection, history.TypeDelivered, &row.deliveredBytes)
+	if err == nil {
+		s.recordRow(history.TypePayloadFIN, row, readBytes, "")
+		err = transfer{row: row, direction: history.Downlink, totalBytes: row.getReplyBytes()}.writeContent(context.Background(), connection)
+	}
+	if err != nil {
+		s.recordRow(history.TypePayloadReset, row, 0, err.Error())
+	}
+}
+
+func (s *payloadServer) receiveDatagrams(socket net.PacketConn) {
+	for buffer := make([]byte, math.MaxUint16); ; {
+		count, sender, err := socket.ReadFrom(buffer)
+		if err != nil {
+			return
+		}
+		row := s.findSender(sender)
+		if row == nil {
+			s.recordRow(history.TypeDatagram, nil, int64(count), fmt.Sprint("from ", sender, " to ", s.address))
+			continue
+		}
+		s.recordRow(history.TypeDatagram, row, int64(count), "")
+		if correctCount := history.NewContent(row.number, history.Uplink).Verify(buffer[:count], 0); correctCount < count {
+			s.recordRow(history.TypeMismatch, row, int64(correctCount), "datagram")
+		}
+		row.markSettled()
+	}
+}

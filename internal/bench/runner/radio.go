@@ -1,0 +1,59 @@
+package runner
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"passvpn/internal/bench/history"
+	"passvpn/internal/sim/channel"
+)
+
+var radioRecordTypes = map[channel.RecordType]history.Type{
+	channel.TypeLock:          history.TypeLock,
+	channel.TypeUnlock:        history.TypeUnlock,
+	channel.TypeUplinkIdle:    history.TypeUplinkIdle,
+	channel.TypeLateFrame:     history.TypeLateFrame,
+	channel.TypeRejectedFrame: history.TypeRejectedFrame,
+}
+
+// convertRadioFile appends the observations of a radio that has exited to the history.
+func (r *recorder) convertRadioFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for decoder := json.NewDecoder(file); ; {
+		var source channel.Record
+		switch err := decoder.Decode(&source); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case source.Type == channel.TypeStart && source.Version != channel.RecordVersion:
+			return fmt.Errorf("the radio's record has version %d, expected %d", source.Version, channel.RecordVersion)
+		}
+		r.convertRadioRecord(&source)
+	}
+}
+
+func (r *recorder) convertRadioRecord(source *channel.Record) {
+	record := history.Record{Type: radioRecordTypes[source.Type], Time: r.toSeconds(source.Time), Detail: source.Reason}
+	switch {
+	case source.Type == channel.TypeSaturation && source.Reason == channel.ReasonNoCapacity:
+		record.Type, record.Detail = history.TypeInvalid, "a radio lost observations because its record queue was full"
+	case source.Type == channel.TypeSaturation && record.Time >= 0:
+		record.Type, record.Detail = history.TypeSaturation, fmt.Sprintf("a radio process ran %s late", source.Lateness)
+	case record.Type == "":
+		return
+	default:
+		record.Link = &history.Link{Station: source.Station, Spacecraft: source.Spacecraft, FrameCount: int64(source.FrameCount)}
+		if source.Type == channel.TypeUplinkIdle {
+			record.Link.End = r.toSeconds(source.End)
+		}
+	}
+	r.writer.Write(record)
+}

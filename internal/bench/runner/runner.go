@@ -1,0 +1,158 @@
+// Package runner drives a workload through a real local cluster, and records
+// the history that package history specifies. It judges nothing: package check does.
+//
+// Nodes are separate processes. Engineers and payloads are user-space IP hosts
+// in the calling process, so all observations share one monotonic clock. Each
+// row has its own goroutines; concurrent calls of Run share no state.
+package runner
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"passvpn/internal/bench/history"
+	"passvpn/internal/sim/cluster"
+	"passvpn/internal/sim/workload"
+)
+
+// The subdirectories of a run's output directory.
+const (
+	LogDirectoryName     = "logs"
+	ProfileDirectoryName = "profiles"
+)
+
+// Options describe a run. Workload and OutputDirectory are required.
+type Options struct {
+	Workload        *workload.Workload
+	OutputDirectory string
+	// DataDirectory gets a temporary subdirectory for the nodes' data. It defaults to OutputDirectory.
+	DataDirectory string
+	// Executable provides the node commands. It defaults to the running program.
+	Executable string
+	// IsProfiled saves CPU and heap profiles of the gateways.
+	IsProfiled bool
+	// Logger gets progress. It defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+type runner struct {
+	Options
+	*recorder
+	cluster *cluster.Cluster
+	rows    *rowTable
+	tunnels *tunnelPool
+}
+
+// Run writes the history and the nodes' logs into the output directory, replacing those of an earlier run.
+// A broken promise is not an error. After an error the history has no end record, so it is invalid.
+func Run(ctx context.Context, options Options) (err error) {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.DataDirectory = cmp.Or(options.DataDirectory, options.OutputDirectory)
+	description := cluster.BuildWorkloadFleet(options.Workload)
+	description.Stations = listDrainStations(options.Workload)
+	rows, err := newRowTable(options.Workload.Traffic, description.Customers)
+	if err := errors.Join(err, validateFaults(options.Workload)); err != nil {
+		return err
+	}
+	if err := errors.Join(prepareOutputDirectory(options.OutputDirectory), os.MkdirAll(options.DataDirectory, 0o755)); err != nil {
+		return err
+	}
+	clusterDirectory, err := os.MkdirTemp(options.DataDirectory, "cluster-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(clusterDirectory)) }()
+	r := &runner{Options: options, rows: rows}
+	if r.recorder, err = createRecorder(options.OutputDirectory, options.Workload); err != nil {
+		return err
+	}
+	err = r.runCluster(ctx, cluster.Options{
+		Directory: clusterDirectory, Fleet: description, Executable: r.Executable, AttachPayload: r.attachPayload,
+		IsRadioRecorded: true, IsPprofEnabled: r.IsProfiled, Logger: r.Logger,
+	})
+	return errors.Join(err, r.closeHistory(),
+		copyDirectory(filepath.Join(clusterDirectory, "logs"), filepath.Join(r.OutputDirectory, LogDirectoryName)))
+}
+
+// prepareOutputDirectory removes subdirectories only where a history shows that an earlier run made them.
+func prepareOutputDirectory(directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, history.FileName)); err != nil {
+		return os.MkdirAll(directory, 0o755)
+	}
+	var err error
+	for _, name := range []string{LogDirectoryName, ProfileDirectoryName, history.ReportFileName} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
+	}
+	return err
+}
+
+func (r *runner) runCluster(ctx context.Context, options cluster.Options) (err error) {
+	r.Logger.Info("starting the cluster", "gateways", options.Fleet.GatewayCount, "stations", len(options.Fleet.Stations),
+		"spacecraft", len(options.Fleet.Spacecraft), "engineers", len(options.Fleet.Accounts))
+	if r.cluster, err = cluster.Start(ctx, options); err != nil {
+		return err
+	}
+	r.setOrigin(r.cluster.GetStartTime())
+	r.rows.resolveAddresses(r.cluster.GetRegistry())
+	err = r.runWorkload(ctx)
+	endTime := r.readClock()
+	r.cluster.Close()
+	if err != nil {
+		return err
+	}
+	for _, path := range r.cluster.ListRadioRecordFiles() {
+		if err := r.convertRadioFile(path); err != nil {
+			return fmt.Errorf("%s: %w", filepath.Base(path), err)
+		}
+	}
+	r.writer.Write(history.Record{Type: history.TypeEnd, Time: endTime})
+	return nil
+}
+
+func (r *runner) runWorkload(parent context.Context) (err error) {
+	if r.tunnels, err = newTunnelPool(r.cluster, r.startEngineerHost); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(parent)
+	var tasks, faults sync.WaitGroup
+	defer func() {
+		r.stopObserving()
+		cancel()
+		r.tunnels.closeTunnels()
+		tasks.Wait()
+	}()
+	for _, task := range []func(context.Context){r.tunnels.followGateways, r.followEvents, r.sampleUsage, r.detectSaturation, r.logProgress, r.collectProfiles} {
+		tasks.Go(func() { task(ctx) })
+	}
+	r.startFaults(ctx, &faults)
+	for _, row := range r.rows.byStart {
+		if !r.sleepUntil(ctx, row.Start) {
+			break
+		}
+		tasks.Go(func() { r.runRow(ctx, row) })
+	}
+	r.sleepUntil(ctx, r.Workload.Duration)
+	faults.Wait()
+	if ctx.Err() == nil {
+		r.drainQueues(ctx)
+	}
+	return ctx.Err()
+}
+
+// sleepFor returns false if ctx has ended.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

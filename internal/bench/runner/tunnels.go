@@ -1,0 +1,180 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"passvpn/client"
+	"passvpn/internal/sim/cluster"
+	"passvpn/internal/tunnel"
+)
+
+const (
+	// gatewayCheckInterval is that of `passvpn connect`.
+	gatewayCheckInterval = 300 * time.Millisecond
+	// tunnelLinger lets a client acknowledge a retransmitted FIN.
+	tunnelLinger = 10 * time.Second
+)
+
+type startHostFunc func(device tunnel.Device, address netip.Addr) (*tunnel.Host, error)
+
+// tunnelPool opens an engineer's tunnel while a row needs it, and moves tunnels off failed gateways.
+type tunnelPool struct {
+	cluster    *cluster.Cluster
+	startHost  startHostFunc
+	gateways   []*gatewayMonitor
+	byEngineer map[string]*engineerTunnel
+	isClosed   atomic.Bool
+}
+
+// gatewayMonitor makes the health probes of `passvpn connect` once for all clients of a gateway.
+type gatewayMonitor struct {
+	client      *client.Client
+	endpoint    netip.AddrPort
+	isUnhealthy atomic.Bool
+}
+
+type engineerTunnel struct {
+	index int
+
+	mutex     sync.Mutex
+	userCount int
+	linger    *time.Timer
+	// Both are nil while the tunnel is closed.
+	device *tunnel.LightClient
+	host   *tunnel.Host
+}
+
+func newTunnelPool(target *cluster.Cluster, startHost startHostFunc) (*tunnelPool, error) {
+	pool := &tunnelPool{cluster: target, startHost: startHost, byEngineer: map[string]*engineerTunnel{}}
+	profile := target.BuildProfile(cluster.Operator)
+	for _, gateway := range profile.Gateways {
+		prober, clientErr := client.New(profile)
+		endpoint, endpointErr := netip.ParseAddrPort(gateway.WireGuardEndpoint)
+		if err := errors.Join(clientErr, endpointErr); err != nil {
+			return nil, err
+		}
+		pool.gateways = append(pool.gateways, &gatewayMonitor{client: prober, endpoint: endpoint})
+	}
+	for index, engineer := range target.GetRegistry().Engineers {
+		pool.byEngineer[engineer.Name] = &engineerTunnel{index: index}
+	}
+	return pool, nil
+}
+
+// acquireHost returns the engineer's IP stack, which stays connected at least until release is called.
+func (p *tunnelPool) acquireHost(engineer string) (host *tunnel.Host, release func(), err error) {
+	t := p.byEngineer[engineer]
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if p.isClosed.Load() {
+		return nil, nil, net.ErrClosed
+	}
+	if t.host == nil {
+		if err := p.openTunnel(t, engineer); err != nil {
+			return nil, nil, err
+		}
+	}
+	if t.userCount++; t.linger != nil {
+		t.linger.Stop()
+	}
+	return t.host, t.releaseHost, nil
+}
+
+func (p *tunnelPool) openTunnel(t *engineerTunnel, engineer string) error {
+	profile := p.cluster.BuildProfile(engineer)
+	// A gateway under load limits handshakes by source address, so each engineer has its own on loopback.
+	source := netip.AddrFrom4([4]byte{127, byte(1 + t.index>>16), byte(t.index >> 8), byte(t.index)})
+	config := tunnel.ClientConfig{ListenAddress: netip.AddrPortFrom(source, 0), Endpoint: p.selectEndpoint(t, p.gateways[t.index%len(p.gateways)])}
+	err := errors.Join(config.PrivateKey.UnmarshalText([]byte(profile.DevicePrivateKey)), config.ServerPublicKey.UnmarshalText([]byte(profile.GatewayPublicKey)))
+	if err != nil {
+		return err
+	}
+	device, err := tunnel.NewLightClient(config)
+	if err != nil {
+		return err
+	}
+	if t.host, err = p.startHost(device, profile.DeviceAddress); err != nil {
+		return errors.Join(err, device.Close())
+	}
+	t.device = device
+	return nil
+}
+
+func (t *engineerTunnel) releaseHost() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.userCount--; t.userCount == 0 {
+		t.linger = time.AfterFunc(tunnelLinger, func() { t.closeHost(false) })
+	}
+}
+
+func (t *engineerTunnel) closeHost(isForced bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.host != nil && (isForced || t.userCount == 0) {
+		_ = t.host.Close() // Closing a UDP socket loses nothing.
+		t.host, t.device = nil, nil
+	}
+}
+
+// closeTunnels ends every client connection, without notifying the gateways.
+func (p *tunnelPool) closeTunnels() {
+	p.isClosed.Store(true)
+	for _, t := range p.byEngineer {
+		t.closeHost(true)
+	}
+}
+
+// selectEndpoint spreads the clients of an unhealthy gateway over the healthy ones, if there are any.
+func (p *tunnelPool) selectEndpoint(t *engineerTunnel, preferred *gatewayMonitor) netip.AddrPort {
+	var healthy []netip.AddrPort
+	for _, gateway := range p.gateways {
+		if !gateway.isUnhealthy.Load() {
+			healthy = append(healthy, gateway.endpoint)
+		}
+	}
+	if !preferred.isUnhealthy.Load() || len(healthy) == 0 {
+		return preferred.endpoint
+	}
+	return healthy[t.index/len(p.gateways)%len(healthy)]
+}
+
+func (p *tunnelPool) followGateways(ctx context.Context) {
+	var monitors sync.WaitGroup
+	for index, gateway := range p.gateways {
+		monitors.Go(func() {
+			defer gateway.client.Close()
+			for sleepFor(ctx, gatewayCheckInterval) {
+				p.checkGateway(ctx, index)
+			}
+		})
+	}
+	monitors.Wait()
+}
+
+func (p *tunnelPool) checkGateway(ctx context.Context, index int) {
+	gateway := p.gateways[index]
+	wasUnhealthy := gateway.isUnhealthy.Load()
+	gateway.client.PreferGateway(index)
+	selected, err := gateway.client.SelectGateway(ctx)
+	isUnhealthy := err != nil || selected != index || wasUnhealthy && gateway.client.CheckGateway(ctx, index) != nil
+	if gateway.isUnhealthy.Store(isUnhealthy); ctx.Err() != nil || !isUnhealthy && !wasUnhealthy {
+		return
+	}
+	for _, t := range p.byEngineer {
+		t.mutex.Lock()
+		// A client that another gateway took over stays there. One that had no other gateway needs a new session.
+		if t.device != nil && t.device.GetEndpoint() == gateway.endpoint {
+			if endpoint := p.selectEndpoint(t, gateway); endpoint != gateway.endpoint || !isUnhealthy {
+				t.device.SetEndpoint(endpoint)
+			}
+		}
+		t.mutex.Unlock()
+	}
+}
