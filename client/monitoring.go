@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"net/url"
 	"strconv"
 
 	"passvpn/api"
@@ -19,7 +18,7 @@ type ReportFilter struct {
 
 // ExplainRoute says why the spacecraft of target is or is not reachable.
 func (c *Client) ExplainRoute(ctx context.Context, target string) (api.RouteExplanation, error) {
-	return callJSON[api.RouteExplanation](ctx, c, http.MethodGet, "/v1/routes/"+url.PathEscape(target), nil)
+	return callJSON[api.RouteExplanation](ctx, c, http.MethodGet, "/v1/routes/"+escapeSegment(target), nil)
 }
 
 // ListPassReports returns the reports of the latest limit contacts in the filter's period.

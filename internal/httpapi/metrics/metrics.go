@@ -34,6 +34,11 @@ func (s *Set) AddBool(name, help string, value bool, labels Labels) {
 	s.AddGauge(name, help, map[bool]float64{true: 1}[value], labels)
 }
 
+// AddCounter adds the counter passvpn_<subsystem>_<name>_total.
+func (s *Set) AddCounter(subsystem, name string, total uint64) {
+	s.addSample(prometheus.CounterValue, subsystem+"_"+name+"_total", "Total since the process started.", float64(total), nil)
+}
+
 var wordBoundary = regexp.MustCompile(`([a-z0-9])([A-Z])|([A-Z])([A-Z][a-z]{2})`)
 
 // AddCounters adds each exported uint64 and atomic.Uint64 field of the struct
@@ -43,13 +48,12 @@ func (s *Set) AddCounters(subsystem string, counters any) {
 		if !field.IsExported() {
 			continue
 		}
-		words := strings.ToLower(wordBoundary.ReplaceAllString(strings.TrimSuffix(field.Name, "Count"), "${1}${3}_${2}${4}"))
-		name, help := subsystem+"_"+words+"_total", "The counter "+field.Name+" of package "+subsystem+"."
+		name := strings.ToLower(wordBoundary.ReplaceAllString(strings.TrimSuffix(field.Name, "Count"), "${1}${3}_${2}${4}"))
 		switch counter := value.Addr().Interface().(type) {
 		case *uint64:
-			s.addSample(prometheus.CounterValue, name, help, float64(*counter), nil)
+			s.AddCounter(subsystem, name, *counter)
 		case *atomic.Uint64:
-			s.addSample(prometheus.CounterValue, name, help, float64(counter.Load()), nil)
+			s.AddCounter(subsystem, name, counter.Load())
 		}
 	}
 }

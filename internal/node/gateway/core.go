@@ -74,8 +74,9 @@ func NewCore(config CoreConfig) (*Core, error) {
 	core.Shards = shard.NewHost(shard.Config{
 		Name: config.Name, Loop: config.Loop, Router: core.Router, Clock: core.Clock, Random: config.Random, Logger: config.Logger,
 		Links: core.Links, GetRegistry: getRegistry, GetPlan: core.Control.GetPlan, IsInContact: core.Backhaul.IsInContact,
-		GetFreeBytes: func() uint64 { return core.Replication.GetFreeBytes() },
+		GetFreeBytes: func() uint64 { return core.Replication.GetFreeBytes() }, Routes: routeTable{core.Backhaul},
 	})
+	core.Backhaul.OnRouteChange(core.Shards.ObserveRoutes)
 	var err error
 	core.Replication, err = replication.Open(replication.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, FS: config.FS, Random: config.Random, Logger: config.Logger,

@@ -17,6 +17,7 @@ import (
 	"passvpn/internal/edge"
 	"passvpn/internal/fleet"
 	"passvpn/internal/httpapi"
+	"passvpn/internal/httpapi/metrics"
 	"passvpn/internal/loop"
 	"passvpn/internal/node"
 	"passvpn/internal/transport"
@@ -137,6 +138,9 @@ func (c *Core) startServices(config *Config, runtime *node.Runtime, onFatal func
 	}
 	apiServer := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 		Gateway: config.Name, Shards: c.Shards, Control: c.Control, Monitor: c, Clock: c.Clock, Logger: runtime.Logger,
+		ReadCounters: func(ctx context.Context) (metrics.Set, error) {
+			return c.readCounters(ctx, customerEdge.GetCounters(), runtime.Transport.GetCounters())
+		},
 	}), runtime.Identity.BuildAPITLSConfig())
 	go func() {
 		if err := apiServer.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {

@@ -1,0 +1,29 @@
+package gateway
+
+import (
+	"context"
+
+	"passvpn/internal/edge"
+	"passvpn/internal/httpapi/metrics"
+	"passvpn/internal/loop"
+	"passvpn/internal/transport"
+)
+
+// readCounters returns the counters of this process. It is called off the loop.
+func (c *Core) readCounters(ctx context.Context, edgeCounters edge.Counters, transportCounters transport.Counters) (metrics.Set, error) {
+	set, err := loop.Call(ctx, c.config.Loop, func() (set metrics.Set) {
+		set.AddCounters("backhaul", new(c.Backhaul.GetCounters()))
+		set.AddCounters("link", &c.Links.Counters)
+		set.AddGauge("disk_free_bytes", "Disk space that new traffic may use.", float64(c.Replication.GetFreeBytes()), nil)
+		return set
+	})
+	set.AddCounters("shard", &c.Shards.Counters)
+	set.AddCounters("rpc", c.Router)
+	set.AddCounters("transport", &transportCounters)
+	set.AddGauge("edge_connections", "Open TCP connections in the tunnel.", float64(edgeCounters.OpenConnections), nil)
+	set.AddGauge("edge_buffered_bytes", "Memory of the tunnel's TCP buffers.", float64(edgeCounters.BufferedBytes), nil)
+	for name, total := range edgeCounters.Totals {
+		set.AddCounter("edge", name, total)
+	}
+	return set, err
+}

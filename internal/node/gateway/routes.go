@@ -1,0 +1,25 @@
+package gateway
+
+import (
+	"slices"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/node/backhaul"
+	"passvpn/internal/shard"
+)
+
+// routeTable implements shard.Routes.
+type routeTable struct{ backhaul *backhaul.Backhaul }
+
+func (t routeTable) ListLocks(spacecraft fleet.SpacecraftID) (locks []shard.Lock) {
+	for _, route := range t.backhaul.ListRoutes(spacecraft) {
+		locks = append(locks, shard.Lock{Contact: route.Contact, UplinkBPS: route.UplinkBPS})
+	}
+	return locks
+}
+
+func (t routeTable) IsStationReachable(station string) bool {
+	return slices.ContainsFunc(t.backhaul.ListSessions(), func(session backhaul.SessionStatus) bool {
+		return session.Station == station && session.IsReachable
+	})
+}
