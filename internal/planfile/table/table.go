@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -82,6 +83,10 @@ func ReadRows(input io.Reader, columns []Column, visit func(row *Row) error) err
 	if err != nil {
 		return err
 	}
+	if match := leadingErrorCell.FindIndex(layout.body); match != nil {
+		line := layout.line + 1 + bytes.Count(layout.body[:match[0]], []byte("\n"))
+		return fmt.Errorf("line %d: the first cell is the spreadsheet error %s", line, layout.body[match[0]:match[1]])
+	}
 	reader := newReader(layout.body, layout.separator)
 	reader.Comment = '#'
 	for {
@@ -108,6 +113,9 @@ func ReadRows(input io.Reader, columns []Column, visit func(row *Row) error) err
 		}
 	}
 }
+
+// leadingErrorCell matches a row that would otherwise be skipped as a comment.
+var leadingErrorCell = regexp.MustCompile(`(?m)^#(?:N/A\b|[A-Z/0]+[!?])`)
 
 func newReader(text []byte, separator rune) *csv.Reader {
 	reader := csv.NewReader(bytes.NewReader(text))

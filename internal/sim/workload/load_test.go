@@ -62,6 +62,7 @@ var invalidRows = []struct{ file, row, expected string }{
 	{"traffic.csv", "1,c,e,sat-001,upload,1,0,bulk,60", `kind is "upload"`},
 	{"traffic.csv", "1,c,e,sat-001,push,1,0,high,60", `priority "high"`},
 	{"traffic.csv", "1,d,e,sat-001,push,1,0,bulk,60", `engineer "e"`},
+	{"faults.csv", "#DIV/0!,kill,gateway-1,5,0", "#DIV/0!"},
 	{"faults.csv", "-1,kill,gateway-1,5,0", "at_s is -1"},
 }
 
