@@ -3,10 +3,12 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"passvpn/client"
 	"passvpn/internal/node"
 )
 
@@ -15,8 +17,10 @@ const (
 	readyPollInterval = 50 * time.Millisecond
 )
 
+var startupProblemCodes = []string{"gateway_unreachable", "station_unreachable", "no_leader", "rebuilding", "recovery_blocked", "clock_unset"}
+
 // WaitUntilReady returns when every node is running and connected to its peers,
-// every gateway can save traffic and every group has a leader.
+// every group has a leader, and every replica has caught up.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	pending := c.processes
 	err := pollWhileRunning(ctx, c.processes, func(ctx context.Context) error {
@@ -70,25 +74,32 @@ func (p *process) checkConnections(ctx context.Context) error {
 
 func (c *Cluster) checkGateways(ctx context.Context) error {
 	for index, gateway := range c.registry.Gateways {
-		if err := c.operator.CheckGateway(ctx, index); err != nil {
+		if err := c.checkGateway(ctx, index); err != nil {
 			return fmt.Errorf("%s: %w", gateway.Name, err)
 		}
 	}
-	status, err := c.operator.GetStatus(ctx)
+	return nil
+}
+
+// checkGateway asks one gateway, because only it knows whether its replicas have caught up.
+func (c *Cluster) checkGateway(ctx context.Context, index int) error {
+	profile := c.BuildProfile(Operator)
+	profile.Gateways = profile.Gateways[index : index+1]
+	gateway, err := client.New(profile)
 	if err != nil {
 		return err
 	}
-	for _, group := range status.Groups {
-		if group.Leader == "" {
-			return fmt.Errorf("group %d has no leader", group.Group)
+	defer gateway.Close()
+	if err := gateway.CheckGateway(ctx, 0); err != nil {
+		return err
+	}
+	status, err := gateway.GetStatus(ctx)
+	for _, problem := range status.Problems {
+		if slices.Contains(startupProblemCodes, problem.Code) {
+			return errors.New(problem.Message)
 		}
 	}
-	for _, station := range status.Stations {
-		if !station.IsReachable {
-			return fmt.Errorf("%s has no session with %s", station.Name, status.Gateway)
-		}
-	}
-	return nil
+	return err
 }
 
 // FindShardLeader waits until the shard of a spacecraft has a leader, and returns that gateway's name.
