@@ -182,3 +182,11 @@ func (h *Host) GetLeadingMachine(shard fleet.GroupID) *custody.Machine {
 	}
 	return nil
 }
+
+// GetReplicaMachine returns, on the loop, the read-only state of this node's replica of a shard, or nil.
+func (h *Host) GetReplicaMachine(shard fleet.GroupID) *custody.Machine {
+	if local := h.replicas[shard]; local != nil {
+		return local.machine
+	}
+	return nil
+}

@@ -7,6 +7,7 @@ import (
 
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
 	"passvpn/internal/rpc"
 )
 
@@ -18,9 +19,19 @@ const maxPendingNotices = 4096
 func (h *Host) ClaimDevice(
 	ctx context.Context, device fleet.DeviceID, endpoint netip.AddrPort, expectedEpoch uint64,
 ) (custody.DeviceOwner, error) {
+	return loop.Await(ctx, h.config.Loop, func(done func(custody.DeviceOwner, error)) func() {
+		return h.StartClaimDevice(device, endpoint, expectedEpoch, done)
+	})
+}
+
+// StartClaimDevice is Service.ClaimDevice for code on the loop.
+func (h *Host) StartClaimDevice(
+	device fleet.DeviceID, endpoint netip.AddrPort, expectedEpoch uint64, done func(custody.DeviceOwner, error),
+) (cancel func()) {
 	claim := custody.ClaimDevice{Device: device, Gateway: h.config.Name, Endpoint: endpoint, ExpectedEpoch: expectedEpoch}
-	reply, err := methodClaimDevice.Invoke(ctx, h.router, h.findDeviceShard(device), claim, h.getCallOptions())
-	return reply.Owner, cmp.Or(err, failureErrors[reply.Failure])
+	return methodClaimDevice.Call(h.router, h.findDeviceShard(device), claim, h.getCallOptions(), func(reply claimReply, _ []byte, err error) {
+		done(reply.Owner, cmp.Or(err, failureErrors[reply.Failure]))
+	})
 }
 
 func (r *replica) handleClaimDevice(call *rpc.Incoming[custody.ClaimDevice, claimReply]) {

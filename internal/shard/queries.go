@@ -68,6 +68,14 @@ func (h *Host) ListConnections(ctx context.Context, spacecraft fleet.SpacecraftI
 	return gatherFromShards(ctx, h, h.listShards(customer, spacecraft), methodListConnections, filter)
 }
 
+// StartListConnections is Service.ListConnections, for one spacecraft, for code on the loop.
+func (h *Host) StartListConnections(spacecraft fleet.SpacecraftID, device fleet.DeviceID, done func([]custody.StreamInfo, error)) {
+	filter := StreamFilter{Spacecraft: spacecraft, Device: device}
+	methodListConnections.Call(h.router, h.findShard(spacecraft), filter, h.getCallOptions(), func(infos []custody.StreamInfo, _ []byte, err error) {
+		done(infos, err)
+	})
+}
+
 func (r *replica) handleListConnections(call *rpc.Incoming[StreamFilter, []custody.StreamInfo]) {
 	r.propose(custody.Command{}, nil, func(*custody.Result) {
 		var infos []custody.StreamInfo
