@@ -46,8 +46,8 @@ func newAgentCommand() *cobra.Command {
 		dialer := net.Dialer{Timeout: time.Minute, LocalAddr: &net.TCPAddr{IP: config.Address.AsSlice()}}
 		return agent.Run(command.Context(), agent.Config{
 			Directory: config.Directory, BaseLimitBytes: config.BaseLimitBytes, Listener: listener, Logger: logger,
-			Dial: func(ctx context.Context, inbox netip.AddrPort) (net.Conn, error) {
-				return dialer.DialContext(ctx, "tcp", inbox.String())
+			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+				return dialer.DialContext(ctx, "tcp", address.String())
 			},
 		})
 	}

@@ -33,6 +33,7 @@ type targetResult struct {
 	Target            string             `json:"target"`
 	State             filetransfer.State `json:"state"`
 	Message           string             `json:"message,omitempty"`
+	Reply             string             `json:"reply,omitempty"`
 	StreamID          string             `json:"stream_id,omitempty"`
 	IsDelta           bool               `json:"is_delta"`
 	UplinkBytes       int64              `json:"uplink_bytes"`
@@ -44,11 +45,11 @@ type targetResult struct {
 func describeTransfer(transfer *filetransfer.Transfer) targetResult {
 	earlierBytes, stream := transfer.EarlierUplinkBytes, transfer.Stream
 	result := targetResult{
-		Target: transfer.Target, State: transfer.State, Message: transfer.Message, StreamID: stream.ID,
+		Target: transfer.Target, State: transfer.State, Message: transfer.Message, StreamID: stream.ID, Reply: string(transfer.Receipt.CommandReply),
 		IsDelta: !transfer.Request.Base.IsZero(), EstimatedDelivery: stream.EstimatedDelivery, UplinkBytes: earlierBytes + transfer.CountStreamBytes(),
 		SavedBytes: earlierBytes + int64(stream.SavedBytes), DeliveredBytes: earlierBytes + int64(stream.DeliveredBytes),
 	}
-	if result.State == filetransfer.StateInstalled {
+	if result.State.IsInstalled() {
 		result.DeliveredBytes = result.SavedBytes // The receipt can arrive before the last delivery report.
 	}
 	return result
@@ -87,7 +88,8 @@ func (s *session) printJob(result jobResult) error {
 		output.addRow("TARGET", "STATE", "ENCODING", "UPLINK", "DELIVERED", "ARRIVAL", "STREAM", "DETAIL")
 		for _, target := range result.Targets {
 			output.addRow(target.Target, target.State, selectText(target.IsDelta, "delta", "zstd"), formatBytes(target.UplinkBytes),
-				formatBytes(target.DeliveredBytes), *cmp.Or(target.EstimatedDelivery, &time.Time{}), target.StreamID, target.Message)
+				formatBytes(target.DeliveredBytes), *cmp.Or(target.EstimatedDelivery, &time.Time{}), target.StreamID,
+				cmp.Or(target.Message, strings.TrimSpace(target.Reply)))
 		}
 	})
 }
@@ -113,8 +115,8 @@ func getJobError(job filetransfer.Job) error {
 	if len(failures) == 0 {
 		return nil
 	}
-	err := fmt.Errorf("not installed on %d of %d targets (%s)", len(failures), len(job), summarizeStates(describeJob(failures).Targets))
-	if failures[0].State != filetransfer.StateSuperseded {
+	err := fmt.Errorf("not finished on %d of %d targets (%s)", len(failures), len(job), summarizeStates(describeJob(failures).Targets))
+	if state := failures[0].State; state.IsRetryable() || state == filetransfer.StateSaving {
 		err = fmt.Errorf("%w; to send what is missing, run: passvpn job retry %s", err, job[0].JobID)
 	}
 	if failures[0].State == filetransfer.StateExpired {

@@ -38,8 +38,8 @@ func newTransferCommand(use, summary string, run func(*session, *filetransfer.Cl
 
 type pushOptions struct {
 	sendOptions
-	basePath        string
-	isRaw, isDryRun bool
+	basePath, command string
+	isRaw, isDryRun   bool
 }
 
 func newPushCommand() *cobra.Command {
@@ -56,6 +56,7 @@ func newPushCommand() *cobra.Command {
 	flags.BoolVar(&options.isRaw, "raw", false, "send an image archive as a plain file")
 	flags.StringVar(&options.basePath, "base", "", "a copy of the `FILE` now at PATH, to send a delta from (default: the last one pushed)")
 	flags.StringVar(&options.request.After, "after", "", "deliver only after the stream `ID` is delivered")
+	flags.StringVar(&options.command, "then", "", "`PORT=TEXT`: once the file is installed, send the line TEXT to that port of the payload")
 	command.MarkFlagsMutuallyExclusive("wait", "dry-run")
 	return command
 }
@@ -82,10 +83,25 @@ func parseDestinations(arguments []string, defaultName string) (targets []string
 	return targets, remotePath, nil
 }
 
+func parseCommand(flag string) (protocol.Command, error) {
+	portText, text, hasText := strings.Cut(flag, "=")
+	switch {
+	case flag == "":
+		return protocol.Command{}, nil
+	case !hasText || len(text) >= protocol.MaxCommandBytes:
+		return protocol.Command{}, newUsageError("--then is %.40q, expected PORT=TEXT with under %d bytes of TEXT", flag, protocol.MaxCommandBytes)
+	}
+	port, err := parsePort(portText)
+	return protocol.Command{Port: port, Text: text + "\n"}, err
+}
+
 func (o *pushOptions) runPush(s *session, transfers *filetransfer.Client) (err error) {
 	o.request.LifetimeSeconds = o.lifetime.Seconds()
 	push := filetransfer.PushOptions{SourcePath: s.arguments[0], BasePath: o.basePath, Stream: o.request}
 	if push.Targets, push.RemotePath, err = parseDestinations(s.arguments[1:], filepath.Base(push.SourcePath)); err != nil {
+		return err
+	}
+	if push.Command, err = parseCommand(o.command); err != nil {
 		return err
 	}
 	if push.Targets, err = transfers.ResolveTargets(s.ctx, push.Targets); err != nil {

@@ -26,6 +26,7 @@ import (
 type transferFixture struct {
 	*apitest.Cluster
 	net.Listener
+	host *tunnel.Host
 	// bytesUntilReset, if positive, counts down the agent's TCP bytes to one RST.
 	bytesUntilReset atomic.Int64
 	agentBytes      atomic.Int64
@@ -49,13 +50,13 @@ func startTransferFixture(t *testing.T) *transferFixture {
 	address := netip.MustParseAddr("10.128.1.2")
 	hostEnd, edgeEnd := tunnel.NewPipe(tunnel.SocketMTU)
 	host := requireResult(tunnel.NewHost(hostEnd, address))
-	f.Listener = requireResult(host.ListenTCP(protocol.Port))
+	f.host, f.Listener = host, requireResult(host.ListenTCP(protocol.Port))
 	onBoard := requireResult(edge.NewSpacecraft(edge.SpacecraftConfig{Service: f.Space[1], Payloads: map[netip.Addr]tunnel.Device{address: edgeEnd}}))
 	stopped := make(chan error)
 	go func() {
 		stopped <- agent.Run(t.Context(), agent.Config{
 			Directory: "payload", Listener: f, Logger: slog.New(slog.DiscardHandler),
-			Dial: func(ctx context.Context, inbox netip.AddrPort) (net.Conn, error) { return host.DialTCP(ctx, inbox) },
+			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) { return host.DialTCP(ctx, address) },
 		})
 	}()
 	t.Cleanup(func() {

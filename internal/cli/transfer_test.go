@@ -155,3 +155,22 @@ func TestSSHConfigListsOwnPayloads(t *testing.T) {
 	}
 	runCommandCases(t, commandCase{line: "send sat-001.passvpn.internal:7", stdin: "x", stdout: "saved"})
 }
+
+func TestCommandFollowsInstallationOnce(t *testing.T) {
+	f := startTransferFixture(t)
+	f.SetContact(true)
+	requireSuccess(os.WriteFile("firmware", []byte("version 2"), 0o600))
+	listener := requireResult(f.host.ListenTCP(9001))
+	go func() {
+		connection := requireResult(listener.Accept())
+		defer connection.Close()
+		defer listener.Close()
+		requireResult(connection.Write(append(requireResult(io.ReadAll(connection)), requireResult(os.ReadFile("payload/firmware"))...)))
+	}()
+	job := runForJob(t, "push firmware sat-001: --then 9001=activate --wait", "installed")
+	runCommandCases(t,
+		commandCase{line: "job retry --wait " + job.ID, stdout: `activate\nversion 2`},
+		commandCase{line: "push firmware sat-001: --then 9001=activate --wait", code: exitFailure, stdout: "command_failed"},
+		commandCase{line: "push firmware sat-001: --then activate", code: exitUsage, stderr: "PORT=TEXT"},
+	)
+}

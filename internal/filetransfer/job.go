@@ -49,6 +49,7 @@ type PushOptions struct {
 	// BasePath optionally names a local copy of the version that is on board.
 	BasePath string
 	IsImage  bool
+	Command  protocol.Command
 	// Targets is a result of ResolveTargets.
 	Targets []string
 	// Stream has the priority, lifetime and dependency of each stream.
@@ -64,6 +65,7 @@ func (c *Client) PrepareJob(ctx context.Context, options PushOptions) (job Job, 
 	protocol.PruneDirectory(c.state, contentDirectory, contentLimitBytes, minContentAge)
 	template := Transfer{JobID: "job-" + strings.ToLower(rand.Text()[:10]), Options: options.Stream, State: StateSaving}
 	request := &template.Request
+	request.Command = options.Command
 	if request.File, template.ImageID, err = c.storeContent(options.SourcePath, options.IsImage); err != nil {
 		return nil, err
 	}
@@ -95,7 +97,7 @@ func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, fil
 	id, _ := loadRecord[string](c, getIndexName(latestJobKey, options.Targets[0], file.Path))
 	job, _ := c.LoadJob(id)
 	if !slices.EqualFunc(job, options.Targets, func(transfer *Transfer, target string) bool {
-		return transfer.Target == target && transfer.Request.File == file && transfer.Options == options.Stream
+		return transfer.Target == target && transfer.Request.File == file && transfer.Options == options.Stream && transfer.Request.Command == options.Command
 	}) {
 		return nil, nil
 	}
@@ -108,7 +110,7 @@ func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, fil
 		if latestID, _ := loadRecord[string](c, getIndexName(latestJobKey, transfer.Target, file.Path)); latestID != id || transfer.State == StateSuperseded {
 			return nil, nil
 		}
-		isUnfinished = isUnfinished || transfer.State != StateInstalled && transfer.State != StateCancelled
+		isUnfinished = isUnfinished || !transfer.State.IsInstalled() && transfer.State != StateCancelled
 	}
 	if !isUnfinished {
 		return nil, nil

@@ -17,17 +17,18 @@ type State string
 
 // The states. Those from StateInstalled on change only by a retry.
 const (
-	StateSaving      State = "saving"
-	StateQueued      State = "queued"
-	StateActive      State = "active"
-	StateUnconfirmed State = "unconfirmed"
-	StateDelivered   State = "delivered" // the payload has all bytes, and its receipt is still to come
-	StateInstalled   State = "installed"
-	StateSuperseded  State = "superseded"
-	StateInterrupted State = "interrupted" // another stream can finish the transfer
-	StateFailed      State = "failed"
-	StateExpired     State = "expired"
-	StateCancelled   State = "cancelled"
+	StateSaving        State = "saving"
+	StateQueued        State = "queued"
+	StateActive        State = "active"
+	StateUnconfirmed   State = "unconfirmed"
+	StateDelivered     State = "delivered" // the payload has all bytes, and its receipt is still to come
+	StateInstalled     State = "installed"
+	StateCommandFailed State = "command_failed" // installed, but the command got no complete reply; it is never repeated
+	StateSuperseded    State = "superseded"
+	StateInterrupted   State = "interrupted" // another stream can finish the transfer
+	StateFailed        State = "failed"
+	StateExpired       State = "expired"
+	StateCancelled     State = "cancelled"
 )
 
 // IsRetryable reports whether the transfer ended without installing the file.
@@ -35,8 +36,11 @@ func (s State) IsRetryable() bool {
 	return s == StateInterrupted || s == StateFailed || s == StateExpired || s == StateCancelled
 }
 
+// IsInstalled reports whether the agent has confirmed the file.
+func (s State) IsInstalled() bool { return s == StateInstalled || s == StateCommandFailed }
+
 // IsFinal reports whether the transfer's current stream can change nothing more.
-func (s State) IsFinal() bool { return s == StateInstalled || s == StateSuperseded || s.IsRetryable() }
+func (s State) IsFinal() bool { return s.IsInstalled() || s == StateSuperseded || s.IsRetryable() }
 
 // The first elements of index keys.
 const (
@@ -108,7 +112,7 @@ func (c *Client) refreshTransfer(ctx context.Context, t *Transfer) error {
 func (c *Client) recordBase(t *Transfer) (err error) {
 	for _, scope := range t.listScopes() {
 		name := getIndexName(installedKey, t.Target, scope)
-		if known, _ := loadRecord[protocol.Request](c, name); t.State == StateInstalled && known.Version < t.Request.Version {
+		if known, _ := loadRecord[protocol.Request](c, name); t.State.IsInstalled() && known.Version < t.Request.Version {
 			err = cmp.Or(err, c.saveRecord(name, t.Request))
 		}
 	}
@@ -160,8 +164,10 @@ func (t *Transfer) applyReceipt(receipt protocol.Receipt) {
 	switch receipt.Status {
 	case protocol.StatusOK:
 		t.State = StateInstalled
+	case protocol.StatusCommandFailed:
+		t.State = StateCommandFailed
 	case protocol.StatusSuperseded:
-		t.State, t.Message = StateSuperseded, "a later push to the path is installed"
+		t.State, t.Message = StateSuperseded, "a later push to the path has reached the payload"
 	case protocol.StatusIncomplete:
 		t.Message = fmt.Sprintf("the payload has %d of %d bytes", receipt.Offset, t.Request.BodyBytes)
 		if t.Stream.State == api.StateCancelled || t.Stream.State == api.StateExpired {

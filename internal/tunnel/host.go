@@ -57,6 +57,7 @@ func NewHost(device Device, address netip.Addr) (*Host, error) {
 	host.stack = stack.New(stack.Options{
 		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
 		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol, icmp.NewProtocol4},
+		HandleLocal:        true,
 	})
 	host.coalescer.Init(true)
 	host.zeroWindows.nextSequence = map[hostFlow]uint32{}

@@ -49,7 +49,7 @@ type Config struct {
 	BaseLimitBytes int64
 	// Listener accepts connections to protocol.Port. Run closes it.
 	Listener net.Listener
-	// Dial connects to the inbox. The connection must have a CloseWrite method.
+	// Dial connects to the inbox, or to the listener's address for a command. The connection must have a CloseWrite method.
 	Dial   func(context.Context, netip.AddrPort) (net.Conn, error)
 	Logger *slog.Logger
 }
@@ -58,7 +58,7 @@ type agent struct {
 	Config
 	root       *os.Root
 	codecSlots chan struct{}
-	// installMutex makes the version check and the rename of a push one step.
+	// installMutex makes the version check, the rename and the command of a push one step.
 	installMutex sync.Mutex
 
 	pushMutex sync.Mutex
@@ -106,7 +106,7 @@ func (a *agent) acceptConnections(ctx context.Context) error {
 		group.Go(func() {
 			defer connection.Close()
 			defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
-			if err := a.serveRequest(connection); err != nil {
+			if err := a.serveRequest(ctx, connection); err != nil {
 				a.Logger.Warn("file transfer failed", "client", connection.RemoteAddr(), "error", err)
 			}
 			_ = connection.SetReadDeadline(time.Now().Add(drainTimeout))
@@ -115,7 +115,7 @@ func (a *agent) acceptConnections(ctx context.Context) error {
 	}
 }
 
-func (a *agent) serveRequest(connection net.Conn) error {
+func (a *agent) serveRequest(ctx context.Context, connection net.Conn) error {
 	request, err := protocol.ReadMessage[protocol.Request](connection)
 	if err == nil {
 		request.Path, err = protocol.CleanPath(request.Path)
@@ -124,7 +124,7 @@ func (a *agent) serveRequest(connection net.Conn) error {
 	switch {
 	case err != nil:
 	case request.Operation == protocol.OperationPush || request.Operation == protocol.OperationPushImage:
-		receipt, err = a.receivePush(connection, request)
+		receipt, err = a.receivePush(ctx, connection, request)
 	case request.Operation == protocol.OperationPull:
 		var file *os.File
 		if file, receipt, err = a.openDownload(request); err == nil {

@@ -92,7 +92,7 @@ func (a *agent) sendOutboxFile(ctx context.Context, name string, info fs.FileInf
 	if err := sendDownload(connection, file, receipt); err != nil {
 		return err
 	}
-	if err := connection.(interface{ CloseWrite() error }).CloseWrite(); err != nil {
+	if err := closeWrite(connection); err != nil {
 		return err
 	}
 	markWritten()

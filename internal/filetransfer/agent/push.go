@@ -1,8 +1,8 @@
 package agent
 
 import (
-	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,9 +13,7 @@ import (
 	"time"
 
 	"passvpn/internal/filetransfer/delta"
-	"passvpn/internal/filetransfer/image"
 	"passvpn/internal/filetransfer/protocol"
-	"passvpn/internal/wire"
 )
 
 const syncInterval = time.Second
@@ -45,13 +43,16 @@ func (a *agent) lockPartial(name string, connection net.Conn) (unlock func()) {
 	}
 }
 
-func (a *agent) receivePush(connection net.Conn, request protocol.Request) (receipt protocol.Receipt, err error) {
+func (a *agent) receivePush(ctx context.Context, connection net.Conn, request protocol.Request) (receipt protocol.Receipt, err error) {
 	if request.Offset < 0 || request.Offset > request.BodyBytes || request.Version <= 0 {
 		return receipt, fmt.Errorf("invalid request: offset %d, body length %d, version %d", request.Offset, request.BodyBytes, request.Version)
 	}
 	name := path.Join(partialDirectory, protocol.HashNames(request.Path, fmt.Sprint(request.Version, request.Digest, request.Base, request.BodyBytes)))
 	defer a.lockPartial(name, connection)()
-	if receipt.Status = a.checkVersion(request); receipt.Status != 0 {
+	a.installMutex.Lock()
+	receipt = a.findReceipt(request)
+	a.installMutex.Unlock()
+	if receipt.Status != 0 {
 		_ = a.root.Remove(name)
 		return receipt, nil
 	}
@@ -70,7 +71,7 @@ func (a *agent) receivePush(connection net.Conn, request protocol.Request) (rece
 	if storedBytes, err := storeBody(body, connection, request); err != nil || storedBytes < request.BodyBytes {
 		return protocol.Receipt{Status: protocol.StatusIncomplete, Offset: storedBytes}, err
 	}
-	receipt.Status, err = a.installFile(request, request.VerifyContent(func(output io.Writer) error {
+	receipt, err = a.installFile(ctx, request, request.VerifyContent(func(output io.Writer) error {
 		return protocol.Decompress(io.NewSectionReader(body, 0, request.BodyBytes), func(input io.Reader) error {
 			if base != nil {
 				return delta.Apply(output, base, input)
@@ -121,66 +122,4 @@ func (a *agent) openBase(request protocol.Request) *os.File {
 		}
 	}
 	return nil
-}
-
-type installedVersion struct {
-	Version int64
-	Digest  protocol.Digest
-}
-
-func getVersionName(request protocol.Request) string {
-	return path.Join(versionDirectory, protocol.HashNames(request.Path))
-}
-
-// checkVersion returns 0 if the request is still to be installed.
-func (a *agent) checkVersion(request protocol.Request) protocol.Status {
-	var installed installedVersion
-	encoded, _ := a.root.ReadFile(getVersionName(request))
-	switch _, err := wire.Decode(encoded, &installed); {
-	case err == nil && installed == installedVersion{request.Version, request.Digest}:
-		return protocol.StatusOK
-	case err == nil && installed.Version > request.Version:
-		return protocol.StatusSuperseded
-	default:
-		return 0
-	}
-}
-
-func (a *agent) saveVersion(request protocol.Request, digest protocol.Digest) error {
-	encoded := wire.Encode(installedVersion{request.Version, digest})
-	return protocol.WriteAtomically(a.root, partialDirectory, getVersionName(request), 0, protocol.CopyFrom(bytes.NewReader(encoded)))
-}
-
-func (a *agent) installFile(request protocol.Request, writeContent func(io.Writer) error) (protocol.Status, error) {
-	verifiedName := path.Join(partialDirectory, protocol.HashNames(fmt.Sprint(request)))
-	a.codecSlots <- struct{}{}
-	err := protocol.WriteAtomically(a.root, partialDirectory, verifiedName, request.Mode, writeContent)
-	if <-a.codecSlots; err != nil {
-		return 0, err
-	}
-	defer func() { _ = a.root.Remove(verifiedName) }()
-	a.installMutex.Lock()
-	defer a.installMutex.Unlock()
-	if status := a.checkVersion(request); status != 0 {
-		return status, nil
-	}
-	// The version is raised first, so that a crash after the rename cannot admit an older push.
-	if err := a.saveVersion(request, protocol.Digest{}); err != nil {
-		return 0, err
-	}
-	baseName := path.Join(baseDirectory, request.Digest.String())
-	_ = a.root.Remove(baseName)
-	if err := a.root.Link(verifiedName, baseName); err != nil {
-		a.Logger.Warn("cannot keep a delta base", "path", request.Path, "error", err)
-	}
-	protocol.PruneDirectory(a.root, baseDirectory, a.BaseLimitBytes, 0)
-	if request.Operation == protocol.OperationPushImage {
-		err = image.Unpack(a.root, partialDirectory, verifiedName, request.Path)
-	} else {
-		err = protocol.RenameDurably(a.root, verifiedName, request.Path)
-	}
-	if err != nil {
-		return 0, err
-	}
-	return protocol.StatusOK, a.saveVersion(request, request.Digest)
 }

@@ -2,7 +2,8 @@
 //
 // As in bsdiff, a match may be approximate: it is stored as bytewise differences,
 // which are mostly zero when only the addresses in a binary moved. The output is
-// as long as the input, and is meant to be compressed. It is a series of windows:
+// as long as the input, and is meant to be compressed. It is a count byte and
+// that many little-endian sectionSpan values, then a series of windows:
 //
 //	uvarint control length, uvarint literal length, control, literals, differences
 //
@@ -37,13 +38,17 @@ type Compressor interface {
 
 // Encode writes the difference of target from base to output.
 func Encode(output Compressor, base []byte, target io.Reader) error {
+	base, target, spans, err := inflatePair(base, target)
+	if err := cmp.Or(err, binary.Write(output, binary.LittleEndian, uint8(len(spans))), binary.Write(output, binary.LittleEndian, spans)); err != nil {
+		return err
+	}
 	index := newMatchIndex(base)
 	var buffer bytes.Buffer
 	var encoded window
 	for {
 		buffer.Reset()
 		if byteCount, err := buffer.ReadFrom(io.LimitReader(target, windowBytes)); err != nil || byteCount == 0 {
-			return err
+			return cmp.Or(err, output.Flush())
 		}
 		encoded = window{control: encoded.control[:0], literals: encoded.literals[:0], differences: encoded.differences[:0]}
 		encoded.encodeTarget(index, buffer.Bytes())
@@ -59,6 +64,19 @@ func Encode(output Compressor, base []byte, target io.Reader) error {
 
 // Apply writes the target that patch describes to output.
 func Apply(output io.Writer, base io.ReaderAt, patch io.Reader) error {
+	var spanCount uint8
+	countErr := binary.Read(patch, binary.LittleEndian, &spanCount)
+	spans := make([]sectionSpan, spanCount)
+	if err := cmp.Or(countErr, binary.Read(patch, binary.LittleEndian, spans)); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	if spanCount > 0 {
+		return applyInflated(output, base, patch, spans)
+	}
+	return applyWindows(output, base, patch)
+}
+
+func applyWindows(output io.Writer, base io.ReaderAt, patch io.Reader) error {
 	input := bufio.NewReader(patch)
 	for {
 		controlBytes, err := binary.ReadUvarint(input)

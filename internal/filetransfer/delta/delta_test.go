@@ -55,7 +55,8 @@ func TestScatteredChangesCostOneByteEachAcrossWindows(t *testing.T) {
 }
 
 func FuzzDelta(f *testing.F) {
-	f.Add([]byte("base"), []byte{3, 1, 4, 1, 0, 'x', 0, 0, 0, 0})
+	f.Add(buildELF([]byte("base")), buildELF([]byte("target")))
+	f.Add([]byte("base"), []byte{0, 3, 1, 4, 1, 0, 'x', 0, 0, 0, 0})
 	f.Add(bytes.Repeat([]byte("0123456789"), 9), bytes.Repeat([]byte("34567890123456789012x"), 5))
 	f.Fuzz(func(t *testing.T, base, data []byte) {
 		verifyRoundTrip(t, base, data)

@@ -28,7 +28,9 @@ const (
 	Port = 7070
 	// StateDirectory, in the agent's directory, cannot be the path of a transfer.
 	StateDirectory = ".passvpn"
-	maxPathBytes   = 1024
+	// MaxCommandBytes limits a command, and the part of its reply that a receipt has.
+	MaxCommandBytes = 16 << 10
+	maxPathBytes    = 1024
 )
 
 // Digest is a SHA-256 value. The zero value stands for none.
@@ -75,7 +77,14 @@ type Request struct {
 	BodyBytes int64  `cbor:",omitempty"`
 	Base      Digest `cbor:",omitzero"`
 	// Version is the job's creation in cluster time. A push never replaces a higher version of its path.
-	Version int64 `cbor:",omitempty"`
+	Version int64   `cbor:",omitempty"`
+	Command Command `cbor:",omitzero"`
+}
+
+// Command is text that the agent sends to a port of its payload, at most once, after it has installed a push.
+type Command struct {
+	Port uint16
+	Text string
 }
 
 // Status is the agent's result for a request.
@@ -89,14 +98,16 @@ const (
 	StatusCorrupt            // the body did not decode to the digest, and was discarded
 	StatusSuperseded         // a later push to the path is installed
 	StatusFailed
+	StatusCommandFailed // the file is installed, but its command got no complete reply
 )
 
 // Receipt answers a Request.
 type Receipt struct {
 	File
-	Status  Status
-	Offset  int64  `cbor:",omitempty"`
-	Message string `cbor:",omitempty"`
+	Status       Status
+	Offset       int64  `cbor:",omitempty"`
+	Message      string `cbor:",omitempty"`
+	CommandReply []byte `cbor:",omitempty"`
 }
 
 // EncodeMessage returns a Request or Receipt with its length.

@@ -29,7 +29,7 @@ func startFileAgent(host *tunnel.Host, directory string) (io.Closer, error) {
 		defer close(running.result)
 		running.result <- agent.Run(ctx, agent.Config{
 			Directory: directory, Listener: listener, Logger: slog.New(slog.DiscardHandler),
-			Dial: func(ctx context.Context, inbox netip.AddrPort) (net.Conn, error) { return host.DialTCP(ctx, inbox) },
+			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) { return host.DialTCP(ctx, address) },
 		})
 	}()
 	return running, nil
