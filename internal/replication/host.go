@@ -196,6 +196,8 @@ type GroupStatus struct {
 	Awaited []string
 	// Lagging lists, on a leader, the members that are unreachable or catching up.
 	Lagging []string
+	// PayloadCount counts the payloads that occupy disk space.
+	PayloadCount int
 }
 
 // GetStatus describes this node's replicas, in order.
@@ -204,7 +206,7 @@ func (h *Host) GetStatus() []GroupStatus {
 	for _, g := range h.listGroups() {
 		members := g.storage.Members
 		status := GroupStatus{
-			Group: g.id, State: StateFollower, AppliedIndex: g.storage.appliedIndex,
+			Group: g.id, State: StateFollower, AppliedIndex: g.storage.appliedIndex, PayloadCount: len(g.storage.Payloads),
 			Voters: h.listNames(members.Voters), Learners: h.listNames(members.Learners),
 		}
 		switch {

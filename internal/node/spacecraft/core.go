@@ -39,8 +39,9 @@ type CoreConfig struct {
 
 // Core is the part of a spacecraft that runs on its loop.
 type Core struct {
-	Shards *shard.Host
-	Link   *linkdriver.Space
+	Shards      *shard.Host
+	Link        *linkdriver.Space
+	Replication *replication.Host
 }
 
 // NewCore reads the spacecraft's disk and starts a new boot. Call it before the loop runs.
@@ -53,20 +54,20 @@ func NewCore(environment CoreConfig) (*Core, error) {
 			Private: config.LinkPrivateKey, Public: pki.DerivePublicKey(config.LinkPrivateKey), PeerPublic: config.GroundPublicKey, Entropy: environment.Entropy,
 		},
 	})}
-	var storage *replication.Host
 	core.Shards = shard.NewHost(shard.Config{
 		Name: config.Name, Loop: nodeLoop, Clock: onboardClock, Random: environment.Random, Logger: environment.Logger, Links: core.Link, BootID: bootID,
 		Router:       rpc.NewRouter(rpc.Config{Name: config.Name, Loop: nodeLoop, Random: environment.Random}),
 		GetRegistry:  func() *fleet.Registry { return registry },
-		GetFreeBytes: func() uint64 { return storage.GetFreeBytes() },
+		GetFreeBytes: func() uint64 { return core.Replication.GetFreeBytes() },
 	})
-	storage, err := replication.Open(replication.Config{
+	var err error
+	core.Replication, err = replication.Open(replication.Config{
 		Name: config.Name, Loop: nodeLoop, FS: environment.FS, Random: environment.Random, Logger: environment.Logger,
 		NewStateMachine: core.Shards.NewStateMachine, OnFatal: environment.OnFatal, SegmentBytes: cmp.Or(environment.SegmentBytes, defaultSegmentBytes),
 	})
 	if err != nil {
 		return nil, err
 	}
-	storage.SetPlacements(registry.Groups, true)
+	core.Replication.SetPlacements(registry.Groups, true)
 	return core, nil
 }
