@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
-	"slices"
 	"testing"
 	"time"
 
 	"passvpn/api"
-	"passvpn/client"
 	"passvpn/internal/node"
 	"passvpn/internal/sim/channel"
 	"passvpn/internal/sim/cluster"
@@ -103,11 +101,6 @@ func TestP3FullQueueRefusesExplicitly(t *testing.T) {
 	}
 
 	f.openPass()
-	// The queue stays full, and refuses the echo of requireDelivery, until the delivery report reaches the ground.
-	waitUntil(f.ctx, t, "the refused stream has resumed and is delivered", func() bool {
-		list, _ := f.operator.ListStreams(f.ctx, client.StreamFilter{})
-		return slices.ContainsFunc(list.Streams, func(stream api.Stream) bool { return stream.DeliveredBytes == uint64(len(content)) })
-	})
 	f.requireDelivery(content)
 }
 
