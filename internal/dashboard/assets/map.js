@@ -142,15 +142,18 @@ export class WorldMap {
   #drawLabels(markersByColor, width) {
     /** @type {{left: number, right: number, y: number}[]} */
     const boxes = [];
+    this.#context.setLineDash([]);
     this.#context.font = "10px system-ui, sans-serif";
     for (const [color, markers] of Object.entries(markersByColor)) {
       this.#setColor(color);
+      Object.assign(this.#context, { strokeStyle: "#0d1624", lineWidth: 3, lineJoin: "round" });
       for (const { name, x, y } of markers.length <= MAX_LABEL_COUNT ? markers : []) {
         const textWidth = this.#context.measureText(name).width;
         const left = [x + 8, x - 8 - textWidth].find((candidate) => candidate > 0 && candidate + textWidth < width &&
           boxes.every((box) => Math.abs(box.y - y) > 11 || box.right < candidate || box.left > candidate + textWidth));
         if (left === undefined) continue;
         boxes.push({ left: Math.min(left, x - 4), right: Math.max(left + textWidth, x + 4), y });
+        this.#context.strokeText(name, left, y + 3);
         this.#context.fillText(name, left, y + 3);
       }
     }

@@ -121,7 +121,9 @@ type Gateway struct {
 	*httptest.Server
 	// HasNoQuorum makes the health endpoint fail.
 	HasNoQuorum atomic.Bool
-	pauseLock   sync.RWMutex
+	// Routes, if set, replaces the default result of ListRoutes.
+	Routes    atomic.Pointer[[]api.Route]
+	pauseLock sync.RWMutex
 }
 
 // Kill closes the listener and all connections.
@@ -156,6 +158,9 @@ func (g *Gateway) GetStatus(context.Context) (api.Status, error) {
 
 // ListRoutes implements httpapi.Monitor with one route for each spacecraft.
 func (g *Gateway) ListRoutes(context.Context) ([]api.Route, error) {
+	if routes := g.Routes.Load(); routes != nil {
+		return *routes, nil
+	}
 	return []api.Route{{Spacecraft: "sat-001", Station: "gs-01", IsSelected: true, UplinkBPS: fleet.DefaultUplinkBPS}, {Spacecraft: "sat-002", Station: "gs-02"}}, nil
 }
 

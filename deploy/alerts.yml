@@ -1,0 +1,52 @@
+# Prometheus alert rules for the scrape job "passvpn". docs/monitoring.md describes the metrics.
+groups:
+  - name: passvpn
+    rules:
+      - alert: PassvpnGatewayDown
+        expr: up{job="passvpn"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer. Stop no other gateway."}
+      - alert: PassvpnNoHealthyGateway
+        expr: absent(passvpn_healthy == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No gateway can save traffic. Run passvpn status."}
+      - alert: PassvpnGroupHasNoLeader
+        expr: max by (group) (passvpn_group_has_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Raft group {{ $labels.group }} has no leader. Run passvpn status."}
+      - alert: PassvpnStationUnreachable
+        expr: min by (station) (passvpn_station_reachable) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A gateway has no session with {{ $labels.station }}, so it cannot use that station's passes."}
+      - alert: PassvpnPlanEndsSoon
+        expr: max(passvpn_plan_remaining_seconds) < 6 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "The plan ends in {{ $value | humanizeDuration }}. Run passvpn plan apply --merge."}
+      - alert: PassvpnPassesMissed
+        expr: max by (station) (passvpn_recent_passes{result="missed"}) >= 2
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.station }} missed {{ $value }} passes in an hour. Run passvpn report passes."}
+      - alert: PassvpnQueueNearlyFull
+        expr: max by (spacecraft) (passvpn_queue_uplink_bytes / passvpn_queue_limit_bytes) > 0.9
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The uplink queue of {{ $labels.spacecraft }} is {{ $value | humanizePercentage }} full."}
+      - alert: PassvpnTrafficRefused
+        expr: sum(rate(passvpn_shard_refusals_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Traffic has been refused for 15 minutes. Run passvpn events."}
+      - alert: PassvpnDiskNearlyFull
+        expr: passvpn_disk_free_bytes < 10 * 2^30
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of disk space for new traffic."}
+      - alert: PassvpnGatewayProblem
+        expr: passvpn_problems{code=~"clock_.*|recovery_blocked"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} reports {{ $labels.code }}. Run passvpn status."}

@@ -1,0 +1,78 @@
+package custody
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"passvpn/internal/fleet"
+)
+
+// newLockedPass returns a contact of 100 s at 1000 bit/s that starts now.
+func (p *testPair) newLockedPass(station string) PassObservation {
+	return PassObservation{IsLocked: true, IsStationReachable: true, UplinkBPS: 1000, Contact: &fleet.Contact{
+		ID: fleet.ContactID(fmt.Sprint(station, p.now)), Station: station, Start: p.now, End: p.now.Add(100 * time.Second),
+		Rates: []fleet.RateSegment{{Start: p.now, UplinkBPS: 1000}},
+	}}
+}
+
+func (p *testPair) observePasses(isNewLeader bool, passes ...PassObservation) {
+	p.ground.apply(0, Command{ObservePasses: &ObservePasses{Passes: passes, IsNewLeader: isNewLeader}}, 0)
+}
+
+func TestPassRecordsFollowHandoverAndLeaderChange(t *testing.T) {
+	pair := newTestPair(t)
+	first := pair.newLockedPass("gs-01")
+	getTime := func(seconds time.Duration) fleet.Time { return first.Contact.Start.Add(seconds * time.Second) }
+	pair.now = getTime(5)
+	pair.observePasses(false, first)
+	pair.now = getTime(15)
+	number := pair.saveUpload(700)
+	pair.now = getTime(18)
+	pair.observePasses(true, first)
+	pair.ground.release(number, 700)
+	pair.exchangeReports(number) // It repeats each report, which must count once.
+
+	pair.now = getTime(90)
+	second := pair.newLockedPass("gs-02")
+	second.UplinkBPS = 400
+	pair.observePasses(false, first, second)
+	pair.now = getTime(100)
+	pair.observePasses(false, second)
+	pair.now = getTime(191)
+	pair.observePasses(false)
+	pair.space.apply(number, Command{Append: &Append{}}, 50)
+	pair.space.release(number, 50)
+	pair.exchangeReports(number)
+
+	expected := []PassRecord{{
+		PassObservation: first, FirstObservedAt: getTime(5), AccountedAt: getTime(100), IsEnded: true,
+		Locks: []Interval{{getTime(5), getTime(100)}}, Traffic: []Traffic{{1, 700, 0}},
+		LeaderChangeCount: 1, LeaderChangeBits: 3000, IdleBits: 92_000,
+	}, {
+		PassObservation: second, FirstObservedAt: getTime(90), AccountedAt: getTime(190), IsEnded: true,
+		Locks: []Interval{{getTime(90), getTime(190)}}, Traffic: []Traffic{{1, 0, 50}},
+		ReducedRateBits: 60_000, StandbyBits: 4000, IdleBits: 36_000,
+	}}
+	if difference := cmp.Diff(expected, pair.ground.GetQueue(1).ListPasses(0, pair.now, pair.now)); difference != "" {
+		t.Errorf("pass records (-expected +actual):\n%s", difference)
+	}
+}
+
+func TestPassRecordsAndUsageAreBounded(t *testing.T) {
+	pair := newTestPair(t)
+	for range MaxPassCount + 5 {
+		pair.advanceTime(dayLength)
+		pair.observePasses(false, pair.newLockedPass("gs-01"))
+		number := pair.saveUpload(10)
+		pair.ground.release(number, 10)
+		pair.exchangeReports(number)
+	}
+	queue := pair.ground.GetQueue(1)
+	passes, usage := queue.ListPasses(0, pair.now+1, pair.now), queue.ListUsageRecords()
+	if len(passes) != MaxPassCount || usage[len(usage)-1].Day.Sub(usage[0].Day) != UsageRetention || usage[0].UplinkBytes != 10 {
+		t.Errorf("%d passes, and usage %+v", len(passes), usage)
+	}
+}

@@ -1,0 +1,62 @@
+package httpapi
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"passvpn/api"
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+)
+
+func getPassTime(seconds time.Duration) fleet.Time {
+	return fleet.Time(time.Hour + seconds*time.Second)
+}
+
+// newEndedPass returns a contact with 50 s at 100 B/s, then 50 s at 200 B/s.
+func newEndedPass() *custody.PassRecord {
+	contact := &fleet.Contact{Start: getPassTime(0), End: getPassTime(100), Rates: []fleet.RateSegment{
+		{Start: getPassTime(0), UplinkBPS: 800}, {Start: getPassTime(50), UplinkBPS: 1600},
+	}}
+	return &custody.PassRecord{
+		PassObservation: custody.PassObservation{Contact: contact, IsStationReachable: true},
+		FirstObservedAt: contact.Start, AccountedAt: contact.End, IsEnded: true,
+	}
+}
+
+func expectShortfalls(t *testing.T, report api.PassReport, state api.PassState, expected map[string]uint64) {
+	t.Helper()
+	actual := map[string]uint64{}
+	for _, shortfall := range report.Shortfalls {
+		actual[shortfall.Cause] += shortfall.UplinkBytes
+	}
+	if report.State != state || !maps.Equal(actual, expected) {
+		t.Errorf("state %s with shortfalls %v, expected %s with %v", report.State, actual, state, expected)
+	}
+}
+
+func TestShortfallsAddUpToPlannedVolume(t *testing.T) {
+	record := newEndedPass()
+	record.Locks = []custody.Interval{{Start: getPassTime(10), End: getPassTime(45)}, {Start: getPassTime(55), End: getPassTime(80)}}
+	record.AccountedAt, record.IdleBits = getPassTime(95), 8000
+	record.Traffic = []custody.Traffic{{Customer: 1, UplinkBytes: 5000}, {Customer: 2, UplinkBytes: 1000}}
+	expected := map[string]uint64{"late_lock": 1000, "lock_interrupted": 1500, "early_loss": 3000, "plan_changed": 1000}
+
+	report := buildPassReport(record, 2, getPassTime(200))
+	if expectShortfalls(t, report, api.PassCompleted, expected); report.UplinkBytes != 1000 || report.UplinkYield != nil {
+		t.Errorf("customer 2 sees another customer's traffic: %+v", report)
+	}
+	expected["queue_empty"], expected["link_overhead"] = 1000, 1500
+	report = buildPassReport(record, 0, getPassTime(200))
+	if expectShortfalls(t, report, api.PassCompleted, expected); report.PlannedUplinkBytes != 15_000 || *report.UplinkYield != 0.4 {
+		t.Errorf("planned %d bytes with yield %g, expected 15000 and 0.4", report.PlannedUplinkBytes, *report.UplinkYield)
+	}
+}
+
+func TestMissedPassNamesItsCause(t *testing.T) {
+	record := newEndedPass()
+	expectShortfalls(t, buildPassReport(record, 0, getPassTime(200)), api.PassMissed, map[string]uint64{"no_lock": 15_000})
+	record.IsStationReachable = false
+	expectShortfalls(t, buildPassReport(record, 0, getPassTime(200)), api.PassMissed, map[string]uint64{"station_unreachable": 15_000})
+}
