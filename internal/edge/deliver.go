@@ -67,6 +67,12 @@ func (s *stream) deliverBytes(ctx context.Context) error {
 // copyRange writes some of the bytes from offset to limit, and returns how many.
 func (s *stream) copyRange(ctx context.Context, offset, limit uint64) (int, error) {
 	data, err := s.attachment.Read(ctx, offset)
+	if errors.Is(err, shard.ErrReleased) {
+		// After a rebuild, the peer's ACK can release bytes that this edge has not read.
+		if next, err := s.conn.SkipAcked(ctx, limit); err == nil && next > offset {
+			return int(next - offset), nil
+		}
+	}
 	if err != nil {
 		return 0, errors.Join(errCustodyRead, err)
 	}

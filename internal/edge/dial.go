@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/netip"
-	"sync"
 	"time"
 
 	"passvpn/internal/edge/tcpsplice"
@@ -15,37 +14,12 @@ import (
 
 const firstEphemeralPort = 32768
 
-// dialOrder links a stream to the one offered before it, so that their commits
-// overlap and their first SYNs keep their order. Its methods accept a nil receiver.
-type dialOrder struct {
-	previous <-chan struct{}
-	done     chan struct{}
-	once     sync.Once
-}
-
-func (o *dialOrder) releaseNext() {
-	if o != nil {
-		o.once.Do(func() { close(o.done) })
-	}
-}
-
-// finishDial lets the next stream dial, once all earlier ones have.
-func (o *dialOrder) finishDial(ctx context.Context) {
-	if o != nil {
-		waitForSignal(ctx, o.previous)
-		o.releaseNext()
-	}
-}
-
 // handleOffer connects a stream that the far side opened. It does not block.
 func (p *peer) handleOffer(id fleet.StreamID) {
 	if !p.reserveStream(id) {
 		return
 	}
-	p.mutex.Lock()
-	order := &dialOrder{previous: p.lastDial, done: make(chan struct{})}
-	p.lastDial = order.done
-	p.mutex.Unlock()
+	order := p.dials.appendDial()
 	p.workers.startTask(func() {
 		defer p.releaseStream(id)
 		defer order.finishDial(p.ctx)
@@ -62,8 +36,8 @@ func (s *stream) dialConnection(order *dialOrder) error {
 	go func() { cancel(s.waitForCut(ctx)) }()
 	err := s.sendFirstSYN(ctx, order)
 	if err == nil {
-		order.releaseNext()
-		err = s.completeHandshake(ctx)
+		s.peer.dials.recordSYN(order, s.conn)
+		err = s.completeHandshake(ctx, order)
 	}
 	if errors.Is(err, context.Canceled) {
 		return context.Cause(ctx)
@@ -99,7 +73,7 @@ func (s *stream) sendFirstSYN(ctx context.Context, order *dialOrder) error {
 			if err := s.attachment.SaveConnection(ctx, record.Encode(), false); err != nil {
 				return err
 			}
-			if !waitForSignal(ctx, order.previous) {
+			if !waitForSignal(ctx, order.syn.previous) {
 				return ctx.Err()
 			}
 			status, _ := s.attachment.GetStatus()
@@ -115,13 +89,17 @@ func (s *stream) sendFirstSYN(ctx context.Context, order *dialOrder) error {
 	}
 }
 
-func (s *stream) completeHandshake(ctx context.Context) error {
+func (s *stream) completeHandshake(ctx context.Context, order *dialOrder) error {
 	record, err := s.conn.WaitForHandshake(ctx)
+	s.peer.dials.recordResult(s.peer.ctx, order, err == nil)
 	if err != nil {
 		return err
 	}
 	if err := s.attachment.SaveConnection(ctx, record.Encode(), true); err != nil {
 		return err
+	}
+	if !waitForSignal(ctx, order.ack.previous) {
+		return ctx.Err()
 	}
 	s.conn.Establish()
 	return nil

@@ -41,6 +41,7 @@ type peer struct {
 	// claimed is closed once epoch is set, and listed once the flows of existing connections are reserved.
 	claimed, listed chan struct{}
 	epoch           atomic.Uint64
+	dials           dialQueue
 
 	mutex sync.Mutex
 	// streams has the streams that a goroutine serves, each with its flow once that is known.
@@ -50,8 +51,6 @@ type peer struct {
 	opening         map[tcpsplice.Record]bool
 	unknownFlows    []*tcpsplice.Request
 	isLookupRunning bool
-	// lastDial is closed once the most recently offered stream has sent its first SYN, or failed.
-	lastDial <-chan struct{}
 }
 
 func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *peer {
@@ -61,7 +60,7 @@ func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *
 		streams: map[fleet.StreamID]tcpsplice.Flow{}, flows: map[tcpsplice.Flow]fleet.StreamID{}, opening: map[tcpsplice.Record]bool{},
 		isLookupRunning: true, // by recoverConnections
 	}
-	p.lastDial = p.listed
+	p.dials.lastSYN, p.dials.lastACK = p.listed, p.listed
 	p.ctx, p.cancel = context.WithCancelCause(p.edge.ctx)
 	return p
 }

@@ -18,6 +18,16 @@ func (c *Conn) WaitForHandshake(ctx context.Context) (Record, error) {
 	return c.record, c.state.Err
 }
 
+// RepeatSYN restarts the backoff of a dialled connection that has no answer yet.
+func (c *Conn) RepeatSYN() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.phase == phaseSYNSent && c.probeDelay > minProbeDelay {
+		c.probeDelay = 0
+		c.probePeer()
+	}
+}
+
 // Establish acknowledges the SYN-ACK. Until then, nothing but SYNs is sent.
 func (c *Conn) Establish() {
 	c.mutex.Lock()

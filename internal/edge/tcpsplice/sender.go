@@ -90,6 +90,24 @@ func (c *Conn) Write(ctx context.Context, data []byte) (int, error) {
 	return count, nil
 }
 
+// SkipAcked advances the end of the stream, up to limit, over bytes that the peer
+// received from an earlier owner. It returns the offset of the next Write.
+func (c *Conn) SkipAcked(ctx context.Context, limit uint64) (uint64, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.phase < phaseOpen {
+		if err := c.waitForSignal(ctx, &c.writable); err != nil {
+			return 0, err
+		}
+	}
+	if s := &c.sender; s.written < min(s.peerAck, int64(limit)) {
+		c.releaseEndpoint() // It holds only acknowledged bytes.
+		s.written = min(s.peerAck, int64(limit))
+		c.publishState()
+	}
+	return uint64(c.sender.written), nil
+}
+
 // CloseWrite queues a FIN after the written bytes. Reading continues.
 func (c *Conn) CloseWrite(ctx context.Context) error {
 	c.mutex.Lock()
