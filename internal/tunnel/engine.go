@@ -24,7 +24,7 @@ const (
 // endpointQueryType is not a WireGuard message type. See getEndpoint.
 const endpointQueryType = 0
 
-// engineHooks lets the server observe and filter traffic. Any function may be nil.
+// engineHooks lets the server observe and filter traffic. Any field may be nil.
 type engineHooks struct {
 	// onInitiation sees a handshake initiation before the library does.
 	onInitiation func(message []byte)
@@ -34,6 +34,8 @@ type engineHooks struct {
 	// filterPackets selects the IP packets to encrypt, and mayTransmit the encrypted messages to send.
 	filterPackets func(packets [][]byte) [][]byte
 	mayTransmit   func(messages [][]byte) bool
+	// clock replaces the wall clock in the timestamps of handshake initiations.
+	clock fleet.Clock
 }
 
 // engine is a wireguard-go device whose plaintext side is a port.
@@ -179,6 +181,12 @@ func (b *engineBind) Send(messages [][]byte, endpoint conn.Endpoint) error {
 	if mayTransmit := b.engine.hooks.mayTransmit; mayTransmit != nil && !mayTransmit(messages) {
 		b.engine.dropCount.Add(uint64(len(messages)))
 		return nil
+	}
+	if clock := b.engine.hooks.clock; clock != nil && messages[0][0] == device.MessageInitiationType {
+		if err := restampInitiation(b.engine.device, messages[0], clock.Now()); err != nil {
+			b.engine.dropCount.Add(1)
+			return err
+		}
 	}
 	return b.Bind.Send(messages, endpoint)
 }

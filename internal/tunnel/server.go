@@ -36,6 +36,8 @@ type ServerConfig struct {
 	ListenAddress netip.AddrPort
 	// Registry returns the current registry, or nil if there is none yet.
 	Registry func() *fleet.Registry
+	// Clock is the cluster time, which stamps handshake initiations. If it is nil, the wall clock does.
+	Clock fleet.Clock
 }
 
 // SessionHandler connects a Server to device ownership. Its methods must neither block nor call the Server.
@@ -89,7 +91,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 	s.macChecker.Init(device.NoisePublicKey(privateKey.PublicKey().Bytes()))
 	s.engine = newEngine(engineHooks{
 		onInitiation: s.loadInitiator, onControlMessage: s.recordControlMessage, onPackets: s.recordPackets,
-		filterPackets: s.filterPackets, mayTransmit: s.mayTransmit,
+		filterPackets: s.filterPackets, mayTransmit: s.mayTransmit, clock: config.Clock,
 	})
 	if err := s.start(config.PrivateKey, config.ListenAddress); err != nil {
 		return nil, err
