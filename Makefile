@@ -12,6 +12,7 @@ test:
 # golangci-lint includes gofmt and go vet. `make tools` installs it.
 lint:
 	golangci-lint run ./...
+	cd internal/dashboard && npm ci && npm run lint
 
 # wireguard is the stock wireguard-go client of the acceptance tests, at the version in go.mod.
 tools:

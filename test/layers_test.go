@@ -50,6 +50,9 @@ func isTestCode(name string) bool {
 
 func visitSourceFiles(t *testing.T, visit func(name string, file *ast.File)) {
 	requireSuccess(t, fs.WalkDir(os.DirFS(".."), ".", func(name string, _ fs.DirEntry, err error) error {
+		if path.Base(name) == "node_modules" {
+			return fs.SkipDir
+		}
 		if err != nil || path.Ext(name) != ".go" || isTestCode(name) {
 			return err
 		}
