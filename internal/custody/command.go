@@ -24,6 +24,7 @@ type Command struct {
 	Receive     *Receive        `cbor:",omitempty"`
 	SetPriority *fleet.Priority `cbor:",omitempty"`
 	Cancel      bool            `cbor:",omitempty"`
+	Forbid      bool            `cbor:",omitempty"`
 	Retry       bool            `cbor:",omitempty"`
 
 	// Operations on the queue of Stream.Spacecraft.
@@ -49,6 +50,8 @@ type Open struct {
 	Dependency uint64 `cbor:",omitempty"`
 	Connection []byte `cbor:",omitempty"`
 	BootID     uint64 `cbor:",omitempty"`
+	// RegistryVersion is that of the registry that authorized the stream.
+	RegistryVersion uint64 `cbor:",omitempty"`
 }
 
 // Append saves the entry's payload at Offset of the outbound direction, then the FIN if IsFIN.
@@ -92,6 +95,8 @@ type PeerReport struct {
 	Report
 	Engineer fleet.EngineerID `cbor:",omitempty"`
 	Device   fleet.DeviceID   `cbor:",omitempty"`
+	// RegistryVersion is as in Open.
+	RegistryVersion uint64 `cbor:",omitempty"`
 }
 
 // SaveDatagram queues the entry's payload, unless the edge with this

@@ -46,7 +46,7 @@ func (t *transaction) createStream(number uint64, open *Open) *Stream {
 		ID: fleet.StreamID{Spacecraft: t.queue.spacecraft, Number: number}, Sequence: t.queue.lastSequence,
 		Spec: open.Spec, Engineer: open.Engineer, Device: open.Device, Key: open.Key, Label: open.Label,
 		Dependency: open.Dependency, Connection: open.Connection, IsEstablished: open.Connection != nil,
-		State: StateQueued, OpenedAt: t.now, ActiveAt: t.now,
+		State: StateQueued, OpenedAt: t.now, ActiveAt: t.now, RegistryVersion: open.RegistryVersion,
 	}
 	t.insertStream(stream)
 	return stream
@@ -137,7 +137,7 @@ func (t *transaction) setPriority(stream *Stream, priority fleet.Priority) {
 // retryStream moves the bytes of a failed stream, with their deadlines, to a new one.
 func (t *transaction) retryStream(failed *Stream) {
 	open := &Open{
-		Spec: failed.Spec, Engineer: failed.Engineer, Device: failed.Device, Label: failed.Label,
+		Spec: failed.Spec, Engineer: failed.Engineer, Device: failed.Device, Label: failed.Label, RegistryVersion: failed.RegistryVersion,
 		Key: "\x00retry-" + strconv.FormatUint(failed.ID.Number, 16),
 	}
 	if existing := t.queue.GetStreamByKey(open.Engineer, open.Key); existing != nil {

@@ -44,6 +44,12 @@ func (t *transaction) cutStream(stream *Stream, outcome State, reason string) {
 	}
 }
 
+// forbidStream cuts a stream whose payload its customer has lost. Saved bytes stay readable in both directions.
+func (t *transaction) forbidStream(stream *Stream) {
+	t.cutOutbound(stream, StateFailed, stopReasons[StopForbidden])
+	stream.In.endEarly()
+}
+
 // settleStream draws the consequences of a change to a stream.
 func (t *transaction) settleStream(stream *Stream) {
 	in, out := &stream.In, &stream.Out

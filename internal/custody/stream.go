@@ -11,6 +11,8 @@ type Stream struct {
 	Device   fleet.DeviceID   `cbor:",omitempty"`
 	Key      string           `cbor:",omitempty"`
 	Label    string           `cbor:",omitempty"`
+	// RegistryVersion is as in Open.
+	RegistryVersion uint64 `cbor:",omitempty"`
 	// Dependency is the stream that must be delivered before this one is released.
 	Dependency    uint64 `cbor:",omitempty"`
 	HasDependents bool   `cbor:",omitempty"`

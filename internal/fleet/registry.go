@@ -133,6 +133,12 @@ type Flow struct {
 	Customer *Customer
 }
 
+// IsPayloadOfCustomer reports whether customer has a payload at address.
+func (r *Registry) IsPayloadOfCustomer(address netip.Addr, customer CustomerID) bool {
+	payload := r.GetPayloadByAddress(address)
+	return payload != nil && payload.Customer == customer
+}
+
 // AuthorizeFlow is the isolation rule, for both directions: it succeeds only if
 // the addresses are an unrevoked device and a payload of the same customer, or
 // InboxAddress and a payload.

@@ -155,6 +155,7 @@ func (q *queueLeader) TakeDatagrams(customer fleet.CustomerID, priority fleet.Pr
 	}
 	taken, byteCount := q.store.takenDatagrams[class], 0
 	var indexes []uint64
+	var destinations []netip.Addr
 	for _, datagram := range q.queue.ListDatagrams(class) {
 		if datagram.Index <= taken.lastIndex {
 			continue
@@ -163,6 +164,7 @@ func (q *queueLeader) TakeDatagrams(customer fleet.CustomerID, priority fleet.Pr
 			break
 		}
 		indexes, byteCount = append(indexes, datagram.Index), byteCount+datagram.Length
+		destinations = append(destinations, datagram.PayloadAddress.Addr())
 	}
 	if len(indexes) == 0 {
 		q.host.config.Loop.Post(func() { done(nil) })
@@ -175,7 +177,11 @@ func (q *queueLeader) TakeDatagrams(customer fleet.CustomerID, priority fleet.Pr
 			taken.byteCount -= uint64(byteCount)
 			var packets [][]byte
 			for _, index := range result.TakenDatagrams {
-				if position, isFound := slices.BinarySearch(indexes, index); isFound && payloads[position] != nil {
+				switch position, isFound := slices.BinarySearch(indexes, index); {
+				case !isFound || payloads[position] == nil:
+				case !q.host.config.GetRegistry().IsPayloadOfCustomer(destinations[position], customer):
+					q.host.Counters.UndeliverableNotices.Add(1)
+				default:
 					packets = append(packets, payloads[position])
 				}
 			}

@@ -49,7 +49,7 @@ func (h *Host) ListDevices(ctx context.Context, gateway string) ([]custody.Devic
 }
 
 func (r *replica) handleListDevices(call *rpc.Incoming[string, []custody.DeviceOwner]) {
-	r.propose(custody.Command{}, nil, func(*custody.Result) { call.Reply(r.machine.ListDevices(call.Request), nil) })
+	r.runAfterBarrier(func() { call.Reply(r.machine.ListDevices(call.Request), nil) })
 }
 
 func (r *replica) handleGetDevice(call *rpc.Incoming[fleet.DeviceID, custody.DeviceOwner]) {

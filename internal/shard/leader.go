@@ -43,6 +43,7 @@ func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader
 	q.initializeCredit()
 	q.initializeStore()
 	q.initializeOffers()
+	q.cutForbiddenStreams()
 	q.scheduleExpiry(shard.machine.FindNextDeadline(q.queue))
 	q.scheduleEstimates()
 	q.host.config.Links.Start(spacecraft, shard.fence, q)
@@ -96,6 +97,9 @@ func (q *queueLeader) observeResult(command *custody.Command, result *custody.Re
 		stream := q.queue.GetStream(number)
 		if stream != nil {
 			q.scheduleExpiry(q.shard.machine.GetNextDeadline(stream))
+			if q.isForbidden(stream) {
+				q.forbidStream(stream)
+			}
 		}
 		q.refreshWriter(number)
 		q.updateOffer(number, stream)

@@ -160,6 +160,7 @@ func (q *queueLeader) authorizeReport(report custody.Report) custody.PeerReport 
 			spec.Lifetime = fleet.InboxRetention
 		}
 		result.Spec, result.Engineer, result.Device = &spec, flow.Device.Engineer, flow.Device.ID
+		result.RegistryVersion = q.host.config.GetRegistry().Version
 	}
 	return result
 }

@@ -47,7 +47,7 @@ func (r *replica) handleGetStream(call *rpc.Incoming[getStreamRequest, streamRep
 		switch q, stream := r.findStream(call.Request.Stream); {
 		case stream == nil:
 			// A deposed leader cannot commit the barrier, so it never denies a newer stream.
-			r.propose(custody.Command{}, nil, func(*custody.Result) { call.Reply(replyNotFound, nil) })
+			r.runAfterBarrier(func() { call.Reply(replyNotFound, nil) })
 		case call.Request.AwaitsOutcome && !stream.State.IsOutcome():
 			return false
 		default:
@@ -77,7 +77,7 @@ func (h *Host) StartListConnections(spacecraft fleet.SpacecraftID, device fleet.
 }
 
 func (r *replica) handleListConnections(call *rpc.Incoming[StreamFilter, []custody.StreamInfo]) {
-	r.propose(custody.Command{}, nil, func(*custody.Result) {
+	r.runAfterBarrier(func() {
 		var infos []custody.StreamInfo
 		for _, stream := range r.machine.ListConnections(call.Request.Spacecraft, call.Request.Device) {
 			infos = append(infos, stream.BuildInfo())

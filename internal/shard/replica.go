@@ -28,6 +28,8 @@ type replica struct {
 	startTimer loop.Timer
 	// queues is nil unless this replica serves the shard.
 	queues map[fleet.SpacecraftID]*queueLeader
+	// barriers is nil unless a barrier of this leadership is in flight.
+	barriers *barrierQueue
 }
 
 // NewStateMachine returns the replica of a shard, which replaces any earlier one.
@@ -95,7 +97,7 @@ func (r *replica) StopLeading() {
 	for _, id := range slices.Sorted(maps.Keys(r.queues)) {
 		r.queues[id].stop()
 	}
-	r.queues = nil
+	r.queues, r.barriers = nil, nil
 	r.host.router.Resign(r.id)
 }
 
@@ -105,6 +107,7 @@ func (r *replica) updateQueues() {
 	registry := r.host.config.GetRegistry()
 	for _, id := range slices.Sorted(maps.Keys(r.queues)) {
 		if registry.GetSpacecraft(id) == nil {
+			r.queues[id].cutForbiddenStreams()
 			r.queues[id].stop()
 			delete(r.queues, id)
 		}
@@ -116,6 +119,7 @@ func (r *replica) updateQueues() {
 			r.queues[spacecraft.ID] = startQueueLeader(r, spacecraft)
 		default:
 			r.queues[spacecraft.ID].spacecraft = spacecraft
+			r.queues[spacecraft.ID].cutForbiddenStreams()
 			r.queues[spacecraft.ID].observePasses()
 		}
 	}

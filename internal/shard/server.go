@@ -173,7 +173,7 @@ func (r *replica) handleWatch(call *rpc.Incoming[watchRequest, streamReply]) {
 	stopWaiting := r.waitForStream(key.Stream, func() bool {
 		reply := q.buildStatusReply(w)
 		switch {
-		case r.machine.GetStream(key.Stream) == nil:
+		case r.machine.GetStream(key.Stream) == nil, r.isServing() && r.queues[key.Stream.Spacecraft] == nil:
 			reply = replyNotFound
 		case stream.IsFenced(key.OwnerEpoch):
 			reply = streamReply{Failure: failure(custody.FailureFenced)}

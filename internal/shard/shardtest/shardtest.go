@@ -106,6 +106,12 @@ func (c *Cluster) SetContact(isInContact bool) {
 	c.loop.Post(func() { c.links.setContact(isInContact) })
 }
 
+// SetRecords replaces the registry, and tells the ground host.
+func (c *Cluster) SetRecords(records fleet.Records) {
+	c.Registry.Store(fleet.NewRegistry(records))
+	c.loop.Post(c.Ground.UpdateRegistry)
+}
+
 // CountPayloads returns the number of log payloads that no host has released.
 func (c *Cluster) CountPayloads(ctx context.Context) (int, error) {
 	return loop.Call(ctx, c.loop, func() (count int) {

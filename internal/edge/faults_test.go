@@ -1,0 +1,181 @@
+package edge
+
+import (
+	"context"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/shard"
+	"passvpn/internal/shard/shardtest"
+	"passvpn/internal/tunnel"
+)
+
+// wrappingService passes the result of each Attach through wrap.
+type wrappingService struct {
+	shard.Service
+	wrap func(shard.Attachment) shard.Attachment
+}
+
+func (s wrappingService) Attach(ctx context.Context, id fleet.StreamID, epoch uint64) (shard.Attachment, error) {
+	attachment, err := s.Service.Attach(ctx, id, epoch)
+	return s.wrap(attachment), err
+}
+
+// unreportedAttachment commits no delivery progress, as if its process died first.
+type unreportedAttachment struct{ shard.Attachment }
+
+func (unreportedAttachment) MarkDelivered(uint64, bool) {}
+
+// lateAttachment reads only once delivery progress is committed.
+type lateAttachment struct{ shard.Attachment }
+
+func (a lateAttachment) Read(ctx context.Context, offset uint64) ([]byte, error) {
+	for status, changed := a.GetStatus(); status.Delivered == 0 && waitForSignal(ctx, changed); {
+		status, changed = a.GetStatus()
+	}
+	return a.Attachment.Read(ctx, offset)
+}
+
+func TestRebuildSkipsBytesThatThePeersACKReleased(t *testing.T) {
+	f := startFixture(t, shardtest.NewRecords())
+	restartSpacecraft := func(wrap func(shard.Attachment) shard.Attachment) {
+		_ = f.onBoard.Close()
+		payloads := map[netip.Addr]tunnel.Device{payloadService.Addr(): requireValue(tunnel.ListenSocket(f.socketPath))}
+		f.onBoard = requireValue(NewSpacecraft(SpacecraftConfig{Service: wrappingService{f.Space[1], wrap}, Payloads: payloads}))
+		f.closeAtEnd(f.onBoard)
+	}
+	restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return unreportedAttachment{inner} })
+	client, server := f.connectPair()
+	requireValue(client.Write([]byte("first")))
+	f.expectBytes(server, []byte("first"))
+	restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return lateAttachment{inner} })
+	sendAndClose(client, []byte("second"))
+	f.expectBytes(server, []byte("second"))
+	f.expectOutcome(custody.StateDelivered, len("firstsecond"))
+}
+
+func TestPayloadThatWasOffAcceptsInSavedOrder(t *testing.T) {
+	const streamCount, filteredPort = 20, 5
+	f := startSpaceSegment(t, shardtest.NewRecords())
+	_ = f.onBoard.Close()
+	edgeEnd, filterInput := tunnel.NewPipe(tunnel.MTU)
+	filterOutput, hostEnd := tunnel.NewPipe(tunnel.MTU)
+	var isOn atomic.Bool
+	var mutex sync.Mutex
+	var ports []uint16
+	filterOutput.SetReceiver(func(packets [][]byte) {
+		for _, packet := range packets {
+			filterInput.Send([][]byte{slices.Clone(packet)})
+		}
+	})
+	filterInput.SetReceiver(func(packets [][]byte) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, packet := range packets {
+			segment := header.TCP(header.IPv4(packet).Payload())
+			if port := segment.DestinationPort(); isOn.Load() && port != filteredPort {
+				if segment.Flags().Contains(header.TCPFlagAck) && !slices.Contains(ports, port) {
+					ports = append(ports, port)
+				}
+				filterOutput.Send([][]byte{slices.Clone(packet)})
+			}
+		}
+	})
+	payload := requireValue(tunnel.NewHost(hostEnd, payloadService.Addr()))
+	f.closeAtEnd(payload)
+	f.closeAtEnd(filterInput)
+	f.closeAtEnd(filterOutput)
+	f.closeAtEnd(requireValue(NewSpacecraft(SpacecraftConfig{Service: f.Space[1], Payloads: map[netip.Addr]tunnel.Device{payloadService.Addr(): edgeEnd}})))
+	f.SetContact(true)
+	for port := uint16(1); port <= streamCount; port++ {
+		requireValue(payload.ListenTCP(port))
+		isOn.Store(port == streamCount) // The last stream's first SYN precedes the repeats of the others.
+		f.openThroughAPI(port, nil)
+		time.Sleep(40 * time.Millisecond)
+	}
+	f.waitUntil("every handshake but the filtered one is complete", func() bool {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return len(ports) == streamCount-1
+	})
+	if !slices.IsSorted(ports) {
+		t.Errorf("handshakes completed on ports %v, expected ascending order", ports)
+	}
+}
+
+func TestLosingAPayloadCutsItsStreams(t *testing.T) {
+	for name, change := range map[string]func(*fleet.Records){
+		"reassigned":         func(records *fleet.Records) { records.Payloads[0].Customer = 2 },
+		"removed":            func(records *fleet.Records) { records.Payloads = records.Payloads[1:] },
+		"spacecraft removed": func(records *fleet.Records) { records.Payloads, records.Spacecraft = nil, nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, records := startFixture(t, shardtest.NewRecords()), shardtest.NewRecords()
+			client, server := f.connectPair()
+			f.SetContact(false)
+			queued := f.saveBytes([]byte("command"))
+			_ = queued.CloseWrite()
+			requireValue(requireValue(f.engineer.DialUDP(payloadService)).Write([]byte("datagram")))
+			f.waitUntil("the FIN and the datagram are saved", func() bool {
+				return f.getNewestStream().End == custody.EndFIN && requireValue(f.Ground.ListQueues(f.ctx, 0))[0].Customers[0].DatagramCount == 1
+			})
+			change(&records)
+			f.SetRecords(records)
+			f.expectEnd(client, syscall.ECONNRESET)
+			f.expectEnd(queued, syscall.ECONNRESET)
+			if records.Spacecraft == nil {
+				return
+			}
+			f.SetContact(true)
+			f.expectEnd(server, syscall.ECONNRESET)
+			f.expectOutcome(custody.StateFailed, 0)
+			requireValue(f.Ground.RetryStream(f.ctx, f.getNewestStream().ID))
+			f.expectOutcome(custody.StateFailed, 0)
+			if kept, err := f.Ground.ReadUndelivered(f.ctx, f.getNewestStream().ID, 0); string(kept) != "command" {
+				t.Errorf("undelivered bytes are %q with error %v", kept, err)
+			}
+			f.waitUntil("the datagram is dropped", func() bool { return f.Ground.Counters.UndeliverableNotices.Load() == 1 })
+		})
+	}
+}
+
+func TestOlderRegistryCutsNoStream(t *testing.T) {
+	current, older := shardtest.NewRecords(), shardtest.NewRecords()
+	current.Version, older.Version, older.Payloads = 2, 1, nil
+	f := startFixture(t, current)
+	client, server := f.connectPair()
+	f.SetRecords(older) // As a new leader whose registry lags would see it.
+	sendAndClose(client, []byte("command"))
+	f.expectBytes(server, []byte("command"))
+	f.expectOutcome(custody.StateDelivered, len("command"))
+}
+
+func TestDatagramToOfflineDeviceIsCounted(t *testing.T) {
+	f := startSpaceSegment(t, shardtest.NewRecords())
+	f.startPayload()
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.SetContact(true)
+	socket := requireValue(f.payload.DialUDP(netip.AddrPortFrom(deviceAddress, 9000)))
+	f.waitUntil("a datagram to a device without an owner is counted", func() bool {
+		requireValue(socket.Write([]byte("telemetry")))
+		return f.Ground.Counters.UndeliverableNotices.Load() > 0
+	})
+	f.startEngineer()
+	f.connectPair()
+	_ = f.engineer.Close()
+	_ = f.gateway.Close()
+	f.gateway, _ = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.waitUntil("a datagram to a device without a session is counted", func() bool {
+		requireValue(socket.Write([]byte("telemetry")))
+		return f.gateway.GetCounters().Totals["device_drops"] > 10
+	})
+}

@@ -1,0 +1,36 @@
+package shard
+
+import (
+	"passvpn/internal/custody"
+	"passvpn/internal/wire"
+)
+
+// barrierQueue holds the reads that arrived after the barrier in flight was proposed. They share the next one.
+type barrierQueue struct{ reads []func() }
+
+// runAfterBarrier makes read linearizable: it runs once an entry proposed after this call is applied under this leadership.
+func (r *replica) runAfterBarrier(read func()) {
+	if r.barriers == nil {
+		r.proposeBarrier([]func(){read})
+	} else {
+		r.barriers.reads = append(r.barriers.reads, read)
+	}
+}
+
+func (r *replica) proposeBarrier(reads []func()) {
+	next := &barrierQueue{}
+	r.barriers = next
+	r.group.Propose(wire.Encode(&custody.Command{Now: r.host.config.Clock.Now()}), nil, func(_ any, err error) {
+		if r.barriers != next {
+			return
+		}
+		if r.barriers = nil; len(next.reads) > 0 {
+			r.proposeBarrier(next.reads)
+		}
+		if err == nil {
+			for _, read := range reads {
+				read()
+			}
+		}
+	})
+}
