@@ -1,0 +1,159 @@
+package session
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"passvpn/internal/fleet"
+)
+
+const testBootID = 7
+
+type fixture struct {
+	t                     testing.TB
+	groundKeys, spaceKeys Keys
+	responder             Responder
+	ground, space         *Session
+}
+
+func generateKeys(t testing.TB, seed byte) Keys {
+	entropy := rand.NewChaCha8([32]byte{seed})
+	pair, err := cipherSuite.GenerateKeypair(entropy)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Keys{Private: fleet.Key(pair.Private), Public: fleet.Key(pair.Public), Entropy: entropy}
+}
+
+// newFixture returns a session under term 5 and time 100.
+func newFixture(t testing.TB) *fixture {
+	f := &fixture{t: t, groundKeys: generateKeys(t, 1), spaceKeys: generateKeys(t, 2)}
+	f.groundKeys.PeerPublic, f.spaceKeys.PeerPublic = f.spaceKeys.Public, f.groundKeys.Public
+	f.ground, _ = f.completeHandshake(f.startHandshake(5, 100))
+	f.space = f.responder.Candidate
+	return f
+}
+
+func (f *fixture) startHandshake(term uint64, at fleet.Time) *Initiator {
+	initiator, err := NewInitiator(&f.groundKeys, Offer{fleet.Fence{Epoch: 1, Term: term}, at})
+	f.assertError(err, nil)
+	return initiator
+}
+
+func (f *fixture) buildResponse(frame []byte) ([]byte, error) {
+	return f.responder.Respond(&f.spaceKeys, frame, f.space, testBootID, time.Minute)
+}
+
+func (f *fixture) completeHandshake(initiator *Initiator) (*Session, Answer) {
+	response, err := f.buildResponse(initiator.Frame)
+	f.assertError(err, nil)
+	established, answer, err := initiator.Finish(response)
+	f.assertError(err, nil)
+	return established, answer
+}
+
+func (f *fixture) assertError(actual, expected error) {
+	f.t.Helper()
+	if !errors.Is(actual, expected) {
+		f.t.Fatalf("error is %v, expected %v", actual, expected)
+	}
+}
+
+var testPlaintext = []byte("sixteen bytes or more")
+
+func sealFrame(sender *Session) []byte {
+	frame, _ := sender.Seal(nil, testPlaintext)
+	return frame
+}
+
+func (f *fixture) assertOpen(receiver *Session, frame []byte, expected error) {
+	f.t.Helper()
+	plaintext, _, err := receiver.Open(bytes.Clone(frame))
+	if f.assertError(err, expected); err == nil && (!bytes.Equal(plaintext, testPlaintext) || bytes.Contains(frame, testPlaintext)) {
+		f.t.Fatalf("frame %q opened as %q, expected an encryption of %q", frame, plaintext, testPlaintext)
+	}
+}
+
+func TestFramesOpenOnceInAnyOrder(t *testing.T) {
+	f := newFixture(t)
+	// The frame numbers cross a multiple of 2^32, at which the header's copy wraps around.
+	f.ground.nextNumber, f.space.highestReceived = 1<<32-2000, 1<<32-2001
+	frames := make([][]byte, 4000)
+	for _, index := range rand.New(rand.NewPCG(1, 0)).Perm(len(frames)) {
+		frames[index] = sealFrame(f.ground)
+	}
+	for _, frame := range frames {
+		f.assertOpen(f.space, frame, nil)
+		f.assertOpen(f.space, frame, ErrReplayed)
+	}
+}
+
+func TestCorruptAndReflectedFramesAreRejected(t *testing.T) {
+	f := newFixture(t)
+	frame := sealFrame(f.space)
+	for index := range frame {
+		corrupt := bytes.Clone(frame)
+		corrupt[index] ^= 1
+		f.assertOpen(f.ground, corrupt, ErrUnauthentic)
+		f.assertOpen(f.ground, frame[:index], ErrUnauthentic)
+	}
+	f.assertOpen(f.space, frame, ErrUnauthentic)
+	f.assertOpen(f.ground, frame, nil)
+}
+
+func TestLowerFenceIsRefused(t *testing.T) {
+	f := newFixture(t)
+	established, answer := f.completeHandshake(f.startHandshake(4, 200))
+	if established != nil || answer.Fence.Term != 5 || answer.BootID != testBootID || answer.Uptime != time.Minute || f.responder.Candidate != f.space {
+		t.Errorf("answer is %+v, expected a refusal with term 5 that keeps the session", answer)
+	}
+}
+
+func TestOlderInitiationKeepsCandidate(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.buildResponse(f.startHandshake(5, 99).Frame)
+	f.assertError(err, ErrReplayed)
+	f.assertOpen(f.responder.Candidate, sealFrame(f.ground), nil)
+}
+
+func TestReplayAfterRebootOpensNoFrame(t *testing.T) {
+	f := newFixture(t)
+	initiator := f.startHandshake(5, 200)
+	established, _ := f.completeHandshake(initiator)
+	f.responder = Responder{index: f.responder.index - 1}
+	_, err := f.buildResponse(initiator.Frame)
+	f.assertError(err, nil)
+	f.assertOpen(f.responder.Candidate, sealFrame(established), ErrUnauthentic)
+}
+
+func TestUnknownKeyIsRejected(t *testing.T) {
+	f := newFixture(t)
+	f.groundKeys = generateKeys(t, 3)
+	f.groundKeys.PeerPublic = f.spaceKeys.Public
+	_, err := f.buildResponse(f.startHandshake(6, 200).Frame)
+	f.assertError(err, ErrUnauthentic)
+}
+
+// FuzzInvalidFrame checks that an invalid frame changes neither a session nor a handshake in progress.
+func FuzzInvalidFrame(fuzzer *testing.F) {
+	for _, bodyBytes := range []int{0, 30, 72, 81} {
+		for _, fill := range []byte{0, 9} {
+			fuzzer.Add(append([]byte{byte(KindData) | 1, Version}, bytes.Repeat([]byte{fill}, bodyBytes)...))
+		}
+	}
+	fuzzer.Fuzz(func(t *testing.T, frame []byte) {
+		f := newFixture(t)
+		initiator := f.startHandshake(5, 200)
+		_, err := f.buildResponse(frame)
+		f.assertError(err, ErrUnauthentic)
+		_, _, err = initiator.Finish(frame)
+		f.assertError(err, ErrUnauthentic)
+		f.assertOpen(f.space, frame, ErrUnauthentic)
+		f.assertOpen(f.space, sealFrame(f.ground), nil)
+		established, _ := f.completeHandshake(initiator)
+		f.assertOpen(f.responder.Candidate, sealFrame(established), nil)
+	})
+}
