@@ -15,12 +15,14 @@ import (
 type chunkKind uint8
 
 const (
-	chunkAck chunkKind = iota + 1
+	chunkPadding chunkKind = iota // extends to the end of the frame
+	chunkAck
 	chunkTime
 	chunkReport
 	chunkDatagram
 	chunkData
 	chunkDataToEnd
+	chunkParity
 )
 
 const maxOffset = 1 << 62
@@ -29,7 +31,8 @@ var errMalformedChunk = errors.New("malformed chunk")
 
 // chunk is one decoded chunk. Its bytes alias the frame.
 type chunk struct {
-	kind           chunkKind
+	kind chunkKind
+	// In a parity chunk, number is the block's frame count and offset is the index in the block.
 	number, offset uint64
 	data           []byte
 	time           fleet.Time
@@ -165,11 +168,12 @@ func (r *chunkReader) readReport() *custody.Report {
 	mask := r.readVarint(1<<(2*len(numbers)) - 1)
 	for index := range numbers {
 		if mask&(1<<(2*index)) != 0 {
-			*numbers[index] = r.readVarint(maxOffset)
+			*numbers[index] = r.readVarint(^uint64(0))
 		}
 		*flags[index] = mask&(2<<(2*index)) != 0
 	}
-	r.hasFailed = r.hasFailed || end > uint64(custody.EndReset) || stop >= uint64(custody.StopCount) || report.Number == 0
+	r.hasFailed = r.hasFailed || end > uint64(custody.EndReset) || stop >= uint64(custody.StopCount) || report.Number == 0 ||
+		max(report.Saved, report.Durable, report.Delivered, report.InDoubtBytes) > maxOffset
 	if report.End, report.Stop = custody.End(end), custody.Stop(stop); isDelivered {
 		report.Delivered = report.Durable
 	}
@@ -187,8 +191,10 @@ func (r *chunkReader) readReport() *custody.Report {
 func decodeChunks(chunks []chunk, plaintext []byte) ([]chunk, error) {
 	reader := chunkReader{rest: plaintext}
 	for len(reader.rest) > 0 && !reader.hasFailed {
-		next := chunk{kind: chunkKind(reader.readVarint(uint64(chunkDataToEnd)))}
+		next := chunk{kind: chunkKind(reader.readVarint(uint64(chunkParity)))}
 		switch next.kind {
+		case chunkPadding:
+			reader.rest = nil
 		case chunkAck:
 			next.ack = reader.readAck()
 		case chunkTime:
@@ -203,8 +209,11 @@ func decodeChunks(chunks []chunk, plaintext []byte) ([]chunk, error) {
 		case chunkDataToEnd:
 			next.kind, next.number, next.offset = chunkData, reader.readVarint(^uint64(0)), reader.readVarint(maxOffset)
 			next.data = reader.readBytes(uint64(len(reader.rest)))
-		default:
-			reader.hasFailed = true
+		case chunkParity:
+			next.number = reader.readVarint(maxBlockFrames)
+			next.offset = reader.readVarint(uint64(countBlockShards(int(next.number)) - 1))
+			next.data = reader.readBytes(uint64(len(reader.rest)))
+			reader.hasFailed = reader.hasFailed || next.number == 0 || next.offset < next.number || len(next.data) == 0
 		}
 		chunks = append(chunks, next)
 	}

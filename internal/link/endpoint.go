@@ -32,6 +32,8 @@ const (
 	uptimeDriftDivisor = 1000
 )
 
+var noSessionHint = []byte{byte(session.KindNoSession), session.Version}
+
 // Config configures an Endpoint.
 type Config struct {
 	Keys     session.Keys
@@ -46,6 +48,8 @@ type Config struct {
 	SetTime  func(fleet.Time)
 }
 
+func (c *Config) isOnBoard() bool { return c.BootID != 0 }
+
 // Counters are totals over any number of endpoints.
 type Counters struct {
 	SentFrames, ReceivedFrames, LostFrames uint64
@@ -54,7 +58,9 @@ type Counters struct {
 	// DeferredFrames were not acknowledged, for want of memory or of their stream's record.
 	DeferredFrames uint64
 	// DroppedDatagrams had left custody when the carrier was lost.
-	DroppedDatagrams        uint64
+	DroppedDatagrams uint64
+	// RecoveredFrames were lost in a receive-only pass, and computed from parity.
+	RecoveredFrames         uint64
 	Sessions, RefusedFences uint64
 }
 
@@ -76,6 +82,14 @@ func (c Carrier) countBytes(duration time.Duration) int {
 func (c Carrier) computeAirtime(byteCount int) time.Duration {
 	return ComputeAirtime(byteCount, c.SendBPS)
 }
+
+// computeFrameQueueing returns the share of a round trip that whole frames take, which dominates on a slow link.
+func (c Carrier) computeFrameQueueing() time.Duration {
+	const queuedBytes = 3 * fleet.MaxFrameBytes
+	return c.computeAirtime(queuedBytes) + ComputeAirtime(queuedBytes, c.ReceiveBPS)
+}
+
+func (c Carrier) isTwoWay() bool { return c.SendBPS > 0 && c.ReceiveBPS > 0 }
 
 // ComputeAirtime returns how long byteCount bytes take at rateBPS, or 0 at rate 0.
 func ComputeAirtime(byteCount int, rateBPS uint64) time.Duration {
@@ -100,6 +114,9 @@ type Endpoint struct {
 	controlFrame    []byte
 	nextHandshakeAt time.Duration
 	lastHeardAt     time.Duration
+
+	refusingFence            fleet.Fence
+	sentBytes, receivedBytes uint64
 }
 
 // NewEndpoint returns an endpoint in a gap. It calls onWork, from a Store callback, when it may have more to send.
@@ -118,11 +135,6 @@ func NewEndpoint(config Config, onWork func()) *Endpoint {
 	})
 	return endpoint
 }
-
-func (e *Endpoint) isOnBoard() bool { return e.config.BootID != 0 }
-
-// HasSession reports whether a session is established.
-func (e *Endpoint) HasSession() bool { return e.transfer != nil }
 
 // SetCarrier selects the path for the frames that follow.
 func (e *Endpoint) SetCarrier(carrier Carrier) {
@@ -145,11 +157,11 @@ func (e *Endpoint) ReceiveFrame(now time.Duration, frame []byte) {
 	switch kind := session.GetKind(frame); {
 	case kind == session.KindData:
 		err = e.receiveData(now, frame)
-	case kind == session.KindInitiation && e.isOnBoard():
+	case kind == session.KindInitiation && e.config.isOnBoard():
 		err = e.receiveInitiation(now, frame)
-	case kind == session.KindResponse && !e.isOnBoard():
+	case kind == session.KindResponse && !e.config.isOnBoard():
 		err = e.receiveResponse(now, frame)
-	case kind == session.KindNoSession && !e.isOnBoard():
+	case kind == session.KindNoSession && !e.config.isOnBoard():
 		if err = nil; now-e.lastHeardAt > hintHoldTime+e.carrier.computeAirtime(4*fleet.MaxFrameBytes) {
 			e.startHandshake()
 		}
@@ -157,6 +169,7 @@ func (e *Endpoint) ReceiveFrame(now time.Duration, frame []byte) {
 	switch counters := e.config.Counters; {
 	case err == nil:
 		counters.ReceivedFrames++
+		e.receivedBytes += uint64(len(frame))
 	case errors.Is(err, session.ErrReplayed):
 		counters.DuplicateFrames++
 	case errors.Is(err, errMalformedChunk):
@@ -179,12 +192,13 @@ func (e *Endpoint) receiveData(now time.Duration, frame []byte) error {
 		addressed = e.responder.Candidate
 	}
 	plaintext, number, err := addressed.Open(frame)
-	if errors.Is(err, session.ErrUnauthentic) && e.isOnBoard() && e.controlFrame == nil && now >= e.nextHandshakeAt {
-		e.controlFrame, e.nextHandshakeAt = []byte{byte(session.KindNoSession), session.Version}, now+handshakeInterval
+	if errors.Is(err, session.ErrUnauthentic) && e.config.isOnBoard() && e.controlFrame == nil && now >= e.nextHandshakeAt {
+		e.controlFrame, e.nextHandshakeAt = noSessionHint, now+handshakeInterval
 	}
 	if err != nil {
 		return err
 	}
+	e.initiator = nil // the session works, so a hint that started a handshake was false
 	if e.lastHeardAt = now; addressed != e.getSession() {
 		e.startSession(addressed, custody.PeerBoot{})
 	}
@@ -209,8 +223,10 @@ func (e *Endpoint) receiveResponse(now time.Duration, frame []byte) error {
 	}
 	if e.initiator, e.lastHeardAt = nil, now; established == nil {
 		e.config.Counters.RefusedFences++
+		e.refusingFence = answer.Fence
 		return nil
 	}
+	e.refusingFence = fleet.Fence{}
 	startedBefore := e.config.Clock.Now().Add(answer.Uptime/uptimeDriftDivisor - answer.Uptime)
 	e.startSession(established, custody.PeerBoot{ID: answer.BootID, StartedBefore: startedBefore})
 	return nil
@@ -238,9 +254,14 @@ func (e *Endpoint) startSession(established *session.Session, peer custody.PeerB
 	e.transfer.setCarrier(e.carrier)
 }
 
+// needsHandshake reports whether the ground has to repeat its initiation, or the spacecraft its hint.
+func (e *Endpoint) needsHandshake() bool {
+	return e.initiator != nil || e.transfer == nil && e.responder.Candidate == nil
+}
+
 // GetInitiation returns a frame that a station may hold until AOS, or nil if there is a session.
 func (e *Endpoint) GetInitiation() []byte {
-	if e.transfer == nil && !e.isOnBoard() {
+	if e.transfer == nil && !e.config.isOnBoard() {
 		e.startHandshake()
 	}
 	if e.initiator == nil {
@@ -263,9 +284,13 @@ func (e *Endpoint) AppendFrame(now time.Duration, buffer []byte) []byte {
 	case e.carrier.SendBPS == 0:
 	case e.controlFrame != nil:
 		buffer, e.controlFrame = append(buffer, e.controlFrame...), nil
-	case now >= e.nextHandshakeAt && e.GetInitiation() != nil:
-		buffer = append(buffer, e.initiator.Frame...)
-		interval := max(handshakeInterval, e.carrier.computeAirtime(4*len(e.initiator.Frame)))
+	case now >= e.nextHandshakeAt && e.needsHandshake():
+		if e.config.isOnBoard() {
+			buffer = append(buffer, noSessionHint...)
+		} else {
+			buffer = append(buffer, e.GetInitiation()...)
+		}
+		interval := max(handshakeInterval, e.carrier.computeAirtime(4*(len(buffer)-start)))
 		if e.initiationCount++; e.initiationCount > quickHandshakeCount {
 			interval *= 10
 		}
@@ -275,6 +300,7 @@ func (e *Endpoint) AppendFrame(now time.Duration, buffer []byte) []byte {
 	}
 	if len(buffer) > start {
 		e.config.Counters.SentFrames++
+		e.sentBytes += uint64(len(buffer) - start)
 	}
 	return buffer
 }
@@ -286,7 +312,7 @@ func (e *Endpoint) GetDeadlines() (advanceAt, sendAt time.Duration) {
 	if e.transfer != nil {
 		advanceAt, sendAt = e.transfer.getDeadlines()
 	}
-	if e.initiator != nil {
+	if e.needsHandshake() {
 		sendAt = min(sendAt, e.nextHandshakeAt)
 	}
 	if e.carrier.SendBPS == 0 {

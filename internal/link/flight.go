@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"passvpn/internal/fleet"
 )
 
 const (
 	initialRoundTrip = 400 * time.Millisecond
+	// While later frames follow on its path, their acknowledgements reveal a frame's
+	// loss. Its timeout is then this many times longer, so that a delay costs no airtime.
+	busyTimeoutFactor = 3
 	// A frame that timed out is remembered this long, so that a late acknowledgement still measures the round trip.
 	timedOutRetention = 20 * time.Second
 	maxTimedOutFrames = 4096
@@ -22,11 +23,8 @@ type sentFrame struct {
 	pieces       []piece
 	reports      []sentReport
 	isSettled    bool
-}
-
-type repeat struct {
-	stream *stream
-	dueAt  time.Duration
+	// inFlightCount includes this frame.
+	inFlightCount int
 }
 
 // flight detects loss. A path keeps its frames in order, so a frame is lost once
@@ -35,14 +33,24 @@ type repeat struct {
 type flight struct {
 	frames              []sentFrame
 	timedOut            []sentFrame
-	repeats             []repeat
+	unsettledCount      int
+	congestion          congestion
 	roundTrip, variance time.Duration
-	// isPathConfirmed says that the current path has returned an acknowledgement since its last timeout.
+	// isPathConfirmed says that the current path has returned an acknowledgement since it last stalled.
 	isPathConfirmed bool
 	unansweredSince time.Duration
 }
 
+// startPath forgets what was measured on the previous path.
+func (f *flight) startPath() {
+	f.isPathConfirmed, f.unansweredSince, f.congestion = false, 0, congestion{}
+}
+
+func (f *flight) isPathMeasured() bool { return f.congestion.minRoundTrip != 0 }
+
 func (f *flight) addFrame(frame sentFrame) {
+	f.unsettledCount++
+	frame.inFlightCount = f.unsettledCount
 	f.frames, f.unansweredSince = append(f.frames, frame), cmp.Or(f.unansweredSince, frame.sentAt)
 }
 
@@ -53,8 +61,11 @@ func (f *flight) removeSettledFrames() {
 }
 
 func (t *transfer) computeTimeout() time.Duration {
-	queueing := t.carrier.computeAirtime(3*fleet.MaxFrameBytes) + ComputeAirtime(3*fleet.MaxFrameBytes, t.carrier.ReceiveBPS)
-	return cmp.Or(t.flight.roundTrip, initialRoundTrip) + 4*t.flight.variance + 3*computeAckInterval(t.carrier.ReceiveBPS) + queueing
+	roundTrip := t.flight.roundTrip
+	if !t.flight.isPathMeasured() {
+		roundTrip = max(roundTrip, initialRoundTrip)
+	}
+	return roundTrip + 4*t.flight.variance + 3*computeAckInterval(t.carrier.ReceiveBPS) + t.carrier.computeFrameQueueing()
 }
 
 func (t *transfer) isStalled(now time.Duration) bool {
@@ -62,30 +73,26 @@ func (t *transfer) isStalled(now time.Duration) bool {
 }
 
 func (t *transfer) getTimeoutDeadline() time.Duration {
-	deadline := Never
-	if len(t.flight.frames) > 0 {
-		deadline = t.flight.frames[0].sentAt + t.computeTimeout()
+	frames := t.flight.frames
+	if len(frames) == 0 {
+		return Never
 	}
-	if len(t.flight.repeats) > 0 {
-		deadline = min(deadline, t.flight.repeats[0].dueAt)
+	first, last, timeout := &frames[0], &frames[len(frames)-1], t.computeTimeout()
+	if first.path != last.path {
+		return first.sentAt + timeout
 	}
-	return deadline
+	return min(first.sentAt+busyTimeoutFactor*timeout, last.sentAt+timeout)
 }
 
 func (t *transfer) detectTimeouts(now time.Duration) {
 	f := &t.flight
-	for ; len(f.repeats) > 0 && f.repeats[0].dueAt <= now; f.repeats = f.repeats[1:] {
-		s := f.repeats[0].stream
-		t.reports.markDue(s)
-		t.queueRetransmission(piece{stream: s, length: int(min(s.nextOffset, maxPlaintextBytes))})
+	if f.isPathConfirmed && t.isStalled(now) {
+		f.isPathConfirmed, t.nextProbeAt = false, now
 	}
-	for timeout := t.computeTimeout(); len(f.frames) > 0 && f.frames[0].sentAt+timeout <= now; f.removeSettledFrames() {
+	for ; t.getTimeoutDeadline() <= now; f.removeSettledFrames() {
 		frame := &f.frames[0]
 		if t.settleFrame(frame, false); len(f.timedOut) < maxTimedOutFrames {
 			f.timedOut = append(f.timedOut, *frame)
-		}
-		if frame.path == t.carrier.Path && f.isPathConfirmed {
-			f.isPathConfirmed, t.nextProbeAt = false, now
 		}
 	}
 	for len(f.timedOut) > 0 && f.timedOut[0].sentAt+timedOutRetention < now {
@@ -105,20 +112,27 @@ func (t *transfer) settleFrame(frame *sentFrame, isAcknowledged bool) {
 	if frame.isSettled {
 		return
 	}
-	for _, report := range frame.reports {
-		if isAcknowledged {
+	if isAcknowledged {
+		for _, report := range frame.reports {
 			report.stream.isSpecAcked = true
-		} else if report.count == report.stream.reportCount {
+		}
+	} else {
+		t.config.Counters.LostFrames++
+		t.requeueFrame(frame)
+	}
+	t.flight.unsettledCount--
+	frame.isSettled, frame.pieces, frame.reports = true, nil, nil
+}
+
+func (t *transfer) requeueFrame(frame *sentFrame) {
+	for _, report := range frame.reports {
+		if report.count == report.stream.reportCount {
 			t.reports.markDue(report.stream)
 		}
 	}
-	if !isAcknowledged {
-		t.config.Counters.LostFrames++
-		for _, lost := range frame.pieces {
-			t.queueRetransmission(lost)
-		}
+	for _, lost := range frame.pieces {
+		t.queueRetransmission(lost)
 	}
-	frame.isSettled, frame.pieces, frame.reports = true, nil, nil
 }
 
 func (t *transfer) receiveAck(now time.Duration, ack *acknowledgement) {
@@ -142,6 +156,9 @@ func (t *transfer) receiveAck(now time.Duration, ack *acknowledgement) {
 	}
 	if f.removeSettledFrames(); slices.Contains(acknowledgedPaths, t.carrier.Path) {
 		f.isPathConfirmed, f.unansweredSince = true, 0
+		if index := findFrame(f.frames, ack.ranges[0].end); index < len(f.frames) {
+			f.unansweredSince = f.frames[index].sentAt
+		}
 	}
 }
 
@@ -154,9 +171,13 @@ func findFrame(frames []sentFrame, number uint64) int {
 func (t *transfer) measureRoundTrip(now time.Duration, ack *acknowledgement) {
 	f, highest := &t.flight, ack.ranges[0].end-1
 	for _, frames := range [...][]sentFrame{f.frames, f.timedOut} {
-		if index := findFrame(frames, highest); index < len(frames) && frames[index].number == highest {
+		if index := findFrame(frames, highest); index < len(frames) && frames[index].number == highest && frames[index].path == t.carrier.Path {
 			sample := max(now-frames[index].sentAt-ack.delay, time.Millisecond)
-			f.roundTrip = cmp.Or(f.roundTrip, sample)
+			if !f.isPathMeasured() {
+				// The variance keeps the timeout long enough for the frames on the previous path.
+				f.roundTrip, f.variance = sample, max(sample, f.roundTrip-sample)/3
+			}
+			f.congestion.addSample(now, sample, t.computeAllowedDelay(), frames[index].inFlightCount)
 			f.variance += ((sample - f.roundTrip).Abs() - f.variance) / 4
 			f.roundTrip += (sample - f.roundTrip) / 8
 		}

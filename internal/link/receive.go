@@ -20,11 +20,15 @@ const (
 
 type receiver struct {
 	acks    ackState
+	parity  parityReceiver
 	chunks  []chunk
 	reports []custody.Report
 	// unsaved lists the streams that have contiguous bytes.
 	unsaved       []*stream
 	bufferedBytes int
+	// orphans holds the bytes of streams whose first report has not arrived.
+	orphans     map[uint64][]segment
+	orphanBytes int
 }
 
 type segment struct {
@@ -48,8 +52,8 @@ func (t *transfer) updateInbound(s *stream) {
 	// Durable overtakes the link when the last saves of an earlier session are committed.
 	if durable := s.view.Report.Durable; durable > s.contiguousEnd || !s.view.IsReceiving {
 		s.contiguous, s.contiguousBytes, s.contiguousEnd = nil, 0, durable
-		t.drainReordered(s)
 	}
+	t.adoptOrphans(s)
 }
 
 // receiveStreamData reports false if the bytes were not taken, so that the frame must not be acknowledged.
@@ -58,8 +62,14 @@ func (t *transfer) receiveStreamData(received *chunk) bool {
 	if s == nil {
 		s = t.refreshStream(received.number)
 	}
-	if s == nil || !s.view.IsReceiving {
-		return s != nil
+	if s == nil {
+		return t.holdOrphan(received)
+	}
+	if !s.view.IsReceiving {
+		return true
+	}
+	if s.view.Report.IsPaused && !t.carrier.isTwoWay() {
+		return false // the sender cannot hear the pause
 	}
 	limitBytes := minReceiveBufferBytes
 	if t.carrier.isTwoWay() || received.offset <= s.contiguousEnd {
@@ -76,14 +86,38 @@ func (t *transfer) receiveStreamData(received *chunk) bool {
 	if t.receiver.bufferedBytes > limitBytes {
 		return false
 	}
+	t.insertReordered(s, segment{received.offset, received.data})
+	return true
+}
+
+func (t *transfer) holdOrphan(received *chunk) bool {
+	r := &t.receiver
+	if r.orphanBytes > minReceiveBufferBytes {
+		return false
+	}
+	r.orphans[received.number] = append(r.orphans[received.number], segment{received.offset, bytes.Clone(received.data)})
+	r.orphanBytes += len(received.data)
+	return true
+}
+
+// adoptOrphans follows the first knowledge of a stream.
+func (t *transfer) adoptOrphans(s *stream) {
+	for _, orphan := range t.receiver.orphans[s.number] {
+		t.receiver.orphanBytes -= len(orphan.data)
+		t.insertReordered(s, orphan)
+	}
+	delete(t.receiver.orphans, s.number)
+	t.drainReordered(s)
+}
+
+func (t *transfer) insertReordered(s *stream, received segment) {
 	index, isRepeat := slices.BinarySearchFunc(s.reordered, received.offset, func(other segment, offset uint64) int {
 		return cmp.Compare(other.offset, offset)
 	})
 	if !isRepeat || len(s.reordered[index].data) < len(received.data) {
-		s.reordered = slices.Insert(s.reordered, index, segment{received.offset, received.data})
+		s.reordered = slices.Insert(s.reordered, index, received)
 		t.receiver.bufferedBytes += len(received.data)
 	}
-	return true
 }
 
 func (t *transfer) drainReordered(s *stream) {

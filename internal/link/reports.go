@@ -51,6 +51,8 @@ func (q *reportQueue) markDue(s *stream) {
 func (t *transfer) updateReport(s *stream) {
 	current, sent := s.view.Report, s.sentReport
 	hasProgress := current.Durable != sent.Durable || current.Delivered != sent.Delivered
+	// A receiver that has every reported byte must learn of a new backlog, even while the stream waits for its turn.
+	hasProgress = hasProgress || sent.Saved <= s.nextOffset && current.Saved > s.nextOffset+custody.OpeningBytes
 	sent.Saved, sent.Durable, sent.Delivered, sent.IsConnected, sent.Spec = current.Saved, current.Durable, current.Delivered, current.IsConnected, current.Spec
 	switch {
 	case !s.view.IsReleased:
@@ -61,10 +63,12 @@ func (t *transfer) updateReport(s *stream) {
 	}
 }
 
-// needsReportBeforeData reports whether the peer could not place the next bytes, or would take them for the last ones.
-func (s *stream) needsReportBeforeData() bool {
-	frameEnd := s.nextOffset + maxPlaintextBytes
-	return !s.hasSentReport || s.sentReport.Saved <= frameEnd && s.view.Report.Saved > frameEnd
+// needsReportBeforeData reports whether the peer might not know the stream, or
+// would take a chunk of roomBytes for its last bytes although more are saved.
+func (s *stream) needsReportBeforeData(roomBytes int) bool {
+	chunkEnd, saved := s.nextOffset+uint64(roomBytes), s.view.Report.Saved
+	return !s.hasSentReport || s.isReportDue && !s.isSpecAcked ||
+		s.sentReport.Saved < min(chunkEnd, saved) && saved > chunkEnd-maxDataHeaderBytes
 }
 
 func (t *transfer) appendReports(now time.Duration, plaintext []byte, record *sentFrame) []byte {
@@ -99,7 +103,7 @@ func (t *transfer) appendStreamReport(plaintext []byte, s *stream, record *sentF
 		report.Spec = nil
 	}
 	extended := appendReport(plaintext, report)
-	if len(extended) > maxPlaintextBytes {
+	if len(extended) > t.getPlaintextLimit() {
 		return plaintext
 	}
 	s.sentReport, s.hasSentReport, s.isReportDue, s.isProgressDue = report, true, false, false
@@ -114,7 +118,7 @@ func (t *transfer) receiveReport(frameNumber uint64, report *custody.Report) {
 	if s == nil {
 		s = t.refreshStream(report.Number)
 	}
-	if s == nil && report.Spec != nil {
+	if report.Spec != nil && (s == nil || s.view.Report.IsUnknown) {
 		// Custody creates the stream, or reports it unknown, before it sees the bytes that follow.
 		s = t.addStream(report.Number)
 		s.view.IsReceiving = true
@@ -125,5 +129,7 @@ func (t *transfer) receiveReport(frameNumber uint64, report *custody.Report) {
 		}
 		s.lastReportFrame, s.peerSaved = frameNumber, report.Saved
 	}
-	t.receiver.reports = append(t.receiver.reports, *report)
+	if t.receiver.reports = append(t.receiver.reports, *report); s != nil {
+		t.adoptOrphans(s)
+	}
 }

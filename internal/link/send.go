@@ -16,12 +16,10 @@ const (
 	releaseAheadTime     = 600 * time.Millisecond
 	minReleaseAheadBytes = 2 * custody.OpeningBytes
 	releaseQuantumCount  = 6
-	// Small streams that skip their turn may add 1/bypassShareDivisor to the bytes released in turn.
+	// Small streams that skip their turn may add 1/bypassShareDivisor to the bytes transmitted.
 	bypassShareDivisor = 16
 	// openingCostBytes is roughly what a stream's first report takes.
 	openingCostBytes = 48
-	// An expedited command of one frame is sent again after this, which outlasts most fades.
-	commandRepeatDelay = 30 * time.Millisecond
 
 	maxDataHeaderBytes = 1 + 2*binary.MaxVarintLen64 + 2
 )
@@ -50,7 +48,28 @@ type outbound struct {
 	requestedLimit uint64
 	isRequested    bool
 	releasedBytes  int
+	urgency        int
 	isLoading      bool
+}
+
+// urgencyCount covers three priorities, each with small and large streams.
+const urgencyCount = 6
+
+// computeUrgency orders ranks as the scheduler does within one customer.
+func computeUrgency(rank schedule.Rank) int {
+	urgency := 2 * (1 + cmp.Compare(rank.Priority, fleet.PriorityNormal))
+	if rank.IsSmall {
+		urgency++
+	}
+	return urgency
+}
+
+// countReleasedBytes returns the released bytes that wait, apart from those that rank would overtake.
+func (t *transfer) countReleasedBytes(rank schedule.Rank) (byteCount int) {
+	for _, waitingBytes := range t.releasedBytes[computeUrgency(rank):] {
+		byteCount += waitingBytes
+	}
+	return byteCount
 }
 
 // updateOutbound follows a change in custody.
@@ -79,19 +98,24 @@ func (t *transfer) rankStream(s *stream) {
 	if s.isRequested && !s.hasSentReport && !s.isRemoved {
 		releasedBytes += openingCostBytes
 	}
-	t.releasedBytes, s.releasedBytes = t.releasedBytes+releasedBytes-s.releasedBytes, releasedBytes
-
 	rank := schedule.Rank{Customer: view.Customer, Priority: view.Priority, Sequence: view.Sequence}
 	rank.IsSmall = view.SendEnd <= s.nextOffset+custody.OpeningBytes
+	t.releasedBytes[s.urgency] -= s.releasedBytes
+	s.urgency, s.releasedBytes = computeUrgency(rank), releasedBytes
+	t.releasedBytes[s.urgency] += s.releasedBytes
+
 	t.releases.Update(&s.releaseItem, rank, !s.isRemoved && (!s.isRequested || s.requestedLimit < view.SendEnd && !view.IsPaused))
 	rank.IsSmall = rank.IsSmall || len(s.lost) > 0 || s.nextOffset < custody.OpeningBytes
 	t.transmissions.Update(&s.transmitItem, rank, !s.isLoading && (len(s.lost) > 0 || s.nextOffset < view.SendLimit && !view.IsPaused))
 }
 
 // releaseTraffic has custody release bytes in the scheduler's order, just ahead of the radio.
-func (t *transfer) releaseTraffic() {
+func (t *transfer) releaseTraffic(now time.Duration) {
 	if t.carrier.SendBPS == 0 || t.carrier.IsEnding {
 		return
+	}
+	if t.commands.isContactNew {
+		t.releaseWaitingCommands(now)
 	}
 	targetBytes := max(t.carrier.countBytes(releaseAheadTime), minReleaseAheadBytes)
 	quantum := uint64(max(targetBytes/releaseQuantumCount, custody.OpeningBytes))
@@ -102,15 +126,14 @@ func (t *transfer) releaseTraffic() {
 			return
 		}
 		rank, s := item.GetRank(), item.Value
-		if isUrgent := rank.IsSmall || rank.Priority == fleet.PriorityExpedited; t.releasedBytes >= 2*targetBytes || t.releasedBytes >= targetBytes && !isUrgent {
+		if t.countReleasedBytes(rank) >= targetBytes {
 			return
 		}
 		if s == nil {
 			t.takeDatagrams(rank)
 			continue
 		}
-		cost := t.releaseStream(s, min(s.requestedLimit+quantum, s.view.SendEnd))
-		t.bypassBytes = max(t.bypassBytes-cost/bypassShareDivisor, 0)
+		t.releaseStream(s, min(s.requestedLimit+quantum, s.view.SendEnd))
 	}
 }
 
@@ -136,24 +159,24 @@ func (t *transfer) releaseSmallStream(s *stream) {
 }
 
 func (t *transfer) appendStreamData(now time.Duration, plaintext []byte, record *sentFrame) []byte {
-	for maxPlaintextBytes-len(plaintext) > maxDataHeaderBytes {
+	for t.getPlaintextLimit()-len(plaintext) > maxDataHeaderBytes {
 		item := t.transmissions.Peek()
 		if item == nil {
 			break
 		}
 		s, rank, lengthBefore := item.Value, item.GetRank(), len(plaintext)
-		if s.needsReportBeforeData() {
-			if plaintext = t.appendStreamReport(plaintext, s, record); len(plaintext) == lengthBefore {
+		if s.needsReportBeforeData(t.getPlaintextLimit() - len(plaintext)) {
+			plaintext = t.appendStreamReport(plaintext, s, record)
+			if len(plaintext) == lengthBefore || t.getPlaintextLimit()-len(plaintext) <= maxDataHeaderBytes {
 				break
 			}
-			continue
 		}
-		isFirst := s.nextOffset == 0
+		offsetBefore := s.nextOffset
 		plaintext = t.appendChunk(plaintext, s, record)
 		t.transmissions.Charge(rank, len(plaintext)-lengthBefore)
 		t.rankStream(s)
-		if isFirst && s.nextOffset > 0 && rank.Priority == fleet.PriorityExpedited && s.view.SendEnd <= maxPlaintextBytes {
-			t.flight.repeats = append(t.flight.repeats, repeat{s, now + commandRepeatDelay})
+		if offsetBefore < s.nextOffset && s.nextOffset == s.view.SendEnd {
+			t.scheduleRepeats(now, s)
 		}
 	}
 	return plaintext
@@ -166,7 +189,7 @@ func (t *transfer) appendChunk(plaintext []byte, s *stream, record *sentFrame) [
 		offset = s.lost[0].offset
 	}
 	withHeader := appendVarints(plaintext, uint64(chunkDataToEnd), s.number, offset)
-	room, length, firstPiece := maxPlaintextBytes-len(withHeader), 0, len(record.pieces)
+	room, length, firstPiece := t.getPlaintextLimit()-len(withHeader), 0, len(record.pieces)
 	for length < room {
 		data := t.peekBytes(s, offset+uint64(length), room-length)
 		if total := length + len(data); total < room && total > room-2 {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -28,16 +29,17 @@ type transfer struct {
 	// releases orders the traffic that custody has yet to release; transmissions what it has released.
 	releases      schedule.Scheduler[*stream]
 	transmissions schedule.Scheduler[*stream]
-	releasedBytes int
+	releasedBytes [urgencyCount]int
+	sentBytes     int
+	commands      commandState
 	bypassBytes   int
 	datagrams     datagramQueue
 	reports       reportQueue
 	flight        flight
 	receiver      receiver
 	nextProbeAt   time.Duration
-	// hasUntrackedFrames says that frames were sent in a receive-only pass.
-	hasUntrackedFrames bool
-	plaintext          []byte
+	parity        paritySender
+	plaintext     []byte
 }
 
 // stream is the link's state of one stream in one session.
@@ -52,7 +54,7 @@ type stream struct {
 
 func newTransfer(config *Config, established *session.Session, onWork func()) *transfer {
 	t := &transfer{config: config, store: config.Store, session: established, onWork: onWork, streams: map[uint64]*stream{}}
-	t.datagrams.isStale = true
+	t.datagrams.isStale, t.receiver.orphans = true, map[uint64][]segment{}
 	for _, number := range t.store.ListStreams() {
 		t.refreshStream(number)
 	}
@@ -84,63 +86,94 @@ func (t *transfer) refreshStream(number uint64) *stream {
 	return t.streams[number]
 }
 
+// listStreams returns the streams, oldest first.
+func (t *transfer) listStreams() []*stream {
+	return slices.SortedFunc(maps.Values(t.streams), func(a, b *stream) int {
+		return cmp.Or(cmp.Compare(a.view.Sequence, b.view.Sequence), cmp.Compare(a.number, b.number))
+	})
+}
+
 func (t *transfer) setCarrier(carrier Carrier) {
 	previous := t.carrier
 	t.carrier = carrier
+	t.commands.isContactNew = t.commands.isContactNew || previous.SendBPS == 0
 	if carrier.Path == previous.Path && carrier.isTwoWay() == previous.isTwoWay() {
 		return
 	}
-	t.flight.isPathConfirmed, t.flight.unansweredSince, t.nextProbeAt = false, 0, 0
+	t.nextProbeAt = 0
+	t.flight.startPath()
+	t.abandonBlocks()
+	if carrier.isTwoWay() || carrier.ReceiveBPS == 0 {
+		t.receiver.parity.shards = nil
+	}
 	if !carrier.isTwoWay() {
 		t.abandonFlight()
 		t.dropDatagrams()
-	}
-	isResuming := t.hasUntrackedFrames && carrier.SendBPS > 0
-	if carrier.isTwoWay() && !isResuming {
-		return
-	}
-	for _, number := range slices.Sorted(maps.Keys(t.streams)) {
-		s := t.streams[number]
-		for index := range s.lost {
-			s.lost[index].data = nil // read again after the gap, so that a gap holds no memory
+		for _, s := range t.streams {
+			for index := range s.lost {
+				s.lost[index].data = nil // read again after the gap, so that a gap holds no memory
+			}
 		}
-		if isResuming {
+	} else if t.parity.needsRepair {
+		// Each stream starts again, and skips ahead when the ground's report arrives.
+		t.parity.needsRepair = false
+		for _, s := range t.listStreams() {
 			s.lost, s.nextOffset, s.hasSentReport = nil, 0, false
-			t.refreshStream(number)
+			t.refreshStream(s.number)
 		}
 	}
-	t.hasUntrackedFrames = t.hasUntrackedFrames && !isResuming
 }
-
-func (c Carrier) isTwoWay() bool { return c.SendBPS > 0 && c.ReceiveBPS > 0 }
 
 func (t *transfer) advance(now time.Duration) {
 	t.flushReceived(now)
 	t.detectTimeouts(now)
-	t.releaseTraffic()
+	t.parity.settleBlocks(now)
+	t.releaseTraffic(now)
 }
 
 func (t *transfer) getDeadlines() (advanceAt, sendAt time.Duration) {
-	return min(t.receiver.getFlushDeadline(), t.getTimeoutDeadline()), min(t.getAckDeadline(), t.reports.getDeadline(), t.nextProbeAt)
+	settleAt, closeAt := t.parity.getDeadlines()
+	return min(t.receiver.getFlushDeadline(), t.getTimeoutDeadline(), settleAt),
+		min(t.getAckDeadline(), t.reports.getDeadline(), t.commands.getDeadline(), t.nextProbeAt, closeAt)
+}
+
+// getPlaintextLimit leaves room, in a receive-only pass, for a frame to fit into a parity chunk.
+func (t *transfer) getPlaintextLimit() int {
+	if t.carrier.isTwoWay() {
+		return maxPlaintextBytes
+	}
+	return maxPlaintextBytes - parityHeaderBytes
 }
 
 func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
+	if t.parity.frameCount > 0 {
+		return t.appendParityFrame(now, buffer)
+	}
 	record := sentFrame{sentAt: now, path: t.carrier.Path}
 	plaintext := t.appendDueAck(now, t.plaintext[:0])
 	ackBytes := len(plaintext)
 	if now >= t.nextProbeAt {
 		plaintext = t.appendProbe(now, plaintext)
 	}
+	t.queueDueRepeats(now)
 	plaintext = t.appendDatagrams(plaintext)
 	plaintext = t.appendReports(now, plaintext, &record)
-	plaintext = t.appendStreamData(now, plaintext, &record)
-	if t.plaintext = plaintext; len(plaintext) == 0 {
-		return buffer
+	if !t.isHeldForCommands(now) && !t.isWindowFull(now) {
+		plaintext = t.appendStreamData(now, plaintext, &record)
 	}
+	if t.plaintext = plaintext; len(plaintext) == 0 {
+		if _, closeAt := t.parity.getDeadlines(); now < closeAt {
+			return buffer
+		}
+		t.parity.closeBlock()
+		return t.appendParityFrame(now, buffer)
+	}
+	t.sentBytes += len(plaintext) + session.OverheadBytes
+	t.bypassBytes = max(t.bypassBytes-len(plaintext)/bypassShareDivisor, 0)
 	buffer, record.number = t.session.Seal(buffer, plaintext)
 	switch {
 	case !t.carrier.isTwoWay():
-		t.hasUntrackedFrames = true
+		t.parity.addFrame(record, plaintext)
 	case len(plaintext) > ackBytes:
 		t.flight.addFrame(record)
 	}
@@ -165,6 +198,11 @@ func (t *transfer) receiveFrame(now time.Duration, number uint64, plaintext []by
 	chunks, err := decodeChunks(t.receiver.chunks[:0], plaintext)
 	if t.receiver.chunks = chunks; err != nil {
 		return err
+	}
+	if len(chunks) == 1 && chunks[0].kind == chunkParity {
+		t.receiveParity(number, &chunks[0])
+	} else if t.carrier.SendBPS == 0 {
+		t.receiver.parity.addShard(number, plaintext)
 	}
 	isAccepted, needsAck := true, false
 	for index := range chunks {

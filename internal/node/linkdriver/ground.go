@@ -2,6 +2,7 @@ package linkdriver
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -77,6 +78,22 @@ func (g *Ground) Stop(spacecraft fleet.SpacecraftID) {
 	g.config.Backhaul.Unsubscribe(spacecraft)
 }
 
+// LinkStatus describes the link to one spacecraft. Contact is empty in a gap.
+type LinkStatus struct {
+	link.Status
+	Spacecraft fleet.SpacecraftID
+	Contact    fleet.ContactID
+}
+
+// ListLinks returns the links that this gateway serves, by spacecraft ID.
+func (g *Ground) ListLinks() []LinkStatus {
+	statuses := make([]LinkStatus, 0, len(g.links))
+	for _, id := range slices.Sorted(maps.Keys(g.links)) {
+		statuses = append(statuses, LinkStatus{g.links[id].endpoint.GetStatus(), id, g.links[id].contact})
+	}
+	return statuses
+}
+
 func (l *groundLink) selectCarrier(now time.Duration) link.Carrier {
 	routes := l.config.Backhaul.ListRoutes(l.spacecraft)
 	if len(routes) == 0 {
@@ -87,6 +104,8 @@ func (l *groundLink) selectCarrier(now time.Duration) link.Carrier {
 	}
 	if l.contact != "" && l.endpoint.IsPathStalled(now) {
 		l.stalledAt[l.contact] = now
+	} else if l.endpoint.GetStatus().IsConfirmed {
+		delete(l.stalledAt, l.contact)
 	}
 	// Routes come preferred first, and MinFunc returns the first of equals.
 	best := slices.MinFunc(routes, func(a, b backhaul.Route) int {

@@ -18,6 +18,9 @@ const (
 	targetBacklogTime = 60 * time.Millisecond
 	// A saturated link is refilled in batches of this much airtime.
 	batchTime = 12 * time.Millisecond
+	// Batches that were lost on the way count as backlog until a later one arrives. So
+	// one frame is sent regardless, once the queue should have been empty for this long.
+	backlogTimeout = 100 * time.Millisecond
 )
 
 // transmitter is the transmit queue of the current path.
@@ -35,6 +38,7 @@ type pacer struct {
 	transmitter transmitter
 	timer       loop.Timer
 	refillAt    time.Duration
+	lastSentAt  time.Duration
 	isStopped   bool
 }
 
@@ -92,6 +96,9 @@ func (p *pacer) runEndpoint() {
 func (p *pacer) fillQueue(now time.Duration, rateBPS uint64) bool {
 	targetBytes := max(int(float64(rateBPS)/8*targetBacklogTime.Seconds()), 1)
 	backlog := p.transmitter.getBacklog()
+	if now > p.lastSentAt+link.ComputeAirtime(backlog, rateBPS)+backlogTimeout {
+		backlog = min(backlog, targetBytes-1)
+	}
 	var batch radio.Batch
 	for backlog < targetBytes {
 		lengthBefore := len(batch)
@@ -105,6 +112,7 @@ func (p *pacer) fillQueue(now time.Duration, rateBPS uint64) bool {
 		}
 	}
 	if len(batch) > 0 {
+		p.lastSentAt = now
 		p.transmitter.sendFrames(batch)
 	}
 	if backlog < targetBytes {

@@ -1,0 +1,120 @@
+package link
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+)
+
+func buildRandomReport(random *rand.Rand) custody.Report {
+	drawFlag := func() bool { return random.IntN(2) == 0 }
+	drawOffset := func() uint64 { return random.Uint64N(maxOffset) >> random.IntN(100) }
+	report := custody.Report{
+		Number: random.Uint64() | 1, After: random.Uint64() >> random.IntN(100), Saved: drawOffset(), Durable: drawOffset(), Delivered: drawOffset(),
+		InDoubtBytes: drawOffset(), End: custody.End(random.IntN(3)), Stop: custody.Stop(random.IntN(int(custody.StopCount))),
+		IsCut: drawFlag(), IsConnected: drawFlag(), IsPaused: drawFlag(), IsClosed: drawFlag(), IsUnknown: drawFlag(),
+	}
+	if drawFlag() {
+		report.Spec = &custody.Spec{
+			DeviceAddress: netip.MustParseAddrPort("10.144.0.2:40000"), PayloadAddress: netip.MustParseAddrPort("10.128.1.2:22"),
+			Customer: fleet.CustomerID(random.Uint32()), Priority: fleet.Priority(random.IntN(3) - 1),
+			Lifetime: fleet.MaxLifetime, ConnectDeadline: fleet.Time(1_800_000_000_123 * time.Millisecond),
+		}
+	}
+	return report
+}
+
+func TestReportRoundTrip(t *testing.T) {
+	if reportCount, specCount := reflect.TypeFor[custody.Report]().NumField(), reflect.TypeFor[custody.Spec]().NumField(); reportCount != 14 || specCount != 6 {
+		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 14 and 6", reportCount, specCount)
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 2000 {
+		expected := buildRandomReport(random)
+		encoded := appendReport(nil, expected)
+		if chunks, err := decodeChunks(nil, encoded); err != nil || !reflect.DeepEqual(*chunks[0].report, expected) {
+			t.Fatalf("decoded %+v with error %v, expected %+v", chunks, err, expected)
+		}
+		if _, err := decodeChunks(nil, encoded[:1+random.IntN(len(encoded)-1)]); !errors.Is(err, errMalformedChunk) {
+			t.Fatalf("a truncation of %x gave error %v", encoded, err)
+		}
+	}
+}
+
+func TestAckListsExactlyTheReceivedFrames(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 200 {
+		var state transfer
+		expected := random.Perm(300)[:1+random.IntN(300)]
+		for _, number := range expected {
+			state.receiver.acks.addFrame(time.Second, uint64(number), true)
+		}
+		chunks, err := decodeChunks(nil, state.appendDueAck(time.Second, nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var actual []int
+		for _, received := range slices.Backward(chunks[0].ack.ranges) {
+			for number := received.start; number < received.end; number++ {
+				actual = append(actual, int(number))
+			}
+		}
+		if slices.Sort(expected); !slices.Equal(actual, expected) {
+			t.Fatalf("acknowledged %v, expected %v", actual, expected)
+		}
+	}
+}
+
+func TestParityRepairsLongestFade(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{})
+	random := rand.New(source)
+	for _, frameCount := range []int{1, 2, 31, 63, 65, 255, 1001, maxBlockFrames} {
+		expected := make([][]byte, countBlockShards(frameCount))
+		for index := range frameCount {
+			expected[index] = make([]byte, 1+random.IntN(200))
+			_, _ = source.Read(expected[index])
+		}
+		completeBlock(expected, frameCount)
+		actual := slices.Clone(expected)
+		clear(actual[random.IntN(frameCount):][:len(actual)-frameCount])
+		if completeBlock(actual, frameCount); !slices.EqualFunc(actual, expected, bytes.Equal) {
+			t.Errorf("a block of %d frames was not repaired", frameCount)
+		}
+	}
+}
+
+// discardingStore accepts what a faulty peer may send.
+type discardingStore struct{ Store }
+
+func (discardingStore) SaveReports([]custody.Report)    {}
+func (discardingStore) SaveData(uint64, uint64, []byte) {}
+func (discardingStore) DeliverDatagram([]byte)          {}
+
+// FuzzReceivePlaintext passes authentic frames with any content to an endpoint that has frames in flight.
+func FuzzReceivePlaintext(f *testing.F) {
+	f.Add(appendReport(nil, buildRandomReport(rand.New(rand.NewPCG(1, 0)))), appendVarints(nil, uint64(chunkDataToEnd), 2, 9, 1), false)
+	f.Add(appendAck(nil, &acknowledgement{ranges: []numberRange{{7, 9}, {1, 5}}}), appendVarints(nil, uint64(chunkDatagram), 1, 1), false)
+	f.Add(appendVarints(nil, uint64(chunkData), 2, 0, 1, 1), appendVarints(nil, uint64(chunkParity), 2, 2, 1, 2, 3, 4, 5), true)
+	f.Fuzz(func(t *testing.T, first, second []byte, isReceiveOnly bool) {
+		p := newConnectedPair(t)
+		p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, 50e3)
+		p.scheduler.RunFor(oneWayDelay)
+		if p.ground.transfer.store = (discardingStore{p.ground.store}); isReceiveOnly {
+			p.setCarrier(2, 0, testRateBPS)
+		}
+		for index, plaintext := range [][]byte{first, second} {
+			if err := p.ground.transfer.receiveFrame(p.getTime(), uint64(100+2*index), plaintext); err != nil && !errors.Is(err, errMalformedChunk) {
+				t.Fatalf("error is %v, expected %v", err, errMalformedChunk)
+			}
+			p.transmitFrame(&p.ground, &p.space)
+		}
+	})
+}

@@ -1,0 +1,281 @@
+// Package linktest provides a model of custody for tests of the link. It runs
+// in virtual time, verifies every byte, and fails the test if the link breaks
+// the contract of link.Store.
+package linktest
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/link/session"
+	"passvpn/internal/loop"
+)
+
+// patternBytes is prime, so that misplaced bytes do not match. It is also the size of an extent.
+const patternBytes = 65521
+
+var pattern = func() []byte {
+	data := make([]byte, patternBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	return data
+}()
+
+func readPattern(number, offset uint64, maxBytes int) []byte {
+	data := pattern[(number%patternBytes*7919+offset)%patternBytes:]
+	return data[:min(len(data), maxBytes)]
+}
+
+// NewKeys returns matching keys for the two ends of a link.
+func NewKeys(t testing.TB) (ground, space session.Keys) {
+	for index, keys := range []*session.Keys{&ground, &space} {
+		keys.Private = fleet.Key{1: byte(index + 1)}
+		private, err := ecdh.X25519().NewPrivateKey(keys.Private[:])
+		if err != nil {
+			t.Fatal(err)
+		}
+		keys.Public, keys.Entropy = fleet.Key(private.PublicKey().Bytes()), rand.NewChaCha8(keys.Private)
+	}
+	ground.PeerPublic, space.PeerPublic = space.Public, ground.Public
+	return ground, space
+}
+
+// Stream is the committed state of one side of a stream.
+type Stream struct {
+	custody.LinkStream
+	// PeerReport is the latest report of the other side.
+	PeerReport custody.Report
+	// ReceivedAt is the time of the last commit of received bytes.
+	ReceivedAt time.Duration
+
+	loadedEnd uint64
+}
+
+// Store implements link.Store.
+type Store struct {
+	// CommitDelay must not be lowered while commits are pending. LoadDelay applies to each MiB that is read.
+	CommitDelay, LoadDelay time.Duration
+	Streams                map[uint64]*Stream
+	// Peer is the argument of the last StartSession.
+	Peer custody.PeerBoot
+	// ReceivedBytes counts the committed bytes of all streams.
+	ReceivedBytes uint64
+	// ReceivedDatagrams holds the IDs of the delivered datagrams.
+	ReceivedDatagrams map[uint64]bool
+
+	t             testing.TB
+	scheduler     *loop.Scheduler
+	numbers       []uint64
+	datagrams     [][]byte
+	datagramCount uint64
+	pendingBytes  int
+	restartCount  int
+	onStream      func(uint64)
+	onDatagrams   func()
+}
+
+// NewStore returns an empty store.
+func NewStore(t testing.TB, scheduler *loop.Scheduler) *Store {
+	store := &Store{CommitDelay: 5 * time.Millisecond, Streams: map[uint64]*Stream{}, ReceivedDatagrams: map[uint64]bool{}, t: t, scheduler: scheduler}
+	store.Restart()
+	return store
+}
+
+// Restart discards the subscription and all uncommitted writes.
+func (s *Store) Restart() {
+	s.restartCount++
+	s.pendingBytes, s.onStream, s.onDatagrams = 0, func(uint64) {}, func() {}
+}
+
+func (s *Store) scheduleChange(delay time.Duration, apply func()) {
+	restartCount := s.restartCount
+	s.scheduler.Schedule(delay, func() {
+		if restartCount == s.restartCount {
+			apply()
+		}
+	})
+}
+
+func (s *Store) addStream(number uint64, spec *custody.Spec) *Stream {
+	s.numbers = append(s.numbers, number)
+	s.Streams[number] = &Stream{LinkStream: custody.LinkStream{
+		Customer: spec.Customer, Priority: spec.Priority, Sequence: uint64(len(s.numbers)), IsReceiving: true, Report: custody.Report{Number: number},
+	}}
+	return s.Streams[number]
+}
+
+// OpenStream adds a stream with byteCount saved bytes.
+func (s *Store) OpenStream(number uint64, customer fleet.CustomerID, priority fleet.Priority, byteCount uint64) {
+	spec := &custody.Spec{
+		DeviceAddress: netip.MustParseAddrPort("10.144.0.2:40000"), PayloadAddress: netip.MustParseAddrPort("10.128.1.2:80"),
+		Customer: customer, Priority: priority, Lifetime: fleet.DefaultStreamLifetime, ConnectDeadline: fleet.Time(1_800_000_000 * time.Second),
+	}
+	s.addStream(number, spec).Report.Spec = spec
+	s.AppendBytes(number, byteCount)
+}
+
+// AppendBytes saves byteCount more bytes for the peer.
+func (s *Store) AppendBytes(number, byteCount uint64) {
+	s.UpdateStream(number, func(stream *Stream) {
+		stream.SendEnd += byteCount
+		stream.Report.Saved = stream.SendEnd
+	})
+}
+
+// UpdateStream changes a stream and notifies the link.
+func (s *Store) UpdateStream(number uint64, update func(*Stream)) {
+	update(s.Streams[number])
+	s.onStream(number)
+}
+
+// QueueDatagram adds a datagram of byteCount bytes, at least 8, with a unique ID.
+func (s *Store) QueueDatagram(byteCount int) {
+	packet := make([]byte, byteCount)
+	s.datagramCount++
+	binary.BigEndian.PutUint64(packet, s.datagramCount)
+	s.datagrams = append(s.datagrams, packet)
+	s.onDatagrams()
+}
+
+// IsDrained reports whether the peer has reported every byte durable, and no datagram waits.
+func (s *Store) IsDrained() bool {
+	return len(s.datagrams) == 0 && !slices.ContainsFunc(s.numbers, func(number uint64) bool {
+		stream := s.Streams[number]
+		return stream.SendStart < stream.SendEnd || stream.Report.Spec != nil
+	})
+}
+
+// Subscribe implements link.Store.
+func (s *Store) Subscribe(onStream func(uint64), onDatagrams func()) {
+	s.onStream, s.onDatagrams = onStream, onDatagrams
+}
+
+// StartSession implements link.Store.
+func (s *Store) StartSession(peer custody.PeerBoot) { s.Peer = peer }
+
+// ListStreams implements link.Store.
+func (s *Store) ListStreams() []uint64 { return s.numbers }
+
+// GetStream implements link.Store.
+func (s *Store) GetStream(number uint64) (custody.LinkStream, bool) {
+	if stream := s.Streams[number]; stream != nil {
+		return stream.LinkStream, true
+	}
+	return custody.LinkStream{}, false
+}
+
+// ReleaseStream implements link.Store.
+func (s *Store) ReleaseStream(number, limit uint64) {
+	s.scheduleChange(s.CommitDelay, func() {
+		s.UpdateStream(number, func(stream *Stream) {
+			stream.IsReleased, stream.SendLimit = true, max(stream.SendLimit, min(limit, stream.SendEnd))
+		})
+	})
+}
+
+// ReadStream implements link.Store.
+func (s *Store) ReadStream(number, offset uint64, maxBytes int) []byte {
+	stream := s.Streams[number]
+	if maxBytes < 1 || offset < stream.SendStart || offset+uint64(maxBytes) > stream.SendLimit {
+		s.t.Fatalf("stream %d: read of %d bytes at offset %d, expected a range within %d to %d", number, maxBytes, offset, stream.SendStart, stream.SendLimit)
+	}
+	if s.LoadDelay == 0 || offset < stream.loadedEnd {
+		return readPattern(number, offset, maxBytes)
+	}
+	s.scheduleChange(s.LoadDelay, func() {
+		s.UpdateStream(number, func(stream *Stream) { stream.loadedEnd = max(stream.loadedEnd, offset+1<<20) })
+	})
+	return nil
+}
+
+// SaveReports implements link.Store.
+func (s *Store) SaveReports(reports []custody.Report) {
+	s.scheduleChange(s.CommitDelay, func() {
+		for _, report := range reports {
+			stream := s.Streams[report.Number]
+			if report.Spec != nil && (stream == nil || stream.Report.IsUnknown) {
+				stream = s.addStream(report.Number, report.Spec)
+			}
+			if stream == nil {
+				s.t.Errorf("stream %d: the first report has no Spec", report.Number)
+			} else if !report.IsUnknown {
+				s.applyReport(stream, report)
+			}
+		}
+	})
+}
+
+func (s *Store) applyReport(stream *Stream, report custody.Report) {
+	if report.Saved < stream.PeerReport.Saved || report.Durable < stream.SendStart || report.Durable > stream.SendLimit {
+		s.t.Fatalf("report %+v is older than %+v, or exceeds SendLimit %d", report, stream.PeerReport, stream.SendLimit)
+	}
+	stream.PeerReport, stream.SendStart, stream.IsPaused = report, report.Durable, report.IsPaused
+	stream.IsReleased, stream.Report.Spec = true, nil
+	s.onStream(report.Number)
+}
+
+// SaveData implements link.Store.
+func (s *Store) SaveData(number, offset uint64, data []byte) {
+	for index := 0; index < len(data); {
+		expected := readPattern(number, offset+uint64(index), len(data)-index)
+		if !bytes.HasPrefix(data[index:], expected) {
+			s.t.Fatalf("stream %d: incorrect content in the %d bytes at offset %d", number, len(data), offset)
+		}
+		index += len(expected)
+	}
+	byteCount := len(data)
+	s.pendingBytes += byteCount
+	s.scheduleChange(s.CommitDelay, func() {
+		if stream := s.Streams[number]; stream == nil || offset > stream.Report.Durable || byteCount > 1<<20 {
+			s.t.Fatalf("stream %d: save of %d bytes at offset %d is too large or not contiguous with %+v", number, byteCount, offset, stream)
+		}
+		s.pendingBytes -= byteCount
+		s.UpdateStream(number, func(stream *Stream) {
+			if end := offset + uint64(byteCount); end > stream.Report.Durable {
+				s.ReceivedBytes += end - stream.Report.Durable
+				stream.Report.Durable, stream.Report.Delivered, stream.ReceivedAt = end, end, s.scheduler.Now()
+			}
+		})
+	})
+}
+
+// CountPendingBytes implements link.Store.
+func (s *Store) CountPendingBytes() int { return s.pendingBytes }
+
+// ListDatagrams implements link.Store. All datagrams have customer 1 and normal priority.
+func (s *Store) ListDatagrams() []custody.DatagramBacklog {
+	if len(s.datagrams) == 0 {
+		return nil
+	}
+	backlog := custody.DatagramBacklog{Customer: 1}
+	for _, packet := range s.datagrams {
+		backlog.Bytes += uint64(len(packet))
+	}
+	return []custody.DatagramBacklog{backlog}
+}
+
+// TakeDatagrams implements link.Store.
+func (s *Store) TakeDatagrams(_ fleet.CustomerID, _ fleet.Priority, maxBytes int, done func([][]byte)) {
+	var packets [][]byte
+	for len(s.datagrams) > 0 && (len(packets) == 0 || len(s.datagrams[0]) <= maxBytes) {
+		maxBytes -= len(s.datagrams[0])
+		packets, s.datagrams = append(packets, s.datagrams[0]), s.datagrams[1:]
+	}
+	s.scheduleChange(s.CommitDelay, func() { done(packets) })
+}
+
+// DeliverDatagram implements link.Store.
+func (s *Store) DeliverDatagram(packet []byte) {
+	id := binary.BigEndian.Uint64(packet)
+	if s.ReceivedDatagrams[id] {
+		s.t.Fatalf("datagram %d was delivered twice", id)
+	}
+	s.ReceivedDatagrams[id] = true
+}

@@ -1,0 +1,217 @@
+package linkdriver
+
+import (
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"testing"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/link"
+	"passvpn/internal/link/linktest"
+	"passvpn/internal/link/session"
+	"passvpn/internal/loop"
+	"passvpn/internal/node/backhaul"
+	"passvpn/internal/node/station"
+	"passvpn/internal/plan"
+	"passvpn/internal/radio"
+	"passvpn/internal/sim/channel"
+	"passvpn/internal/transport"
+)
+
+const (
+	startTime     = fleet.Time(1_800_000_000 * time.Second)
+	backhaulDelay = 30 * time.Millisecond
+	uplinkBPS     = 2_000_000
+	downlinkBPS   = 50_000_000
+	defaultLoss   = 0.01
+)
+
+func toTime(seconds float64) fleet.Time {
+	return startTime.Add(time.Duration(seconds * float64(time.Second)))
+}
+
+// pass is a planned contact and its radio conditions. Times are in seconds.
+type pass struct {
+	station                string
+	start, end             float64
+	uplinkBPS, downlinkBPS uint64
+	delayMS, loss          float64
+}
+
+func buildPass(stationName string, start, end float64) pass {
+	return pass{stationName, start, end, uplinkBPS, downlinkBPS, 57, defaultLoss}
+}
+
+// fixture runs both drivers over the production backhaul, station and radio, in virtual time.
+type fixture struct {
+	t                       testing.TB
+	scheduler               *loop.Scheduler
+	memory                  *transport.Memory
+	plan                    *plan.Plan
+	registry                *fleet.Registry
+	loops                   map[string]*loop.Virtual
+	gateways                map[string]*Ground
+	space                   *Space
+	spaceKeys               session.Keys
+	groundStore, spaceStore *linktest.Store
+	streamCount             uint64
+
+	// lossyStation receives no uplink frames, but keeps its routes.
+	lossyStation string
+	// backhaulBPS, unless 0, limits the downlink frames from the stations.
+	backhaulBPS    uint64
+	backhaulIdleAt time.Duration
+}
+
+func (f *fixture) GetPlan() *plan.Plan          { return f.plan }
+func (f *fixture) GetRegistry() *fleet.Registry { return f.registry }
+func (f *fixture) IsCurrent() bool              { return true }
+func (f *fixture) ListGateways() []string       { return []string{"gateway-1", "gateway-2"} }
+func (f *fixture) OnChange(func())              {}
+func (f *fixture) Now() fleet.Time              { return startTime.Add(f.scheduler.Now()) }
+
+func newFixture(t testing.TB, seed uint64, passes ...pass) *fixture {
+	f := &fixture{t: t, scheduler: loop.NewScheduler(seed), loops: map[string]*loop.Virtual{}, gateways: map[string]*Ground{}}
+	groundKeys, spaceKeys := linktest.NewKeys(t)
+	f.spaceKeys, f.groundStore, f.spaceStore = spaceKeys, linktest.NewStore(t, f.scheduler), linktest.NewStore(t, f.scheduler)
+	f.registry = fleet.NewRegistry(fleet.Records{
+		Gateways: []fleet.Gateway{{Name: "gateway-1"}, {Name: "gateway-2"}}, Stations: []fleet.Station{{Name: "gs-1"}, {Name: "gs-2"}},
+		Spacecraft: []fleet.Spacecraft{{ID: 1, Name: "sat-1", Prefix: netip.MustParsePrefix("10.128.1.0/24"), LinkPublicKey: spaceKeys.Public}},
+	})
+	f.memory = transport.NewMemory(f.scheduler)
+	f.memory.Route = f.routeMessage
+	f.startRadio(passes)
+	for _, name := range f.ListGateways() {
+		nodeLoop, network := f.addNode(name, fleet.RoleGateway)
+		routes := backhaul.New(backhaul.Config{Loop: nodeLoop, Network: network, Clock: f, Control: f})
+		f.gateways[name] = NewGround(GroundConfig{Loop: nodeLoop, Clock: f, Backhaul: routes, Keys: groundKeys})
+	}
+	for _, record := range f.registry.Stations {
+		nodeLoop, network := f.addNode(record.Name, fleet.RoleStation)
+		station.NewCore(station.CoreConfig{
+			Name: record.Name, Loop: nodeLoop, Network: network, Control: f, Clock: f, Radios: []string{"radio-1"},
+			Incarnation: 1, Logger: slog.New(slog.DiscardHandler),
+		})
+	}
+	f.startSpacecraft(1)
+	f.startLeader("gateway-1", 5)
+	return f
+}
+
+func (f *fixture) startRadio(passes []pass) {
+	var contacts []fleet.Contact
+	schedule := channel.Schedule{Version: channel.ScheduleVersion, IsTrackedVisible: true}
+	for index, planned := range passes {
+		window := channel.Window{Station: planned.station, Spacecraft: "sat-1", Start: toTime(planned.start), End: toTime(planned.end)}
+		contacts = append(contacts, fleet.Contact{
+			ID: fleet.ContactID(fmt.Sprint("contact-", index+1)), Station: window.Station, Spacecraft: window.Spacecraft, Start: window.Start, End: window.End,
+			Rates: []fleet.RateSegment{{Start: window.Start, UplinkBPS: planned.uplinkBPS, DownlinkBPS: planned.downlinkBPS}},
+		})
+		schedule.Conditions = append(schedule.Conditions, channel.Condition{Window: window, DelayMS: planned.delayMS, Loss: planned.loss, BurstFrames: 3})
+	}
+	var err error
+	if f.plan, err = plan.New(1, 0, contacts); err != nil {
+		f.t.Fatal(err)
+	}
+	nodeLoop, network := f.addNode("radio-1", fleet.RoleRadio)
+	config := channel.CoreConfig{Loop: nodeLoop, Network: network, Random: f.scheduler.Random, StartTime: startTime, WriteRecord: func(channel.Record) {}}
+	if err := channel.New(config).SetSchedule(schedule); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) addNode(name string, role fleet.Role) (loop.Loop, transport.Network) {
+	f.loops[name] = f.scheduler.NewLoop()
+	return f.loops[name], f.memory.AddNode(transport.Peer{Name: name, Role: role}, f.loops[name])
+}
+
+func (f *fixture) killNode(name string, store *linktest.Store) {
+	f.loops[name].Kill()
+	f.memory.RemoveNode(name)
+	store.Restart()
+}
+
+func (f *fixture) startSpacecraft(bootID uint64) {
+	nodeLoop, network := f.addNode("sat-1", fleet.RoleSpacecraft)
+	modem := radio.NewSpacecraftModem(nodeLoop, network, "radio-1")
+	f.space = NewSpace(SpaceConfig{Loop: nodeLoop, Modem: modem, Keys: f.spaceKeys, BootID: bootID, SetTime: func(received fleet.Time) {
+		if received > f.Now() || received < startTime {
+			f.t.Errorf("received time is %s at %s", received, f.Now())
+		}
+	}})
+	f.space.Start(nil, fleet.Fence{}, f.spaceStore)
+}
+
+func (f *fixture) startLeader(gateway string, term uint64) {
+	f.gateways[gateway].Start(f.registry.GetSpacecraft(1), fleet.Fence{Epoch: 1, Term: term}, f.groundStore)
+}
+
+func (f *fixture) routeMessage(_, to transport.Peer, protocol transport.Protocol, message []byte) (delay time.Duration, isDelivered bool) {
+	switch kind, now := radio.GetKind(message), f.scheduler.Now(); {
+	case protocol == transport.ProtocolModem:
+		return 200 * time.Microsecond, true
+	case kind == backhaul.KindDownlink && f.backhaulBPS > 0:
+		f.backhaulIdleAt = max(f.backhaulIdleAt, now) + link.ComputeAirtime(len(message), f.backhaulBPS)
+		return f.backhaulIdleAt - now + backhaulDelay, true
+	default:
+		return backhaulDelay, kind != backhaul.KindUplink || to.Name != f.lossyStation
+	}
+}
+
+func (f *fixture) runUntil(seconds float64) { f.scheduler.RunFor(toTime(seconds).Sub(f.Now())) }
+
+func (f *fixture) openStream(store *linktest.Store, customer fleet.CustomerID, priority fleet.Priority, byteCount uint64) (number uint64) {
+	f.streamCount++
+	store.OpenStream(1000+f.streamCount, customer, priority, byteCount)
+	return 1000 + f.streamCount
+}
+
+// addBacklog opens streamCount bulk streams, spread over three customers.
+func (f *fixture) addBacklog(store *linktest.Store, streamCount int, streamBytes uint64) {
+	for index := range streamCount {
+		f.openStream(store, fleet.CustomerID(1+index%3), fleet.PriorityBulk, streamBytes)
+	}
+}
+
+func (f *fixture) saturateLink() {
+	f.addBacklog(f.groundStore, 60, 3e6)
+	f.addBacklog(f.spaceStore, 150, 30e6)
+}
+
+// measureGoodput returns the bit/s committed in each direction between two times.
+func (f *fixture) measureGoodput(start, end float64) (uplink, downlink float64) {
+	f.runUntil(start)
+	uplinkBytes, downlinkBytes := f.spaceStore.ReceivedBytes, f.groundStore.ReceivedBytes
+	f.runUntil(end)
+	return float64(f.spaceStore.ReceivedBytes-uplinkBytes) * 8 / (end - start), float64(f.groundStore.ReceivedBytes-downlinkBytes) * 8 / (end - start)
+}
+
+// measureYield returns the goodput over a pass as a share of what its radio delivers.
+func (f *fixture) measureYield(measured pass) (uplink, downlink float64) {
+	const drainSeconds = 0.2
+	uplink, downlink = f.measureGoodput(measured.start, measured.end+drainSeconds)
+	scale := (1 + drainSeconds/(measured.end-measured.start)) / (1 - measured.loss)
+	return uplink * scale / float64(measured.uplinkBPS), downlink * scale / float64(measured.downlinkBPS)
+}
+
+// measureDelay returns the seconds until condition holds.
+func (f *fixture) measureDelay(condition func() bool) float64 {
+	start := f.scheduler.Now()
+	f.scheduler.RunUntil(time.Minute, condition)
+	return (f.scheduler.Now() - start).Seconds()
+}
+
+// measureArrival returns the seconds until store has committed bytes of a stream.
+func (f *fixture) measureArrival(store *linktest.Store, number uint64) float64 {
+	return f.measureDelay(func() bool { return store.Streams[number] != nil && store.Streams[number].Report.Durable > 0 })
+}
+
+func (f *fixture) assertRange(name string, actual, minimum, maximum float64) {
+	f.t.Helper()
+	f.t.Logf("%s: %.4f", name, actual)
+	if !(actual >= minimum && actual <= maximum) {
+		f.t.Errorf("%s is %.4f, expected %g to %g", name, actual, minimum, maximum)
+	}
+}
