@@ -70,16 +70,18 @@ func TestP2PausedStationForwardsNothingAfterLOS(t *testing.T) {
 		t.Fatalf("bytes arrived %s after LOS, expected at most 2s", delay)
 	}
 	var lateRecords []channel.Record
+	isLocked := false
 	for line := range bytes.Lines(readFile(t, f.ListRadioRecordFiles()[0])) {
 		var record channel.Record
 		requireSuccess(t, json.Unmarshal(line, &record))
-		if record.FrameCount > 0 && record.Station != "" && record.Time.After(pass.End.Add(2*time.Second)) {
+		isLocked = record.Type == channel.TypeLock || isLocked && record.Type != channel.TypeUnlock
+		if record.Station != "" && record.Time.After(pass.End.Add(2*time.Second)) {
 			lateRecords = append(lateRecords, record)
 		}
 	}
 	// The modem rejects the one write that the pause may have interrupted.
-	if len(lateRecords) > 1 || len(lateRecords) == 1 && lateRecords[0].Type != channel.TypeRejectedFrame {
-		t.Fatalf("the station offered frames after LOS: %+v", lateRecords)
+	if isLocked || len(lateRecords) > 1 || len(lateRecords) == 1 && lateRecords[0].Type != channel.TypeRejectedFrame {
+		t.Fatalf("the station was active after LOS: lock %t, records %+v", isLocked, lateRecords)
 	}
 
 	f.replacePlan(buildContact("gs-02", time.Now(), time.Hour, fastBPS))
