@@ -1,0 +1,86 @@
+package deterministic
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"net/netip"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/shard"
+)
+
+// A model packet is an IPv4 header, the datagram's index, and padding.
+const (
+	sourceOffset      = 12
+	destinationOffset = 16
+	indexOffset       = 20
+	minPacketBytes    = 28
+)
+
+type datagram struct {
+	packet []byte
+	// The recipient is a device or, if that is 0, a spacecraft.
+	device     fleet.DeviceID
+	spacecraft *node
+	// outcome is empty while the datagram is waiting or lost.
+	outcome string
+}
+
+func (s *simulation) sendDatagramBurst(random randomSource) {
+	device, payload := s.drawEndpoints(random)
+	port := drawElement(random, defaultPort, defaultPort, shortLifetimePort, liveOnlyPort, expeditedPort)
+	request := shard.Datagram{DeviceAddress: netip.AddrPortFrom(device.Address, port), PayloadAddress: netip.AddrPortFrom(payload.Address, port)}
+	sender, source, destination := s.devices[device.ID-1].session, device.Address, payload.Address
+	template := datagram{spacecraft: s.spacecraft[payload.Spacecraft-1]}
+	if random.drawBool(0.5) {
+		sender, source, destination, template.device = s.payloadHosts[payload.Spacecraft-1].session, destination, source, device.ID
+	}
+	if sender == nil {
+		return
+	}
+	for range drawLogUniform[uint64](random, 1, 100) {
+		sent, index := template, len(s.workload.datagrams)
+		sent.packet = bytes.Clone(content[random.IntN(contentPeriod):][:drawElement(random, minPacketBytes, 100, 600, shard.MaxDatagramBytes)])
+		sent.packet[0] = 0x45
+		copy(sent.packet[sourceOffset:], source.AsSlice())
+		copy(sent.packet[destinationOffset:], destination.AsSlice())
+		binary.BigEndian.PutUint32(sent.packet[indexOffset:], uint32(index))
+		s.workload.datagrams, request.Packet = append(s.workload.datagrams, &sent), bytes.Clone(sent.packet)
+		sender.shards.SendDatagram(request, func(err error) {
+			if err == nil {
+				s.result.Counts["datagram saved"]++
+				return
+			}
+			s.recordRefusal(sender.process, request.PayloadAddress, err)
+			if refused, isRefusal := errors.AsType[*shard.RefusalError](err); isRefusal && refused.Reason != shard.ReasonNoQuorum {
+				s.setDatagramOutcome(sent.packet, "refused")
+			}
+		})
+	}
+}
+
+// setDatagramOutcome checks that a datagram is delivered at most once, and never if it was refused or reported expired.
+func (s *simulation) setDatagramOutcome(packet []byte, outcome string) *datagram {
+	index := binary.BigEndian.Uint32(packet[indexOffset:])
+	sent := s.workload.datagrams[index]
+	// A spacecraft with an old disk does not know that it sent the datagram.
+	isExcused := outcome == "expired" && sent.device != 0 && sent.spacecraft.rolledBackAt != 0
+	if sent.outcome != "" && !isExcused && (outcome == "delivered" || sent.outcome == "delivered") {
+		s.reportViolation(PropertyDatagrams, "datagram %d (%s, to device %d) was %s, then %s", index, sent.spacecraft.Name, sent.device, sent.outcome, outcome)
+	}
+	s.result.Counts["datagram "+outcome]++
+	sent.outcome = outcome
+	return sent
+}
+
+func (s *simulation) receiveDatagram(receiver *node, notice shard.Notice) {
+	sent := s.setDatagramOutcome(notice.Packet, "delivered")
+	if !bytes.Equal(notice.Packet, sent.packet) || notice.Device != sent.device || sent.device == 0 && receiver != sent.spacecraft {
+		s.reportViolation(PropertyDatagrams, "%s received an altered or misrouted datagram for device %d", receiver.Name, notice.Device)
+	}
+}
+
+func (s *simulation) receiveDatagramExpiry(notice shard.Notice) {
+	s.setDatagramOutcome(notice.Packet, "expired")
+}

@@ -1,0 +1,237 @@
+package deterministic
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"syscall"
+	"time"
+
+	"passvpn/internal/clock"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/node/controlplane"
+	"passvpn/internal/node/gateway"
+	"passvpn/internal/node/spacecraft"
+	"passvpn/internal/node/station"
+	"passvpn/internal/pki"
+	"passvpn/internal/plan"
+	"passvpn/internal/replication"
+	"passvpn/internal/shard"
+	"passvpn/internal/sim/channel"
+	"passvpn/internal/transport"
+	"passvpn/internal/vfs"
+)
+
+const (
+	radioName                       = "radio"
+	onboardShard      fleet.GroupID = 1
+	diskCapacityBytes               = 1 << 40
+	normalDiskDelay                 = 4 * time.Millisecond
+	fatalRestartDelay               = 2 * time.Second
+)
+
+// node is a machine: what outlives its processes.
+type node struct {
+	transport.Peer
+	index     int
+	random    randomSource
+	logger    *slog.Logger
+	process   *process // nil while the node is down
+	startedAt time.Duration
+
+	disk        *vfs.Memory
+	diskDelay   time.Duration
+	clockOffset time.Duration
+	isTampering bool
+	// lostStateAt is when a spacecraft last started from a damaged disk, and
+	// rolledBackAt when that disk may also have held old records.
+	lostStateAt, rolledBackAt time.Duration
+}
+
+// process is one run of a node's program.
+type process struct {
+	node        *node
+	loop        *loop.Virtual
+	isPaused    bool
+	gateway     *gateway.Core
+	shards      *shard.Host       // nil on a station
+	replication *replication.Host // nil on a station
+	getPlan     func() *plan.Plan // nil on a spacecraft
+	// sessions has the model edge's state by device. On board, the device is 0.
+	sessions map[fleet.DeviceID]*session
+}
+
+func (p *process) isRunning() bool { return p.node.process == p }
+
+func (s *simulation) createNodes() {
+	createGroup := func(role fleet.Role, count int) (nodes []*node) {
+		for index := range count {
+			name := formatName(role, index)
+			nodes = append(nodes, &node{
+				Peer: transport.Peer{Name: name, Role: role}, index: index, random: s.random.forkSource(), logger: s.logger.With("node", name),
+				disk: vfs.NewMemory(), diskDelay: normalDiskDelay,
+			})
+			s.network.nodes[name] = nodes[index]
+		}
+		return nodes
+	}
+	records := &s.seed.Records
+	s.gateways = createGroup(fleet.RoleGateway, len(records.Gateways))
+	s.stations = createGroup(fleet.RoleStation, len(records.Stations))
+	s.spacecraft = createGroup(fleet.RoleSpacecraft, len(records.Spacecraft))
+	registry := fleet.NewRegistry(*records)
+	for _, record := range records.Spacecraft {
+		s.payloadHosts = append(s.payloadHosts, &host{spacecraft: []fleet.SpacecraftID{record.ID}})
+	}
+	for _, record := range records.Devices {
+		device := &host{device: record.ID}
+		for _, payload := range registry.ListCustomerPayloads(registry.GetEngineer(record.Engineer).Customer) {
+			device.spacecraft = append(device.spacecraft, payload.Spacecraft)
+		}
+		s.devices = append(s.devices, device)
+	}
+}
+
+func (s *simulation) listNodes() []*node { return slices.Concat(s.gateways, s.stations, s.spacecraft) }
+
+func (s *simulation) startNodes() {
+	radioLoop := s.scheduler.NewLoop()
+	radio := channel.New(channel.CoreConfig{
+		Loop: radioLoop, Network: s.network.AddNode(transport.Peer{Name: radioName, Role: fleet.RoleRadio}, radioLoop),
+		Random: s.random.forkSource().Rand, StartTime: startTime,
+	})
+	if err := radio.SetSchedule(s.truth); err != nil {
+		panic(err)
+	}
+	for _, target := range s.listNodes() {
+		s.startNode(target)
+	}
+}
+
+// startNode does nothing if the node is up.
+func (s *simulation) startNode(target *node) {
+	if target.process != nil {
+		return
+	}
+	target.logger.Info("starting")
+	target.startedAt = s.scheduler.Now()
+	started := &process{node: target, loop: s.scheduler.NewLoop(), sessions: map[fleet.DeviceID]*session{}}
+	started.loop.MaxBackgroundDelay, target.process = target.diskDelay, started
+	s.network.RemoveNode(target.Name) // After a power loss, peers learn only now that their connections are gone.
+	endpoint := s.network.AddNode(target.Peer, started.loop)
+	var err error
+	switch target.Role {
+	case fleet.RoleGateway:
+		err = s.startGateway(started, endpoint)
+	case fleet.RoleSpacecraft:
+		err = s.startSpacecraft(started, endpoint)
+	default:
+		s.startStation(started, &tamperingNetwork{Network: endpoint, simulation: s, station: target})
+	}
+	if err != nil {
+		s.handleFatalError(started, err)
+	}
+}
+
+// handleFatalError restarts a process that stopped on a full disk, as a service manager would.
+func (s *simulation) handleFatalError(failed *process, err error) {
+	if !errors.Is(err, syscall.ENOSPC) {
+		s.reportViolation(PropertyNoCrash, "%s stopped: %v", failed.node.Name, err)
+	}
+	if failed.isRunning() {
+		s.result.Counts["exit on a full disk"]++
+		s.killNode(failed.node, false)
+		s.scheduler.Schedule(fatalRestartDelay, func() { s.startNode(failed.node) })
+	}
+}
+
+func (s *simulation) startGateway(started *process, endpoint transport.Network) (err error) {
+	target := started.node
+	started.gateway, err = gateway.NewCore(gateway.CoreConfig{
+		Name: target.Name, Loop: started.loop, Network: endpoint, FS: target.disk, Logger: target.logger,
+		ReadWallClock: func() time.Time { return s.getTrueTime().Add(target.clockOffset).ToTime() },
+		Random:        target.random.Rand, Entropy: target.random, Seed: s.seed, LinkPrivateKey: s.groundKey,
+		OnFatal: func(err error) { s.handleFatalError(started, err) }, SegmentBytes: s.segmentBytes,
+	})
+	if err == nil {
+		started.shards, started.replication, started.getPlan = started.gateway.Shards, started.gateway.Replication, started.gateway.Control.GetPlan
+		started.shards.SetNoticeHandler(func(notice shard.Notice) { s.handleNotice(started, notice) })
+	}
+	return err
+}
+
+func (s *simulation) startSpacecraft(started *process, endpoint transport.Network) error {
+	target := started.node
+	record := s.seed.Records.Spacecraft[target.index]
+	config := &spacecraft.Config{
+		ID: record.ID, Prefix: record.Prefix, Radio: radioName,
+		LinkPrivateKey: s.spacecraftKeys[target.index], GroundPublicKey: pki.DerivePublicKey(s.groundKey),
+		QueueLimitBytes: record.QueueLimitBytes, DownlinkLimitBytes: record.DownlinkLimitBytes,
+	}
+	config.Name = target.Name
+	for _, payload := range s.seed.Records.Payloads {
+		if payload.Spacecraft == record.ID {
+			config.Payloads = append(config.Payloads, spacecraft.PayloadConfig{Address: payload.Address, Customer: payload.Customer, PortRules: portRules})
+		}
+	}
+	core, err := spacecraft.NewCore(spacecraft.CoreConfig{
+		Config: config, Loop: started.loop, Network: endpoint, FS: target.disk, Random: target.random.Rand, Entropy: target.random, Logger: target.logger,
+		OnFatal: func(err error) { s.handleFatalError(started, err) }, SegmentBytes: s.segmentBytes,
+	})
+	if err == nil {
+		started.shards, started.replication = core.Shards, core.Replication
+		started.shards.SetNoticeHandler(func(notice shard.Notice) { s.handleNotice(started, notice) })
+		s.startSession(s.payloadHosts[target.index], started)
+	}
+	return err
+}
+
+func (s *simulation) startStation(started *process, endpoint transport.Network) {
+	target := started.node
+	follower := controlplane.NewFollower(controlplane.FollowerConfig{
+		Loop: started.loop, Network: endpoint, Logger: target.logger, Store: vfs.AtomicFile{FS: target.disk, Name: "view"}, Gateways: listNames(s.gateways),
+	})
+	clusterClock := clock.New(clock.Config{Name: target.Name, Loop: started.loop, Network: endpoint, Logger: target.logger, ListSources: follower.ListGateways})
+	station.NewCore(station.CoreConfig{
+		Name: target.Name, Loop: started.loop, Network: endpoint, Logger: target.logger,
+		Clock: clusterClock, Control: follower, Radios: []string{radioName}, Incarnation: target.random.Uint64(),
+	})
+	started.getPlan = follower.GetPlan
+}
+
+func listNames(nodes []*node) (names []string) {
+	for _, member := range nodes {
+		names = append(names, member.Name)
+	}
+	return names
+}
+
+// killNode ends a node's process, if any. A power loss also loses and tears unsynced writes, and closes no connection.
+func (s *simulation) killNode(target *node, isPowerLoss bool) {
+	target.logger.Info("killed", "is_power_loss", isPowerLoss)
+	if target.process != nil {
+		target.process.loop.Kill()
+		target.process = nil
+	}
+	if isPowerLoss {
+		target.disk = target.disk.CloneAfterCrash(target.random.Rand)
+	} else {
+		s.network.RemoveNode(target.Name)
+	}
+}
+
+func (n *node) setDiskDelay(delay time.Duration) {
+	if n.diskDelay = delay; n.process != nil {
+		n.process.loop.MaxBackgroundDelay = delay
+	}
+}
+
+func (n *node) countDiskBytes() (byteCount uint64) {
+	names, _ := n.disk.ListFiles() // A memory disk does not fail.
+	for _, name := range names {
+		_, size, _ := n.disk.OpenReader(name)
+		byteCount += uint64(size)
+	}
+	return byteCount
+}

@@ -1,0 +1,183 @@
+package deterministic
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/replication"
+)
+
+const (
+	convergenceTimeout = time.Minute
+	releaseTimeout     = 3 * time.Minute
+	// After recoveryTime without faults, an expiry may lag its deadline by maxExpiryLag.
+	recoveryTime = 20 * time.Second
+	maxExpiryLag = 3 * time.Second
+)
+
+// checkRecovery runs the phase without faults.
+func (s *simulation) checkRecovery() {
+	s.logger.Info("faults ended")
+	s.requireProgress(PropertyOutcomes, s.settleTimeout, func() string {
+		s.collectAbandonedStreams()
+		return s.findUnsettledTraffic()
+	})
+	s.requireProgress(PropertyConvergence, convergenceTimeout, s.findUnhealthyReplica)
+	s.requireProgress(PropertyConvergence, releaseTimeout, s.findUnreleasedStorage)
+	s.requireProgress(PropertyConvergence, convergenceTimeout, s.findDivergentReplica)
+	if s.result.Violation == nil {
+		s.checkHistory()
+	}
+}
+
+// requireProgress runs until findProblem returns "", and reports the problem that remains after timeout.
+func (s *simulation) requireProgress(property Property, timeout time.Duration, findProblem func() string) {
+	var problem string
+	isSolved := s.runUntil(timeout, func() bool {
+		if index := slices.IndexFunc(s.listNodes(), func(member *node) bool { return member.process == nil }); index >= 0 {
+			problem = s.listNodes()[index].Name + " is down"
+		} else {
+			problem = findProblem()
+		}
+		return problem == ""
+	})
+	if !isSolved {
+		s.reportViolation(property, "no progress: %s", problem)
+	}
+}
+
+// collectAbandonedStreams does what would otherwise take a deadline of days. It reads
+// and cancels the streams whose client has gone, and has the edges look for
+// connections that were committed after their SYN was refused.
+func (s *simulation) collectAbandonedStreams() {
+	for _, machine := range s.listLeadingMachines() {
+		for _, id := range machine.ListSpacecraft() {
+			queue := machine.GetQueue(id)
+			deadline := machine.FindNextDeadline(queue)
+			if deadline != 0 && s.scheduler.Now() > s.faultDuration+recoveryTime && s.getTrueTime().Sub(deadline) > maxExpiryLag {
+				s.reportViolation(PropertyOutcomes, "the queue of spacecraft %d still holds traffic with deadline %s", id, deadline)
+			}
+			for _, stream := range queue.ListStreams(isUnsettled) {
+				s.collectStream(stream)
+			}
+		}
+	}
+}
+
+func (s *simulation) collectStream(stream *custody.Stream) {
+	owner, edge, id, offset := s.findTransfer(stream.Spec), s.devices[stream.Device-1].session, stream.ID, stream.In.Start
+	switch {
+	case edge == nil || !edge.isReady || !edge.isCurrent():
+	case owner.isRefused && !owner.isFromSpace && !stream.IsDetached:
+		edge.attachStream(id)
+	case !stream.IsDetached || !stream.State.IsOutcome() && (!owner.isFromSpace || owner.isUndisturbed()):
+	case stream.In.CountHeldBytes() > 0:
+		sender := &owner.acceptorBehavior
+		if owner.isFromSpace {
+			sender = &owner.opener.behavior
+		}
+		edge.shards.StartRead(id, offset, func(data []byte, _ error) {
+			if !sender.matchesContent(offset, data) {
+				s.reportViolation(PropertyDelivery, "%s: wrong %d bytes read by ID at offset %d", owner, len(data), offset)
+			}
+			edge.shards.StartCancel(id, func(custody.StreamInfo, error) {})
+		})
+	case stream.Out.CountHeldBytes() > 0 && !stream.Out.IsSending():
+		edge.shards.StartCancel(id, func(custody.StreamInfo, error) {})
+	}
+}
+
+func isUnsettled(stream *custody.Stream) bool {
+	return !stream.IsLinkDone || !stream.State.IsOutcome() || stream.Connection != nil || stream.In.CountHeldBytes()+stream.Out.CountHeldBytes() > 0
+}
+
+func (s *simulation) findUnsettledTraffic() string {
+	for _, client := range slices.Concat(s.devices, s.payloadHosts) {
+		if len(client.connecting) > 0 {
+			return fmt.Sprintf("the SYN of %s is unanswered; %s", client.connecting[0].transfer, s.findUnhealthyReplica())
+		}
+	}
+	for index, record := range s.seed.Records.Spacecraft {
+		ground, onboard := s.findLeadingMachine(record.Shard), s.spacecraft[index].process.shards.GetLeadingMachine(onboardShard)
+		if ground == nil || onboard == nil {
+			return fmt.Sprintf("%s has no leader on the ground or on board; %s", record.Name, s.findUnhealthyReplica())
+		}
+		groundQueue, onboardQueue := ground.GetQueue(record.ID), onboard.GetQueue(record.ID)
+		if streams := slices.Concat(groundQueue.ListStreams(isUnsettled), onboardQueue.ListStreams(selectAll)); len(streams) > 0 {
+			id := streams[0].ID
+			return fmt.Sprintf("stream %s is unsettled\nground: %+v\non board: %+v", id, ground.GetStream(id), onboard.GetStream(id))
+		}
+		if uplink, downlink := groundQueue.ListDatagramBacklog(), onboardQueue.ListDatagramBacklog(); len(uplink)+len(downlink) > 0 {
+			return fmt.Sprintf("datagrams of %s are waiting: uplink %v, downlink %v", record.Name, uplink, downlink)
+		}
+	}
+	return ""
+}
+
+// findUnhealthyReplica requires every group to have one leader, and exactly its placed replicas, all caught up.
+func (s *simulation) findUnhealthyReplica() string {
+	holders, leaderCounts := map[fleet.GroupID][]string{}, map[fleet.GroupID]int{}
+	for _, gateway := range s.gateways {
+		if gateway.process == nil || gateway.process.isPaused || !gateway.process.gateway.Control.IsCurrent() {
+			return gateway.Name + " is down, or its registry is not current"
+		}
+		for _, status := range gateway.process.gateway.Replication.GetStatus() {
+			placed := slices.Sorted(slices.Values(gateway.process.gateway.Control.GetRegistry().GetPlacement(status.Group).Replicas))
+			if status.State == replication.StateLeader {
+				leaderCounts[status.Group]++
+			}
+			isVoting := status.State == replication.StateLeader || status.State == replication.StateFollower
+			if !isVoting || !slices.Equal(status.Voters, placed) || !slices.Contains(placed, gateway.Name) || len(status.Learners)+len(status.Lagging) > 0 {
+				return fmt.Sprintf("%s has replica %+v, placed on %v", gateway.Name, status, placed)
+			}
+			holders[status.Group] = append(holders[status.Group], gateway.Name)
+		}
+	}
+	for _, placement := range s.seed.Records.Groups {
+		if group := placement.Group; leaderCounts[group] != 1 || len(holders[group]) != len(placement.Replicas) {
+			return fmt.Sprintf("group %d has %d leaders and replicas on %v", group, leaderCounts[group], holders[group])
+		}
+	}
+	return ""
+}
+
+func (s *simulation) findDivergentReplica() string {
+	view := s.gateways[0].process.gateway.Control.GetView()
+	for _, member := range slices.Concat(s.gateways, s.stations) {
+		if version := member.process.getPlan().GetVersion(); version != view.Plan.GetVersion() {
+			return fmt.Sprintf("%s has plan version %d, expected %d", member.Name, version, view.Plan.GetVersion())
+		}
+	}
+	for _, placement := range view.Registry.Groups[1:] {
+		leader := s.findLeadingMachine(placement.Group)
+		for _, name := range placement.Replicas {
+			replica := s.network.nodes[name].process.shards.GetReplicaMachine(placement.Group)
+			if leader == nil || replica == nil || !bytes.Equal(replica.Snapshot()(), leader.Snapshot()()) {
+				return fmt.Sprintf("the state of shard %d on %s differs from its leader's", placement.Group, name)
+			}
+		}
+	}
+	return ""
+}
+
+// findUnreleasedStorage requires that no payload is retained, and that a disk holds little besides its checkpoints.
+func (s *simulation) findUnreleasedStorage() string {
+	const checkpointBytesPerRecord = 2 << 10
+	recordCount := s.streamCount + s.datagramBurstCount + len(s.contacts) + len(s.devices)
+	limitBytes := 2*uint64(s.segmentBytes) + uint64(recordCount*checkpointBytesPerRecord)
+	for _, member := range slices.Concat(s.gateways, s.spacecraft) {
+		if usedBytes := member.countDiskBytes(); usedBytes > limitBytes {
+			return fmt.Sprintf("%s uses %d bytes of disk, expected at most %d", member.Name, usedBytes, limitBytes)
+		}
+		for _, status := range member.process.replication.GetStatus() {
+			if status.PayloadCount > 0 {
+				return fmt.Sprintf("%s retains %d payloads of group %d", member.Name, status.PayloadCount, status.Group)
+			}
+		}
+	}
+	return ""
+}

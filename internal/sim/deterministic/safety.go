@@ -1,0 +1,155 @@
+package deterministic
+
+import (
+	"math"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+)
+
+// clockTolerance bounds the error of cluster time under asymmetric message delays.
+const clockTolerance = time.Second
+
+// observedOutcome is a stream's outcome when the monitor first saw it.
+type observedOutcome struct {
+	state   custody.State
+	endedAt fleet.Time
+}
+
+func selectAll(*custody.Stream) bool { return true }
+
+// findLeadingMachine returns the state of a shard's leader, or nil unless exactly one gateway claims to lead.
+func (s *simulation) findLeadingMachine(shard fleet.GroupID) (found *custody.Machine) {
+	for _, gateway := range s.gateways {
+		if gateway.process == nil {
+			continue
+		}
+		if machine := gateway.process.shards.GetLeadingMachine(shard); machine != nil {
+			if found != nil {
+				return nil
+			}
+			found = machine
+		}
+	}
+	return found
+}
+
+func (s *simulation) listLeadingMachines() (machines []*custody.Machine) {
+	for _, placement := range s.seed.Records.Groups {
+		if machine := s.findLeadingMachine(placement.Group); machine != nil {
+			machines = append(machines, machine)
+		}
+	}
+	return machines
+}
+
+func (s *simulation) findGroundStream(id fleet.StreamID) *custody.Stream {
+	if machine := s.findLeadingMachine(s.seed.Records.Spacecraft[id.Spacecraft-1].Shard); machine != nil {
+		return machine.GetStream(id)
+	}
+	return nil
+}
+
+// checkLeaders checks the queue limits, and that outcomes are neither early nor revised.
+func (s *simulation) checkLeaders() {
+	for _, machine := range s.listLeadingMachines() {
+		for _, id := range machine.ListSpacecraft() {
+			var heldBytes uint64
+			for _, stream := range machine.GetQueue(id).ListStreams(selectAll) {
+				heldBytes += stream.Out.CountHeldBytes()
+				s.observeOutcome(stream)
+			}
+			// Credit that was outstanding at a change of leader may exceed the limit, and is itself within the limit.
+			limitBytes := s.seed.Records.Spacecraft[id-1].QueueLimitBytes
+			if limitBytes != 0 && heldBytes > limitBytes*uint64(1+min(s.faultCount, 1)) {
+				s.reportViolation(PropertyRefusal, "the queue of spacecraft %d holds %d bytes, with a limit of %d", id, heldBytes, limitBytes)
+			}
+		}
+	}
+}
+
+func (s *simulation) observeOutcome(stream *custody.Stream) {
+	if !stream.State.IsOutcome() {
+		return
+	}
+	current := observedOutcome{stream.State, stream.EndedAt}
+	if first, wasObserved := s.observed[stream.ID]; wasObserved {
+		if first != current {
+			s.reportViolation(PropertyOutcomes, "stream %s had outcome %v, and now has %v", stream.ID, first, current)
+		}
+		return
+	}
+	s.observed[stream.ID] = current
+	owner := s.findTransfer(stream.Spec)
+	if deadline := owner.startedAt + owner.request.Lifetime; stream.State == custody.StateExpired && s.scheduler.Now() < deadline-clockTolerance {
+		s.reportViolation(PropertyOutcomes, "%s expired before its deadline at %s: %+v", owner, deadline, *stream)
+	}
+}
+
+// checkHistory compares the events with what the sockets saw, once all traffic has settled.
+func (s *simulation) checkHistory() {
+	outcomes, refusals := map[fleet.StreamID]custody.Event{}, map[refusal]bool{}
+	for _, machine := range s.listLeadingMachines() {
+		for _, event := range machine.ListEvents(0, 0, 0, math.MaxInt) {
+			s.result.Counts["event "+string(event.Kind)]++
+			if event.Kind == custody.EventRefused {
+				refusals[refusal{event.PayloadAddress, event.Reason}] = true
+			}
+			if !custody.State(event.Kind).IsOutcome() {
+				continue
+			}
+			if first, isRepeat := outcomes[event.Stream]; isRepeat {
+				s.reportViolation(PropertyOutcomes, "stream %s has two outcome events: %s and %s", event.Stream, first.Kind, event.Kind)
+			}
+			outcomes[event.Stream] = event
+		}
+	}
+	for _, expected := range s.workload.refusals {
+		if !refusals[expected] {
+			s.reportViolation(PropertyRefusal, "the %s refusal of traffic for %s has no event", expected.reason, expected.payload)
+		}
+	}
+	for _, finished := range s.workload.transfers {
+		event, hasOutcome := outcomes[finished.id]
+		switch {
+		case hasOutcome:
+			s.checkOutcome(finished, event)
+		case !finished.isRefused && (!finished.isFromSpace || !finished.mayHaveLostState()):
+			s.reportViolation(PropertyOutcomes, "%s has no outcome event, with %d bytes acknowledged", finished, finished.opener.ackedBytes)
+		}
+	}
+}
+
+// isUndisturbed reports whether nothing permits the transfer to end incomplete.
+func (t *transfer) isUndisturbed() bool {
+	return !t.isRefused && !t.isRefusing && !t.isCancelled && !t.mayHaveLostState() && t.request.Lifetime == fleet.DefaultStreamLifetime &&
+		t.opener.abortStop == custody.StopNone && t.acceptorBehavior.abortStop == custody.StopNone
+}
+
+func (s *simulation) checkOutcome(finished *transfer, event custody.Event) {
+	opener, acceptor := finished.opener, finished.acceptor
+	if acceptor == nil {
+		acceptor = &socket{}
+	}
+	receivedBytes := max(acceptor.receivedBytes, finished.earlierReceivedBytes)
+	report := func(property Property, problem string) {
+		s.reportViolation(property, "%s: %s: %d of %d bytes acknowledged, %d received; %d of %d reply bytes received; event %s (%s) with %d saved, %d delivered, %d in doubt",
+			finished, problem, opener.ackedBytes, opener.sendLength, receivedBytes, opener.receivedBytes, finished.acceptorBehavior.sendLength,
+			event.Kind, event.Reason, event.SavedBytes, event.DeliveredBytes, event.InDoubtBytes)
+	}
+	switch {
+	case !finished.isFromSpace && event.SavedBytes < opener.ackedBytes:
+		report(PropertyDelivery, "acknowledged bytes are not saved")
+	case receivedBytes < event.DeliveredBytes:
+		report(PropertyDelivery, "bytes reported delivered did not arrive")
+	case receivedBytes > event.DeliveredBytes+event.InDoubtBytes:
+		report(PropertyOutcomes, "bytes reported undelivered arrived")
+	case event.Kind == custody.EventDelivered && (event.DeliveredBytes != event.SavedBytes || receivedBytes < opener.ackedBytes):
+		report(PropertyDelivery, "a delivered stream is incomplete")
+	case event.Reason == "spacecraft_state_lost" && finished.acceptor == nil && finished.spacecraft.startedAt >= finished.startedAt-clockTolerance:
+		// The stream was in transit at a reboot, and the ground cannot tell whether the earlier boot delivered it.
+	case finished.isUndisturbed() && (event.Kind != custody.EventDelivered || !acceptor.hasReceivedFIN || !opener.hasReceivedFIN):
+		report(PropertyDelivery, "the stream was cut without a cause")
+	}
+}

@@ -1,0 +1,170 @@
+// Package deterministic runs the production cores of gateways, stations and
+// spacecraft, with the simulated radio, on a virtual clock, network and disk.
+//
+// A seed draws the cluster, the plan, the workload and the faults, and replays
+// them exactly. A run has a fault phase, in which the promises must hold, and a
+// recovery phase, in which all traffic must settle, replicas must converge and
+// disk space must be released. The edge uses goroutines, so a model of it
+// (edge.go, connection.go) joins custody to model TCP sockets (socket.go).
+//
+// A run uses only the calling goroutine. Runs share nothing.
+package deterministic
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime/debug"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+)
+
+// startTime is the true time at which every run begins.
+var startTime = fleet.FromTime(time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC))
+
+// maxCallbacksPerInstant detects code that keeps posting work without letting time advance.
+const maxCallbacksPerInstant = 2_000_000
+
+// Property names what a Violation breaks.
+type Property string
+
+// The properties. P1 to P5 are those of docs/guarantees.md.
+const (
+	PropertyDelivery    Property = "P1"
+	PropertyForwarding  Property = "P2"
+	PropertyRefusal     Property = "P3"
+	PropertyDatagrams   Property = "P4"
+	PropertyOutcomes    Property = "P5"
+	PropertyConvergence Property = "convergence"
+	PropertyNoCrash     Property = "crash"
+)
+
+// Violation is the first failed check of a run.
+type Violation struct {
+	Property Property
+	Time     time.Duration
+	Detail   string
+}
+
+func (v *Violation) Error() string { return fmt.Sprintf("%s at %s: %s", v.Property, v.Time, v.Detail) }
+
+// Options selects a run.
+type Options struct {
+	Seed uint64
+	// Fleet, if not nil, replaces the small cluster that Seed would draw.
+	Fleet *FleetOptions
+	// Log, if not nil, receives the nodes' logs, the faults and the sockets' events.
+	Log io.Writer
+}
+
+// Result describes a run.
+type Result struct {
+	// Violation is nil if every check passed.
+	Violation *Violation
+	// TraceHash covers the time, endpoints and content of every message.
+	TraceHash uint32
+	Duration  time.Duration
+	// Counts has the number of faults, outcomes and refusals of each kind, and of bytes delivered.
+	Counts map[string]int
+}
+
+type simulation struct {
+	*scenario
+	scheduler *loop.Scheduler
+	random    randomSource
+	logger    *slog.Logger
+	network   *network
+	result    Result
+
+	gateways, stations, spacecraft []*node
+	devices, payloadHosts          []*host
+	workload                       workloadState
+	faults                         faultState
+	observed                       map[fleet.StreamID]observedOutcome
+}
+
+// Run simulates one seed.
+func Run(options Options) (result Result) {
+	scheduler := loop.NewScheduler(options.Seed)
+	s := &simulation{
+		scheduler: scheduler, result: Result{Counts: map[string]int{}}, observed: map[fleet.StreamID]observedOutcome{},
+		// The scheduler has its own source, so that a change of the product's timing leaves a seed's scenario as it was.
+		random: newRandomSource(options.Seed),
+	}
+	s.logger = s.newLogger(options.Log)
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.reportViolation(PropertyNoCrash, "panic: %v\n%s", cause, debug.Stack())
+		}
+		result = s.result
+		result.Duration = scheduler.Now()
+	}()
+	if options.Fleet != nil {
+		s.scenario = buildFleetScenario(s.random, *options.Fleet)
+	} else {
+		s.scenario = drawSmallScenario(s.random)
+	}
+	s.network = newNetwork(s)
+	s.createNodes()
+	s.scheduleWorkload()
+	s.scheduleFaults()
+	s.startNodes()
+	s.runMonitor()
+	s.runUntil(s.faultDuration, func() bool { return false })
+	s.checkRecovery()
+	return s.result
+}
+
+func (s *simulation) newLogger(output io.Writer) *slog.Logger {
+	if output == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey {
+				return slog.String(slog.TimeKey, fmt.Sprintf("%.4f", s.scheduler.Now().Seconds()))
+			}
+			return attribute
+		},
+	}))
+}
+
+func (s *simulation) getTrueTime() fleet.Time { return startTime.Add(s.scheduler.Now()) }
+
+func (s *simulation) reportViolation(property Property, format string, arguments ...any) {
+	s.result.Violation = cmp.Or(s.result.Violation, &Violation{property, s.scheduler.Now(), fmt.Sprintf(format, arguments...)})
+}
+
+// runUntil evaluates condition once a virtual second, and reports whether it held before timeout and any violation.
+func (s *simulation) runUntil(timeout time.Duration, condition func() bool) bool {
+	var instant time.Duration
+	callbackCount := 0
+	hasViolation := func() bool {
+		if callbackCount++; s.scheduler.Now() != instant {
+			instant, callbackCount = s.scheduler.Now(), 0
+		} else if callbackCount > maxCallbacksPerInstant {
+			s.reportViolation(PropertyNoCrash, "livelock: %d callbacks at one instant", callbackCount)
+		}
+		return s.result.Violation != nil
+	}
+	for deadline := s.scheduler.Now() + timeout; s.scheduler.Now() < deadline; {
+		if s.scheduler.RunUntil(min(time.Second, deadline-s.scheduler.Now()), hasViolation) {
+			return false
+		}
+		if condition() {
+			return true
+		}
+	}
+	return false
+}
+
+// runMonitor checks the leaders' state, and reconnects devices, for the rest of the run.
+func (s *simulation) runMonitor() {
+	s.scheduler.Schedule(s.monitorInterval, s.runMonitor)
+	s.checkLeaders()
+	s.reconnectDevices()
+}

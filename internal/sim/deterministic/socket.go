@@ -1,0 +1,149 @@
+package deterministic
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/shard"
+)
+
+// contentPeriod is prime, so that bytes at a wrong offset differ from the expected ones.
+const contentPeriod = 1_000_003
+
+// content is read-only. It has two periods, so that a slice of up to one period may start anywhere in the first.
+var content = func() []byte {
+	period := make([]byte, contentPeriod)
+	newRandomSource(0).fillBytes(period)
+	return bytes.Repeat(period, 2)
+}()
+
+// transfer is one stream as its two applications see it.
+type transfer struct {
+	request     shard.OpenRequest
+	spacecraft  *node
+	isFromSpace bool
+	startedAt   time.Duration
+	id          fleet.StreamID
+	// acceptor is the far side's latest connection, or nil.
+	opener, acceptor *socket
+	acceptorBehavior behavior
+	// The acceptor is switched off until acceptAt, and then refuses the connection if isRefusing.
+	acceptAt                           time.Duration
+	isRefusing, isCancelled, isRefused bool
+	// earlierReceivedBytes is the most that an earlier connection of the acceptor received.
+	earlierReceivedBytes uint64
+}
+
+func (t *transfer) String() string {
+	return fmt.Sprintf("stream %s (%s, %s)", t.id, t.request.DeviceAddress, t.request.PayloadAddress)
+}
+
+// mayHaveLostState reports whether the spacecraft's disk was damaged after the transfer began.
+func (t *transfer) mayHaveLostState() bool { return t.spacecraft.lostStateAt >= t.startedAt }
+
+func (t *transfer) mayHaveRolledBack() bool { return t.spacecraft.rolledBackAt >= t.startedAt }
+
+// behavior is what an application does with its connection.
+type behavior struct {
+	contentOffset, sendLength uint64
+	// A rate of 0 is unlimited.
+	sendBytesPerSecond, readBytesPerSecond uint64
+	// awaitsFIN delays sending until the peer's FIN.
+	awaitsFIN bool
+	// readAt is when a stalled reader begins.
+	readAt time.Duration
+	// If abortStop is set, the application resets or vanishes once it has sent and received abortBytes in total.
+	abortStop  custody.Stop
+	abortBytes uint64
+}
+
+func (b *behavior) getContent(offset, length uint64) []byte {
+	return content[(b.contentOffset+offset)%contentPeriod:][:min(length, contentPeriod)]
+}
+
+func (b *behavior) matchesContent(offset uint64, data []byte) bool {
+	for len(data) > 0 {
+		expected := b.getContent(offset, uint64(len(data)))
+		if !bytes.HasPrefix(data, expected) {
+			return false
+		}
+		offset, data = offset+uint64(len(expected)), data[len(expected):]
+	}
+	return offset <= b.sendLength
+}
+
+// socket is the TCP state of a client or a payload. It outlives the edge's processes.
+type socket struct {
+	behavior
+	transfer *transfer
+	// record identifies the socket in custody, as addresses and initial sequence numbers do.
+	record                               []byte
+	createdAt                            time.Duration
+	sentBytes, ackedBytes, receivedBytes uint64
+	isFINAcked, hasReceivedFIN           bool
+	// stop is what an edge finds once the socket was reset or has vanished.
+	stop custody.Stop
+}
+
+func (s *simulation) newSocket(owner *transfer, application behavior) *socket {
+	created := &socket{
+		behavior: application, transfer: owner, createdAt: s.scheduler.Now(),
+		record: binary.BigEndian.AppendUint32(nil, uint32(len(s.workload.sockets))),
+	}
+	s.workload.sockets = append(s.workload.sockets, created)
+	return created
+}
+
+func (s *simulation) findSocket(record []byte) *socket {
+	return s.workload.sockets[binary.BigEndian.Uint32(record)]
+}
+
+func (k *socket) isOnBoard() bool { return (k == k.transfer.opener) == k.transfer.isFromSpace }
+
+func (k *socket) getPeerBehavior() *behavior {
+	if k == k.transfer.opener {
+		return &k.transfer.acceptorBehavior
+	}
+	return &k.transfer.opener.behavior
+}
+
+// countWrittenBytes returns how much the application has written by now, and whether it has closed its side.
+func (k *socket) countWrittenBytes(now time.Duration) (byteCount uint64, isClosed bool) {
+	if k.awaitsFIN && !k.hasReceivedFIN {
+		return 0, false
+	}
+	byteCount = math.MaxUint64
+	if k.sendBytesPerSecond != 0 {
+		byteCount = uint64((now-k.createdAt)/time.Second) * k.sendBytesPerSecond
+	}
+	return min(byteCount, k.sendLength), byteCount >= k.sendLength
+}
+
+// receiveBytes accepts a segment. As in TCP, a rebuilt connection may repeat bytes.
+func (s *simulation) receiveBytes(receiver *socket, offset uint64, data []byte) {
+	owner := receiver.transfer
+	if offset > receiver.receivedBytes || !receiver.getPeerBehavior().matchesContent(offset, data) {
+		s.reportViolation(PropertyDelivery, "%s: wrong %d bytes at offset %d, after %d received", owner, len(data), offset, receiver.receivedBytes)
+	}
+	if receiver != owner.opener && receiver.receivedBytes == 0 && owner.earlierReceivedBytes > 0 {
+		s.result.Counts["repeat after a rollback"]++
+		if stream := s.findGroundStream(owner.id); owner.isFromSpace || !owner.mayHaveRolledBack() || stream != nil && stream.Out.Delivered > 0 {
+			s.reportViolation(PropertyDelivery, "%s: delivered on a second connection, after %d bytes on the first", owner, owner.earlierReceivedBytes)
+		}
+	}
+	end := max(receiver.receivedBytes, offset+uint64(len(data)))
+	s.result.Counts["delivered bytes"] += int(end - receiver.receivedBytes)
+	receiver.receivedBytes = end
+}
+
+func (s *simulation) receiveFIN(receiver *socket) {
+	if expected := receiver.getPeerBehavior().sendLength; receiver.receivedBytes != expected {
+		s.reportViolation(PropertyDelivery, "%s: FIN after %d bytes, expected %d", receiver.transfer, receiver.receivedBytes, expected)
+	}
+	receiver.hasReceivedFIN = true
+}
