@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,10 +10,11 @@ import (
 )
 
 const (
-	minReadAheadBytes  = 32 << 10
-	maxReadAheadBytes  = 4 << 20
-	cacheSweepInterval = 2 * time.Second
-	readRetryDelay     = 100 * time.Millisecond
+	minReadAheadBytes   = 32 << 10
+	maxReadAheadBytes   = 4 << 20
+	maxReadAheadExtents = 256
+	cacheSweepInterval  = 2 * time.Second
+	readRetryDelay      = 100 * time.Millisecond
 )
 
 // extentCache holds the outbound bytes that the link is about to transmit.
@@ -22,6 +24,7 @@ type extentCache struct {
 }
 
 type streamCache struct {
+	// extents is sorted by log index.
 	extents []*cachedExtent
 	// current is the extent that was read last.
 	current *cachedExtent
@@ -58,17 +61,13 @@ func (q *queueLeader) seekStream(number, offset uint64) *streamCache {
 	extent := stream.Out.FindExtents(offset)[0]
 	cache := q.loadExtents(stream, offset, max(stream.Out.SendLimit, extent.End+minReadAheadBytes))
 	cache.extents = slices.DeleteFunc(cache.extents, func(cached *cachedExtent) bool { return cached.End <= offset && cached.data != nil })
-	cache.current = cache.findExtent(extent.Index)
+	position, _ := cache.findExtent(extent.Index)
+	cache.current = cache.extents[position]
 	return cache
 }
 
-func (c *streamCache) findExtent(index uint64) *cachedExtent {
-	for _, cached := range c.extents {
-		if cached.Index == index {
-			return cached
-		}
-	}
-	return nil
+func (c *streamCache) findExtent(index uint64) (position int, isFound bool) {
+	return slices.BinarySearchFunc(c.extents, index, func(cached *cachedExtent, index uint64) int { return cmp.Compare(cached.Index, index) })
 }
 
 // loadExtents starts to read the extents that hold the bytes from start to end.
@@ -81,13 +80,13 @@ func (q *queueLeader) loadExtents(stream *custody.Stream, start, end uint64) *st
 		armTimer(q.store.cache.sweepTimer, cacheSweepInterval)
 	}
 	cache.wasUsed = true
-	for _, extent := range stream.Out.FindExtents(start) {
-		if extent.Offset >= min(end, start+maxReadAheadBytes) {
+	for count, extent := range stream.Out.FindExtents(start) {
+		if extent.Offset >= min(end, start+maxReadAheadBytes) || count == maxReadAheadExtents {
 			break
 		}
-		if cache.findExtent(extent.Index) == nil {
+		if position, isFound := cache.findExtent(extent.Index); !isFound {
 			cached := &cachedExtent{Extent: extent}
-			cache.extents = append(cache.extents, cached)
+			cache.extents = slices.Insert(cache.extents, position, cached)
 			q.loadExtent(number, cache, cached)
 		}
 	}
