@@ -29,7 +29,7 @@ func (s *Stream) BuildEvent(kind EventKind) Event {
 		SavedBytes: s.Out.Saved, DeliveredBytes: s.Out.Delivered, InDoubtBytes: s.BuildInfo().InDoubtBytes,
 	}
 	if kind != EventRefused && s.ID.IsFromSpace() != (kind == EventReplyExpired) {
-		event.SavedBytes, event.DeliveredBytes, event.InDoubtBytes = max(s.In.Saved, s.In.PeerSaved), s.In.Delivered, 0
+		event.SavedBytes, event.DeliveredBytes, event.InDoubtBytes = max(s.In.Saved, s.In.PeerSaved), s.In.Delivered, s.countInboundInDoubt()
 	}
 	return event
 }

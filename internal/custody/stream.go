@@ -97,6 +97,14 @@ func (s *Stream) isFinished() bool {
 
 func (s *Stream) hasConnection() bool { return s.Connection != nil && !s.IsDetached }
 
+// countInboundInDoubt returns the unacknowledged bytes that the local receiver may have been given, or may yet be.
+func (s *Stream) countInboundInDoubt() uint64 {
+	if s.In.IsCut && !s.IsEstablished {
+		return 0
+	}
+	return s.In.Saved - s.In.Delivered
+}
+
 // IsFenced reports whether a newer edge than the one with ownerEpoch holds the connection.
 func (s *Stream) IsFenced(ownerEpoch uint64) bool { return ownerEpoch < s.OwnerEpoch && !s.IsDetached }
 
