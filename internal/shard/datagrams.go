@@ -190,6 +190,18 @@ func (q *queueLeader) TakeDatagrams(customer fleet.CustomerID, priority fleet.Pr
 	})
 }
 
+// discardEarlierDatagrams expires, at a spacecraft's start, the datagrams of
+// earlier boots. The disk may be old, so they may have been transmitted (P4).
+func (q *queueLeader) discardEarlierDatagrams() {
+	for _, backlog := range q.ListDatagrams() {
+		q.TakeDatagrams(backlog.Customer, backlog.Priority, int(backlog.Bytes), func(packets [][]byte) {
+			for _, packet := range packets {
+				q.host.sendNotice(Notice{Kind: NoticeDatagramExpired, Packet: packet[:min(len(packet), custody.QuoteBytes)]})
+			}
+		})
+	}
+}
+
 // DeliverDatagram implements link.Store.
 func (q *queueLeader) DeliverDatagram(packet []byte) {
 	notice := Notice{Kind: NoticeDatagram, Packet: packet}

@@ -46,6 +46,9 @@ func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader
 	q.cutForbiddenStreams()
 	q.scheduleExpiry(shard.machine.FindNextDeadline(q.queue))
 	q.scheduleEstimates()
+	if q.host.isOnBoard() {
+		q.discardEarlierDatagrams()
+	}
 	q.host.config.Links.Start(spacecraft, shard.fence, q)
 	return q
 }
