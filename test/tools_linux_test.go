@@ -109,14 +109,19 @@ func (f *toolFixture) verifyTransfers(transfers []transfer) {
 	}
 }
 
+func (f *toolFixture) writeSSHConfig(proxyCommand string) {
+	t := f.t
+	writeFile(t, f.localDirectory, "known_hosts", append([]byte("* "), readFile(t, filepath.Join(f.localDirectory, "key.pub"))...))
+	writeFile(t, f.localDirectory, "ssh_config", fmt.Appendf(nil,
+		"HostName %s\nIdentityFile key\nUserKnownHostsFile known_hosts\nBatchMode yes\nProxyCommand %s\n", f.getPayloadAddress(22).Addr(), proxyCommand))
+}
+
 // runToolScenario uses each tool within a pass, then across a gap and an overlapping handover.
 func (f *toolFixture) runToolScenario(proxyCommand string) {
 	// At slowBPS, a file of largeFileBytes alone takes 42 s.
 	const slowBPS, largeFileBytes = 400_000, 2 << 20
 	t := f.t
-	writeFile(t, f.localDirectory, "known_hosts", append([]byte("* "), readFile(t, filepath.Join(f.localDirectory, "key.pub"))...))
-	writeFile(t, f.localDirectory, "ssh_config", fmt.Appendf(nil,
-		"HostName %s\nIdentityFile key\nUserKnownHostsFile known_hosts\nBatchMode yes\nProxyCommand %s\n", f.getPayloadAddress(22).Addr(), proxyCommand))
+	f.writeSSHConfig(proxyCommand)
 	f.verifyTransfers(f.startTransfers(200_000))
 	session := f.buildToolCommand("ssh", "-F", "ssh_config", "payload", "cat")
 	sessionInput, err := session.StdinPipe()

@@ -33,6 +33,8 @@ type Config struct {
 	QueueLimitBytes    uint64          `json:"queue_limit_bytes,omitempty"`
 	DownlinkLimitBytes uint64          `json:"downlink_limit_bytes,omitempty"`
 	Payloads           []PayloadConfig `json:"payloads"`
+	// TrickleIntervalMS is the time between held-back bytes of a paused upload. 0 means the default.
+	TrickleIntervalMS uint32 `json:"trickle_interval_ms,omitempty"`
 }
 
 // PayloadConfig describes one payload. Exactly one of TUNName and SocketPath is set.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"passvpn/internal/edge"
 	"passvpn/internal/fleet"
@@ -45,7 +46,9 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("attach payload %s: %w", payload.Address, err)
 		}
 	}
-	payloadEdge, err := edge.NewSpacecraft(edge.SpacecraftConfig{Service: core.Shards, Payloads: devices})
+	payloadEdge, err := edge.NewSpacecraft(edge.SpacecraftConfig{
+		Service: core.Shards, Payloads: devices, TrickleInterval: time.Duration(config.TrickleIntervalMS) * time.Millisecond,
+	})
 	if err != nil {
 		return err
 	}

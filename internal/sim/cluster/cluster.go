@@ -34,6 +34,8 @@ type Options struct {
 	TUNNames map[string]string
 	// AttachPayload replaces the simulated payloads. The cluster closes the result and the device.
 	AttachPayload func(payload fleet.Payload, device tunnel.Device) (io.Closer, error)
+	// TrickleInterval, if not 0, is each spacecraft's trickle_interval_ms.
+	TrickleInterval time.Duration
 	// IsRadioRecorded makes the radios write ListRadioRecordFiles, which grow without limit.
 	IsRadioRecorded bool
 	// IsPprofEnabled makes each node serve pprof on a loopback port, which it logs.

@@ -148,7 +148,8 @@ func (c *Cluster) listSpacecraftSpecs() (specs []nodeSpec) {
 			return spacecraft.Config{
 				Config: common,
 				ID:     record.ID, Prefix: record.Prefix, Radio: radio, QueueLimitBytes: record.QueueLimitBytes, Payloads: c.listPayloadConfigs(record.ID),
-				LinkPrivateKey: deployment.SpacecraftKeys[record.Name], GroundPublicKey: pki.DerivePublicKey(deployment.LinkPrivateKey),
+				TrickleIntervalMS: uint32(c.options.TrickleInterval.Milliseconds()),
+				LinkPrivateKey:    deployment.SpacecraftKeys[record.Name], GroundPublicKey: pki.DerivePublicKey(deployment.LinkPrivateKey),
 			}
 		}})
 	}
