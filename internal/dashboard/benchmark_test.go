@@ -83,7 +83,7 @@ func BenchmarkOverview(b *testing.B) {
 			requestAnimationFrame(recordFrame);
 		})`)
 	for b.Loop() {
-		time.Sleep(20 * time.Second)
+		time.Sleep(10 * time.Second)
 	}
 	intervals := slices.Sorted(slices.Values(evaluateScript[[]float64](tab, "intervals")))
 	b.ReportMetric(loadTimeMS, "load-ms")

@@ -3,8 +3,6 @@
 /** @typedef {Node | string} Content */
 /** @typedef {"success" | "warning" | "error" | "info" | "muted"} Color */
 
-const MAX_ROW_COUNT = 200;
-
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag @param {Record<string, string>} attributes @param {Content[]} children
@@ -59,18 +57,18 @@ export const createPanel = (title, columnCount, body, ...controls) =>
     createElement("div", { class: "panel-title" }, createElement("h2", {}, title), ...controls), body);
 
 /**
- * Returns a table that shows the first MAX_ROW_COUNT rows.
+ * Returns a table that shows the first maxRowCount rows.
  * @template Row
  * @param {Record<string, (row: Row) => Content>} columns Cell renderers by heading.
  * @param {string} emptyText
  */
-export function createTable(columns, emptyText) {
+export function createTable(columns, emptyText, maxRowCount = 300) {
   const element = createElement("div", { class: "scroll" }, createNote("Loading…"));
   /** @param {Row} row */
   const createRow = (row) => createElement("tr", {}, ...Object.values(columns).map((renderCell) => createElement("td", {}, renderCell(row))));
   /** @param {Row[]} rows */
   function setRows(rows, isTruncated = false) {
-    const shown = rows.slice(0, MAX_ROW_COUNT);
+    const shown = rows.slice(0, maxRowCount);
     const headings = createElement("tr", {}, ...Object.keys(columns).map((heading) => createElement("th", {}, heading)));
     const table = createElement("table", {}, createElement("thead", {}, headings), createElement("tbody", {}, ...shown.map(createRow)));
     const notes = isTruncated || shown.length < rows.length ? [createNote(`Only the first ${shown.length} rows are shown.`)] : [];

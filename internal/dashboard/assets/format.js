@@ -41,3 +41,6 @@ export const formatArrival = (time) => (time ? `${formatTime(time)}, in ${format
 
 /** @param {string} identifier */
 export const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");
+
+/** Sorts gs-9 before gs-10. */
+export const compareNames = new Intl.Collator("en", { numeric: true }).compare;

@@ -4,7 +4,7 @@ import { buildPageURL, createElement, createLegend, createPanel } from "./dom.js
 
 const POSITION_INTERVAL_MS = 15_000;
 // A low orbit moves less than a pixel a second.
-const DRAW_INTERVAL_MS = 500;
+const DRAW_INTERVAL_MS = 1000;
 const MAX_LABEL_COUNT = 60;
 const HIT_RADIUS = 10;
 
@@ -100,11 +100,12 @@ export class WorldMap {
     const scale = this.#spacecraft.size > 1000 ? 0.6 : this.#spacecraft.size > MAX_LABEL_COUNT ? 1 : 1.7;
     this.#drawDots(idle, "muted", 1.5 * scale);
     this.#drawDots(waiting, "warning", 2.6 * scale);
+    this.#setColor("success");
     for (const route of this.#routes) this.#drawLink(route, stations.get(route.station), this.#spacecraft.get(route.spacecraft), width);
     this.#setColor("info");
     for (const { x, y } of stations.values()) this.#context.fillRect(x - 3 * scale, y - 3 * scale, 6 * scale, 6 * scale);
     this.#drawDots(linked, "success", 3.4 * scale);
-    this.#drawLabels({ success: linked, info: [...stations.values()], ...(idle.length <= MAX_LABEL_COUNT && { warning: waiting, muted: idle }) }, width);
+    this.#drawLabels({ success: linked, info: [...stations.values()], ...(this.#spacecraft.size <= MAX_LABEL_COUNT && { warning: waiting, muted: idle }) }, width);
   }
 
   /** @param {string} color */
@@ -126,8 +127,7 @@ export class WorldMap {
   #drawLink(route, station, spacecraft, width) {
     if (!station || !spacecraft) return;
     const context = this.#context;
-    const wrapOffset = width * Math.round((station.x - spacecraft.x) / width);
-    this.#setColor("success");
+    const wrapOffset = this.#frame.classList.contains("schematic") ? 0 : width * Math.round((station.x - spacecraft.x) / width);
     context.lineWidth = route.is_selected ? 2 : 1;
     context.setLineDash(route.is_selected ? [] : [3, 3]);
     context.beginPath();

@@ -1,7 +1,7 @@
 // The overview, and the panels that it shares with other pages.
 import { pollAPI } from "./api.js";
 import { createElement, createPanel, createTile, updateChildren } from "./dom.js";
-import { formatBytes, formatRate, formatRemainingTime } from "./format.js";
+import { compareNames, formatBytes, formatRate, formatRemainingTime } from "./format.js";
 import { WorldMap } from "./map.js";
 import { createEventTable, createLinkTable, createQueueTable } from "./tables.js";
 import { createTimelinePanel } from "./timeline.js";
@@ -31,7 +31,7 @@ export function createTrafficPanels(signal, target, handleTraffic) {
     map.setTraffic(routes, queues ?? []);
     linkTable.setRows(routes.filter(isSelected)
       .map((route) => ({ ...route, waitingBytes: waitingBytes.get(route.spacecraft) ?? 0 }))
-      .sort((a, b) => a.station.localeCompare(b.station)));
+      .sort((a, b) => compareNames(a.station, b.station)));
     if (queues) queueTable.setRows(queues.filter(isSelected).sort((a, b) => b.uplink_bytes - a.uplink_bytes));
     handleTraffic?.(routes, queues);
   });

@@ -19,7 +19,7 @@ const INTERVAL_COLUMNS = {
 const SHORTFALL_COLUMNS = {
   Cause: (shortfall) => createBadge(formatIdentifier(shortfall.cause), shortfall.is_fault ? "warning" : "muted"),
   Volume: (shortfall) => formatBytes(shortfall.uplink_bytes),
-  Explanation: (shortfall) => shortfall.message,
+  Explanation: (shortfall) => createElement("div", { class: "wrapped" }, shortfall.message),
 };
 
 /** @param {AbortSignal} signal @param {string} [target] */

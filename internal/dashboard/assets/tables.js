@@ -35,7 +35,7 @@ const QUEUE_COLUMNS = {
   Streams: (queue) => String(queue.customers.reduce((total, usage) => total + usage.stream_count, 0)),
   "Last byte arrives": (queue) => formatArrival(queue.estimated_drain),
 };
-export const createQueueTable = () => createTable(QUEUE_COLUMNS, "Nothing is waiting.");
+export const createQueueTable = () => createTable(QUEUE_COLUMNS, "Nothing is waiting.", 40);
 
 /** @type {Columns<API.Event>} */
 const EVENT_COLUMNS = {
@@ -58,7 +58,7 @@ const STREAM_COLUMNS = {
   Delivered: (stream) => `${formatBytes(stream.delivered_bytes)} of ${formatBytes(stream.saved_bytes)}`,
   Arrives: (stream) => formatArrival(stream.estimated_delivery),
   Deadline: (stream) => (stream.deadline ? formatTime(stream.deadline) : "–"),
-  Label: (stream) => stream.label ?? "",
+  Label: (stream) => createElement("div", { class: "wrapped" }, stream.label ?? ""),
 };
 export const createStreamTable = () => createTable(STREAM_COLUMNS, "No stream is pending.");
 

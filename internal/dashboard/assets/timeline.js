@@ -1,12 +1,13 @@
 // The pass timeline: a row for each station. An outline is the plan, and its fill is carrier lock.
 import { getClusterTime, pollAPI } from "./api.js";
 import { createElement, createLegend, createNote, createPanel, createPassLink, updateChildren } from "./dom.js";
-import { formatIdentifier, formatTime } from "./format.js";
+import { compareNames, formatIdentifier, formatTime } from "./format.js";
 
 const SPANS_MS = { "6 min": 360_000, "1 h": 3_600_000, "6 h": 21_600_000 };
 const TICK_COUNT = 12;
 const PAST_TICK_COUNT = 3;
 const LANE_HEIGHT = 18;
+const MIN_LABELED_SHARE = 0.04;
 const MAX_PASS_COUNT = 20_000;
 
 /** @typedef {{start: number, end: number}} Period */
@@ -43,7 +44,8 @@ function createStationRow(station, reports, visible) {
     const freeIndex = laneEnds.findIndex((end) => end <= period.start);
     const laneIndex = freeIndex < 0 ? laneEnds.length : freeIndex;
     laneEnds[laneIndex] = period.end;
-    const bar = createPassLink(report, ...createLockBars(report, period), createElement("span", {}, report.spacecraft));
+    const bar = createPassLink(report, ...createLockBars(report, period));
+    if (period.end - period.start > MIN_LABELED_SHARE * (visible.end - visible.start)) bar.append(createElement("span", {}, report.spacecraft));
     bar.className = `pass ${getPassColor(report)}`;
     bar.title = `${report.spacecraft}, ${formatTime(report.start)} to ${formatTime(report.end)}: ${formatIdentifier(report.state)}`;
     bar.style.top = `${2 + laneIndex * LANE_HEIGHT}px`;
@@ -76,12 +78,13 @@ function pollTimeline(signal, body, spanMs, target) {
   }
   pollAPI(signal, { path: "pass-reports", getQuery, intervalMs: Math.max(1000, spanMs / 720) }, (/** @type {API.PassReportList} */ list) => {
     const rows = [...Map.groupBy(list.reports, (report) => report.station)]
-      .sort(([a], [b]) => a.localeCompare(b))
+      .sort(([a], [b]) => compareNames(a, b))
       .map(([station, reports]) => createStationRow(station, reports, visible));
     if (rows.length === 0) rows.push(createNote("No pass is planned in this period."));
     if (list.is_truncated) rows.unshift(createNote("The earliest passes are omitted. Select a shorter period."));
-    body.style.setProperty("--now", `${(100 * (getClusterTime() - visible.start)) / spanMs}%`);
-    updateChildren(body, [createAxis(visible), ...rows]);
+    const nowLine = createElement("i", { class: "now" });
+    nowLine.style.setProperty("--share", String((getClusterTime() - visible.start) / spanMs));
+    updateChildren(body, [createElement("div", {}, createAxis(visible), ...rows, nowLine)]);
   });
 }
 
