@@ -1,13 +1,16 @@
 package delta
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"compress/zlib"
 	"debug/elf"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 )
 
@@ -16,9 +19,11 @@ import (
 // is taken between the inflated sections, and Apply deflates them again.
 
 const (
-	// maxELFBytes limits such a file, and likewise its inflated sections, which Apply holds in memory.
-	maxELFBytes     = 256 << 20
-	maxSectionCount = 64
+	// Encode holds the scanned bytes of the target in memory, and Apply the inflated sections of the base.
+	maxScannedBytes  = 1 << 30
+	maxInflatedBytes = 128 << 20
+	maxFileCount     = 10_000
+	tarBlockBytes    = 512
 )
 
 type zlibSection struct {
@@ -26,31 +31,78 @@ type zlibSection struct {
 	inflated   []byte
 }
 
-// findZlibSections returns disjoint sections in file order. A file that is not ELF has none.
-func findZlibSections(content []byte) (sections []zlibSection) {
-	file, err := elf.NewFile(bytes.NewReader(content))
-	if err != nil || len(content) >= maxELFBytes {
-		return nil
+// findZlibSections returns the disjoint sections, in order, of an ELF file or of those in a tar archive.
+func findZlibSections(content io.ReaderAt) []zlibSection {
+	finder := sectionFinder{budget: io.LimitedReader{N: maxInflatedBytes}}
+	blocks, block := bufio.NewReaderSize(io.NewSectionReader(content, 0, maxScannedBytes), 64<<10), make([]byte, tarBlockBytes)
+	for offset, fileCount := int64(0), 0; fileCount < maxFileCount; offset += tarBlockBytes {
+		byteCount, _ := io.ReadFull(blocks, block)
+		if byteCount == 0 {
+			break
+		}
+		if bytes.HasPrefix(block[:byteCount], []byte(elf.ELFMAG)) {
+			fileCount++
+			finder.addFile(content, offset)
+		}
+	}
+	return finder.sections
+}
+
+type sectionFinder struct {
+	sections    []zlibSection
+	previousEnd uint64
+	budget      io.LimitedReader
+}
+
+func (f *sectionFinder) addFile(content io.ReaderAt, fileOffset int64) {
+	file, err := elf.NewFile(io.NewSectionReader(content, fileOffset, maxScannedBytes))
+	if err != nil {
+		return
 	}
 	headerBytes := uint64(binary.Size(elf.Chdr64{}))
 	if file.Class == elf.ELFCLASS32 {
 		headerBytes = uint64(binary.Size(elf.Chdr32{}))
 	}
-	budget, previousEnd := &io.LimitedReader{N: maxELFBytes}, uint64(0)
 	for _, header := range file.Sections {
-		section := zlibSection{start: header.Offset + headerBytes, end: header.Offset + header.FileSize}
-		if header.Flags&elf.SHF_COMPRESSED == 0 || len(sections) == maxSectionCount ||
-			!slices.IsSorted([]uint64{previousEnd, section.start, section.end, uint64(len(content))}) {
+		offset := uint64(fileOffset) + header.Offset
+		section := zlibSection{start: offset + headerBytes, end: offset + header.FileSize}
+		if header.Flags&elf.SHF_COMPRESSED == 0 || len(f.sections) == math.MaxUint8 ||
+			!slices.IsSorted([]uint64{f.previousEnd, section.start, section.end - 1, maxScannedBytes}) {
 			continue
 		}
-		if budget.R, err = zlib.NewReader(bytes.NewReader(content[section.start:section.end])); err == nil {
-			section.inflated, err = io.ReadAll(budget)
+		if byteCount, _ := content.ReadAt(make([]byte, 1), int64(section.end-1)); byteCount == 0 {
+			continue
+		}
+		if f.budget.R, err = zlib.NewReader(io.NewSectionReader(content, int64(section.start), int64(section.end-section.start))); err == nil {
+			section.inflated, err = io.ReadAll(&f.budget)
 		}
 		if err == nil {
-			sections, previousEnd = append(sections, section), section.end
+			f.sections, f.previousEnd = append(f.sections, section), section.end
 		}
 	}
-	return sections
+}
+
+func joinSections(sections []zlibSection) []byte {
+	var parts [][]byte
+	for _, section := range sections {
+		parts = append(parts, section.inflated)
+	}
+	return slices.Concat(parts...)
+}
+
+// extendedBase is the inflated sections of a base, followed by the base.
+type extendedBase struct {
+	sections []byte
+	base     io.ReaderAt
+}
+
+func (e extendedBase) ReadAt(data []byte, offset int64) (int, error) {
+	sectionBytes, err := bytes.NewReader(e.sections).ReadAt(data, offset)
+	if !errors.Is(err, io.EOF) {
+		return sectionBytes, err
+	}
+	baseBytes, err := e.base.ReadAt(data[sectionBytes:], max(offset-int64(len(e.sections)), 0))
+	return sectionBytes + baseBytes, err
 }
 
 // deflateSection uses the settings of Go's linker.
@@ -72,35 +124,31 @@ func inflateFile(content []byte, sections []zlibSection) (inflated []byte, spans
 	return append(inflated, content[offset:]...), spans
 }
 
-// inflatePair inflates base and target, if deflateSection restores any section of target.
+// inflatePair inflates target and extends base, if deflateSection restores any section of target.
 func inflatePair(base []byte, target io.Reader) ([]byte, io.Reader, []sectionSpan, error) {
-	baseSections := findZlibSections(base)
+	baseSections := findZlibSections(bytes.NewReader(base))
 	if len(baseSections) == 0 {
 		return base, target, nil, nil
 	}
-	content, err := io.ReadAll(io.LimitReader(target, maxELFBytes))
-	inflated, spans := inflateFile(content, slices.DeleteFunc(findZlibSections(content), func(section zlibSection) bool {
+	content, err := io.ReadAll(io.LimitReader(target, maxScannedBytes))
+	inflated, spans := inflateFile(content, slices.DeleteFunc(findZlibSections(bytes.NewReader(content)), func(section zlibSection) bool {
 		var deflated bytes.Buffer
 		err := deflateSection(&deflated, bytes.NewReader(section.inflated), int64(len(section.inflated)))
 		return err != nil || !bytes.Equal(deflated.Bytes(), content[section.start:section.end])
 	}))
 	if len(spans) > 0 {
-		base, _ = inflateFile(base, baseSections)
+		base = slices.Concat(joinSections(baseSections), base)
 	}
 	return base, io.MultiReader(bytes.NewReader(inflated), target), spans, err
 }
 
 func applyInflated(output io.Writer, base io.ReaderAt, patch io.Reader, spans []sectionSpan) error {
-	content, err := io.ReadAll(io.NewSectionReader(base, 0, maxELFBytes))
-	if err != nil {
-		return err
-	}
-	content, _ = inflateFile(content, findZlibSections(content))
+	base = extendedBase{joinSections(findZlibSections(base)), base}
 	inflated, writer := io.Pipe()
 	applied := make(chan struct{})
 	go func() {
 		defer close(applied)
-		_ = writer.CloseWithError(applyWindows(writer, bytes.NewReader(content), patch))
+		_ = writer.CloseWithError(applyWindows(writer, base, patch))
 	}()
 	defer func() { <-applied }()
 	defer inflated.Close()
@@ -110,6 +158,6 @@ func applyInflated(output io.Writer, base io.ReaderAt, patch io.Reader, spans []
 			return fmt.Errorf("%w: restore ELF section: %w", ErrMalformed, err)
 		}
 	}
-	_, err = io.Copy(output, inflated)
+	_, err := io.Copy(output, inflated)
 	return err
 }

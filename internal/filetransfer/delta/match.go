@@ -1,6 +1,7 @@
 package delta
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 )
@@ -11,7 +12,9 @@ const (
 	// A longer base is indexed at every stride-th offset.
 	maxIndexedCount = 1 << 24
 	maxChainLength  = 24
-	maxMatchBytes   = 512
+	// Equal blocks of this length are skipped without a search.
+	blockBytes    = 128
+	maxMatchBytes = 512
 	// A new alignment must match this many more bytes than the current one.
 	minGainBytes = 10
 	// Unmatched input is searched at growing steps. A prime step meets every stride.
@@ -88,9 +91,14 @@ func (a *alignment) scoreByte(offset int) int {
 	return 0
 }
 
+func (a *alignment) isBlockEqual(offset int) bool {
+	baseOffset := offset + a.shift
+	return offset+blockBytes <= len(a.target) && uint(baseOffset) < uint(len(a.base)) && bytes.HasPrefix(a.base[baseOffset:], a.target[offset:offset+blockBytes])
+}
+
 // extendMatch returns the length, from start in direction 1 or -1, at which equal bytes most exceed unequal ones.
 func (a *alignment) extendMatch(start, direction, maxLength int) (bestLength int) {
-	for length, score, bestScore := 0, 0, 0; length < maxLength; length++ {
+	for length, score, bestScore := 0, 0, 0; length < maxLength && len(a.base) > 0; length++ {
 		if score += 2*a.scoreByte(start+direction*length) - 1; score > bestScore {
 			bestScore, bestLength = score, length+1
 		}
@@ -103,6 +111,10 @@ type window struct{ control, literals, differences []byte }
 func (w *window) encodeTarget(index *matchIndex, target []byte) {
 	current, start := alignment{base: index.base, target: target}, 0
 	for offset, missCount := 0, 0; offset < len(target); {
+		if current.isBlockEqual(offset) {
+			offset, missCount = offset+blockBytes, 0
+			continue
+		}
 		baseOffset, length := index.findMatch(target[offset:])
 		if length < shortKeyBytes {
 			missCount++
