@@ -8,14 +8,13 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 )
 
 var (
-	firstSeed   = flag.Uint64("seed", 1, "the first seed of TestSeeds, and the seed of TestFleetDay")
-	seedCount   = flag.Int("seeds", 8, "the number of seeds of TestSeeds")
-	isLogging   = flag.Bool("log", false, "print the log of each run")
-	hasFleetDay = flag.Bool("fleet-day", false, "run TestFleetDay")
+	firstSeed = flag.Uint64("seed", 1, "the first seed of TestSeeds, and the seed of TestWholeFleet")
+	seedCount = flag.Int("seeds", 8, "the number of seeds of TestSeeds")
+	isLogging = flag.Bool("log", false, "print the log of each run")
+	fleetTime = flag.Duration("fleet", 0, "the virtual time of TestWholeFleet, such as 24h")
 )
 
 func runSeed(t *testing.T, options Options) Result {
@@ -66,10 +65,10 @@ func TestSeeds(t *testing.T) {
 	logCounts(t, runSeeds(t, seeds))
 }
 
-func TestFleetDay(t *testing.T) {
-	if !*hasFleetDay {
-		t.Skip("needs -fleet-day")
+func TestWholeFleet(t *testing.T) {
+	if *fleetTime == 0 {
+		t.Skip("needs -fleet")
 	}
-	fleetDay := &FleetOptions{SpacecraftCount: 300, StationCount: 24, EngineerCount: 2000, Duration: 24 * time.Hour}
-	logCounts(t, runSeed(t, Options{Seed: *firstSeed, Fleet: fleetDay}).Counts)
+	size := &FleetOptions{SpacecraftCount: 300, StationCount: 24, EngineerCount: 2000, Duration: *fleetTime}
+	logCounts(t, runSeed(t, Options{Seed: *firstSeed, Fleet: size}).Counts)
 }
