@@ -21,6 +21,8 @@ type record struct {
 	Group fleet.GroupID
 	Vote  *vote     `cbor:",omitempty"`
 	Entry *logEntry `cbor:",omitempty"`
+	// Commit, if not 0, is an index that is committed and in the log.
+	Commit uint64 `cbor:",omitempty"`
 	// IsImage says that the payload is an image, which replaces everything but the vote.
 	IsImage   bool `cbor:",omitempty"`
 	IsDropped bool `cbor:",omitempty"`
@@ -116,6 +118,10 @@ func (h *Host) replayRecord(state *checkpoint, stored wal.Record) error {
 	}
 	if state.Groups[next.Group] == nil && next != (record{Group: next.Group}) {
 		state.Groups[next.Group] = &image{Storage: newStorage()}
+	}
+	if next.Commit > 0 {
+		stored := state.Groups[next.Group].Storage
+		stored.Commit = max(stored.Commit, next.Commit)
 	}
 	switch current := state.Groups[next.Group]; {
 	case next.IsDropped:

@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/wal"
@@ -176,7 +175,7 @@ func (g *group) deliverResponses(responses []*raftpb.Message) {
 }
 
 func (g *group) writeEntries(request *raftpb.Message) {
-	// The commit index is not stored: the leader gives it again.
+	commit := g.node.BasicStatus().GetCommit()
 	if next := (vote{request.GetTerm(), request.GetVote()}); next.Term != 0 && next != g.writtenVote {
 		g.writtenVote = next
 		g.writeInOrder(record{Vote: &next}, nil, func(wal.Location) { g.storage.Vote = next })
@@ -191,7 +190,7 @@ func (g *group) writeEntries(request *raftpb.Message) {
 			panic(fmt.Sprintf("group %d: entry %v has %d payload bytes, expected %d", g.id, entry.Position, len(payload), entry.countPayloadBytes()))
 		}
 		g.unstable[entry.Position], g.writtenLast = payload, entry.Position
-		g.writeInOrder(record{Entry: &entry}, payload, func(location wal.Location) {
+		g.writeInOrder(record{Entry: &entry, Commit: min(commit, entry.Position.Index)}, payload, func(location wal.Location) {
 			if !g.storage.appendEntry(entry, location) {
 				panic(fmt.Sprintf("group %d: entry %v does not continue the log at %v", g.id, entry.Position, g.storage.getLast()))
 			}
@@ -218,6 +217,7 @@ func (g *group) writeInOrder(next record, payload []byte, done func(wal.Location
 	write := &pendingWrite{}
 	g.lastWrite = write
 	g.writeRecord(next, payload, func(location wal.Location) {
+		g.storage.Commit = max(g.storage.Commit, next.Commit)
 		if done(location); g.lastWrite == write {
 			g.lastWrite = nil
 		}
@@ -235,11 +235,10 @@ func (g *group) finishWrite(responses []*raftpb.Message) {
 func (g *group) applyEntry(entry logEntry) {
 	g.storage.appliedIndex = entry.Position.Index
 	if entry.Type == raftpb.EntryConfChange {
-		change := &raftpb.ConfChange{}
-		if err := proto.Unmarshal(entry.Data, change); err != nil {
-			panic(fmt.Sprintf("group %d: decode the configuration change at %v: %v", g.id, entry.Position, err))
+		configuration := g.node.ApplyConfChange(entry.decodeChange())
+		if index := entry.Position.Index; g.storage.Commit < index {
+			g.writeInOrder(record{Commit: index}, nil, func(wal.Location) {})
 		}
-		configuration := g.node.ApplyConfChange(change)
 		g.storage.Members = members{configuration.GetVoters(), configuration.GetLearners()}
 		g.upkeep.isChanging = false
 		g.host.config.Logger.Info("membership changed", "group", g.id, "voters", g.host.listNames(g.storage.Members.Voters),

@@ -2,10 +2,12 @@ package replication
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"passvpn/internal/wal"
 )
@@ -49,6 +51,14 @@ func (e logEntry) countPayloadBytes() int {
 	return payloadBytes
 }
 
+func (e logEntry) decodeChange() *raftpb.ConfChange {
+	change := &raftpb.ConfChange{}
+	if err := proto.Unmarshal(e.Data, change); err != nil {
+		panic(fmt.Sprintf("decode the configuration change at %v: %v", e.Position, err))
+	}
+	return change
+}
+
 type vote struct{ Term, Candidate uint64 }
 
 type members struct{ Voters, Learners []uint64 }
@@ -63,6 +73,8 @@ func (m members) toRaft() *raftpb.ConfState {
 // log has synced the change, and implements raft.Storage.
 type storage struct {
 	Vote vote
+	// Commit is a lower bound of the commit index. Without it, a restart would revert membership changes.
+	Commit uint64
 	// Members is the configuration at appliedIndex.
 	Members members
 	// Base is the entry before Log[0].
@@ -83,6 +95,28 @@ func (s *storage) getLast() position {
 		return s.Base
 	}
 	return s.Log[len(s.Log)-1].Position
+}
+
+func (s *storage) getCommit() uint64 { return max(s.appliedIndex, min(s.Commit, s.getLast().Index)) }
+
+// computeMembers returns the configuration after the entry at index, which is not below appliedIndex.
+func (s *storage) computeMembers(index uint64) members {
+	result := members{slices.Clone(s.Members.Voters), slices.Clone(s.Members.Learners)}
+	for _, entry := range s.Log[s.appliedIndex-s.Base.Index : index-s.Base.Index] {
+		if entry.Type != raftpb.EntryConfChange {
+			continue
+		}
+		change := entry.decodeChange()
+		isChanged := func(id uint64) bool { return id == change.GetNodeId() }
+		result = members{slices.DeleteFunc(result.Voters, isChanged), slices.DeleteFunc(result.Learners, isChanged)}
+		switch change.GetType() {
+		case raftpb.ConfChangeAddNode:
+			result.Voters = append(result.Voters, change.GetNodeId())
+		case raftpb.ConfChangeAddLearnerNode:
+			result.Learners = append(result.Learners, change.GetNodeId())
+		}
+	}
+	return result
 }
 
 // getPosition returns term 0 for an index outside the log.
@@ -120,7 +154,7 @@ func (s *storage) trimLog(index uint64) {
 }
 
 func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(s.Vote.Term), Vote: new(s.Vote.Candidate), Commit: new(s.appliedIndex)}, s.Members.toRaft(), nil
+	return &raftpb.HardState{Term: new(s.Vote.Term), Vote: new(s.Vote.Candidate), Commit: new(s.getCommit())}, s.Members.toRaft(), nil
 }
 
 // Entries counts payload bytes toward maxBytes, although Raft does not see them.
