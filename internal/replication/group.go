@@ -59,7 +59,10 @@ type proposal struct {
 }
 
 // pendingWrite holds the messages that may be sent once a write is durable.
-type pendingWrite struct{ responses []*raftpb.Message }
+type pendingWrite struct {
+	responses []*raftpb.Message
+	callbacks []func()
+}
 
 func (h *Host) addGroup(id fleet.GroupID, stored *storage) *group {
 	g := &group{
@@ -222,6 +225,9 @@ func (g *group) writeInOrder(next record, payload []byte, done func(wal.Location
 			g.lastWrite = nil
 		}
 		g.finishWrite(write.responses)
+		for _, callback := range write.callbacks {
+			callback()
+		}
 	})
 }
 

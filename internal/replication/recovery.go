@@ -23,9 +23,9 @@ type recoveryState struct {
 	answers                  map[uint64]*answer
 	isStarting, isOverridden bool
 	// hasLostEntries says that the leader counts on entries that this replica does not have.
-	hasLostEntries bool
-	maxTerm        uint64
-	minLog         position
+	hasLostEntries     bool
+	maxTerm, maxCommit uint64
+	minLog             position
 }
 
 type query struct {
@@ -33,11 +33,16 @@ type query struct {
 	HasLostEntries bool
 }
 
+// answer describes a replica. It is sent once everything that it describes is durable.
 type answer struct {
-	Nonce, Term, PlacementEpoch uint64
-	Last                        position
-	Members                     members
-	IsLeader                    bool
+	Nonce, Term, Commit, PlacementEpoch uint64
+	Last                                position
+	// Members is the configuration at Commit, and LastVoters are the voters at Last.
+	Members    members
+	LastVoters []uint64
+	// Names lets the asker reach members that are in none of its placements.
+	Names    []string
+	IsLeader bool
 	// Match is, on a leader, the last entry that the asking replica has acknowledged.
 	Match position
 }
@@ -50,30 +55,69 @@ func (g *group) listPlacedIDs() []uint64 {
 	return ids
 }
 
-// listRecoveryVoters returns the voters as the most current log knows them.
-func (g *group) listRecoveryVoters() []uint64 {
-	voters, last := g.storage.Members.Voters, g.storage.getLast()
+func (g *group) describeStorage() *answer {
+	stored := g.storage
+	return &answer{
+		Term: stored.Vote.Term, Commit: stored.getCommit(), Last: stored.getLast(),
+		Members: stored.computeMembers(stored.getCommit()), LastVoters: stored.computeMembers(stored.getLast().Index).Voters,
+	}
+}
+
+// listVoterSets returns the configurations in whose quorums this replica may have been: those of the
+// most current log and, because every log heard so far may predate a move, the placement.
+func (g *group) listVoterSets() [][]uint64 {
+	newest, hasLeader := g.describeStorage(), false
 	for _, id := range slices.Sorted(maps.Keys(g.recovery.answers)) {
-		if other := g.recovery.answers[id]; last.isBefore(other.Last) {
-			voters, last = other.Members.Voters, other.Last
+		other := g.recovery.answers[id]
+		if hasLeader = hasLeader || other.IsLeader; newest.Last.isBefore(other.Last) || newest.Last == other.Last && newest.Commit < other.Commit {
+			newest = other
 		}
 	}
-	if len(voters) == 0 {
-		return g.listPlacedIDs()
+	if hasLeader {
+		return [][]uint64{newest.Members.Voters, newest.LastVoters}
 	}
-	return voters
+	return [][]uint64{newest.Members.Voters, newest.LastVoters, g.listPlacedIDs()}
 }
 
-func (g *group) listAwaitedVoters() []uint64 {
-	return slices.DeleteFunc(slices.Clone(g.listRecoveryVoters()), func(id uint64) bool { return id == g.host.id || g.recovery.answers[id] != nil })
+// listAwaitedVoters returns the silent voters of each configuration that has too many of them.
+func (g *group) listAwaitedVoters() (awaited []uint64) {
+	for _, voters := range g.listVoterSets() {
+		// With no more silent voters than this, no quorum consists of them and this replica alone.
+		toleratedCount := max(len(voters)/2-1, 0)
+		if !slices.Contains(voters, g.host.id) {
+			toleratedCount = (len(voters) - 1) / 2
+		}
+		silent := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == g.host.id || g.recovery.answers[id] != nil })
+		if len(silent) > toleratedCount {
+			awaited = append(awaited, silent...)
+		}
+	}
+	slices.Sort(awaited)
+	return slices.Compact(awaited)
 }
 
-// tickRecovery also asks while the replica is no longer placed here, to learn when it may be deleted.
+// isLogMissing reports that the group has moved and no peer with a log has answered, so that its voters are unknown.
+func (g *group) isLogMissing() bool {
+	epoch := g.host.placements[g.id].Epoch
+	for _, other := range g.recovery.answers {
+		if epoch = max(epoch, other.PlacementEpoch); other.Last.Index > 0 {
+			return false
+		}
+	}
+	return epoch > 1 && !slices.Equal(g.describeStorage().Members.Voters, []uint64{g.host.id})
+}
+
+// tickRecovery also asks while the replica is no longer placed here, to learn when
+// it may be deleted, and while its log is before minLog, which may have to be lowered.
 func (g *group) tickRecovery() {
-	if g.host.tickCount%heartbeatTicks != 0 || g.node != nil && !g.recovery.hasLostEntries && slices.Contains(g.listPlacedIDs(), g.host.id) {
+	isRecovered := g.node != nil && !g.recovery.hasLostEntries && !g.writtenLast.isBefore(g.recovery.minLog)
+	if g.host.tickCount%heartbeatTicks != 0 || isRecovered && slices.Contains(g.listPlacedIDs(), g.host.id) {
 		return
 	}
-	ids := slices.Concat(g.listRecoveryVoters(), g.listPlacedIDs())
+	ids := slices.Concat(append(g.listVoterSets(), g.listPlacedIDs())...)
+	if g.node == nil && g.isLogMissing() {
+		ids = slices.Collect(maps.Keys(g.host.peers))
+	}
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
 		g.sendMessage(id, &message{Query: &query{g.recovery.nonce, g.recovery.hasLostEntries}})
@@ -81,28 +125,49 @@ func (g *group) tickRecovery() {
 }
 
 func (h *Host) answerQuery(from *peer, request *message) {
-	reply := &answer{Nonce: request.Query.Nonce, PlacementEpoch: h.placements[request.Group].Epoch}
-	if g := h.groups[request.Group]; g != nil {
-		reply.Term, reply.Last, reply.Members = g.storage.Vote.Term, g.storage.getLast(), g.storage.Members
-		if g.processReady(); g.node != nil {
-			// A write in progress may yet be counted together with an acknowledgement that the asker has forgotten.
-			reply.Term, reply.Last = g.writtenVote.Term, g.writtenLast
-			reply.IsLeader = g.node.BasicStatus().RaftState == raft.StateLeader
-		}
-		if reply.IsLeader {
-			reply.Match = g.storage.getPosition(g.getProgress(from.id).Match)
-		}
+	g, reply := h.groups[request.Group], &answer{}
+	if g != nil {
+		reply = g.buildAnswer(from.id)
 		if request.Query.HasLostEntries && reply.Match.Index > 0 {
 			g.resetMember(from.id)
 		}
 	}
-	from.urgent = append(from.urgent, &message{Group: request.Group, Answer: reply})
+	reply.Nonce, reply.PlacementEpoch = request.Query.Nonce, h.placements[request.Group].Epoch
+	reply.Names = h.listNames(slices.Concat(reply.Members.listAll(), reply.LastVoters))
+	sendReply := func() {
+		from.urgent = append(from.urgent, &message{Group: request.Group, Answer: reply})
+		h.scheduleFlush()
+	}
+	if g == nil || g.lastWrite == nil {
+		sendReply()
+	} else {
+		// The asker must not wait for entries, or delete its replica for a removal, that a crash can undo.
+		g.lastWrite.callbacks = append(g.lastWrite.callbacks, sendReply)
+	}
+}
+
+func (g *group) buildAnswer(asker uint64) *answer {
+	g.processReady()
+	reply := g.describeStorage()
+	if g.node != nil {
+		// A write in progress may yet be counted together with an acknowledgement that the asker has forgotten.
+		reply.Term, reply.Last = g.writtenVote.Term, g.writtenLast
+		reply.IsLeader = g.node.BasicStatus().RaftState == raft.StateLeader
+	}
+	if reply.IsLeader {
+		reply.Match = g.storage.getPosition(g.getProgress(asker).Match)
+	}
+	return reply
 }
 
 func (g *group) handleAnswer(from uint64, reply *answer) {
 	if reply.Nonce != g.recovery.nonce {
 		return
 	}
+	for _, name := range reply.Names {
+		g.host.addPeer(name)
+	}
+	g.recovery.maxCommit = max(g.recovery.maxCommit, reply.Commit)
 	isExcluded := !slices.Contains(reply.Members.listAll(), g.host.id) && !slices.Contains(g.listPlacedIDs(), g.host.id)
 	if reply.IsLeader && isExcluded && reply.Term >= g.storage.Vote.Term && reply.PlacementEpoch == g.host.placements[g.id].Epoch {
 		g.drop()
@@ -112,23 +177,35 @@ func (g *group) handleAnswer(from uint64, reply *answer) {
 		own := g.storage.getPosition(match.Index)
 		g.recovery.hasLostEntries = match.Index > g.storage.getLast().Index || own.Term != 0 && match.Term != 0 && own != match
 	}
-	if g.node == nil {
-		if previous := g.recovery.answers[from]; previous != nil && previous.IsLeader && !reply.IsLeader {
-			g.recovery.hasLostEntries = false
-		}
-		g.recovery.answers[from] = reply
+	if previous := g.recovery.answers[from]; previous != nil && previous.IsLeader && !reply.IsLeader {
+		g.recovery.hasLostEntries = false
+	}
+	if g.recovery.answers[from] = reply; g.node == nil {
 		g.tryFinishRecovery()
+	} else {
+		g.recovery.lowerMinLog()
+	}
+}
+
+// lowerMinLog stops waiting for entries that their only holder has lost, unless they are known to be committed.
+func (s *recoveryState) lowerMinLog() {
+	var newest position
+	for _, other := range s.answers {
+		if newest.isBefore(other.Last) {
+			newest = other.Last
+		}
+	}
+	if newest.isBefore(s.minLog) && newest.Index >= s.maxCommit {
+		s.minLog = newest
 	}
 }
 
 func (g *group) tryFinishRecovery() {
-	state, voters := &g.recovery, g.listRecoveryVoters()
-	// With fewer unheard voters than this, no quorum consists of them and this replica alone.
-	toleratedCount := max(len(voters)/2-1, 0)
-	if !slices.Contains(voters, g.host.id) {
-		toleratedCount = (len(voters) - 1) / 2
+	state := &g.recovery
+	if g.node != nil || state.isStarting || state.hasLostEntries || len(g.listPlacedIDs()) == 0 {
+		return
 	}
-	if g.node != nil || state.isStarting || state.hasLostEntries || len(voters) == 0 || len(g.listAwaitedVoters()) > toleratedCount && !state.isOverridden {
+	if !state.isOverridden && (len(g.listAwaitedVoters()) > 0 || g.isLogMissing()) {
 		return
 	}
 	isNewGroup := g.storage.getLast().Index == 0 && g.host.placements[g.id].Epoch <= 1
@@ -172,7 +249,8 @@ func (g *group) writeImage(replacement *image) {
 func (h *Host) OverrideRecovery() (count int) {
 	for _, g := range h.listGroups() {
 		if g.node == nil {
-			g.recovery.isOverridden, count = true, count+1
+			// The leader that counted on lost entries may be the gateway that is lost.
+			g.recovery.isOverridden, g.recovery.hasLostEntries, count = true, false, count+1
 			g.tryFinishRecovery()
 		}
 	}
