@@ -83,9 +83,11 @@ func (h *Host) loadFromDisk() error {
 		h.addPeer(name)
 	}
 	for _, id := range slices.Sorted(maps.Keys(state.Groups)) {
-		if err := h.addGroup(id, state.Groups[id].Storage).machine.Restore(state.Groups[id].Machine); err != nil {
+		g := h.addGroup(id, state.Groups[id].Storage)
+		if err := g.machine.Restore(state.Groups[id].Machine); err != nil {
 			return fmt.Errorf("restore group %d: %w", id, err)
 		}
+		g.checkStoredPayloads()
 	}
 	return nil
 }

@@ -27,6 +27,7 @@ type electionState struct {
 }
 
 func (g *group) runTick() {
+	g.tickRepairs()
 	if g.tickRecovery(); g.node == nil {
 		return
 	}

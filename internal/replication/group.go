@@ -34,7 +34,7 @@ type group struct {
 
 	// unstable holds payloads from their proposal or arrival until they are durable.
 	unstable, arrived map[position][]byte
-	damaged           map[uint64]wal.Location
+	damaged           map[uint64]*damagedPayload
 	// writtenVote and writtenLast include the writes that are not yet durable.
 	writtenVote vote
 	writtenLast position
@@ -67,7 +67,7 @@ type pendingWrite struct {
 func (h *Host) addGroup(id fleet.GroupID, stored *storage) *group {
 	g := &group{
 		host: h, id: id, storage: stored, uploads: map[uint64]*upload{},
-		unstable: map[position][]byte{}, arrived: map[position][]byte{}, damaged: map[uint64]wal.Location{},
+		unstable: map[position][]byte{}, arrived: map[position][]byte{}, damaged: map[uint64]*damagedPayload{},
 		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*answer{}},
 	}
 	g.machine, h.groups[id] = h.config.NewStateMachine(id, g), g
@@ -98,6 +98,7 @@ func (g *group) drop() {
 	g.stopLeading()
 	g.writeRecord(record{IsDropped: true}, nil, func(wal.Location) {})
 	g.isDropped, g.node = true, nil
+	g.tickRepairs()
 	delete(g.host.groups, g.id)
 	if err := g.machine.Restore(nil); err != nil {
 		g.host.config.OnFatal(err)

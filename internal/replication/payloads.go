@@ -1,10 +1,6 @@
 package replication
 
-import (
-	"errors"
-
-	"passvpn/internal/wal"
-)
+import "passvpn/internal/wal"
 
 // payloadCache holds the payloads written last, which are the likeliest to be read.
 type payloadCache struct {
@@ -42,6 +38,10 @@ func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 		host.config.Loop.Post(func() { done(payload, nil) })
 		return
 	}
+	if g.damaged[index] != nil {
+		g.repairPayload(index, done)
+		return
+	}
 	var err error
 	host.config.Loop.RunInBackground(func() { payload, err = wal.ReadPayload(host.config.FS, location) }, func() {
 		switch {
@@ -51,11 +51,7 @@ func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 			g.ReadPayload(index, done) // it was moved or released, and its segment deleted
 		default:
 			host.config.Logger.Error("cannot read a payload", "group", g.id, "index", index, "error", err)
-			if errors.Is(err, wal.ErrCorrupt) && len(g.storage.Members.Voters) > 1 {
-				g.fetchFromPeers(index, location, done)
-			} else {
-				done(nil, ErrPayloadUnavailable)
-			}
+			g.repairPayload(index, done)
 		}
 	})
 }
@@ -77,43 +73,3 @@ func ReadPayloads(source Group, indexes []uint64, done func(payloads [][]byte)) 
 
 // ReleasePayload implements Group.
 func (g *group) ReleasePayload(index uint64) { g.storage.released = append(g.storage.released, index) }
-
-// repair is a request for one damaged payload, or the answer to it.
-type repair struct {
-	Index    uint64
-	IsAnswer bool
-}
-
-// fetchFromPeers asks the other replicas for a damaged payload. The reader fails now, and succeeds when it tries again.
-func (g *group) fetchFromPeers(index uint64, location wal.Location, done func([]byte, error)) {
-	g.damaged[index] = location
-	for _, id := range g.storage.Members.Voters {
-		g.sendMessage(id, &message{Repair: &repair{Index: index}})
-	}
-	done(nil, ErrPayloadUnavailable)
-}
-
-func (g *group) handleRepair(from uint64, request *repair, payloads [][]byte) {
-	index := request.Index
-	if !request.IsAnswer {
-		if _, isDamaged := g.damaged[index]; isDamaged {
-			return
-		}
-		g.ReadPayload(index, func(payload []byte, err error) {
-			if err == nil {
-				g.sendMessage(from, &message{Repair: &repair{Index: index, IsAnswer: true}, payloads: [][]byte{payload}})
-			}
-		})
-		return
-	}
-	source, isDamaged := g.damaged[index]
-	if !isDamaged || len(payloads) != 1 || !source.Matches(payloads[0]) {
-		return
-	}
-	delete(g.damaged, index)
-	g.writeRecord(record{}, payloads[0], func(target wal.Location) {
-		if g.storage.Payloads[index] == source {
-			g.storage.Payloads[index] = target
-		}
-	})
-}

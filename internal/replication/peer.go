@@ -294,6 +294,8 @@ func (g *group) receiveMessage(from uint64, received *message) {
 	switch input := received.Raft; {
 	case received.Answer != nil:
 		g.handleAnswer(from, received.Answer)
+	case received.Repair != nil:
+		g.handleRepair(from, received.Repair, received.payloads)
 	case g.node == nil:
 	case received.Offer != nil:
 		g.handleOffer(from, received.Offer)
@@ -301,8 +303,6 @@ func (g *group) receiveMessage(from uint64, received *message) {
 		g.handlePull(from, received.Pull)
 	case received.Part != nil:
 		g.handlePart(received.Part, received.payloads)
-	case received.Repair != nil:
-		g.handleRepair(from, received.Repair, received.payloads)
 	case input != nil && g.admitRaftMessage(from, input):
 		converted := &raftpb.Message{
 			Type: &input.Type, From: &from, To: new(g.host.id), Term: &input.Term, LogTerm: &input.LogTerm, Index: &input.Index,

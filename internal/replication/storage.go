@@ -131,13 +131,19 @@ func (s *storage) appendEntry(entry logEntry, payload wal.Location) bool {
 	if index <= s.appliedIndex || index > s.getLast().Index+1 {
 		return false
 	}
-	for _, replaced := range s.Log[index-s.Base.Index-1:] {
-		delete(s.Payloads, replaced.Position.Index)
-	}
-	if s.Log = append(s.Log[:index-s.Base.Index-1], entry); payload.Length > 0 {
+	s.truncateLog(index)
+	if s.Log = append(s.Log, entry); payload.Length > 0 {
 		s.Payloads[index] = payload
 	}
 	return true
+}
+
+// truncateLog drops the entries from index on.
+func (s *storage) truncateLog(index uint64) {
+	for _, dropped := range s.Log[index-s.Base.Index-1:] {
+		delete(s.Payloads, dropped.Position.Index)
+	}
+	s.Log = s.Log[:index-s.Base.Index-1]
 }
 
 // trimLog drops the applied entries up to index, and the released payloads among all dropped entries.

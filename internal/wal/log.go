@@ -97,6 +97,11 @@ func (l *Log) GetSegmentSizes() map[uint32]int64 {
 	return sizes
 }
 
+// ContainsLocation reports whether location lies within an existing segment.
+func (l *Log) ContainsLocation(location Location) bool {
+	return int64(location.Offset)+int64(location.Length) <= l.segmentSizes[location.Segment]
+}
+
 func (l *Log) startBatch() {
 	queues := slices.SortedFunc(maps.Values(l.queues), func(a, b *queue) int {
 		return cmp.Or(cmp.Compare(a.byteCount, b.byteCount), cmp.Compare(a.stream, b.stream))

@@ -1,0 +1,141 @@
+package replication
+
+import (
+	"maps"
+	"slices"
+
+	"passvpn/internal/wal"
+)
+
+// A payload that cannot be read is replaced by a peer's copy. The replica keeps
+// its vote and its other payloads, so damage on several disks loses nothing
+// unless it hits every copy of one payload.
+
+const (
+	repairRetryTicks = 10
+	// A reader fails after this many ticks. The repair goes on.
+	repairTimeoutTicks = 40
+	// repairWindowBytes bounds what a group has requested for payloads that nobody is reading.
+	repairWindowBytes = 1 << 20
+)
+
+// repair is a request for one damaged payload, or the answer to it.
+type repair struct {
+	Index    uint64
+	IsAnswer bool
+}
+
+type damagedPayload struct {
+	location wal.Location
+	// ageTicks counts from the first request of an attempt, and is 0 between attempts.
+	ageTicks  int
+	readers   []func([]byte, error)
+	isWriting bool
+}
+
+func (d *damagedPayload) finishReads(payload []byte, err error) {
+	readers := d.readers
+	d.readers = nil
+	for _, done := range readers {
+		done(payload, err)
+	}
+}
+
+func (g *group) hasPeers() bool { return len(g.storage.Members.listAll()) > 1 }
+
+// checkStoredPayloads runs at start, and blocks. It finds the payloads of missing and
+// truncated segments. It also cuts the log at a damaged entry that is not known to be
+// committed, which no peer may have; recovery then treats the disk as an old one.
+func (g *group) checkStoredPayloads() {
+	stored := g.storage
+	if !g.hasPeers() {
+		return
+	}
+	for index := stored.getCommit() + 1; index <= stored.getLast().Index; index++ {
+		if location, exists := stored.Payloads[index]; exists {
+			if _, err := wal.ReadPayload(g.host.config.FS, location); err != nil {
+				g.host.config.Logger.Error("cutting the log at a damaged payload", "group", g.id, "index", index, "error", err)
+				stored.truncateLog(index)
+			}
+		}
+	}
+	for index, location := range stored.Payloads {
+		if !g.host.log.ContainsLocation(location) {
+			g.damaged[index] = &damagedPayload{location: location}
+		}
+	}
+	if len(g.damaged) > 0 {
+		g.host.config.Logger.Error("segments are missing or truncated", "group", g.id, "payload_count", len(g.damaged))
+	}
+}
+
+// repairPayload passes done a peer's copy of a payload that cannot be read here.
+func (g *group) repairPayload(index uint64, done func([]byte, error)) {
+	if !g.hasPeers() {
+		g.host.config.Loop.Post(func() { done(nil, ErrPayloadUnavailable) })
+		return
+	}
+	if g.damaged[index] == nil {
+		g.damaged[index] = &damagedPayload{}
+	}
+	damaged := g.damaged[index]
+	if damaged.location, damaged.readers = g.storage.Payloads[index], append(damaged.readers, done); damaged.ageTicks == 0 {
+		damaged.ageTicks = 1
+		g.requestRepair(index)
+	}
+}
+
+func (g *group) requestRepair(index uint64) {
+	for _, id := range g.storage.Members.listAll() {
+		g.sendMessage(id, &message{Repair: &repair{Index: index}})
+	}
+}
+
+func (g *group) tickRepairs() {
+	windowBytes := repairWindowBytes
+	for _, index := range slices.Sorted(maps.Keys(g.damaged)) {
+		damaged := g.damaged[index]
+		switch {
+		case g.isDropped || g.storage.Payloads[index] != damaged.location:
+			delete(g.damaged, index)
+			for _, done := range damaged.readers {
+				g.ReadPayload(index, done)
+			}
+			damaged.readers = nil
+		case damaged.isWriting || damaged.ageTicks == 0 && windowBytes <= 0:
+		case damaged.ageTicks >= repairTimeoutTicks:
+			// The peers may have released it. A lagging member then needs a snapshot instead of the entry.
+			g.storage.trimLog(index)
+			damaged.ageTicks = 0
+			damaged.finishReads(nil, ErrPayloadUnavailable)
+		default:
+			if damaged.ageTicks%repairRetryTicks == 0 {
+				g.requestRepair(index)
+			}
+			damaged.ageTicks++
+		}
+		windowBytes -= int(damaged.location.Length)
+	}
+}
+
+func (g *group) handleRepair(from uint64, request *repair, payloads [][]byte) {
+	index, damaged := request.Index, g.damaged[request.Index]
+	switch {
+	case !request.IsAnswer && damaged == nil:
+		g.ReadPayload(index, func(payload []byte, err error) {
+			if err == nil {
+				g.sendMessage(from, &message{Repair: &repair{Index: index, IsAnswer: true}, payloads: [][]byte{payload}})
+			}
+		})
+	case request.IsAnswer && damaged != nil && !damaged.isWriting && len(payloads) == 1 && damaged.location.Matches(payloads[0]):
+		source := damaged.location
+		damaged.isWriting = true
+		g.writeRecord(record{}, payloads[0], func(target wal.Location) {
+			if damaged.isWriting = false; g.storage.Payloads[index] == source {
+				g.storage.Payloads[index] = target
+				delete(g.damaged, index)
+				damaged.finishReads(payloads[0], nil)
+			}
+		})
+	}
+}
