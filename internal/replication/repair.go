@@ -105,7 +105,9 @@ func (g *group) tickRepairs() {
 		case damaged.isWriting || damaged.ageTicks == 0 && windowBytes <= 0:
 		case damaged.ageTicks >= repairTimeoutTicks:
 			// The peers may have released it. A lagging member then needs a snapshot instead of the entry.
-			g.storage.trimLog(index)
+			if index > g.storage.Base.Index {
+				g.storage.trimLog(index)
+			}
 			damaged.ageTicks = 0
 			damaged.finishReads(nil, ErrPayloadUnavailable)
 		default:
