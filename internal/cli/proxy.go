@@ -26,8 +26,10 @@ func (o *sendOptions) runProxy(s *session) (err error) {
 		return err
 	}
 	// ssh ends its ProxyCommand with SIGHUP. The stream must be closed first.
-	ctx, stop := signal.NotifyContext(s.ctx, syscall.SIGHUP, syscall.SIGPIPE)
+	ctx, stop := signal.NotifyContext(s.ctx, syscall.SIGHUP)
 	defer stop()
+	// A write to a dead gateway raises SIGPIPE too, and must not end the session. A closed stdout gives EPIPE.
+	signal.Ignore(syscall.SIGPIPE)
 	stream, err := s.client.OpenStream(ctx, o.request)
 	if err != nil {
 		return err
