@@ -44,6 +44,8 @@ type gateway struct {
 
 	mutex   sync.RWMutex
 	devices map[netip.Addr]*ownedDevice
+	// trials has, by device address, the start time of the latest tryHandshake.
+	trials sync.Map
 }
 
 // ownedDevice is a device that this gateway owns or is claiming.
@@ -173,6 +175,7 @@ func (g *gateway) claimDevice(device *ownedDevice, adopted *custody.DeviceOwner)
 	}
 	if adopted != nil {
 		g.incrementCounter(adoptedDevices)
+		device.workers.startTask(func() { g.searchForPath(device, owner.Endpoint) })
 	}
 	if adopted != nil || isSlow {
 		g.config.Server.Connect(device.address, owner.Endpoint)
@@ -230,6 +233,10 @@ func (g *gateway) followEndpoint(device *ownedDevice, committed netip.AddrPort) 
 func (g *gateway) handleNotice(notice shard.Notice) {
 	if notice.Kind == shard.NoticeDatagram || notice.Kind == shard.NoticeDatagramExpired {
 		g.handleDatagramNotice(notice, g.getPeer)
+		return
+	}
+	if notice.Kind == shard.NoticeDeviceUnreachable {
+		g.workers.startTask(func() { g.tryHandshake(notice.Device, notice.Endpoint) })
 		return
 	}
 	var device *peer

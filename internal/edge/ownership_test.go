@@ -26,6 +26,7 @@ var gatewayNames = []string{"gateway-1", "gateway-2", "gateway-3"}
 type gatewayGroup struct {
 	mutex     sync.Mutex
 	owners    map[fleet.DeviceID]custody.DeviceOwner
+	handlers  sync.Map // The notice handlers, by gateway name.
 	edges     [3]*Edge
 	endpoints [3]netip.AddrPort
 	// isFirstAbsent hides gateway-1 from the others. pause blocks its ownership monitor.
@@ -73,6 +74,17 @@ func (m groupMember) ListLiveGateways() []string {
 		return gatewayNames[1:]
 	default:
 		return gatewayNames
+	}
+}
+
+func (m groupMember) SetNoticeHandler(handler func(shard.Notice)) {
+	m.group.handlers.Store(m.name, handler)
+	m.Service.SetNoticeHandler(handler)
+}
+
+func (m groupMember) ReportUnreachable(gateway string, device fleet.DeviceID, endpoint netip.AddrPort) {
+	if handler, isFound := m.group.handlers.Load(gateway); isFound {
+		handler.(func(shard.Notice))(shard.Notice{Kind: shard.NoticeDeviceUnreachable, Device: device, Endpoint: endpoint})
 	}
 }
 
@@ -124,6 +136,25 @@ func TestSuccessorRebuildsConnectionOfSilentClient(t *testing.T) {
 	f.expectEnd(client, io.EOF)
 	if owner, endpoint := group.getOwner(1), f.client.GetEndpoint(); owner.Epoch != 2 || endpoint != group.endpoints[2] {
 		t.Errorf("owner is %+v and the client uses %s, expected gateway-3 at epoch 2", owner, endpoint)
+	}
+}
+
+// blockedPath stands for a NAT that drops a gateway's messages.
+type blockedPath struct{}
+
+func (blockedPath) HandleKeepalive(netip.Addr) {}
+func (blockedPath) MayTransmit(bool) bool      { return false }
+
+func TestSilentClientMovesToTheOnlyGatewayThatReachesIt(t *testing.T) {
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	client, server := f.connectPair()
+	group.edges[2].interfaces[0].device.(*tunnel.Server).SetSessionHandler(blockedPath{})
+	_ = f.gateway.Close()
+	group.isFirstAbsent.Store(true)
+	sendAndClose(server, []byte("reply"))
+	f.expectBytes(client, []byte("reply"))
+	if owner := group.getOwner(1); owner.Gateway != gatewayNames[1] {
+		t.Errorf("owner is %+v, expected gateway-2", owner)
 	}
 }
 

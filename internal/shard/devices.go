@@ -43,6 +43,13 @@ func (r *replica) handleClaimDevice(call *rpc.Incoming[custody.ClaimDevice, clai
 	})
 }
 
+// ReportUnreachable implements Service.
+func (h *Host) ReportUnreachable(gateway string, device fleet.DeviceID, endpoint netip.AddrPort) {
+	h.config.Loop.Post(func() {
+		noticeNotification.Send(h.router, gateway, Notice{Kind: NoticeDeviceUnreachable, Device: device, Endpoint: endpoint})
+	})
+}
+
 // ListDevices implements Service.
 func (h *Host) ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error) {
 	return gatherFromShards(ctx, h, h.listShards(0, 0), methodListDevices, gateway)

@@ -67,6 +67,8 @@ type Service interface {
 	// ClaimDevice makes this gateway the device's owner, or updates its endpoint.
 	// If expectedEpoch is not 0 and not the current epoch, it fails with ErrFenced.
 	ClaimDevice(ctx context.Context, device fleet.DeviceID, endpoint netip.AddrPort, expectedEpoch uint64) (custody.DeviceOwner, error)
+	// ReportUnreachable sends NoticeDeviceUnreachable to another gateway, without blocking.
+	ReportUnreachable(gateway string, device fleet.DeviceID, endpoint netip.AddrPort)
 	// ListDevices returns the devices that a gateway owns, linearizably.
 	ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error)
 	// ListLiveGateways returns this gateway and those heard within the last half second, sorted.
@@ -205,6 +207,8 @@ const (
 	NoticeDatagramExpired
 	// NoticeDeviceLost says that another gateway claimed Device at OwnerEpoch. It may be lost.
 	NoticeDeviceLost
+	// NoticeDeviceUnreachable asks for a handshake with Device at Endpoint, because its owner's got no answer. It may be lost.
+	NoticeDeviceUnreachable
 )
 
 // Notice is a message from custody to the edge.
@@ -213,6 +217,7 @@ type Notice struct {
 	Stream     fleet.StreamID
 	Device     fleet.DeviceID
 	OwnerEpoch uint64
+	Endpoint   netip.AddrPort
 	Packet     []byte
 }
 

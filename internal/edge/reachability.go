@@ -1,0 +1,50 @@
+package edge
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+)
+
+// This file finds the gateway that can reach an adopted device. A NAT lets only the
+// holder of the floating address through, and no gateway knows which one that is.
+
+const (
+	// searchDelay is the adopter's own time for a handshake. Each other gateway then gets searchInterval.
+	searchDelay    = time.Second
+	searchInterval = 700 * time.Millisecond
+	// searchDuration outlasts the health checks that move a floating address.
+	searchDuration = 15 * time.Second
+	// trialTimeout ends an unanswered handshake before WireGuard would repeat it.
+	trialTimeout = 4 * time.Second
+)
+
+// searchForPath has the live gateways try a handshake in turn, until the device answers this one or another claims it.
+func (g *gateway) searchForPath(device *ownedDevice, endpoint netip.AddrPort) {
+	deadline, delay := time.Now().Add(searchDuration), searchDelay
+	for turn := 1; waitForSignal(device.ctx, time.After(delay)); turn++ {
+		if device.lastReceive.Load() != 0 || time.Now().After(deadline) {
+			return
+		}
+		live := g.service.ListLiveGateways()
+		g.service.ReportUnreachable(live[(slices.Index(live, g.config.Name)+turn)%len(live)], device.device, endpoint)
+		delay = searchInterval
+	}
+}
+
+// tryHandshake sends one initiation. An answer claims the device, as any authenticated message does.
+func (g *gateway) tryHandshake(id fleet.DeviceID, endpoint netip.AddrPort) {
+	registry := g.config.Registry()
+	if registry == nil || registry.GetDevice(id) == nil {
+		return
+	}
+	address, start := registry.GetDevice(id).Address, time.Now()
+	g.trials.Store(address, start)
+	g.config.Server.Connect(address, endpoint)
+	waitForSignal(g.ctx, time.After(trialTimeout))
+	if g.trials.CompareAndDelete(address, start) && g.getDevice(address) == nil {
+		g.config.Server.Disconnect(address)
+	}
+}
