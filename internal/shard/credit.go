@@ -169,8 +169,12 @@ func (q *queueLeader) grantCredit(stream *custody.Stream, w *writer) {
 		return
 	}
 	freeBytes, reason := q.countAdmissibleBytes(&stream.Spec, w.credit)
-	// Near the limit grants are small, so that little free space is tied up in unused credit.
-	grant := min(window-w.reservedBytes, freeBytes, max(freeBytes/8, admission.SmallStreamBytes))
+	// Credit cannot be withdrawn, so a connection that becomes idle must hold only a fraction of the free space.
+	if window = min(window, max((freeBytes+w.reservedBytes)/8, admission.SmallStreamBytes)); w.reservedBytes >= window {
+		w.refusal = nil
+		return
+	}
+	grant := min(window-w.reservedBytes, freeBytes)
 	if w.credit >= admission.SmallStreamBytes {
 		grant = q.throttleIngest(w.customer, grant)
 	}
