@@ -93,6 +93,10 @@ func (t *transaction) settleOnGround(stream *Stream) {
 	if in.IsCut {
 		in.Stop, in.End = StopCut, EndReset
 	}
+	// No edge is offered a cut stream, so none would end a dial that an earlier edge began.
+	if in.IsCut && stream.hasConnection() && !stream.IsEstablished {
+		t.detachEdge(stream, Detach{Stop: StopCut})
+	}
 	if stream.ID.IsFromSpace() {
 		t.settleDownlinkState(stream)
 		return
