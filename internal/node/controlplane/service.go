@@ -11,7 +11,6 @@ package controlplane
 import (
 	"cmp"
 	"log/slog"
-	"slices"
 
 	"passvpn/internal/control"
 	"passvpn/internal/fleet"
@@ -70,12 +69,15 @@ func (s *Service) ListControlGateways() []string {
 	return s.GetRegistry().GetPlacement(fleet.ControlGroup).Replicas
 }
 
-// listUpstreamGateways returns nothing on a replica, which gets its views from the log.
-func (s *Service) listUpstreamGateways() []string {
-	if replicas := s.ListControlGateways(); !slices.Contains(replicas, s.config.Name) {
-		return replicas
+// listUpstreamGateways returns all other gateways. A replica follows them too,
+// because the log stops reaching one that was removed while it was down.
+func (s *Service) listUpstreamGateways() (names []string) {
+	for _, gateway := range s.GetRegistry().Gateways {
+		if gateway.Name != s.config.Name {
+			names = append(names, gateway.Name)
+		}
 	}
-	return nil
+	return names
 }
 
 // sendBarrier learns which revision was committed when this process started.
