@@ -81,15 +81,25 @@ func (r *replica) StartLeading(fence fleet.Fence) {
 	r.startTimer.Reset(0)
 }
 
-// startServing waits, on the ground, for the cluster time that deadlines are computed from.
+// startServing waits, on the ground, for the cluster time that deadlines are computed from, and for the registry.
 func (r *replica) startServing() {
-	if !r.host.isOnBoard() && r.host.config.Clock.Now() == 0 {
+	if !r.host.isOnBoard() && (r.host.config.Clock.Now() == 0 || r.isRegistryBehind()) {
 		r.startTimer.Reset(clockPollInterval)
 		return
 	}
 	r.queues = map[fleet.SpacecraftID]*queueLeader{}
 	r.updateQueues()
 	r.host.router.Serve(r.id, r.fence)
+}
+
+// isRegistryBehind reports whether the registry does not yet have a spacecraft
+// that has streams. Serving would report them as not found, and reset their connections.
+func (r *replica) isRegistryBehind() bool {
+	registry := r.host.config.GetRegistry()
+	isNewer := func(stream *custody.Stream) bool { return stream.RegistryVersion > registry.Version }
+	return slices.ContainsFunc(r.machine.ListSpacecraft(), func(id fleet.SpacecraftID) bool {
+		return registry.GetSpacecraft(id) == nil && len(r.machine.GetQueue(id).ListStreams(isNewer)) > 0
+	})
 }
 
 func (r *replica) StopLeading() {

@@ -83,6 +83,10 @@ func (r *replica) handleCommand(call *rpc.Incoming[custody.Command, streamReply]
 func (r *replica) handleOpen(call *rpc.Incoming[openCall, streamReply]) {
 	request, open := &call.Request, &call.Request.Open
 	q := r.queues[request.Spacecraft]
+	if q == nil && open.RegistryVersion > r.host.config.GetRegistry().Version {
+		call.Reply(streamReply{Refusal: r.host.refuseLocally(request.Spacecraft, buildRefusalEvent(&open.Spec, open.Engineer), ReasonNoQuorum)}, nil)
+		return
+	}
 	if q == nil {
 		call.Reply(replyNotFound, nil)
 		return
