@@ -10,9 +10,11 @@
 package channel
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/loop"
@@ -29,6 +31,8 @@ type CoreConfig struct {
 	StartTime fleet.Time
 	// WriteRecord receives the observations, unless it is nil. It must not block.
 	WriteRecord func(Record)
+	// StatusInterval defaults to radio.StatusInterval.
+	StatusInterval time.Duration
 }
 
 // Channel simulates the links of the spacecraft that attach to it.
@@ -47,6 +51,7 @@ func New(config CoreConfig) *Channel {
 	if config.WriteRecord == nil {
 		config.WriteRecord = func(Record) {}
 	}
+	config.StatusInterval = cmp.Or(config.StatusInterval, radio.StatusInterval)
 	channel := &Channel{
 		config: config, clockOrigin: config.StartTime.Add(-config.Loop.Now()), incarnation: config.Random.Uint64() ^ uint64(config.StartTime),
 		spacecraft: map[string]*spacecraft{}, stations: map[string]*station{},

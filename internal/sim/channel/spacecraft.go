@@ -141,11 +141,11 @@ func (s *spacecraft) updateLinks(at fleet.Time) {
 	s.carrier = carrier
 }
 
-// sendStatuses reports each change at once, and each locked link every radio.StatusInterval.
+// sendStatuses reports each change at once, and each locked link every s.channel.config.StatusInterval.
 func (s *spacecraft) sendStatuses(now fleet.Time) {
 	isDue := now >= s.nextStatus
 	if isDue {
-		s.nextStatus = now.Add(radio.StatusInterval)
+		s.nextStatus = now.Add(s.channel.config.StatusInterval)
 	}
 	for _, current := range s.links {
 		if current.state.Link != current.reported || isDue && current.state.IsLocked {

@@ -18,7 +18,7 @@ type FleetOptions struct {
 func buildFleetScenario(random randomSource, options FleetOptions) *scenario {
 	spacecraftHours := int(float64(options.SpacecraftCount) * options.Duration.Hours())
 	s := &scenario{
-		segmentBytes: 1 << 20, usesAllFaultKinds: true,
+		segmentBytes: 1 << 20, usesAllFaultKinds: true, modemStatusInterval: 125 * time.Millisecond,
 		streamCount: 4 * spacecraftHours, datagramBurstCount: spacecraftHours, faultCount: int(options.Duration / (2 * time.Minute)),
 		maxUplinkBytes: 2 << 20, maxDownlinkBytes: 8 << 20, maxShortLifetime: 2 * maxGap,
 		faultDuration: options.Duration, monitorInterval: 20 * time.Second,
@@ -37,7 +37,7 @@ func buildFleetScenario(random randomSource, options FleetOptions) *scenario {
 		s.addExactPass(s.addContact(station, spacecraft, start, start+maxPassTime))
 	}
 	s.prepareSeed(random, clusterSize{
-		gatewayCount: 3, shardCount: min(12, options.SpacecraftCount), stationCount: options.StationCount, spacecraftCount: options.SpacecraftCount,
+		gatewayCount: 3, shardCount: min(6, options.SpacecraftCount), stationCount: options.StationCount, spacecraftCount: options.SpacecraftCount,
 		customerCount: max(2, options.EngineerCount/10), engineerCount: options.EngineerCount, payloadsPerSpacecraft: 2,
 	})
 	return s

@@ -99,7 +99,7 @@ func (s *simulation) startNodes() {
 	radioLoop := s.scheduler.NewLoop()
 	radio := channel.New(channel.CoreConfig{
 		Loop: radioLoop, Network: s.network.AddNode(transport.Peer{Name: radioName, Role: fleet.RoleRadio}, radioLoop),
-		Random: s.random.forkSource().Rand, StartTime: startTime,
+		Random: s.random.forkSource().Rand, StartTime: startTime, StatusInterval: s.modemStatusInterval,
 	})
 	if err := radio.SetSchedule(s.truth); err != nil {
 		panic(err)

@@ -30,6 +30,8 @@ type scenario struct {
 	groundKey      fleet.Key
 	spacecraftKeys []fleet.Key
 	segmentBytes   uint32
+	// modemStatusInterval is 0 for the default. Status messages are half of the cost of a long run.
+	modemStatusInterval time.Duration
 
 	contacts []fleet.Contact
 	truth    channel.Schedule
@@ -62,8 +64,8 @@ func drawSmallScenario(random randomSource) *scenario {
 		queueLimitBytes: drawElement[uint64](random, 0, 0, 256<<10, 1<<20), downlinkLimitBytes: drawElement[uint64](random, 0, 0, 1<<20),
 	}
 	s := &scenario{
-		segmentBytes: drawElement[uint32](random, 64<<10, 256<<10, 1<<20),
-		streamCount:  random.drawInt(5, 50), datagramBurstCount: random.drawInt(0, 20), faultCount: drawElement(random, 0, 4, 8, 12, 16, 24, 40),
+		segmentBytes: drawElement[uint32](random, 64<<10, 256<<10, 1<<20), modemStatusInterval: drawElement(random, 0, 100*time.Millisecond),
+		streamCount: random.drawInt(5, 50), datagramBurstCount: random.drawInt(0, 20), faultCount: drawElement(random, 0, 4, 8, 12, 16, 24, 40),
 		maxUplinkBytes: 512 << 10, maxDownlinkBytes: 2 << 20, maxShortLifetime: 40 * time.Second,
 		faultDuration: time.Duration(random.drawInt(30, 80)) * time.Second, monitorInterval: time.Second,
 	}
