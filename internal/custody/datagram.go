@@ -71,6 +71,13 @@ func (q *Queue) setDatagrams(class Class, datagrams []Datagram) {
 	}
 }
 
+// IsDatagramRepeat reports whether the edge process has already saved the datagram, or a later one.
+func (q *Queue) IsDatagramRepeat(command *SaveDatagram) bool {
+	return slices.ContainsFunc(q.datagramMarks, func(mark datagramMark) bool {
+		return mark.Incarnation == command.Incarnation && mark.Counter >= command.Counter
+	})
+}
+
 // advanceMark reports whether counter is new for an edge process.
 func (q *Queue) advanceMark(incarnation, counter uint64) bool {
 	index := slices.IndexFunc(q.datagramMarks, func(mark datagramMark) bool { return mark.Incarnation == incarnation })

@@ -118,7 +118,8 @@ func (r *replica) handleSendDatagrams(call *rpc.Incoming[datagramBatch, []*Refus
 			reason = ReasonQueueFull
 		}
 		var refusal *RefusalError
-		if reason == "" {
+		// A repeated call must not refuse what the first one saved.
+		if reason == "" || q.queue.IsDatagramRepeat(&request.Save) {
 			batchBytes[spec.Customer] += uint64(length)
 			request.Save.Datagram.Deadline = r.host.config.Clock.Now().Add(min(spec.Lifetime, fleet.MaxLifetime))
 			q.propose(0, custody.Command{SaveDatagram: &request.Save}, packets[:length:length], nil)
