@@ -43,11 +43,12 @@ func (l *link) hasLockIn(window interval) bool {
 
 // checkProblemRecords reports what the runner itself found wrong.
 func (r *run) checkProblemRecords() {
+	var saturations []history.Record
 	for _, record := range r.problemRecords {
 		switch record.Type {
 		case history.TypeSaturation:
 			if record.Time < r.drainAt {
-				r.report.addInvalidReason("saturation at %.3f s: %s", record.Time, record.Detail)
+				saturations = append(saturations, record)
 			}
 		case history.TypeMismatch:
 			r.report.addViolation(PromiseP1, "row %d has wrong content at offset %d, at %.3f s: %s", record.Row, record.Bytes, record.Time, record.Detail)
@@ -58,5 +59,9 @@ func (r *run) checkProblemRecords() {
 		default:
 			r.report.addInvalidReason("at %.3f s, row %d: %s", record.Time, record.Row, record.Detail)
 		}
+	}
+	// One reason stands for all, so that they do not displace other reasons from the bounded list.
+	if count := len(saturations); count > 0 {
+		r.report.addInvalidReason("saturation at %.3f s (1 of %d records): %s", saturations[0].Time, count, saturations[0].Detail)
 	}
 }

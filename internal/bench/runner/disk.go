@@ -2,7 +2,6 @@ package runner
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -10,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 )
 
 // walkFiles calls visit for each regular file under directory. It ignores files that are deleted meanwhile.
@@ -58,9 +56,9 @@ func saveFile(path string, input io.Reader) error {
 type writtenFile struct {
 	path         string
 	writtenBytes int64
-	modifiedAt   time.Time
 }
 
+// listWrittenFiles returns the files in lexical order.
 func listWrittenFiles(directory string) (files []writtenFile, err error) {
 	buffer := make([]byte, 1<<20)
 	err = walkFiles(directory, func(path string, info fs.FileInfo) error {
@@ -75,7 +73,7 @@ func listWrittenFiles(directory string) (files []writtenFile, err error) {
 				return err
 			}
 			if length := len(bytes.TrimRight(buffer[:end-start], "\x00")); length > 0 {
-				files = append(files, writtenFile{path, start + int64(length), info.ModTime()})
+				files = append(files, writtenFile{path, start + int64(length)})
 				break
 			}
 		}
@@ -84,15 +82,14 @@ func listWrittenFiles(directory string) (files []writtenFile, err error) {
 	return files, err
 }
 
-// truncateLog cuts the last byteCount written bytes from the file that was written last.
+// truncateLog cuts the last byteCount written bytes from the newest log segment. Segment names sort by age.
 func truncateLog(directory string, byteCount int64) error {
 	files, err := listWrittenFiles(directory)
+	files = slices.DeleteFunc(files, func(file writtenFile) bool { return filepath.Ext(file.path) != ".log" })
 	if err != nil || len(files) == 0 {
 		return err
 	}
-	newest := slices.MaxFunc(files, func(a, b writtenFile) int {
-		return cmp.Or(a.modifiedAt.Compare(b.modifiedAt), cmp.Compare(a.path, b.path))
-	})
+	newest := files[len(files)-1]
 	return os.Truncate(newest.path, max(0, newest.writtenBytes-byteCount))
 }
 
