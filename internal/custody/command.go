@@ -24,8 +24,10 @@ type Command struct {
 	Receive     *Receive        `cbor:",omitempty"`
 	SetPriority *fleet.Priority `cbor:",omitempty"`
 	Cancel      bool            `cbor:",omitempty"`
-	Forbid      bool            `cbor:",omitempty"`
-	Retry       bool            `cbor:",omitempty"`
+	// Lose fails a stream whose bytes a spacecraft cannot read from its disk.
+	Lose   bool `cbor:",omitempty"`
+	Forbid bool `cbor:",omitempty"`
+	Retry  bool `cbor:",omitempty"`
 
 	// Operations on the queue of Stream.Spacecraft.
 	Open          *Open          `cbor:",omitempty"`

@@ -115,6 +115,8 @@ func (t *transaction) applyToStream(command *Command) {
 		t.updateStream(stream, func() { t.setPriority(stream, *command.SetPriority) })
 	case command.Cancel:
 		t.updateStream(stream, func() { t.cutStream(stream, StateCancelled, "") })
+	case command.Lose:
+		t.updateStream(stream, func() { t.failLostStream(stream) })
 	case command.Forbid:
 		t.updateStream(stream, func() { t.forbidStream(stream) })
 	case command.Retry:

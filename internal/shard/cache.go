@@ -95,7 +95,7 @@ func (q *queueLeader) loadExtents(stream *custody.Stream, start, end uint64) *st
 
 func (q *queueLeader) loadExtent(number uint64, cache *streamCache, cached *cachedExtent) {
 	q.shard.group.ReadPayload(cached.Index, func(payload []byte, err error) {
-		if err == nil {
+		if q.shard.trackRead(q.buildID(number), cached.Index, err == nil); err == nil {
 			cached.data = payload
 			q.notifyLink(number)
 			return

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"time"
 
 	"passvpn/internal/custody"
@@ -19,6 +20,7 @@ const (
 	maxReadExtentCount = 64
 	// A follower that lags the leader by more than this is bypassed.
 	followerLagTimeout = 30 * time.Millisecond
+	lostExtentTimeout  = 5 * time.Second
 )
 
 // findReadable returns the extents for one read, or the reason why there will
@@ -51,14 +53,14 @@ func (r *replica) findReadable(request *readRequest) ([]custody.Extent, failure)
 }
 
 // readExtents passes done the extents' bytes from offset on, or nil if one cannot be read.
-func (r *replica) readExtents(extents []custody.Extent, offset uint64, done func(data []byte)) {
+func (r *replica) readExtents(id fleet.StreamID, extents []custody.Extent, offset uint64, done func(data []byte)) {
 	indexes := make([]uint64, len(extents))
 	for position, extent := range extents {
 		indexes[position] = extent.Index
 	}
 	replication.ReadPayloads(r.group, indexes, func(parts [][]byte) {
 		for position, extent := range extents {
-			if parts[position] == nil {
+			if r.trackRead(id, extent.Index, parts[position] != nil); parts[position] == nil {
 				done(nil)
 				return
 			}
@@ -66,6 +68,22 @@ func (r *replica) readExtents(extents []custody.Extent, offset uint64, done func
 		}
 		done(joinParts(parts))
 	})
+}
+
+// trackRead fails a stream on board once one of its extents has been unreadable
+// for lostExtentTimeout, since no other replica can repair it.
+func (r *replica) trackRead(id fleet.StreamID, index uint64, hasSucceeded bool) {
+	if hasSucceeded || !r.host.isOnBoard() {
+		delete(r.unreadableSince, index)
+		return
+	}
+	now := r.host.config.Loop.Now()
+	if r.unreadableSince[index] = cmp.Or(r.unreadableSince[index], now); now-r.unreadableSince[index] >= lostExtentTimeout {
+		delete(r.unreadableSince, index)
+		r.propose(custody.Command{Stream: id, Lose: true}, nil, nil)
+	}
+	// An extent that was released during its read is never read again.
+	maps.DeleteFunc(r.unreadableSince, func(_ uint64, since time.Duration) bool { return now-since > 2*lostExtentTimeout })
 }
 
 // joinParts concatenates parts, without copying a single one.
@@ -91,7 +109,7 @@ func (r *replica) handleRead(call *rpc.Incoming[readRequest, failure]) {
 		case reason != 0 || call.Request.IsProbe:
 			call.Reply(reason, nil)
 		default:
-			r.readExtents(extents, call.Request.Offset, func(data []byte) {
+			r.readExtents(call.Request.Stream, extents, call.Request.Offset, func(data []byte) {
 				if data == nil {
 					r.host.config.Loop.NewTimer(retryRead).Reset(readRetryDelay)
 				} else {
@@ -141,7 +159,7 @@ func (r *reader) tryLocalRead(local *replica) bool {
 	if extents == nil {
 		return false
 	}
-	local.readExtents(extents, r.request.Offset, func(data []byte) {
+	local.readExtents(r.request.Stream, extents, r.request.Offset, func(data []byte) {
 		switch {
 		case r.isCancelled:
 		case data == nil:

@@ -23,6 +23,8 @@ type replica struct {
 	machine *custody.Machine
 	// waiters are woken, on leaders and followers, after each change of their stream.
 	waiters map[fleet.StreamID][]*waiter
+	// unreadableSince has, on board, the first failed read of each extent by log index.
+	unreadableSince map[uint64]time.Duration
 
 	fence      fleet.Fence
 	startTimer loop.Timer
@@ -37,7 +39,7 @@ func (h *Host) NewStateMachine(id fleet.GroupID, group replication.Group) replic
 	shard := &replica{
 		host: h, id: id, group: group,
 		machine: custody.NewMachine(id, h.isOnBoard()),
-		waiters: map[fleet.StreamID][]*waiter{},
+		waiters: map[fleet.StreamID][]*waiter{}, unreadableSince: map[uint64]time.Duration{},
 	}
 	shard.startTimer = h.config.Loop.NewTimer(shard.startServing)
 	h.replicas[id] = shard
