@@ -187,7 +187,9 @@ func (o *receiveOptions) collectFiles(s *session, transfers *filetransfer.Client
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if o.isHandled[stream.ID] = err == nil; err != nil {
+			if o.isHandled[stream.ID] = err == nil; errors.Is(err, filetransfer.ErrDiscarded) {
+				s.printNotice("%s from %s: %v", download.Path, stream.Payload, err)
+			} else if err != nil {
 				errs = append(errs, fmt.Errorf("stream %s from %s: %w", stream.ID, stream.Payload, err))
 			} else if !wasHandled[stream.ID] {
 				result.Files = append(result.Files, describeDownload(download))

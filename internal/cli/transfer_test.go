@@ -3,11 +3,14 @@ package cli
 import (
 	"context"
 	"io"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
+	"passvpn/internal/filetransfer/protocol"
+	"passvpn/internal/fleet"
 	"passvpn/internal/httpapi/apitest"
 )
 
@@ -145,6 +148,17 @@ func TestOutboxReachesCustomerInbox(t *testing.T) {
 	expectFileContent(t, "inbox/demo-payload/day/scene.raw", first)
 	expectFileContent(t, "colleague/demo-payload/day/scene.raw", first)
 	waitForFileCount(t, "payload/outbox/.unfinished", 1)
+}
+
+func TestReceiveDiscardsCopyOfStoppedAgent(t *testing.T) {
+	f := startTransferFixture(t)
+	f.SetContact(true)
+	connection := requireResult(f.host.DialTCP(t.Context(), netip.AddrPortFrom(fleet.InboxAddress, protocol.Port)))
+	requireResult(connection.Write(protocol.EncodeMessage(protocol.Receipt{Status: protocol.StatusOK, File: protocol.File{Path: "scene", Bytes: 10}})))
+	requireSuccess(connection.CloseWrite())
+	requireResult(io.ReadAll(connection))
+	runCommandCases(t, commandCase{line: "receive inbox", stderr: "discarded"}, commandCase{line: "stream list --all --pending --json", stdout: `"streams": []`})
+	waitForFileCount(t, "inbox/*", 0)
 }
 
 func TestSSHConfigListsOwnPayloads(t *testing.T) {

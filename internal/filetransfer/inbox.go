@@ -1,6 +1,7 @@
 package filetransfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -18,6 +19,10 @@ import (
 )
 
 const inboxPageSize = 50_000
+
+// ErrDiscarded reports that an incomplete copy was removed from the inbox. The agent
+// leaves one when it stops, or the file changes, during a transfer; it then sends the file again.
+var ErrDiscarded = errors.New("an incomplete copy was discarded")
 
 // ListInbox returns the streams in the customer's inbox, oldest first. One
 // without IsReplyComplete is still coming down. target may be empty.
@@ -52,6 +57,9 @@ func (c *Client) Receive(ctx context.Context, stream api.Stream, directory *os.R
 		}
 		return err
 	})
+	if stream.IsReplyComplete && download.Path != "" && (errors.Is(err, errInterrupted) || errors.Is(err, protocol.ErrCorrupt)) {
+		return download, cmp.Or(c.api.AcknowledgeReply(ctx, stream.ID, stream.ReplySavedBytes), ErrDiscarded)
+	}
 	if err != nil || isKept {
 		return download, err
 	}

@@ -148,6 +148,10 @@ func (c *Client) waitForAttempt(ctx context.Context, t *Transfer, report func(*T
 		if err := protocol.SleepFor(ctx, max(interval, c.pollLimiter.Reserve().Delay())); err != nil {
 			return err
 		}
+		// Another process may have started an attempt, and exited before it was saved.
+		if err := c.uploadTransfer(ctx, t, report); err != nil {
+			return err
+		}
 		// An outage of all gateways only delays the receipt.
 		if err := c.refreshTransfer(ctx, t); isPermanent(err) {
 			return err
