@@ -119,6 +119,8 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 		in.Stop = command.Stop
 		if in.Stop == StopNone || in.Stop == StopComplete {
 			in.Stop = StopReset
+		} else if in.Stop == StopCut && !in.IsCut { // The edge could not read. The ground would report an expiry.
+			in.Stop = StopStateLost
 		}
 		in.InDoubtBytes = max(min(command.Sent, in.Saved), in.Delivered) - in.Delivered
 	default:

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.zx2c4.com/wireguard/device"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"passvpn/internal/custody"
@@ -178,4 +180,35 @@ func TestDatagramToOfflineDeviceIsCounted(t *testing.T) {
 		requireValue(socket.Write([]byte("telemetry")))
 		return f.gateway.GetCounters().Totals["device_drops"] > 10
 	})
+}
+
+func TestDeviceFollowsFloatingAddressBetweenLiveGateways(t *testing.T) {
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	floating := requireValue(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(loopback)))
+	f.closeAtEnd(floating)
+	var holderIndex atomic.Int64
+	go func() {
+		clientEndpoint, message := netip.AddrPortFrom(loopback.Addr(), f.client.GetPort()), make([]byte, 2048)
+		for {
+			length, source, err := floating.ReadFromUDPAddrPort(message)
+			switch index := holderIndex.Load(); {
+			case err != nil:
+				return
+			case source == group.endpoints[index]:
+				_, _ = floating.WriteToUDPAddrPort(message[:length], clientEndpoint)
+			case source == clientEndpoint && (index == 0 || message[0] != device.MessageInitiationType): // The gateway has to initiate.
+				_, _ = floating.WriteToUDPAddrPort(message[:length], group.endpoints[index])
+			}
+		}
+	}()
+	client, server := f.connectPair()
+	time.Sleep(300 * time.Millisecond) // A packet on the direct path would make the client roam back.
+	f.client.SetEndpoint(floating.LocalAddr().(*net.UDPAddr).AddrPort())
+	f.waitUntil("the new endpoint is committed", func() bool { return group.getOwner(1).Endpoint.String() == floating.LocalAddr().String() })
+	holderIndex.Store(1)
+	sendAndClose(client, []byte("command"))
+	f.expectBytes(server, []byte("command"))
+	if owner := group.getOwner(1); owner.Gateway != gatewayNames[1] {
+		t.Errorf("owner is %+v, expected gateway-2", owner)
+	}
 }

@@ -45,7 +45,8 @@ type gateway struct {
 	mutex   sync.RWMutex
 	devices map[netip.Addr]*ownedDevice
 	// trials has, by device address, the start time of the latest tryHandshake.
-	trials sync.Map
+	trials      sync.Map
+	misdirected misdirectedSources
 }
 
 // ownedDevice is a device that this gateway owns or is claiming.
@@ -77,15 +78,17 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 	config.Server.SetReceiver(g.network.receivePackets)
 	config.Service.SetNoticeHandler(g.handleNotice)
 	g.workers.startTask(g.monitorOwnership)
+	g.workers.startTask(g.recoverMisdirectedDevices)
 	return g.Edge, nil
 }
 
 // HandleKeepalive implements tunnel.SessionHandler.
 func (g *gateway) HandleKeepalive(address netip.Addr) { g.recordActivity(address) }
 
-// MayTransmit implements tunnel.SessionHandler.
+// MayTransmit implements tunnel.SessionHandler. The tunnel may still hold packets
+// from before a suspension, so it sends none until sendPackets could admit new ones.
 func (g *gateway) MayTransmit(isUnsolicited bool) bool {
-	return !g.gate.isStalled() && (!isUnsolicited || g.gate.isOpen())
+	return g.gate.isOpen() || !isUnsolicited && g.gate.isOpenFor(g.gate.getTime())
 }
 
 func (g *gateway) sendPackets(packets [][]byte) {
@@ -154,6 +157,7 @@ func (g *gateway) serveDevice(device *ownedDevice, adopted *custody.DeviceOwner)
 	if errors.Is(context.Cause(device.ctx), shard.ErrFenced) {
 		g.incrementCounter(fencedDevices)
 	}
+	g.misdirected.releasedAt.Store(device.device, time.Now())
 	g.config.Server.Disconnect(device.address)
 	device.waitForEnd()
 	g.mutex.Lock()

@@ -142,8 +142,9 @@ func TestSuccessorRebuildsConnectionOfSilentClient(t *testing.T) {
 // blockedPath stands for a NAT that drops a gateway's messages.
 type blockedPath struct{}
 
-func (blockedPath) HandleKeepalive(netip.Addr) {}
-func (blockedPath) MayTransmit(bool) bool      { return false }
+func (blockedPath) HandleKeepalive(netip.Addr)          {}
+func (blockedPath) HandleUnknownSession(netip.AddrPort) {}
+func (blockedPath) MayTransmit(bool) bool               { return false }
 
 func TestSilentClientMovesToTheOnlyGatewayThatReachesIt(t *testing.T) {
 	f, group := startGatewayGroup(t, shardtest.NewRecords())
@@ -187,6 +188,13 @@ func TestPausedGatewayVerifiesOwnershipBeforeSending(t *testing.T) {
 	f.waitUntil("the session is removed", func() bool { return f.gateway.interfaces[0].device.(*tunnel.Server).CountSessions() == 0 })
 	if endpoint := f.client.GetEndpoint(); endpoint != group.endpoints[2] {
 		t.Errorf("the client roamed back to %s", endpoint)
+	}
+}
+
+func TestPacketsQueuedBeforeAPauseAreNotSentAfterIt(t *testing.T) {
+	g := &gateway{gate: transmitGate{start: time.Now().Add(-time.Minute)}}
+	if !g.gate.recordTick() || g.MayTransmit(false) {
+		t.Error("the tunnel may transmit before ownership is verified")
 	}
 }
 

@@ -3,12 +3,13 @@ package edge
 import (
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"passvpn/internal/fleet"
 )
 
-// This file finds the gateway that can reach an adopted device. A NAT lets only the
+// This file moves a device to a gateway that has a path to it. A NAT lets only the
 // holder of the floating address through, and no gateway knows which one that is.
 
 const (
@@ -19,6 +20,13 @@ const (
 	searchDuration = 15 * time.Second
 	// trialTimeout ends an unanswered handshake before WireGuard would repeat it.
 	trialTimeout = 4 * time.Second
+
+	// Messages of unknown sessions are unauthenticated, so the work that they cause is limited.
+	maxMisdirectedSources = 16384
+	lookupInterval        = 500 * time.Millisecond
+	failedLookupDelay     = 3 * time.Second
+	// A device's last messages may arrive for inFlightDuration after it has moved away.
+	inFlightDuration = time.Second
 )
 
 // searchForPath has the live gateways try a handshake in turn, until the device answers this one or another claims it.
@@ -46,5 +54,59 @@ func (g *gateway) tryHandshake(id fleet.DeviceID, endpoint netip.AddrPort) {
 	waitForSignal(g.ctx, time.After(trialTimeout))
 	if g.trials.CompareAndDelete(address, start) && g.getDevice(address) == nil {
 		g.config.Server.Disconnect(address)
+	}
+}
+
+// misdirectedSources collects the UDP addresses that send here on another gateway's session.
+type misdirectedSources struct {
+	mutex  sync.Mutex
+	seenAt map[netip.AddrPort]time.Time
+	// releasedAt has, by device ID, when this gateway's ownership last ended.
+	releasedAt sync.Map
+}
+
+// HandleUnknownSession implements tunnel.SessionHandler.
+func (g *gateway) HandleUnknownSession(source netip.AddrPort) {
+	m := &g.misdirected
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.seenAt == nil {
+		m.seenAt = map[netip.AddrPort]time.Time{}
+	}
+	if len(m.seenAt) < maxMisdirectedSources {
+		m.seenAt[source] = time.Now()
+	}
+}
+
+func (m *misdirectedSources) takeSources() (seenAt map[netip.AddrPort]time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	seenAt, m.seenAt = m.seenAt, nil
+	return seenAt
+}
+
+// recoverMisdirectedDevices starts a handshake with each device whose committed endpoint
+// sends here without a session. By itself, the client would wait for 15 s or more.
+func (g *gateway) recoverMisdirectedDevices() {
+	for delay := lookupInterval; waitForSignal(g.ctx, time.After(delay)); {
+		seenAt := g.misdirected.takeSources()
+		if delay = lookupInterval; seenAt == nil || g.config.Registry() == nil || !g.gate.isOpen() {
+			continue
+		}
+		delay = failedLookupDelay
+		for _, name := range g.service.ListLiveGateways() {
+			owners, _ := g.service.ListDevices(g.ctx, name) // The client's next message repeats a failed lookup.
+			for _, owner := range owners {
+				lastSeen, isSeen := seenAt[owner.Endpoint]
+				if !isSeen {
+					continue
+				}
+				delay = lookupInterval
+				releasedAt, wasOwned := g.misdirected.releasedAt.Load(owner.Device)
+				if !wasOwned || lastSeen.Sub(releasedAt.(time.Time)) > inFlightDuration {
+					g.workers.startTask(func() { g.tryHandshake(owner.Device, owner.Endpoint) })
+				}
+			}
+		}
 	}
 }

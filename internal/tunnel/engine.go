@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -28,6 +29,8 @@ const endpointQueryType = 0
 type engineHooks struct {
 	// onInitiation sees a handshake initiation before the library does.
 	onInitiation func(message []byte)
+	// onUnknownSession reports the source of a transport message whose receiver index is not in use.
+	onUnknownSession func(source netip.AddrPort)
 	// onControlMessage and onPackets report authenticated traffic, the latter of one peer.
 	onControlMessage func(peer *device.Peer)
 	onPackets        func(packets [][]byte)
@@ -43,6 +46,7 @@ type engine struct {
 	*port
 	hooks             engineHooks
 	device            *device.Device
+	indexTable        *device.IndexTable
 	inbound, outbound bufferWindow
 	listenPort        atomic.Uint32
 }
@@ -66,6 +70,7 @@ func (e *engine) start(privateKey fleet.Key, address netip.AddrPort) error {
 	}
 	bind := &engineBind{Bind: newBind(address.Addr()), engine: e}
 	e.device = device.NewDevice(&engineTUN{engine: e, events: make(chan tun.Event)}, bind, logger)
+	e.indexTable = getField[device.IndexTable](e.device, "indexTable")
 	err := e.device.IpcSet(fmt.Sprintf("private_key=%x\nlisten_port=%d\n", privateKey[:], address.Port()))
 	if err == nil {
 		err = e.device.Up()
@@ -153,6 +158,9 @@ func (b *engineBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 			for index, message := range messages[:count] {
 				b.inspectMessage(message[:sizes[index]])
 			}
+			if count > 0 && b.engine.hooks.onUnknownSession != nil { // One sample of each batch is enough.
+				b.checkSession(messages[0][:sizes[0]], endpoints[0])
+			}
 			return count, err
 		}
 	}
@@ -166,6 +174,18 @@ func (b *engineBind) inspectMessage(message []byte) {
 	case len(message) == device.MessageInitiationSize && message[0] == device.MessageInitiationType && b.engine.hooks.onInitiation != nil:
 		b.engine.hooks.onInitiation(message)
 	}
+}
+
+func (b *engineBind) checkSession(message []byte, source conn.Endpoint) {
+	if len(message) >= device.MessageKeepaliveSize && message[0] == device.MessageTransportType &&
+		b.engine.findIndexEntry(message) == (device.IndexTableEntry{}) {
+		b.engine.hooks.onUnknownSession(source.(*conn.StdNetEndpoint).AddrPort)
+	}
+}
+
+// findIndexEntry returns the local state of an outbound initiation or an inbound transport message.
+func (e *engine) findIndexEntry(message []byte) device.IndexTableEntry {
+	return e.indexTable.Lookup(binary.LittleEndian.Uint32(message[4:]))
 }
 
 func (b *engineBind) Send(messages [][]byte, endpoint conn.Endpoint) error {
@@ -183,7 +203,7 @@ func (b *engineBind) Send(messages [][]byte, endpoint conn.Endpoint) error {
 		return nil
 	}
 	if clock := b.engine.hooks.clock; clock != nil && messages[0][0] == device.MessageInitiationType {
-		if err := restampInitiation(b.engine.device, messages[0], clock.Now()); err != nil {
+		if err := restampInitiation(b.engine.findIndexEntry(messages[0]), messages[0], clock.Now()); err != nil {
 			b.engine.dropCount.Add(1)
 			return err
 		}

@@ -44,8 +44,10 @@ type ServerConfig struct {
 type SessionHandler interface {
 	// HandleKeepalive reports an authenticated message of a device that carried no packet.
 	HandleKeepalive(address netip.Addr)
-	// MayTransmit is asked before each transmission, because any message makes a
-	// client roam to this gateway. isUnsolicited marks keepalives and handshake initiations.
+	// HandleUnknownSession reports an unauthenticated transport message for a session that this server lacks.
+	HandleUnknownSession(source netip.AddrPort)
+	// MayTransmit is asked before each transmission except a handshake response, because any message
+	// makes a client roam to this gateway. isUnsolicited marks keepalives and handshake initiations.
 	MayTransmit(isUnsolicited bool) bool
 }
 
@@ -91,7 +93,7 @@ func NewServer(config ServerConfig) (*Server, error) {
 	s.macChecker.Init(device.NoisePublicKey(privateKey.PublicKey().Bytes()))
 	s.engine = newEngine(engineHooks{
 		onInitiation: s.loadInitiator, onControlMessage: s.recordControlMessage, onPackets: s.recordPackets,
-		filterPackets: s.filterPackets, mayTransmit: s.mayTransmit, clock: config.Clock,
+		filterPackets: s.filterPackets, mayTransmit: s.mayTransmit, onUnknownSession: s.reportUnknownSession, clock: config.Clock,
 	})
 	if err := s.start(config.PrivateKey, config.ListenAddress); err != nil {
 		return nil, err
@@ -237,6 +239,12 @@ func (s *Server) recordControlMessage(peer *device.Peer) {
 	}
 }
 
+func (s *Server) reportUnknownSession(source netip.AddrPort) {
+	if handler := s.handler.Load(); handler != nil {
+		(*handler).HandleUnknownSession(source)
+	}
+}
+
 func (s *Server) recordPackets(packets [][]byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -287,7 +295,8 @@ func (s *Server) filterPackets(packets [][]byte) [][]byte {
 
 func (s *Server) mayTransmit(messages [][]byte) bool {
 	handler, last := s.handler.Load(), messages[len(messages)-1]
-	return handler == nil || (*handler).MayTransmit(last[0] == device.MessageInitiationType || len(last) == device.MessageKeepaliveSize)
+	return handler == nil || last[0] == device.MessageResponseType ||
+		(*handler).MayTransmit(last[0] == device.MessageInitiationType || len(last) == device.MessageKeepaliveSize)
 }
 
 // followRegistry removes the sessions of devices that were revoked, deleted or changed.

@@ -38,8 +38,9 @@ type testServer struct {
 	endpoint        netip.AddrPort
 }
 
-func (s *testServer) HandleKeepalive(netip.Addr) { s.keepaliveCount.Add(1) }
-func (s *testServer) MayTransmit(bool) bool      { return true }
+func (s *testServer) HandleKeepalive(netip.Addr)          { s.keepaliveCount.Add(1) }
+func (s *testServer) HandleUnknownSession(netip.AddrPort) {}
+func (s *testServer) MayTransmit(bool) bool               { return true }
 
 func (s *testServer) setRevoked(isRevoked bool) {
 	s.currentRegistry.Store(fleet.NewRegistry(fleet.Records{Devices: []fleet.Device{

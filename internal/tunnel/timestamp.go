@@ -33,11 +33,10 @@ func getField[T any](structPointer any, name string) *T {
 // paper, section 5.4.2). A client ignores a timestamp below the last one of any gateway, so
 // gateways must not use their wall clocks. The library has no clock parameter and the timestamp is
 // part of the transcript, so this updates its private handshake state. See journal/edge-faults.md.
-func restampInitiation(sender *device.Device, message []byte, now fleet.Time) error {
+func restampInitiation(entry device.IndexTableEntry, message []byte, now fleet.Time) error {
 	if now == 0 {
 		return errNoClusterTime
 	}
-	entry := getField[device.IndexTable](sender, "indexTable").Lookup(binary.LittleEndian.Uint32(message[4:]))
 	handshake := *getField[*device.Handshake](&entry, "handshake")
 	if handshake == nil {
 		return errObsoleteInitiation
