@@ -23,6 +23,8 @@ type record struct {
 	Entry *logEntry `cbor:",omitempty"`
 	// Commit, if not 0, is an index that is committed and in the log.
 	Commit uint64 `cbor:",omitempty"`
+	// Repaired, if not 0, is the index of the entry whose damaged payload this one replaces.
+	Repaired uint64 `cbor:",omitempty"`
 	// IsImage says that the payload is an image, which replaces everything but the vote.
 	IsImage   bool `cbor:",omitempty"`
 	IsDropped bool `cbor:",omitempty"`
@@ -132,6 +134,10 @@ func (h *Host) replayRecord(state *checkpoint, stored wal.Record) error {
 		current.Storage.Vote = *next.Vote
 	case next.Entry != nil && !current.Storage.appendEntry(*next.Entry, stored.Payload):
 		return fmt.Errorf("%w: entry %d does not continue group %d", wal.ErrCorrupt, next.Entry.Position.Index, next.Group)
+	case next.Repaired != 0:
+		if damaged := current.Storage.Payloads[next.Repaired]; damaged.Length == stored.Payload.Length && damaged.Checksum == stored.Payload.Checksum {
+			current.Storage.Payloads[next.Repaired] = stored.Payload
+		}
 	case next.IsImage:
 		encoded, err := wal.ReadPayload(h.config.FS, stored.Payload)
 		if err != nil {

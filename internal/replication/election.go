@@ -97,6 +97,10 @@ func (h *Host) handleDisconnect(from transport.Peer) {
 func (g *group) admitRaftMessage(from uint64, received *raftMessage) bool {
 	switch received.Type {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if received.Type == raftpb.MsgPreVote && received.Term <= g.recovery.maxTerm {
+			// After an override, the candidate can learn the new term from nobody else.
+			g.sendMessage(from, &message{Raft: &raftMessage{Type: raftpb.MsgPreVoteResp, Term: g.writtenVote.Term, IsRejected: true}})
+		}
 		return received.Term > g.recovery.maxTerm && !(position{Term: received.LogTerm, Index: received.Index}).isBefore(g.recovery.minLog)
 	case raftpb.MsgTimeoutNow:
 		return g.mayCampaign() && g.host.mayLead()

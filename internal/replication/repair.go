@@ -132,7 +132,7 @@ func (g *group) handleRepair(from uint64, request *repair, payloads [][]byte) {
 	case request.IsAnswer && damaged != nil && !damaged.isWriting && len(payloads) == 1 && damaged.location.Matches(payloads[0]):
 		source := damaged.location
 		damaged.isWriting = true
-		g.writeRecord(record{}, payloads[0], func(target wal.Location) {
+		g.writeRecord(record{Repaired: index}, payloads[0], func(target wal.Location) {
 			if damaged.isWriting = false; g.storage.Payloads[index] == source {
 				g.storage.Payloads[index] = target
 				delete(g.damaged, index)
