@@ -57,6 +57,11 @@ func (r *request) findRouteCause(spacecraft *fleet.Spacecraft, routes []api.Rout
 		if selected.UplinkBPS == 0 {
 			return "receive_only", selected.Station + " has lock, but the pass has no uplink"
 		}
+		if isConfirmed, err := r.Shards.IsLinkConfirmed(r.ctx, spacecraft.ID); err != nil {
+			return "no_leader", fmt.Sprintf("the leader of its shard %d does not answer; see passvpn status", spacecraft.Shard)
+		} else if !isConfirmed {
+			return "no_reply", selected.Station + " has lock, but the spacecraft acknowledges nothing; check its process and its link key"
+		}
 		return "in_contact", fmt.Sprintf("%s has lock in a planned pass, which ends in %s", selected.Station, formatDelay(fleet.FromTime(selected.ExpiresAt)))
 	}
 	contacts := r.plan.ListSpacecraftContacts(spacecraft.Name, now, plan.MaxTime)

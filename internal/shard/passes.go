@@ -8,11 +8,13 @@ import (
 	"passvpn/internal/loop"
 )
 
-// Routes is the route table as pass records need it. It is used on the loop.
+// Routes describes routes and links for reports. It is used on the loop.
 type Routes interface {
 	// ListLocks returns the contacts that have carrier lock, preferred route first.
 	ListLocks(spacecraft fleet.SpacecraftID) []Lock
 	IsStationReachable(station string) bool
+	// IsLinkConfirmed reports whether the spacecraft acknowledges frames on the current route.
+	IsLinkConfirmed(spacecraft fleet.SpacecraftID) bool
 }
 
 // Lock is a contact with carrier lock, and the radio's uplink rate.

@@ -23,6 +23,8 @@ type Reporter interface {
 	ListLatestEvents(ctx context.Context, filter ReportFilter) ([]custody.Event, error)
 	// ListBacklog returns the streams whose saved bytes wait for the uplink.
 	ListBacklog(ctx context.Context) ([]BacklogStream, error)
+	// IsLinkConfirmed is Routes.IsLinkConfirmed on the leader of the spacecraft's shard.
+	IsLinkConfirmed(ctx context.Context, spacecraft fleet.SpacecraftID) (bool, error)
 }
 
 // ReportFilter selects records from From, inclusive, to To. Customer 0 and Spacecraft 0 match all.
@@ -56,6 +58,7 @@ const (
 	methodListUsage        rpc.Method[ReportFilter, []SpacecraftUsage]    = "shard.list_usage"
 	methodListLatestEvents rpc.Method[ReportFilter, []custody.Event]      = "shard.list_latest_events"
 	methodListBacklog      rpc.Method[ReportFilter, []BacklogStream]      = "shard.list_backlog"
+	methodIsLinkConfirmed  rpc.Method[fleet.SpacecraftID, bool]           = "shard.is_link_confirmed"
 )
 
 var _ Reporter = (*Host)(nil)
@@ -66,6 +69,9 @@ func (h *Host) registerReportHandlers() {
 	})
 	handleQueueReport(h, methodListUsage, (*queueLeader).listUsage)
 	handleQueueReport(h, methodListBacklog, (*queueLeader).listBacklog)
+	methodIsLinkConfirmed.Handle(h.router, func(call *rpc.Incoming[fleet.SpacecraftID, bool]) {
+		call.Reply(h.config.Routes == nil || h.config.Routes.IsLinkConfirmed(call.Request), nil)
+	})
 	methodListLatestEvents.Handle(h.router, func(call *rpc.Incoming[ReportFilter, []custody.Event]) {
 		filter := call.Request
 		call.Reply(filter.keepLatest(h.replicas[call.Group].machine.ListLatestEvents(filter.Customer, filter.Spacecraft, filter.Limit)), nil)
@@ -104,6 +110,11 @@ func (h *Host) ListLatestEvents(ctx context.Context, filter ReportFilter) ([]cus
 // ListBacklog implements Reporter.
 func (h *Host) ListBacklog(ctx context.Context) ([]BacklogStream, error) {
 	return gatherFromShards(ctx, h, h.listShards(0, 0), methodListBacklog, ReportFilter{})
+}
+
+// IsLinkConfirmed implements Reporter.
+func (h *Host) IsLinkConfirmed(ctx context.Context, spacecraft fleet.SpacecraftID) (bool, error) {
+	return methodIsLinkConfirmed.Invoke(ctx, h.router, h.findShard(spacecraft), spacecraft, h.getCallOptions())
 }
 
 func (f ReportFilter) keepLatest(events []custody.Event) []custody.Event {

@@ -5,11 +5,19 @@ import (
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/node/backhaul"
+	"passvpn/internal/node/linkdriver"
 	"passvpn/internal/shard"
 )
 
 // routeTable implements shard.Routes.
-type routeTable struct{ backhaul *backhaul.Backhaul }
+type routeTable struct {
+	backhaul *backhaul.Backhaul
+	links    *linkdriver.Ground
+}
+
+func (t routeTable) IsLinkConfirmed(spacecraft fleet.SpacecraftID) bool {
+	return slices.ContainsFunc(t.links.ListLinks(), func(link linkdriver.LinkStatus) bool { return link.Spacecraft == spacecraft && link.IsConfirmed })
+}
 
 func (t routeTable) ListLocks(spacecraft fleet.SpacecraftID) (locks []shard.Lock) {
 	for _, route := range t.backhaul.ListRoutes(spacecraft) {
