@@ -32,8 +32,8 @@ func startBrowser(t testing.TB, url string, extraOptions ...chromedp.ExecAllocat
 	messages, isFinished := chromedp.Console(ctx), make(chan struct{})
 	go func() {
 		defer close(isFinished)
-		for message := range messages {
-			if message.IsException() || message.Source == "security" {
+		for message, err := range messages {
+			if err == nil && (message.IsException() || message.Source == "security") {
 				t.Errorf("browser console: %s", message)
 			}
 		}

@@ -20,7 +20,8 @@ const (
 	forecastLate
 )
 
-func forecastDelivery(contactPlan *plan.Plan, spacecraft string, stream *shard.BacklogStream, now fleet.Time) (forecast deliveryForecast) {
+func forecastDelivery(contactPlan *plan.Plan, spacecraft string, stream *shard.BacklogStream, now fleet.Time) deliveryForecast {
+	forecast := forecastOnTime
 	for _, waiting := range []shard.BacklogByte{stream.First, stream.Last} {
 		switch arrival, _ := contactPlan.EstimateDelivery(spacecraft, now, waiting.Position); {
 		case arrival == 0 && contactPlan.GetHorizon() < waiting.Deadline:

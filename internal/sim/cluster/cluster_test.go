@@ -25,7 +25,7 @@ func TestPeriodicPlanStaysAheadWithoutRepeatingAPeriod(t *testing.T) {
 		}
 		plannedCount = end
 	}
-	if first, end := source.selectDuePeriods(121, 1000*time.Hour); first != 59_999 || end != 60_121 {
+	if first, end := source.selectDuePeriods(121, 1000*time.Hour); first != 59_999 || end != 60_841 {
 		t.Errorf("after a long stop, periods %d to %d are due", first, end)
 	}
 }

@@ -19,7 +19,8 @@ const (
 	// startDelay lets the first plan reach the stations and radios before second 0.
 	startDelay = time.Second
 	// A periodic plan is extended to twice this lookahead whenever less than it remains.
-	minLookahead = time.Hour
+	// It exceeds the 6 hours below which the status warns about the plan's end.
+	minLookahead = 7 * time.Hour
 )
 
 // listContacts returns the fleet's contacts with second 0 at origin.
