@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/adapters/gonet"
@@ -133,6 +135,16 @@ func (c *TCPConn) Close() error {
 	}
 	c.host.mutex.Unlock()
 	return c.TCPConn.Close()
+}
+
+// EnableKeepAlive probes an idle connection, so that a peer that has lost it answers with a RST.
+// Unanswered probes never end the connection.
+func (c *TCPConn) EnableKeepAlive(interval time.Duration) {
+	// Netstack accepts any value of these options.
+	_ = c.endpoint.SetSockOpt(new(tcpip.KeepaliveIdleOption(interval)))
+	_ = c.endpoint.SetSockOpt(new(tcpip.KeepaliveIntervalOption(interval)))
+	_ = c.endpoint.SetSockOptInt(tcpip.KeepaliveCountOption, math.MaxInt32)
+	c.endpoint.SocketOptions().SetKeepAlive(true)
 }
 
 // Abort sends a RST and closes the connection.

@@ -49,7 +49,8 @@ type Config struct {
 	BaseLimitBytes int64
 	// Listener accepts connections to protocol.Port. Run closes it.
 	Listener net.Listener
-	// Dial connects to the inbox, or to the listener's address for a command. The connection must have a CloseWrite method.
+	// Dial connects to the inbox, or to the listener's address for a command. The connection must have
+	// a CloseWrite method, and TCP keepalive, which detects a spacecraft that has lost an outbox file.
 	Dial   func(context.Context, netip.AddrPort) (net.Conn, error)
 	Logger *slog.Logger
 }

@@ -6,11 +6,14 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"time"
 
 	"passvpn/internal/filetransfer/agent"
 	"passvpn/internal/filetransfer/protocol"
 	"passvpn/internal/tunnel"
 )
+
+const agentKeepAliveInterval = 5 * time.Second
 
 // runningAgent is the file agent of a simulated payload.
 type runningAgent struct {
@@ -29,7 +32,13 @@ func startFileAgent(host *tunnel.Host, directory string) (io.Closer, error) {
 		defer close(running.result)
 		running.result <- agent.Run(ctx, agent.Config{
 			Directory: directory, Listener: listener, Logger: slog.New(slog.DiscardHandler),
-			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) { return host.DialTCP(ctx, address) },
+			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
+				connection, err := host.DialTCP(ctx, address)
+				if err == nil {
+					connection.EnableKeepAlive(agentKeepAliveInterval)
+				}
+				return connection, err
+			},
 		})
 	}()
 	return running, nil
