@@ -77,15 +77,15 @@ func TestParityRepairsLongestFade(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
 	for _, frameCount := range []int{1, 2, 31, 63, 65, 255, 1001, maxBlockFrames} {
-		expected := make([][]byte, countBlockShards(frameCount))
+		expected := make([][]byte, frameCount)
 		for index := range frameCount {
 			expected[index] = make([]byte, 1+random.IntN(200))
 			_, _ = source.Read(expected[index])
 		}
-		completeBlock(expected, frameCount)
+		expected = appendParity(expected)
 		actual := slices.Clone(expected)
 		clear(actual[random.IntN(frameCount):][:len(actual)-frameCount])
-		if completeBlock(actual, frameCount); !slices.EqualFunc(actual, expected, bytes.Equal) {
+		if recoverFrames(actual, frameCount); !slices.EqualFunc(actual[:frameCount], expected[:frameCount], bytes.Equal) {
 			t.Errorf("a block of %d frames was not repaired", frameCount)
 		}
 	}

@@ -33,9 +33,20 @@ func computeBlockLayout(frameCount int) (groupCount, parityCount int) {
 	return groupCount, frameCount/groupCount/8 + 4
 }
 
-// completeBlock computes the missing shards of each group that has enough. shards
-// holds frameCount frames and then the parity frames, with nil for a missing one.
-func completeBlock(shards [][]byte, frameCount int) {
+// appendParity appends the parity shards of a block of frames.
+func appendParity(frames [][]byte) [][]byte {
+	shards := append(frames, slices.Repeat([][]byte{{}}, countBlockShards(len(frames))-len(frames))...)
+	codeGroups(shards, len(frames), reedsolomon.Encoder.Encode)
+	return shards
+}
+
+// recoverFrames computes the frames that are nil, in each group that has enough shards.
+func recoverFrames(shards [][]byte, frameCount int) {
+	codeGroups(shards, frameCount, reedsolomon.Encoder.ReconstructData)
+}
+
+// codeGroups pads the shards that are not nil, and applies operation to each group.
+func codeGroups(shards [][]byte, frameCount int, operation func(reedsolomon.Encoder, [][]byte) error) {
 	groupCount, parityCount := computeBlockLayout(frameCount)
 	shardBytes := len(slices.MaxFunc(shards, func(a, b []byte) int { return len(a) - len(b) }))
 	for group := range groupCount {
@@ -50,7 +61,7 @@ func completeBlock(shards [][]byte, frameCount int) {
 		}
 		codec, err := reedsolomon.New(len(members)-parityCount, parityCount,
 			reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
-		if err != nil || codec.Reconstruct(members) != nil {
+		if err != nil || operation(codec, members) != nil {
 			continue
 		}
 		for position, index := range indexes {
@@ -94,8 +105,7 @@ func (p *paritySender) addFrame(record sentFrame, plaintext []byte) {
 
 func (p *paritySender) closeBlock() {
 	p.frameCount, p.nextIndex = len(p.shards), len(p.shards)
-	p.shards = append(p.shards, make([][]byte, countBlockShards(p.frameCount)-p.frameCount)...)
-	completeBlock(p.shards, p.frameCount)
+	p.shards = appendParity(p.shards)
 }
 
 // getDeadlines returns when settleBlocks is due, and when an idle sender closes its block.
@@ -193,7 +203,7 @@ func (t *transfer) receiveParity(number uint64, parity *chunk) {
 		}
 	}
 	if firstMissing < frameCount {
-		completeBlock(shards, frameCount)
+		recoverFrames(shards, frameCount)
 	}
 	// The later frames are applied again, since they may have been deferred.
 	for index := firstMissing; index < frameCount; index++ {

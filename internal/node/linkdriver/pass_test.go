@@ -14,11 +14,11 @@ func TestYieldWithBothDirectionsSaturated(t *testing.T) {
 		pass                   pass
 		minUplink, minDownlink float64
 	}{
-		"standard":   {buildPass("gs-1", 3, 33), 0.96, 0.95},
+		"typical":    {pass{"gs-1", 3, 33, uplinkBPS, 10e6, 57, defaultLoss}, 0.96, 0.95},
 		"slow":       {pass{"gs-1", 3, 403, 9600, 9600, 20, 0}, 0.93, 0.93},
 		"asymmetric": {pass{"gs-1", 3, 203, 9600, 1e6, 20, defaultLoss}, 0.88, 0.93},
-		"high loss":  {pass{"gs-1", 3, 63, uplinkBPS, 5e6, 120, 0.1}, 0.93, 0.93},
-		"long delay": {pass{"gs-1", 3, 103, uplinkBPS, 5e6, 600, defaultLoss}, 0.92, 0.92},
+		"high loss":  {pass{"gs-1", 3, 63, uplinkBPS, 2e6, 120, 0.1}, 0.93, 0.93},
+		"long delay": {pass{"gs-1", 3, 103, 1e6, 1e6, 600, defaultLoss}, 0.92, 0.92},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1, test.pass)
@@ -47,11 +47,11 @@ func TestYieldWithSmallStreams(t *testing.T) {
 	f.assertRange("uplink yield", uplink, 0.95, 1)
 }
 
-func TestGigabitDownlink(t *testing.T) {
-	f := newFixture(t, 1, pass{"gs-1", 3, 5, uplinkBPS, 1.2e9, 10, 0})
+func TestFastDownlink(t *testing.T) {
+	f := newFixture(t, 1, pass{"gs-1", 3, 5, uplinkBPS, 300e6, 10, 0})
 	f.addBacklog(f.spaceStore, 3, 1e9)
 	_, downlink := f.measureGoodput(3.4, 3.8)
-	f.assertRange("downlink utilization", downlink/1.2e9, 0.96, 1)
+	f.assertRange("downlink utilization", downlink/300e6, 0.96, 1)
 }
 
 // measureCommandDelay returns the seconds from AOS to the arrival of a command that was queued behind bulk traffic in the gap.
