@@ -214,6 +214,8 @@ func (h *Host) GetStatus() []GroupStatus {
 			status.State, status.Awaited = StateRecovering, h.listNames(g.listAwaitedVoters())
 		case g.leadingTerm != 0:
 			status.State, status.Lagging = StateLeader, h.listNames(slices.DeleteFunc(members.listAll(), g.isCaughtUp))
+		case g.isOtherVoterLost():
+			status.State, status.Awaited = StateRecovering, h.listNames([]uint64{g.findOnlyOtherVoter()})
 		case !g.mayCampaign() || g.download != nil:
 			status.State = StateRebuilding
 		}

@@ -108,9 +108,9 @@ func (g *group) isLogMissing() bool {
 }
 
 // tickRecovery also asks while the replica is no longer placed here, to learn when
-// it may be deleted, and while its log is before minLog, which may have to be lowered.
+// it may be deleted; while minLog may have to be lowered; and while an override may follow.
 func (g *group) tickRecovery() {
-	isRecovered := g.node != nil && !g.recovery.hasLostEntries && !g.writtenLast.isBefore(g.recovery.minLog)
+	isRecovered := g.node != nil && !g.recovery.hasLostEntries && !g.writtenLast.isBefore(g.recovery.minLog) && !g.isOtherVoterLost()
 	if g.host.tickCount%heartbeatTicks != 0 || isRecovered && slices.Contains(g.listPlacedIDs(), g.host.id) {
 		return
 	}
@@ -229,7 +229,12 @@ func (g *group) tryFinishRecovery() {
 	}
 	g.writeRecord(record{Vote: &next}, nil, func(wal.Location) {
 		g.storage.Vote = next
-		g.startRaft()
+		other, isCurrent := g.findOnlyOtherVoter(), !g.storage.getLast().isBefore(state.minLog)
+		if state.isOverridden && isCurrent && other != raft.None && state.answers[other] == nil {
+			g.forceRemoval(other)
+		} else {
+			g.startRaft()
+		}
 	})
 }
 
@@ -242,17 +247,4 @@ func (g *group) writeImage(replacement *image) {
 			g.host.config.OnFatal(err)
 		}
 	})
-}
-
-// OverrideRecovery starts every recovering replica with the answers that it has,
-// and returns their number. If this node's disk is old, acknowledged data can be lost.
-func (h *Host) OverrideRecovery() (count int) {
-	for _, g := range h.listGroups() {
-		if g.node == nil {
-			// The leader that counted on lost entries may be the gateway that is lost.
-			g.recovery.isOverridden, g.recovery.hasLostEntries, count = true, false, count+1
-			g.tryFinishRecovery()
-		}
-	}
-	return count
 }

@@ -23,11 +23,12 @@ const (
 )
 
 type upkeepState struct {
-	trimIndex      uint64
-	recentIndexes  [2]uint64
-	heardAtTick    map[uint64]int
-	preferredTicks int
-	isChanging     bool
+	trimIndex        uint64
+	recentIndexes    [2]uint64
+	heardAtTick      map[uint64]int
+	preferredTicks   int
+	resetRequestTick int
+	isChanging       bool
 }
 
 func (g *group) getProgress(member uint64) (result tracker.Progress) {
@@ -85,8 +86,21 @@ func (g *group) proposeChange(kind raftpb.ConfChangeType, member uint64) {
 }
 
 // resetMember makes Raft forget what a member acknowledged, by removing it. The
-// placement then brings it back as a learner.
-func (g *group) resetMember(member uint64) { g.proposeChange(raftpb.ConfChangeRemoveNode, member) }
+// placement then brings it back as a learner. If the other voters are no quorum,
+// the member is needed for the next election, which also makes Raft forget.
+func (g *group) resetMember(member uint64) {
+	state, voters := &g.upkeep, g.storage.Members.Voters
+	if state.resetRequestTick == 0 || g.host.tickCount-state.resetRequestTick > unreachableTicks {
+		state.resetRequestTick = g.host.tickCount
+	}
+	// A voter that failed together with the member was heard recently, but not since the request.
+	reachable := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
+		return id == member || id != g.host.id && state.heardAtTick[id] <= state.resetRequestTick
+	})
+	if len(reachable) > len(voters)/2 {
+		g.proposeChange(raftpb.ConfChangeRemoveNode, member)
+	}
+}
 
 // reconcileMembers takes one step: add a learner, promote one that has caught up, and only then remove.
 func (g *group) reconcileMembers() {

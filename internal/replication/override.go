@@ -1,0 +1,65 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"passvpn/internal/wal"
+)
+
+// A replica reports its only other voter as lost after this many failed campaigns.
+const lostVoterAttemptCount = 4
+
+// OverrideRecovery stops waiting for the gateways in GroupStatus.Awaited, raises the
+// fence epoch, and returns the number of replicas affected. If this node's disk
+// is old, acknowledged data can be lost.
+func (h *Host) OverrideRecovery() (count int) {
+	for _, g := range h.listGroups() {
+		if g.processReady(); g.isOtherVoterLost() && g.lastWrite == nil {
+			delete(g.recovery.answers, g.findOnlyOtherVoter())
+			g.node, g.recovery.isStarting = nil, false
+		}
+		if g.node == nil {
+			// The leader that counted on lost entries may be the gateway that is lost.
+			g.recovery.isOverridden, g.recovery.hasLostEntries, count = true, false, count+1
+			g.tryFinishRecovery()
+		}
+	}
+	return count
+}
+
+// findOnlyOtherVoter returns raft.None unless this replica is one of two voters, as while a third is rebuilt.
+func (g *group) findOnlyOtherVoter() uint64 {
+	stored := g.describeStorage()
+	voters := stored.Members.Voters
+	if index := slices.Index(voters, g.host.id); index >= 0 && len(voters) == 2 && slices.Contains(stored.LastVoters, g.host.id) {
+		return voters[1-index]
+	}
+	return raft.None
+}
+
+func (g *group) isOtherVoterLost() bool {
+	if g.node == nil || g.election.attemptCount < lostVoterAttemptCount {
+		return false
+	}
+	other := g.findOnlyOtherVoter()
+	return other != raft.None && !g.isReachable(other)
+}
+
+// forceRemoval commits the removal of the only other voter without it, then starts
+// Raft. Every quorum included this replica or, after a promotion, a peer that has answered.
+func (g *group) forceRemoval(voter uint64) {
+	entryType, data, err := raftpb.MarshalConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &voter})
+	if err != nil {
+		g.host.config.OnFatal(err)
+		return
+	}
+	entry := logEntry{Position: position{Term: g.storage.Vote.Term, Index: g.storage.getLast().Index + 1}, Type: entryType, Data: data}
+	g.writeInOrder(record{Entry: &entry, Commit: entry.Position.Index}, nil, func(wal.Location) {
+		g.storage.appendEntry(entry, wal.Location{})
+		g.election = electionState{}
+		g.startRaft()
+	})
+}
