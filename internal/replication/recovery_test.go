@@ -1,0 +1,232 @@
+package replication
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"passvpn/internal/vfs"
+	"passvpn/internal/wal"
+)
+
+func (c *testCluster) findLeader() *testNode {
+	for _, node := range c.nodes {
+		if node.isLeading(0) && !node.isIsolated {
+			return node
+		}
+	}
+	return nil
+}
+
+func (c *testCluster) waitForLeader() {
+	c.t.Helper()
+	c.waitUntil("a leader", convergenceTimeout, func() bool { return c.findLeader() != nil })
+}
+
+func (c *testCluster) requireNoLeader() {
+	c.t.Helper()
+	if c.RunFor(10 * time.Second); c.findLeader() != nil {
+		c.failTest("%s leads, expected no leader", c.findLeader().name)
+	}
+}
+
+// damagePayload flips a bit in every copy of a command's payload on one disk.
+func (c *testCluster) damagePayload(node *testNode, id uint64) {
+	c.t.Helper()
+	names, _ := node.disk.ListFiles()
+	isFound := false
+	for _, name := range names {
+		node.disk.ModifyFile(name, func(data []byte) []byte {
+			if offset := bytes.Index(data, buildPayload(id, 16)); offset >= 0 {
+				data[offset], isFound = data[offset]^1, true
+			}
+			return data
+		})
+	}
+	if !isFound {
+		c.failTest("%s has no payload of command %d", node.name, id)
+	}
+}
+
+func TestDamagedReplicaDoesNotElectALaggingOne(t *testing.T) {
+	for _, isWiped := range []bool{false, true} {
+		c := startCluster(t, 1, 1)
+		leader, damaged, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+		replacement := damaged.disk.CloneAfterCrash(c.Random)
+		if isWiped {
+			replacement = vfs.NewMemory()
+		}
+		lagging.isIsolated = true
+		c.commitCommands(0, 5, 1000, false)
+		c.crashNodes(leader, damaged)
+		damaged.disk, lagging.isIsolated = replacement, false
+		c.startNodes(damaged)
+		c.requireNoLeader()
+		if status := damaged.getStatus(0); status.State != StateRecovering || !slices.Equal(status.Awaited, []string{leader.name}) {
+			c.failTest("the status is %+v, expected it to await %s", status, leader.name)
+		}
+		c.startNodes(leader)
+		c.requireConvergence()
+	}
+}
+
+func TestWipedVoterDoesNotTrustEmptyReplicasOfANewPlacement(t *testing.T) {
+	c := newCluster(t, 1, 5, 3, 1)
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	leader, wiped, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+	lagging.isIsolated = true
+	c.commitCommands(0, 5, 1000, false)
+	c.crashNodes(leader, wiped)
+	c.setReplicas(0, 1, 3, 4)
+	wiped.disk, lagging.isIsolated = vfs.NewMemory(), false
+	c.startNodes(wiped)
+	c.requireNoLeader()
+	c.startNodes(leader)
+	c.requireConvergence()
+}
+
+func TestRestartAfterAMoveKeepsTheNewMembership(t *testing.T) {
+	c := newCluster(t, 1, 6, 3, 1)
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	c.commitCommands(0, 5, 1000, false)
+	c.setReplicas(0, 3, 4, 5)
+	c.requireConvergence()
+	c.crashNodes(c.nodes...)
+	c.startNodes(c.nodes[3:]...)
+	c.requireConvergence()
+}
+
+func TestLostUncommittedEntriesDoNotBlockElections(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	holder := c.nodes[0]
+	c.commitCommands(0, 1, 100, false)
+	c.requireConvergence()
+	c.crashNodes(c.nodes[1:]...)
+	c.proposeCommand(0, 100, false)
+	holder.host.TransferLeadership()
+	c.requireNoLeader()
+	c.startNodes(c.nodes[1:]...)
+	c.requireNoLeader()
+	c.crashNodes(holder)
+	holder.disk = vfs.NewMemory()
+	c.startNodes(holder)
+	c.requireConvergence()
+}
+
+func TestOverrideUnblocksARestartedReplicaAndRaisesTheEpoch(t *testing.T) {
+	for _, isWiped := range []bool{false, true} {
+		for lostIndex := range 2 {
+			c := startCluster(t, 1, 1)
+			restarted, epoch := c.nodes[2], c.fences[0].Epoch
+			c.crashNodes(c.nodes[lostIndex])
+			c.waitForLeader()
+			c.commitCommands(0, 5, 1000, false)
+			if c.crashNodes(restarted); isWiped {
+				restarted.disk = vfs.NewMemory()
+			}
+			c.startNodes(restarted)
+			c.requireNoLeader()
+			if count := restarted.host.OverrideRecovery(); count != 1 {
+				c.failTest("OverrideRecovery returned %d, expected 1", count)
+			}
+			c.requireConvergence()
+			if c.commitCommands(0, 1, 1000, false); c.fences[0].Epoch <= epoch {
+				c.failTest("the fence is %v, expected an epoch above %d", c.fences[0], epoch)
+			}
+		}
+	}
+}
+
+func TestOverrideUnblocksAGroupThatLosesAVoterDuringARebuild(t *testing.T) {
+	for lostIndex := range 2 {
+		c := startCluster(t, 1, 1)
+		lost, survivor, wiped := c.nodes[lostIndex], c.nodes[1-lostIndex], c.nodes[2]
+		c.commitCommands(0, 5, 1000, false)
+		c.crashNodes(wiped)
+		wiped.disk = vfs.NewMemory()
+		c.startNodes(wiped)
+		c.waitUntil("a learner", convergenceTimeout, func() bool { return len(survivor.getStatus(0).Learners) == 1 })
+		if count := survivor.host.OverrideRecovery(); count != 0 {
+			c.failTest("OverrideRecovery returned %d for a working group, expected 0", count)
+		}
+		c.crashNodes(lost)
+		c.requireNoLeader()
+		if awaited := survivor.getStatus(0).Awaited; !slices.Equal(awaited, []string{lost.name}) || survivor.host.OverrideRecovery() != 1 {
+			c.failTest("%s awaits %v, expected %s and an override", survivor.name, awaited, lost.name)
+		}
+		c.waitForLeader()
+		c.waitUntil("a promotion", convergenceTimeout, func() bool { return slices.Contains(survivor.getStatus(0).Voters, wiped.name) })
+		c.commitCommands(0, 1, 1000, false)
+		c.startNodes(lost)
+		c.requireConvergence()
+	}
+}
+
+func TestWipedReplicaIsRebuiltAsALearnerWhileTheGroupCommits(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	leader, wiped := c.nodes[0], c.nodes[2]
+	c.commitCommands(0, 50, 200_000, false)
+	c.delay = 20 * time.Millisecond
+	c.crashNodes(wiped)
+	wiped.disk = vfs.NewMemory()
+	c.startNodes(wiped)
+	learnerCommitCount := 0
+	for range 100 {
+		if c.commitCommands(0, 1, 1000, false); slices.Contains(leader.getStatus(0).Learners, wiped.name) {
+			learnerCommitCount++
+		}
+	}
+	if c.requireConvergence(); learnerCommitCount < 5 {
+		c.failTest("%d commands committed while %s was a learner, expected at least 5", learnerCommitCount, wiped.name)
+	}
+}
+
+func TestDamageToDifferentPayloadsOnEveryDiskIsRepaired(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	c.commitCommands(0, 10, 1000, false)
+	c.requireConvergence()
+	for round := range uint64(3) {
+		c.crashNodes(c.nodes...)
+		for index, node := range c.nodes {
+			c.damagePayload(node, 1+(round+uint64(index))%3)
+		}
+		c.startNodes(c.nodes...)
+		c.requireConvergence()
+	}
+}
+
+func TestDamagedOnlyCopyOfAnUncommittedEntryDoesNotStallTheGroup(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	c.crashNodes(c.nodes[1:]...)
+	for range 3 {
+		c.proposeCommand(0, 1000, false)
+		c.RunFor(10 * time.Millisecond)
+	}
+	c.crashNodes(c.nodes[0])
+	c.damagePayload(c.nodes[0], 1)
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+}
+
+func TestTruncatedSegmentIsRepairedWithoutBeingRead(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	damaged := c.nodes[2]
+	c.commitCommands(0, 20, 20_000, false)
+	c.RunFor(2 * checkpointDelay)
+	c.crashNodes(damaged)
+	names, _ := damaged.disk.ListFiles()
+	damaged.disk.ModifyFile(names[0], func([]byte) []byte { return nil })
+	c.startNodes(damaged)
+	if c.RunFor(2 * time.Second); !strings.Contains(c.logOutput.String(), "missing or truncated") {
+		c.failTest("the truncation of %s was not reported", names[0])
+	}
+	for index, location := range damaged.host.groups[0].storage.Payloads {
+		if _, err := wal.ReadPayload(damaged.disk, location); err != nil {
+			c.failTest("payload %d: %v", index, err)
+		}
+	}
+}
