@@ -10,6 +10,13 @@ type Health struct {
 	Gateway string `json:"gateway"`
 }
 
+// RecoveryOverride is the result of overriding a gateway's recovery.
+type RecoveryOverride struct {
+	Gateway string `json:"gateway"`
+	// ReplicaCount is the number of replicas that were waiting.
+	ReplicaCount int `json:"replica_count"`
+}
+
 // Severity ranks a Problem.
 type Severity string
 

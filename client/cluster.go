@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 
@@ -11,6 +12,19 @@ import (
 // GetStatus returns the cluster's health, with the causes of any problem.
 func (c *Client) GetStatus(ctx context.Context) (api.Status, error) {
 	return callJSON[api.Status](ctx, c, http.MethodGet, "/v1/status", nil)
+}
+
+// OverrideRecovery makes the named gateway, and no other, stop waiting for lost gateways. Saved data can be lost.
+func (c *Client) OverrideRecovery(ctx context.Context, gatewayName string) (result api.RecoveryOverride, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, server := range c.gateways {
+		if server.Name == gatewayName {
+			err = c.sendRequest(ctx, server, operation{method: http.MethodPost, path: "/v1/cluster/override-recovery"}, decodeInto(&result))
+			return result, err
+		}
+	}
+	return result, fmt.Errorf("the profile has no gateway %q", gatewayName)
 }
 
 // ListRoutes returns the current routes to target, or to all spacecraft if it is empty.

@@ -48,7 +48,7 @@ func newRootCommand() *cobra.Command {
 
 	addCommandGroup(root, "Engineers", newConnectCommand(), newProxyCommand(), newSSHConfigCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
 	addCommandGroup(root, "Files", newPushCommand(), newJobCommand(), newPullCommand(), newReceiveCommand())
-	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newReportsCommand(), newDashboardCommand(), newPlanCommand(), newFleetCommand())
+	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newReportsCommand(), newDashboardCommand(), newPlanCommand(), newFleetCommand(), newClusterCommand())
 
 	addCommandGroup(root, "Nodes", append(newNodeCommands(), newAgentCommand(), newWebhookCommand())...)
 	return root

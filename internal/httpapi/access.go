@@ -39,11 +39,11 @@ func (r *request) authorizeRequest(required access) error {
 	now := r.Clock.Now()
 	r.token, r.account = findAccount(r.registry, api.HashToken(strings.TrimSpace(secret)), now)
 	switch {
-	case (now == 0 || !r.Control.IsCurrent()) && (required != accessDiagnostic || r.account == nil):
+	case (now == 0 || !r.Control.IsCurrent()) && (required != accessDiagnostic && required != accessRecovery || r.account == nil):
 		return newError(api.CodeUnavailable, "%s has not caught up with the cluster since it started", r.Gateway)
 	case r.account == nil:
 		return newError(api.CodeUnauthenticated, "the token is unknown, expired or revoked")
-	case required == accessOperator && !r.isOperator():
+	case (required == accessOperator || required == accessRecovery) && !r.isOperator():
 		return newError(api.CodeForbidden, "account %q has the role %s, expected operator", r.account.Name, r.account.Role)
 	case required == accessAdministrator && !r.isAdministrator():
 		return newError(api.CodeForbidden, "account %q has the role %s, expected administrator or operator", r.account.Name, r.account.Role)

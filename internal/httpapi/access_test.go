@@ -127,3 +127,11 @@ func TestHealthNeedsQuorumButNoToken(t *testing.T) {
 	c.cluster.Gateways[0].HasNoQuorum.Store(true)
 	c.expectError(503, "GET /v1/health", "")
 }
+
+func TestRecoveryOverrideNeedsAnOperatorButNoQuorum(t *testing.T) {
+	const line = "POST /v1/cluster/override-recovery"
+	c := newCaller(t)
+	c.cluster.Gateways[0].HasNoQuorum.Store(true)
+	c.withToken(apitest.Administrator).expectError(403, line, "")
+	fetchJSON[api.RecoveryOverride](c.withToken(apitest.Operator), 200, line, "")
+}

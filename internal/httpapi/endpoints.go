@@ -19,6 +19,8 @@ const (
 	accessEngineer
 	accessAdministrator
 	accessOperator
+	// accessRecovery is accessOperator on a registry that may be out of date, since no quorum can confirm it.
+	accessRecovery
 )
 
 // endpoint is one operation. serve returns the JSON response, or nil if it wrote the response itself.
@@ -34,6 +36,7 @@ var endpoints = []endpoint{
 	{"GET", "/v1/health", accessPublic, "", (*request).getHealth},
 	{"GET", "/v1/openapi.json", accessPublic, "", (*request).getDescription},
 	{"GET", "/v1/status", accessDiagnostic, "", (*request).getStatus},
+	{"POST", "/v1/cluster/override-recovery", accessRecovery, "", (*request).overrideRecovery},
 	{"GET", "/v1/routes", accessEngineer, "target", (*request).listRoutes},
 	{"GET", "/v1/queues", accessEngineer, "", (*request).listQueues},
 	{"GET", "/v1/passes", accessEngineer, "target limit", (*request).listPasses},

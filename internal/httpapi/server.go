@@ -42,6 +42,8 @@ type Monitor interface {
 	// GetStatus fills in Problems, Gateways, Groups and Stations. It needs no quorum.
 	GetStatus(ctx context.Context) (api.Status, error)
 	ListRoutes(ctx context.Context) ([]api.Route, error)
+	// OverrideRecovery returns the number of replicas that stopped waiting for lost gateways. It needs no quorum.
+	OverrideRecovery(ctx context.Context) (int, error)
 }
 
 // Shards is custody with its reports. *shard.Host implements it.

@@ -33,6 +33,14 @@ func (r *request) getStatus() (any, error) {
 	return status, err
 }
 
+func (r *request) overrideRecovery() (any, error) {
+	count, err := r.Monitor.OverrideRecovery(r.ctx)
+	if count > 0 {
+		r.Logger.Warn("recovery was overridden", "account", r.account.Name, "replica_count", count)
+	}
+	return api.RecoveryOverride{Gateway: r.Gateway, ReplicaCount: count}, err
+}
+
 func (r *request) listRoutes() (any, error) {
 	selected := r.parseSpacecraftFilter()
 	if r.parameterErr != nil {

@@ -156,6 +156,9 @@ func (g *Gateway) GetStatus(context.Context) (api.Status, error) {
 	}, nil
 }
 
+// OverrideRecovery implements httpapi.Monitor for a gateway with no waiting replica.
+func (g *Gateway) OverrideRecovery(context.Context) (int, error) { return 0, nil }
+
 // ListRoutes implements httpapi.Monitor with one route for each spacecraft.
 func (g *Gateway) ListRoutes(context.Context) ([]api.Route, error) {
 	if routes := g.Routes.Load(); routes != nil {

@@ -47,6 +47,11 @@ func (c *Core) GetStatus(ctx context.Context) (api.Status, error) {
 	})
 }
 
+// OverrideRecovery makes this gateway's replicas stop waiting for lost gateways.
+func (c *Core) OverrideRecovery(ctx context.Context) (int, error) {
+	return loop.Call(ctx, c.config.Loop, c.Replication.OverrideRecovery)
+}
+
 func addProblem(status *api.Status, severity api.Severity, code, remedy, format string, arguments ...any) {
 	status.Problems = append(status.Problems, api.Problem{Code: code, Severity: severity, Message: fmt.Sprintf(format, arguments...), Remedy: remedy})
 }
@@ -94,7 +99,7 @@ func (c *Core) describeGroups(status *api.Status) {
 	if slices.Sort(awaited); len(awaited) > 0 {
 		remedy := "start them; only if they are lost for good, run `passvpn cluster override-recovery " + c.config.Name + "`"
 		addProblem(status, api.SeverityError, "recovery_blocked", remedy,
-			"%s restarted, and cannot vote until it hears from %s", c.config.Name, strings.Join(slices.Compact(awaited), ", "))
+			"%s has replicas that cannot continue until it hears from %s", c.config.Name, strings.Join(slices.Compact(awaited), ", "))
 	}
 }
 
