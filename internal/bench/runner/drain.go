@@ -17,9 +17,10 @@ import (
 const (
 	drainLeadSeconds    = 1
 	drainContactSeconds = 6 * 3600
-	// A drain contact's rate empties its backlog in drainTargetSeconds, within these limits.
-	drainTargetSeconds       = 5
-	minDrainBPS, maxDrainBPS = 10_000_000, 400_000_000
+	// The drain's contacts share totalDrainBPS by backlog, but none needs to finish within minDrainSeconds.
+	totalDrainBPS            = 600_000_000
+	minDrainSeconds          = 3
+	minDrainBPS, maxDrainBPS = 2_000_000, 400_000_000
 
 	drainPollInterval = 250 * time.Millisecond
 	drainStallTimeout = 30 * time.Second
@@ -45,7 +46,9 @@ func (r *runner) drainQueues(ctx context.Context) {
 			break
 		}
 	}
-	sleepFor(ctx, drainSettleTime)
+	if !sleepFor(ctx, drainSettleTime) {
+		return
+	}
 	r.recordInvalid(nil, r.cluster.CheckNodes())
 	r.recordInvalid(nil, r.recordStreams(ctx))
 	r.recordAllUsage()
@@ -80,15 +83,23 @@ func planDrain(source *workload.Workload, rows []*row, now float64) (contacts []
 		busyUntil[key] = max(busyUntil[key], condition.End)
 	}
 	uplinkBacklog, downlinkBacklog := map[string]int64{}, map[string]int64{}
+	var totalBytes int64
 	for _, row := range rows {
-		uplinkBacklog[row.Spacecraft] += row.getUplinkBytes() - row.deliveredBytes.Load()
-		downlinkBacklog[row.Spacecraft] += row.getReplyBytes() - row.receivedBytes.Load()
+		var uplinkBytes, downlinkBytes int64
+		if row.isPending() {
+			uplinkBytes, downlinkBytes = row.getUplinkBytes()-row.deliveredBytes.Load(), row.getReplyBytes()-row.receivedBytes.Load()
+		}
+		uplinkBacklog[row.Spacecraft] += uplinkBytes
+		downlinkBacklog[row.Spacecraft] += downlinkBytes
+		totalBytes += uplinkBytes + downlinkBytes
 	}
+	seconds := max(minDrainSeconds, totalBytes/(totalDrainBPS/8))
+	selectRate := func(backlogBytes int64) int64 { return min(max(backlogBytes/seconds*8, minDrainBPS), maxDrainBPS) }
 	stations := listDrainStations(source)
 	for index, spacecraft := range slices.Sorted(maps.Keys(uplinkBacklog)) {
 		contact := workload.Contact{
 			Spacecraft: spacecraft, Start: math.Inf(1),
-			UplinkBPS: selectDrainRate(uplinkBacklog[spacecraft]), DownlinkBPS: selectDrainRate(downlinkBacklog[spacecraft]),
+			UplinkBPS: selectRate(uplinkBacklog[spacecraft]), DownlinkBPS: selectRate(downlinkBacklog[spacecraft]),
 		}
 		for offset := range stations {
 			station := stations[(index+offset)%len(stations)]
@@ -110,10 +121,6 @@ func listDrainStations(source *workload.Workload) []string {
 		return append(stations, "drain-station")
 	}
 	return stations
-}
-
-func selectDrainRate(backlogBytes int64) int64 {
-	return min(max(backlogBytes/drainTargetSeconds*8, minDrainBPS), maxDrainBPS)
 }
 
 func (r *runner) followEvents(ctx context.Context) {

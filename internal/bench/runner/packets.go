@@ -83,6 +83,7 @@ func (t *acknowledgementTracker) inspectSegment(segment header.TCP) {
 		}
 		t.row.needsOutcome.Store(true)
 		t.counter.setTotal(t.acknowledgedBytes)
+		t.counter.recorder.observationCount.Add(1)
 	}
 	if isZero := segment.WindowSize() == 0; isZero != t.isWindowZero {
 		recordType := history.TypeWindowOpen

@@ -108,7 +108,6 @@ func (r *recorder) openCounter(recordType history.Type, row *row) *byteCounter {
 }
 
 func (c *byteCounter) setTotal(totalBytes int64) {
-	c.recorder.observationCount.Add(1)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.recorder.isStopped.Load() {

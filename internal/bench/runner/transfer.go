@@ -78,6 +78,10 @@ func (r *recorder) verifyContent(ctx context.Context, t transfer, input io.Reade
 	defer counter.close()
 	for offset, isCorrect := int64(0), true; ; {
 		count, err := input.Read(buffer)
+		// A spacecraft sends a stalled stream's payload single bytes for hours, which must not prolong the drain.
+		if count > 1 || t.direction == history.Downlink {
+			r.observationCount.Add(1)
+		}
 		if count > 0 && isCorrect {
 			correctCount := content.Verify(buffer[:count], offset)
 			correctEnd := offset + int64(correctCount)
