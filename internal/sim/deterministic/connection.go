@@ -55,7 +55,8 @@ func (c *connection) startConnection() {
 		return
 	}
 	status, _ := c.handle.GetStatus()
-	c.isEstablished, c.writeOffset, c.readOffset, c.ackedBytes, c.sentLimit = true, status.Saved, status.Delivered, status.Delivered, status.Readable
+	c.isEstablished, c.writeOffset, c.ackedBytes, c.sentLimit = true, status.Saved, status.Delivered, status.Readable
+	c.readOffset = max(status.Delivered, c.socket.receivedBytes)
 	if status.Saved < c.socket.ackedBytes || status.Readable < c.socket.receivedBytes || c.socket.isFINAcked && !status.IsFINSaved {
 		if !c.socket.isOnBoard() || !owner.mayHaveLostState() {
 			s.reportViolation(PropertyDelivery, "%s: %s has status %+v, but the socket had %d bytes acknowledged and %d received",

@@ -124,10 +124,9 @@ func (k *socket) countWrittenBytes(now time.Duration) (byteCount uint64, isClose
 	return min(byteCount, k.sendLength), byteCount >= k.sendLength
 }
 
-// receiveBytes accepts a segment. As in TCP, a rebuilt connection may repeat bytes.
 func (s *simulation) receiveBytes(receiver *socket, offset uint64, data []byte) {
 	owner := receiver.transfer
-	if offset > receiver.receivedBytes || !receiver.getPeerBehavior().matchesContent(offset, data) {
+	if offset != receiver.receivedBytes || !receiver.getPeerBehavior().matchesContent(offset, data) {
 		s.reportViolation(PropertyDelivery, "%s: wrong %d bytes at offset %d, after %d received", owner, len(data), offset, receiver.receivedBytes)
 	}
 	if receiver != owner.opener && receiver.receivedBytes == 0 && owner.earlierReceivedBytes > 0 {
@@ -136,9 +135,8 @@ func (s *simulation) receiveBytes(receiver *socket, offset uint64, data []byte) 
 			s.reportViolation(PropertyDelivery, "%s: delivered on a second connection, after %d bytes on the first", owner, owner.earlierReceivedBytes)
 		}
 	}
-	end := max(receiver.receivedBytes, offset+uint64(len(data)))
-	s.result.Counts["delivered bytes"] += int(end - receiver.receivedBytes)
-	receiver.receivedBytes = end
+	s.result.Counts["delivered bytes"] += len(data)
+	receiver.receivedBytes += uint64(len(data))
 }
 
 func (s *simulation) receiveFIN(receiver *socket) {
