@@ -8,8 +8,11 @@ import "passvpn/internal/fleet"
 // an earlier boot of the spacecraft could have received bytes, sending them
 // again could run a command twice.
 func (m *Machine) mayOpen(stream *Stream, peer PeerBoot) bool {
-	return !stream.IsPeerKnown && (m.isOnBoard || stream.Out.SendLimit == 0 ||
-		stream.ReleaseBoot == peer.ID || stream.ReleasedAt > peer.StartedBefore)
+	return !stream.IsPeerKnown && !m.mayHaveReachedEarlierBoot(stream, peer)
+}
+
+func (m *Machine) mayHaveReachedEarlierBoot(stream *Stream, peer PeerBoot) bool {
+	return !m.isOnBoard && stream.Out.SendLimit > 0 && stream.ReleaseBoot != peer.ID && stream.ReleasedAt <= peer.StartedBefore
 }
 
 // isClosed reports, on the ground, whether the spacecraft has nothing more to say or do.
@@ -100,7 +103,7 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 		}
 	case !stream.IsReleased && !isOpenedByPeer:
 	case !report.IsUnknown:
-		t.updateStream(stream, func() { t.mergeReport(stream, &report.Report) })
+		t.updateStream(stream, func() { t.mergeReport(stream, &report.Report, peer) })
 	case !t.isOnBoard && !t.mayOpen(stream, peer):
 		t.updateStream(stream, func() {
 			t.failLostStream(stream)
@@ -109,11 +112,11 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 	}
 }
 
-func (t *transaction) mergeReport(stream *Stream, report *Report) {
+func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot) {
 	in, out := &stream.In, &stream.Out
 	stream.IsPeerKnown, stream.IsReleased, stream.ConnectAfter = true, true, report.After
 	// Reports show committed state, so a contradiction means that the spacecraft runs from an old disk.
-	if report.Durable < out.Durable || report.Durable > out.SendLimit || report.Stop >= StopCount ||
+	if report.Durable < out.Durable || report.Durable > out.SendLimit || report.Saved < in.PeerSaved || report.Stop >= StopCount ||
 		report.Stop == StopStateLost || t.isOnBoard && report.IsConnected && !stream.IsEstablished {
 		t.failLostStream(stream)
 		return
@@ -122,6 +125,10 @@ func (t *transaction) mergeReport(stream *Stream, report *Report) {
 		out.Durable, out.IsPaused, out.Stop = report.Durable, report.IsPaused, report.Stop
 		out.Delivered = max(out.Delivered, min(report.Delivered, report.Durable))
 		out.InDoubtBytes = min(report.InDoubtBytes, out.SendLimit-out.Delivered)
+		if out.Stop != StopNone && t.mayHaveReachedEarlierBoot(stream, peer) {
+			// On an old disk, this boot does not know how much the earlier one delivered.
+			out.InDoubtBytes = out.SendLimit - out.Delivered
+		}
 	}
 	in.PeerSaved, in.PeerEnd = max(in.PeerSaved, report.Saved), min(report.End, EndReset)
 	switch {
