@@ -91,7 +91,8 @@ func (c *Core) describeGroups(status *api.Status) {
 		}
 	}
 	if len(leaderless) > 0 {
-		addProblem(status, api.SeverityError, "no_leader", "restore a majority of their replicas", "groups %v have no leader", leaderless)
+		remedy := "start their gateways; if one is permanently lost and another has restarted, run `passvpn cluster override-recovery RESTARTED_GATEWAY`"
+		addProblem(status, api.SeverityError, "no_leader", remedy, "groups %v have no leader", leaderless)
 	}
 	if len(rebuilding) > 0 {
 		addProblem(status, api.SeverityWarning, "rebuilding", "stop no other gateway until it finishes", "%s is catching up on groups %v", c.config.Name, rebuilding)
