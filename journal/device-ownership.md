@@ -22,4 +22,4 @@ the others. A transport message does, keepalives included, because a client that
 **Wrong guess.** A takeover was first written to list all connections in one call. Custody indexes them by device, and device 0 does not
 mean "all", so silent clients would have hung. Each adopted device now makes its own lookup. `BenchmarkTakeover`, 700 silent clients with
 a connection each and two successors: 200 ms from detection until every client had a new byte (mean of 4). That is with one in-memory
-shard. Each lookup commits a barrier in every shard of the customer, which remains to be measured with real Raft.
+shard. Each lookup committed a barrier in every shard of the customer; [lookups now share them](edge-faults.md).

@@ -12,6 +12,10 @@ direction. `BenchmarkDownload`, with the whole path in one process, alternating 
 | With the limit | 265, 267, 260 | 155, 236, 237 |
 | Without | 515, 441, 428 | 185, 266, 147 |
 
+The limit did not cover idle buffers: each peer's sender keeps the slice of its largest batch, which pinned those buffers after the pool
+had dropped them. In a profile with 2,000 devices, the library's buffers took about 390 MB. The adapter now clears that slice. After 300 clients had
+each echoed 100 KB, the heap of the process with server and clients was 194, 193, 189 MiB before, and 94, 94, 94 MiB after.
+
 **A second client.** A wireguard-go client with its host took 17 MiB and 109 goroutines (32 CPUs, `GOMAXPROCS=4`), so 2,000 simulated
 engineers would need 33 GiB. `LightClient` speaks the same protocol on `flynn/noise`: 63 KiB and 6 goroutines, idle. With `GOMAXPROCS=32`
 it is 144 KiB and 34, because each netstack starts a goroutine for every processor. It is for simulations only.

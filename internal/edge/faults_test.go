@@ -131,6 +131,7 @@ func TestLosingAPayloadCutsItsStreams(t *testing.T) {
 				return f.getNewestStream().End == custody.EndFIN && requireValue(f.Ground.ListQueues(f.ctx, 0))[0].Customers[0].DatagramCount == 1
 			})
 			change(&records)
+			records.Devices = f.Registry.Load().Devices
 			f.SetRecords(records)
 			f.expectEnd(client, syscall.ECONNRESET)
 			f.expectEnd(queued, syscall.ECONNRESET)
@@ -155,6 +156,7 @@ func TestOlderRegistryCutsNoStream(t *testing.T) {
 	current.Version, older.Version, older.Payloads = 2, 1, nil
 	f := startFixture(t, current)
 	client, server := f.connectPair()
+	older.Devices = f.Registry.Load().Devices
 	f.SetRecords(older) // As a new leader whose registry lags would see it.
 	sendAndClose(client, []byte("command"))
 	f.expectBytes(server, []byte("command"))

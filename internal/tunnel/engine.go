@@ -198,6 +198,7 @@ func (b *engineBind) Send(messages [][]byte, endpoint conn.Endpoint) error {
 		return err
 	}
 	defer b.engine.outbound.release(len(messages))
+	defer clear(messages) // As in engineTUN.Write.
 	if mayTransmit := b.engine.hooks.mayTransmit; mayTransmit != nil && !mayTransmit(messages) {
 		b.engine.dropCount.Add(uint64(len(messages)))
 		return nil

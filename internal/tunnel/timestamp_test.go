@@ -21,7 +21,12 @@ func TestInitiationsCarryTheClusterTime(t *testing.T) {
 	}{{0, false}, {now.Add(2 * time.Hour), true}, {now.Add(time.Hour), false}, {now.Add(3 * time.Hour), true}} {
 		server := requireValue(NewServer(ServerConfig{
 			PrivateKey: serverKey, ListenAddress: loopback, Registry: first.currentRegistry.Load,
-			Clock: fleet.ClockFunc(func() fleet.Time { return step.clusterTime }),
+			Clock: fleet.ClockFunc(func() fleet.Time {
+				if step.clusterTime == 0 {
+					return 0
+				}
+				return step.clusterTime.Add(time.Since(now.ToTime()))
+			}),
 		}))
 		startEchoHost(t, server)
 		tryTakeover := func() bool {

@@ -40,10 +40,11 @@ type Conn struct {
 	// isRecovered says that an earlier owner may have sent segments.
 	isRecovered bool
 
-	mutex  sync.Mutex
-	record Record
-	phase  phase
-	state  State
+	mutex     sync.Mutex
+	record    Record
+	phase     phase
+	state     State
+	isAborted bool
 	// stateChanged also signals changes of phase.
 	stateChanged, readable, writable signal
 
@@ -104,17 +105,23 @@ func (c *Conn) GetState() (State, <-chan struct{}) {
 }
 
 // Abort sends a RST at once and discards unacknowledged bytes, unless the connection has ended.
+// The RST is repeated during TIME-WAIT, because a peer that only waits for a reply would not notice its loss.
 func (c *Conn) Abort() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch c.phase {
-	case phaseTimeWait, phaseClosed:
+	if c.phase >= phaseTimeWait {
 		return
-	case phaseOpen:
-		if next := c.sender.getNextOffset(); next != c.sender.peerAck {
-			c.sendReset(next)
-		}
-	default:
+	}
+	c.sendAbort()
+	if c.endConnection(ErrClosed, true); c.phase == phaseTimeWait {
+		c.isAborted, c.probeDelay = true, minProbeDelay
+		c.timer.Reset(c.probeDelay)
+	}
+}
+
+func (c *Conn) sendAbort() {
+	if next := c.sender.getNextOffset(); next != c.sender.peerAck {
+		c.sendReset(next)
 	}
 	c.sendReset(c.sender.peerAck)
 	if c.record.IsEstablished && (c.isRecovered || c.sender.sent > c.sender.peerAck) {
@@ -122,7 +129,6 @@ func (c *Conn) Abort() {
 		// here. The answer to a probe reveals it, and is answered with a RST.
 		c.sendProbe()
 	}
-	c.endConnection(ErrClosed, true)
 }
 
 // Drop discards the connection without a segment, so that another process can

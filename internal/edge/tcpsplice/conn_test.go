@@ -156,6 +156,14 @@ func TestAbortResetsAtThePeersSequenceNumber(t *testing.T) {
 	expectEqual(t, "request count", len(s.requests), 0)
 }
 
+func TestAbortRepeatsItsResetToASilentPeer(t *testing.T) {
+	s := newScript(t, Config{})
+	s.openConn(Progress{}).Abort()
+	for range 3 {
+		expectEqual(t, "sequence number", s.waitForFlags(flagRST).sequence, toSequence(s.record.LocalISN, 0))
+	}
+}
+
 func TestTimeWaitAnswersFINAndAllowsPortReuse(t *testing.T) {
 	s := newScript(t, Config{})
 	conn := s.openConn(Progress{})

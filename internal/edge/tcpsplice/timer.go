@@ -41,6 +41,10 @@ func (c *Conn) handleTimer() {
 	case phaseTimeWait:
 		if idleTime >= timeWaitDuration {
 			c.leaveStack()
+		} else if c.isAborted {
+			c.sendAbort()
+			c.probeDelay *= 2
+			c.timer.Reset(min(c.probeDelay, timeWaitDuration-idleTime))
 		}
 	}
 }
