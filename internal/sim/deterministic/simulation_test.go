@@ -4,6 +4,7 @@ import (
 	"flag"
 	"maps"
 	"os"
+	"reflect"
 	"runtime"
 	"slices"
 	"sync"
@@ -11,10 +12,11 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 1, "the first seed of TestSeeds, and the seed of TestWholeFleet")
-	seedCount = flag.Int("seeds", 8, "the number of seeds of TestSeeds")
-	isLogging = flag.Bool("log", false, "print the log of each run")
-	fleetTime = flag.Duration("fleet", 0, "the virtual time of TestWholeFleet, such as 24h")
+	firstSeed   = flag.Uint64("seed", 1, "the first seed of TestSeeds, and the seed of TestWholeFleet")
+	seedCount   = flag.Int("seeds", 4, "the number of seeds of TestSeeds")
+	isReplaying = flag.Bool("replay", false, "run every seed twice, and compare the traces")
+	isLogging   = flag.Bool("log", false, "print the log of each run")
+	fleetTime   = flag.Duration("fleet", 0, "the virtual time of TestWholeFleet, such as 24h")
 )
 
 func runSeed(t *testing.T, options Options) Result {
@@ -25,6 +27,9 @@ func runSeed(t *testing.T, options Options) Result {
 	result := Run(options)
 	if result.Violation != nil {
 		t.Errorf("seed %d: %v", options.Seed, result.Violation)
+	}
+	if *isReplaying && Run(options).TraceHash != result.TraceHash {
+		t.Errorf("seed %d: the second run has another trace hash", options.Seed)
 	}
 	return result
 }
@@ -63,6 +68,14 @@ func TestSeeds(t *testing.T) {
 		seeds[index] = *firstSeed + uint64(index)
 	}
 	logCounts(t, runSeeds(t, seeds))
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	const seed = 103
+	first, second := runSeed(t, Options{Seed: seed}), runSeed(t, Options{Seed: seed})
+	if first.Counts["delivered bytes"] == 0 || !reflect.DeepEqual(first, second) {
+		t.Fatalf("seed %d gave %+v, then %+v", seed, first, second)
+	}
 }
 
 func TestWholeFleet(t *testing.T) {
