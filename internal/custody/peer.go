@@ -101,7 +101,7 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 		if !report.IsUnknown {
 			t.result.Unknown = append(t.result.Unknown, report.Number)
 		}
-	case !stream.IsReleased && !isOpenedByPeer:
+	case !stream.IsReleased && !isOpenedByPeer && !t.isOnBoard: // On board, an old disk may have lost the release.
 	case !report.IsUnknown:
 		t.updateStream(stream, func() { t.mergeReport(stream, &report.Report, peer) })
 	case !t.isOnBoard && !t.mayOpen(stream, peer):
