@@ -44,7 +44,9 @@ func (c *connection) startConnection() {
 	c.handle.Subscribe(c.advanceConnection)
 	if info.Connection != nil {
 		c.socket = s.findSocket(info.Connection)
-	} else {
+	}
+	// Only an old disk makes an edge dial a socket that has carried bytes, and the result is a new connection.
+	if c.socket == nil || !info.IsEstablished && c.socket.sentBytes+c.socket.receivedBytes > 0 {
 		c.socket = s.newSocket(owner, owner.acceptorBehavior)
 	}
 	if c.socket == owner.opener && c.host.finishConnecting(c.socket) || owner.id.Number == 0 && !owner.isFromSpace {

@@ -46,6 +46,11 @@ func (s *simulation) requireProgress(property Property, timeout time.Duration, f
 		return problem == ""
 	})
 	if !isSolved {
+		for _, gateway := range s.gateways {
+			if gateway.process != nil {
+				gateway.logger.Info("final status", "replicas", gateway.process.replication.GetStatus(), "placements", gateway.process.gateway.Control.GetRegistry().Groups)
+			}
+		}
 		s.reportViolation(property, "no progress: %s", problem)
 	}
 }
