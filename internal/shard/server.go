@@ -96,7 +96,7 @@ func (r *replica) handleOpen(call *rpc.Incoming[openCall, streamReply]) {
 		reason = ReasonStreamLimit
 	}
 	if reason != "" && q.queue.GetStreamByKey(open.Engineer, open.Key) == nil {
-		q.refuse(buildRefusalEvent(&open.Spec, open.Engineer), reason, func(refusal *RefusalError) {
+		_ = q.refuse(buildRefusalEvent(&open.Spec, open.Engineer), reason, func(refusal *RefusalError) {
 			call.Reply(streamReply{Refusal: refusal}, nil)
 		})
 		return
