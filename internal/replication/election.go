@@ -73,7 +73,8 @@ func (g *group) mayCampaign() bool {
 func (h *Host) mayLead() bool { return !h.isLeaving && h.log.GetStallTime() < maxDiskStall }
 
 func (g *group) campaign() {
-	if g.mayCampaign() && g.host.mayLead() {
+	// The only voter leads even with a slow disk, and a node without a network has no tick that would retry.
+	if g.mayCampaign() && (g.host.mayLead() || len(g.storage.Members.Voters) == 1) {
 		_ = g.node.Campaign() // a refusal is retried after the next timeout
 		g.host.scheduleFlush()
 	}
