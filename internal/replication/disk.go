@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"passvpn/internal/fleet"
 	"passvpn/internal/wal"
 	"passvpn/internal/wire"
@@ -34,6 +36,8 @@ type record struct {
 type image struct {
 	Storage *storage
 	Machine []byte
+	// MemberNames are those of Storage.Members.
+	MemberNames []string `cbor:",omitempty"`
 }
 
 type checkpoint struct {
@@ -47,7 +51,8 @@ func (g *group) captureImage() func() *image {
 	saved.Payloads, saved.released = maps.Clone(saved.Payloads), slices.Clone(saved.released)
 	saved.trimLog(saved.appliedIndex)
 	saved.Log = slices.Clone(saved.Log)
-	return func() *image { return &image{Storage: &saved, Machine: encodeMachine()} }
+	names := g.host.listNames(saved.Members.listAll())
+	return func() *image { return &image{Storage: &saved, Machine: encodeMachine(), MemberNames: names} }
 }
 
 // prepare completes a decoded image, and reports whether it is whole.
@@ -90,8 +95,24 @@ func (h *Host) loadFromDisk() error {
 			return fmt.Errorf("restore group %d: %w", id, err)
 		}
 		g.checkStoredPayloads()
+		h.addImagePeers(state.Groups[id])
 	}
 	return nil
+}
+
+// addImagePeers lets recovery reach the members that joined after the last checkpoint.
+func (h *Host) addImagePeers(stored *image) {
+	for _, name := range stored.MemberNames {
+		h.addPeer(name)
+	}
+	for _, entry := range stored.Storage.Log {
+		if entry.Type != raftpb.EntryConfChange {
+			continue
+		}
+		if name := entry.decodeChange().GetContext(); len(name) > 0 {
+			h.addPeer(string(name))
+		}
+	}
 }
 
 func (h *Host) replayLog() (*checkpoint, error) {

@@ -80,7 +80,11 @@ func (g *group) tickUpkeep() {
 
 func (g *group) proposeChange(kind raftpb.ConfChangeType, member uint64) {
 	if g.leadingTerm != 0 && !g.upkeep.isChanging {
-		g.upkeep.isChanging = g.node.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &member}) == nil
+		change := &raftpb.ConfChange{Type: &kind, NodeId: &member}
+		if remote := g.host.peers[member]; remote != nil {
+			change.Context = []byte(remote.name)
+		}
+		g.upkeep.isChanging = g.node.ProposeConfChange(change) == nil
 		g.host.scheduleFlush()
 	}
 }
