@@ -45,7 +45,7 @@ func (s *simulation) requireProgress(property Property, timeout time.Duration, f
 		}
 		return problem == ""
 	})
-	if !isSolved {
+	if !isSolved && s.result.Violation == nil {
 		for _, gateway := range s.gateways {
 			if gateway.process != nil {
 				gateway.logger.Info("final status", "replicas", gateway.process.replication.GetStatus(), "placements", gateway.process.gateway.Control.GetRegistry().Groups)
