@@ -31,6 +31,8 @@ type Profile struct {
 	DevicePrivateKey string     `json:"device_private_key,omitempty"`
 	DeviceAddress    netip.Addr `json:"device_address,omitzero"`
 	GatewayPublicKey string     `json:"gateway_public_key,omitempty"`
+	// FloatingEndpoint, if set, is the HOST:PORT that stock WireGuard clients use for all gateways.
+	FloatingEndpoint string `json:"floating_endpoint,omitempty"`
 	// Prefixes are the destinations that are routed into the VPN.
 	Prefixes []netip.Prefix `json:"prefixes,omitempty"`
 }

@@ -10,7 +10,7 @@ func newClusterCommand() *cobra.Command {
 	override := newReportCommand("override-recovery GATEWAY", "Make a gateway stop waiting for gateways that are permanently lost", overrideRecovery)
 	override.Long = "Run this only when status reports recovery_blocked, and the gateways that it names are stopped\n" +
 		"and cannot return. If the disk of GATEWAY is old or empty, saved data can be lost."
-	return newParentCommand("cluster", "Manage the gateways", override)
+	return newParentCommand("cluster", "Create a deployment and change its nodes", newClusterInitCommand(), override)
 }
 
 func overrideRecovery(s *session) error {

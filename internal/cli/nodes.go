@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +39,10 @@ func newNodeCommand[Config any, Pointer interface {
 			}
 			var config Config
 			if err := node.LoadConfig(path, Pointer(&config)); err != nil {
+				return err
+			}
+			// Relative paths in the configuration start at its directory.
+			if err := os.Chdir(filepath.Dir(path)); err != nil {
 				return err
 			}
 			return run(command.Context(), config)

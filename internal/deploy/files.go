@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -108,5 +109,5 @@ PublicKey = %s
 Endpoint = %s
 AllowedIPs = %s
 PersistentKeepalive = 25
-`, profile.DevicePrivateKey, profile.DeviceAddress, tunnel.MTU, profile.GatewayPublicKey, profile.Gateways[0].WireGuardEndpoint, strings.Join(prefixes, ", "))
+`, profile.DevicePrivateKey, profile.DeviceAddress, tunnel.MTU, profile.GatewayPublicKey, cmp.Or(profile.FloatingEndpoint, profile.Gateways[0].WireGuardEndpoint), strings.Join(prefixes, ", "))
 }

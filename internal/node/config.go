@@ -25,7 +25,7 @@ import (
 const ConfigVersion = 1
 
 // Config is embedded in the configuration of every role. Relative paths start
-// at the process's working directory.
+// at the configuration file's directory.
 type Config struct {
 	Version       int    `json:"version"`
 	Name          string `json:"name"`

@@ -1,0 +1,191 @@
+package deploy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/node"
+)
+
+const (
+	fileVersion          = 1
+	defaultDataRoot      = "/var/lib/passvpn"
+	defaultNodePort      = "7400"
+	defaultAPIPort       = "7443"
+	defaultWireGuardPort = "51820"
+	// The shard count never changes, so the default leaves two shards each for 12 gateways.
+	minDefaultShardCount = 24
+	maxShardCount        = 1024
+	// OperatorAccount is the first account of every deployment.
+	OperatorAccount = "operator"
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$`)
+
+// FleetFile is the input of `passvpn cluster init`.
+type FleetFile struct {
+	Version int `json:"version"`
+	Settings
+	ShardCount int               `json:"shard_count,omitempty"`
+	Gateways   []GatewayEntry    `json:"gateways"`
+	Stations   []StationEntry    `json:"stations,omitempty"`
+	Spacecraft []SpacecraftEntry `json:"spacecraft,omitempty"`
+	Customers  []fleet.Customer  `json:"customers,omitempty"`
+	Accounts   []Account         `json:"accounts,omitempty"`
+}
+
+// Settings is the part of a fleet file that also applies to nodes that are added later.
+type Settings struct {
+	// DataRoot is the parent of every node's data directory.
+	DataRoot string `json:"data_root,omitempty"`
+	// FloatingAddress is the host:port that stock WireGuard clients use.
+	FloatingAddress string `json:"floating_address,omitempty"`
+	// DeadGatewayTimeoutSeconds is copied to every gateway's configuration.
+	DeadGatewayTimeoutSeconds uint32  `json:"dead_gateway_timeout_s,omitempty"`
+	Radios                    []Radio `json:"radios,omitempty"`
+}
+
+// GatewayEntry is a gateway whose omitted addresses are the default ports of Host.
+type GatewayEntry struct {
+	fleet.Gateway
+	Host string `json:"host,omitempty"`
+}
+
+// Radio is a node that provides modems. One that is not simulated gets only an identity.
+type Radio struct {
+	Name        string `json:"name"`
+	Address     string `json:"address"`
+	IsSimulated bool   `json:"is_simulated,omitempty"`
+}
+
+// StationEntry is a station. Radios defaults to all simulated radios.
+type StationEntry struct {
+	fleet.Station
+	Radios []string `json:"radios,omitempty"`
+}
+
+// SpacecraftEntry is a spacecraft. Radio defaults to each simulated radio in turn.
+type SpacecraftEntry struct {
+	Spacecraft
+	Radio string `json:"radio,omitempty"`
+}
+
+// ReadFleetFile decodes a fleet file. InitializeDirectory validates its content.
+func ReadFleetFile(filePath string) (*FleetFile, error) {
+	var file FleetFile
+	return &file, node.ReadJSONFile(filePath, &file)
+}
+
+// BuildRecord returns the gateway's registry record.
+func (e GatewayEntry) BuildRecord() (fleet.Gateway, error) {
+	record := e.Gateway
+	if e.Host == "" && (record.NodeAddress == "" || record.APIAddress == "" || record.WireGuardAddress == "") {
+		return record, fmt.Errorf("gateway %q: expected host, or all of node_address, api_address and wireguard_address", e.Name)
+	}
+	record.NodeAddress = cmp.Or(record.NodeAddress, net.JoinHostPort(e.Host, defaultNodePort))
+	record.APIAddress = cmp.Or(record.APIAddress, net.JoinHostPort(e.Host, defaultAPIPort))
+	record.WireGuardAddress = cmp.Or(record.WireGuardAddress, net.JoinHostPort(e.Host, defaultWireGuardPort))
+	if err := cmp.Or(checkAddress("node_address", record.NodeAddress), checkAddress("api_address", record.APIAddress),
+		checkAddress("wireguard_address", record.WireGuardAddress)); err != nil {
+		return record, fmt.Errorf("gateway %q: %w", e.Name, err)
+	}
+	return record, nil
+}
+
+func checkAddress(setting, address string) error {
+	host, portText, _ := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	if _, err := netip.ParseAddr(host); err != nil && !namePattern.MatchString(host) || portErr != nil || port == 0 {
+		return fmt.Errorf("%s is %q, expected an IP address or host name and one port", setting, address)
+	}
+	return nil
+}
+
+func (s *Settings) validateSettings() error {
+	if s.DataRoot != "" && !path.IsAbs(s.DataRoot) {
+		return fmt.Errorf("data_root is %q, expected an absolute path", s.DataRoot)
+	}
+	for _, radio := range s.Radios {
+		if !namePattern.MatchString(radio.Name) {
+			return fmt.Errorf("radio name is %q, expected ASCII letters, digits and - _ . only", radio.Name)
+		}
+		if err := checkAddress("address of radio "+radio.Name, radio.Address); err != nil {
+			return err
+		}
+	}
+	if s.FloatingAddress == "" {
+		return nil
+	}
+	return checkAddress("floating_address", s.FloatingAddress)
+}
+
+func (s *Settings) findRadio(name string) *Radio {
+	if index := slices.IndexFunc(s.Radios, func(radio Radio) bool { return radio.Name == name }); index >= 0 {
+		return &s.Radios[index]
+	}
+	return nil
+}
+
+func buildGatewayRecords(entries []GatewayEntry) (records []fleet.Gateway, err error) {
+	if len(entries) == 0 {
+		return nil, errors.New("gateways is empty, expected 3 or more (1 for a trial)")
+	}
+	for _, entry := range entries {
+		record, err := entry.BuildRecord()
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, record)
+	}
+	return records, nil
+}
+
+func (f *FleetFile) buildDescription() (description Description, err error) {
+	switch {
+	case f.Version != fileVersion:
+		return description, fmt.Errorf("version is %d, expected %d", f.Version, fileVersion)
+	case f.ShardCount < 0 || f.ShardCount > maxShardCount:
+		return description, fmt.Errorf("shard_count is %d, expected 1 to %d", f.ShardCount, maxShardCount)
+	}
+	description = Description{
+		ShardCount: cmp.Or(f.ShardCount, max(minDefaultShardCount, 4*len(f.Gateways))),
+		Customers:  f.Customers, Accounts: append([]Account{{Name: OperatorAccount}}, f.Accounts...),
+	}
+	for _, entry := range f.Stations {
+		description.Stations = append(description.Stations, entry.Station)
+	}
+	for _, entry := range f.Spacecraft {
+		description.Spacecraft = append(description.Spacecraft, entry.Spacecraft)
+	}
+	description.Gateways, err = buildGatewayRecords(f.Gateways)
+	return description, cmp.Or(err, f.validateSettings(), f.checkCustomerReferences())
+}
+
+// checkCustomerReferences also rejects an account without a customer, which would be an operator.
+func (f *FleetFile) checkCustomerReferences() error {
+	isCustomer := map[string]bool{}
+	for _, customer := range f.Customers {
+		isCustomer[customer.Name] = true
+	}
+	for _, account := range f.Accounts {
+		if !isCustomer[account.Customer] {
+			return fmt.Errorf("account %q has customer %q, which is not in customers", account.Name, account.Customer)
+		}
+	}
+	for _, entry := range f.Spacecraft {
+		for _, customer := range entry.Customers {
+			if !isCustomer[customer] {
+				return fmt.Errorf("spacecraft %q has customer %q, which is not in customers", entry.Name, customer)
+			}
+		}
+	}
+	return nil
+}
