@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"os"
 
 	"passvpn/internal/bench/history"
+	"passvpn/internal/fleet"
 	"passvpn/internal/sim/channel"
 )
 
@@ -26,6 +28,7 @@ func (r *recorder) convertRadioFile(path string) error {
 		return err
 	}
 	defer file.Close()
+	spacecraftByContact := map[fleet.ContactID]string{}
 	for decoder := json.NewDecoder(file); ; {
 		var source channel.Record
 		switch err := decoder.Decode(&source); {
@@ -35,6 +38,11 @@ func (r *recorder) convertRadioFile(path string) error {
 			return err
 		case source.Type == channel.TypeStart && source.Version != channel.RecordVersion:
 			return fmt.Errorf("the radio's record has version %d, expected %d", source.Version, channel.RecordVersion)
+		}
+		// The radio names no spacecraft for a frame whose contact it has stopped tracking.
+		source.Spacecraft = cmp.Or(source.Spacecraft, spacecraftByContact[source.Contact])
+		if source.Type == channel.TypeLock {
+			spacecraftByContact[source.Contact] = source.Spacecraft
 		}
 		r.convertRadioRecord(&source)
 	}

@@ -147,6 +147,19 @@ func TestRadioRecordsAreConverted(t *testing.T) {
 	}
 }
 
+func TestUntrackedFrameIsAttributedToItsContact(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "radio-1.jsonl")
+	requireSuccess(t, os.WriteFile(path, []byte(`
+{"type":"lock","station":"gs-01","spacecraft":"sat-001","contact":"first"}
+{"type":"lock","station":"gs-01","spacecraft":"sat-002","contact":"second"}
+{"type":"rejected_frame","station":"gs-01","contact":"first"}
+{"type":"rejected_frame","station":"gs-01","contact":"unknown"}`), 0o600))
+	records := captureRecords(t, func(r *recorder) { requireSuccess(t, r.convertRadioFile(path)) })
+	if known, unknown := records[2].Link.Spacecraft, records[3].Link.Spacecraft; known != "sat-001" || unknown != "" {
+		t.Errorf("the rejected frames have spacecraft %q and %q, expected sat-001 and none", known, unknown)
+	}
+}
+
 func TestDrainAvoidsLinksThatAreStillInUse(t *testing.T) {
 	source := &workload.Workload{
 		Scenario: workload.Scenario{Duration: 10},
