@@ -33,3 +33,6 @@ The likely cause is the modem status that each contact sends every 20 ms; that w
 
 The P3 test found a fault. After its queue had drained, a new stream was still refused. The first guess, a delivery report still in flight, was
 wrong: waiting for the report changed nothing. The idle connection held the whole queue as unused credit, because the cap applied to each grant and not to their sum.
+
+The P2 test found one in the simulated radio, in one run under load: lock returned 3 s after LOS. The radio took a tracking message that
+a pause had delayed for a step of the station's clock, and shifted the pass by the delay. A step must now persist for 500 ms.

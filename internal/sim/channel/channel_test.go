@@ -197,3 +197,24 @@ func FuzzStationMessage(f *testing.F) {
 		f.assertLockAfter(200*time.Millisecond, true)
 	})
 }
+
+func TestDelayedTrackingDoesNotExtendAPass(t *testing.T) {
+	f := newFixture(t, Schedule{IsTrackedVisible: true})
+	f.killNode("gs-1")
+	f.killNode("gs-2")
+	f.scheduler.RunFor(time.Second)
+	f.killNode("radio-1")
+	f.startRadio(Schedule{IsTrackedVisible: true})
+	_, network := f.addNode("gs-3", fleet.RoleStation)
+	sendTracking := func(stationTime, end time.Duration) (lockCount int) {
+		tracks := []radio.Track{{Contact: "pass", Spacecraft: "sat-1", End: end, UplinkBPS: 1e6, DownlinkBPS: 1e6}}
+		previousCount := len(f.selectRecords(TypeLock))
+		radio.SendMessage(network, "radio-1", radio.EncodeValue(radio.KindTracking, radio.Tracking{StationTime: stationTime, Tracks: tracks}))
+		f.scheduler.RunFor(4 * time.Second)
+		return len(f.selectRecords(TypeLock)) - previousCount
+	}
+	assertNear(t, "lock count in the pass", float64(sendTracking(0, time.Second)), 1, 0)
+	assertNear(t, "lock count after a delayed message", float64(sendTracking(100*time.Millisecond, time.Second)), 0, 0)
+	// The same offset again shows that the station's clock has stepped.
+	assertNear(t, "lock count after a clock step", float64(sendTracking(4100*time.Millisecond, 5*time.Second)), 1, 0)
+}

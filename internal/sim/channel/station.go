@@ -14,8 +14,10 @@ const (
 	maxContactIDBytes = 255
 	// maxDriftPerSample is how far two monotonic clocks may diverge between Tracking messages.
 	maxDriftPerSample = 100 * time.Microsecond
-	// originResetThreshold is the rise of a sample that replaces the estimate, since the station may have restarted.
+	// A rise of originResetThreshold replaces the estimate once it has lasted for originResetDelay: the
+	// station's clock has stepped. A shorter rise is a delayed message, which must not extend a pass.
 	originResetThreshold = 100 * time.Millisecond
+	originResetDelay     = 500 * time.Millisecond
 )
 
 // station is the modem of one station.
@@ -24,6 +26,7 @@ type station struct {
 	name    string
 	// clockOrigin is an upper bound of the time at which the station's monotonic clock read 0.
 	clockOrigin fleet.Time
+	risenSince  fleet.Time // Zero unless the latest samples exceed clockOrigin by originResetThreshold.
 	links       []*link
 }
 
@@ -39,8 +42,16 @@ func isValidTracking(tracking radio.Tracking) bool {
 }
 
 func (s *station) applyTracking(tracking radio.Tracking) {
-	sample := s.channel.readTime().Add(-tracking.StationTime)
-	if len(s.links) > 0 && sample.Sub(s.clockOrigin) < originResetThreshold {
+	now := s.channel.readTime()
+	sample := now.Add(-tracking.StationTime)
+	if sample.Sub(s.clockOrigin) < originResetThreshold {
+		s.risenSince = 0
+	} else if s.risenSince == 0 {
+		s.risenSince = now
+	}
+	if len(s.links) == 0 || s.risenSince != 0 && now.Sub(s.risenSince) >= originResetDelay {
+		s.risenSince = 0
+	} else {
 		sample = min(sample, s.clockOrigin.Add(maxDriftPerSample))
 	}
 	s.clockOrigin = sample
