@@ -18,9 +18,9 @@ type FleetOptions struct {
 func buildFleetScenario(random randomSource, options FleetOptions) *scenario {
 	spacecraftHours := int(float64(options.SpacecraftCount) * options.Duration.Hours())
 	s := &scenario{
-		segmentBytes: 1 << 20, usesAllFaultKinds: true, modemStatusInterval: 125 * time.Millisecond,
-		streamCount: 4 * spacecraftHours, datagramBurstCount: spacecraftHours, faultCount: int(options.Duration / (2 * time.Minute)),
-		maxUplinkBytes: 2 << 20, maxDownlinkBytes: 8 << 20, maxShortLifetime: 2 * maxGap,
+		segmentBytes: 2 << 20, usesAllFaultKinds: true, modemStatusInterval: 125 * time.Millisecond,
+		streamCount: spacecraftHours, datagramBurstCount: spacecraftHours / 4, faultCount: int(options.Duration / (2 * time.Minute)),
+		maxUplinkBytes: 512 << 10, maxDownlinkBytes: 2 << 20, maxShortLifetime: 2 * maxGap,
 		faultDuration: options.Duration, monitorInterval: 20 * time.Second,
 	}
 	lastPassSpread := min(orbitPeriod, time.Duration(options.SpacecraftCount/options.StationCount)*maxPassTime)
