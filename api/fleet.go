@@ -19,9 +19,10 @@ type Fleet struct {
 
 // Station is a ground station.
 type Station struct {
-	Name      string  `json:"name"`
-	Latitude  float64 `json:"latitude,omitempty"`
-	Longitude float64 `json:"longitude,omitempty"`
+	Name       string  `json:"name"`
+	Latitude   float64 `json:"latitude,omitempty"`
+	Longitude  float64 `json:"longitude,omitempty"`
+	IsDraining bool    `json:"is_draining,omitempty"`
 }
 
 // Spacecraft is a spacecraft. An absent Prefix is allocated, and an absent limit is the default.
@@ -44,6 +45,7 @@ type Payload struct {
 type Customer struct {
 	Name      string     `json:"name"`
 	PortRules []PortRule `json:"port_rules,omitempty"`
+	Quota     Quota      `json:"quota,omitzero"`
 }
 
 // PortRule sets the defaults for a customer's traffic to one port. IsLiveOnly
@@ -82,6 +84,8 @@ type Token struct {
 	DeviceID  uint32    `json:"device_id,omitempty"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 	Secret    string    `json:"secret,omitempty"`
+	// IsInvitation makes Secret good only for one Enrollment, of a device called Name.
+	IsInvitation bool `json:"is_invitation,omitempty"`
 }
 
 // Removal gives the registry's version after a record was removed or revoked.

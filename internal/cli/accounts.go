@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,33 +34,25 @@ func newFleetDeviceCommand() *cobra.Command {
 	}
 	return devices.newCommand(
 		devices.newChangeCommand("add NAME ENGINEER PROFILE_FILE", "Register a device, and write its key and token to a new profile", addDevice),
-		devices.newRemoveCommand("revoke ID", "Revoke a device and its tokens; its saved streams stay queued"))
+		newInviteCommand(), newRevokeDeviceCommand())
 }
 
 func addDevice(s *session) (device api.Device, err error) {
-	name, engineer, path := s.arguments[0], s.arguments[1], s.arguments[2]
-	// The file is created first, so that a bad path changes nothing.
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return device, err
-	}
-	defer func() {
-		if _ = file.Close(); err != nil {
-			_ = os.Remove(path)
+	name, engineer, key := s.arguments[0], s.arguments[1], pki.GeneratePrivateKey()
+	err = createProfile(s.arguments[2], func() (profile api.Profile, err error) {
+		device, err = s.client.AddDevice(s.ctx, api.Device{Name: name, Engineer: engineer, PublicKey: pki.DerivePublicKey(key).String()})
+		if err != nil {
+			return profile, err
 		}
-	}()
-	key := pki.GeneratePrivateKey()
-	device, err = s.client.AddDevice(s.ctx, api.Device{Name: name, Engineer: engineer, PublicKey: pki.DerivePublicKey(key).String()})
-	if err != nil {
-		return device, err
-	}
-	token, err := s.client.AddToken(s.ctx, api.Token{Name: name, Engineer: engineer, DeviceID: device.ID})
-	if err != nil {
-		return device, fmt.Errorf("device %d is registered without a token, so revoke it: %w", device.ID, err)
-	}
-	profile := *s.profile
-	profile.Token, profile.DevicePrivateKey, profile.DeviceAddress = token.Secret, key.String(), device.Address
-	return device, profile.Save(path)
+		token, err := s.client.AddToken(s.ctx, api.Token{Name: name, Engineer: engineer, DeviceID: device.ID})
+		if err != nil {
+			return profile, fmt.Errorf("device %d is registered without a token, so revoke it: %w", device.ID, err)
+		}
+		profile = *s.profile
+		profile.Token, profile.DevicePrivateKey, profile.DeviceAddress = token.Secret, key.String(), device.Address
+		return profile, nil
+	})
+	return device, err
 }
 
 func newFleetTokenCommand() *cobra.Command {

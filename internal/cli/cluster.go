@@ -10,7 +10,21 @@ func newClusterCommand() *cobra.Command {
 	override := newReportCommand("override-recovery GATEWAY", "Make a gateway stop waiting for gateways that are permanently lost", overrideRecovery)
 	override.Long = "Run this only when status reports recovery_blocked, and the gateways that it names are stopped\n" +
 		"and cannot return. If the disk of GATEWAY is old or empty, saved data can be lost."
-	return newParentCommand("cluster", "Create a deployment and change its nodes", newClusterInitCommand(), override)
+	return newParentCommand("cluster", "Create a deployment and change its nodes",
+		newClusterInitCommand(),
+		newReportCommand("show", "List the gateways with their replicas", showCluster),
+		newGatewayCommand("add-gateway NAME HOST", "Register a gateway, and write its configuration and keys", (*deploymentSession).addGateway),
+		newClientCommand("drain NAME", "Move work away from a gateway or station", drainNode),
+		newClientCommand("undrain NAME", "Return a drained gateway or station to service", undrainNode),
+		newDeploymentCommand("remove-gateway NAME", "Move a gateway's replicas away, then unregister it", removeGateway),
+		newGatewayCommand("replace-gateway OLD NEW HOST", "Add a gateway, wait until it runs, then remove another", (*deploymentSession).replaceGateway),
+		newSafeToStopCommand(), newAddStationCommand(), newAddSpacecraftCommand(),
+		newDeploymentCommand("add-radio NAME HOST:PORT", "Write the identity of a real radio", addRadio),
+		newDeploymentCommand("write-config NAME", "Write a node's configuration again, from the current registry", func(d *deploymentSession) error {
+			return d.writeNode(d.arguments[0])
+		}),
+		newClientCommand("backup FILE", "Save the registry and the plan", writeBackup),
+		newClusterRestoreCommand(), override)
 }
 
 func overrideRecovery(s *session) error {

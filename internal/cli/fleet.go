@@ -66,14 +66,16 @@ func (c collection[Record]) newRemoveCommand(use, summary string) *cobra.Command
 func newFleetCommand() *cobra.Command {
 	return newParentCommand("fleet", "Manage customers, accounts, spacecraft and stations",
 		newFleetCustomerCommand(), newFleetEngineerCommand(), newFleetDeviceCommand(), newFleetTokenCommand(),
-		newFleetSpacecraftCommand(), newFleetPayloadCommand(), newFleetStationCommand())
+		newFleetSpacecraftCommand(), newFleetPayloadCommand(), newFleetStationCommand(), newAuditCommand())
 }
 
 func newFleetStationCommand() *cobra.Command {
 	stations := collection[api.Station]{
 		noun: "station", name: "stations", listRecords: func(registry api.Fleet) []api.Station { return registry.Stations },
-		header:   []any{"NAME", "LATITUDE", "LONGITUDE"},
-		buildRow: func(station api.Station) []any { return []any{station.Name, station.Latitude, station.Longitude} },
+		header: []any{"NAME", "LATITUDE", "LONGITUDE", "STATE"},
+		buildRow: func(station api.Station) []any {
+			return []any{station.Name, station.Latitude, station.Longitude, selectText(station.IsDraining, "draining", "active")}
+		},
 	}
 	var station api.Station
 	add := stations.newChangeCommand("add NAME", "Register a ground station", func(s *session) (api.Station, error) {
@@ -98,7 +100,16 @@ func newFleetSpacecraftCommand() *cobra.Command {
 		return s.client.AddSpacecraft(s.ctx, api.Spacecraft{Name: s.arguments[0], LinkPublicKey: s.arguments[1], QueueLimitBytes: uint64(queueLimit)})
 	})
 	add.Flags().Var(&queueLimit, "queue-limit", "limit of undelivered uplink bytes (default 2GiB)")
-	return spacecraft.newCommand(add, spacecraft.newRemoveCommand("remove NAME", "Remove a spacecraft and its payloads"))
+	var isForced bool
+	remove := newReportCommand("remove NAME", "Retire a spacecraft and its payloads", func(s *session) error {
+		removal, err := s.client.RemoveSpacecraft(s.ctx, s.arguments[0], isForced)
+		if err != nil {
+			return err
+		}
+		return s.printResult(removal, func(output *table) { output.addRow("removed spacecraft " + s.arguments[0]) })
+	})
+	remove.Flags().BoolVar(&isForced, "force", false, "fail its pending streams, and discard undelivered and unread bytes")
+	return spacecraft.newCommand(add, remove)
 }
 
 func newFleetPayloadCommand() *cobra.Command {
@@ -128,8 +139,10 @@ func formatPortRules(rules []api.PortRule) string {
 func newFleetCustomerCommand() *cobra.Command {
 	customers := collection[api.Customer]{
 		noun: "customer", name: "customers", listRecords: func(registry api.Fleet) []api.Customer { return registry.Customers },
-		header:   []any{"NAME", "PORT RULES"},
-		buildRow: func(customer api.Customer) []any { return []any{customer.Name, formatPortRules(customer.PortRules)} },
+		header: []any{"NAME", "QUOTA", "PORT RULES"},
+		buildRow: func(customer api.Customer) []any {
+			return []any{customer.Name, formatQuota(customer.Quota), formatPortRules(customer.PortRules)}
+		},
 	}
 	add := customers.newChangeCommand("add NAME", "Register a customer", func(s *session) (api.Customer, error) {
 		return s.client.AddCustomer(s.ctx, api.Customer{Name: s.arguments[0]})
@@ -147,5 +160,5 @@ func newFleetCustomerCommand() *cobra.Command {
 	setRule.Flags().Var((*priorityValue)(&rule.Priority), "priority", "expedited, normal or bulk")
 	setRule.Flags().Var(&lifetime, "lifetime", "how long a saved byte may wait")
 	setRule.Flags().BoolVar(&rule.IsLiveOnly, "live-only", false, "refuse traffic while the spacecraft is out of contact")
-	return customers.newCommand(add, setRule, customers.newRemoveCommand("remove NAME", "Remove a customer"))
+	return customers.newCommand(add, setRule, newQuotaCommand(customers), customers.newRemoveCommand("remove NAME", "Remove a customer"))
 }

@@ -46,7 +46,8 @@ func newRootCommand() *cobra.Command {
 	}
 	addCommandGroup(root, "Local cluster", newDemoCommand(), newUpCommand())
 
-	addCommandGroup(root, "Engineers", newConnectCommand(), newProxyCommand(), newSSHConfigCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
+	addCommandGroup(root, "Engineers", newJoinCommand(), newProfileCommand(),
+		newConnectCommand(), newProxyCommand(), newSSHConfigCommand(), newSendCommand(), newStreamCommand(), newEventsCommand(), newPassesCommand())
 	addCommandGroup(root, "Files", newPushCommand(), newJobCommand(), newPullCommand(), newReceiveCommand())
 	addCommandGroup(root, "Operators", newStatusCommand(), newRouteCommand(), newQueueCommand(), newReportsCommand(), newDashboardCommand(), newPlanCommand(), newFleetCommand(), newClusterCommand())
 

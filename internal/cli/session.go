@@ -24,13 +24,14 @@ const profileVariable = "PASSVPN_PROFILE"
 
 // session is one run of a command that calls the API.
 type session struct {
-	ctx       context.Context
-	arguments []string
-	profile   *api.Profile
-	client    *client.Client
-	isJSON    bool
-	stdin     io.Reader
-	stdout    io.Writer
+	ctx         context.Context
+	arguments   []string
+	profile     *api.Profile
+	profilePath string
+	client      *client.Client
+	isJSON      bool
+	stdin       io.Reader
+	stdout      io.Writer
 
 	stderrMutex sync.Mutex
 	stderr      io.Writer
@@ -49,6 +50,7 @@ func newClientCommand(use, summary string, run func(*session) error) *cobra.Comm
 		if profilePath = cmp.Or(profilePath, os.Getenv(profileVariable)); profilePath == "" {
 			return newUsageError("no profile: pass --profile FILE or set %s", profileVariable)
 		}
+		s.profilePath = profilePath
 		if s.profile, err = api.LoadProfile(profilePath); err != nil {
 			return err
 		}

@@ -51,13 +51,7 @@ func newStreamListCommand() *cobra.Command {
 		if list.IsTruncated {
 			s.printNotice("showing the newest %d streams; raise --limit for more", len(list.Streams))
 		}
-		return s.printResult(list, func(output *table) {
-			output.addRow("ID", "STATE", "PAYLOAD", "PORT", "PRIORITY", "SAVED", "DELIVERED", "REPLY", "DELIVERY", "ENGINEER", "LABEL")
-			for _, stream := range list.Streams {
-				output.addRow(stream.ID, formatState(stream), stream.Payload, stream.Port, stream.Priority, humanize.IBytes(stream.SavedBytes),
-					humanize.IBytes(stream.DeliveredBytes), humanize.IBytes(stream.ReplySavedBytes), getEstimatedDelivery(stream), stream.Engineer, stream.Label)
-			}
-		})
+		return s.printResult(list, func(output *table) { addStreamRows(output, list.Streams) })
 	})
 	flags := command.Flags()
 	flags.BoolVar(&filter.IsPending, "pending", false, "only streams without an outcome")
@@ -161,4 +155,12 @@ func (s *session) explainCut(id string, err error) error {
 	}
 	stream, _ := s.client.GetStream(s.ctx, id)
 	return cmp.Or(getOutcomeError(stream), err)
+}
+
+func addStreamRows(output *table, streams []api.Stream) {
+	output.addRow("ID", "STATE", "PAYLOAD", "PORT", "PRIORITY", "SAVED", "DELIVERED", "REPLY", "DELIVERY", "ENGINEER", "LABEL")
+	for _, stream := range streams {
+		output.addRow(stream.ID, formatState(stream), stream.Payload, stream.Port, stream.Priority, humanize.IBytes(stream.SavedBytes),
+			humanize.IBytes(stream.DeliveredBytes), humanize.IBytes(stream.ReplySavedBytes), getEstimatedDelivery(stream), stream.Engineer, stream.Label)
+	}
 }

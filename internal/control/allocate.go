@@ -145,6 +145,9 @@ func allocatePayloadAddresses(current *fleet.Registry, added *fleet.Records) err
 	prefixes, isUsed := map[fleet.SpacecraftID]netip.Prefix{}, map[netip.Addr]bool{}
 	for _, row := range slices.Concat(current.Spacecraft, added.Spacecraft) {
 		prefixes[row.ID] = row.Prefix
+		for _, address := range row.RetiredAddresses {
+			isUsed[address] = true
+		}
 	}
 	for _, row := range added.Payloads {
 		isUsed[row.Address] = true

@@ -145,6 +145,8 @@ func (s *State) applyPlanCommand(command PlanCommand, now fleet.Time) error {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	s.recordPlan(next, PlanVersion{Time: now, Author: command.Author, Comment: command.Comment, ChangeCount: command.Diff.CountChanges()})
+	subject := fmt.Sprintf("version %d with %d changes", next.GetVersion(), command.Diff.CountChanges())
+	s.addAuditEntry(AuditEntry{Time: now, Author: command.Author, Action: "update plan", Subject: subject})
 	return nil
 }
 

@@ -14,6 +14,8 @@ import (
 type RegistryChange struct {
 	// ExpectedVersion, if not 0, must be the registry's version.
 	ExpectedVersion uint64
+	// Author is the account that makes the change. Without one, the change has no audit entry and no quota.
+	Author string `cbor:",omitempty"`
 	// Add creates records. A zero ID, Prefix, Shard, Address or Epoch is
 	// allocated. A zero reference (Payload.Spacecraft, Payload.Customer,
 	// Engineer.Customer, Device.Engineer, Token.Engineer, Token.Device) means the
@@ -44,9 +46,16 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 		return added, err
 	}
 	records.Version++
+	retireAddresses(current, &records, change.Remove.Payloads)
 	next := fleet.NewRegistry(records)
 	if err := validateRegistry(next); err != nil {
 		return added, err
+	}
+	if change.Author != "" {
+		if err := checkQuotas(next, &change.Add); err != nil {
+			return added, err
+		}
+		s.auditRegistryChange(current, next, &change, now)
 	}
 	s.view.Registry, s.lastIDs = next, lastIDs
 	return change.Add, nil
@@ -142,6 +151,17 @@ func cascadeChange(current *fleet.Registry, change *RegistryChange) {
 	for _, token := range current.Tokens {
 		if isEngineerRemoved[token.Engineer] || isDeviceRevoked[token.Device] {
 			change.Remove.Tokens = append(change.Remove.Tokens, token)
+		}
+	}
+}
+
+// retireAddresses records the addresses of removed payloads with their spacecraft.
+func retireAddresses(current *fleet.Registry, records *fleet.Records, removed []fleet.Payload) {
+	for _, row := range removed {
+		payload := current.GetPayloadByName(row.Name)
+		if index := slices.IndexFunc(records.Spacecraft, func(other fleet.Spacecraft) bool { return other.ID == payload.Spacecraft }); index >= 0 {
+			records.Spacecraft = slices.Clone(records.Spacecraft)
+			records.Spacecraft[index].RetiredAddresses = append(slices.Clone(records.Spacecraft[index].RetiredAddresses), payload.Address)
 		}
 	}
 }

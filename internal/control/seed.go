@@ -25,7 +25,7 @@ type Seed struct {
 // PrepareSeed validates a bootstrap, and allocates its missing IDs, addresses and shards.
 func PrepareSeed(bootstrap Bootstrap) (*Seed, error) {
 	state := NewState()
-	if _, err := state.applyRegistryChange(RegistryChange{Add: bootstrap.Records}, 0); err != nil {
+	if err := state.seedRegistry(bootstrap.Records, 0); err != nil {
 		return nil, err
 	}
 	command, _, err := PreparePlanChange(state.view, PlanChange{Contacts: bootstrap.Contacts, Horizon: bootstrap.Horizon}, 0)
@@ -44,9 +44,22 @@ func (s *State) applySeed(seed Seed, now fleet.Time) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	if _, err := s.applyRegistryChange(RegistryChange{Add: seed.Records}, now); err != nil {
+	if err := s.seedRegistry(seed.Records, now); err != nil {
 		return err
 	}
 	s.recordPlan(first, PlanVersion{Time: now, Comment: "bootstrap", ChangeCount: first.CountContacts()})
+	return nil
+}
+
+// seedRegistry makes records the first version of their generation.
+func (s *State) seedRegistry(records fleet.Records, now fleet.Time) error {
+	if _, err := s.applyRegistryChange(RegistryChange{Add: records}, now); err != nil {
+		return err
+	}
+	s.view.Registry.Version += fleet.GetBaseVersion(fleet.GetGeneration(records.Version))
+	// A revoked device can name a removed account, whose ID must not be used again.
+	for _, device := range records.Devices {
+		s.lastIDs.Engineer = max(s.lastIDs.Engineer, device.Engineer)
+	}
 	return nil
 }

@@ -13,6 +13,7 @@ type snapshot struct {
 	Records  fleet.Records
 	LastIDs  idCounters
 	Requests []completedRequest
+	AuditLog []AuditEntry
 	Plans    []storedPlan
 }
 
@@ -24,7 +25,7 @@ type storedPlan struct {
 
 // Snapshot captures the state. The returned function encodes it on any goroutine.
 func (s *State) Snapshot() (encode func() []byte) {
-	captured := snapshot{Records: s.view.Registry.Records, LastIDs: s.lastIDs, Requests: slices.Clone(s.requests)}
+	captured := snapshot{Records: s.view.Registry.Records, LastIDs: s.lastIDs, Requests: slices.Clone(s.requests), AuditLog: s.auditLog}
 	history := s.history
 	return func() []byte {
 		stored, previous := captured, &plan.Plan{}
@@ -47,6 +48,7 @@ func RestoreState(data []byte) (*State, error) {
 		return nil, fmt.Errorf("decode control snapshot: %w", err)
 	}
 	state.view.Registry, state.lastIDs, state.requests = fleet.NewRegistry(stored.Records), stored.LastIDs, stored.Requests
+	state.auditLog = stored.AuditLog
 	for _, entry := range stored.Plans {
 		next, err := state.view.Plan.ApplyDiff(entry.Diff)
 		if err != nil {

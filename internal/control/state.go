@@ -76,6 +76,7 @@ type State struct {
 	history  History
 	lastIDs  idCounters
 	requests []completedRequest
+	auditLog []AuditEntry
 }
 
 // NewState returns the state before the seed.

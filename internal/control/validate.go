@@ -182,6 +182,8 @@ func (v *validator) checkPayloads() {
 			v.reportError(ErrConflict, "refers to customer %d, which would not be registered", row.Customer)
 		case !spacecraft.Prefix.Contains(row.Address.Prev().Prev()) || !spacecraft.Prefix.Contains(row.Address.Next()):
 			v.reportError(ErrInvalid, "address is %s, expected one of %s other than the first two and the last", row.Address, spacecraft.Prefix)
+		case slices.Contains(spacecraft.RetiredAddresses, row.Address):
+			v.reportError(ErrConflict, "address %s belonged to a removed payload", row.Address)
 		case v.registry.GetPayloadByAddress(row.Address) != &v.registry.Payloads[index]:
 			v.reportError(ErrConflict, "shares address %s with another payload", row.Address)
 		}

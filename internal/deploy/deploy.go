@@ -68,11 +68,7 @@ func Generate(description Description) (*Deployment, error) {
 		SpacecraftKeys: map[string]fleet.Key{}, Credentials: map[string][]Credential{},
 	}
 	records := &deployment.Records
-	var gatewayNames []string
-	for _, gateway := range description.Gateways {
-		gatewayNames = append(gatewayNames, gateway.Name)
-	}
-	records.Gateways, records.Groups = description.Gateways, control.BuildPlacement(gatewayNames, description.ShardCount)
+	records.Gateways, records.Groups = description.Gateways, control.BuildZonedPlacement(description.Gateways, description.ShardCount)
 	records.Stations = description.Stations
 	customerIDs := map[string]fleet.CustomerID{}
 	for index, customer := range description.Customers {

@@ -183,3 +183,23 @@ func (d *Directory) writeProfiles(account Account) (err error) {
 	}
 	return err
 }
+
+// CheckNewName fails if a node has or had the name, because that node's certificate would be valid for the new one.
+func (d *Directory) CheckNewName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("name is %q, expected ASCII letters, digits and - _ . only", name)
+	}
+	if _, err := os.Stat(d.GetNodePath(name)); err == nil {
+		return fmt.Errorf("%s exists: a node has or had the name %q, so choose another", d.GetNodePath(name), name)
+	}
+	return nil
+}
+
+// AddRadio makes a radio available to new stations and spacecraft.
+func (d *Directory) AddRadio(radio Radio) error {
+	err := errors.Join(d.CheckNewName(radio.Name), checkAddress("address", radio.Address))
+	if err == nil {
+		d.Radios = append(d.Radios, radio)
+	}
+	return err
+}

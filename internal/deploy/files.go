@@ -83,9 +83,7 @@ func (d *Deployment) BuildProfile(credential Credential) *api.Profile {
 		Prefixes:         []netip.Prefix{control.SpacecraftRange},
 	}
 	for _, gateway := range d.Records.Gateways {
-		profile.Gateways = append(profile.Gateways, api.ProfileGateway{
-			Name: gateway.Name, APIURL: "https://" + gateway.APIAddress, WireGuardEndpoint: gateway.WireGuardAddress,
-		})
+		profile.Gateways = append(profile.Gateways, api.Gateway(gateway).BuildProfileEntry())
 	}
 	if credential.Device != 0 {
 		profile.DevicePrivateKey, profile.DeviceAddress = credential.PrivateKey.String(), d.Records.Devices[credential.Device-1].Address

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"net/netip"
@@ -85,6 +86,8 @@ type Spacecraft struct {
 	DownlinkLimitBytes uint64       `json:"downlink_limit_bytes,omitempty"`
 	// TLE optionally holds the two lines of an element set, for display only.
 	TLE string `json:"tle,omitempty"`
+	// RetiredAddresses belonged to removed payloads. Streams may still name them, so they are never used again.
+	RetiredAddresses []netip.Addr `json:"retired_addresses,omitempty"`
 }
 
 // Payload is one customer's host on a spacecraft. Name is unique in the fleet.
@@ -100,6 +103,21 @@ type Customer struct {
 	ID        CustomerID `json:"id"`
 	Name      string     `json:"name"`
 	PortRules []PortRule `json:"port_rules,omitempty"`
+	Quota     Quota      `json:"quota,omitzero"`
+}
+
+// Quota limits one customer. A zero count means the default.
+type Quota struct {
+	AccountCount uint32 `json:"account_count,omitempty"`
+	DeviceCount  uint32 `json:"device_count,omitempty"`
+	TokenCount   uint32 `json:"token_count,omitempty"`
+	// QueueBytes, if not 0, limits the undelivered uplink bytes for each spacecraft.
+	QueueBytes uint64 `json:"queue_bytes,omitempty"`
+}
+
+// ApplyDefaults returns the quota with each zero count replaced by its default.
+func (q Quota) ApplyDefaults() Quota {
+	return Quota{cmp.Or(q.AccountCount, 2000), cmp.Or(q.DeviceCount, 4000), cmp.Or(q.TokenCount, 8000), q.QueueBytes}
 }
 
 // PortRule sets the defaults for traffic to one port. A zero Lifetime means the
@@ -157,4 +175,6 @@ type Token struct {
 	Engineer EngineerID `json:"engineer"`
 	Device   DeviceID   `json:"device,omitempty"`
 	Expiry   Time       `json:"expiry,omitempty"`
+	// IsInvitation makes the token good only for registering one device.
+	IsInvitation bool `json:"is_invitation,omitempty"`
 }

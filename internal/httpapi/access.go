@@ -16,6 +16,14 @@ const revocationCheckInterval = time.Second
 
 // findAccount returns a valid token and its account, or nils.
 func findAccount(registry *fleet.Registry, tokenHash string, now fleet.Time) (*fleet.Token, *fleet.Engineer) {
+	if token, account := findCredential(registry, tokenHash, now); token != nil && !token.IsInvitation {
+		return token, account
+	}
+	return nil, nil
+}
+
+// findCredential returns a valid token or invitation and its account, or nils.
+func findCredential(registry *fleet.Registry, tokenHash string, now fleet.Time) (*fleet.Token, *fleet.Engineer) {
 	token := registry.GetToken(tokenHash)
 	if token == nil || token.Expiry != 0 && token.Expiry <= now {
 		return nil, nil

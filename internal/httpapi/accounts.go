@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"strconv"
+	"time"
 
 	"passvpn/api"
 	"passvpn/internal/control"
@@ -11,6 +12,8 @@ import (
 
 // A token's ID is the start of its hash.
 const tokenIDLength = 16
+
+const defaultInvitationLifetime = 72 * time.Hour
 
 func (r *request) convertEngineer(engineer fleet.Engineer) api.Engineer {
 	return api.Engineer{Name: engineer.Name, Customer: r.getCustomerName(engineer.Customer), Role: string(engineer.Role)}
@@ -26,7 +29,7 @@ func (r *request) convertDevice(device fleet.Device) api.Device {
 func (r *request) convertToken(token fleet.Token) api.Token {
 	return api.Token{
 		ID: token.Hash[:min(len(token.Hash), tokenIDLength)], Name: token.Name, Engineer: r.getEngineerName(token.Engineer),
-		DeviceID: uint32(token.Device), ExpiresAt: token.Expiry.ToTime(),
+		DeviceID: uint32(token.Device), ExpiresAt: token.Expiry.ToTime(), IsInvitation: token.IsInvitation,
 	}
 }
 
@@ -114,8 +117,11 @@ func (r *request) addToken() (any, error) {
 	}
 	secret := api.GenerateToken()
 	token := fleet.Token{Hash: api.HashToken(secret), Name: body.Name, Engineer: engineer.ID, Device: fleet.DeviceID(body.DeviceID), Expiry: expiry}
+	if body.IsInvitation {
+		token.IsInvitation, token.Expiry = true, cmp.Or(expiry, r.Clock.Now().Add(defaultInvitationLifetime))
+	}
 	// No request ID: a repeat could not return the first secret.
-	_, err := r.Control.ChangeRegistry(r.ctx, "", control.RegistryChange{Add: fleet.Records{Tokens: []fleet.Token{token}}})
+	_, err := r.changeRegistry("", control.RegistryChange{Add: fleet.Records{Tokens: []fleet.Token{token}}})
 	response := r.convertToken(token)
 	response.Secret = secret
 	return response, err

@@ -71,7 +71,7 @@ var endpoints = []endpoint{
 	{"POST", "/v1/fleet/stations", accessOperator, "", (*request).addStation},
 	{"DELETE", "/v1/fleet/stations/{name}", accessOperator, "", (*request).removeStation},
 	{"POST", "/v1/fleet/spacecraft", accessOperator, "", (*request).addSpacecraft},
-	{"DELETE", "/v1/fleet/spacecraft/{name}", accessOperator, "", (*request).removeSpacecraft},
+	{"DELETE", "/v1/fleet/spacecraft/{name}", accessOperator, "force", (*request).removeSpacecraft},
 	{"POST", "/v1/fleet/payloads", accessOperator, "", (*request).addPayload},
 	{"DELETE", "/v1/fleet/payloads/{name}", accessOperator, "", (*request).removePayload},
 	{"POST", "/v1/fleet/customers", accessOperator, "", (*request).addCustomer},
@@ -83,6 +83,16 @@ var endpoints = []endpoint{
 	{"DELETE", "/v1/fleet/devices/{id}", accessAdministrator, "", (*request).revokeDevice},
 	{"POST", "/v1/fleet/tokens", accessAdministrator, "", (*request).addToken},
 	{"DELETE", "/v1/fleet/tokens/{id}", accessAdministrator, "", (*request).revokeToken},
+	{"POST", "/v1/fleet/customers/{name}/quota", accessOperator, "", (*request).setQuota},
+	{"POST", "/v1/enrollments", accessPublic, "", (*request).enrollDevice},
+	{"GET", "/v1/audit", accessAdministrator, "limit", (*request).listAuditEntries},
+
+	{"GET", "/v1/fleet/gateways", accessEngineer, "", (*request).listGateways},
+	{"POST", "/v1/fleet/gateways", accessOperator, "", (*request).addGateway},
+	{"DELETE", "/v1/fleet/gateways/{name}", accessOperator, "", (*request).removeGateway},
+	{"GET", "/v1/cluster", accessRecovery, "", (*request).getClusterState},
+	{"POST", "/v1/cluster/drain", accessOperator, "", (*request).setDraining},
+	{"GET", "/v1/cluster/backup", accessOperator, "plan", (*request).getBackup},
 }
 
 func (h *handler) buildMux() *http.ServeMux {

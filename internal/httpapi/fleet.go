@@ -35,7 +35,7 @@ func (r *request) getTarget() (any, error) {
 }
 
 func convertStation(station fleet.Station) api.Station {
-	return api.Station{Name: station.Name, Latitude: station.Latitude, Longitude: station.Longitude}
+	return api.Station{Name: station.Name, Latitude: station.Latitude, Longitude: station.Longitude, IsDraining: station.IsDraining}
 }
 
 func convertSpacecraft(spacecraft fleet.Spacecraft) api.Spacecraft {
@@ -52,14 +52,14 @@ func (r *request) convertPayload(payload fleet.Payload) api.Payload {
 }
 
 func convertCustomer(customer fleet.Customer) api.Customer {
-	return api.Customer{Name: customer.Name, PortRules: convertAll(customer.PortRules, func(rule fleet.PortRule) api.PortRule {
+	return api.Customer{Name: customer.Name, Quota: api.Quota(customer.Quota.ApplyDefaults()), PortRules: convertAll(customer.PortRules, func(rule fleet.PortRule) api.PortRule {
 		return api.PortRule{Port: rule.Port, Priority: rule.Priority.String(), LifetimeSeconds: rule.Lifetime.Seconds(), IsLiveOnly: rule.IsLiveOnly}
 	})}
 }
 
 // addRecords commits new records, and responds with what convert makes of them.
 func (r *request) addRecords(records fleet.Records, convert func(added fleet.Records) any) (any, error) {
-	result, err := r.Control.ChangeRegistry(r.ctx, r.buildRequestID(), control.RegistryChange{Add: records})
+	result, err := r.changeRegistry(r.buildRequestID(), control.RegistryChange{Add: records})
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,7 @@ func (r *request) addRecords(records fleet.Records, convert func(added fleet.Rec
 }
 
 func (r *request) removeRecords(records fleet.Records) (any, error) {
-	result, err := r.Control.ChangeRegistry(r.ctx, r.buildRequestID(), control.RegistryChange{Remove: records})
+	result, err := r.changeRegistry(r.buildRequestID(), control.RegistryChange{Remove: records})
 	return api.Removal{Version: result.RegistryVersion}, err
 }
 
@@ -84,7 +84,7 @@ func (r *request) addStation() (any, error) {
 	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
 		return nil, err
 	}
-	records := fleet.Records{Stations: []fleet.Station{{Name: body.Name, Latitude: body.Latitude, Longitude: body.Longitude}}}
+	records := fleet.Records{Stations: []fleet.Station{{Name: body.Name, Latitude: body.Latitude, Longitude: body.Longitude, IsDraining: body.IsDraining}}}
 	return r.addRecords(records, func(added fleet.Records) any { return convertStation(added.Stations[0]) })
 }
 
@@ -106,14 +106,6 @@ func (r *request) addSpacecraft() (any, error) {
 		func(added fleet.Records) any { return convertSpacecraft(added.Spacecraft[0]) })
 }
 
-func (r *request) removeSpacecraft() (any, error) {
-	spacecraft := r.registry.GetSpacecraftByName(r.incoming.PathValue("name"))
-	if spacecraft == nil {
-		return nil, newNotFoundError("spacecraft", r.incoming.PathValue("name"))
-	}
-	return r.removeRecords(fleet.Records{Spacecraft: []fleet.Spacecraft{*spacecraft}})
-}
-
 func (r *request) addPayload() (any, error) {
 	var body api.Payload
 	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
@@ -129,7 +121,8 @@ func (r *request) addPayload() (any, error) {
 }
 
 func (r *request) removePayload() (any, error) {
-	return r.removeRecords(fleet.Records{Payloads: []fleet.Payload{{Name: r.incoming.PathValue("name")}}})
+	payload := cmp.Or(r.registry.GetPayloadByName(r.incoming.PathValue("name")), &fleet.Payload{Name: r.incoming.PathValue("name")})
+	return r.removeRecords(fleet.Records{Payloads: []fleet.Payload{*payload}})
 }
 
 func parsePortRule(rule api.PortRule) (fleet.PortRule, error) {
@@ -143,7 +136,7 @@ func (r *request) addCustomer() (any, error) {
 	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
 		return nil, err
 	}
-	customer := fleet.Customer{Name: body.Name}
+	customer := fleet.Customer{Name: body.Name, Quota: fleet.Quota(body.Quota)}
 	for _, requested := range body.PortRules {
 		rule, err := parsePortRule(requested)
 		if err != nil {
@@ -169,17 +162,14 @@ func (r *request) setPortRule() (any, error) {
 	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
 		return nil, err
 	}
-	current, customerErr := r.resolveCustomer(r.incoming.PathValue("name"))
-	rule, ruleErr := parsePortRule(body)
-	if err := cmp.Or(customerErr, ruleErr); err != nil {
+	rule, err := parsePortRule(body)
+	if err != nil {
 		return nil, err
 	}
-	customer := *current
-	customer.PortRules = slices.DeleteFunc(slices.Clone(customer.PortRules), func(other fleet.PortRule) bool { return other.Port == rule.Port })
-	if rule != (fleet.PortRule{Port: rule.Port}) {
-		customer.PortRules = append(customer.PortRules, rule)
-	}
-	change := control.RegistryChange{ExpectedVersion: r.registry.Version, Update: fleet.Records{Customers: []fleet.Customer{customer}}}
-	_, err := r.Control.ChangeRegistry(r.ctx, r.buildRequestID(), change)
-	return convertCustomer(customer), err
+	return r.updateCustomer(func(customer *fleet.Customer) {
+		customer.PortRules = slices.DeleteFunc(slices.Clone(customer.PortRules), func(other fleet.PortRule) bool { return other.Port == rule.Port })
+		if rule != (fleet.PortRule{Port: rule.Port}) {
+			customer.PortRules = append(customer.PortRules, rule)
+		}
+	})
 }

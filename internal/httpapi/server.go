@@ -32,16 +32,20 @@ type Control interface {
 	GetPlanVersion(ctx context.Context, version uint64) (*plan.Plan, error)
 	ListPlanVersions(ctx context.Context) ([]control.PlanVersion, error)
 	ChangeRegistry(ctx context.Context, requestID string, change control.RegistryChange) (control.Result, error)
+	FetchCurrentView(ctx context.Context) (control.View, error)
+	ListAuditEntries(ctx context.Context, customer fleet.CustomerID, limit int) ([]control.AuditEntry, error)
 }
 
 // Monitor reports the gateway's view of the cluster. It is safe for concurrent use.
 type Monitor interface {
 	// CheckHealth fails, within about half a second of the cause, while the
-	// gateway has no quorum. Clients poll it, so it must be cheap. Its error text is public.
+	// gateway has no quorum, drains or stops. Clients poll it, so it must be cheap. Its error text is public.
 	CheckHealth(ctx context.Context) error
 	// GetStatus fills in Problems, Gateways, Groups and Stations. It needs no quorum.
 	GetStatus(ctx context.Context) (api.Status, error)
 	ListRoutes(ctx context.Context) ([]api.Route, error)
+	// ListMembers omits the groups whose leader does not answer.
+	ListMembers(ctx context.Context) map[fleet.GroupID]control.GroupMembers
 	// OverrideRecovery returns the number of replicas that stopped waiting for lost gateways. It needs no quorum.
 	OverrideRecovery(ctx context.Context) (int, error)
 }

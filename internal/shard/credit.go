@@ -229,6 +229,9 @@ func (q *queueLeader) countAdmissibleBytes(spec *custody.Spec, offset uint64) (i
 	if spec.Priority == fleet.PriorityNormal {
 		freeBytes = max(freeBytes, min(smallBytes, sizes.CountFreeBytes(spec.Customer, true)))
 	}
+	if customer := q.host.config.GetRegistry().GetCustomer(spec.Customer); customer != nil && customer.Quota.QueueBytes > 0 {
+		freeBytes = min(freeBytes, max(int64(min(customer.Quota.QueueBytes, 1<<62))-sizes.UsedBytes[spec.Customer], 0))
+	}
 	if diskBytes := max(int64(min(q.host.config.GetFreeBytes(), 1<<62))-q.host.reservedBytes, 0); diskBytes < freeBytes {
 		freeBytes, reason = diskBytes, ReasonDiskFull
 	}

@@ -49,7 +49,7 @@ func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader
 	if q.host.isOnBoard() {
 		q.discardEarlierDatagrams()
 	}
-	q.host.config.Links.Start(spacecraft, shard.fence, q)
+	q.host.config.Links.Start(spacecraft, shard.fence.AddGeneration(fleet.GetGeneration(q.host.config.GetRegistry().Version)), q)
 	return q
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"passvpn/internal/control"
+	"passvpn/internal/fleet"
 	"passvpn/internal/plan"
 	"passvpn/internal/shard/shardtest"
 )
@@ -70,3 +71,16 @@ func (c *localControl) GetPlanVersion(_ context.Context, version uint64) (*plan.
 func (c *localControl) ListPlanVersions(context.Context) ([]control.PlanVersion, error) {
 	return c.getHistory().Versions, nil
 }
+
+func (c *localControl) FetchCurrentView(context.Context) (control.View, error) {
+	return c.GetView(), nil
+}
+
+func (c *localControl) ListAuditEntries(_ context.Context, customer fleet.CustomerID, limit int) ([]control.AuditEntry, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.state.ListAuditEntries(customer, limit), nil
+}
+
+// ListMembers implements httpapi.Monitor with no group whose leader answers.
+func (*Gateway) ListMembers(context.Context) map[fleet.GroupID]control.GroupMembers { return nil }

@@ -38,6 +38,16 @@ func (s *Service) ChangeRegistry(ctx context.Context, requestID string, change c
 	return s.commitCommand(ctx, control.Command{RequestID: cmp.Or(requestID, rand.Text()), Registry: &change})
 }
 
+// FetchCurrentView returns a view that includes every change committed before the call.
+func (s *Service) FetchCurrentView(ctx context.Context) (control.View, error) {
+	barrier, err := s.commitCommand(ctx, control.Command{})
+	view := s.GetView()
+	if err == nil && view.GetRevision() < barrier.GetRevision() {
+		err = fmt.Errorf("%w: this gateway is at revision %d of %d", ErrUnavailable, view.GetRevision(), barrier.GetRevision())
+	}
+	return view, err
+}
+
 // ChangePlan commits a plan change. Without an ExpectedVersion it is recomputed
 // if another change commits first. requestID is as in ChangeRegistry.
 func (s *Service) ChangePlan(ctx context.Context, requestID string, change control.PlanChange) (control.PlanResult, error) {

@@ -60,6 +60,7 @@ func New(config Config) *Service {
 	})
 	proposeMethod.Handle(config.Router, service.handlePropose)
 	historyMethod.Handle(config.Router, service.handleHistory)
+	auditMethod.Handle(config.Router, service.handleAudit)
 	service.sendBarrier()
 	return service
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"passvpn/internal/clock"
@@ -50,7 +51,8 @@ type Core struct {
 	Shards      *shard.Host
 	Replication *replication.Host
 
-	config CoreConfig
+	config     CoreConfig
+	isStopping atomic.Bool
 }
 
 // NewCore reads the gateway's disk and starts its parts. Call it before the loop runs.
@@ -85,6 +87,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	membersMethod.Handle(core.Router, core.handleMembers)
 	core.Control.OnChange(core.applyRegistry)
 	core.applyRegistry()
 	return core, nil

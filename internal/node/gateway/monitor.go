@@ -17,8 +17,25 @@ import (
 
 // This file implements httpapi.Monitor. Its exported methods are called off the loop.
 
-// CheckHealth fails unless this gateway hears a majority of the replicas of most groups.
+// CheckHealth fails while clients should use another gateway.
 func (c *Core) CheckHealth(context.Context) error {
+	registry := c.Control.GetRegistry()
+	isServing := func(name string) bool {
+		return registry.GetGateway(name) != nil && !registry.GetGateway(name).IsDraining
+	}
+	switch {
+	case !c.hasQuorum():
+		return errors.New("no quorum")
+	case c.isStopping.Load():
+		return errors.New("stopping")
+	case !isServing(c.config.Name) && slices.ContainsFunc(c.Router.ListLiveGateways(), isServing):
+		return errors.New("draining")
+	}
+	return nil
+}
+
+// hasQuorum reports whether this gateway hears a majority of the replicas of most groups.
+func (c *Core) hasQuorum() bool {
 	live, groups := c.Router.ListLiveGateways(), c.Control.GetRegistry().Groups
 	quorumCount := 0
 	for _, placement := range groups {
@@ -27,10 +44,7 @@ func (c *Core) CheckHealth(context.Context) error {
 			quorumCount++
 		}
 	}
-	if 2*quorumCount <= len(groups) {
-		return errors.New("no quorum")
-	}
-	return nil
+	return 2*quorumCount > len(groups)
 }
 
 // GetStatus describes the cluster as this gateway sees it.

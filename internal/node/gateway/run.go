@@ -31,9 +31,11 @@ const (
 	garbagePercent       = 400
 	handoverTimeout      = 2 * time.Second
 	handoverPollInterval = 20 * time.Millisecond
+	// clientHandoverDelay keeps the tunnel serving while clients and a floating address react to the failing health check.
+	clientHandoverDelay = 1500 * time.Millisecond
 )
 
-// Run runs a gateway until ctx ends, and then hands over its leadership.
+// Run runs a gateway until ctx ends, and then hands over its leadership and its clients.
 func Run(ctx context.Context, config Config) error {
 	seed, err := readSeed(config.BootstrapFile)
 	if err != nil {
@@ -65,8 +67,13 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	go core.runPlacement(ctx, cmp.Or(time.Duration(config.DeadGatewayTimeoutSeconds)*time.Second, defaultDeadGatewayTimeout))
 	context.AfterFunc(ctx, func() {
-		core.handOverLeadership(loopContext)
+		core.isStopping.Store(true)
+		clientDeadline := time.Now().Add(clientHandoverDelay)
+		if core.handOverLeadership(loopContext); core.hasQuorum() {
+			time.Sleep(time.Until(clientDeadline))
+		}
 		stopServices()
 		stopLoop(nil)
 	})
@@ -157,7 +164,7 @@ func (c *Core) startServices(config *Config, runtime *node.Runtime, onFatal func
 func (c *Core) handOverLeadership(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
-	for c.CheckHealth(ctx) == nil {
+	for c.hasQuorum() {
 		if leadingCount, err := loop.Call(ctx, c.config.Loop, c.Replication.TransferLeadership); err != nil || leadingCount == 0 {
 			return
 		}

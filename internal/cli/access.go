@@ -1,0 +1,172 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"passvpn/api"
+	"passvpn/client"
+	"passvpn/internal/deploy"
+	"passvpn/internal/pki"
+)
+
+// createProfile creates the file before it calls build, so that a bad path changes nothing in the cluster.
+func createProfile(path string, build func() (api.Profile, error)) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_ = file.Close()
+	profile, err := build()
+	if err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return profile.Save(path)
+}
+
+func newInviteCommand() *cobra.Command {
+	var lifetime durationValue
+	command := newClientCommand("invite NAME ENGINEER INVITATION_FILE", "Write a single-use invitation for passvpn join", func(s *session) error {
+		request := api.Token{Name: s.arguments[0], Engineer: s.arguments[1], IsInvitation: true}
+		if lifetime.Duration != 0 {
+			request.ExpiresAt = time.Now().Add(lifetime.Duration)
+		}
+		return createProfile(s.arguments[2], func() (api.Profile, error) {
+			token, err := s.client.AddToken(s.ctx, request)
+			if err == nil {
+				s.printNotice("the invitation expires at %s", token.ExpiresAt.Format(time.RFC3339))
+			}
+			return api.Profile{
+				Version: api.ProfileVersion, Token: token.Secret, Gateways: s.profile.Gateways, CACertificate: s.profile.CACertificate,
+				GatewayPublicKey: s.profile.GatewayPublicKey, FloatingEndpoint: s.profile.FloatingEndpoint, Prefixes: s.profile.Prefixes,
+			}, err
+		})
+	})
+	command.Flags().Var(&lifetime, "lifetime", "how long the invitation is valid (default 3d)")
+	return command
+}
+
+func newJoinCommand() *cobra.Command {
+	command := &cobra.Command{Use: "join INVITATION_FILE PROFILE_FILE", Short: "Make this device's keys, register it, and write its profile", Args: cobra.ExactArgs(2)}
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		invitation, err := api.LoadProfile(arguments[0])
+		if err != nil {
+			return err
+		}
+		connection, err := client.New(invitation)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		return createProfile(arguments[1], func() (api.Profile, error) {
+			profile, key, secret := *invitation, pki.GeneratePrivateKey(), api.GenerateToken()
+			device, err := connection.EnrollDevice(command.Context(), api.Enrollment{
+				Invitation: invitation.Token, PublicKey: pki.DerivePublicKey(key).String(), TokenHash: api.HashToken(secret),
+			})
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "Registered device %d at %s.\n", device.ID, device.Address)
+			}
+			profile.Token, profile.DevicePrivateKey, profile.DeviceAddress = secret, key.String(), device.Address
+			return profile, err
+		})
+	}
+	return command
+}
+
+func newProfileCommand() *cobra.Command {
+	return newParentCommand("profile", "Update or export a profile",
+		newClientCommand("refresh", "Replace the profile's gateways with the cluster's current ones", func(s *session) error {
+			list, err := s.client.ListGateways(s.ctx)
+			if err != nil {
+				return err
+			}
+			s.profile.Gateways = nil
+			for _, gateway := range list.Gateways {
+				s.profile.Gateways = append(s.profile.Gateways, gateway.BuildProfileEntry())
+			}
+			return deploy.WriteJSONFile(s.profilePath, s.profile)
+		}),
+		newClientCommand("wireguard", "Print the wg-quick file of the profile's device", func(s *session) error {
+			if s.profile.DevicePrivateKey == "" {
+				return errors.New("the profile has no device_private_key; use an engineer's profile")
+			}
+			_, err := s.stdout.Write(deploy.FormatWireGuardConfig(s.profile))
+			return err
+		}))
+}
+
+func newRevokeDeviceCommand() *cobra.Command {
+	const maxStreamCount = 50_000
+	var isCancelling bool
+	command := newReportCommand("revoke ID", "Revoke a device and its tokens, and list its pending streams", func(s *session) error {
+		id, err := strconv.ParseUint(s.arguments[0], 10, 32)
+		if err != nil {
+			return newUsageError("ID is %q, expected a number from passvpn fleet device list", s.arguments[0])
+		}
+		var result struct {
+			api.Removal
+			api.StreamList
+		}
+		if result.Removal, err = s.client.RemoveRecord(s.ctx, "devices", s.arguments[0]); err != nil {
+			return err
+		}
+		result.StreamList, err = s.client.ListStreams(s.ctx, client.StreamFilter{DeviceID: uint32(id), IsPending: true, IncludesAll: true, Limit: maxStreamCount})
+		for index := 0; isCancelling && err == nil && index < len(result.Streams); index++ {
+			result.Streams[index], err = s.client.CancelStream(s.ctx, result.Streams[index].ID)
+		}
+		if err != nil {
+			return fmt.Errorf("device %d is revoked, but its streams may still be queued; repeat the command: %w", id, err)
+		}
+		if len(result.Streams) > 0 && !isCancelling || result.IsTruncated {
+			s.printNotice("the device's pending streams will still be delivered; repeat the command with --cancel-streams to cancel them")
+		}
+		return s.printResult(result, func(output *table) {
+			if output.addRow(fmt.Sprint("revoked device ", id)); len(result.Streams) > 0 {
+				addStreamRows(output, result.Streams)
+			}
+		})
+	})
+	command.Flags().BoolVar(&isCancelling, "cancel-streams", false, "also cancel the device's pending streams")
+	return command
+}
+
+func newAuditCommand() *cobra.Command {
+	var limit int
+	command := newReportCommand("audit", "List who changed the registry and the plan", func(s *session) error {
+		log, err := s.client.ListAuditEntries(s.ctx, limit)
+		if err != nil {
+			return err
+		}
+		return s.printResult(log, func(output *table) {
+			output.addRow("TIME", "ACCOUNT", "CUSTOMER", "ACTION", "SUBJECT")
+			for _, entry := range log.Entries {
+				output.addRow(entry.Time, entry.Author, entry.Customer, entry.Action, entry.Subject)
+			}
+		})
+	})
+	command.Flags().IntVar(&limit, "limit", 1000, "maximum number of entries")
+	return command
+}
+
+func newQuotaCommand(customers collection[api.Customer]) *cobra.Command {
+	var quota api.Quota
+	command := customers.newChangeCommand("quota NAME", "Replace a customer's quota; an omitted flag means the default", func(s *session) (api.Customer, error) {
+		return s.client.SetQuota(s.ctx, s.arguments[0], quota)
+	})
+	command.Flags().Uint32Var(&quota.AccountCount, "accounts", 0, "maximum number of accounts")
+	command.Flags().Uint32Var(&quota.DeviceCount, "devices", 0, "maximum number of active devices")
+	command.Flags().Uint32Var(&quota.TokenCount, "tokens", 0, "maximum number of tokens and invitations")
+	command.Flags().Var((*sizeValue)(&quota.QueueBytes), "queue", "limit of undelivered uplink bytes for each spacecraft")
+	return command
+}
+
+func formatQuota(quota api.Quota) string {
+	return fmt.Sprintf("%d accounts, %d devices, %d tokens%s", quota.AccountCount, quota.DeviceCount, quota.TokenCount,
+		selectText(quota.QueueBytes > 0, ", "+humanize.IBytes(quota.QueueBytes), ""))
+}

@@ -1,0 +1,205 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"passvpn/api"
+	"passvpn/internal/deploy"
+	"passvpn/internal/fleet"
+	"passvpn/internal/pki"
+)
+
+func addDirectoryFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "dir", "deployment", "the deployment `DIRECTORY`, which holds the cluster's keys")
+}
+
+func newClusterInitCommand() *cobra.Command {
+	var path string
+	command := &cobra.Command{Use: "init FLEET_FILE", Short: "Create every node's configuration and keys", Args: cobra.ExactArgs(1)}
+	addDirectoryFlag(command, &path)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		file, err := deploy.ReadFleetFile(arguments[0])
+		if err != nil {
+			return err
+		}
+		directory, err := deploy.InitializeDirectory(path, file)
+		if err != nil {
+			return err
+		}
+		if len(file.Gateways) < 3 {
+			fmt.Fprintln(command.ErrOrStderr(), "warning: with fewer than 3 gateways, the cluster stops when one fails")
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %d nodes. Copy %s to /etc/passvpn/NAME on each node's machine.\nThe operator's profile is %s\n",
+			len(directory.ListNodeNames()), directory.GetNodePath("NAME"), directory.GetProfilePath(deploy.OperatorAccount))
+		return err
+	}
+	return command
+}
+
+func newClusterRestoreCommand() *cobra.Command {
+	var path, fleetPath string
+	command := &cobra.Command{Use: "restore BACKUP_FILE", Short: "Write gateway configurations that start an empty cluster from a backup", Args: cobra.ExactArgs(1)}
+	addDirectoryFlag(command, &path)
+	command.Flags().StringVar(&fleetPath, "gateways", "", "a fleet `FILE` whose gateways replace the backup's")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		directory, err := deploy.OpenDirectory(path)
+		if err != nil {
+			return err
+		}
+		var gateways []deploy.GatewayEntry
+		if fleetPath != "" {
+			file, err := deploy.ReadFleetFile(fleetPath)
+			if err != nil {
+				return err
+			}
+			gateways = append([]deploy.GatewayEntry{}, file.Gateways...)
+		}
+		if err := directory.RestoreBackup(arguments[0], gateways); err != nil {
+			return err
+		}
+		fmt.Fprintln(command.OutOrStdout(), "Stop every gateway and move its data directory away. Then install and start:")
+		for _, gateway := range directory.Records.Gateways {
+			fmt.Fprintln(command.OutOrStdout(), directory.GetNodePath(gateway.Name))
+		}
+		return nil
+	}
+	return command
+}
+
+func writeBackup(s *session) error {
+	backup, err := s.client.GetBackup(s.ctx, true)
+	if err != nil {
+		return err
+	}
+	return deploy.WriteJSONFile(s.arguments[0], deploy.BackupFile{Backup: backup, CACertificate: s.profile.CACertificate})
+}
+
+// deploymentSession is a session that also has the cluster's keys.
+type deploymentSession struct {
+	*session
+	directory *deploy.Directory
+	registry  *fleet.Registry
+}
+
+func newDeploymentCommand(use, summary string, run func(*deploymentSession) error) *cobra.Command {
+	var path string
+	command := newClientCommand(use, summary, func(s *session) (err error) {
+		d := &deploymentSession{session: s}
+		if d.directory, err = deploy.OpenDirectory(path); err != nil {
+			return err
+		}
+		if d.directory.Authority.Certificate != s.profile.CACertificate {
+			return fmt.Errorf("the profile belongs to another cluster than %s", path)
+		}
+		if err := d.fetchRegistry(); err != nil {
+			return err
+		}
+		return run(d)
+	})
+	addDirectoryFlag(command, &path)
+	return command
+}
+
+// fetchRegistry brings the deployment directory up to date with the cluster.
+func (d *deploymentSession) fetchRegistry() error {
+	backup, err := d.client.GetBackup(d.ctx, false)
+	if err != nil {
+		return err
+	}
+	content, err := deploy.DecodeBackup(backup)
+	if err != nil {
+		return err
+	}
+	d.directory.Records, d.registry = content.Records, fleet.NewRegistry(content.Records)
+	return errors.Join(d.directory.Save(), d.directory.UpdateOperatorProfile())
+}
+
+func (d *deploymentSession) writeNode(name string) error {
+	if err := d.fetchRegistry(); err != nil {
+		return err
+	}
+	if err := d.directory.WriteNode(name); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(d.stdout, "Copy %s to /etc/passvpn/%s on its machine, and start it.\n", d.directory.GetNodePath(name), name)
+	return err
+}
+
+func newAddStationCommand() *cobra.Command {
+	var station api.Station
+	var radios []string
+	command := newDeploymentCommand("add-station NAME", "Register a station, and write its configuration and keys", func(d *deploymentSession) error {
+		station.Name = d.arguments[0]
+		if err := cmp.Or(d.directory.CheckNewName(station.Name), d.directory.AssignRadios(station.Name, radios)); err != nil {
+			return err
+		}
+		if d.registry.GetStation(station.Name) == nil {
+			if _, err := d.client.AddStation(d.ctx, station); err != nil {
+				return err
+			}
+		}
+		return d.writeNode(station.Name)
+	})
+	command.Flags().Float64Var(&station.Latitude, "latitude", 0, "degrees north")
+	command.Flags().Float64Var(&station.Longitude, "longitude", 0, "degrees east")
+	command.Flags().StringSliceVar(&radios, "radio", nil, "`NAME` of a radio of the station (default: the simulated ones)")
+	return command
+}
+
+func newAddSpacecraftCommand() *cobra.Command {
+	var radio string
+	var customers []string
+	command := newDeploymentCommand("add-spacecraft NAME", "Register a spacecraft with its payloads, and write its configuration and keys", func(d *deploymentSession) error {
+		name := d.arguments[0]
+		if err := cmp.Or(d.directory.CheckNewName(name), d.directory.AssignRadios(name, strings.Fields(radio))); err != nil {
+			return err
+		}
+		if err := d.registerSpacecraft(name, customers); err != nil {
+			return err
+		}
+		return d.writeNode(name)
+	})
+	command.Flags().StringSliceVar(&customers, "customer", nil, "`NAME` of a customer that has a payload on board")
+	command.Flags().StringVar(&radio, "radio", "", "`NAME` of the spacecraft's radio (default: a simulated one)")
+	return command
+}
+
+// registerSpacecraft skips what an interrupted run has registered.
+func (d *deploymentSession) registerSpacecraft(name string, customers []string) error {
+	for _, customer := range customers {
+		if d.registry.GetCustomerByName(customer) == nil {
+			return fmt.Errorf("customer %q is not registered; run passvpn fleet customer add", customer)
+		}
+	}
+	if d.registry.GetSpacecraftByName(name) == nil {
+		key := cmp.Or(d.directory.SpacecraftKeys[name], pki.GeneratePrivateKey())
+		d.directory.SpacecraftKeys[name] = key
+		if err := d.directory.Save(); err != nil {
+			return err
+		}
+		if _, err := d.client.AddSpacecraft(d.ctx, api.Spacecraft{Name: name, LinkPublicKey: pki.DerivePublicKey(key).String()}); err != nil {
+			return err
+		}
+	}
+	for index, customer := range customers {
+		if payload := deploy.FormatPayloadName(customer, name); d.registry.GetPayloadByName(payload) == nil && !slices.Contains(customers[:index], customer) {
+			if _, err := d.client.AddPayload(d.ctx, api.Payload{Name: payload, Spacecraft: name, Customer: customer}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func addRadio(d *deploymentSession) error {
+	if err := d.directory.AddRadio(deploy.Radio{Name: d.arguments[0], Address: d.arguments[1]}); err != nil {
+		return err
+	}
+	return d.writeNode(d.arguments[0])
+}

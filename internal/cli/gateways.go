@@ -1,0 +1,186 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"passvpn/api"
+	"passvpn/internal/deploy"
+	"passvpn/internal/fleet"
+)
+
+const (
+	clusterPollInterval = 500 * time.Millisecond
+	minGatewayCount     = 3
+)
+
+func showCluster(s *session) error {
+	state, err := s.client.GetClusterState(s.ctx)
+	if err != nil {
+		return err
+	}
+	if len(state.MovingGroups) > 0 {
+		s.printNotice("groups %v are moving or have no leader", state.MovingGroups)
+	}
+	return s.printResult(state, func(output *table) {
+		output.addRow("GATEWAY", "ZONE", "STATE", "REPLICAS", "LEADERS", "SAFE TO STOP")
+		for _, gateway := range state.Gateways {
+			output.addRow(gateway.Name, gateway.Zone, selectText(gateway.IsReachable, "up", "unreachable")+selectText(gateway.IsDraining, ",draining", ""),
+				gateway.ReplicaCount, gateway.LeaderCount, selectText(gateway.StopRisk == "", "yes", "no: "+gateway.StopRisk))
+		}
+	})
+}
+
+// fetchGateway returns a gateway's state, and the number of other gateways that can take its replicas.
+func (s *session) fetchGateway(name string) (gateway api.GatewayState, targetCount int, err error) {
+	state, err := s.client.GetClusterState(s.ctx)
+	for _, candidate := range state.Gateways {
+		if candidate.Name == name {
+			gateway = candidate
+		} else if candidate.IsReachable && !candidate.IsDraining {
+			targetCount++
+		}
+	}
+	if err == nil && gateway.Name == "" {
+		err = fmt.Errorf("gateway %q is not registered", name)
+	}
+	return gateway, targetCount, err
+}
+
+// waitForGateway polls until describePending returns "", and prints each new description.
+func (s *session) waitForGateway(name string, describePending func(gateway api.GatewayState, targetCount int) string) error {
+	for previous := ""; s.ctx.Err() == nil; time.Sleep(clusterPollInterval) {
+		gateway, targetCount, err := s.fetchGateway(name)
+		pending := describePending(gateway, targetCount)
+		if err != nil || pending == "" {
+			return err
+		}
+		if pending != previous {
+			s.printNotice("waiting: %s", pending)
+		}
+		previous = pending
+	}
+	return context.Cause(s.ctx)
+}
+
+func newSafeToStopCommand() *cobra.Command {
+	var isWaiting bool
+	command := newReportCommand("safe-to-stop GATEWAY", "Succeed only if every group stays available without the gateway", func(s *session) error {
+		var latest api.GatewayState
+		err := s.waitForGateway(s.arguments[0], func(gateway api.GatewayState, _ int) string {
+			latest = gateway
+			return selectText(isWaiting, gateway.StopRisk, "")
+		})
+		if err == nil {
+			err = s.printResult(latest, func(output *table) {
+				output.addRow(latest.Name + selectText(latest.StopRisk == "", " is safe to stop", " is not safe to stop: "+latest.StopRisk))
+			})
+		}
+		if err == nil && latest.StopRisk != "" {
+			return errSilentFailure
+		}
+		return err
+	})
+	command.Flags().BoolVar(&isWaiting, "wait", false, "wait until stopping is safe")
+	return command
+}
+
+func drainNode(s *session) error {
+	name := s.arguments[0]
+	list, err := s.client.ListGateways(s.ctx)
+	if err == nil {
+		_, err = s.client.SetDraining(s.ctx, api.Drain{Name: name, IsDraining: true})
+	}
+	if err != nil || !slices.ContainsFunc(list.Gateways, func(gateway api.Gateway) bool { return gateway.Name == name }) {
+		return err
+	}
+	return s.waitForGateway(name, func(gateway api.GatewayState, targetCount int) string {
+		if targetCount >= minGatewayCount || gateway.LeaderCount > 0 || gateway.ReplicaCount == 0 {
+			return describeReplicas(gateway, targetCount)
+		}
+		s.printNotice("%s keeps %d replicas, because only %d other gateways are up", name, gateway.ReplicaCount, targetCount)
+		return ""
+	})
+}
+
+func describeReplicas(gateway api.GatewayState, _ int) string {
+	return selectText(gateway.ReplicaCount > 0, fmt.Sprintf("%s holds %d replicas and leads %d", gateway.Name, gateway.ReplicaCount, gateway.LeaderCount), "")
+}
+
+func undrainNode(s *session) error {
+	_, err := s.client.SetDraining(s.ctx, api.Drain{Name: s.arguments[0]})
+	return err
+}
+
+// addGateway can be repeated with the same values.
+func (d *deploymentSession) addGateway(record fleet.Gateway) error {
+	switch existing := d.registry.GetGateway(record.Name); {
+	case existing == nil:
+		if err := d.directory.CheckNewName(record.Name); err != nil {
+			return err
+		}
+		if _, err := d.client.AddGateway(d.ctx, api.Gateway(record)); err != nil {
+			return err
+		}
+	case *existing != record:
+		return fmt.Errorf("gateway %q is already registered with other values: %+v", record.Name, *existing)
+	}
+	return d.writeNode(record.Name)
+}
+
+func removeGateway(d *deploymentSession) error {
+	name := d.arguments[0]
+	if gateway, targetCount, err := d.fetchGateway(name); err != nil {
+		return err
+	} else if gateway.ReplicaCount > 0 && targetCount < minGatewayCount {
+		return fmt.Errorf("%d other gateways are up and not draining, expected %d to hold the replicas of %s; add a gateway first", targetCount, minGatewayCount, name)
+	}
+	if _, err := d.client.SetDraining(d.ctx, api.Drain{Name: name, IsDraining: true}); err != nil {
+		return err
+	}
+	if err := d.waitForGateway(name, describeReplicas); err != nil {
+		return err
+	}
+	if _, err := d.client.RemoveRecord(d.ctx, "gateways", name); err != nil {
+		return err
+	}
+	fmt.Fprintf(d.stdout, "Removed %s. Stop it, and delete its data and its keys.\n", name)
+	return d.fetchRegistry()
+}
+
+func (d *deploymentSession) replaceGateway(record fleet.Gateway) error {
+	if name := d.arguments[0]; d.registry.GetGateway(name) == nil || name == record.Name {
+		return newUsageError("OLD is %q, expected a registered gateway other than NEW", name)
+	}
+	if err := d.addGateway(record); err != nil {
+		return err
+	}
+	if err := d.waitForGateway(record.Name, func(gateway api.GatewayState, _ int) string {
+		return selectText(gateway.IsReachable, "", record.Name+" has not started")
+	}); err != nil {
+		return err
+	}
+	return removeGateway(d)
+}
+
+// newGatewayCommand returns a command whose last two arguments are a new gateway's name and host.
+func newGatewayCommand(use, summary string, run func(*deploymentSession, fleet.Gateway) error) *cobra.Command {
+	var entry deploy.GatewayEntry
+	command := newDeploymentCommand(use, summary, func(d *deploymentSession) error {
+		entry.Name, entry.Host = d.arguments[len(d.arguments)-2], d.arguments[len(d.arguments)-1]
+		record, err := entry.BuildRecord()
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		return run(d, record)
+	})
+	command.Flags().StringVar(&entry.Zone, "zone", "", "the failure domain, such as a site or rack")
+	command.Flags().StringVar(&entry.NodeAddress, "node-address", "", "TCP `ADDRESS` for gateways and stations (default HOST:7400)")
+	command.Flags().StringVar(&entry.APIAddress, "api-address", "", "TCP `ADDRESS` of the API (default HOST:7443)")
+	command.Flags().StringVar(&entry.WireGuardAddress, "wireguard-address", "", "UDP `ADDRESS` of the tunnel (default HOST:51820)")
+	return command
+}

@@ -1,0 +1,103 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"passvpn/internal/fleet"
+)
+
+// Past this many entries, the customer that has the most loses its oldest.
+const maxAuditEntryCount = 16384
+
+// AuditEntry records one change that an account made. It is committed with the change.
+type AuditEntry struct {
+	Time   fleet.Time
+	Author string
+	// Customer owns the changed record. It is 0 for the operator's records.
+	Customer        fleet.CustomerID
+	Action, Subject string
+}
+
+// ListAuditEntries returns a customer's latest entries, oldest first. Customer 0 selects all entries.
+func (s *State) ListAuditEntries(customer fleet.CustomerID, limit int) (entries []AuditEntry) {
+	for _, entry := range slices.Backward(s.auditLog) {
+		if len(entries) < limit && (customer == 0 || entry.Customer == customer) {
+			entries = append(entries, entry)
+		}
+	}
+	slices.Reverse(entries)
+	return entries
+}
+
+func (s *State) addAuditEntry(entry AuditEntry) {
+	if s.auditLog = append(s.auditLog, entry); len(s.auditLog) <= maxAuditEntryCount {
+		return
+	}
+	counts, largest := map[fleet.CustomerID]int{}, fleet.CustomerID(0)
+	for _, retained := range s.auditLog {
+		if counts[retained.Customer]++; counts[retained.Customer] > counts[largest] {
+			largest = retained.Customer
+		}
+	}
+	excessCount := 1 + counts[largest]/8
+	s.auditLog = slices.DeleteFunc(slices.Clone(s.auditLog), func(retained AuditEntry) bool {
+		if retained.Customer != largest {
+			return false
+		}
+		excessCount--
+		return excessCount >= 0
+	})
+}
+
+func (s *State) auditRegistryChange(previous, next *fleet.Registry, change *RegistryChange, now fleet.Time) {
+	auditRecords := func(verb string, registry *fleet.Registry, records *fleet.Records) {
+		describeRecords(registry, records, func(kind string, customer fleet.CustomerID, subject string) {
+			s.addAuditEntry(AuditEntry{now, change.Author, customer, verb + " " + kind, subject})
+		})
+	}
+	auditRecords("add", next, &change.Add)
+	auditRecords("update", previous, &change.Update)
+	auditRecords("remove", previous, &change.Remove)
+}
+
+func describeRecords(registry *fleet.Registry, records *fleet.Records, report func(kind string, customer fleet.CustomerID, subject string)) {
+	addFlag := func(subject string, isSet bool, flag string) string {
+		if isSet {
+			return subject + ", " + flag
+		}
+		return subject
+	}
+	getAccount := func(id fleet.EngineerID) fleet.Engineer {
+		if account := registry.GetEngineer(id); account != nil {
+			return *account
+		}
+		return fleet.Engineer{}
+	}
+	for _, row := range records.Gateways {
+		report("gateway", 0, addFlag(row.Name, row.IsDraining, "draining"))
+	}
+	for _, row := range records.Stations {
+		report("station", 0, addFlag(row.Name, row.IsDraining, "draining"))
+	}
+	for _, row := range records.Spacecraft {
+		report("spacecraft", 0, row.Name)
+	}
+	for _, row := range records.Payloads {
+		report("payload", row.Customer, fmt.Sprintf("%s at %s", row.Name, row.Address))
+	}
+	for _, row := range records.Customers {
+		report("customer", row.ID, fmt.Sprintf("%s with %d port rules and quota %+v", row.Name, len(row.PortRules), row.Quota))
+	}
+	for _, row := range records.Engineers {
+		report(string(row.Role), row.Customer, row.Name)
+	}
+	for _, row := range records.Devices {
+		account := getAccount(row.Engineer)
+		report("device", account.Customer, addFlag(fmt.Sprintf("%d (%s) of %s", row.ID, row.Name, account.Name), row.IsRevoked, "revoked"))
+	}
+	for _, row := range records.Tokens {
+		account := getAccount(row.Engineer)
+		report("token", account.Customer, addFlag(fmt.Sprintf("%.16s (%s) of %s", row.Hash, row.Name, account.Name), row.IsInvitation, "invitation"))
+	}
+}

@@ -1,0 +1,292 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+)
+
+const (
+	// maxMovingGroupCount limits the replicas that are copied at one time.
+	maxMovingGroupCount = 2
+	// A shard's load is its planned volume in this window, relative to the mean, plus idleShardLoad.
+	loadWindow    = 24 * time.Hour
+	idleShardLoad = 0.25
+	// A shard moves only between gateways whose loads differ by this many times its own.
+	// Any value above 1 makes each move reduce the variance; the rest absorbs plan changes.
+	imbalanceFactor = 1.5
+)
+
+// GroupMembers is a Raft group's membership as its leader reports it.
+type GroupMembers struct {
+	Voters, Learners []string
+	// Lagging lists the members that are unreachable or catching up.
+	Lagging []string
+}
+
+// IsAtPlacement reports whether exactly the given gateways are members, all of them voters.
+func (m GroupMembers) IsAtPlacement(replicas []string) bool {
+	return len(m.Learners) == 0 && slices.Equal(slices.Sorted(slices.Values(m.Voters)), slices.Sorted(slices.Values(replicas)))
+}
+
+// ClusterState is the input of PlanMoves.
+type ClusterState struct {
+	View View
+	Now  fleet.Time
+	// Members has no entry for a group without a leader.
+	Members map[fleet.GroupID]GroupMembers
+	// Dead gateways have been unreachable for so long that their replicas are rebuilt elsewhere.
+	Live, Dead []string
+}
+
+// Moves is the next step toward the best placement.
+type Moves struct {
+	Placements []fleet.Placement
+	// IsDeferrable says that the step only balances load, and that a pass of its shard is in progress or imminent.
+	IsDeferrable bool
+	// IsBalanced says that every group is at its placement, and that no move is left.
+	IsBalanced bool
+}
+
+type planner struct {
+	ClusterState
+	registry *fleet.Registry
+	// targets are the gateways that may receive replicas.
+	targets                 []string
+	groupLoad               map[fleet.GroupID]float64
+	replicaLoad, leaderLoad map[string]float64
+}
+
+// PlanMoves changes at most one replica of each group. Groups leave dead and
+// draining gateways first. Only a cluster at rest is balanced, one group at a time.
+func PlanMoves(state ClusterState) Moves {
+	p := newPlanner(state)
+	if repairs := p.planRepairs(); len(repairs) > 0 || !p.isAtRest() {
+		return Moves{Placements: repairs}
+	}
+	for _, findMove := range []func(fleet.Placement) ([]string, float64){p.findZoneMove, p.findReplicaMove, p.findLeaderMove} {
+		var best Moves
+		var bestGain float64
+		for _, placement := range p.registry.Groups {
+			replicas, gain := findMove(placement)
+			if replicas == nil {
+				continue
+			}
+			isInContact := p.isInContact(placement.Group)
+			if best.Placements == nil || best.IsDeferrable && !isInContact || best.IsDeferrable == isInContact && gain > bestGain {
+				best, bestGain = Moves{Placements: []fleet.Placement{{Group: placement.Group, Replicas: replicas}}, IsDeferrable: isInContact}, gain
+			}
+		}
+		if best.Placements != nil {
+			return best
+		}
+	}
+	return Moves{IsBalanced: true}
+}
+
+func newPlanner(state ClusterState) *planner {
+	p := &planner{
+		ClusterState: state, registry: state.View.Registry,
+		groupLoad: map[fleet.GroupID]float64{}, replicaLoad: map[string]float64{}, leaderLoad: map[string]float64{},
+	}
+	for _, gateway := range p.registry.Gateways {
+		if !gateway.IsDraining && slices.Contains(state.Live, gateway.Name) {
+			p.targets = append(p.targets, gateway.Name)
+		}
+	}
+	shardBits, totalBits := map[fleet.GroupID]float64{}, 0.0
+	for _, spacecraft := range p.registry.Spacecraft {
+		for _, contact := range state.View.Plan.ListSpacecraftContacts(spacecraft.Name, state.Now, state.Now.Add(loadWindow)) {
+			bits := float64(contact.Rates[0].UplinkBPS+contact.Rates[0].DownlinkBPS) * contact.End.Sub(contact.Start).Seconds()
+			shardBits[spacecraft.Shard], totalBits = shardBits[spacecraft.Shard]+bits, totalBits+bits
+		}
+	}
+	for _, placement := range p.registry.Groups {
+		if placement.Group != fleet.ControlGroup {
+			p.groupLoad[placement.Group] = idleShardLoad + shardBits[placement.Group]*float64(p.registry.CountShards())/max(totalBits, 1)
+			p.addLoad(placement.Replicas, p.groupLoad[placement.Group])
+		}
+	}
+	return p
+}
+
+func (p *planner) addLoad(replicas []string, load float64) {
+	p.leaderLoad[replicas[0]] += load
+	for _, name := range replicas {
+		p.replicaLoad[name] += load
+	}
+}
+
+func (p *planner) isTarget(name string) bool { return slices.Contains(p.targets, name) }
+
+func (p *planner) isLeaving(name string) bool {
+	return p.registry.GetGateway(name).IsDraining || slices.Contains(p.Dead, name)
+}
+
+func (p *planner) isAtRest() bool {
+	for _, placement := range p.registry.Groups {
+		if members := p.Members[placement.Group]; !members.IsAtPlacement(placement.Replicas) ||
+			slices.ContainsFunc(placement.Replicas, func(name string) bool { return !p.isTarget(name) }) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *planner) isInContact(group fleet.GroupID) bool {
+	return slices.ContainsFunc(p.registry.Spacecraft, func(spacecraft fleet.Spacecraft) bool {
+		return spacecraft.Shard == group && len(p.View.Plan.ListSpacecraftContacts(spacecraft.Name, p.Now, p.Now.Add(time.Minute))) > 0
+	})
+}
+
+func (p *planner) planRepairs() (repairs []fleet.Placement) {
+	movingCount := 0
+	for _, placement := range p.registry.Groups {
+		members, hasLeader := p.Members[placement.Group]
+		if hasLeader && slices.ContainsFunc(placement.Replicas, func(name string) bool { return p.isTarget(name) && !slices.Contains(members.Voters, name) }) {
+			movingCount++
+		}
+	}
+	for _, placement := range p.registry.Groups {
+		replicas := placement.Replicas
+		if repaired := p.findRepair(placement); repaired != nil && movingCount < maxMovingGroupCount {
+			replicas, movingCount = repaired, movingCount+1
+		}
+		if successors := p.listSuccessors(replicas); p.isLeaving(replicas[0]) && len(successors) > 0 {
+			replicas = moveToFront(replicas, successors[0])
+		}
+		if !slices.Equal(replicas, placement.Replicas) {
+			p.addLoad(placement.Replicas, -p.groupLoad[placement.Group])
+			p.addLoad(replicas, p.groupLoad[placement.Group])
+			repairs = append(repairs, fleet.Placement{Group: placement.Group, Replicas: replicas})
+		}
+	}
+	return repairs
+}
+
+// findRepair replaces, adds or removes one replica, or returns nil.
+func (p *planner) findRepair(placement fleet.Placement) []string {
+	members, hasLeader := p.Members[placement.Group]
+	isMoving := !members.IsAtPlacement(placement.Replicas)
+	// While a group moves, only the destination of that move may be replaced.
+	leaving := slices.DeleteFunc(slices.Clone(placement.Replicas), func(name string) bool {
+		return !p.isLeaving(name) || isMoving && slices.Contains(members.Voters, name)
+	})
+	if !hasLeader || isMoving && len(leaving) == 0 {
+		return nil
+	}
+	kept := placement.Replicas
+	if len(leaving) > 0 {
+		unreachableIndex := slices.IndexFunc(leaving, func(name string) bool { return !slices.Contains(p.Live, name) })
+		kept = removeName(kept, leaving[max(unreachableIndex, 0)])
+	}
+	stayingCount := len(slices.DeleteFunc(slices.Clone(p.registry.Gateways), func(gateway fleet.Gateway) bool { return p.isLeaving(gateway.Name) }))
+	expectedCount := shardReplicaCount
+	if placement.Group == fleet.ControlGroup && stayingCount >= maxControlReplicaCount {
+		expectedCount = maxControlReplicaCount
+	}
+	switch destination := p.findDestination(kept, placement.Replicas); {
+	case len(kept) < expectedCount && destination != "":
+		return append(slices.Clone(kept), destination)
+	case len(kept) >= expectedCount && len(leaving) > 0:
+		return kept
+	case len(kept) > expectedCount && p.isAtRest():
+		return kept[:len(kept)-1]
+	}
+	return nil
+}
+
+// countZonePeers counts the replicas in the zone of gateway name. A gateway without a zone is alone in one.
+func (p *planner) countZonePeers(replicas []string, name string) (count int) {
+	for _, other := range replicas {
+		if zone := p.registry.GetGateway(name).Zone; zone != "" && p.registry.GetGateway(other).Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// findDestination returns the best target outside excluded for a replica beside kept, or "".
+func (p *planner) findDestination(kept, excluded []string) string {
+	candidates := slices.DeleteFunc(slices.Clone(p.targets), func(name string) bool { return slices.Contains(excluded, name) })
+	if len(candidates) == 0 {
+		return ""
+	}
+	return slices.MinFunc(candidates, func(a, b string) int {
+		return cmp.Or(cmp.Compare(p.countZonePeers(kept, a), p.countZonePeers(kept, b)), cmp.Compare(p.replicaLoad[a], p.replicaLoad[b]))
+	})
+}
+
+// findBestMove returns the accepted move of one replica that has the largest difference in load.
+func (p *planner) findBestMove(placement fleet.Placement, isAccepted func(zoneGain int, loadGain float64) bool) (best []string, bestGain float64) {
+	for _, source := range placement.Replicas {
+		kept := removeName(placement.Replicas, source)
+		destination := p.findDestination(kept, placement.Replicas)
+		if destination == "" {
+			break
+		}
+		gain := p.replicaLoad[source] - p.replicaLoad[destination]
+		if isAccepted(p.countZonePeers(kept, source)-p.countZonePeers(kept, destination), gain) && (best == nil || gain >= bestGain) {
+			best, bestGain = slices.Concat(kept, []string{destination}), gain
+		}
+	}
+	return best, bestGain
+}
+
+func (p *planner) findZoneMove(placement fleet.Placement) ([]string, float64) {
+	return p.findBestMove(placement, func(zoneGain int, _ float64) bool { return zoneGain > 0 })
+}
+
+func (p *planner) isImbalanced(group fleet.GroupID, loadDifference float64) bool {
+	return group != fleet.ControlGroup && loadDifference > imbalanceFactor*p.groupLoad[group]
+}
+
+func (p *planner) findReplicaMove(placement fleet.Placement) ([]string, float64) {
+	return p.findBestMove(placement, func(zoneGain int, loadGain float64) bool {
+		return zoneGain == 0 && p.isImbalanced(placement.Group, loadGain)
+	})
+}
+
+// listSuccessors returns the followers that may lead, least loaded first.
+func (p *planner) listSuccessors(replicas []string) []string {
+	successors := slices.DeleteFunc(slices.Clone(replicas[1:]), func(name string) bool { return !p.isTarget(name) })
+	slices.SortStableFunc(successors, func(a, b string) int { return cmp.Compare(p.leaderLoad[a], p.leaderLoad[b]) })
+	return successors
+}
+
+func (p *planner) findLeaderMove(placement fleet.Placement) ([]string, float64) {
+	for _, successor := range p.listSuccessors(placement.Replicas) {
+		if gain := p.leaderLoad[placement.Replicas[0]] - p.leaderLoad[successor]; p.isImbalanced(placement.Group, gain) {
+			return moveToFront(placement.Replicas, successor), gain
+		}
+	}
+	return nil, 0
+}
+
+func removeName(names []string, removed string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == removed })
+}
+
+func moveToFront(names []string, first string) []string {
+	return append([]string{first}, removeName(names, first)...)
+}
+
+// BuildZonedPlacement is BuildPlacement after every move that zones and balance require.
+func BuildZonedPlacement(gateways []fleet.Gateway, shardCount int) []fleet.Placement {
+	state := ClusterState{View: NewView(), Members: map[fleet.GroupID]GroupMembers{}}
+	for _, gateway := range gateways {
+		if !slices.Contains(state.Live, gateway.Name) {
+			state.Live = append(state.Live, gateway.Name)
+		}
+	}
+	placements := BuildPlacement(state.Live, shardCount)
+	for changed := placements; len(changed) > 0; changed = PlanMoves(state).Placements {
+		for _, placement := range changed {
+			placements[placement.Group].Replicas, state.Members[placement.Group] = placement.Replicas, GroupMembers{Voters: placement.Replicas}
+		}
+		state.View.Registry = fleet.NewRegistry(fleet.Records{Gateways: gateways, Groups: placements})
+	}
+	return placements
+}

@@ -1,0 +1,145 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"passvpn/api"
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+)
+
+func (r *request) listGateways() (any, error) {
+	return api.GatewayList{Gateways: convertAll(r.registry.Gateways, func(record fleet.Gateway) api.Gateway {
+		if !r.isOperator() {
+			record.NodeAddress = ""
+		}
+		return api.Gateway(record)
+	})}, nil
+}
+
+func (r *request) addGateway() (any, error) {
+	var body api.Gateway
+	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	if body.NodeAddress == "" || body.APIAddress == "" || body.WireGuardAddress == "" {
+		return nil, newError(api.CodeInvalidRequest, "expected node_address, api_address and wireguard_address")
+	}
+	return r.addRecords(fleet.Records{Gateways: []fleet.Gateway{fleet.Gateway(body)}}, func(added fleet.Records) any { return api.Gateway(added.Gateways[0]) })
+}
+
+func (r *request) removeGateway() (any, error) {
+	name := r.incoming.PathValue("name")
+	result, err := r.updateRegistry(func(change *control.RegistryChange) error {
+		if name == r.Gateway {
+			// Once removed, this gateway could not learn the result.
+			return newError(api.CodeUnavailable, "%s cannot remove itself; call another gateway", name)
+		}
+		membersByGroup := r.Monitor.ListMembers(r.ctx)
+		for _, placement := range r.registry.Groups {
+			if members, hasLeader := membersByGroup[placement.Group]; !hasLeader || isMember(placement, members, name) {
+				return newError(api.CodeConflict, "gateway %q may still hold a replica of group %d; drain it first", name, placement.Group)
+			}
+		}
+		change.Remove.Gateways = []fleet.Gateway{{Name: name}}
+		return nil
+	})
+	return api.Removal{Version: result.RegistryVersion}, err
+}
+
+func isMember(placement fleet.Placement, members control.GroupMembers, name string) bool {
+	return slices.Contains(slices.Concat(placement.Replicas, members.Voters, members.Learners), name)
+}
+
+func (r *request) setDraining() (any, error) {
+	var body api.Drain
+	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	_, err := r.updateRegistry(func(change *control.RegistryChange) error {
+		isOtherServing := func(other fleet.Gateway) bool { return other.Name != body.Name && !other.IsDraining }
+		switch gateway, station := r.registry.GetGateway(body.Name), r.registry.GetStation(body.Name); {
+		case station != nil:
+			change.Update.Stations = []fleet.Station{*station}
+			change.Update.Stations[0].IsDraining = body.IsDraining
+		case gateway == nil:
+			return newNotFoundError("gateway or station", body.Name)
+		case body.IsDraining && !slices.ContainsFunc(r.registry.Gateways, isOtherServing):
+			return newError(api.CodeConflict, "%q is the last gateway that is not draining", body.Name)
+		default:
+			change.Update.Gateways = []fleet.Gateway{*gateway}
+			change.Update.Gateways[0].IsDraining = body.IsDraining
+		}
+		return nil
+	})
+	return body, err
+}
+
+func (r *request) getClusterState() (any, error) {
+	membersByGroup := r.Monitor.ListMembers(r.ctx)
+	status, err := r.Monitor.GetStatus(r.ctx)
+	state := api.ClusterState{MovingGroups: []uint32{}}
+	for _, placement := range r.registry.Groups {
+		if !membersByGroup[placement.Group].IsAtPlacement(placement.Replicas) {
+			state.MovingGroups = append(state.MovingGroups, uint32(placement.Group))
+		}
+	}
+	state.Gateways = convertAll(r.registry.Gateways, func(record fleet.Gateway) api.GatewayState {
+		gateway := api.GatewayState{
+			Name: record.Name, Zone: record.Zone, IsDraining: record.IsDraining,
+			IsReachable: slices.ContainsFunc(status.Gateways, func(node api.NodeStatus) bool { return node.Name == record.Name && node.IsReachable }),
+		}
+		for _, placement := range r.registry.Groups {
+			if members := membersByGroup[placement.Group]; isMember(placement, members, record.Name) {
+				gateway.ReplicaCount++
+				gateway.StopRisk = cmp.Or(gateway.StopRisk, findStopRisk(placement, members, status.Gateways, record.Name))
+			}
+		}
+		for _, group := range status.Groups {
+			if group.Leader == record.Name {
+				gateway.LeaderCount++
+			}
+		}
+		return gateway
+	})
+	return state, err
+}
+
+// findStopRisk returns why a group cannot spare its member name, or "".
+func findStopRisk(placement fleet.Placement, members control.GroupMembers, gateways []api.NodeStatus, name string) string {
+	lagging := slices.DeleteFunc(slices.Clone(members.Voters), func(voter string) bool {
+		isReachable := slices.ContainsFunc(gateways, func(node api.NodeStatus) bool { return node.Name == voter && node.IsReachable })
+		return voter == name || isReachable && !slices.Contains(members.Lagging, voter)
+	})
+	switch {
+	case len(members.Voters) == 0:
+		return fmt.Sprintf("group %d has no leader", placement.Group)
+	case len(lagging) > 0:
+		return fmt.Sprintf("%s is unreachable or catching up in group %d", lagging[0], placement.Group)
+	case !members.IsAtPlacement(placement.Replicas):
+		return fmt.Sprintf("a replica of group %d is being moved or rebuilt", placement.Group)
+	case len(members.Voters) < 3:
+		return fmt.Sprintf("group %d has %d replicas, and needs all of them", placement.Group, len(members.Voters))
+	}
+	return ""
+}
+
+func (r *request) getBackup() (any, error) {
+	includesPlan := r.parseBool("plan", true)
+	if err := cmp.Or(r.parameterErr, r.refreshView()); err != nil {
+		return nil, err
+	}
+	now, content := r.Clock.Now(), control.Bootstrap{Records: r.registry.Records}
+	if includesPlan {
+		content.Horizon = r.plan.GetHorizon()
+		for _, contact := range r.plan.ListContacts(now, plan.MaxTime) {
+			content.Contacts = append(content.Contacts, *contact)
+		}
+	}
+	encoded, err := json.Marshal(content)
+	return api.Backup{Version: api.BackupVersion, Time: now.ToTime(), Content: encoded}, err
+}

@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/rpc"
+)
+
+// This file drives control.PlanMoves. It runs off the loop. See journal/placement.md.
+
+const (
+	membersMethod rpc.Method[struct{}, control.GroupMembers] = "gateway.members"
+
+	membersTimeout            = 2 * time.Second
+	placementInterval         = time.Second
+	defaultDeadGatewayTimeout = 10 * time.Minute
+	// maxMoveDeferral is how long balancing waits for a shard without a pass.
+	maxMoveDeferral = 10 * time.Minute
+)
+
+func (c *Core) handleMembers(call *rpc.Incoming[struct{}, control.GroupMembers]) {
+	for _, status := range c.Replication.GetStatus() {
+		if status.Group == call.Group {
+			call.Reply(control.GroupMembers{Voters: status.Voters, Learners: status.Learners, Lagging: status.Lagging}, nil)
+		}
+	}
+}
+
+// ListMembers asks each group's leader for its members. It omits the groups whose leader does not answer.
+func (c *Core) ListMembers(ctx context.Context) map[fleet.GroupID]control.GroupMembers {
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	membersByGroup := map[fleet.GroupID]control.GroupMembers{}
+	for _, placement := range c.Control.GetRegistry().Groups {
+		calls.Go(func() {
+			if members, err := membersMethod.Invoke(ctx, c.Router, placement.Group, struct{}{}, rpc.Options{Timeout: membersTimeout}); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				membersByGroup[placement.Group] = members
+			}
+		})
+	}
+	calls.Wait()
+	return membersByGroup
+}
+
+// placementDriver observes liveness on every gateway, and moves groups on the one that leads the control group.
+type placementDriver struct {
+	*Core
+	deadTimeout   time.Duration
+	silentSince   map[string]time.Time
+	deferredSince time.Time
+}
+
+func (c *Core) runPlacement(ctx context.Context, deadTimeout time.Duration) {
+	driver := &placementDriver{Core: c, deadTimeout: deadTimeout}
+	for ticks := time.Tick(placementInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			driver.runStep(ctx)
+		}
+	}
+}
+
+// updateDeadGateways counts no silence while this gateway lacks quorum, since it may be the one that is cut off.
+func (d *placementDriver) updateDeadGateways(live []string) (dead []string) {
+	previous, hasQuorum := d.silentSince, d.hasQuorum()
+	d.silentSince = map[string]time.Time{}
+	for _, gateway := range d.Control.GetRegistry().Gateways {
+		if !hasQuorum || slices.Contains(live, gateway.Name) {
+			continue
+		}
+		since, wasSilent := previous[gateway.Name]
+		if !wasSilent {
+			since = time.Now()
+		}
+		if d.silentSince[gateway.Name] = since; time.Since(since) >= d.deadTimeout {
+			dead = append(dead, gateway.Name)
+		}
+	}
+	return dead
+}
+
+func (d *placementDriver) runStep(ctx context.Context) {
+	state := control.ClusterState{View: d.Control.GetView(), Now: d.Clock.Now(), Live: d.Router.ListLiveGateways()}
+	state.Dead = d.updateDeadGateways(state.Live)
+	leader, _ := loop.Call(ctx, d.config.Loop, func() string { return d.Router.GetLeader(fleet.ControlGroup) })
+	if leader != d.config.Name || !d.Control.IsCurrent() || state.Now == 0 {
+		return
+	}
+	state.Members = d.ListMembers(ctx)
+	moves := control.PlanMoves(state)
+	switch {
+	case moves.IsBalanced:
+		d.deferredSince = time.Time{}
+	case moves.IsDeferrable && d.deferredSince.IsZero():
+		d.deferredSince = time.Now()
+	}
+	if len(moves.Placements) == 0 || moves.IsDeferrable && time.Since(d.deferredSince) < maxMoveDeferral {
+		return
+	}
+	change := control.RegistryChange{ExpectedVersion: state.View.Registry.Version, Update: fleet.Records{Groups: moves.Placements}}
+	if _, err := d.Control.ChangeRegistry(ctx, "", change); err != nil {
+		d.config.Logger.Info("a placement change will be retried", "error", err)
+		return
+	}
+	for _, placement := range moves.Placements {
+		d.config.Logger.Info("changed placement", "group", placement.Group, "replicas", placement.Replicas, "dead_gateways", state.Dead)
+	}
+}
