@@ -47,19 +47,20 @@ func (a lateAttachment) Read(ctx context.Context, offset uint64) ([]byte, error)
 	return a.Attachment.Read(ctx, offset)
 }
 
+func (f *fixture) restartSpacecraft(wrap func(shard.Attachment) shard.Attachment) {
+	_ = f.onBoard.Close()
+	payloads := map[netip.Addr]tunnel.Device{payloadService.Addr(): requireValue(tunnel.ListenSocket(f.socketPath))}
+	f.onBoard = requireValue(NewSpacecraft(SpacecraftConfig{Service: wrappingService{f.Space[1], wrap}, Payloads: payloads}))
+	f.closeAtEnd(f.onBoard)
+}
+
 func TestRebuildSkipsBytesThatThePeersACKReleased(t *testing.T) {
 	f := startFixture(t, shardtest.NewRecords())
-	restartSpacecraft := func(wrap func(shard.Attachment) shard.Attachment) {
-		_ = f.onBoard.Close()
-		payloads := map[netip.Addr]tunnel.Device{payloadService.Addr(): requireValue(tunnel.ListenSocket(f.socketPath))}
-		f.onBoard = requireValue(NewSpacecraft(SpacecraftConfig{Service: wrappingService{f.Space[1], wrap}, Payloads: payloads}))
-		f.closeAtEnd(f.onBoard)
-	}
-	restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return unreportedAttachment{inner} })
+	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return unreportedAttachment{inner} })
 	client, server := f.connectPair()
 	requireValue(client.Write([]byte("first")))
 	f.expectBytes(server, []byte("first"))
-	restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return lateAttachment{inner} })
+	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return lateAttachment{inner} })
 	sendAndClose(client, []byte("second"))
 	f.expectBytes(server, []byte("second"))
 	f.expectOutcome(custody.StateDelivered, len("firstsecond"))
@@ -212,5 +213,21 @@ func TestDeviceFollowsFloatingAddressBetweenLiveGateways(t *testing.T) {
 	f.expectBytes(server, []byte("command"))
 	if owner := group.getOwner(1); owner.Gateway != gatewayNames[1] {
 		t.Errorf("owner is %+v, expected gateway-2", owner)
+	}
+}
+
+type unreadableAttachment struct{ shard.Attachment }
+
+func (unreadableAttachment) Read(context.Context, uint64) ([]byte, error) {
+	return nil, shard.ErrReleased
+}
+
+func TestReadFailureOnBoardIsNotReportedAsExpiry(t *testing.T) {
+	f := startFixture(t, shardtest.NewRecords())
+	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return unreadableAttachment{inner} })
+	client, _ := f.connectPair()
+	sendAndClose(client, []byte("command"))
+	if info := requireValue(f.Ground.WaitForOutcome(f.ctx, f.getNewestStream().ID)); info.State != custody.StateFailed {
+		t.Errorf("stream is %+v, expected state failed", info)
 	}
 }
