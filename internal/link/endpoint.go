@@ -71,6 +71,8 @@ type Carrier struct {
 	SendBPS, ReceiveBPS uint64
 	// IsEnding says that a frame sent now may miss the pass.
 	IsEnding bool
+	// IsReacquired says that this contact lost its lock earlier, as it does when the spacecraft restarts.
+	IsReacquired bool
 }
 
 // countBytes returns how much the carrier sends in duration.
@@ -252,6 +254,7 @@ func (e *Endpoint) startSession(established *session.Session, peer custody.PeerB
 	e.config.Store.StartSession(peer)
 	e.transfer = newTransfer(&e.config, established, e.onWork)
 	e.transfer.setCarrier(e.carrier)
+	e.transfer.isRestartSuspected = false
 }
 
 // needsHandshake reports whether the ground has to repeat its initiation, or the spacecraft its hint.

@@ -33,6 +33,15 @@ func TestCommandIsRepeatedWithinRoundTrip(t *testing.T) {
 	p.waitUntil(3*oneWayDelay, "the third copy", func() bool { return p.space.store.ReceivedBytes == 200 })
 }
 
+func TestReleasesResumeWhenReacquiredPeerAnswers(t *testing.T) {
+	p := newConnectedPair(t)
+	p.ground.SetCarrier(Carrier{})
+	p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, 200)
+	p.scheduler.RunFor(time.Second)
+	p.ground.SetCarrier(Carrier{Path: 2, SendBPS: testRateBPS, ReceiveBPS: testRateBPS, IsReacquired: true})
+	p.waitUntil(500*time.Millisecond, "the stream's bytes", func() bool { return p.space.store.ReceivedBytes == 200 })
+}
+
 func TestStreamWithoutBytesIsOpened(t *testing.T) {
 	p := newConnectedPair(t)
 	p.ground.store.OpenStream(2, 1, fleet.PriorityBulk, 0)

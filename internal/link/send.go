@@ -109,9 +109,13 @@ func (t *transfer) rankStream(s *stream) {
 	t.transmissions.Update(&s.transmitItem, rank, !s.isLoading && (len(s.lost) > 0 || s.nextOffset < view.SendLimit && !view.IsPaused))
 }
 
+func (t *transfer) mayRelease() bool {
+	return t.carrier.SendBPS > 0 && !t.carrier.IsEnding && !t.isRestartSuspected
+}
+
 // releaseTraffic has custody release bytes in the scheduler's order, just ahead of the radio.
 func (t *transfer) releaseTraffic(now time.Duration) {
-	if t.carrier.SendBPS == 0 || t.carrier.IsEnding {
+	if !t.mayRelease() {
 		return
 	}
 	if t.commands.isContactNew {
@@ -151,8 +155,7 @@ func (t *transfer) releaseStream(s *stream, limit uint64) (cost int) {
 func (t *transfer) releaseSmallStream(s *stream) {
 	rank, limit := s.releaseItem.GetRank(), s.view.SendEnd
 	isWaiting := !s.isRemoved && !s.view.IsPaused && (!s.isRequested || s.requestedLimit < limit)
-	if !isWaiting || !rank.IsSmall || rank.Priority == fleet.PriorityBulk || t.carrier.SendBPS == 0 || t.carrier.IsEnding ||
-		t.bypassBytes > custody.OpeningBytes {
+	if !isWaiting || !rank.IsSmall || rank.Priority == fleet.PriorityBulk || !t.mayRelease() || t.bypassBytes > custody.OpeningBytes {
 		return
 	}
 	t.bypassBytes += t.releaseStream(s, limit)

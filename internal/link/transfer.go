@@ -25,6 +25,8 @@ type transfer struct {
 	onWork  func()
 	carrier Carrier
 	streams map[uint64]*stream
+	// isRestartSuspected stops releases until the peer answers, because a stream released around a restart fails.
+	isRestartSuspected bool
 
 	// releases orders the traffic that custody has yet to release; transmissions what it has released.
 	releases      schedule.Scheduler[*stream]
@@ -100,7 +102,7 @@ func (t *transfer) setCarrier(carrier Carrier) {
 	if carrier.Path == previous.Path && carrier.isTwoWay() == previous.isTwoWay() {
 		return
 	}
-	t.nextProbeAt = 0
+	t.nextProbeAt, t.isRestartSuspected = 0, carrier.IsReacquired && carrier.isTwoWay() && previous.Path == 0
 	t.flight.startPath()
 	t.abandonBlocks()
 	if carrier.isTwoWay() || carrier.ReceiveBPS == 0 {
@@ -204,6 +206,7 @@ func (t *transfer) receiveFrame(now time.Duration, number uint64, plaintext []by
 	} else if t.carrier.SendBPS == 0 {
 		t.receiver.parity.addShard(number, plaintext)
 	}
+	t.isRestartSuspected = false
 	isAccepted, needsAck := true, false
 	for index := range chunks {
 		next := &chunks[index]

@@ -70,6 +70,20 @@ func TestRebootedSpacecraftRequestsSession(t *testing.T) {
 	}
 }
 
+// A stream that is released before PeerBoot.StartedBefore fails, because the earlier boot could have received it.
+func TestNothingIsReleasedToSessionOfEarlierBoot(t *testing.T) {
+	f := newFixture(t, 1, pass{"gs-1", 3, 30, uplinkBPS, downlinkBPS, 57, 0})
+	f.runUntil(5)
+	f.killNode("sat-1", f.spaceStore)
+	f.runUntil(6)
+	number := f.openStream(f.groundStore, 1, fleet.PriorityExpedited, 100)
+	f.startSpacecraft(2)
+	f.assertRange("time to release", f.measureDelay(func() bool { return f.groundStore.Streams[number].IsReleased }), 0, 0.8)
+	if f.groundStore.Peer.ID != 2 {
+		t.Errorf("the stream was released to boot %d, expected 2", f.groundStore.Peer.ID)
+	}
+}
+
 func TestDelayedAcknowledgementsCauseNoRetransmission(t *testing.T) {
 	f := newFixture(t, 1, pass{"gs-1", 3, 30, uplinkBPS, downlinkBPS, 30, 0})
 	f.addBacklog(f.groundStore, 3, 1e9)

@@ -42,6 +42,8 @@ type groundLink struct {
 	path       uint64
 	stalledAt  map[fleet.ContactID]time.Duration
 	preloaded  fleet.ContactID
+	// lostContact is the contact that was in use when the last route went away.
+	lostContact fleet.ContactID
 }
 
 // NewGround returns a driver without links.
@@ -97,7 +99,7 @@ func (g *Ground) ListLinks() []LinkStatus {
 func (l *groundLink) selectCarrier(now time.Duration) link.Carrier {
 	routes := l.config.Backhaul.ListRoutes(l.spacecraft)
 	if len(routes) == 0 {
-		l.contact = ""
+		l.contact, l.lostContact = "", cmp.Or(l.contact, l.lostContact)
 		clear(l.stalledAt)
 		l.preloadInitiation()
 		return link.Carrier{}
@@ -115,6 +117,7 @@ func (l *groundLink) selectCarrier(now time.Duration) link.Carrier {
 		l.contact, l.path, l.refillAt = best.Contact, l.path+1, 0
 	}
 	carrier := link.Carrier{Path: l.path, SendBPS: best.UplinkBPS, IsEnding: best.End.Sub(l.config.Clock.Now()) < best.RoundTrip+2*targetBacklogTime}
+	carrier.IsReacquired = best.Contact == l.lostContact
 	for index := range routes {
 		carrier.ReceiveBPS = max(carrier.ReceiveBPS, routes[index].DownlinkBPS)
 	}
