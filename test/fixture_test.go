@@ -154,7 +154,11 @@ func (f *fixture) requireEcho() {
 // connectHost joins the VPN with an account's WireGuard key and a user-space TCP stack.
 func (f *fixture) connectHost(account string, gatewayIndex int) *tunnel.Host {
 	f.t.Helper()
-	profile := f.BuildProfile(account)
+	return f.connectProfile(f.BuildProfile(account), gatewayIndex)
+}
+
+func (f *fixture) connectProfile(profile *api.Profile, gatewayIndex int) *tunnel.Host {
+	f.t.Helper()
 	config := tunnel.ClientConfig{
 		Endpoint:      netip.MustParseAddrPort(profile.Gateways[gatewayIndex].WireGuardEndpoint),
 		ListenAddress: netip.MustParseAddrPort("127.0.0.1:0"),

@@ -174,7 +174,8 @@ func (p *planner) findRepair(placement fleet.Placement) []string {
 	leaving := slices.DeleteFunc(slices.Clone(placement.Replicas), func(name string) bool {
 		return !p.isLeaving(name) || isMoving && slices.Contains(members.Voters, name)
 	})
-	if !hasLeader || isMoving && len(leaving) == 0 {
+	hasSilentReplica := slices.ContainsFunc(placement.Replicas, func(name string) bool { return !slices.Contains(p.Live, name) })
+	if !hasLeader || len(leaving) == 0 && (isMoving || hasSilentReplica) {
 		return nil
 	}
 	kept := placement.Replicas

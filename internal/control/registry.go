@@ -46,7 +46,7 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 		return added, err
 	}
 	records.Version++
-	retireAddresses(current, &records, change.Remove.Payloads)
+	retirePayloads(current, &records, change.Remove.Payloads)
 	next := fleet.NewRegistry(records)
 	if err := validateRegistry(next); err != nil {
 		return added, err
@@ -155,13 +155,19 @@ func cascadeChange(current *fleet.Registry, change *RegistryChange) {
 	}
 }
 
-// retireAddresses records the addresses of removed payloads with their spacecraft.
-func retireAddresses(current *fleet.Registry, records *fleet.Records, removed []fleet.Payload) {
+// retirePayloads records the address of each removed payload with its spacecraft, and the shard with its customer.
+func retirePayloads(current *fleet.Registry, records *fleet.Records, removed []fleet.Payload) {
 	for _, row := range removed {
 		payload := current.GetPayloadByName(row.Name)
 		if index := slices.IndexFunc(records.Spacecraft, func(other fleet.Spacecraft) bool { return other.ID == payload.Spacecraft }); index >= 0 {
 			records.Spacecraft = slices.Clone(records.Spacecraft)
 			records.Spacecraft[index].RetiredAddresses = append(slices.Clone(records.Spacecraft[index].RetiredAddresses), payload.Address)
+		}
+		shard := current.GetSpacecraft(payload.Spacecraft).Shard
+		index := slices.IndexFunc(records.Customers, func(other fleet.Customer) bool { return other.ID == payload.Customer })
+		if index >= 0 && !slices.Contains(records.Customers[index].FormerShards, shard) {
+			records.Customers = slices.Clone(records.Customers)
+			records.Customers[index].FormerShards = append(slices.Clone(records.Customers[index].FormerShards), shard)
 		}
 	}
 }

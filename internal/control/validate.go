@@ -92,8 +92,13 @@ func (v *validator) checkHostPort(field, address string) {
 }
 
 func (v *validator) checkGateways() {
+	nameByAddress := map[string]string{}
 	for _, row := range v.registry.Gateways {
 		v.checkNodeName("gateway", row.Name)
+		if other := nameByAddress[row.NodeAddress]; other != "" && row.NodeAddress != "" {
+			v.reportError(ErrConflict, "shares node_address %s with gateway %q", row.NodeAddress, other)
+		}
+		nameByAddress[row.NodeAddress] = row.Name
 		v.checkHostPort("node_address", row.NodeAddress)
 		v.checkHostPort("api_address", row.APIAddress)
 		v.checkHostPort("wireguard_address", row.WireGuardAddress)

@@ -104,6 +104,8 @@ type Customer struct {
 	Name      string     `json:"name"`
 	PortRules []PortRule `json:"port_rules,omitempty"`
 	Quota     Quota      `json:"quota,omitzero"`
+	// FormerShards hold the events and streams of the customer's removed payloads.
+	FormerShards []GroupID `json:"former_shards,omitempty"`
 }
 
 // Quota limits one customer. A zero count means the default.

@@ -136,6 +136,9 @@ func (h *Host) listShards(customer fleet.CustomerID, spacecraft fleet.Spacecraft
 	case spacecraft != 0:
 		shards = append(shards, h.findShard(spacecraft))
 	case customer != 0:
+		if record := registry.GetCustomer(customer); record != nil {
+			shards = append(shards, record.FormerShards...)
+		}
 		for _, payload := range registry.ListCustomerPayloads(customer) {
 			shards = append(shards, h.findShard(payload.Spacecraft))
 		}

@@ -1,0 +1,132 @@
+package control
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/plan"
+)
+
+// newClusterState returns a cluster whose first three gateways hold everything.
+func newClusterState(gatewayCount, zoneCount, shardCount int) ClusterState {
+	state, records := ClusterState{View: NewView(), Now: testNow, Members: map[fleet.GroupID]GroupMembers{}}, fleet.Records{}
+	for index := range gatewayCount {
+		records.Gateways = append(records.Gateways, fleet.Gateway{Name: fmt.Sprint("gateway-", index), Zone: fmt.Sprint(index % zoneCount)})
+		state.Live = append(state.Live, records.Gateways[index].Name)
+	}
+	records.Groups = BuildPlacement(state.Live[:3], shardCount)
+	state.View.Registry = fleet.NewRegistry(records)
+	finishMoves(state)
+	return state
+}
+
+func finishMoves(state ClusterState) {
+	for _, placement := range state.View.Registry.Groups {
+		state.Members[placement.Group] = GroupMembers{Voters: placement.Replicas}
+	}
+}
+
+func startMoves(t *testing.T, state ClusterState) (changeCount, copyCount int) {
+	t.Helper()
+	moves := PlanMoves(state)
+	for _, move := range moves.Placements {
+		placement := state.View.Registry.GetPlacement(move.Group)
+		added := slices.DeleteFunc(slices.Clone(move.Replicas), func(name string) bool { return slices.Contains(placement.Replicas, name) })
+		if len(added) > 1 || len(slices.Compact(slices.Sorted(slices.Values(move.Replicas)))) < 3 {
+			t.Fatalf("group %d changes from %v to %v", move.Group, placement.Replicas, move.Replicas)
+		}
+		placement.Replicas, copyCount = move.Replicas, copyCount+len(added)
+	}
+	return len(moves.Placements), copyCount
+}
+
+func runUntilBalanced(t *testing.T, state ClusterState) (totalCopyCount int) {
+	t.Helper()
+	for range 1000 {
+		changeCount, copyCount := startMoves(t, state)
+		if totalCopyCount += copyCount; changeCount == 0 {
+			return totalCopyCount
+		}
+		finishMoves(state)
+	}
+	t.Fatal("the placement did not converge in 1000 steps")
+	return 0
+}
+
+func TestGrowthSpreadsReplicasAndLeaders(t *testing.T) {
+	for _, gatewayCount := range []int{4, 6, 12} {
+		state := newClusterState(gatewayCount, gatewayCount, 24)
+		copyCount := runUntilBalanced(t, state)
+		var replicaCounts, leaderCounts []int
+		for _, name := range state.Live {
+			loads := newPlanner(state)
+			replicaCounts, leaderCounts = append(replicaCounts, int(loads.replicaLoad[name]/idleShardLoad)), append(leaderCounts, int(loads.leaderLoad[name]/idleShardLoad))
+		}
+		t.Logf("%d gateways: %d copies, replicas %v, leaders %v", gatewayCount, copyCount, replicaCounts, leaderCounts)
+		if slices.Max(replicaCounts)-slices.Min(replicaCounts) > 1 || slices.Max(leaderCounts) > 24/gatewayCount+1 {
+			t.Error("expected replicas within 1 of each other, and leaders at most 1 above the mean")
+		}
+	}
+}
+
+func TestPlacementLeavesLostGatewaysAndCoversZones(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		state := newClusterState(5+random.IntN(6), 1+random.IntN(4), 1+random.IntN(20))
+		runUntilBalanced(t, state)
+		registry, order := state.View.Registry, random.Perm(len(state.Live))
+		dead, draining := state.Live[order[0]], state.Live[order[1]]
+		registry.GetGateway(draining).IsDraining, state.Dead, state.Live = true, []string{dead}, removeName(state.Live, dead)
+		runUntilBalanced(t, state)
+		countZones := func(names []string) int {
+			zones := map[string]bool{}
+			for _, name := range names {
+				zones[registry.GetGateway(name).Zone] = true
+			}
+			return len(zones)
+		}
+		for _, placement := range registry.Groups {
+			expectedZoneCount := min(len(placement.Replicas), countZones(removeName(state.Live, draining)))
+			if slices.Contains(placement.Replicas, dead) || slices.Contains(placement.Replicas, draining) || countZones(placement.Replicas) != expectedZoneCount {
+				t.Fatalf("seed %d: group %d is on %v, expected %d zones without %s and %s", seed, placement.Group, placement.Replicas, expectedZoneCount, dead, draining)
+			}
+		}
+	}
+}
+
+func TestRepairsAreRateLimitedAndSurviveTheDestination(t *testing.T) {
+	state := newClusterState(5, 5, 8)
+	state.Live = []string{"gateway-1", "gateway-2", "gateway-3"}
+	if changeCount, _ := startMoves(t, state); changeCount != 0 {
+		t.Fatalf("%d groups changed before the timeout, expected 0", changeCount)
+	}
+	state.Dead = []string{"gateway-0"}
+	for _, expected := range []int{maxMovingGroupCount, 0} {
+		if _, copyCount := startMoves(t, state); copyCount != expected {
+			t.Fatalf("%d copies started, expected %d", copyCount, expected)
+		}
+	}
+	state.Live[2], state.Dead = "gateway-4", []string{"gateway-0", "gateway-3"}
+	if startMoves(t, state); !slices.Contains(state.View.Registry.GetPlacement(1).Replicas, "gateway-4") {
+		t.Errorf("shard 1 is on %v, expected gateway-4 instead of the dead destination", state.View.Registry.GetPlacement(1).Replicas)
+	}
+}
+
+func TestBalancingSeparatesBusyShardsBetweenPasses(t *testing.T) {
+	state := newClusterState(3, 3, 6)
+	// Shards 1 and 4 have the same leader.
+	state.View.Registry.Spacecraft = []fleet.Spacecraft{{Name: "sat-1", Shard: 1}, {Name: "sat-2", Shard: 4}}
+	contacts := []fleet.Contact{newContact("gs-1", 0), newContact("gs-1", 30)}
+	contacts[0].ID, contacts[1].ID, contacts[1].Spacecraft = "first", "second", "sat-2"
+	var err error
+	if state.View.Plan, err = plan.New(1, 0, contacts); err != nil {
+		t.Fatal(err)
+	}
+	runUntilBalanced(t, state)
+	if inContact, inGap := state.View.Registry.GetPlacement(1), state.View.Registry.GetPlacement(4); inContact.Replicas[0] != "gateway-0" || inGap.Replicas[0] == "gateway-0" {
+		t.Errorf("the shard in contact is on %v and the other on %v, expected only the other to leave gateway-0", inContact.Replicas, inGap.Replicas)
+	}
+}

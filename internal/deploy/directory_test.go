@@ -1,0 +1,90 @@
+package deploy
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"passvpn/api"
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/node"
+)
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// initializeExample applies one replacement to the example fleet file.
+func initializeExample(t *testing.T, path, original, replacement string) (*Directory, error) {
+	example, err := os.ReadFile("../../deploy/fleet.json")
+	requireSuccess(t, err)
+	fleetPath := filepath.Join(t.TempDir(), "fleet.json")
+	requireSuccess(t, os.WriteFile(fleetPath, []byte(strings.Replace(string(example), original, replacement, 1)), 0o600))
+	file, err := ReadFleetFile(fleetPath)
+	if err != nil {
+		return nil, err
+	}
+	return InitializeDirectory(path, file)
+}
+
+func TestInvalidFleetFileWritesNothing(t *testing.T) {
+	for _, test := range []struct{ original, replacement, expected string }{
+		{`"version": 1`, `"version": 2`, "version is 2"},
+		{`"zone"`, `"zome"`, "zome"},
+		{`"gateway-2"`, `"gateway-1"`, "already exists"},
+		{`"gateway-2"`, `"Gateway-1"`, "used twice"},
+		{`"gateway-2"`, `"../gateway-2"`, "name must begin"},
+		{`"radio-1"`, `"../radio"`, "radio name"},
+		{`"radio-1"`, `"gs-01"`, "used twice"},
+		{"192.0.2.12", "192.0.2.12:7400", "one port"},
+		{"192.0.2.12", "192.0.2.11", "shares node_address"},
+		{"true", "false", "names no radio"},
+		{`["acme"]`, `["other"]`, "not in customers"},
+		{"{", `{"accounts": [{"name": "engineer"}],`, "not in customers"},
+		{"{", `{"accounts": [{"name": "engineer", "customer": "acme", "devices": ["../x"]}],`, "has device"},
+		{"{", `{"shard_count": -1,`, "shard_count"},
+		{"{", `{"data_root": "data",`, "absolute"},
+	} {
+		path := t.TempDir()
+		_, err := initializeExample(t, path, test.original, test.replacement)
+		if entries, _ := os.ReadDir(path); err == nil || !strings.Contains(err.Error(), test.expected) || len(entries) > 0 {
+			t.Errorf("%s: error %v and %d files, expected %q and none", test.replacement, err, len(entries), test.expected)
+		}
+	}
+}
+
+func TestInitializationNeverReplacesKeys(t *testing.T) {
+	path := t.TempDir()
+	_, err := initializeExample(t, path, "{", "\ufeff{")
+	requireSuccess(t, err)
+	if _, err := initializeExample(t, path, "", ""); err == nil {
+		t.Error("a second initialization succeeded")
+	}
+}
+
+func TestRestoreOntoOtherGateways(t *testing.T) {
+	directory, err := initializeExample(t, t.TempDir(), "", "")
+	requireSuccess(t, err)
+	content, err := json.Marshal(control.Bootstrap{Records: directory.Records})
+	requireSuccess(t, err)
+	path, backup := filepath.Join(t.TempDir(), "backup.json"), api.Backup{Version: api.BackupVersion, Content: content}
+	requireSuccess(t, WriteJSONFile(path, BackupFile{backup, "another authority"}))
+	if err := directory.RestoreBackup(path, nil); err == nil {
+		t.Fatal("another cluster's backup was accepted")
+	}
+	requireSuccess(t, WriteJSONFile(path, BackupFile{backup, directory.Authority.Certificate}))
+	requireSuccess(t, directory.RestoreBackup(path, []GatewayEntry{{fleet.Gateway{Name: "new"}, "192.0.2.99"}}))
+	var bootstrap control.Bootstrap
+	requireSuccess(t, node.ReadJSONFile(filepath.Join(directory.GetNodePath("new"), "bootstrap.json"), &bootstrap))
+	seed, err := control.PrepareSeed(bootstrap)
+	requireSuccess(t, err)
+	if records := seed.Records; fleet.GetGeneration(records.Version) == 0 || len(records.Payloads) != 1 || records.Groups[1].Replicas[0] != "new" {
+		t.Errorf("the seed is %+v, expected the backup's payload on the new gateway in a later generation", records)
+	}
+}

@@ -1,0 +1,78 @@
+package httpapi_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"passvpn/api"
+	"passvpn/internal/fleet"
+	"passvpn/internal/httpapi/apitest"
+)
+
+func formatEnrollment(invitation string, key byte, token string) string {
+	return fmt.Sprintf(`{"invitation": %q, "public_key": "%s", "token_hash": %q}`, invitation, fleet.Key{key, key}, api.HashToken(token))
+}
+
+func TestInvitationEnrollsOneDevice(t *testing.T) {
+	const line, request = "POST /v1/enrollments", `{"name": "laptop", "engineer": "demo-engineer", "is_invitation": true`
+	c := newCaller(t).withToken("")
+	administrator := c.withToken(apitest.Administrator)
+	invitation := fetchJSON[api.Token](administrator, 200, "POST /v1/fleet/tokens", request+"}").Secret
+	expired := fetchJSON[api.Token](administrator, 200, "POST /v1/fleet/tokens", request+`, "expires_at": "2020-01-01T00:00:00Z"}`).Secret
+	c.withToken(invitation).expectError(401, "GET /v1/fleet", "")
+	for _, secret := range []string{"", expired, apitest.Engineer} {
+		c.expectError(401, line, formatEnrollment(secret, 9, "new"))
+	}
+	c.expectError(409, line, formatEnrollment(invitation, 9, apitest.Operator))
+	device := fetchJSON[api.Device](c, 200, line, formatEnrollment(invitation, 9, "new"))
+	if repeated := fetchJSON[api.Device](c, 200, line, formatEnrollment(invitation, 9, "new")); repeated != device || device.Engineer != "demo-engineer" {
+		t.Errorf("enrolled %+v, then %+v; expected one device of demo-engineer", device, repeated)
+	}
+	c.expectError(401, line, formatEnrollment(invitation, 10, "second"))
+	c.withToken("new").sendStream(echoRequest, "x")
+}
+
+func TestQuotasRefuseExcess(t *testing.T) {
+	const line, quota = "POST /v1/fleet/customers/demo/quota", `{"account_count": 1, "device_count": 1, "token_count": 1, "queue_bytes": 4}`
+	c := newCaller(t)
+	administrator := c.withToken(apitest.Administrator)
+	administrator.expectError(403, line, quota)
+	fetchJSON[api.Customer](c.withToken(apitest.Operator), 200, line, quota)
+	administrator.expectError(409, "POST /v1/fleet/engineers", `{"name": "e"}`)
+	administrator.expectError(409, "POST /v1/fleet/tokens", `{"name": "t", "engineer": "demo-engineer"}`)
+	administrator.expectError(409, "POST /v1/fleet/devices", fmt.Sprintf(`{"name": "d", "engineer": "demo-engineer", "public_key": "%s"}`, fleet.Key{9, 9}))
+	c.sendStream(echoRequest, "full")
+	c.expectError(507, "POST /v1/streams", echoRequest)
+	c.withToken(apitest.OtherCustomer).sendStream(echoRequest, "unaffected")
+	fetchJSON[api.Removal](administrator, 200, "DELETE /v1/fleet/devices/1", "")
+}
+
+func TestAuditLogShowsOnlyOwnCustomer(t *testing.T) {
+	c := newCaller(t)
+	operator, administrator := c.withToken(apitest.Operator), c.withToken(apitest.Administrator)
+	fetchJSON[api.Engineer](operator, 200, "POST /v1/fleet/engineers", `{"name": "foreign", "customer": "other"}`)
+	fetchJSON[api.Engineer](administrator, 200, "POST /v1/fleet/engineers", `{"name": "own", "role": "administrator"}`)
+	c.expectError(403, "GET /v1/audit", "")
+	const own = "demo-administrator: add administrator own"
+	for reader, expected := range map[caller][]string{operator: {"operator: add engineer foreign", own}, administrator: {own}} {
+		var actual []string
+		for _, entry := range fetchJSON[api.AuditLog](reader, 200, "GET /v1/audit", "").Entries {
+			actual = append(actual, entry.Author+": "+entry.Action+" "+entry.Subject)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("%s sees %q, expected %q", reader.token, actual, expected)
+		}
+	}
+}
+
+func TestRemovedPayloadAddressIsNotReused(t *testing.T) {
+	const line, request = "POST /v1/fleet/payloads", `{"name": "new", "spacecraft": "sat-001", "customer": "demo"`
+	c := newCaller(t).withToken(apitest.Operator)
+	removed := fetchJSON[api.Payload](c, 200, "GET /v1/targets/other-payload", "")
+	fetchJSON[api.Removal](c, 200, "DELETE /v1/fleet/payloads/other-payload", "")
+	c.expectError(409, line, request+`, "address": "`+removed.Address.String()+`"}`)
+	if added := fetchJSON[api.Payload](c, 200, line, request+"}"); added.Address == removed.Address {
+		t.Errorf("the new payload has the removed one's address %s", added.Address)
+	}
+}

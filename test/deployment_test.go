@@ -1,0 +1,186 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"passvpn/api"
+	"passvpn/internal/deploy"
+	"passvpn/internal/node"
+	"passvpn/internal/node/spacecraft"
+	"passvpn/internal/sim/payload"
+	"passvpn/internal/tunnel"
+)
+
+// deployment is a cluster that `passvpn cluster init` created, with one loopback address for each machine.
+type deployment struct {
+	*fixture
+	root, hostPrefix string
+	nodes            map[string]*child
+}
+
+const fleetTemplate = `{
+  "version": 1, "data_root": %[1]q, "shard_count": 4, "dead_gateway_timeout_s": %[3]d,
+  "gateways": [{"name": "gateway-1", "host": "%[2]s1"}, {"name": "gateway-2", "host": "%[2]s2"}, {"name": "gateway-3", "host": "%[2]s3"}],
+  "radios": [{"name": "radio-1", "address": "%[2]s100:7401", "is_simulated": true}],
+  "stations": [{"name": "gs-01"}],
+  "customers": [{"name": "acme"}],
+  "spacecraft": [{"name": "sat-001", "customers": ["acme"]}, {"name": "sat-002", "customers": ["acme"]}],
+  "accounts": [{"name": "engineer", "customer": "acme", "devices": ["1", "2", "3"]}]
+}`
+
+// startDeployment puts sat-001 in a pass that outlasts the test, and leaves sat-002 in a gap.
+func startDeployment(t *testing.T, deadGatewayTimeoutSeconds int) *deployment {
+	t.Parallel()
+	getExecutable(t)
+	d := &deployment{
+		fixture: &fixture{t: t, ctx: createContext(t), sink: startSink(t)}, root: t.TempDir(), nodes: map[string]*child{},
+		hostPrefix: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)),
+	}
+	writeFile(t, d.root, "fleet.json", fmt.Appendf(nil, fleetTemplate, filepath.Join(d.root, "data"), d.hostPrefix, deadGatewayTimeoutSeconds))
+	d.manifest.EngineerProfile = d.getProfilePath("engineer.1")
+	d.runAsOperator(0, "cluster", "init", "fleet.json")
+	d.startNodes("radio", "radio-1")
+	d.startNodes("gateway", "gateway-1", "gateway-2", "gateway-3")
+	d.startNodes("station", "gs-01")
+	d.startSpacecraft("sat-001")
+	d.startSpacecraft("sat-002")
+	d.waitForReplicas("gateway-1")
+	d.addContact("gs-01", "sat-001")
+	return d
+}
+
+func (d *deployment) getProfilePath(name string) string {
+	return filepath.Join(d.root, "deployment", "profiles", name+".json")
+}
+
+func (d *deployment) getConfigPath(name string) string {
+	return filepath.Join(d.root, "deployment", "nodes", name, "config.json")
+}
+
+func (d *deployment) startAsOperator(arguments ...string) *child {
+	command := d.buildCLICommand(d.getProfilePath("operator"), arguments...)
+	command.Dir = d.root
+	return startChild(d.t, command)
+}
+
+func (d *deployment) runAsOperator(expectedExitCode int, arguments ...string) *child {
+	d.t.Helper()
+	return d.startAsOperator(arguments...).requireExitCode(d.t, expectedExitCode)
+}
+
+// fetchReport returns false if the command fails.
+func (d *deployment) fetchReport(result any, arguments ...string) bool {
+	output, err := d.buildCLICommand(d.getProfilePath("operator"), append(arguments, "--json")...).Output()
+	return err == nil && json.Unmarshal(output, result) == nil
+}
+
+func (d *deployment) startNodes(role string, names ...string) {
+	for _, name := range names {
+		var started *child
+		d.t.Cleanup(func() {
+			if log := started.stderr.Bytes(); bytes.Contains(log, []byte("DATA RACE")) || bytes.Contains(log, []byte("panic: ")) {
+				d.t.Errorf("%s logged:\n%s", name, log)
+			}
+		})
+		started = startChild(d.t, exec.Command(getExecutable(d.t), role, "--config", d.getConfigPath(name)))
+		d.nodes[name] = started
+	}
+}
+
+func (d *deployment) stopNodes(signal syscall.Signal, names ...string) {
+	for _, name := range names {
+		requireSuccess(d.t, d.nodes[name].Process.Signal(signal))
+		<-d.nodes[name].exited
+	}
+}
+
+// startSpacecraft attaches a simulated payload by socket, since a TUN device needs root.
+func (d *deployment) startSpacecraft(name string) {
+	var config spacecraft.Config
+	requireSuccess(d.t, node.ReadJSONFile(d.getConfigPath(name), &config))
+	first := &config.Payloads[0]
+	first.TUNName, first.SocketPath = "", filepath.Join(d.root, name)
+	requireSuccess(d.t, deploy.WriteJSONFile(d.getConfigPath(name), config))
+	d.startNodes("spacecraft", name)
+	started, err := payload.Start(payload.Config{
+		Device: tunnel.DialSocket(first.SocketPath), Address: first.Address, Directory: d.t.TempDir(), Forwards: map[uint16]string{sinkPort: d.sink.address},
+	})
+	requireSuccess(d.t, err)
+	d.t.Cleanup(func() { started.Close() })
+}
+
+func (d *deployment) addContact(station, spacecraftName string) {
+	d.t.Helper()
+	now := time.Now().UTC()
+	writeFile(d.t, d.root, "plan.csv", fmt.Appendf(nil, "station,spacecraft,start,end,uplink_bps,downlink_bps\n%s,%s,%s,%s,%d,%[5]d\n",
+		station, spacecraftName, now.Format(time.RFC3339), now.Add(time.Hour).Format(time.RFC3339), fastBPS))
+	d.runAsOperator(0, "plan", "apply", "--merge", "plan.csv")
+}
+
+// waitForReplicas waits until no group moves, holder has replicas, and the gateways in empty have none.
+func (d *deployment) waitForReplicas(holder string, empty ...string) {
+	d.t.Helper()
+	waitUntil(d.ctx, d.t, fmt.Sprintf("%s has replicas and %v have none", holder, empty), func() bool {
+		var state api.ClusterState
+		return d.fetchReport(&state, "cluster", "show") && len(state.MovingGroups) == 0 && !slices.ContainsFunc(state.Gateways, func(gateway api.GatewayState) bool {
+			return gateway.Name == holder && gateway.ReplicaCount == 0 || slices.Contains(empty, gateway.Name) && gateway.ReplicaCount > 0
+		})
+	})
+}
+
+// echoLoad is one TCP connection through WireGuard that verifies echoed random bytes until it fails.
+type echoLoad struct {
+	roundCount atomic.Int64
+	failure    chan error
+}
+
+func (d *deployment) startEchoLoad(gatewayIndex int) *echoLoad {
+	profile, err := api.LoadProfile(d.getProfilePath(fmt.Sprint("engineer.", gatewayIndex+1)))
+	requireSuccess(d.t, err)
+	connection, err := d.connectProfile(profile, gatewayIndex).DialTCP(d.ctx, netip.MustParseAddrPort("10.128.1.2:7"))
+	requireSuccess(d.t, err)
+	load := &echoLoad{failure: make(chan error, 1)}
+	go func() { load.failure <- load.runRounds(connection) }()
+	return load
+}
+
+func (l *echoLoad) runRounds(connection io.ReadWriter) error {
+	for echo := make([]byte, 64<<10); ; l.roundCount.Add(1) {
+		content := generateContent(len(echo))
+		if _, err := connection.Write(content); err != nil {
+			return err
+		}
+		if _, err := io.ReadFull(connection, echo); err != nil {
+			return err
+		}
+		if !bytes.Equal(echo, content) {
+			return fmt.Errorf("the echo of round %d differs", l.roundCount.Load())
+		}
+	}
+}
+
+func (d *deployment) requireProgress(step string, loads []*echoLoad) {
+	d.t.Helper()
+	for index, load := range loads {
+		expectedCount := load.roundCount.Load() + 2
+		waitUntil(d.ctx, d.t, fmt.Sprintf("connection %d progresses after %s", index, step), func() bool {
+			if len(load.failure) > 0 {
+				d.t.Fatalf("connection %d failed during %s: %v", index, step, <-load.failure)
+			}
+			return load.roundCount.Load() >= expectedCount
+		})
+	}
+	d.t.Logf("%s: %s; connection 0 has completed %d rounds", time.Now().Format(time.TimeOnly), step, loads[0].roundCount.Load())
+}

@@ -1,0 +1,171 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"passvpn/api"
+)
+
+func TestGatewayChangesUnderLoad(t *testing.T) {
+	d := startDeployment(t, 5)
+	queued := generateContent(2 << 20)
+	d.sendStream("sat-002:9000", queued)
+	loads := []*echoLoad{d.startEchoLoad(0), d.startEchoLoad(1), d.startEchoLoad(2)}
+	d.requireProgress("start", loads)
+
+	names := []string{"gateway-1", "gateway-2", "gateway-3"}
+	for index, name := range names {
+		d.runAsOperator(0, "cluster", "safe-to-stop", name, "--wait")
+		d.stopNodes(syscall.SIGTERM, name)
+		d.runAsOperator(1, "cluster", "safe-to-stop", names[(index+1)%len(names)])
+		d.startNodes("gateway", name)
+	}
+	d.requireProgress("rolling restart", loads)
+
+	d.runAsOperator(1, "cluster", "remove-gateway", "gateway-1")
+	d.runAsOperator(0, "cluster", "drain", "gateway-1")
+	d.requireProgress("drain", loads)
+	d.runAsOperator(0, "cluster", "undrain", "gateway-1")
+	d.runAsOperator(0, "cluster", "add-gateway", "gateway-4", d.hostPrefix+"4")
+	d.startNodes("gateway", "gateway-4")
+	d.waitForReplicas("gateway-4")
+	d.requireProgress("add-gateway", loads)
+
+	d.runAsOperator(0, "cluster", "remove-gateway", "gateway-1")
+	d.requireProgress("remove-gateway", loads)
+
+	replacement := d.startAsOperator("cluster", "replace-gateway", "gateway-2", "gateway-5", d.hostPrefix+"5")
+	waitUntil(d.ctx, t, "gateway-5 has a configuration", func() bool {
+		_, err := os.Stat(d.getConfigPath("gateway-5"))
+		return err == nil
+	})
+	d.startNodes("gateway", "gateway-5")
+	replacement.requireExitCode(t, 0)
+	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
+	d.requireProgress("replace-gateway", loads)
+
+	d.runAsOperator(1, "cluster", "add-gateway", "gateway-1", d.hostPrefix+"6")
+	d.runAsOperator(0, "cluster", "add-gateway", "gateway-6", d.hostPrefix+"6")
+	d.runAsOperator(0, "cluster", "safe-to-stop", "gateway-3", "--wait")
+	d.stopNodes(syscall.SIGKILL, "gateway-3")
+	d.requireProgress("a crash while a registered gateway has not started", loads)
+	d.startNodes("gateway", "gateway-6")
+	d.waitForReplicas("gateway-6", "gateway-3")
+	d.requireProgress("automatic rebuild", loads)
+	d.runAsOperator(0, "cluster", "remove-gateway", "gateway-3")
+
+	// None of the gateways that saved the queued stream is left.
+	d.addContact("gs-01", "sat-002")
+	d.waitForSinkContent(queued)
+	d.requireProgress("delivery", loads)
+}
+
+func (d *deployment) waitForSinkContent(expected []byte) {
+	d.t.Helper()
+	waitUntil(d.ctx, d.t, "the sink's connection has ended", func() bool {
+		connections := d.sink.listConnections()
+		return len(connections) == 1 && connections[0].endCause != nil
+	})
+	requireEqualBytes(d.t, "the delivered stream", d.sink.listConnections()[0].content, expected)
+}
+
+func requireText(t *testing.T, actual, expected string) {
+	t.Helper()
+	if !strings.Contains(actual, expected) {
+		t.Fatalf("output is %q, expected it to contain %q", actual, expected)
+	}
+}
+
+func TestFleetChangesUnderLoad(t *testing.T) {
+	d := startDeployment(t, 0)
+	loads := []*echoLoad{d.startEchoLoad(0)}
+	d.runAsOperator(0, "cluster", "add-station", "gs-02")
+	d.startNodes("station", "gs-02")
+	d.addContact("gs-02", "sat-001")
+	d.runAsOperator(0, "cluster", "drain", "gs-01")
+	waitUntil(d.ctx, t, "gs-01 has a draining standby route", func() bool {
+		var list api.RouteList
+		return d.fetchReport(&list, "route", "list") && slices.ContainsFunc(list.Routes, func(route api.Route) bool {
+			return route.Station == "gs-01" && route.IsDraining && !route.IsSelected
+		})
+	})
+	d.runAsOperator(1, "fleet", "station", "remove", "gs-01")
+	rows := slices.DeleteFunc(strings.Split(d.runAsOperator(0, "plan", "show").stdout.String(), "\n"), func(row string) bool { return strings.Contains(row, "gs-01") })
+	d.runAsOperator(0, "plan", "apply", "--force", writeFile(t, d.root, "plan.csv", []byte(strings.Join(rows, "\n"))))
+	d.runAsOperator(0, "fleet", "station", "remove", "gs-01")
+	d.requireProgress("the change of station", loads)
+
+	d.runAsOperator(0, "cluster", "add-spacecraft", "sat-003", "--customer", "acme")
+	d.startSpacecraft("sat-003")
+	d.addContact("gs-02", "sat-003")
+	content := generateContent(100_000)
+	d.sendStream("sat-003:9000", content)
+	d.waitForSinkContent(content)
+
+	d.runCLI(d.getProfilePath("engineer.2"), 0, content, "send", "sat-002:9000")
+	requireText(t, d.runAsOperator(0, "fleet", "device", "revoke", "2").stdout.String(), "queued")
+	requireText(t, d.runAsOperator(0, "fleet", "device", "revoke", "2", "--cancel-streams").stdout.String(), "cancelled")
+
+	stream := d.sendStream("sat-002:9000", content)
+	requireText(t, d.runAsOperator(1, "fleet", "spacecraft", "remove", "sat-002").stderr.String(), "1 pending streams and 100000 ")
+	d.runAsOperator(0, "fleet", "spacecraft", "remove", "sat-002", "--force")
+	events := d.runCLI(d.manifest.EngineerProfile, 0, nil, "events").stdout.String()
+	if !slices.ContainsFunc(strings.Split(events, "\n"), func(line string) bool { return strings.Contains(line, stream.ID) && strings.Contains(line, "failed") }) {
+		t.Fatalf("stream %s has no failed event in:\n%s", stream.ID, events)
+	}
+	d.requireProgress("the retirement", loads)
+}
+
+func TestRestoreReachesRunningSpacecraft(t *testing.T) {
+	d := startDeployment(t, 0)
+	d.runAsOperator(0, "fleet", "device", "invite", "laptop", "engineer", "invitation.json")
+	d.runAsOperator(0, "join", "invitation.json", "laptop.json")
+	d.runAsOperator(1, "join", "invitation.json", "second.json")
+	d.manifest.EngineerProfile = filepath.Join(d.root, "laptop.json")
+	d.runAsOperator(0, "cluster", "backup", "backup.json")
+	// These raise the station's revision and the spacecraft's fence above those of the backup.
+	d.runAsOperator(0, "cluster", "drain", "gateway-1")
+	d.runAsOperator(0, "cluster", "drain", "gateway-2")
+	loads := []*echoLoad{d.startEchoLoad(2)}
+	d.requireProgress("start", loads)
+	d.requireEcho()
+	names := []string{"gateway-1", "gateway-2", "gateway-3"}
+	for range 2 {
+		d.stopNodes(syscall.SIGKILL, names...)
+		for _, name := range names {
+			requireSuccess(t, os.RemoveAll(filepath.Join(d.root, "data", name)))
+		}
+		d.runAsOperator(0, "cluster", "restore", "backup.json")
+		d.startNodes("gateway", names...)
+		d.waitForReplicas("gateway-1")
+		d.requireEcho()
+	}
+	content := generateContent(1000)
+	d.sendStream("sat-002:9000", content)
+	d.addContact("gs-01", "sat-002")
+	d.waitForSinkContent(content)
+}
+
+func TestRecoveryOverrideKeepsSavedBytes(t *testing.T) {
+	d := startDeployment(t, 0)
+	d.requireEcho()
+	content := generateContent(500_000)
+	d.sendStream("sat-002:9000", content)
+	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
+	d.startNodes("gateway", "gateway-2")
+	waitUntil(d.ctx, t, "status names the override", func() bool {
+		var status api.Status
+		return d.fetchReport(&status, "status") && slices.ContainsFunc(status.Problems, func(problem api.Problem) bool {
+			return strings.Contains(problem.Remedy, "override-recovery gateway-2") && strings.HasSuffix(problem.Message, "from gateway-1")
+		})
+	})
+	d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")
+	d.addContact("gs-01", "sat-002")
+	d.waitForSinkContent(content)
+	d.requireEcho()
+}
