@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"strings"
 
 	"golang.zx2c4.com/wireguard/device"
 
@@ -31,7 +32,7 @@ type Client struct {
 
 // NewClient opens a UDP socket and starts a handshake, without waiting for the response.
 func NewClient(config ClientConfig) (*Client, error) {
-	client := &Client{engine: newEngine(engineHooks{})}
+	client := &Client{engine: newEngine()}
 	if err := client.start(config.PrivateKey, config.ListenAddress); err != nil {
 		return nil, err
 	}
@@ -51,4 +52,10 @@ func NewClient(config ClientConfig) (*Client, error) {
 func (c *Client) SetEndpoint(endpoint netip.AddrPort) { initiateHandshake(c.peer, endpoint) }
 
 // GetEndpoint returns the address of the current gateway.
-func (c *Client) GetEndpoint() netip.AddrPort { return getEndpoint(c.peer) }
+func (c *Client) GetEndpoint() netip.AddrPort {
+	settings, _ := c.device.IpcGet() // writing to memory does not fail
+	_, text, _ := strings.Cut(settings, "\nendpoint=")
+	text, _, _ = strings.Cut(text, "\n")
+	endpoint, _ := netip.ParseAddrPort(text) // zero before the first SetEndpoint
+	return endpoint
+}

@@ -1,7 +1,6 @@
 package tunnel
 
 import (
-	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -16,61 +15,29 @@ import (
 	"passvpn/internal/fleet"
 )
 
-// wireguard-go reports these two authenticated messages only through its logger.
-const (
-	keepaliveLogFormat = "%v - Receiving keepalive packet"
-	responseLogFormat  = "%v - Received handshake response"
-)
-
-// endpointQueryType is not a WireGuard message type. See getEndpoint.
-const endpointQueryType = 0
-
-// engineHooks lets the server observe and filter traffic. Any field may be nil.
-type engineHooks struct {
-	// onInitiation sees a handshake initiation before the library does.
-	onInitiation func(message []byte)
-	// onUnknownSession reports the source of a transport message whose receiver index is not in use.
-	onUnknownSession func(source netip.AddrPort)
-	// onControlMessage and onPackets report authenticated traffic, the latter of one peer.
-	onControlMessage func(peer *device.Peer)
-	onPackets        func(packets [][]byte)
-	// filterPackets selects the IP packets to encrypt, and mayTransmit the encrypted messages to send.
-	filterPackets func(packets [][]byte) [][]byte
-	mayTransmit   func(messages [][]byte) bool
-	// clock replaces the wall clock in the timestamps of handshake initiations.
-	clock fleet.Clock
-}
-
 // engine is a wireguard-go device whose plaintext side is a port.
 type engine struct {
 	*port
-	hooks             engineHooks
 	device            *device.Device
-	indexTable        *device.IndexTable
 	inbound, outbound bufferWindow
 	listenPort        atomic.Uint32
 }
 
-func newEngine(hooks engineHooks) *engine {
-	e := &engine{port: newPort(), hooks: hooks}
+func newEngine() *engine {
+	e := &engine{port: newPort()}
 	e.inbound.released, e.outbound.released = make(chan struct{}, 1), make(chan struct{}, 1)
 	return e
 }
 
 func (e *engine) start(privateKey fleet.Key, address netip.AddrPort) error {
 	logger := &device.Logger{
-		Verbosef: func(format string, arguments ...any) {
-			if e.hooks.onControlMessage != nil && (format == keepaliveLogFormat || format == responseLogFormat) {
-				e.hooks.onControlMessage(arguments[0].(*device.Peer))
-			}
-		},
+		Verbosef: device.DiscardLogf,
 		Errorf: func(format string, arguments ...any) {
 			slog.Debug("WireGuard error", "detail", fmt.Sprintf(format, arguments...))
 		},
 	}
 	bind := &engineBind{Bind: newBind(address.Addr()), engine: e}
 	e.device = device.NewDevice(&engineTUN{engine: e, events: make(chan tun.Event)}, bind, logger)
-	e.indexTable = getField[device.IndexTable](e.device, "indexTable")
 	err := e.device.IpcSet(fmt.Sprintf("private_key=%x\nlisten_port=%d\n", privateKey[:], address.Port()))
 	if err == nil {
 		err = e.device.Up()
@@ -92,16 +59,6 @@ func (e *engine) GetPort() uint16 { return uint16(e.listenPort.Load()) }
 func (e *engine) Close() error {
 	e.device.Close()
 	return nil
-}
-
-// getEndpoint returns a peer's endpoint, or the zero value. The library's only
-// getter serializes every peer, so this sends a query that engineBind answers in place.
-func getEndpoint(peer *device.Peer) (endpoint netip.AddrPort) {
-	query := make([]byte, 64)
-	if peer.SendBuffers([][]byte{query}) == nil {
-		_ = endpoint.UnmarshalBinary(query[2 : 2+query[1]])
-	}
-	return endpoint
 }
 
 // initiateHandshake starts a new session with peer at endpoint, without the library's 5 s rate limit.
@@ -156,10 +113,9 @@ func (b *engineBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 			b.engine.inbound.waitForSpace()
 			count, err := receive(messages, sizes, endpoints)
 			for index, message := range messages[:count] {
-				b.inspectMessage(message[:sizes[index]])
-			}
-			if count > 0 && b.engine.hooks.onUnknownSession != nil { // One sample of each batch is enough.
-				b.checkSession(messages[0][:sizes[0]], endpoints[0])
+				if sizes[index] > device.MessageKeepaliveSize && message[0] == device.MessageTransportType {
+					b.engine.inbound.count.Add(1)
+				}
 			}
 			return count, err
 		}
@@ -167,48 +123,9 @@ func (b *engineBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 	return receivers, port, err
 }
 
-func (b *engineBind) inspectMessage(message []byte) {
-	switch {
-	case len(message) > device.MessageKeepaliveSize && message[0] == device.MessageTransportType:
-		b.engine.inbound.count.Add(1)
-	case len(message) == device.MessageInitiationSize && message[0] == device.MessageInitiationType && b.engine.hooks.onInitiation != nil:
-		b.engine.hooks.onInitiation(message)
-	}
-}
-
-func (b *engineBind) checkSession(message []byte, source conn.Endpoint) {
-	if len(message) >= device.MessageKeepaliveSize && message[0] == device.MessageTransportType &&
-		b.engine.findIndexEntry(message) == (device.IndexTableEntry{}) {
-		b.engine.hooks.onUnknownSession(source.(*conn.StdNetEndpoint).AddrPort)
-	}
-}
-
-// findIndexEntry returns the local state of an outbound initiation or an inbound transport message.
-func (e *engine) findIndexEntry(message []byte) device.IndexTableEntry {
-	return e.indexTable.Lookup(binary.LittleEndian.Uint32(message[4:]))
-}
-
 func (b *engineBind) Send(messages [][]byte, endpoint conn.Endpoint) error {
-	if len(messages) == 0 {
-		return nil
-	}
-	if query := messages[0]; query[0] == endpointQueryType {
-		encoded, err := endpoint.(*conn.StdNetEndpoint).MarshalBinary()
-		query[1] = byte(copy(query[2:], encoded))
-		return err
-	}
 	defer b.engine.outbound.release(len(messages))
 	defer clear(messages) // As in engineTUN.Write.
-	if mayTransmit := b.engine.hooks.mayTransmit; mayTransmit != nil && !mayTransmit(messages) {
-		b.engine.dropCount.Add(uint64(len(messages)))
-		return nil
-	}
-	if clock := b.engine.hooks.clock; clock != nil && messages[0][0] == device.MessageInitiationType {
-		if err := restampInitiation(b.engine.findIndexEntry(messages[0]), messages[0], clock.Now()); err != nil {
-			b.engine.dropCount.Add(1)
-			return err
-		}
-	}
 	return b.Bind.Send(messages, endpoint)
 }
 
@@ -224,9 +141,6 @@ func (t *engineTUN) Read(buffers [][]byte, sizes []int, offset int) (int, error)
 	if packets == nil {
 		return 0, os.ErrClosed
 	}
-	if filter := t.engine.hooks.filterPackets; filter != nil {
-		packets = filter(packets)
-	}
 	for index, packet := range packets {
 		sizes[index] = copy(buffers[index][offset:], packet)
 	}
@@ -237,9 +151,6 @@ func (t *engineTUN) Read(buffers [][]byte, sizes []int, offset int) (int, error)
 func (t *engineTUN) Write(buffers [][]byte, offset int) (int, error) {
 	for index := range buffers {
 		buffers[index] = buffers[index][offset:]
-	}
-	if observe := t.engine.hooks.onPackets; observe != nil {
-		observe(buffers)
 	}
 	t.engine.deliverPackets(buffers)
 	t.engine.inbound.release(len(buffers))

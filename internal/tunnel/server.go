@@ -1,19 +1,18 @@
 package tunnel
 
 import (
-	"crypto/ecdh"
-	"fmt"
-	"log/slog"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/crypto/blake2s"
-	"golang.org/x/crypto/chacha20poly1305"
-	"golang.org/x/time/rate"
 	"golang.zx2c4.com/wireguard/device"
+	"golang.zx2c4.com/wireguard/ratelimiter"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"passvpn/internal/fleet"
@@ -21,12 +20,11 @@ import (
 
 const (
 	revocationInterval = 500 * time.Millisecond
-	// initiationsPerSecond bounds the time that the receive loop spends identifying initiators.
-	initiationsPerSecond = 4000
-	// A peer that was silent for sessionIdleTimeout must answer a handshake before it gets packets.
-	// Until then, maxPendingPackets wait here, because the library would hold 64 KiB for each.
-	sessionIdleTimeout = 30 * time.Second
-	maxPendingPackets  = 256
+	// A device that was silent for this long may have made sessions with other gateways, and forgotten ours.
+	sessionIdleTimeout   = 30 * time.Second
+	handshakeWorkerCount = 2
+	// Once this queue is half full, an initiator must prove its address with a cookie.
+	handshakeQueueLength = 4096
 )
 
 // ServerConfig configures a Server.
@@ -55,50 +53,42 @@ type SessionHandler interface {
 // that of the device that sent it. Devices are named by their VPN address. A
 // peer is loaded from the registry at its first handshake, and removed when revoked.
 type Server struct {
-	*engine
-	registry    func() *fleet.Registry
-	privateKey  *ecdh.PrivateKey
-	macChecker  device.CookieChecker
-	initiations *rate.Limiter
-	handler     atomic.Pointer[SessionHandler]
+	*wireGuard
+	config     ServerConfig
+	handler    atomic.Pointer[SessionHandler]
+	handshakes chan handshakeMessage
+	limiter    ratelimiter.Ratelimiter
 
-	// changeMutex serializes adding and removing peers. Removal waits for the
-	// peer's goroutines, which take mutex, so mutex is not held then.
-	changeMutex sync.Mutex
-	isClosed    bool
-	mutex       sync.Mutex
-	sessions    map[netip.Addr]*session
-	byPeer      map[*device.Peer]*session
+	// peerMutex is taken before any peer's mutex.
+	peerMutex sync.RWMutex
+	peers     map[netip.Addr]*peer
 }
 
-type session struct {
-	address     netip.Addr
-	key         fleet.Key
-	peer        *device.Peer
-	lastReceive time.Time
-	pending     [][]byte
+type handshakeMessage struct {
+	data   []byte
+	source netip.AddrPort
 }
 
 // NewServer starts a WireGuard server.
 func NewServer(config ServerConfig) (*Server, error) {
-	privateKey, err := ecdh.X25519().NewPrivateKey(config.PrivateKey[:])
-	if err != nil {
-		return nil, fmt.Errorf("invalid WireGuard private key: %w", err)
-	}
-	s := &Server{
-		registry: config.Registry, privateKey: privateKey,
-		initiations: rate.NewLimiter(initiationsPerSecond, initiationsPerSecond),
-		sessions:    map[netip.Addr]*session{}, byPeer: map[*device.Peer]*session{},
-	}
-	s.macChecker.Init(device.NoisePublicKey(privateKey.PublicKey().Bytes()))
-	s.engine = newEngine(engineHooks{
-		onInitiation: s.loadInitiator, onControlMessage: s.recordControlMessage, onPackets: s.recordPackets,
-		filterPackets: s.filterPackets, mayTransmit: s.mayTransmit, onUnknownSession: s.reportUnknownSession, clock: config.Clock,
-	})
-	if err := s.start(config.PrivateKey, config.ListenAddress); err != nil {
+	s := &Server{config: config, handshakes: make(chan handshakeMessage, handshakeQueueLength), peers: map[netip.Addr]*peer{}}
+	var err error
+	if s.wireGuard, err = newWireGuard(config.PrivateKey, config.ListenAddress, s); err != nil {
 		return nil, err
 	}
-	go s.followRegistry()
+	if err := enableReceiveOffload(s.udp); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	s.limiter.Init()
+	s.workers.Go(func() {
+		s.readMessages(maxCoalescedBytes)
+		s.limiter.Close()
+	})
+	s.workers.Go(func() { s.drainQueue(batchSize, s.writePackets) })
+	s.workers.Go(s.followRegistry)
+	for range handshakeWorkerCount {
+		s.workers.Go(s.runHandshakes)
+	}
 	return s, nil
 }
 
@@ -107,8 +97,8 @@ func (s *Server) SetSessionHandler(handler SessionHandler) { s.handler.Store(&ha
 
 // GetEndpoint returns the UDP address of a device, or the zero value if it has no session.
 func (s *Server) GetEndpoint(address netip.Addr) netip.AddrPort {
-	if session, _ := s.getSession(address); session != nil {
-		return getEndpoint(session.peer)
+	if known := s.getPeer(address); known != nil {
+		return known.getEndpoint()
 	}
 	return netip.AddrPort{}
 }
@@ -116,187 +106,133 @@ func (s *Server) GetEndpoint(address netip.Addr) netip.AddrPort {
 // Connect makes a device roam to this gateway. It sends a keepalive if the
 // device has an active session, and otherwise a handshake initiation to endpoint.
 func (s *Server) Connect(address netip.Addr, endpoint netip.AddrPort) {
-	if session, isActive := s.getSession(address); isActive {
-		session.peer.SendKeepalive()
-	} else if registry := s.registry(); registry != nil && endpoint.IsValid() {
-		if session := s.loadSession(registry.GetDeviceByAddress(address)); session != nil {
-			initiateHandshake(session.peer, endpoint)
-		}
+	known := s.getPeer(address)
+	if registry := s.config.Registry(); known == nil && registry != nil && endpoint.IsValid() {
+		known = s.loadDevice(registry.GetDeviceByAddress(address))
+	}
+	if known != nil {
+		known.reconnect(endpoint, sessionIdleTimeout)
 	}
 }
 
-// Disconnect removes a device's session and timers. The device may start a new
-// handshake. The receiver must not call Disconnect.
+// Disconnect removes a device's session and timers. The device may start a new handshake.
 func (s *Server) Disconnect(address netip.Addr) {
-	s.changeMutex.Lock()
-	defer s.changeMutex.Unlock()
-	s.removeSession(address)
+	s.peerMutex.Lock()
+	defer s.peerMutex.Unlock()
+	s.removePeer(address)
 }
 
 // CountSessions returns the number of loaded peers.
 func (s *Server) CountSessions() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.sessions)
+	s.peerMutex.RLock()
+	defer s.peerMutex.RUnlock()
+	return len(s.peers)
 }
 
-func (s *Server) getSession(address netip.Addr) (found *session, isActive bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	found = s.sessions[address]
-	return found, found != nil && time.Since(found.lastReceive) < sessionIdleTimeout
+func (s *Server) getPeer(address netip.Addr) *peer {
+	s.peerMutex.RLock()
+	defer s.peerMutex.RUnlock()
+	return s.peers[address]
 }
 
-func (s *Server) removeSession(address netip.Addr) {
-	session, _ := s.getSession(address)
-	if session == nil {
-		return
+func (s *Server) removePeer(address netip.Addr) {
+	if known := s.peers[address]; known != nil {
+		delete(s.peers, address)
+		known.remove()
 	}
-	s.mutex.Lock()
-	delete(s.sessions, address)
-	delete(s.byPeer, session.peer)
-	s.dropCount.Add(uint64(len(session.pending)))
-	s.mutex.Unlock()
-	s.device.RemovePeer(device.NoisePublicKey(session.key))
 }
 
-// loadSession returns the session of record, or nil if record is nil or revoked.
-func (s *Server) loadSession(record *fleet.Device) *session {
+// loadDevice returns the peer of record, or nil if record is nil or revoked.
+func (s *Server) loadDevice(record *fleet.Device) *peer {
 	if record == nil || record.IsRevoked {
 		return nil
 	}
-	s.changeMutex.Lock()
-	defer s.changeMutex.Unlock()
-	if s.isClosed {
-		return nil
+	s.peerMutex.Lock()
+	defer s.peerMutex.Unlock()
+	if known := s.peers[record.Address]; known == nil || known.key != record.PublicKey {
+		s.removePeer(record.Address)
+		s.peers[record.Address] = s.newPeer(record.PublicKey, record.Address)
 	}
-	if existing, _ := s.getSession(record.Address); existing != nil && existing.key == record.PublicKey {
-		return existing
-	}
-	s.removeSession(record.Address)
-	peer, err := s.device.NewPeer(device.NoisePublicKey(record.PublicKey))
-	if err != nil {
-		slog.Warn("cannot add WireGuard peer", "device", record.ID, "error", err)
-		return nil
-	}
-	// Setting the address also starts the peer.
-	if err := s.device.IpcSet(fmt.Sprintf("public_key=%x\nallowed_ip=%s/32\n", record.PublicKey[:], record.Address)); err != nil {
-		slog.Warn("cannot configure WireGuard peer", "device", record.ID, "error", err)
-	}
-	created := &session{address: record.Address, key: record.PublicKey, peer: peer}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.sessions[record.Address], s.byPeer[peer] = created, created
-	return created
+	return s.peers[record.Address]
 }
 
-// loadInitiator loads the peer that an initiation names. The library then authenticates the message.
-func (s *Server) loadInitiator(message []byte) {
-	registry := s.registry()
-	if registry == nil || !s.macChecker.CheckMAC1(message) {
+func (s *Server) loadPeer(key fleet.Key) *peer {
+	if registry := s.config.Registry(); registry != nil {
+		return s.loadDevice(registry.GetDeviceByKey(key))
+	}
+	return nil
+}
+
+func (s *Server) writePackets(packets [][]byte) error {
+	for address, run := range splitByAddress(packets, header.IPv4.DestinationAddress) {
+		if known := s.getPeer(address); known != nil {
+			known.writePackets(run)
+		} else {
+			s.dropCount.Add(uint64(len(run)))
+		}
+	}
+	return nil
+}
+
+func (s *Server) scheduleHandshake(message []byte, source netip.AddrPort) {
+	if readWord(message, 0) == device.MessageInitiationType && len(s.handshakes) >= handshakeQueueLength/2 && !s.admitUnderLoad(message, source) {
 		s.dropCount.Add(1)
 		return
 	}
-	if !s.initiations.Allow() {
-		return
-	}
-	if key, err := decryptInitiatorKey(s.privateKey, message); err != nil || s.loadSession(registry.GetDeviceByKey(key)) == nil {
+	select {
+	case s.handshakes <- handshakeMessage{bytes.Clone(message), source}:
+	default:
 		s.dropCount.Add(1)
 	}
 }
 
-// decryptInitiatorKey returns the static key in an initiation (WireGuard paper, section 5.4.2).
-func decryptInitiatorKey(privateKey *ecdh.PrivateKey, message []byte) (key fleet.Key, err error) {
-	ephemeral, encrypted := message[8:40], message[40:88]
-	ephemeralKey, err := ecdh.X25519().NewPublicKey(ephemeral)
-	if err != nil {
-		return key, err
+// admitUnderLoad applies section 5.3 of the WireGuard paper.
+func (s *Server) admitUnderLoad(message []byte, source netip.AddrPort) bool {
+	sourceBytes := source.AppendTo(nil)
+	if s.macs.CheckMAC2(message, sourceBytes) {
+		return s.limiter.Allow(source.Addr())
 	}
-	secret, err := privateKey.ECDH(ephemeralKey)
-	if err != nil {
-		return key, err
+	if reply, err := s.macs.CreateReply(message, readWord(message, 1), sourceBytes); err == nil {
+		encoded, _ := binary.Append(nil, binary.LittleEndian, reply) // a value of fixed size always encodes
+		s.sendMessages(source, encoded)
 	}
-	hash := blake2s.Sum256(slices.Concat(device.InitialHash[:], privateKey.PublicKey().Bytes()))
-	hash = blake2s.Sum256(slices.Concat(hash[:], ephemeral))
-	var chainKey, cipherKey [blake2s.Size]byte
-	device.KDF1(&chainKey, device.InitialChainKey[:], ephemeral)
-	device.KDF2(&chainKey, &cipherKey, chainKey[:], secret)
-	cipher, err := chacha20poly1305.New(cipherKey[:])
-	if err != nil {
-		return key, err
-	}
-	_, err = cipher.Open(key[:0], device.ZeroNonce[:], encrypted, hash[:])
-	return key, err
+	return false
 }
 
-func (s *Server) recordControlMessage(peer *device.Peer) {
-	s.mutex.Lock()
-	session := s.byPeer[peer]
-	s.markActive(session)
-	s.mutex.Unlock()
-	if handler := s.handler.Load(); handler != nil && session != nil {
-		(*handler).HandleKeepalive(session.address)
+func (s *Server) runHandshakes() {
+	for {
+		select {
+		case <-s.closed:
+			return
+		case message := <-s.handshakes:
+			s.handleHandshake(message.data, message.source)
+		}
 	}
 }
 
-func (s *Server) reportUnknownSession(source netip.AddrPort) {
+// readHandshakeTime uses cluster time, because a client ignores a timestamp below the last one of any gateway.
+func (s *Server) readHandshakeTime() time.Time {
+	if s.config.Clock == nil {
+		return time.Now()
+	}
+	return s.config.Clock.Now().ToTime()
+}
+
+func (s *Server) mayTransmit(isUnsolicited bool) bool {
+	handler := s.handler.Load()
+	return handler == nil || (*handler).MayTransmit(isUnsolicited)
+}
+
+func (s *Server) observeKeepalive(from *peer) {
+	if handler := s.handler.Load(); handler != nil {
+		(*handler).HandleKeepalive(from.address)
+	}
+}
+
+func (s *Server) observeUnknownSession(source netip.AddrPort) {
 	if handler := s.handler.Load(); handler != nil {
 		(*handler).HandleUnknownSession(source)
 	}
-}
-
-func (s *Server) recordPackets(packets [][]byte) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.markActive(s.sessions[netip.AddrFrom4(header.IPv4(packets[0]).SourceAddress().As4())])
-}
-
-func (s *Server) markActive(session *session) {
-	if session == nil {
-		return
-	}
-	session.lastReceive = time.Now()
-	if session.pending != nil {
-		s.Send(session.pending)
-		session.pending = nil
-	}
-}
-
-// filterPackets keeps the packets of active sessions, and starts a handshake for the others.
-func (s *Server) filterPackets(packets [][]byte) [][]byte {
-	var idlePeers []*device.Peer
-	now, kept := time.Now(), packets[:0]
-	s.mutex.Lock()
-	for _, packet := range packets {
-		var session *session
-		if len(packet) >= header.IPv4MinimumSize {
-			session = s.sessions[netip.AddrFrom4(header.IPv4(packet).DestinationAddress().As4())]
-		}
-		switch {
-		case session == nil:
-			s.dropCount.Add(1)
-		case now.Sub(session.lastReceive) < sessionIdleTimeout:
-			kept = append(kept, packet)
-		default:
-			if len(session.pending) == maxPendingPackets {
-				session.pending = slices.Delete(session.pending, 0, 1)
-				s.dropCount.Add(1)
-			}
-			session.pending = append(session.pending, packet)
-			idlePeers = append(idlePeers, session.peer)
-		}
-	}
-	s.mutex.Unlock()
-	for _, peer := range idlePeers {
-		_ = peer.SendHandshakeInitiation(false) // The library limits the rate, logs a failure, and retries.
-	}
-	return kept
-}
-
-func (s *Server) mayTransmit(messages [][]byte) bool {
-	handler, last := s.handler.Load(), messages[len(messages)-1]
-	return handler == nil || last[0] == device.MessageResponseType ||
-		(*handler).MayTransmit(last[0] == device.MessageInitiationType || len(last) == device.MessageKeepaliveSize)
 }
 
 // followRegistry removes the sessions of devices that were revoked, deleted or changed.
@@ -308,31 +244,17 @@ func (s *Server) followRegistry() {
 			return
 		case <-ticks:
 		}
-		registry := s.registry()
+		registry := s.config.Registry()
 		if registry == nil || registry == previous {
 			continue
 		}
 		previous = registry
-		var revoked []netip.Addr
-		s.mutex.Lock()
-		for address, session := range s.sessions {
-			if record := registry.GetDeviceByKey(session.key); record == nil || record.IsRevoked || record.Address != address {
-				revoked = append(revoked, address)
+		s.peerMutex.Lock()
+		for _, known := range slices.Collect(maps.Values(s.peers)) {
+			if record := registry.GetDeviceByKey(known.key); record == nil || record.IsRevoked || record.Address != known.address {
+				s.removePeer(known.address)
 			}
 		}
-		s.mutex.Unlock()
-		for _, address := range revoked {
-			s.Disconnect(address)
-		}
+		s.peerMutex.Unlock()
 	}
-}
-
-// Close implements Device.
-func (s *Server) Close() error {
-	// The library's Close holds its configuration lock while it waits for the
-	// receive loop, so that loop must have stopped loading peers.
-	s.changeMutex.Lock()
-	s.isClosed = true
-	s.changeMutex.Unlock()
-	return s.engine.Close()
 }

@@ -1,10 +1,12 @@
 package tunnel
 
 import (
+	"bytes"
 	"crypto/ecdh"
 	"net/netip"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.zx2c4.com/wireguard/device"
 
@@ -109,12 +111,50 @@ func TestIdleSessionGetsPacketsAfterHandshake(t *testing.T) {
 	host := startHost(t, server, echoService.Addr())
 	client := startHost(t, requireValue(NewLightClient(server.buildClientConfig())), clientAddress)
 	requireValue(client.Ping(newContext(t), echoService.Addr()))
-	idle, _ := server.getSession(clientAddress)
-	server.mutex.Lock()
-	idle.lastReceive = idle.lastReceive.Add(-sessionIdleTimeout)
-	server.mutex.Unlock()
-	idle.peer.ExpireCurrentKeypairs()
+	idle := server.getPeer(clientAddress)
+	idle.mutex.Lock()
+	idle.current.createdAt = idle.current.createdAt.Add(-device.RejectAfterTime)
+	idle.mutex.Unlock()
 	requireValue(host.Ping(newContext(t), clientAddress))
+}
+
+func TestServerDropsForgedSourcesAndReplays(t *testing.T) {
+	server := startServer(t)
+	client := requireValue(NewLightClient(server.buildClientConfig()))
+	requireValue(startHost(t, client, clientAddress).Ping(newContext(t), echoService.Addr()))
+	client.gateway.mutex.Lock()
+	defer client.gateway.mutex.Unlock()
+	for source, expectedCount := range map[netip.Addr]int{clientAddress: 1, clientAddress.Next(): 0} {
+		packet := append([]byte{0: 0x45, 3: 20, 11: 0}, append(source.AsSlice(), 10, 128, 1, 2)...)
+		message := client.gateway.current.appendMessage(nil, packet)
+		var packets [][]byte
+		for range 2 {
+			packets, _ = server.appendPacket(packets, time.Now(), bytes.Clone(message), loopback)
+		}
+		if len(packets) != expectedCount {
+			t.Errorf("two copies of a packet from %s gave %d packets", source, len(packets))
+		}
+	}
+	initiation := requireValue(client.gateway.createInitiation(time.Now()))
+	source := netip.AddrPortFrom(loopback.Addr(), client.GetPort())
+	if first, second := server.acceptInitiation(initiation, source), server.acceptInitiation(initiation, source); first != nil || second == nil {
+		t.Errorf("an initiation gave %v, and its replay %v", first, second)
+	}
+}
+
+func TestInitiationUnderLoadNeedsACookie(t *testing.T) {
+	server := startServer(t)
+	client := requireValue(NewLightClient(server.buildClientConfig()))
+	defer client.Close()
+	isAdmitted := func() bool {
+		client.gateway.mutex.Lock()
+		defer client.gateway.mutex.Unlock()
+		return server.admitUnderLoad(requireValue(client.gateway.createInitiation(time.Now())), netip.AddrPortFrom(loopback.Addr(), client.GetPort()))
+	}
+	if isAdmitted() {
+		t.Fatal("an initiation without a cookie was admitted")
+	}
+	waitUntil(t, "the client has the cookie", isAdmitted)
 }
 
 func TestServerReportsPortInUse(t *testing.T) {
@@ -127,18 +167,13 @@ func TestServerReportsPortInUse(t *testing.T) {
 func FuzzWireGuardMessages(f *testing.F) {
 	client := requireValue(NewLightClient(ClientConfig{PrivateKey: clientKey, ServerPublicKey: derivePublicKey(serverKey), ListenAddress: loopback}))
 	f.Cleanup(func() { _ = client.Close() })
-	privateKey := requireValue(ecdh.X25519().NewPrivateKey(serverKey[:]))
-	f.Add(requireValue(client.handshaker.createInitiation()))
+	f.Add(requireValue(client.gateway.createInitiation(time.Now())))
 	for kind, size := range []int{0, device.MessageInitiationSize, device.MessageResponseSize, device.MessageCookieReplySize, device.MessageKeepaliveSize} {
 		f.Add(append([]byte{byte(kind)}, make([]byte, size)...)[:size])
 	}
 	f.Fuzz(func(t *testing.T, message []byte) {
-		if len(message) == device.MessageInitiationSize {
-			if key, err := decryptInitiatorKey(privateKey, message); err == nil && key != derivePublicKey(clientKey) {
-				t.Fatalf("decrypted key %s, which no initiation contained", key)
-			}
-		}
-		if _, err := client.handleMessage(message, loopback); err == nil {
+		packets, _ := client.appendPacket(nil, time.Now(), message, loopback)
+		if len(packets) > 0 || client.gateway.current != nil || client.gateway.next != nil {
 			t.Fatal("accepted a message that no server sent")
 		}
 	})

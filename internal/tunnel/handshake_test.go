@@ -32,7 +32,10 @@ func TestInitiationsCarryTheClusterTime(t *testing.T) {
 		tryTakeover := func() bool {
 			server.Connect(clientAddress, clientEndpoint)
 			time.Sleep(100 * time.Millisecond)
-			_, isActive := server.getSession(clientAddress)
+			known := server.getPeer(clientAddress)
+			known.mutex.Lock()
+			isActive := known.current != nil
+			known.mutex.Unlock()
 			return isActive && client.GetEndpoint() == netip.AddrPortFrom(loopback.Addr(), server.GetPort())
 		}
 		if step.isAccepted {

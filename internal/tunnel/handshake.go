@@ -1,0 +1,116 @@
+package tunnel
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/flynn/noise"
+	"golang.zx2c4.com/wireguard/device"
+
+	"passvpn/internal/fleet"
+)
+
+// This file has the handshake messages: sections 5.4.2 to 5.4.4 of the WireGuard paper.
+
+const (
+	// macBytes is the size of the two MACs that end a handshake message.
+	macBytes = 32
+	// tai64Epoch is the TAI64 label of the Unix epoch.
+	tai64Epoch = 1<<62 + 10
+)
+
+func buildNoiseConfig(privateKey fleet.Key) (noise.Config, error) {
+	keys, err := noise.DH25519.GenerateKeypair(bytes.NewReader(privateKey[:]))
+	if err != nil {
+		return noise.Config{}, fmt.Errorf("invalid WireGuard private key: %w", err)
+	}
+	return noise.Config{
+		CipherSuite: noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.HashBLAKE2s),
+		Pattern:     noise.HandshakeIK, Prologue: []byte(device.WGIdentifier), StaticKeypair: keys,
+		PresharedKey: make([]byte, device.NoisePresharedKeySize), PresharedKeyPlacement: 2,
+	}, nil
+}
+
+func (p *peer) appendMACs(message []byte) []byte {
+	message = append(message, make([]byte, macBytes)...)
+	p.cookies.AddMacs(message)
+	return message
+}
+
+func (p *peer) createInitiation(timestamp time.Time) (message []byte, err error) {
+	config := p.local.noise
+	config.Initiator, config.PeerStatic = true, p.key[:]
+	if p.initiation, err = noise.NewHandshakeState(config); err != nil {
+		return nil, err
+	}
+	p.initiationIndex = p.allocateIndex()
+	label := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(tai64Epoch+timestamp.Unix())), uint32(timestamp.Nanosecond()))
+	if message, _, _, err = p.initiation.WriteMessage(appendWords(nil, device.MessageInitiationType, p.initiationIndex), label); err != nil {
+		return nil, err
+	}
+	return p.appendMACs(message), nil
+}
+
+func (p *peer) acceptResponse(message []byte, source netip.AddrPort) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.initiation == nil || readWord(message, 2) != p.initiationIndex {
+		return errInvalidMessage
+	}
+	_, outbound, inbound, err := p.initiation.ReadMessage(nil, message[12:len(message)-macBytes])
+	if err != nil {
+		return err
+	}
+	established, err := newSession(p.initiationIndex, readWord(message, 1), true, outbound, inbound)
+	if err == nil {
+		p.initiation, p.endpoint, p.receivedAt = nil, source, time.Now()
+		p.activateSession(established)
+	}
+	return err
+}
+
+func (s *wireGuard) acceptInitiation(message []byte, source netip.AddrPort) error {
+	state, err := noise.NewHandshakeState(s.noise)
+	if err != nil {
+		return err
+	}
+	timestamp, _, _, err := state.ReadMessage(nil, message[8:len(message)-macBytes])
+	if err != nil {
+		return err
+	}
+	initiator := s.policy.loadPeer(fleet.Key(state.PeerStatic()))
+	if initiator == nil {
+		return errInvalidMessage
+	}
+	return initiator.sendResponse(state, timestamp, readWord(message, 1), source)
+}
+
+func (p *peer) sendResponse(state *noise.HandshakeState, timestamp []byte, remoteIndex uint32, source netip.AddrPort) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isRemoved || bytes.Compare(timestamp, p.lastTimestamp) <= 0 {
+		return errInvalidMessage
+	}
+	localIndex := p.allocateIndex()
+	response, inbound, outbound, err := state.WriteMessage(appendWords(nil, device.MessageResponseType, localIndex, remoteIndex), nil)
+	if err != nil {
+		return err
+	}
+	if p.next, err = newSession(localIndex, remoteIndex, false, outbound, inbound); err != nil {
+		return err
+	}
+	p.lastTimestamp, p.endpoint = timestamp, source
+	p.local.sendMessages(source, p.appendMACs(response))
+	return nil
+}
+
+func (p *peer) acceptCookie(message []byte) error {
+	var reply device.MessageCookieReply
+	if _, err := binary.Decode(message, binary.LittleEndian, &reply); err != nil || !p.cookies.ConsumeReply(&reply) {
+		return errInvalidMessage
+	}
+	return nil
+}

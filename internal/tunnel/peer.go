@@ -1,0 +1,275 @@
+package tunnel
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/flynn/noise"
+	"golang.zx2c4.com/wireguard/device"
+
+	"passvpn/internal/fleet"
+)
+
+const (
+	peerTickInterval  = time.Second
+	maxPendingPackets = 256
+	// The initiator of a session renews it at this age even if it only receives.
+	receiverRekeyTime = device.RejectAfterTime - device.KeepaliveTimeout - device.RekeyTimeout
+	keyErasureTime    = 3 * device.RejectAfterTime
+)
+
+var sealBuffers = sync.Pool{New: func() any { return new([batchSize * maxMessageBytes]byte) }}
+
+// peer holds the sessions and timers (WireGuard paper, section 6) for one remote key.
+type peer struct {
+	local *wireGuard
+	key   fleet.Key
+	// address is the only source that the peer may use. If it is zero, any is allowed.
+	address netip.Addr
+	cookies device.CookieGenerator
+
+	// mutex is taken before that of local.
+	mutex           sync.Mutex
+	isRemoved       bool
+	endpoint        netip.AddrPort
+	indexes         []uint32
+	initiation      *noise.HandshakeState
+	initiationIndex uint32
+	lastTimestamp   []byte
+	// next is a session that the peer initiated and has not yet used.
+	previous, current, next *session
+	pending                 [][]byte
+	receivedAt, retryUntil  time.Time
+	// Each time is zero while nothing is outstanding.
+	initiatedAt, unansweredSince, unacknowledgedSince time.Time
+	isTickScheduled                                   bool
+	erasureTimer                                      *time.Timer
+}
+
+func (s *wireGuard) newPeer(key fleet.Key, address netip.Addr) *peer {
+	p := &peer{local: s, key: key, address: address}
+	p.cookies.Init(device.NoisePublicKey(key))
+	return p
+}
+
+func (p *peer) findSession(localIndex uint32) *session {
+	for _, candidate := range [...]*session{p.current, p.next, p.previous} {
+		if candidate != nil && candidate.localIndex == localIndex {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (p *peer) releaseUnusedIndexes() {
+	p.local.mutex.Lock()
+	defer p.local.mutex.Unlock()
+	p.indexes = slices.DeleteFunc(p.indexes, func(index uint32) bool {
+		isUnused := p.findSession(index) == nil && (p.initiation == nil || index != p.initiationIndex)
+		if isUnused {
+			delete(p.local.peersByIndex, index)
+		}
+		return isUnused
+	})
+}
+
+func (p *peer) allocateIndex() uint32 {
+	p.releaseUnusedIndexes()
+	p.local.mutex.Lock()
+	defer p.local.mutex.Unlock()
+	index := rand.Uint32()
+	for p.local.peersByIndex[index] != nil {
+		index = rand.Uint32()
+	}
+	p.local.peersByIndex[index], p.indexes = p, append(p.indexes, index)
+	return index
+}
+
+func (p *peer) eraseSessions() {
+	p.previous, p.current, p.next, p.initiation = nil, nil, nil, nil
+	p.releaseUnusedIndexes()
+}
+
+func (p *peer) remove() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isRemoved = true
+	p.eraseSessions()
+	p.dropPending()
+}
+
+func (p *peer) dropPending() {
+	p.local.dropCount.Add(uint64(len(p.pending)))
+	p.pending = nil
+}
+
+func (p *peer) getEndpoint() netip.AddrPort {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.endpoint
+}
+
+// reconnect sends a keepalive if the peer was heard within maxSilence. Otherwise it
+// starts a new session at endpoint, without the usual limit on the rate of handshakes.
+func (p *peer) reconnect(endpoint netip.AddrPort, maxSilence time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now := time.Now(); now.Sub(p.receivedAt) < maxSilence && p.current.isUsable(now) {
+		p.sendEncrypted(nil)
+	} else if endpoint.IsValid() {
+		p.endpoint, p.previous, p.current, p.initiatedAt = endpoint, nil, nil, time.Time{}
+		p.requestSession()
+	}
+}
+
+// writePackets overwrites the elements of packets.
+func (p *peer) writePackets(packets [][]byte) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	if !p.current.isUsable(now) {
+		p.pending = append(p.pending, packets...)
+		excessCount := max(len(p.pending)-maxPendingPackets, 0)
+		p.pending = slices.Delete(p.pending, 0, excessCount)
+		p.local.dropCount.Add(uint64(excessCount))
+		p.requestSession()
+		return
+	}
+	p.sendEncrypted(packets)
+	if p.current.isInitiator && now.Sub(p.current.createdAt) > device.RekeyAfterTime {
+		p.requestSession()
+	}
+}
+
+// sendEncrypted sends packets in the current session, or a keepalive if there are none.
+func (p *peer) sendEncrypted(packets [][]byte) {
+	if !p.local.policy.mayTransmit(len(packets) == 0) {
+		p.local.dropCount.Add(uint64(max(len(packets), 1)))
+		return
+	}
+	if p.unacknowledgedSince = (time.Time{}); len(packets) == 0 {
+		packets = [][]byte{nil}
+	} else {
+		p.startTimer(&p.unansweredSince)
+	}
+	storage := sealBuffers.Get().(*[batchSize * maxMessageBytes]byte)
+	defer sealBuffers.Put(storage)
+	buffer := storage[:0]
+	for index, packet := range packets {
+		packets[index] = p.current.appendMessage(buffer, packet)
+		buffer = packets[index][len(packets[index]):]
+	}
+	p.local.sendMessages(p.endpoint, packets...)
+	clear(packets)
+}
+
+func (p *peer) requestSession() {
+	p.retryUntil = time.Now().Add(device.RekeyAttemptTime)
+	if p.initiatedAt.IsZero() {
+		p.sendInitiation()
+	}
+}
+
+func (p *peer) sendInitiation() {
+	timestamp := p.local.policy.readHandshakeTime()
+	if p.isRemoved || timestamp.IsZero() || !p.local.policy.mayTransmit(true) {
+		p.local.dropCount.Add(1)
+		return
+	}
+	p.startTimer(&p.initiatedAt)
+	if message, err := p.createInitiation(timestamp); err == nil {
+		p.local.sendMessages(p.endpoint, message)
+	} else {
+		p.local.dropCount.Add(1)
+	}
+}
+
+func (p *peer) startTimer(since *time.Time) {
+	if since.IsZero() {
+		*since = time.Now()
+	}
+	if !p.isTickScheduled {
+		p.isTickScheduled = true
+		time.AfterFunc(peerTickInterval, p.runTick)
+	}
+}
+
+func (p *peer) runTick() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isRemoved || p.local.isClosed() {
+		return
+	}
+	p.isTickScheduled = false
+	hasExpired := func(since *time.Time, timeout time.Duration) bool {
+		if since.IsZero() {
+			return false
+		}
+		if time.Since(*since) < timeout {
+			p.startTimer(since)
+			return false
+		}
+		*since = time.Time{}
+		return true
+	}
+	if hasExpired(&p.unacknowledgedSince, device.KeepaliveTimeout) && p.current.isUsable(time.Now()) {
+		p.sendEncrypted(nil)
+	}
+	if hasExpired(&p.unansweredSince, device.KeepaliveTimeout+device.RekeyTimeout) {
+		p.requestSession()
+	}
+	switch {
+	case !hasExpired(&p.initiatedAt, device.RekeyTimeout):
+	case time.Now().Before(p.retryUntil):
+		p.sendInitiation()
+	default:
+		p.dropPending()
+	}
+}
+
+// openTransport returns the padded packet in message, which is empty for a keepalive.
+func (p *peer) openTransport(now time.Time, message []byte, source netip.AddrPort) ([]byte, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	addressed := p.findSession(readWord(message, 1))
+	if !addressed.isUsable(now) {
+		return nil, errUnknownSession
+	}
+	packet, err := addressed.openMessage(message)
+	if err != nil {
+		return nil, err
+	}
+	if p.endpoint, p.receivedAt, p.unansweredSince = source, now, (time.Time{}); addressed == p.next {
+		p.next = nil
+		p.activateSession(addressed)
+	}
+	if len(packet) > 0 {
+		p.startTimer(&p.unacknowledgedSince)
+	}
+	if addressed == p.current && addressed.isInitiator && now.Sub(addressed.createdAt) > receiverRekeyTime {
+		p.requestSession()
+	}
+	return packet, nil
+}
+
+func (p *peer) activateSession(established *session) {
+	p.previous, p.current = p.current, established
+	p.initiatedAt, p.unansweredSince = time.Time{}, time.Time{}
+	if established.isInitiator || p.pending != nil {
+		p.sendEncrypted(p.pending)
+		p.pending = nil
+	}
+	if p.erasureTimer != nil {
+		p.erasureTimer.Stop()
+	}
+	p.erasureTimer = time.AfterFunc(keyErasureTime, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if !p.current.isUsable(time.Now()) {
+			p.previous, p.current = nil, nil
+		}
+	})
+}

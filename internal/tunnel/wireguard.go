@@ -1,0 +1,219 @@
+package tunnel
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/flynn/noise"
+	"golang.org/x/net/ipv4"
+	"golang.zx2c4.com/wireguard/device"
+	"gvisor.dev/gvisor/pkg/tcpip"
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"passvpn/internal/fleet"
+)
+
+const (
+	maxMessageBytes = MTU + device.MessageTransportSize + device.PaddingMultiple
+	// With receive offload, the kernel joins a sender's datagrams up to this size.
+	maxCoalescedBytes = 64 << 10
+	maxReadCount      = 32
+	controlBytes      = 64
+)
+
+var errUnknownSession = errors.New("unknown WireGuard session")
+
+// wireGuardPolicy is what differs between a Server and a LightClient.
+type wireGuardPolicy interface {
+	// loadPeer returns the peer that may initiate with key, or nil.
+	loadPeer(key fleet.Key) *peer
+	// scheduleHandshake has handleHandshake called, now or later. It must not retain message.
+	scheduleHandshake(message []byte, source netip.AddrPort)
+	// readHandshakeTime returns the timestamp for an initiation, or zero if none may be sent.
+	readHandshakeTime() time.Time
+	mayTransmit(isUnsolicited bool) bool
+	observeKeepalive(from *peer)
+	observeUnknownSession(source netip.AddrPort)
+}
+
+// wireGuard speaks WireGuard on one UDP socket. It takes the handshake from
+// flynn/noise, and cookies, the replay filter and all constants from wireguard-go,
+// whose device is too costly here: see journal/tunnel.md.
+type wireGuard struct {
+	*port
+	policy  wireGuardPolicy
+	noise   noise.Config
+	macs    device.CookieChecker
+	udp     *net.UDPConn
+	socket  *ipv4.PacketConn
+	workers sync.WaitGroup
+
+	mutex        sync.RWMutex
+	peersByIndex map[uint32]*peer
+}
+
+func newWireGuard(privateKey fleet.Key, address netip.AddrPort, policy wireGuardPolicy) (*wireGuard, error) {
+	config, err := buildNoiseConfig(privateKey)
+	if err != nil {
+		return nil, err
+	}
+	udp, err := listenUDP(address)
+	if err != nil {
+		return nil, fmt.Errorf("start WireGuard on %s: %w", address, err)
+	}
+	s := &wireGuard{port: newPort(), policy: policy, noise: config, udp: udp, socket: ipv4.NewPacketConn(udp), peersByIndex: map[uint32]*peer{}}
+	s.macs.Init(device.NoisePublicKey(config.StaticKeypair.Public))
+	return s, nil
+}
+
+// GetMTU implements Device.
+func (s *wireGuard) GetMTU() int { return MTU }
+
+// GetPort returns the local UDP port.
+func (s *wireGuard) GetPort() uint16 { return s.udp.LocalAddr().(*net.UDPAddr).AddrPort().Port() }
+
+// Close implements Device.
+func (s *wireGuard) Close() error {
+	if s.isClosed() {
+		return nil
+	}
+	s.closePort()
+	err := s.socket.Close()
+	s.workers.Wait()
+	return err
+}
+
+func (s *wireGuard) isClosed() bool {
+	select {
+	case <-s.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *wireGuard) findPeer(index uint32) *peer {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.peersByIndex[index]
+}
+
+func (s *wireGuard) sendMessages(destination netip.AddrPort, messages ...[]byte) {
+	if writeDatagrams(s.socket, messages, destination) != nil {
+		s.dropCount.Add(uint64(len(messages)))
+	}
+}
+
+func (s *wireGuard) readMessages(bufferBytes int) {
+	var datagrams []ipv4.Message
+	var packets [][]byte
+	for count := 0; !s.isClosed(); {
+		// The batch grows only when it is filled, so an idle socket has few buffers.
+		if count == len(datagrams) && count < maxReadCount {
+			datagrams = append(datagrams, ipv4.Message{Buffers: [][]byte{make([]byte, bufferBytes)}, OOB: make([]byte, controlBytes)})
+		}
+		var err error
+		if count, err = s.socket.ReadBatch(datagrams, 0); err != nil {
+			count = 0
+		}
+		now := time.Now()
+		for _, datagram := range datagrams[:count] {
+			source := datagram.Addr.(*net.UDPAddr).AddrPort()
+			source = netip.AddrPortFrom(source.Addr().Unmap(), source.Port())
+			for message := range slices.Chunk(datagram.Buffers[0][:datagram.N], decodeSegmentSize(datagram.OOB[:datagram.NN], bufferBytes)) {
+				if packets, err = s.appendPacket(packets, now, message, source); err != nil {
+					s.dropCount.Add(1)
+				}
+			}
+			if errors.Is(err, errUnknownSession) {
+				s.policy.observeUnknownSession(source)
+			}
+		}
+		for _, run := range splitByAddress(packets, header.IPv4.SourceAddress) {
+			s.deliverPackets(run)
+		}
+		packets = packets[:0]
+	}
+}
+
+// appendPacket handles a message, and appends the IP packet in it, if any.
+func (s *wireGuard) appendPacket(packets [][]byte, now time.Time, message []byte, source netip.AddrPort) ([][]byte, error) {
+	if len(message) < device.MinMessageSize {
+		return packets, errInvalidMessage
+	}
+	if readWord(message, 0) != device.MessageTransportType {
+		return packets, s.handleControlMessage(message, source)
+	}
+	from := s.findPeer(readWord(message, 1))
+	if from == nil {
+		return packets, errUnknownSession
+	}
+	packet, err := from.openTransport(now, message, source)
+	switch ip := header.IPv4(packet); {
+	case err != nil:
+		return packets, err
+	case len(packet) == 0:
+		s.policy.observeKeepalive(from)
+		return packets, nil
+	case !ip.IsValid(len(packet)) || from.address.IsValid() && from.address != netip.AddrFrom4(ip.SourceAddress().As4()):
+		return packets, errInvalidMessage
+	default:
+		return append(packets, ip[:ip.TotalLength()]), nil
+	}
+}
+
+func (s *wireGuard) handleControlMessage(message []byte, source netip.AddrPort) error {
+	kind := readWord(message, 0)
+	if from := s.findPeer(readWord(message, 1)); kind == device.MessageCookieReplyType && from != nil {
+		return from.acceptCookie(message)
+	}
+	isInitiation := kind == device.MessageInitiationType && len(message) == device.MessageInitiationSize
+	isResponse := kind == device.MessageResponseType && len(message) == device.MessageResponseSize && s.findPeer(readWord(message, 2)) != nil
+	if !isInitiation && !isResponse || !s.macs.CheckMAC1(message) {
+		return errInvalidMessage
+	}
+	s.policy.scheduleHandshake(message, source)
+	return nil
+}
+
+func (s *wireGuard) handleHandshake(message []byte, source netip.AddrPort) {
+	err := errInvalidMessage
+	if readWord(message, 0) == device.MessageInitiationType {
+		err = s.acceptInitiation(message, source)
+	} else if from := s.findPeer(readWord(message, 2)); from != nil {
+		if err = from.acceptResponse(message, source); err == nil {
+			s.policy.observeKeepalive(from)
+		}
+	}
+	if err != nil {
+		s.dropCount.Add(1)
+	}
+}
+
+// splitByAddress yields each run of packets with one address. A truncated packet has the zero address.
+func splitByAddress(packets [][]byte, getAddress func(header.IPv4) tcpip.Address) iter.Seq2[netip.Addr, [][]byte] {
+	readAddress := func(packet []byte) netip.Addr {
+		if len(packet) < header.IPv4MinimumSize {
+			return netip.Addr{}
+		}
+		return netip.AddrFrom4(getAddress(packet).As4())
+	}
+	return func(yield func(netip.Addr, [][]byte) bool) {
+		for len(packets) > 0 {
+			address, count := readAddress(packets[0]), 1
+			for count < len(packets) && readAddress(packets[count]) == address {
+				count++
+			}
+			if !yield(address, packets[:count]) {
+				return
+			}
+			packets = packets[count:]
+		}
+	}
+}
