@@ -102,7 +102,8 @@ type PeerReport struct {
 }
 
 // SaveDatagram queues the entry's payload, unless the edge with this
-// Incarnation has already saved Counter or a later one.
+// Incarnation has already saved Counter or a later one. Without a payload it
+// records a refusal. Saving a refused datagram fails with FailureConflict.
 type SaveDatagram struct {
 	Incarnation, Counter uint64
 	Class                Class

@@ -35,7 +35,8 @@ type Datagram struct {
 	Quote                         []byte
 }
 
-type datagramMark struct{ Incarnation, Counter uint64 }
+// datagramMark has the last saved and the last refused datagram of an edge process.
+type datagramMark struct{ Incarnation, Counter, RefusedCounter uint64 }
 
 // ListDatagrams returns a class's datagrams, oldest first and read-only.
 func (q *Queue) ListDatagrams(class Class) []Datagram { return q.datagrams[class] }
@@ -71,31 +72,27 @@ func (q *Queue) setDatagrams(class Class, datagrams []Datagram) {
 	}
 }
 
-// IsDatagramRepeat reports whether the edge process has already saved the datagram, or a later one.
-func (q *Queue) IsDatagramRepeat(command *SaveDatagram) bool {
-	return slices.ContainsFunc(q.datagramMarks, func(mark datagramMark) bool {
-		return mark.Incarnation == command.Incarnation && mark.Counter >= command.Counter
-	})
-}
-
-// advanceMark reports whether counter is new for an edge process.
-func (q *Queue) advanceMark(incarnation, counter uint64) bool {
-	index := slices.IndexFunc(q.datagramMarks, func(mark datagramMark) bool { return mark.Incarnation == incarnation })
-	if index >= 0 {
-		if counter <= q.datagramMarks[index].Counter {
-			return false
-		}
+// touchMark returns an edge process's mark, and makes it the most recent one.
+func (q *Queue) touchMark(incarnation uint64) *datagramMark {
+	mark := datagramMark{Incarnation: incarnation}
+	if index := slices.IndexFunc(q.datagramMarks, func(other datagramMark) bool { return other.Incarnation == incarnation }); index >= 0 {
+		mark = q.datagramMarks[index]
 		q.datagramMarks = slices.Delete(q.datagramMarks, index, index+1)
 	}
-	q.datagramMarks = append(q.datagramMarks, datagramMark{incarnation, counter})
-	q.datagramMarks = q.datagramMarks[max(0, len(q.datagramMarks)-maxDatagramMarks):]
-	return true
+	q.datagramMarks = append(q.datagramMarks[max(0, len(q.datagramMarks)+1-maxDatagramMarks):], mark)
+	return &q.datagramMarks[len(q.datagramMarks)-1]
 }
 
 func (t *transaction) saveDatagram(command *SaveDatagram) {
-	if t.payloadBytes == 0 || !t.queue.advanceMark(command.Incarnation, command.Counter) {
+	mark := t.queue.touchMark(command.Incarnation)
+	if command.Counter <= mark.Counter {
 		return
 	}
+	if t.payloadBytes == 0 || command.Counter <= mark.RefusedCounter {
+		mark.RefusedCounter, t.result.Failure = max(mark.RefusedCounter, command.Counter), FailureConflict
+		return
+	}
+	mark.Counter = command.Counter
 	datagram := command.Datagram
 	datagram.Index, datagram.Length, t.isPayloadKept = t.index, int(t.payloadBytes), true
 	t.queue.datagrams[command.Class] = append(t.queue.datagrams[command.Class], datagram)

@@ -118,15 +118,22 @@ func (r *replica) handleSendDatagrams(call *rpc.Incoming[datagramBatch, []*Refus
 			reason = ReasonQueueFull
 		}
 		var refusal *RefusalError
-		// A repeated call must not refuse what the first one saved.
-		if reason == "" || q.queue.IsDatagramRepeat(&request.Save) {
+		packet := packets[:length:length]
+		if packets = packets[length:]; reason == "" {
 			batchBytes[spec.Customer] += uint64(length)
 			request.Save.Datagram.Deadline = r.host.config.Clock.Now().Add(min(spec.Lifetime, fleet.MaxLifetime))
-			q.propose(0, custody.Command{SaveDatagram: &request.Save}, packets[:length:length], nil)
 		} else {
-			refusal = q.refuse(request.buildRefusalEvent(), reason, nil)
+			packet, refusal = nil, q.refuse(request.buildRefusalEvent(), reason, nil)
 		}
-		refusals, packets = append(refusals, refusal), packets[length:]
+		// The log decides, because a repeat of the call may find the queue fuller or emptier.
+		q.propose(0, custody.Command{SaveDatagram: &request.Save}, packet, func(result *custody.Result) {
+			if result.Failure == custody.FailureNone {
+				refusal = nil
+			} else if refusal == nil {
+				refusal = r.host.refuseLocally(q.spacecraft.ID, request.buildRefusalEvent(), ReasonNoQuorum)
+			}
+			refusals = append(refusals, refusal)
+		})
 	}
 	r.propose(custody.Command{}, nil, func(*custody.Result) { call.Reply(refusals, nil) })
 }

@@ -1,0 +1,78 @@
+package custody
+
+import "testing"
+
+// rebootWithDisk starts a new boot from an earlier snapshot of the spacecraft.
+func (p *testPair) rebootWithDisk(snapshot []byte) {
+	index := p.space.index
+	p.rebootWithEmptyDisk()
+	var err error
+	if p.space.Machine, err = RestoreMachine(1, true, snapshot); err != nil {
+		p.t.Fatal(err)
+	}
+	for p.space.index < index {
+		p.space.index++
+		p.space.retained[p.space.index] = true
+	}
+}
+
+func TestP5BytesThatAnEarlierBootMayHaveDeliveredAreInDoubt(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.saveUpload(100)
+	pair.ground.release(number, 100)
+	pair.exchangeReports(number)
+	pair.deliverToPayload(number, 10)
+	oldDisk := pair.space.Snapshot()()
+	pair.deliverToPayload(number, 60)
+	pair.rebootWithDisk(oldDisk)
+	pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: 10, Sent: 10}}, 0)
+	pair.exchangeReports(number)
+	pair.requireState(number, StateFailed, 10, 90)
+}
+
+func TestP5DownlinkEndsWhenAnOldDiskHasLostAnnouncedBytes(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.space.openStream(0)
+	oldDisk := pair.space.Snapshot()()
+	pair.space.apply(number, Command{Append: &Append{}}, 100)
+	pair.space.release(number, 0)
+	pair.exchangeReports(number)
+	pair.rebootWithDisk(oldDisk)
+	pair.exchangeReports(number)
+	pair.requireState(number, StateFailed, 0, 0)
+}
+
+func TestP5CancelledDownlinkIsInDoubtOnlyWithAnEstablishedConnection(t *testing.T) {
+	for isEstablished, expected := range map[bool]uint64{true: 100, false: 0} {
+		pair := newTestPair(t)
+		number := pair.space.openStream(0)
+		pair.space.apply(number, Command{Append: &Append{}}, 100)
+		pair.space.release(number, 100)
+		pair.exchangeReports(number)
+		pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: isEstablished}}, 0)
+		stream := pair.ground.apply(number, Command{Cancel: true}, 0).Stream
+		if events := pair.ground.ListEvents(0, 0, 0, 2); len(events) != 1 || events[0].InDoubtBytes != expected {
+			t.Errorf("events are %+v, expected one with %d bytes in doubt", events, expected)
+		}
+		if stream.hasConnection() != isEstablished {
+			t.Errorf("with isEstablished %t, the connection record is %v", isEstablished, stream.Connection)
+		}
+	}
+}
+
+func TestP3RepeatedDatagramKeepsItsFirstResult(t *testing.T) {
+	ground := newTestPair(t).ground
+	for _, step := range []struct {
+		counter      uint64
+		payloadBytes int
+		expected     Failure
+	}{{1, 50, FailureNone}, {2, 0, FailureConflict}, {1, 0, FailureNone}, {2, 50, FailureConflict}, {3, 50, FailureNone}} {
+		command := Command{SaveDatagram: &SaveDatagram{Incarnation: 1, Counter: step.counter, Class: Class{Customer: 1}}}
+		if actual := ground.apply(0, command, step.payloadBytes).Failure; actual != step.expected {
+			t.Fatalf("%+v gave failure %d", step, actual)
+		}
+	}
+	if count := ground.GetQueue(1).GetCustomerUsage(1).DatagramCount; count != 2 {
+		t.Fatalf("%d datagrams are queued, expected 2", count)
+	}
+}
