@@ -16,6 +16,8 @@ type faultState struct {
 	skewedGateway, damagedGateway *node
 	// hasLatentDamage says that damagedGateway may hold damage that it has not yet read.
 	hasLatentDamage bool
+	// activeUntil is when the faults injected so far have all ended.
+	activeUntil time.Duration
 }
 
 // fault is one injection. Its methods are the fault kinds.
@@ -82,7 +84,9 @@ func (s *simulation) drawFaultTime(random randomSource) time.Duration {
 
 // scheduleWithinPhase runs callback after delay, or at the end of the fault phase if that is earlier.
 func (f fault) scheduleWithinPhase(delay time.Duration, callback func()) {
-	f.scheduler.Schedule(min(delay, f.faultDuration-f.scheduler.Now()), callback)
+	delay = min(delay, f.faultDuration-f.scheduler.Now())
+	f.faults.activeUntil = max(f.faults.activeUntil, f.scheduler.Now()+delay)
+	f.scheduler.Schedule(delay, callback)
 }
 
 func (f fault) scheduleRepair(repair func()) {

@@ -61,12 +61,7 @@ func (s *simulation) requireProgress(property Property, timeout time.Duration, f
 func (s *simulation) collectAbandonedStreams() {
 	for _, machine := range s.listLeadingMachines() {
 		for _, id := range machine.ListSpacecraft() {
-			queue := machine.GetQueue(id)
-			deadline := machine.FindNextDeadline(queue)
-			if deadline != 0 && s.scheduler.Now() > s.faultDuration+recoveryTime && s.getTrueTime().Sub(deadline) > maxExpiryLag {
-				s.reportViolation(PropertyOutcomes, "the queue of spacecraft %d still holds traffic with deadline %s", id, deadline)
-			}
-			for _, stream := range queue.ListStreams(isUnsettled) {
+			for _, stream := range machine.GetQueue(id).ListStreams(isUnsettled) {
 				s.collectStream(stream)
 			}
 		}

@@ -51,10 +51,14 @@ func (s *simulation) findGroundStream(id fleet.StreamID) *custody.Stream {
 	return nil
 }
 
-// checkLeaders checks the queue limits, and that outcomes are neither early nor revised.
+// checkLeaders checks the queue limits, and that outcomes are not early, late or revised.
 func (s *simulation) checkLeaders() {
 	for _, machine := range s.listLeadingMachines() {
 		for _, id := range machine.ListSpacecraft() {
+			deadline := machine.FindNextDeadline(machine.GetQueue(id))
+			if deadline != 0 && s.scheduler.Now() > s.faults.activeUntil+recoveryTime && s.getTrueTime().Sub(deadline) > maxExpiryLag {
+				s.reportViolation(PropertyOutcomes, "the queue of spacecraft %d still holds traffic with deadline %s", id, deadline)
+			}
 			var heldBytes uint64
 			for _, stream := range machine.GetQueue(id).ListStreams(selectAll) {
 				heldBytes += stream.Out.CountHeldBytes()
