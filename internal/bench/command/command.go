@@ -39,7 +39,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		Use: "passvpn-bench", Short: "Measure a local passvpn cluster, and check its promises", SilenceErrors: true, SilenceUsage: true,
 		PersistentPreRun: func(command *cobra.Command, _ []string) { isParsed = command.ValidateRequiredFlags() == nil },
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newGenerateCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newGenerateCommand(), newPrepareCommand(), newRunPartCommand())
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
@@ -65,6 +65,15 @@ func newRunCommand() *cobra.Command {
 		Short: "Drive a workload through a real cluster; fail on any violation",
 		Args:  cobra.ExactArgs(1),
 	}
+	configureRun(command, func(options *runner.Options, arguments []string) (err error) {
+		options.Workload, err = workload.Load(arguments[0])
+		return err
+	})
+	return command
+}
+
+// configureRun gives command the flags and the action of a run. loadWorkload completes the options from the arguments.
+func configureRun(command *cobra.Command, loadWorkload func(options *runner.Options, arguments []string) error) {
 	var options runner.Options
 	flags, isJSON := command.Flags(), addJSONFlag(command)
 	flags.StringVar(&options.OutputDirectory, "output", "", "`directory` for history.jsonl, report.json and logs")
@@ -73,7 +82,7 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&options.IsProfiled, "pprof", false, "save CPU and heap profiles of the gateways every 10 s")
 	_ = command.MarkFlagRequired("output") // The flag exists.
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if options.Workload, err = workload.Load(arguments[0]); err != nil {
+		if err := loadWorkload(&options, arguments); err != nil {
 			return err
 		}
 		if options.Executable != "" {
@@ -84,12 +93,11 @@ func newRunCommand() *cobra.Command {
 		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 		if err := runner.Run(command.Context(), options); errors.Is(err, context.Canceled) {
 			return errors.New("the run was interrupted, and has no report")
-		} else if err != nil {
+		} else if err != nil || options.IsGatewayPart() {
 			return err
 		}
 		return checkHistory(command.OutOrStdout(), options.OutputDirectory, *isJSON)
 	}
-	return command
 }
 
 func newCheckCommand() *cobra.Command {

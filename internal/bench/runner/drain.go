@@ -124,7 +124,11 @@ func listDrainStations(source *workload.Workload) []string {
 }
 
 func (r *runner) followEvents(ctx context.Context) {
+	_, spacecraft := r.Workload.ListNodes()
 	err := r.cluster.GetOperatorClient().FollowEvents(ctx, client.EventFilter{}, func(event api.Event) error {
+		if _, isLocal := slices.BinarySearch(spacecraft, event.Spacecraft); !isLocal && r.Part != nil {
+			return nil
+		}
 		row := r.rows.findRow(event.DeviceAddress)
 		r.recordNow(history.Record{Type: history.TypeEvent, Row: row.getNumber(), Notice: &history.Notice{
 			Kind: event.Kind, Reason: event.Reason, StreamID: event.StreamID, Spacecraft: event.Spacecraft, Engineer: event.Engineer,
@@ -144,12 +148,13 @@ func (r *runner) followEvents(ctx context.Context) {
 
 // recordStreams lists by spacecraft, because one list cannot hold the streams of a large fleet.
 func (r *runner) recordStreams(ctx context.Context) error {
-	for _, spacecraft := range r.cluster.GetRegistry().Spacecraft {
-		list, err := r.cluster.GetOperatorClient().ListStreams(ctx, client.StreamFilter{Target: spacecraft.Name, Limit: maxListedCount})
+	_, names := r.Workload.ListNodes()
+	for _, spacecraft := range names {
+		list, err := r.cluster.GetOperatorClient().ListStreams(ctx, client.StreamFilter{Target: spacecraft, Limit: maxListedCount})
 		if err != nil {
-			return fmt.Errorf("list the streams of %s: %w", spacecraft.Name, err)
+			return fmt.Errorf("list the streams of %s: %w", spacecraft, err)
 		} else if list.IsTruncated {
-			return fmt.Errorf("%s has more than %d streams", spacecraft.Name, maxListedCount)
+			return fmt.Errorf("%s has more than %d streams", spacecraft, maxListedCount)
 		}
 		for _, stream := range list.Streams {
 			r.recordNow(history.Record{Type: history.TypeStream, Notice: &history.Notice{

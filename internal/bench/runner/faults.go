@@ -90,8 +90,10 @@ func (r *runner) startFaults(ctx context.Context, group *sync.WaitGroup) {
 	nodes := map[string]*faultedNode{}
 	for index, row := range r.Workload.Faults {
 		description, err := r.cluster.GetNode(row.Target)
-		if err != nil {
-			r.recordInvalid(nil, err)
+		if err != nil { // The target is valid, so another part runs it, and applies the fault at the same times.
+			r.recordNow(history.Record{Type: history.TypeFault, Fault: &history.Fault{
+				Action: row.Action, Target: row.Target, Start: row.At - maxPartClockError, End: row.At + row.Duration + maxPartClockError, Value: row.Value,
+			}})
 			continue
 		}
 		if nodes[row.Target] == nil {

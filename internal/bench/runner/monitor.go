@@ -54,9 +54,9 @@ func (r *runner) recordUsage(name string) {
 	}
 	times, timesErr := process.Stat()
 	if memory, err := process.NewStatus(); err == nil && timesErr == nil {
-		r.recordNow(history.Record{Type: history.TypeUsage, Usage: &history.Usage{
-			Node: name, ProcessID: description.PID, RSSBytes: int64(memory.VmHWM), CPUSeconds: times.CPUTime(),
-		}})
+		sample := history.Usage{Node: name, ProcessID: description.PID, RSSBytes: int64(memory.VmHWM), CPUSeconds: times.CPUTime()}
+		r.usage.addSample(sample)
+		r.recordNow(history.Record{Type: history.TypeUsage, Usage: &sample})
 	}
 }
 

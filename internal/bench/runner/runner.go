@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -32,6 +33,8 @@ const (
 type Options struct {
 	Workload        *workload.Workload
 	OutputDirectory string
+	// Part, if set, limits the run to one machine's nodes. See LoadPart.
+	Part *cluster.Part
 	// DataDirectory gets a temporary subdirectory for the nodes' data. It defaults to OutputDirectory.
 	DataDirectory string
 	// Executable provides the node commands. It defaults to the running program.
@@ -48,6 +51,7 @@ type runner struct {
 	cluster *cluster.Cluster
 	rows    *rowTable
 	tunnels *tunnelPool
+	usage   usageTotals // Only a gateway part reads it.
 }
 
 // Run writes the history and the nodes' logs into the output directory, replacing those of an earlier run.
@@ -55,9 +59,10 @@ type runner struct {
 func Run(ctx context.Context, options Options) (err error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.DataDirectory = cmp.Or(options.DataDirectory, options.OutputDirectory)
-	description := cluster.BuildWorkloadFleet(options.Workload)
-	description.Stations = listDrainStations(options.Workload)
-	rows, err := newRowTable(options.Workload.Traffic, description.Customers)
+	description, rows, err := buildFleet(options.Workload)
+	if options.IsGatewayPart() {
+		description.Stations = nil
+	}
 	if err := errors.Join(err, validateFaults(options.Workload)); err != nil {
 		return err
 	}
@@ -74,11 +79,18 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	err = r.runCluster(ctx, cluster.Options{
-		Directory: clusterDirectory, Fleet: description, Executable: r.Executable, AttachPayload: r.attachPayload,
+		Directory: clusterDirectory, Fleet: description, Part: r.Part, Executable: r.Executable, AttachPayload: r.attachPayload,
 		IsRadioRecorded: true, IsPprofEnabled: r.IsProfiled, Logger: r.Logger,
 	})
 	return errors.Join(err, r.closeHistory(),
 		copyDirectory(filepath.Join(clusterDirectory, "logs"), filepath.Join(r.OutputDirectory, LogDirectoryName)))
+}
+
+func buildFleet(source *workload.Workload) (*cluster.Fleet, *rowTable, error) {
+	description := cluster.BuildWorkloadFleet(source)
+	description.Stations = listDrainStations(source)
+	rows, err := newRowTable(source.Traffic, description.Customers)
+	return description, rows, err
 }
 
 // prepareOutputDirectory removes subdirectories only where a history shows that an earlier run made them.
@@ -100,6 +112,7 @@ func (r *runner) runCluster(ctx context.Context, options cluster.Options) (err e
 		return err
 	}
 	r.setOrigin(r.cluster.GetStartTime())
+	r.Logger.Info("the cluster is ready", "at_s", math.Round(r.readClock()))
 	r.rows.resolveAddresses(r.cluster.GetRegistry())
 	err = r.runWorkload(ctx)
 	endTime := r.readClock()
@@ -128,7 +141,11 @@ func (r *runner) runWorkload(parent context.Context) (err error) {
 		r.tunnels.closeTunnels()
 		tasks.Wait()
 	}()
-	for _, task := range []func(context.Context){r.tunnels.followGateways, r.followEvents, r.sampleUsage, r.detectSaturation, r.logProgress, r.collectProfiles} {
+	observers := []func(context.Context){r.sampleUsage, r.collectProfiles}
+	if !r.IsGatewayPart() {
+		observers = append(observers, r.tunnels.followGateways, r.followEvents, r.detectSaturation, r.logProgress)
+	}
+	for _, task := range observers {
 		tasks.Go(func() { task(ctx) })
 	}
 	r.startFaults(ctx, &faults)
@@ -140,6 +157,10 @@ func (r *runner) runWorkload(parent context.Context) (err error) {
 	}
 	r.sleepUntil(ctx, r.Workload.Duration)
 	faults.Wait()
+	if ctx.Err() == nil && r.IsGatewayPart() {
+		r.serveDrain(ctx)
+		return nil
+	}
 	if ctx.Err() == nil {
 		r.drainQueues(ctx)
 	}

@@ -55,10 +55,11 @@ func newTunnelPool(target *cluster.Cluster, startHost startHostFunc) (*tunnelPoo
 	profile := target.BuildProfile(cluster.Operator)
 	for _, gateway := range profile.Gateways {
 		prober, clientErr := client.New(profile)
-		endpoint, endpointErr := netip.ParseAddrPort(gateway.WireGuardEndpoint)
+		resolved, endpointErr := net.ResolveUDPAddr("udp4", gateway.WireGuardEndpoint)
 		if err := errors.Join(clientErr, endpointErr); err != nil {
 			return nil, err
 		}
+		endpoint := netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), uint16(resolved.Port))
 		pool.gateways = append(pool.gateways, &gatewayMonitor{client: prober, endpoint: endpoint})
 	}
 	for index, engineer := range target.GetRegistry().Engineers {
@@ -89,7 +90,10 @@ func (p *tunnelPool) acquireHost(engineer string) (host *tunnel.Host, release fu
 func (p *tunnelPool) openTunnel(t *engineerTunnel, engineer string) error {
 	profile := p.cluster.BuildProfile(engineer)
 	// A gateway under load limits handshakes by source address, so each engineer has its own on loopback.
-	source := netip.AddrFrom4([4]byte{127, byte(1 + t.index>>16), byte(t.index >> 8), byte(t.index)})
+	source := netip.IPv4Unspecified()
+	if p.gateways[0].endpoint.Addr().IsLoopback() {
+		source = netip.AddrFrom4([4]byte{127, byte(1 + t.index>>16), byte(t.index >> 8), byte(t.index)})
+	}
 	config := tunnel.ClientConfig{ListenAddress: netip.AddrPortFrom(source, 0), Endpoint: p.selectEndpoint(t, p.gateways[t.index%len(p.gateways)])}
 	err := errors.Join(config.PrivateKey.UnmarshalText([]byte(profile.DevicePrivateKey)), config.ServerPublicKey.UnmarshalText([]byte(profile.GatewayPublicKey)))
 	if err != nil {

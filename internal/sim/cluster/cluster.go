@@ -27,6 +27,8 @@ type Options struct {
 	Directory string
 	// Fleet defaults to that of the cluster in Directory, or else to the small fleet.
 	Fleet *Fleet
+	// Part, if set, needs a new Directory and a Fleet.
+	Part *Part
 	// Executable provides the node commands. It defaults to the running program.
 	Executable string
 	Forwards   []Forward

@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,6 +57,7 @@ type nodeSpec struct {
 
 func (c *Cluster) writeConfigs() error {
 	specs := slices.Concat(c.listGatewaySpecs(), c.listStationSpecs(), c.listRadioSpecs(), c.listSpacecraftSpecs())
+	specs = slices.DeleteFunc(specs, func(spec nodeSpec) bool { return spec.role != fleet.RoleRadio && !c.isLocalNode(spec.name) })
 	roleByName := map[string]fleet.Role{}
 	for _, spec := range specs {
 		if otherRole := roleByName[spec.name]; otherRole != "" {
@@ -83,7 +86,8 @@ func (c *Cluster) writeConfigs() error {
 }
 
 func (c *Cluster) writeNodeConfig(path string, spec nodeSpec, description ManifestNode) error {
-	common, err := c.state.Deployment.WriteIdentity(filepath.Dir(path), spec.name, spec.role, loopbackHost, "localhost")
+	host, _, _ := net.SplitHostPort(spec.listenAddress) // A node that only dials has no address.
+	common, err := c.state.Deployment.WriteIdentity(filepath.Dir(path), spec.name, spec.role, cmp.Or(host, loopbackHost), "localhost")
 	if err != nil {
 		return err
 	}

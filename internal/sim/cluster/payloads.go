@@ -50,7 +50,7 @@ func (c *Cluster) startPayloads() error {
 		attach, c.payloadHosts = c.startSimulatedPayload, map[string]*tunnel.Host{}
 	}
 	for _, record := range c.registry.Payloads {
-		if c.options.TUNNames[record.Name] != "" {
+		if c.options.TUNNames[record.Name] != "" || !c.isLocalNode(c.registry.GetSpacecraft(record.Spacecraft).Name) {
 			continue
 		}
 		device := tunnel.DialSocket(c.getPayloadSocket(&record))

@@ -117,7 +117,7 @@ func (c *Cluster) extendPlan(ctx context.Context) error {
 	source, origin := c.state.Fleet, c.state.StartTime
 	period, elapsed := workload.ToDuration(source.Duration), max(0, time.Since(origin))
 	first, end := source.selectDuePeriods(c.state.PlannedPeriodCount, elapsed)
-	if first == end {
+	if first == end || len(source.Stations) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)

@@ -37,7 +37,9 @@ type state struct {
 	PlannedPeriodCount int `json:"planned_period_count"`
 }
 
-func (f *Fleet) countRadios() int { return max(len(f.Spacecraft)-1, 0)/spacecraftPerRadio + 1 }
+func (f *Fleet) countRadios() int {
+	return max((len(f.Spacecraft)+spacecraftPerRadio-1)/spacecraftPerRadio, min(1, len(f.Stations)))
+}
 
 func (s *state) getRadioAddress(index int) string {
 	return s.Ports.getAddress(1 + portsPerGateway*s.Fleet.GatewayCount + index)
@@ -81,6 +83,10 @@ func (c *Cluster) createState(source *Fleet) error {
 		return err
 	}
 	c.closers = append(c.closers, listeners...)
+	if part := c.options.Part; part != nil {
+		c.state = state{Version: stateVersion, Fleet: source, Deployment: part.Deployment, Ports: ports, StartTime: part.StartTime}
+		return nil
+	}
 	description, err := source.buildDescription(ports)
 	if err != nil {
 		return err
