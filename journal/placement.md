@@ -30,6 +30,8 @@ of squares, so the steps end.
 **What failed.**
 - The first planner grew the control group from 3 to 4 while one member was down, which raises the quorum when there is no slack.
   A unit test found it. A group now changes size only with all of its replicas up.
+- The edge took quorum to mean a majority of registered gateways. With a fourth one registered and not yet started, one crash stalled
+  every tunnel although every group had a leader. The test under load found it. Edge and health check now share one rule, by replicas.
 - Retiring a spacecraft gave each stream a `failed` event that its sender could not see: a customer's events were read only from the
   shards of its current payloads. The registry now keeps each customer's former shards.
 

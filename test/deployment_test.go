@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -152,29 +153,42 @@ func (d *deployment) startEchoLoad(gatewayIndex int) *echoLoad {
 	connection, err := d.connectProfile(profile, gatewayIndex).DialTCP(d.ctx, netip.MustParseAddrPort("10.128.1.2:7"))
 	requireSuccess(d.t, err)
 	load := &echoLoad{failure: make(chan error, 1)}
-	go func() { load.failure <- load.runRounds(connection) }()
+	go func() { load.failure <- load.runRounds(d.ctx, connection) }()
 	return load
 }
 
-func (l *echoLoad) runRounds(connection io.ReadWriter) error {
-	for echo := make([]byte, 64<<10); ; l.roundCount.Add(1) {
-		content := generateContent(len(echo))
-		if _, err := connection.Write(content); err != nil {
-			return err
+// runRounds keeps about 1 MiB in flight, which saturates the link.
+func (l *echoLoad) runRounds(ctx context.Context, connection io.ReadWriter) error {
+	const roundBytes = 64 << 10
+	written, echo := make(chan []byte, 16), make([]byte, roundBytes)
+	var writeErr error
+	go func() {
+		defer close(written)
+		for writeErr == nil {
+			content := generateContent(roundBytes)
+			select {
+			case written <- content:
+				_, writeErr = connection.Write(content)
+			case <-ctx.Done():
+				return
+			}
 		}
+	}()
+	for content := range written {
 		if _, err := io.ReadFull(connection, echo); err != nil {
 			return err
 		}
-		if !bytes.Equal(echo, content) {
-			return fmt.Errorf("the echo of round %d differs", l.roundCount.Load())
+		if round := l.roundCount.Add(1); !bytes.Equal(echo, content) {
+			return fmt.Errorf("the echo of round %d differs", round)
 		}
 	}
+	return writeErr
 }
 
 func (d *deployment) requireProgress(step string, loads []*echoLoad) {
 	d.t.Helper()
 	for index, load := range loads {
-		expectedCount := load.roundCount.Load() + 2
+		expectedCount := load.roundCount.Load() + 20 // more than are in flight
 		waitUntil(d.ctx, d.t, fmt.Sprintf("connection %d progresses after %s", index, step), func() bool {
 			if len(load.failure) > 0 {
 				d.t.Fatalf("connection %d failed during %s: %v", index, step, <-load.failure)

@@ -76,7 +76,7 @@ func (g *gateway) monitorOwnership() {
 		}
 		previous := live
 		live = g.service.ListLiveGateways()
-		hasQuorum := registry.CountShards() > 0 && 2*len(live) > len(registry.Gateways)
+		hasQuorum := registry.CountShards() > 0 && registry.HasQuorum(live)
 		switch {
 		case !hasQuorum && hadQuorum:
 			stopReconciling()

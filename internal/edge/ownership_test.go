@@ -42,6 +42,7 @@ type groupMember struct {
 
 func startGatewayGroup(t testing.TB, records fleet.Records) (*fixture, *gatewayGroup) {
 	records.Gateways = append(records.Gateways, fleet.Gateway{Name: gatewayNames[1]}, fleet.Gateway{Name: gatewayNames[2]})
+	records.Groups = []fleet.Placement{{Group: 1, Epoch: 1, Replicas: gatewayNames[:]}}
 	f, group := startSpaceSegment(t, records), &gatewayGroup{owners: map[fleet.DeviceID]custody.DeviceOwner{}}
 	f.startPayload()
 	for index, name := range gatewayNames {

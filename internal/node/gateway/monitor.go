@@ -34,17 +34,8 @@ func (c *Core) CheckHealth(context.Context) error {
 	return nil
 }
 
-// hasQuorum reports whether this gateway hears a majority of the replicas of most groups.
 func (c *Core) hasQuorum() bool {
-	live, groups := c.Router.ListLiveGateways(), c.Control.GetRegistry().Groups
-	quorumCount := 0
-	for _, placement := range groups {
-		silent := slices.DeleteFunc(slices.Clone(placement.Replicas), func(name string) bool { return slices.Contains(live, name) })
-		if 2*len(silent) < len(placement.Replicas) {
-			quorumCount++
-		}
-	}
-	return 2*quorumCount > len(groups)
+	return c.Control.GetRegistry().HasQuorum(c.Router.ListLiveGateways())
 }
 
 // GetStatus describes the cluster as this gateway sees it.
