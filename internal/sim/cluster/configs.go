@@ -145,6 +145,9 @@ func (c *Cluster) listRadioSpecs() (specs []nodeSpec) {
 func (c *Cluster) listSpacecraftSpecs() (specs []nodeSpec) {
 	deployment := c.state.Deployment
 	for index, record := range c.registry.Spacecraft {
+		if !c.isLocalNode(record.Name) {
+			continue
+		}
 		radioIndex := index % c.state.Fleet.countRadios()
 		radio := formatRadioName(radioIndex)
 		peers := map[string]string{radio: c.state.getRadioAddress(radioIndex)}
