@@ -32,6 +32,7 @@ func (r *run) measureCommands() {
 	r.report.SaveLatencyP99 = findPercentile(latencies, 99)
 	r.report.recordWorst("command_delay", delays...)
 	r.report.recordWorst("save_latency", latencies...)
+	r.measureIngest(latencies)
 }
 
 // findNextAOS returns the first instant from time on at which a pass first has a usable uplink, or never.

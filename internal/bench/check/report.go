@@ -52,6 +52,7 @@ type Report struct {
 	DatagramDeliveryRatio *float64 `json:"datagram_delivery_ratio"`
 	GatewayRSSMaxBytes    *int64   `json:"gateway_rss_max_bytes"`
 	GatewayCPUPerGB       *float64 `json:"gateway_cpu_s_per_gb"`
+	Ingest                *Ingest  `json:"ingest"`
 
 	Totals Totals `json:"totals"`
 	// Worst lists the worst measurements behind each figure, worst first.

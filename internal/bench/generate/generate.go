@@ -61,6 +61,8 @@ func ListScenarios() []Scenario {
 		{"link-120ms", "one saturated link with a 120 ms round trip and 1 % loss", addTypicalLink},
 		{"link-300ms", "one saturated link with a 300 ms round trip and 10 % loss", addLossyLink},
 		{"link-fast", "one saturated link with a 1.2 Gbit/s downlink", addFastLink},
+		{"ingest", "30 unpaced pushes saturate the gateways, beside small commands", addIngest},
+		{"leader-kills", "each gateway is killed twice while 30 streams are being saved", addLeaderKills},
 	}
 }
 
