@@ -36,14 +36,14 @@ func (d *Directory) Close() error { return d.handle.Close() }
 
 // OpenWriter implements FS.
 func (d *Directory) OpenWriter(name string, size int64) (Writer, error) {
-	file, err := os.OpenFile(filepath.Join(d.path, name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := os.OpenFile(filepath.Join(d.path, name), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	if err := file.Truncate(size); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return file, nil
+	return &fileWriter{file: file, offset: size}, nil
 }
 
 // OpenReader implements FS.
@@ -56,7 +56,7 @@ func (d *Directory) OpenReader(name string) (Reader, int64, error) {
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
-	return file, info.Size(), nil
+	return &fileReader{file: file, sizeBytes: info.Size()}, info.Size(), nil
 }
 
 // ListFiles implements FS. The names are sorted.

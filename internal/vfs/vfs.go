@@ -19,7 +19,7 @@ type FS interface {
 	GetFreeBytes() (uint64, error)
 }
 
-// Writer appends to a file.
+// Writer appends to a file. Readers may not see the bytes before Sync or Close. After an error, only Close may be called.
 type Writer interface {
 	io.WriteCloser
 	Sync() error

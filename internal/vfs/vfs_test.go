@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 )
@@ -29,8 +31,9 @@ func TestMemoryAndDirectoryBehaveAlike(t *testing.T) {
 	}
 	defer directory.Close()
 	for _, disk := range []FS{directory, NewMemory()} {
-		writeFile(t, disk, "a", 0, "12345")
-		writeFile(t, disk, "a", 2, "x")
+		if err := errors.Join(writeFile(t, disk, "a", 0, "12345").Sync(), writeFile(t, disk, "a", 2, "x").Close()); err != nil {
+			t.Fatal(err)
+		}
 		writeFile(t, disk, "removed", 0, "")
 		if err := errors.Join(disk.Rename("a", "c"), AtomicFile{disk, "b"}.Save(nil), disk.Remove("removed")); err != nil {
 			t.Fatal(err)
@@ -47,6 +50,49 @@ func TestMemoryAndDirectoryBehaveAlike(t *testing.T) {
 		if freeBytes, err := disk.GetFreeBytes(); err != nil || freeBytes == 0 {
 			t.Errorf("%T: %d bytes are free, with error %v", disk, freeBytes, err)
 		}
+	}
+}
+
+func TestTransfersOfAnySizeAndAlignmentPreserveContent(t *testing.T) {
+	directory, err := OpenDirectory(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer directory.Close()
+	source := rand.NewChaCha8([32]byte{})
+	random := rand.New(source)
+	drawSize := func() int {
+		sizes := []int{1, blockBytes, minDirectBytes, transferBufferBytes, 1 + random.IntN(3*minDirectBytes), 1 + random.IntN(2*transferBufferBytes)}
+		return sizes[random.IntN(len(sizes))] + random.IntN(3) - 1
+	}
+	var expected []byte
+	for range 25 {
+		expected = expected[:min(drawSize(), len(expected))]
+		writer := writeFile(t, directory, "log", int64(len(expected)), "")
+		for index := range 4 {
+			part := make([]byte, drawSize())
+			_, _ = source.Read(part)
+			_, err := writer.Write(part)
+			if expected = append(expected, part...); index > 0 {
+				err = errors.Join(err, writer.Sync())
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		reader, size, err := directory.OpenReader("log")
+		cached, readErr := os.ReadFile(filepath.Join(directory.path, "log"))
+		if err = errors.Join(err, readErr); err != nil || !bytes.Equal(cached, expected) {
+			t.Fatalf("the file of %d bytes differs from the %d written, with error %v", size, len(expected), err)
+		}
+		for range 10 {
+			actual, offset := make([]byte, drawSize()), random.IntN(len(expected)+1)
+			count, err := reader.ReadAt(actual, int64(offset))
+			if !bytes.Equal(actual[:count], expected[offset:min(offset+len(actual), len(expected))]) || (err == nil) != (count == len(actual)) {
+				t.Fatalf("a read of %d bytes at %d of %d is wrong: count %d, error %v", len(actual), offset, size, count, err)
+			}
+		}
+		reader.Close()
 	}
 }
 

@@ -10,7 +10,6 @@
 package wal
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
@@ -25,9 +24,8 @@ import (
 )
 
 const (
-	maxBatchBytes    = 2 << 20
-	writeBufferBytes = 32 << 10
-	fullDiskDelay    = 200 * time.Millisecond
+	maxBatchBytes = 2 << 20
+	fullDiskDelay = 200 * time.Millisecond
 )
 
 // Config configures a Log.
@@ -149,8 +147,7 @@ func (l *Log) writeBatch(batch []*record) {
 
 // segmentWriter belongs to the one background write in progress.
 type segmentWriter struct {
-	file   vfs.Writer
-	buffer *bufio.Writer
+	file vfs.Writer
 	// end is the synced end of file, or zero after a failure.
 	end Position
 }
@@ -166,14 +163,14 @@ func (w *segmentWriter) writeBatch(directory vfs.FS, start Position, batch []*re
 	for _, next := range batch {
 		head := header{uint32(len(next.metadata)), uint32(len(next.payload)), crc32.Checksum(next.payload, castagnoli), start.Offset}
 		for _, part := range [...][]byte{head.encode(position, next.metadata), next.metadata, next.payload} {
-			if _, err := w.buffer.Write(part); err != nil {
+			if _, err := w.file.Write(part); err != nil {
 				return err
 			}
 		}
 		next.location = head.locatePayload(position)
 		position.Offset += uint32(next.countBytes())
 	}
-	if err := cmp.Or(w.buffer.Flush(), w.file.Sync()); err != nil {
+	if err := w.file.Sync(); err != nil {
 		return err
 	}
 	w.end = position
@@ -187,6 +184,5 @@ func (w *segmentWriter) openSegment(directory vfs.FS, start Position) (err error
 	if w.file, err = directory.OpenWriter(formatSegmentName(start.Segment), int64(start.Offset)); err != nil {
 		return err
 	}
-	w.buffer = bufio.NewWriterSize(w.file, writeBufferBytes)
 	return directory.SyncDirectory()
 }
