@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -27,6 +28,7 @@ type inboundMessage struct {
 // connection has one goroutine that reads and one that writes.
 type connection struct {
 	network  *TLS
+	socket   batchingSocket
 	stream   *tls.Conn
 	ctx      context.Context
 	close    func()
@@ -81,6 +83,7 @@ func (c *connection) writeMessages() {
 
 // writeBatch joins small messages into full TLS records.
 func (c *connection) writeBatch(writer *bufio.Writer, batch []outboundMessage) error {
+	c.socket.startBatch()
 	for _, message := range batch {
 		// A bufio.Writer keeps its first error for Flush.
 		header := append(writer.AvailableBuffer(), byte(message.protocol))
@@ -89,7 +92,7 @@ func (c *connection) writeBatch(writer *bufio.Writer, batch []outboundMessage) e
 			_, _ = writer.Write(part)
 		}
 	}
-	return writer.Flush()
+	return errors.Join(writer.Flush(), c.socket.finishBatch())
 }
 
 func (c *connection) readMessages() error {

@@ -46,11 +46,11 @@ func (n *TLS) establishConnection(socket net.Conn, dialedName string, class Clas
 		defer n.mutex.Unlock()
 		return n.checkAuthorization(c.peer)
 	})
-	config.DynamicRecordSizingDisabled = true
+	config.DynamicRecordSizingDisabled, c.socket.Conn = true, socket
 	if c.isDialed {
-		c.stream = tls.Client(socket, config)
+		c.stream = tls.Client(&c.socket, config)
 	} else {
-		c.stream = tls.Server(socket, config)
+		c.stream = tls.Server(&c.socket, config)
 	}
 	timeout := time.AfterFunc(handshakeTimeout, c.close)
 	err := c.exchangeHello(class)
