@@ -68,6 +68,7 @@ type Host struct {
 	isLeaving, isPlacementCurrent bool
 	flushTimer                    loop.Timer
 	checkpoints                   checkpointState
+	scrub                         scrubState
 
 	freeBytes       uint64
 	freeBytesExpiry time.Duration
@@ -126,6 +127,7 @@ func (h *Host) listGroups() []*group {
 
 func (h *Host) runTick() {
 	h.tickCount++
+	h.tickScrub()
 	for _, g := range h.listGroups() {
 		g.runTick()
 	}

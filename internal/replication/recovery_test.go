@@ -230,3 +230,45 @@ func TestTruncatedSegmentIsRepairedWithoutBeingRead(t *testing.T) {
 		}
 	}
 }
+
+func TestScrubbingRepairsPayloadsThatNobodyReads(t *testing.T) {
+	c := startCluster(t, 1, 2)
+	c.commitCommands(1, 30, 10_000, false)
+	// Without a repair in between, this would damage every copy.
+	for _, node := range c.nodes {
+		c.damagePayload(node, 7)
+		node.host.scrub.pausedTicks = scrubPauseTicks
+		c.RunFor(5 * time.Second)
+	}
+	c.crashNodes(c.nodes...)
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+}
+
+func TestLogIsBoundedDuringALongRebuild(t *testing.T) {
+	const commandsPerStep, stepTime = 200, 100 * time.Millisecond
+	const maxLogLength = maxRetainedEntries + 3*commandsPerStep*int(trimTicks*tickInterval/stepTime)
+	c := newCluster(t, 1, 3, 3, 1)
+	c.segmentBytes = 8 << 20
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	leader, wiped := c.nodes[0], c.nodes[2]
+	c.commitCommands(0, 60, partBytes, false)
+	c.delay = 350 * time.Millisecond
+	c.RunFor(3 * time.Second)
+	c.crashNodes(wiped)
+	wiped.disk = vfs.NewMemory()
+	c.startNodes(wiped)
+	for step := 0; wiped.getStatus(0).AppliedIndex == 0; step++ {
+		for range commandsPerStep {
+			c.proposeCommand(0, 0, false)
+		}
+		if c.RunFor(stepTime); len(leader.host.groups[0].storage.Log) > maxLogLength || step > 700 {
+			c.failTest("at step %d the rebuild is incomplete, and the log has %d entries", step, len(leader.host.groups[0].storage.Log))
+		}
+	}
+	if c.delay = time.Millisecond; len(c.histories[0]) <= maxLogLength {
+		c.failTest("only %d commands were committed during the rebuild", len(c.histories[0]))
+	}
+	c.requireConvergence()
+}

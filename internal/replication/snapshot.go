@@ -77,6 +77,11 @@ func (g *group) startUpload(request *raftpb.Message) {
 	})
 }
 
+func (g *group) abandonUpload(to uint64) {
+	delete(g.uploads, to)
+	g.node.ReportSnapshot(to, raft.SnapshotFailure)
+}
+
 func (g *group) tickTransfers() {
 	for _, to := range slices.Sorted(maps.Keys(g.uploads)) {
 		current := g.uploads[to]
@@ -84,8 +89,7 @@ func (g *group) tickTransfers() {
 		case g.getProgress(to).PendingSnapshot == 0:
 			delete(g.uploads, to)
 		case current.idleTicks > transferTimeoutTicks:
-			delete(g.uploads, to)
-			g.node.ReportSnapshot(to, raft.SnapshotFailure)
+			g.abandonUpload(to)
 		case current.idleTicks%pullRetryTicks == 0 && current.image != nil:
 			g.sendMessage(to, &message{Offer: &current.offer})
 		}

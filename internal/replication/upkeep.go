@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -12,8 +13,8 @@ import (
 
 const (
 	trimTicks = 100
-	// The log is kept for a lagging member only up to this length; beyond it, a snapshot is cheaper.
-	maxLogLength = 100_000
+	// At most this many entries, about 3 MB of memory, are kept for a lagging member or a snapshot transfer.
+	maxRetainedEntries = 20_000
 	// A member is caught up if it has what was applied between one and two times this many ticks ago.
 	catchUpTicks = 4
 	// A member that has not answered for this many ticks is unreachable.
@@ -56,17 +57,32 @@ func (g *group) isCaughtUp(member uint64) bool {
 	return member == g.host.id || g.isReachable(member) && g.getProgress(member).Match >= max(g.upkeep.recentIndexes[0], 1)
 }
 
-func (g *group) tickUpkeep() {
-	state := &g.upkeep
-	if g.host.tickCount%trimTicks == 0 && len(g.uploads) == 0 {
-		index := state.trimIndex
+// trimAppliedEntries drops the entries that were applied before its previous call, unless a member needs them.
+func (g *group) trimAppliedEntries() {
+	index := g.upkeep.trimIndex
+	g.upkeep.trimIndex = g.storage.appliedIndex
+	switch {
+	case index > g.storage.Base.Index+maxRetainedEntries:
+		// Raft offers a newer snapshot, and the member keeps the payloads that it has pulled.
+		for _, to := range slices.Sorted(maps.Keys(g.uploads)) {
+			g.abandonUpload(to)
+		}
+	case len(g.uploads) > 0:
+		return
+	case g.leadingTerm != 0:
 		for _, member := range g.storage.Members.listAll() {
-			if progress := g.getProgress(member); g.leadingTerm != 0 && g.isReachable(member) && len(g.storage.Log) < maxLogLength {
-				index = min(index, progress.Match)
+			if g.isReachable(member) {
+				index = min(index, g.getProgress(member).Match)
 			}
 		}
-		g.storage.trimLog(index)
-		state.trimIndex = g.storage.appliedIndex
+	}
+	g.storage.trimLog(index)
+}
+
+func (g *group) tickUpkeep() {
+	state := &g.upkeep
+	if g.host.tickCount%trimTicks == 0 {
+		g.trimAppliedEntries()
 	}
 	if g.leadingTerm == 0 {
 		return
