@@ -154,22 +154,22 @@ func (f *fixture) requireEcho() {
 // connectHost joins the VPN with an account's WireGuard key and a user-space TCP stack.
 func (f *fixture) connectHost(account string, gatewayIndex int) *tunnel.Host {
 	f.t.Helper()
-	return f.connectProfile(f.BuildProfile(account), gatewayIndex)
+	return connectProfile(f.ctx, f.t, f.BuildProfile(account), gatewayIndex)
 }
 
-func (f *fixture) connectProfile(profile *api.Profile, gatewayIndex int) *tunnel.Host {
-	f.t.Helper()
+func connectProfile(ctx context.Context, t testing.TB, profile *api.Profile, gatewayIndex int) *tunnel.Host {
+	t.Helper()
 	config := tunnel.ClientConfig{
 		Endpoint:      netip.MustParseAddrPort(profile.Gateways[gatewayIndex].WireGuardEndpoint),
 		ListenAddress: netip.MustParseAddrPort("127.0.0.1:0"),
 	}
-	requireSuccess(f.t, config.PrivateKey.UnmarshalText([]byte(profile.DevicePrivateKey)))
-	requireSuccess(f.t, config.ServerPublicKey.UnmarshalText([]byte(profile.GatewayPublicKey)))
+	requireSuccess(t, config.PrivateKey.UnmarshalText([]byte(profile.DevicePrivateKey)))
+	requireSuccess(t, config.ServerPublicKey.UnmarshalText([]byte(profile.GatewayPublicKey)))
 	device, err := tunnel.NewClient(config)
-	requireSuccess(f.t, err)
+	requireSuccess(t, err)
 	host, err := tunnel.NewHost(device, profile.DeviceAddress)
-	requireSuccess(f.t, err)
-	context.AfterFunc(f.ctx, func() { host.Close() })
+	requireSuccess(t, err)
+	context.AfterFunc(ctx, func() { host.Close() })
 	return host
 }
 

@@ -41,7 +41,7 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	return path, os.Chmod(buildDirectory, 0o755)
 })
 
-func getExecutable(t *testing.T) string {
+func getExecutable(t testing.TB) string {
 	t.Helper()
 	skipUnless(t, runtime.GOOS == "linux", "Linux")
 	path, err := buildExecutable()
@@ -49,7 +49,7 @@ func getExecutable(t *testing.T) string {
 	return path
 }
 
-func skipUnless(t *testing.T, isAvailable bool, requirement string) {
+func skipUnless(t testing.TB, isAvailable bool, requirement string) {
 	t.Helper()
 	if !isAvailable && os.Getenv("CI") == "true" {
 		t.Fatalf("CI=true, and the test needs %s", requirement)
@@ -71,14 +71,14 @@ func findTool(t *testing.T, name string) string {
 	return ""
 }
 
-func requireSuccess(t *testing.T, err error) {
+func requireSuccess(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func requireEqualBytes(t *testing.T, subject string, actual, expected []byte) {
+func requireEqualBytes(t testing.TB, subject string, actual, expected []byte) {
 	t.Helper()
 	if !bytes.Equal(actual, expected) {
 		t.Fatalf("%s has %d bytes (%.60q), expected %d (%.60q)", subject, len(actual), actual, len(expected), expected)

@@ -1,0 +1,54 @@
+package test
+
+import (
+	"io"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"passvpn/internal/sim/cluster"
+	"passvpn/internal/sim/payload"
+	"passvpn/internal/sim/workload"
+	"passvpn/internal/tunnel"
+)
+
+// BenchmarkKeystroke times the echo of an ssh-sized write beside an older upload of the same
+// engineer and priority, which saturates the uplink. The path has a 120 ms round trip and no loss.
+func BenchmarkKeystroke(b *testing.B) {
+	const keystrokeBytes, uplinkBPS, passSeconds = 36, 2_000_000, 1000
+	source := cluster.BuildSmallFleet()
+	source.IsPeriodic, source.Duration, source.BackhaulDelayMS = false, passSeconds, 30
+	source.Contacts = []workload.Contact{{Station: "gs-01", Spacecraft: "sat-001", End: passSeconds, UplinkBPS: uplinkBPS, DownlinkBPS: 50_000_000}}
+	source.Radio = []workload.Radio{{Station: "gs-01", Spacecraft: "sat-001", End: passSeconds, DelayMS: 30}}
+	running, err := cluster.Start(b.Context(), cluster.Options{Directory: b.TempDir(), Executable: getExecutable(b), Fleet: source})
+	requireSuccess(b, err)
+	b.Cleanup(running.Close)
+	host := connectProfile(b.Context(), b, running.BuildProfile(cluster.DemoEngineer), 0)
+	dialEcho := func() *tunnel.TCPConn {
+		connection, err := host.DialTCP(b.Context(), netip.AddrPortFrom(running.BuildManifest().Spacecraft[0].PayloadAddress, payload.EchoPort))
+		requireSuccess(b, err)
+		return connection
+	}
+	upload, session := dialEcho(), dialEcho()
+	go func() { _, _ = upload.Write(make([]byte, passSeconds*uplinkBPS/8)) }()
+	_, err = io.CopyN(io.Discard, upload, 10*uplinkBPS/8)
+	requireSuccess(b, err)
+	go func() { _, _ = io.Copy(io.Discard, upload) }()
+
+	var latencies []time.Duration
+	for b.Loop() {
+		keystroke, echo, start := generateContent(keystrokeBytes), make([]byte, keystrokeBytes), time.Now()
+		_, err := session.Write(keystroke)
+		requireSuccess(b, err)
+		_, err = io.ReadFull(session, echo)
+		requireSuccess(b, err)
+		latencies = append(latencies, time.Since(start))
+		requireEqualBytes(b, "the echo", echo, keystroke)
+		// A random pause keeps the writes out of phase with the link's timers.
+		time.Sleep(time.Duration(keystroke[0]) * 200 * time.Microsecond)
+	}
+	slices.Sort(latencies)
+	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1e3, "p50-ms")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1e3, "p99-ms")
+}
