@@ -11,7 +11,7 @@ import (
 
 const (
 	// Each save is a replicated commit, so a busy stream is saved this often, or in pieces of this size.
-	saveInterval = 40 * time.Millisecond
+	saveInterval = 120 * time.Millisecond
 	saveBytes    = 256 << 10
 	// Received bytes that are not yet committed may take this much memory, plus this much of the link's time.
 	minReceiveBufferBytes = 2 << 20
@@ -159,7 +159,7 @@ func (t *transfer) saveContiguous(s *stream) {
 
 // getSaveDeadline is immediate for the last bytes that the peer is known to have.
 func (s *stream) getSaveDeadline() time.Duration {
-	if s.contiguousEnd == s.peerSaved {
+	if s.contiguousEnd >= s.peerSaved {
 		return 0
 	}
 	return s.nextSaveAt

@@ -8,10 +8,8 @@ import (
 
 const (
 	// Progress alone is reported this often, or less often if that would take more than about 1 % of the link.
-	progressInterval      = 100 * time.Millisecond
-	progressSpacingBytes  = 2000
-	slowLinkProgressBytes = 64 << 10
-	maxProgressInterval   = 250 * time.Millisecond
+	progressInterval     = 250 * time.Millisecond
+	progressSpacingBytes = 2000
 )
 
 type reportState struct {
@@ -74,9 +72,7 @@ func (s *stream) needsReportBeforeData(roomBytes int) bool {
 func (t *transfer) appendReports(now time.Duration, plaintext []byte, record *sentFrame) []byte {
 	queue := &t.reports
 	if now >= queue.getDeadline() {
-		queue.nextProgressAt = now + max(progressInterval,
-			min(t.carrier.computeAirtime(slowLinkProgressBytes), maxProgressInterval),
-			t.carrier.computeAirtime(progressSpacingBytes*min(len(queue.progress), 64)))
+		queue.nextProgressAt = now + max(progressInterval, t.carrier.computeAirtime(progressSpacingBytes*min(len(queue.progress), 64)))
 		for _, s := range queue.progress {
 			if s.isProgressDue {
 				queue.markDue(s)

@@ -13,7 +13,7 @@ import (
 )
 
 // Delivery progress costs a commit, so it is recorded at most this often.
-const progressInterval = 100 * time.Millisecond
+const progressInterval = 250 * time.Millisecond
 
 // Handle implements Attachment. Its Start and Subscribe methods are for code on the loop.
 type Handle struct {

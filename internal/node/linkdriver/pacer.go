@@ -17,7 +17,7 @@ const (
 	// The radio's queue covers this much delay of the sender or the backhaul, and delays a command by as much.
 	targetBacklogTime = 60 * time.Millisecond
 	// A saturated link is refilled in batches of this much airtime.
-	batchTime = 12 * time.Millisecond
+	batchTime = 18 * time.Millisecond
 	// Batches that were lost on the way count as backlog until a later one arrives. So
 	// one frame is sent regardless, once the queue should have been empty for this long.
 	backlogTimeout = 100 * time.Millisecond

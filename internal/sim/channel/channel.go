@@ -156,6 +156,7 @@ func (c *Channel) sendStatus(to string, now fleet.Time, status radio.Status) {
 
 func (c *Channel) deliverFrames(path *propagation, now fleet.Time, to string, contact fleet.ContactID) {
 	for path.getNextArrival() <= now {
+		path.deliveredAt = now
 		parts := path.appendArrivals([][]byte{radio.Frames{Contact: contact}.EncodeHeader()}, now)
 		if !radio.SendMessage(c.config.Network, to, parts...) {
 			for _, part := range parts[1:] {

@@ -106,10 +106,11 @@ func (t *transmitter) transmitUntil(until fleet.Time, emit func(sender *source, 
 
 // propagation is one direction of a link: fades, then delay.
 type propagation struct {
-	inFlight  []delayedFrame
-	isFaded   bool
-	sampledAt fleet.Time
-	totals    Totals
+	deliveredAt fleet.Time
+	inFlight    []delayedFrame
+	isFaded     bool
+	sampledAt   fleet.Time
+	totals      Totals
 }
 
 type delayedFrame struct {

@@ -13,6 +13,8 @@ import (
 const (
 	// deliveryInterval batches arrivals. All spacecraft use the same multiples of it, and so share wakeups.
 	deliveryInterval = fleet.Time(2 * time.Millisecond)
+	// After a delivery, the next one on that path waits this long, so that a busy link wakes each node less often.
+	deliverySpacing = 7 * time.Millisecond
 	// saturationLateness is the lateness of a timer from which the radio records that it did not keep up.
 	saturationLateness = 100 * time.Millisecond
 )
@@ -167,9 +169,11 @@ func (s *spacecraft) sendCarrierStatus(now fleet.Time) {
 }
 
 func (s *spacecraft) scheduleTimer(now fleet.Time) {
-	next := min(s.uplink.getNextFrameEnd(), s.downlink.getNextFrameEnd())
+	next := max(min(s.uplink.getNextFrameEnd(), s.downlink.getNextFrameEnd()), now.Add(deliverySpacing))
 	for _, current := range s.links {
-		next = min(next, current.uplink.getNextArrival(), current.downlink.getNextArrival())
+		for _, path := range [...]*propagation{&current.uplink, &current.downlink} {
+			next = min(next, max(path.getNextArrival(), path.deliveredAt.Add(deliverySpacing)))
+		}
 	}
 	if s.carrier.IsLocked {
 		next = min(next, s.nextStatus)
