@@ -185,30 +185,63 @@ func TestDatagramToOfflineDeviceIsCounted(t *testing.T) {
 	})
 }
 
-func TestDeviceFollowsFloatingAddressBetweenLiveGateways(t *testing.T) {
-	f, group := startGatewayGroup(t, shardtest.NewRecords())
+// floatingAddress relays the client's messages to holder.
+type floatingAddress struct {
+	endpoint netip.AddrPort
+	holder   atomic.Pointer[netip.AddrPort]
+	// dropsInitiations leaves recovery to the gateway.
+	dropsInitiations atomic.Bool
+}
+
+func (f *fixture) moveClientToFloatingAddress(firstHolder netip.AddrPort) *floatingAddress {
 	floating := requireValue(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(loopback)))
 	f.closeAtEnd(floating)
-	var holderIndex atomic.Int64
+	address := &floatingAddress{endpoint: floating.LocalAddr().(*net.UDPAddr).AddrPort()}
+	address.holder.Store(&firstHolder)
 	go func() {
 		clientEndpoint, message := netip.AddrPortFrom(loopback.Addr(), f.client.GetPort()), make([]byte, 2048)
 		for {
 			length, source, err := floating.ReadFromUDPAddrPort(message)
-			switch index := holderIndex.Load(); {
+			switch holder := *address.holder.Load(); {
 			case err != nil:
 				return
-			case source == group.endpoints[index]:
+			case source == holder:
 				_, _ = floating.WriteToUDPAddrPort(message[:length], clientEndpoint)
-			case source == clientEndpoint && (index == 0 || message[0] != device.MessageInitiationType): // The gateway has to initiate.
-				_, _ = floating.WriteToUDPAddrPort(message[:length], group.endpoints[index])
+			case source == clientEndpoint && (!address.dropsInitiations.Load() || message[0] != device.MessageInitiationType):
+				_, _ = floating.WriteToUDPAddrPort(message[:length], holder)
 			}
 		}
 	}()
-	client, server := f.connectPair()
 	time.Sleep(300 * time.Millisecond) // A packet on the direct path would make the client roam back.
-	f.client.SetEndpoint(floating.LocalAddr().(*net.UDPAddr).AddrPort())
-	f.waitUntil("the new endpoint is committed", func() bool { return group.getOwner(1).Endpoint.String() == floating.LocalAddr().String() })
-	holderIndex.Store(1)
+	f.client.SetEndpoint(address.endpoint)
+	return address
+}
+
+func TestOwnerReplacesSessionAfterCrossedHandshakes(t *testing.T) {
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	client, server := f.connectPair()
+	floating := f.moveClientToFloatingAddress(group.endpoints[0])
+	f.waitUntil("the new endpoint is committed", func() bool { return group.getOwner(1).Endpoint == floating.endpoint })
+	// A server without an edge stands for a gateway that completed a handshake and then lost the claim.
+	private, _ := deriveKeys(0)
+	fenced := requireValue(tunnel.NewServer(tunnel.ServerConfig{PrivateKey: private, ListenAddress: loopback, Registry: f.Registry.Load}))
+	f.closeAtEnd(requireValue(tunnel.NewHost(fenced, payloadService.Addr())))
+	floating.holder.Store(new(netip.AddrPortFrom(loopback.Addr(), fenced.GetPort())))
+	f.client.SetEndpoint(floating.endpoint)
+	requireValue(f.engineer.Ping(f.ctx, payloadService.Addr()))
+	floating.dropsInitiations.Store(true)
+	floating.holder.Store(&group.endpoints[0])
+	sendAndClose(client, []byte("command"))
+	f.expectBytes(server, []byte("command"))
+}
+
+func TestDeviceFollowsFloatingAddressBetweenLiveGateways(t *testing.T) {
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	client, server := f.connectPair()
+	floating := f.moveClientToFloatingAddress(group.endpoints[0])
+	f.waitUntil("the new endpoint is committed", func() bool { return group.getOwner(1).Endpoint == floating.endpoint })
+	floating.dropsInitiations.Store(true)
+	floating.holder.Store(&group.endpoints[1])
 	sendAndClose(client, []byte("command"))
 	f.expectBytes(server, []byte("command"))
 	if owner := group.getOwner(1); owner.Gateway != gatewayNames[1] {

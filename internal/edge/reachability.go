@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
 )
 
@@ -24,7 +25,7 @@ const (
 	// Messages of unknown sessions are unauthenticated, so the work that they cause is limited.
 	maxMisdirectedSources = 16384
 	lookupInterval        = 500 * time.Millisecond
-	failedLookupDelay     = 3 * time.Second
+	failedLookupDelay     = time.Second
 	// A device's last messages may arrive for inFlightDuration after it has moved away.
 	inFlightDuration = time.Second
 )
@@ -97,16 +98,30 @@ func (g *gateway) recoverMisdirectedDevices() {
 		for _, name := range g.service.ListLiveGateways() {
 			owners, _ := g.service.ListDevices(g.ctx, name) // The client's next message repeats a failed lookup.
 			for _, owner := range owners {
-				lastSeen, isSeen := seenAt[owner.Endpoint]
-				if !isSeen {
-					continue
-				}
-				delay = lookupInterval
-				releasedAt, wasOwned := g.misdirected.releasedAt.Load(owner.Device)
-				if !wasOwned || lastSeen.Sub(releasedAt.(time.Time)) > inFlightDuration {
-					g.workers.startTask(func() { g.tryHandshake(owner.Device, owner.Endpoint) })
+				if lastSeen, isSeen := seenAt[owner.Endpoint]; isSeen {
+					delay = lookupInterval
+					g.workers.startTask(func() { g.replaceSession(owner, lastSeen) })
 				}
 			}
 		}
 	}
+}
+
+// replaceSession starts a handshake with a device that used an unknown session at lastSeen, unless that is out of date.
+func (g *gateway) replaceSession(owner custody.DeviceOwner, lastSeen time.Time) {
+	if releasedAt, wasOwned := g.misdirected.releasedAt.Load(owner.Device); wasOwned && lastSeen.Sub(releasedAt.(time.Time)) < inFlightDuration {
+		return
+	}
+	registry := g.config.Registry()
+	if registry == nil || registry.GetDevice(owner.Device) == nil {
+		return
+	}
+	if device := g.getDevice(registry.GetDevice(owner.Device).Address); device != nil {
+		if device.lastReceive.Load() > int64(lastSeen.Sub(g.gate.start)) {
+			return
+		}
+		// After crossed handshakes, the client has another gateway's keys although this session looks active.
+		g.config.Server.Disconnect(device.address)
+	}
+	g.tryHandshake(owner.Device, owner.Endpoint)
 }
