@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/plan"
@@ -81,6 +82,13 @@ type State struct {
 
 // NewState returns the state before the seed.
 func NewState() *State { return &State{view: NewView()} }
+
+// Clone returns a state that changes independently of s. It only reads s.
+func (s *State) Clone() *State {
+	clone := *s
+	clone.requests, clone.auditLog = slices.Clip(s.requests), slices.Clip(s.auditLog)
+	return &clone
+}
 
 // GetView returns the current registry and plan.
 func (s *State) GetView() View { return s.view }

@@ -3,6 +3,7 @@ package controlplane
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"passvpn/internal/control"
 	"passvpn/internal/fleet"
@@ -55,11 +56,23 @@ func (r response) getError(callErr error) error {
 	return nil
 }
 
-// machine is this gateway's replica of the control group.
+// machine is this gateway's replica of the control group. It executes entries
+// off the loop, in order, because one entry can replace the whole plan or reindex the registry.
 type machine struct {
 	service *Service
 	group   replication.Group
+	// state is immutable. The replica's state is the result of executing pending on it.
 	state   *control.State
+	pending []*pendingEntry
+	// unservedFence is set from StartLeading until the entries of earlier terms have been executed.
+	unservedFence *fleet.Fence
+}
+
+// pendingEntry is a committed entry, and the result of machine.Apply.
+type pendingEntry struct {
+	index   uint64
+	command []byte
+	done    func(response)
 }
 
 // NewStateMachine returns the state machine for this gateway's replica of fleet.ControlGroup.
@@ -69,41 +82,93 @@ func (s *Service) NewStateMachine(group replication.Group) replication.StateMach
 }
 
 func (m *machine) Apply(entry replication.Entry) any {
-	var command control.Command
-	if _, err := wire.Decode(entry.Command, &command); err != nil {
-		return response{Error: newRemoteError(fmt.Errorf("decode control entry %d: %w", entry.Index, err))}
+	added := &pendingEntry{entry.Index, slices.Clone(entry.Command), func(response) {}}
+	if m.pending = append(m.pending, added); len(m.pending) == 1 {
+		m.executePending()
 	}
-	result, err := m.state.Apply(command)
-	m.service.publishView(m.state.GetView())
-	return response{Result: result, Error: newRemoteError(err)}
+	return added
 }
 
-func (m *machine) Snapshot() func() []byte { return m.state.Snapshot() }
+func (m *machine) executePending() {
+	base, entries := m.state, slices.Clone(m.pending)
+	var next *control.State
+	var responses []response
+	m.service.config.Loop.RunInBackground(func() { next, responses = executeEntries(base, entries) }, func() {
+		if m.state != base { // Restore has superseded these entries.
+			return
+		}
+		m.state, m.pending = next, slices.Delete(m.pending, 0, len(entries))
+		if len(m.pending) > 0 {
+			m.executePending()
+		}
+		m.service.publishView(next.GetView())
+		for index, entry := range entries {
+			entry.done(responses[index])
+		}
+		m.serveIfCurrent()
+	})
+}
+
+func executeEntries(base *control.State, entries []*pendingEntry) (*control.State, []response) {
+	state, responses := base.Clone(), make([]response, len(entries))
+	for index, entry := range entries {
+		var command control.Command
+		if _, err := wire.Decode(entry.command, &command); err != nil {
+			responses[index].Error = newRemoteError(fmt.Errorf("decode control entry %d: %w", entry.index, err))
+			continue
+		}
+		result, err := state.Apply(command)
+		responses[index] = response{Result: result, Error: newRemoteError(err)}
+	}
+	return state, responses
+}
+
+func (m *machine) Snapshot() func() []byte {
+	base, entries := m.state, slices.Clone(m.pending)
+	return func() []byte {
+		state, _ := executeEntries(base, entries)
+		return state.Snapshot()()
+	}
+}
 
 func (m *machine) Restore(snapshot []byte) error {
 	state, err := control.RestoreState(snapshot)
 	if err != nil {
 		return err
 	}
-	m.state = state
+	m.state, m.pending = state, nil
 	m.service.publishView(state.GetView())
 	return nil
 }
 
 func (m *machine) StartLeading(fence fleet.Fence) {
-	if config := m.service.config; !m.state.IsSeeded() {
-		m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Seed: config.Seed}), nil, nil)
-	}
-	m.service.config.Router.Serve(fleet.ControlGroup, fence)
+	m.unservedFence = &fence
+	m.serveIfCurrent()
 }
 
-func (m *machine) StopLeading() { m.service.config.Router.Resign(fleet.ControlGroup) }
+func (m *machine) serveIfCurrent() {
+	if m.unservedFence == nil || len(m.pending) > 0 {
+		return
+	}
+	config, fence := m.service.config, *m.unservedFence
+	if m.unservedFence = nil; !m.state.IsSeeded() {
+		m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Seed: config.Seed}), nil, nil)
+	}
+	config.Router.Serve(fleet.ControlGroup, fence)
+}
+
+func (m *machine) StopLeading() {
+	if m.unservedFence == nil {
+		m.service.config.Router.Resign(fleet.ControlGroup)
+	}
+	m.unservedFence = nil
+}
 
 func (s *Service) handlePropose(call *rpc.Incoming[struct{}, response]) {
 	s.machine.group.Propose(call.Payload, nil, func(result any, err error) {
 		// After a loss of leadership the caller repeats the call to the next leader.
 		if err == nil {
-			call.Reply(result.(response), nil)
+			result.(*pendingEntry).done = func(reply response) { call.Reply(reply, nil) }
 		}
 	})
 }

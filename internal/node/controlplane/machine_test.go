@@ -1,0 +1,49 @@
+package controlplane
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"passvpn/internal/control"
+	"passvpn/internal/replication"
+	"passvpn/internal/wire"
+)
+
+// applyPlanEntry commits an entry that adds 2 contacts, without running the loop.
+func (c *testCluster) applyPlanEntry() {
+	command, _, err := control.PreparePlanChange(c.leader.GetView(), control.PlanChange{Contacts: newContacts(200, 2), IsMerge: true}, testNow)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.leader.machine.Apply(replication.Entry{Command: wire.Encode(control.Command{RequestID: "request", Plan: command})})
+}
+
+func TestSnapshotIncludesPendingEntries(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.applyPlanEntry()
+	if count := cluster.leader.GetPlan().CountContacts(); count != 200 {
+		t.Fatalf("contact count = %d, expected 200: Apply executed the entry on the loop", count)
+	}
+	pending := cluster.leader.machine.Snapshot()()
+	cluster.RunFor(time.Second)
+	cluster.checkStation(101, true)
+	if !bytes.Equal(pending, cluster.leader.machine.Snapshot()()) {
+		t.Error("the snapshot changed when the pending entry was executed")
+	}
+}
+
+func TestRestoreDiscardsPendingEntries(t *testing.T) {
+	cluster := newTestCluster(t)
+	expected := cluster.leader.machine.Snapshot()()
+	cluster.applyPlanEntry()
+	if err := cluster.leader.machine.Restore(expected); err != nil {
+		t.Fatal(err)
+	}
+	if cluster.RunFor(time.Second); !bytes.Equal(expected, cluster.leader.machine.Snapshot()()) {
+		t.Error("an entry from before Restore changed the restored state")
+	}
+	cluster.applyPlanEntry()
+	cluster.RunFor(time.Second)
+	cluster.checkStation(101, true)
+}
