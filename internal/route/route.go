@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// UpdateInterval is how often a station repeats its Update.
+	// UpdateInterval is how often a station repeats its Update to the gateways that serve its spacecraft.
 	UpdateInterval = 250 * time.Millisecond
+	// BroadcastInterval is how often it repeats it to the others, which only list routes.
+	BroadcastInterval = time.Second
 	// HoldTime is how long a session, a lease or a subscription lasts without a repeat.
 	HoldTime = 1500 * time.Millisecond
 	// PrepareTime is how long before the planned AOS a station announces StatePrepared.

@@ -65,6 +65,8 @@ type Core struct {
 	// gatewayOffsets holds each gateway's last GatewayTime minus the local time of its arrival.
 	gatewayOffsets map[string]time.Duration
 	counters       Counters
+	nextBroadcast  time.Duration
+	lastBroadcast  []route.Announcement
 }
 
 // NewCore starts a station. It handles transport.ProtocolBackhaul and transport.ProtocolModem.
@@ -158,7 +160,7 @@ func (c *Core) selectPasses(now fleet.Time) {
 		if current == nil || current.contact.Spacecraft != contact.Spacecraft {
 			current = &pass{}
 		}
-		current.contact, current.prefix = contact, spacecraft.Prefix
+		current.contact, current.prefix, current.shard = contact, spacecraft.Prefix, c.config.Control.GetRegistry().GetPlacement(spacecraft.Shard)
 		passes = append(passes, current)
 	}
 	for _, previous := range c.passes {
@@ -188,14 +190,28 @@ func (c *Core) sendUpdates() {
 			observations[index].Link = current.link
 		}
 	}
-	announcements := c.announcer.BuildUpdate(now, observations)
+	announcements, monotonicNow := c.announcer.BuildUpdate(now, observations), c.config.Loop.Now()
+	isBroadcast := monotonicNow >= c.nextBroadcast || !slices.Equal(announcements.Announcements, c.lastBroadcast)
+	if isBroadcast {
+		c.nextBroadcast, c.lastBroadcast = monotonicNow+route.BroadcastInterval-route.UpdateInterval/2, announcements.Announcements
+	}
 	for _, gateway := range c.config.Control.ListGateways() {
+		if !isBroadcast && !c.isServingGateway(gateway) {
+			continue
+		}
 		update := backhaul.Update{Update: announcements}
 		if offset, isKnown := c.gatewayOffsets[gateway]; isKnown {
 			update.GatewayTime = c.config.Loop.Now() + offset
 		}
 		c.config.Network.Send(gateway, transport.ProtocolBackhaul, transport.ClassUrgent, radio.EncodeValue(backhaul.KindUpdate, update))
 	}
+}
+
+// isServingGateway reports whether gateway subscribes to a tracked contact, or could after an election.
+func (c *Core) isServingGateway(gateway string) bool {
+	return slices.ContainsFunc(c.passes, func(current *pass) bool {
+		return current.findServingGateway(c.config.Loop.Now()) == gateway || current.shard != nil && slices.Contains(current.shard.Replicas, gateway)
+	})
 }
 
 func (c *Core) handleStatus(contact fleet.ContactID, link radio.Link, lockExpiry time.Duration) {

@@ -76,8 +76,10 @@ func newFixture(t testing.TB, contacts ...fleet.Contact) *fixture {
 		arrivals: map[string][]float64{}, addedDelays: map[transport.Protocol]time.Duration{},
 		registry: fleet.NewRegistry(fleet.Records{
 			Gateways: []fleet.Gateway{{Name: "gateway-1"}, {Name: "gateway-2"}}, Stations: []fleet.Station{{Name: "gs-1"}, {Name: "gs-2"}},
+			Groups: []fleet.Placement{{Group: 1, Replicas: []string{"gateway-1", "gateway-2"}}, {Group: 2, Replicas: []string{"gateway-2"}}},
 			Spacecraft: []fleet.Spacecraft{
-				{ID: 1, Name: "sat-1", Prefix: netip.MustParsePrefix("10.128.1.0/24")}, {ID: 2, Name: "sat-2", Prefix: netip.MustParsePrefix("10.128.2.0/24")},
+				{ID: 1, Shard: 1, Name: "sat-1", Prefix: netip.MustParsePrefix("10.128.1.0/24")},
+				{ID: 2, Shard: 2, Name: "sat-2", Prefix: netip.MustParsePrefix("10.128.2.0/24")},
 			},
 		}),
 	}

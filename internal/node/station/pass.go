@@ -15,6 +15,7 @@ import (
 type pass struct {
 	contact       *fleet.Contact
 	prefix        netip.Prefix
+	shard         *fleet.Placement
 	gate          forwarder.Gate
 	link          radio.Link
 	subscriptions []subscription

@@ -1,0 +1,30 @@
+package station
+
+import (
+	"testing"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/node/backhaul"
+	"passvpn/internal/radio"
+	"passvpn/internal/transport"
+)
+
+func TestOnlyShardReplicasGetFrequentUpdates(t *testing.T) {
+	f := newFixture(t, buildContact("gs-2", "sat-2", 3, 30))
+	observer := f.gateways["gateway-1"]
+	if f.runUntil(3.15); !observer.IsInContact(2) {
+		t.Fatal("gateway-1 has no route 0.15 s after AOS")
+	}
+	observer.OnRouteChange(func(fleet.SpacecraftID) { t.Errorf("the route changed on gateway-1 at %s", f.Now()) })
+	updateCounts := map[string]int{}
+	f.memory.Route = func(from, to transport.Peer, protocol transport.Protocol, message []byte) (time.Duration, bool) {
+		if from.Name == "gs-2" && protocol == transport.ProtocolBackhaul && radio.GetKind(message) == backhaul.KindUpdate {
+			updateCounts[to.Name]++
+		}
+		return f.routeMessage(from, to, protocol, message)
+	}
+	if f.runUntil(13.15); updateCounts["gateway-1"] != 10 || updateCounts["gateway-2"] != 40 {
+		t.Errorf("update counts in 10 s = %v, expected 10 for gateway-1 and 40 for the replica gateway-2", updateCounts)
+	}
+}
