@@ -94,6 +94,8 @@ func Open(config Config) (*Host, error) {
 	if err := host.loadFromDisk(); err != nil {
 		return nil, err
 	}
+	// The last process may have ended before the checkpoint that returns its released space.
+	host.checkpoints.timer.Reset(checkpointDelay)
 	if config.Network != nil {
 		config.Network.SetHandler(transport.ProtocolReplication, host.receiveEnvelope)
 		config.Network.OnDisconnect(host.handleDisconnect)
