@@ -96,6 +96,8 @@ func (f *Follower) handleMessage(from transport.Peer, received message) {
 		f.droppedCount.Add(1)
 	case received.Kind == kindNotice:
 		f.handleNotice(from.Name, received.Revision)
+	case f.GetView().GetRevision() >= f.confirmedRevision:
+		f.fetchDeadline = 0 // The log has overtaken the update.
 	case f.isApplying:
 		f.droppedCount.Add(1)
 	default:
