@@ -183,13 +183,13 @@ func (g *group) handleAnswer(from uint64, reply *answer) {
 	if g.recovery.answers[from] = reply; g.node == nil {
 		g.tryFinishRecovery()
 	} else {
-		g.recovery.lowerMinLog()
+		g.recovery.lowerMinLog(g.storage.getLast())
 	}
 }
 
 // lowerMinLog stops waiting for entries that their only holder has lost, unless they are known to be committed.
-func (s *recoveryState) lowerMinLog() {
-	var newest position
+func (s *recoveryState) lowerMinLog(ownLast position) {
+	newest := ownLast
 	for _, other := range s.answers {
 		if newest.isBefore(other.Last) {
 			newest = other.Last
