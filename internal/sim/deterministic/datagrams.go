@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
+	"time"
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/shard"
@@ -20,6 +21,7 @@ const (
 
 type datagram struct {
 	packet []byte
+	sentAt time.Duration
 	// The recipient is a device or, if that is 0, a spacecraft.
 	device     fleet.DeviceID
 	spacecraft *node
@@ -32,7 +34,7 @@ func (s *simulation) sendDatagramBurst(random randomSource) {
 	port := drawElement(random, defaultPort, defaultPort, shortLifetimePort, liveOnlyPort, expeditedPort)
 	request := shard.Datagram{DeviceAddress: netip.AddrPortFrom(device.Address, port), PayloadAddress: netip.AddrPortFrom(payload.Address, port)}
 	sender, source, destination := s.devices[device.ID-1].session, device.Address, payload.Address
-	template := datagram{spacecraft: s.spacecraft[payload.Spacecraft-1]}
+	template := datagram{sentAt: s.scheduler.Now(), spacecraft: s.spacecraft[payload.Spacecraft-1]}
 	if random.drawBool(0.5) {
 		sender, source, destination, template.device = s.payloadHosts[payload.Spacecraft-1].session, destination, source, device.ID
 	}
@@ -65,8 +67,10 @@ func (s *simulation) setDatagramOutcome(packet []byte, outcome string) *datagram
 	index := binary.BigEndian.Uint32(packet[indexOffset:])
 	sent := s.workload.datagrams[index]
 	// A spacecraft with an old disk does not know that it sent the datagram.
-	isExcused := outcome == "expired" && sent.device != 0 && sent.spacecraft.rolledBackAt != 0
-	if sent.outcome != "" && !isExcused && (outcome == "delivered" || sent.outcome == "delivered") {
+	if outcome == "expired" && sent.device != 0 && sent.spacecraft.rolledBackAt >= sent.sentAt {
+		return sent
+	}
+	if sent.outcome != "" && (outcome == "delivered" || sent.outcome == "delivered") {
 		s.reportViolation(PropertyDatagrams, "datagram %d (%s, to device %d) was %s, then %s", index, sent.spacecraft.Name, sent.device, sent.outcome, outcome)
 	}
 	s.result.Counts["datagram "+outcome]++

@@ -146,6 +146,8 @@ func (e *session) openStream(opener *socket) {
 		}
 		e.node.logger.Debug("open failed", "transfer", owner, "error", err)
 		e.simulation.recordRefusal(e.process, request.PayloadAddress, err)
+		// Custody cancels a stream that is committed after its refusal, even if the RST is lost and the SYN repeated.
+		owner.isCancelled = true
 		if e.isCurrent() && e.host.finishConnecting(opener) {
 			owner.isRefused, opener.stop = true, custody.StopReset
 		}
