@@ -10,8 +10,9 @@
   event can then all be attributed.
 - **One health probe for each gateway, not for each client.** 2,000 clients would make 6,700 probes a second. The price is that all
   clients of a gateway move at the same instant, and that the gateways' CPU figure leaves out probes.
-- **The drain's contacts share 600 Mbit/s by backlog.** The first version gave each spacecraft at least 10 Mbit/s, 3 Gbit/s in all.
-  On an overloaded machine delivery then fell to under 1 MB/s.
+- **The drain runs in rounds of two contacts for each station, which share 600 Mbit/s.** The first version gave each spacecraft at least 10 Mbit/s, 3 Gbit/s in all.
+  On an overloaded machine delivery then fell to under 1 MB/s. Limiting only the rate left 300 simultaneous links, which
+  saturated 8 cores at 7 MB/s.
 
 ## Wrong guesses
 

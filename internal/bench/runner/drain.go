@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -15,8 +16,12 @@ import (
 )
 
 const (
+	spareStation        = "drain-station"
 	drainLeadSeconds    = 1
-	drainContactSeconds = 6 * 3600
+	drainContactSeconds = 6
+	// A round has at most this many contacts for each station, because hundreds at once overload one machine.
+	drainContactsPerStation = 2
+	minDrainContactCount    = 16
 	// The drain's contacts share totalDrainBPS by backlog, but none needs to finish within minDrainSeconds.
 	totalDrainBPS            = 600_000_000
 	minDrainSeconds          = 3
@@ -34,17 +39,8 @@ func (r *runner) drainQueues(ctx context.Context) {
 	r.recordAllUsage()
 	r.recordNow(history.Record{Type: history.TypeDrain})
 	r.Logger.Info("draining the queues")
-	if err := r.addDrainContacts(ctx); err != nil {
+	if err := r.runDrainRounds(ctx); err != nil {
 		r.recordInvalid(nil, fmt.Errorf("add the drain's contacts: %w", err))
-	}
-	lastCount, lastProgressAt := r.observationCount.Load(), time.Now()
-	for slices.ContainsFunc(r.rows.byStart, (*row).isPending) && sleepFor(ctx, drainPollInterval) {
-		if count := r.observationCount.Load(); count != lastCount {
-			lastCount, lastProgressAt = count, time.Now()
-		} else if time.Since(lastProgressAt) > drainStallTimeout {
-			r.Logger.Warn("ending the drain without progress", "timeout", drainStallTimeout)
-			break
-		}
 	}
 	if !sleepFor(ctx, drainSettleTime) {
 		return
@@ -55,72 +51,119 @@ func (r *runner) drainQueues(ctx context.Context) {
 	r.saveDiagnostics(ctx)
 }
 
-func (r *runner) addDrainContacts(ctx context.Context) error {
+// runDrainRounds adds rounds of contacts until no row is pending, or until
+// drainStallTimeout and a contact for each waiting spacecraft have brought no progress.
+func (r *runner) runDrainRounds(ctx context.Context) error {
+	planner := newDrainPlanner(r.Workload, r.rows.byStart)
+	lastCount, lastProgressAt, roundEnd := r.observationCount.Load(), r.readClock(), 0.0
+	for isRunning := true; isRunning; isRunning = sleepFor(ctx, drainPollInterval) {
+		now, waiting := r.readClock(), planner.listWaitingSpacecraft()
+		if count := r.observationCount.Load(); count != lastCount {
+			lastCount, lastProgressAt = count, now
+		}
+		switch {
+		case len(waiting) == 0:
+			return nil
+		case now < roundEnd:
+			continue
+		case now-lastProgressAt > drainStallTimeout.Seconds() && planner.servedAt[waiting[0].name] > lastProgressAt:
+			r.Logger.Warn("ending the drain without progress", "waiting_spacecraft", len(waiting))
+			return nil
+		}
+		contacts := planner.planRound(waiting, now)
+		if err := r.addContacts(ctx, contacts); err != nil {
+			return err
+		}
+		roundEnd = contacts[0].End
+	}
+	return nil
+}
+
+func (r *runner) addContacts(ctx context.Context, rows []workload.Contact) error {
 	var contacts []api.Contact
-	for _, contact := range planDrain(r.Workload, r.rows.byStart, math.Ceil(r.readClock())) {
+	for _, contact := range rows {
 		r.writer.Write(history.Record{Type: history.TypeContact, Contact: &contact})
 		contacts = append(contacts, api.Contact{
 			Station: contact.Station, Spacecraft: contact.Spacecraft, Start: r.toTime(contact.Start), End: r.toTime(contact.End),
 			UplinkBPS: uint64(contact.UplinkBPS), DownlinkBPS: uint64(contact.DownlinkBPS),
 		})
 	}
-	if len(contacts) == 0 {
-		return nil
-	}
 	return r.cluster.AddContacts(ctx, contacts...)
 }
 
-// planDrain gives each spacecraft with traffic a contact after now, on the link that the workload stops using first.
-func planDrain(source *workload.Workload, rows []*row, now float64) (contacts []workload.Contact) {
-	type link struct{ station, spacecraft string }
-	busyUntil := map[link]float64{}
-	for _, contact := range source.Contacts {
-		key := link{contact.Station, contact.Spacecraft}
-		busyUntil[key] = max(busyUntil[key], contact.End)
+type drainPlanner struct {
+	rows            []*row
+	stations        []string
+	contactSeconds  float64
+	maxContactCount int
+	// servedAt is the start of each spacecraft's latest drain contact.
+	servedAt map[string]float64
+}
+
+type spacecraftBacklog struct {
+	name                       string
+	uplinkBytes, downlinkBytes int64
+}
+
+func newDrainPlanner(source *workload.Workload, rows []*row) *drainPlanner {
+	const backhaulTripCount = 10
+	stations, _ := source.ListNodes()
+	planner := &drainPlanner{
+		rows: rows, stations: stations, servedAt: map[string]float64{},
+		contactSeconds:  drainContactSeconds + math.Floor(backhaulTripCount*source.BackhaulDelayMS/1000),
+		maxContactCount: max(minDrainContactCount, drainContactsPerStation*len(stations)),
 	}
-	for _, condition := range source.Radio {
-		key := link{condition.Station, condition.Spacecraft}
-		busyUntil[key] = max(busyUntil[key], condition.End)
+	if needsSpareStation(source) {
+		planner.stations = []string{spareStation}
 	}
-	uplinkBacklog, downlinkBacklog := map[string]int64{}, map[string]int64{}
-	var totalBytes int64
-	for _, row := range rows {
-		var uplinkBytes, downlinkBytes int64
-		if row.isPending() {
-			uplinkBytes, downlinkBytes = row.getUplinkBytes()-row.deliveredBytes.Load(), row.getReplyBytes()-row.receivedBytes.Load()
+	return planner
+}
+
+// listWaitingSpacecraft returns the spacecraft that need a contact, the one served longest ago first.
+// A datagram may be lost, so it needs only one.
+func (p *drainPlanner) listWaitingSpacecraft() []spacecraftBacklog {
+	backlogs := map[string]spacecraftBacklog{}
+	for _, row := range p.rows {
+		if backlog := backlogs[row.Spacecraft]; row.isPending() || row.isDatagram() && p.servedAt[row.Spacecraft] == 0 {
+			backlog.name = row.Spacecraft
+			backlog.uplinkBytes += row.getUplinkBytes() - row.deliveredBytes.Load()
+			backlog.downlinkBytes += row.getReplyBytes() - row.receivedBytes.Load()
+			backlogs[row.Spacecraft] = backlog
 		}
-		uplinkBacklog[row.Spacecraft] += uplinkBytes
-		downlinkBacklog[row.Spacecraft] += downlinkBytes
-		totalBytes += uplinkBytes + downlinkBytes
 	}
-	seconds := max(minDrainSeconds, totalBytes/(totalDrainBPS/8))
-	selectRate := func(backlogBytes int64) int64 { return min(max(backlogBytes/seconds*8, minDrainBPS), maxDrainBPS) }
-	stations := listDrainStations(source)
-	for index, spacecraft := range slices.Sorted(maps.Keys(uplinkBacklog)) {
-		contact := workload.Contact{
-			Spacecraft: spacecraft, Start: math.Inf(1),
-			UplinkBPS: selectRate(uplinkBacklog[spacecraft]), DownlinkBPS: selectRate(downlinkBacklog[spacecraft]),
-		}
-		for offset := range stations {
-			station := stations[(index+offset)%len(stations)]
-			if start := max(now, math.Ceil(busyUntil[link{station, spacecraft}])) + drainLeadSeconds; start < contact.Start {
-				contact.Station, contact.Start, contact.End = station, start, start+drainContactSeconds
-			}
-		}
-		contacts = append(contacts, contact)
+	return slices.SortedFunc(maps.Values(backlogs), func(a, b spacecraftBacklog) int {
+		return cmp.Or(cmp.Compare(p.servedAt[a.name], p.servedAt[b.name]), cmp.Compare(a.name, b.name))
+	})
+}
+
+// planRound returns simultaneous contacts for the first spacecraft of waiting.
+func (p *drainPlanner) planRound(waiting []spacecraftBacklog, now float64) (contacts []workload.Contact) {
+	waiting = waiting[:min(len(waiting), p.maxContactCount)]
+	computeDemand := func(backlogBytes int64) float64 { return min(float64(backlogBytes)*8/minDrainSeconds, maxDrainBPS) }
+	var demandBPS float64
+	for _, backlog := range waiting {
+		demandBPS += computeDemand(backlog.uplinkBytes) + computeDemand(backlog.downlinkBytes)
+	}
+	selectRate := func(backlogBytes int64) int64 {
+		return max(int64(computeDemand(backlogBytes)*totalDrainBPS/max(demandBPS, totalDrainBPS)), minDrainBPS)
+	}
+	start := math.Ceil(now*1000)/1000 + drainLeadSeconds // The plan has milliseconds.
+	for index, backlog := range waiting {
+		p.servedAt[backlog.name] = start
+		contacts = append(contacts, workload.Contact{
+			Station: p.stations[index%len(p.stations)], Spacecraft: backlog.name, Start: start, End: start + p.contactSeconds,
+			UplinkBPS: selectRate(backlog.uplinkBytes), DownlinkBPS: selectRate(backlog.downlinkBytes),
+		})
 	}
 	return contacts
 }
 
-// listDrainStations returns the workload's stations, and a spare one if they may not be free at its end.
-func listDrainStations(source *workload.Workload) []string {
+// needsSpareStation reports whether the workload's own stations may not be free at its end.
+func needsSpareStation(source *workload.Workload) bool {
 	stations, _ := source.ListNodes()
-	if len(stations) == 0 ||
+	return len(stations) == 0 ||
 		slices.ContainsFunc(source.Contacts, func(contact workload.Contact) bool { return contact.End > source.Duration }) ||
-		slices.ContainsFunc(source.Radio, func(condition workload.Radio) bool { return condition.End > source.Duration }) {
-		return append(stations, "drain-station")
-	}
-	return stations
+		slices.ContainsFunc(source.Radio, func(condition workload.Radio) bool { return condition.End > source.Duration })
 }
 
 func (r *runner) followEvents(ctx context.Context) {

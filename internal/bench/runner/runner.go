@@ -88,7 +88,9 @@ func Run(ctx context.Context, options Options) (err error) {
 
 func buildFleet(source *workload.Workload) (*cluster.Fleet, *rowTable, error) {
 	description := cluster.BuildWorkloadFleet(source)
-	description.Stations = listDrainStations(source)
+	if needsSpareStation(source) {
+		description.Stations = append(description.Stations, spareStation)
+	}
 	rows, err := newRowTable(source.Traffic, description.Customers)
 	return description, rows, err
 }

@@ -3,6 +3,7 @@ package runner
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"math/bits"
@@ -170,11 +171,28 @@ func TestDrainAvoidsLinksThatAreStillInUse(t *testing.T) {
 	for _, name := range []string{"sat-001", "sat-002", "sat-003"} {
 		rows = append(rows, &row{Traffic: workload.Traffic{Spacecraft: name, Bytes: 1 << 40}})
 	}
-	contacts := planDrain(source, rows, 10)
+	planner := newDrainPlanner(source, rows)
+	contacts := planner.planRound(planner.listWaitingSpacecraft(), 10)
 	if len(contacts) != 3 || slices.ContainsFunc(contacts, func(contact workload.Contact) bool {
 		return contact.Start != 11 || contact.UplinkBPS/1e6 != totalDrainBPS/3e6 || contact.Station == "gs-01" && contact.Spacecraft != "sat-002"
 	}) {
 		t.Errorf("contacts are %+v, expected 3 that share totalDrainBPS from 11 s on unused links", contacts)
+	}
+}
+
+func TestDrainRoundsServeEverySpacecraftInTurn(t *testing.T) {
+	var rows []*row
+	for index := range 3 * minDrainContactCount {
+		rows = append(rows, &row{Traffic: workload.Traffic{Spacecraft: fmt.Sprint("sat-", index)}})
+	}
+	planner := newDrainPlanner(&workload.Workload{}, rows)
+	for round := range 3 {
+		if contacts := planner.planRound(planner.listWaitingSpacecraft(), float64(10*round)); len(contacts) != minDrainContactCount {
+			t.Errorf("round %d has %d contacts, expected %d", round, len(contacts), minDrainContactCount)
+		}
+	}
+	if len(planner.servedAt) != len(rows) {
+		t.Errorf("%d spacecraft had a contact, expected %d", len(planner.servedAt), len(rows))
 	}
 }
 
