@@ -74,6 +74,7 @@ type Host struct {
 
 	// Leader side.
 	reservedBytes  int64
+	bulk           bulkWindow
 	pendingNotices map[fleet.DeviceID][]Notice
 
 	// Client side.

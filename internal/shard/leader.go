@@ -24,6 +24,7 @@ type queueLeader struct {
 	queue      *custody.Queue
 	isStopped  bool
 	timers     []loop.Timer
+	bulkQueues map[uint64]*bulkQueue
 
 	nextDeadline  fleet.Time
 	expiryTimer   loop.Timer
@@ -37,6 +38,7 @@ type queueLeader struct {
 
 func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader {
 	q := &queueLeader{shard: shard, host: shard.host, spacecraft: spacecraft, queue: shard.machine.GetQueue(spacecraft.ID)}
+	q.bulkQueues = map[uint64]*bulkQueue{}
 	q.expiryTimer, q.estimateTimer = q.newTimer(q.runExpiry), q.newTimer(q.updateEstimates)
 	q.passes.timer = q.newTimer(q.observePasses)
 	q.observePasses()

@@ -90,6 +90,7 @@ func (q *queueLeader) Subscribe(onStream func(number uint64), onDatagrams func()
 }
 
 func (q *queueLeader) StartSession(peer custody.PeerBoot) {
+	q.flushBulkQueues() // The reports of a new boot must be compared with all bytes of the previous one.
 	q.store.peer, q.store.unknown = peer, recentSet{capacity: maxUnknownCount}
 }
 
@@ -177,7 +178,7 @@ func (q *queueLeader) authorizeFromSpace(deviceAddress, payloadAddress netip.Add
 func (q *queueLeader) SaveData(number, offset uint64, data []byte) {
 	byteCount := len(data)
 	q.store.pendingBytes += byteCount
-	q.propose(number, custody.Command{Receive: &custody.Receive{Offset: offset}}, data, func(*custody.Result) {
+	q.proposePayload(number, custody.Command{Receive: &custody.Receive{Offset: offset}}, data, func(*custody.Result) {
 		q.store.pendingBytes -= byteCount
 		armTimer(q.store.pressureTimer, pressurePollInterval)
 	})

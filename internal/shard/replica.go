@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,8 +27,9 @@ type replica struct {
 	// unreadableSince has, on board, the first failed read of each extent by log index.
 	unreadableSince map[uint64]time.Duration
 
-	fence      fleet.Fence
-	startTimer loop.Timer
+	fence         fleet.Fence
+	startTimer    loop.Timer
+	minCommitTime time.Duration
 	// queues is nil unless this replica serves the shard.
 	queues map[fleet.SpacecraftID]*queueLeader
 	// barriers is nil unless a barrier of this leadership is in flight.
@@ -79,7 +81,7 @@ func (r *replica) Restore(snapshot []byte) error {
 }
 
 func (r *replica) StartLeading(fence fleet.Fence) {
-	r.fence = fence
+	r.fence, r.minCommitTime = fence, 0
 	r.startTimer.Reset(0)
 }
 
@@ -139,11 +141,25 @@ func (r *replica) updateQueues() {
 
 // propose logs a command. done runs only if the command is applied under this leadership.
 func (r *replica) propose(command custody.Command, payload []byte, done func(*custody.Result)) {
+	r.submitProposal(command, payload, func(result *custody.Result) {
+		if result != nil && done != nil {
+			done(result)
+		}
+	})
+}
+
+// submitProposal passes done nil if the leadership ends first.
+func (r *replica) submitProposal(command custody.Command, payload []byte, done func(*custody.Result)) {
+	startedAt := r.host.config.Loop.Now()
 	command.Now = r.host.config.Clock.Now()
 	r.group.Propose(wire.Encode(&command), payload, func(result any, err error) {
-		if err == nil && done != nil {
-			done(result.(*custody.Result))
+		if err != nil {
+			done(nil)
+			return
 		}
+		elapsed := r.host.config.Loop.Now() - startedAt
+		r.minCommitTime = min(cmp.Or(r.minCommitTime, elapsed), elapsed)
+		done(result.(*custody.Result))
 	})
 }
 

@@ -148,7 +148,7 @@ func (q *queueLeader) proposeContiguousAppends(w *writer) {
 
 func (q *queueLeader) proposeAppend(call *appendCall) {
 	key, command := call.Request.Attachment, call.Request.Append
-	q.propose(key.Stream.Number, custody.Command{Append: &command, OwnerEpoch: key.OwnerEpoch}, call.Payload, func(result *custody.Result) {
+	q.proposePayload(key.Stream.Number, custody.Command{Append: &command, OwnerEpoch: key.OwnerEpoch}, call.Payload, func(result *custody.Result) {
 		if result.Failure != custody.FailureNone {
 			call.Reply(streamReply{Failure: failure(result.Failure)}, nil)
 			return
