@@ -39,6 +39,9 @@ type group struct {
 	writtenVote vote
 	writtenLast position
 	lastWrite   *pendingWrite
+	// reportedIndexes has, for each peer, the last commit index or acknowledgement sent to it.
+	reportedIndexes  map[uint64]position
+	lastPayloadIndex uint64
 
 	// leadingTerm is not 0 between StartLeading and StopLeading.
 	leadingTerm uint64
@@ -66,7 +69,7 @@ type pendingWrite struct {
 
 func (h *Host) addGroup(id fleet.GroupID, stored *storage) *group {
 	g := &group{
-		host: h, id: id, storage: stored, uploads: map[uint64]*upload{},
+		host: h, id: id, storage: stored, uploads: map[uint64]*upload{}, reportedIndexes: map[uint64]position{},
 		unstable: map[position][]byte{}, arrived: map[position][]byte{}, damaged: map[uint64]*damagedPayload{},
 		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*answer{}},
 	}
@@ -194,6 +197,9 @@ func (g *group) writeEntries(request *raftpb.Message) {
 			panic(fmt.Sprintf("group %d: entry %v has %d payload bytes, expected %d", g.id, entry.Position, len(payload), entry.countPayloadBytes()))
 		}
 		g.unstable[entry.Position], g.writtenLast = payload, entry.Position
+		if len(payload) > 0 {
+			g.lastPayloadIndex = entry.Position.Index
+		}
 		g.writeInOrder(record{Entry: &entry, Commit: min(commit, entry.Position.Index)}, payload, func(location wal.Location) {
 			if !g.storage.appendEntry(entry, location) {
 				panic(fmt.Sprintf("group %d: entry %v does not continue the log at %v", g.id, entry.Position, g.storage.getLast()))

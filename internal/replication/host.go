@@ -134,7 +134,7 @@ func (h *Host) runTick() {
 		g.runTick()
 	}
 	for _, remote := range h.peers {
-		remote.needsProbe = remote.sentBytes > remote.ackedBytes
+		remote.needsProbe, remote.isTickDue = remote.sentBytes > remote.ackedBytes, true
 	}
 	h.scheduleFlush()
 }

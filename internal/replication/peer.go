@@ -47,6 +47,8 @@ type message struct {
 
 	// payloads has one element for each entry of an append.
 	payloads [][]byte
+	// isDeferrable marks an urgent message that nothing waits for. It joins the next envelope, or leaves at the next tick.
+	isDeferrable bool
 }
 
 type raftMessage struct {
@@ -79,7 +81,7 @@ type peer struct {
 
 	sentBytes, ackedBytes                     uint64
 	incarnation, receivedBytes, reportedBytes uint64
-	needsProbe, needsAck                      bool
+	needsProbe, needsAck, isTickDue           bool
 }
 
 // appendQueue keeps one group's appends to one peer in order. Their payloads are attached only when they are sent.
@@ -132,6 +134,11 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		Type: output.GetType(), Term: output.GetTerm(), LogTerm: output.GetLogTerm(), Index: output.GetIndex(),
 		Commit: output.GetCommit(), RejectHint: output.GetRejectHint(), IsRejected: output.GetReject(), Context: output.GetContext(),
 	}
+	if len(output.GetEntries()) == 0 {
+		g.sendMessage(output.GetTo(), &message{Raft: &part, isDeferrable: g.isDeferrable(output.GetTo(), &part)})
+		return
+	}
+	g.reportedIndexes[output.GetTo()] = position{Term: part.Term, Index: part.Commit}
 	partBytes := 0
 	for _, raftEntry := range output.GetEntries() {
 		if partBytes >= maxMessageBytes {
@@ -143,6 +150,22 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		part.Entries, partBytes = append(part.Entries, entry), partBytes+len(entry.Data)+entry.countPayloadBytes()
 	}
 	g.sendMessage(output.GetTo(), &message{Raft: &part})
+}
+
+// isDeferrable records a message without entries. It reports true for a repeated acknowledgement,
+// and for a commit index that covers no new payload: a shard's followers serve only payload reads.
+func (g *group) isDeferrable(to uint64, sent *raftMessage) bool {
+	previous := g.reportedIndexes[to]
+	switch {
+	case sent.Type == raftpb.MsgAppResp && !sent.IsRejected:
+		g.reportedIndexes[to] = position{Term: sent.Term, Index: sent.Index}
+		return g.reportedIndexes[to] == previous
+	case sent.Type == raftpb.MsgApp:
+		g.reportedIndexes[to] = position{Term: sent.Term, Index: sent.Commit}
+		return g.id != fleet.ControlGroup && previous.Term == sent.Term && previous.Index >= g.lastPayloadIndex
+	default:
+		return false
+	}
 }
 
 // advanceQueue moves a queue's first append to an envelope, if its payloads are in memory and the window allows.
@@ -216,16 +239,20 @@ func (h *Host) flushPeer(remote *peer) {
 		ids = slices.DeleteFunc(ids, func(id fleet.GroupID) bool { return !h.advanceQueue(remote, remote.appends[id]) })
 	}
 	isAcking := remote.needsAck && h.log.CountPendingBytes() < maxLogBacklogBytes
-	if isAcking {
+	isUrgentDue := slices.ContainsFunc(remote.urgent, func(next *message) bool { return !next.isDeferrable || remote.isTickDue }) ||
+		isAcking && (remote.isTickDue || remote.receivedBytes-remote.reportedBytes >= peerWindowBytes/4)
+	isBulkDue := len(remote.bulk) > 0 || remote.needsProbe
+	if isAcking && (isUrgentDue || isBulkDue) {
 		remote.reportedBytes, remote.needsAck = remote.receivedBytes, false
 	}
-	if len(remote.urgent) > 0 || isAcking {
+	if isUrgentDue {
 		h.sendEnvelope(remote, transport.ClassUrgent, remote.urgent, 0)
+		remote.urgent = nil
 	}
-	if len(remote.bulk) > 0 || remote.needsProbe {
+	if isBulkDue {
 		h.sendEnvelope(remote, transport.ClassBulk, remote.bulk, remote.sentBytes)
 	}
-	remote.urgent, remote.bulk, remote.needsProbe = nil, nil, false
+	remote.bulk, remote.needsProbe, remote.isTickDue = nil, false, false
 }
 
 func (h *Host) sendEnvelope(remote *peer, class transport.Class, messages []*message, sentBytes uint64) {
