@@ -20,6 +20,7 @@ const (
 	metadataWeight = 16
 	// After any write, a checkpoint within this time returns the space that was released.
 	checkpointDelay = 30 * time.Second
+	reclaimInterval = time.Second
 	// Payloads are copied out of a segment once it has been at most 1/sparseDivisor full for sparseHoldTime.
 	sparseDivisor  = 2
 	sparseHoldTime = 25 * time.Second
@@ -31,6 +32,7 @@ type checkpointState struct {
 	timer                   loop.Timer
 	isRunning, isCopying    bool
 	writtenBytes, sizeBytes int64
+	nextReclaimAt           time.Duration
 	sparseSince             map[uint32]time.Duration
 }
 
@@ -41,6 +43,17 @@ func (h *Host) countWrittenBytes(metadataBytes, payloadBytes int) {
 		state.timer.Reset(0)
 	} else if !state.timer.IsArmed() {
 		state.timer.Reset(checkpointDelay)
+	}
+	if state.writtenBytes > int64(h.config.SegmentBytes) && h.GetFreeBytes() == 0 {
+		h.reclaimSpace()
+	}
+}
+
+// reclaimSpace starts a checkpoint early, because the disk is nearly or completely full.
+func (h *Host) reclaimSpace() {
+	if state, now := &h.checkpoints, h.config.Loop.Now(); !state.isRunning && now >= state.nextReclaimAt {
+		state.nextReclaimAt = now + reclaimInterval
+		state.timer.Reset(0)
 	}
 }
 

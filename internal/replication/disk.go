@@ -116,7 +116,9 @@ func (h *Host) addImagePeers(stored *image) {
 }
 
 func (h *Host) replayLog() (*checkpoint, error) {
-	log, recovered, err := wal.Open(wal.Config{Loop: h.config.Loop, FS: h.config.FS, SegmentBytes: h.config.SegmentBytes, OnFatal: h.config.OnFatal})
+	log, recovered, err := wal.Open(wal.Config{
+		Loop: h.config.Loop, FS: h.config.FS, SegmentBytes: h.config.SegmentBytes, OnFatal: h.config.OnFatal, OnDiskFull: h.reclaimSpace,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -177,3 +177,17 @@ func TestStandaloneHostStartsEmptyOnACorruptDisk(t *testing.T) {
 		c.failTest("the state has commands %v, expected only the new one", node.machines[0].AppliedIDs)
 	}
 }
+
+func TestFullDisksReclaimReleasedSegments(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	c.commitCommands(0, 12, 30_000, true)
+	for _, node := range c.nodes {
+		node.disk.SetCapacity(1 << 30)
+		freeBytes, _ := node.disk.GetFreeBytes()
+		node.disk.SetCapacity(1<<30 - freeBytes)
+	}
+	c.proposeCommand(0, 30_000, true)
+	c.RunFor(15 * time.Second)
+	c.commitCommands(0, 3, 30_000, true)
+	c.requireConvergence()
+}

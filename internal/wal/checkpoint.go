@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"syscall"
 
 	"passvpn/internal/vfs"
 )
@@ -41,14 +42,39 @@ func saveCheckpoint(directory vfs.FS, state []byte, position Position) error {
 	return vfs.AtomicFile{FS: directory, Name: checkpointName}.Save(data)
 }
 
+// reserveName is a file of zeros. Only a checkpoint frees segments, so on a full disk it takes this file's space.
+const reserveName = "reserve"
+
+// extendReserve blocks. After an error the reserve is shorter, until the next checkpoint.
+func (l *Log) extendReserve(checkpointBytes int) {
+	reader, size, err := l.config.FS.OpenReader(reserveName)
+	if err == nil {
+		_ = reader.Close()
+	}
+	missingBytes := int64(2*checkpointBytes) + int64(l.config.SegmentBytes/4) - size
+	if missingBytes <= 0 {
+		return
+	}
+	if writer, err := l.config.FS.OpenWriter(reserveName, size); err == nil {
+		_, _ = writer.Write(make([]byte, missingBytes))
+		_ = writer.Close()
+	}
+}
+
 // WriteCheckpoint saves the state that results from every record whose callback
 // has run, then deletes the earlier segments that are not in use. encodeState runs
 // in the background. Only one checkpoint may be in progress.
 func (l *Log) WriteCheckpoint(encodeState func() []byte, isInUse func(segment uint32) bool, done func(error)) {
 	position, unused := l.end, slices.DeleteFunc(slices.Sorted(maps.Keys(l.GetSegmentSizes())), isInUse)
 	var err error
+	l.isCheckpointing = true
 	l.config.Loop.RunInBackground(func() {
-		if err = saveCheckpoint(l.config.FS, encodeState(), position); err != nil {
+		state := encodeState()
+		defer l.extendReserve(len(state))
+		if err = saveCheckpoint(l.config.FS, state, position); errors.Is(err, syscall.ENOSPC) && len(unused) > 0 && l.config.FS.Remove(reserveName) == nil {
+			err = saveCheckpoint(l.config.FS, state, position)
+		}
+		if err != nil {
 			unused = nil
 		}
 		for _, segment := range unused {
@@ -58,6 +84,7 @@ func (l *Log) WriteCheckpoint(encodeState func() []byte, isInUse func(segment ui
 		for _, segment := range unused {
 			delete(l.segmentSizes, segment)
 		}
+		l.isCheckpointing = false
 		done(err)
 	})
 }

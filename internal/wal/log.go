@@ -35,6 +35,8 @@ type Config struct {
 	SegmentBytes uint32
 	// OnFatal receives a write error other than a full disk. No append completes after it.
 	OnFatal func(error)
+	// OnDiskFull, if not nil, runs after each attempt to write to a full disk.
+	OnDiskFull func()
 }
 
 // Log appends records.
@@ -48,6 +50,8 @@ type Log struct {
 	isWriting    bool
 	startedAt    time.Duration
 	writer       segmentWriter
+
+	isCheckpointing bool
 }
 
 type queue struct {
@@ -128,10 +132,16 @@ func (l *Log) writeBatch(batch []*record) {
 		start = Position{Segment: start.Segment + 1}
 	}
 	var err error
-	l.config.Loop.RunInBackground(func() { err = l.writer.writeBatch(l.config.FS, start, batch) }, func() {
+	l.config.Loop.RunInBackground(func() {
+		if err = l.writer.writeBatch(l.config.FS, start, batch); err == nil && start == (Position{Segment: 2}) {
+			l.extendReserve(0)
+		}
+	}, func() {
 		switch {
 		case errors.Is(err, syscall.ENOSPC):
-			l.config.Loop.NewTimer(func() { l.writeBatch(batch) }).Reset(fullDiskDelay)
+			if l.retryBatch(batch); l.config.OnDiskFull != nil {
+				l.config.OnDiskFull()
+			}
 		case err != nil:
 			l.config.OnFatal(fmt.Errorf("write %s: %w", formatSegmentName(start.Segment), err))
 		default:
@@ -143,6 +153,17 @@ func (l *Log) writeBatch(batch []*record) {
 			l.startBatch()
 		}
 	})
+}
+
+// retryBatch waits for a checkpoint in progress, which must get the space of the reserve.
+func (l *Log) retryBatch(batch []*record) {
+	l.config.Loop.NewTimer(func() {
+		if l.isCheckpointing {
+			l.retryBatch(batch)
+		} else {
+			l.writeBatch(batch)
+		}
+	}).Reset(fullDiskDelay)
 }
 
 // segmentWriter belongs to the one background write in progress.
