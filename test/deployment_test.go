@@ -195,6 +195,6 @@ func (d *deployment) requireProgress(step string, loads []*echoLoad) {
 			}
 			return load.roundCount.Load() >= expectedCount
 		})
+		d.t.Logf("%s: %s; connection %d has completed %d rounds", time.Now().Format(time.TimeOnly), step, index, load.roundCount.Load())
 	}
-	d.t.Logf("%s: %s; connection 0 has completed %d rounds", time.Now().Format(time.TimeOnly), step, loads[0].roundCount.Load())
 }

@@ -124,6 +124,9 @@ func (s *Settings) validateSettings() error {
 	if s.FloatingAddress == "" {
 		return nil
 	}
+	if floating, _ := netip.ParseAddrPort(s.FloatingAddress); floating.Addr().Is6() {
+		return fmt.Errorf("floating_address is %q, expected an IPv4 address or a host name", s.FloatingAddress)
+	}
 	return checkAddress("floating_address", s.FloatingAddress)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"path"
 	"path/filepath"
 	"slices"
@@ -90,8 +91,9 @@ func (d *Directory) writeGateway(record *fleet.Gateway, bootstrap control.Bootst
 	}
 	return d.writeNodeFiles(record.Name, fleet.RoleGateway, hosts, func(common node.Config) any {
 		common.ListenAddress = getListenAddress(record.NodeAddress)
+		floating, _ := netip.ParseAddrPort(d.FloatingAddress) // A host name belongs to a load balancer.
 		return gateway.Config{
-			Config: common, BootstrapFile: bootstrapFile,
+			Config: common, BootstrapFile: bootstrapFile, FloatingAddress: floating.Addr(),
 			APIListenAddress: getListenAddress(record.APIAddress), WireGuardListenAddress: getListenAddress(record.WireGuardAddress),
 			WireGuardPrivateKey: d.WireGuardPrivateKey, LinkPrivateKey: d.LinkPrivateKey, DeadGatewayTimeoutSeconds: d.DeadGatewayTimeoutSeconds,
 		}

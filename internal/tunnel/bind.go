@@ -72,20 +72,31 @@ func (b *addressBind) Send(packets [][]byte, endpoint conn.Endpoint) error {
 	if socket == nil {
 		return net.ErrClosed
 	}
-	return writeDatagrams(socket, packets, endpoint.(*conn.StdNetEndpoint).AddrPort)
+	return writeDatagrams(socket, packets, udpPath{remote: endpoint.(*conn.StdNetEndpoint).AddrPort})
+}
+
+// udpPath is a peer's address, and the local IPv4 address that it sent to, if known.
+// A NAT drops a reply from any other address of this machine.
+type udpPath struct {
+	remote netip.AddrPort
+	local  netip.Addr
 }
 
 // writeDatagrams sends each run of packets of one size in one write, where the route allows it.
-func writeDatagrams(socket *ipv4.PacketConn, packets [][]byte, destination netip.AddrPort) error {
-	address := net.UDPAddrFromAddrPort(destination)
+func writeDatagrams(socket *ipv4.PacketConn, packets [][]byte, destination udpPath) error {
+	address := net.UDPAddrFromAddrPort(destination.remote)
+	var sourceControl []byte
+	if destination.local.IsValid() {
+		sourceControl = (&ipv4.ControlMessage{Src: destination.local.AsSlice()}).Marshal()
+	}
 	for canSegment := hasSegmentOffload; len(packets) > 0; {
 		count, size := 1, len(packets[0])
 		for canSegment && count < min(len(packets), maxSegmentCount) && len(packets[count-1]) == size && len(packets[count]) <= size {
 			count++
 		}
-		message := ipv4.Message{Buffers: packets[:count], Addr: address}
+		message := ipv4.Message{Buffers: packets[:count], Addr: address, OOB: sourceControl}
 		if count > 1 {
-			message.OOB = encodeSegmentSize(size)
+			message.OOB = append(encodeSegmentSize(size), sourceControl...)
 		}
 		switch _, err := socket.WriteBatch([]ipv4.Message{message}, 0); {
 		case err == nil:

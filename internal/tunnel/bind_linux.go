@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
+	"net/netip"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,21 +21,29 @@ func encodeSegmentSize(size int) []byte {
 	return message
 }
 
-func enableReceiveOffload(socket *net.UDPConn) (optionErr error) {
+// enableControlMessages turns on receive offload, and reports of each datagram's local address.
+func enableControlMessages(socket *net.UDPConn) (optionErr error) {
 	raw, err := socket.SyscallConn()
 	if err == nil {
 		err = raw.Control(func(descriptor uintptr) {
-			optionErr = unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_GRO, 1)
+			optionErr = errors.Join(unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_GRO, 1),
+				unix.SetsockoptInt(int(descriptor), unix.SOL_IP, unix.IP_PKTINFO, 1))
 		})
 	}
 	return errors.Join(err, optionErr)
 }
 
-// decodeSegmentSize returns the size of the datagrams that the kernel joined in one read, or defaultSize if it joined none.
-func decodeSegmentSize(control []byte, defaultSize int) int {
-	if len(control) < unix.CmsgLen(4) {
-		return defaultSize
+// decodeControl returns the size of the datagrams that the kernel joined in one
+// read, or defaultSize if it joined none, and the local IPv4 address that received them.
+func decodeControl(control []byte, defaultSize int) (segmentSize int, local netip.Addr) {
+	for segmentSize = defaultSize; len(control) >= unix.SizeofCmsghdr; {
+		header, data, remainder, _ := unix.ParseOneSocketControlMessage(control) // An error leaves no remainder.
+		switch control = remainder; {
+		case header.Level == unix.SOL_UDP && header.Type == unix.UDP_GRO && len(data) >= 4:
+			segmentSize = max(int(binary.NativeEndian.Uint32(data)), 1)
+		case header.Level == unix.SOL_IP && header.Type == unix.IP_PKTINFO && len(data) >= unix.SizeofInet4Pktinfo:
+			local = netip.AddrFrom4([4]byte(data[4:])) // ipi_spec_dst
+		}
 	}
-	// UDP_GRO is the only control message that is enabled.
-	return max(int(binary.NativeEndian.Uint32(control[unix.CmsgLen(0):])), 1)
+	return segmentSize, local
 }

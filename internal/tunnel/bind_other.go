@@ -2,12 +2,15 @@
 
 package tunnel
 
-import "net"
+import (
+	"net"
+	"net/netip"
+)
 
 const hasSegmentOffload = false
 
 func encodeSegmentSize(int) []byte { return nil }
 
-func enableReceiveOffload(*net.UDPConn) error { return nil }
+func enableControlMessages(*net.UDPConn) error { return nil }
 
-func decodeSegmentSize(_ []byte, defaultSize int) int { return defaultSize }
+func decodeControl(_ []byte, defaultSize int) (int, netip.Addr) { return defaultSize, netip.Addr{} }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"net/netip"
 	"time"
 
 	"github.com/flynn/noise"
@@ -54,7 +53,7 @@ func (p *peer) createInitiation(timestamp time.Time) (message []byte, err error)
 	return p.appendMACs(message), nil
 }
 
-func (p *peer) acceptResponse(message []byte, source netip.AddrPort) error {
+func (p *peer) acceptResponse(message []byte, source udpPath) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.initiation == nil || readWord(message, 2) != p.initiationIndex {
@@ -72,7 +71,7 @@ func (p *peer) acceptResponse(message []byte, source netip.AddrPort) error {
 	return err
 }
 
-func (s *wireGuard) acceptInitiation(message []byte, source netip.AddrPort) error {
+func (s *wireGuard) acceptInitiation(message []byte, source udpPath) error {
 	state, err := noise.NewHandshakeState(s.noise)
 	if err != nil {
 		return err
@@ -88,7 +87,7 @@ func (s *wireGuard) acceptInitiation(message []byte, source netip.AddrPort) erro
 	return initiator.sendResponse(state, timestamp, readWord(message, 1), source)
 }
 
-func (p *peer) sendResponse(state *noise.HandshakeState, timestamp []byte, remoteIndex uint32, source netip.AddrPort) error {
+func (p *peer) sendResponse(state *noise.HandshakeState, timestamp []byte, remoteIndex uint32, source udpPath) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isRemoved || bytes.Compare(timestamp, p.lastTimestamp) <= 0 {

@@ -25,7 +25,7 @@ func NewLightClient(config ClientConfig) (*LightClient, error) {
 		return nil, err
 	}
 	c.gateway = c.newPeer(config.ServerPublicKey, netip.Addr{})
-	c.gateway.endpoint = config.Endpoint
+	c.gateway.endpoint.remote = config.Endpoint
 	c.workers.Go(func() { c.readMessages(maxMessageBytes) })
 	c.workers.Go(func() {
 		c.drainQueue(batchSize, func(packets [][]byte) error {
@@ -49,11 +49,11 @@ func (c *LightClient) loadPeer(key fleet.Key) *peer {
 	return c.gateway
 }
 
-func (c *LightClient) scheduleHandshake(message []byte, source netip.AddrPort) {
+func (c *LightClient) scheduleHandshake(message []byte, source udpPath) {
 	c.handleHandshake(message, source)
 }
 
-func (c *LightClient) readHandshakeTime() time.Time         { return time.Now() }
-func (c *LightClient) mayTransmit(bool) bool                { return true }
-func (c *LightClient) observeKeepalive(*peer)               {}
-func (c *LightClient) observeUnknownSession(netip.AddrPort) {}
+func (c *LightClient) readHandshakeTime() time.Time  { return time.Now() }
+func (c *LightClient) mayTransmit(bool) bool         { return true }
+func (c *LightClient) observeKeepalive(*peer)        {}
+func (c *LightClient) observeUnknownSession(udpPath) {}

@@ -34,7 +34,7 @@ type peer struct {
 	// mutex is taken before that of local.
 	mutex           sync.Mutex
 	isRemoved       bool
-	endpoint        netip.AddrPort
+	endpoint        udpPath
 	indexes         []uint32
 	initiation      *noise.HandshakeState
 	initiationIndex uint32
@@ -109,7 +109,7 @@ func (p *peer) dropPending() {
 func (p *peer) getEndpoint() netip.AddrPort {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.endpoint
+	return p.endpoint.remote
 }
 
 // reconnect sends a keepalive if the peer was heard within maxSilence. Otherwise it
@@ -120,7 +120,7 @@ func (p *peer) reconnect(endpoint netip.AddrPort, maxSilence time.Duration) {
 	if now := time.Now(); now.Sub(p.receivedAt) < maxSilence && p.current.isUsable(now) {
 		p.sendEncrypted(nil)
 	} else if endpoint.IsValid() {
-		p.endpoint, p.previous, p.current, p.initiatedAt = endpoint, nil, nil, time.Time{}
+		p.endpoint, p.previous, p.current, p.initiatedAt = udpPath{remote: endpoint}, nil, nil, time.Time{}
 		p.requestSession()
 	}
 }
@@ -182,6 +182,10 @@ func (p *peer) sendInitiation() {
 	p.startTimer(&p.initiatedAt)
 	if message, err := p.createInitiation(timestamp); err == nil {
 		p.local.sendMessages(p.endpoint, message)
+		if floating := p.local.floatingAddress; floating.IsValid() && floating != p.endpoint.local {
+			// A NAT may pass only this copy. The kernel refuses it unless this machine holds the address.
+			_ = writeDatagrams(p.local.socket, [][]byte{message}, udpPath{p.endpoint.remote, floating})
+		}
 	} else {
 		p.local.dropCount.Add(1)
 	}
@@ -231,7 +235,7 @@ func (p *peer) runTick() {
 }
 
 // openTransport returns the padded packet in message, which is empty for a keepalive.
-func (p *peer) openTransport(now time.Time, message []byte, source netip.AddrPort) ([]byte, error) {
+func (p *peer) openTransport(now time.Time, message []byte, source udpPath) ([]byte, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	addressed := p.findSession(readWord(message, 1))

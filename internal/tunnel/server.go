@@ -32,6 +32,8 @@ type ServerConfig struct {
 	// PrivateKey is the identity that all gateways share.
 	PrivateKey    fleet.Key
 	ListenAddress netip.AddrPort
+	// FloatingAddress, if valid, is an IPv4 address that this machine holds at times. Initiations are also sent from it.
+	FloatingAddress netip.Addr
 	// Registry returns the current registry, or nil if there is none yet.
 	Registry func() *fleet.Registry
 	// Clock is the cluster time, which stamps handshake initiations. If it is nil, the wall clock does.
@@ -66,7 +68,7 @@ type Server struct {
 
 type handshakeMessage struct {
 	data   []byte
-	source netip.AddrPort
+	source udpPath
 }
 
 // NewServer starts a WireGuard server.
@@ -76,7 +78,8 @@ func NewServer(config ServerConfig) (*Server, error) {
 	if s.wireGuard, err = newWireGuard(config.PrivateKey, config.ListenAddress, s); err != nil {
 		return nil, err
 	}
-	if err := enableReceiveOffload(s.udp); err != nil {
+	s.floatingAddress = config.FloatingAddress
+	if err := enableControlMessages(s.udp); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.limiter.Init()
@@ -174,7 +177,7 @@ func (s *Server) writePackets(packets [][]byte) error {
 	return nil
 }
 
-func (s *Server) scheduleHandshake(message []byte, source netip.AddrPort) {
+func (s *Server) scheduleHandshake(message []byte, source udpPath) {
 	if readWord(message, 0) == device.MessageInitiationType && len(s.handshakes) >= handshakeQueueLength/2 && !s.admitUnderLoad(message, source) {
 		s.dropCount.Add(1)
 		return
@@ -187,10 +190,10 @@ func (s *Server) scheduleHandshake(message []byte, source netip.AddrPort) {
 }
 
 // admitUnderLoad applies section 5.3 of the WireGuard paper.
-func (s *Server) admitUnderLoad(message []byte, source netip.AddrPort) bool {
-	sourceBytes := source.AppendTo(nil)
+func (s *Server) admitUnderLoad(message []byte, source udpPath) bool {
+	sourceBytes := source.remote.AppendTo(nil)
 	if s.macs.CheckMAC2(message, sourceBytes) {
-		return s.limiter.Allow(source.Addr())
+		return s.limiter.Allow(source.remote.Addr())
 	}
 	if reply, err := s.macs.CreateReply(message, readWord(message, 1), sourceBytes); err == nil {
 		encoded, _ := binary.Append(nil, binary.LittleEndian, reply) // a value of fixed size always encodes
@@ -229,9 +232,9 @@ func (s *Server) observeKeepalive(from *peer) {
 	}
 }
 
-func (s *Server) observeUnknownSession(source netip.AddrPort) {
+func (s *Server) observeUnknownSession(source udpPath) {
 	if handler := s.handler.Load(); handler != nil {
-		(*handler).HandleUnknownSession(source)
+		(*handler).HandleUnknownSession(source.remote)
 	}
 }
 

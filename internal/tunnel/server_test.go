@@ -129,7 +129,7 @@ func TestServerDropsForgedSourcesAndReplays(t *testing.T) {
 		message := client.gateway.current.appendMessage(nil, packet)
 		var packets [][]byte
 		for range 2 {
-			packets, _ = server.appendPacket(packets, time.Now(), bytes.Clone(message), loopback)
+			packets, _ = server.appendPacket(packets, time.Now(), bytes.Clone(message), udpPath{remote: loopback})
 		}
 		if len(packets) != expectedCount {
 			t.Errorf("two copies of a packet from %s gave %d packets", source, len(packets))
@@ -137,7 +137,7 @@ func TestServerDropsForgedSourcesAndReplays(t *testing.T) {
 	}
 	initiation := requireValue(client.gateway.createInitiation(time.Now()))
 	source := netip.AddrPortFrom(loopback.Addr(), client.GetPort())
-	if first, second := server.acceptInitiation(initiation, source), server.acceptInitiation(initiation, source); first != nil || second == nil {
+	if first, second := server.acceptInitiation(initiation, udpPath{remote: source}), server.acceptInitiation(initiation, udpPath{remote: source}); first != nil || second == nil {
 		t.Errorf("an initiation gave %v, and its replay %v", first, second)
 	}
 }
@@ -149,7 +149,7 @@ func TestInitiationUnderLoadNeedsACookie(t *testing.T) {
 	isAdmitted := func() bool {
 		client.gateway.mutex.Lock()
 		defer client.gateway.mutex.Unlock()
-		return server.admitUnderLoad(requireValue(client.gateway.createInitiation(time.Now())), netip.AddrPortFrom(loopback.Addr(), client.GetPort()))
+		return server.admitUnderLoad(requireValue(client.gateway.createInitiation(time.Now())), udpPath{remote: netip.AddrPortFrom(loopback.Addr(), client.GetPort())})
 	}
 	if isAdmitted() {
 		t.Fatal("an initiation without a cookie was admitted")
@@ -172,7 +172,7 @@ func FuzzWireGuardMessages(f *testing.F) {
 		f.Add(append([]byte{byte(kind)}, make([]byte, size)...)[:size])
 	}
 	f.Fuzz(func(t *testing.T, message []byte) {
-		packets, _ := client.appendPacket(nil, time.Now(), message, loopback)
+		packets, _ := client.appendPacket(nil, time.Now(), message, udpPath{remote: loopback})
 		if len(packets) > 0 || client.gateway.current != nil || client.gateway.next != nil {
 			t.Fatal("accepted a message that no server sent")
 		}

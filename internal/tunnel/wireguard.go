@@ -34,12 +34,12 @@ type wireGuardPolicy interface {
 	// loadPeer returns the peer that may initiate with key, or nil.
 	loadPeer(key fleet.Key) *peer
 	// scheduleHandshake has handleHandshake called, now or later. It must not retain message.
-	scheduleHandshake(message []byte, source netip.AddrPort)
+	scheduleHandshake(message []byte, source udpPath)
 	// readHandshakeTime returns the timestamp for an initiation, or zero if none may be sent.
 	readHandshakeTime() time.Time
 	mayTransmit(isUnsolicited bool) bool
 	observeKeepalive(from *peer)
-	observeUnknownSession(source netip.AddrPort)
+	observeUnknownSession(source udpPath)
 }
 
 // wireGuard speaks WireGuard on one UDP socket. It takes the handshake from
@@ -53,6 +53,8 @@ type wireGuard struct {
 	udp     *net.UDPConn
 	socket  *ipv4.PacketConn
 	workers sync.WaitGroup
+	// floatingAddress is as in ServerConfig.
+	floatingAddress netip.Addr
 
 	mutex        sync.RWMutex
 	peersByIndex map[uint32]*peer
@@ -104,7 +106,7 @@ func (s *wireGuard) findPeer(index uint32) *peer {
 	return s.peersByIndex[index]
 }
 
-func (s *wireGuard) sendMessages(destination netip.AddrPort, messages ...[]byte) {
+func (s *wireGuard) sendMessages(destination udpPath, messages ...[]byte) {
 	if writeDatagrams(s.socket, messages, destination) != nil {
 		s.dropCount.Add(uint64(len(messages)))
 	}
@@ -124,9 +126,10 @@ func (s *wireGuard) readMessages(bufferBytes int) {
 		}
 		now := time.Now()
 		for _, datagram := range datagrams[:count] {
-			source := datagram.Addr.(*net.UDPAddr).AddrPort()
-			source = netip.AddrPortFrom(source.Addr().Unmap(), source.Port())
-			for message := range slices.Chunk(datagram.Buffers[0][:datagram.N], decodeSegmentSize(datagram.OOB[:datagram.NN], bufferBytes)) {
+			remote := datagram.Addr.(*net.UDPAddr).AddrPort()
+			segmentSize, local := decodeControl(datagram.OOB[:datagram.NN], bufferBytes)
+			source := udpPath{netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port()), local}
+			for message := range slices.Chunk(datagram.Buffers[0][:datagram.N], segmentSize) {
 				if packets, err = s.appendPacket(packets, now, message, source); err != nil {
 					s.dropCount.Add(1)
 				}
@@ -143,7 +146,7 @@ func (s *wireGuard) readMessages(bufferBytes int) {
 }
 
 // appendPacket handles a message, and appends the IP packet in it, if any.
-func (s *wireGuard) appendPacket(packets [][]byte, now time.Time, message []byte, source netip.AddrPort) ([][]byte, error) {
+func (s *wireGuard) appendPacket(packets [][]byte, now time.Time, message []byte, source udpPath) ([][]byte, error) {
 	if len(message) < device.MinMessageSize {
 		return packets, errInvalidMessage
 	}
@@ -168,7 +171,7 @@ func (s *wireGuard) appendPacket(packets [][]byte, now time.Time, message []byte
 	}
 }
 
-func (s *wireGuard) handleControlMessage(message []byte, source netip.AddrPort) error {
+func (s *wireGuard) handleControlMessage(message []byte, source udpPath) error {
 	kind := readWord(message, 0)
 	if from := s.findPeer(readWord(message, 1)); kind == device.MessageCookieReplyType && from != nil {
 		return from.acceptCookie(message)
@@ -182,7 +185,7 @@ func (s *wireGuard) handleControlMessage(message []byte, source netip.AddrPort) 
 	return nil
 }
 
-func (s *wireGuard) handleHandshake(message []byte, source netip.AddrPort) {
+func (s *wireGuard) handleHandshake(message []byte, source udpPath) {
 	err := errInvalidMessage
 	if readWord(message, 0) == device.MessageInitiationType {
 		err = s.acceptInitiation(message, source)

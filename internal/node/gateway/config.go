@@ -7,6 +7,7 @@ package gateway
 
 import (
 	"fmt"
+	"net/netip"
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/node"
@@ -21,6 +22,8 @@ type Config struct {
 	// APIListenAddress (TCP) and WireGuardListenAddress (UDP) are host:port.
 	APIListenAddress       string `json:"api_listen_address"`
 	WireGuardListenAddress string `json:"wireguard_listen_address"`
+	// FloatingAddress is the optional IPv4 address that moves between the gateways' machines.
+	FloatingAddress netip.Addr `json:"floating_address,omitzero"`
 	// WireGuardPrivateKey and LinkPrivateKey are the same on every gateway.
 	WireGuardPrivateKey fleet.Key `json:"wireguard_private_key"`
 	LinkPrivateKey      fleet.Key `json:"link_private_key"`
@@ -43,6 +46,8 @@ func (c *Config) Validate() error {
 		return newMissingError("wireguard_private_key")
 	case c.LinkPrivateKey == fleet.Key{}:
 		return newMissingError("link_private_key")
+	case c.FloatingAddress.IsValid() && !c.FloatingAddress.Is4():
+		return fmt.Errorf("invalid gateway configuration: floating_address is %s, expected an IPv4 address", c.FloatingAddress)
 	case c.MemoryLimitBytes < 0:
 		return fmt.Errorf("invalid gateway configuration: memory_limit_bytes is %d, expected 0 or more", c.MemoryLimitBytes)
 	}

@@ -129,7 +129,7 @@ func (c *Core) startServices(config *Config, runtime *node.Runtime, onFatal func
 		return nil, fmt.Errorf("wireguard_listen_address: %w", err)
 	}
 	server, err := tunnel.NewServer(tunnel.ServerConfig{
-		PrivateKey: config.WireGuardPrivateKey, Registry: c.getCurrentRegistry, Clock: c.Clock,
+		PrivateKey: config.WireGuardPrivateKey, Registry: c.getCurrentRegistry, Clock: c.Clock, FloatingAddress: config.FloatingAddress,
 		ListenAddress: netip.AddrPortFrom(cmp.Or(tunnelAddress.AddrPort().Addr().Unmap(), netip.IPv4Unspecified()), uint16(tunnelAddress.Port)),
 	})
 	if err != nil {
