@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -30,6 +31,7 @@ const (
 	// With this much waiting for the downlink, a spacecraft saves its payloads'
 	// bulk output at a limited rate, so that the disk stays fast for small commits.
 	ingestThrottleBytes  = 64 << 20
+	releaseDecayTime     = 2 * time.Second
 	ingestBytesPerSecond = 10 << 20
 )
 
@@ -42,6 +44,8 @@ type creditState struct {
 	lastVersion   uint64
 	// ingestReadyAt is when the throttled bytes granted so far are paid for.
 	ingestReadyAt time.Duration
+	releasedBytes float64
+	releasedAt    time.Duration
 	retryTimer    loop.Timer
 	sweepTimer    loop.Timer
 }
@@ -193,8 +197,17 @@ func (q *queueLeader) grantCredit(stream *custody.Stream, w *writer) {
 	}
 }
 
+// addReleasedBytes returns about how many bytes the link has taken in the last releaseDecayTime.
+// On a fast link these alone exceed ingestThrottleBytes, although they no longer wait.
+func (q *queueLeader) addReleasedBytes(byteCount uint64) int64 {
+	state, now := &q.credit, q.host.config.Loop.Now()
+	state.releasedBytes = state.releasedBytes*math.Exp(float64(state.releasedAt-now)/float64(releaseDecayTime)) + float64(byteCount)
+	state.releasedAt = now
+	return int64(state.releasedBytes)
+}
+
 func (q *queueLeader) throttleIngest(customer fleet.CustomerID, grant int64) int64 {
-	if !q.host.isOnBoard() || q.queue.GetCustomerUsage(customer).SumPending() < ingestThrottleBytes {
+	if !q.host.isOnBoard() || q.queue.GetCustomerUsage(customer).SumPending() < ingestThrottleBytes+q.addReleasedBytes(0) {
 		return grant
 	}
 	now := q.host.config.Loop.Now()

@@ -121,6 +121,7 @@ func (q *queueLeader) ReleaseStream(number, limit uint64) {
 	if requested, isPending := q.store.requestedLimits[number]; isPending && requested >= limit {
 		return
 	}
+	q.addReleasedBytes(limit - min(limit, max(stream.Out.SendLimit, q.store.requestedLimits[number])))
 	q.store.requestedLimits[number] = limit
 	q.loadExtents(stream, stream.Out.SendLimit, limit)
 	q.propose(number, custody.Command{Release: &custody.Release{Limit: limit, BootID: q.store.peer.ID}}, nil, func(*custody.Result) {
