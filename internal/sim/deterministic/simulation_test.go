@@ -6,6 +6,7 @@ import (
 	"os"
 	"reflect"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -13,11 +14,16 @@ import (
 
 var (
 	firstSeed   = flag.Uint64("seed", 1, "the first seed of TestSeeds, and the seed of TestWholeFleet")
-	seedCount   = flag.Int("seeds", 4, "the number of seeds of TestSeeds")
+	seedCount   = flag.Int("seeds", 3, "the number of seeds of TestSeeds")
 	isReplaying = flag.Bool("replay", false, "run every seed twice, and compare the traces")
 	isLogging   = flag.Bool("log", false, "print the log of each run")
 	fleetTime   = flag.Duration("fleet", 0, "the virtual time of TestWholeFleet, such as 24h")
 )
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(200)
+	os.Exit(m.Run())
+}
 
 func runSeed(t *testing.T, options Options) Result {
 	t.Helper()
@@ -36,6 +42,7 @@ func runSeed(t *testing.T, options Options) Result {
 
 // runSeeds runs seeds on all cores, and returns the sums of their counts.
 func runSeeds(t *testing.T, seeds []uint64) map[string]int {
+	t.Parallel()
 	var mutex sync.Mutex
 	var workers sync.WaitGroup
 	totals, slots := map[string]int{}, make(chan struct{}, runtime.GOMAXPROCS(0))
@@ -70,7 +77,16 @@ func TestSeeds(t *testing.T) {
 	logCounts(t, runSeeds(t, seeds))
 }
 
+// regressionSeeds has one seed for each bug of journal/simulator-bugs.md that needs a whole cluster.
+var regressionSeeds = []uint64{5, 120, 159, 249, 339, 753, 799, 1251, 5979, 8044, 11025}
+
+func TestRegressionSeeds(t *testing.T) { runSeeds(t, regressionSeeds) }
+
+// TestPromises runs seeds that fail if the mechanism of a promise is removed. See journal/simulator.md.
+func TestPromises(t *testing.T) { runSeeds(t, []uint64{6, 9}) }
+
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	const seed = 103
 	first, second := runSeed(t, Options{Seed: seed}), runSeed(t, Options{Seed: seed})
 	if first.Counts["delivered bytes"] == 0 || !reflect.DeepEqual(first, second) {
