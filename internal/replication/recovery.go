@@ -208,12 +208,14 @@ func (g *group) tryFinishRecovery() {
 	if !state.isOverridden && (len(g.listAwaitedVoters()) > 0 || g.isLogMissing()) {
 		return
 	}
-	isNewGroup := g.storage.getLast().Index == 0 && g.host.placements[g.id].Epoch <= 1
+	// A group that moved before it had a log looks like one whose replicas are unreachable, so only an override creates it.
+	isForced := state.isOverridden && g.listPlacedIDs()[0] == g.host.id && len(g.listAwaitedVoters()) == 0
+	isNewGroup := g.storage.getLast().Index == 0 && (g.host.placements[g.id].Epoch <= 1 || isForced)
 	for _, other := range state.answers {
 		if state.maxTerm = max(state.maxTerm, other.Term); state.minLog.isBefore(other.Last) {
 			state.minLog = other.Last
 		}
-		isNewGroup = isNewGroup && other.PlacementEpoch <= 1 && !bootstrapPosition.isBefore(other.Last)
+		isNewGroup = isNewGroup && (other.PlacementEpoch <= 1 || isForced && other.Last.Index == 0) && !bootstrapPosition.isBefore(other.Last)
 	}
 	if state.isStarting = true; isNewGroup {
 		initial := newStorage()

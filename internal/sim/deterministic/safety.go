@@ -38,7 +38,7 @@ func (s *simulation) findLeadingMachine(shard fleet.GroupID) (found *custody.Mac
 func (s *simulation) listLeadingMachines() (machines []*custody.Machine) {
 	for _, placement := range s.seed.Records.Groups {
 		if machine := s.findLeadingMachine(placement.Group); machine != nil {
-			machines = append(machines, machine)
+			machines, s.hadLeader[placement.Group] = append(machines, machine), true
 		}
 	}
 	return machines

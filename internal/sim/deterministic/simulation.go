@@ -84,13 +84,14 @@ type simulation struct {
 	workload                       workloadState
 	faults                         faultState
 	observed                       map[fleet.StreamID]observedOutcome
+	hadLeader                      map[fleet.GroupID]bool
 }
 
 // Run simulates one seed.
 func Run(options Options) (result Result) {
 	scheduler := loop.NewScheduler(options.Seed)
 	s := &simulation{
-		scheduler: scheduler, result: Result{Counts: map[string]int{}}, observed: map[fleet.StreamID]observedOutcome{},
+		scheduler: scheduler, result: Result{Counts: map[string]int{}}, observed: map[fleet.StreamID]observedOutcome{}, hadLeader: map[fleet.GroupID]bool{},
 		// The scheduler has its own source, so that a change of the product's timing leaves a seed's scenario as it was.
 		random: newRandomSource(options.Seed),
 	}
