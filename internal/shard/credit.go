@@ -21,6 +21,8 @@ const (
 	pressureWindowBytes = 64 << 10
 	// Window scaling and avoidance of short segments can leave this much credit unusable.
 	exhaustedCreditBytes = 2 << 10
+	// A TCP window is rounded down to units of 128 bytes, so a small stream needs one unit more than its length.
+	smallCreditBytes = admission.SmallStreamBytes + 128
 
 	creditRetryInterval = 100 * time.Millisecond
 	// An attachment that has not renewed its watch for this long is taken to be gone.
@@ -237,7 +239,7 @@ func (q *queueLeader) countAdmissibleBytes(spec *custody.Spec, offset uint64) (i
 	for _, payload := range q.host.config.GetRegistry().ListSpacecraftPayloads(q.spacecraft.ID) {
 		sizes.UsedBytes[payload.Customer] = q.queue.GetCustomerUsage(payload.Customer).OutboundBytes + q.credit.reservedBytes[payload.Customer]
 	}
-	smallBytes := admission.SmallStreamBytes - int64(min(offset, admission.SmallStreamBytes))
+	smallBytes := smallCreditBytes - int64(min(offset, smallCreditBytes))
 	freeBytes, reason := sizes.CountFreeBytes(spec.Customer, spec.Priority == fleet.PriorityExpedited), ReasonQueueFull
 	if spec.Priority == fleet.PriorityNormal {
 		freeBytes = max(freeBytes, min(smallBytes, sizes.CountFreeBytes(spec.Customer, true)))

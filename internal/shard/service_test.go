@@ -141,6 +141,9 @@ func TestP3FullQueueRefusesExplicitlyAndSparesOthers(t *testing.T) {
 			t.Fatalf("a command to %s ended with %+v", request.PayloadAddress, status)
 		}
 	}
+	if status := f.writeAll(require(f.Ground.OpenStream(f.ctx, demoRequest)), make([]byte, 20_000)); status.Credit != 16384+128 {
+		t.Fatalf("a normal stream ended with %+v, expected credit for 16 KiB and one unit of a scaled TCP window", status)
+	}
 }
 
 func TestP3TrafficThatNoContactCanCarryIsRefused(t *testing.T) {
