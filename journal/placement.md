@@ -36,3 +36,7 @@ of squares, so the steps end.
   shards of its current payloads. The registry now keeps each customer's former shards.
 
 **Left.** A copy is limited by count, not by bytes per second. Queue size is not part of the load.
+
+**The test's load** is three echo connections with 64 KiB in flight each, about 70 % of the link. With 1 MiB in flight, the oldest
+stream took nearly all of it, as the scheduler intends: the second needed 24 s for 1.3 MB before any change to the cluster, and the
+test ran into its timeout.

@@ -2,7 +2,6 @@ package test
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -150,51 +149,38 @@ type echoLoad struct {
 func (d *deployment) startEchoLoad(gatewayIndex int) *echoLoad {
 	profile, err := api.LoadProfile(d.getProfilePath(fmt.Sprint("engineer.", gatewayIndex+1)))
 	requireSuccess(d.t, err)
-	connection, err := connectProfile(d.ctx, d.t, profile, gatewayIndex).DialTCP(d.ctx, netip.MustParseAddrPort("10.128.1.2:7"))
+	connection, err := d.connectProfile(profile, gatewayIndex).DialTCP(d.ctx, netip.MustParseAddrPort("10.128.1.2:7"))
 	requireSuccess(d.t, err)
 	load := &echoLoad{failure: make(chan error, 1)}
-	go func() { load.failure <- load.runRounds(d.ctx, connection) }()
+	go func() { load.failure <- load.runRounds(connection) }()
 	return load
 }
 
-// runRounds keeps about 1 MiB in flight, which saturates the link.
-func (l *echoLoad) runRounds(ctx context.Context, connection io.ReadWriter) error {
-	const roundBytes = 64 << 10
-	written, echo := make(chan []byte, 16), make([]byte, roundBytes)
-	var writeErr error
-	go func() {
-		defer close(written)
-		for writeErr == nil {
-			content := generateContent(roundBytes)
-			select {
-			case written <- content:
-				_, writeErr = connection.Write(content)
-			case <-ctx.Done():
-				return
-			}
+func (l *echoLoad) runRounds(connection io.ReadWriter) error {
+	for echo := make([]byte, 64<<10); ; l.roundCount.Add(1) {
+		content := generateContent(len(echo))
+		if _, err := connection.Write(content); err != nil {
+			return err
 		}
-	}()
-	for content := range written {
 		if _, err := io.ReadFull(connection, echo); err != nil {
 			return err
 		}
-		if round := l.roundCount.Add(1); !bytes.Equal(echo, content) {
-			return fmt.Errorf("the echo of round %d differs", round)
+		if !bytes.Equal(echo, content) {
+			return fmt.Errorf("the echo of round %d differs", l.roundCount.Load())
 		}
 	}
-	return writeErr
 }
 
 func (d *deployment) requireProgress(step string, loads []*echoLoad) {
 	d.t.Helper()
 	for index, load := range loads {
-		expectedCount := load.roundCount.Load() + 20 // more than are in flight
+		expectedCount := load.roundCount.Load() + 2
 		waitUntil(d.ctx, d.t, fmt.Sprintf("connection %d progresses after %s", index, step), func() bool {
 			if len(load.failure) > 0 {
 				d.t.Fatalf("connection %d failed during %s: %v", index, step, <-load.failure)
 			}
 			return load.roundCount.Load() >= expectedCount
 		})
-		d.t.Logf("%s: %s; connection %d has completed %d rounds", time.Now().Format(time.TimeOnly), step, index, load.roundCount.Load())
 	}
+	d.t.Logf("%s: %s; connection 0 has completed %d rounds", time.Now().Format(time.TimeOnly), step, loads[0].roundCount.Load())
 }
