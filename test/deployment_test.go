@@ -149,7 +149,7 @@ type echoLoad struct {
 func (d *deployment) startEchoLoad(gatewayIndex int) *echoLoad {
 	profile, err := api.LoadProfile(d.getProfilePath(fmt.Sprint("engineer.", gatewayIndex+1)))
 	requireSuccess(d.t, err)
-	connection, err := d.connectProfile(profile, gatewayIndex).DialTCP(d.ctx, netip.MustParseAddrPort("10.128.1.2:7"))
+	connection, err := connectProfile(d.ctx, d.t, profile, gatewayIndex).DialTCP(d.ctx, netip.MustParseAddrPort("10.128.1.2:7"))
 	requireSuccess(d.t, err)
 	load := &echoLoad{failure: make(chan error, 1)}
 	go func() { load.failure <- load.runRounds(connection) }()
