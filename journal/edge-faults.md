@@ -42,6 +42,13 @@ In a benchmark, a device went silent for 15 s just after its former gateway resu
 already inside the tunnel leave once the monitor had run again. That fits the symptom, though no packet capture confirmed it.
 The tunnel is now silent too. Test: `TestPacketsQueuedBeforeAPauseAreNotSentAfterIt`.
 
+## Crossed handshakes stalled a client for 15 s
+
+A client changed to one gateway while another adopted it. It kept the adopter's keys, but the adopter lost the claim. The owner saw the
+unknown session, and answered with keepalives, because its own session looked active. It now drops that session first, unless the device
+has authenticated since. In the short `gateway-faults` benchmark on two cores, 3 of 24 runs had a stall of 15 s or more. Afterwards, the longest
+wait for an ACK or a SYN-ACK in 36 runs was 2.9 s. Test: `TestOwnerReplacesSessionAfterCrossedHandshakes`.
+
 ## A wrong wall clock broke takeovers
 
 A client ignores an initiation stamped earlier than the last one, and all gateways are one peer to it. A slow clock could not take over,
