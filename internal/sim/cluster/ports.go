@@ -8,12 +8,12 @@ import (
 	"strconv"
 )
 
-// A cluster's ports are consecutive blocks below Linux's default ephemeral
+// A cluster's ports are consecutive blocks below any common ephemeral
 // range, so that no outgoing connection takes the port of a stopped node. The
 // launcher listens on the first port of each block, which excludes other clusters.
 const (
 	loopbackHost        = "127.0.0.1"
-	minPort, maxPort    = 10240, 32768
+	minPort, maxPort    = 10240, 16384
 	blockPortCount      = 16
 	maxPortAttemptCount = 100
 )
