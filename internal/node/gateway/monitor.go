@@ -45,6 +45,7 @@ func (c *Core) GetStatus(ctx context.Context) (api.Status, error) {
 		c.describeNodes(&status)
 		c.describeGroups(&status)
 		c.describeClock(&status)
+		c.describeLinks(&status)
 		if c.Replication.GetFreeBytes() == 0 {
 			addProblem(&status, api.SeverityError, "disk_full", "free disk space", "%s has only its reserve of disk space left", c.config.Name)
 		}
@@ -106,6 +107,15 @@ func (c *Core) describeGroups(status *api.Status) {
 		remedy := "start them; only if they are lost for good, run `passvpn cluster override-recovery " + c.config.Name + "`"
 		addProblem(status, api.SeverityError, "recovery_blocked", remedy,
 			"%s has replicas that cannot continue until it hears from %s", c.config.Name, strings.Join(slices.Compact(awaited), ", "))
+	}
+}
+
+func (c *Core) describeLinks(status *api.Status) {
+	const remedy = "if this lasts, the gateways started on empty disks; restore a backup with `passvpn cluster restore`"
+	for _, link := range c.Links.ListLinks() {
+		if spacecraft := c.Control.GetRegistry().GetSpacecraft(link.Spacecraft); spacecraft != nil && link.RefusingFence != (fleet.Fence{}) {
+			addProblem(status, api.SeverityError, "fence_refused", remedy, "%s has heard a later leader, with fence %+v", spacecraft.Name, link.RefusingFence)
+		}
 	}
 }
 
