@@ -117,7 +117,7 @@ func (t *transfer) receiveReport(frameNumber uint64, report *custody.Report) {
 	if report.Spec != nil && (s == nil || s.view.Report.IsUnknown) {
 		// Custody creates the stream, or reports it unknown, before it sees the bytes that follow.
 		s = t.addStream(report.Number)
-		s.view.IsReceiving = true
+		s.view.IsReceiving, s.isOpening = true, true
 	}
 	if s != nil {
 		if frameNumber < s.lastReportFrame {

@@ -49,6 +49,8 @@ type stream struct {
 	number    uint64
 	view      custody.LinkStream
 	isRemoved bool
+	// isOpening says that custody has yet to commit the report that creates the stream.
+	isOpening bool
 	outbound
 	reportState
 	inbound
@@ -78,7 +80,7 @@ func (t *transfer) refreshStream(number uint64) *stream {
 		return nil
 	}
 	s := t.addStream(number)
-	if s.view, s.isRemoved = view, !exists; s.isRemoved {
+	if s.view, s.isRemoved, s.isOpening = view, !exists, false; s.isRemoved {
 		s.view = custody.LinkStream{}
 		delete(t.streams, number)
 	}
@@ -120,8 +122,11 @@ func (t *transfer) setCarrier(carrier Carrier) {
 		// Each stream starts again, and skips ahead when the ground's report arrives.
 		t.parity.needsRepair = false
 		for _, s := range t.listStreams() {
-			s.lost, s.nextOffset, s.hasSentReport = nil, 0, false
-			t.refreshStream(s.number)
+			// A refresh would remove an opening stream, with the bytes already acknowledged.
+			if !s.isOpening {
+				s.lost, s.nextOffset, s.hasSentReport = nil, 0, false
+				t.refreshStream(s.number)
+			}
 		}
 	}
 }

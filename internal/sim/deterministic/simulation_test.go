@@ -78,7 +78,7 @@ func TestSeeds(t *testing.T) {
 }
 
 // regressionSeeds has one seed for each bug of journal/simulator-bugs.md that needs a whole cluster.
-var regressionSeeds = []uint64{5, 120, 159, 249, 339, 753, 799, 1251, 5979, 8044, 11025}
+var regressionSeeds = []uint64{5, 120, 159, 249, 339, 753, 799, 1251, 5979, 8044, 11025, 30449}
 
 func TestRegressionSeeds(t *testing.T) { runSeeds(t, regressionSeeds) }
 
