@@ -64,16 +64,14 @@ func (h *Host) StartOpen(request OpenRequest, done func(*Handle, error)) {
 	call.OwnerEpoch, call.ExpectedBytes = request.OwnerEpoch, request.ExpectedBytes
 
 	// The call outlives its timeout, because a stream that is committed after it was refused must be cancelled.
-	timeout := h.config.Loop.NewTimer(func() {
+	timeout := h.newQuorumTimer(call.Spacecraft, func() {
 		done(nil, h.refuseLocally(call.Spacecraft, buildRefusalEvent(&open.Spec, open.Engineer), ReasonNoQuorum))
 		done = func(handle *Handle, _ error) { handle.abandon(request.Key == "" || request.Connection != nil) }
 	})
-	if !h.isOnBoard() {
-		timeout.Reset(callTimeout)
-	}
+	timeout.start()
 	options := rpc.Options{Timeout: 20 * h.getCallOptions().Timeout}
 	methodOpen.Call(h.router, h.findShard(call.Spacecraft), call, options, func(reply streamReply, _ []byte, err error) {
-		timeout.Stop()
+		timeout.stop()
 		done(h.newHandle(reply, reply.getError(err), request.OwnerEpoch))
 	})
 }

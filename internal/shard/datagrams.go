@@ -84,9 +84,7 @@ func (h *Host) sendDatagramBatch(spacecraft fleet.SpacecraftID) {
 		return
 	}
 	h.datagramSenders[spacecraft] = &datagramSender{}
-	request, options := datagramBatch{Spacecraft: spacecraft, Datagrams: batch.requests}, h.getCallOptions()
-	options.Payload = bytes.Join(batch.packets, nil)
-	methodSendDatagrams.Call(h.router, h.findShard(spacecraft), request, options, func(refusals []*RefusalError, _ []byte, err error) {
+	finishBatch := func(refusals []*RefusalError, err error) {
 		for index, done := range batch.callbacks {
 			switch {
 			case err != nil:
@@ -100,6 +98,17 @@ func (h *Host) sendDatagramBatch(spacecraft fleet.SpacecraftID) {
 			}
 		}
 		h.sendDatagramBatch(spacecraft)
+	}
+	var cancel func()
+	timeout := h.newQuorumTimer(spacecraft, func() {
+		cancel()
+		finishBatch(nil, ErrUnavailable)
+	})
+	timeout.start()
+	request, options := datagramBatch{Spacecraft: spacecraft, Datagrams: batch.requests}, rpc.Options{Payload: bytes.Join(batch.packets, nil)}
+	cancel = methodSendDatagrams.Call(h.router, h.findShard(spacecraft), request, options, func(refusals []*RefusalError, _ []byte, err error) {
+		timeout.stop()
+		finishBatch(refusals, err)
 	})
 }
 

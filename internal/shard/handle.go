@@ -47,7 +47,7 @@ func (h *Host) newHandle(reply streamReply, err error, ownerEpoch uint64) (*Hand
 	}
 	handle := &Handle{host: h, info: *reply.Info, ownerEpoch: ownerEpoch, changed: make(chan struct{}), calls: map[uint64]func(){}}
 	handle.progressTimer = h.config.Loop.NewTimer(handle.sendProgress)
-	handle.writes.stallTimer = h.config.Loop.NewTimer(handle.reportStall)
+	handle.writes.stallTimer = h.newQuorumTimer(handle.info.ID.Spacecraft, handle.reportStall)
 	handle.acceptReply(reply, nil)
 	handle.watchStatus()
 	return handle, nil

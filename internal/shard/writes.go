@@ -2,7 +2,6 @@ package shard
 
 import (
 	"passvpn/internal/custody"
-	"passvpn/internal/loop"
 )
 
 const (
@@ -21,7 +20,7 @@ type writeQueue struct {
 	isFINQueued  bool
 	pendingCount int
 	onFlushed    []func()
-	stallTimer   loop.Timer
+	stallTimer   *quorumTimer
 }
 
 // Write implements Attachment.
@@ -56,12 +55,12 @@ func (h *Handle) flushWrites() {
 		queue.pendingCount++
 		callLeader(h, methodAppend, appendRequest{Attachment: h.buildKey(), Append: command}, payload, func() {
 			queue.pendingCount--
-			queue.stallTimer.Stop()
+			queue.stallTimer.stop()
 			h.flushWrites()
 		})
 	}
 	if queue.pendingCount > 0 {
-		armTimer(queue.stallTimer, callTimeout)
+		queue.stallTimer.start()
 		return
 	}
 	callbacks := queue.onFlushed
@@ -91,16 +90,13 @@ func (h *Handle) runAfterWrites(callback func()) {
 }
 
 func (h *Handle) discardWrites() {
-	h.writes.stallTimer.Stop()
+	h.writes.stallTimer.stop()
 	h.writes = writeQueue{onFlushed: h.writes.onFlushed, stallTimer: h.writes.stallTimer}
 	h.flushWrites()
 }
 
 // reportStall tells the sender that its bytes are not being saved. The leader's next status clears the refusal.
 func (h *Handle) reportStall() {
-	if h.host.isOnBoard() {
-		return
-	}
 	status, event := h.status, buildRefusalEvent(&h.info.Spec, h.info.Engineer)
 	event.Stream, event.SavedBytes = h.info.ID, status.Saved
 	status.Refusal = h.host.refuseLocally(h.info.ID.Spacecraft, event, ReasonNoQuorum)

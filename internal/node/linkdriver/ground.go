@@ -36,12 +36,13 @@ type Ground struct {
 
 type groundLink struct {
 	*pacer
-	config     *GroundConfig
-	spacecraft fleet.SpacecraftID
-	contact    fleet.ContactID
-	path       uint64
-	stalledAt  map[fleet.ContactID]time.Duration
-	preloaded  fleet.ContactID
+	lastRoundTrip time.Duration
+	config        *GroundConfig
+	spacecraft    fleet.SpacecraftID
+	contact       fleet.ContactID
+	path          uint64
+	stalledAt     map[fleet.ContactID]time.Duration
+	preloaded     fleet.ContactID
 	// lostContact is the contact that was in use when the last route went away.
 	lostContact fleet.ContactID
 }
@@ -57,6 +58,12 @@ func NewGround(config GroundConfig) *Ground {
 	config.Backhaul.OnFrames(func(id fleet.SpacecraftID, _ fleet.ContactID, batch radio.Batch) {
 		if served := ground.links[id]; served != nil {
 			served.receiveFrames(batch)
+		}
+	})
+	config.Backhaul.OnFeedback(func(id fleet.SpacecraftID, contact fleet.ContactID, sample backhaul.PathSample) {
+		if served := ground.links[id]; served != nil && contact == served.contact {
+			served.depth.observeDelay(sample.RoundTrip - cmp.Or(served.lastRoundTrip, sample.RoundTrip))
+			served.lastRoundTrip = sample.RoundTrip
 		}
 	})
 	return ground
@@ -116,7 +123,7 @@ func (l *groundLink) selectCarrier(now time.Duration) link.Carrier {
 	if best.Contact != l.contact {
 		l.contact, l.path, l.refillAt = best.Contact, l.path+1, 0
 	}
-	carrier := link.Carrier{Path: l.path, SendBPS: best.UplinkBPS, IsEnding: best.End.Sub(l.config.Clock.Now()) < best.RoundTrip+2*targetBacklogTime}
+	carrier := link.Carrier{Path: l.path, SendBPS: best.UplinkBPS, IsEnding: best.End.Sub(l.config.Clock.Now()) < best.RoundTrip+minBacklogTime+l.depth.current}
 	carrier.IsReacquired = best.Contact == l.lostContact
 	for index := range routes {
 		carrier.ReceiveBPS = max(carrier.ReceiveBPS, routes[index].DownlinkBPS)

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// The radio's queue covers this much delay of the sender or the backhaul, and delays a command by as much.
-	targetBacklogTime = 60 * time.Millisecond
 	// A saturated link is refilled in batches of this much airtime.
 	batchTime = 18 * time.Millisecond
 	// Batches that were lost on the way count as backlog until a later one arrives. So
@@ -39,6 +37,7 @@ type pacer struct {
 	timer       loop.Timer
 	refillAt    time.Duration
 	lastSentAt  time.Duration
+	depth       queueDepth
 	isStopped   bool
 }
 
@@ -94,7 +93,11 @@ func (p *pacer) runEndpoint() {
 
 // fillQueue reports whether it stopped because the queue is full.
 func (p *pacer) fillQueue(now time.Duration, rateBPS uint64) bool {
-	targetBytes := max(int(float64(rateBPS)/8*targetBacklogTime.Seconds()), 1)
+	if p.refillAt != 0 {
+		p.depth.observeDelay(now - p.refillAt)
+		p.refillAt = 0
+	}
+	targetBytes := max(int(float64(rateBPS)/8*p.depth.advanceDepth(now).Seconds()), 1)
 	backlog := p.transmitter.getBacklog()
 	if now > p.lastSentAt+link.ComputeAirtime(backlog, rateBPS)+backlogTimeout {
 		backlog = min(backlog, targetBytes-1)

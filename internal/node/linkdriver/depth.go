@@ -1,0 +1,31 @@
+package linkdriver
+
+import "time"
+
+const (
+	minBacklogTime = 60 * time.Millisecond
+	maxBacklogTime = 300 * time.Millisecond
+	// The depth grows by this much for each batch, so that the round trip never jumps into a timeout.
+	depthGrowthStep = 4 * time.Millisecond
+	// A delay is forgotten at 1/depthDecayDivisor of real time: the longest in two minutes.
+	depthDecayDivisor = 500
+)
+
+// queueDepth chooses how much airtime waits in the radio's queue. The queue
+// covers that much delay of the sender or the backhaul, and delays a keystroke
+// by as much, so it is deep only after such delays were seen.
+type queueDepth struct {
+	current, needed, updatedAt time.Duration
+}
+
+// observeDelay records that a batch was late.
+func (d *queueDepth) observeDelay(delay time.Duration) {
+	d.needed = min(max(d.needed, batchTime+2*delay), maxBacklogTime)
+}
+
+// advanceDepth returns the depth for the batch that is sent now.
+func (d *queueDepth) advanceDepth(now time.Duration) time.Duration {
+	d.needed, d.updatedAt = max(d.needed-(now-d.updatedAt)/depthDecayDivisor, 0), now
+	d.current = max(min(d.current+depthGrowthStep, d.needed), minBacklogTime)
+	return d.current
+}

@@ -1,0 +1,44 @@
+package shard
+
+import (
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+)
+
+const (
+	quorumPollInterval = 250 * time.Millisecond
+	// A leader that is heard but does not answer for this long cannot hear this gateway, or has no working disk.
+	slowLeaderTimeout = 30 * time.Second
+)
+
+// quorumTimer decides when new traffic is refused for lack of a quorum. A slow
+// commit is no reason: it is likely to succeed, which would make the refusal untrue.
+type quorumTimer struct {
+	host      *Host
+	timer     loop.Timer
+	startedAt time.Duration
+}
+
+func (h *Host) newQuorumTimer(spacecraft fleet.SpacecraftID, onLoss func()) *quorumTimer {
+	t := &quorumTimer{host: h}
+	t.timer = h.config.Loop.NewTimer(func() {
+		if h.router.GetLeader(h.findShard(spacecraft)) != "" && h.config.Loop.Now()-t.startedAt < slowLeaderTimeout {
+			t.timer.Reset(quorumPollInterval)
+		} else {
+			onLoss()
+		}
+	})
+	return t
+}
+
+// start does nothing if the timer is running, or on board.
+func (t *quorumTimer) start() {
+	if !t.timer.IsArmed() && !t.host.isOnBoard() {
+		t.startedAt = t.host.config.Loop.Now()
+		t.timer.Reset(callTimeout)
+	}
+}
+
+func (t *quorumTimer) stop() { t.timer.Stop() }
