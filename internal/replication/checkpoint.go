@@ -63,7 +63,10 @@ func (h *Host) startCheckpoint() {
 		state.timer.Reset(checkpointDelay)
 		return
 	}
-	if h.cache.evictAll(); len(h.log.GetSegmentSizes()) == 0 && state.writtenBytes < int64(h.config.SegmentBytes) {
+	if state.writtenBytes < int64(h.config.SegmentBytes) {
+		h.cache.evictAll()
+	}
+	if len(h.log.GetSegmentSizes()) == 0 && state.writtenBytes < int64(h.config.SegmentBytes) {
 		return
 	}
 	builders, usedBytes := map[fleet.GroupID]func() *image{}, map[uint32]int64{}
