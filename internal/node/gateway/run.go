@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"runtime/debug"
 	"time"
 
 	"passvpn/internal/control"
@@ -26,9 +25,6 @@ import (
 )
 
 const (
-	defaultMemoryLimitBytes = 400 << 20
-	// The live heap is small and most garbage is payload buffers, so the memory limit should set the pace of collection.
-	garbagePercent       = 400
 	handoverTimeout      = 2 * time.Second
 	handoverPollInterval = 20 * time.Millisecond
 	// clientHandoverDelay keeps the tunnel serving while clients and a floating address react to the failing health check.
@@ -41,8 +37,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	debug.SetMemoryLimit(cmp.Or(config.MemoryLimitBytes, defaultMemoryLimitBytes))
-	debug.SetGCPercent(garbagePercent)
+	go adjustMemoryLimit(ctx, cmp.Or(config.MemoryLimitBytes, defaultMemoryLimitBytes))
 	runtime, err := node.NewRuntime(config.Config, fleet.RoleGateway)
 	if err != nil {
 		return err
