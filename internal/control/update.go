@@ -13,21 +13,32 @@ type Update struct {
 	Plan            plan.Diff
 }
 
-// SelectStation returns what a station may know: its own record and contacts,
-// the gateways, the placement and the spacecraft. It has nothing about customers.
-func (v View) SelectStation(name string) View {
-	records := fleet.Records{Version: v.Registry.Version, Gateways: v.Registry.Gateways, Groups: v.Registry.Groups, Spacecraft: v.Registry.Spacecraft}
-	if station := v.Registry.GetStation(name); station != nil {
-		records.Stations = []fleet.Station{*station}
-	}
-	return View{Registry: fleet.NewRegistry(records), Plan: v.Plan.SelectStation(name)}
-}
-
 // ComputeUpdate returns the update that turns base into target.
 func ComputeUpdate(base, target View) Update {
-	update := Update{BaseRevision: base.GetRevision(), RegistryVersion: target.Registry.Version, Plan: plan.ComputeDiff(base.Plan, target.Plan)}
-	for _, kind := range tables {
-		kind.computeChange(&base.Registry.Records, &target.Registry.Records, &update.Registry)
+	return buildUpdate(&base.Registry.Records, &target.Registry.Records, plan.ComputeDiff(base.Plan, target.Plan))
+}
+
+// ComputeStationUpdate is ComputeUpdate for what a station may know: its own record and
+// contacts, the gateways, the placement and the spacecraft. It has nothing about customers.
+func ComputeStationUpdate(base, target View, station string) Update {
+	diff := plan.ComputeDiff(base.Plan.SelectStation(station), target.Plan.SelectStation(station))
+	return buildUpdate(selectStationRecords(base.Registry, station), selectStationRecords(target.Registry, station), diff)
+}
+
+func selectStationRecords(registry *fleet.Registry, name string) *fleet.Records {
+	records := &fleet.Records{Version: registry.Version, Gateways: registry.Gateways, Groups: registry.Groups, Spacecraft: registry.Spacecraft}
+	if station := registry.GetStation(name); station != nil {
+		records.Stations = []fleet.Station{*station}
+	}
+	return records
+}
+
+func buildUpdate(base, target *fleet.Records, diff plan.Diff) Update {
+	update := Update{BaseRevision: base.Version + diff.BaseVersion, RegistryVersion: target.Version, Plan: diff}
+	if base.Version != target.Version {
+		for _, kind := range tables {
+			kind.computeChange(base, target, &update.Registry)
+		}
 	}
 	return update
 }
@@ -40,14 +51,17 @@ func (v View) ApplyUpdate(update Update) (View, error) {
 	if err := checkVersion("view", update.BaseRevision, v.GetRevision()); err != nil {
 		return View{}, err
 	}
+	next, err := v.Plan.ApplyDiff(update.Plan)
+	if err != nil {
+		return View{}, err
+	}
+	if update.RegistryVersion == v.Registry.Version {
+		return View{Registry: v.Registry, Plan: next}, nil
+	}
 	records, err := applyToTables(v.Registry.Records, &update.Registry)
 	if err != nil {
 		return View{}, err
 	}
 	records.Version = update.RegistryVersion
-	next, err := v.Plan.ApplyDiff(update.Plan)
-	if err != nil {
-		return View{}, err
-	}
 	return View{Registry: fleet.NewRegistry(records), Plan: next}, nil
 }

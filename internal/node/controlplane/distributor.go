@@ -47,6 +47,13 @@ type distributor struct {
 	network     transport.Network
 	source      *publisher
 	subscribers map[string]*subscriber
+	// requests has at most one element for each subscriber. The first is being encoded.
+	requests []fetchRequest
+}
+
+type fetchRequest struct {
+	target *subscriber
+	base   control.View
 }
 
 type subscriber struct {
@@ -90,7 +97,7 @@ func (d *distributor) handleMessage(from transport.Peer, received message) {
 	if received.Kind == kindSubscribe {
 		d.sendNotice(target)
 	} else if !target.isSending {
-		d.sendUpdate(target, received.Revision)
+		d.queueUpdate(target, received.Revision)
 	}
 }
 
@@ -112,21 +119,33 @@ func (d *distributor) sendNotice(target *subscriber) {
 	d.network.Send(target.peer.Name, transport.ProtocolControl, transport.ClassUrgent, wire.Encode(notice))
 }
 
-// sendUpdate sends the difference from the subscriber's revision if that view is at hand, else everything.
-func (d *distributor) sendUpdate(target *subscriber, revision uint64) {
-	base, latest, peer := target.base, d.source.GetView(), target.peer
-	if base.GetRevision() != revision {
-		base = control.NewView()
+// queueUpdate queues the difference from the subscriber's revision if that view is at hand, else everything.
+func (d *distributor) queueUpdate(target *subscriber, revision uint64) {
+	request := fetchRequest{target, target.base}
+	if request.base.GetRevision() != revision {
+		request.base = control.NewView()
 	}
 	target.isSending = true
+	if d.requests = append(d.requests, request); len(d.requests) == 1 {
+		d.sendNextUpdate()
+	}
+}
+
+// sendNextUpdate encodes one update at a time, because hundreds at once would starve the loop of CPU.
+func (d *distributor) sendNextUpdate() {
+	request, peer, latest := d.requests[0], d.requests[0].target.peer, d.source.GetView()
 	var encoded []byte
 	d.loop.RunInBackground(func() {
 		if peer.Role == fleet.RoleStation {
-			base, latest = base.SelectStation(peer.Name), latest.SelectStation(peer.Name)
+			encoded = wire.Encode(control.ComputeStationUpdate(request.base, latest, peer.Name))
+		} else {
+			encoded = wire.Encode(control.ComputeUpdate(request.base, latest))
 		}
-		encoded = wire.Encode(control.ComputeUpdate(base, latest))
 	}, func() {
-		target.isSending = false
+		request.target.isSending = false
 		d.network.Send(peer.Name, transport.ProtocolControl, transport.ClassBulk, wire.Encode(message{Kind: kindUpdate}), encoded)
+		if d.requests = slices.Delete(d.requests, 0, 1); len(d.requests) > 0 {
+			d.sendNextUpdate()
+		}
 	})
 }

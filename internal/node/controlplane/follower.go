@@ -32,7 +32,7 @@ type FollowerConfig struct {
 }
 
 // Follower keeps a node's part of the plan and the registry up to date. See
-// control.View.SelectStation for a station's part.
+// control.ComputeStationUpdate for a station's part.
 type Follower struct {
 	*publisher
 	config         FollowerConfig
@@ -41,6 +41,11 @@ type Follower struct {
 	subscribeTimer loop.Timer
 	fetchDeadline  time.Duration
 	isApplying     bool
+	// isPreferredSource selects the gateways to fetch from at once. Any other serves from fallbackTime on.
+	isPreferredSource func(gateway string) bool
+	// fallbackTime is fetchTimeout after the first notice of awaitedRevision.
+	fallbackTime    time.Duration
+	awaitedRevision uint64
 	// needsFullUpdate is set after a difference did not apply.
 	needsFullUpdate bool
 }
@@ -59,7 +64,7 @@ func NewFollower(config FollowerConfig) *Follower {
 }
 
 func startFollower(config FollowerConfig, target *publisher, listUpstream func() []string) *Follower {
-	follower := &Follower{publisher: target, config: config, listUpstream: listUpstream}
+	follower := &Follower{publisher: target, config: config, listUpstream: listUpstream, isPreferredSource: func(string) bool { return true }}
 	follower.cache = &viewCache{loop: config.Loop, store: config.Store, logger: config.Logger}
 	target.publishView(follower.cache.loadView())
 	follower.subscribeTimer = config.Loop.NewTimer(follower.sendSubscriptions)
@@ -113,6 +118,12 @@ func (f *Follower) handleNotice(gateway string, noticedRevision uint64) {
 	}
 	f.confirmRevision(noticedRevision)
 	if noticedRevision == revision || f.isApplying || now < f.fetchDeadline {
+		return
+	}
+	if revision >= f.awaitedRevision {
+		f.awaitedRevision, f.fallbackTime = noticedRevision, now+fetchTimeout
+	}
+	if f.IsCurrent() && now < f.fallbackTime && !f.isPreferredSource(gateway) {
 		return
 	}
 	if f.needsFullUpdate {

@@ -11,6 +11,7 @@ package controlplane
 import (
 	"cmp"
 	"log/slog"
+	"slices"
 
 	"passvpn/internal/control"
 	"passvpn/internal/fleet"
@@ -51,6 +52,7 @@ func New(config Config) *Service {
 	service := &Service{publisher: newPublisher(config.Loop, initial), config: config}
 	follower := startFollower(FollowerConfig{Loop: config.Loop, Network: config.Network, Store: config.Store, Logger: config.Logger},
 		service.publisher, service.listUpstreamGateways)
+	follower.isPreferredSource = service.isPreferredSource
 	distributor := newDistributor(config.Loop, config.Network, service.publisher)
 	config.Network.SetHandler(transport.ProtocolControl, func(from transport.Peer, data []byte) {
 		if received, isValid := service.decodeMessage(data); isValid {
@@ -79,6 +81,14 @@ func (s *Service) listUpstreamGateways() (names []string) {
 		}
 	}
 	return names
+}
+
+// isPreferredSource spreads the gateways outside the control group over its live
+// replicas, so that none sends a large plan to all. A replica waits for the log.
+func (s *Service) isPreferredSource(gateway string) bool {
+	live := s.config.Router.ListLiveGateways()
+	replicas := slices.DeleteFunc(slices.Clone(s.ListControlGateways()), func(name string) bool { return !slices.Contains(live, name) })
+	return len(replicas) == 0 || !slices.Contains(replicas, s.config.Name) && gateway == replicas[slices.Index(live, s.config.Name)%len(replicas)]
 }
 
 // sendBarrier learns which revision was committed when this process started.
