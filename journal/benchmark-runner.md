@@ -20,6 +20,8 @@
   a stalled stream running. Single bytes no longer count.
 - *Every radio record names its spacecraft.* The last write of a killed station arrives after its contact is forgotten, and was
   reported as a violation of P2. The runner now finds the spacecraft through the contact ID.
+- *A failed pass never has lock.* Its station tracked it 15 ms longer than the loss of carrier lasted, so it locked and sent a frame,
+  which broke P2. The checker was right and the simulation wrong: a loss of carrier now extends 0.5 s beyond its contact.
 - *A busy machine gives approximate figures.* At a load average of 120 to 340 on 32 cores, the standard workload's uplink yield was 0.38.
 
 ## What the first runs found

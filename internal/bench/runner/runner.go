@@ -82,7 +82,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		Directory: clusterDirectory, Fleet: description, Part: r.Part, Executable: r.Executable, AttachPayload: r.attachPayload,
 		IsRadioRecorded: true, IsPprofEnabled: r.IsProfiled, Logger: r.Logger,
 	})
-	return errors.Join(err, r.closeHistory(),
+	return errors.Join(cmp.Or(r.closeHistory(), err),
 		copyDirectory(filepath.Join(clusterDirectory, "logs"), filepath.Join(r.OutputDirectory, LogDirectoryName)))
 }
 
@@ -150,6 +150,13 @@ func (r *runner) runWorkload(parent context.Context) (err error) {
 	for _, task := range observers {
 		tasks.Go(func() { task(ctx) })
 	}
+	tasks.Go(func() { // A full disk ends the run at once; closeHistory returns the error.
+		for sleepFor(ctx, time.Second) {
+			if r.writer.Flush() != nil {
+				cancel()
+			}
+		}
+	})
 	r.startFaults(ctx, &faults)
 	for _, row := range r.rows.byStart {
 		if !r.sleepUntil(ctx, row.Start) {
