@@ -323,3 +323,8 @@ func (e *Endpoint) GetDeadlines() (advanceAt, sendAt time.Duration) {
 	}
 	return advanceAt, sendAt
 }
+
+// IsInteractive reports whether a stream has recently sent what may be a keystroke.
+func (e *Endpoint) IsInteractive() bool {
+	return e.transfer != nil && e.transfer.sentBytes < e.transfer.interactiveUntilBytes
+}

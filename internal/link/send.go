@@ -20,6 +20,9 @@ const (
 	bypassShareDivisor = 16
 	// openingCostBytes is roughly what a stream's first report takes.
 	openingCostBytes = 48
+	// A further write of at most maxKeystrokeBytes to a stream makes the link interactive for this much airtime.
+	maxKeystrokeBytes   = 128
+	interactiveHoldTime = 5 * time.Second
 
 	maxDataHeaderBytes = 1 + 2*binary.MaxVarintLen64 + 2
 )
@@ -157,6 +160,9 @@ func (t *transfer) releaseSmallStream(s *stream) {
 	isWaiting := !s.isRemoved && !s.view.IsPaused && (!s.isRequested || s.requestedLimit < limit)
 	if !isWaiting || !rank.IsSmall || rank.Priority == fleet.PriorityBulk || !t.mayRelease() || t.bypassBytes > custody.OpeningBytes {
 		return
+	}
+	if s.requestedLimit > 0 && limit-s.requestedLimit <= maxKeystrokeBytes {
+		t.interactiveUntilBytes = t.sentBytes + t.carrier.countBytes(interactiveHoldTime)
 	}
 	t.bypassBytes += t.releaseStream(s, limit)
 }

@@ -42,6 +42,9 @@ type transfer struct {
 	nextProbeAt   time.Duration
 	parity        paritySender
 	plaintext     []byte
+
+	// interactiveUntilBytes is a value of sentBytes.
+	interactiveUntilBytes int
 }
 
 // stream is the link's state of one stream in one session.

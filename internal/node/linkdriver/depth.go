@@ -5,6 +5,8 @@ import "time"
 const (
 	minBacklogTime = 60 * time.Millisecond
 	maxBacklogTime = 300 * time.Millisecond
+	// interactiveBacklogTime replaces minBacklogTime while the link carries keystrokes.
+	interactiveBacklogTime = 42 * time.Millisecond
 	// The depth grows by this much for each batch, so that the round trip never jumps into a timeout.
 	depthGrowthStep = 4 * time.Millisecond
 	// A delay is forgotten at 1/depthDecayDivisor of real time: the longest in two minutes.
@@ -16,6 +18,7 @@ const (
 // by as much, so it is deep only after such delays were seen.
 type queueDepth struct {
 	current, needed, updatedAt time.Duration
+	isInteractive              bool
 }
 
 // observeDelay records that a batch was late.
@@ -26,6 +29,10 @@ func (d *queueDepth) observeDelay(delay time.Duration) {
 // advanceDepth returns the depth for the batch that is sent now.
 func (d *queueDepth) advanceDepth(now time.Duration) time.Duration {
 	d.needed, d.updatedAt = max(d.needed-(now-d.updatedAt)/depthDecayDivisor, 0), now
-	d.current = max(min(d.current+depthGrowthStep, d.needed), minBacklogTime)
+	minDepth := minBacklogTime
+	if d.isInteractive {
+		minDepth = interactiveBacklogTime
+	}
+	d.current = max(min(d.current+depthGrowthStep, d.needed), minDepth)
 	return d.current
 }

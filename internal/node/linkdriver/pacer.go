@@ -97,6 +97,7 @@ func (p *pacer) fillQueue(now time.Duration, rateBPS uint64) bool {
 		p.depth.observeDelay(now - p.refillAt)
 		p.refillAt = 0
 	}
+	p.depth.isInteractive = p.endpoint.IsInteractive()
 	targetBytes := max(int(float64(rateBPS)/8*p.depth.advanceDepth(now).Seconds()), 1)
 	backlog := p.transmitter.getBacklog()
 	if now > p.lastSentAt+link.ComputeAirtime(backlog, rateBPS)+backlogTimeout {
