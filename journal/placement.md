@@ -37,6 +37,6 @@ of squares, so the steps end.
 
 **Left.** A copy is limited by count, not by bytes per second. Queue size is not part of the load.
 
-**The test's load** is three echo connections with 64 KiB in flight each, about 70 % of the link. With 1 MiB in flight, the oldest
-stream took nearly all of it, as the scheduler intends: the second needed 24 s for 1.3 MB before any change to the cluster, and the
-test ran into its timeout.
+**The test's load** is three echo connections that each saturate the link. It first required all three to progress at once, and timed
+out: the oldest stream takes nearly everything, and the second needed 24 s for 1.3 MB before any change to the cluster. That could not
+tell starvation from a stall. Now all three run during each operation, and afterwards each must progress while the older ones pause.

@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -144,6 +146,8 @@ func (d *deployment) waitForReplicas(holder string, empty ...string) {
 type echoLoad struct {
 	roundCount atomic.Int64
 	failure    chan error
+	// pause, while locked, stops further writes.
+	pause sync.Mutex
 }
 
 func (d *deployment) startEchoLoad(gatewayIndex int) *echoLoad {
@@ -152,35 +156,53 @@ func (d *deployment) startEchoLoad(gatewayIndex int) *echoLoad {
 	connection, err := connectProfile(d.ctx, d.t, profile, gatewayIndex).DialTCP(d.ctx, netip.MustParseAddrPort("10.128.1.2:7"))
 	requireSuccess(d.t, err)
 	load := &echoLoad{failure: make(chan error, 1)}
-	go func() { load.failure <- load.runRounds(connection) }()
+	go func() { load.failure <- load.runRounds(d.ctx, connection) }()
 	return load
 }
 
-func (l *echoLoad) runRounds(connection io.ReadWriter) error {
-	for echo := make([]byte, 64<<10); ; l.roundCount.Add(1) {
-		content := generateContent(len(echo))
-		if _, err := connection.Write(content); err != nil {
-			return err
+// runRounds keeps about 1 MiB in flight, which saturates the link.
+func (l *echoLoad) runRounds(ctx context.Context, connection io.ReadWriter) error {
+	const roundBytes = 64 << 10
+	written, echo := make(chan []byte, 16), make([]byte, roundBytes)
+	var writeErr error
+	go func() {
+		defer close(written)
+		for writeErr == nil {
+			l.pause.Lock()
+			content := generateContent(roundBytes)
+			l.pause.Unlock()
+			select {
+			case written <- content:
+				_, writeErr = connection.Write(content)
+			case <-ctx.Done():
+				return
+			}
 		}
+	}()
+	for content := range written {
 		if _, err := io.ReadFull(connection, echo); err != nil {
 			return err
 		}
-		if !bytes.Equal(echo, content) {
-			return fmt.Errorf("the echo of round %d differs", l.roundCount.Load())
+		if round := l.roundCount.Add(1); !bytes.Equal(echo, content) {
+			return fmt.Errorf("the echo of round %d differs", round)
 		}
 	}
+	return writeErr
 }
 
 func (d *deployment) requireProgress(step string, loads []*echoLoad) {
 	d.t.Helper()
 	for index, load := range loads {
-		expectedCount := load.roundCount.Load() + 2
+		expectedCount := load.roundCount.Load() + 20 // more than are in flight
 		waitUntil(d.ctx, d.t, fmt.Sprintf("connection %d progresses after %s", index, step), func() bool {
 			if len(load.failure) > 0 {
 				d.t.Fatalf("connection %d failed during %s: %v", index, step, <-load.failure)
 			}
 			return load.roundCount.Load() >= expectedCount
 		})
+		// The link serves a customer's oldest stream first, so this one must yield to the next.
+		load.pause.Lock()
+		defer load.pause.Unlock()
 	}
 	d.t.Logf("%s: %s; connection 0 has completed %d rounds", time.Now().Format(time.TimeOnly), step, loads[0].roundCount.Load())
 }

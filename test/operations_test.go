@@ -131,9 +131,8 @@ func TestRestoreReachesRunningSpacecraft(t *testing.T) {
 	// These raise the station's revision and the spacecraft's fence above those of the backup.
 	d.runAsOperator(0, "cluster", "drain", "gateway-1")
 	d.runAsOperator(0, "cluster", "drain", "gateway-2")
-	loads := []*echoLoad{d.startEchoLoad(2)}
-	d.requireProgress("start", loads)
 	d.requireEcho()
+	d.requireProgress("start", []*echoLoad{d.startEchoLoad(2)})
 	names := []string{"gateway-1", "gateway-2", "gateway-3"}
 	for range 2 {
 		d.stopNodes(syscall.SIGKILL, names...)
