@@ -59,13 +59,21 @@ func (p *peer) acceptResponse(message []byte, source udpPath) error {
 	if p.initiation == nil || readWord(message, 2) != p.initiationIndex {
 		return errInvalidMessage
 	}
-	_, outbound, inbound, err := p.initiation.ReadMessage(nil, message[12:len(message)-macBytes])
+	content := message[12 : len(message)-macBytes]
+	if _, err := noise.DH25519.DH(make([]byte, device.NoisePrivateKeySize), content[:device.NoisePublicKeySize]); err != nil {
+		return err // a low-order point, after which ReadMessage would not roll its state back
+	}
+	_, outbound, inbound, err := p.initiation.ReadMessage(nil, content)
 	if err != nil {
 		return err
 	}
 	established, err := newSession(p.initiationIndex, readWord(message, 1), true, outbound, inbound)
 	if err == nil {
 		p.initiation, p.endpoint, p.receivedAt = nil, source, time.Now()
+		if p.next != nil {
+			// The handshakes crossed. The peer's session becomes the previous one, or neither side would rekey.
+			p.current, p.next = p.next, nil
+		}
 		p.activateSession(established)
 	}
 	return err
@@ -101,7 +109,11 @@ func (p *peer) sendResponse(state *noise.HandshakeState, timestamp []byte, remot
 	if p.next, err = newSession(localIndex, remoteIndex, false, outbound, inbound); err != nil {
 		return err
 	}
-	p.lastTimestamp, p.endpoint = timestamp, source
+	// All gateways share one key, so this may be a copy of an initiation to another one. It must not redirect a working session.
+	if p.lastTimestamp = timestamp; !p.current.isUsable(time.Now()) {
+		p.endpoint = source
+	}
+	p.scheduleErasure()
 	p.local.sendMessages(source, p.appendMACs(response))
 	return nil
 }

@@ -1,9 +1,13 @@
 package tunnel
 
 import (
+	"bytes"
+	"net"
 	"net/netip"
 	"testing"
 	"time"
+
+	"golang.zx2c4.com/wireguard/device"
 
 	"passvpn/internal/fleet"
 )
@@ -49,4 +53,79 @@ func TestInitiationsCarryTheClusterTime(t *testing.T) {
 		}
 		server.Disconnect(clientAddress)
 	}
+}
+
+// handshakeRelay joins a server's and a client's peer through a socket from which a test passes each message on.
+type handshakeRelay struct {
+	serverSide, clientSide *peer
+	socket                 *net.UDPConn
+	path                   udpPath
+}
+
+func startHandshakeRelay(t *testing.T) *handshakeRelay {
+	server, socket := startServer(t), requireValue(listenUDP(loopback))
+	client := requireValue(NewLightClient(server.buildClientConfig()))
+	t.Cleanup(func() { _, _ = client.Close(), socket.Close() })
+	_ = socket.SetDeadline(time.Now().Add(time.Minute))
+	return &handshakeRelay{server.loadPeer(derivePublicKey(clientKey)), client.gateway, socket, udpPath{remote: socket.LocalAddr().(*net.UDPAddr).AddrPort()}}
+}
+
+// fetchResponse returns the responder's response to a new initiation.
+func (r *handshakeRelay) fetchResponse(t *testing.T, initiator, responder *peer) []byte {
+	if err := responder.local.acceptInitiation(requireValue(initiator.createInitiation(time.Now())), r.path); err != nil {
+		t.Fatal(err)
+	}
+	message := make([]byte, device.MessageResponseSize)
+	for readWord(message, 0) != device.MessageResponseType {
+		requireValue(r.socket.Read(message))
+	}
+	return message
+}
+
+func TestInvalidResponseLeavesTheHandshakeUsable(t *testing.T) {
+	for name, damage := range map[string]func([]byte){
+		"low-order ephemeral key": func(message []byte) { clear(message[12:44]) },
+		"wrong tag":               func(message []byte) { message[44] ^= 1 },
+	} {
+		r := startHandshakeRelay(t)
+		response := r.fetchResponse(t, r.serverSide, r.clientSide)
+		invalid := bytes.Clone(response)
+		damage(invalid)
+		if first, second := r.serverSide.acceptResponse(invalid, r.path), r.serverSide.acceptResponse(response, r.path); first == nil || second != nil {
+			t.Errorf("a response with a %s gave %v, and the valid one then %v", name, first, second)
+		}
+	}
+}
+
+func TestCrossedHandshakesLeaveAnInitiatorToRekey(t *testing.T) {
+	r := startHandshakeRelay(t)
+	toServer, toClient := r.fetchResponse(t, r.serverSide, r.clientSide), r.fetchResponse(t, r.clientSide, r.serverSide)
+	if first, second := r.serverSide.acceptResponse(toServer, r.path), r.clientSide.acceptResponse(toClient, r.path); first != nil || second != nil {
+		t.Fatal(first, second)
+	}
+	for sender, receiver := range map[*peer]*peer{r.serverSide: r.clientSide, r.clientSide: r.serverSide} {
+		requireValue(receiver.openTransport(time.Now(), sender.current.appendMessage(nil, nil), r.path))
+		if !receiver.current.isInitiator {
+			t.Error("the session that the peer initiated replaced the newer one")
+		}
+	}
+}
+
+func TestUnconfirmedInitiationDoesNotRedirectASession(t *testing.T) {
+	r := startHandshakeRelay(t)
+	if err := r.serverSide.acceptResponse(r.fetchResponse(t, r.serverSide, r.clientSide), r.path); err != nil {
+		t.Fatal(err)
+	}
+	startHandshakeRelay(t).fetchResponse(t, r.clientSide, r.serverSide)
+	if endpoint := r.serverSide.getEndpoint(); endpoint != r.path.remote {
+		t.Errorf("the endpoint is %s, expected %s", endpoint, r.path.remote)
+	}
+}
+
+func TestUnconfirmedSessionIsErased(t *testing.T) {
+	r := startHandshakeRelay(t)
+	index := readWord(r.fetchResponse(t, r.clientSide, r.serverSide), 1)
+	r.serverSide.next.createdAt = time.Now().Add(-keyErasureTime)
+	r.serverSide.erasureTimer.Reset(0)
+	waitUntil(t, "the session's index is released", func() bool { return r.serverSide.local.findPeer(index) == nil })
 }

@@ -230,6 +230,7 @@ func (p *peer) runTick() {
 	case time.Now().Before(p.retryUntil):
 		p.sendInitiation()
 	default:
+		p.initiation = nil
 		p.dropPending()
 	}
 }
@@ -266,14 +267,21 @@ func (p *peer) activateSession(established *session) {
 		p.sendEncrypted(p.pending)
 		p.pending = nil
 	}
+	p.scheduleErasure()
+}
+
+func (p *peer) scheduleErasure() {
 	if p.erasureTimer != nil {
 		p.erasureTimer.Stop()
 	}
-	p.erasureTimer = time.AfterFunc(keyErasureTime, func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		if !p.current.isUsable(time.Now()) {
-			p.previous, p.current = nil, nil
-		}
-	})
+	p.erasureTimer = time.AfterFunc(keyErasureTime, p.eraseExpiredSessions)
+}
+
+func (p *peer) eraseExpiredSessions() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now := time.Now(); !p.current.isUsable(now) && !p.next.isUsable(now) {
+		p.previous, p.current, p.next = nil, nil, nil
+		p.releaseUnusedIndexes()
+	}
 }

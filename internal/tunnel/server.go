@@ -110,8 +110,8 @@ func (s *Server) GetEndpoint(address netip.Addr) netip.AddrPort {
 // device has an active session, and otherwise a handshake initiation to endpoint.
 func (s *Server) Connect(address netip.Addr, endpoint netip.AddrPort) {
 	known := s.getPeer(address)
-	if registry := s.config.Registry(); known == nil && registry != nil && endpoint.IsValid() {
-		known = s.loadDevice(registry.GetDeviceByAddress(address))
+	if known == nil && endpoint.IsValid() {
+		known = s.loadDevice(func(registry *fleet.Registry) *fleet.Device { return registry.GetDeviceByAddress(address) })
 	}
 	if known != nil {
 		known.reconnect(endpoint, sessionIdleTimeout)
@@ -145,13 +145,19 @@ func (s *Server) removePeer(address netip.Addr) {
 	}
 }
 
-// loadDevice returns the peer of record, or nil if record is nil or revoked.
-func (s *Server) loadDevice(record *fleet.Device) *peer {
+// loadDevice returns the peer of a device, or nil if that is unknown or revoked.
+// It reads the registry under peerMutex, so that followRegistry misses no new peer.
+func (s *Server) loadDevice(findDevice func(*fleet.Registry) *fleet.Device) *peer {
+	s.peerMutex.Lock()
+	defer s.peerMutex.Unlock()
+	registry := s.config.Registry()
+	if registry == nil {
+		return nil
+	}
+	record := findDevice(registry)
 	if record == nil || record.IsRevoked {
 		return nil
 	}
-	s.peerMutex.Lock()
-	defer s.peerMutex.Unlock()
 	if known := s.peers[record.Address]; known == nil || known.key != record.PublicKey {
 		s.removePeer(record.Address)
 		s.peers[record.Address] = s.newPeer(record.PublicKey, record.Address)
@@ -160,10 +166,7 @@ func (s *Server) loadDevice(record *fleet.Device) *peer {
 }
 
 func (s *Server) loadPeer(key fleet.Key) *peer {
-	if registry := s.config.Registry(); registry != nil {
-		return s.loadDevice(registry.GetDeviceByKey(key))
-	}
-	return nil
+	return s.loadDevice(func(registry *fleet.Registry) *fleet.Device { return registry.GetDeviceByKey(key) })
 }
 
 func (s *Server) writePackets(packets [][]byte) error {
