@@ -59,3 +59,12 @@ func TestAwaitCancelsItsOperation(t *testing.T) {
 		t.Fatalf("Await returned %v", err)
 	}
 }
+
+func TestRealLoopRunsNothingAfterItsContextEnds(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	realLoop := NewReal()
+	realLoop.Post(cancel)
+	realLoop.Post(func() { t.Error("a posted callback ran after the cancellation") })
+	realLoop.NewTimer(func() { t.Error("a timer fired after the cancellation") }).Reset(0)
+	realLoop.Run(ctx)
+}

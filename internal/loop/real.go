@@ -45,7 +45,7 @@ func (r *Real) RunInBackground(work, done func()) {
 	}()
 }
 
-// Run executes callbacks until ctx ends.
+// Run executes callbacks until ctx ends. If a callback ends ctx, no other runs after it.
 func (r *Real) Run(ctx context.Context) {
 	sleepTimer := time.NewTimer(maxDelay)
 	defer sleepTimer.Stop()
@@ -55,11 +55,14 @@ func (r *Real) Run(ctx context.Context) {
 		batch, r.posted = r.posted, batch[:0]
 		r.mutex.Unlock()
 		for index, callback := range batch {
+			if ctx.Err() != nil {
+				return
+			}
 			callback()
 			batch[index] = nil
 		}
 		now := r.Now()
-		for timer := r.timers.popDue(now); timer != nil; timer = r.timers.popDue(now) {
+		for timer := r.timers.popDue(now); timer != nil && ctx.Err() == nil; timer = r.timers.popDue(now) {
 			timer.callback()
 		}
 		if r.timers.Len() > 0 {
