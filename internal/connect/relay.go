@@ -35,6 +35,8 @@ func Relay(ctx context.Context, socket *net.TCPConn, remote *tunnel.TCPConn) {
 func (s *Session) relayConnections(local, remote connection) {
 	s.relayLock.RLock()
 	defer s.relayLock.RUnlock()
+	s.relays.Store(remote, nil)
+	defer s.relays.Delete(remote)
 	copyBothDirections(s.ctx, local, remote)
 }
 

@@ -62,6 +62,8 @@ type Session struct {
 	// closeDevices runs once no relay holds relayLock for reading.
 	closeDevices func() error
 	relayLock    sync.RWMutex
+	// relays has the *remoteConnection of each relay as a key.
+	relays sync.Map
 
 	resolvedTargets, reportedTargets sync.Map
 }
@@ -99,8 +101,10 @@ func (s *Session) GetListeners() Listeners { return s.listeners }
 // GetSOCKSAddress returns the bound address of the SOCKS5 proxy.
 func (s *Session) GetSOCKSAddress() string { return s.listeners.SOCKSAddress }
 
-// Close resets the open connections and ends the tunnel. Saved bytes are still delivered.
+// Close lets the gateway save what local tools have sent, or returns ErrUnsavedBytes.
+// It then resets the open connections and ends the tunnel. Saved bytes are still delivered.
 func (s *Session) Close() error {
+	drainErr := s.drainRelays()
 	s.cancel()
 	s.relayLock.Lock()
 	defer s.relayLock.Unlock()
@@ -108,7 +112,7 @@ func (s *Session) Close() error {
 	time.Sleep(flushDelay)
 	closeDevices := s.closeDevices
 	s.closeDevices = func() error { return nil }
-	return closeDevices()
+	return errors.Join(drainErr, closeDevices())
 }
 
 func (s *Session) startTUN() error {

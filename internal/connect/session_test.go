@@ -170,3 +170,28 @@ func FuzzSOCKSParsers(f *testing.F) {
 		}
 	})
 }
+
+func TestCloseWaitsForUnsavedBytesOrReportsThem(t *testing.T) {
+	for isReading, expectedErr := range map[bool]error{true: nil, false: ErrUnsavedBytes} {
+		f := startFixture(t)
+		local, remote := f.openConnection()
+		transferText(t, local, remote, "start")
+		_ = local.SetWriteDeadline(time.Now().Add(500 * time.Millisecond))
+		writtenBytes, _ := local.Write(make([]byte, 64<<20))
+		receivedBytes := make(chan int64, 1)
+		if isReading {
+			go func() {
+				byteCount, _ := io.Copy(io.Discard, remote)
+				receivedBytes <- byteCount
+			}()
+		} else {
+			f.servers[f.activeIndex.Load()].SetReceiver(func([][]byte) {})
+		}
+		if err := f.session.Close(); !errors.Is(err, expectedErr) {
+			t.Fatalf("Close = %v, expected %v", err, expectedErr)
+		}
+		if isReading && <-receivedBytes != int64(writtenBytes) {
+			t.Errorf("the payload did not receive all %d bytes", writtenBytes)
+		}
+	}
+}
