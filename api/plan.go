@@ -9,7 +9,8 @@ type Pass struct {
 	Start      time.Time `json:"start"`
 	End        time.Time `json:"end"`
 	// UplinkBytes is the volume of the part of the pass that is still to come,
-	// and FreeUplinkBytes what the queued traffic leaves of it.
+	// and FreeUplinkBytes what the queued traffic leaves of it. Another
+	// customer's traffic counts only up to the size of the caller's own.
 	UplinkBytes     uint64 `json:"uplink_bytes"`
 	FreeUplinkBytes uint64 `json:"free_uplink_bytes"`
 }

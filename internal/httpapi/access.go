@@ -62,10 +62,18 @@ func (r *request) authorizeRequest(required access) error {
 // watchRevocation ends a long request once its token is no longer valid.
 func (r *request) watchRevocation(cancel context.CancelCauseFunc) {
 	for sleepFor(r.ctx, revocationCheckInterval) == nil {
-		if token, _ := findAccount(r.Control.GetView().Registry, r.token.Hash, r.Clock.Now()); token == nil {
-			cancel(newError(api.CodeUnauthenticated, "the token expired or was revoked"))
+		if err := r.checkRevocation(); err != nil {
+			cancel(err)
 		}
 	}
+}
+
+// checkRevocation checks the request's token against the latest registry.
+func (r *request) checkRevocation() error {
+	if token, _ := findAccount(r.Control.GetView().Registry, r.token.Hash, r.Clock.Now()); token == nil {
+		return newError(api.CodeUnauthenticated, "the token expired or was revoked")
+	}
+	return nil
 }
 
 func sleepFor(ctx context.Context, duration time.Duration) error {

@@ -4,9 +4,11 @@ import (
 	"path"
 	"strings"
 	"testing"
+	"time"
 
 	"passvpn/api"
 	"passvpn/client"
+	"passvpn/internal/fleet"
 	"passvpn/internal/httpapi/apitest"
 )
 
@@ -134,4 +136,15 @@ func TestRecoveryOverrideNeedsAnOperatorButNoQuorum(t *testing.T) {
 	c.cluster.Gateways[0].HasNoQuorum.Store(true)
 	c.withToken(apitest.Administrator).expectError(403, line, "")
 	fetchJSON[api.RecoveryOverride](c.withToken(apitest.Operator), 200, line, "")
+}
+
+func TestRecoveryOverrideWaitsForAStaleRegistryToCatchUp(t *testing.T) {
+	c := newCaller(t).withToken(apitest.Operator)
+	records := c.cluster.Registry.Load().Records
+	records.Tokens = nil
+	c.cluster.IsRegistryStale.Store(true)
+	time.AfterFunc(200*time.Millisecond, func() { c.cluster.Registry.Store(fleet.NewRegistry(records)) })
+	if _, err := c.cluster.NewClient(apitest.Operator).OverrideRecovery(t.Context(), c.cluster.NewProfile("").Gateways[0].Name); !client.HasCode(err, api.CodeUnauthenticated) && !client.HasCode(err, api.CodeUnavailable) {
+		t.Errorf("OverrideRecovery = %v, expected a refusal of the revoked token", err)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"passvpn/api"
 	"passvpn/internal/fleet"
 	"passvpn/internal/plan"
+	"passvpn/internal/shard"
 )
 
 func (r *request) listPasses() (any, error) {
@@ -19,9 +20,7 @@ func (r *request) listPasses() (any, error) {
 	}
 	backlogBytes := map[fleet.SpacecraftID]uint64{}
 	for _, queue := range queues {
-		for _, usage := range queue.Customers {
-			backlogBytes[queue.Spacecraft] += usage.UplinkBytes
-		}
+		backlogBytes[queue.Spacecraft] = r.countVisibleBacklog(queue)
 	}
 	passes := []api.Pass{}
 	for _, spacecraft := range r.registry.Spacecraft {
@@ -31,6 +30,16 @@ func (r *request) listPasses() (any, error) {
 	}
 	slices.SortStableFunc(passes, func(a, b api.Pass) int { return a.Start.Compare(b.Start) })
 	return api.PassList{Time: now.ToTime(), Passes: passes[:min(limit, len(passes))], IsTruncated: len(passes) > limit}, nil
+}
+
+// countVisibleBacklog counts another customer's bytes only as far as they share the link with
+// the caller's. That is what a delivery estimate implies, and it hides the size of their backlog.
+func (r *request) countVisibleBacklog(queue shard.QueueInfo) (byteCount uint64) {
+	ownBytes := r.convertQueue(queue).UplinkBytes
+	for _, usage := range queue.Customers {
+		byteCount += min(usage.UplinkBytes, ownBytes)
+	}
+	return byteCount
 }
 
 // buildPasses joins a spacecraft's overlapping contacts, and charges backlogBytes to the earliest passes.

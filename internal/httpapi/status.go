@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"slices"
+	"time"
 
 	"passvpn/api"
 	"passvpn/internal/shard"
@@ -33,7 +34,18 @@ func (r *request) getStatus() (any, error) {
 	return status, err
 }
 
+// overrideDelay lets a gateway that has just started hear from the others, and learn of revoked tokens.
+const overrideDelay = 3 * time.Second
+
 func (r *request) overrideRecovery() (any, error) {
+	if !r.Control.IsCurrent() {
+		if err := sleepFor(r.ctx, overrideDelay); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.checkRevocation(); err != nil {
+		return nil, err
+	}
 	count, err := r.Monitor.OverrideRecovery(r.ctx)
 	if count > 0 {
 		r.Logger.Warn("recovery was overridden", "account", r.account.Name, "replica_count", count)

@@ -110,4 +110,9 @@ func TestPassesJoinOverlapsAndSubtractBacklog(t *testing.T) {
 		passes[0].FreeUplinkBytes != 0 || passes[1].FreeUplinkBytes != 2*passes[0].UplinkBytes-100_000 {
 		t.Errorf("passes = %+v", passes)
 	}
+	for token, expectedBytes := range map[string]uint64{apitest.Operator: 0, apitest.OtherCustomer: passes[0].UplinkBytes} {
+		if first := fetchJSON[api.PassList](c.withToken(token), 200, "GET /v1/passes?target=sat-001", "").Passes[0]; first.FreeUplinkBytes != expectedBytes {
+			t.Errorf("%s sees free_uplink_bytes %d, expected %d", token, first.FreeUplinkBytes, expectedBytes)
+		}
+	}
 }

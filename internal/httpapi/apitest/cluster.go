@@ -39,7 +39,9 @@ const QueueLimitBytes = 16 << 20
 type Cluster struct {
 	*shardtest.Cluster
 	Gateways []*Gateway
-	t        testing.TB
+	// IsRegistryStale makes the gateways act as if they had not caught up since their start.
+	IsRegistryStale atomic.Bool
+	t               testing.TB
 }
 
 // Start runs a cluster until the test ends.
@@ -53,7 +55,7 @@ func Start(t testing.TB) *Cluster {
 		t.Fatal(err)
 	}
 	cluster := &Cluster{Cluster: shardtest.Start(t, state.GetView().Registry.Records), t: t}
-	controlGroup := &localControl{state: state, cluster: cluster.Cluster}
+	controlGroup := &localControl{state: state, cluster: cluster.Cluster, isStale: &cluster.IsRegistryStale}
 	cluster.Plan.Store(state.GetView().Plan)
 	startPayload(t, cluster.Space[1])
 	for range 3 {

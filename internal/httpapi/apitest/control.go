@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"passvpn/internal/control"
 	"passvpn/internal/fleet"
@@ -16,9 +17,10 @@ type localControl struct {
 	mutex   sync.Mutex
 	state   *control.State
 	cluster *shardtest.Cluster
+	isStale *atomic.Bool
 }
 
-func (c *localControl) IsCurrent() bool { return true }
+func (c *localControl) IsCurrent() bool { return !c.isStale.Load() }
 
 func (c *localControl) GetView() control.View {
 	return control.View{Registry: c.cluster.Registry.Load(), Plan: c.cluster.Plan.Load()}
