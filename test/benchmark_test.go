@@ -51,7 +51,11 @@ func checkScenario(t *testing.T, executable, name string) {
 			t.Errorf("the run is invalid: %s", reason)
 		}
 	}
-	if report.Totals.UplinkBytes == 0 || report.Totals.OutcomeCounts["delivered"] == 0 {
+	if len(source.Contacts) == 0 { // Only the drain delivers, and UplinkBytes excludes it.
+		if report.Totals.SavedBytes == 0 || report.Totals.OutcomeCounts["delivered"] != len(source.Traffic) {
+			t.Errorf("totals are %+v, expected %d delivered streams", report.Totals, len(source.Traffic))
+		}
+	} else if report.Totals.UplinkBytes == 0 || report.Totals.OutcomeCounts["delivered"] == 0 {
 		t.Errorf("totals are %+v, expected delivered bytes and streams", report.Totals)
 	}
 }

@@ -27,6 +27,13 @@ func startBrowser(t testing.TB, url string, extraOptions ...chromedp.ExecAllocat
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WindowSize(1440, 1400), chromedp.DisableGPU,
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	// A killed Chromium leaves its socket directory behind. The path of t.TempDir could exceed the limit of a socket address.
+	socketDirectory, err := os.MkdirTemp("", "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { os.RemoveAll(socketDirectory) })
+	options = append(options, chromedp.Env("TMPDIR="+socketDirectory))
 	ctx, stopProcess := chromedp.NewExecAllocator(context.Background(), append(options, extraOptions...)...)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	messages, isFinished := chromedp.Console(ctx), make(chan struct{})

@@ -28,8 +28,12 @@ func TestKernelTCPThroughTUN(t *testing.T) {
 }
 
 func runInNetworkNamespace(t *testing.T) {
+	stopTest := t.Skipf
+	if os.Getenv("CI") == "true" {
+		stopTest = t.Fatalf
+	}
 	if err := unix.Access("/dev/net/tun", unix.R_OK|unix.W_OK); err != nil {
-		t.Skipf("cannot open /dev/net/tun: %v", err)
+		stopTest("cannot open /dev/net/tun: %v", err)
 	}
 	var output bytes.Buffer
 	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
@@ -39,7 +43,7 @@ func runInNetworkNamespace(t *testing.T) {
 		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
 	}
 	if err := command.Start(); err != nil {
-		t.Skipf("cannot create a network namespace: %v", err)
+		stopTest("cannot create a network namespace: %v", err)
 	}
 	if err := command.Wait(); err != nil {
 		t.Fatalf("%v\n%s", err, &output)
