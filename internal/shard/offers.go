@@ -96,7 +96,8 @@ func (q *queueLeader) sendOffers(isRepeat bool) {
 			continue
 		}
 		armTimer(q.offers.repeatTimer, offerRepeatInterval)
-		if (isRepeat || !entry.wasSent) && q.credit.writers[number] == nil {
+		// On the ground, the attached edge may not know that it has lost the device.
+		if (isRepeat || !entry.wasSent) && (q.credit.writers[number] == nil || !q.host.isOnBoard()) {
 			q.host.sendNotice(Notice{Kind: NoticeStream, Stream: stream.ID, Device: stream.Device})
 		}
 		entry.wasSent = true

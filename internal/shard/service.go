@@ -198,7 +198,7 @@ type NoticeKind uint8
 // The notice kinds. On the ground, a notice goes to the gateway that owns the device.
 const (
 	// NoticeStream asks the edge to attach to Stream, which the far side opened,
-	// and connect it. It repeats while nothing is attached. First SYNs must be
+	// and connect it. It may repeat until the stream is established. First SYNs must be
 	// sent in the order of the notices.
 	NoticeStream NoticeKind = iota + 1
 	// NoticeDatagram carries a Packet from the far side, at most once. On the ground it is authorized.
