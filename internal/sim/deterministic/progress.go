@@ -3,6 +3,7 @@ package deterministic
 import (
 	"bytes"
 	"fmt"
+	"path"
 	"slices"
 	"time"
 
@@ -174,14 +175,12 @@ func (s *simulation) findDivergentReplica() string {
 	return ""
 }
 
-// findUnreleasedStorage requires that no payload is retained, and that a disk holds little besides its checkpoints.
+// findUnreleasedStorage requires that no payload is retained, and that every full segment has been deleted.
 func (s *simulation) findUnreleasedStorage() string {
-	const checkpointBytesPerRecord = 2 << 10
-	recordCount := s.streamCount + s.datagramBurstCount + len(s.contacts) + len(s.devices)
-	limitBytes := 2*uint64(s.segmentBytes) + uint64(recordCount*checkpointBytesPerRecord)
 	for _, member := range slices.Concat(s.gateways, s.spacecraft) {
-		if usedBytes := member.countDiskBytes(); usedBytes > limitBytes {
-			return fmt.Sprintf("%s uses %d bytes of disk, expected at most %d", member.Name, usedBytes, limitBytes)
+		names, _ := member.disk.ListFiles() // A memory disk does not fail.
+		if segments := slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != ".log" }); len(segments) > 1 {
+			return fmt.Sprintf("%s has segments %v, expected only the one being written", member.Name, segments)
 		}
 		for _, status := range member.process.replication.GetStatus() {
 			if status.PayloadCount > 0 {
