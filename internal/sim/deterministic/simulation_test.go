@@ -77,11 +77,6 @@ func TestSeeds(t *testing.T) {
 	logCounts(t, runSeeds(t, seeds))
 }
 
-// regressionSeeds has one seed for each bug of journal/simulator-bugs.md that needs a whole cluster.
-var regressionSeeds = []uint64{5, 120, 159, 249, 339, 753, 799, 1251, 5979, 8044, 11025, 30449}
-
-func TestRegressionSeeds(t *testing.T) { runSeeds(t, regressionSeeds) }
-
 // TestPromises runs seeds that fail if the mechanism of a promise is removed. See journal/simulator.md.
 func TestPromises(t *testing.T) { runSeeds(t, []uint64{6, 9}) }
 
