@@ -15,6 +15,8 @@ import (
 
 var backlogMiB = flag.Int("backlog-mib", 1024, "retained payload size for BenchmarkRestart")
 
+var isPayloadInEntry = flag.Bool("payload-in-entry", false, "propose payload bytes inside the Raft entry, for comparison (journal/storage-speed.md)")
+
 // retainingMachine releases no payload, and has no state of its own.
 type retainingMachine struct{ onLeading func() }
 
@@ -34,11 +36,15 @@ func commitOnDisk(b *testing.B, path string, count, payloadBytes, concurrency in
 	ctx, stopLoop := context.WithCancel(b.Context())
 	defer stopLoop()
 	realLoop, payload, proposedCount, committedCount := loop.NewReal(), buildPayload(1, payloadBytes), 0, 0
+	command := make([]byte, 64)
+	if *isPayloadInEntry {
+		command, payload = append(command, payload...), nil
+	}
 	var host *Host
 	var proposeNext func(Group)
 	proposeNext = func(target Group) {
 		for ; proposedCount < min(count, committedCount+concurrency); proposedCount++ {
-			target.Propose(make([]byte, 64), payload, func(any, error) {
+			target.Propose(command, payload, func(any, error) {
 				committedCount++
 				proposeNext(target)
 			})
