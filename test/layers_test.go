@@ -50,7 +50,7 @@ func isTestCode(name string) bool {
 
 func visitSourceFiles(t *testing.T, visit func(name string, file *ast.File)) {
 	requireSuccess(t, fs.WalkDir(os.DirFS(".."), ".", func(name string, _ fs.DirEntry, err error) error {
-		if path.Base(name) == "node_modules" {
+		if path.Base(name) == "node_modules" || name == "vendor" || name == "bin" {
 			return fs.SkipDir
 		}
 		if err != nil || path.Ext(name) != ".go" || isTestCode(name) {

@@ -87,6 +87,19 @@ func TestPortRangesAreExclusive(t *testing.T) {
 	}
 }
 
+func TestResumeWaitsForPortsOfExitingNodes(t *testing.T) {
+	ports, previous, err := allocatePorts(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.AfterFunc(100*time.Millisecond, func() { closeAll(previous) })
+	listeners, err := ports.waitForBlocks()
+	if err != nil {
+		t.Fatal(err)
+	}
+	closeAll(listeners)
+}
+
 func TestFailedStartNamesTheCause(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the test needs Linux")

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"time"
 )
 
 // A cluster's ports are consecutive blocks below any common ephemeral
@@ -16,6 +17,8 @@ const (
 	minPort, maxPort    = 10240, 16384
 	blockPortCount      = 16
 	maxPortAttemptCount = 100
+	// portReleaseTimeout covers the exit of the nodes of a launcher that was just killed.
+	portReleaseTimeout = 5 * time.Second
 )
 
 // portRange holds Count ports for nodes, besides the first of each block.
@@ -49,6 +52,15 @@ func (r portRange) reserveBlocks() (listeners []io.Closer, err error) {
 		}
 	}
 	return listeners, nil
+}
+
+// waitForBlocks retries reserveBlocks for portReleaseTimeout.
+func (r portRange) waitForBlocks() ([]io.Closer, error) {
+	for deadline := time.Now().Add(portReleaseTimeout); ; time.Sleep(20 * time.Millisecond) {
+		if listeners, err := r.reserveBlocks(); err == nil || time.Now().After(deadline) {
+			return listeners, err
+		}
+	}
 }
 
 func checkAddressIsFree(address string) error {

@@ -66,7 +66,7 @@ func (c *Cluster) loadState() error {
 	case c.options.Fleet != nil && !reflect.DeepEqual(c.options.Fleet, c.state.Fleet):
 		return fmt.Errorf("%s holds a cluster with a different fleet (%s): name no fleet to resume it, or use another directory", c.options.Directory, c.state.Fleet.Name)
 	}
-	listeners, err := c.state.Ports.reserveBlocks()
+	listeners, err := c.state.Ports.waitForBlocks()
 	if err != nil {
 		return fmt.Errorf("resume on the cluster's previous ports: %w", err)
 	}
