@@ -9,7 +9,7 @@ stores payloads itself writes each byte twice.
 
 Payloads travel and are stored beside their entries, in one log for all groups, and the entry's index names them on every replica.
 One writer shares each 2 MiB batch between groups. The alternative is a separate file and sync for small records. It would save a small commit one batch
-(about 5 ms at 400 MB/s), but replay must then merge files and handle gaps. It has not been measured.
+(about 5 ms at 400 MB/s), but replay must then merge files and handle gaps. It has not been measured; [storage-speed.md](storage-speed.md) has the later work on latency.
 
 ## Measurements
 
