@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"passvpn/internal/fleet"
 )
@@ -21,16 +22,50 @@ func checkQuotas(next *fleet.Registry, added *fleet.Records) error {
 				}
 				return row.Engineer
 			}),
+		checkRevocationLimit(next, added.Devices),
 	)
 }
 
-func checkQuota[Row any](registry *fleet.Registry, kind string, all, added []Row, getLimit func(fleet.Quota) uint32, getOwner func(Row) fleet.EngineerID) error {
-	getCustomer := func(row Row) *fleet.Customer {
-		if account := registry.GetEngineer(getOwner(row)); account != nil {
-			return registry.GetCustomer(account.Customer)
+// A customer may add devices until it has revoked this many times its device quota. Addresses
+// are never reused, so without a limit one customer could use up those of all.
+const revocationQuotaFactor = 2
+
+func checkRevocationLimit(registry *fleet.Registry, added []fleet.Device) error {
+	for _, row := range added {
+		customer := findCustomer(registry, row.Engineer)
+		if customer != nil && customer.RevokedDeviceCount/revocationQuotaFactor >= customer.Quota.ApplyDefaults().DeviceCount {
+			return fmt.Errorf("%w: customer %q has revoked %d devices, %d times its device quota; an operator can raise the quota",
+				ErrConflict, customer.Name, customer.RevokedDeviceCount, revocationQuotaFactor)
 		}
-		return nil
 	}
+	return nil
+}
+
+// countRevocations charges each newly revoked device to its customer.
+func countRevocations(current *fleet.Registry, records *fleet.Records, updated []fleet.Device) {
+	counts := map[fleet.CustomerID]uint32{}
+	for _, row := range updated {
+		if customer, old := findCustomer(current, row.Engineer), current.GetDevice(row.ID); customer != nil && row.IsRevoked && old != nil && !old.IsRevoked {
+			counts[customer.ID]++
+		}
+	}
+	if len(counts) > 0 {
+		records.Customers = slices.Clone(records.Customers)
+		for index, customer := range records.Customers {
+			records.Customers[index].RevokedDeviceCount += counts[customer.ID]
+		}
+	}
+}
+
+func findCustomer(registry *fleet.Registry, id fleet.EngineerID) *fleet.Customer {
+	if account := registry.GetEngineer(id); account != nil {
+		return registry.GetCustomer(account.Customer)
+	}
+	return nil
+}
+
+func checkQuota[Row any](registry *fleet.Registry, kind string, all, added []Row, getLimit func(fleet.Quota) uint32, getOwner func(Row) fleet.EngineerID) error {
+	getCustomer := func(row Row) *fleet.Customer { return findCustomer(registry, getOwner(row)) }
 	if len(added) == 0 {
 		return nil
 	}

@@ -47,6 +47,7 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 	}
 	records.Version++
 	retirePayloads(current, &records, change.Remove.Payloads)
+	countRevocations(current, &records, change.Update.Devices)
 	next := fleet.NewRegistry(records)
 	if err := validateRegistry(next); err != nil {
 		return added, err

@@ -106,6 +106,8 @@ type Customer struct {
 	Quota     Quota      `json:"quota,omitzero"`
 	// FormerShards hold the events and streams of the customer's removed payloads.
 	FormerShards []GroupID `json:"former_shards,omitempty"`
+	// RevokedDeviceCount counts the addresses that the customer's revoked devices have used up.
+	RevokedDeviceCount uint32 `json:"revoked_device_count,omitempty"`
 }
 
 // Quota limits one customer. A zero count means the default.

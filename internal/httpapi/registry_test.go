@@ -76,3 +76,20 @@ func TestRemovedPayloadAddressIsNotReused(t *testing.T) {
 		t.Errorf("the new payload has the removed one's address %s", added.Address)
 	}
 }
+
+func TestRevokedDevicesCannotUseUpAllAddresses(t *testing.T) {
+	c := newCaller(t).withToken(apitest.Administrator)
+	setQuota := func(deviceCount int) {
+		fetchJSON[api.Customer](c.withToken(apitest.Operator), 200, "POST /v1/fleet/customers/demo/quota", fmt.Sprintf(`{"device_count": %d}`, deviceCount))
+	}
+	formatDevice := func(key byte) string {
+		return fmt.Sprintf(`{"name": "d%d", "engineer": "demo-engineer", "public_key": "%s"}`, key, fleet.Key{9, key})
+	}
+	setQuota(1)
+	fetchJSON[api.Removal](c, 200, "DELETE /v1/fleet/devices/1", "")
+	second := fetchJSON[api.Device](c, 200, "POST /v1/fleet/devices", formatDevice(1))
+	fetchJSON[api.Removal](c, 200, fmt.Sprint("DELETE /v1/fleet/devices/", second.ID), "")
+	c.expectError(409, "POST /v1/fleet/devices", formatDevice(2))
+	setQuota(2)
+	fetchJSON[api.Device](c, 200, "POST /v1/fleet/devices", formatDevice(2))
+}
