@@ -78,6 +78,9 @@ func decodeImage(encoded []byte) (*image, error) {
 func (h *Host) loadFromDisk() error {
 	state, err := h.replayLog()
 	if errors.Is(err, wal.ErrCorrupt) {
+		if h.config.IsOnlyCopy && h.config.PrepareRollback == nil {
+			return fmt.Errorf("%w; no other gateway has a replica, so nothing was erased: repair the data directory, or move it away and restore a backup", err)
+		}
 		h.config.Logger.Error("erasing a corrupt log", "error", err)
 		if err = wal.Erase(h.config.FS); err == nil {
 			state, err = h.replayLog()
@@ -118,9 +121,13 @@ func (h *Host) addImagePeers(stored *image) {
 func (h *Host) replayLog() (*checkpoint, error) {
 	log, recovered, err := wal.Open(wal.Config{
 		Loop: h.config.Loop, FS: h.config.FS, SegmentBytes: h.config.SegmentBytes, OnFatal: h.config.OnFatal, OnDiskFull: h.reclaimSpace,
+		IsOnlyCopy: h.config.IsOnlyCopy, PrepareRollback: h.config.PrepareRollback,
 	})
 	if err != nil {
 		return nil, err
+	}
+	if recovered.Damage != nil {
+		h.config.Logger.Error("rolled the log back to its last valid record", "error", recovered.Damage)
 	}
 	state := &checkpoint{Groups: map[fleet.GroupID]*image{}}
 	if h.log = log; recovered.State != nil {

@@ -48,6 +48,9 @@ type Config struct {
 	OnFatal func(error)
 	// SegmentBytes defaults to 32 MiB. The cache of recent payloads has the same size.
 	SegmentBytes uint32
+	// IsOnlyCopy and PrepareRollback are as in wal.Config. With only the first, Open fails on a corrupt log.
+	IsOnlyCopy      bool
+	PrepareRollback func() error
 }
 
 // Host holds one node's replicas.
@@ -82,7 +85,7 @@ func computeRaftID(name string) uint64 {
 }
 
 // Open restores the replicas on disk. It blocks, so call it before the loop
-// runs. A log that is corrupt is erased, and the node starts empty.
+// runs. A corrupt log that is neither rolled back nor refused (see Config) is erased.
 func Open(config Config) (*Host, error) {
 	config.SegmentBytes = cmp.Or(config.SegmentBytes, defaultSegmentBytes)
 	host := &Host{

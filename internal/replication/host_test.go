@@ -1,12 +1,14 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"passvpn/internal/fleet"
+	"passvpn/internal/wal"
 )
 
 func measureFailover(t *testing.T, seed uint64, delay time.Duration, injectFault func(*testCluster)) time.Duration {
@@ -189,5 +191,26 @@ func TestFullDisksReclaimReleasedSegments(t *testing.T) {
 	c.proposeCommand(0, 30_000, true)
 	c.RunFor(15 * time.Second)
 	c.commitCommands(0, 3, 30_000, true)
+	c.requireConvergence()
+}
+
+func TestOnlyCopyOfACorruptLogIsLeftUnchanged(t *testing.T) {
+	c := startStandalone(t, 1)
+	node := c.nodes[0]
+	c.commitCommands(0, 5, 100, false)
+	config := node.host.config
+	c.crashNodes(node)
+	names, _ := node.disk.ListFiles()
+	flipBit := func(data []byte) []byte {
+		data[0] ^= 1
+		return data
+	}
+	node.disk.ModifyFile(names[0], flipBit)
+	config.FS, config.IsOnlyCopy = node.disk, true
+	if _, err := Open(config); !errors.Is(err, wal.ErrCorrupt) {
+		t.Fatalf("Open returned %v, expected wal.ErrCorrupt", err)
+	}
+	node.disk.ModifyFile(names[0], flipBit)
+	c.startNodes(node)
 	c.requireConvergence()
 }

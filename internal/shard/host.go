@@ -51,6 +51,10 @@ type Config struct {
 	Routes Routes
 	// BootID is 0 on the ground.
 	BootID uint64
+	// IsRolledBack reports, on board, that synced writes were lost. FinishRollback
+	// runs once the streams that could therefore be delivered twice have failed. Both may be nil.
+	IsRolledBack   func() bool
+	FinishRollback func()
 }
 
 // Counters counts traffic that was dropped or refused. It is safe for concurrent use.

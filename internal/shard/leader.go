@@ -50,6 +50,7 @@ func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader
 	q.scheduleEstimates()
 	if q.host.isOnBoard() {
 		q.discardEarlierDatagrams()
+		q.failRolledBackStreams()
 	}
 	q.host.config.Links.Start(spacecraft, shard.fence.AddGeneration(fleet.GetGeneration(q.host.config.GetRegistry().Version)), q)
 	return q

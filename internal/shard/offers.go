@@ -43,6 +43,16 @@ func (q *queueLeader) initializeOffers() {
 	}
 }
 
+// failRolledBackStreams fails, after a rollback, each stream that the lost writes may have connected.
+func (q *queueLeader) failRolledBackStreams() {
+	if config := &q.host.config; config.IsRolledBack != nil && config.IsRolledBack() {
+		for _, stream := range q.queue.ListStreams(q.needsConnection) {
+			q.propose(stream.ID.Number, custody.Command{Lose: true}, nil, nil)
+		}
+		q.propose(0, custody.Command{}, nil, func(*custody.Result) { config.FinishRollback() })
+	}
+}
+
 func (q *queueLeader) needsConnection(stream *custody.Stream) bool {
 	return stream.ID.IsFromSpace() != q.host.isOnBoard() && !stream.IsEstablished && !stream.IsDetached &&
 		stream.In.Stop == custody.StopNone && stream.Device != fleet.InboxDevice

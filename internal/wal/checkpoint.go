@@ -16,30 +16,45 @@ import (
 // The checkpoint file is its checksum, the magic and version, the position from which to replay, and the state.
 const (
 	checkpointName        = "checkpoint"
+	checkpointCopyName    = "checkpoint-copy"
 	checkpointMagic       = "PVC\x01"
 	checkpointHeaderBytes = 16
 )
 
-func loadCheckpoint(directory vfs.FS) ([]byte, Position, error) {
-	data, err := vfs.AtomicFile{FS: directory, Name: checkpointName}.Load()
+// loadCheckpoint may return a copy that is one checkpoint older. No segment is deleted until both are saved.
+func loadCheckpoint(config Config) ([]byte, Position, error) {
+	state, position, err := loadCheckpointFile(config.FS, checkpointName)
+	if config.IsOnlyCopy && (errors.Is(err, ErrCorrupt) || err == nil && state == nil) {
+		if state, position, _ := loadCheckpointFile(config.FS, checkpointCopyName); state != nil {
+			return state, position, nil
+		}
+	}
+	return state, position, err
+}
+
+func loadCheckpointFile(directory vfs.FS, name string) ([]byte, Position, error) {
+	data, err := vfs.AtomicFile{FS: directory, Name: name}.Load()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, Position{Segment: 1}, nil
 	case err != nil:
 		return nil, Position{}, err
 	case len(data) < checkpointHeaderBytes || binary.LittleEndian.Uint32(data) != crc32.Checksum(data[4:], castagnoli):
-		return nil, Position{}, fmt.Errorf("%w: checksum mismatch in %s", ErrCorrupt, checkpointName)
+		return nil, Position{}, fmt.Errorf("%w: checksum mismatch in %s", ErrCorrupt, name)
 	case string(data[4:8]) != checkpointMagic:
-		return nil, Position{}, fmt.Errorf("%s has format %q, expected %q", checkpointName, data[4:8], checkpointMagic)
+		return nil, Position{}, fmt.Errorf("%s has format %q, expected %q", name, data[4:8], checkpointMagic)
 	}
 	return data[checkpointHeaderBytes:], Position{binary.LittleEndian.Uint32(data[8:]), binary.LittleEndian.Uint32(data[12:])}, nil
 }
 
-func saveCheckpoint(directory vfs.FS, state []byte, position Position) error {
+func saveCheckpoint(config Config, state []byte, position Position) error {
 	data := append(make([]byte, 4, checkpointHeaderBytes+len(state)), checkpointMagic...)
 	data = append(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(data, position.Segment), position.Offset), state...)
 	binary.LittleEndian.PutUint32(data, crc32.Checksum(data[4:], castagnoli))
-	return vfs.AtomicFile{FS: directory, Name: checkpointName}.Save(data)
+	if err := (vfs.AtomicFile{FS: config.FS, Name: checkpointName}).Save(data); err != nil || !config.IsOnlyCopy {
+		return err
+	}
+	return vfs.AtomicFile{FS: config.FS, Name: checkpointCopyName}.Save(data)
 }
 
 // reserveName is a file of zeros. Only a checkpoint frees segments, so on a full disk it takes this file's space.
@@ -71,8 +86,8 @@ func (l *Log) WriteCheckpoint(encodeState func() []byte, isInUse func(segment ui
 	l.config.Loop.RunInBackground(func() {
 		state := encodeState()
 		defer l.extendReserve(len(state))
-		if err = saveCheckpoint(l.config.FS, state, position); errors.Is(err, syscall.ENOSPC) && len(unused) > 0 && l.config.FS.Remove(reserveName) == nil {
-			err = saveCheckpoint(l.config.FS, state, position)
+		if err = saveCheckpoint(l.config, state, position); errors.Is(err, syscall.ENOSPC) && len(unused) > 0 && l.config.FS.Remove(reserveName) == nil {
+			err = saveCheckpoint(l.config, state, position)
 		}
 		if err != nil {
 			unused = nil

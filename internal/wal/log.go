@@ -37,6 +37,10 @@ type Config struct {
 	OnFatal func(error)
 	// OnDiskFull, if not nil, runs after each attempt to write to a full disk.
 	OnDiskFull func()
+	// IsOnlyCopy has each checkpoint written twice, because no peer can replace a damaged one.
+	IsOnlyCopy bool
+	// PrepareRollback, if not nil, lets Open cut the log at a damaged record. It runs before the cut.
+	PrepareRollback func() error
 }
 
 // Log appends records.

@@ -22,6 +22,8 @@ type testLog struct {
 	t                               *testing.T
 	disk                            *vfs.Memory
 	process                         *loop.Virtual
+	isOnlyCopy                      bool
+	prepareRollback                 func() error
 	appendedCounts, completedCounts [testStreamCount]uint16
 }
 
@@ -38,7 +40,10 @@ func (l *testLog) restartProcess() (recovered Recovered, err error) {
 		l.process.Kill()
 	}
 	l.disk, l.process = l.disk.CloneAfterCrash(l.Random), l.NewLoop()
-	l.Log, recovered, err = Open(Config{Loop: l.process, FS: l.disk, SegmentBytes: 4096, OnFatal: func(err error) { l.t.Fatal(err) }})
+	l.Log, recovered, err = Open(Config{
+		Loop: l.process, FS: l.disk, SegmentBytes: 4096, OnFatal: func(err error) { l.t.Fatal(err) },
+		IsOnlyCopy: l.isOnlyCopy, PrepareRollback: l.prepareRollback,
+	})
 	return recovered, err
 }
 
@@ -201,4 +206,46 @@ func FuzzOpenIsRepeatable(f *testing.F) {
 			t.Fatalf("a second Open returned %v and %v, expected %v", second.Records, err, first.Records)
 		}
 	})
+}
+
+func flipFirstBit(data []byte) []byte {
+	data[0] ^= 1
+	return data
+}
+
+func TestOnlyCopySurvivesADamagedCheckpoint(t *testing.T) {
+	for _, name := range []string{checkpointName, checkpointCopyName} {
+		l := newTestLog(t, 1)
+		l.isOnlyCopy = true
+		l.requirePrefix()
+		for range 3 {
+			l.appendRecord(0, 5000)
+			l.RunFor(time.Second)
+		}
+		state, _ := binary.Append(nil, binary.BigEndian, l.completedCounts)
+		l.WriteCheckpoint(func() []byte { return state }, func(uint32) bool { return false }, func(error) {})
+		l.RunFor(time.Second)
+		l.disk.ModifyFile(name, flipFirstBit)
+		l.requirePrefix()
+	}
+}
+
+func TestRollbackKeepsTheRecordsBeforeTheDamage(t *testing.T) {
+	l, rollbackCount := newTestLog(t, 1), 0
+	for range 4 {
+		l.appendRecord(0, 5000)
+		l.RunFor(time.Second)
+	}
+	l.disk.ModifyFile(formatSegmentName(3), flipFirstBit)
+	l.prepareRollback = func() error {
+		rollbackCount++
+		return nil
+	}
+	l.appendedCounts[0], l.completedCounts[0] = 2, 2
+	l.requirePrefix()
+	l.appendRecord(0, 100)
+	l.RunFor(time.Second)
+	if l.requirePrefix(); rollbackCount != 1 {
+		t.Errorf("PrepareRollback ran %d times, expected 1", rollbackCount)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"passvpn/internal/vfs"
 )
@@ -14,6 +15,8 @@ type Recovered struct {
 	State []byte
 	// Records were appended after the checkpoint.
 	Records []Record
+	// Damage, if not nil, is why the log was rolled back.
+	Damage error
 }
 
 // Record is a replayed record.
@@ -23,9 +26,9 @@ type Record struct {
 }
 
 // Open reads the checkpoint and the records after it, and cuts off a batch that
-// a crash left incomplete. Damage to anything synced gives ErrCorrupt. It blocks.
+// a crash left incomplete. Damage to anything synced gives ErrCorrupt, or a rollback. It blocks.
 func Open(config Config) (*Log, Recovered, error) {
-	state, position, err := loadCheckpoint(config.FS)
+	state, position, err := loadCheckpoint(config)
 	if err != nil {
 		return nil, Recovered{}, err
 	}
@@ -34,18 +37,16 @@ func Open(config Config) (*Log, Recovered, error) {
 	if log.segmentSizes, lastSegment, err = listSegments(config.FS); err != nil {
 		return nil, Recovered{}, err
 	}
-	if log.segmentSizes[position.Segment] < int64(position.Offset) {
-		return nil, Recovered{}, fmt.Errorf("%w: %s ends before the checkpoint", ErrCorrupt, formatSegmentName(position.Segment))
-	}
-	for log.end = position; position.Segment <= lastSegment; position = (Position{Segment: position.Segment + 1}) {
-		if _, exists := log.segmentSizes[position.Segment]; !exists {
-			return nil, Recovered{}, fmt.Errorf("%w: %s is missing", ErrCorrupt, formatSegmentName(position.Segment))
-		}
-		if log.end, err = scanSegment(config.FS, position, position.Segment == lastSegment, &recovered); err != nil {
+	log.end = position
+	switch err := log.scanSegments(lastSegment, &recovered); {
+	case errors.Is(err, ErrCorrupt) && config.PrepareRollback != nil:
+		if err := log.rollBack(lastSegment); err != nil {
 			return nil, Recovered{}, err
 		}
-	}
-	if lastSegment < log.end.Segment {
+		recovered.Damage = err
+	case err != nil:
+		return nil, Recovered{}, err
+	case lastSegment < log.end.Segment:
 		return log, recovered, nil
 	}
 	// After a kill, what was just read may be only in the page cache.
@@ -55,8 +56,37 @@ func Open(config Config) (*Log, Recovered, error) {
 	return log, recovered, nil
 }
 
+// scanSegments advances l.end over the valid records.
+func (l *Log) scanSegments(lastSegment uint32, recovered *Recovered) (err error) {
+	if l.segmentSizes[l.end.Segment] < int64(l.end.Offset) {
+		return fmt.Errorf("%w: %s ends before the checkpoint", ErrCorrupt, formatSegmentName(l.end.Segment))
+	}
+	for position := l.end; err == nil && position.Segment <= lastSegment; position = (Position{Segment: position.Segment + 1}) {
+		if _, exists := l.segmentSizes[position.Segment]; !exists {
+			return fmt.Errorf("%w: %s is missing", ErrCorrupt, formatSegmentName(position.Segment))
+		}
+		l.end, err = scanSegment(l.config.FS, position, position.Segment == lastSegment, recovered)
+	}
+	return err
+}
+
+// rollBack deletes the segments after l.end.
+func (l *Log) rollBack(lastSegment uint32) error {
+	err := l.config.PrepareRollback()
+	for segment := lastSegment; err == nil && segment > l.end.Segment; segment-- {
+		if _, exists := l.segmentSizes[segment]; exists {
+			delete(l.segmentSizes, segment)
+			err = l.config.FS.Remove(formatSegmentName(segment))
+		}
+	}
+	return errors.Join(err, l.config.FS.SyncDirectory())
+}
+
 // Erase deletes a directory's log and checkpoint.
 func Erase(directory vfs.FS) error {
+	if err := directory.Remove(checkpointCopyName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	// An invalid checkpoint goes first, so that a half-erased log is never taken for a whole one.
 	if err := (vfs.AtomicFile{FS: directory, Name: checkpointName}).Save(nil); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -83,6 +84,9 @@ func NewCore(config CoreConfig) (*Core, error) {
 	core.Replication, err = replication.Open(replication.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, FS: config.FS, Random: config.Random, Logger: config.Logger,
 		NewStateMachine: core.newStateMachine, OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes,
+		IsOnlyCopy: slices.ContainsFunc(getRegistry().Groups, func(placement fleet.Placement) bool {
+			return slices.Equal(placement.Replicas, []string{config.Name})
+		}),
 	})
 	if err != nil {
 		return nil, err
