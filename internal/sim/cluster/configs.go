@@ -34,8 +34,17 @@ func (c *Cluster) createSocketDirectory() (err error) {
 	if c.socketDirectory = c.joinPath(".sockets"); len(c.socketDirectory) <= maxSocketDirectoryBytes {
 		return os.MkdirAll(c.socketDirectory, 0o700)
 	}
-	c.socketDirectory, err = os.MkdirTemp("/tmp", "passvpn-sockets-") // TMPDIR may be too long as well.
-	return err
+	// The link lets the next launcher remove the directory if this one is killed. TMPDIR may be too long as well.
+	const parent, pattern = "/tmp", "passvpn-sockets-*"
+	link := c.joinPath(".temporary-sockets")
+	previous, _ := os.Readlink(link)
+	if isLeftOver, _ := filepath.Match(filepath.Join(parent, pattern), previous); isLeftOver {
+		_ = os.RemoveAll(previous) // Another user's directory stays.
+	}
+	if c.socketDirectory, err = os.MkdirTemp(parent, pattern); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(link), os.Symlink(c.socketDirectory, link))
 }
 
 func (c *Cluster) getPayloadSocket(payload *fleet.Payload) string {
