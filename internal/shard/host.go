@@ -49,6 +49,8 @@ type Config struct {
 	IsInContact func(fleet.SpacecraftID) bool
 	// Routes is nil on board. Without it, no pass is recorded.
 	Routes Routes
+	// IsPlanCurrent is false until GetPlan has caught up after a restart. It is required with Routes.
+	IsPlanCurrent func() bool
 	// BootID is 0 on the ground.
 	BootID uint64
 	// IsRolledBack reports, on board, that synced writes were lost. FinishRollback

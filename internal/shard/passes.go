@@ -45,6 +45,9 @@ func (q *queueLeader) observePasses() {
 	}
 	now := config.Clock.Now()
 	next, locks := now.Add(maxExpiryInterval), config.Routes.ListLocks(q.spacecraft.ID)
+	if len(locks) == 0 && !config.IsPlanCurrent() {
+		return // An old plan would reopen a pass that a later plan ended. UpdateRegistry repeats the call.
+	}
 	passes := make([]custody.PassObservation, len(locks))
 	for _, contact := range config.GetPlan().ListSpacecraftContacts(q.spacecraft.Name, now, next) {
 		if contact.Start > now {

@@ -1,0 +1,38 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/plan"
+)
+
+type unlockedRoutes struct{ Routes }
+
+func (unlockedRoutes) ListLocks(fleet.SpacecraftID) []Lock { return nil }
+func (unlockedRoutes) IsStationReachable(string) bool      { return true }
+
+func TestOldPlanOpensNoPass(t *testing.T) {
+	contacts, err := plan.New(1, 0, []fleet.Contact{{
+		ID: "c-1", Station: "gs-1", Spacecraft: "sat-1", Start: 1, End: fleet.Time(time.Minute),
+		Rates: []fleet.RateSegment{{Start: 1, UplinkBPS: 1e6, DownlinkBPS: 1e6}},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	group, isCurrent := &manualGroup{}, false
+	host := &Host{config: Config{
+		Loop: loop.NewScheduler(1).NewLoop(), Clock: fleet.ClockFunc(func() fleet.Time { return 2 }), Routes: unlockedRoutes{},
+		GetPlan: func() *plan.Plan { return contacts }, IsPlanCurrent: func() bool { return isCurrent },
+	}}
+	q := &queueLeader{host: host, shard: &replica{group: group, host: host}, spacecraft: &fleet.Spacecraft{Name: "sat-1"}}
+	q.passes.timer = q.newTimer(q.observePasses)
+	for expectedCount := range 2 {
+		if q.observePasses(); len(group.proposals) != expectedCount {
+			t.Fatalf("%d observations are proposed with IsPlanCurrent %t, expected %d", len(group.proposals), isCurrent, expectedCount)
+		}
+		isCurrent = true
+	}
+}
