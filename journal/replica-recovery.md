@@ -38,6 +38,7 @@ and was not adopted, because it was larger and the first was already integrated.
 group although every payload still has an intact copy.
 
 **Erase the log on damaged metadata (chosen), or keep its valid prefix.** Erasing is simpler, but makes a single gateway lose everything.
+It now applies only where peers have the data: see [the library review](library-review.md).
 
 ## Failover
 
