@@ -18,6 +18,10 @@ const (
 	pressurePollInterval = 250 * time.Millisecond
 	// Receiving pauses this far before the disk is full, which leaves room for the bytes in flight.
 	receiveHeadroomBytes = 32 << 20
+	// A node that has this many received bytes to commit pauses the streams with over minPausedBacklogBytes
+	// to come. The backlog then stays with the sender, and is neither buffered nor retransmitted.
+	overloadBytes         = 40 << 20
+	minPausedBacklogBytes = 256 << 10
 )
 
 // storeState is the volatile state behind link.Store.
@@ -37,6 +41,7 @@ type storeState struct {
 
 	requestedLimits map[uint64]uint64
 	pendingBytes    int
+	isOverloaded    bool
 	pressure        map[fleet.CustomerID]admission.Pressure
 	pressureTimer   loop.Timer
 	takenDatagrams  map[custody.Class]*takenDatagrams
@@ -105,7 +110,8 @@ func (q *queueLeader) ListStreams() []uint64 {
 func (q *queueLeader) GetStream(number uint64) (custody.LinkStream, bool) {
 	if stream := q.queue.GetStream(number); stream != nil && stream.NeedsLink() {
 		view := q.shard.machine.BuildLinkStream(stream, q.store.peer)
-		view.Report.IsPaused = view.IsReceiving && q.store.pressure[view.Customer].ShouldPause(stream.In.CountHeldBytes())
+		isShed := q.store.isOverloaded && stream.In.PeerSaved > stream.In.Saved+minPausedBacklogBytes
+		view.Report.IsPaused = view.IsReceiving && (isShed || q.store.pressure[view.Customer].ShouldPause(stream.In.CountHeldBytes()))
 		return view, true
 	}
 	report := custody.Report{Number: number, IsUnknown: true, IsClosed: !q.host.isOnBoard()}
@@ -179,6 +185,7 @@ func (q *queueLeader) authorizeFromSpace(deviceAddress, payloadAddress netip.Add
 func (q *queueLeader) SaveData(number, offset uint64, data []byte) {
 	byteCount := len(data)
 	q.store.pendingBytes += byteCount
+	armTimer(q.store.pressureTimer, pressurePollInterval)
 	q.proposePayload(number, custody.Command{Receive: &custody.Receive{Offset: offset}}, data, func(*custody.Result) {
 		q.store.pendingBytes -= byteCount
 		armTimer(q.store.pressureTimer, pressurePollInterval)
@@ -187,20 +194,32 @@ func (q *queueLeader) SaveData(number, offset uint64, data []byte) {
 
 func (q *queueLeader) CountPendingBytes() int { return q.store.pendingBytes }
 
-// updatePressure pauses and resumes the peer's streams as each customer's received bytes reach its share.
+// countPendingBytes sums CountPendingBytes over the queues that this node leads.
+func (h *Host) countPendingBytes() (byteCount int) {
+	for _, shard := range h.replicas {
+		for _, q := range shard.queues {
+			byteCount += q.store.pendingBytes
+		}
+	}
+	return byteCount
+}
+
+// updatePressure pauses and resumes the peer's streams as each customer's received bytes reach its share, or the node's commits fall behind.
 func (q *queueLeader) updatePressure() {
 	customers := map[fleet.CustomerID]struct{}{}
 	for _, payload := range q.host.config.GetRegistry().ListSpacecraftPayloads(q.spacecraft.ID) {
 		customers[payload.Customer] = struct{}{}
 	}
 	diskBytes := int64(min(q.host.config.GetFreeBytes(), 1<<62)) - receiveHeadroomBytes
+	wasOverloaded := q.store.isOverloaded
+	q.store.isOverloaded = q.store.pendingBytes > 0 && q.host.countPendingBytes() > overloadBytes
 	for _, customer := range slices.Sorted(maps.Keys(customers)) {
 		usage := q.queue.GetCustomerUsage(customer)
 		pressure := usage.GetPressure(min(q.getDownlinkLimitBytes()/int64(len(customers)), usage.InboundBytes+diskBytes))
-		if pressure != admission.PressureNone {
+		if pressure != admission.PressureNone || q.store.isOverloaded {
 			armTimer(q.store.pressureTimer, pressurePollInterval)
 		}
-		if pressure == q.store.pressure[customer] {
+		if pressure == q.store.pressure[customer] && wasOverloaded == q.store.isOverloaded {
 			continue
 		}
 		q.store.pressure[customer] = pressure
