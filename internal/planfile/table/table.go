@@ -83,7 +83,7 @@ func ReadRows(input io.Reader, columns []Column, visit func(row *Row) error) err
 	if err != nil {
 		return err
 	}
-	if match := leadingErrorCell.FindIndex(layout.body); match != nil {
+	if match := findErrorCell(layout.body); match != nil {
 		line := layout.line + 1 + bytes.Count(layout.body[:match[0]], []byte("\n"))
 		return fmt.Errorf("line %d: the first cell is the spreadsheet error %s", line, layout.body[match[0]:match[1]])
 	}
@@ -116,6 +116,14 @@ func ReadRows(input io.Reader, columns []Column, visit func(row *Row) error) err
 
 // leadingErrorCell matches a row that would otherwise be skipped as a comment.
 var leadingErrorCell = regexp.MustCompile(`(?m)^#(?:N/A\b|[A-Z/0]+[!?])`)
+
+// findErrorCell skips the regular expression where it can, because that takes 0.5 s for 20 MB.
+func findErrorCell(body []byte) []int {
+	if !bytes.ContainsRune(body, '#') {
+		return nil
+	}
+	return leadingErrorCell.FindIndex(body)
+}
 
 func newReader(text []byte, separator rune) *csv.Reader {
 	reader := csv.NewReader(bytes.NewReader(text))
