@@ -31,3 +31,7 @@ history checks P2 upward only.
 
 One core generates and verifies row content at 2.4 GB/s, both steps together. A synthetic history of 100,000 rows and 5 million
 records (316 MB) is checked in 15 s. Each figure is from one run on a busy machine.
+
+## A false P2 violation on two cores
+
+Three of twelve runs of the heaviest short scenarios on two cores reported writes rejected 0.25 to 0.8 s after LOS. The checker dated each write by when the radio read it, and the radio process was that far behind. The radio now records how long the write was in transit, and the checker applies the same 0.25 s to the time of the write. At a pause it still counts arrivals, and forwarded frames are still dated by the radio.

@@ -61,6 +61,11 @@ func (f *fixture) addFrame(recordType history.Type, time float64) {
 	f.add(history.Record{Type: recordType, Time: time, Link: &history.Link{Station: testStation, Spacecraft: testSpacecraft, FrameCount: 1}})
 }
 
+func (f *fixture) addDelayedWrite(writeTime, rejectionTime float64) {
+	link := &history.Link{Station: testStation, Spacecraft: testSpacecraft, FrameCount: 1, TransitSeconds: rejectionTime - writeTime}
+	f.add(history.Record{Type: history.TypeRejectedFrame, Time: rejectionTime, Link: link})
+}
+
 func (f *fixture) addIdle(start, end float64) {
 	f.add(history.Record{Type: history.TypeUplinkIdle, Time: start, Link: &history.Link{Spacecraft: testSpacecraft, End: end}})
 }

@@ -44,7 +44,11 @@ func (r *run) checkForwarding() {
 		}
 		pauses := r.faults.selectIntervals(link.station, func(action string) bool { return action == history.ActionPause })
 		pauses = pauses.endingAfter(record.Time - maxLateSeconds)
-		if len(pauses) > 0 && pauses[0].start <= record.Time && !excusedPauses[pauseKey{link, pauses[0].start}] {
+		isAtPause := len(pauses) > 0 && pauses[0].start <= record.Time
+		if !isAtPause && link.computeLateness(record.Time-record.Link.TransitSeconds) <= frameTransitSeconds {
+			continue // The station wrote in time, and an overloaded radio read late.
+		}
+		if isAtPause && !excusedPauses[pauseKey{link, pauses[0].start}] {
 			excusedPauses[pauseKey{link, pauses[0].start}] = true
 			continue
 		}

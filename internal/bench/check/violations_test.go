@@ -44,6 +44,12 @@ var plantedViolations = []struct {
 	{PromiseP2, "5.000 s after LOS", func(f *fixture) { f.addLoss(10, 110, 1); f.addFrame(history.TypeLateFrame, 15) }},
 	{PromiseP2, "forwarded at 2.000 s", func(f *fixture) { f.addFrame(history.TypeLateFrame, 2) }},
 	{PromiseP2, "rejected a write at 111.000", func(f *fixture) { f.addFrame(history.TypeRejectedFrame, 111) }},
+	{PromiseP2, "rejected a write at 112.000", func(f *fixture) { f.addDelayedWrite(110.3, 112) }},
+	{PromiseP2, "rejected a write at 120.004", func(f *fixture) {
+		f.addFault(history.ActionPause, testStation, 100, 120)
+		f.addDelayedWrite(99, 120.003)
+		f.addDelayedWrite(99, 120.004)
+	}},
 	{PromiseP2, "rejected a write at 120.002", func(f *fixture) {
 		f.addFault(history.ActionPause, testStation, 100, 120)
 		f.addFrame(history.TypeRejectedFrame, 120.001)
@@ -181,6 +187,7 @@ var allowedBehaviours = map[string]func(f *fixture){
 	"expired datagram": func(f *fixture) {
 		f.sendDatagram(120).setLifetime(30).receiveICMP(history.ICMPTimeExceeded, 150).report(kindDatagramExpired, 151, 0)
 	},
+	"write before LOS that the radio reads late": func(f *fixture) { f.addDelayedWrite(109.9, 111) },
 	"one rejected write at a pause": func(f *fixture) {
 		f.addFault(history.ActionPause, testStation, 100, 120)
 		f.addFrame(history.TypeRejectedFrame, 120.001)

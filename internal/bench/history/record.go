@@ -206,4 +206,6 @@ type Link struct {
 	Spacecraft string  `json:"spacecraft"`
 	End        float64 `json:"end_s,omitempty"`
 	FrameCount int64   `json:"frame_count,omitempty"`
+	// TransitSeconds is how long before the record's Time the station wrote a rejected frame.
+	TransitSeconds float64 `json:"transit_s,omitempty"`
 }

@@ -59,6 +59,7 @@ func (r *recorder) convertRadioRecord(source *channel.Record) {
 		return
 	default:
 		record.Link = &history.Link{Station: source.Station, Spacecraft: source.Spacecraft, FrameCount: int64(source.FrameCount)}
+		record.Link.TransitSeconds = source.TransitTime.Seconds()
 		if source.Type == channel.TypeUplinkIdle {
 			record.Link.End = r.toSeconds(source.End)
 		}

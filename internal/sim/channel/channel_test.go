@@ -152,6 +152,18 @@ func TestUndeliverableFramesAreRecorded(t *testing.T) {
 	}
 }
 
+func TestTransitTimeIncludesALastingBacklog(t *testing.T) {
+	f := newFixture(t, Schedule{})
+	modem, frames := f.channel.ensureStation("gs-3"), radio.Frames{Contact: "pass", Batch: f.buildBatch(1, 100)}
+	for range 10 { // The radio reads at half the rate at which the station writes.
+		modem.applyTracking(radio.Tracking{StationTime: frames.SentAt})
+		frames.SentAt += 100 * time.Millisecond
+		f.scheduler.RunFor(200 * time.Millisecond)
+	}
+	modem.acceptUplink(frames)
+	assertNear(t, "transit time in seconds", f.records[len(f.records)-1].TransitTime.Seconds(), 1, 0.01)
+}
+
 const validSchedule = `{"version": 1, "conditions": [{"station": "gs-1", "spacecraft": "sat-1",
 "start": "2027-01-15T08:00:00Z", "end": "2027-01-15T08:00:01Z", "period_ns": 0, "delay_ms": 5, "loss": 0.5}], "is_tracked_visible": true}`
 

@@ -48,6 +48,8 @@ type Record struct {
 	Lateness   time.Duration   `json:"lateness_ns,omitempty"`
 	Uplink     Totals          `json:"uplink,omitzero"`
 	Downlink   Totals          `json:"downlink,omitzero"`
+	// TransitTime is a lower bound of the time from a station's write until the radio read it.
+	TransitTime time.Duration `json:"transit_ns,omitempty"`
 }
 
 // Totals describes one direction of a link, from a lock to the next unlock.

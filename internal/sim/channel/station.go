@@ -27,7 +27,10 @@ type station struct {
 	// clockOrigin is an upper bound of the time at which the station's monotonic clock read 0.
 	clockOrigin fleet.Time
 	risenSince  fleet.Time // Zero unless the latest samples exceed clockOrigin by originResetThreshold.
-	links       []*link
+	// writeOrigin is like clockOrigin, but a backlog of messages does not raise it. It is zero before the first sample.
+	writeOrigin     fleet.Time
+	lastStationTime time.Duration
+	links           []*link
 }
 
 func isValidTracking(tracking radio.Tracking) bool {
@@ -44,6 +47,10 @@ func isValidTracking(tracking radio.Tracking) bool {
 func (s *station) applyTracking(tracking radio.Tracking) {
 	now := s.channel.readTime()
 	sample := now.Add(-tracking.StationTime)
+	if s.writeOrigin == 0 || tracking.StationTime < s.lastStationTime {
+		s.writeOrigin = sample
+	}
+	s.writeOrigin, s.lastStationTime = min(sample, s.writeOrigin.Add(maxDriftPerSample)), tracking.StationTime
 	if sample.Sub(s.clockOrigin) < originResetThreshold {
 		s.risenSince = 0
 	} else if s.risenSince == 0 {
@@ -103,10 +110,14 @@ func (s *station) findLink(contact fleet.ContactID) *link {
 
 func (s *station) acceptUplink(frames radio.Frames) {
 	current := s.findLink(frames.Contact)
+	var transitTime time.Duration
+	if s.writeOrigin != 0 {
+		transitTime = max(s.channel.readTime().Sub(s.writeOrigin.Add(frames.SentAt)), 0)
+	}
 	if current == nil {
 		s.channel.config.WriteRecord(Record{
 			Type: TypeRejectedFrame, Time: s.channel.readTime().ToTime(), Station: s.name, Contact: frames.Contact,
-			Reason: ReasonUntracked, FrameCount: frames.Batch.CountFrames(),
+			Reason: ReasonUntracked, FrameCount: frames.Batch.CountFrames(), TransitTime: transitTime,
 		})
 		return
 	}
@@ -124,7 +135,7 @@ func (s *station) acceptUplink(frames radio.Frames) {
 		default:
 			return
 		}
-		record.FrameCount = frames.Batch.CountFrames()
+		record.FrameCount, record.TransitTime = frames.Batch.CountFrames(), transitTime
 		s.channel.config.WriteRecord(record)
 	})
 }
