@@ -4,10 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
-
-	"golang.org/x/sync/errgroup"
 
 	"passvpn/internal/bench/check"
 	"passvpn/internal/bench/generate"
@@ -18,16 +18,23 @@ import (
 // speed target, so it accepts a run that is invalid only because the machine was slow.
 func TestScenariosKeepPromises(t *testing.T) {
 	executable := getExecutable(t)
-	// A scenario mostly waits for its passes, so more of them fit than t.Parallel would run.
-	var scenarios errgroup.Group
-	scenarios.SetLimit(min(runtime.GOMAXPROCS(0)+1, 6))
+	// A light scenario mostly waits for its passes. A heavy one can use two cores.
+	heavyNames := []string{"standard", "mass-los", "overfull-queue", "link-fast", "ingest"}
+	coreCount := min(runtime.GOMAXPROCS(0), 6)
+	heavySlots, lightSlots := make(chan struct{}, max(coreCount/2, 1)), make(chan struct{}, coreCount)
+	var scenarios sync.WaitGroup
 	for _, scenario := range generate.ListScenarios() {
-		scenarios.Go(func() error {
+		slots := lightSlots
+		if slices.Contains(heavyNames, scenario.Name) {
+			slots = heavySlots
+		}
+		scenarios.Go(func() {
+			slots <- struct{}{}
+			defer func() { <-slots }()
 			t.Run(scenario.Name, func(t *testing.T) { checkScenario(t, executable, scenario.Name) })
-			return nil
 		})
 	}
-	requireSuccess(t, scenarios.Wait())
+	scenarios.Wait()
 }
 
 func checkScenario(t *testing.T, executable, name string) {
