@@ -12,6 +12,7 @@ import (
 	"passvpn/internal/bench/check"
 	"passvpn/internal/bench/generate"
 	"passvpn/internal/bench/runner"
+	"passvpn/internal/sim/workload"
 )
 
 // TestScenariosKeepPromises checks the history of each short scenario. It has no
@@ -42,6 +43,10 @@ func checkScenario(t *testing.T, executable, name string) {
 	options.IsShort = true
 	source, err := generate.BuildWorkload(name, options)
 	requireSuccess(t, err)
+	checkWorkload(t, executable, source)
+}
+
+func checkWorkload(t *testing.T, executable string, source *workload.Workload) {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*testTimeout)
 	defer cancel()
 	outputDirectory := t.TempDir()
@@ -50,6 +55,7 @@ func checkScenario(t *testing.T, executable, name string) {
 	}))
 	report, err := check.WriteReport(outputDirectory)
 	requireSuccess(t, err)
+	t.Logf("valid %t, totals %+v", report.IsValid, report.Totals)
 	for _, violation := range report.Violations {
 		t.Errorf("%s: %s", violation.Promise, violation.Detail)
 	}
