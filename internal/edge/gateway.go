@@ -67,6 +67,7 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 			_, isAllowed := config.Registry().AuthorizeFlow(device, payload)
 			return isAllowed
 		},
+		isReachable: g.isReachable,
 		// Some systems discard unread bytes at a RST, so the client gets a moment to read them.
 		lingerTimeout: 200 * time.Millisecond, maxLinger: 200 * time.Millisecond, drainTimeout: time.Minute,
 	})
@@ -99,6 +100,12 @@ func (g *gateway) sendPackets(packets [][]byte) {
 		}
 	}
 	g.config.Server.Send(packets)
+}
+
+// isReachable reports whether ownership is verified and the device has a session with this gateway.
+func (g *gateway) isReachable(address netip.Addr) bool {
+	device := g.getDevice(address)
+	return g.gate.isOpen() && device != nil && device.lastReceive.Load() != 0
 }
 
 func (g *gateway) getDevice(address netip.Addr) *ownedDevice {

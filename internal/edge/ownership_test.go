@@ -192,6 +192,18 @@ func TestPausedGatewayVerifiesOwnershipBeforeSending(t *testing.T) {
 	}
 }
 
+func TestStreamCutDuringASuspensionIsResetByTheSuccessor(t *testing.T) {
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	client := f.saveBytes([]byte("command"))
+	group.pause.Lock()
+	time.Sleep(stallTimeout + 2*monitorInterval)
+	requireValue(f.Ground.CancelStream(f.ctx, f.getNewestStream().ID))
+	time.Sleep(1500 * time.Millisecond) // An edge that ignored the suspension would detach within this time.
+	group.isFirstAbsent.Store(true)
+	group.pause.Unlock()
+	f.expectEnd(client, syscall.ECONNRESET)
+}
+
 func TestPacketsQueuedBeforeAPauseAreNotSentAfterIt(t *testing.T) {
 	g := &gateway{gate: transmitGate{start: time.Now().Add(-time.Minute)}}
 	if !g.gate.recordTick() || g.MayTransmit(false) {

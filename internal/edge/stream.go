@@ -16,6 +16,13 @@ import (
 // cutACKTimeout is how long a read cut waits for acknowledgements, which make the reported offset exact.
 const cutACKTimeout = time.Second
 
+const (
+	// resetRepeatDuration covers the first repeats of a RST, and a claim that another gateway has begun.
+	resetRepeatDuration = time.Second
+	// reachabilityTimeout bounds the wait for a peer that is to be reset.
+	reachabilityTimeout = time.Minute
+)
+
 // stream joins a custody stream to a TCP connection.
 type stream struct {
 	peer       *peer
@@ -54,12 +61,12 @@ func (s *stream) serveConnection(err error) {
 	if errors.Is(err, shard.ErrFenced) {
 		s.peer.cancel(err)
 	}
+	if s.conn != nil {
+		s.resetConnection()
+	}
 	cause := context.Cause(s.peer.ctx)
 	detachment := shard.Detachment{Stop: classifyEnd(err)}
 	if s.conn != nil {
-		if cause == nil {
-			s.conn.Abort()
-		}
 		s.conn.Drop()
 		s.pumps.Wait()
 		state, _ := s.conn.GetState()
@@ -75,6 +82,23 @@ func (s *stream) serveConnection(err error) {
 	}
 	if err := s.attachment.Detach(ctx, detachment); err != nil {
 		slog.Debug("cannot detach", "stream", s.attachment.GetInfo().ID, "error", err)
+	}
+}
+
+// resetConnection sends a RST unless the connection or its peer has ended. On a gateway it returns only once
+// the RST has been transmitted, because no successor resets a connection whose detachment is committed.
+func (s *stream) resetConnection() {
+	ctx, isReachable := s.peer.ctx, s.peer.edge.policy.isReachable
+	state, _ := s.conn.GetState()
+	mustWait := isReachable != nil && !state.IsComplete && state.Err == nil
+	for deadline := time.Now().Add(reachabilityTimeout); mustWait && ctx.Err() == nil && !isReachable(s.peer.address) && time.Now().Before(deadline); {
+		waitForSignal(ctx, time.After(retryInterval))
+	}
+	if ctx.Err() == nil {
+		s.conn.Abort()
+	}
+	if mustWait {
+		waitForSignal(ctx, time.After(resetRepeatDuration))
 	}
 }
 
