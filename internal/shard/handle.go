@@ -222,5 +222,9 @@ func (h *Handle) abandon(isUnreachable bool) {
 		h.StartDetach(Detachment{Stop: custody.StopReset}, func(error) {})
 	default:
 		h.closeOnLoop()
+		// The device's next owner may have listed its connections before this one was committed.
+		if h.info.IsEstablished && !h.info.IsDetached && !h.host.isOnBoard() {
+			h.host.sendNotice(Notice{Kind: NoticeStream, Stream: h.info.ID, Device: h.info.Device})
+		}
 	}
 }

@@ -199,7 +199,7 @@ type NoticeKind uint8
 const (
 	// NoticeStream asks the edge to attach to Stream, which the far side opened,
 	// and connect it. It may repeat until the stream is established. First SYNs must be
-	// sent in the order of the notices.
+	// sent in the order of the notices. It also names an established stream that an edge abandoned.
 	NoticeStream NoticeKind = iota + 1
 	// NoticeDatagram carries a Packet from the far side, at most once. On the ground it is authorized.
 	NoticeDatagram

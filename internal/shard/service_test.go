@@ -206,3 +206,29 @@ func TestRepeatedKeyOpensOneStream(t *testing.T) {
 		t.Fatalf("the streams are %+v", streams)
 	}
 }
+
+func TestConnectionCommittedAfterItsEdgeEndedIsOfferedToTheOwner(t *testing.T) {
+	f := startFixture(t, shardtest.NewRecords())
+	notices := make(chan shard.Notice, 1)
+	f.Ground.SetNoticeHandler(func(notice shard.Notice) { notices <- notice })
+	require(f.Ground.ClaimDevice(f.ctx, 1, netip.AddrPort{}, 0))
+	request := demoRequest
+	request.Key, request.Connection = "syn", []byte("record")
+	ctx, cancel := context.WithCancel(f.ctx)
+	cancel()
+	// The loop is blocked, so that the cancellation precedes the commit.
+	unblock := make(chan struct{})
+	f.Ground.SendDatagram(shard.Datagram{}, func(error) { <-unblock })
+	_, err := f.Ground.OpenStream(ctx, request)
+	if close(unblock); !errors.Is(err, context.Canceled) {
+		t.Fatalf("OpenStream returned %v, expected context.Canceled", err)
+	}
+	select {
+	case notice := <-notices:
+		if notice.Kind != shard.NoticeStream || notice.Device != 1 {
+			t.Fatalf("the notice is %+v, expected NoticeStream for device 1", notice)
+		}
+	case <-f.ctx.Done():
+		t.Fatal("the owner got no notice")
+	}
+}
