@@ -148,6 +148,11 @@ func (t *transaction) failLostStream(stream *Stream) {
 	}
 	if t.isOnBoard {
 		stream.In.IsCut, stream.In.Stop = true, StopStateLost
+	} else if stream.State == StateDelivered && stream.In.IsReceiving() {
+		// The outcome is final, so only this event reports the loss of the reply.
+		event := stream.BuildEvent(EventReplyExpired)
+		event.Reason = stopReasons[StopStateLost]
+		t.addEvent(event)
 	}
 	stream.In.endEarly()
 }

@@ -76,3 +76,18 @@ func TestP3RepeatedDatagramKeepsItsFirstResult(t *testing.T) {
 		t.Fatalf("%d datagrams are queued, expected 2", count)
 	}
 }
+
+func TestP5ReplyLostWithTheSpacecraftDiskIsReported(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.saveUpload(100)
+	pair.ground.release(number, 100)
+	pair.exchangeReports(number)
+	pair.deliverToPayload(number, 100)
+	pair.exchangeReports(number)
+	pair.requireState(number, StateDelivered, 100, 0)
+	pair.rebootWithEmptyDisk()
+	pair.exchangeReports(number)
+	if events := pair.ground.ListEvents(0, 0, 0, 3); len(events) != 2 || events[1].Kind != EventReplyExpired || events[1].Reason != "spacecraft_state_lost" {
+		t.Errorf("events are %+v, expected delivered, then reply_expired with the reason spacecraft_state_lost", events)
+	}
+}
