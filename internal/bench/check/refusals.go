@@ -18,7 +18,7 @@ func (r *run) checkRefusals(row *row) {
 	case row.refusedAt != never:
 		r.checkRefusedRow(row)
 	case row.isDatagram():
-		if row.findEventTime(kindRefused) != never && r.faults.stable.contains(row.startedAt) {
+		if row.findEventTime(kindRefused) != never && !r.faults.failover.overlaps(interval{row.startedAt, row.startedAt + saveLeadSeconds}) {
 			r.report.addViolation(PromiseP3, "%v has a refused event, but its client got no ICMP error", row)
 		}
 	case row.connectedAt == never:
@@ -34,7 +34,8 @@ func (r *run) checkRefusals(row *row) {
 }
 
 func (r *run) checkRefusedRow(row *row) {
-	isQuorumLost := r.faults.isQuorumLost(row.refusedAt)
+	// A stream that commits after its no_quorum refusal is cancelled, and a repeat of its SYN gets the RST.
+	isQuorumLost := r.faults.isQuorumLost(row.refusedAt) || r.faults.isQuorumLost(row.startedAt) && row.findEventTime(kindCancelled) != never
 	row.isRightlyRefused = isQuorumLost || r.isLimitReached(row, row.refusedAt) || r.isLimitReached(row, row.startedAt)
 	if !row.isRightlyRefused {
 		r.report.addViolation(PromiseRefusal, "%v was refused at %.3f s with quorum, queue space and contact volume; its customer held at most %d bytes",

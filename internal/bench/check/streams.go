@@ -26,6 +26,9 @@ func (r *run) checkStream(row *row) {
 	if row.findArrivalTime() != never && row.payloadFINAt == never && !isCut && row.clientResetAt == never {
 		r.report.addViolation(PromiseP1, "%v arrived whole, but its FIN did not", row)
 	}
+	if row.connectedAt != never && min(row.clientResetAt, row.clientFINAt) == never && (isCut || row.findEventTime(kindReplyExpired) != never) {
+		r.report.addViolation(PromiseOutcome, "%v was reported cut, but its client got neither a FIN nor a RST", row)
+	}
 	if row.clientResetAt != never && !isCut && row.findEventTime(kindReplyExpired) == never &&
 		!r.faults.active.overlaps(interval{row.startedAt - recoverySeconds, row.clientResetAt}) {
 		r.report.addViolation(PromiseOutcome, "%v was reset at %.3f s without a fault, an expiry or a failure", row, row.clientResetAt)
@@ -52,8 +55,8 @@ func (r *run) checkReply(row *row) {
 		r.report.addViolation(PromiseP1, "%v has more bytes than were sent: a reply of %d, expected %d", row, receivedBytes, expectedBytes)
 	case row.clientFINAt != never:
 		r.report.addViolation(PromiseOutcome, "the reply of %v was cut at offset %d, but ended with a FIN at the client", row, receivedBytes)
-	case row.findArrivalTime() != never && min(row.clientResetAt, row.findCutTime(), row.findEventTime(kindReplyExpired)) == never:
-		r.report.addViolation(PromiseP1, "the reply of %v stopped at offset %d without a RST or an event", row, receivedBytes)
+	case row.findArrivalTime() != never && min(row.findCutTime(), row.findEventTime(kindReplyExpired)) == never:
+		r.report.addViolation(PromiseP1, "the reply of %v stopped at offset %d without an event", row, receivedBytes)
 	}
 }
 

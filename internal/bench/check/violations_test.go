@@ -37,6 +37,10 @@ var plantedViolations = []struct {
 	{PromiseP1, "its FIN did not", func(f *fixture) { f.saveCommand(1).deliver(11, 11); f.remove(history.TypePayloadFIN) }},
 	{PromiseP1, "counts 100 saved", func(f *fixture) { f.saveCommand(1).deliver(11, 11).getLastNotice().SavedBytes = 100 }},
 	{PromiseP1, "stopped at offset 0", func(f *fixture) { f.saveRow(history.KindPull, 500, 120).deliver(210, 210) }},
+	{PromiseP1, "offset 0 without an event", func(f *fixture) {
+		f.addFault(history.ActionWipe, testSpacecraft, 12, 15)
+		f.saveRow(history.KindPull, 500, 1).deliver(11, 11).observe(history.TypeClientReset, 16, 0)
+	}},
 	{PromiseP1, "no client opened", func(f *fixture) { f.add(history.Record{Type: history.TypeAccepted}) }},
 
 	{PromiseP2, "2.500 s after LOS", func(f *fixture) { f.addFrame(history.TypeLateFrame, 112.5) }},
@@ -102,6 +106,7 @@ var plantedViolations = []struct {
 		f.saveRow(history.KindPull, 500, 1).deliver(11, 11).observe(history.TypeReceived, 12, 100).observe(history.TypeClientFIN, 12, 100)
 	}},
 	{PromiseOutcome, "got no RST", func(f *fixture) { f.saveCommand(109).setLifetime(30).accept(110).report(kindExpired, 140, 0) }},
+	{PromiseOutcome, "neither a FIN nor a RST", func(f *fixture) { f.saveCommand(120).setLifetime(30).report(kindExpired, 151, 0) }},
 	{PromiseOutcome, "did not cancel", func(f *fixture) { f.saveCommand(120).report(kindCancelled, 121, 0) }},
 	{PromiseOutcome, "without a restart", func(f *fixture) { f.saveCommand(120).report(kindFailed, 121, 0) }},
 	{PromiseOutcome, "without a fault", func(f *fixture) { f.saveCommand(1).observe(history.TypeClientReset, 5, 0).deliver(11, 11) }},
@@ -174,10 +179,22 @@ var allowedBehaviours = map[string]func(f *fixture){
 			report(kindUnconfirmed, 140, 0).observe(history.TypeClientReset, 140, 0).
 			observe(history.TypePayloadReset, 210, 0).report(kindExpired, 211, 100)
 	},
-	"expiry in a failed pass": func(f *fixture) { f.addLoss(10, 110, 1); f.saveCommand(1).setLifetime(150).report(kindExpired, 152, 0) },
+	"expiry in a failed pass": func(f *fixture) {
+		f.addLoss(10, 110, 1)
+		f.saveCommand(1).setLifetime(150).observe(history.TypeClientReset, 152, 0).report(kindExpired, 152, 0)
+	},
+	"refusal without quorum that a repeated SYN gets later": func(f *fixture) {
+		f.addFault(history.ActionPartition, "gateway-1", 125, 140)
+		f.startBulkPush(136).report(kindRefused, 141, 0).observe(history.TypeRefused, 151, 0).report(kindCancelled, 141, 0).getLastNotice().SavedBytes = 0
+	},
+	"ICMP error lost with its gateway": func(f *fixture) {
+		f.addFault(history.ActionKill, "gateway-1", 120.01, 125)
+		f.sendDatagram(120).report(kindRefused, 121, 0)
+	},
 	"bytes in doubt after a wipe": func(f *fixture) {
 		f.addFault(history.ActionWipe, testSpacecraft, 11, 15)
-		f.saveCommand(1).accept(11).observe(history.TypeDelivered, 11, 200).report(kindFailed, 17, 0).getLastNotice().InDoubtBytes = 200
+		f.saveCommand(1).accept(11).observe(history.TypeDelivered, 11, 200).observe(history.TypeClientReset, 17, 0).
+			report(kindFailed, 17, 0).getLastNotice().InDoubtBytes = 200
 	},
 	"repeat after an unreported rollback": func(f *fixture) {
 		f.addFault(history.ActionOldDisk, testSpacecraft, 11.01, 15)
