@@ -1,22 +1,34 @@
-GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT_VERSION := 2.12.2
 
-.PHONY: build dist test lint tools
+.PHONY: build dist test test-race lint tools
 
 build:
 	go build -o bin/ ./cmd/...
 
-# TEST_FLAGS=-race adds the race detector, also to the node processes that tests start.
+PACKAGES = $(filter-out passvpn/test,$(shell go list -e ./...))
+
+# The acceptance tests run clusters in real time, so they get the machine to themselves.
 test:
-	go test $(TEST_FLAGS) -timeout 20m ./...
+	go test -p 4 $(TEST_FLAGS) $(PACKAGES)
+	go test -count 1 -parallel 4 -timeout 30m $(TEST_FLAGS) ./test
+
+# The race detector takes minutes on these packages, whose tests share no memory between goroutines.
+SEQUENTIAL_PACKAGES := bench/command bench/generate control custody link node/linkdriver orbit replication sim/deterministic
+# These acceptance tests run again with the race detector in every node process.
+RACE_TESTS := TestToolsWithoutRootThroughConnectAndProxy|TestConnectionSurvivesRestartOfEachNodeOnItsPath|TestPassReportsAndUsageSurviveGatewayCrashes
+
+test-race:
+	go test -race -vet off -p 2 $(TEST_FLAGS) $(filter-out $(SEQUENTIAL_PACKAGES:%=passvpn/internal/%),$(PACKAGES))
+	go test -race -vet off -count 1 -parallel 1 -run '$(RACE_TESTS)' $(TEST_FLAGS) ./test
 
 # golangci-lint includes gofmt and go vet. `make tools` installs it.
 lint:
 	golangci-lint run ./...
-	cd internal/dashboard && npm ci && npm run lint
+	cd internal/dashboard && npm ci --no-audit --no-fund && npm run lint
 
 # wireguard is the stock wireguard-go client of the acceptance tests, at the version in go.mod.
 tools:
-	go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+	go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$(GOLANGCI_LINT_VERSION)
 	go install golang.zx2c4.com/wireguard
 
 # The macOS and Windows executables are for the client commands; nodes run on Linux.
