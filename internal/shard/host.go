@@ -79,6 +79,7 @@ type Host struct {
 	noticeHandler atomic.Pointer[func(Notice)]
 
 	// Leader side.
+	deferred       deferralQueue
 	reservedBytes  int64
 	bulk           bulkWindow
 	pendingNotices map[fleet.DeviceID][]Notice
@@ -100,6 +101,7 @@ func NewHost(config Config) *Host {
 		datagramSenders: map[fleet.SpacecraftID]*datagramSender{},
 	}
 	host.localEvents.timer = config.Loop.NewTimer(host.commitLocalEvents)
+	host.deferred.timer = config.Loop.NewTimer(host.submitDeferred)
 	host.registerHandlers()
 	host.registerReportHandlers()
 	return host

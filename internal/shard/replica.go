@@ -112,6 +112,7 @@ func (r *replica) StopLeading() {
 		r.queues[id].stop()
 	}
 	r.queues, r.barriers = nil, nil
+	r.host.submitDeferred() // they fail now, and cannot reach a later leadership
 	r.host.router.Resign(r.id)
 }
 
@@ -152,7 +153,7 @@ func (r *replica) propose(command custody.Command, payload []byte, done func(*cu
 func (r *replica) submitProposal(command custody.Command, payload []byte, done func(*custody.Result)) {
 	startedAt := r.host.config.Loop.Now()
 	command.Now = r.host.config.Clock.Now()
-	r.group.Propose(wire.Encode(&command), payload, func(result any, err error) {
+	encoded, finish := wire.Encode(&command), func(result any, err error) {
 		if err != nil {
 			done(nil)
 			return
@@ -160,7 +161,8 @@ func (r *replica) submitProposal(command custody.Command, payload []byte, done f
 		elapsed := r.host.config.Loop.Now() - startedAt
 		r.minCommitTime = min(cmp.Or(r.minCommitTime, elapsed), elapsed)
 		done(result.(*custody.Result))
-	})
+	}
+	r.host.queueProposal(func() { r.group.Propose(encoded, payload, finish) }, len(payload), r.mayDefer(&command, len(payload)))
 }
 
 type waiter struct{ tryFinish func() bool }
