@@ -47,3 +47,14 @@ func TestRestoreDiscardsPendingEntries(t *testing.T) {
 	cluster.RunFor(time.Second)
 	cluster.checkStation(101, true)
 }
+
+func TestOnlyOutsideGatewaysFetchAtOnce(t *testing.T) {
+	cluster := newTestCluster(t)
+	outside := startService(t, outsideName, cluster.NewLoop(), cluster.memory)
+	if cluster.RunFor(2 * time.Second); cluster.leader.isPreferredSource(outsideName) {
+		t.Error("a replica prefers another gateway to its log")
+	}
+	if cluster.extendPlan(); outside.GetPlan().CountContacts() != 202 {
+		t.Errorf("the outside gateway has %d contacts 20 ms after a change, expected 202", outside.GetPlan().CountContacts())
+	}
+}
