@@ -29,5 +29,4 @@ each spacecraft and each station, a diff names contacts by (spacecraft, ID), and
 **Distribution.** Followers pull. A gateway announces only its revision, and remembers the last two views that it announced
 to each follower; a follower at any other revision gets its whole part. That needs no shared history, so gateways outside the control group can serve stations too.
 
-**Not solved.** Loading all 250,000 contacts at once still holds the loop for about 250 ms. A registry change
-validates and indexes the whole registry on the loop; that has not been measured.
+**Later.** The remaining 250 ms moved off the loop too; see [scaling](scaling.md#a-large-plan).

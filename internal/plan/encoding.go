@@ -7,7 +7,7 @@ import (
 	"passvpn/internal/fleet"
 )
 
-// A Diff has its own encoding because a node decodes it on its loop; see
+// A Diff has its own encoding because that is a third of the size of CBOR; see
 // journal/plan-changes.md. Integers are unsigned varints, and a string or list
 // begins with its length:
 //

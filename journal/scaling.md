@@ -1,0 +1,55 @@
+# Scaling on separate machines
+
+**Problem.** One machine shares its disk and cores between gateways and load, so it shows neither what a gateway carries nor
+what a power loss does. All figures here are single runs on virtual machines; [docs/scaling.md](../docs/scaling.md) describes them.
+
+**The runner.** A runner that controls other machines needs an agent and credentials. Instead every machine reads one file and a
+start time. Slices share nothing but the gateways, so each checks its own history and no clocks are compared, except for the times
+of gateway faults. One wrong turn: a second run from the same file never became ready, because nodes of the first, with the same keys, were still up.
+
+## Overload
+
+Three gateways of 4 cores with every downlink saturated are just at their limit. At first the uplink paid for that: each link could
+have 2 s of downlink in the Raft log, ahead of the small commits that release uplink bytes.
+
+| Three gateways, same machines | Uplink yield: mean of each slice; worst | Save latency p99 | Violations |
+|---|---|---|---|
+| Payloads proposed as they arrive | 0.69 to 0.82; 0.19 | 13 s | `no_quorum` refusals, P5 |
+| With the bulk window, and the two changes below | 0.97 to 0.98; 0.97 | 0.17 s | none |
+
+With one gateway down the load is far above the limit:
+
+| Two gateways | Machines | Written, MB/s | Peak RSS, MiB |
+|---|---|---|---|
+| Bulk window only | A | 48 | 826 |
+| The memory limit follows the live heap | B | 94 | 958 |
+| And long streams pause above 40 MiB of uncommitted bytes | A, B | 80, 105 | 449, 462 |
+| And a bulk window of 8 MiB in place of 2 (not kept) | A | 80 | 634 |
+
+In the first row each link buffered 29 MB, dropped the rest, and the spacecraft sent it again at the full rate. The live heap (497 MB)
+passed the fixed limit, and the collector took over half of the CPU. Raising the limit ends that, but only pausing bounds the
+memory. The guess that the window was the next limit was wrong: the machines were. A pause that holds at LOS lasts until the next
+two-way pass, so that stream misses a receive-only pass in between.
+
+## A large plan
+
+250,000 contacts, 12 loaded gateways, 240 stations.
+
+- Applying the entry held the loop for 250 ms. Control entries now execute off the loop, in order, on an immutable state; a snapshot
+  replays the pending ones. This also covers registry changes, which reindex 20,000 engineers.
+- That was not enough: the first gateway to apply the entry got every follower's request, encoded 251 updates at once, and lost the
+  leadership of all four of its shards. It now encodes one at a time, and does not index the registry for each station. Other gateways
+  fetch from one assigned replica, and replicas wait a second for their log. The next two runs had no election.
+- What remains is the text path: CSV 1.8 s (0.5 s of it in one regular expression, since avoided), JSON and conversions 1.6 s, and the diff 0.9 s on an
+  idle core, and several times that on loaded machines. A binary request would remove about a third.
+
+## Announcements
+
+A station sent each gateway four updates a second. Gateways outside the spacecraft's shard need routes only to list them, so they now get
+changes and one update a second: 18 messages a second in place of 48 with 12 gateways. Sending them nothing would need a route query
+to every shard, and another source for a station's reachability; updates now take 0.7 % of a gateway's CPU, so that was not built.
+
+## A refusal 40 bytes early
+
+On a full queue, streams stopped at 16,344 bytes, although the first 16,384 may use the reserve. Credit was exact, but a scaled TCP
+window is rounded down to 128 bytes. Credit now includes one more unit.
