@@ -30,6 +30,16 @@ The rest is flat: a quarter is CBOR, mostly of heartbeats, route updates and mod
 seconds a second. With modem statuses every 125 ms instead of 20 ms and 6 shards instead of 12 it began at 55, but fell to 20 as
 its in-memory disks took the process to 20 GB. A quarter of the streams, at a quarter of the size, gave 60.
 
+## Results
+
+| Run | Failures |
+|---|---|
+| 7,320 seeds, after bugs 1 to 13 | 6: bugs 14 and 18, and two faults of the checks |
+| 24,600 seeds | 2: bugs 15 and 16 |
+| 10,500 new seeds, with 154,716 faults and 258,496 stream outcomes | 2: bug 17, and the check of disk use |
+| 600 seeds, each run twice | No trace hash differed |
+| 24 hours of 300 spacecraft, after bugs 1 to 13: 720 faults, 6,493 stream outcomes, 1.7 GB | None, in 33 minutes and about 3.3 GB of memory |
+
 ## Wrong guesses in the model
 
 - A plain reboot of a spacecraft was expected to harm no stream. It fails those that were in transit and not yet known on board,
