@@ -37,6 +37,7 @@ its in-memory disks took the process to 20 GB. A quarter of the streams, at a qu
 | 7,320 seeds, after bugs 1 to 13 | 6: bugs 14 and 18, and two faults of the checks |
 | 24,600 seeds | 2: bugs 15 and 16 |
 | 10,500 new seeds, with 154,716 faults and 258,496 stream outcomes | 2: bug 17, and the check of disk use |
+| 3,000 new seeds, after all fixes | None |
 | 600 seeds, each run twice | No trace hash differed |
 | 24 hours of 300 spacecraft, after bugs 1 to 13: 720 faults, 6,493 stream outcomes, 1.7 GB | None, in 33 minutes and about 3.3 GB of memory |
 
