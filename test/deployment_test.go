@@ -144,8 +144,10 @@ func (d *deployment) waitForReplicas(holder string, empty ...string) {
 
 // echoLoad is one TCP connection through WireGuard that verifies echoed random bytes until it fails.
 type echoLoad struct {
-	roundCount atomic.Int64
-	failure    chan error
+	startedCount, roundCount atomic.Int64
+	failure                  chan error
+	// probe is a second connection of the same device. It is idle except in requireSmallEcho.
+	probe io.ReadWriter
 	// pause, while locked, stops further writes.
 	pause sync.Mutex
 }
@@ -153,9 +155,12 @@ type echoLoad struct {
 func (d *deployment) startEchoLoad(gatewayIndex int) *echoLoad {
 	profile, err := api.LoadProfile(d.getProfilePath(fmt.Sprint("engineer.", gatewayIndex+1)))
 	requireSuccess(d.t, err)
-	connection, err := connectProfile(d.ctx, d.t, profile, gatewayIndex).DialTCP(d.ctx, netip.MustParseAddrPort("10.128.1.2:7"))
+	host, echoAddress := connectProfile(d.ctx, d.t, profile, gatewayIndex), netip.MustParseAddrPort("10.128.1.2:7")
+	connection, err := host.DialTCP(d.ctx, echoAddress)
 	requireSuccess(d.t, err)
-	load := &echoLoad{failure: make(chan error, 1)}
+	probe, err := host.DialTCP(d.ctx, echoAddress)
+	requireSuccess(d.t, err)
+	load := &echoLoad{failure: make(chan error, 1), probe: probe}
 	go func() { load.failure <- load.runRounds(d.ctx, connection) }()
 	return load
 }
@@ -169,8 +174,9 @@ func (l *echoLoad) runRounds(ctx context.Context, connection io.ReadWriter) erro
 		defer close(written)
 		for writeErr == nil {
 			l.pause.Lock()
-			content := generateContent(roundBytes)
+			l.startedCount.Add(1)
 			l.pause.Unlock()
+			content := generateContent(roundBytes)
 			select {
 			case written <- content:
 				_, writeErr = connection.Write(content)
@@ -190,19 +196,51 @@ func (l *echoLoad) runRounds(ctx context.Context, connection io.ReadWriter) erro
 	return writeErr
 }
 
+func (l *echoLoad) countPendingRounds() int64 { return l.startedCount.Load() - l.roundCount.Load() }
+
+// requireProgress verifies every connection, and returns with the link saturated for the next fault.
 func (d *deployment) requireProgress(step string, loads []*echoLoad) {
 	d.t.Helper()
+	waitForLoad := func(index int, description string, condition func() bool) {
+		d.t.Helper()
+		waitUntil(d.ctx, d.t, fmt.Sprintf("connection %d %s after %s", index, description, step), func() bool {
+			if failure := loads[index].failure; len(failure) > 0 {
+				d.t.Fatalf("connection %d failed during %s: %v", index, step, <-failure)
+			}
+			return condition()
+		})
+	}
+	for index, load := range loads {
+		d.requireSmallEcho(fmt.Sprintf("the echo of probe %d beside the load after %s", index, step), load.probe)
+	}
 	for index, load := range loads {
 		expectedCount := load.roundCount.Load() + 20 // more than are in flight
-		waitUntil(d.ctx, d.t, fmt.Sprintf("connection %d progresses after %s", index, step), func() bool {
-			if len(load.failure) > 0 {
-				d.t.Fatalf("connection %d failed during %s: %v", index, step, <-load.failure)
-			}
-			return load.roundCount.Load() >= expectedCount
-		})
+		waitForLoad(index, "progresses", func() bool { return load.roundCount.Load() >= expectedCount })
 		// The link serves a customer's oldest stream first, so this one must yield to the next.
 		load.pause.Lock()
-		defer load.pause.Unlock()
+		waitForLoad(index, "receives its pending rounds", func() bool { return load.countPendingRounds() == 0 })
+	}
+	for index, load := range loads {
+		load.pause.Unlock()
+		waitForLoad(index, "has 512 KiB in flight", func() bool { return load.countPendingRounds() > 8 })
 	}
 	d.t.Logf("%s: %s; connection 0 has completed %d rounds", time.Now().Format(time.TimeOnly), step, loads[0].roundCount.Load())
+}
+
+// requireSmallEcho sends few enough bytes that the link must serve them before any older stream.
+func (d *deployment) requireSmallEcho(description string, connection io.ReadWriter) {
+	d.t.Helper()
+	content, echo, result := generateContent(1024), make([]byte, 1024), make(chan error, 1)
+	go func() {
+		_, err := connection.Write(content)
+		if err == nil {
+			_, err = io.ReadFull(connection, echo)
+		}
+		result <- err
+	}()
+	waitUntil(d.ctx, d.t, description+" arrives", func() bool { return len(result) > 0 })
+	if err := <-result; err != nil {
+		d.t.Fatalf("%s: %v", description, err)
+	}
+	requireEqualBytes(d.t, description, echo, content)
 }
