@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"passvpn/api"
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -139,7 +140,7 @@ func (c *Client) retryCall(ctx context.Context, timeout time.Duration, attempt a
 		if hasConnected := c.recordFailure(); !hasConnected || elapsed >= timeout {
 			return cmp.Or(context.Cause(ctx), err)
 		}
-		if err := sleepFor(ctx, min(elapsed, maxRetryDelay)); err != nil {
+		if err := sleep.For(ctx, min(elapsed, maxRetryDelay)); err != nil {
 			return err
 		}
 	}
@@ -160,7 +161,7 @@ func (c *Client) runAttempt(ctx context.Context, server *gateway, attempt func(c
 	probeCtx, stopProbes := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopProbes()
 	go func() {
-		for sleepFor(probeCtx, probeInterval) == nil {
+		for sleep.For(probeCtx, probeInterval) == nil {
 			if index, err := c.SelectGateway(probeCtx); probeCtx.Err() == nil && (err != nil || index != server.index) {
 				cancel(fmt.Errorf("%s stopped answering or lost quorum", server.Name))
 				server.closeSockets()
@@ -168,12 +169,4 @@ func (c *Client) runAttempt(ctx context.Context, server *gateway, attempt func(c
 		}
 	}()
 	return attempt(ctx)
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return context.Cause(ctx)
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"passvpn/api"
+	"passvpn/internal/sleep"
 )
 
 const acknowledgementInterval = time.Second
@@ -59,7 +60,7 @@ func (c *Client) Relay(ctx context.Context, id string, source io.Reader, destina
 }
 
 func (c *Client) acknowledgePeriodically(ctx context.Context, id string, writtenBytes *atomic.Uint64) {
-	for acknowledgedBytes := uint64(0); sleepFor(ctx, acknowledgementInterval) == nil; {
+	for acknowledgedBytes := uint64(0); sleep.For(ctx, acknowledgementInterval) == nil; {
 		if offset := writtenBytes.Load(); offset > acknowledgedBytes && c.AcknowledgeReply(ctx, id, offset) == nil {
 			acknowledgedBytes = offset
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"passvpn/api"
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -123,7 +124,7 @@ func (c *Client) Upload(ctx context.Context, id string, offset uint64, source io
 			delay = maxRetryDelay
 			u.reportRefusal(refusal)
 		}
-		if err := sleepFor(ctx, delay); err != nil {
+		if err := sleep.For(ctx, delay); err != nil {
 			return u.result, err
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"passvpn/client"
 	"passvpn/internal/connect/display"
 	"passvpn/internal/filetransfer"
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -155,10 +156,8 @@ func (o *receiveOptions) followInbox(s *session, transfers *filetransfer.Client,
 		} else if err != nil && s.ctx.Err() == nil {
 			s.printNotice("warning: %v", err)
 		}
-		select {
-		case <-s.ctx.Done():
+		if sleep.For(s.ctx, inboxPollInterval) != nil {
 			return nil
-		case <-time.After(inboxPollInterval):
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"passvpn/internal/edge/tcpsplice"
 	"passvpn/internal/fleet"
 	"passvpn/internal/shard"
+	"passvpn/internal/sleep"
 )
 
 const firstEphemeralPort = 32768
@@ -81,7 +82,7 @@ func (s *stream) sendFirstSYN(ctx context.Context, order *dialOrder) error {
 				return err
 			}
 		}
-		if !waitForSignal(ctx, time.After(min(time.Duration(attempt)*time.Millisecond, retryInterval))) {
+		if sleep.For(ctx, min(time.Duration(attempt)*time.Millisecond, retryInterval)) != nil {
 			return ctx.Err()
 		}
 		flow.Local = netip.AddrPortFrom(flow.Local.Addr(), firstEphemeralPort+rand.N[uint16](1<<16-firstEphemeralPort))

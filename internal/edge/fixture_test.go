@@ -20,6 +20,7 @@ import (
 	"passvpn/internal/fleet"
 	"passvpn/internal/shard"
 	"passvpn/internal/shard/shardtest"
+	"passvpn/internal/sleep"
 	"passvpn/internal/tunnel"
 )
 
@@ -156,7 +157,7 @@ func (f *fixture) connectPair() (client, server *tunnel.TCPConn) {
 func (f *fixture) waitUntil(description string, isDone func() bool) {
 	f.t.Helper()
 	for !isDone() {
-		if !waitForSignal(f.ctx, time.After(2*time.Millisecond)) {
+		if sleep.For(f.ctx, 2*time.Millisecond) != nil {
 			f.t.Fatalf("timeout waiting until %s", description)
 		}
 	}

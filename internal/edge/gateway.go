@@ -12,6 +12,7 @@ import (
 	"passvpn/internal/edge/tcpsplice"
 	"passvpn/internal/fleet"
 	"passvpn/internal/shard"
+	"passvpn/internal/sleep"
 	"passvpn/internal/tunnel"
 )
 
@@ -191,7 +192,7 @@ func (g *gateway) claimDevice(device *ownedDevice, adopted *custody.DeviceOwner)
 	if adopted != nil || isSlow {
 		g.config.Server.Connect(device.address, owner.Endpoint)
 		device.workers.startTask(func() {
-			for delay := firstConnectDelay; delay <= lastConnectDelay && waitForSignal(device.ctx, time.After(delay)); delay *= 2 {
+			for delay := firstConnectDelay; delay <= lastConnectDelay && sleep.For(device.ctx, delay) == nil; delay *= 2 {
 				g.config.Server.Connect(device.address, owner.Endpoint)
 			}
 			if device.ctx.Err() != nil { // Connect may have raced with serveDevice's Disconnect.
@@ -216,7 +217,7 @@ func (g *gateway) commitClaim(device *ownedDevice, adopted *custody.DeviceOwner)
 			expectedEpoch = adopted.Epoch
 		}
 		owner, err = g.service.ClaimDevice(device.ctx, device.device, g.config.Server.GetEndpoint(device.address), expectedEpoch)
-		if err == nil || !waitForSignal(device.ctx, time.After(retryInterval)) {
+		if err == nil || sleep.For(device.ctx, retryInterval) != nil {
 			return owner, err
 		}
 		hasTraffic = adopted == nil || len(device.activity) > 0
@@ -236,7 +237,7 @@ func (g *gateway) followEndpoint(device *ownedDevice, committed netip.AddrPort) 
 				return err
 			}
 		}
-		waitForSignal(device.ctx, time.After(endpointCheckInterval))
+		_ = sleep.For(device.ctx, endpointCheckInterval)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
 	"passvpn/internal/shard"
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -95,7 +96,7 @@ func (g *gateway) startReconciling(known map[string]bool, live []string) context
 	startRetrying := func(attempt func() error) {
 		g.workers.startTask(func() {
 			for attempt() != nil {
-				if !waitForSignal(ctx, time.After(retryInterval)) {
+				if sleep.For(ctx, retryInterval) != nil {
 					return
 				}
 			}

@@ -15,6 +15,7 @@ import (
 	"passvpn/internal/edge/tcpsplice"
 	"passvpn/internal/fleet"
 	"passvpn/internal/shard"
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -181,7 +182,7 @@ func (p *peer) openStream(record tcpsplice.Record) (attachment shard.Attachment,
 // attachStream serves an existing stream until its connection ends. It dials only if order is not nil.
 func (p *peer) attachStream(id fleet.StreamID, order *dialOrder) {
 	attachment, err := p.edge.service.Attach(p.ctx, id, p.epoch.Load())
-	for errors.Is(err, shard.ErrUnavailable) && waitForSignal(p.ctx, time.After(retryInterval)) {
+	for errors.Is(err, shard.ErrUnavailable) && sleep.For(p.ctx, retryInterval) == nil {
 		order.releaseNext() // One unavailable shard must not delay the streams of others.
 		attachment, err = p.edge.service.Attach(p.ctx, id, p.epoch.Load())
 	}
@@ -234,7 +235,7 @@ func (p *peer) recoverConnections() {
 	infos, err := p.listConnections()
 	p.rebuildConnections(infos)
 	close(p.listed)
-	for err != nil && waitForSignal(p.ctx, time.After(retryInterval)) {
+	for err != nil && sleep.For(p.ctx, retryInterval) == nil {
 		infos, err = p.listConnections()
 		p.rebuildConnections(infos)
 	}
@@ -253,7 +254,7 @@ func (p *peer) resolveUnknownFlows() {
 			}
 			request.Ignore()
 		}
-		waitForSignal(p.ctx, time.After(retryInterval))
+		_ = sleep.For(p.ctx, retryInterval)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
+	"passvpn/internal/sleep"
 )
 
 // This file moves a device to a gateway that has a path to it. A NAT lets only the
@@ -33,7 +34,7 @@ const (
 // searchForPath has the live gateways try a handshake in turn, until the device answers this one or another claims it.
 func (g *gateway) searchForPath(device *ownedDevice, endpoint netip.AddrPort) {
 	deadline, delay := time.Now().Add(searchDuration), searchDelay
-	for turn := 1; waitForSignal(device.ctx, time.After(delay)); turn++ {
+	for turn := 1; sleep.For(device.ctx, delay) == nil; turn++ {
 		if device.lastReceive.Load() != 0 || time.Now().After(deadline) {
 			return
 		}
@@ -52,7 +53,7 @@ func (g *gateway) tryHandshake(id fleet.DeviceID, endpoint netip.AddrPort) {
 	address, start := registry.GetDevice(id).Address, time.Now()
 	g.trials.Store(address, start)
 	g.config.Server.Connect(address, endpoint)
-	waitForSignal(g.ctx, time.After(trialTimeout))
+	_ = sleep.For(g.ctx, trialTimeout)
 	if g.trials.CompareAndDelete(address, start) && g.getDevice(address) == nil {
 		g.config.Server.Disconnect(address)
 	}
@@ -89,7 +90,7 @@ func (m *misdirectedSources) takeSources() (seenAt map[netip.AddrPort]time.Time)
 // recoverMisdirectedDevices starts a handshake with each device whose committed endpoint
 // sends here without a session. By itself, the client would wait for 15 s or more.
 func (g *gateway) recoverMisdirectedDevices() {
-	for delay := lookupInterval; waitForSignal(g.ctx, time.After(delay)); {
+	for delay := lookupInterval; sleep.For(g.ctx, delay) == nil; {
 		seenAt := g.misdirected.takeSources()
 		if delay = lookupInterval; seenAt == nil || g.config.Registry() == nil || !g.gate.isOpen() {
 			continue

@@ -11,6 +11,7 @@ import (
 	"passvpn/internal/custody"
 	"passvpn/internal/edge/tcpsplice"
 	"passvpn/internal/shard"
+	"passvpn/internal/sleep"
 )
 
 // cutACKTimeout is how long a read cut waits for acknowledgements, which make the reported offset exact.
@@ -92,13 +93,13 @@ func (s *stream) resetConnection() {
 	state, _ := s.conn.GetState()
 	mustWait := isReachable != nil && !state.IsComplete && state.Err == nil
 	for deadline := time.Now().Add(reachabilityTimeout); mustWait && ctx.Err() == nil && !isReachable(s.peer.address) && time.Now().Before(deadline); {
-		waitForSignal(ctx, time.After(retryInterval))
+		_ = sleep.For(ctx, retryInterval)
 	}
 	if ctx.Err() == nil {
 		s.conn.Abort()
 	}
 	if mustWait {
-		waitForSignal(ctx, time.After(resetRepeatDuration))
+		_ = sleep.For(ctx, resetRepeatDuration)
 	}
 }
 

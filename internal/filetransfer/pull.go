@@ -13,6 +13,7 @@ import (
 
 	"passvpn/api"
 	"passvpn/internal/filetransfer/protocol"
+	"passvpn/internal/sleep"
 )
 
 // releaseBytes is how much of a pull is read before it is released from custody,
@@ -85,7 +86,7 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		if !errors.Is(err, errInterrupted) && !errors.Is(err, protocol.ErrCorrupt) || stalledCount == maxStalledAttempts {
 			return err
 		}
-		if err := protocol.SleepFor(ctx, time.Duration(stalledCount)*time.Second); err != nil {
+		if err := sleep.For(ctx, time.Duration(stalledCount)*time.Second); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"passvpn/api"
 	"passvpn/client"
 	"passvpn/internal/filetransfer/protocol"
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -129,7 +130,7 @@ func (c *Client) WaitForJob(ctx context.Context, job Job, report func(*Transfer)
 			if stalledCount == maxStalledAttempts {
 				return nil
 			}
-			if err := protocol.SleepFor(ctx, time.Duration(stalledCount)*time.Second); err != nil {
+			if err := sleep.For(ctx, time.Duration(stalledCount)*time.Second); err != nil {
 				return err
 			}
 			if err := c.startAttempt(t, true); err != nil {
@@ -145,7 +146,7 @@ func (c *Client) WaitForJob(ctx context.Context, job Job, report func(*Transfer)
 func (c *Client) waitForAttempt(ctx context.Context, t *Transfer, report func(*Transfer)) error {
 	for startedAt := time.Now(); !t.State.IsFinal(); report(t) {
 		interval := min(max(time.Since(startedAt)/10, minPollInterval), maxPollInterval)
-		if err := protocol.SleepFor(ctx, max(interval, c.pollLimiter.Reserve().Delay())); err != nil {
+		if err := sleep.For(ctx, max(interval, c.pollLimiter.Reserve().Delay())); err != nil {
 			return err
 		}
 		// Another process may have started an attempt, and exited before it was saved.

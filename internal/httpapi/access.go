@@ -10,6 +10,7 @@ import (
 
 	"passvpn/api"
 	"passvpn/internal/fleet"
+	"passvpn/internal/sleep"
 )
 
 const revocationCheckInterval = time.Second
@@ -61,7 +62,7 @@ func (r *request) authorizeRequest(required access) error {
 
 // watchRevocation ends a long request once its token is no longer valid.
 func (r *request) watchRevocation(cancel context.CancelCauseFunc) {
-	for sleepFor(r.ctx, revocationCheckInterval) == nil {
+	for sleep.For(r.ctx, revocationCheckInterval) == nil {
 		if err := r.checkRevocation(); err != nil {
 			cancel(err)
 		}
@@ -74,15 +75,6 @@ func (r *request) checkRevocation() error {
 		return newError(api.CodeUnauthenticated, "the token expired or was revoked")
 	}
 	return nil
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(duration):
-		return nil
-	}
 }
 
 func (r *request) isOperator() bool { return r.account.Role == fleet.AccessOperator }

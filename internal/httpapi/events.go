@@ -7,6 +7,7 @@ import (
 
 	"passvpn/api"
 	"passvpn/internal/shard"
+	"passvpn/internal/sleep"
 )
 
 const eventPollInterval = 500 * time.Millisecond
@@ -39,7 +40,7 @@ func (r *request) listEvents() (any, error) {
 			}
 		}
 		if filter.Cursor = cursor; len(events) < filter.Limit {
-			if err := sleepFor(r.ctx, eventPollInterval); err != nil {
+			if err := sleep.For(r.ctx, eventPollInterval); err != nil {
 				return nil, err
 			}
 		}

@@ -12,6 +12,7 @@ import (
 	"passvpn/internal/fleet"
 	"passvpn/internal/plan"
 	"passvpn/internal/shard"
+	"passvpn/internal/sleep"
 )
 
 // retirementDelay lets traffic that was authorized before a payload's removal reach its shard.
@@ -141,7 +142,7 @@ func (r *request) removeSpacecraft() (any, error) {
 	payloads := convertAll(r.registry.ListSpacecraftPayloads(spacecraft.ID), func(payload *fleet.Payload) fleet.Payload { return *payload })
 	_, err := r.changeRegistry("", control.RegistryChange{Remove: fleet.Records{Payloads: payloads}})
 	for hasUncutStream := true; err == nil && hasUncutStream; {
-		if err = sleepFor(r.ctx, retirementDelay); err == nil {
+		if err = sleep.For(r.ctx, retirementDelay); err == nil {
 			hasUncutStream, err = r.checkCustody(spacecraft, isForced)
 		}
 	}

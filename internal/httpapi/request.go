@@ -17,6 +17,7 @@ import (
 	"passvpn/api"
 	"passvpn/internal/fleet"
 	"passvpn/internal/plan"
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -72,7 +73,7 @@ func (h *handler) serveEndpoint(operation endpoint, writer http.ResponseWriter, 
 func (r *request) delayReset() {
 	if length := r.incoming.ContentLength; length < 0 || length > maxBodyBytes {
 		_ = http.NewResponseController(r.writer).Flush()
-		_ = sleepFor(r.ctx, resetDelay)
+		_ = sleep.For(r.ctx, resetDelay)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"passvpn/api"
 	"passvpn/internal/shard"
+	"passvpn/internal/sleep"
 )
 
 func (r *request) getHealth() (any, error) {
@@ -39,7 +40,7 @@ const overrideDelay = 3 * time.Second
 
 func (r *request) overrideRecovery() (any, error) {
 	if !r.Control.IsCurrent() {
-		if err := sleepFor(r.ctx, overrideDelay); err != nil {
+		if err := sleep.For(r.ctx, overrideDelay); err != nil {
 			return nil, err
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
+
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -56,9 +58,7 @@ func (n *TLS) maintainConnection(ctx context.Context, peer *peerState, class Cla
 			n.discardUnconnectedQueues(peer)
 			n.mutex.Unlock()
 		}
-		select {
-		case <-time.After(delay/2 + rand.N(delay)):
-		case <-ctx.Done():
+		if sleep.For(ctx, delay/2+rand.N(delay)) != nil {
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"passvpn/client"
 	"passvpn/internal/bench/history"
 	"passvpn/internal/sim/workload"
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -42,7 +43,7 @@ func (r *runner) drainQueues(ctx context.Context) {
 	if err := r.runDrainRounds(ctx); err != nil {
 		r.recordInvalid(nil, fmt.Errorf("add the drain's contacts: %w", err))
 	}
-	if !sleepFor(ctx, drainSettleTime) {
+	if sleep.For(ctx, drainSettleTime) != nil {
 		return
 	}
 	r.recordInvalid(nil, r.cluster.CheckNodes())
@@ -56,7 +57,7 @@ func (r *runner) drainQueues(ctx context.Context) {
 func (r *runner) runDrainRounds(ctx context.Context) error {
 	planner := newDrainPlanner(r.Workload, r.rows.byStart)
 	lastCount, lastProgressAt, roundEnd := r.observationCount.Load(), r.readClock(), 0.0
-	for isRunning := true; isRunning; isRunning = sleepFor(ctx, drainPollInterval) {
+	for isRunning := true; isRunning; isRunning = sleep.For(ctx, drainPollInterval) == nil {
 		now, waiting := r.readClock(), planner.listWaitingSpacecraft()
 		if count := r.observationCount.Load(); count != lastCount {
 			lastCount, lastProgressAt = count, now

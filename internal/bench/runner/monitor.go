@@ -18,6 +18,7 @@ import (
 	"passvpn/internal/bench/history"
 	"passvpn/internal/deploy"
 	"passvpn/internal/fleet"
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 )
 
 func (r *runner) sampleUsage(ctx context.Context) {
-	for isRunning := r.sleepUntil(ctx, 0); isRunning; isRunning = sleepFor(ctx, usageInterval) {
+	for isRunning := r.sleepUntil(ctx, 0); isRunning; isRunning = sleep.For(ctx, usageInterval) == nil {
 		r.recordAllUsage()
 	}
 }
@@ -61,7 +62,7 @@ func (r *runner) recordUsage(name string) {
 }
 
 func (r *runner) detectSaturation(ctx context.Context) {
-	for start := time.Now(); sleepFor(ctx, lagProbeInterval); start = time.Now() {
+	for start := time.Now(); sleep.For(ctx, lagProbeInterval) == nil; start = time.Now() {
 		if lag := time.Since(start) - lagProbeInterval; lag > maxSchedulingLag {
 			r.recordNow(history.Record{Type: history.TypeSaturation, Detail: fmt.Sprintf("a timer of the runner fired %s late", lag.Round(time.Millisecond))})
 		}
@@ -69,7 +70,7 @@ func (r *runner) detectSaturation(ctx context.Context) {
 }
 
 func (r *runner) logProgress(ctx context.Context) {
-	for r.sleepUntil(ctx, 0) && sleepFor(ctx, progressInterval) {
+	for r.sleepUntil(ctx, 0) && sleep.For(ctx, progressInterval) == nil {
 		var uplinkBytes, downlinkBytes, pendingCount int64
 		now := r.readClock()
 		for _, row := range r.rows.byStart {
@@ -109,7 +110,7 @@ func (r *runner) collectProfiles(ctx context.Context) {
 			for ctx.Err() == nil {
 				if err := r.saveProfiles(ctx, name); err != nil { // Every fault of the gateway causes one.
 					r.Logger.Debug("cannot save a profile", "node", name, "error", err)
-					sleepFor(ctx, time.Second)
+					_ = sleep.For(ctx, time.Second)
 				}
 			}
 		})

@@ -11,6 +11,7 @@ import (
 
 	"passvpn/internal/bench/history"
 	"passvpn/internal/sim/workload"
+	"passvpn/internal/sleep"
 )
 
 // recorder is the runner's clock and its history. It is safe for concurrent use.
@@ -63,7 +64,7 @@ func (r *recorder) readClock() float64 { return r.toSeconds(time.Now()) }
 
 // sleepUntil returns false if ctx has ended.
 func (r *recorder) sleepUntil(ctx context.Context, seconds float64) bool {
-	return sleepFor(ctx, time.Until(r.toTime(seconds)))
+	return sleep.For(ctx, time.Until(r.toTime(seconds))) == nil
 }
 
 // recordNow writes record with the current time.

@@ -21,6 +21,7 @@ import (
 	"passvpn/internal/bench/history"
 	"passvpn/internal/sim/cluster"
 	"passvpn/internal/sim/workload"
+	"passvpn/internal/sleep"
 )
 
 // The subdirectories of a run's output directory.
@@ -151,7 +152,7 @@ func (r *runner) runWorkload(parent context.Context) (err error) {
 		tasks.Go(func() { task(ctx) })
 	}
 	tasks.Go(func() { // A full disk ends the run at once; closeHistory returns the error.
-		for sleepFor(ctx, time.Second) {
+		for sleep.For(ctx, time.Second) == nil {
 			if r.writer.Flush() != nil {
 				cancel()
 			}
@@ -174,15 +175,4 @@ func (r *runner) runWorkload(parent context.Context) (err error) {
 		r.drainQueues(ctx)
 	}
 	return ctx.Err()
-}
-
-// sleepFor returns false if ctx has ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

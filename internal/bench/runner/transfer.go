@@ -9,6 +9,7 @@ import (
 
 	"passvpn/internal/bench/history"
 	"passvpn/internal/sim/workload"
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -43,7 +44,7 @@ func (p *pacer) waitAfter(ctx context.Context, byteCount int) {
 		p.nextAt = earliest
 	}
 	p.nextAt = p.nextAt.Add(workload.ToDuration(8 * float64(byteCount) / float64(p.rateBPS)))
-	sleepFor(ctx, time.Until(p.nextAt))
+	_ = sleep.For(ctx, time.Until(p.nextAt))
 }
 
 // transfer is one end of one direction of a row's stream.

@@ -11,6 +11,7 @@ import (
 
 	"passvpn/client"
 	"passvpn/internal/sim/cluster"
+	"passvpn/internal/sleep"
 	"passvpn/internal/tunnel"
 )
 
@@ -154,7 +155,7 @@ func (p *tunnelPool) followGateways(ctx context.Context) {
 	for index, gateway := range p.gateways {
 		monitors.Go(func() {
 			defer gateway.client.Close()
-			for sleepFor(ctx, gatewayCheckInterval) {
+			for sleep.For(ctx, gatewayCheckInterval) == nil {
 				p.checkGateway(ctx, index)
 			}
 		})

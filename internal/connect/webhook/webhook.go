@@ -29,6 +29,7 @@ import (
 	"passvpn/api"
 	"passvpn/client"
 	"passvpn/internal/filetransfer/protocol"
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -118,7 +119,7 @@ func (p *poster) followEvents(ctx context.Context) error {
 		if cursor = []byte(page.Cursor); err == nil && len(page.Events) > 0 {
 			err = protocol.WriteAtomically(p.state, ".", cursorName, 0, protocol.CopyFrom(bytes.NewReader(cursor)))
 		} else if err == nil {
-			err = protocol.SleepFor(ctx, pollInterval)
+			err = sleep.For(ctx, pollInterval)
 		}
 	}
 	return err
@@ -131,7 +132,7 @@ func (p *poster) retryUntilSuccess(ctx context.Context, attempt func() error) er
 			return err
 		}
 		p.logger.Warn("webhook delivery failed", "error", err, "retry_delay", delay)
-		if err := protocol.SleepFor(ctx, delay); err != nil {
+		if err := sleep.For(ctx, delay); err != nil {
 			return err
 		}
 	}

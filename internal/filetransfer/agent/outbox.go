@@ -16,6 +16,7 @@ import (
 
 	"passvpn/internal/filetransfer/protocol"
 	"passvpn/internal/fleet"
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -34,7 +35,7 @@ func (a *agent) watchOutbox(ctx context.Context) {
 	group.SetLimit(maxConnectionCount)
 	var activeNames sync.Map
 	var previous map[string]fs.FileInfo
-	for protocol.SleepFor(ctx, scanInterval) == nil {
+	for sleep.For(ctx, scanInterval) == nil {
 		current := map[string]fs.FileInfo{}
 		a.walkOutbox(func(name string, info fs.FileInfo) {
 			current[name] = info
@@ -49,7 +50,7 @@ func (a *agent) watchOutbox(ctx context.Context) {
 				err := a.sendOutboxFile(ctx, name, info, markWritten)
 				if markWritten(); err != nil && ctx.Err() == nil {
 					a.Logger.Warn("outbox file will be sent again", "path", name, "error", err)
-					_ = protocol.SleepFor(ctx, outboxRetryDelay)
+					_ = sleep.For(ctx, outboxRetryDelay)
 				}
 				return nil
 			})

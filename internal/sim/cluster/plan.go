@@ -13,6 +13,7 @@ import (
 	"passvpn/internal/orbit"
 	"passvpn/internal/plan"
 	"passvpn/internal/sim/workload"
+	"passvpn/internal/sleep"
 )
 
 const (
@@ -85,12 +86,7 @@ func (c *Cluster) startPlan(ctx context.Context) error {
 
 // maintainPlan extends a periodic plan until ctx ends.
 func (c *Cluster) maintainPlan(ctx context.Context) {
-	for {
-		select {
-		case <-time.After(time.Minute):
-		case <-ctx.Done():
-			return
-		}
+	for sleep.For(ctx, time.Minute) == nil {
 		if err := c.extendPlan(ctx); err != nil && ctx.Err() == nil {
 			c.options.Logger.Warn("cannot extend the plan; retrying in a minute", "error", err)
 		}
