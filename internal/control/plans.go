@@ -38,7 +38,6 @@ type PlanCommand struct {
 type PlanResult struct {
 	// Version is the plan's version after the change. A dry run, or a change without effect, keeps the current one.
 	Version uint64
-	Horizon fleet.Time
 	plan.Summary
 }
 

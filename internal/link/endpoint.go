@@ -117,8 +117,7 @@ type Endpoint struct {
 	nextHandshakeAt time.Duration
 	lastHeardAt     time.Duration
 
-	refusingFence            fleet.Fence
-	sentBytes, receivedBytes uint64
+	refusingFence fleet.Fence
 }
 
 // NewEndpoint returns an endpoint in a gap. It calls onWork, from a Store callback, when it may have more to send.
@@ -171,7 +170,6 @@ func (e *Endpoint) ReceiveFrame(now time.Duration, frame []byte) {
 	switch counters := e.config.Counters; {
 	case err == nil:
 		counters.ReceivedFrames++
-		e.receivedBytes += uint64(len(frame))
 	case errors.Is(err, session.ErrReplayed):
 		counters.DuplicateFrames++
 	case errors.Is(err, errMalformedChunk):
@@ -303,7 +301,6 @@ func (e *Endpoint) AppendFrame(now time.Duration, buffer []byte) []byte {
 	}
 	if len(buffer) > start {
 		e.config.Counters.SentFrames++
-		e.sentBytes += uint64(len(buffer) - start)
 	}
 	return buffer
 }

@@ -115,14 +115,12 @@ func (p *Plan) ApplyDiff(diff Diff) (*Plan, error) {
 type Summary struct {
 	Added, Removed []*fleet.Contact
 	Modified       []Modification
-	// PrunedCount counts contacts dropped because they ended more than Retention ago.
-	PrunedCount int
 }
 
 // Modification is a contact that kept its ID.
 type Modification struct{ Before, After *fleet.Contact }
 
-// SummarizeDiff describes a diff whose base is p. now decides which removals count as pruned.
+// SummarizeDiff describes a diff whose base is p. It omits removed contacts that ended more than Retention before now.
 func (p *Plan) SummarizeDiff(diff Diff, now fleet.Time) Summary {
 	var summary Summary
 	removed := map[fleet.ContactID]*fleet.Contact{}
@@ -143,9 +141,7 @@ func (p *Plan) SummarizeDiff(diff Diff, now fleet.Time) Summary {
 		}
 	}
 	for _, contact := range removed {
-		if isPrunable(contact, now) {
-			summary.PrunedCount++
-		} else {
+		if !isPrunable(contact, now) {
 			summary.Removed = append(summary.Removed, contact)
 		}
 	}

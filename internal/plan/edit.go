@@ -47,21 +47,13 @@ func (p *Plan) PrepareEdit(edit Edit) (Diff, Summary, error) {
 			horizon = max(horizon, contact.End)
 		}
 	}
-	ignoredCount := 0
-	for _, contact := range contacts {
-		if isPrunable(contact, edit.Now) && p.GetContact(contact.Spacecraft, contact.ID) == nil {
-			ignoredCount++
-		}
-	}
 	if edit.IsMerge {
 		contacts = append(contacts, p.listUnaffected(contacts)...)
 	}
 	contacts = slices.DeleteFunc(contacts, func(contact *fleet.Contact) bool { return isPrunable(contact, edit.Now) })
 	target := &Plan{version: p.version + 1, horizon: horizon, bySpacecraft: updateIndex(nil, nil, contacts, getSpacecraftName)}
 	diff := ComputeDiff(p, target)
-	summary := p.SummarizeDiff(diff, edit.Now)
-	summary.PrunedCount += ignoredCount
-	return diff, summary, nil
+	return diff, p.SummarizeDiff(diff, edit.Now), nil
 }
 
 func isPrunable(contact *fleet.Contact, now fleet.Time) bool { return contact.End.Add(Retention) < now }

@@ -59,9 +59,6 @@ func (p *Plan) CountContacts() int { return p.contactCount }
 // ListSpacecraftNames returns the spacecraft that have contacts, sorted.
 func (p *Plan) ListSpacecraftNames() []string { return slices.Sorted(maps.Keys(p.bySpacecraft)) }
 
-// ListStationNames returns the stations that have contacts, sorted.
-func (p *Plan) ListStationNames() []string { return slices.Sorted(maps.Keys(p.byStation)) }
-
 // GetContact returns a spacecraft's contact with the given ID, or nil.
 func (p *Plan) GetContact(spacecraft string, id fleet.ContactID) *fleet.Contact {
 	for _, contact := range p.bySpacecraft[spacecraft].listAll() {

@@ -11,7 +11,6 @@
 package shard
 
 import (
-	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -37,7 +36,6 @@ type Config struct {
 	Router *rpc.Router
 	Clock  fleet.Clock
 	Random *rand.Rand
-	Logger *slog.Logger
 	Links  Links
 	// GetRegistry must be safe for concurrent use. On board, the registry has
 	// only the spacecraft itself, its payloads and their customers.

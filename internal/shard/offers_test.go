@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"log/slog"
 	"testing"
 	"time"
 
@@ -35,7 +34,7 @@ func TestRolledBackSpacecraftDoesNotConnectAStreamAgain(t *testing.T) {
 		registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}})
 		host := NewHost(Config{
 			Loop: group.loop, Router: rpc.NewRouter(rpc.Config{Loop: group.loop, Random: scheduler.Random}), Random: scheduler.Random,
-			Clock: fleet.ClockFunc(func() fleet.Time { return 1 }), Logger: slog.New(slog.DiscardHandler), Links: group, BootID: 1,
+			Clock: fleet.ClockFunc(func() fleet.Time { return 1 }), Links: group, BootID: 1,
 			GetRegistry: func() *fleet.Registry { return registry }, GetFreeBytes: func() uint64 { return 1 << 30 },
 			IsRolledBack: func() bool { return isRolledBack }, FinishRollback: func() { isRolledBack = false },
 		})

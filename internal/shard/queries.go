@@ -109,7 +109,7 @@ func matchesUnlessZero[T comparable](expected, actual T) bool {
 func (f StreamFilter) matchesStream(stream *custody.Stream) bool {
 	return matchesUnlessZero(f.Customer, stream.Spec.Customer) && matchesUnlessZero(f.Engineer, stream.Engineer) &&
 		matchesUnlessZero(f.Device, stream.Device) && matchesUnlessZero(f.Label, stream.Label) &&
-		matchesUnlessZero(f.IsPending, !stream.State.IsOutcome()) && matchesUnlessZero(f.IsFromSpace, stream.ID.IsFromSpace())
+		matchesUnlessZero(f.IsPending, !stream.State.IsOutcome())
 }
 
 func (f StreamFilter) keepNewest(infos []custody.StreamInfo) []custody.StreamInfo {

@@ -228,9 +228,9 @@ type StreamFilter struct {
 	Device     fleet.DeviceID
 	Spacecraft fleet.SpacecraftID
 	Label      string
-	// IsPending selects streams without an outcome; IsFromSpace those that payloads opened.
-	IsPending, IsFromSpace bool
-	Limit                  int
+	// IsPending selects streams without an outcome.
+	IsPending bool
+	Limit     int
 }
 
 // EventFilter selects events. A zero field matches everything.

@@ -94,9 +94,6 @@ func configureTCP(netstack *stack.Stack) tcpip.Error {
 	return nil
 }
 
-// GetAddress returns the host's address.
-func (h *Host) GetAddress() netip.Addr { return h.address }
-
 // Close closes the device and then ends all connections, so peers are not notified.
 func (h *Host) Close() error {
 	err := h.device.Close()

@@ -47,10 +47,8 @@ type Progress struct {
 	IsFINSaved bool
 	// Credit is the offset up to which the peer may send.
 	Credit uint64
-	// Delivered bytes, and the FIN if IsFINDelivered, were acknowledged by the
-	// peer. They may lag. Conn.Write continues at Delivered.
-	Delivered      uint64
-	IsFINDelivered bool
+	// Delivered bytes were acknowledged by the peer. They may lag. Conn.Write continues at Delivered.
+	Delivered uint64
 	// Sent is the most that earlier owners of the connection can have sent.
 	Sent uint64
 }

@@ -28,15 +28,11 @@ type sender struct {
 }
 
 func newSender(progress Progress) sender {
-	delivered := countFIN(progress.Delivered, progress.IsFINDelivered)
-	s := sender{
+	delivered := int64(progress.Delivered)
+	return sender{
 		written: delivered, sent: delivered, peerAck: delivered, peerWindowEnd: delivered,
 		sentByEarlierOwners: int64(progress.Sent), finOffset: noFIN,
 	}
-	if progress.IsFINDelivered {
-		s.finOffset = int64(progress.Delivered)
-	}
-	return s
 }
 
 // getSentBound returns the most bytes that the peer can have received, without the FIN.

@@ -52,8 +52,6 @@ type Stream struct {
 	custody.LinkStream
 	// PeerReport is the latest report of the other side.
 	PeerReport custody.Report
-	// ReceivedAt is the time of the last commit of received bytes.
-	ReceivedAt time.Duration
 
 	loadedEnd uint64
 }
@@ -240,7 +238,7 @@ func (s *Store) SaveData(number, offset uint64, data []byte) {
 		s.UpdateStream(number, func(stream *Stream) {
 			if end := offset + uint64(byteCount); end > stream.Report.Durable {
 				s.ReceivedBytes += end - stream.Report.Durable
-				stream.Report.Durable, stream.Report.Delivered, stream.ReceivedAt = end, end, s.scheduler.Now()
+				stream.Report.Durable, stream.Report.Delivered = end, end
 			}
 		})
 	})

@@ -60,7 +60,7 @@ func (s *Service) ChangePlan(ctx context.Context, requestID string, change contr
 		}
 		view := s.GetView()
 		if barrier.IsRepeat {
-			return control.PlanResult{Version: barrier.PlanVersion, Horizon: view.Plan.GetHorizon()}, nil
+			return control.PlanResult{Version: barrier.PlanVersion}, nil
 		}
 		if view.GetRevision() < barrier.GetRevision() {
 			return control.PlanResult{}, fmt.Errorf("%w: this gateway is at revision %d of %d", ErrUnavailable, view.GetRevision(), barrier.GetRevision())
@@ -70,11 +70,11 @@ func (s *Service) ChangePlan(ctx context.Context, requestID string, change contr
 			return control.PlanResult{}, err
 		}
 		if change.IsDryRun {
-			return control.PlanResult{Version: view.Plan.GetVersion(), Horizon: command.Diff.Horizon, Summary: summary}, nil
+			return control.PlanResult{Version: view.Plan.GetVersion(), Summary: summary}, nil
 		}
 		result, err := s.commitCommand(ctx, control.Command{RequestID: requestID, Plan: command})
 		if err == nil {
-			return control.PlanResult{Version: result.PlanVersion, Horizon: command.Diff.Horizon, Summary: summary}, nil
+			return control.PlanResult{Version: result.PlanVersion, Summary: summary}, nil
 		}
 		if !errors.Is(err, control.ErrVersionMismatch) {
 			return control.PlanResult{}, err
@@ -142,6 +142,3 @@ func (s *Service) fetchHistory(ctx context.Context, version uint64) (response, e
 	reply, err := historyMethod.Invoke(ctx, s.config.Router, fleet.ControlGroup, version, rpc.Options{Timeout: callTimeout})
 	return reply, reply.getError(err)
 }
-
-// PlanResult is the result type of ChangePlan and RollbackPlan.
-type PlanResult = control.PlanResult

@@ -75,7 +75,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		Keys: session.Keys{Private: config.LinkPrivateKey, Public: pki.DerivePublicKey(config.LinkPrivateKey), Entropy: config.Entropy},
 	})
 	core.Shards = shard.NewHost(shard.Config{
-		Name: config.Name, Loop: config.Loop, Router: core.Router, Clock: core.Clock, Random: config.Random, Logger: config.Logger,
+		Name: config.Name, Loop: config.Loop, Router: core.Router, Clock: core.Clock, Random: config.Random,
 		Links: core.Links, GetRegistry: getRegistry, GetPlan: core.Control.GetPlan, IsInContact: core.Backhaul.IsInContact,
 		GetFreeBytes: func() uint64 { return core.Replication.GetFreeBytes() }, Routes: routeTable{core.Backhaul, core.Links},
 		IsPlanCurrent: core.Control.IsCurrent,

@@ -87,18 +87,17 @@ func (g *Ground) Stop(spacecraft fleet.SpacecraftID) {
 	g.config.Backhaul.Unsubscribe(spacecraft)
 }
 
-// LinkStatus describes the link to one spacecraft. Contact is empty in a gap.
+// LinkStatus describes the link to one spacecraft.
 type LinkStatus struct {
 	link.Status
 	Spacecraft fleet.SpacecraftID
-	Contact    fleet.ContactID
 }
 
 // ListLinks returns the links that this gateway serves, by spacecraft ID.
 func (g *Ground) ListLinks() []LinkStatus {
 	statuses := make([]LinkStatus, 0, len(g.links))
 	for _, id := range slices.Sorted(maps.Keys(g.links)) {
-		statuses = append(statuses, LinkStatus{g.links[id].endpoint.GetStatus(), id, g.links[id].contact})
+		statuses = append(statuses, LinkStatus{g.links[id].endpoint.GetStatus(), id})
 	}
 	return statuses
 }

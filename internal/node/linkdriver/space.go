@@ -56,9 +56,6 @@ func (s *Space) Stop(fleet.SpacecraftID) {
 	s.pacer.stop()
 }
 
-// GetStatus returns the state of the link. It requires Start.
-func (s *Space) GetStatus() link.Status { return s.pacer.endpoint.GetStatus() }
-
 func (s *Space) selectCarrier(time.Duration) link.Carrier {
 	state := s.config.Modem.GetLink()
 	if !state.IsLocked {

@@ -56,7 +56,7 @@ func NewCore(environment CoreConfig) (*Core, error) {
 	})}
 	marker := loadRollbackMarker(environment.FS, nodeLoop)
 	core.Shards = shard.NewHost(shard.Config{
-		Name: config.Name, Loop: nodeLoop, Clock: onboardClock, Random: environment.Random, Logger: environment.Logger, Links: core.Link, BootID: bootID,
+		Name: config.Name, Loop: nodeLoop, Clock: onboardClock, Random: environment.Random, Links: core.Link, BootID: bootID,
 		Router:       rpc.NewRouter(rpc.Config{Name: config.Name, Loop: nodeLoop, Random: environment.Random}),
 		GetRegistry:  func() *fleet.Registry { return registry },
 		GetFreeBytes: func() uint64 { return core.Replication.GetFreeBytes() },

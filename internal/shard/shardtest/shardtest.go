@@ -4,7 +4,6 @@ package shardtest
 
 import (
 	"context"
-	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
@@ -84,7 +83,7 @@ func Start(t testing.TB, records fleet.Records) *Cluster {
 }
 
 func (c *Cluster) startHost(config shard.Config) *shard.Host {
-	config.Loop, config.Clock, config.Logger = c.loop, c, slog.New(slog.DiscardHandler)
+	config.Loop, config.Clock = c.loop, c
 	config.Random = rand.New(rand.NewPCG(1, uint64(len(c.groups))))
 	config.Router = rpc.NewRouter(rpc.Config{Name: config.Name, Loop: c.loop, Random: config.Random})
 	config.GetFreeBytes = func() uint64 { return 1 << 40 }
