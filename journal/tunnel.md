@@ -27,3 +27,17 @@ it is 144 KiB and 34, because each netstack starts a goroutine for every process
    ACKs whose sequence number is not exactly RCV.NXT, and the peer's last 50 bytes had been lost. `zeroWindowFilter` corrects those ACKs.
    After that, 300 of 300 transfers finished, the slowest in 1.8 s. The edge has its own receiver, which accepts such ACKs.
 3. It sets DF on UDP but ignores "fragmentation needed", so a simulated payload could not answer with more than 1,392 bytes. DF is now off.
+
+**The gateway left wireguard-go's device.** On the standard workload the buffer limit did not hold: it restarts after 5 ms without
+progress, which on a busy machine is all the time. Buffers reached 515 MB, the heap stayed above the memory limit, and collection took
+49 % of gateway CPU. The device also needed reflection on private fields to stamp handshakes with cluster time, and a match on log text
+to see keepalives. The server now shares `LightClient`'s peer code: `flynn/noise` for the handshake, and wireguard-go's cookie, replay
+and rate-limit packages. `connect` still uses the device, so every test checks the server against the stock implementation.
+
+| Alternating runs, busy machine | Device | Own server |
+|---|---|---|
+| `BenchmarkDownload`, MB/s | 220, 199, 166 | 214, 184, 168 |
+| The same, peak RSS of the process (the client is a device in both), MiB | 286, 297, 298 | 227, 228, 241 |
+| Standard workload, share of gateway CPU in collection | 41 % to 49 % | 4 % |
+
+The guess that it would also be faster was wrong. The gain is memory.

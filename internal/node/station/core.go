@@ -125,6 +125,9 @@ func (c *Core) applyPlan() {
 		c.flushUplink(current)
 		tracks = append(tracks, track)
 		delay = min(delay, findNextTransition(contact, now).Sub(now))
+		if current.link.IsLocked && current.findServingGateway(monotonicNow) == "" {
+			delay = min(delay, unservedUpdateInterval)
+		}
 	}
 	if hadPasses || len(tracks) > 0 {
 		c.modem.SetTracks(tracks)
@@ -133,7 +136,11 @@ func (c *Core) applyPlan() {
 	c.timer.Reset(delay)
 }
 
-const startupPollInterval = 20 * time.Millisecond
+const (
+	startupPollInterval = 20 * time.Millisecond
+	// A pass that no gateway serves is being wasted, so the end of a partition must be noticed quickly.
+	unservedUpdateInterval = 50 * time.Millisecond
+)
 
 func findNextTransition(contact *fleet.Contact, now fleet.Time) fleet.Time {
 	next := contact.End

@@ -12,6 +12,7 @@ import (
 
 func TestOnlyShardReplicasGetFrequentUpdates(t *testing.T) {
 	f := newFixture(t, buildContact("gs-2", "sat-2", 3, 30))
+	f.gateways["gateway-2"].Subscribe(2, fleet.Fence{Epoch: 1, Term: 1})
 	observer := f.gateways["gateway-1"]
 	if f.runUntil(3.15); !observer.IsInContact(2) {
 		t.Fatal("gateway-1 has no route 0.15 s after AOS")
@@ -26,5 +27,11 @@ func TestOnlyShardReplicasGetFrequentUpdates(t *testing.T) {
 	}
 	if f.runUntil(13.15); updateCounts["gateway-1"] != 10 || updateCounts["gateway-2"] != 40 {
 		t.Errorf("update counts in 10 s = %v, expected 10 for gateway-1 and 40 for the replica gateway-2", updateCounts)
+	}
+	f.gateways["gateway-2"].Unsubscribe(2)
+	f.runUntil(16)
+	clear(updateCounts)
+	if f.runUntil(17); updateCounts["gateway-2"] != 20 {
+		t.Errorf("update counts in 1 s of an unserved pass = %v, expected 20 for gateway-2", updateCounts)
 	}
 }

@@ -1,0 +1,38 @@
+# Yield and CPU on the standard workload
+
+The `baseline` tag is commit `104aaf5`, the first that runs the whole job and documents its formats.
+
+## Roofline
+
+A full frame has 1,500 bytes: 21 of session header and tag, and about 7 of chunk header. That caps yield at 0.981.
+Acknowledgements and reports for a saturated downlink take about 0.2 % of the uplink, which leaves 0.979. Each change of leader costs
+about a second of a 330 s pass.
+
+## Where the yield went
+
+The first complete run had a mean uplink yield of 0.903 and a worst pass of 0.781, on a machine that was also compiling. The radio's
+idle records explained nearly all of it: 26,750 intervals, most of them 20 to 200 ms long. They vanished when the machine was quiet, so the
+cause was late batches against a 60 ms queue. The three worst passes were on shards with a saturated downlink, whose releases waited in
+the log behind bulk.
+
+A fixed deep queue would delay every keystroke. The depth now follows observed lateness, from 60 to 300 ms. With that, the window that keeps
+bulk outside the log, and scheduling priority over the compilers, the next run gave 0.978 and 0.969. Those three were not measured apart.
+
+## Where the CPU goes
+
+At 35 MB/s the gateways take about two cores, and the profile is flat: wakeups, small messages and fsyncs. Netstack and the ciphers
+are each under a tenth.
+
+| Change | Gateway CPU |
+|---|---|
+| Saves every 120 ms instead of 40, progress every 250 ms instead of 100, radio deliveries 7 ms apart | No gain could be shown; it was not measured alone |
+| Commands that only advance a long transfer commit together, every 40 ms | 2.39, 2.29, 2.27 cores before; 2.14, 1.99, 1.96 after (three windows of one side-by-side run) |
+| `GOMAXPROCS` of 2 or 4 instead of 32 | 1.93 and 1.96 cores: no gain, so spinning threads were a wrong guess |
+| Releases of 200 ms instead of 100 | Dropped: a test's small stream took 0.48 s instead of under 0.2 s |
+| Modem status every 50 ms instead of 20 | Dropped: a restarted station announced later |
+
+## Faults that the runs showed
+
+- A commit that took over 5 s was refused as `no_quorum`, and the datagram was then delivered. A refusal now needs the leader to be gone.
+- After a station's partition, commands arrived in 0.44 s instead of 0.29 s, because it repeated its routes only every 250 ms. A station
+  with a pass that nobody serves now repeats every 50 ms.
