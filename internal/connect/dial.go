@@ -37,7 +37,7 @@ func (s *Session) dialDestination(ctx context.Context, destination string) (conn
 	}
 	if err != nil {
 		err = fmt.Errorf("connect to %s: %w", destination, err)
-		s.notify("%v", err)
+		s.reportNotice("%v", err)
 		return nil, err
 	}
 	if target, _, _ := net.SplitHostPort(destination); s.config.Notify != nil && storeBriefly(&s.reportedTargets, target, true) {
@@ -85,6 +85,6 @@ func storeBriefly(cache *sync.Map, key string, value any) bool {
 func (s *Session) reportGap(target string) {
 	passes, err := s.client.ListPasses(s.ctx, target, 1)
 	if gap := display.FormatGap(target, passes); err == nil && gap != "" {
-		s.notify("%s", gap)
+		s.reportNotice("%s", gap)
 	}
 }

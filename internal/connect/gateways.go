@@ -63,14 +63,14 @@ func (f *gatewayFollower) checkGateway() {
 		if index := slices.IndexFunc(gateways, func(gateway api.ProfileGateway) bool { return resolveEndpoint(gateway) == current }); index >= 0 {
 			f.index, f.isUnreachable = index, false
 			f.client.PreferGateway(index)
-			f.notify("%s took the tunnel over", gateways[index].Name)
+			f.reportNotice("%s took the tunnel over", gateways[index].Name)
 			return
 		}
 	}
 	switch {
 	case err != nil && !f.isUnreachable:
 		f.index, f.isUnreachable = -1, true
-		f.notify("no gateway is reachable; connections stay open")
+		f.reportNotice("no gateway is reachable; connections stay open")
 	case err != nil || selected == f.index:
 	case f.isUnreachable && f.client.CheckGateway(f.ctx, selected) != nil:
 		// A restarted gateway cannot take the device before it has quorum.
@@ -78,7 +78,7 @@ func (f *gatewayFollower) checkGateway() {
 		if endpoint := resolveEndpoint(gateways[selected]); endpoint.IsValid() {
 			f.index, f.endpoint, f.isUnreachable = selected, endpoint, false
 			f.wireGuard.SetEndpoint(endpoint)
-			f.notify("using %s at %s", gateways[selected].Name, endpoint)
+			f.reportNotice("using %s at %s", gateways[selected].Name, endpoint)
 		}
 	}
 }

@@ -161,7 +161,7 @@ func (s *Session) openListener(address string, serve func(net.Listener)) (string
 		return "", err
 	}
 	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		s.notify("warning: %s has no authentication, so anyone who reaches it can reach the payloads", address)
+		s.reportNotice("warning: %s has no authentication, so anyone who reaches it can reach the payloads", address)
 	}
 	context.AfterFunc(s.ctx, func() { _ = listener.Close() })
 	go serve(listener)
@@ -180,7 +180,7 @@ func (s *Session) newAcceptLoop(serve func(*localConnection)) func(net.Listener)
 	}
 }
 
-func (s *Session) notify(format string, arguments ...any) {
+func (s *Session) reportNotice(format string, arguments ...any) {
 	if s.config.Notify != nil && s.ctx.Err() == nil {
 		s.config.Notify(display.EscapeText(fmt.Sprintf(format, arguments...)))
 	}
@@ -190,12 +190,12 @@ func (s *Session) reportEvents() {
 	for s.ctx.Err() == nil {
 		err := s.client.FollowEvents(s.ctx, client.EventFilter{Cursor: api.CursorNow}, func(event api.Event) error {
 			if event.Kind != string(api.StateDelivered) {
-				s.notify("%s", display.FormatEvent(event))
+				s.reportNotice("%s", display.FormatEvent(event))
 			}
 			return nil
 		})
 		if !errors.Is(err, client.ErrUnreachable) {
-			s.notify("events are no longer reported: %v", err)
+			s.reportNotice("events are no longer reported: %v", err)
 			return
 		}
 		time.Sleep(gatewayCheckInterval)

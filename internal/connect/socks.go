@@ -44,7 +44,7 @@ func (s *Session) serveSOCKS(local *localConnection) {
 	_ = local.SetDeadline(time.Now().Add(handshakeTimeout))
 	command, destination, err := negotiateSOCKS(local)
 	if errors.Is(err, errNotSOCKS) {
-		s.notify("SOCKS client %s: %v", local.RemoteAddr(), err)
+		s.reportNotice("SOCKS client %s: %v", local.RemoteAddr(), err)
 	}
 	if err != nil {
 		return

@@ -52,7 +52,7 @@ func (s *Session) forwardLocalDatagrams(local *net.UDPConn, remote net.PacketCon
 		}
 		destination, payload, isValid := parseSOCKSDatagram(buffer[:byteCount])
 		if !isValid {
-			s.notify("dropped a datagram: expected an unfragmented SOCKS5 datagram of at most %d bytes", maxUDPPayloadBytes)
+			s.reportNotice("dropped a datagram: expected an unfragmented SOCKS5 datagram of at most %d bytes", maxUDPPayloadBytes)
 			continue
 		}
 		address, err := s.resolveDestination(s.ctx, destination)
@@ -60,7 +60,7 @@ func (s *Session) forwardLocalDatagrams(local *net.UDPConn, remote net.PacketCon
 			_, err = remote.WriteTo(payload, net.UDPAddrFromAddrPort(address))
 		}
 		if err != nil {
-			s.notify("dropped a datagram to %s: %v", destination, err)
+			s.reportNotice("dropped a datagram to %s: %v", destination, err)
 		}
 	}
 }

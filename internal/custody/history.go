@@ -27,7 +27,7 @@ func newHistory() history {
 	}
 }
 
-func (h *history) update(stream *Stream, sign int) {
+func (h *history) updateMembership(stream *Stream, sign int) {
 	h.counts[stream.Spec.Customer] += sign
 	if sign > 0 {
 		h.streams.ReplaceOrInsert(stream)

@@ -144,7 +144,7 @@ func (t *transaction) updateStream(stream *Stream, modify func()) {
 // indexStream adds a stream to the derived indexes (sign +1) or removes it (sign -1).
 func (m *Machine) indexStream(stream *Stream, sign int) {
 	if stream.isFinished() {
-		m.history.update(stream, sign)
+		m.history.updateMembership(stream, sign)
 		return
 	}
 	m.GetQueue(stream.ID.Spacecraft).chargeStream(stream, sign)

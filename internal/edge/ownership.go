@@ -32,10 +32,10 @@ type transmitGate struct {
 	lastTick, suspendedAt atomic.Int64
 }
 
-func (t *transmitGate) getTime() int64  { return max(int64(time.Since(t.start)), 1) }
-func (t *transmitGate) suspend()        { t.suspendedAt.Store(t.getTime()) }
-func (t *transmitGate) isStalled() bool { return t.getTime()-t.lastTick.Load() > int64(stallTimeout) }
-func (t *transmitGate) isOpen() bool    { return !t.isStalled() && t.suspendedAt.Load() == 0 }
+func (t *transmitGate) getTime() int64       { return max(int64(time.Since(t.start)), 1) }
+func (t *transmitGate) suspendTransmission() { t.suspendedAt.Store(t.getTime()) }
+func (t *transmitGate) isStalled() bool      { return t.getTime()-t.lastTick.Load() > int64(stallTimeout) }
+func (t *transmitGate) isOpen() bool         { return !t.isStalled() && t.suspendedAt.Load() == 0 }
 
 // isOpenFor reports whether a device that last sent at lastReceive may be answered during a suspension.
 func (t *transmitGate) isOpenFor(lastReceive int64) bool {
@@ -46,7 +46,7 @@ func (t *transmitGate) isOpenFor(lastReceive int64) bool {
 func (t *transmitGate) recordTick() (wasStalled bool) {
 	now := t.getTime()
 	if wasStalled = now-t.lastTick.Load() > int64(stallTimeout); wasStalled {
-		t.suspend()
+		t.suspendTransmission()
 	}
 	t.lastTick.Store(now)
 	return wasStalled
@@ -81,7 +81,7 @@ func (g *gateway) monitorOwnership() {
 		switch {
 		case !hasQuorum && hadQuorum:
 			stopReconciling()
-			g.gate.suspend()
+			g.gate.suspendTransmission()
 		case hasQuorum && (!hadQuorum || !slices.Equal(live, previous) || time.Since(lastReconcile) > verifyInterval):
 			stopReconciling()
 			stopReconciling, lastReconcile = g.startReconciling(known, live), time.Now()

@@ -274,7 +274,7 @@ func (e *Endpoint) GetInitiation() []byte {
 // Advance hands received data to custody, and handles timeouts.
 func (e *Endpoint) Advance(now time.Duration) {
 	if e.transfer != nil {
-		e.transfer.advance(now)
+		e.transfer.advanceTime(now)
 	}
 }
 

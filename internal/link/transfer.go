@@ -134,7 +134,7 @@ func (t *transfer) setCarrier(carrier Carrier) {
 	}
 }
 
-func (t *transfer) advance(now time.Duration) {
+func (t *transfer) advanceTime(now time.Duration) {
 	t.flushReceived(now)
 	t.detectTimeouts(now)
 	t.parity.settleBlocks(now)

@@ -81,11 +81,11 @@ func (v *Virtual) Resume() {
 	deferred := v.deferred
 	v.isPaused, v.deferred = false, nil
 	for _, callback := range deferred {
-		v.dispatch(callback)
+		v.dispatchCallback(callback)
 	}
 }
 
-func (v *Virtual) dispatch(callback func()) {
+func (v *Virtual) dispatchCallback(callback func()) {
 	switch {
 	case v.isKilled:
 	case v.isPaused:
@@ -96,7 +96,7 @@ func (v *Virtual) dispatch(callback func()) {
 }
 
 func (v *Virtual) postAfter(delay time.Duration, callback func()) {
-	v.scheduler.Schedule(delay, func() { v.dispatch(callback) })
+	v.scheduler.Schedule(delay, func() { v.dispatchCallback(callback) })
 }
 
 // Now implements Loop.
@@ -127,7 +127,7 @@ func (v *Virtual) NewTimer(callback func()) Timer {
 	}
 	timer.queued = v.scheduler.timers.newTimer(func() {
 		timer.isDue = true
-		v.dispatch(fire)
+		v.dispatchCallback(fire)
 	})
 	return timer
 }

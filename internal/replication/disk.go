@@ -55,8 +55,8 @@ func (g *group) captureImage() func() *image {
 	return func() *image { return &image{Storage: &saved, Machine: encodeMachine(), MemberNames: names} }
 }
 
-// prepare completes a decoded image, and reports whether it is whole.
-func (i *image) prepare() bool {
+// completeDecoding completes a decoded image, and reports whether it is whole.
+func (i *image) completeDecoding() bool {
 	if i == nil || i.Storage == nil || i.Storage.Payloads == nil {
 		return false
 	}
@@ -69,7 +69,7 @@ func decodeImage(encoded []byte) (*image, error) {
 	if _, err := wire.Decode(encoded, decoded); err != nil {
 		return nil, err
 	}
-	if !decoded.prepare() {
+	if !decoded.completeDecoding() {
 		return nil, fmt.Errorf("%w: incomplete image", wire.ErrMalformed)
 	}
 	return decoded, nil
@@ -135,7 +135,7 @@ func (h *Host) replayLog() (*checkpoint, error) {
 			return nil, err
 		}
 	}
-	maps.DeleteFunc(state.Groups, func(_ fleet.GroupID, saved *image) bool { return !saved.prepare() })
+	maps.DeleteFunc(state.Groups, func(_ fleet.GroupID, saved *image) bool { return !saved.completeDecoding() })
 	for _, stored := range recovered.Records {
 		if err := h.replayRecord(state, stored); err != nil {
 			return nil, err

@@ -32,7 +32,7 @@ func (g *group) runTick() {
 		return
 	}
 	g.tickTransfers()
-	g.tickUpkeep()
+	g.tickMaintenance()
 	status, election := g.node.BasicStatus(), &g.election
 	if status.RaftState == raft.StateLeader {
 		*election = electionState{lastLeader: g.host.id, lastTerm: status.GetTerm()}
@@ -49,7 +49,7 @@ func (g *group) runTick() {
 	if election.silentTicks >= leaderLeaseTicks+candidateSpacingTicks*(g.findCandidateRank()+1)+election.extraTicks {
 		election.attemptCount = min(election.attemptCount+1, maxElectionBackoff)
 		election.silentTicks, election.extraTicks = leaderLeaseTicks/2, g.host.config.Random.IntN(1<<election.attemptCount)
-		g.campaign()
+		g.startCampaign()
 	}
 }
 
@@ -72,7 +72,7 @@ func (g *group) mayCampaign() bool {
 
 func (h *Host) mayLead() bool { return !h.isLeaving && h.log.GetStallTime() < maxDiskStall }
 
-func (g *group) campaign() {
+func (g *group) startCampaign() {
 	// The only voter leads even with a slow disk, and a node without a network has no tick that would retry.
 	if g.mayCampaign() && (g.host.mayLead() || len(g.storage.Members.Voters) == 1) {
 		_ = g.node.Campaign() // a refusal is retried after the next timeout

@@ -49,11 +49,11 @@ type group struct {
 	proposals   []proposal
 	unsentCount int
 
-	recovery recoveryState
-	election electionState
-	upkeep   upkeepState
-	uploads  map[uint64]*upload
-	download *download
+	recovery    recoveryState
+	election    electionState
+	maintenance maintenanceState
+	uploads     map[uint64]*upload
+	download    *download
 }
 
 type proposal struct {
@@ -91,13 +91,13 @@ func (g *group) startRaft() {
 		return
 	}
 	if g.node = node; len(g.storage.Members.Voters) == 1 {
-		g.campaign()
+		g.startCampaign()
 	}
 	g.suspectLeader()
 }
 
-// drop deletes the replica.
-func (g *group) drop() {
+// deleteReplica deletes the replica.
+func (g *group) deleteReplica() {
 	g.stopLeading()
 	g.writeRecord(record{IsDropped: true}, nil, func(wal.Location) {})
 	g.isDropped, g.node = true, nil
@@ -205,7 +205,7 @@ func (g *group) writeEntries(request *raftpb.Message) {
 				panic(fmt.Sprintf("group %d: entry %v does not continue the log at %v", g.id, entry.Position, g.storage.getLast()))
 			}
 			if delete(g.unstable, entry.Position); len(payload) > 0 {
-				g.host.cache.add(location, payload)
+				g.host.cache.addPayload(location, payload)
 			}
 		})
 	}
@@ -253,7 +253,7 @@ func (g *group) applyEntry(entry logEntry) {
 			g.writeInOrder(record{Commit: index}, nil, func(wal.Location) {})
 		}
 		g.storage.Members = members{configuration.GetVoters(), configuration.GetLearners()}
-		g.upkeep.isChanging = false
+		g.maintenance.isChanging = false
 		g.host.config.Logger.Info("membership changed", "group", g.id, "voters", g.host.listNames(g.storage.Members.Voters),
 			"learners", g.host.listNames(g.storage.Members.Learners))
 		return
@@ -277,7 +277,7 @@ func (g *group) updateLeadership() {
 		g.stopLeading()
 	}
 	if isLeader && g.leadingTerm == 0 && g.storage.getPosition(g.storage.appliedIndex).Term == term {
-		g.leadingTerm, g.upkeep = term, upkeepState{trimIndex: g.upkeep.trimIndex}
+		g.leadingTerm, g.maintenance = term, maintenanceState{trimIndex: g.maintenance.trimIndex}
 		g.host.config.Logger.Info("leading", "group", g.id, "term", term)
 		g.machine.StartLeading(fleet.Fence{Epoch: term >> epochShift, Term: term & (1<<epochShift - 1)})
 	}

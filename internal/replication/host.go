@@ -93,7 +93,7 @@ func Open(config Config) (*Host, error) {
 		cache:  payloadCache{capacityBytes: int(config.SegmentBytes), payloads: map[wal.Location][]byte{}},
 		groups: map[fleet.GroupID]*group{}, peers: map[uint64]*peer{},
 	}
-	host.flushTimer, host.checkpoints.timer = config.Loop.NewTimer(host.flush), config.Loop.NewTimer(host.startCheckpoint)
+	host.flushTimer, host.checkpoints.timer = config.Loop.NewTimer(host.flushGroups), config.Loop.NewTimer(host.startCheckpoint)
 	if err := host.loadFromDisk(); err != nil {
 		return nil, err
 	}
@@ -148,8 +148,8 @@ func (h *Host) scheduleFlush() {
 	}
 }
 
-// flush lets every group act on its inputs, then sends each peer one envelope of each class.
-func (h *Host) flush() {
+// flushGroups lets every group act on its inputs, then sends each peer one envelope of each class.
+func (h *Host) flushGroups() {
 	for _, g := range h.listGroups() {
 		g.processReady()
 	}

@@ -12,7 +12,7 @@ type payloadCache struct {
 // entryOverheadBytes is roughly what the cache spends on a payload besides its bytes.
 const entryOverheadBytes = 256
 
-func (c *payloadCache) add(location wal.Location, payload []byte) {
+func (c *payloadCache) addPayload(location wal.Location, payload []byte) {
 	c.payloads[location], c.order, c.sizeBytes = payload, append(c.order, location), c.sizeBytes+len(payload)+entryOverheadBytes
 	for c.sizeBytes > c.capacityBytes {
 		delete(c.payloads, c.order[0])

@@ -114,7 +114,7 @@ func (r *Router) sendCancel(call *outgoing) {
 	switch call.leader.name {
 	case "":
 	case r.config.Name:
-		r.config.Loop.Post(func() { r.incoming[callKey{r.config.Name, call.id}].cancel() })
+		r.config.Loop.Post(func() { r.incoming[callKey{r.config.Name, call.id}].cancelCall() })
 	default:
 		r.sendMessage(call.leader.name, header{Kind: kindCancel, CallID: call.id}, body{})
 	}

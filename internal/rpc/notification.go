@@ -19,7 +19,7 @@ func (n Notification[Message]) Handle(router *Router, handler func(Message)) {
 		message, _, err := decodeBody[Message](content)
 		if err != nil || call != nil {
 			router.MalformedCount.Add(1)
-			call.cancel()
+			call.cancelCall()
 			return
 		}
 		handler(message)

@@ -250,7 +250,7 @@ func (r *Router) receiveMessage(from transport.Peer, message []byte) {
 	case kindReply:
 		r.finishCall(head.CallID, content, nil)
 	case kindCancel:
-		r.incoming[key].cancel()
+		r.incoming[key].cancelCall()
 	case kindNotify:
 		r.acceptNotification(head.Method, content)
 	case kindProbe:

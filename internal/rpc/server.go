@@ -35,7 +35,7 @@ func (m Method[Request, Response]) Handle(router *Router, handler func(*Incoming
 		request, payload, err := decodeBody[Request](content)
 		if err != nil || call == nil {
 			router.MalformedCount.Add(1)
-			call.cancel()
+			call.cancelCall()
 			return
 		}
 		handler(&Incoming[Request, Response]{Group: call.group, Request: request, Payload: payload, call: call})
@@ -44,7 +44,7 @@ func (m Method[Request, Response]) Handle(router *Router, handler func(*Incoming
 
 // Reply answers the call. It does nothing after an earlier reply or a cancellation.
 func (i *Incoming[Request, Response]) Reply(response Response, payload []byte) {
-	if !i.call.remove() {
+	if !i.call.removeCall() {
 		return
 	}
 	router, key, content := i.call.router, i.call.key, body{value: &response, payload: payload}
@@ -58,7 +58,7 @@ func (i *Incoming[Request, Response]) Reply(response Response, payload []byte) {
 // OnCancel sets a callback for when the caller cancels or dies, or the group is resigned, before Reply.
 func (i *Incoming[Request, Response]) OnCancel(callback func()) { i.call.onCancel = callback }
 
-func (c *incoming) remove() bool {
+func (c *incoming) removeCall() bool {
 	if c == nil || c.router.incoming[c.key] != c {
 		return false
 	}
@@ -66,8 +66,8 @@ func (c *incoming) remove() bool {
 	return true
 }
 
-func (c *incoming) cancel() {
-	if c.remove() && c.onCancel != nil {
+func (c *incoming) cancelCall() {
+	if c.removeCall() && c.onCancel != nil {
 		c.onCancel()
 	}
 }
@@ -97,6 +97,6 @@ func (r *Router) cancelIncoming(isSelected func(*incoming) bool) {
 		return cmp.Or(cmp.Compare(a.key.from, b.key.from), cmp.Compare(a.key.id, b.key.id))
 	})
 	for _, call := range calls {
-		call.cancel()
+		call.cancelCall()
 	}
 }

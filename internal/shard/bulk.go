@@ -35,7 +35,7 @@ type bulkQueue struct {
 func (q *queueLeader) proposePayload(number uint64, command custody.Command, payload []byte, done func(*custody.Result)) {
 	window, waiting := &q.host.bulk, q.bulkQueues[number]
 	if waiting == nil && len(payload) <= maxSmallPayloadBytes {
-		q.propose(number, command, payload, done)
+		q.proposeCommand(number, command, payload, done)
 		return
 	}
 	if waiting == nil {

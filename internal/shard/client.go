@@ -66,7 +66,7 @@ func (h *Host) StartOpen(request OpenRequest, done func(*Handle, error)) {
 	// The call outlives its timeout, because a stream that is committed after it was refused must be cancelled.
 	timeout := h.newQuorumTimer(call.Spacecraft, func() {
 		done(nil, h.refuseLocally(call.Spacecraft, buildRefusalEvent(&open.Spec, open.Engineer), ReasonNoQuorum))
-		done = func(handle *Handle, _ error) { handle.abandon(request.Key == "" || request.Connection != nil) }
+		done = func(handle *Handle, _ error) { handle.closeUnclaimed(request.Key == "" || request.Connection != nil) }
 	})
 	timeout.start()
 	options := rpc.Options{Timeout: 20 * h.getCallOptions().Timeout}
@@ -99,13 +99,13 @@ func (h *Host) awaitHandle(ctx context.Context, isUnreachable bool, start func(d
 		isCancelled := false
 		start(func(handle *Handle, err error) {
 			if result = handle; isCancelled {
-				handle.abandon(isUnreachable)
+				handle.closeUnclaimed(isUnreachable)
 			}
 			done(handle, err)
 		})
 		return func() {
 			isCancelled = true
-			result.abandon(isUnreachable)
+			result.closeUnclaimed(isUnreachable)
 		}
 	})
 	if err != nil {

@@ -195,7 +195,7 @@ func (q *queueLeader) grantCredit(stream *custody.Stream, w *writer) {
 	case !isStarved || freeBytes > 0:
 		w.refusal = nil
 	case w.refusal == nil || w.status.Saved != stream.Out.Saved:
-		w.refusal = q.refuse(stream.BuildEvent(custody.EventRefused), reason, nil)
+		w.refusal = q.logRefusal(stream.BuildEvent(custody.EventRefused), reason, nil)
 	}
 }
 
@@ -273,14 +273,14 @@ func (q *queueLeader) countFreeVolume(spec *custody.Spec, smallBytes int64) (int
 	return max(countLeft(q.queue.GetCustomerUsage(spec.Customer).GetPending(spec.Priority)), min(countLeft(0), smallBytes), 0), isKnown
 }
 
-// refuse logs a refusal's event, and calls done, if not nil, once it is committed.
-func (q *queueLeader) refuse(event custody.Event, reason string, done func(*RefusalError)) *RefusalError {
+// logRefusal logs a refusal's event, and calls done, if not nil, once it is committed.
+func (q *queueLeader) logRefusal(event custody.Event, reason string, done func(*RefusalError)) *RefusalError {
 	now := q.host.config.Clock.Now()
 	retryAt, _ := q.estimateDelivery(pressureWindowBytes)
 	refusal := &RefusalError{Reason: reason, RetryAt: max(cmp.Or(retryAt, now.Add(defaultRetryDelay)), now.Add(minRetryDelay))}
 	event.Kind, event.Reason, event.RetryAt, event.Stream.Spacecraft = custody.EventRefused, reason, refusal.RetryAt, q.spacecraft.ID
 	q.host.Counters.Refusals.Add(1)
-	q.propose(0, custody.Command{AddEvent: &event}, nil, func(*custody.Result) {
+	q.proposeCommand(0, custody.Command{AddEvent: &event}, nil, func(*custody.Result) {
 		if done != nil {
 			done(refusal)
 		}

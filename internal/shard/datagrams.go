@@ -132,10 +132,10 @@ func (r *replica) handleSendDatagrams(call *rpc.Incoming[datagramBatch, []*Refus
 			batchBytes[spec.Customer] += uint64(length)
 			request.Save.Datagram.Deadline = r.host.config.Clock.Now().Add(min(spec.Lifetime, fleet.MaxLifetime))
 		} else {
-			packet, refusal = nil, q.refuse(request.buildRefusalEvent(), reason, nil)
+			packet, refusal = nil, q.logRefusal(request.buildRefusalEvent(), reason, nil)
 		}
 		// The log decides, because a repeat of the call may find the queue fuller or emptier.
-		q.propose(0, custody.Command{SaveDatagram: &request.Save}, packet, func(result *custody.Result) {
+		q.proposeCommand(0, custody.Command{SaveDatagram: &request.Save}, packet, func(result *custody.Result) {
 			if result.Failure == custody.FailureNone {
 				refusal = nil
 			} else if refusal == nil {
@@ -144,7 +144,7 @@ func (r *replica) handleSendDatagrams(call *rpc.Incoming[datagramBatch, []*Refus
 			refusals = append(refusals, refusal)
 		})
 	}
-	r.propose(custody.Command{}, nil, func(*custody.Result) { call.Reply(refusals, nil) })
+	r.proposeCommand(custody.Command{}, nil, func(*custody.Result) { call.Reply(refusals, nil) })
 }
 
 // takenDatagrams describes the datagrams of a class whose removal is under way.
@@ -190,7 +190,7 @@ func (q *queueLeader) TakeDatagrams(customer fleet.CustomerID, priority fleet.Pr
 	command := &custody.TakeDatagrams{Class: class, FirstIndex: indexes[0], LastIndex: indexes[len(indexes)-1]}
 	taken.lastIndex, taken.byteCount = command.LastIndex, taken.byteCount+uint64(byteCount)
 	replication.ReadPayloads(q.shard.group, indexes, func(payloads [][]byte) {
-		q.propose(0, custody.Command{TakeDatagrams: command}, nil, func(result *custody.Result) {
+		q.proposeCommand(0, custody.Command{TakeDatagrams: command}, nil, func(result *custody.Result) {
 			taken.byteCount -= uint64(byteCount)
 			var packets [][]byte
 			for _, index := range result.TakenDatagrams {

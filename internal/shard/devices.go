@@ -35,7 +35,7 @@ func (h *Host) StartClaimDevice(
 }
 
 func (r *replica) handleClaimDevice(call *rpc.Incoming[custody.ClaimDevice, claimReply]) {
-	r.propose(custody.Command{ClaimDevice: &call.Request}, nil, func(result *custody.Result) {
+	r.proposeCommand(custody.Command{ClaimDevice: &call.Request}, nil, func(result *custody.Result) {
 		if previous, owner := result.PreviousOwner, result.Owner; previous.Gateway != "" && previous.Gateway != owner.Gateway {
 			noticeNotification.Send(r.host.router, previous.Gateway, Notice{Kind: NoticeDeviceLost, Device: owner.Device, OwnerEpoch: owner.Epoch})
 		}

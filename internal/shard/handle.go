@@ -213,9 +213,9 @@ func (h *Handle) closeOnLoop() {
 	h.discardWrites()
 }
 
-// abandon closes a handle, if not nil, that no caller received. If nobody can
+// closeUnclaimed closes a handle, if not nil, that no caller received. If nobody can
 // find its stream again, the stream is ended too.
-func (h *Handle) abandon(isUnreachable bool) {
+func (h *Handle) closeUnclaimed(isUnreachable bool) {
 	switch {
 	case h == nil:
 	case isUnreachable:

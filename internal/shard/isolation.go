@@ -14,7 +14,7 @@ func (q *queueLeader) isForbidden(stream *custody.Stream) bool {
 }
 
 func (q *queueLeader) forbidStream(stream *custody.Stream) {
-	q.propose(stream.ID.Number, custody.Command{Forbid: true}, nil, nil)
+	q.proposeCommand(stream.ID.Number, custody.Command{Forbid: true}, nil, nil)
 }
 
 func (q *queueLeader) cutForbiddenStreams() {

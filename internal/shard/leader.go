@@ -86,11 +86,11 @@ func (q *queueLeader) buildID(number uint64) fleet.StreamID {
 	return fleet.StreamID{Spacecraft: q.spacecraft.ID, Number: number}
 }
 
-// propose logs a command for stream number, or for the queue if number is 0.
-func (q *queueLeader) propose(number uint64, command custody.Command, payload []byte, done func(*custody.Result)) {
+// proposeCommand logs a command for stream number, or for the queue if number is 0.
+func (q *queueLeader) proposeCommand(number uint64, command custody.Command, payload []byte, done func(*custody.Result)) {
 	if !q.isStopped {
 		command.Stream = q.buildID(number)
-		q.shard.propose(command, payload, done)
+		q.shard.proposeCommand(command, payload, done)
 	}
 }
 
@@ -142,7 +142,7 @@ func (q *queueLeader) runExpiry() {
 		q.armExpiryTimer()
 		return
 	}
-	q.propose(0, custody.Command{Expire: true}, nil, func(*custody.Result) {
+	q.proposeCommand(0, custody.Command{Expire: true}, nil, func(*custody.Result) {
 		q.nextDeadline = 0
 		q.scheduleExpiry(q.shard.machine.FindNextDeadline(q.queue))
 	})
@@ -172,7 +172,7 @@ func (q *queueLeader) updateEstimates() {
 		}
 	}
 	if len(changed) > 0 {
-		q.propose(0, custody.Command{SetEstimates: changed}, nil, nil)
+		q.proposeCommand(0, custody.Command{SetEstimates: changed}, nil, nil)
 	}
 }
 

@@ -84,7 +84,7 @@ func (q *queueLeader) flushNotifications() {
 }
 
 func (q *queueLeader) reportUnknown(number uint64) {
-	if evicted := q.store.unknown.add(number); evicted != 0 {
+	if evicted := q.store.unknown.addNumber(number); evicted != 0 {
 		q.notifyLink(evicted)
 	}
 	q.notifyLink(number)
@@ -115,7 +115,7 @@ func (q *queueLeader) GetStream(number uint64) (custody.LinkStream, bool) {
 		return view, true
 	}
 	report := custody.Report{Number: number, IsUnknown: true, IsClosed: !q.host.isOnBoard()}
-	return custody.LinkStream{IsReleased: true, Report: report}, q.store.unknown.contains(number)
+	return custody.LinkStream{IsReleased: true, Report: report}, q.store.unknown.containsNumber(number)
 }
 
 func (q *queueLeader) ReleaseStream(number, limit uint64) {
@@ -130,7 +130,7 @@ func (q *queueLeader) ReleaseStream(number, limit uint64) {
 	q.addReleasedBytes(limit - min(limit, max(stream.Out.SendLimit, q.store.requestedLimits[number])))
 	q.store.requestedLimits[number] = limit
 	q.loadExtents(stream, stream.Out.SendLimit, limit)
-	q.propose(number, custody.Command{Release: &custody.Release{Limit: limit, BootID: q.store.peer.ID}}, nil, func(*custody.Result) {
+	q.proposeCommand(number, custody.Command{Release: &custody.Release{Limit: limit, BootID: q.store.peer.ID}}, nil, func(*custody.Result) {
 		if q.store.requestedLimits[number] == limit {
 			delete(q.store.requestedLimits, number)
 		}
@@ -142,7 +142,7 @@ func (q *queueLeader) SaveReports(reports []custody.Report) {
 	for index, report := range reports {
 		command.Reports[index] = q.authorizeReport(report)
 	}
-	q.propose(0, custody.Command{SaveReports: command}, nil, nil)
+	q.proposeCommand(0, custody.Command{SaveReports: command}, nil, nil)
 }
 
 // authorizeReport removes a Spec that must not create a stream, and on the ground finds its recipient.
@@ -150,9 +150,9 @@ func (q *queueLeader) authorizeReport(report custody.Report) custody.PeerReport 
 	result := custody.PeerReport{Report: report}
 	if q.host.isOnBoard() {
 		if report.IsClosed {
-			q.offers.tombstones.add(report.Number)
+			q.offers.tombstones.addNumber(report.Number)
 		}
-		if q.offers.tombstones.contains(report.Number) {
+		if q.offers.tombstones.containsNumber(report.Number) {
 			result.Spec = nil
 		}
 		return result
@@ -236,13 +236,13 @@ type recentSet struct {
 	order    []uint64
 }
 
-func (s *recentSet) contains(number uint64) bool {
+func (s *recentSet) containsNumber(number uint64) bool {
 	_, isMember := s.members[number]
 	return isMember
 }
 
-func (s *recentSet) add(number uint64) (evicted uint64) {
-	if s.contains(number) {
+func (s *recentSet) addNumber(number uint64) (evicted uint64) {
+	if s.containsNumber(number) {
 		return 0
 	}
 	if s.members == nil {

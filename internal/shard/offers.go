@@ -47,9 +47,9 @@ func (q *queueLeader) initializeOffers() {
 func (q *queueLeader) failRolledBackStreams() {
 	if config := &q.host.config; config.IsRolledBack != nil && config.IsRolledBack() {
 		for _, stream := range q.queue.ListStreams(q.needsConnection) {
-			q.propose(stream.ID.Number, custody.Command{Lose: true}, nil, nil)
+			q.proposeCommand(stream.ID.Number, custody.Command{Lose: true}, nil, nil)
 		}
-		q.propose(0, custody.Command{}, nil, func(*custody.Result) { config.FinishRollback() })
+		q.proposeCommand(0, custody.Command{}, nil, func(*custody.Result) { config.FinishRollback() })
 	}
 }
 
@@ -92,7 +92,7 @@ func (q *queueLeader) hasLeftQueue(number uint64) bool {
 	if entry := q.offers.waiting[number]; entry != nil {
 		return entry.wasSent
 	}
-	return number == 0 || q.offers.tombstones.contains(number) || q.queue.GetStream(number) != nil
+	return number == 0 || q.offers.tombstones.containsNumber(number) || q.queue.GetStream(number) != nil
 }
 
 func (q *queueLeader) sendOffers(isRepeat bool) {

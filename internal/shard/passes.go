@@ -63,7 +63,7 @@ func (q *queueLeader) observePasses() {
 	}
 	passes = slices.DeleteFunc(passes, func(pass custody.PassObservation) bool { return pass.Contact == nil })
 	if !slices.Equal(passes, state.logged) || !state.hasObserved && q.queue.HasOpenPass() {
-		q.propose(0, custody.Command{ObservePasses: &custody.ObservePasses{Passes: passes, IsNewLeader: !state.hasObserved}}, nil, nil)
+		q.proposeCommand(0, custody.Command{ObservePasses: &custody.ObservePasses{Passes: passes, IsNewLeader: !state.hasObserved}}, nil, nil)
 	}
 	state.logged, state.hasObserved = passes, true
 	state.timer.Reset(next.Sub(now))

@@ -80,7 +80,7 @@ func (r *replica) trackRead(id fleet.StreamID, index uint64, hasSucceeded bool) 
 	now := r.host.config.Loop.Now()
 	if r.unreadableSince[index] = cmp.Or(r.unreadableSince[index], now); now-r.unreadableSince[index] >= lostExtentTimeout {
 		delete(r.unreadableSince, index)
-		r.propose(custody.Command{Stream: id, Lose: true}, nil, nil)
+		r.proposeCommand(custody.Command{Stream: id, Lose: true}, nil, nil)
 	}
 	// An extent that was released during its read is never read again.
 	maps.DeleteFunc(r.unreadableSince, func(_ uint64, since time.Duration) bool { return now-since > 2*lostExtentTimeout })

@@ -140,8 +140,8 @@ func (r *replica) updateQueues() {
 	}
 }
 
-// propose logs a command. done runs only if the command is applied under this leadership.
-func (r *replica) propose(command custody.Command, payload []byte, done func(*custody.Result)) {
+// proposeCommand logs a command. done runs only if the command is applied under this leadership.
+func (r *replica) proposeCommand(command custody.Command, payload []byte, done func(*custody.Result)) {
 	r.submitProposal(command, payload, func(result *custody.Result) {
 		if result != nil && done != nil {
 			done(result)

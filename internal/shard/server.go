@@ -71,7 +71,7 @@ func (r *replica) buildCommandReply(result *custody.Result, isAttaching bool) st
 }
 
 func (r *replica) handleCommand(call *rpc.Incoming[custody.Command, streamReply]) {
-	r.propose(call.Request, nil, func(result *custody.Result) {
+	r.proposeCommand(call.Request, nil, func(result *custody.Result) {
 		if call.Request.MarkDelivered != nil {
 			call.Reply(streamReply{Failure: failure(result.Failure)}, nil)
 		} else {
@@ -96,12 +96,12 @@ func (r *replica) handleOpen(call *rpc.Incoming[openCall, streamReply]) {
 		reason = ReasonStreamLimit
 	}
 	if reason != "" && q.queue.GetStreamByKey(open.Engineer, open.Key) == nil {
-		_ = q.refuse(buildRefusalEvent(&open.Spec, open.Engineer), reason, func(refusal *RefusalError) {
+		_ = q.logRefusal(buildRefusalEvent(&open.Spec, open.Engineer), reason, func(refusal *RefusalError) {
 			call.Reply(streamReply{Refusal: refusal}, nil)
 		})
 		return
 	}
-	q.propose(0, custody.Command{Open: open, OwnerEpoch: request.OwnerEpoch}, nil, func(result *custody.Result) {
+	q.proposeCommand(0, custody.Command{Open: open, OwnerEpoch: request.OwnerEpoch}, nil, func(result *custody.Result) {
 		call.Reply(r.buildCommandReply(result, true), nil)
 	})
 }

@@ -85,7 +85,7 @@ func (p *port) Send(packets [][]byte) {
 		p.queuedBytes += len(packet)
 	}
 	p.queueMutex.Unlock()
-	signal(p.ready)
+	signalChannel(p.ready)
 }
 
 // takeBatch waits for queued packets and removes up to limit of them. It returns nil once the port is closed.
@@ -131,7 +131,7 @@ func (p *port) deliverPackets(packets [][]byte) {
 
 func (p *port) closePort() { p.closeOnce.Do(func() { close(p.closed) }) }
 
-func signal(channel chan struct{}) {
+func signalChannel(channel chan struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:

@@ -92,11 +92,11 @@ func (w *bufferWindow) waitForSpace() {
 	}
 }
 
-func (w *bufferWindow) release(count int) {
+func (w *bufferWindow) releaseBuffers(count int) {
 	if w.count.Add(-int64(count)) < 0 {
 		w.count.Store(0)
 	}
-	signal(w.released)
+	signalChannel(w.released)
 }
 
 // engineBind is the encrypted side of an engine.
@@ -124,7 +124,7 @@ func (b *engineBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 }
 
 func (b *engineBind) Send(messages [][]byte, endpoint conn.Endpoint) error {
-	defer b.engine.outbound.release(len(messages))
+	defer b.engine.outbound.releaseBuffers(len(messages))
 	defer clear(messages) // As in engineTUN.Write.
 	return b.Bind.Send(messages, endpoint)
 }
@@ -153,7 +153,7 @@ func (t *engineTUN) Write(buffers [][]byte, offset int) (int, error) {
 		buffers[index] = buffers[index][offset:]
 	}
 	t.engine.deliverPackets(buffers)
-	t.engine.inbound.release(len(buffers))
+	t.engine.inbound.releaseBuffers(len(buffers))
 	clear(buffers) // Each peer keeps this slice, which would pin the 64 KiB buffers of its largest batch.
 	return len(buffers), nil
 }

@@ -37,7 +37,7 @@ func NewLightClient(config ClientConfig) (*LightClient, error) {
 }
 
 // SetEndpoint ends the current session and starts a handshake with the gateway at endpoint.
-func (c *LightClient) SetEndpoint(endpoint netip.AddrPort) { c.gateway.reconnect(endpoint, 0) }
+func (c *LightClient) SetEndpoint(endpoint netip.AddrPort) { c.gateway.refreshSession(endpoint, 0) }
 
 // GetEndpoint returns the address of the current gateway.
 func (c *LightClient) GetEndpoint() netip.AddrPort { return c.gateway.getEndpoint() }

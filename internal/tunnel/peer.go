@@ -112,9 +112,9 @@ func (p *peer) getEndpoint() netip.AddrPort {
 	return p.endpoint.remote
 }
 
-// reconnect sends a keepalive if the peer was heard within maxSilence. Otherwise it
+// refreshSession sends a keepalive if the peer was heard within maxSilence. Otherwise it
 // starts a new session at endpoint, without the usual limit on the rate of handshakes.
-func (p *peer) reconnect(endpoint netip.AddrPort, maxSilence time.Duration) {
+func (p *peer) refreshSession(endpoint netip.AddrPort, maxSilence time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if now := time.Now(); now.Sub(p.receivedAt) < maxSilence && p.current.isUsable(now) {

@@ -114,7 +114,7 @@ func (s *Server) Connect(address netip.Addr, endpoint netip.AddrPort) {
 		known = s.loadDevice(func(registry *fleet.Registry) *fleet.Device { return registry.GetDeviceByAddress(address) })
 	}
 	if known != nil {
-		known.reconnect(endpoint, sessionIdleTimeout)
+		known.refreshSession(endpoint, sessionIdleTimeout)
 	}
 }
 

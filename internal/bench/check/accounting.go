@@ -53,7 +53,7 @@ func (s *spacecraft) getAccounting() *queueAccounting {
 		if row.refusedAt != never {
 			continue
 		}
-		bytes := &usage.bytes[row.priorityRank()]
+		bytes := &usage.bytes[row.getPriorityRank()]
 		if row.isDatagram() {
 			end := findDatagramRelease(row)
 			*bytes = append(*bytes, sample{row.startedAt, row.Bytes}, sample{end, -row.Bytes})
@@ -66,13 +66,13 @@ func (s *spacecraft) getAccounting() *queueAccounting {
 		end := max(row.findEventTime(outcomeKinds...), min(row.clientFINAt, row.clientResetAt))
 		usage.streamCount = append(usage.streamCount, sample{row.startedAt, 1}, sample{end + releaseLagSeconds, -1})
 	}
-	accounting.credit.accumulate()
+	accounting.credit.accumulateDeltas()
 	for _, usage := range accounting.customers {
 		for _, bytes := range usage.bytes {
-			bytes.accumulate()
+			bytes.accumulateDeltas()
 		}
-		usage.datagramCount.accumulate()
-		usage.streamCount.accumulate()
+		usage.datagramCount.accumulateDeltas()
+		usage.streamCount.accumulateDeltas()
 	}
 	s.accounting = accounting
 	return accounting
@@ -87,14 +87,14 @@ func findDatagramRelease(row *row) float64 {
 func (s *spacecraft) listQueueChanges(row *row) series {
 	cutAt := row.findEventTime(kindExpired) + releaseLagSeconds
 	var changes series
-	for next, growth := range row.acknowledged.changes() {
+	for next, growth := range row.acknowledged.iterateChanges() {
 		changes = append(changes, sample{next.time - saveLeadSeconds, growth})
 	}
-	heldBytes := row.acknowledged.lastValue()
-	for next, growth := range row.delivered.changes() {
+	heldBytes := row.acknowledged.getLastValue()
+	for next, growth := range row.delivered.iterateChanges() {
 		growth = min(growth, heldBytes)
 		heldBytes -= growth
-		changes = append(changes, sample{min(cutAt, s.twoWay.advance(next.time, releaseLagSeconds)), -growth})
+		changes = append(changes, sample{min(cutAt, s.twoWay.advanceTime(next.time, releaseLagSeconds)), -growth})
 	}
 	return append(changes, sample{cutAt, -heldBytes})
 }
@@ -107,8 +107,8 @@ func listCreditChanges(row *row) series {
 	}
 	open := newIntervalSet(interval{row.startedAt, max(row.startedAt, row.findSendingInterval().end) + releaseLagSeconds})
 	var changes series
-	for part := range row.acknowledged.gapsIn(open.subtract(newIntervalSet(closed...))) {
-		credit := min(maxCreditBytes, initialCreditBytes+2*row.acknowledged.valueAt(part.end))
+	for part := range row.acknowledged.iterateGaps(open.subtractSet(newIntervalSet(closed...))) {
+		credit := min(maxCreditBytes, initialCreditBytes+2*row.acknowledged.getValueAt(part.end))
 		changes = append(changes, sample{part.start, credit}, sample{part.end, -credit})
 	}
 	return changes
@@ -117,7 +117,7 @@ func listCreditChanges(row *row) series {
 func (u *customerUsage) sumBytesAbove(rank int, time float64) int64 {
 	var total int64
 	for _, bytes := range u.bytes[:rank] {
-		total += bytes.valueAt(time)
+		total += bytes.getValueAt(time)
 	}
 	return total
 }
@@ -130,8 +130,8 @@ func (r *run) isLimitReached(row *row, time float64) bool {
 func (r *run) isQueueFull(row *row, time float64) bool {
 	customers := r.getSpacecraft(row.Spacecraft).getAccounting().customers
 	own := customers[row.Customer]
-	if row.isDatagram() && own.datagramCount.valueAt(time) >= maxDatagramCount ||
-		!row.isDatagram() && own.streamCount.valueAt(time) >= maxStreamCount {
+	if row.isDatagram() && own.datagramCount.getValueAt(time) >= maxDatagramCount ||
+		!row.isDatagram() && own.streamCount.getValueAt(time) >= maxStreamCount {
 		return true
 	}
 
@@ -148,7 +148,7 @@ func (r *run) isQueueFull(row *row, time float64) bool {
 		}
 	}
 	capacity = max(capacity, share)
-	if row.priorityRank() == rankExpedited || row.priorityRank() == rankNormal && isSmall(row, time) {
+	if row.getPriorityRank() == rankExpedited || row.getPriorityRank() == rankNormal && isSmall(row, time) {
 		capacity += reserve / customerCount
 	}
 	return own.sumBytesAbove(rankCount, time)+grantMarginBytes >= capacity || totalBytes+grantMarginBytes >= r.QueueLimitBytes
@@ -156,7 +156,7 @@ func (r *run) isQueueFull(row *row, time float64) bool {
 
 // isSmall reports whether the next byte of row at time is among its first smallStreamBytes.
 func isSmall(row *row, time float64) bool {
-	return row.acknowledged.valueAt(time+saveLeadSeconds) < smallStreamBytes
+	return row.acknowledged.getValueAt(time+saveLeadSeconds) < smallStreamBytes
 }
 
 func (r *run) lacksVolume(row *row, time float64) bool {
@@ -166,13 +166,13 @@ func (r *run) lacksVolume(row *row, time float64) bool {
 	}
 	craft := r.getSpacecraft(row.Spacecraft)
 	customers := craft.getAccounting().customers
-	rank := row.priorityRank()
-	ownBytes := customers[row.Customer].bytes[rank].valueAt(time) + initialCreditBytes
+	rank := row.getPriorityRank()
+	ownBytes := customers[row.Customer].bytes[rank].getValueAt(time) + initialCreditBytes
 	neededBytes := int64(initialCreditBytes)
 	for _, usage := range customers {
 		neededBytes += usage.sumBytesAbove(rank, time)
 		if row.isDatagram() || !isSmall(row, time) {
-			neededBytes += min(ownBytes, usage.bytes[rank].valueAt(time))
+			neededBytes += min(ownBytes, usage.bytes[rank].getValueAt(time))
 		}
 	}
 	return float64(neededBytes) >= volumeEfficiency*craft.computePlannedVolume(interval{time + clockToleranceSeconds, deadline})

@@ -52,7 +52,7 @@ func BuildReport(input io.Reader) (*Report, error) {
 		craft.buildBacklog()
 		r.checkQueueLimit(craft)
 		r.checkSYNOrder(craft)
-		for _, pass := range craft.passes.clip(interval{0, r.Duration}) {
+		for _, pass := range craft.passes.clipToWindow(interval{0, r.Duration}) {
 			r.checkUplinkPassUsed(craft, pass)
 			r.checkDownlinkPassUsed(craft, pass)
 		}

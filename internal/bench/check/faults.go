@@ -70,7 +70,7 @@ func (f *faultSchedule) buildIndexes() {
 	}
 	f.active = newIntervalSet(active...)
 	f.failover = newIntervalSet(failover...)
-	f.stable = f.failover.complement()
+	f.stable = f.failover.computeComplement()
 	f.gatewayIsolated = newIntervalSet(isolated...)
 	f.majorityLost = newIntervalSet(majorityLost...)
 }
@@ -90,5 +90,5 @@ func (f *faultSchedule) selectIntervals(target string, matches func(action strin
 }
 
 func (f *faultSchedule) isQuorumLost(time float64) bool {
-	return f.majorityLost.contains(time) || f.gatewayIsolated.contains(time)
+	return f.majorityLost.containsTime(time) || f.gatewayIsolated.containsTime(time)
 }

@@ -17,10 +17,10 @@ func (r *run) measureCommands() {
 			continue
 		}
 		saving := interval{row.firstByteAt, row.acknowledged.findTime(row.Bytes)}
-		if saving.start < r.Duration && !r.faults.active.overlaps(saving) {
+		if saving.start < r.Duration && !r.faults.active.overlapsWindow(saving) {
 			latencies = append(latencies, measureInterval(saving, row.String()))
 		}
-		if row.priorityRank() != rankExpedited {
+		if row.getPriorityRank() != rankExpedited {
 			continue
 		}
 		wait := interval{r.getSpacecraft(row.Spacecraft).findNextAOS(row.startedAt), row.findArrivalTime()}
@@ -37,7 +37,7 @@ func (r *run) measureCommands() {
 
 // findNextAOS returns the first instant from time on at which a pass first has a usable uplink, or never.
 func (s *spacecraft) findNextAOS(time float64) float64 {
-	for _, pass := range s.passes.endingAfter(time) {
+	for _, pass := range s.passes.selectEndingAfter(time) {
 		if aos := s.usable[uplink].findNext(pass.start); time <= aos && aos < pass.end {
 			return aos
 		}
@@ -68,7 +68,7 @@ func (r *run) measureDatagrams() {
 	eligibleCount, arrivedCount := 0, 0
 	for _, row := range r.rows {
 		lifetime := interval{row.startedAt, min(row.startedAt+row.Lifetime, r.Duration)}
-		if !row.isDatagram() || row.isRightlyRefused || !r.getSpacecraft(row.Spacecraft).usable[uplink].overlaps(lifetime) {
+		if !row.isDatagram() || row.isRightlyRefused || !r.getSpacecraft(row.Spacecraft).usable[uplink].overlapsWindow(lifetime) {
 			continue
 		}
 		eligibleCount++
@@ -87,9 +87,9 @@ func (r *run) countTotals() {
 	totals := &r.report.Totals
 	totals.RowCount = len(r.rows)
 	for _, row := range r.rows {
-		totals.SavedBytes += row.acknowledged.valueAt(r.Duration)
-		totals.UplinkBytes += row.delivered.valueAt(r.Duration)
-		totals.DownlinkBytes += row.received.valueAt(r.Duration)
+		totals.SavedBytes += row.acknowledged.getValueAt(r.Duration)
+		totals.UplinkBytes += row.delivered.getValueAt(r.Duration)
+		totals.DownlinkBytes += row.received.getValueAt(r.Duration)
 		if row.refusedAt != never {
 			totals.RefusedRowCount++
 		}

@@ -15,19 +15,19 @@ import (
 
 // addBacklog adds a push that delivers passBytes evenly over window, and its last 1 MB in the drain.
 func (f *fixture) addBacklog(window interval, passBytes int64) {
-	row := f.saveRow(history.KindPush, passBytes+1e6, 1).setPriority(history.PriorityBulk).accept(window.start)
-	row.transfer(history.TypeDelivered, window, 0, passBytes).observe(history.TypeDelivered, 210, row.Bytes).finish(210)
+	row := f.saveRow(history.KindPush, passBytes+1e6, 1).setPriority(history.PriorityBulk).acceptConnection(window.start)
+	row.transferBytes(history.TypeDelivered, window, 0, passBytes).addObservation(history.TypeDelivered, 210, row.Bytes).finishStream(210)
 }
 
 func newCleanFixture() *fixture {
 	f := newFixture()
 	f.addLoss(10, 110, 0.1)
 	f.addBacklog(interval{10, 110}, 8_550_000-200-200-history.PullRequestBytes)
-	f.saveCommand(2).setPriority(history.PriorityExpedited).deliver(10.1, 10.125)
-	f.saveRow(history.KindPull, 3_600_000, 3).deliver(10.2, 10.2).reply(10.2, 60)
-	f.sendDatagram(20).observe(history.TypeDatagram, 20.1, 200)
+	f.saveCommand(2).setPriority(history.PriorityExpedited).deliverBytes(10.1, 10.125)
+	f.saveRow(history.KindPull, 3_600_000, 3).deliverBytes(10.2, 10.2).sendReply(10.2, 60)
+	f.sendDatagram(20).addObservation(history.TypeDatagram, 20.1, 200)
 	f.sendDatagram(30)
-	f.sendDatagram(150).observe(history.TypeDatagram, 210, 200)
+	f.sendDatagram(150).addObservation(history.TypeDatagram, 210, 200)
 	f.addFrame(history.TypeLateFrame, 110.04)
 	for _, usage := range []struct {
 		time float64
@@ -38,14 +38,14 @@ func newCleanFixture() *fixture {
 		{200, history.Usage{ProcessID: 2, RSSBytes: 20, CPUSeconds: 0.043}},
 		{250, history.Usage{ProcessID: 2, RSSBytes: 99, CPUSeconds: 9}},
 	} {
-		f.add(history.Record{Type: history.TypeUsage, Time: usage.time, Usage: &usage.Usage})
+		f.addRecord(history.Record{Type: history.TypeUsage, Time: usage.time, Usage: &usage.Usage})
 	}
 	return f
 }
 
 func TestCleanHistoryHasKnownFigures(t *testing.T) {
 	outputDirectory := t.TempDir()
-	if err := os.WriteFile(filepath.Join(outputDirectory, history.FileName), newCleanFixture().encode(t), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(outputDirectory, history.FileName), newCleanFixture().encodeHistory(t), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := WriteReport(outputDirectory); err != nil {
@@ -119,16 +119,16 @@ func TestYieldIntegral(t *testing.T) {
 func TestOnlyRightRefusalsEndBacklog(t *testing.T) {
 	for lifetime, expected := range map[float64]float64{5: 1, 86400: 0.2} {
 		f := newFixture()
-		f.saveRow(history.KindPush, 20*testRate, 1).deliver(10, 30)
-		f.startBulkPush(2).setLifetime(lifetime).refuse()
+		f.saveRow(history.KindPush, 20*testRate, 1).deliverBytes(10, 30)
+		f.startBulkPush(2).setLifetime(lifetime).refuseRow()
 		expectNear(t, fmt.Sprint("yield with lifetime ", lifetime), f.buildReport(t).UplinkYield.Mean, expected)
 	}
 }
 
 func TestShortBacklogAndPacedPullsAreNotScored(t *testing.T) {
 	f := newFixture()
-	f.saveRow(history.KindPush, testRate, 1).deliver(10, 19)
-	f.saveRow(history.KindPull, testRate, 2).deliver(11, 11).reply(11, 100).RateBPS = 9000
+	f.saveRow(history.KindPush, testRate, 1).deliverBytes(10, 19)
+	f.saveRow(history.KindPull, testRate, 2).deliverBytes(11, 11).sendReply(11, 100).RateBPS = 9000
 	if report := f.buildValidReport(t); report.UplinkYield.Mean != nil || report.DownlinkYield.Mean != nil {
 		t.Errorf("passes are scored: %+v", report.Passes)
 	}
@@ -137,7 +137,7 @@ func TestShortBacklogAndPacedPullsAreNotScored(t *testing.T) {
 func TestCommandDelay(t *testing.T) {
 	f := newFixture()
 	f.addLoss(10, 110, 1)
-	f.saveCommand(1).setPriority(history.PriorityExpedited).deliver(125.25, 125.25)
+	f.saveCommand(1).setPriority(history.PriorityExpedited).deliverBytes(125.25, 125.25)
 	if delay := f.buildReport(t).CommandDelayP99; delay != nil {
 		t.Errorf("delay with only a failed pass is %g, expected null", *delay)
 	}
@@ -162,10 +162,10 @@ func TestHandoverStall(t *testing.T) {
 func TestFailoverStall(t *testing.T) {
 	f := newFixture()
 	f.addFault(history.ActionKill, "gateway-1", 50, 60)
-	f.saveRow(history.KindPush, 9e6, 1).accept(10).
-		transfer(history.TypeDelivered, interval{20, 50}, 0, 3e6).observe(history.TypeDelivered, 51, 3e6+1).
-		transfer(history.TypeDelivered, interval{51.95, 110}, 3e6+1, 9e6).finish(110)
-	f.startRow(history.KindCommand, 200, 50.5).connect(51.5).observe(history.TypeAcknowledged, 52.75, 200).deliver(53, 53)
+	f.saveRow(history.KindPush, 9e6, 1).acceptConnection(10).
+		transferBytes(history.TypeDelivered, interval{20, 50}, 0, 3e6).addObservation(history.TypeDelivered, 51, 3e6+1).
+		transferBytes(history.TypeDelivered, interval{51.95, 110}, 3e6+1, 9e6).finishStream(110)
+	f.startRow(history.KindCommand, 200, 50.5).connectClient(51.5).addObservation(history.TypeAcknowledged, 52.75, 200).deliverBytes(53, 53)
 	report := f.buildValidReport(t)
 	expectNear(t, "delivery stall", &report.Failovers[0].DeliveryStall.Value, 2)
 	expectNear(t, "acceptance stall", &report.Failovers[0].AcceptanceStall.Value, 1)
@@ -177,17 +177,17 @@ func TestFullQueueIsNoFailoverStall(t *testing.T) {
 	f := newFixture()
 	f.addFault(history.ActionKill, "gateway-1", 150, 160)
 	f.fillQueue(62e6)
-	f.startBulkPush(130).block().report(kindRefused, 131, 0)
+	f.startBulkPush(130).blockClient().reportEvent(kindRefused, 131, 0)
 	expectNear(t, "failover stall", &f.buildValidReport(t).FailoverStallMax, 0)
 }
 
 func TestBrokenConnectionsAreCounted(t *testing.T) {
 	f := newFixture()
 	f.addFault(history.ActionKill, "gateway-1", 3, 5)
-	f.saveCommand(1).observe(history.TypeClientReset, 4, 0).deliver(11, 11)
-	f.saveCommand(2).deliver(12, 12)
-	f.remove(history.TypeClientFIN)
-	f.saveCommand(120).setLifetime(30).observe(history.TypeClientReset, 150, 0).report(kindExpired, 151, 0)
+	f.saveCommand(1).addObservation(history.TypeClientReset, 4, 0).deliverBytes(11, 11)
+	f.saveCommand(2).deliverBytes(12, 12)
+	f.removeRecords(history.TypeClientFIN)
+	f.saveCommand(120).setLifetime(30).addObservation(history.TypeClientReset, 150, 0).reportEvent(kindExpired, 151, 0)
 	if count := f.buildValidReport(t).ConnectionResetCount; count != 2 {
 		t.Errorf("connection reset count is %d, expected 2", count)
 	}
@@ -218,10 +218,10 @@ func TestIntervalSetsMatchBitmaps(t *testing.T) {
 	for range 500 {
 		first, firstBitmap := drawSet()
 		second, secondBitmap := drawSet()
-		intersection, difference := first.intersect(second), first.subtract(second)
+		intersection, difference := first.intersectSet(second), first.subtractSet(second)
 		for bit := range 64 {
-			if intersection.contains(float64(bit)) != (firstBitmap&secondBitmap>>bit&1 == 1) ||
-				difference.contains(float64(bit)) != (firstBitmap&^secondBitmap>>bit&1 == 1) {
+			if intersection.containsTime(float64(bit)) != (firstBitmap&secondBitmap>>bit&1 == 1) ||
+				difference.containsTime(float64(bit)) != (firstBitmap&^secondBitmap>>bit&1 == 1) {
 				t.Fatalf("%v and %v have intersection %v and difference %v", first, second, intersection, difference)
 			}
 		}
@@ -232,7 +232,7 @@ func FuzzBuildReport(f *testing.F) {
 	for _, test := range plantedViolations {
 		seed := newFixture()
 		if test.plant(seed); len(seed.records) < 100 {
-			f.Add(seed.encode(f))
+			f.Add(seed.encodeHistory(f))
 		}
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -249,9 +249,9 @@ func BenchmarkBuildReport(b *testing.B) {
 	f.addFault(history.ActionKill, "gateway-1", 50, 60)
 	for i := range 100_000 {
 		start := 10 + float64(i)/1100
-		f.saveRow(history.KindPush, 4000, start).deliver(start+1, start+3)
+		f.saveRow(history.KindPush, 4000, start).deliverBytes(start+1, start+3)
 	}
-	encoded := f.encode(b)
+	encoded := f.encodeHistory(b)
 	b.SetBytes(int64(len(encoded)))
 	for b.Loop() {
 		if report, err := BuildReport(bytes.NewReader(encoded)); err != nil || !report.IsValid {

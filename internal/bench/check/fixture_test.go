@@ -29,48 +29,48 @@ type fixture struct {
 func newFixture() *fixture {
 	f := &fixture{header: history.Header{Duration: 200, GatewayCount: 3, QueueLimitBytes: 64e6}}
 	f.addContact(testStation, 10, 110)
-	f.add(history.Record{Type: history.TypeDrain, Time: 200})
-	f.add(history.Record{Type: history.TypeEnd, Time: 300})
+	f.addRecord(history.Record{Type: history.TypeDrain, Time: 200})
+	f.addRecord(history.Record{Type: history.TypeEnd, Time: 300})
 	return f
 }
 
-func (f *fixture) add(record history.Record) { f.records = append(f.records, record) }
+func (f *fixture) addRecord(record history.Record) { f.records = append(f.records, record) }
 
-func (f *fixture) remove(recordType history.Type) {
+func (f *fixture) removeRecords(recordType history.Type) {
 	f.records = slices.DeleteFunc(f.records, func(record history.Record) bool { return record.Type == recordType })
 }
 
 func (f *fixture) addContact(station string, start, end float64) *history.Contact {
 	contact := &history.Contact{Station: station, Spacecraft: testSpacecraft, Start: start, End: end, UplinkBPS: 8 * testRate, DownlinkBPS: 8 * testRate}
-	f.add(history.Record{Type: history.TypeContact, Contact: contact})
+	f.addRecord(history.Record{Type: history.TypeContact, Contact: contact})
 	link := &history.Link{Station: station, Spacecraft: testSpacecraft}
-	f.add(history.Record{Type: history.TypeLock, Time: start, Link: link})
-	f.add(history.Record{Type: history.TypeUnlock, Time: end, Link: link})
+	f.addRecord(history.Record{Type: history.TypeLock, Time: start, Link: link})
+	f.addRecord(history.Record{Type: history.TypeUnlock, Time: end, Link: link})
 	return contact
 }
 
 func (f *fixture) addLoss(start, end, loss float64) {
-	f.add(history.Record{Type: history.TypeRadio, Radio: &history.Radio{Station: testStation, Spacecraft: testSpacecraft, Start: start, End: end, Loss: loss}})
+	f.addRecord(history.Record{Type: history.TypeRadio, Radio: &history.Radio{Station: testStation, Spacecraft: testSpacecraft, Start: start, End: end, Loss: loss}})
 }
 
 func (f *fixture) addFault(action, target string, start, end float64) {
-	f.add(history.Record{Type: history.TypeFault, Fault: &history.Fault{Action: action, Target: target, Start: start, End: end}})
+	f.addRecord(history.Record{Type: history.TypeFault, Fault: &history.Fault{Action: action, Target: target, Start: start, End: end}})
 }
 
 func (f *fixture) addFrame(recordType history.Type, time float64) {
-	f.add(history.Record{Type: recordType, Time: time, Link: &history.Link{Station: testStation, Spacecraft: testSpacecraft, FrameCount: 1}})
+	f.addRecord(history.Record{Type: recordType, Time: time, Link: &history.Link{Station: testStation, Spacecraft: testSpacecraft, FrameCount: 1}})
 }
 
 func (f *fixture) addDelayedWrite(writeTime, rejectionTime float64) {
 	link := &history.Link{Station: testStation, Spacecraft: testSpacecraft, FrameCount: 1, TransitSeconds: rejectionTime - writeTime}
-	f.add(history.Record{Type: history.TypeRejectedFrame, Time: rejectionTime, Link: link})
+	f.addRecord(history.Record{Type: history.TypeRejectedFrame, Time: rejectionTime, Link: link})
 }
 
 func (f *fixture) addIdle(start, end float64) {
-	f.add(history.Record{Type: history.TypeUplinkIdle, Time: start, Link: &history.Link{Spacecraft: testSpacecraft, End: end}})
+	f.addRecord(history.Record{Type: history.TypeUplinkIdle, Time: start, Link: &history.Link{Spacecraft: testSpacecraft, End: end}})
 }
 
-func (f *fixture) encode(t testing.TB) []byte {
+func (f *fixture) encodeHistory(t testing.TB) []byte {
 	t.Helper()
 	var buffer bytes.Buffer
 	writer := history.NewWriter(&buffer, f.header)
@@ -85,7 +85,7 @@ func (f *fixture) encode(t testing.TB) []byte {
 
 func (f *fixture) buildReport(t *testing.T) *Report {
 	t.Helper()
-	report, err := BuildReport(bytes.NewReader(f.encode(t)))
+	report, err := BuildReport(bytes.NewReader(f.encodeHistory(t)))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -114,22 +114,22 @@ func (f *fixture) startRow(kind string, byteCount int64, start float64) *rowFixt
 		Start: start, Customer: "cust-1", Engineer: testEngineer, Spacecraft: testSpacecraft,
 		Kind: kind, Bytes: byteCount, Priority: history.PriorityNormal, Lifetime: 86400,
 	}}
-	f.add(history.Record{Type: history.TypeTraffic, Row: row.number, Traffic: row.Traffic})
-	return row.observe(history.TypeStart, start, 0)
+	f.addRecord(history.Record{Type: history.TypeTraffic, Row: row.number, Traffic: row.Traffic})
+	return row.addObservation(history.TypeStart, start, 0)
 }
 
 // saveRow adds a stream whose bytes are all acknowledged 10 ms after start.
 func (f *fixture) saveRow(kind string, byteCount int64, start float64) *rowFixture {
-	row := f.startRow(kind, byteCount, start).connect(start)
-	return row.observe(history.TypeAcknowledged, start+0.01, history.GetUplinkBytes(row.Traffic))
+	row := f.startRow(kind, byteCount, start).connectClient(start)
+	return row.addObservation(history.TypeAcknowledged, start+0.01, history.GetUplinkBytes(row.Traffic))
 }
 
 func (f *fixture) saveCommand(start float64) *rowFixture {
 	return f.saveRow(history.KindCommand, 200, start)
 }
 
-func (r *rowFixture) observe(recordType history.Type, time float64, byteCount int64) *rowFixture {
-	r.fixture.add(history.Record{Type: recordType, Time: time, Row: r.number, Bytes: byteCount})
+func (r *rowFixture) addObservation(recordType history.Type, time float64, byteCount int64) *rowFixture {
+	r.fixture.addRecord(history.Record{Type: recordType, Time: time, Row: r.number, Bytes: byteCount})
 	return r
 }
 
@@ -148,41 +148,41 @@ func (r *rowFixture) setCustomer(name string) *rowFixture {
 	return r
 }
 
-func (r *rowFixture) connect(time float64) *rowFixture {
-	return r.observe(history.TypeConnected, time, 0).observe(history.TypeFirstByte, time, 0)
+func (r *rowFixture) connectClient(time float64) *rowFixture {
+	return r.addObservation(history.TypeConnected, time, 0).addObservation(history.TypeFirstByte, time, 0)
 }
 
-func (r *rowFixture) accept(time float64) *rowFixture {
-	return r.observe(history.TypeSYN, time, 0).observe(history.TypeAccepted, time, 0)
+func (r *rowFixture) acceptConnection(time float64) *rowFixture {
+	return r.addObservation(history.TypeSYN, time, 0).addObservation(history.TypeAccepted, time, 0)
 }
 
-// transfer adds samples, 50 ms apart, of a counter that grows evenly from fromBytes to toBytes.
-func (r *rowFixture) transfer(recordType history.Type, window interval, fromBytes, toBytes int64) *rowFixture {
-	count := max(1, int64(math.Round(window.length()/0.05)))
+// transferBytes adds samples, 50 ms apart, of a counter that grows evenly from fromBytes to toBytes.
+func (r *rowFixture) transferBytes(recordType history.Type, window interval, fromBytes, toBytes int64) *rowFixture {
+	count := max(1, int64(math.Round(window.getLength()/0.05)))
 	for i := int64(1); i <= count; i++ {
-		r.observe(recordType, window.start+window.length()*float64(i)/float64(count), fromBytes+(toBytes-fromBytes)*i/count)
+		r.addObservation(recordType, window.start+window.getLength()*float64(i)/float64(count), fromBytes+(toBytes-fromBytes)*i/count)
 	}
 	return r
 }
 
-// finish adds the FINs and the outcome of a stream that arrived whole.
-func (r *rowFixture) finish(time float64) *rowFixture {
+// finishStream adds the FINs and the outcome of a stream that arrived whole.
+func (r *rowFixture) finishStream(time float64) *rowFixture {
 	if r.Kind != history.KindPull {
-		r.observe(history.TypeClientFIN, time+0.1, 0)
+		r.addObservation(history.TypeClientFIN, time+0.1, 0)
 	}
-	return r.observe(history.TypePayloadFIN, time, history.GetUplinkBytes(r.Traffic)).report(kindDelivered, time+1, history.GetUplinkBytes(r.Traffic))
+	return r.addObservation(history.TypePayloadFIN, time, history.GetUplinkBytes(r.Traffic)).reportEvent(kindDelivered, time+1, history.GetUplinkBytes(r.Traffic))
 }
 
-func (r *rowFixture) deliver(start, end float64) *rowFixture {
-	return r.accept(start).transfer(history.TypeDelivered, interval{start, end}, 0, history.GetUplinkBytes(r.Traffic)).finish(end)
+func (r *rowFixture) deliverBytes(start, end float64) *rowFixture {
+	return r.acceptConnection(start).transferBytes(history.TypeDelivered, interval{start, end}, 0, history.GetUplinkBytes(r.Traffic)).finishStream(end)
 }
 
-func (r *rowFixture) reply(start, end float64) *rowFixture {
-	return r.transfer(history.TypeReceived, interval{start, end}, 0, r.Bytes).observe(history.TypeClientFIN, end, r.Bytes)
+func (r *rowFixture) sendReply(start, end float64) *rowFixture {
+	return r.transferBytes(history.TypeReceived, interval{start, end}, 0, r.Bytes).addObservation(history.TypeClientFIN, end, r.Bytes)
 }
 
-func (r *rowFixture) report(kind string, time float64, deliveredBytes int64) *rowFixture {
-	r.fixture.add(history.Record{Type: history.TypeEvent, Time: time, Row: r.number, Notice: &history.Notice{
+func (r *rowFixture) reportEvent(kind string, time float64, deliveredBytes int64) *rowFixture {
+	r.fixture.addRecord(history.Record{Type: history.TypeEvent, Time: time, Row: r.number, Notice: &history.Notice{
 		Kind: kind, StreamID: fmt.Sprintf("1-%x", r.number), Spacecraft: r.Spacecraft, Engineer: r.Engineer,
 		SavedBytes: history.GetUplinkBytes(r.Traffic), DeliveredBytes: deliveredBytes,
 	}})
@@ -193,19 +193,19 @@ func (r *rowFixture) getLastNotice() *history.Notice {
 	return r.fixture.records[len(r.fixture.records)-1].Notice
 }
 
-func (r *rowFixture) refuse() *rowFixture {
-	return r.observe(history.TypeRefused, r.Start+0.01, 0).report(kindRefused, r.Start+1, 0)
+func (r *rowFixture) refuseRow() *rowFixture {
+	return r.addObservation(history.TypeRefused, r.Start+0.01, 0).reportEvent(kindRefused, r.Start+1, 0)
 }
 
 func (r *rowFixture) receiveICMP(detail string, time float64) *rowFixture {
-	r.fixture.add(history.Record{Type: history.TypeICMP, Time: time, Row: r.number, Detail: detail})
+	r.fixture.addRecord(history.Record{Type: history.TypeICMP, Time: time, Row: r.number, Detail: detail})
 	return r
 }
 
-// block adds a zero window from the row's start until the drain, which delivers it.
-func (r *rowFixture) block() *rowFixture {
-	r.connect(r.Start).observe(history.TypeZeroWindow, r.Start, 0).observe(history.TypeWindowOpen, 250, 0)
-	return r.observe(history.TypeAcknowledged, 251, r.Bytes).deliver(252, 253)
+// blockClient adds a zero window from the row's start until the drain, which delivers it.
+func (r *rowFixture) blockClient() *rowFixture {
+	r.connectClient(r.Start).addObservation(history.TypeZeroWindow, r.Start, 0).addObservation(history.TypeWindowOpen, 250, 0)
+	return r.addObservation(history.TypeAcknowledged, 251, r.Bytes).deliverBytes(252, 253)
 }
 
 func expectNear(t *testing.T, name string, actual *float64, expected float64) {

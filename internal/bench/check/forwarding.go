@@ -43,7 +43,7 @@ func (r *run) checkForwarding() {
 			continue
 		}
 		pauses := r.faults.selectIntervals(link.station, func(action string) bool { return action == history.ActionPause })
-		pauses = pauses.endingAfter(record.Time - maxLateSeconds)
+		pauses = pauses.selectEndingAfter(record.Time - maxLateSeconds)
 		isAtPause := len(pauses) > 0 && pauses[0].start <= record.Time
 		if !isAtPause && link.computeLateness(record.Time-record.Link.TransitSeconds) <= frameTransitSeconds {
 			continue // The station wrote in time, and an overloaded radio read late.
@@ -60,14 +60,14 @@ func (r *run) checkForwarding() {
 // computeLateness returns how long before time the link last lost carrier, or its planned
 // contact began without one. It returns 0 with carrier, and never before the first contact.
 func (l *link) computeLateness(time float64) float64 {
-	if l.carrier.overlaps(interval{time, time + frameTransitSeconds}) {
+	if l.carrier.overlapsWindow(interval{time, time + frameTransitSeconds}) {
 		return 0
 	}
 	lostAt := math.Inf(-1)
-	if endedCount := len(l.carrier) - len(l.carrier.endingAfter(time)); endedCount > 0 {
+	if endedCount := len(l.carrier) - len(l.carrier.selectEndingAfter(time)); endedCount > 0 {
 		lostAt = l.carrier[endedCount-1].end
 	}
-	if begun := l.planned.clip(interval{math.Inf(-1), time}); len(begun) > 0 {
+	if begun := l.planned.clipToWindow(interval{math.Inf(-1), time}); len(begun) > 0 {
 		lostAt = max(lostAt, begun[len(begun)-1].start)
 	}
 	return time - lostAt

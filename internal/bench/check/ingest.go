@@ -18,17 +18,17 @@ func (r *run) measureIngest(saveLatencies []Measurement) {
 	for _, row := range r.rows {
 		if row.Kind == history.KindPush && row.RateBPS == 0 {
 			saving = append(saving, interval{row.firstByteAt, min(row.acknowledged.findTime(row.Bytes), r.Duration)})
-			savedBytes += row.acknowledged.valueAt(r.Duration)
+			savedBytes += row.acknowledged.getValueAt(r.Duration)
 		}
 	}
 	busy := newIntervalSet(saving...)
 	var latencies []Measurement
 	for _, latency := range saveLatencies {
-		if busy.contains(latency.Time) {
+		if busy.containsTime(latency.Time) {
 			latencies = append(latencies, latency)
 		}
 	}
-	if seconds := busy.length(); seconds > 0 {
+	if seconds := busy.getLength(); seconds > 0 {
 		r.report.Ingest = &Ingest{seconds, float64(savedBytes) / seconds, len(latencies), findPercentile(latencies, 50), findPercentile(latencies, 99)}
 	}
 }

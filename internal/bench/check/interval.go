@@ -13,7 +13,7 @@ var never = math.Inf(1)
 // interval is the half-open time range [start, end).
 type interval struct{ start, end float64 }
 
-func (i interval) length() float64 { return i.end - i.start }
+func (i interval) getLength() float64 { return i.end - i.start }
 
 // intervalSet holds sorted, non-empty intervals that neither overlap nor touch.
 type intervalSet []interval
@@ -35,33 +35,37 @@ func newIntervalSet(intervals ...interval) intervalSet {
 	return set
 }
 
-// endingAfter returns the intervals that end after time, unclipped.
-func (s intervalSet) endingAfter(time float64) intervalSet {
+// selectEndingAfter returns the intervals that end after time, unclipped.
+func (s intervalSet) selectEndingAfter(time float64) intervalSet {
 	return s[sort.Search(len(s), func(i int) bool { return s[i].end > time }):]
 }
 
 // findNext returns the first instant of s at or after time, or never.
-func (s intervalSet) findNext(time float64) float64 { return s.advance(time, 0) }
+func (s intervalSet) findNext(time float64) float64 { return s.advanceTime(time, 0) }
 
-// advance returns the instant at which s has covered duration seconds since time, or never.
-func (s intervalSet) advance(time, duration float64) float64 {
-	for _, next := range s.endingAfter(time) {
+// advanceTime returns the instant at which s has covered duration seconds since time, or never.
+func (s intervalSet) advanceTime(time, duration float64) float64 {
+	for _, next := range s.selectEndingAfter(time) {
 		next.start = max(next.start, time)
-		if duration < next.length() {
+		if duration < next.getLength() {
 			return next.start + duration
 		}
-		duration -= next.length()
+		duration -= next.getLength()
 	}
 	return never
 }
 
-func (s intervalSet) contains(time float64) bool { return time != never && s.findNext(time) == time }
+func (s intervalSet) containsTime(time float64) bool {
+	return time != never && s.findNext(time) == time
+}
 
-func (s intervalSet) overlaps(window interval) bool { return s.findNext(window.start) < window.end }
+func (s intervalSet) overlapsWindow(window interval) bool {
+	return s.findNext(window.start) < window.end
+}
 
-func (s intervalSet) clip(window interval) intervalSet {
+func (s intervalSet) clipToWindow(window interval) intervalSet {
 	var result intervalSet
-	for _, next := range s.endingAfter(window.start) {
+	for _, next := range s.selectEndingAfter(window.start) {
 		part := interval{max(next.start, window.start), min(next.end, window.end)}
 		if part.end <= part.start {
 			break
@@ -71,15 +75,15 @@ func (s intervalSet) clip(window interval) intervalSet {
 	return result
 }
 
-func (s intervalSet) intersect(other intervalSet) intervalSet {
+func (s intervalSet) intersectSet(other intervalSet) intervalSet {
 	var result intervalSet
 	for _, window := range s {
-		result = append(result, other.clip(window)...)
+		result = append(result, other.clipToWindow(window)...)
 	}
 	return result
 }
 
-func (s intervalSet) complement() intervalSet {
+func (s intervalSet) computeComplement() intervalSet {
 	gaps := make([]interval, 0, len(s)+1)
 	start := math.Inf(-1)
 	for _, next := range s {
@@ -89,12 +93,14 @@ func (s intervalSet) complement() intervalSet {
 	return newIntervalSet(append(gaps, interval{start, never})...)
 }
 
-func (s intervalSet) subtract(other intervalSet) intervalSet { return s.intersect(other.complement()) }
+func (s intervalSet) subtractSet(other intervalSet) intervalSet {
+	return s.intersectSet(other.computeComplement())
+}
 
-func (s intervalSet) length() float64 {
+func (s intervalSet) getLength() float64 {
 	total := 0.0
 	for _, next := range s {
-		total += next.length()
+		total += next.getLength()
 	}
 	return total
 }

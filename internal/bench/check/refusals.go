@@ -18,14 +18,14 @@ func (r *run) checkRefusals(row *row) {
 	case row.refusedAt != never:
 		r.checkRefusedRow(row)
 	case row.isDatagram():
-		if row.findEventTime(kindRefused) != never && !r.faults.failover.overlaps(interval{row.startedAt, row.startedAt + saveLeadSeconds}) {
+		if row.findEventTime(kindRefused) != never && !r.faults.failover.overlapsWindow(interval{row.startedAt, row.startedAt + saveLeadSeconds}) {
 			r.report.addViolation(PromiseP3, "%v has a refused event, but its client got no ICMP error", row)
 		}
 	case row.connectedAt == never:
 		r.report.addViolation(PromiseP3, "%v was neither accepted nor refused", row)
 	default:
-		for _, window := range row.listZeroWindows().clip(interval{0, r.Duration}).intersect(r.faults.stable) {
-			if window.length() >= refusalWindowSeconds {
+		for _, window := range row.listZeroWindows().clipToWindow(interval{0, r.Duration}).intersectSet(r.faults.stable) {
+			if window.getLength() >= refusalWindowSeconds {
 				r.checkZeroWindow(row, window)
 			}
 		}
@@ -53,10 +53,10 @@ func (r *run) checkZeroWindow(row *row, window interval) {
 	if !r.hasEventSince(row, kindRefused, row.startedAt) {
 		r.report.addViolation(PromiseP3, "%v had a zero window from %.3f s to %.3f s without a refused event", row, window.start, window.end)
 	}
-	probeCount := int(min(maxProbeCount, window.length()/probeIntervalSeconds))
+	probeCount := int(min(maxProbeCount, window.getLength()/probeIntervalSeconds))
 	justifiedAt := window.start
 	for probe := 1; probe <= probeCount; probe++ {
-		time := window.start + window.length()*float64(probe)/float64(probeCount)
+		time := window.start + window.getLength()*float64(probe)/float64(probeCount)
 		if r.isLimitReached(row, time) {
 			justifiedAt = time
 		} else if time-justifiedAt >= refusalWindowSeconds {
@@ -69,9 +69,9 @@ func (r *run) checkZeroWindow(row *row, window interval) {
 
 // checkSilentStalls finds bytes that were neither acknowledged nor refused by a zero window.
 func (r *run) checkSilentStalls(row *row) {
-	sending := newIntervalSet(row.findSendingInterval()).clip(interval{row.firstByteAt, r.Duration})
-	for gap := range row.acknowledged.gapsIn(sending.intersect(r.faults.stable).subtract(row.listZeroWindows())) {
-		if gap.length() >= refusalWindowSeconds {
+	sending := newIntervalSet(row.findSendingInterval()).clipToWindow(interval{row.firstByteAt, r.Duration})
+	for gap := range row.acknowledged.iterateGaps(sending.intersectSet(r.faults.stable).subtractSet(row.listZeroWindows())) {
+		if gap.getLength() >= refusalWindowSeconds {
 			r.report.addViolation(PromiseP3, "%v got neither an ACK nor a zero window from %.3f s to %.3f s", row, gap.start, gap.end)
 			return
 		}
@@ -95,18 +95,18 @@ func (r *run) checkQueueLimit(craft *spacecraft) {
 		if row.isDatagram() || row.findCutTime() != never {
 			continue
 		}
-		for next, growth := range row.acknowledged.changes() {
+		for next, growth := range row.acknowledged.iterateChanges() {
 			held = append(held, sample{next.time, growth})
 		}
-		for next, growth := range row.delivered.changes() {
+		for next, growth := range row.delivered.iterateChanges() {
 			// The payload's TCP acknowledges a byte before its program reads it.
 			held = append(held, sample{next.time - history.SampleInterval - saveLeadSeconds, -growth})
 		}
 	}
-	held.accumulate()
+	held.accumulateDeltas()
 	peak := held.findPeak()
 	excessBytes := peak.value - r.QueueLimitBytes
-	if excessBytes > 0 && r.faults.failover.overlaps(interval{0, peak.time}) {
+	if excessBytes > 0 && r.faults.failover.overlapsWindow(interval{0, peak.time}) {
 		// Credit that was outstanding at a change of leader may exceed the limit.
 		excessBytes -= craft.getAccounting().credit.findPeak().value
 	}

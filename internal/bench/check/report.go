@@ -180,11 +180,11 @@ func (r *Report) recordWorst(figure string, measurements ...Measurement) float64
 }
 
 func measureInterval(window interval, subject string) Measurement {
-	return Measurement{Value: min(window.length(), Infinite), Time: window.start, Subject: subject}
+	return Measurement{Value: min(window.getLength(), Infinite), Time: window.start, Subject: subject}
 }
 
 func (m *Measurement) keepLonger(window interval, subject string) {
-	if window.length() > m.Value {
+	if window.getLength() > m.Value {
 		*m = measureInterval(window, subject)
 	}
 }

@@ -137,7 +137,7 @@ func (r *row) isDatagram() bool { return r.Kind == history.KindDatagram }
 
 func (r *row) isPull() bool { return r.Kind == history.KindPull }
 
-func (r *row) priorityRank() int {
+func (r *row) getPriorityRank() int {
 	switch r.Priority {
 	case history.PriorityExpedited:
 		return rankExpedited
@@ -206,7 +206,7 @@ func (r *row) listZeroWindows() intervalSet {
 		}
 		windows = append(windows, window)
 	}
-	return newIntervalSet(windows...).clip(r.findSendingInterval())
+	return newIntervalSet(windows...).clipToWindow(r.findSendingInterval())
 }
 
 // findSendingInterval returns the time from the handshake until the client had nothing more to send.

@@ -27,8 +27,8 @@ func (s series) normalizeCounter() {
 	}
 }
 
-// accumulate turns unsorted changes into their running sum.
-func (s series) accumulate() {
+// accumulateDeltas turns unsorted changes into their running sum.
+func (s series) accumulateDeltas() {
 	s.sortByTime()
 	for i := 1; i < len(s); i++ {
 		s[i].value += s[i-1].value
@@ -40,13 +40,13 @@ func (s series) countUntil(time float64) int {
 	return sort.Search(len(s), func(i int) bool { return s[i].time > time })
 }
 
-func (s series) valueAt(time float64) int64 { return s[:s.countUntil(time)].lastValue() }
+func (s series) getValueAt(time float64) int64 { return s[:s.countUntil(time)].getLastValue() }
 
-func (s series) growthIn(window interval) int64 {
-	return s.valueAt(window.end) - s.valueAt(window.start)
+func (s series) computeGrowth(window interval) int64 {
+	return s.getValueAt(window.end) - s.getValueAt(window.start)
 }
 
-func (s series) lastValue() int64 {
+func (s series) getLastValue() int64 {
 	if len(s) == 0 {
 		return 0
 	}
@@ -72,19 +72,19 @@ func (s series) findPeak() sample {
 	return peak
 }
 
-// changes yields each sample with its difference from the previous one.
-func (s series) changes() iter.Seq2[sample, int64] {
+// iterateChanges yields each sample with its difference from the previous one.
+func (s series) iterateChanges() iter.Seq2[sample, int64] {
 	return func(yield func(sample, int64) bool) {
 		for i, next := range s {
-			if !yield(next, next.value-s[:i].lastValue()) {
+			if !yield(next, next.value-s[:i].getLastValue()) {
 				return
 			}
 		}
 	}
 }
 
-// gapsIn yields the parts into which the samples' times divide windows.
-func (s series) gapsIn(windows intervalSet) iter.Seq[interval] {
+// iterateGaps yields the parts into which the samples' times divide windows.
+func (s series) iterateGaps(windows intervalSet) iter.Seq[interval] {
 	return func(yield func(interval) bool) {
 		for _, window := range windows {
 			for _, next := range s[s.countUntil(window.start):s.countUntil(window.end)] {

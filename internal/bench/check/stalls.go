@@ -13,7 +13,7 @@ func (r *run) measureHandovers() {
 		for _, backlog := range craft.backlog[uplink] {
 			unsent = append(unsent, interval{backlog.start, min(backlog.end-backlogTailSeconds, r.Duration)})
 		}
-		busy := newIntervalSet(unsent...).intersect(craft.usable[uplink]).subtract(craft.listFades())
+		busy := newIntervalSet(unsent...).intersectSet(craft.usable[uplink]).subtractSet(craft.listFades())
 		for _, handover := range craft.listHandovers(r.Duration) {
 			window := interval{handover.Start, handover.End + maxLateSeconds}
 			subject := fmt.Sprintf("%s from %s to %s", craft.name, handover.From, handover.To)
@@ -21,11 +21,11 @@ func (r *run) measureHandovers() {
 				if idle.end <= window.start || idle.start >= window.end {
 					continue
 				}
-				for _, part := range busy.clip(idle) {
+				for _, part := range busy.clipToWindow(idle) {
 					handover.TransmitStall.keepLonger(part, subject)
 				}
 			}
-			for gap := range craft.progress[uplink].gapsIn(busy.clip(window)) {
+			for gap := range craft.progress[uplink].iterateGaps(busy.clipToWindow(window)) {
 				handover.DeliveryStall.keepLonger(gap, subject)
 			}
 			r.report.Handovers = append(r.report.Handovers, handover)
@@ -40,7 +40,7 @@ func (s *spacecraft) listFades() intervalSet {
 	var fades []interval
 	for _, link := range s.links {
 		for _, contact := range link.planned {
-			carrier := link.carrier.clip(contact)
+			carrier := link.carrier.clipToWindow(contact)
 			for i := 1; i < len(carrier); i++ {
 				fades = append(fades, interval{carrier[i-1].end, carrier[i].start})
 			}
@@ -55,7 +55,7 @@ func (s *spacecraft) listHandovers(duration float64) []Handover {
 	for _, from := range s.links {
 		for _, ending := range from.planned {
 			for _, to := range s.links {
-				next := to.planned.endingAfter(ending.end)
+				next := to.planned.selectEndingAfter(ending.end)
 				if len(next) > 0 && ending.start <= next[0].start && next[0].start < min(ending.end, duration) {
 					handovers = append(handovers, Handover{Spacecraft: s.name, From: from.station, To: to.station, Start: next[0].start, End: ending.end})
 				}
@@ -74,8 +74,8 @@ func (r *run) measureFailovers() {
 	}
 	for _, craft := range r.spacecraft {
 		for _, direction := range directions {
-			busy := craft.backlog[direction].intersect(craft.usable[direction])
-			for gap := range craft.progress[direction].gapsIn(busy) {
+			busy := craft.backlog[direction].intersectSet(craft.usable[direction])
+			for gap := range craft.progress[direction].iterateGaps(busy) {
 				if failover, halt := r.findFailover(gap); failover != nil {
 					failover.DeliveryStall.keepLonger(halt, fmt.Sprintf("%s delivery of %s", direction, craft.name))
 				}
@@ -98,7 +98,7 @@ func (r *run) measureFailovers() {
 // findFailover returns the gateway fault to which gap is attributed, or nil, and the scored part of
 // gap after its start. That is the latest fault in effect when gap began, or else the first during it.
 func (r *run) findFailover(gap interval) (*Failover, interval) {
-	if gap.length() < minStallSeconds {
+	if gap.getLength() < minStallSeconds {
 		return nil, gap
 	}
 	halt := interval{r.faults.failover.findNext(gap.start), min(gap.end, r.Duration)}
@@ -132,9 +132,9 @@ func (r *run) measureAcceptance(row *row) {
 }
 
 func (r *run) measureAcknowledgements(row *row) {
-	for gap := range row.acknowledged.gapsIn(newIntervalSet(row.findSendingInterval())) {
+	for gap := range row.acknowledged.iterateGaps(newIntervalSet(row.findSendingInterval())) {
 		failover, halt := r.findFailover(gap)
-		if failover != nil && halt.length() > failover.AcknowledgementStall.Value && !r.isLimitReached(row, (halt.start+halt.end)/2) {
+		if failover != nil && halt.getLength() > failover.AcknowledgementStall.Value && !r.isLimitReached(row, (halt.start+halt.end)/2) {
 			failover.AcknowledgementStall.keepLonger(halt, "acknowledgements of "+row.String())
 		}
 	}

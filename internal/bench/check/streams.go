@@ -9,7 +9,7 @@ import (
 
 // checkStream checks P1 for the uplink direction of a stream row.
 func (r *run) checkStream(row *row) {
-	savedBytes, deliveredBytes := row.acknowledged.lastValue(), row.delivered.lastValue()
+	savedBytes, deliveredBytes := row.acknowledged.getLastValue(), row.delivered.getLastValue()
 	isCut := row.findCutTime() != never
 	if len(row.acceptTimes) > 1 && !r.isRollbackRepeat(row) {
 		r.report.addViolation(PromiseP1, "%v reached the payload on %d connections, at %.3f s", row, len(row.acceptTimes), row.acceptTimes)
@@ -30,7 +30,7 @@ func (r *run) checkStream(row *row) {
 		r.report.addViolation(PromiseOutcome, "%v was reported cut, but its client got neither a FIN nor a RST", row)
 	}
 	if row.clientResetAt != never && !isCut && row.findEventTime(kindReplyExpired) == never &&
-		!r.faults.active.overlaps(interval{row.startedAt - recoverySeconds, row.clientResetAt}) {
+		!r.faults.active.overlapsWindow(interval{row.startedAt - recoverySeconds, row.clientResetAt}) {
 		r.report.addViolation(PromiseOutcome, "%v was reset at %.3f s without a fault, an expiry or a failure", row, row.clientResetAt)
 	}
 }
@@ -39,8 +39,8 @@ func (r *run) checkStream(row *row) {
 // spacecraft's disk was rolled back before a report of the first delivery could reach the ground.
 func (r *run) isRollbackRepeat(row *row) bool {
 	rollbacks := r.faults.selectIntervals(row.Spacecraft, func(action string) bool { return action == history.ActionOldDisk })
-	reportedAt := r.getSpacecraft(row.Spacecraft).twoWay.advance(row.acceptTimes[0], releaseLagSeconds)
-	return len(row.acceptTimes) == 2 && rollbacks.overlaps(interval{row.acceptTimes[0], min(reportedAt, row.acceptTimes[1])})
+	reportedAt := r.getSpacecraft(row.Spacecraft).twoWay.advanceTime(row.acceptTimes[0], releaseLagSeconds)
+	return len(row.acceptTimes) == 2 && rollbacks.overlapsWindow(interval{row.acceptTimes[0], min(reportedAt, row.acceptTimes[1])})
 }
 
 // checkReply checks P1 for the downlink direction of a stream row.
@@ -49,7 +49,7 @@ func (r *run) checkReply(row *row) {
 	if row.isPull() {
 		expectedBytes = row.Bytes
 	}
-	switch receivedBytes := row.received.lastValue(); {
+	switch receivedBytes := row.received.getLastValue(); {
 	case receivedBytes == expectedBytes:
 	case receivedBytes > expectedBytes:
 		r.report.addViolation(PromiseP1, "%v has more bytes than were sent: a reply of %d, expected %d", row, receivedBytes, expectedBytes)
@@ -64,7 +64,7 @@ func (r *run) checkReply(row *row) {
 func (r *run) checkOutcome(row *row) {
 	outcomes := row.listOutcomes()
 	if len(outcomes) == 0 {
-		if row.acknowledged.lastValue() > 0 || len(row.acceptTimes) > 0 {
+		if row.acknowledged.getLastValue() > 0 || len(row.acceptTimes) > 0 {
 			r.report.addViolation(PromiseOutcome, "%v has no outcome event after the drain", row)
 		}
 		return
@@ -85,10 +85,10 @@ func (r *run) checkOutcome(row *row) {
 }
 
 func (r *run) checkOutcomeOffsets(row *row, outcome notice) {
-	if savedBytes := row.acknowledged.lastValue(); outcome.SavedBytes < savedBytes {
+	if savedBytes := row.acknowledged.getLastValue(); outcome.SavedBytes < savedBytes {
 		r.report.addViolation(PromiseP1, "%v had %d bytes acknowledged, but its %s event counts %d saved", row, savedBytes, outcome.Kind, outcome.SavedBytes)
 	}
-	readBytes := row.delivered.lastValue()
+	readBytes := row.delivered.getLastValue()
 	// A RST discards bytes that the payload's TCP had acknowledged and its program had not read.
 	isOverstated := readBytes < outcome.DeliveredBytes && row.payloadResetAt == never
 	if isOverstated || readBytes > outcome.DeliveredBytes+outcome.InDoubtBytes {
@@ -123,7 +123,7 @@ func (r *run) checkOutcomeCause(row *row, outcome notice) {
 func (r *run) hasSpacecraftFault(row *row, matches func(action string) bool, time float64) bool {
 	twoWay := r.getSpacecraft(row.Spacecraft).twoWay
 	return slices.ContainsFunc(r.faults.selectIntervals(row.Spacecraft, matches), func(fault interval) bool {
-		return fault.start < time && row.startedAt < twoWay.advance(fault.end, recoverySeconds)
+		return fault.start < time && row.startedAt < twoWay.advanceTime(fault.end, recoverySeconds)
 	})
 }
 
@@ -156,8 +156,8 @@ func (r *run) checkDatagram(row *row) {
 	if row.arrivalCount > 1 {
 		r.report.addViolation(PromiseP4, "%v arrived %d times, first at %.3f s and %.3f s", row, row.arrivalCount, row.delivered[0].time, row.delivered[1].time)
 	}
-	if row.arrivalCount > 0 && row.delivered.lastValue() != row.Bytes {
-		r.report.addViolation(PromiseP4, "%v arrived with %d bytes", row, row.delivered.lastValue())
+	if row.arrivalCount > 0 && row.delivered.getLastValue() != row.Bytes {
+		r.report.addViolation(PromiseP4, "%v arrived with %d bytes", row, row.delivered.getLastValue())
 	}
 	deadline := row.startedAt + row.Lifetime
 	expiredAt := min(row.timeExceededAt, row.findEventTime(kindDatagramExpired))
@@ -167,12 +167,12 @@ func (r *run) checkDatagram(row *row) {
 	if expiredAt < deadline-clockToleranceSeconds {
 		r.report.addViolation(PromiseP5, "%v expired at %.3f s, before the end of its lifetime of %g s", row, expiredAt, row.Lifetime)
 	}
-	if row.arrivalCount > 0 || row.refusedAt != never || r.faults.stable.advance(deadline, reportDelaySeconds) >= r.endAt {
+	if row.arrivalCount > 0 || row.refusedAt != never || r.faults.stable.advanceTime(deadline, reportDelaySeconds) >= r.endAt {
 		return
 	}
 	// A datagram may be lost on the radio, or by a gateway that fails before it commits.
-	mayBeLost := r.getSpacecraft(row.Spacecraft).usable[uplink].overlaps(interval{row.startedAt - maxLateSeconds, deadline + clockToleranceSeconds}) ||
-		r.faults.failover.overlaps(interval{row.startedAt, row.startedAt + saveLeadSeconds})
+	mayBeLost := r.getSpacecraft(row.Spacecraft).usable[uplink].overlapsWindow(interval{row.startedAt - maxLateSeconds, deadline + clockToleranceSeconds}) ||
+		r.faults.failover.overlapsWindow(interval{row.startedAt, row.startedAt + saveLeadSeconds})
 	if (expiredAt != never || !mayBeLost) && !r.hasEventSince(row, kindDatagramExpired, deadline) {
 		r.report.addViolation(PromiseP5, "%v reached its deadline at %.3f s without a datagram_expired event", row, deadline)
 	}

@@ -99,7 +99,7 @@ func (s *spacecraft) buildTimeline(faults *faultSchedule) {
 		}
 		s.usable[direction] = newIntervalSet(usable...)
 	}
-	s.twoWay = s.usable[uplink].intersect(s.usable[downlink])
+	s.twoWay = s.usable[uplink].intersectSet(s.usable[downlink])
 }
 
 // buildTimeline fills the link's time sets, and returns the times at which its rates may change.
@@ -117,8 +117,8 @@ func (l *link) buildTimeline(spacecraftOutages, stationOutages intervalSet) (bou
 	}
 	l.lockChanges.sortByTime()
 	l.planned = newIntervalSet(planned...)
-	l.carrier = l.planned.subtract(newIntervalSet(withoutCarrier...))
-	l.available = l.carrier.subtract(spacecraftOutages).subtract(stationOutages)
+	l.carrier = l.planned.subtractSet(newIntervalSet(withoutCarrier...))
+	l.available = l.carrier.subtractSet(spacecraftOutages).subtractSet(stationOutages)
 	for _, part := range l.available {
 		boundaries = append(boundaries, part.start, part.end)
 	}
@@ -138,7 +138,7 @@ func (s *spacecraft) addRates(link *link) {
 		for i := range segments {
 			segment := &segments[i]
 			segment.plannedUplinkRate = max(segment.plannedUplinkRate, rates[uplink])
-			if !link.available.contains(segment.start) {
+			if !link.available.containsTime(segment.start) {
 				continue
 			}
 			for direction, rate := range rates {

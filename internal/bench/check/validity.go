@@ -27,8 +27,8 @@ func (r *run) checkValidity() {
 	for _, craft := range r.spacecraft {
 		for _, link := range craft.links {
 			// A restarted node may take a while to reach its modem, so any lock in the interval suffices.
-			for _, part := range link.available.clip(interval{0, r.Duration}) {
-				if part.length() > restartSeconds && !link.hasLockIn(interval{part.start + maxHarnessLagSeconds, part.end}) {
+			for _, part := range link.available.clipToWindow(interval{0, r.Duration}) {
+				if part.getLength() > restartSeconds && !link.hasLockIn(interval{part.start + maxHarnessLagSeconds, part.end}) {
 					r.report.addInvalidReason("the radio reported no lock between %s and %s from %.3f s to %.3f s", link.station, craft.name, part.start, part.end)
 				}
 			}

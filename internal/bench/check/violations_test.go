@@ -10,7 +10,7 @@ import (
 
 // fillQueue saves byteCount bulk bytes after the pass, and delivers them in the drain. A sole customer's capacity is 62 MB.
 func (f *fixture) fillQueue(byteCount int64) {
-	f.saveRow(history.KindPush, byteCount, 120).setPriority(history.PriorityBulk).deliver(210, 211)
+	f.saveRow(history.KindPush, byteCount, 120).setPriority(history.PriorityBulk).deliverBytes(210, 211)
 }
 
 func (f *fixture) startBulkPush(start float64) *rowFixture {
@@ -25,23 +25,23 @@ var plantedViolations = []struct {
 	promise, detail string
 	plant           func(f *fixture)
 }{
-	{PromiseP1, "wrong content", func(f *fixture) { f.saveCommand(1).deliver(11, 11).observe(history.TypeMismatch, 11, 5) }},
-	{PromiseP1, "on 2 connections", func(f *fixture) { f.saveCommand(1).deliver(11, 11).accept(20) }},
+	{PromiseP1, "wrong content", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).addObservation(history.TypeMismatch, 11, 5) }},
+	{PromiseP1, "on 2 connections", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).acceptConnection(20) }},
 	{PromiseP1, "on 2 connections", func(f *fixture) {
 		f.addFault(history.ActionOldDisk, testSpacecraft, 18, 19)
-		f.saveCommand(1).deliver(11, 11).accept(20)
+		f.saveCommand(1).deliverBytes(11, 11).acceptConnection(20)
 	}},
 	{PromiseP1, "lost bytes", func(f *fixture) { f.saveCommand(120) }},
-	{PromiseP1, "more bytes than were sent", func(f *fixture) { f.saveCommand(1).deliver(11, 11).observe(history.TypeDelivered, 12, 400) }},
-	{PromiseP1, "a reply of 5", func(f *fixture) { f.saveCommand(1).deliver(11, 11).observe(history.TypeReceived, 12, 5) }},
-	{PromiseP1, "its FIN did not", func(f *fixture) { f.saveCommand(1).deliver(11, 11); f.remove(history.TypePayloadFIN) }},
-	{PromiseP1, "counts 100 saved", func(f *fixture) { f.saveCommand(1).deliver(11, 11).getLastNotice().SavedBytes = 100 }},
-	{PromiseP1, "stopped at offset 0", func(f *fixture) { f.saveRow(history.KindPull, 500, 120).deliver(210, 210) }},
+	{PromiseP1, "more bytes than were sent", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).addObservation(history.TypeDelivered, 12, 400) }},
+	{PromiseP1, "a reply of 5", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).addObservation(history.TypeReceived, 12, 5) }},
+	{PromiseP1, "its FIN did not", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11); f.removeRecords(history.TypePayloadFIN) }},
+	{PromiseP1, "counts 100 saved", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).getLastNotice().SavedBytes = 100 }},
+	{PromiseP1, "stopped at offset 0", func(f *fixture) { f.saveRow(history.KindPull, 500, 120).deliverBytes(210, 210) }},
 	{PromiseP1, "offset 0 without an event", func(f *fixture) {
 		f.addFault(history.ActionWipe, testSpacecraft, 12, 15)
-		f.saveRow(history.KindPull, 500, 1).deliver(11, 11).observe(history.TypeClientReset, 16, 0)
+		f.saveRow(history.KindPull, 500, 1).deliverBytes(11, 11).addObservation(history.TypeClientReset, 16, 0)
 	}},
-	{PromiseP1, "no client opened", func(f *fixture) { f.add(history.Record{Type: history.TypeAccepted}) }},
+	{PromiseP1, "no client opened", func(f *fixture) { f.addRecord(history.Record{Type: history.TypeAccepted}) }},
 
 	{PromiseP2, "2.500 s after LOS", func(f *fixture) { f.addFrame(history.TypeLateFrame, 112.5) }},
 	{PromiseP2, "3.000 s after LOS", func(f *fixture) { f.addLoss(90, 110, 1); f.addFrame(history.TypeLateFrame, 93) }},
@@ -61,74 +61,76 @@ var plantedViolations = []struct {
 	}},
 
 	{PromiseP3, "neither accepted nor refused", func(f *fixture) { f.startBulkPush(130) }},
-	{PromiseP3, "without a refused event", func(f *fixture) { f.fillQueue(62e6); f.startBulkPush(130).observe(history.TypeRefused, 130, 0) }},
-	{PromiseP3, "200.000 s without a refused event", func(f *fixture) { f.fillQueue(62e6); f.startBulkPush(130).block() }},
-	{PromiseP3, "neither an ACK nor a zero window", func(f *fixture) { f.startBulkPush(130).connect(130) }},
-	{PromiseP3, "no ICMP error", func(f *fixture) { f.sendDatagram(20).report(kindRefused, 21, 0) }},
+	{PromiseP3, "without a refused event", func(f *fixture) { f.fillQueue(62e6); f.startBulkPush(130).addObservation(history.TypeRefused, 130, 0) }},
+	{PromiseP3, "200.000 s without a refused event", func(f *fixture) { f.fillQueue(62e6); f.startBulkPush(130).blockClient() }},
+	{PromiseP3, "neither an ACK nor a zero window", func(f *fixture) { f.startBulkPush(130).connectClient(130) }},
+	{PromiseP3, "no ICMP error", func(f *fixture) { f.sendDatagram(20).reportEvent(kindRefused, 21, 0) }},
 	{PromiseP3, "over its limit", func(f *fixture) { f.fillQueue(65e6) }},
 
 	{PromiseP4, "arrived 2 times", func(f *fixture) {
-		f.sendDatagram(20).observe(history.TypeDatagram, 21, 200).observe(history.TypeDatagram, 22, 200)
+		f.sendDatagram(20).addObservation(history.TypeDatagram, 21, 200).addObservation(history.TypeDatagram, 22, 200)
 	}},
-	{PromiseP4, "with 100 bytes", func(f *fixture) { f.sendDatagram(20).observe(history.TypeDatagram, 21, 100) }},
-	{PromiseP4, "no client sent", func(f *fixture) { f.add(history.Record{Type: history.TypeDatagram}) }},
+	{PromiseP4, "with 100 bytes", func(f *fixture) { f.sendDatagram(20).addObservation(history.TypeDatagram, 21, 100) }},
+	{PromiseP4, "no client sent", func(f *fixture) { f.addRecord(history.Record{Type: history.TypeDatagram}) }},
 
-	{PromiseP5, "before the end of its lifetime of 30", func(f *fixture) { f.saveCommand(120).setLifetime(30).report(kindExpired, 145, 0) }},
+	{PromiseP5, "before the end of its lifetime of 30", func(f *fixture) { f.saveCommand(120).setLifetime(30).reportEvent(kindExpired, 145, 0) }},
 	{PromiseP5, "before the end of its lifetime of 40", func(f *fixture) {
-		f.sendDatagram(120).setLifetime(40).report(kindDatagramExpired, 155, 0)
+		f.sendDatagram(120).setLifetime(40).reportEvent(kindDatagramExpired, 155, 0)
 	}},
-	{PromiseP5, "neither delivered nor reported", func(f *fixture) { f.saveCommand(120).setLifetime(30).report(kindExpired, 170, 0) }},
-	{PromiseP5, "neither delivered nor reported", func(f *fixture) { f.saveCommand(120).setLifetime(30).deliver(210, 210) }},
+	{PromiseP5, "neither delivered nor reported", func(f *fixture) { f.saveCommand(120).setLifetime(30).reportEvent(kindExpired, 170, 0) }},
+	{PromiseP5, "neither delivered nor reported", func(f *fixture) { f.saveCommand(120).setLifetime(30).deliverBytes(210, 210) }},
 	{PromiseP5, "without a datagram_expired event", func(f *fixture) { f.sendDatagram(120).setLifetime(30) }},
-	{PromiseP5, "usable pass that delivered 0 of", func(f *fixture) { f.saveCommand(1).deliver(210, 210) }},
+	{PromiseP5, "usable pass that delivered 0 of", func(f *fixture) { f.saveCommand(1).deliverBytes(210, 210) }},
 	{PromiseP5, "bulk bytes of its own customer", func(f *fixture) {
-		f.saveRow(history.KindPush, 9e6, 1).setPriority(history.PriorityBulk).deliver(10, 110)
-		f.saveCommand(1).deliver(210, 210)
+		f.saveRow(history.KindPush, 9e6, 1).setPriority(history.PriorityBulk).deliverBytes(10, 110)
+		f.saveCommand(1).deliverBytes(210, 210)
 	}},
-	{PromiseP5, "delivered nothing", func(f *fixture) { f.saveRow(history.KindPull, 500, 1).deliver(11, 11).reply(210, 211) }},
+	{PromiseP5, "delivered nothing", func(f *fixture) { f.saveRow(history.KindPull, 500, 1).deliverBytes(11, 11).sendReply(210, 211) }},
 
-	{PromiseOutcome, "no outcome", func(f *fixture) { f.saveCommand(1).deliver(11, 11); f.remove(history.TypeEvent) }},
-	{PromiseOutcome, "2 outcome events", func(f *fixture) { f.saveCommand(1).deliver(11, 11).report(kindDelivered, 13, 200) }},
+	{PromiseOutcome, "no outcome", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11); f.removeRecords(history.TypeEvent) }},
+	{PromiseOutcome, "2 outcome events", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).reportEvent(kindDelivered, 13, 200) }},
 	{PromiseOutcome, "final state is active", func(f *fixture) {
-		state := *f.saveCommand(1).deliver(11, 11).getLastNotice()
+		state := *f.saveCommand(1).deliverBytes(11, 11).getLastNotice()
 		state.Kind = "active"
-		f.add(history.Record{Type: history.TypeStream, Time: 299, Notice: &state})
+		f.addRecord(history.Record{Type: history.TypeStream, Time: 299, Notice: &state})
 	}},
 	{PromiseOutcome, "reported expired with 0 bytes delivered", func(f *fixture) {
-		f.saveCommand(120).setLifetime(30).report(kindExpired, 151, 0).accept(210).observe(history.TypeDelivered, 210, 1)
+		f.saveCommand(120).setLifetime(30).reportEvent(kindExpired, 151, 0).acceptConnection(210).addObservation(history.TypeDelivered, 210, 1)
 	}},
-	{PromiseOutcome, "the payload read 0", func(f *fixture) { f.saveCommand(120).report(kindDelivered, 210, 200) }},
+	{PromiseOutcome, "the payload read 0", func(f *fixture) { f.saveCommand(120).reportEvent(kindDelivered, 210, 200) }},
 	{PromiseOutcome, "FIN at the payload", func(f *fixture) {
-		f.saveCommand(109).setLifetime(30).accept(110).observe(history.TypeDelivered, 110, 100).
-			report(kindExpired, 140, 100).observe(history.TypePayloadFIN, 210, 100)
+		f.saveCommand(109).setLifetime(30).acceptConnection(110).addObservation(history.TypeDelivered, 110, 100).
+			reportEvent(kindExpired, 140, 100).addObservation(history.TypePayloadFIN, 210, 100)
 	}},
 	{PromiseOutcome, "FIN at the client", func(f *fixture) {
-		f.saveRow(history.KindPull, 500, 1).deliver(11, 11).observe(history.TypeReceived, 12, 100).observe(history.TypeClientFIN, 12, 100)
+		f.saveRow(history.KindPull, 500, 1).deliverBytes(11, 11).addObservation(history.TypeReceived, 12, 100).addObservation(history.TypeClientFIN, 12, 100)
 	}},
-	{PromiseOutcome, "got no RST", func(f *fixture) { f.saveCommand(109).setLifetime(30).accept(110).report(kindExpired, 140, 0) }},
-	{PromiseOutcome, "neither a FIN nor a RST", func(f *fixture) { f.saveCommand(120).setLifetime(30).report(kindExpired, 151, 0) }},
-	{PromiseOutcome, "did not cancel", func(f *fixture) { f.saveCommand(120).report(kindCancelled, 121, 0) }},
-	{PromiseOutcome, "without a restart", func(f *fixture) { f.saveCommand(120).report(kindFailed, 121, 0) }},
-	{PromiseOutcome, "without a fault", func(f *fixture) { f.saveCommand(1).observe(history.TypeClientReset, 5, 0).deliver(11, 11) }},
+	{PromiseOutcome, "got no RST", func(f *fixture) {
+		f.saveCommand(109).setLifetime(30).acceptConnection(110).reportEvent(kindExpired, 140, 0)
+	}},
+	{PromiseOutcome, "neither a FIN nor a RST", func(f *fixture) { f.saveCommand(120).setLifetime(30).reportEvent(kindExpired, 151, 0) }},
+	{PromiseOutcome, "did not cancel", func(f *fixture) { f.saveCommand(120).reportEvent(kindCancelled, 121, 0) }},
+	{PromiseOutcome, "without a restart", func(f *fixture) { f.saveCommand(120).reportEvent(kindFailed, 121, 0) }},
+	{PromiseOutcome, "without a fault", func(f *fixture) { f.saveCommand(1).addObservation(history.TypeClientReset, 5, 0).deliverBytes(11, 11) }},
 	{PromiseOutcome, "but arrived", func(f *fixture) {
-		f.sendDatagram(120).setLifetime(30).report(kindDatagramExpired, 151, 0).observe(history.TypeDatagram, 210, 200)
+		f.sendDatagram(120).setLifetime(30).reportEvent(kindDatagramExpired, 151, 0).addObservation(history.TypeDatagram, 210, 200)
 	}},
 	{PromiseOutcome, "but reached the payload", func(f *fixture) {
-		f.sendDatagram(120).setLifetime(30).receiveICMP(history.ICMPUnreachable, 120).observe(history.TypeDatagram, 210, 200)
+		f.sendDatagram(120).setLifetime(30).receiveICMP(history.ICMPUnreachable, 120).addObservation(history.TypeDatagram, 210, 200)
 	}},
 
-	{PromiseRefusal, "held at most 60000000", func(f *fixture) { f.fillQueue(60e6); f.startBulkPush(130).refuse() }},
-	{PromiseRefusal, "command", func(f *fixture) { f.fillQueue(62e6); f.startRow(history.KindCommand, 200, 130).refuse() }},
-	{PromiseRefusal, "eng-of-cust-2", func(f *fixture) { f.fillQueue(46e6); f.startBulkPush(130).setCustomer("cust-2").refuse() }},
-	{PromiseRefusal, "refused at 1.010", func(f *fixture) { f.startBulkPush(1).setLifetime(60).refuse() }},
-	{PromiseRefusal, "refused at 150.010", func(f *fixture) { f.startBulkPush(150).setLifetime(60).refuse() }},
+	{PromiseRefusal, "held at most 60000000", func(f *fixture) { f.fillQueue(60e6); f.startBulkPush(130).refuseRow() }},
+	{PromiseRefusal, "command", func(f *fixture) { f.fillQueue(62e6); f.startRow(history.KindCommand, 200, 130).refuseRow() }},
+	{PromiseRefusal, "eng-of-cust-2", func(f *fixture) { f.fillQueue(46e6); f.startBulkPush(130).setCustomer("cust-2").refuseRow() }},
+	{PromiseRefusal, "refused at 1.010", func(f *fixture) { f.startBulkPush(1).setLifetime(60).refuseRow() }},
+	{PromiseRefusal, "refused at 150.010", func(f *fixture) { f.startBulkPush(150).setLifetime(60).refuseRow() }},
 	{PromiseRefusal, "refused at 135.010", func(f *fixture) {
 		f.addFault(history.ActionKill, "gateway-1", 125, 140)
-		f.startBulkPush(135).refuse()
+		f.startBulkPush(135).refuseRow()
 	}},
-	{PromiseRefusal, "zero window", func(f *fixture) { f.startBulkPush(130).block().report(kindRefused, 131, 0) }},
+	{PromiseRefusal, "zero window", func(f *fixture) { f.startBulkPush(130).blockClient().reportEvent(kindRefused, 131, 0) }},
 
-	{PromiseSYNOrder, "before that of row 1", func(f *fixture) { f.saveCommand(1).deliver(11, 11); f.saveCommand(2).deliver(10.5, 11) }},
+	{PromiseSYNOrder, "before that of row 1", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11); f.saveCommand(2).deliverBytes(10.5, 11) }},
 }
 
 func TestPlantedViolationsAreFound(t *testing.T) {
@@ -148,71 +150,74 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 }
 
 var allowedBehaviours = map[string]func(f *fixture){
-	"refusal at capacity": func(f *fixture) { f.fillQueue(62e6); f.startBulkPush(130).refuse() },
+	"refusal at capacity": func(f *fixture) { f.fillQueue(62e6); f.startBulkPush(130).refuseRow() },
 	"refusal that keeps another customer's share": func(f *fixture) {
-		f.saveCommand(1).setCustomer("cust-2").deliver(11, 11)
+		f.saveCommand(1).setCustomer("cust-2").deliverBytes(11, 11)
 		f.fillQueue(46.5e6)
-		f.startBulkPush(130).refuse()
+		f.startBulkPush(130).refuseRow()
 	},
 	"refusals counted in one event": func(f *fixture) {
 		f.fillQueue(62e6)
-		f.startBulkPush(130).refuse()
-		f.startBulkPush(138).observe(history.TypeRefused, 138, 0)
+		f.startBulkPush(130).refuseRow()
+		f.startBulkPush(138).addObservation(history.TypeRefused, 138, 0)
 	},
-	"zero window at capacity":        func(f *fixture) { f.fillQueue(62e6); f.startBulkPush(130).block().report(kindRefused, 131, 0) },
-	"refusal without contact volume": func(f *fixture) { f.startRow(history.KindCommand, 200, 120).setLifetime(30).refuse() },
+	"zero window at capacity": func(f *fixture) {
+		f.fillQueue(62e6)
+		f.startBulkPush(130).blockClient().reportEvent(kindRefused, 131, 0)
+	},
+	"refusal without contact volume": func(f *fixture) { f.startRow(history.KindCommand, 200, 120).setLifetime(30).refuseRow() },
 	"refusal behind higher priority": func(f *fixture) {
-		f.saveRow(history.KindPush, 5e6, 1).deliver(10, 60)
-		f.startBulkPush(5).setLifetime(30).refuse()
+		f.saveRow(history.KindPush, 5e6, 1).deliverBytes(10, 60)
+		f.startBulkPush(5).setLifetime(30).refuseRow()
 	},
 	"refusal by a partitioned gateway": func(f *fixture) {
 		f.addFault(history.ActionPartition, "gateway-1", 125, 140)
-		f.startBulkPush(135).refuse()
+		f.startBulkPush(135).refuseRow()
 	},
 	"refusal with two gateways down": func(f *fixture) {
 		f.addFault(history.ActionKill, "gateway-1", 120, 160)
 		f.addFault(history.ActionKill, "gateway-2", 125, 126)
-		f.startBulkPush(150).refuse()
+		f.startBulkPush(150).refuseRow()
 	},
 	"expiry settled at the next pass": func(f *fixture) {
-		f.saveCommand(109).setLifetime(30).accept(110).observe(history.TypeDelivered, 110, 100).
-			report(kindUnconfirmed, 140, 0).observe(history.TypeClientReset, 140, 0).
-			observe(history.TypePayloadReset, 210, 0).report(kindExpired, 211, 100)
+		f.saveCommand(109).setLifetime(30).acceptConnection(110).addObservation(history.TypeDelivered, 110, 100).
+			reportEvent(kindUnconfirmed, 140, 0).addObservation(history.TypeClientReset, 140, 0).
+			addObservation(history.TypePayloadReset, 210, 0).reportEvent(kindExpired, 211, 100)
 	},
 	"expiry in a failed pass": func(f *fixture) {
 		f.addLoss(10, 110, 1)
-		f.saveCommand(1).setLifetime(150).observe(history.TypeClientReset, 152, 0).report(kindExpired, 152, 0)
+		f.saveCommand(1).setLifetime(150).addObservation(history.TypeClientReset, 152, 0).reportEvent(kindExpired, 152, 0)
 	},
 	"refusal without quorum that a repeated SYN gets later": func(f *fixture) {
 		f.addFault(history.ActionPartition, "gateway-1", 125, 140)
-		f.startBulkPush(136).report(kindRefused, 141, 0).observe(history.TypeRefused, 151, 0).report(kindCancelled, 141, 0).getLastNotice().SavedBytes = 0
+		f.startBulkPush(136).reportEvent(kindRefused, 141, 0).addObservation(history.TypeRefused, 151, 0).reportEvent(kindCancelled, 141, 0).getLastNotice().SavedBytes = 0
 	},
 	"ICMP error lost with its gateway": func(f *fixture) {
 		f.addFault(history.ActionKill, "gateway-1", 120.01, 125)
-		f.sendDatagram(120).report(kindRefused, 121, 0)
+		f.sendDatagram(120).reportEvent(kindRefused, 121, 0)
 	},
 	"bytes in doubt after a wipe": func(f *fixture) {
 		f.addFault(history.ActionWipe, testSpacecraft, 11, 15)
-		f.saveCommand(1).accept(11).observe(history.TypeDelivered, 11, 200).observe(history.TypeClientReset, 17, 0).
-			report(kindFailed, 17, 0).getLastNotice().InDoubtBytes = 200
+		f.saveCommand(1).acceptConnection(11).addObservation(history.TypeDelivered, 11, 200).addObservation(history.TypeClientReset, 17, 0).
+			reportEvent(kindFailed, 17, 0).getLastNotice().InDoubtBytes = 200
 	},
 	"repeat after an unreported rollback": func(f *fixture) {
 		f.addFault(history.ActionOldDisk, testSpacecraft, 11.01, 15)
-		f.saveCommand(1).accept(11).deliver(16, 16)
+		f.saveCommand(1).acceptConnection(11).deliverBytes(16, 16)
 	},
 	"lost datagram": func(f *fixture) { f.sendDatagram(20).setLifetime(30) },
 	"expired datagram": func(f *fixture) {
-		f.sendDatagram(120).setLifetime(30).receiveICMP(history.ICMPTimeExceeded, 150).report(kindDatagramExpired, 151, 0)
+		f.sendDatagram(120).setLifetime(30).receiveICMP(history.ICMPTimeExceeded, 150).reportEvent(kindDatagramExpired, 151, 0)
 	},
 	"write before LOS that the radio reads late": func(f *fixture) { f.addDelayedWrite(109.9, 111) },
 	"one rejected write at a pause": func(f *fixture) {
 		f.addFault(history.ActionPause, testStation, 100, 120)
 		f.addFrame(history.TypeRejectedFrame, 120.001)
 	},
-	"concurrent streams in either order": func(f *fixture) { f.saveCommand(1).deliver(11, 11); f.saveCommand(1.005).deliver(10.5, 11) },
+	"concurrent streams in either order": func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11); f.saveCommand(1.005).deliverBytes(10.5, 11) },
 	"higher priority first": func(f *fixture) {
-		f.saveCommand(1).deliver(11, 11)
-		f.saveCommand(2).setPriority(history.PriorityExpedited).deliver(10.5, 11)
+		f.saveCommand(1).deliverBytes(11, 11)
+		f.saveCommand(2).setPriority(history.PriorityExpedited).deliverBytes(10.5, 11)
 	},
 }
 
@@ -228,12 +233,12 @@ func TestAllowedBehaviourIsValid(t *testing.T) {
 
 func TestHarnessProblemsMakeTheRunInvalid(t *testing.T) {
 	for expected, plant := range map[string]func(f *fixture){
-		"no end record":   func(f *fixture) { f.remove(history.TypeEnd) },
-		"no drain record": func(f *fixture) { f.remove(history.TypeDrain) },
-		"no lock":         func(f *fixture) { f.remove(history.TypeLock) },
-		"saturation":      func(f *fixture) { f.add(history.Record{Type: history.TypeSaturation, Time: 5}) },
-		"no free port":    func(f *fixture) { f.add(history.Record{Type: history.TypeInvalid, Detail: "no free port"}) },
-		"never started":   func(f *fixture) { f.sendDatagram(20); f.remove(history.TypeStart) },
+		"no end record":   func(f *fixture) { f.removeRecords(history.TypeEnd) },
+		"no drain record": func(f *fixture) { f.removeRecords(history.TypeDrain) },
+		"no lock":         func(f *fixture) { f.removeRecords(history.TypeLock) },
+		"saturation":      func(f *fixture) { f.addRecord(history.Record{Type: history.TypeSaturation, Time: 5}) },
+		"no free port":    func(f *fixture) { f.addRecord(history.Record{Type: history.TypeInvalid, Detail: "no free port"}) },
+		"never started":   func(f *fixture) { f.sendDatagram(20); f.removeRecords(history.TypeStart) },
 		"2.000 s late":    func(f *fixture) { f.sendDatagram(20).Start = 18 },
 	} {
 		f := newFixture()

@@ -20,11 +20,11 @@ func (r *run) checkDeadlines(row *row) {
 	reportedAt := min(row.findCutTime(), r.endAt)
 	for _, saved := range row.acknowledged {
 		deadline := saved.time + row.Lifetime
-		dueAt := r.faults.stable.advance(deadline, reportDelaySeconds)
+		dueAt := r.faults.stable.advanceTime(deadline, reportDelaySeconds)
 		if dueAt >= reportedAt {
 			return
 		}
-		if row.delivered.valueAt(dueAt) < saved.value {
+		if row.delivered.getValueAt(dueAt) < saved.value {
 			r.report.addViolation(PromiseP5, "%v passed its deadline at %.3f s, and was neither delivered nor reported by %.3f s", row, deadline, dueAt)
 			return
 		}
@@ -40,11 +40,11 @@ func (r *run) checkUplinkPassUsed(craft *spacecraft, pass interval) {
 	}
 	oldest := [2]map[string]waiter{{}, {}}
 	for _, row := range craft.rows {
-		savedAt := row.acknowledged.findTime(row.delivered.valueAt(pass.end+maxLateSeconds) + 1)
+		savedAt := row.acknowledged.findTime(row.delivered.getValueAt(pass.end+maxLateSeconds) + 1)
 		if savedAt >= pass.end || min(savedAt+row.Lifetime, row.findCutTime()-reportDelaySeconds) < pass.end {
 			continue
 		}
-		group := oldest[row.priorityRank()/rankBulk]
+		group := oldest[row.getPriorityRank()/rankBulk]
 		if other, isFound := group[row.Customer]; !isFound || savedAt < other.savedAt {
 			group[row.Customer] = waiter{row, savedAt}
 		}
@@ -57,24 +57,24 @@ func (r *run) checkUplinkPassUsed(craft *spacecraft, pass interval) {
 }
 
 func (r *run) checkWait(craft *spacecraft, waiting *row, wait interval) {
-	usable := craft.twoWay.clip(wait).intersect(r.faults.stable)
+	usable := craft.twoWay.clipToWindow(wait).intersectSet(r.faults.stable)
 	capacity := craft.computeCapacity(uplink, usable)
-	if usable.length() < minUsableSeconds || capacity < smallStreamBytes {
+	if usable.getLength() < minUsableSeconds || capacity < smallStreamBytes {
 		return
 	}
-	deliveredBytes := craft.delivered[uplink].growthIn(interval{wait.start, wait.end + maxLateSeconds})
+	deliveredBytes := craft.delivered[uplink].computeGrowth(interval{wait.start, wait.end + maxLateSeconds})
 	if float64(deliveredBytes) < minUsedShare*capacity {
 		r.report.addViolation(PromiseP5, "%v waited from %.3f s to %.3f s in a usable pass that delivered %d of %.0f possible bytes",
 			waiting, wait.start, wait.end, deliveredBytes, capacity)
 		return
 	}
-	if waiting.priorityRank() == rankBulk {
+	if waiting.getPriorityRank() == rankBulk {
 		return
 	}
 	var bulkBytes int64
 	for _, row := range craft.rows {
-		if row.Customer == waiting.Customer && row.priorityRank() == rankBulk {
-			bulkBytes += row.delivered.growthIn(interval{wait.start + maxLateSeconds, wait.end})
+		if row.Customer == waiting.Customer && row.getPriorityRank() == rankBulk {
+			bulkBytes += row.delivered.computeGrowth(interval{wait.start + maxLateSeconds, wait.end})
 		}
 	}
 	if float64(bulkBytes) > minUsedShare*craft.computeCapacity(uplink, intervalSet{wait}) {
@@ -93,10 +93,10 @@ func (r *run) checkDownlinkPassUsed(craft *spacecraft, pass interval) {
 		}
 	}
 	wait := interval{max(pass.start, requestedAt), pass.end}
-	if craft.twoWay.clip(wait).intersect(r.faults.stable).length() < minUsableSeconds {
+	if craft.twoWay.clipToWindow(wait).intersectSet(r.faults.stable).getLength() < minUsableSeconds {
 		return
 	}
-	if !slices.ContainsFunc(craft.rows, func(row *row) bool { return row.received.growthIn(wait) > 0 }) {
+	if !slices.ContainsFunc(craft.rows, func(row *row) bool { return row.received.computeGrowth(wait) > 0 }) {
 		r.report.addViolation(PromiseP5, "the reply of %v waited from %.3f s to %.3f s in a usable pass that delivered nothing", oldest, wait.start, wait.end)
 	}
 }

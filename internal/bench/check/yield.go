@@ -31,13 +31,13 @@ func (s *spacecraft) buildBacklog() {
 	}
 	for _, direction := range directions {
 		s.backlog[direction] = newIntervalSet(backlog[direction]...)
-		s.delivered[direction].accumulate()
+		s.delivered[direction].accumulateDeltas()
 		s.progress[direction].sortByTime()
 	}
 }
 
 func (s *spacecraft) addDeliveries(direction history.Direction, counter series, totalBytes int64) {
-	for next, growth := range counter.changes() {
+	for next, growth := range counter.iterateChanges() {
 		s.delivered[direction] = append(s.delivered[direction], sample{next.time, growth})
 		if growth > keepAliveBytes || next.value == totalBytes {
 			s.progress[direction] = append(s.progress[direction], next)
@@ -56,7 +56,7 @@ func findUplinkBacklog(row *row) interval {
 		// Nothing shows when a lost datagram was transmitted.
 		return interval{}
 	case row.findCutTime() != never:
-		deadline := row.acknowledged.findTime(row.delivered.lastValue()+1) + row.Lifetime
+		deadline := row.acknowledged.findTime(row.delivered.getLastValue()+1) + row.Lifetime
 		end = min(end, deadline, row.findCutTime())
 	}
 	return interval{row.startedAt, end}
@@ -75,10 +75,10 @@ func (s *spacecraft) findDownlinkBacklog(row *row) interval {
 func (r *run) scorePasses() {
 	var yields [2][]Measurement
 	for _, craft := range r.spacecraft {
-		for _, pass := range craft.passes.clip(interval{0, r.Duration}) {
+		for _, pass := range craft.passes.clipToWindow(interval{0, r.Duration}) {
 			detail := Pass{Spacecraft: craft.name, Start: pass.start, End: pass.end}
 			for _, link := range craft.links {
-				if link.planned.overlaps(pass) {
+				if link.planned.overlapsWindow(pass) {
 					detail.Stations = append(detail.Stations, link.station)
 				}
 			}
@@ -100,17 +100,17 @@ func (r *run) scorePasses() {
 }
 
 func (s *spacecraft) scorePass(direction history.Direction, pass, deliveryWindow interval) PassDirection {
-	scored := s.backlog[direction].clip(pass).intersect(s.usable[direction])
+	scored := s.backlog[direction].clipToWindow(pass).intersectSet(s.usable[direction])
 	result := PassDirection{
-		BacklogSeconds: scored.length(),
+		BacklogSeconds: scored.getLength(),
 		CapacityBytes:  s.computeCapacity(direction, scored),
-		DeliveredBytes: s.delivered[direction].growthIn(deliveryWindow),
+		DeliveredBytes: s.delivered[direction].computeGrowth(deliveryWindow),
 	}
 	if result.BacklogSeconds >= minBacklogSeconds {
 		result.Yield = new(float64(result.DeliveredBytes) / result.CapacityBytes)
 	}
-	for gap := range s.progress[direction].gapsIn(scored) {
-		if gap.length() >= minStallSeconds {
+	for gap := range s.progress[direction].iterateGaps(scored) {
+		if gap.getLength() >= minStallSeconds {
 			result.LongestStalls = append(result.LongestStalls, measureInterval(gap, ""))
 		}
 	}

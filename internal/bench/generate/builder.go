@@ -30,11 +30,11 @@ func (s spacecraft) String() string { return fmt.Sprintf("sat-%03d", int(s)) }
 // interval is a time range in seconds from the start.
 type interval struct{ start, end float64 }
 
-func (i interval) length() float64 { return i.end - i.start }
+func (i interval) getLength() float64 { return i.end - i.start }
 
-// slice returns the part of i between two shares of its length.
-func (i interval) slice(from, to float64) interval {
-	return interval{i.start + from*i.length(), i.start + to*i.length()}
+// getSubinterval returns the part of i between two shares of its length.
+func (i interval) getSubinterval(from, to float64) interval {
+	return interval{i.start + from*i.getLength(), i.start + to*i.getLength()}
 }
 
 func roundTime(seconds float64) float64 { return math.Round(seconds*1000) / 1000 }
@@ -85,7 +85,7 @@ func (b *builder) completeFleet(shortCount int) []spacecraft {
 }
 
 func (b *builder) drawTime(window interval) float64 {
-	return window.start + b.random.Float64()*window.length()
+	return window.start + b.random.Float64()*window.getLength()
 }
 
 // contact is a planned contact, and what the radio really does during it.

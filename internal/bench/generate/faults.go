@@ -18,15 +18,15 @@ func (b *builder) addFaultLoad(passCount int) []contact {
 		// A paced stream has unacknowledged bytes at every fault.
 		paced := normalPush
 		paced.RateBPS = typicalUplinkBPS / 20
-		b.addRow(withBytes(paced, 0.95*window.length()*float64(paced.RateBPS)/8), passes[i].spacecraft, window.start)
+		b.addRow(withBytes(paced, 0.95*window.getLength()*float64(paced.RateBPS)/8), passes[i].spacecraft, window.start)
 	}
 
 	failed := b.newContact(b.newStation(), b.newSpacecraft(), window)
 	failed.outages = []interval{window}
 	b.addContact(failed)
 	lifetime := selectForm(b, 60.0, 8)
-	b.addRows(withLifetime(normalCommand, lifetime), failed.spacecraft, 10, window.slice(0, 0.5))
-	b.addRows(withLifetime(datagram, lifetime), failed.spacecraft, 10, window.slice(0, 0.5))
+	b.addRows(withLifetime(normalCommand, lifetime), failed.spacecraft, 10, window.getSubinterval(0, 0.5))
+	b.addRows(withLifetime(datagram, lifetime), failed.spacecraft, 10, window.getSubinterval(0, 0.5))
 	b.addGapTraffic(b.completeFleet(1), selectForm(b, 4000, 60))
 	return passes
 }
@@ -34,7 +34,7 @@ func (b *builder) addFaultLoad(passCount int) []contact {
 // listFaultTimes returns evenly spaced starts for count faults, and a duration that leaves time to recover between them.
 func (b *builder) listFaultTimes(count int) (starts []float64, duration float64) {
 	window := interval{selectForm(b, 30.0, 4), b.Duration}
-	return listEvenTimes(window, count), min(20, 0.4*window.length()/float64(count))
+	return listEvenTimes(window, count), min(20, 0.4*window.getLength()/float64(count))
 }
 
 func addGatewayFaults(b *builder) {

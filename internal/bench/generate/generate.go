@@ -68,7 +68,7 @@ func ListScenarios() []Scenario {
 
 // BuildWorkload returns the workload of the scenario called name.
 func BuildWorkload(name string, options Options) (*workload.Workload, error) {
-	if err := options.validate(); err != nil {
+	if err := options.validateFields(); err != nil {
 		return nil, err
 	}
 	var names []string
@@ -81,7 +81,7 @@ func BuildWorkload(name string, options Options) (*workload.Workload, error) {
 	return nil, fmt.Errorf("unknown scenario %q, expected one of %s", name, strings.Join(names, ", "))
 }
 
-func (o Options) validate() error {
+func (o Options) validateFields() error {
 	if o.Scale < 1 || o.Scale > maxScale {
 		return fmt.Errorf("scale is %d, expected 1 to %d", o.Scale, maxScale)
 	}

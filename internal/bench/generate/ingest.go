@@ -10,7 +10,7 @@ func addIngest(b *builder) {
 		b.addCustomerRow(withBytes(bulkPush, selectForm(b, 150e6, 10e6)), b.newSpacecraft(), 0, window.start)
 	}
 	target := b.newSpacecraft()
-	for _, start := range listEvenTimes(window, int(window.length()/commandIntervalSeconds)) {
+	for _, start := range listEvenTimes(window, int(window.getLength()/commandIntervalSeconds)) {
 		b.addCustomerRow(withBytes(normalCommand, 256), target, 0, start)
 	}
 }

@@ -7,7 +7,7 @@ func addWrongPlan(b *builder) {
 
 	// Late AOS, a loss of carrier in the middle, and early LOS.
 	shortened := newPass()
-	shortened.outages = []interval{window.slice(0, 0.15), window.slice(0.45, 0.55), window.slice(0.85, 1)}
+	shortened.outages = []interval{window.getSubinterval(0, 0.15), window.getSubinterval(0.45, 0.55), window.getSubinterval(0.85, 1)}
 	b.addLoadedContact(shortened)
 
 	b.addFailedPass(newPass())
@@ -29,7 +29,7 @@ func addWrongPlan(b *builder) {
 // addFailedPass splits whole into a pass that fails and one that works. Some traffic expires between them.
 func (b *builder) addFailedPass(whole contact) {
 	failed, next := whole, whole
-	failed.interval, next.interval = whole.slice(0, 0.35), whole.slice(0.55, 1)
+	failed.interval, next.interval = whole.getSubinterval(0, 0.35), whole.getSubinterval(0.55, 1)
 	failed.outages = []interval{failed.interval}
 	b.addLoadedContact(failed)
 	b.addLoadedContact(next)
@@ -42,7 +42,7 @@ func (b *builder) addFailedPass(whole contact) {
 func (b *builder) addReceiveOnlyPass(whole contact) {
 	b.fillUplink(whole)
 	b.fillDownlink(whole)
-	for i, window := range []interval{whole.slice(0, 0.15), whole.slice(0.2, 0.58), whole.slice(0.62, 1)} {
+	for i, window := range []interval{whole.getSubinterval(0, 0.15), whole.getSubinterval(0.2, 0.58), whole.getSubinterval(0.62, 1)} {
 		pass := whole
 		pass.interval = window
 		if i == 1 {
@@ -57,7 +57,7 @@ func (b *builder) addRateSteps(pass contact, factors []float64) {
 	stepCount := float64(len(factors))
 	for i, factor := range factors {
 		step := pass
-		step.interval = pass.slice(float64(i)/stepCount, float64(i+1)/stepCount)
+		step.interval = pass.getSubinterval(float64(i)/stepCount, float64(i+1)/stepCount)
 		step.uplinkBPS, step.downlinkBPS = int64(factor*float64(pass.uplinkBPS)), int64(factor*float64(pass.downlinkBPS))
 		b.addContact(step)
 	}

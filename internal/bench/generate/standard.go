@@ -37,7 +37,7 @@ func addStandard(b *builder) {
 	for i := range shape.handoverCount {
 		pass := b.newContact(b.newStation(), b.newSpacecraft(), interval{b.drawTime(shape.aos), duration})
 		b.addPassTraffic(pass)
-		shift := float64(i) * shape.firstOverlap.length() * 2 / 3
+		shift := float64(i) * shape.firstOverlap.getLength() * 2 / 3
 		pass.end = shape.firstOverlap.end + shift
 		b.addContact(pass)
 		b.addContact(b.newContact(b.newStation(), pass.spacecraft, interval{shape.firstOverlap.start + shift, duration}))

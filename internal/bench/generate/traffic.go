@@ -87,15 +87,15 @@ func (b *builder) addPassTraffic(pass contact) {
 
 // fillUplink adds more files than pass can carry, commands that wait for AOS, and commands and datagrams during it.
 func (b *builder) fillUplink(pass contact) {
-	b.addFiles(bulkPush, pass, uplinkOverload*pass.length()*float64(pass.uplinkBPS)/8, 3e6)
+	b.addFiles(bulkPush, pass, uplinkOverload*pass.getLength()*float64(pass.uplinkBPS)/8, 3e6)
 	b.addRows(expeditedCommand, pass.spacecraft, 5, interval{0, pass.start - 1})
-	count := int(pass.length() / selectForm(b, 10.0, 2))
+	count := int(pass.getLength() / selectForm(b, 10.0, 2))
 	b.addRows(normalCommand, pass.spacecraft, count, pass.interval)
 	b.addRows(datagram, pass.spacecraft, count, interval{0, pass.end})
 }
 
 func (b *builder) fillDownlink(pass contact) {
-	b.addFiles(pull, pass, pass.length()*float64(pass.downlinkBPS)/8, 30e6)
+	b.addFiles(pull, pass, pass.getLength()*float64(pass.downlinkBPS)/8, 30e6)
 }
 
 // addGapTraffic gives each of targets a command with no contact before its deadline, and
@@ -104,12 +104,12 @@ func (b *builder) addGapTraffic(targets []spacecraft, pushCount int) {
 	whole := interval{0, b.Duration}
 	lifetime := selectForm(b, 120.0, 5)
 	for _, target := range targets {
-		b.addRows(withLifetime(normalCommand, lifetime), target, 1, whole.slice(0, 0.7))
+		b.addRows(withLifetime(normalCommand, lifetime), target, 1, whole.getSubinterval(0, 0.7))
 	}
 	for range pushCount {
 		rank := int(math.Pow(float64(len(targets)+1), b.random.Float64()))
 		size := b.drawSize(8000, 2, selectForm(b, 20e6, 1e6))
-		b.addRow(withBytes(normalPush, size), targets[min(rank, len(targets))-1], b.drawTime(whole.slice(0, 0.98)))
+		b.addRow(withBytes(normalPush, size), targets[min(rank, len(targets))-1], b.drawTime(whole.getSubinterval(0, 0.98)))
 	}
 }
 
@@ -117,7 +117,7 @@ func (b *builder) addGapTraffic(targets []spacecraft, pushCount int) {
 func listEvenTimes(window interval, count int) []float64 {
 	times := make([]float64, count)
 	for i := range times {
-		times[i] = window.start + window.length()*float64(i)/float64(count)
+		times[i] = window.start + window.getLength()*float64(i)/float64(count)
 	}
 	return times
 }

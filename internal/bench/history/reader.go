@@ -48,7 +48,7 @@ func (r *Reader) Read() (Record, error) {
 	var record Record
 	err := json.Unmarshal(r.scanner.Bytes(), &record)
 	if err == nil {
-		err = record.validate()
+		err = record.validateFields()
 	}
 	if err != nil {
 		return Record{}, fmt.Errorf("history line %d: %w", r.lineNumber, err)
@@ -56,7 +56,7 @@ func (r *Reader) Read() (Record, error) {
 	return record, nil
 }
 
-func (r *Record) validate() error {
+func (r *Record) validateFields() error {
 	hasBody := true
 	switch r.Type {
 	case TypeHeader:

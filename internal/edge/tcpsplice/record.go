@@ -64,13 +64,13 @@ func DecodeRecord(data []byte) (Record, error) {
 	if _, err := wire.Decode(data, &record); err != nil {
 		return Record{}, fmt.Errorf("decode connection record: %w", err)
 	}
-	if err := record.validate(); err != nil {
+	if err := record.validateFields(); err != nil {
 		return Record{}, err
 	}
 	return record, nil
 }
 
-func (r Record) validate() error {
+func (r Record) validateFields() error {
 	switch {
 	case !r.Flow.Local.Addr().Is4() || !r.Flow.Peer.Addr().Is4():
 		return fmt.Errorf("connection record: flow %v is not IPv4", r.Flow)

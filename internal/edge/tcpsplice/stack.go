@@ -233,7 +233,7 @@ func (s *Stack) Rebuild(record Record, progress Progress) (*Conn, error) {
 }
 
 func (s *Stack) startConn(record Record, progress Progress, isRecovered bool) (*Conn, error) {
-	if err := record.validate(); err != nil {
+	if err := record.validateFields(); err != nil {
 		return nil, err
 	}
 	if previous := s.findConn(record.Flow); previous != nil {

@@ -59,26 +59,26 @@ func (s *Schedule) Validate() error {
 		return fmt.Errorf("version is %d, expected %d", s.Version, ScheduleVersion)
 	}
 	for index, contact := range s.Contacts {
-		if err := contact.validate(); err != nil {
+		if err := contact.validateFields(); err != nil {
 			return fmt.Errorf("contacts[%d]: %w", index, err)
 		}
 	}
 	for index, condition := range s.Conditions {
-		if err := condition.validate(); err != nil {
+		if err := condition.validateFields(); err != nil {
 			return fmt.Errorf("conditions[%d]: %w", index, err)
 		}
 	}
 	return nil
 }
 
-func (c Contact) validate() error {
+func (c Contact) validateFields() error {
 	if rateBPS := max(c.UplinkBPS, c.DownlinkBPS); rateBPS > plan.MaxRateBPS {
 		return fmt.Errorf("rate is %d bit/s, expected at most %d", rateBPS, uint64(plan.MaxRateBPS))
 	}
-	return c.Window.validate()
+	return c.Window.validateFields()
 }
 
-func (c Condition) validate() error {
+func (c Condition) validateFields() error {
 	switch {
 	case c.DelayMS < 0 || c.DelayMS > maxDelayMS:
 		return fmt.Errorf("delay_ms is %g, expected 0 to %d", c.DelayMS, maxDelayMS)
@@ -87,10 +87,10 @@ func (c Condition) validate() error {
 	case c.BurstFrames < 0:
 		return fmt.Errorf("burst_frames is %g, expected at least 0", c.BurstFrames)
 	}
-	return c.Window.validate()
+	return c.Window.validateFields()
 }
 
-func (w Window) validate() error {
+func (w Window) validateFields() error {
 	const maxPeriod = 366 * 24 * time.Hour
 	switch {
 	case w.Station == "" || w.Spacecraft == "":

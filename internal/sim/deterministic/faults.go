@@ -45,7 +45,7 @@ var faultKinds = []faultKind{
 	{"old disk", fault.rollBackDisk},
 	{"truncated file", fault.truncateFile},
 	{"flipped bit", fault.flipBit},
-	{"slow disk", fault.slowDisk},
+	{"slow disk", fault.throttleDisk},
 	{"full disk", fault.fillDisk},
 	{"plan edit", fault.editPlan},
 	{"placement change", fault.changePlacement},
@@ -236,7 +236,7 @@ func (f fault) flipBit() {
 	})
 }
 
-func (f fault) slowDisk() {
+func (f fault) throttleDisk() {
 	target := f.drawNode()
 	target.setDiskDelay(drawLogUniform(f.random, 10*time.Millisecond, 4*time.Second))
 	target.logger.Info("disk slowed", "delay", target.diskDelay)

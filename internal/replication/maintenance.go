@@ -23,7 +23,7 @@ const (
 	returnTicks = 200
 )
 
-type upkeepState struct {
+type maintenanceState struct {
 	trimIndex        uint64
 	recentIndexes    [2]uint64
 	heardAtTick      map[uint64]int
@@ -42,25 +42,25 @@ func (g *group) getProgress(member uint64) (result tracker.Progress) {
 }
 
 func (g *group) markHeard(member uint64) {
-	if g.upkeep.heardAtTick == nil {
-		g.upkeep.heardAtTick = map[uint64]int{}
+	if g.maintenance.heardAtTick == nil {
+		g.maintenance.heardAtTick = map[uint64]int{}
 	}
-	g.upkeep.heardAtTick[member] = g.host.tickCount
+	g.maintenance.heardAtTick[member] = g.host.tickCount
 }
 
 func (g *group) isReachable(member uint64) bool {
-	heardAt, wasHeard := g.upkeep.heardAtTick[member]
+	heardAt, wasHeard := g.maintenance.heardAtTick[member]
 	return wasHeard && g.host.tickCount-heardAt <= unreachableTicks
 }
 
 func (g *group) isCaughtUp(member uint64) bool {
-	return member == g.host.id || g.isReachable(member) && g.getProgress(member).Match >= max(g.upkeep.recentIndexes[0], 1)
+	return member == g.host.id || g.isReachable(member) && g.getProgress(member).Match >= max(g.maintenance.recentIndexes[0], 1)
 }
 
 // trimAppliedEntries drops the entries that were applied before its previous call, unless a member needs them.
 func (g *group) trimAppliedEntries() {
-	index := g.upkeep.trimIndex
-	g.upkeep.trimIndex = g.storage.appliedIndex
+	index := g.maintenance.trimIndex
+	g.maintenance.trimIndex = g.storage.appliedIndex
 	switch {
 	case index > g.storage.Base.Index+maxRetainedEntries:
 		// Raft offers a newer snapshot, and the member keeps the payloads that it has pulled.
@@ -79,8 +79,8 @@ func (g *group) trimAppliedEntries() {
 	g.storage.trimLog(index)
 }
 
-func (g *group) tickUpkeep() {
-	state := &g.upkeep
+func (g *group) tickMaintenance() {
+	state := &g.maintenance
 	if g.host.tickCount%trimTicks == 0 {
 		g.trimAppliedEntries()
 	}
@@ -95,12 +95,12 @@ func (g *group) tickUpkeep() {
 }
 
 func (g *group) proposeChange(kind raftpb.ConfChangeType, member uint64) {
-	if g.leadingTerm != 0 && !g.upkeep.isChanging {
+	if g.leadingTerm != 0 && !g.maintenance.isChanging {
 		change := &raftpb.ConfChange{Type: &kind, NodeId: &member}
 		if remote := g.host.peers[member]; remote != nil {
 			change.Context = []byte(remote.name)
 		}
-		g.upkeep.isChanging = g.node.ProposeConfChange(change) == nil
+		g.maintenance.isChanging = g.node.ProposeConfChange(change) == nil
 		g.host.scheduleFlush()
 	}
 }
@@ -109,7 +109,7 @@ func (g *group) proposeChange(kind raftpb.ConfChangeType, member uint64) {
 // placement then brings it back as a learner. If the other voters are no quorum,
 // the member is needed for the next election, which also makes Raft forget.
 func (g *group) resetMember(member uint64) {
-	state, voters := &g.upkeep, g.storage.Members.Voters
+	state, voters := &g.maintenance, g.storage.Members.Voters
 	if state.resetRequestTick == 0 || g.host.tickCount-state.resetRequestTick > unreachableTicks {
 		state.resetRequestTick = g.host.tickCount
 	}
@@ -158,10 +158,10 @@ func (g *group) reconcileLeader() {
 		placed = placed[:min(len(placed), 1)]
 	}
 	index := slices.IndexFunc(placed, isEligible)
-	if g.upkeep.preferredTicks++; index < 0 {
-		g.upkeep.preferredTicks = 0
-	} else if mustLeave || g.upkeep.preferredTicks >= returnTicks {
-		g.upkeep.preferredTicks = 0
+	if g.maintenance.preferredTicks++; index < 0 {
+		g.maintenance.preferredTicks = 0
+	} else if mustLeave || g.maintenance.preferredTicks >= returnTicks {
+		g.maintenance.preferredTicks = 0
 		g.node.TransferLeader(placed[index])
 	}
 }
