@@ -1,6 +1,10 @@
 package control
 
-import "passvpn/internal/fleet"
+import (
+	"slices"
+
+	"passvpn/internal/fleet"
+)
 
 const (
 	shardReplicaCount      = 3
@@ -29,6 +33,24 @@ func BuildPlacement(gateways []string, shardCount int) []fleet.Placement {
 			replicas = append(replicas, gateways[(leaderIndex+distance)%len(gateways)])
 		}
 		placements = append(placements, fleet.Placement{Group: fleet.GroupID(index + 1), Epoch: 1, Replicas: replicas})
+	}
+	return placements
+}
+
+// BuildZonedPlacement is BuildPlacement after every move that zones and balance require.
+func BuildZonedPlacement(gateways []fleet.Gateway, shardCount int) []fleet.Placement {
+	state := ClusterState{View: NewView(), Members: map[fleet.GroupID]GroupMembers{}}
+	for _, gateway := range gateways {
+		if !slices.Contains(state.Live, gateway.Name) {
+			state.Live = append(state.Live, gateway.Name)
+		}
+	}
+	placements := BuildPlacement(state.Live, shardCount)
+	for changed := placements; len(changed) > 0; changed = PlanMoves(state).Placements {
+		for _, placement := range changed {
+			placements[placement.Group].Replicas, state.Members[placement.Group] = placement.Replicas, GroupMembers{Voters: placement.Replicas}
+		}
+		state.View.Registry = fleet.NewRegistry(fleet.Records{Gateways: gateways, Groups: placements})
 	}
 	return placements
 }

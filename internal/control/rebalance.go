@@ -273,21 +273,3 @@ func removeName(names []string, removed string) []string {
 func moveToFront(names []string, first string) []string {
 	return append([]string{first}, removeName(names, first)...)
 }
-
-// BuildZonedPlacement is BuildPlacement after every move that zones and balance require.
-func BuildZonedPlacement(gateways []fleet.Gateway, shardCount int) []fleet.Placement {
-	state := ClusterState{View: NewView(), Members: map[fleet.GroupID]GroupMembers{}}
-	for _, gateway := range gateways {
-		if !slices.Contains(state.Live, gateway.Name) {
-			state.Live = append(state.Live, gateway.Name)
-		}
-	}
-	placements := BuildPlacement(state.Live, shardCount)
-	for changed := placements; len(changed) > 0; changed = PlanMoves(state).Placements {
-		for _, placement := range changed {
-			placements[placement.Group].Replicas, state.Members[placement.Group] = placement.Replicas, GroupMembers{Voters: placement.Replicas}
-		}
-		state.View.Registry = fleet.NewRegistry(fleet.Records{Gateways: gateways, Groups: placements})
-	}
-	return placements
-}

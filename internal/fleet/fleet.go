@@ -1,5 +1,7 @@
 // Package fleet holds the identifiers, times, contacts and registry records
 // that all other packages share. It has no I/O.
+//
+// A Registry is immutable, and safe for concurrent use.
 package fleet
 
 import (

@@ -1,6 +1,9 @@
 // Package node holds what the processes of all roles share: the common part of
 // their configuration, and the runtime that gives a core its loop, network,
 // logger and wall clock.
+//
+// A Runtime locks its data directory, and starts only if the certificate has the
+// configured name and role. It runs the core on the goroutine that calls Run.
 package node
 
 import (

@@ -4,6 +4,8 @@
 // A row is one contact, or one rate segment of a contact. Readers return
 // validated contacts with millisecond times, sorted by start, with adjacent rows
 // of one link merged. Errors name the line and the cause.
+//
+// The functions share no mutable state, and are safe for concurrent use.
 package planfile
 
 import (

@@ -1,5 +1,8 @@
 // Package vfs is a node's data directory: one flat set of append-only files,
 // on the real disk or in memory with simulated crashes.
+//
+// Bytes are durable only after Writer.Sync, and a created, renamed or removed
+// file only after FS.SyncDirectory. An FS is safe for concurrent use; a Writer is not.
 package vfs
 
 import (

@@ -1,5 +1,7 @@
 // Package metrics builds the Prometheus metrics of one scrape. Other packages
 // keep plain counters, so that no hot path depends on a metrics library.
+//
+// Each scrape builds its own Set; the package keeps no samples between scrapes.
 package metrics
 
 import (

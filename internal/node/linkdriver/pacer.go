@@ -1,6 +1,9 @@
 // Package linkdriver runs link endpoints on a node's loop: on a gateway over the
 // stations' routes, and on a spacecraft over its modem. It chooses the path, and
 // paces frames so that the radio's queue is short but never empty.
+//
+// A link transmits on one route at a time, and receives on all of them. All
+// methods run on the loop.
 package linkdriver
 
 import (

@@ -1,0 +1,65 @@
+package edge
+
+import (
+	"net/netip"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"passvpn/internal/edge/tcpsplice"
+	"passvpn/internal/tunnel"
+)
+
+// netInterface is a packet device with its TCP stack.
+type netInterface struct {
+	edge   *Edge
+	device tunnel.Device
+	stack  *tcpsplice.Stack
+	// findPeer returns the peer that may send from source, or nil.
+	findPeer    func(source netip.Addr) *peer
+	sendPackets func(packets [][]byte)
+	// serveLocally, if set, returns true for a datagram that the edge answers itself.
+	serveLocally func(header.IPv4) bool
+}
+
+// addInterface completes network. The caller then sets receivePackets as its device's receiver.
+func (e *Edge) addInterface(network *netInterface, config tcpsplice.Config) (err error) {
+	dispatchTo := func(handle func(*peer, *tcpsplice.Request) bool) func(*tcpsplice.Request) {
+		return func(request *tcpsplice.Request) {
+			if peer := network.findPeer(request.Flow.Peer.Addr()); peer == nil || !handle(peer, request) {
+				request.Ignore()
+			}
+		}
+	}
+	config.MTU, config.Output = network.device.GetMTU(), network.sendPackets
+	config.OnSYN, config.OnUnknownFlow = dispatchTo((*peer).handleSYN), dispatchTo((*peer).handleUnknownFlow)
+	network.edge = e
+	if network.stack, err = tcpsplice.New(config); err == nil {
+		e.interfaces = append(e.interfaces, network)
+	}
+	return err
+}
+
+func (n *netInterface) receivePackets(packets [][]byte) {
+	segments := make([][]byte, 0, len(packets))
+	var sender *peer
+	for _, packet := range packets {
+		ip := header.IPv4(packet)
+		if !ip.IsValid(len(packet)) || !getDestination(ip).IsGlobalUnicast() {
+			n.edge.incrementCounter(malformedPackets)
+			continue
+		}
+		if source := getSource(ip); sender == nil || sender.address != source {
+			sender = n.findPeer(source)
+		}
+		switch {
+		case sender == nil:
+			n.edge.incrementCounter(forbiddenPackets)
+		case ip.TransportProtocol() == header.TCPProtocolNumber:
+			segments = append(segments, packet)
+		case n.serveLocally != nil && n.serveLocally(ip):
+		default:
+			sender.forwardDatagram(ip[:ip.TotalLength()])
+		}
+	}
+	n.stack.Input(segments)
+}

@@ -1,0 +1,39 @@
+package edge
+
+import (
+	"context"
+	"sync"
+)
+
+// taskGroup is a sync.WaitGroup that rejects new goroutines once waiting has begun.
+type taskGroup struct {
+	mutex    sync.Mutex
+	isClosed bool
+	running  sync.WaitGroup
+}
+
+func (g *taskGroup) startTask(task func()) (isStarted bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if !g.isClosed {
+		g.running.Go(task)
+	}
+	return !g.isClosed
+}
+
+func (g *taskGroup) closeAndWait() {
+	g.mutex.Lock()
+	g.isClosed = true
+	g.mutex.Unlock()
+	g.running.Wait()
+}
+
+// waitForSignal returns false if ctx ends before signal fires.
+func waitForSignal[T any](ctx context.Context, signal <-chan T) bool {
+	select {
+	case <-signal:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,81 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/wire"
+)
+
+// envelope carries the messages of all groups to one peer, followed by their payloads.
+type envelope struct {
+	_           struct{} `cbor:",toarray"`
+	Incarnation uint64
+	// SentBytes counts the bulk bytes sent so far, and is 0 in an urgent envelope.
+	// AckedBytes is the last SentBytes taken in from the process AckedIncarnation.
+	SentBytes, AckedBytes, AckedIncarnation uint64
+	Messages                                []*message
+}
+
+// message has one of its pointers set.
+type message struct {
+	Group          fleet.GroupID
+	Raft           *raftMessage `cbor:",omitempty"`
+	Query          *query       `cbor:",omitempty"`
+	Answer         *answer      `cbor:",omitempty"`
+	Offer          *offer       `cbor:",omitempty"`
+	Pull           *pull        `cbor:",omitempty"`
+	Part           *pull        `cbor:",omitempty"`
+	Repair         *repair      `cbor:",omitempty"`
+	PayloadLengths []uint32     `cbor:",omitempty"`
+
+	// payloads has one element for each entry of an append.
+	payloads [][]byte
+	// isDeferrable marks an urgent message that nothing waits for. It joins the next envelope, or leaves at the next tick.
+	isDeferrable bool
+}
+
+type raftMessage struct {
+	_                                        struct{} `cbor:",toarray"`
+	Type                                     raftpb.MessageType
+	Term, LogTerm, Index, Commit, RejectHint uint64
+	IsRejected                               bool
+	Context                                  []byte
+	Entries                                  []logEntry
+}
+
+func (m *message) countBytes() (byteCount int) {
+	if m.Raft == nil {
+		for _, payload := range m.payloads {
+			byteCount += len(payload)
+		}
+		return byteCount
+	}
+	for _, entry := range m.Raft.Entries {
+		byteCount += len(entry.Data) + entry.countPayloadBytes()
+	}
+	return byteCount
+}
+
+func decodeEnvelope(data []byte) (*envelope, bool) {
+	received := &envelope{}
+	rest, err := wire.Decode(data, received)
+	for _, next := range received.Messages {
+		if err != nil || next == nil {
+			return nil, false
+		}
+		for _, length := range next.PayloadLengths {
+			if int(length) > len(rest) {
+				return nil, false
+			}
+			next.payloads, rest = append(next.payloads, rest[:length:length]), rest[length:]
+		}
+		isComplete := func(entry logEntry, payload []byte) bool { return entry.countPayloadBytes() == len(payload) }
+		if next.Raft != nil && !slices.EqualFunc(next.Raft.Entries, next.payloads, isComplete) {
+			return nil, false
+		}
+	}
+	return received, err == nil
+}
