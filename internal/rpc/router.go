@@ -42,16 +42,17 @@ type Config struct {
 
 // Router is one node's client and server of calls.
 type Router struct {
-	config       Config
-	incarnation  uint64
-	served       map[fleet.GroupID]fleet.Fence
-	peers        map[string]*peer
-	leaders      map[fleet.GroupID]leader
-	handlers     map[string]func(*incoming, body)
-	outgoing     map[uint64]*outgoing
-	incoming     map[callKey]*incoming
-	lastCallID   uint64
-	liveGateways atomic.Pointer[[]string]
+	config         Config
+	incarnation    uint64
+	served         map[fleet.GroupID]fleet.Fence
+	peers          map[string]*peer
+	leaders        map[fleet.GroupID]leader
+	handlers       map[string]func(*incoming, body)
+	outgoing       map[uint64]*outgoing
+	incoming       map[callKey]*incoming
+	lastCallID     uint64
+	liveGateways   atomic.Pointer[[]string]
+	twoWayGateways atomic.Pointer[[]string]
 
 	// MalformedCount counts dropped messages.
 	MalformedCount atomic.Uint64
@@ -68,6 +69,7 @@ type peer struct {
 	sent, received [transport.ClassCount]uint64
 	served         map[fleet.GroupID]fleet.Fence
 	isLive         bool
+	isOneWay       bool // The peer's last announcement said that it does not hear this node.
 	silentTicks    int
 	hasLostReplies bool
 	hasLostCalls   bool
@@ -83,6 +85,7 @@ const (
 	kindReply
 	kindCancel
 	kindNotify
+	kindAnnounceOneWay // kindAnnounce to a receiver that the sender does not hear
 )
 
 // header precedes the encoded request or response, and then the payload.
@@ -146,6 +149,14 @@ func (r *Router) GetLeader(group fleet.GroupID) string { return r.leaders[group]
 // and read-only. It may be called from any goroutine.
 func (r *Router) ListLiveGateways() []string { return *r.liveGateways.Load() }
 
+// ListTwoWayGateways is ListLiveGateways without the gateways that do not hear this node.
+func (r *Router) ListTwoWayGateways() []string { return *r.twoWayGateways.Load() }
+
+func (r *Router) updateTwoWayGateways() {
+	names := slices.DeleteFunc(slices.Clone(r.ListLiveGateways()), func(name string) bool { return name != r.config.Name && r.peers[name].isOneWay })
+	r.twoWayGateways.Store(&names)
+}
+
 func (r *Router) getPeer(name string) *peer {
 	if r.peers[name] == nil {
 		r.peers[name] = &peer{name: name}
@@ -159,7 +170,11 @@ func (r *Router) announceGroups() {
 	}
 	for _, gateway := range r.config.GetRegistry().Gateways {
 		if gateway.Name != r.config.Name {
-			r.sendMessage(gateway.Name, header{Kind: kindAnnounce, Served: r.served}, body{})
+			kind := kindAnnounce
+			if !r.getPeer(gateway.Name).isLive {
+				kind = kindAnnounceOneWay
+			}
+			r.sendMessage(gateway.Name, header{Kind: kind, Served: r.served}, body{})
 			r.sendMessage(gateway.Name, header{Kind: kindProbe, Class: transport.ClassBulk}, body{})
 		}
 	}
@@ -202,6 +217,7 @@ func (r *Router) updateLeaders() {
 	}
 	live := slices.Sorted(maps.Keys(claims))
 	r.liveGateways.Store(&live)
+	r.updateTwoWayGateways()
 	r.leaders = map[fleet.GroupID]leader{}
 	for _, name := range live {
 		for group, fence := range claims[name] {
@@ -238,7 +254,11 @@ func (r *Router) receiveMessage(from transport.Peer, message []byte) {
 	r.trackPeer(remote, &head)
 	key, content := callKey{from.Name, head.CallID}, body{encoded: rest}
 	switch head.Kind {
-	case kindAnnounce:
+	case kindAnnounce, kindAnnounceOneWay:
+		if isOneWay := head.Kind == kindAnnounceOneWay; isOneWay != remote.isOneWay {
+			remote.isOneWay = isOneWay
+			r.updateTwoWayGateways()
+		}
 		if !maps.Equal(remote.served, head.Served) {
 			remote.served = head.Served
 			r.updateLeaders()

@@ -92,6 +92,22 @@ func TestCallsOfADeadGatewayAreCancelled(t *testing.T) {
 	}
 }
 
+func TestGatewayLearnsThatItIsNotHeard(t *testing.T) {
+	cluster := newTestCluster(1, 0)
+	for _, step := range []struct {
+		isBlocked     bool
+		expectedCount int
+	}{{false, 3}, {true, 1}, {false, 3}} {
+		cluster.network.Route = func(from, _ transport.Peer, _ transport.Protocol, _ []byte) (time.Duration, bool) {
+			return 0, !step.isBlocked || from.Name != "a"
+		}
+		cluster.RunFor(time.Second)
+		if router := cluster.routers["a"]; len(router.ListTwoWayGateways()) != step.expectedCount || len(router.ListLiveGateways()) != 3 {
+			t.Fatalf("%+v: two-way gateways are %v, live gateways are %v", step, router.ListTwoWayGateways(), router.ListLiveGateways())
+		}
+	}
+}
+
 func FuzzMessageFromAStationIsDropped(f *testing.F) {
 	f.Add([]byte{1, 0x88, 3, 1, 0, 1, 1, 1, 0x66, 'd', 'o', 'u', 'b', 'l', 'e', 0xf6, 1, 2})
 	f.Fuzz(func(t *testing.T, message []byte) {

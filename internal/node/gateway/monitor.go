@@ -35,7 +35,7 @@ func (c *Core) CheckHealth(context.Context) error {
 }
 
 func (c *Core) hasQuorum() bool {
-	return c.Control.GetRegistry().HasQuorum(c.Router.ListLiveGateways())
+	return c.Control.GetRegistry().HasQuorum(c.Router.ListTwoWayGateways())
 }
 
 // GetStatus describes the cluster as this gateway sees it.
