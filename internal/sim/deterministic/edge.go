@@ -147,7 +147,7 @@ func (e *session) openStream(opener *socket) {
 		e.node.logger.Debug("open failed", "transfer", owner, "error", err)
 		e.simulation.recordRefusal(e.process, request.PayloadAddress, err)
 		// Custody cancels a stream that is committed after its refusal, even if the RST is lost and the SYN repeated.
-		owner.isCancelled = true
+		owner.hadFailedOpen = true
 		if e.isCurrent() && e.host.finishConnecting(opener) {
 			owner.isRefused, opener.stop = true, custody.StopReset
 		}

@@ -153,6 +153,8 @@ func (s *simulation) checkOutcome(finished *transfer, event custody.Event) {
 		report(PropertyDelivery, "a delivered stream is incomplete")
 	case event.Reason == "spacecraft_state_lost" && finished.acceptor == nil && finished.spacecraft.startedAt >= finished.startedAt-clockTolerance:
 		// The stream was in transit at a reboot, and the ground cannot tell whether the earlier boot delivered it.
+	case finished.hadFailedOpen && event.SavedBytes == 0:
+		// The stream was committed after a refusal, and ended before its first byte.
 	case finished.isUndisturbed() && (event.Kind != custody.EventDelivered || !acceptor.hasReceivedFIN || !opener.hasReceivedFIN):
 		report(PropertyDelivery, "the stream was cut without a cause")
 	}

@@ -34,7 +34,7 @@ type transfer struct {
 	acceptorBehavior behavior
 	// The acceptor is switched off until acceptAt, and then refuses the connection if isRefusing.
 	acceptAt                           time.Duration
-	isRefusing, isCancelled, isRefused bool
+	isRefusing, isCancelled, isRefused, hadFailedOpen bool
 	// earlierReceivedBytes is the most that an earlier connection of the acceptor received.
 	earlierReceivedBytes uint64
 }
