@@ -1,10 +1,25 @@
 package custody
 
 import (
+	"maps"
 	"slices"
 
-	"passvpn/internal/custody/admission"
+	"passvpn/internal/fleet"
+	"passvpn/internal/link/schedule"
 )
+
+const (
+	// minStepBytes is what the link releases at a time at 2 Mbit/s.
+	minStepBytes = 25_000
+	// A step grows to 1/stepDivisor of the bytes before it, so 2 GiB take under 10,000 steps.
+	stepDivisor = 2048
+)
+
+// pendingTraffic is a stream's pending bytes, or a class's datagrams if stream is nil.
+type pendingTraffic struct {
+	stream    *Stream
+	byteCount uint64
+}
 
 // Position is the number of bytes that the link must carry until a stream's saved bytes are delivered.
 type Position struct {
@@ -12,21 +27,57 @@ type Position struct {
 	Bytes  uint64
 }
 
-// ListPositions models the link's scheduler for each stream with pending bytes:
-// within a customer and priority, small streams go first, then the oldest.
+// ListPositions runs the link's scheduler on the queue, and returns the streams
+// with pending bytes in their order of delivery.
 func (q *Queue) ListPositions() []Position {
-	isSmall := func(stream *Stream) bool { return stream.Out.CountPendingBytes() <= admission.SmallStreamBytes }
-	streams := slices.Concat(
-		q.ListStreams(func(stream *Stream) bool { return stream.Out.CountPendingBytes() > 0 && isSmall(stream) }),
-		q.ListStreams(func(stream *Stream) bool { return !isSmall(stream) }))
-	positions := make([]Position, len(streams))
-	classBytes := map[Class]int64{}
-	for index, stream := range streams {
-		class := Class{Customer: stream.Spec.Customer, Priority: stream.Spec.Priority}
-		classBytes[class] += int64(stream.Out.CountPendingBytes())
-		positions[index] = Position{stream, uint64(admission.CountLinkBytes(q.usage, class.Customer, class.Priority, classBytes[class]))}
+	scheduler, itemCounts := q.buildScheduler()
+	var positions []Position
+	var sentBytes uint64
+	for item := scheduler.Peek(); item != nil; item = scheduler.Peek() {
+		rank, stepBytes := item.GetRank(), item.Value.byteCount
+		if len(itemCounts) > 1 {
+			stepBytes = min(stepBytes, max(minStepBytes, sentBytes/stepDivisor))
+		}
+		scheduler.Charge(rank, int(stepBytes))
+		sentBytes += stepBytes
+		if item.Value.byteCount -= stepBytes; item.Value.byteCount > 0 {
+			continue
+		}
+		scheduler.Update(item, rank, false)
+		if itemCounts[rank.Customer]--; itemCounts[rank.Customer] == 0 {
+			delete(itemCounts, rank.Customer)
+		}
+		if item.Value.stream != nil {
+			positions = append(positions, Position{item.Value.stream, sentBytes})
+		}
 	}
 	return positions
+}
+
+// buildScheduler returns a scheduler with all pending traffic, and each customer's number of items in it.
+func (q *Queue) buildScheduler() (*schedule.Scheduler[pendingTraffic], map[fleet.CustomerID]int) {
+	scheduler, itemCounts := &schedule.Scheduler[pendingTraffic]{}, map[fleet.CustomerID]int{}
+	addItem := func(class Class, sequence int, traffic pendingTraffic) {
+		itemCounts[class.Customer]++
+		scheduler.Update(&schedule.Item[pendingTraffic]{Value: traffic}, schedule.Rank{
+			Customer: class.Customer, Priority: class.Priority, IsSmall: traffic.byteCount <= OpeningBytes, Sequence: uint64(sequence),
+		}, true)
+	}
+	streamBytes := map[Class]int64{}
+	for index, stream := range q.ListStreams(func(stream *Stream) bool { return stream.Out.CountPendingBytes() > 0 }) {
+		class := Class{Customer: stream.Spec.Customer, Priority: stream.Spec.Priority}
+		streamBytes[class] += int64(stream.Out.CountPendingBytes())
+		addItem(class, index+1, pendingTraffic{stream, stream.Out.CountPendingBytes()})
+	}
+	for _, customer := range slices.Sorted(maps.Keys(q.usage)) {
+		for priority := fleet.PriorityBulk; priority <= fleet.PriorityExpedited; priority++ {
+			class := Class{Customer: customer, Priority: priority}
+			if datagramBytes := q.usage[customer].GetPending(priority) - streamBytes[class]; datagramBytes > 0 {
+				addItem(class, 0, pendingTraffic{byteCount: uint64(datagramBytes)})
+			}
+		}
+	}
+	return scheduler, itemCounts
 }
 
 func (t *transaction) setEstimates(estimates []Estimate) {

@@ -1,0 +1,45 @@
+package custody
+
+import (
+	"math"
+	"testing"
+
+	"passvpn/internal/fleet"
+)
+
+func TestPositionsFollowTheLinkScheduler(t *testing.T) {
+	const expedited, normal, bulk = fleet.PriorityExpedited, fleet.PriorityNormal, fleet.PriorityBulk
+	type upload struct {
+		customer         fleet.CustomerID
+		priority         fleet.Priority
+		byteCount        int
+		expectedPosition float64
+	}
+	for name, uploads := range map[string][]upload{
+		"only 4 KiB overtakes": {{1, normal, 1e6, 1_004_096}, {1, normal, 4097, 1_008_193}, {1, normal, 4096, 4096}},
+		"equal shares":         {{1, normal, 1e9, 1.5e9}, {2, normal, 5e8, 1e9}},
+		"minimum share":        {{1, normal, 1e8, 1.02e8}, {2, bulk, 2e6, 4e7}},
+		// After its allowance, expedited traffic gets an eighth of the link and half of the rest.
+		"expedited allowance": {{1, expedited, 9e7, 1.6e8}, {2, normal, 1e8, 1.9e8}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ground := newTestPair(t).ground
+			expectedPositions := map[fleet.StreamID]float64{}
+			for _, upload := range uploads {
+				spec := Spec{Customer: upload.customer, Priority: upload.priority, Lifetime: testLifetime}
+				id := ground.apply(0, Command{Open: &Open{Spec: spec}}, 0).Stream.ID
+				ground.apply(id.Number, Command{Append: &Append{IsFIN: true}}, upload.byteCount)
+				expectedPositions[id] = upload.expectedPosition
+			}
+			positions := ground.GetQueue(1).ListPositions()
+			if len(positions) != len(uploads) {
+				t.Fatalf("%d streams have a position, expected %d", len(positions), len(uploads))
+			}
+			for _, position := range positions {
+				if expected := expectedPositions[position.Stream.ID]; math.Abs(float64(position.Bytes)/expected-1) > 0.02 {
+					t.Errorf("stream %s has position %d, expected %.0f within 2 %%", position.Stream.ID, position.Bytes, expected)
+				}
+			}
+		})
+	}
+}
