@@ -136,6 +136,7 @@ func TestPlanAndStatusCommands(t *testing.T) {
 		{line: "plan apply -", stdin: second, code: exitFailure, stderr: "--force"},
 		{line: "plan apply - --merge --expected-version 1", stdin: second, code: exitFailure, stderr: "version"},
 		{line: "plan apply - --merge", stdin: second, stdout: "plan version 3: 1 added"},
+		{line: "plan apply - --merge", stdin: strings.ReplaceAll(first, "2100", "2020"), stderr: "1 of the file's 1 contacts have already ended"},
 		{line: "plan rollback", stdout: "plan version 4: 0 added, 0 modified, 1 removed"},
 		{line: "plan history", stdout: "initial"},
 		{line: "passes sat-001", stdout: "2100-01-01T00:05:00Z"},

@@ -3,11 +3,13 @@ package cli
 import (
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"passvpn/api"
 	"passvpn/client"
+	"passvpn/internal/fleet"
 	"passvpn/internal/httpapi"
 	"passvpn/internal/planfile"
 )
@@ -26,8 +28,15 @@ func (s *session) readPlanFile(request *api.PlanRequest, options planfile.Option
 		return err
 	}
 	request.Horizon = file.Horizon.ToTime()
+	endedCount, now := 0, fleet.FromTime(time.Now())
 	for index := range file.Contacts {
 		request.Contacts = append(request.Contacts, httpapi.ConvertContact(&file.Contacts[index])...)
+		if file.Contacts[index].End <= now {
+			endedCount++
+		}
+	}
+	if endedCount > 0 {
+		s.printNotice("%d of the file's %d contacts have already ended", endedCount, len(file.Contacts))
 	}
 	return nil
 }

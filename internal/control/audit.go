@@ -87,7 +87,9 @@ func describeRecords(registry *fleet.Registry, records *fleet.Records, report fu
 		report("payload", row.Customer, fmt.Sprintf("%s at %s", row.Name, row.Address))
 	}
 	for _, row := range records.Customers {
-		report("customer", row.ID, fmt.Sprintf("%s with %d port rules and quota %+v", row.Name, len(row.PortRules), row.Quota))
+		quota := row.Quota.ApplyDefaults()
+		report("customer", row.ID, fmt.Sprintf("%s with %d port rules and a quota of %d accounts, %d devices, %d tokens, queue_bytes %d",
+			row.Name, len(row.PortRules), quota.AccountCount, quota.DeviceCount, quota.TokenCount, quota.QueueBytes))
 	}
 	for _, row := range records.Engineers {
 		report(string(row.Role), row.Customer, row.Name)

@@ -141,7 +141,11 @@ func (r *request) updateStream() (any, error) {
 	if err := cmp.Or(err, priorityErr); err != nil {
 		return nil, err
 	}
-	return r.buildStreamResponse(r.Shards.SetPriority(r.ctx, info.ID, priority))
+	updated, err := r.Shards.SetPriority(r.ctx, info.ID, priority)
+	if errors.Is(err, shard.ErrConflict) {
+		err = newError(api.CodeConflict, "stream %s has ended, so its priority cannot change", info.ID)
+	}
+	return r.buildStreamResponse(updated, err)
 }
 
 func (r *request) cancelStream() (any, error) {
