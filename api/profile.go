@@ -95,15 +95,6 @@ func (p *Profile) Validate() error {
 	return nil
 }
 
-// Save writes the profile to a file that only its owner can read.
-func (p *Profile) Save(path string) error {
-	data, err := json.MarshalIndent(p, "", "  ")
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, append(data, '\n'), 0o600)
-}
-
 // GenerateToken returns a new token secret.
 func GenerateToken() string { return "pvpn_" + rand.Text() }
 

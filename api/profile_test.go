@@ -9,12 +9,13 @@ import (
 	"testing"
 
 	"passvpn/api"
+	"passvpn/internal/deploy"
 	"passvpn/internal/httpapi/apitest"
 )
 
 func TestProfileRoundTripsAndIsPrivate(t *testing.T) {
 	expected, path := apitest.Start(t).NewProfile(api.GenerateToken()), filepath.Join(t.TempDir(), "profile.json")
-	if err := expected.Save(path); err != nil {
+	if err := deploy.WriteJSONFile(path, expected); err != nil {
 		t.Fatal(err)
 	}
 	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {

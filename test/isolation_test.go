@@ -17,7 +17,7 @@ import (
 func TestEngineerCannotReachAnotherCustomer(t *testing.T) {
 	f := startCluster(t, nil)
 	otherProfile := filepath.Join(t.TempDir(), "other.json")
-	requireSuccess(t, f.BuildProfile(cluster.SecondEngineer).Save(otherProfile))
+	requireSuccess(t, deploy.WriteJSONFile(otherProfile, f.BuildProfile(cluster.SecondEngineer)))
 	content := generateContent(1000)
 	stream := f.sendStream("sat-001:9000", content)
 	for _, verb := range []string{"show", "read", "cancel", "retry"} {

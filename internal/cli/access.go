@@ -27,7 +27,7 @@ func createProfile(path string, build func() (api.Profile, error)) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	return profile.Save(path)
+	return deploy.WriteJSONFile(path, profile)
 }
 
 func newInviteCommand() *cobra.Command {

@@ -7,13 +7,14 @@ import (
 	"testing"
 
 	"passvpn/api"
+	"passvpn/internal/deploy"
 	"passvpn/internal/fleet"
 	"passvpn/internal/httpapi/apitest"
 )
 
 func selectProfile(t *testing.T, cluster *apitest.Cluster, token string) {
 	path := filepath.Join(t.TempDir(), "profile.json")
-	if err := cluster.NewProfile(token).Save(path); err != nil {
+	if err := deploy.WriteJSONFile(path, cluster.NewProfile(token)); err != nil {
 		t.Fatal(err)
 	}
 	t.Setenv(profileVariable, path)

@@ -28,10 +28,11 @@ func WriteFile(path string, content []byte) error {
 		return err
 	}
 	defer directory.Close()
-	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.CreateTemp(directory.Name(), ".passvpn-")
 	if err != nil {
 		return err
 	}
+	defer os.Remove(file.Name()) // It no longer exists after the rename.
 	_, err = file.Write(content)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"passvpn/internal/deploy"
 	"passvpn/internal/httpapi/apitest"
 )
 
@@ -31,7 +32,7 @@ func TestDocumentedCurlExample(t *testing.T) {
 		for script, expected := range map[string]string{blocks[1][1]: "6\ndelivered\nhello\n", refusedUploadScript: "refused\n"} {
 			cluster, directory := apitest.Start(t), t.TempDir()
 			cluster.SetContact(script != refusedUploadScript)
-			if err := cluster.NewProfile(apitest.Engineer).Save(filepath.Join(directory, "profile.json")); err != nil {
+			if err := deploy.WriteJSONFile(filepath.Join(directory, "profile.json"), cluster.NewProfile(apitest.Engineer)); err != nil {
 				t.Fatal(err)
 			}
 			command := exec.CommandContext(t.Context(), "bash", "-c", strings.Replace(blocks[0][1], "curl", "curl "+protocol, 1)+script)
