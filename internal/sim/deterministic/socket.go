@@ -33,7 +33,7 @@ type transfer struct {
 	opener, acceptor *socket
 	acceptorBehavior behavior
 	// The acceptor is switched off until acceptAt, and then refuses the connection if isRefusing.
-	acceptAt                           time.Duration
+	acceptAt                                          time.Duration
 	isRefusing, isCancelled, isRefused, hadFailedOpen bool
 	// earlierReceivedBytes is the most that an earlier connection of the acceptor received.
 	earlierReceivedBytes uint64
