@@ -26,10 +26,10 @@ lint:
 	golangci-lint run ./...
 	cd internal/dashboard && npm ci --no-audit --no-fund && npm run lint
 
-# wireguard is the stock wireguard-go client of the acceptance tests, at the version in go.mod.
+# The tool in go.mod is the stock wireguard-go client of the acceptance tests.
 tools:
 	go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$(GOLANGCI_LINT_VERSION)
-	go install golang.zx2c4.com/wireguard
+	go install tool
 
 # The macOS and Windows executables are for the client commands; nodes run on Linux.
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64

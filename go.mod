@@ -52,3 +52,5 @@ require (
 )
 
 ignore node_modules
+
+tool golang.zx2c4.com/wireguard
