@@ -57,23 +57,26 @@ func (q *Queue) ListPositions() []Position {
 // buildScheduler returns a scheduler with all pending traffic, and each customer's number of items in it.
 func (q *Queue) buildScheduler() (*schedule.Scheduler[pendingTraffic], map[fleet.CustomerID]int) {
 	scheduler, itemCounts := &schedule.Scheduler[pendingTraffic]{}, map[fleet.CustomerID]int{}
-	addItem := func(class Class, sequence int, traffic pendingTraffic) {
+	addItem := func(class Class, sequence uint64, isSmall bool, traffic pendingTraffic) {
 		itemCounts[class.Customer]++
 		scheduler.Update(&schedule.Item[pendingTraffic]{Value: traffic}, schedule.Rank{
-			Customer: class.Customer, Priority: class.Priority, IsSmall: traffic.byteCount <= OpeningBytes, Sequence: uint64(sequence),
+			Customer: class.Customer, Priority: class.Priority, IsSmall: isSmall, Sequence: sequence,
 		}, true)
 	}
-	streamBytes := map[Class]int64{}
-	for index, stream := range q.ListStreams(func(stream *Stream) bool { return stream.Out.CountPendingBytes() > 0 }) {
-		class := Class{Customer: stream.Spec.Customer, Priority: stream.Spec.Priority}
-		streamBytes[class] += int64(stream.Out.CountPendingBytes())
-		addItem(class, index+1, pendingTraffic{stream, stream.Out.CountPendingBytes()})
+	streamBytes, hasLaterSmallStream := map[Class]int64{}, map[Class]bool{}
+	for _, stream := range slices.Backward(q.ListStreams(func(stream *Stream) bool { return stream.Out.CountPendingBytes() > 0 })) {
+		class, byteCount := Class{Customer: stream.Spec.Customer, Priority: stream.Spec.Priority}, stream.Out.CountPendingBytes()
+		// A small stream's release also opens the streams before it, which can leave them a small remainder.
+		isSmall := byteCount <= OpeningBytes || hasLaterSmallStream[class] && byteCount <= 2*OpeningBytes
+		hasLaterSmallStream[class] = hasLaterSmallStream[class] || isSmall
+		streamBytes[class] += int64(byteCount)
+		addItem(class, stream.Sequence, isSmall, pendingTraffic{stream, byteCount})
 	}
 	for _, customer := range slices.Sorted(maps.Keys(q.usage)) {
 		for priority := fleet.PriorityBulk; priority <= fleet.PriorityExpedited; priority++ {
 			class := Class{Customer: customer, Priority: priority}
 			if datagramBytes := q.usage[customer].GetPending(priority) - streamBytes[class]; datagramBytes > 0 {
-				addItem(class, 0, pendingTraffic{byteCount: uint64(datagramBytes)})
+				addItem(class, 0, datagramBytes <= OpeningBytes, pendingTraffic{byteCount: uint64(datagramBytes)})
 			}
 		}
 	}

@@ -16,7 +16,8 @@ func TestPositionsFollowTheLinkScheduler(t *testing.T) {
 		expectedPosition float64
 	}
 	for name, uploads := range map[string][]upload{
-		"only 4 KiB overtakes": {{1, normal, 1e6, 1_004_096}, {1, normal, 4097, 1_008_193}, {1, normal, 4096, 4096}},
+		"only 4 KiB overtakes": {{1, normal, 1e6, 1_004_096}, {1, normal, 4096, 4096}, {1, normal, 4097, 1_008_193}},
+		"small remainder":      {{1, normal, 1e6, 1_008_292}, {1, normal, 8192, 8192}, {1, normal, 100, 8292}},
 		"equal shares":         {{1, normal, 1e9, 1.5e9}, {2, normal, 5e8, 1e9}},
 		"minimum share":        {{1, normal, 1e8, 1.02e8}, {2, bulk, 2e6, 4e7}},
 		// After its allowance, expedited traffic gets an eighth of the link and half of the rest.

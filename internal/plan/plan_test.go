@@ -220,3 +220,19 @@ func BenchmarkLargePlan(b *testing.B) {
 		})
 	}
 }
+
+func TestOutcomeJustBeforeLOSIsEstimatedForTheNextPass(t *testing.T) {
+	var rows []fleet.Contact
+	for _, start := range []int{10, 30} {
+		rows = append(rows, fleet.Contact{
+			Station: "gs-0", Spacecraft: "sat-0", Start: toTime(start), End: toTime(start + 10),
+			Rates: []fleet.RateSegment{{Start: toTime(start), UplinkBPS: 8000, DownlinkBPS: 8000}},
+		})
+	}
+	current, _ := applyEdit(t, &Plan{}, Edit{Contacts: rows})
+	for byteCount, expectedEnd := range map[uint64]int{9000: 20, 9600: 40, 19_300: 40} {
+		if _, passEnd := current.EstimateOutcome("sat-0", toTime(0), byteCount); passEnd != toTime(expectedEnd) {
+			t.Errorf("the pass for %d bytes ends at %s, expected second %d", byteCount, passEnd, expectedEnd)
+		}
+	}
+}

@@ -92,3 +92,18 @@ func (p *Plan) EstimateDelivery(spacecraft string, from fleet.Time, bytes uint64
 	}
 	return arrival, passEnd
 }
+
+// deliveryReportDelay is the usual time from a stream's planned last byte to its outcome.
+const deliveryReportDelay = 500 * time.Millisecond
+
+// EstimateOutcome is EstimateDelivery, but names the next pass, if there is
+// one, when the report of the delivery cannot come down before LOS.
+func (p *Plan) EstimateOutcome(spacecraft string, from fleet.Time, bytes uint64) (arrival, passEnd fleet.Time) {
+	arrival, passEnd = p.EstimateDelivery(spacecraft, from, bytes)
+	if arrival != 0 && passEnd.Sub(arrival) < deliveryReportDelay {
+		if nextStart, nextEnd := p.EstimateDelivery(spacecraft, passEnd, 0); nextStart != 0 {
+			return nextStart, nextEnd
+		}
+	}
+	return arrival, passEnd
+}

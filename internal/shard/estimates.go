@@ -9,12 +9,12 @@ import (
 
 const estimateInterval = 5 * time.Second
 
-// estimateDelivery returns when the plan has carried byteCount more uplink bytes, or zeros.
+// estimateDelivery returns when the plan has carried and confirmed byteCount more uplink bytes, or zeros.
 func (q *queueLeader) estimateDelivery(byteCount uint64) (arrival, passEnd fleet.Time) {
 	if q.host.isOnBoard() {
 		return 0, 0
 	}
-	return q.host.config.GetPlan().EstimateDelivery(q.spacecraft.Name, q.host.config.Clock.Now(), max(byteCount, 1))
+	return q.host.config.GetPlan().EstimateOutcome(q.spacecraft.Name, q.host.config.Clock.Now(), max(byteCount, 1))
 }
 
 func (q *queueLeader) scheduleEstimates() {
