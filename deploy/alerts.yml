@@ -46,7 +46,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of disk space for new traffic."}
       - alert: PassvpnGatewayProblem
-        expr: passvpn_problems{code=~"clock_.*|recovery_blocked"} > 0
+        expr: passvpn_problems{code=~"clock_.*|certificate_expired|recovery_blocked"} > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} reports {{ $labels.code }}. Run passvpn status."}

@@ -33,7 +33,7 @@ type deployment struct {
 }
 
 const fleetTemplate = `{
-  "version": 1, "data_root": %[1]q, "shard_count": 4, "dead_gateway_timeout_s": %[3]d,
+  "version": 1, "data_root": %[1]q, "shard_count": 4, %[3]s,
   "gateways": [{"name": "gateway-1", "host": "%[2]s1"}, {"name": "gateway-2", "host": "%[2]s2"}, {"name": "gateway-3", "host": "%[2]s3"}],
   "radios": [{"name": "radio-1", "address": "%[2]s100:7401", "is_simulated": true}],
   "stations": [{"name": "gs-01"}],
@@ -44,13 +44,18 @@ const fleetTemplate = `{
 
 // startDeployment puts sat-001 in a pass that outlasts the test, and leaves sat-002 in a gap.
 func startDeployment(t *testing.T, deadGatewayTimeoutSeconds int) *deployment {
+	return startDeploymentWithSettings(t, fmt.Sprintf(`"dead_gateway_timeout_s": %d`, deadGatewayTimeoutSeconds))
+}
+
+// startDeploymentWithSettings adds settings, which are JSON members, to the fleet file.
+func startDeploymentWithSettings(t *testing.T, settings string) *deployment {
 	t.Parallel()
 	getExecutable(t)
 	d := &deployment{
 		fixture: &fixture{t: t, ctx: createContext(t), sink: startSink(t)}, root: t.TempDir(), nodes: map[string]*child{},
 		hostPrefix: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)),
 	}
-	writeFile(t, d.root, "fleet.json", fmt.Appendf(nil, fleetTemplate, filepath.Join(d.root, "data"), d.hostPrefix, deadGatewayTimeoutSeconds))
+	writeFile(t, d.root, "fleet.json", fmt.Appendf(nil, fleetTemplate, filepath.Join(d.root, "data"), d.hostPrefix, settings))
 	d.manifest.EngineerProfile = d.getProfilePath("engineer.1")
 	d.runAsOperator(0, "cluster", "init", "fleet.json")
 	d.startNodes("radio", "radio-1")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -115,6 +116,9 @@ func (d *deploymentSession) fetchRegistry() error {
 	content, err := deploy.DecodeBackup(backup)
 	if err != nil {
 		return err
+	}
+	if backup.Time.Unix() > 0 {
+		d.directory.ClockOffset = time.Until(backup.Time)
 	}
 	d.directory.Records, d.registry = content.Records, fleet.NewRegistry(content.Records)
 	return errors.Join(d.directory.Save(), d.directory.UpdateOperatorProfile())

@@ -66,6 +66,8 @@ func (d *Directory) RestoreBackup(path string, gateways []GatewayEntry) error {
 	if err := d.Save(); err != nil {
 		return err
 	}
+	// Overdue leases start a grace period, for stations that have expired during the outage.
+	d.ClockOffset = -d.certificateLifetime / 2
 	for _, record := range records.Gateways {
 		err = errors.Join(err, d.writeGateway(&record, content))
 	}

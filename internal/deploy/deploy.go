@@ -1,10 +1,11 @@
 // Package deploy turns the description of a fleet into what its machines and
 // users need: keys, certificates, the bootstrap registry, node configurations
-// and profiles. It starts nothing. A Deployment is immutable, and holds every secret.
+// and profiles. It starts nothing. A Deployment holds every secret.
 package deploy
 
 import (
 	"fmt"
+	"time"
 
 	"passvpn/api"
 	"passvpn/internal/control"
@@ -47,6 +48,10 @@ type Deployment struct {
 	SpacecraftKeys      map[string]fleet.Key `json:"spacecraft_keys"`
 	// Credentials holds each account's credentials, in the order of Account.Devices.
 	Credentials map[string][]Credential `json:"credentials"`
+	// ClockOffset is cluster time minus this machine's wall clock, if the cluster is reachable.
+	ClockOffset time.Duration `json:"-"`
+
+	certificateLifetime time.Duration
 }
 
 // Credential is an API token, with the key of its device if it has one.

@@ -13,6 +13,7 @@ import (
 	"passvpn/internal/control"
 	"passvpn/internal/fleet"
 	"passvpn/internal/node"
+	"passvpn/internal/pki"
 )
 
 // nodeWriterCount lets the fsync calls of many nodes share a journal commit.
@@ -48,6 +49,9 @@ func InitializeDirectory(path string, file *FleetFile) (*Directory, error) {
 		return nil, err
 	}
 	d := &Directory{Version: fileVersion, Deployment: *deployment, Settings: file.Settings, RadiosByNode: map[string][]string{}, path: path}
+	if d.certificateLifetime, err = pki.ParseLifetime(d.CertificateLifetimeSeconds); err != nil {
+		return nil, err
+	}
 	for _, entry := range file.Stations {
 		if err := d.AssignRadios(entry.Name, entry.Radios); err != nil {
 			return nil, err
@@ -85,6 +89,10 @@ func OpenDirectory(path string) (*Directory, error) {
 	}
 	if d.Version != fileVersion || d.RadiosByNode == nil || d.SpacecraftKeys == nil {
 		return nil, fmt.Errorf("%s has version %d, expected %d with radios_by_node and spacecraft_keys", d.getSecretsPath(), d.Version, fileVersion)
+	}
+	var err error
+	if d.certificateLifetime, err = pki.ParseLifetime(d.CertificateLifetimeSeconds); err != nil {
+		return nil, fmt.Errorf("%s: %w", d.getSecretsPath(), err)
 	}
 	return d, nil
 }

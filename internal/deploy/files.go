@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"passvpn/api"
 	"passvpn/internal/control"
@@ -16,28 +16,15 @@ import (
 	"passvpn/internal/node"
 	"passvpn/internal/pki"
 	"passvpn/internal/tunnel"
+	"passvpn/internal/vfs"
 )
 
 // WriteFile replaces a file atomically and durably. Only its owner can read it.
 func WriteFile(path string, content []byte) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := vfs.CreateDirectories(filepath.Dir(path)); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	file, err := os.CreateTemp(directory.Name(), ".passvpn-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name()) // It no longer exists after the rename.
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(file.Name(), path), directory.Sync())
+	return vfs.ReplaceFile(path, content)
 }
 
 // WriteJSONFile is WriteFile for the indented JSON of value.
@@ -56,7 +43,7 @@ func (d *Deployment) WriteIdentity(directory, name string, role fleet.Role, host
 		Version: node.ConfigVersion, Name: name, CAFile: filepath.Join(directory, "ca.pem"),
 		CertificateFile: filepath.Join(directory, "certificate.pem"), PrivateKeyFile: filepath.Join(directory, "key.pem"),
 	}
-	pair, err := d.Authority.IssueCertificate(name, role, hosts...)
+	pair, err := d.issueCertificates(name, role, hosts)
 	if err != nil {
 		return config, err
 	}
@@ -65,6 +52,15 @@ func (d *Deployment) WriteIdentity(directory, name string, role fleet.Role, host
 		WriteFile(config.CertificateFile, []byte(pair.Certificate)),
 		WriteFile(config.PrivateKeyFile, []byte(pair.PrivateKey)),
 	)
+}
+
+// issueCertificates gives no lease to a spacecraft or a radio, which has no connection on which to renew it.
+func (d *Deployment) issueCertificates(name string, role fleet.Role, hosts []string) (pki.KeyPair, error) {
+	pair, err := d.Authority.IssueCertificate(name, role, hosts...)
+	if err != nil || role != fleet.RoleGateway && role != fleet.RoleStation {
+		return pair, err
+	}
+	return d.Authority.AppendLease(pair, time.Now().Add(d.ClockOffset), cmp.Or(d.certificateLifetime, pki.DefaultLifetime))
 }
 
 // ListGatewayAddresses returns the node address of each gateway, as node.Config.Peers holds them.

@@ -49,8 +49,10 @@ type Settings struct {
 	// FloatingAddress is the host:port that stock WireGuard clients use.
 	FloatingAddress string `json:"floating_address,omitempty"`
 	// DeadGatewayTimeoutSeconds is copied to every gateway's configuration.
-	DeadGatewayTimeoutSeconds uint32  `json:"dead_gateway_timeout_s,omitempty"`
-	Radios                    []Radio `json:"radios,omitempty"`
+	DeadGatewayTimeoutSeconds uint32 `json:"dead_gateway_timeout_s,omitempty"`
+	// CertificateLifetimeSeconds is the lifetime of lease certificates. 0 means 30 days.
+	CertificateLifetimeSeconds uint32  `json:"certificate_lifetime_s,omitempty"`
+	Radios                     []Radio `json:"radios,omitempty"`
 }
 
 // GatewayEntry is a gateway whose omitted addresses are the default ports of Host.

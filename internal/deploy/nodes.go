@@ -96,6 +96,7 @@ func (d *Directory) writeGateway(record *fleet.Gateway, bootstrap control.Bootst
 			Config: common, BootstrapFile: bootstrapFile, FloatingAddress: floating.Addr(),
 			APIListenAddress: getListenAddress(record.APIAddress), WireGuardListenAddress: getListenAddress(record.WireGuardAddress),
 			WireGuardPrivateKey: d.WireGuardPrivateKey, LinkPrivateKey: d.LinkPrivateKey, DeadGatewayTimeoutSeconds: d.DeadGatewayTimeoutSeconds,
+			CertificateLifetimeSeconds: d.CertificateLifetimeSeconds,
 		}
 	})
 }

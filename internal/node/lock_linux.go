@@ -7,6 +7,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"passvpn/internal/vfs"
 )
 
 // lockTimeout covers the exit of a predecessor that was just killed.
@@ -14,7 +16,7 @@ const lockTimeout = 2 * time.Second
 
 // LockDirectory creates a directory if necessary, and locks it until Close or process exit.
 func LockDirectory(path string) (io.Closer, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := vfs.CreateDirectories(path); err != nil {
 		return nil, err
 	}
 	directory, err := os.Open(path)

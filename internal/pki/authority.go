@@ -1,9 +1,10 @@
 // Package pki creates and verifies a cluster's identities: its certificate
 // authority, node certificates and Curve25519 keys.
 //
-// A node certificate holds the node's name as its common name and its role as
-// its organizational unit. A gateway's certificate also serves its HTTPS API.
-// All values are immutable, and safe for concurrent use.
+// An identity certificate holds the node's name as its common name and its role as
+// its organizational unit. Only the authority signs it, and a gateway's also serves
+// its HTTPS API. A gateway or station also presents a lease certificate for the same
+// key, which expires, and which any gateway can sign. All values are safe for concurrent use.
 package pki
 
 import (
@@ -21,8 +22,8 @@ import (
 	"passvpn/internal/fleet"
 )
 
-// Certificates are valid at any time (RFC 5280, 4.1.2.5), because one wrong wall
-// clock must not disconnect a node. Removal from the registry revokes a node.
+// Identity certificates are valid at any time (RFC 5280, 4.1.2.5), because TLS
+// libraries would check them against a wall clock. The expiry is in the lease certificate.
 var (
 	notBefore = time.Unix(0, 0)
 	notAfter  = time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)
@@ -32,6 +33,10 @@ var (
 type KeyPair struct {
 	Certificate string `json:"certificate"`
 	PrivateKey  string `json:"private_key"`
+}
+
+func (p KeyPair) parseCertificate() (tls.Certificate, error) {
+	return tls.X509KeyPair([]byte(p.Certificate), []byte(p.PrivateKey))
 }
 
 // Authority is a cluster's certificate authority.
@@ -49,11 +54,11 @@ func GenerateAuthority() (Authority, error) {
 	return Authority(pair), err
 }
 
-// IssueCertificate returns a node's certificate. A gateway's is also valid as a
+// IssueCertificate returns a node's identity certificate. A gateway's is also valid as a
 // server certificate for name and for hosts, which are DNS names or IP addresses.
 // Other roles get no host names, so they cannot pose as an API server.
 func (a Authority) IssueCertificate(name string, role fleet.Role, hosts ...string) (KeyPair, error) {
-	issuer, err := tls.X509KeyPair([]byte(a.Certificate), []byte(a.PrivateKey))
+	issuer, err := KeyPair(a).parseCertificate()
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("parse certificate authority: %w", err)
 	}

@@ -5,17 +5,23 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"passvpn/internal/fleet"
 )
 
-// Identity is a node's verified certificate and the authority that it trusts.
+// Identity is a node's verified certificates and the authority that it trusts.
 type Identity struct {
 	Name string
 	Role fleet.Role
 
+	current atomic.Pointer[presentedChain]
+	roots   *x509.CertPool
+}
+
+type presentedChain struct {
 	certificate tls.Certificate
-	roots       *x509.CertPool
+	credential  Credential
 }
 
 // ParseIdentity checks that the authority, given in PEM, issued the pair.
@@ -24,49 +30,60 @@ func ParseIdentity(authorityCertificate string, pair KeyPair) (*Identity, error)
 	if !identity.roots.AppendCertsFromPEM([]byte(authorityCertificate)) {
 		return nil, errors.New("the CA file holds no PEM certificate")
 	}
-	var err error
-	if identity.certificate, err = tls.X509KeyPair([]byte(pair.Certificate), []byte(pair.PrivateKey)); err != nil {
+	certificate, err := pair.parseCertificate()
+	if err != nil {
 		return nil, err
 	}
-	if identity.Name, identity.Role, err = identity.VerifyCertificate(identity.certificate.Leaf); err != nil {
+	credential, err := identity.VerifyChain(certificate.Certificate)
+	if err != nil {
 		return nil, err
 	}
+	identity.Name, identity.Role = credential.Name, credential.Role
+	identity.current.Store(&presentedChain{certificate, credential})
 	return identity, nil
 }
 
-// VerifyCertificate returns the name and role in a node certificate of this cluster.
-func (i *Identity) VerifyCertificate(certificate *x509.Certificate) (string, fleet.Role, error) {
+// GetChain returns the chain that this node presents. The caller must not modify it.
+func (i *Identity) GetChain() Chain { return i.current.Load().certificate.Certificate }
+
+// GetCredential returns the content of GetChain.
+func (i *Identity) GetCredential() Credential { return i.current.Load().credential }
+
+func (i *Identity) verifyIdentityCertificate(certificate *x509.Certificate) (_ Credential, root *x509.Certificate, _ error) {
 	subject := certificate.Subject
-	if _, err := certificate.Verify(x509.VerifyOptions{Roots: i.roots}); err != nil {
-		return "", "", fmt.Errorf("certificate of %q: %w", subject.CommonName, err)
+	chains, err := certificate.Verify(x509.VerifyOptions{Roots: i.roots, CurrentTime: notBefore})
+	if err != nil {
+		return Credential{}, nil, fmt.Errorf("certificate of %q: %w", subject.CommonName, err)
 	}
 	if subject.CommonName == "" || len(subject.OrganizationalUnit) != 1 {
-		return "", "", fmt.Errorf("certificate subject is %q, expected a node name (CN) and one role (OU)", subject)
+		return Credential{}, nil, fmt.Errorf("certificate subject is %q, expected a node name (CN) and one role (OU)", subject)
 	}
-	return subject.CommonName, fleet.Role(subject.OrganizationalUnit[0]), nil
+	return Credential{Name: subject.CommonName, Role: fleet.Role(subject.OrganizationalUnit[0]), certificate: certificate}, chains[0][len(chains[0])-1], nil
 }
 
 // BuildNodeTLSConfig returns the configuration for either end of one connection
 // between nodes. The handshake fails unless checkPeer accepts the verified peer.
-func (i *Identity) BuildNodeTLSConfig(checkPeer func(name string, role fleet.Role) error) *tls.Config {
+func (i *Identity) BuildNodeTLSConfig(checkPeer func(Credential) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{i.certificate},
+		Certificates:           []tls.Certificate{i.current.Load().certificate},
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
 		// Nodes have no host names: VerifyConnection checks the chain and the node name instead.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			name, role, err := i.VerifyCertificate(state.PeerCertificates[0])
+			credential, err := i.verifyCertificates(state.PeerCertificates)
 			if err != nil {
 				return err
 			}
-			return checkPeer(name, role)
+			return checkPeer(credential)
 		},
 	}
 }
 
-// BuildAPITLSConfig returns the configuration of a gateway's HTTPS server.
+// BuildAPITLSConfig returns the configuration of a gateway's HTTPS server, which presents no lease certificate.
 func (i *Identity) BuildAPITLSConfig() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{i.certificate}}
+	certificate := i.current.Load().certificate
+	certificate.Certificate = certificate.Certificate[:1]
+	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}}
 }

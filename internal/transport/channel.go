@@ -49,7 +49,7 @@ func (n *TLS) attachConnection(c *connection) error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	// The authorizer may have changed since the handshake.
-	if err := n.checkAuthorization(c.peer); err != nil {
+	if err := n.checkAuthorization(c); err != nil {
 		return err
 	}
 	channel := &n.ensurePeer(c.peer.Name).channels[c.class]

@@ -10,6 +10,8 @@ import (
 	"io"
 	"net"
 	"sync"
+
+	"passvpn/internal/pki"
 )
 
 const (
@@ -36,6 +38,7 @@ type connection struct {
 
 	// These fields are constant once the connection is attached.
 	peer        Peer
+	credential  pki.Credential
 	class       Class
 	incarnation incarnation
 	channel     *channel

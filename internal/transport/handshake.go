@@ -9,7 +9,7 @@ import (
 	"net"
 	"time"
 
-	"passvpn/internal/fleet"
+	"passvpn/internal/pki"
 )
 
 const (
@@ -37,14 +37,14 @@ type hello struct {
 func (n *TLS) establishConnection(socket net.Conn, dialedName string, class Class) error {
 	c := newConnection(n, dialedName != "")
 	context.AfterFunc(c.ctx, func() { socket.Close() })
-	config := n.config.Identity.BuildNodeTLSConfig(func(name string, role fleet.Role) error {
-		c.peer = Peer{name, role}
-		if c.isDialed && name != dialedName {
-			return fmt.Errorf("peer is %q, expected %q", name, dialedName)
+	config := n.config.Identity.BuildNodeTLSConfig(func(credential pki.Credential) error {
+		c.peer, c.credential = Peer{credential.Name, credential.Role}, credential
+		if c.isDialed && c.peer.Name != dialedName {
+			return fmt.Errorf("peer is %q, expected %q", c.peer.Name, dialedName)
 		}
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		return n.checkAuthorization(c.peer)
+		return n.checkAuthorization(c)
 	})
 	config.DynamicRecordSizingDisabled, c.socket.Conn = true, socket
 	if c.isDialed {
@@ -67,11 +67,11 @@ func (n *TLS) establishConnection(socket net.Conn, dialedName string, class Clas
 }
 
 // checkAuthorization runs with n.mutex held.
-func (n *TLS) checkAuthorization(peer Peer) error {
-	if peer.Name == n.config.Identity.Name || !n.authorize(peer) {
+func (n *TLS) checkAuthorization(c *connection) error {
+	if peer := c.peer; peer.Name == n.config.Identity.Name || !n.authorize(peer) {
 		return fmt.Errorf("%s %q is not authorized", peer.Role, peer.Name)
 	}
-	return nil
+	return n.checkCredential(c.credential)
 }
 
 func (c *connection) exchangeHello(class Class) error {

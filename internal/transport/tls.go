@@ -48,9 +48,10 @@ type TLS struct {
 	droppedMessageCount, rejectedConnectionCount atomic.Uint64
 
 	// mutex guards these fields, and every peerState and channel.
-	mutex     sync.Mutex
-	peers     map[string]*peerState
-	authorize func(Peer) bool
+	mutex           sync.Mutex
+	peers           map[string]*peerState
+	authorize       func(Peer) bool
+	checkCredential func(pki.Credential) error
 }
 
 type peerState struct {
@@ -66,6 +67,7 @@ func NewTLS(config TLSConfig) (*TLS, error) {
 	network := &TLS{
 		config: config, incarnation: generateIncarnation(),
 		peers: map[string]*peerState{}, authorize: func(Peer) bool { return true },
+		checkCredential: func(pki.Credential) error { return nil },
 	}
 	if config.ListenAddress != "" {
 		listenConfig := net.ListenConfig{KeepAliveConfig: keepAliveConfig, Control: configureSocket}
@@ -127,9 +129,22 @@ func (n *TLS) SetAuthorizer(authorize func(Peer) bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.authorize = authorize
+	n.closeConnections(func(c *connection) bool { return !authorize(c.peer) })
+}
+
+// SetCredentialCheck is SetAuthorizer for the certificates that peers present in the handshake.
+func (n *TLS) SetCredentialCheck(check func(pki.Credential) error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.checkCredential = check
+	n.closeConnections(func(c *connection) bool { return check(c.credential) != nil })
+}
+
+// closeConnections runs with n.mutex held.
+func (n *TLS) closeConnections(isRefused func(*connection) bool) {
 	for _, peer := range n.peers {
 		for class := range peer.channels {
-			if current := peer.channels[class].connection; current != nil && !authorize(current.peer) {
+			if current := peer.channels[class].connection; current != nil && isRefused(current) {
 				current.close()
 			}
 		}

@@ -199,7 +199,7 @@ func TestQueueToABlockedPeerIsBounded(t *testing.T) {
 
 // writeToNode completes the TLS handshake as node b, and writes data.
 func writeToNode(t *testing.T, listener *testNode, data []byte) *tls.Conn {
-	config := issueIdentity(t, testAuthority, "b").BuildNodeTLSConfig(func(string, fleet.Role) error { return nil })
+	config := issueIdentity(t, testAuthority, "b").BuildNodeTLSConfig(func(pki.Credential) error { return nil })
 	stream, err := tls.Dial("tcp", listener.GetListenAddress(), config)
 	if err != nil {
 		t.Fatal(err)

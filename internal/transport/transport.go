@@ -21,6 +21,7 @@ const (
 	ProtocolControl                         // gateway to station or gateway: plan and registry
 	ProtocolBackhaul                        // station and gateway: routes and frames
 	ProtocolModem                           // station or spacecraft, and radio
+	ProtocolRenewal                         // station and gateway: lease certificates
 )
 
 // Class selects the connection, so that urgent messages never wait behind bulk.

@@ -14,14 +14,11 @@ type Directory struct {
 
 // OpenDirectory creates path if needed.
 func OpenDirectory(path string) (*Directory, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := CreateDirectories(path); err != nil {
 		return nil, err
 	}
-	parent, err := os.Open(filepath.Dir(filepath.Clean(path)))
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
+	// Another program may have created path without an fsync.
+	if err := syncDirectory(filepath.Dir(filepath.Clean(path))); err != nil {
 		return nil, err
 	}
 	handle, err := os.Open(path)

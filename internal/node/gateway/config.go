@@ -29,6 +29,8 @@ type Config struct {
 	LinkPrivateKey      fleet.Key `json:"link_private_key"`
 	// DeadGatewayTimeoutSeconds is how long a gateway is unreachable before its replicas are rebuilt elsewhere. 0 means 600.
 	DeadGatewayTimeoutSeconds uint32 `json:"dead_gateway_timeout_s,omitempty"`
+	// CertificateLifetimeSeconds is the lifetime of the lease certificates that this gateway signs. 0 means 30 days.
+	CertificateLifetimeSeconds uint32 `json:"certificate_lifetime_s,omitempty"`
 	// MemoryLimitBytes is the Go runtime's soft limit, unless live data needs more. 0 means 400 MiB, which fits 512 MiB of RSS.
 	MemoryLimitBytes int64 `json:"memory_limit_bytes,omitempty"`
 }

@@ -16,6 +16,7 @@ import (
 	"passvpn/internal/node/backhaul"
 	"passvpn/internal/node/controlplane"
 	"passvpn/internal/node/linkdriver"
+	"passvpn/internal/node/renewal"
 	"passvpn/internal/pki"
 	"passvpn/internal/replication"
 	"passvpn/internal/rpc"
@@ -54,6 +55,8 @@ type Core struct {
 
 	config     CoreConfig
 	isStopping atomic.Bool
+	// renewal is nil on a simulated network, which has no certificates.
+	renewal *renewal.Service
 }
 
 // NewCore reads the gateway's disk and starts its parts. Call it before the loop runs.

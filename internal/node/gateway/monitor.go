@@ -46,6 +46,7 @@ func (c *Core) GetStatus(ctx context.Context) (api.Status, error) {
 		c.describeGroups(&status)
 		c.describeClock(&status)
 		c.describeLinks(&status)
+		c.describeCertificates(&status)
 		if c.Replication.GetFreeBytes() == 0 {
 			addProblem(&status, api.SeverityError, "disk_full", "free disk space", "%s has only its reserve of disk space left", c.config.Name)
 		}
@@ -116,6 +117,16 @@ func (c *Core) describeLinks(status *api.Status) {
 		if spacecraft := c.Control.GetRegistry().GetSpacecraft(link.Spacecraft); spacecraft != nil && link.RefusingFence != (fleet.Fence{}) {
 			addProblem(status, api.SeverityError, "fence_refused", remedy, "%s has heard a later leader, with fence %+v", spacecraft.Name, link.RefusingFence)
 		}
+	}
+}
+
+func (c *Core) describeCertificates(status *api.Status) {
+	if c.renewal == nil {
+		return
+	}
+	for _, name := range c.renewal.ListRefusedNodes() {
+		remedy := "run `passvpn cluster write-config " + name + "`, install the result, and restart that node"
+		addProblem(status, api.SeverityWarning, "certificate_expired", remedy, "%s is refused because its certificate has expired", name)
 	}
 }
 

@@ -19,6 +19,8 @@ import (
 	"passvpn/internal/httpapi/metrics"
 	"passvpn/internal/loop"
 	"passvpn/internal/node"
+	"passvpn/internal/node/renewal"
+	"passvpn/internal/pki"
 	"passvpn/internal/transport"
 	"passvpn/internal/tunnel"
 	"passvpn/internal/vfs"
@@ -34,6 +36,10 @@ const (
 // Run runs a gateway until ctx ends, and then hands over its leadership and its clients.
 func Run(ctx context.Context, config Config) error {
 	seed, err := readSeed(config.BootstrapFile)
+	if err != nil {
+		return err
+	}
+	lifetime, err := pki.ParseLifetime(config.CertificateLifetimeSeconds)
 	if err != nil {
 		return err
 	}
@@ -57,6 +63,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	core.renewal = renewal.StartOnRuntime(runtime, config.DataDirectory, core.Clock, renewal.Config{Control: core.Control, HasQuorum: core.hasQuorum, Lifetime: lifetime})
 	core.followPeers(runtime.Transport, config.Peers)
 	stopServices, err := core.startServices(&config, runtime, stopLoop)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"passvpn/internal/fleet"
 	"passvpn/internal/node"
 	"passvpn/internal/node/controlplane"
+	"passvpn/internal/node/renewal"
 )
 
 // Config is a station's configuration file.
@@ -68,6 +69,7 @@ func Run(ctx context.Context, config Config) error {
 	clusterClock := clock.New(clock.Config{
 		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger, ListSources: follower.ListGateways,
 	})
+	renewal.StartOnRuntime(runtime, config.DataDirectory, clusterClock, renewal.Config{Control: follower})
 	NewCore(CoreConfig{
 		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger,
 		Clock: clusterClock, Control: follower, Radios: config.Radios, Incarnation: rand.Uint64(),

@@ -1,0 +1,49 @@
+package vfs
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// CreateDirectories creates path and its missing ancestors on the real disk, and makes each of them durable.
+func CreateDirectories(path string) error {
+	return createDirectories(filepath.Clean(path), syncDirectory)
+}
+
+func createDirectories(path string, syncParent func(string) error) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return os.MkdirAll(path, 0o700) // It reports a path that is not a directory.
+	}
+	if err := createDirectories(parent, syncParent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncParent(parent)
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// ReplaceFile replaces a file on the real disk atomically and durably. Only its owner can read it.
+func ReplaceFile(path string, content []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), ".passvpn-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name()) // It no longer exists after the rename.
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(file.Name(), path), syncDirectory(filepath.Dir(path)))
+}
