@@ -33,6 +33,11 @@ type Spacecraft struct {
 	QueueLimitBytes uint64       `json:"queue_limit_bytes,omitempty"`
 }
 
+// Orbit is a spacecraft's element set, as a TLE or an OMM. It positions the spacecraft on the dashboard.
+type Orbit struct {
+	TLE string `json:"tle"`
+}
+
 // Payload is a customer's host on a spacecraft. An absent Address is allocated.
 type Payload struct {
 	Name       string     `json:"name"`

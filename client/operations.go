@@ -43,6 +43,11 @@ func (c *Client) ListAuditEntries(ctx context.Context, limit int) (api.AuditLog,
 	return callJSON[api.AuditLog](ctx, c, http.MethodGet, "/v1/audit?limit="+strconv.Itoa(limit), nil)
 }
 
+// SetTLE replaces a spacecraft's element set.
+func (c *Client) SetTLE(ctx context.Context, spacecraft string, orbit api.Orbit) (api.Spacecraft, error) {
+	return callJSON[api.Spacecraft](ctx, c, http.MethodPost, "/v1/fleet/spacecraft/"+escapeSegment(spacecraft)+"/tle", orbit)
+}
+
 // SetQuota replaces a customer's quota.
 func (c *Client) SetQuota(ctx context.Context, customer string, quota api.Quota) (api.Customer, error) {
 	return callJSON[api.Customer](ctx, c, http.MethodPost, "/v1/fleet/customers/"+escapeSegment(customer)+"/quota", quota)

@@ -10,7 +10,7 @@ the first dial, or while the other class is connected.
 needs no goroutine. A restarted peer need not wait for either: its hello has a new process ID, which replaces the old connection.
 
 **Certificates without expiry.** X.509 validity is checked against the wall clock, which no node trusts, and a spacecraft may boot in 1970.
-The cost: a leaked key is revoked only by removing its node name from the registry.
+The cost: a leaked key is revoked only by removing its node name from the registry. certificate-renewal.md adds expiry without wall clocks.
 
 **Wrong guess: system calls.** crypto/tls makes one system call for each 16 KiB record, and they were 31 % of the profile. Buffering
 128 KiB below TLS gained nothing. `BenchmarkThroughput`, 1 GB on loopback, both ends in one process, 200 MiB heap, three alternating runs:

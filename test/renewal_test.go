@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,17 +15,27 @@ import (
 	"passvpn/api"
 )
 
-func (d *deployment) countLogLines(name, text string) int {
-	return bytes.Count(d.nodes[name].stderr.Bytes(), []byte(text))
+// readLease returns nil before a node's first renewal.
+func (d *deployment) readLease(name string) []byte {
+	content, _ := os.ReadFile(filepath.Join(d.root, "data", name, "lease"))
+	return content
 }
 
 func (d *deployment) waitForRenewals(expectedCount int, names ...string) {
 	d.t.Helper()
-	for _, name := range names {
-		waitUntil(d.ctx, d.t, fmt.Sprintf("%s has renewed %d times", name, expectedCount), func() bool {
-			return d.countLogLines(name, "certificate renewed") >= expectedCount
-		})
+	leases, counts := make([][]byte, len(names)), make([]int, len(names))
+	for index, name := range names {
+		leases[index] = d.readLease(name)
 	}
+	waitUntil(d.ctx, d.t, fmt.Sprintf("%v have renewed %d more times", names, expectedCount), func() bool {
+		for index, name := range names {
+			if lease := d.readLease(name); !bytes.Equal(lease, leases[index]) {
+				leases[index] = lease
+				counts[index]++
+			}
+		}
+		return slices.Min(counts) >= expectedCount
+	})
 }
 
 func TestCertificatesExpireAndRenew(t *testing.T) {
@@ -43,17 +55,18 @@ func TestCertificatesExpireAndRenew(t *testing.T) {
 	// Two nodes are off past their expiry while the cluster runs.
 	expiredNames := []string{"gateway-3", "gs-01"}
 	d.stopNodes(syscall.SIGKILL, expiredNames...)
+	expiredLeases := [][]byte{d.readLease("gateway-3"), d.readLease("gs-01")}
 	time.Sleep(lifetime + time.Second)
 	d.startNodes("gateway", "gateway-3")
 	d.startNodes("station", "gs-01")
-	for _, name := range expiredNames {
+	for index, name := range expiredNames {
 		waitUntil(d.ctx, t, "status reports the expiry of "+name, func() bool {
 			return slices.ContainsFunc(d.fetchProblems(), func(problem api.Problem) bool {
 				return problem.Code == "certificate_expired" && strings.Contains(problem.Remedy, "cluster write-config "+name)
 			})
 		})
-		if count := d.countLogLines(name, "certificate renewed"); count > 0 {
-			t.Fatalf("%s renewed an expired certificate %d times", name, count)
+		if !bytes.Equal(d.readLease(name), expiredLeases[index]) {
+			t.Fatalf("%s has renewed an expired certificate", name)
 		}
 	}
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"passvpn/api"
+	tablefile "passvpn/internal/planfile/table"
 )
 
 // collection describes one list of the registry.
@@ -109,7 +111,18 @@ func newFleetSpacecraftCommand() *cobra.Command {
 		return s.printResult(removal, func(output *table) { output.addRow("removed spacecraft " + s.arguments[0]) })
 	})
 	remove.Flags().BoolVar(&isForced, "force", false, "fail its pending streams, and discard undelivered and unread bytes")
-	return spacecraft.newCommand(add, remove)
+	return spacecraft.newCommand(add, remove, spacecraft.newChangeCommand("set-tle NAME FILE", "Replace the orbit that the dashboard shows, from a TLE or OMM file", setTLE))
+}
+
+func setTLE(s *session) (api.Spacecraft, error) {
+	var text []byte
+	if err := s.parseInput(s.arguments[1], func(input io.Reader) (err error) {
+		text, err = tablefile.ReadText(input)
+		return err
+	}); err != nil {
+		return api.Spacecraft{}, err
+	}
+	return s.client.SetTLE(s.ctx, s.arguments[0], api.Orbit{TLE: string(text)})
 }
 
 func newFleetPayloadCommand() *cobra.Command {

@@ -46,6 +46,7 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 		return added, err
 	}
 	records.Version++
+	retireNodeNames(current, &records, change.Remove)
 	retirePayloads(current, &records, change.Remove.Payloads)
 	countRevocations(current, &records, change.Update.Devices)
 	next := fleet.NewRegistry(records)
@@ -67,6 +68,7 @@ func cloneRecords(r fleet.Records) fleet.Records {
 		Gateways: slices.Clone(r.Gateways), Groups: slices.Clone(r.Groups), Stations: slices.Clone(r.Stations),
 		Spacecraft: slices.Clone(r.Spacecraft), Payloads: slices.Clone(r.Payloads), Customers: slices.Clone(r.Customers),
 		Engineers: slices.Clone(r.Engineers), Devices: slices.Clone(r.Devices), Tokens: slices.Clone(r.Tokens),
+		RetiredNames: slices.Clone(r.RetiredNames),
 	}
 }
 
@@ -153,6 +155,24 @@ func cascadeChange(current *fleet.Registry, change *RegistryChange) {
 		if isEngineerRemoved[token.Engineer] || isDeviceRevoked[token.Device] {
 			change.Remove.Tokens = append(change.Remove.Tokens, token)
 		}
+	}
+}
+
+// retireNodeNames records the name of each removed gateway, station and spacecraft.
+func retireNodeNames(current *fleet.Registry, records *fleet.Records, removed fleet.Records) {
+	retireName := func(name string) {
+		if !slices.Contains(records.RetiredNames, name) {
+			records.RetiredNames = append(slices.Clip(records.RetiredNames), name)
+		}
+	}
+	for _, row := range removed.Gateways {
+		retireName(row.Name)
+	}
+	for _, row := range removed.Stations {
+		retireName(row.Name)
+	}
+	for _, row := range removed.Spacecraft {
+		retireName(current.GetSpacecraft(row.ID).Name)
 	}
 }
 

@@ -212,3 +212,24 @@ func FuzzApplyCommand(f *testing.F) {
 		restoreSnapshot(t, state)
 	})
 }
+
+func TestRemovedNodeNameIsNeverReused(t *testing.T) {
+	state := newSeededState(t)
+	nodes := fleet.Records{Gateways: []fleet.Gateway{{Name: "gateway-2"}}, Stations: []fleet.Station{{Name: "gs-3"}}}
+	applyCommand(t, state, Command{Registry: &RegistryChange{Add: nodes}})
+	nodes.Spacecraft = []fleet.Spacecraft{{ID: 2}}
+	applyCommand(t, state, Command{Registry: &RegistryChange{Remove: nodes}})
+	seed, err := PrepareSeed(Bootstrap{Records: state.GetView().Registry.Records})
+	if err != nil {
+		t.Fatal(err)
+	}
+	fromBackup := NewState()
+	applyCommand(t, fromBackup, Command{Seed: seed})
+	for _, restored := range []*State{restoreSnapshot(t, state), fromBackup} {
+		for _, name := range []string{"gateway-2", "gs-3", "sat-2"} {
+			if _, err := restored.Apply(Command{Registry: &RegistryChange{Add: fleet.Records{Stations: []fleet.Station{{Name: name}}}}}); !errors.Is(err, ErrConflict) {
+				t.Errorf("adding %s returned %v, expected ErrConflict", name, err)
+			}
+		}
+	}
+}

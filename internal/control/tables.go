@@ -35,6 +35,7 @@ var tables = []table{
 	newTable("engineer", func(r *fleet.Records) *[]fleet.Engineer { return &r.Engineers }, func(row fleet.Engineer) fleet.EngineerID { return row.ID }),
 	newTable("device", func(r *fleet.Records) *[]fleet.Device { return &r.Devices }, func(row fleet.Device) fleet.DeviceID { return row.ID }),
 	newTable("token", func(r *fleet.Records) *[]fleet.Token { return &r.Tokens }, func(row fleet.Token) string { return row.Hash }),
+	newTable("retired name", func(r *fleet.Records) *[]string { return &r.RetiredNames }, func(name string) string { return name }),
 }
 
 func (t keyedTable[K, V]) indexRows(rows []V) map[K]*V {

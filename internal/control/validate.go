@@ -27,11 +27,15 @@ type validator struct {
 	// kind and name identify the record under validation.
 	kind, name string
 	nodeKinds  map[string]string
+	isRetired  map[string]bool
 	err        error
 }
 
 func validateRegistry(registry *fleet.Registry) error {
-	v := &validator{registry: registry, nodeKinds: map[string]string{}}
+	v := &validator{registry: registry, nodeKinds: map[string]string{}, isRetired: map[string]bool{}}
+	for _, name := range registry.RetiredNames {
+		v.isRetired[name] = true
+	}
 	v.checkGateways()
 	v.checkGroups()
 	v.checkStations()
@@ -77,6 +81,9 @@ func (v *validator) checkNodeName(kind, name string) {
 	v.checkName(kind, name)
 	if otherKind := v.nodeKinds[name]; otherKind != "" {
 		v.reportError(ErrConflict, "a %s with this name already exists", otherKind)
+	}
+	if v.isRetired[name] {
+		v.reportError(ErrConflict, "a removed node had this name, and its certificate would be valid again; choose another")
 	}
 	v.nodeKinds[name] = kind
 }

@@ -47,6 +47,8 @@ type Records struct {
 	Engineers  []Engineer   `json:"engineers"`
 	Devices    []Device     `json:"devices"`
 	Tokens     []Token      `json:"tokens"`
+	// RetiredNames belonged to removed nodes. Their certificates still hold them, so they are never used again.
+	RetiredNames []string `json:"retired_names,omitempty"`
 }
 
 // Gateway is a gateway's registry record. Addresses are host:port.
@@ -84,7 +86,7 @@ type Spacecraft struct {
 	LinkPublicKey      Key          `json:"link_public_key"`
 	QueueLimitBytes    uint64       `json:"queue_limit_bytes,omitempty"`
 	DownlinkLimitBytes uint64       `json:"downlink_limit_bytes,omitempty"`
-	// TLE optionally holds the two lines of an element set, for display only.
+	// TLE optionally holds one element set, as two lines or OMM, for display only.
 	TLE string `json:"tle,omitempty"`
 	// RetiredAddresses belonged to removed payloads. Streams may still name them, so they are never used again.
 	RetiredAddresses []netip.Addr `json:"retired_addresses,omitempty"`

@@ -10,6 +10,7 @@ import (
 	"passvpn/internal/control"
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
+	"passvpn/internal/orbit"
 	"passvpn/internal/plan"
 	"passvpn/internal/shard"
 	"passvpn/internal/sleep"
@@ -80,6 +81,34 @@ func (r *request) updateCustomer(modify func(*fleet.Customer)) (any, error) {
 		return err
 	})
 	return convertCustomer(customer), err
+}
+
+// maxTLEBytes fits an OMM in XML. Every station receives every spacecraft's record.
+const maxTLEBytes = 4096
+
+func (r *request) setTLE() (any, error) {
+	var body api.Orbit
+	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
+		return nil, err
+	}
+	if _, err := orbit.ParseTLE(body.TLE); err != nil {
+		return nil, newError(api.CodeInvalidRequest, "tle: %v", err)
+	}
+	if len(body.TLE) > maxTLEBytes {
+		return nil, newError(api.CodeInvalidRequest, "tle has %d bytes, expected at most %d", len(body.TLE), maxTLEBytes)
+	}
+	var spacecraft fleet.Spacecraft
+	_, err := r.updateRegistry(func(change *control.RegistryChange) error {
+		current := r.registry.GetSpacecraftByName(r.incoming.PathValue("name"))
+		if current == nil {
+			return newNotFoundError("spacecraft", r.incoming.PathValue("name"))
+		}
+		spacecraft = *current
+		spacecraft.TLE = body.TLE
+		change.Update.Spacecraft = []fleet.Spacecraft{spacecraft}
+		return nil
+	})
+	return convertSpacecraft(spacecraft), err
 }
 
 var errAlreadyEnrolled = errors.New("the device is already enrolled")

@@ -8,6 +8,7 @@ import (
 	"passvpn/api"
 	"passvpn/internal/fleet"
 	"passvpn/internal/httpapi/apitest"
+	"passvpn/internal/orbit"
 )
 
 func formatEnrollment(invitation string, key byte, token string) string {
@@ -92,4 +93,24 @@ func TestRevokedDevicesCannotUseUpAllAddresses(t *testing.T) {
 	c.expectError(409, "POST /v1/fleet/devices", formatDevice(2))
 	setQuota(2)
 	fetchJSON[api.Device](c, 200, "POST /v1/fleet/devices", formatDevice(2))
+}
+
+func TestSetTLEMovesTheSpacecraft(t *testing.T) {
+	c := newCaller(t).withToken(apitest.Operator)
+	fetchPosition := func() api.Position { return fetchJSON[api.PositionList](c, 200, "GET /v1/positions", "").Spacecraft[0] }
+	constellation, err := orbit.GenerateConstellation(99, 2, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, generated := range constellation.Spacecraft {
+		before := fetchPosition()
+		line, body := "POST /v1/fleet/spacecraft/"+before.Name+"/tle", fmt.Sprintf(`{"tle": %q}`, generated.TLE)
+		c.withToken(apitest.Administrator).expectError(403, line, body)
+		c.expectError(404, "POST /v1/fleet/spacecraft/unknown/tle", body)
+		c.expectError(400, line, fmt.Sprintf(`{"tle": %q}`, generated.TLE[:100]))
+		fetchJSON[api.Spacecraft](c, 200, line, body)
+		if after := fetchPosition(); len(after.Track) == 0 || slices.Equal(after.Track, before.Track) {
+			t.Errorf("the track is %v, and was %v", after.Track, before.Track)
+		}
+	}
 }

@@ -3,6 +3,7 @@ package pki
 import (
 	"encoding/hex"
 	"testing"
+	"time"
 
 	"passvpn/internal/fleet"
 )
@@ -42,5 +43,38 @@ func TestPublicKeyMatchesRFC7748(t *testing.T) {
 	publicKey := DerivePublicKey(fleet.Key(privateKey))
 	if actual := hex.EncodeToString(publicKey[:]); actual != "8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a98eaa9b4e6a" {
 		t.Errorf("public key is %s", actual)
+	}
+}
+
+func issueIdentity(t testing.TB, authority Authority, role fleet.Role) *Identity {
+	pair, _ := authority.IssueCertificate("node-1", role)
+	pair, _ = authority.AppendLease(pair, time.Unix(100, 0), time.Minute)
+	identity, err := ParseIdentity(authority.Certificate, pair)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return identity
+}
+
+func TestOnlyAGatewayOfTheClusterSignsALease(t *testing.T) {
+	authority, _ := GenerateAuthority()
+	otherAuthority, _ := GenerateAuthority()
+	gateway, station := issueIdentity(t, authority, fleet.RoleGateway), issueIdentity(t, authority, fleet.RoleStation)
+	renewLease := func(signer, subject *Identity) Chain {
+		chain, _ := signer.RenewLease(subject.GetCredential(), time.Unix(200, 0), time.Minute)
+		return chain
+	}
+	valid, ofOtherKey := renewLease(gateway, station), renewLease(gateway, issueIdentity(t, authority, fleet.RoleStation))
+	for name, chain := range map[string]Chain{
+		"signed by a station": renewLease(station, station), "another cluster": renewLease(issueIdentity(t, otherAuthority, fleet.RoleGateway), station),
+		"another key": ofOtherKey, "lease of another key": {valid[0], ofOtherKey[1], valid[2]},
+		"identity as lease": {valid[0], valid[0]}, "no signer": valid[:2], "no lease": valid[:1], "empty": nil, "not DER": {{1}},
+	} {
+		if station.InstallChain(chain) == nil {
+			t.Errorf("%s: InstallChain succeeded", name)
+		}
+	}
+	if err := station.InstallChain(valid); err != nil || station.GetCredential().ExpiresAt.Unix() != 260 {
+		t.Errorf("InstallChain returned %v, and the credential is %+v", err, station.GetCredential())
 	}
 }

@@ -137,8 +137,8 @@ func (s *Service) measureOwnLease(now fleet.Time) (age, lifetime time.Duration) 
 	return now.ToTime().Sub(own.IssuedAt), cmp.Or(own.ExpiresAt.Sub(own.IssuedAt), pki.DefaultLifetime)
 }
 
-// IsOverdue reports whether more than half of this node's lease has passed.
-func (s *Service) IsOverdue() bool {
+// isOverdue reports whether more than half of this node's lease has passed.
+func (s *Service) isOverdue() bool {
 	now := s.config.Clock.Now()
 	age, lifetime := s.measureOwnLease(now)
 	return now != 0 && age > lifetime/2
@@ -216,7 +216,7 @@ func (s *Service) installChain(chain pki.Chain) error {
 	// The mutex keeps CheckCredential from seeing the new lease without its grace period.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	wasOverdue := s.IsOverdue()
+	wasOverdue := s.isOverdue()
 	if err := s.config.Identity.InstallChain(chain); err != nil {
 		return err
 	}
@@ -241,7 +241,7 @@ func (s *Service) CheckCredential(peer pki.Credential) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if now := s.config.Clock.Now(); now == 0 || !now.ToTime().After(peer.ExpiresAt) || now < s.graceEnd || s.IsOverdue() {
+	if now := s.config.Clock.Now(); now == 0 || !now.ToTime().After(peer.ExpiresAt) || now < s.graceEnd || s.isOverdue() {
 		delete(s.refusedAt, peer.Name)
 		return nil
 	}
