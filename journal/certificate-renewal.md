@@ -20,5 +20,9 @@ is more than half used. The same rule covers a step of cluster time, and a node 
 `TestOutageOfAnyLengthRefusesNoRunningNode` runs outages from 0 to twice the lifetime. A restore gives gateways new
 leases, which would hide the outage, so it writes them half used.
 
+**Wrong guess.** The first real-process test restarted two of three gateways and waited for a renewal. None came, because recovery
+needs all three. That exposed a deadlock: one gateway expires, another restarts, and `write-config` needs the cluster that is waiting
+for its result. Hence `write-config --offline`.
+
 **Costs.** Renewal keeps the key, so a thief who connects and renews keeps it alive: removal is still the revocation. The API
 certificate, spacecraft and radios have no lease, because HTTPS clients judge by their wall clock and the others reach no gateway.

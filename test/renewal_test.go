@@ -44,12 +44,12 @@ func TestCertificatesExpireAndRenew(t *testing.T) {
 	gateways := []string{"gateway-1", "gateway-2", "gateway-3"}
 	d.waitForRenewals(1, append(gateways, "gs-01")...)
 
-	// Every certificate expires during the outage. gateway-3 joins a cluster that already has its time.
-	d.stopNodes(syscall.SIGKILL, gateways...)
+	// Every certificate expires during the outage. The station returns after the gateways have their time and new leases.
+	d.stopNodes(syscall.SIGKILL, append(gateways, "gs-01")...)
 	time.Sleep(lifetime + time.Second)
-	d.startNodes("gateway", "gateway-1", "gateway-2")
-	d.waitForRenewals(1, "gateway-1")
-	d.startNodes("gateway", "gateway-3")
+	d.startNodes("gateway", gateways...)
+	d.waitForRenewals(1, gateways...)
+	d.startNodes("station", "gs-01")
 	d.waitForRenewals(2, append(gateways, "gs-01")...)
 
 	// Two nodes are off past their expiry while the cluster runs.
@@ -71,9 +71,10 @@ func TestCertificatesExpireAndRenew(t *testing.T) {
 	}
 
 	d.stopNodes(syscall.SIGKILL, expiredNames...)
-	for _, name := range expiredNames {
-		d.runAsOperator(0, "cluster", "write-config", name)
-	}
+	d.runAsOperator(0, "cluster", "write-config", "gs-01")
+	d.stopNodes(syscall.SIGKILL, "gateway-2")
+	d.runAsOperator(0, "cluster", "write-config", "gateway-3", "--offline")
+	d.startNodes("gateway", "gateway-2")
 	d.startNodes("gateway", "gateway-3")
 	d.startNodes("station", "gs-01")
 	d.waitForRenewals(4, expiredNames...)

@@ -20,9 +20,7 @@ func newClusterCommand() *cobra.Command {
 		newGatewayCommand("replace-gateway OLD NEW HOST", "Add a gateway, wait until it runs, then remove another", (*deploymentSession).replaceGateway),
 		newSafeToStopCommand(), newAddStationCommand(), newAddSpacecraftCommand(),
 		newDeploymentCommand("add-radio NAME HOST:PORT", "Write the identity of a real radio", addRadio),
-		newDeploymentCommand("write-config NAME", "Write a node's configuration again, from the current registry", func(d *deploymentSession) error {
-			return d.writeNode(d.arguments[0])
-		}),
+		newWriteConfigCommand(),
 		newClientCommand("backup FILE", "Save the registry and the plan", writeBackup),
 		newClusterRestoreCommand(), override)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -128,11 +129,35 @@ func (d *deploymentSession) writeNode(name string) error {
 	if err := d.fetchRegistry(); err != nil {
 		return err
 	}
-	if err := d.directory.WriteNode(name); err != nil {
+	return writeNodeDirectory(d.stdout, d.directory, name)
+}
+
+func writeNodeDirectory(output io.Writer, directory *deploy.Directory, name string) error {
+	if err := directory.WriteNode(name); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(d.stdout, "Copy %s to /etc/passvpn/%s on its machine, and start it.\n", d.directory.GetNodePath(name), name)
+	_, err := fmt.Fprintf(output, "Copy %s to /etc/passvpn/%s on its machine, and start it.\n", directory.GetNodePath(name), name)
 	return err
+}
+
+// newWriteConfigCommand has --offline because the cluster may need the expired gateway for its quorum.
+func newWriteConfigCommand() *cobra.Command {
+	command := newDeploymentCommand("write-config NAME", "Write a node's configuration again, with a new key and certificate", func(d *deploymentSession) error {
+		return d.writeNode(d.arguments[0])
+	})
+	isOffline := command.Flags().Bool("offline", false, "use the deployment directory's copy of the registry, when the cluster cannot answer")
+	runOnline := command.RunE
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if !*isOffline {
+			return runOnline(command, arguments)
+		}
+		directory, err := deploy.OpenDirectory(command.Flag("dir").Value.String())
+		if err != nil {
+			return err
+		}
+		return writeNodeDirectory(command.OutOrStdout(), directory, arguments[0])
+	}
+	return command
 }
 
 func newAddStationCommand() *cobra.Command {
