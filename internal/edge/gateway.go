@@ -103,10 +103,10 @@ func (g *gateway) sendPackets(packets [][]byte) {
 	g.config.Server.Send(packets)
 }
 
-// isReachable reports whether ownership is verified and the device has a session with this gateway.
-func (g *gateway) isReachable(address netip.Addr) bool {
+// isReachable reports whether ownership is verified and the device has used its session with this gateway after since.
+func (g *gateway) isReachable(address netip.Addr, since time.Time) bool {
 	device := g.getDevice(address)
-	return g.gate.isOpen() && device != nil && device.lastReceive.Load() != 0
+	return g.gate.isOpen() && device != nil && device.lastReceive.Load() > max(0, int64(since.Sub(g.gate.start)))
 }
 
 func (g *gateway) getDevice(address netip.Addr) *ownedDevice {

@@ -204,6 +204,16 @@ func TestStreamCutDuringASuspensionIsResetByTheSuccessor(t *testing.T) {
 	f.expectEnd(client, syscall.ECONNRESET)
 }
 
+func TestUnansweredResetIsRepeatedByTheSuccessor(t *testing.T) {
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	client := f.saveBytes([]byte("command"))
+	f.gateway.interfaces[0].device.(*tunnel.Server).SetSessionHandler(blockedPath{})
+	requireValue(f.Ground.CancelStream(f.ctx, f.getNewestStream().ID))
+	time.Sleep(2 * resetRepeatDuration)
+	f.client.SetEndpoint(group.endpoints[1])
+	f.expectEnd(client, syscall.ECONNRESET)
+}
+
 func TestPacketsQueuedBeforeAPauseAreNotSentAfterIt(t *testing.T) {
 	g := &gateway{gate: transmitGate{start: time.Now().Add(-time.Minute)}}
 	if !g.gate.recordTick() || g.MayTransmit(false) {

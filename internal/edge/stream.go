@@ -83,20 +83,28 @@ func (s *stream) serveConnection(err error) {
 	}
 }
 
-// resetConnection sends a RST unless the connection or its peer has ended. On a gateway it returns only once
-// the RST has been transmitted, because no successor resets a connection whose detachment is committed.
+// resetConnection sends a RST unless the connection or its peer has ended. On a gateway it returns only once the
+// device was heard after the RST, because no successor resets a connection whose detachment is committed.
 func (s *stream) resetConnection() {
-	ctx, isReachable := s.peer.ctx, s.peer.edge.policy.isReachable
 	state, _ := s.conn.GetState()
-	mustWait := isReachable != nil && !state.IsComplete && state.Err == nil
-	for deadline := time.Now().Add(reachabilityTimeout); mustWait && ctx.Err() == nil && !isReachable(s.peer.address) && time.Now().Before(deadline); {
+	mustConfirm := s.peer.edge.policy.isReachable != nil && !state.IsComplete && state.Err == nil
+	if mustConfirm {
+		s.peer.waitUntilReachable(time.Time{})
+	}
+	if s.peer.ctx.Err() != nil {
+		return
+	}
+	resetAt := time.Now()
+	if s.conn.Abort(); mustConfirm && sleep.For(s.peer.ctx, resetRepeatDuration) == nil {
+		s.peer.waitUntilReachable(resetAt)
+	}
+}
+
+func (p *peer) waitUntilReachable(since time.Time) {
+	ctx, cancel := context.WithTimeout(p.ctx, reachabilityTimeout)
+	defer cancel()
+	for ctx.Err() == nil && !p.edge.policy.isReachable(p.address, since) {
 		_ = sleep.For(ctx, retryInterval)
-	}
-	if ctx.Err() == nil {
-		s.conn.Abort()
-	}
-	if mustWait {
-		_ = sleep.For(ctx, resetRepeatDuration)
 	}
 }
 

@@ -124,9 +124,9 @@ func (c *Conn) sendAbort() {
 		c.sendReset(next)
 	}
 	c.sendReset(c.sender.peerAck)
-	if c.record.IsEstablished && (c.isRecovered || c.sender.sent > c.sender.peerAck) {
-		// A RST must carry the peer's exact RCV.NXT (RFC 5961), which is unknown
-		// here. The answer to a probe reveals it, and is answered with a RST.
+	if c.record.IsEstablished {
+		// A RST must carry the peer's exact RCV.NXT (RFC 5961), which may be unknown here. The answer
+		// to a probe reveals it, and is answered with a RST. A peer that was reset confirms with its own RST.
 		c.sendProbe()
 	}
 }
