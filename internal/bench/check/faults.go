@@ -39,6 +39,9 @@ func isRestart(action string) bool {
 	return action == history.ActionKill || action == history.ActionKillDuringRecovery || isDiskLoss(action)
 }
 
+// isRollback reports whether action can leave a node with an earlier state of its disk.
+func isRollback(action string) bool { return isDiskLoss(action) && action != history.ActionWipe }
+
 func isDiskLoss(action string) bool {
 	return slices.Contains([]string{history.ActionWipe, history.ActionOldDisk, history.ActionTruncateDisk, history.ActionFlipBits}, action)
 }

@@ -55,6 +55,8 @@ func (r *run) checkReply(row *row) {
 		r.report.addViolation(PromiseP1, "%v has more bytes than were sent: a reply of %d, expected %d", row, receivedBytes, expectedBytes)
 	case row.clientFINAt != never:
 		r.report.addViolation(PromiseOutcome, "the reply of %v was cut at offset %d, but ended with a FIN at the client", row, receivedBytes)
+	case row.clientResetAt != never && r.hasSpacecraftFault(row, isRollback, row.clientResetAt):
+		// The payload resets a connection that is rebuilt from an earlier state, which custody cannot tell from its own abort.
 	case row.findArrivalTime() != never && min(row.findCutTime(), row.findEventTime(kindReplyExpired)) == never:
 		r.report.addViolation(PromiseP1, "the reply of %v stopped at offset %d without an event", row, receivedBytes)
 	}
