@@ -36,3 +36,5 @@ are each under a tenth.
 - A commit that took over 5 s was refused as `no_quorum`, and the datagram was then delivered. A refusal now needs the leader to be gone.
 - After a station's partition, commands arrived in 0.44 s instead of 0.29 s, because it repeated its routes only every 250 ms. A station
   with a pass that nobody serves now repeats every 50 ms.
+- One fade took eleven datagrams that had waited for a pass and shared two frames, and the delivery ratio fell to 0.975. Sending the sealed
+  frame twice keeps P4, since both copies have one number.

@@ -10,6 +10,19 @@ import (
 // Datagrams leave custody for good when they are taken, so only this much airtime of them is taken ahead.
 const datagramAheadTime = 50 * time.Millisecond
 
+// One fade can take every datagram that waited for a pass. Their sealed frame is therefore
+// transmitted twice, within a budget, and the replay window drops the second copy.
+const (
+	frameCopyDelay     = 60 * time.Millisecond
+	maxCopyBudgetBytes = 8 << 10
+	copyShareDivisor   = 200
+)
+
+type frameCopy struct {
+	frame []byte
+	dueAt time.Duration
+}
+
 type datagramQueue struct {
 	// items has one entry, without a stream, for each class that may be taken from.
 	items []*schedule.Item[*stream]
@@ -17,6 +30,11 @@ type datagramQueue struct {
 	isStale, isOpen bool
 	packets         [][]byte
 	takenBytes      int
+
+	copies []frameCopy
+	// copiedBytes is the part of the budget that was in use at copiedAt.
+	copiedBytes int
+	copiedAt    time.Duration
 }
 
 func (t *transfer) getDatagramAheadBytes() int {
@@ -70,11 +88,29 @@ func (t *transfer) appendDatagrams(plaintext []byte) []byte {
 	return plaintext
 }
 
+// reserveCopy reports whether the budget allows a second transmission of byteCount bytes.
+func (t *transfer) reserveCopy(now time.Duration, byteCount int) bool {
+	queue := &t.datagrams
+	usedBytes := max(queue.copiedBytes-t.carrier.countBytes(min(now-queue.copiedAt, time.Hour)/copyShareDivisor), 0) + byteCount
+	if usedBytes > min(maxCopyBudgetBytes, t.carrier.countBytes(frameCopyDelay)) {
+		return false
+	}
+	queue.copiedBytes, queue.copiedAt = usedBytes, now
+	return true
+}
+
+func (q *datagramQueue) getCopyDeadline() time.Duration {
+	if len(q.copies) == 0 {
+		return Never
+	}
+	return q.copies[0].dueAt
+}
+
 // dropDatagrams discards the taken datagrams, which could otherwise be delivered after their deadline.
 func (t *transfer) dropDatagrams() {
 	for _, packet := range t.datagrams.packets {
 		t.datagrams.takenBytes -= len(packet)
 		t.config.Counters.DroppedDatagrams++
 	}
-	t.datagrams.packets = nil
+	t.datagrams.packets, t.datagrams.copies = nil, nil
 }

@@ -144,7 +144,7 @@ func (t *transfer) advanceTime(now time.Duration) {
 func (t *transfer) getDeadlines() (advanceAt, sendAt time.Duration) {
 	settleAt, closeAt := t.parity.getDeadlines()
 	return min(t.receiver.getFlushDeadline(), t.getTimeoutDeadline(), settleAt),
-		min(t.getAckDeadline(), t.reports.getDeadline(), t.commands.getDeadline(), t.nextProbeAt, closeAt)
+		min(t.getAckDeadline(), t.reports.getDeadline(), t.commands.getDeadline(), t.datagrams.getCopyDeadline(), t.nextProbeAt, closeAt)
 }
 
 // getPlaintextLimit leaves room, in a receive-only pass, for a frame to fit into a parity chunk.
@@ -159,6 +159,10 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 	if t.parity.frameCount > 0 {
 		return t.appendParityFrame(now, buffer)
 	}
+	if queue := &t.datagrams; now >= queue.getCopyDeadline() {
+		buffer, queue.copies = append(buffer, queue.copies[0].frame...), queue.copies[1:]
+		return buffer
+	}
 	record := sentFrame{sentAt: now, path: t.carrier.Path}
 	plaintext := t.appendDueAck(now, t.plaintext[:0])
 	ackBytes := len(plaintext)
@@ -166,9 +170,11 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 		plaintext = t.appendProbe(now, plaintext)
 	}
 	t.queueDueRepeats(now)
+	lengthBefore := len(plaintext)
 	plaintext = t.appendDatagrams(plaintext)
+	isCopied := len(plaintext) > lengthBefore && t.reserveCopy(now, len(plaintext)+session.OverheadBytes)
 	plaintext = t.appendReports(now, plaintext, &record)
-	if !t.isHeldForCommands(now) && !t.isWindowFull(now) {
+	if !isCopied && !t.isHeldForCommands(now) && !t.isWindowFull(now) {
 		plaintext = t.appendStreamData(now, plaintext, &record)
 	}
 	if t.plaintext = plaintext; len(plaintext) == 0 {
@@ -180,7 +186,10 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 	}
 	t.sentBytes += len(plaintext) + session.OverheadBytes
 	t.bypassBytes = max(t.bypassBytes-len(plaintext)/bypassShareDivisor, 0)
-	buffer, record.number = t.session.Seal(buffer, plaintext)
+	frameStart := len(buffer)
+	if buffer, record.number = t.session.Seal(buffer, plaintext); isCopied {
+		t.datagrams.copies = append(t.datagrams.copies, frameCopy{slices.Clone(buffer[frameStart:]), now + frameCopyDelay})
+	}
 	switch {
 	case !t.carrier.isTwoWay():
 		t.parity.addFrame(record, plaintext)

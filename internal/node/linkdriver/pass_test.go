@@ -186,3 +186,13 @@ func BenchmarkCommandDelay(b *testing.B) {
 	b.ReportMetric(delays[len(delays)*995/1000], "p99.5-s")
 	b.ReportMetric(delays[len(delays)-1], "max-s")
 }
+
+func TestSparseDatagramsSurviveMostFadesAndNeverRepeat(t *testing.T) {
+	f := newFixture(t, 1, pass{"gs-1", 3, 110, uplinkBPS, downlinkBPS, 57, 0.1})
+	for index := range 200 {
+		f.runUntil(5 + float64(index)/2)
+		f.groundStore.QueueDatagram(200)
+	}
+	f.runUntil(109)
+	f.assertRange("received datagrams", float64(len(f.spaceStore.ReceivedDatagrams)), 193, 200)
+}
