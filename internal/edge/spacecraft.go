@@ -16,6 +16,9 @@ import (
 // maxQueuedOffers bounds the offered streams whose payload is not yet known. Custody repeats a dropped offer.
 const maxQueuedOffers = 16384
 
+// gapTimeout exceeds the longest retransmission timeout of Linux, 120 s.
+const gapTimeout = 130 * time.Second
+
 // SpacecraftConfig configures the edge of a spacecraft.
 type SpacecraftConfig struct {
 	Service shard.Service
@@ -41,7 +44,7 @@ func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
 			}
 			return peers[address]
 		}}
-		if err := edge.addInterface(network, tcpsplice.Config{}); err != nil {
+		if err := edge.addInterface(network, tcpsplice.Config{GapTimeout: gapTimeout}); err != nil {
 			return nil, errors.Join(fmt.Errorf("attach payload %s: %w", address, err), edge.Close())
 		}
 		peers[address] = newPeer(network, address, 0)

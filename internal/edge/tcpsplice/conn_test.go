@@ -119,6 +119,20 @@ func TestRebuildContinuesFromThePeersACKAndTimestamp(t *testing.T) {
 	expectEqual(t, "quoted sequence number", quoted.SequenceNumber(), toSequence(s.record.PeerISN, 50))
 }
 
+func TestRebuildFromAnOldDiskResetsAPeerThatCannotRetransmit(t *testing.T) {
+	const gapTimeout = 200 * time.Millisecond
+	for retransmittedOffset, expected := range map[int64]error{50: nil, 80: ErrReset} {
+		s := newScript(t, Config{GapTimeout: gapTimeout})
+		conn, err := s.stack.Rebuild(s.record, Progress{Saved: 50, Credit: 4096})
+		requireNoError(t, err)
+		s.sendData(100, "")
+		time.Sleep(2 * gapTimeout)
+		s.sendData(retransmittedOffset, "data")
+		s.sendData(100, "")
+		expectEqual(t, "error", getState(conn).Err, expected)
+	}
+}
+
 func TestRebuildAfterBothFINsCompletes(t *testing.T) {
 	s := newScript(t, Config{})
 	conn, err := s.stack.Rebuild(s.record, Progress{IsFINSaved: true, Sent: 4})

@@ -1,5 +1,7 @@
 package tcpsplice
 
+import "time"
+
 // maxSequenceDistance bounds how far a valid sequence or ACK number can be from
 // the expected one. It exceeds any window that this or an earlier owner offered.
 const maxSequenceDistance = 4 * maxBufferBytes
@@ -41,6 +43,11 @@ func (c *Conn) handleSegments(run []segment) {
 			c.stack.rejectedSegments.Add(1)
 			continue
 		}
+		if c.hasPermanentGap(offset) {
+			c.sendReset(ack)
+			c.endConnection(ErrReset, true)
+			return
+		}
 		c.followTimestampEcho(inbound)
 		c.handleACK(inbound, ack)
 		if c.phase == phaseSynchronizing {
@@ -71,6 +78,18 @@ func (c *Conn) isAcceptable(offset, ack int64) bool {
 	}
 	distance := offset - c.receiver.next
 	return max(distance, -distance) <= maxSequenceDistance && lowestACK <= ack && ack <= highestACK
+}
+
+// hasPermanentGap records a segment's offset, and reports whether Config.GapTimeout has passed.
+func (c *Conn) hasPermanentGap(offset int64) bool {
+	c.isContiguous = c.isContiguous || !c.isRecovered || offset <= c.receiver.next
+	if c.isContiguous || c.stack.config.GapTimeout == 0 {
+		return false
+	}
+	if c.gapSeenAt.IsZero() {
+		c.gapSeenAt = time.Now()
+	}
+	return time.Since(c.gapSeenAt) > c.stack.config.GapTimeout
 }
 
 // followTimestampEcho advances the timestamp clock to where an earlier owner

@@ -43,6 +43,9 @@ type Config struct {
 	KeepaliveInterval time.Duration
 	// PeerTimeout is how long probes may go unanswered. The default is 15 minutes.
 	PeerTimeout time.Duration
+	// GapTimeout, if not 0, resets a rebuilt connection whose peer sends only beyond Progress.Saved for that
+	// long. The bytes before were then acknowledged and lost with a disk, so the peer never retransmits them.
+	GapTimeout time.Duration
 
 	// Output takes ownership of packets, which are all for one peer. It is called
 	// concurrently and with locks held, so it must not block or call this package.
