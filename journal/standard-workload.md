@@ -4,8 +4,8 @@ The `baseline` tag is commit `104aaf5`, the first that runs the whole job and do
 
 ## Roofline
 
-A full frame has 1,500 bytes: 21 of session header and tag, and about 7 of chunk header. That caps yield at 0.981.
-Acknowledgements and reports for a saturated downlink take about 0.2 % of the uplink, which leaves 0.979. Each change of leader costs
+A full frame has 1,500 bytes: 21 of session header and tag, and about 7 of chunk header. That caps yield at 0.982.
+Acknowledgements and reports for a saturated downlink take about 0.2 % of the uplink, which leaves 0.980. Each change of leader costs
 about a second of a 330 s pass.
 
 ## Where the yield went
