@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"passvpn/internal/fleet"
@@ -47,11 +49,12 @@ func (p *Plan) PrepareEdit(edit Edit) (Diff, Summary, error) {
 			horizon = max(horizon, contact.End)
 		}
 	}
+	var shared map[string]*timeline
 	if edit.IsMerge {
-		contacts = append(contacts, p.listUnaffected(contacts)...)
+		contacts, shared = p.mergeContacts(contacts, edit.Now)
 	}
 	contacts = slices.DeleteFunc(contacts, func(contact *fleet.Contact) bool { return isPrunable(contact, edit.Now) })
-	target := &Plan{version: p.version + 1, horizon: horizon, bySpacecraft: updateIndex(nil, nil, contacts, getSpacecraftName)}
+	target := &Plan{version: p.version + 1, horizon: horizon, bySpacecraft: updateIndex(shared, nil, contacts, getSpacecraftName)}
 	diff := ComputeDiff(p, target)
 	return diff, p.SummarizeDiff(diff, edit.Now), nil
 }
@@ -64,34 +67,53 @@ func (p *Plan) listOverlapping(contact *fleet.Contact) []*fleet.Contact {
 		func(other *fleet.Contact) bool { return other.Station != contact.Station })
 }
 
-// listUnaffected returns the existing contacts that a merge of contacts keeps, in no particular order.
-func (p *Plan) listUnaffected(contacts []*fleet.Contact) []*fleet.Contact {
-	superseded := indexByID(contacts)
+// mergeContacts returns the timelines that a merge leaves unchanged, and the resulting contacts of all others in no particular order.
+func (p *Plan) mergeContacts(contacts []*fleet.Contact, now fleet.Time) (merged []*fleet.Contact, shared map[string]*timeline) {
+	superseded, shared := indexByID(contacts), maps.Clone(p.bySpacecraft)
 	for _, contact := range contacts {
+		delete(shared, contact.Spacecraft)
 		for _, other := range p.listOverlapping(contact) {
 			superseded[other.ID] = other
 		}
 	}
-	var unaffected []*fleet.Contact
-	for _, line := range p.bySpacecraft {
+	isRemoved := func(contact *fleet.Contact) bool { return superseded[contact.ID] != nil || isPrunable(contact, now) }
+	for name, line := range p.bySpacecraft {
+		if shared[name] != nil && !slices.ContainsFunc(line.contacts, isRemoved) {
+			continue
+		}
+		delete(shared, name)
 		for _, contact := range line.contacts {
 			if superseded[contact.ID] == nil {
-				unaffected = append(unaffected, contact)
+				contacts = append(contacts, contact)
 			}
 		}
 	}
-	return unaffected
+	return contacts, shared
 }
 
-func (p *Plan) assignIDs(contacts []*fleet.Contact) {
-	assigned := indexByID(contacts)
-	isExisting := make(map[fleet.ContactID]bool, p.contactCount)
+// selectIDs returns the set of the plan's IDs that match.
+func (p *Plan) selectIDs(matchID func(fleet.ContactID) bool) map[fleet.ContactID]bool {
+	selected := map[fleet.ContactID]bool{}
 	for _, line := range p.bySpacecraft {
 		for _, contact := range line.contacts {
-			isExisting[contact.ID] = true
+			if matchID(contact.ID) {
+				selected[contact.ID] = true
+			}
 		}
 	}
-	for _, contact := range contacts {
+	return selected
+}
+
+// assignIDs builds the set of all existing IDs, which is slow for a large plan, only after a collision.
+func (p *Plan) assignIDs(contacts []*fleet.Contact) {
+	assigned, firstIDs, isFirstID := indexByID(contacts), make([]fleet.ContactID, len(contacts)), make(map[fleet.ContactID]bool, len(contacts))
+	for index, contact := range contacts {
+		firstIDs[index] = generateID(contact, 0)
+		isFirstID[firstIDs[index]] = true
+	}
+	isColliding := p.selectIDs(func(id fleet.ContactID) bool { return isFirstID[id] })
+	getAllIDs := sync.OnceValue(func() map[fleet.ContactID]bool { return p.selectIDs(func(fleet.ContactID) bool { return true }) })
+	for index, contact := range contacts {
 		if contact.ID != "" {
 			continue
 		}
@@ -102,8 +124,11 @@ func (p *Plan) assignIDs(contacts []*fleet.Contact) {
 				contact.ID, maxOverlap = other.ID, overlap
 			}
 		}
-		for attempt := 0; contact.ID == ""; attempt++ {
-			if id := generateID(contact, attempt); assigned[id] == nil && !isExisting[id] {
+		if id := firstIDs[index]; contact.ID == "" && assigned[id] == nil && !isColliding[id] {
+			contact.ID = id
+		}
+		for attempt := 1; contact.ID == ""; attempt++ {
+			if id := generateID(contact, attempt); assigned[id] == nil && !getAllIDs()[id] {
 				contact.ID = id
 			}
 		}

@@ -209,6 +209,7 @@ func BenchmarkLargePlan(b *testing.B) {
 	shift, _, _ := large.PrepareEdit(Edit{Contacts: []fleet.Contact{newRow("gs-0", "sat-0", 5, 425, 2e6)}, IsMerge: true})
 	for name, operation := range map[string]func(){
 		"prepare_all":   func() { _, _, _ = (&Plan{}).PrepareEdit(Edit{Contacts: rows}) },
+		"prepare_one":   func() { _, _, _ = large.PrepareEdit(Edit{Contacts: rows[:1], IsMerge: true}) },
 		"apply_all":     func() { applyEncodedDiff(b, &Plan{}, encoded) },
 		"apply_one":     func() { _, _ = large.ApplyDiff(shift) },
 		"volume_3_days": func() { large.GetUplinkVolume("sat-7", toTime(0), toTime(72*3600)) },
@@ -234,5 +235,21 @@ func TestOutcomeJustBeforeLOSIsEstimatedForTheNextPass(t *testing.T) {
 		if _, passEnd := current.EstimateOutcome("sat-0", toTime(0), byteCount); passEnd != toTime(expectedEnd) {
 			t.Errorf("the pass for %d bytes ends at %s, expected second %d", byteCount, passEnd, expectedEnd)
 		}
+	}
+}
+
+func TestMergeFindsIDsOnOtherSpacecraft(t *testing.T) {
+	first, moved := newRow("gs-0", "sat-0", 0, 10, 2e6), newRow("gs-0", "sat-1", 20, 30, 2e6)
+	moved.ID = generateID(&first, 0)
+	current := &Plan{}
+	for _, row := range []fleet.Contact{first, moved, first} {
+		diff, _, err := current.PrepareEdit(Edit{Contacts: []fleet.Contact{row}, IsMerge: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		current = applyEncodedDiff(t, current, wire.Encode(diff))
+	}
+	if current.CountContacts() != 2 || current.GetContact("sat-1", moved.ID) == nil || current.GetContact("sat-0", generateID(&first, 1)) == nil {
+		t.Errorf("contacts = %v, expected the moved contact and a new one with another ID", current.ListContacts(0, MaxTime))
 	}
 }
