@@ -75,7 +75,9 @@ func (r *runner) runDrainRounds(ctx context.Context) error {
 		if err := r.addContacts(ctx, contacts); err != nil {
 			return err
 		}
-		roundEnd = contacts[0].End
+		if roundEnd = contacts[0].End; r.readClock() > roundEnd {
+			return fmt.Errorf("the contacts from %.3f s to %.3f s were committed only at %.3f s", contacts[0].Start, roundEnd, r.readClock())
+		}
 	}
 	return nil
 }
