@@ -17,7 +17,6 @@ import (
 	"passvpn/api"
 	"passvpn/internal/fleet"
 	"passvpn/internal/plan"
-	"passvpn/internal/sleep"
 )
 
 const (
@@ -73,7 +72,7 @@ func (h *handler) serveEndpoint(operation endpoint, writer http.ResponseWriter, 
 func (r *request) delayReset() {
 	if length := r.incoming.ContentLength; length < 0 || length > maxBodyBytes {
 		_ = http.NewResponseController(r.writer).Flush()
-		_ = sleep.For(r.ctx, resetDelay)
+		time.Sleep(resetDelay) // With HTTP/1.1, interrupting a read of the body has already cancelled r.ctx.
 	}
 }
 
