@@ -17,4 +17,4 @@ The price: only logged traffic is counted, so downlink datagrams are not; and by
 
 A wrong first version: `route explain` called a spacecraft reachable as soon as a station had lock. A hung spacecraft has lock too, so it now asks the shard's leader whether frames are acknowledged.
 
-A bug that the restart test found on a busy machine: a gateway could lead a shard before it had replayed the control log. Its old plan still had a contact that a later plan had cut short, so it reopened the finished report and added 0.6 s to it. A leader whose plan has not caught up now records nothing unless a station reports lock.
+A bug that the restart test found on a busy machine: a gateway could lead a shard before it had replayed the control log. Its old plan still had a contact that a later plan had cut short, so it reopened the finished report and added 0.6 s to it. A leader whose plan has not caught up now records nothing unless a station reports lock. That alone still failed 2 of 6 runs, because the station could have the old plan too. A record therefore keeps the plan version that ended it, and an older plan cannot reopen it.

@@ -25,7 +25,8 @@ const (
 type ObservePasses struct {
 	Passes []PassObservation
 	// IsNewLeader says that the routes were not observed since the previous command.
-	IsNewLeader bool `cbor:",omitempty"`
+	IsNewLeader bool   `cbor:",omitempty"`
+	PlanVersion uint64 `cbor:",omitempty"`
 }
 
 // PassObservation is the state of one contact. UplinkBPS is the radio's rate while locked.
@@ -52,6 +53,8 @@ type PassRecord struct {
 	Locks                        []Interval `cbor:",omitempty"`
 	Traffic                      []Traffic  `cbor:",omitempty"`
 	LeaderChangeCount            int        `cbor:",omitempty"`
+	// PlanVersion is that of the command that ended the pass. An older plan cannot reopen it.
+	PlanVersion uint64 `cbor:",omitempty"`
 	// The uplink volume that was not used during lock, by cause.
 	ReducedRateBits, StandbyBits, IdleBits, LeaderChangeBits uint64 `cbor:",omitempty"`
 }
@@ -170,14 +173,18 @@ func (t *transaction) observePasses(command *ObservePasses) {
 	log := &t.queue.passLog
 	for index := range log.Passes {
 		if pass := &log.Passes[index]; !pass.IsEnded {
-			if pass.IsEnded = true; command.IsNewLeader {
+			if pass.IsEnded, pass.PlanVersion = true, command.PlanVersion; command.IsNewLeader {
 				pass.LeaderChangeCount++
 			}
 		}
 	}
+	log.OpenCount = 0
 	for _, observation := range slices.Backward(command.Passes) {
 		pass := log.findPass(observation.Contact.ID)
-		if pass == nil {
+		if pass != nil && command.PlanVersion < pass.PlanVersion {
+			continue
+		}
+		if log.OpenCount++; pass == nil {
 			log.Passes = append(log.Passes, PassRecord{FirstObservedAt: t.now})
 			if pass = &log.Passes[len(log.Passes)-1]; command.IsNewLeader {
 				pass.LeaderChangeCount++
@@ -192,7 +199,7 @@ func (t *transaction) observePasses(command *ObservePasses) {
 			}
 		}
 	}
-	log.Passes, log.OpenCount = log.Passes[max(0, len(log.Passes)-MaxPassCount):], len(command.Passes)
+	log.Passes = log.Passes[max(0, len(log.Passes)-MaxPassCount):]
 }
 
 func (t *transaction) countTraffic(added Traffic) {

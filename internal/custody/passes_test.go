@@ -61,6 +61,22 @@ func TestPassRecordsFollowHandoverAndLeaderChange(t *testing.T) {
 	}
 }
 
+func TestOnlyANewerPlanReopensAPass(t *testing.T) {
+	pair := newTestPair(t)
+	passes := []PassObservation{pair.newLockedPass("gs-01")}
+	for index, step := range []struct {
+		passes         []PassObservation
+		planVersion    uint64
+		expectedIsOpen bool
+	}{{passes, 1, true}, {nil, 2, false}, {passes, 1, false}, {passes, 3, true}, {passes, 1, true}} {
+		pair.ground.apply(0, Command{ObservePasses: &ObservePasses{Passes: step.passes, PlanVersion: step.planVersion}}, 0)
+		queue := pair.ground.GetQueue(1)
+		if record := queue.passLog.Passes[0]; record.IsEnded == step.expectedIsOpen || queue.HasOpenPass() != step.expectedIsOpen {
+			t.Fatalf("after step %d IsEnded is %t and HasOpenPass %t", index, record.IsEnded, queue.HasOpenPass())
+		}
+	}
+}
+
 func TestPassRecordsAndUsageAreBounded(t *testing.T) {
 	pair := newTestPair(t)
 	for range MaxPassCount + 5 {
