@@ -63,7 +63,8 @@ func (q *queueLeader) observePasses() {
 	}
 	passes = slices.DeleteFunc(passes, func(pass custody.PassObservation) bool { return pass.Contact == nil })
 	if !slices.Equal(passes, state.logged) || !state.hasObserved && q.queue.HasOpenPass() {
-		q.proposeCommand(0, custody.Command{ObservePasses: &custody.ObservePasses{Passes: passes, IsNewLeader: !state.hasObserved}}, nil, nil)
+		observation := &custody.ObservePasses{Passes: passes, IsNewLeader: !state.hasObserved, PlanVersion: config.GetPlan().GetVersion()}
+		q.proposeCommand(0, custody.Command{ObservePasses: observation}, nil, nil)
 	}
 	state.logged, state.hasObserved = passes, true
 	state.timer.Reset(next.Sub(now))
