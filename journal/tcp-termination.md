@@ -56,6 +56,9 @@ segments beyond 32 KiB are dropped and counted. A writer may be only 32 KiB ahea
   ACKs are sent now. The guess that this explained the slow runs below was wrong: they remained.
 - **Echoing the SYN's timestamp after a rebuild.** The probe may acknowledge new bytes, so the peer could take the connection's
   age as a round-trip sample. The echo is 0 until the peer has answered.
+- **Echoing the answer to a probe before the handshake had ended.** After a crash between the SYN-ACK and its ACK, Linux dropped
+  every segment until it had repeated the SYN-ACK, and then used timeouts of 4 to 9 s. Transfers took 7 to 17 s, and one missed
+  the 25 s timeout. The echo of a dialled connection now stays 0 until the peer has sent or acknowledged a byte.
 - **A zero window in the synthetic SYN-ACK** made the first write wait for another goroutine. It now carries the peer's window.
 
 ## Known limits

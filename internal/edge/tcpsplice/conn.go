@@ -247,8 +247,17 @@ func (c *Conn) buildSegment(offset int64) segment {
 		window:        c.advertiseWindow(c.record.LocalWindowScale),
 		hasTimestamp:  c.record.HasTimestamps,
 		timestamp:     c.getTimestamp(),
-		timestampEcho: c.receiver.timestampEcho,
+		timestampEcho: c.getTimestampEcho(),
 	}
+}
+
+// getTimestampEcho returns 0 while the peer of a rebuilt connection may be in SYN-RECEIVED. In that
+// state Linux drops a segment that echoes its answer to a probe, until it has repeated its SYN-ACK.
+func (c *Conn) getTimestampEcho() uint32 {
+	if c.isRecovered && c.record.IsActive && c.sender.peerAck == 0 && c.receiver.next == 0 {
+		return 0
+	}
+	return c.receiver.timestampEcho
 }
 
 func (c *Conn) sendReset(offset int64) {

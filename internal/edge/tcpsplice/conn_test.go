@@ -119,6 +119,19 @@ func TestRebuildContinuesFromThePeersACKAndTimestamp(t *testing.T) {
 	expectEqual(t, "quoted sequence number", quoted.SequenceNumber(), toSequence(s.record.PeerISN, 50))
 }
 
+func TestRebuildEchoesNoTimestampToAPeerInItsHandshake(t *testing.T) {
+	s := newScript(t, Config{})
+	s.record.IsActive = true
+	conn, err := s.stack.Rebuild(s.record, Progress{Credit: 4096})
+	requireNoError(t, err)
+	answer := s.buildSegment(flagACK, 0, 0, "")
+	answer.hasTimestamp, answer.timestamp = true, s.record.PeerTimestamp+6
+	s.sendSegments(answer)
+	_, err = conn.Write(t.Context(), []byte("abcd"))
+	requireNoError(t, err)
+	expectEqual(t, "timestamp echo", s.waitForFlags(flagACK|flagPSH).timestampEcho, 0)
+}
+
 func TestRebuildFromAnOldDiskResetsAPeerThatCannotRetransmit(t *testing.T) {
 	const gapTimeout = 200 * time.Millisecond
 	for retransmittedOffset, expected := range map[int64]error{50: nil, 80: ErrReset} {
