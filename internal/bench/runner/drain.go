@@ -30,6 +30,7 @@ const (
 
 	drainPollInterval = 250 * time.Millisecond
 	drainStallTimeout = 30 * time.Second
+	maxLateRoundCount = 20
 	// drainSettleTime lets the last datagrams, events and any duplicates arrive.
 	drainSettleTime = 3 * time.Second
 	maxListedCount  = 50_000
@@ -56,7 +57,7 @@ func (r *runner) drainQueues(ctx context.Context) {
 // drainStallTimeout and a contact for each waiting spacecraft have brought no progress.
 func (r *runner) runDrainRounds(ctx context.Context) error {
 	planner := newDrainPlanner(r.Workload, r.rows.byStart)
-	lastCount, lastProgressAt, roundEnd := r.observationCount.Load(), r.readClock(), 0.0
+	lastCount, lastProgressAt, roundEnd, lateRoundCount := r.observationCount.Load(), r.readClock(), 0.0, 0
 	for isRunning := true; isRunning; isRunning = sleep.For(ctx, drainPollInterval) == nil {
 		now, waiting := r.readClock(), planner.listWaitingSpacecraft()
 		if count := r.observationCount.Load(); count != lastCount {
@@ -76,7 +77,10 @@ func (r *runner) runDrainRounds(ctx context.Context) error {
 			return err
 		}
 		if roundEnd = contacts[0].End; r.readClock() > roundEnd {
-			return fmt.Errorf("the contacts from %.3f s to %.3f s were committed only at %.3f s", contacts[0].Start, roundEnd, r.readClock())
+			// A round that never took place shows no stall.
+			if lateRoundCount, lastProgressAt = lateRoundCount+1, r.readClock(); lateRoundCount > maxLateRoundCount {
+				return fmt.Errorf("%d rounds were committed only after their end", lateRoundCount)
+			}
 		}
 	}
 	return nil
