@@ -39,9 +39,13 @@ two-way pass, so that stream misses a receive-only pass in between.
   replays the pending ones. This also covers registry changes, which reindex 20,000 engineers.
 - That was not enough: the first gateway to apply the entry got every follower's request, encoded 251 updates at once, and lost the
   leadership of all four of its shards. It now encodes one at a time, and does not index the registry for each station. Other gateways
-  fetch from one assigned replica, and replicas wait a second for their log. The next two runs had no election.
+  fetch from one assigned replica, and replicas wait a second for their log. In the next two runs the plan caused no election.
 - What remains is the text path: CSV 1.8 s (0.5 s of it in one regular expression, since avoided), JSON and conversions 1.6 s, and the diff 0.9 s on an
   idle core, and several times that on loaded machines. A binary request would remove about a third.
+- Thirty slices then merged their drain contacts at once. Each merge rebuilt the whole plan (136 ms, more under load), and every loser of
+  the race repeated it, so one merge took 31 s and its 6 s contacts never happened. A merge now shares unaffected timelines (35 ms). With
+  18 writers one still took 10 s: the retries are not fair, and a queue at the leader would be the fix. The runner now repeats such a round,
+  which has not been tried at that scale.
 
 ## Announcements
 
