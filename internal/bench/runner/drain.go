@@ -31,6 +31,8 @@ const (
 	drainPollInterval = 250 * time.Millisecond
 	drainStallTimeout = 30 * time.Second
 	maxLateRoundCount = 20
+	// rollbackResetDelay is the longest time from a spacecraft's rollback until it resets the connections that lost bytes (docs/edge.md).
+	rollbackResetDelay = 200 * time.Second
 	// drainSettleTime lets the last datagrams, events and any duplicates arrive.
 	drainSettleTime = 3 * time.Second
 	maxListedCount  = 50_000
@@ -53,6 +55,13 @@ func (r *runner) drainQueues(ctx context.Context) {
 	r.saveDiagnostics(ctx)
 }
 
+func (r *runner) mayAwaitRollbackReset(now float64) bool {
+	_, spacecraft := r.Workload.ListNodes()
+	return slices.ContainsFunc(r.Workload.Faults, func(fault workload.Fault) bool {
+		return faultActions[fault.Action].damageDisk != nil && slices.Contains(spacecraft, fault.Target) && now < fault.At+fault.Duration+rollbackResetDelay.Seconds()
+	})
+}
+
 // runDrainRounds adds rounds of contacts until no row is pending, or until
 // drainStallTimeout and a contact for each waiting spacecraft have brought no progress.
 func (r *runner) runDrainRounds(ctx context.Context) error {
@@ -68,7 +77,7 @@ func (r *runner) runDrainRounds(ctx context.Context) error {
 			return nil
 		case now < roundEnd:
 			continue
-		case now-lastProgressAt > drainStallTimeout.Seconds() && planner.servedAt[waiting[0].name] > lastProgressAt:
+		case now-lastProgressAt > drainStallTimeout.Seconds() && !r.mayAwaitRollbackReset(now) && planner.servedAt[waiting[0].name] > lastProgressAt:
 			r.Logger.Warn("ending the drain without progress", "waiting_spacecraft", len(waiting))
 			return nil
 		}
