@@ -18,7 +18,7 @@ SEQUENTIAL_PACKAGES := bench/command bench/generate control custody link node/li
 RACE_TESTS := TestToolsWithoutRootThroughConnectAndProxy|TestConnectionSurvivesRestartOfEachNodeOnItsPath|TestPassReportsAndUsageSurviveGatewayCrashes
 
 test-race:
-	go test -race -vet off -p 2 $(TEST_FLAGS) $(filter-out $(SEQUENTIAL_PACKAGES:%=passvpn/internal/%),$(PACKAGES))
+	go test -race -vet off -p 4 $(TEST_FLAGS) $(filter-out $(SEQUENTIAL_PACKAGES:%=passvpn/internal/%),$(PACKAGES))
 	go test -race -vet off -count 1 -parallel 1 -run '$(RACE_TESTS)' $(TEST_FLAGS) ./test
 
 # golangci-lint includes gofmt and go vet. `make tools` installs it.
