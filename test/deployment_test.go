@@ -49,7 +49,6 @@ func startDeployment(t *testing.T, deadGatewayTimeoutSeconds int) *deployment {
 
 // startDeploymentWithSettings adds settings, which are JSON members, to the fleet file.
 func startDeploymentWithSettings(t *testing.T, settings string) *deployment {
-	t.Parallel()
 	getExecutable(t)
 	d := &deployment{
 		fixture: &fixture{t: t, ctx: createContext(t), sink: startSink(t)}, root: t.TempDir(), nodes: map[string]*child{},

@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,6 +13,9 @@ import (
 )
 
 func TestGatewayChangesUnderLoad(t *testing.T) {
+	if runtime.GOMAXPROCS(0) > 2 { // This test needs about one core for its whole duration.
+		t.Parallel()
+	}
 	d := startDeployment(t, 5)
 	queued := generateContent(2 << 20)
 	d.sendStream("sat-002:9000", queued)
@@ -82,6 +86,7 @@ func requireText(t *testing.T, actual, expected string) {
 }
 
 func TestFleetChangesUnderLoad(t *testing.T) {
+	t.Parallel()
 	d := startDeployment(t, 0)
 	loads := []*echoLoad{d.startEchoLoad(0)}
 	d.runAsOperator(0, "cluster", "add-station", "gs-02")
@@ -122,6 +127,7 @@ func TestFleetChangesUnderLoad(t *testing.T) {
 }
 
 func TestRestoreReachesRunningSpacecraft(t *testing.T) {
+	t.Parallel()
 	d := startDeployment(t, 0)
 	d.runAsOperator(0, "fleet", "device", "invite", "laptop", "engineer", "invitation.json")
 	d.runAsOperator(0, "join", "invitation.json", "laptop.json")
@@ -151,6 +157,7 @@ func TestRestoreReachesRunningSpacecraft(t *testing.T) {
 }
 
 func TestRecoveryOverrideKeepsSavedBytes(t *testing.T) {
+	t.Parallel()
 	d := startDeployment(t, 0)
 	d.requireEcho()
 	content := generateContent(500_000)

@@ -39,6 +39,7 @@ func (d *deployment) waitForRenewals(expectedCount int, names ...string) {
 }
 
 func TestCertificatesExpireAndRenew(t *testing.T) {
+	t.Parallel()
 	const lifetime = 15 * time.Second
 	d := startDeploymentWithSettings(t, fmt.Sprintf(`"certificate_lifetime_s": %g`, lifetime.Seconds()))
 	gateways := []string{"gateway-1", "gateway-2", "gateway-3"}
