@@ -1,0 +1,33 @@
+# Fitting every check on two cores
+
+## Problem
+
+`.ci/run` should end within 15 minutes on two cores with an empty build cache. Its first version compiled the linter and ran every
+test with the race detector. With four or eight such clusters at once, two cores lost quorum and missed the tests' timeouts.
+
+## Options
+
+Times are from virtual machines with two cores, whose speeds differ by about 20 %.
+
+| Option | Result | Kept |
+|---|---|---|
+| No race detector where tests share no memory | `orbit` takes 5 CPU seconds instead of 38, `linkdriver` 6 instead of 37 | Yes |
+| Three acceptance tests with the race detector, all without it | 35 to 44 s, and 379 to 458 s | Yes |
+| A prebuilt linter | 2 s, against 48 s to compile on eight cores | Yes |
+| Lint and compile for the race detector at the lowest priority during the tests | Idle time falls from about 10 % to 1 % | Yes |
+| `GOGC=400` and no DWARF for the compiler | 138 CPU seconds instead of 161, in one run | Yes |
+| One heavy scenario at a time, beside two light ones | All scenarios in 208 to 222 s instead of 220 to 247 s | Yes |
+| `GOMAXPROCS=1` in every node | 7 % less CPU, but fewer interleavings are tested | No |
+
+Five passing runs took 769 to 881 s, without downloads and the dashboard's linter. The cores are saturated, so any new test adds its CPU time.
+
+## What repeated runs found
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `up` could not resume after SIGKILL | Exiting nodes still held their ports | It waits up to 5 s for them |
+| A finished pass report changed | [An old plan reopened it](pass-reports.md) | Records keep a plan version |
+| curl lost a refusal | A cancelled context skipped the delay before the reset | The delay is unconditional |
+| A transfer stalled after a crash in the handshake | [Linux rejected our timestamp echo](tcp-termination.md) | The echo is 0 until then |
+| A false P2 violation | [The radio read late](promise-checker.md) | A write is dated by when it was made |
+| `TestGatewayChangesUnderLoad` timed out once, still progressing | It shared two cores with three clusters | It runs alone there |
