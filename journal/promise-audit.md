@@ -1,0 +1,84 @@
+# An audit of the promises
+
+## Problem
+
+The scenarios and the checker were written with the product. Their gateway faults never overlap, and nearly all of their
+traffic lives for a day, so an expiry seldom meets a failover. The audit used new workloads, and a second check of each history
+that shares no code with the checker.
+
+## Workloads
+
+Each has 5 to 8 spacecraft and lasts 180 s, except the last (240 s).
+
+| Name | Aim |
+|---|---|
+| `expiry-race` | Lifetimes of 2 to 30 s across gaps and gateway faults |
+| `quorum-loss` | Two or three gateways killed, paused or partitioned together |
+| `disk-loss-and-crash` | One gateway lags, the second loses its disk, and the third stops |
+| `gateway-churn` | Five gateways, a fault every 2 s, three overlapping stations |
+| `small-queue` | A 1.5 MB queue, always full, through changes of leader |
+| `station-at-los` | Stations paused, cut off, restarted or given a wrong clock at LOS |
+| `spacecraft-restarts`, `spacecraft-disks` | About 60 kills and pauses; 24 disk faults |
+| `clock-steps` | Steps of up to 55 hours, with restarts while they hold |
+| `no-faults` | Passes of 3 to 18 s behind a 150 ms backhaul |
+| `slow-links` | 9.6 to 64 kbit/s up, with up to 25 % loss |
+| `all-faults` | Faults on all three roles at once |
+| `reply-rollback` | A spacecraft's log is truncated while 12 replies are being saved |
+
+## Bugs
+
+No run showed wrong content, a duplicate, a frame more than 2 s late, or saved uplink bytes that vanished without a report.
+
+| Symptom | Cause | Fix | Did the checker see it? |
+|---|---|---|---|
+| Clients of cut streams never got a RST: 14 in three runs | A gateway that had just regained quorum withheld the RST, committed the detachment, and lost the device | Detach only after the client is heard following the RST | No: it skipped cut streams |
+| A refused connection opened at the payload, and stayed open without an outcome | A partitioned gateway committed the SYN after the device's new owner had listed its connections | The abandoned stream is offered to the owner | Yes. The simulator attaches such streams itself, which hid it |
+| 66 replies lost with a spacecraft's disk had no event | The stream was already `delivered` | A `reply_expired` event | No: a RST sufficed |
+| A reply never ended after a rollback | The payload cannot retransmit bytes that it saw acknowledged | A gap that lasts 130 s resets the connection. `reply-rollback` went from 11 such replies to 0 | Yes |
+| New connections waited for 20 s under `partition_out` | The gateway heard its peers, so it reported itself healthy | Peers announce that they do not hear it. The wait fell to 1.2 s | As a figure only |
+
+The first fix of the missing RST waited until transmission was allowed, and then 1 s more. Three clients in the next three runs
+of `disk-loss-and-crash` still hung, probably because the RST went out on a session that the client had left.
+
+## Limits that remain
+
+These are now in [the guarantees](../docs/guarantees.md).
+
+- A spacecraft's plain restart fails the streams in transit: 8 to 35 of about 2,000 in `spacecraft-restarts`. Sending them again
+  could run a command twice after a rollback. Connecting only once the ground has confirmed the spacecraft's record would remove
+  both risks, at the price of a round trip for each command. That was not tried.
+- A datagram that is sent to a failing gateway can vanish without an ICMP error or an event.
+- A lifetime starts at the commit, so during a gateway fault a datagram can arrive seconds after the sender's own deadline.
+
+## Review of changed checks
+
+| Change | Verdict |
+|---|---|
+| 1e8e235 replaced the saturating load of the cluster change tests with a light one | Loosened. 050f17f restored the load |
+| e4dada4 let any failed open excuse any cut in the simulator | Loosened. It now excuses only a stream without bytes; 1,600 new seeds pass |
+| e4dada4 lets a rolled-back spacecraft report a sent datagram expired | Narrower than before, and a documented limit |
+| 715633a requires one segment file instead of a number of bytes | Stricter on segments, but nothing bounds a checkpoint's size any more |
+| a1a3d01 no longer expects two of three restarted gateways to recover | Right, since recovery needs all three. A late station replaces the late gateway, which is no longer tested |
+| b64add3 dates a rejected write by the station's timestamp | Sound: the rule for forwarded frames is unchanged |
+| f4dc35c requires every row of a scenario without contacts to be delivered | Stricter |
+
+The audit changed the checker too. It now requires a RST at the client of a cut stream, and an event for a short reply, except
+after a rollback. It accepts two cases that it wrongly reported: an ICMP error lost with a gateway that failed within 0.5 s, and a
+`no_quorum` refusal that a later repeat of the SYN received. After a spacecraft's disk fault, the drain waits up to 200 s for a stalled row.
+
+## Runs before the last fix
+
+Most ran on virtual machines of 4 or 8 cores, with new seeds in each round. "Saturated" runs are invalid, and had no violation unless one is named.
+
+| Full scenario, seed 7301 | First run | Later runs |
+|---|---|---|
+| `mass-los` | Saturated | |
+| `overfull-queue`, `wrong-plan` | Valid | |
+| `handover-chain` | 2 lost ICMP errors | Valid |
+| `gateway-faults` | Saturated | Valid; saturated |
+| `gateway-disk-faults`, `station-faults` | Saturated | Valid |
+| `spacecraft-faults` | Saturated | Saturated, with 1 reply that never ended; valid |
+
+Of 50 runs of the new workloads, 38 were valid, 9 had the violations above, and 3 were only saturated. One more failed at its start, before its shortest passes were lengthened.
+
+In `overfull-queue`, 64.5 GB were offered. The gateways' peak memory was 342 MiB at a backlog of 1.3 GB, 392 MiB at 3.1 GB, and 415 MiB at 4.1 GB.
