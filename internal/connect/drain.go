@@ -12,6 +12,8 @@ import (
 const (
 	maxDrainTime      = 30 * time.Second
 	drainPollInterval = 20 * time.Millisecond
+	// minQuietPollCount outlasts a relay that waits for a core, and the 200 ms timer of a local socket whose window was closed.
+	minQuietPollCount = 15
 )
 
 // ErrUnsavedBytes reports that a Session ended before the gateway had saved all that its tools sent.
@@ -20,15 +22,15 @@ var ErrUnsavedBytes = errors.New("some bytes that local tools sent are not saved
 // drainRelays waits for the gateway to save the relayed bytes, as long as it makes progress.
 func (s *Session) drainRelays() error {
 	startedAt, progressedAt := time.Now(), time.Now()
-	for previousBytes := uint64(0); ; time.Sleep(drainPollInterval) {
+	for previousBytes, quietPollCount := uint64(0), 0; ; time.Sleep(drainPollInterval) {
 		ackedBytes, unsaved := s.readRelayProgress()
 		if ackedBytes != previousBytes {
 			// A local socket may hold more bytes, even if all that was read from it is saved.
-			previousBytes, progressedAt = ackedBytes, time.Now()
-		} else if len(unsaved) == 0 {
+			previousBytes, progressedAt, quietPollCount = ackedBytes, time.Now(), 0
+		} else if quietPollCount++; len(unsaved) == 0 && (ackedBytes == 0 || quietPollCount >= minQuietPollCount) {
 			return nil
 		}
-		if time.Since(progressedAt) > remoteDrainTimeout || time.Since(startedAt) > maxDrainTime {
+		if len(unsaved) > 0 && time.Since(progressedAt) > remoteDrainTimeout || time.Since(startedAt) > maxDrainTime {
 			return fmt.Errorf("%w, so the connections to %v were reset; `passvpn stream list` shows the saved bytes", ErrUnsavedBytes, unsaved)
 		}
 	}
