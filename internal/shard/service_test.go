@@ -49,7 +49,8 @@ func require[T any](value T, err error) T {
 func (f *fixture) writeAll(attachment shard.Attachment, data []byte) shard.Status {
 	for offset, length := uint64(0), uint64(len(data)); ; {
 		status, changed := attachment.GetStatus()
-		if status.IsFINSaved || status.Refusal != nil {
+		// A refusal may precede the commit of the last 2 KiB of credit.
+		if status.IsFINSaved || status.Refusal != nil && status.Saved == status.Credit {
 			return status
 		}
 		if end := min(status.Credit, length); end > offset {
@@ -89,13 +90,21 @@ func (f *fixture) waitForNotice() shard.Notice {
 }
 
 func (f *fixture) waitForEvent(kind custody.EventKind) custody.Event {
+	f.t.Helper()
+	return f.waitForMatchingEvent(func(event custody.Event) bool { return event.Kind == kind })
+}
+
+func (f *fixture) waitForMatchingEvent(isMatch func(custody.Event) bool) custody.Event {
+	f.t.Helper()
 	for cursor := ""; f.ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		events, next, _ := f.Ground.ListEvents(f.ctx, shard.EventFilter{Customer: 1, Cursor: cursor, Limit: 1})
-		if cursor = next; len(events) == 1 && events[0].Kind == kind {
+		if cursor = next; len(events) == 1 && isMatch(events[0]) {
 			return events[0]
+		} else if len(events) == 0 {
+			cursor = "" // A repeated refusal updates an earlier event.
 		}
 	}
-	f.t.Fatalf("no %s event arrived", kind)
+	f.t.Fatal("no matching event arrived")
 	return custody.Event{}
 }
 
@@ -130,7 +139,10 @@ func TestP3FullQueueRefusesExplicitlyAndSparesOthers(t *testing.T) {
 	if status.Refusal == nil || status.Refusal.Reason != shard.ReasonQueueFull || status.Saved != 2_325_000 {
 		t.Fatalf("the overfull upload ended with %+v", status)
 	}
-	if event := f.waitForEvent(custody.EventRefused); event.SavedBytes != status.Saved || event.RetryAt <= event.Time {
+	isFinalRefusal := func(event custody.Event) bool {
+		return event.Kind == custody.EventRefused && event.SavedBytes == status.Saved
+	}
+	if event := f.waitForMatchingEvent(isFinalRefusal); event.RetryAt <= event.Time {
 		t.Fatalf("the event is %+v", event)
 	}
 	if _, err := f.Ground.OpenStream(f.ctx, bulk); !errors.As(err, new(*shard.RefusalError)) {
