@@ -19,7 +19,7 @@ Times are from virtual machines with two cores, whose speeds differ by about 20 
 | One heavy scenario at a time, beside two light ones | All scenarios in 208 to 222 s instead of 220 to 247 s | Yes |
 | `GOMAXPROCS=1` in every node | 7 % less CPU, but fewer interleavings are tested | No |
 
-Five passing runs took 769 to 881 s, without downloads and the dashboard's linter. The cores are saturated, so any new test adds its CPU time.
+Six passing runs took 769 to 881 s, without downloads and the dashboard's linter. Later tests and the change to `TestGatewayChangesUnderLoad` below add about 100 s, so slower machines miss the target. The cores are saturated, so any new test adds its CPU time.
 
 ## What repeated runs found
 
@@ -31,3 +31,5 @@ Five passing runs took 769 to 881 s, without downloads and the dashboard's linte
 | A transfer stalled after a crash in the handshake | [Linux rejected our timestamp echo](tcp-termination.md) | The echo is 0 until then |
 | A false P2 violation | [The radio read late](promise-checker.md) | A write is dated by when it was made |
 | `TestGatewayChangesUnderLoad` timed out once, still progressing | It shared two cores with three clusters | It runs alone there |
+| `connect` closed without an error before all bytes had arrived, once | Probably 20 ms of silence on a busy machine, taken as an empty socket | It waits for 300 ms of silence |
+| A test saw a refusal 315 bytes early | The test read the status before the last commit | It waits for that commit |
