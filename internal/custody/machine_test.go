@@ -246,3 +246,19 @@ func requireTrueOutcomes(pair *testPair, seed uint64, numbers []uint64, received
 		t.Fatalf("seed %d: payloads %v and %v were never released", seed, pair.ground.retained, pair.space.retained)
 	}
 }
+
+func TestP1OldDiskDoesNotRepeatADeliveryThatTheGroundNeverHeardOf(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.saveUpload(100)
+	pair.ground.release(number, 100)
+	pair.exchangeReports(number)
+	oldDisk, _ := RestoreMachine(1, true, pair.space.Snapshot()())
+	pair.deliverToPayload(number, 40)
+	pair.space.Machine, pair.boot = oldDisk, PeerBoot{ID: pair.boot.ID + 1, StartedBefore: pair.now + 1}
+	pair.ground.transmit(number, pair.space)
+	if delivered := pair.deliverToPayload(number, 100); delivered != 0 {
+		t.Fatalf("%d bytes were delivered a second time", delivered)
+	}
+	pair.exchangeReports(number)
+	pair.requireState(number, StateFailed, 0, 100)
+}

@@ -59,7 +59,7 @@ type Report struct {
 	End   End    `cbor:",omitempty"`
 	// IsCut asks the peer to stop delivering and to say how far it got.
 	IsCut bool `cbor:",omitempty"`
-	// IsConnected says that the peer has delivered bytes, so it must never connect the stream again.
+	// IsConnected says that the peer has delivered bytes, or an earlier boot may have, so it must make no new connection.
 	IsConnected bool `cbor:",omitempty"`
 
 	// Durable and Delivered describe what the reporter receives.

@@ -233,7 +233,7 @@ func (t *transfer) receiveFrame(now time.Duration, number uint64, plaintext []by
 			t.receiveAck(now, next.ack)
 		case chunkTime:
 			if t.config.SetTime != nil {
-				t.config.SetTime(next.time)
+				t.config.SetTime(next.time.Add(ComputeAirtime(len(plaintext)+session.OverheadBytes, t.carrier.ReceiveBPS)))
 			}
 		case chunkReport:
 			t.receiveReport(number, next.report)

@@ -46,8 +46,6 @@ func (t *transfer) String() string {
 // mayHaveLostState reports whether the spacecraft's disk was damaged after the transfer began.
 func (t *transfer) mayHaveLostState() bool { return t.spacecraft.lostStateAt >= t.startedAt }
 
-func (t *transfer) mayHaveRolledBack() bool { return t.spacecraft.rolledBackAt >= t.startedAt }
-
 // behavior is what an application does with its connection.
 type behavior struct {
 	contentOffset, sendLength uint64
@@ -130,10 +128,7 @@ func (s *simulation) receiveBytes(receiver *socket, offset uint64, data []byte) 
 		s.reportViolation(PropertyDelivery, "%s: wrong %d bytes at offset %d, after %d received", owner, len(data), offset, receiver.receivedBytes)
 	}
 	if receiver != owner.opener && receiver.receivedBytes == 0 && owner.earlierReceivedBytes > 0 {
-		s.result.Counts["repeat after a rollback"]++
-		if stream := s.findGroundStream(owner.id); owner.isFromSpace || !owner.mayHaveRolledBack() || stream != nil && stream.Out.Delivered > 0 {
-			s.reportViolation(PropertyDelivery, "%s: delivered on a second connection, after %d bytes on the first", owner, owner.earlierReceivedBytes)
-		}
+		s.reportViolation(PropertyDelivery, "%s: delivered on a second connection, after %d bytes on the first", owner, owner.earlierReceivedBytes)
 	}
 	s.result.Counts["delivered bytes"] += len(data)
 	receiver.receivedBytes += uint64(len(data))
