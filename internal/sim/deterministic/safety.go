@@ -44,13 +44,6 @@ func (s *simulation) listLeadingMachines() (machines []*custody.Machine) {
 	return machines
 }
 
-func (s *simulation) findGroundStream(id fleet.StreamID) *custody.Stream {
-	if machine := s.findLeadingMachine(s.seed.Records.Spacecraft[id.Spacecraft-1].Shard); machine != nil {
-		return machine.GetStream(id)
-	}
-	return nil
-}
-
 // checkLeaders checks the queue limits, and that outcomes are not early, late or revised.
 func (s *simulation) checkLeaders() {
 	for _, machine := range s.listLeadingMachines() {
