@@ -144,8 +144,8 @@ func (s *simulation) checkOutcome(finished *transfer, event custody.Event) {
 		report(PropertyOutcomes, "bytes reported undelivered arrived")
 	case event.Kind == custody.EventDelivered && (event.DeliveredBytes != event.SavedBytes || receivedBytes < opener.ackedBytes):
 		report(PropertyDelivery, "a delivered stream is incomplete")
-	case event.Reason == "spacecraft_state_lost" && finished.acceptor == nil && finished.spacecraft.startedAt >= finished.startedAt-clockTolerance:
-		// The stream was in transit at a reboot, and the ground cannot tell whether the earlier boot delivered it.
+	case event.Reason == "spacecraft_state_lost" && receivedBytes+acceptor.sentBytes == 0 && finished.spacecraft.startedAt >= finished.startedAt-clockTolerance:
+		// The stream was not yet connected at a reboot, and the ground cannot tell whether the earlier boot delivered it.
 	case finished.hadFailedOpen && event.SavedBytes == 0:
 		// The stream was committed after a refusal, and ended before its first byte.
 	case finished.isUndisturbed() && (event.Kind != custody.EventDelivered || !acceptor.hasReceivedFIN || !opener.hasReceivedFIN):
