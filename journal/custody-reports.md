@@ -29,3 +29,6 @@ payload that is off. A failure can be retried; a command that ran twice cannot b
 
 **A slow frame made the clock early.** At 2.8 kbit/s the frame that carried the time took 4.2 s, so downlink bytes expired that much too soon
 (seed 1231974). The spacecraft now adds the frame's airtime.
+
+**An old handshake made a boot seem recent.** An initiation that was repeated in a later pass got the cached response, with its old uptime, and
+streams released after the boot failed needlessly (seeds 2228814 and 2232114). Each new path now starts a new handshake.

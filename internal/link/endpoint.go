@@ -139,6 +139,10 @@ func NewEndpoint(config Config, onWork func()) *Endpoint {
 
 // SetCarrier selects the path for the frames that follow.
 func (e *Endpoint) SetCarrier(carrier Carrier) {
+	if e.carrier.Path != 0 && carrier.Path != e.carrier.Path {
+		// A repeated initiation gets the first response again, whose old uptime would make the boot seem recent.
+		e.initiator = nil
+	}
 	if carrier.Path != e.carrier.Path {
 		e.initiationCount, e.nextHandshakeAt = 0, 0
 	}
