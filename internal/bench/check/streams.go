@@ -35,12 +35,13 @@ func (r *run) checkStream(row *row) {
 	}
 }
 
-// isRollbackRepeat reports whether a second delivery falls under the documented limit of P1: the
-// spacecraft's disk was rolled back before a report of the first delivery could reach the ground.
+// isRollbackRepeat reports whether a second connection is harmless: the first carried no
+// byte, and the spacecraft's disk was rolled back before a report of it could reach the ground.
 func (r *run) isRollbackRepeat(row *row) bool {
 	rollbacks := r.faults.selectIntervals(row.Spacecraft, func(action string) bool { return action == history.ActionOldDisk })
 	reportedAt := r.getSpacecraft(row.Spacecraft).twoWay.advanceTime(row.acceptTimes[0], releaseLagSeconds)
-	return len(row.acceptTimes) == 2 && rollbacks.overlapsWindow(interval{row.acceptTimes[0], min(reportedAt, row.acceptTimes[1])})
+	return len(row.acceptTimes) == 2 && row.delivered.findTime(1) >= row.acceptTimes[1] &&
+		rollbacks.overlapsWindow(interval{row.acceptTimes[0], min(reportedAt, row.acceptTimes[1])})
 }
 
 // checkReply checks P1 for the downlink direction of a stream row.

@@ -31,6 +31,10 @@ var plantedViolations = []struct {
 		f.addFault(history.ActionOldDisk, testSpacecraft, 18, 19)
 		f.saveCommand(1).deliverBytes(11, 11).acceptConnection(20)
 	}},
+	{PromiseP1, "on 2 connections", func(f *fixture) {
+		f.addFault(history.ActionOldDisk, testSpacecraft, 11.01, 15)
+		f.saveCommand(1).acceptConnection(11).addObservation(history.TypeDelivered, 11, 100).deliverBytes(16, 16)
+	}},
 	{PromiseP1, "lost bytes", func(f *fixture) { f.saveCommand(120) }},
 	{PromiseP1, "more bytes than were sent", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).addObservation(history.TypeDelivered, 12, 400) }},
 	{PromiseP1, "a reply of 5", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).addObservation(history.TypeReceived, 12, 5) }},
