@@ -44,7 +44,7 @@ of `disk-loss-and-crash` still hung, probably because the RST went out on a sess
 
 These are now in [the guarantees](../docs/guarantees.md).
 
-- A spacecraft's plain restart fails the streams in transit: 8 to 35 of about 2,000 in `spacecraft-restarts`. Sending them again
+- A spacecraft's plain restart fails the streams in transit: 2 to 35 of about 2,000 in `spacecraft-restarts`. Sending them again
   could run a command twice after a rollback. Connecting only once the ground has confirmed the spacecraft's record would remove
   both risks, at the price of a round trip for each command. That was not tried.
 - A datagram that is sent to a failing gateway can vanish without an ICMP error or an event.
@@ -60,10 +60,11 @@ These are now in [the guarantees](../docs/guarantees.md).
 | 715633a requires one segment file instead of a number of bytes | Stricter on segments, but nothing bounds a checkpoint's size any more |
 | a1a3d01 no longer expects two of three restarted gateways to recover | Right, since recovery needs all three. A late station replaces the late gateway, which is no longer tested |
 | b64add3 dates a rejected write by the station's timestamp | Sound: the rule for forwarded frames is unchanged |
+| 51d0eb4 lets a restart fail a stream that has carried no byte | Relaxed to match 8c5027d. Slightly too wide: it also covers an established connection that is still idle |
 | f4dc35c requires every row of a scenario without contacts to be delivered | Stricter |
 
 The audit changed the checker too. It now requires a RST at the client of a cut stream, and an event for a short reply, except
-after a rollback. It accepts two cases that it wrongly reported: an ICMP error lost with a gateway that failed within 0.5 s, and a
+after a rollback, and it no longer excuses a second delivery after a rollback. It accepts two cases that it wrongly reported: an ICMP error lost with a gateway that failed within 0.5 s, and a
 `no_quorum` refusal that a later repeat of the SYN received. After a spacecraft's disk fault, the drain waits up to 200 s for a stalled row.
 
 ## Runs before the last fix
@@ -82,3 +83,17 @@ Most ran on virtual machines of 4 or 8 cores, with new seeds in each round. "Sat
 Of 50 runs of the new workloads, 38 were valid, 9 had the violations above, and 3 were only saturated. One more failed at its start, before its shortest passes were lengthened.
 
 In `overfull-queue`, 64.5 GB were offered. The gateways' peak memory was 342 MiB at a backlog of 1.3 GB, 392 MiB at 3.1 GB, and 415 MiB at 4.1 GB.
+
+## Runs after the fixes
+
+None of these had a violation. The new workloads used the seed of the first round.
+
+| Commit | Valid | Saturated |
+|---|---|---|
+| ed26ea8 | All 13 new workloads, `overfull-queue`, `wrong-plan`, `gateway-faults`, the CCSDS scenario | `mass-los`, `handover-chain`, `gateway-disk-faults`, `station-faults`, `spacecraft-faults` |
+| e86a1ee, which stops a second delivery after a rollback | `spacecraft-restarts`, `spacecraft-disks`, `reply-rollback`, `all-faults`, `clock-steps`, `station-faults` | `spacecraft-faults` |
+
+- `mass-los` never had a valid run on 8 cores. An earlier run of the CCSDS scenario was saturated.
+- One machine was lost during `station-at-los`, for an unknown reason. The repeat used 1.5 GB of its 16 GB.
+- The failover stall exceeds 1.5 s: 2.4 s in `gateway-faults`, and 3.0 s in the valid run of `gateway-disk-faults`.
+- With short passes and many small or paced streams, most new workloads had a mean uplink yield of 0.58 to 0.84. The cause was not examined.
