@@ -93,7 +93,7 @@ None of these had a violation. The new workloads used the seed of the first roun
 | ed26ea8 | All 13 new workloads, `overfull-queue`, `wrong-plan`, `gateway-faults`, the CCSDS scenario | `mass-los`, `handover-chain`, `gateway-disk-faults`, `station-faults`, `spacecraft-faults` |
 | e86a1ee, which stops a second delivery after a rollback | `spacecraft-restarts`, `spacecraft-disks`, `reply-rollback`, `all-faults`, `clock-steps`, `station-faults` | `spacecraft-faults` |
 
-- `mass-los` never had a valid run on 8 cores. An earlier run of the CCSDS scenario was saturated.
+- `mass-los` never had a valid run on 8 cores. On 32 cores, at 93c5f61, it was valid. An earlier run of the CCSDS scenario was saturated.
 - One machine was lost during `station-at-los`, for an unknown reason. The repeat used 1.5 GB of its 16 GB.
 - The failover stall exceeds 1.5 s: 2.4 s in `gateway-faults`, and 3.0 s in the valid run of `gateway-disk-faults`.
 - With short passes and many small or paced streams, most new workloads had a mean uplink yield of 0.58 to 0.84. The cause was not examined.
