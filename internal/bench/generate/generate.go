@@ -62,6 +62,8 @@ func ListScenarios() []Scenario {
 		{"link-300ms", "one saturated link with a 300 ms round trip and 10 % loss", addLossyLink},
 		{"link-fast", "one saturated link with a 1.2 Gbit/s downlink", addFastLink},
 		{"ingest", "30 unpaced pushes saturate the gateways, beside small commands", addIngest},
+		{"open-streams", "10,000 streams stay open in a gap while a gateway is killed", addOpenStreams},
+		{"standard-open-streams", "standard, with 10,000 streams open from the second gateway kill on", addStandardWithOpenStreams},
 		{"leader-kills", "each gateway is killed twice while 30 streams are being saved", addLeaderKills},
 	}
 }

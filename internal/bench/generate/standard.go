@@ -20,7 +20,10 @@ type standardShape struct {
 	gapPushCount    int
 }
 
-func addStandard(b *builder) {
+func addStandard(b *builder) { b.addStandardFleet() }
+
+// addStandardFleet returns the spacecraft that have no contact. The queue of the first overflows.
+func (b *builder) addStandardFleet() []spacecraft {
 	duration := b.setDuration(560, 30)
 	shape := selectForm(b, standardShape{
 		turnaroundCount: 15, aos: interval{20, 40}, massLOS: interval{345, 400}, turnaroundSeconds: 3, earlyLOSSeconds: 20,
@@ -51,6 +54,7 @@ func addStandard(b *builder) {
 	}
 	b.addGapTraffic(waiting, shape.gapPushCount)
 	b.addStandardFaults(firstPasses, longPass)
+	return waiting
 }
 
 // addTurnarounds adds the passes on both sides of the mass LOS, and returns those before it.

@@ -1,0 +1,31 @@
+package generate
+
+// addOpenStreams holds streams open in a gap, beside two passes, and then kills a gateway.
+func addOpenStreams(b *builder) {
+	duration := b.setDuration(100, 20)
+	for range selectForm(b, 2, 1) {
+		b.addLoadedContact(b.newContact(b.newStation(), b.newSpacecraft(), interval{selectForm(b, 10.0, 2), duration}))
+	}
+	// These stations only shorten the drain.
+	for range selectForm(b, 6, 0) {
+		b.addContact(b.newContact(b.newStation(), b.newSpacecraft(), interval{duration - 1, duration}))
+	}
+	waiting, whole := b.completeFleet(4), interval{0, duration}
+	b.addHeldStreams(waiting, selectForm(b, 10_000, 400), whole.getSubinterval(0, 0.5))
+	// These measure acceptance and save latency around the fault.
+	b.addHeldStreams(waiting, selectForm(b, 500, 50), whole.getSubinterval(0.5, 0.98))
+	b.addGatewayFault(kill, 0, 0.6*duration, 0.2*duration)
+}
+
+// addStandardWithOpenStreams adds to the standard scenario's own waiting streams, of which about 4,700 are open at second 325.
+func addStandardWithOpenStreams(b *builder) {
+	waiting := b.addStandardFleet()
+	b.addHeldStreams(waiting[1:], selectForm(b, 5500, 200), interval{0, b.Duration / 8})
+}
+
+// addHeldStreams spreads count small pushes evenly over targets. Their connections stay open until a contact.
+func (b *builder) addHeldStreams(targets []spacecraft, count int, window interval) {
+	for index := range count {
+		b.addRows(withBytes(normalPush, b.drawSize(500, 1, 16_000)), targets[index%len(targets)], 1, window)
+	}
+}
