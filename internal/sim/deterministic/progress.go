@@ -175,12 +175,18 @@ func (s *simulation) findDivergentReplica() string {
 	return ""
 }
 
-// findUnreleasedStorage requires that no payload is retained, and that every full segment has been deleted.
+// findUnreleasedStorage requires that no payload is retained, that every full segment has been deleted,
+// and that the size of a checkpoint follows the number of records and not their bytes.
 func (s *simulation) findUnreleasedStorage() string {
+	const checkpointBytesPerRecord = 2 << 10
+	checkpointLimitBytes := int64(s.streamCount+s.datagramBurstCount+len(s.contacts)+len(s.devices)) * checkpointBytesPerRecord
 	for _, member := range slices.Concat(s.gateways, s.spacecraft) {
 		names, _ := member.disk.ListFiles() // A memory disk does not fail.
 		if segments := slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != ".log" }); len(segments) > 1 {
 			return fmt.Sprintf("%s has segments %v, expected only the one being written", member.Name, segments)
+		}
+		if _, size, err := member.disk.OpenReader("checkpoint"); err == nil && size > checkpointLimitBytes {
+			return fmt.Sprintf("%s has a checkpoint of %d bytes, expected at most %d", member.Name, size, checkpointLimitBytes)
 		}
 		for _, status := range member.process.replication.GetStatus() {
 			if status.PayloadCount > 0 {
