@@ -43,7 +43,11 @@ type Plan struct {
 // PlanRequest replaces the plan with Contacts, or merges them into it.
 type PlanRequest struct {
 	Contacts []Contact `json:"contacts"`
-	IsMerge  bool      `json:"is_merge,omitempty"`
+	// PackedContacts replaces Contacts with the binary form in which the command line sends them.
+	PackedContacts []byte `json:"packed_contacts,omitempty"`
+	// IsCountOnly leaves the Changes of the response empty.
+	IsCountOnly bool `json:"is_count_only,omitempty"`
+	IsMerge     bool `json:"is_merge,omitempty"`
 	// Horizon defaults to the latest end of a contact.
 	Horizon time.Time `json:"horizon,omitzero"`
 	// ExpectedVersion, if not 0, must be the current version.
@@ -61,8 +65,13 @@ type RollbackRequest struct {
 
 // PlanDiff describes a change of the plan. Version is the current version after the request.
 type PlanDiff struct {
-	Version uint64          `json:"version"`
-	Changes []ContactChange `json:"changes"`
+	Version       uint64          `json:"version"`
+	Changes       []ContactChange `json:"changes"`
+	AddedCount    int             `json:"added_count"`
+	ModifiedCount int             `json:"modified_count"`
+	RemovedCount  int             `json:"removed_count"`
+	// LiveCount counts the modified and removed contacts that were in progress.
+	LiveCount int `json:"live_count"`
 	// LateStreams, in a preview, holds the saved streams that the change would make miss their deadline.
 	LateStreams []LateStream `json:"late_streams,omitempty"`
 }

@@ -11,6 +11,7 @@ import (
 	"passvpn/client"
 	"passvpn/internal/fleet"
 	"passvpn/internal/httpapi"
+	"passvpn/internal/plan"
 	"passvpn/internal/planfile"
 )
 
@@ -30,7 +31,6 @@ func (s *session) readPlanFile(request *api.PlanRequest, options planfile.Option
 	request.Horizon = file.Horizon.ToTime()
 	endedCount, now := 0, fleet.FromTime(time.Now())
 	for index := range file.Contacts {
-		request.Contacts = append(request.Contacts, httpapi.ConvertContact(&file.Contacts[index])...)
 		if file.Contacts[index].End <= now {
 			endedCount++
 		}
@@ -38,7 +38,8 @@ func (s *session) readPlanFile(request *api.PlanRequest, options planfile.Option
 	if endedCount > 0 {
 		s.printNotice("%d of the file's %d contacts have already ended", endedCount, len(file.Contacts))
 	}
-	return nil
+	request.PackedContacts, err = plan.ContactList(file.Contacts).MarshalBinary()
+	return err
 }
 
 const mergeFlagUsage = "keep the contacts that FILE neither names nor overlaps, instead of replacing the plan"
@@ -50,6 +51,7 @@ func newPlanApplyCommand() *cobra.Command {
 		if err := s.readPlanFile(&request, options); err != nil {
 			return err
 		}
+		request.IsCountOnly = !s.isJSON
 		diff, err := s.client.ApplyPlan(s.ctx, request)
 		if client.HasCode(err, api.CodeForceRequired) {
 			return fmt.Errorf("%w\npass --merge to keep the other contacts, or --force to remove them", err)
@@ -111,14 +113,8 @@ func addContactRows(output *table, sign string, rows []api.Contact, note string)
 }
 
 func summarizePlanDiff(diff api.PlanDiff) string {
-	countsByKind, liveCount := map[string]int{}, 0
-	for _, change := range diff.Changes {
-		if countsByKind[change.Kind]++; change.IsLive {
-			liveCount++
-		}
-	}
 	return fmt.Sprintf("%d added, %d modified, %d removed; %d in progress affected",
-		countsByKind["added"], countsByKind["modified"], countsByKind["removed"], liveCount)
+		diff.AddedCount, diff.ModifiedCount, diff.RemovedCount, diff.LiveCount)
 }
 
 func (s *session) printPlanChange(diff api.PlanDiff, err error) error {

@@ -16,7 +16,7 @@ const (
 
 // PlanChange is an operator's request to change the plan. See plan.Edit for the first three fields.
 type PlanChange struct {
-	Contacts []fleet.Contact
+	Contacts plan.ContactList
 	IsMerge  bool
 	Horizon  fleet.Time
 	// ExpectedVersion, if not 0, must be the current version.
@@ -24,7 +24,9 @@ type PlanChange struct {
 	// IsForced allows a replacement to remove more than half of the contacts that have not ended.
 	IsForced bool
 	// IsDryRun computes the result without changing anything. It needs no force.
-	IsDryRun        bool
+	IsDryRun bool
+	// IsCountOnly leaves the Summary of the result empty.
+	IsCountOnly     bool
 	Author, Comment string
 }
 
@@ -38,7 +40,49 @@ type PlanCommand struct {
 type PlanResult struct {
 	// Version is the plan's version after the change. A dry run, or a change without effect, keeps the current one.
 	Version uint64
-	plan.Summary
+	Summary plan.Summary
+	// LiveCount counts the modified and removed contacts that were in progress.
+	AddedCount, ModifiedCount, RemovedCount, LiveCount int
+}
+
+// BuildResult returns the result of the change from its summary.
+func (c PlanChange) BuildResult(version uint64, summary plan.Summary, now fleet.Time) PlanResult {
+	result := PlanResult{Version: version, AddedCount: len(summary.Added), ModifiedCount: len(summary.Modified), RemovedCount: len(summary.Removed)}
+	countIfLive := func(contact *fleet.Contact) {
+		if contact.Start <= now && now < contact.End {
+			result.LiveCount++
+		}
+	}
+	for _, contact := range summary.Removed {
+		countIfLive(contact)
+	}
+	for _, modification := range summary.Modified {
+		countIfLive(modification.Before)
+	}
+	if !c.IsCountOnly {
+		result.Summary = summary
+	}
+	return result
+}
+
+// ResolvePlanChange returns the command that makes a change to this state, and its
+// result, whose Version only Apply can give. With an error the command is a barrier.
+func (s *State) ResolvePlanChange(requestID string, change PlanChange, now fleet.Time) (Command, PlanResult, error) {
+	if first, isRepeat := s.findResult(requestID, true); isRepeat {
+		var summary plan.Summary
+		index := slices.IndexFunc(s.history.Versions, func(version PlanVersion) bool { return version.Version == first.PlanVersion })
+		if first.IsPlanChanged && index > 0 {
+			base := s.history.Plans[index-1]
+			now = s.history.Versions[index].Time
+			summary = base.SummarizeDiff(plan.ComputeDiff(base, s.history.Plans[index]), now)
+		}
+		return Command{PlanRequestID: requestID}, change.BuildResult(0, summary, now), nil
+	}
+	command, summary, err := PreparePlanChange(s.view, change, now)
+	if err != nil {
+		return Command{}, PlanResult{}, err
+	}
+	return Command{RequestID: requestID, Time: now, Plan: command}, change.BuildResult(0, summary, now), nil
 }
 
 // PlanVersion describes one version of the plan.
@@ -120,7 +164,7 @@ func checkRemovedShare(current *plan.Plan, summary plan.Summary, now fleet.Time)
 			removedCount++
 		}
 	}
-	if upcomingCount := len(current.ListContacts(now, plan.MaxTime)); 2*removedCount > upcomingCount {
+	if upcomingCount := current.CountUpcomingContacts(now); 2*removedCount > upcomingCount {
 		return fmt.Errorf("%w: the replacement removes %d of %d upcoming contacts; merge to keep them, or force the change",
 			ErrForceRequired, removedCount, upcomingCount)
 	}

@@ -58,6 +58,8 @@ type Result struct {
 	PlanVersion, RegistryVersion uint64
 	// IsRepeat says that this is the stored result of an earlier command.
 	IsRepeat bool
+	// IsPlanChanged says that the command created PlanVersion.
+	IsPlanChanged bool `cbor:",omitempty"`
 	// Added holds the records of RegistryChange.Add with their allocated IDs and addresses.
 	Added fleet.Records
 }
@@ -102,11 +104,8 @@ func (s *State) IsSeeded() bool { return s.view.Registry.Version > 0 }
 // Apply executes a command.
 func (s *State) Apply(command Command) (Result, error) {
 	requestID, isPlan := cmp.Or(command.PlanRequestID, command.RequestID), command.Plan != nil || command.PlanRequestID != ""
-	for _, request := range s.requests {
-		if request.ID == requestID && request.IsPlan == isPlan {
-			request.Result.IsRepeat = true
-			return request.Result, nil
-		}
+	if result, isRepeat := s.findResult(requestID, isPlan); isRepeat {
+		return result, nil
 	}
 	var result Result
 	var err error
@@ -117,6 +116,7 @@ func (s *State) Apply(command Command) (Result, error) {
 		err = fmt.Errorf("%w: the control group has not been seeded from a bootstrap file", ErrConflict)
 	case command.Plan != nil:
 		err = s.applyPlanCommand(*command.Plan, command.Time)
+		result.IsPlanChanged = s.view.Plan.GetVersion() != command.Plan.Diff.BaseVersion
 	case command.Registry != nil:
 		result.Added, err = s.applyRegistryChange(*command.Registry, command.Time)
 	}
@@ -128,4 +128,15 @@ func (s *State) Apply(command Command) (Result, error) {
 		s.requests = append(s.requests[max(0, len(s.requests)+1-maxRequestCount):], completedRequest{requestID, isPlan, result})
 	}
 	return result, nil
+}
+
+func (s *State) findResult(requestID string, isPlan bool) (result Result, isFound bool) {
+	for index := range s.requests {
+		if request := &s.requests[index]; request.ID == requestID && request.IsPlan == isPlan {
+			result = request.Result
+			result.IsRepeat = true
+			return result, true
+		}
+	}
+	return result, false
 }

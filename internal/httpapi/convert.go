@@ -104,10 +104,10 @@ func parseTime(name string, value time.Time) (parsed fleet.Time, err error) {
 	if value.IsZero() {
 		return 0, nil
 	}
-	if err := parsed.UnmarshalText([]byte(value.Format(time.RFC3339Nano))); err != nil {
-		return 0, newError(api.CodeInvalidRequest, "%s: %v", name, err)
+	if year := value.Year(); year < 1970 || year > 2200 {
+		return 0, newError(api.CodeInvalidRequest, "%s: invalid time %q: expected RFC 3339 between the years 1970 and 2200", name, value.Format(time.RFC3339Nano))
 	}
-	return parsed, nil
+	return fleet.FromTime(value), nil
 }
 
 func parseKey(name, text string) (key fleet.Key, err error) {

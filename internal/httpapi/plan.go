@@ -68,6 +68,19 @@ func ParseContacts(rows []api.Contact) ([]fleet.Contact, error) {
 	return contacts, nil
 }
 
+func parsePlanContacts(body *api.PlanRequest) (contacts plan.ContactList, err error) {
+	if body.PackedContacts == nil {
+		return ParseContacts(body.Contacts)
+	}
+	if len(body.Contacts) > 0 {
+		return nil, newError(api.CodeInvalidRequest, "contacts and packed_contacts are both set, expected one of them")
+	}
+	if err := contacts.UnmarshalBinary(body.PackedContacts); err != nil {
+		return nil, newError(api.CodeInvalidRequest, "packed_contacts: %v", err)
+	}
+	return contacts, nil
+}
+
 func (r *request) applyPlan() (any, error) { return r.changePlan(false) }
 
 func (r *request) diffPlan() (any, error) { return r.changePlan(true) }
@@ -83,9 +96,9 @@ func (r *request) changePlan(isDryRun bool) (any, error) {
 	}
 	change := control.PlanChange{
 		IsMerge: body.IsMerge, Horizon: horizon, ExpectedVersion: body.ExpectedVersion, IsForced: body.IsForced,
-		IsDryRun: isDryRun, Author: r.account.Name, Comment: body.Comment,
+		IsDryRun: isDryRun, IsCountOnly: body.IsCountOnly, Author: r.account.Name, Comment: body.Comment,
 	}
-	if change.Contacts, err = ParseContacts(body.Contacts); err != nil {
+	if change.Contacts, err = parsePlanContacts(&body); err != nil {
 		return nil, err
 	}
 	diff, err := r.buildPlanDiff(r.Control.ChangePlan(r.ctx, r.buildRequestID(), change))
@@ -106,17 +119,18 @@ func (r *request) rollbackPlan() (any, error) {
 
 func (r *request) buildPlanDiff(result control.PlanResult, err error) (api.PlanDiff, error) {
 	diff, now := api.PlanDiff{Version: result.Version, Changes: []api.ContactChange{}}, r.Clock.Now()
+	diff.AddedCount, diff.ModifiedCount, diff.RemovedCount, diff.LiveCount = result.AddedCount, result.ModifiedCount, result.RemovedCount, result.LiveCount
 	isLive := func(contact *fleet.Contact) bool { return contact.Start <= now && now < contact.End }
-	for _, contact := range result.Removed {
+	for _, contact := range result.Summary.Removed {
 		diff.Changes = append(diff.Changes, api.ContactChange{Kind: "removed", Before: ConvertContact(contact), IsLive: isLive(contact), IsCut: isLive(contact)})
 	}
-	for _, change := range result.Modified {
+	for _, change := range result.Summary.Modified {
 		diff.Changes = append(diff.Changes, api.ContactChange{
 			Kind: "modified", Before: ConvertContact(change.Before), After: ConvertContact(change.After), IsLive: isLive(change.Before),
 			IsCut: isLive(change.Before) && (!isLive(change.After) || change.After.End < change.Before.End || change.After.Station != change.Before.Station),
 		})
 	}
-	for _, contact := range result.Added {
+	for _, contact := range result.Summary.Added {
 		diff.Changes = append(diff.Changes, api.ContactChange{Kind: "added", After: ConvertContact(contact)})
 	}
 	return diff, err

@@ -3,6 +3,7 @@ package plan
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"passvpn/internal/fleet"
 )
@@ -15,11 +16,13 @@ import (
 //	change:  spacecraft, list of removed ID, list of contact
 //	contact: ID, station, start, duration, list of segment
 //	segment: offset from start, uplink rate, downlink rate
-const diffFormatVersion = 1
+//	ContactList: format version, list of (spacecraft, contact)
+//	Summary: format version, four such lists: added, removed, before and after modification
+const formatVersion = 1
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (d Diff) MarshalBinary() ([]byte, error) {
-	data := appendIntegers(nil, diffFormatVersion, d.BaseVersion, d.Version, uint64(d.Horizon), uint64(len(d.Changes)))
+	data := appendIntegers(newBuffer(d.CountChanges()), d.BaseVersion, d.Version, uint64(d.Horizon), uint64(len(d.Changes)))
 	for _, change := range d.Changes {
 		data = appendIntegers(appendString(data, change.Spacecraft), uint64(len(change.Removed)))
 		for _, id := range change.Removed {
@@ -27,14 +30,79 @@ func (d Diff) MarshalBinary() ([]byte, error) {
 		}
 		data = appendIntegers(data, uint64(len(change.Added)))
 		for _, contact := range change.Added {
-			data = appendString(appendString(data, string(contact.ID)), contact.Station)
-			data = appendIntegers(data, uint64(contact.Start), uint64(contact.End-contact.Start), uint64(len(contact.Rates)))
-			for _, segment := range contact.Rates {
-				data = appendIntegers(data, uint64(segment.Start-contact.Start), segment.UplinkBPS, segment.DownlinkBPS)
-			}
+			data = appendContact(data, contact)
 		}
 	}
 	return data, nil
+}
+
+func appendContact(data []byte, contact *fleet.Contact) []byte {
+	data = appendString(appendString(data, string(contact.ID)), contact.Station)
+	data = appendIntegers(data, uint64(contact.Start), uint64(contact.End-contact.Start), uint64(len(contact.Rates)))
+	for _, segment := range contact.Rates {
+		data = appendIntegers(data, uint64(segment.Start-contact.Start), segment.UplinkBPS, segment.DownlinkBPS)
+	}
+	return data
+}
+
+// newBuffer returns the format version, with capacity for contactCount typical contacts.
+func newBuffer(contactCount int) []byte {
+	return appendIntegers(make([]byte, 0, 64+48*contactCount), formatVersion)
+}
+
+// maxContactListLength bounds the memory of a decoded request.
+const maxContactListLength = 1_000_000
+
+// ContactList is a list of contacts, valid or not, with a compact encoding.
+type ContactList []fleet.Contact
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (l ContactList) MarshalBinary() ([]byte, error) {
+	data := appendIntegers(newBuffer(len(l)), uint64(len(l)))
+	for index := range l {
+		data = appendContact(appendString(data, l[index].Spacecraft), &l[index])
+	}
+	return data, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (l *ContactList) UnmarshalBinary(data []byte) error {
+	if length, _ := binary.Uvarint(data[min(1, len(data)):]); length > maxContactListLength {
+		return fmt.Errorf("%w: the list has %d contacts, expected at most %d", ErrInvalid, length, maxContactListLength)
+	}
+	return decodeValue(data, l, func(reader *contactReader) ContactList {
+		return readList(reader, func() fleet.Contact { return reader.readContact(reader.readName()) })
+	})
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (s Summary) MarshalBinary() ([]byte, error) {
+	var before, after []*fleet.Contact
+	for _, modification := range s.Modified {
+		before, after = append(before, modification.Before), append(after, modification.After)
+	}
+	data := newBuffer(len(s.Added) + len(s.Removed) + 2*len(s.Modified))
+	for _, contacts := range [][]*fleet.Contact{s.Added, s.Removed, before, after} {
+		data = appendIntegers(data, uint64(len(contacts)))
+		for _, contact := range contacts {
+			data = appendContact(appendString(data, contact.Spacecraft), contact)
+		}
+	}
+	return data, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (s *Summary) UnmarshalBinary(data []byte) error {
+	return decodeValue(data, s, func(reader *contactReader) Summary {
+		readContacts := func() []*fleet.Contact {
+			return readList(reader, func() *fleet.Contact { return new(reader.readContact(reader.readName())) })
+		}
+		summary, before, after := Summary{Added: readContacts(), Removed: readContacts()}, readContacts(), readContacts()
+		for index := range min(len(before), len(after)) {
+			summary.Modified = append(summary.Modified, Modification{before[index], after[index]})
+		}
+		return summary
+	})
 }
 
 func appendIntegers(data []byte, values ...uint64) []byte {
@@ -50,34 +118,41 @@ func appendString(data []byte, text string) []byte {
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (d *Diff) UnmarshalBinary(data []byte) error {
-	reader := &diffReader{data: data, stationNames: map[string]string{}}
-	if version := reader.readInteger(); version != diffFormatVersion {
-		return fmt.Errorf("%w: diff format version %d, expected %d", ErrInvalid, version, diffFormatVersion)
-	}
-	diff := Diff{BaseVersion: reader.readInteger(), Version: reader.readInteger(), Horizon: reader.readTime()}
-	diff.Changes = readList(reader, func() SpacecraftDiff {
-		spacecraft := string(reader.readBytes())
-		return SpacecraftDiff{
-			Spacecraft: spacecraft,
-			Removed:    readList(reader, func() fleet.ContactID { return fleet.ContactID(reader.readBytes()) }),
-			Added:      readList(reader, func() *fleet.Contact { return reader.readContact(spacecraft) }),
-		}
+	return decodeValue(data, d, func(reader *contactReader) Diff {
+		diff := Diff{BaseVersion: reader.readInteger(), Version: reader.readInteger(), Horizon: reader.readTime()}
+		diff.Changes = readList(reader, func() SpacecraftDiff {
+			spacecraft := string(reader.readBytes())
+			return SpacecraftDiff{
+				Spacecraft: spacecraft,
+				Removed:    readList(reader, func() fleet.ContactID { return fleet.ContactID(reader.readBytes()) }),
+				Added:      readList(reader, func() *fleet.Contact { return new(reader.readContact(spacecraft)) }),
+			}
+		})
+		return diff
 	})
-	if reader.isTruncated || len(reader.data) > 0 {
-		return fmt.Errorf("%w: diff of %d bytes is truncated or has trailing bytes", ErrInvalid, len(data))
+}
+
+func decodeValue[T any](data []byte, target *T, readValue func(*contactReader) T) error {
+	reader := &contactReader{data: data, names: map[string]string{}}
+	if version := reader.readInteger(); version != formatVersion {
+		return fmt.Errorf("%w: format version %d, expected %d", ErrInvalid, version, formatVersion)
 	}
-	*d = diff
+	value := readValue(reader)
+	if reader.isTruncated || len(reader.data) > 0 {
+		return fmt.Errorf("%w: the encoding of %d bytes is truncated or has trailing bytes", ErrInvalid, len(data))
+	}
+	*target = value
 	return nil
 }
 
-// diffReader returns zero values once isTruncated is set.
-type diffReader struct {
-	data         []byte
-	isTruncated  bool
-	stationNames map[string]string
+// contactReader returns zero values once isTruncated is set.
+type contactReader struct {
+	data        []byte
+	isTruncated bool
+	names       map[string]string
 }
 
-func (r *diffReader) readInteger() uint64 {
+func (r *contactReader) readInteger() uint64 {
 	value, length := binary.Uvarint(r.data)
 	if length <= 0 {
 		r.data, r.isTruncated = nil, true
@@ -87,9 +162,9 @@ func (r *diffReader) readInteger() uint64 {
 	return value
 }
 
-func (r *diffReader) readTime() fleet.Time { return fleet.Time(r.readInteger()) }
+func (r *contactReader) readTime() fleet.Time { return fleet.Time(r.readInteger()) }
 
-func (r *diffReader) readBytes() []byte {
+func (r *contactReader) readBytes() []byte {
 	length := r.readInteger()
 	if length > uint64(len(r.data)) {
 		r.data, r.isTruncated = nil, true
@@ -100,14 +175,19 @@ func (r *diffReader) readBytes() []byte {
 	return value
 }
 
-func (r *diffReader) readContact(spacecraft string) *fleet.Contact {
-	contact := &fleet.Contact{ID: fleet.ContactID(r.readBytes()), Spacecraft: spacecraft}
-	station := r.readBytes()
-	if contact.Station = r.stationNames[string(station)]; contact.Station == "" {
-		contact.Station = string(station)
-		r.stationNames[contact.Station] = contact.Station
+// readName interns the string that it reads.
+func (r *contactReader) readName() string {
+	encoded := r.readBytes()
+	name, isKnown := r.names[string(encoded)]
+	if !isKnown {
+		name = string(encoded)
+		r.names[name] = name
 	}
-	contact.Start = r.readTime()
+	return name
+}
+
+func (r *contactReader) readContact(spacecraft string) fleet.Contact {
+	contact := fleet.Contact{ID: fleet.ContactID(r.readBytes()), Spacecraft: spacecraft, Station: r.readName(), Start: r.readTime()}
 	contact.End = contact.Start + r.readTime()
 	contact.Rates = readList(r, func() fleet.RateSegment {
 		return fleet.RateSegment{Start: contact.Start + r.readTime(), UplinkBPS: r.readInteger(), DownlinkBPS: r.readInteger()}
@@ -115,9 +195,14 @@ func (r *diffReader) readContact(spacecraft string) *fleet.Contact {
 	return contact
 }
 
-func readList[T any](reader *diffReader, readElement func() T) []T {
-	var elements []T
-	for remaining := reader.readInteger(); remaining > 0 && !reader.isTruncated; remaining-- {
+func readList[T any](reader *contactReader, readElement func() T) []T {
+	length := reader.readInteger()
+	if length > uint64(len(reader.data)) {
+		reader.data, reader.isTruncated = nil, true
+		return nil
+	}
+	elements := slices.Grow([]T(nil), int(length))
+	for ; length > 0 && !reader.isTruncated; length-- {
 		elements = append(elements, readElement())
 	}
 	return elements

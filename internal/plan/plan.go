@@ -56,6 +56,15 @@ func (p *Plan) GetHorizon() fleet.Time { return p.horizon }
 // CountContacts returns the number of contacts.
 func (p *Plan) CountContacts() int { return p.contactCount }
 
+// CountUpcomingContacts returns the number of contacts with End > now.
+func (p *Plan) CountUpcomingContacts(now fleet.Time) int {
+	count := p.contactCount
+	for _, line := range p.bySpacecraft {
+		count -= line.countEnded(now)
+	}
+	return count
+}
+
 // ListSpacecraftNames returns the spacecraft that have contacts, sorted.
 func (p *Plan) ListSpacecraftNames() []string { return slices.Sorted(maps.Keys(p.bySpacecraft)) }
 
@@ -114,6 +123,19 @@ func (t *timeline) listAll() []*fleet.Contact {
 func (t *timeline) listCandidates(from fleet.Time) []*fleet.Contact {
 	contacts := t.listAll()
 	return contacts[sort.Search(len(contacts), func(index int) bool { return contacts[index].Start.Add(t.maxDuration) > from }):]
+}
+
+// countEnded returns the number of contacts with End <= now.
+func (t *timeline) countEnded(now fleet.Time) (count int) {
+	for _, contact := range t.contacts {
+		if contact.Start >= now {
+			break
+		}
+		if contact.End <= now {
+			count++
+		}
+	}
+	return count
 }
 
 func (t *timeline) listRange(from, to fleet.Time) []*fleet.Contact {

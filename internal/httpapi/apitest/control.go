@@ -51,7 +51,7 @@ func (c *localControl) ChangePlan(_ context.Context, requestID string, change co
 	if err == nil && !change.IsDryRun {
 		_, err = c.applyCommand(control.Command{RequestID: requestID, Plan: command})
 	}
-	return control.PlanResult{Version: c.GetView().Plan.GetVersion(), Summary: summary}, err
+	return change.BuildResult(c.GetView().Plan.GetVersion(), summary, c.cluster.Now()), err
 }
 
 func (c *localControl) RollbackPlan(ctx context.Context, requestID string, version uint64, change control.PlanChange) (control.PlanResult, error) {

@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"passvpn/internal/control"
 	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
 	"passvpn/internal/plan"
 	"passvpn/internal/rpc"
 	"passvpn/internal/wire"
@@ -19,6 +20,9 @@ import (
 var ErrUnavailable = rpc.ErrUnavailable
 
 const callTimeout = 10 * time.Second
+
+// planChangeTimeout includes the wait behind other changes of the plan.
+const planChangeTimeout = 20 * time.Second
 
 // catchUpTimeout bounds the wait for this gateway's view to include a committed change.
 const catchUpTimeout = 5 * time.Second
@@ -48,38 +52,37 @@ func (s *Service) FetchCurrentView(ctx context.Context) (control.View, error) {
 	return view, err
 }
 
-// ChangePlan commits a plan change. Without an ExpectedVersion it is recomputed
-// if another change commits first. requestID is as in ChangeRegistry.
-func (s *Service) ChangePlan(ctx context.Context, requestID string, change control.PlanChange) (control.PlanResult, error) {
-	requestID = cmp.Or(requestID, rand.Text())
-	for {
-		// The barrier keeps a stale view from rejecting a valid change.
-		barrier, err := s.commitCommand(ctx, control.Command{PlanRequestID: requestID})
-		if err != nil {
-			return control.PlanResult{}, err
-		}
-		view := s.GetView()
-		if barrier.IsRepeat {
-			return control.PlanResult{Version: barrier.PlanVersion}, nil
-		}
-		if view.GetRevision() < barrier.GetRevision() {
-			return control.PlanResult{}, fmt.Errorf("%w: this gateway is at revision %d of %d", ErrUnavailable, view.GetRevision(), barrier.GetRevision())
-		}
-		command, summary, err := control.PreparePlanChange(view, change, s.config.Clock.Now())
-		if err != nil {
-			return control.PlanResult{}, err
-		}
-		if change.IsDryRun {
-			return control.PlanResult{Version: view.Plan.GetVersion(), Summary: summary}, nil
-		}
-		result, err := s.commitCommand(ctx, control.Command{RequestID: requestID, Plan: command})
-		if err == nil {
-			return control.PlanResult{Version: result.PlanVersion, Summary: summary}, nil
-		}
-		if !errors.Is(err, control.ErrVersionMismatch) {
-			return control.PlanResult{}, err
-		}
+// ChangePlan commits a plan change. Simultaneous changes apply in the order in
+// which they reach the leader. requestID is as in ChangeRegistry.
+func (s *Service) ChangePlan(ctx context.Context, requestID string, change control.PlanChange) (result control.PlanResult, err error) {
+	if change.IsDryRun {
+		return s.previewPlanChange(ctx, change)
 	}
+	options := rpc.Options{Payload: wire.Encode(change), Timeout: planChangeTimeout}
+	var encodedResult []byte
+	reply, err := loop.Await(ctx, s.config.Loop, func(done func(response, error)) func() {
+		return changePlanMethod.Call(s.config.Router, fleet.ControlGroup, cmp.Or(requestID, rand.Text()), options, func(reply response, payload []byte, err error) {
+			encodedResult = slices.Clone(payload)
+			done(reply, err)
+		})
+	})
+	if err := reply.getError(err); err != nil {
+		return result, err
+	}
+	s.waitForResult(ctx, reply.Result)
+	_, err = wire.Decode(encodedResult, &result)
+	result.Version = reply.Result.PlanVersion
+	return result, err
+}
+
+func (s *Service) previewPlanChange(ctx context.Context, change control.PlanChange) (control.PlanResult, error) {
+	view, err := s.FetchCurrentView(ctx)
+	if err != nil {
+		return control.PlanResult{}, err
+	}
+	now := s.config.Clock.Now()
+	_, summary, err := control.PreparePlanChange(view, change, now)
+	return change.BuildResult(view.Plan.GetVersion(), summary, now), err
 }
 
 // RollbackPlan commits the contacts and horizon of a retained version as a new
@@ -130,12 +133,16 @@ func (s *Service) commitCommand(ctx context.Context, command control.Command) (c
 	if err := reply.getError(err); err != nil {
 		return control.Result{}, err
 	}
+	s.waitForResult(ctx, reply.Result)
+	return reply.Result, nil
+}
+
+func (s *Service) waitForResult(ctx context.Context, result control.Result) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	if err := s.waitForRevision(ctx, reply.Result.GetRevision()); err != nil {
-		s.config.Logger.Warn("a committed control change is not yet visible on this gateway", "revision", reply.Result.GetRevision(), "error", err)
+	if err := s.waitForRevision(ctx, result.GetRevision()); err != nil {
+		s.config.Logger.Warn("a committed control change is not yet visible on this gateway", "revision", result.GetRevision(), "error", err)
 	}
-	return reply.Result, nil
 }
 
 func (s *Service) fetchHistory(ctx context.Context, version uint64) (response, error) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"passvpn/internal/replication"
 	"passvpn/internal/rpc"
 	"passvpn/internal/transport"
+	"passvpn/internal/wire"
 )
 
 const (
@@ -222,4 +224,39 @@ func TestConcurrentChangesAndRollback(t *testing.T) {
 	if _, err := service.ChangeRegistry(ctx, "", duplicate); !errors.Is(err, control.ErrConflict) {
 		t.Errorf("error = %v, expected control.ErrConflict", err)
 	}
+}
+
+func TestSimultaneousPlanChangesCommitInArrivalOrder(t *testing.T) {
+	cluster := newTestCluster(t)
+	outside := startService(t, outsideName, cluster.NewLoop(), cluster.memory)
+	cluster.RunFor(2 * time.Second)
+	var actual, expected []string
+	submitChange := func(requestID string, change control.PlanChange, expectedOutcome string) {
+		expected = append(expected, expectedOutcome)
+		options := rpc.Options{Payload: wire.Encode(change)}
+		changePlanMethod.Call(outside.config.Router, fleet.ControlGroup, requestID, options, func(reply response, payload []byte, err error) {
+			var result control.PlanResult
+			if _, decodeErr := wire.Decode(payload, &result); err != nil || decodeErr != nil {
+				t.Fatal(err, decodeErr)
+			}
+			if reply.Error != nil {
+				actual = append(actual, reply.Error.Cause)
+			} else {
+				actual = append(actual, fmt.Sprintf("version %d adds %d", reply.Result.PlanVersion, len(result.Summary.Added)))
+			}
+		})
+	}
+	for index := range 30 {
+		submitChange(fmt.Sprint(index), control.PlanChange{Contacts: newContacts(200+index, 1), IsMerge: true}, fmt.Sprintf("version %d adds 1", index+2))
+	}
+	submitChange("29", control.PlanChange{Contacts: newContacts(229, 1), IsMerge: true}, "version 31 adds 1")
+	submitChange("same", control.PlanChange{Contacts: newContacts(229, 1), IsMerge: true}, "version 31 adds 0")
+	submitChange("same", control.PlanChange{Contacts: newContacts(229, 1), IsMerge: true}, "version 31 adds 0")
+	submitChange("stale", control.PlanChange{IsMerge: true, ExpectedVersion: 30}, control.ErrVersionMismatch.Error())
+	submitChange("unforced", control.PlanChange{}, control.ErrForceRequired.Error())
+	submitChange("replacement", control.PlanChange{Contacts: newContacts(0, 232), ExpectedVersion: 31}, "version 32 adds 2")
+	if cluster.RunFor(100 * time.Millisecond); !slices.Equal(actual, expected) {
+		t.Errorf("outcomes = %q, expected %q", actual, expected)
+	}
+	cluster.checkStation(116, true)
 }

@@ -37,7 +37,7 @@ func newRemoteError(err error) *remoteError {
 	if err == nil {
 		return nil
 	}
-	for _, cause := range []error{control.ErrNotFound, control.ErrConflict, control.ErrVersionMismatch} {
+	for _, cause := range []error{control.ErrNotFound, control.ErrConflict, control.ErrVersionMismatch, control.ErrForceRequired} {
 		if errors.Is(err, cause) {
 			return &remoteError{cause.Error(), err.Error()}
 		}
@@ -66,6 +66,8 @@ type machine struct {
 	pending []*pendingEntry
 	// unservedFence is set from StartLeading until the entries of earlier terms have been executed.
 	unservedFence *fleet.Fence
+	// planQueue is nil unless this replica leads.
+	planQueue *planQueue
 }
 
 // pendingEntry is a committed entry, and the result of machine.Apply.
@@ -142,7 +144,7 @@ func (m *machine) Restore(snapshot []byte) error {
 }
 
 func (m *machine) StartLeading(fence fleet.Fence) {
-	m.unservedFence = &fence
+	m.unservedFence, m.planQueue = &fence, &planQueue{machine: m}
 	m.serveIfCurrent()
 }
 
@@ -161,7 +163,7 @@ func (m *machine) StopLeading() {
 	if m.unservedFence == nil {
 		m.service.config.Router.Resign(fleet.ControlGroup)
 	}
-	m.unservedFence = nil
+	m.unservedFence, m.planQueue = nil, nil
 }
 
 func (s *Service) handlePropose(call *rpc.Incoming[struct{}, response]) {

@@ -61,6 +61,7 @@ func New(config Config) *Service {
 		}
 	})
 	proposeMethod.Handle(config.Router, service.handlePropose)
+	changePlanMethod.Handle(config.Router, service.handleChangePlan)
 	historyMethod.Handle(config.Router, service.handleHistory)
 	auditMethod.Handle(config.Router, service.handleAudit)
 	service.sendBarrier()

@@ -1,0 +1,103 @@
+package controlplane
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/rpc"
+	"passvpn/internal/wire"
+)
+
+// The request of changePlanMethod is a request ID, and its payload an encoded
+// control.PlanChange. The payload of the response is an encoded control.PlanResult.
+const changePlanMethod rpc.Method[string, response] = "control.change_plan"
+
+type planCall = rpc.Incoming[string, response]
+
+// planQueue resolves plan changes on the leader in the order of their arrival, so
+// that they never conflict. It lasts for one term. The API's request limit bounds it.
+type planQueue struct {
+	machine *machine
+	waiting []*planCall
+	// isBusy is set from the start of a batch until all of its entries have been executed.
+	isBusy bool
+}
+
+// resolvedChange is a log entry, and the answer to give once that is committed.
+type resolvedChange struct {
+	command, result []byte
+	err             error
+}
+
+func (s *Service) handleChangePlan(call *planCall) {
+	queue := s.machine.planQueue
+	queue.waiting = append(queue.waiting, call)
+	call.OnCancel(func() {
+		queue.waiting = slices.DeleteFunc(queue.waiting, func(other *planCall) bool { return other == call })
+	})
+	queue.startBatch()
+}
+
+func (q *planQueue) startBatch() {
+	if q.isBusy || len(q.waiting) == 0 {
+		return
+	}
+	config := q.machine.service.config
+	calls, state, now := q.waiting, q.machine.state, config.Clock.Now()
+	q.waiting, q.isBusy = nil, true
+	var changes []resolvedChange
+	config.Loop.RunInBackground(func() { changes = resolveChanges(state.Clone(), calls, now) }, func() {
+		if q.machine.planQueue == q {
+			q.proposeBatch(calls, changes)
+		}
+	})
+}
+
+// resolveChanges resolves each call against the result of the previous one. A rejected
+// change becomes a barrier, whose commit shows that state was not a deposed leader's.
+func resolveChanges(state *control.State, calls []*planCall, now fleet.Time) []resolvedChange {
+	changes := make([]resolvedChange, len(calls))
+	for index, call := range calls {
+		var change control.PlanChange
+		if _, err := wire.Decode(call.Payload, &change); err != nil {
+			changes[index] = resolvedChange{command: wire.Encode(control.Command{}), err: fmt.Errorf("decode plan change: %w", err)}
+			continue
+		}
+		command, result, err := state.ResolvePlanChange(call.Request, change, now)
+		changes[index] = resolvedChange{wire.Encode(command), wire.Encode(result), err}
+		if index < len(calls)-1 {
+			_, _ = state.Apply(command) // The committed entry reports any error.
+		}
+	}
+	return changes
+}
+
+func (q *planQueue) proposeBatch(calls []*planCall, changes []resolvedChange) {
+	remainingCount, hasFailedEntry := len(calls), false
+	finishCall := func() {
+		if remainingCount--; remainingCount == 0 {
+			q.isBusy = false
+			q.startBatch()
+		}
+	}
+	for index, change := range changes {
+		q.machine.group.Propose(change.command, nil, func(entry any, err error) {
+			if err != nil { // The caller repeats the call to the next leader.
+				finishCall()
+				return
+			}
+			entry.(*pendingEntry).done = func(reply response) {
+				defer finishCall()
+				if hasFailedEntry { // A registry change invalidated an entry on which this one is based.
+					q.waiting = append(q.waiting, calls[index])
+					return
+				}
+				hasFailedEntry, reply.Error = reply.Error != nil, cmp.Or(reply.Error, newRemoteError(change.err))
+				calls[index].Reply(reply, change.result)
+			}
+		})
+	}
+}
