@@ -57,6 +57,9 @@ func (s *stream) deliverBytes(ctx context.Context) error {
 			select {
 			case <-changed:
 			case <-trickleDue:
+			case <-s.suspendRequests:
+				s.startOffset = offset
+				return nil
 			case <-ctx.Done():
 			}
 		}

@@ -22,7 +22,6 @@ func (p *peer) handleOffer(id fleet.StreamID) {
 	}
 	order := p.dials.appendDial()
 	p.workers.startTask(func() {
-		defer p.releaseStream(id)
 		defer order.finishDial(p.ctx)
 		if waitForSignal(p.ctx, p.listed) {
 			p.attachStream(id, order)

@@ -13,7 +13,7 @@
 // # Concurrency
 //
 // Each device or payload is a peer, whose context ends all of its goroutines.
-// A connection has three. Callbacks from packet devices, tcpsplice and the
+// A connection has three, and none while it is idle (suspend.go). Callbacks from packet devices, tcpsplice and the
 // node's loop never block. No mutex of this package is held while calling tcpsplice.
 package edge
 

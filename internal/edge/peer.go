@@ -133,15 +133,15 @@ func (p *peer) acceptConnection(request *tcpsplice.Request) {
 		}
 		return
 	}
-	defer attachment.Close()
 	if !isReserved {
+		attachment.Close()
 		return
 	}
 	info, s := attachment.GetInfo(), &stream{peer: p, attachment: attachment}
-	defer p.releaseStream(info.ID)
 	switch status, _ := attachment.GetStatus(); {
 	case info.IsDetached:
 		request.Reset()
+		s.releaseAttachment()
 	case bytes.Equal(info.Connection, request.Record.Encode()):
 		s.conn, err = request.Accept(status.Credit)
 		s.serveConnection(err)
@@ -177,7 +177,7 @@ func (p *peer) openStream(record tcpsplice.Record) (attachment shard.Attachment,
 	return attachment, err == nil && p.reserveStream(attachment.GetInfo().ID), err
 }
 
-// attachStream serves an existing stream until its connection ends. It dials only if order is not nil.
+// attachStream serves a reserved stream, and takes over the reservation. It dials only if order is not nil.
 func (p *peer) attachStream(id fleet.StreamID, order *dialOrder) {
 	attachment, err := p.edge.service.Attach(p.ctx, id, p.epoch.Load())
 	for errors.Is(err, shard.ErrUnavailable) && sleep.For(p.ctx, retryInterval) == nil {
@@ -188,15 +188,16 @@ func (p *peer) attachStream(id fleet.StreamID, order *dialOrder) {
 		p.cancel(err)
 	}
 	if err != nil {
+		p.releaseStream(id)
 		return
 	}
-	defer attachment.Close()
 	switch info, s := attachment.GetInfo(), (&stream{peer: p, attachment: attachment}); {
-	case info.IsDetached:
+	case info.IsDetached, !info.IsEstablished && order == nil:
+		s.releaseAttachment()
 	case info.IsEstablished:
 		order.finishDial(p.ctx)
 		s.serveConnection(s.rebuildConnection())
-	case order != nil:
+	default:
 		err := s.dialConnection(order)
 		order.finishDial(p.ctx)
 		s.serveConnection(err)

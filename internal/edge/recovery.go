@@ -78,10 +78,7 @@ func (p *peer) rebuildConnections(infos []custody.StreamInfo) map[tcpsplice.Flow
 		p.mutex.Unlock()
 		if info.IsEstablished && !isOpening && p.reserveStream(info.ID) {
 			p.reserveFlow(info.ID, record.Flow)
-			p.workers.startTask(func() {
-				defer p.releaseStream(info.ID)
-				p.attachStream(info.ID, nil)
-			})
+			p.workers.startTask(func() { p.attachStream(info.ID, nil) })
 		}
 	}
 	return isRecorded

@@ -27,8 +27,15 @@ type stream struct {
 	attachment shard.Attachment
 	conn       *tcpsplice.Conn
 	pumps      sync.WaitGroup
-	// startOffset is the offset of the first byte written to conn.
+	// startOffset is the offset of the first byte that the next deliverBytes writes to conn.
 	startOffset uint64
+	// suspendRequests is unbuffered, and deliverBytes receives from it only while it has nothing to write.
+	suspendRequests chan struct{}
+}
+
+func (s *stream) releaseAttachment() {
+	s.attachment.Close()
+	s.peer.releaseStream(s.attachment.GetInfo().ID)
 }
 
 func (s *stream) rebuildConnection() error {
@@ -51,11 +58,16 @@ func (s *stream) rebuildConnection() error {
 }
 
 // serveConnection moves bytes until the connection ends, and commits how it ended.
-// If err is not nil, it is the reason why the connection could not be made.
+// If err is not nil, it is the reason why the connection could not be made. It returns early
+// if the stream is suspended, and then continues on another goroutine.
 func (s *stream) serveConnection(err error) {
 	if err == nil {
 		err = s.runPumps()
 	}
+	if errors.Is(err, errSuspended) {
+		return
+	}
+	defer s.releaseAttachment()
 	if errors.Is(err, shard.ErrFenced) {
 		s.peer.cancel(err)
 	}
@@ -125,10 +137,13 @@ func classifyEnd(err error) custody.Stop {
 	}
 }
 
-// saveBytes passes the peer's bytes to custody until the connection ends. The TCP window limits them to the credit.
-func (s *stream) saveBytes() {
+// saveBytes passes the peer's bytes to custody until the connection or ctx ends. The TCP window limits them to the credit.
+func (s *stream) saveBytes(ctx context.Context) {
+	if status, _ := s.attachment.GetStatus(); status.IsFINSaved {
+		return
+	}
 	for {
-		offset, data, err := s.conn.Read(s.peer.ctx)
+		offset, data, err := s.conn.Read(ctx)
 		if errors.Is(err, io.EOF) {
 			s.attachment.CloseWrite(offset)
 		}
@@ -142,10 +157,15 @@ func (s *stream) saveBytes() {
 // runPumps starts both directions, and relays acknowledgements between custody
 // and TCP. It returns nil once everything that will ever be readable was delivered.
 func (s *stream) runPumps() error {
+	savingContext, stopSaving := context.WithCancel(s.peer.ctx)
 	deliveryContext, stopDelivery := context.WithCancel(s.peer.ctx)
 	defer stopDelivery()
+	s.suspendRequests = make(chan struct{})
 	readFailed := make(chan struct{})
-	s.pumps.Go(s.saveBytes)
+	s.pumps.Go(func() {
+		defer stopSaving()
+		s.saveBytes(savingContext)
+	})
 	s.pumps.Go(func() {
 		if err := s.deliverBytes(deliveryContext); errors.Is(err, errCustodyRead) {
 			close(readFailed)
@@ -153,7 +173,7 @@ func (s *stream) runPumps() error {
 	})
 	cut := cutTimer{policy: &s.peer.edge.policy}
 	var reported tcpsplice.State
-	for {
+	for idleChecks, changeCount := time.Tick(idleCheckInterval), 0; ; changeCount++ {
 		status, statusChanged := s.attachment.GetStatus()
 		if errors.Is(status.Err, shard.ErrFenced) {
 			return status.Err
@@ -180,6 +200,13 @@ func (s *stream) runPumps() error {
 		case <-stateChanged:
 		case <-readFailed:
 			readFailed = nil
+		case <-idleChecks:
+			if changeCount == 0 && resetDue == nil && state.Acked == status.Readable && s.suspendDelivery() {
+				stopSaving()
+				s.resumeAfterChange(statusChanged, stateChanged)
+				return errSuspended
+			}
+			changeCount = -1
 		case <-resetDue:
 			return cause
 		case <-s.peer.ctx.Done():

@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 )
 
 // taskGroup is a sync.WaitGroup that rejects new goroutines once waiting has begun.
@@ -19,6 +20,19 @@ func (g *taskGroup) startTask(task func()) (isStarted bool) {
 		g.running.Go(task)
 	}
 	return !g.isClosed
+}
+
+// reserveTask returns a function whose first call starts task, even if waiting has begun.
+// Only a running task may call reserveTask.
+func (g *taskGroup) reserveTask(task func()) (start func()) {
+	g.running.Add(1)
+	var isStarted atomic.Bool
+	return func() {
+		if !isStarted.Swap(true) {
+			g.running.Go(task)
+			g.running.Done()
+		}
+	}
 }
 
 func (g *taskGroup) closeAndWait() {

@@ -24,6 +24,8 @@ type Handle struct {
 	mutex   sync.Mutex
 	status  Status // written only on the loop
 	changed chan struct{}
+	// afterChange, if not nil, is called when changed is closed.
+	afterChange func()
 
 	// The remaining fields belong to the loop.
 	version    statusVersion
@@ -63,6 +65,17 @@ func (h *Handle) GetStatus() (Status, <-chan struct{}) {
 	return h.status, h.changed
 }
 
+// AfterChange implements Attachment.
+func (h *Handle) AfterChange(changed <-chan struct{}, callback func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if changed == h.changed {
+		h.afterChange = callback
+	} else {
+		callback()
+	}
+}
+
 // Subscribe sets a callback that is posted to the loop after each change of the status.
 func (h *Handle) Subscribe(callback func()) { h.subscriber = callback }
 
@@ -73,6 +86,10 @@ func (h *Handle) publishStatus(status Status) {
 	h.mutex.Lock()
 	close(h.changed)
 	h.status, h.changed = status, make(chan struct{})
+	if h.afterChange != nil {
+		h.afterChange()
+		h.afterChange = nil
+	}
 	h.mutex.Unlock()
 	if h.subscriber != nil {
 		h.host.config.Loop.Post(h.subscriber)

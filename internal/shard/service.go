@@ -125,6 +125,9 @@ type Attachment interface {
 	GetInfo() custody.StreamInfo
 	// GetStatus returns the latest status, and a channel that is closed when it changes.
 	GetStatus() (Status, <-chan struct{})
+	// AfterChange calls callback, which must not block, once changed is closed. changed is from GetStatus.
+	// It replaces the callback of an earlier call.
+	AfterChange(changed <-chan struct{}, callback func())
 	// Write queues data for commit without blocking, and takes ownership of it.
 	// Writes are contiguous from Status.Saved or earlier, and end at or below Status.Credit.
 	Write(offset uint64, data []byte)

@@ -66,7 +66,8 @@ type Conn struct {
 
 // signal wakes goroutines that wait for a change under Conn.mutex.
 type signal struct {
-	channel chan struct{}
+	channel  chan struct{}
+	callback func()
 }
 
 func (s *signal) getChannel() <-chan struct{} {
@@ -80,6 +81,10 @@ func (s *signal) notifyWaiters() {
 	if s.channel != nil {
 		close(s.channel)
 		s.channel = nil
+	}
+	if s.callback != nil {
+		s.callback()
+		s.callback = nil
 	}
 }
 
@@ -105,6 +110,18 @@ func (c *Conn) GetState() (State, <-chan struct{}) {
 	state := c.state
 	state.Sent = uint64(c.sender.getSentBound())
 	return state, c.stateChanged.getChannel()
+}
+
+// AfterChange calls callback once changed, which is from GetState, is closed, and once there is an uncommitted
+// byte or FIN to Read. It replaces the callback of an earlier call. callback must not block or call this package.
+func (c *Conn) AfterChange(changed <-chan struct{}, callback func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if changed == c.stateChanged.channel && c.receiver.committed == c.receiver.next {
+		c.stateChanged.callback, c.readable.callback = callback, callback
+	} else {
+		callback()
+	}
 }
 
 // Abort sends a RST at once and discards unacknowledged bytes, unless the connection has ended.

@@ -1,0 +1,58 @@
+package edge
+
+import (
+	"bytes"
+	"io"
+	"runtime/pprof"
+	"syscall"
+	"testing"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/shard/shardtest"
+)
+
+func (f *fixture) waitUntilSuspended() {
+	f.waitUntil("no stream has a goroutine", func() bool {
+		var stacks bytes.Buffer
+		_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1)
+		return !bytes.Contains(stacks.Bytes(), []byte("edge.(*stream)"))
+	})
+}
+
+func TestSuspendedStreamResumesForBytesAndFINs(t *testing.T) {
+	f, data := startFixture(t, shardtest.NewRecords()), generateBytes(5000)
+	client, server := f.connectPair()
+	for range 2 {
+		f.waitUntilSuspended()
+		requireValue(client.Write(data))
+		f.expectBytes(server, data)
+		f.waitUntilSuspended()
+		requireValue(server.Write(data))
+		f.expectBytes(client, data)
+	}
+	f.waitUntilSuspended()
+	_ = client.CloseWrite()
+	f.expectEnd(server, io.EOF)
+	_ = server.CloseWrite()
+	f.expectEnd(client, io.EOF)
+	f.expectOutcome(custody.StateDelivered, 2*len(data))
+	f.waitForDetachment()
+}
+
+func TestSuspendedStreamResumesForAReset(t *testing.T) {
+	f := startFixture(t, shardtest.NewRecords())
+	client, server := f.connectPair()
+	f.waitUntilSuspended()
+	server.Abort()
+	f.expectEnd(client, syscall.ECONNRESET)
+	f.waitForDetachment()
+}
+
+func TestClosingTheEdgeDropsSuspendedStreams(t *testing.T) {
+	f := startFixture(t, shardtest.NewRecords())
+	f.connectPair()
+	f.waitUntilSuspended()
+	if _ = f.onBoard.Close(); f.onBoard.GetCounters().OpenConnections != 0 {
+		t.Error("the closed edge has an open connection")
+	}
+}
