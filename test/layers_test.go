@@ -19,7 +19,7 @@ var layers = [][]string{
 	{"edge", "shard"},
 	{"custody", "link", "route", "forwarder", "control", "plan", "planfile", "orbit"},
 	{"replication", "rpc", "wal", "tunnel", "radio", "transport", "clock"},
-	{"fleet", "wire", "pki", "vfs", "loop", "sleep"},
+	{"fleet", "wire", "pki", "vfs", "loop", "sleep", "rawio"},
 	{"api"},
 }
 

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Loop runs callbacks one at a time. Now and Post may be called from any
+// Loop runs callbacks one at a time. Now, Post and PostAndRun may be called from any
 // goroutine; everything else only from a callback, or before the loop starts.
 type Loop interface {
 	// Now returns monotonic time since an arbitrary origin. It includes time
@@ -19,6 +19,9 @@ type Loop interface {
 	Now() time.Duration
 	// Post schedules callback after those already posted. It never blocks.
 	Post(callback func())
+	// PostAndRun is Post, except that an idle loop may run callbacks on the calling
+	// goroutine, which saves a wakeup. The caller must hold no lock that a callback takes.
+	PostAndRun(callback func())
 	// NewTimer returns a stopped timer that runs callback on the loop.
 	NewTimer(callback func()) Timer
 	// RunInBackground runs work off the loop, then done on the loop. Several

@@ -6,18 +6,31 @@ import (
 	"time"
 )
 
-// Real is a Loop that runs on one goroutine in real time.
+// maxTurnCount bounds the turns for which PostAndRun keeps its caller.
+const maxTurnCount = 8
+
+// Real is a Loop in real time. A turn runs the posted callbacks, then the due timers. Turns never
+// overlap, but they run on the goroutine of Run or of any caller of PostAndRun.
 type Real struct {
-	timers timerQueue
-	wakeup chan struct{}
+	wakeup     chan struct{}
+	sleepTimer *time.Timer
 
 	mutex  sync.Mutex
 	posted []func()
+	// isIdle says that Run has started, and that no goroutine runs turns or was woken to do so.
+	isIdle bool
+
+	// turnMutex guards the following fields, and is held during callbacks.
+	turnMutex     sync.Mutex
+	ctx           context.Context
+	timers        timerQueue
+	batch         []func()
+	sleepDeadline time.Duration
 }
 
 // NewReal returns a loop that does nothing until Run is called.
 func NewReal() *Real {
-	return &Real{timers: timerQueue{now: ReadBootTime}, wakeup: make(chan struct{}, 1)}
+	return &Real{timers: timerQueue{now: ReadBootTime}, wakeup: make(chan struct{}, 1), sleepTimer: time.NewTimer(maxDelay)}
 }
 
 // Now implements Loop.
@@ -25,9 +38,29 @@ func (r *Real) Now() time.Duration { return ReadBootTime() }
 
 // Post implements Loop. Callers bound what they have outstanding.
 func (r *Real) Post(callback func()) {
+	if r.enqueueCallback(callback) {
+		r.signalWakeup()
+	}
+}
+
+// PostAndRun implements Loop.
+func (r *Real) PostAndRun(callback func()) {
+	if r.enqueueCallback(callback) {
+		r.turnMutex.Lock()
+		defer r.turnMutex.Unlock()
+		r.runTurns()
+	}
+}
+
+func (r *Real) enqueueCallback(callback func()) (wasIdle bool) {
 	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	r.posted = append(r.posted, callback)
-	r.mutex.Unlock()
+	wasIdle, r.isIdle = r.isIdle, false
+	return wasIdle
+}
+
+func (r *Real) signalWakeup() {
 	select {
 	case r.wakeup <- struct{}{}:
 	default:
@@ -45,34 +78,72 @@ func (r *Real) RunInBackground(work, done func()) {
 	}()
 }
 
-// Run executes callbacks until ctx ends. If a callback ends ctx, no other runs after it.
+// Run executes callbacks until ctx ends. If a callback ends ctx, no other runs after it. None runs after Run returns.
 func (r *Real) Run(ctx context.Context) {
-	sleepTimer := time.NewTimer(maxDelay)
-	defer sleepTimer.Stop()
-	var batch []func()
-	for {
-		r.mutex.Lock()
-		batch, r.posted = r.posted, batch[:0]
-		r.mutex.Unlock()
-		for index, callback := range batch {
-			if ctx.Err() != nil {
-				return
-			}
-			callback()
-			batch[index] = nil
-		}
-		now := r.Now()
-		for timer := r.timers.popDue(now); timer != nil && ctx.Err() == nil; timer = r.timers.popDue(now) {
-			timer.callback()
-		}
-		if r.timers.Len() > 0 {
-			sleepTimer.Reset(r.timers.timers[0].deadline - r.Now())
-		}
+	r.turnMutex.Lock()
+	defer r.turnMutex.Unlock()
+	defer r.sleepTimer.Stop()
+	for r.ctx = ctx; ctx.Err() == nil; {
+		r.runTurns()
+		r.turnMutex.Unlock()
+		hasExpired := false
 		select {
 		case <-r.wakeup:
-		case <-sleepTimer.C:
+		case <-r.sleepTimer.C:
+			hasExpired = true
 		case <-ctx.Done():
+		}
+		if r.turnMutex.Lock(); hasExpired {
+			r.sleepDeadline = 0
+		}
+	}
+}
+
+// runTurns runs with turnMutex held. It leaves the loop idle, or wakes Run to continue.
+func (r *Real) runTurns() {
+	for range maxTurnCount {
+		r.runTurn()
+		if r.armSleepTimer() && r.enterIdleState() {
 			return
 		}
 	}
+	r.signalWakeup()
+}
+
+func (r *Real) runTurn() {
+	r.mutex.Lock()
+	r.batch, r.posted, r.isIdle = r.posted, r.batch[:0], false
+	r.mutex.Unlock()
+	for index, callback := range r.batch {
+		if r.ctx.Err() != nil {
+			return
+		}
+		callback()
+		r.batch[index] = nil
+	}
+	now := r.Now()
+	for timer := r.timers.popDue(now); timer != nil && r.ctx.Err() == nil; timer = r.timers.popDue(now) {
+		timer.callback()
+	}
+}
+
+// armSleepTimer returns false if a timer is already due. Resetting a runtime timer can wake a thread, so it skips an unchanged deadline.
+func (r *Real) armSleepTimer() bool {
+	if r.timers.Len() == 0 {
+		return true
+	}
+	deadline := r.timers.timers[0].deadline
+	delay := deadline - r.Now()
+	if delay > 0 && deadline != r.sleepDeadline {
+		r.sleepDeadline = deadline
+		r.sleepTimer.Reset(delay)
+	}
+	return delay > 0
+}
+
+func (r *Real) enterIdleState() (isIdle bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isIdle = len(r.posted) == 0
+	return r.isIdle
 }

@@ -105,6 +105,9 @@ func (v *Virtual) Now() time.Duration { return v.origin + v.scheduler.now }
 // Post implements Loop.
 func (v *Virtual) Post(callback func()) { v.postAfter(0, callback) }
 
+// PostAndRun implements Loop.
+func (v *Virtual) PostAndRun(callback func()) { v.Post(callback) }
+
 // RunInBackground implements Loop.
 func (v *Virtual) RunInBackground(work, done func()) {
 	drawDelay := func() time.Duration {

@@ -1,45 +1,68 @@
 package transport
 
 import (
-	"bufio"
-	"net"
+	"bytes"
+	"fmt"
 	"sync"
+
+	"passvpn/internal/rawio"
 )
 
-const socketWriteBytes = 256 << 10
+const (
+	socketWriteBytes = 256 << 10
+	// maxOutputBytes is reached only by a peer that requests TLS key updates without end.
+	maxOutputBytes = 4 * socketWriteBytes
+)
 
-var socketWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, socketWriteBytes) }}
+var outputBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
-// batchingSocket joins the TLS records of a batch, for each of which crypto/tls would make a system call.
+// batchingSocket collects the TLS records of a batch, for each of which crypto/tls would make a
+// system call. After the handshake its Write never blocks, so the loop may write to the TLS stream.
 type batchingSocket struct {
-	net.Conn
+	*rawio.Stream
+	// isBatching is set once, after the handshake.
+	isBatching bool
 
 	// The mutex is needed because a TLS read can write an alert or a key update.
 	mutex  sync.Mutex
-	writer *bufio.Writer
+	output *bytes.Buffer
+
+	// unsent is the output that flushOutput has taken and the kernel has not.
+	unsent *bytes.Buffer
 }
 
 func (s *batchingSocket) Write(data []byte) (int, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.writer == nil {
-		return s.Conn.Write(data)
+	if !s.isBatching {
+		return s.Stream.Write(data)
 	}
-	return s.writer.Write(data)
-}
-
-func (s *batchingSocket) startBatch() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.writer = socketWriters.Get().(*bufio.Writer)
-	s.writer.Reset(s.Conn)
+	if s.output == nil {
+		s.output = outputBuffers.Get().(*bytes.Buffer)
+	}
+	if s.output.Len() > maxOutputBytes {
+		return 0, fmt.Errorf("unsent TLS output is %d bytes, expected at most %d", s.output.Len(), maxOutputBytes)
+	}
+	return s.output.Write(data)
 }
 
-func (s *batchingSocket) finishBatch() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	err := s.writer.Flush()
-	socketWriters.Put(s.writer)
-	s.writer = nil
-	return err
+// flushOutput passes the output to write, and reports whether that took all of it. Calls must not overlap.
+func (s *batchingSocket) flushOutput(write func([]byte) (int, error)) (isComplete bool, err error) {
+	for {
+		if s.unsent == nil {
+			s.mutex.Lock()
+			s.unsent, s.output = s.output, nil
+			s.mutex.Unlock()
+		}
+		if s.unsent == nil {
+			return true, nil
+		}
+		count, err := write(s.unsent.Bytes())
+		if s.unsent.Next(count); s.unsent.Len() > 0 {
+			return false, err
+		}
+		s.unsent.Reset()
+		outputBuffers.Put(s.unsent)
+		s.unsent = nil
+	}
 }

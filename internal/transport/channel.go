@@ -30,8 +30,8 @@ func (c *channel) enqueueMessage(message outboundMessage) bool {
 	}
 	c.queue = append(c.queue, message)
 	c.queuedBytes += message.byteCount + messageOverheadBytes
-	if len(c.queue) == 1 && c.connection != nil {
-		sendSignal(c.connection.sendReady)
+	if c.connection != nil {
+		c.connection.scheduleWrite()
 	}
 	return true
 }
@@ -67,6 +67,7 @@ func (n *TLS) attachConnection(c *connection) error {
 	channel.connection, channel.isFirstDial = c, false
 	channel.generation++
 	c.channel, c.generation = channel, channel.generation
+	c.socket.isBatching, c.isWriting = true, true
 	sendSignal(c.sendReady)
 	n.goroutines.Go(c.writeMessages)
 	n.goroutines.Go(func() { n.detachConnection(c, c.readMessages()) })

@@ -1,11 +1,9 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -18,6 +16,8 @@ const (
 	// A message is its protocol (1 byte), its length (4 bytes, big-endian) and its bytes.
 	headerBytes    = 5
 	tlsRecordBytes = 16 << 10
+	// flagHasSuccessor, in the length, says that a small message follows at once. The receiver handles both in one turn of its loop.
+	flagHasSuccessor = 1 << 31
 	// maxInboxBytes stops a connection's reader until the loop catches up.
 	maxInboxBytes = 1 << 20
 )
@@ -27,7 +27,7 @@ type inboundMessage struct {
 	content  []byte
 }
 
-// connection has one goroutine that reads and one that writes.
+// connection has one goroutine that reads and one that writes what the loop cannot write at once.
 type connection struct {
 	network  *TLS
 	socket   batchingSocket
@@ -46,10 +46,15 @@ type connection struct {
 
 	sendReady, inboxDrained chan struct{}
 
-	inboxMutex sync.Mutex
-	inbox      []inboundMessage
-	inboxBytes int
-	spareInbox []inboundMessage // Used on the loop only.
+	// isWriting, which network.mutex guards, says that the loop or the writing goroutine has the right to write and to use batch.
+	isWriting bool
+	batch     []outboundMessage
+
+	inboxMutex       sync.Mutex
+	inbox            []inboundMessage
+	inboxBytes       int
+	isDeliveryPosted bool
+	spareInbox       []inboundMessage // Used on the loop only.
 }
 
 func newConnection(network *TLS, isDialed bool) *connection {
@@ -60,44 +65,6 @@ func newConnection(network *TLS, isDialed bool) *connection {
 	}
 }
 
-func (c *connection) writeMessages() {
-	defer c.close()
-	writer := bufio.NewWriterSize(c.stream, tlsRecordBytes)
-	var batch []outboundMessage
-	for {
-		select {
-		case <-c.sendReady:
-		case <-c.ctx.Done():
-			return
-		}
-		c.network.mutex.Lock()
-		if c.channel.connection == c {
-			batch, c.channel.queue, c.channel.queuedBytes = c.channel.queue, batch, 0
-		}
-		c.network.mutex.Unlock()
-		if err := c.writeBatch(writer, batch); err != nil {
-			c.network.droppedMessageCount.Add(uint64(len(batch)))
-			return
-		}
-		clear(batch)
-		batch = batch[:0]
-	}
-}
-
-// writeBatch joins small messages into full TLS records.
-func (c *connection) writeBatch(writer *bufio.Writer, batch []outboundMessage) error {
-	c.socket.startBatch()
-	for _, message := range batch {
-		// A bufio.Writer keeps its first error for Flush.
-		header := append(writer.AvailableBuffer(), byte(message.protocol))
-		_, _ = writer.Write(binary.BigEndian.AppendUint32(header, uint32(message.byteCount)))
-		for _, part := range message.parts {
-			_, _ = writer.Write(part)
-		}
-	}
-	return errors.Join(writer.Flush(), c.socket.finishBatch())
-}
-
 func (c *connection) readMessages() error {
 	var header [headerBytes]byte
 	deliverInbox := c.deliverInbox
@@ -106,7 +73,8 @@ func (c *connection) readMessages() error {
 			return err
 		}
 		length := binary.BigEndian.Uint32(header[1:])
-		if length > MaxMessageBytes {
+		hasSuccessor := length&flagHasSuccessor != 0
+		if length &^= flagHasSuccessor; length > MaxMessageBytes {
 			c.network.rejectedConnectionCount.Add(1)
 			return fmt.Errorf("message length is %d, expected at most %d", length, MaxMessageBytes)
 		}
@@ -117,10 +85,12 @@ func (c *connection) readMessages() error {
 		c.inboxMutex.Lock()
 		c.inbox = append(c.inbox, inboundMessage{Protocol(header[0]), content})
 		c.inboxBytes += len(content) + messageOverheadBytes
-		isFirst, isFull := len(c.inbox) == 1, c.inboxBytes >= maxInboxBytes
+		isFull := c.inboxBytes >= maxInboxBytes
+		mustPost := !c.isDeliveryPosted && (isFull || !hasSuccessor)
+		c.isDeliveryPosted = c.isDeliveryPosted || mustPost
 		c.inboxMutex.Unlock()
-		if isFirst {
-			c.network.config.Loop.Post(deliverInbox)
+		if mustPost {
+			c.network.config.Loop.PostAndRun(deliverInbox)
 		}
 		if isFull {
 			select {
@@ -136,7 +106,7 @@ func (c *connection) readMessages() error {
 func (c *connection) deliverInbox() {
 	c.inboxMutex.Lock()
 	batch, wasFull := c.inbox, c.inboxBytes >= maxInboxBytes
-	c.inbox, c.inboxBytes = c.spareInbox, 0
+	c.inbox, c.inboxBytes, c.isDeliveryPosted = c.spareInbox, 0, false
 	c.inboxMutex.Unlock()
 	if wasFull {
 		sendSignal(c.inboxDrained)

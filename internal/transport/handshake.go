@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"passvpn/internal/pki"
+	"passvpn/internal/rawio"
 )
 
 const (
@@ -46,7 +47,7 @@ func (n *TLS) establishConnection(socket net.Conn, dialedName string, class Clas
 		defer n.mutex.Unlock()
 		return n.checkAuthorization(c)
 	})
-	config.DynamicRecordSizingDisabled, c.socket.Conn = true, socket
+	config.DynamicRecordSizingDisabled, c.socket.Stream = true, rawio.NewStream(socket)
 	if c.isDialed {
 		c.stream = tls.Client(&c.socket, config)
 	} else {
