@@ -24,13 +24,13 @@ import (
 	"gvisor.dev/gvisor/pkg/waiter"
 )
 
-const hostNIC tcpip.NICID = 1
-
 // Host is a user-space IPv4 host with one address. It answers ping.
 type Host struct {
 	address     netip.Addr
 	device      Device
 	stack       *stack.Stack
+	nic         tcpip.NICID
+	ownsStack   bool
 	zeroWindows zeroWindowFilter
 
 	inputMutex sync.Mutex
@@ -48,32 +48,63 @@ type ICMPError struct {
 	Packet []byte
 }
 
-// NewHost starts a host on device, and takes ownership of the device.
+// HostStack is one netstack for many Hosts. A netstack has a goroutine for each CPU, which is too many for
+// each of thousands of simulated hosts. Its hosts reach one another only through their devices.
+type HostStack struct {
+	stack *stack.Stack
+}
+
+// NewHostStack returns a stack without hosts.
+func NewHostStack() (*HostStack, error) { return newHostStack(false) }
+
+func newHostStack(hasLoopback bool) (*HostStack, error) {
+	netstack := stack.New(stack.Options{
+		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
+		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol, icmp.NewProtocol4},
+		HandleLocal:        hasLoopback,
+	})
+	if err := configureTCP(netstack); err != nil {
+		netstack.Destroy()
+		return nil, fmt.Errorf("configure netstack: %s", err)
+	}
+	return &HostStack{netstack}, nil
+}
+
+// Close ends the connections of all hosts. Close the hosts first, or their peers get resets.
+func (s *HostStack) Close() { s.stack.Destroy() }
+
+// NewHost starts a host with its own stack on device, and takes ownership of the device.
 func NewHost(device Device, address netip.Addr) (*Host, error) {
+	own, err := newHostStack(true)
+	if err != nil {
+		return nil, err
+	}
+	host, err := own.AddHost(device, address)
+	if err != nil {
+		own.Close()
+		return nil, err
+	}
+	host.ownsStack = true
+	return host, nil
+}
+
+// AddHost is NewHost on this stack. The host's connections end only when they or the stack are closed.
+func (s *HostStack) AddHost(device Device, address netip.Addr) (*Host, error) {
 	if !address.Is4() {
 		return nil, fmt.Errorf("host address is %s, expected an IPv4 address", address)
 	}
-	host := &Host{address: address, device: device, dialed: map[uint16]*TCPConn{}}
-	host.stack = stack.New(stack.Options{
-		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
-		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol, icmp.NewProtocol4},
-		HandleLocal:        true,
-	})
+	host := &Host{address: address, device: device, stack: s.stack, nic: s.stack.NextNICID(), dialed: map[uint16]*TCPConn{}}
 	host.coalescer.Init(true)
 	host.zeroWindows.nextSequence = map[hostFlow]uint32{}
-	err := configureTCP(host.stack)
-	if err == nil {
-		err = host.stack.CreateNIC(hostNIC, &hostLink{Endpoint: channel.New(0, uint32(device.GetMTU()), ""), host: host})
-	}
+	err := s.stack.CreateNIC(host.nic, &hostLink{Endpoint: channel.New(0, uint32(device.GetMTU()), ""), host: host})
 	if err == nil {
 		local := tcpip.ProtocolAddress{Protocol: ipv4.ProtocolNumber, AddressWithPrefix: tcpip.AddrFrom4(address.As4()).WithPrefix()}
-		err = host.stack.AddProtocolAddress(hostNIC, local, stack.AddressProperties{})
+		err = s.stack.AddProtocolAddress(host.nic, local, stack.AddressProperties{})
 	}
 	if err != nil {
-		host.stack.Destroy()
 		return nil, fmt.Errorf("create host %s: %s", address, err)
 	}
-	host.stack.SetRouteTable([]tcpip.Route{{Destination: header.IPv4EmptySubnet, NIC: hostNIC}})
+	s.stack.AddRoute(tcpip.Route{Destination: header.IPv4EmptySubnet, NIC: host.nic})
 	device.SetReceiver(host.receivePackets)
 	return host, nil
 }
@@ -97,7 +128,11 @@ func configureTCP(netstack *stack.Stack) tcpip.Error {
 // Close closes the device and then ends all connections, so peers are not notified.
 func (h *Host) Close() error {
 	err := h.device.Close()
-	h.stack.Destroy()
+	if h.ownsStack {
+		h.stack.Destroy()
+	} else {
+		_ = h.stack.RemoveNIC(h.nic) // It fails only if the host or the stack is already closed.
+	}
 	return err
 }
 
@@ -133,7 +168,7 @@ func (h *Host) openDatagramSocket(
 	}
 	// Netstack does not learn a path's MTU, so its packets must be allowed to be fragmented.
 	if err = endpoint.SetSockOptInt(tcpip.MTUDiscoverOption, int(tcpip.PMTUDiscoveryDont)); err == nil {
-		err = setAddress(endpoint, toFullAddress(address))
+		err = setAddress(endpoint, h.toFullAddress(address))
 	}
 	if err != nil {
 		endpoint.Close()
@@ -202,8 +237,8 @@ func (h *Host) inspectPacket(packet header.IPv4) {
 	}
 }
 
-func toFullAddress(address netip.AddrPort) tcpip.FullAddress {
-	return tcpip.FullAddress{NIC: hostNIC, Addr: tcpip.AddrFromSlice(address.Addr().Unmap().AsSlice()), Port: address.Port()}
+func (h *Host) toFullAddress(address netip.AddrPort) tcpip.FullAddress {
+	return tcpip.FullAddress{NIC: h.nic, Addr: tcpip.AddrFromSlice(address.Addr().Unmap().AsSlice()), Port: address.Port()}
 }
 
 // hostLink is netstack's view of a Device.

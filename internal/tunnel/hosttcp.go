@@ -60,7 +60,7 @@ func (h *Host) DialTCPFrom(ctx context.Context, localPort uint16, remote netip.A
 	entry, writable := waiter.NewChannelEntry(waiter.WritableEvents)
 	queue.EventRegister(&entry)
 	defer queue.EventUnregister(&entry)
-	stackErr := endpoint.Connect(toFullAddress(remote))
+	stackErr := endpoint.Connect(h.toFullAddress(remote))
 	if _, isStarted := stackErr.(*tcpip.ErrConnectStarted); isStarted {
 		select {
 		case <-writable:
@@ -88,7 +88,7 @@ func (h *Host) bindTCP(queue *waiter.Queue, port uint16) (tcpip.Endpoint, uint16
 		return nil, 0, fmt.Errorf("create TCP socket: %s", err)
 	}
 	endpoint.SocketOptions().SetReuseAddress(port != 0)
-	if err := endpoint.Bind(toFullAddress(netip.AddrPortFrom(h.address, port))); err != nil {
+	if err := endpoint.Bind(h.toFullAddress(netip.AddrPortFrom(h.address, port))); err != nil {
 		endpoint.Close()
 		return nil, 0, fmt.Errorf("bind TCP port %d: %s", port, err)
 	}

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"errors"
 	"net/netip"
 	"time"
 
@@ -24,16 +25,23 @@ func NewLightClient(config ClientConfig) (*LightClient, error) {
 	if c.wireGuard, err = newWireGuard(config.PrivateKey, config.ListenAddress, c); err != nil {
 		return nil, err
 	}
+	if err := enableControlMessages(c.udp); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	c.startSending(config)
+	c.workers.Go(func() { c.readMessages(maxCoalescedBytes) })
+	return c, nil
+}
+
+func (c *LightClient) startSending(config ClientConfig) {
 	c.gateway = c.newPeer(config.ServerPublicKey, netip.Addr{})
 	c.gateway.endpoint.remote = config.Endpoint
-	c.workers.Go(func() { c.readMessages(maxMessageBytes) })
 	c.workers.Go(func() {
 		c.drainQueue(batchSize, func(packets [][]byte) error {
 			c.gateway.writePackets(packets)
 			return nil
 		})
 	})
-	return c, nil
 }
 
 // SetEndpoint ends the current session and starts a handshake with the gateway at endpoint.

@@ -1,6 +1,7 @@
 package tunnel
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -55,19 +56,29 @@ type wireGuard struct {
 	workers sync.WaitGroup
 	// floatingAddress is as in ServerConfig.
 	floatingAddress netip.Addr
+	// sharedSocketAddress is valid if the socket belongs to a SharedSocket. It is then the source of every message.
+	sharedSocketAddress netip.Addr
 
 	mutex        sync.RWMutex
 	peersByIndex map[uint32]*peer
 }
 
 func newWireGuard(privateKey fleet.Key, address netip.AddrPort, policy wireGuardPolicy) (*wireGuard, error) {
-	config, err := buildNoiseConfig(privateKey)
-	if err != nil {
-		return nil, err
-	}
 	udp, err := listenUDP(address)
 	if err != nil {
 		return nil, fmt.Errorf("start WireGuard on %s: %w", address, err)
+	}
+	s, err := newWireGuardOnSocket(privateKey, udp, policy)
+	if err != nil {
+		return nil, errors.Join(err, udp.Close())
+	}
+	return s, nil
+}
+
+func newWireGuardOnSocket(privateKey fleet.Key, udp *net.UDPConn, policy wireGuardPolicy) (*wireGuard, error) {
+	config, err := buildNoiseConfig(privateKey)
+	if err != nil {
+		return nil, err
 	}
 	s := &wireGuard{port: newPort(), policy: policy, noise: config, udp: udp, socket: ipv4.NewPacketConn(udp), peersByIndex: map[uint32]*peer{}}
 	s.macs.Init(device.NoisePublicKey(config.StaticKeypair.Public))
@@ -81,12 +92,13 @@ func (s *wireGuard) GetMTU() int { return MTU }
 func (s *wireGuard) GetPort() uint16 { return s.udp.LocalAddr().(*net.UDPAddr).AddrPort().Port() }
 
 // Close implements Device.
-func (s *wireGuard) Close() error {
+func (s *wireGuard) Close() (err error) {
 	if s.isClosed() {
 		return nil
 	}
-	s.closePort()
-	err := s.socket.Close()
+	if s.closePort(); !s.sharedSocketAddress.IsValid() {
+		err = s.socket.Close()
+	}
 	s.workers.Wait()
 	return err
 }
@@ -107,6 +119,7 @@ func (s *wireGuard) findPeer(index uint32) *peer {
 }
 
 func (s *wireGuard) sendMessages(destination udpPath, messages ...[]byte) {
+	destination.local = cmp.Or(s.sharedSocketAddress, destination.local)
 	if writeDatagrams(s.socket, messages, destination) != nil {
 		s.dropCount.Add(uint64(len(messages)))
 	}

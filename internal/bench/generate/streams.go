@@ -2,7 +2,7 @@ package generate
 
 // addOpenStreams holds streams open in a gap, beside two passes, and then kills a gateway.
 func addOpenStreams(b *builder) {
-	duration := b.setDuration(100, 20)
+	duration := b.setDuration(100, 12)
 	for range selectForm(b, 2, 1) {
 		b.addLoadedContact(b.newContact(b.newStation(), b.newSpacecraft(), interval{selectForm(b, 10.0, 2), duration}))
 	}
@@ -11,9 +11,9 @@ func addOpenStreams(b *builder) {
 		b.addContact(b.newContact(b.newStation(), b.newSpacecraft(), interval{duration - 1, duration}))
 	}
 	waiting, whole := b.completeFleet(4), interval{0, duration}
-	b.addHeldStreams(waiting, selectForm(b, 10_000, 400), whole.getSubinterval(0, 0.5))
+	b.addHeldStreams(waiting, selectForm(b, 10_000, 200), whole.getSubinterval(0, 0.5))
 	// These measure acceptance and save latency around the fault.
-	b.addHeldStreams(waiting, selectForm(b, 500, 50), whole.getSubinterval(0.5, 0.98))
+	b.addHeldStreams(waiting, selectForm(b, 500, 30), whole.getSubinterval(0.5, 0.98))
 	b.addGatewayFault(kill, 0, 0.6*duration, 0.2*duration)
 }
 

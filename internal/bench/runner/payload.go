@@ -25,10 +25,10 @@ type payloadServer struct {
 	hasSYN map[*row]bool
 }
 
-// attachPayload listens on the ports of the payload's rows. Closing the result ends all its goroutines.
+// attachPayload listens on the ports of the payload's rows. Closing r.stacks ends its goroutines.
 func (r *runner) attachPayload(payload fleet.Payload, device tunnel.Device) (io.Closer, error) {
 	server := &payloadServer{recorder: r.recorder, rows: r.rows, address: payload.Address, hasSYN: map[*row]bool{}}
-	host, err := tunnel.NewHost(observedDevice{device, server.inspectPacket}, payload.Address)
+	host, err := r.stacks.addHost(observedDevice{device, server.inspectPacket}, payload.Address)
 	if err != nil {
 		return nil, err
 	}

@@ -52,6 +52,7 @@ type runner struct {
 	cluster *cluster.Cluster
 	rows    *rowTable
 	tunnels *tunnelPool
+	stacks  stackPool
 	usage   usageTotals // Only a gateway part reads it.
 }
 
@@ -111,6 +112,7 @@ func prepareOutputDirectory(directory string) error {
 func (r *runner) runCluster(ctx context.Context, options cluster.Options) (err error) {
 	r.Logger.Info("starting the cluster", "gateways", options.Fleet.GatewayCount, "stations", len(options.Fleet.Stations),
 		"spacecraft", len(options.Fleet.Spacecraft), "engineers", len(options.Fleet.Accounts))
+	defer r.stacks.closeStacks()
 	if r.cluster, err = cluster.Start(ctx, options); err != nil {
 		return err
 	}
@@ -142,6 +144,7 @@ func (r *runner) runWorkload(parent context.Context) (err error) {
 		r.stopObserving()
 		cancel()
 		r.tunnels.closeTunnels()
+		r.stacks.closeStacks()
 		tasks.Wait()
 	}()
 	observers := []func(context.Context){r.sampleUsage, r.collectProfiles}

@@ -20,6 +20,8 @@ const (
 	gatewayCheckInterval = 300 * time.Millisecond
 	// tunnelLinger lets a client acknowledge a retransmitted FIN.
 	tunnelLinger = 10 * time.Second
+	// sharedSocketCount sockets, each with one reader, serve all engineers on loopback.
+	sharedSocketCount = 256
 )
 
 type startHostFunc func(device tunnel.Device, address netip.Addr) (*tunnel.Host, error)
@@ -30,7 +32,9 @@ type tunnelPool struct {
 	startHost  startHostFunc
 	gateways   []*gatewayMonitor
 	byEngineer map[string]*engineerTunnel
-	isClosed   atomic.Bool
+	// sockets is empty unless the gateways are on loopback.
+	sockets  []*tunnel.SharedSocket
+	isClosed atomic.Bool
 }
 
 // gatewayMonitor makes the health probes of `passvpn connect` once for all clients of a gateway.
@@ -66,6 +70,14 @@ func newTunnelPool(target *cluster.Cluster, startHost startHostFunc) (*tunnelPoo
 	for index, engineer := range target.GetRegistry().Engineers {
 		pool.byEngineer[engineer.Name] = &engineerTunnel{index: index}
 	}
+	for pool.gateways[0].endpoint.Addr().IsLoopback() && len(pool.sockets) < min(sharedSocketCount, len(pool.byEngineer)) {
+		socket, err := tunnel.NewSharedSocket()
+		if err != nil {
+			pool.closeTunnels()
+			return nil, err
+		}
+		pool.sockets = append(pool.sockets, socket)
+	}
 	return pool, nil
 }
 
@@ -91,8 +103,9 @@ func (p *tunnelPool) acquireHost(engineer string) (host *tunnel.Host, release fu
 func (p *tunnelPool) openTunnel(t *engineerTunnel, engineer string) error {
 	profile := p.cluster.BuildProfile(engineer)
 	// A gateway under load limits handshakes by source address, so each engineer has its own on loopback.
-	source := netip.IPv4Unspecified()
-	if p.gateways[0].endpoint.Addr().IsLoopback() {
+	source, newClient := netip.IPv4Unspecified(), tunnel.NewLightClient
+	if len(p.sockets) > 0 {
+		newClient = p.sockets[t.index%len(p.sockets)].AddClient
 		source = netip.AddrFrom4([4]byte{127, byte(1 + t.index>>16), byte(t.index >> 8), byte(t.index)})
 	}
 	config := tunnel.ClientConfig{ListenAddress: netip.AddrPortFrom(source, 0), Endpoint: p.selectEndpoint(t, p.gateways[t.index%len(p.gateways)])}
@@ -100,7 +113,7 @@ func (p *tunnelPool) openTunnel(t *engineerTunnel, engineer string) error {
 	if err != nil {
 		return err
 	}
-	device, err := tunnel.NewLightClient(config)
+	device, err := newClient(config)
 	if err != nil {
 		return err
 	}
@@ -128,11 +141,14 @@ func (t *engineerTunnel) closeHost(isForced bool) {
 	}
 }
 
-// closeTunnels ends every client connection, without notifying the gateways.
+// closeTunnels closes every tunnel, without notifying the gateways.
 func (p *tunnelPool) closeTunnels() {
 	p.isClosed.Store(true)
 	for _, t := range p.byEngineer {
 		t.closeHost(true)
+	}
+	for _, socket := range p.sockets {
+		_ = socket.Close() // Closing a UDP socket loses nothing.
 	}
 }
 
