@@ -33,7 +33,12 @@ func (b *Buffer) FindExtents(offset uint64) []Extent {
 	if offset < b.Start {
 		return nil
 	}
-	return b.Extents[sort.Search(len(b.Extents), func(index int) bool { return b.Extents[index].End > offset }):]
+	return b.Extents[b.countExtentsThrough(offset):]
+}
+
+// countExtentsThrough returns the number of extents that end at or below offset.
+func (b *Buffer) countExtentsThrough(offset uint64) int {
+	return sort.Search(len(b.Extents), func(index int) bool { return b.Extents[index].End > offset })
 }
 
 // appendExtent reports whether extent was contiguous and added at least one byte.

@@ -22,6 +22,7 @@ type Command struct {
 	// Other operations on Stream.
 	Release     *Release        `cbor:",omitempty"`
 	Receive     *Receive        `cbor:",omitempty"`
+	Merge       *Merge          `cbor:",omitempty"`
 	SetPriority *fleet.Priority `cbor:",omitempty"`
 	Cancel      bool            `cbor:",omitempty"`
 	// Lose fails a stream whose bytes a spacecraft cannot read from its disk.

@@ -111,6 +111,9 @@ func (t *transaction) applyToStream(command *Command) {
 		t.releaseStream(stream, command.Release)
 	case command.Receive != nil:
 		t.updateStream(stream, func() { t.receiveBytes(stream, command.Receive) })
+	case command.Merge != nil:
+		merged := Extent{Index: t.index, Offset: command.Merge.Offset, End: command.Merge.Offset + t.payloadBytes}
+		t.updateStream(stream, func() { t.isPayloadKept = stream.GetBuffer(command.Merge.IsInbound).mergeExtents(merged, t.result) })
 	case command.SetPriority != nil:
 		t.updateStream(stream, func() { t.setPriority(stream, *command.SetPriority) })
 	case command.Cancel:

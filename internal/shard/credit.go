@@ -253,7 +253,7 @@ func (q *queueLeader) countAdmissibleBytes(spec *custody.Spec, offset uint64) (i
 	if volumeBytes, isKnown := q.countFreeVolume(spec, smallBytes); isKnown && volumeBytes < freeBytes {
 		freeBytes, reason = volumeBytes, ReasonContactVolume
 	}
-	if q.queue.GetCustomerUsage(spec.Customer).OutboundExtentCount >= admission.MaxExtentCount {
+	if q.host.isIndexFull(q.queue.GetCustomerUsage(spec.Customer).CountOutboundIndexBytes()) {
 		return 0, ReasonQueueFull
 	}
 	return freeBytes, reason

@@ -80,6 +80,7 @@ type Host struct {
 	deferred       deferralQueue
 	reservedBytes  int64
 	bulk           bulkWindow
+	index          indexState
 	pendingNotices map[fleet.DeviceID][]Notice
 
 	// Client side.
@@ -100,6 +101,7 @@ func NewHost(config Config) *Host {
 	}
 	host.localEvents.timer = config.Loop.NewTimer(host.commitLocalEvents)
 	host.deferred.timer = config.Loop.NewTimer(host.submitDeferred)
+	host.index = indexState{scheduled: map[mergeKey]struct{}{}, timer: config.Loop.NewTimer(host.startDueMerges)}
 	host.registerHandlers()
 	host.registerReportHandlers()
 	return host

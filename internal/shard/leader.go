@@ -120,8 +120,12 @@ func (q *queueLeader) observeResult(command *custody.Command, result *custody.Re
 		q.scheduleExpiry(command.SaveDatagram.Datagram.Deadline)
 		q.notifyDatagrams()
 	}
-	if command.Append != nil {
+	if command.Append != nil && result.Stream != nil {
 		q.scheduleEstimates()
+		q.scheduleMerge(result.Stream, false, command.Append.Offset)
+	}
+	if command.Receive != nil && result.Stream != nil {
+		q.scheduleMerge(result.Stream, true, command.Receive.Offset)
 	}
 }
 

@@ -42,6 +42,9 @@ func (q *queueLeader) updatePressure() {
 	for _, customer := range slices.Sorted(maps.Keys(customers)) {
 		usage := q.queue.GetCustomerUsage(customer)
 		pressure := usage.GetPressure(min(q.getDownlinkLimitBytes()/int64(len(customers)), usage.InboundBytes+diskBytes))
+		if q.host.isIndexFull(usage.CountInboundIndexBytes()) {
+			pressure = admission.PressureFull
+		}
 		if pressure != admission.PressureNone || q.store.isOverloaded {
 			armTimer(q.store.pressureTimer, pressurePollInterval)
 		}

@@ -15,8 +15,15 @@ const (
 	MaxStreamCount = 32768
 	// MaxDatagramCount limits a customer's waiting datagrams on one spacecraft.
 	MaxDatagramCount = 16384
-	// MaxExtentCount bounds the index that a customer's tiny writes can build in one direction.
-	MaxExtentCount = 1 << 19
+	// LargeExtentBytes of backlog may have one extent. Further extents, and all datagrams, are excess index.
+	LargeExtentBytes = 32 << 10
+	// MaxIndexBytes is the excess index of a node from which each customer may have
+	// only GuaranteedIndexBytes of it, for each spacecraft and direction.
+	MaxIndexBytes        = 48 << 20
+	GuaranteedIndexBytes = 16 << 10
+	// The memory of one index entry, with its location in the log, as BenchmarkBacklogMemory measures it.
+	extentIndexBytes   = 80
+	datagramIndexBytes = 260
 
 	reserveDivisor = 32
 	// A stream whose reader keeps up holds less than this, and is not paused by its customer's backlog.
@@ -48,6 +55,20 @@ func (u *Usage) SumPending() (total int64) {
 		total += byteCount
 	}
 	return total
+}
+
+// CountOutboundIndexBytes returns the excess index memory of the outbound streams and the datagrams.
+func (u *Usage) CountOutboundIndexBytes() int64 {
+	return countExcessExtents(u.OutboundExtentCount, u.OutboundBytes)*extentIndexBytes + int64(u.DatagramCount)*datagramIndexBytes
+}
+
+// CountInboundIndexBytes returns the excess index memory of the inbound streams.
+func (u *Usage) CountInboundIndexBytes() int64 {
+	return countExcessExtents(u.InboundExtentCount, u.InboundBytes) * extentIndexBytes
+}
+
+func countExcessExtents(extentCount int, byteCount int64) int64 {
+	return max(int64(extentCount)-byteCount/LargeExtentBytes, 0)
 }
 
 func getPriorityIndex(priority fleet.Priority) int {
@@ -109,7 +130,7 @@ const (
 // GetPressure compares a customer's received bytes with its share of the receiving queue.
 func (u *Usage) GetPressure(shareBytes int64) Pressure {
 	switch {
-	case u.InboundBytes >= shareBytes || u.InboundExtentCount >= MaxExtentCount || u.StreamCount > 2*MaxStreamCount:
+	case u.InboundBytes >= shareBytes || u.StreamCount > 2*MaxStreamCount:
 		return PressureFull
 	case u.InboundBytes >= shareBytes-shareBytes/8:
 		return PressureHigh

@@ -1,0 +1,92 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"passvpn/internal/custody/admission"
+	"passvpn/internal/fleet"
+)
+
+// A slow client has each TCP segment committed by itself, and every extent costs memory.
+// The leader therefore rewrites each run of small extents as one (journal/backlog-memory.md).
+
+const (
+	// The extents of a run start in one block of runBlockBytes, and have their deadlines in one interval.
+	runBlockBytes = 256 << 10
+	// A merged extent has its last byte's deadline, so the interval is how late the first byte may expire.
+	maxRunInterval     = 2 * time.Second
+	runLifetimeDivisor = 100
+	// MinRunExtentCount is the length of the shortest run that is merged.
+	MinRunExtentCount = 4
+)
+
+// Merge replaces extents by the entry's payload, which has the same bytes from Offset on.
+type Merge struct {
+	Offset    uint64
+	IsInbound bool `cbor:",omitempty"`
+}
+
+// GetBuffer returns the buffer of one direction.
+func (s *Stream) GetBuffer(isInbound bool) *Buffer {
+	if isInbound {
+		return &s.In.Buffer
+	}
+	return &s.Out.Buffer
+}
+
+// FindMergeableRun returns the first run of small extents that ends above start and at or below end, or nil.
+// The run holds the bytes from offset on.
+func (s *Stream) FindMergeableRun(isInbound bool, start, end uint64) (run []Extent, offset uint64) {
+	buffer, interval := s.GetBuffer(isInbound), fleet.Time(max(min(s.Spec.Lifetime/runLifetimeDivisor, maxRunInterval), 1))
+	extents, first := buffer.Extents, buffer.countExtentsThrough(start)
+	continuesRun := func(index int) bool {
+		return index > 0 && index < len(extents) && extents[index].Offset/runBlockBytes == extents[index-1].Offset/runBlockBytes &&
+			extents[index].Deadline/interval == extents[index-1].Deadline/interval
+	}
+	for continuesRun(first) {
+		first--
+	}
+	for last := first; last < len(extents) && extents[last].End <= end; last++ {
+		if continuesRun(last + 1) {
+			continue
+		}
+		run = extents[first : last+1]
+		if len(run) >= MinRunExtentCount && extents[last].End-run[0].Offset < uint64(len(run))*admission.LargeExtentBytes {
+			return run, buffer.getExtentStart(first)
+		}
+		first = last + 1
+	}
+	return nil, 0
+}
+
+// getExtentStart returns the first offset that is read from the extent at index.
+func (b *Buffer) getExtentStart(index int) uint64 {
+	if index == 0 {
+		return b.Start
+	}
+	return b.Extents[index-1].End
+}
+
+// CountExcessIndexBytes sums the excess index memory of all queues, customers and directions.
+func (m *Machine) CountExcessIndexBytes() (byteCount int64) {
+	for _, queue := range m.queues {
+		for _, usage := range queue.usage {
+			byteCount += usage.CountOutboundIndexBytes() + usage.CountInboundIndexBytes()
+		}
+	}
+	return byteCount
+}
+
+// mergeExtents replaces the extents that merged covers. It reports false if they have been released.
+func (b *Buffer) mergeExtents(merged Extent, result *Result) bool {
+	first, end := b.countExtentsThrough(merged.Offset), b.countExtentsThrough(merged.End)
+	if first == end || b.getExtentStart(first) < merged.Offset || b.Extents[end-1].End != merged.End {
+		return false
+	}
+	for _, extent := range b.Extents[first:end] {
+		merged.Deadline, result.ReleasedPayloads = max(merged.Deadline, extent.Deadline), append(result.ReleasedPayloads, extent.Index)
+	}
+	b.Extents = slices.Concat(b.Extents[:first], []Extent{merged}, b.Extents[end:])
+	return true
+}

@@ -1,0 +1,68 @@
+package custody
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"passvpn/internal/fleet"
+)
+
+// Appends overlap, and each merge applies after further appends and releases.
+func TestMergeKeepsEveryByteAndBoundsItsDeadline(t *testing.T) {
+	pair, random := newTestPair(t), rand.New(rand.NewPCG(1, 2))
+	number := pair.ground.openStream(0)
+	stream := pair.ground.getStream(number)
+	out, deadlines, mergeCount := &stream.Out, map[uint64]fleet.Time{}, 0
+	var run []Extent
+	var runOffset uint64
+	for range 1000 {
+		pair.now = pair.now.Add(time.Duration(random.IntN(400)) * time.Millisecond)
+		overlapBytes := min(out.Saved, random.Uint64N(3)*300)
+		deadlines[out.Saved] = pair.now.Add(testLifetime)
+		pair.ground.apply(number, Command{Append: &Append{Offset: out.Saved - overlapBytes}}, int(overlapBytes)+1+random.IntN(1400))
+		if random.IntN(30) == 0 {
+			pair.ground.indexStream(stream, -1)
+			out.releaseBelow(out.Start+random.Uint64N(out.CountHeldBytes()+1), &Result{})
+			pair.ground.indexStream(stream, +1)
+		}
+		if random.IntN(4) == 0 {
+			if run != nil {
+				pair.ground.apply(number, Command{Merge: &Merge{Offset: runOffset}}, int(run[len(run)-1].End-runOffset))
+				mergeCount++
+			}
+			run, runOffset = stream.FindMergeableRun(false, 0, out.Saved)
+		}
+		for offset, deadline := range deadlines {
+			if offset < out.Start {
+				delete(deadlines, offset)
+			} else if extent := out.FindExtents(offset)[0]; extent.Offset > offset || !pair.ground.retained[extent.Index] ||
+				extent.Deadline < deadline || extent.Deadline > deadline.Add(maxRunInterval) {
+				t.Fatalf("offset %d with deadline %d is in extent %+v", offset, deadline, extent)
+			}
+		}
+	}
+	if mergeCount < 50 {
+		t.Fatalf("%d runs were merged, expected at least 50", mergeCount)
+	}
+}
+
+func TestLargeExtentsAreNotMerged(t *testing.T) {
+	pair := newTestPair(t)
+	stream := pair.ground.getStream(pair.ground.openStream(0))
+	for range 20 {
+		pair.ground.apply(stream.ID.Number, Command{Append: &Append{Offset: stream.Out.Saved}}, 32<<10)
+	}
+	if run, _ := stream.FindMergeableRun(false, 0, stream.Out.Saved); run != nil {
+		t.Fatalf("FindMergeableRun returned %+v, expected nil", run)
+	}
+}
+
+func TestMergeOfReleasedBytesReleasesItsPayload(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.saveUpload(100)
+	pair.advanceTime(testLifetime)
+	if pair.ground.apply(number, Command{Merge: &Merge{}}, 100); len(pair.ground.retained) != 0 {
+		t.Fatalf("payloads %v are retained, expected none", pair.ground.retained)
+	}
+}

@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/custody/admission"
+	"passvpn/internal/loop"
+)
+
+// This file bounds the memory that indexes the backlog (journal/backlog-memory.md).
+
+const (
+	// Bytes that a pass or a reader takes within mergeDelay are not rewritten.
+	mergeDelay = 2 * time.Second
+	// Each merge reads at most maxReadExtentCount extents at a time.
+	maxActiveMergeCount = 8
+	indexBytesCacheTime = 100 * time.Millisecond
+)
+
+// mergeKey names one direction of a stream.
+type mergeKey struct {
+	leader    *queueLeader
+	number    uint64
+	isInbound bool
+}
+
+// mergeTask has the offsets from start to end, whose runs have not been examined.
+type mergeTask struct {
+	mergeKey
+	start, end uint64
+	dueAt      time.Duration
+}
+
+// indexState is shared by the shards of a node.
+type indexState struct {
+	// scheduled has the keys of the tasks that wait or are active.
+	scheduled   map[mergeKey]struct{}
+	tasks       []mergeTask
+	activeCount int
+	timer       loop.Timer
+
+	excessBytes       int64
+	excessBytesExpiry time.Duration
+}
+
+// scheduleMerge has the bytes that are saved from start on examined after mergeDelay.
+func (q *queueLeader) scheduleMerge(stream *custody.Stream, isInbound bool, start uint64) {
+	state, key := &q.host.index, mergeKey{q, stream.ID.Number, isInbound}
+	if _, isScheduled := state.scheduled[key]; isScheduled || len(stream.GetBuffer(isInbound).Extents) < custody.MinRunExtentCount {
+		return
+	}
+	state.scheduled[key] = struct{}{}
+	state.tasks = append(state.tasks, mergeTask{key, start, stream.GetBuffer(isInbound).Saved, q.host.config.Loop.Now() + mergeDelay})
+	armTimer(state.timer, mergeDelay)
+}
+
+func (h *Host) startDueMerges() {
+	for state := &h.index; len(state.tasks) > 0 && state.activeCount < maxActiveMergeCount; {
+		task := state.tasks[0]
+		if delay := task.dueAt - h.config.Loop.Now(); delay > 0 {
+			state.timer.Reset(delay)
+			return
+		}
+		state.tasks[0], state.tasks, state.activeCount = mergeTask{}, state.tasks[1:], state.activeCount+1
+		task.mergeNextRun()
+	}
+}
+
+func (t *mergeTask) mergeNextRun() {
+	q, state := t.leader, &t.leader.host.index
+	stream := q.queue.GetStream(t.number)
+	isLive := stream != nil && !q.isStopped
+	if isLive {
+		if run, offset := stream.FindMergeableRun(t.isInbound, t.start, t.end); run != nil {
+			t.start = run[len(run)-1].End
+			t.readRun(run, offset, make([]byte, 0, t.start-offset))
+			return
+		}
+	}
+	delete(state.scheduled, t.mergeKey)
+	state.activeCount--
+	state.timer.Reset(0)
+	if isLive && stream.GetBuffer(t.isInbound).Saved > t.end {
+		q.scheduleMerge(stream, t.isInbound, t.end)
+	}
+}
+
+// readRun appends the bytes of extents to merged, which starts at offset, and then proposes it.
+func (t *mergeTask) readRun(extents []custody.Extent, offset uint64, merged []byte) {
+	q, count := t.leader, min(len(extents), maxReadExtentCount)
+	q.shard.readExtents(q.buildID(t.number), extents[:count], offset+uint64(len(merged)), func(data []byte) {
+		switch merged = append(merged, data...); {
+		case data == nil || q.isStopped:
+			t.mergeNextRun()
+		case count < len(extents):
+			t.readRun(extents[count:], offset, merged)
+		default:
+			command := custody.Command{Stream: q.buildID(t.number), Merge: &custody.Merge{Offset: offset, IsInbound: t.isInbound}}
+			q.shard.submitProposal(command, merged, func(*custody.Result) { t.mergeNextRun() })
+		}
+	})
+}
+
+// isIndexFull reports whether a customer, whose part of a queue's index has excessBytes, may add nothing to it.
+func (h *Host) isIndexFull(excessBytes int64) bool {
+	if excessBytes < admission.GuaranteedIndexBytes {
+		return false
+	}
+	if state, now := &h.index, h.config.Loop.Now(); now >= state.excessBytesExpiry {
+		state.excessBytes, state.excessBytesExpiry = 0, now+indexBytesCacheTime
+		for _, shard := range h.replicas {
+			state.excessBytes += shard.machine.CountExcessIndexBytes()
+		}
+	}
+	return h.index.excessBytes >= admission.MaxIndexBytes
+}

@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"bytes"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/custody/admission"
+	"passvpn/internal/fleet"
+	"passvpn/internal/link"
+	"passvpn/internal/loop"
+	"passvpn/internal/plan"
+	"passvpn/internal/replication"
+	"passvpn/internal/rpc"
+	"passvpn/internal/vfs"
+)
+
+type absentLinks struct{}
+
+func (absentLinks) Start(*fleet.Spacecraft, fleet.Fence, link.Store) {}
+func (absentLinks) Stop(fleet.SpacecraftID)                          {}
+
+// startIndexFixture runs one gateway in virtual time. Customers 1 and 2 each have an open stream.
+func startIndexFixture(t *testing.T) (scheduler *loop.Scheduler, q *queueLeader, streams []*custody.Stream) {
+	scheduler = loop.NewScheduler(1)
+	records := fleet.Records{Groups: []fleet.Placement{{Group: 1, Epoch: 1, Replicas: []string{"gateway"}}}, Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}}
+	for id := byte(1); id <= 2; id++ {
+		records.Customers = append(records.Customers, fleet.Customer{ID: fleet.CustomerID(id)})
+		records.Payloads = append(records.Payloads, fleet.Payload{Spacecraft: 1, Customer: fleet.CustomerID(id), Address: netip.AddrFrom4([4]byte{10, 128, 1, id})})
+	}
+	nodeLoop, random, registry := scheduler.NewLoop(), rand.New(rand.NewPCG(1, 2)), fleet.NewRegistry(records)
+	host := NewHost(Config{
+		Loop: nodeLoop, Random: random, Links: absentLinks{}, Router: rpc.NewRouter(rpc.Config{Name: "gateway", Loop: nodeLoop, Random: random}),
+		Clock:       fleet.ClockFunc(func() fleet.Time { return fleet.Time(1e18).Add(scheduler.Now()) }),
+		GetRegistry: func() *fleet.Registry { return registry }, GetFreeBytes: func() uint64 { return 1 << 40 },
+		GetPlan: func() *plan.Plan { return &plan.Plan{} },
+	})
+	replicas, err := replication.Open(replication.Config{
+		Name: "gateway", Loop: nodeLoop, FS: vfs.NewMemory(), Random: random, Logger: slog.New(slog.DiscardHandler), NewStateMachine: host.NewStateMachine,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	replicas.SetPlacements(records.Groups, true)
+	scheduler.RunFor(time.Second)
+	q = host.replicas[1].queues[1]
+	for _, payload := range records.Payloads {
+		open := &custody.Open{Spec: custody.Spec{Customer: payload.Customer, PayloadAddress: netip.AddrPortFrom(payload.Address, 7), Lifetime: time.Hour}}
+		q.proposeCommand(0, custody.Command{Open: open}, nil, func(result *custody.Result) { streams = append(streams, result.Stream) })
+	}
+	scheduler.RunFor(time.Second)
+	return scheduler, q, streams
+}
+
+func TestSmallExtentsAreMergedInBothDirections(t *testing.T) {
+	const writeBytes, writeCount = 1000, 1000
+	scheduler, q, streams := startIndexFixture(t)
+	stream, content := streams[0], make([]byte, writeBytes*writeCount)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	for offset := uint64(0); offset < uint64(len(content)); offset += writeBytes {
+		q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{Offset: offset}}, content[offset:][:writeBytes], nil)
+		q.SaveData(stream.ID.Number, offset, content[offset:][:writeBytes])
+		scheduler.RunFor(5 * time.Millisecond)
+	}
+	scheduler.RunFor(3 * mergeDelay)
+	for _, isInbound := range []bool{false, true} {
+		var stored []byte
+		extents := stream.GetBuffer(isInbound).Extents
+		q.shard.readExtents(stream.ID, extents, 0, func(data []byte) { stored = data })
+		if scheduler.RunFor(time.Second); len(extents) > 16 || !bytes.Equal(stored, content) {
+			t.Errorf("with isInbound %t, %d extents hold %d bytes; expected at most 16 with the written content", isInbound, len(extents), len(stored))
+		}
+	}
+	if state := q.host.index; len(state.scheduled) != 0 || state.activeCount != 0 || state.timer.IsArmed() {
+		t.Errorf("the merge state is %+v, expected it idle", state)
+	}
+}
+
+func TestFullIndexRefusesOnlyCustomersAboveTheGuarantee(t *testing.T) {
+	scheduler, q, streams := startIndexFixture(t)
+	usage := q.queue.GetCustomerUsage(1)
+	for _, extentCount := range []int{10_000, 400_000, 10_000} {
+		usage.OutboundExtentCount, usage.InboundExtentCount = extentCount, extentCount
+		q.queue.GetCustomerUsage(2).OutboundExtentCount = 100
+		scheduler.RunFor(indexBytesCacheTime)
+		q.updatePressure()
+		for _, stream := range streams {
+			isRefused, isPaused := q.findRefusalReason(&stream.Spec, 1, false) == ReasonQueueFull, q.store.pressure[stream.Spec.Customer] == admission.PressureFull
+			if expected := extentCount == 400_000 && stream.Spec.Customer == 1; isRefused != expected || isPaused != expected {
+				t.Errorf("with %d extents, customer %d has isRefused %t and isPaused %t, expected %t", extentCount, stream.Spec.Customer, isRefused, isPaused, expected)
+			}
+		}
+	}
+}
