@@ -21,7 +21,7 @@ func ComputeUpdate(base, target View) Update {
 // ComputeStationUpdate is ComputeUpdate for what a station may know: its own record and
 // contacts, the gateways, the placement and the spacecraft. It has nothing about customers.
 func ComputeStationUpdate(base, target View, station string) Update {
-	diff := plan.ComputeDiff(base.Plan.SelectStation(station), target.Plan.SelectStation(station))
+	diff := plan.ComputeStationDiff(base.Plan, target.Plan, station)
 	return buildUpdate(selectStationRecords(base.Registry, station), selectStationRecords(target.Registry, station), diff)
 }
 

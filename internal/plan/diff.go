@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"passvpn/internal/fleet"
 )
@@ -38,22 +39,50 @@ func (d Diff) CountChanges() int {
 // ComputeDiff returns the difference that turns base into target.
 func ComputeDiff(base, target *Plan) Diff {
 	diff := Diff{BaseVersion: base.version, Version: target.version, Horizon: target.horizon}
-	names := append(base.ListSpacecraftNames(), target.ListSpacecraftNames()...)
-	slices.Sort(names)
-	for _, name := range slices.Compact(names) {
-		before, after := base.bySpacecraft[name], target.bySpacecraft[name]
-		if before == after {
-			continue
-		}
-		change := SpacecraftDiff{Spacecraft: name, Added: subtractContacts(after.listAll(), before.listAll())}
-		for _, contact := range subtractContacts(before.listAll(), after.listAll()) {
-			change.Removed = append(change.Removed, contact.ID)
-		}
-		if len(change.Added)+len(change.Removed) > 0 {
-			diff.Changes = append(diff.Changes, change)
+	for name, before := range base.bySpacecraft {
+		if after := target.bySpacecraft[name]; before != after {
+			diff.addChange(name, before.contacts, after.listAll())
 		}
 	}
+	for name, after := range target.bySpacecraft {
+		if base.bySpacecraft[name] == nil {
+			diff.addChange(name, nil, after.contacts)
+		}
+	}
+	diff.sortChanges()
 	return diff
+}
+
+// ComputeStationDiff is ComputeDiff for only one station's contacts.
+func ComputeStationDiff(base, target *Plan, station string) Diff {
+	diff := Diff{BaseVersion: base.version, Version: target.version, Horizon: target.horizon}
+	removed, added := findDifferences(base.byStation[station].listAll(), target.byStation[station].listAll())
+	removedByName, addedByName := groupContacts(removed, getSpacecraftName), groupContacts(added, getSpacecraftName)
+	for name, contacts := range removedByName {
+		diff.addChange(name, contacts, addedByName[name])
+		delete(addedByName, name)
+	}
+	for name, contacts := range addedByName {
+		diff.addChange(name, nil, contacts)
+	}
+	diff.sortChanges()
+	return diff
+}
+
+// addChange adds the difference, if any, between two sorted lists of one spacecraft's contacts.
+func (d *Diff) addChange(spacecraft string, before, after []*fleet.Contact) {
+	removed, added := findDifferences(before, after)
+	change := SpacecraftDiff{Spacecraft: spacecraft, Added: added}
+	for _, contact := range removed {
+		change.Removed = append(change.Removed, contact.ID)
+	}
+	if len(removed)+len(added) > 0 {
+		d.Changes = append(d.Changes, change)
+	}
+}
+
+func (d *Diff) sortChanges() {
+	slices.SortFunc(d.Changes, func(a, b SpacecraftDiff) int { return strings.Compare(a.Spacecraft, b.Spacecraft) })
 }
 
 func indexByID(contacts []*fleet.Contact) map[fleet.ContactID]*fleet.Contact {
@@ -64,17 +93,19 @@ func indexByID(contacts []*fleet.Contact) map[fleet.ContactID]*fleet.Contact {
 	return byID
 }
 
-// subtractContacts returns the contacts that have no equal in others.
-func subtractContacts(contacts, others []*fleet.Contact) []*fleet.Contact {
-	byID := indexByID(others)
-	var remaining []*fleet.Contact
-	for _, contact := range contacts {
-		other := byID[contact.ID]
-		if other == nil || other.Station != contact.Station || other.End != contact.End || !slices.Equal(other.Rates, contact.Rates) {
-			remaining = append(remaining, contact)
+// findDifferences returns the contacts of each sorted list that have no equal in the other.
+func findDifferences(before, after []*fleet.Contact) (removed, added []*fleet.Contact) {
+	for len(before) > 0 && len(after) > 0 {
+		switch old, next := before[0], after[0]; {
+		case old == next || old.End == next.End && compareContacts(old, next) == 0 && slices.Equal(old.Rates, next.Rates):
+			before, after = before[1:], after[1:]
+		case compareContacts(old, next) <= 0:
+			removed, before = append(removed, old), before[1:]
+		default:
+			added, after = append(added, next), after[1:]
 		}
 	}
-	return remaining
+	return append(removed, before...), append(added, after...)
 }
 
 // ApplyDiff returns the next version. diff must come from ComputeDiff or
@@ -84,11 +115,15 @@ func (p *Plan) ApplyDiff(diff Diff) (*Plan, error) {
 		return nil, fmt.Errorf("%w: the change is based on version %d, but the plan is at version %d", ErrVersionMismatch, diff.BaseVersion, p.version)
 	}
 	var removed, added []*fleet.Contact
+	byID := map[fleet.ContactID]*fleet.Contact{}
 	for index, change := range diff.Changes {
 		if index > 0 && change.Spacecraft <= diff.Changes[index-1].Spacecraft {
 			return nil, fmt.Errorf("%w: changes of spacecraft %q are out of order", ErrInvalid, change.Spacecraft)
 		}
-		byID := indexByID(p.bySpacecraft[change.Spacecraft].listAll())
+		clear(byID)
+		for _, contact := range p.bySpacecraft[change.Spacecraft].listAll() {
+			byID[contact.ID] = contact
+		}
 		for _, id := range change.Removed {
 			if byID[id] == nil {
 				return nil, fmt.Errorf("%w: spacecraft %q has no contact %q to remove", ErrInvalid, change.Spacecraft, id)
@@ -145,8 +180,8 @@ func (p *Plan) SummarizeDiff(diff Diff, now fleet.Time) Summary {
 			summary.Removed = append(summary.Removed, contact)
 		}
 	}
-	slices.SortFunc(summary.Added, compareContacts)
-	slices.SortFunc(summary.Removed, compareContacts)
+	sortContacts(summary.Added)
+	sortContacts(summary.Removed)
 	slices.SortFunc(summary.Modified, func(a, b Modification) int { return compareContacts(a.After, b.After) })
 	return summary
 }

@@ -4,9 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"passvpn/internal/fleet"
@@ -49,13 +47,22 @@ func (p *Plan) PrepareEdit(edit Edit) (Diff, Summary, error) {
 			horizon = max(horizon, contact.End)
 		}
 	}
-	var shared map[string]*timeline
+	diff := Diff{BaseVersion: p.version, Version: p.version + 1, Horizon: horizon}
+	targets := groupContacts(contacts, getSpacecraftName)
 	if edit.IsMerge {
-		contacts, shared = p.mergeContacts(contacts, edit.Now)
+		p.addKeptContacts(targets, contacts, edit.Now)
+	} else {
+		for name := range p.bySpacecraft {
+			if targets[name] == nil {
+				targets[name] = nil
+			}
+		}
 	}
-	contacts = slices.DeleteFunc(contacts, func(contact *fleet.Contact) bool { return isPrunable(contact, edit.Now) })
-	target := &Plan{version: p.version + 1, horizon: horizon, bySpacecraft: updateIndex(shared, nil, contacts, getSpacecraftName)}
-	diff := ComputeDiff(p, target)
+	for name, target := range targets {
+		target = slices.DeleteFunc(target, func(contact *fleet.Contact) bool { return isPrunable(contact, edit.Now) })
+		diff.addChange(name, p.bySpacecraft[name].listAll(), sortContacts(target))
+	}
+	diff.sortChanges()
 	return diff, p.SummarizeDiff(diff, edit.Now), nil
 }
 
@@ -67,76 +74,62 @@ func (p *Plan) listOverlapping(contact *fleet.Contact) []*fleet.Contact {
 		func(other *fleet.Contact) bool { return other.Station != contact.Station })
 }
 
-// mergeContacts returns the timelines that a merge leaves unchanged, and the resulting contacts of all others in no particular order.
-func (p *Plan) mergeContacts(contacts []*fleet.Contact, now fleet.Time) (merged []*fleet.Contact, shared map[string]*timeline) {
-	superseded, shared := indexByID(contacts), maps.Clone(p.bySpacecraft)
-	for _, contact := range contacts {
-		delete(shared, contact.Spacecraft)
-		for _, other := range p.listOverlapping(contact) {
-			superseded[other.ID] = other
-		}
+// addKeptContacts adds to targets the existing contacts that a merge keeps, for each spacecraft that it affects.
+func (p *Plan) addKeptContacts(targets map[string][]*fleet.Contact, merged []*fleet.Contact, now fleet.Time) {
+	ids := make([]fleet.ContactID, len(merged))
+	var superseded []*fleet.Contact
+	for index, contact := range merged {
+		ids[index], superseded = contact.ID, append(superseded, p.listOverlapping(contact)...)
 	}
-	isRemoved := func(contact *fleet.Contact) bool { return superseded[contact.ID] != nil || isPrunable(contact, now) }
+	supersededByName := groupContacts(append(superseded, p.findContacts(ids)...), getSpacecraftName)
 	for name, line := range p.bySpacecraft {
-		if shared[name] != nil && !slices.ContainsFunc(line.contacts, isRemoved) {
-			continue
-		}
-		delete(shared, name)
-		for _, contact := range line.contacts {
-			if superseded[contact.ID] == nil {
-				contacts = append(contacts, contact)
-			}
+		if targets[name] != nil || supersededByName[name] != nil || line.countEnded(now.Add(-Retention)) > 0 {
+			targets[name] = mergeSorted(line.contacts, slices.Compact(sortContacts(supersededByName[name])), sortContacts(targets[name]))
 		}
 	}
-	return contacts, shared
 }
 
-// selectIDs returns the set of the plan's IDs that match.
-func (p *Plan) selectIDs(matchID func(fleet.ContactID) bool) map[fleet.ContactID]bool {
-	selected := map[fleet.ContactID]bool{}
-	for _, line := range p.bySpacecraft {
-		for _, contact := range line.contacts {
-			if matchID(contact.ID) {
-				selected[contact.ID] = true
-			}
-		}
-	}
-	return selected
-}
-
-// assignIDs builds the set of all existing IDs, which is slow for a large plan, only after a collision.
+// assignIDs gives each contact without an ID that of the existing contact that it overlaps most, or else an unused one.
 func (p *Plan) assignIDs(contacts []*fleet.Contact) {
-	assigned, firstIDs, isFirstID := indexByID(contacts), make([]fleet.ContactID, len(contacts)), make(map[fleet.ContactID]bool, len(contacts))
-	for index, contact := range contacts {
-		firstIDs[index] = generateID(contact, 0)
-		isFirstID[firstIDs[index]] = true
-	}
-	isColliding := p.selectIDs(func(id fleet.ContactID) bool { return isFirstID[id] })
-	getAllIDs := sync.OnceValue(func() map[fleet.ContactID]bool { return p.selectIDs(func(fleet.ContactID) bool { return true }) })
-	for index, contact := range contacts {
-		if contact.ID != "" {
-			continue
+	isAssigned := make(map[fleet.ContactID]bool, len(contacts))
+	var unassigned []*fleet.Contact
+	for _, contact := range contacts {
+		if contact.ID == "" {
+			unassigned = append(unassigned, contact)
+		} else {
+			isAssigned[contact.ID] = true
 		}
+	}
+	for _, contact := range unassigned {
 		var maxOverlap fleet.Time
 		for _, other := range p.listOverlapping(contact) {
-			overlap := min(contact.End, other.End) - max(contact.Start, other.Start)
-			if overlap > maxOverlap && assigned[other.ID] == nil {
+			if overlap := min(contact.End, other.End) - max(contact.Start, other.Start); overlap > maxOverlap && !isAssigned[other.ID] {
 				contact.ID, maxOverlap = other.ID, overlap
 			}
 		}
-		if id := firstIDs[index]; contact.ID == "" && assigned[id] == nil && !isColliding[id] {
-			contact.ID = id
+		isAssigned[contact.ID] = true
+	}
+	for attempt := 0; ; attempt++ {
+		if unassigned = slices.DeleteFunc(unassigned, func(contact *fleet.Contact) bool { return contact.ID != "" }); len(unassigned) == 0 {
+			return
 		}
-		for attempt := 1; contact.ID == ""; attempt++ {
-			if id := generateID(contact, attempt); assigned[id] == nil && !getAllIDs()[id] {
-				contact.ID = id
+		ids := make([]fleet.ContactID, len(unassigned))
+		for index, contact := range unassigned {
+			ids[index] = generateID(contact, attempt)
+		}
+		for _, existing := range p.findContacts(ids) {
+			isAssigned[existing.ID] = true
+		}
+		for index, id := range ids {
+			if !isAssigned[id] {
+				unassigned[index].ID, isAssigned[id] = id, true
 			}
 		}
-		assigned[contact.ID] = contact
 	}
 }
 
 func generateID(contact *fleet.Contact, attempt int) fleet.ContactID {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s\n%s\n%d\n%d", contact.Station, contact.Spacecraft, contact.Start, attempt))
-	return fleet.ContactID("c-" + hex.EncodeToString(digest[:6]))
+	key := appendString(appendString(make([]byte, 0, 64), contact.Station), contact.Spacecraft)
+	digest := sha256.Sum256(appendIntegers(key, uint64(contact.Start), uint64(attempt)))
+	return fleet.ContactID(hex.AppendEncode(append(make([]byte, 0, 16), "c-"...), digest[:6]))
 }

@@ -8,6 +8,7 @@ package plan
 
 import (
 	"cmp"
+	"hash/maphash"
 	"maps"
 	"math"
 	"slices"
@@ -33,6 +34,8 @@ type Plan struct {
 type timeline struct {
 	contacts    []*fleet.Contact
 	maxDuration time.Duration
+	// idHashes[i] is hashID of contacts[i].ID. Only a spacecraft's timeline has it.
+	idHashes []uint32
 }
 
 // New validates contacts and builds a plan from them. It merges adjacent rows
@@ -84,8 +87,7 @@ func (p *Plan) ListContacts(from, to fleet.Time) []*fleet.Contact {
 	for _, line := range p.bySpacecraft {
 		contacts = append(contacts, line.listRange(from, to)...)
 	}
-	slices.SortFunc(contacts, compareContacts)
-	return contacts
+	return sortContacts(contacts)
 }
 
 // ListSpacecraftContacts is ListContacts for one spacecraft.
@@ -98,18 +100,12 @@ func (p *Plan) ListStationContacts(station string, from, to fleet.Time) []*fleet
 	return p.byStation[station].listRange(from, to)
 }
 
-// SelectStation returns the same version with only one station's contacts.
-func (p *Plan) SelectStation(station string) *Plan {
-	selected := (&Plan{}).replaceContacts(nil, p.byStation[station].listAll())
-	selected.version, selected.horizon = p.version, p.horizon
-	return selected
-}
-
 func compareContacts(a, b *fleet.Contact) int {
 	if a.Start != b.Start {
 		return cmp.Compare(a.Start, b.Start)
 	}
-	return cmp.Compare(a.ID, b.ID)
+	// Only contacts without an ID can have the same one.
+	return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Spacecraft, b.Spacecraft), cmp.Compare(a.Station, b.Station))
 }
 
 func (t *timeline) listAll() []*fleet.Contact {
@@ -155,8 +151,8 @@ func (t *timeline) listRange(from, to fleet.Time) []*fleet.Contact {
 func (p *Plan) replaceContacts(removed, added []*fleet.Contact) *Plan {
 	return &Plan{
 		contactCount: p.contactCount - len(removed) + len(added),
-		bySpacecraft: updateIndex(p.bySpacecraft, removed, added, getSpacecraftName),
-		byStation:    updateIndex(p.byStation, removed, added, getStationName),
+		bySpacecraft: updateIndex(p.bySpacecraft, removed, added, getSpacecraftName, true),
+		byStation:    updateIndex(p.byStation, removed, added, getStationName, false),
 	}
 }
 
@@ -172,36 +168,101 @@ func groupContacts(contacts []*fleet.Contact, getKey func(*fleet.Contact) string
 	return groups
 }
 
-func updateIndex(index map[string]*timeline, removed, added []*fleet.Contact, getKey func(*fleet.Contact) string) map[string]*timeline {
-	updated := make(map[string]*timeline, len(index))
-	maps.Copy(updated, index)
+func updateIndex(index map[string]*timeline, removed, added []*fleet.Contact, getKey func(*fleet.Contact) string, hasIDHashes bool) map[string]*timeline {
+	updated := maps.Clone(index)
+	if updated == nil {
+		updated = map[string]*timeline{}
+	}
 	removedByKey, addedByKey := groupContacts(removed, getKey), groupContacts(added, getKey)
 	for key := range removedByKey {
 		if _, isListed := addedByKey[key]; !isListed {
 			addedByKey[key] = nil
 		}
 	}
-	isRemoved := map[*fleet.Contact]bool{}
 	for key, contacts := range addedByKey {
-		clear(isRemoved)
-		for _, contact := range removedByKey[key] {
-			isRemoved[contact] = true
-		}
-		for _, contact := range index[key].listAll() {
-			if !isRemoved[contact] {
-				contacts = append(contacts, contact)
+		line := &timeline{contacts: mergeSorted(index[key].listAll(), sortContacts(removedByKey[key]), sortContacts(contacts))}
+		for _, contact := range line.contacts {
+			if line.maxDuration = max(line.maxDuration, contact.End.Sub(contact.Start)); hasIDHashes {
+				line.idHashes = append(line.idHashes, hashID(contact.ID))
 			}
 		}
-		if len(contacts) == 0 {
+		if updated[key] = line; len(line.contacts) == 0 {
 			delete(updated, key)
-			continue
 		}
-		slices.SortFunc(contacts, compareContacts)
-		line := &timeline{contacts: contacts}
-		for _, contact := range contacts {
-			line.maxDuration = max(line.maxDuration, contact.End.Sub(contact.Start))
-		}
-		updated[key] = line
 	}
 	return updated
+}
+
+// mergeSorted returns existing without its subset removed, and with added. All are ordered by compareContacts.
+func mergeSorted(existing, removed, added []*fleet.Contact) []*fleet.Contact {
+	merged := make([]*fleet.Contact, 0, len(existing)-len(removed)+len(added))
+	for _, contact := range existing {
+		if len(removed) > 0 && removed[0] == contact {
+			removed = removed[1:]
+			continue
+		}
+		for len(added) > 0 && compareContacts(added[0], contact) < 0 {
+			merged, added = append(merged, added[0]), added[1:]
+		}
+		merged = append(merged, contact)
+	}
+	return append(merged, added...)
+}
+
+// sortContacts orders contacts in place by compareContacts. It copies
+// the start times, because following each pointer misses the cache.
+func sortContacts(contacts []*fleet.Contact) []*fleet.Contact {
+	type entry struct {
+		start   fleet.Time
+		contact *fleet.Contact
+	}
+	if slices.IsSortedFunc(contacts, compareContacts) {
+		return contacts
+	}
+	entries := make([]entry, len(contacts))
+	for index, contact := range contacts {
+		entries[index] = entry{contact.Start, contact}
+	}
+	slices.SortFunc(entries, func(a, b entry) int {
+		if a.start != b.start {
+			return cmp.Compare(a.start, b.start)
+		}
+		return compareContacts(a.contact, b.contact)
+	})
+	for index := range entries {
+		contacts[index] = entries[index].contact
+	}
+	return contacts
+}
+
+var idHashSeed = maphash.MakeSeed()
+
+func hashID(id fleet.ContactID) uint32 { return uint32(maphash.String(idHashSeed, string(id))) }
+
+// findContacts returns the contacts that have one of ids. It scans 4 bytes for
+// each contact, which costs less than copying an index of all IDs for each version.
+func (p *Plan) findContacts(ids []fleet.ContactID) (found []*fleet.Contact) {
+	filter := make([]uint64, len(ids)+64)
+	findBit := func(hash uint32) (word *uint64, mask uint64) {
+		return &filter[uint64(hash)*uint64(len(filter))>>32], 1 << (hash % 64)
+	}
+	for _, id := range ids {
+		word, mask := findBit(hashID(id))
+		*word |= mask
+	}
+	var candidates []*fleet.Contact
+	for _, line := range p.bySpacecraft {
+		for index, hash := range line.idHashes {
+			if word, mask := findBit(hash); *word&mask != 0 {
+				candidates = append(candidates, line.contacts[index])
+			}
+		}
+	}
+	byID := indexByID(candidates)
+	for _, id := range ids {
+		if contact := byID[id]; contact != nil {
+			found = append(found, contact)
+		}
+	}
+	return found
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -111,7 +112,7 @@ func TestVolumeAndEstimateMatchPerSecondModel(t *testing.T) {
 }
 
 func TestEditsKeepIndexesValidAndAreReversible(t *testing.T) {
-	current := &Plan{}
+	current, stationPart := &Plan{}, &Plan{}
 	for seed := range seedCount {
 		edit := Edit{Contacts: rowsGenerator.Example(seed), IsMerge: seed%4 != 0}
 		next, _ := applyEdit(t, current, edit)
@@ -125,10 +126,11 @@ func TestEditsKeepIndexesValidAndAreReversible(t *testing.T) {
 		if _, err := Normalize(all); err != nil || len(all) != next.CountContacts() {
 			t.Fatalf("seed %d: %d contacts, count %d, error %v", seed, len(all), next.CountContacts(), err)
 		}
+		stationPart = applyEncodedDiff(t, stationPart, wire.Encode(ComputeStationDiff(current, next, "gs-1")))
 		repeated, _, _ := next.PrepareEdit(edit)
 		reverted := applyEncodedDiff(t, next, wire.Encode(ComputeDiff(next, current)))
 		if difference := cmp.Diff(expected, next.ListStationContacts("gs-1", toTime(20), toTime(60))) +
-			cmp.Diff(expected, next.SelectStation("gs-1").ListContacts(toTime(20), toTime(60))) +
+			cmp.Diff(expected, stationPart.ListContacts(toTime(20), toTime(60))) +
 			cmp.Diff(current.ListContacts(0, MaxTime), reverted.ListContacts(0, MaxTime)) +
 			cmp.Diff(0, repeated.CountChanges()); difference != "" {
 			t.Fatalf("seed %d: %s", seed, difference)
@@ -197,6 +199,23 @@ func FuzzDecodeDiff(f *testing.F) {
 	})
 }
 
+func FuzzDecodeContactList(f *testing.F) {
+	encoded, _ := ContactList(rowsGenerator.Example(1)).MarshalBinary()
+	f.Add(encoded)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_ = new(Summary).UnmarshalBinary(data)
+		var contacts ContactList
+		if contacts.UnmarshalBinary(data) != nil {
+			return
+		}
+		_, expected, err := (&Plan{}).PrepareEdit(Edit{Contacts: contacts})
+		var actual Summary
+		if _, decodeErr := wire.Decode(wire.Encode(expected), &actual); err == nil && (decodeErr != nil || !cmp.Equal(expected, actual)) {
+			t.Errorf("decoded summary = %+v, error %v, expected %+v", actual, decodeErr, expected)
+		}
+	})
+}
+
 func BenchmarkLargePlan(b *testing.B) {
 	rows := make([]fleet.Contact, 250_000)
 	for index := range rows {
@@ -207,8 +226,13 @@ func BenchmarkLargePlan(b *testing.B) {
 	encoded := wire.Encode(diff)
 	large := applyEncodedDiff(b, &Plan{}, encoded)
 	shift, _, _ := large.PrepareEdit(Edit{Contacts: []fleet.Contact{newRow("gs-0", "sat-0", 5, 425, 2e6)}, IsMerge: true})
+	shiftedRows := slices.Clone(rows)
+	for index := range shiftedRows {
+		shiftedRows[index].End++
+	}
 	for name, operation := range map[string]func(){
 		"prepare_all":   func() { _, _, _ = (&Plan{}).PrepareEdit(Edit{Contacts: rows}) },
+		"prepare_shift": func() { _, _, _ = large.PrepareEdit(Edit{Contacts: shiftedRows}) },
 		"prepare_one":   func() { _, _, _ = large.PrepareEdit(Edit{Contacts: rows[:1], IsMerge: true}) },
 		"apply_all":     func() { applyEncodedDiff(b, &Plan{}, encoded) },
 		"apply_one":     func() { _, _ = large.ApplyDiff(shift) },

@@ -75,10 +75,20 @@ func validateText(field, text string) error {
 		return fmt.Errorf("%s has %d bytes, expected at most %d", field, len(text), maxTextBytes)
 	case !unicode.IsLetter(first) && !unicode.IsDigit(first):
 		return fmt.Errorf("%s %q must begin with a letter or a digit", field, text)
+	case isVisibleASCII(text):
 	case !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl) || strings.TrimSpace(text) != text:
 		return fmt.Errorf("%s %q contains a control character, trailing space or invalid UTF-8", field, text)
 	}
 	return nil
+}
+
+func isVisibleASCII(text string) bool {
+	for index := range len(text) {
+		if text[index] <= ' ' || text[index] > '~' {
+			return false
+		}
+	}
+	return true
 }
 
 // Normalize validates rows, merges adjacent rows of one link unless their IDs
@@ -88,7 +98,7 @@ func Normalize(rows []fleet.Contact) ([]fleet.Contact, error) {
 	if err != nil {
 		return nil, err
 	}
-	slices.SortStableFunc(normalized, compareContacts)
+	sortContacts(normalized)
 	contacts := make([]fleet.Contact, len(normalized))
 	for index, contact := range normalized {
 		contacts[index] = *contact
@@ -96,26 +106,17 @@ func Normalize(rows []fleet.Contact) ([]fleet.Contact, error) {
 	return contacts, nil
 }
 
-// normalizeContacts returns copies, ordered by link and then by start time.
+// normalizeContacts returns copies, grouped by link and then ordered by start time.
 func normalizeContacts(rows []fleet.Contact) ([]*fleet.Contact, error) {
-	order := make([]int, len(rows))
 	for index := range rows {
 		if err := ValidateContact(&rows[index]); err != nil {
 			return nil, &ContactError{index, err}
 		}
-		order[index] = index
 	}
-	slices.SortFunc(order, func(i, j int) int {
-		a, b := &rows[i], &rows[j]
-		if a.Spacecraft != b.Spacecraft {
-			return strings.Compare(a.Spacecraft, b.Spacecraft)
-		}
-		return cmp.Or(strings.Compare(a.Station, b.Station), cmp.Compare(a.Start, b.Start), i-j)
-	})
 	contacts := make([]*fleet.Contact, 0, len(rows))
 	byID := map[fleet.ContactID]*fleet.Contact{}
 	var current *fleet.Contact
-	for _, index := range order {
+	for _, index := range sortRowsByLink(rows) {
 		row := rows[index]
 		isSameLink := current != nil && current.Spacecraft == row.Spacecraft && current.Station == row.Station
 		if isSameLink && row.Start < current.End {
@@ -138,6 +139,42 @@ func normalizeContacts(rows []fleet.Contact) ([]*fleet.Contact, error) {
 		current.ID, byID[row.ID] = row.ID, current
 	}
 	return contacts, nil
+}
+
+// sortRowsByLink returns the indexes of rows, grouped by spacecraft and station, and ordered by start time within a link.
+func sortRowsByLink(rows []fleet.Contact) []int {
+	type entry struct {
+		start               fleet.Time
+		stationIndex, index int
+	}
+	assignIndex := func(indexes map[string]int, name string) int {
+		index, isKnown := indexes[name]
+		if !isKnown {
+			index = len(indexes)
+			indexes[name] = index
+		}
+		return index
+	}
+	var groups [][]entry
+	spacecraftIndexes, stationIndexes := map[string]int{}, map[string]int{}
+	for index := range rows {
+		row := &rows[index]
+		groupIndex := assignIndex(spacecraftIndexes, row.Spacecraft)
+		if groupIndex == len(groups) {
+			groups = append(groups, nil)
+		}
+		groups[groupIndex] = append(groups[groupIndex], entry{row.Start, assignIndex(stationIndexes, row.Station), index})
+	}
+	order := make([]int, 0, len(rows))
+	for _, group := range groups {
+		slices.SortFunc(group, func(a, b entry) int {
+			return cmp.Or(a.stationIndex-b.stationIndex, cmp.Compare(a.start, b.start), a.index-b.index)
+		})
+		for _, sorted := range group {
+			order = append(order, sorted.index)
+		}
+	}
+	return order
 }
 
 // appendSegments appends the segments that change a rate.

@@ -90,8 +90,8 @@ func ImportPlan(input io.Reader, options Options) (File, []Notice, error) {
 
 func (im *importer) readNative(input io.Reader) (File, error) {
 	file, err := ReadPlan(input)
-	if err != nil {
-		return File{}, err
+	if err != nil || len(im.Stations)+len(im.Spacecraft)+len(im.NameMap) == 0 {
+		return file, err
 	}
 	var selected []fleet.Contact
 	for _, contact := range file.Contacts {

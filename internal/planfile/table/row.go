@@ -69,6 +69,9 @@ func (r *Row) GetFloat(column string) float64 {
 
 // GetUint returns a non-negative integer, which may be written as 2000000, 2,000,000, 2000000.0 or 2E+06.
 func (r *Row) GetUint(column string) uint64 {
+	if value, err := strconv.ParseUint(r.GetText(column), 10, 53); err == nil {
+		return value
+	}
 	if ambiguousNumber.MatchString(r.GetText(column)) {
 		r.reportInvalid(column, "an integer without that separator, which could be a decimal or a thousands separator")
 		return 0

@@ -60,8 +60,12 @@ func ReadText(input io.Reader) ([]byte, error) {
 		return nil, errors.New("the file contains NUL bytes: expected text in UTF-8, or in UTF-16 with a byte order mark")
 	}
 	data = bytes.TrimPrefix(data, []byte("\ufeff"))
-	data = bytes.ReplaceAll(data, []byte("\u00a0"), []byte(" "))
-	return bytes.ReplaceAll(bytes.ReplaceAll(data, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n")), nil
+	for _, replacement := range [][2]string{{"\u00a0", " "}, {"\r\n", "\n"}, {"\r", "\n"}} {
+		if old := []byte(replacement[0]); bytes.Contains(data, old) { // ReplaceAll always copies.
+			data = bytes.ReplaceAll(data, old, []byte(replacement[1]))
+		}
+	}
+	return data, nil
 }
 
 func decodeUTF16(data []byte, order binary.ByteOrder) []byte {
