@@ -63,6 +63,9 @@ func completeRecords(current *fleet.Registry, added *fleet.Records, lastIDs *idC
 			added.Tokens[index].Device = cmp.Or(row.Device, device)
 		}
 	}
+	if len(added.Spacecraft)+len(added.Payloads) == 0 {
+		return allocateDeviceAddresses(current, added)
+	}
 	allocateShards(current, added)
 	return cmp.Or(allocatePrefixes(current, added), allocatePayloadAddresses(current, added), allocateDeviceAddresses(current, added))
 }

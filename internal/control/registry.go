@@ -49,8 +49,8 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 	retireNodeNames(current, &records, change.Remove)
 	retirePayloads(current, &records, change.Remove.Payloads)
 	countRevocations(current, &records, change.Update.Devices)
-	next := fleet.NewRegistry(records)
-	if err := validateRegistry(next); err != nil {
+	next := current.DeriveRegistry(records)
+	if err := validateRegistry(current, next); err != nil {
 		return added, err
 	}
 	if change.Author != "" {
@@ -127,6 +127,7 @@ func cascadeChange(current *fleet.Registry, change *RegistryChange) {
 	for index, row := range change.Update.Groups {
 		if old := current.GetPlacement(row.Group); old != nil {
 			change.Update.Groups[index].Epoch = max(row.Epoch, old.Epoch+1)
+			change.Update.Groups[index].IsAdded = old.IsAdded
 		}
 	}
 	for _, row := range change.Remove.Spacecraft {
@@ -144,7 +145,9 @@ func cascadeChange(current *fleet.Registry, change *RegistryChange) {
 	for _, row := range change.Remove.Devices {
 		isDeviceRevoked[row.ID] = true
 	}
-	change.Remove.Devices = nil
+	if change.Remove.Devices = nil; len(isEngineerRemoved)+len(isDeviceRevoked) == 0 {
+		return
+	}
 	for _, device := range current.Devices {
 		if isEngineerRemoved[device.Engineer] || isDeviceRevoked[device.ID] {
 			device.IsRevoked, isDeviceRevoked[device.ID] = true, true

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -231,5 +233,46 @@ func TestRemovedNodeNameIsNeverReused(t *testing.T) {
 				t.Errorf("adding %s returned %v, expected ErrConflict", name, err)
 			}
 		}
+	}
+}
+
+func TestIncrementalRegistryMatchesRebuiltOne(t *testing.T) {
+	state, random, acceptedCount := newSeededState(t), rand.New(rand.NewPCG(1, 0)), 0
+	followed := state.GetView()
+	for step := range 2500 {
+		before, key := state.GetView(), byte(1+random.IntN(255))
+		name := fmt.Sprint("engineer-", random.IntN(400))
+		engineer := fleet.Engineer{ID: fleet.EngineerID(1 + random.IntN(int(state.lastIDs.Engineer))), Name: name, Customer: 1, Role: fleet.AccessEngineer}
+		token := fleet.Token{Hash: fmt.Sprintf("%064x", key), Engineer: engineer.ID, Device: fleet.DeviceID(random.IntN(2)) * fleet.DeviceID(engineer.ID)}
+		var change RegistryChange
+		for range 1 + random.IntN(2) {
+			[]func(){
+				func() { change.Add = newAccount(name, key) },
+				func() { change.Add.Tokens = []fleet.Token{token} },
+				func() { change.Update.Engineers = []fleet.Engineer{engineer} },
+				func() { change.Update.Tokens = []fleet.Token{token} },
+				func() { change.Remove.Engineers = []fleet.Engineer{engineer} },
+				func() { change.Remove.Devices = []fleet.Device{{ID: token.Device}} },
+				func() { change.Remove.Tokens = []fleet.Token{token} },
+			}[random.IntN(7)]()
+		}
+		if _, err := state.Apply(Command{Registry: &change}); err == nil {
+			acceptedCount++
+		}
+		expected := fleet.NewRegistry(state.GetView().Registry.Records)
+		var err error
+		followed, err = followed.ApplyUpdate(ComputeUpdate(before, state.GetView()))
+		if err := errors.Join(err, validateRegistry(&fleet.Registry{}, expected)); err != nil {
+			t.Fatalf("step %d: %v", step, err)
+		}
+		listResults := func(r *fleet.Registry) []any {
+			return []any{r.Records, r.GetEngineer(engineer.ID), r.GetEngineerByName(name), r.GetDevice(token.Device), r.GetDeviceByKey(fleet.Key{key}), r.GetToken(token.Hash)}
+		}
+		if !reflect.DeepEqual(listResults(expected), listResults(state.GetView().Registry)) || !reflect.DeepEqual(listResults(expected), listResults(followed.Registry)) {
+			t.Fatalf("step %d: lookups differ from those of a rebuilt registry after %+v", step, change)
+		}
+	}
+	if acceptedCount < 400 {
+		t.Errorf("%d changes were accepted, expected at least 400", acceptedCount)
 	}
 }

@@ -63,5 +63,5 @@ func (v View) ApplyUpdate(update Update) (View, error) {
 		return View{}, err
 	}
 	records.Version = update.RegistryVersion
-	return View{Registry: fleet.NewRegistry(records), Plan: next}, nil
+	return View{Registry: v.Registry.DeriveRegistry(records), Plan: next}, nil
 }

@@ -31,21 +31,43 @@ type validator struct {
 	err        error
 }
 
-func validateRegistry(registry *fleet.Registry) error {
+// validateRegistry checks what may have become invalid since previous, which is valid.
+// It relies on cascadeChange for the devices and tokens of removed engineers and revoked devices.
+func validateRegistry(previous, registry *fleet.Registry) error {
+	if registry.HasDuplicateAccountKey() || slices.ContainsFunc(previous.Customers, func(row fleet.Customer) bool { return registry.GetCustomer(row.ID) == nil }) {
+		previous = &fleet.Registry{}
+	}
 	v := &validator{registry: registry, nodeKinds: map[string]string{}, isRetired: map[string]bool{}}
 	for _, name := range registry.RetiredNames {
 		v.isRetired[name] = true
 	}
 	v.checkGateways()
 	v.checkGroups()
-	v.checkStations()
-	v.checkSpacecraft()
-	v.checkCustomers()
-	v.checkPayloads()
-	v.checkEngineers()
-	v.checkDevices()
-	v.checkTokens()
+	hasSameSpacecraft := fleet.IsSameSlice(previous.Spacecraft, registry.Spacecraft)
+	if !hasSameSpacecraft || !fleet.IsSameSlice(previous.Gateways, registry.Gateways) ||
+		!fleet.IsSameSlice(previous.Stations, registry.Stations) || !fleet.IsSameSlice(previous.RetiredNames, registry.RetiredNames) {
+		v.checkStations()
+		v.checkSpacecraft()
+	}
+	if !fleet.IsSameSlice(previous.Customers, registry.Customers) {
+		v.checkCustomers()
+	}
+	if !hasSameSpacecraft || !fleet.IsSameSlice(previous.Payloads, registry.Payloads) {
+		v.checkPayloads()
+	}
+	v.checkEngineers(listChangedRows(previous.Engineers, registry.Engineers, func(row *fleet.Engineer) fleet.EngineerID { return row.ID }))
+	v.checkDevices(listChangedRows(previous.Devices, registry.Devices, func(row *fleet.Device) fleet.DeviceID { return row.ID }))
+	v.checkTokens(listChangedRows(previous.Tokens, registry.Tokens, func(row *fleet.Token) string { return row.Hash }))
 	return v.err
+}
+
+func listChangedRows[K, V comparable](before, after []V, getKey func(*V) K) (rows []*V) {
+	fleet.VisitChangedRows(before, after, getKey, isShallowEqual, func(_, next *V) {
+		if next != nil {
+			rows = append(rows, next)
+		}
+	})
+	return rows
 }
 
 func (v *validator) reportError(cause error, format string, arguments ...any) {
@@ -202,11 +224,11 @@ func (v *validator) checkPayloads() {
 	}
 }
 
-func (v *validator) checkEngineers() {
-	for index, row := range v.registry.Engineers {
+func (v *validator) checkEngineers(rows []*fleet.Engineer) {
+	for _, row := range rows {
 		v.checkName("engineer", row.Name)
 		switch {
-		case v.registry.GetEngineerByName(row.Name) != &v.registry.Engineers[index]:
+		case v.registry.GetEngineerByName(row.Name).ID != row.ID:
 			v.reportError(ErrConflict, "already exists")
 		case row.Role == fleet.AccessOperator:
 			if row.Customer != 0 {
@@ -220,8 +242,8 @@ func (v *validator) checkEngineers() {
 	}
 }
 
-func (v *validator) checkDevices() {
-	for index, row := range v.registry.Devices {
+func (v *validator) checkDevices(rows []*fleet.Device) {
+	for _, row := range rows {
 		v.checkLabel("device", row.Name)
 		switch {
 		case !row.IsRevoked && v.registry.GetEngineer(row.Engineer) == nil:
@@ -232,9 +254,9 @@ func (v *validator) checkDevices() {
 			v.reportError(ErrInvalid, "address %s is reserved for the inbox", row.Address)
 		case !DeviceRange.Contains(row.Address):
 			v.reportError(ErrInvalid, "address %s is outside %s", row.Address, DeviceRange)
-		case v.registry.GetDeviceByAddress(row.Address) != &v.registry.Devices[index]:
+		case v.registry.GetDeviceByAddress(row.Address).ID != row.ID:
 			v.reportError(ErrConflict, "shares address %s with another device", row.Address)
-		case v.registry.GetDeviceByKey(row.PublicKey) != &v.registry.Devices[index]:
+		case v.registry.GetDeviceByKey(row.PublicKey).ID != row.ID:
 			// The error names the new device, because the old one may be another customer's.
 			v.name = v.registry.GetDeviceByKey(row.PublicKey).Name
 			v.reportError(ErrConflict, "public key %s is already registered or revoked", row.PublicKey)
@@ -242,8 +264,8 @@ func (v *validator) checkDevices() {
 	}
 }
 
-func (v *validator) checkTokens() {
-	for _, row := range v.registry.Tokens {
+func (v *validator) checkTokens(rows []*fleet.Token) {
+	for _, row := range rows {
 		v.checkLabel("token", row.Name)
 		switch device := v.registry.GetDevice(row.Device); {
 		case len(row.Hash) != 2*sha256.Size || strings.Trim(row.Hash, "0123456789abcdef") != "":

@@ -62,11 +62,13 @@ type Gateway struct {
 }
 
 // Placement names the gateways that should hold a Raft group. The first is the
-// preferred leader. Shards are numbered from 1 without gaps, and their count never changes.
+// preferred leader. Shards are numbered from 1 without gaps, and are never removed.
 type Placement struct {
 	Group    GroupID  `json:"group"`
 	Epoch    uint64   `json:"epoch"`
 	Replicas []string `json:"replicas"`
+	// IsAdded marks a shard that was added to a running cluster. It records no device owners.
+	IsAdded bool `json:"is_added,omitempty"`
 }
 
 // Station is a ground station's registry record.

@@ -16,56 +16,68 @@ type Registry struct {
 	payloadByName        map[string]*Payload
 	customerByID         map[CustomerID]*Customer
 	customerByName       map[string]*Customer
-	engineerByID         map[EngineerID]*Engineer
-	engineerByName       map[string]*Engineer
-	deviceByID           map[DeviceID]*Device
-	deviceByAddress      map[netip.Addr]*Device
-	deviceByPublicKey    map[Key]*Device
-	tokenByHash          map[string]*Token
+	engineerByID         layeredIndex[EngineerID, Engineer]
+	engineerByName       layeredIndex[string, Engineer]
+	deviceByID           layeredIndex[DeviceID, Device]
+	deviceByAddress      layeredIndex[netip.Addr, Device]
+	deviceByPublicKey    layeredIndex[Key, Device]
+	tokenByHash          layeredIndex[string, Token]
 	payloadsBySpacecraft map[SpacecraftID][]*Payload
 	payloadsByCustomer   map[CustomerID][]*Payload
 	shardCount           int
+	originalShardCount   int
 }
 
 // NewRegistry indexes records and takes ownership of them. It does not validate them.
-func NewRegistry(records Records) *Registry {
-	registry := &Registry{
-		Records:              records,
-		gatewayByName:        buildIndex(records.Gateways, func(record *Gateway) string { return record.Name }),
-		placementByGroup:     buildIndex(records.Groups, func(record *Placement) GroupID { return record.Group }),
-		stationByName:        buildIndex(records.Stations, func(record *Station) string { return record.Name }),
-		spacecraftByID:       buildIndex(records.Spacecraft, func(record *Spacecraft) SpacecraftID { return record.ID }),
-		spacecraftByName:     buildIndex(records.Spacecraft, func(record *Spacecraft) string { return record.Name }),
-		payloadByAddress:     buildIndex(records.Payloads, func(record *Payload) netip.Addr { return record.Address }),
-		payloadByName:        buildIndex(records.Payloads, func(record *Payload) string { return record.Name }),
-		customerByID:         buildIndex(records.Customers, func(record *Customer) CustomerID { return record.ID }),
-		customerByName:       buildIndex(records.Customers, func(record *Customer) string { return record.Name }),
-		engineerByID:         buildIndex(records.Engineers, func(record *Engineer) EngineerID { return record.ID }),
-		engineerByName:       buildIndex(records.Engineers, func(record *Engineer) string { return record.Name }),
-		deviceByID:           buildIndex(records.Devices, func(record *Device) DeviceID { return record.ID }),
-		deviceByAddress:      buildIndex(records.Devices, func(record *Device) netip.Addr { return record.Address }),
-		deviceByPublicKey:    buildIndex(records.Devices, func(record *Device) Key { return record.PublicKey }),
-		tokenByHash:          buildIndex(records.Tokens, func(record *Token) string { return record.Hash }),
-		payloadsBySpacecraft: map[SpacecraftID][]*Payload{},
-		payloadsByCustomer:   map[CustomerID][]*Payload{},
+func NewRegistry(records Records) *Registry { return (&Registry{}).DeriveRegistry(records) }
+
+// DeriveRegistry is NewRegistry, but shares the indexes of the records that it has in common with r.
+func (r *Registry) DeriveRegistry(records Records) *Registry {
+	next := *r
+	next.Records = records
+	next.gatewayByName = buildIndex(records.Gateways, func(record *Gateway) string { return record.Name })
+	next.placementByGroup = buildIndex(records.Groups, func(record *Placement) GroupID { return record.Group })
+	next.stationByName = buildIndex(records.Stations, func(record *Station) string { return record.Name })
+	if !IsSameSlice(r.Spacecraft, records.Spacecraft) {
+		next.spacecraftByID = buildIndex(records.Spacecraft, func(record *Spacecraft) SpacecraftID { return record.ID })
+		next.spacecraftByName = buildIndex(records.Spacecraft, func(record *Spacecraft) string { return record.Name })
 	}
-	for index := range records.Payloads {
-		payload := &records.Payloads[index]
-		registry.payloadsBySpacecraft[payload.Spacecraft] = append(registry.payloadsBySpacecraft[payload.Spacecraft], payload)
-		registry.payloadsByCustomer[payload.Customer] = append(registry.payloadsByCustomer[payload.Customer], payload)
+	if !IsSameSlice(r.Customers, records.Customers) {
+		next.customerByID = buildIndex(records.Customers, func(record *Customer) CustomerID { return record.ID })
+		next.customerByName = buildIndex(records.Customers, func(record *Customer) string { return record.Name })
 	}
+	if !IsSameSlice(r.Payloads, records.Payloads) {
+		next.indexPayloads()
+	}
+	next.engineerByID.updateRows(r.Engineers, records.Engineers, func(record *Engineer) EngineerID { return record.ID })
+	next.engineerByName.updateRows(r.Engineers, records.Engineers, func(record *Engineer) string { return record.Name })
+	next.deviceByID.updateRows(r.Devices, records.Devices, func(record *Device) DeviceID { return record.ID })
+	next.deviceByAddress.updateRows(r.Devices, records.Devices, func(record *Device) netip.Addr { return record.Address })
+	next.deviceByPublicKey.updateRows(r.Devices, records.Devices, func(record *Device) Key { return record.PublicKey })
+	next.tokenByHash.updateRows(r.Tokens, records.Tokens, func(record *Token) string { return record.Hash })
+	next.shardCount, next.originalShardCount = 0, 0
 	for _, placement := range records.Groups {
-		registry.shardCount = max(registry.shardCount, int(placement.Group))
+		if next.shardCount = max(next.shardCount, int(placement.Group)); !placement.IsAdded {
+			next.originalShardCount = max(next.originalShardCount, int(placement.Group))
+		}
 	}
-	return registry
+	return &next
 }
 
-func buildIndex[K comparable, V any](records []V, getKey func(*V) K) map[K]*V {
-	recordsByKey := make(map[K]*V, len(records))
-	for index := range records {
-		recordsByKey[getKey(&records[index])] = &records[index]
+func (r *Registry) indexPayloads() {
+	r.payloadByAddress = buildIndex(r.Payloads, func(record *Payload) netip.Addr { return record.Address })
+	r.payloadByName = buildIndex(r.Payloads, func(record *Payload) string { return record.Name })
+	r.payloadsBySpacecraft, r.payloadsByCustomer = map[SpacecraftID][]*Payload{}, map[CustomerID][]*Payload{}
+	for index := range r.Payloads {
+		payload := &r.Payloads[index]
+		r.payloadsBySpacecraft[payload.Spacecraft] = append(r.payloadsBySpacecraft[payload.Spacecraft], payload)
+		r.payloadsByCustomer[payload.Customer] = append(r.payloadsByCustomer[payload.Customer], payload)
 	}
-	return recordsByKey
+}
+
+// HasDuplicateAccountKey reports whether two engineers share a name, or two devices an address or a key.
+func (r *Registry) HasDuplicateAccountKey() bool {
+	return r.engineerByName.hasDuplicate || r.deviceByAddress.hasDuplicate || r.deviceByPublicKey.hasDuplicate
 }
 
 // GetGateway returns the gateway with the given name.
@@ -98,22 +110,24 @@ func (r *Registry) GetCustomer(id CustomerID) *Customer { return r.customerByID[
 func (r *Registry) GetCustomerByName(name string) *Customer { return r.customerByName[name] }
 
 // GetEngineer returns the engineer with the given id.
-func (r *Registry) GetEngineer(id EngineerID) *Engineer { return r.engineerByID[id] }
+func (r *Registry) GetEngineer(id EngineerID) *Engineer { return r.engineerByID.getRow(id) }
 
 // GetEngineerByName returns the engineer with the given name.
-func (r *Registry) GetEngineerByName(name string) *Engineer { return r.engineerByName[name] }
+func (r *Registry) GetEngineerByName(name string) *Engineer { return r.engineerByName.getRow(name) }
 
 // GetDevice returns the device with the given id.
-func (r *Registry) GetDevice(id DeviceID) *Device { return r.deviceByID[id] }
+func (r *Registry) GetDevice(id DeviceID) *Device { return r.deviceByID.getRow(id) }
 
 // GetDeviceByAddress returns the device with the given address.
-func (r *Registry) GetDeviceByAddress(address netip.Addr) *Device { return r.deviceByAddress[address] }
+func (r *Registry) GetDeviceByAddress(address netip.Addr) *Device {
+	return r.deviceByAddress.getRow(address)
+}
 
 // GetDeviceByKey returns the device with the given key.
-func (r *Registry) GetDeviceByKey(key Key) *Device { return r.deviceByPublicKey[key] }
+func (r *Registry) GetDeviceByKey(key Key) *Device { return r.deviceByPublicKey.getRow(key) }
 
 // GetToken returns the token with the given hash.
-func (r *Registry) GetToken(hash string) *Token { return r.tokenByHash[hash] }
+func (r *Registry) GetToken(hash string) *Token { return r.tokenByHash.getRow(hash) }
 
 // ListSpacecraftPayloads returns the payloads on a spacecraft.
 func (r *Registry) ListSpacecraftPayloads(id SpacecraftID) []*Payload {
@@ -125,6 +139,9 @@ func (r *Registry) ListCustomerPayloads(id CustomerID) []*Payload { return r.pay
 
 // CountShards returns the number of custody shards.
 func (r *Registry) CountShards() int { return r.shardCount }
+
+// CountOriginalShards returns the number of shards with which the cluster was created.
+func (r *Registry) CountOriginalShards() int { return r.originalShardCount }
 
 // Flow is a device and a payload that may exchange traffic.
 type Flow struct {
