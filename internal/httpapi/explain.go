@@ -72,7 +72,7 @@ func (r *request) findRouteCause(spacecraft *fleet.Spacecraft, routes []api.Rout
 	case next.Start > now:
 		return "between_passes", fmt.Sprintf("its next pass is over %s in %s, at %s", next.Station, formatDelay(next.Start), next.Start)
 	case !slices.Contains(status.Stations, api.NodeStatus{Name: next.Station, IsReachable: true}):
-		return "station_unreachable", fmt.Sprintf("a pass over %s is in progress, but %s does not hear that station", next.Station, r.Gateway)
+		return "station_unreachable", fmt.Sprintf("a pass over %s is in progress, but the leader of its shard does not hear that station", next.Station)
 	default:
 		return "no_lock", fmt.Sprintf("a pass over %s began %s ago, but the station has no carrier lock", next.Station, -formatDelay(next.Start))
 	}

@@ -44,7 +44,7 @@ func addStatusMetrics(set *metrics.Set, status *api.Status) {
 		set.AddBool("gateway_reachable", "Whether this gateway hears a gateway.", gateway.IsReachable, metrics.Labels{"gateway": gateway.Name})
 	}
 	for _, station := range status.Stations {
-		set.AddBool("station_reachable", "Whether this gateway hears a station.", station.IsReachable, metrics.Labels{"station": station.Name})
+		set.AddBool("station_reachable", "Whether the gateways that need a station hear it.", station.IsReachable, metrics.Labels{"station": station.Name})
 	}
 	for _, group := range status.Groups {
 		set.AddBool("group_has_leader", "Whether a Raft group has a known leader.", group.Leader != "", metrics.Labels{"group": fmt.Sprint(group.Group)})

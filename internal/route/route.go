@@ -20,7 +20,7 @@ import (
 const (
 	// UpdateInterval is how often a station repeats its Update to the gateways that serve its spacecraft.
 	UpdateInterval = 250 * time.Millisecond
-	// BroadcastInterval is how often it repeats it to the others, which only list routes.
+	// BroadcastInterval is how often it repeats it to the gateways that it follows, which only report its reachability.
 	BroadcastInterval = time.Second
 	// HoldTime is how long a session, a lease or a subscription lasts without a repeat.
 	HoldTime = 1500 * time.Millisecond

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"time"
 
 	"passvpn/internal/control"
 	"passvpn/internal/loop"
@@ -19,6 +20,13 @@ type Store interface {
 	// Save replaces the content atomically. It runs off the loop.
 	Save(data []byte) error
 }
+
+// After a write, the next one waits in proportion to its size, so that a series of small changes does not rewrite a large view each time.
+const (
+	saveDelayPerByte  = 50 * time.Microsecond
+	maxUndelayedBytes = 64 << 10
+	maxSaveDelay      = 30 * time.Second
+)
 
 // viewCache stores a view as a control.Update from revision 0, followed by its
 // SHA-256. The view can be fetched again, so a disk error is only logged.
@@ -60,16 +68,20 @@ func (c *viewCache) saveView(view control.View) {
 	}
 	c.isSaving = true
 	var err error
+	var byteCount int
 	c.loop.RunInBackground(func() {
 		body := wire.Encode(control.ComputeUpdate(control.NewView(), view))
 		digest := sha256.Sum256(body)
-		err = c.store.Save(append(body, digest[:]...))
+		byteCount, err = len(body), c.store.Save(append(body, digest[:]...))
 	}, func() {
-		if c.isSaving = false; err != nil {
+		if err != nil {
 			c.logger.Warn("cannot store the plan and registry", "revision", view.GetRevision(), "error", err)
 		}
-		if c.latest != view {
-			c.saveView(c.latest)
-		}
+		revision := view.GetRevision()
+		c.loop.NewTimer(func() {
+			if c.isSaving = false; c.latest.GetRevision() != revision {
+				c.saveView(c.latest)
+			}
+		}).Reset(min(time.Duration(max(0, byteCount-maxUndelayedBytes))*saveDelayPerByte, maxSaveDelay))
 	})
 }

@@ -109,7 +109,7 @@ func (c *testCluster) restartStation() {
 	c.stationLoop.Kill()
 	c.stationLoop = c.NewLoop()
 	network := c.memory.AddNode(transport.Peer{Name: stationName, Role: fleet.RoleStation}, c.stationLoop)
-	c.station = NewFollower(FollowerConfig{Loop: c.stationLoop, Network: network, Store: &c.stationStore, Gateways: []string{leaderName}, Logger: discardLogger})
+	c.station = NewFollower(FollowerConfig{Name: stationName, Loop: c.stationLoop, Network: network, Store: &c.stationStore, Gateways: []string{leaderName}, Logger: discardLogger})
 }
 
 func (c *testCluster) checkStation(expectedContactCount int, expectedIsCurrent bool) {

@@ -16,7 +16,7 @@ const subscriptionLifetime = 10 * time.Second
 
 type messageKind uint8
 
-// A follower subscribes to every gateway that it knows, and fetches from one
+// A follower subscribes to a few gateways, and fetches from one
 // that gives notice of a later revision. Any message may be lost.
 const (
 	kindSubscribe messageKind = iota + 1 // repeated
@@ -126,7 +126,11 @@ func (d *distributor) queueUpdate(target *subscriber, revision uint64) {
 		request.base = control.NewView()
 	}
 	target.isSending = true
-	if d.requests = append(d.requests, request); len(d.requests) == 1 {
+	index := len(d.requests)
+	if target.peer.Role == fleet.RoleGateway { // It has stations waiting for it.
+		index = min(index, 1)
+	}
+	if d.requests = slices.Insert(d.requests, index, request); len(d.requests) == 1 {
 		d.sendNextUpdate()
 	}
 }
@@ -142,9 +146,15 @@ func (d *distributor) sendNextUpdate() {
 			encoded = wire.Encode(control.ComputeUpdate(request.base, latest))
 		}
 	}, func() {
-		request.target.isSending = false
-		d.network.Send(peer.Name, transport.ProtocolControl, transport.ClassBulk, wire.Encode(message{Kind: kindUpdate}), encoded)
-		if d.requests = slices.Delete(d.requests, 0, 1); len(d.requests) > 0 {
+		d.requests = slices.DeleteFunc(d.requests, func(other fetchRequest) bool {
+			isShared := peer.Role == fleet.RoleGateway && other.target.peer.Role == fleet.RoleGateway && other.base == request.base
+			if other == request || isShared {
+				other.target.isSending = false
+				d.network.Send(other.target.peer.Name, transport.ProtocolControl, transport.ClassBulk, wire.Encode(message{Kind: kindUpdate}), encoded)
+			}
+			return !other.target.isSending
+		})
+		if len(d.requests) > 0 {
 			d.sendNextUpdate()
 		}
 	})

@@ -2,6 +2,7 @@ package controlplane
 
 import (
 	"cmp"
+	"hash/crc32"
 	"log/slog"
 	"slices"
 	"time"
@@ -17,10 +18,15 @@ const (
 	startupSubscribeInterval = 100 * time.Millisecond
 	subscribeInterval        = time.Second
 	fetchTimeout             = time.Second
+	// A follower subscribes to this many gateways that answer, whatever the size of the cluster.
+	liveSourceCount = 3
+	sourceLifetime  = 2500 * time.Millisecond
 )
 
 // FollowerConfig describes a station's control plane.
 type FollowerConfig struct {
+	// Name spreads the followers over the gateways.
+	Name    string
 	Loop    loop.Loop
 	Network transport.Network
 	// Store holds the last view across restarts.
@@ -48,13 +54,18 @@ type Follower struct {
 	awaitedRevision uint64
 	// needsFullUpdate is set after a difference did not apply.
 	needsFullUpdate bool
+	// sources are the gateways of the last round of subscriptions.
+	sources []string
+	// sourceExpiry holds when each gateway stops counting as one that answers.
+	sourceExpiry map[string]time.Duration
+	roundCount   int
 }
 
 // NewFollower loads the stored view, and starts to follow. It handles transport.ProtocolControl.
 func NewFollower(config FollowerConfig) *Follower {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	follower := startFollower(config, newPublisher(config.Loop, control.NewView()), nil)
-	follower.listUpstream = follower.ListGateways
+	follower.listUpstream, follower.sources = follower.ListGateways, follower.ListGateways()
 	config.Network.SetHandler(transport.ProtocolControl, func(from transport.Peer, data []byte) {
 		if received, isValid := follower.decodeMessage(data); isValid {
 			follower.handleMessage(from, received)
@@ -65,8 +76,16 @@ func NewFollower(config FollowerConfig) *Follower {
 
 func startFollower(config FollowerConfig, target *publisher, listUpstream func() []string) *Follower {
 	follower := &Follower{publisher: target, config: config, listUpstream: listUpstream, isPreferredSource: func(string) bool { return true }}
+	follower.sourceExpiry = map[string]time.Duration{}
 	follower.cache = &viewCache{loop: config.Loop, store: config.Store, logger: config.Logger}
 	target.publishView(follower.cache.loadView())
+	var loggedVersion uint64
+	target.OnChange(func() {
+		if version := target.GetPlan().GetVersion(); version != loggedVersion {
+			loggedVersion = version
+			config.Logger.Info("plan changed", "version", version, "contact_count", target.GetPlan().CountContacts())
+		}
+	})
 	follower.subscribeTimer = config.Loop.NewTimer(follower.sendSubscriptions)
 	follower.subscribeTimer.Reset(0)
 	return follower
@@ -82,9 +101,38 @@ func (f *Follower) ListGateways() []string {
 	return slices.Compact(names)
 }
 
+// ListSources returns the gateways that this node follows: liveSourceCount that answer, or else all.
+func (f *Follower) ListSources() []string { return f.sources }
+
+// selectSources splits the gateways, in an order of this node's own, after the last live source that it needs.
+func (f *Follower) selectSources() (sources, others []string) {
+	names := f.listUpstream()
+	offset := int(crc32.ChecksumIEEE([]byte(f.config.Name)) % uint32(max(len(names), 1)))
+	names = slices.Concat(names[offset:], names[:offset])
+	if index := slices.IndexFunc(names, f.isPreferredSource); index > 0 {
+		names[0], names[index] = names[index], names[0]
+	}
+	liveCount := 0
+	for index, name := range names {
+		if liveCount == liveSourceCount {
+			return names[:index], names[index:]
+		}
+		if f.config.Loop.Now() < f.sourceExpiry[name] {
+			liveCount++
+		}
+	}
+	return names, nil
+}
+
 func (f *Follower) sendSubscriptions() {
 	subscription := wire.Encode(message{Kind: kindSubscribe, Revision: f.GetView().GetRevision()})
-	for _, name := range f.listUpstream() {
+	var others []string
+	// Each round also asks one of the others, because all sources may be cut off from the control group.
+	if f.sources, others = f.selectSources(); len(others) > 0 {
+		f.roundCount++
+		others = others[f.roundCount%len(others):][:1]
+	}
+	for _, name := range slices.Concat(f.sources, others) {
 		f.config.Network.Send(name, transport.ProtocolControl, transport.ClassUrgent, subscription)
 	}
 	if f.IsCurrent() {
@@ -116,6 +164,7 @@ func (f *Follower) handleNotice(gateway string, noticedRevision uint64) {
 		// That gateway is behind, so it cannot confirm that this view is current.
 		return
 	}
+	f.sourceExpiry[gateway] = now + sourceLifetime
 	f.confirmRevision(noticedRevision)
 	if noticedRevision == revision || f.isApplying || now < f.fetchDeadline {
 		return

@@ -107,7 +107,9 @@ func (m *machine) executePending() {
 		for index, entry := range entries {
 			entry.done(responses[index])
 		}
-		m.serveIfCurrent()
+		if m.serveIfCurrent(); m.planQueue != nil {
+			m.planQueue.startBatch() // It may have waited for the seed.
+		}
 	})
 }
 

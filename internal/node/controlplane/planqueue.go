@@ -42,7 +42,7 @@ func (s *Service) handleChangePlan(call *planCall) {
 }
 
 func (q *planQueue) startBatch() {
-	if q.isBusy || len(q.waiting) == 0 {
+	if q.isBusy || len(q.waiting) == 0 || !q.machine.state.IsSeeded() {
 		return
 	}
 	config := q.machine.service.config

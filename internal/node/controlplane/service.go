@@ -50,7 +50,7 @@ func New(config Config) *Service {
 	initial := control.NewView()
 	initial.Registry = fleet.NewRegistry(fleet.Records{Gateways: config.Seed.Records.Gateways, Groups: config.Seed.Records.Groups})
 	service := &Service{publisher: newPublisher(config.Loop, initial), config: config}
-	follower := startFollower(FollowerConfig{Loop: config.Loop, Network: config.Network, Store: config.Store, Logger: config.Logger},
+	follower := startFollower(FollowerConfig{Name: config.Name, Loop: config.Loop, Network: config.Network, Store: config.Store, Logger: config.Logger},
 		service.publisher, service.listUpstreamGateways)
 	follower.isPreferredSource = service.isPreferredSource
 	distributor := newDistributor(config.Loop, config.Network, service.publisher)

@@ -55,6 +55,7 @@ type Core struct {
 
 	config     CoreConfig
 	isStopping atomic.Bool
+	routeQuery routeQuery
 	// renewal is nil on a simulated network, which has no certificates.
 	renewal *renewal.Service
 }
@@ -95,6 +96,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
+	core.startRouteReports()
 	membersMethod.Handle(core.Router, core.handleMembers)
 	core.Control.OnChange(core.applyRegistry)
 	core.applyRegistry()

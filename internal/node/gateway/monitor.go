@@ -40,9 +40,13 @@ func (c *Core) hasQuorum() bool {
 
 // GetStatus describes the cluster as this gateway sees it.
 func (c *Core) GetStatus(ctx context.Context) (api.Status, error) {
+	reports, err := c.collectRouteReports(ctx)
+	if err != nil {
+		return api.Status{}, err
+	}
 	return loop.Call(ctx, c.config.Loop, func() api.Status {
 		var status api.Status
-		c.describeNodes(&status)
+		c.describeNodes(&status, reports)
 		c.describeGroups(&status)
 		c.describeClock(&status)
 		c.describeLinks(&status)
@@ -63,7 +67,7 @@ func addProblem(status *api.Status, severity api.Severity, code, remedy, format 
 	status.Problems = append(status.Problems, api.Problem{Code: code, Severity: severity, Message: fmt.Sprintf(format, arguments...), Remedy: remedy})
 }
 
-func (c *Core) describeNodes(status *api.Status) {
+func (c *Core) describeNodes(status *api.Status, reports routeReports) {
 	const remedy = "start it, or repair its network"
 	for _, gateway := range c.Control.GetRegistry().Gateways {
 		isLive := slices.Contains(c.Router.ListLiveGateways(), gateway.Name)
@@ -71,9 +75,10 @@ func (c *Core) describeNodes(status *api.Status) {
 			addProblem(status, api.SeverityWarning, "gateway_unreachable", remedy, "%s does not answer", gateway.Name)
 		}
 	}
-	for _, session := range c.Backhaul.ListSessions() {
-		if status.Stations = append(status.Stations, api.NodeStatus{Name: session.Station, IsReachable: session.IsReachable}); !session.IsReachable {
-			addProblem(status, api.SeverityWarning, "station_unreachable", remedy, "%s has no session", session.Station)
+	for _, station := range c.Control.GetRegistry().Stations {
+		isReachable := c.isStationReachable(reports, station.Name)
+		if status.Stations = append(status.Stations, api.NodeStatus{Name: station.Name, IsReachable: isReachable}); !isReachable {
+			addProblem(status, api.SeverityWarning, "station_unreachable", remedy, "%s has no session", station.Name)
 		}
 	}
 }
@@ -143,10 +148,14 @@ func (c *Core) describeClock(status *api.Status) {
 	}
 }
 
-// ListRoutes returns this gateway's route table.
+// ListRoutes returns the routes of the whole fleet.
 func (c *Core) ListRoutes(ctx context.Context) ([]api.Route, error) {
+	reports, err := c.collectRouteReports(ctx)
+	if err != nil {
+		return nil, err
+	}
 	return loop.Call(ctx, c.config.Loop, func() (routes []api.Route) {
-		for _, entry := range c.Backhaul.ListAllRoutes() {
+		for _, entry := range reports.mergeRoutes(c.findSpacecraftLeader) {
 			if spacecraft := c.Control.GetRegistry().GetSpacecraft(entry.Spacecraft); spacecraft != nil {
 				routes = append(routes, api.Route{
 					Spacecraft: spacecraft.Name, Prefix: entry.Prefix, Station: entry.Station, ContactID: string(entry.Contact),

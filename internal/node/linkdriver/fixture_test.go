@@ -69,6 +69,7 @@ func (f *fixture) GetPlan() *plan.Plan          { return f.plan }
 func (f *fixture) GetRegistry() *fleet.Registry { return f.registry }
 func (f *fixture) IsCurrent() bool              { return true }
 func (f *fixture) ListGateways() []string       { return []string{"gateway-1", "gateway-2"} }
+func (f *fixture) ListSources() []string        { return f.ListGateways() }
 func (f *fixture) OnChange(func())              {}
 func (f *fixture) Now() fleet.Time              { return startTime.Add(f.scheduler.Now()) }
 

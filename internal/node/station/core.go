@@ -1,5 +1,5 @@
 // Package station wires a ground station: it tracks its planned contacts,
-// announces routes to every gateway, and forwards opaque frames between its
+// announces their routes, and forwards opaque frames between its
 // modem and the gateway that serves each spacecraft. It has no custody, so a
 // restart loses only frames in transit.
 //
@@ -27,6 +27,8 @@ type Control interface {
 	// IsCurrent reports whether the plan has caught up with the cluster since the process started.
 	IsCurrent() bool
 	ListGateways() []string
+	// ListSources returns the few gateways that the station follows. They report its reachability.
+	ListSources() []string
 }
 
 // CoreConfig is the environment of a Core.
@@ -67,6 +69,8 @@ type Core struct {
 	counters       Counters
 	nextBroadcast  time.Duration
 	lastBroadcast  []route.Announcement
+	// lastServing holds the serving gateways of the last update, which still need its withdrawals.
+	lastServing []string
 }
 
 // NewCore starts a station. It handles transport.ProtocolBackhaul and transport.ProtocolModem.
@@ -165,7 +169,7 @@ func (c *Core) selectPasses(now fleet.Time) {
 		}
 		current := c.findPass(contact.ID)
 		if current == nil || current.contact.Spacecraft != contact.Spacecraft {
-			current = &pass{}
+			current = &pass{servedAt: c.config.Loop.Now()}
 		}
 		current.contact, current.prefix, current.shard = contact, spacecraft.Prefix, c.config.Control.GetRegistry().GetPlacement(spacecraft.Shard)
 		passes = append(passes, current)
@@ -202,8 +206,20 @@ func (c *Core) sendUpdates() {
 	if isBroadcast {
 		c.nextBroadcast, c.lastBroadcast = monotonicNow+route.BroadcastInterval-route.UpdateInterval/2, announcements.Announcements
 	}
+	// A pass that stays unserved may have a leader that this station's placement does not name.
+	others := slices.Concat(c.config.Control.ListSources(), c.lastServing)
+	for _, current := range c.passes {
+		if current.findServingGateway(monotonicNow) != "" {
+			current.servedAt = monotonicNow
+		} else if monotonicNow-current.servedAt > 2*route.UpdateInterval {
+			others = c.config.Control.ListGateways()
+		}
+	}
+	c.lastServing = nil
 	for _, gateway := range c.config.Control.ListGateways() {
-		if !isBroadcast && !c.isServingGateway(gateway) {
+		if c.isServingGateway(gateway) {
+			c.lastServing = append(c.lastServing, gateway)
+		} else if !isBroadcast || !slices.Contains(others, gateway) {
 			continue
 		}
 		update := backhaul.Update{Update: announcements}

@@ -57,6 +57,7 @@ type fixture struct {
 	arrivals map[string][]float64
 
 	isPlanStale, isClockUnset bool
+	sources                   []string
 	partitionedNode           string
 	// addedDelays delays the messages of gs-1, by protocol.
 	addedDelays map[transport.Protocol]time.Duration
@@ -66,6 +67,7 @@ func (f *fixture) GetPlan() *plan.Plan          { return f.plan }
 func (f *fixture) GetRegistry() *fleet.Registry { return f.registry }
 func (f *fixture) IsCurrent() bool              { return !f.isPlanStale }
 func (f *fixture) ListGateways() []string       { return []string{"gateway-1", "gateway-2"} }
+func (f *fixture) ListSources() []string        { return f.sources }
 func (f *fixture) OnChange(callback func())     { f.changeCallbacks = append(f.changeCallbacks, callback) }
 func (f *fixture) Now() fleet.Time              { return startTime.Add(f.scheduler.Now()) }
 
@@ -83,6 +85,7 @@ func newFixture(t testing.TB, contacts ...fleet.Contact) *fixture {
 			},
 		}),
 	}
+	f.sources = f.ListGateways()
 	f.memory = transport.NewMemory(f.scheduler)
 	f.memory.Route = f.routeMessage
 	f.setPlan(contacts...)

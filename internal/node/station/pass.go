@@ -20,6 +20,8 @@ type pass struct {
 	link          radio.Link
 	subscriptions []subscription
 	lastUplink    uplinkReceipt
+	// servedAt is when tracking began, or an update last found a subscription.
+	servedAt time.Duration
 }
 
 type subscription struct {

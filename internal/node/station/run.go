@@ -55,7 +55,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer runtime.Close()
 	follower := controlplane.NewFollower(controlplane.FollowerConfig{
-		Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger,
+		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger,
 		Store: viewFile(filepath.Join(config.DataDirectory, "view")), Gateways: config.listGateways(),
 	})
 	follower.OnChange(func() {
@@ -67,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 		runtime.Transport.SetPeerAddresses(addresses)
 	})
 	clusterClock := clock.New(clock.Config{
-		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger, ListSources: follower.ListGateways,
+		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger, ListSources: follower.ListSources,
 	})
 	renewal.StartOnRuntime(runtime, config.DataDirectory, clusterClock, renewal.Config{Control: follower})
 	NewCore(CoreConfig{

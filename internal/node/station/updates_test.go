@@ -35,3 +35,26 @@ func TestOnlyShardReplicasGetFrequentUpdates(t *testing.T) {
 		t.Errorf("update counts in 1 s of an unserved pass = %v, expected 20 for gateway-2", updateCounts)
 	}
 }
+
+func TestOtherGatewaysHearOnlyOfUnservedPasses(t *testing.T) {
+	f := newFixture(t, buildContact("gs-2", "sat-2", 3, 30))
+	f.sources = nil
+	replica, other := f.gateways["gateway-2"], f.gateways["gateway-1"]
+	replica.Subscribe(2, fleet.Fence{Epoch: 1, Term: 1})
+	f.memory.Route = func(from, to transport.Peer, protocol transport.Protocol, message []byte) (time.Duration, bool) {
+		if to.Name == "gateway-1" && f.Now() < toTime(5) {
+			t.Errorf("%s sent a message to gateway-1, which is neither a replica nor a source", from.Name)
+		}
+		return f.routeMessage(from, to, protocol, message)
+	}
+	f.runUntil(5)
+	// The shard moves, and the station does not learn of it.
+	replica.Unsubscribe(2)
+	other.Subscribe(2, fleet.Fence{Epoch: 1, Term: 2})
+	f.runUntil(8)
+	f.assertArrivals("gateway-1", 7, 8, 195, 205)
+	f.setPlan()
+	if f.runUntil(8.1); replica.IsInContact(2) || other.IsInContact(2) {
+		t.Error("a route remains after its contact was cancelled")
+	}
+}

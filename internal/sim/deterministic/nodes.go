@@ -190,9 +190,10 @@ func (s *simulation) startSpacecraft(started *process, endpoint transport.Networ
 func (s *simulation) startStation(started *process, endpoint transport.Network) {
 	target := started.node
 	follower := controlplane.NewFollower(controlplane.FollowerConfig{
-		Loop: started.loop, Network: endpoint, Logger: target.logger, Store: vfs.AtomicFile{FS: target.disk, Name: "view"}, Gateways: listNames(s.gateways),
+		Name: target.Name, Loop: started.loop, Network: endpoint, Logger: target.logger,
+		Store: vfs.AtomicFile{FS: target.disk, Name: "view"}, Gateways: listNames(s.gateways),
 	})
-	clusterClock := clock.New(clock.Config{Name: target.Name, Loop: started.loop, Network: endpoint, Logger: target.logger, ListSources: follower.ListGateways})
+	clusterClock := clock.New(clock.Config{Name: target.Name, Loop: started.loop, Network: endpoint, Logger: target.logger, ListSources: follower.ListSources})
 	station.NewCore(station.CoreConfig{
 		Name: target.Name, Loop: started.loop, Network: endpoint, Logger: target.logger,
 		Clock: clusterClock, Control: follower, Radios: []string{radioName}, Incarnation: target.random.Uint64(),

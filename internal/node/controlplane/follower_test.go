@@ -1,0 +1,40 @@
+package controlplane
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"passvpn/internal/control"
+	"passvpn/internal/fleet"
+	"passvpn/internal/transport"
+)
+
+func TestStationFollowsFewGatewaysAndSurvivesTheirLoss(t *testing.T) {
+	cluster := newTestCluster(t)
+	startService(t, outsideName, cluster.NewLoop(), cluster.memory)
+	for index := 3; index <= 8; index++ {
+		name := fmt.Sprint("gateway-", index)
+		change := control.RegistryChange{Add: fleet.Records{Gateways: []fleet.Gateway{{Name: name}}}}
+		cluster.leader.SubmitCommand(control.Command{Registry: &change}, func(control.Result, error) {})
+		startService(t, name, cluster.NewLoop(), cluster.memory)
+	}
+	cluster.RunFor(5 * time.Second)
+	sources := cluster.station.ListSources()
+	if len(sources) != liveSourceCount || slices.Contains(sources, leaderName) {
+		t.Fatalf("sources = %v, expected %d without the leader", sources, liveSourceCount)
+	}
+	// The sources are cut off first from the other gateways, and then from the station too.
+	for index, isStationCutOff := range []bool{false, true} {
+		cluster.memory.Route = func(from, to transport.Peer, _ transport.Protocol, _ []byte) (time.Duration, bool) {
+			return time.Millisecond, slices.Contains(sources, from.Name) == slices.Contains(sources, to.Name) || from.Role != to.Role && !isStationCutOff
+		}
+		cluster.extendPlan()
+		cluster.RunFor(1100 * time.Millisecond)
+		cluster.checkStation(101+index, true)
+	}
+	if cluster.RunFor(5 * time.Second); len(cluster.station.ListSources()) != 2*liveSourceCount {
+		t.Errorf("sources = %v, expected %v and as many others", cluster.station.ListSources(), sources)
+	}
+}

@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/node/backhaul"
+	"passvpn/internal/rpc"
+)
+
+// A station announces to only a few gateways, so a list of all routes or stations asks every live gateway.
+
+const (
+	routeRequestNotification rpc.Notification[routeRequest] = "gateway.route_request"
+	routeReportNotification  rpc.Notification[routeReport]  = "gateway.route_report"
+
+	// routeQueryTimeout bounds the wait for a gateway that has just failed. The other replicas have its routes too.
+	routeQueryTimeout = 500 * time.Millisecond
+)
+
+type routeRequest struct {
+	From    string
+	QueryID uint64
+}
+
+// routeReport is one gateway's routes, and the stations that it hears.
+type routeReport struct {
+	From     string
+	QueryID  uint64
+	Routes   []backhaul.RouteStatus
+	Stations map[string]bool
+}
+
+// routeReports holds the reports by gateway name.
+type routeReports map[string]routeReport
+
+// routeQuery runs one query at a time. Callers that arrive meanwhile share the next one.
+type routeQuery struct {
+	id              uint64
+	awaited         []string
+	reports         routeReports
+	callers, queued []func(routeReports, error)
+	timer           loop.Timer
+}
+
+func (c *Core) startRouteReports() {
+	query := &c.routeQuery
+	query.timer = c.config.Loop.NewTimer(c.finishRouteQuery)
+	routeRequestNotification.Handle(c.Router, func(request routeRequest) {
+		report := routeReport{From: c.config.Name, QueryID: request.QueryID, Routes: c.Backhaul.ListAllRoutes(), Stations: map[string]bool{}}
+		for _, session := range c.Backhaul.ListSessions() {
+			if session.IsReachable {
+				report.Stations[session.Station] = true
+			}
+		}
+		routeReportNotification.Send(c.Router, request.From, report)
+	})
+	routeReportNotification.Handle(c.Router, func(report routeReport) {
+		if index := slices.Index(query.awaited, report.From); index >= 0 && report.QueryID == query.id {
+			query.reports[report.From] = report
+			if query.awaited = slices.Delete(query.awaited, index, index+1); len(query.awaited) == 0 {
+				c.finishRouteQuery()
+			}
+		}
+	})
+}
+
+// collectRouteReports returns reports that were made after the call. It is called off the loop.
+func (c *Core) collectRouteReports(ctx context.Context) (routeReports, error) {
+	return loop.Await(ctx, c.config.Loop, func(done func(routeReports, error)) func() {
+		c.routeQuery.queued = append(c.routeQuery.queued, done)
+		c.startRouteQuery()
+		return func() {}
+	})
+}
+
+func (c *Core) startRouteQuery() {
+	query := &c.routeQuery
+	if len(query.callers) > 0 || len(query.queued) == 0 {
+		return
+	}
+	query.callers, query.queued = query.queued, nil
+	query.id, query.reports, query.awaited = c.config.Random.Uint64(), routeReports{}, slices.Clone(c.Router.ListTwoWayGateways())
+	query.timer.Reset(routeQueryTimeout)
+	for _, name := range query.awaited {
+		routeRequestNotification.Send(c.Router, name, routeRequest{From: c.config.Name, QueryID: query.id})
+	}
+}
+
+func (c *Core) finishRouteQuery() {
+	query := &c.routeQuery
+	query.timer.Stop()
+	for _, done := range query.callers {
+		done(query.reports, nil)
+	}
+	query.callers, query.awaited, query.reports = nil, nil, nil
+	c.startRouteQuery()
+}
+
+func (c *Core) findSpacecraftLeader(id fleet.SpacecraftID) string {
+	if spacecraft := c.Control.GetRegistry().GetSpacecraft(id); spacecraft != nil {
+		return c.Router.GetLeader(spacecraft.Shard)
+	}
+	return ""
+}
+
+// mergeRoutes takes each spacecraft's routes from its leader, or from another gateway if the leader has not reported.
+func (r routeReports) mergeRoutes(findLeader func(fleet.SpacecraftID) string) (merged []backhaul.RouteStatus) {
+	sources, routes := map[fleet.SpacecraftID]string{}, map[fleet.SpacecraftID][]backhaul.RouteStatus{}
+	for _, name := range slices.Sorted(maps.Keys(r)) {
+		for _, route := range r[name].Routes {
+			if leader, hasReported := r[findLeader(route.Spacecraft)]; hasReported {
+				sources[route.Spacecraft] = leader.From
+			} else if sources[route.Spacecraft] == "" {
+				sources[route.Spacecraft] = name
+			}
+			if sources[route.Spacecraft] == name {
+				routes[route.Spacecraft] = append(routes[route.Spacecraft], route)
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(routes)) {
+		merged = append(merged, routes[id]...)
+	}
+	return merged
+}
+
+// isStationReachable reports whether any gateway hears a station, and so does the leader of each of its passes in progress.
+func (c *Core) isStationReachable(reports routeReports, station string) (isReachable bool) {
+	now := c.Clock.Now()
+	for _, contact := range c.Control.GetPlan().ListStationContacts(station, now, now) {
+		if spacecraft := c.Control.GetRegistry().GetSpacecraftByName(contact.Spacecraft); spacecraft != nil {
+			if leader, hasReported := reports[c.findSpacecraftLeader(spacecraft.ID)]; hasReported && !leader.Stations[station] {
+				return false
+			}
+		}
+	}
+	for _, report := range reports {
+		isReachable = isReachable || report.Stations[station]
+	}
+	return isReachable
+}

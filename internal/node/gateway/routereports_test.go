@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/node/backhaul"
+	"passvpn/internal/wire"
+)
+
+func TestMergedRoutesAreTheLeaders(t *testing.T) {
+	reports := routeReports{}
+	for name, ids := range map[string][]fleet.SpacecraftID{"a": {1, 2, 3, 4}, "b": {1, 2, 2, 3}} {
+		sent := routeReport{From: name, Routes: make([]backhaul.RouteStatus, len(ids))}
+		for index, id := range ids {
+			sent.Routes[index].Spacecraft, sent.Routes[index].Station = id, name
+		}
+		var received routeReport
+		if _, err := wire.Decode(wire.Encode(sent), &received); err != nil {
+			t.Fatal(err)
+		}
+		reports[name] = received
+	}
+	leaders := map[fleet.SpacecraftID]string{1: "a", 2: "b", 3: "failed", 4: "b"}
+	var actual []string
+	for _, route := range reports.mergeRoutes(func(id fleet.SpacecraftID) string { return leaders[id] }) {
+		actual = append(actual, route.Station)
+	}
+	if expected := []string{"a", "b", "b", "a"}; !slices.Equal(actual, expected) {
+		t.Errorf("the routes come from %v, expected %v", actual, expected)
+	}
+}
