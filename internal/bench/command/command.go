@@ -132,6 +132,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.IntVar(&options.Scale, "scale", options.Scale, "multiple of the scenario's fleet")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
 	flags.Float64Var(&options.DownlinkShare, "downlink-share", options.DownlinkShare, "share of passes whose downlink is saturated")
+	flags.IntVar(&options.HeldStreamCount, "held-streams", 0, "further streams of each fleet that stay open until the drain, in standard, mass-los and overfull-queue")
 	flags.BoolVar(&options.IsShort, "short", false, "write the form of at most 30 s, which fits two cores")
 	return command
 }

@@ -15,10 +15,11 @@ import (
 	"passvpn/internal/sim/workload"
 )
 
-// maxScale and maxGatewayCount bound Options.
+// The limits of Options.
 const (
-	maxScale        = 100
-	maxGatewayCount = 1000
+	maxScale           = 100
+	maxGatewayCount    = 1000
+	maxHeldStreamCount = 1_000_000
 )
 
 // Options are the parameters of a scenario. Start from DefaultOptions.
@@ -29,6 +30,8 @@ type Options struct {
 	GatewayCount int
 	// DownlinkShare is the share of passes whose downlink is saturated. Single links always are.
 	DownlinkShare float64
+	// HeldStreamCount streams are added to each fleet's gap traffic, and stay open until the drain.
+	HeldStreamCount int
 	// IsShort selects the form of at most 30 s, with a fleet that fits two cores.
 	IsShort bool
 }
@@ -63,7 +66,6 @@ func ListScenarios() []Scenario {
 		{"link-fast", "one saturated link with a 1.2 Gbit/s downlink", addFastLink},
 		{"ingest", "30 unpaced pushes saturate the gateways, beside small commands", addIngest},
 		{"open-streams", "10,000 streams stay open in a gap while a gateway is killed", addOpenStreams},
-		{"standard-open-streams", "standard, with 10,000 streams open from the second gateway kill on", addStandardWithOpenStreams},
 		{"leader-kills", "each gateway is killed twice while 30 streams are being saved", addLeaderKills},
 	}
 }
@@ -89,6 +91,9 @@ func (o Options) validateFields() error {
 	}
 	if o.GatewayCount < 3 || o.GatewayCount > maxGatewayCount {
 		return fmt.Errorf("gateway count is %d, expected 3 to %d", o.GatewayCount, maxGatewayCount)
+	}
+	if o.HeldStreamCount < 0 || o.HeldStreamCount > maxHeldStreamCount {
+		return fmt.Errorf("held stream count is %d, expected 0 to %d", o.HeldStreamCount, maxHeldStreamCount)
 	}
 	if isInRange := o.DownlinkShare >= 0 && o.DownlinkShare <= 1; !isInRange {
 		return fmt.Errorf("downlink share is %g, expected 0 to 1", o.DownlinkShare)

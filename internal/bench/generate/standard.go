@@ -20,10 +20,7 @@ type standardShape struct {
 	gapPushCount    int
 }
 
-func addStandard(b *builder) { b.addStandardFleet() }
-
-// addStandardFleet returns the spacecraft that have no contact. The queue of the first overflows.
-func (b *builder) addStandardFleet() []spacecraft {
+func addStandard(b *builder) {
 	duration := b.setDuration(560, 30)
 	shape := selectForm(b, standardShape{
 		turnaroundCount: 15, aos: interval{20, 40}, massLOS: interval{345, 400}, turnaroundSeconds: 3, earlyLOSSeconds: 20,
@@ -54,7 +51,6 @@ func (b *builder) addStandardFleet() []spacecraft {
 	}
 	b.addGapTraffic(waiting, shape.gapPushCount)
 	b.addStandardFaults(firstPasses, longPass)
-	return waiting
 }
 
 // addTurnarounds adds the passes on both sides of the mass LOS, and returns those before it.

@@ -17,12 +17,6 @@ func addOpenStreams(b *builder) {
 	b.addGatewayFault(kill, 0, 0.6*duration, 0.2*duration)
 }
 
-// addStandardWithOpenStreams adds to the standard scenario's own waiting streams, of which about 4,700 are open at second 325.
-func addStandardWithOpenStreams(b *builder) {
-	waiting := b.addStandardFleet()
-	b.addHeldStreams(waiting[1:], selectForm(b, 5500, 200), interval{0, b.Duration / 8})
-}
-
 // addHeldStreams spreads count small pushes evenly over targets. Their connections stay open until a contact.
 func (b *builder) addHeldStreams(targets []spacecraft, count int, window interval) {
 	for index := range count {

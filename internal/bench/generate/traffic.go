@@ -111,6 +111,7 @@ func (b *builder) addGapTraffic(targets []spacecraft, pushCount int) {
 		size := b.drawSize(8000, 2, selectForm(b, 20e6, 1e6))
 		b.addRow(withBytes(normalPush, size), targets[min(rank, len(targets))-1], b.drawTime(whole.getSubinterval(0, 0.98)))
 	}
+	b.addHeldStreams(targets, b.HeldStreamCount, whole.getSubinterval(0, 0.125))
 }
 
 // listEvenTimes returns the starts of count equal parts of window.
