@@ -6,10 +6,6 @@ func addOpenStreams(b *builder) {
 	for range selectForm(b, 2, 1) {
 		b.addLoadedContact(b.newContact(b.newStation(), b.newSpacecraft(), interval{selectForm(b, 10.0, 2), duration}))
 	}
-	// These stations only shorten the drain.
-	for range selectForm(b, 6, 0) {
-		b.addContact(b.newContact(b.newStation(), b.newSpacecraft(), interval{duration - 1, duration}))
-	}
 	waiting, whole := b.completeFleet(4), interval{0, duration}
 	b.addHeldStreams(waiting, selectForm(b, 10_000, 200), whole.getSubinterval(0, 0.5))
 	// These measure acceptance and save latency around the fault.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -20,9 +21,9 @@ const (
 	spareStation        = "drain-station"
 	drainLeadSeconds    = 1
 	drainContactSeconds = 6
-	// A round has at most this many contacts for each station, because hundreds at once overload one machine.
-	drainContactsPerStation = 2
-	minDrainContactCount    = 16
+	// A round has at most this many contacts for each core, because hundreds at once overload one machine.
+	drainContactsPerCore = 6
+	minDrainContactCount = 16
 	// The drain's contacts share totalDrainBPS by backlog, but none needs to finish within minDrainSeconds.
 	totalDrainBPS            = 600_000_000
 	minDrainSeconds          = 3
@@ -65,7 +66,7 @@ func (r *runner) mayAwaitRollbackReset(now float64) bool {
 // runDrainRounds adds rounds of contacts until no row is pending, or until
 // drainStallTimeout and a contact for each waiting spacecraft have brought no progress.
 func (r *runner) runDrainRounds(ctx context.Context) error {
-	planner := newDrainPlanner(r.Workload, r.rows.byStart)
+	planner := newDrainPlanner(r.Workload, r.rows.byStart, runtime.GOMAXPROCS(0))
 	lastCount, lastProgressAt, roundEnd, lateRoundCount := r.observationCount.Load(), r.readClock(), 0.0, 0
 	for isRunning := true; isRunning; isRunning = sleep.For(ctx, drainPollInterval) == nil {
 		now, waiting := r.readClock(), planner.listWaitingSpacecraft()
@@ -121,13 +122,13 @@ type spacecraftBacklog struct {
 	uplinkBytes, downlinkBytes int64
 }
 
-func newDrainPlanner(source *workload.Workload, rows []*row) *drainPlanner {
+func newDrainPlanner(source *workload.Workload, rows []*row, coreCount int) *drainPlanner {
 	const backhaulTripCount = 10
 	stations, _ := source.ListNodes()
 	planner := &drainPlanner{
 		rows: rows, stations: stations, servedAt: map[string]float64{},
 		contactSeconds:  drainContactSeconds + math.Floor(backhaulTripCount*source.BackhaulDelayMS/1000),
-		maxContactCount: max(minDrainContactCount, drainContactsPerStation*len(stations)),
+		maxContactCount: max(minDrainContactCount, drainContactsPerCore*coreCount),
 	}
 	if needsSpareStation(source) {
 		planner.stations = []string{spareStation}

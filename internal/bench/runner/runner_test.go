@@ -171,7 +171,7 @@ func TestDrainAvoidsLinksThatAreStillInUse(t *testing.T) {
 	for _, name := range []string{"sat-001", "sat-002", "sat-003"} {
 		rows = append(rows, &row{Traffic: workload.Traffic{Spacecraft: name, Bytes: 1 << 40}})
 	}
-	planner := newDrainPlanner(source, rows)
+	planner := newDrainPlanner(source, rows, 2)
 	contacts := planner.planRound(planner.listWaitingSpacecraft(), 10)
 	if len(contacts) != 3 || slices.ContainsFunc(contacts, func(contact workload.Contact) bool {
 		return contact.Start != 11 || contact.UplinkBPS/1e6 != totalDrainBPS/3e6 || contact.Station == "gs-01" && contact.Spacecraft != "sat-002"
@@ -185,7 +185,7 @@ func TestDrainRoundsServeEverySpacecraftInTurn(t *testing.T) {
 	for index := range 3 * minDrainContactCount {
 		rows = append(rows, &row{Traffic: workload.Traffic{Spacecraft: fmt.Sprint("sat-", index)}})
 	}
-	planner := newDrainPlanner(&workload.Workload{}, rows)
+	planner := newDrainPlanner(&workload.Workload{}, rows, 2)
 	for round := range 3 {
 		if contacts := planner.planRound(planner.listWaitingSpacecraft(), float64(10*round)); len(contacts) != minDrainContactCount {
 			t.Errorf("round %d has %d contacts, expected %d", round, len(contacts), minDrainContactCount)
