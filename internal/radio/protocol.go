@@ -27,6 +27,9 @@ const (
 	writeMargin = 50 * time.Millisecond
 	// repeatInterval is how often a client repeats Tracking, or an unanswered attach.
 	repeatInterval = 100 * time.Millisecond
+	// broadcastInterval is how often a station repeats Tracking to a radio that carries none of its locked contacts.
+	broadcastInterval = 2 * time.Second
+	maxTrackJitter    = 10 * time.Millisecond
 )
 
 // Link is the state of a carrier. The rates are in bit/s, and 0 without lock.

@@ -28,6 +28,7 @@ type StationModem struct {
 	tracks              []Track
 	locks               map[fleet.ContactID]*stationLock
 	timer               loop.Timer
+	nextBroadcast       time.Duration
 	droppedMessageCount uint64
 }
 
@@ -59,6 +60,9 @@ func NewStationModem(config StationConfig) *StationModem {
 
 // SetTracks replaces the tracked contacts, and takes ownership of tracks.
 func (m *StationModem) SetTracks(tracks []Track) {
+	if !slices.EqualFunc(m.tracks, tracks, isSameTrack) {
+		m.nextBroadcast = 0
+	}
 	m.tracks = tracks
 	for contact := range m.locks {
 		if !m.isTracked(contact) {
@@ -66,6 +70,14 @@ func (m *StationModem) SetTracks(tracks []Track) {
 		}
 	}
 	m.sendTracking()
+}
+
+// isSameTrack ignores the jitter of converting planned times to the monotonic clock.
+func isSameTrack(a, b Track) bool {
+	if max((a.Start-b.Start).Abs(), (a.End-b.End).Abs()) < maxTrackJitter {
+		a.Start, a.End = b.Start, b.End
+	}
+	return a == b
 }
 
 // GetBacklog returns the bytes of a contact that were sent and are not yet transmitted.
@@ -105,12 +117,26 @@ func (m *StationModem) isTracked(contact fleet.ContactID) bool {
 
 func (m *StationModem) sendTracking() {
 	message := EncodeValue(KindTracking, Tracking{StationTime: m.config.Loop.Now(), Tracks: m.tracks})
-	for _, name := range m.config.Radios {
+	for _, name := range m.selectRadios() {
 		SendMessage(m.config.Network, name, message)
 	}
 	if len(m.tracks) > 0 {
 		m.timer.Reset(repeatInterval)
 	}
+}
+
+// selectRadios returns the receivers of a Tracking. While every track has lock, the other radios get only one each broadcastInterval.
+func (m *StationModem) selectRadios() (names []string) {
+	if now := m.config.Loop.Now(); len(m.locks) < len(m.tracks) || now >= m.nextBroadcast {
+		m.nextBroadcast = now + broadcastInterval
+		return m.config.Radios
+	}
+	for _, track := range m.tracks {
+		if name := m.locks[track.Contact].radio; !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 func (m *StationModem) removeLocks(isLost func(*stationLock) bool) {

@@ -150,6 +150,10 @@ func (p *propagation) getNextArrival() fleet.Time {
 	return p.inFlight[0].arrival
 }
 
+func (p *propagation) getNextDelivery() fleet.Time {
+	return max(p.getNextArrival(), findNextMultiple(p.deliveredAt, busyDeliveryInterval))
+}
+
 // appendArrivals moves up to maxBatchBytes of arrived frames to parts, which
 // must not be empty. Frames that are adjacent in memory share a part, so none is copied.
 func (p *propagation) appendArrivals(parts [][]byte, now fleet.Time) [][]byte {

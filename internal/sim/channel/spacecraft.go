@@ -13,8 +13,9 @@ import (
 const (
 	// deliveryInterval batches arrivals. All spacecraft use the same multiples of it, and so share wakeups.
 	deliveryInterval = fleet.Time(2 * time.Millisecond)
-	// After a delivery, the next one on that path waits this long, so that a busy link wakes each node less often.
-	deliverySpacing = 7 * time.Millisecond
+	// After a delivery, the next one on that path waits for a multiple of busyDeliveryInterval. Statuses
+	// are due at such multiples too, so a busy link's frames and status share one write and one wakeup.
+	busyDeliveryInterval = 10 * time.Millisecond
 	// saturationLateness is the lateness of a timer from which the radio records that it did not keep up.
 	saturationLateness = 100 * time.Millisecond
 )
@@ -64,10 +65,10 @@ func (s *spacecraft) runAtPresent(action func(now fleet.Time)) {
 		s.channel.config.WriteRecord(Record{Type: TypeSaturation, Time: now.ToTime(), Spacecraft: s.name, Lateness: lateness})
 	}
 	for s.nextChange <= now {
-		s.moveFrames(s.nextChange)
+		s.moveFrames(s.nextChange, true)
 		s.updateLinks(s.nextChange)
 	}
-	s.moveFrames(now)
+	s.moveFrames(now, false)
 	action(now)
 	s.sendStatuses(now)
 	s.links = slices.DeleteFunc(s.links, func(current *link) bool { return !current.isTracked && len(current.uplink.inFlight) == 0 })
@@ -80,12 +81,14 @@ func (s *spacecraft) runAtPresent(action func(now fleet.Time)) {
 // applyChange is runAtPresent for an action that can change a link's state.
 func (s *spacecraft) applyChange(change func()) {
 	s.runAtPresent(func(now fleet.Time) {
+		s.moveFrames(now, true)
 		change()
 		s.updateLinks(now)
 	})
 }
 
-func (s *spacecraft) moveFrames(until fleet.Time) {
+// moveFrames may leave arrived frames for the next batch, unless isBeforeChange is set.
+func (s *spacecraft) moveFrames(until fleet.Time, isBeforeChange bool) {
 	random := s.channel.config.Random
 	s.uplink.transmitUntil(until, func(sender *source, frame radio.Batch, end fleet.Time) {
 		s.recordAirtime(&s.uplinkIdle, len(frame)-radio.LengthBytes, sender.rateBPS, end)
@@ -100,8 +103,12 @@ func (s *spacecraft) moveFrames(until fleet.Time) {
 		}
 	})
 	for _, current := range s.links {
-		s.channel.deliverFrames(&current.uplink, until, s.name, "")
-		s.channel.deliverFrames(&current.downlink, until, current.track.Station, current.contact)
+		if isBeforeChange || current.uplink.getNextDelivery() <= until {
+			s.channel.deliverFrames(&current.uplink, until, s.name, "")
+		}
+		if isBeforeChange || current.downlink.getNextDelivery() <= until {
+			s.channel.deliverFrames(&current.downlink, until, current.track.Station, current.contact)
+		}
 	}
 }
 
@@ -147,7 +154,7 @@ func (s *spacecraft) updateLinks(at fleet.Time) {
 func (s *spacecraft) sendStatuses(now fleet.Time) {
 	isDue := now >= s.nextStatus
 	if isDue {
-		s.nextStatus = now.Add(s.channel.config.StatusInterval)
+		s.nextStatus = findNextMultiple(now, s.channel.config.StatusInterval)
 	}
 	for _, current := range s.links {
 		if current.state.Link != current.reported || isDue && current.state.IsLocked {
@@ -169,10 +176,10 @@ func (s *spacecraft) sendCarrierStatus(now fleet.Time) {
 }
 
 func (s *spacecraft) scheduleTimer(now fleet.Time) {
-	next := max(min(s.uplink.getNextFrameEnd(), s.downlink.getNextFrameEnd()), now.Add(deliverySpacing))
+	next := max(min(s.uplink.getNextFrameEnd(), s.downlink.getNextFrameEnd()), findNextMultiple(now, busyDeliveryInterval))
 	for _, current := range s.links {
 		for _, path := range [...]*propagation{&current.uplink, &current.downlink} {
-			next = min(next, max(path.getNextArrival(), path.deliveredAt.Add(deliverySpacing)))
+			next = min(next, path.getNextDelivery())
 		}
 	}
 	if s.carrier.IsLocked {
@@ -186,6 +193,10 @@ func (s *spacecraft) scheduleTimer(now fleet.Time) {
 	} else {
 		s.timer.Reset(s.timerDeadline.Sub(now))
 	}
+}
+
+func findNextMultiple(after fleet.Time, interval time.Duration) fleet.Time {
+	return (after/fleet.Time(interval) + 1) * fleet.Time(interval)
 }
 
 func (s *spacecraft) acceptDownlink(frames radio.Frames) {
