@@ -56,9 +56,9 @@ func (p *process) start() error {
 	defer logFile.Close()
 	command := exec.Command(p.node.Command[0], p.node.Command[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
-	if p.node.Role == fleet.RoleSpacecraft || p.node.Role == fleet.RoleStation {
-		// Each of hundreds of processes would otherwise keep threads and caches for every core.
-		command.Env = append(os.Environ(), "GOMAXPROCS=2")
+	if p.node.Role != fleet.RoleGateway {
+		// Each of hundreds of processes would otherwise keep threads and caches for every core, and wake them for each message.
+		command.Env = append(os.Environ(), "GOMAXPROCS=1")
 	}
 	if err := startChild(command); err != nil {
 		return fmt.Errorf("start %s: %w", p.node.Name, err)
