@@ -25,7 +25,7 @@ it holds; the price is that a queue can exceed its limit by the credit outstandi
 **A rollback that the ground cannot see.** If a spacecraft delivered a stream, was rolled back, and no report had reached the ground, it delivered
 the stream again. That was first accepted as a limit, and the simulator counted it: 11 times in 10,200 seeds. The ground now also sets `IsConnected`
 for every stream that an earlier boot could have received. The price is that an ordinary restart fails the streams that were waiting on board for a
-payload that is off. A failure can be retried; a command that ran twice cannot be undone.
+payload that is off. A failure can be retried; a command that ran twice cannot be undone. [Holds](spacecraft-restart.md) later removed that price.
 
 **A slow frame made the clock early.** At 2.8 kbit/s the frame that carried the time took 4.2 s, so downlink bytes expired that much too soon
 (seed 1231974). The spacecraft now adds the frame's airtime.

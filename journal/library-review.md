@@ -30,7 +30,7 @@ WireGuard were checked against their documented rules only.
 **Chosen.** A node without peers writes each checkpoint twice. A spacecraft cuts the log at a damaged record, after it has saved a marker
 file. While the marker exists, a boot fails every stream that is not yet connected, since the lost records may have connected it.
 It loses the writes after the damage, not its backlog. A single gateway has an operator, so it refuses to start.
-Eighty new simulator seeds passed, with 61 damaged spacecraft disks.
+Eighty new simulator seeds passed, with 61 damaged spacecraft disks. The marker [later proved redundant](spacecraft-restart.md), which also settled that damage to the last batch set none.
 
 ## Checked, and no mismatch found
 
@@ -45,6 +45,5 @@ Eighty new simulator seeds passed, with 61 damaged spacecraft disks.
 - A token revoked while a gateway was down can override recovery there, if no other gateway answers. No registry can know better; a fix needs a second credential.
 - Until its registry is current, a restarted gateway admits a removed node's certificate. Only the deployment commands, not the API, refuse a removed node's name. The registry should keep those names.
 - Under load, only initiations need a cookie. wireguard-go asks it of responses too, and limits each peer to 50 initiations a second.
-- Damage to the last synced batch looks like a torn write, so it sets no marker.
 - If a node creates several levels of its data directory, only the last level's entry is synced.
 - `connect` does not track a connection's unsaved bytes once both ends have sent their FIN.

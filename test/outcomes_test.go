@@ -14,7 +14,6 @@ import (
 	"passvpn/api"
 	"passvpn/client"
 	"passvpn/internal/deploy"
-	"passvpn/internal/fleet"
 	"passvpn/internal/sim/cluster"
 	"passvpn/internal/tunnel"
 )
@@ -112,16 +111,7 @@ type outcomeFixture struct {
 func TestOutcomesAreTrueWhenAnEndpointMisbehaves(t *testing.T) {
 	var payload *tunnel.Host
 	var isOff atomic.Bool
-	f := startCluster(t, func(options *cluster.Options) {
-		options.Forwards = nil
-		options.AttachPayload = func(record fleet.Payload, device tunnel.Device) (io.Closer, error) {
-			host, err := tunnel.NewHost(switchedDevice{device, &isOff}, record.Address)
-			if record.Name == demoPayload {
-				payload = host
-			}
-			return host, err
-		}
-	})
+	f := startCluster(t, attachSwitchedPayload(&payload, &isOff))
 	f.replacePlan(buildContact("gs-01", time.Now(), time.Hour, 5*fastBPS))
 	f.waitForRoutes("gs-01")
 	engineer := f.createClient(f.BuildProfile(cluster.DemoEngineer))

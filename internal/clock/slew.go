@@ -68,19 +68,3 @@ func (s *slewedTime) followOffset(measured, maxError time.Duration) {
 	s.stepForward(measured - maxError)
 	s.slewToward(measured, followerSlewRate)
 }
-
-// Onboard implements fleet.Clock on a spacecraft, which takes its time from the link.
-type Onboard struct{ time slewedTime }
-
-// NewOnboard returns a clock that reads zero until the first SetTime.
-func NewOnboard(nodeLoop loop.Loop) *Onboard { return &Onboard{time: slewedTime{loop: nodeLoop}} }
-
-// Now implements fleet.Clock.
-func (o *Onboard) Now() fleet.Time { return o.time.readTime() }
-
-// SetTime takes the ground's cluster time. The clock steps forward to it, or slews back. Zero is ignored.
-func (o *Onboard) SetTime(now fleet.Time) {
-	if now > 0 {
-		o.time.followOffset(time.Duration(now)-o.time.loop.Now(), 0)
-	}
-}

@@ -37,6 +37,7 @@ type Command struct {
 	TakeDatagrams *TakeDatagrams `cbor:",omitempty"`
 	SetEstimates  []Estimate     `cbor:",omitempty"`
 	ObservePasses *ObservePasses `cbor:",omitempty"`
+	UpdateHolds   *UpdateHolds   `cbor:",omitempty"`
 	Expire        bool           `cbor:",omitempty"`
 
 	// Operations on the shard.
@@ -141,6 +142,7 @@ const (
 	FailureFenced
 	FailureConflict
 	FailureCut
+	FailureHeld
 )
 
 // Result holds the effects of one command.

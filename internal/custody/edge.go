@@ -92,6 +92,8 @@ func (t *transaction) attachEdge(stream *Stream, command *Attach, ownerEpoch uin
 	case command.Connection == nil:
 	case stream.IsDetached || stream.In.IsCut:
 		t.result.Failure = FailureCut
+	case command.IsEstablished && stream.Hold.IsActive():
+		t.result.Failure = FailureHeld
 	case command.IsEstablished || !stream.IsEstablished:
 		stream.Connection, stream.IsEstablished = command.Connection, command.IsEstablished
 	}

@@ -74,6 +74,8 @@ func (m *Machine) Apply(index uint64, command *Command, payloadBytes int) *Resul
 		t.setEstimates(command.SetEstimates)
 	case command.ObservePasses != nil:
 		t.observePasses(command.ObservePasses)
+	case command.UpdateHolds != nil:
+		t.updateHolds(command.UpdateHolds)
 	case command.Expire:
 		t.expireQueue()
 	case command.AddEvent != nil:

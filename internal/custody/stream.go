@@ -32,9 +32,16 @@ type Stream struct {
 	In  Inbound
 
 	IsReleased bool `cbor:",omitempty"`
-	// ReleasedAt and ReleaseBoot describe the first release that could carry a byte.
+	// ReleasedAt and ReleaseBoot describe the first release that could carry a byte, or the boot to which the stream was moved.
 	ReleasedAt  fleet.Time `cbor:",omitempty"`
 	ReleaseBoot uint64     `cbor:",omitempty"`
+	// ConnectBoot is, on board, the boot that the ground has allowed to connect the stream.
+	ConnectBoot uint64 `cbor:",omitempty"`
+	Hold        Hold   `cbor:",omitempty"`
+	// HoldExtension prolongs Hold for the boots after its own.
+	HoldExtension BootUptime `cbor:",omitempty"`
+	// LiftedEpoch is, on the ground, the Hold.Epoch of the latest lift.
+	LiftedEpoch uint64 `cbor:",omitempty"`
 	// IsPeerKnown says that the peer has reported on the stream.
 	IsPeerKnown bool `cbor:",omitempty"`
 	// IsLinkDone says that the peer has no record of the stream and never will.

@@ -61,6 +61,7 @@ type Report struct {
 	IsCut bool `cbor:",omitempty"`
 	// IsConnected says that the peer has delivered bytes, or an earlier boot may have, so it must make no new connection.
 	IsConnected bool `cbor:",omitempty"`
+	Hold        Hold `cbor:",omitempty"`
 
 	// Durable and Delivered describe what the reporter receives.
 	Durable   uint64 `cbor:",omitempty"`
@@ -102,7 +103,7 @@ type LinkStream struct {
 	Report Report
 }
 
-// PeerBoot identifies the run of the spacecraft process behind a link session.
+// PeerBoot identifies the run of the spacecraft process behind a link session. On board, it has only the own ID.
 type PeerBoot struct {
 	ID uint64
 	// StartedBefore is an upper bound on when that run began.

@@ -13,7 +13,12 @@ import (
 	"passvpn/internal/sleep"
 )
 
-const firstEphemeralPort = 32768
+const (
+	firstEphemeralPort = 32768
+	// maxHalfOpenDuration is below the 63 s for which Linux keeps a half-open connection.
+	maxHalfOpenDuration = 20 * time.Second
+	holdPollInterval    = time.Second
+)
 
 // handleOffer connects a stream that the far side opened. It does not block.
 func (p *peer) handleOffer(id fleet.StreamID) {
@@ -89,18 +94,43 @@ func (s *stream) sendFirstSYN(ctx context.Context, order *dialOrder) error {
 	}
 }
 
+// completeHandshake starts again after a long wait, in which the peer may have dropped its half-open connection.
 func (s *stream) completeHandshake(ctx context.Context, order *dialOrder) error {
-	record, err := s.conn.WaitForHandshake(ctx)
-	s.peer.dials.recordResult(s.peer.ctx, order, err == nil)
-	if err != nil {
-		return err
+	for ; ; s.conn.RestartHandshake() {
+		record, err := s.conn.WaitForHandshake(ctx)
+		s.peer.dials.recordResult(s.peer.ctx, order, err == nil)
+		if err != nil {
+			return err
+		}
+		staleAt := time.Now().Add(maxHalfOpenDuration)
+		if err := s.saveHandshake(ctx, record, staleAt); err != nil {
+			return err
+		}
+		if !waitForSignal(ctx, order.ack.previous) {
+			return ctx.Err()
+		}
+		if time.Now().Before(staleAt) {
+			s.conn.Establish()
+			return nil
+		}
 	}
-	if err := s.attachment.SaveConnection(ctx, record.Encode(), true); err != nil {
-		return err
+}
+
+// saveHandshake commits record once the stream has no hold. It returns nil without a commit if that is after staleAt.
+func (s *stream) saveHandshake(ctx context.Context, record tcpsplice.Record, staleAt time.Time) error {
+	for time.Now().Before(staleAt) {
+		_, changed := s.attachment.GetStatus()
+		if err := s.attachment.SaveConnection(ctx, record.Encode(), true); !errors.Is(err, shard.ErrHeld) {
+			return err
+		}
+		for status := (shard.Status{IsHeld: true}); status.IsHeld; status, changed = s.attachment.GetStatus() {
+			select {
+			case <-changed:
+			case <-time.After(holdPollInterval): // The status does not change if a hold ends before it is shown.
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
 	}
-	if !waitForSignal(ctx, order.ack.previous) {
-		return ctx.Err()
-	}
-	s.conn.Establish()
 	return nil
 }

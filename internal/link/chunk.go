@@ -68,9 +68,9 @@ func appendAck(buffer []byte, ack *acknowledgement) []byte {
 }
 
 // listReportFields gives the order of a report's presence bits. The frequent fields come first, to fit one byte.
-func listReportFields(report *custody.Report, end, stop *uint64, isDelivered, hasSpec *bool) ([7]*uint64, [7]*bool) {
-	return [...]*uint64{&report.Saved, &report.Durable, &report.Delivered, end, stop, &report.After, &report.InDoubtBytes},
-		[...]*bool{isDelivered, &report.IsConnected, hasSpec, &report.IsClosed, &report.IsUnknown, &report.IsCut, &report.IsPaused}
+func listReportFields(report *custody.Report, end, stop, heldUntil *uint64, isDelivered, hasSpec *bool) ([9]*uint64, [9]*bool) {
+	return [...]*uint64{&report.Saved, &report.Durable, &report.Delivered, end, stop, &report.After, &report.InDoubtBytes, &report.Hold.Epoch, heldUntil},
+		[...]*bool{isDelivered, &report.IsConnected, hasSpec, &report.IsClosed, &report.IsUnknown, &report.IsCut, &report.IsPaused, &report.Hold.IsLifted, &report.Hold.IsFinal}
 }
 
 func appendReport(buffer []byte, report custody.Report) []byte {
@@ -78,7 +78,8 @@ func appendReport(buffer []byte, report custody.Report) []byte {
 	if isDelivered {
 		report.Delivered = 0
 	}
-	numbers, flags := listReportFields(&report, &end, &stop, &isDelivered, &hasSpec)
+	heldUntil := uint64(report.Hold.Until)
+	numbers, flags := listReportFields(&report, &end, &stop, &heldUntil, &isDelivered, &hasSpec)
 	var mask uint64
 	for index := range numbers {
 		if *numbers[index] != 0 {
@@ -162,9 +163,9 @@ func (r *chunkReader) readAck() *acknowledgement {
 
 func (r *chunkReader) readReport() *custody.Report {
 	report := &custody.Report{Number: r.readVarint(^uint64(0))}
-	var end, stop uint64
+	var end, stop, heldUntil uint64
 	var isDelivered, hasSpec bool
-	numbers, flags := listReportFields(report, &end, &stop, &isDelivered, &hasSpec)
+	numbers, flags := listReportFields(report, &end, &stop, &heldUntil, &isDelivered, &hasSpec)
 	mask := r.readVarint(1<<(2*len(numbers)) - 1)
 	for index := range numbers {
 		if mask&(1<<(2*index)) != 0 {
@@ -173,7 +174,8 @@ func (r *chunkReader) readReport() *custody.Report {
 		*flags[index] = mask&(2<<(2*index)) != 0
 	}
 	r.hasFailed = r.hasFailed || end > uint64(custody.EndReset) || stop >= uint64(custody.StopCount) || report.Number == 0 ||
-		max(report.Saved, report.Durable, report.Delivered, report.InDoubtBytes) > maxOffset
+		max(report.Saved, report.Durable, report.Delivered, report.InDoubtBytes, heldUntil) > maxOffset
+	report.Hold.Until = fleet.Time(heldUntil)
 	if report.End, report.Stop = custody.End(end), custody.Stop(stop); isDelivered {
 		report.Delivered = report.Durable
 	}

@@ -21,6 +21,7 @@ func buildRandomReport(random *rand.Rand) custody.Report {
 		Number: random.Uint64() | 1, After: random.Uint64() >> random.IntN(100), Saved: drawOffset(), Durable: drawOffset(), Delivered: drawOffset(),
 		InDoubtBytes: drawOffset(), End: custody.End(random.IntN(3)), Stop: custody.Stop(random.IntN(int(custody.StopCount))),
 		IsCut: drawFlag(), IsConnected: drawFlag(), IsPaused: drawFlag(), IsClosed: drawFlag(), IsUnknown: drawFlag(),
+		Hold: custody.Hold{Epoch: drawOffset(), Until: fleet.Time(drawOffset()), IsFinal: drawFlag(), IsLifted: drawFlag()},
 	}
 	if drawFlag() {
 		report.Spec = &custody.Spec{
@@ -33,8 +34,8 @@ func buildRandomReport(random *rand.Rand) custody.Report {
 }
 
 func TestReportRoundTrip(t *testing.T) {
-	if reportCount, specCount := reflect.TypeFor[custody.Report]().NumField(), reflect.TypeFor[custody.Spec]().NumField(); reportCount != 14 || specCount != 6 {
-		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 14 and 6", reportCount, specCount)
+	if reportCount, specCount := reflect.TypeFor[custody.Report]().NumField(), reflect.TypeFor[custody.Spec]().NumField(); reportCount != 15 || specCount != 6 {
+		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 15 and 6", reportCount, specCount)
 	}
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 2000 {

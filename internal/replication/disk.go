@@ -78,7 +78,7 @@ func decodeImage(encoded []byte) (*image, error) {
 func (h *Host) loadFromDisk() error {
 	state, err := h.replayLog()
 	if errors.Is(err, wal.ErrCorrupt) {
-		if h.config.IsOnlyCopy && h.config.PrepareRollback == nil {
+		if h.config.IsOnlyCopy && !h.config.MayRollBack {
 			return fmt.Errorf("%w; no other gateway has a replica, so nothing was erased: repair the data directory, or move it away and restore a backup", err)
 		}
 		h.config.Logger.Error("erasing a corrupt log", "error", err)
@@ -121,7 +121,7 @@ func (h *Host) addImagePeers(stored *image) {
 func (h *Host) replayLog() (*checkpoint, error) {
 	log, recovered, err := wal.Open(wal.Config{
 		Loop: h.config.Loop, FS: h.config.FS, SegmentBytes: h.config.SegmentBytes, OnFatal: h.config.OnFatal, OnDiskFull: h.reclaimSpace,
-		IsOnlyCopy: h.config.IsOnlyCopy, PrepareRollback: h.config.PrepareRollback,
+		IsOnlyCopy: h.config.IsOnlyCopy, MayRollBack: h.config.MayRollBack,
 	})
 	if err != nil {
 		return nil, err

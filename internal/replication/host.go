@@ -48,9 +48,9 @@ type Config struct {
 	OnFatal func(error)
 	// SegmentBytes defaults to 32 MiB. The cache of recent payloads has the same size.
 	SegmentBytes uint32
-	// IsOnlyCopy and PrepareRollback are as in wal.Config. With only the first, Open fails on a corrupt log.
-	IsOnlyCopy      bool
-	PrepareRollback func() error
+	// IsOnlyCopy and MayRollBack are as in wal.Config. With only the first, Open fails on a corrupt log.
+	IsOnlyCopy  bool
+	MayRollBack bool
 }
 
 // Host holds one node's replicas.

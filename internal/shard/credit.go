@@ -142,7 +142,7 @@ func (q *queueLeader) refreshWriter(number uint64) {
 		Saved: stream.Out.Saved, IsFINSaved: stream.Out.End == custody.EndFIN,
 		Credit: w.credit, Refusal: w.refusal, IsWriteCut: isWriteCut,
 		Readable: in.Saved, ReadEnd: in.End, HasMore: in.IsReceiving() && in.PeerSaved > in.Saved,
-		Delivered: in.Delivered, IsReadCut: in.IsCut,
+		Delivered: in.Delivered, IsReadCut: in.IsCut, IsHeld: stream.Hold.IsActive(),
 	}
 	if status != w.status || w.version == 0 {
 		q.credit.lastVersion++

@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/link"
@@ -51,10 +52,10 @@ type Config struct {
 	IsPlanCurrent func() bool
 	// BootID is 0 on the ground.
 	BootID uint64
-	// IsRolledBack reports, on board, that synced writes were lost. FinishRollback
-	// runs once the streams that could therefore be delivered twice have failed. Both may be nil.
-	IsRolledBack   func() bool
-	FinishRollback func()
+	// GetEarliestTime returns a lower bound on cluster time. It is required on board.
+	GetEarliestTime func() fleet.Time
+	// RestartWindow is the downtime after a crash that streams waiting on board survive. 0 means the default.
+	RestartWindow time.Duration
 }
 
 // Counters counts traffic that was dropped or refused. It is safe for concurrent use.

@@ -32,6 +32,7 @@ type queueLeader struct {
 	credit creditState
 	store  storeState
 	offers offerState
+	holds  holdState
 	passes passState
 }
 
@@ -49,7 +50,6 @@ func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader
 	q.scheduleEstimates()
 	if q.host.isOnBoard() {
 		q.discardEarlierDatagrams()
-		q.failRolledBackStreams()
 	}
 	q.host.config.Links.Start(spacecraft, shard.fence.AddGeneration(fleet.GetGeneration(q.host.config.GetRegistry().Version)), q)
 	return q
@@ -95,8 +95,8 @@ func (q *queueLeader) proposeCommand(number uint64, command custody.Command, pay
 
 // observeResult updates the volatile state after a command for this queue was applied.
 func (q *queueLeader) observeResult(command *custody.Command, result *custody.Result) {
-	if command.SaveReports != nil {
-		q.confirmStreams(command.SaveReports.Reports)
+	if command.Attach != nil {
+		q.observeAttach(command.Stream.Number, result.Failure)
 	}
 	for _, number := range result.Changed {
 		stream := q.queue.GetStream(number)

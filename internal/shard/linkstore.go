@@ -87,6 +87,9 @@ func (q *queueLeader) Subscribe(onStream func(number uint64), onDatagrams func()
 
 func (q *queueLeader) StartSession(peer custody.PeerBoot) {
 	q.flushBulkQueues() // The reports of a new boot must be compared with all bytes of the previous one.
+	if q.host.isOnBoard() {
+		peer.ID = q.host.config.BootID
+	}
 	q.store.peer, q.store.unknown = peer, recentSet{capacity: maxUnknownCount}
 }
 
@@ -101,6 +104,7 @@ func (q *queueLeader) ListStreams() []uint64 {
 func (q *queueLeader) GetStream(number uint64) (custody.LinkStream, bool) {
 	if stream := q.queue.GetStream(number); stream != nil && stream.NeedsLink() {
 		view := q.shard.machine.BuildLinkStream(stream, q.store.peer)
+		q.addLiftRequest(stream, &view.Report)
 		isShed := q.store.isOverloaded && stream.In.PeerSaved > stream.In.Saved+minPausedBacklogBytes
 		view.Report.IsPaused = view.IsReceiving && (isShed || q.store.pressure[view.Customer].ShouldPause(stream.In.CountHeldBytes()))
 		return view, true

@@ -26,10 +26,8 @@ type offerState struct {
 }
 
 type offer struct {
-	// isConfirmed says that the ground reported on the stream during this boot. Without
-	// that, a spacecraft started from an old disk could connect a finished stream again.
-	isConfirmed bool
-	wasSent     bool
+	wasSent bool
+	hold    holdProgress
 }
 
 func (q *queueLeader) initializeOffers() {
@@ -38,18 +36,9 @@ func (q *queueLeader) initializeOffers() {
 		sendTimer:   q.newTimer(func() { q.sendOffers(false) }),
 		repeatTimer: q.newTimer(func() { q.sendOffers(true) }),
 	}
+	q.holds = holdState{timer: q.newTimer(q.updateHolds), renewedAt: q.host.config.Loop.Now()}
 	for _, stream := range q.queue.ListStreams(q.needsConnection) {
 		q.updateOffer(stream.ID.Number, stream)
-	}
-}
-
-// failRolledBackStreams fails, after a rollback, each stream that the lost writes may have connected.
-func (q *queueLeader) failRolledBackStreams() {
-	if config := &q.host.config; config.IsRolledBack != nil && config.IsRolledBack() {
-		for _, stream := range q.queue.ListStreams(q.needsConnection) {
-			q.proposeCommand(stream.ID.Number, custody.Command{Lose: true}, nil, nil)
-		}
-		q.proposeCommand(0, custody.Command{}, nil, func(*custody.Result) { config.FinishRollback() })
 	}
 }
 
@@ -64,10 +53,15 @@ func (q *queueLeader) updateOffer(number uint64, stream *custody.Stream) {
 	switch entry := state.waiting[number]; {
 	case stream != nil && q.needsConnection(stream):
 		if entry == nil {
-			state.waiting[number] = &offer{isConfirmed: !q.host.isOnBoard()}
+			entry = &offer{hold: holdProgress{remainingTicks: firstHoldTickCount, endsAt: q.computeHoldEnd()}}
+			state.waiting[number] = entry
 		}
-		if entry == nil || !entry.wasSent {
+		if !entry.wasSent {
 			armTimer(state.sendTimer, 0)
+		}
+		if q.host.isOnBoard() {
+			entry.hold.isAnswered = entry.hold.isAnswered && stream.Hold.IsActive()
+			armTimer(q.holds.timer, holdTickInterval)
 		}
 	case entry != nil:
 		delete(state.waiting, number)
@@ -77,14 +71,10 @@ func (q *queueLeader) updateOffer(number uint64, stream *custody.Stream) {
 	}
 }
 
-func (q *queueLeader) confirmStreams(reports []custody.PeerReport) {
-	for index := range reports {
-		number := reports[index].Number
-		if stream := q.queue.GetStream(number); stream != nil && q.needsConnection(stream) {
-			q.updateOffer(number, stream)
-			q.offers.waiting[number].isConfirmed = true
-		}
-	}
+// isConfirmed reports whether the ground has allowed this boot to connect the stream.
+// Without that, a spacecraft started from an old disk could connect a finished stream again.
+func (q *queueLeader) isConfirmed(stream *custody.Stream) bool {
+	return stream.ConnectBoot == q.host.config.BootID
 }
 
 // hasLeftQueue reports whether later streams need not wait for the first SYN of stream number.
@@ -102,7 +92,7 @@ func (q *queueLeader) sendOffers(isRepeat bool) {
 			delete(q.offers.waiting, number)
 			continue
 		}
-		if !entry.isConfirmed || !q.hasLeftQueue(stream.ConnectAfter) {
+		if !q.isConfirmed(stream) || !q.hasLeftQueue(stream.ConnectAfter) {
 			continue
 		}
 		armTimer(q.offers.repeatTimer, offerRepeatInterval)

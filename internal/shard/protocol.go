@@ -41,6 +41,7 @@ var failureErrors = map[failure]error{
 	failure(custody.FailureFenced):   ErrFenced,
 	failure(custody.FailureConflict): ErrConflict,
 	failure(custody.FailureCut):      ErrCut,
+	failure(custody.FailureHeld):     ErrHeld,
 	failureReleased:                  ErrReleased,
 	failureEOF:                       io.EOF,
 }

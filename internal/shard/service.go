@@ -20,6 +20,7 @@ var (
 	ErrConflict    = errors.New("the stream's state does not allow this")
 	ErrUnavailable = rpc.ErrUnavailable
 	ErrCut         = errors.New("the stream was cut")
+	ErrHeld        = errors.New("the stream must not be connected yet")
 	ErrReleased    = errors.New("the bytes are no longer in custody")
 )
 
@@ -140,7 +141,8 @@ type Attachment interface {
 	MarkDelivered(offset uint64, isComplete bool)
 	// SaveConnection commits the connection record of a stream that the far side
 	// opened: before its first SYN, and again with isEstablished before its
-	// first byte. It fails with ErrCut if the stream must no longer be connected.
+	// first byte. It fails with ErrCut if the stream must no longer be connected,
+	// and with ErrHeld if the edge must wait for the end of Status.IsHeld.
 	SaveConnection(ctx context.Context, connection []byte, isEstablished bool) error
 	// Detach commits the end of the local connection, after queued writes, and
 	// closes the attachment. Saved bytes are still delivered; without a FIN, a RST follows them.
@@ -181,6 +183,8 @@ type Status struct {
 	// IsReadCut orders the edge to hand over no more bytes, wait briefly for
 	// outstanding acknowledgements, send a RST, and Detach with StopCut.
 	IsReadCut bool
+	// IsHeld says that the connection must not be established yet.
+	IsHeld bool `cbor:",omitempty"`
 
 	// Err ends the attachment: ErrFenced (drop the connection silently) or ErrNotFound (reset it).
 	Err error `cbor:"-"`

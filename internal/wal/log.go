@@ -39,8 +39,8 @@ type Config struct {
 	OnDiskFull func()
 	// IsOnlyCopy has each checkpoint written twice, because no peer can replace a damaged one.
 	IsOnlyCopy bool
-	// PrepareRollback, if not nil, lets Open cut the log at a damaged record. It runs before the cut.
-	PrepareRollback func() error
+	// MayRollBack lets Open cut the log at a damaged record.
+	MayRollBack bool
 }
 
 // Log appends records.

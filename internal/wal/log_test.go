@@ -23,7 +23,7 @@ type testLog struct {
 	disk                            *vfs.Memory
 	process                         *loop.Virtual
 	isOnlyCopy                      bool
-	prepareRollback                 func() error
+	mayRollBack                     bool
 	appendedCounts, completedCounts [testStreamCount]uint16
 }
 
@@ -42,7 +42,7 @@ func (l *testLog) restartProcess() (recovered Recovered, err error) {
 	l.disk, l.process = l.disk.CloneAfterCrash(l.Random), l.NewLoop()
 	l.Log, recovered, err = Open(Config{
 		Loop: l.process, FS: l.disk, SegmentBytes: 4096, OnFatal: func(err error) { l.t.Fatal(err) },
-		IsOnlyCopy: l.isOnlyCopy, PrepareRollback: l.prepareRollback,
+		IsOnlyCopy: l.isOnlyCopy, MayRollBack: l.mayRollBack,
 	})
 	return recovered, err
 }
@@ -231,21 +231,16 @@ func TestOnlyCopySurvivesADamagedCheckpoint(t *testing.T) {
 }
 
 func TestRollbackKeepsTheRecordsBeforeTheDamage(t *testing.T) {
-	l, rollbackCount := newTestLog(t, 1), 0
+	l := newTestLog(t, 1)
 	for range 4 {
 		l.appendRecord(0, 5000)
 		l.RunFor(time.Second)
 	}
 	l.disk.ModifyFile(formatSegmentName(3), flipFirstBit)
-	l.prepareRollback = func() error {
-		rollbackCount++
-		return nil
-	}
+	l.mayRollBack = true
 	l.appendedCounts[0], l.completedCounts[0] = 2, 2
 	l.requirePrefix()
 	l.appendRecord(0, 100)
 	l.RunFor(time.Second)
-	if l.requirePrefix(); rollbackCount != 1 {
-		t.Errorf("PrepareRollback ran %d times, expected 1", rollbackCount)
-	}
+	l.requirePrefix()
 }

@@ -39,7 +39,7 @@ func Open(config Config) (*Log, Recovered, error) {
 	}
 	log.end = position
 	switch err := log.scanSegments(lastSegment, &recovered); {
-	case errors.Is(err, ErrCorrupt) && config.PrepareRollback != nil:
+	case errors.Is(err, ErrCorrupt) && config.MayRollBack:
 		if err := log.rollBack(lastSegment); err != nil {
 			return nil, Recovered{}, err
 		}
@@ -72,7 +72,7 @@ func (l *Log) scanSegments(lastSegment uint32, recovered *Recovered) (err error)
 
 // rollBack deletes the segments after l.end.
 func (l *Log) rollBack(lastSegment uint32) error {
-	err := l.config.PrepareRollback()
+	var err error
 	for segment := lastSegment; err == nil && segment > l.end.Segment; segment-- {
 		if _, exists := l.segmentSizes[segment]; exists {
 			delete(l.segmentSizes, segment)

@@ -1,6 +1,9 @@
 package tcpsplice
 
-import "context"
+import (
+	"context"
+	"math"
+)
 
 // backoffUndoCount is the number of doublings of the peer's retransmission timeout that a rebuild reverts.
 const backoffUndoCount = 10
@@ -26,6 +29,20 @@ func (c *Conn) RepeatSYN() {
 		c.probeDelay = 0
 		c.probePeer()
 	}
+}
+
+// RestartHandshake resets the peer's half-open connection, and sends a new SYN. The caller continues with WaitForHandshake.
+func (c *Conn) RestartHandshake() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.phase != phaseCommitting {
+		return
+	}
+	c.sendReset(0)
+	c.record = Record{Flow: c.record.Flow, IsActive: true, LocalISN: toSequence(c.record.LocalISN, math.MaxUint16), LocalTimestamp: c.getTimestamp()}
+	c.setPhase(phaseSYNSent)
+	c.probeDelay = 0
+	c.probePeer()
 }
 
 // Establish acknowledges the SYN-ACK. Until then, nothing but SYNs is sent.

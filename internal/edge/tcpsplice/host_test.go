@@ -116,6 +116,7 @@ func (h *host) checkOutput(packets [][]byte) {
 		case len(packet) > h.scenario.mtu:
 			h.t.Errorf("packet of %d bytes exceeds MTU %d", len(packet), h.scenario.mtu)
 		case outbound.flags == flagSYN && record.IsActive:
+		case outbound.flags == flagRST && h.scenario.restartsHandshake && !record.IsEstablished:
 		case !record.IsEstablished || outbound.hasFlag(flagRST):
 			h.t.Errorf("unexpected flags %v with record %+v", outbound.flags, record)
 		case ack > committed:
@@ -182,7 +183,11 @@ func (h *host) openConn(ctx context.Context, stack *Stack, requests <-chan *Requ
 	if err != nil {
 		return nil, err
 	}
-	if record, err = conn.WaitForHandshake(ctx); err != nil {
+	if record, err = conn.WaitForHandshake(ctx); err == nil && h.scenario.restartsHandshake {
+		conn.RestartHandshake()
+		record, err = conn.WaitForHandshake(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	h.commitRecord(record)

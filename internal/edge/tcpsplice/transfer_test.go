@@ -26,8 +26,8 @@ var faultSeed = flag.Uint64("seed", 1, "seed of packet loss, reordering and cras
 // scenario is a transfer between a host and a peer. An upload goes from the peer to the host.
 type scenario struct {
 	uploadBytes, downloadBytes int
-	// isActive makes the host dial.
-	isActive bool
+	// isActive makes the host dial, and restartsHandshake makes it do so twice.
+	isActive, restartsHandshake bool
 	// isUploadFirst and isDownloadFirst delay the other direction until the connection is half-closed.
 	isUploadFirst, isDownloadFirst bool
 	// exhaustsCredit grants credit only when it is used up, so the window closes repeatedly.
@@ -61,6 +61,7 @@ func runScenarios(t *testing.T, startPeer peerFactory) {
 	for name, s := range map[string]scenario{
 		"both directions":      {uploadBytes: size, downloadBytes: size},
 		"dialled":              {uploadBytes: size, downloadBytes: size, isActive: true},
+		"restarted handshake":  {uploadBytes: size / 10, downloadBytes: size / 10, isActive: true, restartsHandshake: true},
 		"half-closed upload":   {uploadBytes: size, downloadBytes: 10, isDownloadFirst: true},
 		"half-closed download": {uploadBytes: 10, downloadBytes: 2 * size, isUploadFirst: true},
 		"zero window":          {uploadBytes: size / 4, exhaustsCredit: true, creditBytes: 20_000},

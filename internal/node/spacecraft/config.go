@@ -35,6 +35,8 @@ type Config struct {
 	Payloads           []PayloadConfig `json:"payloads"`
 	// TrickleIntervalMS is the time between held-back bytes of a paused upload. 0 means the default.
 	TrickleIntervalMS uint32 `json:"trickle_interval_ms,omitempty"`
+	// RestartWindowMS is the downtime after a crash that streams waiting for a payload survive. 0 means the default.
+	RestartWindowMS uint32 `json:"restart_window_ms,omitempty"`
 }
 
 // PayloadConfig describes one payload. Exactly one of TUNName and SocketPath is set.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	"passvpn/internal/clock"
 	"passvpn/internal/fleet"
@@ -54,19 +55,18 @@ func NewCore(environment CoreConfig) (*Core, error) {
 			Private: config.LinkPrivateKey, Public: pki.DerivePublicKey(config.LinkPrivateKey), PeerPublic: config.GroundPublicKey, Entropy: environment.Entropy,
 		},
 	})}
-	marker := loadRollbackMarker(environment.FS, nodeLoop)
 	core.Shards = shard.NewHost(shard.Config{
 		Name: config.Name, Loop: nodeLoop, Clock: onboardClock, Random: environment.Random, Links: core.Link, BootID: bootID,
-		Router:       rpc.NewRouter(rpc.Config{Name: config.Name, Loop: nodeLoop, Random: environment.Random}),
-		GetRegistry:  func() *fleet.Registry { return registry },
-		GetFreeBytes: func() uint64 { return core.Replication.GetFreeBytes() },
-		IsRolledBack: marker.isPresent, FinishRollback: marker.removeFile,
+		Router:          rpc.NewRouter(rpc.Config{Name: config.Name, Loop: nodeLoop, Random: environment.Random}),
+		GetRegistry:     func() *fleet.Registry { return registry },
+		GetFreeBytes:    func() uint64 { return core.Replication.GetFreeBytes() },
+		GetEarliestTime: onboardClock.GetEarliestTime, RestartWindow: time.Duration(config.RestartWindowMS) * time.Millisecond,
 	})
 	var err error
 	core.Replication, err = replication.Open(replication.Config{
 		Name: config.Name, Loop: nodeLoop, FS: environment.FS, Random: environment.Random, Logger: environment.Logger,
 		NewStateMachine: core.Shards.NewStateMachine, OnFatal: environment.OnFatal, SegmentBytes: cmp.Or(environment.SegmentBytes, defaultSegmentBytes),
-		IsOnlyCopy: true, PrepareRollback: marker.createFile,
+		IsOnlyCopy: true, MayRollBack: true,
 	})
 	if err != nil {
 		return nil, err

@@ -15,6 +15,9 @@ import (
 	"passvpn/internal/vfs"
 )
 
+// shutdownTimeout bounds the wait for the last commit.
+const shutdownTimeout = 3 * time.Second
+
 // Run runs a spacecraft until ctx ends.
 func Run(ctx context.Context, config Config) error {
 	runtime, err := node.NewRuntime(config.Config, fleet.RoleSpacecraft)
@@ -27,7 +30,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer directory.Close()
-	ctx, stopLoop := context.WithCancel(ctx)
+	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopLoop()
 	var fatalErr error
 	core, err := NewCore(CoreConfig{
@@ -52,7 +55,11 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	runtime.Run(ctx)
+	defer context.AfterFunc(ctx, func() {
+		runtime.Loop.Post(func() { core.Shards.PrepareShutdown(config.ID, stopLoop) })
+		time.AfterFunc(shutdownTimeout, stopLoop)
+	})()
+	runtime.Run(loopContext)
 	return errors.Join(fatalErr, payloadEdge.Close())
 }
 

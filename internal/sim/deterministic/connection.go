@@ -26,6 +26,7 @@ type connection struct {
 	timer  loop.Timer
 
 	isEstablished, isCommitting, isClosed bool
+	wasHeld                               bool
 	isReading, hasReadFailed, isFINQueued bool
 	cancelRead                            func()
 	writeOffset, readOffset               uint64
@@ -72,9 +73,17 @@ func (c *connection) startConnection() {
 func (c *connection) saveConnection(isEstablished bool) {
 	c.isCommitting = true
 	c.handle.StartSaveConnection(c.socket.record, isEstablished, func(err error) {
-		if c.isCommitting = false; err != nil {
+		if c.isCommitting, c.wasHeld = false, errors.Is(err, shard.ErrHeld); c.wasHeld {
+			c.simulation.result.Counts["handshake during a hold"]++
+			c.armTimer()
+			return
+		}
+		if err != nil {
 			c.failConnection(err)
 			return
+		}
+		if owner, outages := c.socket.transfer, c.node.outages; isEstablished && owner.heldAt != 0 && len(outages) > 0 && outages[len(outages)-1].start > owner.heldAt {
+			c.simulation.result.Counts["held stream connected after a restart"]++
 		}
 		c.isEstablished = isEstablished
 		c.advanceConnection()
@@ -98,6 +107,9 @@ func (c *connection) advanceConnection() {
 		return
 	}
 	status, _ := c.handle.GetStatus()
+	if owner := c.socket.transfer; status.IsHeld && owner.heldAt == 0 {
+		owner.heldAt = c.simulation.scheduler.Now()
+	}
 	if k := c.socket; c.isEstablished && k.abortStop != custody.StopNone && k.sentBytes+k.receivedBytes >= k.abortBytes {
 		k.stop = cmp.Or(k.stop, k.abortStop)
 	}
@@ -110,6 +122,7 @@ func (c *connection) advanceConnection() {
 	case status.IsReadCut || c.hasReadFailed:
 		c.ackedBytes = c.socket.receivedBytes
 		c.detachStream(custody.StopCut)
+	case c.wasHeld && status.IsHeld:
 	case !c.isEstablished:
 		c.dialSocket()
 	default:

@@ -94,6 +94,9 @@ func (f fault) scheduleRepair(repair func()) {
 }
 
 func (f fault) drawNode() *node {
+	if f.targetsSpacecraft {
+		return drawElement(f.random, f.spacecraft...)
+	}
 	return drawElement(f.random, drawElement(f.random, f.gateways, f.gateways, f.stations, f.spacecraft)...)
 }
 
@@ -106,7 +109,21 @@ func (f fault) restartNode(target *node, isPowerLoss bool) {
 	f.scheduleRepair(func() { f.startNode(target) })
 }
 
-func (f fault) killOneNode() { f.restartNode(f.drawNode(), f.random.drawBool(0.5)) }
+func (f fault) killOneNode() {
+	target, isPowerLoss := f.drawNode(), f.random.drawBool(0.5)
+	stopping := target.process
+	if !f.targetsSpacecraft || stopping == nil || f.random.drawBool(0.5) {
+		f.restartNode(target, isPowerLoss)
+		return
+	}
+	stopProcess := func() {
+		if stopping.isRunning() {
+			f.restartNode(target, isPowerLoss)
+		}
+	}
+	stopping.loop.Post(func() { stopping.shards.PrepareShutdown(f.seed.Records.Spacecraft[target.index].ID, stopProcess) })
+	f.scheduleWithinPhase(time.Second, stopProcess)
+}
 
 func (f fault) killAllGateways() {
 	for _, target := range f.gateways {
@@ -131,7 +148,7 @@ func (f fault) pauseNode() {
 		return
 	}
 	target.node.logger.Info("paused")
-	target.isPaused = true
+	target.isPaused, target.node.hadStall = true, true
 	target.loop.Pause()
 	f.scheduleRepair(func() {
 		target.node.logger.Info("resumed")
@@ -238,6 +255,7 @@ func (f fault) flipBit() {
 
 func (f fault) throttleDisk() {
 	target := f.drawNode()
+	target.hadStall = true
 	target.setDiskDelay(drawLogUniform(f.random, 10*time.Millisecond, 4*time.Second))
 	target.logger.Info("disk slowed", "delay", target.diskDelay)
 	f.scheduleRepair(func() { target.setDiskDelay(normalDiskDelay) })
@@ -245,6 +263,7 @@ func (f fault) throttleDisk() {
 
 func (f fault) fillDisk() {
 	target, freeBytes := f.drawNode(), drawLogUniform(f.random, 1024, 16*uint64(f.segmentBytes))-1024
+	target.hadStall = true
 	target.logger.Info("disk filled", "free_bytes", freeBytes)
 	target.disk.SetCapacity(target.countDiskBytes() + freeBytes)
 	f.scheduleRepair(func() { target.disk.SetCapacity(diskCapacityBytes) })

@@ -34,20 +34,25 @@ const (
 // node is a machine: what outlives its processes.
 type node struct {
 	transport.Peer
-	index     int
-	random    randomSource
-	logger    *slog.Logger
-	process   *process // nil while the node is down
-	startedAt time.Duration
+	index   int
+	random  randomSource
+	logger  *slog.Logger
+	process *process // nil while the node is down
+	outages []outage
 
 	disk        *vfs.Memory
 	diskDelay   time.Duration
 	clockOffset time.Duration
 	isTampering bool
+	// hadStall says that a pause, or a slow or full disk, may have delayed commits.
+	hadStall bool
 	// lostStateAt is when a spacecraft last started from a damaged disk, and
 	// rolledBackAt when that disk may also have held old records.
 	lostStateAt, rolledBackAt time.Duration
 }
+
+// outage is the time between two processes of a node.
+type outage struct{ start, end time.Duration }
 
 // process is one run of a node's program.
 type process struct {
@@ -115,7 +120,9 @@ func (s *simulation) startNode(target *node) {
 		return
 	}
 	target.logger.Info("starting")
-	target.startedAt = s.scheduler.Now()
+	if count := len(target.outages); count > 0 {
+		target.outages[count-1].end = s.scheduler.Now()
+	}
 	started := &process{node: target, loop: s.scheduler.NewLoop(), sessions: map[fleet.DeviceID]*session{}}
 	started.loop.MaxBackgroundDelay, target.process = target.diskDelay, started
 	s.network.RemoveNode(target.Name) // After a power loss, peers learn only now that their connections are gone.
@@ -167,7 +174,7 @@ func (s *simulation) startSpacecraft(started *process, endpoint transport.Networ
 	config := &spacecraft.Config{
 		ID: record.ID, Prefix: record.Prefix, Radio: radioName,
 		LinkPrivateKey: s.spacecraftKeys[target.index], GroundPublicKey: pki.DerivePublicKey(s.groundKey),
-		QueueLimitBytes: record.QueueLimitBytes, DownlinkLimitBytes: record.DownlinkLimitBytes,
+		QueueLimitBytes: record.QueueLimitBytes, DownlinkLimitBytes: record.DownlinkLimitBytes, RestartWindowMS: uint32(s.restartWindow.Milliseconds()),
 	}
 	config.Name = target.Name
 	for _, payload := range s.seed.Records.Payloads {
@@ -213,7 +220,7 @@ func (s *simulation) killNode(target *node, isPowerLoss bool) {
 	target.logger.Info("killed", "is_power_loss", isPowerLoss)
 	if target.process != nil {
 		target.process.loop.Kill()
-		target.process = nil
+		target.process, target.outages = nil, append(target.outages, outage{start: s.scheduler.Now()})
 	}
 	if isPowerLoss {
 		target.disk = target.disk.CloneAfterCrash(target.random.Rand)

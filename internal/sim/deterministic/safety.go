@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -124,6 +125,22 @@ func (t *transfer) isUndisturbed() bool {
 		t.opener.abortStop == custody.StopNone && t.acceptorBehavior.abortStop == custody.StopNone
 }
 
+// mayBeInDoubt reports whether the ground may be unable to tell if an earlier boot connected the transfer:
+// after a restart while the stream had no hold, or after more downtime than the restart window.
+func (s *simulation) mayBeInDoubt(t *transfer) bool {
+	var firstStart time.Duration
+	for _, down := range t.spacecraft.outages {
+		if down.end < t.startedAt-clockTolerance {
+			continue
+		}
+		firstStart = cmp.Or(firstStart, down.start)
+		if t.heldAt == 0 || down.start < t.heldAt || down.start >= t.acceptAt || down.end-firstStart > s.restartWindow-clockTolerance {
+			return true
+		}
+	}
+	return firstStart != 0 && t.spacecraft.hadStall
+}
+
 func (s *simulation) checkOutcome(finished *transfer, event custody.Event) {
 	opener, acceptor := finished.opener, finished.acceptor
 	if acceptor == nil {
@@ -144,8 +161,8 @@ func (s *simulation) checkOutcome(finished *transfer, event custody.Event) {
 		report(PropertyOutcomes, "bytes reported undelivered arrived")
 	case event.Kind == custody.EventDelivered && (event.DeliveredBytes != event.SavedBytes || receivedBytes < opener.ackedBytes):
 		report(PropertyDelivery, "a delivered stream is incomplete")
-	case event.Reason == "spacecraft_state_lost" && receivedBytes+acceptor.sentBytes == 0 && finished.spacecraft.startedAt >= finished.startedAt-clockTolerance:
-		// The stream was not yet connected at a reboot, and the ground cannot tell whether the earlier boot delivered it.
+	case event.Reason == "spacecraft_state_lost" && receivedBytes+acceptor.sentBytes == 0 && s.mayBeInDoubt(finished):
+		s.result.Counts["stream in doubt after a restart"]++
 	case finished.hadFailedOpen && event.SavedBytes == 0:
 		// The stream was committed after a refusal, and ended before its first byte.
 	case finished.isUndisturbed() && (event.Kind != custody.EventDelivered || !acceptor.hasReceivedFIN || !opener.hasReceivedFIN):

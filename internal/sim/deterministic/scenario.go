@@ -30,6 +30,9 @@ type scenario struct {
 	groundKey      fleet.Key
 	spacecraftKeys []fleet.Key
 	segmentBytes   uint32
+	restartWindow  time.Duration
+	// offProbability is the share of streams whose receiver is switched off at first.
+	offProbability float64
 	// modemStatusInterval is 0 for the default. Status messages are half of the cost of a long run.
 	modemStatusInterval time.Duration
 
@@ -42,6 +45,8 @@ type scenario struct {
 	maxUplinkBytes, maxDownlinkBytes            uint64
 	// maxShortLifetime bounds the lifetimes that are meant to end during the run.
 	maxShortLifetime time.Duration
+	// targetsSpacecraft aims every node fault at a spacecraft.
+	targetsSpacecraft bool
 	// usesAllFaultKinds is false if a run draws a subset, which makes rare combinations likelier.
 	usesAllFaultKinds bool
 	// All traffic must have settled settleTimeout after faultDuration.
@@ -83,6 +88,8 @@ func drawSmallScenario(random randomSource) *scenario {
 		s.addExactPass(s.addContact(random.IntN(size.stationCount), spacecraft, s.faultDuration+lastGap, s.faultDuration+s.settleTimeout))
 	}
 	s.prepareSeed(random, size)
+	// This follows from earlier draws, so that a regression seed keeps its scenario.
+	s.restartWindow = []time.Duration{3 * time.Second, 20 * time.Second, 3 * time.Minute}[s.streamCount%3]
 	return s
 }
 

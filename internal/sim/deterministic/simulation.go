@@ -60,6 +60,9 @@ type Options struct {
 	Log io.Writer
 }
 
+// FirstRestartSeed starts the seeds whose node faults all hit a spacecraft, while most payloads are switched off.
+const FirstRestartSeed = 1_000_000_000_000
+
 // Result describes a run.
 type Result struct {
 	// Violation is nil if every check passed.
@@ -107,6 +110,9 @@ func Run(options Options) (result Result) {
 		s.scenario = buildFleetScenario(s.random, *options.Fleet)
 	} else {
 		s.scenario = drawSmallScenario(s.random)
+	}
+	if options.Seed >= FirstRestartSeed {
+		s.targetsSpacecraft, s.offProbability = true, 0.7
 	}
 	s.network = newNetwork(s)
 	s.createNodes()

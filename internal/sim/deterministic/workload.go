@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"time"
@@ -97,8 +98,10 @@ func (s *simulation) startTransfer(random randomSource) {
 	}
 	started.opener, started.acceptorBehavior = s.newSocket(started, s.drawBehavior(random, started.isFromSpace)), s.drawBehavior(random, !started.isFromSpace)
 	started.acceptorBehavior.awaitsFIN = random.drawBool(0.5)
-	if random.drawBool(0.1) {
-		started.acceptAt = s.drawLaterTime(random)
+	if random.drawBool(cmp.Or(s.offProbability, 0.1)) {
+		if started.acceptAt = s.drawLaterTime(random); s.targetsSpacecraft {
+			started.acceptAt = random.drawDuration(s.scheduler.Now(), s.faultDuration)
+		}
 	}
 	if random.drawBool(0.12) {
 		s.scheduler.Schedule(s.drawLaterTime(random)-s.scheduler.Now(), func() { s.cancelTransfer(started, drawElement(random, s.gateways...).process) })

@@ -1,0 +1,42 @@
+# Streams across a spacecraft restart
+
+## Problem
+
+A restart with an intact disk failed every stream that was released but not connected, such as all commands for a payload that was
+switched off. That was the price of [never delivering twice after a rollback](custody-reports.md).
+
+Take a disk that shows a waiting stream. Either the boot crashed there, or it went on to deliver the stream and the disk is an old
+copy. In a gap the ground sees the same in both cases. So a design needs a fact from outside the disk, or one that stays true of an old copy.
+
+## Options
+
+None of the rejected ones was built: each fails a requirement by construction.
+
+| Option | Why not |
+|---|---|
+| Connect only after the ground has confirmed the spacecraft's record | It leaves nothing in doubt, but adds a round trip to each command, and a payload that comes on in a gap gets nothing |
+| Ask the payload's TCP, by probing the recorded flow | It remembers a closed connection for 60 s at most, and not across its own power cycle. It can prove a delivery, never the absence of one |
+| A counter in a second file, or the files' inode numbers and change times | An image of the whole disk rolls these back too |
+| Park a stream until the next pass once its SYN goes unanswered | Safe for any downtime, but a payload that is on only in gaps never gets it |
+| **Park it for a limited time, and renew that** | Chosen |
+
+## The hold
+
+A hold says "not before T, unless the ground lifts this". It is true of every copy of the disk. The handshake already gives the ground
+an upper bound on when the new boot began. If that is before T, and the ground has lifted no hold since, no earlier boot connected the stream.
+A payload that answers within 2 s never sees a hold, so the normal path has no new commit or message.
+
+- The window trades the downtime that is survived against the delay for a payload that comes on in a gap. They are the same number. Three minutes covers a watchdog reset.
+- A clean shutdown writes a final hold, which needs no time. A backup made while the process is stopped has one too, so it counts only in the epoch in which it was written.
+- A boot without contact has no clock. It logs its uptime instead, because the next boot begins at least that much later.
+- T comes from a lower bound on cluster time, and the hold ends by the monotonic clock, both with 0.1 % for drift. A boot that takes a stream over
+  waits a whole window, so it also keeps the holds on copies that it never saw.
+
+**A wrong first version** added the uptime to T directly, so a boot counted its own uptime in its own favor. Two of the first 150 seeds that aim all
+faults at spacecraft delivered twice (`FirstRestartSeed` + 23 and + 72). The extension now names its boot.
+
+## The rollback marker was redundant
+
+A marker file made a boot fail its unconnected streams after the log had been cut at a damaged record. The ground's `IsConnected` already
+covers every stream with a released byte, whether or not the rollback is noticed. The marker only added streams without bytes, whose second
+connection runs nothing, and it would have failed held streams that are provably unconnected. It is gone.
