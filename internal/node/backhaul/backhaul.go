@@ -106,7 +106,7 @@ func (b *Backhaul) OnFrames(callback func(fleet.SpacecraftID, fleet.ContactID, r
 	b.handleFrames = callback
 }
 
-// OnFeedback sets the receiver of samples, which arrive every radio.StatusInterval from a locked route that was sent frames.
+// OnFeedback sets the receiver of samples, which arrive at least every FeedbackInterval from a locked route that was sent frames.
 func (b *Backhaul) OnFeedback(callback func(fleet.SpacecraftID, fleet.ContactID, PathSample)) {
 	b.handleFeedback = callback
 }

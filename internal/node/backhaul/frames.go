@@ -14,6 +14,9 @@ import (
 // radio.LockLease added, it must stay below the 2 s after which a pass may carry no traffic.
 const MaxTransitTime = time.Second
 
+// FeedbackInterval is how often a station reports a backlog while the backhaul's delay is constant.
+const FeedbackInterval = 200 * time.Millisecond
+
 // PathSample is one measurement of a route's uplink.
 type PathSample struct {
 	// BacklogBytes is the backlog at the station when it reported. GetBacklog is more current.
@@ -24,9 +27,17 @@ type PathSample struct {
 
 // path is the sending state of a route.
 type path struct {
-	contact fleet.ContactID
-	station string
-	backlog radio.BacklogEstimator
+	contact       fleet.ContactID
+	station       string
+	backlog       radio.BacklogEstimator
+	isInteractive bool
+}
+
+// SetInteractive sets Uplink.IsInteractive for a route's further batches.
+func (b *Backhaul) SetInteractive(spacecraft fleet.SpacecraftID, contact fleet.ContactID, isInteractive bool) {
+	if target := b.findPath(spacecraft, contact); target != nil {
+		target.isInteractive = isInteractive
+	}
 }
 
 // SendFrames takes ownership of batch and sends it on a route, which may be a
@@ -34,7 +45,7 @@ type path struct {
 func (b *Backhaul) SendFrames(spacecraft fleet.SpacecraftID, contact fleet.ContactID, batch radio.Batch) bool {
 	fence, isSubscribed := b.fences[spacecraft]
 	if target := b.findPath(spacecraft, contact); target != nil && isSubscribed {
-		uplink := Uplink{Contact: contact, Fence: fence, SentAt: target.backlog.AddBatch(b.config.Loop.Now(), batch.CountBytes())}
+		uplink := Uplink{Contact: contact, Fence: fence, IsInteractive: target.isInteractive, SentAt: target.backlog.AddBatch(b.config.Loop.Now(), batch.CountBytes())}
 		if b.config.Network.Send(target.station, transport.ProtocolBackhaul, transport.ClassBulk, uplink.EncodeHeader(), batch) {
 			return true
 		}

@@ -38,25 +38,36 @@ type Feedback struct {
 	Backlog radio.BacklogReport
 }
 
+const flagInteractive = 1
+
 // Uplink is a batch for a spacecraft.
 type Uplink struct {
 	Contact fleet.ContactID
 	Fence   fleet.Fence
 	// SentAt is the gateway's monotonic clock, which Feedback echoes.
 	SentAt time.Duration
-	Batch  radio.Batch
+	// IsInteractive asks the station to forward the downlink without the delay of batching.
+	IsInteractive bool
+	Batch         radio.Batch
 }
 
 // EncodeHeader returns the bytes that precede u.Batch in a message.
 func (u Uplink) EncodeHeader() []byte {
-	return radio.EncodeHeader(KindUplink, u.Contact, u.Fence.Epoch, u.Fence.Term, uint64(u.SentAt))
+	var flags uint64
+	if u.IsInteractive {
+		flags = flagInteractive
+	}
+	return radio.EncodeHeader(KindUplink, u.Contact, u.Fence.Epoch, u.Fence.Term, uint64(u.SentAt), flags)
 }
 
 // DecodeUplink parses a message of KindUplink. The batch aliases message.
 func DecodeUplink(message []byte) (Uplink, error) {
-	var fields [3]uint64
+	var fields [4]uint64
 	contact, batch, err := radio.DecodeHeader(message, fields[:])
-	return Uplink{Contact: contact, Fence: fleet.Fence{Epoch: fields[0], Term: fields[1]}, SentAt: time.Duration(fields[2]), Batch: batch}, err
+	return Uplink{
+		Contact: contact, Fence: fleet.Fence{Epoch: fields[0], Term: fields[1]}, SentAt: time.Duration(fields[2]),
+		IsInteractive: fields[3]&flagInteractive != 0, Batch: batch,
+	}, err
 }
 
 // Downlink is a batch from a spacecraft.

@@ -155,5 +155,6 @@ func (l *groundLink) preloadInitiation() {
 func (l *groundLink) getBacklog() int { return l.config.Backhaul.GetBacklog(l.spacecraft, l.contact) }
 
 func (l *groundLink) sendFrames(batch radio.Batch) {
+	l.config.Backhaul.SetInteractive(l.spacecraft, l.contact, l.depth.isInteractive)
 	l.config.Backhaul.SendFrames(l.spacecraft, l.contact, batch)
 }

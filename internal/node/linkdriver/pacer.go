@@ -125,6 +125,7 @@ func (p *pacer) fillQueue(now time.Duration, rateBPS uint64) bool {
 	if backlog < targetBytes {
 		return false
 	}
-	p.refillAt = now + batchTime + link.ComputeAirtime(backlog-targetBytes, rateBPS)
+	// All links of a node refill at multiples of batchTime, and so share one wakeup.
+	p.refillAt = (now + batchTime + link.ComputeAirtime(backlog-targetBytes, rateBPS)).Truncate(batchTime)
 	return true
 }

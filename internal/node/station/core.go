@@ -176,6 +176,7 @@ func (c *Core) selectPasses(now fleet.Time) {
 	}
 	for _, previous := range c.passes {
 		if !slices.Contains(passes, previous) {
+			previous.gate.SetWindow(0, 0)
 			c.counters.GatedFrameCount += previous.gate.DiscardQueue()
 			c.config.Logger.Info("contact ended", "contact", previous.contact.ID, "spacecraft", previous.contact.Spacecraft, "total_drops", c.GetCounters())
 		}
@@ -242,13 +243,16 @@ func (c *Core) handleStatus(contact fleet.ContactID, link radio.Link, lockExpiry
 	if current == nil {
 		return
 	}
+	if !link.IsLocked {
+		c.flushDownlink(current)
+	}
 	current.gate.SetLock(link.IsLocked, lockExpiry)
 	c.flushUplink(current)
 	if !link.IsLocked {
 		c.counters.GatedFrameCount += current.gate.DiscardQueue()
 	}
 	if link != current.link {
-		current.link = link
+		current.link, current.nextFeedbackAt = link, 0
 		c.sendUpdates()
 		c.config.Logger.Info("link changed", "contact", contact, "spacecraft", current.contact.Spacecraft,
 			"is_locked", link.IsLocked, "uplink_bps", link.UplinkBPS, "downlink_bps", link.DownlinkBPS)

@@ -3,7 +3,6 @@ package station
 import (
 	"cmp"
 
-	"passvpn/internal/fleet"
 	"passvpn/internal/node/backhaul"
 	"passvpn/internal/radio"
 	"passvpn/internal/transport"
@@ -52,9 +51,10 @@ func (c *Core) forwardUplink(gateway string, uplink backhaul.Uplink) {
 	if current.lastUplink.fence.IsBelow(uplink.Fence) {
 		c.counters.FencedFrameCount += current.gate.DiscardQueue()
 	}
-	current.lastUplink = uplinkReceipt{gateway: gateway, fence: uplink.Fence, sentAt: uplink.SentAt, receivedAt: now}
+	current.lastUplink = uplinkReceipt{gateway: gateway, fence: uplink.Fence, sentAt: uplink.SentAt, receivedAt: now, isInteractive: uplink.IsInteractive}
 	rateBPS := cmp.Or(current.link.UplinkBPS, current.contact.GetRate(c.config.Clock.Now()).UplinkBPS)
 	if !current.gate.EnqueueUplink(uplink.Batch, radio.ComputeQueueLimit(rateBPS)-c.modem.GetBacklog(uplink.Contact)) {
+		current.nextFeedbackAt = 0
 		c.counters.GatedFrameCount += uint64(uplink.Batch.CountFrames())
 	}
 	c.flushUplink(current)
@@ -71,35 +71,18 @@ func (c *Core) flushUplink(current *pass) {
 	}
 }
 
+// sendFeedback runs at each status. It skips most reports that the gateway can predict, because each wakes it.
 func (c *Core) sendFeedback(current *pass) {
 	last, now, contact := current.lastUplink, c.config.Loop.Now(), current.contact.ID
 	if last.gateway == "" || last.gateway != current.findServingGateway(now) {
 		return
 	}
+	if now < current.nextFeedbackAt && last.hasSameDelay(current.reportedUplink) {
+		return
+	}
+	current.reportedUplink, current.nextFeedbackAt = last, now+backhaul.FeedbackInterval-radio.StatusInterval
 	feedback := backhaul.Feedback{Contact: contact, Backlog: radio.BacklogReport{
 		SentAt: last.sentAt, Elapsed: now - last.receivedAt, Bytes: current.gate.GetQueuedBytes() + c.modem.GetBacklog(contact),
 	}}
 	c.config.Network.Send(last.gateway, transport.ProtocolBackhaul, transport.ClassUrgent, radio.EncodeValue(backhaul.KindFeedback, feedback))
-}
-
-func (c *Core) forwardDownlink(contact fleet.ContactID, batch radio.Batch) {
-	current := c.findPass(contact)
-	if current == nil {
-		c.counters.GatedFrameCount += uint64(batch.CountFrames())
-		return
-	}
-	// A pause between these two reads makes the deadline earlier, never later.
-	clusterNow := c.config.Clock.Now()
-	now := c.config.Loop.Now()
-	deadline, isOpen := current.gate.GetDeadline(now)
-	gateway := current.findServingGateway(now)
-	downlink := backhaul.Downlink{Contact: contact, Deadline: clusterNow.Add(deadline - now)}
-	switch {
-	case !isOpen:
-		c.counters.GatedFrameCount += uint64(batch.CountFrames())
-	case gateway == "":
-		c.counters.UnsubscribedFrameCount += uint64(batch.CountFrames())
-	case !c.config.Network.Send(gateway, transport.ProtocolBackhaul, transport.ClassBulk, downlink.EncodeHeader(), batch):
-		c.counters.DroppedMessageCount++
-	}
 }

@@ -11,6 +11,9 @@ import (
 	"passvpn/internal/route"
 )
 
+// maxUnreportedJitter is a change of the backhaul's delay that the shortest uplink queue covers.
+const maxUnreportedJitter = 10 * time.Millisecond
+
 // pass is the state of one tracked contact.
 type pass struct {
 	contact       *fleet.Contact
@@ -22,6 +25,10 @@ type pass struct {
 	lastUplink    uplinkReceipt
 	// servedAt is when tracking began, or an update last found a subscription.
 	servedAt time.Duration
+	downlink downlinkBuffer
+	// reportedUplink is the batch that the last Feedback named.
+	reportedUplink uplinkReceipt
+	nextFeedbackAt time.Duration
 }
 
 type subscription struct {
@@ -35,6 +42,12 @@ type uplinkReceipt struct {
 	gateway            string
 	fence              fleet.Fence
 	sentAt, receivedAt time.Duration
+	isInteractive      bool
+}
+
+// hasSameDelay reports whether two batches came from one leader, and took about equally long.
+func (r uplinkReceipt) hasSameDelay(other uplinkReceipt) bool {
+	return r.fence == other.fence && (r.receivedAt-other.receivedAt-(r.sentAt-other.sentAt)).Abs() < maxUnreportedJitter
 }
 
 func (p *pass) renewSubscription(now time.Duration, gateway string, fence fleet.Fence) {
