@@ -143,6 +143,6 @@ func (e *Edge) handleDatagramNotice(notice shard.Notice, findPeer func(netip.Add
 	case notice.Kind == shard.NoticeDatagramExpired:
 		local.rejectDatagram(packet, icmpExpired, expiredDatagrams)
 	default:
-		local.network.sendPackets([][]byte{bytes.Clone(packet)})
+		local.network.sendPackets([][]byte{packet})
 	}
 }

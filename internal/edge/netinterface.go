@@ -15,7 +15,8 @@ type netInterface struct {
 	device tunnel.Device
 	stack  *tcpsplice.Stack
 	// findPeer returns the peer that may send from source, or nil.
-	findPeer    func(source netip.Addr) *peer
+	findPeer func(source netip.Addr) *peer
+	// sendPackets retains no packet.
 	sendPackets func(packets [][]byte)
 	// serveLocally, if set, returns true for a datagram that the edge answers itself.
 	serveLocally func(header.IPv4) bool

@@ -38,7 +38,8 @@ func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
 	})
 	peers := map[netip.Addr]*peer{}
 	for address, device := range config.Payloads {
-		network := &netInterface{device: device, sendPackets: device.Send, findPeer: func(source netip.Addr) *peer {
+		sendPackets := func(packets [][]byte) { device.Send(tunnel.ClonePackets(packets)) }
+		network := &netInterface{device: device, sendPackets: sendPackets, findPeer: func(source netip.Addr) *peer {
 			if source != address {
 				return nil
 			}

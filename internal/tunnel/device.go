@@ -2,8 +2,8 @@
 // gateway's WireGuard server, a WireGuard client, a kernel TUN interface and a
 // Unix socket. Host is a user-space IP stack on any of them.
 //
-// Sending never blocks: each device has a queue bounded in bytes, and counts
-// what it drops. All exported methods are safe for concurrent use.
+// Sending never waits for a peer: each device but Server has a queue bounded in bytes, and all count
+// what they drop. All exported methods are safe for concurrent use.
 package tunnel
 
 import (
@@ -26,7 +26,7 @@ type Device interface {
 	// concurrently, and must neither retain the packets nor block for long.
 	SetReceiver(receive func(packets [][]byte))
 	// Send takes ownership of the packets, but not of the outer slice. It neither
-	// blocks nor calls the receiver.
+	// waits for a peer nor calls the receiver.
 	Send(packets [][]byte)
 	// GetMTU returns the size limit of a packet.
 	GetMTU() int
@@ -38,11 +38,12 @@ type Device interface {
 
 // Bridge forwards packets between two devices, in both directions.
 func Bridge(first, second Device) {
-	first.SetReceiver(func(packets [][]byte) { second.Send(clonePackets(packets)) })
-	second.SetReceiver(func(packets [][]byte) { first.Send(clonePackets(packets)) })
+	first.SetReceiver(func(packets [][]byte) { second.Send(ClonePackets(packets)) })
+	second.SetReceiver(func(packets [][]byte) { first.Send(ClonePackets(packets)) })
 }
 
-func clonePackets(packets [][]byte) [][]byte {
+// ClonePackets returns a deep copy of packets.
+func ClonePackets(packets [][]byte) [][]byte {
 	clones := make([][]byte, len(packets))
 	for index, packet := range packets {
 		clones[index] = bytes.Clone(packet)

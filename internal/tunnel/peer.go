@@ -21,7 +21,13 @@ const (
 	keyErasureTime    = 3 * device.RejectAfterTime
 )
 
-var sealBuffers = sync.Pool{New: func() any { return new([batchSize * maxMessageBytes]byte) }}
+// sealBuffer holds the messages of one write.
+type sealBuffer struct {
+	messages [maxSegmentCount][]byte
+	storage  [maxSegmentCount * maxMessageBytes]byte
+}
+
+var sealBuffers = sync.Pool{New: func() any { return new(sealBuffer) }}
 
 // peer holds the sessions and timers (WireGuard paper, section 6) for one remote key.
 type peer struct {
@@ -125,7 +131,6 @@ func (p *peer) refreshSession(endpoint netip.AddrPort, maxSilence time.Duration)
 	}
 }
 
-// writePackets overwrites the elements of packets.
 func (p *peer) writePackets(packets [][]byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -155,15 +160,16 @@ func (p *peer) sendEncrypted(packets [][]byte) {
 	} else {
 		p.startTimer(&p.unansweredSince)
 	}
-	storage := sealBuffers.Get().(*[batchSize * maxMessageBytes]byte)
-	defer sealBuffers.Put(storage)
-	buffer := storage[:0]
-	for index, packet := range packets {
-		packets[index] = p.current.appendMessage(buffer, packet)
-		buffer = packets[index][len(packets[index]):]
+	sealed := sealBuffers.Get().(*sealBuffer)
+	defer sealBuffers.Put(sealed)
+	for chunk := range slices.Chunk(packets, maxSegmentCount) {
+		buffer := sealed.storage[:0]
+		for index, packet := range chunk {
+			message := p.current.appendMessage(buffer, packet)
+			sealed.messages[index], buffer = message, message[len(message):]
+		}
+		p.local.sendMessages(p.endpoint, sealed.messages[:len(chunk)]...)
 	}
-	p.local.sendMessages(p.endpoint, packets...)
-	clear(packets)
 }
 
 func (p *peer) requestSession() {

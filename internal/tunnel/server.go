@@ -87,7 +87,6 @@ func NewServer(config ServerConfig) (*Server, error) {
 		s.readMessages(maxCoalescedBytes)
 		s.limiter.Close()
 	})
-	s.workers.Go(func() { s.drainQueue(batchSize, s.writePackets) })
 	s.workers.Go(s.followRegistry)
 	for range handshakeWorkerCount {
 		s.workers.Go(s.runHandshakes)
@@ -169,7 +168,9 @@ func (s *Server) loadPeer(key fleet.Key) *peer {
 	return s.loadDevice(func(registry *fleet.Registry) *fleet.Device { return registry.GetDeviceByKey(key) })
 }
 
-func (s *Server) writePackets(packets [][]byte) error {
+// Send implements Device without a queue: it encrypts and writes on the caller's
+// goroutine, waits while the socket's buffer is full, and retains no packet.
+func (s *Server) Send(packets [][]byte) {
 	for address, run := range splitByAddress(packets, header.IPv4.DestinationAddress) {
 		if known := s.getPeer(address); known != nil {
 			known.writePackets(run)
@@ -177,7 +178,6 @@ func (s *Server) writePackets(packets [][]byte) error {
 			s.dropCount.Add(uint64(len(run)))
 		}
 	}
-	return nil
 }
 
 func (s *Server) scheduleHandshake(message []byte, source udpPath) {

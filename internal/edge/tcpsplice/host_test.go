@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"passvpn/internal/tunnel"
 )
 
 // host models an edge and its custody for one connection. Its record and
@@ -126,7 +128,7 @@ func (h *host) checkOutput(packets [][]byte) {
 		}
 	}
 	h.tracePackets(packets)
-	h.sendToPeer(packets)
+	h.sendToPeer(tunnel.ClonePackets(packets))
 }
 
 // runProcess serves the connection with a new Stack until crashOffset, or until

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"passvpn/internal/tunnel"
 )
 
 // script drives a Stack segment by segment.
@@ -40,7 +42,7 @@ func newScript(t testing.TB, config Config) *script {
 }
 
 func (s *script) collectOutput(packets [][]byte) {
-	for _, packet := range packets {
+	for _, packet := range tunnel.ClonePackets(packets) {
 		var outbound segment
 		if !outbound.parsePacket(packet, true) {
 			s.icmp <- packet

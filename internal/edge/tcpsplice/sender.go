@@ -3,6 +3,8 @@ package tcpsplice
 import (
 	"cmp"
 	"context"
+	"slices"
+	"sync"
 )
 
 const (
@@ -11,6 +13,14 @@ const (
 	// maxEchoAgeMilliseconds bounds the round-trip samples taken from timestamp echoes.
 	maxEchoAgeMilliseconds = 60_000
 )
+
+// packetStorage holds empty slices, for their capacity.
+type packetStorage struct {
+	packets [][]byte
+	buffer  []byte
+}
+
+var packetPool = sync.Pool{New: func() any { return new(packetStorage) }}
 
 // sender is the sending half of a Conn.
 type sender struct {
@@ -253,8 +263,12 @@ func (c *Conn) transmitData(source *endpoint, sequence uint32, payload []byte, h
 	wasBehindPeer := s.sent < s.peerAck
 	s.sent = max(s.sent, offset+countFIN(uint64(len(payload)), hasFIN))
 
-	packets := make([][]byte, max((len(payload)+payloadBytes-1)/payloadBytes, 1))
-	buffer := make([]byte, 0, len(payload)+len(packets)*(minHeaderBytes+timestampOptionBytes))
+	storage := packetPool.Get().(*packetStorage)
+	defer packetPool.Put(storage)
+	packetCount := max((len(payload)+payloadBytes-1)/payloadBytes, 1)
+	storage.packets = slices.Grow(storage.packets, packetCount)
+	storage.buffer = slices.Grow(storage.buffer, len(payload)+packetCount*(minHeaderBytes+timestampOptionBytes))
+	packets, buffer := storage.packets[:packetCount], storage.buffer
 	outbound := c.buildSegment(offset)
 	for index := range packets {
 		if index == len(packets)-1 {

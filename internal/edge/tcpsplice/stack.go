@@ -47,8 +47,8 @@ type Config struct {
 	// long. The bytes before were then acknowledged and lost with a disk, so the peer never retransmits them.
 	GapTimeout time.Duration
 
-	// Output takes ownership of packets, which are all for one peer. It is called
-	// concurrently and with locks held, so it must not block or call this package.
+	// Output gets packets for one peer, and must not retain them. It is called concurrently
+	// and with locks held, so it must not wait for the peer or call this package.
 	Output func(packets [][]byte)
 	// OnSYN reports a new connection, and OnUnknownFlow any other segment that has
 	// no connection. Input calls them without locks, once for each Request. They must not block.
