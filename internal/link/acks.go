@@ -10,28 +10,36 @@ const (
 	maxAckInterval = 2 * time.Second
 	// On a slow link, acknowledgements are this many bytes of airtime apart.
 	ackSpacingBytes = 3000
-	// Each frame is acknowledged this many times. Should all be lost, it is merely sent again.
+	// Each frame is acknowledged this many times, unless that would displace uplink data.
 	ackRepeatCount = 3
 	maxAckRanges   = 256
 	maxAckBytes    = 1200
+	// A new path repeats this many ranges, if LOS may have cut off their acknowledgements unnoticed.
+	pathRepeatRanges = 32
 )
 
 func computeAckInterval(rateBPS uint64) time.Duration {
 	return min(max(ComputeAirtime(ackSpacingBytes, rateBPS), minAckInterval), maxAckInterval)
 }
 
-// ackState holds the numbers of the frames received since the last few acknowledgements.
+// ackState holds the numbers of the recently received frames. An acknowledgement says
+// nothing about frames below its lowest range, so it overlaps the previous one by a range.
 type ackState struct {
 	ranges []numberRange // ascending
-	// coveredEnds has the highest end of each of the latest acknowledgements, oldest first.
-	coveredEnds          [ackRepeatCount]uint64
+	// Each of the next acknowledgements lists the ranges that end at or above its element of floors.
+	floors               [ackRepeatCount]uint64
 	dueCount             int
 	highestAt, lastAckAt time.Duration
+	// isLastTracked says that the latest acknowledgement is in a frame whose loss will be detected.
+	isLastTracked bool
 }
 
 func (a *ackState) addFrame(now time.Duration, number uint64, needsAck bool) {
 	if needsAck {
 		a.dueCount = ackRepeatCount
+	}
+	if len(a.ranges) == 0 {
+		a.ranges = []numberRange{{}} // an empty range, so that a loss of the first frames is a gap
 	}
 	index := len(a.ranges)
 	for index > 0 && a.ranges[index-1].start > number {
@@ -39,6 +47,8 @@ func (a *ackState) addFrame(now time.Duration, number uint64, needsAck bool) {
 	}
 	if index == len(a.ranges) {
 		a.highestAt = now
+	} else {
+		a.lowerFloors(a.ranges[max(index-1, 0)].start)
 	}
 	if index > 0 && a.ranges[index-1].end == number {
 		index--
@@ -53,30 +63,52 @@ func (a *ackState) addFrame(now time.Duration, number uint64, needsAck bool) {
 	a.ranges = a.ranges[max(0, len(a.ranges)-maxAckRanges):]
 }
 
+// lowerFloors has the ranges that end at or above floor acknowledged again.
+func (a *ackState) lowerFloors(floor uint64) {
+	for index := range a.floors {
+		a.floors[index] = min(a.floors[index], floor)
+	}
+}
+
+// startPath covers the acknowledgements that were in transit when the previous path ended.
+func (a *ackState) startPath() {
+	if len(a.ranges) > 0 && !a.isLastTracked {
+		a.lowerFloors(a.ranges[max(len(a.ranges)-pathRepeatRanges, 0)].end)
+	}
+}
+
+// cancelRepeats leaves the latest acknowledgement to be repeated only if its frame is lost.
+func (a *ackState) cancelRepeats() {
+	a.dueCount = 0
+	for index := range a.floors {
+		a.floors[index] = a.floors[ackRepeatCount-1]
+	}
+}
+
 func (t *transfer) getAckDeadline() time.Duration {
-	if t.receiver.acks.dueCount == 0 || len(t.receiver.acks.ranges) == 0 {
+	if t.receiver.acks.dueCount == 0 {
 		return Never
 	}
 	return t.receiver.acks.lastAckAt + computeAckInterval(t.carrier.SendBPS)
 }
 
-func (t *transfer) appendDueAck(now time.Duration, plaintext []byte) []byte {
+func (t *transfer) appendDueAck(now time.Duration, plaintext []byte, record *sentFrame) []byte {
 	if now < t.getAckDeadline() {
 		return plaintext
 	}
 	a := &t.receiver.acks
-	ack := acknowledgement{delay: now - a.highestAt, ranges: slices.Clone(a.ranges)}
-	slices.Reverse(ack.ranges)
+	ack := acknowledgement{delay: now - a.highestAt}
+	for index := len(a.ranges) - 1; index >= 0 && a.ranges[index].end >= a.floors[0]; index-- {
+		ack.ranges = append(ack.ranges, a.ranges[index])
+	}
 	extended := appendAck(plaintext, &ack)
 	for len(extended) > maxAckBytes {
 		ack.ranges = ack.ranges[:len(ack.ranges)/2]
 		extended = appendAck(plaintext, &ack)
 	}
 	a.dueCount, a.lastAckAt = a.dueCount-1, now
-	copy(a.coveredEnds[:], a.coveredEnds[1:])
-	a.coveredEnds[ackRepeatCount-1] = ack.ranges[0].end
-	for len(a.ranges) > 1 && a.ranges[0].end <= a.coveredEnds[0] {
-		a.ranges = a.ranges[1:]
-	}
+	copy(a.floors[:], a.floors[1:])
+	a.floors[ackRepeatCount-1] = ack.ranges[0].end
+	record.hasAck, record.ackFloor = true, ack.ranges[len(ack.ranges)-1].end
 	return extended
 }

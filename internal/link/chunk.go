@@ -23,6 +23,8 @@ const (
 	chunkData
 	chunkDataToEnd
 	chunkParity
+	// A kind of chunkKindCount plus a stream's number abbreviates chunkDataToEnd and that number.
+	chunkKindCount
 )
 
 const maxOffset = 1 << 62
@@ -54,6 +56,13 @@ func appendVarints(buffer []byte, values ...uint64) []byte {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	return buffer
+}
+
+func appendDataToEndHeader(buffer []byte, number, offset uint64) []byte {
+	if kind := uint64(chunkKindCount) + number; kind > number {
+		return appendVarints(buffer, kind, offset)
+	}
+	return appendVarints(buffer, uint64(chunkDataToEnd), number, offset)
 }
 
 func appendAck(buffer []byte, ack *acknowledgement) []byte {
@@ -193,7 +202,8 @@ func (r *chunkReader) readReport() *custody.Report {
 func decodeChunks(chunks []chunk, plaintext []byte) ([]chunk, error) {
 	reader := chunkReader{rest: plaintext}
 	for len(reader.rest) > 0 && !reader.hasFailed {
-		next := chunk{kind: chunkKind(reader.readVarint(uint64(chunkParity)))}
+		kind := reader.readVarint(^uint64(0))
+		next := chunk{kind: chunkKind(min(kind, uint64(chunkKindCount)))}
 		switch next.kind {
 		case chunkPadding:
 			reader.rest = nil
@@ -208,8 +218,11 @@ func decodeChunks(chunks []chunk, plaintext []byte) ([]chunk, error) {
 		case chunkData:
 			next.number, next.offset = reader.readVarint(^uint64(0)), reader.readVarint(maxOffset)
 			next.data = reader.readBytes(reader.readVarint(maxPlaintextBytes))
-		case chunkDataToEnd:
-			next.kind, next.number, next.offset = chunkData, reader.readVarint(^uint64(0)), reader.readVarint(maxOffset)
+		case chunkDataToEnd, chunkKindCount:
+			if next.number = kind - uint64(chunkKindCount); next.kind == chunkDataToEnd {
+				next.number = reader.readVarint(^uint64(0))
+			}
+			next.kind, next.offset = chunkData, reader.readVarint(maxOffset)
 			next.data = reader.readBytes(uint64(len(reader.rest)))
 		case chunkParity:
 			next.number = reader.readVarint(maxBlockFrames)

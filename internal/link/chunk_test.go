@@ -58,7 +58,7 @@ func TestAckListsExactlyTheReceivedFrames(t *testing.T) {
 		for _, number := range expected {
 			state.receiver.acks.addFrame(time.Second, uint64(number), true)
 		}
-		chunks, err := decodeChunks(nil, state.appendDueAck(time.Second, nil))
+		chunks, err := decodeChunks(nil, state.appendDueAck(time.Second, nil, &sentFrame{}))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	maxPlaintextBytes = fleet.MaxFrameBytes - session.OverheadBytes
+	// maxPlaintextBytes fits a frame with either header.
+	maxPlaintextBytes = fleet.MaxFrameBytes - session.MaxOverheadBytes
 
 	// Never is the deadline of an endpoint that has nothing to wait for.
 	Never = time.Duration(1<<63 - 1)
@@ -77,7 +78,7 @@ type Carrier struct {
 
 // countBytes returns how much the carrier sends in duration.
 func (c Carrier) countBytes(duration time.Duration) int {
-	return int(float64(c.SendBPS) / 8 * duration.Seconds())
+	return CountBytes(duration, c.SendBPS)
 }
 
 // computeAirtime returns how long the carrier takes to send byteCount bytes.
@@ -92,6 +93,11 @@ func (c Carrier) computeFrameQueueing() time.Duration {
 }
 
 func (c Carrier) isTwoWay() bool { return c.SendBPS > 0 && c.ReceiveBPS > 0 }
+
+// CountBytes returns how much is sent in duration at rateBPS.
+func CountBytes(duration time.Duration, rateBPS uint64) int {
+	return int(float64(rateBPS) / 8 * duration.Seconds())
+}
 
 // ComputeAirtime returns how long byteCount bytes take at rateBPS, or 0 at rate 0.
 func ComputeAirtime(byteCount int, rateBPS uint64) time.Duration {
@@ -210,7 +216,13 @@ func (e *Endpoint) receiveData(now time.Duration, frame []byte) error {
 }
 
 func (e *Endpoint) receiveInitiation(now time.Duration, frame []byte) error {
-	response, err := e.responder.Respond(&e.config.Keys, frame, e.getSession(), e.config.BootID, now-e.config.BootTime)
+	response, err := e.responder.Respond(&e.config.Keys, frame, e.getSession(), func() session.Boot {
+		boot := session.Boot{ID: e.config.BootID, Uptime: now - e.config.BootTime}
+		if e.transfer != nil {
+			boot.Resume = e.transfer.encodeResumeOffsets()
+		}
+		return boot
+	})
 	if err == nil {
 		e.controlFrame = response
 	}
@@ -232,7 +244,8 @@ func (e *Endpoint) receiveResponse(now time.Duration, frame []byte) error {
 	}
 	e.refusingFence = fleet.Fence{}
 	startedBefore := e.config.Clock.Now().Add(answer.Uptime/uptimeDriftDivisor - answer.Uptime)
-	e.startSession(established, custody.PeerBoot{ID: answer.BootID, StartedBefore: startedBefore})
+	e.startSession(established, custody.PeerBoot{ID: answer.ID, StartedBefore: startedBefore})
+	e.transfer.applyResumeOffsets(answer.Resume)
 	return nil
 }
 
@@ -282,8 +295,19 @@ func (e *Endpoint) Advance(now time.Duration) {
 	}
 }
 
+// AppendEarlyFrame appends, in a gap, a frame of at most maxBytes that a station may hold until AOS.
+// It releases nothing, so a pass that fails leaves no further bytes unconfirmed.
+func (e *Endpoint) AppendEarlyFrame(now time.Duration, buffer []byte, maxBytes int) []byte {
+	if e.transfer == nil || e.carrier.Path != 0 {
+		return buffer
+	}
+	e.transfer.frameLimitBytes = min(maxBytes, fleet.MaxFrameBytes)
+	return e.transfer.appendEarlyFrame(now, buffer)
+}
+
 // AppendFrame appends the next frame to buffer, if there is anything to send.
-func (e *Endpoint) AppendFrame(now time.Duration, buffer []byte) []byte {
+// Stream data and reports do not extend the frame beyond maxBytes.
+func (e *Endpoint) AppendFrame(now time.Duration, buffer []byte, maxBytes int) []byte {
 	start := len(buffer)
 	switch {
 	case e.carrier.SendBPS == 0:
@@ -295,12 +319,13 @@ func (e *Endpoint) AppendFrame(now time.Duration, buffer []byte) []byte {
 		} else {
 			buffer = append(buffer, e.GetInitiation()...)
 		}
-		interval := max(handshakeInterval, e.carrier.computeAirtime(4*(len(buffer)-start)))
+		interval := handshakeInterval
 		if e.initiationCount++; e.initiationCount > quickHandshakeCount {
 			interval *= 10
 		}
-		e.nextHandshakeAt = now + interval
+		e.nextHandshakeAt = now + max(interval, e.carrier.computeAirtime(4*(len(buffer)-start)))
 	case e.transfer != nil:
+		e.transfer.frameLimitBytes = min(maxBytes, fleet.MaxFrameBytes)
 		buffer = e.transfer.appendFrame(now, buffer)
 	}
 	if len(buffer) > start {

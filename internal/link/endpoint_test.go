@@ -229,7 +229,7 @@ func BenchmarkTransfer(b *testing.B) {
 			p.scheduler.RunFor(tickInterval)
 			batch = make([]byte, 0, framesPerTick*fleet.MaxFrameBytes)
 		}
-		batch = p.space.AppendFrame(p.getTime(), batch[len(batch):])
+		batch = p.space.AppendFrame(p.getTime(), batch[len(batch):], fleet.MaxFrameBytes)
 		p.ground.ReceiveFrame(p.getTime(), batch)
 	}
 	b.ReportMetric(float64(p.ground.store.ReceivedBytes)/float64(b.N), "saved-B/op")

@@ -23,6 +23,9 @@ type sentFrame struct {
 	pieces       []piece
 	reports      []sentReport
 	isSettled    bool
+	// ackFloor is the end of the lowest range of the frame's acknowledgement, if hasAck is set.
+	hasAck   bool
+	ackFloor uint64
 	// inFlightCount includes this frame.
 	inFlightCount int
 }
@@ -31,8 +34,10 @@ type sentFrame struct {
 // a later one of the same path is acknowledged. The timeout does not back off:
 // the radio's time is paid for whether or not it is used.
 type flight struct {
-	frames              []sentFrame
-	timedOut            []sentFrame
+	frames   []sentFrame
+	timedOut []sentFrame
+	// suspended has the frames of an earlier pass whose acknowledgement is outstanding.
+	suspended           []sentFrame
 	unsettledCount      int
 	congestion          congestion
 	roundTrip, variance time.Duration
@@ -100,14 +105,6 @@ func (t *transfer) detectTimeouts(now time.Duration) {
 	}
 }
 
-// abandonFlight counts every frame in flight as lost, so that no timer runs in a gap.
-func (t *transfer) abandonFlight() {
-	for index := range t.flight.frames {
-		t.settleFrame(&t.flight.frames[index], false)
-	}
-	t.flight.frames, t.flight.timedOut = nil, nil
-}
-
 func (t *transfer) settleFrame(frame *sentFrame, isAcknowledged bool) {
 	if frame.isSettled {
 		return
@@ -125,6 +122,9 @@ func (t *transfer) settleFrame(frame *sentFrame, isAcknowledged bool) {
 }
 
 func (t *transfer) requeueFrame(frame *sentFrame) {
+	if frame.hasAck {
+		t.receiver.acks.lowerFloors(frame.ackFloor)
+	}
 	for _, report := range frame.reports {
 		if report.count == report.stream.reportCount {
 			t.reports.markDue(report.stream)
@@ -138,6 +138,7 @@ func (t *transfer) requeueFrame(frame *sentFrame) {
 func (t *transfer) receiveAck(now time.Duration, ack *acknowledgement) {
 	f := &t.flight
 	t.measureRoundTrip(now, ack)
+	t.session.MarkAcknowledged(ack.ranges[0].end)
 	var acknowledgedPaths []uint64
 	ranges := ack.ranges
 	for index := findFrame(f.frames, ranges[0].end) - 1; index >= 0; index-- {
@@ -145,7 +146,10 @@ func (t *transfer) receiveAck(now time.Duration, ack *acknowledgement) {
 		for len(ranges) > 0 && ranges[0].start > frame.number {
 			ranges = ranges[1:]
 		}
-		isAcknowledged := len(ranges) > 0 && frame.number < ranges[0].end
+		if len(ranges) == 0 {
+			break
+		}
+		isAcknowledged := frame.number < ranges[0].end
 		isOvertaken := slices.Contains(acknowledgedPaths, frame.path)
 		if isAcknowledged && !isOvertaken {
 			acknowledgedPaths = append(acknowledgedPaths, frame.path)
@@ -156,6 +160,7 @@ func (t *transfer) receiveAck(now time.Duration, ack *acknowledgement) {
 	}
 	if f.removeSettledFrames(); slices.Contains(acknowledgedPaths, t.carrier.Path) {
 		f.isPathConfirmed, f.unansweredSince = true, 0
+		t.settleSuspended(ack.ranges)
 		if index := findFrame(f.frames, ack.ranges[0].end); index < len(f.frames) {
 			f.unansweredSince = f.frames[index].sentAt
 		}

@@ -84,7 +84,7 @@ func (p *pair) setCarrier(path, uplinkBPS, downlinkBPS uint64) {
 
 func (p *pair) transmitFrame(sender, receiver *side) {
 	sender.Advance(p.getTime())
-	frame := sender.AppendFrame(p.getTime(), nil)
+	frame := sender.AppendFrame(p.getTime(), nil, fleet.MaxFrameBytes)
 	if len(frame) > fleet.MaxFrameBytes {
 		p.t.Fatalf("frame length is %d, expected at most %d", len(frame), fleet.MaxFrameBytes)
 	}

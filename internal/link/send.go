@@ -24,7 +24,9 @@ const (
 	maxKeystrokeBytes   = 128
 	interactiveHoldTime = 5 * time.Second
 
-	maxDataHeaderBytes = 1 + 2*binary.MaxVarintLen64 + 2
+	// A chunk that ends before its frame does also needs a kind and a length.
+	lengthHeaderBytes  = 3
+	maxDataHeaderBytes = 2*binary.MaxVarintLen64 + lengthHeaderBytes
 )
 
 // piece is a range of a stream. Its data is nil if it must be read from custody again.
@@ -197,12 +199,12 @@ func (t *transfer) appendChunk(plaintext []byte, s *stream, record *sentFrame) [
 	if len(s.lost) > 0 {
 		offset = s.lost[0].offset
 	}
-	withHeader := appendVarints(plaintext, uint64(chunkDataToEnd), s.number, offset)
+	withHeader := appendDataToEndHeader(plaintext, s.number, offset)
 	room, length, firstPiece := t.getPlaintextLimit()-len(withHeader), 0, len(record.pieces)
 	for length < room {
 		data := t.peekBytes(s, offset+uint64(length), room-length)
-		if total := length + len(data); total < room && total > room-2 {
-			data = data[:max(room-2-length, 0)] // leave room for the length field
+		if total := length + len(data); total < room && total > room-lengthHeaderBytes {
+			data = data[:max(room-lengthHeaderBytes-length, 0)]
 		}
 		if len(data) == 0 {
 			break
@@ -215,8 +217,7 @@ func (t *transfer) appendChunk(plaintext []byte, s *stream, record *sentFrame) [
 		return plaintext
 	}
 	if length < room {
-		withHeader[len(plaintext)] = byte(chunkData)
-		withHeader = appendVarints(withHeader, uint64(length))
+		withHeader = appendVarints(plaintext, uint64(chunkData), s.number, offset, uint64(length))
 	}
 	for _, sent := range record.pieces[firstPiece:] {
 		withHeader = append(withHeader, sent.data...)

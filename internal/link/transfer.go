@@ -42,6 +42,8 @@ type transfer struct {
 	nextProbeAt   time.Duration
 	parity        paritySender
 	plaintext     []byte
+	// frameLimitBytes is the largest size of the frame that is being built.
+	frameLimitBytes int
 
 	// interactiveUntilBytes is a value of sentBytes.
 	interactiveUntilBytes int
@@ -109,12 +111,15 @@ func (t *transfer) setCarrier(carrier Carrier) {
 	}
 	t.nextProbeAt, t.isRestartSuspected = 0, carrier.IsReacquired && carrier.isTwoWay() && previous.Path == 0
 	t.flight.startPath()
+	t.receiver.acks.startPath()
 	t.abandonBlocks()
 	if carrier.isTwoWay() || carrier.ReceiveBPS == 0 {
 		t.receiver.parity.shards = nil
 	}
 	if !carrier.isTwoWay() {
-		t.abandonFlight()
+		if t.suspendFlight(); carrier.SendBPS > 0 {
+			t.settleSuspended(nil)
+		}
 		t.dropDatagrams()
 		for _, s := range t.streams {
 			for index := range s.lost {
@@ -150,9 +155,9 @@ func (t *transfer) getDeadlines() (advanceAt, sendAt time.Duration) {
 // getPlaintextLimit leaves room, in a receive-only pass, for a frame to fit into a parity chunk.
 func (t *transfer) getPlaintextLimit() int {
 	if t.carrier.isTwoWay() {
-		return maxPlaintextBytes
+		return t.frameLimitBytes - t.session.GetOverheadBytes()
 	}
-	return maxPlaintextBytes - parityHeaderBytes
+	return t.frameLimitBytes - session.MaxOverheadBytes - parityHeaderBytes
 }
 
 func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
@@ -164,7 +169,10 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 		return buffer
 	}
 	record := sentFrame{sentAt: now, path: t.carrier.Path}
-	plaintext := t.appendDueAck(now, t.plaintext[:0])
+	if len(t.flight.suspended) > 0 && t.isIdle() {
+		t.settleSuspended(nil)
+	}
+	plaintext := t.appendDueAck(now, t.plaintext[:0], &record)
 	ackBytes := len(plaintext)
 	if now >= t.nextProbeAt {
 		plaintext = t.appendProbe(now, plaintext)
@@ -172,7 +180,7 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 	t.queueDueRepeats(now)
 	lengthBefore := len(plaintext)
 	plaintext = t.appendDatagrams(plaintext)
-	isCopied := len(plaintext) > lengthBefore && t.reserveCopy(now, len(plaintext)+session.OverheadBytes)
+	isCopied := len(plaintext) > lengthBefore && t.reserveCopy(now, len(plaintext)+session.MaxOverheadBytes)
 	plaintext = t.appendReports(now, plaintext, &record)
 	if !isCopied && !t.isHeldForCommands(now) && !t.isWindowFull(now) {
 		plaintext = t.appendStreamData(now, plaintext, &record)
@@ -184,7 +192,7 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 		t.parity.closeBlock()
 		return t.appendParityFrame(now, buffer)
 	}
-	t.sentBytes += len(plaintext) + session.OverheadBytes
+	t.sentBytes += len(plaintext) + session.MaxOverheadBytes
 	t.bypassBytes = max(t.bypassBytes-len(plaintext)/bypassShareDivisor, 0)
 	frameStart := len(buffer)
 	if buffer, record.number = t.session.Seal(buffer, plaintext); isCopied {
@@ -195,6 +203,11 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 		t.parity.addFrame(record, plaintext)
 	case len(plaintext) > ackBytes:
 		t.flight.addFrame(record)
+	}
+	if acks := &t.receiver.acks; record.hasAck {
+		if acks.isLastTracked = len(record.pieces) > 0; acks.isLastTracked && !t.config.isOnBoard() {
+			acks.cancelRepeats()
+		}
 	}
 	return buffer
 }
@@ -233,7 +246,7 @@ func (t *transfer) receiveFrame(now time.Duration, number uint64, plaintext []by
 			t.receiveAck(now, next.ack)
 		case chunkTime:
 			if t.config.SetTime != nil {
-				t.config.SetTime(next.time.Add(ComputeAirtime(len(plaintext)+session.OverheadBytes, t.carrier.ReceiveBPS)))
+				t.config.SetTime(next.time.Add(ComputeAirtime(len(plaintext)+session.MaxOverheadBytes, t.carrier.ReceiveBPS)))
 			}
 		case chunkReport:
 			t.receiveReport(number, next.report)

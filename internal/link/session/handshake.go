@@ -38,36 +38,53 @@ type Offer struct {
 	Time  fleet.Time
 }
 
+// MaxResumeBytes is the largest Boot.Resume that fits a response.
+const MaxResumeBytes = 1400
+
+// Boot describes the spacecraft's process.
+type Boot struct {
+	ID     uint64
+	Uptime time.Duration
+	// Resume is opaque to this package.
+	Resume []byte
+}
+
 // Answer is the content of a response. A Fence above the offer's is a refusal.
 type Answer struct {
+	Fence fleet.Fence
+	Boot
+}
+
+// answerHeader is the fixed-width part of a response.
+type answerHeader struct {
 	Fence  fleet.Fence
 	BootID uint64
 	Uptime time.Duration
 	Index  uint8
 }
 
-func writeMessage(state *noise.HandshakeState, kind Kind, content any) ([]byte, *noise.CipherState, *noise.CipherState, error) {
+func writeMessage(state *noise.HandshakeState, kind Kind, content any, rest []byte) ([]byte, *noise.CipherState, *noise.CipherState, error) {
 	payload, err := binary.Append(nil, binary.BigEndian, content)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	return state.WriteMessage([]byte{byte(kind), Version}, payload)
+	return state.WriteMessage([]byte{byte(kind), Version}, append(payload, rest...))
 }
 
-func readMessage(state *noise.HandshakeState, frame []byte, content any) (uplink, downlink *noise.CipherState, err error) {
-	// A failed read of the right length leaves the state usable for the genuine message.
-	if len(frame) != 2+cipherSuite.DHLen()+binary.Size(content)+tagBytes || frame[1] != Version {
-		return nil, nil, ErrUnauthentic
+func readMessage(state *noise.HandshakeState, frame []byte, content any) (rest []byte, uplink, downlink *noise.CipherState, err error) {
+	// A failed read of at least this length leaves the state usable for the genuine message.
+	if len(frame) < 2+cipherSuite.DHLen()+binary.Size(content)+tagBytes || frame[1] != Version {
+		return nil, nil, nil, ErrUnauthentic
 	}
 	if _, err := cipherSuite.DH(make([]byte, cipherSuite.DHLen()), frame[2:2+cipherSuite.DHLen()]); err != nil {
-		return nil, nil, ErrUnauthentic // a low-order point, after which the library would not roll back
+		return nil, nil, nil, ErrUnauthentic // a low-order point, after which the library would not roll back
 	}
 	payload, uplink, downlink, err := state.ReadMessage(nil, frame[2:])
 	if err != nil {
-		return nil, nil, ErrUnauthentic
+		return nil, nil, nil, ErrUnauthentic
 	}
-	_, err = binary.Decode(payload, binary.BigEndian, content)
-	return uplink, downlink, err
+	length, err := binary.Decode(payload, binary.BigEndian, content)
+	return payload[length:], uplink, downlink, err
 }
 
 // Initiator is the ground's side of one handshake.
@@ -85,18 +102,19 @@ func NewInitiator(keys *Keys, offer Offer) (*Initiator, error) {
 	if err != nil {
 		return nil, err
 	}
-	frame, _, _, err := writeMessage(state, KindInitiation, &offer)
+	frame, _, _, err := writeMessage(state, KindInitiation, &offer, nil)
 	return &Initiator{Frame: frame, offer: offer, state: state}, err
 }
 
 // Finish reads the response. After a refusal the session is nil. Unless it returns an error, the initiator is spent.
 func (i *Initiator) Finish(frame []byte) (*Session, Answer, error) {
-	var answer Answer
-	uplink, downlink, err := readMessage(i.state, frame, &answer)
+	var header answerHeader
+	resume, uplink, downlink, err := readMessage(i.state, frame, &header)
+	answer := Answer{header.Fence, Boot{header.BootID, header.Uptime, resume}}
 	if err != nil || i.offer.Fence.IsBelow(answer.Fence) {
 		return nil, answer, err
 	}
-	return &Session{firstByte: byte(KindData) | answer.Index, sealer: uplink.Cipher(), opener: downlink.Cipher()}, answer, nil
+	return &Session{firstByte: buildLongFirstByte(header.Index), sealer: uplink.Cipher(), opener: downlink.Cipher()}, answer, nil
 }
 
 // Responder is the spacecraft's side of all handshakes of one boot.
@@ -111,7 +129,8 @@ type Responder struct {
 }
 
 // Respond returns the response to an initiation. current is the session in use, or nil.
-func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, bootID uint64, uptime time.Duration) ([]byte, error) {
+// describeBoot is called only for a new and authentic initiation.
+func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, describeBoot func() Boot) ([]byte, error) {
 	if r.response != nil && bytes.Equal(frame, r.initiation) {
 		return r.response, nil
 	}
@@ -120,7 +139,7 @@ func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, bootID u
 		return nil, err
 	}
 	var offer Offer
-	if _, _, err := readMessage(state, frame, &offer); err != nil {
+	if _, _, _, err := readMessage(state, frame, &offer); err != nil {
 		return nil, err
 	}
 	if offer.Fence == r.highest.Fence && offer.Time <= r.highest.Time {
@@ -130,13 +149,14 @@ func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, bootID u
 	if isAccepted {
 		r.highest = offer
 	}
-	if r.index++; current != nil && current.firstByte == byte(KindData)|r.index {
+	if r.index++; current != nil && current.firstByte == buildLongFirstByte(r.index) {
 		r.index++
 	}
-	response, uplink, downlink, err := writeMessage(state, KindResponse, &Answer{r.highest.Fence, bootID, uptime, r.index})
+	boot := describeBoot()
+	response, uplink, downlink, err := writeMessage(state, KindResponse, &answerHeader{r.highest.Fence, boot.ID, boot.Uptime, r.index}, boot.Resume)
 	if err == nil && isAccepted {
 		r.initiation, r.response = bytes.Clone(frame), response
-		r.Candidate = &Session{firstByte: byte(KindData) | r.index, sealer: downlink.Cipher(), opener: uplink.Cipher()}
+		r.Candidate = &Session{firstByte: buildLongFirstByte(r.index), sealer: downlink.Cipher(), opener: uplink.Cipher()}
 	}
 	return response, err
 }

@@ -18,20 +18,25 @@ import (
 // Kind is the type of a frame.
 type Kind uint8
 
-// The frame kinds. In a data frame, the other seven bits of the first byte are the session's index.
+// The frame kinds. Every first byte from KindData on is a data frame.
 const (
 	KindInitiation Kind = 1
 	KindResponse   Kind = 2
 	// KindNoSession is the spacecraft's unauthenticated hint that it cannot open the ground's frames.
 	KindNoSession Kind = 3
-	KindData      Kind = 0x80
+	KindData      Kind = 0x40
 )
 
 const (
-	headerBytes = 5
-	tagBytes    = 16
-	// OverheadBytes is what sealing adds to a plaintext.
-	OverheadBytes = headerBytes + tagBytes
+	// A long header has the session's index and 32 bits of the frame number. A short one has a flag and 15 bits.
+	longHeaderBytes  = 5
+	shortHeaderBytes = 2
+	shortHeaderFlag  = 0x80
+	// This many frames after an acknowledged one are within half of the short numbers' range.
+	shortHeaderFrames = 1<<14 - 1
+	tagBytes          = 16
+	// MaxOverheadBytes is the most that sealing adds to a plaintext.
+	MaxOverheadBytes = longHeaderBytes + tagBytes
 )
 
 // The reasons for which a frame is dropped.
@@ -48,26 +53,49 @@ func GetKind(frame []byte) Kind {
 	return min(Kind(frame[0]), KindData)
 }
 
+func buildLongFirstByte(index uint8) byte { return byte(KindData) | index%byte(KindData) }
+
 // Session is one side of an established session.
 type Session struct {
-	firstByte       byte
-	sealer, opener  noise.Cipher
-	nextNumber      uint64
+	// firstByte starts each long header.
+	firstByte      byte
+	sealer, opener noise.Cipher
+	nextNumber     uint64
+	// Frames below shortHeaderEnd have a short header.
+	shortHeaderEnd  uint64
 	highestReceived uint64
 	window          replay.Filter
 }
 
-// Seal appends a frame with plaintext to buffer, and returns the frame's number.
-func (s *Session) Seal(buffer, plaintext []byte) ([]byte, uint64) {
-	number := s.nextNumber
-	s.nextNumber++
-	buffer = binary.BigEndian.AppendUint32(append(buffer, s.firstByte), uint32(number))
-	return s.sealer.Encrypt(buffer, number, buffer[len(buffer)-headerBytes:], plaintext), number
+// MarkAcknowledged records that the peer has opened frame end - 1. It therefore
+// uses this session, and can expand the short numbers of the frames that follow.
+func (s *Session) MarkAcknowledged(end uint64) {
+	s.shortHeaderEnd = max(s.shortHeaderEnd, min(end, s.nextNumber)+shortHeaderFrames)
 }
 
-// IsAddressed reports whether a data frame names this session, which may be nil.
+// GetOverheadBytes returns what the next call of Seal adds to its plaintext.
+func (s *Session) GetOverheadBytes() int {
+	if s.nextNumber < s.shortHeaderEnd {
+		return shortHeaderBytes + tagBytes
+	}
+	return MaxOverheadBytes
+}
+
+// Seal appends a frame with plaintext to buffer, and returns the frame's number.
+func (s *Session) Seal(buffer, plaintext []byte) ([]byte, uint64) {
+	number, start := s.nextNumber, len(buffer)
+	s.nextNumber++
+	if number < s.shortHeaderEnd {
+		buffer = binary.BigEndian.AppendUint16(buffer, uint16(number)|shortHeaderFlag<<8)
+	} else {
+		buffer = binary.BigEndian.AppendUint32(append(buffer, s.firstByte), uint32(number))
+	}
+	return s.sealer.Encrypt(buffer, number, buffer[start:], plaintext), number
+}
+
+// IsAddressed reports whether a data frame names this session, which may be nil. A short header names any.
 func (s *Session) IsAddressed(frame []byte) bool {
-	return s != nil && len(frame) >= OverheadBytes && frame[0] == s.firstByte
+	return s != nil && len(frame) > tagBytes && (frame[0] == s.firstByte || frame[0] >= shortHeaderFlag)
 }
 
 // Open decrypts a frame in place, and returns its plaintext and number.
@@ -75,8 +103,12 @@ func (s *Session) Open(frame []byte) ([]byte, uint64, error) {
 	if !s.IsAddressed(frame) {
 		return nil, 0, ErrUnauthentic
 	}
-	// The header has the low 32 bits of the number; the rest is that of the nearest candidate.
-	number := s.highestReceived + uint64(int32(binary.BigEndian.Uint32(frame[1:])-uint32(s.highestReceived)))
+	// The header has the low 32 or 15 bits of the number; the rest is that of the nearest candidate.
+	headerBytes, distance := longHeaderBytes, int32(binary.BigEndian.Uint32(frame[1:])-uint32(s.highestReceived))
+	if frame[0] >= shortHeaderFlag {
+		headerBytes, distance = shortHeaderBytes, int32(int16((binary.BigEndian.Uint16(frame)-uint16(s.highestReceived))<<1)>>1)
+	}
+	number := s.highestReceived + uint64(distance)
 	plaintext, err := s.opener.Decrypt(frame[headerBytes:headerBytes], number, frame[:headerBytes], frame[headerBytes:])
 	if err != nil {
 		return nil, 0, ErrUnauthentic

@@ -44,7 +44,7 @@ func (f *fixture) startHandshake(term uint64, at fleet.Time) *Initiator {
 }
 
 func (f *fixture) buildResponse(frame []byte) ([]byte, error) {
-	return f.responder.Respond(&f.spaceKeys, frame, f.space, testBootID, time.Minute)
+	return f.responder.Respond(&f.spaceKeys, frame, f.space, func() Boot { return Boot{testBootID, time.Minute, testPlaintext} })
 }
 
 func (f *fixture) completeHandshake(initiator *Initiator) (*Session, Answer) {
@@ -107,7 +107,7 @@ func TestCorruptAndReflectedFramesAreRejected(t *testing.T) {
 func TestLowerFenceIsRefused(t *testing.T) {
 	f := newFixture(t)
 	established, answer := f.completeHandshake(f.startHandshake(4, 200))
-	if established != nil || answer.Fence.Term != 5 || answer.BootID != testBootID || answer.Uptime != time.Minute || f.responder.Candidate != f.space {
+	if established != nil || answer.Fence.Term != 5 || answer.ID != testBootID || answer.Uptime != time.Minute || f.responder.Candidate != f.space {
 		t.Errorf("answer is %+v, expected a refusal with term 5 that keeps the session", answer)
 	}
 }

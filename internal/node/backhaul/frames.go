@@ -80,7 +80,8 @@ func (b *Backhaul) updatePaths(spacecraft fleet.SpacecraftID) {
 			updated = &path{contact: current.Contact, station: current.Station}
 		}
 		if current.State.IsForwarding() {
-			updated.backlog.SetRate(b.config.Loop.Now(), current.UplinkBPS)
+			// The announced rate already applies to the batches of the last round trip.
+			updated.backlog.SetRate(b.config.Loop.Now()-current.RoundTrip, current.UplinkBPS)
 		}
 		paths = append(paths, updated)
 	}

@@ -21,11 +21,10 @@ import (
 )
 
 const (
-	startTime     = fleet.Time(1_800_000_000 * time.Second)
-	backhaulDelay = 30 * time.Millisecond
-	uplinkBPS     = 2_000_000
-	downlinkBPS   = 50_000_000
-	defaultLoss   = 0.01
+	startTime   = fleet.Time(1_800_000_000 * time.Second)
+	uplinkBPS   = 2_000_000
+	downlinkBPS = 50_000_000
+	defaultLoss = 0.01
 )
 
 func toTime(seconds float64) fleet.Time {
@@ -44,8 +43,17 @@ func buildPass(stationName string, start, end float64) pass {
 	return pass{stationName, start, end, uplinkBPS, downlinkBPS, 57, defaultLoss}
 }
 
+// conditions apply to all passes of a fixture.
+type conditions struct {
+	backhaulDelay time.Duration
+	burstFrames   float64
+}
+
+var defaultConditions = conditions{backhaulDelay: 30 * time.Millisecond, burstFrames: 3}
+
 // fixture runs both drivers over the production backhaul, station and radio, in virtual time.
 type fixture struct {
+	conditions
 	t                       testing.TB
 	scheduler               *loop.Scheduler
 	memory                  *transport.Memory
@@ -57,6 +65,8 @@ type fixture struct {
 	spaceKeys               session.Keys
 	groundStore, spaceStore *linktest.Store
 	streamCount             uint64
+	// uplinkTotals sums the radio's records of the passes that have ended.
+	uplinkTotals channel.Totals
 
 	// lossyStation receives no uplink frames, but keeps its routes.
 	lossyStation string
@@ -74,7 +84,11 @@ func (f *fixture) OnChange(func())              {}
 func (f *fixture) Now() fleet.Time              { return startTime.Add(f.scheduler.Now()) }
 
 func newFixture(t testing.TB, seed uint64, passes ...pass) *fixture {
-	f := &fixture{t: t, scheduler: loop.NewScheduler(seed), loops: map[string]*loop.Virtual{}, gateways: map[string]*Ground{}}
+	return newFixtureWithConditions(t, seed, defaultConditions, passes...)
+}
+
+func newFixtureWithConditions(t testing.TB, seed uint64, applied conditions, passes ...pass) *fixture {
+	f := &fixture{conditions: applied, t: t, scheduler: loop.NewScheduler(seed), loops: map[string]*loop.Virtual{}, gateways: map[string]*Ground{}}
 	groundKeys, spaceKeys := linktest.NewKeys(t)
 	f.spaceKeys, f.groundStore, f.spaceStore = spaceKeys, linktest.NewStore(t, f.scheduler), linktest.NewStore(t, f.scheduler)
 	f.registry = fleet.NewRegistry(fleet.Records{
@@ -110,14 +124,17 @@ func (f *fixture) startRadio(passes []pass) {
 			ID: fleet.ContactID(fmt.Sprint("contact-", index+1)), Station: window.Station, Spacecraft: window.Spacecraft, Start: window.Start, End: window.End,
 			Rates: []fleet.RateSegment{{Start: window.Start, UplinkBPS: planned.uplinkBPS, DownlinkBPS: planned.downlinkBPS}},
 		})
-		schedule.Conditions = append(schedule.Conditions, channel.Condition{Window: window, DelayMS: planned.delayMS, Loss: planned.loss, BurstFrames: 3})
+		schedule.Conditions = append(schedule.Conditions, channel.Condition{Window: window, DelayMS: planned.delayMS, Loss: planned.loss, BurstFrames: f.burstFrames})
 	}
 	var err error
 	if f.plan, err = plan.New(1, 0, contacts); err != nil {
 		f.t.Fatal(err)
 	}
 	nodeLoop, network := f.addNode("radio-1", fleet.RoleRadio)
-	config := channel.CoreConfig{Loop: nodeLoop, Network: network, Random: f.scheduler.Random, StartTime: startTime, WriteRecord: func(channel.Record) {}}
+	config := channel.CoreConfig{Loop: nodeLoop, Network: network, Random: f.scheduler.Random, StartTime: startTime, WriteRecord: func(record channel.Record) {
+		f.uplinkTotals.TransmittedBytes += record.Uplink.TransmittedBytes
+		f.uplinkTotals.LostBytes += record.Uplink.LostBytes
+	}}
 	if err := channel.New(config).SetSchedule(schedule); err != nil {
 		f.t.Fatal(err)
 	}
@@ -155,9 +172,9 @@ func (f *fixture) routeMessage(_, to transport.Peer, protocol transport.Protocol
 		return 200 * time.Microsecond, true
 	case kind == backhaul.KindDownlink && f.backhaulBPS > 0:
 		f.backhaulIdleAt = max(f.backhaulIdleAt, now) + link.ComputeAirtime(len(message), f.backhaulBPS)
-		return f.backhaulIdleAt - now + backhaulDelay, true
+		return f.backhaulIdleAt - now + f.backhaulDelay, true
 	default:
-		return backhaulDelay, kind != backhaul.KindUplink || to.Name != f.lossyStation
+		return f.backhaulDelay, kind != backhaul.KindUplink || to.Name != f.lossyStation
 	}
 }
 
@@ -191,7 +208,7 @@ func (f *fixture) measureGoodput(start, end float64) (uplink, downlink float64) 
 
 // measureYield returns the goodput over a pass as a share of what its radio delivers.
 func (f *fixture) measureYield(measured pass) (uplink, downlink float64) {
-	const drainSeconds = 0.2
+	drainSeconds := 0.15 + measured.delayMS/1000
 	uplink, downlink = f.measureGoodput(measured.start, measured.end+drainSeconds)
 	scale := (1 + drainSeconds/(measured.end-measured.start)) / (1 - measured.loss)
 	return uplink * scale / float64(measured.uplinkBPS), downlink * scale / float64(measured.downlinkBPS)

@@ -14,8 +14,12 @@ import (
 	"passvpn/internal/radio"
 )
 
-// A route that stopped returning acknowledgements is tried again after this, or when no other is left.
-const stalledRouteHoldTime = 30 * time.Second
+const (
+	// A route that stopped returning acknowledgements is tried again after this, or when no other is left.
+	stalledRouteHoldTime = 30 * time.Second
+	// maxPreloadTime is half of what a station buffers.
+	maxPreloadTime = 500 * time.Millisecond
+)
 
 // GroundConfig configures a gateway's links.
 type GroundConfig struct {
@@ -36,13 +40,16 @@ type Ground struct {
 
 type groundLink struct {
 	*pacer
-	lastRoundTrip time.Duration
-	config        *GroundConfig
-	spacecraft    fleet.SpacecraftID
-	contact       fleet.ContactID
-	path          uint64
-	stalledAt     map[fleet.ContactID]time.Duration
-	preloaded     fleet.ContactID
+	lastRoundTrip  time.Duration
+	config         *GroundConfig
+	spacecraft     fleet.SpacecraftID
+	contact        fleet.ContactID
+	path           uint64
+	stalledAt      map[fleet.ContactID]time.Duration
+	remainingBytes int
+	// preloadBytes may still be given to the station of the preloaded contact before AOS.
+	preloaded    fleet.ContactID
+	preloadBytes int
 	// lostContact is the contact that was in use when the last route went away.
 	lostContact fleet.ContactID
 }
@@ -107,7 +114,7 @@ func (l *groundLink) selectCarrier(now time.Duration) link.Carrier {
 	if len(routes) == 0 {
 		l.contact, l.lostContact = "", cmp.Or(l.contact, l.lostContact)
 		clear(l.stalledAt)
-		l.preloadInitiation()
+		l.preloadFrames(now)
 		return link.Carrier{}
 	}
 	if l.contact != "" && l.endpoint.IsPathStalled(now) {
@@ -122,7 +129,9 @@ func (l *groundLink) selectCarrier(now time.Duration) link.Carrier {
 	if best.Contact != l.contact {
 		l.contact, l.path, l.refillAt = best.Contact, l.path+1, 0
 	}
-	carrier := link.Carrier{Path: l.path, SendBPS: best.UplinkBPS, IsEnding: best.End.Sub(l.config.Clock.Now()) < best.RoundTrip+minBacklogTime+l.depth.current}
+	remainingTime := best.End.Sub(l.config.Clock.Now())
+	l.remainingBytes = link.CountBytes(remainingTime-best.RoundTrip/2, best.UplinkBPS)
+	carrier := link.Carrier{Path: l.path, SendBPS: best.UplinkBPS, IsEnding: remainingTime < best.RoundTrip+minBacklogTime+l.depth.current}
 	carrier.IsReacquired = best.Contact == l.lostContact
 	for index := range routes {
 		carrier.ReceiveBPS = max(carrier.ReceiveBPS, routes[index].DownlinkBPS)
@@ -141,16 +150,33 @@ func (l *groundLink) computePenalty(now time.Duration, route *backhaul.Route) ti
 	return 0
 }
 
-// preloadInitiation gives the next station a handshake to transmit at AOS.
-func (l *groundLink) preloadInitiation() {
+// preloadFrames gives the next station something to transmit from AOS until its announcement has
+// been answered: a handshake, or one backhaul round trip of stream data, which delays no command.
+func (l *groundLink) preloadFrames(now time.Duration) {
 	prepared := l.config.Backhaul.ListPreparedRoutes(l.spacecraft)
-	if len(prepared) == 0 || prepared[0].Contact == l.preloaded {
+	if len(prepared) == 0 {
 		return
 	}
-	if frame := l.endpoint.GetInitiation(); frame != nil && l.config.Backhaul.SendFrames(l.spacecraft, prepared[0].Contact, radio.Batch{}.AppendFrame(frame)) {
-		l.preloaded = prepared[0].Contact
+	var batch radio.Batch
+	if next := prepared[0]; next.Contact != l.preloaded {
+		l.preloaded, l.preloadBytes = next.Contact, link.CountBytes(min(next.RoundTrip, maxPreloadTime), next.UplinkBPS)
+		if frame := l.endpoint.GetInitiation(); frame != nil {
+			batch, l.preloadBytes = batch.AppendFrame(frame), 0
+		}
+	}
+	for l.preloadBytes >= minDataFrameBytes {
+		frame := l.endpoint.AppendEarlyFrame(now, nil, l.preloadBytes)
+		if len(frame) == 0 {
+			break
+		}
+		batch, l.preloadBytes = batch.AppendFrame(frame), l.preloadBytes-len(frame)
+	}
+	if len(batch) > 0 {
+		l.config.Backhaul.SendFrames(l.spacecraft, l.preloaded, batch)
 	}
 }
+
+func (l *groundLink) countRemainingBytes() int { return l.remainingBytes }
 
 func (l *groundLink) getBacklog() int { return l.config.Backhaul.GetBacklog(l.spacecraft, l.contact) }
 

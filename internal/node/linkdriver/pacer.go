@@ -22,6 +22,12 @@ const (
 	// Batches that were lost on the way count as backlog until a later one arrives. So
 	// one frame is sent regardless, once the queue should have been empty for this long.
 	backlogTimeout = 100 * time.Millisecond
+	// The last frame of a pass ends losMarginTime before the estimated LOS.
+	// Since the estimate may be early, frames follow for lateFrameFactor times as long after it.
+	losMarginTime   = 10 * time.Millisecond
+	lateFrameFactor = 3
+	// A smaller frame would be mostly headers.
+	minDataFrameBytes = 100
 )
 
 // transmitter is the transmit queue of the current path.
@@ -29,6 +35,8 @@ type transmitter interface {
 	// selectCarrier runs before each use of the other methods.
 	selectCarrier(now time.Duration) link.Carrier
 	getBacklog() int
+	// countRemainingBytes returns what the radio can transmit from the arrival of the next batch until LOS.
+	countRemainingBytes() int
 	sendFrames(batch radio.Batch)
 }
 
@@ -94,6 +102,19 @@ func (p *pacer) runEndpoint() {
 	}
 }
 
+// computeFrameLimit shortens the frame that LOS would cut off, and allows no stream data after
+// LOS. remainingBytes is what the radio can transmit from the start of this frame.
+func computeFrameLimit(remainingBytes int, rateBPS uint64) int {
+	switch marginBytes := link.CountBytes(losMarginTime, rateBPS); {
+	case remainingBytes < -lateFrameFactor*marginBytes:
+		return 0
+	case remainingBytes-marginBytes < minDataFrameBytes:
+		return fleet.MaxFrameBytes
+	default:
+		return remainingBytes - marginBytes
+	}
+}
+
 // fillQueue reports whether it stopped because the queue is full.
 func (p *pacer) fillQueue(now time.Duration, rateBPS uint64) bool {
 	if p.refillAt != 0 {
@@ -101,15 +122,16 @@ func (p *pacer) fillQueue(now time.Duration, rateBPS uint64) bool {
 		p.refillAt = 0
 	}
 	p.depth.isInteractive = p.endpoint.IsInteractive()
-	targetBytes := max(int(float64(rateBPS)/8*p.depth.advanceDepth(now).Seconds()), 1)
+	targetBytes := max(link.CountBytes(p.depth.advanceDepth(now), rateBPS), 1)
 	backlog := p.transmitter.getBacklog()
 	if now > p.lastSentAt+link.ComputeAirtime(backlog, rateBPS)+backlogTimeout {
 		backlog = min(backlog, targetBytes-1)
 	}
 	var batch radio.Batch
+	remainingBytes := p.transmitter.countRemainingBytes()
 	for backlog < targetBytes {
-		lengthBefore := len(batch)
-		batch = batch.BuildFrame(func(buffer []byte) []byte { return p.endpoint.AppendFrame(now, buffer) })
+		lengthBefore, maxBytes := len(batch), computeFrameLimit(remainingBytes-backlog, rateBPS)
+		batch = batch.BuildFrame(func(buffer []byte) []byte { return p.endpoint.AppendFrame(now, buffer, maxBytes) })
 		frameBytes := len(batch) - lengthBefore - radio.LengthBytes
 		if frameBytes <= 0 {
 			break

@@ -1,6 +1,7 @@
 package linkdriver
 
 import (
+	"math"
 	"time"
 
 	"passvpn/internal/fleet"
@@ -65,5 +66,8 @@ func (s *Space) selectCarrier(time.Duration) link.Carrier {
 }
 
 func (s *Space) getBacklog() int { return s.config.Modem.GetBacklog() }
+
+// countRemainingBytes has no limit, because a spacecraft has no plan.
+func (s *Space) countRemainingBytes() int { return math.MaxInt }
 
 func (s *Space) sendFrames(batch radio.Batch) { s.config.Modem.SendFrames(batch) }

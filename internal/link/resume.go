@@ -1,0 +1,105 @@
+package link
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/link/session"
+)
+
+// This file avoids idle airtime and needless retransmissions at the start of a pass or a session.
+
+const (
+	// Frames of earlier passes count as lost once this many are suspended.
+	maxSuspendedFrames = 4096
+	// A handshake response may spend this much airtime on resume offsets, or minResumeBytes if that is more.
+	resumeAirtime  = 20 * time.Millisecond
+	minResumeBytes = 64
+)
+
+// suspendFlight keeps the frames that are in flight at LOS, without a timer. Most have
+// arrived, and the first acknowledgement of the next pass says which.
+func (t *transfer) suspendFlight() {
+	f := &t.flight
+	if len(f.frames) > 0 && len(f.suspended) > maxSuspendedFrames {
+		t.settleSuspended(nil)
+	}
+	for _, frame := range f.frames {
+		if !frame.isSettled {
+			t.suspendFrame(frame)
+		}
+	}
+	f.frames, f.timedOut, f.unsettledCount = nil, nil, 0
+}
+
+// suspendFrame counts everything but bytes of normal and bulk streams as lost, because that is small or urgent.
+func (t *transfer) suspendFrame(frame sentFrame) {
+	suspended := sentFrame{number: frame.number}
+	frame.pieces = slices.DeleteFunc(frame.pieces, func(sent piece) bool {
+		isSuspended := sent.stream.view.Priority != fleet.PriorityExpedited
+		if sent.data = nil; isSuspended {
+			suspended.pieces = append(suspended.pieces, sent)
+		}
+		return isSuspended
+	})
+	if t.requeueFrame(&frame); len(suspended.pieces) > 0 {
+		t.flight.suspended = append(t.flight.suspended, suspended)
+	}
+}
+
+// settleSuspended counts the suspended frames outside received as lost.
+func (t *transfer) settleSuspended(received []numberRange) {
+	for index := range t.flight.suspended {
+		frame := &t.flight.suspended[index]
+		if !slices.ContainsFunc(received, func(r numberRange) bool { return r.start <= frame.number && frame.number < r.end }) {
+			t.config.Counters.LostFrames++
+			t.requeueFrame(frame)
+		}
+	}
+	t.flight.suspended = nil
+}
+
+// isIdle reports whether no stream has bytes to send, so that a needless retransmission costs nothing.
+func (t *transfer) isIdle() bool {
+	return t.releasedBytes == [urgencyCount]int{} && t.releases.Peek() == nil && t.transmissions.Peek() == nil
+}
+
+// appendEarlyFrame appends, in a gap, a frame of bytes that an earlier pass released.
+func (t *transfer) appendEarlyFrame(now time.Duration, buffer []byte) []byte {
+	var record sentFrame
+	if t.plaintext = t.appendStreamData(now, t.plaintext[:0], &record); len(t.plaintext) > 0 {
+		buffer, record.number = t.session.Seal(buffer, t.plaintext)
+		t.suspendFrame(record)
+		t.config.Counters.SentFrames++
+	}
+	return buffer
+}
+
+// encodeResumeOffsets lists how far the most recently active streams have been
+// received. A new leader knows only the offsets that its predecessor committed.
+func (t *transfer) encodeResumeOffsets() []byte {
+	streams := slices.DeleteFunc(t.listStreams(), func(s *stream) bool { return s.contiguousEnd == 0 })
+	slices.SortStableFunc(streams, func(a, b *stream) int { return cmp.Compare(b.nextSaveAt, a.nextSaveAt) })
+	limitBytes := min(max(t.carrier.countBytes(resumeAirtime), minResumeBytes), session.MaxResumeBytes)
+	var encoded []byte
+	for _, s := range streams {
+		extended := appendVarints(encoded, s.number, s.contiguousEnd)
+		if len(extended) > limitBytes {
+			break
+		}
+		encoded = extended
+	}
+	return encoded
+}
+
+// applyResumeOffsets skips the bytes that the peer has. It saves them before it starts this session.
+func (t *transfer) applyResumeOffsets(encoded []byte) {
+	for reader := (chunkReader{rest: encoded}); len(reader.rest) > 0; {
+		if s, offset := t.streams[reader.readVarint(^uint64(0))], reader.readVarint(maxOffset); s != nil {
+			s.nextOffset = max(s.nextOffset, min(offset, s.view.SendLimit))
+			t.rankStream(s)
+		}
+	}
+}
