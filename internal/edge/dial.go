@@ -74,7 +74,7 @@ func (s *stream) sendFirstSYN(ctx context.Context, order *dialOrder) error {
 	}
 	for attempt := 0; ; attempt++ {
 		flow := record.Flow
-		if flow.Local.Port() != 0 && s.peer.reserveFlow(info.ID, flow) {
+		if _, isDeferred := s.peer.deferredFlows.Load(flow); !isDeferred && flow.Local.Port() != 0 && s.peer.reserveFlow(info.ID, flow) {
 			if err := s.attachment.SaveConnection(ctx, record.Encode(), false); err != nil {
 				return err
 			}

@@ -24,17 +24,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"passvpn/internal/shard"
 )
 
 // Edge is the running edge of one node.
 type Edge struct {
-	service    shard.Service
-	policy     policy
-	ctx        context.Context
-	cancel     context.CancelFunc
-	workers    taskGroup
-	interfaces []*netInterface
+	service      shard.Service
+	policy       policy
+	ctx          context.Context
+	cancel       context.CancelFunc
+	workers      taskGroup
+	interfaces   []*netInterface
+	rebuildSlots *semaphore.Weighted
 
 	counters         [counterCount]atomic.Uint64
 	readAheadBytes   atomic.Int64
@@ -90,7 +93,7 @@ type Counters struct {
 
 func newEdge(service shard.Service, policy policy) *Edge {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Edge{service: service, policy: policy, ctx: ctx, cancel: cancel}
+	return &Edge{service: service, policy: policy, ctx: ctx, cancel: cancel, rebuildSlots: semaphore.NewWeighted(maxPacedRebuilds)}
 }
 
 // GetCounters returns the current counters.

@@ -41,6 +41,8 @@ type peer struct {
 	claimed, listed chan struct{}
 	epoch           atomic.Uint64
 	dials           dialQueue
+	// deferredFlows has the flows that rebuildWhenAdmitted will reserve, which no dial may use.
+	deferredFlows sync.Map
 
 	mutex sync.Mutex
 	// streams has the streams that a goroutine serves, each with its flow once that is known.
@@ -179,6 +181,11 @@ func (p *peer) openStream(record tcpsplice.Record) (attachment shard.Attachment,
 
 // attachStream serves a reserved stream, and takes over the reservation. It dials only if order is not nil.
 func (p *peer) attachStream(id fleet.StreamID, order *dialOrder) {
+	p.serveAttachment(p.commitAttachment(id, order), order)
+}
+
+// commitAttachment returns nil, and releases the stream, if it fails.
+func (p *peer) commitAttachment(id fleet.StreamID, order *dialOrder) shard.Attachment {
 	attachment, err := p.edge.service.Attach(p.ctx, id, p.epoch.Load())
 	for errors.Is(err, shard.ErrUnavailable) && sleep.For(p.ctx, retryInterval) == nil {
 		order.releaseNext() // One unavailable shard must not delay the streams of others.
@@ -189,6 +196,13 @@ func (p *peer) attachStream(id fleet.StreamID, order *dialOrder) {
 	}
 	if err != nil {
 		p.releaseStream(id)
+		return nil
+	}
+	return attachment
+}
+
+func (p *peer) serveAttachment(attachment shard.Attachment, order *dialOrder) {
+	if attachment == nil {
 		return
 	}
 	switch info, s := attachment.GetInfo(), (&stream{peer: p, attachment: attachment}); {

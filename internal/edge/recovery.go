@@ -1,11 +1,20 @@
 package edge
 
 import (
+	"context"
 	"log/slog"
+	"slices"
+	"time"
 
 	"passvpn/internal/custody"
 	"passvpn/internal/edge/tcpsplice"
+	"passvpn/internal/fleet"
 	"passvpn/internal/sleep"
+)
+
+const (
+	maxPacedRebuilds       = 128
+	maxRebuildSlotDuration = 200 * time.Millisecond
 )
 
 func (p *peer) handleUnknownFlow(request *tcpsplice.Request) bool {
@@ -36,11 +45,11 @@ func (p *peer) listConnections() ([]custody.StreamInfo, error) {
 // recoverConnections rebuilds all connections of a new peer, since one that only receives stays silent.
 func (p *peer) recoverConnections() {
 	infos, err := p.listConnections()
-	p.rebuildConnections(infos)
+	p.rebuildConnections(infos, p.device != 0)
 	close(p.listed)
 	for err != nil && sleep.For(p.ctx, retryInterval) == nil {
 		infos, err = p.listConnections()
-		p.rebuildConnections(infos)
+		p.rebuildConnections(infos, p.device != 0)
 	}
 	p.resolveUnknownFlows()
 }
@@ -49,7 +58,7 @@ func (p *peer) recoverConnections() {
 func (p *peer) resolveUnknownFlows() {
 	for requests := p.takeUnknownFlows(); requests != nil; requests = p.takeUnknownFlows() {
 		infos, err := p.listConnections()
-		isRecorded := p.rebuildConnections(infos)
+		isRecorded := p.rebuildConnections(infos, false)
 		for _, request := range requests {
 			if err == nil && !isRecorded[request.Flow] {
 				p.edge.incrementCounter(unknownFlowResets)
@@ -61,9 +70,17 @@ func (p *peer) resolveUnknownFlows() {
 	}
 }
 
+// recordedConnection is an established connection that custody has listed.
+type recordedConnection struct {
+	stream fleet.StreamID
+	record tcpsplice.Record
+}
+
 // rebuildConnections serves the peer's established connections among infos, and returns all of its recorded flows.
-func (p *peer) rebuildConnections(infos []custody.StreamInfo) map[tcpsplice.Flow]bool {
+// If isPaced is set, the streams that wait for a pass follow in the background.
+func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool) map[tcpsplice.Flow]bool {
 	isRecorded := map[tcpsplice.Flow]bool{}
+	var queued []recordedConnection
 	for _, info := range infos {
 		record, err := tcpsplice.DecodeRecord(info.Connection)
 		if err != nil {
@@ -72,14 +89,58 @@ func (p *peer) rebuildConnections(infos []custody.StreamInfo) map[tcpsplice.Flow
 		if err != nil || record.Flow.Peer.Addr() != p.address {
 			continue
 		}
-		isRecorded[record.Flow] = true
-		p.mutex.Lock()
-		isOpening := p.opening[record]
-		p.mutex.Unlock()
-		if info.IsEstablished && !isOpening && p.reserveStream(info.ID) {
-			p.reserveFlow(info.ID, record.Flow)
-			p.workers.startTask(func() { p.attachStream(info.ID, nil) })
+		switch isRecorded[record.Flow] = true; {
+		case !info.IsEstablished:
+		case isPaced && info.State == custody.StateQueued:
+			p.deferredFlows.Store(record.Flow, nil)
+			queued = append(queued, recordedConnection{info.ID, record})
+		default:
+			p.startRebuild(recordedConnection{info.ID, record})
 		}
 	}
+	if len(queued) > 0 {
+		p.workers.startTask(func() { p.rebuildWhenAdmitted(queued) })
+	}
 	return isRecorded
+}
+
+// rebuildWhenAdmitted limits the commits in flight for all peers together, so that a takeover of
+// thousands of idle connections does not delay live passes. A segment from the peer bypasses it.
+func (p *peer) rebuildWhenAdmitted(connections []recordedConnection) {
+	for batch := range slices.Chunk(connections, maxPacedRebuilds/4) {
+		if p.edge.rebuildSlots.Acquire(p.ctx, int64(len(batch))) != nil {
+			return
+		}
+		var attempts []<-chan struct{}
+		for _, connection := range batch {
+			attempts = append(attempts, p.startRebuild(connection))
+		}
+		// An unavailable shard must not hold the slots.
+		ctx, cancel := context.WithTimeout(p.ctx, maxRebuildSlotDuration)
+		for _, finished := range attempts {
+			waitForSignal(ctx, finished)
+		}
+		cancel()
+		p.edge.rebuildSlots.Release(int64(len(batch)))
+	}
+}
+
+// startRebuild serves a connection unless another goroutine does. The result is closed once no commit is pending for that.
+func (p *peer) startRebuild(connection recordedConnection) <-chan struct{} {
+	defer p.deferredFlows.Delete(connection.record.Flow)
+	p.mutex.Lock()
+	isOpening := p.opening[connection.record]
+	p.mutex.Unlock()
+	finished := make(chan struct{})
+	if isOpening || !p.reserveStream(connection.stream) {
+		close(finished)
+		return finished
+	}
+	p.reserveFlow(connection.stream, connection.record.Flow)
+	p.workers.startTask(func() {
+		attachment := p.commitAttachment(connection.stream, nil)
+		close(finished)
+		p.serveAttachment(attachment, nil)
+	})
+	return finished
 }
