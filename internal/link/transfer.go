@@ -41,6 +41,7 @@ type transfer struct {
 	receiver      receiver
 	nextProbeAt   time.Duration
 	parity        paritySender
+	tail          tailState
 	plaintext     []byte
 	// frameLimitBytes is the largest size of the frame that is being built.
 	frameLimitBytes int
@@ -113,7 +114,8 @@ func (t *transfer) setCarrier(carrier Carrier) {
 	t.flight.startPath()
 	t.receiver.acks.startPath()
 	t.abandonBlocks()
-	if carrier.isTwoWay() || carrier.ReceiveBPS == 0 {
+	t.tail = tailState{}
+	if carrier.isTwoWay() || carrier.ReceiveBPS == 0 && Tail != TailCoded {
 		t.receiver.parity.shards = nil
 	}
 	if !carrier.isTwoWay() {
@@ -204,6 +206,7 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 	case len(plaintext) > ackBytes:
 		t.flight.addFrame(record)
 	}
+	t.addTailFrame(&record, plaintext)
 	if acks := &t.receiver.acks; record.hasAck {
 		if acks.isLastTracked = len(record.pieces) > 0; acks.isLastTracked && !t.config.isOnBoard() {
 			acks.cancelRepeats()
@@ -233,7 +236,7 @@ func (t *transfer) receiveFrame(now time.Duration, number uint64, plaintext []by
 	}
 	if len(chunks) == 1 && chunks[0].kind == chunkParity {
 		t.receiveParity(number, &chunks[0])
-	} else if t.carrier.SendBPS == 0 {
+	} else if t.carrier.SendBPS == 0 || Tail == TailCoded && t.config.isOnBoard() {
 		t.receiver.parity.addShard(number, plaintext)
 	}
 	t.isRestartSuspected = false

@@ -1,0 +1,99 @@
+package linkdriver
+
+import (
+	"cmp"
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/link"
+	"passvpn/internal/sim/channel"
+)
+
+// yieldCase is two equal short passes, of which the first starts with a handshake. A zero field has the typical value.
+type yieldCase struct {
+	name                   string
+	seconds                float64
+	uplinkBPS, downlinkBPS uint64
+	delayMS, loss          float64
+	conditions             conditions
+	// streamBytes is the size of each uplink stream. pacedCount streams instead grow at half the link's rate, beside large ones.
+	streamBytes uint64
+	pacedCount  int
+}
+
+var yieldCases = []yieldCase{
+	{name: "typical"},
+	{name: "one-stream", streamBytes: 1e9},
+	{name: "streams-8KB", streamBytes: 8000},
+	{name: "streams-500B", streamBytes: 500, uplinkBPS: 256e3},
+	{name: "paced", pacedCount: 40},
+	{name: "uplink-9600", uplinkBPS: 9600, seconds: 60},
+	{name: "uplink-64k", uplinkBPS: 64e3, downlinkBPS: 20e6, seconds: 30},
+	{name: "uplink-256k", uplinkBPS: 256e3, downlinkBPS: 50e6},
+	{name: "uplink-20M", uplinkBPS: 20e6},
+	{name: "delay-300ms", delayMS: 300},
+	{name: "backhaul-150ms", conditions: conditions{backhaulDelay: 150 * time.Millisecond}},
+	{name: "long-fades", loss: 0.03, conditions: conditions{burstFrames: 60}},
+	{name: "loss-10", loss: 0.1, delayMS: 120},
+	{name: "loss-10-one-stream", loss: 0.1, delayMS: 120, streamBytes: 1e9},
+	{name: "loss-10-256k", loss: 0.1, uplinkBPS: 256e3, downlinkBPS: 10e6, seconds: 30, conditions: conditions{burstFrames: 1}},
+}
+
+// measurePasses returns the uplink efficiency of both passes: the yield, with the loss that occurred in place of the expected loss.
+func (c *yieldCase) measurePasses(t testing.TB, seed uint64) (efficiencies [2]float64) {
+	seconds := cmp.Or(c.seconds, 15)
+	first := pass{"gs-1", 3, 3 + seconds, cmp.Or(c.uplinkBPS, uplinkBPS), cmp.Or(c.downlinkBPS, 2e6), cmp.Or(c.delayMS, 30), cmp.Or(c.loss, defaultLoss)}
+	second := first
+	second.start, second.end = first.end+5, first.end+5+seconds
+	f := newFixtureWithConditions(t, seed, conditions{
+		cmp.Or(c.conditions.backhaulDelay, defaultConditions.backhaulDelay), cmp.Or(c.conditions.burstFrames, defaultConditions.burstFrames),
+	}, first, second)
+	volumeBytes := seconds * float64(first.uplinkBPS) / 8
+	f.addBacklog(f.spaceStore, 30, 30e6)
+	if streamBytes := cmp.Or(c.streamBytes, uint64(volumeBytes/5)); c.pacedCount == 0 {
+		f.addBacklog(f.groundStore, 1+int(2.2*volumeBytes/float64(streamBytes)), streamBytes)
+	}
+	for index := range c.pacedCount {
+		f.paceStream(f.openStream(f.groundStore, fleet.CustomerID(1+index%3), fleet.PriorityNormal, 1), first.uplinkBPS/2/uint64(c.pacedCount))
+		f.addBacklog(f.groundStore, 1, uint64(volumeBytes))
+	}
+	for index, measured := range []pass{first, second} {
+		f.uplinkTotals = channel.Totals{}
+		uplink, _ := f.measureYield(measured)
+		efficiencies[index] = uplink * (1 - measured.loss) / (1 - float64(f.uplinkTotals.LostBytes)/float64(f.uplinkTotals.TransmittedBytes))
+	}
+	return efficiencies
+}
+
+func (f *fixture) paceStream(number, rateBPS uint64) {
+	const writesPerSecond = 50
+	f.groundStore.AppendBytes(number, rateBPS/8/writesPerSecond)
+	f.scheduler.Schedule(time.Second/writesPerSecond, func() { f.paceStream(number, rateBPS) })
+}
+
+var tailFlag = flag.Uint("tail", 0, "the link.TailProtection of BenchmarkShortPasses")
+
+// BenchmarkShortPasses reports each case over one seed for each iteration.
+func BenchmarkShortPasses(b *testing.B) {
+	link.Tail = link.TailProtection(*tailFlag)
+	for _, test := range yieldCases {
+		b.Run(test.name, func(b *testing.B) {
+			var firsts, seconds []float64
+			for b.Loop() {
+				efficiencies := test.measurePasses(b, uint64(len(firsts)))
+				firsts, seconds = append(firsts, efficiencies[0]), append(seconds, efficiencies[1])
+			}
+			for name, efficiencies := range map[string][]float64{"first": firsts, "second": seconds} {
+				sum := 0.0
+				for _, efficiency := range efficiencies {
+					sum += efficiency
+				}
+				b.ReportMetric(sum/float64(len(efficiencies)), name+"-mean")
+				b.ReportMetric(slices.Min(efficiencies), name+"-worst")
+			}
+		})
+	}
+}
