@@ -326,8 +326,6 @@ func (e *Endpoint) AppendFrame(now time.Duration, buffer []byte, maxBytes int) [
 		e.nextHandshakeAt = now + max(interval, e.carrier.computeAirtime(4*(len(buffer)-start)))
 	case e.transfer != nil:
 		e.transfer.frameLimitBytes = min(maxBytes, fleet.MaxFrameBytes)
-		e.transfer.startTail(maxBytes)
-		e.transfer.limitTailFrame()
 		buffer = e.transfer.appendFrame(now, buffer)
 	}
 	if len(buffer) > start {

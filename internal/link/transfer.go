@@ -41,7 +41,6 @@ type transfer struct {
 	receiver      receiver
 	nextProbeAt   time.Duration
 	parity        paritySender
-	tail          tailState
 	plaintext     []byte
 	// frameLimitBytes is the largest size of the frame that is being built.
 	frameLimitBytes int
@@ -114,8 +113,7 @@ func (t *transfer) setCarrier(carrier Carrier) {
 	t.flight.startPath()
 	t.receiver.acks.startPath()
 	t.abandonBlocks()
-	t.tail = tailState{}
-	if carrier.isTwoWay() || carrier.ReceiveBPS == 0 && Tail != TailCoded {
+	if carrier.isTwoWay() || carrier.ReceiveBPS == 0 {
 		t.receiver.parity.shards = nil
 	}
 	if !carrier.isTwoWay() {
@@ -206,7 +204,6 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 	case len(plaintext) > ackBytes:
 		t.flight.addFrame(record)
 	}
-	t.addTailFrame(&record, plaintext)
 	if acks := &t.receiver.acks; record.hasAck {
 		if acks.isLastTracked = len(record.pieces) > 0; acks.isLastTracked && !t.config.isOnBoard() {
 			acks.cancelRepeats()
@@ -236,7 +233,7 @@ func (t *transfer) receiveFrame(now time.Duration, number uint64, plaintext []by
 	}
 	if len(chunks) == 1 && chunks[0].kind == chunkParity {
 		t.receiveParity(number, &chunks[0])
-	} else if t.carrier.SendBPS == 0 || Tail == TailCoded && t.config.isOnBoard() {
+	} else if t.carrier.SendBPS == 0 {
 		t.receiver.parity.addShard(number, plaintext)
 	}
 	t.isRestartSuspected = false

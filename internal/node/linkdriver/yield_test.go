@@ -2,13 +2,11 @@ package linkdriver
 
 import (
 	"cmp"
-	"flag"
 	"slices"
 	"testing"
 	"time"
 
 	"passvpn/internal/fleet"
-	"passvpn/internal/link"
 	"passvpn/internal/sim/channel"
 )
 
@@ -74,11 +72,8 @@ func (f *fixture) paceStream(number, rateBPS uint64) {
 	f.scheduler.Schedule(time.Second/writesPerSecond, func() { f.paceStream(number, rateBPS) })
 }
 
-var tailFlag = flag.Uint("tail", 0, "the link.TailProtection of BenchmarkShortPasses")
-
 // BenchmarkShortPasses reports each case over one seed for each iteration.
 func BenchmarkShortPasses(b *testing.B) {
-	link.Tail = link.TailProtection(*tailFlag)
 	for _, test := range yieldCases {
 		b.Run(test.name, func(b *testing.B) {
 			var firsts, seconds []float64
