@@ -71,7 +71,8 @@ func newHostStack(hasLoopback bool) (*HostStack, error) {
 }
 
 // Close ends the connections of all hosts. Close the hosts first, or their peers get resets.
-func (s *HostStack) Close() { s.stack.Destroy() }
+// It does not wait, because netstack's Wait never returns for a connection that was accepted during its Close.
+func (s *HostStack) Close() { s.stack.Close() }
 
 // NewHost starts a host with its own stack on device, and takes ownership of the device.
 func NewHost(device Device, address netip.Addr) (*Host, error) {
