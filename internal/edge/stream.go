@@ -31,6 +31,8 @@ type stream struct {
 	startOffset uint64
 	// suspendRequests is unbuffered, and deliverBytes receives from it only while it has nothing to write.
 	suspendRequests chan struct{}
+	// isFINQueued keeps a resumed stream from proposing its FIN again, which would add load whenever commits are slow.
+	isFINQueued bool
 }
 
 func (s *stream) releaseAttachment() {
@@ -139,12 +141,13 @@ func classifyEnd(err error) custody.Stop {
 
 // saveBytes passes the peer's bytes to custody until the connection or ctx ends. The TCP window limits them to the credit.
 func (s *stream) saveBytes(ctx context.Context) {
-	if status, _ := s.attachment.GetStatus(); status.IsFINSaved {
+	if status, _ := s.attachment.GetStatus(); status.IsFINSaved || s.isFINQueued {
 		return
 	}
 	for {
 		offset, data, err := s.conn.Read(ctx)
 		if errors.Is(err, io.EOF) {
+			s.isFINQueued = true
 			s.attachment.CloseWrite(offset)
 		}
 		if err != nil {

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"io"
 	"runtime/pprof"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"passvpn/internal/custody"
+	"passvpn/internal/shard"
 	"passvpn/internal/shard/shardtest"
 )
 
@@ -46,6 +48,28 @@ func TestSuspendedStreamResumesForAReset(t *testing.T) {
 	server.Abort()
 	f.expectEnd(client, syscall.ECONNRESET)
 	f.waitForDetachment()
+}
+
+type unsavedFINAttachment struct {
+	shard.Attachment
+	callCount *atomic.Int64
+}
+
+func (a unsavedFINAttachment) CloseWrite(uint64) { a.callCount.Add(1) }
+
+func TestSlowCommitOfAFINIsNotRepeated(t *testing.T) {
+	f, data := startFixture(t, shardtest.NewRecords()), generateBytes(10)
+	client, server := f.connectPair()
+	var callCount atomic.Int64
+	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return unsavedFINAttachment{inner, &callCount} })
+	_ = server.CloseWrite()
+	f.waitUntil("the FIN is proposed", func() bool { return callCount.Load() > 0 })
+	f.waitUntilSuspended()
+	requireValue(client.Write(data))
+	f.expectBytes(server, data)
+	if f.waitUntilSuspended(); callCount.Load() != 1 {
+		t.Errorf("the FIN was proposed %d times, expected once", callCount.Load())
+	}
 }
 
 func TestClosingTheEdgeDropsSuspendedStreams(t *testing.T) {

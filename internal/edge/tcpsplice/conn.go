@@ -112,12 +112,12 @@ func (c *Conn) GetState() (State, <-chan struct{}) {
 	return state, c.stateChanged.getChannel()
 }
 
-// AfterChange calls callback once changed, which is from GetState, is closed, and once there is an uncommitted
-// byte or FIN to Read. It replaces the callback of an earlier call. callback must not block or call this package.
+// AfterChange calls callback once changed, which is from GetState, is closed, and once there is a byte
+// or a FIN that Read has not returned. It replaces the callback of an earlier call. callback must not block or call this package.
 func (c *Conn) AfterChange(changed <-chan struct{}, callback func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if changed == c.stateChanged.channel && c.receiver.committed == c.receiver.next {
+	if r := &c.receiver; changed == c.stateChanged.channel && len(r.unread) == 0 && (r.next <= r.finOffset || r.isFINRead) {
 		c.stateChanged.callback, c.readable.callback = callback, callback
 	} else {
 		callback()

@@ -39,6 +39,7 @@ type receiver struct {
 	// unread holds the bytes from readOffset up to next.
 	unread     [][]byte
 	readOffset int64
+	isFINRead  bool
 	outOfOrder reassemblyQueue
 
 	heldACKs []heldACK
@@ -56,7 +57,7 @@ func newReceiver(record Record, progress Progress) receiver {
 		credit: int64(progress.Credit), readOffset: int64(progress.Saved), finOffset: noFIN,
 	}
 	if progress.IsFINSaved {
-		r.finOffset = int64(progress.Saved)
+		r.finOffset, r.isFINRead = int64(progress.Saved), true
 	}
 	// timestampEcho stays 0, which peers ignore. From an echo of its SYN, a peer
 	// would take the connection's age as a round-trip sample.
@@ -83,7 +84,7 @@ func (c *Conn) Read(ctx context.Context) (offset uint64, data []byte, err error)
 	for len(r.unread) == 0 && err == nil {
 		switch {
 		case r.next > r.finOffset:
-			err = io.EOF
+			err, r.isFINRead = io.EOF, true
 		case c.state.Err != nil:
 			err = c.state.Err
 		default:
