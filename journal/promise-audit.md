@@ -47,7 +47,7 @@ These are now in [the guarantees](../docs/guarantees.md).
 - A spacecraft's plain restart fails the streams in transit: 2 to 35 of about 2,000 in `spacecraft-restarts`. Sending them again
   could run a command twice after a rollback. Connecting only once the ground has confirmed the spacecraft's record would remove
   both risks, at the price of a round trip for each command. [Holds](spacecraft-restart.md) later narrowed this.
-- A datagram that is sent to a failing gateway can vanish without an ICMP error or an event.
+- A datagram that is sent to a failing gateway can vanish without an ICMP error or an event. [Part of that was fixable](spacecraft-restart.md#related-limits).
 - A lifetime starts at the commit, so during a gateway fault a datagram can arrive seconds after the sender's own deadline.
 
 ## Review of changed checks

@@ -40,3 +40,25 @@ faults at spacecraft delivered twice (`FirstRestartSeed` + 23 and + 72). The ext
 A marker file made a boot fail its unconnected streams after the log had been cut at a damaged record. The ground's `IsConnected` already
 covers every stream with a released byte, whether or not the rollback is noticed. The marker only added streams without bytes, whose second
 connection runs nothing, and it would have failed held streams that are provably unconnected. It is gone.
+
+## Related limits
+
+**Early expiry.** A delayed frame set the clock behind, bytes got deadlines from it, and the next frame stepped the clock forward. Shifting
+the deadlines at each step would miss a restart in between. The link now also bounds each frame's age: the ground built it after the handshake's
+response, and after the frames that it acknowledges. Lifetimes start at the upper bound and end by the lower one, so they are late by about a round trip.
+The earlier correction for a frame's airtime is gone, since a hold needs a true lower bound.
+
+**A reset after a rollback took up to 190 s**: 130 s for the payload's longest retransmission timeout, and up to 60 s until the next keepalive.
+TCP does not reveal the peer's oldest unacknowledged byte, so lost bytes look like a retransmission that is not yet due, and an early reset would cut
+a healthy connection after a plain restart. The edge now probes every 0.5 s, and bounds the timeout by 3 times the connection's age. A connection older
+than 43 s still waits 130 s, unless the ground had heard of the lost bytes, which fails the stream at the first report.
+
+**Datagrams that vanished while their process lived.** A change of leader during the *save* loses nothing, since the call is repeated and has an ID. These did:
+
+| Cause | Change |
+|---|---|
+| Up to 50 ms of airtime had left the queue, but was in no frame, when the pass, the session or the leadership ended. Only the first case was counted | They are saved again through the current leader, with their deadline |
+| The edge's limit on pending datagrams gave an ICMP error, but no event | Custody has the limit, and gives both |
+| A leader whose registry lacked the spacecraft gave "prohibited", without an event | A `no_quorum` refusal |
+
+A deposed leader does not learn whether its last removal committed, so it cannot save those datagrams again without risking a duplicate.

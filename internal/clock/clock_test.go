@@ -174,16 +174,29 @@ func TestSlowFirstProbeDoesNotBiasFollower(t *testing.T) {
 func TestOnboardClockStepsForwardAndSlewsBack(t *testing.T) {
 	scheduler := loop.NewScheduler(1)
 	onboard, start := NewOnboard(scheduler.NewLoop()), fleet.Time(1000*time.Hour)
-	if onboard.SetTime(0); onboard.Now() != 0 {
+	if onboard.SetTime(0, 0); onboard.Now() != 0 {
 		t.Fatalf("time = %s before the first SetTime", onboard.Now())
 	}
-	onboard.SetTime(start.Add(-time.Hour))
-	onboard.SetTime(start)
-	if onboard.SetTime(start.Add(-time.Second)); onboard.Now() != start {
+	onboard.SetTime(start.Add(-time.Hour), 0)
+	onboard.SetTime(start, 0)
+	if onboard.SetTime(start.Add(-time.Second), 0); onboard.Now() != start {
 		t.Fatalf("time = %s, expected %s", onboard.Now(), start)
 	}
 	if scheduler.RunFor(time.Minute); onboard.Now() != start.Add(59*time.Second) {
 		t.Errorf("elapsed time = %s, expected 59s", onboard.Now().Sub(start))
+	}
+}
+
+func TestOnboardClockBoundsClusterTime(t *testing.T) {
+	scheduler := loop.NewScheduler(1)
+	onboard, now := NewOnboard(scheduler.NewLoop()), fleet.Time(1000*time.Hour)
+	for _, frame := range []struct{ delay, maxAge, expectedLag time.Duration }{
+		{4 * time.Second, 5 * time.Second, 5 * time.Second}, {time.Second, time.Minute, 2 * time.Second}, {0, time.Millisecond, time.Millisecond},
+	} {
+		onboard.SetTime(now.Add(-frame.delay), frame.maxAge)
+		if lag := onboard.GetMaxLag(); lag != frame.expectedLag || onboard.GetEarliestTime() > now {
+			t.Errorf("after %+v, the lag is %s and the earliest time %s", frame, lag, onboard.GetEarliestTime())
+		}
 	}
 }
 

@@ -13,6 +13,8 @@ type Onboard struct {
 	// received is the latest time from the ground, and receivedAt the monotonic time of its arrival.
 	received   fleet.Time
 	receivedAt time.Duration
+	// maxOffset is an upper bound on cluster time less monotonic time.
+	maxOffset time.Duration
 }
 
 // NewOnboard returns a clock that reads zero until the first SetTime.
@@ -21,12 +23,25 @@ func NewOnboard(nodeLoop loop.Loop) *Onboard { return &Onboard{time: slewedTime{
 // Now implements fleet.Clock.
 func (o *Onboard) Now() fleet.Time { return o.time.readTime() }
 
-// SetTime takes the ground's cluster time. The clock steps forward to it, or slews back. Zero is ignored.
-func (o *Onboard) SetTime(now fleet.Time) {
-	if now > 0 {
-		o.received, o.receivedAt = now, o.time.loop.Now()
-		o.time.followOffset(time.Duration(now)-o.receivedAt, 0)
+// SetTime takes the cluster time that the ground read at most maxAge ago. The clock steps forward to it, or slews back. Zero is ignored.
+func (o *Onboard) SetTime(received fleet.Time, maxAge time.Duration) {
+	if received <= 0 {
+		return
 	}
+	now := o.time.loop.Now()
+	offset := time.Duration(received) - now
+	if o.received == 0 {
+		o.maxOffset = offset + maxAge
+	}
+	drift := time.Duration(float64(now-o.receivedAt) * sourceSlewRate)
+	o.received, o.receivedAt, o.maxOffset = received, now, min(max(o.maxOffset+drift, offset), offset+maxAge)
+	o.time.followOffset(offset, 0)
+}
+
+// GetMaxLag returns how far Now may be behind cluster time, because frames were delayed.
+func (o *Onboard) GetMaxLag() time.Duration {
+	offset, _ := o.time.readOffset()
+	return max(o.maxOffset-offset, 0)
 }
 
 // GetEarliestTime returns a lower bound on cluster time, which may have been slewed since the latest SetTime.

@@ -73,11 +73,11 @@ func (b *Buffer) getDeadline() fleet.Time {
 }
 
 // hasExpired reports whether the oldest byte's deadline has passed.
-func (b *Buffer) hasExpired(now fleet.Time) bool {
+func (b *Buffer) hasExpired(now, latestNow fleet.Time) bool {
 	if len(b.Extents) > 0 && anchorDeadline(b.getDeadline(), now) != b.getDeadline() {
 		b.Extents = slices.Clone(b.Extents)
 		for index := range b.Extents {
-			b.Extents[index].Deadline = anchorDeadline(b.Extents[index].Deadline, now)
+			b.Extents[index].Deadline = anchorDeadline(b.Extents[index].Deadline, latestNow)
 		}
 	}
 	return isDue(b.getDeadline(), now)

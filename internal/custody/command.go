@@ -2,6 +2,7 @@ package custody
 
 import (
 	"net/netip"
+	"time"
 
 	"passvpn/internal/fleet"
 )
@@ -9,9 +10,11 @@ import (
 // Command is one log entry. The leader sets Now, so that applying an entry
 // reads no clock. At most one operation is set; with none, the entry is a barrier.
 type Command struct {
-	Now        fleet.Time
-	Stream     fleet.StreamID
-	OwnerEpoch uint64 `cbor:",omitempty"`
+	Now fleet.Time
+	// MaxClockLag is how far Now may be behind, on board. Lifetimes start that much later, so that none ends early.
+	MaxClockLag time.Duration `cbor:",omitempty"`
+	Stream      fleet.StreamID
+	OwnerEpoch  uint64 `cbor:",omitempty"`
 
 	// Operations of the edge on Stream, which OwnerEpoch fences.
 	Append        *Append        `cbor:",omitempty"`

@@ -35,6 +35,12 @@ type Datagram struct {
 	Quote                         []byte
 }
 
+// TakenDatagram is a datagram that has left the queue, with its IP packet.
+type TakenDatagram struct {
+	Datagram
+	Packet []byte
+}
+
 // datagramMark has the last saved and the last refused datagram of an edge process.
 type datagramMark struct{ Incarnation, Counter, RefusedCounter uint64 }
 
@@ -102,7 +108,7 @@ func (t *transaction) saveDatagram(command *SaveDatagram) {
 func (t *transaction) removeDatagram(class Class, datagram *Datagram) {
 	t.queue.chargeDatagram(class, datagram, -1)
 	t.result.ReleasedPayloads = append(t.result.ReleasedPayloads, datagram.Index)
-	if isDue(anchorDeadline(datagram.Deadline, t.now), t.now) {
+	if isDue(anchorDeadline(datagram.Deadline, t.latestNow), t.now) {
 		t.result.ExpiredDatagrams = append(t.result.ExpiredDatagrams, *datagram)
 		t.addEvent(Event{
 			Kind: EventDatagramExpired, Customer: class.Customer, Engineer: datagram.Engineer, IsDatagram: true,
@@ -135,7 +141,7 @@ func (t *transaction) expireDatagrams() {
 	for _, class := range t.queue.listDatagramClasses() {
 		var remaining []Datagram // a new array, because snapshots share the old one
 		for _, datagram := range t.queue.datagrams[class] {
-			if datagram.Deadline = anchorDeadline(datagram.Deadline, t.now); isDue(datagram.Deadline, t.now) {
+			if datagram.Deadline = anchorDeadline(datagram.Deadline, t.latestNow); isDue(datagram.Deadline, t.now) {
 				t.removeDatagram(class, &datagram)
 			} else {
 				remaining = append(remaining, datagram)

@@ -30,7 +30,7 @@ func (t *transaction) openStream(open *Open, ownerEpoch uint64) {
 	stream := t.createStream(number, open)
 	t.updateStream(stream, func() {
 		stream.OwnerEpoch = ownerEpoch
-		stream.Spec.ConnectDeadline = t.now.Add(open.Spec.Lifetime)
+		stream.Spec.ConnectDeadline = t.latestNow.Add(open.Spec.Lifetime)
 		if dependency != nil {
 			dependency.HasDependents = true
 			t.resolveDependency(stream, dependency)
@@ -82,7 +82,7 @@ func (t *transaction) appendBytes(stream *Stream, command *Append) {
 func (t *transaction) savePayload(stream *Stream, buffer *Buffer, offset uint64) {
 	stream.ActiveAt = t.now
 	t.isPayloadKept = buffer.appendExtent(Extent{
-		Index: t.index, Offset: offset, End: offset + t.payloadBytes, Deadline: t.now.Add(stream.Spec.Lifetime),
+		Index: t.index, Offset: offset, End: offset + t.payloadBytes, Deadline: t.latestNow.Add(stream.Spec.Lifetime),
 	})
 }
 

@@ -68,7 +68,7 @@ func (t *transaction) expireQueue() {
 
 func (t *transaction) expireStream(stream *Stream) {
 	t.expireOutbound(stream)
-	if stream.In.hasExpired(t.now) || t.isOnBoard && isDue(t.getConnectDeadline(stream), t.now) {
+	if stream.In.hasExpired(t.now, t.latestNow) || t.isOnBoard && isDue(t.getConnectDeadline(stream), t.now) {
 		t.cutInbound(stream)
 		if !t.isOnBoard {
 			t.reportDownlinkExpiry(stream)
@@ -81,7 +81,7 @@ func (t *transaction) expireStream(stream *Stream) {
 }
 
 func (t *transaction) expireOutbound(stream *Stream) {
-	if !stream.Out.hasExpired(t.now) && (t.isOnBoard || !isDue(t.getConnectDeadline(stream), t.now)) {
+	if !stream.Out.hasExpired(t.now, t.latestNow) && (t.isOnBoard || !isDue(t.getConnectDeadline(stream), t.now)) {
 		return
 	}
 	if !t.isOnBoard && stream.ID.IsFromSpace() {

@@ -42,19 +42,19 @@ func NewMachine(shard fleet.GroupID, isOnBoard bool) *Machine {
 // transaction is the application of one command.
 type transaction struct {
 	*Machine
-	queue         *Queue
-	now           fleet.Time
-	index         uint64
-	payloadBytes  uint64
-	isPayloadKept bool
-	result        *Result
+	queue          *Queue
+	now, latestNow fleet.Time
+	index          uint64
+	payloadBytes   uint64
+	isPayloadKept  bool
+	result         *Result
 }
 
 // Apply executes the command of log entry index, whose payload has payloadBytes bytes.
 func (m *Machine) Apply(index uint64, command *Command, payloadBytes int) *Result {
 	t := transaction{
 		Machine: m, queue: m.GetQueue(command.Stream.Spacecraft),
-		now: command.Now, index: index, payloadBytes: uint64(payloadBytes), result: &Result{},
+		now: command.Now, latestNow: command.Now.Add(command.MaxClockLag), index: index, payloadBytes: uint64(payloadBytes), result: &Result{},
 	}
 	t.queue.advancePasses(command)
 	switch {

@@ -1,6 +1,9 @@
 package custody
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 // rebootWithDisk starts a new boot from an earlier snapshot of the spacecraft.
 func (p *testPair) rebootWithDisk(snapshot []byte) {
@@ -89,5 +92,19 @@ func TestP5ReplyLostWithTheSpacecraftDiskIsReported(t *testing.T) {
 	pair.exchangeReports(number)
 	if events := pair.ground.ListEvents(0, 0, 0, 3); len(events) != 2 || events[1].Kind != EventReplyExpired || events[1].Reason != "spacecraft_state_lost" {
 		t.Errorf("events are %+v, expected delivered, then reply_expired with the reason spacecraft_state_lost", events)
+	}
+}
+
+func TestP5LaggingClockOnBoardExpiresNothingEarly(t *testing.T) {
+	const lag = 4 * time.Second
+	pair := newTestPair(t)
+	number := pair.space.openStream(0)
+	pair.space.apply(number, Command{MaxClockLag: lag, Append: &Append{}}, 100)
+	pair.now = pair.now.Add(lag + testLifetime - 1)
+	for _, expected := range []State{"", StateExpired} {
+		if pair.space.apply(0, Command{Expire: true}, 0); pair.space.getStream(number).Out.Cut != expected {
+			t.Fatalf("Out.Cut is %q, expected %q", pair.space.getStream(number).Out.Cut, expected)
+		}
+		pair.now++
 	}
 }

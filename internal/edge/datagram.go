@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// maxPendingDatagrams bounds the datagrams that wait for a commit.
-	maxPendingDatagrams = 16384
+	// maxPendingDatagrams bounds the datagrams that wait for a stalled loop. Custody's own limit, which gives an event, is lower.
+	maxPendingDatagrams = 32768
 	icmpTTL             = 64
 	fragmentUnitBytes   = 8
 )

@@ -28,7 +28,7 @@ type datagramQueue struct {
 	items []*schedule.Item[*stream]
 	// isStale says that custody's backlog changed, and isOpen that items reflects it.
 	isStale, isOpen bool
-	packets         [][]byte
+	taken           []custody.TakenDatagram
 	takenBytes      int
 
 	copies []frameCopy
@@ -64,14 +64,14 @@ func (t *transfer) rankDatagrams() {
 func (t *transfer) takeDatagrams(rank schedule.Rank) {
 	queue, maxBytes := &t.datagrams, t.getDatagramAheadBytes()/2
 	queue.isStale, queue.takenBytes = true, queue.takenBytes+maxBytes
-	t.store.TakeDatagrams(rank.Customer, rank.Priority, maxBytes, func(packets [][]byte) {
-		queue.packets, queue.takenBytes, queue.isStale = append(queue.packets, packets...), queue.takenBytes-maxBytes, true
-		for _, packet := range packets {
-			queue.takenBytes += len(packet)
-			t.releases.Charge(rank, len(packet))
+	t.store.TakeDatagrams(rank.Customer, rank.Priority, maxBytes, func(taken []custody.TakenDatagram) {
+		queue.taken, queue.takenBytes, queue.isStale = append(queue.taken, taken...), queue.takenBytes-maxBytes, true
+		for _, datagram := range taken {
+			queue.takenBytes += len(datagram.Packet)
+			t.releases.Charge(rank, len(datagram.Packet))
 		}
 		if !t.carrier.isTwoWay() {
-			t.dropDatagrams()
+			t.returnDatagrams()
 		}
 		t.onWork()
 	})
@@ -80,10 +80,10 @@ func (t *transfer) takeDatagrams(rank schedule.Rank) {
 func (t *transfer) appendDatagrams(plaintext []byte) []byte {
 	const headerBytes = 3
 	queue := &t.datagrams
-	for len(queue.packets) > 0 && len(plaintext)+headerBytes+len(queue.packets[0]) <= maxPlaintextBytes {
-		packet := queue.packets[0]
+	for len(queue.taken) > 0 && len(plaintext)+headerBytes+len(queue.taken[0].Packet) <= maxPlaintextBytes {
+		packet := queue.taken[0].Packet
 		plaintext = append(appendVarints(plaintext, uint64(chunkDatagram), uint64(len(packet))), packet...)
-		queue.packets[0], queue.packets, queue.takenBytes = nil, queue.packets[1:], queue.takenBytes-len(packet)
+		queue.taken[0], queue.taken, queue.takenBytes = custody.TakenDatagram{}, queue.taken[1:], queue.takenBytes-len(packet)
 	}
 	return plaintext
 }
@@ -106,11 +106,20 @@ func (q *datagramQueue) getCopyDeadline() time.Duration {
 	return q.copies[0].dueAt
 }
 
-// dropDatagrams discards the taken datagrams, which could otherwise be delivered after their deadline.
-func (t *transfer) dropDatagrams() {
-	for _, packet := range t.datagrams.packets {
-		t.datagrams.takenBytes -= len(packet)
-		t.config.Counters.DroppedDatagrams++
+// returnDatagrams gives the taken datagrams back to custody, which alone can expire them.
+func (t *transfer) returnDatagrams() {
+	for _, datagram := range t.datagrams.taken {
+		t.datagrams.takenBytes -= len(datagram.Packet)
+		t.config.Counters.ReturnedDatagrams++
 	}
-	t.datagrams.packets, t.datagrams.copies = nil, nil
+	t.store.ReturnDatagrams(t.datagrams.taken)
+	t.datagrams.taken, t.datagrams.copies = nil, nil
+}
+
+// ReturnDatagrams gives custody the datagrams that the session has taken, or is taking. The session is unusable afterwards.
+func (e *Endpoint) ReturnDatagrams() {
+	if e.transfer != nil {
+		e.transfer.carrier = Carrier{}
+		e.transfer.returnDatagrams()
+	}
 }

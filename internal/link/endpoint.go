@@ -46,7 +46,7 @@ type Config struct {
 	// BootID, BootTime and SetTime are set on board. BootTime is on the monotonic clock.
 	BootID   uint64
 	BootTime time.Duration
-	SetTime  func(fleet.Time)
+	SetTime  func(received fleet.Time, maxAge time.Duration)
 }
 
 func (c *Config) isOnBoard() bool { return c.BootID != 0 }
@@ -58,8 +58,8 @@ type Counters struct {
 	DuplicateFrames, UnauthenticFrames, MalformedFrames uint64
 	// DeferredFrames were not acknowledged, for want of memory or of their stream's record.
 	DeferredFrames uint64
-	// DroppedDatagrams had left custody when the carrier was lost.
-	DroppedDatagrams uint64
+	// ReturnedDatagrams had left custody, but were in no frame, when the carrier or the session ended.
+	ReturnedDatagrams uint64
 	// RecoveredFrames were lost in a receive-only pass, and computed from parity.
 	RecoveredFrames         uint64
 	Sessions, RefusedFences uint64
@@ -118,6 +118,8 @@ type Endpoint struct {
 	initiator       *session.Initiator
 	initiationCount int
 	responder       session.Responder
+	// respondedAt is when responder.Candidate was made.
+	respondedAt time.Duration
 	// controlFrame is a response or hint that waits to be sent.
 	controlFrame    []byte
 	nextHandshakeAt time.Duration
@@ -211,11 +213,13 @@ func (e *Endpoint) receiveData(now time.Duration, frame []byte) error {
 	e.initiator = nil // the session works, so a hint that started a handshake was false
 	if e.lastHeardAt = now; addressed != e.getSession() {
 		e.startSession(addressed, custody.PeerBoot{})
+		e.transfer.frameAges = frameAges{sessionAt: e.respondedAt, acknowledgedAt: e.respondedAt}
 	}
 	return e.transfer.receiveFrame(now, number, plaintext)
 }
 
 func (e *Endpoint) receiveInitiation(now time.Duration, frame []byte) error {
+	previous := e.responder.Candidate
 	response, err := e.responder.Respond(&e.config.Keys, frame, e.getSession(), func() session.Boot {
 		boot := session.Boot{ID: e.config.BootID, Uptime: now - e.config.BootTime}
 		if e.transfer != nil {
@@ -225,6 +229,9 @@ func (e *Endpoint) receiveInitiation(now time.Duration, frame []byte) error {
 	})
 	if err == nil {
 		e.controlFrame = response
+	}
+	if e.responder.Candidate != previous {
+		e.respondedAt = now
 	}
 	return err
 }
@@ -265,6 +272,7 @@ func (e *Endpoint) startSession(established *session.Session, peer custody.PeerB
 	if e.transfer != nil {
 		e.transfer.flushReceived(Never)
 	}
+	e.ReturnDatagrams()
 	e.config.Counters.Sessions++
 	e.config.Store.StartSession(peer)
 	e.transfer = newTransfer(&e.config, established, e.onWork)

@@ -44,9 +44,11 @@ type Store interface {
 	// ListDatagrams returns the backlog of datagrams not yet taken.
 	ListDatagrams() []custody.DatagramBacklog
 	// TakeDatagrams commits the removal of the oldest datagrams of a class, at
-	// least one and otherwise up to maxBytes, then passes their IP packets to
+	// least one and otherwise up to maxBytes, then passes them to
 	// done, possibly none. Each must be transmitted at most once.
-	TakeDatagrams(customer fleet.CustomerID, priority fleet.Priority, maxBytes int, done func(packets [][]byte))
+	TakeDatagrams(customer fleet.CustomerID, priority fleet.Priority, maxBytes int, done func([]custody.TakenDatagram))
+	// ReturnDatagrams queues taken datagrams again, which were in no frame. It works even after the link was stopped.
+	ReturnDatagrams([]custody.TakenDatagram)
 	// DeliverDatagram hands a received IP packet to the edge, which owns it afterwards.
 	DeliverDatagram(packet []byte)
 }

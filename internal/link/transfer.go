@@ -27,6 +27,7 @@ type transfer struct {
 	streams map[uint64]*stream
 	// isRestartSuspected stops releases until the peer answers, because a stream released around a restart fails.
 	isRestartSuspected bool
+	frameAges          frameAges
 
 	// releases orders the traffic that custody has yet to release; transmissions what it has released.
 	releases      schedule.Scheduler[*stream]
@@ -120,7 +121,7 @@ func (t *transfer) setCarrier(carrier Carrier) {
 		if t.suspendFlight(); carrier.SendBPS > 0 {
 			t.settleSuspended(nil)
 		}
-		t.dropDatagrams()
+		t.returnDatagrams()
 		for _, s := range t.streams {
 			for index := range s.lost {
 				s.lost[index].data = nil // read again after the gap, so that a gap holds no memory
@@ -243,11 +244,10 @@ func (t *transfer) receiveFrame(now time.Duration, number uint64, plaintext []by
 		needsAck = needsAck || next.kind != chunkAck
 		switch next.kind {
 		case chunkAck:
+			t.boundFrameAges(number, next.ack)
 			t.receiveAck(now, next.ack)
 		case chunkTime:
-			if t.config.SetTime != nil {
-				t.config.SetTime(next.time.Add(ComputeAirtime(len(plaintext)+session.MaxOverheadBytes, t.carrier.ReceiveBPS)))
-			}
+			t.receiveTime(now, number, next.time)
 		case chunkReport:
 			t.receiveReport(number, next.report)
 		case chunkDatagram:

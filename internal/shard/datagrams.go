@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"net/netip"
 	"slices"
@@ -14,8 +15,10 @@ import (
 )
 
 const (
-	maxUnsentDatagrams = 2048
-	ipv4HeaderBytes    = 20
+	// These bound the datagrams that wait for a commit: for one spacecraft, and for all.
+	maxUnsentDatagrams  = 2048
+	maxPendingDatagrams = 16384
+	ipv4HeaderBytes     = 20
 )
 
 // ErrDatagramSize reports an empty datagram, or one above MaxDatagramBytes.
@@ -32,13 +35,14 @@ type datagramSender struct {
 // SendDatagram implements Service.
 func (h *Host) SendDatagram(datagram Datagram, done func(err error)) {
 	h.config.Loop.Post(func() {
-		if err := h.queueDatagram(datagram, done); err != nil {
+		if err := h.queueDatagram(datagram, 0, done); err != nil {
 			done(err)
 		}
 	})
 }
 
-func (h *Host) queueDatagram(datagram Datagram, done func(error)) error {
+// queueDatagram starts a lifetime at the commit if deadline is 0.
+func (h *Host) queueDatagram(datagram Datagram, deadline fleet.Time, done func(error)) error {
 	packet := datagram.Packet
 	if len(packet) == 0 || len(packet) > MaxDatagramBytes {
 		return ErrDatagramSize
@@ -52,11 +56,14 @@ func (h *Host) queueDatagram(datagram Datagram, done func(error)) error {
 		Incarnation: h.incarnation, Counter: h.lastCounter,
 		Class: custody.Class{Customer: call.Open.Spec.Customer, Priority: call.Open.Spec.Priority},
 		Datagram: custody.Datagram{
-			Length: len(packet), Engineer: call.Open.Engineer, Device: call.Open.Device,
+			Length: len(packet), Deadline: deadline, Engineer: call.Open.Engineer, Device: call.Open.Device,
 			DeviceAddress: datagram.DeviceAddress, PayloadAddress: datagram.PayloadAddress,
 			Quote: packet[:min(len(packet), custody.QuoteBytes)],
 		},
 	}}
+	if h.pendingDatagramCount >= maxPendingDatagrams {
+		return h.refuseLocally(call.Spacecraft, request.buildRefusalEvent(), ReasonQueueFull)
+	}
 	sender := h.datagramSenders[call.Spacecraft]
 	if sender == nil {
 		sender = &datagramSender{}
@@ -68,6 +75,7 @@ func (h *Host) queueDatagram(datagram Datagram, done func(error)) error {
 	}
 	sender.requests, sender.packets = append(sender.requests, request), append(sender.packets, packet)
 	sender.callbacks = append(sender.callbacks, done)
+	h.pendingDatagramCount++
 	return nil
 }
 
@@ -85,12 +93,11 @@ func (h *Host) sendDatagramBatch(spacecraft fleet.SpacecraftID) {
 	}
 	h.datagramSenders[spacecraft] = &datagramSender{}
 	finishBatch := func(refusals []*RefusalError, err error) {
+		h.pendingDatagramCount -= len(batch.callbacks)
 		for index, done := range batch.callbacks {
 			switch {
-			case err != nil:
+			case err != nil, index >= len(refusals): // The leader's registry may not have the spacecraft yet.
 				done(h.refuseLocally(spacecraft, batch.requests[index].buildRefusalEvent(), ReasonNoQuorum))
-			case index >= len(refusals):
-				done(ErrForbidden)
 			case refusals[index] != nil:
 				done(refusals[index])
 			default:
@@ -130,7 +137,8 @@ func (r *replica) handleSendDatagrams(call *rpc.Incoming[datagramBatch, []*Refus
 		packet := packets[:length:length]
 		if packets = packets[length:]; reason == "" {
 			batchBytes[spec.Customer] += uint64(length)
-			request.Save.Datagram.Deadline = r.host.config.Clock.Now().Add(min(spec.Lifetime, fleet.MaxLifetime))
+			deadline := r.host.config.Clock.Now().Add(r.host.getMaxClockLag() + min(spec.Lifetime, fleet.MaxLifetime))
+			request.Save.Datagram.Deadline = cmp.Or(request.Save.Datagram.Deadline, deadline)
 		} else {
 			packet, refusal = nil, q.logRefusal(request.buildRefusalEvent(), reason, nil)
 		}
@@ -165,14 +173,14 @@ func (q *queueLeader) ListDatagrams() []custody.DatagramBacklog {
 }
 
 // TakeDatagrams implements link.Store. It reads the packets first, because committing their removal frees them.
-func (q *queueLeader) TakeDatagrams(customer fleet.CustomerID, priority fleet.Priority, maxBytes int, done func(packets [][]byte)) {
+func (q *queueLeader) TakeDatagrams(customer fleet.CustomerID, priority fleet.Priority, maxBytes int, done func([]custody.TakenDatagram)) {
 	class := custody.Class{Customer: customer, Priority: priority}
 	if q.store.takenDatagrams[class] == nil {
 		q.store.takenDatagrams[class] = &takenDatagrams{}
 	}
 	taken, byteCount := q.store.takenDatagrams[class], 0
 	var indexes []uint64
-	var destinations []netip.Addr
+	var selected []custody.Datagram
 	for _, datagram := range q.queue.ListDatagrams(class) {
 		if datagram.Index <= taken.lastIndex {
 			continue
@@ -181,7 +189,7 @@ func (q *queueLeader) TakeDatagrams(customer fleet.CustomerID, priority fleet.Pr
 			break
 		}
 		indexes, byteCount = append(indexes, datagram.Index), byteCount+datagram.Length
-		destinations = append(destinations, datagram.PayloadAddress.Addr())
+		selected = append(selected, datagram)
 	}
 	if len(indexes) == 0 {
 		q.host.config.Loop.Post(func() { done(nil) })
@@ -192,28 +200,35 @@ func (q *queueLeader) TakeDatagrams(customer fleet.CustomerID, priority fleet.Pr
 	replication.ReadPayloads(q.shard.group, indexes, func(payloads [][]byte) {
 		q.proposeCommand(0, custody.Command{TakeDatagrams: command}, nil, func(result *custody.Result) {
 			taken.byteCount -= uint64(byteCount)
-			var packets [][]byte
+			var datagrams []custody.TakenDatagram
 			for _, index := range result.TakenDatagrams {
 				switch position, isFound := slices.BinarySearch(indexes, index); {
-				case !isFound || payloads[position] == nil:
-				case !q.host.config.GetRegistry().IsPayloadOfCustomer(destinations[position], customer):
+				case !isFound, payloads[position] == nil, !q.host.config.GetRegistry().IsPayloadOfCustomer(selected[position].PayloadAddress.Addr(), customer):
 					q.host.Counters.UndeliverableNotices.Add(1)
 				default:
-					packets = append(packets, payloads[position])
+					datagrams = append(datagrams, custody.TakenDatagram{Datagram: selected[position], Packet: payloads[position]})
 				}
 			}
-			done(packets)
+			done(datagrams)
 		})
 	})
+}
+
+// ReturnDatagrams implements link.Store. It calls the shard's leader, which may by now be another gateway. A refusal has its event.
+func (q *queueLeader) ReturnDatagrams(datagrams []custody.TakenDatagram) {
+	for _, taken := range datagrams {
+		datagram := Datagram{DeviceAddress: taken.DeviceAddress, PayloadAddress: taken.PayloadAddress, Packet: taken.Packet}
+		q.host.config.Loop.Post(func() { _ = q.host.queueDatagram(datagram, taken.Deadline, func(error) {}) })
+	}
 }
 
 // discardEarlierDatagrams expires, at a spacecraft's start, the datagrams of
 // earlier boots. The disk may be old, so they may have been transmitted (P4).
 func (q *queueLeader) discardEarlierDatagrams() {
 	for _, backlog := range q.ListDatagrams() {
-		q.TakeDatagrams(backlog.Customer, backlog.Priority, int(backlog.Bytes), func(packets [][]byte) {
-			for _, packet := range packets {
-				q.host.sendNotice(Notice{Kind: NoticeDatagramExpired, Packet: packet[:min(len(packet), custody.QuoteBytes)]})
+		q.TakeDatagrams(backlog.Customer, backlog.Priority, int(backlog.Bytes), func(datagrams []custody.TakenDatagram) {
+			for _, datagram := range datagrams {
+				q.host.sendNotice(Notice{Kind: NoticeDatagramExpired, Packet: datagram.Quote})
 			}
 		})
 	}

@@ -52,8 +52,9 @@ type Config struct {
 	IsPlanCurrent func() bool
 	// BootID is 0 on the ground.
 	BootID uint64
-	// GetEarliestTime returns a lower bound on cluster time. It is required on board.
+	// GetEarliestTime and GetMaxClockLag are as in clock.Onboard. They are required on board.
 	GetEarliestTime func() fleet.Time
+	GetMaxClockLag  func() time.Duration
 	// RestartWindow is the downtime after a crash that streams waiting on board survive. 0 means the default.
 	RestartWindow time.Duration
 }
@@ -85,9 +86,10 @@ type Host struct {
 	pendingNotices map[fleet.DeviceID][]Notice
 
 	// Client side.
-	lastCounter     uint64
-	datagramSenders map[fleet.SpacecraftID]*datagramSender
-	localEvents     localEvents
+	pendingDatagramCount int
+	lastCounter          uint64
+	datagramSenders      map[fleet.SpacecraftID]*datagramSender
+	localEvents          localEvents
 }
 
 var _ Service = (*Host)(nil)
@@ -124,6 +126,13 @@ func (h *Host) SetNoticeHandler(handler func(Notice)) { h.noticeHandler.Store(&h
 func (h *Host) ListLiveGateways() []string { return h.router.ListLiveGateways() }
 
 func (h *Host) isOnBoard() bool { return h.config.BootID != 0 }
+
+func (h *Host) getMaxClockLag() time.Duration {
+	if !h.isOnBoard() {
+		return 0
+	}
+	return h.config.GetMaxClockLag()
+}
 
 // findShard returns a spacecraft's shard, or 0 if the spacecraft is unknown.
 func (h *Host) findShard(id fleet.SpacecraftID) fleet.GroupID {

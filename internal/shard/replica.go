@@ -152,7 +152,7 @@ func (r *replica) proposeCommand(command custody.Command, payload []byte, done f
 // submitProposal passes done nil if the leadership ends first.
 func (r *replica) submitProposal(command custody.Command, payload []byte, done func(*custody.Result)) {
 	startedAt := r.host.config.Loop.Now()
-	command.Now = r.host.config.Clock.Now()
+	command.Now, command.MaxClockLag = r.host.config.Clock.Now(), r.host.getMaxClockLag()
 	encoded, finish := wire.Encode(&command), func(result any, err error) {
 		if err != nil {
 			done(nil)

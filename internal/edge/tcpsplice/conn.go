@@ -59,6 +59,7 @@ type Conn struct {
 	lastHeardAt time.Time
 	// gapSeenAt is when a rebuilt connection first got a segment beyond RCV.NXT. isContiguous says that it has got another kind.
 	gapSeenAt    time.Time
+	gapTimestamp uint32
 	isContiguous bool
 	// probeDelay is the wait after the latest unanswered probe, and unansweredTime the sum of those waits.
 	probeDelay, unansweredTime time.Duration

@@ -146,6 +146,22 @@ func TestRebuildFromAnOldDiskResetsAPeerThatCannotRetransmit(t *testing.T) {
 	}
 }
 
+func TestGapTimeoutFollowsTheAgeOfTheConnection(t *testing.T) {
+	for ageMilliseconds, expected := range map[uint32]error{1500: ErrReset, 2000: nil} {
+		s := newScript(t, Config{GapTimeout: time.Hour})
+		conn, err := s.stack.Rebuild(s.record, Progress{Saved: 50, Credit: 4096})
+		requireNoError(t, err)
+		answer := s.buildSegment(flagACK, 100, 0, "")
+		answer.hasTimestamp, answer.timestamp = true, s.record.PeerTimestamp+ageMilliseconds
+		s.sendSegments(answer)
+		conn.mutex.Lock()
+		conn.gapSeenAt, answer.timestamp = conn.gapSeenAt.Add(-5*time.Second), answer.timestamp+5000
+		conn.mutex.Unlock()
+		s.sendSegments(answer)
+		expectEqual(t, "error", getState(conn).Err, expected)
+	}
+}
+
 func TestRebuildAfterBothFINsCompletes(t *testing.T) {
 	s := newScript(t, Config{})
 	conn, err := s.stack.Rebuild(s.record, Progress{IsFINSaved: true, Sent: 4})

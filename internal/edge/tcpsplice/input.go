@@ -6,6 +6,12 @@ import "time"
 // the expected one. It exceeds any window that this or an earlier owner offered.
 const maxSequenceDistance = 4 * maxBufferBytes
 
+const (
+	gapProbeInterval = 500 * time.Millisecond
+	// minGapTimeout exceeds a first retransmission timeout, which is at most 3 s (RFC 6298).
+	minGapTimeout = 4 * time.Second
+)
+
 // handleRun processes consecutive segments of this flow. A SYN or a RST is
 // always alone in its run. It returns false if the flow has no connection any more.
 func (c *Conn) handleRun(run []segment) bool {
@@ -43,7 +49,7 @@ func (c *Conn) handleSegments(run []segment) {
 			c.stack.rejectedSegments.Add(1)
 			continue
 		}
-		if c.hasPermanentGap(offset) {
+		if c.hasPermanentGap(inbound, offset) {
 			c.sendReset(ack)
 			c.endConnection(ErrReset, true)
 			return
@@ -80,16 +86,22 @@ func (c *Conn) isAcceptable(offset, ack int64) bool {
 	return max(distance, -distance) <= maxSequenceDistance && lowestACK <= ack && ack <= highestACK
 }
 
-// hasPermanentGap records a segment's offset, and reports whether Config.GapTimeout has passed.
-func (c *Conn) hasPermanentGap(offset int64) bool {
+// hasPermanentGap records a segment's offset, and reports whether the peer's retransmission is overdue.
+// By RFC 6298, its timeout is at most 3 times the connection's age, which the peer's timestamps show.
+func (c *Conn) hasPermanentGap(inbound *segment, offset int64) bool {
 	c.isContiguous = c.isContiguous || !c.isRecovered || offset <= c.receiver.next
 	if c.isContiguous || c.stack.config.GapTimeout == 0 {
 		return false
 	}
 	if c.gapSeenAt.IsZero() {
-		c.gapSeenAt = time.Now()
+		c.gapSeenAt, c.gapTimestamp = time.Now(), inbound.timestamp
+		c.timer.Reset(gapProbeInterval)
 	}
-	return time.Since(c.gapSeenAt) > c.stack.config.GapTimeout
+	timeout, age := c.stack.config.GapTimeout, c.gapTimestamp-c.record.PeerTimestamp
+	if elapsed := int32(inbound.timestamp - c.gapTimestamp); inbound.hasTimestamp && int64(elapsed) > 3*int64(age) {
+		timeout = min(timeout, minGapTimeout)
+	}
+	return time.Since(c.gapSeenAt) > timeout
 }
 
 // followTimestampEcho advances the timestamp clock to where an earlier owner

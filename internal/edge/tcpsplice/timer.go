@@ -30,6 +30,11 @@ func (c *Conn) handleTimer() {
 	case phaseSYNSent, phaseSynchronizing:
 		c.probePeer()
 	case phaseOpen:
+		if !c.isContiguous && !c.gapSeenAt.IsZero() && idleTime < c.stack.config.KeepaliveInterval {
+			c.sendProbe()
+			c.timer.Reset(gapProbeInterval)
+			return
+		}
 		if idleTime < c.stack.config.KeepaliveInterval {
 			c.timer.Reset(c.stack.config.KeepaliveInterval - idleTime)
 			return

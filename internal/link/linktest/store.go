@@ -260,13 +260,21 @@ func (s *Store) ListDatagrams() []custody.DatagramBacklog {
 }
 
 // TakeDatagrams implements link.Store.
-func (s *Store) TakeDatagrams(_ fleet.CustomerID, _ fleet.Priority, maxBytes int, done func([][]byte)) {
-	var packets [][]byte
+func (s *Store) TakeDatagrams(_ fleet.CustomerID, _ fleet.Priority, maxBytes int, done func([]custody.TakenDatagram)) {
+	var packets []custody.TakenDatagram
 	for len(s.datagrams) > 0 && (len(packets) == 0 || len(s.datagrams[0]) <= maxBytes) {
 		maxBytes -= len(s.datagrams[0])
-		packets, s.datagrams = append(packets, s.datagrams[0]), s.datagrams[1:]
+		packets, s.datagrams = append(packets, custody.TakenDatagram{Packet: s.datagrams[0]}), s.datagrams[1:]
 	}
 	s.scheduleChange(s.CommitDelay, func() { done(packets) })
+}
+
+// ReturnDatagrams implements link.Store.
+func (s *Store) ReturnDatagrams(datagrams []custody.TakenDatagram) {
+	for _, datagram := range datagrams {
+		s.datagrams = append(s.datagrams, datagram.Packet)
+		s.scheduleChange(s.CommitDelay, s.onDatagrams)
+	}
 }
 
 // DeliverDatagram implements link.Store.

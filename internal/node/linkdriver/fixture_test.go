@@ -154,7 +154,7 @@ func (f *fixture) killNode(name string, store *linktest.Store) {
 func (f *fixture) startSpacecraft(bootID uint64) {
 	nodeLoop, network := f.addNode("sat-1", fleet.RoleSpacecraft)
 	modem := radio.NewSpacecraftModem(nodeLoop, network, "radio-1")
-	f.space = NewSpace(SpaceConfig{Loop: nodeLoop, Modem: modem, Keys: f.spaceKeys, BootID: bootID, SetTime: func(received fleet.Time) {
+	f.space = NewSpace(SpaceConfig{Loop: nodeLoop, Modem: modem, Keys: f.spaceKeys, BootID: bootID, SetTime: func(received fleet.Time, _ time.Duration) {
 		if received > f.Now() || received < startTime {
 			f.t.Errorf("received time is %s at %s", received, f.Now())
 		}

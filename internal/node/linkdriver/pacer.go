@@ -72,6 +72,7 @@ func (p *pacer) handleCarrierChange() {
 
 func (p *pacer) stop() {
 	p.isStopped = true
+	p.endpoint.ReturnDatagrams()
 	p.timer.Stop()
 }
 

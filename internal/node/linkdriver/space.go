@@ -17,8 +17,8 @@ type SpaceConfig struct {
 	Modem  *radio.SpacecraftModem
 	Keys   session.Keys
 	BootID uint64
-	// SetTime receives the ground's cluster time.
-	SetTime func(fleet.Time)
+	// SetTime receives the ground's cluster time, and an upper bound on its age.
+	SetTime func(fleet.Time, time.Duration)
 }
 
 // Space runs a spacecraft's link. It transmits on carrier lock, and needs no plan.

@@ -60,7 +60,8 @@ func NewCore(environment CoreConfig) (*Core, error) {
 		Router:          rpc.NewRouter(rpc.Config{Name: config.Name, Loop: nodeLoop, Random: environment.Random}),
 		GetRegistry:     func() *fleet.Registry { return registry },
 		GetFreeBytes:    func() uint64 { return core.Replication.GetFreeBytes() },
-		GetEarliestTime: onboardClock.GetEarliestTime, RestartWindow: time.Duration(config.RestartWindowMS) * time.Millisecond,
+		GetEarliestTime: onboardClock.GetEarliestTime, GetMaxClockLag: onboardClock.GetMaxLag,
+		RestartWindow: time.Duration(config.RestartWindowMS) * time.Millisecond,
 	})
 	var err error
 	core.Replication, err = replication.Open(replication.Config{

@@ -77,9 +77,9 @@ func (e *linkEnd) transferChanges(peer link.Store) {
 	}
 	clear(e.changed)
 	for _, backlog := range e.store.ListDatagrams() {
-		e.store.TakeDatagrams(backlog.Customer, backlog.Priority, int(backlog.Bytes), func(packets [][]byte) {
-			for _, packet := range packets {
-				peer.DeliverDatagram(bytes.Clone(packet))
+		e.store.TakeDatagrams(backlog.Customer, backlog.Priority, int(backlog.Bytes), func(datagrams []custody.TakenDatagram) {
+			for _, datagram := range datagrams {
+				peer.DeliverDatagram(bytes.Clone(datagram.Packet))
 			}
 		})
 	}

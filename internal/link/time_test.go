@@ -1,0 +1,27 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"passvpn/internal/fleet"
+)
+
+func TestTimeFromADelayedFrameComesWithABound(t *testing.T) {
+	p := newPair(t, 1)
+	var maxDelay, lastMaxAge time.Duration
+	p.space.config.SetTime = func(received fleet.Time, maxAge time.Duration) {
+		delay := p.getTime() - time.Duration(received)
+		if maxDelay, lastMaxAge = max(maxDelay, delay), maxAge; delay > maxAge {
+			t.Errorf("a time that is %s old has maxAge %s", delay, maxAge)
+		}
+	}
+	p.routeFrame = func(*side, []byte) []time.Duration {
+		return []time.Duration{time.Duration(p.scheduler.Random.Int64N(int64(2 * time.Second)))}
+	}
+	p.scheduler.RunFor(10 * time.Second)
+	p.routeFrame = deliverOnce
+	if p.scheduler.RunFor(time.Minute); maxDelay < time.Second || lastMaxAge > 2*timeSyncInterval {
+		t.Errorf("the longest delay is %s and the last maxAge %s, expected over 1s and at most %s", maxDelay, lastMaxAge, 2*timeSyncInterval)
+	}
+}
