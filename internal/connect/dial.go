@@ -29,7 +29,7 @@ func (s *Session) DialContext(ctx context.Context, network, destination string) 
 	return s.dialDestination(ctx, destination)
 }
 
-func (s *Session) dialDestination(ctx context.Context, destination string) (connection, error) {
+func (s *Session) dialDestination(ctx context.Context, destination string) (*remoteConnection, error) {
 	remote := &remoteConnection{}
 	address, err := s.resolveDestination(ctx, destination)
 	if err == nil {

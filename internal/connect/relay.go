@@ -32,7 +32,7 @@ func Relay(ctx context.Context, socket *net.TCPConn, remote *tunnel.TCPConn) {
 	serveSocket(socket, func(local *localConnection) { copyBothDirections(ctx, local, &remoteConnection{TCPConn: remote}) })
 }
 
-func (s *Session) relayConnections(local, remote connection) {
+func (s *Session) relayConnections(local connection, remote *remoteConnection) {
 	s.relayLock.RLock()
 	defer s.relayLock.RUnlock()
 	s.relays.Store(remote, nil)
@@ -41,7 +41,7 @@ func (s *Session) relayConnections(local, remote connection) {
 }
 
 // copyBothDirections passes a FIN on as a FIN and a RST as a RST.
-func copyBothDirections(ctx context.Context, local, remote connection) {
+func copyBothDirections(ctx context.Context, local connection, remote *remoteConnection) {
 	defer context.AfterFunc(ctx, func() {
 		_ = local.Close()
 		remote.Abort()
@@ -54,6 +54,8 @@ func copyBothDirections(ctx context.Context, local, remote connection) {
 	if isLocalBroken || isRemoteBroken {
 		local.Abort()
 		remote.Abort()
+	} else {
+		remote.waitUntilAcked(ctx) // Until then, the end of a Session must wait for the bytes or report them.
 	}
 	_, _ = remote.Close(), local.Close()
 }
@@ -120,6 +122,7 @@ func (c *localConnection) Abort() {
 type remoteConnection struct {
 	*tunnel.TCPConn
 	writtenBytes atomic.Uint64
+	isAborted    atomic.Bool
 }
 
 func (c *remoteConnection) Write(data []byte) (int, error) {
@@ -129,13 +132,24 @@ func (c *remoteConnection) Write(data []byte) (int, error) {
 }
 
 func (c *remoteConnection) Abort() {
-	defer c.TCPConn.Abort()
-	timeout := time.After(remoteDrainTimeout)
-	for ackedBytes, changed := c.GetAckedBytes(); ackedBytes < c.writtenBytes.Load(); ackedBytes, changed = c.GetAckedBytes() {
+	ctx, cancel := context.WithTimeout(context.Background(), remoteDrainTimeout)
+	defer cancel()
+	c.waitUntilAcked(ctx)
+	c.isAborted.Store(true)
+	c.TCPConn.Abort()
+}
+
+// waitUntilAcked returns once all written bytes are acknowledged, the connection is reset, or ctx ends.
+func (c *remoteConnection) waitUntilAcked(ctx context.Context) {
+	for ctx.Err() == nil && !c.isAborted.Load() && !c.IsReset() {
+		ackedBytes, changed := c.GetAckedBytes()
+		if ackedBytes >= c.writtenBytes.Load() {
+			return
+		}
 		select {
 		case <-changed:
-		case <-timeout:
-			return
+		case <-time.After(remoteDrainTimeout): // A reset is not signalled.
+		case <-ctx.Done():
 		}
 	}
 }

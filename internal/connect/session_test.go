@@ -195,3 +195,19 @@ func TestCloseWaitsForUnsavedBytesOrReportsThem(t *testing.T) {
 		}
 	}
 }
+
+func TestCloseReportsUnsavedBytesAfterBothFINs(t *testing.T) {
+	f := startFixture(t)
+	local, remote := f.openConnection()
+	_ = remote.CloseWrite()
+	requireValue(io.ReadAll(local))
+	for _, server := range f.servers {
+		server.SetReceiver(func([][]byte) {})
+	}
+	requireValue(io.WriteString(local, "command"))
+	_ = local.CloseWrite()
+	time.Sleep(500 * time.Millisecond) // The relay reads the bytes and the FIN.
+	if err := f.session.Close(); !errors.Is(err, ErrUnsavedBytes) {
+		t.Fatalf("Close = %v, expected %v", err, ErrUnsavedBytes)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/flynn/noise"
+	"golang.org/x/time/rate"
 	"golang.zx2c4.com/wireguard/device"
 
 	"passvpn/internal/fleet"
@@ -19,7 +20,14 @@ const (
 	macBytes = 32
 	// tai64Epoch is the TAI64 label of the Unix epoch.
 	tai64Epoch = 1<<62 + 10
+
+	handshakeBurstCount = 8
 )
+
+// newHandshakeLimiter has the rate of wireguard-go, with a burst for a client that tries several gateways.
+func newHandshakeLimiter() *rate.Limiter {
+	return rate.NewLimiter(rate.Every(device.HandshakeInitationRate), handshakeBurstCount)
+}
 
 func buildNoiseConfig(privateKey fleet.Key) (noise.Config, error) {
 	keys, err := noise.DH25519.GenerateKeypair(bytes.NewReader(privateKey[:]))
@@ -98,7 +106,7 @@ func (s *wireGuard) acceptInitiation(message []byte, source udpPath) error {
 func (p *peer) sendResponse(state *noise.HandshakeState, timestamp []byte, remoteIndex uint32, source udpPath) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isRemoved || bytes.Compare(timestamp, p.lastTimestamp) <= 0 {
+	if p.isRemoved || bytes.Compare(timestamp, p.lastTimestamp) <= 0 || !p.initiations.Allow() {
 		return errInvalidMessage
 	}
 	localIndex := p.allocateIndex()

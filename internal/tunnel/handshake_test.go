@@ -129,3 +129,24 @@ func TestUnconfirmedSessionIsErased(t *testing.T) {
 	r.serverSide.erasureTimer.Reset(0)
 	waitUntil(t, "the session's index is released", func() bool { return r.serverSide.local.findPeer(index) == nil })
 }
+
+func TestHandshakesOfOnePeerAreRateLimited(t *testing.T) {
+	r := startHandshakeRelay(t)
+	response := r.fetchResponse(t, r.serverSide, r.clientSide)
+	for kind, isAccepted := range map[string]func() bool{
+		"initiations": func() bool {
+			return r.serverSide.local.acceptInitiation(requireValue(r.clientSide.createInitiation(time.Now())), r.path) == nil
+		},
+		"responses": func() bool { return r.serverSide.local.policy.(*Server).admitUnderLoad(response, r.path) },
+	} {
+		start, acceptedCount := time.Now(), 0
+		for range 50 {
+			if isAccepted() {
+				acceptedCount++
+			}
+		}
+		if limit := handshakeBurstCount + int(time.Since(start)/device.HandshakeInitationRate); acceptedCount < handshakeBurstCount || acceptedCount > limit {
+			t.Errorf("%d %s were accepted, expected %d to %d", acceptedCount, kind, handshakeBurstCount, limit)
+		}
+	}
+}

@@ -120,11 +120,14 @@ func (c *TCPConn) translateError(err error) error {
 		return nil
 	case c.isClosed.Load():
 		return net.ErrClosed
-	case tcp.EndpointState(c.endpoint.State()) == tcp.StateError:
+	case c.IsReset():
 		return syscall.ECONNRESET
 	}
 	return err
 }
+
+// IsReset reports whether the connection has failed.
+func (c *TCPConn) IsReset() bool { return tcp.EndpointState(c.endpoint.State()) == tcp.StateError }
 
 // Close sends a FIN after the written bytes, and stops counting acknowledgements.
 func (c *TCPConn) Close() error {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/flynn/noise"
+	"golang.org/x/time/rate"
 	"golang.zx2c4.com/wireguard/device"
 
 	"passvpn/internal/fleet"
@@ -36,6 +37,8 @@ type peer struct {
 	// address is the only source that the peer may use. If it is zero, any is allowed.
 	address netip.Addr
 	cookies device.CookieGenerator
+	// initiations limits the authentic initiations, and responses the unverified responses under load.
+	initiations, responses *rate.Limiter
 
 	// mutex is taken before that of local.
 	mutex           sync.Mutex
@@ -57,6 +60,7 @@ type peer struct {
 
 func (s *wireGuard) newPeer(key fleet.Key, address netip.Addr) *peer {
 	p := &peer{local: s, key: key, address: address}
+	p.initiations, p.responses = newHandshakeLimiter(), newHandshakeLimiter()
 	p.cookies.Init(device.NoisePublicKey(key))
 	return p
 }

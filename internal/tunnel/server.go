@@ -181,7 +181,7 @@ func (s *Server) Send(packets [][]byte) {
 }
 
 func (s *Server) scheduleHandshake(message []byte, source udpPath) {
-	if readWord(message, 0) == device.MessageInitiationType && len(s.handshakes) >= handshakeQueueLength/2 && !s.admitUnderLoad(message, source) {
+	if len(s.handshakes) >= handshakeQueueLength/2 && !s.admitUnderLoad(message, source) {
 		s.dropCount.Add(1)
 		return
 	}
@@ -194,6 +194,11 @@ func (s *Server) scheduleHandshake(message []byte, source udpPath) {
 
 // admitUnderLoad applies section 5.3 of the WireGuard paper.
 func (s *Server) admitUnderLoad(message []byte, source udpPath) bool {
+	if readWord(message, 0) == device.MessageResponseType {
+		// It must name one of our random indexes. A cookie would cost each device of a large takeover a second handshake.
+		from := s.findPeer(readWord(message, 2))
+		return from != nil && from.responses.Allow()
+	}
 	sourceBytes := source.remote.AppendTo(nil)
 	if s.macs.CheckMAC2(message, sourceBytes) {
 		return s.limiter.Allow(source.remote.Addr())
