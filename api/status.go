@@ -17,6 +17,11 @@ type RecoveryOverride struct {
 	ReplicaCount int `json:"replica_count"`
 }
 
+// RecoveryOverrideRequest proves that the operator holds the deployment directory.
+type RecoveryOverrideRequest struct {
+	RecoveryKey string `json:"recovery_key"`
+}
+
 // Severity ranks a Problem.
 type Severity string
 

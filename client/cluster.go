@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -15,12 +17,13 @@ func (c *Client) GetStatus(ctx context.Context) (api.Status, error) {
 }
 
 // OverrideRecovery makes the named gateway, and no other, stop waiting for lost gateways. Saved data can be lost.
-func (c *Client) OverrideRecovery(ctx context.Context, gatewayName string) (result api.RecoveryOverride, err error) {
+func (c *Client) OverrideRecovery(ctx context.Context, gatewayName, recoveryKey string) (result api.RecoveryOverride, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for _, server := range c.gateways {
 		if server.Name == gatewayName {
-			err = c.sendRequest(ctx, server, operation{method: http.MethodPost, path: "/v1/cluster/override-recovery"}, decodeInto(&result))
+			body, _ := json.Marshal(api.RecoveryOverrideRequest{RecoveryKey: recoveryKey}) // A string always encodes.
+			err = c.sendRequest(ctx, server, operation{method: http.MethodPost, path: "/v1/cluster/override-recovery", body: bytes.NewReader(body)}, decodeInto(&result))
 			return result, err
 		}
 	}

@@ -40,10 +40,14 @@ Eighty new simulator seeds passed, with 61 damaged spacecraft disks. The marker 
 - **TLS**: `VerifyConnection` runs at both ends, resumption is off, and only gateways have host names.
 - **fsync, O_DIRECT**: a failed sync is fatal, except on a full disk, where the batch is written again. Direct and cached I/O never write the same block at once.
 
-## Left
+## Fixed later
 
-- A token revoked while a gateway was down can override recovery there, if no other gateway answers. No registry can know better; a fix needs a second credential.
-- Until its registry is current, a restarted gateway admits a removed node's certificate. Only the deployment commands, not the API, refuse a removed node's name. The registry should keep those names.
-- Under load, only initiations need a cookie. wireguard-go asks it of responses too, and limits each peer to 50 initiations a second.
-- If a node creates several levels of its data directory, only the last level's entry is synced.
-- `connect` does not track a connection's unsaved bytes once both ends have sent their FIN.
+| Finding | Change |
+|---|---|
+| A token revoked while a gateway was down could override recovery there | The command also proves possession of the deployment directory, with an HMAC under the link key. A code in the gateway's log would have made it two commands |
+| Until its registry was current, a restarted gateway admitted a removed node's certificate | The registry keeps removed names, and they are refused from the start. A removal during the gateway's own downtime takes effect when it hears of it |
+| wireguard-go limits each peer to 50 initiations a second | So do we, with a burst of 8 |
+| Under load, wireguard-go asks a cookie of responses too | Responses under load get the same limit instead. They must name a random index, and a cookie would repeat every handshake of a large takeover |
+| Only the last level of a new data directory was synced | `vfs.CreateDirectories` syncs each |
+| `connect` forgot a connection's unsaved bytes once both ends had sent their FIN | The relay lasts until they are acknowledged |
+| Three empty gateways started from the first registry again, with its revoked tokens | See [restore](restore.md) |

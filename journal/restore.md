@@ -12,4 +12,6 @@ The generation is the minute of the restore, or the previous generation plus one
 the same copy of the deployment directory is restored twice. The cost is a stream number of 8 bytes on the link instead of 1 to 3,
 about 0.4 % of a full frame, and only after a restore.
 
-**Left.** Nothing stops an operator from starting three empty gateways on their old bootstrap files, without a restore.
+**Empty gateways without a restore** started from their old bootstrap files, which revived revoked tokens. Each gateway now writes its generation beside its
+configuration, and never proposes a seed of that generation again. One empty gateway is still rebuilt from its peers. Asking stations was rejected: a new cluster would have to wait for them.
+A local cluster sets no such file, since its data is often deleted on purpose.

@@ -145,6 +145,13 @@ func TestRestoreReachesRunningSpacecraft(t *testing.T) {
 		for _, name := range names {
 			requireSuccess(t, os.RemoveAll(filepath.Join(d.root, "data", name)))
 		}
+		d.startNodes("gateway", names...)
+		waitUntil(d.ctx, t, "the empty gateways ask for a restore", func() bool {
+			return slices.ContainsFunc(names, func(name string) bool {
+				return strings.Contains(string(d.nodes[name].stderr.Bytes()), "cluster restore")
+			})
+		})
+		d.stopNodes(syscall.SIGKILL, names...)
 		d.runAsOperator(0, "cluster", "restore", "backup.json")
 		d.startNodes("gateway", names...)
 		d.waitForReplicas("gateway-1")
@@ -170,6 +177,7 @@ func TestRecoveryOverrideKeepsSavedBytes(t *testing.T) {
 			return strings.Contains(problem.Remedy, "override-recovery gateway-2") && strings.HasSuffix(problem.Message, "from gateway-1")
 		})
 	})
+	requireErrorMessage(t, d.runAsOperator(1, "cluster", "override-recovery", "gateway-2", "--dir", "absent"), "recovery_key")
 	d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")
 	d.addContact("gs-01", "sat-002")
 	d.waitForSinkContent(content)

@@ -2,12 +2,19 @@ package cli
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
+
+	"passvpn/internal/deploy"
+	"passvpn/internal/pki"
 )
 
 func newClusterCommand() *cobra.Command {
-	override := newReportCommand("override-recovery GATEWAY", "Make a gateway stop waiting for gateways that are permanently lost", overrideRecovery)
+	var path string
+	override := newReportCommand("override-recovery GATEWAY", "Make a gateway stop waiting for gateways that are permanently lost",
+		func(s *session) error { return overrideRecovery(s, path) })
+	addDirectoryFlag(override, &path)
 	override.Long = "Run this only when status reports recovery_blocked, and the gateways that it names are stopped\n" +
 		"and cannot return. If the disk of GATEWAY is old or empty, saved data can be lost."
 	return newParentCommand("cluster", "Create a deployment and change its nodes",
@@ -25,8 +32,14 @@ func newClusterCommand() *cobra.Command {
 		newClusterRestoreCommand(), override)
 }
 
-func overrideRecovery(s *session) error {
-	result, err := s.client.OverrideRecovery(s.ctx, s.arguments[0])
+func overrideRecovery(s *session, deploymentPath string) error {
+	var recoveryKey string
+	if directory, err := deploy.OpenDirectory(deploymentPath); err == nil {
+		recoveryKey = pki.DeriveRecoveryKey(directory.LinkPrivateKey, s.arguments[0])
+	} else if _, statErr := os.Stat(deploymentPath); statErr == nil { // A local cluster has no such directory.
+		return err
+	}
+	result, err := s.client.OverrideRecovery(s.ctx, s.arguments[0], recoveryKey)
 	if err != nil {
 		return err
 	}

@@ -144,7 +144,7 @@ func TestRecoveryOverrideWaitsForAStaleRegistryToCatchUp(t *testing.T) {
 	records.Tokens = nil
 	c.cluster.IsRegistryStale.Store(true)
 	time.AfterFunc(200*time.Millisecond, func() { c.cluster.Registry.Store(fleet.NewRegistry(records)) })
-	if _, err := c.cluster.NewClient(apitest.Operator).OverrideRecovery(t.Context(), c.cluster.NewProfile("").Gateways[0].Name); !client.HasCode(err, api.CodeUnauthenticated) && !client.HasCode(err, api.CodeUnavailable) {
+	if _, err := c.cluster.NewClient(apitest.Operator).OverrideRecovery(t.Context(), c.cluster.NewProfile("").Gateways[0].Name, ""); !client.HasCode(err, api.CodeUnauthenticated) && !client.HasCode(err, api.CodeUnavailable) {
 		t.Errorf("OverrideRecovery = %v, expected a refusal of the revoked token", err)
 	}
 }

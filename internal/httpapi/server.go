@@ -64,6 +64,8 @@ type Config struct {
 	Control Control
 	Monitor Monitor
 	Clock   fleet.Clock
+	// RecoveryKey, unless empty, is required to override recovery, because a gateway without quorum may not know that a token is revoked.
+	RecoveryKey string
 	// ReadCounters, if set, adds the counters of the process to the metrics. It is safe for concurrent use.
 	ReadCounters func(ctx context.Context) (metrics.Set, error)
 	// Logger defaults to slog.Default.

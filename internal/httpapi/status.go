@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"crypto/subtle"
 	"slices"
 	"time"
 
@@ -38,7 +39,23 @@ func (r *request) getStatus() (any, error) {
 // overrideDelay lets a gateway that has just started hear from the others, and learn of revoked tokens.
 const overrideDelay = 3 * time.Second
 
+func (r *request) checkRecoveryKey() error {
+	var body api.RecoveryOverrideRequest
+	if r.incoming.ContentLength != 0 {
+		if err := r.decodeBody(&body, 1024); err != nil {
+			return err
+		}
+	}
+	if r.RecoveryKey != "" && subtle.ConstantTimeCompare([]byte(body.RecoveryKey), []byte(r.RecoveryKey)) != 1 {
+		return newError(api.CodeForbidden, "recovery_key is missing or wrong; run the command beside the deployment directory, or pass --dir")
+	}
+	return nil
+}
+
 func (r *request) overrideRecovery() (any, error) {
+	if err := r.checkRecoveryKey(); err != nil {
+		return nil, err
+	}
 	if !r.Control.IsCurrent() {
 		if err := sleep.For(r.ctx, overrideDelay); err != nil {
 			return nil, err

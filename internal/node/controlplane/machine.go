@@ -155,6 +155,10 @@ func (m *machine) serveIfCurrent() {
 		return
 	}
 	config, fence := m.service.config, *m.unservedFence
+	if !m.state.IsSeeded() && config.IsSeedUsed {
+		config.Logger.Error("all control gateways are empty, but this cluster has run before; stop them, and run `passvpn cluster restore`")
+		return
+	}
 	if m.unservedFence = nil; !m.state.IsSeeded() {
 		m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Seed: config.Seed}), nil, nil)
 	}

@@ -31,8 +31,10 @@ type Config struct {
 	Clock fleet.Clock
 	// Seed is proposed if this gateway leads a control group that has no state
 	// yet. Until there is state, its gateways and placement are the registry.
-	Seed   *control.Seed
-	Router *rpc.Router
+	Seed *control.Seed
+	// IsSeedUsed forbids proposing Seed, which would undo revocations and repeat stream numbers.
+	IsSeedUsed bool
+	Router     *rpc.Router
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

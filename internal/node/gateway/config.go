@@ -11,6 +11,7 @@ import (
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/node"
+	"passvpn/internal/pki"
 )
 
 // Config is a gateway's configuration file.
@@ -19,6 +20,8 @@ type Config struct {
 	// BootstrapFile holds a control.Bootstrap in JSON. It seeds a new cluster,
 	// and names the peers of a gateway whose data directory is empty.
 	BootstrapFile string `json:"bootstrap_file"`
+	// GenerationFile, if set, is outside the data directory. It keeps BootstrapFile from seeding a cluster twice.
+	GenerationFile string `json:"generation_file,omitempty"`
 	// APIListenAddress (TCP) and WireGuardListenAddress (UDP) are host:port.
 	APIListenAddress       string `json:"api_listen_address"`
 	WireGuardListenAddress string `json:"wireguard_listen_address"`
@@ -54,6 +57,14 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("invalid gateway configuration: memory_limit_bytes is %d, expected 0 or more", c.MemoryLimitBytes)
 	}
 	return nil
+}
+
+// getRecoveryKey returns "" in a local cluster, whose only operator owns the machine.
+func (c *Config) getRecoveryKey() string {
+	if c.Simulation.ControlSocket != "" {
+		return ""
+	}
+	return pki.DeriveRecoveryKey(c.LinkPrivateKey, c.Name)
 }
 
 func newMissingError(setting string) error {

@@ -38,6 +38,8 @@ type CoreConfig struct {
 	Logger         *slog.Logger
 	Seed           *control.Seed
 	LinkPrivateKey fleet.Key
+	// IsSeedUsed is as in controlplane.Config.
+	IsSeedUsed bool
 	// OnFatal and SegmentBytes are as in replication.Config.
 	OnFatal      func(error)
 	SegmentBytes uint32
@@ -68,6 +70,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	core.Control = controlplane.New(controlplane.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Store: vfs.AtomicFile{FS: config.FS, Name: "view"},
 		Clock: fleet.ClockFunc(func() fleet.Time { return core.Clock.Now() }), Seed: config.Seed, Router: core.Router, Logger: config.Logger,
+		IsSeedUsed: config.IsSeedUsed,
 	})
 	core.Clock = clock.New(clock.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Logger: config.Logger,

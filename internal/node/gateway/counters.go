@@ -14,9 +14,12 @@ func (c *Core) readCounters(ctx context.Context, edgeCounters edge.Counters, tra
 	set, err := loop.Call(ctx, c.config.Loop, func() (set metrics.Set) {
 		set.AddCounters("backhaul", new(c.Backhaul.GetCounters()))
 		set.AddCounters("link", &c.Links.Counters)
+		set.AddCounter("replication", "dropped_message", c.Replication.DroppedMessageCount)
 		set.AddGauge("disk_free_bytes", "Disk space that new traffic may use.", float64(c.Replication.GetFreeBytes()), nil)
 		return set
 	})
+	set.AddCounter("clock", "dropped_message", c.Clock.GetStatus().DroppedMessageCount)
+	set.AddCounter("control", "dropped_message", c.Control.CountDroppedMessages())
 	set.AddCounters("shard", &c.Shards.Counters)
 	set.AddCounters("rpc", c.Router)
 	set.AddCounters("transport", &transportCounters)

@@ -10,9 +10,9 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
-	"passvpn/internal/control"
 	"passvpn/internal/edge"
 	"passvpn/internal/fleet"
 	"passvpn/internal/httpapi"
@@ -39,6 +39,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	isUsed, err := isSeedUsed(config.GenerationFile, seed)
+	if err != nil {
+		return err
+	}
 	lifetime, err := pki.ParseLifetime(config.CertificateLifetimeSeconds)
 	if err != nil {
 		return err
@@ -59,11 +63,13 @@ func Run(ctx context.Context, config Config) error {
 	core, err := NewCore(CoreConfig{
 		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, FS: directory, ReadWallClock: runtime.ReadWallClock,
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop,
+		IsSeedUsed: isUsed,
 	})
 	if err != nil {
 		return err
 	}
 	core.renewal = renewal.StartOnRuntime(runtime, config.DataDirectory, core.Clock, renewal.Config{Control: core.Control, HasQuorum: core.hasQuorum, Lifetime: lifetime})
+	core.recordGeneration(config.GenerationFile)
 	core.followPeers(runtime.Transport, config.Peers)
 	stopServices, err := core.startServices(&config, runtime, stopLoop)
 	if err != nil {
@@ -86,18 +92,6 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-func readSeed(path string) (*control.Seed, error) {
-	var bootstrap control.Bootstrap
-	if err := node.ReadJSONFile(path, &bootstrap); err != nil {
-		return nil, err
-	}
-	seed, err := control.PrepareSeed(bootstrap)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return seed, nil
-}
-
 // followPeers dials the registry's gateways, and admits only registered nodes once the registry is current.
 func (c *Core) followPeers(network *transport.TLS, configured map[string]string) {
 	update := func() {
@@ -108,13 +102,17 @@ func (c *Core) followPeers(network *transport.TLS, configured map[string]string)
 		maps.Copy(addresses, configured)
 		delete(addresses, c.config.Name)
 		network.SetPeerAddresses(addresses)
-		network.SetAuthorizer(func(peer transport.Peer) bool {
-			return peer.Role == fleet.RoleGateway && (!isCurrent || registry.GetGateway(peer.Name) != nil) ||
-				peer.Role == fleet.RoleStation && (!isCurrent || registry.GetStation(peer.Name) != nil)
-		})
+		network.SetAuthorizer(func(peer transport.Peer) bool { return isPeerAdmitted(peer, registry, isCurrent) })
 	}
 	c.Control.OnChange(update)
 	update()
+}
+
+// isPeerAdmitted accepts an unknown name while registry is not current, since the node may be new.
+func isPeerAdmitted(peer transport.Peer, registry *fleet.Registry, isCurrent bool) bool {
+	mayBeNew := !isCurrent && !slices.Contains(registry.RetiredNames, peer.Name)
+	return peer.Role == fleet.RoleGateway && (mayBeNew || registry.GetGateway(peer.Name) != nil) ||
+		peer.Role == fleet.RoleStation && (mayBeNew || registry.GetStation(peer.Name) != nil)
 }
 
 // getCurrentRegistry returns nil while the registry may predate a revocation.
@@ -146,7 +144,7 @@ func (c *Core) startServices(config *Config, runtime *node.Runtime, onFatal func
 		return nil, errors.Join(fmt.Errorf("api_listen_address: %w", err), customerEdge.Close())
 	}
 	apiServer := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
-		Gateway: config.Name, Shards: c.Shards, Control: c.Control, Monitor: c, Clock: c.Clock, Logger: runtime.Logger,
+		Gateway: config.Name, Shards: c.Shards, Control: c.Control, Monitor: c, Clock: c.Clock, Logger: runtime.Logger, RecoveryKey: config.getRecoveryKey(),
 		ReadCounters: func(ctx context.Context) (metrics.Set, error) {
 			return c.readCounters(ctx, customerEdge.GetCounters(), runtime.Transport.GetCounters())
 		},

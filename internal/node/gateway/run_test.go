@@ -1,0 +1,19 @@
+package gateway
+
+import (
+	"testing"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/transport"
+)
+
+func TestRemovedNodeIsRefusedBeforeTheRegistryIsCurrent(t *testing.T) {
+	registry := fleet.NewRegistry(fleet.Records{RetiredNames: []string{"removed"}})
+	for name, expected := range map[string]bool{"removed": false, "added": true} {
+		for _, role := range []fleet.Role{fleet.RoleGateway, fleet.RoleStation} {
+			if actual := isPeerAdmitted(transport.Peer{Name: name, Role: role}, registry, false); actual != expected {
+				t.Errorf("isPeerAdmitted is %t for %s %q, expected %t", actual, role, name, expected)
+			}
+		}
+	}
+}
