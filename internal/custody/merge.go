@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"passvpn/internal/custody/admission"
 	"passvpn/internal/fleet"
 )
 
@@ -35,9 +34,9 @@ func (s *Stream) GetBuffer(isInbound bool) *Buffer {
 	return &s.Out.Buffer
 }
 
-// FindMergeableRun returns the first run of small extents that ends above start and at or below end, or nil.
-// The run holds the bytes from offset on.
-func (s *Stream) FindMergeableRun(isInbound bool, start, end uint64) (run []Extent, offset uint64) {
+// FindMergeableRun returns the first run that ends above start and at or below end, and whose extents
+// average under maxExtentBytes, or nil. The run holds the bytes from offset on.
+func (s *Stream) FindMergeableRun(isInbound bool, start, end, maxExtentBytes uint64) (run []Extent, offset uint64) {
 	buffer, interval := s.GetBuffer(isInbound), fleet.Time(max(min(s.Spec.Lifetime/runLifetimeDivisor, maxRunInterval), 1))
 	extents, first := buffer.Extents, buffer.countExtentsThrough(start)
 	continuesRun := func(index int) bool {
@@ -52,7 +51,7 @@ func (s *Stream) FindMergeableRun(isInbound bool, start, end uint64) (run []Exte
 			continue
 		}
 		run = extents[first : last+1]
-		if len(run) >= MinRunExtentCount && extents[last].End-run[0].Offset < uint64(len(run))*admission.LargeExtentBytes {
+		if len(run) >= MinRunExtentCount && extents[last].End-run[0].Offset < uint64(len(run))*maxExtentBytes {
 			return run, buffer.getExtentStart(first)
 		}
 		first = last + 1
@@ -68,14 +67,15 @@ func (b *Buffer) getExtentStart(index int) uint64 {
 	return b.Extents[index-1].End
 }
 
-// CountExcessIndexBytes sums the excess index memory of all queues, customers and directions.
-func (m *Machine) CountExcessIndexBytes() (byteCount int64) {
+// MeasureIndex sums the extents and the excess index memory of all queues, customers and directions.
+func (m *Machine) MeasureIndex() (extentCount int, excessBytes int64) {
 	for _, queue := range m.queues {
 		for _, usage := range queue.usage {
-			byteCount += usage.CountOutboundIndexBytes() + usage.CountInboundIndexBytes()
+			extentCount += usage.OutboundExtentCount + usage.InboundExtentCount
+			excessBytes += usage.CountOutboundIndexBytes() + usage.CountInboundIndexBytes()
 		}
 	}
-	return byteCount
+	return extentCount, excessBytes
 }
 
 // mergeExtents replaces the extents that merged covers. It reports false if they have been released.

@@ -31,7 +31,7 @@ func TestMergeKeepsEveryByteAndBoundsItsDeadline(t *testing.T) {
 				pair.ground.apply(number, Command{Merge: &Merge{Offset: runOffset}}, int(run[len(run)-1].End-runOffset))
 				mergeCount++
 			}
-			run, runOffset = stream.FindMergeableRun(false, 0, out.Saved)
+			run, runOffset = stream.FindMergeableRun(false, 0, out.Saved, 32<<10)
 		}
 		for offset, deadline := range deadlines {
 			if offset < out.Start {
@@ -53,7 +53,7 @@ func TestLargeExtentsAreNotMerged(t *testing.T) {
 	for range 20 {
 		pair.ground.apply(stream.ID.Number, Command{Append: &Append{Offset: stream.Out.Saved}}, 32<<10)
 	}
-	if run, _ := stream.FindMergeableRun(false, 0, stream.Out.Saved); run != nil {
+	if run, _ := stream.FindMergeableRun(false, 0, stream.Out.Saved, 32<<10); run != nil {
 		t.Fatalf("FindMergeableRun returned %+v, expected nil", run)
 	}
 }

@@ -72,22 +72,23 @@ func (h *Host) startCheckpoint() {
 	builders, usedBytes := map[fleet.GroupID]func() *image{}, map[uint32]int64{}
 	for id, g := range h.groups {
 		builders[id] = g.captureImage()
-		for _, locations := range []map[uint64]wal.Location{g.storage.Payloads, g.listStagedPayloads()} {
-			for _, location := range locations {
-				usedBytes[location.Segment] += int64(location.Length)
-			}
+		for segment, byteCount := range g.storage.Payloads.segmentBytes {
+			usedBytes[segment] += byteCount
+		}
+		for _, location := range g.listStagedPayloads() {
+			usedBytes[location.Segment] += int64(location.Length)
 		}
 	}
-	saved := checkpoint{Groups: map[fleet.GroupID]*image{}, PeerNames: h.listNames(slices.Collect(maps.Keys(h.peers)))}
+	parts := [][]byte{wire.Encode(&checkpoint{PeerNames: h.listNames(slices.Collect(maps.Keys(h.peers)))})}
 	var sizeBytes int
 	state.isRunning, state.writtenBytes = true, 0
-	h.log.WriteCheckpoint(func() []byte {
-		for id, buildImage := range builders {
-			saved.Groups[id] = buildImage()
+	h.log.WriteCheckpoint(func() [][]byte {
+		for _, id := range slices.Sorted(maps.Keys(builders)) {
+			part := wire.Encode(&checkpoint{Groups: map[fleet.GroupID]*image{id: builders[id]()}})
+			parts, sizeBytes = append(parts, part), sizeBytes+len(part)
+			delete(builders, id)
 		}
-		encoded := wire.Encode(&saved)
-		sizeBytes = len(encoded)
-		return encoded
+		return parts
 	}, func(segment uint32) bool { return usedBytes[segment] > 0 }, func(err error) {
 		if state.isRunning, state.sizeBytes = false, int64(sizeBytes); err != nil {
 			h.config.Logger.Warn("checkpoint failed", "error", err)
@@ -112,15 +113,15 @@ func (h *Host) listSparsePayloads(usedBytes map[uint32]int64) (keys []payloadKey
 			h.countWrittenBytes(0, 0)
 		}
 	}
-	h.checkpoints.sparseSince = sparseSince
+	if h.checkpoints.sparseSince = sparseSince; len(sparseSince) == 0 {
+		return nil
+	}
 	for _, g := range h.listGroups() {
-		start := len(keys)
-		for index, location := range g.storage.Payloads {
+		for index, location := range g.storage.Payloads.iterateLocations() {
 			if since, isSparse := sparseSince[location.Segment]; isSparse && now-since >= sparseHoldTime {
 				keys = append(keys, payloadKey{g, index})
 			}
 		}
-		slices.SortFunc(keys[start:], func(a, b payloadKey) int { return cmp.Compare(a.index, b.index) })
 	}
 	return keys
 }
@@ -136,7 +137,7 @@ func (h *Host) copyPayloads(keys []payloadKey) {
 	}
 	for batchBytes := uint32(0); len(keys) > 0 && batchBytes < copyBatchBytes && pendingCount < copyBatchCount; keys = keys[1:] {
 		g, index := keys[0].group, keys[0].index
-		source := g.storage.Payloads[index]
+		source := g.storage.Payloads.getLocation(index)
 		batchBytes, pendingCount = batchBytes+source.Length, pendingCount+1
 		g.ReadPayload(index, func(payload []byte, err error) {
 			if err != nil {
@@ -144,8 +145,8 @@ func (h *Host) copyPayloads(keys []payloadKey) {
 				return
 			}
 			h.log.Append(copyStream, wire.Encode(&record{Group: g.id}), payload, func(target wal.Location) {
-				if g.storage.Payloads[index] == source {
-					g.storage.Payloads[index] = target
+				if g.storage.Payloads.getLocation(index) == source {
+					g.storage.Payloads.setLocation(index, target)
 				}
 				h.countWrittenBytes(0, len(payload))
 				finishCopy()

@@ -40,6 +40,7 @@ type image struct {
 	MemberNames []string `cbor:",omitempty"`
 }
 
+// checkpoint is stored as a sequence of values with one group each, so that encoding needs no large buffer.
 type checkpoint struct {
 	Groups    map[fleet.GroupID]*image
 	PeerNames []string
@@ -48,7 +49,7 @@ type checkpoint struct {
 // captureImage returns a function that builds, off the loop, the image of the replica as it is now.
 func (g *group) captureImage() func() *image {
 	saved, encodeMachine := *g.storage, g.machine.Snapshot()
-	saved.Payloads, saved.released = maps.Clone(saved.Payloads), slices.Clone(saved.released)
+	saved.Payloads, saved.released = saved.Payloads.cloneTree(), slices.Clone(saved.released)
 	saved.trimLog(saved.appliedIndex)
 	saved.Log = slices.Clone(saved.Log)
 	names := g.host.listNames(saved.Members.listAll())
@@ -130,10 +131,14 @@ func (h *Host) replayLog() (*checkpoint, error) {
 		h.config.Logger.Error("rolled the log back to its last valid record", "error", recovered.Damage)
 	}
 	state := &checkpoint{Groups: map[fleet.GroupID]*image{}}
-	if h.log = log; recovered.State != nil {
-		if _, err := wire.Decode(recovered.State, state); err != nil {
+	h.log = log
+	for rest := recovered.State; len(rest) > 0; {
+		var part checkpoint
+		if rest, err = wire.Decode(rest, &part); err != nil {
 			return nil, err
 		}
+		maps.Copy(state.Groups, part.Groups)
+		state.PeerNames = append(state.PeerNames, part.PeerNames...)
 	}
 	maps.DeleteFunc(state.Groups, func(_ fleet.GroupID, saved *image) bool { return !saved.completeDecoding() })
 	for _, stored := range recovered.Records {
@@ -165,8 +170,8 @@ func (h *Host) replayRecord(state *checkpoint, stored wal.Record) error {
 	case next.Entry != nil && !current.Storage.appendEntry(*next.Entry, stored.Payload):
 		return fmt.Errorf("%w: entry %d does not continue group %d", wal.ErrCorrupt, next.Entry.Position.Index, next.Group)
 	case next.Repaired != 0:
-		if damaged := current.Storage.Payloads[next.Repaired]; damaged.Length == stored.Payload.Length && damaged.Checksum == stored.Payload.Checksum {
-			current.Storage.Payloads[next.Repaired] = stored.Payload
+		if damaged := current.Storage.Payloads.getLocation(next.Repaired); damaged.Length == stored.Payload.Length && damaged.Checksum == stored.Payload.Checksum {
+			current.Storage.Payloads.setLocation(next.Repaired, stored.Payload)
 		}
 	case next.IsImage:
 		encoded, err := wal.ReadPayload(h.config.FS, stored.Payload)

@@ -213,7 +213,7 @@ func (h *Host) GetStatus() []GroupStatus {
 	for _, g := range h.listGroups() {
 		members := g.storage.Members
 		status := GroupStatus{
-			Group: g.id, State: StateFollower, AppliedIndex: g.storage.appliedIndex, PayloadCount: len(g.storage.Payloads),
+			Group: g.id, State: StateFollower, AppliedIndex: g.storage.appliedIndex, PayloadCount: g.storage.Payloads.tree.Len(),
 			Voters: h.listNames(members.Voters), Learners: h.listNames(members.Learners),
 		}
 		switch {

@@ -28,8 +28,8 @@ func (c *payloadCache) evictAll() {
 // ReadPayload implements Group.
 func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 	host := g.host
-	location, exists := g.storage.Payloads[index]
-	if !exists || g.isDropped {
+	location := g.storage.Payloads.getLocation(index)
+	if location.Length == 0 || g.isDropped {
 		host.config.Loop.Post(func() { done(nil, ErrPayloadUnavailable) })
 		return
 	}
@@ -47,7 +47,7 @@ func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 		switch {
 		case err == nil:
 			done(payload, nil)
-		case g.isDropped || g.storage.Payloads[index] != location:
+		case g.isDropped || g.storage.Payloads.getLocation(index) != location:
 			g.ReadPayload(index, done) // it was moved or released, and its segment deleted
 		default:
 			host.config.Logger.Error("cannot read a payload", "group", g.id, "index", index, "error", err)

@@ -146,7 +146,7 @@ func (g *group) attachPayloads(remote *peer, queue *appendQueue) bool {
 	var missing []uint64
 	for index, entry := range next.Raft.Entries {
 		if next.payloads[index] = g.findUnstablePayload(entry.Position); next.payloads[index] == nil {
-			next.payloads[index] = g.host.cache.payloads[g.storage.Payloads[entry.Position.Index]]
+			next.payloads[index] = g.host.cache.payloads[g.storage.Payloads.getLocation(entry.Position.Index)]
 		}
 		if len(next.payloads[index]) != entry.countPayloadBytes() {
 			missing = append(missing, entry.Position.Index)

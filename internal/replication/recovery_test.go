@@ -224,7 +224,7 @@ func TestTruncatedSegmentIsRepairedWithoutBeingRead(t *testing.T) {
 	if c.RunFor(2 * time.Second); !strings.Contains(c.logOutput.String(), "missing or truncated") {
 		c.failTest("the truncation of %s was not reported", names[0])
 	}
-	for index, location := range damaged.host.groups[0].storage.Payloads {
+	for index, location := range damaged.host.groups[0].storage.Payloads.iterateLocations() {
 		if _, err := wal.ReadPayload(damaged.disk, location); err != nil {
 			c.failTest("payload %d: %v", index, err)
 		}

@@ -52,14 +52,14 @@ func (g *group) checkStoredPayloads() {
 		return
 	}
 	for index := stored.getCommit() + 1; index <= stored.getLast().Index; index++ {
-		if location, exists := stored.Payloads[index]; exists {
+		if location := stored.Payloads.getLocation(index); location.Length > 0 {
 			if _, err := wal.ReadPayload(g.host.config.FS, location); err != nil {
 				g.host.config.Logger.Error("cutting the log at a damaged payload", "group", g.id, "index", index, "error", err)
 				stored.truncateLog(index)
 			}
 		}
 	}
-	for index, location := range stored.Payloads {
+	for index, location := range stored.Payloads.iterateLocations() {
 		if !g.host.log.ContainsLocation(location) {
 			g.damaged[index] = &damagedPayload{location: location}
 		}
@@ -79,7 +79,7 @@ func (g *group) repairPayload(index uint64, done func([]byte, error)) {
 		g.damaged[index] = &damagedPayload{}
 	}
 	damaged := g.damaged[index]
-	if damaged.location, damaged.readers = g.storage.Payloads[index], append(damaged.readers, done); damaged.ageTicks == 0 {
+	if damaged.location, damaged.readers = g.storage.Payloads.getLocation(index), append(damaged.readers, done); damaged.ageTicks == 0 {
 		damaged.ageTicks = 1
 		g.requestRepair(index)
 	}
@@ -96,7 +96,7 @@ func (g *group) tickRepairs() {
 	for _, index := range slices.Sorted(maps.Keys(g.damaged)) {
 		damaged := g.damaged[index]
 		switch {
-		case g.isDropped || g.storage.Payloads[index] != damaged.location:
+		case g.isDropped || g.storage.Payloads.getLocation(index) != damaged.location:
 			delete(g.damaged, index)
 			for _, done := range damaged.readers {
 				g.ReadPayload(index, done)
@@ -133,8 +133,8 @@ func (g *group) handleRepair(from uint64, request *repair, payloads [][]byte) {
 		source := damaged.location
 		damaged.isWriting = true
 		g.writeRecord(record{Repaired: index}, payloads[0], func(target wal.Location) {
-			if damaged.isWriting = false; g.storage.Payloads[index] == source {
-				g.storage.Payloads[index] = target
+			if damaged.isWriting = false; g.storage.Payloads.getLocation(index) == source {
+				g.storage.Payloads.setLocation(index, target)
 				delete(g.damaged, index)
 				damaged.finishReads(payloads[0], nil)
 			}

@@ -1,10 +1,6 @@
 package replication
 
-import (
-	"maps"
-	"slices"
-	"time"
-)
+import "time"
 
 // A follower never reads its payloads, so damage would stay unnoticed until the
 // other copies are needed. Scrubbing reads them all, and a failed read starts a repair.
@@ -28,7 +24,9 @@ type scrubState struct {
 
 func (s *scrubState) setGroups(groups []*group) {
 	if s.groups, s.indexes, s.pausedTicks = groups, nil, 0; len(groups) > 0 {
-		s.indexes = slices.Sorted(maps.Keys(groups[0].storage.Payloads))
+		for index := range groups[0].storage.Payloads.iterateLocations() {
+			s.indexes = append(s.indexes, index)
+		}
 	}
 }
 
@@ -45,7 +43,7 @@ func (h *Host) tickScrub() {
 		return
 	}
 	for g := state.groups[0]; len(state.indexes) > 0 && state.chargedBytes < scrubBytesPerTick; state.indexes = state.indexes[1:] {
-		if location, exists := g.storage.Payloads[state.indexes[0]]; exists && state.indexes[0] <= g.storage.appliedIndex {
+		if location := g.storage.Payloads.getLocation(state.indexes[0]); location.Length > 0 && state.indexes[0] <= g.storage.appliedIndex {
 			state.chargedBytes, state.pendingCount = state.chargedBytes+max(int(location.Length), minScrubReadBytes), state.pendingCount+1
 			g.ReadPayload(state.indexes[0], func([]byte, error) { state.pendingCount-- })
 		}

@@ -169,8 +169,8 @@ func (g *group) extendImage(part []byte) {
 		g.host.DroppedMessageCount++
 		return
 	}
-	for _, index := range slices.Sorted(maps.Keys(current.image.Storage.Payloads)) {
-		if own, exists := g.storage.Payloads[index]; exists && index <= g.storage.appliedIndex {
+	for index := range current.image.Storage.Payloads.iterateLocations() {
+		if own := g.storage.Payloads.getLocation(index); own.Length > 0 && index <= g.storage.appliedIndex {
 			current.staged[index] = own
 		} else if _, isStaged := current.staged[index]; !isStaged {
 			current.missing = append(current.missing, index)
@@ -182,7 +182,7 @@ func (g *group) extendImage(part []byte) {
 func (g *group) pullPayloads() {
 	current, count := g.download, 0
 	for byteCount := uint32(0); count < min(len(current.missing), partPayloadCount) && byteCount < partBytes; count++ {
-		byteCount += current.image.Storage.Payloads[current.missing[count]].Length
+		byteCount += current.image.Storage.Payloads.getLocation(current.missing[count]).Length
 	}
 	if count > 0 {
 		g.requestPart(&pull{Indexes: current.missing[:count]})
@@ -201,10 +201,11 @@ func (g *group) pullPayloads() {
 
 // installDownload runs when Raft has accepted the downloaded snapshot.
 func (g *group) installDownload() {
-	current := g.download
-	for index := range current.image.Storage.Payloads {
-		current.image.Storage.Payloads[index] = current.staged[index]
+	current, payloads := g.download, newPayloadIndex()
+	for index := range current.image.Storage.Payloads.iterateLocations() {
+		payloads.setLocation(index, current.staged[index])
 	}
+	current.image.Storage.Payloads = payloads
 	current.isInstalling, g.writtenLast = true, current.image.Storage.Base
 	g.host.config.Logger.Info("installing a snapshot", "group", g.id, "index", g.writtenLast.Index)
 	g.writeImage(current.image)

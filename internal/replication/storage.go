@@ -81,14 +81,14 @@ type storage struct {
 	Base position
 	Log  []logEntry
 	// Payloads locates, by entry index, the payloads that are retained or listed in released.
-	Payloads map[uint64]wal.Location
+	Payloads *payloadIndex
 
 	appliedIndex uint64
 	// released lists the payloads that only a lagging peer may still need.
 	released []uint64
 }
 
-func newStorage() *storage { return &storage{Payloads: map[uint64]wal.Location{}} }
+func newStorage() *storage { return &storage{Payloads: newPayloadIndex()} }
 
 func (s *storage) getLast() position {
 	if len(s.Log) == 0 {
@@ -133,7 +133,7 @@ func (s *storage) appendEntry(entry logEntry, payload wal.Location) bool {
 	}
 	s.truncateLog(index)
 	if s.Log = append(s.Log, entry); payload.Length > 0 {
-		s.Payloads[index] = payload
+		s.Payloads.setLocation(index, payload)
 	}
 	return true
 }
@@ -141,7 +141,7 @@ func (s *storage) appendEntry(entry logEntry, payload wal.Location) bool {
 // truncateLog drops the entries from index on.
 func (s *storage) truncateLog(index uint64) {
 	for _, dropped := range s.Log[index-s.Base.Index-1:] {
-		delete(s.Payloads, dropped.Position.Index)
+		s.Payloads.deleteLocation(dropped.Position.Index)
 	}
 	s.Log = s.Log[:index-s.Base.Index-1]
 }
@@ -153,7 +153,7 @@ func (s *storage) trimLog(index uint64) {
 	}
 	s.released = slices.DeleteFunc(s.released, func(released uint64) bool {
 		if released <= s.Base.Index {
-			delete(s.Payloads, released)
+			s.Payloads.deleteLocation(released)
 		}
 		return released <= s.Base.Index
 	})

@@ -15,7 +15,9 @@ const (
 	mergeDelay = 2 * time.Second
 	// Each merge reads at most maxReadExtentCount extents at a time.
 	maxActiveMergeCount = 8
-	indexBytesCacheTime = 100 * time.Millisecond
+	// A node with this many extents also merges large ones, which rewrites the uploads of fast clients too.
+	largeIndexExtentCount = 1 << 17
+	indexBytesCacheTime   = 100 * time.Millisecond
 )
 
 // mergeKey names one direction of a stream.
@@ -40,8 +42,10 @@ type indexState struct {
 	activeCount int
 	timer       loop.Timer
 
+	// These describe all replicas until measurementExpiry.
+	extentCount       int
 	excessBytes       int64
-	excessBytesExpiry time.Duration
+	measurementExpiry time.Duration
 }
 
 // scheduleMerge has the bytes that are saved from start on examined after mergeDelay.
@@ -72,7 +76,11 @@ func (t *mergeTask) mergeNextRun() {
 	stream := q.queue.GetStream(t.number)
 	isLive := stream != nil && !q.isStopped
 	if isLive {
-		if run, offset := stream.FindMergeableRun(t.isInbound, t.start, t.end); run != nil {
+		maxExtentBytes := uint64(admission.LargeExtentBytes)
+		if q.host.measureIndex(); state.extentCount >= largeIndexExtentCount {
+			maxExtentBytes = maxAppendBytes
+		}
+		if run, offset := stream.FindMergeableRun(t.isInbound, t.start, t.end, maxExtentBytes); run != nil {
 			t.start = run[len(run)-1].End
 			t.readRun(run, offset, make([]byte, 0, t.start-offset))
 			return
@@ -107,11 +115,18 @@ func (h *Host) isIndexFull(excessBytes int64) bool {
 	if excessBytes < admission.GuaranteedIndexBytes {
 		return false
 	}
-	if state, now := &h.index, h.config.Loop.Now(); now >= state.excessBytesExpiry {
-		state.excessBytes, state.excessBytesExpiry = 0, now+indexBytesCacheTime
-		for _, shard := range h.replicas {
-			state.excessBytes += shard.machine.CountExcessIndexBytes()
-		}
-	}
+	h.measureIndex()
 	return h.index.excessBytes >= admission.MaxIndexBytes
+}
+
+func (h *Host) measureIndex() {
+	state, now := &h.index, h.config.Loop.Now()
+	if now < state.measurementExpiry {
+		return
+	}
+	state.extentCount, state.excessBytes, state.measurementExpiry = 0, 0, now+indexBytesCacheTime
+	for _, shard := range h.replicas {
+		extentCount, excessBytes := shard.machine.MeasureIndex()
+		state.extentCount, state.excessBytes = state.extentCount+extentCount, state.excessBytes+excessBytes
+	}
 }

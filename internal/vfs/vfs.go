@@ -52,13 +52,18 @@ func (f AtomicFile) Load() ([]byte, error) {
 }
 
 // Save replaces the content durably. After a crash the file has the old or the new content.
-func (f AtomicFile) Save(data []byte) error {
+func (f AtomicFile) Save(data []byte) error { return f.SaveParts(data) }
+
+// SaveParts is Save for the concatenation of parts.
+func (f AtomicFile) SaveParts(parts ...[]byte) error {
 	temporaryName := f.Name + ".new"
 	writer, err := f.FS.OpenWriter(temporaryName, 0)
 	if err != nil {
 		return err
 	}
-	_, err = writer.Write(data)
+	for ; len(parts) > 0 && err == nil; parts = parts[1:] {
+		_, err = writer.Write(parts[0])
+	}
 	if err := errors.Join(err, writer.Sync(), writer.Close()); err != nil {
 		return err
 	}

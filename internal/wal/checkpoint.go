@@ -47,14 +47,17 @@ func loadCheckpointFile(directory vfs.FS, name string) ([]byte, Position, error)
 	return data[checkpointHeaderBytes:], Position{binary.LittleEndian.Uint32(data[8:]), binary.LittleEndian.Uint32(data[12:])}, nil
 }
 
-func saveCheckpoint(config Config, state []byte, position Position) error {
-	data := append(make([]byte, 4, checkpointHeaderBytes+len(state)), checkpointMagic...)
-	data = append(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(data, position.Segment), position.Offset), state...)
-	binary.LittleEndian.PutUint32(data, crc32.Checksum(data[4:], castagnoli))
-	if err := (vfs.AtomicFile{FS: config.FS, Name: checkpointName}).Save(data); err != nil || !config.IsOnlyCopy {
+func saveCheckpoint(config Config, state [][]byte, position Position) error {
+	head := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32([]byte(checkpointMagic), position.Segment), position.Offset)
+	parts, checksum := append([][]byte{nil, head}, state...), uint32(0)
+	for _, part := range parts {
+		checksum = crc32.Update(checksum, castagnoli, part)
+	}
+	parts[0] = binary.LittleEndian.AppendUint32(nil, checksum)
+	if err := (vfs.AtomicFile{FS: config.FS, Name: checkpointName}).SaveParts(parts...); err != nil || !config.IsOnlyCopy {
 		return err
 	}
-	return vfs.AtomicFile{FS: config.FS, Name: checkpointCopyName}.Save(data)
+	return vfs.AtomicFile{FS: config.FS, Name: checkpointCopyName}.SaveParts(parts...)
 }
 
 // reserveName is a file of zeros. Only a checkpoint frees segments, so on a full disk it takes this file's space.
@@ -71,21 +74,26 @@ func (l *Log) extendReserve(checkpointBytes int) {
 		return
 	}
 	if writer, err := l.config.FS.OpenWriter(reserveName, size); err == nil {
-		_, _ = writer.Write(make([]byte, missingBytes))
+		for zeros := make([]byte, 64<<10); missingBytes > 0 && err == nil; missingBytes -= int64(len(zeros)) {
+			_, err = writer.Write(zeros[:min(missingBytes, int64(len(zeros)))])
+		}
 		_ = writer.Close()
 	}
 }
 
 // WriteCheckpoint saves the state that results from every record whose callback
 // has run, then deletes the earlier segments that are not in use. encodeState runs
-// in the background. Only one checkpoint may be in progress.
-func (l *Log) WriteCheckpoint(encodeState func() []byte, isInUse func(segment uint32) bool, done func(error)) {
+// in the background, and returns the state in parts. Only one checkpoint may be in progress.
+func (l *Log) WriteCheckpoint(encodeState func() [][]byte, isInUse func(segment uint32) bool, done func(error)) {
 	position, unused := l.end, slices.DeleteFunc(slices.Sorted(maps.Keys(l.GetSegmentSizes())), isInUse)
 	var err error
 	l.isCheckpointing = true
 	l.config.Loop.RunInBackground(func() {
-		state := encodeState()
-		defer l.extendReserve(len(state))
+		state, stateBytes := encodeState(), 0
+		for _, part := range state {
+			stateBytes += len(part)
+		}
+		defer l.extendReserve(stateBytes)
 		if err = saveCheckpoint(l.config, state, position); errors.Is(err, syscall.ENOSPC) && len(unused) > 0 && l.config.FS.Remove(reserveName) == nil {
 			err = saveCheckpoint(l.config, state, position)
 		}
