@@ -21,6 +21,10 @@ type pendingTraffic struct {
 	byteCount uint64
 }
 
+func (p pendingTraffic) isShort() bool {
+	return p.stream != nil && p.byteCount <= schedule.MaxShortBytes
+}
+
 // Position is the number of bytes that the link must carry until a stream's saved bytes are delivered.
 type Position struct {
 	Stream *Stream
@@ -30,37 +34,28 @@ type Position struct {
 // ListPositions runs the link's scheduler on the queue, and returns the streams
 // with pending bytes in their order of delivery.
 func (q *Queue) ListPositions() []Position {
-	scheduler, itemCounts := q.buildScheduler()
+	scheduler := q.buildScheduler()
 	var positions []Position
 	var sentBytes uint64
 	for item := scheduler.Peek(); item != nil; item = scheduler.Peek() {
-		rank, stepBytes := item.GetRank(), item.Value.byteCount
-		if len(itemCounts) > 1 {
-			stepBytes = min(stepBytes, max(minStepBytes, sentBytes/stepDivisor))
-		}
+		rank, stepBytes := item.GetRank(), min(item.Value.byteCount, max(minStepBytes, sentBytes/stepDivisor))
 		scheduler.Charge(rank, int(stepBytes))
 		sentBytes += stepBytes
-		if item.Value.byteCount -= stepBytes; item.Value.byteCount > 0 {
-			continue
-		}
-		scheduler.Update(item, rank, false)
-		if itemCounts[rank.Customer]--; itemCounts[rank.Customer] == 0 {
-			delete(itemCounts, rank.Customer)
-		}
-		if item.Value.stream != nil {
+		item.Value.byteCount -= stepBytes
+		rank.IsShort = item.Value.isShort()
+		if scheduler.Update(item, rank, item.Value.byteCount > 0); item.Value.byteCount == 0 && item.Value.stream != nil {
 			positions = append(positions, Position{item.Value.stream, sentBytes})
 		}
 	}
 	return positions
 }
 
-// buildScheduler returns a scheduler with all pending traffic, and each customer's number of items in it.
-func (q *Queue) buildScheduler() (*schedule.Scheduler[pendingTraffic], map[fleet.CustomerID]int) {
-	scheduler, itemCounts := &schedule.Scheduler[pendingTraffic]{}, map[fleet.CustomerID]int{}
+// buildScheduler returns a scheduler with all pending traffic.
+func (q *Queue) buildScheduler() *schedule.Scheduler[pendingTraffic] {
+	scheduler := &schedule.Scheduler[pendingTraffic]{}
 	addItem := func(class Class, sequence uint64, isSmall bool, traffic pendingTraffic) {
-		itemCounts[class.Customer]++
 		scheduler.Update(&schedule.Item[pendingTraffic]{Value: traffic}, schedule.Rank{
-			Customer: class.Customer, Priority: class.Priority, IsSmall: isSmall, Sequence: sequence,
+			Customer: class.Customer, Priority: class.Priority, IsSmall: isSmall, IsShort: traffic.isShort(), Sequence: sequence,
 		}, true)
 	}
 	streamBytes, hasLaterSmallStream := map[Class]int64{}, map[Class]bool{}
@@ -80,7 +75,7 @@ func (q *Queue) buildScheduler() (*schedule.Scheduler[pendingTraffic], map[fleet
 			}
 		}
 	}
-	return scheduler, itemCounts
+	return scheduler
 }
 
 func (t *transaction) setEstimates(estimates []Estimate) {

@@ -23,6 +23,7 @@ const (
 	chunkData
 	chunkDataToEnd
 	chunkParity
+	chunkTemplate
 	// A kind of chunkKindCount plus a stream's number abbreviates chunkDataToEnd and that number.
 	chunkKindCount
 )
@@ -40,6 +41,9 @@ type chunk struct {
 	time           fleet.Time
 	ack            *acknowledgement
 	report         *custody.Report
+	specReference  *specReference
+	// In a template chunk, number is the template's ID.
+	template *custody.Spec
 }
 
 // numberRange is the frame numbers from start up to, but not including, end.
@@ -82,8 +86,8 @@ func listReportFields(report *custody.Report, end, stop, heldUntil *uint64, isDe
 		[...]*bool{isDelivered, &report.IsConnected, hasSpec, &report.IsClosed, &report.IsUnknown, &report.IsCut, &report.IsPaused, &report.Hold.IsLifted, &report.Hold.IsFinal}
 }
 
-func appendReport(buffer []byte, report custody.Report) []byte {
-	end, stop, isDelivered, hasSpec := uint64(report.End), uint64(report.Stop), report.Delivered == report.Durable, report.Spec != nil
+func appendReport(buffer []byte, report custody.Report, reference *specReference) []byte {
+	end, stop, isDelivered, hasSpec := uint64(report.End), uint64(report.Stop), report.Delivered == report.Durable, reference != nil
 	if isDelivered {
 		report.Delivered = 0
 	}
@@ -104,12 +108,17 @@ func appendReport(buffer []byte, report custody.Report) []byte {
 			buffer = appendVarints(buffer, *number)
 		}
 	}
-	if spec := report.Spec; spec != nil {
-		buffer = appendAddress(appendAddress(buffer, spec.DeviceAddress), spec.PayloadAddress)
-		buffer = appendVarints(buffer, uint64(spec.Customer), uint64(spec.Priority-fleet.PriorityBulk),
-			roundUpToMilliseconds(int64(spec.Lifetime)), roundUpToMilliseconds(int64(spec.ConnectDeadline)))
+	if reference != nil {
+		buffer = binary.BigEndian.AppendUint16(appendVarints(buffer, reference.templateID), reference.port)
+		buffer = binary.AppendVarint(buffer, reference.deadlineOffsetMS)
 	}
 	return buffer
+}
+
+func appendTemplate(buffer []byte, id uint64, spec *custody.Spec) []byte {
+	buffer = appendAddress(appendAddress(appendVarints(buffer, uint64(chunkTemplate), id), spec.DeviceAddress), spec.PayloadAddress)
+	return appendVarints(buffer, uint64(spec.Customer), uint64(spec.Priority-fleet.PriorityBulk),
+		roundUpToMilliseconds(int64(spec.Lifetime)), roundUpToMilliseconds(int64(spec.ConnectDeadline)))
 }
 
 func roundUpToMilliseconds(nanoseconds int64) uint64 {
@@ -170,7 +179,7 @@ func (r *chunkReader) readAck() *acknowledgement {
 	return ack
 }
 
-func (r *chunkReader) readReport() *custody.Report {
+func (r *chunkReader) readReport() (*custody.Report, *specReference) {
 	report := &custody.Report{Number: r.readVarint(^uint64(0))}
 	var end, stop, heldUntil uint64
 	var isDelivered, hasSpec bool
@@ -188,14 +197,21 @@ func (r *chunkReader) readReport() *custody.Report {
 	if report.End, report.Stop = custody.End(end), custody.Stop(stop); isDelivered {
 		report.Delivered = report.Durable
 	}
-	if hasSpec {
-		report.Spec = &custody.Spec{
-			DeviceAddress: r.readAddress(), PayloadAddress: r.readAddress(), Customer: fleet.CustomerID(r.readVarint(1<<32 - 1)),
-			Priority: fleet.Priority(r.readVarint(uint64(fleet.PriorityExpedited-fleet.PriorityBulk))) + fleet.PriorityBulk,
-			Lifetime: r.readMilliseconds(), ConnectDeadline: fleet.Time(r.readMilliseconds()),
-		}
+	if !hasSpec {
+		return report, nil
 	}
-	return report
+	reference := &specReference{templateID: r.readVarint(maxTemplateID), port: binary.BigEndian.Uint16(r.readBytes(2))}
+	zigzag := int64(r.readVarint(maxOffset / uint64(time.Millisecond)))
+	reference.deadlineOffsetMS = zigzag>>1 ^ -(zigzag & 1)
+	return report, reference
+}
+
+func (r *chunkReader) readTemplate() *custody.Spec {
+	return &custody.Spec{
+		DeviceAddress: r.readAddress(), PayloadAddress: r.readAddress(), Customer: fleet.CustomerID(r.readVarint(1<<32 - 1)),
+		Priority: fleet.Priority(r.readVarint(uint64(fleet.PriorityExpedited-fleet.PriorityBulk))) + fleet.PriorityBulk,
+		Lifetime: r.readMilliseconds(), ConnectDeadline: fleet.Time(r.readMilliseconds()),
+	}
 }
 
 // decodeChunks appends all chunks of plaintext to chunks, or fails.
@@ -212,7 +228,9 @@ func decodeChunks(chunks []chunk, plaintext []byte) ([]chunk, error) {
 		case chunkTime:
 			next.time = fleet.Time(reader.readMilliseconds())
 		case chunkReport:
-			next.report = reader.readReport()
+			next.report, next.specReference = reader.readReport()
+		case chunkTemplate:
+			next.number, next.template = reader.readVarint(maxTemplateID), reader.readTemplate()
 		case chunkDatagram:
 			next.data = reader.readBytes(reader.readVarint(maxPlaintextBytes))
 		case chunkData:

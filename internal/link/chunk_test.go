@@ -26,8 +26,8 @@ func buildRandomReport(random *rand.Rand) custody.Report {
 	if drawFlag() {
 		report.Spec = &custody.Spec{
 			DeviceAddress: netip.MustParseAddrPort("10.144.0.2:40000"), PayloadAddress: netip.MustParseAddrPort("10.128.1.2:22"),
-			Customer: fleet.CustomerID(random.Uint32()), Priority: fleet.Priority(random.IntN(3) - 1),
-			Lifetime: fleet.MaxLifetime, ConnectDeadline: fleet.Time(1_800_000_000_123 * time.Millisecond),
+			Customer: fleet.CustomerID(random.Uint32() >> random.IntN(40)), Priority: fleet.Priority(random.IntN(3) - 1),
+			Lifetime: fleet.MaxLifetime, ConnectDeadline: fleet.Time(time.Duration(1_800_000_000_000+random.Int64N(1e9)) * time.Millisecond),
 		}
 	}
 	return report
@@ -38,13 +38,17 @@ func TestReportRoundTrip(t *testing.T) {
 		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 15 and 6", reportCount, specCount)
 	}
 	random := rand.New(rand.NewPCG(1, 0))
+	templates := newSpecTemplates()
 	for range 2000 {
 		expected := buildRandomReport(random)
-		encoded := appendReport(nil, expected)
-		if chunks, err := decodeChunks(nil, encoded); err != nil || !reflect.DeepEqual(*chunks[0].report, expected) {
+		encoded, template := templates.appendReport(nil, expected)
+		if template != nil {
+			template.isAcked = true
+		}
+		if chunks, err := templates.decodeChunks(nil, encoded); err != nil || !reflect.DeepEqual(*chunks[len(chunks)-1].report, expected) {
 			t.Fatalf("decoded %+v with error %v, expected %+v", chunks, err, expected)
 		}
-		if _, err := decodeChunks(nil, encoded[:1+random.IntN(len(encoded)-1)]); !errors.Is(err, errMalformedChunk) {
+		if _, err := decodeChunks(nil, encoded[:len(encoded)-1-random.IntN(len(appendReport(nil, expected, nil))-1)]); !errors.Is(err, errMalformedChunk) {
 			t.Fatalf("a truncation of %x gave error %v", encoded, err)
 		}
 	}
@@ -101,7 +105,9 @@ func (discardingStore) DeliverDatagram([]byte)          {}
 
 // FuzzReceivePlaintext passes authentic frames with any content to an endpoint that has frames in flight.
 func FuzzReceivePlaintext(f *testing.F) {
-	f.Add(appendReport(nil, buildRandomReport(rand.New(rand.NewPCG(1, 0)))), appendVarints(nil, uint64(chunkDataToEnd), 2, 9, 1), false)
+	templates := newSpecTemplates()
+	report, _ := templates.appendReport(nil, buildRandomReport(rand.New(rand.NewPCG(1, 0))))
+	f.Add(report, appendVarints(nil, uint64(chunkDataToEnd), 2, 9, 1), false)
 	f.Add(appendAck(nil, &acknowledgement{ranges: []numberRange{{7, 9}, {1, 5}}}), appendVarints(nil, uint64(chunkDatagram), 1, 1), false)
 	f.Add(appendVarints(nil, uint64(chunkData), 2, 0, 1, 1), appendVarints(nil, uint64(chunkParity), 2, 2, 1, 2, 3, 4, 5), true)
 	f.Fuzz(func(t *testing.T, first, second []byte, isReceiveOnly bool) {

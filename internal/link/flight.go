@@ -111,7 +111,9 @@ func (t *transfer) settleFrame(frame *sentFrame, isAcknowledged bool) {
 	}
 	if isAcknowledged {
 		for _, report := range frame.reports {
-			report.stream.isSpecAcked = true
+			if report.stream.isSpecAcked = true; report.template != nil {
+				report.template.isAcked = true
+			}
 		}
 	} else {
 		t.config.Counters.LostFrames++

@@ -213,7 +213,7 @@ func (t *transfer) receiveParity(number uint64, parity *chunk) {
 
 // receiveRecoveredFrame bypasses the replay window, so it takes only the chunks that may be repeated.
 func (t *transfer) receiveRecoveredFrame(number uint64, plaintext []byte) {
-	chunks, err := decodeChunks(nil, plaintext)
+	chunks, err := t.templates.decodeChunks(nil, plaintext)
 	if err != nil {
 		t.config.Counters.MalformedFrames++
 	}

@@ -28,8 +28,9 @@ type reportQueue struct {
 
 // sentReport is a report in a frame.
 type sentReport struct {
-	stream *stream
-	count  uint64
+	stream   *stream
+	count    uint64
+	template *specTemplate
 }
 
 func (q *reportQueue) getDeadline() time.Duration {
@@ -51,6 +52,9 @@ func (t *transfer) updateReport(s *stream) {
 	hasProgress := current.Durable != sent.Durable || current.Delivered != sent.Delivered
 	// A receiver that has every reported byte must learn of a new backlog, even while the stream waits for its turn.
 	hasProgress = hasProgress || sent.Saved <= s.nextOffset && current.Saved > s.nextOffset+custody.OpeningBytes
+	if current.After == 0 && sent.After != 0 {
+		hasProgress, sent.After = true, 0 // the peer has normally connected the predecessor, and no longer waits
+	}
 	sent.Saved, sent.Durable, sent.Delivered, sent.IsConnected, sent.Spec = current.Saved, current.Durable, current.Delivered, current.IsConnected, current.Spec
 	switch {
 	case !s.view.IsReleased:
@@ -98,13 +102,17 @@ func (t *transfer) appendStreamReport(plaintext []byte, s *stream, record *sentF
 	if s.isSpecAcked {
 		report.Spec = nil
 	}
-	extended := appendReport(plaintext, report)
+	encoded := report
+	if report.IsClosed {
+		encoded = custody.Report{Number: report.Number, IsClosed: true, IsUnknown: report.IsUnknown}
+	}
+	extended, template := t.templates.appendReport(plaintext, encoded)
 	if len(extended) > t.getPlaintextLimit() {
 		return plaintext
 	}
 	s.sentReport, s.hasSentReport, s.isReportDue, s.isProgressDue = report, true, false, false
 	s.reportCount++
-	record.reports = append(record.reports, sentReport{s, s.reportCount})
+	record.reports = append(record.reports, sentReport{s, s.reportCount, template})
 	t.rankStream(s)
 	return extended
 }

@@ -104,12 +104,12 @@ func (t *transfer) rankStream(s *stream) {
 		releasedBytes += openingCostBytes
 	}
 	rank := schedule.Rank{Customer: view.Customer, Priority: view.Priority, Sequence: view.Sequence}
-	rank.IsSmall = view.SendEnd <= s.nextOffset+custody.OpeningBytes
+	rank.IsSmall, rank.IsShort = view.SendEnd <= s.nextOffset+custody.OpeningBytes, view.SendEnd <= s.nextOffset+schedule.MaxShortBytes
 	t.releasedBytes[s.urgency] -= s.releasedBytes
 	s.urgency, s.releasedBytes = computeUrgency(rank), releasedBytes
 	t.releasedBytes[s.urgency] += s.releasedBytes
 
-	t.releases.Update(&s.releaseItem, rank, !s.isRemoved && (!s.isRequested || s.requestedLimit < view.SendEnd && !view.IsPaused))
+	t.releases.Update(&s.releaseItem, rank, !s.isRemoved && !s.isCoalescing && (!s.isRequested || s.requestedLimit < view.SendEnd && !view.IsPaused))
 	rank.IsSmall = rank.IsSmall || len(s.lost) > 0 || s.nextOffset < custody.OpeningBytes
 	t.transmissions.Update(&s.transmitItem, rank, !s.isLoading && (len(s.lost) > 0 || s.nextOffset < view.SendLimit && !view.IsPaused))
 }
@@ -159,7 +159,7 @@ func (t *transfer) releaseStream(s *stream, limit uint64) (cost int) {
 // can last a release quantum for each other customer. It is charged all the same.
 func (t *transfer) releaseSmallStream(s *stream) {
 	rank, limit := s.releaseItem.GetRank(), s.view.SendEnd
-	isWaiting := !s.isRemoved && !s.view.IsPaused && (!s.isRequested || s.requestedLimit < limit)
+	isWaiting := !s.isRemoved && !s.isCoalescing && !s.view.IsPaused && (!s.isRequested || s.requestedLimit < limit)
 	if !isWaiting || !rank.IsSmall || rank.Priority == fleet.PriorityBulk || !t.mayRelease() || t.bypassBytes > custody.OpeningBytes {
 		return
 	}

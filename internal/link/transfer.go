@@ -38,6 +38,8 @@ type transfer struct {
 	bypassBytes   int
 	datagrams     datagramQueue
 	reports       reportQueue
+	templates     specTemplates
+	coalescer     coalescer
 	flight        flight
 	receiver      receiver
 	nextProbeAt   time.Duration
@@ -58,13 +60,14 @@ type stream struct {
 	// isOpening says that custody has yet to commit the report that creates the stream.
 	isOpening bool
 	outbound
+	writeHistory
 	reportState
 	inbound
 }
 
 func newTransfer(config *Config, established *session.Session, onWork func()) *transfer {
 	t := &transfer{config: config, store: config.Store, session: established, onWork: onWork, streams: map[uint64]*stream{}}
-	t.datagrams.isStale, t.receiver.orphans = true, map[uint64][]segment{}
+	t.datagrams.isStale, t.receiver.orphans, t.templates = true, map[uint64][]segment{}, newSpecTemplates()
 	for _, number := range t.store.ListStreams() {
 		t.refreshStream(number)
 	}
@@ -86,9 +89,12 @@ func (t *transfer) refreshStream(number uint64) *stream {
 		return nil
 	}
 	s := t.addStream(number)
+	hasGrown := view.SendEnd > s.view.SendEnd
 	if s.view, s.isRemoved, s.isOpening = view, !exists, false; s.isRemoved {
 		s.view = custody.LinkStream{}
 		delete(t.streams, number)
+	} else if hasGrown {
+		t.coalescer.recordWrite(s)
 	}
 	t.updateOutbound(s)
 	t.updateReport(s)
@@ -144,12 +150,13 @@ func (t *transfer) advanceTime(now time.Duration) {
 	t.flushReceived(now)
 	t.detectTimeouts(now)
 	t.parity.settleBlocks(now)
+	t.advanceCoalescer(now)
 	t.releaseTraffic(now)
 }
 
 func (t *transfer) getDeadlines() (advanceAt, sendAt time.Duration) {
 	settleAt, closeAt := t.parity.getDeadlines()
-	return min(t.receiver.getFlushDeadline(), t.getTimeoutDeadline(), settleAt),
+	return min(t.receiver.getFlushDeadline(), t.getTimeoutDeadline(), t.coalescer.getDeadline(), settleAt),
 		min(t.getAckDeadline(), t.reports.getDeadline(), t.commands.getDeadline(), t.datagrams.getCopyDeadline(), t.nextProbeAt, closeAt)
 }
 
@@ -228,7 +235,7 @@ func (t *transfer) appendProbe(now time.Duration, plaintext []byte) []byte {
 }
 
 func (t *transfer) receiveFrame(now time.Duration, number uint64, plaintext []byte) error {
-	chunks, err := decodeChunks(t.receiver.chunks[:0], plaintext)
+	chunks, err := t.templates.decodeChunks(t.receiver.chunks[:0], plaintext)
 	if t.receiver.chunks = chunks; err != nil {
 		return err
 	}

@@ -1,12 +1,14 @@
 // Package schedule chooses what a link sends next. It has no I/O.
 //
 // The order is strict priority, then equal bytes for each customer, then, within
-// a customer, small items before the oldest. Two rules keep priority from
+// a customer, small items before the oldest. Short items share the customer's
+// bytes equally with an older long one. Two rules keep priority from
 // starving another customer: expedited bytes above an allowance compete as
 // normal, and every waiting customer gets a minimum share.
 package schedule
 
 import (
+	"cmp"
 	"container/heap"
 
 	"passvpn/internal/fleet"
@@ -19,6 +21,9 @@ const (
 	// A waiting customer is owed 1/minShareDivisor of all bytes sent, and is served once owed minShareBytes.
 	minShareDivisor = 20
 	minShareBytes   = 8 << 10
+
+	// MaxShortBytes is the most that a short item has left to send.
+	MaxShortBytes = 1 << 20
 )
 
 // Item is something that waits to be sent. Change its Rank only through Scheduler.Update.
@@ -31,10 +36,21 @@ type Item[T any] struct {
 
 // Rank decides an item's turn.
 type Rank struct {
-	Customer fleet.CustomerID
-	Priority fleet.Priority
-	IsSmall  bool
-	Sequence uint64
+	Customer         fleet.CustomerID
+	Priority         fleet.Priority
+	IsSmall, IsShort bool
+	Sequence         uint64
+}
+
+func (r Rank) isBefore(other Rank) bool {
+	switch {
+	case r.Priority != other.Priority:
+		return r.Priority > other.Priority
+	case r.IsSmall != other.IsSmall:
+		return r.IsSmall
+	default:
+		return r.Sequence < other.Sequence
+	}
 }
 
 // GetRank returns the rank of the last Update.
@@ -57,8 +73,11 @@ const (
 )
 
 type customer[T any] struct {
-	id                         fleet.CustomerID
-	items                      itemHeap[T]
+	id fleet.CustomerID
+	// shortItems includes the small ones.
+	shortItems, longItems itemHeap[T]
+	// shortLeadBytes is how many more bytes the short items were served than the long ones.
+	shortLeadBytes             int64
 	servedBytes                [levelCount]int64
 	allowanceBytes, owedShares int64
 }
@@ -79,11 +98,30 @@ func (s *Scheduler[T]) Update(item *Item[T], rank Rank, isWaiting bool) {
 		return
 	}
 	if item.position != 0 {
-		heap.Remove(&s.getCustomer(item.rank.Customer).items, item.position-1)
+		heap.Remove(s.getCustomer(item.rank.Customer).getHeap(item.rank), item.position-1)
 	}
 	if item.rank = rank; isWaiting {
-		heap.Push(&s.getCustomer(rank.Customer).items, item)
+		heap.Push(s.getCustomer(rank.Customer).getHeap(rank), item)
 	}
+}
+
+func (c *customer[T]) getHeap(rank Rank) *itemHeap[T] {
+	if rank.IsSmall || rank.IsShort {
+		return &c.shortItems
+	}
+	return &c.longItems
+}
+
+// peekItem returns the customer's next item, or nil.
+func (c *customer[T]) peekItem() *Item[T] {
+	short, long := c.shortItems.getFirst(), c.longItems.getFirst()
+	if short == nil || long == nil {
+		return cmp.Or(short, long)
+	}
+	if short.rank.isBefore(long.rank) || short.rank.Priority == long.rank.Priority && c.shortLeadBytes <= 0 {
+		return short
+	}
+	return long
 }
 
 func (c *customer[T]) getLevel(priority fleet.Priority) int {
@@ -102,10 +140,10 @@ func (s *Scheduler[T]) Peek() *Item[T] {
 	var best *Item[T]
 	bestLevel, bestServed := -1, int64(0)
 	for _, candidate := range s.customers {
-		if len(candidate.items) == 0 {
+		first := candidate.peekItem()
+		if first == nil {
 			continue
 		}
-		first := candidate.items[0]
 		if candidate.owedShares >= minShareBytes*minShareDivisor {
 			return first
 		}
@@ -126,12 +164,22 @@ func (s *Scheduler[T]) Charge(rank Rank, byteCount int) {
 	served.servedBytes[level] = s.virtualBytes[level] + cost
 	for _, other := range s.customers {
 		other.allowanceBytes = min(other.allowanceBytes+cost/allowanceDivisor, maxAllowanceBytes)
-		if len(other.items) > 0 {
+		if len(other.shortItems)+len(other.longItems) > 0 {
 			other.owedShares += cost
 		}
 	}
 	if level == levelExpedited {
 		served.allowanceBytes -= cost
+	}
+	switch {
+	case rank.IsSmall:
+	case len(served.shortItems) == 0 || len(served.longItems) == 0 || served.shortItems[0].rank.isBefore(served.longItems[0].rank):
+		served.shortLeadBytes = 0
+	case served.shortItems[0].rank.Priority != rank.Priority:
+	case rank.IsShort:
+		served.shortLeadBytes += cost
+	default:
+		served.shortLeadBytes -= cost
 	}
 	served.owedShares = max(served.owedShares, 0) - cost*minShareDivisor
 }
@@ -140,15 +188,13 @@ type itemHeap[T any] []*Item[T]
 
 func (h *itemHeap[T]) Len() int { return len(*h) }
 
-func (h *itemHeap[T]) Less(i, j int) bool {
-	switch a, b := (*h)[i].rank, (*h)[j].rank; {
-	case a.Priority != b.Priority:
-		return a.Priority > b.Priority
-	case a.IsSmall != b.IsSmall:
-		return a.IsSmall
-	default:
-		return a.Sequence < b.Sequence
+func (h *itemHeap[T]) Less(i, j int) bool { return (*h)[i].rank.isBefore((*h)[j].rank) }
+
+func (h *itemHeap[T]) getFirst() *Item[T] {
+	if len(*h) == 0 {
+		return nil
 	}
+	return (*h)[0]
 }
 
 func (h *itemHeap[T]) Swap(i, j int) {
