@@ -19,6 +19,23 @@ func TestLostOpeningFrameCostsOneRetransmission(t *testing.T) {
 	}
 }
 
+func TestUplinkFadeCausesNoDownlinkRetransmission(t *testing.T) {
+	p := newConnectedPair(t)
+	p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, 900e3)
+	p.space.store.OpenStream(3, 1, fleet.PriorityNormal, 600e3)
+	p.scheduler.RunFor(500 * time.Millisecond)
+	dropCounts := map[*side]int{&p.ground: 40, &p.space: 1}
+	p.routeFrame = func(sender *side, frame []byte) []time.Duration {
+		if dropCounts[sender]--; dropCounts[sender] >= 0 {
+			return nil
+		}
+		return deliverOnce(sender, frame)
+	}
+	if p.waitUntilDrained(4 * time.Second); p.space.counters.LostFrames != 1 {
+		t.Errorf("LostFrames is %d, expected 1", p.space.counters.LostFrames)
+	}
+}
+
 func TestLostLastFrameTimesOut(t *testing.T) {
 	p := newConnectedPair(t)
 	p.dropUplinkFrames(1)

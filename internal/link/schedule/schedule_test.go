@@ -50,10 +50,13 @@ func TestShares(t *testing.T) {
 		totalBytes int
 		expected   []float64
 	}{
-		"equal bytes":                {[]Rank{{Customer: 1}, {Customer: 2}, {Customer: 2, Sequence: 1}}, 1e6, []float64{0.5, 0.5, 0}},
-		"minimum share":              {[]Rank{{Customer: 1}, {Customer: 2, Priority: bulk}}, 20e6, []float64{0.95, 0.05}},
-		"expedited within allowance": {[]Rank{{Customer: 1, Priority: expedited}, {Customer: 2}}, 100e3, []float64{1, 0}},
-		"expedited above allowance":  {[]Rank{{Customer: 1, Priority: expedited}, {Customer: 2}}, 50e6, []float64{0.5625, 0.4375}},
+		"equal bytes":                      {[]Rank{{Customer: 1}, {Customer: 2}, {Customer: 2, Sequence: 1}}, 1e6, []float64{0.5, 0.5, 0}},
+		"short item beside older long one": {[]Rank{{}, {IsShort: true, Sequence: 1}, {IsShort: true, Sequence: 2}}, 1e6, []float64{0.5, 0.5, 0}},
+		"older short item":                 {[]Rank{{IsShort: true}, {Sequence: 1}}, 1e6, []float64{1, 0}},
+		"short item of lower priority":     {[]Rank{{}, {IsShort: true, Priority: bulk}}, 1e6, []float64{1, 0}},
+		"minimum share":                    {[]Rank{{Customer: 1}, {Customer: 2, Priority: bulk}}, 20e6, []float64{0.95, 0.05}},
+		"expedited within allowance":       {[]Rank{{Customer: 1, Priority: expedited}, {Customer: 2}}, 100e3, []float64{1, 0}},
+		"expedited above allowance":        {[]Rank{{Customer: 1, Priority: expedited}, {Customer: 2}}, 50e6, []float64{0.5625, 0.4375}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var scheduler Scheduler[int]

@@ -91,6 +91,21 @@ func TestFramesOpenOnceInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestShortHeaderEndsBeforeItIsAmbiguous(t *testing.T) {
+	f := newFixture(t)
+	for _, lostCount := range []uint64{0, shortHeaderFrames - 1, shortHeaderFrames, shortHeaderFrames - 1, 1 << 20, 0} {
+		f.assertOpen(f.space, sealFrame(f.ground), nil)
+		f.ground.MarkAcknowledged(f.ground.nextNumber)
+		f.ground.nextNumber += lostCount
+		overheadBytes, frame := f.ground.GetOverheadBytes(), sealFrame(f.ground)
+		if len(frame) != len(testPlaintext)+overheadBytes || (overheadBytes < MaxOverheadBytes) != (lostCount < shortHeaderFrames) {
+			t.Errorf("after %d lost frames, the frame has %d bytes and GetOverheadBytes is %d", lostCount, len(frame), overheadBytes)
+		}
+		f.assertOpen(f.space, frame, nil)
+		f.assertOpen(f.space, frame, ErrReplayed)
+	}
+}
+
 func TestCorruptAndReflectedFramesAreRejected(t *testing.T) {
 	f := newFixture(t)
 	frame := sealFrame(f.space)
@@ -142,6 +157,7 @@ func FuzzInvalidFrame(fuzzer *testing.F) {
 	for _, bodyBytes := range []int{0, 30, 72, 81} {
 		for _, fill := range []byte{0, 9} {
 			fuzzer.Add(append([]byte{byte(KindData) | 1, Version}, bytes.Repeat([]byte{fill}, bodyBytes)...))
+			fuzzer.Add(append([]byte{shortHeaderFlag}, bytes.Repeat([]byte{fill}, bodyBytes)...))
 		}
 	}
 	fuzzer.Fuzz(func(t *testing.T, frame []byte) {

@@ -53,9 +53,9 @@ func TestLeaderChangeResumesBothDirections(t *testing.T) {
 	f.runUntil(6.7)
 	f.startLeader("gateway-2", 6)
 	uplinkBytes, downlinkBytes := f.spaceStore.ReceivedBytes, f.groundStore.ReceivedBytes
-	f.assertRange("time to new bytes", f.measureDelay(func() bool {
-		return f.spaceStore.ReceivedBytes > uplinkBytes && f.groundStore.ReceivedBytes > downlinkBytes
-	}), 0, 0.65)
+	uplinkDelay := f.measureDelay(func() bool { return f.spaceStore.ReceivedBytes > uplinkBytes })
+	f.assertRange("time to new uplink bytes", uplinkDelay, 0, 0.36)
+	f.assertRange("time to new downlink bytes", uplinkDelay+f.measureDelay(func() bool { return f.groundStore.ReceivedBytes > downlinkBytes }), 0, 0.65)
 }
 
 func TestRebootedSpacecraftRequestsSession(t *testing.T) {

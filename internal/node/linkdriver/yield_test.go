@@ -20,20 +20,22 @@ type yieldCase struct {
 	// streamBytes is the size of each uplink stream. pacedCount streams instead grow at half the link's rate, beside large ones.
 	streamBytes uint64
 	pacedCount  int
+	// TestShortPasses runs the cases that have a minEfficiency, which applies to the second pass.
+	minEfficiency float64
 }
 
 var yieldCases = []yieldCase{
 	{name: "typical"},
 	{name: "one-stream", streamBytes: 1e9},
 	{name: "streams-8KB", streamBytes: 8000},
-	{name: "streams-500B", streamBytes: 500, uplinkBPS: 256e3},
-	{name: "paced", pacedCount: 40},
-	{name: "uplink-9600", uplinkBPS: 9600, seconds: 60},
+	{name: "streams-500B", streamBytes: 500, uplinkBPS: 256e3, minEfficiency: 0.94},
+	{name: "paced", pacedCount: 40, minEfficiency: 0.96},
+	{name: "uplink-9600", uplinkBPS: 9600, seconds: 60, minEfficiency: 0.97},
 	{name: "uplink-64k", uplinkBPS: 64e3, downlinkBPS: 20e6, seconds: 30},
 	{name: "uplink-256k", uplinkBPS: 256e3, downlinkBPS: 50e6},
 	{name: "uplink-20M", uplinkBPS: 20e6},
 	{name: "delay-300ms", delayMS: 300},
-	{name: "backhaul-150ms", conditions: conditions{backhaulDelay: 150 * time.Millisecond}},
+	{name: "backhaul-150ms", conditions: conditions{backhaulDelay: 150 * time.Millisecond}, minEfficiency: 0.97},
 	{name: "long-fades", loss: 0.03, conditions: conditions{burstFrames: 60}},
 	{name: "loss-10", loss: 0.1, delayMS: 120},
 	{name: "loss-10-one-stream", loss: 0.1, delayMS: 120, streamBytes: 1e9},
@@ -70,6 +72,47 @@ func (f *fixture) paceStream(number, rateBPS uint64) {
 	const writesPerSecond = 50
 	f.groundStore.AppendBytes(number, rateBPS/8/writesPerSecond)
 	f.scheduler.Schedule(time.Second/writesPerSecond, func() { f.paceStream(number, rateBPS) })
+}
+
+func TestShortPasses(t *testing.T) {
+	for _, test := range yieldCases {
+		if test.minEfficiency == 0 {
+			continue
+		}
+		test.downlinkBPS = 500e3 // saves processor time
+		if efficiency := test.measurePasses(t, 1)[1]; efficiency < test.minEfficiency {
+			t.Errorf("%s: efficiency is %.4f, expected at least %g", test.name, efficiency, test.minEfficiency)
+		}
+	}
+}
+
+func TestPassRepeatsNothingThatArrivedBeforeLOS(t *testing.T) {
+	first, second := pass{"gs-1", 3, 8, uplinkBPS, 1e6, 300, 0}, pass{"gs-2", 12, 17, uplinkBPS, 1e6, 300, 0}
+	f := newFixture(t, 1, first, second)
+	f.addBacklog(f.groundStore, 3, 1e9)
+	uplink, _ := f.measureYield(second)
+	f.assertRange("uplink yield", uplink, 0.978, 1)
+}
+
+func TestPreloadReleasesNothing(t *testing.T) {
+	f := newFixture(t, 1, buildPass("gs-1", 3, 5), pass{"gs-2", 9, 12, uplinkBPS, downlinkBPS, 57, 1})
+	started := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 1e9)
+	f.runUntil(6)
+	limit, command := f.groundStore.Streams[started].SendLimit, f.openStream(f.groundStore, 1, fleet.PriorityExpedited, 200)
+	if f.runUntil(13); f.groundStore.Streams[started].SendLimit != limit || f.groundStore.Streams[command].IsReleased {
+		t.Errorf("a failed pass released the command, or raised SendLimit from %d to %d", limit, f.groundStore.Streams[started].SendLimit)
+	}
+}
+
+func TestShortStreamOvertakesFile(t *testing.T) {
+	f := newFixture(t, 1, buildPass("gs-1", 3, 63))
+	f.openStream(f.groundStore, 1, fleet.PriorityNormal, 1e9)
+	f.runUntil(5)
+	const byteCount = 100_000
+	number := f.openStream(f.groundStore, 1, fleet.PriorityNormal, byteCount)
+	f.assertRange("delay of the last byte", f.measureDelay(func() bool {
+		return f.spaceStore.Streams[number] != nil && f.spaceStore.Streams[number].Report.Durable == byteCount
+	}), 0.7, 1.2)
 }
 
 // BenchmarkShortPasses reports each case over one seed for each iteration.
