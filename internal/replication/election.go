@@ -24,6 +24,9 @@ const (
 type electionState struct {
 	silentTicks, extraTicks, attemptCount int
 	lastLeader, lastTerm                  uint64
+	// leadingTicks and isIsolated are set on a leader only.
+	leadingTicks int
+	isIsolated   bool
 }
 
 func (g *group) runTick() {
@@ -35,10 +38,12 @@ func (g *group) runTick() {
 	g.tickMaintenance()
 	status, election := g.node.BasicStatus(), &g.election
 	if status.RaftState == raft.StateLeader {
-		*election = electionState{lastLeader: g.host.id, lastTerm: status.GetTerm()}
+		*election = electionState{lastLeader: g.host.id, lastTerm: status.GetTerm(), leadingTicks: election.leadingTicks + 1}
+		election.isIsolated = election.leadingTicks > leaderLeaseTicks && !g.hasHeardQuorum()
 		g.node.Tick()
 		return
 	}
+	election.leadingTicks, election.isIsolated = 0, false
 	if status.GetTerm() != election.lastTerm { // an election is under way, and needs time
 		election.lastTerm, election.silentTicks = status.GetTerm(), 0
 	}
@@ -51,6 +56,16 @@ func (g *group) runTick() {
 		election.silentTicks, election.extraTicks = leaderLeaseTicks/2, g.host.config.Random.IntN(1<<election.attemptCount)
 		g.startCampaign()
 	}
+}
+
+func (g *group) hasHeardQuorum() bool {
+	heardCount := 0
+	for _, voter := range g.storage.Members.Voters {
+		if heardAt, wasHeard := g.maintenance.heardAtTick[voter]; voter == g.host.id || wasHeard && g.host.tickCount-heardAt <= leaderLeaseTicks {
+			heardCount++
+		}
+	}
+	return 2*heardCount > len(g.storage.Members.Voters)
 }
 
 // findCandidateRank returns how many replicas should campaign before this one.
@@ -90,8 +105,26 @@ func (h *Host) handleDisconnect(from transport.Peer) {
 	for _, g := range h.listGroups() {
 		if g.node != nil && g.election.lastLeader == computeRaftID(from.Name) {
 			g.suspectLeader()
+			g.election.silentTicks = max(g.election.silentTicks, leaderLeaseTicks+1) // The other followers need no time to notice.
 		}
 	}
+}
+
+// admitPreVote orders the candidates by log and then by rank, because between distant gateways their campaigns overlap.
+func (g *group) admitPreVote(from uint64, last position) bool {
+	status, placed := g.node.BasicStatus(), g.listPlacedIDs()
+	switch {
+	case status.Lead != raft.None:
+	case last.isBefore(g.writtenLast):
+		if status.RaftState == raft.StateFollower && status.GetTerm() == g.election.lastTerm && g.election.silentTicks >= leaderLeaseTicks {
+			g.election.silentTicks = leaderLeaseTicks / 2
+			g.startCampaign()
+		}
+	case status.RaftState == raft.StatePreCandidate && last == g.writtenLast && g.election.attemptCount == 1:
+		// Granting each other's pre-votes would split the vote.
+		return slices.Index(placed, from) < slices.Index(placed, g.host.id)
+	}
+	return true
 }
 
 // admitRaftMessage applies the limits that recovery set, and notes contact with a leader.
@@ -102,12 +135,23 @@ func (g *group) admitRaftMessage(from uint64, received *raftMessage) bool {
 			// After an override, the candidate can learn the new term from nobody else.
 			g.sendMessage(from, &message{Raft: &raftMessage{Type: raftpb.MsgPreVoteResp, Term: g.writtenVote.Term, IsRejected: true}})
 		}
-		return received.Term > g.recovery.maxTerm && !(position{Term: received.LogTerm, Index: received.Index}).isBefore(g.recovery.minLog)
+		last := position{Term: received.LogTerm, Index: received.Index}
+		return received.Term > g.recovery.maxTerm && !last.isBefore(g.recovery.minLog) && (received.Type == raftpb.MsgVote || g.admitPreVote(from, last))
 	case raftpb.MsgTimeoutNow:
 		return g.mayCampaign() && g.host.mayLead()
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if received.Term < g.writtenVote.Term {
 			return true
+		}
+		if received.IsIsolated && received.Term == g.writtenVote.Term {
+			// Raft would keep this leader for up to 2 s more. The response ends its isolation if the path recovers first.
+			if g.node.BasicStatus().Lead == from {
+				g.suspectLeader()
+			}
+			if received.Type == raftpb.MsgHeartbeat {
+				g.sendMessage(from, &message{Raft: &raftMessage{Type: raftpb.MsgHeartbeatResp, Term: received.Term}})
+			}
+			return false
 		}
 		g.election = electionState{lastLeader: from, lastTerm: received.Term}
 		if received.Type == raftpb.MsgHeartbeat {

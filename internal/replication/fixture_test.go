@@ -99,13 +99,14 @@ func (m *testMachine) StartLeading(fence fleet.Fence) {
 func (m *testMachine) StopLeading() { m.isLeading = false }
 
 type testNode struct {
-	name       string
-	disk       *vfs.Memory
-	loop       *loop.Virtual
-	host       *Host
-	machines   map[fleet.GroupID]*testMachine
-	isIsolated bool
-	fatalError error
+	name             string
+	disk             *vfs.Memory
+	loop             *loop.Virtual
+	host             *Host
+	machines         map[fleet.GroupID]*testMachine
+	isIsolated       bool
+	isInboundBlocked bool
+	fatalError       error
 }
 
 // testCluster checks on every Apply that all replicas follow one history.
@@ -149,7 +150,8 @@ func newCluster(t *testing.T, seed uint64, nodeCount, replicaCount, groupCount i
 	c.network = transport.NewMemory(c.Scheduler)
 	c.network.Route = func(from, to transport.Peer, _ transport.Protocol, _ []byte) (time.Duration, bool) {
 		c.packetCount++
-		isDelivered := !nodesByName[from.Name].isIsolated && !nodesByName[to.Name].isIsolated && c.Random.Float64() >= c.lossRate
+		receiver := nodesByName[to.Name]
+		isDelivered := !nodesByName[from.Name].isIsolated && !receiver.isIsolated && !receiver.isInboundBlocked && c.Random.Float64() >= c.lossRate
 		return c.delay + c.drawDuration(c.jitter), isDelivered
 	}
 	return c

@@ -277,7 +277,7 @@ func (g *group) updateLeadership() {
 		g.stopLeading()
 	}
 	if isLeader && g.leadingTerm == 0 && g.storage.getPosition(g.storage.appliedIndex).Term == term {
-		g.leadingTerm, g.maintenance = term, maintenanceState{trimIndex: g.maintenance.trimIndex}
+		g.leadingTerm, g.maintenance = term, maintenanceState{trimIndex: g.maintenance.trimIndex, heardAtTick: g.maintenance.heardAtTick}
 		g.host.config.Logger.Info("leading", "group", g.id, "term", term)
 		g.machine.StartLeading(fleet.Fence{Epoch: term >> epochShift, Term: term & (1<<epochShift - 1)})
 	}

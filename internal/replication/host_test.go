@@ -21,17 +21,21 @@ func measureFailover(t *testing.T, seed uint64, delay time.Duration, injectFault
 	c.waitUntil("the preferred leader", convergenceTimeout, func() bool { return c.isSettled() && c.nodes[0].isLeading(0) })
 	c.startLoad(50 * time.Millisecond)
 	c.RunFor(500*time.Millisecond + c.drawDuration(200*time.Millisecond))
-	start := c.Now()
+	start, fence := c.Now(), c.fences[0]
 	injectFault(c)
 	c.waitUntil("a new leader", 5*time.Second, func() bool { return c.nodes[1].isLeading(0) || c.nodes[2].isLeading(0) })
+	if c.fences[0].Term != fence.Term+1 {
+		c.failTest("seed %d: the vote was split, and the fence went from %v to %v", seed, fence, c.fences[0])
+	}
 	return c.Now() - start
 }
 
 func TestLeaderFaultElectsASuccessor(t *testing.T) {
 	for name, injectFault := range map[string]func(*testCluster){
-		"crash":     func(c *testCluster) { c.crashNodes(c.nodes[0]) },
-		"pause":     func(c *testCluster) { c.nodes[0].loop.Pause() },
-		"partition": func(c *testCluster) { c.nodes[0].isIsolated = true },
+		"crash":             func(c *testCluster) { c.crashNodes(c.nodes[0]) },
+		"pause":             func(c *testCluster) { c.nodes[0].loop.Pause() },
+		"partition":         func(c *testCluster) { c.nodes[0].isIsolated = true },
+		"inbound partition": func(c *testCluster) { c.nodes[0].isInboundBlocked = true },
 	} {
 		for _, delay := range []time.Duration{200 * time.Microsecond, 40 * time.Millisecond, 80 * time.Millisecond} {
 			t.Run(fmt.Sprint(name, "/", delay), func(t *testing.T) {

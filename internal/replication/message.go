@@ -44,6 +44,8 @@ type raftMessage struct {
 	IsRejected                               bool
 	Context                                  []byte
 	Entries                                  []logEntry
+	// IsIsolated marks an append or heartbeat of a leader that hears no quorum.
+	IsIsolated bool
 }
 
 func (m *message) countBytes() (byteCount int) {

@@ -83,6 +83,7 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 	part := raftMessage{
 		Type: output.GetType(), Term: output.GetTerm(), LogTerm: output.GetLogTerm(), Index: output.GetIndex(),
 		Commit: output.GetCommit(), RejectHint: output.GetRejectHint(), IsRejected: output.GetReject(), Context: output.GetContext(),
+		IsIsolated: g.election.isIsolated && !g.hasHeardQuorum(),
 	}
 	if len(output.GetEntries()) == 0 {
 		g.sendMessage(output.GetTo(), &message{Raft: &part, isDeferrable: g.isDeferrable(output.GetTo(), &part)})
