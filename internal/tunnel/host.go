@@ -207,7 +207,9 @@ func (h *Host) receivePackets(packets [][]byte) {
 			h.stack.Stats().IP.MalformedPacketsReceived.Increment()
 			continue
 		}
-		h.inspectPacket(packet)
+		if isConsumed := h.inspectPacket(packet); isConsumed {
+			continue
+		}
 		inbound := stack.NewPacketBuffer(stack.PacketBufferOptions{Payload: buffer.MakeWithData(h.zeroWindows.filterInbound(packet))})
 		inbound.NetworkProtocolNumber, inbound.RXChecksumValidated = ipv4.ProtocolNumber, true
 		h.coalescer.Enqueue(inbound)
@@ -217,23 +219,39 @@ func (h *Host) receivePackets(packets [][]byte) {
 }
 
 // inspectPacket extracts what netstack does not expose: ACK numbers and ICMP errors.
-func (h *Host) inspectPacket(packet header.IPv4) {
+func (h *Host) inspectPacket(packet header.IPv4) (isConsumed bool) {
 	payload, protocol := packet.Payload(), packet.TransportProtocol()
 	switch {
 	case packet.FragmentOffset() != 0:
 	case protocol == tcp.ProtocolNumber && len(payload) >= header.TCPMinimumSize:
-		h.mutex.Lock()
-		connection := h.dialed[header.TCP(payload).DestinationPort()]
-		h.mutex.Unlock()
-		if connection != nil {
+		if connection := h.getDialed(header.TCP(payload).DestinationPort()); connection != nil {
 			connection.recordSegment(payload)
 		}
 	case protocol == icmp.ProtocolNumber4 && len(payload) >= header.ICMPv4MinimumSize:
+		if h.handleRebuildNotice(payload) {
+			return true
+		}
 		h.mutex.Lock()
 		handler := h.onICMPError
 		h.mutex.Unlock()
 		if kind := header.ICMPv4(payload).Type(); handler != nil && (kind == header.ICMPv4DstUnreachable || kind == header.ICMPv4TimeExceeded) {
 			handler(ICMPError{Type: payload[0], Code: payload[1], Packet: bytes.Clone(payload[header.ICMPv4MinimumSize:])})
+		}
+	}
+	return false
+}
+
+func (h *Host) getDialed(localPort uint16) *TCPConn {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.dialed[localPort]
+}
+
+func (h *Host) recordOutbound(packet []byte) {
+	h.zeroWindows.recordOutbound(packet)
+	if segment := getSegment(packet); segment != nil {
+		if connection := h.getDialed(segment.SourcePort()); connection != nil {
+			connection.recordOutbound(packet, segment)
 		}
 	}
 }
@@ -265,7 +283,7 @@ func (l *hostLink) WritePackets(list stack.PacketBufferList) (int, tcpip.Error) 
 	packets := make([][]byte, list.Len())
 	for index, packet := range list.AsSlice() {
 		packets[index] = bytes.Join(packet.AsSlices(), nil)
-		l.host.zeroWindows.recordOutbound(packets[index])
+		l.host.recordOutbound(packets[index])
 	}
 	l.host.device.Send(packets)
 	return len(packets), nil

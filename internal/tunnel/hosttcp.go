@@ -38,6 +38,8 @@ type TCPConn struct {
 	lastACK     uint32
 	acked       uint64
 	ackAdvanced chan struct{}
+	// oldestUnacked is the packet of the SYN, or the latest one that starts at lastACK. It may be empty.
+	oldestUnacked []byte
 }
 
 // DialTCP connects to remote. A refusal is reported as syscall.ECONNREFUSED.
@@ -61,12 +63,8 @@ func (h *Host) DialTCPFrom(ctx context.Context, localPort uint16, remote netip.A
 	queue.EventRegister(&entry)
 	defer queue.EventUnregister(&entry)
 	stackErr := endpoint.Connect(h.toFullAddress(remote))
-	if _, isStarted := stackErr.(*tcpip.ErrConnectStarted); isStarted {
-		select {
-		case <-writable:
-			stackErr = endpoint.LastError()
-		case <-ctx.Done():
-		}
+	if _, isStarted := stackErr.(*tcpip.ErrConnectStarted); isStarted && connection.waitForHandshake(ctx, writable) {
+		stackErr = endpoint.LastError()
 	}
 	switch stackErr.(type) {
 	case nil, *tcpip.ErrConnectionReset: // A reset after the handshake is for Read to report, after any data.
@@ -80,6 +78,24 @@ func (h *Host) DialTCPFrom(ctx context.Context, localPort uint16, remote netip.A
 	}
 	connection.Abort()
 	return nil, fmt.Errorf("connect to %s: %w", remote, err)
+}
+
+// waitForHandshake returns false if ctx ends before finished is signalled.
+func (c *TCPConn) waitForHandshake(ctx context.Context, finished <-chan struct{}) bool {
+	for repeatCount := 0; ; repeatCount++ {
+		var repeatDue <-chan time.Time
+		if repeatCount < synRepeatCount {
+			repeatDue = time.After(synRepeatInterval)
+		}
+		select {
+		case <-finished:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-repeatDue:
+			c.repeatSYN()
+		}
+	}
 }
 
 func (h *Host) bindTCP(queue *waiter.Queue, port uint16) (tcpip.Endpoint, uint16, error) {
@@ -175,8 +191,9 @@ func (c *TCPConn) recordSegment(segment header.TCP) {
 	defer c.mutex.Unlock()
 	if !c.hasSYN {
 		c.hasSYN, c.lastACK = segment.Flags().Contains(header.TCPFlagSyn), segment.AckNumber()
+		c.oldestUnacked = nil
 	} else if advance := int32(segment.AckNumber() - c.lastACK); advance > 0 {
-		c.lastACK = segment.AckNumber()
+		c.lastACK, c.oldestUnacked = segment.AckNumber(), c.oldestUnacked[:0]
 		c.acked += uint64(advance)
 		if c.ackAdvanced != nil {
 			close(c.ackAdvanced)

@@ -119,6 +119,16 @@ func TestRebuildContinuesFromThePeersACKAndTimestamp(t *testing.T) {
 	expectEqual(t, "quoted sequence number", quoted.SequenceNumber(), toSequence(s.record.PeerISN, 50))
 }
 
+func TestRebuildWithoutSavedBytesRevertsBackoffOnlyIfThePeerHasSent(t *testing.T) {
+	for offset, expectedCount := range map[int64]int{0: 0, 300: backoffUndoCount} {
+		s := newScript(t, Config{})
+		_, err := s.stack.Rebuild(s.record, Progress{Credit: 4096})
+		requireNoError(t, err)
+		s.sendSegments(s.buildSegment(flagACK, offset, 0, ""))
+		expectEqual(t, "ICMP count", len(s.icmp), expectedCount)
+	}
+}
+
 func TestRebuildEchoesNoTimestampToAPeerInItsHandshake(t *testing.T) {
 	s := newScript(t, Config{})
 	s.record.IsActive = true

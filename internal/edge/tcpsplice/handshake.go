@@ -120,8 +120,9 @@ func (c *Conn) finishSynchronizing(inbound *segment) {
 	if c.isRecovered || c.needsWindowUpdate() {
 		c.sendACK(sackList{})
 	}
-	if c.receiver.committed == 0 || c.receiver.finOffset != noFIN {
-		// During its handshake a peer treats an ICMP error as fatal.
+	hasPeerSent := c.receiver.committed > 0 || toOffset(c.record.PeerISN, inbound.sequence, 0) > 0
+	if !hasPeerSent || c.receiver.finOffset != noFIN {
+		// Until its application has seen the handshake complete, a peer treats an ICMP error as fatal.
 		return
 	}
 	// Each ICMP error reverts one doubling that the outage caused (RFC 6069).

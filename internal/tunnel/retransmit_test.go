@@ -1,0 +1,50 @@
+package tunnel
+
+import (
+	"sync"
+	"testing"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+// repeatOnlyDevice passes a SYN or a data segment only if it is an exact copy of an earlier
+// one. Netstack's own retransmissions are not, because they have later timestamps.
+type repeatOnlyDevice struct {
+	Device
+	sentPackets sync.Map
+	droppedData chan []byte
+}
+
+func (d *repeatOnlyDevice) Send(packets [][]byte) {
+	for _, packet := range packets {
+		segment := getSegment(packet)
+		hasData := len(segment.Payload()) > 0
+		if _, isRepeat := d.sentPackets.LoadOrStore(string(packet), true); isRepeat || !hasData && segment.Flags() != header.TCPFlagSyn {
+			d.Device.Send([][]byte{packet})
+		} else if hasData && len(d.droppedData) == 0 {
+			d.droppedData <- packet
+		}
+	}
+}
+
+func TestHostRepeatsItsSYNAndTheSegmentThatARebuildQuotes(t *testing.T) {
+	first, second := NewPipe(MTU)
+	startEchoHost(t, first)
+	link := &repeatOnlyDevice{Device: second, droppedData: make(chan []byte, 1)}
+	host := startHost(t, link, clientAddress)
+	conn := dialEcho(t, host)
+	requireValue(conn.Write([]byte("command")))
+	lost := <-link.droppedData
+	// Every prefix of the packet is quoted, so that truncated messages are covered too.
+	for length := range len(lost) {
+		notice := header.IPv4(append(make([]byte, header.IPv4MinimumSize+header.ICMPv4MinimumSize), lost[:length]...))
+		notice.Encode(&header.IPv4Fields{TotalLength: uint16(len(notice)), Protocol: uint8(header.ICMPv4ProtocolNumber)})
+		header.ICMPv4(notice.Payload()).SetType(header.ICMPv4DstUnreachable)
+		header.ICMPv4(notice.Payload()).SetCode(header.ICMPv4HostUnreachable)
+		first.Send([][]byte{notice})
+	}
+	waitUntil(t, "the bytes are acknowledged", func() bool {
+		acked, _ := conn.GetAckedBytes()
+		return acked == uint64(len("command"))
+	})
+}
