@@ -133,6 +133,8 @@ type ClaimDevice struct {
 	Gateway       string
 	Endpoint      netip.AddrPort
 	ExpectedEpoch uint64
+	// HeardAt is when the device last sent to Gateway. It is 0 for an adoption.
+	HeardAt fleet.Time
 }
 
 // Failure says why a command changed nothing.

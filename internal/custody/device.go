@@ -11,7 +11,9 @@ func (t *transaction) claimDevice(claim *ClaimDevice) {
 	owner := t.devices[claim.Device]
 	t.result.PreviousOwner = owner
 	isRepeat := owner.Gateway == claim.Gateway && owner.Epoch == claim.ExpectedEpoch+1
-	if claim.ExpectedEpoch != 0 && claim.ExpectedEpoch != owner.Epoch && !isRepeat {
+	// A partition can delay a claim until the device has moved on. An owner.HeardAt in the future proves nothing.
+	isStale := claim.HeardAt != 0 && claim.HeardAt < owner.HeardAt && owner.HeardAt <= t.now && owner.Gateway != claim.Gateway
+	if isStale || claim.ExpectedEpoch != 0 && claim.ExpectedEpoch != owner.Epoch && !isRepeat {
 		t.result.Failure, t.result.Owner = FailureFenced, owner
 		return
 	}
@@ -19,6 +21,9 @@ func (t *transaction) claimDevice(claim *ClaimDevice) {
 		owner.Epoch++
 	}
 	owner.Device, owner.Gateway = claim.Device, claim.Gateway
+	if claim.HeardAt != 0 {
+		owner.HeardAt = claim.HeardAt
+	}
 	if claim.Endpoint.IsValid() {
 		owner.Endpoint = claim.Endpoint
 	}

@@ -206,4 +206,6 @@ type DeviceOwner struct {
 	Gateway  string
 	Epoch    uint64
 	Endpoint netip.AddrPort
+	// HeardAt is that of the latest successful ClaimDevice that had one.
+	HeardAt fleet.Time
 }

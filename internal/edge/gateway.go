@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -17,12 +18,10 @@ import (
 )
 
 const (
-	// After a takeover, the handshake or a keepalive is repeated at doubling delays. That
+	// After a change of owner, the handshake or a keepalive is repeated at doubling delays. That
 	// repairs a lost message, and a last message of the old owner that made the client roam back.
-	firstConnectDelay = 250 * time.Millisecond
-	lastConnectDelay  = 4 * time.Second
-	// A device may have moved to another gateway during a claim that took slowClaimDuration.
-	slowClaimDuration     = time.Second
+	firstConnectDelay     = 250 * time.Millisecond
+	lastConnectDelay      = 4 * time.Second
 	endpointCheckInterval = 250 * time.Millisecond
 )
 
@@ -46,8 +45,11 @@ type gateway struct {
 	mutex   sync.RWMutex
 	devices map[netip.Addr]*ownedDevice
 	// trials has, by device address, the start time of the latest tryHandshake.
-	trials      sync.Map
-	misdirected misdirectedSources
+	trials sync.Map
+	// misdirected has the sources of messages for unknown sessions, and unidentified those of them that need a lookup.
+	misdirected, unidentified sourceSet
+	// releases has, by device address, the latest releasedSession.
+	releases sync.Map
 }
 
 // ownedDevice is a device that this gateway owns or is claiming.
@@ -81,6 +83,7 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 	config.Service.SetNoticeHandler(g.handleNotice)
 	g.workers.startTask(g.monitorOwnership)
 	g.workers.startTask(g.recoverMisdirectedDevices)
+	g.workers.startTask(g.lookUpMisdirectedDevices)
 	return g.Edge, nil
 }
 
@@ -165,8 +168,7 @@ func (g *gateway) serveDevice(device *ownedDevice, adopted *custody.DeviceOwner)
 	if errors.Is(context.Cause(device.ctx), shard.ErrFenced) {
 		g.incrementCounter(fencedDevices)
 	}
-	g.misdirected.releasedAt.Store(device.device, time.Now())
-	g.config.Server.Disconnect(device.address)
+	g.releaseSession(device)
 	device.waitForEnd()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -175,28 +177,27 @@ func (g *gateway) serveDevice(device *ownedDevice, adopted *custody.DeviceOwner)
 
 // claimDevice commits the ownership, starts the recovery of connections, and returns the committed endpoint.
 func (g *gateway) claimDevice(device *ownedDevice, adopted *custody.DeviceOwner) (netip.AddrPort, error) {
-	start := time.Now()
+	device.workers.startTask(device.prefetchConnections)
 	owner, err := g.commitClaim(device, adopted)
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
 	device.epoch.Store(owner.Epoch)
-	isSlow := time.Since(start) > slowClaimDuration
-	if isSlow {
-		g.config.Server.Disconnect(device.address)
-	}
 	if adopted != nil {
 		g.incrementCounter(adoptedDevices)
 		device.workers.startTask(func() { g.searchForPath(device, owner.Endpoint) })
 	}
-	if adopted != nil || isSlow {
-		g.config.Server.Connect(device.address, owner.Endpoint)
+	if adopted != nil || owner.Epoch > 1 {
+		connectDevice := func() {
+			g.config.Server.Connect(device.address, cmp.Or(g.config.Server.GetEndpoint(device.address), owner.Endpoint))
+		}
+		connectDevice()
 		device.workers.startTask(func() {
 			for delay := firstConnectDelay; delay <= lastConnectDelay && sleep.For(device.ctx, delay) == nil; delay *= 2 {
-				g.config.Server.Connect(device.address, owner.Endpoint)
+				connectDevice()
 			}
-			if device.ctx.Err() != nil { // Connect may have raced with serveDevice's Disconnect.
-				g.config.Server.Disconnect(device.address)
+			if device.ctx.Err() != nil { // Connect may have raced with serveDevice's release.
+				g.releaseSession(device)
 			}
 		})
 	}
@@ -205,23 +206,31 @@ func (g *gateway) claimDevice(device *ownedDevice, adopted *custody.DeviceOwner)
 	return owner.Endpoint, nil
 }
 
-// commitClaim claims unconditionally only on new traffic from the device. An
-// adoption without traffic succeeds only if the device has not moved since it was listed.
+// getTrafficAge returns the time since the device's latest authenticated message, or 0 if there was none.
+func (g *gateway) getTrafficAge(device *ownedDevice) time.Duration {
+	lastReceive := device.lastReceive.Load()
+	if lastReceive == 0 {
+		return 0
+	}
+	return time.Duration(max(g.gate.getTime()-lastReceive, 1))
+}
+
+// commitClaim fails if another gateway has heard the device more recently. An adoption
+// without traffic succeeds only if the device has not moved since it was listed.
 func (g *gateway) commitClaim(device *ownedDevice, adopted *custody.DeviceOwner) (owner custody.DeviceOwner, err error) {
 	if adopted == nil && !waitForSignal(device.ctx, device.activity) {
 		return owner, device.ctx.Err()
 	}
-	for hasTraffic := adopted == nil; ; {
-		var expectedEpoch uint64
-		if !hasTraffic {
-			expectedEpoch = adopted.Epoch
+	for {
+		start := g.gate.getTime()
+		claim := shard.DeviceClaim{Device: device.device, Endpoint: g.config.Server.GetEndpoint(device.address), TrafficAge: g.getTrafficAge(device)}
+		if claim.TrafficAge == 0 && adopted != nil {
+			claim.ExpectedEpoch = adopted.Epoch
 		}
-		owner, err = g.service.ClaimDevice(device.ctx, device.device, g.config.Server.GetEndpoint(device.address), expectedEpoch)
-		if err == nil || sleep.For(device.ctx, retryInterval) != nil {
-			return owner, err
-		}
-		hasTraffic = adopted == nil || len(device.activity) > 0
-		if hasTraffic && !waitForSignal(device.ctx, device.activity) || !hasTraffic && errors.Is(err, shard.ErrFenced) {
+		owner, err = g.service.ClaimDevice(device.ctx, claim)
+		switch isFenced := errors.Is(err, shard.ErrFenced); {
+		case isFenced && device.lastReceive.Load() > start: // The device sent here during the call.
+		case err == nil, isFenced, sleep.For(device.ctx, retryInterval) != nil, claim.TrafficAge != 0 && !waitForSignal(device.ctx, device.activity):
 			return owner, err
 		}
 	}
@@ -231,7 +240,8 @@ func (g *gateway) commitClaim(device *ownedDevice, adopted *custody.DeviceOwner)
 func (g *gateway) followEndpoint(device *ownedDevice, committed netip.AddrPort) error {
 	for waitForSignal(device.ctx, device.activity) {
 		if endpoint := g.config.Server.GetEndpoint(device.address); endpoint.IsValid() && endpoint != committed {
-			if _, err := g.service.ClaimDevice(device.ctx, device.device, endpoint, device.epoch.Load()); err == nil {
+			claim := shard.DeviceClaim{Device: device.device, Endpoint: endpoint, ExpectedEpoch: device.epoch.Load(), TrafficAge: g.getTrafficAge(device)}
+			if _, err := g.service.ClaimDevice(device.ctx, claim); err == nil {
 				committed = endpoint
 			} else if errors.Is(err, shard.ErrFenced) {
 				return err

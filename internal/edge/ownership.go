@@ -19,6 +19,8 @@ const (
 	stallTimeout = 350 * time.Millisecond
 	// A device that still sends here takeoverTimeout into a suspension has not been taken over.
 	takeoverTimeout = 2 * time.Second
+	// A gateway that starts, resumes or regains quorum hears the others one by one, so it takes none for dead during settleDuration.
+	settleDuration = time.Second
 	// verifyInterval bounds the effect of a lost shard.NoticeDeviceLost.
 	verifyInterval = 30 * time.Second
 )
@@ -55,16 +57,16 @@ func (t *transmitGate) recordTick() (wasStalled bool) {
 // monitorOwnership reconciles ownership after each pause or change of the live gateways, and periodically.
 func (g *gateway) monitorOwnership() {
 	var (
-		registry      *fleet.Registry
-		live          []string
-		lastReconcile time.Time
-		hadQuorum     bool
+		registry                 *fleet.Registry
+		live                     []string
+		nextReconcile, settledAt time.Time
+		hadQuorum                bool
 	)
 	// known also keeps gateways that have left the registry, since they may still own devices.
 	known, stopReconciling := map[string]bool{}, func() {}
 	for ticks := time.Tick(monitorInterval); waitForSignal(g.ctx, ticks); {
 		if g.gate.recordTick() {
-			lastReconcile = time.Time{}
+			nextReconcile, settledAt = time.Time{}, time.Now().Add(settleDuration)
 		}
 		if current := g.config.Registry(); current == nil {
 			continue
@@ -78,13 +80,20 @@ func (g *gateway) monitorOwnership() {
 		previous := live
 		live = g.service.ListLiveGateways()
 		hasQuorum := registry.CountShards() > 0 && registry.HasQuorum(live)
-		switch {
+		if !hadQuorum {
+			nextReconcile, settledAt = time.Time{}, time.Now().Add(settleDuration)
+		}
+		switch now := time.Now(); {
 		case !hasQuorum && hadQuorum:
 			stopReconciling()
 			g.gate.suspendTransmission()
-		case hasQuorum && (!hadQuorum || !slices.Equal(live, previous) || time.Since(lastReconcile) > verifyInterval):
+		case !hasQuorum, slices.Equal(live, previous) && now.Before(nextReconcile):
+		case now.Before(settledAt):
 			stopReconciling()
-			stopReconciling, lastReconcile = g.startReconciling(known, live), time.Now()
+			stopReconciling, nextReconcile = g.startReconciling(nil, live), settledAt
+		default:
+			stopReconciling()
+			stopReconciling, nextReconcile = g.startReconciling(known, live), now.Add(verifyInterval)
 		}
 		hadQuorum = hasQuorum
 	}
@@ -104,15 +113,20 @@ func (g *gateway) startReconciling(known map[string]bool, live []string) context
 	}
 	suspendedAt := g.gate.suspendedAt.Load()
 	startRetrying(func() error { return g.verifyOwnership(ctx, suspendedAt) })
+	adoptShare := func(owners []custody.DeviceOwner) {
+		g.adoptDevices(ctx, slices.DeleteFunc(slices.Clone(owners), func(owner custody.DeviceOwner) bool {
+			return live[int(owner.Device)%len(live)] != g.config.Name
+		}))
+	}
 	for name := range known {
 		if slices.Contains(live, name) {
 			continue
 		}
 		startRetrying(func() error {
+			// The complete list waits for the slowest shard's election, and for a commit after it.
+			g.service.VisitDevices(ctx, name, adoptShare)
 			owners, err := g.service.ListDevices(ctx, name)
-			g.adoptDevices(ctx, slices.DeleteFunc(owners, func(owner custody.DeviceOwner) bool {
-				return live[int(owner.Device)%len(live)] != g.config.Name
-			}))
+			adoptShare(owners)
 			return err
 		})
 	}
@@ -131,7 +145,7 @@ func (g *gateway) verifyOwnership(ctx context.Context, suspendedAt int64) error 
 		}
 		for _, device := range claimed {
 			if device.ctx.Err() == nil && epochs[device.device] != device.epoch.Load() {
-				g.config.Server.Disconnect(device.address)
+				g.releaseSession(device)
 				device.cancel(shard.ErrFenced)
 			}
 		}

@@ -96,7 +96,8 @@ func (m groupMember) OpenStream(ctx context.Context, request shard.OpenRequest) 
 	return m.Service.OpenStream(ctx, request)
 }
 
-func (m groupMember) ClaimDevice(_ context.Context, device fleet.DeviceID, endpoint netip.AddrPort, expectedEpoch uint64) (custody.DeviceOwner, error) {
+func (m groupMember) ClaimDevice(_ context.Context, claim shard.DeviceClaim) (custody.DeviceOwner, error) {
+	device, endpoint, expectedEpoch := claim.Device, claim.Endpoint, claim.ExpectedEpoch
 	m.group.mutex.Lock()
 	defer m.group.mutex.Unlock()
 	owner := m.group.owners[device]
@@ -122,6 +123,11 @@ func (m groupMember) ListDevices(_ context.Context, gateway string) ([]custody.D
 	m.group.mutex.Lock()
 	defer m.group.mutex.Unlock()
 	return slices.DeleteFunc(slices.Collect(maps.Values(m.group.owners)), func(owner custody.DeviceOwner) bool { return owner.Gateway != gateway }), nil
+}
+
+func (m groupMember) VisitDevices(ctx context.Context, gateway string, visit func([]custody.DeviceOwner)) {
+	owners, _ := m.ListDevices(ctx, gateway)
+	visit(owners)
 }
 
 func TestSuccessorRebuildsConnectionOfSilentClient(t *testing.T) {

@@ -17,6 +17,9 @@ const (
 	maxRebuildSlotDuration = 200 * time.Millisecond
 )
 
+// prefetchDelay exceeds the duration of a claim within one site.
+const prefetchDelay = 20 * time.Millisecond
+
 func (p *peer) handleUnknownFlow(request *tcpsplice.Request) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -40,6 +43,18 @@ func (p *peer) takeUnknownFlows() []*tcpsplice.Request {
 
 func (p *peer) listConnections() ([]custody.StreamInfo, error) {
 	return p.edge.service.ListConnections(p.ctx, 0, p.device)
+}
+
+// prefetchConnections overlaps a lookup with a slow claim, which saves a commit's duration between distant gateways.
+func (p *peer) prefetchConnections() {
+	select {
+	case <-p.claimed:
+	case <-p.ctx.Done():
+	case <-time.After(prefetchDelay):
+		if infos, _ := p.listConnections(); waitForSignal(p.ctx, p.claimed) { // recoverConnections repeats the lookup.
+			p.rebuildConnections(slices.DeleteFunc(infos, func(info custody.StreamInfo) bool { return info.State == custody.StateQueued && info.SavedBytes > 0 }), false)
+		}
+	}
 }
 
 // recoverConnections rebuilds all connections of a new peer, since one that only receives stays silent.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"net/netip"
+	"sync"
+	"time"
 
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
@@ -15,21 +17,33 @@ import (
 
 const maxPendingNotices = 4096
 
+// DeviceClaim is the argument of Service.ClaimDevice.
+type DeviceClaim struct {
+	Device   fleet.DeviceID
+	Endpoint netip.AddrPort
+	// ExpectedEpoch, unless 0, must be the current epoch.
+	ExpectedEpoch uint64
+	// TrafficAge, unless 0, is the time since the device's latest message here. No other gateway may have claimed it on a later one.
+	TrafficAge time.Duration
+}
+
+type deviceQuery struct {
+	Gateway        string
+	IsLinearizable bool
+}
+
 // ClaimDevice implements Service.
-func (h *Host) ClaimDevice(
-	ctx context.Context, device fleet.DeviceID, endpoint netip.AddrPort, expectedEpoch uint64,
-) (custody.DeviceOwner, error) {
-	return loop.Await(ctx, h.config.Loop, func(done func(custody.DeviceOwner, error)) func() {
-		return h.StartClaimDevice(device, endpoint, expectedEpoch, done)
-	})
+func (h *Host) ClaimDevice(ctx context.Context, claim DeviceClaim) (custody.DeviceOwner, error) {
+	return loop.Await(ctx, h.config.Loop, func(done func(custody.DeviceOwner, error)) func() { return h.StartClaimDevice(claim, done) })
 }
 
 // StartClaimDevice is Service.ClaimDevice for code on the loop.
-func (h *Host) StartClaimDevice(
-	device fleet.DeviceID, endpoint netip.AddrPort, expectedEpoch uint64, done func(custody.DeviceOwner, error),
-) (cancel func()) {
-	claim := custody.ClaimDevice{Device: device, Gateway: h.config.Name, Endpoint: endpoint, ExpectedEpoch: expectedEpoch}
-	return methodClaimDevice.Call(h.router, h.findDeviceShard(device), claim, h.getCallOptions(), func(reply claimReply, _ []byte, err error) {
+func (h *Host) StartClaimDevice(claim DeviceClaim, done func(custody.DeviceOwner, error)) (cancel func()) {
+	command := custody.ClaimDevice{Device: claim.Device, Gateway: h.config.Name, Endpoint: claim.Endpoint, ExpectedEpoch: claim.ExpectedEpoch}
+	if now := h.config.Clock.Now(); now != 0 && claim.TrafficAge != 0 {
+		command.HeardAt = now.Add(-claim.TrafficAge)
+	}
+	return methodClaimDevice.Call(h.router, h.findDeviceShard(claim.Device), command, h.getCallOptions(), func(reply claimReply, _ []byte, err error) {
 		done(reply.Owner, cmp.Or(err, failureErrors[reply.Failure]))
 	})
 }
@@ -52,11 +66,29 @@ func (h *Host) ReportUnreachable(gateway string, device fleet.DeviceID, endpoint
 
 // ListDevices implements Service.
 func (h *Host) ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error) {
-	return gatherFromShards(ctx, h, h.listShards(0, 0), methodListDevices, gateway)
+	return gatherFromShards(ctx, h, h.listShards(0, 0), methodListDevices, deviceQuery{Gateway: gateway, IsLinearizable: true})
 }
 
-func (r *replica) handleListDevices(call *rpc.Incoming[string, []custody.DeviceOwner]) {
-	r.runAfterBarrier(func() { call.Reply(r.machine.ListDevices(call.Request), nil) })
+// VisitDevices implements Service.
+func (h *Host) VisitDevices(ctx context.Context, gateway string, visit func([]custody.DeviceOwner)) {
+	var calls sync.WaitGroup
+	for _, shard := range h.listShards(0, 0) {
+		calls.Go(func() {
+			if owners, err := methodListDevices.Invoke(ctx, h.router, shard, deviceQuery{Gateway: gateway}, h.getCallOptions()); err == nil {
+				visit(owners)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (r *replica) handleListDevices(call *rpc.Incoming[deviceQuery, []custody.DeviceOwner]) {
+	sendReply := func() { call.Reply(r.machine.ListDevices(call.Request.Gateway), nil) }
+	if call.Request.IsLinearizable {
+		r.runAfterBarrier(sendReply)
+	} else {
+		sendReply()
+	}
 }
 
 func (r *replica) handleGetDevice(call *rpc.Incoming[fleet.DeviceID, custody.DeviceOwner]) {

@@ -123,7 +123,7 @@ func (h *Host) UpdateRegistry() {
 func (h *Host) SetNoticeHandler(handler func(Notice)) { h.noticeHandler.Store(&handler) }
 
 // ListLiveGateways implements Service.
-func (h *Host) ListLiveGateways() []string { return h.router.ListLiveGateways() }
+func (h *Host) ListLiveGateways() []string { return h.router.ListTwoWayGateways() }
 
 func (h *Host) isOnBoard() bool { return h.config.BootID != 0 }
 

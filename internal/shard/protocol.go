@@ -19,7 +19,7 @@ const (
 	methodSendDatagrams   rpc.Method[datagramBatch, []*RefusalError]      = "send_datagrams"
 	methodClaimDevice     rpc.Method[custody.ClaimDevice, claimReply]     = "claim_device"
 	methodGetDevice       rpc.Method[fleet.DeviceID, custody.DeviceOwner] = "get_device"
-	methodListDevices     rpc.Method[string, []custody.DeviceOwner]       = "list_devices"
+	methodListDevices     rpc.Method[deviceQuery, []custody.DeviceOwner]  = "list_devices"
 	methodListConnections rpc.Method[StreamFilter, []custody.StreamInfo]  = "list_connections"
 	methodListStreams     rpc.Method[StreamFilter, []custody.StreamInfo]  = "list_streams"
 	methodListEvents      rpc.Method[eventsRequest, []custody.Event]      = "list_events"

@@ -66,13 +66,16 @@ type Service interface {
 	SetNoticeHandler(handler func(Notice))
 
 	// ClaimDevice makes this gateway the device's owner, or updates its endpoint.
-	// If expectedEpoch is not 0 and not the current epoch, it fails with ErrFenced.
-	ClaimDevice(ctx context.Context, device fleet.DeviceID, endpoint netip.AddrPort, expectedEpoch uint64) (custody.DeviceOwner, error)
+	// It fails with ErrFenced if the claim is out of date.
+	ClaimDevice(ctx context.Context, claim DeviceClaim) (custody.DeviceOwner, error)
 	// ReportUnreachable sends NoticeDeviceUnreachable to another gateway, without blocking.
 	ReportUnreachable(gateway string, device fleet.DeviceID, endpoint netip.AddrPort)
 	// ListDevices returns the devices that a gateway owns, linearizably.
 	ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error)
-	// ListLiveGateways returns this gateway and those heard within the last half second, sorted.
+	// VisitDevices passes visit the devices that a gateway owns, one shard's at a time and concurrently.
+	// It does not wait for a commit, so it may miss the latest claims.
+	VisitDevices(ctx context.Context, gateway string, visit func([]custody.DeviceOwner))
+	// ListLiveGateways returns this gateway and those that it has exchanged messages with, both ways, within the last half second, sorted.
 	ListLiveGateways() []string
 
 	// GetStream returns a stream. The caller checks who may see it.

@@ -223,7 +223,7 @@ func TestConnectionCommittedAfterItsEdgeEndedIsOfferedToTheOwner(t *testing.T) {
 	f := startFixture(t, shardtest.NewRecords())
 	notices := make(chan shard.Notice, 1)
 	f.Ground.SetNoticeHandler(func(notice shard.Notice) { notices <- notice })
-	require(f.Ground.ClaimDevice(f.ctx, 1, netip.AddrPort{}, 0))
+	require(f.Ground.ClaimDevice(f.ctx, shard.DeviceClaim{Device: 1}))
 	request := demoRequest
 	request.Key, request.Connection = "syn", []byte("record")
 	ctx, cancel := context.WithCancel(f.ctx)

@@ -117,6 +117,16 @@ func (s *Server) Connect(address netip.Addr, endpoint netip.AddrPort) {
 	}
 }
 
+// RenewSession starts a handshake with a device, and keeps its current session until that completes.
+func (s *Server) RenewSession(address netip.Addr) {
+	if known := s.getPeer(address); known != nil {
+		known.mutex.Lock()
+		defer known.mutex.Unlock()
+		known.initiatedAt = time.Time{}
+		known.requestSession()
+	}
+}
+
 // Disconnect removes a device's session and timers. The device may start a new handshake.
 func (s *Server) Disconnect(address netip.Addr) {
 	s.peerMutex.Lock()

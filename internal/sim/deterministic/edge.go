@@ -3,7 +3,6 @@ package deterministic
 import (
 	"errors"
 	"maps"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -78,7 +77,7 @@ func (s *simulation) startSession(client *host, target *process) {
 			e.startServing()
 			return
 		}
-		target.shards.StartClaimDevice(client.device, netip.AddrPort{}, 0, func(owner custody.DeviceOwner, err error) {
+		target.shards.StartClaimDevice(shard.DeviceClaim{Device: client.device}, func(owner custody.DeviceOwner, err error) {
 			if e.epoch = owner.Epoch; err != nil {
 				e.endSession()
 			} else {

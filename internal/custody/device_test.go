@@ -1,0 +1,31 @@
+package custody
+
+import (
+	"testing"
+
+	"passvpn/internal/fleet"
+)
+
+func TestDeviceBelongsToTheGatewayThatHeardItLast(t *testing.T) {
+	machine := NewMachine(1, false)
+	for index, step := range []struct {
+		description   string
+		now           fleet.Time
+		claim         ClaimDevice
+		expectedOwner string
+	}{
+		{"first claim", 21, ClaimDevice{Gateway: "a", HeardAt: 20}, "a"},
+		{"claim that a partition delayed", 30, ClaimDevice{Gateway: "b", HeardAt: 10}, "a"},
+		{"adoption", 50, ClaimDevice{Gateway: "c", ExpectedEpoch: 1}, "c"},
+		{"delayed claim after an adoption", 51, ClaimDevice{Gateway: "b", HeardAt: 10}, "c"},
+		{"claim that crossed the adoption", 52, ClaimDevice{Gateway: "b", HeardAt: 45}, "b"},
+		{"adoption at an old epoch", 53, ClaimDevice{Gateway: "a", ExpectedEpoch: 1}, "b"},
+		{"claim after the cluster time was set back", 6, ClaimDevice{Gateway: "a", HeardAt: 5}, "a"},
+	} {
+		step.claim.Device = 1
+		result := machine.Apply(uint64(index+1), &Command{Now: step.now, ClaimDevice: &step.claim}, 0)
+		if owner := machine.GetDeviceOwner(1).Gateway; owner != step.expectedOwner || (result.Failure == FailureNone) != (owner == step.claim.Gateway) {
+			t.Fatalf("%s: owner is %q with failure %d, expected %q", step.description, owner, result.Failure, step.expectedOwner)
+		}
+	}
+}

@@ -1,0 +1,57 @@
+package edge
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/shard"
+	"passvpn/internal/shard/shardtest"
+)
+
+// rejectedClaims rejects all claims until accepting is closed.
+type rejectedClaims struct {
+	shard.Service
+	accepting chan struct{}
+}
+
+func (s rejectedClaims) ClaimDevice(ctx context.Context, claim shard.DeviceClaim) (custody.DeviceOwner, error) {
+	select {
+	case <-s.accepting:
+		return s.Service.ClaimDevice(ctx, claim)
+	default:
+		return custody.DeviceOwner{}, shard.ErrFenced
+	}
+}
+
+func TestGatewayRestoresAReleasedSessionWhoseEndpointWasNeverCommitted(t *testing.T) {
+	t.Parallel()
+	f := startSpaceSegment(t, shardtest.NewRecords())
+	service := rejectedClaims{f.Ground, make(chan struct{})}
+	gateway, endpoint := f.startGateway(shardtest.GatewayName, service)
+	f.startEngineer()
+	floating := f.moveClientToFloatingAddress(endpoint)
+	f.waitUntil("the session is released", func() bool { return gateway.GetCounters().Totals["fenced_devices"] > 0 })
+	floating.dropsInitiations.Store(true)
+	close(service.accepting)
+	f.saveBytes([]byte("command"))
+}
+
+// partialView is gateway-3 just after a partition: it hears gateway-2, but not yet gateway-1.
+type partialView struct{ groupMember }
+
+func (partialView) ListLiveGateways() []string { return gatewayNames[1:] }
+
+func TestGatewayThatJustGainedQuorumAdoptsNoDevice(t *testing.T) {
+	t.Parallel()
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	f.waitUntil("the device is claimed", func() bool { return group.getOwner(1).Epoch == 1 })
+	_ = group.edges[2].Close()
+	start := time.Now()
+	f.startGateway(gatewayNames[2], partialView{groupMember{f.Ground, group, gatewayNames[2]}})
+	f.waitUntil("the device is adopted", func() bool { return group.getOwner(1).Epoch > 1 })
+	if elapsed := time.Since(start); elapsed < settleDuration {
+		t.Errorf("the device was adopted after %v, expected at least %v", elapsed, settleDuration)
+	}
+}
