@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -87,7 +88,7 @@ func requireText(t *testing.T, actual, expected string) {
 
 func TestFleetChangesUnderLoad(t *testing.T) {
 	t.Parallel()
-	d := startDeployment(t, 0)
+	d := startDeploymentWithSettings(t, `"shard_count": 1`)
 	loads := []*echoLoad{d.startEchoLoad(0)}
 	d.runAsOperator(0, "cluster", "add-station", "gs-02")
 	d.startNodes("station", "gs-02")
@@ -105,6 +106,14 @@ func TestFleetChangesUnderLoad(t *testing.T) {
 	d.runAsOperator(0, "fleet", "station", "remove", "gs-01")
 	d.requireProgress("the change of station", loads)
 
+	// These fill the only shard, so sat-003 is on an added one.
+	for index := range 10 {
+		d.runAsOperator(0, "cluster", "add-spacecraft", fmt.Sprint("spare-", index), "--customer", "acme")
+	}
+	waitUntil(d.ctx, t, "the cluster has added shards", func() bool {
+		var status api.Status
+		return d.fetchReport(&status, "status") && len(status.Groups) > 2
+	})
 	d.runAsOperator(0, "cluster", "add-spacecraft", "sat-003", "--customer", "acme")
 	d.startSpacecraft("sat-003")
 	d.addContact("gs-02", "sat-003")

@@ -33,11 +33,11 @@ type idCounters struct {
 
 // completeRecords fills the zero IDs, references, addresses and shards of added.
 func completeRecords(current *fleet.Registry, added *fleet.Records, lastIDs *idCounters) error {
-	if len(added.Groups) > 0 && len(current.Groups) > 0 {
-		return fmt.Errorf("%w: group %d cannot be added: the shard count is fixed at %d", ErrInvalid, added.Groups[0].Group, current.CountShards())
-	}
 	for index := range added.Groups {
-		added.Groups[index].Epoch = max(added.Groups[index].Epoch, 1)
+		row := &added.Groups[index]
+		if row.Epoch = max(row.Epoch, 1); len(current.Groups) > 0 {
+			row.Epoch, row.IsAdded = 1, true
+		}
 	}
 	spacecraft, spacecraftErr := allocateIDs("spacecraft", added.Spacecraft, &lastIDs.Spacecraft, func(row *fleet.Spacecraft) *fleet.SpacecraftID { return &row.ID })
 	customer, customerErr := allocateIDs("customer", added.Customers, &lastIDs.Customer, func(row *fleet.Customer) *fleet.CustomerID { return &row.ID })

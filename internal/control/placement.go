@@ -9,7 +9,17 @@ import (
 const (
 	shardReplicaCount      = 3
 	maxControlReplicaCount = 5
+	// A shard of this size is between passes for over a third of the time. See journal/placement.md.
+	spacecraftPerShard = 12
+	newShardCount      = 4
+	// MaxShardCount limits the shards of a cluster.
+	MaxShardCount = 1024
 )
+
+// ComputeShardCount returns the default number of shards of a new cluster.
+func ComputeShardCount(gatewayCount, spacecraftCount int) int {
+	return min(max(4*gatewayCount, spacecraftCount/spacecraftPerShard+1), MaxShardCount)
+}
 
 // BuildPlacement returns the first placement of a cluster: the control group on
 // 5 gateways if there are that many, otherwise on up to 3, and shardCount shards

@@ -39,11 +39,17 @@ type ClusterState struct {
 	Members map[fleet.GroupID]GroupMembers
 	// Dead gateways have been unreachable for so long that their replicas are rebuilt elsewhere.
 	Live, Dead []string
+	// MayBalancePasses allows changes of leaders for the passes of the next minutes.
+	MayBalancePasses bool
 }
 
 // Moves is the next step toward the best placement.
 type Moves struct {
 	Placements []fleet.Placement
+	// NewShards give further spacecraft room.
+	NewShards []fleet.Placement
+	// IsForPasses says that Placements only change leaders for the passes of the next minutes.
+	IsForPasses bool
 	// IsDeferrable says that the step only balances load, and that a pass of its shard is in progress or imminent.
 	IsDeferrable bool
 	// IsBalanced says that every group is at its placement, and that no move is left.
@@ -57,14 +63,24 @@ type planner struct {
 	targets                 []string
 	groupLoad               map[fleet.GroupID]float64
 	replicaLoad, leaderLoad map[string]float64
+	// A shard is in a pass if it has a contact within twice passWindowStart, and in contact if it has one before passWindowEnd.
+	isInPass, isInContact map[fleet.GroupID]bool
 }
 
 // PlanMoves changes at most one replica of each group. Groups leave dead and
-// draining gateways first. Only a cluster at rest is balanced, one group at a time.
+// draining gateways first. Only a cluster at rest is balanced by daily load, one group at a time.
 func PlanMoves(state ClusterState) Moves {
 	p := newPlanner(state)
-	if repairs := p.planRepairs(); len(repairs) > 0 || !p.isAtRest() {
+	if repairs := p.planRepairs(); len(repairs) > 0 {
 		return Moves{Placements: repairs}
+	}
+	if state.MayBalancePasses && p.needsPassBalance() {
+		if placements := p.planPassMoves(); len(placements) > 0 {
+			return Moves{Placements: placements, IsForPasses: true}
+		}
+	}
+	if shards := p.planNewShards(); len(shards) > 0 || !p.isAtRest() {
+		return Moves{NewShards: shards}
 	}
 	for _, findMove := range []func(fleet.Placement) ([]string, float64){p.findZoneMove, p.findReplicaMove, p.findLeaderMove} {
 		var best Moves
@@ -74,7 +90,7 @@ func PlanMoves(state ClusterState) Moves {
 			if replicas == nil {
 				continue
 			}
-			isInContact := p.isInContact(placement.Group)
+			isInContact := p.isInContact[placement.Group]
 			if best.Placements == nil || best.IsDeferrable && !isInContact || best.IsDeferrable == isInContact && gain > bestGain {
 				best, bestGain = Moves{Placements: []fleet.Placement{{Group: placement.Group, Replicas: replicas}}, IsDeferrable: isInContact}, gain
 			}
@@ -90,6 +106,7 @@ func newPlanner(state ClusterState) *planner {
 	p := &planner{
 		ClusterState: state, registry: state.View.Registry,
 		groupLoad: map[fleet.GroupID]float64{}, replicaLoad: map[string]float64{}, leaderLoad: map[string]float64{},
+		isInPass: map[fleet.GroupID]bool{}, isInContact: map[fleet.GroupID]bool{},
 	}
 	for _, gateway := range p.registry.Gateways {
 		if !gateway.IsDraining && slices.Contains(state.Live, gateway.Name) {
@@ -101,6 +118,9 @@ func newPlanner(state ClusterState) *planner {
 		for _, contact := range state.View.Plan.ListSpacecraftContacts(spacecraft.Name, state.Now, state.Now.Add(loadWindow)) {
 			bits := float64(contact.Rates[0].UplinkBPS+contact.Rates[0].DownlinkBPS) * contact.End.Sub(contact.Start).Seconds()
 			shardBits[spacecraft.Shard], totalBits = shardBits[spacecraft.Shard]+bits, totalBits+bits
+			if delay := contact.Start.Sub(state.Now); delay < passWindowEnd {
+				p.isInContact[spacecraft.Shard], p.isInPass[spacecraft.Shard] = true, p.isInPass[spacecraft.Shard] || delay < 2*passWindowStart
+			}
 		}
 	}
 	for _, placement := range p.registry.Groups {
@@ -126,19 +146,36 @@ func (p *planner) isLeaving(name string) bool {
 }
 
 func (p *planner) isAtRest() bool {
-	for _, placement := range p.registry.Groups {
-		if members := p.Members[placement.Group]; !members.IsAtPlacement(placement.Replicas) ||
-			slices.ContainsFunc(placement.Replicas, func(name string) bool { return !p.isTarget(name) }) {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(p.registry.Groups, func(placement fleet.Placement) bool { return !p.isGroupAtRest(placement) })
 }
 
-func (p *planner) isInContact(group fleet.GroupID) bool {
-	return slices.ContainsFunc(p.registry.Spacecraft, func(spacecraft fleet.Spacecraft) bool {
-		return spacecraft.Shard == group && len(p.View.Plan.ListSpacecraftContacts(spacecraft.Name, p.Now, p.Now.Add(time.Minute))) > 0
-	})
+func (p *planner) isGroupAtRest(placement fleet.Placement) bool {
+	return p.Members[placement.Group].IsAtPlacement(placement.Replicas) &&
+		!slices.ContainsFunc(placement.Replicas, func(name string) bool { return !p.isTarget(name) })
+}
+
+// planNewShards adds shards once all are full. A spacecraft never changes its
+// shard, so this keeps shards small enough to spread without moving any queue.
+func (p *planner) planNewShards() (shards []fleet.Placement) {
+	shardCount := p.registry.CountShards()
+	spacecraftCounts := make([]int, shardCount+1)
+	for index := range p.registry.Spacecraft {
+		spacecraftCounts[p.registry.Spacecraft[index].Shard]++
+	}
+	// A group starts only with all of its replicas, so they must be live.
+	replicaCount := min(shardReplicaCount, len(p.registry.Gateways))
+	if shardCount == 0 || slices.Min(spacecraftCounts[1:]) < spacecraftPerShard || len(p.targets) < replicaCount {
+		return nil
+	}
+	for group := shardCount + 1; group <= min(shardCount+newShardCount, MaxShardCount); group++ {
+		var replicas []string
+		for range replicaCount {
+			replicas = append(replicas, p.findDestination(replicas, replicas))
+		}
+		p.addLoad(replicas, 1)
+		shards = append(shards, fleet.Placement{Group: fleet.GroupID(group), Replicas: replicas})
+	}
+	return shards
 }
 
 func (p *planner) planRepairs() (repairs []fleet.Placement) {
@@ -154,7 +191,9 @@ func (p *planner) planRepairs() (repairs []fleet.Placement) {
 		if repaired := p.findRepair(placement); repaired != nil && movingCount < maxMovingGroupCount {
 			replicas, movingCount = repaired, movingCount+1
 		}
-		if successors := p.listSuccessors(replicas); p.isLeaving(replicas[0]) && len(successors) > 0 {
+		// A group that moves before it has a log cannot start.
+		_, hasLeader := p.Members[placement.Group]
+		if successors := p.listSuccessors(replicas); p.isLeaving(replicas[0]) && len(successors) > 0 && (hasLeader || placement.Epoch > 1) {
 			replicas = moveToFront(replicas, successors[0])
 		}
 		if !slices.Equal(replicas, placement.Replicas) {
@@ -258,6 +297,9 @@ func (p *planner) listSuccessors(replicas []string) []string {
 }
 
 func (p *planner) findLeaderMove(placement fleet.Placement) ([]string, float64) {
+	if p.isInContact[placement.Group] && p.needsPassBalance() { // planPassMoves chooses its leader.
+		return nil, 0
+	}
 	for _, successor := range p.listSuccessors(placement.Replicas) {
 		if gain := p.leaderLoad[placement.Replicas[0]] - p.leaderLoad[successor]; p.isImbalanced(placement.Group, gain) {
 			return moveToFront(placement.Replicas, successor), gain

@@ -126,7 +126,7 @@ func TestRejectedRegistryChangeChangesNothing(t *testing.T) {
 		"two rules for port":    {Add: fleet.Records{Customers: []fleet.Customer{{Name: "c", PortRules: []fleet.PortRule{{Port: 1}, {Port: 1}}}}}},
 		"overlaps that of":      {Add: fleet.Records{Spacecraft: []fleet.Spacecraft{{Name: "s", Prefix: netip.MustParsePrefix("10.128.1.128/25")}}}},
 		"expected one of":       {Add: fleet.Records{Payloads: []fleet.Payload{{Name: "p", Spacecraft: 1, Customer: 1, Address: netip.MustParseAddr("10.128.2.9")}}}},
-		"shard count is fixed":  {Add: fleet.Records{Groups: []fleet.Placement{{Group: 3}}}},
+		"placement is missing":  {Add: fleet.Records{Groups: []fleet.Placement{{Group: 4}}}},
 		"cannot change":         {Update: fleet.Records{Engineers: []fleet.Engineer{{ID: 1, Customer: 2}}}},
 		"not found: customer 9": {Update: fleet.Records{Customers: []fleet.Customer{{ID: 9}}}},
 		"refers to customer 1":  {Remove: fleet.Records{Customers: []fleet.Customer{{ID: 1}}}},

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 
+	"passvpn/internal/control"
 	"passvpn/internal/fleet"
 	"passvpn/internal/node"
 )
@@ -23,7 +24,6 @@ const (
 	defaultWireGuardPort = "51820"
 	// The shard count never changes, so the default leaves two shards each for 12 gateways.
 	minDefaultShardCount = 24
-	maxShardCount        = 1024
 	// OperatorAccount is the first account of every deployment.
 	OperatorAccount = "operator"
 )
@@ -157,11 +157,11 @@ func (f *FleetFile) buildDescription() (description Description, err error) {
 	switch {
 	case f.Version != fileVersion:
 		return description, fmt.Errorf("version is %d, expected %d", f.Version, fileVersion)
-	case f.ShardCount < 0 || f.ShardCount > maxShardCount:
-		return description, fmt.Errorf("shard_count is %d, expected 1 to %d", f.ShardCount, maxShardCount)
+	case f.ShardCount < 0 || f.ShardCount > control.MaxShardCount:
+		return description, fmt.Errorf("shard_count is %d, expected 1 to %d", f.ShardCount, control.MaxShardCount)
 	}
 	description = Description{
-		ShardCount: cmp.Or(f.ShardCount, max(minDefaultShardCount, 4*len(f.Gateways))),
+		ShardCount: cmp.Or(f.ShardCount, max(minDefaultShardCount, control.ComputeShardCount(len(f.Gateways), len(f.Spacecraft)))),
 		Customers:  f.Customers, Accounts: append([]Account{{Name: OperatorAccount}}, f.Accounts...),
 	}
 	for _, entry := range f.Stations {

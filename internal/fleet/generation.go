@@ -3,7 +3,7 @@ package fleet
 // A restore from a backup starts a new generation, which is the high bits of
 // the registry's version. Stations and spacecraft outlive the restore, so link
 // fences and stream numbers include the generation, and never repeat.
-const generationShift = 24
+const generationShift = 28
 
 // GetGeneration returns the generation of a registry version. It is 0 until the first restore.
 func GetGeneration(registryVersion uint64) uint64 { return registryVersion >> generationShift }

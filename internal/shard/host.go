@@ -144,7 +144,7 @@ func (h *Host) findShard(id fleet.SpacecraftID) fleet.GroupID {
 
 // findDeviceShard returns the shard that records a device's owner.
 func (h *Host) findDeviceShard(device fleet.DeviceID) fleet.GroupID {
-	return fleet.GroupID(int(device)%max(h.config.GetRegistry().CountShards(), 1) + 1)
+	return fleet.GroupID(int(device)%max(h.config.GetRegistry().CountOriginalShards(), 1) + 1)
 }
 
 // listShards returns the shard of spacecraft unless that is 0, else the shards

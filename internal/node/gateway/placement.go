@@ -20,6 +20,8 @@ const (
 	membersTimeout            = 2 * time.Second
 	placementInterval         = time.Second
 	defaultDeadGatewayTimeout = 10 * time.Minute
+	// passBalanceInterval lets one change of leaders take effect before the next.
+	passBalanceInterval = 20 * time.Second
 	// maxMoveDeferral is how long balancing waits for a shard without a pass.
 	maxMoveDeferral = 10 * time.Minute
 )
@@ -53,9 +55,9 @@ func (c *Core) ListMembers(ctx context.Context) map[fleet.GroupID]control.GroupM
 // placementDriver observes liveness on every gateway, and moves groups on the one that leads the control group.
 type placementDriver struct {
 	*Core
-	deadTimeout   time.Duration
-	silentSince   map[string]time.Time
-	deferredSince time.Time
+	deadTimeout                     time.Duration
+	silentSince                     map[string]time.Time
+	deferredSince, passesBalancedAt time.Time
 }
 
 func (c *Core) runPlacement(ctx context.Context, deadTimeout time.Duration) {
@@ -96,23 +98,28 @@ func (d *placementDriver) runStep(ctx context.Context) {
 	if leader != d.config.Name || !d.Control.IsCurrent() || state.Now == 0 {
 		return
 	}
-	state.Members = d.ListMembers(ctx)
+	state.Members, state.MayBalancePasses = d.ListMembers(ctx), time.Since(d.passesBalancedAt) >= passBalanceInterval
+	state.Live = d.Router.ListLiveGateways() // ListMembers waits for failed gateways.
 	moves := control.PlanMoves(state)
 	switch {
+	case moves.IsForPasses:
+		d.passesBalancedAt = time.Now()
 	case moves.IsBalanced:
 		d.deferredSince = time.Time{}
 	case moves.IsDeferrable && d.deferredSince.IsZero():
 		d.deferredSince = time.Now()
 	}
-	if len(moves.Placements) == 0 || moves.IsDeferrable && time.Since(d.deferredSince) < maxMoveDeferral {
+	if len(moves.Placements)+len(moves.NewShards) == 0 || moves.IsDeferrable && time.Since(d.deferredSince) < maxMoveDeferral {
 		return
 	}
-	change := control.RegistryChange{ExpectedVersion: state.View.Registry.Version, Update: fleet.Records{Groups: moves.Placements}}
+	change := control.RegistryChange{
+		ExpectedVersion: state.View.Registry.Version, Add: fleet.Records{Groups: moves.NewShards}, Update: fleet.Records{Groups: moves.Placements},
+	}
 	if _, err := d.Control.ChangeRegistry(ctx, "", change); err != nil {
 		d.config.Logger.Info("a placement change will be retried", "error", err)
 		return
 	}
-	for _, placement := range moves.Placements {
+	for _, placement := range slices.Concat(moves.Placements, moves.NewShards) {
 		d.config.Logger.Info("changed placement", "group", placement.Group, "replicas", placement.Replicas, "dead_gateways", state.Dead)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"passvpn/internal/control"
 	"passvpn/internal/deploy"
 	"passvpn/internal/fleet"
 	"passvpn/internal/node"
@@ -18,7 +19,6 @@ import (
 
 const (
 	stateVersion       = 1
-	shardsPerGateway   = 4
 	spacecraftPerRadio = 64
 	// The port indexes are SOCKS, then node, API and WireGuard of each gateway, then the radios.
 	socksPortIndex  = 0
@@ -98,7 +98,7 @@ func (c *Cluster) createState(source *Fleet) error {
 
 func (f *Fleet) buildDescription(ports portRange) (deploy.Description, error) {
 	description := deploy.Description{
-		ShardCount: shardsPerGateway * f.GatewayCount, Customers: f.Customers,
+		ShardCount: control.ComputeShardCount(f.GatewayCount, len(f.Spacecraft)), Customers: f.Customers,
 		Accounts: append(slices.Clone(f.Accounts), deploy.Account{Name: Operator}),
 	}
 	for index, name := range f.ListGateways() {
