@@ -26,6 +26,8 @@ const (
 	announceInterval = 100 * time.Millisecond
 	// Liveness counts ticks, not time, so a gateway that wakes from a pause does not declare its peers dead.
 	maxSilentTicks = 5
+	// A probe reveals the loss of the last bulk message. Probes follow it for this many ticks, and then one in this many.
+	probeTicks = 10
 )
 
 // ErrUnavailable reports that no leader answered within the call's timeout. The call may still take effect.
@@ -71,6 +73,7 @@ type peer struct {
 	isLive         bool
 	isOneWay       bool // The peer's last announcement said that it does not hear this node.
 	silentTicks    int
+	bulkIdleTicks  int
 	hasLostReplies bool
 	hasLostCalls   bool
 }
@@ -175,7 +178,6 @@ func (r *Router) announceGroups() {
 				kind = kindAnnounceOneWay
 			}
 			r.sendMessage(gateway.Name, header{Kind: kind, Served: r.served}, body{})
-			r.sendMessage(gateway.Name, header{Kind: kindProbe, Class: transport.ClassBulk}, body{})
 		}
 	}
 }
@@ -187,6 +189,10 @@ func (r *Router) runTick() {
 		if remote.silentTicks++; remote.silentTicks > maxSilentTicks {
 			r.markDead(remote)
 		}
+		if idle := remote.bulkIdleTicks; idle > 0 && (idle < probeTicks || idle%probeTicks == 0) && r.config.GetRegistry().GetGateway(name) != nil {
+			r.sendMessage(name, header{Kind: kindProbe, Class: transport.ClassBulk}, body{})
+		}
+		remote.bulkIdleTicks++
 		if remote.hasLostCalls {
 			r.sendMessage(name, header{Kind: kindResync}, body{})
 		}
@@ -232,7 +238,7 @@ func (r *Router) updateLeaders() {
 func (r *Router) sendMessage(to string, head header, content body) {
 	remote := r.getPeer(to)
 	if content.isBulk() {
-		head.Class = transport.ClassBulk
+		head.Class, remote.bulkIdleTicks = transport.ClassBulk, 0
 	}
 	remote.sent[head.Class]++
 	head.Incarnation, head.Sequence = r.incarnation, remote.sent[head.Class]
