@@ -13,6 +13,11 @@ import (
 // Payloads above this size travel on the bulk connection.
 const maxUrgentPayloadBytes = 16 << 10
 
+const (
+	longPollBatchCount    = 128
+	longPollBatchInterval = 10 * time.Millisecond
+)
+
 // Method names a call and fixes its request and response types. Values are not
 // copied within one node, so neither side may modify one after passing it on.
 type Method[Request, Response any] string
@@ -23,6 +28,8 @@ type Options struct {
 	Payload []byte
 	// Timeout fails the call with ErrUnavailable. Zero waits indefinitely.
 	Timeout time.Duration
+	// IsLongPoll marks a call that may wait for hours, and that needs no order relative to other calls.
+	IsLongPoll bool
 }
 
 // body is a request or response: a value and its payload, or their encoding.
@@ -51,6 +58,8 @@ type outgoing struct {
 	leader  leader
 	timer   loop.Timer
 	done    func(body, error)
+
+	isLongPoll, isRepeatDue bool
 }
 
 // Call sends request to the group's leader. done runs later, exactly once,
@@ -61,7 +70,7 @@ func (m Method[Request, Response]) Call(
 ) (cancel func()) {
 	router.lastCallID++
 	call := &outgoing{
-		id: router.lastCallID, group: group, method: string(m),
+		id: router.lastCallID, group: group, method: string(m), isLongPoll: options.IsLongPoll,
 		request: body{value: &request, payload: options.Payload},
 		done: func(content body, err error) {
 			if err != nil {
@@ -120,17 +129,38 @@ func (r *Router) sendCancel(call *outgoing) {
 	}
 }
 
-// repeatCalls sends the selected calls again, in their original order.
+// repeatCalls sends the selected calls again, in their original order except for long polls.
 func (r *Router) repeatCalls(isSelected func(*outgoing) bool) {
 	var ids []uint64
 	for id, call := range r.outgoing {
-		if isSelected(call) {
+		switch {
+		case call.isRepeatDue || !isSelected(call):
+		case call.isLongPoll:
+			call.isRepeatDue, r.dueLongPolls = true, append(r.dueLongPolls, id)
+		default:
 			ids = append(ids, id)
 		}
 	}
 	slices.Sort(ids)
 	for _, id := range ids {
 		r.sendCall(r.outgoing[id])
+	}
+	slices.Sort(r.dueLongPolls)
+	r.repeatLongPolls()
+}
+
+// repeatLongPolls sends one batch, newest first. There is a long poll for each open stream, and tens
+// of thousands at once would block both loops for longer than the liveness timeout.
+func (r *Router) repeatLongPolls() {
+	remainingCount := max(len(r.dueLongPolls)-longPollBatchCount, 0)
+	for _, id := range r.dueLongPolls[remainingCount:] {
+		if call := r.outgoing[id]; call != nil {
+			call.isRepeatDue = false
+			r.sendCall(call)
+		}
+	}
+	if r.dueLongPolls = r.dueLongPolls[:remainingCount]; remainingCount > 0 {
+		r.longPollTimer.Reset(longPollBatchInterval)
 	}
 }
 

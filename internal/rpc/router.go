@@ -52,6 +52,8 @@ type Router struct {
 	handlers       map[string]func(*incoming, body)
 	outgoing       map[uint64]*outgoing
 	incoming       map[callKey]*incoming
+	dueLongPolls   []uint64
+	longPollTimer  loop.Timer
 	lastCallID     uint64
 	liveGateways   atomic.Pointer[[]string]
 	twoWayGateways atomic.Pointer[[]string]
@@ -117,6 +119,7 @@ func NewRouter(config Config) *Router {
 		// A random origin keeps a reply to an earlier process from matching a call of this one.
 		lastCallID: config.Random.Uint64() >> 1,
 	}
+	router.longPollTimer = config.Loop.NewTimer(router.repeatLongPolls)
 	router.updateLeaders()
 	if config.Network != nil {
 		config.Network.SetHandler(transport.ProtocolRPC, router.receiveMessage)

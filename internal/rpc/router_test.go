@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,6 +67,25 @@ func TestEveryCallCompletesOnceDespiteLossAndAPausedLeader(t *testing.T) {
 				t.Fatalf("seed %d: call %d completed %d times", seed, index, count)
 			}
 		}
+	}
+}
+
+func TestLongPollsMoveToANewLeaderInBatchesNewestFirst(t *testing.T) {
+	const callCount = 10 * longPollBatchCount
+	cluster := newTestCluster(1, time.Hour)
+	var arrived []int
+	methodDouble.Handle(cluster.routers["c"], func(call *Incoming[int, int]) { arrived = append(arrived, call.Request) })
+	cluster.routers["b"].Serve(1, fleet.Fence{Term: 1})
+	for index := range callCount {
+		methodDouble.Call(cluster.routers["a"], 1, index, Options{IsLongPoll: index > 0}, func(int, []byte, error) {})
+	}
+	cluster.RunFor(time.Second)
+	cluster.routers["c"].Serve(1, fleet.Fence{Term: 2})
+	if cluster.RunFor(3 * longPollBatchInterval); len(arrived) > callCount/2 || arrived[0] != 0 || !slices.Contains(arrived, callCount-1) {
+		t.Errorf("calls %v arrived first, expected the ordinary call and the newest long polls", arrived)
+	}
+	if cluster.RunFor(time.Second); len(arrived) != callCount {
+		t.Errorf("%d calls arrived, expected %d", len(arrived), callCount)
 	}
 }
 

@@ -106,8 +106,8 @@ func callLeader[Request any](h *Handle, method rpc.Method[Request, streamReply],
 		return
 	}
 	h.lastCallID++
-	callID := h.lastCallID
-	h.calls[callID] = callForStream(h.host, h.info.ID, method, request, rpc.Options{Payload: payload}, func(reply streamReply, err error) {
+	callID, options := h.lastCallID, rpc.Options{Payload: payload, IsLongPoll: string(method) == string(methodWatch)}
+	h.calls[callID] = callForStream(h.host, h.info.ID, method, request, options, func(reply streamReply, err error) {
 		delete(h.calls, callID)
 		if h.acceptReply(reply, err); err == nil {
 			onSuccess()
