@@ -185,13 +185,15 @@ func (g *gateway) claimDevice(device *ownedDevice, adopted *custody.DeviceOwner)
 	device.epoch.Store(owner.Epoch)
 	if adopted != nil {
 		g.incrementCounter(adoptedDevices)
-		device.workers.startTask(func() { g.searchForPath(device, owner.Endpoint) })
 	}
 	if adopted != nil || owner.Epoch > 1 {
 		connectDevice := func() {
 			g.config.Server.Connect(device.address, cmp.Or(g.config.Server.GetEndpoint(device.address), owner.Endpoint))
 		}
-		connectDevice()
+		// Connect may wait behind other devices, which must not count as this one's silence.
+		if connectDevice(); adopted != nil {
+			device.workers.startTask(func() { g.searchForPath(device, owner.Endpoint) })
+		}
 		device.workers.startTask(func() {
 			for delay := firstConnectDelay; delay <= lastConnectDelay && sleep.For(device.ctx, delay) == nil; delay *= 2 {
 				connectDevice()

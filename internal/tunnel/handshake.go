@@ -3,7 +3,6 @@ package tunnel
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	"github.com/flynn/noise"
@@ -29,16 +28,18 @@ func newHandshakeLimiter() *rate.Limiter {
 	return rate.NewLimiter(rate.Every(device.HandshakeInitationRate), handshakeBurstCount)
 }
 
-func buildNoiseConfig(privateKey fleet.Key) (noise.Config, error) {
-	keys, err := noise.DH25519.GenerateKeypair(bytes.NewReader(privateKey[:]))
-	if err != nil {
-		return noise.Config{}, fmt.Errorf("invalid WireGuard private key: %w", err)
-	}
+// initiation is a handshake that awaits its response.
+type initiation struct {
+	*noise.HandshakeState
+	curve *cachingCurve
+}
+
+func buildNoiseConfig(curve *cachingCurve) noise.Config {
 	return noise.Config{
-		CipherSuite: noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.HashBLAKE2s),
-		Pattern:     noise.HandshakeIK, Prologue: []byte(device.WGIdentifier), StaticKeypair: keys,
+		CipherSuite: noise.NewCipherSuite(curve, noise.CipherChaChaPoly, noise.HashBLAKE2s),
+		Pattern:     noise.HandshakeIK, Prologue: []byte(device.WGIdentifier), StaticKeypair: toNoiseKeys(curve.static),
 		PresharedKey: make([]byte, device.NoisePresharedKeySize), PresharedKeyPlacement: 2,
-	}, nil
+	}
 }
 
 func (p *peer) appendMACs(message []byte) []byte {
@@ -48,11 +49,14 @@ func (p *peer) appendMACs(message []byte) []byte {
 }
 
 func (p *peer) createInitiation(timestamp time.Time) (message []byte, err error) {
-	config := p.local.noise
+	curve := &cachingCurve{static: p.local.privateKey}
+	config := buildNoiseConfig(curve)
 	config.Initiator, config.PeerStatic = true, p.key[:]
-	if p.initiation, err = noise.NewHandshakeState(config); err != nil {
+	state, err := noise.NewHandshakeState(config)
+	if err != nil {
 		return nil, err
 	}
+	p.initiation = &initiation{state, curve}
 	p.initiationIndex = p.allocateIndex()
 	label := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(tai64Epoch+timestamp.Unix())), uint32(timestamp.Nanosecond()))
 	if message, _, _, err = p.initiation.WriteMessage(appendWords(nil, device.MessageInitiationType, p.initiationIndex), label); err != nil {
@@ -68,7 +72,7 @@ func (p *peer) acceptResponse(message []byte, source udpPath) error {
 		return errInvalidMessage
 	}
 	content := message[12 : len(message)-macBytes]
-	if _, err := noise.DH25519.DH(make([]byte, device.NoisePrivateKeySize), content[:device.NoisePublicKeySize]); err != nil {
+	if _, err := p.initiation.curve.computeEphemeralSecret(content[:device.NoisePublicKeySize]); err != nil {
 		return err // a low-order point, after which ReadMessage would not roll its state back
 	}
 	_, outbound, inbound, err := p.initiation.ReadMessage(nil, content)
@@ -88,7 +92,7 @@ func (p *peer) acceptResponse(message []byte, source udpPath) error {
 }
 
 func (s *wireGuard) acceptInitiation(message []byte, source udpPath) error {
-	state, err := noise.NewHandshakeState(s.noise)
+	state, err := noise.NewHandshakeState(buildNoiseConfig(&cachingCurve{static: s.privateKey}))
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/flynn/noise"
 	"golang.org/x/time/rate"
 	"golang.zx2c4.com/wireguard/device"
 
@@ -45,7 +44,7 @@ type peer struct {
 	isRemoved       bool
 	endpoint        udpPath
 	indexes         []uint32
-	initiation      *noise.HandshakeState
+	initiation      *initiation
 	initiationIndex uint32
 	lastTimestamp   []byte
 	// next is a session that the peer initiated and has not yet used.
@@ -120,6 +119,12 @@ func (p *peer) getEndpoint() netip.AddrPort {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.endpoint.remote
+}
+
+func (p *peer) hasActiveSession(maxSilence time.Duration) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.receivedAt) < maxSilence && p.current.isUsable(time.Now())
 }
 
 // refreshSession sends a keepalive if the peer was heard within maxSilence. Otherwise it

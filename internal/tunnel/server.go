@@ -61,6 +61,8 @@ type Server struct {
 	handshakes chan handshakeMessage
 	limiter    ratelimiter.Ratelimiter
 
+	// connectMutex keeps a takeover's thousands of initiations on one core. Otherwise they starve the loop and their own responses.
+	connectMutex sync.Mutex
 	// peerMutex is taken before any peer's mutex.
 	peerMutex sync.RWMutex
 	peers     map[netip.Addr]*peer
@@ -108,6 +110,10 @@ func (s *Server) GetEndpoint(address netip.Addr) netip.AddrPort {
 // Connect makes a device roam to this gateway. It sends a keepalive if the
 // device has an active session, and otherwise a handshake initiation to endpoint.
 func (s *Server) Connect(address netip.Addr, endpoint netip.AddrPort) {
+	if known := s.getPeer(address); known == nil || !known.hasActiveSession(sessionIdleTimeout) {
+		s.connectMutex.Lock()
+		defer s.connectMutex.Unlock()
+	}
 	known := s.getPeer(address)
 	if known == nil && endpoint.IsValid() {
 		known = s.loadDevice(func(registry *fleet.Registry) *fleet.Device { return registry.GetDeviceByAddress(address) })

@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"cmp"
+	"crypto/ecdh"
 	"errors"
 	"fmt"
 	"iter"
@@ -11,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/flynn/noise"
 	"golang.org/x/net/ipv4"
 	"golang.zx2c4.com/wireguard/device"
 	"gvisor.dev/gvisor/pkg/tcpip"
@@ -48,12 +48,12 @@ type wireGuardPolicy interface {
 // whose device is too costly here: see journal/tunnel.md.
 type wireGuard struct {
 	*port
-	policy  wireGuardPolicy
-	noise   noise.Config
-	macs    device.CookieChecker
-	udp     *net.UDPConn
-	socket  *ipv4.PacketConn
-	workers sync.WaitGroup
+	policy     wireGuardPolicy
+	privateKey *ecdh.PrivateKey
+	macs       device.CookieChecker
+	udp        *net.UDPConn
+	socket     *ipv4.PacketConn
+	workers    sync.WaitGroup
 	// floatingAddress is as in ServerConfig.
 	floatingAddress netip.Addr
 	// sharedSocketAddress is valid if the socket belongs to a SharedSocket. It is then the source of every message.
@@ -76,12 +76,12 @@ func newWireGuard(privateKey fleet.Key, address netip.AddrPort, policy wireGuard
 }
 
 func newWireGuardOnSocket(privateKey fleet.Key, udp *net.UDPConn, policy wireGuardPolicy) (*wireGuard, error) {
-	config, err := buildNoiseConfig(privateKey)
+	key, err := ecdh.X25519().NewPrivateKey(privateKey[:])
 	if err != nil {
 		return nil, err
 	}
-	s := &wireGuard{port: newPort(), policy: policy, noise: config, udp: udp, socket: ipv4.NewPacketConn(udp), peersByIndex: map[uint32]*peer{}}
-	s.macs.Init(device.NoisePublicKey(config.StaticKeypair.Public))
+	s := &wireGuard{port: newPort(), policy: policy, privateKey: key, udp: udp, socket: ipv4.NewPacketConn(udp), peersByIndex: map[uint32]*peer{}}
+	s.macs.Init(device.NoisePublicKey(key.PublicKey().Bytes()))
 	return s, nil
 }
 
