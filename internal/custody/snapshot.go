@@ -9,6 +9,11 @@ import (
 	"passvpn/internal/wire"
 )
 
+// typicalStreamBytes sizes a snapshot's buffer.
+const typicalStreamBytes = 512
+
+// snapshot is followed by the streams of each queue, as separate values. The encoder
+// copies a value once for each level of nesting, which made ten times a snapshot's size in garbage.
 type snapshot struct {
 	Queues  []queueSnapshot
 	Devices map[fleet.DeviceID]DeviceOwner
@@ -18,7 +23,8 @@ type snapshot struct {
 type queueSnapshot struct {
 	Spacecraft    fleet.SpacecraftID
 	LastSequence  uint64
-	Streams       []*Stream
+	StreamCount   int
+	streams       []*Stream
 	Datagrams     map[Class][]Datagram
 	DatagramMarks []datagramMark `cbor:",omitempty"`
 	PassLog       passLog
@@ -31,21 +37,27 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	for customer, events := range m.events.ByCustomer {
 		state.Events.ByCustomer[customer] = slices.Clone(events)
 	}
+	streamCount := 0
 	for _, spacecraft := range m.ListSpacecraft() {
 		queue := m.queues[spacecraft]
+		streamCount += len(queue.streams)
 		streams := make([]*Stream, 0, len(queue.streams))
 		for _, stream := range queue.streams {
 			streams = append(streams, new(*stream))
 		}
 		state.Queues = append(state.Queues, queueSnapshot{
-			spacecraft, queue.lastSequence, streams, maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.clone(),
+			spacecraft, queue.lastSequence, len(streams), streams, maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.clone(),
 		})
 	}
 	return func() []byte {
+		encoded := slices.Grow(wire.Encode(&state), streamCount*typicalStreamBytes)
 		for _, queue := range state.Queues {
-			slices.SortFunc(queue.Streams, compareStreams)
+			slices.SortFunc(queue.streams, compareStreams)
+			for _, stream := range queue.streams {
+				encoded = wire.AppendEncoded(encoded, stream)
+			}
 		}
-		return wire.Encode(&state)
+		return encoded
 	}
 }
 
@@ -53,7 +65,8 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machine, error) {
 	machine := NewMachine(shard, isOnBoard)
 	var state snapshot
-	if _, err := wire.Decode(encoded, &state); err != nil {
+	rest, err := wire.Decode(encoded, &state)
+	if err != nil {
 		return nil, fmt.Errorf("decode the snapshot of shard %d: %w", shard, err)
 	}
 	maps.Copy(machine.devices, state.Devices)
@@ -62,7 +75,11 @@ func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machi
 	for _, saved := range state.Queues {
 		queue := machine.GetQueue(saved.Spacecraft)
 		queue.lastSequence, queue.datagramMarks, queue.passLog = saved.LastSequence, saved.DatagramMarks, saved.PassLog
-		for _, stream := range saved.Streams {
+		for index := range saved.StreamCount {
+			stream := &Stream{}
+			if rest, err = wire.Decode(rest, stream); err != nil {
+				return nil, fmt.Errorf("decode stream %d of spacecraft %d in the snapshot of shard %d: %w", index, saved.Spacecraft, shard, err)
+			}
 			machine.insertStream(stream)
 		}
 		for class, datagrams := range saved.Datagrams {

@@ -40,8 +40,11 @@ func buildModes() (cbor.UserBufferEncMode, cbor.DecMode) {
 }
 
 // Encode returns the encoding of value. It panics if the type cannot be encoded.
-func Encode(value any) []byte {
-	buffer := bytes.NewBuffer(append(make([]byte, 0, 192), Version))
+func Encode(value any) []byte { return AppendEncoded(make([]byte, 0, 192), value) }
+
+// AppendEncoded appends the result of Encode to data.
+func AppendEncoded(data []byte, value any) []byte {
+	buffer := bytes.NewBuffer(append(data, Version))
 	if err := encoder.MarshalToBuffer(value, buffer); err != nil {
 		panic(fmt.Sprintf("encode %T: %v", value, err))
 	}
