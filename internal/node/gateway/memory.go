@@ -12,18 +12,24 @@ const (
 	// The live heap is small and most garbage is payload buffers, so the memory limit should set the pace of collection.
 	garbagePercent     = 400
 	memoryPollInterval = 200 * time.Millisecond
-	// runtimeOverheadBytes is the collector's metadata and the heap's fragmentation.
-	runtimeOverheadBytes = 48 << 20
 )
 
 // adjustMemoryLimit keeps the runtime's soft limit at limitBytes, or higher if live data needs it, until ctx ends.
 // Under a limit near the live heap the collector runs continuously, and its assists stall the loop.
 func adjustMemoryLimit(ctx context.Context, limitBytes int64) {
 	debug.SetGCPercent(garbagePercent)
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"},
+		// The limit also counts these, which no collection frees.
+		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/other:bytes"},
+		{Name: "/memory/classes/metadata/other:bytes"}, {Name: "/memory/classes/metadata/mspan/inuse:bytes"}, {Name: "/memory/classes/metadata/mspan/free:bytes"},
+	}
 	for ; ctx.Err() == nil; time.Sleep(memoryPollInterval) {
 		metrics.Read(samples)
-		liveBytes, stackBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-		debug.SetMemoryLimit(max(limitBytes, int64(liveBytes+liveBytes/2+stackBytes+runtimeOverheadBytes)))
+		neededBytes := samples[0].Value.Uint64() / 2
+		for _, sample := range samples {
+			neededBytes += sample.Value.Uint64()
+		}
+		debug.SetMemoryLimit(max(limitBytes, int64(neededBytes)))
 	}
 }
