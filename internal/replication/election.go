@@ -40,7 +40,10 @@ func (g *group) runTick() {
 	if status.RaftState == raft.StateLeader {
 		*election = electionState{lastLeader: g.host.id, lastTerm: status.GetTerm(), leadingTicks: election.leadingTicks + 1}
 		election.isIsolated = election.leadingTicks > leaderLeaseTicks && !g.hasHeardQuorum()
-		g.node.Tick()
+		// Skipping the first tick puts all groups in phase, so that their heartbeats share envelopes.
+		if election.leadingTicks > 1 || g.host.tickCount%heartbeatTicks == 0 {
+			g.node.Tick()
+		}
 		return
 	}
 	election.leadingTicks, election.isIsolated = 0, false
@@ -91,7 +94,7 @@ func (g *group) startCampaign() {
 	// The only voter leads even with a slow disk, and a node without a network has no tick that would retry.
 	if g.mayCampaign() && (g.host.mayLead() || len(g.storage.Members.Voters) == 1) {
 		_ = g.node.Campaign() // a refusal is retried after the next timeout
-		g.host.scheduleFlush()
+		g.scheduleFlush()
 	}
 }
 

@@ -54,6 +54,8 @@ type group struct {
 	maintenance maintenanceState
 	uploads     map[uint64]*upload
 	download    *download
+	// hasInput makes the next flush visit the group.
+	hasInput bool
 }
 
 type proposal struct {
@@ -73,7 +75,7 @@ func (h *Host) addGroup(id fleet.GroupID, stored *storage) *group {
 		unstable: map[position][]byte{}, arrived: map[position][]byte{}, damaged: map[uint64]*damagedPayload{},
 		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*answer{}},
 	}
-	g.machine, h.groups[id] = h.config.NewStateMachine(id, g), g
+	g.machine, h.groups[id], h.sortedGroups = h.config.NewStateMachine(id, g), g, nil
 	return g
 }
 
@@ -103,6 +105,7 @@ func (g *group) deleteReplica() {
 	g.isDropped, g.node = true, nil
 	g.tickRepairs()
 	delete(g.host.groups, g.id)
+	g.host.sortedGroups = nil
 	if err := g.machine.Restore(nil); err != nil {
 		g.host.config.OnFatal(err)
 	}
@@ -119,7 +122,7 @@ func (g *group) Propose(command, payload []byte, done func(any, error)) {
 	}
 	data := append(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen32+len(command)), uint64(len(payload))), command...)
 	g.proposals, g.unsentCount = append(g.proposals, proposal{data, payload, done}), g.unsentCount+1
-	g.host.scheduleFlush()
+	g.scheduleFlush()
 }
 
 // submitProposals runs when Raft has nothing else to write, so the new entries follow writtenLast.
@@ -241,7 +244,7 @@ func (g *group) writeInOrder(next record, payload []byte, done func(wal.Location
 func (g *group) finishWrite(responses []*raftpb.Message) {
 	if g.node != nil && len(responses) > 0 {
 		g.deliverResponses(responses)
-		g.host.scheduleFlush()
+		g.scheduleFlush()
 	}
 }
 

@@ -65,6 +65,9 @@ type Host struct {
 	groups     map[fleet.GroupID]*group
 	placements map[fleet.GroupID]fleet.Placement
 	peers      map[uint64]*peer
+	// sortedGroups and sortedPeers are caches, and nil after a change of their map.
+	sortedGroups []*group
+	sortedPeers  []*peer
 	// incarnation identifies this process to its peers.
 	incarnation                   uint64
 	tickCount                     int
@@ -127,13 +130,24 @@ func (h *Host) SetPlacements(placements []fleet.Placement, isCurrent bool) {
 }
 
 func (h *Host) listGroups() []*group {
-	return slices.SortedFunc(maps.Values(h.groups), func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+	if h.sortedGroups == nil {
+		h.sortedGroups = slices.SortedFunc(maps.Values(h.groups), func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+	}
+	return h.sortedGroups
+}
+
+func (h *Host) listPeers() []*peer {
+	if h.sortedPeers == nil {
+		h.sortedPeers = slices.SortedFunc(maps.Values(h.peers), func(a, b *peer) int { return cmp.Compare(a.id, b.id) })
+	}
+	return h.sortedPeers
 }
 
 func (h *Host) runTick() {
 	h.tickCount++
 	h.tickScrub()
 	for _, g := range h.listGroups() {
+		g.hasInput = true
 		g.runTick()
 	}
 	for _, remote := range h.peers {
@@ -148,13 +162,22 @@ func (h *Host) scheduleFlush() {
 	}
 }
 
-// flushGroups lets every group act on its inputs, then sends each peer one envelope of each class.
+// scheduleFlush must follow any input to the group's Raft node that should not wait for the next tick.
+func (g *group) scheduleFlush() {
+	g.hasInput = true
+	g.host.scheduleFlush()
+}
+
+// flushGroups lets each group act on its inputs, then sends each peer at most one envelope of each class.
 func (h *Host) flushGroups() {
 	for _, g := range h.listGroups() {
-		g.processReady()
+		if g.hasInput {
+			g.processReady()
+			g.hasInput = false
+		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(h.peers)) {
-		h.flushPeer(h.peers[id])
+	for _, remote := range h.listPeers() {
+		h.flushPeer(remote)
 	}
 }
 

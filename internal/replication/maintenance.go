@@ -101,7 +101,7 @@ func (g *group) proposeChange(kind raftpb.ConfChangeType, member uint64) {
 			change.Context = []byte(remote.name)
 		}
 		g.maintenance.isChanging = g.node.ProposeConfChange(change) == nil
-		g.host.scheduleFlush()
+		g.scheduleFlush()
 	}
 }
 

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -29,9 +28,9 @@ type peer struct {
 	urgent, bulk []*message
 	appends      map[fleet.GroupID]*appendQueue
 
-	sentBytes, ackedBytes                     uint64
-	incarnation, receivedBytes, reportedBytes uint64
-	needsProbe, needsAck, isTickDue           bool
+	sentBytes, ackedBytes                       uint64
+	incarnation, receivedBytes, reportedBytes   uint64
+	needsProbe, needsAck, isTickDue, hasAppends bool
 }
 
 // appendQueue keeps one group's appends to one peer in order. Their payloads are attached only when they are sent.
@@ -46,6 +45,7 @@ func (h *Host) addPeer(name string) *peer {
 	id := computeRaftID(name)
 	if h.peers[id] == nil {
 		h.peers[id] = &peer{id: id, name: name, appends: map[fleet.GroupID]*appendQueue{}}
+		h.sortedPeers = nil
 	}
 	return h.peers[id]
 }
@@ -64,14 +64,14 @@ func (g *group) sendMessage(to uint64, next *message) {
 			remote.appends[g.id] = &appendQueue{}
 		}
 		if queue := remote.appends[g.id]; len(queue.messages) < maxQueuedAppends {
-			queue.messages = append(queue.messages, next)
+			queue.messages, remote.hasAppends = append(queue.messages, next), true
 		}
 	case next.countBytes() > maxUrgentBytes:
 		remote.addBulk(next)
 	default:
 		remote.urgent = append(remote.urgent, next)
 	}
-	g.host.scheduleFlush()
+	g.scheduleFlush()
 }
 
 // sendRaftMessage splits a long append, because Raft limits its size without seeing payloads.
@@ -165,7 +165,7 @@ func (g *group) attachPayloads(remote *peer, queue *appendQueue) bool {
 				g.node.ReportUnreachable(remote.id)
 			}
 		}
-		g.host.scheduleFlush()
+		g.scheduleFlush()
 	})
 	return false
 }
@@ -180,14 +180,29 @@ func (g *group) readPayloads(indexes []uint64, done func([][]byte)) {
 	})
 }
 
-func (h *Host) flushPeer(remote *peer) {
-	// The queue that sent bulk longest ago goes first, so that a full window starves none.
-	ids := slices.Sorted(maps.Keys(remote.appends))
-	slices.SortStableFunc(ids, func(a, b fleet.GroupID) int {
-		return cmp.Compare(remote.appends[a].bulkMark, remote.appends[b].bulkMark)
+// advanceQueues serves the queue that sent bulk longest ago first, so that a full window starves none.
+func (h *Host) advanceQueues(remote *peer) {
+	var ids []fleet.GroupID
+	for id, queue := range remote.appends {
+		if len(queue.messages) > 0 {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, func(a, b fleet.GroupID) int {
+		return cmp.Or(cmp.Compare(remote.appends[a].bulkMark, remote.appends[b].bulkMark), cmp.Compare(a, b))
 	})
-	for len(ids) > 0 {
-		ids = slices.DeleteFunc(ids, func(id fleet.GroupID) bool { return !h.advanceQueue(remote, remote.appends[id]) })
+	for remote.hasAppends = false; len(ids) > 0; {
+		ids = slices.DeleteFunc(ids, func(id fleet.GroupID) bool {
+			isBlocked := !h.advanceQueue(remote, remote.appends[id])
+			remote.hasAppends = remote.hasAppends || isBlocked && len(remote.appends[id].messages) > 0
+			return isBlocked
+		})
+	}
+}
+
+func (h *Host) flushPeer(remote *peer) {
+	if remote.hasAppends {
+		h.advanceQueues(remote)
 	}
 	isAcking := remote.needsAck && h.log.CountPendingBytes() < maxLogBacklogBytes
 	isUrgentDue := slices.ContainsFunc(remote.urgent, func(next *message) bool { return !next.isDeferrable || remote.isTickDue }) ||
@@ -241,6 +256,7 @@ func (h *Host) receiveEnvelope(from transport.Peer, data []byte) {
 		if next.Query != nil {
 			h.answerQuery(remote, next)
 		} else if g := h.groups[next.Group]; g != nil {
+			g.hasInput = true
 			g.receiveMessage(remote.id, next)
 		}
 	}
