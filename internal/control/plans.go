@@ -60,6 +60,7 @@ func (c PlanChange) BuildResult(version uint64, summary plan.Summary, now fleet.
 		countIfLive(modification.Before)
 	}
 	if !c.IsCountOnly {
+		summary.SortByStart()
 		result.Summary = summary
 	}
 	return result

@@ -146,7 +146,7 @@ func (p *Plan) ApplyDiff(diff Diff) (*Plan, error) {
 	return next, nil
 }
 
-// Summary describes the difference between two versions for an operator. Each list is ordered by start time.
+// Summary describes the difference between two versions for an operator.
 type Summary struct {
 	Added, Removed []*fleet.Contact
 	Modified       []Modification
@@ -158,15 +158,9 @@ type Modification struct{ Before, After *fleet.Contact }
 // SummarizeDiff describes a diff whose base is p. It omits removed contacts that ended more than Retention before now.
 func (p *Plan) SummarizeDiff(diff Diff, now fleet.Time) Summary {
 	var summary Summary
-	removed := map[fleet.ContactID]*fleet.Contact{}
-	for _, change := range diff.Changes {
-		byID := indexByID(p.bySpacecraft[change.Spacecraft].listAll())
-		for _, id := range change.Removed {
-			removed[id] = byID[id]
-		}
-	}
-	for _, change := range diff.Changes {
-		for _, contact := range change.Added {
+	// pairContacts removes from removed the contacts that have the ID of an added one.
+	pairContacts := func(removed map[fleet.ContactID]*fleet.Contact, added []*fleet.Contact) {
+		for _, contact := range added {
 			if before := removed[contact.ID]; before != nil {
 				summary.Modified = append(summary.Modified, Modification{Before: before, After: contact})
 				delete(removed, contact.ID)
@@ -175,13 +169,31 @@ func (p *Plan) SummarizeDiff(diff Diff, now fleet.Time) Summary {
 			}
 		}
 	}
-	for _, contact := range removed {
+	// Pairing within each spacecraft first keeps the maps small.
+	unpaired := map[fleet.ContactID]*fleet.Contact{}
+	for _, change := range diff.Changes {
+		byID := indexByID(p.bySpacecraft[change.Spacecraft].listAll())
+		pairContacts(byID, change.Added)
+		for _, id := range change.Removed {
+			if contact := byID[id]; contact != nil {
+				unpaired[id] = contact
+			}
+		}
+	}
+	added := summary.Added
+	summary.Added = added[:0]
+	pairContacts(unpaired, added)
+	for _, contact := range unpaired {
 		if !isPrunable(contact, now) {
 			summary.Removed = append(summary.Removed, contact)
 		}
 	}
-	sortContacts(summary.Added)
-	sortContacts(summary.Removed)
-	slices.SortFunc(summary.Modified, func(a, b Modification) int { return compareContacts(a.After, b.After) })
 	return summary
+}
+
+// SortByStart orders each list in place by start time.
+func (s Summary) SortByStart() {
+	sortContacts(s.Added)
+	sortContacts(s.Removed)
+	sortByContact(s.Modified, func(modification Modification) *fleet.Contact { return modification.After })
 }

@@ -209,30 +209,33 @@ func mergeSorted(existing, removed, added []*fleet.Contact) []*fleet.Contact {
 	return append(merged, added...)
 }
 
-// sortContacts orders contacts in place by compareContacts. It copies
-// the start times, because following each pointer misses the cache.
 func sortContacts(contacts []*fleet.Contact) []*fleet.Contact {
+	if !slices.IsSortedFunc(contacts, compareContacts) {
+		sortByContact(contacts, func(contact *fleet.Contact) *fleet.Contact { return contact })
+	}
+	return contacts
+}
+
+// sortByContact orders values in place by compareContacts. It copies
+// the start times, because following each pointer misses the cache.
+func sortByContact[T any](values []T, getContact func(T) *fleet.Contact) {
 	type entry struct {
-		start   fleet.Time
-		contact *fleet.Contact
+		start fleet.Time
+		value T
 	}
-	if slices.IsSortedFunc(contacts, compareContacts) {
-		return contacts
-	}
-	entries := make([]entry, len(contacts))
-	for index, contact := range contacts {
-		entries[index] = entry{contact.Start, contact}
+	entries := make([]entry, len(values))
+	for index, value := range values {
+		entries[index] = entry{getContact(value).Start, value}
 	}
 	slices.SortFunc(entries, func(a, b entry) int {
 		if a.start != b.start {
 			return cmp.Compare(a.start, b.start)
 		}
-		return compareContacts(a.contact, b.contact)
+		return compareContacts(getContact(a.value), getContact(b.value))
 	})
 	for index := range entries {
-		contacts[index] = entries[index].contact
+		values[index] = entries[index].value
 	}
-	return contacts
 }
 
 var idHashSeed = maphash.MakeSeed()

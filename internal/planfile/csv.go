@@ -1,6 +1,7 @@
 package planfile
 
 import (
+	"bytes"
 	"encoding/csv"
 	"io"
 	"strconv"
@@ -19,10 +20,13 @@ var columns = []table.Column{
 	{Name: "id", Aliases: []string{"contact id"}, IsOptional: true},
 }
 
-// ReadCSV reads the native CSV format.
-func ReadCSV(input io.Reader) ([]fleet.Contact, error) {
-	var builder Builder
-	err := table.ReadRows(input, columns, func(row *table.Row) error {
+// minRowBytes is less than two times and the separators.
+const minRowBytes = 30
+
+func parseCSV(text []byte) ([]fleet.Contact, error) {
+	maxRowCount := min(bytes.Count(text, []byte("\n")), len(text)/minRowBytes)
+	builder := Builder{contacts: make([]fleet.Contact, 0, maxRowCount), lines: make([]int, 0, maxRowCount)}
+	err := table.ParseRows(text, columns, func(row *table.Row) error {
 		builder.AddRow(row.Line, Row{
 			Station: row.GetText("station"), Spacecraft: row.GetText("spacecraft"),
 			Start: roundTime(row.GetTime("start")), End: roundTime(row.GetTime("end")),

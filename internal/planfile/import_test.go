@@ -122,7 +122,7 @@ func FuzzImportPlan(f *testing.F) {
 		if err := WriteCSV(&output, file.Contacts); err != nil {
 			t.Fatal(err)
 		}
-		if contacts, err := ReadCSV(&output); err != nil || !reflect.DeepEqual(contacts, file.Contacts) {
+		if contacts, err := parseCSV(output.Bytes()); err != nil || !reflect.DeepEqual(contacts, file.Contacts) {
 			t.Fatalf("the round trip gave %+v, %v; expected %+v", contacts, err, file.Contacts)
 		}
 	})

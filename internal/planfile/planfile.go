@@ -9,7 +9,6 @@
 package planfile
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -69,7 +68,7 @@ func ReadPlan(input io.Reader) (File, error) {
 	if table.IsJSON(text) {
 		return parseJSON(text)
 	}
-	contacts, err := ReadCSV(bytes.NewReader(text))
+	contacts, err := parseCSV(text)
 	return File{Contacts: contacts}, err
 }
 

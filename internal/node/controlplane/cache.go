@@ -58,7 +58,8 @@ func (c *viewCache) readView() (control.View, error) {
 	if digest := sha256.Sum256(data[:bodyLength]); !bytes.Equal(digest[:], data[bodyLength:]) {
 		return control.View{}, errors.New("checksum mismatch")
 	}
-	return applyEncodedUpdate(control.NewView(), data[:bodyLength])
+	view, _, err := applyEncodedUpdate(control.NewView(), data[:bodyLength])
+	return view, err
 }
 
 // saveView runs one write at a time, and skips views that are superseded meanwhile.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"hash/crc32"
 	"log/slog"
+	"reflect"
 	"slices"
 	"time"
 
@@ -186,7 +187,8 @@ func (f *Follower) applyUpdate(encoded []byte) {
 	f.isApplying = true
 	view := f.GetView()
 	var err error
-	f.config.Loop.RunInBackground(func() { view, err = applyEncodedUpdate(view, encoded) }, func() {
+	var hasContent bool
+	f.config.Loop.RunInBackground(func() { view, hasContent, err = applyEncodedUpdate(view, encoded) }, func() {
 		f.isApplying, f.needsFullUpdate = false, err != nil
 		if err != nil {
 			f.droppedCount.Add(1)
@@ -194,18 +196,21 @@ func (f *Follower) applyUpdate(encoded []byte) {
 			return
 		}
 		f.fetchDeadline = 0
-		f.publishView(view)
-		f.cache.saveView(f.GetView())
+		if f.publishView(view); hasContent {
+			f.cache.saveView(f.GetView())
+		}
 		if f.GetView().GetRevision() < f.confirmedRevision {
 			f.sendSubscriptions()
 		}
 	})
 }
 
-func applyEncodedUpdate(base control.View, encoded []byte) (control.View, error) {
+// applyEncodedUpdate reports in hasContent whether a record or a contact changed.
+func applyEncodedUpdate(base control.View, encoded []byte) (view control.View, hasContent bool, err error) {
 	var update control.Update
 	if _, err := wire.Decode(encoded, &update); err != nil {
-		return control.View{}, err
+		return view, false, err
 	}
-	return base.ApplyUpdate(update)
+	view, err = base.ApplyUpdate(update)
+	return view, len(update.Plan.Changes) > 0 || !reflect.ValueOf(update.Registry).IsZero(), err
 }

@@ -76,13 +76,18 @@ func decodeUTF16(data []byte, order binary.ByteOrder) []byte {
 	return []byte(string(utf16.Decode(units)))
 }
 
-// ReadRows calls visit for each data row. It stops at the first error of the
+// ReadRows calls visit for each data row, which is valid only during the call. It stops at the first error of the
 // file, of a Row accessor or of visit, and prefixes it with the line number.
 func ReadRows(input io.Reader, columns []Column, visit func(row *Row) error) error {
 	text, err := ReadText(input)
 	if err != nil {
 		return err
 	}
+	return ParseRows(text, columns, visit)
+}
+
+// ParseRows is ReadRows for the result of ReadText.
+func ParseRows(text []byte, columns []Column, visit func(row *Row) error) error {
 	layout, err := findHeader(text, columns)
 	if err != nil {
 		return err
@@ -92,7 +97,8 @@ func ReadRows(input io.Reader, columns []Column, visit func(row *Row) error) err
 		return fmt.Errorf("line %d: the first cell is the spreadsheet error %s", line, layout.body[match[0]:match[1]])
 	}
 	reader := newReader(layout.body, layout.separator)
-	reader.Comment = '#'
+	reader.Comment, reader.ReuseRecord = '#', true
+	row := &Row{layout: &layout}
 	for {
 		cells, err := readCells(reader)
 		if errors.Is(err, io.EOF) {
@@ -105,7 +111,7 @@ func ReadRows(input io.Reader, columns []Column, visit func(row *Row) error) err
 			continue
 		}
 		line, _ := reader.FieldPos(0)
-		row := &Row{Line: layout.line + line, layout: &layout, cells: cells}
+		row.Line, row.cells = layout.line+line, cells
 		if len(cells) > len(layout.cells) {
 			return fmt.Errorf("line %d: %d fields, but the header has %d; quote values that contain %q", row.Line, len(cells), len(layout.cells), layout.separator)
 		}
