@@ -61,6 +61,7 @@ func ListScenarios() []Scenario {
 		{"station-faults", "every fault on stations", addStationFaults},
 		{"spacecraft-faults", "every fault on spacecraft", addSpacecraftFaults},
 		{"wrong-plan", "late AOS, early LOS, failed, receive-only, changing and slow passes", addWrongPlan},
+		{"short-passes", "passes of 15 to 60 s with small and paced streams, and slow, fast, distant and lossy links", addShortPasses},
 		{"link-120ms", "one saturated link with a 120 ms round trip and 1 % loss", addTypicalLink},
 		{"link-300ms", "one saturated link with a 300 ms round trip and 10 % loss", addLossyLink},
 		{"link-fast", "one saturated link with a 1.2 Gbit/s downlink", addFastLink},
