@@ -28,6 +28,8 @@ type Command struct {
 	Merge       *Merge          `cbor:",omitempty"`
 	SetPriority *fleet.Priority `cbor:",omitempty"`
 	Cancel      bool            `cbor:",omitempty"`
+	// RaiseReadLimit, unless 0, is a new Inbound.ReadLimit.
+	RaiseReadLimit uint64 `cbor:",omitempty"`
 	// Lose fails a stream whose bytes a spacecraft cannot read from its disk.
 	Lose   bool `cbor:",omitempty"`
 	Forbid bool `cbor:",omitempty"`

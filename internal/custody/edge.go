@@ -104,6 +104,9 @@ func (t *transaction) markDelivered(stream *Stream, command MarkDelivered) {
 	if in.Stop != StopNone {
 		return
 	}
+	if offset := min(command.Offset, in.GetReadLimit()); offset > in.Saved && in.IsReceiving() {
+		in.Saved, stream.ActiveAt = offset, t.now
+	}
 	in.Delivered = max(in.Delivered, min(command.Offset, in.Saved))
 	if command.IsComplete && in.End == EndFIN && in.Delivered == in.Saved {
 		in.Stop = StopComplete

@@ -6,9 +6,10 @@
 //
 //   - Bytes are named by stream and offset, so a repeated command adds nothing.
 //   - The ground frees uplink bytes once they are delivered; a spacecraft frees
-//     downlink bytes once the ground has them durably.
-//   - Nothing at or above a stream's send limit has been transmitted, so an
-//     outcome that excludes those bytes is true.
+//     downlink bytes once the ground has committed either them or the client's ACK.
+//   - Nothing at or above a stream's send limit has been transmitted, and nothing at or
+//     above its read limit has been given to the receiver, so an outcome that excludes
+//     those bytes is true.
 //   - A stream reaches exactly one outcome, and produces one event for it.
 package custody
 
@@ -116,6 +117,8 @@ func (t *transaction) applyToStream(command *Command) {
 	case command.Merge != nil:
 		merged := Extent{Index: t.index, Offset: command.Merge.Offset, End: command.Merge.Offset + t.payloadBytes}
 		t.updateStream(stream, func() { t.isPayloadKept = stream.GetBuffer(command.Merge.IsInbound).mergeExtents(merged, t.result) })
+	case command.RaiseReadLimit != 0:
+		t.updateStream(stream, func() { stream.raiseReadLimit(command.RaiseReadLimit) })
 	case command.SetPriority != nil:
 		t.updateStream(stream, func() { t.setPriority(stream, *command.SetPriority) })
 	case command.Cancel:

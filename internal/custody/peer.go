@@ -31,7 +31,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		Report: Report{
 			Number: stream.ID.Number, After: m.findPredecessor(stream),
 			Saved: out.Saved, End: out.End, IsCut: out.Cut != "",
-			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.Saved > 0 || m.mayHaveReachedEarlierBoot(stream, peer)),
+			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.GetReadLimit() > 0 || m.mayHaveReachedEarlierBoot(stream, peer)),
 			Durable:     in.Saved, Delivered: in.Delivered, Stop: in.Stop, InDoubtBytes: in.InDoubtBytes,
 			IsClosed: !m.isOnBoard && stream.isClosed(), Hold: m.buildHoldReport(stream, peer),
 		},

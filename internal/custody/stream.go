@@ -69,6 +69,8 @@ type Inbound struct {
 	PeerEnd                 End    `cbor:",omitempty"`
 	Delivered, InDoubtBytes uint64 `cbor:",omitempty"`
 	Stop                    Stop   `cbor:",omitempty"`
+	// ReadLimit lets the receiver be given bytes that are not saved here. Its ACK of them advances Saved.
+	ReadLimit uint64 `cbor:",omitempty"`
 	// IsCut says that the edge must hand over no more bytes.
 	IsCut bool `cbor:",omitempty"`
 	// IsAbandoned says that the client reset its connection.
@@ -88,6 +90,16 @@ func (o *Outbound) CountPendingBytes() uint64 {
 
 // IsReceiving reports whether more bytes from the link would be saved.
 func (i *Inbound) IsReceiving() bool { return i.End == EndNone && i.Stop == StopNone && !i.IsCut }
+
+// GetReadLimit returns the end of the bytes that the local receiver may be given. It never decreases.
+// It is at most PeerSaved or Saved, so a peer that has lost any of those bytes contradicts its own report.
+func (i *Inbound) GetReadLimit() uint64 { return max(i.Saved, min(i.ReadLimit, i.PeerSaved)) }
+
+func (s *Stream) raiseReadLimit(limit uint64) {
+	if s.In.IsReceiving() && s.IsEstablished {
+		s.In.ReadLimit = max(s.In.ReadLimit, limit)
+	}
+}
 
 // endEarly ends the direction with a RST after the bytes saved so far, unless it has ended.
 func (i *Inbound) endEarly() {
@@ -109,7 +121,7 @@ func (s *Stream) countInboundInDoubt() uint64 {
 	if s.In.IsCut && !s.IsEstablished {
 		return 0
 	}
-	return s.In.Saved - s.In.Delivered
+	return s.In.GetReadLimit() - s.In.Delivered
 }
 
 // IsFenced reports whether a newer edge than the one with ownerEpoch holds the connection.

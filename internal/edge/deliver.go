@@ -22,6 +22,8 @@ const (
 	// peers have no window for, each keeps only minReadAheadBytes of a read.
 	readAheadBudgetBytes = 32 << 20
 	minReadAheadBytes    = 32 << 10
+	// A connection reads at most maxReadAheadBytes in each round trip to the leader.
+	maxReadAheadBytes = 2 << 20
 )
 
 var errCustodyRead = errors.New("cannot read from custody")
@@ -69,7 +71,11 @@ func (s *stream) deliverBytes(ctx context.Context) error {
 
 // copyRange writes some of the bytes from offset to limit, and returns how many.
 func (s *stream) copyRange(ctx context.Context, offset, limit uint64) (int, error) {
-	data, err := s.attachment.Read(ctx, offset)
+	readAhead, maxBufferedBytes := &s.peer.edge.readAheadBytes, uint64(maxReadAheadBytes)
+	if readAhead.Load() > readAheadBudgetBytes {
+		maxBufferedBytes = minReadAheadBytes
+	}
+	data, err := s.attachment.Read(ctx, offset, min(maxBufferedBytes, limit-offset))
 	if errors.Is(err, shard.ErrReleased) {
 		// After a rebuild, the peer's ACK can release bytes that this edge has not read.
 		if next, err := s.conn.SkipAcked(ctx, limit); err == nil && next > offset {
@@ -80,7 +86,6 @@ func (s *stream) copyRange(ctx context.Context, offset, limit uint64) (int, erro
 		return 0, errors.Join(errCustodyRead, err)
 	}
 	data = data[:min(uint64(len(data)), limit-offset)]
-	readAhead := &s.peer.edge.readAheadBytes
 	if readAhead.Load() > readAheadBudgetBytes {
 		data = bytes.Clone(data[:min(len(data), minReadAheadBytes)])
 	}

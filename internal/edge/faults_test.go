@@ -40,11 +40,11 @@ func (unreportedAttachment) MarkDelivered(uint64, bool) {}
 // lateAttachment reads only once delivery progress is committed.
 type lateAttachment struct{ shard.Attachment }
 
-func (a lateAttachment) Read(ctx context.Context, offset uint64) ([]byte, error) {
+func (a lateAttachment) Read(ctx context.Context, offset, maxBufferedBytes uint64) ([]byte, error) {
 	for status, changed := a.GetStatus(); status.Delivered == 0 && waitForSignal(ctx, changed); {
 		status, changed = a.GetStatus()
 	}
-	return a.Attachment.Read(ctx, offset)
+	return a.Attachment.Read(ctx, offset, maxBufferedBytes)
 }
 
 func (f *fixture) restartSpacecraft(wrap func(shard.Attachment) shard.Attachment) {
@@ -55,15 +55,34 @@ func (f *fixture) restartSpacecraft(wrap func(shard.Attachment) shard.Attachment
 }
 
 func TestRebuildSkipsBytesThatThePeersACKReleased(t *testing.T) {
+	checkRebuildAfterUnreportedDelivery(t, func(inner shard.Attachment) shard.Attachment { return lateAttachment{inner} })
+}
+
+func checkRebuildAfterUnreportedDelivery(t *testing.T, wrap func(shard.Attachment) shard.Attachment) {
 	f := startFixture(t, shardtest.NewRecords())
 	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return unreportedAttachment{inner} })
 	client, server := f.connectPair()
 	requireValue(client.Write([]byte("first")))
 	f.expectBytes(server, []byte("first"))
-	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return lateAttachment{inner} })
+	f.restartSpacecraft(wrap)
 	sendAndClose(client, []byte("second"))
 	f.expectBytes(server, []byte("second"))
 	f.expectOutcome(custody.StateDelivered, len("firstsecond"))
+}
+
+// unbufferedAttachment shows no readable byte until delivery progress is committed, like a leader that has lost its buffer.
+type unbufferedAttachment struct{ shard.Attachment }
+
+func (a unbufferedAttachment) GetStatus() (shard.Status, <-chan struct{}) {
+	status, changed := a.Attachment.GetStatus()
+	if status.Delivered == 0 {
+		status.Readable, status.ReadEnd = 0, custody.EndNone
+	}
+	return status, changed
+}
+
+func TestRebuildCommitsAnACKBeyondTheReadableBytes(t *testing.T) {
+	checkRebuildAfterUnreportedDelivery(t, func(inner shard.Attachment) shard.Attachment { return unbufferedAttachment{inner} })
 }
 
 func TestPayloadThatWasOffAcceptsInSavedOrder(t *testing.T) {
@@ -251,7 +270,7 @@ func TestDeviceFollowsFloatingAddressBetweenLiveGateways(t *testing.T) {
 
 type unreadableAttachment struct{ shard.Attachment }
 
-func (unreadableAttachment) Read(context.Context, uint64) ([]byte, error) {
+func (unreadableAttachment) Read(context.Context, uint64, uint64) ([]byte, error) {
 	return nil, shard.ErrReleased
 }
 

@@ -51,7 +51,7 @@ func (s *stream) rebuildConnection() error {
 	status, _ := s.attachment.GetStatus()
 	s.startOffset = status.Delivered
 	s.conn, err = s.peer.network.stack.Rebuild(record, tcpsplice.Progress{
-		Saved: status.Saved, IsFINSaved: status.IsFINSaved, Credit: status.Credit, Delivered: status.Delivered, Sent: status.Readable,
+		Saved: status.Saved, IsFINSaved: status.IsFINSaved, Credit: status.Credit, Delivered: status.Delivered, Sent: status.ReadLimit,
 	})
 	if err == nil {
 		s.peer.edge.incrementCounter(rebuiltConnections)
@@ -84,7 +84,7 @@ func (s *stream) serveConnection(err error) {
 		state, _ := s.conn.GetState()
 		detachment.Delivered, detachment.Sent = state.Acked, state.Sent
 	} else if status, _ := s.attachment.GetStatus(); s.attachment.GetInfo().IsEstablished {
-		detachment.Sent = status.Readable
+		detachment.Sent = status.ReadLimit
 	}
 	ctx := s.peer.ctx
 	if errors.Is(cause, errRevoked) {

@@ -37,8 +37,9 @@ type Store interface {
 	// SaveData commits at most 1 MiB of received bytes, and takes ownership of
 	// data. In a session, calls for a stream are contiguous from Report.Durable
 	// or earlier. The stream must be known, or its Spec already passed to SaveReports.
+	// On the ground, the commit may be that of the client's ACK, and may follow later calls.
 	SaveData(number, offset uint64, data []byte)
-	// CountPendingBytes returns the bytes given to SaveData and not yet committed.
+	// CountPendingBytes returns the bytes given to SaveData that wait for the log.
 	CountPendingBytes() int
 
 	// ListDatagrams returns the backlog of datagrams not yet taken.

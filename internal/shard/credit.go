@@ -137,12 +137,13 @@ func (q *queueLeader) refreshWriter(number uint64) {
 		w.refusal = nil
 		q.setReservedBytes(w, 0)
 	}
-	in := &stream.In
+	in, readable := &stream.In, q.getReadableEnd(stream)
 	status := Status{
 		Saved: stream.Out.Saved, IsFINSaved: stream.Out.End == custody.EndFIN,
 		Credit: w.credit, Refusal: w.refusal, IsWriteCut: isWriteCut,
-		Readable: in.Saved, ReadEnd: in.End, HasMore: in.IsReceiving() && in.PeerSaved > in.Saved,
-		Delivered: in.Delivered, IsReadCut: in.IsCut, IsHeld: stream.Hold.IsActive(),
+		Readable: readable, ReadLimit: in.GetReadLimit(), ReadEnd: in.End, HasMore: in.IsReceiving() && in.PeerSaved > readable,
+		IsReadableFinal: in.End != custody.EndNone || in.PeerEnd != custody.EndNone && readable >= in.PeerSaved,
+		Delivered:       in.Delivered, IsReadCut: in.IsCut, IsHeld: stream.Hold.IsActive(),
 	}
 	if status != w.status || w.version == 0 {
 		q.credit.lastVersion++

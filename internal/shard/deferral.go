@@ -61,7 +61,9 @@ func (r *replica) mayDefer(command *custody.Command, payloadBytes int) bool {
 		return stream.Out.SendLimit >= admission.SmallStreamBytes && command.Release.Limit < stream.Out.Saved
 	case command.Receive != nil:
 		return command.Receive.Offset >= admission.SmallStreamBytes && command.Receive.Offset+uint64(payloadBytes) < stream.In.PeerSaved
+	case command.RaiseReadLimit != 0:
+		return stream.In.Saved >= admission.SmallStreamBytes && command.RaiseReadLimit < stream.In.PeerSaved
 	default:
-		return command.MarkDelivered != nil && stream.In.Saved < stream.In.PeerSaved
+		return command.MarkDelivered != nil && max(stream.In.Saved, command.MarkDelivered.Offset) < stream.In.PeerSaved
 	}
 }

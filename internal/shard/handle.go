@@ -12,8 +12,11 @@ import (
 	"passvpn/internal/rpc"
 )
 
-// Delivery progress costs a commit, so it is recorded at most this often.
-const progressInterval = 250 * time.Millisecond
+// Delivery progress costs a commit, so it is recorded only after this time or this many bytes.
+const (
+	progressInterval = 250 * time.Millisecond
+	progressBytes    = 4 << 20
+)
 
 // Handle implements Attachment. Its Start and Subscribe methods are for code on the loop.
 type Handle struct {
@@ -24,6 +27,9 @@ type Handle struct {
 	mutex   sync.Mutex
 	status  Status // written only on the loop
 	changed chan struct{}
+	// progress is committed once it reaches dueOffset, which is 0 while progressTimer is not armed.
+	progress  custody.MarkDelivered
+	dueOffset uint64
 	// afterChange, if not nil, is called when changed is closed.
 	afterChange func()
 
@@ -35,9 +41,9 @@ type Handle struct {
 	lastCallID uint64
 	writes     writeQueue
 
-	progress, sentProgress custody.MarkDelivered
-	isProgressPending      bool
-	progressTimer          loop.Timer
+	sentProgress      custody.MarkDelivered
+	isProgressPending bool
+	progressTimer     loop.Timer
 }
 
 func (h *Host) newHandle(reply streamReply, err error, ownerEpoch uint64) (*Handle, error) {
@@ -48,7 +54,7 @@ func (h *Host) newHandle(reply streamReply, err error, ownerEpoch uint64) (*Hand
 		return nil, ErrNotFound
 	}
 	handle := &Handle{host: h, info: *reply.Info, ownerEpoch: ownerEpoch, changed: make(chan struct{}), calls: map[uint64]func(){}}
-	handle.progressTimer = h.config.Loop.NewTimer(handle.sendProgress)
+	handle.progressTimer = h.config.Loop.NewTimer(handle.endProgressInterval)
 	handle.writes.stallTimer = h.newQuorumTimer(handle.info.ID.Spacecraft, handle.reportStall)
 	handle.acceptReply(reply, nil)
 	handle.watchStatus()
@@ -127,7 +133,9 @@ func (h *Handle) acceptReply(reply streamReply, err error) {
 		status, h.version = *reply.Status, reply.Version
 		status.Credit = max(status.Credit, h.status.Credit)
 	}
-	h.publishStatus(status)
+	if h.publishStatus(status); err == nil && status.IsReadableFinal {
+		h.sendDueProgress() // The FIN waits for it.
+	}
 }
 
 func (h *Handle) watchStatus() {
@@ -135,35 +143,53 @@ func (h *Handle) watchStatus() {
 }
 
 // Read implements Attachment.
-func (h *Handle) Read(ctx context.Context, offset uint64) ([]byte, error) {
-	return h.host.ReadReply(ctx, h.info.ID, offset)
+func (h *Handle) Read(ctx context.Context, offset, maxBufferedBytes uint64) ([]byte, error) {
+	return h.host.readBytes(ctx, readRequest{Stream: h.info.ID, Offset: offset, MaxBufferedBytes: maxBufferedBytes})
 }
 
-// MarkDelivered implements Attachment.
+// StartRead is Attachment.Read for code on the loop.
+func (h *Handle) StartRead(offset, maxBufferedBytes uint64, done func([]byte, error)) (cancel func()) {
+	return h.host.startRead(readRequest{Stream: h.info.ID, Offset: offset, MaxBufferedBytes: maxBufferedBytes}, done)
+}
+
+// MarkDelivered implements Attachment. It runs for each ACK, so it wakes the loop only if a commit is due.
 func (h *Handle) MarkDelivered(offset uint64, isComplete bool) {
-	h.host.config.Loop.Post(func() {
-		h.progress = custody.MarkDelivered{Offset: max(offset, h.progress.Offset), IsComplete: isComplete || h.progress.IsComplete}
-		if !h.progressTimer.IsArmed() || h.hasDeliveredAll() {
-			h.sendProgress()
-		}
-	})
+	h.mutex.Lock()
+	h.progress = custody.MarkDelivered{Offset: max(offset, h.progress.Offset), IsComplete: isComplete || h.progress.IsComplete}
+	h.mutex.Unlock()
+	if _, isDue := h.getProgress(); isDue {
+		h.host.config.Loop.Post(h.sendDueProgress)
+	}
 }
 
-func (h *Handle) hasDeliveredAll() bool {
-	return h.status.ReadEnd != custody.EndNone && h.progress.Offset >= h.status.Readable
+func (h *Handle) getProgress() (progress custody.MarkDelivered, isDue bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.progress, h.progress.Offset >= h.dueOffset || h.status.IsReadableFinal && h.progress.Offset >= h.status.Readable
 }
 
-func (h *Handle) sendProgress() {
-	if h.isProgressPending || h.progress == h.sentProgress {
+func (h *Handle) setDueOffset(offset uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.dueOffset = offset
+}
+
+func (h *Handle) endProgressInterval() {
+	h.setDueOffset(0)
+	h.sendDueProgress()
+}
+
+func (h *Handle) sendDueProgress() {
+	progress, isDue := h.getProgress()
+	if !isDue || h.isProgressPending || progress == h.sentProgress {
 		return
 	}
-	h.sentProgress, h.isProgressPending = h.progress, true
+	h.sentProgress, h.isProgressPending = progress, true
+	h.setDueOffset(progress.Offset + progressBytes)
 	h.progressTimer.Reset(progressInterval)
-	command := custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, MarkDelivered: new(h.progress)}
-	callLeader(h, methodCommand, command, nil, func() {
-		if h.isProgressPending = false; !h.progressTimer.IsArmed() || h.hasDeliveredAll() {
-			h.sendProgress()
-		}
+	callLeader(h, methodCommand, custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, MarkDelivered: &progress}, nil, func() {
+		h.isProgressPending = false
+		h.sendDueProgress()
 	})
 }
 
@@ -181,10 +207,11 @@ func (h *Handle) SaveConnection(ctx context.Context, connection []byte, isEstabl
 func (h *Handle) StartDetach(request Detachment, done func(error)) {
 	h.host.config.Loop.Post(func() {
 		h.runAfterWrites(func() {
-			if h.progress.IsComplete {
+			progress, _ := h.getProgress()
+			if progress.IsComplete {
 				request.Stop = custody.StopComplete
 			}
-			detach := &custody.Detach{Stop: request.Stop, Delivered: max(request.Delivered, h.progress.Offset), Sent: request.Sent}
+			detach := &custody.Detach{Stop: request.Stop, Delivered: max(request.Delivered, progress.Offset), Sent: request.Sent}
 			h.sendCommand(custody.Command{Detach: detach}, func(err error) {
 				h.closeOnLoop()
 				done(err)
@@ -214,8 +241,8 @@ func (h *Handle) awaitError(ctx context.Context, start func(done func(error))) e
 // Close implements Attachment. Delivery progress that was marked before it is still recorded.
 func (h *Handle) Close() {
 	h.host.config.Loop.Post(func() {
-		if !h.isClosed && (h.isProgressPending || h.progress != h.sentProgress) {
-			h.sendCommand(custody.Command{MarkDelivered: new(h.progress)}, func(error) {})
+		if progress, _ := h.getProgress(); !h.isClosed && (h.isProgressPending || progress != h.sentProgress) {
+			h.sendCommand(custody.Command{MarkDelivered: &progress}, func(error) {})
 		}
 		h.closeOnLoop()
 	})

@@ -7,7 +7,9 @@
 // from other goroutines to the leader, on whichever gateway that is.
 //
 // Every status and report shows committed state, so nothing that a deposed
-// leader said becomes false. A spacecraft runs the same Host with one replica.
+// leader said becomes false. The exception is Status.Readable, which includes
+// buffered bytes below the committed read limit.
+// A spacecraft runs the same Host with one replica.
 package shard
 
 import (
@@ -59,13 +61,15 @@ type Config struct {
 	RestartWindow time.Duration
 }
 
-// Counters counts traffic that was dropped or refused. It is safe for concurrent use.
+// Counters counts traffic by what became of it. It is safe for concurrent use.
 type Counters struct {
 	Refusals atomic.Uint64
 	// ForbiddenFromSpace counts streams and datagrams from payloads to addresses that they may not reach.
 	ForbiddenFromSpace atomic.Uint64
 	// UndeliverableNotices counts notices, such as datagrams, for a device that no gateway serves.
 	UndeliverableNotices atomic.Uint64
+	// Of the bytes received from links, PassedThroughBytes were acknowledged from memory, and StoredReceivedBytes were proposed to the log.
+	PassedThroughBytes, StoredReceivedBytes atomic.Uint64
 }
 
 // Host is one node's custody. It implements Service.
@@ -81,6 +85,7 @@ type Host struct {
 	// Leader side.
 	deferred       deferralQueue
 	reservedBytes  int64
+	bufferedBytes  int
 	bulk           bulkWindow
 	index          indexState
 	pendingNotices map[fleet.DeviceID][]Notice

@@ -34,6 +34,8 @@ type queueLeader struct {
 	offers offerState
 	holds  holdState
 	passes passState
+
+	passThrough passThroughState
 }
 
 func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader {
@@ -44,6 +46,7 @@ func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader
 	q.observePasses()
 	q.initializeCredit()
 	q.initializeStore()
+	q.initializePassThrough()
 	q.initializeOffers()
 	q.cutForbiddenStreams()
 	q.scheduleExpiry(shard.machine.FindNextDeadline(q.queue))
@@ -58,6 +61,7 @@ func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader
 func (q *queueLeader) stop() {
 	q.host.config.Links.Stop(q.spacecraft.ID)
 	q.releaseAllCredit()
+	q.discardBuffers()
 	q.isStopped = true
 	for _, timer := range q.timers {
 		timer.Stop()
@@ -106,6 +110,7 @@ func (q *queueLeader) observeResult(command *custody.Command, result *custody.Re
 				q.forbidStream(stream)
 			}
 		}
+		q.trimBuffer(number, stream)
 		q.refreshWriter(number)
 		q.updateOffer(number, stream)
 		q.notifyLink(number)

@@ -86,6 +86,7 @@ func (q *queueLeader) Subscribe(onStream func(number uint64), onDatagrams func()
 }
 
 func (q *queueLeader) StartSession(peer custody.PeerBoot) {
+	q.storeAllBuffers()
 	q.flushBulkQueues() // The reports of a new boot must be compared with all bytes of the previous one.
 	if q.host.isOnBoard() {
 		peer.ID = q.host.config.BootID
@@ -175,16 +176,6 @@ func (q *queueLeader) authorizeFromSpace(deviceAddress, payloadAddress netip.Add
 		return fleet.Flow{}, false
 	}
 	return flow, true
-}
-
-func (q *queueLeader) SaveData(number, offset uint64, data []byte) {
-	byteCount := len(data)
-	q.store.pendingBytes += byteCount
-	armTimer(q.store.pressureTimer, pressurePollInterval)
-	q.proposePayload(number, custody.Command{Receive: &custody.Receive{Offset: offset}}, data, func(*custody.Result) {
-		q.store.pendingBytes -= byteCount
-		armTimer(q.store.pressureTimer, pressurePollInterval)
-	})
 }
 
 func (q *queueLeader) CountPendingBytes() int { return q.store.pendingBytes }

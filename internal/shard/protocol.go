@@ -117,7 +117,9 @@ type readRequest struct {
 	Stream     fleet.StreamID
 	Offset     uint64
 	IsOutbound bool `cbor:",omitempty"`
-	// IsProbe leaves the bytes out of the reply, for a caller that has its own replica.
+	// MaxBufferedBytes limits a reply from the leader's memory. With 0, only saved bytes are read.
+	MaxBufferedBytes uint64 `cbor:",omitempty"`
+	// IsProbe leaves saved bytes out of the reply, for a caller that has its own replica.
 	IsProbe bool `cbor:",omitempty"`
 }
 

@@ -105,7 +105,11 @@ func (r *replica) handleRead(call *rpc.Incoming[readRequest, failure]) {
 		extents, reason := r.findReadable(&call.Request)
 		switch {
 		case reason == 0 && extents == nil:
-			return false
+			data := r.readBuffer(&call.Request)
+			if data == nil {
+				return false
+			}
+			call.Reply(0, data)
 		case reason != 0 || call.Request.IsProbe:
 			call.Reply(reason, nil)
 		default:
@@ -176,7 +180,7 @@ func (r *reader) askLeader(isProbe bool) {
 	r.cancelStep = methodRead.Call(r.host.router, r.shard, r.request, rpc.Options{}, func(reason failure, data []byte, err error) {
 		if err = cmp.Or(err, failureErrors[reason]); err != nil {
 			r.done(nil, err)
-		} else if isProbe {
+		} else if isProbe && len(data) == 0 {
 			r.waitForFollower(r.host.replicas[r.shard])
 		} else {
 			r.done(data, nil)

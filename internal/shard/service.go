@@ -137,8 +137,9 @@ type Attachment interface {
 	Write(offset uint64, data []byte)
 	// CloseWrite queues the FIN after length bytes.
 	CloseWrite(length uint64)
-	// Read is Service.ReadReply, but waits for a leader indefinitely.
-	Read(ctx context.Context, offset uint64) ([]byte, error)
+	// Read is Service.ReadReply, but waits for a leader indefinitely, and may
+	// instead return up to maxBufferedBytes that are only in the leader's memory.
+	Read(ctx context.Context, offset, maxBufferedBytes uint64) ([]byte, error)
 	// MarkDelivered records that the local receiver acknowledged the bytes below
 	// offset, and the FIN if isComplete. It does not block, and coalesces calls.
 	MarkDelivered(offset uint64, isComplete bool)
@@ -176,9 +177,14 @@ type Status struct {
 	// or was cancelled. The edge delivers what is readable, then sends a RST.
 	IsWriteCut bool
 
-	// Readable bytes of the far side are saved here, and ReadEnd follows them.
+	// Readable bytes of the far side have arrived, and ReadEnd follows them. Without a ReadEnd, the
+	// last of them may be only in the leader's memory, so Readable can decrease.
 	Readable uint64
 	ReadEnd  custody.End
+	// ReadLimit is the most that any attachment can have read.
+	ReadLimit uint64
+	// IsReadableFinal says that no byte follows Readable. ReadEnd is set at the latest once all are delivered.
+	IsReadableFinal bool
 	// HasMore says that the far side holds saved bytes beyond Readable.
 	HasMore bool
 	// Delivered is the committed result of MarkDelivered.

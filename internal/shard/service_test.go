@@ -70,7 +70,7 @@ func (f *fixture) writeAll(attachment shard.Attachment, data []byte) shard.Statu
 func (f *fixture) readAll(attachment shard.Attachment) []byte {
 	var received []byte
 	for {
-		data, err := attachment.Read(f.ctx, uint64(len(received)))
+		data, err := attachment.Read(f.ctx, uint64(len(received)), 1<<20)
 		if errors.Is(err, io.EOF) {
 			attachment.MarkDelivered(uint64(len(received)), true)
 			return received

@@ -52,7 +52,7 @@ func serveEcho(ctx context.Context, attachment shard.Attachment) custody.Stop {
 			}
 		}
 		var data []byte
-		if data, err = attachment.Read(ctx, offset); err == nil {
+		if data, err = attachment.Read(ctx, offset, 0); err == nil {
 			data = data[:min(uint64(len(data)), status.Credit-offset)]
 			attachment.Write(offset, bytes.Clone(data))
 			offset += uint64(len(data))

@@ -58,9 +58,12 @@ func (c *connection) startConnection() {
 		return
 	}
 	status, _ := c.handle.GetStatus()
-	c.isEstablished, c.writeOffset, c.ackedBytes, c.sentLimit = true, status.Saved, status.Delivered, status.Readable
+	c.isEstablished, c.writeOffset, c.ackedBytes, c.sentLimit = true, status.Saved, status.Delivered, status.ReadLimit
 	c.readOffset = max(status.Delivered, c.socket.receivedBytes)
-	if status.Saved < c.socket.ackedBytes || status.Readable < c.socket.receivedBytes || c.socket.isFINAcked && !status.IsFINSaved {
+	if status.Readable < c.socket.receivedBytes && !c.socket.isOnBoard() {
+		s.result.Counts["rebuild with the client ahead of the leader"]++
+	}
+	if status.Saved < c.socket.ackedBytes || status.ReadLimit < c.socket.receivedBytes || c.socket.isFINAcked && !status.IsFINSaved {
 		if !c.socket.isOnBoard() || !owner.mayHaveLostState() {
 			s.reportViolation(PropertyDelivery, "%s: %s has status %+v, but the socket had %d bytes acknowledged and %d received",
 				owner, c.node.Name, status, c.socket.ackedBytes, c.socket.receivedBytes)
@@ -196,7 +199,7 @@ func (c *connection) deliverBytes(status *shard.Status) {
 		c.armTimer()
 	case c.readOffset < status.Readable:
 		c.isReading = true
-		c.cancelRead = c.shards.StartRead(c.id, c.readOffset, func(data []byte, err error) {
+		c.cancelRead = c.handle.StartRead(c.readOffset, status.Readable-c.readOffset, func(data []byte, err error) {
 			if c.isReading, c.hasReadFailed = false, err != nil; err == nil && c.isCurrent() {
 				c.sendSegment(data[:min(uint64(len(data)), status.Readable-c.readOffset)])
 			}

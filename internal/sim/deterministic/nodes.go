@@ -219,6 +219,7 @@ func listNames(nodes []*node) (names []string) {
 func (s *simulation) killNode(target *node, isPowerLoss bool) {
 	target.logger.Info("killed", "is_power_loss", isPowerLoss)
 	if target.process != nil {
+		s.countDownlinkBytes(target.process)
 		target.process.loop.Kill()
 		target.process, target.outages = nil, append(target.outages, outage{start: s.scheduler.Now()})
 	}
@@ -226,6 +227,14 @@ func (s *simulation) killNode(target *node, isPowerLoss bool) {
 		target.disk = target.disk.CloneAfterCrash(target.random.Rand)
 	} else {
 		s.network.RemoveNode(target.Name)
+	}
+}
+
+// countDownlinkBytes adds the counters of a process, which may be nil, once it has ended.
+func (s *simulation) countDownlinkBytes(ended *process) {
+	if ended != nil && ended.gateway != nil {
+		s.result.Counts["downlink bytes passed through"] += int(ended.shards.Counters.PassedThroughBytes.Load())
+		s.result.Counts["downlink bytes stored"] += int(ended.shards.Counters.StoredReceivedBytes.Load())
 	}
 }
 

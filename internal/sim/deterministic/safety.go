@@ -94,6 +94,9 @@ func (s *simulation) checkHistory() {
 			if event.Kind == custody.EventRefused {
 				refusals[refusal{event.PayloadAddress, event.Reason}] = true
 			}
+			if event.Kind == custody.EventReplyExpired && !event.Stream.IsFromSpace() {
+				s.checkExpiredReply(event)
+			}
 			if !custody.State(event.Kind).IsOutcome() {
 				continue
 			}
@@ -116,6 +119,13 @@ func (s *simulation) checkHistory() {
 		case !finished.isRefused && (!finished.isFromSpace || !finished.mayHaveLostState()):
 			s.reportViolation(PropertyOutcomes, "%s has no outcome event, with %d bytes acknowledged", finished, finished.opener.ackedBytes)
 		}
+	}
+}
+
+func (s *simulation) checkExpiredReply(event custody.Event) {
+	owner := s.workload.transfersByFlow[flow{event.DeviceAddress, event.PayloadAddress}]
+	if received := owner.opener.receivedBytes; owner.id == event.Stream && (received < event.DeliveredBytes || received > event.DeliveredBytes+event.InDoubtBytes) {
+		s.reportViolation(PropertyOutcomes, "%s: %d reply bytes arrived, but the event has %d delivered and %d in doubt", owner, received, event.DeliveredBytes, event.InDoubtBytes)
 	}
 }
 

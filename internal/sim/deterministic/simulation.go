@@ -122,6 +122,9 @@ func Run(options Options) (result Result) {
 	s.runMonitor()
 	s.runUntil(s.faultDuration, func() bool { return false })
 	s.checkRecovery()
+	for _, gateway := range s.gateways {
+		s.countDownlinkBytes(gateway.process)
+	}
 	return s.result
 }
 

@@ -1,0 +1,210 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/loop"
+)
+
+// A spacecraft keeps downlink bytes until the ground reports them durable, and a committed ACK of
+// the client makes them as durable as a committed copy does. So the leader buffers received bytes in
+// memory, serves reads from there, and stores only those that are not acknowledged in time.
+// Losing the buffer costs a retransmission. See journal/downlink-pass-through.md.
+
+const (
+	// bufferTimeout covers a client's round trip, progressInterval and a commit.
+	bufferTimeout = time.Second
+	// maxBufferedBytes limits the buffers of all shards that a node leads.
+	maxBufferedBytes = 64 << 20
+	// The read limit is raised to this far beyond the received bytes, once half of that is used.
+	readLimitLeadBytes = 2 << 20
+)
+
+// passThroughState holds the received bytes that are neither acknowledged nor proposed.
+type passThroughState struct {
+	buffers map[uint64]*receiveBuffer
+	// extended lists the streams whose readers have yet to be woken.
+	extended              []uint64
+	wakeTimer, storeTimer loop.Timer
+}
+
+// receiveBuffer has at least one chunk. Its chunks are contiguous.
+type receiveBuffer struct {
+	chunks         []receivedChunk
+	requestedLimit uint64
+}
+
+type receivedChunk struct {
+	offset     uint64
+	data       []byte
+	receivedAt time.Duration
+}
+
+func (c *receivedChunk) getEnd() uint64 { return c.offset + uint64(len(c.data)) }
+
+func (q *queueLeader) initializePassThrough() {
+	q.passThrough = passThroughState{
+		buffers: map[uint64]*receiveBuffer{}, wakeTimer: q.newTimer(q.wakeReaders), storeTimer: q.newTimer(q.storeOverdueChunks),
+	}
+}
+
+// SaveData implements link.Store.
+func (q *queueLeader) SaveData(number, offset uint64, data []byte) {
+	state, stream := &q.passThrough, q.queue.GetStream(number)
+	chunk, buffer := receivedChunk{offset, data, q.host.config.Loop.Now()}, state.buffers[number]
+	// Storing a small chunk costs no more than committing a read limit for it.
+	if !q.hasCurrentReader(stream) || buffer == nil && len(data) <= maxSmallPayloadBytes {
+		q.storeBuffer(number)
+		q.storeChunk(number, chunk)
+		return
+	}
+	if buffer == nil {
+		buffer = &receiveBuffer{requestedLimit: stream.In.ReadLimit}
+		state.buffers[number] = buffer
+	}
+	buffer.chunks = append(buffer.chunks, chunk)
+	q.host.bufferedBytes += len(data)
+	if !slices.Contains(state.extended, number) {
+		state.extended = append(state.extended, number)
+	}
+	armTimer(state.wakeTimer, 0)
+	armTimer(state.storeTimer, bufferTimeout)
+	q.storeChunksWhile(number, func(*receivedChunk) bool { return q.host.bufferedBytes > maxBufferedBytes })
+}
+
+// hasCurrentReader reports whether stream, which may be nil, has a TCP client that has left no stored byte unacknowledged for bufferTimeout.
+func (q *queueLeader) hasCurrentReader(stream *custody.Stream) bool {
+	if q.host.isOnBoard() || stream == nil || !stream.IsEstablished || stream.IsDetached || !stream.In.IsReceiving() {
+		return false
+	}
+	extents := stream.In.Extents
+	return len(extents) == 0 || q.host.config.Clock.Now() < extents[0].Deadline.Add(bufferTimeout-stream.Spec.Lifetime)
+}
+
+// wakeReaders runs once for each batch of chunks, and keeps the read limits ahead of them.
+func (q *queueLeader) wakeReaders() {
+	numbers := q.passThrough.extended
+	q.passThrough.extended = nil
+	for _, number := range numbers {
+		buffer := q.passThrough.buffers[number]
+		if buffer == nil {
+			continue
+		}
+		end := buffer.getEnd()
+		if buffer.requestedLimit < end+readLimitLeadBytes/2 {
+			buffer.requestedLimit = end + readLimitLeadBytes
+			q.proposeCommand(number, custody.Command{RaiseReadLimit: buffer.requestedLimit}, nil, nil)
+		}
+		if in := &q.queue.GetStream(number).In; end >= in.PeerSaved && end > in.GetReadLimit() {
+			q.host.submitDeferred() // The client waits for the last bytes, and they wait for a limit or a report.
+		}
+		q.refreshWriter(number)
+		q.shard.wakeWaiters(q.buildID(number))
+	}
+}
+
+func (b *receiveBuffer) getEnd() uint64 { return b.chunks[len(b.chunks)-1].getEnd() }
+
+// getReadableEnd returns the end of the bytes that the stream's attachment may read.
+func (q *queueLeader) getReadableEnd(stream *custody.Stream) uint64 {
+	if buffer := q.passThrough.buffers[stream.ID.Number]; buffer != nil {
+		return max(stream.In.Saved, min(buffer.getEnd(), stream.In.GetReadLimit()))
+	}
+	return stream.In.Saved
+}
+
+// readBuffer returns up to request.MaxBufferedBytes at request.Offset, or nil if this replica has none buffered below the read limit.
+func (r *replica) readBuffer(request *readRequest) []byte {
+	q, stream := r.findStream(request.Stream)
+	if stream == nil || q.passThrough.buffers[stream.ID.Number] == nil {
+		return nil
+	}
+	var parts [][]byte
+	offset, limit := request.Offset, min(request.Offset+request.MaxBufferedBytes, stream.In.GetReadLimit())
+	for _, chunk := range q.passThrough.buffers[stream.ID.Number].chunks {
+		if end := min(chunk.getEnd(), limit); chunk.offset <= offset && offset < end {
+			parts, offset = append(parts, chunk.data[offset-chunk.offset:end-chunk.offset]), end
+		}
+	}
+	if parts == nil {
+		return nil
+	}
+	return joinParts(parts)
+}
+
+// trimBuffer frees the chunks that a change of stream, which is nil if it was deleted, has made unnecessary.
+func (q *queueLeader) trimBuffer(number uint64, stream *custody.Stream) {
+	q.removeChunksWhile(number, func(chunk *receivedChunk) bool {
+		if stream != nil && chunk.getEnd() <= stream.In.Saved {
+			q.host.Counters.PassedThroughBytes.Add(uint64(len(chunk.data)))
+			return true
+		}
+		return stream == nil || !stream.In.IsReceiving()
+	})
+}
+
+// removeChunksWhile removes a stream's oldest chunks for as long as consume returns true.
+func (q *queueLeader) removeChunksWhile(number uint64, consume func(*receivedChunk) bool) {
+	buffer := q.passThrough.buffers[number]
+	for buffer != nil && consume(&buffer.chunks[0]) {
+		q.host.bufferedBytes -= len(buffer.chunks[0].data)
+		if buffer.chunks[0], buffer.chunks = (receivedChunk{}), buffer.chunks[1:]; len(buffer.chunks) == 0 {
+			delete(q.passThrough.buffers, number)
+			return
+		}
+	}
+}
+
+func (q *queueLeader) discardBuffers() {
+	for number := range q.passThrough.buffers {
+		q.trimBuffer(number, nil)
+	}
+}
+
+func (q *queueLeader) storeChunksWhile(number uint64, isDue func(*receivedChunk) bool) {
+	q.removeChunksWhile(number, func(chunk *receivedChunk) bool {
+		if !isDue(chunk) {
+			return false
+		}
+		q.storeChunk(number, *chunk)
+		return true
+	})
+}
+
+func (q *queueLeader) storeBuffer(number uint64) {
+	q.storeChunksWhile(number, func(*receivedChunk) bool { return true })
+}
+
+func (q *queueLeader) storeAllBuffers() {
+	for _, number := range slices.Sorted(maps.Keys(q.passThrough.buffers)) {
+		q.storeBuffer(number)
+	}
+}
+
+func (q *queueLeader) storeOverdueChunks() {
+	state, now := &q.passThrough, q.host.config.Loop.Now()
+	oldest := now
+	for _, number := range slices.Sorted(maps.Keys(state.buffers)) {
+		q.storeChunksWhile(number, func(chunk *receivedChunk) bool { return now-chunk.receivedAt >= bufferTimeout })
+		if buffer := state.buffers[number]; buffer != nil {
+			oldest = min(oldest, buffer.chunks[0].receivedAt)
+		}
+	}
+	if len(state.buffers) > 0 {
+		state.storeTimer.Reset(oldest + bufferTimeout - now)
+	}
+}
+
+func (q *queueLeader) storeChunk(number uint64, chunk receivedChunk) {
+	byteCount := len(chunk.data)
+	q.store.pendingBytes += byteCount
+	q.host.Counters.StoredReceivedBytes.Add(uint64(byteCount))
+	armTimer(q.store.pressureTimer, pressurePollInterval)
+	q.proposePayload(number, custody.Command{Receive: &custody.Receive{Offset: chunk.offset}}, chunk.data, func(*custody.Result) {
+		q.store.pendingBytes -= byteCount
+		armTimer(q.store.pressureTimer, pressurePollInterval)
+	})
+}
