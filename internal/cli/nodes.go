@@ -45,6 +45,7 @@ func newNodeCommand[Config any, Pointer interface {
 			if err := os.Chdir(filepath.Dir(path)); err != nil {
 				return err
 			}
+			go node.AdjustParallelism(command.Context())
 			return run(command.Context(), config)
 		},
 	}

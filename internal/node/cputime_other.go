@@ -1,0 +1,8 @@
+//go:build !linux
+
+package node
+
+import "time"
+
+// readCPUTime is never called, because nodes run only on Linux.
+func readCPUTime() time.Duration { return 0 }
