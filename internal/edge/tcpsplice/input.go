@@ -55,7 +55,7 @@ func (c *Conn) handleSegments(run []segment) {
 			return
 		}
 		c.followTimestampEcho(inbound)
-		c.handleACK(inbound, ack)
+		c.handleACK(inbound, ack, index+1 < len(run) && c.isSuperseded(inbound, &run[index+1]))
 		if c.phase == phaseSynchronizing {
 			c.finishSynchronizing(inbound)
 		}
@@ -69,6 +69,12 @@ func (c *Conn) handleSegments(run []segment) {
 		c.holdACK(sackList{})
 	}
 	c.publishState()
+}
+
+// isSuperseded reports whether next is acceptable and acknowledges more than inbound, which has no SACK block.
+func (c *Conn) isSuperseded(inbound, next *segment) bool {
+	offset, ack := toOffset(c.record.PeerISN, next.sequence, c.receiver.next), toOffset(c.record.LocalISN, next.ack, c.sender.peerAck)
+	return inbound.sack.count == 0 && int32(next.ack-inbound.ack) > 0 && next.hasFlag(flagACK) && c.isAcceptable(offset, ack)
 }
 
 // isAcceptable reports whether a segment belongs to this connection. The current

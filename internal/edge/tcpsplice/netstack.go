@@ -30,7 +30,7 @@ var netstackAddress = netip.AddrFrom4([4]byte{192, 0, 2, 1})
 var payloadPool = sync.Pool{New: func() any { return new([math.MaxUint16]byte) }}
 
 // netstack is a gVisor stack together with its only link endpoint. The link
-// claims segmentation and checksum offload, so gVisor handles 63 KiB at a time.
+// claims segmentation and checksum offload, so gVisor handles 60 KiB at a time.
 type netstack struct {
 	*channel.Endpoint
 	stack *stack.Stack

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// maxWriteBytes is what netstack sends as one segmentation-offload packet.
-	maxWriteBytes = 63 << 10
+	// maxWriteBytes is what netstack sends as one segmentation-offload packet. At the
+	// tunnel's MTU that is 44 segments, which is the most that one UDP write takes.
+	maxWriteBytes = 60 << 10
 	// maxEchoAgeMilliseconds bounds the round-trip samples taken from timestamp echoes.
 	maxEchoAgeMilliseconds = 60_000
 )
@@ -215,7 +216,8 @@ func (c *Conn) releaseEndpoint() {
 }
 
 // handleACK takes the ACK number, window and SACK blocks of an acceptable segment.
-func (c *Conn) handleACK(inbound *segment, ack int64) {
+// The endpoint counts acknowledged segments and not ACKs, so it needs none that isSuperseded by the next.
+func (c *Conn) handleACK(inbound *segment, ack int64, isSuperseded bool) {
 	s := &c.sender
 	if ack < s.peerAck {
 		return
@@ -227,7 +229,7 @@ func (c *Conn) handleACK(inbound *segment, ack int64) {
 		c.writable.notifyWaiters()
 	}
 	// A data segment that repeats an ACK number must not count as a duplicate ACK.
-	if s.endpoint != nil && (hasChanged || len(inbound.payload) == 0 || inbound.sack.count > 0) {
+	if s.endpoint != nil && !isSuperseded && (hasChanged || len(inbound.payload) == 0 || inbound.sack.count > 0) {
 		c.forwardACK(inbound)
 	}
 }
