@@ -88,6 +88,7 @@ func (m Method[Request, Response]) Call(
 		call.timer.Reset(options.Timeout)
 	}
 	router.outgoing[call.id] = call
+	router.outgoingByGroup.addCall(group, call)
 	router.sendCall(call)
 	return func() {
 		if router.removeCall(call.id) != nil {
@@ -129,29 +130,41 @@ func (r *Router) sendCancel(call *outgoing) {
 	}
 }
 
-// repeatCalls sends the selected calls again, in their original order except for long polls.
-func (r *Router) repeatCalls(isSelected func(*outgoing) bool) {
+// repeatCalls sends the calls of the selected groups again, in their original order except for long polls.
+func (r *Router) repeatCalls(isSelected func(fleet.GroupID) bool) {
 	var ids []uint64
-	for id, call := range r.outgoing {
-		switch {
-		case call.isRepeatDue || !isSelected(call):
-		case call.isLongPoll:
-			call.isRepeatDue, r.dueLongPolls = true, append(r.dueLongPolls, id)
-		default:
-			ids = append(ids, id)
+	dueCount := len(r.dueLongPolls)
+	for group, calls := range r.outgoingByGroup {
+		if !isSelected(group) {
+			continue
+		}
+		for call := range calls {
+			switch id := call.id; {
+			case call.isRepeatDue:
+			case call.isLongPoll:
+				call.isRepeatDue, r.dueLongPolls = true, append(r.dueLongPolls, id)
+			default:
+				ids = append(ids, id)
+			}
 		}
 	}
 	slices.Sort(ids)
 	for _, id := range ids {
 		r.sendCall(r.outgoing[id])
 	}
-	slices.Sort(r.dueLongPolls)
-	r.repeatLongPolls()
+	r.areLongPollsUnsorted = r.areLongPollsUnsorted || len(r.dueLongPolls) > dueCount
+	if len(r.dueLongPolls) > 0 && !r.longPollTimer.IsArmed() {
+		r.longPollTimer.Reset(0)
+	}
 }
 
 // repeatLongPolls sends one batch, newest first. There is a long poll for each open stream, and tens
 // of thousands at once would block both loops for longer than the liveness timeout.
 func (r *Router) repeatLongPolls() {
+	if r.areLongPollsUnsorted {
+		slices.Sort(r.dueLongPolls)
+		r.areLongPollsUnsorted = false
+	}
 	remainingCount := max(len(r.dueLongPolls)-longPollBatchCount, 0)
 	for _, id := range r.dueLongPolls[remainingCount:] {
 		if call := r.outgoing[id]; call != nil {
@@ -166,10 +179,14 @@ func (r *Router) repeatLongPolls() {
 
 func (r *Router) removeCall(id uint64) *outgoing {
 	call := r.outgoing[id]
-	if call != nil && call.timer != nil {
+	if call == nil {
+		return nil
+	}
+	if call.timer != nil {
 		call.timer.Stop()
 	}
 	delete(r.outgoing, id)
+	delete(r.outgoingByGroup[call.group], call)
 	return call
 }
 

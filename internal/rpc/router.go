@@ -44,19 +44,22 @@ type Config struct {
 
 // Router is one node's client and server of calls.
 type Router struct {
-	config         Config
-	incarnation    uint64
-	served         map[fleet.GroupID]fleet.Fence
-	peers          map[string]*peer
-	leaders        map[fleet.GroupID]leader
-	handlers       map[string]func(*incoming, body)
-	outgoing       map[uint64]*outgoing
-	incoming       map[callKey]*incoming
-	dueLongPolls   []uint64
-	longPollTimer  loop.Timer
-	lastCallID     uint64
-	liveGateways   atomic.Pointer[[]string]
-	twoWayGateways atomic.Pointer[[]string]
+	config               Config
+	incarnation          uint64
+	served               map[fleet.GroupID]fleet.Fence
+	peers                map[string]*peer
+	leaders              map[fleet.GroupID]leader
+	handlers             map[string]func(*incoming, body)
+	outgoing             map[uint64]*outgoing
+	incoming             map[callKey]*incoming
+	outgoingByGroup      groupIndex[*outgoing]
+	incomingByGroup      groupIndex[*incoming]
+	areLongPollsUnsorted bool
+	dueLongPolls         []uint64
+	longPollTimer        loop.Timer
+	lastCallID           uint64
+	liveGateways         atomic.Pointer[[]string]
+	twoWayGateways       atomic.Pointer[[]string]
 
 	// MalformedCount counts dropped messages.
 	MalformedCount atomic.Uint64
@@ -109,13 +112,15 @@ type header struct {
 // NewRouter returns a router that serves no group.
 func NewRouter(config Config) *Router {
 	router := &Router{
-		config:      config,
-		incarnation: config.Random.Uint64(),
-		served:      map[fleet.GroupID]fleet.Fence{},
-		peers:       map[string]*peer{},
-		handlers:    map[string]func(*incoming, body){},
-		outgoing:    map[uint64]*outgoing{},
-		incoming:    map[callKey]*incoming{},
+		config:          config,
+		incarnation:     config.Random.Uint64(),
+		served:          map[fleet.GroupID]fleet.Fence{},
+		peers:           map[string]*peer{},
+		handlers:        map[string]func(*incoming, body){},
+		outgoing:        map[uint64]*outgoing{},
+		incoming:        map[callKey]*incoming{},
+		outgoingByGroup: groupIndex[*outgoing]{},
+		incomingByGroup: groupIndex[*incoming]{},
 		// A random origin keeps a reply to an earlier process from matching a call of this one.
 		lastCallID: config.Random.Uint64() >> 1,
 	}
@@ -143,7 +148,7 @@ func (r *Router) Serve(group fleet.GroupID, fence fleet.Fence) {
 // Resign cancels the group's unanswered calls; their callers repeat them to the next leader.
 func (r *Router) Resign(group fleet.GroupID) {
 	delete(r.served, group)
-	r.cancelIncoming(func(call *incoming) bool { return call.group == group })
+	cancelInOrder(slices.Collect(maps.Keys(r.incomingByGroup[group])))
 	r.announceGroups()
 	r.updateLeaders()
 }
@@ -200,7 +205,7 @@ func (r *Router) runTick() {
 			r.sendMessage(name, header{Kind: kindResync}, body{})
 		}
 		if remote.hasLostReplies {
-			r.repeatCalls(func(call *outgoing) bool { return call.leader.name == name })
+			r.repeatCalls(func(group fleet.GroupID) bool { return r.leaders[group].name == name })
 		}
 		remote.hasLostCalls, remote.hasLostReplies = false, false
 	}
@@ -213,7 +218,7 @@ func (r *Router) markDead(remote *peer) {
 	remote.isLive, remote.served = false, nil
 	// The skipped number makes the peer repeat the calls that are cancelled here.
 	remote.sent[transport.ClassUrgent]++
-	r.cancelIncoming(func(call *incoming) bool { return call.key.from == remote.name })
+	r.cancelCallsFrom(remote.name)
 	r.updateLeaders()
 }
 
@@ -227,7 +232,8 @@ func (r *Router) updateLeaders() {
 	live := slices.Sorted(maps.Keys(claims))
 	r.liveGateways.Store(&live)
 	r.updateTwoWayGateways()
-	r.leaders = map[fleet.GroupID]leader{}
+	previous := r.leaders
+	r.leaders = make(map[fleet.GroupID]leader, len(previous))
 	for _, name := range live {
 		for group, fence := range claims[name] {
 			if current, exists := r.leaders[group]; !exists || current.fence.IsBelow(fence) {
@@ -235,7 +241,7 @@ func (r *Router) updateLeaders() {
 			}
 		}
 	}
-	r.repeatCalls(func(call *outgoing) bool { return call.leader != r.leaders[call.group] })
+	r.repeatCalls(func(group fleet.GroupID) bool { return previous[group] != r.leaders[group] })
 }
 
 func (r *Router) sendMessage(to string, head header, content body) {

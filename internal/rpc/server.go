@@ -63,6 +63,7 @@ func (c *incoming) removeCall() bool {
 		return false
 	}
 	delete(c.router.incoming, c.key)
+	delete(c.router.incomingByGroup[c.group], c)
 	return true
 }
 
@@ -83,16 +84,21 @@ func (r *Router) acceptCall(key callKey, group fleet.GroupID, method string, req
 	}
 	call := &incoming{router: r, key: key, group: group}
 	r.incoming[key] = call
+	r.incomingByGroup.addCall(group, call)
 	handler(call, request)
 }
 
-func (r *Router) cancelIncoming(isSelected func(*incoming) bool) {
+func (r *Router) cancelCallsFrom(name string) {
 	var calls []*incoming
-	for _, call := range r.incoming {
-		if isSelected(call) {
+	for key, call := range r.incoming {
+		if key.from == name {
 			calls = append(calls, call)
 		}
 	}
+	cancelInOrder(calls)
+}
+
+func cancelInOrder(calls []*incoming) {
 	slices.SortFunc(calls, func(a, b *incoming) int {
 		return cmp.Or(cmp.Compare(a.key.from, b.key.from), cmp.Compare(a.key.id, b.key.id))
 	})
