@@ -31,13 +31,13 @@ import (
 
 // Edge is the running edge of one node.
 type Edge struct {
-	service      shard.Service
-	policy       policy
-	ctx          context.Context
-	cancel       context.CancelFunc
-	workers      taskGroup
-	interfaces   []*netInterface
-	rebuildSlots *semaphore.Weighted
+	service                   shard.Service
+	policy                    policy
+	ctx                       context.Context
+	cancel                    context.CancelFunc
+	workers                   taskGroup
+	interfaces                []*netInterface
+	lookupSlots, rebuildSlots *semaphore.Weighted
 
 	counters         [counterCount]atomic.Uint64
 	readAheadBytes   atomic.Int64
@@ -93,7 +93,10 @@ type Counters struct {
 
 func newEdge(service shard.Service, policy policy) *Edge {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Edge{service: service, policy: policy, ctx: ctx, cancel: cancel, rebuildSlots: semaphore.NewWeighted(maxPacedRebuilds)}
+	return &Edge{
+		service: service, policy: policy, ctx: ctx, cancel: cancel,
+		lookupSlots: semaphore.NewWeighted(maxLookupCount), rebuildSlots: semaphore.NewWeighted(maxPacedRebuilds),
+	}
 }
 
 // GetCounters returns the current counters.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"passvpn/internal/custody"
 	"passvpn/internal/edge/tcpsplice"
 	"passvpn/internal/fleet"
@@ -13,8 +15,9 @@ import (
 )
 
 const (
-	maxPacedRebuilds       = 128
-	maxRebuildSlotDuration = 200 * time.Millisecond
+	maxPacedRebuilds = 128
+	maxLookupCount   = 256
+	maxSlotDuration  = 200 * time.Millisecond
 )
 
 // prefetchDelay exceeds the duration of a claim within one site.
@@ -41,7 +44,23 @@ func (p *peer) takeUnknownFlows() []*tcpsplice.Request {
 	return requests
 }
 
+// acquireSlots waits for count of slots. They are freed after maxSlotDuration at the latest,
+// so that an unavailable shard does not delay the others.
+func (p *peer) acquireSlots(slots *semaphore.Weighted, count int) (held context.Context, release func(), err error) {
+	if err := slots.Acquire(p.ctx, int64(count)); err != nil {
+		return nil, nil, err
+	}
+	held, release = context.WithTimeout(p.ctx, maxSlotDuration)
+	context.AfterFunc(held, func() { slots.Release(int64(count)) })
+	return held, release, nil
+}
+
 func (p *peer) listConnections() ([]custody.StreamInfo, error) {
+	_, release, err := p.acquireSlots(p.edge.lookupSlots, 1)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	return p.edge.service.ListConnections(p.ctx, 0, p.device)
 }
 
@@ -51,6 +70,11 @@ func (p *peer) prefetchConnections() {
 	case <-p.claimed:
 	case <-p.ctx.Done():
 	case <-time.After(prefetchDelay):
+		if p.edge.lookupSlots.TryAcquire(maxLookupCount / 2) {
+			p.edge.lookupSlots.Release(maxLookupCount / 2)
+		} else {
+			return // The claim is slow because of the load, which a second lookup would raise.
+		}
 		if infos, _ := p.listConnections(); waitForSignal(p.ctx, p.claimed) { // recoverConnections repeats the lookup.
 			p.rebuildConnections(slices.DeleteFunc(infos, func(info custody.StreamInfo) bool { return info.State == custody.StateQueued && info.SavedBytes > 0 }), false)
 		}
@@ -123,20 +147,18 @@ func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool) map[
 // thousands of idle connections does not delay live passes. A segment from the peer bypasses it.
 func (p *peer) rebuildWhenAdmitted(connections []recordedConnection) {
 	for batch := range slices.Chunk(connections, maxPacedRebuilds/4) {
-		if p.edge.rebuildSlots.Acquire(p.ctx, int64(len(batch))) != nil {
+		held, release, err := p.acquireSlots(p.edge.rebuildSlots, len(batch))
+		if err != nil {
 			return
 		}
 		var attempts []<-chan struct{}
 		for _, connection := range batch {
 			attempts = append(attempts, p.startRebuild(connection))
 		}
-		// An unavailable shard must not hold the slots.
-		ctx, cancel := context.WithTimeout(p.ctx, maxRebuildSlotDuration)
 		for _, finished := range attempts {
-			waitForSignal(ctx, finished)
+			waitForSignal(held, finished)
 		}
-		cancel()
-		p.edge.rebuildSlots.Release(int64(len(batch)))
+		release()
 	}
 }
 

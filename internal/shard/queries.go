@@ -6,10 +6,10 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
 
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
 	"passvpn/internal/rpc"
 )
 
@@ -22,13 +22,28 @@ func gatherFromShards[Request, Item any](
 	ctx context.Context, host *Host, shards []fleet.GroupID, method rpc.Method[Request, []Item], request Request,
 ) ([]Item, error) {
 	replies, errs := make([][]Item, len(shards)), make([]error, len(shards))
-	var group sync.WaitGroup
-	for index, shard := range shards {
-		group.Go(func() {
-			replies[index], errs[index] = method.Invoke(ctx, host.router, shard, request, host.getCallOptions())
-		})
+	if len(shards) == 0 {
+		return nil, nil
 	}
-	group.Wait()
+	_, err := loop.Await(ctx, host.config.Loop, func(done func(struct{}, error)) func() {
+		cancels, pendingCount := make([]func(), len(shards)), len(shards)
+		for index, shard := range shards {
+			cancels[index] = method.Call(host.router, shard, request, host.getCallOptions(), func(items []Item, _ []byte, err error) {
+				replies[index], errs[index] = items, err
+				if pendingCount--; pendingCount == 0 {
+					done(struct{}{}, nil)
+				}
+			})
+		}
+		return func() {
+			for _, cancel := range cancels {
+				cancel()
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
 	return slices.Concat(replies...), errors.Join(slices.Compact(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))...)
 }
 
