@@ -26,7 +26,7 @@ const (
 
 	handshakeInterval = 30 * time.Millisecond
 	// After this many quick repeats, an initiation is sent ten times less often.
-	quickHandshakeCount = 8
+	quickHandshakeCount = 64
 	// A hint is ignored while the session has carried a frame this recently.
 	hintHoldTime = 500 * time.Millisecond
 	// A spacecraft's uptime is discounted by 1/uptimeDriftDivisor, for the drift of its clock.
