@@ -3,8 +3,8 @@
 // A record has small metadata, which is replayed at start, and a payload, which
 // is written once and read back by Location. Records are group-committed: one
 // batch is written and synced while the next collects. Records of one stream
-// keep their order, and short streams go first, so a small commit waits for at
-// most one batch of another stream's bulk. docs/storage.md has the format.
+// keep their order. Small records go first, with their predecessors, so a small
+// commit is in the next batch. docs/storage.md has the format.
 //
 // A Log is used on the node's loop, and does its I/O in the background.
 package wal
@@ -24,8 +24,9 @@ import (
 )
 
 const (
-	maxBatchBytes = 2 << 20
-	fullDiskDelay = 200 * time.Millisecond
+	maxBatchBytes       = 2 << 20
+	maxSmallRecordBytes = 16 << 10
+	fullDiskDelay       = 200 * time.Millisecond
 )
 
 // Config configures a Log.
@@ -62,6 +63,14 @@ type queue struct {
 	stream    uint64
 	records   []*record
 	byteCount int
+	// urgentCount is the number of records up to the last small one.
+	urgentCount int
+}
+
+func (q *queue) popRecord() *record {
+	next := q.records[0]
+	q.records[0], q.records, q.byteCount, q.urgentCount = nil, q.records[1:], q.byteCount-next.countBytes(), max(q.urgentCount-1, 0)
+	return next
 }
 
 type record struct {
@@ -79,6 +88,9 @@ func (l *Log) Append(stream uint64, metadata, payload []byte, done func(Location
 	}
 	next, q := &record{metadata: metadata, payload: payload, done: done}, l.queues[stream]
 	q.records, q.byteCount, l.pendingBytes = append(q.records, next), q.byteCount+next.countBytes(), l.pendingBytes+next.countBytes()
+	if next.countBytes() <= maxSmallRecordBytes {
+		q.urgentCount = len(q.records)
+	}
 	if !l.isWriting {
 		l.isWriting, l.startedAt = true, l.config.Loop.Now()
 		l.config.Loop.Post(l.startBatch)
@@ -114,12 +126,16 @@ func (l *Log) startBatch() {
 	})
 	var batch []*record
 	batchBytes := 0
+	addRecord := func(next *record) { batch, batchBytes = append(batch, next), batchBytes+next.countBytes() }
+	for _, q := range queues {
+		for q.urgentCount > 0 && batchBytes < maxBatchBytes {
+			addRecord(q.popRecord())
+		}
+	}
 	for index, q := range queues {
 		// Each stream gets an equal part of what the shorter ones left, and at least one record.
 		for limit := batchBytes + max((maxBatchBytes-batchBytes)/(len(queues)-index), 1); len(q.records) > 0 && batchBytes < limit; {
-			next := q.records[0]
-			batch, batchBytes = append(batch, next), batchBytes+next.countBytes()
-			q.records[0], q.records, q.byteCount = nil, q.records[1:], q.byteCount-next.countBytes()
+			addRecord(q.popRecord())
 		}
 		if len(q.records) == 0 {
 			delete(l.queues, q.stream)

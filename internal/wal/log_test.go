@@ -157,6 +157,18 @@ func TestSmallRecordOvertakesAnotherStreamsBacklog(t *testing.T) {
 	}
 }
 
+func TestSmallRecordTakesItsPredecessorsIntoTheNextBatch(t *testing.T) {
+	l := newTestLog(t, 1)
+	for range 6 {
+		l.appendRecord(0, maxBatchBytes/8)
+		l.appendRecord(1, maxBatchBytes/8)
+	}
+	l.appendRecord(1, 10)
+	if l.RunUntil(time.Second, func() bool { return l.completedCounts[1] > 0 }); l.completedCounts[1] != 7 || l.completedCounts[0] == 0 {
+		t.Fatalf("the first batch completed %v records, expected some of stream 0 and all 7 of stream 1", l.completedCounts)
+	}
+}
+
 func TestAppendWaitsForSpaceOnAFullDisk(t *testing.T) {
 	l := newTestLog(t, 1)
 	l.appendRecord(0, 1000)
