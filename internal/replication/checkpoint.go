@@ -21,11 +21,14 @@ const (
 	// After any write, a checkpoint within this time returns the space that was released.
 	checkpointDelay = 30 * time.Second
 	reclaimInterval = time.Second
-	// Payloads are copied out of a segment once it has been at most 1/sparseDivisor full for sparseHoldTime.
-	sparseDivisor  = 2
-	sparseHoldTime = 25 * time.Second
-	copyBatchBytes = 1 << 20
-	copyBatchCount = 256
+	// Payloads are copied out of a segment once it has been at most sparseShare full for sparseHoldTime.
+	// lowSpaceSparseShare applies once the free space is under 1/lowSpaceDivisor of the log's size.
+	sparseShare         = 0.5
+	lowSpaceSparseShare = 0.8
+	lowSpaceDivisor     = 4
+	sparseHoldTime      = 25 * time.Second
+	copyBatchBytes      = 1 << 20
+	copyBatchCount      = 256
 )
 
 type checkpointState struct {
@@ -71,7 +74,9 @@ func (h *Host) startCheckpoint() {
 	}
 	builders, usedBytes := map[fleet.GroupID]func() *image{}, map[uint32]int64{}
 	for id, g := range h.groups {
-		builders[id] = g.captureImage()
+		if builders[id] = g.captureImage(); len(g.storage.released) > 0 {
+			state.timer.Reset(checkpointDelay) // Their space returns after the Raft log is trimmed, even if no write follows.
+		}
 		for segment, byteCount := range g.storage.Payloads.segmentBytes {
 			usedBytes[segment] += byteCount
 		}
@@ -100,15 +105,20 @@ func (h *Host) startCheckpoint() {
 }
 
 type payloadKey struct {
-	group *group
-	index uint64
+	group   *group
+	index   uint64
+	segment uint32
 }
 
-// listSparsePayloads returns the payloads that keep a mostly released segment from being deleted.
+// listSparsePayloads returns, by segment, the payloads that keep a partly released segment from being deleted.
 func (h *Host) listSparsePayloads(usedBytes map[uint32]int64) (keys []payloadKey) {
-	now, sparseSince := h.config.Loop.Now(), map[uint32]time.Duration{}
-	for segment, size := range h.log.GetSegmentSizes() {
-		if usedBytes[segment] > 0 && usedBytes[segment] <= size/sparseDivisor {
+	now, sparseSince, sizes := h.config.Loop.Now(), map[uint32]time.Duration{}, h.log.GetSegmentSizes()
+	maxShare := sparseShare
+	if h.GetFreeBytes() < uint64(len(sizes))*uint64(h.config.SegmentBytes)/lowSpaceDivisor {
+		maxShare = lowSpaceSparseShare
+	}
+	for segment, size := range sizes {
+		if usedBytes[segment] > 0 && float64(usedBytes[segment]) <= maxShare*float64(size) {
 			sparseSince[segment] = cmp.Or(h.checkpoints.sparseSince[segment], now)
 			h.countWrittenBytes(0, 0)
 		}
@@ -119,23 +129,35 @@ func (h *Host) listSparsePayloads(usedBytes map[uint32]int64) (keys []payloadKey
 	for _, g := range h.listGroups() {
 		for index, location := range g.storage.Payloads.iterateLocations() {
 			if since, isSparse := sparseSince[location.Segment]; isSparse && now-since >= sparseHoldTime {
-				keys = append(keys, payloadKey{g, index})
+				keys = append(keys, payloadKey{g, index, location.Segment})
 			}
 		}
 	}
+	slices.SortStableFunc(keys, func(a, b payloadKey) int { return cmp.Compare(a.segment, b.segment) })
 	return keys
 }
 
-// copyPayloads moves payloads to the end of the log, one batch at a time. The next checkpoint records the new locations.
+// copyPayloads moves payloads to the end of the log, one batch at a time. The next checkpoint records the new
+// locations and deletes the emptied segments. Within the reserved space, one follows each segment.
 func (h *Host) copyPayloads(keys []payloadKey) {
-	h.checkpoints.isCopying = len(keys) > 0
+	if h.checkpoints.isCopying = len(keys) > 0; len(keys) == 0 {
+		return
+	}
+	segment := keys[0].segment
 	pendingCount := 0
 	finishCopy := func() {
-		if pendingCount--; pendingCount == 0 {
-			h.copyPayloads(keys)
+		if pendingCount--; pendingCount > 0 {
+			return
 		}
+		if len(keys) == 0 || keys[0].segment != segment {
+			if h.freeBytesExpiry = 0; h.GetFreeBytes() == 0 {
+				keys = nil
+				h.checkpoints.timer.Reset(0)
+			}
+		}
+		h.copyPayloads(keys)
 	}
-	for batchBytes := uint32(0); len(keys) > 0 && batchBytes < copyBatchBytes && pendingCount < copyBatchCount; keys = keys[1:] {
+	for batchBytes := uint32(0); len(keys) > 0 && keys[0].segment == segment && batchBytes < copyBatchBytes && pendingCount < copyBatchCount; keys = keys[1:] {
 		g, index := keys[0].group, keys[0].index
 		source := g.storage.Payloads.getLocation(index)
 		batchBytes, pendingCount = batchBytes+source.Length, pendingCount+1

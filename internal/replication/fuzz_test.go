@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"maps"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -61,6 +62,20 @@ func FuzzReplayRecordOnImage(f *testing.F) {
 		}
 		if stored := decoded.Storage; stored.getLast().Index != stored.Base.Index+uint64(len(stored.Log)) {
 			t.Fatalf("%d entries after %v end at %v", len(stored.Log), stored.Base, stored.getLast())
+		}
+	})
+}
+
+func FuzzPayloadIndexRoundTrip(f *testing.F) {
+	f.Add([]byte("0123456789abcdefghijklmn"))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var first, second payloadIndex
+		if first.UnmarshalBinary(encoded) != nil {
+			return
+		}
+		canonical, _ := first.MarshalBinary()
+		if err := second.UnmarshalBinary(canonical); err != nil || second.tree.Len() != first.tree.Len() || !maps.Equal(first.segmentBytes, second.segmentBytes) {
+			t.Fatalf("decoding %x gave segment sizes %v and error %v, expected %v", canonical, second.segmentBytes, err, first.segmentBytes)
 		}
 	})
 }

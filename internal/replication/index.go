@@ -15,13 +15,16 @@ const (
 	indexTreeDegree = 16
 	// An encoded entry is its index, then the segment, offset, length and checksum, all little-endian.
 	indexEntryBytes = 24
+	// copyOverheadBytes is at least the header and metadata of a copied payload. Without
+	// it, a segment of tiny payloads would be sparse again after each copy.
+	copyOverheadBytes = 40
 )
 
 // payloadIndex maps entry indexes to payload locations. It grows with the backlog,
 // so it is a copy-on-write tree: a checkpoint neither copies nor scans it on the loop.
 type payloadIndex struct {
 	tree *btree.BTreeG[indexEntry]
-	// segmentBytes sums the payload lengths in each segment. It is nil in a clone.
+	// segmentBytes is what a copy of each segment's payloads would occupy. It is nil in a clone.
 	segmentBytes map[uint32]int64
 }
 
@@ -58,7 +61,7 @@ func (p *payloadIndex) chargeSegment(location wal.Location, sign int64) {
 	if p.segmentBytes == nil || location.Length == 0 {
 		return
 	}
-	if p.segmentBytes[location.Segment] += sign * int64(location.Length); p.segmentBytes[location.Segment] == 0 {
+	if p.segmentBytes[location.Segment] += sign * (int64(location.Length) + copyOverheadBytes); p.segmentBytes[location.Segment] == 0 {
 		delete(p.segmentBytes, location.Segment)
 	}
 }

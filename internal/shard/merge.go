@@ -75,7 +75,7 @@ func (t *mergeTask) mergeNextRun() {
 	q, state := t.leader, &t.leader.host.index
 	stream := q.queue.GetStream(t.number)
 	isLive := stream != nil && !q.isStopped
-	if isLive {
+	if isLive && q.host.config.GetFreeBytes() > 0 {
 		maxExtentBytes := uint64(admission.LargeExtentBytes)
 		if q.host.measureIndex(); state.extentCount >= largeIndexExtentCount {
 			maxExtentBytes = maxAppendBytes
