@@ -123,9 +123,11 @@ func newPlanner(state ClusterState) *planner {
 			}
 		}
 	}
+	// The last few passes of a plan say little about a day.
+	plannedShare := min(state.View.Plan.GetHorizon().Sub(state.Now).Seconds()/loadWindow.Seconds(), 1)
 	for _, placement := range p.registry.Groups {
 		if placement.Group != fleet.ControlGroup {
-			p.groupLoad[placement.Group] = idleShardLoad + shardBits[placement.Group]*float64(p.registry.CountShards())/max(totalBits, 1)
+			p.groupLoad[placement.Group] = idleShardLoad + plannedShare*shardBits[placement.Group]*float64(p.registry.CountShards())/max(totalBits, 1)
 			p.addLoad(placement.Replicas, p.groupLoad[placement.Group])
 		}
 	}

@@ -122,7 +122,7 @@ func TestBalancingSeparatesBusyShardsBetweenPasses(t *testing.T) {
 	contacts := []fleet.Contact{newContact("gs-1", 0), newContact("gs-1", 30)}
 	contacts[0].ID, contacts[1].ID, contacts[1].Spacecraft = "first", "second", "sat-2"
 	var err error
-	if state.View.Plan, err = plan.New(1, 0, contacts); err != nil {
+	if state.View.Plan, err = plan.New(1, testNow.Add(loadWindow), contacts); err != nil {
 		t.Fatal(err)
 	}
 	runUntilBalanced(t, state)
