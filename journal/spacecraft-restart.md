@@ -27,6 +27,7 @@ an upper bound on when the new boot began. If that is before T, and the ground h
 A payload that answers within 2 s never sees a hold, so the normal path has no new commit or message.
 
 - The window trades the downtime that is survived against the delay for a payload that comes on in a gap. They are the same number. Three minutes covers a watchdog reset.
+  On real processes, such a payload got its stream after 194 s. After a SIGTERM and 205 s of downtime, a payload in a pass got it after 0.35 s.
 - A clean shutdown writes a final hold, which needs no time. A backup made while the process is stopped has one too, so it counts only in the epoch in which it was written.
 - A boot without contact has no clock. It logs its uptime instead, because the next boot begins at least that much later.
 - T comes from a lower bound on cluster time, and the hold ends by the monotonic clock, both with 0.1 % for drift. A boot that takes a stream over
@@ -34,6 +35,14 @@ A payload that answers within 2 s never sees a hold, so the normal path has no n
 
 **A wrong first version** added the uptime to T directly, so a boot counted its own uptime in its own favor. Two of the first 150 seeds that aim all
 faults at spacecraft delivered twice (`FirstRestartSeed` + 23 and + 72). The extension now names its boot.
+
+## A kill in a busy pass
+
+Four spacecraft with full uplinks and about 8 new streams a second each were killed 40 times in 70 s. Of 2,120 streams, 36 failed, all with
+`spacecraft_state_lost`. Of those, 35 were opened between 0.26 s before a kill and 0.03 s after it, and the other had only its first 4,096 bytes released.
+Such a stream is in flight. The ground cannot tell it from one that was delivered during a downlink fade before a rollback, without the round trip of the first option.
+
+A spacecraft that hangs before its watchdog resets it keeps its carrier, and the ground kept releasing new streams to it. Releases now stop after three timeouts of silence.
 
 ## The rollback marker was redundant
 

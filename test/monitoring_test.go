@@ -1,7 +1,11 @@
 package test
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +14,7 @@ import (
 
 	"passvpn/api"
 	"passvpn/client"
+	"passvpn/internal/deploy"
 	"passvpn/internal/sim/cluster"
 )
 
@@ -35,9 +40,28 @@ func (f *fixture) fetchReports(account string, gatewayIndex int) ([]api.PassRepo
 	return passes.Reports, usage.Usage
 }
 
+func (f *fixture) requireDropCounters() {
+	profile, roots := f.BuildProfile(deploy.OperatorAccount), x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(profile.CACertificate))
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, profile.Gateways[0].APIURL+"/metrics", nil)
+	requireSuccess(f.t, err)
+	request.Header.Set("Authorization", "Bearer "+profile.Token)
+	response, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}).RoundTrip(request)
+	requireSuccess(f.t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	requireSuccess(f.t, err)
+	for _, subsystem := range []string{"backhaul", "transport", "replication", "clock", "control"} {
+		if name := "passvpn_" + subsystem + "_dropped_message_total"; !strings.Contains(string(text), name) {
+			f.t.Errorf("the metrics lack %s", name)
+		}
+	}
+}
+
 func TestRouteExplanationFollowsFaults(t *testing.T) {
 	f := startCluster(t, nil)
 	f.waitForRouteCause("no_planned_pass")
+	f.requireDropCounters()
 	f.applyToNodes(f.PauseNode, "sat-001")
 	f.openPass()
 	f.waitForRouteCause("no_reply")

@@ -157,7 +157,7 @@ func TestRestoreReachesRunningSpacecraft(t *testing.T) {
 		d.startNodes("gateway", names...)
 		waitUntil(d.ctx, t, "the empty gateways ask for a restore", func() bool {
 			return slices.ContainsFunc(names, func(name string) bool {
-				return strings.Contains(string(d.nodes[name].stderr.Bytes()), "cluster restore")
+				return strings.Contains(d.nodes[name].stderr.String(), "cluster restore")
 			})
 		})
 		d.stopNodes(syscall.SIGKILL, names...)

@@ -59,6 +59,10 @@ func (t *transfer) computeAllowedDelay() time.Duration {
 // sent then, which lets a queue drain whose frames all arrive too late to be accepted.
 func (t *transfer) isWindowFull(now time.Duration) bool {
 	f := &t.flight
-	return f.congestion.windowFrames > 0 && f.unsettledCount >= f.congestion.windowFrames ||
-		!f.isPathConfirmed && f.unansweredSince != 0 && now-f.unansweredSince >= busyTimeoutFactor*t.computeTimeout()
+	return f.congestion.windowFrames > 0 && f.unsettledCount >= f.congestion.windowFrames || t.isPeerSilent(now)
+}
+
+func (t *transfer) isPeerSilent(now time.Duration) bool {
+	f := &t.flight
+	return !f.isPathConfirmed && f.unansweredSince != 0 && now-f.unansweredSince >= busyTimeoutFactor*t.computeTimeout()
 }

@@ -59,6 +59,19 @@ func TestReleasesResumeWhenReacquiredPeerAnswers(t *testing.T) {
 	p.waitUntil(500*time.Millisecond, "the stream's bytes", func() bool { return p.space.store.ReceivedBytes == 200 })
 }
 
+func TestNoStreamIsReleasedToASilentSpacecraft(t *testing.T) {
+	p := newConnectedPair(t)
+	p.routeFrame = func(*side, []byte) []time.Duration { return nil }
+	p.ground.store.OpenStream(2, 1, fleet.PriorityExpedited, 200)
+	p.scheduler.RunFor(2 * time.Second)
+	p.ground.store.OpenStream(4, 1, fleet.PriorityExpedited, 200)
+	if p.scheduler.RunFor(2 * time.Second); p.ground.store.Streams[4].IsReleased {
+		t.Error("stream 4 was released, so a restart would fail it")
+	}
+	p.routeFrame = deliverOnce
+	p.waitUntilDrained(time.Second)
+}
+
 func TestStreamWithoutBytesIsOpened(t *testing.T) {
 	p := newConnectedPair(t)
 	p.ground.store.OpenStream(2, 1, fleet.PriorityBulk, 0)

@@ -149,6 +149,7 @@ func (t *transfer) setCarrier(carrier Carrier) {
 func (t *transfer) advanceTime(now time.Duration) {
 	t.flushReceived(now)
 	t.detectTimeouts(now)
+	t.isRestartSuspected = t.isRestartSuspected || !t.config.isOnBoard() && t.isPeerSilent(now)
 	t.parity.settleBlocks(now)
 	t.advanceCoalescer(now)
 	t.releaseTraffic(now)

@@ -103,18 +103,23 @@ func (q *queueLeader) updateHolds() {
 				command.Extend, progress.endsAt = append(command.Extend, number), q.computeHoldEnd()
 			}
 		case !stream.Hold.IsActive():
-			if progress.remainingTicks--; progress.remainingTicks <= 0 {
+			if progress.remainingTicks--; progress.remainingTicks <= 0 && q.outlivesHold(stream) {
 				command.Renew, progress.endsAt = append(command.Renew, number), q.computeHoldEnd()
 			}
 		case progress.isAnswered:
 			if now >= progress.endsAt {
 				command.End = append(command.End, number)
 			}
-		case isRenewalDue:
+		case isRenewalDue && q.outlivesHold(stream):
 			command.Renew, progress.endsAt = append(command.Renew, number), q.computeHoldEnd()
 		}
 	}
 	q.proposeHolds(command, func() {})
+}
+
+// outlivesHold reports whether a hold from now on would end in time to connect the stream.
+func (q *queueLeader) outlivesHold(stream *custody.Stream) bool {
+	return stream.Spec.ConnectDeadline.Sub(q.host.config.Clock.Now()) > q.getHoldDuration()+laterHoldTickCount*holdTickInterval
 }
 
 // listHoldCandidates leaves out streams without bytes, which any boot may connect.
