@@ -145,6 +145,10 @@ func (q *queueLeader) refreshWriter(number uint64) {
 		IsReadableFinal: in.End != custody.EndNone || in.PeerEnd != custody.EndNone && readable >= in.PeerSaved,
 		Delivered:       in.Delivered, IsReadCut: in.IsCut, IsHeld: stream.Hold.IsActive(),
 	}
+	if status.HasMore && !q.host.isOnBoard() {
+		// Only a new attachment needs these, so during a download they wait for another change.
+		w.status.Delivered, w.status.ReadLimit = status.Delivered, status.ReadLimit
+	}
 	if status != w.status || w.version == 0 {
 		q.credit.lastVersion++
 		w.status, w.version = status, q.credit.lastVersion
