@@ -3,6 +3,7 @@ package control
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/plan"
@@ -208,4 +209,5 @@ func (s *State) recordPlan(next *plan.Plan, version PlanVersion) {
 		Versions: append(slices.Clone(s.history.Versions[first:]), version),
 		Plans:    append(slices.Clone(s.history.Plans[first:]), next),
 	}
+	s.encodeHistory = sync.OnceValue(s.history.encodePlans)
 }

@@ -9,12 +9,12 @@ import (
 	"passvpn/internal/wire"
 )
 
+// snapshot is followed by the encoded list of storedPlan.
 type snapshot struct {
 	Records  fleet.Records
 	LastIDs  idCounters
 	Requests []completedRequest
 	AuditLog []AuditEntry
-	Plans    []storedPlan
 }
 
 // storedPlan is a version as its diff from the previous retained one, or from the empty plan.
@@ -26,15 +26,17 @@ type storedPlan struct {
 // Snapshot captures the state. The returned function encodes it on any goroutine.
 func (s *State) Snapshot() (encode func() []byte) {
 	captured := snapshot{Records: s.view.Registry.Records, LastIDs: s.lastIDs, Requests: slices.Clone(s.requests), AuditLog: s.auditLog}
-	history := s.history
-	return func() []byte {
-		stored, previous := captured, &plan.Plan{}
-		for index, current := range history.Plans {
-			stored.Plans = append(stored.Plans, storedPlan{history.Versions[index], plan.ComputeDiff(previous, current)})
-			previous = current
-		}
-		return wire.Encode(stored)
+	encodeHistory := s.encodeHistory
+	return func() []byte { return slices.Concat(wire.Encode(captured), encodeHistory()) }
+}
+
+func (h History) encodePlans() []byte {
+	var stored []storedPlan
+	previous := &plan.Plan{}
+	for index, current := range h.Plans {
+		stored, previous = append(stored, storedPlan{h.Versions[index], plan.ComputeDiff(previous, current)}), current
 	}
+	return wire.Encode(stored)
 }
 
 // RestoreState decodes a snapshot. Empty data gives the state before the seed.
@@ -44,12 +46,17 @@ func RestoreState(data []byte) (*State, error) {
 		return state, nil
 	}
 	var stored snapshot
-	if _, err := wire.Decode(data, &stored); err != nil {
+	var plans []storedPlan
+	data, err := wire.Decode(data, &stored)
+	if err == nil {
+		_, err = wire.Decode(data, &plans)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("decode control snapshot: %w", err)
 	}
 	state.view.Registry, state.lastIDs, state.requests = fleet.NewRegistry(stored.Records), stored.LastIDs, stored.Requests
 	state.auditLog = stored.AuditLog
-	for _, entry := range stored.Plans {
+	for _, entry := range plans {
 		next, err := state.view.Plan.ApplyDiff(entry.Diff)
 		if err != nil {
 			return nil, fmt.Errorf("restore plan version %d: %w", entry.Version.Version, err)

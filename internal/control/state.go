@@ -80,10 +80,12 @@ type State struct {
 	lastIDs  idCounters
 	requests []completedRequest
 	auditLog []AuditEntry
+	// encodeHistory caches its result, because a loaded gateway takes a snapshot every few seconds.
+	encodeHistory func() []byte
 }
 
 // NewState returns the state before the seed.
-func NewState() *State { return &State{view: NewView()} }
+func NewState() *State { return &State{view: NewView(), encodeHistory: History{}.encodePlans} }
 
 // Clone returns a state that changes independently of s. It only reads s.
 func (s *State) Clone() *State {

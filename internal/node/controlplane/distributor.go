@@ -28,7 +28,9 @@ const (
 type message struct {
 	Kind     messageKind
 	Revision uint64
-	payload  []byte
+	// ContactCount, in a notice to a gateway, is the size of the plan.
+	ContactCount uint32 `cbor:",omitempty"`
+	payload      []byte
 }
 
 func (p *publisher) decodeMessage(data []byte) (decoded message, isValid bool) {
@@ -116,6 +118,9 @@ func (d *distributor) sendNotice(target *subscriber) {
 		target.base, target.noticed = target.noticed, view
 	}
 	notice := message{Kind: kindNotice, Revision: target.noticed.GetRevision()}
+	if target.peer.Role == fleet.RoleGateway {
+		notice.ContactCount = uint32(target.noticed.Plan.CountContacts())
+	}
 	d.network.Send(target.peer.Name, transport.ProtocolControl, transport.ClassUrgent, wire.Encode(notice))
 }
 

@@ -19,6 +19,8 @@ const (
 	startupSubscribeInterval = 100 * time.Millisecond
 	subscribeInterval        = time.Second
 	fetchTimeout             = time.Second
+	// Repeating the fetch of a large plan too early slows the one in progress.
+	fetchTimeoutPerContact = 6 * time.Microsecond
 	// A follower subscribes to this many gateways that answer, whatever the size of the cluster.
 	liveSourceCount = 3
 	sourceLifetime  = 2500 * time.Millisecond
@@ -50,7 +52,7 @@ type Follower struct {
 	isApplying     bool
 	// isPreferredSource selects the gateways to fetch from at once. Any other serves from fallbackTime on.
 	isPreferredSource func(gateway string) bool
-	// fallbackTime is fetchTimeout after the first notice of awaitedRevision.
+	// fallbackTime is one fetch timeout after the first notice of awaitedRevision.
 	fallbackTime    time.Duration
 	awaitedRevision uint64
 	// needsFullUpdate is set after a difference did not apply.
@@ -149,7 +151,7 @@ func (f *Follower) handleMessage(from transport.Peer, received message) {
 	case from.Role != fleet.RoleGateway || !slices.Contains(f.listUpstream(), from.Name):
 		f.droppedCount.Add(1)
 	case received.Kind == kindNotice:
-		f.handleNotice(from.Name, received.Revision)
+		f.handleNotice(from.Name, received.Revision, fetchTimeout+time.Duration(received.ContactCount)*fetchTimeoutPerContact)
 	case f.GetView().GetRevision() >= f.confirmedRevision:
 		f.fetchDeadline = 0 // The log has overtaken the update.
 	case f.isApplying:
@@ -159,7 +161,7 @@ func (f *Follower) handleMessage(from transport.Peer, received message) {
 	}
 }
 
-func (f *Follower) handleNotice(gateway string, noticedRevision uint64) {
+func (f *Follower) handleNotice(gateway string, noticedRevision uint64, timeout time.Duration) {
 	revision, now := f.GetView().GetRevision(), f.config.Loop.Now()
 	if noticedRevision < revision {
 		// That gateway is behind, so it cannot confirm that this view is current.
@@ -171,7 +173,7 @@ func (f *Follower) handleNotice(gateway string, noticedRevision uint64) {
 		return
 	}
 	if revision >= f.awaitedRevision {
-		f.awaitedRevision, f.fallbackTime = noticedRevision, now+fetchTimeout
+		f.awaitedRevision, f.fallbackTime = noticedRevision, now+timeout
 	}
 	if f.IsCurrent() && now < f.fallbackTime && !f.isPreferredSource(gateway) {
 		return
@@ -179,7 +181,7 @@ func (f *Follower) handleNotice(gateway string, noticedRevision uint64) {
 	if f.needsFullUpdate {
 		revision = 0
 	}
-	f.fetchDeadline = now + fetchTimeout
+	f.fetchDeadline = now + timeout
 	f.config.Network.Send(gateway, transport.ProtocolControl, transport.ClassUrgent, wire.Encode(message{Kind: kindFetch, Revision: revision}))
 }
 

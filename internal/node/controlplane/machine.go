@@ -64,6 +64,8 @@ type machine struct {
 	// state is immutable. The replica's state is the result of executing pending on it.
 	state   *control.State
 	pending []*pendingEntry
+	// fragments is the start of a command whose last entry has not been committed.
+	fragments [][]byte
 	// unservedFence is set from StartLeading until the entries of earlier terms have been executed.
 	unservedFence *fleet.Fence
 	// planQueue is nil unless this replica leads.
@@ -72,9 +74,9 @@ type machine struct {
 
 // pendingEntry is a committed entry, and the result of machine.Apply.
 type pendingEntry struct {
-	index   uint64
-	command []byte
-	done    func(response)
+	index uint64
+	parts [][]byte
+	done  func(response)
 }
 
 // NewStateMachine returns the state machine for this gateway's replica of fleet.ControlGroup.
@@ -84,7 +86,11 @@ func (s *Service) NewStateMachine(group replication.Group) replication.StateMach
 }
 
 func (m *machine) Apply(entry replication.Entry) any {
-	added := &pendingEntry{entry.Index, slices.Clone(entry.Command), func(response) {}}
+	parts := m.collectFragments(entry.Command)
+	if parts == nil {
+		return nil
+	}
+	added := &pendingEntry{entry.Index, parts, func(response) {}}
 	if m.pending = append(m.pending, added); len(m.pending) == 1 {
 		m.executePending()
 	}
@@ -117,7 +123,7 @@ func executeEntries(base *control.State, entries []*pendingEntry) (*control.Stat
 	state, responses := base.Clone(), make([]response, len(entries))
 	for index, entry := range entries {
 		var command control.Command
-		if _, err := wire.Decode(entry.command, &command); err != nil {
+		if _, err := wire.Decode(slices.Concat(entry.parts...), &command); err != nil {
 			responses[index].Error = newRemoteError(fmt.Errorf("decode control entry %d: %w", entry.index, err))
 			continue
 		}
@@ -128,19 +134,25 @@ func executeEntries(base *control.State, entries []*pendingEntry) (*control.Stat
 }
 
 func (m *machine) Snapshot() func() []byte {
-	base, entries := m.state, slices.Clone(m.pending)
+	base, entries, fragments := m.state, slices.Clone(m.pending), m.fragments
 	return func() []byte {
 		state, _ := executeEntries(base, entries)
-		return state.Snapshot()()
+		return append(wire.Encode(fragments), state.Snapshot()()...)
 	}
 }
 
-func (m *machine) Restore(snapshot []byte) error {
+func (m *machine) Restore(snapshot []byte) (err error) {
+	var fragments [][]byte
+	if len(snapshot) > 0 {
+		if snapshot, err = wire.Decode(snapshot, &fragments); err != nil {
+			return fmt.Errorf("decode control snapshot: %w", err)
+		}
+	}
 	state, err := control.RestoreState(snapshot)
 	if err != nil {
 		return err
 	}
-	m.state, m.pending = state, nil
+	m.state, m.pending, m.fragments = state, nil, fragments
 	m.service.publishView(state.GetView())
 	return nil
 }

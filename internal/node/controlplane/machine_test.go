@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"passvpn/internal/control"
+	"passvpn/internal/fleet"
 	"passvpn/internal/replication"
+	"passvpn/internal/rpc"
 	"passvpn/internal/wire"
 )
 
@@ -57,4 +59,33 @@ func TestOnlyOutsideGatewaysFetchAtOnce(t *testing.T) {
 	if cluster.extendPlan(); outside.GetPlan().CountContacts() != 202 {
 		t.Errorf("the outside gateway has %d contacts 20 ms after a change, expected 202", outside.GetPlan().CountContacts())
 	}
+}
+
+func TestFragmentsSurviveSnapshotsAndAbandonment(t *testing.T) {
+	cluster := newTestCluster(t)
+	buildEntries := func(contactCount int) [][]byte {
+		command, _, err := cluster.leader.machine.state.ResolvePlanChange("request", control.PlanChange{Contacts: newContacts(0, contactCount)}, testNow)
+		entries := splitCommand(wire.Encode(command))
+		if err != nil || len(entries) < 3 {
+			t.Fatalf("%d entries and error %v, expected at least 3", len(entries), err)
+		}
+		return entries
+	}
+	for _, entry := range append(buildEntries(9000)[:2], buildEntries(8000)...) {
+		cluster.checkStation(100, true)
+		cluster.leader.machine.Apply(replication.Entry{Command: entry})
+		cluster.leader.machine.Apply(replication.Entry{Command: wire.Encode(control.Command{})})
+		if err := cluster.leader.machine.Restore(cluster.leader.machine.Snapshot()()); err != nil {
+			t.Fatal(err)
+		}
+		cluster.RunFor(time.Second)
+	}
+	cluster.checkStation(4000, true)
+	options := rpc.Options{Payload: wire.Encode(control.PlanChange{Contacts: newContacts(0, 16_000)})}
+	var actual response
+	changePlanMethod.Call(cluster.leader.config.Router, fleet.ControlGroup, "next", options, func(reply response, _ []byte, _ error) { actual = reply })
+	if cluster.RunFor(time.Second); actual.Result.PlanVersion != 3 {
+		t.Errorf("response = %+v, expected plan version 3", actual)
+	}
+	cluster.checkStation(8000, true)
 }

@@ -26,10 +26,11 @@ type planQueue struct {
 	isBusy bool
 }
 
-// resolvedChange is a log entry, and the answer to give once that is committed.
+// resolvedChange is the log entries of a command, and the answer to give once they are committed.
 type resolvedChange struct {
-	command, result []byte
-	err             error
+	entries [][]byte
+	result  []byte
+	err     error
 }
 
 func (s *Service) handleChangePlan(call *planCall) {
@@ -49,11 +50,7 @@ func (q *planQueue) startBatch() {
 	calls, state, now := q.waiting, q.machine.state, config.Clock.Now()
 	q.waiting, q.isBusy = nil, true
 	var changes []resolvedChange
-	config.Loop.RunInBackground(func() { changes = resolveChanges(state.Clone(), calls, now) }, func() {
-		if q.machine.planQueue == q {
-			q.proposeBatch(calls, changes)
-		}
-	})
+	config.Loop.RunInBackground(func() { changes = resolveChanges(state.Clone(), calls, now) }, func() { q.proposeBatch(calls, changes) })
 }
 
 // resolveChanges resolves each call against the result of the previous one. A rejected
@@ -63,11 +60,11 @@ func resolveChanges(state *control.State, calls []*planCall, now fleet.Time) []r
 	for index, call := range calls {
 		var change control.PlanChange
 		if _, err := wire.Decode(call.Payload, &change); err != nil {
-			changes[index] = resolvedChange{command: wire.Encode(control.Command{}), err: fmt.Errorf("decode plan change: %w", err)}
+			changes[index] = resolvedChange{entries: splitCommand(wire.Encode(control.Command{})), err: fmt.Errorf("decode plan change: %w", err)}
 			continue
 		}
 		command, result, err := state.ResolvePlanChange(call.Request, change, now)
-		changes[index] = resolvedChange{wire.Encode(command), wire.Encode(result), err}
+		changes[index] = resolvedChange{splitCommand(wire.Encode(command)), wire.Encode(result), err}
 		if index < len(calls)-1 {
 			_, _ = state.Apply(command) // The committed entry reports any error.
 		}
@@ -83,8 +80,12 @@ func (q *planQueue) proposeBatch(calls []*planCall, changes []resolvedChange) {
 			q.startBatch()
 		}
 	}
+	var proposals []proposal
 	for index, change := range changes {
-		q.machine.group.Propose(change.command, nil, func(entry any, err error) {
+		for _, entry := range change.entries {
+			proposals = append(proposals, proposal{entry: entry})
+		}
+		proposals[len(proposals)-1].done = func(entry any, err error) {
 			if err != nil { // The caller repeats the call to the next leader.
 				finishCall()
 				return
@@ -98,6 +99,24 @@ func (q *planQueue) proposeBatch(calls []*planCall, changes []resolvedChange) {
 				hasFailedEntry, reply.Error = reply.Error != nil, cmp.Or(reply.Error, newRemoteError(change.err))
 				calls[index].Reply(reply, change.result)
 			}
-		})
+		}
+	}
+	q.proposeEntries(proposals)
+}
+
+type proposal struct {
+	entry []byte
+	done  func(any, error)
+}
+
+// proposeEntries pauses after each fragmentBytes, so that the loop serves other work.
+func (q *planQueue) proposeEntries(proposals []proposal) {
+	for byteCount := 0; len(proposals) > 0 && q.machine.planQueue == q; proposals = proposals[1:] {
+		if byteCount >= fragmentBytes {
+			q.machine.service.config.Loop.NewTimer(func() { q.proposeEntries(proposals) }).Reset(fragmentInterval)
+			return
+		}
+		byteCount += len(proposals[0].entry)
+		q.machine.group.Propose(proposals[0].entry, nil, proposals[0].done)
 	}
 }
