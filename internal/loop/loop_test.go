@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 )
@@ -67,4 +68,46 @@ func TestRealLoopRunsNothingAfterItsContextEnds(t *testing.T) {
 	realLoop.Post(func() { t.Error("a posted callback ran after the cancellation") })
 	realLoop.NewTimer(func() { t.Error("a timer fired after the cancellation") }).Reset(0)
 	realLoop.Run(ctx)
+}
+
+func TestPostAndRunKeepsCallbacksSerialAndOrdered(t *testing.T) {
+	const posterCount, callbackCount = 4, 2000
+	realLoop := NewReal()
+	go realLoop.Run(t.Context())
+	var posters sync.WaitGroup
+	var counts [posterCount]int
+	totalCount := 0
+	for poster := range posterCount {
+		posters.Go(func() {
+			for index := range callbackCount {
+				post := [...]func(func()){realLoop.Post, realLoop.PostAndRun, realLoop.PostAndRun}[index%3]
+				post(func() {
+					if totalCount++; counts[poster] != index {
+						t.Errorf("callback %d ran at index %d", index, counts[poster])
+					}
+					counts[poster]++
+				})
+			}
+		})
+	}
+	posters.Wait()
+	if actual, _ := Call(t.Context(), realLoop, func() int { return totalCount }); actual != posterCount*callbackCount {
+		t.Errorf("callback count is %d, expected %d", actual, posterCount*callbackCount)
+	}
+}
+
+func TestTimerFromPostAndRunWakesASleepingLoop(t *testing.T) {
+	realLoop := NewReal()
+	fired := make(chan struct{}, 1)
+	timer := realLoop.NewTimer(func() { fired <- struct{}{} })
+	realLoop.NewTimer(func() {}).Reset(time.Hour)
+	go realLoop.Run(t.Context())
+	for index := range 100 {
+		realLoop.PostAndRun(func() { timer.Reset(time.Duration(index) * time.Microsecond) })
+		select {
+		case <-fired:
+		case <-time.After(30 * time.Second):
+			t.Fatalf("timer %d did not fire", index)
+		}
+	}
 }

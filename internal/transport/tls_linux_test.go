@@ -197,6 +197,26 @@ func TestQueueToABlockedPeerIsBounded(t *testing.T) {
 	}
 }
 
+func TestFullSocketNeitherBlocksTheLoopNorLosesBytes(t *testing.T) {
+	const messageBytes, messageCount = 100_000, 200
+	sender, receiver := startNode(t, testAuthority, "a"), startNode(t, testAuthority, "b")
+	sender.dialNode(receiver)
+	waitUntil(t, sender.isConnected)
+	buildMessage := func(index int) []byte { return bytes.Repeat([]byte{byte(index)}, messageBytes) }
+	results := make(chan bool, 1)
+	for index := range messageCount {
+		sender.config.Loop.Post(func() { results <- sender.Send("b", ProtocolRPC, ClassBulk, buildMessage(index)) })
+		if !receiveValue(t, results) {
+			t.Fatalf("message %d was dropped", index)
+		}
+	}
+	for index := range messageCount {
+		if !bytes.Equal(receiveValue(t, receiver.messages), buildMessage(index)) {
+			t.Fatalf("message %d has wrong content", index)
+		}
+	}
+}
+
 // writeToNode completes the TLS handshake as node b, and writes data.
 func writeToNode(t *testing.T, listener *testNode, data []byte) *tls.Conn {
 	config := issueIdentity(t, testAuthority, "b").BuildNodeTLSConfig(func(pki.Credential) error { return nil })

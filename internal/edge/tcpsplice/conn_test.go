@@ -302,3 +302,18 @@ func TestLostFlightIsRetransmittedInSlowStart(t *testing.T) {
 		t.Fatalf("recovery took %d retransmission timeouts, expected at most %d", timeouts.Value(), maxTimeouts)
 	}
 }
+
+func TestRunOfACKsOpensTheCongestionWindow(t *testing.T) {
+	const initialSegments, segmentBytes = 10, fullPayloadBytes
+	s := newScript(t, Config{})
+	conn := s.openConn(Progress{})
+	_, err := conn.Write(t.Context(), make([]byte, 30*segmentBytes))
+	requireNoError(t, err)
+	// The last ACK is rejected, so it must not supersede its predecessor.
+	s.sendSegments(s.buildSegment(flagACK, 0, segmentBytes, ""), s.buildSegment(flagACK, 0, initialSegments*segmentBytes, ""), s.buildSegment(flagACK, 0, 1<<30, ""))
+	for count := 0; s.waitForSegment().sequence != toSequence(s.record.LocalISN, initialSegments*segmentBytes); count++ {
+		if count > initialSegments+3 {
+			t.Fatal("acknowledged segments are retransmitted, expected new ones")
+		}
+	}
+}
