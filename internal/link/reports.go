@@ -132,6 +132,7 @@ func (t *transfer) receiveReport(frameNumber uint64, report *custody.Report) {
 			return
 		}
 		s.lastReportFrame, s.peerSaved = frameNumber, report.Saved
+		t.skipReceivedBytes(s, report.Durable)
 	}
 	if t.receiver.reports = append(t.receiver.reports, *report); s != nil {
 		t.adoptOrphans(s)

@@ -98,8 +98,15 @@ func (t *transfer) encodeResumeOffsets() []byte {
 func (t *transfer) applyResumeOffsets(encoded []byte) {
 	for reader := (chunkReader{rest: encoded}); len(reader.rest) > 0; {
 		if s, offset := t.streams[reader.readVarint(^uint64(0))], reader.readVarint(maxOffset); s != nil {
-			s.nextOffset = max(s.nextOffset, min(offset, s.view.SendLimit))
-			t.rankStream(s)
+			t.skipReceivedBytes(s, offset)
 		}
+	}
+}
+
+// skipReceivedBytes sends no further new bytes below offset, without waiting for custody to commit it.
+func (t *transfer) skipReceivedBytes(s *stream, offset uint64) {
+	if offset = min(offset, s.view.SendLimit); offset > s.nextOffset {
+		s.nextOffset = offset
+		t.rankStream(s)
 	}
 }
