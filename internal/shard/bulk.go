@@ -32,6 +32,7 @@ type bulkQueue struct {
 }
 
 // proposePayload is propose for a stream's bytes. Only the order within that stream's bytes is kept.
+// done gets nil for a Receive that has become redundant.
 func (q *queueLeader) proposePayload(number uint64, command custody.Command, payload []byte, done func(*custody.Result)) {
 	window, waiting := &q.host.bulk, q.bulkQueues[number]
 	if waiting == nil && len(payload) <= maxSmallPayloadBytes {
@@ -44,6 +45,10 @@ func (q *queueLeader) proposePayload(number uint64, command custody.Command, pay
 	}
 	waiting.proposals = append(waiting.proposals, func() {
 		if q.isStopped {
+			return
+		}
+		if q.isRedundant(number, &command, len(payload)) {
+			done(nil)
 			return
 		}
 		command.Stream, window.inFlightBytes = q.buildID(number), window.inFlightBytes+len(payload)

@@ -86,7 +86,7 @@ func (q *queueLeader) Subscribe(onStream func(number uint64), onDatagrams func()
 }
 
 func (q *queueLeader) StartSession(peer custody.PeerBoot) {
-	q.storeAllBuffers()
+	q.flushBuffers()
 	q.flushBulkQueues() // The reports of a new boot must be compared with all bytes of the previous one.
 	if q.host.isOnBoard() {
 		peer.ID = q.host.config.BootID

@@ -20,6 +20,7 @@ func TestCommitBacklogPausesOnlyLongStreams(t *testing.T) {
 	q := &queueLeader{host: host, shard: shard, spacecraft: registry.GetSpacecraft(1), queue: shard.machine.GetQueue(1), bulkQueues: map[uint64]*bulkQueue{}}
 	host.replicas, shard.queues = map[fleet.GroupID]*replica{1: shard}, map[fleet.SpacecraftID]*queueLeader{1: q}
 	q.initializeStore()
+	q.initializePassThrough()
 	openStream := func(peerSavedBytes uint64) uint64 {
 		command := custody.Command{Stream: q.buildID(0), Open: &custody.Open{Spec: custody.Spec{Customer: 1}}}
 		stream := shard.machine.Apply(peerSavedBytes, &command, 0).Stream

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"passvpn/internal/custody"
+	"passvpn/internal/link"
 	"passvpn/internal/loop"
 )
 
@@ -17,13 +18,13 @@ import (
 const (
 	// bufferTimeout covers a client's round trip, progressInterval and a commit.
 	bufferTimeout = time.Second
-	// maxBufferedBytes limits the buffers of all shards that a node leads.
+	// maxBufferedBytes limits the bytes that wait for an ACK, over all shards that a node leads.
 	maxBufferedBytes = 64 << 20
 	// The read limit is raised to this far beyond the received bytes, once half of that is used.
 	readLimitLeadBytes = 2 << 20
 )
 
-// passThroughState holds the received bytes that are neither acknowledged nor proposed.
+// passThroughState holds the received bytes that are not yet saved.
 type passThroughState struct {
 	buffers map[uint64]*receiveBuffer
 	// extended lists the streams whose readers have yet to be woken.
@@ -33,7 +34,9 @@ type passThroughState struct {
 
 // receiveBuffer has at least one chunk. Its chunks are contiguous.
 type receiveBuffer struct {
-	chunks         []receivedChunk
+	chunks []receivedChunk
+	// The first storedCount chunks are on their way to the log. They stay readable, so that a slow log does not delay the client.
+	storedCount    int
 	requestedLimit uint64
 }
 
@@ -55,9 +58,7 @@ func (q *queueLeader) initializePassThrough() {
 func (q *queueLeader) SaveData(number, offset uint64, data []byte) {
 	state, stream := &q.passThrough, q.queue.GetStream(number)
 	chunk, buffer := receivedChunk{offset, data, q.host.config.Loop.Now()}, state.buffers[number]
-	// Storing a small chunk costs no more than committing a read limit for it.
-	if !q.hasCurrentReader(stream) || buffer == nil && len(data) <= maxSmallPayloadBytes {
-		q.storeBuffer(number)
+	if q.host.isOnBoard() || stream == nil || !stream.In.IsReceiving() || chunk.getEnd() <= stream.In.Saved {
 		q.storeChunk(number, chunk)
 		return
 	}
@@ -65,19 +66,21 @@ func (q *queueLeader) SaveData(number, offset uint64, data []byte) {
 		buffer = &receiveBuffer{requestedLimit: stream.In.ReadLimit}
 		state.buffers[number] = buffer
 	}
+	// Storing a small chunk costs no more than committing a read limit for it.
+	mayWait := q.hasCurrentReader(stream) && (len(data) > maxSmallPayloadBytes || buffer.storedCount < len(buffer.chunks))
 	buffer.chunks = append(buffer.chunks, chunk)
 	q.host.bufferedBytes += len(data)
-	if !slices.Contains(state.extended, number) {
+	q.storeChunksWhile(number, func(*receivedChunk) bool { return !mayWait || q.host.bufferedBytes > maxBufferedBytes })
+	if mayWait && !slices.Contains(state.extended, number) {
 		state.extended = append(state.extended, number)
+		armTimer(state.wakeTimer, 0)
+		armTimer(state.storeTimer, bufferTimeout)
 	}
-	armTimer(state.wakeTimer, 0)
-	armTimer(state.storeTimer, bufferTimeout)
-	q.storeChunksWhile(number, func(*receivedChunk) bool { return q.host.bufferedBytes > maxBufferedBytes })
 }
 
-// hasCurrentReader reports whether stream, which may be nil, has a TCP client that has left no stored byte unacknowledged for bufferTimeout.
+// hasCurrentReader reports whether stream has a TCP client that has left no stored byte unacknowledged for bufferTimeout.
 func (q *queueLeader) hasCurrentReader(stream *custody.Stream) bool {
-	if q.host.isOnBoard() || stream == nil || !stream.IsEstablished || stream.IsDetached || !stream.In.IsReceiving() {
+	if !stream.IsEstablished || stream.IsDetached {
 		return false
 	}
 	extents := stream.In.Extents
@@ -135,27 +138,26 @@ func (r *replica) readBuffer(request *readRequest) []byte {
 	return joinParts(parts)
 }
 
-// trimBuffer frees the chunks that a change of stream, which is nil if it was deleted, has made unnecessary.
+// trimBuffer frees the chunks that a change of stream has made unnecessary, or all if stream is nil.
 func (q *queueLeader) trimBuffer(number uint64, stream *custody.Stream) {
-	q.removeChunksWhile(number, func(chunk *receivedChunk) bool {
-		if stream != nil && chunk.getEnd() <= stream.In.Saved {
-			q.host.Counters.PassedThroughBytes.Add(uint64(len(chunk.data)))
-			return true
-		}
-		return stream == nil || !stream.In.IsReceiving()
-	})
-}
-
-// removeChunksWhile removes a stream's oldest chunks for as long as consume returns true.
-func (q *queueLeader) removeChunksWhile(number uint64, consume func(*receivedChunk) bool) {
 	buffer := q.passThrough.buffers[number]
-	for buffer != nil && consume(&buffer.chunks[0]) {
-		q.host.bufferedBytes -= len(buffer.chunks[0].data)
-		if buffer.chunks[0], buffer.chunks = (receivedChunk{}), buffer.chunks[1:]; len(buffer.chunks) == 0 {
-			delete(q.passThrough.buffers, number)
+	if buffer == nil {
+		return
+	}
+	for len(buffer.chunks) > 0 {
+		chunk := &buffer.chunks[0]
+		isSaved := stream != nil && chunk.getEnd() <= stream.In.Saved
+		if !isSaved && stream != nil && stream.In.IsReceiving() {
 			return
 		}
+		if buffer.storedCount > 0 {
+			buffer.storedCount--
+		} else if q.host.bufferedBytes -= len(chunk.data); isSaved {
+			q.host.Counters.PassedThroughBytes.Add(uint64(len(chunk.data)))
+		}
+		*chunk, buffer.chunks = receivedChunk{}, buffer.chunks[1:]
 	}
+	delete(q.passThrough.buffers, number)
 }
 
 func (q *queueLeader) discardBuffers() {
@@ -164,47 +166,56 @@ func (q *queueLeader) discardBuffers() {
 	}
 }
 
+// storeChunksWhile stores a buffer's oldest waiting chunks for as long as isDue returns true.
 func (q *queueLeader) storeChunksWhile(number uint64, isDue func(*receivedChunk) bool) {
-	q.removeChunksWhile(number, func(chunk *receivedChunk) bool {
-		if !isDue(chunk) {
-			return false
-		}
-		q.storeChunk(number, *chunk)
-		return true
-	})
-}
-
-func (q *queueLeader) storeBuffer(number uint64) {
-	q.storeChunksWhile(number, func(*receivedChunk) bool { return true })
-}
-
-func (q *queueLeader) storeAllBuffers() {
-	for _, number := range slices.Sorted(maps.Keys(q.passThrough.buffers)) {
-		q.storeBuffer(number)
+	for buffer := q.passThrough.buffers[number]; buffer.storedCount < len(buffer.chunks) && isDue(&buffer.chunks[buffer.storedCount]); {
+		chunk := buffer.chunks[buffer.storedCount]
+		buffer.storedCount, q.host.bufferedBytes = buffer.storedCount+1, q.host.bufferedBytes-len(chunk.data)
+		q.storeChunk(number, chunk)
 	}
+}
+
+// flushBuffers stores all waiting chunks and empties the buffers.
+func (q *queueLeader) flushBuffers() {
+	for _, number := range slices.Sorted(maps.Keys(q.passThrough.buffers)) {
+		q.storeChunksWhile(number, func(*receivedChunk) bool { return true })
+	}
+	q.discardBuffers()
 }
 
 func (q *queueLeader) storeOverdueChunks() {
 	state, now := &q.passThrough, q.host.config.Loop.Now()
-	oldest := now
+	nextAt := link.Never
 	for _, number := range slices.Sorted(maps.Keys(state.buffers)) {
 		q.storeChunksWhile(number, func(chunk *receivedChunk) bool { return now-chunk.receivedAt >= bufferTimeout })
-		if buffer := state.buffers[number]; buffer != nil {
-			oldest = min(oldest, buffer.chunks[0].receivedAt)
+		if buffer := state.buffers[number]; buffer.storedCount < len(buffer.chunks) {
+			nextAt = min(nextAt, buffer.chunks[buffer.storedCount].receivedAt+bufferTimeout)
 		}
 	}
-	if len(state.buffers) > 0 {
-		state.storeTimer.Reset(oldest + bufferTimeout - now)
+	if nextAt != link.Never {
+		state.storeTimer.Reset(nextAt - now)
 	}
 }
 
 func (q *queueLeader) storeChunk(number uint64, chunk receivedChunk) {
 	byteCount := len(chunk.data)
 	q.store.pendingBytes += byteCount
-	q.host.Counters.StoredReceivedBytes.Add(uint64(byteCount))
 	armTimer(q.store.pressureTimer, pressurePollInterval)
-	q.proposePayload(number, custody.Command{Receive: &custody.Receive{Offset: chunk.offset}}, chunk.data, func(*custody.Result) {
-		q.store.pendingBytes -= byteCount
+	q.proposePayload(number, custody.Command{Receive: &custody.Receive{Offset: chunk.offset}}, chunk.data, func(result *custody.Result) {
+		if q.store.pendingBytes -= byteCount; result == nil {
+			q.host.Counters.PassedThroughBytes.Add(uint64(byteCount))
+		} else {
+			q.host.Counters.StoredReceivedBytes.Add(uint64(byteCount))
+		}
 		armTimer(q.store.pressureTimer, pressurePollInterval)
 	})
+}
+
+// isRedundant reports whether command would store received bytes whose ACK was committed while it waited.
+func (q *queueLeader) isRedundant(number uint64, command *custody.Command, payloadBytes int) bool {
+	if command.Receive == nil {
+		return false
+	}
+	stream := q.queue.GetStream(number)
+	return stream != nil && command.Receive.Offset+uint64(payloadBytes) <= stream.In.Saved
 }

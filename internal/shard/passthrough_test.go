@@ -156,6 +156,19 @@ func TestFullBufferStoresItsOldestChunks(t *testing.T) {
 	d.requireChunk(2)
 }
 
+func TestChunksThatWaitForASlowLogAreReadAndThenNotStored(t *testing.T) {
+	d := startDownload(t, []byte{1})
+	d.host.bulk.inFlightBytes = 1 << 30
+	d.receiveChunks(3)
+	d.scheduler.RunFor(2 * bufferTimeout)
+	d.requireChunk(0)
+	d.acknowledgeChunks(2)
+	d.host.bulk.inFlightBytes = 0
+	d.host.fillBulkWindow()
+	d.scheduler.RunFor(2 * deferralInterval)
+	d.requireCounts(3, 1, 0)
+}
+
 func TestNewSessionStoresTheBytesOfThePreviousOne(t *testing.T) {
 	d := startDownload(t, []byte{1})
 	d.receiveChunks(2)
