@@ -59,6 +59,8 @@ type ownedDevice struct {
 	lastReceive atomic.Int64
 	// activity is signalled by each authenticated message.
 	activity chan struct{}
+	// adoptions gets the listed owner from a takeover or verification that found the device here already.
+	adoptions chan *custody.DeviceOwner
 }
 
 // NewGateway starts the edge of a gateway. It does not block.
@@ -151,8 +153,14 @@ func (g *gateway) addDevice(record *fleet.Device, adopted *custody.DeviceOwner) 
 	defer g.mutex.Unlock()
 	if g.devices[record.Address] == nil {
 		device := &ownedDevice{peer: newPeer(g.network, record.Address, record.ID), activity: make(chan struct{}, 1)}
+		device.adoptions = make(chan *custody.DeviceOwner, 1)
 		g.devices[record.Address] = device
 		g.workers.startTask(func() { g.serveDevice(device, adopted) })
+	} else if adopted != nil {
+		select {
+		case g.devices[record.Address].adoptions <- adopted:
+		default:
+		}
 	}
 	return g.devices[record.Address]
 }
@@ -223,17 +231,26 @@ func (g *gateway) commitClaim(device *ownedDevice, adopted *custody.DeviceOwner)
 	if adopted == nil && !waitForSignal(device.ctx, device.activity) {
 		return owner, device.ctx.Err()
 	}
-	for {
+	for staleBefore := int64(0); ; {
 		start := g.gate.getTime()
 		claim := shard.DeviceClaim{Device: device.device, Endpoint: g.config.Server.GetEndpoint(device.address), TrafficAge: g.getTrafficAge(device)}
-		if claim.TrafficAge == 0 && adopted != nil {
-			claim.ExpectedEpoch = adopted.Epoch
+		if adopted != nil && (claim.TrafficAge == 0 || device.lastReceive.Load() < staleBefore) {
+			claim.TrafficAge, claim.ExpectedEpoch = 0, adopted.Epoch
 		}
 		owner, err = g.service.ClaimDevice(device.ctx, claim)
 		switch isFenced := errors.Is(err, shard.ErrFenced); {
 		case isFenced && device.lastReceive.Load() > start: // The device sent here during the call.
-		case err == nil, isFenced, sleep.For(device.ctx, retryInterval) != nil, claim.TrafficAge != 0 && !waitForSignal(device.ctx, device.activity):
+		case err == nil, isFenced, sleep.For(device.ctx, retryInterval) != nil:
 			return owner, err
+		case claim.TrafficAge != 0:
+			// The failed claim may have committed, or the owner may die. A silent device then needs an adoption.
+			select {
+			case <-device.activity:
+			case adopted = <-device.adoptions:
+				staleBefore = start
+			case <-device.ctx.Done():
+				return owner, err
+			}
 		}
 	}
 }

@@ -32,6 +32,8 @@ type gatewayGroup struct {
 	// isFirstAbsent hides gateway-1 from the others. pause blocks its ownership monitor.
 	isFirstAbsent atomic.Bool
 	pause         sync.RWMutex
+	// isClaimReplyLost makes each claim time out after its commit.
+	isClaimReplyLost atomic.Bool
 }
 
 type groupMember struct {
@@ -112,7 +114,9 @@ func (m groupMember) ClaimDevice(_ context.Context, claim shard.DeviceClaim) (cu
 	if endpoint.IsValid() {
 		owner.Endpoint = endpoint
 	}
-	m.group.owners[device] = owner
+	if m.group.owners[device] = owner; m.group.isClaimReplyLost.Load() {
+		return custody.DeviceOwner{}, shard.ErrUnavailable
+	}
 	return owner, nil
 }
 
@@ -128,6 +132,20 @@ func (m groupMember) ListDevices(_ context.Context, gateway string) ([]custody.D
 func (m groupMember) VisitDevices(ctx context.Context, gateway string, visit func([]custody.DeviceOwner)) {
 	owners, _ := m.ListDevices(ctx, gateway)
 	visit(owners)
+}
+
+func TestSilentClientIsServedAfterItsClaimTimedOut(t *testing.T) {
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	client, server := f.connectPair()
+	group.isClaimReplyLost.Store(true)
+	f.client.SetEndpoint(group.endpoints[1])
+	f.waitUntil("the claim is committed", func() bool { return group.getOwner(1).Gateway == gatewayNames[1] })
+	time.Sleep(5 * retryInterval)
+	group.isClaimReplyLost.Store(false)
+	group.isFirstAbsent.Store(true) // A change of the live gateways starts a verification at once.
+	data := generateBytes(100)
+	requireValue(server.Write(data))
+	f.expectBytes(client, data)
 }
 
 func TestSuccessorRebuildsConnectionOfSilentClient(t *testing.T) {
