@@ -83,7 +83,9 @@ func (c *Cluster) writeConfigs() error {
 			DataDirectory: c.joinPath("data", spec.name), LogFile: c.joinPath("logs", spec.name+".log"),
 			ControlSocket: filepath.Join(c.socketDirectory, fmt.Sprint("node-", index)),
 		}
-		c.processes = append(c.processes, &process{node: description, peers: slices.Sorted(maps.Keys(spec.peers)), logger: c.options.Logger})
+		c.processes = append(c.processes, &process{
+			node: description, peers: slices.Sorted(maps.Keys(spec.peers)), environment: c.selectEnvironment(spec.role), logger: c.options.Logger,
+		})
 		writers.Go(func() error { return c.writeNodeConfig(path, spec, description) })
 	}
 	writers.Go(c.writeProfiles)

@@ -16,19 +16,34 @@ import (
 
 const (
 	terminationTimeout = 5 * time.Second
+	largeFleetSize     = 100
 	logTailBytes       = 2048
 )
 
 // process is the successive operating system processes of one node.
 type process struct {
-	node   ManifestNode // Constant; its PID is unset.
-	peers  []string     // The names of the nodes that it dials.
-	logger *slog.Logger
+	node        ManifestNode // Constant; its PID is unset.
+	peers       []string     // The names of the nodes that it dials.
+	environment []string
+	logger      *slog.Logger
 
 	mutex          sync.Mutex
 	command        *exec.Cmd
 	exited         chan struct{} // Nil while no process runs.
 	isExitExpected bool
+}
+
+// selectEnvironment limits a node's processors. Each of hundreds of processes would otherwise keep threads and
+// caches for every core, and wake them for each message. One processor is too few for a link of 1 Gbit/s.
+func (c *Cluster) selectEnvironment(role fleet.Role) []string {
+	switch {
+	case role != fleet.RoleGateway && len(c.registry.Spacecraft) >= largeFleetSize:
+		return []string{"GOMAXPROCS=1"}
+	case role == fleet.RoleSpacecraft || role == fleet.RoleStation:
+		return []string{"GOMAXPROCS=2"}
+	default:
+		return nil
+	}
 }
 
 func (c *Cluster) startProcesses() error {
@@ -56,10 +71,7 @@ func (p *process) start() error {
 	defer logFile.Close()
 	command := exec.Command(p.node.Command[0], p.node.Command[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
-	if p.node.Role != fleet.RoleGateway {
-		// Each of hundreds of processes would otherwise keep threads and caches for every core, and wake them for each message.
-		command.Env = append(os.Environ(), "GOMAXPROCS=1")
-	}
+	command.Env = append(os.Environ(), p.environment...)
 	if err := startChild(command); err != nil {
 		return fmt.Errorf("start %s: %w", p.node.Name, err)
 	}
