@@ -36,6 +36,9 @@ A payload that answers within 2 s never sees a hold, so the normal path has no n
 **A wrong first version** added the uptime to T directly, so a boot counted its own uptime in its own favor. Two of the first 150 seeds that aim all
 faults at spacecraft delivered twice (`FirstRestartSeed` + 23 and + 72). The extension now names its boot.
 
+**A lost probe** left a boot without the time for 10 s, since other frames confirmed the path. Its hold proved nothing, and a stream failed needlessly
+(+ 11673, the only failure in 6,800 seeds after the first fix). A lost probe is now repeated at once.
+
 ## A kill in a busy pass
 
 Four spacecraft with full uplinks and about 8 new streams a second each were killed 40 times in 70 s. Of 2,120 streams, 36 failed, all with

@@ -26,6 +26,8 @@ type sentFrame struct {
 	// ackFloor is the end of the lowest range of the frame's acknowledgement, if hasAck is set.
 	hasAck   bool
 	ackFloor uint64
+	// probeCount numbers the frame's probe, and is 0 without one.
+	probeCount uint32
 	// inFlightCount includes this frame.
 	inFlightCount int
 }
@@ -124,6 +126,9 @@ func (t *transfer) settleFrame(frame *sentFrame, isAcknowledged bool) {
 }
 
 func (t *transfer) requeueFrame(frame *sentFrame) {
+	if frame.probeCount == t.probeCount && !t.config.isOnBoard() {
+		t.nextProbeAt = 0 // A new boot may still lack the time.
+	}
 	if frame.hasAck {
 		t.receiver.acks.lowerFloors(frame.ackFloor)
 	}

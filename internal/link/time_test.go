@@ -25,3 +25,17 @@ func TestTimeFromADelayedFrameComesWithABound(t *testing.T) {
 		t.Errorf("the longest delay is %s and the last maxAge %s, expected over 1s and at most %s", maxDelay, lastMaxAge, 2*timeSyncInterval)
 	}
 }
+
+func TestLostTimeIsSentAgain(t *testing.T) {
+	p := newConnectedPair(t)
+	hasTime, probeCount := false, p.ground.transfer.probeCount
+	p.space.config.SetTime = func(fleet.Time, time.Duration) { hasTime = true }
+	p.routeFrame = func(sender *side, frame []byte) []time.Duration {
+		if p.ground.transfer.probeCount == probeCount {
+			return deliverOnce(sender, frame)
+		}
+		p.routeFrame = deliverOnce
+		return nil
+	}
+	p.waitUntil(timeSyncInterval+2*time.Second, "the time", func() bool { return hasTime })
+}

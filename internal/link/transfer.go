@@ -42,6 +42,7 @@ type transfer struct {
 	coalescer     coalescer
 	flight        flight
 	receiver      receiver
+	probeCount    uint32
 	nextProbeAt   time.Duration
 	parity        paritySender
 	plaintext     []byte
@@ -184,7 +185,8 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 	plaintext := t.appendDueAck(now, t.plaintext[:0], &record)
 	ackBytes := len(plaintext)
 	if now >= t.nextProbeAt {
-		plaintext = t.appendProbe(now, plaintext)
+		t.probeCount++
+		plaintext, record.probeCount = t.appendProbe(now, plaintext), t.probeCount
 	}
 	t.queueDueRepeats(now)
 	lengthBefore := len(plaintext)
