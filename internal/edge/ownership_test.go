@@ -137,6 +137,7 @@ func (m groupMember) VisitDevices(ctx context.Context, gateway string, visit fun
 func TestSilentClientIsServedAfterItsClaimTimedOut(t *testing.T) {
 	f, group := startGatewayGroup(t, shardtest.NewRecords())
 	client, server := f.connectPair()
+	_ = group.edges[0].Close()
 	group.isClaimReplyLost.Store(true)
 	f.client.SetEndpoint(group.endpoints[1])
 	f.waitUntil("the claim is committed", func() bool { return group.getOwner(1).Gateway == gatewayNames[1] })
