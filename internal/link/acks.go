@@ -14,6 +14,9 @@ const (
 	ackRepeatCount = 3
 	maxAckRanges   = 256
 	maxAckBytes    = 1200
+	// After a lost acknowledgement, this many are repeated, because waiting for a loss slows the peer's retransmissions.
+	lossyAckCount = 16
+	maxLostAcks   = 32
 	// A new path repeats this many ranges, if LOS may have cut off their acknowledgements unnoticed.
 	pathRepeatRanges = 32
 )
@@ -32,6 +35,10 @@ type ackState struct {
 	highestAt, lastAckAt time.Duration
 	// isLastTracked says that the latest acknowledgement is in a frame whose loss will be detected.
 	isLastTracked bool
+	// lost holds encoded acknowledgements, which follow the next new one.
+	lost [][]byte
+	// The next lossyCount acknowledgements are repeated even on a busy uplink.
+	lossyCount int
 }
 
 func (a *ackState) addFrame(now time.Duration, number uint64, needsAck bool) {
@@ -68,6 +75,11 @@ func (a *ackState) lowerFloors(floor uint64) {
 	for index := range a.floors {
 		a.floors[index] = min(a.floors[index], floor)
 	}
+}
+
+func (a *ackState) queueLostAck(encoded []byte) {
+	a.lost = append(a.lost[max(len(a.lost)+1-maxLostAcks, 0):], encoded)
+	a.dueCount, a.lossyCount = max(a.dueCount, 1), lossyAckCount
 }
 
 // startPath covers the acknowledgements that were in transit when the previous path ended.
@@ -109,6 +121,10 @@ func (t *transfer) appendDueAck(now time.Duration, plaintext []byte, record *sen
 	a.dueCount, a.lastAckAt = a.dueCount-1, now
 	copy(a.floors[:], a.floors[1:])
 	a.floors[ackRepeatCount-1] = ack.ranges[0].end
-	record.hasAck, record.ackFloor = true, ack.ranges[len(ack.ranges)-1].end
+	a.lossyCount = max(a.lossyCount-1, 0)
+	record.acks = [][]byte{slices.Clone(extended[len(plaintext):])}
+	for ; len(a.lost) > 0 && len(extended)+len(a.lost[0]) <= maxAckBytes; a.lost = a.lost[1:] {
+		extended, record.acks = append(extended, a.lost[0]...), append(record.acks, a.lost[0])
+	}
 	return extended
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
+	"slices"
 	"time"
 
 	"passvpn/internal/custody"
@@ -53,6 +54,10 @@ type numberRange struct{ start, end uint64 }
 type acknowledgement struct {
 	delay  time.Duration
 	ranges []numberRange
+}
+
+func (a *acknowledgement) containsFrame(number uint64) bool {
+	return slices.ContainsFunc(a.ranges, func(received numberRange) bool { return received.start <= number && number < received.end })
 }
 
 func appendVarints(buffer []byte, values ...uint64) []byte {

@@ -80,7 +80,7 @@ func (t *transfer) takeDatagrams(rank schedule.Rank) {
 func (t *transfer) appendDatagrams(plaintext []byte) []byte {
 	const headerBytes = 3
 	queue := &t.datagrams
-	for len(queue.taken) > 0 && len(plaintext)+headerBytes+len(queue.taken[0].Packet) <= maxPlaintextBytes {
+	for len(queue.taken) > 0 && len(plaintext)+headerBytes+len(queue.taken[0].Packet) <= t.getPlaintextLimit() {
 		packet := queue.taken[0].Packet
 		plaintext = append(appendVarints(plaintext, uint64(chunkDatagram), uint64(len(packet))), packet...)
 		queue.taken[0], queue.taken, queue.takenBytes = custody.TakenDatagram{}, queue.taken[1:], queue.takenBytes-len(packet)

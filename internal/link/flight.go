@@ -23,11 +23,10 @@ type sentFrame struct {
 	pieces       []piece
 	reports      []sentReport
 	isSettled    bool
-	// ackFloor is the end of the lowest range of the frame's acknowledgement, if hasAck is set.
-	hasAck   bool
-	ackFloor uint64
 	// probeCount numbers the frame's probe, and is 0 without one.
 	probeCount uint32
+	// acks holds the frame's encoded acknowledgements.
+	acks [][]byte
 	// inFlightCount includes this frame.
 	inFlightCount int
 }
@@ -40,6 +39,7 @@ type flight struct {
 	timedOut []sentFrame
 	// suspended has the frames of an earlier pass whose acknowledgement is outstanding.
 	suspended           []sentFrame
+	acknowledgedEnd     uint64
 	unsettledCount      int
 	congestion          congestion
 	roundTrip, variance time.Duration
@@ -122,15 +122,15 @@ func (t *transfer) settleFrame(frame *sentFrame, isAcknowledged bool) {
 		t.requeueFrame(frame)
 	}
 	t.flight.unsettledCount--
-	frame.isSettled, frame.pieces, frame.reports = true, nil, nil
+	frame.isSettled, frame.pieces, frame.reports, frame.acks = true, nil, nil, nil
 }
 
 func (t *transfer) requeueFrame(frame *sentFrame) {
 	if frame.probeCount == t.probeCount && !t.config.isOnBoard() {
 		t.nextProbeAt = 0 // A new boot may still lack the time.
 	}
-	if frame.hasAck {
-		t.receiver.acks.lowerFloors(frame.ackFloor)
+	for _, ack := range frame.acks {
+		t.receiver.acks.queueLostAck(ack)
 	}
 	for _, report := range frame.reports {
 		if report.count == report.stream.reportCount {
@@ -144,8 +144,14 @@ func (t *transfer) requeueFrame(frame *sentFrame) {
 
 func (t *transfer) receiveAck(now time.Duration, ack *acknowledgement) {
 	f := &t.flight
-	t.measureRoundTrip(now, ack)
-	t.session.MarkAcknowledged(ack.ranges[0].end)
+	// A retransmitted acknowledgement says nothing about the path's present state.
+	isLatest := ack.ranges[0].end >= f.acknowledgedEnd
+	if isLatest {
+		f.acknowledgedEnd = ack.ranges[0].end
+		t.measureRoundTrip(now, ack)
+		t.session.MarkAcknowledged(f.acknowledgedEnd)
+	}
+	f.suspended = slices.DeleteFunc(f.suspended, func(frame sentFrame) bool { return ack.containsFrame(frame.number) })
 	var acknowledgedPaths []uint64
 	ranges := ack.ranges
 	for index := findFrame(f.frames, ranges[0].end) - 1; index >= 0; index-- {
@@ -165,9 +171,8 @@ func (t *transfer) receiveAck(now time.Duration, ack *acknowledgement) {
 			t.settleFrame(frame, isAcknowledged)
 		}
 	}
-	if f.removeSettledFrames(); slices.Contains(acknowledgedPaths, t.carrier.Path) {
+	if f.removeSettledFrames(); isLatest && slices.Contains(acknowledgedPaths, t.carrier.Path) {
 		f.isPathConfirmed, f.unansweredSince = true, 0
-		t.settleSuspended(ack.ranges)
 		if index := findFrame(f.frames, ack.ranges[0].end); index < len(f.frames) {
 			f.unansweredSince = f.frames[index].sentAt
 		}

@@ -16,6 +16,9 @@ const (
 	// Received bytes that are not yet committed may take this much memory, plus this much of the link's time.
 	minReceiveBufferBytes = 2 << 20
 	receiveBufferTime     = 2 * time.Second
+	// A slow return link delays each of several retransmissions of a frame, so the buffer grows, up to a limit.
+	retransmissionRoundCount = 3
+	maxSlowReturnBytes       = 16 << 20
 )
 
 type receiver struct {
@@ -26,6 +29,8 @@ type receiver struct {
 	// unsaved lists the streams that have contiguous bytes.
 	unsaved       []*stream
 	bufferedBytes int
+	// extraBufferBytes is what the current carrier adds to minReceiveBufferBytes.
+	extraBufferBytes int
 	// orphans holds the bytes of streams whose first report has not arrived.
 	orphans     map[uint64][]segment
 	orphanBytes int
@@ -45,6 +50,11 @@ type inbound struct {
 	nextSaveAt      time.Duration
 	lastReportFrame uint64
 	peerSaved       uint64
+}
+
+func (c Carrier) computeExtraBufferBytes() int {
+	slowReturnTime := retransmissionRoundCount * (computeAckInterval(c.SendBPS) - minAckInterval + c.computeFrameQueueing())
+	return CountBytes(receiveBufferTime, c.ReceiveBPS) + min(CountBytes(slowReturnTime, c.ReceiveBPS), maxSlowReturnBytes)
 }
 
 // updateInbound follows a change in custody.
@@ -73,7 +83,7 @@ func (t *transfer) receiveStreamData(received *chunk) bool {
 	}
 	limitBytes := minReceiveBufferBytes
 	if t.carrier.isTwoWay() || received.offset <= s.contiguousEnd {
-		limitBytes += int(float64(t.carrier.ReceiveBPS) / 8 * receiveBufferTime.Seconds())
+		limitBytes += t.receiver.extraBufferBytes
 	}
 	if received.offset <= s.contiguousEnd {
 		if t.store.CountPendingBytes() > limitBytes {

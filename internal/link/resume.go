@@ -24,7 +24,7 @@ const (
 func (t *transfer) suspendFlight() {
 	f := &t.flight
 	if len(f.frames) > 0 && len(f.suspended) > maxSuspendedFrames {
-		t.settleSuspended(nil)
+		t.abandonSuspended()
 	}
 	for _, frame := range f.frames {
 		if !frame.isSettled {
@@ -49,14 +49,11 @@ func (t *transfer) suspendFrame(frame sentFrame) {
 	}
 }
 
-// settleSuspended counts the suspended frames outside received as lost.
-func (t *transfer) settleSuspended(received []numberRange) {
+// abandonSuspended counts the suspended frames as lost.
+func (t *transfer) abandonSuspended() {
 	for index := range t.flight.suspended {
-		frame := &t.flight.suspended[index]
-		if !slices.ContainsFunc(received, func(r numberRange) bool { return r.start <= frame.number && frame.number < r.end }) {
-			t.config.Counters.LostFrames++
-			t.requeueFrame(frame)
-		}
+		t.config.Counters.LostFrames++
+		t.requeueFrame(&t.flight.suspended[index])
 	}
 	t.flight.suspended = nil
 }

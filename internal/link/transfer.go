@@ -112,7 +112,7 @@ func (t *transfer) listStreams() []*stream {
 
 func (t *transfer) setCarrier(carrier Carrier) {
 	previous := t.carrier
-	t.carrier = carrier
+	t.carrier, t.receiver.extraBufferBytes = carrier, carrier.computeExtraBufferBytes()
 	t.commands.isContactNew = t.commands.isContactNew || previous.SendBPS == 0
 	if carrier.Path == previous.Path && carrier.isTwoWay() == previous.isTwoWay() {
 		return
@@ -126,7 +126,7 @@ func (t *transfer) setCarrier(carrier Carrier) {
 	}
 	if !carrier.isTwoWay() {
 		if t.suspendFlight(); carrier.SendBPS > 0 {
-			t.settleSuspended(nil)
+			t.abandonSuspended()
 		}
 		t.returnDatagrams()
 		for _, s := range t.streams {
@@ -179,8 +179,8 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 		return buffer
 	}
 	record := sentFrame{sentAt: now, path: t.carrier.Path}
-	if len(t.flight.suspended) > 0 && t.isIdle() {
-		t.settleSuspended(nil)
+	if len(t.flight.suspended) > 0 && (t.flight.isPathConfirmed || t.isIdle()) {
+		t.abandonSuspended()
 	}
 	plaintext := t.appendDueAck(now, t.plaintext[:0], &record)
 	ackBytes := len(plaintext)
@@ -215,8 +215,8 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 	case len(plaintext) > ackBytes:
 		t.flight.addFrame(record)
 	}
-	if acks := &t.receiver.acks; record.hasAck {
-		if acks.isLastTracked = len(record.pieces) > 0; acks.isLastTracked && !t.config.isOnBoard() {
+	if acks := &t.receiver.acks; ackBytes > 0 {
+		if acks.isLastTracked = len(record.pieces) > 0; acks.isLastTracked && acks.lossyCount == 0 && !t.config.isOnBoard() {
 			acks.cancelRepeats()
 		}
 	}

@@ -14,11 +14,12 @@ func TestYieldWithBothDirectionsSaturated(t *testing.T) {
 		pass                   pass
 		minUplink, minDownlink float64
 	}{
-		"typical":    {pass{"gs-1", 3, 33, uplinkBPS, 10e6, 57, defaultLoss}, 0.96, 0.95},
-		"slow":       {pass{"gs-1", 3, 403, 9600, 9600, 20, 0}, 0.93, 0.93},
-		"asymmetric": {pass{"gs-1", 3, 203, 9600, 1e6, 20, defaultLoss}, 0.88, 0.93},
-		"high loss":  {pass{"gs-1", 3, 63, uplinkBPS, 2e6, 120, 0.1}, 0.93, 0.93},
-		"long delay": {pass{"gs-1", 3, 103, 1e6, 1e6, 600, defaultLoss}, 0.92, 0.92},
+		"typical":     {pass{"gs-1", 3, 33, uplinkBPS, 10e6, 57, defaultLoss}, 0.96, 0.95},
+		"slow":        {pass{"gs-1", 3, 403, 9600, 9600, 20, 0}, 0.93, 0.93},
+		"asymmetric":  {pass{"gs-1", 3, 203, 9600, 1e6, 20, defaultLoss}, 0.88, 0.93},
+		"slow return": {pass{"gs-1", 3, 63, 9600, 10e6, 30, defaultLoss}, 0.88, 0.85},
+		"high loss":   {pass{"gs-1", 3, 63, uplinkBPS, 2e6, 120, 0.1}, 0.93, 0.93},
+		"long delay":  {pass{"gs-1", 3, 103, 1e6, 1e6, 600, defaultLoss}, 0.92, 0.92},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1, test.pass)
