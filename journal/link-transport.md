@@ -59,7 +59,5 @@ last above half the target gave 0.95.
 
 - Commands are not given to the station before AOS. It would save about a backhaul round trip, but a failed pass would
   then leave them `unconfirmed` instead of `expired`.
-- A frame lost in the last round trip of a pass delays the bytes after it until the next pass. By calculation,
-  that is about 0.1 % of a seven-minute pass.
-- A new leader repeats about a round trip of uplink bytes before the spacecraft's report arrives. New bytes flow
-  0.63 s after it starts, at a round trip of 174 ms.
+
+[pass-yield.md](pass-yield.md) covers the last round trip of a pass, and the bytes that a new leader used to repeat.

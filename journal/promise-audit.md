@@ -96,4 +96,4 @@ None of these had a violation. The new workloads used the seed of the first roun
 - `mass-los` never had a valid run on 8 cores. On 32 cores, at 93c5f61, it was valid. An earlier run of the CCSDS scenario was saturated.
 - One machine was lost during `station-at-los`, for an unknown reason. The repeat used 1.5 GB of its 16 GB.
 - The failover stall exceeds 1.5 s: 2.4 s in `gateway-faults`, and 3.0 s in the valid run of `gateway-disk-faults`.
-- With short passes and many small or paced streams, most new workloads had a mean uplink yield of 0.58 to 0.84. The cause was not examined.
+- With short passes and many small or paced streams, most new workloads had a mean uplink yield of 0.58 to 0.84. [pass-yield.md](pass-yield.md) examines the cause.

@@ -87,7 +87,7 @@ proposals, three alternating runs. This favours the inside variant, whose state 
 | 1 % | 0.107, 0.107, 0.347 s | 0.107, 0.107, 0.167 s |
 | 10 % | 0.313, 0.511, 0.627 s | 0.133, 0.167, 0.627 s |
 
-Coding the last round trip of a pass was not built. It could gain about 0.1 % ([link-transport.md](link-transport.md)).
+[pass-yield.md](pass-yield.md) compares retransmission with coding for the last round trip of a pass.
 
 **Storing the downlink three times, or passing it straight to a client: only reasoned.** In `link-fast`, the logs take 11 % of gateway CPU, and connections between nodes 25 %,
 part of which would remain. So passing through might save a third of the CPU, and most disk writes. It cannot raise the yield, which is within a point of the framing limit. It would need a second delivery path, and a
