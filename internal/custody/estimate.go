@@ -89,6 +89,7 @@ func (t *transaction) setEstimates(estimates []Estimate) {
 			event.EstimatedDelivery = estimate.Arrival
 			t.addEvent(event)
 		}
+		t.preserveStream(stream)
 		stream.EstimatedPassEnd = estimate.PassEnd
 	}
 }

@@ -22,6 +22,7 @@ type Machine struct {
 	queues    map[fleet.SpacecraftID]*Queue
 	devices   map[fleet.DeviceID]DeviceOwner
 	events    eventLog
+	captures  []*streamCapture
 
 	// Derived from queues.
 	connections map[fleet.DeviceID]map[fleet.StreamID]*Stream
@@ -135,6 +136,7 @@ func (t *transaction) applyToStream(command *Command) {
 // updateStream is the only way to modify a stream: it runs modify, draws the
 // consequences, and keeps the derived indexes in step.
 func (t *transaction) updateStream(stream *Stream, modify func()) {
+	t.preserveStream(stream)
 	hadOutcome, orderBefore := stream.State.IsOutcome(), t.buildOrderKey(stream)
 	t.indexStream(stream, -1)
 	uplinkBefore, downlinkBefore := stream.Out.Durable, stream.In.Saved
@@ -180,6 +182,7 @@ func (m *Machine) insertStream(stream *Stream) {
 }
 
 func (m *Machine) deleteStream(stream *Stream) {
+	m.preserveStream(stream)
 	queue := m.GetQueue(stream.ID.Spacecraft)
 	m.indexStream(stream, -1)
 	delete(queue.streams, stream.ID.Number)

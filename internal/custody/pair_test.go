@@ -50,7 +50,8 @@ func (s *testSide) apply(number uint64, command Command, payloadBytes int) *Resu
 	if _, err := wire.Decode(wire.Encode(&command), &decoded); err != nil {
 		t.Fatal(err)
 	}
-	twin, err := RestoreMachine(1, s.isOnBoard, s.Snapshot()())
+	before, encodeLater := s.Snapshot()(), s.Snapshot()
+	twin, err := RestoreMachine(1, s.isOnBoard, before)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -58,6 +59,9 @@ func (s *testSide) apply(number uint64, command Command, payloadBytes int) *Resu
 		s.retained[s.index] = true
 	}
 	result := s.Apply(s.index, &decoded, payloadBytes)
+	if !bytes.Equal(encodeLater(), before) {
+		t.Fatalf("%+v changed a snapshot that was captured before it", command)
+	}
 	twin.Apply(s.index, &decoded, payloadBytes)
 	if !bytes.Equal(s.Snapshot()(), twin.Snapshot()()) {
 		t.Fatalf("a restored replica diverged on %+v", command)

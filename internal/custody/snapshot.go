@@ -10,7 +10,7 @@ import (
 )
 
 // typicalStreamBytes sizes a snapshot's buffer.
-const typicalStreamBytes = 512
+const typicalStreamBytes = 640
 
 // snapshot is followed by the streams of each queue, as separate values. The encoder
 // copies a value once for each level of nesting, which made ten times a snapshot's size in garbage.
@@ -30,31 +30,35 @@ type queueSnapshot struct {
 	PassLog       passLog
 }
 
-// Snapshot captures the state. The returned function encodes it, and may run on another goroutine.
+// Snapshot captures the state. The returned function encodes it. It must be called exactly once, on any goroutine.
 func (m *Machine) Snapshot() (encode func() []byte) {
 	state := snapshot{Devices: maps.Clone(m.devices), Events: m.events}
 	state.Events.ByCustomer = make(map[fleet.CustomerID][]Event, len(m.events.ByCustomer))
+	recentEvents := map[fleet.CustomerID][]Event{}
 	for customer, events := range m.events.ByCustomer {
-		state.Events.ByCustomer[customer] = slices.Clone(events)
+		// MergeEvent modifies no older event.
+		sharedCount := max(len(events)-repeatEventCount, 0)
+		state.Events.ByCustomer[customer], recentEvents[customer] = events[:sharedCount], slices.Clone(events[sharedCount:])
 	}
-	streamCount := 0
+	streamCount, capture := 0, m.startCapture()
 	for _, spacecraft := range m.ListSpacecraft() {
 		queue := m.queues[spacecraft]
 		streamCount += len(queue.streams)
-		streams := make([]*Stream, 0, len(queue.streams))
-		for _, stream := range queue.streams {
-			streams = append(streams, new(*stream))
-		}
+		streams := slices.AppendSeq(make([]*Stream, 0, len(queue.streams)), maps.Values(queue.streams))
 		state.Queues = append(state.Queues, queueSnapshot{
 			spacecraft, queue.lastSequence, len(streams), streams, maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.clone(),
 		})
 	}
 	return func() []byte {
+		defer capture.finishCapture()
+		for customer, recent := range recentEvents {
+			state.Events.ByCustomer[customer] = slices.Concat(state.Events.ByCustomer[customer], recent)
+		}
 		encoded := slices.Grow(wire.Encode(&state), streamCount*typicalStreamBytes)
 		for _, queue := range state.Queues {
 			slices.SortFunc(queue.streams, compareStreams)
 			for _, stream := range queue.streams {
-				encoded = wire.AppendEncoded(encoded, stream)
+				encoded = capture.appendStream(encoded, stream)
 			}
 		}
 		return encoded

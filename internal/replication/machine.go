@@ -26,7 +26,7 @@ type StateMachine interface {
 	// result. It must not retain entry.Command. A non-empty payload stays
 	// readable, on every replica, until ReleasePayload.
 	Apply(entry Entry) any
-	// Snapshot captures the state. The returned function encodes it off the loop.
+	// Snapshot captures the state. The returned function encodes it off the loop, and is called exactly once.
 	Snapshot() (encode func() []byte)
 	// Restore replaces the state with a snapshot's. Nil means the initial state.
 	Restore(snapshot []byte) error

@@ -1,0 +1,51 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"passvpn/internal/wire"
+)
+
+// streamCapture is copy-on-write for the streams of one snapshot that is being encoded on another
+// goroutine. Copying 100,000 streams at once held the loop for longer than an election timeout.
+type streamCapture struct {
+	mutex sync.Mutex
+	// originals has the captured value of each stream that was modified since. It is nil once the snapshot is encoded.
+	originals map[*Stream]*Stream
+	// current is the encoder's copy, so that it allocates nothing while it holds the mutex.
+	current Stream
+}
+
+func (m *Machine) startCapture() *streamCapture {
+	capture := &streamCapture{originals: map[*Stream]*Stream{}}
+	m.preserveStream(&Stream{}) // This forgets the finished captures of an idle shard.
+	m.captures = append(m.captures, capture)
+	return capture
+}
+
+// preserveStream must precede every modification of a stream.
+func (m *Machine) preserveStream(stream *Stream) {
+	m.captures = slices.DeleteFunc(m.captures, func(capture *streamCapture) bool {
+		capture.mutex.Lock()
+		defer capture.mutex.Unlock()
+		if capture.originals != nil && capture.originals[stream] == nil {
+			capture.originals[stream] = new(*stream)
+		}
+		return capture.originals == nil
+	})
+}
+
+func (c *streamCapture) appendStream(encoded []byte, stream *Stream) []byte {
+	c.mutex.Lock()
+	c.current = *cmp.Or(c.originals[stream], stream)
+	c.mutex.Unlock()
+	return wire.AppendEncoded(encoded, &c.current)
+}
+
+func (c *streamCapture) finishCapture() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.originals = nil
+}
