@@ -69,8 +69,20 @@ func (s *stream) deliverBytes(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// skipAcked skips the bytes from offset to limit that the peer already has, and returns how many.
+func (s *stream) skipAcked(ctx context.Context, offset, limit uint64) int {
+	next, _ := s.conn.SkipAcked(ctx, limit) // 0 once ctx has ended
+	return int(max(next, offset) - offset)
+}
+
 // copyRange writes some of the bytes from offset to limit, and returns how many.
 func (s *stream) copyRange(ctx context.Context, offset, limit uint64) (int, error) {
+	// Reading what an earlier owner delivered would cost round trips to the leader.
+	if state, _ := s.conn.GetState(); state.Acked > offset {
+		if count := s.skipAcked(ctx, offset, limit); count > 0 {
+			return count, nil
+		}
+	}
 	readAhead, maxBufferedBytes := &s.peer.edge.readAheadBytes, uint64(maxReadAheadBytes)
 	if readAhead.Load() > readAheadBudgetBytes {
 		maxBufferedBytes = minReadAheadBytes
@@ -78,8 +90,8 @@ func (s *stream) copyRange(ctx context.Context, offset, limit uint64) (int, erro
 	data, err := s.attachment.Read(ctx, offset, min(maxBufferedBytes, limit-offset))
 	if errors.Is(err, shard.ErrReleased) {
 		// After a rebuild, the peer's ACK can release bytes that this edge has not read.
-		if next, err := s.conn.SkipAcked(ctx, limit); err == nil && next > offset {
-			return int(next - offset), nil
+		if count := s.skipAcked(ctx, offset, limit); count > 0 {
+			return count, nil
 		}
 	}
 	if err != nil {

@@ -75,9 +75,13 @@ func (p *peer) prefetchConnections() {
 		} else {
 			return // The claim is slow because of the load, which a second lookup would raise.
 		}
-		if infos, _ := p.listConnections(); waitForSignal(p.ctx, p.claimed) { // recoverConnections repeats the lookup.
-			p.rebuildConnections(slices.DeleteFunc(infos, func(info custody.StreamInfo) bool { return info.State == custody.StateQueued && info.SavedBytes > 0 }), false)
-		}
+		// recoverConnections repeats the lookup, and paces the streams that wait for a pass.
+		isWaiting := func(info custody.StreamInfo) bool { return info.State == custody.StateQueued && info.SavedBytes > 0 }
+		p.edge.service.VisitConnections(p.ctx, p.device, func(infos []custody.StreamInfo) {
+			if waitForSignal(p.ctx, p.claimed) {
+				p.rebuildConnections(slices.DeleteFunc(slices.Clone(infos), isWaiting), false)
+			}
+		})
 	}
 }
 

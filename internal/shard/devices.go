@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net/netip"
-	"sync"
 	"time"
 
 	"passvpn/internal/custody"
@@ -28,8 +27,9 @@ type DeviceClaim struct {
 }
 
 type deviceQuery struct {
-	Gateway        string
-	IsLinearizable bool
+	Gateway string
+	// RequiredLeader, if set, skips the barrier. Any other leader replies with no device.
+	RequiredLeader string
 }
 
 // ClaimDevice implements Service.
@@ -66,28 +66,23 @@ func (h *Host) ReportUnreachable(gateway string, device fleet.DeviceID, endpoint
 
 // ListDevices implements Service.
 func (h *Host) ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error) {
-	return gatherFromShards(ctx, h, h.listShards(0, 0), methodListDevices, deviceQuery{Gateway: gateway, IsLinearizable: true})
+	return gatherFromShards(ctx, h, h.listShards(0, 0), methodListDevices, deviceQuery{Gateway: gateway})
 }
 
 // VisitDevices implements Service.
 func (h *Host) VisitDevices(ctx context.Context, gateway string, visit func([]custody.DeviceOwner)) {
-	var calls sync.WaitGroup
-	for _, shard := range h.listShards(0, 0) {
-		calls.Go(func() {
-			if owners, err := methodListDevices.Invoke(ctx, h.router, shard, deviceQuery{Gateway: gateway}, h.getCallOptions()); err == nil {
-				visit(owners)
-			}
-		})
-	}
-	calls.Wait()
+	visitShards(ctx, h, h.listShards(0, 0), methodListDevices, deviceQuery{Gateway: gateway, RequiredLeader: h.config.Name}, visit)
 }
 
 func (r *replica) handleListDevices(call *rpc.Incoming[deviceQuery, []custody.DeviceOwner]) {
 	sendReply := func() { call.Reply(r.machine.ListDevices(call.Request.Gateway), nil) }
-	if call.Request.IsLinearizable {
+	switch call.Request.RequiredLeader {
+	case "":
 		r.runAfterBarrier(sendReply)
-	} else {
+	case r.host.config.Name:
 		sendReply()
+	default:
+		call.Reply(nil, nil)
 	}
 }
 

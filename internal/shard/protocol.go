@@ -21,6 +21,7 @@ const (
 	methodGetDevice       rpc.Method[fleet.DeviceID, custody.DeviceOwner] = "get_device"
 	methodListDevices     rpc.Method[deviceQuery, []custody.DeviceOwner]  = "list_devices"
 	methodListConnections rpc.Method[StreamFilter, []custody.StreamInfo]  = "list_connections"
+	methodPeekConnections rpc.Method[StreamFilter, []custody.StreamInfo]  = "peek_connections"
 	methodListStreams     rpc.Method[StreamFilter, []custody.StreamInfo]  = "list_streams"
 	methodListEvents      rpc.Method[eventsRequest, []custody.Event]      = "list_events"
 	methodListQueues      rpc.Method[fleet.CustomerID, []QueueInfo]       = "list_queues"

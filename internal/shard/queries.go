@@ -9,7 +9,6 @@ import (
 
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
-	"passvpn/internal/loop"
 	"passvpn/internal/rpc"
 )
 
@@ -17,34 +16,56 @@ import (
 
 const defaultListLimit = 100_000
 
+// callShards calls all shards at once, and passes handle each result as it arrives, on this goroutine.
+func callShards[Request, Item any](
+	ctx context.Context, host *Host, shards []fleet.GroupID, method rpc.Method[Request, []Item], request Request,
+	handle func(index int, items []Item, err error),
+) error {
+	results, cancels := make(chan func(), len(shards)), make([]func(), len(shards))
+	host.config.Loop.Post(func() {
+		for index, shard := range shards {
+			cancels[index] = method.Call(host.router, shard, request, host.getCallOptions(), func(items []Item, _ []byte, err error) {
+				results <- func() { handle(index, items, err) }
+			})
+		}
+	})
+	for range shards {
+		select {
+		case handleResult := <-results:
+			handleResult()
+		case <-ctx.Done():
+			host.config.Loop.Post(func() {
+				for _, cancel := range cancels {
+					cancel()
+				}
+			})
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 // gatherFromShards concatenates the replies of the shards that answer.
 func gatherFromShards[Request, Item any](
 	ctx context.Context, host *Host, shards []fleet.GroupID, method rpc.Method[Request, []Item], request Request,
 ) ([]Item, error) {
 	replies, errs := make([][]Item, len(shards)), make([]error, len(shards))
-	if len(shards) == 0 {
-		return nil, nil
-	}
-	_, err := loop.Await(ctx, host.config.Loop, func(done func(struct{}, error)) func() {
-		cancels, pendingCount := make([]func(), len(shards)), len(shards)
-		for index, shard := range shards {
-			cancels[index] = method.Call(host.router, shard, request, host.getCallOptions(), func(items []Item, _ []byte, err error) {
-				replies[index], errs[index] = items, err
-				if pendingCount--; pendingCount == 0 {
-					done(struct{}{}, nil)
-				}
-			})
-		}
-		return func() {
-			for _, cancel := range cancels {
-				cancel()
-			}
-		}
-	})
-	if err != nil {
+	storeReply := func(index int, items []Item, err error) { replies[index], errs[index] = items, err }
+	if err := callShards(ctx, host, shards, method, request, storeReply); err != nil {
 		return nil, err
 	}
 	return slices.Concat(replies...), errors.Join(slices.Compact(slices.DeleteFunc(errs, func(err error) bool { return err == nil }))...)
+}
+
+// visitShards passes visit each reply that is not empty, as it arrives.
+func visitShards[Request, Item any](
+	ctx context.Context, host *Host, shards []fleet.GroupID, method rpc.Method[Request, []Item], request Request, visit func([]Item),
+) {
+	_ = callShards(ctx, host, shards, method, request, func(_ int, items []Item, _ error) { // fails only if ctx ends
+		if len(items) > 0 {
+			visit(items)
+		}
+	})
 }
 
 // GetStream implements Service.
@@ -74,13 +95,22 @@ func (r *replica) handleGetStream(call *rpc.Incoming[getStreamRequest, streamRep
 
 // ListConnections implements Service.
 func (h *Host) ListConnections(ctx context.Context, spacecraft fleet.SpacecraftID, device fleet.DeviceID) ([]custody.StreamInfo, error) {
-	var customer fleet.CustomerID
+	filter := StreamFilter{Spacecraft: spacecraft, Device: device}
+	return gatherFromShards(ctx, h, h.listShards(h.findCustomer(device), spacecraft), methodListConnections, filter)
+}
+
+// VisitConnections implements Service.
+func (h *Host) VisitConnections(ctx context.Context, device fleet.DeviceID, visit func([]custody.StreamInfo)) {
+	visitShards(ctx, h, h.listShards(h.findCustomer(device), 0), methodPeekConnections, StreamFilter{Device: device}, visit)
+}
+
+// findCustomer returns 0 for an unknown device.
+func (h *Host) findCustomer(device fleet.DeviceID) (customer fleet.CustomerID) {
 	registry := h.config.GetRegistry()
 	if record := registry.GetDevice(device); record != nil && registry.GetEngineer(record.Engineer) != nil {
 		customer = registry.GetEngineer(record.Engineer).Customer
 	}
-	filter := StreamFilter{Spacecraft: spacecraft, Device: device}
-	return gatherFromShards(ctx, h, h.listShards(customer, spacecraft), methodListConnections, filter)
+	return customer
 }
 
 // StartListConnections is Service.ListConnections, for one spacecraft, for code on the loop.
@@ -92,13 +122,15 @@ func (h *Host) StartListConnections(spacecraft fleet.SpacecraftID, device fleet.
 }
 
 func (r *replica) handleListConnections(call *rpc.Incoming[StreamFilter, []custody.StreamInfo]) {
-	r.runAfterBarrier(func() {
-		var infos []custody.StreamInfo
-		for _, stream := range r.machine.ListConnections(call.Request.Spacecraft, call.Request.Device) {
-			infos = append(infos, stream.BuildInfo())
-		}
-		call.Reply(infos, nil)
-	})
+	r.runAfterBarrier(func() { r.handlePeekConnections(call) })
+}
+
+func (r *replica) handlePeekConnections(call *rpc.Incoming[StreamFilter, []custody.StreamInfo]) {
+	var infos []custody.StreamInfo
+	for _, stream := range r.machine.ListConnections(call.Request.Spacecraft, call.Request.Device) {
+		infos = append(infos, stream.BuildInfo())
+	}
+	call.Reply(infos, nil)
 }
 
 // ListStreams implements Service.

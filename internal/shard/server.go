@@ -34,6 +34,7 @@ func (h *Host) registerHandlers() {
 	handleMethod(h, methodGetDevice, (*replica).handleGetDevice)
 	handleMethod(h, methodListDevices, (*replica).handleListDevices)
 	handleMethod(h, methodListConnections, (*replica).handleListConnections)
+	handleMethod(h, methodPeekConnections, (*replica).handlePeekConnections)
 	handleMethod(h, methodListStreams, (*replica).handleListStreams)
 	handleMethod(h, methodListEvents, (*replica).handleListEvents)
 	handleMethod(h, methodListQueues, (*replica).handleListQueues)

@@ -58,6 +58,9 @@ type Service interface {
 	// and are not detached, linearizably. Spacecraft 0 means all of the
 	// customer's. On board, pass 0 for both.
 	ListConnections(ctx context.Context, spacecraft fleet.SpacecraftID, device fleet.DeviceID) ([]custody.StreamInfo, error)
+	// VisitConnections is ListConnections that calls visit as each shard answers.
+	// It does not wait for a commit, so it may miss the latest streams.
+	VisitConnections(ctx context.Context, device fleet.DeviceID, visit func([]custody.StreamInfo))
 
 	// SendDatagram queues an IP packet without blocking, and takes ownership of
 	// it. Datagrams keep their order. done runs on the loop, so it must not block.
@@ -72,8 +75,8 @@ type Service interface {
 	ReportUnreachable(gateway string, device fleet.DeviceID, endpoint netip.AddrPort)
 	// ListDevices returns the devices that a gateway owns, linearizably.
 	ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error)
-	// VisitDevices passes visit the devices that a gateway owns, one shard's at a time and concurrently.
-	// It does not wait for a commit, so it may miss the latest claims.
+	// VisitDevices is ListDevices for the shards that this gateway leads, or wins the current election of. It calls
+	// visit as each answers. It does not wait for a commit, so it may miss the latest claims.
 	VisitDevices(ctx context.Context, gateway string, visit func([]custody.DeviceOwner))
 	// ListLiveGateways returns this gateway and those that it has exchanged messages with, both ways, within the last half second, sorted.
 	ListLiveGateways() []string
