@@ -57,9 +57,10 @@ type writer struct {
 	customer      fleet.CustomerID
 	credit        uint64
 	reservedBytes int64
-	refusal       *RefusalError
-	status        Status
-	version       uint64
+	// The status shows refusal only once its event is committed, which makes it loggedRefusal.
+	refusal, loggedRefusal *RefusalError
+	status                 Status
+	version                uint64
 	// proposedEnd is the end of the bytes in the log, and parked has the appends that arrived ahead of it.
 	proposedEnd uint64
 	parked      []*appendCall
@@ -137,10 +138,13 @@ func (q *queueLeader) refreshWriter(number uint64) {
 		w.refusal = nil
 		q.setReservedBytes(w, 0)
 	}
+	if w.refusal == nil {
+		w.loggedRefusal = nil
+	}
 	in, readable := &stream.In, q.getReadableEnd(stream)
 	status := Status{
 		Saved: stream.Out.Saved, IsFINSaved: stream.Out.End == custody.EndFIN,
-		Credit: w.credit, Refusal: w.refusal, IsWriteCut: isWriteCut,
+		Credit: w.credit, Refusal: w.loggedRefusal, IsWriteCut: isWriteCut,
 		Readable: readable, ReadLimit: in.GetReadLimit(), ReadEnd: in.End, HasMore: in.IsReceiving() && in.PeerSaved > readable,
 		IsReadableFinal: in.End != custody.EndNone || in.PeerEnd != custody.EndNone && readable >= in.PeerSaved,
 		Delivered:       in.Delivered, IsReadCut: in.IsCut, IsHeld: stream.Hold.IsActive(),
@@ -161,6 +165,9 @@ func (q *queueLeader) retryStarvedWriters() {
 		q.shard.wakeWaiters(q.buildID(number))
 	}
 }
+
+// isRefusalPending reports whether the status must wait for the commit of its refusal's event.
+func (w *writer) isRefusalPending() bool { return w.refusal != nil && w.loggedRefusal == nil }
 
 // computeWindow starts small and grows with use, so that idle connections cannot fill a queue.
 func (q *queueLeader) computeWindow(savedBytes uint64) int64 {
@@ -200,7 +207,11 @@ func (q *queueLeader) grantCredit(stream *custody.Stream, w *writer) {
 	case !isStarved || freeBytes > 0:
 		w.refusal = nil
 	case w.refusal == nil || w.status.Saved != stream.Out.Saved:
-		w.refusal = q.logRefusal(stream.BuildEvent(custody.EventRefused), reason, nil)
+		w.refusal = q.logRefusal(stream.BuildEvent(custody.EventRefused), reason, func(logged *RefusalError) {
+			w.loggedRefusal = logged
+			q.refreshWriter(stream.ID.Number)
+			q.shard.wakeWaiters(stream.ID)
+		})
 	}
 }
 

@@ -51,6 +51,9 @@ func (r *replica) findStream(id fleet.StreamID) (*queueLeader, *custody.Stream) 
 }
 
 func (q *queueLeader) buildStatusReply(w *writer) streamReply {
+	if w.isRefusalPending() {
+		return streamReply{}
+	}
 	return streamReply{Status: new(w.status), Version: statusVersion{Fence: q.shard.fence, Counter: w.version}}
 }
 
@@ -71,12 +74,21 @@ func (r *replica) buildCommandReply(result *custody.Result, isAttaching bool) st
 	return reply
 }
 
+// sendCommandReply waits, if isAttaching, until the reply has a status.
+func (r *replica) sendCommandReply(result *custody.Result, isAttaching bool, send func(streamReply, []byte)) {
+	if reply := r.buildCommandReply(result, isAttaching); isAttaching && reply.Info != nil && reply.Status == nil {
+		r.proposeCommand(custody.Command{}, nil, func(*custody.Result) { r.sendCommandReply(result, true, send) })
+	} else {
+		send(reply, nil)
+	}
+}
+
 func (r *replica) handleCommand(call *rpc.Incoming[custody.Command, streamReply]) {
 	r.proposeCommand(call.Request, nil, func(result *custody.Result) {
 		if call.Request.MarkDelivered != nil {
 			call.Reply(streamReply{Failure: failure(result.Failure)}, nil)
 		} else {
-			call.Reply(r.buildCommandReply(result, call.Request.Attach != nil), nil)
+			r.sendCommandReply(result, call.Request.Attach != nil, call.Reply)
 		}
 	})
 }
@@ -103,7 +115,7 @@ func (r *replica) handleOpen(call *rpc.Incoming[openCall, streamReply]) {
 		return
 	}
 	q.proposeCommand(0, custody.Command{Open: open, OwnerEpoch: request.OwnerEpoch}, nil, func(result *custody.Result) {
-		call.Reply(r.buildCommandReply(result, true), nil)
+		r.sendCommandReply(result, true, call.Reply)
 	})
 }
 
@@ -182,7 +194,7 @@ func (r *replica) handleWatch(call *rpc.Incoming[watchRequest, streamReply]) {
 			reply = replyNotFound
 		case stream.IsFenced(key.OwnerEpoch):
 			reply = streamReply{Failure: failure(custody.FailureFenced)}
-		case reply.Version == call.Request.Known:
+		case reply.Status == nil, reply.Version == call.Request.Known:
 			return false
 		}
 		w.watchCount, w.lastSeenAt = w.watchCount-1, r.host.config.Loop.Now()
