@@ -27,7 +27,8 @@ type ClientConfig struct {
 // any gateway that starts a handshake with it.
 type Client struct {
 	*engine
-	peer *device.Peer
+	peer     *device.Peer
+	repeater handshakeRepeater
 }
 
 // NewClient opens a UDP socket and starts a handshake, without waiting for the response.
@@ -49,13 +50,23 @@ func NewClient(config ClientConfig) (*Client, error) {
 }
 
 // SetEndpoint ends the current session and starts a handshake with the gateway at endpoint.
-func (c *Client) SetEndpoint(endpoint netip.AddrPort) { initiateHandshake(c.peer, endpoint) }
+func (c *Client) SetEndpoint(endpoint netip.AddrPort) {
+	readHandshakeTime := func() string {
+		return c.readSetting("last_handshake_time_sec") + c.readSetting("last_handshake_time_nsec")
+	}
+	previous := readHandshakeTime()
+	c.repeater.startHandshake(func() { initiateHandshake(c.peer, endpoint) }, func() bool { return c.isClosed() || readHandshakeTime() != previous })
+}
 
 // GetEndpoint returns the address of the current gateway.
 func (c *Client) GetEndpoint() netip.AddrPort {
-	settings, _ := c.device.IpcGet() // writing to memory does not fail
-	_, text, _ := strings.Cut(settings, "\nendpoint=")
-	text, _, _ = strings.Cut(text, "\n")
-	endpoint, _ := netip.ParseAddrPort(text) // zero before the first SetEndpoint
+	endpoint, _ := netip.ParseAddrPort(c.readSetting("endpoint")) // zero before the first SetEndpoint
 	return endpoint
+}
+
+func (c *Client) readSetting(key string) string {
+	settings, _ := c.device.IpcGet() // writing to memory does not fail
+	_, value, _ := strings.Cut(settings, "\n"+key+"=")
+	value, _, _ = strings.Cut(value, "\n")
+	return value
 }

@@ -68,6 +68,15 @@ func newPort() *port {
 	return &port{ready: make(chan struct{}, 1), closed: make(chan struct{})}
 }
 
+func (p *port) isClosed() bool {
+	select {
+	case <-p.closed:
+		return true
+	default:
+		return false
+	}
+}
+
 // SetReceiver implements Device.
 func (p *port) SetReceiver(receive func(packets [][]byte)) { p.receiver.Store(&receive) }
 

@@ -10,11 +10,12 @@ import (
 
 // LightClient is a WireGuard Device for simulating thousands of engineers in one
 // process. It has one socket and two goroutines, where a Client has three
-// goroutines for each CPU and megabytes of buffers. It follows a stock client's
+// goroutines for each CPU and megabytes of buffers. It follows Client's
 // timers and roaming, and starts its first handshake at its first packet. Real users get Client.
 type LightClient struct {
 	*wireGuard
-	gateway *peer
+	gateway  *peer
+	repeater handshakeRepeater
 }
 
 // NewLightClient opens a UDP socket. Give each of many clients its own loopback
@@ -45,7 +46,9 @@ func (c *LightClient) startSending(config ClientConfig) {
 }
 
 // SetEndpoint ends the current session and starts a handshake with the gateway at endpoint.
-func (c *LightClient) SetEndpoint(endpoint netip.AddrPort) { c.gateway.refreshSession(endpoint, 0) }
+func (c *LightClient) SetEndpoint(endpoint netip.AddrPort) {
+	c.repeater.startHandshake(func() { c.gateway.refreshSession(endpoint, 0) }, func() bool { return c.isClosed() || c.gateway.hasActiveSession(sessionIdleTimeout) })
+}
 
 // GetEndpoint returns the address of the current gateway.
 func (c *LightClient) GetEndpoint() netip.AddrPort { return c.gateway.getEndpoint() }

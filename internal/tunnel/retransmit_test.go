@@ -1,10 +1,16 @@
 package tunnel
 
 import (
+	"net"
+	"net/netip"
 	"sync"
 	"testing"
+	"time"
 
+	"golang.zx2c4.com/wireguard/device"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"passvpn/internal/fleet"
 )
 
 // repeatOnlyDevice passes a SYN or a data segment only if it is an exact copy of an earlier
@@ -47,4 +53,23 @@ func TestHostRepeatsItsSYNAndTheSegmentThatARebuildQuotes(t *testing.T) {
 		acked, _ := conn.GetAckedBytes()
 		return acked == uint64(len("command"))
 	})
+}
+
+func TestClientsRepeatAnInitiationBeforeWireGuardWould(t *testing.T) {
+	t.Parallel()
+	config := ClientConfig{PrivateKey: fleet.Key{8}, ServerPublicKey: fleet.Key{9}, ListenAddress: netip.MustParseAddrPort("127.0.0.1:0")}
+	for _, client := range []interface {
+		Device
+		SetEndpoint(netip.AddrPort)
+	}{requireValue(NewClient(config)), requireValue(NewLightClient(config))} {
+		silent := requireValue(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(config.ListenAddress)))
+		_ = silent.SetDeadline(time.Now().Add(device.RekeyTimeout))
+		client.SetEndpoint(silent.LocalAddr().(*net.UDPAddr).AddrPort())
+		for index := range 2 {
+			if length, err := silent.Read(make([]byte, MTU)); length != device.MessageInitiationSize {
+				t.Errorf("%T: message %d has %d bytes with error %v, expected an initiation", client, index, length, err)
+			}
+		}
+		_, _ = client.Close(), silent.Close()
+	}
 }

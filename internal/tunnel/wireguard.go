@@ -103,15 +103,6 @@ func (s *wireGuard) Close() (err error) {
 	return err
 }
 
-func (s *wireGuard) isClosed() bool {
-	select {
-	case <-s.closed:
-		return true
-	default:
-		return false
-	}
-}
-
 func (s *wireGuard) findPeer(index uint32) *peer {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

@@ -121,6 +121,7 @@ func (p *tunnelPool) openTunnel(t *engineerTunnel, engineer string) error {
 		return errors.Join(err, device.Close())
 	}
 	t.device = device
+	device.SetEndpoint(config.Endpoint)
 	return nil
 }
 
