@@ -113,20 +113,17 @@ func (g *gateway) startReconciling(known map[string]bool, live []string) context
 	}
 	suspendedAt := g.gate.suspendedAt.Load()
 	startRetrying(func() error { return g.verifyOwnership(ctx, suspendedAt) })
-	adoptShare := func(owners []custody.DeviceOwner) {
-		g.adoptDevices(ctx, slices.DeleteFunc(slices.Clone(owners), func(owner custody.DeviceOwner) bool {
-			return live[int(owner.Device)%len(live)] != g.config.Name
-		}))
-	}
 	for name := range known {
 		if slices.Contains(live, name) {
 			continue
 		}
 		startRetrying(func() error {
-			// The complete list waits for the slowest shard's election, and for a commit after it.
-			g.service.VisitDevices(ctx, name, adoptShare)
+			// A shard's leader needs the fewest round trips. The complete list, which waits for the slowest shard, covers what it misses.
+			g.service.VisitDevices(ctx, name, func(owners []custody.DeviceOwner) { g.adoptDevices(ctx, owners) })
 			owners, err := g.service.ListDevices(ctx, name)
-			adoptShare(owners)
+			g.adoptDevices(ctx, slices.DeleteFunc(owners, func(owner custody.DeviceOwner) bool {
+				return live[int(owner.Device)%len(live)] != g.config.Name
+			}))
 			return err
 		})
 	}

@@ -32,6 +32,8 @@ type gatewayGroup struct {
 	// isFirstAbsent hides gateway-1 from the others. pause blocks its ownership monitor.
 	isFirstAbsent atomic.Bool
 	pause         sync.RWMutex
+	// Without isSecondLeading, VisitDevices finds nothing, as when the leadership moves during it.
+	isSecondLeading atomic.Bool
 	// isClaimReplyLost makes each claim time out after its commit.
 	isClaimReplyLost atomic.Bool
 }
@@ -130,8 +132,9 @@ func (m groupMember) ListDevices(_ context.Context, gateway string) ([]custody.D
 }
 
 func (m groupMember) VisitDevices(ctx context.Context, gateway string, visit func([]custody.DeviceOwner)) {
-	owners, _ := m.ListDevices(ctx, gateway)
-	visit(owners)
+	if owners, _ := m.ListDevices(ctx, gateway); m.name == gatewayNames[1] && m.group.isSecondLeading.Load() {
+		visit(owners)
+	}
 }
 
 func TestSilentClientIsServedAfterItsClaimTimedOut(t *testing.T) {

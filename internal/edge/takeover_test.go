@@ -55,3 +55,14 @@ func TestGatewayThatJustGainedQuorumAdoptsNoDevice(t *testing.T) {
 		t.Errorf("the device was adopted after %v, expected at least %v", elapsed, settleDuration)
 	}
 }
+
+func TestShardLeaderAdoptsDevicesOfEveryGatewaysShare(t *testing.T) {
+	t.Parallel()
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	client, server := f.connectPair()
+	_, _ = f.gateway.Close(), group.edges[2].Close()
+	group.isSecondLeading.Store(true)
+	group.isFirstAbsent.Store(true)
+	sendAndClose(server, []byte("reply"))
+	f.expectBytes(client, []byte("reply"))
+}
