@@ -40,6 +40,8 @@ type Route struct {
 	route.Route
 	// RoundTrip is the latest round trip of a keepalive between this gateway and the station, or 0 before the first.
 	RoundTrip time.Duration
+	// MinRoundTrip follows the lowest recent RoundTrip.
+	MinRoundTrip time.Duration
 }
 
 // RouteStatus is a route with the result of route selection.
@@ -96,7 +98,7 @@ func New(config Config) *Backhaul {
 	return b
 }
 
-// OnRouteChange adds a callback for any change of a spacecraft's routes, prepared ones included, except of RoundTrip.
+// OnRouteChange adds a callback for any change of a spacecraft's routes, prepared ones included, except of the round trips.
 func (b *Backhaul) OnRouteChange(callback func(fleet.SpacecraftID)) {
 	b.changeCallbacks = append(b.changeCallbacks, callback)
 }
@@ -162,7 +164,8 @@ func (b *Backhaul) GetCounters() Counters {
 func (b *Backhaul) selectRoutes(spacecraft fleet.SpacecraftID, matchState func(route.State) bool) []Route {
 	var routes []Route
 	for _, selected := range b.table.ListRoutes(b.config.Clock.Now(), spacecraft, matchState) {
-		routes = append(routes, Route{Route: selected, RoundTrip: b.sessions[selected.Station].roundTrip})
+		current := b.sessions[selected.Station]
+		routes = append(routes, Route{Route: selected, RoundTrip: current.roundTrip, MinRoundTrip: current.minRoundTrip})
 	}
 	return routes
 }

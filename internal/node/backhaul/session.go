@@ -1,6 +1,7 @@
 package backhaul
 
 import (
+	"cmp"
 	"time"
 
 	"passvpn/internal/fleet"
@@ -17,9 +18,13 @@ type SessionStatus struct {
 	RoundTrip   time.Duration
 }
 
+// minRoundTripStep is the most by which one sample raises Route.MinRoundTrip.
+const minRoundTripStep = time.Millisecond
+
 type session struct {
 	station                     string
 	holdExpiry, roundTrip       time.Duration
+	minRoundTrip                time.Duration
 	expiryTimer, subscribeTimer loop.Timer
 }
 
@@ -47,7 +52,7 @@ func (b *Backhaul) applyUpdate(station string, update Update) {
 	current.holdExpiry = now + route.HoldTime
 	// A longer sample measures a pause, not the path.
 	if sample := now - update.GatewayTime; update.GatewayTime != 0 && sample >= 0 && sample < route.HoldTime {
-		current.roundTrip = sample
+		current.roundTrip, current.minRoundTrip = sample, min(sample, cmp.Or(current.minRoundTrip, sample)+minRoundTripStep)
 	}
 	b.table.ApplyUpdate(b.config.Clock.Now(), station, update.Update)
 	b.sendSubscriptions(station)

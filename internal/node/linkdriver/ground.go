@@ -130,7 +130,7 @@ func (l *groundLink) selectCarrier(now time.Duration) link.Carrier {
 		l.contact, l.path, l.refillAt = best.Contact, l.path+1, 0
 	}
 	remainingTime := best.End.Sub(l.config.Clock.Now())
-	l.remainingBytes = link.CountBytes(remainingTime-best.RoundTrip/2, best.UplinkBPS)
+	l.remainingBytes = link.CountBytes(remainingTime-best.MinRoundTrip/2, best.UplinkBPS)
 	carrier := link.Carrier{Path: l.path, SendBPS: best.UplinkBPS, IsEnding: remainingTime < best.RoundTrip+minBacklogTime+l.depth.current}
 	carrier.IsReacquired = best.Contact == l.lostContact
 	for index := range routes {
@@ -159,7 +159,7 @@ func (l *groundLink) preloadFrames(now time.Duration) {
 	}
 	var batch radio.Batch
 	if next := prepared[0]; next.Contact != l.preloaded {
-		l.preloaded, l.preloadBytes = next.Contact, link.CountBytes(min(next.RoundTrip, maxPreloadTime), next.UplinkBPS)
+		l.preloaded, l.preloadBytes = next.Contact, link.CountBytes(min(next.MinRoundTrip, maxPreloadTime), next.UplinkBPS)
 		if frame := l.endpoint.GetInitiation(); frame != nil {
 			batch, l.preloadBytes = batch.AppendFrame(frame), 0
 		}
