@@ -9,6 +9,7 @@ import (
 
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
+	"passvpn/internal/wire"
 )
 
 // This file encodes the chunks of a frame's plaintext. docs/link-protocol.md has the layout.
@@ -60,27 +61,20 @@ func (a *acknowledgement) containsFrame(number uint64) bool {
 	return slices.ContainsFunc(a.ranges, func(received numberRange) bool { return received.start <= number && number < received.end })
 }
 
-func appendVarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
-}
-
 func appendDataToEndHeader(buffer []byte, number, offset uint64) []byte {
 	if kind := uint64(chunkKindCount) + number; kind > number {
-		return appendVarints(buffer, kind, offset)
+		return wire.AppendVarints(buffer, kind, offset)
 	}
-	return appendVarints(buffer, uint64(chunkDataToEnd), number, offset)
+	return wire.AppendVarints(buffer, uint64(chunkDataToEnd), number, offset)
 }
 
 func appendAck(buffer []byte, ack *acknowledgement) []byte {
-	buffer = appendVarints(buffer, uint64(chunkAck), uint64(ack.delay/time.Millisecond), uint64(len(ack.ranges)), ack.ranges[0].end)
+	buffer = wire.AppendVarints(buffer, uint64(chunkAck), uint64(ack.delay/time.Millisecond), uint64(len(ack.ranges)), ack.ranges[0].end)
 	for index, received := range ack.ranges {
 		if index > 0 {
-			buffer = appendVarints(buffer, ack.ranges[index-1].start-received.end)
+			buffer = wire.AppendVarints(buffer, ack.ranges[index-1].start-received.end)
 		}
-		buffer = appendVarints(buffer, received.end-received.start)
+		buffer = wire.AppendVarints(buffer, received.end-received.start)
 	}
 	return buffer
 }
@@ -107,22 +101,22 @@ func appendReport(buffer []byte, report custody.Report, reference *specReference
 			mask |= 2 << (2 * index)
 		}
 	}
-	buffer = appendVarints(buffer, uint64(chunkReport), report.Number, mask)
+	buffer = wire.AppendVarints(buffer, uint64(chunkReport), report.Number, mask)
 	for _, number := range numbers {
 		if *number != 0 {
-			buffer = appendVarints(buffer, *number)
+			buffer = wire.AppendVarints(buffer, *number)
 		}
 	}
 	if reference != nil {
-		buffer = binary.BigEndian.AppendUint16(appendVarints(buffer, reference.templateID), reference.port)
+		buffer = binary.BigEndian.AppendUint16(wire.AppendVarints(buffer, reference.templateID), reference.port)
 		buffer = binary.AppendVarint(buffer, reference.deadlineOffsetMS)
 	}
 	return buffer
 }
 
 func appendTemplate(buffer []byte, id uint64, spec *custody.Spec) []byte {
-	buffer = appendAddress(appendAddress(appendVarints(buffer, uint64(chunkTemplate), id), spec.DeviceAddress), spec.PayloadAddress)
-	return appendVarints(buffer, uint64(spec.Customer), uint64(spec.Priority-fleet.PriorityBulk),
+	buffer = appendAddress(appendAddress(wire.AppendVarints(buffer, uint64(chunkTemplate), id), spec.DeviceAddress), spec.PayloadAddress)
+	return wire.AppendVarints(buffer, uint64(spec.Customer), uint64(spec.Priority-fleet.PriorityBulk),
 		roundUpToMilliseconds(int64(spec.Lifetime)), roundUpToMilliseconds(int64(spec.ConnectDeadline)))
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
+	"passvpn/internal/wire"
 )
 
 func buildRandomReport(random *rand.Rand) custody.Report {
@@ -107,9 +108,9 @@ func (discardingStore) DeliverDatagram([]byte)          {}
 func FuzzReceivePlaintext(f *testing.F) {
 	templates := newSpecTemplates()
 	report, _ := templates.appendReport(nil, buildRandomReport(rand.New(rand.NewPCG(1, 0))))
-	f.Add(report, appendVarints(nil, uint64(chunkDataToEnd), 2, 9, 1), false)
-	f.Add(appendAck(nil, &acknowledgement{ranges: []numberRange{{7, 9}, {1, 5}}}), appendVarints(nil, uint64(chunkDatagram), 1, 1), false)
-	f.Add(appendVarints(nil, uint64(chunkData), 2, 0, 1, 1), appendVarints(nil, uint64(chunkParity), 2, 2, 1, 2, 3, 4, 5), true)
+	f.Add(report, wire.AppendVarints(nil, uint64(chunkDataToEnd), 2, 9, 1), false)
+	f.Add(appendAck(nil, &acknowledgement{ranges: []numberRange{{7, 9}, {1, 5}}}), wire.AppendVarints(nil, uint64(chunkDatagram), 1, 1), false)
+	f.Add(wire.AppendVarints(nil, uint64(chunkData), 2, 0, 1, 1), wire.AppendVarints(nil, uint64(chunkParity), 2, 2, 1, 2, 3, 4, 5), true)
 	f.Fuzz(func(t *testing.T, first, second []byte, isReceiveOnly bool) {
 		p := newConnectedPair(t)
 		p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, 50e3)

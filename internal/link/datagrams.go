@@ -5,6 +5,7 @@ import (
 
 	"passvpn/internal/custody"
 	"passvpn/internal/link/schedule"
+	"passvpn/internal/wire"
 )
 
 // Datagrams leave custody for good when they are taken, so only this much airtime of them is taken ahead.
@@ -82,7 +83,7 @@ func (t *transfer) appendDatagrams(plaintext []byte) []byte {
 	queue := &t.datagrams
 	for len(queue.taken) > 0 && len(plaintext)+headerBytes+len(queue.taken[0].Packet) <= t.getPlaintextLimit() {
 		packet := queue.taken[0].Packet
-		plaintext = append(appendVarints(plaintext, uint64(chunkDatagram), uint64(len(packet))), packet...)
+		plaintext = append(wire.AppendVarints(plaintext, uint64(chunkDatagram), uint64(len(packet))), packet...)
 		queue.taken[0], queue.taken, queue.takenBytes = custody.TakenDatagram{}, queue.taken[1:], queue.takenBytes-len(packet)
 	}
 	return plaintext

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/klauspost/reedsolomon"
+
+	"passvpn/internal/wire"
 )
 
 // This file protects a receive-only pass with Reed-Solomon parity. Custody takes
@@ -129,7 +131,7 @@ func (p *paritySender) settleBlocks(now time.Duration) {
 // appendParityFrame appends the next parity frame of the closed block.
 func (t *transfer) appendParityFrame(now time.Duration, buffer []byte) []byte {
 	p := &t.parity
-	t.plaintext = append(appendVarints(t.plaintext[:0], uint64(chunkParity), uint64(p.frameCount), uint64(p.nextIndex)), p.shards[p.nextIndex]...)
+	t.plaintext = append(wire.AppendVarints(t.plaintext[:0], uint64(chunkParity), uint64(p.frameCount), uint64(p.nextIndex)), p.shards[p.nextIndex]...)
 	if p.nextIndex++; p.nextIndex == len(p.shards) {
 		p.blockEnds = append(p.blockEnds, blockEnd{p.frameCount, now + blockSettleTime + t.carrier.computeFrameQueueing()})
 		p.shards, p.frameCount = nil, 0

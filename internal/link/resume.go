@@ -7,6 +7,7 @@ import (
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/link/session"
+	"passvpn/internal/wire"
 )
 
 // This file avoids idle airtime and needless retransmissions at the start of a pass or a session.
@@ -82,7 +83,7 @@ func (t *transfer) encodeResumeOffsets() []byte {
 	limitBytes := min(max(t.carrier.countBytes(resumeAirtime), minResumeBytes), session.MaxResumeBytes)
 	var encoded []byte
 	for _, s := range streams {
-		extended := appendVarints(encoded, s.number, s.contiguousEnd)
+		extended := wire.AppendVarints(encoded, s.number, s.contiguousEnd)
 		if len(extended) > limitBytes {
 			break
 		}

@@ -9,6 +9,7 @@ import (
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
 	"passvpn/internal/link/schedule"
+	"passvpn/internal/wire"
 )
 
 const (
@@ -217,7 +218,7 @@ func (t *transfer) appendChunk(plaintext []byte, s *stream, record *sentFrame) [
 		return plaintext
 	}
 	if length < room {
-		withHeader = appendVarints(plaintext, uint64(chunkData), s.number, offset, uint64(length))
+		withHeader = wire.AppendVarints(plaintext, uint64(chunkData), s.number, offset, uint64(length))
 	}
 	for _, sent := range record.pieces[firstPiece:] {
 		withHeader = append(withHeader, sent.data...)

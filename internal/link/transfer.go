@@ -9,6 +9,7 @@ import (
 	"passvpn/internal/custody"
 	"passvpn/internal/link/schedule"
 	"passvpn/internal/link/session"
+	"passvpn/internal/wire"
 )
 
 const (
@@ -234,7 +235,7 @@ func (t *transfer) appendProbe(now time.Duration, plaintext []byte) []byte {
 	if t.config.Clock != nil {
 		milliseconds = uint64(t.config.Clock.Now()) / uint64(time.Millisecond)
 	}
-	return appendVarints(plaintext, uint64(chunkTime), milliseconds)
+	return wire.AppendVarints(plaintext, uint64(chunkTime), milliseconds)
 }
 
 func (t *transfer) receiveFrame(now time.Duration, number uint64, plaintext []byte) error {

@@ -17,7 +17,7 @@ var sampleEntry = logEntry{Position: position{Term: 2, Index: 1}, Data: []byte{3
 
 func encodeSampleEnvelope() []byte {
 	sample := &message{Raft: &raftMessage{Type: raftpb.MsgApp, Term: 9, Entries: []logEntry{sampleEntry}}, PayloadLengths: []uint32{3}}
-	return append(wire.Encode(&envelope{Messages: []*message{sample}}), "abc"...)
+	return append(encodeEnvelope(&envelope{Messages: []*message{sample}}), "abc"...)
 }
 
 func TestTruncatedAndUnauthorizedEnvelopesAreCounted(t *testing.T) {

@@ -1,17 +1,13 @@
 package replication
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"passvpn/internal/fleet"
-	"passvpn/internal/wire"
 )
 
 // envelope carries the messages of all groups to one peer, followed by their payloads.
 type envelope struct {
-	_           struct{} `cbor:",toarray"`
 	Incarnation uint64
 	// SentBytes counts the bulk bytes sent so far, and is 0 in an urgent envelope.
 	// AckedBytes is the last SentBytes taken in from the process AckedIncarnation.
@@ -38,7 +34,6 @@ type message struct {
 }
 
 type raftMessage struct {
-	_                                        struct{} `cbor:",toarray"`
 	Type                                     raftpb.MessageType
 	Term, LogTerm, Index, Commit, RejectHint uint64
 	IsRejected                               bool
@@ -59,25 +54,4 @@ func (m *message) countBytes() (byteCount int) {
 		byteCount += len(entry.Data) + entry.countPayloadBytes()
 	}
 	return byteCount
-}
-
-func decodeEnvelope(data []byte) (*envelope, bool) {
-	received := &envelope{}
-	rest, err := wire.Decode(data, received)
-	for _, next := range received.Messages {
-		if err != nil || next == nil {
-			return nil, false
-		}
-		for _, length := range next.PayloadLengths {
-			if int(length) > len(rest) {
-				return nil, false
-			}
-			next.payloads, rest = append(next.payloads, rest[:length:length]), rest[length:]
-		}
-		isComplete := func(entry logEntry, payload []byte) bool { return entry.countPayloadBytes() == len(payload) }
-		if next.Raft != nil && !slices.EqualFunc(next.Raft.Entries, next.payloads, isComplete) {
-			return nil, false
-		}
-	}
-	return received, err == nil
 }

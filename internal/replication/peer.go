@@ -8,7 +8,6 @@ import (
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/transport"
-	"passvpn/internal/wire"
 )
 
 const (
@@ -228,7 +227,7 @@ func (h *Host) sendEnvelope(remote *peer, class transport.Class, messages []*mes
 			next.PayloadLengths, parts = append(next.PayloadLengths, uint32(len(payload))), append(parts, payload)
 		}
 	}
-	parts[0] = wire.Encode(&envelope{
+	parts[0] = encodeEnvelope(&envelope{
 		Incarnation: h.incarnation, SentBytes: sentBytes, AckedBytes: remote.reportedBytes, AckedIncarnation: remote.incarnation, Messages: messages,
 	})
 	h.config.Network.Send(remote.name, transport.ProtocolReplication, class, parts...)

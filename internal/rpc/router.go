@@ -96,19 +96,6 @@ const (
 	kindAnnounceOneWay // kindAnnounce to a receiver that the sender does not hear
 )
 
-// header precedes the encoded request or response, and then the payload.
-type header struct {
-	_           struct{} `cbor:",toarray"`
-	Kind        messageKind
-	Incarnation uint64
-	Class       transport.Class
-	Sequence    uint64
-	CallID      uint64
-	Group       fleet.GroupID
-	Method      string
-	Served      map[fleet.GroupID]fleet.Fence
-}
-
 // NewRouter returns a router that serves no group.
 func NewRouter(config Config) *Router {
 	router := &Router{
@@ -251,17 +238,16 @@ func (r *Router) sendMessage(to string, head header, content body) {
 	}
 	remote.sent[head.Class]++
 	head.Incarnation, head.Sequence = r.incarnation, remote.sent[head.Class]
-	parts := [][]byte{wire.Encode(&head)}
+	encoded := appendHeader(make([]byte, 0, 256), &head)
 	if content.value != nil {
-		parts = append(append(parts, wire.Encode(content.value)), content.payload)
+		encoded = wire.AppendEncoded(encoded, content.value)
 	}
-	r.config.Network.Send(to, transport.ProtocolRPC, head.Class, parts...)
+	r.config.Network.Send(to, transport.ProtocolRPC, head.Class, encoded, content.payload)
 }
 
 func (r *Router) receiveMessage(from transport.Peer, message []byte) {
-	var head header
-	rest, err := wire.Decode(message, &head)
-	if err != nil || from.Role != fleet.RoleGateway || head.Class >= transport.ClassCount {
+	head, rest, err := decodeHeader(message)
+	if err != nil || from.Role != fleet.RoleGateway {
 		r.MalformedCount.Add(1)
 		return
 	}

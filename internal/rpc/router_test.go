@@ -129,7 +129,7 @@ func TestGatewayLearnsThatItIsNotHeard(t *testing.T) {
 }
 
 func FuzzMessageFromAStationIsDropped(f *testing.F) {
-	f.Add([]byte{1, 0x88, 3, 1, 0, 1, 1, 1, 0x66, 'd', 'o', 'u', 'b', 'l', 'e', 0xf6, 1, 2})
+	f.Add([]byte{1, 3, 1, 0, 1, 1, 1, 6, 'd', 'o', 'u', 'b', 'l', 'e', 1, 2})
 	f.Fuzz(func(t *testing.T, message []byte) {
 		router := newTestCluster(1, 0).routers["a"]
 		router.Serve(1, fleet.Fence{})

@@ -54,14 +54,21 @@ func AppendEncoded(data []byte, value any) []byte {
 // Decode decodes the start of data into the pointer value, and returns the
 // bytes after it, which alias data.
 func Decode(data []byte, value any) (payload []byte, err error) {
+	if data, err = cutVersion(data); err != nil {
+		return nil, err
+	}
+	if payload, err = decoder.UnmarshalFirst(data, value); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return payload, nil
+}
+
+func cutVersion(data []byte) ([]byte, error) {
 	if len(data) == 0 {
 		return nil, fmt.Errorf("%w: empty", ErrMalformed)
 	}
 	if data[0] != Version {
 		return nil, fmt.Errorf("%w: version %d, expected %d", ErrMalformed, data[0], Version)
 	}
-	if payload, err = decoder.UnmarshalFirst(data[1:], value); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
-	}
-	return payload, nil
+	return data[1:], nil
 }

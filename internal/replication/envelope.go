@@ -1,0 +1,103 @@
+package replication
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/wire"
+)
+
+// An envelope and its Raft messages are varints in the order of their fields. The rarer messages are CBOR.
+
+// The flags that start each message.
+const (
+	flagRaft = 1 << iota
+	flagRejected
+	flagIsolated
+	maxFlags = 1<<iota - 1
+)
+
+func encodeEnvelope(sent *envelope) []byte {
+	buffer := append(make([]byte, 0, 256), wire.Version)
+	buffer = wire.AppendVarints(buffer, sent.Incarnation, sent.SentBytes, sent.AckedBytes, sent.AckedIncarnation, uint64(len(sent.Messages)))
+	for _, next := range sent.Messages {
+		buffer = appendMessage(buffer, next)
+	}
+	return buffer
+}
+
+func appendMessage(buffer []byte, sent *message) []byte {
+	raft, flags := sent.Raft, uint64(flagRaft)
+	if raft == nil {
+		return wire.AppendEncoded(append(buffer, 0), sent)
+	}
+	if raft.IsRejected {
+		flags |= flagRejected
+	}
+	if raft.IsIsolated {
+		flags |= flagIsolated
+	}
+	buffer = wire.AppendVarints(buffer, flags, uint64(sent.Group), uint64(raft.Type), raft.Term, raft.LogTerm, raft.Index, raft.Commit, raft.RejectHint)
+	buffer = wire.AppendVarints(wire.AppendBytes(buffer, raft.Context), uint64(len(raft.Entries)))
+	for _, entry := range raft.Entries {
+		buffer = wire.AppendBytes(wire.AppendVarints(buffer, entry.Position.Term, entry.Position.Index, uint64(entry.Type)), entry.Data)
+	}
+	buffer = wire.AppendVarints(buffer, uint64(len(sent.PayloadLengths)))
+	for _, length := range sent.PayloadLengths {
+		buffer = wire.AppendVarints(buffer, uint64(length))
+	}
+	return buffer
+}
+
+// readMessage copies all bytes, because a retained entry must not keep the envelope's payloads in memory.
+func readMessage(reader *wire.Reader) *message {
+	received, flags := &message{}, reader.ReadVarint(maxFlags)
+	if flags&flagRaft == 0 {
+		reader.ReadEncoded(received)
+		return received
+	}
+	readNumber := func() uint64 { return wire.ReadUnsigned[uint64](reader) }
+	received.Group = wire.ReadUnsigned[fleet.GroupID](reader)
+	received.Raft = &raftMessage{
+		Type: raftpb.MessageType(reader.ReadVarint(math.MaxInt32)),
+		Term: readNumber(), LogTerm: readNumber(), Index: readNumber(), Commit: readNumber(), RejectHint: readNumber(),
+		Context: bytes.Clone(reader.ReadBytes()), IsRejected: flags&flagRejected != 0, IsIsolated: flags&flagIsolated != 0,
+	}
+	for count := reader.ReadCount(); count > 0 && !reader.HasFailed(); count-- {
+		received.Raft.Entries = append(received.Raft.Entries, logEntry{
+			Position: position{Term: readNumber(), Index: readNumber()},
+			Type:     raftpb.EntryType(reader.ReadVarint(math.MaxInt32)), Data: bytes.Clone(reader.ReadBytes()),
+		})
+	}
+	for count := reader.ReadCount(); count > 0 && !reader.HasFailed(); count-- {
+		received.PayloadLengths = append(received.PayloadLengths, wire.ReadUnsigned[uint32](reader))
+	}
+	return received
+}
+
+func decodeEnvelope(data []byte) (*envelope, bool) {
+	reader := wire.NewReader(data)
+	readNumber := func() uint64 { return wire.ReadUnsigned[uint64](&reader) }
+	received := &envelope{Incarnation: readNumber(), SentBytes: readNumber(), AckedBytes: readNumber(), AckedIncarnation: readNumber()}
+	for count := reader.ReadCount(); count > 0 && !reader.HasFailed(); count-- {
+		received.Messages = append(received.Messages, readMessage(&reader))
+	}
+	rest, err := reader.GetRemainder()
+	for _, next := range received.Messages {
+		for _, length := range next.PayloadLengths {
+			if int(length) > len(rest) {
+				return nil, false
+			}
+			next.payloads, rest = append(next.payloads, rest[:length:length]), rest[length:]
+		}
+		isComplete := func(entry logEntry, payload []byte) bool { return entry.countPayloadBytes() == len(payload) }
+		if next.Raft != nil && !slices.EqualFunc(next.Raft.Entries, next.payloads, isComplete) {
+			return nil, false
+		}
+	}
+	return received, err == nil
+}

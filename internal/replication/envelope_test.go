@@ -1,0 +1,36 @@
+package replication
+
+import (
+	"reflect"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestEnvelopeKeepsEveryRaftField(t *testing.T) {
+	raft := &raftMessage{
+		Type: raftpb.MsgApp, Term: 1 << 63, LogTerm: 5, Index: 6, Commit: 7, RejectHint: 8, IsRejected: true, IsIsolated: true, Context: []byte("context"),
+		Entries: []logEntry{
+			{Position: position{Term: 9, Index: 10}, Data: []byte{3, 'c'}},
+			{Position: position{Term: 9, Index: 11}, Type: raftpb.EntryConfChange},
+		},
+	}
+	for field, value := range reflect.ValueOf(*raft).Fields() {
+		if field.IsExported() && value.IsZero() {
+			t.Fatalf("the sample does not set %s", field.Name)
+		}
+	}
+	expected := &envelope{Incarnation: 1, SentBytes: 2, AckedBytes: 3, AckedIncarnation: 4, Messages: []*message{
+		{Group: 12, Query: &query{}},
+		{Group: 13, Raft: raft, PayloadLengths: []uint32{3, 0}, payloads: [][]byte{[]byte("abc"), {}}},
+	}}
+	encoded := append(encodeEnvelope(expected), "abc"...)
+	if actual, isValid := decodeEnvelope(encoded); !isValid || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("decoded envelope is %+v, expected %+v", actual, expected)
+	}
+	for length := range encoded {
+		if _, isValid := decodeEnvelope(encoded[:length]); isValid {
+			t.Errorf("the first %d of %d bytes were accepted", length, len(encoded))
+		}
+	}
+}

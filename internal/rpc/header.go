@@ -1,0 +1,44 @@
+package rpc
+
+import (
+	"passvpn/internal/fleet"
+	"passvpn/internal/transport"
+	"passvpn/internal/wire"
+)
+
+// header precedes the encoded request or response, and then the payload. Its fields are encoded in this order.
+type header struct {
+	Kind        messageKind
+	Incarnation uint64
+	Class       transport.Class
+	Sequence    uint64
+	CallID      uint64
+	Group       fleet.GroupID
+	Method      string
+	// Served is encoded only in an announcement.
+	Served map[fleet.GroupID]fleet.Fence
+}
+
+func (h *header) isAnnouncement() bool { return h.Kind == kindAnnounce || h.Kind == kindAnnounceOneWay }
+
+func appendHeader(buffer []byte, head *header) []byte {
+	buffer = wire.AppendVarints(append(buffer, wire.Version), uint64(head.Kind), head.Incarnation, uint64(head.Class), head.Sequence, head.CallID, uint64(head.Group))
+	if buffer = wire.AppendBytes(buffer, head.Method); head.isAnnouncement() {
+		buffer = wire.AppendEncoded(buffer, head.Served)
+	}
+	return buffer
+}
+
+func decodeHeader(message []byte) (head header, rest []byte, err error) {
+	reader := wire.NewReader(message)
+	head = header{
+		Kind: wire.ReadUnsigned[messageKind](&reader), Incarnation: wire.ReadUnsigned[uint64](&reader),
+		Class: transport.Class(reader.ReadVarint(uint64(transport.ClassCount - 1))), Sequence: wire.ReadUnsigned[uint64](&reader),
+		CallID: wire.ReadUnsigned[uint64](&reader), Group: wire.ReadUnsigned[fleet.GroupID](&reader), Method: string(reader.ReadBytes()),
+	}
+	if head.isAnnouncement() {
+		reader.ReadEncoded(&head.Served)
+	}
+	rest, err = reader.GetRemainder()
+	return head, rest, err
+}
