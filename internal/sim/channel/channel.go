@@ -33,9 +33,6 @@ type CoreConfig struct {
 	WriteRecord func(Record)
 	// StatusInterval defaults to radio.StatusInterval.
 	StatusInterval time.Duration
-	// After a delivery, the next one on that path waits for a multiple of BusyDeliveryInterval, 10 ms by default.
-	// Statuses are due at such multiples too, so a busy link's frames and status share one write and one wakeup.
-	BusyDeliveryInterval time.Duration
 }
 
 // Channel simulates the links of the spacecraft that attach to it.
@@ -55,7 +52,6 @@ func New(config CoreConfig) *Channel {
 		config.WriteRecord = func(Record) {}
 	}
 	config.StatusInterval = cmp.Or(config.StatusInterval, radio.StatusInterval)
-	config.BusyDeliveryInterval = cmp.Or(config.BusyDeliveryInterval, defaultBusyDeliveryInterval)
 	channel := &Channel{
 		config: config, clockOrigin: config.StartTime.Add(-config.Loop.Now()), incarnation: config.Random.Uint64() ^ uint64(config.StartTime),
 		spacecraft: map[string]*spacecraft{}, stations: map[string]*station{},

@@ -150,8 +150,8 @@ func (p *propagation) getNextArrival() fleet.Time {
 	return p.inFlight[0].arrival
 }
 
-func (p *propagation) getNextDelivery(interval time.Duration) fleet.Time {
-	return max(p.getNextArrival(), findNextMultiple(p.deliveredAt, interval))
+func (p *propagation) getNextDelivery() fleet.Time {
+	return max(p.getNextArrival(), findNextMultiple(p.deliveredAt, busyDeliveryInterval))
 }
 
 // appendArrivals moves up to maxBatchBytes of arrived frames to parts, which

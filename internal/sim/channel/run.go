@@ -14,7 +14,6 @@ import (
 
 	"passvpn/internal/fleet"
 	"passvpn/internal/node"
-	"passvpn/internal/radio"
 )
 
 const (
@@ -29,9 +28,6 @@ type Config struct {
 	ScheduleFile string `json:"schedule_file"`
 	// RecordFile, if set, has one Record appended for each observation, as JSON Lines.
 	RecordFile string `json:"record_file,omitempty"`
-	// IsDeliveryCoarse delivers a busy link's frames only with its statuses. That saves a wakeup of every node and adds 5 ms
-	// to the mean delay, so it is for machines that simulate hundreds of passes. See journal/scaling.md.
-	IsDeliveryCoarse bool `json:"is_delivery_coarse,omitempty"`
 	// Seed seeds the fades. 0 means a random seed.
 	Seed uint64 `json:"seed,omitempty"`
 }
@@ -60,9 +56,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer runtime.Close()
 	coreConfig := CoreConfig{Loop: runtime.Loop, Network: runtime.Network, Random: rand.New(rand.NewPCG(cmp.Or(config.Seed, rand.Uint64()), 0))}
-	if config.IsDeliveryCoarse {
-		coreConfig.BusyDeliveryInterval = radio.StatusInterval
-	}
 	if config.RecordFile != "" {
 		writer, openErr := openRecordWriter(config.RecordFile)
 		if openErr != nil {

@@ -12,8 +12,10 @@ import (
 
 const (
 	// deliveryInterval batches arrivals. All spacecraft use the same multiples of it, and so share wakeups.
-	deliveryInterval            = fleet.Time(2 * time.Millisecond)
-	defaultBusyDeliveryInterval = 10 * time.Millisecond
+	deliveryInterval = fleet.Time(2 * time.Millisecond)
+	// After a delivery, the next one on that path waits for a multiple of busyDeliveryInterval. Statuses
+	// are due at such multiples too, so a busy link's frames and status share one write and one wakeup.
+	busyDeliveryInterval = 10 * time.Millisecond
 	// saturationLateness is the lateness of a timer from which the radio records that it did not keep up.
 	saturationLateness = 100 * time.Millisecond
 )
@@ -101,10 +103,10 @@ func (s *spacecraft) moveFrames(until fleet.Time, isBeforeChange bool) {
 		}
 	})
 	for _, current := range s.links {
-		if isBeforeChange || current.uplink.getNextDelivery(s.channel.config.BusyDeliveryInterval) <= until {
+		if isBeforeChange || current.uplink.getNextDelivery() <= until {
 			s.channel.deliverFrames(&current.uplink, until, s.name, "")
 		}
-		if isBeforeChange || current.downlink.getNextDelivery(s.channel.config.BusyDeliveryInterval) <= until {
+		if isBeforeChange || current.downlink.getNextDelivery() <= until {
 			s.channel.deliverFrames(&current.downlink, until, current.track.Station, current.contact)
 		}
 	}
@@ -174,10 +176,10 @@ func (s *spacecraft) sendCarrierStatus(now fleet.Time) {
 }
 
 func (s *spacecraft) scheduleTimer(now fleet.Time) {
-	next := max(min(s.uplink.getNextFrameEnd(), s.downlink.getNextFrameEnd()), findNextMultiple(now, s.channel.config.BusyDeliveryInterval))
+	next := max(min(s.uplink.getNextFrameEnd(), s.downlink.getNextFrameEnd()), findNextMultiple(now, busyDeliveryInterval))
 	for _, current := range s.links {
 		for _, path := range [...]*propagation{&current.uplink, &current.downlink} {
-			next = min(next, path.getNextDelivery(s.channel.config.BusyDeliveryInterval))
+			next = min(next, path.getNextDelivery())
 		}
 	}
 	if s.carrier.IsLocked {

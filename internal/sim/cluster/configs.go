@@ -27,8 +27,7 @@ const (
 	// maxSocketDirectoryBytes leaves room for a file name within the 107 bytes of a Unix socket's path.
 	maxSocketDirectoryBytes = 85
 	// configWriterCount lets the fsync calls of many nodes share a journal commit.
-	configWriterCount       = 64
-	coarseRadioStationCount = 100
+	configWriterCount = 64
 )
 
 func (c *Cluster) createSocketDirectory() (err error) {
@@ -144,7 +143,7 @@ func (c *Cluster) listStationSpecs() (specs []nodeSpec) {
 func (c *Cluster) listRadioSpecs() (specs []nodeSpec) {
 	for index, recordFile := range c.ListRadioRecordFiles() {
 		specs = append(specs, nodeSpec{formatRadioName(index), fleet.RoleRadio, c.state.getRadioAddress(index), nil, func(common node.Config) any {
-			config := channel.Config{Config: common, ScheduleFile: c.getRadioScheduleFile(), IsDeliveryCoarse: len(c.state.Fleet.Stations) >= coarseRadioStationCount}
+			config := channel.Config{Config: common, ScheduleFile: c.getRadioScheduleFile()}
 			if c.options.IsRadioRecorded {
 				config.RecordFile = recordFile
 			}
