@@ -29,6 +29,8 @@ func isPartition(action string) bool {
 	return action == history.ActionPartition || action == history.ActionPartitionIn || action == history.ActionPartitionOut
 }
 
+func isPayloadOff(action string) bool { return action == history.ActionPayloadOff }
+
 // isOutage reports whether action stops a node or cuts it off.
 func isOutage(action string) bool { return isStop(action) || isPartition(action) }
 
@@ -36,7 +38,7 @@ func isOutage(action string) bool { return isStop(action) || isPartition(action)
 func isStop(action string) bool { return action == history.ActionPause || isRestart(action) }
 
 func isRestart(action string) bool {
-	return action == history.ActionKill || action == history.ActionKillDuringRecovery || isDiskLoss(action)
+	return action == history.ActionKill || action == history.ActionTerminate || action == history.ActionKillDuringRecovery || isDiskLoss(action)
 }
 
 // isRollback reports whether action can leave a node with an earlier state of its disk.

@@ -3,8 +3,6 @@ package check
 import (
 	"cmp"
 	"slices"
-
-	"passvpn/internal/bench/history"
 )
 
 // checkStream checks P1 for the uplink direction of a stream row.
@@ -36,11 +34,11 @@ func (r *run) checkStream(row *row) {
 }
 
 // isRollbackRepeat reports whether a second connection is harmless: the first carried no
-// byte, and the spacecraft's disk was rolled back before a report of it could reach the ground.
+// byte and no FIN, and the spacecraft's disk was rolled back before a report of it could reach the ground.
 func (r *run) isRollbackRepeat(row *row) bool {
-	rollbacks := r.faults.selectIntervals(row.Spacecraft, func(action string) bool { return action == history.ActionOldDisk })
+	rollbacks := r.faults.selectIntervals(row.Spacecraft, isRollback)
 	reportedAt := r.getSpacecraft(row.Spacecraft).twoWay.advanceTime(row.acceptTimes[0], releaseLagSeconds)
-	return len(row.acceptTimes) == 2 && row.delivered.findTime(1) >= row.acceptTimes[1] &&
+	return len(row.acceptTimes) == 2 && min(row.delivered.findTime(1), row.payloadFINAt) >= row.acceptTimes[1] &&
 		rollbacks.overlapsWindow(interval{row.acceptTimes[0], min(reportedAt, row.acceptTimes[1])})
 }
 

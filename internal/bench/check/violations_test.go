@@ -35,6 +35,14 @@ var plantedViolations = []struct {
 		f.addFault(history.ActionOldDisk, testSpacecraft, 11.01, 15)
 		f.saveCommand(1).acceptConnection(11).addObservation(history.TypeDelivered, 11, 100).deliverBytes(16, 16)
 	}},
+	{PromiseP1, "on 2 connections", func(f *fixture) {
+		f.addFault(history.ActionFlipBits, testSpacecraft, 11.01, 15)
+		f.saveCommand(1).acceptConnection(11).addObservation(history.TypePayloadFIN, 11, 0).deliverBytes(16, 16)
+	}},
+	{PromiseP1, "on 2 connections", func(f *fixture) {
+		f.addFault(history.ActionKill, testSpacecraft, 11.01, 15)
+		f.saveCommand(1).acceptConnection(11).deliverBytes(16, 16)
+	}},
 	{PromiseP1, "lost bytes", func(f *fixture) { f.saveCommand(120) }},
 	{PromiseP1, "more bytes than were sent", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).addObservation(history.TypeDelivered, 12, 400) }},
 	{PromiseP1, "a reply of 5", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).addObservation(history.TypeReceived, 12, 5) }},
@@ -207,6 +215,10 @@ var allowedBehaviours = map[string]func(f *fixture){
 	},
 	"repeat after an unreported rollback": func(f *fixture) {
 		f.addFault(history.ActionOldDisk, testSpacecraft, 11.01, 15)
+		f.saveCommand(1).acceptConnection(11).deliverBytes(16, 16)
+	},
+	"repeat after a truncation": func(f *fixture) {
+		f.addFault(history.ActionTruncateDisk, testSpacecraft, 11.01, 15)
 		f.saveCommand(1).acceptConnection(11).deliverBytes(16, 16)
 	},
 	"lost datagram": func(f *fixture) { f.sendDatagram(20).setLifetime(30) },

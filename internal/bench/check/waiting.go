@@ -57,7 +57,7 @@ func (r *run) checkUplinkPassUsed(craft *spacecraft, pass interval) {
 }
 
 func (r *run) checkWait(craft *spacecraft, waiting *row, wait interval) {
-	usable := craft.twoWay.clipToWindow(wait).intersectSet(r.faults.stable)
+	usable := craft.twoWay.clipToWindow(wait).intersectSet(r.faults.stable).subtractSet(r.faults.selectIntervals(craft.name, isPayloadOff))
 	capacity := craft.computeCapacity(uplink, usable)
 	if usable.getLength() < minUsableSeconds || capacity < smallStreamBytes {
 		return

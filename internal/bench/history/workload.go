@@ -50,6 +50,8 @@ func GetUplinkBytes(row *Traffic) int64 {
 // Fault actions, as docs/benchmark.md defines them.
 const (
 	ActionKill               = "kill"
+	ActionTerminate          = "terminate"
+	ActionPayloadOff         = "payload_off"
 	ActionPause              = "pause"
 	ActionPartition          = "partition"
 	ActionPartitionIn        = "partition_in"

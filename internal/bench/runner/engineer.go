@@ -16,7 +16,7 @@ import (
 
 // startEngineerHost starts the IP stack of an engineer's device.
 func (r *runner) startEngineerHost(device tunnel.Device, address netip.Addr) (*tunnel.Host, error) {
-	host, err := r.stacks.addHost(observedDevice{device, r.inspectClientPacket}, address)
+	host, err := r.stacks.addHost(observedDevice{device, r.inspectClientPacket, nil}, address)
 	if err == nil {
 		host.SetICMPErrorHandler(r.recordICMPError)
 	}

@@ -24,6 +24,9 @@ const controlTimeout = 30 * time.Second
 // impairment is the effect of a fault on a node while it holds.
 type impairment struct {
 	isDown, isPaused bool
+	// isGraceful selects SIGTERM for isDown.
+	isGraceful   bool
+	isPayloadOff bool
 	node.Partition
 	clockOffset time.Duration
 }
@@ -38,6 +41,8 @@ type faultAction struct {
 var faultActions = map[string]faultAction{
 	history.ActionKill:               {impairment: impairment{isDown: true}},
 	history.ActionKillDuringRecovery: {impairment: impairment{isDown: true}},
+	history.ActionTerminate:          {impairment: impairment{isDown: true, isGraceful: true}},
+	history.ActionPayloadOff:         {impairment: impairment{isPayloadOff: true}},
 	history.ActionPause:              {impairment: impairment{isPaused: true}},
 	history.ActionPartition:          {impairment: impairment{Partition: node.Partition{IsInboundBlocked: true, IsOutboundBlocked: true}}},
 	history.ActionPartitionIn:        {impairment: impairment{Partition: node.Partition{IsInboundBlocked: true}}},
@@ -60,6 +65,8 @@ func validateFaults(source *workload.Workload) error {
 			return fmt.Errorf("fault %d has action %q, expected one of %s", index+1, fault.Action, strings.Join(slices.Sorted(maps.Keys(faultActions)), ", "))
 		case !slices.Contains(names, fault.Target):
 			return fmt.Errorf("fault %d has target %q, which is not a node of the workload", index+1, fault.Target)
+		case fault.Action == history.ActionPayloadOff && !slices.Contains(spacecraft, fault.Target):
+			return fmt.Errorf("fault %d (%s) has target %q, expected a spacecraft", index+1, fault.Action, fault.Target)
 		case fault.Value < 0 && fault.Action != history.ActionClockSkew:
 			return fmt.Errorf("fault %d (%s) has value %g, expected at least 0", index+1, fault.Action, fault.Value)
 		}
@@ -148,11 +155,14 @@ func (r *runner) setFault(ctx context.Context, fault *scheduledFault, isActive b
 	var combined impairment
 	for other := range target.active {
 		combined.isDown = combined.isDown || other.isDown
+		combined.isGraceful = combined.isGraceful || other.isGraceful
+		combined.isPayloadOff = combined.isPayloadOff || other.isPayloadOff
 		combined.isPaused = combined.isPaused || other.isPaused
 		combined.IsInboundBlocked = combined.IsInboundBlocked || other.IsInboundBlocked
 		combined.IsOutboundBlocked = combined.IsOutboundBlocked || other.IsOutboundBlocked
 		combined.clockOffset += other.clockOffset
 	}
+	r.isPayloadOff.Store(target.Name, combined.isPayloadOff)
 	err := r.applyImpairment(ctx, target.Name, &target.applied, combined)
 	if isActive && fault.damageDisk != nil {
 		err = errors.Join(err, fault.damageDisk(fault))
@@ -171,8 +181,12 @@ func (r *runner) applyImpairment(ctx context.Context, name string, applied *impa
 	case expected.isDown:
 		*applied = impairment{isDown: true}
 		r.recordUsage(name)
+		stopNode := r.cluster.KillNode
+		if expected.isGraceful {
+			stopNode = r.cluster.TerminateNode
+		}
 		// A kill must not hide that the node had crashed.
-		return errors.Join(r.cluster.CheckNode(name), r.cluster.KillNode(name))
+		return errors.Join(r.cluster.CheckNode(name), stopNode(name))
 	case applied.isDown:
 		err = r.cluster.RestartNode(name)
 	case applied.isPaused && expected.isPaused:

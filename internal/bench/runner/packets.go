@@ -2,6 +2,7 @@ package runner
 
 import (
 	"net/netip"
+	"slices"
 	"sync"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -11,14 +12,19 @@ import (
 )
 
 // observedDevice passes each arriving packet to inspectPacket before the IP stack gets it.
+// If isDropped is set, the packets that it selects reach neither.
 type observedDevice struct {
 	tunnel.Device
 	inspectPacket func(packet header.IPv4)
+	isDropped     func(packet []byte) bool
 }
 
 // SetReceiver implements tunnel.Device.
 func (d observedDevice) SetReceiver(receive func(packets [][]byte)) {
 	d.Device.SetReceiver(func(packets [][]byte) {
+		if d.isDropped != nil && slices.ContainsFunc(packets, d.isDropped) {
+			packets = slices.DeleteFunc(slices.Clone(packets), d.isDropped)
+		}
 		for _, packet := range packets {
 			if header.IPv4(packet).IsValid(len(packet)) {
 				d.inspectPacket(packet)

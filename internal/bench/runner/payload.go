@@ -28,7 +28,15 @@ type payloadServer struct {
 // attachPayload listens on the ports of the payload's rows. Closing r.stacks ends its goroutines.
 func (r *runner) attachPayload(payload fleet.Payload, device tunnel.Device) (io.Closer, error) {
 	server := &payloadServer{recorder: r.recorder, rows: r.rows, address: payload.Address, hasSYN: map[*row]bool{}}
-	host, err := r.stacks.addHost(observedDevice{device, server.inspectPacket}, payload.Address)
+	isDropped := func(packet []byte) bool {
+		parsed, _ := parseFlow(packet)
+		if parsed.segment == nil || !parsed.segment.Flags().Contains(header.TCPFlagSyn) || len(r.rows.byPayload[payload.Name]) == 0 {
+			return false
+		}
+		isOff, _ := r.isPayloadOff.Load(r.rows.byPayload[payload.Name][0].Spacecraft)
+		return isOff == true
+	}
+	host, err := r.stacks.addHost(observedDevice{device, server.inspectPacket, isDropped}, payload.Address)
 	if err != nil {
 		return nil, err
 	}

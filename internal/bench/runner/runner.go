@@ -49,11 +49,12 @@ type Options struct {
 type runner struct {
 	Options
 	*recorder
-	cluster *cluster.Cluster
-	rows    *rowTable
-	tunnels *tunnelPool
-	stacks  stackPool
-	usage   usageTotals // Only a gateway part reads it.
+	cluster      *cluster.Cluster
+	rows         *rowTable
+	tunnels      *tunnelPool
+	stacks       stackPool
+	isPayloadOff sync.Map    // Node name to bool.
+	usage        usageTotals // Only a gateway part reads it.
 }
 
 // Run writes the history and the nodes' logs into the output directory, replacing those of an earlier run.

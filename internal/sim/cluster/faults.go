@@ -47,6 +47,14 @@ func (c *Cluster) KillNode(name string) error {
 	})
 }
 
+// TerminateNode is KillNode with SIGTERM.
+func (c *Cluster) TerminateNode(name string) error {
+	return c.applyToNode(name, func(p *process) error {
+		p.terminate()
+		return nil
+	})
+}
+
 // WipeNode kills a node and deletes its data directory. The node keeps its identity.
 func (c *Cluster) WipeNode(name string) error {
 	return c.applyToNode(name, func(p *process) error {
