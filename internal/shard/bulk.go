@@ -28,11 +28,17 @@ type bulkWindow struct {
 type bulkQueue struct {
 	leader    *queueLeader
 	number    uint64
-	proposals []func()
+	proposals []*bulkProposal
+}
+
+type bulkProposal struct {
+	command custody.Command
+	payload []byte
+	done    func(*custody.Result)
 }
 
 // proposePayload is propose for a stream's bytes. Only the order within that stream's bytes is kept.
-// done gets nil for a Receive that has become redundant.
+// done gets nil if dropSavedProposals removes the proposal.
 func (q *queueLeader) proposePayload(number uint64, command custody.Command, payload []byte, done func(*custody.Result)) {
 	window, waiting := &q.host.bulk, q.bulkQueues[number]
 	if waiting == nil && len(payload) <= maxSmallPayloadBytes {
@@ -43,22 +49,7 @@ func (q *queueLeader) proposePayload(number uint64, command custody.Command, pay
 		waiting = &bulkQueue{leader: q, number: number}
 		q.bulkQueues[number], window.turns = waiting, append(window.turns, waiting)
 	}
-	waiting.proposals = append(waiting.proposals, func() {
-		if q.isStopped {
-			return
-		}
-		if q.isRedundant(number, &command, len(payload)) {
-			done(nil)
-			return
-		}
-		command.Stream, window.inFlightBytes = q.buildID(number), window.inFlightBytes+len(payload)
-		q.shard.submitProposal(command, payload, func(result *custody.Result) {
-			if window.inFlightBytes -= len(payload); result != nil {
-				done(result)
-			}
-			q.host.fillBulkWindow()
-		})
-	})
+	waiting.proposals = append(waiting.proposals, &bulkProposal{command, payload, done})
 	q.host.fillBulkWindow()
 }
 
@@ -79,11 +70,44 @@ func (b *bulkQueue) proposeNext() bool {
 	if len(b.proposals) == 0 {
 		return false
 	}
-	b.proposals[0]()
+	b.submitProposal(b.proposals[0])
 	if b.proposals[0], b.proposals = nil, b.proposals[1:]; len(b.proposals) == 0 {
 		delete(b.leader.bulkQueues, b.number)
 	}
 	return len(b.proposals) > 0
+}
+
+func (b *bulkQueue) submitProposal(proposal *bulkProposal) {
+	q, window, byteCount, done := b.leader, &b.leader.host.bulk, len(proposal.payload), proposal.done
+	if q.isStopped {
+		return
+	}
+	proposal.command.Stream, window.inFlightBytes = q.buildID(b.number), window.inFlightBytes+byteCount
+	q.shard.submitProposal(proposal.command, proposal.payload, func(result *custody.Result) {
+		if window.inFlightBytes -= byteCount; result != nil {
+			done(result)
+		}
+		q.host.fillBulkWindow()
+	})
+}
+
+// dropSavedProposals removes a stream's received bytes below savedOffset, whose ACK was committed while they waited.
+func (q *queueLeader) dropSavedProposals(number, savedOffset uint64) {
+	waiting := q.bulkQueues[number]
+	if waiting == nil {
+		return
+	}
+	waiting.proposals = slices.DeleteFunc(waiting.proposals, func(proposal *bulkProposal) bool {
+		receive := proposal.command.Receive
+		isSaved := receive != nil && receive.Offset+uint64(len(proposal.payload)) <= savedOffset
+		if isSaved {
+			proposal.done(nil)
+		}
+		return isSaved
+	})
+	if len(waiting.proposals) == 0 {
+		delete(q.bulkQueues, number)
+	}
 }
 
 // flushBulkQueues proposes every waiting payload, regardless of the window.

@@ -144,6 +144,9 @@ func (q *queueLeader) trimBuffer(number uint64, stream *custody.Stream) {
 	if buffer == nil {
 		return
 	}
+	if stream != nil && buffer.storedCount > 0 && buffer.chunks[0].getEnd() <= stream.In.Delivered {
+		q.dropSavedProposals(number, stream.In.Saved)
+	}
 	for len(buffer.chunks) > 0 {
 		chunk := &buffer.chunks[0]
 		isSaved := stream != nil && chunk.getEnd() <= stream.In.Saved
@@ -209,13 +212,4 @@ func (q *queueLeader) storeChunk(number uint64, chunk receivedChunk) {
 		}
 		armTimer(q.store.pressureTimer, pressurePollInterval)
 	})
-}
-
-// isRedundant reports whether command would store received bytes whose ACK was committed while it waited.
-func (q *queueLeader) isRedundant(number uint64, command *custody.Command, payloadBytes int) bool {
-	if command.Receive == nil {
-		return false
-	}
-	stream := q.queue.GetStream(number)
-	return stream != nil && command.Receive.Offset+uint64(payloadBytes) <= stream.In.Saved
 }

@@ -163,6 +163,9 @@ func TestChunksThatWaitForASlowLogAreReadAndThenNotStored(t *testing.T) {
 	d.scheduler.RunFor(2 * bufferTimeout)
 	d.requireChunk(0)
 	d.acknowledgeChunks(2)
+	if pendingBytes := d.getLeader().CountPendingBytes(); pendingBytes != testChunkBytes {
+		t.Fatalf("%d bytes wait for the log, expected %d", pendingBytes, testChunkBytes)
+	}
 	d.host.bulk.inFlightBytes = 0
 	d.host.fillBulkWindow()
 	d.scheduler.RunFor(2 * deferralInterval)
