@@ -78,7 +78,14 @@ func TestSeeds(t *testing.T) {
 }
 
 // TestPromises runs seeds that fail if the mechanism of a promise is removed. See journal/simulator.md.
-func TestPromises(t *testing.T) { runSeeds(t, []uint64{6, 9}) }
+func TestPromises(t *testing.T) {
+	counts := runSeeds(t, []uint64{6, 9})
+	for _, name := range []string{"downlink bytes passed through", "downlink bytes stored"} {
+		if counts[name] == 0 {
+			t.Errorf("the count of %s is 0", name)
+		}
+	}
+}
 
 func TestSeedReplaysExactly(t *testing.T) {
 	t.Parallel()
