@@ -36,10 +36,18 @@ type Options struct {
 type body struct {
 	value   any
 	payload []byte
-	encoded []byte
+	// optionalParts follow payload on the network only.
+	optionalParts [][]byte
+	encoded       []byte
 }
 
-func (b body) isBulk() bool { return len(b.payload) > maxUrgentPayloadBytes }
+func (b body) isBulk() bool {
+	byteCount := len(b.payload)
+	for _, part := range b.optionalParts {
+		byteCount += len(part)
+	}
+	return byteCount > maxUrgentPayloadBytes
+}
 
 func decodeBody[T any](content body) (T, []byte, error) {
 	if value, isLocal := content.value.(*T); isLocal {

@@ -242,7 +242,7 @@ func (r *Router) sendMessage(to string, head header, content body) {
 	if content.value != nil {
 		encoded = wire.AppendEncoded(encoded, content.value)
 	}
-	r.config.Network.Send(to, transport.ProtocolRPC, head.Class, encoded, content.payload)
+	r.config.Network.Send(to, transport.ProtocolRPC, head.Class, append([][]byte{encoded, content.payload}, content.optionalParts...)...)
 }
 
 func (r *Router) receiveMessage(from transport.Peer, message []byte) {

@@ -44,10 +44,20 @@ func (m Method[Request, Response]) Handle(router *Router, handler func(*Incoming
 
 // Reply answers the call. It does nothing after an earlier reply or a cancellation.
 func (i *Incoming[Request, Response]) Reply(response Response, payload []byte) {
+	i.sendReply(body{value: &response, payload: payload})
+}
+
+// ReplyWithPrefix is Reply for a caller that accepts any prefix of the payload, which is the concatenation
+// of one or more parts. No part is copied: a caller on this node gets only the first.
+func (i *Incoming[Request, Response]) ReplyWithPrefix(response Response, parts [][]byte) {
+	i.sendReply(body{value: &response, payload: parts[0], optionalParts: parts[1:]})
+}
+
+func (i *Incoming[Request, Response]) sendReply(content body) {
 	if !i.call.removeCall() {
 		return
 	}
-	router, key, content := i.call.router, i.call.key, body{value: &response, payload: payload}
+	router, key := i.call.router, i.call.key
 	if key.from == router.config.Name {
 		router.config.Loop.Post(func() { router.finishCall(key.id, content, nil) })
 	} else {

@@ -120,7 +120,7 @@ func (q *queueLeader) getReadableEnd(stream *custody.Stream) uint64 {
 }
 
 // readBuffer returns up to request.MaxBufferedBytes at request.Offset, or nil if this replica has none buffered below the read limit.
-func (r *replica) readBuffer(request *readRequest) []byte {
+func (r *replica) readBuffer(request *readRequest) [][]byte {
 	q, stream := r.findStream(request.Stream)
 	if stream == nil || q.passThrough.buffers[stream.ID.Number] == nil {
 		return nil
@@ -132,10 +132,7 @@ func (r *replica) readBuffer(request *readRequest) []byte {
 			parts, offset = append(parts, chunk.data[offset-chunk.offset:end-chunk.offset]), end
 		}
 	}
-	if parts == nil {
-		return nil
-	}
-	return joinParts(parts)
+	return parts
 }
 
 // trimBuffer frees the chunks that a change of stream has made unnecessary, or all if stream is nil.

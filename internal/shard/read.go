@@ -105,11 +105,11 @@ func (r *replica) handleRead(call *rpc.Incoming[readRequest, failure]) {
 		extents, reason := r.findReadable(&call.Request)
 		switch {
 		case reason == 0 && extents == nil:
-			data := r.readBuffer(&call.Request)
-			if data == nil {
+			parts := r.readBuffer(&call.Request)
+			if parts == nil {
 				return false
 			}
-			call.Reply(0, data)
+			call.ReplyWithPrefix(0, parts)
 		case reason != 0 || call.Request.IsProbe:
 			call.Reply(reason, nil)
 		default:
