@@ -145,7 +145,7 @@ func normalizeContacts(rows []fleet.Contact) ([]*fleet.Contact, error) {
 func sortRowsByLink(rows []fleet.Contact) []int {
 	type entry struct {
 		start               fleet.Time
-		stationIndex, index int
+		stationIndex, index int32
 	}
 	assignIndex := func(indexes map[string]int, name string) int {
 		index, isKnown := indexes[name]
@@ -163,15 +163,15 @@ func sortRowsByLink(rows []fleet.Contact) []int {
 		if groupIndex == len(groups) {
 			groups = append(groups, nil)
 		}
-		groups[groupIndex] = append(groups[groupIndex], entry{row.Start, assignIndex(stationIndexes, row.Station), index})
+		groups[groupIndex] = append(groups[groupIndex], entry{row.Start, int32(assignIndex(stationIndexes, row.Station)), int32(index)})
 	}
 	order := make([]int, 0, len(rows))
 	for _, group := range groups {
 		slices.SortFunc(group, func(a, b entry) int {
-			return cmp.Or(a.stationIndex-b.stationIndex, cmp.Compare(a.start, b.start), a.index-b.index)
+			return cmp.Or(int(a.stationIndex-b.stationIndex), cmp.Compare(a.start, b.start), int(a.index-b.index))
 		})
 		for _, sorted := range group {
-			order = append(order, sorted.index)
+			order = append(order, int(sorted.index))
 		}
 	}
 	return order

@@ -179,7 +179,7 @@ func (g *group) readPayloads(indexes []uint64, done func([][]byte)) {
 	})
 }
 
-// advanceQueues serves the queue that sent bulk longest ago first, so that a full window starves none.
+// advanceQueues serves the control group first, and then the queue that sent bulk longest ago, so that a full window starves none.
 func (h *Host) advanceQueues(remote *peer) {
 	var ids []fleet.GroupID
 	for id, queue := range remote.appends {
@@ -188,7 +188,7 @@ func (h *Host) advanceQueues(remote *peer) {
 		}
 	}
 	slices.SortFunc(ids, func(a, b fleet.GroupID) int {
-		return cmp.Or(cmp.Compare(remote.appends[a].bulkMark, remote.appends[b].bulkMark), cmp.Compare(a, b))
+		return cmp.Or(cmp.Compare(min(a, 1), min(b, 1)), cmp.Compare(remote.appends[a].bulkMark, remote.appends[b].bulkMark), cmp.Compare(a, b))
 	})
 	for remote.hasAppends = false; len(ids) > 0; {
 		ids = slices.DeleteFunc(ids, func(id fleet.GroupID) bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"passvpn/internal/control"
 	"passvpn/internal/fleet"
@@ -23,7 +24,8 @@ type planQueue struct {
 	machine *machine
 	waiting []*planCall
 	// isBusy is set from the start of a batch until all of its entries have been executed.
-	isBusy bool
+	isBusy    bool
+	startedAt time.Duration
 }
 
 // resolvedChange is the log entries of a command, and the answer to give once they are committed.
@@ -48,7 +50,7 @@ func (q *planQueue) startBatch() {
 	}
 	config := q.machine.service.config
 	calls, state, now := q.waiting, q.machine.state, config.Clock.Now()
-	q.waiting, q.isBusy = nil, true
+	q.waiting, q.isBusy, q.startedAt = nil, true, config.Loop.Now()
 	var changes []resolvedChange
 	config.Loop.RunInBackground(func() { changes = resolveChanges(state.Clone(), calls, now) }, func() { q.proposeBatch(calls, changes) })
 }
@@ -74,8 +76,11 @@ func resolveChanges(state *control.State, calls []*planCall, now fleet.Time) []r
 
 func (q *planQueue) proposeBatch(calls []*planCall, changes []resolvedChange) {
 	remainingCount, hasFailedEntry := len(calls), false
+	config := &q.machine.service.config
+	resolvedAt := config.Loop.Now()
 	finishCall := func() {
 		if remainingCount--; remainingCount == 0 {
+			config.Logger.Info("finished plan requests", "count", len(calls), "resolve_time", resolvedAt-q.startedAt, "commit_time", config.Loop.Now()-resolvedAt)
 			q.isBusy = false
 			q.startBatch()
 		}
