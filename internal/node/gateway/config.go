@@ -34,7 +34,7 @@ type Config struct {
 	DeadGatewayTimeoutSeconds uint32 `json:"dead_gateway_timeout_s,omitempty"`
 	// CertificateLifetimeSeconds is the lifetime of the lease certificates that this gateway signs. 0 means 30 days.
 	CertificateLifetimeSeconds uint32 `json:"certificate_lifetime_s,omitempty"`
-	// MemoryLimitBytes is the Go runtime's soft limit, unless live data needs more. 0 means 400 MiB, which fits 512 MiB of RSS.
+	// MemoryLimitBytes is the Go runtime's soft limit, unless live data needs more. 0 means 400 to 800 MiB, by the size of the fleet.
 	MemoryLimitBytes int64 `json:"memory_limit_bytes,omitempty"`
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"passvpn/internal/edge"
@@ -47,7 +48,10 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	go adjustMemoryLimit(ctx, cmp.Or(config.MemoryLimitBytes, defaultMemoryLimitBytes))
+	var spacecraftCount atomic.Int64
+	go adjustMemoryLimit(ctx, func() int64 {
+		return cmp.Or(config.MemoryLimitBytes, computeDefaultMemoryLimit(spacecraftCount.Load()))
+	})
 	runtime, err := node.NewRuntime(config.Config, fleet.RoleGateway)
 	if err != nil {
 		return err
@@ -70,6 +74,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	core.renewal = renewal.StartOnRuntime(runtime, config.DataDirectory, core.Clock, renewal.Config{Control: core.Control, HasQuorum: core.hasQuorum, Lifetime: lifetime})
 	core.recordGeneration(config.GenerationFile)
+	core.Control.OnChange(func() { spacecraftCount.Store(int64(len(core.Control.GetRegistry().Spacecraft))) })
 	core.followPeers(runtime.Transport, config.Peers)
 	stopServices, err := core.startServices(&config, runtime, stopLoop)
 	if err != nil {
