@@ -17,6 +17,8 @@ const (
 	// A shard moves only between gateways whose loads differ by this many times its own.
 	// Any value above 1 makes each move reduce the variance; the rest absorbs plan changes.
 	imbalanceFactor = 1.5
+	// Daily leader loads may differ by this share, so that no move follows each one made for a pass.
+	leaderLoadTolerance = 0.3
 )
 
 // GroupMembers is a Raft group's membership as its leader reports it.
@@ -303,7 +305,7 @@ func (p *planner) findLeaderMove(placement fleet.Placement) ([]string, float64) 
 		return nil, 0
 	}
 	for _, successor := range p.listSuccessors(placement.Replicas) {
-		if gain := p.leaderLoad[placement.Replicas[0]] - p.leaderLoad[successor]; p.isImbalanced(placement.Group, gain) {
+		if gain := p.leaderLoad[placement.Replicas[0]] - p.leaderLoad[successor]; p.isImbalanced(placement.Group, gain) && gain > leaderLoadTolerance*p.leaderLoad[successor] {
 			return moveToFront(placement.Replicas, successor), gain
 		}
 	}
