@@ -20,6 +20,8 @@ type PlanChange struct {
 	Contacts plan.ContactList
 	IsMerge  bool
 	Horizon  fleet.Time
+	// PackedContacts, if set, is the encoding of Contacts.
+	PackedContacts []byte
 	// ExpectedVersion, if not 0, must be the current version.
 	ExpectedVersion uint64
 	// IsForced allows a replacement to remove more than half of the contacts that have not ended.
@@ -122,6 +124,11 @@ func PreparePlanChange(view View, change PlanChange, now fleet.Time) (*PlanComma
 	}
 	if len(change.Comment) > maxCommentBytes {
 		return nil, plan.Summary{}, fmt.Errorf("%w: comment has %d bytes, expected at most %d", ErrInvalid, len(change.Comment), maxCommentBytes)
+	}
+	if change.PackedContacts != nil {
+		if err := change.Contacts.UnmarshalBinary(change.PackedContacts); err != nil {
+			return nil, plan.Summary{}, fmt.Errorf("%w: packed_contacts: %w", ErrInvalid, err)
+		}
 	}
 	diff, summary, err := view.Plan.PrepareEdit(plan.Edit{Contacts: change.Contacts, IsMerge: change.IsMerge, Horizon: change.Horizon, Now: now})
 	if err != nil {

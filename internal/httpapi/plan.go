@@ -68,19 +68,6 @@ func ParseContacts(rows []api.Contact) ([]fleet.Contact, error) {
 	return contacts, nil
 }
 
-func parsePlanContacts(body *api.PlanRequest) (contacts plan.ContactList, err error) {
-	if body.PackedContacts == nil {
-		return ParseContacts(body.Contacts)
-	}
-	if len(body.Contacts) > 0 {
-		return nil, newError(api.CodeInvalidRequest, "contacts and packed_contacts are both set, expected one of them")
-	}
-	if err := contacts.UnmarshalBinary(body.PackedContacts); err != nil {
-		return nil, newError(api.CodeInvalidRequest, "packed_contacts: %v", err)
-	}
-	return contacts, nil
-}
-
 func (r *request) applyPlan() (any, error) { return r.changePlan(false) }
 
 func (r *request) diffPlan() (any, error) { return r.changePlan(true) }
@@ -98,7 +85,10 @@ func (r *request) changePlan(isDryRun bool) (any, error) {
 		IsMerge: body.IsMerge, Horizon: horizon, ExpectedVersion: body.ExpectedVersion, IsForced: body.IsForced,
 		IsDryRun: isDryRun, IsCountOnly: body.IsCountOnly, Author: r.account.Name, Comment: body.Comment,
 	}
-	if change.Contacts, err = parsePlanContacts(&body); err != nil {
+	if change.PackedContacts = body.PackedContacts; body.PackedContacts != nil && len(body.Contacts) > 0 {
+		return nil, newError(api.CodeInvalidRequest, "contacts and packed_contacts are both set, expected one of them")
+	}
+	if change.Contacts, err = ParseContacts(body.Contacts); err != nil {
 		return nil, err
 	}
 	diff, err := r.buildPlanDiff(r.Control.ChangePlan(r.ctx, r.buildRequestID(), change))

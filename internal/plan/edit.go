@@ -37,6 +37,12 @@ func (p *Plan) PrepareEdit(edit Edit) (Diff, Summary, error) {
 	if err != nil {
 		return Diff{}, Summary{}, err
 	}
+	var statedIDs []fleet.ContactID
+	for _, contact := range contacts {
+		if edit.IsMerge && contact.ID != "" {
+			statedIDs = append(statedIDs, contact.ID)
+		}
+	}
 	p.assignIDs(contacts)
 	horizon := edit.Horizon
 	if horizon == 0 {
@@ -50,7 +56,7 @@ func (p *Plan) PrepareEdit(edit Edit) (Diff, Summary, error) {
 	diff := Diff{BaseVersion: p.version, Version: p.version + 1, Horizon: horizon}
 	targets := groupContacts(contacts, getSpacecraftName)
 	if edit.IsMerge {
-		p.addKeptContacts(targets, contacts, edit.Now)
+		p.addKeptContacts(targets, statedIDs, edit.Now)
 	} else {
 		for name := range p.bySpacecraft {
 			if targets[name] == nil {
@@ -68,31 +74,38 @@ func (p *Plan) PrepareEdit(edit Edit) (Diff, Summary, error) {
 
 func isPrunable(contact *fleet.Contact, now fleet.Time) bool { return contact.End.Add(Retention) < now }
 
-// listOverlapping returns the existing contacts of the same link that overlap contact.
-func (p *Plan) listOverlapping(contact *fleet.Contact) []*fleet.Contact {
-	return slices.DeleteFunc(p.ListSpacecraftContacts(contact.Spacecraft, contact.Start, contact.End),
-		func(other *fleet.Contact) bool { return other.Station != contact.Station })
+// appendOverlapping appends the existing contacts of the same link that overlap contact.
+func (p *Plan) appendOverlapping(overlapping []*fleet.Contact, contact *fleet.Contact) []*fleet.Contact {
+	for _, other := range p.bySpacecraft[contact.Spacecraft].listCandidates(contact.Start) {
+		if other.Start >= contact.End {
+			break
+		}
+		if other.End > contact.Start && other.Station == contact.Station {
+			overlapping = append(overlapping, other)
+		}
+	}
+	return overlapping
 }
 
 // addKeptContacts adds to targets the existing contacts that a merge keeps, for each spacecraft that it affects.
-func (p *Plan) addKeptContacts(targets map[string][]*fleet.Contact, merged []*fleet.Contact, now fleet.Time) {
-	ids := make([]fleet.ContactID, len(merged))
-	var superseded []*fleet.Contact
-	for index, contact := range merged {
-		ids[index], superseded = contact.ID, append(superseded, p.listOverlapping(contact)...)
-	}
-	supersededByName := groupContacts(append(superseded, p.findContacts(ids)...), getSpacecraftName)
+func (p *Plan) addKeptContacts(targets map[string][]*fleet.Contact, statedIDs []fleet.ContactID, now fleet.Time) {
+	namedBySpacecraft := groupContacts(p.findContacts(statedIDs), getSpacecraftName)
 	for name, line := range p.bySpacecraft {
-		if targets[name] != nil || supersededByName[name] != nil || line.countEnded(now.Add(-Retention)) > 0 {
-			targets[name] = mergeSorted(line.contacts, slices.Compact(sortContacts(supersededByName[name])), sortContacts(targets[name]))
+		superseded := namedBySpacecraft[name]
+		if targets[name] == nil && superseded == nil && line.countEnded(now.Add(-Retention)) == 0 {
+			continue
 		}
+		for _, contact := range targets[name] {
+			superseded = p.appendOverlapping(superseded, contact)
+		}
+		targets[name] = mergeSorted(line.contacts, slices.Compact(sortContacts(superseded)), sortContacts(targets[name]))
 	}
 }
 
 // assignIDs gives each contact without an ID that of the existing contact that it overlaps most, or else an unused one.
 func (p *Plan) assignIDs(contacts []*fleet.Contact) {
 	isAssigned := make(map[fleet.ContactID]bool, len(contacts))
-	var unassigned []*fleet.Contact
+	var unassigned, overlapping []*fleet.Contact
 	for _, contact := range contacts {
 		if contact.ID == "" {
 			unassigned = append(unassigned, contact)
@@ -102,7 +115,8 @@ func (p *Plan) assignIDs(contacts []*fleet.Contact) {
 	}
 	for _, contact := range unassigned {
 		var maxOverlap fleet.Time
-		for _, other := range p.listOverlapping(contact) {
+		overlapping = p.appendOverlapping(overlapping[:0], contact)
+		for _, other := range overlapping {
 			if overlap := min(contact.End, other.End) - max(contact.Start, other.Start); overlap > maxOverlap && !isAssigned[other.ID] {
 				contact.ID, maxOverlap = other.ID, overlap
 			}

@@ -245,6 +245,9 @@ func hashID(id fleet.ContactID) uint32 { return uint32(maphash.String(idHashSeed
 // findContacts returns the contacts that have one of ids. It scans 4 bytes for
 // each contact, which costs less than copying an index of all IDs for each version.
 func (p *Plan) findContacts(ids []fleet.ContactID) (found []*fleet.Contact) {
+	if len(ids) == 0 {
+		return nil
+	}
 	filter := make([]uint64, len(ids)+64)
 	findBit := func(hash uint32) (word *uint64, mask uint64) {
 		return &filter[uint64(hash)*uint64(len(filter))>>32], 1 << (hash % 64)

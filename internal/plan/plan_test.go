@@ -233,6 +233,7 @@ func BenchmarkLargePlan(b *testing.B) {
 	for name, operation := range map[string]func(){
 		"prepare_all":   func() { _, _, _ = (&Plan{}).PrepareEdit(Edit{Contacts: rows}) },
 		"prepare_shift": func() { _, _, _ = large.PrepareEdit(Edit{Contacts: shiftedRows}) },
+		"merge_shift":   func() { _, _, _ = large.PrepareEdit(Edit{Contacts: shiftedRows, IsMerge: true}) },
 		"prepare_one":   func() { _, _, _ = large.PrepareEdit(Edit{Contacts: rows[:1], IsMerge: true}) },
 		"apply_all":     func() { applyEncodedDiff(b, &Plan{}, encoded) },
 		"apply_one":     func() { _, _ = large.ApplyDiff(shift) },

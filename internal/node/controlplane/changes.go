@@ -24,6 +24,9 @@ const callTimeout = 10 * time.Second
 // planChangeTimeout includes the wait behind other changes of the plan.
 const planChangeTimeout = 20 * time.Second
 
+// maxPlanChangeBytes, about 500,000 contacts, keeps a request and its summary within transport.MaxMessageBytes.
+const maxPlanChangeBytes = 24 << 20
+
 // catchUpTimeout bounds the wait for this gateway's view to include a committed change.
 const catchUpTimeout = 5 * time.Second
 
@@ -59,6 +62,9 @@ func (s *Service) ChangePlan(ctx context.Context, requestID string, change contr
 		return s.previewPlanChange(ctx, change)
 	}
 	options := rpc.Options{Payload: wire.Encode(change), Timeout: planChangeTimeout}
+	if len(options.Payload) > maxPlanChangeBytes {
+		return result, fmt.Errorf("%w: the encoded change has %d bytes, expected at most %d", control.ErrInvalid, len(options.Payload), maxPlanChangeBytes)
+	}
 	var encodedResult []byte
 	reply, err := loop.Await(ctx, s.config.Loop, func(done func(response, error)) func() {
 		return changePlanMethod.Call(s.config.Router, fleet.ControlGroup, cmp.Or(requestID, rand.Text()), options, func(reply response, payload []byte, err error) {
