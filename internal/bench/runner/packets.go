@@ -12,7 +12,7 @@ import (
 )
 
 // observedDevice passes each arriving packet to inspectPacket before the IP stack gets it.
-// If isDropped is set, the packets that it selects reach neither.
+// If isDropped is set, the packets that it selects do not reach the stack.
 type observedDevice struct {
 	tunnel.Device
 	inspectPacket func(packet header.IPv4)
@@ -22,13 +22,13 @@ type observedDevice struct {
 // SetReceiver implements tunnel.Device.
 func (d observedDevice) SetReceiver(receive func(packets [][]byte)) {
 	d.Device.SetReceiver(func(packets [][]byte) {
-		if d.isDropped != nil && slices.ContainsFunc(packets, d.isDropped) {
-			packets = slices.DeleteFunc(slices.Clone(packets), d.isDropped)
-		}
 		for _, packet := range packets {
 			if header.IPv4(packet).IsValid(len(packet)) {
 				d.inspectPacket(packet)
 			}
+		}
+		if d.isDropped != nil && slices.ContainsFunc(packets, d.isDropped) {
+			packets = slices.DeleteFunc(slices.Clone(packets), d.isDropped)
 		}
 		receive(packets)
 	})
