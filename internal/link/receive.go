@@ -29,6 +29,8 @@ type receiver struct {
 	// unsaved lists the streams that have contiguous bytes.
 	unsaved       []*stream
 	bufferedBytes int
+	// nextSaveAt is shared by all busy streams, so that their saves share a commit.
+	nextSaveAt time.Duration
 	// extraBufferBytes is what the current carrier adds to minReceiveBufferBytes.
 	extraBufferBytes int
 	// orphans holds the bytes of streams whose first report has not arrived.
@@ -179,7 +181,10 @@ func (t *transfer) flushReceived(now time.Duration) {
 	t.saveReports()
 	t.receiver.unsaved = slices.DeleteFunc(t.receiver.unsaved, func(s *stream) bool {
 		if s.contiguousBytes > 0 && now >= s.getSaveDeadline() {
-			s.nextSaveAt = now + saveInterval
+			if now >= t.receiver.nextSaveAt {
+				t.receiver.nextSaveAt = now + saveInterval
+			}
+			s.nextSaveAt = t.receiver.nextSaveAt
 			t.saveContiguous(s)
 		}
 		return s.contiguousBytes == 0

@@ -15,7 +15,9 @@ import (
 
 const (
 	deferralInterval = 40 * time.Millisecond
-	maxDeferredBytes = minBulkWindowBytes / 2
+	// On board, a command waits long enough to join the link's next save.
+	onBoardDeferralInterval = 150 * time.Millisecond
+	maxDeferredBytes        = minBulkWindowBytes / 2
 )
 
 type deferralQueue struct {
@@ -29,10 +31,17 @@ func (h *Host) queueProposal(submit func(), payloadBytes int, mayWait bool) {
 	queue := &h.deferred
 	queue.proposals, queue.byteCount = append(queue.proposals, submit), queue.byteCount+payloadBytes
 	if mayWait && queue.byteCount < maxDeferredBytes {
-		armTimer(queue.timer, deferralInterval)
+		armTimer(queue.timer, h.getDeferralInterval())
 	} else {
 		h.submitDeferred()
 	}
+}
+
+func (h *Host) getDeferralInterval() time.Duration {
+	if h.isOnBoard() {
+		return onBoardDeferralInterval
+	}
+	return deferralInterval
 }
 
 func (h *Host) submitDeferred() {
@@ -46,7 +55,7 @@ func (h *Host) submitDeferred() {
 
 // mayDefer reports whether no client or radio waits for the command.
 func (r *replica) mayDefer(command *custody.Command, payloadBytes int) bool {
-	if r.host.isOnBoard() || !r.isServing() {
+	if r.host.isOnBoard() && command.MarkDelivered == nil || !r.isServing() {
 		return false
 	}
 	switch stream := r.machine.GetStream(command.Stream); {
