@@ -166,6 +166,11 @@ func (c *TCPConn) EnableKeepAlive(interval time.Duration) {
 	c.endpoint.SocketOptions().SetKeepAlive(true)
 }
 
+// SetSendBufferSize limits the unacknowledged bytes. By default the limit grows from 1 to 4 MiB.
+func (c *TCPConn) SetSendBufferSize(byteCount int64) {
+	c.endpoint.SocketOptions().SetSendBufferSize(byteCount, true)
+}
+
 // Abort sends a RST and closes the connection.
 func (c *TCPConn) Abort() {
 	c.endpoint.SocketOptions().SetLinger(tcpip.LingerOption{Enabled: true})

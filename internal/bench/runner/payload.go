@@ -16,6 +16,12 @@ import (
 	"passvpn/internal/tunnel"
 )
 
+// Each waiting reply fills its send buffer, and gigabytes of those delay the runner's timers.
+const (
+	maxUnlimitedPullCount  = 200
+	limitedSendBufferBytes = 256 << 10
+)
+
 // payloadServer is a payload that verifies what it reads, and answers pulls.
 type payloadServer struct {
 	*recorder
@@ -103,6 +109,9 @@ func (s *payloadServer) serveConnection(connection net.Conn) {
 	if row == nil {
 		s.recordRow(history.TypeAccepted, nil, 0, fmt.Sprint("from ", connection.RemoteAddr(), " to ", s.address))
 		return
+	}
+	if s.rows.pullCount > maxUnlimitedPullCount {
+		connection.(*tunnel.TCPConn).SetSendBufferSize(limitedSendBufferBytes)
 	}
 	row.needsOutcome.Store(true)
 	s.recordRow(history.TypeAccepted, row, 0, "")

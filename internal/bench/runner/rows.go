@@ -63,6 +63,7 @@ func (r *row) isPending() bool {
 // rowTable holds the rows of a workload.
 type rowTable struct {
 	byStart   []*row
+	pullCount int
 	byPayload map[string][]*row
 	bySource  atomic.Pointer[map[netip.AddrPort]*row]
 }
@@ -95,7 +96,9 @@ func newRowTable(traffic []workload.Traffic, customers []fleet.Customer) (*rowTa
 			destination: netip.AddrPortFrom(netip.Addr{}, uint16(firstPort+ruleIndex)),
 		}
 		added.markSettled = sync.OnceFunc(func() { close(added.settled) })
-		rowCounts[entry.Engineer]++
+		if rowCounts[entry.Engineer]++; entry.Kind == workload.KindPull {
+			table.pullCount++
+		}
 		table.byStart = append(table.byStart, added)
 		table.byPayload[added.getPayloadName()] = append(table.byPayload[added.getPayloadName()], added)
 	}

@@ -22,10 +22,12 @@ const (
 
 // process is the successive operating system processes of one node.
 type process struct {
-	node        ManifestNode // Constant; its PID is unset.
-	peers       []string     // The names of the nodes that it dials.
-	environment []string
-	logger      *slog.Logger
+	node  ManifestNode // Constant; its PID is unset.
+	peers []string     // The names of the nodes that it dials.
+	// isLowPriority keeps hundreds of busy nodes from delaying the radios, the gateways and the launcher.
+	isLowPriority bool
+	environment   []string
+	logger        *slog.Logger
 
 	mutex          sync.Mutex
 	command        *exec.Cmd
@@ -74,6 +76,9 @@ func (p *process) start() error {
 	command.Env = append(os.Environ(), p.environment...)
 	if err := startChild(command); err != nil {
 		return fmt.Errorf("start %s: %w", p.node.Name, err)
+	}
+	if p.isLowPriority {
+		lowerPriority(command.Process.Pid)
 	}
 	p.command, p.exited, p.isExitExpected = command, make(chan struct{}), false
 	go p.waitForExit(command)

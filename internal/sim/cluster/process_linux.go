@@ -29,3 +29,9 @@ func startChild(command *exec.Cmd) error {
 	getForkQueue() <- func() { result <- command.Start() }
 	return <-result
 }
+
+// lowerPriority applies to all threads of a child. It fails only if the child has exited, or is already lower.
+func lowerPriority(processID int) {
+	const niceness = 5
+	_ = syscall.Setpriority(syscall.PRIO_PGRP, processID, niceness)
+}

@@ -11,3 +11,5 @@ import (
 var stopSignal, continueSignal os.Signal
 
 func startChild(*exec.Cmd) error { return errors.New("nodes run only on Linux") }
+
+func lowerPriority(int) {}
