@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"passvpn/internal/transport"
 	"passvpn/internal/vfs"
 	"passvpn/internal/wal"
 )
@@ -271,4 +272,16 @@ func TestLogIsBoundedDuringALongRebuild(t *testing.T) {
 		c.failTest("only %d commands were committed during the rebuild", len(c.histories[0]))
 	}
 	c.requireConvergence()
+}
+
+func TestSnapshotThatBlocksANewLeaderUsesLargeParts(t *testing.T) {
+	const partCount, delay = 32, 50 * time.Millisecond
+	c := startCluster(t, 1, 1)
+	leader, current, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+	lagging.isIsolated = true
+	c.commitCommands(0, 4*partCount, partBytes/4, false)
+	c.RunFor(3 * trimTicks * tickInterval)
+	c.crashNodes(leader)
+	c.network.Route = func(_, _ transport.Peer, _ transport.Protocol, _ []byte) (time.Duration, bool) { return delay, true }
+	c.waitUntil("the new leader commits", partCount*2*delay, func() bool { return current.isLeading(0) })
 }

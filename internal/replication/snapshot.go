@@ -19,6 +19,9 @@ const (
 	partBytes        = 1 << 20
 	partPayloadCount = 256
 	pullRetryTicks   = 20
+	// Each part waits behind a full window of other groups' appends, so a blocked group takes parts of that size.
+	blockingPartFactor  = peerWindowBytes / partBytes
+	blockingRetryFactor = 3
 	// A transfer that makes no progress for this many ticks is abandoned, and Raft starts another.
 	transferTimeoutTicks = 100
 )
@@ -26,6 +29,16 @@ const (
 type offer struct {
 	ID, Term   uint64
 	ImageBytes int
+	// IsBlocking says that the group can commit nothing until the receiver has caught up.
+	IsBlocking bool `cbor:",omitempty"`
+}
+
+// getPartFactor multiplies the size limits of a part, and its retry interval.
+func (o *offer) getPartFactor() (size, retry int) {
+	if o.IsBlocking {
+		return blockingPartFactor, blockingRetryFactor
+	}
+	return 1, 1
 }
 
 // pull asks for the payloads Indexes or, without any, for the image from Offset on.
@@ -64,7 +77,7 @@ func (g *group) listStagedPayloads() map[uint64]wal.Location {
 // startUpload may capture a later state than Raft asked for, which Raft accepts.
 func (g *group) startUpload(request *raftpb.Message) {
 	to, buildImage := request.GetTo(), g.captureImage()
-	started := &upload{offer: offer{ID: g.host.config.Random.Uint64(), Term: request.GetTerm()}}
+	started := &upload{offer: offer{ID: g.host.config.Random.Uint64(), Term: request.GetTerm(), IsBlocking: g.leadingTerm == 0}}
 	g.uploads[to] = started
 	var encoded []byte
 	g.host.config.Loop.RunInBackground(func() {
@@ -95,9 +108,10 @@ func (g *group) tickTransfers() {
 		}
 	}
 	if current := g.download; current != nil && current.request != nil {
+		_, retryFactor := current.offer.getPartFactor()
 		if current.idleTicks++; current.idleTicks > transferTimeoutTicks {
 			g.download = nil
-		} else if current.idleTicks%pullRetryTicks == 0 {
+		} else if current.idleTicks%(retryFactor*pullRetryTicks) == 0 {
 			g.sendMessage(current.from, &message{Pull: current.request})
 		}
 	}
@@ -181,7 +195,8 @@ func (g *group) extendImage(part []byte) {
 
 func (g *group) pullPayloads() {
 	current, count := g.download, 0
-	for byteCount := uint32(0); count < min(len(current.missing), partPayloadCount) && byteCount < partBytes; count++ {
+	sizeFactor, _ := current.offer.getPartFactor()
+	for byteCount := uint32(0); count < min(len(current.missing), sizeFactor*partPayloadCount) && int(byteCount) < sizeFactor*partBytes; count++ {
 		byteCount += current.image.Storage.Payloads.getLocation(current.missing[count]).Length
 	}
 	if count > 0 {
