@@ -1,35 +1,19 @@
 package transport
 
-const (
-	// maxQueueBytes bounds a channel's send queue, except for the message that crosses it.
-	maxQueueBytes = 32 << 20
-	// messageOverheadBytes is charged to each queued message, so that empty ones are bounded too.
-	messageOverheadBytes = 64
-)
-
-type outboundMessage struct {
-	protocol  Protocol
-	byteCount int
-	parts     [][]byte
-}
-
 // channel is the state of one class to one peer. It outlives connections.
 type channel struct {
 	connection  *connection
 	isFirstDial bool
-	queue       []outboundMessage
-	queuedBytes int
+	queue       sendQueue
 	// generation counts the connections. deliveredGeneration, which only the
 	// loop uses, is that of the last message delivered.
 	generation, deliveredGeneration uint64
 }
 
 func (c *channel) enqueueMessage(message outboundMessage) bool {
-	if c.queuedBytes >= maxQueueBytes {
+	if !c.queue.addMessage(message) {
 		return false
 	}
-	c.queue = append(c.queue, message)
-	c.queuedBytes += message.byteCount + messageOverheadBytes
 	if c.connection != nil {
 		c.connection.scheduleWrite()
 	}
@@ -93,8 +77,7 @@ func (n *TLS) detachConnection(c *connection, cause error) {
 func (n *TLS) discardUnconnectedQueues(peer *peerState) {
 	for class := range peer.channels {
 		if channel := &peer.channels[class]; channel.connection == nil && !channel.isFirstDial {
-			n.droppedMessageCount.Add(uint64(len(channel.queue)))
-			channel.queue, channel.queuedBytes = nil, 0
+			n.droppedMessageCount.Add(channel.queue.discardMessages())
 		}
 	}
 }

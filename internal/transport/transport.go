@@ -1,6 +1,6 @@
 // Package transport carries messages between authenticated nodes.
 //
-// Messages of one Class to one peer arrive in order and at most once, but any
+// Messages of one Class and Protocol to one peer arrive in order and at most once, but any
 // of them may be lost: a connection can break, and send queues are bounded.
 // Protocols above it repeat what matters.
 package transport

@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 )
@@ -38,7 +39,7 @@ func (c *connection) writeMessages() {
 		case <-c.ctx.Done():
 			return
 		}
-		for isFinished := false; !isFinished; isFinished = c.takeBatch(maxQueueBytes + MaxMessageBytes + messageOverheadBytes) {
+		for isFinished := false; !isFinished; isFinished = c.takeBatch(math.MaxInt) {
 			if !c.writeBatch(c.socket.Stream.Write) {
 				return
 			}
@@ -46,14 +47,14 @@ func (c *connection) writeMessages() {
 	}
 }
 
-// takeBatch moves the channel's queue to c.batch, unless it exceeds limitBytes.
+// takeBatch moves one round of the channel's queue to c.batch, unless the queue exceeds limitBytes.
 // If there is nothing to write, it ends the caller's right to write, and returns true.
 func (c *connection) takeBatch(limitBytes int) (isFinished bool) {
 	c.network.mutex.Lock()
 	defer c.network.mutex.Unlock()
-	c.isWriting = c.channel.connection == c && len(c.channel.queue) > 0
-	if c.isWriting && c.channel.queuedBytes <= limitBytes {
-		c.batch, c.channel.queue, c.channel.queuedBytes = c.channel.queue, c.batch, 0
+	c.isWriting = c.channel.connection == c && c.channel.queue.byteCount > 0
+	if c.isWriting && c.channel.queue.byteCount <= limitBytes {
+		c.batch = c.channel.queue.takeRound(c.batch)
 	}
 	return !c.isWriting
 }
