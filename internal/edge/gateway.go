@@ -195,25 +195,34 @@ func (g *gateway) claimDevice(device *ownedDevice, adopted *custody.DeviceOwner)
 		g.incrementCounter(adoptedDevices)
 	}
 	if adopted != nil || owner.Epoch > 1 {
-		connectDevice := func() {
-			g.config.Server.Connect(device.address, cmp.Or(g.config.Server.GetEndpoint(device.address), owner.Endpoint))
-		}
+		claimedAt := g.gate.getTime()
 		// Connect may wait behind other devices, which must not count as this one's silence.
-		if connectDevice(); adopted != nil {
+		if g.connectDevice(device, owner.Endpoint); adopted != nil {
 			device.workers.startTask(func() { g.searchForPath(device, owner.Endpoint) })
 		}
-		device.workers.startTask(func() {
-			for delay := firstConnectDelay; delay <= lastConnectDelay && sleep.For(device.ctx, delay) == nil; delay *= 2 {
-				connectDevice()
-			}
-			if device.ctx.Err() != nil { // Connect may have raced with serveDevice's release.
-				g.releaseSession(device)
-			}
-		})
+		device.workers.startTask(func() { g.repeatConnect(device, owner.Endpoint, claimedAt) })
 	}
 	close(device.claimed)
 	device.workers.startTask(device.recoverConnections)
 	return owner.Endpoint, nil
+}
+
+func (g *gateway) connectDevice(device *ownedDevice, committed netip.AddrPort) {
+	g.config.Server.Connect(device.address, cmp.Or(g.config.Server.GetEndpoint(device.address), committed))
+}
+
+func (g *gateway) repeatConnect(device *ownedDevice, committed netip.AddrPort, claimedAt int64) {
+	for delay := firstConnectDelay; delay <= lastConnectDelay && sleep.For(device.ctx, delay) == nil; delay *= 2 {
+		if lastReceive := device.lastReceive.Load(); lastReceive != 0 && lastReceive < claimedAt {
+			// The client may have left during the claim, and forgotten this session.
+			g.config.Server.RenewSession(device.address)
+		} else {
+			g.connectDevice(device, committed)
+		}
+	}
+	if device.ctx.Err() != nil { // Connect may have raced with serveDevice's release.
+		g.releaseSession(device)
+	}
 }
 
 // getTrafficAge returns the time since the device's latest authenticated message, or 0 if there was none.

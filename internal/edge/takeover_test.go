@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"golang.zx2c4.com/wireguard/device"
+
 	"passvpn/internal/custody"
 	"passvpn/internal/shard"
 	"passvpn/internal/shard/shardtest"
+	"passvpn/internal/tunnel"
 )
 
 // rejectedClaims rejects all claims until accepting is closed.
@@ -65,4 +68,43 @@ func TestShardLeaderAdoptsDevicesOfEveryGatewaysShare(t *testing.T) {
 	group.isFirstAbsent.Store(true)
 	sendAndClose(server, []byte("reply"))
 	f.expectBytes(client, []byte("reply"))
+}
+
+// delayedClaims signals started at each claim, and then waits until released is closed.
+type delayedClaims struct {
+	groupMember
+	started, released chan struct{}
+}
+
+func (s delayedClaims) ClaimDevice(ctx context.Context, claim shard.DeviceClaim) (custody.DeviceOwner, error) {
+	select {
+	case s.started <- struct{}{}:
+	case <-s.released:
+	}
+	<-s.released
+	return s.groupMember.ClaimDevice(ctx, claim)
+}
+
+func TestNewOwnerReachesASilentClientThatLeftDuringTheClaim(t *testing.T) {
+	t.Parallel()
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	_, _ = f.engineer.Close(), group.edges[1].Close()
+	service := delayedClaims{groupMember{f.Ground, group, gatewayNames[1]}, make(chan struct{}), make(chan struct{})}
+	_, endpoint := f.startGateway(gatewayNames[1], service)
+	// Unlike wireguard-go, this client forgets its previous session after only one change of gateway.
+	light := requireValue(tunnel.NewLightClient(f.buildClientConfig(1)))
+	f.engineer = requireValue(tunnel.NewHost(light, deviceAddress))
+	f.closeAtEnd(f.engineer)
+	client, server := f.connectPair()
+
+	light.SetEndpoint(endpoint)
+	<-service.started
+	light.SetEndpoint(group.endpoints[0])
+	requireValue(server.Write([]byte("first")))
+	f.expectBytes(client, []byte("first"))
+	close(service.released)
+	f.waitUntil("the old gateway is fenced", func() bool { return f.gateway.GetCounters().Totals["fenced_devices"] > 0 })
+	sendAndClose(server, []byte("second"))
+	_ = client.SetDeadline(time.Now().Add(device.KeepaliveTimeout - time.Second)) // A keepalive would end the silence.
+	f.expectBytes(client, []byte("second"))
 }
