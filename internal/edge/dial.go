@@ -39,8 +39,12 @@ func (s *stream) dialConnection(order *dialOrder) error {
 	ctx, cancel := context.WithCancelCause(s.peer.ctx)
 	defer cancel(nil)
 	go func() { cancel(s.waitForCut(ctx)) }()
+	wasDialled := len(s.attachment.GetInfo().Connection) > 0
 	err := s.sendFirstSYN(ctx, order)
 	if err == nil {
+		if wasDialled { // A TCP with a half-open connection may ignore a repeat of its SYN.
+			s.conn.RestartHandshake()
+		}
 		s.peer.dials.recordSYN(order, s.conn)
 		err = s.completeHandshake(ctx, order)
 	}
@@ -103,7 +107,7 @@ func (s *stream) completeHandshake(ctx context.Context, order *dialOrder) error 
 			return err
 		}
 		staleAt := time.Now().Add(maxHalfOpenDuration)
-		if err := s.saveHandshake(ctx, record, staleAt); err != nil {
+		if err := s.saveHandshake(ctx, record, order.commit, staleAt); err != nil {
 			return err
 		}
 		if !waitForSignal(ctx, order.ack.previous) {
@@ -116,20 +120,29 @@ func (s *stream) completeHandshake(ctx context.Context, order *dialOrder) error 
 	}
 }
 
-// saveHandshake commits record once the stream has no hold. It returns nil without a commit if that is after staleAt.
-func (s *stream) saveHandshake(ctx context.Context, record tcpsplice.Record, staleAt time.Time) error {
-	for time.Now().Before(staleAt) {
-		_, changed := s.attachment.GetStatus()
-		if err := s.attachment.SaveConnection(ctx, record.Encode(), true); !errors.Is(err, shard.ErrHeld) {
-			return err
+// saveHandshake commits record once neither the stream nor an earlier dial has a hold. It returns nil without a commit if that is after staleAt.
+func (s *stream) saveHandshake(ctx context.Context, record tcpsplice.Record, step orderedStep, staleAt time.Time) error {
+	wasHeld := false
+	for previous := step.previous; time.Now().Before(staleAt); {
+		status, changed := s.attachment.GetStatus()
+		mayCommit := previous == nil && !status.IsHeld
+		if mayCommit {
+			step.releaseNext()
 		}
-		for status := (shard.Status{IsHeld: true}); status.IsHeld; status, changed = s.attachment.GetStatus() {
-			select {
-			case <-changed:
-			case <-time.After(holdPollInterval): // The status does not change if a hold ends before it is shown.
-			case <-ctx.Done():
-				return ctx.Err()
+		// During a hold the attempt fails, and asks the ground for a lift.
+		if mayCommit || status.IsHeld && !wasHeld {
+			if err := s.attachment.SaveConnection(ctx, record.Encode(), true); !errors.Is(err, shard.ErrHeld) {
+				return err
 			}
+		}
+		wasHeld = status.IsHeld
+		select {
+		case <-previous:
+			previous = nil
+		case <-changed:
+		case <-time.After(holdPollInterval): // The status does not change if a hold ends before it is shown.
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 	return nil

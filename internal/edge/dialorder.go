@@ -16,19 +16,20 @@ const overtakeTimeout = time.Second
 // dialQueue makes a peer accept connections in the order of their offers, while their commits
 // overlap. A server accepts in the order of the handshakes' last ACKs, so those are ordered as
 // well as the first SYNs. It then does not matter which repeated SYN a peer that was off gets first.
+// A restart completes every committed handshake at once, so none is committed while an earlier one is unanswered or held.
 type dialQueue struct {
 	mutex sync.Mutex
-	// lastSYN and lastACK are closed once the latest dial has sent that segment, or failed.
-	lastSYN, lastACK <-chan struct{}
+	// These are closed once the latest dial has taken that step, or failed.
+	lastSYN, lastCommit, lastACK <-chan struct{}
 	// unanswered has, in order, the dials whose SYN is later than every answered one.
 	unanswered []*dialOrder
 }
 
 // dialOrder is one dial's position in a dialQueue. Its methods accept a nil receiver.
 type dialOrder struct {
-	syn, ack  orderedStep
-	conn      *tcpsplice.Conn
-	hasResult atomic.Bool
+	syn, commit, ack orderedStep
+	conn             *tcpsplice.Conn
+	hasResult        atomic.Bool
 }
 
 // orderedStep may run once previous is closed.
@@ -55,7 +56,7 @@ func (s orderedStep) finishStep(ctx context.Context) {
 func (q *dialQueue) appendDial() *dialOrder {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return &dialOrder{syn: appendStep(&q.lastSYN), ack: appendStep(&q.lastACK)}
+	return &dialOrder{syn: appendStep(&q.lastSYN), commit: appendStep(&q.lastCommit), ack: appendStep(&q.lastACK)}
 }
 
 func (q *dialQueue) recordSYN(order *dialOrder, conn *tcpsplice.Conn) {
@@ -81,7 +82,7 @@ func (q *dialQueue) recordResult(ctx context.Context, order *dialOrder, isAnswer
 		earlier.conn.RepeatSYN()
 		time.AfterFunc(overtakeTimeout, func() {
 			if !earlier.hasResult.Load() {
-				earlier.ack.finishStep(ctx)
+				earlier.finishDial(ctx)
 			}
 		})
 	}
@@ -91,6 +92,7 @@ func (q *dialQueue) recordResult(ctx context.Context, order *dialOrder, isAnswer
 func (o *dialOrder) releaseNext() {
 	if o != nil {
 		o.syn.releaseNext()
+		o.commit.releaseNext()
 		o.ack.releaseNext()
 	}
 }
@@ -99,6 +101,7 @@ func (o *dialOrder) releaseNext() {
 func (o *dialOrder) finishDial(ctx context.Context) {
 	if o != nil {
 		o.syn.finishStep(ctx)
+		o.commit.finishStep(ctx)
 		o.ack.finishStep(ctx)
 	}
 }

@@ -61,7 +61,7 @@ func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *
 		streams: map[fleet.StreamID]tcpsplice.Flow{}, flows: map[tcpsplice.Flow]fleet.StreamID{}, opening: map[tcpsplice.Record]bool{},
 		isLookupRunning: true, // by recoverConnections
 	}
-	p.dials.lastSYN, p.dials.lastACK = p.listed, p.listed
+	p.dials.lastSYN, p.dials.lastCommit, p.dials.lastACK = p.listed, p.listed, p.listed
 	p.ctx, p.cancel = context.WithCancelCause(p.edge.ctx)
 	return p
 }

@@ -82,7 +82,11 @@ func (q *queueLeader) hasLeftQueue(number uint64) bool {
 	if entry := q.offers.waiting[number]; entry != nil {
 		return entry.wasSent
 	}
-	return number == 0 || q.offers.tombstones.containsNumber(number) || q.queue.GetStream(number) != nil
+	stream := q.queue.GetStream(number)
+	if stream != nil && !stream.IsEstablished && stream.ConnectAfter < number {
+		return q.hasLeftQueue(stream.ConnectAfter) // It has ended unconnected, and its own predecessor may still wait.
+	}
+	return number == 0 || q.offers.tombstones.containsNumber(number) || stream != nil
 }
 
 func (q *queueLeader) sendOffers(isRepeat bool) {

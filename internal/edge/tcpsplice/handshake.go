@@ -35,7 +35,7 @@ func (c *Conn) RepeatSYN() {
 func (c *Conn) RestartHandshake() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.phase != phaseCommitting {
+	if c.phase != phaseCommitting && c.phase != phaseSYNSent {
 		return
 	}
 	c.sendReset(0)
