@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 )
 
@@ -128,26 +129,51 @@ func (r *run) hasSpacecraftFault(row *row, matches func(action string) bool, tim
 	})
 }
 
-// checkSYNOrder checks that no stream's first SYN overtakes that of a stream of the same engineer,
-// payload and priority whose first byte was acknowledged before it started.
+// acceptToleranceSeconds covers the scheduling of a payload's listeners, whose times are not taken in the packet path.
+const acceptToleranceSeconds = 0.25
+
+// payloadReconnectSeconds covers a spacecraft's start, its payload's reconnection and the repeat of a SYN.
+const payloadReconnectSeconds = 0.5
+
+// checkSYNOrder checks the order of the first SYNs, and of the accepted connections.
 func (r *run) checkSYNOrder(craft *spacecraft) {
+	restarts := r.faults.selectIntervals(craft.name, isRestart)
+	for later, earlier := range iterateInversions(craft.rows, func(row *row) float64 { return row.synAt }) {
+		// SYNs are lost until the payload has reconnected to a restarted spacecraft, and their repeats have no order.
+		if !restarts.overlapsWindow(interval{later.synAt - payloadReconnectSeconds, later.synAt}) {
+			r.report.addViolation(PromiseSYNOrder, "the SYN of %v arrived at %.6f s, before that of %v at %.6f s", later, later.synAt, earlier, earlier.synAt)
+		}
+	}
+	getAcceptTime := func(row *row) float64 { return slices.Min(append([]float64{never}, row.acceptTimes...)) }
+	for later, earlier := range iterateInversions(craft.rows, getAcceptTime) {
+		// The drain may saturate the harness.
+		if acceptedAt := later.acceptTimes[0]; acceptedAt < min(earlier.acceptTimes[0]-acceptToleranceSeconds, r.Duration) {
+			r.report.addViolation(PromiseSYNOrder, "%v was accepted at %.3f s, before %v at %.3f s", later, acceptedAt, earlier, earlier.acceptTimes[0])
+		}
+	}
+}
+
+// iterateInversions yields each row whose getTime precedes that of an earlier row, and that row. An earlier
+// row has the same engineer and priority, and its first byte was acknowledged before the later one started.
+func iterateInversions(rows []*row, getTime func(*row) float64) iter.Seq2[*row, *row] {
 	type orderKey struct{ engineer, priority string }
-	byStart := slices.DeleteFunc(slices.Clone(craft.rows), func(row *row) bool { return row.synAt == never })
+	byStart := slices.DeleteFunc(slices.Clone(rows), func(row *row) bool { return getTime(row) == never })
 	bySave := slices.Clone(byStart)
 	slices.SortStableFunc(byStart, func(a, b *row) int { return cmp.Compare(a.startedAt, b.startedAt) })
 	slices.SortStableFunc(bySave, func(a, b *row) int { return cmp.Compare(a.acknowledged.findTime(1), b.acknowledged.findTime(1)) })
-
-	latestSYN := map[orderKey]*row{}
-	for _, later := range byStart {
-		for ; len(bySave) > 0 && bySave[0].acknowledged.findTime(1) < later.startedAt; bySave = bySave[1:] {
-			saved := bySave[0]
-			key := orderKey{saved.Engineer, saved.Priority}
-			if latestSYN[key] == nil || saved.synAt > latestSYN[key].synAt {
-				latestSYN[key] = saved
+	return func(yield func(later, earlier *row) bool) {
+		latest := map[orderKey]*row{}
+		for _, later := range byStart {
+			for ; len(bySave) > 0 && bySave[0].acknowledged.findTime(1) < later.startedAt; bySave = bySave[1:] {
+				saved := bySave[0]
+				key := orderKey{saved.Engineer, saved.Priority}
+				if latest[key] == nil || getTime(saved) > getTime(latest[key]) {
+					latest[key] = saved
+				}
 			}
-		}
-		if earlier := latestSYN[orderKey{later.Engineer, later.Priority}]; earlier != nil && later.synAt < earlier.synAt {
-			r.report.addViolation(PromiseSYNOrder, "the SYN of %v arrived at %.6f s, before that of %v at %.6f s", later, later.synAt, earlier, earlier.synAt)
+			if earlier := latest[orderKey{later.Engineer, later.Priority}]; earlier != nil && getTime(later) < getTime(earlier) && !yield(later, earlier) {
+				return
+			}
 		}
 	}
 }

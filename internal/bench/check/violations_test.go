@@ -43,6 +43,10 @@ var plantedViolations = []struct {
 		f.addFault(history.ActionKill, testSpacecraft, 11.01, 15)
 		f.saveCommand(1).acceptConnection(11).deliverBytes(16, 16)
 	}},
+	{PromiseSYNOrder, "was accepted at 11.000 s", func(f *fixture) {
+		f.saveCommand(1).addObservation(history.TypeSYN, 10.5, 0).deliverBytes(12, 12)
+		f.saveCommand(2).deliverBytes(11, 11)
+	}},
 	{PromiseP1, "lost bytes", func(f *fixture) { f.saveCommand(120) }},
 	{PromiseP1, "more bytes than were sent", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).addObservation(history.TypeDelivered, 12, 400) }},
 	{PromiseP1, "a reply of 5", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).addObservation(history.TypeReceived, 12, 5) }},
