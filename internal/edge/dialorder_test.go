@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
 	"passvpn/internal/shard"
 	"passvpn/internal/shard/shardtest"
+	"passvpn/internal/tunnel"
 )
 
 // heldAttachment has a hold while isHeld is set, if it is the first stream. A later stream reports a commit during that time.
@@ -38,21 +41,44 @@ func (a heldAttachment) SaveConnection(ctx context.Context, connection []byte, i
 // A restart would complete the later handshake first.
 func TestHandshakeIsNotCommittedBehindAHeldStream(t *testing.T) {
 	f := startSpaceSegment(t, shardtest.NewRecords())
-	f.openThroughAPI(payloadService.Port(), []byte("first"))
+	f.openThroughAPI(1, []byte("first"))
 	firstID := f.getNewestStream().ID
-	f.openThroughAPI(payloadService.Port(), []byte("second"))
+	f.openThroughAPI(2, []byte("second"))
 	var isHeld, isLiftRequested atomic.Bool
 	isHeld.Store(true)
 	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
 		return heldAttachment{inner, t, inner != nil && inner.GetInfo().ID == firstID, &isHeld, &isLiftRequested}
 	})
-	f.startPayload()
+	device := &ackRecorder{Device: tunnel.DialSocket(f.socketPath)}
+	payload := requireValue(tunnel.NewHost(device, payloadService.Addr()))
+	f.closeAtEnd(payload)
+	first, second := requireValue(payload.ListenTCP(1)), requireValue(payload.ListenTCP(2))
 	f.SetContact(true)
 	f.waitUntil("the first stream asks for a lift", isLiftRequested.Load)
 	time.Sleep(500 * time.Millisecond) // The second SYN is answered meanwhile.
 	isHeld.Store(false)
-	f.expectBytes(f.acceptFrom(f.listener), []byte("first"))
-	f.expectBytes(f.acceptFrom(f.listener), []byte("second"))
+	f.expectBytes(f.acceptFrom(first), []byte("first"))
+	f.expectBytes(f.acceptFrom(second), []byte("second"))
+	if port := device.firstPort.Load(); port != 1 {
+		t.Errorf("the first ACK went to port %d, expected 1", port)
+	}
+}
+
+// ackRecorder stores the destination port of the first ACK. Netstack's accept order is no evidence, since it processes connections in parallel.
+type ackRecorder struct {
+	tunnel.Device
+	firstPort atomic.Uint32
+}
+
+func (r *ackRecorder) SetReceiver(receive func([][]byte)) {
+	r.Device.SetReceiver(func(packets [][]byte) {
+		for _, packet := range packets {
+			if segment := header.TCP(header.IPv4(packet).Payload()); segment.Flags() == header.TCPFlagAck {
+				r.firstPort.CompareAndSwap(0, uint32(segment.DestinationPort()))
+			}
+		}
+		receive(packets)
+	})
 }
 
 // The payload's TCP ignores a repeat of the SYN, and its next SYN-ACK is due only after overtakeTimeout.
