@@ -283,3 +283,46 @@ func TestReadFailureOnBoardIsNotReportedAsExpiry(t *testing.T) {
 		t.Errorf("stream is %+v, expected state failed", info)
 	}
 }
+
+// lateEstablishedAttachment holds the commit of a handshake until proceed is closed, even if its edge has ended.
+type lateEstablishedAttachment struct {
+	shard.Attachment
+	reached, proceed chan struct{}
+}
+
+func (a lateEstablishedAttachment) SaveConnection(ctx context.Context, connection []byte, isEstablished bool) error {
+	if !isEstablished {
+		return a.Attachment.SaveConnection(ctx, connection, false)
+	}
+	go func() {
+		close(a.reached)
+		<-a.proceed
+		_ = a.Attachment.SaveConnection(context.Background(), connection, true)
+	}()
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestHandshakeThatADeadGatewayCommitsLateIsAnnounced(t *testing.T) {
+	f, reached, proceed := startSpaceSegment(t, shardtest.NewRecords()), make(chan struct{}), make(chan struct{})
+	f.startPayload()
+	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], wrappingService{f.Ground, func(inner shard.Attachment) shard.Attachment {
+		return lateEstablishedAttachment{inner, reached, proceed}
+	}})
+	f.startEngineer()
+	f.connectPair()
+	requireValue(f.engineer.ListenTCP(9000))
+	f.dialFrom(f.payload, netip.AddrPortFrom(deviceAddress, 9000))
+	<-reached
+	_ = f.gateway.Close()
+	var isAnnounced atomic.Bool
+	f.Ground.SetNoticeHandler(func(notice shard.Notice) {
+		go func() {
+			if info, _ := f.Ground.GetStream(f.ctx, notice.Stream); info.IsEstablished {
+				isAnnounced.Store(true)
+			}
+		}()
+	})
+	close(proceed)
+	f.waitUntil("the device's owner gets a notice of the established stream", isAnnounced.Load)
+}

@@ -65,6 +65,10 @@ func (q *queueLeader) updateOffer(number uint64, stream *custody.Stream) {
 		}
 	case entry != nil:
 		delete(state.waiting, number)
+		if stream != nil && stream.IsEstablished && !q.host.isOnBoard() {
+			// The edge that dialled may have lost the device to one that has already listed its connections.
+			q.host.sendNotice(Notice{Kind: NoticeStream, Stream: stream.ID, Device: stream.Device})
+		}
 		if !entry.wasSent {
 			armTimer(state.sendTimer, 0)
 		}
