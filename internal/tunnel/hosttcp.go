@@ -39,7 +39,8 @@ type TCPConn struct {
 	acked       uint64
 	ackAdvanced chan struct{}
 	// oldestUnacked is the packet of the SYN, or the latest one that starts at lastACK. It may be empty.
-	oldestUnacked []byte
+	oldestUnacked     []byte
+	isRepeatScheduled bool
 }
 
 // DialTCP connects to remote. A refusal is reported as syscall.ECONNREFUSED.

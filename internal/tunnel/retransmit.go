@@ -14,7 +14,8 @@ import (
 const (
 	synRepeatInterval = 200 * time.Millisecond
 	// synRepeatCount covers a failover. After that, only netstack repeats the SYN.
-	synRepeatCount = 15
+	synRepeatCount     = 15
+	segmentRepeatDelay = 300 * time.Millisecond
 	// The delay before an initiation is repeated doubles from the first to the last. WireGuard's own is 5 s.
 	firstInitiationDelay = 500 * time.Millisecond
 	lastInitiationDelay  = 2 * time.Second
@@ -61,8 +62,8 @@ func (c *TCPConn) recordOutbound(packet []byte, segment header.TCP) {
 func (c *TCPConn) repeatSYN() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.hasSYN && len(c.oldestUnacked) > 0 {
-		c.host.device.Send([][]byte{bytes.Clone(c.oldestUnacked)})
+	if !c.hasSYN {
+		c.sendOldestUnacked()
 	}
 }
 
@@ -82,9 +83,24 @@ func (h *Host) handleRebuildNotice(message header.ICMPv4) bool {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.hasSYN && segment.SequenceNumber() == c.lastACK && len(c.oldestUnacked) > 0 {
-		h.device.Send([][]byte{c.oldestUnacked})
-		c.oldestUnacked = nil
+	if sequence := segment.SequenceNumber(); c.hasSYN && sequence == c.lastACK && !c.isRepeatScheduled {
+		c.sendOldestUnacked()
+		// The notices come in bursts, and a second gateway may rebuild the connection right after the first.
+		c.isRepeatScheduled = true
+		time.AfterFunc(segmentRepeatDelay, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if c.isRepeatScheduled = false; sequence == c.lastACK && !c.isClosed.Load() {
+				c.sendOldestUnacked()
+			}
+		})
 	}
 	return c.hasSYN
+}
+
+// sendOldestUnacked requires c.mutex.
+func (c *TCPConn) sendOldestUnacked() {
+	if len(c.oldestUnacked) > 0 {
+		c.host.device.Send([][]byte{bytes.Clone(c.oldestUnacked)})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,11 +14,11 @@ import (
 	"passvpn/internal/fleet"
 )
 
-// repeatOnlyDevice passes a SYN or a data segment only if it is an exact copy of an earlier
-// one. Netstack's own retransmissions are not, because they have later timestamps.
+// repeatOnlyDevice passes only the second exact copy of a SYN, and the third of a data
+// segment. Netstack's own retransmissions are not exact, because they have later timestamps.
 type repeatOnlyDevice struct {
 	Device
-	sentPackets sync.Map
+	copyCounts  sync.Map
 	droppedData chan []byte
 }
 
@@ -25,7 +26,8 @@ func (d *repeatOnlyDevice) Send(packets [][]byte) {
 	for _, packet := range packets {
 		segment := getSegment(packet)
 		hasData := len(segment.Payload()) > 0
-		if _, isRepeat := d.sentPackets.LoadOrStore(string(packet), true); isRepeat || !hasData && segment.Flags() != header.TCPFlagSyn {
+		counter, _ := d.copyCounts.LoadOrStore(string(packet), new(atomic.Int64))
+		if count := counter.(*atomic.Int64).Add(1); count > 2 || !hasData && (count > 1 || segment.Flags() != header.TCPFlagSyn) {
 			d.Device.Send([][]byte{packet})
 		} else if hasData && len(d.droppedData) == 0 {
 			d.droppedData <- packet
