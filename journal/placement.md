@@ -40,3 +40,42 @@ of squares, so the steps end.
 **The test's load** is three echo connections that each saturate the link. It first required all three to progress at once, and timed
 out: the oldest stream takes nearly everything, and the second needed 24 s for 1.3 MB before any change to the cluster. That could not
 tell starvation from a stall. Now all three run during each operation, and afterwards each must progress while the older ones pause.
+
+## Leaders follow passes
+
+**Problem.** Shards with equal daily volume are unequal at any instant, because a gateway has only 5 to 20 passes. The busiest sets the yield.
+
+`BenchmarkPassBalance` runs the planner on two hours of random passes. It counts a pass as 1 for each follower and 3 for the leader,
+which is an estimate. The figure is the busiest gateway's load over the mean, averaged over time.
+
+| Gateways | Spacecraft | Shards | Daily balance only | With pass balance | Leader changes during a pass, for each pass |
+|---|---|---|---|---|---|
+| 3 | 300 | 26 | 1.09 | 1.05 | 0.02 |
+| 12 | 1,200 | 48 | 1.36 | 1.14 | 0.32 |
+| 12 | 3,000 | 48 | 1.23 | 1.10 | 0.18 |
+| 12 | 3,000 | 251 | 1.24 | 1.08 | 0.07 |
+| 45 | 3,000 | 180 | 1.65 | 1.28 | 0.33 |
+| 45 | 3,000 | 251 | 1.65 | 1.26 | 0.32 |
+| 45 | 3,000 | 500 | 1.65 | 1.21 | 0.29 |
+
+The guess that more shards would even the load was wrong: passes are independent, whichever shard they are in. More shards only make a
+change between passes likelier. Changing a leader copies no data, so the planner does that every 20 s for the next 90 s. On three gateways
+the gain is not worth a new link session, so it is off there. One pass of a real run whose leader was changed had yields of 0.981 up and
+0.975 down. The effect on the downlink yield of an overloaded cluster has not been measured. The plan does not say which downlinks will be saturated.
+
+Two things caused useless moves. With only minutes of plan left, the last few passes were all of the daily load, and leaders moved 20 times in two minutes;
+daily load is now weighted by the share of the day that is planned. And each move for a pass drew a daily move in return; daily leader loads may now differ by 30 %.
+
+## More shards
+
+**Problem.** A cluster created with 24 shards could never use more than 24 leaders.
+
+| Option | Assessment |
+|---|---|
+| Always create 256 | Small clusters pay for idle groups, unless Raft learns to suspend them, which failover would have to undo. Not built |
+| Move spacecraft between shards | Needs a transfer of custody between two logs, with streams open. Not built |
+| Put new spacecraft on new shards (chosen) | A fleet grows by adding spacecraft, so nothing has to move |
+
+The control leader adds shards, because a new group needs all of its replicas up. Device owners stay on the original shards.
+On three gateways, 26 shards cost 49.3, 55.1 and 51.8 CPU s/GB, and 12 shards 48.1, 54.2 and 50.6, in three simultaneous pairs of a shortened standard workload.
+A deployment's default was already 24.

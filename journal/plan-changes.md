@@ -30,3 +30,57 @@ each spacecraft and each station, a diff names contacts by (spacecraft, ID), and
 to each follower; a follower at any other revision gets its whole part. That needs no shared history, so gateways outside the control group can serve stations too.
 
 **Later.** The remaining 250 ms moved off the loop too; see [scaling](scaling.md#a-large-plan).
+
+## A queue at the leader
+
+**Problem.** Recomputing after a conflict is unfair. With 12 gateways and 240 stations on one machine of 8 cores, 30 simultaneous
+merges took 50 and 52 s, and some failed. A repeated request also reported "0 modified" for a change that it had made.
+
+| Option | Assessment |
+|---|---|
+| Log the request, and resolve it on each replica | No conflict, but a one-contact edit of a full file logs all of it, and ID matching becomes part of the log format. Not built |
+| Accept diffs that touch different spacecraft | Pruning and unique IDs make most diffs overlap, and a replacement still starves. Not built |
+| The leader resolves requests in order of arrival (chosen) | 1.0 to 2.2 s in six runs. The log still holds only diffs |
+
+A rejected request is logged as a barrier, so a deposed leader cannot reject from stale state. The first version resolved a request
+before the seed had been executed; a unit test caught that only now and then.
+
+## The cost of each step
+
+One core of the shared machine; 250,000 contacts, or 20,000 engineers with a device and a token each. Single runs.
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Read the CSV | About 1.3 s | 0.46 to 0.57 s | One normalization, no regular expression for plain integers, fewer copies |
+| Prepare a new plan | 0.68 s | 0.36 to 0.41 s | Sort within each spacecraft; compare sorted timelines without maps |
+| Prepare a one-contact merge | 26 ms | 0.26 ms | Search only for stated IDs, in arrays of hashes |
+| Add an account: replica; other gateway | 49; 53 ms | 15; 5 ms | Indexes share a base and have a small overlay; only changed rows are validated |
+| Move a shard: replica; other gateway | 34; 9 ms | 0.3; 0.07 ms | The same |
+
+An account still costs a copy of its tables and a count for the quota. The command line now sends contacts in binary, and asks only for
+counts: the reply used to repeat the whole plan in JSON. A follower rewrote its whole stored view after every change. It now skips
+changes that are not its own, and writes a large view at most every 30 s: the stations' CPU for a one-contact edit fell from 4 to 6 s to 0.6 to 0.9 s in all.
+
+## What the benchmarks did not show
+
+Time from the start of the command until the last node has the plan:
+
+| Version | 12 gateways and 240 stations, idle, on 8 cores | 4 cores for each gateway, 240 passes |
+|---|---|---|
+| Before | 11 to 16 s | 15 to 17 s (an earlier run) |
+| The steps above | 5.4 to 9.5 s, with 40 to 86 elections in four of nine changes | |
+| Fragments | | 8.5 s new; 10.4 and 9.0 s shifted; no burst of elections |
+| And a memory limit of 800 MiB | | 5.0 s new; 8.0 and 7.1 s shifted |
+
+- **One entry of 11 MB** was copied on the leader's loop for the log and for each follower, into pages that the virtual machine had to fault in:
+  0.8 s without heartbeats. A large command is now logged as fragments of 128 KiB, 2 ms apart.
+- **The collector.** The plan is 750,000 objects. Under a limit of 400 MiB, collection rose from 4 to 9 % of a gateway's CPU to 17 to 23 %
+  once the plan was loaded, and stayed there. The default limit now grows with the fleet. Only the run before that change had profiling on.
+- Each checkpoint encoded the plan again. The encoding is now kept.
+- In the run with fragments, the four slices that finished their check had no violation and uplink yields of 0.976 to 0.978.
+- On machines of 2 cores that the passes already saturated, the same change took 18 to 45 s.
+
+The target of 5 s is reached for new contacts only. Of 7 to 8 s for a shifted plan, the command line and the upload take 2.3 to 2.7 s, resolving 1.3 to 1.8,
+committing and applying 1.3 to 1.6, and the other gateways and stations 2. The profiles are flat. A plan without pointers, in one array for each
+spacecraft, would shorten every step, but changes every user of `*fleet.Contact`. Not decoding the request on the API's gateway, and the search
+for stated IDs only, came after these runs.

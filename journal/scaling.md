@@ -53,6 +53,25 @@ A station sent each gateway four updates a second. Gateways outside the spacecra
 changes and one update a second: 18 messages a second in place of 48 with 12 gateways. Sending them nothing would need a route query
 to every shard, and another source for a station's reachability; updates now take 0.7 % of a gateway's CPU, so that was not built.
 
+**Later.** That 0.7 % left out system calls and wake-ups, and the time and plan messages that each station also exchanged with every
+gateway. Idle CPU with 240 stations, in % of a core of a virtual machine; the median gateway of one run:
+
+| Gateways | Before (24, 48, 180 shards) | After (251 shards) | A station, before and after |
+|---|---|---|---|
+| 3 | 19 | 14 | 0.4, 0.5 |
+| 12 | 29 | 11 | 0.8, 0.5 |
+| 45 | 27 | 9.5 | 1.6, 0.5 |
+
+These were not measured apart, nor apart from the cheaper transport of the same day:
+
+- A node follows three gateways that answer. It also asks one other in turn, since all three could be cut off from the control group.
+- Routes go to those three and to the shard's replicas. Listings ask the gateways, by name and not by shard, because a gateway may lead nothing.
+- A pass without a subscription is announced to all, so a station with an old placement still finds the leader.
+- An idle bulk connection is probed once a second, not ten times, and the heartbeats of all groups share a tick.
+- A flush of replication sorted and visited every group and peer. It now visits those with work.
+
+The ten liveness messages a second between each pair of gateways remain: every gateway takes over a share of a failed one's devices.
+
 ## A refusal 40 bytes early
 
 On a full queue, streams stopped at 16,344 bytes, although the first 16,384 may use the reserve. Credit was exact, but a scaled TCP
