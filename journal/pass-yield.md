@@ -72,7 +72,7 @@ effects are below 0.05 points. Expedited commands keep their two repeats.
 | Acknowledgements and reports | About 0.1 % at 2 Mbit/s, 1 % at 64 kbit/s | The downlink needs them |
 | Handshake | One round trip in the first pass, and at each change of leader | Data in the first message would have no forward secrecy |
 | A hole at LOS | Up to a round trip or two, regained in the next pass | See above |
-| Chance | At 1 % loss, a 15 s pass at 2 Mbit/s loses 0.4 to 1.8 % | The integral uses the expected loss |
+| Chance | At 1 % loss, 15 s passes at 2 Mbit/s lost 0.4 to 1.9 % | The integral uses the expected loss |
 | Each stream | About 35 bytes to open and close: 0.94 with streams of 800 bytes | |
 | Each datagram | 28 bytes of IP and UDP header: 0.93 to 0.95 where datagrams of 470 bytes take most of the link | Header compression was not built |
 | Held-back bytes | 512 for each unfinished stream at LOS, regained in the next pass: 4 % of 30 s at 9.6 kbit/s | They keep servers from timing out |
