@@ -83,4 +83,4 @@ Time from the start of the command until the last node has the plan:
 The target of 5 s is reached for new contacts only. Of 7 to 8 s for a shifted plan, the command line and the upload take 2.3 to 2.7 s, resolving 1.3 to 1.8,
 committing and applying 1.3 to 1.6, and the other gateways and stations 2. The profiles are flat. A plan without pointers, in one array for each
 spacecraft, would shorten every step, but changes every user of `*fleet.Contact`. Not decoding the request on the API's gateway, and the search
-for stated IDs only, came after these runs.
+for stated IDs only, came after these runs. Later, on 20 gateways that carried 9.8 Gbit/s, one merge of 250,000 contacts took 4.1 s.
