@@ -6,11 +6,13 @@
 
 - **Engineers and payloads are IP stacks inside the runner.** With 1,967 engineers and 805 payloads it takes 1.3 GB and
   half a core to one core at 35 MB/s. Kernel clients would need root, and would hide ACK numbers and windows.
+- **128 hosts share a netstack, and engineers on loopback share 256 UDP sockets.** A netstack starts a goroutine for each core, which would be 900,000 for ten fleets on 32 cores,
+  and their sockets exceed a limit of 20,000 open files. Each engineer keeps an address of its own. With 12,000 engineers the runner fell from 4.5 to 2.4 GB.
 - **Rows are identified by source address and port, not by a header in their content.** A row of one byte, a refused SYN and an
   event can then all be attributed.
 - **One health probe for each gateway, not for each client.** 2,000 clients would make 6,700 probes a second. The price is that all
   clients of a gateway move at the same instant, and that the gateways' CPU figure leaves out probes.
-- **The drain runs in rounds of two contacts for each station, which share 600 Mbit/s.** The first version gave each spacecraft at least 10 Mbit/s, 3 Gbit/s in all.
+- **The drain runs in rounds of six contacts for each core, which share 600 Mbit/s.** The first version gave each spacecraft at least 10 Mbit/s, 3 Gbit/s in all.
   On an overloaded machine delivery then fell to under 1 MB/s. Limiting only the rate left 300 simultaneous links, which
   saturated 8 cores at 7 MB/s.
 
