@@ -45,7 +45,6 @@ func newNodeCommand[Config any, Pointer interface {
 			if err := os.Chdir(filepath.Dir(path)); err != nil {
 				return err
 			}
-			go node.AdjustParallelism(command.Context())
 			return run(command.Context(), config)
 		},
 	}

@@ -52,6 +52,9 @@ func Run(ctx context.Context, config Config) error {
 	go adjustMemoryLimit(ctx, func() int64 {
 		return cmp.Or(config.MemoryLimitBytes, computeDefaultMemoryLimit(spacecraftCount.Load()))
 	})
+	if config.MinimizeCPU {
+		go adjustParallelism(ctx)
+	}
 	runtime, err := node.NewRuntime(config.Config, fleet.RoleGateway)
 	if err != nil {
 		return err

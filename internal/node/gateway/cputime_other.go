@@ -1,6 +1,6 @@
 //go:build !linux
 
-package node
+package gateway
 
 import "time"
 

@@ -1,4 +1,4 @@
-package node
+package gateway
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 )
 
 // With an idle processor, the Go scheduler wakes another thread for each goroutine that becomes runnable.
-// That takes a third of the CPU of a node whose load fits on one core, so such a node runs on one
+// That takes a quarter of the CPU of a gateway whose load fits on one core. With Config.MinimizeCPU it runs on one
 // processor, and takes the others as soon as that is busy. See journal/gateway-cpu.md.
 const (
 	loadSampleInterval = 100 * time.Millisecond
@@ -49,8 +49,8 @@ func (p *parallelismPolicy) addSample(sample loadSample) {
 	}
 }
 
-// AdjustParallelism applies a parallelismPolicy to the process until ctx ends, unless the environment sets GOMAXPROCS.
-func AdjustParallelism(ctx context.Context) {
+// adjustParallelism applies a parallelismPolicy to the process until ctx ends, unless the environment sets GOMAXPROCS.
+func adjustParallelism(ctx context.Context) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
 	}
