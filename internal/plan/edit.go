@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"passvpn/internal/fleet"
+	"passvpn/internal/wire"
 )
 
 // Retention is how long a contact stays in the plan after its end.
@@ -143,7 +144,7 @@ func (p *Plan) assignIDs(contacts []*fleet.Contact) {
 }
 
 func generateID(contact *fleet.Contact, attempt int) fleet.ContactID {
-	key := appendString(appendString(make([]byte, 0, 64), contact.Station), contact.Spacecraft)
-	digest := sha256.Sum256(appendIntegers(key, uint64(contact.Start), uint64(attempt)))
+	key := wire.AppendBytes(wire.AppendBytes(make([]byte, 0, 64), contact.Station), contact.Spacecraft)
+	digest := sha256.Sum256(wire.AppendVarints(key, uint64(contact.Start), uint64(attempt)))
 	return fleet.ContactID(hex.AppendEncode(append(make([]byte, 0, 16), "c-"...), digest[:6]))
 }

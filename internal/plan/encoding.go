@@ -3,9 +3,11 @@ package plan
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"passvpn/internal/fleet"
+	"passvpn/internal/wire"
 )
 
 // A Diff has its own encoding because that is a third of the size of CBOR; see
@@ -22,13 +24,13 @@ const formatVersion = 1
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (d Diff) MarshalBinary() ([]byte, error) {
-	data := appendIntegers(newBuffer(d.CountChanges()), d.BaseVersion, d.Version, uint64(d.Horizon), uint64(len(d.Changes)))
+	data := wire.AppendVarints(newBuffer(d.CountChanges()), d.BaseVersion, d.Version, uint64(d.Horizon), uint64(len(d.Changes)))
 	for _, change := range d.Changes {
-		data = appendIntegers(appendString(data, change.Spacecraft), uint64(len(change.Removed)))
+		data = wire.AppendVarints(wire.AppendBytes(data, change.Spacecraft), uint64(len(change.Removed)))
 		for _, id := range change.Removed {
-			data = appendString(data, string(id))
+			data = wire.AppendBytes(data, string(id))
 		}
-		data = appendIntegers(data, uint64(len(change.Added)))
+		data = wire.AppendVarints(data, uint64(len(change.Added)))
 		for _, contact := range change.Added {
 			data = appendContact(data, contact)
 		}
@@ -37,17 +39,17 @@ func (d Diff) MarshalBinary() ([]byte, error) {
 }
 
 func appendContact(data []byte, contact *fleet.Contact) []byte {
-	data = appendString(appendString(data, string(contact.ID)), contact.Station)
-	data = appendIntegers(data, uint64(contact.Start), uint64(contact.End-contact.Start), uint64(len(contact.Rates)))
+	data = wire.AppendBytes(wire.AppendBytes(data, string(contact.ID)), contact.Station)
+	data = wire.AppendVarints(data, uint64(contact.Start), uint64(contact.End-contact.Start), uint64(len(contact.Rates)))
 	for _, segment := range contact.Rates {
-		data = appendIntegers(data, uint64(segment.Start-contact.Start), segment.UplinkBPS, segment.DownlinkBPS)
+		data = wire.AppendVarints(data, uint64(segment.Start-contact.Start), segment.UplinkBPS, segment.DownlinkBPS)
 	}
 	return data
 }
 
 // newBuffer returns the format version, with capacity for contactCount typical contacts.
 func newBuffer(contactCount int) []byte {
-	return appendIntegers(make([]byte, 0, 64+48*contactCount), formatVersion)
+	return wire.AppendVarints(make([]byte, 0, 64+48*contactCount), formatVersion)
 }
 
 // maxContactListLength bounds the memory of a decoded request.
@@ -58,9 +60,9 @@ type ContactList []fleet.Contact
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (l ContactList) MarshalBinary() ([]byte, error) {
-	data := appendIntegers(newBuffer(len(l)), uint64(len(l)))
+	data := wire.AppendVarints(newBuffer(len(l)), uint64(len(l)))
 	for index := range l {
-		data = appendContact(appendString(data, l[index].Spacecraft), &l[index])
+		data = appendContact(wire.AppendBytes(data, l[index].Spacecraft), &l[index])
 	}
 	return data, nil
 }
@@ -83,9 +85,9 @@ func (s Summary) MarshalBinary() ([]byte, error) {
 	}
 	data := newBuffer(len(s.Added) + len(s.Removed) + 2*len(s.Modified))
 	for _, contacts := range [][]*fleet.Contact{s.Added, s.Removed, before, after} {
-		data = appendIntegers(data, uint64(len(contacts)))
+		data = wire.AppendVarints(data, uint64(len(contacts)))
 		for _, contact := range contacts {
-			data = appendContact(appendString(data, contact.Spacecraft), contact)
+			data = appendContact(wire.AppendBytes(data, contact.Spacecraft), contact)
 		}
 	}
 	return data, nil
@@ -105,26 +107,15 @@ func (s *Summary) UnmarshalBinary(data []byte) error {
 	})
 }
 
-func appendIntegers(data []byte, values ...uint64) []byte {
-	for _, value := range values {
-		data = binary.AppendUvarint(data, value)
-	}
-	return data
-}
-
-func appendString(data []byte, text string) []byte {
-	return append(appendIntegers(data, uint64(len(text))), text...)
-}
-
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (d *Diff) UnmarshalBinary(data []byte) error {
 	return decodeValue(data, d, func(reader *contactReader) Diff {
 		diff := Diff{BaseVersion: reader.readInteger(), Version: reader.readInteger(), Horizon: reader.readTime()}
 		diff.Changes = readList(reader, func() SpacecraftDiff {
-			spacecraft := string(reader.readBytes())
+			spacecraft := string(reader.ReadBytes())
 			return SpacecraftDiff{
 				Spacecraft: spacecraft,
-				Removed:    readList(reader, func() fleet.ContactID { return fleet.ContactID(reader.readBytes()) }),
+				Removed:    readList(reader, func() fleet.ContactID { return fleet.ContactID(reader.ReadBytes()) }),
 				Added:      readList(reader, func() *fleet.Contact { return new(reader.readContact(spacecraft)) }),
 			}
 		})
@@ -133,51 +124,30 @@ func (d *Diff) UnmarshalBinary(data []byte) error {
 }
 
 func decodeValue[T any](data []byte, target *T, readValue func(*contactReader) T) error {
-	reader := &contactReader{data: data, names: map[string]string{}}
-	if version := reader.readInteger(); version != formatVersion {
-		return fmt.Errorf("%w: format version %d, expected %d", ErrInvalid, version, formatVersion)
+	if len(data) == 0 || data[0] != formatVersion {
+		return fmt.Errorf("%w: format version byte is %v, expected [%d]", ErrInvalid, data[:min(1, len(data))], formatVersion)
 	}
+	reader := &contactReader{Reader: wire.NewUnversionedReader(data[1:]), names: map[string]string{}}
 	value := readValue(reader)
-	if reader.isTruncated || len(reader.data) > 0 {
+	if rest, err := reader.GetRemainder(); err != nil || len(rest) > 0 {
 		return fmt.Errorf("%w: the encoding of %d bytes is truncated or has trailing bytes", ErrInvalid, len(data))
 	}
 	*target = value
 	return nil
 }
 
-// contactReader returns zero values once isTruncated is set.
 type contactReader struct {
-	data        []byte
-	isTruncated bool
-	names       map[string]string
+	wire.Reader
+	names map[string]string
 }
 
-func (r *contactReader) readInteger() uint64 {
-	value, length := binary.Uvarint(r.data)
-	if length <= 0 {
-		r.data, r.isTruncated = nil, true
-		return 0
-	}
-	r.data = r.data[length:]
-	return value
-}
+func (r *contactReader) readInteger() uint64 { return r.ReadVarint(math.MaxUint64) }
 
 func (r *contactReader) readTime() fleet.Time { return fleet.Time(r.readInteger()) }
 
-func (r *contactReader) readBytes() []byte {
-	length := r.readInteger()
-	if length > uint64(len(r.data)) {
-		r.data, r.isTruncated = nil, true
-		return nil
-	}
-	value := r.data[:length]
-	r.data = r.data[length:]
-	return value
-}
-
 // readName interns the string that it reads.
 func (r *contactReader) readName() string {
-	encoded := r.readBytes()
+	encoded := r.ReadBytes()
 	name, isKnown := r.names[string(encoded)]
 	if !isKnown {
 		name = string(encoded)
@@ -187,7 +157,7 @@ func (r *contactReader) readName() string {
 }
 
 func (r *contactReader) readContact(spacecraft string) fleet.Contact {
-	contact := fleet.Contact{ID: fleet.ContactID(r.readBytes()), Spacecraft: spacecraft, Station: r.readName(), Start: r.readTime()}
+	contact := fleet.Contact{ID: fleet.ContactID(r.ReadBytes()), Spacecraft: spacecraft, Station: r.readName(), Start: r.readTime()}
 	contact.End = contact.Start + r.readTime()
 	contact.Rates = readList(r, func() fleet.RateSegment {
 		return fleet.RateSegment{Start: contact.Start + r.readTime(), UplinkBPS: r.readInteger(), DownlinkBPS: r.readInteger()}
@@ -196,13 +166,9 @@ func (r *contactReader) readContact(spacecraft string) fleet.Contact {
 }
 
 func readList[T any](reader *contactReader, readElement func() T) []T {
-	length := reader.readInteger()
-	if length > uint64(len(reader.data)) {
-		reader.data, reader.isTruncated = nil, true
-		return nil
-	}
-	elements := slices.Grow([]T(nil), int(length))
-	for ; length > 0 && !reader.isTruncated; length-- {
+	length := reader.ReadCount()
+	elements := slices.Grow([]T(nil), length)
+	for ; length > 0 && !reader.HasFailed(); length-- {
 		elements = append(elements, readElement())
 	}
 	return elements

@@ -30,6 +30,9 @@ func NewReader(data []byte) Reader {
 	return Reader{rest, err}
 }
 
+// NewUnversionedReader returns a reader of all of data, for a format that has its own version.
+func NewUnversionedReader(data []byte) Reader { return Reader{rest: data} }
+
 // ReadVarint reads a value of AppendVarints, which must not exceed limit.
 func (r *Reader) ReadVarint(limit uint64) uint64 {
 	value, length := binary.Uvarint(r.rest)
