@@ -8,7 +8,7 @@ import (
 	"passvpn/internal/loop"
 )
 
-// This file bounds the memory that indexes the backlog (journal/backlog-memory.md).
+// This file schedules the merges of small extents, which shrink the index of the backlog (journal/backlog-memory.md).
 
 const (
 	// Bytes that a pass or a reader takes within mergeDelay are not rewritten.
@@ -17,7 +17,6 @@ const (
 	maxActiveMergeCount = 8
 	// A node with this many extents also merges large ones, which rewrites the uploads of fast clients too.
 	largeIndexExtentCount = 1 << 17
-	indexBytesCacheTime   = 100 * time.Millisecond
 )
 
 // mergeKey names one direction of a stream.
@@ -108,25 +107,4 @@ func (t *mergeTask) readRun(extents []custody.Extent, offset uint64, merged []by
 			q.shard.submitProposal(command, merged, func(*custody.Result) { t.mergeNextRun() })
 		}
 	})
-}
-
-// isIndexFull reports whether a customer, whose part of a queue's index has excessBytes, may add nothing to it.
-func (h *Host) isIndexFull(excessBytes int64) bool {
-	if excessBytes < admission.GuaranteedIndexBytes {
-		return false
-	}
-	h.measureIndex()
-	return h.index.excessBytes >= admission.MaxIndexBytes
-}
-
-func (h *Host) measureIndex() {
-	state, now := &h.index, h.config.Loop.Now()
-	if now < state.measurementExpiry {
-		return
-	}
-	state.extentCount, state.excessBytes, state.measurementExpiry = 0, 0, now+indexBytesCacheTime
-	for _, shard := range h.replicas {
-		extentCount, excessBytes := shard.machine.MeasureIndex()
-		state.extentCount, state.excessBytes = state.extentCount+extentCount, state.excessBytes+excessBytes
-	}
 }

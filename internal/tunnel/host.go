@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math"
 	"net"
 	"net/netip"
 	"sync"
@@ -48,32 +47,6 @@ type ICMPError struct {
 	Packet []byte
 }
 
-// HostStack is one netstack for many Hosts. A netstack has a goroutine for each CPU, which is too many for
-// each of thousands of simulated hosts. Its hosts reach one another only through their devices.
-type HostStack struct {
-	stack *stack.Stack
-}
-
-// NewHostStack returns a stack without hosts.
-func NewHostStack() (*HostStack, error) { return newHostStack(false) }
-
-func newHostStack(hasLoopback bool) (*HostStack, error) {
-	netstack := stack.New(stack.Options{
-		NetworkProtocols:   []stack.NetworkProtocolFactory{ipv4.NewProtocol},
-		TransportProtocols: []stack.TransportProtocolFactory{tcp.NewProtocol, udp.NewProtocol, icmp.NewProtocol4},
-		HandleLocal:        hasLoopback,
-	})
-	if err := configureTCP(netstack); err != nil {
-		netstack.Destroy()
-		return nil, fmt.Errorf("configure netstack: %s", err)
-	}
-	return &HostStack{netstack}, nil
-}
-
-// Close ends the connections of all hosts. Close the hosts first, or their peers get resets.
-// It does not wait, because netstack's Wait never returns for a connection that was accepted during its Close.
-func (s *HostStack) Close() { s.stack.Close() }
-
 // NewHost starts a host with its own stack on device, and takes ownership of the device.
 func NewHost(device Device, address netip.Addr) (*Host, error) {
 	own, err := newHostStack(true)
@@ -108,22 +81,6 @@ func (s *HostStack) AddHost(device Device, address netip.Addr) (*Host, error) {
 	s.stack.AddRoute(tcpip.Route{Destination: header.IPv4EmptySubnet, NIC: host.nic})
 	device.SetReceiver(host.receivePackets)
 	return host, nil
-}
-
-// configureTCP makes connections outlast any outage, and resume soon after it.
-func configureTCP(netstack *stack.Stack) tcpip.Error {
-	for _, option := range []tcpip.SettableTransportProtocolOption{
-		new(tcpip.TCPSACKEnabled(true)),
-		new(tcpip.TCPMaxRetriesOption(math.MaxUint32)),
-		new(tcpip.TCPMaxRTOOption(2 * time.Second)),
-		// With RACK, netstack resends only two segments for each timeout after it loses a whole flight.
-		new(tcpip.TCPRecovery(0)),
-	} {
-		if err := netstack.SetTransportProtocolOption(tcp.ProtocolNumber, option); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // Close closes the device and then ends all connections, so peers are not notified.

@@ -2,50 +2,20 @@ package tunnel
 
 import (
 	"bytes"
-	"sync"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
-// This file repeats a client's handshake, and a dialled connection's oldest unacknowledged segment, ahead of
-// the timers of WireGuard and netstack. Those would multiply the duration of a gateway failover.
+// This file repeats a dialled connection's oldest unacknowledged segment ahead of
+// netstack's timer, whose backoff would multiply the duration of a gateway failover.
 
 const (
 	synRepeatInterval = 200 * time.Millisecond
 	// synRepeatCount covers a failover. After that, only netstack repeats the SYN.
 	synRepeatCount     = 15
 	segmentRepeatDelay = 300 * time.Millisecond
-	// The delay before an initiation is repeated doubles from the first to the last. WireGuard's own is 5 s.
-	firstInitiationDelay = 500 * time.Millisecond
-	lastInitiationDelay  = 2 * time.Second
 )
-
-// handshakeRepeater repeats the latest handshake that a client started. It is safe for concurrent use.
-type handshakeRepeater struct {
-	mutex sync.Mutex
-	timer *time.Timer
-}
-
-func (r *handshakeRepeater) startHandshake(sendInitiation func(), isFinished func() bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	sendInitiation()
-	var timer *time.Timer
-	delay := firstInitiationDelay
-	timer = time.AfterFunc(delay, func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if r.timer != timer || isFinished() {
-			return
-		}
-		sendInitiation()
-		if delay *= 2; delay <= lastInitiationDelay {
-			timer.Reset(delay)
-		}
-	})
-	r.timer = timer
-}
 
 // recordOutbound keeps a copy of packet if its segment is the SYN, or has the first unacknowledged byte or FIN.
 func (c *TCPConn) recordOutbound(packet []byte, segment header.TCP) {

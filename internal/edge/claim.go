@@ -1,0 +1,119 @@
+package edge
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/shard"
+	"passvpn/internal/sleep"
+)
+
+// This file commits that this gateway owns a device, and keeps the committed endpoint current.
+
+const (
+	// After a change of owner, the handshake or a keepalive is repeated at doubling delays. That
+	// repairs a lost message, and a last message of the old owner that made the client roam back.
+	firstConnectDelay     = 250 * time.Millisecond
+	lastConnectDelay      = 4 * time.Second
+	endpointCheckInterval = 250 * time.Millisecond
+)
+
+// claimDevice commits the ownership, starts the recovery of connections, and returns the committed endpoint.
+func (g *gateway) claimDevice(device *ownedDevice, adopted *custody.DeviceOwner) (netip.AddrPort, error) {
+	device.workers.startTask(device.prefetchConnections)
+	owner, err := g.commitClaim(device, adopted)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	device.epoch.Store(owner.Epoch)
+	if adopted != nil {
+		g.incrementCounter(adoptedDevices)
+	}
+	if adopted != nil || owner.Epoch > 1 {
+		claimedAt := g.gate.getTime()
+		// Connect may wait behind other devices, which must not count as this one's silence.
+		if g.connectDevice(device, owner.Endpoint); adopted != nil {
+			device.workers.startTask(func() { g.searchForPath(device, owner.Endpoint) })
+		}
+		device.workers.startTask(func() { g.repeatConnect(device, owner.Endpoint, claimedAt) })
+	}
+	close(device.claimed)
+	device.workers.startTask(device.recoverConnections)
+	return owner.Endpoint, nil
+}
+
+func (g *gateway) connectDevice(device *ownedDevice, committed netip.AddrPort) {
+	g.config.Server.Connect(device.address, cmp.Or(g.config.Server.GetEndpoint(device.address), committed))
+}
+
+func (g *gateway) repeatConnect(device *ownedDevice, committed netip.AddrPort, claimedAt int64) {
+	for delay := firstConnectDelay; delay <= lastConnectDelay && sleep.For(device.ctx, delay) == nil; delay *= 2 {
+		if lastReceive := device.lastReceive.Load(); lastReceive != 0 && lastReceive < claimedAt {
+			// The client may have left during the claim, and forgotten this session.
+			g.config.Server.RenewSession(device.address)
+		} else {
+			g.connectDevice(device, committed)
+		}
+	}
+	if device.ctx.Err() != nil { // Connect may have raced with serveDevice's release.
+		g.releaseSession(device)
+	}
+}
+
+// getTrafficAge returns the time since the device's latest authenticated message, or 0 if there was none.
+func (g *gateway) getTrafficAge(device *ownedDevice) time.Duration {
+	lastReceive := device.lastReceive.Load()
+	if lastReceive == 0 {
+		return 0
+	}
+	return time.Duration(max(g.gate.getTime()-lastReceive, 1))
+}
+
+// commitClaim fails if another gateway has heard the device more recently. An adoption
+// without traffic succeeds only if the device has not moved since it was listed.
+func (g *gateway) commitClaim(device *ownedDevice, adopted *custody.DeviceOwner) (owner custody.DeviceOwner, err error) {
+	if adopted == nil && !waitForSignal(device.ctx, device.activity) {
+		return owner, device.ctx.Err()
+	}
+	for staleBefore := int64(0); ; {
+		start := g.gate.getTime()
+		claim := shard.DeviceClaim{Device: device.device, Endpoint: g.config.Server.GetEndpoint(device.address), TrafficAge: g.getTrafficAge(device)}
+		if adopted != nil && (claim.TrafficAge == 0 || device.lastReceive.Load() < staleBefore) {
+			claim.TrafficAge, claim.ExpectedEpoch = 0, adopted.Epoch
+		}
+		owner, err = g.service.ClaimDevice(device.ctx, claim)
+		switch isFenced := errors.Is(err, shard.ErrFenced); {
+		case isFenced && device.lastReceive.Load() > start: // The device sent here during the call.
+		case err == nil, isFenced, sleep.For(device.ctx, retryInterval) != nil:
+			return owner, err
+		case claim.TrafficAge != 0:
+			// The failed claim may have committed, or the owner may die. A silent device then needs an adoption.
+			select {
+			case <-device.activity:
+			case adopted = <-device.adoptions:
+				staleBefore = start
+			case <-device.ctx.Done():
+				return owner, err
+			}
+		}
+	}
+}
+
+// followEndpoint commits each change of the device's endpoint, for a successor to use, until ownership ends.
+func (g *gateway) followEndpoint(device *ownedDevice, committed netip.AddrPort) error {
+	for waitForSignal(device.ctx, device.activity) {
+		if endpoint := g.config.Server.GetEndpoint(device.address); endpoint.IsValid() && endpoint != committed {
+			claim := shard.DeviceClaim{Device: device.device, Endpoint: endpoint, ExpectedEpoch: device.epoch.Load(), TrafficAge: g.getTrafficAge(device)}
+			if _, err := g.service.ClaimDevice(device.ctx, claim); err == nil {
+				committed = endpoint
+			} else if errors.Is(err, shard.ErrFenced) {
+				return err
+			}
+		}
+		_ = sleep.For(device.ctx, endpointCheckInterval)
+	}
+	return nil
+}
