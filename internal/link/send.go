@@ -3,7 +3,6 @@ package link
 import (
 	"cmp"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"passvpn/internal/custody"
@@ -48,9 +47,8 @@ func (p *piece) skipBytes(byteCount int) {
 type outbound struct {
 	releaseItem, transmitItem schedule.Item[*stream]
 	// nextOffset is the first byte not yet transmitted in this session.
-	nextOffset uint64
-	// lost is sorted by offset.
-	lost           []piece
+	nextOffset     uint64
+	lost           lostPieces
 	requestedLimit uint64
 	isRequested    bool
 	releasedBytes  int
@@ -94,7 +92,7 @@ func (t *transfer) rankStream(s *stream) {
 		if first := &s.lost[0]; view.SendStart < view.SendEnd && first.offset+uint64(first.length) > view.SendStart {
 			first.skipBytes(int(view.SendStart - first.offset))
 		} else {
-			s.lost[0], s.lost = piece{}, s.lost[1:]
+			s.lost.removeFirst()
 		}
 	}
 	releasedBytes := 0
@@ -249,13 +247,12 @@ func (s *stream) consumeBytes(byteCount int) {
 	if len(s.lost) == 0 {
 		s.nextOffset += uint64(byteCount)
 	} else if s.lost[0].skipBytes(byteCount); s.lost[0].length == 0 {
-		s.lost[0], s.lost = piece{}, s.lost[1:]
+		s.lost.removeFirst()
 	}
 }
 
 func (t *transfer) queueRetransmission(lost piece) {
 	s := lost.stream
-	index, _ := slices.BinarySearchFunc(s.lost, lost.offset, func(other piece, offset uint64) int { return cmp.Compare(other.offset, offset) })
-	s.lost = slices.Insert(s.lost, index, lost)
+	s.lost.addPiece(lost)
 	t.rankStream(s)
 }
