@@ -52,7 +52,7 @@ type PlanResult struct {
 func (c PlanChange) BuildResult(version uint64, summary plan.Summary, now fleet.Time) PlanResult {
 	result := PlanResult{Version: version, AddedCount: len(summary.Added), ModifiedCount: len(summary.Modified), RemovedCount: len(summary.Removed)}
 	countIfLive := func(contact *fleet.Contact) {
-		if contact.Start <= now && now < contact.End {
+		if contact.ContainsTime(now) {
 			result.LiveCount++
 		}
 	}
@@ -92,7 +92,7 @@ func (s *State) ResolvePlanChange(requestID string, change PlanChange, now fleet
 // PlanVersion describes one version of the plan.
 type PlanVersion struct {
 	Version                   uint64
-	Time, Horizon             fleet.Time
+	Time                      fleet.Time
 	Author, Comment           string
 	ContactCount, ChangeCount int
 }
@@ -203,7 +203,7 @@ func (s *State) applyPlanCommand(command PlanCommand, now fleet.Time) error {
 }
 
 func (s *State) recordPlan(next *plan.Plan, version PlanVersion) {
-	version.Version, version.Horizon, version.ContactCount = next.GetVersion(), next.GetHorizon(), next.CountContacts()
+	version.Version, version.ContactCount = next.GetVersion(), next.CountContacts()
 	first, changeCount := max(0, len(s.history.Versions)-1), version.ChangeCount
 	for first > 0 && len(s.history.Versions)-first+1 < maxHistoryVersionCount {
 		if changeCount += s.history.Versions[first].ChangeCount; changeCount > maxHistoryChangeCount {

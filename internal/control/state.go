@@ -56,8 +56,6 @@ type Command struct {
 // Result is the effect of a command.
 type Result struct {
 	PlanVersion, RegistryVersion uint64
-	// IsRepeat says that this is the stored result of an earlier command.
-	IsRepeat bool
 	// IsPlanChanged says that the command created PlanVersion.
 	IsPlanChanged bool `cbor:",omitempty"`
 	// Added holds the records of RegistryChange.Add with their allocated IDs and addresses.
@@ -135,9 +133,7 @@ func (s *State) Apply(command Command) (Result, error) {
 func (s *State) findResult(requestID string, isPlan bool) (result Result, isFound bool) {
 	for index := range s.requests {
 		if request := &s.requests[index]; request.ID == requestID && request.IsPlan == isPlan {
-			result = request.Result
-			result.IsRepeat = true
-			return result, true
+			return request.Result, true
 		}
 	}
 	return result, false

@@ -20,7 +20,7 @@ type streamCapture struct {
 
 func (m *Machine) startCapture() *streamCapture {
 	capture := &streamCapture{originals: map[*Stream]*Stream{}}
-	m.preserveStream(&Stream{}) // This forgets the finished captures of an idle shard.
+	m.preserveStream(&Stream{}) // This removes the finished captures of an idle shard.
 	m.captures = append(m.captures, capture)
 	return capture
 }

@@ -38,3 +38,6 @@ func (c *Contact) GetRate(at Time) RateSegment {
 	}
 	return current
 }
+
+// ContainsTime reports whether the contact is in progress at that time.
+func (c *Contact) ContainsTime(at Time) bool { return c.Start <= at && at < c.End }

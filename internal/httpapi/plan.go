@@ -110,14 +110,13 @@ func (r *request) rollbackPlan() (any, error) {
 func (r *request) buildPlanDiff(result control.PlanResult, err error) (api.PlanDiff, error) {
 	diff, now := api.PlanDiff{Version: result.Version, Changes: []api.ContactChange{}}, r.Clock.Now()
 	diff.AddedCount, diff.ModifiedCount, diff.RemovedCount, diff.LiveCount = result.AddedCount, result.ModifiedCount, result.RemovedCount, result.LiveCount
-	isLive := func(contact *fleet.Contact) bool { return contact.Start <= now && now < contact.End }
 	for _, contact := range result.Summary.Removed {
-		diff.Changes = append(diff.Changes, api.ContactChange{Kind: "removed", Before: ConvertContact(contact), IsLive: isLive(contact), IsCut: isLive(contact)})
+		diff.Changes = append(diff.Changes, api.ContactChange{Kind: "removed", Before: ConvertContact(contact), IsLive: contact.ContainsTime(now), IsCut: contact.ContainsTime(now)})
 	}
 	for _, change := range result.Summary.Modified {
 		diff.Changes = append(diff.Changes, api.ContactChange{
-			Kind: "modified", Before: ConvertContact(change.Before), After: ConvertContact(change.After), IsLive: isLive(change.Before),
-			IsCut: isLive(change.Before) && (!isLive(change.After) || change.After.End < change.Before.End || change.After.Station != change.Before.Station),
+			Kind: "modified", Before: ConvertContact(change.Before), After: ConvertContact(change.After), IsLive: change.Before.ContainsTime(now),
+			IsCut: change.Before.ContainsTime(now) && (!change.After.ContainsTime(now) || change.After.End < change.Before.End || change.After.Station != change.Before.Station),
 		})
 	}
 	for _, contact := range result.Summary.Added {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 )
@@ -66,12 +65,7 @@ func (s *SharedSocket) dispatchMessages() {
 		if !isKnown || client.isClosed() {
 			continue
 		}
-		now, source := time.Now(), udpPath{netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port()), local}
-		for message := range slices.Chunk(buffer[:length], segmentSize) {
-			if packets, err = client.appendPacket(packets, now, message, source); err != nil {
-				client.dropCount.Add(1)
-			}
-		}
+		packets = client.appendPackets(packets, time.Now(), buffer[:length], segmentSize, udpPath{remote, local})
 		client.deliverPackets(packets)
 	}
 }

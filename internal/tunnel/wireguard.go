@@ -132,21 +132,28 @@ func (s *wireGuard) readMessages(bufferBytes int) {
 		for _, datagram := range datagrams[:count] {
 			remote := datagram.Addr.(*net.UDPAddr).AddrPort()
 			segmentSize, local := decodeControl(datagram.OOB[:datagram.NN], bufferBytes)
-			source := udpPath{netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port()), local}
-			for message := range slices.Chunk(datagram.Buffers[0][:datagram.N], segmentSize) {
-				if packets, err = s.appendPacket(packets, now, message, source); err != nil {
-					s.dropCount.Add(1)
-				}
-			}
-			if errors.Is(err, errUnknownSession) {
-				s.policy.observeUnknownSession(source)
-			}
+			packets = s.appendPackets(packets, now, datagram.Buffers[0][:datagram.N], segmentSize, udpPath{remote, local})
 		}
 		for _, run := range splitByAddress(packets, header.IPv4.SourceAddress) {
 			s.deliverPackets(run)
 		}
 		packets = packets[:0]
 	}
+}
+
+// appendPackets is appendPacket for each segmentSize bytes of a coalesced datagram. It counts the dropped messages.
+func (s *wireGuard) appendPackets(packets [][]byte, now time.Time, datagram []byte, segmentSize int, source udpPath) [][]byte {
+	source.remote = netip.AddrPortFrom(source.remote.Addr().Unmap(), source.remote.Port())
+	var err error
+	for message := range slices.Chunk(datagram, segmentSize) {
+		if packets, err = s.appendPacket(packets, now, message, source); err != nil {
+			s.dropCount.Add(1)
+		}
+	}
+	if errors.Is(err, errUnknownSession) {
+		s.policy.observeUnknownSession(source)
+	}
+	return packets
 }
 
 // appendPacket handles a message, and appends the IP packet in it, if any.
