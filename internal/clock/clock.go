@@ -4,7 +4,8 @@
 // decreases. On a control gateway the offset slews, at a bounded rate, toward
 // the wall clocks of a majority of control gateways that agree within
 // AgreementBound; without such a majority it holds over. Other nodes follow the
-// control gateways' cluster time and never read a wall clock.
+// control gateways' cluster time and never read a wall clock. A spacecraft gets
+// it over the link (Onboard).
 //
 // Now and GetStatus are safe for concurrent use; the rest runs on the loop.
 package clock

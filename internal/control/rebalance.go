@@ -48,7 +48,7 @@ type ClusterState struct {
 // Moves is the next step toward the best placement.
 type Moves struct {
 	Placements []fleet.Placement
-	// NewShards give further spacecraft room.
+	// NewShards add capacity for further spacecraft.
 	NewShards []fleet.Placement
 	// IsForPasses says that Placements only change leaders for the passes of the next minutes.
 	IsForPasses bool

@@ -90,10 +90,10 @@ func (m *Machine) buildHoldReport(stream *Stream, peer PeerBoot) Hold {
 	}
 }
 
-// mergeHold applies the part of a report that decides which boot may connect the stream. It returns false if none may.
-func (t *transaction) mergeHold(stream *Stream, report *Report, peer PeerBoot) bool {
+// applyHoldReport applies the part of a report that decides which boot may connect the stream. It returns false if none may.
+func (t *transaction) applyHoldReport(stream *Stream, report *Report, peer PeerBoot) bool {
 	if t.isOnBoard {
-		return mergeGroundHold(stream, report, peer.ID)
+		return applyGroundHoldReport(stream, report, peer.ID)
 	}
 	switch claim := report.Hold; {
 	case !t.mayHaveReachedEarlierBoot(stream, peer):
@@ -121,7 +121,7 @@ func (s *Stream) isProvenUnconnected(claim Hold, peer PeerBoot) bool {
 	return claim.IsFinal && claim.Epoch == s.Hold.Epoch || claim.Epoch >= s.LiftedEpoch && peer.StartedBefore < claim.Until
 }
 
-func mergeGroundHold(stream *Stream, report *Report, bootID uint64) bool {
+func applyGroundHoldReport(stream *Stream, report *Report, bootID uint64) bool {
 	hold := &stream.Hold
 	switch {
 	case stream.IsEstablished:

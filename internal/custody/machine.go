@@ -11,6 +11,10 @@
 //     above its read limit has been given to the receiver, so an outcome that excludes
 //     those bytes is true.
 //   - A stream reaches exactly one outcome, and produces one event for it.
+//   - One boot at a time may connect a stream on board (hold.go).
+//
+// A Machine is not safe for concurrent use, except that a snapshot is encoded
+// concurrently with later commands (capture.go).
 package custody
 
 import "passvpn/internal/fleet"

@@ -117,7 +117,7 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 	stream.IsPeerKnown, stream.IsReleased, stream.ConnectAfter = true, true, report.After
 	// Reports show committed state, so a contradiction means that the spacecraft runs from an old disk.
 	if report.Durable < out.Durable || report.Durable > out.SendLimit || report.Saved < in.PeerSaved || report.Stop >= StopCount ||
-		report.Stop == StopStateLost || !t.mergeHold(stream, report, peer) {
+		report.Stop == StopStateLost || !t.applyHoldReport(stream, report, peer) {
 		t.failLostStream(stream)
 		return
 	}

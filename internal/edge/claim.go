@@ -72,7 +72,7 @@ func (g *gateway) getTrafficAge(device *ownedDevice) time.Duration {
 	return time.Duration(max(g.gate.getTime()-lastReceive, 1))
 }
 
-// commitClaim fails if another gateway has heard the device more recently. An adoption
+// commitClaim fails if another gateway has a later message from the device. An adoption
 // without traffic succeeds only if the device has not moved since it was listed.
 func (g *gateway) commitClaim(device *ownedDevice, adopted *custody.DeviceOwner) (owner custody.DeviceOwner, err error) {
 	if adopted == nil && !waitForSignal(device.ctx, device.activity) {
@@ -90,7 +90,7 @@ func (g *gateway) commitClaim(device *ownedDevice, adopted *custody.DeviceOwner)
 		case err == nil, isFenced, sleep.For(device.ctx, retryInterval) != nil:
 			return owner, err
 		case claim.TrafficAge != 0:
-			// The failed claim may have committed, or the owner may die. A silent device then needs an adoption.
+			// The failed claim may have committed, or the owner may crash. A silent device then needs an adoption.
 			select {
 			case <-device.activity:
 			case adopted = <-device.adoptions:

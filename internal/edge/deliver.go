@@ -69,8 +69,8 @@ func (s *stream) deliverBytes(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// skipAcked skips the bytes from offset to limit that the peer already has, and returns how many.
-func (s *stream) skipAcked(ctx context.Context, offset, limit uint64) int {
+// skipAckedBytes skips the bytes from offset to limit that the peer already has, and returns how many.
+func (s *stream) skipAckedBytes(ctx context.Context, offset, limit uint64) int {
 	next, _ := s.conn.SkipAcked(ctx, limit) // 0 once ctx has ended
 	return int(max(next, offset) - offset)
 }
@@ -79,7 +79,7 @@ func (s *stream) skipAcked(ctx context.Context, offset, limit uint64) int {
 func (s *stream) copyRange(ctx context.Context, offset, limit uint64) (int, error) {
 	// Reading what an earlier owner delivered would cost round trips to the leader.
 	if state, _ := s.conn.GetState(); state.Acked > offset {
-		if count := s.skipAcked(ctx, offset, limit); count > 0 {
+		if count := s.skipAckedBytes(ctx, offset, limit); count > 0 {
 			return count, nil
 		}
 	}
@@ -90,7 +90,7 @@ func (s *stream) copyRange(ctx context.Context, offset, limit uint64) (int, erro
 	data, err := s.attachment.Read(ctx, offset, min(maxBufferedBytes, limit-offset))
 	if errors.Is(err, shard.ErrReleased) {
 		// After a rebuild, the peer's ACK can release bytes that this edge has not read.
-		if count := s.skipAcked(ctx, offset, limit); count > 0 {
+		if count := s.skipAckedBytes(ctx, offset, limit); count > 0 {
 			return count, nil
 		}
 	}

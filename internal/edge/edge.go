@@ -13,8 +13,9 @@
 // # Concurrency
 //
 // Each device or payload is a peer, whose context ends all of its goroutines.
-// A connection has three, and none while it is idle (suspend.go). Callbacks from packet devices, tcpsplice and the
-// node's loop never block. No mutex of this package is held while calling tcpsplice.
+// A connection has three, and none while it is idle (suspend.go). Callbacks from
+// packet devices, tcpsplice and the node's loop never block. No mutex of this
+// package is held while calling tcpsplice.
 package edge
 
 import (

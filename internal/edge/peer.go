@@ -41,7 +41,7 @@ type peer struct {
 	claimed, listed chan struct{}
 	epoch           atomic.Uint64
 	dials           dialQueue
-	// deferredFlows has the flows that rebuildWhenAdmitted will reserve, which no dial may use.
+	// deferredFlows has the flows that rebuildPacedConnections will reserve, which no dial may use.
 	deferredFlows sync.Map
 
 	mutex sync.Mutex

@@ -142,14 +142,14 @@ func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool) map[
 		}
 	}
 	if len(queued) > 0 {
-		p.workers.startTask(func() { p.rebuildWhenAdmitted(queued) })
+		p.workers.startTask(func() { p.rebuildPacedConnections(queued) })
 	}
 	return isRecorded
 }
 
-// rebuildWhenAdmitted limits the commits in flight for all peers together, so that a takeover of
+// rebuildPacedConnections limits the commits in flight for all peers together, so that a takeover of
 // thousands of idle connections does not delay live passes. A segment from the peer bypasses it.
-func (p *peer) rebuildWhenAdmitted(connections []recordedConnection) {
+func (p *peer) rebuildPacedConnections(connections []recordedConnection) {
 	for batch := range slices.Chunk(connections, maxPacedRebuilds/4) {
 		held, release, err := p.acquireSlots(p.edge.rebuildSlots, len(batch))
 		if err != nil {

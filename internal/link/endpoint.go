@@ -5,7 +5,8 @@
 // the time go in, and frames and the next deadline come out. Its caller paces,
 // so loss never lowers the rate. Data is named by stream and offset, and reports
 // by their latest value, so repeats and reordering are harmless. A new session
-// discards all link state and resumes from what custody has committed.
+// discards all link state and resumes from what custody has committed, or from
+// the later offsets in the spacecraft's response. An Endpoint is not safe for concurrent use.
 package link
 
 import (

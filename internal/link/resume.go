@@ -25,7 +25,7 @@ const (
 func (t *transfer) suspendFlight() {
 	f := &t.flight
 	if len(f.frames) > 0 && len(f.suspended) > maxSuspendedFrames {
-		t.abandonSuspended()
+		t.abandonSuspendedFrames()
 	}
 	for _, frame := range f.frames {
 		if !frame.isSettled {
@@ -50,8 +50,8 @@ func (t *transfer) suspendFrame(frame sentFrame) {
 	}
 }
 
-// abandonSuspended counts the suspended frames as lost.
-func (t *transfer) abandonSuspended() {
+// abandonSuspendedFrames counts the suspended frames as lost.
+func (t *transfer) abandonSuspendedFrames() {
 	for index := range t.flight.suspended {
 		t.config.Counters.LostFrames++
 		t.requeueFrame(&t.flight.suspended[index])

@@ -127,7 +127,7 @@ func (t *transfer) setCarrier(carrier Carrier) {
 	}
 	if !carrier.isTwoWay() {
 		if t.suspendFlight(); carrier.SendBPS > 0 {
-			t.abandonSuspended()
+			t.abandonSuspendedFrames()
 		}
 		t.returnDatagrams()
 		for _, s := range t.streams {
@@ -181,7 +181,7 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 	}
 	record := sentFrame{sentAt: now, path: t.carrier.Path}
 	if len(t.flight.suspended) > 0 && (t.flight.isPathConfirmed || t.isIdle()) {
-		t.abandonSuspended()
+		t.abandonSuspendedFrames()
 	}
 	plaintext := t.appendDueAck(now, t.plaintext[:0], &record)
 	ackBytes := len(plaintext)

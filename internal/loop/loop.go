@@ -1,4 +1,5 @@
-// Package loop is the single-threaded executor on which a node's core runs.
+// Package loop is the serial executor on which a node's core runs. Callbacks
+// never overlap, but they do not all run on the same goroutine.
 //
 // Code that takes time, timers and blocking work only from a Loop runs
 // unchanged in production (Real) and in the seeded simulator (Virtual). Such

@@ -3,7 +3,7 @@
 // logger and wall clock.
 //
 // A Runtime locks its data directory, and starts only if the certificate has the
-// configured name and role. It runs the core on the goroutine that calls Run.
+// configured name and role. The core runs only during Run.
 package node
 
 import (
@@ -42,7 +42,8 @@ type Config struct {
 	// Peers gives the host:port of each node to dial, by name.
 	Peers    map[string]string `json:"peers,omitempty"`
 	LogLevel slog.Level        `json:"log_level,omitzero"`
-	// PprofAddress is a loopback IP:port that serves /debug/pprof/ without authentication.
+	// PprofAddress is a loopback IP:port that serves /debug/pprof/. It is off by default, because
+	// it has no authentication. Set it to profile a node, as for journal/gateway-cpu.md.
 	PprofAddress string           `json:"pprof_address,omitempty"`
 	Simulation   SimulationConfig `json:"simulation,omitzero"`
 }

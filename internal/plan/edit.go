@@ -93,7 +93,7 @@ func (p *Plan) addKeptContacts(targets map[string][]*fleet.Contact, statedIDs []
 	namedBySpacecraft := groupContacts(p.findContacts(statedIDs), getSpacecraftName)
 	for name, line := range p.bySpacecraft {
 		superseded := namedBySpacecraft[name]
-		if targets[name] == nil && superseded == nil && line.countEnded(now.Add(-Retention)) == 0 {
+		if targets[name] == nil && superseded == nil && line.countEndedContacts(now.Add(-Retention)) == 0 {
 			continue
 		}
 		for _, contact := range targets[name] {

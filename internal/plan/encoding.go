@@ -24,7 +24,7 @@ const formatVersion = 1
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (d Diff) MarshalBinary() ([]byte, error) {
-	data := wire.AppendVarints(newBuffer(d.CountChanges()), d.BaseVersion, d.Version, uint64(d.Horizon), uint64(len(d.Changes)))
+	data := wire.AppendVarints(newEncodingBuffer(d.CountChanges()), d.BaseVersion, d.Version, uint64(d.Horizon), uint64(len(d.Changes)))
 	for _, change := range d.Changes {
 		data = wire.AppendVarints(wire.AppendBytes(data, change.Spacecraft), uint64(len(change.Removed)))
 		for _, id := range change.Removed {
@@ -47,8 +47,8 @@ func appendContact(data []byte, contact *fleet.Contact) []byte {
 	return data
 }
 
-// newBuffer returns the format version, with capacity for contactCount typical contacts.
-func newBuffer(contactCount int) []byte {
+// newEncodingBuffer returns the format version, with capacity for contactCount typical contacts.
+func newEncodingBuffer(contactCount int) []byte {
 	return wire.AppendVarints(make([]byte, 0, 64+48*contactCount), formatVersion)
 }
 
@@ -60,7 +60,7 @@ type ContactList []fleet.Contact
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (l ContactList) MarshalBinary() ([]byte, error) {
-	data := wire.AppendVarints(newBuffer(len(l)), uint64(len(l)))
+	data := wire.AppendVarints(newEncodingBuffer(len(l)), uint64(len(l)))
 	for index := range l {
 		data = appendContact(wire.AppendBytes(data, l[index].Spacecraft), &l[index])
 	}
@@ -83,7 +83,7 @@ func (s Summary) MarshalBinary() ([]byte, error) {
 	for _, modification := range s.Modified {
 		before, after = append(before, modification.Before), append(after, modification.After)
 	}
-	data := newBuffer(len(s.Added) + len(s.Removed) + 2*len(s.Modified))
+	data := newEncodingBuffer(len(s.Added) + len(s.Removed) + 2*len(s.Modified))
 	for _, contacts := range [][]*fleet.Contact{s.Added, s.Removed, before, after} {
 		data = wire.AppendVarints(data, uint64(len(contacts)))
 		for _, contact := range contacts {

@@ -63,7 +63,7 @@ func (p *Plan) CountContacts() int { return p.contactCount }
 func (p *Plan) CountUpcomingContacts(now fleet.Time) int {
 	count := p.contactCount
 	for _, line := range p.bySpacecraft {
-		count -= line.countEnded(now)
+		count -= line.countEndedContacts(now)
 	}
 	return count
 }
@@ -121,8 +121,8 @@ func (t *timeline) listCandidates(from fleet.Time) []*fleet.Contact {
 	return contacts[sort.Search(len(contacts), func(index int) bool { return contacts[index].Start.Add(t.maxDuration) > from }):]
 }
 
-// countEnded returns the number of contacts with End <= now.
-func (t *timeline) countEnded(now fleet.Time) (count int) {
+// countEndedContacts returns the number of contacts with End <= now.
+func (t *timeline) countEndedContacts(now fleet.Time) (count int) {
 	for _, contact := range t.contacts {
 		if contact.Start >= now {
 			break

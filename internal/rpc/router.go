@@ -135,7 +135,7 @@ func (r *Router) Serve(group fleet.GroupID, fence fleet.Fence) {
 // Resign cancels the group's unanswered calls; their callers repeat them to the next leader.
 func (r *Router) Resign(group fleet.GroupID) {
 	delete(r.served, group)
-	cancelInOrder(slices.Collect(maps.Keys(r.incomingByGroup[group])))
+	cancelCallsInOrder(slices.Collect(maps.Keys(r.incomingByGroup[group])))
 	r.announceGroups()
 	r.updateLeaders()
 }

@@ -105,10 +105,10 @@ func (r *Router) cancelCallsFrom(name string) {
 			calls = append(calls, call)
 		}
 	}
-	cancelInOrder(calls)
+	cancelCallsInOrder(calls)
 }
 
-func cancelInOrder(calls []*incoming) {
+func cancelCallsInOrder(calls []*incoming) {
 	slices.SortFunc(calls, func(a, b *incoming) int {
 		return cmp.Or(cmp.Compare(a.key.from, b.key.from), cmp.Compare(a.key.id, b.key.id))
 	})

@@ -98,7 +98,7 @@ func (q *queueLeader) updateHolds() {
 	for _, stream := range q.listHoldCandidates() {
 		number := stream.ID.Number
 		switch progress := &q.offers.waiting[number].hold; {
-		case !q.isConfirmed(stream):
+		case !q.mayConnectStream(stream):
 			if isRenewalDue && stream.Hold.IsActive() {
 				command.Extend, progress.endsAt = append(command.Extend, number), q.computeHoldEnd()
 			}
@@ -155,7 +155,7 @@ func (h *Host) PrepareShutdown(spacecraft fleet.SpacecraftID, done func()) {
 	q, command := shard.queues[spacecraft], &custody.UpdateHolds{IsFinal: true}
 	q.holds.isStopped = true
 	for _, stream := range q.listHoldCandidates() {
-		if q.isConfirmed(stream) {
+		if q.mayConnectStream(stream) {
 			command.Renew = append(command.Renew, stream.ID.Number)
 		}
 	}

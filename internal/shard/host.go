@@ -3,8 +3,8 @@
 // A Host has three parts, all on the node's loop. A replica applies one shard's
 // log to a custody.Machine. While the replica leads, a queueLeader for each of
 // its spacecraft holds what need not survive a crash: credit, waiting calls,
-// cached bytes and timers. The client part (Service and Attachment) takes calls
-// from other goroutines to the leader, on whichever gateway that is.
+// cached bytes, pass-through buffers and timers. The client part (Service and
+// Attachment) takes calls from other goroutines to the leader, on whichever gateway that is.
 //
 // Every status and report shows committed state, so nothing that a deposed
 // leader said becomes false. The exception is Status.Readable, which includes

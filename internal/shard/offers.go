@@ -75,9 +75,9 @@ func (q *queueLeader) updateOffer(number uint64, stream *custody.Stream) {
 	}
 }
 
-// isConfirmed reports whether the ground has allowed this boot to connect the stream.
+// mayConnectStream reports whether the ground has allowed this boot to connect the stream.
 // Without that, a spacecraft started from an old disk could connect a finished stream again.
-func (q *queueLeader) isConfirmed(stream *custody.Stream) bool {
+func (q *queueLeader) mayConnectStream(stream *custody.Stream) bool {
 	return stream.ConnectBoot == q.host.config.BootID
 }
 
@@ -100,7 +100,7 @@ func (q *queueLeader) sendOffers(isRepeat bool) {
 			delete(q.offers.waiting, number)
 			continue
 		}
-		if !q.isConfirmed(stream) || !q.hasLeftQueue(stream.ConnectAfter) {
+		if !q.mayConnectStream(stream) || !q.hasLeftQueue(stream.ConnectAfter) {
 			continue
 		}
 		armTimer(q.offers.repeatTimer, offerRepeatInterval)

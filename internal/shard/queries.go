@@ -96,16 +96,16 @@ func (r *replica) handleGetStream(call *rpc.Incoming[getStreamRequest, streamRep
 // ListConnections implements Service.
 func (h *Host) ListConnections(ctx context.Context, spacecraft fleet.SpacecraftID, device fleet.DeviceID) ([]custody.StreamInfo, error) {
 	filter := StreamFilter{Spacecraft: spacecraft, Device: device}
-	return gatherFromShards(ctx, h, h.listShards(h.findCustomer(device), spacecraft), methodListConnections, filter)
+	return gatherFromShards(ctx, h, h.listShards(h.findDeviceCustomer(device), spacecraft), methodListConnections, filter)
 }
 
 // VisitConnections implements Service.
 func (h *Host) VisitConnections(ctx context.Context, device fleet.DeviceID, visit func([]custody.StreamInfo)) {
-	visitShards(ctx, h, h.listShards(h.findCustomer(device), 0), methodPeekConnections, StreamFilter{Device: device}, visit)
+	visitShards(ctx, h, h.listShards(h.findDeviceCustomer(device), 0), methodPeekConnections, StreamFilter{Device: device}, visit)
 }
 
-// findCustomer returns 0 for an unknown device.
-func (h *Host) findCustomer(device fleet.DeviceID) (customer fleet.CustomerID) {
+// findDeviceCustomer returns 0 for an unknown device.
+func (h *Host) findDeviceCustomer(device fleet.DeviceID) (customer fleet.CustomerID) {
 	registry := h.config.GetRegistry()
 	if record := registry.GetDevice(device); record != nil && registry.GetEngineer(record.Engineer) != nil {
 		customer = registry.GetEngineer(record.Engineer).Customer

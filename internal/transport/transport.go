@@ -3,6 +3,8 @@
 // Messages of one Class and Protocol to one peer arrive in order and at most once, but any
 // of them may be lost: a connection can break, and send queues are bounded.
 // Protocols above it repeat what matters.
+//
+// Network.Send never blocks. It and the handlers run on the node's loop.
 package transport
 
 import "passvpn/internal/fleet"

@@ -17,12 +17,12 @@ var recordWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 
 func (c *connection) scheduleWrite() {
 	if !c.isWriting {
 		c.isWriting = true
-		c.network.config.Loop.Post(c.writeInline)
+		c.network.config.Loop.Post(c.writeBatchInline)
 	}
 }
 
-// writeInline runs on the loop and never blocks. It leaves a large batch, or a full socket, to the connection's goroutine.
-func (c *connection) writeInline() {
+// writeBatchInline runs on the loop and never blocks. It leaves a large batch, or a full socket, to the connection's goroutine.
+func (c *connection) writeBatchInline() {
 	isFinished := c.takeBatch(maxInlineBytes)
 	if len(c.batch) > 0 {
 		isFinished = c.writeBatch(c.socket.WriteAvailable) && c.takeBatch(0)

@@ -1,6 +1,7 @@
 // Package tunnel provides devices that carry batches of IPv4 packets: the
 // gateway's WireGuard server, a WireGuard client, a kernel TUN interface and a
-// Unix socket. Host is a user-space IP stack on any of them.
+// Unix socket. Host is a user-space IP stack on any of them. LightClient,
+// SharedSocket and HostStack let one process simulate thousands of hosts.
 //
 // Sending never waits for a peer: each device but Server has a queue bounded in bytes, and all count
 // what they drop. All exported methods are safe for concurrent use.

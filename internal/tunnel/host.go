@@ -181,7 +181,7 @@ func (h *Host) inspectPacket(packet header.IPv4) (isConsumed bool) {
 	switch {
 	case packet.FragmentOffset() != 0:
 	case protocol == tcp.ProtocolNumber && len(payload) >= header.TCPMinimumSize:
-		if connection := h.getDialed(header.TCP(payload).DestinationPort()); connection != nil {
+		if connection := h.getDialedConnection(header.TCP(payload).DestinationPort()); connection != nil {
 			connection.recordSegment(payload)
 		}
 	case protocol == icmp.ProtocolNumber4 && len(payload) >= header.ICMPv4MinimumSize:
@@ -198,7 +198,7 @@ func (h *Host) inspectPacket(packet header.IPv4) (isConsumed bool) {
 	return false
 }
 
-func (h *Host) getDialed(localPort uint16) *TCPConn {
+func (h *Host) getDialedConnection(localPort uint16) *TCPConn {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.dialed[localPort]
@@ -207,7 +207,7 @@ func (h *Host) getDialed(localPort uint16) *TCPConn {
 func (h *Host) recordOutbound(packet []byte) {
 	h.zeroWindows.recordOutbound(packet)
 	if segment := getSegment(packet); segment != nil {
-		if connection := h.getDialed(segment.SourcePort()); connection != nil {
+		if connection := h.getDialedConnection(segment.SourcePort()); connection != nil {
 			connection.recordOutbound(packet, segment)
 		}
 	}

@@ -33,7 +33,7 @@ func (c *TCPConn) repeatSYN() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.hasSYN {
-		c.sendOldestUnacked()
+		c.sendOldestUnackedSegment()
 	}
 }
 
@@ -47,29 +47,29 @@ func (h *Host) handleRebuildNotice(message header.ICMPv4) bool {
 		return false
 	}
 	segment := header.TCP(quoted[quoted.HeaderLength():])
-	c := h.getDialed(segment.SourcePort())
+	c := h.getDialedConnection(segment.SourcePort())
 	if c == nil {
 		return false
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if sequence := segment.SequenceNumber(); c.hasSYN && sequence == c.lastACK && !c.isRepeatScheduled {
-		c.sendOldestUnacked()
+		c.sendOldestUnackedSegment()
 		// The notices come in bursts, and a second gateway may rebuild the connection right after the first.
 		c.isRepeatScheduled = true
 		time.AfterFunc(segmentRepeatDelay, func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			if c.isRepeatScheduled = false; sequence == c.lastACK && !c.isClosed.Load() {
-				c.sendOldestUnacked()
+				c.sendOldestUnackedSegment()
 			}
 		})
 	}
 	return c.hasSYN
 }
 
-// sendOldestUnacked requires c.mutex.
-func (c *TCPConn) sendOldestUnacked() {
+// sendOldestUnackedSegment requires c.mutex.
+func (c *TCPConn) sendOldestUnackedSegment() {
 	if len(c.oldestUnacked) > 0 {
 		c.host.device.Send([][]byte{bytes.Clone(c.oldestUnacked)})
 	}

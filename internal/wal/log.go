@@ -40,7 +40,9 @@ type Config struct {
 	OnDiskFull func()
 	// IsOnlyCopy has each checkpoint written twice, because no peer can replace a damaged one.
 	IsOnlyCopy bool
-	// MayRollBack lets Open cut the log at a damaged record.
+	// MayRollBack lets Open cut the log at a damaged record, so that the node still starts. It is off by default,
+	// because that loses committed records. Set it only on a spacecraft, which no operator
+	// can repair, and whose rollback the ground handles. See journal/spacecraft-restart.md.
 	MayRollBack bool
 }
 

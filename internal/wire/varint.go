@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// AppendVarints appends each value as an unsigned varint. The most frequent messages use it in place of CBOR.
+// AppendVarints appends each value as an unsigned varint. The most frequent messages use it instead of CBOR.
 func AppendVarints(buffer []byte, values ...uint64) []byte {
 	for _, value := range values {
 		buffer = binary.AppendUvarint(buffer, value)

@@ -5,6 +5,9 @@
 // map keys are Go field names. Adding a field is compatible; renaming one
 // changes the format. Bulk bytes follow the value, outside the CBOR, so that
 // they are never copied by the encoder.
+//
+// The most frequent messages are varints in a fixed order (varint.go), so adding
+// a field changes their format. Only a Reader is not safe for concurrent use.
 package wire
 
 import (

@@ -33,7 +33,8 @@ const (
 type Config struct {
 	// MTU is the largest IP packet on the path to the peers.
 	MTU int
-	// IsInputAuthenticated skips checksum verification, as is safe behind WireGuard.
+	// IsInputAuthenticated saves the CPU time of checksum verification. It is off by default, because a corrupt
+	// segment would enter custody. Set it only behind WireGuard. See journal/tcp-termination.md.
 	IsInputAuthenticated bool
 	// MemoryBudgetBytes bounds the unacknowledged and uncommitted bytes of all
 	// connections together. Beyond it, a connection may hold only 32 KiB in each

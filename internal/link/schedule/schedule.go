@@ -114,7 +114,7 @@ func (c *customer[T]) getHeap(rank Rank) *itemHeap[T] {
 
 // peekItem returns the customer's next item, or nil.
 func (c *customer[T]) peekItem() *Item[T] {
-	short, long := c.shortItems.getFirst(), c.longItems.getFirst()
+	short, long := c.shortItems.getFirstItem(), c.longItems.getFirstItem()
 	if short == nil || long == nil {
 		return cmp.Or(short, long)
 	}
@@ -190,7 +190,7 @@ func (h *itemHeap[T]) Len() int { return len(*h) }
 
 func (h *itemHeap[T]) Less(i, j int) bool { return (*h)[i].rank.isBefore((*h)[j].rank) }
 
-func (h *itemHeap[T]) getFirst() *Item[T] {
+func (h *itemHeap[T]) getFirstItem() *Item[T] {
 	if len(*h) == 0 {
 		return nil
 	}

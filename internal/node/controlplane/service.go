@@ -1,6 +1,7 @@
 // Package controlplane runs the control group's state on a gateway, and
 // distributes the plan and the registry to the nodes outside that group.
 //
+// The leader resolves plan changes in the order of their arrival (planqueue.go).
 // A Service is a gateway's part; a Follower is a station's. Both publish views
 // whose revision never decreases, and keep serving the last one while the
 // control group is unreachable. GetRegistry, GetPlan, GetView and IsCurrent are

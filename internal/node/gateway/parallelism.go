@@ -25,7 +25,7 @@ const (
 // loadSample describes one interval. lateness is the part of elapsed beyond the intended length.
 type loadSample struct{ elapsed, cpuTime, lateness time.Duration }
 
-func (s loadSample) getCores() float64 { return s.cpuTime.Seconds() / s.elapsed.Seconds() }
+func (s loadSample) getUtilization() float64 { return s.cpuTime.Seconds() / s.elapsed.Seconds() }
 
 // parallelismPolicy chooses between one processor and all. The zero value uses all.
 type parallelismPolicy struct {
@@ -39,13 +39,13 @@ func (p *parallelismPolicy) addSample(sample loadSample) {
 	p.total.elapsed += sample.elapsed
 	p.total.cpuTime += sample.cpuTime
 	switch {
-	case p.isSerial && (sample.getCores() >= busyCores || sample.lateness >= busyLateness):
+	case p.isSerial && (sample.getUtilization() >= busyCores || sample.lateness >= busyLateness):
 		if p.window = min(2*max(p.window, minLoadWindow), maxLoadWindow); p.total.elapsed >= minLoadWindow {
 			p.window = minLoadWindow
 		}
 		p.isSerial, p.total = false, loadSample{}
 	case !p.isSerial && p.total.elapsed >= max(p.window, minLoadWindow):
-		p.isSerial, p.total = p.total.getCores() <= maxSerialCores, loadSample{}
+		p.isSerial, p.total = p.total.getUtilization() <= maxSerialCores, loadSample{}
 	}
 }
 

@@ -27,7 +27,7 @@ type routeRequest struct {
 	QueryID uint64
 }
 
-// routeReport is one gateway's routes, and the stations that it hears.
+// routeReport is one gateway's routes, and the stations that are reachable from it.
 type routeReport struct {
 	From     string
 	QueryID  uint64
@@ -129,7 +129,7 @@ func (r routeReports) mergeRoutes(findLeader func(fleet.SpacecraftID) string) (m
 	return merged
 }
 
-// isStationReachable reports whether any gateway hears a station, and so does the leader of each of its passes in progress.
+// isStationReachable reports whether a station is reachable from any gateway, and from the leader of each of its passes in progress.
 func (c *Core) isStationReachable(reports routeReports, station string) (isReachable bool) {
 	now := c.Clock.Now()
 	for _, contact := range c.Control.GetPlan().ListStationContacts(station, now, now) {
