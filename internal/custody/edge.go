@@ -16,7 +16,7 @@ func (t *transaction) openStream(open *Open, ownerEpoch uint64) {
 		}
 		return
 	}
-	dependency := t.queue.streams[open.Dependency]
+	dependency := t.loadStream(open.Dependency)
 	if open.Dependency != 0 && (dependency == nil || dependency.Spec.Customer != open.Spec.Customer) {
 		t.result.Failure = FailureNotFound
 		return

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"passvpn/internal/fleet"
+	"passvpn/internal/wire"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 )
 
 type eventLog struct {
-	ByCustomer   map[fleet.CustomerID][]Event
+	ByCustomer   map[fleet.CustomerID][]wire.Packed
 	Count        int
 	LastSequence uint64
 }
@@ -38,20 +39,46 @@ func (s *Stream) BuildEvent(kind EventKind) Event {
 // Only refusals and datagram expiries are merged.
 func MergeEvent(events []Event, event Event) []Event {
 	event.Count = max(event.Count, 1)
-	if event.Kind != EventRefused && event.Kind != EventDatagramExpired {
-		return append(events, event)
-	}
-	for index := len(events) - 1; index >= max(0, len(events)-repeatEventCount); index-- {
-		recent := &events[index]
-		if recent.Kind == event.Kind && recent.Engineer == event.Engineer && recent.Stream == event.Stream &&
-			recent.PayloadAddress == event.PayloadAddress && recent.Reason == event.Reason &&
-			recent.IsDatagram == event.IsDatagram && event.Time.Sub(recent.Time).Abs() < repeatWindow {
-			recent.Count += event.Count
-			recent.SavedBytes, recent.DeliveredBytes, recent.RetryAt = event.SavedBytes, event.DeliveredBytes, event.RetryAt
+	for index := len(events) - 1; index >= event.findFirstRepeatIndex(len(events)); index-- {
+		if events[index].countRepeat(&event) {
 			return events
 		}
 	}
 	return append(events, event)
+}
+
+// mergePackedEvent is MergeEvent for packed events.
+func mergePackedEvent(events []wire.Packed, event Event) []wire.Packed {
+	event.Count = max(event.Count, 1)
+	for index := len(events) - 1; index >= event.findFirstRepeatIndex(len(events)); index-- {
+		if recent := unpackEvent(events[index]); recent.countRepeat(&event) {
+			events[index] = wire.Pack(recent)
+			return events
+		}
+	}
+	return append(events, wire.Pack(&event))
+}
+
+func unpackEvent(packed wire.Packed) *Event { return requireValid(wire.Unpack[Event](packed)) }
+
+// findFirstRepeatIndex returns the lowest index, among eventCount events, of one that e may repeat.
+func (e *Event) findFirstRepeatIndex(eventCount int) int {
+	if e.Kind != EventRefused && e.Kind != EventDatagramExpired {
+		return eventCount
+	}
+	return max(0, eventCount-repeatEventCount)
+}
+
+// countRepeat adds event to e, and reports true, if it is a repeat of e.
+func (e *Event) countRepeat(event *Event) bool {
+	isRepeat := e.Kind == event.Kind && e.Engineer == event.Engineer && e.Stream == event.Stream &&
+		e.PayloadAddress == event.PayloadAddress && e.Reason == event.Reason &&
+		e.IsDatagram == event.IsDatagram && event.Time.Sub(e.Time).Abs() < repeatWindow
+	if isRepeat {
+		e.Count += event.Count
+		e.SavedBytes, e.DeliveredBytes, e.RetryAt = event.SavedBytes, event.DeliveredBytes, event.RetryAt
+	}
+	return isRepeat
 }
 
 func (t *transaction) addEvent(event Event) {
@@ -61,14 +88,14 @@ func (t *transaction) addEvent(event Event) {
 	log := &t.events
 	log.LastSequence++
 	event.Shard, event.Sequence, event.Time = t.shard, log.LastSequence, cmp.Or(event.Time, t.now)
-	events := MergeEvent(log.ByCustomer[event.Customer], event)
-	for len(events) > 1 && t.now.Sub(events[0].Time) > retention {
+	events := mergePackedEvent(log.ByCustomer[event.Customer], event)
+	for len(events) > 1 && t.now.Sub(unpackEvent(events[0]).Time) > retention {
 		events = events[1:]
 	}
 	log.Count += len(events) - len(log.ByCustomer[event.Customer])
 	log.ByCustomer[event.Customer] = events
 	if log.Count > MaxHistoryCount {
-		customer := findLargestCustomer(log.ByCustomer, func(events []Event) int { return len(events) })
+		customer := findLargestCustomer(log.ByCustomer, func(events []wire.Packed) int { return len(events) })
 		log.ByCustomer[customer] = log.ByCustomer[customer][1:]
 		log.Count--
 	}
@@ -83,10 +110,10 @@ func (m *Machine) ListEvents(customer fleet.CustomerID, engineer fleet.EngineerI
 			continue
 		}
 		countBefore := len(selected)
-		start := sort.Search(len(events), func(index int) bool { return events[index].Sequence > after })
+		start := sort.Search(len(events), func(index int) bool { return unpackEvent(events[index]).Sequence > after })
 		for index := start; index < len(events) && len(selected)-countBefore < limit; index++ {
-			if engineer == 0 || events[index].Engineer == engineer {
-				selected = append(selected, events[index])
+			if event := unpackEvent(events[index]); engineer == 0 || event.Engineer == engineer {
+				selected = append(selected, *event)
 			}
 		}
 	}
@@ -102,8 +129,8 @@ func (m *Machine) ListLatestEvents(customer fleet.CustomerID, spacecraft fleet.S
 		}
 		countBefore := len(selected)
 		for index := len(events) - 1; index >= 0 && len(selected)-countBefore < limit; index-- {
-			if spacecraft == 0 || events[index].Stream.Spacecraft == spacecraft {
-				selected = append(selected, events[index])
+			if event := unpackEvent(events[index]); spacecraft == 0 || event.Stream.Spacecraft == spacecraft {
+				selected = append(selected, *event)
 			}
 		}
 	}

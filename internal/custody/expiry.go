@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"time"
 
 	"passvpn/internal/fleet"
@@ -27,6 +28,9 @@ func (m *Machine) GetNextDeadline(stream *Stream) fleet.Time {
 func (m *Machine) FindNextDeadline(queue *Queue) (deadline fleet.Time) {
 	for _, stream := range queue.streams {
 		deadline = PickEarlier(deadline, m.GetNextDeadline(stream))
+	}
+	for record := range queue.iterateFinished {
+		deadline = PickEarlier(deadline, record.endedAt.Add(retention))
 	}
 	for _, datagrams := range queue.datagrams {
 		for index := range datagrams {
@@ -57,10 +61,13 @@ func (m *Machine) getIdleDeadline(stream *Stream) fleet.Time {
 
 func (t *transaction) expireQueue() {
 	for _, stream := range t.queue.ListStreams(func(stream *Stream) bool { return isDue(t.GetNextDeadline(stream), t.now) }) {
-		if !stream.isFinished() {
+		if !stream.isFinished() { // Its dependency may have just ended it.
 			t.updateStream(stream, func() { t.expireStream(stream) })
-		} else if isDue(t.GetNextDeadline(stream), t.now) {
-			t.deleteStream(stream)
+		}
+	}
+	for _, record := range slices.Collect(t.queue.iterateFinished) {
+		if isDue(record.endedAt.Add(retention), t.now) {
+			t.deleteFinished(record)
 		}
 	}
 	t.expireDatagrams()

@@ -2,49 +2,159 @@ package custody
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/google/btree"
 
 	"passvpn/internal/fleet"
+	"passvpn/internal/wire"
 )
 
 // MaxHistoryCount limits a shard's finished streams, and likewise its events.
 // The customer that has the most loses its oldest, so none can erase another's.
 const MaxHistoryCount = 16384
 
+// finishedStream is the immutable record of a finished stream. A node can hold 400,000
+// of them, so the stream is packed, and only the fields that order it are beside it.
+type finishedStream struct {
+	packed            wire.Packed
+	key               string // aliases packed
+	number            uint64
+	openedAt, endedAt fleet.Time
+	spacecraft        fleet.SpacecraftID
+	customer          fleet.CustomerID
+	engineer          fleet.EngineerID
+}
+
+func parseFinishedStream(packed wire.Packed) (*finishedStream, error) {
+	stream, err := wire.Unpack[Stream](packed)
+	if err != nil {
+		return nil, err
+	}
+	return &finishedStream{
+		packed, stream.Key, stream.ID.Number, stream.OpenedAt, stream.EndedAt, stream.ID.Spacecraft, stream.Spec.Customer, stream.Engineer,
+	}, nil
+}
+
+// requireValid is for packed values that this process made or has already parsed.
+func requireValid[T any](value *T, err error) *T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// unpackStream returns a copy of the stream, or nil if f is nil.
+func (f *finishedStream) unpackStream() *Stream {
+	if f == nil {
+		return nil
+	}
+	return requireValid(wire.Unpack[Stream](f.packed))
+}
+
+func hasLowerNumber(a, b *finishedStream) bool { return a.number < b.number }
+
+func hasLowerKey(a, b *finishedStream) bool {
+	return a.engineer < b.engineer || a.engineer == b.engineer && a.key < b.key
+}
+
 // history indexes the finished streams by customer and age.
 type history struct {
-	streams *btree.BTreeG[*Stream]
+	streams *btree.BTreeG[*finishedStream]
 	counts  map[fleet.CustomerID]int
 }
 
 func newHistory() history {
 	return history{
-		streams: btree.NewG(treeDegree, func(a, b *Stream) bool {
-			return cmp.Or(cmp.Compare(a.Spec.Customer, b.Spec.Customer), cmp.Compare(a.EndedAt, b.EndedAt), compareStreams(a, b)) < 0
+		streams: btree.NewG(treeDegree, func(a, b *finishedStream) bool {
+			return cmp.Or(
+				cmp.Compare(a.customer, b.customer), cmp.Compare(a.endedAt, b.endedAt),
+				cmp.Compare(a.spacecraft, b.spacecraft), cmp.Compare(a.number, b.number)) < 0
 		}),
 		counts: map[fleet.CustomerID]int{},
 	}
 }
 
-func (h *history) updateMembership(stream *Stream, sign int) {
-	h.counts[stream.Spec.Customer] += sign
-	if sign > 0 {
-		h.streams.ReplaceOrInsert(stream)
-	} else {
-		h.streams.Delete(stream)
+func (m *Machine) insertFinished(record *finishedStream) {
+	queue := m.GetQueue(record.spacecraft)
+	m.history.counts[record.customer]++
+	m.history.streams.ReplaceOrInsert(record)
+	if queue.finished.ReplaceOrInsert(record); record.key != "" {
+		queue.finishedByKey.ReplaceOrInsert(record)
 	}
 }
 
-func (m *Machine) trimHistory() {
-	for m.history.streams.Len() > MaxHistoryCount {
-		var oldest *Stream
-		customer := findLargestCustomer(m.history.counts, func(count int) int { return count })
-		m.history.streams.AscendGreaterOrEqual(&Stream{Spec: Spec{Customer: customer}}, func(stream *Stream) bool {
-			oldest = stream
+func (m *Machine) deleteFinished(record *finishedStream) {
+	queue := m.GetQueue(record.spacecraft)
+	m.history.counts[record.customer]--
+	m.history.streams.Delete(record)
+	queue.finished.Delete(record)
+	queue.finishedByKey.Delete(record)
+}
+
+func (q *Queue) findFinished(number uint64) *finishedStream {
+	record, _ := q.finished.Get(&finishedStream{number: number})
+	return record
+}
+
+// iterateFinished yields the finished streams by number.
+func (q *Queue) iterateFinished(yield func(*finishedStream) bool) { q.finished.Ascend(yield) }
+
+// ListFinishedStreams returns copies of up to limit selected streams, latest first. Customer 0 and engineer 0 match all.
+func (q *Queue) ListFinishedStreams(customer fleet.CustomerID, engineer fleet.EngineerID, limit int, isSelected func(*Stream) bool) (selected []*Stream) {
+	records := slices.DeleteFunc(slices.Collect(q.iterateFinished), func(record *finishedStream) bool {
+		return customer != 0 && record.customer != customer || engineer != 0 && record.engineer != engineer
+	})
+	slices.SortFunc(records, func(a, b *finishedStream) int {
+		return cmp.Or(cmp.Compare(b.openedAt, a.openedAt), cmp.Compare(b.number, a.number))
+	})
+	for ; len(records) > 0 && len(selected) < limit; records = records[1:] {
+		if stream := records[0].unpackStream(); isSelected(stream) {
+			selected = append(selected, stream)
+		}
+	}
+	return selected
+}
+
+// ListStreamsWithHistory is ListStreams for finished and unfinished streams.
+func (q *Queue) ListStreamsWithHistory(isSelected func(*Stream) bool) []*Stream {
+	streams := append(q.ListStreams(isSelected), q.ListFinishedStreams(0, 0, MaxHistoryCount, isSelected)...)
+	slices.SortFunc(streams, compareStreams)
+	return streams
+}
+
+// loadStream returns a stream that the transaction may modify, even a finished one, or nil.
+func (t *transaction) loadStream(number uint64) *Stream {
+	if stream := t.queue.streams[number]; stream != nil {
+		return stream
+	}
+	record := t.queue.findFinished(number)
+	if record != nil {
+		t.deleteFinished(record)
+		t.insertStream(record.unpackStream())
+		t.loadedNumbers = append(t.loadedNumbers, number)
+	}
+	return t.queue.streams[number]
+}
+
+// packFinishedStreams ends a transaction. It moves the finished streams to the history, and trims that.
+func (t *transaction) packFinishedStreams() {
+	for _, numbers := range [...][]uint64{t.loadedNumbers, t.result.Changed} {
+		for _, number := range numbers {
+			if stream := t.queue.streams[number]; stream != nil && stream.isFinished() {
+				t.deleteStream(stream)
+				t.insertFinished(requireValid(parseFinishedStream(wire.Pack(stream))))
+			}
+		}
+	}
+	for t.history.streams.Len() > MaxHistoryCount {
+		var oldest *finishedStream
+		customer := findLargestCustomer(t.history.counts, func(count int) int { return count })
+		t.history.streams.AscendGreaterOrEqual(&finishedStream{customer: customer}, func(record *finishedStream) bool {
+			oldest = record
 			return false
 		})
-		m.deleteStream(oldest)
+		t.deleteFinished(oldest)
 	}
 }
 

@@ -17,7 +17,10 @@
 // concurrently with later commands (capture.go).
 package custody
 
-import "passvpn/internal/fleet"
+import (
+	"passvpn/internal/fleet"
+	"passvpn/internal/wire"
+)
 
 // Machine is one replica of a shard. It is not safe for concurrent use.
 type Machine struct {
@@ -39,7 +42,7 @@ func NewMachine(shard fleet.GroupID, isOnBoard bool) *Machine {
 		shard: shard, isOnBoard: isOnBoard,
 		queues:      map[fleet.SpacecraftID]*Queue{},
 		devices:     map[fleet.DeviceID]DeviceOwner{},
-		events:      eventLog{ByCustomer: map[fleet.CustomerID][]Event{}},
+		events:      eventLog{ByCustomer: map[fleet.CustomerID][]wire.Packed{}},
 		connections: map[fleet.DeviceID]map[fleet.StreamID]*Stream{},
 		history:     newHistory(),
 	}
@@ -52,6 +55,7 @@ type transaction struct {
 	now, latestNow fleet.Time
 	index          uint64
 	payloadBytes   uint64
+	loadedNumbers  []uint64
 	isPayloadKept  bool
 	result         *Result
 }
@@ -89,7 +93,7 @@ func (m *Machine) Apply(index uint64, command *Command, payloadBytes int) *Resul
 	case command.ClaimDevice != nil:
 		t.claimDevice(command.ClaimDevice)
 	}
-	t.trimHistory()
+	t.packFinishedStreams()
 	if payloadBytes > 0 && !t.isPayloadKept {
 		t.result.ReleasedPayloads = append(t.result.ReleasedPayloads, index)
 	}
@@ -97,7 +101,7 @@ func (m *Machine) Apply(index uint64, command *Command, payloadBytes int) *Resul
 }
 
 func (t *transaction) applyToStream(command *Command) {
-	stream := t.queue.streams[command.Stream.Number]
+	stream := t.loadStream(command.Stream.Number)
 	if stream == nil {
 		t.result.Failure = FailureNotFound
 		return
@@ -158,7 +162,6 @@ func (t *transaction) updateStream(stream *Stream, modify func()) {
 // indexStream adds a stream to the derived indexes (sign +1) or removes it (sign -1).
 func (m *Machine) indexStream(stream *Stream, sign int) {
 	if stream.isFinished() {
-		m.history.updateMembership(stream, sign)
 		return
 	}
 	m.GetQueue(stream.ID.Spacecraft).chargeStream(stream, sign)
@@ -196,7 +199,7 @@ func (m *Machine) deleteStream(stream *Stream) {
 // GetStream returns a stream, or nil.
 func (m *Machine) GetStream(id fleet.StreamID) *Stream {
 	if queue := m.queues[id.Spacecraft]; queue != nil {
-		return queue.streams[id.Number]
+		return queue.GetStream(id.Number)
 	}
 	return nil
 }

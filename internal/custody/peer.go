@@ -85,7 +85,7 @@ func (t *transaction) receiveBytes(stream *Stream, command *Receive) {
 }
 
 func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
-	stream := t.queue.streams[report.Number]
+	stream := t.loadStream(report.Number)
 	isOpenedByPeer := fleet.StreamID{Number: report.Number}.IsFromSpace() != t.isOnBoard
 	if stream == nil && report.Spec != nil && report.Number != 0 && isOpenedByPeer {
 		stream = t.createStream(report.Number, &Open{Spec: *report.Spec, Engineer: report.Engineer, Device: report.Device, RegistryVersion: report.RegistryVersion})

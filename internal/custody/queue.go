@@ -16,15 +16,18 @@ const treeDegree = 16
 
 // Queue holds one spacecraft's streams and datagrams. Only Machine modifies it.
 type Queue struct {
-	spacecraft    fleet.SpacecraftID
-	lastSequence  uint64
-	streams       map[uint64]*Stream
+	spacecraft   fleet.SpacecraftID
+	lastSequence uint64
+	streams      map[uint64]*Stream
+	// finished has the streams that are not in streams, by number.
+	finished      *btree.BTreeG[*finishedStream]
 	datagrams     map[Class][]Datagram
 	datagramMarks []datagramMark
 	passLog       passLog
 
 	// Derived from streams and datagrams.
 	streamsByKey  map[streamKey]*Stream
+	finishedByKey *btree.BTreeG[*finishedStream]
 	connectOrder  *btree.BTreeG[orderKey]
 	usage         map[fleet.CustomerID]*admission.Usage
 	datagramBytes map[Class]int64
@@ -43,6 +46,8 @@ func (m *Machine) GetQueue(spacecraft fleet.SpacecraftID) *Queue {
 			streams:       map[uint64]*Stream{},
 			datagrams:     map[Class][]Datagram{},
 			streamsByKey:  map[streamKey]*Stream{},
+			finished:      btree.NewG(treeDegree, hasLowerNumber),
+			finishedByKey: btree.NewG(treeDegree, hasLowerKey),
 			connectOrder:  btree.NewG(treeDegree, orderKey.isBefore),
 			usage:         map[fleet.CustomerID]*admission.Usage{},
 			datagramBytes: map[Class]int64{},
@@ -58,15 +63,24 @@ func (m *Machine) ListSpacecraft() []fleet.SpacecraftID {
 	})
 }
 
-// GetStream returns a stream, or nil.
-func (q *Queue) GetStream(number uint64) *Stream { return q.streams[number] }
+// GetStream returns a stream, or nil. Of a finished stream it returns a copy.
+func (q *Queue) GetStream(number uint64) *Stream {
+	if stream := q.streams[number]; stream != nil {
+		return stream
+	}
+	return q.findFinished(number).unpackStream()
+}
 
 // GetStreamByKey returns the stream that an engineer opened with key, or nil.
 func (q *Queue) GetStreamByKey(engineer fleet.EngineerID, key string) *Stream {
-	return q.streamsByKey[streamKey{engineer, key}]
+	if stream := q.streamsByKey[streamKey{engineer, key}]; stream != nil {
+		return stream
+	}
+	record, _ := q.finishedByKey.Get(&finishedStream{engineer: engineer, key: key})
+	return record.unpackStream()
 }
 
-// ListStreams returns the selected streams, oldest first.
+// ListStreams returns the selected unfinished streams, oldest first.
 func (q *Queue) ListStreams(isSelected func(*Stream) bool) []*Stream {
 	return sortStreams(maps.Values(q.streams), isSelected)
 }

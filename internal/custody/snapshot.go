@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,15 +10,21 @@ import (
 	"passvpn/internal/wire"
 )
 
-// typicalStreamBytes sizes a snapshot's buffer.
-const typicalStreamBytes = 640
+const (
+	// typicalStreamBytes and packedOverheadBytes size a snapshot's buffer.
+	typicalStreamBytes  = 640
+	packedOverheadBytes = 4
+	// packedVersion must rise with every change of the fields of Stream or Event.
+	packedVersion = 1
+)
 
-// snapshot is followed by the streams of each queue, as separate values. The encoder
+// snapshot is followed by the unfinished and then the finished streams of each queue, as separate values. The encoder
 // copies a value once for each level of nesting, which made ten times a snapshot's size in garbage.
 type snapshot struct {
-	Queues  []queueSnapshot
-	Devices map[fleet.DeviceID]DeviceOwner
-	Events  eventLog
+	PackedVersion int
+	Queues        []queueSnapshot
+	Devices       map[fleet.DeviceID]DeviceOwner
+	Events        eventLog
 }
 
 type queueSnapshot struct {
@@ -25,6 +32,8 @@ type queueSnapshot struct {
 	LastSequence  uint64
 	StreamCount   int
 	streams       []*Stream
+	FinishedCount int
+	finished      []*finishedStream
 	Datagrams     map[Class][]Datagram
 	DatagramMarks []datagramMark `cbor:",omitempty"`
 	PassLog       passLog
@@ -32,21 +41,22 @@ type queueSnapshot struct {
 
 // Snapshot captures the state. The returned function encodes it. It must be called exactly once, on any goroutine.
 func (m *Machine) Snapshot() (encode func() []byte) {
-	state := snapshot{Devices: maps.Clone(m.devices), Events: m.events}
-	state.Events.ByCustomer = make(map[fleet.CustomerID][]Event, len(m.events.ByCustomer))
-	recentEvents := map[fleet.CustomerID][]Event{}
+	state := snapshot{PackedVersion: packedVersion, Devices: maps.Clone(m.devices), Events: m.events}
+	state.Events.ByCustomer = make(map[fleet.CustomerID][]wire.Packed, len(m.events.ByCustomer))
+	recentEvents := map[fleet.CustomerID][]wire.Packed{}
 	for customer, events := range m.events.ByCustomer {
-		// MergeEvent modifies no older event.
+		// mergePackedEvent modifies no older event.
 		sharedCount := max(len(events)-repeatEventCount, 0)
 		state.Events.ByCustomer[customer], recentEvents[customer] = events[:sharedCount], slices.Clone(events[sharedCount:])
 	}
-	streamCount, capture := 0, m.startCapture()
+	sizeBytes, capture := 0, m.startCapture()
 	for _, spacecraft := range m.ListSpacecraft() {
 		queue := m.queues[spacecraft]
-		streamCount += len(queue.streams)
+		finished := slices.AppendSeq(make([]*finishedStream, 0, queue.finished.Len()), queue.iterateFinished)
 		streams := slices.AppendSeq(make([]*Stream, 0, len(queue.streams)), maps.Values(queue.streams))
 		state.Queues = append(state.Queues, queueSnapshot{
-			spacecraft, queue.lastSequence, len(streams), streams, maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.clone(),
+			spacecraft, queue.lastSequence, len(streams), streams, len(finished), finished,
+			maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.clone(),
 		})
 	}
 	return func() []byte {
@@ -54,11 +64,20 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		for customer, recent := range recentEvents {
 			state.Events.ByCustomer[customer] = slices.Concat(state.Events.ByCustomer[customer], recent)
 		}
-		encoded := slices.Grow(wire.Encode(&state), streamCount*typicalStreamBytes)
+		for _, queue := range state.Queues {
+			sizeBytes += len(queue.streams) * typicalStreamBytes
+			for _, record := range queue.finished {
+				sizeBytes += len(record.packed) + packedOverheadBytes
+			}
+		}
+		encoded := slices.Grow(wire.Encode(&state), sizeBytes)
 		for _, queue := range state.Queues {
 			slices.SortFunc(queue.streams, compareStreams)
 			for _, stream := range queue.streams {
 				encoded = capture.appendStream(encoded, stream)
+			}
+			for _, record := range queue.finished {
+				encoded = wire.AppendEncoded(encoded, &record.packed)
 			}
 		}
 		return encoded
@@ -70,7 +89,7 @@ func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machi
 	machine := NewMachine(shard, isOnBoard)
 	var state snapshot
 	rest, err := wire.Decode(encoded, &state)
-	if err != nil {
+	if err = cmp.Or(err, state.checkPackedEvents()); err != nil {
 		return nil, fmt.Errorf("decode the snapshot of shard %d: %w", shard, err)
 	}
 	maps.Copy(machine.devices, state.Devices)
@@ -86,6 +105,11 @@ func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machi
 			}
 			machine.insertStream(stream)
 		}
+		for index := range saved.FinishedCount {
+			if rest, err = machine.restoreFinished(rest); err != nil {
+				return nil, fmt.Errorf("decode finished stream %d of spacecraft %d in the snapshot of shard %d: %w", index, saved.Spacecraft, shard, err)
+			}
+		}
 		for class, datagrams := range saved.Datagrams {
 			queue.setDatagrams(class, datagrams)
 			for index := range datagrams {
@@ -94,4 +118,30 @@ func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machi
 		}
 	}
 	return machine, nil
+}
+
+func (s *snapshot) checkPackedEvents() error {
+	if s.PackedVersion != packedVersion {
+		return fmt.Errorf("%w: packed version %d, expected %d", wire.ErrMalformed, s.PackedVersion, packedVersion)
+	}
+	for _, events := range s.Events.ByCustomer {
+		for _, packed := range events {
+			if _, err := wire.Unpack[Event](packed); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Machine) restoreFinished(encoded []byte) (rest []byte, err error) {
+	var packed wire.Packed
+	if rest, err = wire.Decode(encoded, &packed); err != nil {
+		return nil, err
+	}
+	record, err := parseFinishedStream(packed)
+	if err == nil {
+		m.insertFinished(record)
+	}
+	return rest, err
 }

@@ -143,7 +143,7 @@ func (r *replica) handleListStreams(call *rpc.Incoming[StreamFilter, []custody.S
 	var infos []custody.StreamInfo
 	for id, q := range r.queues {
 		if matchesUnlessZero(call.Request.Spacecraft, id) {
-			infos = append(infos, q.describeStreams(q.queue.ListStreams(call.Request.matchesStream)...)...)
+			infos = append(infos, q.describeStreams(call.Request.selectStreams(q.queue)...)...)
 		}
 	}
 	call.Reply(call.Request.keepNewest(infos), nil)
@@ -159,11 +159,21 @@ func (f StreamFilter) matchesStream(stream *custody.Stream) bool {
 		matchesUnlessZero(f.IsPending, !stream.State.IsOutcome())
 }
 
+func (f StreamFilter) getLimit() int { return cmp.Or(max(f.Limit, 0), defaultListLimit) }
+
+func (f StreamFilter) selectStreams(queue *custody.Queue) []*custody.Stream {
+	streams := queue.ListStreams(f.matchesStream)
+	if f.IsPending {
+		return streams
+	}
+	return append(streams, queue.ListFinishedStreams(f.Customer, f.Engineer, f.getLimit(), f.matchesStream)...)
+}
+
 func (f StreamFilter) keepNewest(infos []custody.StreamInfo) []custody.StreamInfo {
 	slices.SortFunc(infos, func(a, b custody.StreamInfo) int {
 		return cmp.Or(cmp.Compare(b.OpenedAt, a.OpenedAt), cmp.Compare(b.ID.Spacecraft, a.ID.Spacecraft), cmp.Compare(b.ID.Number, a.ID.Number))
 	})
-	return infos[:min(len(infos), cmp.Or(max(f.Limit, 0), defaultListLimit))]
+	return infos[:min(len(infos), f.getLimit())]
 }
 
 // ListQueues implements Service.

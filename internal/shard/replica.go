@@ -102,7 +102,7 @@ func (r *replica) isRegistryBehind() bool {
 	registry := r.host.config.GetRegistry()
 	isNewer := func(stream *custody.Stream) bool { return stream.RegistryVersion > registry.Version }
 	return slices.ContainsFunc(r.machine.ListSpacecraft(), func(id fleet.SpacecraftID) bool {
-		return registry.GetSpacecraft(id) == nil && len(r.machine.GetQueue(id).ListStreams(isNewer)) > 0
+		return registry.GetSpacecraft(id) == nil && len(r.machine.GetQueue(id).ListStreamsWithHistory(isNewer)) > 0
 	})
 }
 

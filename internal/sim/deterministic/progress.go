@@ -72,7 +72,7 @@ func (s *simulation) overrideUncreatedShards() {
 func (s *simulation) collectAbandonedStreams() {
 	for _, machine := range s.listLeadingMachines() {
 		for _, id := range machine.ListSpacecraft() {
-			for _, stream := range machine.GetQueue(id).ListStreams(isUnsettled) {
+			for _, stream := range machine.GetQueue(id).ListStreamsWithHistory(isUnsettled) {
 				s.collectStream(stream)
 			}
 		}
@@ -118,7 +118,7 @@ func (s *simulation) findUnsettledTraffic() string {
 			return fmt.Sprintf("%s has no leader on the ground or on board; %s", record.Name, s.findUnhealthyReplica())
 		}
 		groundQueue, onboardQueue := ground.GetQueue(record.ID), onboard.GetQueue(record.ID)
-		if streams := slices.Concat(groundQueue.ListStreams(isUnsettled), onboardQueue.ListStreams(selectAll)); len(streams) > 0 {
+		if streams := slices.Concat(groundQueue.ListStreamsWithHistory(isUnsettled), onboardQueue.ListStreamsWithHistory(selectAll)); len(streams) > 0 {
 			id := streams[0].ID
 			return fmt.Sprintf("stream %s is unsettled\nground: %+v\non board: %+v", id, ground.GetStream(id), onboard.GetStream(id))
 		}

@@ -54,7 +54,7 @@ func (s *simulation) checkLeaders() {
 				s.reportViolation(PropertyOutcomes, "the queue of spacecraft %d still holds traffic with deadline %s", id, deadline)
 			}
 			var heldBytes uint64
-			for _, stream := range machine.GetQueue(id).ListStreams(selectAll) {
+			for _, stream := range machine.GetQueue(id).ListStreamsWithHistory(selectAll) {
 				heldBytes += stream.Out.CountHeldBytes()
 				s.observeOutcome(stream)
 			}
