@@ -26,9 +26,34 @@ but it also flags map keys and the counters that `metrics.AddCounters` reads by 
 - Lifecycle methods such as `start`, `stop` and `close` keep one word, as in Go's standard library.
 - Only tests use `Clock.OnReady`, `plan.New` and `planfile.WriteJSON`.
 
+## Second round
+
+It read most of the product code added since a5c0a1a: holds, pass-through, extent merges, the link's short headers, the inline loop,
+device takeover and the plan queue. `bench` and `sim` were checked only with the tools.
+
+| Finding | Change |
+|---|---|
+| `plan` had its own copy of the varint codec. It read the format version as a varint, while its length check assumed one byte, so the version `81 00` bypassed the limit of 1,000,000 contacts | It uses `wire.Reader`, and a test covers the limit. Encoding and decoding 100,000 contacts took 31 to 48 ms before and 33 to 36 ms after, in four alternating runs on a busy machine |
+| Two loops over a coalesced WireGuard datagram, and two tests for a live contact | `appendPackets` and `Contact.ContainsTime` |
+| `control.Result.IsRepeat` and `PlanVersion.Horizon` were written and never read | Removed |
+| Six files with two jobs in `link`, `edge`, `tunnel` and `shard` | Split, by moving declarations only |
+| 15 vague function names. In `custody`, `mergeHold` had nothing to do with the new merges of extents | Renamed |
+| Ten package comments were incomplete or out of date. `loop` and `node` promised one goroutine, and `wire` that any added field is compatible | Rewritten |
+| Five settings that are off by default did not say why, or when to set them | Completed |
+
+As in the first round, `deadcode -test` reported nothing, and the search for repeated lines found none of the duplicates above, because their names and shapes differed.
+
+Kept:
+
+- `link.chunkReader` repeats the eight lines of `wire.Reader.ReadVarint`. It runs for every frame, and its other methods differ.
+- `LightClient`, `SharedSocket` and the sharing of a `HostStack` serve only simulations, but stay in `tunnel`, whose unexported parts they need.
+
 ## Open
 
-No metric or log shows the dropped-message counters of `clock`, `controlplane`, the spacecraft's modem and the simulated channel.
+- No metric or log shows the dropped-message counters of the spacecraft's modem and the simulated channel.
+- "Hold" names a stream's restart hold, a route's lease time, and several batching delays.
+- The rules of a restart hold are in three files: `custody/hold.go`, `shard/holds.go` and `edge/dial.go`.
+- Only a comment requires `preserveStream` before a stream is modified outside `updateStream`. A missed call would put later state into a snapshot.
 
 ## The load of the cluster change tests
 

@@ -19,7 +19,7 @@ const (
 	stallTimeout = 350 * time.Millisecond
 	// A device that still sends here takeoverTimeout into a suspension has not been taken over.
 	takeoverTimeout = 2 * time.Second
-	// A gateway that starts, resumes or regains quorum reconnects to the others one by one, so it adopts no device during settleDuration.
+	// A gateway that starts, resumes or regains quorum reconnects to the others one by one, so it adopts none of their devices during settleDuration.
 	settleDuration = time.Second
 	// verifyInterval bounds the effect of a lost shard.NoticeDeviceLost.
 	verifyInterval = 30 * time.Second

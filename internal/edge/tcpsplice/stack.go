@@ -46,6 +46,7 @@ type Config struct {
 	PeerTimeout time.Duration
 	// GapTimeout, if not 0, resets a rebuilt connection whose peer sends only beyond Progress.Saved for that
 	// long. The bytes before were then acknowledged and lost with a disk, so the peer never retransmits them.
+	// It is off by default, because a replicated log loses no such byte. Set it on a spacecraft. See journal/spacecraft-restart.md.
 	GapTimeout time.Duration
 
 	// Output gets packets for one peer, and must not retain them. It is called concurrently
