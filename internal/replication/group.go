@@ -32,9 +32,10 @@ type group struct {
 	node      *raft.RawNode
 	isDropped bool
 
-	// unstable holds payloads from their proposal or arrival until they are durable.
-	unstable, arrived map[position][]byte
-	damaged           map[uint64]*damagedPayload
+	// arrived holds payloads until Raft has their entries written, and unstable until those are durable.
+	arrived  map[position][]byte
+	unstable map[position]*unstablePayload
+	damaged  map[uint64]*damagedPayload
 	// writtenVote and writtenLast include the writes that are not yet durable.
 	writtenVote vote
 	writtenLast position
@@ -63,6 +64,9 @@ type proposal struct {
 	done          func(any, error)
 }
 
+// unstablePayload belongs to the latest write of an entry. Raft can replace and restore an entry whose first write is pending.
+type unstablePayload struct{ data []byte }
+
 // pendingWrite holds the messages that may be sent once a write is durable.
 type pendingWrite struct {
 	responses []*raftpb.Message
@@ -72,7 +76,7 @@ type pendingWrite struct {
 func (h *Host) addGroup(id fleet.GroupID, stored *storage) *group {
 	g := &group{
 		host: h, id: id, storage: stored, uploads: map[uint64]*upload{}, reportedIndexes: map[uint64]position{},
-		unstable: map[position][]byte{}, arrived: map[position][]byte{}, damaged: map[uint64]*damagedPayload{},
+		unstable: map[position]*unstablePayload{}, arrived: map[position][]byte{}, damaged: map[uint64]*damagedPayload{},
 		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*answer{}},
 	}
 	g.machine, h.groups[id], h.sortedGroups = h.config.NewStateMachine(id, g), g, nil
@@ -98,7 +102,7 @@ func (g *group) startRaft() {
 	g.suspectLeader()
 }
 
-// deleteReplica deletes the replica.
+// deleteReplica requires that no write is pending. A checkpoint omits the replica from now on, so its entries could not be replayed.
 func (g *group) deleteReplica() {
 	g.stopLeading()
 	g.writeRecord(record{IsDropped: true}, nil, func(wal.Location) {})
@@ -199,7 +203,8 @@ func (g *group) writeEntries(request *raftpb.Message) {
 		if len(payload) != entry.countPayloadBytes() {
 			panic(fmt.Sprintf("group %d: entry %v has %d payload bytes, expected %d", g.id, entry.Position, len(payload), entry.countPayloadBytes()))
 		}
-		g.unstable[entry.Position], g.writtenLast = payload, entry.Position
+		unstable := &unstablePayload{payload}
+		g.unstable[entry.Position], g.writtenLast = unstable, entry.Position
 		if len(payload) > 0 {
 			g.lastPayloadIndex = entry.Position.Index
 		}
@@ -207,7 +212,10 @@ func (g *group) writeEntries(request *raftpb.Message) {
 			if !g.storage.appendEntry(entry, location) {
 				panic(fmt.Sprintf("group %d: entry %v does not continue the log at %v", g.id, entry.Position, g.storage.getLast()))
 			}
-			if delete(g.unstable, entry.Position); len(payload) > 0 {
+			if g.unstable[entry.Position] == unstable {
+				delete(g.unstable, entry.Position)
+			}
+			if len(payload) > 0 {
 				g.host.cache.addPayload(location, payload)
 			}
 		})
@@ -220,8 +228,8 @@ func (g *group) writeEntries(request *raftpb.Message) {
 }
 
 func (g *group) findUnstablePayload(at position) []byte {
-	if payload := g.unstable[at]; payload != nil {
-		return payload
+	if unstable := g.unstable[at]; unstable != nil {
+		return unstable.data
 	}
 	return g.arrived[at]
 }

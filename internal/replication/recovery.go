@@ -170,7 +170,9 @@ func (g *group) handleAnswer(from uint64, reply *answer) {
 	g.recovery.maxCommit = max(g.recovery.maxCommit, reply.Commit)
 	isExcluded := !slices.Contains(reply.Members.listAll(), g.host.id) && !slices.Contains(g.listPlacedIDs(), g.host.id)
 	if reply.IsLeader && isExcluded && reply.Term >= g.storage.Vote.Term && reply.PlacementEpoch == g.host.placements[g.id].Epoch {
-		g.deleteReplica()
+		if g.lastWrite == nil { // Otherwise a later answer deletes it.
+			g.deleteReplica()
+		}
 		return
 	}
 	if match := reply.Match; reply.IsLeader {

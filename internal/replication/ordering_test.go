@@ -1,0 +1,72 @@
+package replication
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// receiveAppend gives g one entry from a leader of leaderTerm, and starts its write.
+func receiveAppend(g *group, leaderTerm uint64, previous position, entryTerm uint64, payload []byte) logEntry {
+	entry := logEntry{
+		Position: position{Term: entryTerm, Index: previous.Index + 1},
+		Data:     append(binary.AppendUvarint(nil, uint64(len(payload))), encodeCommand(entryTerm, 0)...),
+	}
+	g.receiveMessage(computeRaftID("gateway-0"), &message{
+		Raft:     &raftMessage{Type: raftpb.MsgApp, Term: leaderTerm, LogTerm: previous.Term, Index: previous.Index, Entries: []logEntry{entry}},
+		payloads: [][]byte{payload},
+	})
+	g.processReady()
+	return entry
+}
+
+func TestCheckpointDuringDeletionOfAReplicaKeepsOtherGroups(t *testing.T) {
+	c := startCluster(t, 1, 2)
+	c.commitCommands(1, 10, 30000, false)
+	c.requireConvergence()
+	node := c.nodes[2]
+	node.isIsolated = true
+	host, g, expectedLast := node.host, node.host.groups[0], node.host.groups[1].storage.getLast()
+	c.setReplicas(0, 0, 1)
+	exclusion := &answer{Nonce: g.recovery.nonce, IsLeader: true, Term: g.writtenVote.Term, PlacementEpoch: c.placements[0].Epoch}
+
+	receiveAppend(g, g.writtenVote.Term, g.writtenLast, g.writtenVote.Term, nil)
+	g.handleAnswer(computeRaftID("gateway-0"), exclusion)
+	host.startCheckpoint()
+	c.RunFor(time.Second)
+	if !g.isDropped {
+		g.handleAnswer(computeRaftID("gateway-0"), exclusion)
+		c.RunFor(time.Second)
+	}
+	c.crashNodes(node)
+	c.startNodes(node)
+
+	if last := node.host.groups[1].storage.getLast(); last != expectedLast || node.host.groups[0] != nil {
+		c.failTest("group 1 ends at %v, expected %v and no replica of group 0", last, expectedLast)
+	}
+}
+
+// Raft can replace an entry and restore it while all three writes are pending, and can elect this node meanwhile.
+func TestRestoredEntryIsSentWithItsOwnPayload(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	node := c.nodes[2]
+	node.isIsolated = true
+	g := node.host.groups[0]
+	term, previous, expectedPayload := g.writtenVote.Term, g.writtenLast, buildPayload(1, 100)
+
+	entry := receiveAppend(g, term, previous, term, expectedPayload)
+	receiveAppend(g, term+1, previous, term+1, buildPayload(2, 100))
+	outbound := &message{Raft: &raftMessage{Index: previous.Index, Entries: []logEntry{entry}}}
+	g.lastWrite.callbacks = append(g.lastWrite.callbacks, func() {
+		g.attachPayloads(node.host.addPeer("gateway-1"), &appendQueue{messages: []*message{outbound}})
+	})
+	receiveAppend(g, term+2, previous, term, expectedPayload)
+	c.RunFor(time.Second)
+
+	if !bytes.Equal(outbound.payloads[0], expectedPayload) || len(g.unstable) != 0 {
+		t.Fatalf("sent payload %.8x with %d unstable payloads left, expected %.8x and 0", outbound.payloads[0], len(g.unstable), expectedPayload)
+	}
+}
