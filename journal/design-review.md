@@ -46,6 +46,7 @@ As in the first round, `deadcode -test` reported nothing, and the search for rep
 Kept:
 
 - `link.chunkReader` repeats the eight lines of `wire.Reader.ReadVarint`. It runs for every frame, and its other methods differ.
+  `wire.packedReader` is a third reader, because its results must alias a string.
 - `LightClient`, `SharedSocket` and the sharing of a `HostStack` serve only simulations, but stay in `tunnel`, whose unexported parts they need.
 
 ## Open
