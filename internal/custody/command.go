@@ -85,6 +85,8 @@ type MarkDelivered struct {
 type Detach struct {
 	Stop            Stop
 	Delivered, Sent uint64
+	// IsRefusal makes the command do nothing if an edge has attached to the stream since it was opened.
+	IsRefusal bool `cbor:",omitempty"`
 }
 
 // Release raises the send limit. BootID is the peer's boot in the current session.

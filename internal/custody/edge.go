@@ -88,7 +88,7 @@ func (t *transaction) savePayload(stream *Stream, buffer *Buffer, offset uint64)
 }
 
 func (t *transaction) attachEdge(stream *Stream, command *Attach, ownerEpoch uint64) {
-	stream.OwnerEpoch = max(stream.OwnerEpoch, ownerEpoch)
+	stream.OwnerEpoch, stream.WasAttached = max(stream.OwnerEpoch, ownerEpoch), true
 	switch {
 	case command.Connection == nil:
 	case stream.IsDetached || stream.In.IsCut:
@@ -115,6 +115,9 @@ func (t *transaction) markDelivered(stream *Stream, command MarkDelivered) {
 }
 
 func (t *transaction) detachEdge(stream *Stream, command Detach) {
+	if command.IsRefusal && stream.WasAttached {
+		return
+	}
 	in := &stream.In
 	t.markDelivered(stream, MarkDelivered{Offset: command.Delivered, IsComplete: command.Stop == StopComplete})
 	if stream.IsDetached {

@@ -20,6 +20,8 @@ type Stream struct {
 	Connection                []byte `cbor:",omitempty"`
 	OwnerEpoch                uint64 `cbor:",omitempty"`
 	IsEstablished, IsDetached bool   `cbor:",omitempty"`
+	// WasAttached says that an Attach command has been applied.
+	WasAttached bool `cbor:",omitempty"`
 
 	// State, Reason and EndedAt are kept on the ground only.
 	State                       State

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -66,7 +67,10 @@ func (h *Host) StartOpen(request OpenRequest, done func(*Handle, error)) {
 	// The call outlives its timeout, because a stream that is committed after it was refused must be cancelled.
 	timeout := h.newQuorumTimer(call.Spacecraft, func() {
 		done(nil, h.refuseLocally(call.Spacecraft, buildRefusalEvent(&open.Spec, open.Engineer), ReasonNoQuorum))
-		done = func(handle *Handle, _ error) { handle.closeUnclaimed(request.Key == "" || request.Connection != nil) }
+		done = func(handle *Handle, _ error) {
+			isOwnSYN := handle != nil && request.Connection != nil && bytes.Equal(handle.info.Connection, request.Connection)
+			handle.closeUnclaimed(request.Key == "" || isOwnSYN)
+		}
 	})
 	timeout.start()
 	options := rpc.Options{Timeout: 20 * h.getCallOptions().Timeout}

@@ -94,6 +94,7 @@ func (q *queueLeader) removeWriter(number uint64) {
 		q.setReservedBytes(w, 0)
 		delete(q.credit.writers, number)
 		delete(q.credit.starved, number)
+		q.trackOrphan(number)
 	}
 }
 

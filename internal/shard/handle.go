@@ -263,7 +263,8 @@ func (h *Handle) closeUnclaimed(isUnreachable bool) {
 	switch {
 	case h == nil:
 	case isUnreachable:
-		h.StartDetach(Detachment{Stop: custody.StopReset}, func(error) {})
+		// A repeat of the refused SYN may have established the connection meanwhile.
+		h.sendCommand(custody.Command{Detach: &custody.Detach{Stop: custody.StopReset, IsRefusal: true}}, func(error) { h.closeOnLoop() })
 	default:
 		h.closeOnLoop()
 		// The device's next owner may have listed its connections before this one was committed.

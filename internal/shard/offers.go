@@ -23,6 +23,9 @@ type offerState struct {
 	tombstones  recentSet
 	sendTimer   loop.Timer
 	repeatTimer loop.Timer
+	// orphans has, for each connection without an attachment, when it is next offered.
+	orphans     map[uint64]time.Duration
+	orphanTimer loop.Timer
 }
 
 type offer struct {
@@ -35,10 +38,14 @@ func (q *queueLeader) initializeOffers() {
 		waiting: map[uint64]*offer{}, tombstones: recentSet{capacity: maxTombstoneCount},
 		sendTimer:   q.newTimer(func() { q.sendOffers(false) }),
 		repeatTimer: q.newTimer(func() { q.sendOffers(true) }),
+		orphanTimer: q.newTimer(q.offerOrphans),
 	}
 	q.holds = holdState{timer: q.newTimer(q.updateHolds), renewedAt: q.host.config.Loop.Now()}
 	for _, stream := range q.queue.ListStreams(q.needsConnection) {
 		q.updateOffer(stream.ID.Number, stream)
+	}
+	for _, stream := range q.queue.ListStreams(q.isOrphan) {
+		q.trackOrphan(stream.ID.Number)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"passvpn/internal/fleet"
 	"passvpn/internal/link"
 	"passvpn/internal/loop"
+	"passvpn/internal/plan"
 	"passvpn/internal/replication"
 	"passvpn/internal/rpc"
 )
@@ -19,38 +20,56 @@ type localGroup struct {
 	loop    loop.Loop
 	machine replication.StateMachine
 	store   link.Store
+	// isDeposed keeps proposals from committing.
+	isDeposed bool
 }
 
 func (g *localGroup) Propose(command, _ []byte, done func(any, error)) {
+	if g.isDeposed {
+		return
+	}
 	g.loop.Post(func() { done(g.machine.Apply(replication.Entry{Command: command}), nil) })
 }
 
 func (g *localGroup) Start(_ *fleet.Spacecraft, _ fleet.Fence, store link.Store) { g.store = store }
 func (g *localGroup) Stop(fleet.SpacecraftID)                                    {}
 
-func TestStreamThatEndsUnconnectedDoesNotLetItsSuccessorOvertake(t *testing.T) {
-	scheduler := loop.NewScheduler(1)
-	group := &localGroup{loop: scheduler.NewLoop()}
-	registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}})
-	host := NewHost(Config{
-		Loop: group.loop, Router: rpc.NewRouter(rpc.Config{Loop: group.loop, Random: scheduler.Random}), Random: scheduler.Random,
-		Clock: fleet.ClockFunc(func() fleet.Time { return 1 }), Links: group, BootID: 1,
+// localLeader is the only replica of a shard, on a virtual clock.
+type localLeader struct {
+	*Host
+	*loop.Scheduler
+	group   *localGroup
+	offered []uint64
+}
+
+// startLocalLeader starts a gateway if bootID is 0, and otherwise a spacecraft.
+func startLocalLeader(bootID uint64) *localLeader {
+	l := &localLeader{Scheduler: loop.NewScheduler(1)}
+	l.group = &localGroup{loop: l.NewLoop()}
+	registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Groups: []fleet.Placement{{}, {Group: 1}}})
+	l.Host = NewHost(Config{
+		Name: "node", Loop: l.group.loop, Router: rpc.NewRouter(rpc.Config{Name: "node", Loop: l.group.loop, Random: l.Random}), Random: l.Random,
+		Clock: fleet.ClockFunc(func() fleet.Time { return 1 }), Links: l.group, BootID: bootID,
 		GetRegistry: func() *fleet.Registry { return registry }, GetFreeBytes: func() uint64 { return 1 << 30 },
-		GetMaxClockLag: func() time.Duration { return 0 },
+		GetMaxClockLag: func() time.Duration { return 0 }, GetPlan: func() *plan.Plan { return &plan.Plan{} },
 	})
-	var offered []uint64
-	host.SetNoticeHandler(func(notice Notice) { offered = append(offered, notice.Stream.Number) })
-	group.machine = host.NewStateMachine(1, group)
-	group.machine.StartLeading(fleet.Fence{Term: 1})
-	scheduler.RunFor(time.Second)
-	group.store.StartSession(custody.PeerBoot{})
+	l.SetNoticeHandler(func(notice Notice) { l.offered = append(l.offered, notice.Stream.Number) })
+	l.group.machine = l.NewStateMachine(1, l.group)
+	l.group.machine.StartLeading(fleet.Fence{Term: 1})
+	l.RunFor(time.Second)
+	return l
+}
+
+func TestStreamThatEndsUnconnectedDoesNotLetItsSuccessorOvertake(t *testing.T) {
+	l := startLocalLeader(1)
+	l.group.store.StartSession(custody.PeerBoot{})
 	spec := &custody.Spec{Lifetime: time.Hour, ConnectDeadline: 1 << 60}
 	for _, report := range []custody.Report{{Number: 4, After: 2, Stop: custody.StopStateLost}, {Number: 6, After: 4}, {Number: 2}} {
 		report.Spec = spec
-		group.store.SaveReports([]custody.Report{report})
-		scheduler.RunFor(200 * time.Millisecond)
+		l.group.store.SaveReports([]custody.Report{report})
+		l.RunFor(200 * time.Millisecond)
 	}
-	if expected := []uint64{2, 6}; !slices.Equal(offered, expected) {
-		t.Errorf("offered streams are %v, expected %v", offered, expected)
+	if expected := []uint64{2, 6}; !slices.Equal(l.offered, expected) {
+		t.Errorf("offered streams are %v, expected %v", l.offered, expected)
 	}
 }

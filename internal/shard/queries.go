@@ -82,8 +82,7 @@ func (r *replica) handleGetStream(call *rpc.Incoming[getStreamRequest, streamRep
 	call.OnCancel(r.waitForStream(call.Request.Stream, func() bool {
 		switch q, stream := r.findStream(call.Request.Stream); {
 		case stream == nil:
-			// A deposed leader cannot commit the barrier, so it never denies a newer stream.
-			r.runAfterBarrier(func() { call.Reply(replyNotFound, nil) })
+			r.denyStream(call.Reply)
 		case call.Request.AwaitsOutcome && !stream.State.IsOutcome():
 			return false
 		default:

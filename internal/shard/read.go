@@ -110,6 +110,8 @@ func (r *replica) handleRead(call *rpc.Incoming[readRequest, failure]) {
 				return false
 			}
 			call.ReplyWithPrefix(0, parts)
+		case reason == failure(custody.FailureNotFound): // See denyStream.
+			r.runAfterBarrier(func() { call.Reply(reason, nil) })
 		case reason != 0 || call.Request.IsProbe:
 			call.Reply(reason, nil)
 		default:

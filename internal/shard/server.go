@@ -50,6 +50,12 @@ func (r *replica) findStream(id fleet.StreamID) (*queueLeader, *custody.Stream) 
 	return q, stream
 }
 
+// denyStream replies that a stream does not exist. A deposed leader cannot commit
+// the barrier, so it never denies a newer stream, whose connection would be reset.
+func (r *replica) denyStream(send func(streamReply, []byte)) {
+	r.runAfterBarrier(func() { send(replyNotFound, nil) })
+}
+
 func (q *queueLeader) buildStatusReply(w *writer) streamReply {
 	if w.isRefusalPending() {
 		return streamReply{}
@@ -140,7 +146,7 @@ func buildRefusalEvent(spec *custody.Spec, engineer fleet.EngineerID) custody.Ev
 func (r *replica) handleAppend(call *appendCall) {
 	q, stream := r.findStream(call.Request.Attachment.Stream)
 	if stream == nil {
-		call.Reply(replyNotFound, nil)
+		r.denyStream(call.Reply)
 		return
 	}
 	w := q.attachWriter(stream, call.Request.Attachment.Credit)
@@ -182,7 +188,7 @@ func (r *replica) handleWatch(call *rpc.Incoming[watchRequest, streamReply]) {
 	key := call.Request.Attachment
 	q, stream := r.findStream(key.Stream)
 	if stream == nil {
-		call.Reply(replyNotFound, nil)
+		r.denyStream(call.Reply)
 		return
 	}
 	w := q.attachWriter(stream, key.Credit)

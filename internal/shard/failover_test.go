@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/rpc"
+)
+
+func TestOnlyACurrentLeaderDeniesAStream(t *testing.T) {
+	for isDeposed, expectedCount := range map[bool]int{false: 4, true: 0} {
+		l, id, denialCount := startLocalLeader(0), fleet.StreamID{Spacecraft: 1, Number: 2}, 0
+		l.group.isDeposed = isDeposed
+		countDenial := func(_ streamReply, err error) {
+			if errors.Is(err, ErrNotFound) {
+				denialCount++
+			}
+		}
+		key := attachmentKey{Stream: id}
+		callForStream(l.Host, id, methodWatch, watchRequest{Attachment: key}, rpc.Options{}, countDenial)
+		callForStream(l.Host, id, methodAppend, appendRequest{Attachment: key}, rpc.Options{}, countDenial)
+		callForStream(l.Host, id, methodGetStream, getStreamRequest{Stream: id}, rpc.Options{}, countDenial)
+		l.StartRead(id, 0, func(_ []byte, err error) { countDenial(streamReply{}, err) })
+		if l.RunFor(time.Second); denialCount != expectedCount {
+			t.Errorf("with isDeposed %t, denialCount is %d, expected %d", isDeposed, denialCount, expectedCount)
+		}
+	}
+}
+
+func (l *localLeader) commitCommand(number uint64, command custody.Command) {
+	l.replicas[1].queues[1].proposeCommand(number, command, nil, nil)
+	l.RunFor(time.Second)
+}
+
+// openConnection commits a SYN of device 1, which this node owns, without attaching to its stream.
+func (l *localLeader) openConnection() fleet.StreamID {
+	l.StartClaimDevice(DeviceClaim{Device: 1}, func(custody.DeviceOwner, error) {})
+	l.commitCommand(0, custody.Command{Open: &custody.Open{Spec: custody.Spec{Lifetime: time.Hour}, Device: 1, Connection: []byte("record")}})
+	return fleet.StreamID{Spacecraft: 1, Number: 2}
+}
+
+func TestConnectionWithoutAnEdgeIsOfferedToTheOwner(t *testing.T) {
+	for _, changesLeader := range []bool{false, true} {
+		l := startLocalLeader(0)
+		id := l.openConnection()
+		var handle *Handle
+		l.StartAttach(id, 0, func(attached *Handle, _ error) { handle = attached })
+		if l.RunFor(time.Minute); len(l.offered) > 0 {
+			t.Fatalf("offered streams are %v, expected none while attached", l.offered)
+		}
+		handle.Close()
+		if l.RunFor(time.Second); changesLeader {
+			l.group.machine.StopLeading()
+			l.group.machine.StartLeading(fleet.Fence{Term: 2})
+		}
+		if l.RunFor(2 * orphanOfferDelay); !slices.Contains(l.offered, id.Number) {
+			t.Errorf("with changesLeader %t, offered streams are %v, expected %d", changesLeader, l.offered, id.Number)
+		}
+	}
+}
+
+func TestLateRefusalEndsOnlyAConnectionThatNoEdgeTookOver(t *testing.T) {
+	for _, isAttached := range []bool{false, true} {
+		l := startLocalLeader(0)
+		id := l.openConnection()
+		if isAttached {
+			l.commitCommand(id.Number, custody.Command{Attach: &custody.Attach{}})
+		}
+		l.commitCommand(id.Number, custody.Command{Detach: &custody.Detach{Stop: custody.StopReset, IsRefusal: true}})
+		if isDetached := l.replicas[1].machine.GetStream(id).IsDetached; isDetached == isAttached {
+			t.Errorf("with isAttached %t, IsDetached is %t", isAttached, isDetached)
+		}
+	}
+}
