@@ -135,7 +135,7 @@ func (t *transaction) settleUplinkState(stream *Stream) {
 		t.setState(stream, out.Cut, stream.Reason)
 	case out.Cut != "":
 		t.setState(stream, StateUnconfirmed, stream.Reason)
-	case out.Stop == StopCut && out.End == EndReset && out.Saved == 0:
+	case (out.Stop == StopCut || out.Stop == StopReset) && out.End == EndReset && out.Saved == 0:
 		t.setState(stream, StateCancelled, "")
 	case out.Stop == StopCut:
 		t.setState(stream, StateExpired, stopReasons[out.Stop])

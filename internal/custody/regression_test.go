@@ -108,3 +108,15 @@ func TestP5LaggingClockOnBoardExpiresNothingEarly(t *testing.T) {
 		pair.now++
 	}
 }
+
+func TestAbortBeforeTheFirstByteIsCancelledAfterThePayloadAccepted(t *testing.T) {
+	p := newTestPair(t)
+	number := p.ground.openStream(0)
+	p.ground.release(number, 0)
+	p.exchangeReports(number)
+	p.ground.apply(number, Command{Detach: &Detach{Stop: StopReset}}, 0)
+	p.exchangeReports(number)
+	p.space.apply(number, Command{Detach: &Detach{Stop: StopComplete}}, 0)
+	p.exchangeReports(number)
+	p.requireState(number, StateCancelled, 0, 0)
+}
