@@ -2,7 +2,7 @@
 
 Each use of a library was read by someone who had not written it, and each documented limit was checked for a default that loses or leaks data.
 The relevant source of flynn/noise and gVisor, and wireguard-go's key rotation, were read beside ours. Raft, TLS, fsync and the rest of
-WireGuard were checked against their documented rules only.
+WireGuard were checked against their documented rules only, and [later against their source](#second-review-against-the-source).
 
 ## Fixed
 
@@ -51,3 +51,37 @@ Eighty new simulator seeds passed, with 61 damaged spacecraft disks. The marker 
 | Only the last level of a new data directory was synced | `vfs.CreateDirectories` syncs each |
 | `connect` forgot a connection's unsaved bytes once both ends had sent their FIN | The relay lasts until they are acknowledged |
 | Three empty gateways started from the first registry again, with its revoked tokens | See [restore](restore.md) |
+
+## Second review, against the source
+
+This one read Raft 3.7.0's `raft.go`, `rawnode.go`, `log.go` and `log_unstable.go` beside `replication` and `wal`. Of the other libraries it read single functions:
+gVisor's congestion control and loss detection, wireguard-go's initiation and cookie code, TLS key updates, and `runtime.GOMAXPROCS`. fsync and O_DIRECT were not checked against kernel source.
+Each fix has a test that failed before it.
+
+| Finding | Change |
+|---|---|
+| A checkpoint omitted a replica whose deletion had begun, while its last entries were still being written. At the next start those entries continued no log, so the gateway **erased the logs of all its groups** | A replica is deleted only when it has no pending write. Delaying the checkpoint instead would deadlock on a full disk |
+| With asynchronous writes, Raft can replace an entry and restore it while all three writes are pending, and two peers can elect the node before its own vote is durable. The first write's completion dropped the payload from memory, so the leader **sent the replacement's payload** if the lengths were equal | Only an entry's latest write drops its payload |
+| 16,384 TCP connections of a customer evicted its idempotency keys, so a repeated `send` ran its command twice | API streams are evicted as a class of their own. Evicting connections first was rejected: with a history full of keys, a connection's record would vanish as it ended |
+
+The random fault tests had found neither race. Both need several rare events within one slow write, so their tests deliver the messages directly.
+
+### No mismatch found
+
+- **Small records first.** A group is one stream of the log, and a small record takes its predecessors along, so Raft's order holds. A torn batch is cut to a prefix, which is a prefix of each stream.
+- **Faster elections.** `ForgetLeader` is unsafe only with lease-based reads, which we do not use. Ignoring an isolated leader's append is message loss to Raft.
+- **Inline writes.** `crypto/tls` writes from a read for alerts and key updates, under the writer's lock. Our socket's `Write` never blocks, so neither does the loop.
+- **Skipped ACKs.** gVisor grows its window by segments acknowledged, not by ACKs. An ACK with a SACK block is never skipped.
+- **Cheaper handshakes.** The cached secret belongs to one handshake, and `crypto/ecdh` still rejects low-order points.
+- **Short headers and preloaded frames.** The nonce is the whole 64-bit frame number from one counter. A wrong expansion fails authentication, and the replay window moves only after it.
+- **Pass-through.** Buffered bytes count as saved only through a committed ACK, and only below a committed read limit.
+- **Suspended streams.** Each wakeup is registered under the lock that guards its condition.
+- **GOMAXPROCS.** A change stops the world once, and `SetDefaultGOMAXPROCS` restores the cgroup's limit. None of our code sizes anything by it.
+
+### Open
+
+- An event reader is not told that it has missed evicted events, and a customer may have twice as many streams as a shard has events.
+- The listeners of `connect` admit every local user, as those of `ssh -D` do.
+- `crypto/tls` never starts a key update, so a long-lived bulk connection passes RFC 8446's limit of 2^24.5 records (about 390 GB) for one AES-GCM key. A link session has no limit either.
+  Nonces do not repeat; the distinguishing bound rises from 2^-57 to about 2^-41 at 100 TB.
+- No command rotates the keys that gateways share.

@@ -95,7 +95,7 @@ func (t *transaction) addEvent(event Event) {
 	log.Count += len(events) - len(log.ByCustomer[event.Customer])
 	log.ByCustomer[event.Customer] = events
 	if log.Count > MaxHistoryCount {
-		customer := findLargestCustomer(log.ByCustomer, func(events []wire.Packed) int { return len(events) })
+		customer := findLargestOwner(log.ByCustomer, func(events []wire.Packed) int { return len(events) })
 		log.ByCustomer[customer] = log.ByCustomer[customer][1:]
 		log.Count--
 	}

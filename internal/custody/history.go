@@ -58,26 +58,38 @@ func hasLowerKey(a, b *finishedStream) bool {
 	return a.engineer < b.engineer || a.engineer == b.engineer && a.key < b.key
 }
 
-// history indexes the finished streams by customer and age.
+// historyClass is a customer's ID and, in the lowest bit, whether a client chose the stream's key.
+// The largest class loses its oldest stream, so that TCP connections cannot evict a few idempotency keys.
+type historyClass uint64
+
+func (f *finishedStream) getClass() historyClass {
+	class := historyClass(f.customer) << 1
+	if f.key != "" && f.key[0] != 0 { // A gateway's own keys start with a NUL.
+		class++
+	}
+	return class
+}
+
+// history indexes the finished streams by class and age.
 type history struct {
 	streams *btree.BTreeG[*finishedStream]
-	counts  map[fleet.CustomerID]int
+	counts  map[historyClass]int
 }
 
 func newHistory() history {
 	return history{
 		streams: btree.NewG(treeDegree, func(a, b *finishedStream) bool {
 			return cmp.Or(
-				cmp.Compare(a.customer, b.customer), cmp.Compare(a.endedAt, b.endedAt),
+				cmp.Compare(a.getClass(), b.getClass()), cmp.Compare(a.endedAt, b.endedAt),
 				cmp.Compare(a.spacecraft, b.spacecraft), cmp.Compare(a.number, b.number)) < 0
 		}),
-		counts: map[fleet.CustomerID]int{},
+		counts: map[historyClass]int{},
 	}
 }
 
 func (m *Machine) insertFinished(record *finishedStream) {
 	queue := m.GetQueue(record.spacecraft)
-	m.history.counts[record.customer]++
+	m.history.counts[record.getClass()]++
 	m.history.streams.ReplaceOrInsert(record)
 	if queue.finished.ReplaceOrInsert(record); record.key != "" {
 		queue.finishedByKey.ReplaceOrInsert(record)
@@ -86,7 +98,7 @@ func (m *Machine) insertFinished(record *finishedStream) {
 
 func (m *Machine) deleteFinished(record *finishedStream) {
 	queue := m.GetQueue(record.spacecraft)
-	m.history.counts[record.customer]--
+	m.history.counts[record.getClass()]--
 	m.history.streams.Delete(record)
 	queue.finished.Delete(record)
 	queue.finishedByKey.Delete(record)
@@ -149,8 +161,12 @@ func (t *transaction) packFinishedStreams() {
 	}
 	for t.history.streams.Len() > MaxHistoryCount {
 		var oldest *finishedStream
-		customer := findLargestCustomer(t.history.counts, func(count int) int { return count })
-		t.history.streams.AscendGreaterOrEqual(&finishedStream{customer: customer}, func(record *finishedStream) bool {
+		class := findLargestOwner(t.history.counts, func(count int) int { return count })
+		lowerBound := &finishedStream{customer: fleet.CustomerID(class >> 1)}
+		if lowerBound.getClass() != class {
+			lowerBound.key = "any client key"
+		}
+		t.history.streams.AscendGreaterOrEqual(lowerBound, func(record *finishedStream) bool {
 			oldest = record
 			return false
 		})
@@ -158,11 +174,11 @@ func (t *transaction) packFinishedStreams() {
 	}
 }
 
-func findLargestCustomer[T any](values map[fleet.CustomerID]T, getSize func(T) int) (largest fleet.CustomerID) {
+func findLargestOwner[Owner cmp.Ordered, T any](values map[Owner]T, getSize func(T) int) (largest Owner) {
 	largestSize := -1
-	for customer, value := range values {
-		if size := getSize(value); size > largestSize || size == largestSize && customer < largest {
-			largest, largestSize = customer, size
+	for owner, value := range values {
+		if size := getSize(value); size > largestSize || size == largestSize && owner < largest {
+			largest, largestSize = owner, size
 		}
 	}
 	return largest
