@@ -66,6 +66,8 @@ segments beyond 32 KiB are dropped and counted. A writer may be only 32 KiB ahea
 - A Linux peer with neither SACK nor timestamps can wait out long retransmission timeouts after losses and crashes. At load
   average 100, one of 288 such transfers missed the test's 25 s timeout. In the traces every segment had been answered and the
   peer was silent; its timer state was not inspected.
+- A gVisor peer sends no SACK blocks after its own FIN, and netstack ignores duplicate ACKs without them. Each loss toward such a half-closed
+  client therefore costs a 200 ms timeout: 13 of 13 in a download at 0.2 % loss.
 - A gVisor peer whose first SYN is lost repeats the old timestamp, measures a 1 s round trip, and uses a 3 s timeout for a while.
 - If the peer closes completely while no edge runs, it answers the rebuild with a RST. What it received beyond the committed
   offset is then in doubt.
