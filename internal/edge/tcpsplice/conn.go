@@ -45,6 +45,8 @@ type Conn struct {
 	phase     phase
 	state     State
 	isAborted bool
+	// mayBeHalfOpen says that the peer may still hold the handshake that RestartHandshake abandoned.
+	mayBeHalfOpen bool
 	// stateChanged also signals changes of phase.
 	stateChanged, readable, writable signal
 

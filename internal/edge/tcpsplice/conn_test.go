@@ -317,3 +317,18 @@ func TestRunOfACKsOpensTheCongestionWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheSecondResetAfterARestartedHandshakeIsARefusal(t *testing.T) {
+	s := newScript(t, Config{})
+	conn, err := s.stack.Dial(s.stack.NewDialRecord(testFlow), 4096)
+	requireNoError(t, err)
+	first := s.waitForFlags(flagSYN)
+	conn.RestartHandshake()
+	for s.record.LocalISN = first.sequence; s.record.LocalISN == first.sequence; {
+		s.record.LocalISN = s.waitForFlags(flagSYN).sequence
+	}
+	for _, expected := range []error{nil, ErrRefused} {
+		s.sendSegments(s.buildSegment(flagRST|flagACK, 0, 0, ""))
+		expectEqual(t, "error", getState(conn).Err, expected)
+	}
+}

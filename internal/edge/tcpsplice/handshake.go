@@ -41,7 +41,7 @@ func (c *Conn) RestartHandshake() {
 	c.sendReset(0)
 	c.record = Record{Flow: c.record.Flow, IsActive: true, LocalISN: toSequence(c.record.LocalISN, math.MaxUint16), LocalTimestamp: c.getTimestamp()}
 	c.setPhase(phaseSYNSent)
-	c.probeDelay = 0
+	c.probeDelay, c.mayBeHalfOpen = 0, true
 	c.probePeer()
 }
 
@@ -85,6 +85,9 @@ func (c *Conn) handleInSYNSent(inbound *segment) {
 			reset := inbound.buildReset()
 			c.stack.sendSegment(&reset)
 		}
+	case inbound.hasFlag(flagRST) && c.mayBeHalfOpen:
+		// A half-open connection that missed our RST answers a new SYN with its own, and ends. The timer repeats the SYN.
+		c.mayBeHalfOpen = false
 	case inbound.hasFlag(flagRST):
 		c.endConnection(ErrRefused, false)
 	case inbound.hasFlag(flagSYN):
