@@ -101,7 +101,7 @@ type UploadProgress struct {
 type Event struct {
 	Time time.Time `json:"time"`
 	// Kind is delivered, expired, cancelled, failed, unconfirmed, refused,
-	// delayed, reply_expired or datagram_expired.
+	// delayed, reply_expired, datagram_expired or events_dropped.
 	Kind   string `json:"kind"`
 	Reason string `json:"reason,omitempty"`
 	// StreamID is absent for a datagram or a refused connection.

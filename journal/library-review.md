@@ -56,13 +56,14 @@ Eighty new simulator seeds passed, with 61 damaged spacecraft disks. The marker 
 
 This one read Raft 3.7.0's `raft.go`, `rawnode.go`, `log.go` and `log_unstable.go` beside `replication` and `wal`. Of the other libraries it read single functions:
 gVisor's congestion control and loss detection, wireguard-go's initiation and cookie code, TLS key updates, and `runtime.GOMAXPROCS`. fsync and O_DIRECT were not checked against kernel source.
-Each fix has a test that failed before it.
+The tests of the first three fixes were seen to fail before them.
 
 | Finding | Change |
 |---|---|
 | A checkpoint omitted a replica whose deletion had begun, while its last entries were still being written. At the next start those entries continued no log, so the gateway **erased the logs of all its groups** | A replica is deleted only when it has no pending write. Delaying the checkpoint instead would deadlock on a full disk |
 | With asynchronous writes, Raft can replace an entry and restore it while all three writes are pending, and two peers can elect the node before its own vote is durable. The first write's completion dropped the payload from memory, so the leader **sent the replacement's payload** if the lengths were equal | Only an entry's latest write drops its payload |
 | 16,384 TCP connections of a customer evicted its idempotency keys, so a repeated `send` ran its command twice | API streams are evicted as a class of their own. Evicting connections first was rejected: with a history full of keys, a connection's record would vanish as it ended |
+| A customer may have twice as many streams as a shard has events, so even a following reader could miss expiries without notice | It gets `events_dropped`. The limit stays, because it bounds memory |
 
 The random fault tests had found neither race. Both need several rare events within one slow write, so their tests deliver the messages directly.
 
@@ -80,7 +81,7 @@ The random fault tests had found neither race. Both need several rare events wit
 
 ### Open
 
-- An event reader is not told that it has missed evicted events, and a customer may have twice as many streams as a shard has events.
+- A key is still forgotten after 8,192 to 16,384 later API streams of a shard's only customer, and sooner on a shard with several busy ones.
 - The listeners of `connect` admit every local user, as those of `ssh -D` do.
 - `crypto/tls` never starts a key update, so a long-lived bulk connection passes RFC 8446's limit of 2^24.5 records (about 390 GB) for one AES-GCM key. A link session has no limit either.
   Nonces do not repeat; the distinguishing bound rises from 2^-57 to about 2^-41 at 100 TB.

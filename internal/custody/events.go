@@ -20,6 +20,29 @@ type eventLog struct {
 	ByCustomer   map[fleet.CustomerID][]wire.Packed
 	Count        int
 	LastSequence uint64
+	// LastEvicted holds, by buildReaderKey, the latest event that MaxHistoryCount removed.
+	LastEvicted map[uint64]wire.Packed `cbor:",omitempty"`
+}
+
+// buildReaderKey identifies an engineer's events or, for engineer 0, all of the customer's.
+func buildReaderKey(customer fleet.CustomerID, engineer fleet.EngineerID) uint64 {
+	return uint64(customer)<<32 | uint64(engineer)
+}
+
+// appendDropNotice appends an EventEventsDropped if an event of the reader with a sequence above after was evicted.
+func (l *eventLog) appendDropNotice(events []Event, readerKey, after uint64) []Event {
+	packed, hasEvicted := l.LastEvicted[readerKey]
+	if !hasEvicted {
+		return events
+	}
+	last := unpackEvent(packed)
+	if last.Sequence <= after {
+		return events
+	}
+	return append(events, Event{
+		Kind: EventEventsDropped, Shard: last.Shard, Sequence: last.Sequence, Time: last.Time, Customer: last.Customer, Engineer: last.Engineer,
+		Stream: fleet.StreamID{Spacecraft: last.Stream.Spacecraft}, PayloadAddress: last.PayloadAddress, Count: 1,
+	})
 }
 
 // BuildEvent returns an event about the stream, with the offsets of the direction that kind concerns.
@@ -96,6 +119,9 @@ func (t *transaction) addEvent(event Event) {
 	log.ByCustomer[event.Customer] = events
 	if log.Count > MaxHistoryCount {
 		customer := findLargestOwner(log.ByCustomer, func(events []wire.Packed) int { return len(events) })
+		evicted := log.ByCustomer[customer][0]
+		log.LastEvicted[buildReaderKey(customer, 0)] = evicted
+		log.LastEvicted[buildReaderKey(customer, unpackEvent(evicted).Engineer)] = evicted
 		log.ByCustomer[customer] = log.ByCustomer[customer][1:]
 		log.Count--
 	}
@@ -110,6 +136,7 @@ func (m *Machine) ListEvents(customer fleet.CustomerID, engineer fleet.EngineerI
 			continue
 		}
 		countBefore := len(selected)
+		selected = m.events.appendDropNotice(selected, buildReaderKey(owner, engineer), after)
 		start := sort.Search(len(events), func(index int) bool { return unpackEvent(events[index]).Sequence > after })
 		for index := start; index < len(events) && len(selected)-countBefore < limit; index++ {
 			if event := unpackEvent(events[index]); engineer == 0 || event.Engineer == engineer {

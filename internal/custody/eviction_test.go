@@ -23,3 +23,26 @@ func TestTCPConnectionsDoNotEvictAnIdempotencyKey(t *testing.T) {
 		t.Fatalf("the command's stream is %+v and the oldest connection's is %+v, expected only the first", command, oldest)
 	}
 }
+
+func TestP5ReaderIsToldOfEvictedEvents(t *testing.T) {
+	machine := NewMachine(1, false)
+	for index := range MaxHistoryCount + 2 {
+		machine.Apply(0, &Command{Now: 1, AddEvent: &Event{Kind: EventExpired, Customer: 1, Engineer: fleet.EngineerID(min(index+1, 3))}}, 0)
+	}
+	machine, err := RestoreMachine(1, false, machine.Snapshot()())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, reader := range []struct {
+		engineer                fleet.EngineerID
+		after, expectedSequence uint64
+		expectedKind            EventKind
+	}{{0, 0, 2, EventEventsDropped}, {0, 2, 3, EventExpired}, {1, 0, 1, EventEventsDropped}, {3, 0, 3, EventExpired}} {
+		if events := machine.ListEvents(1, reader.engineer, reader.after, 1); len(events) != 1 || events[0].Kind != reader.expectedKind || events[0].Sequence != reader.expectedSequence {
+			t.Errorf("reader %+v got %+v", reader, events)
+		}
+	}
+	if events := machine.ListEvents(2, 0, 0, 1); len(events) != 0 {
+		t.Errorf("customer 2 got %+v, expected no event", events)
+	}
+}

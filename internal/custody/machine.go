@@ -42,7 +42,7 @@ func NewMachine(shard fleet.GroupID, isOnBoard bool) *Machine {
 		shard: shard, isOnBoard: isOnBoard,
 		queues:      map[fleet.SpacecraftID]*Queue{},
 		devices:     map[fleet.DeviceID]DeviceOwner{},
-		events:      eventLog{ByCustomer: map[fleet.CustomerID][]wire.Packed{}},
+		events:      eventLog{ByCustomer: map[fleet.CustomerID][]wire.Packed{}, LastEvicted: map[uint64]wire.Packed{}},
 		connections: map[fleet.DeviceID]map[fleet.StreamID]*Stream{},
 		history:     newHistory(),
 	}

@@ -169,12 +169,13 @@ func TestBytesSavedWithoutTheTimeAgeFromWhenItIsKnown(t *testing.T) {
 }
 
 func TestEventLimitSparesOtherCustomers(t *testing.T) {
+	const dropNoticeCount = 1
 	machine := NewMachine(1, false)
 	for index := range MaxHistoryCount + 10 {
 		event := &Event{Kind: EventDelivered, Customer: fleet.CustomerID(min(index+1, 2))}
 		machine.Apply(uint64(index+1), &Command{Now: 1, AddEvent: event}, 0)
 	}
-	if quiet, total := len(machine.ListEvents(1, 0, 0, 10)), len(machine.ListEvents(0, 0, 0, 2*MaxHistoryCount)); quiet != 1 || total != MaxHistoryCount {
+	if quiet, total := len(machine.ListEvents(1, 0, 0, 10)), len(machine.ListEvents(0, 0, 0, 2*MaxHistoryCount)); quiet != 1 || total != MaxHistoryCount+dropNoticeCount {
 		t.Fatalf("customer 1 has %d events of %d", quiet, total)
 	}
 }

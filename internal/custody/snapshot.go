@@ -43,6 +43,7 @@ type queueSnapshot struct {
 func (m *Machine) Snapshot() (encode func() []byte) {
 	state := snapshot{PackedVersion: packedVersion, Devices: maps.Clone(m.devices), Events: m.events}
 	state.Events.ByCustomer = make(map[fleet.CustomerID][]wire.Packed, len(m.events.ByCustomer))
+	state.Events.LastEvicted = maps.Clone(m.events.LastEvicted)
 	recentEvents := map[fleet.CustomerID][]wire.Packed{}
 	for customer, events := range m.events.ByCustomer {
 		// mergePackedEvent modifies no older event.
@@ -94,6 +95,7 @@ func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machi
 	}
 	maps.Copy(machine.devices, state.Devices)
 	maps.Copy(machine.events.ByCustomer, state.Events.ByCustomer)
+	maps.Copy(machine.events.LastEvicted, state.Events.LastEvicted)
 	machine.events.Count, machine.events.LastSequence = state.Events.Count, state.Events.LastSequence
 	for _, saved := range state.Queues {
 		queue := machine.GetQueue(saved.Spacecraft)
@@ -124,7 +126,7 @@ func (s *snapshot) checkPackedEvents() error {
 	if s.PackedVersion != packedVersion {
 		return fmt.Errorf("%w: packed version %d, expected %d", wire.ErrMalformed, s.PackedVersion, packedVersion)
 	}
-	for _, events := range s.Events.ByCustomer {
+	for _, events := range append(slices.Collect(maps.Values(s.Events.ByCustomer)), slices.Collect(maps.Values(s.Events.LastEvicted))) {
 		for _, packed := range events {
 			if _, err := wire.Unpack[Event](packed); err != nil {
 				return err

@@ -178,6 +178,7 @@ const (
 	EventDelayed         EventKind = "delayed" // the estimate slipped to a later pass
 	EventReplyExpired    EventKind = "reply_expired"
 	EventDatagramExpired EventKind = "datagram_expired"
+	EventEventsDropped   EventKind = "events_dropped" // the reader has missed events up to this one's time
 )
 
 // Event is a durable notice to a sender. Sequence orders the events of one shard.
