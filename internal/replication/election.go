@@ -12,8 +12,8 @@ import (
 
 const (
 	// After this many ticks without a leader, a follower will vote for another.
-	leaderLeaseTicks = 7
-	// The first candidate waits one tick longer, and each further one this much again.
+	leaderLeaseTicks = 8
+	// The first candidate waits this much longer, and each further one as much again.
 	candidateSpacingTicks = 2
 	maxElectionBackoff    = 6
 	// A node whose disk takes longer than this for one batch does not lead.
@@ -54,7 +54,7 @@ func (g *group) runTick() {
 		return
 	}
 	_ = g.node.ForgetLeader() // fails only on a leader
-	if election.silentTicks >= leaderLeaseTicks+1+candidateSpacingTicks*g.findCandidateRank()+election.extraTicks {
+	if election.silentTicks >= leaderLeaseTicks+candidateSpacingTicks*(g.findCandidateRank()+1)+election.extraTicks {
 		election.attemptCount = min(election.attemptCount+1, maxElectionBackoff)
 		election.silentTicks, election.extraTicks = leaderLeaseTicks/2, g.host.config.Random.IntN(1<<election.attemptCount)
 		g.startCampaign()
@@ -108,6 +108,7 @@ func (h *Host) handleDisconnect(from transport.Peer) {
 	for _, g := range h.listGroups() {
 		if g.node != nil && g.election.lastLeader == computeRaftID(from.Name) {
 			g.suspectLeader()
+			g.election.silentTicks = max(g.election.silentTicks, leaderLeaseTicks+1) // The other followers need no time to notice.
 		}
 	}
 }
@@ -149,7 +150,6 @@ func (g *group) admitRaftMessage(from uint64, received *raftMessage) bool {
 			// Raft would keep this leader for up to 2 s more. The response ends its isolation if the path recovers first.
 			if g.node.BasicStatus().Lead == from {
 				g.suspectLeader()
-				g.election.silentTicks = leaderLeaseTicks - 1 // Followers that were only paused get a normal heartbeat in time.
 			}
 			if received.Type == raftpb.MsgHeartbeat {
 				g.sendMessage(from, &message{Raft: &raftMessage{Type: raftpb.MsgHeartbeatResp, Term: received.Term}})
