@@ -84,17 +84,18 @@ func (h *Host) startCheckpoint() {
 			usedBytes[location.Segment] += int64(location.Length)
 		}
 	}
-	parts := [][]byte{wire.Encode(&checkpoint{PeerNames: h.listNames(slices.Collect(maps.Keys(h.peers)))})}
-	var sizeBytes int
+	peers := wire.Encode(&checkpoint{PeerNames: h.listNames(slices.Collect(maps.Keys(h.peers)))})
+	encoders, sizeBytes := []func() []byte{func() []byte { return peers }}, 0
+	for _, id := range slices.Sorted(maps.Keys(builders)) {
+		buildImage := builders[id]
+		encoders = append(encoders, func() []byte {
+			part := wire.Encode(&checkpoint{Groups: map[fleet.GroupID]*image{id: buildImage()}})
+			sizeBytes += len(part)
+			return part
+		})
+	}
 	state.isRunning, state.writtenBytes = true, 0
-	h.log.WriteCheckpoint(func() [][]byte {
-		for _, id := range slices.Sorted(maps.Keys(builders)) {
-			part := wire.Encode(&checkpoint{Groups: map[fleet.GroupID]*image{id: builders[id]()}})
-			parts, sizeBytes = append(parts, part), sizeBytes+len(part)
-			delete(builders, id)
-		}
-		return parts
-	}, func(segment uint32) bool { return usedBytes[segment] > 0 }, func(err error) {
+	h.log.WriteCheckpoint(encoders, func(segment uint32) bool { return usedBytes[segment] > 0 }, func(err error) {
 		if state.isRunning, state.sizeBytes = false, int64(sizeBytes); err != nil {
 			h.config.Logger.Warn("checkpoint failed", "error", err)
 			h.countWrittenBytes(0, 0)

@@ -8,6 +8,8 @@ package vfs
 import (
 	"errors"
 	"io"
+	"iter"
+	"slices"
 )
 
 // FS is a directory. It is safe for concurrent use. A change of its entries is durable after SyncDirectory.
@@ -52,17 +54,19 @@ func (f AtomicFile) Load() ([]byte, error) {
 }
 
 // Save replaces the content durably. After a crash the file has the old or the new content.
-func (f AtomicFile) Save(data []byte) error { return f.SaveParts(data) }
+func (f AtomicFile) Save(data []byte) error { return f.SaveParts(slices.Values([][]byte{data})) }
 
 // SaveParts is Save for the concatenation of parts.
-func (f AtomicFile) SaveParts(parts ...[]byte) error {
+func (f AtomicFile) SaveParts(parts iter.Seq[[]byte]) error {
 	temporaryName := f.Name + ".new"
 	writer, err := f.FS.OpenWriter(temporaryName, 0)
 	if err != nil {
 		return err
 	}
-	for ; len(parts) > 0 && err == nil; parts = parts[1:] {
-		_, err = writer.Write(parts[0])
+	for part := range parts {
+		if _, err = writer.Write(part); err != nil {
+			break
+		}
 	}
 	if err := errors.Join(err, writer.Sync(), writer.Close()); err != nil {
 		return err

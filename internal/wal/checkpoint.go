@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"iter"
 	"maps"
 	"slices"
 	"syscall"
@@ -13,12 +14,12 @@ import (
 	"passvpn/internal/vfs"
 )
 
-// The checkpoint file is its checksum, the magic and version, the position from which to replay, and the state.
+// The checkpoint file is the magic and version, the position from which to replay, the state, and their checksum.
 const (
 	checkpointName        = "checkpoint"
 	checkpointCopyName    = "checkpoint-copy"
-	checkpointMagic       = "PVC\x01"
-	checkpointHeaderBytes = 16
+	checkpointMagic       = "PVC\x02"
+	checkpointHeaderBytes = 12
 )
 
 // loadCheckpoint may return a copy that is one checkpoint older. No segment is deleted until both are saved.
@@ -34,30 +35,38 @@ func loadCheckpoint(config Config) ([]byte, Position, error) {
 
 func loadCheckpointFile(directory vfs.FS, name string) ([]byte, Position, error) {
 	data, err := vfs.AtomicFile{FS: directory, Name: name}.Load()
+	end := len(data) - crc32.Size
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, Position{Segment: 1}, nil
 	case err != nil:
 		return nil, Position{}, err
-	case len(data) < checkpointHeaderBytes || binary.LittleEndian.Uint32(data) != crc32.Checksum(data[4:], castagnoli):
+	case end < checkpointHeaderBytes || binary.LittleEndian.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli):
 		return nil, Position{}, fmt.Errorf("%w: checksum mismatch in %s", ErrCorrupt, name)
-	case string(data[4:8]) != checkpointMagic:
-		return nil, Position{}, fmt.Errorf("%s has format %q, expected %q", name, data[4:8], checkpointMagic)
+	case string(data[:4]) != checkpointMagic:
+		return nil, Position{}, fmt.Errorf("%s has format %q, expected %q", name, data[:4], checkpointMagic)
 	}
-	return data[checkpointHeaderBytes:], Position{binary.LittleEndian.Uint32(data[8:]), binary.LittleEndian.Uint32(data[12:])}, nil
+	return data[checkpointHeaderBytes:end], Position{binary.LittleEndian.Uint32(data[4:]), binary.LittleEndian.Uint32(data[8:])}, nil
 }
 
-func saveCheckpoint(config Config, state [][]byte, position Position) error {
-	head := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32([]byte(checkpointMagic), position.Segment), position.Offset)
-	parts, checksum := append([][]byte{nil, head}, state...), uint32(0)
-	for _, part := range parts {
-		checksum = crc32.Update(checksum, castagnoli, part)
+func saveCheckpoint(config Config, encodePart func() []byte, position Position) error {
+	var parts iter.Seq[[]byte] = func(yield func([]byte) bool) {
+		var checksum uint32
+		part := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32([]byte(checkpointMagic), position.Segment), position.Offset)
+		for ; part != nil; part = encodePart() {
+			if checksum = crc32.Update(checksum, castagnoli, part); !yield(part) {
+				return
+			}
+		}
+		yield(binary.LittleEndian.AppendUint32(nil, checksum))
 	}
-	parts[0] = binary.LittleEndian.AppendUint32(nil, checksum)
-	if err := (vfs.AtomicFile{FS: config.FS, Name: checkpointName}).SaveParts(parts...); err != nil || !config.IsOnlyCopy {
+	if config.IsOnlyCopy {
+		parts = slices.Values(slices.Collect(parts))
+	}
+	if err := (vfs.AtomicFile{FS: config.FS, Name: checkpointName}).SaveParts(parts); err != nil || !config.IsOnlyCopy {
 		return err
 	}
-	return vfs.AtomicFile{FS: config.FS, Name: checkpointCopyName}.SaveParts(parts...)
+	return vfs.AtomicFile{FS: config.FS, Name: checkpointCopyName}.SaveParts(parts)
 }
 
 // reserveName is a file of zeros. Only a checkpoint frees segments, so on a full disk it takes this file's space.
@@ -82,21 +91,29 @@ func (l *Log) extendReserve(checkpointBytes int) {
 }
 
 // WriteCheckpoint saves the state that results from every record whose callback
-// has run, then deletes the earlier segments that are not in use. encodeState runs
-// in the background, and returns the state in parts. Only one checkpoint may be in progress.
-func (l *Log) WriteCheckpoint(encodeState func() [][]byte, isInUse func(segment uint32) bool, done func(error)) {
+// has run, then deletes the earlier segments that are not in use. Each encoder runs once in
+// the background, and its part of the state is written before the next runs. Only one checkpoint may be in progress.
+func (l *Log) WriteCheckpoint(encoders []func() []byte, isInUse func(segment uint32) bool, done func(error)) {
 	position, unused := l.end, slices.DeleteFunc(slices.Sorted(maps.Keys(l.GetSegmentSizes())), isInUse)
 	var err error
 	l.isCheckpointing = true
 	l.config.Loop.RunInBackground(func() {
-		state, stateBytes := encodeState(), 0
-		for _, part := range state {
+		if l.needsReserve && len(unused) > 0 {
+			_ = l.config.FS.Remove(reserveName) // The checkpoint fails again if that was needed.
+		}
+		stateBytes := 0
+		encodePart := func() (part []byte) {
+			for ; part == nil && len(encoders) > 0; encoders[0], encoders = nil, encoders[1:] {
+				part = encoders[0]()
+			}
 			stateBytes += len(part)
+			return part
+		}
+		err = saveCheckpoint(l.config, encodePart, position)
+		for l.needsReserve = errors.Is(err, syscall.ENOSPC); len(encoders) > 0; {
+			encodePart()
 		}
 		defer l.extendReserve(stateBytes)
-		if err = saveCheckpoint(l.config, state, position); errors.Is(err, syscall.ENOSPC) && len(unused) > 0 && l.config.FS.Remove(reserveName) == nil {
-			err = saveCheckpoint(l.config, state, position)
-		}
 		if err != nil {
 			unused = nil
 		}

@@ -59,6 +59,8 @@ type Log struct {
 	writer       segmentWriter
 
 	isCheckpointing bool
+	// needsReserve says that the last checkpoint found the disk full. Only the checkpoint in progress uses it.
+	needsReserve bool
 }
 
 type queue struct {

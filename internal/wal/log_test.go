@@ -92,7 +92,7 @@ func TestCrashKeepsEveryCompletedRecord(t *testing.T) {
 			for step := range l.Random.IntN(12) {
 				l.appendRecord(byte(l.Random.IntN(testStreamCount)), l.Random.IntN(2000))
 				if state, _ := binary.Append(nil, binary.BigEndian, l.completedCounts); step == checkpointStep {
-					l.WriteCheckpoint(func() [][]byte { return [][]byte{state[:len(state)/2], state[len(state)/2:]} }, func(uint32) bool { return false }, func(err error) {
+					l.WriteCheckpoint(buildEncoders(state), func(uint32) bool { return false }, func(err error) {
 						if err != nil {
 							t.Fatal(err)
 						}
@@ -201,7 +201,7 @@ func TestFailedSyncStopsTheLog(t *testing.T) {
 
 func FuzzOpenIsRepeatable(f *testing.F) {
 	f.Add(append(header{metadataBytes: 1}.encode(Position{Segment: 1}, []byte{7}), 7), []byte(nil))
-	f.Add([]byte(recordMagic), []byte("0000"+checkpointMagic+"00000000"))
+	f.Add([]byte(recordMagic), []byte(checkpointMagic+"000000000000"))
 	f.Fuzz(func(t *testing.T, segment, checkpoint []byte) {
 		config := Config{Loop: loop.NewScheduler(1).NewLoop(), FS: vfs.NewMemory(), SegmentBytes: 4096}
 		for name, content := range map[string][]byte{formatSegmentName(1): segment, checkpointName: checkpoint} {
@@ -235,7 +235,7 @@ func TestOnlyCopySurvivesADamagedCheckpoint(t *testing.T) {
 			l.RunFor(time.Second)
 		}
 		state, _ := binary.Append(nil, binary.BigEndian, l.completedCounts)
-		l.WriteCheckpoint(func() [][]byte { return [][]byte{state[:len(state)/2], state[len(state)/2:]} }, func(uint32) bool { return false }, func(error) {})
+		l.WriteCheckpoint(buildEncoders(state), func(uint32) bool { return false }, func(error) {})
 		l.RunFor(time.Second)
 		l.disk.ModifyFile(name, flipFirstBit)
 		l.requirePrefix()
@@ -255,4 +255,8 @@ func TestRollbackKeepsTheRecordsBeforeTheDamage(t *testing.T) {
 	l.appendRecord(0, 100)
 	l.RunFor(time.Second)
 	l.requirePrefix()
+}
+
+func buildEncoders(state []byte) []func() []byte {
+	return []func() []byte{func() []byte { return state[:len(state)/2] }, func() []byte { return state[len(state)/2:] }}
 }
