@@ -53,8 +53,24 @@ Merging leaves segments about half empty, which exposed them. Each now has a tes
 2. **Tiny payloads were copied for ever.** A segment's use counted no record headers, so a segment of 8-byte payloads was sparse again after each copy.
 3. **Released space stayed on disk** if the last checkpoint came before the Raft log was trimmed and no write followed.
 
+## Finished streams and events
+
+Each shard keeps 16,384 of each, which no short run reaches. `BenchmarkFullHistory` fills 26 shards. The peak RSS is that of one process with these shards, 50 MiB of other live data,
+the gateway's memory limit, and five checkpoint encodings between payload-sized garbage; three runs. No real gateway ran with a full history.
+
+| Version | Live heap, MiB | Checkpoint, MiB | Peak RSS, MiB |
+|---|---|---|---|
+| Structs | 455 | 207 | Not measured |
+| Packed | 170 | 89 | 586, 590, 597 |
+| And each group's checkpoint written before the next is encoded | 170 | 89 | 450, 461, 491 |
+
+A packed record has its fields in order, without names; CBOR with field names is nearly as large as the struct. A command for a finished stream unpacks it, and the end of
+the transaction packs it again, so no rule of the state machine changed. The cost is a format that changes with every field, which a test ties to its version.
+A lower limit would have shortened the life of idempotency keys.
+
 ## Left
 
+- A single gateway writes each checkpoint twice, so it still holds the whole encoding.
 - Runs that were skipped, at a change of leader or on a full disk, are not examined again. They count toward the limit.
 - Stream records are limited only for each customer and spacecraft.
 - With more than three gateways, a leader applies the limit to its own replicas, and a follower may hold more.

@@ -52,6 +52,35 @@ tell stale records from damage in every segment. A separate log for small commit
 
 What remains in the profile: system calls 26 %, AES-GCM between gateways 14 %, copies 12 %, ChaCha20-Poly1305 8 %, CRC-32C 5 %.
 
+## Small writes beside bulk, again
+
+Timestamps at each stage showed that a 256-byte write spent 16 of its 22 ms between `Append` and its sync, although a batch took 5 to 6 ms. Each group got an equal share
+of a batch, so the bulk records ahead of the command in its own group needed several batches. Small records now take their predecessors along.
+Three alternating runs of each on one machine, stopped before the drain; the last three rows ran later, beside 380, 354 and 356 MB/s for the chosen row.
+
+| Variant | MB/s | p50, ms | p99, ms |
+|---|---|---|---|
+| Before | 396, 357, 385 | 21, 21, 20 | 71, 65, 79 |
+| Small records first (chosen) | 373, 368, 371 | 15, 15, 15 | 44, 43, 43 |
+| Small records first, then strict arrival order | 313, 361, 325 | 16, 12, 13 | 43, 27, 39 |
+| Before, with one 4 MiB write for each batch | 364, 379, 368 | 24, 20, 24 | 85, 40, 80 |
+| The same, with huge pages and `fdatasync` | 411, 423, 407 | 22, 19, 21 | 81, 57, 99 |
+| All of these, and a bulk window of 1 MiB | 360, 389, 392 | 13, 11, 11 | 43, 31, 27 |
+| Chosen, with `fdatasync` | 360, 350, 347 | 15, 16, 16 | 44, 44, 35 |
+| Chosen, with batches and a window of 4 MiB | 385, 376, 357 | 24, 24, 26 | 70, 51, 94 |
+| Chosen, with a 4 MiB buffer of huge pages | 385, 393, 375 | 15, 15, 16 | 58, 49, 43 |
+
+Huge pages gave about 7 % for 30 to 45 MiB more peak memory in the prototype, and were left out. Only the chosen variant is in the history.
+
+**Preallocation and reuse**, measured with three writers of synced 2 MiB blocks for 8 s: appending gave 418, 424 and 456 MB/s each; after `fallocate` 424, 420 and 460; overwriting one
+32 MiB file 598, 592 and 606. A growing backlog frees no segment to overwrite, so neither was built. For 4 KiB, overwriting saves 0.3 ms of 0.55. A test of 1 s had suggested 750 to 1,000 MB/s.
+
+**A wrong guess.** Later builds had a p99 of 150 to 230 ms, all in the first two seconds, and twice stayed at 217 MB/s. Page faults of a growing heap were suspected; touching the memory first changed nothing.
+Bisection led to running a gateway on one processor until it is busy, which is now off by default ([gateway-cpu.md](gateway-cpu.md)).
+
+**Separate machines.** There a small write spent 4 of 79 ms in the log, and most of the rest between machines. A small append follows its group's earlier appends on the bulk connection,
+behind those of all other groups. A bulk window that shrinks with the measured commit rate should shorten that queue; it was not built.
+
 ## A fast downlink
 
 `link-fast` reached only 0.69 to 0.83 of its downlink on 8 cores, with either kind of I/O. The processes together need over five cores. The spacecraft's ingest throttle also counted
