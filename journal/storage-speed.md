@@ -118,10 +118,11 @@ proposals, three alternating runs. This favours the inside variant, whose state 
 
 [pass-yield.md](pass-yield.md) compares retransmission with coding for the last round trip of a pass.
 
-**Storing the downlink three times, or passing it straight to a client: only reasoned.** In `link-fast`, the logs take 11 % of gateway CPU, and connections between nodes 25 %,
+**Storing the downlink three times, or passing it straight to a client: first only reasoned.** In `link-fast`, the logs take 11 % of gateway CPU, and connections between nodes 25 %,
 part of which would remain. So passing through might save a third of the CPU, and most disk writes. It cannot raise the yield, which is within a point of the framing limit. It would need a second delivery path, and a
 switch to storing whenever a client slows down or leaves. Bytes in flight to a client at LOS would still have to be stored, or wait for the next pass. It becomes worth building
 where disk endurance is the limit: the whole fleet's downlink writes 9.45 TB a day to each disk.
+It was later built, and is the default: [downlink-pass-through.md](downlink-pass-through.md).
 
 **Netstack, or a TCP sender on the log: profiled.** Netstack no longer receives ([tcp-termination.md](tcp-termination.md)). In `link-fast` its write path takes 7 % of gateway CPU, and no other part of it reaches 6 %, so no replacement was built.
 

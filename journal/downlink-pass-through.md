@@ -1,0 +1,74 @@
+# Downlink: store every byte, or pass it through
+
+## Problem
+
+Every downlink byte was written on three gateways, although its client usually acknowledged it within a second, and the spacecraft still had it.
+With all downlinks saturated, each gateway wrote 140 MB/s. Three gateways of 4 cores with one down reached a downlink yield of 0.58 to 0.75,
+and a gateway that came back had to fetch gigabytes that no client needed any more.
+
+## Design
+
+There is one path. The leader keeps each received chunk in memory until the stream's saved offset passes it. That offset advances
+either because the chunk was stored, or because the client's ACK was committed. The spacecraft cannot tell which, so it and the link are unchanged.
+[docs/custody.md](../docs/custody.md#downlink-pass-through) says when a chunk is stored. The 1 s timeout also covers LOS, which needs no rule of its own.
+
+- **True outcomes.** A client can now have bytes that no replica knows of. So the leader serves only below a committed read limit, the counterpart of the
+  uplink's send limit, and events count up to it as in doubt. The spacecraft's reported length would need no command, but would put the whole rest of a file in doubt.
+- **Rebuild and leader change.** A new edge accepts an ACK up to the read limit, and a new leader commits it without ever having had the bytes.
+  A client that acknowledges bytes which it never got can break only its own stream.
+- **An old disk on board.** The limit never exceeds the length that the spacecraft has reported, so a spacecraft that has lost served bytes contradicts its own report.
+
+| Crossings of a downlink byte between gateways | Always stored | Passed through |
+|---|---|---|
+| The client's gateway leads the shard | 2 | 0 |
+| It is a follower | 2 | 1 |
+| It has no replica | 3 | 1 |
+| Mean with 3 gateways; with one of them down; with 45 | 2; 1; 2.9 | 0.67; 0.5; 0.98 |
+
+The last crossing stays: a device has one tunnel, but reads from many shards.
+
+## Measurements
+
+Three gateways had a virtual machine of 4 cores each, and the load ran on three of 8 cores. The workload is the standard one with every downlink saturated, compressed to 140 s, with
+the spacecraft that have no pass merged into nine. Faults are therefore four times as dense, and passes last 40 to 135 s. Both sides are `31dea4c`, one with the first condition of `SaveData` made
+always true. They ran alternately, with a new seed for each pair.
+
+Pass-through is the default, and has no switch: what it saves is needed by everyone, and a slow client gets the old behaviour. The last commit that always stores is `5f0c49b`; `e851165` replaced it. Its costs:
+
+- A new leader has up to 0.35 s of bytes sent again that the client already has, because ACKs are committed only every 250 ms.
+- An event can count up to 2 MiB more as in doubt.
+- A leader that fails within 1 s of LOS delays its unacknowledged bytes by a gap. Before, that window was about 0.2 s.
+
+## What failed
+
+- **The first version (`e851165`) could stay in the storing state.** A chunk left the buffer when it was queued for the log. After one slow commit the client
+  had to wait for that queue, so its later chunks timed out too. One run with a gateway down fell to a yield of 0.63 and 520 MiB. Queued chunks now stay
+  readable, and are dropped once acknowledged (`a5e0907`).
+- **They were dropped too late.** That happened only when the bulk window opened. While commits took 0.5 s, 110 MB counted as waiting, which paused downloads.
+  With the drop at the ACK's commit (`31dea4c`), the longest halt of the same workload was 2.5 s instead of 5.1 s (one run each).
+- **Wrong guesses.** [storage-speed.md](storage-speed.md) had expected a third less CPU and no gain in yield. Both were wrong. Most CPU goes to the stations' connections, the tunnel
+  and wakeups, which remain. The gain is in yield after faults, when a replica has less to catch up with.
+- **A spacecraft that went silent.** In one run's drain a spacecraft sent nothing for 30 s, after passes in which little was acknowledged. Lost pieces were
+  inserted into a sorted slice; in a test, 160,000 of them took 17 s, and take 0.17 s in a heap (`6c0dec5`). That this caused the silence is inferred, not traced.
+
+Not built: pass-through for the HTTP API, whose readers acknowledge only what they have written to disk.
+
+## Checks
+
+With everything on one machine of 8 cores, one run each, no promise was broken:
+
+| Workload | Downlink yield: mean, worst |
+|---|---|
+| The full standard workload; save latency p99 was 0.29 s on this machine | 0.964, 0.952 |
+| `gateway-disk-faults` | 0.971, 0.967 |
+| `link-fast`, cut to 40 s | 0.946 |
+| `gateway-faults` and `spacecraft-faults`, with a third of the clients reading at 4 to 28 Mbit/s | Not comparable: paced bytes are not scored. Peak RSS 420 MiB |
+
+In 3,300 new simulator seeds at `31dea4c`, three quarters of the downlink bytes were passed through, and no check failed. In the last 3,000 of them, 76 connections were rebuilt with
+the client ahead of the leader. Each of these mutations fails some of 120 seeds:
+
+| Mutation | Failed seeds |
+|---|---|
+| Events count only saved bytes as in doubt | 1 |
+| Buffered bytes are reported durable | 4 |
+| No timeout for storing | 8 |
