@@ -21,6 +21,9 @@ type Row struct {
 	layout *header
 	cells  []string
 	err    error
+	// One Row serves a whole file, so these describe the numbers of all rows so far.
+	hasDecimalComma    bool
+	ambiguousPointText string
 }
 
 // GetOptionalText returns a cell, or "" if it is empty or its column is absent.
@@ -64,7 +67,22 @@ func (r *Row) GetFloat(column string) float64 {
 		r.reportInvalid(column, "a number")
 		return 0
 	}
+	if r.layout.separator != ',' {
+		r.checkDecimalSeparator(text)
+	}
 	return value
+}
+
+// checkDecimalSeparator rejects a file with both 0,5 and 172.800, where the point probably groups digits.
+func (r *Row) checkDecimalSeparator(text string) {
+	if ambiguousNumber.MatchString(text) {
+		r.ambiguousPointText = text
+	} else if strings.Contains(text, ",") && !decimalPointNumber.MatchString(text) {
+		r.hasDecimalComma = true
+	}
+	if r.hasDecimalComma && r.ambiguousPointText != "" && r.err == nil {
+		r.err = fmt.Errorf("the file has decimal commas, so the point in %q could be a decimal or a thousands separator; remove or replace it", r.ambiguousPointText)
+	}
 }
 
 // GetUint returns a non-negative integer, which may be written as 2000000, 2,000,000, 2000000.0 or 2E+06.
