@@ -15,8 +15,9 @@ func newClusterCommand() *cobra.Command {
 	override := newReportCommand("override-recovery GATEWAY", "Make a gateway stop waiting for gateways that are permanently lost",
 		func(s *session) error { return overrideRecovery(s, path) })
 	addDirectoryFlag(override, &path)
-	override.Long = "Run this only when status reports recovery_blocked, and the gateways that it names are stopped\n" +
-		"and cannot return. If the disk of GATEWAY is old or empty, saved data can be lost."
+	override.Long = "Run this only when status reports recovery_blocked or no_leader, and the missing gateways are stopped\n" +
+		"and cannot return. If the disk of GATEWAY is old or empty, saved data can be lost.\n" +
+		"Except in a local cluster, it needs the deployment directory as well as an operator's profile."
 	return newParentCommand("cluster", "Create a deployment and change its nodes",
 		newClusterInitCommand(),
 		newReportCommand("show", "List the gateways with their replicas", showCluster),

@@ -49,7 +49,7 @@ func (r *request) authorizeRequest(required access) error {
 	r.token, r.account = findAccount(r.registry, api.HashToken(strings.TrimSpace(secret)), now)
 	switch {
 	case (now == 0 || !r.Control.IsCurrent()) && (required != accessDiagnostic && required != accessRecovery || r.account == nil):
-		return newError(api.CodeUnavailable, "%s has not caught up with the cluster since it started", r.Gateway)
+		return r.newNotCurrentError()
 	case r.account == nil:
 		return newError(api.CodeUnauthenticated, "the token is unknown, expired or revoked")
 	case (required == accessOperator || required == accessRecovery) && !r.isOperator():

@@ -128,7 +128,7 @@ func (r *request) enrollDevice() (any, error) {
 		r.token, r.account = findCredential(r.registry, api.HashToken(body.Invitation), now)
 		switch {
 		case now == 0 || !r.Control.IsCurrent():
-			return newError(api.CodeUnavailable, "%s has not caught up with the cluster since it started", r.Gateway)
+			return r.newNotCurrentError()
 		case device != nil && token != nil && token.Device == device.ID:
 			return errAlreadyEnrolled
 		case r.token == nil || !r.token.IsInvitation || r.token.Hash == body.TokenHash:

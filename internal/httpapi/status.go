@@ -15,9 +15,17 @@ func (r *request) getHealth() (any, error) {
 		return nil, newError(api.CodeUnavailable, "%s: %v", r.Gateway, err)
 	}
 	if r.Clock.Now() == 0 || !r.Control.IsCurrent() {
-		return nil, newError(api.CodeUnavailable, "%s has not caught up with the cluster since it started", r.Gateway)
+		return nil, r.newNotCurrentError()
 	}
 	return api.Health{Gateway: r.Gateway}, nil
+}
+
+func (r *request) newNotCurrentError() error {
+	remedy := ""
+	if r.registry.Version == 0 {
+		remedy = ", and has no registry; start the other gateways, or run `passvpn cluster restore` if every gateway's disk is lost"
+	}
+	return newError(api.CodeUnavailable, "%s has not caught up with the cluster since it started%s", r.Gateway, remedy)
 }
 
 func (r *request) getStatus() (any, error) {

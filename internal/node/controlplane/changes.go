@@ -100,6 +100,9 @@ func (s *Service) RollbackPlan(ctx context.Context, requestID string, version ui
 		if err != nil {
 			return control.PlanResult{}, err
 		}
+		if barrier.PlanVersion <= 1 {
+			return control.PlanResult{}, fmt.Errorf("%w: the plan has no version before the current one, version %d", control.ErrNotFound, barrier.PlanVersion)
+		}
 		version, options.ExpectedVersion = barrier.PlanVersion-1, cmp.Or(options.ExpectedVersion, barrier.PlanVersion)
 	}
 	retained, err := s.GetPlanVersion(ctx, version)

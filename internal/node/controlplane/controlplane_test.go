@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -200,6 +201,9 @@ func TestConcurrentChangesAndRollback(t *testing.T) {
 	ctx, nodeLoop := t.Context(), loop.NewReal()
 	service := startService(t, leaderName, nodeLoop, transport.NewMemory(loop.NewScheduler(1)))
 	go nodeLoop.Run(ctx)
+	if _, err := service.RollbackPlan(ctx, "", 0, control.PlanChange{}); err == nil || !strings.Contains(err.Error(), "no version before") {
+		t.Fatalf("rollback of the first version gave %v, expected an error that no version precedes it", err)
+	}
 	var writers sync.WaitGroup
 	for index := range 8 {
 		writers.Go(func() {
