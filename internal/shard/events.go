@@ -6,7 +6,6 @@ import (
 	"encoding/base64"
 	"maps"
 	"slices"
-	"time"
 
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
@@ -14,43 +13,6 @@ import (
 	"passvpn/internal/rpc"
 	"passvpn/internal/wire"
 )
-
-const (
-	maxLocalEventCount       = 16384
-	localEventCommitInterval = time.Second
-	noQuorumRetryDelay       = 5 * time.Second
-)
-
-// localEvents holds the refusals that this gateway made without a quorum, until
-// they can be committed. Such an event has Shard 0, and its time as its Sequence.
-type localEvents struct {
-	events []custody.Event
-	timer  loop.Timer
-}
-
-func (h *Host) refuseLocally(spacecraft fleet.SpacecraftID, event custody.Event, reason string) *RefusalError {
-	now, local := h.config.Clock.Now(), &h.localEvents
-	event.Stream.Spacecraft, event.Reason = spacecraft, reason
-	event.Time, event.Sequence, event.RetryAt = now, uint64(now)+1, now.Add(noQuorumRetryDelay)
-	local.events = custody.MergeEvent(local.events, event)
-	local.events = local.events[max(0, len(local.events)-maxLocalEventCount):]
-	armTimer(local.timer, localEventCommitInterval)
-	h.Counters.Refusals.Add(1)
-	return &RefusalError{Reason: event.Reason, RetryAt: event.RetryAt}
-}
-
-func (h *Host) commitLocalEvents() {
-	h.localEvents.events = slices.DeleteFunc(h.localEvents.events, func(event custody.Event) bool {
-		shard := h.findShard(event.Stream.Spacecraft)
-		if shard != 0 && h.router.GetLeader(shard) == "" {
-			armTimer(h.localEvents.timer, localEventCommitInterval)
-			return false
-		}
-		h.sendCommand(custody.Command{Stream: fleet.StreamID{Spacecraft: event.Stream.Spacecraft}, AddEvent: &event},
-			rpc.Options{}, func(streamReply, error) {})
-		return true
-	})
-}
 
 // ListEvents implements Service. The cursor holds the last sequence returned from each shard.
 func (h *Host) ListEvents(ctx context.Context, filter EventFilter) ([]custody.Event, string, error) {

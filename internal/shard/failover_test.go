@@ -9,11 +9,12 @@ import (
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
 	"passvpn/internal/rpc"
+	"passvpn/internal/vfs"
 )
 
 func TestOnlyACurrentLeaderDeniesAStream(t *testing.T) {
 	for isDeposed, expectedCount := range map[bool]int{false: 4, true: 0} {
-		l, id, denialCount := startLocalLeader(0), fleet.StreamID{Spacecraft: 1, Number: 2}, 0
+		l, id, denialCount := startLocalLeader(0, nil), fleet.StreamID{Spacecraft: 1, Number: 2}, 0
 		l.group.isDeposed = isDeposed
 		countDenial := func(_ streamReply, err error) {
 			if errors.Is(err, ErrNotFound) {
@@ -45,7 +46,7 @@ func (l *localLeader) openConnection() fleet.StreamID {
 
 func TestConnectionWithoutAnEdgeIsOfferedToTheOwner(t *testing.T) {
 	for _, changesLeader := range []bool{false, true} {
-		l := startLocalLeader(0)
+		l := startLocalLeader(0, nil)
 		id := l.openConnection()
 		var handle *Handle
 		l.StartAttach(id, 0, func(attached *Handle, _ error) { handle = attached })
@@ -65,7 +66,7 @@ func TestConnectionWithoutAnEdgeIsOfferedToTheOwner(t *testing.T) {
 
 func TestLateRefusalEndsOnlyAConnectionThatNoEdgeTookOver(t *testing.T) {
 	for _, isAttached := range []bool{false, true} {
-		l := startLocalLeader(0)
+		l := startLocalLeader(0, nil)
 		id := l.openConnection()
 		if isAttached {
 			l.commitCommand(id.Number, custody.Command{Attach: &custody.Attach{}})
@@ -73,6 +74,28 @@ func TestLateRefusalEndsOnlyAConnectionThatNoEdgeTookOver(t *testing.T) {
 		l.commitCommand(id.Number, custody.Command{Detach: &custody.Detach{Stop: custody.StopReset, IsRefusal: true}})
 		if isDetached := l.replicas[1].machine.GetStream(id).IsDetached; isDetached == isAttached {
 			t.Errorf("with isAttached %t, IsDetached is %t", isAttached, isDetached)
+		}
+	}
+}
+
+func TestP3RefusalWithoutQuorumSurvivesARestart(t *testing.T) {
+	for flippedBits, expectedCount := range []int{1, 0} {
+		disk := vfs.NewMemory()
+		first := startLocalLeader(0, disk)
+		first.group.isDeposed = true
+		_ = first.refuseLocally(1, custody.Event{Kind: custody.EventRefused}, ReasonNoQuorum)
+		first.RunFor(3 * localEventCommitInterval)
+		disk.ModifyFile("refusals", func(data []byte) []byte {
+			data[len(data)-1] ^= byte(flippedBits)
+			return data
+		})
+		// Each leader has a new state machine, so it lists only what its own start committed.
+		for restartIndex, expected := range []int{expectedCount, 0} {
+			next := startLocalLeader(0, disk)
+			next.RunFor(3 * localEventCommitInterval)
+			if events := next.replicas[1].machine.ListEvents(0, 0, 0, 10); len(events) != expected {
+				t.Errorf("with flippedBits %d, restart %d committed %d events, expected %d", flippedBits, restartIndex, len(events), expected)
+			}
 		}
 	}
 }

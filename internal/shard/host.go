@@ -19,11 +19,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
 	"passvpn/internal/link"
 	"passvpn/internal/loop"
 	"passvpn/internal/plan"
 	"passvpn/internal/rpc"
+	"passvpn/internal/vfs"
 )
 
 // Links runs the link of each spacecraft while this node leads its shard.
@@ -52,6 +54,8 @@ type Config struct {
 	Routes Routes
 	// IsPlanCurrent is false until GetPlan has caught up after a restart. It is required with Routes.
 	IsPlanCurrent func() bool
+	// RefusalFile, if its FS is set, keeps the events of refusals without a quorum across a restart.
+	RefusalFile vfs.AtomicFile
 	// BootID is 0 on the ground.
 	BootID uint64
 	// GetEarliestTime and GetMaxClockLag are as in clock.Onboard. They are required on board.
@@ -107,7 +111,8 @@ func NewHost(config Config) *Host {
 		pendingNotices:  map[fleet.DeviceID][]Notice{},
 		datagramSenders: map[fleet.SpacecraftID]*datagramSender{},
 	}
-	host.localEvents.timer = config.Loop.NewTimer(host.commitLocalEvents)
+	host.localEvents = localEvents{committing: map[uint64]custody.Event{}, timer: config.Loop.NewTimer(host.commitLocalEvents)}
+	host.loadLocalEvents()
 	host.deferred.timer = config.Loop.NewTimer(host.submitDeferred)
 	host.index = indexState{scheduled: map[mergeKey]struct{}{}, timer: config.Loop.NewTimer(host.startDueMerges)}
 	host.registerHandlers()

@@ -12,6 +12,7 @@ import (
 	"passvpn/internal/plan"
 	"passvpn/internal/replication"
 	"passvpn/internal/rpc"
+	"passvpn/internal/vfs"
 )
 
 // localGroup commits each proposal at once. It is also a Links without a peer.
@@ -43,13 +44,13 @@ type localLeader struct {
 }
 
 // startLocalLeader starts a gateway if bootID is 0, and otherwise a spacecraft.
-func startLocalLeader(bootID uint64) *localLeader {
+func startLocalLeader(bootID uint64, disk vfs.FS) *localLeader {
 	l := &localLeader{Scheduler: loop.NewScheduler(1)}
 	l.group = &localGroup{loop: l.NewLoop()}
 	registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Groups: []fleet.Placement{{}, {Group: 1}}})
 	l.Host = NewHost(Config{
 		Name: "node", Loop: l.group.loop, Router: rpc.NewRouter(rpc.Config{Name: "node", Loop: l.group.loop, Random: l.Random}), Random: l.Random,
-		Clock: fleet.ClockFunc(func() fleet.Time { return 1 }), Links: l.group, BootID: bootID,
+		Clock: fleet.ClockFunc(func() fleet.Time { return 1 }), Links: l.group, BootID: bootID, RefusalFile: vfs.AtomicFile{FS: disk, Name: "refusals"},
 		GetRegistry: func() *fleet.Registry { return registry }, GetFreeBytes: func() uint64 { return 1 << 30 },
 		GetMaxClockLag: func() time.Duration { return 0 }, GetPlan: func() *plan.Plan { return &plan.Plan{} },
 	})
@@ -61,7 +62,7 @@ func startLocalLeader(bootID uint64) *localLeader {
 }
 
 func TestStreamThatEndsUnconnectedDoesNotLetItsSuccessorOvertake(t *testing.T) {
-	l := startLocalLeader(1)
+	l := startLocalLeader(1, nil)
 	l.group.store.StartSession(custody.PeerBoot{})
 	spec := &custody.Spec{Lifetime: time.Hour, ConnectDeadline: 1 << 60}
 	for _, report := range []custody.Report{{Number: 4, After: 2, Stop: custody.StopStateLost}, {Number: 6, After: 4}, {Number: 2}} {

@@ -85,7 +85,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		Name: config.Name, Loop: config.Loop, Router: core.Router, Clock: core.Clock, Random: config.Random,
 		Links: core.Links, GetRegistry: getRegistry, GetPlan: core.Control.GetPlan, IsInContact: core.Backhaul.IsInContact,
 		GetFreeBytes: func() uint64 { return core.Replication.GetFreeBytes() }, Routes: routeTable{core.Backhaul, core.Links},
-		IsPlanCurrent: core.Control.IsCurrent,
+		IsPlanCurrent: core.Control.IsCurrent, RefusalFile: vfs.AtomicFile{FS: config.FS, Name: "refusals"},
 	})
 	core.Backhaul.OnRouteChange(core.Shards.ObserveRoutes)
 	var err error
