@@ -97,3 +97,58 @@ None of these had a violation. The new workloads used the seed of the first roun
 - One machine was lost during `station-at-los`, for an unknown reason. The repeat used 1.5 GB of its 16 GB.
 - The failover stall exceeds 1.5 s: 2.4 s in `gateway-faults`, and 3.0 s in the valid run of `gateway-disk-faults`.
 - With short passes and many small or paced streams, most new workloads had a mean uplink yield of 0.58 to 0.84. [pass-yield.md](pass-yield.md) examines the cause.
+
+# The second audit
+
+It followed pass-through, holds, requeued datagrams, preloaded frames, reordered log writes, faster takeovers and suspended streams. It again used new workloads, and a second
+check that has no exemptions, so that each of its findings is read by hand.
+
+| Workload (150 s) | Aim |
+|---|---|
+| `download-failover`, `download-expiry`, `download-disks` | Fast and slow readers under a gateway fault every 5 s; with lifetimes of 2 to 25 s; with damaged disks at both ends |
+| `download-quorum-loss` | Each gateway fails on a schedule of its own, for up to 9 s in every 18 s, so faults overlap in every way |
+| `holds`, `holds-rollback` | Payloads off for half of the time, and a restart every 12 s; with old, truncated and corrupt disks |
+| `datagram-requeue` | 300 datagrams a second, passes of 2.5 to 7 s, and changes of leader |
+| `faults-at-aos` | A fault within 0.5 s of most AOS, and a wrong plan for 60 % of passes |
+| `mixed-writes` | Small, paced and bulk writes, while all gateways are killed at once or lose a disk |
+| `idle-takeover`, `shard-moves`, `all-roles` | About 1,000 idle streams; five gateways; faults on every role at once |
+
+## Bugs
+
+No run showed wrong content, a duplicate, a late frame, or saved bytes that vanished.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Every connection opened during a leader's pause was reset | The leader woke as its successor died, and answered "not found" from its old state. Only one of four such replies waited for a barrier | All do |
+| Clients hung for good | Probably two causes: a gateway without a current claim opened the stream after the owner's only lookup, or a late refusal detached it. Neither was traced in a run | The leader offers a connection without an edge to the owner after 10 s |
+| A download was reset after 2.9 MB | Its first SYN had been refused for lack of quorum, and that call's late cleanup detached the stream that a repeated SYN had established | The cleanup does nothing once an edge has attached |
+| A refused connection ended `failed`, blaming the payload | The spacecraft's report of its own RST came before the rule for `cancelled` | The rule covers it |
+| A `no_quorum` refusal had no event | The gateway kept it in memory, and was killed before quorum returned | The file `refusals` |
+| After a spacecraft restart, 11 and 19 streams in two runs were accepted before earlier ones | A handshake behind a held stream was already committed, so the new boot completed it at once; a failed stream between two others broke their chain; and netstack ignores a repeated SYN on a half-open connection | Commits are ordered too; the chain skips ended streams; a redial resets first. The first two left 5 of the 11, and all three left none |
+
+The checker missed the last one, because it compared only first SYNs. It now compares accepted connections too.
+The first three fixes took connection resets in 15 runs of `download-quorum-loss` from at least 136 to 0. The simulator had passed 6,000 new seeds on the faulty code.
+
+## Findings that were not bugs
+
+- In `holds`, 13 % of streams end `failed`. Over half have lifetimes too short for a hold. Many others were released as the spacecraft booted in a new contact: the simulated radio
+  reports lock without its delay, so with 40 to 90 ms of it, the ground cannot prove that the boot came first. Waiting a round trip at every late AOS would avoid that, and delay every command. It was not built.
+- Five clients never connected, because the RST was lost and each repeat of their SYN, up to the one after 63 s, met another fault or its recovery. The checker still reports this.
+- Netstack accepts two connections in either order if their ACKs arrive together (28 % of 72 tries). A test of the order must look at packets.
+
+## Review of changed checks
+
+| Change | Verdict |
+|---|---|
+| An empty first connection is excused after truncation and bit flips too | Accepted: either can leave exactly an old disk. It must now also have had no FIN |
+| The test of the rollback marker was removed with the marker | Accepted. A detected rollback can now give that empty connection, which happened once; the guarantees say so |
+| The simulator compares a client's bytes with the read limit, not the stored bytes | Needed by pass-through, and paired with a new check of `reply_expired` offsets |
+| The simulator's `mayBeInDoubt` | Narrower than the rule that it replaced, although one stall excuses every later restart |
+| A station test expects 15 feedback samples, not 140 | Follows the design; the checks of each sample and of the rate are unchanged |
+| Link yield is counted until 0.15 s plus the radio delay after LOS, not 0.2 s | Sound: nothing is transmitted after LOS |
+| A lost ICMP error is excused during a gateway fault | Wider than described above: it covers the whole fault and 10 s more. That is needed, since up to 99 in a run were lost as clients changed gateway. The event is still required |
+| A late RST is excused if quorum was lost at the first SYN | Sound: it needs a `cancelled` event, which needs 0 saved bytes |
+| The drain waits 200 s after a rollback | Sound: it excuses nothing. The bound of 130 s is not checked there |
+| The shard's P3 test waits for the event with the final offset | Sound: it requires the same offset, and earlier events rightly have smaller ones |
+| `TestGatewayChangesUnderLoad` runs alone on two cores | Accepted: its load, faults and timeout are the same |
+| SYN order is not checked within 0.5 s of a spacecraft restart | This audit's own change. First SYNs are lost until the payload's socket reconnects. The rule for accepted connections covers that time, with a tolerance of 0.25 s |
