@@ -76,3 +76,37 @@ The ten liveness messages a second between each pair of gateways remain: every g
 
 On a full queue, streams stopped at 16,344 bytes, although the first 16,384 may use the reserve. Credit was exact, but a scaled TCP
 window is rounded down to 128 bytes. Credit now includes one more unit.
+
+## The cost of a simulated pass
+
+240 passes at 0.2 cores each did not fit on 32 cores. Cores for 20 passes with a saturated uplink, one 8 s sample each on one machine of 8 cores:
+
+| Change, cumulative | Radios | Stations | Spacecraft |
+|---|---|---|---|
+| None | 0.95 | 1.25 | 1.64 |
+| Deliveries and statuses on shared multiples of 10 ms; tracking only to the radio with lock; the transport's single goroutine (not measured apart) | 0.45 | 0.80 | 1.27 |
+| `GOMAXPROCS=1` for each of these nodes | 0.37 | 0.64 | 1.24 |
+
+The next three alternated on two machines of 4 cores, with four to six samples each:
+
+| Change | Spacecraft |
+|---|---|
+| None | 1.11 to 1.30 |
+| Deliveries every 20 ms (95fdeea, removed in de2d200) | 1.12 to 1.23 |
+| A link's streams are saved at the same instants | 0.93 to 1.09 |
+| And delivery progress on board waits for the next save | 0.80 to 0.93 |
+
+The guess that the radio's wakeups were the rest was wrong. An execution trace showed 33 fsyncs a second: three customers' streams were each saved every
+120 ms, out of phase. One processor was suspected of slowing the 1.2 Gbit/s link, so fleets under 100 spacecraft keep two.
+
+Before the last two changes, 200 passes on an idle 32-core machine delivered 44.6, 48.6 and 48.6 MB/s, about what their radios carry. The alternating runs of the earlier code gave 29.3, 29.5 and 33.6.
+
+## Ten fleets on separate machines
+
+- **Most "saturated" load machines were not busy.** Their radios ran 0.1 s late with 3 of 8 cores idle, mostly while passes began. These virtual machines are slow to touch memory for
+  the first time: 8 GB took over 15 s. On used machines, 16 of 20 slices were valid in place of 9.
+- **A slow replica stalled its shard for 19 s.** With two fleets on six gateways of 4 cores, one follower was over 5 s behind when its leader was killed. The new leader had trimmed those
+  entries, and could commit nothing until a snapshot was installed; 12 rows were refused. Parts of 1 MB were requested one at a time, each behind up to 8 MB of other groups' appends, which probably explains the duration. A snapshot that blocks its group now
+  takes parts of 8 MB. That is tested in virtual time, but the overloaded run was not repeated. Slowing the leader for a lagging follower would bound the stall, but
+  would also let one slow disk slow its shards; it was not built.
+- **The earlier reports of lost bytes did not recur** once plan changes queued at the leader, and every drain finished.
