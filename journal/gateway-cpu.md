@@ -59,8 +59,10 @@ Between two of these machines the network carries about 55 MB/s each way. Pass-t
 - When that connection was full, Raft appends queued behind the read replies of every download, and uplinks stalled for 3 to 4 s. Protocols now share it
   in round-robin order (`f29f6cf`). Of three alternating runs each, one on each side was saturated: the uplink fell to 80 % before, and stayed at 100 % after.
 - One full run, with the one-processor mode on, delivered about 55 % for 200 s, and 52.5 GB in all; it was stopped in its drain. The guess was a stable bad state: storing fills the
-  connection, so reads are late, so more is stored. That was wrong. After a burst of 300 MB of uploads, a gateway stopped storing within 20 s, whether paused
+  connection, so reads are late, so more is stored. A test did not confirm that. After a burst of 300 MB of uploads, a gateway stopped storing within 20 s, whether paused
   streams resumed at 40 MiB or at 8 MiB (not kept). The one slow run of four lasted exactly as long as the host withheld 0.5 to 0.9 cores from a gateway.
+- A second full run, with default settings, carried the full rate for 340 s. The same host then withheld 0.3 to 1.4 cores, and the connection fell to 10 to 30 MB/s
+  with 3 MB waiting in its socket. Delivery fell to a third, and the uplinks stayed full. It delivered 49.4 GB, and was also stopped in its drain.
 
 ## Not built, or without gain
 
