@@ -22,5 +22,6 @@
 | 16 | P5 | An upload stalled although every frame was acknowledged (seed 30449). | When the uplink returned after a receive-only pass, the link refreshed all streams, and dropped one that custody had not yet committed, with its bytes. | An opening stream is not refreshed. |
 | 17 | P5 | A downlink was never offered to its device (seed 50345). | A partitioned edge missed the loss of the device and stayed attached, which suppressed offers. | On the ground, offers repeat until the stream is established. |
 | 18 | disk | A gateway without replicas kept its segments (seed 20624). | Only a write schedules a checkpoint, and it restarted before the last one. | A start schedules one. |
+| 19 | P3 | A refusal had no event (seed 711103). | The status showed it before the commit, and the leader then failed. | The status waits for the event. |
 
 Five of these (1, 3, 6, 7, 8) need a damaged disk on a spacecraft, the one place without a second copy.

@@ -1,0 +1,81 @@
+# Failover stalls
+
+## Problem
+
+The longest halt after a gateway fault was 1.01 s on the standard workload, but 2.4 to 3.1 s under denser faults or between distant sites,
+and once 16.5 s. The target is 1.5 s.
+
+The scenarios had too few faults and connections to hit the races. The *dense* workload here has 10 to 13 faults of 4 s, one every 18 s, 15 new
+connections a second, and an upload and a download on each of 12 spacecraft (24 with 12 gateways). Its first three runs showed stalls of 1.7, 3.5
+and 16.4 s. The values identified the timers: 0.61, 1.41 and 3.0 s are TCP's backoff, 1.01 s is a SYN's, and 15 s and more is WireGuard's.
+
+## Causes
+
+| Stall | Cause | Fix | After |
+|---|---|---|---|
+| 1.7 to 3.0 s | A leader that heard nothing kept sending heartbeats until CheckQuorum, 1 to 2 s | It marks them, and followers count them as silence | Election in 0.51 s |
+| 1.4 to 3.2 s | The edge took a gateway for live if it heard it, so a one-way partition caused no takeover | Liveness is two-way | As a full partition |
+| 1.41 s | Netstack, the TCP of `connect` and of the runner, ignores the ICMP errors that undo its backoff | The host repeats the quoted segment | 0.6 to 0.8 s |
+| 1.6 to 2.2 s | Those errors were not sent while no byte was saved, as for a command | They are, once the peer has sent | 0.6 to 1.0 s |
+| 1.01 s | A SYN went to the failed gateway | `connect` repeats it every 0.2 s | 0.2 to 0.8 s |
+| 3.5 s | An adopter replaced a working session by a handshake with the old endpoint | It prefers the current endpoint | Not seen again |
+| 16.4 s | A gateway left a partition, and released a session that the client had just made from a new port | It remembers released endpoints | Not seen again |
+| 15 s | A silent client left during a slow claim, and forgot the new owner's session | A new handshake unless the client is heard | 0.25 s in its test |
+| 5.06 s | Probably a lost initiation; not reproduced | `connect` repeats it after 0.5 s | |
+| 1.76 s to elect, at 160 ms round trip | Overlapping campaigns split the vote | Pre-votes are ordered by log and rank | 1.06 s at most |
+
+The 3.5 and 16.4 s causes were inferred from histories and code. The 15 s one was a regression of `86554a1`, which removed the unconditional
+handshake after a slow claim; its test fails without the fix. The old 16.5 s halt had the same symptom, but its logs are gone.
+
+Reading the code found two more races. A claim that a partition had delayed took a device back, so claims now carry the time of their traffic.
+A gateway that regained quorum heard one peer first and adopted the other's devices, so it now waits 1 s.
+
+The first group of fixes was measured together. To separate the client's part, the old runner drove the new gateways, side by side on one schedule:
+old and old 2.19 s, old client and new gateways 1.54 s, both new 1.05 s. A kernel's TCP obeys the ICMP errors, but keeps its 1 s for a SYN.
+
+## Distant sites
+
+A takeover was five calls in series, each a round trip and a commit: list devices, claim, list connections, attach, append. Now each shard's
+leader adopts its own devices without a barrier, and the lookup of connections overlaps the claim. Dense workload, separate machines 40, 60 and 80 ms apart:
+
+| Build | Longest halt of ACKs or acceptance | Of a download |
+|---|---|---|
+| Before | 3.21 s | 2.60 s |
+| The causes above | 1.61 s | 1.84 s |
+| No barriers; elections after 400 ms; pass-through had also arrived | 1.53 s | 1.66 s |
+| Adoption by the leader, two runs | 1.22, 1.26 s | 1.63, 1.69 s |
+
+A download needs the election (0.75 s), a link handshake, a committed read limit, and then the bytes again that its client had but the old leader
+had not committed, up to 0.35 s of them. That last part came with pass-through, which raised the halt after a kill in one site from about 0.47 to 0.7 s.
+
+The standard workload across the same sites still misses the target: 2.21, 1.87 and 2.19 s. Each time the worst was a short upload that began
+within a second of the fault. That fits the client's retransmission timeout, which a slow handshake inflates, but it was not traced.
+
+## Trade-off: elections after 400 or 500 ms
+
+400 ms (`2311930`) shortens a pause or partition by 0.1 s. It caused no election in three saturating `ingest` runs or in `gateway-faults` on
+separate machines, but one on a saturated machine, and three in two standard runs across sites. There, traffic through the deposed gateway had
+really halted, for a reason that was not found. A false election costs two link handshakes, so `55ff9e9` went back to 500 ms. The one run after it, on other machines, had none.
+
+## Not built
+
+A tunnel's first connection waits for the device's claim, so it waits for an election in the shard that records the device. Opening at epoch 0
+would avoid that, but a partitioned gateway's late copy of the same SYN could then reset the connection.
+
+## Two wrong results found on the way
+
+- A stream's status showed a refusal before its event was committed (simulator seed 711103). Showing the refusal later broke the rule that a zero
+  window always has one, so the whole status now waits.
+- A stream to an open port failed as `connection_refused`, when 864 handshakes that a gap had held were restarted at once. Netstack answers a new
+  SYN on a half-open connection with a RST. Why it still had that connection was not established. The first RST after a restart no longer counts.
+
+## CPU time of `leader-kills`
+
+Wrong guess: the kill. Gateway CPU seconds of the short form, on a 4-core machine, for two builds:
+
+| As generated | Without the kill | The same bytes unpaced, with the kill | No traffic |
+|---|---|---|---|
+| 22.1, 19.3 | 20.1, 22.4 | 6.6, 5.6 | 5.7, 4.2 |
+
+Its 12.5 MB are 5,000 writes of 2,500 bytes, too far apart to share a commit. Each costs about 3 ms on three gateways, mostly in system calls,
+wakeups and fsyncs. Batching them would delay every ACK. The full form saves 130 times the bytes at three to four times the CPU a second.
