@@ -33,6 +33,24 @@ Three gateways had a virtual machine of 4 cores each, and the load ran on three 
 the spacecraft that have no pass merged into nine. Faults are therefore four times as dense, and passes last 40 to 135 s. Both sides are `31dea4c`, one with the first condition of `SaveData` made
 always true. They ran alternately, with a new seed for each pair.
 
+| | Standard faults: stored | Passed through | One gateway down: stored | Passed through |
+|---|---|---|---|---|
+| Downlink yield, mean | 0.751, 0.806, 0.835 | 0.944, 0.941, 0.920 | 0.936, 0.969, 0.975 | 0.974, 0.922, 0.975 |
+| Downlink yield, worst | 0.60, 0.64, 0.55 | 0.86, 0.88, 0.83 | 0.69, 0.92, 0.96 | 0.94, 0.65, 0.96 |
+| Uplink yield, mean | 0.933, 0.923, 0.950 | 0.967, 0.967, 0.950 | 0.977, 0.980, 0.978 | 0.979, 0.977, 0.979 |
+| Longest halt, s | 17.8, 6.0, 8.6 | 2.5, 2.1, 9.0 | 1.7, 2.0, 1.4 | 8.8, 4.7, 2.2 |
+| Gateway CPU, s | 391, 425, 436 | 372, 379, 368 | 329, 334, 336 | 294, 282, 302 |
+| Gateway CPU, s/GB | 31.6, 32.0, 31.9 | 23.9, 24.5, 24.4 | 20.8, none, 20.6 | 18.0, none, 18.5 |
+| Written on all gateways, GB | 44, 49, 50 | 12, 12, 15 | 39, 40, 40 | 6.1, 5.7, 5.4 |
+| Peak RSS, MiB | 419, 420, 419 | 420, 420, 420 | 418, 420, 419 | 449, 419, 418 |
+
+The uplink accounts for 2.3 GB on each disk. Not every run was clean:
+
+- Stored runs 1 and 3 with faults, and one slice of passed-through run 2 with a gateway down, were stopped before the end of their drain, so their promises are unchecked.
+  In that slice all downlinks slowed after 120 s, while those of another slice did not; the cause was not found. Both runs of that pair lack a third slice, whose machine was lost.
+- Passed-through run 3 with faults had 15 wrongful refusals: two shards elected no leader for 8 s after a kill. The cause was not found.
+- In the halt of 8.8 s one client got nothing for about 15 s while the link kept storing its bytes. That fits the fault that `0d18676` fixed.
+
 Pass-through is the default, and has no switch: what it saves is needed by everyone, and a slow client gets the old behaviour. The last commit that always stores is `5f0c49b`; `e851165` replaced it. Its costs:
 
 - A new leader has up to 0.35 s of bytes sent again that the client already has, because ACKs are committed only every 250 ms.
@@ -46,7 +64,7 @@ Pass-through is the default, and has no switch: what it saves is needed by every
   readable, and are dropped once acknowledged (`a5e0907`).
 - **They were dropped too late.** That happened only when the bulk window opened. While commits took 0.5 s, 110 MB counted as waiting, which paused downloads.
   With the drop at the ACK's commit (`31dea4c`), the longest halt of the same workload was 2.5 s instead of 5.1 s (one run each).
-- **Wrong guesses.** [storage-speed.md](storage-speed.md) had expected a third less CPU and no gain in yield. Both were wrong. Most CPU goes to the stations' connections, the tunnel
+- **Wrong guesses.** [storage-speed.md](storage-speed.md) had expected a third less CPU and no gain in yield. The saving is a tenth to a quarter: most CPU goes to the stations' connections, the tunnel
   and wakeups, which remain. The gain is in yield after faults, when a replica has less to catch up with.
 - **A spacecraft that went silent.** In one run's drain a spacecraft sent nothing for 30 s, after passes in which little was acknowledged. Lost pieces were
   inserted into a sorted slice; in a test, 160,000 of them took 17 s, and take 0.17 s in a heap (`6c0dec5`). That this caused the silence is inferred, not traced.
