@@ -63,6 +63,8 @@ Between two of these machines the network carries about 55 MB/s each way. Pass-t
   streams resumed at 40 MiB or at 8 MiB (not kept). The one slow run of four lasted exactly as long as the host withheld 0.5 to 0.9 cores from a gateway.
 - A second full run, with default settings, carried the full rate for 340 s. The same host then withheld 0.3 to 1.4 cores, and the connection fell to 10 to 30 MB/s
   with 3 MB waiting in its socket. Delivery fell to a third, and the uplinks stayed full. It delivered 49.4 GB, and was also stopped in its drain.
+- A third, without that machine, carried the full rate for 140 s, until another host withheld up to one core. It delivered 37.8 GB. So the target is not shown for a whole run.
+  Storing doubles the traffic between gateways just when they lack capacity. Pausing a stream whose reader is limited by that connection, instead of storing it, was not built.
 
 ## Not built, or without gain
 
