@@ -40,6 +40,8 @@ type Config struct {
 	Network     transport.Network
 	Random      *rand.Rand
 	GetRegistry func() *fleet.Registry
+	// ListElectedGroups, if not nil, returns the groups whose election this node has won, but which it cannot serve yet.
+	ListElectedGroups func() []fleet.GroupID
 }
 
 // Router is one node's client and server of calls.
@@ -75,6 +77,7 @@ type peer struct {
 	incarnation    uint64
 	sent, received [transport.ClassCount]uint64
 	served         map[fleet.GroupID]fleet.Fence
+	elected        []fleet.GroupID
 	isLive         bool
 	isOneWay       bool // The peer's last announcement said that it does not hear this node.
 	silentTicks    int
@@ -143,6 +146,23 @@ func (r *Router) Resign(group fleet.GroupID) {
 // GetLeader returns the live gateway that serves group, or "".
 func (r *Router) GetLeader(group fleet.GroupID) string { return r.leaders[group].name }
 
+// HasLeader reports whether a live gateway serves group, or has been elected to.
+func (r *Router) HasLeader(group fleet.GroupID) bool {
+	for _, remote := range r.peers {
+		if slices.Contains(remote.elected, group) {
+			return true
+		}
+	}
+	return r.GetLeader(group) != "" || slices.Contains(r.listElectedGroups(), group)
+}
+
+func (r *Router) listElectedGroups() []fleet.GroupID {
+	if r.config.ListElectedGroups == nil {
+		return nil
+	}
+	return r.config.ListElectedGroups()
+}
+
 // ListLiveGateways returns this node and the gateways heard recently, sorted
 // and read-only. It may be called from any goroutine.
 func (r *Router) ListLiveGateways() []string { return *r.liveGateways.Load() }
@@ -166,13 +186,17 @@ func (r *Router) announceGroups() {
 	if r.config.Network == nil {
 		return
 	}
+	var content body // The body is optional, and lists the elected groups.
+	if elected := r.listElectedGroups(); len(elected) > 0 {
+		content.value = &elected
+	}
 	for _, gateway := range r.config.GetRegistry().Gateways {
 		if gateway.Name != r.config.Name {
 			kind := kindAnnounce
 			if !r.getPeer(gateway.Name).isLive {
 				kind = kindAnnounceOneWay
 			}
-			r.sendMessage(gateway.Name, header{Kind: kind, Served: r.served}, body{})
+			r.sendMessage(gateway.Name, header{Kind: kind, Served: r.served}, content)
 		}
 	}
 }
@@ -202,7 +226,7 @@ func (r *Router) markDead(remote *peer) {
 	if !remote.isLive {
 		return
 	}
-	remote.isLive, remote.served = false, nil
+	remote.isLive, remote.served, remote.elected = false, nil, nil
 	// The skipped number makes the peer repeat the calls that are cancelled here.
 	remote.sent[transport.ClassUrgent]++
 	r.cancelCallsFrom(remote.name)
@@ -259,6 +283,11 @@ func (r *Router) receiveMessage(from transport.Peer, message []byte) {
 		if isOneWay := head.Kind == kindAnnounceOneWay; isOneWay != remote.isOneWay {
 			remote.isOneWay = isOneWay
 			r.updateTwoWayGateways()
+		}
+		if remote.elected = nil; len(rest) > 0 {
+			if remote.elected, _, err = decodeBody[[]fleet.GroupID](content); err != nil {
+				r.MalformedCount.Add(1)
+			}
 		}
 		if !maps.Equal(remote.served, head.Served) {
 			remote.served = head.Served

@@ -15,6 +15,7 @@ const (
 
 // quorumTimer decides when new traffic is refused for lack of a quorum. A slow
 // commit is no reason: it is likely to succeed, which would make the refusal untrue.
+// That includes a new leader's first commit, which waits for a lagging follower.
 type quorumTimer struct {
 	host      *Host
 	timer     loop.Timer
@@ -24,7 +25,7 @@ type quorumTimer struct {
 func (h *Host) newQuorumTimer(spacecraft fleet.SpacecraftID, onLoss func()) *quorumTimer {
 	t := &quorumTimer{host: h}
 	t.timer = h.config.Loop.NewTimer(func() {
-		if h.router.GetLeader(h.findShard(spacecraft)) != "" && h.config.Loop.Now()-t.startedAt < slowLeaderTimeout {
+		if h.router.HasLeader(h.findShard(spacecraft)) && h.config.Loop.Now()-t.startedAt < slowLeaderTimeout {
 			t.timer.Reset(quorumPollInterval)
 		} else {
 			onLoss()

@@ -66,7 +66,10 @@ type Core struct {
 func NewCore(config CoreConfig) (*Core, error) {
 	core := &Core{config: config}
 	getRegistry := func() *fleet.Registry { return core.Control.GetRegistry() }
-	core.Router = rpc.NewRouter(rpc.Config{Name: config.Name, Loop: config.Loop, Network: config.Network, Random: config.Random, GetRegistry: getRegistry})
+	core.Router = rpc.NewRouter(rpc.Config{
+		Name: config.Name, Loop: config.Loop, Network: config.Network, Random: config.Random, GetRegistry: getRegistry,
+		ListElectedGroups: core.listElectedGroups,
+	})
 	core.Control = controlplane.New(controlplane.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Store: vfs.AtomicFile{FS: config.FS, Name: "view"},
 		Clock: fleet.ClockFunc(func() fleet.Time { return core.Clock.Now() }), Seed: config.Seed, Router: core.Router, Logger: config.Logger,
@@ -104,6 +107,13 @@ func NewCore(config CoreConfig) (*Core, error) {
 	core.Control.OnChange(core.applyRegistry)
 	core.applyRegistry()
 	return core, nil
+}
+
+func (c *Core) listElectedGroups() []fleet.GroupID {
+	if c.Replication == nil { // NewCore has not finished.
+		return nil
+	}
+	return c.Replication.ListElectedGroups()
 }
 
 func (c *Core) newStateMachine(id fleet.GroupID, group replication.Group) replication.StateMachine {

@@ -1,0 +1,28 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/rpc"
+)
+
+func TestQuorumTimerWaitsForAnElectedLeader(t *testing.T) {
+	const shardID, otherShardID = 4, 5
+	registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: shardID}}})
+	for elected, expectedTimeout := range map[fleet.GroupID]time.Duration{shardID: slowLeaderTimeout, otherShardID: callTimeout} {
+		scheduler := loop.NewScheduler(1)
+		nodeLoop := scheduler.NewLoop()
+		router := rpc.NewRouter(rpc.Config{
+			Name: "gateway", Loop: nodeLoop, Random: scheduler.Random, ListElectedGroups: func() []fleet.GroupID { return []fleet.GroupID{elected} },
+		})
+		host := &Host{router: router, config: Config{Loop: nodeLoop, GetRegistry: func() *fleet.Registry { return registry }}}
+		var refusedAt time.Duration
+		host.newQuorumTimer(1, func() { refusedAt = scheduler.Now() }).start()
+		if scheduler.RunFor(time.Minute); refusedAt != expectedTimeout {
+			t.Errorf("elected group %d: refused at %v, expected %v", elected, refusedAt, expectedTimeout)
+		}
+	}
+}
