@@ -85,7 +85,7 @@ func (c *Cluster) writeConfigs() error {
 		}
 		c.processes = append(c.processes, &process{
 			node: description, peers: slices.Sorted(maps.Keys(spec.peers)), environment: c.selectEnvironment(spec.role), logger: c.options.Logger,
-			isLowPriority: spec.role == fleet.RoleSpacecraft && len(c.registry.Spacecraft) >= largeFleetSize,
+			isLowPriority: c.isLowPriority(spec.role),
 		})
 		writers.Go(func() error { return c.writeNodeConfig(path, spec, description) })
 	}

@@ -17,6 +17,7 @@ import (
 const (
 	terminationTimeout = 5 * time.Second
 	largeFleetSize     = 100
+	largeStationCount  = 100
 	logTailBytes       = 2048
 )
 
@@ -43,9 +44,20 @@ func (c *Cluster) selectEnvironment(role fleet.Role) []string {
 		return []string{"GOMAXPROCS=1"}
 	case role == fleet.RoleSpacecraft || role == fleet.RoleStation:
 		return []string{"GOMAXPROCS=2"}
+	case c.hasManyLocalStations():
+		// The collector's idle workers would take every core from the other nodes.
+		return []string{"GOMAXPROCS=8"}
 	default:
 		return nil
 	}
+}
+
+func (c *Cluster) hasManyLocalStations() bool {
+	return len(c.state.Fleet.Stations) >= largeStationCount
+}
+
+func (c *Cluster) isLowPriority(role fleet.Role) bool {
+	return role == fleet.RoleSpacecraft && len(c.registry.Spacecraft) >= largeFleetSize || role == fleet.RoleStation && c.hasManyLocalStations()
 }
 
 func (c *Cluster) startProcesses() error {

@@ -32,6 +32,6 @@ func startChild(command *exec.Cmd) error {
 
 // lowerPriority applies to all threads of a child. It fails only if the child has exited, or is already lower.
 func lowerPriority(processID int) {
-	const niceness = 5
+	const niceness = 15
 	_ = syscall.Setpriority(syscall.PRIO_PGRP, processID, niceness)
 }
