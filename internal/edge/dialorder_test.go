@@ -81,18 +81,21 @@ func (r *ackRecorder) SetReceiver(receive func([][]byte)) {
 	})
 }
 
-// The payload's TCP ignores a repeat of the SYN, and its next SYN-ACK is due only after overtakeTimeout.
+// The payload's TCP answers a repeat of the SYN with a bare ACK, and its next SYN-ACK is due only after overtakeTimeout.
 func TestHalfOpenConnectionOfAnEarlierProcessKeepsItsPosition(t *testing.T) {
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	f.openThroughAPI(payloadService.Port(), []byte("first"))
 	var isHeld, isLiftRequested atomic.Bool
 	isHeld.Store(true)
-	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
-		return heldAttachment{inner, t, true, &isHeld, &isLiftRequested}
-	})
 	f.startPayload()
-	f.SetContact(true)
-	f.waitUntil("the stream asks for a lift", isLiftRequested.Load)
+	for range 2 {
+		f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
+			return heldAttachment{inner, t, true, &isHeld, &isLiftRequested}
+		})
+		isLiftRequested.Store(false)
+		f.SetContact(true)
+		f.waitUntil("the stream asks for a lift", isLiftRequested.Load)
+	}
 	time.Sleep(3100 * time.Millisecond)
 	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return inner })
 	time.Sleep(1100 * time.Millisecond) // The shard repeats its offer each second.

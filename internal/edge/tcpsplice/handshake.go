@@ -35,14 +35,18 @@ func (c *Conn) RepeatSYN() {
 func (c *Conn) RestartHandshake() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.phase != phaseCommitting && c.phase != phaseSYNSent {
-		return
+	if c.phase == phaseCommitting || c.phase == phaseSYNSent {
+		c.resetHandshake()
+		c.probePeer()
 	}
+}
+
+// resetHandshake sends a RST, and changes the ISN so that no answer to an earlier SYN is accepted.
+func (c *Conn) resetHandshake() {
 	c.sendReset(0)
 	c.record = Record{Flow: c.record.Flow, IsActive: true, LocalISN: toSequence(c.record.LocalISN, math.MaxUint16), LocalTimestamp: c.getTimestamp()}
 	c.setPhase(phaseSYNSent)
 	c.probeDelay, c.mayBeHalfOpen = 0, true
-	c.probePeer()
 }
 
 // Establish acknowledges the SYN-ACK. Until then, nothing but SYNs is sent.
@@ -95,6 +99,10 @@ func (c *Conn) handleInSYNSent(inbound *segment) {
 		c.receiver.setTimestamp(inbound.timestamp)
 		c.sender.peerWindowEnd = int64(inbound.window)
 		c.setPhase(phaseCommitting)
+	default:
+		// The peer is half-open for this SYN, and its next SYN-ACK may be a minute away.
+		c.resetHandshake()
+		c.timer.Reset(minProbeDelay)
 	}
 }
 
