@@ -48,7 +48,7 @@ The uplink accounts for 2.3 GB on each disk. Not every run was clean:
 
 - Stored runs 1 and 3 with faults, and one slice of passed-through run 2 with a gateway down, were stopped before the end of their drain, so their promises are unchecked.
   In that slice all downlinks slowed after 120 s, while those of another slice did not; the cause was not found. Both runs of that pair lack a third slice, whose machine was lost.
-- Passed-through run 3 with faults had 15 wrongful refusals: two shards elected no leader for 8 s after a kill. The cause was not found.
+- Passed-through run 3 with faults had 15 wrongful refusals: two shards served nothing for 8 s after a kill, because of [a lagging follower](#refusals-behind-a-lagging-follower).
 - In the halt of 8.8 s one client got nothing for about 15 s while the link kept storing its bytes. That fits the fault that `0d18676` fixed.
 
 Pass-through is the default, and has no switch: what it saves is needed by everyone, and a slow client gets the old behaviour. The last commit that always stores is `5f0c49b`; `e851165` replaced it. Its costs:
@@ -56,6 +56,51 @@ Pass-through is the default, and has no switch: what it saves is needed by every
 - A new leader has up to 0.35 s of bytes sent again that the client already has, because ACKs are committed only every 250 ms.
 - An event can count up to 2 MiB more as in doubt.
 - A leader that fails within 1 s of LOS delays its unacknowledged bytes by a gap. Before, that window was about 0.2 s.
+
+## Refusals behind a lagging follower
+
+A leader commits with its faster follower, and nothing limits the lag of the other. When the leader is killed, the next one can commit only once that follower has caught up.
+It announced itself only after its first commit, so after 5 s the gateways refused with `no_quorum`. In the run above, both shards resumed 0.3 s after the killed gateway
+returned, and the third gateway installed a snapshot of one of them 2.4 s later.
+
+To reproduce it, one gateway's disk was limited to 45 MiB/s, and another was killed at 20 s. In the run with a wait of 9 s, the new leader was elected within 2 s, with its follower 2,568 entries behind.
+Since `42e6e45` an elected leader announces itself, and the 30 s timeout for a slow leader applies.
+
+| Build | Longest wait for a shard's first commit, s | Rows refused with `no_quorum` |
+|---|---|---|
+| `0718183` | Not logged, not logged, 4.2 | 36, 7, 0 |
+| `42e6e45` | 9.1, 0.1, 3.9, 0.9 | 0, 0, 0, 0 |
+
+The lag varied, so only one of these runs exercised the fix. Unit tests cover it, 2,000 new simulator seeds passed, and a real loss of quorum is still refused after 5.0 s.
+The stall remains. Not built: waiting whenever a majority of gateways is reachable, which would also delay a correct refusal when one of them has lost its disk.
+
+## Repeated runs
+
+The same workloads ran on two new sets of machines, A and B, whose hosts were busy. Steal time is the mean of the most affected gateway. The send queue is that of the
+fullest connection between gateways. A slice without a check was stopped before the end of its drain; yields and halts cover only checked slices, none of which had a violation or a reset.
+Builds marked * had extra logging.
+
+| Workload, set | Build | Downlink GB in 130 s | Steal, cores | Time with a send queue over 2.5 MB | Slices checked | Uplink yield | Downlink yield: mean, worst | Longest halt, s |
+|---|---|---|---|---|---|---|---|---|
+| Faults 3, A | `0718183`* | 11.7 | 0.36 | 63 % | 2 | 0.963 | 0.78, 0.66 | 3.2 |
+| Faults 3, A | `42e6e45`* | 11.1 | 0.47 | 60 % | 1 | 0.957 | 0.85, 0.78 | 4.4 |
+| Faults 3, A | `31dea4c` | 12.8 | 0.12 | 61 % | 0 | | | |
+| Faults 3, A | `42e6e45` | 13.9 | 0.14 | 16 % | 0 | | | |
+| Faults 3, A | `31dea4c` | 13.1 | 0.46 | 50 % | 0 | | | |
+| Faults 3, A | `42e6e45` | 13.5 | 0.12 | 44 % | 3 | 0.963 | 0.92, 0.81 | 5.4 |
+| One down 2, A | `0718183`* | 13.1 | 0.36 | 66 % | 3 | 0.978 | 0.91, 0.67 | 3.8 |
+| One down 1, A | `42e6e45`* | 14.5 | 0.24 | 26 % | 3 | 0.979 | 0.97, 0.94 | 1.3 |
+| One down 1, B | `42e6e45`* | 7.8 | 0.41 | 99 % | 0 | | | |
+| One down 2, B | `42e6e45`* | 11.1 | 0.27 | 89 % | 3 | 0.959 | 0.81, 0.47 | 4.4 |
+| One down 2, B | `31dea4c` | 13.5 | 0.16 | 70 % | 0 | | | |
+
+- **The slow runs had a full connection between gateways.** With one down, commits then took 0.1 to 0.5 s instead of 0.02 s. Chunks timed out and were stored, over the same connection,
+  and downloads were paused. Both logged runs of workload 2 recovered when the steal time fell. The run of 7.8 GB was still storing half of its bytes after it had fallen to 0.1 cores,
+  so storing may sustain itself. Its uplinks delivered 96 % of the bytes of the good run.
+- **Not explained:** one uplink pass of 0.69 in the run with a downlink yield of 0.81. The slow slice of the first measurements is also still open: there another slice kept its rate, and here all slowed together.
+- **The builds cannot be ranked,** because steal time and logging differed between the runs.
+- **The halt of 8.8 s did not recur** in a checked slice. In the unchecked run of 7.8 GB, one read waited 6.1 s.
+- **Refusals.** With faults, the newer builds gave `no_quorum` only at the end of the partition, as they should. The first run of `31dea4c` also did after the wipe.
 
 ## What failed
 
