@@ -110,3 +110,11 @@ Before the last two changes, 200 passes on an idle 32-core machine delivered 44.
   takes parts of 8 MB. That is tested in virtual time, but the overloaded run was not repeated. Slowing the leader for a lagging follower would bound the stall, but
   would also let one slow disk slow its shards; it was not built.
 - **The earlier reports of lost bytes did not recur** once plan changes queued at the leader, and every drain finished.
+
+## Ten fleets on one machine
+
+In the first full run the uplinks fell from 48 to 21 MB/s within six minutes, and 311 refusals named `no_quorum`; it was stopped at 490 s, unchecked. The queues were nearly empty:
+uploads advanced at 35 kB/s each. The gateways' threads had waited for a core 3.6 times as long as they had run, behind 240 stations, and a third of their time was garbage collection on 32 processors.
+
+Stations and spacecraft now run at niceness 15, and gateways on 8 processors, when one machine has 100 stations. With that, and with the saturated downlinks moved from ten long passes to ten short ones,
+the uplinks stayed full for the whole run. The changes were not measured apart. The downlinks paid for it, with a yield of 0.67.
