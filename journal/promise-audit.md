@@ -125,15 +125,16 @@ No run showed wrong content, a duplicate, a late frame, or saved bytes that vani
 | A refused connection ended `failed`, blaming the payload | The spacecraft's report of its own RST came before the rule for `cancelled` | The rule covers it |
 | A `no_quorum` refusal had no event | The gateway kept it in memory, and was killed before quorum returned | The file `refusals` |
 | After a spacecraft restart, 11 and 19 streams in two runs were accepted before earlier ones | A handshake behind a held stream was already committed, so the new boot completed it at once; a failed stream between two others broke their chain; and netstack ignores a repeated SYN on a half-open connection | Commits are ordered too; the chain skips ended streams; a redial resets first. The first two left 5 of the 11, and all three left none |
+| After a second restart, 7 held streams waited 130 s, and were overtaken | The redial chose the ISN of the half-open connection again, and its bare ACK was ignored | A bare ACK restarts the handshake |
 
-The checker missed the last one, because it compared only first SYNs. It now compares accepted connections too.
+The checker missed the wrong order, because it compared only first SYNs. It now compares accepted connections too.
 The first three fixes took connection resets in 15 runs of `download-quorum-loss` from at least 136 to 0. The simulator had passed 6,000 new seeds on the faulty code.
 
 ## Findings that were not bugs
 
 - In `holds`, 13 % of streams end `failed`. Over half have lifetimes too short for a hold. Many others were released as the spacecraft booted in a new contact: the simulated radio
   reports lock without its delay, so with 40 to 90 ms of it, the ground cannot prove that the boot came first. Waiting a round trip at every late AOS would avoid that, and delay every command. It was not built.
-- Five clients never connected, because the RST was lost and each repeat of their SYN, up to the one after 63 s, met another fault or its recovery. The checker still reports this.
+- Six clients never connected, apparently because the RST was lost and each repeat of their SYN, up to the one after 63 s, met another fault or its recovery. The checker still reports this.
 - Netstack accepts two connections in either order if their ACKs arrive together (28 % of 72 tries). A test of the order must look at packets.
 
 ## Review of changed checks
@@ -152,3 +153,26 @@ The first three fixes took connection resets in 15 runs of `download-quorum-loss
 | The shard's P3 test waits for the event with the final offset | Sound: it requires the same offset, and earlier events rightly have smaller ones |
 | `TestGatewayChangesUnderLoad` runs alone on two cores | Accepted: its load, faults and timeout are the same |
 | SYN order is not checked within 0.5 s of a spacecraft restart | This audit's own change. First SYNs are lost until the payload's socket reconnects. The rule for accepted connections covers that time, with a tolerance of 0.25 s |
+
+## Final runs
+
+Each ran on a machine of 4 or 8 cores. The full scenarios kept their data in memory, except `overfull-queue`, and none was saturated.
+
+| Run | At 9a5b5cf | With 42e6e45 and fdaa0dd |
+|---|---|---|
+| The eight full fault scenarios | Valid; gateway memory at most 420 MiB | Valid, with a new seed |
+| The CCSDS scenario; a simulated day of the fleet | Passed | Not repeated |
+| New simulator seeds | 10,200 passed | 4,500 passed |
+| `holds` | Wrong order, fixed by fdaa0dd | 12 valid, 2 saturated without a violation, 2 with a wrong order |
+| `download-quorum-loss` | Valid. Of 10 earlier runs on the same code, one had a client that never connected | One client got no RST |
+| The other ten workloads | Valid | Five were repeated, and valid |
+
+Two runs of 480 s, the second at 9a5b5cf, had each gateway and one spacecraft on its own machine. All gateways lost power together 7 times, and the spacecraft 5 times.
+A gateway's and the spacecraft's disk were each slowed to 10 operations a second, and each filled, for 40 to 45 s. Of 6,508 streams, 3 ended `failed` and the rest were delivered, with no operator step.
+The checker cannot see a full disk, so it called both runs invalid: for 13 `disk_full` refusals within 4 s of a gateway's disk filling, and 3 waits while the spacecraft's was full.
+
+## Open faults
+
+- **Order after a restart.** In 2 of 16 runs of `holds`, 4 and 5 streams were accepted before earlier ones. In the two cases read, the earlier stream was first dialled just after a restart, while the payload was off.
+  A guess: an older held stream is dialled later, its half-open connection answers, and `overtakeTimeout` then takes the position of every dial before it.
+- **A missing RST.** One client of an expired stream got none. It expired while all three gateways were partitioned. That was once in 56 runs after the fixes, and its cause is unknown.
