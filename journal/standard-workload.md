@@ -62,3 +62,45 @@ for spacecraft in contact have 0.55 of their size, which still saturates the lin
   election, but the histories were not kept to confirm that.
 - Median gateway CPU fell by a third, and RSS rose by 1 %. Yield did not improve: both commits are within 0.004 of the uplink roofline on
   the mean. The ranges of both yields, both latencies and datagram delivery overlap. No run reset a connection.
+
+## Second comparison, with all ten faults
+
+`104aaf5` and `0718183` ran alternately on the same kind of machine, with no warm-up. The runner and checker of `0718183` drove both, unchanged.
+
+The workload is the first 354 s of a new instance, with 7,970 rows. It has 20 scored passes, five with a saturated downlink, four handovers,
+the overfull queue and the first five LOS of the mass LOS. The early LOS and the failed pass come after the cut.
+
+- Contact and radio rows end at 354 s, and later traffic is dropped.
+- For a spacecraft with a pass, pushes and pulls are scaled by `min(1, (retained seconds + 10) / full seconds)` of that pass, which still saturates the links.
+- The wipe of `gateway-3` moves from 440 s to 200 s. The clock skew lasts 54 s instead of 120, and the stations' partition and pause 14 s instead of 70 and 65.
+
+| Run | Commit | Violations | Uplink yield: mean, worst | Downlink yield: mean, worst | Failover stall, s | Command delay p99, s | Save latency p99, ms | Datagram delivery | Rejected frames | Gateway CPU, s/GB | Gateway RSS, MB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `104aaf5` | 157 | 0.9760, 0.9703 | 0.9725, 0.9688 | 184.00 | 0.332 | 54.9 | 0.9894 | 85 | 112.5 | 435 |
+| 3 | `104aaf5` | 157 | 0.9764, 0.9724 | 0.9729, 0.9705 | 184.00 | 0.283 | 13.9 | 0.9955 | 1,303 | 103.0 | 434 |
+| 5 | `104aaf5` | 157 | 0.9766, 0.9726 | 0.9731, 0.9700 | 184.00 | 0.284 | 14.6 | 0.9894 | 257 | 101.3 | 435 |
+| 2 | `0718183` | 0 | 0.9808, 0.9784 | 0.9745, 0.9711 | 1.07 | 0.282 | 8.2 | 1.0000 | 4 | 35.6 | 434 |
+| 4 | `0718183` | 0 | 0.9809, 0.9767 | 0.9749, 0.9725 | 0.86 | 0.319 | 8.9 | 1.0000 | 3 | 41.2 | 434 |
+| 6 | `0718183` | 0 | 0.9811, 0.9775 | 0.9750, 0.9718 | 1.01 | 0.292 | 8.9 | 1.0000 | 3 | 41.6 | 436 |
+
+In all six runs, handover stall, late forwarding and connection resets were 0, and 201 rows were refused.
+
+The longest halts, in seconds. For a gateway fault they are those of delivery, of acknowledgements and of acceptance.
+
+| Run | Kill at 80 s | Pause at 170 s | Wipe at 200 s | Partition at 230 s | Kill at 325 s | Delivery at a handover |
+|---|---|---|---|---|---|---|
+| 1 | 0.60, 0, 0.20 | 1.08, 184, 0.67 | 0.67, 154, 0.69 | 0.87, 124, 0.82 | 0.68, 29, 15.01 | 0.60 |
+| 3 | 0.65, 0.17, 31.01 | 0.94, 184, 0.67 | 0.53, 154, 0.57 | 0.86, 124, 0.86 | 0.65, 29, 0 | 0.29 |
+| 5 | 0.63, 0.23, 0.23 | 0.91, 184, 0.63 | 0.52, 154, 15.00 | 0.83, 124, 0.61 | 0.60, 29, 15.01 | 0.27 |
+| 2 | 0.77, 0, 0.40 | 1.07, 0, 0.60 | 0.77, 0, 0.22 | 0.90, 0, 0.80 | 0.61, 0, 0 | 0.31 |
+| 4 | 0.63, 0, 0.21 | 0.86, 0, 0.62 | 0.65, 0, 0.26 | 0.85, 0, 0.80 | 0.74, 0, 0 | 0.33 |
+| 6 | 0.89, 0.16, 0.46 | 1.01, 0, 0.64 | 0.57, 0, 0.24 | 0.83, 0, 0.81 | 0.63, 0, 0 | 0.29 |
+
+- The baseline's runs are not valid. Every violation is a `wrongful_refusal`. Its 184 s stall belongs to the same row as the first of them,
+  a zero window at the overfull queue that lasted to the end of the run. That supports the guess in the first comparison.
+- Each baseline run also left a connection waiting for 15 or 31 s after a kill or wipe. The longest wait is now 0.81 s. Halts of delivery did not improve.
+- Median gateway CPU fell by 60 %, from 103.0 to 41.2 s/GB. RSS did not change, and the ranges of command delay overlap.
+- The median of the mean yield rose by 0.0045 on the uplink and 0.0020 on the downlink, with no overlap of the ranges. The uplink exceeds the
+  roofline above because [framing shrank](pass-yield.md) to 23 bytes, which caps yield at 0.985.
+- The machine's virtual CPUs waited for their host for 817 s in all in run 1, 286 s in run 3, and at most 28 s in the others. That probably
+  explains the latencies of run 1. Run 5 is the least disturbed baseline.
