@@ -176,3 +176,12 @@ The checker cannot see a full disk, so it called both runs invalid: for 13 `disk
 - **Order after a restart.** In 2 of 16 runs of `holds`, 4 and 5 streams were accepted before earlier ones. In the two cases read, the earlier stream was first dialled just after a restart, while the payload was off.
   A guess: an older held stream is dialled later, its half-open connection answers, and `overtakeTimeout` then takes the position of every dial before it.
 - **A missing RST.** One client of an expired stream got none. It expired while all three gateways were partitioned. That was once in 56 runs after the fixes, and its cause is unknown.
+- **A connection without an answer.** Under overlapping gateway faults, six clients were neither accepted nor refused, although their `refused` events exist.
+
+Both workloads last 150 s, with three gateways, two stations for each spacecraft, links of 2 and 30 Mbit/s and 1 % loss. Rates are for each spacecraft.
+
+| | `holds` | `download-quorum-loss` |
+|---|---|---|
+| Passes | 8 spacecraft; 10 to 25 s, from 2 s of overlap to 10 s apart; a fifth defective | 6 spacecraft; 8 to 25 s, from 3 s of overlap to 8 s apart; 30 % defective |
+| Rows a second | 2 commands of any priority, half with lifetimes of 15 or 40 s; 0.2 pushes; 0.2 pulls | 1.5 commands, 0.3 pushes, 3 datagrams and 0.55 pulls; half with lifetimes of 5 to 12 s |
+| Faults | For each spacecraft, `payload_off` for 4 to 22 s, 4 to 14 s apart. Independently, `kill`, `terminate`, `kill_during_recovery` or `pause` for 0.3 to 3 s, 4 to 16 s apart | For each gateway independently, a kill, a pause or any partition for 0.3 to 9 s, 4 to 22 s apart |

@@ -104,3 +104,16 @@ The longest halts, in seconds. For a gateway fault they are those of delivery, o
   roofline above because [framing shrank](pass-yield.md) to 23 bytes, which caps yield at 0.985.
 - The machine's virtual CPUs waited for their host for 817 s in all in run 1, 286 s in run 3, and at most 28 s in the others. That probably
   explains the latencies of run 1. Run 5 is the least disturbed baseline.
+
+## Earlier full runs
+
+One machine of 32 cores, a new seed for each, all valid. [docs/performance.md](../docs/performance.md) has the current ones.
+
+| Commit | Uplink yield: mean, worst | Command delay p99, s | Save latency p99, ms | Datagram delivery | Gateway CPU, s/GB |
+|---|---|---|---|---|---|
+| Before `0bcc1ac` | 0.977, 0.972 | 0.405 | 30 | 0.975 | 87 |
+| `0bcc1ac` | 0.978, 0.972 | 0.364 | 29 | 0.999 | 96 |
+| `ed26ea8` | 0.978, 0.972 | 0.268 | 15 | 0.997 | 77 |
+| `93c5f61` | 0.978, 0.972 | 0.281 | 23 | 0.997 | 88 |
+| `14c0de5`, beside heavy builds | 0.981, 0.976 | 0.356 | 21 | 0.998 | 54 |
+| `9a5b5cf` | 0.982, 0.978 | 0.345 | 15 | 0.999 | 48 |
