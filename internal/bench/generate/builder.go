@@ -144,6 +144,8 @@ type faultKind struct {
 
 var (
 	kill               = faultKind{action: history.ActionKill}
+	terminate          = faultKind{action: history.ActionTerminate}
+	payloadOff         = faultKind{action: history.ActionPayloadOff}
 	pause              = faultKind{action: history.ActionPause}
 	partition          = faultKind{action: history.ActionPartition}
 	partitionIn        = faultKind{action: history.ActionPartitionIn}

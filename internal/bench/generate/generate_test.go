@@ -41,13 +41,13 @@ func TestEveryScenarioLoadsAsGenerated(t *testing.T) {
 				if slices.Equal(loaded.Traffic, buildForm(t, scenario.Name, isShort, 2).Traffic) {
 					t.Error("another seed gives the same traffic")
 				}
-				expectWithinDuration(t, loaded)
+				expectWithinDuration(t, scenario.Name, loaded)
 			})
 		}
 	}
 }
 
-func expectWithinDuration(t *testing.T, w *workload.Workload) {
+func expectWithinDuration(t *testing.T, name string, w *workload.Workload) {
 	t.Helper()
 	for _, row := range w.Traffic {
 		if row.Start < 0 || row.Start >= w.Duration || row.Bytes < 1 {
@@ -57,8 +57,10 @@ func expectWithinDuration(t *testing.T, w *workload.Workload) {
 	undoneAt := map[string]float64{}
 	for _, fault := range w.Faults {
 		target := fault.Target
-		if strings.HasPrefix(target, "gateway") {
+		if strings.HasPrefix(target, "gateway") && name != "quorum-loss" {
 			target = "any gateway"
+		} else if fault.Action == payloadOff.action {
+			target = "the payload of " + target
 		}
 		if fault.At < undoneAt[target] || fault.At+fault.Duration > w.Duration {
 			t.Fatalf("fault %+v overlaps another on %s, or the end at %g s", fault, target, w.Duration)
@@ -71,7 +73,7 @@ func TestShortFormsAreSmall(t *testing.T) {
 	for _, scenario := range ListScenarios() {
 		for seed := range uint64(20) {
 			built := buildForm(t, scenario.Name, true, seed)
-			expectWithinDuration(t, built)
+			expectWithinDuration(t, scenario.Name, built)
 			if stations, spacecraft := built.ListNodes(); built.Duration > 30 || len(spacecraft) > 8 || len(stations) > 6 {
 				t.Errorf("%s has %g s, %d spacecraft and %d stations", scenario.Name, built.Duration, len(spacecraft), len(stations))
 			}
