@@ -73,6 +73,8 @@ type Append struct {
 type Attach struct {
 	Connection    []byte `cbor:",omitempty"`
 	IsEstablished bool   `cbor:",omitempty"`
+	// After, if not 0, is the number of a stream that must be established. Otherwise the result is FailureConflict.
+	After uint64 `cbor:",omitempty"`
 }
 
 // MarkDelivered records what the local receiver has acknowledged.

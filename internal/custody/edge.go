@@ -95,6 +95,8 @@ func (t *transaction) attachEdge(stream *Stream, command *Attach, ownerEpoch uin
 		t.result.Failure = FailureCut
 	case command.IsEstablished && stream.Hold.IsActive():
 		t.result.Failure = FailureHeld
+	case command.After != 0 && (t.queue.streams[command.After] == nil || !t.queue.streams[command.After].IsEstablished):
+		t.result.Failure = FailureConflict
 	case command.IsEstablished || !stream.IsEstablished:
 		stream.Connection, stream.IsEstablished = command.Connection, command.IsEstablished
 	}

@@ -1,12 +1,15 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"time"
 
+	"passvpn/internal/custody"
+	"passvpn/internal/edge/dialorder"
 	"passvpn/internal/edge/tcpsplice"
 	"passvpn/internal/fleet"
 	"passvpn/internal/shard"
@@ -17,17 +20,17 @@ const (
 	firstEphemeralPort = 32768
 	// maxHalfOpenDuration is below the 63 s for which Linux keeps a half-open connection.
 	maxHalfOpenDuration = 20 * time.Second
-	holdPollInterval    = time.Second
 )
+
+var errRedial = errors.New("the handshake must start again")
 
 // handleOffer connects a stream that the far side opened. It does not block.
 func (p *peer) handleOffer(id fleet.StreamID) {
 	if !p.reserveStream(id) {
 		return
 	}
-	order := p.dials.appendDial()
+	order := p.dials.appendDial(id)
 	p.workers.startTask(func() {
-		defer order.finishDial(p.ctx)
 		if waitForSignal(p.ctx, p.listed) {
 			p.attachStream(id, order)
 		}
@@ -35,18 +38,13 @@ func (p *peer) handleOffer(id fleet.StreamID) {
 }
 
 // dialConnection sets s.conn. It repeats the SYN until the peer answers or the stream is cut.
-func (s *stream) dialConnection(order *dialOrder) error {
+func (s *stream) dialConnection() error {
 	ctx, cancel := context.WithCancelCause(s.peer.ctx)
 	defer cancel(nil)
 	go func() { cancel(s.waitForCut(ctx)) }()
-	wasDialled := len(s.attachment.GetInfo().Connection) > 0
-	err := s.sendFirstSYN(ctx, order)
+	err := s.sendFirstSYN(ctx)
 	if err == nil {
-		if wasDialled { // A TCP with a half-open connection may ignore a repeat of its SYN.
-			s.conn.RestartHandshake()
-		}
-		s.peer.dials.recordSYN(order, s.conn)
-		err = s.completeHandshake(ctx, order)
+		err = s.completeHandshake(ctx)
 	}
 	if errors.Is(err, context.Canceled) {
 		return context.Cause(ctx)
@@ -68,7 +66,7 @@ func (s *stream) waitForCut(ctx context.Context) error {
 }
 
 // sendFirstSYN dials from the far side's own port if that is known and free, and otherwise from a random one.
-func (s *stream) sendFirstSYN(ctx context.Context, order *dialOrder) error {
+func (s *stream) sendFirstSYN(ctx context.Context) error {
 	info, stack := s.attachment.GetInfo(), s.peer.network.stack
 	record, err := tcpsplice.DecodeRecord(info.Connection)
 	if err != nil { // No earlier edge has dialled.
@@ -79,14 +77,13 @@ func (s *stream) sendFirstSYN(ctx context.Context, order *dialOrder) error {
 	for attempt := 0; ; attempt++ {
 		flow := record.Flow
 		if _, isDeferred := s.peer.deferredFlows.Load(flow); !isDeferred && flow.Local.Port() != 0 && s.peer.reserveFlow(info.ID, flow) {
-			if err := s.attachment.SaveConnection(ctx, record.Encode(), false); err != nil {
+			if err := s.attachment.SaveConnection(ctx, custody.Attach{Connection: record.Encode()}); err != nil {
 				return err
 			}
-			if !waitForSignal(ctx, order.syn.previous) {
+			if !s.order.waitUntil(ctx, s.order.maySendSYN) {
 				return ctx.Err()
 			}
-			status, _ := s.attachment.GetStatus()
-			if s.conn, err = stack.Dial(record, status.Credit); !errors.Is(err, tcpsplice.ErrFlowInUse) {
+			if err := s.dialRecord(record); !errors.Is(err, tcpsplice.ErrFlowInUse) {
 				return err
 			}
 		}
@@ -98,52 +95,122 @@ func (s *stream) sendFirstSYN(ctx context.Context, order *dialOrder) error {
 	}
 }
 
-// completeHandshake starts again after a long wait, in which the peer may have dropped its half-open connection.
-func (s *stream) completeHandshake(ctx context.Context, order *dialOrder) error {
+func (s *stream) dialRecord(record tcpsplice.Record) (err error) {
+	status, _ := s.attachment.GetStatus()
+	now := time.Now()
+	if s.conn, err = s.peer.network.stack.Dial(record, status.Credit); err != nil {
+		return err
+	}
+	if len(s.attachment.GetInfo().Connection) > 0 { // A TCP with a half-open connection may ignore a repeat of its SYN.
+		s.conn.RestartHandshake()
+	}
+	s.order.setConn(s.conn)
+	s.order.recordSYN(record.Flow, now)
+	return nil
+}
+
+func (s *stream) completeHandshake(ctx context.Context) error {
 	for ; ; s.conn.RestartHandshake() {
 		record, err := s.conn.WaitForHandshake(ctx)
-		s.peer.dials.recordResult(s.peer.ctx, order, err == nil)
 		if err != nil {
 			return err
 		}
-		staleAt := time.Now().Add(maxHalfOpenDuration)
-		if err := s.saveHandshake(ctx, record, order.commit, staleAt); err != nil {
+		s.order.recordAnswer()
+		if err := s.acknowledgeAnswer(ctx, record); !errors.Is(err, errRedial) {
 			return err
 		}
-		if !waitForSignal(ctx, order.ack.previous) {
-			return ctx.Err()
-		}
-		if time.Now().Before(staleAt) {
-			s.conn.Establish()
-			return nil
-		}
+		s.order.recordSYN(record.Flow, time.Now())
 	}
 }
 
-// saveHandshake commits record once neither the stream nor an earlier dial has a hold. It returns nil without a commit if that is after staleAt.
-func (s *stream) saveHandshake(ctx context.Context, record tcpsplice.Record, step orderedStep, staleAt time.Time) error {
-	wasHeld := false
-	for previous := step.previous; time.Now().Before(staleAt); {
+// acknowledgeAnswer commits record and sends the handshake's last ACK, each in its turn.
+// It returns errRedial after a wait in which the peer may have dropped its half-open connection.
+func (s *stream) acknowledgeAnswer(ctx context.Context, record tcpsplice.Record) error {
+	staleAt := time.Now().Add(maxHalfOpenDuration)
+	halfOpen, cancel := context.WithDeadline(ctx, staleAt)
+	defer cancel()
+	if err := s.saveHandshake(ctx, record, halfOpen.Done()); err != nil {
+		return err
+	}
+	if !s.order.waitUntil(halfOpen, func() bool { return time.Now().Before(staleAt) && s.order.startCompletion() }) {
+		return cmp.Or(ctx.Err(), errRedial)
+	}
+	if err := s.peer.ctx.Err(); err != nil { // Earlier dials leave the queue when the peer ends, possibly before ctx does.
+		return err
+	}
+	s.conn.Establish()
+	return nil
+}
+
+// saveHandshake commits record once it is the dial's turn and the stream has no hold.
+func (s *stream) saveHandshake(ctx context.Context, record tcpsplice.Record, stale <-chan struct{}) error {
+	var redialDue <-chan time.Time
+	for wasHeld := false; ; {
 		status, changed := s.attachment.GetStatus()
-		mayCommit := previous == nil && !status.IsHeld
-		if mayCommit {
-			step.releaseNext()
-		}
-		// During a hold the attempt fails, and asks the ground for a lift.
-		if mayCommit || status.IsHeld && !wasHeld {
-			if err := s.attachment.SaveConnection(ctx, record.Encode(), true); !errors.Is(err, shard.ErrHeld) {
+		if !status.IsHeld {
+			if isCommitted, err := s.commitInTurn(ctx, record); isCommitted || err != nil {
+				return err
+			}
+		} else if !wasHeld {
+			if err := s.requestLift(ctx, record); err != nil {
 				return err
 			}
 		}
 		wasHeld = status.IsHeld
+		if !s.order.mustRedial() {
+			redialDue = nil
+		} else if redialDue == nil {
+			redialDue = time.After(dialorder.ProbeInterval)
+		}
 		select {
-		case <-previous:
-			previous = nil
+		case <-s.order.changed:
 		case <-changed:
-		case <-time.After(holdPollInterval): // The status does not change if a hold ends before it is shown.
-		case <-ctx.Done():
-			return ctx.Err()
+		case <-redialDue:
+			return errRedial
+		case <-stale:
+			return cmp.Or(ctx.Err(), errRedial)
 		}
 	}
-	return nil
+}
+
+// commitInTurn returns false without an error if the commit must be tried again after a change.
+func (s *stream) commitInTurn(ctx context.Context, record tcpsplice.Record) (isCommitted bool, err error) {
+	after, isStarted := s.order.startCommit()
+	if !isStarted {
+		return false, nil
+	}
+	if !s.peer.isPayload() { // A device's streams are on different shards.
+		after = 0
+	}
+	err = s.attachment.SaveConnection(ctx, custody.Attach{Connection: record.Encode(), IsEstablished: true, After: after})
+	s.order.finishCommit(err == nil)
+	return err == nil, ignorePostponement(err)
+}
+
+// requestLift attempts a commit, which during a hold asks the ground for a lift.
+// The commit depends on itself, so that it also fails if the hold has just ended.
+func (s *stream) requestLift(ctx context.Context, record tcpsplice.Record) error {
+	request := custody.Attach{Connection: record.Encode(), IsEstablished: true, After: s.attachment.GetInfo().ID.Number}
+	return ignorePostponement(s.attachment.SaveConnection(ctx, request))
+}
+
+func ignorePostponement(err error) error {
+	if errors.Is(err, shard.ErrHeld) || errors.Is(err, shard.ErrConflict) {
+		return nil
+	}
+	return err
+}
+
+// leaveQueueIfAccepted lets the next handshake complete once a payload has acknowledged or sent a byte or a FIN, which
+// proves that it got this one's last ACK. A stream with nothing to deliver can get no such proof, and a device needs none.
+func (s *stream) leaveQueueIfAccepted(status *shard.Status, state tcpsplice.State) {
+	if s.order == nil {
+		return
+	}
+	isProven := state.Acked > 0 || state.IsFINAcked || status.Saved > 0 || status.IsFINSaved
+	isEmpty := status.Readable == 0 && status.ReadEnd != custody.EndFIN
+	if isProven || isEmpty && !s.conn.IsSynchronizing() || !s.peer.isPayload() {
+		s.order.leaveQueue()
+		s.order = nil
+	}
 }

@@ -2,106 +2,131 @@ package edge
 
 import (
 	"context"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"passvpn/internal/edge/dialorder"
 	"passvpn/internal/edge/tcpsplice"
+	"passvpn/internal/fleet"
 )
 
-// overtakeTimeout is how long an unanswered SYN holds up later connections once the peer has answered one of them.
-const overtakeTimeout = time.Second
-
-// dialQueue makes a peer accept connections in the order of their offers, while their commits
-// overlap. A server accepts in the order of the handshakes' last ACKs, so those are ordered as
-// well as the first SYNs. It then does not matter which repeated SYN a peer that was off gets first.
-// A restart completes every committed handshake at once, so none is committed while an earlier one is unanswered or held.
+// dialQueue lets the goroutines of a peer's streams share a dialorder.Queue.
 type dialQueue struct {
 	mutex sync.Mutex
-	// These are closed once the latest dial has taken that step, or failed.
-	lastSYN, lastCommit, lastACK <-chan struct{}
-	// unanswered has, in order, the dials whose SYN is later than every answered one.
-	unanswered []*dialOrder
+	order dialorder.Queue
+	conns map[*dialorder.Dial]*tcpsplice.Conn
 }
 
-// dialOrder is one dial's position in a dialQueue. Its methods accept a nil receiver.
-type dialOrder struct {
-	syn, commit, ack orderedStep
-	conn             *tcpsplice.Conn
-	hasResult        atomic.Bool
+// queuedDial is one stream's entry in a dialQueue.
+type queuedDial struct {
+	*dialQueue
+	dial *dialorder.Dial
+	// changed receives when the dial may be able to advance.
+	changed chan struct{}
+	// isRecovered says that an earlier process committed the handshake.
+	isRecovered bool
 }
 
-// orderedStep may run once previous is closed.
-type orderedStep struct {
-	previous    <-chan struct{}
-	releaseNext func()
+func buildTarget(flow tcpsplice.Flow) dialorder.Target {
+	return dialorder.Target{Source: flow.Local.Addr(), Port: flow.Peer.Port()}
 }
 
-func appendStep(last *<-chan struct{}) orderedStep {
-	done := make(chan struct{})
-	step := orderedStep{previous: *last, releaseNext: sync.OnceFunc(func() { close(done) })}
-	*last = done
-	return step
+func (q *dialQueue) newDial(id fleet.StreamID) *queuedDial {
+	changed := make(chan struct{}, 1)
+	return &queuedDial{dialQueue: q, changed: changed, dial: &dialorder.Dial{Number: id.Number, Wake: func() { sendSignal(changed) }}}
 }
 
-// finishStep releases the next step once all earlier ones are done. It does not block.
-func (s orderedStep) finishStep(ctx context.Context) {
-	go func() {
-		waitForSignal(ctx, s.previous)
-		s.releaseNext()
-	}()
-}
-
-func (q *dialQueue) appendDial() *dialOrder {
+func (q *dialQueue) appendDial(id fleet.StreamID) *queuedDial {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return &dialOrder{syn: appendStep(&q.lastSYN), commit: appendStep(&q.lastCommit), ack: appendStep(&q.lastACK)}
+	d := q.newDial(id)
+	q.order.AppendDial(d.dial)
+	return d
 }
 
-func (q *dialQueue) recordSYN(order *dialOrder, conn *tcpsplice.Conn) {
+func (q *dialQueue) appendCommitted(id fleet.StreamID, flow tcpsplice.Flow) *queuedDial {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	order.conn, q.unanswered = conn, append(q.unanswered, order)
-	order.syn.releaseNext()
+	d := q.newDial(id)
+	d.isRecovered = true
+	q.order.AppendCommitted(d.dial, buildTarget(flow))
+	return d
 }
 
-// recordResult ends the wait for a SYN-ACK. An answer shows that the peer is on, so earlier SYNs are repeated at once.
-func (q *dialQueue) recordResult(ctx context.Context, order *dialOrder, isAnswered bool) {
-	order.hasResult.Store(true)
-	var overtaken []*dialOrder
-	q.mutex.Lock()
-	if index := slices.Index(q.unanswered, order); index >= 0 {
-		if isAnswered {
-			overtaken = slices.Clone(q.unanswered[:index])
+// leaveQueue lets later dials proceed without this one. It accepts a nil receiver, and repeated calls.
+func (d *queuedDial) leaveQueue() {
+	if d == nil {
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.order.RemoveDial(d.dial)
+	delete(d.conns, d.dial)
+}
+
+// setConn names the connection that sends the dial's probes.
+func (d *queuedDial) setConn(conn *tcpsplice.Conn) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.conns[d.dial] = conn
+}
+
+// waitUntil returns false if ctx ends before mayAdvance returns true.
+func (d *queuedDial) waitUntil(ctx context.Context, mayAdvance func() bool) bool {
+	for !mayAdvance() {
+		if !waitForSignal(ctx, d.changed) {
+			return false
 		}
-		q.unanswered = slices.Delete(q.unanswered, index-len(overtaken), index+1)
 	}
-	q.mutex.Unlock()
-	for _, earlier := range overtaken {
-		earlier.conn.RepeatSYN()
-		time.AfterFunc(overtakeTimeout, func() {
-			if !earlier.hasResult.Load() {
-				earlier.finishDial(ctx)
-			}
-		})
+	return ctx.Err() == nil
+}
+
+func (d *queuedDial) maySendSYN() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.order.MaySendSYN(d.dial)
+}
+
+func (d *queuedDial) recordSYN(flow tcpsplice.Flow, sentAfter time.Time) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.order.RecordSYN(d.dial, buildTarget(flow), sentAfter)
+}
+
+func (d *queuedDial) recordAnswer() {
+	var conns []*tcpsplice.Conn
+	d.mutex.Lock()
+	for _, earlier := range d.order.RecordAnswer(d.dial, time.Now()) {
+		if conn := d.conns[earlier]; conn != nil { // A rebuild without one is about to send its first probe.
+			conns = append(conns, conn)
+		}
+	}
+	d.mutex.Unlock()
+	for _, conn := range conns {
+		conn.RepeatHandshake()
 	}
 }
 
-// releaseNext lets later dials proceed without this one.
-func (o *dialOrder) releaseNext() {
-	if o != nil {
-		o.syn.releaseNext()
-		o.commit.releaseNext()
-		o.ack.releaseNext()
-	}
+func (d *queuedDial) mustRedial() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.order.MustRedial(d.dial)
 }
 
-// finishDial lets later dials proceed once all earlier ones have.
-func (o *dialOrder) finishDial(ctx context.Context) {
-	if o != nil {
-		o.syn.finishStep(ctx)
-		o.commit.finishStep(ctx)
-		o.ack.finishStep(ctx)
-	}
+func (d *queuedDial) startCommit() (after uint64, isStarted bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.order.StartCommit(d.dial)
+}
+
+func (d *queuedDial) finishCommit(isCommitted bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.order.FinishCommit(d.dial, isCommitted)
+}
+
+func (d *queuedDial) startCompletion() (isStarted bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.order.StartCompletion(d.dial, time.Now())
 }

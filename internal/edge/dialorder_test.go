@@ -2,12 +2,17 @@ package edge
 
 import (
 	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"passvpn/internal/custody"
 	"passvpn/internal/shard"
 	"passvpn/internal/shard/shardtest"
 	"passvpn/internal/tunnel"
@@ -27,15 +32,15 @@ func (a heldAttachment) GetStatus() (shard.Status, <-chan struct{}) {
 	return status, changed
 }
 
-func (a heldAttachment) SaveConnection(ctx context.Context, connection []byte, isEstablished bool) error {
-	if isEstablished && a.isHeld.Load() {
+func (a heldAttachment) SaveConnection(ctx context.Context, request custody.Attach) error {
+	if request.IsEstablished && a.isHeld.Load() {
 		if a.isFirst {
 			a.isLiftRequested.Store(true)
 			return shard.ErrHeld
 		}
 		a.t.Error("the second stream was committed as established while the first was held")
 	}
-	return a.Attachment.SaveConnection(ctx, connection, isEstablished)
+	return a.Attachment.SaveConnection(ctx, request)
 }
 
 // A restart would complete the later handshake first.
@@ -102,4 +107,137 @@ func TestHalfOpenConnectionOfAnEarlierProcessKeepsItsPosition(t *testing.T) {
 	f.openThroughAPI(payloadService.Port(), []byte("second"))
 	f.expectBytes(f.acceptFrom(f.listener), []byte("first"))
 	f.expectBytes(f.acceptFrom(f.listener), []byte("second"))
+}
+
+// segmentFilter is a payload's attachment that survives restarts of the edge.
+type segmentFilter struct {
+	mutex sync.Mutex
+	// isDropped is called with the mutex held.
+	isDropped func(header.TCP) bool
+	// ackedPorts has the destination ports in the order of their first ACK.
+	ackedPorts        []uint16
+	toEdge, toPayload tunnel.Device
+}
+
+func (f *fixture) startFilteredPayload(isDropped func(header.TCP) bool) *segmentFilter {
+	toPayload, hostEnd := tunnel.NewPipe(tunnel.MTU)
+	filter := &segmentFilter{isDropped: isDropped, toPayload: toPayload}
+	f.payload = requireValue(tunnel.NewHost(hostEnd, payloadService.Addr()))
+	f.closeAtEnd(f.payload)
+	f.closeAtEnd(toPayload)
+	f.restartBehindFilter(filter)
+	toPayload.SetReceiver(func(packets [][]byte) {
+		filter.mutex.Lock()
+		defer filter.mutex.Unlock()
+		filter.toEdge.Send(tunnel.ClonePackets(packets))
+	})
+	return filter
+}
+
+func (f *fixture) restartBehindFilter(filter *segmentFilter) {
+	_ = f.onBoard.Close()
+	edgeEnd, toEdge := tunnel.NewPipe(tunnel.MTU)
+	f.closeAtEnd(toEdge)
+	filter.mutex.Lock()
+	filter.toEdge = toEdge
+	filter.mutex.Unlock()
+	toEdge.SetReceiver(func(packets [][]byte) {
+		filter.mutex.Lock()
+		defer filter.mutex.Unlock()
+		for _, packet := range packets {
+			if segment := header.TCP(header.IPv4(packet).Payload()); !filter.isDropped(segment) {
+				if port := segment.DestinationPort(); segment.Flags().Contains(header.TCPFlagAck) && !slices.Contains(filter.ackedPorts, port) {
+					filter.ackedPorts = append(filter.ackedPorts, port)
+				}
+				filter.toPayload.Send([][]byte{slices.Clone(packet)})
+			}
+		}
+	})
+	f.onBoard = requireValue(NewSpacecraft(SpacecraftConfig{Service: f.Space[1], Payloads: map[netip.Addr]tunnel.Device{payloadService.Addr(): edgeEnd}}))
+	f.closeAtEnd(f.onBoard)
+}
+
+func (s *segmentFilter) expectAscendingPorts(t *testing.T) {
+	t.Helper()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !slices.IsSorted(s.ackedPorts) {
+		t.Errorf("handshakes completed on ports %v, expected ascending order", s.ackedPorts)
+	}
+}
+
+func TestPayloadThatWasOffAcceptsInSavedOrder(t *testing.T) {
+	const streamCount, filteredPort = 20, 5
+	f := startSpaceSegment(t, shardtest.NewRecords())
+	var isOn atomic.Bool
+	filter := f.startFilteredPayload(func(segment header.TCP) bool { return !isOn.Load() || segment.DestinationPort() == filteredPort })
+	f.SetContact(true)
+	var listeners []net.Listener
+	for port := uint16(1); port <= streamCount; port++ {
+		if port != filteredPort {
+			listeners = append(listeners, requireValue(f.payload.ListenTCP(port)))
+		}
+		isOn.Store(port == streamCount) // The last stream's first SYN precedes the repeats of the others.
+		f.openThroughAPI(port, nil)
+		time.Sleep(40 * time.Millisecond)
+	}
+	for _, listener := range listeners {
+		f.acceptFrom(listener)
+	}
+	filter.expectAscendingPorts(t)
+}
+
+func TestLostLastACKKeepsItsPosition(t *testing.T) {
+	for name, mustRestart := range map[string]bool{"in one process": false, "across a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startSpaceSegment(t, shardtest.NewRecords())
+			var isRepaired, wasDropped atomic.Bool
+			filter := f.startFilteredPayload(func(segment header.TCP) bool {
+				isDropped := segment.DestinationPort() == 1 && segment.Flags().Contains(header.TCPFlagAck) && !isRepaired.Load()
+				wasDropped.CompareAndSwap(false, isDropped)
+				return isDropped
+			})
+			first, second := requireValue(f.payload.ListenTCP(1)), requireValue(f.payload.ListenTCP(2))
+			for port := range uint16(2) {
+				f.openThroughAPI(port+1, []byte("command"))
+			}
+			f.waitUntil("the commands are saved", func() bool { return f.getNewestStream().End == custody.EndFIN })
+			f.SetContact(true)
+			f.waitUntil("both handshakes are committed", func() bool {
+				infos := requireValue(f.Space[1].ListConnections(f.ctx, 0, 0))
+				return len(infos) == 2 && infos[0].IsEstablished && infos[1].IsEstablished && wasDropped.Load()
+			})
+			if mustRestart {
+				f.restartBehindFilter(filter)
+			}
+			time.Sleep(300 * time.Millisecond)
+			isRepaired.Store(true)
+			f.expectBytes(f.acceptFrom(first), []byte("command"))
+			f.expectBytes(f.acceptFrom(second), []byte("command"))
+			filter.expectAscendingPorts(t)
+		})
+	}
+}
+
+// The payload answers one SYN, the second stream's, and is then off for longer than a filtered port may delay others.
+func TestOneAnswerBeforeAnOutageLetsNoStreamOvertake(t *testing.T) {
+	t.Parallel()
+	f := startSpaceSegment(t, shardtest.NewRecords())
+	var answeredAt time.Time
+	filter := f.startFilteredPayload(func(segment header.TCP) bool {
+		if answeredAt.IsZero() && segment.DestinationPort() == 2 {
+			answeredAt = time.Now()
+			return false
+		}
+		return segment.Flags() == header.TCPFlagSyn && (answeredAt.IsZero() || time.Since(answeredAt) < 1400*time.Millisecond)
+	})
+	first, second := requireValue(f.payload.ListenTCP(1)), requireValue(f.payload.ListenTCP(2))
+	for port := range uint16(2) {
+		f.openThroughAPI(port+1, []byte("command"))
+	}
+	f.SetContact(true)
+	f.expectBytes(f.acceptFrom(first), []byte("command"))
+	f.expectBytes(f.acceptFrom(second), []byte("command"))
+	filter.expectAscendingPorts(t)
 }

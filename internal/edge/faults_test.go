@@ -4,15 +4,12 @@ import (
 	"context"
 	"net"
 	"net/netip"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"golang.zx2c4.com/wireguard/device"
-	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
@@ -83,55 +80,6 @@ func (a unbufferedAttachment) GetStatus() (shard.Status, <-chan struct{}) {
 
 func TestRebuildCommitsAnACKBeyondTheReadableBytes(t *testing.T) {
 	checkRebuildAfterUnreportedDelivery(t, func(inner shard.Attachment) shard.Attachment { return unbufferedAttachment{inner} })
-}
-
-func TestPayloadThatWasOffAcceptsInSavedOrder(t *testing.T) {
-	const streamCount, filteredPort = 20, 5
-	f := startSpaceSegment(t, shardtest.NewRecords())
-	_ = f.onBoard.Close()
-	edgeEnd, filterInput := tunnel.NewPipe(tunnel.MTU)
-	filterOutput, hostEnd := tunnel.NewPipe(tunnel.MTU)
-	var isOn atomic.Bool
-	var mutex sync.Mutex
-	var ports []uint16
-	filterOutput.SetReceiver(func(packets [][]byte) {
-		for _, packet := range packets {
-			filterInput.Send([][]byte{slices.Clone(packet)})
-		}
-	})
-	filterInput.SetReceiver(func(packets [][]byte) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, packet := range packets {
-			segment := header.TCP(header.IPv4(packet).Payload())
-			if port := segment.DestinationPort(); isOn.Load() && port != filteredPort {
-				if segment.Flags().Contains(header.TCPFlagAck) && !slices.Contains(ports, port) {
-					ports = append(ports, port)
-				}
-				filterOutput.Send([][]byte{slices.Clone(packet)})
-			}
-		}
-	})
-	payload := requireValue(tunnel.NewHost(hostEnd, payloadService.Addr()))
-	f.closeAtEnd(payload)
-	f.closeAtEnd(filterInput)
-	f.closeAtEnd(filterOutput)
-	f.closeAtEnd(requireValue(NewSpacecraft(SpacecraftConfig{Service: f.Space[1], Payloads: map[netip.Addr]tunnel.Device{payloadService.Addr(): edgeEnd}})))
-	f.SetContact(true)
-	for port := uint16(1); port <= streamCount; port++ {
-		requireValue(payload.ListenTCP(port))
-		isOn.Store(port == streamCount) // The last stream's first SYN precedes the repeats of the others.
-		f.openThroughAPI(port, nil)
-		time.Sleep(40 * time.Millisecond)
-	}
-	f.waitUntil("every handshake but the filtered one is complete", func() bool {
-		mutex.Lock()
-		defer mutex.Unlock()
-		return len(ports) == streamCount-1
-	})
-	if !slices.IsSorted(ports) {
-		t.Errorf("handshakes completed on ports %v, expected ascending order", ports)
-	}
 }
 
 func TestLosingAPayloadCutsItsStreams(t *testing.T) {
@@ -290,14 +238,14 @@ type lateEstablishedAttachment struct {
 	reached, proceed chan struct{}
 }
 
-func (a lateEstablishedAttachment) SaveConnection(ctx context.Context, connection []byte, isEstablished bool) error {
-	if !isEstablished {
-		return a.Attachment.SaveConnection(ctx, connection, false)
+func (a lateEstablishedAttachment) SaveConnection(ctx context.Context, request custody.Attach) error {
+	if !request.IsEstablished {
+		return a.Attachment.SaveConnection(ctx, request)
 	}
 	go func() {
 		close(a.reached)
 		<-a.proceed
-		_ = a.Attachment.SaveConnection(context.Background(), connection, true)
+		_ = a.Attachment.SaveConnection(context.Background(), request)
 	}()
 	<-ctx.Done()
 	return ctx.Err()

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"passvpn/internal/edge/dialorder"
 	"passvpn/internal/edge/tcpsplice"
 	"passvpn/internal/fleet"
 	"passvpn/internal/shard"
@@ -61,7 +62,7 @@ func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *
 		streams: map[fleet.StreamID]tcpsplice.Flow{}, flows: map[tcpsplice.Flow]fleet.StreamID{}, opening: map[tcpsplice.Record]bool{},
 		isLookupRunning: true, // by recoverConnections
 	}
-	p.dials.lastSYN, p.dials.lastCommit, p.dials.lastACK = p.listed, p.listed, p.listed
+	p.dials.conns = map[*dialorder.Dial]*tcpsplice.Conn{}
 	p.ctx, p.cancel = context.WithCancelCause(p.edge.ctx)
 	return p
 }
@@ -75,9 +76,11 @@ func (p *peer) waitForEnd() {
 	}
 }
 
+func (p *peer) isPayload() bool { return p.device == 0 }
+
 // orderAddresses says which of the peer's own address and a remote one is the device's.
 func (p *peer) orderAddresses(own, remote netip.AddrPort) (device, payload netip.AddrPort) {
-	if p.device == 0 {
+	if p.isPayload() {
 		return remote, own
 	}
 	return own, remote
@@ -180,40 +183,45 @@ func (p *peer) openStream(record tcpsplice.Record) (attachment shard.Attachment,
 }
 
 // attachStream serves a reserved stream, and takes over the reservation. It dials only if order is not nil.
-func (p *peer) attachStream(id fleet.StreamID, order *dialOrder) {
-	p.serveAttachment(p.commitAttachment(id, order), order)
+func (p *peer) attachStream(id fleet.StreamID, order *queuedDial) {
+	if s := p.commitAttachment(id, order); s != nil {
+		s.serveAttachment()
+	}
 }
 
 // commitAttachment returns nil, and releases the stream, if it fails.
-func (p *peer) commitAttachment(id fleet.StreamID, order *dialOrder) shard.Attachment {
+func (p *peer) commitAttachment(id fleet.StreamID, order *queuedDial) *stream {
 	attachment, err := p.edge.service.Attach(p.ctx, id, p.epoch.Load())
+	// One unavailable shard must not delay a device's streams on others.
+	mustRequeue := errors.Is(err, shard.ErrUnavailable) && order != nil && !p.isPayload()
+	if mustRequeue {
+		order.leaveQueue()
+	}
 	for errors.Is(err, shard.ErrUnavailable) && sleep.For(p.ctx, retryInterval) == nil {
-		order.releaseNext() // One unavailable shard must not delay the streams of others.
 		attachment, err = p.edge.service.Attach(p.ctx, id, p.epoch.Load())
 	}
 	if errors.Is(err, shard.ErrFenced) {
 		p.cancel(err)
 	}
 	if err != nil {
+		order.leaveQueue()
 		p.releaseStream(id)
 		return nil
 	}
-	return attachment
+	if mustRequeue {
+		order = p.dials.appendDial(id)
+	}
+	return &stream{peer: p, attachment: attachment, order: order}
 }
 
-func (p *peer) serveAttachment(attachment shard.Attachment, order *dialOrder) {
-	if attachment == nil {
-		return
-	}
-	switch info, s := attachment.GetInfo(), (&stream{peer: p, attachment: attachment}); {
-	case info.IsDetached, !info.IsEstablished && order == nil:
+func (s *stream) serveAttachment() {
+	switch info := s.attachment.GetInfo(); {
+	case info.IsDetached, !info.IsEstablished && s.order == nil:
+		s.order.leaveQueue()
 		s.releaseAttachment()
 	case info.IsEstablished:
-		order.finishDial(p.ctx)
-		s.serveConnection(s.rebuildConnection())
+		s.serveConnection(s.rebuildInTurn())
 	default:
-		err := s.dialConnection(order)
-		order.finishDial(p.ctx)
-		s.serveConnection(err)
+		s.serveConnection(s.dialConnection())
 	}
 }

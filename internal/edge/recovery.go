@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -88,11 +89,14 @@ func (p *peer) prefetchConnections() {
 // recoverConnections rebuilds all connections of a new peer, since one that only receives stays silent.
 func (p *peer) recoverConnections() {
 	infos, err := p.listConnections()
-	p.rebuildConnections(infos, p.device != 0)
+	for err != nil && p.isPayload() && sleep.For(p.ctx, retryInterval) == nil { // Its committed handshakes precede all new dials.
+		infos, err = p.listConnections()
+	}
+	p.rebuildConnections(infos, !p.isPayload())
 	close(p.listed)
 	for err != nil && sleep.For(p.ctx, retryInterval) == nil {
 		infos, err = p.listConnections()
-		p.rebuildConnections(infos, p.device != 0)
+		p.rebuildConnections(infos, !p.isPayload())
 	}
 	p.resolveUnknownFlows()
 }
@@ -117,6 +121,8 @@ func (p *peer) resolveUnknownFlows() {
 type recordedConnection struct {
 	stream fleet.StreamID
 	record tcpsplice.Record
+	// mayBeHalfOpen says that custody has no proof that a payload has accepted the connection.
+	mayBeHalfOpen bool
 }
 
 // rebuildConnections serves the peer's established connections among infos, and returns all of its recorded flows.
@@ -124,6 +130,9 @@ type recordedConnection struct {
 func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool) map[tcpsplice.Flow]bool {
 	isRecorded := map[tcpsplice.Flow]bool{}
 	var queued []recordedConnection
+	if p.isPayload() {
+		slices.SortFunc(infos, func(a, b custody.StreamInfo) int { return cmp.Compare(a.ID.Number, b.ID.Number) })
+	}
 	for _, info := range infos {
 		record, err := tcpsplice.DecodeRecord(info.Connection)
 		if err != nil {
@@ -136,9 +145,10 @@ func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool) map[
 		case !info.IsEstablished:
 		case isPaced && info.State == custody.StateQueued:
 			p.deferredFlows.Store(record.Flow, nil)
-			queued = append(queued, recordedConnection{info.ID, record})
+			queued = append(queued, recordedConnection{stream: info.ID, record: record})
 		default:
-			p.startRebuild(recordedConnection{info.ID, record})
+			mayBeHalfOpen := p.isPayload() && record.IsActive && info.SavedBytes == 0 && info.ReplyDeliveredBytes == 0
+			p.startRebuild(recordedConnection{info.ID, record, mayBeHalfOpen})
 		}
 	}
 	if len(queued) > 0 {
@@ -178,10 +188,19 @@ func (p *peer) startRebuild(connection recordedConnection) <-chan struct{} {
 		return finished
 	}
 	p.reserveFlow(connection.stream, connection.record.Flow)
+	var order *queuedDial
+	select {
+	case <-p.listed: // New dials have begun, and none of them precedes this connection.
+	default:
+		if connection.mayBeHalfOpen {
+			order = p.dials.appendCommitted(connection.stream, connection.record.Flow)
+		}
+	}
 	p.workers.startTask(func() {
-		attachment := p.commitAttachment(connection.stream, nil)
-		close(finished)
-		p.serveAttachment(attachment, nil)
+		s := p.commitAttachment(connection.stream, order)
+		if close(finished); s != nil {
+			s.serveAttachment()
+		}
 	})
 	return finished
 }

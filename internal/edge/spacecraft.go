@@ -5,16 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"sync"
 	"time"
 
 	"passvpn/internal/edge/tcpsplice"
 	"passvpn/internal/fleet"
 	"passvpn/internal/shard"
+	"passvpn/internal/sleep"
 	"passvpn/internal/tunnel"
 )
-
-// maxQueuedOffers bounds the offered streams whose payload is not yet known. Custody repeats a dropped offer.
-const maxQueuedOffers = 16384
 
 // gapTimeout exceeds the longest retransmission timeout of Linux, 120 s.
 const gapTimeout = 130 * time.Second
@@ -58,34 +57,55 @@ func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
 			payload.waitForEnd()
 		})
 	}
-	offers := make(chan fleet.StreamID, maxQueuedOffers)
+	offers := &offerQueue{isQueued: map[fleet.StreamID]bool{}, changed: make(chan struct{}, 1)}
 	edge.workers.startTask(func() { edge.routeOffers(offers, peers) })
 	config.Service.SetNoticeHandler(func(notice shard.Notice) {
 		if notice.Kind != shard.NoticeStream {
 			edge.handleDatagramNotice(notice, func(address netip.Addr) *peer { return peers[address] })
 			return
 		}
-		select {
-		case offers <- notice.Stream:
-		default:
-			edge.incrementCounter(undeliverableNotices)
-		}
+		offers.addOffer(notice.Stream)
 	})
 	return edge, nil
 }
 
+// offerQueue has the offered streams whose payload is not yet known. It drops none, since a repeated
+// offer would follow later ones. It has each stream once, so custody's stream limit bounds it.
+type offerQueue struct {
+	mutex    sync.Mutex
+	streams  []fleet.StreamID
+	isQueued map[fleet.StreamID]bool
+	changed  chan struct{}
+}
+
+func (q *offerQueue) addOffer(id fleet.StreamID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isQueued[id] {
+		q.isQueued[id], q.streams = true, append(q.streams, id)
+		sendSignal(q.changed)
+	}
+}
+
+func (q *offerQueue) takeOffers() (streams []fleet.StreamID) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	streams, q.streams, q.isQueued = q.streams, nil, map[fleet.StreamID]bool{}
+	return streams
+}
+
 // routeOffers passes each offered stream to its payload, in order.
-func (e *Edge) routeOffers(offers <-chan fleet.StreamID, peers map[netip.Addr]*peer) {
-	for {
-		select {
-		case <-e.ctx.Done():
-			return
-		case id := <-offers:
+func (e *Edge) routeOffers(offers *offerQueue, peers map[netip.Addr]*peer) {
+	for waitForSignal(e.ctx, offers.changed) {
+		for _, id := range offers.takeOffers() {
 			info, err := e.service.GetStream(e.ctx, id)
-			if payload := peers[info.Spec.PayloadAddress.Addr()]; err == nil && payload != nil {
-				payload.handleOffer(id)
-			} else {
+			for errors.Is(err, shard.ErrUnavailable) && sleep.For(e.ctx, retryInterval) == nil {
+				info, err = e.service.GetStream(e.ctx, id)
+			}
+			if payload := peers[info.Spec.PayloadAddress.Addr()]; err != nil || payload == nil {
 				e.incrementCounter(undeliverableNotices)
+			} else if waitForSignal(e.ctx, payload.listed) {
+				payload.handleOffer(id)
 			}
 		}
 	}

@@ -27,6 +27,8 @@ type stream struct {
 	attachment shard.Attachment
 	conn       *tcpsplice.Conn
 	pumps      sync.WaitGroup
+	// order is nil unless the peer has yet to accept the connection.
+	order *queuedDial
 	// startOffset is the offset of the first byte that the next deliverBytes writes to conn.
 	startOffset uint64
 	// suspendRequests is unbuffered, and deliverBytes receives from it only while it has nothing to write.
@@ -38,6 +40,20 @@ type stream struct {
 func (s *stream) releaseAttachment() {
 	s.attachment.Close()
 	s.peer.releaseStream(s.attachment.GetInfo().ID)
+}
+
+// rebuildInTurn waits for earlier dials if the rebuild may complete a handshake.
+func (s *stream) rebuildInTurn() error {
+	if s.order == nil || !s.order.isRecovered {
+		s.order.leaveQueue()
+		return s.rebuildConnection()
+	}
+	if !s.order.waitUntil(s.peer.ctx, s.order.startCompletion) {
+		return context.Cause(s.peer.ctx)
+	}
+	err := s.rebuildConnection()
+	s.order.setConn(s.conn)
+	return err
 }
 
 func (s *stream) rebuildConnection() error {
@@ -72,6 +88,10 @@ func (s *stream) serveConnection(err error) {
 	defer s.releaseAttachment()
 	if errors.Is(err, shard.ErrFenced) {
 		s.peer.cancel(err)
+	}
+	defer s.order.leaveQueue() // Until the detachment is committed, a restart would dial again.
+	if !s.peer.isPayload() {
+		s.order.leaveQueue() // The reset of a device can take minutes.
 	}
 	if s.conn != nil {
 		s.resetConnection()
@@ -183,6 +203,7 @@ func (s *stream) runPumps() error {
 		}
 		s.conn.Commit(status.Saved, status.IsFINSaved, status.Credit)
 		state, stateChanged := s.conn.GetState()
+		s.leaveQueueIfAccepted(&status, state)
 		if state.Acked != reported.Acked || state.IsFINAcked != reported.IsFINAcked {
 			s.attachment.MarkDelivered(state.Acked, state.IsFINAcked)
 			reported = state

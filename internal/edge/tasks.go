@@ -42,6 +42,14 @@ func (g *taskGroup) closeAndWait() {
 	g.running.Wait()
 }
 
+// sendSignal does nothing if the buffer of signal is full.
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
 // waitForSignal returns false if ctx ends before signal fires.
 func waitForSignal[T any](ctx context.Context, signal <-chan T) bool {
 	select {

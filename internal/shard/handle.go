@@ -194,13 +194,13 @@ func (h *Handle) sendDueProgress() {
 }
 
 // StartSaveConnection is Attachment.SaveConnection for code on the loop.
-func (h *Handle) StartSaveConnection(connection []byte, isEstablished bool, done func(error)) {
-	h.sendCommand(custody.Command{Attach: &custody.Attach{Connection: connection, IsEstablished: isEstablished}}, done)
+func (h *Handle) StartSaveConnection(request custody.Attach, done func(error)) {
+	h.sendCommand(custody.Command{Attach: &request}, done)
 }
 
 // SaveConnection implements Attachment.
-func (h *Handle) SaveConnection(ctx context.Context, connection []byte, isEstablished bool) error {
-	return h.awaitError(ctx, func(done func(error)) { h.StartSaveConnection(connection, isEstablished, done) })
+func (h *Handle) SaveConnection(ctx context.Context, request custody.Attach) error {
+	return h.awaitError(ctx, func(done func(error)) { h.StartSaveConnection(request, done) })
 }
 
 // StartDetach is Attachment.Detach for code on the loop. It follows the calls posted before it.

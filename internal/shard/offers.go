@@ -20,7 +20,9 @@ const (
 type offerState struct {
 	waiting map[uint64]*offer
 	// tombstones has the streams deleted on board in this boot, which a delayed frame must not create again.
-	tombstones  recentSet
+	tombstones recentSet
+	// ordered has the streams that this boot offered after all of their predecessors.
+	ordered     recentSet
 	sendTimer   loop.Timer
 	repeatTimer loop.Timer
 	// orphans has, for each connection without an attachment, when it is next offered.
@@ -35,7 +37,7 @@ type offer struct {
 
 func (q *queueLeader) initializeOffers() {
 	q.offers = offerState{
-		waiting: map[uint64]*offer{}, tombstones: recentSet{capacity: maxTombstoneCount},
+		waiting: map[uint64]*offer{}, tombstones: recentSet{capacity: maxTombstoneCount}, ordered: recentSet{capacity: maxTombstoneCount},
 		sendTimer:   q.newTimer(func() { q.sendOffers(false) }),
 		repeatTimer: q.newTimer(func() { q.sendOffers(true) }),
 		orphanTimer: q.newTimer(q.offerOrphans),
@@ -79,6 +81,8 @@ func (q *queueLeader) updateOffer(number uint64, stream *custody.Stream) {
 		if !entry.wasSent {
 			armTimer(state.sendTimer, 0)
 		}
+	case q.host.isOnBoard() && len(state.waiting) > 0 && isUnusedConnection(stream):
+		armTimer(state.sendTimer, 0)
 	}
 }
 
@@ -88,16 +92,24 @@ func (q *queueLeader) mayConnectStream(stream *custody.Stream) bool {
 	return stream.ConnectBoot == q.host.config.BootID
 }
 
-// hasLeftQueue reports whether later streams need not wait for the first SYN of stream number.
+// hasLeftQueue reports whether the edge has stream number and all of its predecessors. ConnectAfter is also 0
+// for a stream that has left the ground's order. Its successor then waits for the ground to name another predecessor.
 func (q *queueLeader) hasLeftQueue(number uint64) bool {
-	if entry := q.offers.waiting[number]; entry != nil {
-		return entry.wasSent
+	if number == 0 || q.offers.ordered.containsNumber(number) {
+		return true
 	}
 	stream := q.queue.GetStream(number)
-	if stream != nil && !stream.IsEstablished && stream.ConnectAfter < number {
-		return q.hasLeftQueue(stream.ConnectAfter) // It has ended unconnected, and its own predecessor may still wait.
+	if entry := q.offers.waiting[number]; entry != nil {
+		return entry.wasSent && stream != nil && !stream.In.IsCut
 	}
-	return number == 0 || q.offers.tombstones.containsNumber(number) || stream != nil
+	isChainKnown := stream != nil && stream.ConnectAfter != 0 || isUnusedConnection(stream)
+	return isChainKnown && stream.ConnectAfter < number && q.hasLeftQueue(stream.ConnectAfter)
+}
+
+// isUnusedConnection reports whether stream is established, but has carried no byte, and so remains in the ground's order.
+func isUnusedConnection(stream *custody.Stream) bool {
+	return stream != nil && stream.IsEstablished && stream.In.Delivered == 0 && stream.Out.Saved == 0 &&
+		!stream.In.IsCut && stream.In.Stop == custody.StopNone
 }
 
 func (q *queueLeader) sendOffers(isRepeat bool) {
@@ -115,6 +127,8 @@ func (q *queueLeader) sendOffers(isRepeat bool) {
 		if (isRepeat || !entry.wasSent) && (q.credit.writers[number] == nil || !q.host.isOnBoard()) {
 			q.host.sendNotice(Notice{Kind: NoticeStream, Stream: stream.ID, Device: stream.Device})
 		}
-		entry.wasSent = true
+		if entry.wasSent = true; q.host.isOnBoard() && !stream.In.IsCut {
+			q.offers.ordered.addNumber(number)
+		}
 	}
 }

@@ -74,3 +74,20 @@ func TestStreamThatEndsUnconnectedDoesNotLetItsSuccessorOvertake(t *testing.T) {
 		t.Errorf("offered streams are %v, expected %v", l.offered, expected)
 	}
 }
+
+// The ground's last report on a stream does not name its predecessor, and may arrive before the successor's new one.
+func TestStreamThatLeavesTheOrderDoesNotLetItsSuccessorOvertake(t *testing.T) {
+	for _, last := range []custody.Report{{Number: 4, IsCut: true}, {Number: 4, IsClosed: true}} {
+		l := startLocalLeader(1, nil)
+		l.group.store.StartSession(custody.PeerBoot{})
+		for _, report := range []custody.Report{{Number: 4, After: 2}, {Number: 6, After: 4}, last, {Number: 6, After: 2}, {Number: 2}} {
+			report.Spec = &custody.Spec{Lifetime: time.Hour, ConnectDeadline: 1 << 60}
+			l.group.store.SaveReports([]custody.Report{report})
+			l.RunFor(100 * time.Millisecond)
+		}
+		offered := slices.DeleteFunc(l.offered, func(number uint64) bool { return number == 4 })
+		if expected := []uint64{2, 6}; !slices.Equal(offered, expected) {
+			t.Errorf("offered streams are %v after %+v, expected %v", offered, last, expected)
+		}
+	}
+}

@@ -149,8 +149,8 @@ type Attachment interface {
 	// SaveConnection commits the connection record of a stream that the far side
 	// opened: before its first SYN, and again with isEstablished before its
 	// first byte. It fails with ErrCut if the stream must no longer be connected,
-	// and with ErrHeld if the edge must wait for the end of Status.IsHeld.
-	SaveConnection(ctx context.Context, connection []byte, isEstablished bool) error
+	// with ErrHeld if the edge must wait for the end of Status.IsHeld, and with ErrConflict for request.After.
+	SaveConnection(ctx context.Context, request custody.Attach) error
 	// Detach commits the end of the local connection, after queued writes, and
 	// closes the attachment. Saved bytes are still delivered; without a FIN, a RST follows them.
 	Detach(ctx context.Context, request Detachment) error

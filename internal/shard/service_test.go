@@ -116,7 +116,7 @@ func TestStreamSavedInAGapIsEchoedAndFreed(t *testing.T) {
 	f.writeAll(client, data)
 	f.SetContact(true)
 	payload := require(f.Space[1].Attach(f.ctx, f.waitForNotice().Stream, 0))
-	require(0, payload.SaveConnection(f.ctx, []byte{1}, true))
+	require(0, payload.SaveConnection(f.ctx, custody.Attach{Connection: []byte{1}, IsEstablished: true}))
 	f.writeAll(payload, f.readAll(payload))
 	if !bytes.Equal(f.readAll(client), data) {
 		t.Fatal("the echo differs")

@@ -21,14 +21,26 @@ func (c *Conn) WaitForHandshake(ctx context.Context) (Record, error) {
 	return c.record, c.state.Err
 }
 
-// RepeatSYN restarts the backoff of a dialled connection that has no answer yet.
-func (c *Conn) RepeatSYN() {
+// RepeatHandshake repeats the latest step of a dialled connection's handshake, in a way that the peer must answer.
+func (c *Conn) RepeatHandshake() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.phase == phaseSYNSent && c.probeDelay > minProbeDelay {
+	switch c.phase {
+	case phaseSYNSent, phaseSynchronizing:
 		c.probeDelay = 0
 		c.probePeer()
+	case phaseOpen:
+		c.sendACK(sackList{})
+		c.sendProbe()
+	case phaseCommitting, phaseTimeWait, phaseClosed:
 	}
+}
+
+// IsSynchronizing reports whether a rebuilt connection has yet to hear its peer. GetState's channel signals a change.
+func (c *Conn) IsSynchronizing() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.phase == phaseSynchronizing
 }
 
 // RestartHandshake resets the peer's half-open connection, and sends a new SYN. The caller continues with WaitForHandshake.

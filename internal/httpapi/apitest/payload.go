@@ -39,7 +39,7 @@ func serveEcho(ctx context.Context, attachment shard.Attachment) custody.Stop {
 	if port != EchoPort && port != ResetPort {
 		return custody.StopRefused
 	}
-	err := attachment.SaveConnection(ctx, []byte{1}, true)
+	err := attachment.SaveConnection(ctx, custody.Attach{Connection: []byte{1}, IsEstablished: true})
 	var offset uint64
 	for err == nil {
 		status, changed := attachment.GetStatus()

@@ -75,7 +75,7 @@ func (c *connection) startConnection() {
 
 func (c *connection) saveConnection(isEstablished bool) {
 	c.isCommitting = true
-	c.handle.StartSaveConnection(c.socket.record, isEstablished, func(err error) {
+	c.handle.StartSaveConnection(custody.Attach{Connection: c.socket.record, IsEstablished: isEstablished}, func(err error) {
 		if c.isCommitting, c.wasHeld = false, errors.Is(err, shard.ErrHeld); c.wasHeld {
 			c.simulation.result.Counts["handshake during a hold"]++
 			c.armTimer()
