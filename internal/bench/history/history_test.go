@@ -78,6 +78,21 @@ func TestFlushReturnsWriteError(t *testing.T) {
 	}
 }
 
+func TestBlockedFlushDoesNotBlockWrite(t *testing.T) {
+	input, output := io.Pipe()
+	writer := NewWriter(output, Header{})
+	go func() { output.CloseWithError(errors.Join(writer.Flush(), writer.Flush())) }()
+	firstByte := make([]byte, 1)
+	if _, err := input.Read(firstByte); err != nil {
+		t.Fatal(err)
+	}
+	writer.Write(Record{Type: TypeEnd})
+	records, err := readRecords(io.MultiReader(bytes.NewReader(firstByte), input))
+	if err != nil || len(records) != 1 || records[0].Type != TypeEnd {
+		t.Errorf("read %+v with error %v, expected one end record", records, err)
+	}
+}
+
 func TestReaderNamesTheCause(t *testing.T) {
 	for input, expected := range map[string]string{
 		"":               "empty",

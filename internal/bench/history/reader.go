@@ -20,7 +20,7 @@ type Reader struct {
 // NewReader reads the header of the history in input and checks its version.
 func NewReader(input io.Reader) (*Reader, error) {
 	reader := &Reader{scanner: bufio.NewScanner(input)}
-	reader.scanner.Buffer(make([]byte, 64<<10), bufferBytes)
+	reader.scanner.Buffer(make([]byte, 64<<10), 1<<20)
 	record, err := reader.Read()
 	switch {
 	case errors.Is(err, io.EOF):

@@ -1,7 +1,7 @@
 package history
 
 import (
-	"bufio"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -9,19 +9,25 @@ import (
 	"sync"
 )
 
-const bufferBytes = 1 << 20
+// maxBufferBytes is the size at which Write flushes the buffer itself.
+const maxBufferBytes = 32 << 20
 
 // Writer appends records to a history. It keeps the first error for Flush to return.
+// A Flush that waits for the disk does not block Write, which would delay the observed traffic.
 type Writer struct {
+	outputMutex sync.Mutex
+	output      io.Writer
+	spareBuffer []byte
+
 	mutex  sync.Mutex
-	output *bufio.Writer
+	buffer []byte
 	err    error
 }
 
 // NewWriter returns a Writer that has written header with the current Version.
 func NewWriter(output io.Writer, header Header) *Writer {
 	header.Version = Version
-	writer := &Writer{output: bufio.NewWriterSize(output, bufferBytes)}
+	writer := &Writer{output: output}
 	writer.Write(Record{Type: TypeHeader, Header: &header})
 	return writer
 }
@@ -30,25 +36,34 @@ func NewWriter(output io.Writer, header Header) *Writer {
 func (w *Writer) Write(record Record) {
 	record.Time = math.Round(record.Time*1e6) / 1e6
 	line, err := json.Marshal(&record)
-	line = append(line, '\n')
 
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	if err == nil {
-		_, err = w.output.Write(line)
-	}
-	if err != nil && w.err == nil {
+		w.buffer = append(append(w.buffer, line...), '\n')
+	} else if w.err == nil {
 		w.err = fmt.Errorf("write %s record: %w", record.Type, err)
+	}
+	isFull := len(w.buffer) >= maxBufferBytes
+	w.mutex.Unlock()
+	if isFull {
+		_ = w.Flush() // The caller's next Flush returns the error.
 	}
 }
 
 // Flush writes the buffered records, and returns the first error of any call.
 func (w *Writer) Flush() error {
+	w.outputMutex.Lock()
+	defer w.outputMutex.Unlock()
+	w.mutex.Lock()
+	err := w.err
+	w.buffer, w.spareBuffer = w.spareBuffer[:0], w.buffer
+	w.mutex.Unlock()
+	if err == nil {
+		_, err = w.output.Write(w.spareBuffer)
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.err == nil {
-		w.err = w.output.Flush()
-	}
+	w.err = cmp.Or(w.err, err)
 	return w.err
 }
 
