@@ -88,6 +88,7 @@ type Detach struct {
 	Stop            Stop
 	Delivered, Sent uint64
 	// IsRefusal makes the command do nothing if an edge has attached to the stream since it was opened.
+	// Otherwise a connection becomes IsRefused instead of IsDetached.
 	IsRefusal bool `cbor:",omitempty"`
 }
 

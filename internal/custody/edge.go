@@ -125,7 +125,11 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 	if stream.IsDetached {
 		return
 	}
-	stream.IsDetached, stream.Connection = true, nil
+	if command.IsRefusal && stream.hasConnection() && !t.isOnBoard {
+		stream.IsRefused = true
+	} else {
+		stream.IsDetached, stream.Connection = true, nil
+	}
 	if stream.Out.End == EndNone && (t.isOnBoard || stream.Out.IsSending()) {
 		stream.Out.End = EndReset
 	}

@@ -82,7 +82,16 @@ func (t *transaction) expireStream(stream *Stream) {
 		}
 	}
 	if isDue(t.getIdleDeadline(stream), t.now) {
-		t.cutStream(stream, StateExpired, "idle_timeout")
+		t.expireIdleStream(stream)
+	}
+}
+
+// expireIdleStream leaves a connection that it cuts to an edge, which has another idle timeout to deliver the RST.
+func (t *transaction) expireIdleStream(stream *Stream) {
+	needsReset := stream.hasConnection() && stream.IsEstablished && (stream.Out.IsSending() || stream.In.Stop == StopNone)
+	if t.cutStream(stream, StateExpired, "idle_timeout"); needsReset {
+		stream.ActiveAt = t.now
+	} else {
 		t.detachEdge(stream, Detach{Stop: StopUnreachable})
 	}
 }

@@ -120,3 +120,16 @@ func TestAbortBeforeTheFirstByteIsCancelledAfterThePayloadAccepted(t *testing.T)
 	p.exchangeReports(number)
 	p.requireState(number, StateCancelled, 0, 0)
 }
+
+func TestIdleConnectionKeepsItsRecordUntilASecondTimeout(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.ground.openStream(0)
+	pair.ground.release(number, 0)
+	pair.exchangeReports(number)
+	for _, expected := range []bool{true, false} {
+		pair.advanceTime(idleTimeout)
+		if stream := pair.ground.getStream(number); !stream.In.IsCut || stream.hasConnection() != expected {
+			t.Fatalf("stream is %+v, expected a cut with hasConnection %t", stream, expected)
+		}
+	}
+}

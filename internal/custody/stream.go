@@ -20,6 +20,8 @@ type Stream struct {
 	Connection                []byte `cbor:",omitempty"`
 	OwnerEpoch                uint64 `cbor:",omitempty"`
 	IsEstablished, IsDetached bool   `cbor:",omitempty"`
+	// IsRefused is that of StreamInfo.
+	IsRefused bool `cbor:",omitempty"`
 	// WasAttached says that an Attach command has been applied.
 	WasAttached bool `cbor:",omitempty"`
 
@@ -133,7 +135,7 @@ func (s *Stream) IsFenced(ownerEpoch uint64) bool { return ownerEpoch < s.OwnerE
 func (s *Stream) BuildInfo() StreamInfo {
 	info := StreamInfo{
 		ID: s.ID, Spec: s.Spec, Engineer: s.Engineer, Device: s.Device, Label: s.Label,
-		Connection: s.Connection, IsEstablished: s.IsEstablished, IsDetached: s.IsDetached,
+		Connection: s.Connection, IsEstablished: s.IsEstablished, IsDetached: s.IsDetached, IsRefused: s.IsRefused,
 		State: s.State, Reason: s.Reason, OpenedAt: s.OpenedAt, EndedAt: s.EndedAt,
 		Deadline:   s.Out.getDeadline(),
 		SavedBytes: s.Out.Saved, DeliveredBytes: s.Out.Delivered, InDoubtBytes: s.Out.InDoubtBytes, End: s.Out.End,

@@ -151,6 +151,8 @@ type StreamInfo struct {
 	IsEstablished bool
 	// IsDetached says that the local connection or upload has ended.
 	IsDetached bool
+	// IsRefused says that the SYN was refused before it was committed. Connection stays until an edge has delivered the RST.
+	IsRefused bool `cbor:",omitempty"`
 
 	State State
 	// Reason names the cause of an expired or failed state.

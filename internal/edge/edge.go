@@ -49,8 +49,8 @@ type Edge struct {
 type policy struct {
 	// isAllowed reports whether a peer may exchange traffic with a remote address.
 	isAllowed func(peer, remote netip.Addr) bool
-	// isReachable, if set, reports whether a peer was heard after since, and a packet for it would be transmitted now.
-	isReachable func(peer netip.Addr, since time.Time) bool
+	// awaitsResetConfirmation keeps a connection's record in custody until the peer has confirmed its RST.
+	awaitsResetConfirmation bool
 	// trickleInterval, if not 0, enables hold-back.
 	trickleInterval time.Duration
 	// After the prefix of a cut stream, the RST waits until the peer has sent

@@ -62,7 +62,7 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 			_, isAllowed := config.Registry().AuthorizeFlow(device, payload)
 			return isAllowed
 		},
-		isReachable: g.isReachable,
+		awaitsResetConfirmation: true,
 		// Some systems discard unread bytes at a RST, so the client gets a moment to read them.
 		lingerTimeout: 200 * time.Millisecond, maxLinger: 200 * time.Millisecond, drainTimeout: time.Minute,
 	})
@@ -96,12 +96,6 @@ func (g *gateway) sendPackets(packets [][]byte) {
 		}
 	}
 	g.config.Server.Send(packets)
-}
-
-// isReachable reports whether ownership is verified and the device has used its session with this gateway after since.
-func (g *gateway) isReachable(address netip.Addr, since time.Time) bool {
-	device := g.getDevice(address)
-	return g.gate.isOpen() && device != nil && device.lastReceive.Load() > max(0, int64(since.Sub(g.gate.start)))
 }
 
 func (g *gateway) getDevice(address netip.Addr) *ownedDevice {

@@ -237,7 +237,7 @@ func TestUnansweredResetIsRepeatedByTheSuccessor(t *testing.T) {
 	client := f.saveBytes([]byte("command"))
 	f.gateway.interfaces[0].device.(*tunnel.Server).SetSessionHandler(blockedPath{})
 	requireValue(f.Ground.CancelStream(f.ctx, f.getNewestStream().ID))
-	time.Sleep(2 * resetRepeatDuration)
+	time.Sleep(2 * cutACKTimeout)
 	f.client.SetEndpoint(group.endpoints[1])
 	f.expectEnd(client, syscall.ECONNRESET)
 }

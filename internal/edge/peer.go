@@ -158,11 +158,14 @@ func (p *peer) acceptConnection(request *tcpsplice.Request) {
 
 func (p *peer) openStream(record tcpsplice.Record) (attachment shard.Attachment, isReserved bool, err error) {
 	// Without a claim the call goes ahead at epoch 0, which any owner can fence,
-	// so that a gateway without quorum records its refusal.
+	// so that a gateway without quorum records its refusal. It also starts if the peer was
+	// fenced: custody then offers the stream to the device's next owner, which answers the SYN.
 	select {
 	case <-p.claimed:
 	case <-p.ctx.Done():
-		return nil, false, p.ctx.Err()
+		if !errors.Is(context.Cause(p.ctx), shard.ErrFenced) {
+			return nil, false, p.ctx.Err()
+		}
 	case <-time.After(claimTimeout):
 	}
 	p.mutex.Lock()

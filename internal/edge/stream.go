@@ -11,14 +11,6 @@ import (
 	"passvpn/internal/custody"
 	"passvpn/internal/edge/tcpsplice"
 	"passvpn/internal/shard"
-	"passvpn/internal/sleep"
-)
-
-const (
-	// resetRepeatDuration covers the first repeats of a RST, and a claim that another gateway has begun.
-	resetRepeatDuration = time.Second
-	// reachabilityTimeout bounds the wait for a peer that is to be reset.
-	reachabilityTimeout = time.Minute
 )
 
 // stream joins a custody stream to a TCP connection.
@@ -56,19 +48,29 @@ func (s *stream) rebuildInTurn() error {
 	return err
 }
 
+// rebuildConnection sets s.conn, or resets a connection that was refused or is now forbidden.
 func (s *stream) rebuildConnection() error {
 	record, err := tcpsplice.DecodeRecord(s.attachment.GetInfo().Connection)
 	if err != nil {
 		return err
 	}
-	if !s.peer.edge.policy.isAllowed(s.peer.address, record.Flow.Local.Addr()) {
+	status, _ := s.attachment.GetStatus()
+	stack, isRefused := s.peer.network.stack, s.attachment.GetInfo().IsRefused
+	progress := tcpsplice.Progress{
+		Saved: status.Saved, IsFINSaved: status.IsFINSaved, Credit: status.Credit, Delivered: status.Delivered, Sent: status.ReadLimit,
+	}
+	if isRefused || !s.peer.edge.policy.isAllowed(s.peer.address, record.Flow.Local.Addr()) {
+		if s.peer.edge.policy.awaitsResetConfirmation {
+			defer s.watchForFence()()
+			_ = stack.Reset(s.peer.ctx, record, progress, isRefused) // If the flow is in use, the peer has replaced this connection.
+		}
+		if isRefused {
+			return tcpsplice.ErrReset
+		}
 		return shard.ErrForbidden
 	}
-	status, _ := s.attachment.GetStatus()
 	s.startOffset = status.Delivered
-	s.conn, err = s.peer.network.stack.Rebuild(record, tcpsplice.Progress{
-		Saved: status.Saved, IsFINSaved: status.IsFINSaved, Credit: status.Credit, Delivered: status.Delivered, Sent: status.ReadLimit,
-	})
+	s.conn, err = stack.Rebuild(record, progress)
 	if err == nil {
 		s.peer.edge.incrementCounter(rebuiltConnections)
 	}
@@ -118,28 +120,31 @@ func (s *stream) serveConnection(err error) {
 }
 
 // resetConnection sends a RST unless the connection or its peer has ended. On a gateway it returns only once the
-// device was heard after the RST, because no successor resets a connection whose detachment is committed.
+// client has confirmed the RST or counts as gone, because no successor resets a connection whose detachment is committed.
 func (s *stream) resetConnection() {
-	state, _ := s.conn.GetState()
-	mustConfirm := s.peer.edge.policy.isReachable != nil && !state.IsComplete && state.Err == nil
-	if mustConfirm {
-		s.peer.waitUntilReachable(time.Time{})
-	}
-	if s.peer.ctx.Err() != nil {
-		return
-	}
-	resetAt := time.Now()
-	if s.conn.Abort(); mustConfirm && sleep.For(s.peer.ctx, resetRepeatDuration) == nil {
-		s.peer.waitUntilReachable(resetAt)
+	switch state, _ := s.conn.GetState(); {
+	case s.peer.ctx.Err() != nil, state.IsComplete, state.Err != nil:
+	case s.peer.edge.policy.awaitsResetConfirmation:
+		defer s.watchForFence()()
+		s.conn.AbortAndWait(s.peer.ctx)
+	default:
+		s.conn.Abort()
 	}
 }
 
-func (p *peer) waitUntilReachable(since time.Time) {
-	ctx, cancel := context.WithTimeout(p.ctx, reachabilityTimeout)
-	defer cancel()
-	for ctx.Err() == nil && !p.edge.policy.isReachable(p.address, since) {
-		_ = sleep.For(ctx, retryInterval)
-	}
+// watchForFence ends the peer if another gateway attaches to the stream before stop is called.
+func (s *stream) watchForFence() (stop func()) {
+	ctx, stop := context.WithCancel(s.peer.ctx)
+	go func() {
+		status, changed := s.attachment.GetStatus()
+		for status.Err == nil && waitForSignal(ctx, changed) {
+			status, changed = s.attachment.GetStatus()
+		}
+		if errors.Is(status.Err, shard.ErrFenced) {
+			s.peer.cancel(status.Err)
+		}
+	}()
+	return stop
 }
 
 func classifyEnd(err error) custody.Stop {

@@ -72,8 +72,8 @@ func TestLateRefusalEndsOnlyAConnectionThatNoEdgeTookOver(t *testing.T) {
 			l.commitCommand(id.Number, custody.Command{Attach: &custody.Attach{}})
 		}
 		l.commitCommand(id.Number, custody.Command{Detach: &custody.Detach{Stop: custody.StopReset, IsRefusal: true}})
-		if isDetached := l.replicas[1].machine.GetStream(id).IsDetached; isDetached == isAttached {
-			t.Errorf("with isAttached %t, IsDetached is %t", isAttached, isDetached)
+		if stream := l.replicas[1].machine.GetStream(id); stream.IsRefused == isAttached || stream.Connection == nil {
+			t.Errorf("with isAttached %t, the stream is %+v", isAttached, stream)
 		}
 	}
 }

@@ -264,12 +264,15 @@ func (h *Handle) closeUnclaimed(isUnreachable bool) {
 	case h == nil:
 	case isUnreachable:
 		// A repeat of the refused SYN may have established the connection meanwhile.
-		h.sendCommand(custody.Command{Detach: &custody.Detach{Stop: custody.StopReset, IsRefusal: true}}, func(error) { h.closeOnLoop() })
+		h.sendCommand(custody.Command{Detach: &custody.Detach{Stop: custody.StopReset, IsRefusal: true}}, func(error) { h.offerToOwner() })
 	default:
-		h.closeOnLoop()
-		// The device's next owner may have listed its connections before this one was committed.
-		if h.info.IsEstablished && !h.info.IsDetached && !h.host.isOnBoard() {
-			h.host.sendNotice(Notice{Kind: NoticeStream, Stream: h.info.ID, Device: h.info.Device})
-		}
+		h.offerToOwner()
+	}
+}
+
+// offerToOwner closes the handle, and tells the device's owner, which may have listed its connections before this one was committed.
+func (h *Handle) offerToOwner() {
+	if h.closeOnLoop(); h.info.IsEstablished && !h.info.IsDetached && !h.host.isOnBoard() {
+		h.host.sendNotice(Notice{Kind: NoticeStream, Stream: h.info.ID, Device: h.info.Device})
 	}
 }

@@ -40,11 +40,14 @@ type Conn struct {
 	// isRecovered says that an earlier owner may have sent segments.
 	isRecovered bool
 
-	mutex     sync.Mutex
-	record    Record
-	phase     phase
-	state     State
-	isAborted bool
+	mutex  sync.Mutex
+	record Record
+	phase  phase
+	state  State
+	// isAbortAwaited says that a caller waits until the RST is confirmed, and isRefused that the RST answers the SYN.
+	isAborted, isAbortAwaited, isRefused bool
+	// mayBeConnecting says that the peer had not acknowledged the SYN-ACK when the connection was aborted.
+	mayBeConnecting bool
 	// mayBeHalfOpen says that the peer may still hold the handshake that RestartHandshake abandoned.
 	mayBeHalfOpen bool
 	// stateChanged also signals changes of phase.
@@ -127,33 +130,6 @@ func (c *Conn) AfterChange(changed <-chan struct{}, callback func()) {
 	}
 }
 
-// Abort sends a RST at once and discards unacknowledged bytes, unless the connection has ended.
-// The RST is repeated during TIME-WAIT, because a peer that only waits for a reply would not notice its loss.
-func (c *Conn) Abort() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.phase >= phaseTimeWait {
-		return
-	}
-	c.sendAbort()
-	if c.endConnection(ErrClosed, true); c.phase == phaseTimeWait {
-		c.isAborted, c.probeDelay = true, minProbeDelay
-		c.timer.Reset(c.probeDelay)
-	}
-}
-
-func (c *Conn) sendAbort() {
-	if next := c.sender.getNextOffset(); next != c.sender.peerAck {
-		c.sendReset(next)
-	}
-	c.sendReset(c.sender.peerAck)
-	if c.record.IsEstablished {
-		// A RST must carry the peer's exact RCV.NXT (RFC 5961), which may be unknown here. The answer
-		// to a probe reveals it, and is answered with a RST. A peer that was reset confirms with its own RST.
-		c.sendProbe()
-	}
-}
-
 // Drop discards the connection without a segment, so that another process can
 // rebuild it. It does nothing if the connection has ended.
 func (c *Conn) Drop() {
@@ -219,7 +195,7 @@ func (c *Conn) endConnection(cause error, needsTimeWait bool) {
 	c.receiver.outOfOrder, c.receiver.heldACKs = reassemblyQueue{}, nil
 	c.chargeBudget(0)
 	c.stack.openCount.Add(-1)
-	if c.stack.timeWaitCount.Add(1) > maxTimeWaitConnections || !needsTimeWait {
+	if c.stack.timeWaitCount.Add(1) > maxTimeWaitConnections && !c.isAbortAwaited || !needsTimeWait {
 		c.leaveStack()
 		return
 	}
@@ -238,7 +214,7 @@ func (c *Conn) endTimeWait() {
 
 // leaveStack moves from phaseTimeWait to phaseClosed.
 func (c *Conn) leaveStack() {
-	c.phase = phaseClosed
+	c.setPhase(phaseClosed)
 	c.timer.Stop()
 	c.stack.timeWaitCount.Add(-1)
 	c.stack.removeConn(c)

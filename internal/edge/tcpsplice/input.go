@@ -123,15 +123,20 @@ func (c *Conn) followTimestampEcho(inbound *segment) {
 	}
 }
 
-// handleReset follows RFC 5961, except that both the peer's SND.NXT and our
+// isExactReset follows RFC 5961, except that both the peer's SND.NXT and our
 // latest ACK number, which lags it by the uncommitted bytes, are exact matches.
+func (c *Conn) isExactReset(reset *segment) bool {
+	offset := toOffset(c.record.PeerISN, reset.sequence, c.receiver.next)
+	return c.receiver.acked <= offset && offset <= c.receiver.next
+}
+
 func (c *Conn) handleReset(inbound *segment) {
-	offset := toOffset(c.record.PeerISN, inbound.sequence, c.receiver.next)
-	if c.receiver.acked <= offset && offset <= c.receiver.next {
+	if c.isExactReset(inbound) {
 		c.endConnection(ErrReset, false)
 		return
 	}
 	c.stack.rejectedSegments.Add(1)
+	offset := toOffset(c.record.PeerISN, inbound.sequence, c.receiver.next)
 	if c.phase != phaseCommitting && c.isAcceptable(offset, c.sender.peerAck) {
 		c.sendACK(sackList{})
 	}
@@ -140,10 +145,14 @@ func (c *Conn) handleReset(inbound *segment) {
 // handleInTimeWait returns false if inbound is the SYN of a new connection.
 func (c *Conn) handleInTimeWait(inbound *segment) bool {
 	switch {
+	case inbound.hasFlag(flagRST) && c.isAbortConfirmedBy(inbound):
+		c.leaveStack()
 	case inbound.hasFlag(flagRST): // ignored, as RFC 1337 recommends
 	case inbound.hasFlag(flagSYN) && !inbound.hasFlag(flagACK) && inbound.sequence != c.record.PeerISN:
 		c.leaveStack()
 		return false
+	case inbound.hasFlag(flagSYN) && c.mayBeConnecting:
+		c.sendAbort()
 	case c.state.Err != nil:
 		reset := inbound.buildReset()
 		c.stack.sendSegment(&reset)

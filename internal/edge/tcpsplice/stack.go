@@ -238,6 +238,18 @@ func (s *Stack) Rebuild(record Record, progress Progress) (*Conn, error) {
 }
 
 func (s *Stack) startConn(record Record, progress Progress, isRecovered bool) (*Conn, error) {
+	conn, err := s.addLockedConn(record, progress, isRecovered)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.mutex.Unlock()
+	conn.probePeer()
+	conn.publishState()
+	return conn, nil
+}
+
+// addLockedConn returns a connection that has sent nothing, with its mutex held.
+func (s *Stack) addLockedConn(record Record, progress Progress, isRecovered bool) (*Conn, error) {
 	if err := record.validateFields(); err != nil {
 		return nil, err
 	}
@@ -246,12 +258,11 @@ func (s *Stack) startConn(record Record, progress Progress, isRecovered bool) (*
 	}
 	conn := newConn(s, record, progress, isRecovered)
 	conn.mutex.Lock()
-	defer conn.mutex.Unlock()
 	if err := s.addConn(conn); err != nil {
+		conn.mutex.Unlock()
 		return nil, err
 	}
-	conn.startProbing()
-	conn.publishState()
+	conn.timer = time.AfterFunc(minProbeDelay, conn.handleTimer)
 	return conn, nil
 }
 

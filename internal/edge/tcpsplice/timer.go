@@ -11,12 +11,6 @@ const (
 	maxTimeWaitConnections = 16384
 )
 
-// startProbing sends a connection's first segment and starts its timer.
-func (c *Conn) startProbing() {
-	c.timer = time.AfterFunc(minProbeDelay, c.handleTimer)
-	c.probePeer()
-}
-
 func (c *Conn) markPeerAlive() {
 	c.lastHeardAt, c.probeDelay, c.unansweredTime = time.Now(), 0, 0
 }
@@ -44,12 +38,10 @@ func (c *Conn) handleTimer() {
 		}
 		c.probePeer()
 	case phaseTimeWait:
-		if idleTime >= timeWaitDuration {
+		if c.isAborted {
+			c.repeatAbort()
+		} else if idleTime >= timeWaitDuration {
 			c.leaveStack()
-		} else if c.isAborted {
-			c.sendAbort()
-			c.probeDelay *= 2
-			c.timer.Reset(min(c.probeDelay, timeWaitDuration-idleTime))
 		}
 	}
 }

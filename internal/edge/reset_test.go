@@ -1,0 +1,125 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/shard"
+	"passvpn/internal/shard/shardtest"
+	"passvpn/internal/tunnel"
+)
+
+// lossyDevice sends only its first SYN, as if the repeats were a long backoff away.
+type lossyDevice struct {
+	tunnel.Device
+	dropsInput, hasSentSYN atomic.Bool
+}
+
+func (d *lossyDevice) SetReceiver(receive func([][]byte)) {
+	d.Device.SetReceiver(func(packets [][]byte) {
+		if !d.dropsInput.Load() {
+			receive(packets)
+		}
+	})
+}
+
+func (d *lossyDevice) Send(packets [][]byte) {
+	d.Device.Send(slices.DeleteFunc(packets, func(packet []byte) bool {
+		ip := header.IPv4(packet)
+		return ip.TransportProtocol() == header.TCPProtocolNumber && header.TCP(ip.Payload()).Flags() == header.TCPFlagSyn && d.hasSentSYN.Swap(true)
+	}))
+}
+
+func startLossyFixture(t *testing.T, wrap func(shard.Service) shard.Service) (*fixture, *lossyDevice) {
+	t.Parallel()
+	f := startSpaceSegment(t, shardtest.NewRecords())
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, wrap(f.Ground))
+	f.client = requireValue(tunnel.NewClient(f.buildClientConfig(1)))
+	device := &lossyDevice{Device: f.client}
+	f.engineer = requireValue(tunnel.NewHost(device, deviceAddress))
+	f.closeAtEnd(f.engineer)
+	return f, device
+}
+
+func TestLostResetIsRepeatedByTheSuccessorAlthoughTheDeviceWasHeard(t *testing.T) {
+	f, device := startLossyFixture(t, func(service shard.Service) shard.Service { return service })
+	client := f.saveBytes([]byte("command"))
+	device.dropsInput.Store(true)
+	requireValue(f.Ground.CancelStream(f.ctx, f.getNewestStream().ID))
+	socket := requireValue(f.engineer.DialUDP(payloadService))
+	for range 15 {
+		requireValue(socket.Write([]byte("datagram")))
+		time.Sleep(retryInterval)
+	}
+	_ = f.gateway.Close()
+	time.Sleep(retryInterval) // for packets in flight
+	device.dropsInput.Store(false)
+	f.startGateway(shardtest.GatewayName, f.Ground)
+	f.expectEnd(client, syscall.ECONNRESET)
+	f.waitForDetachment()
+}
+
+func TestSuccessorResetsAConnectionThatBecameForbidden(t *testing.T) {
+	t.Parallel()
+	f, records := startFixture(t, shardtest.NewRecords()), shardtest.NewRecords()
+	client := f.saveBytes([]byte("command"))
+	_ = f.gateway.Close()
+	records.Payloads[0].Customer, records.Payloads[1].Customer, records.Devices = 2, 1, f.Registry.Load().Devices
+	f.SetRecords(records)
+	f.startGateway(shardtest.GatewayName, f.Ground)
+	f.expectEnd(client, syscall.ECONNRESET)
+	f.waitForDetachment()
+}
+
+// abandonedOpens commits each stream after its caller has given it up, and never returns a refusal.
+type abandonedOpens struct{ shard.Service }
+
+func (s abandonedOpens) OpenStream(ctx context.Context, request shard.OpenRequest) (shard.Attachment, error) {
+	cancelled, cancel := context.WithCancel(ctx)
+	cancel()
+	request.Key = "" // The stream is then ended as after a no_quorum refusal.
+	_, _ = s.Service.OpenStream(cancelled, request)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestOwnerDeliversARefusalWithoutARepeatOfTheSYN(t *testing.T) {
+	f, _ := startLossyFixture(t, func(service shard.Service) shard.Service { return abandonedOpens{service} })
+	if _, err := f.engineer.DialTCP(f.ctx, payloadService); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Fatalf("dialling gave %v, expected a refusal", err)
+	}
+	f.expectOutcome(custody.StateCancelled, 0)
+	f.waitForDetachment()
+}
+
+// slowlyRejectedClaims rejects each claim after the client's first SYN has had time to arrive.
+type slowlyRejectedClaims struct{ shard.Service }
+
+func (slowlyRejectedClaims) ClaimDevice(context.Context, shard.DeviceClaim) (custody.DeviceOwner, error) {
+	time.Sleep(claimTimeout / 2)
+	return custody.DeviceOwner{}, shard.ErrFenced
+}
+
+func TestSYNAtAFencedGatewayIsAnsweredByTheOwner(t *testing.T) {
+	f, _ := startLossyFixture(t, func(service shard.Service) shard.Service { return slowlyRejectedClaims{service} })
+	result := make(chan error)
+	go func() {
+		_, err := f.engineer.DialTCP(f.ctx, payloadService)
+		result <- err
+	}()
+	f.waitUntil("the gateway is fenced", func() bool { return f.gateway.GetCounters().Totals["fenced_devices"] > 0 })
+	_ = f.gateway.Close()
+	_, endpoint := f.startGateway(shardtest.GatewayName, f.Ground)
+	f.client.SetEndpoint(endpoint)
+	if err := <-result; err != nil {
+		t.Fatal(err)
+	}
+}

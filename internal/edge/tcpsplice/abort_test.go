@@ -1,0 +1,49 @@
+package tcpsplice
+
+import (
+	"context"
+	"testing"
+	"time"
+)
+
+// startReset returns a channel that gets the result of Stack.Reset.
+func (s *script) startReset(ctx context.Context, progress Progress, isRefusal bool) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- s.stack.Reset(ctx, s.record, progress, isRefusal) }()
+	return result
+}
+
+func TestResetIsRepeatedUntilThePeersOwnResetEvenIfTimeWaitIsFull(t *testing.T) {
+	s := newScript(t, Config{})
+	s.stack.timeWaitCount.Store(maxTimeWaitConnections)
+	result := s.startReset(t.Context(), Progress{Saved: 7}, false)
+	s.waitForFlags(flagACK)
+	s.sendSegments(s.buildSegment(flagRST, 8, 0, ""), s.buildSegment(flagACK, 7, 3, ""))
+	s.discardOutput()
+	s.waitForFlags(flagRST)
+	expectEqual(t, "result count before the confirmation", len(result), 0)
+	s.sendSegments(s.buildSegment(flagRST, 7, 0, ""))
+	requireNoError(t, <-result)
+}
+
+func TestUnconfirmedResetEndsAtThePeerTimeoutOrWithItsContext(t *testing.T) {
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	for timeout, ctx := range map[time.Duration]context.Context{2 * minProbeDelay: t.Context(), time.Hour: cancelled} {
+		s := newScript(t, Config{PeerTimeout: timeout})
+		requireNoError(t, <-s.startReset(ctx, Progress{Saved: 7}, false))
+		expectEqual(t, "counters", s.stack.GetCounters(), Counters{})
+	}
+}
+
+func TestResetAcknowledgesASYNThatMayBeUnanswered(t *testing.T) {
+	for _, isRefusal := range []bool{false, true} {
+		s := newScript(t, Config{})
+		s.startReset(t.Context(), Progress{}, isRefusal)
+		first := s.waitForSegment()
+		expectEqual(t, "ACK number", first.ack, toSequence(s.record.PeerISN, 0))
+		expectEqual(t, "RST flag", first.hasFlag(flagRST), isRefusal)
+		expectEqual(t, "SYN flag", first.hasFlag(flagSYN), !isRefusal)
+		s.waitForFlags(flagRST)
+	}
+}
