@@ -18,7 +18,9 @@ func openWireGuard(profile *api.Profile) (*tunnel.Client, error) {
 	if profile.DevicePrivateKey == "" || !profile.DeviceAddress.Is4() || len(profile.Prefixes) == 0 {
 		return nil, errors.New("the profile lacks device_private_key, device_address or prefixes; use an engineer's profile")
 	}
-	var config tunnel.ClientConfig
+	config := tunnel.ClientConfig{SelectNextEndpoint: func(unresponsive netip.AddrPort) netip.AddrPort {
+		return selectNextEndpoint(profile.Gateways, unresponsive)
+	}}
 	if err := config.PrivateKey.UnmarshalText([]byte(profile.DevicePrivateKey)); err != nil {
 		return nil, fmt.Errorf("device_private_key: %w", err)
 	}
@@ -37,6 +39,19 @@ func openWireGuard(profile *api.Profile) (*tunnel.Client, error) {
 func resolveEndpoint(gateway api.ProfileGateway) netip.AddrPort {
 	resolved, _ := net.ResolveUDPAddr("udp", gateway.WireGuardEndpoint)
 	return netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), resolved.AddrPort().Port())
+}
+
+// selectNextEndpoint rotates through the distinct endpoints. A gateway's UDP port can be unreachable although its API is healthy.
+func selectNextEndpoint(gateways []api.ProfileGateway, unresponsive netip.AddrPort) netip.AddrPort {
+	endpoints := []netip.AddrPort{unresponsive}
+	for _, gateway := range gateways {
+		if endpoint := resolveEndpoint(gateway); endpoint.IsValid() {
+			endpoints = append(endpoints, endpoint)
+		}
+	}
+	slices.SortFunc(endpoints, netip.AddrPort.Compare)
+	endpoints = slices.Compact(endpoints)
+	return endpoints[(slices.Index(endpoints, unresponsive)+1)%len(endpoints)]
 }
 
 // gatewayFollower keeps the tunnel on the gateway that the API client's health probes select.
@@ -58,7 +73,7 @@ func (f *gatewayFollower) checkGateway() {
 	gateways := f.config.Profile.Gateways
 	selected, err := f.client.SelectGateway(f.ctx)
 	if current := f.wireGuard.GetEndpoint(); current != f.endpoint {
-		// Another gateway took the device over. Moving on would rebuild every connection again.
+		// Another gateway took the device over, or selectNextEndpoint chose it. Moving on would rebuild every connection again.
 		f.endpoint = current
 		if index := slices.IndexFunc(gateways, func(gateway api.ProfileGateway) bool { return resolveEndpoint(gateway) == current }); index >= 0 {
 			f.index, f.isUnreachable = index, false

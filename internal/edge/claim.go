@@ -53,7 +53,7 @@ func (g *gateway) repeatConnect(device *ownedDevice, committed netip.AddrPort, c
 	for delay := firstConnectDelay; delay <= lastConnectDelay && sleep.For(device.ctx, delay) == nil; delay *= 2 {
 		if lastReceive := device.lastReceive.Load(); lastReceive != 0 && lastReceive < claimedAt {
 			// The client may have left during the claim, and forgotten this session.
-			g.config.Server.RenewSession(device.address)
+			g.config.Server.RenewSession(device.address, netip.AddrPort{})
 		} else {
 			g.connectDevice(device, committed)
 		}

@@ -189,11 +189,7 @@ func TestOwnerReplacesSessionAfterCrossedHandshakes(t *testing.T) {
 	client, server := f.connectPair()
 	floating := f.moveClientToFloatingAddress(group.endpoints[0])
 	f.waitUntil("the new endpoint is committed", func() bool { return group.getOwner(1).Endpoint == floating.endpoint })
-	// A server without an edge stands for a gateway that completed a handshake and then lost the claim.
-	private, _ := deriveKeys(0)
-	fenced := requireValue(tunnel.NewServer(tunnel.ServerConfig{PrivateKey: private, ListenAddress: loopback, Registry: f.Registry.Load}))
-	f.closeAtEnd(requireValue(tunnel.NewHost(fenced, payloadService.Addr())))
-	floating.holder.Store(new(netip.AddrPortFrom(loopback.Addr(), fenced.GetPort())))
+	floating.holder.Store(new(f.startServerWithoutEdge()))
 	f.client.SetEndpoint(floating.endpoint)
 	requireValue(f.engineer.Ping(f.ctx, payloadService.Addr()))
 	floating.dropsInitiations.Store(true)

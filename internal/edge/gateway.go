@@ -35,10 +35,9 @@ type gateway struct {
 	mutex   sync.RWMutex
 	devices map[netip.Addr]*ownedDevice
 	// trials has, by device address, the start time of the latest tryHandshake.
-	trials sync.Map
-	// misdirected has the sources of messages for unknown sessions, and unidentified those of them that need a lookup.
-	misdirected, unidentified sourceSet
-	// releases has, by device address, the latest releasedSession.
+	trials      sync.Map
+	misdirected misdirectedSet
+	// releases has, by device ID, the transmitGate time of the latest releaseSession.
 	releases sync.Map
 }
 
@@ -75,7 +74,6 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 	config.Service.SetNoticeHandler(g.handleNotice)
 	g.workers.startTask(g.monitorOwnership)
 	g.workers.startTask(g.recoverMisdirectedDevices)
-	g.workers.startTask(g.lookUpMisdirectedDevices)
 	return g.Edge, nil
 }
 

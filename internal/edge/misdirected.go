@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"maps"
 	"net/netip"
 	"sync"
 	"time"
@@ -12,115 +13,89 @@ import (
 // This file recovers a misdirected device: one that sends to this gateway on a WireGuard session that is unknown here.
 
 const (
-	// Messages of unknown sessions are unauthenticated, so the work that they cause is limited.
-	maxMisdirectedSources = 16384
-	localCheckInterval    = 50 * time.Millisecond
-	lookupInterval        = 500 * time.Millisecond
-	failedLookupDelay     = time.Second
+	// Messages of unknown sessions are unauthenticated, so they cause at most maxRecoveryCount handshakes in a recoveryInterval.
+	maxRecoveryCount = 128
+	recoveryInterval = 50 * time.Millisecond
 	// A device's messages may arrive for inFlightDuration after it has changed its gateway or session.
 	inFlightDuration = 400 * time.Millisecond
+	// A new initiation invalidates the previous one, so the delay between them grows up to maxRecoveryDelay for a distant client.
+	maxRecoveryDelay = 4 * inFlightDuration
 )
 
-// sourceSet collects UDP addresses, each with the time of its latest message. It is safe for concurrent use.
-type sourceSet struct {
-	mutex  sync.Mutex
-	seenAt map[netip.AddrPort]time.Time
+// misdirectedMessage is a device's latest message on an unknown session. receivedAt is a transmitGate time.
+type misdirectedMessage struct {
+	source     netip.AddrPort
+	receivedAt int64
 }
 
-func (s *sourceSet) addSource(source netip.AddrPort, seenAt time.Time) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.seenAt == nil {
-		s.seenAt = map[netip.AddrPort]time.Time{}
-	}
-	if len(s.seenAt) < maxMisdirectedSources {
-		s.seenAt[source] = seenAt
-	}
+// misdirectedSet is bounded by the registry's devices. It is safe for concurrent use.
+type misdirectedSet struct {
+	mutex    sync.Mutex
+	messages map[fleet.DeviceID]misdirectedMessage
 }
 
-func (s *sourceSet) takeSources() (seenAt map[netip.AddrPort]time.Time) {
+func (s *misdirectedSet) takeMessages() (messages map[fleet.DeviceID]misdirectedMessage) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	seenAt, s.seenAt = s.seenAt, nil
-	return seenAt
+	messages, s.messages = s.messages, nil
+	return messages
 }
 
 // HandleUnknownSession implements tunnel.SessionHandler.
-func (g *gateway) HandleUnknownSession(source netip.AddrPort) {
-	g.misdirected.addSource(source, time.Now())
-}
-
-// releasedSession describes a session that this gateway removed. Its endpoint may never have been committed.
-type releasedSession struct {
-	device     fleet.DeviceID
-	endpoint   netip.AddrPort
-	releasedAt time.Time
+func (g *gateway) HandleUnknownSession(id fleet.DeviceID, source netip.AddrPort) {
+	g.misdirected.mutex.Lock()
+	defer g.misdirected.mutex.Unlock()
+	if g.misdirected.messages == nil {
+		g.misdirected.messages = map[fleet.DeviceID]misdirectedMessage{}
+	}
+	g.misdirected.messages[id] = misdirectedMessage{source, g.gate.getTime()}
 }
 
 func (g *gateway) releaseSession(device *ownedDevice) {
-	if endpoint := g.config.Server.GetEndpoint(device.address); endpoint.IsValid() {
-		g.releases.Store(device.address, releasedSession{device.device, endpoint, time.Now()})
-	}
+	g.releases.Store(device.device, g.gate.getTime())
 	g.config.Server.Disconnect(device.address)
 }
 
-// recoverMisdirectedDevices starts a handshake with each current or former device of this
-// gateway that sends here on an unknown session. By itself, the client would wait for 15 s or more.
+// recoverMisdirectedDevices starts a handshake with each misdirected device. By itself, a stock client would wait for 15 s or more.
 func (g *gateway) recoverMisdirectedDevices() {
-	handshakeAt := map[netip.AddrPort]time.Time{}
-	for sleep.For(g.ctx, localCheckInterval) == nil {
-		seenAt := g.misdirected.takeSources()
-		if seenAt == nil || !g.gate.isOpen() {
+	type attempt struct {
+		startedAt time.Time
+		delay     time.Duration
+	}
+	attempts := map[fleet.DeviceID]attempt{}
+	for sleep.For(g.ctx, recoveryInterval) == nil {
+		messages := g.misdirected.takeMessages()
+		if messages == nil || !g.gate.isOpen() {
 			continue
 		}
-		for endpoint, start := range handshakeAt {
-			if time.Since(start) < inFlightDuration {
-				delete(seenAt, endpoint)
-			} else {
-				delete(handshakeAt, endpoint)
+		maps.DeleteFunc(attempts, func(_ fleet.DeviceID, last attempt) bool { return time.Since(last.startedAt) > 2*maxRecoveryDelay })
+		startedCount := 0
+		for id, message := range messages {
+			if last := attempts[id]; startedCount < maxRecoveryCount && time.Since(last.startedAt) >= last.delay && g.recoverDevice(id, message) {
+				attempts[id] = attempt{time.Now(), min(last.delay+inFlightDuration, maxRecoveryDelay)}
+				startedCount++
 			}
-		}
-		for _, device := range g.listDevices() {
-			endpoint := g.config.Server.GetEndpoint(device.address)
-			// After crossed handshakes, the client has another gateway's keys although this session looks active.
-			if lastSeen, isSeen := seenAt[endpoint]; isSeen && device.lastReceive.Load() < int64(lastSeen.Sub(g.gate.start)) {
-				g.config.Server.RenewSession(device.address)
-				handshakeAt[endpoint] = time.Now()
-			}
-			delete(seenAt, endpoint)
-		}
-		for _, value := range g.releases.Range {
-			released := value.(releasedSession)
-			if lastSeen := seenAt[released.endpoint]; lastSeen.Sub(released.releasedAt) < inFlightDuration {
-				delete(seenAt, released.endpoint)
-			} else {
-				g.workers.startTask(func() { g.tryHandshake(released.device, released.endpoint) })
-				handshakeAt[released.endpoint] = time.Now()
-			}
-		}
-		for source, lastSeen := range seenAt {
-			g.unidentified.addSource(source, lastSeen)
 		}
 	}
 }
 
-// lookUpMisdirectedDevices does the same for other gateways' devices, by their committed endpoints.
-func (g *gateway) lookUpMisdirectedDevices() {
-	for delay := lookupInterval; sleep.For(g.ctx, delay) == nil; {
-		seenAt, registry := g.unidentified.takeSources(), g.config.Registry()
-		if delay = lookupInterval; seenAt == nil || registry == nil {
-			continue
-		}
-		delay = failedLookupDelay
-		for _, name := range g.service.ListLiveGateways() {
-			owners, _ := g.service.ListDevices(g.ctx, name) // The client's next message repeats a failed lookup.
-			for _, owner := range owners {
-				record := registry.GetDevice(owner.Device)
-				if _, isSeen := seenAt[owner.Endpoint]; isSeen && record != nil && g.getDevice(record.Address) == nil {
-					delay = lookupInterval
-					g.workers.startTask(func() { g.tryHandshake(owner.Device, owner.Endpoint) })
-				}
-			}
-		}
+// recoverDevice starts no handshake if the device was heard after message, or if message may have been in flight at its release.
+func (g *gateway) recoverDevice(id fleet.DeviceID, message misdirectedMessage) (isStarted bool) {
+	registry := g.config.Registry()
+	if registry == nil || registry.GetDevice(id) == nil {
+		return false
 	}
+	releasedAt, isReleased := g.releases.Load(id)
+	switch device := g.getDevice(registry.GetDevice(id).Address); {
+	case device != nil && device.ctx.Err() == nil:
+		if device.lastReceive.Load() > message.receivedAt {
+			return false
+		}
+		g.config.Server.RenewSession(device.address, message.source)
+	case isReleased && message.receivedAt-releasedAt.(int64) < int64(inFlightDuration):
+		return false
+	default:
+		g.workers.startTask(func() { g.tryHandshake(id, message.source) })
+	}
+	return true
 }

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -107,4 +108,24 @@ func TestNewOwnerReachesASilentClientThatLeftDuringTheClaim(t *testing.T) {
 	sendAndClose(server, []byte("second"))
 	_ = client.SetDeadline(time.Now().Add(device.KeepaliveTimeout - time.Second)) // A keepalive would end the silence.
 	f.expectBytes(client, []byte("second"))
+}
+
+func TestGatewayRecoversAnotherGatewaysDeviceAtAnUnknownEndpoint(t *testing.T) {
+	t.Parallel()
+	f := startSpaceSegment(t, shardtest.NewRecords())
+	_, endpoint := f.startGateway(shardtest.GatewayName, f.Ground)
+	f.startEngineer()
+	floating := f.moveClientToFloatingAddress(f.startServerWithoutEdge())
+	requireValue(f.engineer.Ping(f.ctx, payloadService.Addr()))
+	floating.dropsInitiations.Store(true)
+	floating.holder.Store(&endpoint)
+	f.saveBytes([]byte("command"))
+}
+
+// startServerWithoutEdge stands for a gateway that completes a handshake, and commits no claim.
+func (f *fixture) startServerWithoutEdge() netip.AddrPort {
+	private, _ := deriveKeys(0)
+	server := requireValue(tunnel.NewServer(tunnel.ServerConfig{PrivateKey: private, ListenAddress: loopback, Registry: f.Registry.Load}))
+	f.closeAtEnd(requireValue(tunnel.NewHost(server, payloadService.Addr())))
+	return netip.AddrPortFrom(loopback.Addr(), server.GetPort())
 }

@@ -21,6 +21,32 @@ type ClientConfig struct {
 	Endpoint netip.AddrPort
 	// ListenAddress is the local UDP address. The default is a free port on all addresses.
 	ListenAddress netip.AddrPort
+	// If SelectNextEndpoint is set, the client starts a handshake when its TCP segments go unanswered. If that goes
+	// unanswered too, it moves to the endpoint that the function returns. Otherwise it has only a stock client's timers.
+	SelectNextEndpoint func(unresponsive netip.AddrPort) netip.AddrPort
+}
+
+type roamingClient interface {
+	Device
+	SetEndpoint(netip.AddrPort)
+	GetEndpoint() netip.AddrPort
+}
+
+// enableRecovery implements ClientConfig.SelectNextEndpoint. A gateway that completes a
+// handshake keeps the client, because it also withholds ACKs during an election or overload.
+func (p *port) enableRecovery(client roamingClient, repeater *handshakeRepeater, selectNextEndpoint func(netip.AddrPort) netip.AddrPort) {
+	if selectNextEndpoint == nil {
+		return
+	}
+	p.answers.timeout, p.answers.onTimeout = clientAnswerTimeout, func() {
+		switch endpoint, pendingDuration := client.GetEndpoint(), repeater.getPendingDuration(); {
+		case p.isClosed() || !endpoint.IsValid():
+		case pendingDuration == 0:
+			client.SetEndpoint(endpoint)
+		case pendingDuration > unresponsiveTimeout:
+			client.SetEndpoint(selectNextEndpoint(endpoint))
+		}
+	}
 }
 
 // Client is a Device that tunnels to a gateway through wireguard-go. It roams to
@@ -34,6 +60,7 @@ type Client struct {
 // NewClient opens a UDP socket and starts a handshake, without waiting for the response.
 func NewClient(config ClientConfig) (*Client, error) {
 	client := &Client{engine: newEngine()}
+	client.enableRecovery(client, &client.repeater, config.SelectNextEndpoint)
 	if err := client.start(config.PrivateKey, config.ListenAddress); err != nil {
 		return nil, err
 	}

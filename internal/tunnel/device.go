@@ -59,6 +59,7 @@ type port struct {
 	ready     chan struct{}
 	closed    chan struct{}
 	closeOnce sync.Once
+	answers   answerTimer
 
 	queueMutex  sync.Mutex
 	queue       [][]byte
@@ -86,6 +87,7 @@ func (p *port) CountDrops() uint64 { return p.dropCount.Load() }
 
 // Send implements Device.
 func (p *port) Send(packets [][]byte) {
+	p.answers.recordSentPackets(packets)
 	p.queueMutex.Lock()
 	for _, packet := range packets {
 		if p.queuedBytes+len(packet) > queueLimitBytes {
@@ -133,6 +135,9 @@ func (p *port) drainQueue(limit int, write func(packets [][]byte) error) {
 }
 
 func (p *port) deliverPackets(packets [][]byte) {
+	if len(packets) > 0 {
+		p.answers.recordAnswer()
+	}
 	if receive := p.receiver.Load(); receive != nil {
 		(*receive)(packets)
 	} else {

@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -37,6 +38,7 @@ func NewLightClient(config ClientConfig) (*LightClient, error) {
 func (c *LightClient) startSending(config ClientConfig) {
 	c.gateway = c.newPeer(config.ServerPublicKey, netip.Addr{})
 	c.gateway.endpoint.remote = config.Endpoint
+	c.enableRecovery(c, &c.repeater, config.SelectNextEndpoint)
 	c.workers.Go(func() {
 		c.drainQueue(batchSize, func(packets [][]byte) error {
 			c.gateway.writePackets(packets)
@@ -47,7 +49,8 @@ func (c *LightClient) startSending(config ClientConfig) {
 
 // SetEndpoint ends the current session and starts a handshake with the gateway at endpoint.
 func (c *LightClient) SetEndpoint(endpoint netip.AddrPort) {
-	c.repeater.startHandshake(func() { c.gateway.refreshSession(endpoint, 0) }, func() bool { return c.isClosed() || c.gateway.hasActiveSession(sessionIdleTimeout) })
+	start := time.Now()
+	c.repeater.startHandshake(func() { c.gateway.refreshSession(endpoint, 0) }, func() bool { return c.isClosed() || c.gateway.hasSessionSince(start) })
 }
 
 // GetEndpoint returns the address of the current gateway.
@@ -64,7 +67,8 @@ func (c *LightClient) scheduleHandshake(message []byte, source udpPath) {
 	c.handleHandshake(message, source)
 }
 
-func (c *LightClient) readHandshakeTime() time.Time  { return time.Now() }
-func (c *LightClient) mayTransmit(bool) bool         { return true }
-func (c *LightClient) observeKeepalive(*peer)        {}
-func (c *LightClient) observeUnknownSession(udpPath) {}
+func (c *LightClient) readHandshakeTime() time.Time          { return time.Now() }
+func (c *LightClient) mayTransmit(bool) bool                 { return true }
+func (c *LightClient) observeKeepalive(*peer)                {}
+func (c *LightClient) observeUnknownSession(uint32, udpPath) {}
+func (c *LightClient) generateIndex(fleet.DeviceID) uint32   { return rand.Uint32() }

@@ -1,7 +1,6 @@
 package tunnel
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -33,11 +32,13 @@ var sealBuffers = sync.Pool{New: func() any { return new(sealBuffer) }}
 type peer struct {
 	local *wireGuard
 	key   fleet.Key
+	id    fleet.DeviceID
 	// address is the only source that the peer may use. If it is zero, any is allowed.
 	address netip.Addr
 	cookies device.CookieGenerator
 	// initiations limits the authentic initiations, and responses the unverified responses under load.
 	initiations, responses *rate.Limiter
+	answers                answerTimer
 
 	// mutex is taken before that of local.
 	mutex           sync.Mutex
@@ -49,8 +50,10 @@ type peer struct {
 	lastTimestamp   []byte
 	// next is a session that the peer initiated and has not yet used.
 	previous, current, next *session
-	pending                 [][]byte
-	receivedAt, retryUntil  time.Time
+	// isUsingPrevious is set while a device's latest message used previous. It may lack current, as after crossed handshakes.
+	isUsingPrevious        bool
+	pending                [][]byte
+	receivedAt, retryUntil time.Time
 	// Each time is zero while nothing is outstanding.
 	initiatedAt, unansweredSince, unacknowledgedSince time.Time
 	isTickScheduled                                   bool
@@ -89,9 +92,9 @@ func (p *peer) allocateIndex() uint32 {
 	p.releaseUnusedIndexes()
 	p.local.mutex.Lock()
 	defer p.local.mutex.Unlock()
-	index := rand.Uint32()
+	index := p.local.policy.generateIndex(p.id)
 	for p.local.peersByIndex[index] != nil {
-		index = rand.Uint32()
+		index = p.local.policy.generateIndex(p.id)
 	}
 	p.local.peersByIndex[index], p.indexes = p, append(p.indexes, index)
 	return index
@@ -127,6 +130,12 @@ func (p *peer) hasActiveSession(maxSilence time.Duration) bool {
 	return time.Since(p.receivedAt) < maxSilence && p.current.isUsable(time.Now())
 }
 
+func (p *peer) hasSessionSince(start time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.current != nil && p.receivedAt.After(start)
+}
+
 // refreshSession sends a keepalive if the peer was heard within maxSilence. Otherwise it
 // starts a new session at endpoint, without the usual limit on the rate of handshakes.
 func (p *peer) refreshSession(endpoint netip.AddrPort, maxSilence time.Duration) {
@@ -140,7 +149,15 @@ func (p *peer) refreshSession(endpoint netip.AddrPort, maxSilence time.Duration)
 	}
 }
 
+func (p *peer) renewSession(alternative netip.AddrPort) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.initiatedAt, p.retryUntil = time.Time{}, time.Now().Add(device.RekeyAttemptTime)
+	p.sendInitiation(alternative)
+}
+
 func (p *peer) writePackets(packets [][]byte) {
+	p.answers.recordSentPackets(packets)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
@@ -158,23 +175,24 @@ func (p *peer) writePackets(packets [][]byte) {
 	}
 }
 
-// sendEncrypted sends packets in the current session, or a keepalive if there are none.
+// sendEncrypted sends packets in the session that the peer is known to have. Without packets, it sends a keepalive that confirms the current one.
 func (p *peer) sendEncrypted(packets [][]byte) {
 	if !p.local.policy.mayTransmit(len(packets) == 0) {
 		p.local.dropCount.Add(uint64(max(len(packets), 1)))
 		return
 	}
+	selected := p.current
 	if p.unacknowledgedSince = (time.Time{}); len(packets) == 0 {
 		packets = [][]byte{nil}
-	} else {
-		p.startTimer(&p.unansweredSince)
+	} else if p.startTimer(&p.unansweredSince); p.isUsingPrevious && p.previous.isUsable(time.Now()) {
+		selected = p.previous
 	}
 	sealed := sealBuffers.Get().(*sealBuffer)
 	defer sealBuffers.Put(sealed)
 	for chunk := range slices.Chunk(packets, maxSegmentCount) {
 		buffer := sealed.storage[:0]
 		for index, packet := range chunk {
-			message := p.current.appendMessage(buffer, packet)
+			message := selected.appendMessage(buffer, packet)
 			sealed.messages[index], buffer = message, message[len(message):]
 		}
 		p.local.sendMessages(p.endpoint, sealed.messages[:len(chunk)]...)
@@ -184,25 +202,33 @@ func (p *peer) sendEncrypted(packets [][]byte) {
 func (p *peer) requestSession() {
 	p.retryUntil = time.Now().Add(device.RekeyAttemptTime)
 	if p.initiatedAt.IsZero() {
-		p.sendInitiation()
+		p.sendInitiation(netip.AddrPort{})
 	}
 }
 
-func (p *peer) sendInitiation() {
+// sendInitiation sends to the endpoint, and to alternative if that is valid.
+func (p *peer) sendInitiation(alternative netip.AddrPort) {
 	timestamp := p.local.policy.readHandshakeTime()
 	if p.isRemoved || timestamp.IsZero() || !p.local.policy.mayTransmit(true) {
 		p.local.dropCount.Add(1)
 		return
 	}
 	p.startTimer(&p.initiatedAt)
-	if message, err := p.createInitiation(timestamp); err == nil {
-		p.local.sendMessages(p.endpoint, message)
-		if floating := p.local.floatingAddress; floating.IsValid() && floating != p.endpoint.local {
-			// A NAT may pass only this copy. The kernel refuses it unless this machine holds the address.
-			_ = writeDatagrams(p.local.socket, [][]byte{message}, udpPath{p.endpoint.remote, floating})
-		}
-	} else {
+	message, err := p.createInitiation(timestamp)
+	if err != nil {
 		p.local.dropCount.Add(1)
+		return
+	}
+	destinations := []udpPath{p.endpoint}
+	if alternative.IsValid() && alternative != p.endpoint.remote {
+		destinations = append(destinations, udpPath{alternative, p.endpoint.local})
+	}
+	for _, destination := range destinations {
+		p.local.sendMessages(destination, message)
+		if floating := p.local.floatingAddress; floating.IsValid() && floating != destination.local {
+			// A NAT may pass only this copy. The kernel refuses it unless this machine holds the address.
+			_ = writeDatagrams(p.local.socket, [][]byte{message}, udpPath{destination.remote, floating})
+		}
 	}
 }
 
@@ -243,7 +269,7 @@ func (p *peer) runTick() {
 	switch {
 	case !hasExpired(&p.initiatedAt, device.RekeyTimeout):
 	case time.Now().Before(p.retryUntil):
-		p.sendInitiation()
+		p.sendInitiation(netip.AddrPort{})
 	default:
 		p.initiation = nil
 		p.dropPending()
@@ -266,6 +292,8 @@ func (p *peer) openTransport(now time.Time, message []byte, source udpPath) ([]b
 		p.next = nil
 		p.activateSession(addressed)
 	}
+	p.isUsingPrevious = addressed == p.previous && p.address.IsValid()
+	p.answers.recordAnswer()
 	if len(packet) > 0 {
 		p.startTimer(&p.unacknowledgedSince)
 	}
@@ -276,7 +304,7 @@ func (p *peer) openTransport(now time.Time, message []byte, source udpPath) ([]b
 }
 
 func (p *peer) activateSession(established *session) {
-	p.previous, p.current = p.current, established
+	p.previous, p.current, p.isUsingPrevious = p.current, established, false
 	p.initiatedAt, p.unansweredSince = time.Time{}, time.Time{}
 	if established.isInitiator || p.pending != nil {
 		p.sendEncrypted(p.pending)

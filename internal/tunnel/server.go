@@ -45,7 +45,8 @@ type SessionHandler interface {
 	// HandleKeepalive reports an authenticated message of a device that carried no packet.
 	HandleKeepalive(address netip.Addr)
 	// HandleUnknownSession reports an unauthenticated transport message for a session that this server lacks.
-	HandleUnknownSession(source netip.AddrPort)
+	// id is the device that the session's index names.
+	HandleUnknownSession(id fleet.DeviceID, source netip.AddrPort)
 	// MayTransmit is asked before each transmission except a handshake response, because any message
 	// makes a client roam to this gateway. isUnsolicited marks keepalives and handshake initiations.
 	MayTransmit(isUnsolicited bool) bool
@@ -60,6 +61,7 @@ type Server struct {
 	handler    atomic.Pointer[SessionHandler]
 	handshakes chan handshakeMessage
 	limiter    ratelimiter.Ratelimiter
+	indexes    indexCipher
 
 	// connectMutex keeps a takeover's thousands of initiations on one core. Otherwise they starve the loop and their own responses.
 	connectMutex sync.Mutex
@@ -76,6 +78,7 @@ type handshakeMessage struct {
 // NewServer starts a WireGuard server.
 func NewServer(config ServerConfig) (*Server, error) {
 	s := &Server{config: config, handshakes: make(chan handshakeMessage, handshakeQueueLength), peers: map[netip.Addr]*peer{}}
+	s.indexes = newIndexCipher(config.PrivateKey)
 	var err error
 	if s.wireGuard, err = newWireGuard(config.PrivateKey, config.ListenAddress, s); err != nil {
 		return nil, err
@@ -124,12 +127,10 @@ func (s *Server) Connect(address netip.Addr, endpoint netip.AddrPort) {
 }
 
 // RenewSession starts a handshake with a device, and keeps its current session until that completes.
-func (s *Server) RenewSession(address netip.Addr) {
+// If alternative is valid, a copy of the initiation goes there.
+func (s *Server) RenewSession(address netip.Addr, alternative netip.AddrPort) {
 	if known := s.getPeer(address); known != nil {
-		known.mutex.Lock()
-		defer known.mutex.Unlock()
-		known.initiatedAt = time.Time{}
-		known.requestSession()
+		known.renewSession(alternative)
 	}
 }
 
@@ -175,7 +176,10 @@ func (s *Server) loadDevice(findDevice func(*fleet.Registry) *fleet.Device) *pee
 	}
 	if known := s.peers[record.Address]; known == nil || known.key != record.PublicKey {
 		s.removePeer(record.Address)
-		s.peers[record.Address] = s.newPeer(record.PublicKey, record.Address)
+		loaded := s.newPeer(record.PublicKey, record.Address)
+		loaded.id = record.ID
+		loaded.answers.timeout, loaded.answers.onTimeout = serverAnswerTimeout, func() { loaded.renewSession(netip.AddrPort{}) }
+		s.peers[record.Address] = loaded
 	}
 	return s.peers[record.Address]
 }
@@ -256,9 +260,12 @@ func (s *Server) observeKeepalive(from *peer) {
 	}
 }
 
-func (s *Server) observeUnknownSession(source udpPath) {
-	if handler := s.handler.Load(); handler != nil {
-		(*handler).HandleUnknownSession(source.remote)
+func (s *Server) generateIndex(id fleet.DeviceID) uint32 { return s.indexes.generateIndex(id) }
+
+func (s *Server) observeUnknownSession(index uint32, source udpPath) {
+	id, registry := s.indexes.decodeDevice(index), s.config.Registry()
+	if handler := s.handler.Load(); handler != nil && registry != nil && registry.GetDevice(id) != nil {
+		(*handler).HandleUnknownSession(id, source.remote)
 	}
 }
 

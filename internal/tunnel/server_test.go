@@ -18,12 +18,6 @@ var (
 	serverKey, clientKey = fleet.Key{1: 1}, fleet.Key{1: 2}
 )
 
-type roamingClient interface {
-	Device
-	SetEndpoint(netip.AddrPort)
-	GetEndpoint() netip.AddrPort
-}
-
 var clientConstructors = map[string]func(ClientConfig) roamingClient{
 	"Client":      func(config ClientConfig) roamingClient { return requireValue(NewClient(config)) },
 	"LightClient": func(config ClientConfig) roamingClient { return requireValue(NewLightClient(config)) },
@@ -40,9 +34,9 @@ type testServer struct {
 	endpoint        netip.AddrPort
 }
 
-func (s *testServer) HandleKeepalive(netip.Addr)          { s.keepaliveCount.Add(1) }
-func (s *testServer) HandleUnknownSession(netip.AddrPort) {}
-func (s *testServer) MayTransmit(bool) bool               { return true }
+func (s *testServer) HandleKeepalive(netip.Addr)                          { s.keepaliveCount.Add(1) }
+func (s *testServer) HandleUnknownSession(fleet.DeviceID, netip.AddrPort) {}
+func (s *testServer) MayTransmit(bool) bool                               { return true }
 
 func (s *testServer) setRevoked(isRevoked bool) {
 	s.currentRegistry.Store(fleet.NewRegistry(fleet.Records{Devices: []fleet.Device{

@@ -56,7 +56,10 @@ func (s *session) openMessage(message []byte) ([]byte, error) {
 	counter, content := binary.LittleEndian.Uint64(message[device.MessageTransportOffsetCounter:]), message[device.MessageTransportOffsetContent:]
 	binary.LittleEndian.PutUint64(s.nonce[4:], counter)
 	packet, err := s.receiver.Open(content[:0], s.nonce[:], content, nil)
-	if err != nil || !s.replayFilter.ValidateCounter(counter, device.RejectAfterMessages) {
+	if err != nil {
+		return nil, errUnknownSession // Another gateway may have chosen the same index.
+	}
+	if !s.replayFilter.ValidateCounter(counter, device.RejectAfterMessages) {
 		return nil, errInvalidMessage
 	}
 	return packet, nil

@@ -40,7 +40,8 @@ type wireGuardPolicy interface {
 	readHandshakeTime() time.Time
 	mayTransmit(isUnsolicited bool) bool
 	observeKeepalive(from *peer)
-	observeUnknownSession(source udpPath)
+	observeUnknownSession(index uint32, source udpPath)
+	generateIndex(id fleet.DeviceID) uint32
 }
 
 // wireGuard speaks WireGuard on one UDP socket. It takes the handshake from
@@ -145,13 +146,14 @@ func (s *wireGuard) readMessages(bufferBytes int) {
 func (s *wireGuard) appendPackets(packets [][]byte, now time.Time, datagram []byte, segmentSize int, source udpPath) [][]byte {
 	source.remote = netip.AddrPortFrom(source.remote.Addr().Unmap(), source.remote.Port())
 	var err error
-	for message := range slices.Chunk(datagram, segmentSize) {
+	var message []byte
+	for message = range slices.Chunk(datagram, segmentSize) {
 		if packets, err = s.appendPacket(packets, now, message, source); err != nil {
 			s.dropCount.Add(1)
 		}
 	}
 	if errors.Is(err, errUnknownSession) {
-		s.policy.observeUnknownSession(source)
+		s.policy.observeUnknownSession(readWord(message, 1), source)
 	}
 	return packets
 }

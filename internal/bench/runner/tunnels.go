@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -109,6 +110,7 @@ func (p *tunnelPool) openTunnel(t *engineerTunnel, engineer string) error {
 		source = netip.AddrFrom4([4]byte{127, byte(1 + t.index>>16), byte(t.index >> 8), byte(t.index)})
 	}
 	config := tunnel.ClientConfig{ListenAddress: netip.AddrPortFrom(source, 0), Endpoint: p.selectEndpoint(t, p.gateways[t.index%len(p.gateways)])}
+	config.SelectNextEndpoint = p.selectNextEndpoint
 	err := errors.Join(config.PrivateKey.UnmarshalText([]byte(profile.DevicePrivateKey)), config.ServerPublicKey.UnmarshalText([]byte(profile.GatewayPublicKey)))
 	if err != nil {
 		return err
@@ -165,6 +167,11 @@ func (p *tunnelPool) selectEndpoint(t *engineerTunnel, preferred *gatewayMonitor
 		return preferred.endpoint
 	}
 	return healthy[t.index/len(p.gateways)%len(healthy)]
+}
+
+func (p *tunnelPool) selectNextEndpoint(unresponsive netip.AddrPort) netip.AddrPort {
+	index := slices.IndexFunc(p.gateways, func(gateway *gatewayMonitor) bool { return gateway.endpoint == unresponsive })
+	return p.gateways[(index+1)%len(p.gateways)].endpoint
 }
 
 func (p *tunnelPool) followGateways(ctx context.Context) {

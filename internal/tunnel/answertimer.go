@@ -1,0 +1,74 @@
+package tunnel
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+const (
+	// The timeouts precede TCP's retransmissions after 0.7 s and 1 s, which then use the new session.
+	serverAnswerTimeout = 600 * time.Millisecond
+	clientAnswerTimeout = 900 * time.Millisecond
+	// After the second timeout without an answer, the timeout doubles up to maxTimeoutDoublings times.
+	maxTimeoutDoublings = 5
+)
+
+// answerTimer detects TCP segments that go unanswered, which WireGuard's own timer
+// does only after 15 s. It is safe for concurrent use, and inactive while onTimeout is nil.
+type answerTimer struct {
+	timeout   time.Duration
+	onTimeout func()
+
+	mutex sync.Mutex
+	// deadline is zero while no answer is outstanding.
+	deadline     time.Time
+	timeoutCount int
+	isScheduled  bool
+}
+
+func requiresAnswer(packet []byte) bool {
+	ip := header.IPv4(packet)
+	if !ip.IsValid(len(packet)) || ip.TransportProtocol() != header.TCPProtocolNumber || ip.FragmentOffset() != 0 {
+		return false
+	}
+	segment := header.TCP(ip.Payload())
+	return len(segment) >= header.TCPMinimumSize && (len(segment) > int(segment.DataOffset()) || segment.Flags().Intersects(header.TCPFlagSyn|header.TCPFlagFin))
+}
+
+func (t *answerTimer) recordSentPackets(packets [][]byte) {
+	if t.onTimeout == nil {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.deadline.IsZero() || !slices.ContainsFunc(packets, requiresAnswer) {
+		return
+	}
+	t.deadline = time.Now().Add(t.timeout << min(max(t.timeoutCount-1, 0), maxTimeoutDoublings))
+	if !t.isScheduled {
+		t.isScheduled = true
+		time.AfterFunc(t.timeout, t.checkDeadline)
+	}
+}
+
+func (t *answerTimer) recordAnswer() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.deadline, t.timeoutCount = time.Time{}, 0
+}
+
+func (t *answerTimer) checkDeadline() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	remaining := time.Until(t.deadline)
+	if t.isScheduled = remaining > 0; t.isScheduled {
+		time.AfterFunc(min(remaining, t.timeout), t.checkDeadline) // An answer and a new segment may advance the deadline.
+	} else if !t.deadline.IsZero() {
+		t.deadline = time.Time{}
+		t.timeoutCount++
+		go t.onTimeout()
+	}
+}

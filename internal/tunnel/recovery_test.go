@@ -1,0 +1,90 @@
+package tunnel
+
+import (
+	"context"
+	"net/netip"
+	"testing"
+	"time"
+
+	"golang.zx2c4.com/wireguard/device"
+
+	"passvpn/internal/fleet"
+)
+
+// requireConnection fails if the connection needs one of WireGuard's own timers.
+func requireConnection(t *testing.T, host *Host, destination netip.AddrPort) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), device.KeepaliveTimeout-time.Second)
+	defer cancel()
+	if _, err := host.DialTCP(ctx, destination); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// addOneSidedSession leaves the server with a current session that the client lacks, as crossed handshakes can.
+func addOneSidedSession(server *testServer) {
+	known := server.getPeer(clientAddress)
+	known.mutex.Lock()
+	defer known.mutex.Unlock()
+	oneSided := *known.current
+	oneSided.localIndex, oneSided.remoteIndex = known.allocateIndex(), known.current.remoteIndex+1
+	known.activateSession(&oneSided)
+}
+
+func TestServerRepliesOnTheSessionThatTheClientUsed(t *testing.T) {
+	server := startServer(t)
+	host := startHost(t, requireValue(NewClient(server.buildClientConfig())), clientAddress)
+	requireValue(host.Ping(newContext(t), echoService.Addr()))
+	addOneSidedSession(server)
+	requireValue(host.Ping(newContext(t), echoService.Addr())) // It is not retransmitted.
+}
+
+func TestServerRenewsASessionThatASilentClientLacks(t *testing.T) {
+	t.Parallel()
+	server := startServer(t)
+	serverHost := startHost(t, server, echoService.Addr())
+	clientHost := startHost(t, requireValue(NewClient(server.buildClientConfig())), clientAddress)
+	requireValue(clientHost.ListenTCP(80))
+	requireValue(clientHost.Ping(newContext(t), echoService.Addr()))
+	addOneSidedSession(server)
+	requireConnection(t, serverHost, netip.AddrPortFrom(clientAddress, 80))
+}
+
+func TestClientRecoversFromUnansweredSegments(t *testing.T) {
+	for name, newClient := range clientConstructors {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			first, second := startServer(t), startServer(t)
+			config := first.buildClientConfig()
+			config.SelectNextEndpoint = func(unresponsive netip.AddrPort) netip.AddrPort {
+				if first.isClosed() {
+					return second.endpoint
+				}
+				return unresponsive
+			}
+			host := startHost(t, newClient(config), clientAddress)
+			requireValue(host.Ping(newContext(t), echoService.Addr()))
+			first.Disconnect(clientAddress)
+			requireConnection(t, host, echoService)
+			_ = first.Close()
+			requireConnection(t, host, echoService)
+		})
+	}
+}
+
+func TestSessionIndexNamesItsDeviceOnlyWithTheServerKey(t *testing.T) {
+	cipher, otherCipher := newIndexCipher(serverKey), newIndexCipher(clientKey)
+	matchCount := 0
+	for id := fleet.DeviceID(1); id < 1<<(32-indexNonceBits); id += 4099 {
+		index := cipher.generateIndex(id)
+		if actual := cipher.decodeDevice(index); actual != id {
+			t.Fatalf("index %#x names device %d, expected %d", index, actual, id)
+		}
+		if otherCipher.decodeDevice(index) == id {
+			matchCount++
+		}
+	}
+	if matchCount > 2 {
+		t.Errorf("another key decoded %d indexes", matchCount)
+	}
+}
