@@ -21,6 +21,8 @@ type faultSchedule struct {
 	gatewayIsolated intervalSet
 	// majorityLost is the time in which a shard may have had no majority at all.
 	majorityLost intervalSet
+	// gatewayDiskFull is the time in which a gateway may have found its disk full.
+	gatewayDiskFull intervalSet
 }
 
 func isGateway(node string) bool { return strings.HasPrefix(node, "gateway-") }
@@ -33,6 +35,11 @@ func isPayloadOff(action string) bool { return action == history.ActionPayloadOf
 
 // isOutage reports whether action stops a node or cuts it off.
 func isOutage(action string) bool { return isStop(action) || isPartition(action) }
+
+func isDiskFull(action string) bool { return action == history.ActionFillDisk }
+
+// preventsCommits reports whether action keeps a node from writing its log.
+func preventsCommits(action string) bool { return isStop(action) || isDiskFull(action) }
 
 // isStop reports whether action keeps a node's process from running.
 func isStop(action string) bool { return action == history.ActionPause || isRestart(action) }
@@ -49,7 +56,7 @@ func isDiskLoss(action string) bool {
 }
 
 func (f *faultSchedule) buildIndexes() {
-	var active, failover, isolated, majorityLost []interval
+	var active, failover, isolated, majorityLost, diskFull []interval
 	var outages []history.Fault
 	for _, fault := range f.list {
 		active = append(active, interval{fault.Start, fault.End})
@@ -61,7 +68,9 @@ func (f *faultSchedule) buildIndexes() {
 		if isPartition(fault.Action) {
 			isolated = append(isolated, withRecovery)
 		}
-		if !isOutage(fault.Action) {
+		if isDiskFull(fault.Action) {
+			diskFull = append(diskFull, interval{fault.Start, fault.End + releaseLagSeconds})
+		} else if !isOutage(fault.Action) {
 			continue
 		}
 		// A restarted replica needs both of its peers, so two overlapping outages block a shard until both have ended.
@@ -77,6 +86,7 @@ func (f *faultSchedule) buildIndexes() {
 	f.failover = newIntervalSet(failover...)
 	f.stable = f.failover.computeComplement()
 	f.gatewayIsolated = newIntervalSet(isolated...)
+	f.gatewayDiskFull = newIntervalSet(diskFull...)
 	f.majorityLost = newIntervalSet(majorityLost...)
 }
 

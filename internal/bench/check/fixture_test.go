@@ -197,6 +197,11 @@ func (r *rowFixture) refuseRow() *rowFixture {
 	return r.addObservation(history.TypeRefused, r.Start+0.01, 0).reportEvent(kindRefused, r.Start+1, 0)
 }
 
+func (r *rowFixture) refuseForFullDisk() *rowFixture {
+	r.refuseRow().getLastNotice().Reason = reasonDiskFull
+	return r
+}
+
 func (r *rowFixture) receiveICMP(detail string, time float64) *rowFixture {
 	r.fixture.addRecord(history.Record{Type: history.TypeICMP, Time: time, Row: r.number, Detail: detail})
 	return r

@@ -102,8 +102,12 @@ func (r *run) addRecord(record *history.Record) {
 
 func (r *run) addRowRecord(record *history.Record) {
 	if record.Type == history.TypeEvent {
-		key := eventKey{record.Notice.Kind, record.Notice.Engineer, record.Notice.Spacecraft}
-		r.lastEventAt[key] = max(r.lastEventAt[key], record.Time)
+		for _, name := range []string{record.Notice.Kind, record.Notice.Reason} {
+			key := eventKey{name, record.Notice.Engineer, record.Notice.Spacecraft}
+			if name == record.Notice.Kind || record.Notice.Kind == kindRefused {
+				r.lastEventAt[key] = max(r.lastEventAt[key], record.Time)
+			}
+		}
 	}
 	switch {
 	case record.Row > 0:

@@ -36,7 +36,7 @@ func (r *run) checkRefusals(row *row) {
 func (r *run) checkRefusedRow(row *row) {
 	// A stream that commits after its no_quorum refusal is cancelled, and a repeat of its SYN gets the RST.
 	isQuorumLost := r.faults.isQuorumLost(row.refusedAt) || r.faults.isQuorumLost(row.startedAt) && row.findEventTime(kindCancelled) != never
-	row.isRightlyRefused = isQuorumLost || r.isLimitReached(row, row.refusedAt) || r.isLimitReached(row, row.startedAt)
+	row.isRightlyRefused = isQuorumLost || r.isRefusedByFullDisk(row) || r.isLimitReached(row, row.refusedAt) || r.isLimitReached(row, row.startedAt)
 	if !row.isRightlyRefused {
 		r.report.addViolation(PromiseRefusal, "%v was refused at %.3f s with quorum, queue space and contact volume; its customer held at most %d bytes",
 			row, row.refusedAt, r.getUsedBytes(row, row.refusedAt))
@@ -47,6 +47,12 @@ func (r *run) checkRefusedRow(row *row) {
 	if len(row.delivered) > 0 && !isQuorumLost {
 		r.report.addViolation(PromiseOutcome, "%v was refused at %.3f s, but reached the payload", row, row.refusedAt)
 	}
+}
+
+// isRefusedByFullDisk reports whether a gateway's disk was filled when row started or was refused, and its sender was given that reason.
+func (r *run) isRefusedByFullDisk(row *row) bool {
+	isFull := r.faults.gatewayDiskFull.containsTime(row.startedAt) || r.faults.gatewayDiskFull.containsTime(row.refusedAt)
+	return isFull && r.hasEventSince(row, reasonDiskFull, row.startedAt)
 }
 
 func (r *run) checkZeroWindow(row *row, window interval) {
@@ -82,7 +88,7 @@ func (r *run) getUsedBytes(row *row, time float64) int64 {
 	return r.getSpacecraft(row.Spacecraft).getAccounting().customers[row.Customer].sumBytesAbove(rankCount, time)
 }
 
-// hasEventSince reports whether the row's sender read an event of kind that can stand for an occurrence at time.
+// hasEventSince reports whether the row's sender read an event of a kind, or a refusal with a reason, that can stand for an occurrence at time.
 func (r *run) hasEventSince(row *row, kind string, time float64) bool {
 	readAt, isFound := r.lastEventAt[eventKey{kind, row.Engineer, row.Spacecraft}]
 	return isFound && readAt >= time-eventMergeSeconds-clockToleranceSeconds

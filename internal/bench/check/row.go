@@ -21,6 +21,8 @@ const (
 	kindDatagramExpired = "datagram_expired"
 )
 
+const reasonDiskFull = "disk_full"
+
 var outcomeKinds = []string{kindDelivered, kindExpired, kindCancelled, kindFailed}
 
 // Ranks of the priorities. A lower rank is sent first.

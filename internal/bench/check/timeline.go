@@ -73,7 +73,7 @@ func (s *spacecraft) getLink(station string) *link {
 // buildTimeline derives what the links could carry from the workload and the applied faults.
 func (s *spacecraft) buildTimeline(faults *faultSchedule) {
 	// A partition does not cut a spacecraft off from its radio.
-	stopped := faults.selectIntervals(s.name, isStop)
+	stopped := faults.selectIntervals(s.name, preventsCommits)
 	var planned []interval
 	var boundaries []float64
 	for _, link := range s.links {

@@ -144,6 +144,27 @@ var plantedViolations = []struct {
 		f.addFault(history.ActionKill, "gateway-1", 125, 140)
 		f.startBulkPush(135).refuseRow()
 	}},
+	{PromiseRefusal, "refused at 131.010", func(f *fixture) { f.startBulkPush(131).refuseForFullDisk() }},
+	{PromiseRefusal, "refused at 143.010", func(f *fixture) {
+		f.addFault(history.ActionFillDisk, "gateway-1", 125, 140)
+		f.startBulkPush(143).refuseForFullDisk()
+	}},
+	{PromiseRefusal, "refused at 132.010", func(f *fixture) {
+		f.addFault(history.ActionFillDisk, "gateway-1", 125, 140)
+		f.startBulkPush(132).refuseRow()
+	}},
+	{PromiseRefusal, "refused at 133.010", func(f *fixture) {
+		f.addFault(history.ActionFillDisk, testSpacecraft, 125, 140)
+		f.startBulkPush(133).refuseForFullDisk()
+	}},
+	{PromiseOutcome, "but reached the payload", func(f *fixture) {
+		f.addFault(history.ActionFillDisk, "gateway-1", 125, 140)
+		f.startBulkPush(135).refuseForFullDisk().deliverBytes(210, 211)
+	}},
+	{PromiseP5, "usable pass that delivered 0 of", func(f *fixture) {
+		f.addFault(history.ActionFillDisk, testSpacecraft, 5, 100)
+		f.saveCommand(1).deliverBytes(210, 210)
+	}},
 	{PromiseRefusal, "zero window", func(f *fixture) { f.startBulkPush(130).blockClient().reportEvent(kindRefused, 131, 0) }},
 
 	{PromiseSYNOrder, "before that of row 1", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11); f.saveCommand(2).deliverBytes(10.5, 11) }},
@@ -194,6 +215,14 @@ var allowedBehaviours = map[string]func(f *fixture){
 		f.addFault(history.ActionKill, "gateway-1", 120, 160)
 		f.addFault(history.ActionKill, "gateway-2", 125, 126)
 		f.startBulkPush(150).refuseRow()
+	},
+	"refusal by a gateway with a full disk": func(f *fixture) {
+		f.addFault(history.ActionFillDisk, "gateway-1", 125, 140)
+		f.startBulkPush(135).refuseForFullDisk()
+	},
+	"wait for a spacecraft with a full disk": func(f *fixture) {
+		f.addFault(history.ActionFillDisk, testSpacecraft, 5, 110)
+		f.saveCommand(1).deliverBytes(210, 210)
 	},
 	"expiry settled at the next pass": func(f *fixture) {
 		f.saveCommand(109).setLifetime(30).acceptConnection(110).addObservation(history.TypeDelivered, 110, 100).

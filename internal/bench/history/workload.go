@@ -62,6 +62,8 @@ const (
 	ActionFlipBits           = "flip_bits"
 	ActionKillDuringRecovery = "kill_during_recovery"
 	ActionClockSkew          = "clock_skew"
+	// ActionFillDisk is applied from outside the runner, and then inserted into the history.
+	ActionFillDisk = "fill_disk"
 )
 
 // Fault is a fault with the times at which it really held.
