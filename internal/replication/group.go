@@ -53,6 +53,7 @@ type group struct {
 	recovery    recoveryState
 	election    electionState
 	maintenance maintenanceState
+	lag         lagState
 	uploads     map[uint64]*upload
 	download    *download
 	// hasInput makes the next flush visit the group.
@@ -78,6 +79,7 @@ func (h *Host) addGroup(id fleet.GroupID, stored *storage) *group {
 		host: h, id: id, storage: stored, uploads: map[uint64]*upload{}, reportedIndexes: map[uint64]position{},
 		unstable: map[position]*unstablePayload{}, arrived: map[position][]byte{}, damaged: map[uint64]*damagedPayload{},
 		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*answer{}},
+		lag:      lagState{followers: map[uint64]followerLag{}},
 	}
 	g.machine, h.groups[id], h.sortedGroups = h.config.NewStateMachine(id, g), g, nil
 	return g
@@ -176,6 +178,7 @@ func (g *group) processReady() {
 	if clear(g.arrived); g.host.config.Network == nil {
 		g.storage.trimLog(g.storage.appliedIndex)
 	}
+	g.updateLag()
 }
 
 func (g *group) deliverResponses(responses []*raftpb.Message) {
@@ -273,6 +276,7 @@ func (g *group) applyEntry(entry logEntry) {
 		return
 	}
 	payloadBytes, command := entry.splitData()
+	g.lag.addPayload(entry.Position.Index, payloadBytes)
 	result := g.machine.Apply(Entry{Index: entry.Position.Index, Command: command, PayloadBytes: payloadBytes})
 	if entry.Position.Term == g.leadingTerm {
 		done := g.proposals[0].done
@@ -300,6 +304,9 @@ func (g *group) stopLeading() {
 	}
 	failed := g.proposals
 	g.leadingTerm, g.proposals, g.unsentCount = 0, nil, 0
+	for member := range g.lag.followers {
+		g.removeFollowerLag(member)
+	}
 	g.machine.StopLeading()
 	for _, pending := range failed {
 		pending.done(nil, ErrNotLeader)

@@ -150,7 +150,8 @@ func (h *Host) runTick() {
 		g.hasInput = true
 		g.runTick()
 	}
-	for _, remote := range h.peers {
+	for _, remote := range h.listPeers() {
+		h.tickExemption(remote)
 		remote.needsProbe, remote.isTickDue = remote.sentBytes > remote.ackedBytes, true
 	}
 	h.scheduleFlush()

@@ -43,6 +43,9 @@ type Group interface {
 	// Within one leadership, proposals apply in order and none is skipped. done,
 	// if not nil, runs right after the entry's Apply, or with ErrNotLeader.
 	Propose(command, payload []byte, done func(result any, err error))
+	// IsThrottled reports whether large proposals should wait, so that a follower can catch up.
+	// Propose does not enforce it. One follower keeps it true for at most 1.5 s at a time.
+	IsThrottled() bool
 	// ReadPayload returns the whole verified payload of an applied entry. The
 	// caller must not modify it.
 	ReadPayload(index uint64, done func(payload []byte, err error))

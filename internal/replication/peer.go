@@ -26,6 +26,7 @@ type peer struct {
 	name         string
 	urgent, bulk []*message
 	appends      map[fleet.GroupID]*appendQueue
+	lag          peerLag
 
 	sentBytes, ackedBytes                       uint64
 	incarnation, receivedBytes, reportedBytes   uint64

@@ -12,6 +12,8 @@ type manualGroup struct {
 	proposals []func(any, error)
 }
 
+func (*manualGroup) IsThrottled() bool { return false }
+
 func (g *manualGroup) Propose(_, _ []byte, done func(any, error)) {
 	g.proposals = append(g.proposals, done)
 }

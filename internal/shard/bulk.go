@@ -3,25 +3,32 @@ package shard
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"passvpn/internal/custody"
+	"passvpn/internal/custody/admission"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
 )
 
 // A log commits in order, so a small command waits for all bytes that were proposed
 // before it. Large payloads therefore wait outside the log, in turns by stream, and
-// enter it only within a window that keeps the disks and the network busy.
+// enter it only within a window that keeps the disks and the network busy. They also
+// wait while a follower of their shard lags.
 
 const (
 	maxSmallPayloadBytes = 16 << 10
 	// The window is minBulkWindowBytes, plus this rate for the shard's shortest commit time.
-	minBulkWindowBytes = 2 << 20
-	bulkBytesPerSecond = 200e6
+	minBulkWindowBytes   = 2 << 20
+	bulkBytesPerSecond   = 200e6
+	throttlePollInterval = 5 * time.Millisecond
 )
 
 // bulkWindow is shared by the shards that a node leads.
 type bulkWindow struct {
 	inFlightBytes int
 	turns         []*bulkQueue
+	retryTimer    loop.Timer
 }
 
 // bulkQueue holds one stream's waiting proposals, in order.
@@ -54,15 +61,29 @@ func (q *queueLeader) proposePayload(number uint64, command custody.Command, pay
 }
 
 func (h *Host) fillBulkWindow() {
-	for window := &h.bulk; len(window.turns) > 0; {
-		next := window.turns[0]
+	for window, index := &h.bulk, 0; index < len(window.turns); {
+		next := window.turns[index]
 		if window.inFlightBytes >= minBulkWindowBytes+int(bulkBytesPerSecond*next.leader.shard.minCommitTime.Seconds()) {
 			return
 		}
-		if window.turns = window.turns[1:]; next.proposeNext() {
+		if next.isThrottled() {
+			armTimer(window.retryTimer, throttlePollInterval)
+			index++
+		} else if window.turns = slices.Delete(window.turns, index, index+1); next.proposeNext() {
 			window.turns = append(window.turns, next)
 		}
 	}
+}
+
+// isThrottled reports whether the next proposal must wait for a follower. Expedited streams and the first bytes of a stream never do.
+func (b *bulkQueue) isThrottled() bool {
+	if len(b.proposals) == 0 || !b.leader.shard.group.IsThrottled() {
+		return false
+	}
+	stream, command := b.leader.queue.GetStream(b.number), &b.proposals[0].command
+	isStart := command.Append != nil && command.Append.Offset < admission.SmallStreamBytes ||
+		command.Receive != nil && command.Receive.Offset < admission.SmallStreamBytes
+	return stream != nil && stream.Spec.Priority != fleet.PriorityExpedited && !isStart
 }
 
 // proposeNext reports whether more proposals wait.

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
@@ -52,4 +53,26 @@ func TestBulkWindow(t *testing.T) {
 	proposeBacklog()
 	q.isStopped = true
 	finishProposals(replication.ErrNotLeader)
+}
+
+func TestLaggingFollowerDelaysOnlyBulk(t *testing.T) {
+	d := startDownload(t, nil)
+	group := d.host.replicas[1].group.(*postingGroup)
+	group.isThrottled = true
+	d.receiveChunks(3)
+	d.requireCounts(1, 1, 0) // the start of the stream
+	isCommitted := false
+	d.getLeader().proposeCommand(0, custody.Command{Expire: true}, nil, func(*custody.Result) { isCommitted = true })
+	if d.scheduler.RunFor(time.Millisecond); !isCommitted {
+		t.Fatal("a command without a payload waited for the follower")
+	}
+
+	group.isThrottled = false
+	d.scheduler.RunFor(2 * deferralInterval)
+	d.requireCounts(3, 3, 0)
+
+	group.isThrottled = true
+	d.getLeader().queue.GetStream(d.handle.info.ID.Number).Spec.Priority = fleet.PriorityExpedited
+	d.receiveChunks(2)
+	d.requireCounts(5, 5, 0)
 }

@@ -114,6 +114,7 @@ func NewHost(config Config) *Host {
 	host.localEvents = localEvents{committing: map[uint64]custody.Event{}, timer: config.Loop.NewTimer(host.commitLocalEvents)}
 	host.loadLocalEvents()
 	host.deferred.timer = config.Loop.NewTimer(host.submitDeferred)
+	host.bulk.retryTimer = config.Loop.NewTimer(host.fillBulkWindow)
 	host.index = indexState{scheduled: map[mergeKey]struct{}{}, timer: config.Loop.NewTimer(host.startDueMerges)}
 	host.registerHandlers()
 	host.registerReportHandlers()

@@ -19,9 +19,10 @@ const testChunkBytes = 256 << 10
 
 // postingGroup commits each proposal in a later callback of the loop.
 type postingGroup struct {
-	loop     loop.Loop
-	machine  replication.StateMachine
-	payloads [][]byte
+	loop        loop.Loop
+	machine     replication.StateMachine
+	payloads    [][]byte
+	isThrottled bool
 }
 
 func (g *postingGroup) Propose(command, payload []byte, done func(any, error)) {
@@ -36,6 +37,8 @@ func (g *postingGroup) ReadPayload(index uint64, done func([]byte, error)) {
 }
 
 func (*postingGroup) ReleasePayload(uint64) {}
+
+func (g *postingGroup) IsThrottled() bool { return g.isThrottled }
 
 type idleLinks struct{}
 

@@ -1,0 +1,141 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// A leader commits with its faster follower. If either of them fails, the group stalls until the
+// slower follower has caught up. So the leader measures each peer's lag in payload bytes, and asks
+// its state machines to delay bulk proposals while that is too high. See journal/follower-lag.md.
+
+const (
+	// A follower that starts behind must use one in this many of the bytes that it writes to catch up.
+	catchUpDivisor = 3
+	// A follower that has been silent for more than this many ticks throttles nothing.
+	maxSilentTicks = 5
+	// A peer's throttleScore rises by 1 in a tick in which it throttles, and otherwise falls by throttleScoreDecay.
+	// So only a peer with under a third of the others' speed reaches maxThrottleScore, a stalled one after 1.5 s.
+	throttleScoreDecay = 2
+	maxThrottleScore   = 30
+	// Such a peer then throttles nothing for this many ticks, or until it has caught up.
+	exemptionTicks = 600
+)
+
+// lagState belongs to one group.
+type lagState struct {
+	// totals has an element for each applied entry with a payload that is still in the log.
+	totals                     []payloadTotal
+	appliedBytes, trimmedBytes int64
+	// followers has, on a leader, the members that answer and replicate from the log.
+	followers map[uint64]followerLag
+}
+
+// payloadTotal is the value of appliedBytes after the entry at index.
+type payloadTotal struct {
+	index     uint64
+	byteCount int64
+}
+
+type followerLag struct {
+	// excusedBytes is the part of lagBytes that does not count toward the limit.
+	matchedBytes, lagBytes, excusedBytes int64
+}
+
+// peerLag has the sums of a peer's followerLag values.
+type peerLag struct {
+	lagBytes, excusedBytes     int64
+	throttleScore, exemptTicks int
+}
+
+// getLagLimitBytes limits the committed bytes that a peer lacks, over all groups that this node leads.
+// It is 8 MiB by default, and small enough for those payloads to be in the cache.
+func (h *Host) getLagLimitBytes() int64 { return int64(h.cache.capacityBytes) / 4 }
+
+func (h *Host) isThrottledBy(remote *peer) bool {
+	return remote.lag.exemptTicks == 0 && remote.lag.lagBytes-remote.lag.excusedBytes > h.getLagLimitBytes()
+}
+
+// IsThrottled implements Group.
+func (g *group) IsThrottled() bool {
+	for member := range g.lag.followers {
+		if g.host.isThrottledBy(g.host.peers[member]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *lagState) addPayload(index uint64, byteCount int) {
+	if byteCount > 0 {
+		s.appliedBytes += int64(byteCount)
+		s.totals = append(s.totals, payloadTotal{index, s.appliedBytes})
+	}
+}
+
+// findTotal returns the number of totals up to index, and the value of appliedBytes after that entry.
+func (s *lagState) findTotal(index uint64) (totalCount int, byteCount int64) {
+	totalCount, _ = slices.BinarySearchFunc(s.totals, index+1, func(total payloadTotal, target uint64) int { return cmp.Compare(total.index, target) })
+	if totalCount == 0 {
+		return 0, s.trimmedBytes
+	}
+	return totalCount, s.totals[totalCount-1].byteCount
+}
+
+// updateLag follows each batch of Raft's outputs.
+func (g *group) updateLag() {
+	state := &g.lag
+	trimmedCount, trimmedBytes := state.findTotal(g.storage.Base.Index)
+	state.totals, state.trimmedBytes = state.totals[trimmedCount:], trimmedBytes
+	if g.leadingTerm == 0 {
+		return
+	}
+	for member := range state.followers {
+		if !slices.Contains(g.storage.Members.Voters, member) && !slices.Contains(g.storage.Members.Learners, member) {
+			g.removeFollowerLag(member)
+		}
+	}
+	g.node.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
+		previous, wasTracked := g.removeFollowerLag(member)
+		if member == g.host.id || progress.State != tracker.StateReplicate || g.host.tickCount-g.maintenance.heardAtTick[member] > maxSilentTicks {
+			return
+		}
+		_, matchedBytes := state.findTotal(progress.Match)
+		sum, lagBytes := &g.host.peers[member].lag, state.appliedBytes-matchedBytes
+		excusedBytes := lagBytes
+		if wasTracked && sum.exemptTicks == 0 {
+			excusedBytes = min(max(previous.excusedBytes-(matchedBytes-previous.matchedBytes)/catchUpDivisor, 0), lagBytes)
+		}
+		state.followers[member] = followerLag{matchedBytes, lagBytes, excusedBytes}
+		sum.lagBytes, sum.excusedBytes = sum.lagBytes+lagBytes, sum.excusedBytes+excusedBytes
+	})
+}
+
+func (g *group) removeFollowerLag(member uint64) (removed followerLag, wasTracked bool) {
+	if removed, wasTracked = g.lag.followers[member]; wasTracked {
+		sum := &g.host.peers[member].lag
+		sum.lagBytes, sum.excusedBytes = sum.lagBytes-removed.lagBytes, sum.excusedBytes-removed.excusedBytes
+		delete(g.lag.followers, member)
+	}
+	return removed, wasTracked
+}
+
+// tickExemption stops waiting for a peer that costs too much throughput.
+func (h *Host) tickExemption(remote *peer) {
+	switch lag := &remote.lag; {
+	case lag.exemptTicks > 0 && lag.lagBytes <= h.getLagLimitBytes()/2:
+		lag.exemptTicks = 0
+	case lag.exemptTicks > 0:
+		lag.exemptTicks--
+	case !h.isThrottledBy(remote):
+		lag.throttleScore = max(lag.throttleScore-throttleScoreDecay, 0)
+	case lag.throttleScore < maxThrottleScore:
+		lag.throttleScore++
+	default:
+		lag.throttleScore, lag.exemptTicks = 0, exemptionTicks
+		h.config.Logger.Warn("a follower is too slow to wait for; a failover would stall until it has caught up", "gateway", remote.name, "lag_bytes", lag.lagBytes)
+	}
+}

@@ -1,0 +1,113 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"passvpn/internal/transport"
+)
+
+const (
+	lagPayloadBytes = maxUrgentBytes + 1
+	lagWindowCount  = 2
+	lagDiskDelay    = 15 * time.Millisecond
+)
+
+// saturatedGroup keeps a window of proposals in flight on nodes[0] unless that is throttled, as a shard does.
+type saturatedGroup struct {
+	*testCluster
+	follower *testNode
+	// longestThrottle is the longest time for which IsThrottled stayed true.
+	longestThrottle time.Duration
+}
+
+func startSaturatedGroup(t *testing.T) *saturatedGroup {
+	c := &saturatedGroup{testCluster: newCluster(t, 1, 3, 3, 1)}
+	c.follower, c.segmentBytes = c.nodes[2], 32*lagPayloadBytes
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	for _, node := range c.nodes {
+		node.loop.MaxBackgroundDelay = lagDiskDelay
+	}
+	c.waitUntil("the preferred leader", convergenceTimeout, func() bool { return c.nodes[0].isLeading(0) })
+	unthrottledAt := c.Now()
+	var fillWindow func()
+	fillWindow = func() {
+		if !c.nodes[0].machines[0].group.IsThrottled() {
+			for unthrottledAt = c.Now(); int(c.lastID)-len(c.acknowledgedIDs[0]) < lagWindowCount; {
+				c.proposeCommand(0, lagPayloadBytes, false)
+			}
+		}
+		c.longestThrottle = max(c.longestThrottle, c.Now()-unthrottledAt)
+		c.Schedule(time.Millisecond, fillWindow)
+	}
+	fillWindow()
+	return c
+}
+
+// measureRate returns the commits for each second of duration.
+func (c *saturatedGroup) measureRate(duration time.Duration) float64 {
+	startCount := len(c.histories[0])
+	c.RunFor(duration)
+	return float64(len(c.histories[0])-startCount) / duration.Seconds()
+}
+
+// limitFollowerRate lets the follower's appends through at payloadsPerSecond.
+func (c *saturatedGroup) limitFollowerRate(payloadsPerSecond float64) {
+	route, idleAt := c.network.Route, c.Now()
+	c.network.Route = func(from, to transport.Peer, protocol transport.Protocol, message []byte) (time.Duration, bool) {
+		if to.Name != c.follower.name || len(message) < lagPayloadBytes {
+			return route(from, to, protocol, message)
+		}
+		idleAt = max(idleAt, c.Now()) + time.Duration(float64(len(message)/lagPayloadBytes)/payloadsPerSecond*float64(time.Second))
+		return idleAt - c.Now(), true
+	}
+}
+
+func (c *saturatedGroup) requireBoundedLag() {
+	c.t.Helper()
+	lagBytes := int64(len(c.histories[0])-len(c.follower.machines[0].AppliedIDs)) * lagPayloadBytes
+	if limitBytes := 2 * c.nodes[0].host.getLagLimitBytes(); lagBytes > limitBytes {
+		c.failTest("the follower lags by %d bytes, expected at most %d", lagBytes, limitBytes)
+	}
+}
+
+func TestSlowerFollowerStaysReadyForFailover(t *testing.T) {
+	c := startSaturatedGroup(t)
+	followerRate := 0.6 * c.measureRate(2*time.Second)
+	c.limitFollowerRate(followerRate)
+	if rate := c.measureRate(10 * time.Second); rate < 0.95*followerRate {
+		c.failTest("the rate is %.0f, expected the follower's %.0f", rate, followerRate)
+	}
+	c.requireBoundedLag()
+	c.crashNodes(c.nodes[1])
+	c.RunFor(100 * time.Millisecond)
+	if c.measureRate(400*time.Millisecond) == 0 {
+		c.failTest("nothing was committed after the faster follower failed")
+	}
+}
+
+func TestReturningFollowerCatchesUpUnderSaturation(t *testing.T) {
+	c := startSaturatedGroup(t)
+	fullRate := c.measureRate(2 * time.Second)
+	c.limitFollowerRate(fullRate)
+	c.follower.isIsolated = true
+	c.RunFor(2 * time.Second)
+	c.follower.isIsolated = false
+	if rate := c.measureRate(8 * time.Second); rate < fullRate/2 || c.longestThrottle > (maxSilentTicks+2)*tickInterval {
+		c.failTest("the rate fell from %.0f to %.0f, with a throttle of %v", fullRate, rate, c.longestThrottle)
+	}
+	c.requireBoundedLag()
+}
+
+func TestVerySlowFollowerStopsThrottling(t *testing.T) {
+	for _, speedRatio := range []float64{0.001, 0.1} {
+		c := startSaturatedGroup(t)
+		fullRate := c.measureRate(2 * time.Second)
+		c.limitFollowerRate(speedRatio * fullRate)
+		c.RunFor(3 * time.Second)
+		if rate := c.measureRate(3 * time.Second); rate < 0.9*fullRate || c.longestThrottle > (maxThrottleScore+2)*tickInterval {
+			c.failTest("with speedRatio %v the rate fell from %.0f to %.0f, with a throttle of %v", speedRatio, fullRate, rate, c.longestThrottle)
+		}
+	}
+}
