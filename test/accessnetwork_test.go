@@ -21,12 +21,17 @@ type accessNetwork struct {
 	sockets             []*net.UDPConn
 	// clientSockets has, by client address, the socket that the gateways see.
 	clientSockets sync.Map
+	// filteredClients has the addresses of clients that hear every gateway, but reach only the first.
+	filteredClients sync.Map
 }
 
 func startAccessNetwork(t *testing.T, gateways []netip.AddrPort) *accessNetwork {
 	n := &accessNetwork{t: t, gateways: gateways}
 	for _, gateway := range gateways {
 		socket := n.startRelay(gateway.Addr(), func(source netip.AddrPort) (*net.UDPConn, netip.AddrPort) {
+			if _, isFiltered := n.filteredClients.Load(source.Addr()); isFiltered && gateway != gateways[0] {
+				return nil, gateway
+			}
 			value, _ := n.clientSockets.Load(source.Addr())
 			output, _ := value.(*net.UDPConn)
 			return output, gateway

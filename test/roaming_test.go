@@ -2,6 +2,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -49,9 +50,13 @@ type idleClient struct {
 	random                *rand.Rand
 }
 
+func getClientAddress(index int) netip.Addr {
+	return netip.AddrFrom4([4]byte{127, 1, byte(index >> 8), byte(index)})
+}
+
 func (f *fixture) startIdleClient(index int, network *accessNetwork) *idleClient {
 	profile, c := f.BuildProfile(fmt.Sprint("idle-", index)), &idleClient{random: rand.New(rand.NewPCG(1, uint64(index)))}
-	config := tunnel.ClientConfig{ListenAddress: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1, byte(index >> 8), byte(index)}), 0)}
+	config := tunnel.ClientConfig{ListenAddress: netip.AddrPortFrom(getClientAddress(index), 0)}
 	requireSuccess(f.t, config.PrivateKey.UnmarshalText([]byte(profile.DevicePrivateKey)))
 	err := config.ServerPublicKey.UnmarshalText([]byte(profile.GatewayPublicKey))
 	if requireSuccess(f.t, err); index%stockClientInterval == 0 {
@@ -64,7 +69,6 @@ func (f *fixture) startIdleClient(index int, network *accessNetwork) *idleClient
 	requireSuccess(f.t, err)
 	f.t.Cleanup(func() { c.host.Close() })
 	network.addClient(netip.AddrPortFrom(config.ListenAddress.Addr(), c.device.GetPort()))
-	c.device.SetEndpoint(network.endpoints[index%len(network.endpoints)])
 	return c
 }
 
@@ -103,30 +107,29 @@ func (f *fixture) startGatewayFault(faultIndex int, gateway string) (kind string
 	}
 }
 
-// The failed gateway's clients change gateway 0 to 3 times at about the time of the takeover, so that handshakes cross.
-func TestIdleClientsWorkAfterGatewayFaults(t *testing.T) {
+// startIdleClients starts a cluster, and spreads the clients over its first gatewayCount gateways.
+func startIdleClients(t *testing.T, clientCount, gatewayCount int) (*fixture, *accessNetwork, []*idleClient) {
 	f := startCluster(t, func(options *cluster.Options) {
-		for index := range *roamingClientCount {
+		for index := range clientCount {
 			account := deploy.Account{Name: fmt.Sprint("idle-", index), Customer: cluster.DemoCustomer, Devices: []string{"laptop"}}
 			options.Fleet.Accounts = append(options.Fleet.Accounts, account)
 		}
 	})
 	f.openPass()
 	var endpoints []netip.AddrPort
-	gateways := f.BuildProfile(cluster.Operator).Gateways
-	for _, gateway := range gateways {
+	for _, gateway := range f.BuildProfile(cluster.Operator).Gateways {
 		endpoints = append(endpoints, netip.MustParseAddrPort(gateway.WireGuardEndpoint))
 	}
 	network := startAccessNetwork(t, endpoints)
-	endpoints = network.endpoints
 	listener, err := f.GetPayloadHost(f.GetRegistry().GetPayloadByAddress(f.getPayloadAddress(0).Addr()).Name).ListenTCP(roamingPort)
 	requireSuccess(t, err)
 	var clients []*idleClient
 	var dials errgroup.Group
 	dials.SetLimit(50)
-	for index := range *roamingClientCount {
+	for index := range clientCount {
 		c := f.startIdleClient(index, network)
 		clients = append(clients, c)
+		c.device.SetEndpoint(network.endpoints[index%gatewayCount])
 		dials.Go(func() (err error) {
 			c.clientEnd, err = c.host.DialTCP(f.ctx, f.getPayloadAddress(roamingPort))
 			return err
@@ -142,6 +145,13 @@ func TestIdleClientsWorkAfterGatewayFaults(t *testing.T) {
 	for _, c := range clients {
 		c.payloadEnd = payloadEnds[c.clientEnd.LocalAddr().String()]
 	}
+	return f, network, clients
+}
+
+// The failed gateway's clients change gateway 0 to 3 times at about the time of the takeover, so that handshakes cross.
+func TestIdleClientsWorkAfterGatewayFaults(t *testing.T) {
+	f, network, clients := startIdleClients(t, *roamingClientCount, 3)
+	gateways, endpoints := f.BuildProfile(cluster.Operator).Gateways, network.endpoints
 	for faultIndex := range *roamingFaultCount {
 		failedIndex := (faultIndex + faultIndex/3) % len(gateways)
 		kind, endFault := f.startGatewayFault(faultIndex, gateways[failedIndex].Name)
@@ -177,4 +187,28 @@ func TestIdleClientsWorkAfterGatewayFaults(t *testing.T) {
 		t.Logf("%s of %s: median %v, longest %v", kind, gateways[failedIndex].Name, durations[len(durations)/2], durations[max(len(durations)-5, 0):])
 		requireSuccess(t, f.WaitUntilReady(f.ctx))
 	}
+}
+
+func TestIdleClientsSpreadOverTheGatewaysThatTheyCanReach(t *testing.T) {
+	const clientCount, filteredCount = 51, 10
+	f, network, clients := startIdleClients(t, clientCount, 1)
+	for index := range filteredCount {
+		network.filteredClients.Store(getClientAddress(index), true)
+	}
+	waitUntil(f.ctx, t, "each gateway has about a third of the clients", func() bool {
+		counts := make([]int, len(network.endpoints))
+		for _, c := range clients[filteredCount:] {
+			counts[slices.Index(network.endpoints, c.device.GetEndpoint())]++
+		}
+		counts[0] += filteredCount
+		return slices.Max(counts)-slices.Min(counts) <= 4
+	})
+	waitUntil(f.ctx, t, "the filtered clients use the first gateway", func() bool {
+		return !slices.ContainsFunc(clients[:filteredCount], func(c *idleClient) bool { return c.device.GetEndpoint() != network.endpoints[0] })
+	})
+	var checks errgroup.Group
+	for _, c := range clients {
+		checks.Go(func() error { return errors.Join(c.openConnection(f.ctx, f.getPayloadAddress(7)), c.receiveByte()) })
+	}
+	requireSuccess(t, checks.Wait())
 }

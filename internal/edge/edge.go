@@ -75,6 +75,7 @@ const (
 	undeliverableNotices
 	adoptedDevices
 	fencedDevices
+	offeredDevices
 	counterCount
 )
 
@@ -83,6 +84,7 @@ var counterNames = [counterCount]string{
 	refusedConnections: "refused_connections", rebuiltConnections: "rebuilt_connections", unknownFlowResets: "unknown_flow_resets",
 	refusedDatagrams: "refused_datagrams", oversizeDatagrams: "oversize_datagrams", expiredDatagrams: "expired_datagrams",
 	undeliverableNotices: "undeliverable_notices", adoptedDevices: "adopted_devices", fencedDevices: "fenced_devices",
+	offeredDevices: "offered_devices",
 }
 
 // Counters describes an edge's load and history.

@@ -24,6 +24,8 @@ type GatewayConfig struct {
 	Registry func() *fleet.Registry
 	// Server becomes the property of the edge.
 	Server *tunnel.Server
+	// CheckHealth, if set, enables the balancing of devices. It fails while this gateway should serve none.
+	CheckHealth func(context.Context) error
 }
 
 type gateway struct {
@@ -39,6 +41,8 @@ type gateway struct {
 	misdirected misdirectedSet
 	// releases has, by device ID, the transmitGate time of the latest releaseSession.
 	releases sync.Map
+	// loads has a gatewayLoad by gateway name.
+	loads sync.Map
 }
 
 // ownedDevice is a device that this gateway owns or is claiming.
@@ -50,6 +54,8 @@ type ownedDevice struct {
 	activity chan struct{}
 	// adoptions gets the listed owner from a takeover or verification that found the device here already.
 	adoptions chan *custody.DeviceOwner
+	// offeredAt belongs to balanceDevices.
+	offeredAt time.Time
 }
 
 // NewGateway starts the edge of a gateway. It does not block.
@@ -74,6 +80,9 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 	config.Service.SetNoticeHandler(g.handleNotice)
 	g.workers.startTask(g.monitorOwnership)
 	g.workers.startTask(g.recoverMisdirectedDevices)
+	if config.CheckHealth != nil {
+		g.workers.startTask(g.balanceDevices)
+	}
 	return g.Edge, nil
 }
 
@@ -170,8 +179,12 @@ func (g *gateway) handleNotice(notice shard.Notice) {
 		g.handleDatagramNotice(notice, g.getPeer)
 		return
 	}
-	if notice.Kind == shard.NoticeDeviceUnreachable {
+	if notice.Kind == shard.NoticeTryHandshake {
 		g.workers.startTask(func() { g.tryHandshake(notice.Device, notice.Endpoint) })
+		return
+	}
+	if notice.Kind == shard.NoticeDeviceCount {
+		g.loads.Store(notice.Gateway, gatewayLoad{notice.Gateway, notice.DeviceCount, time.Now()})
 		return
 	}
 	var device *peer

@@ -87,9 +87,9 @@ func (m groupMember) SetNoticeHandler(handler func(shard.Notice)) {
 	m.Service.SetNoticeHandler(handler)
 }
 
-func (m groupMember) ReportUnreachable(gateway string, device fleet.DeviceID, endpoint netip.AddrPort) {
+func (m groupMember) NotifyGateway(gateway string, notice shard.Notice) {
 	if handler, isFound := m.group.handlers.Load(gateway); isFound {
-		handler.(func(shard.Notice))(shard.Notice{Kind: shard.NoticeDeviceUnreachable, Device: device, Endpoint: endpoint})
+		handler.(func(shard.Notice))(notice)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"passvpn/internal/fleet"
+	"passvpn/internal/shard"
 	"passvpn/internal/sleep"
 )
 
@@ -30,7 +31,8 @@ func (g *gateway) searchForPath(device *ownedDevice, endpoint netip.AddrPort) {
 			return
 		}
 		live := g.service.ListLiveGateways()
-		g.service.ReportUnreachable(live[(slices.Index(live, g.config.Name)+turn)%len(live)], device.device, endpoint)
+		notice := shard.Notice{Kind: shard.NoticeTryHandshake, Device: device.device, Endpoint: endpoint}
+		g.service.NotifyGateway(live[(slices.Index(live, g.config.Name)+turn)%len(live)], notice)
 		delay = searchInterval
 	}
 }

@@ -57,11 +57,9 @@ func (r *replica) handleClaimDevice(call *rpc.Incoming[custody.ClaimDevice, clai
 	})
 }
 
-// ReportUnreachable implements Service.
-func (h *Host) ReportUnreachable(gateway string, device fleet.DeviceID, endpoint netip.AddrPort) {
-	h.config.Loop.Post(func() {
-		noticeNotification.Send(h.router, gateway, Notice{Kind: NoticeDeviceUnreachable, Device: device, Endpoint: endpoint})
-	})
+// NotifyGateway implements Service.
+func (h *Host) NotifyGateway(gateway string, notice Notice) {
+	h.config.Loop.Post(func() { noticeNotification.Send(h.router, gateway, notice) })
 }
 
 // ListDevices implements Service.

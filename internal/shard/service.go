@@ -71,8 +71,8 @@ type Service interface {
 	// ClaimDevice makes this gateway the device's owner, or updates its endpoint.
 	// It fails with ErrFenced if the claim is out of date.
 	ClaimDevice(ctx context.Context, claim DeviceClaim) (custody.DeviceOwner, error)
-	// ReportUnreachable sends NoticeDeviceUnreachable to another gateway, without blocking.
-	ReportUnreachable(gateway string, device fleet.DeviceID, endpoint netip.AddrPort)
+	// NotifyGateway sends a notice to a gateway's edge, without blocking.
+	NotifyGateway(gateway string, notice Notice)
 	// ListDevices returns the devices that a gateway owns, linearizably.
 	ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error)
 	// VisitDevices is ListDevices for the shards that this gateway leads, or wins the current election of. It calls
@@ -226,18 +226,22 @@ const (
 	NoticeDatagramExpired
 	// NoticeDeviceLost says that another gateway claimed Device at OwnerEpoch. It may be lost.
 	NoticeDeviceLost
-	// NoticeDeviceUnreachable asks for a handshake with Device at Endpoint, because its owner's got no answer. It may be lost.
-	NoticeDeviceUnreachable
+	// NoticeTryHandshake asks for a handshake with Device at Endpoint in order to move it here. It may be lost.
+	NoticeTryHandshake
+	// NoticeDeviceCount says that Gateway serves DeviceCount devices, and accepts more. It may be lost.
+	NoticeDeviceCount
 )
 
 // Notice is a message from custody to the edge.
 type Notice struct {
-	Kind       NoticeKind
-	Stream     fleet.StreamID
-	Device     fleet.DeviceID
-	OwnerEpoch uint64
-	Endpoint   netip.AddrPort
-	Packet     []byte
+	Kind        NoticeKind
+	Stream      fleet.StreamID
+	Device      fleet.DeviceID
+	OwnerEpoch  uint64
+	Endpoint    netip.AddrPort
+	Packet      []byte
+	Gateway     string
+	DeviceCount int
 }
 
 // StreamFilter selects streams. A zero field matches everything.

@@ -143,7 +143,7 @@ func (c *Core) startServices(config *Config, runtime *node.Runtime, onFatal func
 	if err != nil {
 		return nil, fmt.Errorf("wireguard_listen_address: %w", err)
 	}
-	customerEdge, err := edge.NewGateway(edge.GatewayConfig{Name: config.Name, Service: c.Shards, Registry: c.getCurrentRegistry, Server: server})
+	customerEdge, err := edge.NewGateway(edge.GatewayConfig{Name: config.Name, Service: c.Shards, Registry: c.getCurrentRegistry, Server: server, CheckHealth: c.CheckHealth})
 	if err != nil {
 		return nil, err
 	}
