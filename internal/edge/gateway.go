@@ -67,7 +67,7 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 			_, isAllowed := config.Registry().AuthorizeFlow(device, payload)
 			return isAllowed
 		},
-		awaitsResetConfirmation: true,
+		mayTransmitTo: g.mayTransmitTo, awaitsResetConfirmation: true,
 		// Some systems discard unread bytes at a RST, so the client gets a moment to read them.
 		lingerTimeout: 200 * time.Millisecond, maxLinger: 200 * time.Millisecond, drainTimeout: time.Minute,
 	})
@@ -95,12 +95,18 @@ func (g *gateway) MayTransmit(isUnsolicited bool) bool {
 	return g.gate.isOpen() || !isUnsolicited && g.gate.isOpenFor(g.gate.getTime())
 }
 
+func (g *gateway) mayTransmitTo(address netip.Addr) bool {
+	if g.gate.isOpen() {
+		return true
+	}
+	device := g.getDevice(address)
+	return device != nil && g.gate.isOpenFor(device.lastReceive.Load())
+}
+
 func (g *gateway) sendPackets(packets [][]byte) {
-	if len(packets) > 0 && !g.gate.isOpen() {
-		if device := g.getDevice(getDestination(packets[0])); device == nil || !g.gate.isOpenFor(device.lastReceive.Load()) {
-			g.counters[suspendedPackets].Add(uint64(len(packets)))
-			return
-		}
+	if len(packets) > 0 && !g.mayTransmitTo(getDestination(packets[0])) {
+		g.counters[suspendedPackets].Add(uint64(len(packets)))
+		return
 	}
 	g.config.Server.Send(packets)
 }
@@ -196,6 +202,8 @@ func (g *gateway) handleNotice(notice shard.Notice) {
 		g.incrementCounter(undeliverableNotices)
 	case notice.Kind == shard.NoticeStream:
 		device.handleOffer(notice.Stream)
+	case notice.Kind == shard.NoticeSYN:
+		device.handleForwardedSYN(notice.Packet)
 	case notice.Kind == shard.NoticeDeviceLost:
 		device.workers.startTask(func() {
 			if waitForSignal(device.ctx, device.claimed) && device.epoch.Load() < notice.OwnerEpoch {

@@ -1,10 +1,8 @@
 package edge
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -114,75 +112,6 @@ func (p *peer) releaseStream(id fleet.StreamID) {
 	defer p.mutex.Unlock()
 	delete(p.flows, p.streams[id])
 	delete(p.streams, id)
-}
-
-func (p *peer) handleSYN(request *tcpsplice.Request) bool {
-	if !p.edge.policy.isAllowed(p.address, request.Flow.Local.Addr()) {
-		p.edge.incrementCounter(forbiddenPackets)
-		request.Reset()
-		return true
-	}
-	return p.workers.startTask(func() { p.acceptConnection(request) })
-}
-
-func (p *peer) acceptConnection(request *tcpsplice.Request) {
-	defer request.Ignore()
-	attachment, isReserved, err := p.openStream(request.Record)
-	if errors.Is(err, shard.ErrFenced) {
-		p.cancel(err)
-	}
-	if err != nil {
-		if p.ctx.Err() == nil {
-			p.edge.incrementCounter(refusedConnections)
-			request.Reset()
-		}
-		return
-	}
-	if !isReserved {
-		attachment.Close()
-		return
-	}
-	info, s := attachment.GetInfo(), &stream{peer: p, attachment: attachment}
-	switch status, _ := attachment.GetStatus(); {
-	case info.IsDetached:
-		request.Reset()
-		s.releaseAttachment()
-	case bytes.Equal(info.Connection, request.Record.Encode()):
-		s.conn, err = request.Accept(status.Credit)
-		s.serveConnection(err)
-	default: // An earlier edge committed this SYN. Attach fences it.
-		attachment.Close()
-		p.attachStream(info.ID, nil)
-	}
-}
-
-func (p *peer) openStream(record tcpsplice.Record) (attachment shard.Attachment, isReserved bool, err error) {
-	// Without a claim the call goes ahead at epoch 0, which any owner can fence,
-	// so that a gateway without quorum records its refusal. It also starts if the peer was
-	// fenced: custody then offers the stream to the device's next owner, which answers the SYN.
-	select {
-	case <-p.claimed:
-	case <-p.ctx.Done():
-		if !errors.Is(context.Cause(p.ctx), shard.ErrFenced) {
-			return nil, false, p.ctx.Err()
-		}
-	case <-time.After(claimTimeout):
-	}
-	p.mutex.Lock()
-	p.opening[record] = true
-	p.mutex.Unlock()
-	defer func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		delete(p.opening, record)
-	}()
-	request := shard.OpenRequest{
-		Key:        fmt.Sprintf("\x00tcp-%s-%s-%x", record.Flow.Peer, record.Flow.Local, record.PeerISN),
-		Connection: record.Encode(), OwnerEpoch: p.epoch.Load(),
-	}
-	request.DeviceAddress, request.PayloadAddress = p.orderAddresses(record.Flow.Peer, record.Flow.Local)
-	attachment, err = p.edge.service.OpenStream(p.ctx, request)
-	return attachment, err == nil && p.reserveStream(attachment.GetInfo().ID), err
 }
 
 // attachStream serves a reserved stream, and takes over the reservation. It dials only if order is not nil.

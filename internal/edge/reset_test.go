@@ -12,6 +12,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
 	"passvpn/internal/shard"
 	"passvpn/internal/shard/shardtest"
 	"passvpn/internal/tunnel"
@@ -42,11 +43,24 @@ func startLossyFixture(t *testing.T, wrap func(shard.Service) shard.Service) (*f
 	t.Parallel()
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, wrap(f.Ground))
+	return f, f.startLossyEngineer()
+}
+
+func (f *fixture) startLossyEngineer() *lossyDevice {
 	f.client = requireValue(tunnel.NewClient(f.buildClientConfig(1)))
 	device := &lossyDevice{Device: f.client}
 	f.engineer = requireValue(tunnel.NewHost(device, deviceAddress))
 	f.closeAtEnd(f.engineer)
-	return f, device
+	return device
+}
+
+func (f *fixture) startDial() <-chan error {
+	result := make(chan error, 1)
+	go func() {
+		_, err := f.engineer.DialTCP(f.ctx, payloadService)
+		result <- err
+	}()
+	return result
 }
 
 func TestLostResetIsRepeatedByTheSuccessorAlthoughTheDeviceWasHeard(t *testing.T) {
@@ -110,16 +124,52 @@ func (slowlyRejectedClaims) ClaimDevice(context.Context, shard.DeviceClaim) (cus
 
 func TestSYNAtAFencedGatewayIsAnsweredByTheOwner(t *testing.T) {
 	f, _ := startLossyFixture(t, func(service shard.Service) shard.Service { return slowlyRejectedClaims{service} })
-	result := make(chan error)
-	go func() {
-		_, err := f.engineer.DialTCP(f.ctx, payloadService)
-		result <- err
-	}()
+	result := f.startDial()
 	f.waitUntil("the gateway is fenced", func() bool { return f.gateway.GetCounters().Totals["fenced_devices"] > 0 })
 	_ = f.gateway.Close()
 	_, endpoint := f.startGateway(shardtest.GatewayName, f.Ground)
 	f.client.SetEndpoint(endpoint)
 	if err := <-result; err != nil {
 		t.Fatal(err)
+	}
+}
+
+// suspendedRefusals refuses each stream once suspend has closed its gateway's transmit gate.
+type suspendedRefusals struct {
+	shard.Service
+	suspend func()
+}
+
+func (s suspendedRefusals) OpenStream(context.Context, shard.OpenRequest) (shard.Attachment, error) {
+	s.suspend()
+	time.Sleep(stallTimeout + 2*monitorInterval)
+	return nil, &shard.RefusalError{Reason: shard.ReasonQueueFull}
+}
+
+func (m groupMember) ForwardSYN(device fleet.DeviceID, packet []byte) {
+	handler, _ := m.group.handlers.Load(m.group.getOwner(device).Gateway)
+	handler.(func(shard.Notice))(shard.Notice{Kind: shard.NoticeSYN, Device: device, Packet: packet})
+}
+
+func TestSYNThatIsRefusedDuringASuspensionIsAnsweredAfterIt(t *testing.T) {
+	for name, expected := range map[string]error{"same owner": syscall.ECONNREFUSED, "new owner": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, group := startGatewayGroup(t, shardtest.NewRecords())
+			_, _ = f.engineer.Close(), f.gateway.Close()
+			f.gateway, f.endpoint = f.startGateway(gatewayNames[0], suspendedRefusals{groupMember{f.Ground, group, gatewayNames[0]}, group.pause.Lock})
+			f.startLossyEngineer()
+			result := f.startDial()
+			f.waitUntil("the SYN is refused", func() bool { return f.gateway.GetCounters().Totals["refused_connections"] == 1 })
+			if expected == nil {
+				group.isFirstAbsent.Store(true)
+				f.waitUntil("the device has moved", func() bool { return group.getOwner(1).Gateway != gatewayNames[0] })
+				group.isFirstAbsent.Store(false)
+			}
+			group.pause.Unlock()
+			if err := <-result; !errors.Is(err, expected) {
+				t.Fatalf("dialling gave %v, expected %v", err, expected)
+			}
+		})
 	}
 }

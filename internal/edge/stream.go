@@ -61,6 +61,7 @@ func (s *stream) rebuildConnection() error {
 	}
 	if isRefused || !s.peer.edge.policy.isAllowed(s.peer.address, record.Flow.Local.Addr()) {
 		if s.peer.edge.policy.awaitsResetConfirmation {
+			s.order.leaveQueue()
 			defer s.watchForFence()()
 			_ = stack.Reset(s.peer.ctx, record, progress, isRefused) // If the flow is in use, the peer has replaced this connection.
 		}

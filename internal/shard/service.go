@@ -73,6 +73,8 @@ type Service interface {
 	ClaimDevice(ctx context.Context, claim DeviceClaim) (custody.DeviceOwner, error)
 	// NotifyGateway sends a notice to a gateway's edge, without blocking.
 	NotifyGateway(gateway string, notice Notice)
+	// ForwardSYN sends NoticeSYN to the device's owner, without blocking. It takes ownership of packet.
+	ForwardSYN(device fleet.DeviceID, packet []byte)
 	// ListDevices returns the devices that a gateway owns, linearizably.
 	ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error)
 	// VisitDevices is ListDevices for the shards that this gateway leads, or wins the current election of. It calls
@@ -230,6 +232,8 @@ const (
 	NoticeTryHandshake
 	// NoticeDeviceCount says that Gateway serves DeviceCount devices, and accepts more. It may be lost.
 	NoticeDeviceCount
+	// NoticeSYN carries, in Packet, a SYN of Device that another gateway could not answer. It may be lost.
+	NoticeSYN
 )
 
 // Notice is a message from custody to the edge.

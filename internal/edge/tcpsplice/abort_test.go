@@ -47,3 +47,16 @@ func TestResetAcknowledgesASYNThatMayBeUnanswered(t *testing.T) {
 		s.waitForFlags(flagRST)
 	}
 }
+
+func TestImportedSYNKeepsItsOptions(t *testing.T) {
+	first, second := newScript(t, Config{}), newScript(t, Config{})
+	syn := first.buildSegment(flagSYN, -1, 0, "")
+	syn.mss, syn.isSACKPermitted, syn.hasWindowScale, syn.windowScale, syn.hasTimestamp, syn.timestamp = 1200, true, true, 5, true, 77
+	first.sendSegments(syn)
+	original, ack := <-first.requests, first.buildSegment(flagACK, 0, 0, "")
+	expectEqual(t, "request for another peer", second.stack.ImportSYN(testFlow.Local.Addr(), original.EncodeSYN()), nil)
+	expectEqual(t, "request for an ACK", second.stack.ImportSYN(testFlow.Peer.Addr(), ack.encodePacket()), nil)
+	record := second.stack.ImportSYN(testFlow.Peer.Addr(), original.EncodeSYN()).Record
+	record.LocalISN, record.LocalTimestamp = original.Record.LocalISN, original.Record.LocalTimestamp
+	expectEqual(t, "record", record, original.Record)
+}

@@ -1,5 +1,7 @@
 package tcpsplice
 
+import "net/netip"
+
 const (
 	maxRequests        = 16384
 	maxRequestsPerPeer = 2048
@@ -13,7 +15,8 @@ type Request struct {
 	Record Record
 
 	stack *Stack
-	reset segment
+	// first is the segment that raised the request, without its payload.
+	first segment
 }
 
 // Accept sends the SYN-ACK, with a window of at most credit bytes.
@@ -25,13 +28,31 @@ func (r *Request) Accept(credit uint64) (*Conn, error) {
 // Reset answers with a RST, unless the request is already resolved.
 func (r *Request) Reset() {
 	if r.stack.resolveRequest(r) {
-		r.stack.sendSegment(&r.reset)
+		r.stack.sendSegment(new(r.first.buildReset()))
 	}
 }
 
 // Ignore resolves the request silently. The flow's next segment raises a new one.
 func (r *Request) Ignore() {
 	r.stack.resolveRequest(r)
+}
+
+// EncodeSYN returns the request's SYN as a packet, for ImportSYN of another Stack.
+func (r *Request) EncodeSYN() []byte { return r.first.encodePacket() }
+
+// ImportSYN returns the request for a SYN of peer, instead of passing it to OnSYN. It returns
+// nil if packet is anything else, or if its flow has a request or a connection.
+func (s *Stack) ImportSYN(peer netip.Addr, packet []byte) *Request {
+	var syn segment
+	if !syn.parsePacket(packet, true) || !syn.hasFlag(flagSYN) || syn.hasFlag(flagACK|flagRST) || syn.source.Addr() != peer {
+		s.malformedPackets.Add(1)
+		return nil
+	}
+	request := s.addRequest(&syn)
+	if request != nil {
+		request.Record = s.newRecord(request.Flow).applySYN(&syn)
+	}
+	return request
 }
 
 // raiseRequest reports a segment that has no connection.
@@ -63,7 +84,8 @@ func (s *Stack) addRequest(inbound *segment) *Request {
 		s.requestDrops.Add(1)
 		return nil
 	}
-	request := &Request{Flow: flow, stack: s, reset: inbound.buildReset()}
+	request := &Request{Flow: flow, stack: s, first: *inbound}
+	request.first.payload = nil
 	s.requests[flow] = request
 	s.requestCountByPeer[flow.Peer.Addr()]++
 	return request

@@ -1,0 +1,109 @@
+package edge
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"passvpn/internal/edge/tcpsplice"
+	"passvpn/internal/shard"
+	"passvpn/internal/sleep"
+)
+
+// This file accepts or refuses a peer's SYN. The peer's next repeat may be a minute away,
+// so a gateway that cannot answer passes the SYN to the device's owner.
+
+func (p *peer) handleSYN(request *tcpsplice.Request) bool {
+	if !p.edge.policy.isAllowed(p.address, request.Flow.Local.Addr()) {
+		p.edge.incrementCounter(forbiddenPackets)
+		request.Reset()
+		return true
+	}
+	return p.workers.startTask(func() { p.acceptConnection(request) })
+}
+
+func (p *peer) acceptConnection(request *tcpsplice.Request) {
+	defer request.Ignore()
+	attachment, isReserved, err := p.openStream(request.Record)
+	if errors.Is(err, shard.ErrFenced) {
+		p.cancel(err)
+	}
+	if err != nil {
+		if p.ctx.Err() == nil {
+			p.edge.incrementCounter(refusedConnections)
+		}
+		p.refuseOrForward(request)
+		return
+	}
+	if !isReserved {
+		attachment.Close()
+		return
+	}
+	info, s := attachment.GetInfo(), &stream{peer: p, attachment: attachment}
+	switch status, _ := attachment.GetStatus(); {
+	case info.IsDetached:
+		s.releaseAttachment()
+		p.refuseOrForward(request)
+	case bytes.Equal(info.Connection, request.Record.Encode()):
+		s.conn, err = request.Accept(status.Credit)
+		s.serveConnection(err)
+	default: // An earlier edge committed this SYN. Attach fences it.
+		attachment.Close()
+		p.attachStream(info.ID, nil)
+	}
+}
+
+// refuseOrForward sends the RST once transmission is allowed, or forwards the SYN if the peer is fenced first.
+func (p *peer) refuseOrForward(request *tcpsplice.Request) {
+	for mayTransmit := p.edge.policy.mayTransmitTo; p.ctx.Err() == nil; _ = sleep.For(p.ctx, retryInterval) {
+		if mayTransmit == nil || mayTransmit(p.address) {
+			request.Reset()
+			return
+		}
+	}
+	if p.isFenced() {
+		p.edge.service.ForwardSYN(p.device, request.EncodeSYN())
+	}
+}
+
+func (p *peer) isFenced() bool { return errors.Is(context.Cause(p.ctx), shard.ErrFenced) }
+
+// handleForwardedSYN does not block.
+func (p *peer) handleForwardedSYN(packet []byte) {
+	p.workers.startTask(func() {
+		if request := p.network.stack.ImportSYN(p.address, packet); request != nil && !p.handleSYN(request) {
+			request.Ignore()
+		}
+	})
+}
+
+func (p *peer) openStream(record tcpsplice.Record) (attachment shard.Attachment, isReserved bool, err error) {
+	// Without a claim the call goes ahead at epoch 0, which any owner can fence,
+	// so that a gateway without quorum records its refusal. It also starts if the peer was
+	// fenced: custody then offers the stream to the device's next owner, which answers the SYN.
+	select {
+	case <-p.claimed:
+	case <-p.ctx.Done():
+		if !p.isFenced() {
+			return nil, false, p.ctx.Err()
+		}
+	case <-time.After(claimTimeout):
+	}
+	p.mutex.Lock()
+	p.opening[record] = true
+	p.mutex.Unlock()
+	defer func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		delete(p.opening, record)
+	}()
+	request := shard.OpenRequest{
+		Key:        fmt.Sprintf("\x00tcp-%s-%s-%x", record.Flow.Peer, record.Flow.Local, record.PeerISN),
+		Connection: record.Encode(), OwnerEpoch: p.epoch.Load(),
+	}
+	request.DeviceAddress, request.PayloadAddress = p.orderAddresses(record.Flow.Peer, record.Flow.Local)
+	attachment, err = p.edge.service.OpenStream(p.ctx, request)
+	return attachment, err == nil && p.reserveStream(attachment.GetInfo().ID), err
+}
