@@ -23,6 +23,8 @@ func (g Gateway) BuildProfileEntry() ProfileGateway {
 // GatewayList holds the registered gateways. Only operators get NodeAddress.
 type GatewayList struct {
 	Gateways []Gateway `json:"gateways"`
+	// PublicKey is the answering gateway's current WireGuard key, in base64.
+	PublicKey string `json:"public_key"`
 }
 
 // GatewayState says what one gateway holds, and whether the cluster can lose it now.

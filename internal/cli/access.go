@@ -38,6 +38,9 @@ func newInviteCommand() *cobra.Command {
 			request.ExpiresAt = time.Now().Add(lifetime.Duration)
 		}
 		return createProfile(s.arguments[2], func() (api.Profile, error) {
+			if err := s.refreshGatewayKey(); err != nil {
+				return api.Profile{}, err
+			}
 			token, err := s.client.AddToken(s.ctx, request)
 			if err == nil {
 				s.printNotice("the invitation expires at %s", token.ExpiresAt.Format(time.RFC3339))
@@ -81,12 +84,12 @@ func newJoinCommand() *cobra.Command {
 
 func newProfileCommand() *cobra.Command {
 	return newParentCommand("profile", "Update or export a profile",
-		newClientCommand("refresh", "Replace the profile's gateways with the cluster's current ones", func(s *session) error {
+		newClientCommand("refresh", "Replace the profile's gateways and their key with the cluster's current ones", func(s *session) error {
 			list, err := s.client.ListGateways(s.ctx)
 			if err != nil {
 				return err
 			}
-			s.profile.Gateways = nil
+			s.profile.Gateways, s.profile.GatewayPublicKey = nil, list.PublicKey
 			for _, gateway := range list.Gateways {
 				s.profile.Gateways = append(s.profile.Gateways, gateway.BuildProfileEntry())
 			}

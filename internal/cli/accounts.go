@@ -40,6 +40,9 @@ func newFleetDeviceCommand() *cobra.Command {
 func addDevice(s *session) (device api.Device, err error) {
 	name, engineer, key := s.arguments[0], s.arguments[1], pki.GeneratePrivateKey()
 	err = createProfile(s.arguments[2], func() (profile api.Profile, err error) {
+		if err := s.refreshGatewayKey(); err != nil {
+			return profile, err
+		}
 		device, err = s.client.AddDevice(s.ctx, api.Device{Name: name, Engineer: engineer, PublicKey: pki.DerivePublicKey(key).String()})
 		if err != nil {
 			return profile, err

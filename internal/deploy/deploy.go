@@ -46,6 +46,8 @@ type Deployment struct {
 	WireGuardPrivateKey fleet.Key            `json:"wireguard_private_key"`
 	LinkPrivateKey      fleet.Key            `json:"link_private_key"`
 	SpacecraftKeys      map[string]fleet.Key `json:"spacecraft_keys"`
+	// PreviousWireGuardPrivateKey is zero except during a rotation.
+	PreviousWireGuardPrivateKey fleet.Key `json:"previous_wireguard_private_key,omitzero"`
 	// Credentials holds each account's credentials, in the order of Account.Devices.
 	Credentials map[string][]Credential `json:"credentials"`
 	// ClockOffset is cluster time minus this machine's wall clock, if the cluster is reachable.

@@ -93,7 +93,7 @@ func (d *Directory) writeGateway(record *fleet.Gateway, bootstrap control.Bootst
 		common.ListenAddress = getListenAddress(record.NodeAddress)
 		floating, _ := netip.ParseAddrPort(d.FloatingAddress) // A host name belongs to a load balancer.
 		return gateway.Config{
-			Config: common, BootstrapFile: bootstrapFile, GenerationFile: "generation", FloatingAddress: floating.Addr(),
+			PreviousWireGuardPrivateKey: d.PreviousWireGuardPrivateKey, Config: common, BootstrapFile: bootstrapFile, GenerationFile: "generation", FloatingAddress: floating.Addr(),
 			APIListenAddress: getListenAddress(record.APIAddress), WireGuardListenAddress: getListenAddress(record.WireGuardAddress),
 			WireGuardPrivateKey: d.WireGuardPrivateKey, LinkPrivateKey: d.LinkPrivateKey, DeadGatewayTimeoutSeconds: d.DeadGatewayTimeoutSeconds,
 			CertificateLifetimeSeconds: d.CertificateLifetimeSeconds,

@@ -66,6 +66,8 @@ type Config struct {
 	Clock   fleet.Clock
 	// RecoveryKey, unless empty, is required to override recovery, because a gateway without quorum may not know that a token is revoked.
 	RecoveryKey string
+	// WireGuardPublicKey is the key that profiles should have.
+	WireGuardPublicKey fleet.Key
 	// ReadCounters, if set, adds the counters of the process to the metrics. It is safe for concurrent use.
 	ReadCounters func(ctx context.Context) (metrics.Set, error)
 	// Logger defaults to slog.Default.

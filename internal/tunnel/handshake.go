@@ -31,7 +31,18 @@ func newHandshakeLimiter() *rate.Limiter {
 // initiation is a handshake that awaits its response.
 type initiation struct {
 	*noise.HandshakeState
-	curve *cachingCurve
+	curve    *cachingCurve
+	identity *identity
+	index    uint32
+}
+
+func (p *peer) findInitiation(index uint32) *initiation {
+	for _, candidate := range p.sentInitiations {
+		if candidate.index == index {
+			return candidate
+		}
+	}
+	return nil
 }
 
 func buildNoiseConfig(curve *cachingCurve) noise.Config {
@@ -48,18 +59,18 @@ func (p *peer) appendMACs(message []byte) []byte {
 	return message
 }
 
-func (p *peer) createInitiation(timestamp time.Time) (message []byte, err error) {
-	curve := &cachingCurve{static: p.local.privateKey}
+func (p *peer) createInitiation(local *identity, timestamp time.Time) (message []byte, err error) {
+	curve := &cachingCurve{static: local.privateKey}
 	config := buildNoiseConfig(curve)
 	config.Initiator, config.PeerStatic = true, p.key[:]
 	state, err := noise.NewHandshakeState(config)
 	if err != nil {
 		return nil, err
 	}
-	p.initiation = &initiation{state, curve}
-	p.initiationIndex = p.allocateIndex()
+	index := p.allocateIndex(local)
+	p.sentInitiations = append(p.sentInitiations, &initiation{state, curve, local, index})
 	label := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(tai64Epoch+timestamp.Unix())), uint32(timestamp.Nanosecond()))
-	if message, _, _, err = p.initiation.WriteMessage(appendWords(nil, device.MessageInitiationType, p.initiationIndex), label); err != nil {
+	if message, _, _, err = state.WriteMessage(appendWords(nil, device.MessageInitiationType, index), label); err != nil {
 		return nil, err
 	}
 	return p.appendMACs(message), nil
@@ -68,20 +79,21 @@ func (p *peer) createInitiation(timestamp time.Time) (message []byte, err error)
 func (p *peer) acceptResponse(message []byte, source udpPath) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.initiation == nil || readWord(message, 2) != p.initiationIndex {
+	sent := p.findInitiation(readWord(message, 2))
+	if sent == nil {
 		return errInvalidMessage
 	}
 	content := message[12 : len(message)-macBytes]
-	if _, err := p.initiation.curve.computeEphemeralSecret(content[:device.NoisePublicKeySize]); err != nil {
+	if _, err := sent.curve.computeEphemeralSecret(content[:device.NoisePublicKeySize]); err != nil {
 		return err // a low-order point, after which ReadMessage would not roll its state back
 	}
-	_, outbound, inbound, err := p.initiation.ReadMessage(nil, content)
+	_, outbound, inbound, err := sent.ReadMessage(nil, content)
 	if err != nil {
 		return err
 	}
-	established, err := newSession(p.initiationIndex, readWord(message, 1), true, outbound, inbound)
+	established, err := newSession(sent.identity, sent.index, readWord(message, 1), true, outbound, inbound)
 	if err == nil {
-		p.initiation, p.endpoint, p.receivedAt = nil, source, time.Now()
+		p.sentInitiations, p.endpoint, p.receivedAt = nil, source, time.Now()
 		if p.next != nil {
 			// The handshakes crossed. The peer's session becomes the previous one, or neither side would rekey.
 			p.current, p.next = p.next, nil
@@ -92,7 +104,11 @@ func (p *peer) acceptResponse(message []byte, source udpPath) error {
 }
 
 func (s *wireGuard) acceptInitiation(message []byte, source udpPath) error {
-	state, err := noise.NewHandshakeState(buildNoiseConfig(&cachingCurve{static: s.privateKey}))
+	local := s.findIdentity(message)
+	if local == nil {
+		return errInvalidMessage
+	}
+	state, err := noise.NewHandshakeState(buildNoiseConfig(&cachingCurve{static: local.privateKey}))
 	if err != nil {
 		return err
 	}
@@ -104,21 +120,21 @@ func (s *wireGuard) acceptInitiation(message []byte, source udpPath) error {
 	if initiator == nil {
 		return errInvalidMessage
 	}
-	return initiator.sendResponse(state, timestamp, readWord(message, 1), source)
+	return initiator.sendResponse(local, state, timestamp, readWord(message, 1), source)
 }
 
-func (p *peer) sendResponse(state *noise.HandshakeState, timestamp []byte, remoteIndex uint32, source udpPath) error {
+func (p *peer) sendResponse(local *identity, state *noise.HandshakeState, timestamp []byte, remoteIndex uint32, source udpPath) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.isRemoved || bytes.Compare(timestamp, p.lastTimestamp) <= 0 || !p.initiations.Allow() {
 		return errInvalidMessage
 	}
-	localIndex := p.allocateIndex()
+	localIndex := p.allocateIndex(local)
 	response, inbound, outbound, err := state.WriteMessage(appendWords(nil, device.MessageResponseType, localIndex, remoteIndex), nil)
 	if err != nil {
 		return err
 	}
-	if p.next, err = newSession(localIndex, remoteIndex, false, outbound, inbound); err != nil {
+	if p.next, err = newSession(local, localIndex, remoteIndex, false, outbound, inbound); err != nil {
 		return err
 	}
 	// All gateways share one key, so this may be a copy of an initiation to another one. It must not redirect a working session.

@@ -55,6 +55,10 @@ func TestInitiationsCarryTheClusterTime(t *testing.T) {
 	}
 }
 
+func buildInitiation(initiator *peer) []byte {
+	return requireValue(initiator.createInitiation(initiator.local.identities[0], time.Now()))
+}
+
 // handshakeRelay joins a server's and a client's peer through a socket from which a test passes each message on.
 type handshakeRelay struct {
 	serverSide, clientSide *peer
@@ -72,7 +76,7 @@ func startHandshakeRelay(t *testing.T) *handshakeRelay {
 
 // fetchResponse returns the responder's response to a new initiation.
 func (r *handshakeRelay) fetchResponse(t *testing.T, initiator, responder *peer) []byte {
-	if err := responder.local.acceptInitiation(requireValue(initiator.createInitiation(time.Now())), r.path); err != nil {
+	if err := responder.local.acceptInitiation(buildInitiation(initiator), r.path); err != nil {
 		t.Fatal(err)
 	}
 	message := make([]byte, device.MessageResponseSize)
@@ -135,7 +139,7 @@ func TestHandshakesOfOnePeerAreRateLimited(t *testing.T) {
 	response := r.fetchResponse(t, r.serverSide, r.clientSide)
 	for kind, isAccepted := range map[string]func() bool{
 		"initiations": func() bool {
-			return r.serverSide.local.acceptInitiation(requireValue(r.clientSide.createInitiation(time.Now())), r.path) == nil
+			return r.serverSide.local.acceptInitiation(buildInitiation(r.clientSide), r.path) == nil
 		},
 		"responses": func() bool { return r.serverSide.local.policy.(*Server).admitUnderLoad(response, r.path) },
 	} {

@@ -2,7 +2,6 @@ package tunnel
 
 import (
 	"errors"
-	"math/rand/v2"
 	"net/netip"
 	"time"
 
@@ -71,4 +70,3 @@ func (c *LightClient) readHandshakeTime() time.Time          { return time.Now()
 func (c *LightClient) mayTransmit(bool) bool                 { return true }
 func (c *LightClient) observeKeepalive(*peer)                {}
 func (c *LightClient) observeUnknownSession(uint32, udpPath) {}
-func (c *LightClient) generateIndex(fleet.DeviceID) uint32   { return rand.Uint32() }

@@ -41,12 +41,12 @@ type peer struct {
 	answers                answerTimer
 
 	// mutex is taken before that of local.
-	mutex           sync.Mutex
-	isRemoved       bool
-	endpoint        udpPath
-	indexes         []uint32
-	initiation      *initiation
-	initiationIndex uint32
+	mutex     sync.Mutex
+	isRemoved bool
+	endpoint  udpPath
+	indexes   []uint32
+	// sentInitiations has one initiation for each local identity, because the peer may know either.
+	sentInitiations []*initiation
 	lastTimestamp   []byte
 	// next is a session that the peer initiated and has not yet used.
 	previous, current, next *session
@@ -80,7 +80,7 @@ func (p *peer) releaseUnusedIndexes() {
 	p.local.mutex.Lock()
 	defer p.local.mutex.Unlock()
 	p.indexes = slices.DeleteFunc(p.indexes, func(index uint32) bool {
-		isUnused := p.findSession(index) == nil && (p.initiation == nil || index != p.initiationIndex)
+		isUnused := p.findSession(index) == nil && p.findInitiation(index) == nil
 		if isUnused {
 			delete(p.local.peersByIndex, index)
 		}
@@ -88,20 +88,20 @@ func (p *peer) releaseUnusedIndexes() {
 	})
 }
 
-func (p *peer) allocateIndex() uint32 {
+func (p *peer) allocateIndex(local *identity) uint32 {
 	p.releaseUnusedIndexes()
 	p.local.mutex.Lock()
 	defer p.local.mutex.Unlock()
-	index := p.local.policy.generateIndex(p.id)
+	index := local.indexes.generateIndex(p.id)
 	for p.local.peersByIndex[index] != nil {
-		index = p.local.policy.generateIndex(p.id)
+		index = local.indexes.generateIndex(p.id)
 	}
 	p.local.peersByIndex[index], p.indexes = p, append(p.indexes, index)
 	return index
 }
 
 func (p *peer) eraseSessions() {
-	p.previous, p.current, p.next, p.initiation = nil, nil, nil, nil
+	p.previous, p.current, p.next, p.sentInitiations = nil, nil, nil, nil
 	p.releaseUnusedIndexes()
 }
 
@@ -214,21 +214,25 @@ func (p *peer) sendInitiation(alternative netip.AddrPort) {
 		return
 	}
 	p.startTimer(&p.initiatedAt)
-	message, err := p.createInitiation(timestamp)
-	if err != nil {
-		p.local.dropCount.Add(1)
-		return
-	}
-	destinations := []udpPath{p.endpoint}
-	if alternative.IsValid() && alternative != p.endpoint.remote {
-		destinations = append(destinations, udpPath{alternative, p.endpoint.local})
-	}
-	for _, destination := range destinations {
-		p.local.sendMessages(destination, message)
-		if floating := p.local.floatingAddress; floating.IsValid() && floating != destination.local {
-			// A NAT may pass only this copy. The kernel refuses it unless this machine holds the address.
-			_ = writeDatagrams(p.local.socket, [][]byte{message}, udpPath{destination.remote, floating})
+	p.sentInitiations = nil
+	for _, local := range p.local.identities {
+		message, err := p.createInitiation(local, timestamp)
+		if err != nil {
+			p.local.dropCount.Add(1)
+			continue
 		}
+		p.local.writeInitiation(p.endpoint, message)
+		if alternative.IsValid() && alternative != p.endpoint.remote {
+			p.local.writeInitiation(udpPath{alternative, p.endpoint.local}, message)
+		}
+	}
+}
+
+func (s *wireGuard) writeInitiation(destination udpPath, message []byte) {
+	s.sendMessages(destination, message)
+	if s.floatingAddress.IsValid() && s.floatingAddress != destination.local {
+		// A NAT may pass only this copy. The kernel refuses it unless this machine holds the address.
+		_ = writeDatagrams(s.socket, [][]byte{message}, udpPath{destination.remote, s.floatingAddress})
 	}
 }
 
@@ -271,7 +275,7 @@ func (p *peer) runTick() {
 	case time.Now().Before(p.retryUntil):
 		p.sendInitiation(netip.AddrPort{})
 	default:
-		p.initiation = nil
+		p.sentInitiations = nil
 		p.dropPending()
 	}
 }
@@ -306,6 +310,9 @@ func (p *peer) openTransport(now time.Time, message []byte, source udpPath) ([]b
 func (p *peer) activateSession(established *session) {
 	p.previous, p.current, p.isUsingPrevious = p.current, established, false
 	p.initiatedAt, p.unansweredSince = time.Time{}, time.Time{}
+	if established.identity != p.local.identities[0] {
+		p.local.previousKeyCount.Add(1)
+	}
 	if established.isInitiator || p.pending != nil {
 		p.sendEncrypted(p.pending)
 		p.pending = nil

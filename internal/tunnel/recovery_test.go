@@ -27,7 +27,7 @@ func addOneSidedSession(server *testServer) {
 	known.mutex.Lock()
 	defer known.mutex.Unlock()
 	oneSided := *known.current
-	oneSided.localIndex, oneSided.remoteIndex = known.allocateIndex(), known.current.remoteIndex+1
+	oneSided.localIndex, oneSided.remoteIndex = known.allocateIndex(oneSided.identity), known.current.remoteIndex+1
 	known.activateSession(&oneSided)
 }
 

@@ -30,8 +30,10 @@ const (
 // ServerConfig configures a Server.
 type ServerConfig struct {
 	// PrivateKey is the identity that all gateways share.
-	PrivateKey    fleet.Key
-	ListenAddress netip.AddrPort
+	PrivateKey fleet.Key
+	// PreviousPrivateKey, unless zero, also serves the clients that do not have PrivateKey's public key yet.
+	PreviousPrivateKey fleet.Key
+	ListenAddress      netip.AddrPort
 	// FloatingAddress, if valid, is an IPv4 address that this machine holds at times. Initiations are also sent from it.
 	FloatingAddress netip.Addr
 	// Registry returns the current registry, or nil if there is none yet.
@@ -61,7 +63,6 @@ type Server struct {
 	handler    atomic.Pointer[SessionHandler]
 	handshakes chan handshakeMessage
 	limiter    ratelimiter.Ratelimiter
-	indexes    indexCipher
 
 	// connectMutex keeps a takeover's thousands of initiations on one core. Otherwise they starve the loop and their own responses.
 	connectMutex sync.Mutex
@@ -78,13 +79,15 @@ type handshakeMessage struct {
 // NewServer starts a WireGuard server.
 func NewServer(config ServerConfig) (*Server, error) {
 	s := &Server{config: config, handshakes: make(chan handshakeMessage, handshakeQueueLength), peers: map[netip.Addr]*peer{}}
-	s.indexes = newIndexCipher(config.PrivateKey)
 	var err error
 	if s.wireGuard, err = newWireGuard(config.PrivateKey, config.ListenAddress, s); err != nil {
 		return nil, err
 	}
 	s.floatingAddress = config.FloatingAddress
-	if err := enableControlMessages(s.udp); err != nil {
+	if config.PreviousPrivateKey != (fleet.Key{}) {
+		err = s.addIdentity(config.PreviousPrivateKey)
+	}
+	if err := errors.Join(err, enableControlMessages(s.udp)); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.limiter.Init()
@@ -147,6 +150,9 @@ func (s *Server) CountSessions() int {
 	defer s.peerMutex.RUnlock()
 	return len(s.peers)
 }
+
+// CountPreviousKeySessions returns the number of sessions that were made with PreviousPrivateKey.
+func (s *Server) CountPreviousKeySessions() uint64 { return s.previousKeyCount.Load() }
 
 func (s *Server) getPeer(address netip.Addr) *peer {
 	s.peerMutex.RLock()
@@ -219,11 +225,11 @@ func (s *Server) admitUnderLoad(message []byte, source udpPath) bool {
 		from := s.findPeer(readWord(message, 2))
 		return from != nil && from.responses.Allow()
 	}
-	sourceBytes := source.remote.AppendTo(nil)
-	if s.macs.CheckMAC2(message, sourceBytes) {
+	sourceBytes, macs := source.remote.AppendTo(nil), &s.findIdentity(message).macs
+	if macs.CheckMAC2(message, sourceBytes) {
 		return s.limiter.Allow(source.remote.Addr())
 	}
-	if reply, err := s.macs.CreateReply(message, readWord(message, 1), sourceBytes); err == nil {
+	if reply, err := macs.CreateReply(message, readWord(message, 1), sourceBytes); err == nil {
 		encoded, _ := binary.Append(nil, binary.LittleEndian, reply) // a value of fixed size always encodes
 		s.sendMessages(source, encoded)
 	}
@@ -260,12 +266,15 @@ func (s *Server) observeKeepalive(from *peer) {
 	}
 }
 
-func (s *Server) generateIndex(id fleet.DeviceID) uint32 { return s.indexes.generateIndex(id) }
-
 func (s *Server) observeUnknownSession(index uint32, source udpPath) {
-	id, registry := s.indexes.decodeDevice(index), s.config.Registry()
-	if handler := s.handler.Load(); handler != nil && registry != nil && registry.GetDevice(id) != nil {
-		(*handler).HandleUnknownSession(id, source.remote)
+	handler, registry := s.handler.Load(), s.config.Registry()
+	if handler == nil || registry == nil {
+		return
+	}
+	for _, local := range s.identities {
+		if id := local.indexes.decodeDevice(index); registry.GetDevice(id) != nil {
+			(*handler).HandleUnknownSession(id, source.remote)
+		}
 	}
 }
 

@@ -129,7 +129,7 @@ func TestServerDropsForgedSourcesAndReplays(t *testing.T) {
 			t.Errorf("two copies of a packet from %s gave %d packets", source, len(packets))
 		}
 	}
-	initiation := requireValue(client.gateway.createInitiation(time.Now()))
+	initiation := buildInitiation(client.gateway)
 	source := netip.AddrPortFrom(loopback.Addr(), client.GetPort())
 	if first, second := server.acceptInitiation(initiation, udpPath{remote: source}), server.acceptInitiation(initiation, udpPath{remote: source}); first != nil || second == nil {
 		t.Errorf("an initiation gave %v, and its replay %v", first, second)
@@ -143,7 +143,7 @@ func TestInitiationUnderLoadNeedsACookie(t *testing.T) {
 	isAdmitted := func() bool {
 		client.gateway.mutex.Lock()
 		defer client.gateway.mutex.Unlock()
-		return server.admitUnderLoad(requireValue(client.gateway.createInitiation(time.Now())), udpPath{remote: netip.AddrPortFrom(loopback.Addr(), client.GetPort())})
+		return server.admitUnderLoad(buildInitiation(client.gateway), udpPath{remote: netip.AddrPortFrom(loopback.Addr(), client.GetPort())})
 	}
 	if isAdmitted() {
 		t.Fatal("an initiation without a cookie was admitted")
@@ -161,7 +161,7 @@ func TestServerReportsPortInUse(t *testing.T) {
 func FuzzWireGuardMessages(f *testing.F) {
 	client := requireValue(NewLightClient(ClientConfig{PrivateKey: clientKey, ServerPublicKey: derivePublicKey(serverKey), ListenAddress: loopback}))
 	f.Cleanup(func() { _ = client.Close() })
-	f.Add(requireValue(client.gateway.createInitiation(time.Now())))
+	f.Add(buildInitiation(client.gateway))
 	for kind, size := range []int{0, device.MessageInitiationSize, device.MessageResponseSize, device.MessageCookieReplySize, device.MessageKeepaliveSize} {
 		f.Add(append([]byte{byte(kind)}, make([]byte, size)...)[:size])
 	}

@@ -17,6 +17,7 @@ var errInvalidMessage = errors.New("invalid WireGuard message")
 // session seals and opens transport messages (WireGuard paper, section 5.4.6).
 type session struct {
 	localIndex, remoteIndex uint32
+	identity                *identity
 	isInitiator             bool
 	createdAt               time.Time
 	sender, receiver        cipher.AEAD
@@ -25,12 +26,12 @@ type session struct {
 	replayFilter            replay.Filter
 }
 
-func newSession(localIndex, remoteIndex uint32, isInitiator bool, outbound, inbound *noise.CipherState) (*session, error) {
+func newSession(local *identity, localIndex, remoteIndex uint32, isInitiator bool, outbound, inbound *noise.CipherState) (*session, error) {
 	sendKey, receiveKey := outbound.UnsafeKey(), inbound.UnsafeKey()
 	sender, sendErr := chacha20poly1305.New(sendKey[:])
 	receiver, receiveErr := chacha20poly1305.New(receiveKey[:])
 	return &session{
-		localIndex: localIndex, remoteIndex: remoteIndex, isInitiator: isInitiator, createdAt: time.Now(), sender: sender, receiver: receiver,
+		identity: local, localIndex: localIndex, remoteIndex: remoteIndex, isInitiator: isInitiator, createdAt: time.Now(), sender: sender, receiver: receiver,
 	}, errors.Join(sendErr, receiveErr)
 }
 

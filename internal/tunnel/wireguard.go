@@ -2,7 +2,6 @@ package tunnel
 
 import (
 	"cmp"
-	"crypto/ecdh"
 	"errors"
 	"fmt"
 	"iter"
@@ -10,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/ipv4"
@@ -41,7 +41,6 @@ type wireGuardPolicy interface {
 	mayTransmit(isUnsolicited bool) bool
 	observeKeepalive(from *peer)
 	observeUnknownSession(index uint32, source udpPath)
-	generateIndex(id fleet.DeviceID) uint32
 }
 
 // wireGuard speaks WireGuard on one UDP socket. It takes the handshake from
@@ -50,11 +49,12 @@ type wireGuardPolicy interface {
 type wireGuard struct {
 	*port
 	policy     wireGuardPolicy
-	privateKey *ecdh.PrivateKey
-	macs       device.CookieChecker
+	identities []*identity
 	udp        *net.UDPConn
 	socket     *ipv4.PacketConn
 	workers    sync.WaitGroup
+	// previousKeyCount counts the sessions made with an identity other than the first.
+	previousKeyCount atomic.Uint64
 	// floatingAddress is as in ServerConfig.
 	floatingAddress netip.Addr
 	// sharedSocketAddress is valid if the socket belongs to a SharedSocket. It is then the source of every message.
@@ -77,13 +77,8 @@ func newWireGuard(privateKey fleet.Key, address netip.AddrPort, policy wireGuard
 }
 
 func newWireGuardOnSocket(privateKey fleet.Key, udp *net.UDPConn, policy wireGuardPolicy) (*wireGuard, error) {
-	key, err := ecdh.X25519().NewPrivateKey(privateKey[:])
-	if err != nil {
-		return nil, err
-	}
-	s := &wireGuard{port: newPort(), policy: policy, privateKey: key, udp: udp, socket: ipv4.NewPacketConn(udp), peersByIndex: map[uint32]*peer{}}
-	s.macs.Init(device.NoisePublicKey(key.PublicKey().Bytes()))
-	return s, nil
+	s := &wireGuard{port: newPort(), policy: policy, udp: udp, socket: ipv4.NewPacketConn(udp), peersByIndex: map[uint32]*peer{}}
+	return s, s.addIdentity(privateKey)
 }
 
 // GetMTU implements Device.
@@ -191,7 +186,7 @@ func (s *wireGuard) handleControlMessage(message []byte, source udpPath) error {
 	}
 	isInitiation := kind == device.MessageInitiationType && len(message) == device.MessageInitiationSize
 	isResponse := kind == device.MessageResponseType && len(message) == device.MessageResponseSize && s.findPeer(readWord(message, 2)) != nil
-	if !isInitiation && !isResponse || !s.macs.CheckMAC1(message) {
+	if !isInitiation && !isResponse || s.findIdentity(message) == nil {
 		return errInvalidMessage
 	}
 	s.policy.scheduleHandshake(message, source)

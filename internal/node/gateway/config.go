@@ -31,6 +31,8 @@ type Config struct {
 	// WireGuardPrivateKey and LinkPrivateKey are the same on every gateway.
 	WireGuardPrivateKey fleet.Key `json:"wireguard_private_key"`
 	LinkPrivateKey      fleet.Key `json:"link_private_key"`
+	// PreviousWireGuardPrivateKey, if set, serves the clients that a rotation has not reached yet.
+	PreviousWireGuardPrivateKey fleet.Key `json:"previous_wireguard_private_key,omitzero"`
 	// DeadGatewayTimeoutSeconds is how long a gateway is unreachable before its replicas are rebuilt elsewhere. 0 means 600.
 	DeadGatewayTimeoutSeconds uint32 `json:"dead_gateway_timeout_s,omitempty"`
 	// CertificateLifetimeSeconds is the lifetime of the lease certificates that this gateway signs. 0 means 30 days.

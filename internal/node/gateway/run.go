@@ -137,7 +137,8 @@ func (c *Core) startServices(config *Config, runtime *node.Runtime, onFatal func
 		return nil, fmt.Errorf("wireguard_listen_address: %w", err)
 	}
 	server, err := tunnel.NewServer(tunnel.ServerConfig{
-		PrivateKey: config.WireGuardPrivateKey, Registry: c.getCurrentRegistry, Clock: c.Clock, FloatingAddress: config.FloatingAddress,
+		PrivateKey: config.WireGuardPrivateKey, PreviousPrivateKey: config.PreviousWireGuardPrivateKey,
+		Registry: c.getCurrentRegistry, Clock: c.Clock, FloatingAddress: config.FloatingAddress,
 		ListenAddress: netip.AddrPortFrom(cmp.Or(tunnelAddress.AddrPort().Addr().Unmap(), netip.IPv4Unspecified()), uint16(tunnelAddress.Port)),
 	})
 	if err != nil {
@@ -153,8 +154,11 @@ func (c *Core) startServices(config *Config, runtime *node.Runtime, onFatal func
 	}
 	apiServer := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 		Gateway: config.Name, Shards: c.Shards, Control: c.Control, Monitor: c, Clock: c.Clock, Logger: runtime.Logger, RecoveryKey: config.getRecoveryKey(),
+		WireGuardPublicKey: pki.DerivePublicKey(config.WireGuardPrivateKey),
 		ReadCounters: func(ctx context.Context) (metrics.Set, error) {
-			return c.readCounters(ctx, customerEdge.GetCounters(), runtime.Transport.GetCounters())
+			edgeCounters := customerEdge.GetCounters()
+			edgeCounters.Totals["previous_key_sessions"] = server.CountPreviousKeySessions()
+			return c.readCounters(ctx, edgeCounters, runtime.Transport.GetCounters())
 		},
 	}), runtime.Identity.BuildAPITLSConfig())
 	go func() {

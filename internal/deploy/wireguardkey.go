@@ -1,0 +1,33 @@
+package deploy
+
+import (
+	"passvpn/internal/fleet"
+	"passvpn/internal/pki"
+)
+
+// StartWireGuardKeyRotation gives the gateways a new key beside their current one.
+// During a rotation it only writes their directories again, so that no key in use is lost.
+func (d *Directory) StartWireGuardKeyRotation() error {
+	if d.PreviousWireGuardPrivateKey == (fleet.Key{}) {
+		d.PreviousWireGuardPrivateKey, d.WireGuardPrivateKey = d.WireGuardPrivateKey, pki.GeneratePrivateKey()
+	}
+	return d.saveWireGuardKeys()
+}
+
+// FinishWireGuardKeyRotation removes the previous key from the gateways' directories.
+func (d *Directory) FinishWireGuardKeyRotation() error {
+	d.PreviousWireGuardPrivateKey = fleet.Key{}
+	return d.saveWireGuardKeys()
+}
+
+func (d *Directory) saveWireGuardKeys() error {
+	if err := d.Save(); err != nil {
+		return err
+	}
+	for _, record := range d.Records.Gateways {
+		if err := d.WriteNode(record.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
