@@ -61,6 +61,8 @@ type PlanRequest struct {
 type RollbackRequest struct {
 	Version         uint64 `json:"version"`
 	ExpectedVersion uint64 `json:"expected_version,omitempty"`
+	// IsCountOnly leaves the Changes of the response empty.
+	IsCountOnly bool `json:"is_count_only,omitempty"`
 }
 
 // PlanDiff describes a change of the plan. Version is the current version after the request.

@@ -24,6 +24,7 @@ func newPlanCommand() *cobra.Command {
 }
 
 func (s *session) readPlanFile(request *api.PlanRequest, options planfile.Options) error {
+	options.IsGroupedBySpacecraft = true
 	file, _, err := s.importPlan(options)
 	if err != nil {
 		return err
@@ -172,5 +173,5 @@ func rollbackPlan(s *session) error {
 	if err != nil {
 		return err
 	}
-	return s.printPlanChange(s.client.RollbackPlan(s.ctx, api.RollbackRequest{Version: version}))
+	return s.printPlanChange(s.client.RollbackPlan(s.ctx, api.RollbackRequest{Version: version, IsCountOnly: !s.isJSON}))
 }

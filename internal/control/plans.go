@@ -22,6 +22,8 @@ type PlanChange struct {
 	Horizon  fleet.Time
 	// PackedContacts, if set, is the encoding of Contacts.
 	PackedContacts []byte
+	// RollbackVersion, if not 0, is the retained version whose contacts and horizon replace the plan, without force.
+	RollbackVersion uint64
 	// ExpectedVersion, if not 0, must be the current version.
 	ExpectedVersion uint64
 	// IsForced allows a replacement to remove more than half of the contacts that have not ended.
@@ -46,6 +48,8 @@ type PlanResult struct {
 	Summary plan.Summary
 	// LiveCount counts the modified and removed contacts that were in progress.
 	AddedCount, ModifiedCount, RemovedCount, LiveCount int
+	// Preview, after a dry run, is the plan that the change would create.
+	Preview *plan.Plan `cbor:"-"`
 }
 
 // BuildResult returns the result of the change from its summary.
@@ -81,6 +85,13 @@ func (s *State) ResolvePlanChange(requestID string, change PlanChange, now fleet
 			summary = base.SummarizeDiff(plan.ComputeDiff(base, s.history.Plans[index]), now)
 		}
 		return Command{PlanRequestID: requestID}, change.BuildResult(0, summary, now), nil
+	}
+	if change.RollbackVersion != 0 {
+		retained, err := s.history.GetPlan(change.RollbackVersion)
+		if err != nil {
+			return Command{}, PlanResult{}, err
+		}
+		change.Contacts, change.Horizon, change.IsMerge, change.IsForced = retained.CopyContacts(), retained.GetHorizon(), false, true
 	}
 	command, summary, err := PreparePlanChange(s.view, change, now)
 	if err != nil {
@@ -143,6 +154,17 @@ func PreparePlanChange(view View, change PlanChange, now fleet.Time) (*PlanComma
 		}
 	}
 	return &PlanCommand{Diff: diff, Author: change.Author, Comment: change.Comment}, summary, nil
+}
+
+// PreviewPlanChange returns the result of a dry run.
+func PreviewPlanChange(view View, change PlanChange, now fleet.Time) (PlanResult, error) {
+	command, summary, err := PreparePlanChange(view, change, now)
+	if err != nil {
+		return PlanResult{}, err
+	}
+	result := change.BuildResult(view.Plan.GetVersion(), summary, now)
+	result.Preview, err = view.Plan.ApplyDiff(command.Diff)
+	return result, err
 }
 
 func checkVersion(subject string, expected, actual uint64) error {

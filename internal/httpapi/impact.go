@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"passvpn/api"
-	"passvpn/internal/control"
 	"passvpn/internal/fleet"
 	"passvpn/internal/plan"
 	"passvpn/internal/shard"
@@ -33,17 +32,9 @@ func forecastDelivery(contactPlan *plan.Plan, spacecraft string, stream *shard.B
 	return forecast
 }
 
-// listLateStreams returns the saved streams whose forecast change makes worse.
-func (r *request) listLateStreams(change control.PlanChange) ([]api.LateStream, error) {
+// listLateStreams returns the saved streams whose forecast is worse in the plan changed.
+func (r *request) listLateStreams(changed *plan.Plan) ([]api.LateStream, error) {
 	now := r.Clock.Now()
-	command, _, err := control.PreparePlanChange(control.View{Registry: r.registry, Plan: r.plan}, change, now)
-	if err != nil || command == nil {
-		return nil, err
-	}
-	changed, err := r.plan.ApplyDiff(command.Diff)
-	if err != nil {
-		return nil, err
-	}
 	backlog, err := r.Shards.ListBacklog(r.ctx)
 	if err != nil {
 		return nil, fmt.Errorf("check the deadlines of saved streams: %w", err)

@@ -91,9 +91,10 @@ func (r *request) changePlan(isDryRun bool) (any, error) {
 	if change.Contacts, err = ParseContacts(body.Contacts); err != nil {
 		return nil, err
 	}
-	diff, err := r.buildPlanDiff(r.Control.ChangePlan(r.ctx, r.buildRequestID(), change))
+	result, err := r.Control.ChangePlan(r.ctx, r.buildRequestID(), change)
+	diff, err := r.buildPlanDiff(result, err)
 	if err == nil && isDryRun {
-		diff.LateStreams, err = r.listLateStreams(change)
+		diff.LateStreams, err = r.listLateStreams(result.Preview)
 	}
 	return diff, err
 }
@@ -103,7 +104,7 @@ func (r *request) rollbackPlan() (any, error) {
 	if err := r.decodeBody(&body, maxBodyBytes); err != nil {
 		return nil, err
 	}
-	options := control.PlanChange{ExpectedVersion: body.ExpectedVersion, Author: r.account.Name}
+	options := control.PlanChange{ExpectedVersion: body.ExpectedVersion, IsCountOnly: body.IsCountOnly, Author: r.account.Name}
 	return r.buildPlanDiff(r.Control.RollbackPlan(r.ctx, r.buildRequestID(), body.Version, options))
 }
 

@@ -57,13 +57,23 @@ func ComputeDiff(base, target *Plan) Diff {
 func ComputeStationDiff(base, target *Plan, station string) Diff {
 	diff := Diff{BaseVersion: base.version, Version: target.version, Horizon: target.horizon}
 	removed, added := findDifferences(base.byStation[station].listAll(), target.byStation[station].listAll())
-	removedByName, addedByName := groupContacts(removed, getSpacecraftName), groupContacts(added, getSpacecraftName)
-	for name, contacts := range removedByName {
-		diff.addChange(name, contacts, addedByName[name])
-		delete(addedByName, name)
+	indexes := make(map[string]int, max(len(removed), len(added)))
+	diff.Changes = slices.Grow(diff.Changes, max(len(removed), len(added)))
+	getChange := func(spacecraft string) *SpacecraftDiff {
+		index, isListed := indexes[spacecraft]
+		if !isListed {
+			index = len(diff.Changes)
+			diff.Changes, indexes[spacecraft] = append(diff.Changes, SpacecraftDiff{Spacecraft: spacecraft}), index
+		}
+		return &diff.Changes[index]
 	}
-	for name, contacts := range addedByName {
-		diff.addChange(name, nil, contacts)
+	for _, contact := range removed {
+		change := getChange(contact.Spacecraft)
+		change.Removed = append(change.Removed, contact.ID)
+	}
+	for _, contact := range added {
+		change := getChange(contact.Spacecraft)
+		change.Added = append(change.Added, contact)
 	}
 	diff.sortChanges()
 	return diff
@@ -85,12 +95,12 @@ func (d *Diff) sortChanges() {
 	slices.SortFunc(d.Changes, func(a, b SpacecraftDiff) int { return strings.Compare(a.Spacecraft, b.Spacecraft) })
 }
 
-func indexByID(contacts []*fleet.Contact) map[fleet.ContactID]*fleet.Contact {
-	byID := make(map[fleet.ContactID]*fleet.Contact, len(contacts))
+// indexByID replaces the content of byID.
+func indexByID(byID map[fleet.ContactID]*fleet.Contact, contacts []*fleet.Contact) {
+	clear(byID)
 	for _, contact := range contacts {
 		byID[contact.ID] = contact
 	}
-	return byID
 }
 
 // findDifferences returns the contacts of each sorted list that have no equal in the other.
@@ -114,24 +124,24 @@ func (p *Plan) ApplyDiff(diff Diff) (*Plan, error) {
 	if diff.BaseVersion != p.version {
 		return nil, fmt.Errorf("%w: the change is based on version %d, but the plan is at version %d", ErrVersionMismatch, diff.BaseVersion, p.version)
 	}
+	next := &Plan{version: diff.Version, horizon: diff.Horizon, contactCount: p.contactCount, bySpacecraft: cloneIndex(p.bySpacecraft)}
+	byID, stations := map[fleet.ContactID]*fleet.Contact{}, stationChanges{}
 	var removed, added []*fleet.Contact
-	byID := map[fleet.ContactID]*fleet.Contact{}
 	for index, change := range diff.Changes {
 		if index > 0 && change.Spacecraft <= diff.Changes[index-1].Spacecraft {
 			return nil, fmt.Errorf("%w: changes of spacecraft %q are out of order", ErrInvalid, change.Spacecraft)
 		}
-		clear(byID)
-		for _, contact := range p.bySpacecraft[change.Spacecraft].listAll() {
-			byID[contact.ID] = contact
-		}
+		existing := p.bySpacecraft[change.Spacecraft].listAll()
+		indexByID(byID, existing)
+		removed, added = removed[:0], append(added[:0], change.Added...)
 		for _, id := range change.Removed {
-			if byID[id] == nil {
+			contact := byID[id]
+			if contact == nil {
 				return nil, fmt.Errorf("%w: spacecraft %q has no contact %q to remove", ErrInvalid, change.Spacecraft, id)
 			}
-			removed = append(removed, byID[id])
-			delete(byID, id)
+			removed, byID[id] = append(removed, contact), nil
 		}
-		for _, contact := range change.Added {
+		for _, contact := range added {
 			if err := ValidateContact(contact); err != nil {
 				return nil, fmt.Errorf("%w: contact %q: %w", ErrInvalid, contact.ID, err)
 			}
@@ -139,10 +149,11 @@ func (p *Plan) ApplyDiff(diff Diff) (*Plan, error) {
 				return nil, fmt.Errorf("%w: contact %q already exists", ErrInvalid, contact.ID)
 			}
 		}
-		added = append(added, change.Added...)
+		next.contactCount += len(added) - len(removed)
+		setTimeline(next.bySpacecraft, change.Spacecraft, newSpacecraftTimeline(mergeSorted(existing, sortContacts(removed), sortContacts(added))))
+		stations.addChanges(removed, added)
 	}
-	next := p.replaceContacts(removed, added)
-	next.version, next.horizon = diff.Version, diff.Horizon
+	next.byStation = stations.updateIndex(p.byStation)
 	return next, nil
 }
 
@@ -157,7 +168,7 @@ type Modification struct{ Before, After *fleet.Contact }
 
 // SummarizeDiff describes a diff whose base is p. It omits removed contacts that ended more than Retention before now.
 func (p *Plan) SummarizeDiff(diff Diff, now fleet.Time) Summary {
-	var summary Summary
+	summary := Summary{Modified: slices.Grow([]Modification(nil), min(p.contactCount, diff.CountChanges()/2))}
 	// pairContacts removes from removed the contacts that have the ID of an added one.
 	pairContacts := func(removed map[fleet.ContactID]*fleet.Contact, added []*fleet.Contact) {
 		for _, contact := range added {
@@ -170,9 +181,9 @@ func (p *Plan) SummarizeDiff(diff Diff, now fleet.Time) Summary {
 		}
 	}
 	// Pairing within each spacecraft first keeps the maps small.
-	unpaired := map[fleet.ContactID]*fleet.Contact{}
+	byID, unpaired := map[fleet.ContactID]*fleet.Contact{}, map[fleet.ContactID]*fleet.Contact{}
 	for _, change := range diff.Changes {
-		byID := indexByID(p.bySpacecraft[change.Spacecraft].listAll())
+		indexByID(byID, p.bySpacecraft[change.Spacecraft].listAll())
 		pairContacts(byID, change.Added)
 		for _, id := range change.Removed {
 			if contact := byID[id]; contact != nil {

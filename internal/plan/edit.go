@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -34,30 +36,29 @@ func (p *Plan) PrepareEdit(edit Edit) (Diff, Summary, error) {
 	if edit.Horizon < 0 || edit.Horizon > maxContactTime {
 		return Diff{}, Summary{}, fmt.Errorf("%w: horizon %s is outside the years 1970 to 2200", ErrInvalid, edit.Horizon)
 	}
-	contacts, err := normalizeContacts(edit.Contacts)
+	normalized, err := normalizeRows(edit.Contacts)
 	if err != nil {
 		return Diff{}, Summary{}, err
 	}
-	var statedIDs []fleet.ContactID
-	for _, contact := range contacts {
-		if edit.IsMerge && contact.ID != "" {
-			statedIDs = append(statedIDs, contact.ID)
-		}
+	targets := make(map[string][]*fleet.Contact, len(normalized.bySpacecraft))
+	var unassigned []*fleet.Contact
+	for _, contacts := range normalized.bySpacecraft {
+		name := contacts[0].Spacecraft
+		targets[name], unassigned = contacts, p.bySpacecraft[name].inheritIDs(contacts, normalized.byStatedID, unassigned)
 	}
-	p.assignIDs(contacts)
+	p.generateIDs(unassigned, normalized.byStatedID)
 	horizon := edit.Horizon
 	if horizon == 0 {
 		if edit.IsMerge {
 			horizon = p.horizon
 		}
-		for _, contact := range contacts {
-			horizon = max(horizon, contact.End)
+		for index := range normalized.contacts {
+			horizon = max(horizon, normalized.contacts[index].End)
 		}
 	}
 	diff := Diff{BaseVersion: p.version, Version: p.version + 1, Horizon: horizon}
-	targets := groupContacts(contacts, getSpacecraftName)
 	if edit.IsMerge {
-		p.addKeptContacts(targets, statedIDs, edit.Now)
+		p.addKeptContacts(targets, slices.Collect(maps.Keys(normalized.byStatedID)), edit.Now)
 	} else {
 		for name := range p.bySpacecraft {
 			if targets[name] == nil {
@@ -65,81 +66,86 @@ func (p *Plan) PrepareEdit(edit Edit) (Diff, Summary, error) {
 			}
 		}
 	}
-	for name, target := range targets {
-		target = slices.DeleteFunc(target, func(contact *fleet.Contact) bool { return isPrunable(contact, edit.Now) })
+	for _, name := range slices.Sorted(maps.Keys(targets)) {
+		target := slices.DeleteFunc(targets[name], func(contact *fleet.Contact) bool { return isPrunable(contact, edit.Now) })
 		diff.addChange(name, p.bySpacecraft[name].listAll(), sortContacts(target))
 	}
-	diff.sortChanges()
 	return diff, p.SummarizeDiff(diff, edit.Now), nil
 }
 
 func isPrunable(contact *fleet.Contact, now fleet.Time) bool { return contact.End.Add(Retention) < now }
 
-// appendOverlapping appends the existing contacts of the same link that overlap contact.
-func (p *Plan) appendOverlapping(overlapping []*fleet.Contact, contact *fleet.Contact) []*fleet.Contact {
-	for _, other := range p.bySpacecraft[contact.Spacecraft].listCandidates(contact.Start) {
-		if other.Start >= contact.End {
-			break
-		}
-		if other.End > contact.Start && other.Station == contact.Station {
-			overlapping = append(overlapping, other)
+// iterateOverlapping yields the contacts of the same station that overlap contact, with their indexes.
+func (t *timeline) iterateOverlapping(contact *fleet.Contact) iter.Seq2[int, *fleet.Contact] {
+	return func(yield func(int, *fleet.Contact) bool) {
+		contacts := t.listAll()
+		for index := len(contacts) - len(t.listCandidates(contact.Start)); index < len(contacts) && contacts[index].Start < contact.End; index++ {
+			if other := contacts[index]; other.End > contact.Start && other.Station == contact.Station && !yield(index, other) {
+				return
+			}
 		}
 	}
-	return overlapping
 }
 
 // addKeptContacts adds to targets the existing contacts that a merge keeps, for each spacecraft that it affects.
 func (p *Plan) addKeptContacts(targets map[string][]*fleet.Contact, statedIDs []fleet.ContactID, now fleet.Time) {
-	namedBySpacecraft := groupContacts(p.findContacts(statedIDs), getSpacecraftName)
+	namedBySpacecraft := groupBySpacecraft(p.findContacts(statedIDs))
 	for name, line := range p.bySpacecraft {
 		superseded := namedBySpacecraft[name]
 		if targets[name] == nil && superseded == nil && line.countEndedContacts(now.Add(-Retention)) == 0 {
 			continue
 		}
+		superseded = slices.Grow(superseded, len(targets[name]))
 		for _, contact := range targets[name] {
-			superseded = p.appendOverlapping(superseded, contact)
+			for _, other := range line.iterateOverlapping(contact) {
+				superseded = append(superseded, other)
+			}
 		}
 		targets[name] = mergeSorted(line.contacts, slices.Compact(sortContacts(superseded)), sortContacts(targets[name]))
 	}
 }
 
-// assignIDs gives each contact without an ID that of the existing contact that it overlaps most, or else an unused one.
-func (p *Plan) assignIDs(contacts []*fleet.Contact) {
-	isAssigned := make(map[fleet.ContactID]bool, len(contacts))
-	var unassigned, overlapping []*fleet.Contact
+// inheritIDs gives each of a spacecraft's contacts without an ID that of the existing
+// contact that it overlaps most. It appends those that get none to unassigned.
+func (t *timeline) inheritIDs(contacts []*fleet.Contact, byStatedID map[fleet.ContactID]*fleet.Contact, unassigned []*fleet.Contact) []*fleet.Contact {
+	isInherited := make([]bool, len(t.listAll()))
 	for _, contact := range contacts {
-		if contact.ID == "" {
-			unassigned = append(unassigned, contact)
-		} else {
-			isAssigned[contact.ID] = true
+		if contact.ID != "" {
+			continue
 		}
-	}
-	for _, contact := range unassigned {
-		var maxOverlap fleet.Time
-		overlapping = p.appendOverlapping(overlapping[:0], contact)
-		for _, other := range overlapping {
-			if overlap := min(contact.End, other.End) - max(contact.Start, other.Start); overlap > maxOverlap && !isAssigned[other.ID] {
-				contact.ID, maxOverlap = other.ID, overlap
+		bestIndex, maxOverlap := -1, fleet.Time(0)
+		for index, other := range t.iterateOverlapping(contact) {
+			overlap := min(contact.End, other.End) - max(contact.Start, other.Start)
+			if overlap > maxOverlap && !isInherited[index] && byStatedID[other.ID] == nil {
+				bestIndex, maxOverlap = index, overlap
 			}
 		}
-		isAssigned[contact.ID] = true
-	}
-	for attempt := 0; ; attempt++ {
-		if unassigned = slices.DeleteFunc(unassigned, func(contact *fleet.Contact) bool { return contact.ID != "" }); len(unassigned) == 0 {
-			return
+		if bestIndex < 0 {
+			unassigned = append(unassigned, contact)
+		} else {
+			contact.ID, isInherited[bestIndex] = t.contacts[bestIndex].ID, true
 		}
+	}
+	return unassigned
+}
+
+// generateIDs gives each contact an ID that is neither in the plan nor stated.
+func (p *Plan) generateIDs(unassigned []*fleet.Contact, byStatedID map[fleet.ContactID]*fleet.Contact) {
+	isUsed := make(map[fleet.ContactID]bool, len(unassigned))
+	for attempt := 0; len(unassigned) > 0; attempt++ {
 		ids := make([]fleet.ContactID, len(unassigned))
 		for index, contact := range unassigned {
 			ids[index] = generateID(contact, attempt)
 		}
 		for _, existing := range p.findContacts(ids) {
-			isAssigned[existing.ID] = true
+			isUsed[existing.ID] = true
 		}
 		for index, id := range ids {
-			if !isAssigned[id] {
-				unassigned[index].ID, isAssigned[id] = id, true
+			if !isUsed[id] && byStatedID[id] == nil {
+				unassigned[index].ID, isUsed[id] = id, true
 			}
 		}
+		unassigned = slices.DeleteFunc(unassigned, func(contact *fleet.Contact) bool { return contact.ID != "" })
 	}
 }
 

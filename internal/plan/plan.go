@@ -90,6 +90,15 @@ func (p *Plan) ListContacts(from, to fleet.Time) []*fleet.Contact {
 	return sortContacts(contacts)
 }
 
+// CopyContacts returns all contacts grouped by spacecraft. They share their Rates with the plan.
+func (p *Plan) CopyContacts() []fleet.Contact {
+	contacts := make([]fleet.Contact, 0, p.contactCount)
+	for _, name := range p.ListSpacecraftNames() {
+		contacts = appendCopies(contacts, p.bySpacecraft[name].contacts)
+	}
+	return contacts
+}
+
 // ListSpacecraftContacts is ListContacts for one spacecraft.
 func (p *Plan) ListSpacecraftContacts(spacecraft string, from, to fleet.Time) []*fleet.Contact {
 	return p.bySpacecraft[spacecraft].listRange(from, to)
@@ -147,50 +156,12 @@ func (t *timeline) listRange(from, to fleet.Time) []*fleet.Contact {
 	return contacts
 }
 
-// replaceContacts returns a plan without version and horizon. It rebuilds only the affected timelines.
-func (p *Plan) replaceContacts(removed, added []*fleet.Contact) *Plan {
-	return &Plan{
-		contactCount: p.contactCount - len(removed) + len(added),
-		bySpacecraft: updateIndex(p.bySpacecraft, removed, added, getSpacecraftName, true),
-		byStation:    updateIndex(p.byStation, removed, added, getStationName, false),
-	}
-}
-
-func getSpacecraftName(contact *fleet.Contact) string { return contact.Spacecraft }
-func getStationName(contact *fleet.Contact) string    { return contact.Station }
-
-func groupContacts(contacts []*fleet.Contact, getKey func(*fleet.Contact) string) map[string][]*fleet.Contact {
+func groupBySpacecraft(contacts []*fleet.Contact) map[string][]*fleet.Contact {
 	groups := map[string][]*fleet.Contact{}
 	for _, contact := range contacts {
-		key := getKey(contact)
-		groups[key] = append(groups[key], contact)
+		groups[contact.Spacecraft] = append(groups[contact.Spacecraft], contact)
 	}
 	return groups
-}
-
-func updateIndex(index map[string]*timeline, removed, added []*fleet.Contact, getKey func(*fleet.Contact) string, hasIDHashes bool) map[string]*timeline {
-	updated := maps.Clone(index)
-	if updated == nil {
-		updated = map[string]*timeline{}
-	}
-	removedByKey, addedByKey := groupContacts(removed, getKey), groupContacts(added, getKey)
-	for key := range removedByKey {
-		if _, isListed := addedByKey[key]; !isListed {
-			addedByKey[key] = nil
-		}
-	}
-	for key, contacts := range addedByKey {
-		line := &timeline{contacts: mergeSorted(index[key].listAll(), sortContacts(removedByKey[key]), sortContacts(contacts))}
-		for _, contact := range line.contacts {
-			if line.maxDuration = max(line.maxDuration, contact.End.Sub(contact.Start)); hasIDHashes {
-				line.idHashes = append(line.idHashes, hashID(contact.ID))
-			}
-		}
-		if updated[key] = line; len(line.contacts) == 0 {
-			delete(updated, key)
-		}
-	}
-	return updated
 }
 
 // mergeSorted returns existing without its subset removed, and with added. All are ordered by compareContacts.
@@ -211,28 +182,35 @@ func mergeSorted(existing, removed, added []*fleet.Contact) []*fleet.Contact {
 
 func sortContacts(contacts []*fleet.Contact) []*fleet.Contact {
 	if !slices.IsSortedFunc(contacts, compareContacts) {
-		sortByContact(contacts, func(contact *fleet.Contact) *fleet.Contact { return contact })
+		sortByContact(contacts, getSameContact)
 	}
 	return contacts
 }
 
-// sortByContact orders values in place by compareContacts. It copies
-// the start times, because following each pointer misses the cache.
-func sortByContact[T any](values []T, getContact func(T) *fleet.Contact) {
-	type entry struct {
-		start fleet.Time
-		value T
-	}
-	entries := make([]entry, len(values))
-	for index, value := range values {
-		entries[index] = entry{getContact(value).Start, value}
-	}
-	slices.SortFunc(entries, func(a, b entry) int {
+// sortEntry has a copy of its contact's start time, because following each pointer misses the cache.
+type sortEntry[T any] struct {
+	start fleet.Time
+	value T
+}
+
+func sortEntries[T any](entries []sortEntry[T], getContact func(T) *fleet.Contact) {
+	slices.SortFunc(entries, func(a, b sortEntry[T]) int {
 		if a.start != b.start {
 			return cmp.Compare(a.start, b.start)
 		}
 		return compareContacts(getContact(a.value), getContact(b.value))
 	})
+}
+
+func getSameContact(contact *fleet.Contact) *fleet.Contact { return contact }
+
+// sortByContact orders values in place by compareContacts.
+func sortByContact[T any](values []T, getContact func(T) *fleet.Contact) {
+	entries := make([]sortEntry[T], len(values))
+	for index, value := range values {
+		entries[index] = sortEntry[T]{getContact(value).Start, value}
+	}
+	sortEntries(entries, getContact)
 	for index := range entries {
 		values[index] = entries[index].value
 	}
@@ -264,7 +242,8 @@ func (p *Plan) findContacts(ids []fleet.ContactID) (found []*fleet.Contact) {
 			}
 		}
 	}
-	byID := indexByID(candidates)
+	byID := make(map[fleet.ContactID]*fleet.Contact, len(candidates))
+	indexByID(byID, candidates)
 	for _, id := range ids {
 		if contact := byID[id]; contact != nil {
 			found = append(found, contact)

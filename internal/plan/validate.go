@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -89,101 +88,4 @@ func isVisibleASCII(text string) bool {
 		}
 	}
 	return true
-}
-
-// Normalize validates rows, merges adjacent rows of one link unless their IDs
-// differ, and sorts the result by start time. It generates no IDs.
-func Normalize(rows []fleet.Contact) ([]fleet.Contact, error) {
-	normalized, err := normalizeContacts(rows)
-	if err != nil {
-		return nil, err
-	}
-	sortContacts(normalized)
-	contacts := make([]fleet.Contact, len(normalized))
-	for index, contact := range normalized {
-		contacts[index] = *contact
-	}
-	return contacts, nil
-}
-
-// normalizeContacts returns copies, grouped by link and then ordered by start time.
-func normalizeContacts(rows []fleet.Contact) ([]*fleet.Contact, error) {
-	for index := range rows {
-		if err := ValidateContact(&rows[index]); err != nil {
-			return nil, &ContactError{index, err}
-		}
-	}
-	contacts := make([]*fleet.Contact, 0, len(rows))
-	byID := map[fleet.ContactID]*fleet.Contact{}
-	var current *fleet.Contact
-	for _, index := range sortRowsByLink(rows) {
-		row := rows[index]
-		isSameLink := current != nil && current.Spacecraft == row.Spacecraft && current.Station == row.Station
-		if isSameLink && row.Start < current.End {
-			return nil, &ContactError{index, fmt.Errorf("the contact of %s and %s at %s overlaps their contact from %s to %s",
-				row.Station, row.Spacecraft, row.Start, current.Start, current.End)}
-		}
-		if !isSameLink || row.Start > current.End || row.ID != "" && current.ID != "" && row.ID != current.ID {
-			current = &fleet.Contact{Station: row.Station, Spacecraft: row.Spacecraft, Start: row.Start}
-			contacts = append(contacts, current)
-		}
-		current.End = row.End
-		current.Rates = appendSegments(current.Rates, row.Rates)
-		if row.ID == "" {
-			continue
-		}
-		if other := byID[row.ID]; other != nil && other != current {
-			return nil, &ContactError{index, fmt.Errorf("id %q is also the ID of the contact of %s and %s at %s",
-				row.ID, other.Station, other.Spacecraft, other.Start)}
-		}
-		current.ID, byID[row.ID] = row.ID, current
-	}
-	return contacts, nil
-}
-
-// sortRowsByLink returns the indexes of rows, grouped by spacecraft and station, and ordered by start time within a link.
-func sortRowsByLink(rows []fleet.Contact) []int {
-	type entry struct {
-		start               fleet.Time
-		stationIndex, index int32
-	}
-	assignIndex := func(indexes map[string]int, name string) int {
-		index, isKnown := indexes[name]
-		if !isKnown {
-			index = len(indexes)
-			indexes[name] = index
-		}
-		return index
-	}
-	var groups [][]entry
-	spacecraftIndexes, stationIndexes := map[string]int{}, map[string]int{}
-	for index := range rows {
-		row := &rows[index]
-		groupIndex := assignIndex(spacecraftIndexes, row.Spacecraft)
-		if groupIndex == len(groups) {
-			groups = append(groups, nil)
-		}
-		groups[groupIndex] = append(groups[groupIndex], entry{row.Start, int32(assignIndex(stationIndexes, row.Station)), int32(index)})
-	}
-	order := make([]int, 0, len(rows))
-	for _, group := range groups {
-		slices.SortFunc(group, func(a, b entry) int {
-			return cmp.Or(int(a.stationIndex-b.stationIndex), cmp.Compare(a.start, b.start), int(a.index-b.index))
-		})
-		for _, sorted := range group {
-			order = append(order, int(sorted.index))
-		}
-	}
-	return order
-}
-
-// appendSegments appends the segments that change a rate.
-func appendSegments(rates, segments []fleet.RateSegment) []fleet.RateSegment {
-	for _, segment := range segments {
-		last := len(rates) - 1
-		if last < 0 || rates[last].UplinkBPS != segment.UplinkBPS || rates[last].DownlinkBPS != segment.DownlinkBPS {
-			rates = append(rates, segment)
-		}
-	}
-	return rates
 }

@@ -16,7 +16,7 @@ func BenchmarkImportLargePlan(b *testing.B) {
 		text = fmt.Appendf(text, "gs-%d,sat-%d,%s,%s,2000000,50000000\n", index%239, index%3000, start, start.Add(7*time.Minute))
 	}
 	for b.Loop() {
-		if _, _, err := ImportPlan(bytes.NewReader(text), Options{}); err != nil {
+		if _, _, err := ImportPlan(bytes.NewReader(text), Options{IsGroupedBySpacecraft: true}); err != nil {
 			b.Fatal(err)
 		}
 	}

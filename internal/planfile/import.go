@@ -33,6 +33,8 @@ type Options struct {
 	MinConfidence float64
 	// MaxDuration, if not 0, is the duration above which an ION, HDTN or CCSDS contact is skipped.
 	MaxDuration time.Duration
+	// IsGroupedBySpacecraft omits the final sort by start time.
+	IsGroupedBySpacecraft bool
 }
 
 // Notice reports the records that were skipped, or read with an assumption, for one cause.
@@ -66,30 +68,37 @@ func ImportPlan(input io.Reader, options Options) (File, []Notice, error) {
 		return File{}, nil, fmt.Errorf("format is %q, expected one of %s", options.Format, strings.Join(ListFormats(), ", "))
 	}
 	im := &importer{Options: options}
-	parse := parsersByFormat[options.Format]
+	file, err := im.readFile(input)
+	if !options.IsGroupedBySpacecraft {
+		file.Contacts = plan.SortByStart(file.Contacts)
+	}
+	return file, im.notices, err
+}
+
+func (im *importer) readFile(input io.Reader) (File, error) {
+	parse := parsersByFormat[im.Format]
 	if parse == nil {
-		file, err := im.readNative(input)
-		return file, im.notices, err
+		return im.readNative(input)
 	}
 	text, err := table.ReadText(input)
 	if err != nil {
-		return File{}, nil, err
+		return File{}, err
 	}
 	if len(bytes.TrimSpace(text)) == 0 {
-		return File{}, nil, fmt.Errorf("line 1: the file is empty, expected the %s format", options.Format)
+		return File{}, fmt.Errorf("line 1: the file is empty, expected the %s format", im.Format)
 	}
 	if err := parse(im, text); err != nil {
-		return File{}, nil, err
+		return File{}, err
 	}
 	if err := im.pairLinks(); err != nil {
-		return File{}, nil, err
+		return File{}, err
 	}
 	contacts, err := im.builder.BuildContacts()
-	return File{Contacts: contacts}, im.notices, err
+	return File{Contacts: contacts}, err
 }
 
 func (im *importer) readNative(input io.Reader) (File, error) {
-	file, err := ReadPlan(input)
+	file, err := readNativeFile(input)
 	if err != nil || len(im.Stations)+len(im.Spacecraft)+len(im.NameMap) == 0 {
 		return file, err
 	}
@@ -100,7 +109,7 @@ func (im *importer) readNative(input io.Reader) (File, error) {
 			selected = append(selected, contact)
 		}
 	}
-	file.Contacts, err = plan.Normalize(selected)
+	file.Contacts, err = plan.NormalizeBySpacecraft(selected)
 	return file, err
 }
 

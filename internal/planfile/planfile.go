@@ -61,6 +61,11 @@ func ListRows(contacts []fleet.Contact) []Row {
 
 // ReadPlan reads JSON if the text begins with { or [, and CSV otherwise.
 func ReadPlan(input io.Reader) (File, error) {
+	file, _, err := ImportPlan(input, Options{})
+	return file, err
+}
+
+func readNativeFile(input io.Reader) (File, error) {
 	text, err := table.ReadText(input)
 	if err != nil {
 		return File{}, err
@@ -83,9 +88,9 @@ func (b *Builder) AddRow(line int, row Row) {
 	b.contacts, b.lines = append(b.contacts, row.ToContact()), append(b.lines, line)
 }
 
-// BuildContacts validates and merges the rows, as plan.Normalize does.
+// BuildContacts validates and merges the rows, as plan.NormalizeBySpacecraft does.
 func (b *Builder) BuildContacts() ([]fleet.Contact, error) {
-	contacts, err := plan.Normalize(b.contacts)
+	contacts, err := plan.NormalizeBySpacecraft(b.contacts)
 	if contactErr, isContactErr := errors.AsType[*plan.ContactError](err); isContactErr {
 		return nil, fmt.Errorf("line %d: %w", b.lines[contactErr.Index], contactErr.Cause)
 	}

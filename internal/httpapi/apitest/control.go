@@ -47,21 +47,24 @@ func (c *localControl) ChangeRegistry(_ context.Context, requestID string, chang
 }
 
 func (c *localControl) ChangePlan(_ context.Context, requestID string, change control.PlanChange) (control.PlanResult, error) {
-	command, summary, err := control.PreparePlanChange(c.GetView(), change, c.cluster.Now())
-	if err == nil && !change.IsDryRun {
-		_, err = c.applyCommand(control.Command{RequestID: requestID, Plan: command})
+	if change.IsDryRun {
+		return control.PreviewPlanChange(c.GetView(), change, c.cluster.Now())
 	}
-	return change.BuildResult(c.GetView().Plan.GetVersion(), summary, c.cluster.Now()), err
+	c.mutex.Lock()
+	command, result, err := c.state.ResolvePlanChange(requestID, change, c.cluster.Now())
+	c.mutex.Unlock()
+	if err != nil {
+		return result, err
+	}
+	applied, err := c.applyCommand(command)
+	result.Version = applied.PlanVersion
+	return result, err
 }
 
 func (c *localControl) RollbackPlan(ctx context.Context, requestID string, version uint64, change control.PlanChange) (control.PlanResult, error) {
-	retained, err := c.GetPlanVersion(ctx, cmp.Or(version, c.GetView().Plan.GetVersion()-1))
-	if err != nil {
+	change.RollbackVersion = cmp.Or(version, c.GetView().Plan.GetVersion()-1)
+	if _, err := c.GetPlanVersion(ctx, change.RollbackVersion); err != nil {
 		return control.PlanResult{}, err
-	}
-	change.IsForced = true
-	for _, contact := range retained.ListContacts(0, plan.MaxTime) {
-		change.Contacts = append(change.Contacts, *contact)
 	}
 	return c.ChangePlan(ctx, requestID, change)
 }

@@ -24,7 +24,7 @@ const callTimeout = 10 * time.Second
 // planChangeTimeout includes the wait behind other changes of the plan.
 const planChangeTimeout = 20 * time.Second
 
-// maxPlanChangeBytes, about 500,000 contacts, keeps a request and its summary within transport.MaxMessageBytes.
+// maxPlanChangeBytes keeps a request and its summary within transport.MaxMessageBytes.
 const maxPlanChangeBytes = 24 << 20
 
 // catchUpTimeout bounds the wait for this gateway's view to include a committed change.
@@ -65,14 +65,8 @@ func (s *Service) ChangePlan(ctx context.Context, requestID string, change contr
 	if len(options.Payload) > maxPlanChangeBytes {
 		return result, fmt.Errorf("%w: the encoded change has %d bytes, expected at most %d", control.ErrInvalid, len(options.Payload), maxPlanChangeBytes)
 	}
-	var encodedResult []byte
-	reply, err := loop.Await(ctx, s.config.Loop, func(done func(response, error)) func() {
-		return changePlanMethod.Call(s.config.Router, fleet.ControlGroup, cmp.Or(requestID, rand.Text()), options, func(reply response, payload []byte, err error) {
-			encodedResult = slices.Clone(payload)
-			done(reply, err)
-		})
-	})
-	if err := reply.getError(err); err != nil {
+	reply, encodedResult, err := invokeMethod(ctx, s, changePlanMethod, cmp.Or(requestID, rand.Text()), options)
+	if err != nil {
 		return result, err
 	}
 	s.waitForResult(ctx, reply.Result)
@@ -86,14 +80,12 @@ func (s *Service) previewPlanChange(ctx context.Context, change control.PlanChan
 	if err != nil {
 		return control.PlanResult{}, err
 	}
-	now := s.config.Clock.Now()
-	_, summary, err := control.PreparePlanChange(view, change, now)
-	return change.BuildResult(view.Plan.GetVersion(), summary, now), err
+	return control.PreviewPlanChange(view, change, s.config.Clock.Now())
 }
 
 // RollbackPlan commits the contacts and horizon of a retained version as a new
 // version. Version 0 means the one before the current one. Of options it reads
-// ExpectedVersion, IsDryRun, Author and Comment; a rollback needs no force.
+// ExpectedVersion, IsCountOnly, Author and Comment; a rollback needs no force.
 func (s *Service) RollbackPlan(ctx context.Context, requestID string, version uint64, options control.PlanChange) (control.PlanResult, error) {
 	if version == 0 {
 		barrier, err := s.commitCommand(ctx, control.Command{})
@@ -105,41 +97,37 @@ func (s *Service) RollbackPlan(ctx context.Context, requestID string, version ui
 		}
 		version, options.ExpectedVersion = barrier.PlanVersion-1, cmp.Or(options.ExpectedVersion, barrier.PlanVersion)
 	}
-	retained, err := s.GetPlanVersion(ctx, version)
-	if err != nil {
-		return control.PlanResult{}, err
-	}
-	options.Contacts, options.Horizon, options.IsMerge, options.IsForced = nil, retained.GetHorizon(), false, true
-	options.Comment = cmp.Or(options.Comment, fmt.Sprintf("rollback to version %d", version))
-	for _, contact := range retained.ListContacts(0, plan.MaxTime) {
-		options.Contacts = append(options.Contacts, *contact)
-	}
+	options.RollbackVersion, options.Comment = version, cmp.Or(options.Comment, fmt.Sprintf("rollback to version %d", version))
 	return s.ChangePlan(ctx, requestID, options)
 }
 
 // ListPlanVersions returns the retained plan versions, oldest first.
 func (s *Service) ListPlanVersions(ctx context.Context) ([]control.PlanVersion, error) {
-	reply, err := s.fetchHistory(ctx, 0)
+	reply, _, err := invokeMethod(ctx, s, historyMethod, 0, rpc.Options{Timeout: callTimeout})
 	return reply.Versions, err
 }
 
 // GetPlanVersion returns a retained version of the plan.
 func (s *Service) GetPlanVersion(ctx context.Context, version uint64) (*plan.Plan, error) {
-	reply, err := s.fetchHistory(ctx, version)
+	if version == 0 {
+		return nil, fmt.Errorf("%w: plan version 0; versions start at 1", control.ErrNotFound)
+	}
+	_, encodedDiff, err := invokeMethod(ctx, s, historyMethod, version, rpc.Options{Timeout: callTimeout})
 	if err != nil {
 		return nil, err
 	}
-	if reply.Plan == nil {
-		return nil, fmt.Errorf("%w: plan version %d; versions start at 1", control.ErrNotFound, version)
+	var diff plan.Diff
+	if _, err := wire.Decode(encodedDiff, &diff); err != nil {
+		return nil, fmt.Errorf("decode plan version %d: %w", version, err)
 	}
-	return (&plan.Plan{}).ApplyDiff(*reply.Plan)
+	return (&plan.Plan{}).ApplyDiff(diff)
 }
 
 func (s *Service) commitCommand(ctx context.Context, command control.Command) (control.Result, error) {
 	command.Time = s.config.Clock.Now()
 	options := rpc.Options{Payload: wire.Encode(command), Timeout: callTimeout}
-	reply, err := proposeMethod.Invoke(ctx, s.config.Router, fleet.ControlGroup, struct{}{}, options)
-	if err := reply.getError(err); err != nil {
+	reply, _, err := invokeMethod(ctx, s, proposeMethod, struct{}{}, options)
+	if err != nil {
 		return control.Result{}, err
 	}
 	s.waitForResult(ctx, reply.Result)
@@ -154,7 +142,16 @@ func (s *Service) waitForResult(ctx context.Context, result control.Result) {
 	}
 }
 
-func (s *Service) fetchHistory(ctx context.Context, version uint64) (response, error) {
-	reply, err := historyMethod.Invoke(ctx, s.config.Router, fleet.ControlGroup, version, rpc.Options{Timeout: callTimeout})
-	return reply, reply.getError(err)
+// invokeMethod calls the control group's leader, and waits for the response and its payload.
+func invokeMethod[Request any](ctx context.Context, s *Service, method rpc.Method[Request, response], request Request, options rpc.Options) (response, []byte, error) {
+	type result struct {
+		reply   response
+		payload []byte
+	}
+	received, err := loop.Await(ctx, s.config.Loop, func(done func(result, error)) func() {
+		return method.Call(s.config.Router, fleet.ControlGroup, request, options, func(reply response, payload []byte, err error) {
+			done(result{reply, slices.Clone(payload)}, err)
+		})
+	})
+	return received.reply, received.payload, received.reply.getError(err)
 }

@@ -16,7 +16,8 @@ import (
 const (
 	// The payload of proposeMethod is an encoded control.Command, which the leader proposes without decoding it.
 	proposeMethod rpc.Method[struct{}, response] = "control.propose"
-	// historyMethod returns the contacts of the requested plan version, or for 0 the list of retained versions.
+	// historyMethod returns the list of retained versions for 0, or else that version as a plan.Diff in the payload,
+	// which both sides convert off the loop.
 	historyMethod rpc.Method[uint64, response] = "control.history"
 )
 
@@ -24,7 +25,6 @@ type response struct {
 	Result   control.Result
 	Error    *remoteError          `cbor:",omitempty"`
 	Versions []control.PlanVersion `cbor:",omitempty"`
-	Plan     *plan.Diff            `cbor:",omitempty"`
 }
 
 // remoteError is an error of package control in transit. Cause is the text of its sentinel.
@@ -195,18 +195,18 @@ func (s *Service) handlePropose(call *rpc.Incoming[struct{}, response]) {
 
 func (s *Service) handleHistory(call *rpc.Incoming[uint64, response]) {
 	var reply response
+	var payload []byte
 	history := s.machine.state.GetHistory()
-	s.config.Loop.RunInBackground(func() { reply = queryHistory(history, call.Request) }, func() { call.Reply(reply, nil) })
+	s.config.Loop.RunInBackground(func() { reply, payload = queryHistory(history, call.Request) }, func() { call.Reply(reply, payload) })
 }
 
-func queryHistory(history control.History, version uint64) response {
+func queryHistory(history control.History, version uint64) (response, []byte) {
 	if version == 0 {
-		return response{Versions: history.Versions}
+		return response{Versions: history.Versions}, nil
 	}
 	retained, err := history.GetPlan(version)
 	if err != nil {
-		return response{Error: newRemoteError(err)}
+		return response{Error: newRemoteError(err)}, nil
 	}
-	diff := plan.ComputeDiff(&plan.Plan{}, retained)
-	return response{Plan: &diff}
+	return response{}, wire.Encode(plan.ComputeDiff(&plan.Plan{}, retained))
 }

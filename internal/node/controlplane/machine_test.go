@@ -71,7 +71,7 @@ func TestFragmentsSurviveSnapshotsAndAbandonment(t *testing.T) {
 		}
 		return entries
 	}
-	for _, entry := range append(buildEntries(9000)[:2], buildEntries(8000)...) {
+	for _, entry := range append(buildEntries(13_000)[:2], buildEntries(12_000)...) {
 		cluster.checkStation(100, true)
 		cluster.leader.machine.Apply(replication.Entry{Command: entry})
 		cluster.leader.machine.Apply(replication.Entry{Command: wire.Encode(control.Command{})})
@@ -80,12 +80,12 @@ func TestFragmentsSurviveSnapshotsAndAbandonment(t *testing.T) {
 		}
 		cluster.RunFor(time.Second)
 	}
-	cluster.checkStation(4000, true)
-	options := rpc.Options{Payload: wire.Encode(control.PlanChange{Contacts: newContacts(0, 16_000)})}
+	cluster.checkStation(6000, true)
+	options := rpc.Options{Payload: wire.Encode(control.PlanChange{Contacts: newContacts(0, 24_000)})}
 	var actual response
 	changePlanMethod.Call(cluster.leader.config.Router, fleet.ControlGroup, "next", options, func(reply response, _ []byte, _ error) { actual = reply })
 	if cluster.RunFor(time.Second); actual.Result.PlanVersion != 3 {
 		t.Errorf("response = %+v, expected plan version 3", actual)
 	}
-	cluster.checkStation(8000, true)
+	cluster.checkStation(12_000, true)
 }
