@@ -130,68 +130,47 @@ func appendAddress(buffer []byte, address netip.AddrPort) []byte {
 }
 
 // chunkReader returns zeros after the first error.
-type chunkReader struct {
-	rest      []byte
-	hasFailed bool
-}
+type chunkReader struct{ wire.Reader }
 
-func (r *chunkReader) readVarint(limit uint64) uint64 {
-	value, length := binary.Uvarint(r.rest)
-	if length <= 0 || value > limit {
-		r.rest, r.hasFailed = nil, true
-		return 0
-	}
-	r.rest = r.rest[length:]
-	return value
-}
-
-func (r *chunkReader) readBytes(length uint64) []byte {
-	if length > uint64(len(r.rest)) {
-		r.rest, r.hasFailed = nil, true
-		return make([]byte, length)
-	}
-	data := r.rest[:length:length]
-	r.rest = r.rest[length:]
-	return data
-}
+func (r *chunkReader) readRemainder() []byte { return r.ReadFixedBytes(r.CountUnreadBytes()) }
 
 func (r *chunkReader) readMilliseconds() time.Duration {
-	return time.Duration(r.readVarint(maxOffset/uint64(time.Millisecond))) * time.Millisecond
+	return time.Duration(r.ReadVarint(maxOffset/uint64(time.Millisecond))) * time.Millisecond
 }
 
 func (r *chunkReader) readAddress() netip.AddrPort {
-	data := r.readBytes(6)
+	data := r.ReadFixedBytes(6)
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(data)), binary.BigEndian.Uint16(data[4:]))
 }
 
 func (r *chunkReader) readAck() *acknowledgement {
-	ack := &acknowledgement{delay: r.readMilliseconds(), ranges: make([]numberRange, r.readVarint(maxAckRanges))}
-	r.hasFailed = r.hasFailed || len(ack.ranges) == 0
-	position := r.readVarint(maxOffset)
+	ack := &acknowledgement{delay: r.readMilliseconds(), ranges: make([]numberRange, r.ReadVarint(maxAckRanges))}
+	r.RejectIf(len(ack.ranges) == 0)
+	position := r.ReadVarint(maxOffset)
 	for index := range ack.ranges {
 		if index > 0 {
-			position -= r.readVarint(position)
+			position -= r.ReadVarint(position)
 		}
-		ack.ranges[index] = numberRange{position - r.readVarint(position), position}
+		ack.ranges[index] = numberRange{position - r.ReadVarint(position), position}
 		position = ack.ranges[index].start
 	}
 	return ack
 }
 
 func (r *chunkReader) readReport() (*custody.Report, *specReference) {
-	report := &custody.Report{Number: r.readVarint(^uint64(0))}
+	report := &custody.Report{Number: r.ReadVarint(^uint64(0))}
 	var end, stop, heldUntil uint64
 	var isDelivered, hasSpec bool
 	numbers, flags := listReportFields(report, &end, &stop, &heldUntil, &isDelivered, &hasSpec)
-	mask := r.readVarint(1<<(2*len(numbers)) - 1)
+	mask := r.ReadVarint(1<<(2*len(numbers)) - 1)
 	for index := range numbers {
 		if mask&(1<<(2*index)) != 0 {
-			*numbers[index] = r.readVarint(^uint64(0))
+			*numbers[index] = r.ReadVarint(^uint64(0))
 		}
 		*flags[index] = mask&(2<<(2*index)) != 0
 	}
-	r.hasFailed = r.hasFailed || end > uint64(custody.EndReset) || stop >= uint64(custody.StopCount) || report.Number == 0 ||
-		max(report.Saved, report.Durable, report.Delivered, report.InDoubtBytes, heldUntil) > maxOffset
+	r.RejectIf(end > uint64(custody.EndReset) || stop >= uint64(custody.StopCount) || report.Number == 0 ||
+		max(report.Saved, report.Durable, report.Delivered, report.InDoubtBytes, heldUntil) > maxOffset)
 	report.Hold.Until = fleet.Time(heldUntil)
 	if report.End, report.Stop = custody.End(end), custody.Stop(stop); isDelivered {
 		report.Delivered = report.Durable
@@ -199,29 +178,29 @@ func (r *chunkReader) readReport() (*custody.Report, *specReference) {
 	if !hasSpec {
 		return report, nil
 	}
-	reference := &specReference{templateID: r.readVarint(maxTemplateID), port: binary.BigEndian.Uint16(r.readBytes(2))}
-	zigzag := int64(r.readVarint(maxOffset / uint64(time.Millisecond)))
+	reference := &specReference{templateID: r.ReadVarint(maxTemplateID), port: binary.BigEndian.Uint16(r.ReadFixedBytes(2))}
+	zigzag := int64(r.ReadVarint(maxOffset / uint64(time.Millisecond)))
 	reference.deadlineOffsetMS = zigzag>>1 ^ -(zigzag & 1)
 	return report, reference
 }
 
 func (r *chunkReader) readTemplate() *custody.Spec {
 	return &custody.Spec{
-		DeviceAddress: r.readAddress(), PayloadAddress: r.readAddress(), Customer: fleet.CustomerID(r.readVarint(1<<32 - 1)),
-		Priority: fleet.Priority(r.readVarint(uint64(fleet.PriorityExpedited-fleet.PriorityBulk))) + fleet.PriorityBulk,
+		DeviceAddress: r.readAddress(), PayloadAddress: r.readAddress(), Customer: fleet.CustomerID(r.ReadVarint(1<<32 - 1)),
+		Priority: fleet.Priority(r.ReadVarint(uint64(fleet.PriorityExpedited-fleet.PriorityBulk))) + fleet.PriorityBulk,
 		Lifetime: r.readMilliseconds(), ConnectDeadline: fleet.Time(r.readMilliseconds()),
 	}
 }
 
 // decodeChunks appends all chunks of plaintext to chunks, or fails.
 func decodeChunks(chunks []chunk, plaintext []byte) ([]chunk, error) {
-	reader := chunkReader{rest: plaintext}
-	for len(reader.rest) > 0 && !reader.hasFailed {
-		kind := reader.readVarint(^uint64(0))
+	reader := chunkReader{wire.NewUnversionedReader(plaintext)}
+	for reader.CountUnreadBytes() > 0 {
+		kind := reader.ReadVarint(^uint64(0))
 		next := chunk{kind: chunkKind(min(kind, uint64(chunkKindCount)))}
 		switch next.kind {
 		case chunkPadding:
-			reader.rest = nil
+			reader.readRemainder()
 		case chunkAck:
 			next.ack = reader.readAck()
 		case chunkTime:
@@ -229,27 +208,27 @@ func decodeChunks(chunks []chunk, plaintext []byte) ([]chunk, error) {
 		case chunkReport:
 			next.report, next.specReference = reader.readReport()
 		case chunkTemplate:
-			next.number, next.template = reader.readVarint(maxTemplateID), reader.readTemplate()
+			next.number, next.template = reader.ReadVarint(maxTemplateID), reader.readTemplate()
 		case chunkDatagram:
-			next.data = reader.readBytes(reader.readVarint(maxPlaintextBytes))
+			next.data = reader.ReadFixedBytes(int(reader.ReadVarint(maxPlaintextBytes)))
 		case chunkData:
-			next.number, next.offset = reader.readVarint(^uint64(0)), reader.readVarint(maxOffset)
-			next.data = reader.readBytes(reader.readVarint(maxPlaintextBytes))
+			next.number, next.offset = reader.ReadVarint(^uint64(0)), reader.ReadVarint(maxOffset)
+			next.data = reader.ReadFixedBytes(int(reader.ReadVarint(maxPlaintextBytes)))
 		case chunkDataToEnd, chunkKindCount:
 			if next.number = kind - uint64(chunkKindCount); next.kind == chunkDataToEnd {
-				next.number = reader.readVarint(^uint64(0))
+				next.number = reader.ReadVarint(^uint64(0))
 			}
-			next.kind, next.offset = chunkData, reader.readVarint(maxOffset)
-			next.data = reader.readBytes(uint64(len(reader.rest)))
+			next.kind, next.offset = chunkData, reader.ReadVarint(maxOffset)
+			next.data = reader.readRemainder()
 		case chunkParity:
-			next.number = reader.readVarint(maxBlockFrames)
-			next.offset = reader.readVarint(uint64(countBlockShards(int(next.number)) - 1))
-			next.data = reader.readBytes(uint64(len(reader.rest)))
-			reader.hasFailed = reader.hasFailed || next.number == 0 || next.offset < next.number || len(next.data) == 0
+			next.number = reader.ReadVarint(maxBlockFrames)
+			next.offset = reader.ReadVarint(uint64(countBlockShards(int(next.number)) - 1))
+			next.data = reader.readRemainder()
+			reader.RejectIf(next.number == 0 || next.offset < next.number || len(next.data) == 0)
 		}
 		chunks = append(chunks, next)
 	}
-	if reader.hasFailed {
+	if reader.HasFailed() {
 		return chunks[:0], errMalformedChunk
 	}
 	return chunks, nil

@@ -94,8 +94,8 @@ func (t *transfer) encodeResumeOffsets() []byte {
 
 // applyResumeOffsets skips the bytes that the peer has. It saves them before it starts this session.
 func (t *transfer) applyResumeOffsets(encoded []byte) {
-	for reader := (chunkReader{rest: encoded}); len(reader.rest) > 0; {
-		if s, offset := t.streams[reader.readVarint(^uint64(0))], reader.readVarint(maxOffset); s != nil {
+	for reader := wire.NewUnversionedReader(encoded); reader.CountUnreadBytes() > 0; {
+		if s, offset := t.streams[reader.ReadVarint(^uint64(0))], reader.ReadVarint(maxOffset); s != nil {
 			t.skipReceivedBytes(s, offset)
 		}
 	}

@@ -100,7 +100,8 @@ func decodeValue[T any](data []byte, maxListLength int, target *T, readValue fun
 func (r *contactReader) readListLength() int {
 	length := r.ReadCount()
 	if length > r.maxListLength {
-		r.Reader, r.excessiveLength = wire.Reader{}, length // Every later read fails.
+		r.excessiveLength = length
+		r.RejectIf(true)
 		return 0
 	}
 	return length

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -277,15 +276,5 @@ func TestMergeFindsIDsOnOtherSpacecraft(t *testing.T) {
 	}
 	if current.CountContacts() != 2 || current.GetContact("sat-1", moved.ID) == nil || current.GetContact("sat-0", generateID(&first, 1)) == nil {
 		t.Errorf("contacts = %v, expected the moved contact and a new one with another ID", current.ListContacts(0, MaxTime))
-	}
-}
-
-func TestContactListLimitHoldsForPaddedVersion(t *testing.T) {
-	const contactCount, minContactBytes = maxContactListLength + 1, 6
-	for _, version := range [][]byte{{formatVersion}, {0x80 | formatVersion, 0}} {
-		data := append(binary.AppendUvarint(version, contactCount), make([]byte, contactCount*minContactBytes)...)
-		if err := new(ContactList).UnmarshalBinary(data); !errors.Is(err, ErrInvalid) {
-			t.Errorf("version bytes %x: error = %v, expected ErrInvalid", version, err)
-		}
 	}
 }

@@ -29,9 +29,9 @@ func appendPacked(data []byte, value reflect.Value) []byte {
 	case kind == reflect.Bool:
 		return append(data, 0)
 	case kind == reflect.String:
-		return append(binary.AppendUvarint(data, uint64(value.Len())), value.String()...)
+		return AppendBytes(data, value.String())
 	case kind == reflect.Slice && value.Type().Elem().Kind() == reflect.Uint8:
-		return append(binary.AppendUvarint(data, uint64(value.Len())), value.Bytes()...)
+		return AppendBytes(data, value.Bytes())
 	case kind == reflect.Slice:
 		data = binary.AppendUvarint(data, uint64(value.Len()))
 		for index := range value.Len() {
@@ -39,7 +39,7 @@ func appendPacked(data []byte, value reflect.Value) []byte {
 		}
 	case value.Type() == addrPortType:
 		encoded, _ := value.Addr().Interface().(*netip.AddrPort).MarshalBinary() // never fails
-		return append(binary.AppendUvarint(data, uint64(len(encoded))), encoded...)
+		return AppendBytes(data, encoded)
 	default:
 		for index := range value.NumField() {
 			if field := value.Field(index); field.CanSet() {
@@ -52,59 +52,46 @@ func appendPacked(data []byte, value reflect.Value) []byte {
 
 // Unpack decodes the result of Pack. Strings in the result alias packed, and empty slices are nil.
 func Unpack[T any](packed Packed) (*T, error) {
-	value, reader := new(T), packedReader{rest: string(packed)}
-	if reader.readValue(reflect.ValueOf(value).Elem()); reader.isMalformed || reader.rest != "" {
+	value, reader := new(T), packedReader{NewUnversionedReader([]byte(packed)), packed}
+	if reader.readValue(reflect.ValueOf(value).Elem()); reader.HasFailed() || reader.CountUnreadBytes() > 0 {
 		return nil, fmt.Errorf("%w: %d bytes are not a packed %T", ErrMalformed, len(packed), *value)
 	}
 	return value, nil
 }
 
 type packedReader struct {
-	rest        string
-	isMalformed bool
+	Reader
+	source Packed
 }
 
-func (r *packedReader) readUvarint() uint64 {
-	number, byteCount := binary.Uvarint([]byte(r.rest[:min(len(r.rest), binary.MaxVarintLen64)]))
-	r.rest, r.isMalformed = r.rest[max(byteCount, 0):], r.isMalformed || byteCount <= 0
-	return number
-}
-
-func (r *packedReader) readLength() int {
-	length := r.readUvarint()
-	if r.isMalformed = r.isMalformed || length > uint64(len(r.rest)); r.isMalformed {
-		return 0
-	}
-	return int(length)
-}
-
-func (r *packedReader) readString() (text string) {
-	length := r.readLength()
-	text, r.rest = r.rest[:length], r.rest[length:]
-	return text
+// readString returns a substring of source.
+func (r *packedReader) readString() string {
+	length := len(r.ReadBytes())
+	end := len(r.source) - r.CountUnreadBytes()
+	return string(r.source[end-length : end])
 }
 
 func (r *packedReader) readValue(value reflect.Value) {
 	switch kind := value.Kind(); {
 	case value.CanUint():
-		value.SetUint(r.readUvarint())
+		value.SetUint(ReadUnsigned[uint64](&r.Reader))
 	case value.CanInt():
-		value.SetInt(int64(r.readUvarint()))
+		value.SetInt(int64(ReadUnsigned[uint64](&r.Reader)))
 	case kind == reflect.Bool:
-		value.SetBool(r.readUvarint() != 0)
+		value.SetBool(ReadUnsigned[uint64](&r.Reader) != 0)
 	case kind == reflect.String:
 		value.SetString(r.readString())
 	case kind == reflect.Slice && value.Type().Elem().Kind() == reflect.Uint8:
-		value.SetBytes(append([]byte(nil), r.readString()...))
+		value.SetBytes(append([]byte(nil), r.ReadBytes()...))
 	case kind == reflect.Slice:
-		for index := range r.readLength() {
+		for index := range r.ReadCount() {
 			value.Grow(1)
 			value.SetLen(index + 1)
 			r.readValue(value.Index(index))
 		}
 	case value.Type() == addrPortType:
-		err := value.Addr().Interface().(*netip.AddrPort).UnmarshalBinary([]byte(r.readString()))
-		r.isMalformed = r.isMalformed || err != nil
+		err := value.Addr().Interface().(*netip.AddrPort).UnmarshalBinary(r.ReadBytes())
+		r.RejectIf(err != nil)
 	default:
 		for index := range value.NumField() {
 			if field := value.Field(index); field.CanSet() {

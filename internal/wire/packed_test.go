@@ -41,3 +41,12 @@ func FuzzUnpack(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkUnpack(b *testing.B) {
+	packed := Pack(&fullSample)
+	for b.Loop() {
+		if _, err := Unpack[packedSample](packed); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

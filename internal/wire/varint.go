@@ -60,9 +60,31 @@ func ReadUnsigned[T ~uint8 | ~uint32 | ~uint64](r *Reader) T { return T(r.ReadVa
 // ReadBytes reads a value of AppendBytes. The result aliases the message, and is nil if empty.
 func (r *Reader) ReadBytes() (data []byte) {
 	if length := r.ReadCount(); length > 0 {
-		data, r.rest = r.rest[:length:length], r.rest[length:]
+		data = r.ReadFixedBytes(length)
 	}
 	return data
+}
+
+// ReadFixedBytes reads length bytes, which alias the message. The caller bounds length, because a failure allocates it.
+func (r *Reader) ReadFixedBytes(length int) (data []byte) {
+	if length > len(r.rest) {
+		r.rejectField("length", uint64(len(r.rest)))
+		return make([]byte, length)
+	}
+	data, r.rest = r.rest[:length:length], r.rest[length:]
+	return data
+}
+
+// CountUnreadBytes returns the number of bytes left, which is 0 after an error.
+func (r *Reader) CountUnreadBytes() int { return len(r.rest) }
+
+var errInvalidValue = fmt.Errorf("%w: a field has an invalid value", ErrMalformed)
+
+// RejectIf records an error if isInvalid is true.
+func (r *Reader) RejectIf(isInvalid bool) {
+	if isInvalid && r.err == nil {
+		r.rest, r.err = nil, errInvalidValue
+	}
 }
 
 // ReadEncoded reads a value of AppendEncoded into the pointer value.
