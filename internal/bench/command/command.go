@@ -82,6 +82,8 @@ func configureRun(command *cobra.Command, loadWorkload func(options *runner.Opti
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`directory` under which the nodes keep their data during the run (default: the output directory)")
 	flags.StringVar(&options.Executable, "binary", "", "passvpn `program` that the nodes run (default: this program)")
 	flags.BoolVar(&options.IsProfiled, "pprof", false, "save CPU and heap profiles of the gateways every 10 s")
+	// It is off because it costs that memory, and needed from about ten saturated passes on 8 cores. See journal/scaling.md.
+	heapMiB := flags.Uint16("heap-mib", 0, "memory that the runner takes at its start, so that garbage collection does not stall it")
 	_ = command.MarkFlagRequired("output") // The flag exists.
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if err := loadWorkload(&options, arguments); err != nil {
@@ -91,6 +93,9 @@ func configureRun(command *cobra.Command, loadWorkload func(options *runner.Opti
 			if options.Executable, err = exec.LookPath(options.Executable); err != nil {
 				return fmt.Errorf("--binary: %w", err)
 			}
+		}
+		if *heapMiB > 0 {
+			defer reserveHeap(uint64(*heapMiB) << 20)()
 		}
 		options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 		if err := runner.Run(command.Context(), options); errors.Is(err, context.Canceled) {
