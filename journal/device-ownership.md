@@ -14,7 +14,7 @@ Fencing streams by epoch protects the data, but not the path.
   that still sends here 2 s into a suspension has evidently not been taken over, and is answered. Packets that waited in the socket
   buffer during a pause arrive before those 2 s, so they prove nothing and change nothing.
 
-The successor repeats its handshake, or a keepalive, five times in 8 s, to repair a message that the old owner sent just before its gate closed.
+The successor repeats its handshake, or a keepalive, six times in 16 s, to repair a message that the old owner sent just before its gate closed.
 
 **What claims a device.** A handshake initiation does not: each gateway has its own replay state, so a recorded initiation is valid at
 the others. A transport message does, keepalives included, because a client that changes gateway during a download sends nothing else.

@@ -17,7 +17,7 @@ const (
 	// After a change of owner, the handshake or a keepalive is repeated at doubling delays. That
 	// repairs a lost message, and a last message of the old owner that made the client roam back.
 	firstConnectDelay     = 250 * time.Millisecond
-	lastConnectDelay      = 4 * time.Second
+	lastConnectDelay      = refusalTimeout
 	endpointCheckInterval = 250 * time.Millisecond
 )
 

@@ -19,6 +19,8 @@ const (
 	stallTimeout = 350 * time.Millisecond
 	// A device that still sends here takeoverTimeout into a suspension has not been taken over.
 	takeoverTimeout = 2 * time.Second
+	// It is answered until it has been silent for refusalTimeout, which outlasts a call that fails. A later packet could undo a slow takeover.
+	refusalTimeout = 8 * time.Second
 	// A gateway that starts, resumes or regains quorum reconnects to the others one by one, so it adopts none of their devices during settleDuration.
 	settleDuration = time.Second
 	// verifyInterval bounds the effect of a lost shard.NoticeDeviceLost.
@@ -41,7 +43,7 @@ func (t *transmitGate) isOpen() bool         { return !t.isStalled() && t.suspen
 
 // isOpenFor reports whether a device that last sent at lastReceive may be answered during a suspension.
 func (t *transmitGate) isOpenFor(lastReceive int64) bool {
-	return !t.isStalled() && lastReceive > t.suspendedAt.Load()+int64(takeoverTimeout)
+	return !t.isStalled() && lastReceive > t.suspendedAt.Load()+int64(takeoverTimeout) && t.getTime()-lastReceive < int64(refusalTimeout)
 }
 
 // recordTick suspends the gate if the process has been paused since the last call.

@@ -249,6 +249,15 @@ func TestPacketsQueuedBeforeAPauseAreNotSentAfterIt(t *testing.T) {
 	}
 }
 
+func TestSuspendedGatewayStopsSendingToADeviceThatLeftLate(t *testing.T) {
+	gate := transmitGate{start: time.Now().Add(-time.Minute)}
+	gate.suspendedAt.Store(1)
+	gate.lastTick.Store(int64(time.Hour))
+	if isOpenForSilent, isOpenForSending := gate.isOpenFor(int64(2*takeoverTimeout)), gate.isOpenFor(gate.getTime()); isOpenForSilent || !isOpenForSending {
+		t.Errorf("isOpenFor is %t for a silent device and %t for a sending one, expected false and true", isOpenForSilent, isOpenForSending)
+	}
+}
+
 func TestGatewayWithoutQuorumRefuses(t *testing.T) {
 	f, group := startGatewayGroup(t, shardtest.NewRecords())
 	client, server := f.connectPair()
