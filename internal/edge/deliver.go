@@ -75,8 +75,20 @@ func (s *stream) skipAckedBytes(ctx context.Context, offset, limit uint64) int {
 	return int(max(next, offset) - offset)
 }
 
+// prefetchFirstBytes overlaps the disk reads of queued dials, each of which waits for the ACK of its predecessor's first bytes.
+func (s *stream) prefetchFirstBytes(ctx context.Context) {
+	if status, _ := s.attachment.GetStatus(); s.peer.isPayload() && status.Readable > 0 {
+		data, _ := s.attachment.Read(ctx, 0, custody.OpeningBytes) // After an error, copyRange reads again.
+		s.firstBytes = bytes.Clone(data[:min(len(data), custody.OpeningBytes)])
+	}
+}
+
 // copyRange writes some of the bytes from offset to limit, and returns how many.
 func (s *stream) copyRange(ctx context.Context, offset, limit uint64) (int, error) {
+	if data := s.firstBytes; len(data) > 0 {
+		s.firstBytes = nil
+		return s.conn.Write(ctx, data[:min(uint64(len(data)), limit)])
+	}
 	// Reading what an earlier owner delivered would cost round trips to the leader.
 	if state, _ := s.conn.GetState(); state.Acked > offset {
 		if count := s.skipAckedBytes(ctx, offset, limit); count > 0 {

@@ -132,6 +132,7 @@ func (s *stream) acknowledgeAnswer(ctx context.Context, record tcpsplice.Record)
 	if err := s.saveHandshake(ctx, record, halfOpen.Done()); err != nil {
 		return err
 	}
+	s.prefetchFirstBytes(halfOpen)
 	if !s.order.waitUntil(halfOpen, func() bool { return time.Now().Before(staleAt) && s.order.startCompletion() }) {
 		return cmp.Or(ctx.Err(), errRedial)
 	}

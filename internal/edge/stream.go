@@ -21,6 +21,8 @@ type stream struct {
 	pumps      sync.WaitGroup
 	// order is nil unless the peer has yet to accept the connection.
 	order *queuedDial
+	// firstBytes, if not empty, is the start of the stream, which has yet to be written to conn.
+	firstBytes []byte
 	// startOffset is the offset of the first byte that the next deliverBytes writes to conn.
 	startOffset uint64
 	// suspendRequests is unbuffered, and deliverBytes receives from it only while it has nothing to write.
