@@ -26,7 +26,11 @@ func (p *peer) handleSYN(request *tcpsplice.Request) bool {
 
 func (p *peer) acceptConnection(request *tcpsplice.Request) {
 	defer request.Ignore()
-	attachment, isReserved, err := p.openStream(request.Record)
+	epoch, mayOpen := p.waitForEpoch()
+	if !mayOpen {
+		return
+	}
+	attachment, isReserved, err := p.openStream(request.Record, epoch)
 	if errors.Is(err, shard.ErrFenced) {
 		p.cancel(err)
 	}
@@ -41,7 +45,7 @@ func (p *peer) acceptConnection(request *tcpsplice.Request) {
 		attachment.Close()
 		return
 	}
-	info, s := attachment.GetInfo(), &stream{peer: p, attachment: attachment}
+	info, s := attachment.GetInfo(), p.newStream(attachment, epoch, nil)
 	switch status, _ := attachment.GetStatus(); {
 	case info.IsDetached:
 		s.releaseAttachment()
@@ -79,18 +83,18 @@ func (p *peer) handleForwardedSYN(packet []byte) {
 	})
 }
 
-func (p *peer) openStream(record tcpsplice.Record) (attachment shard.Attachment, isReserved bool, err error) {
-	// Without a claim the call goes ahead at epoch 0, which any owner can fence,
-	// so that a gateway without quorum records its refusal. It also starts if the peer was
-	// fenced: custody then offers the stream to the device's next owner, which answers the SYN.
+// waitForEpoch returns 0 without a claim, so that a gateway without quorum records its refusal.
+// A fenced peer may open a stream too: custody then offers it to the device's owner.
+func (p *peer) waitForEpoch() (epoch uint64, mayOpen bool) {
 	select {
 	case <-p.claimed:
 	case <-p.ctx.Done():
-		if !p.isFenced() {
-			return nil, false, p.ctx.Err()
-		}
 	case <-time.After(claimTimeout):
 	}
+	return p.epoch.Load(), p.ctx.Err() == nil || p.isFenced()
+}
+
+func (p *peer) openStream(record tcpsplice.Record, epoch uint64) (attachment shard.Attachment, isReserved bool, err error) {
 	p.mutex.Lock()
 	p.opening[record] = true
 	p.mutex.Unlock()
@@ -101,7 +105,7 @@ func (p *peer) openStream(record tcpsplice.Record) (attachment shard.Attachment,
 	}()
 	request := shard.OpenRequest{
 		Key:        fmt.Sprintf("\x00tcp-%s-%s-%x", record.Flow.Peer, record.Flow.Local, record.PeerISN),
-		Connection: record.Encode(), OwnerEpoch: p.epoch.Load(),
+		Connection: record.Encode(), OwnerEpoch: epoch,
 	}
 	request.DeviceAddress, request.PayloadAddress = p.orderAddresses(record.Flow.Peer, record.Flow.Local)
 	attachment, err = p.edge.service.OpenStream(p.ctx, request)

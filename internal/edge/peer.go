@@ -123,14 +123,16 @@ func (p *peer) attachStream(id fleet.StreamID, order *queuedDial) {
 
 // commitAttachment returns nil, and releases the stream, if it fails.
 func (p *peer) commitAttachment(id fleet.StreamID, order *queuedDial) *stream {
-	attachment, err := p.edge.service.Attach(p.ctx, id, p.epoch.Load())
+	epoch := p.epoch.Load()
+	attachment, err := p.edge.service.Attach(p.ctx, id, epoch)
 	// One unavailable shard must not delay a device's streams on others.
 	mustRequeue := errors.Is(err, shard.ErrUnavailable) && order != nil && !p.isPayload()
 	if mustRequeue {
 		order.leaveQueue()
 	}
 	for errors.Is(err, shard.ErrUnavailable) && sleep.For(p.ctx, retryInterval) == nil {
-		attachment, err = p.edge.service.Attach(p.ctx, id, p.epoch.Load())
+		epoch = p.epoch.Load()
+		attachment, err = p.edge.service.Attach(p.ctx, id, epoch)
 	}
 	if errors.Is(err, shard.ErrFenced) {
 		p.cancel(err)
@@ -143,7 +145,7 @@ func (p *peer) commitAttachment(id fleet.StreamID, order *queuedDial) *stream {
 	if mustRequeue {
 		order = p.dials.appendDial(id)
 	}
-	return &stream{peer: p, attachment: attachment, order: order}
+	return p.newStream(attachment, epoch, order)
 }
 
 func (s *stream) serveAttachment() {

@@ -21,7 +21,8 @@ import (
 // lossyDevice sends only its first SYN, as if the repeats were a long backoff away.
 type lossyDevice struct {
 	tunnel.Device
-	dropsInput, hasSentSYN atomic.Bool
+	dropsInput atomic.Bool
+	firstSYN   atomic.Pointer[[]byte]
 }
 
 func (d *lossyDevice) SetReceiver(receive func([][]byte)) {
@@ -35,7 +36,8 @@ func (d *lossyDevice) SetReceiver(receive func([][]byte)) {
 func (d *lossyDevice) Send(packets [][]byte) {
 	d.Device.Send(slices.DeleteFunc(packets, func(packet []byte) bool {
 		ip := header.IPv4(packet)
-		return ip.TransportProtocol() == header.TCPProtocolNumber && header.TCP(ip.Payload()).Flags() == header.TCPFlagSyn && d.hasSentSYN.Swap(true)
+		return ip.TransportProtocol() == header.TCPProtocolNumber && header.TCP(ip.Payload()).Flags() == header.TCPFlagSyn &&
+			!d.firstSYN.CompareAndSwap(nil, new(slices.Clone(packet)))
 	}))
 }
 
@@ -172,4 +174,30 @@ func TestSYNThatIsRefusedDuringASuspensionIsAnsweredAfterIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestClaimFencesAnotherGatewayThatServesTheConnectionWithoutOne(t *testing.T) {
+	t.Parallel()
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	_, _, _ = f.engineer.Close(), group.edges[0].Close(), group.edges[1].Close()
+	var claims [2]delayedClaims
+	for index := range claims {
+		claims[index] = delayedClaims{groupMember{f.Ground, group, gatewayNames[index]}, make(chan struct{}), make(chan struct{})}
+		group.edges[index], group.endpoints[index] = f.startGateway(gatewayNames[index], claims[index])
+	}
+	defer close(claims[0].released)
+	f.endpoint = group.endpoints[0]
+	device := f.startLossyEngineer()
+	client, server := f.connectPair()
+	f.client.SetEndpoint(group.endpoints[1])
+	f.waitUntil("the second gateway serves the connection", func() bool {
+		f.client.Send([][]byte{slices.Clone(*device.firstSYN.Load())})
+		return group.edges[1].GetCounters().OpenConnections == 1
+	})
+	requireValue(client.Write([]byte("command")))
+	f.expectBytes(server, []byte("command"))
+	close(claims[1].released)
+	f.waitUntil("the first gateway is fenced", func() bool { return group.edges[0].GetCounters().OpenConnections == 0 })
+	sendAndClose(server, []byte("reply"))
+	f.expectBytes(client, []byte("reply"))
 }

@@ -13,6 +13,8 @@ import (
 	"passvpn/internal/shard"
 )
 
+var errProvisional = errors.New("the stream must be attached again at the device's epoch")
+
 // stream joins a custody stream to a TCP connection.
 type stream struct {
 	peer       *peer
@@ -29,6 +31,23 @@ type stream struct {
 	suspendRequests chan struct{}
 	// isFINQueued keeps a resumed stream from proposing its FIN again, which would add load whenever commits are slow.
 	isFINQueued bool
+	// isProvisional says that the attachment preceded the claim, so it fences no other gateway.
+	isProvisional bool
+}
+
+func (p *peer) newStream(attachment shard.Attachment, epoch uint64, order *queuedDial) *stream {
+	return &stream{peer: p, attachment: attachment, order: order, isProvisional: epoch == 0 && !p.isPayload()}
+}
+
+// replaceAttachment rebuilds a provisional connection after the claim, because another gateway may have advanced it.
+func (s *stream) replaceAttachment() {
+	s.conn.Drop()
+	s.pumps.Wait()
+	s.attachment.Close()
+	s.order.leaveQueue()
+	if waitForSignal(s.peer.ctx, s.peer.claimed) {
+		s.peer.attachStream(s.attachment.GetInfo().ID, nil)
+	}
 }
 
 func (s *stream) releaseAttachment() {
@@ -88,6 +107,10 @@ func (s *stream) serveConnection(err error) {
 		err = s.runPumps()
 	}
 	if errors.Is(err, errSuspended) {
+		return
+	}
+	if errors.Is(err, errProvisional) {
+		s.replaceAttachment()
 		return
 	}
 	defer s.releaseAttachment()
@@ -204,6 +227,10 @@ func (s *stream) runPumps() error {
 	})
 	cut := cutTimer{policy: &s.peer.edge.policy}
 	var reported tcpsplice.State
+	var claimed <-chan struct{}
+	if s.isProvisional {
+		claimed = s.peer.claimed
+	}
 	for idleChecks, changeCount := time.Tick(idleCheckInterval), 0; ; changeCount++ {
 		status, statusChanged := s.attachment.GetStatus()
 		if errors.Is(status.Err, shard.ErrFenced) {
@@ -231,9 +258,13 @@ func (s *stream) runPumps() error {
 		case <-statusChanged:
 		case <-stateChanged:
 		case <-readFailed:
-			readFailed = nil
+			if readFailed = nil; s.isProvisional {
+				return errProvisional
+			}
+		case <-claimed:
+			return errProvisional
 		case <-idleChecks:
-			if changeCount == 0 && resetDue == nil && state.Acked == status.Readable && s.suspendDelivery() {
+			if changeCount == 0 && !s.isProvisional && resetDue == nil && state.Acked == status.Readable && s.suspendDelivery() {
 				stopSaving()
 				s.resumeAfterChange(statusChanged, stateChanged)
 				return errSuspended

@@ -2,6 +2,7 @@ package tcpsplice
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 )
@@ -60,3 +61,28 @@ func TestImportedSYNKeepsItsOptions(t *testing.T) {
 	record.LocalISN, record.LocalTimestamp = original.Record.LocalISN, original.Record.LocalTimestamp
 	expectEqual(t, "record", record, original.Record)
 }
+
+// checkResetConfirmation resets a real TCP that has not yet got its SYN-ACK.
+func checkResetConfirmation(t *testing.T, startPeer peerFactory) {
+	for _, isRefusal := range []bool{false, true} {
+		var peer tcpPeer
+		s := newScript(t, Config{Output: startPath(t, pathConditions{}, 1, func(packets [][]byte) { peer.injectPackets(packets) })})
+		peer = startPeer(t, tunnelMTU, startPath(t, pathConditions{}, 2, s.stack.Input))
+		ctx, result := newTestContext(t), make(chan error)
+		go func() {
+			conn, err := peer.dialLocal(ctx)
+			if err == nil {
+				closeWithContext(ctx, conn)
+				_, err = conn.Read(make([]byte, 1))
+			}
+			result <- err
+		}()
+		requireNoError(t, s.stack.Reset(ctx, (<-s.requests).Record, Progress{}, isRefusal))
+		err := <-result
+		if ctx.Err() != nil || err == nil || strings.Contains(err.Error(), "refused") != isRefusal {
+			t.Errorf("with isRefusal %t, the peer got %v, and the context's error is %v", isRefusal, err, ctx.Err())
+		}
+	}
+}
+
+func TestNetstackPeerConfirmsAReset(t *testing.T) { checkResetConfirmation(t, startNetstackPeer) }

@@ -116,6 +116,8 @@ func TestTransfersWithLinuxPeerVariants(t *testing.T) {
 	}
 }
 
+func TestLinuxPeerConfirmsAReset(t *testing.T) { checkResetConfirmation(t, newKernelFactory(nil)) }
+
 func BenchmarkTransferWithLinuxPeer(b *testing.B) {
 	runTransferBenchmarks(b, newKernelFactory(nil))
 }
