@@ -84,16 +84,16 @@ func (h *Host) DialTCPFrom(ctx context.Context, localPort uint16, remote netip.A
 // waitForHandshake returns false if ctx ends before finished is signalled.
 func (c *TCPConn) waitForHandshake(ctx context.Context, finished <-chan struct{}) bool {
 	for repeatCount := 0; ; repeatCount++ {
-		var repeatDue <-chan time.Time
-		if repeatCount < synRepeatCount {
-			repeatDue = time.After(synRepeatInterval)
+		interval := synRepeatInterval
+		if repeatCount >= synRepeatCount {
+			interval = slowSYNRepeatInterval
 		}
 		select {
 		case <-finished:
 			return true
 		case <-ctx.Done():
 			return false
-		case <-repeatDue:
+		case <-time.After(interval):
 			c.repeatSYN()
 		}
 	}

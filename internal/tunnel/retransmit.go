@@ -12,9 +12,10 @@ import (
 
 const (
 	synRepeatInterval = 200 * time.Millisecond
-	// synRepeatCount covers a failover. After that, only netstack repeats the SYN.
-	synRepeatCount     = 15
-	segmentRepeatDelay = 300 * time.Millisecond
+	// synRepeatCount covers a failover. After that, slowSYNRepeatInterval applies, which netstack's own backoff soon exceeds.
+	synRepeatCount        = 15
+	slowSYNRepeatInterval = 2 * time.Second
+	segmentRepeatDelay    = 300 * time.Millisecond
 )
 
 // recordOutbound keeps a copy of packet if its segment is the SYN, or has the first unacknowledged byte or FIN.

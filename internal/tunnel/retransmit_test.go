@@ -1,11 +1,13 @@
 package tunnel
 
 import (
+	"context"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.zx2c4.com/wireguard/device"
@@ -56,6 +58,25 @@ func TestHostRepeatsItsSYNAndTheSegmentThatARebuildQuotes(t *testing.T) {
 		return acked == uint64(len("command"))
 	})
 }
+
+func TestHostKeepsRepeatingAnUnansweredSYN(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		device := &countingDevice{}
+		ctx, cancel := context.WithTimeout(t.Context(), synRepeatCount*synRepeatInterval+30*slowSYNRepeatInterval+time.Millisecond)
+		defer cancel()
+		conn := &TCPConn{host: &Host{device: device}, oldestUnacked: []byte("SYN")}
+		if conn.waitForHandshake(ctx, nil); device.sentCount != synRepeatCount+30 {
+			t.Errorf("sentCount is %d, expected %d", device.sentCount, synRepeatCount+30)
+		}
+	})
+}
+
+type countingDevice struct {
+	Device
+	sentCount int
+}
+
+func (d *countingDevice) Send(packets [][]byte) { d.sentCount += len(packets) }
 
 func TestClientsRepeatAnInitiationBeforeWireGuardWould(t *testing.T) {
 	t.Parallel()
