@@ -17,10 +17,10 @@ const (
 	catchUpDivisor = 3
 	// A follower that has been silent for more than this many ticks throttles nothing.
 	maxSilentTicks = 5
-	// A peer's throttleScore rises by 1 in a tick in which it throttles, and otherwise falls by throttleScoreDecay.
-	// So only a peer with under a third of the others' speed reaches maxThrottleScore, a stalled one after 1.5 s.
-	throttleScoreDecay = 2
-	maxThrottleScore   = 30
+	// A peer that throttles must write the lag limit in this many ticks. It is too slow once it is
+	// maxDeficitTicks behind that rate, which takes a stalled one 1.5 s.
+	requiredDrainTicks = 20
+	maxDeficitTicks    = 30
 	// Such a peer then throttles nothing for this many ticks, or until it has caught up.
 	exemptionTicks = 600
 )
@@ -47,8 +47,10 @@ type followerLag struct {
 
 // peerLag has the sums of a peer's followerLag values.
 type peerLag struct {
-	lagBytes, excusedBytes     int64
-	throttleScore, exemptTicks int
+	lagBytes, excusedBytes int64
+	// deficitBytes is how far the peer is behind the required rate.
+	deficitBytes int64
+	exemptTicks  int
 }
 
 // getLagLimitBytes limits the committed bytes that a peer lacks, over all groups that this node leads.
@@ -107,7 +109,9 @@ func (g *group) updateLag() {
 		sum, lagBytes := &g.host.peers[member].lag, state.appliedBytes-matchedBytes
 		excusedBytes := lagBytes
 		if wasTracked && sum.exemptTicks == 0 {
-			excusedBytes = min(max(previous.excusedBytes-(matchedBytes-previous.matchedBytes)/catchUpDivisor, 0), lagBytes)
+			writtenBytes := matchedBytes - previous.matchedBytes
+			excusedBytes = min(max(previous.excusedBytes-writtenBytes/catchUpDivisor, 0), lagBytes)
+			sum.deficitBytes = max(sum.deficitBytes-writtenBytes, 0)
 		}
 		state.followers[member] = followerLag{matchedBytes, lagBytes, excusedBytes}
 		sum.lagBytes, sum.excusedBytes = sum.lagBytes+lagBytes, sum.excusedBytes+excusedBytes
@@ -125,17 +129,17 @@ func (g *group) removeFollowerLag(member uint64) (removed followerLag, wasTracke
 
 // tickExemption stops waiting for a peer that costs too much throughput.
 func (h *Host) tickExemption(remote *peer) {
+	tickBytes := h.getLagLimitBytes() / requiredDrainTicks
 	switch lag := &remote.lag; {
 	case lag.exemptTicks > 0 && lag.lagBytes <= h.getLagLimitBytes()/2:
 		lag.exemptTicks = 0
 	case lag.exemptTicks > 0:
 		lag.exemptTicks--
 	case !h.isThrottledBy(remote):
-		lag.throttleScore = max(lag.throttleScore-throttleScoreDecay, 0)
-	case lag.throttleScore < maxThrottleScore:
-		lag.throttleScore++
+	case lag.deficitBytes < maxDeficitTicks*tickBytes:
+		lag.deficitBytes += tickBytes
 	default:
-		lag.throttleScore, lag.exemptTicks = 0, exemptionTicks
+		lag.deficitBytes, lag.exemptTicks = 0, exemptionTicks
 		h.config.Logger.Warn("a follower is too slow to wait for; a failover would stall until it has caught up", "gateway", remote.name, "lag_bytes", lag.lagBytes)
 	}
 }

@@ -74,7 +74,7 @@ func (c *saturatedGroup) requireBoundedLag() {
 
 func TestSlowerFollowerStaysReadyForFailover(t *testing.T) {
 	c := startSaturatedGroup(t)
-	followerRate := 0.6 * c.measureRate(2*time.Second)
+	followerRate := 0.25 * c.measureRate(2*time.Second)
 	c.limitFollowerRate(followerRate)
 	if rate := c.measureRate(10 * time.Second); rate < 0.95*followerRate {
 		c.failTest("the rate is %.0f, expected the follower's %.0f", rate, followerRate)
@@ -101,12 +101,12 @@ func TestReturningFollowerCatchesUpUnderSaturation(t *testing.T) {
 }
 
 func TestVerySlowFollowerStopsThrottling(t *testing.T) {
-	for _, speedRatio := range []float64{0.001, 0.1} {
+	for _, speedRatio := range []float64{0.001, 0.03} {
 		c := startSaturatedGroup(t)
 		fullRate := c.measureRate(2 * time.Second)
 		c.limitFollowerRate(speedRatio * fullRate)
 		c.RunFor(3 * time.Second)
-		if rate := c.measureRate(3 * time.Second); rate < 0.9*fullRate || c.longestThrottle > (maxThrottleScore+2)*tickInterval {
+		if rate := c.measureRate(3 * time.Second); rate < 0.9*fullRate || c.longestThrottle > (maxDeficitTicks+2)*tickInterval {
 			c.failTest("with speedRatio %v the rate fell from %.0f to %.0f, with a throttle of %v", speedRatio, fullRate, rate, c.longestThrottle)
 		}
 	}
