@@ -122,8 +122,8 @@ func FuzzImportPlan(f *testing.F) {
 		if err := WriteCSV(&output, file.Contacts); err != nil {
 			t.Fatal(err)
 		}
-		if contacts, err := parseCSV(output.Bytes()); err != nil || !reflect.DeepEqual(contacts, file.Contacts) {
-			t.Fatalf("the round trip gave %+v, %v; expected %+v", contacts, err, file.Contacts)
+		if actual, err := ReadPlan(&output); err != nil || !reflect.DeepEqual(actual.Contacts, file.Contacts) {
+			t.Fatalf("the round trip gave %+v, %v; expected %+v", actual.Contacts, err, file.Contacts)
 		}
 	})
 }

@@ -19,6 +19,7 @@ const (
 	maxAllowanceBytes = 256 << 10
 	allowanceDivisor  = 8
 	// A waiting customer is owed 1/minShareDivisor of all bytes sent, and is served once owed minShareBytes.
+	// If more customers than that wait, their number is the divisor.
 	minShareDivisor = 20
 	minShareBytes   = 8 << 10
 
@@ -162,10 +163,12 @@ func (s *Scheduler[T]) Charge(rank Rank, byteCount int) {
 	// A customer that was idle starts level with the others, and has saved nothing up.
 	s.virtualBytes[level] = max(s.virtualBytes[level], served.servedBytes[level])
 	served.servedBytes[level] = s.virtualBytes[level] + cost
+	waitingCount := int64(0)
 	for _, other := range s.customers {
 		other.allowanceBytes = min(other.allowanceBytes+cost/allowanceDivisor, maxAllowanceBytes)
 		if len(other.shortItems)+len(other.longItems) > 0 {
 			other.owedShares += cost
+			waitingCount++
 		}
 	}
 	if level == levelExpedited {
@@ -181,7 +184,7 @@ func (s *Scheduler[T]) Charge(rank Rank, byteCount int) {
 	default:
 		served.shortLeadBytes -= cost
 	}
-	served.owedShares = max(served.owedShares, 0) - cost*minShareDivisor
+	served.owedShares = max(served.owedShares, 0) - cost*max(minShareDivisor, waitingCount)
 }
 
 type itemHeap[T any] []*Item[T]

@@ -66,6 +66,26 @@ func TestShares(t *testing.T) {
 	}
 }
 
+func TestNoneOfManyCustomersStarves(t *testing.T) {
+	for _, customerCount := range []int{11, 20, 21, 31, 100} {
+		var scheduler Scheduler[int]
+		ranks := []Rank{{Priority: expedited}}
+		for len(ranks) < customerCount {
+			ranks = append(ranks, Rank{Customer: fleet.CustomerID(len(ranks)), Priority: bulk})
+		}
+		addItems(&scheduler, ranks)
+		frameCounts := make([]int, customerCount)
+		for range 200 * max(customerCount, minShareDivisor) {
+			item := scheduler.Peek()
+			scheduler.Charge(item.GetRank(), 1500)
+			frameCounts[item.Value]++
+		}
+		if slices.Min(frameCounts) < 180 {
+			t.Errorf("frame counts are %v, expected at least 180 each", frameCounts)
+		}
+	}
+}
+
 func TestIdleCustomerAccumulatesNoCredit(t *testing.T) {
 	var scheduler Scheduler[int]
 	idle := &addItems(&scheduler, []Rank{{Customer: 1}, {Customer: 2}})[1]
