@@ -44,7 +44,8 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		view.SendStart, view.SendEnd = out.SendLimit, out.SendLimit
 	}
 	if m.mayOpen(stream, peer) {
-		view.Report.Spec = &stream.Spec
+		spec := stream.Spec
+		spec.Engineer, view.Report.Spec = stream.Engineer, &spec
 	}
 	return view
 }

@@ -15,7 +15,7 @@ const (
 	typicalStreamBytes  = 640
 	packedOverheadBytes = 4
 	// packedVersion must rise with every change of the fields of Stream or Event.
-	packedVersion = 3
+	packedVersion = 4
 )
 
 // snapshot is followed by the unfinished and then the finished streams of each queue, as separate values. The encoder

@@ -17,6 +17,8 @@ type Spec struct {
 	Lifetime       time.Duration
 	// ConnectDeadline is when the far side stops trying to connect.
 	ConnectDeadline fleet.Time
+	// Engineer is set only in the ground's reports and on board, where it says which streams keep their order.
+	Engineer fleet.EngineerID `cbor:",omitempty"`
 }
 
 // End says how one direction of a stream ends after its last byte.

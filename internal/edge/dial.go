@@ -25,11 +25,11 @@ const (
 var errRedial = errors.New("the handshake must start again")
 
 // handleOffer connects a stream that the far side opened. It does not block.
-func (p *peer) handleOffer(id fleet.StreamID) {
+func (p *peer) handleOffer(id fleet.StreamID, class orderClass) {
 	if !p.reserveStream(id) {
 		return
 	}
-	order := p.dials.appendDial(id)
+	order := p.getDialQueue(class).appendDial(id)
 	p.workers.startTask(func() {
 		if waitForSignal(p.ctx, p.listed) {
 			p.attachStream(id, order)

@@ -5,12 +5,30 @@ import (
 	"sync"
 	"time"
 
+	"passvpn/internal/custody"
 	"passvpn/internal/edge/dialorder"
 	"passvpn/internal/edge/tcpsplice"
 	"passvpn/internal/fleet"
 )
 
-// dialQueue lets the goroutines of a peer's streams share a dialorder.Queue.
+// orderClass is a set of one peer's streams that are connected in order. A device has one class.
+type orderClass struct {
+	engineer fleet.EngineerID
+	priority fleet.Priority
+}
+
+func buildOrderClass(spec *custody.Spec) orderClass { return orderClass{spec.Engineer, spec.Priority} }
+
+func (p *peer) getDialQueue(class orderClass) *dialQueue {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.dials[class] == nil {
+		p.dials[class] = &dialQueue{conns: map[*dialorder.Dial]*tcpsplice.Conn{}}
+	}
+	return p.dials[class]
+}
+
+// dialQueue lets the goroutines of one orderClass share a dialorder.Queue.
 type dialQueue struct {
 	mutex sync.Mutex
 	order dialorder.Queue

@@ -13,6 +13,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
 	"passvpn/internal/shard"
 	"passvpn/internal/shard/shardtest"
 	"passvpn/internal/tunnel"
@@ -240,4 +241,31 @@ func TestOneAnswerBeforeAnOutageLetsNoStreamOvertake(t *testing.T) {
 	f.expectBytes(f.acceptFrom(first), []byte("command"))
 	f.expectBytes(f.acceptFrom(second), []byte("command"))
 	filter.expectAscendingPorts(t)
+}
+
+func TestStreamWaitsOnlyForItsOwnEngineerAndPriority(t *testing.T) {
+	records, colleague := shardtest.NewRecords(), netip.MustParseAddrPort("10.144.0.2:0")
+	records.Engineers[1].Customer = 1
+	f := startSpaceSegment(t, records)
+	f.openThroughAPI(payloadService.Port(), []byte("held"))
+	heldID := f.getNewestStream().ID
+	var isHeld, isLiftRequested atomic.Bool
+	isHeld.Store(true)
+	f.startPayload()
+	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
+		if inner == nil || inner.GetInfo().ID != heldID {
+			return inner
+		}
+		return heldAttachment{inner, t, true, &isHeld, &isLiftRequested}
+	})
+	f.SetContact(true)
+	f.waitUntil("the first stream asks for a lift", isLiftRequested.Load)
+	bulk := fleet.PriorityBulk
+	for _, request := range []shard.OpenRequest{{DeviceAddress: colleague}, {DeviceAddress: netip.AddrPortFrom(deviceAddress, 0), Priority: &bulk}} {
+		request.PayloadAddress = payloadService
+		attachment := requireValue(f.Ground.OpenStream(f.ctx, request))
+		t.Cleanup(attachment.Close)
+		attachment.Write(0, []byte("free"))
+		f.expectBytes(f.acceptFrom(f.listener), []byte("free"))
+	}
 }

@@ -201,7 +201,7 @@ func (g *gateway) handleNotice(notice shard.Notice) {
 	case device == nil:
 		g.incrementCounter(undeliverableNotices)
 	case notice.Kind == shard.NoticeStream:
-		device.handleOffer(notice.Stream)
+		device.handleOffer(notice.Stream, orderClass{})
 	case notice.Kind == shard.NoticeSYN:
 		device.handleForwardedSYN(notice.Packet)
 	case notice.Kind == shard.NoticeDeviceLost:

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"passvpn/internal/edge/dialorder"
 	"passvpn/internal/edge/tcpsplice"
 	"passvpn/internal/fleet"
 	"passvpn/internal/shard"
@@ -39,11 +38,11 @@ type peer struct {
 	// claimed is closed once epoch is set, and listed once the flows of existing connections are reserved.
 	claimed, listed chan struct{}
 	epoch           atomic.Uint64
-	dials           dialQueue
 	// deferredFlows has the flows that rebuildPacedConnections will reserve, which no dial may use.
 	deferredFlows sync.Map
 
 	mutex sync.Mutex
+	dials map[orderClass]*dialQueue
 	// streams has the streams that a goroutine serves, each with its flow once that is known.
 	streams map[fleet.StreamID]tcpsplice.Flow
 	flows   map[tcpsplice.Flow]fleet.StreamID
@@ -56,11 +55,10 @@ type peer struct {
 func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *peer {
 	p := &peer{
 		edge: network.edge, network: network, address: address, device: device,
-		claimed: make(chan struct{}), listed: make(chan struct{}),
+		claimed: make(chan struct{}), listed: make(chan struct{}), dials: map[orderClass]*dialQueue{},
 		streams: map[fleet.StreamID]tcpsplice.Flow{}, flows: map[tcpsplice.Flow]fleet.StreamID{}, opening: map[tcpsplice.Record]bool{},
 		isLookupRunning: true, // by recoverConnections
 	}
-	p.dials.conns = map[*dialorder.Dial]*tcpsplice.Conn{}
 	p.ctx, p.cancel = context.WithCancelCause(p.edge.ctx)
 	return p
 }
@@ -143,7 +141,7 @@ func (p *peer) commitAttachment(id fleet.StreamID, order *queuedDial) *stream {
 		return nil
 	}
 	if mustRequeue {
-		order = p.dials.appendDial(id)
+		order = order.appendDial(id)
 	}
 	return p.newStream(attachment, epoch, order)
 }

@@ -123,6 +123,7 @@ type recordedConnection struct {
 	record tcpsplice.Record
 	// mayBeHalfOpen says that custody has no proof that a payload has accepted the connection.
 	mayBeHalfOpen bool
+	class         orderClass
 }
 
 // rebuildConnections serves the peer's established connections among infos, and returns all of its recorded flows.
@@ -148,7 +149,7 @@ func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool) map[
 			queued = append(queued, recordedConnection{stream: info.ID, record: record})
 		default:
 			mayBeHalfOpen := p.isPayload() && record.IsActive && info.SavedBytes == 0 && info.ReplyDeliveredBytes == 0
-			p.startRebuild(recordedConnection{info.ID, record, mayBeHalfOpen})
+			p.startRebuild(recordedConnection{info.ID, record, mayBeHalfOpen, buildOrderClass(&info.Spec)})
 		}
 	}
 	if len(queued) > 0 {
@@ -193,7 +194,7 @@ func (p *peer) startRebuild(connection recordedConnection) <-chan struct{} {
 	case <-p.listed: // New dials have begun, and none of them precedes this connection.
 	default:
 		if connection.mayBeHalfOpen {
-			order = p.dials.appendCommitted(connection.stream, connection.record.Flow)
+			order = p.getDialQueue(connection.class).appendCommitted(connection.stream, connection.record.Flow)
 		}
 	}
 	p.workers.startTask(func() {

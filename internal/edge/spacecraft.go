@@ -105,7 +105,7 @@ func (e *Edge) routeOffers(offers *offerQueue, peers map[netip.Addr]*peer) {
 			if payload := peers[info.Spec.PayloadAddress.Addr()]; err != nil || payload == nil {
 				e.incrementCounter(undeliverableNotices)
 			} else if waitForSignal(e.ctx, payload.listed) {
-				payload.handleOffer(id)
+				payload.handleOffer(id, buildOrderClass(&info.Spec))
 			}
 		}
 	}

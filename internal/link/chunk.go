@@ -117,7 +117,7 @@ func appendReport(buffer []byte, report custody.Report, reference *specReference
 func appendTemplate(buffer []byte, id uint64, spec *custody.Spec) []byte {
 	buffer = appendAddress(appendAddress(wire.AppendVarints(buffer, uint64(chunkTemplate), id), spec.DeviceAddress), spec.PayloadAddress)
 	return wire.AppendVarints(buffer, uint64(spec.Customer), uint64(spec.Priority-fleet.PriorityBulk),
-		roundUpToMilliseconds(int64(spec.Lifetime)), roundUpToMilliseconds(int64(spec.ConnectDeadline)))
+		roundUpToMilliseconds(int64(spec.Lifetime)), roundUpToMilliseconds(int64(spec.ConnectDeadline)), uint64(spec.Engineer))
 }
 
 func roundUpToMilliseconds(nanoseconds int64) uint64 {
@@ -188,7 +188,7 @@ func (r *chunkReader) readTemplate() *custody.Spec {
 	return &custody.Spec{
 		DeviceAddress: r.readAddress(), PayloadAddress: r.readAddress(), Customer: fleet.CustomerID(r.ReadVarint(1<<32 - 1)),
 		Priority: fleet.Priority(r.ReadVarint(uint64(fleet.PriorityExpedited-fleet.PriorityBulk))) + fleet.PriorityBulk,
-		Lifetime: r.readMilliseconds(), ConnectDeadline: fleet.Time(r.readMilliseconds()),
+		Lifetime: r.readMilliseconds(), ConnectDeadline: fleet.Time(r.readMilliseconds()), Engineer: fleet.EngineerID(r.ReadVarint(1<<32 - 1)),
 	}
 }
 

@@ -26,7 +26,7 @@ func buildRandomReport(random *rand.Rand) custody.Report {
 	}
 	if drawFlag() {
 		report.Spec = &custody.Spec{
-			DeviceAddress: netip.MustParseAddrPort("10.144.0.2:40000"), PayloadAddress: netip.MustParseAddrPort("10.128.1.2:22"),
+			Engineer: 300, DeviceAddress: netip.MustParseAddrPort("10.144.0.2:40000"), PayloadAddress: netip.MustParseAddrPort("10.128.1.2:22"),
 			Customer: fleet.CustomerID(random.Uint32() >> random.IntN(40)), Priority: fleet.Priority(random.IntN(3) - 1),
 			Lifetime: fleet.MaxLifetime, ConnectDeadline: fleet.Time(time.Duration(1_800_000_000_000+random.Int64N(1e9)) * time.Millisecond),
 		}
@@ -35,8 +35,8 @@ func buildRandomReport(random *rand.Rand) custody.Report {
 }
 
 func TestReportRoundTrip(t *testing.T) {
-	if reportCount, specCount := reflect.TypeFor[custody.Report]().NumField(), reflect.TypeFor[custody.Spec]().NumField(); reportCount != 15 || specCount != 6 {
-		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 15 and 6", reportCount, specCount)
+	if reportCount, specCount := reflect.TypeFor[custody.Report]().NumField(), reflect.TypeFor[custody.Spec]().NumField(); reportCount != 15 || specCount != 7 {
+		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 15 and 7", reportCount, specCount)
 	}
 	random := rand.New(rand.NewPCG(1, 0))
 	templates := newSpecTemplates()
