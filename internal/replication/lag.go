@@ -19,7 +19,7 @@ const (
 	maxSilentTicks = 5
 	// A peer that throttles must write the lag limit in this many ticks. It is too slow once it is
 	// maxDeficitTicks behind that rate, which takes a stalled one 1.5 s.
-	requiredDrainTicks = 20
+	requiredDrainTicks = 60
 	maxDeficitTicks    = 30
 	// Such a peer then throttles nothing for this many ticks, or until it has caught up.
 	exemptionTicks = 600

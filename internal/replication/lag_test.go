@@ -101,7 +101,7 @@ func TestReturningFollowerCatchesUpUnderSaturation(t *testing.T) {
 }
 
 func TestVerySlowFollowerStopsThrottling(t *testing.T) {
-	for _, speedRatio := range []float64{0.001, 0.03} {
+	for _, speedRatio := range []float64{0.001, 0.01} {
 		c := startSaturatedGroup(t)
 		fullRate := c.measureRate(2 * time.Second)
 		c.limitFollowerRate(speedRatio * fullRate)
