@@ -61,3 +61,20 @@ func TestNewLeaderIsListedAsElectedWhileItsFollowerCatchesUp(t *testing.T) {
 		}
 	}
 }
+
+func TestLeadershipMovesToTheSecondReplicaInALongOutage(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	c.waitUntil("the preferred leader", convergenceTimeout, func() bool { return c.nodes[0].isLeading(0) })
+	c.nodes[1].isIsolated = true
+	c.commitCommands(0, 1, 0, false)
+	c.crashNodes(c.nodes[0])
+	c.nodes[1].isIsolated = false
+	if c.RunFor(successorTicks * tickInterval / 2); !c.nodes[2].isLeading(0) {
+		c.failTest("the replica with the longer log does not lead in a short outage")
+	}
+	c.waitUntil("the second replica's leadership", successorTicks*tickInterval, func() bool { return c.nodes[1].isLeading(0) })
+	fence := c.fences[0]
+	if c.RunFor(2 * successorTicks * tickInterval); c.fences[0] != fence {
+		c.failTest("leadership moved again")
+	}
+}

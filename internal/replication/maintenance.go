@@ -21,12 +21,16 @@ const (
 	unreachableTicks = 10
 	// Leadership returns to the preferred replica once that has been caught up for this many ticks.
 	returnTicks = 200
+	// An election under load gives all groups of a failed gateway to the follower with the longer logs. If the
+	// outage is longer than a restart, leadership moves on to the next replica of the placement, which spreads them.
+	successorTicks = 1200
 )
 
 type maintenanceState struct {
 	trimIndex        uint64
 	recentIndexes    [2]uint64
 	heardAtTick      map[uint64]int
+	preferredIndex   int
 	preferredTicks   int
 	resetRequestTick int
 	isChanging       bool
@@ -155,13 +159,14 @@ func (g *group) reconcileLeader() {
 	}
 	mustLeave := !g.host.mayLead() || g.host.isPlacementCurrent && !slices.Contains(placed, g.host.id)
 	if !mustLeave {
-		placed = placed[:min(len(placed), 1)]
+		placed = placed[:min(len(placed), max(slices.Index(placed, g.host.id), 1))]
 	}
-	index := slices.IndexFunc(placed, isEligible)
-	if g.maintenance.preferredTicks++; index < 0 {
-		g.maintenance.preferredTicks = 0
-	} else if mustLeave || g.maintenance.preferredTicks >= returnTicks {
-		g.maintenance.preferredTicks = 0
+	state, index := &g.maintenance, slices.IndexFunc(placed, isEligible)
+	if state.preferredTicks++; index != state.preferredIndex {
+		state.preferredIndex, state.preferredTicks = index, 1
+	}
+	if index >= 0 && (mustLeave || index == 0 && state.preferredTicks >= returnTicks || state.preferredTicks >= successorTicks) {
+		state.preferredTicks = 0
 		g.node.TransferLeader(placed[index])
 	}
 }
