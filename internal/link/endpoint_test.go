@@ -264,3 +264,15 @@ func BenchmarkTransfer(b *testing.B) {
 	}
 	b.ReportMetric(float64(p.ground.store.ReceivedBytes)/float64(b.N), "saved-B/op")
 }
+
+func TestUplinkStaysFullOnACongestedGateway(t *testing.T) {
+	p := newConnectedPair(t)
+	p.ground.store.CommitDelay, p.ground.store.CongestionDelay = time.Second, 500*time.Millisecond
+	p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, 10e6)
+	p.scheduler.RunFor(3 * time.Second)
+	startBytes := p.space.store.ReceivedBytes
+	p.scheduler.RunFor(10 * time.Second)
+	if yield := float64(p.space.store.ReceivedBytes-startBytes) / (10 * testRateBPS / 8); yield < 0.95 {
+		t.Errorf("the yield is %.3f, expected at least 0.95", yield)
+	}
+}

@@ -13,7 +13,9 @@ import (
 
 const (
 	// Releases run this far ahead of the radio, which then stays busy through a slow commit.
-	releaseAheadTime     = 600 * time.Millisecond
+	releaseAheadTime = 600 * time.Millisecond
+	// On a congested node they run further ahead, by twice its delay and at most this much.
+	maxExtraAheadTime    = 1400 * time.Millisecond
 	minReleaseAheadBytes = 2 * custody.OpeningBytes
 	releaseQuantumCount  = 6
 	// Small streams that skip their turn may add 1/bypassShareDivisor to the bytes transmitted.
@@ -125,7 +127,8 @@ func (t *transfer) releaseTraffic(now time.Duration) {
 	if t.commands.isContactNew {
 		t.releaseWaitingCommands(now)
 	}
-	targetBytes := max(t.carrier.countBytes(releaseAheadTime), minReleaseAheadBytes)
+	aheadTime := releaseAheadTime + min(2*t.store.GetCongestionDelay(), maxExtraAheadTime)
+	targetBytes := max(t.carrier.countBytes(aheadTime), minReleaseAheadBytes)
 	quantum := uint64(max(targetBytes/releaseQuantumCount, custody.OpeningBytes))
 	for {
 		t.rankDatagrams()

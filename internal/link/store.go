@@ -1,6 +1,8 @@
 package link
 
 import (
+	"time"
+
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
 )
@@ -41,6 +43,8 @@ type Store interface {
 	SaveData(number, offset uint64, data []byte)
 	// CountPendingBytes returns the bytes given to SaveData that wait for the log.
 	CountPendingBytes() int
+	// GetCongestionDelay returns how much longer than usual a commit takes while the node is congested, and otherwise 0.
+	GetCongestionDelay() time.Duration
 
 	// ListDatagrams returns the backlog of datagrams not yet taken.
 	ListDatagrams() []custody.DatagramBacklog

@@ -14,7 +14,7 @@ import (
 // A log commits in order, so a small command waits for all bytes that were proposed
 // before it. Large payloads therefore wait outside the log, in turns by stream, and
 // enter it only within a window that keeps the disks and the network busy. They also
-// wait while a follower of their shard lags.
+// wait while a follower of their shard lags, or while storing them would add to congestion.
 
 const (
 	maxSmallPayloadBytes = 16 << 10
@@ -66,7 +66,7 @@ func (h *Host) fillBulkWindow() {
 		if window.inFlightBytes >= minBulkWindowBytes+int(bulkBytesPerSecond*next.leader.shard.minCommitTime.Seconds()) {
 			return
 		}
-		if next.isThrottled() {
+		if next.isThrottled() || next.isAwaitingClient() {
 			armTimer(window.retryTimer, throttlePollInterval)
 			index++
 		} else if window.turns = slices.Delete(window.turns, index, index+1); next.proposeNext() {
@@ -84,6 +84,14 @@ func (b *bulkQueue) isThrottled() bool {
 	isStart := command.Append != nil && command.Append.Offset < admission.SmallStreamBytes ||
 		command.Receive != nil && command.Receive.Offset < admission.SmallStreamBytes
 	return stream != nil && stream.Spec.Priority != fleet.PriorityExpedited && !isStart
+}
+
+// isAwaitingClient reports whether the next proposal stores received bytes that a congested node expects a client to acknowledge.
+func (b *bulkQueue) isAwaitingClient() bool {
+	if len(b.proposals) == 0 || b.proposals[0].command.Receive == nil || !b.leader.host.isCongested() {
+		return false
+	}
+	return b.leader.isAwaitingClient(b.number, b.proposals[0].command.Receive.Offset)
 }
 
 // proposeNext reports whether more proposals wait.

@@ -90,6 +90,7 @@ type Host struct {
 	deferred       deferralQueue
 	reservedBytes  int64
 	bufferedBytes  int
+	commitDelay    time.Duration
 	bulk           bulkWindow
 	index          indexState
 	pendingNotices map[fleet.DeviceID][]Notice

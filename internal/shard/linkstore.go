@@ -106,8 +106,7 @@ func (q *queueLeader) GetStream(number uint64) (custody.LinkStream, bool) {
 	if stream := q.queue.GetStream(number); stream != nil && stream.NeedsLink() {
 		view := q.shard.machine.BuildLinkStream(stream, q.store.peer)
 		q.addLiftRequest(stream, &view.Report)
-		isShed := q.store.isOverloaded && stream.In.PeerSaved > stream.In.Saved+minPausedBacklogBytes
-		view.Report.IsPaused = view.IsReceiving && (isShed || q.store.pressure[view.Customer].ShouldPause(stream.In.CountHeldBytes()))
+		view.Report.IsPaused = view.IsReceiving && (q.isShed(stream) || q.store.pressure[view.Customer].ShouldPause(stream.In.CountHeldBytes()))
 		return view, true
 	}
 	report := custody.Report{Number: number, IsUnknown: true, IsClosed: !q.host.isOnBoard()}
@@ -179,3 +178,10 @@ func (q *queueLeader) authorizeFromSpace(deviceAddress, payloadAddress netip.Add
 }
 
 func (q *queueLeader) CountPendingBytes() int { return q.store.pendingBytes }
+
+func (q *queueLeader) GetCongestionDelay() time.Duration {
+	if !q.host.isCongested() {
+		return 0
+	}
+	return q.host.commitDelay
+}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"passvpn/internal/custody"
 	"passvpn/internal/fleet"
@@ -42,6 +43,69 @@ func TestCommitBacklogPausesOnlyLongStreams(t *testing.T) {
 	checkPaused(false)
 	q.SaveData(long, overloadBytes, []byte{0})
 	checkPaused(true)
-	group.proposals[0](&custody.Result{}, nil)
+	stream := q.queue.GetStream(long)
+	for ; q.CountPendingBytes() > selectivePauseBytes; group.proposals = group.proposals[1:] {
+		stream.In.Saved += 1 << 20
+		q.trimBuffer(long, stream)
+		group.proposals[0](&custody.Result{}, nil)
+	}
 	checkPaused(false)
+}
+
+// startCongestedDownload has every commit take several times congestedCommitDelay.
+func startCongestedDownload(t *testing.T) *download {
+	d := startDownload(t, []byte{1})
+	d.setCommitDelay(3 * congestedCommitDelay)
+	return d
+}
+
+func (d *download) setCommitDelay(delay time.Duration) {
+	d.host.replicas[1].group.(*postingGroup).delay = delay
+	for range 2 * commitDelaySampleCount {
+		d.getLeader().proposeCommand(0, custody.Command{Expire: true}, nil, nil)
+	}
+	d.scheduler.RunFor(delay + 2*deferralInterval)
+}
+
+func (d *download) requirePaused(isExpected bool) {
+	d.t.Helper()
+	if view, _ := d.getLeader().GetStream(d.handle.info.ID.Number); view.Report.IsPaused != isExpected {
+		d.t.Fatalf("IsPaused is %t, expected %t", view.Report.IsPaused, isExpected)
+	}
+}
+
+func TestCongestedNodeWaitsLongerBeforeItStores(t *testing.T) {
+	d := startCongestedDownload(t)
+	d.receiveChunks(3)
+	d.scheduler.RunFor(2 * bufferTimeout)
+	d.requireChunk(0)
+	d.acknowledgeChunks(2)
+	d.requireCounts(2, 0, 0)
+	d.scheduler.RunFor(congestedBufferTimeout - 2*bufferTimeout)
+	d.requireCounts(3, 1, 0)
+}
+
+func TestOverdueChunksAreStoredOnceCongestionEnds(t *testing.T) {
+	d := startCongestedDownload(t)
+	d.receiveChunks(3)
+	d.scheduler.RunFor(3 * bufferTimeout / 2)
+	d.requireCounts(0, 0, 0)
+	d.setCommitDelay(0)
+	d.requireCounts(3, 3, 0)
+}
+
+func TestLateStreamIsPausedUntilHalfOfItsBacklogIsSaved(t *testing.T) {
+	d := startCongestedDownload(t)
+	d.host.bufferedBytes += selectivePauseBytes // of other streams
+	d.receiveChunks(8)
+	d.scheduler.RunFor(2 * pressurePollInterval)
+	d.requirePaused(false)
+	d.scheduler.RunFor(2 * pressurePollInterval)
+	d.requirePaused(true)
+	d.host.bufferedBytes -= selectivePauseBytes
+	d.acknowledgeChunks(3)
+	d.requirePaused(true)
+	d.acknowledgeChunks(4)
+	d.requirePaused(false)
+	d.requireCounts(4, 0, 0)
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -18,6 +19,9 @@ import (
 const (
 	// bufferTimeout covers a client's round trip, progressInterval and a commit.
 	bufferTimeout = time.Second
+	// congestedBufferTimeout replaces bufferTimeout on a congested node. There the client is likely to be late because
+	// of the gateways, and storing its bytes would send them over the same connection a second time.
+	congestedBufferTimeout = 3 * time.Second
 	// maxBufferedBytes limits the bytes that wait for an ACK, over all shards that a node leads.
 	maxBufferedBytes = 64 << 20
 	// The read limit is raised to this far beyond the received bytes, once half of that is used.
@@ -38,6 +42,8 @@ type receiveBuffer struct {
 	// The first storedCount chunks are on their way to the log. They stay readable, so that a slow log does not delay the client.
 	storedCount    int
 	requestedLimit uint64
+	// The stream is paused while its saved offset is below resumeOffset.
+	resumeOffset uint64
 }
 
 type receivedChunk struct {
@@ -75,6 +81,7 @@ func (q *queueLeader) SaveData(number, offset uint64, data []byte) {
 		state.extended = append(state.extended, number)
 		armTimer(state.wakeTimer, 0)
 		armTimer(state.storeTimer, bufferTimeout)
+		armTimer(q.store.pressureTimer, pressurePollInterval)
 	}
 }
 
@@ -85,6 +92,17 @@ func (q *queueLeader) hasCurrentReader(stream *custody.Stream) bool {
 	}
 	extents := stream.In.Extents
 	return len(extents) == 0 || q.host.config.Clock.Now() < extents[0].Deadline.Add(bufferTimeout-stream.Spec.Lifetime)
+}
+
+// isAwaitingClient reports whether the chunk at offset is younger than congestedBufferTimeout, and has a current reader.
+func (q *queueLeader) isAwaitingClient(number, offset uint64) bool {
+	buffer, stream := q.passThrough.buffers[number], q.queue.GetStream(number)
+	if buffer == nil || stream == nil || !q.hasCurrentReader(stream) {
+		return false
+	}
+	index, isFound := slices.BinarySearchFunc(buffer.chunks, offset, func(chunk receivedChunk, target uint64) int { return cmp.Compare(chunk.offset, target) })
+	return isFound && buffer.chunks[index].getEnd() <= buffer.requestedLimit &&
+		q.host.config.Loop.Now()-buffer.chunks[index].receivedAt < congestedBufferTimeout
 }
 
 // wakeReaders runs once for each batch of chunks, and keeps the read limits ahead of them.

@@ -22,14 +22,15 @@ type postingGroup struct {
 	loop        loop.Loop
 	machine     replication.StateMachine
 	payloads    [][]byte
+	delay       time.Duration
 	isThrottled bool
 }
 
 func (g *postingGroup) Propose(command, payload []byte, done func(any, error)) {
-	g.loop.Post(func() {
+	g.loop.NewTimer(func() {
 		g.payloads = append(g.payloads, payload)
 		done(g.machine.Apply(replication.Entry{Index: uint64(len(g.payloads)), Command: command, PayloadBytes: len(payload)}), nil)
-	})
+	}).Reset(time.Microsecond + g.delay)
 }
 
 func (g *postingGroup) ReadPayload(index uint64, done func([]byte, error)) {

@@ -14,11 +14,39 @@ const (
 	pressurePollInterval = 250 * time.Millisecond
 	// Receiving pauses this far before the disk is full, which leaves room for the bytes in flight.
 	receiveHeadroomBytes = 32 << 20
-	// A node that has this many received bytes to commit pauses the streams with over minPausedBacklogBytes
+	// A node that holds this many unsaved received bytes pauses the streams with over minPausedBacklogBytes
 	// to come. The backlog then stays with the sender, and is neither buffered nor retransmitted.
-	overloadBytes         = 40 << 20
+	overloadBytes         = 96 << 20
 	minPausedBacklogBytes = 256 << 10
+	// From this many bytes on, it pauses only those with a chunk older than lateChunkAge.
+	selectivePauseBytes = 48 << 20
+	lateChunkAge        = 750 * time.Millisecond
+	// A gateway is congested while its commits take this much longer than their shard's shortest one, on average.
+	congestedCommitDelay   = 40 * time.Millisecond
+	commitDelaySampleCount = 64
 )
+
+func (h *Host) addCommitDelay(delay time.Duration) {
+	h.commitDelay += (delay - h.commitDelay) / commitDelaySampleCount
+}
+
+func (h *Host) isCongested() bool { return h.commitDelay > congestedCommitDelay && !h.isOnBoard() }
+
+// pauseLateStreams pauses each late stream until half of its unsaved bytes are saved. The other half keeps its client busy while the sender resumes.
+func (q *queueLeader) pauseLateStreams() {
+	for number, buffer := range q.passThrough.buffers {
+		if oldest := &buffer.chunks[0]; oldest.offset >= buffer.resumeOffset && q.host.config.Loop.Now()-oldest.receivedAt > lateChunkAge {
+			buffer.resumeOffset = (oldest.offset + buffer.getEnd()) / 2
+			q.notifyLink(number)
+		}
+	}
+}
+
+// isShed reports whether stream is paused because the node is overloaded.
+func (q *queueLeader) isShed(stream *custody.Stream) bool {
+	buffer := q.passThrough.buffers[stream.ID.Number]
+	return (q.store.isOverloaded || buffer != nil && stream.In.Saved < buffer.resumeOffset) && stream.In.PeerSaved > stream.In.Saved+minPausedBacklogBytes
+}
 
 // countPendingBytes sums CountPendingBytes over the queues that this node leads.
 func (h *Host) countPendingBytes() (byteCount int) {
@@ -37,15 +65,21 @@ func (q *queueLeader) updatePressure() {
 		customers[payload.Customer] = struct{}{}
 	}
 	diskBytes := int64(min(q.host.config.GetFreeBytes(), 1<<62)) - receiveHeadroomBytes
-	wasOverloaded := q.store.isOverloaded
-	q.store.isOverloaded = q.store.pendingBytes > 0 && q.host.countPendingBytes() > overloadBytes
+	wasOverloaded, unsavedBytes := q.store.isOverloaded, 0
+	if q.store.pendingBytes > 0 || len(q.passThrough.buffers) > 0 {
+		unsavedBytes = q.host.bufferedBytes + q.host.countPendingBytes()
+		armTimer(q.store.pressureTimer, pressurePollInterval)
+	}
+	if q.store.isOverloaded = unsavedBytes > overloadBytes; unsavedBytes > selectivePauseBytes {
+		q.pauseLateStreams()
+	}
 	for _, customer := range slices.Sorted(maps.Keys(customers)) {
 		usage := q.queue.GetCustomerUsage(customer)
 		pressure := usage.GetPressure(min(q.getDownlinkLimitBytes()/int64(len(customers)), usage.InboundBytes+diskBytes))
 		if q.host.isIndexFull(usage.CountInboundIndexBytes()) {
 			pressure = admission.PressureFull
 		}
-		if pressure != admission.PressureNone || q.store.isOverloaded {
+		if pressure != admission.PressureNone {
 			armTimer(q.store.pressureTimer, pressurePollInterval)
 		}
 		if pressure == q.store.pressure[customer] && wasOverloaded == q.store.isOverloaded {

@@ -151,7 +151,7 @@ func (r *replica) proposeCommand(command custody.Command, payload []byte, done f
 
 // submitProposal passes done nil if the leadership ends first.
 func (r *replica) submitProposal(command custody.Command, payload []byte, done func(*custody.Result)) {
-	startedAt := r.host.config.Loop.Now()
+	var startedAt time.Duration
 	command.Now, command.MaxClockLag = r.host.config.Clock.Now(), r.host.getMaxClockLag()
 	encoded, finish := wire.Encode(&command), func(result any, err error) {
 		if err != nil {
@@ -160,9 +160,13 @@ func (r *replica) submitProposal(command custody.Command, payload []byte, done f
 		}
 		elapsed := r.host.config.Loop.Now() - startedAt
 		r.minCommitTime = min(cmp.Or(r.minCommitTime, elapsed), elapsed)
+		r.host.addCommitDelay(elapsed - r.minCommitTime)
 		done(result.(*custody.Result))
 	}
-	r.host.queueProposal(func() { r.group.Propose(encoded, payload, finish) }, len(payload), r.mayDefer(&command, len(payload)))
+	r.host.queueProposal(func() {
+		startedAt = r.host.config.Loop.Now()
+		r.group.Propose(encoded, payload, finish)
+	}, len(payload), r.mayDefer(&command, len(payload)))
 }
 
 type waiter struct{ tryFinish func() bool }

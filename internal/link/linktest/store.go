@@ -60,7 +60,9 @@ type Stream struct {
 type Store struct {
 	// CommitDelay must not be lowered while commits are pending. LoadDelay applies to each MiB that is read.
 	CommitDelay, LoadDelay time.Duration
-	Streams                map[uint64]*Stream
+	// CongestionDelay is the result of GetCongestionDelay.
+	CongestionDelay time.Duration
+	Streams         map[uint64]*Stream
 	// Peer is the argument of the last StartSession.
 	Peer custody.PeerBoot
 	// ReceivedBytes counts the committed bytes of all streams.
@@ -285,3 +287,6 @@ func (s *Store) DeliverDatagram(packet []byte) {
 	}
 	s.ReceivedDatagrams[id] = true
 }
+
+// GetCongestionDelay implements link.Store.
+func (s *Store) GetCongestionDelay() time.Duration { return s.CongestionDelay }
