@@ -181,24 +181,32 @@ func (p *Plan) SummarizeDiff(diff Diff, now fleet.Time) Summary {
 		}
 	}
 	// Pairing within each spacecraft first keeps the maps small.
-	byID, unpaired := map[fleet.ContactID]*fleet.Contact{}, map[fleet.ContactID]*fleet.Contact{}
+	byID := map[fleet.ContactID]*fleet.Contact{}
 	for _, change := range diff.Changes {
 		indexByID(byID, p.bySpacecraft[change.Spacecraft].listAll())
 		pairContacts(byID, change.Added)
 		for _, id := range change.Removed {
 			if contact := byID[id]; contact != nil {
-				unpaired[id] = contact
+				summary.Removed = append(summary.Removed, contact)
 			}
 		}
 	}
-	added := summary.Added
-	summary.Added = added[:0]
-	pairContacts(unpaired, added)
-	for _, contact := range unpaired {
-		if !isPrunable(contact, now) {
-			summary.Removed = append(summary.Removed, contact)
+	added, addedIDs := summary.Added, newIDFilter(len(summary.Added))
+	for _, contact := range added {
+		addedIDs.addHash(hashID(contact.ID))
+	}
+	mayHaveMoved := func(contact *fleet.Contact) bool { return addedIDs.mayContain(hashID(contact.ID)) }
+	clear(byID)
+	for _, contact := range summary.Removed {
+		if mayHaveMoved(contact) {
+			byID[contact.ID] = contact
 		}
 	}
+	summary.Added = added[:0]
+	pairContacts(byID, added)
+	summary.Removed = slices.DeleteFunc(summary.Removed, func(contact *fleet.Contact) bool {
+		return isPrunable(contact, now) || mayHaveMoved(contact) && byID[contact.ID] == nil
+	})
 	return summary
 }
 

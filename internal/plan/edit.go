@@ -130,19 +130,35 @@ func (t *timeline) inheritIDs(contacts []*fleet.Contact, byStatedID map[fleet.Co
 }
 
 // generateIDs gives each contact an ID that is neither in the plan nor stated.
-func (p *Plan) generateIDs(unassigned []*fleet.Contact, byStatedID map[fleet.ContactID]*fleet.Contact) {
-	isUsed := make(map[fleet.ContactID]bool, len(unassigned))
+func (p *Plan) generateIDs(contacts []*fleet.Contact, byStatedID map[fleet.ContactID]*fleet.Contact) {
+	// isUsed has only the IDs that may collide.
+	isUsed, proposed := map[fleet.ContactID]bool{}, newIDFilter(len(contacts))
+	unassigned := slices.Clone(contacts)
 	for attempt := 0; len(unassigned) > 0; attempt++ {
 		ids := make([]fleet.ContactID, len(unassigned))
 		for index, contact := range unassigned {
 			ids[index] = generateID(contact, attempt)
+			hash := hashID(ids[index])
+			if proposed.mayContain(hash) {
+				isUsed[ids[index]] = false
+			}
+			proposed.addHash(hash)
 		}
 		for _, existing := range p.findContacts(ids) {
 			isUsed[existing.ID] = true
 		}
+		markUsed := func(id fleet.ContactID) {
+			if _, mayCollide := isUsed[id]; mayCollide {
+				isUsed[id] = true
+			}
+		}
+		for _, contact := range contacts {
+			markUsed(contact.ID)
+		}
 		for index, id := range ids {
 			if !isUsed[id] && byStatedID[id] == nil {
-				unassigned[index].ID, isUsed[id] = id, true
+				unassigned[index].ID = id
+				markUsed(id)
 			}
 		}
 		unassigned = slices.DeleteFunc(unassigned, func(contact *fleet.Contact) bool { return contact.ID != "" })

@@ -220,24 +220,29 @@ var idHashSeed = maphash.MakeSeed()
 
 func hashID(id fleet.ContactID) uint32 { return uint32(maphash.String(idHashSeed, string(id))) }
 
+// idFilter is a Bloom filter with one bit for each hashID and under 2 % false positives. Unlike a map of IDs, it fits the cache.
+type idFilter []uint64
+
+func newIDFilter(idCount int) idFilter { return make(idFilter, idCount+64) }
+
+func (f idFilter) getWord(hash uint32) *uint64 { return &f[uint64(hash)*uint64(len(f))>>32] }
+func (f idFilter) addHash(hash uint32)         { *f.getWord(hash) |= 1 << (hash % 64) }
+func (f idFilter) mayContain(hash uint32) bool { return *f.getWord(hash)&(1<<(hash%64)) != 0 }
+
 // findContacts returns the contacts that have one of ids. It scans 4 bytes for
 // each contact, which costs less than copying an index of all IDs for each version.
 func (p *Plan) findContacts(ids []fleet.ContactID) (found []*fleet.Contact) {
 	if len(ids) == 0 {
 		return nil
 	}
-	filter := make([]uint64, len(ids)+64)
-	findBit := func(hash uint32) (word *uint64, mask uint64) {
-		return &filter[uint64(hash)*uint64(len(filter))>>32], 1 << (hash % 64)
-	}
+	filter := newIDFilter(len(ids))
 	for _, id := range ids {
-		word, mask := findBit(hashID(id))
-		*word |= mask
+		filter.addHash(hashID(id))
 	}
 	var candidates []*fleet.Contact
 	for _, line := range p.bySpacecraft {
 		for index, hash := range line.idHashes {
-			if word, mask := findBit(hash); *word&mask != 0 {
+			if filter.mayContain(hash) {
 				candidates = append(candidates, line.contacts[index])
 			}
 		}

@@ -278,3 +278,29 @@ func TestMergeFindsIDsOnOtherSpacecraft(t *testing.T) {
 		t.Errorf("contacts = %v, expected the moved contact and a new one with another ID", current.ListContacts(0, MaxTime))
 	}
 }
+
+func TestCollidingGeneratedIDsAreReplaced(t *testing.T) {
+	rows := slices.Repeat([]fleet.Contact{newRow("gs-0", "sat-0", 0, 10, 2e6)}, 3)
+	(&Plan{}).generateIDs(listPointers(rows), nil)
+	for attempt, row := range rows {
+		if expected := generateID(&row, attempt); row.ID != expected {
+			t.Errorf("ID %d is %q, expected %q", attempt, row.ID, expected)
+		}
+	}
+}
+
+func TestSummaryPairsOnlyTheMovedContact(t *testing.T) {
+	const rowCount = 2000
+	buildRows := func(spacecraft string) []fleet.Contact {
+		rows := []fleet.Contact{setID(newRow("gs-1", spacecraft, 0, 10, 2e6), "moved")}
+		for index := range rowCount {
+			rows = append(rows, newRow("gs-0", spacecraft, 20*index, 20*index+10, 2e6))
+		}
+		return rows
+	}
+	base, _ := applyEdit(t, &Plan{}, Edit{Contacts: buildRows("sat-0")})
+	_, summary := applyEdit(t, base, Edit{Contacts: buildRows("sat-1")})
+	if len(summary.Added) != rowCount || len(summary.Removed) != rowCount || len(summary.Modified) != 1 {
+		t.Errorf("%d added, %d removed and %d modified, expected %d, %[4]d and 1", len(summary.Added), len(summary.Removed), len(summary.Modified), rowCount)
+	}
+}
