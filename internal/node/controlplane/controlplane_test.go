@@ -14,6 +14,7 @@ import (
 	"passvpn/internal/control"
 	"passvpn/internal/fleet"
 	"passvpn/internal/loop"
+	"passvpn/internal/plan"
 	"passvpn/internal/replication"
 	"passvpn/internal/rpc"
 	"passvpn/internal/transport"
@@ -223,6 +224,12 @@ func TestConcurrentChangesAndRollback(t *testing.T) {
 	}
 	if versions, err := service.ListPlanVersions(ctx); err != nil || versions[9].Comment != "rollback to version 8" {
 		t.Errorf("versions = %+v, error %v", versions, err)
+	}
+	if retained, err := service.GetPlanVersion(ctx, 8); err != nil || plan.ComputeDiff(retained, service.GetPlan()).CountChanges() != 0 {
+		t.Errorf("version 8 differs from the plan after the rollback; error %v", err)
+	}
+	if _, err := service.RollbackPlan(ctx, "", 99, control.PlanChange{}); !errors.Is(err, control.ErrNotFound) {
+		t.Errorf("rollback to version 99 gave %v, expected control.ErrNotFound", err)
 	}
 	duplicate := control.RegistryChange{Add: fleet.Records{Customers: []fleet.Customer{{Name: "demo"}}}}
 	if _, err := service.ChangeRegistry(ctx, "", duplicate); !errors.Is(err, control.ErrConflict) {
