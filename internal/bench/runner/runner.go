@@ -38,6 +38,8 @@ type Options struct {
 	Part *cluster.Part
 	// DataDirectory gets a temporary subdirectory for the nodes' data. It defaults to OutputDirectory.
 	DataDirectory string
+	// SpacecraftDataDirectory is the same for the spacecraft alone. It defaults to DataDirectory.
+	SpacecraftDataDirectory string
 	// Executable provides the node commands. It defaults to the running program.
 	Executable string
 	// IsProfiled saves CPU and heap profiles of the gateways.
@@ -69,24 +71,40 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err := errors.Join(err, validateFaults(options.Workload)); err != nil {
 		return err
 	}
-	if err := errors.Join(prepareOutputDirectory(options.OutputDirectory), os.MkdirAll(options.DataDirectory, 0o755)); err != nil {
+	if err := prepareOutputDirectory(options.OutputDirectory); err != nil {
 		return err
 	}
-	clusterDirectory, err := os.MkdirTemp(options.DataDirectory, "cluster-")
+	clusterDirectory, err := createTemporaryDirectory(options.DataDirectory, "cluster-")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(clusterDirectory)) }()
+	var spacecraftDirectory string
+	if options.SpacecraftDataDirectory != "" {
+		if spacecraftDirectory, err = createTemporaryDirectory(options.SpacecraftDataDirectory, "spacecraft-"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(spacecraftDirectory)) }()
+	}
 	r := &runner{Options: options, rows: rows}
 	if r.recorder, err = createRecorder(options.OutputDirectory, options.Workload); err != nil {
 		return err
 	}
 	err = r.runCluster(ctx, cluster.Options{
 		Directory: clusterDirectory, Fleet: description, Part: r.Part, Executable: r.Executable, AttachPayload: r.attachPayload,
-		IsRadioRecorded: true, IsPprofEnabled: r.IsProfiled, Logger: r.Logger,
+		IsRadioRecorded: true, IsPprofEnabled: r.IsProfiled, Logger: r.Logger, SpacecraftDirectory: spacecraftDirectory,
 	})
 	return errors.Join(cmp.Or(r.closeHistory(), err),
 		copyDirectory(filepath.Join(clusterDirectory, "logs"), filepath.Join(r.OutputDirectory, LogDirectoryName)))
+}
+
+// createTemporaryDirectory also creates parent, and returns an absolute path.
+func createTemporaryDirectory(parent, prefix string) (string, error) {
+	parent, err := filepath.Abs(parent)
+	if err := errors.Join(err, os.MkdirAll(parent, 0o755)); err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(parent, prefix)
 }
 
 func buildFleet(source *workload.Workload) (*cluster.Fleet, *rowTable, error) {

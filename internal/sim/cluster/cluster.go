@@ -25,6 +25,8 @@ import (
 // Options describe a cluster. Only Directory is required.
 type Options struct {
 	Directory string
+	// SpacecraftDirectory, if set, holds the data of the spacecraft in place of Directory.
+	SpacecraftDirectory string
 	// Fleet defaults to that of the cluster in Directory, or else to the small fleet.
 	Fleet *Fleet
 	// Part, if set, needs a new Directory and a Fleet.

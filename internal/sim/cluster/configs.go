@@ -83,6 +83,9 @@ func (c *Cluster) writeConfigs() error {
 			DataDirectory: c.joinPath("data", spec.name), LogFile: c.joinPath("logs", spec.name+".log"),
 			ControlSocket: filepath.Join(c.socketDirectory, fmt.Sprint("node-", index)),
 		}
+		if spec.role == fleet.RoleSpacecraft && c.options.SpacecraftDirectory != "" {
+			description.DataDirectory = filepath.Join(c.options.SpacecraftDirectory, spec.name)
+		}
 		c.processes = append(c.processes, &process{
 			node: description, peers: slices.Sorted(maps.Keys(spec.peers)), environment: c.selectEnvironment(spec.role), logger: c.options.Logger,
 			isLowPriority: c.isLowPriority(spec.role),
