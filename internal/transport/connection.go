@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -31,7 +30,6 @@ type inboundMessage struct {
 type connection struct {
 	network  *TLS
 	socket   batchingSocket
-	stream   *tls.Conn
 	ctx      context.Context
 	close    func()
 	isDialed bool
@@ -49,6 +47,10 @@ type connection struct {
 	// isWriting, which network.mutex guards, says that the loop or the writing goroutine has the right to write and to use batch.
 	isWriting bool
 	batch     []outboundMessage
+	// writeSession goes with the right to write. readSession belongs to the reading goroutine.
+	readSession, writeSession *tlsSession
+	// rekeyMessages, which network.mutex guards, precede the channel's messages in the next batch.
+	rekeyMessages []outboundMessage
 
 	inboxMutex       sync.Mutex
 	inbox            []inboundMessage
@@ -69,7 +71,7 @@ func (c *connection) readMessages() error {
 	var header [headerBytes]byte
 	deliverInbox := c.deliverInbox
 	for {
-		if _, err := io.ReadFull(c.stream, header[:]); err != nil {
+		if _, err := io.ReadFull(c.readSession.stream, header[:]); err != nil {
 			return err
 		}
 		length := binary.BigEndian.Uint32(header[1:])
@@ -79,8 +81,14 @@ func (c *connection) readMessages() error {
 			return fmt.Errorf("message length is %d, expected at most %d", length, MaxMessageBytes)
 		}
 		content := make([]byte, length)
-		if _, err := io.ReadFull(c.stream, content); err != nil {
+		if _, err := io.ReadFull(c.readSession.stream, content); err != nil {
 			return err
+		}
+		if Protocol(header[0]) == protocolRekey {
+			if err := c.receiveRekeyMessage(content); err != nil {
+				return err
+			}
+			continue
 		}
 		c.inboxMutex.Lock()
 		c.inbox = append(c.inbox, inboundMessage{Protocol(header[0]), content})

@@ -3,14 +3,12 @@ package transport
 import (
 	"context"
 	"crypto/rand"
-	"crypto/tls"
 	"encoding/binary"
 	"fmt"
 	"net"
 	"time"
 
 	"passvpn/internal/pki"
-	"passvpn/internal/rawio"
 )
 
 const (
@@ -38,7 +36,8 @@ type hello struct {
 func (n *TLS) establishConnection(socket net.Conn, dialedName string, class Class) error {
 	c := newConnection(n, dialedName != "")
 	context.AfterFunc(c.ctx, func() { socket.Close() })
-	config := n.config.Identity.BuildNodeTLSConfig(func(credential pki.Credential) error {
+	c.socket.initialize(socket)
+	c.readSession = c.newSession(func(credential pki.Credential) error {
 		c.peer, c.credential = Peer{credential.Name, credential.Role}, credential
 		if c.isDialed && c.peer.Name != dialedName {
 			return fmt.Errorf("peer is %q, expected %q", c.peer.Name, dialedName)
@@ -47,12 +46,7 @@ func (n *TLS) establishConnection(socket net.Conn, dialedName string, class Clas
 		defer n.mutex.Unlock()
 		return n.checkAuthorization(c)
 	})
-	config.DynamicRecordSizingDisabled, c.socket.Stream = true, rawio.NewStream(socket)
-	if c.isDialed {
-		c.stream = tls.Client(&c.socket, config)
-	} else {
-		c.stream = tls.Server(&c.socket, config)
-	}
+	c.writeSession = c.readSession
 	timeout := time.AfterFunc(handshakeTimeout, c.close)
 	err := c.exchangeHello(class)
 	if !timeout.Stop() {
@@ -77,12 +71,12 @@ func (n *TLS) checkAuthorization(c *connection) error {
 
 func (c *connection) exchangeHello(class Class) error {
 	if c.isDialed {
-		if err := binary.Write(c.stream, binary.BigEndian, hello{wireVersion, class, c.network.incarnation}); err != nil {
+		if err := binary.Write(c.writeSession.stream, binary.BigEndian, hello{wireVersion, class, c.network.incarnation}); err != nil {
 			return err
 		}
 	}
 	var received hello
-	if err := binary.Read(c.stream, binary.BigEndian, &received); err != nil {
+	if err := binary.Read(c.readSession.stream, binary.BigEndian, &received); err != nil {
 		return err
 	}
 	if received.Version != wireVersion {
@@ -95,5 +89,5 @@ func (c *connection) exchangeHello(class Class) error {
 	if c.isDialed {
 		return nil
 	}
-	return binary.Write(c.stream, binary.BigEndian, hello{wireVersion, c.class, c.network.incarnation})
+	return binary.Write(c.writeSession.stream, binary.BigEndian, hello{wireVersion, c.class, c.network.incarnation})
 }

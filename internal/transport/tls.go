@@ -29,6 +29,8 @@ type Counters struct {
 	DroppedMessageCount uint64
 	// RejectedConnectionCount counts failed inbound handshakes and protocol violations.
 	RejectedConnectionCount uint64
+	// RekeyCount counts the TLS sessions that replaced one on the same connection.
+	RekeyCount uint64
 }
 
 // TLS is the Network of a real node: mutual TLS 1.3 on one TCP connection for
@@ -37,6 +39,7 @@ type Counters struct {
 type TLS struct {
 	config      TLSConfig
 	incarnation incarnation
+	rekeyBytes  int64
 	listener    net.Listener
 	ctx         context.Context
 	cancel      context.CancelFunc
@@ -45,7 +48,7 @@ type TLS struct {
 	handlers            [256]Handler
 	disconnectCallbacks []func(Peer)
 
-	droppedMessageCount, rejectedConnectionCount atomic.Uint64
+	droppedMessageCount, rejectedConnectionCount, rekeyCount atomic.Uint64
 
 	// mutex guards these fields, and every peerState and channel.
 	mutex           sync.Mutex
@@ -65,7 +68,7 @@ type peerState struct {
 func NewTLS(config TLSConfig) (*TLS, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	network := &TLS{
-		config: config, incarnation: generateIncarnation(),
+		config: config, incarnation: generateIncarnation(), rekeyBytes: defaultRekeyBytes,
 		peers: map[string]*peerState{}, authorize: func(Peer) bool { return true },
 		checkCredential: func(pki.Credential) error { return nil },
 	}
@@ -167,7 +170,7 @@ func (n *TLS) ListConnectedPeers() []string {
 
 // GetCounters returns the network's counters.
 func (n *TLS) GetCounters() Counters {
-	return Counters{n.droppedMessageCount.Load(), n.rejectedConnectionCount.Load()}
+	return Counters{n.droppedMessageCount.Load(), n.rejectedConnectionCount.Load(), n.rekeyCount.Load()}
 }
 
 // SetHandler implements Network.

@@ -52,9 +52,9 @@ func (c *connection) writeMessages() {
 func (c *connection) takeBatch(limitBytes int) (isFinished bool) {
 	c.network.mutex.Lock()
 	defer c.network.mutex.Unlock()
-	c.isWriting = c.channel.connection == c && c.channel.queue.byteCount > 0
+	c.isWriting = c.channel.connection == c && (c.channel.queue.byteCount > 0 || len(c.rekeyMessages) > 0)
 	if c.isWriting && c.channel.queue.byteCount <= limitBytes {
-		c.batch = c.channel.queue.takeRound(c.batch)
+		c.batch, c.rekeyMessages = c.channel.queue.takeRound(append(c.batch, c.rekeyMessages...)), nil
 	}
 	return !c.isWriting
 }
@@ -78,7 +78,7 @@ func (c *connection) writeBatch(write func([]byte) (int, error)) (isComplete boo
 func (c *connection) encryptBatch(write func([]byte) (int, error)) error {
 	writer := recordWriters.Get().(*bufio.Writer)
 	defer recordWriters.Put(writer)
-	writer.Reset(c.stream)
+	writer.Reset(c.writeSession.stream)
 	unflushedBytes := 0
 	for index, message := range c.batch {
 		length := uint32(message.byteCount)
@@ -98,6 +98,13 @@ func (c *connection) encryptBatch(write func([]byte) (int, error)) error {
 				_, _ = writer.Write(chunk)
 				unflushedBytes += len(chunk)
 			}
+		}
+		if message.protocol == protocolRekey && message.byteCount == 0 {
+			if err := writer.Flush(); err != nil {
+				return err
+			}
+			c.writeSession = c.writeSession.successor.Load()
+			writer.Reset(c.writeSession.stream)
 		}
 	}
 	return writer.Flush()

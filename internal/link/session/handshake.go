@@ -114,7 +114,7 @@ func (i *Initiator) Finish(frame []byte) (*Session, Answer, error) {
 	if err != nil || i.offer.Fence.IsBelow(answer.Fence) {
 		return nil, answer, err
 	}
-	return &Session{firstByte: buildLongFirstByte(header.Index), sealer: uplink.Cipher(), opener: downlink.Cipher()}, answer, nil
+	return newSession(header.Index, uplink, downlink), answer, nil
 }
 
 // Responder is the spacecraft's side of all handshakes of one boot.
@@ -156,7 +156,7 @@ func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, describe
 	response, uplink, downlink, err := writeMessage(state, KindResponse, &answerHeader{r.highest.Fence, boot.ID, boot.Uptime, r.index}, boot.Resume)
 	if err == nil && isAccepted {
 		r.initiation, r.response = bytes.Clone(frame), response
-		r.Candidate = &Session{firstByte: buildLongFirstByte(r.index), sealer: downlink.Cipher(), opener: uplink.Cipher()}
+		r.Candidate = newSession(r.index, downlink, uplink)
 	}
 	return response, err
 }

@@ -1,5 +1,6 @@
 // Package session encrypts and authenticates the frames between a gateway and a
-// spacecraft: a Noise KK handshake, then AES-GCM with a replay window.
+// spacecraft: a Noise KK handshake, then AES-GCM with a replay window, under a key
+// that changes with the frame number.
 //
 // The ground always initiates. Keys live only in memory, so after a restart no
 // nonce repeats and no old frame is accepted. The package has no I/O, and is not
@@ -59,12 +60,16 @@ func buildLongFirstByte(index uint8) byte { return byte(KindData) | index%byte(K
 type Session struct {
 	// firstByte starts each long header.
 	firstByte      byte
-	sealer, opener noise.Cipher
+	sealer, opener epochKeys
 	nextNumber     uint64
 	// Frames below shortHeaderEnd have a short header.
 	shortHeaderEnd  uint64
 	highestReceived uint64
 	window          replay.Filter
+}
+
+func newSession(index uint8, sending, receiving *noise.CipherState) *Session {
+	return &Session{firstByte: buildLongFirstByte(index), sealer: epochKeys{secret: sending.UnsafeKey()}, opener: epochKeys{secret: receiving.UnsafeKey()}}
 }
 
 // MarkAcknowledged records that the peer has opened frame end - 1. It therefore
@@ -90,7 +95,9 @@ func (s *Session) Seal(buffer, plaintext []byte) ([]byte, uint64) {
 	} else {
 		buffer = binary.BigEndian.AppendUint32(append(buffer, s.firstByte), uint32(number))
 	}
-	return s.sealer.Encrypt(buffer, number, buffer[start:], plaintext), number
+	cipher := s.sealer.getCipher(number)
+	s.sealer.cacheCipher(cipher)
+	return cipher.Encrypt(buffer, number, buffer[start:], plaintext), number
 }
 
 // IsAddressed reports whether a data frame names this session, which may be nil. A short header names any.
@@ -109,10 +116,12 @@ func (s *Session) Open(frame []byte) ([]byte, uint64, error) {
 		headerBytes, distance = shortHeaderBytes, int32(int16((binary.BigEndian.Uint16(frame)-uint16(s.highestReceived))<<1)>>1)
 	}
 	number := s.highestReceived + uint64(distance)
-	plaintext, err := s.opener.Decrypt(frame[headerBytes:headerBytes], number, frame[:headerBytes], frame[headerBytes:])
+	cipher := s.opener.getCipher(number)
+	plaintext, err := cipher.Decrypt(frame[headerBytes:headerBytes], number, frame[:headerBytes], frame[headerBytes:])
 	if err != nil {
 		return nil, 0, ErrUnauthentic
 	}
+	s.opener.cacheCipher(cipher)
 	if !s.window.ValidateCounter(number, math.MaxUint64) {
 		return nil, 0, ErrReplayed
 	}
