@@ -45,6 +45,11 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B of disk space for new traffic."}
+      - alert: PassvpnStreamLimitNearlyReached
+        expr: passvpn_replicated_streams > 0.8 * passvpn_stream_limit
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} replicates {{ $value }} streams. Run passvpn queue list."}
       - alert: PassvpnGatewayProblem
         expr: passvpn_problems{code=~"clock_.*|certificate_expired|recovery_blocked"} > 0
         for: 5m

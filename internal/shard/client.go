@@ -63,6 +63,9 @@ func (h *Host) StartOpen(request OpenRequest, done func(*Handle, error)) {
 	open.Spec.Priority = *cmp.Or(request.Priority, &open.Spec.Priority)
 	open.Spec.Lifetime = min(cmp.Or(max(request.Lifetime, 0), open.Spec.Lifetime), fleet.MaxLifetime)
 	call.OwnerEpoch, call.ExpectedBytes = request.OwnerEpoch, request.ExpectedBytes
+	if limit := h.GetStreamLimit(); h.streamLimit.handleCount >= limit {
+		call.FullCallerLimit = limit
+	}
 
 	// The call outlives its timeout, because a stream that is committed after it was refused must be cancelled.
 	timeout := h.newQuorumTimer(call.Spacecraft, func() {

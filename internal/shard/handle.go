@@ -54,6 +54,7 @@ func (h *Host) newHandle(reply streamReply, err error, ownerEpoch uint64) (*Hand
 		return nil, ErrNotFound
 	}
 	handle := &Handle{host: h, info: *reply.Info, ownerEpoch: ownerEpoch, changed: make(chan struct{}), calls: map[uint64]func(){}}
+	h.streamLimit.handleCount++
 	handle.progressTimer = h.config.Loop.NewTimer(handle.endProgressInterval)
 	handle.writes.stallTimer = h.newQuorumTimer(handle.info.ID.Spacecraft, handle.reportStall)
 	handle.acceptReply(reply, nil)
@@ -249,6 +250,9 @@ func (h *Handle) Close() {
 }
 
 func (h *Handle) closeOnLoop() {
+	if !h.isClosed {
+		h.host.streamLimit.handleCount--
+	}
 	h.isClosed = true
 	for _, callID := range slices.Sorted(maps.Keys(h.calls)) {
 		h.calls[callID]()

@@ -56,6 +56,8 @@ type Config struct {
 	IsPlanCurrent func() bool
 	// RefusalFile, if its FS is set, keeps the events of refusals without a quorum across a restart.
 	RefusalFile vfs.AtomicFile
+	// StreamLimit is as in GetStreamLimit. 0 means the default.
+	StreamLimit int
 	// BootID is 0 on the ground.
 	BootID uint64
 	// GetEarliestTime and GetMaxClockLag are as in clock.Onboard. They are required on board.
@@ -93,6 +95,7 @@ type Host struct {
 	commitDelay    time.Duration
 	bulk           bulkWindow
 	index          indexState
+	streamLimit    streamLimitState
 	pendingNotices map[fleet.DeviceID][]Notice
 
 	// Client side.
@@ -117,6 +120,7 @@ func NewHost(config Config) *Host {
 	host.deferred.timer = config.Loop.NewTimer(host.submitDeferred)
 	host.bulk.retryTimer = config.Loop.NewTimer(host.fillBulkWindow)
 	host.index = indexState{scheduled: map[mergeKey]struct{}{}, timer: config.Loop.NewTimer(host.startDueMerges)}
+	host.initializeStreamLimit()
 	host.registerHandlers()
 	host.registerReportHandlers()
 	return host

@@ -55,6 +55,8 @@ type openCall struct {
 	OwnerEpoch    uint64
 	ExpectedBytes uint64
 	IsLiveOnly    bool
+	// FullCallerLimit is the stream limit of the calling gateway if its attachments have reached it, else 0.
+	FullCallerLimit int `cbor:",omitempty"`
 }
 
 // statusVersion orders the statuses of one stream across leaders.

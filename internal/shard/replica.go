@@ -60,6 +60,9 @@ func (r *replica) Apply(entry replication.Entry) any {
 	if queue := r.queues[command.Stream.Spacecraft]; queue != nil {
 		queue.observeResult(&command, result)
 	}
+	if command.Open != nil && !r.host.isOnBoard() {
+		armTimer(r.host.streamLimit.timer, streamCountInterval)
+	}
 	for _, number := range result.Changed {
 		r.wakeWaiters(fleet.StreamID{Spacecraft: command.Stream.Spacecraft, Number: number})
 	}

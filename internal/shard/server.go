@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"passvpn/internal/custody"
-	"passvpn/internal/custody/admission"
 	"passvpn/internal/fleet"
 	"passvpn/internal/rpc"
 )
@@ -111,7 +110,7 @@ func (r *replica) handleOpen(call *rpc.Incoming[openCall, streamReply]) {
 		return
 	}
 	reason := q.findRefusalReason(&open.Spec, request.ExpectedBytes, request.IsLiveOnly)
-	if q.queue.GetCustomerUsage(open.Spec.Customer).StreamCount >= admission.MaxStreamCount {
+	if q.isAtStreamLimit(open.Spec.Customer, request.FullCallerLimit) {
 		reason = ReasonStreamLimit
 	}
 	if reason != "" && q.queue.GetStreamByKey(open.Engineer, open.Key) == nil {

@@ -13,6 +13,8 @@ const (
 	SmallStreamBytes = 16 << 10
 	// MaxStreamCount limits a customer's unfinished streams on one spacecraft.
 	MaxStreamCount = 32768
+	// DefaultGatewayStreamLimit is the stream count of a gateway from which only guaranteed streams are admitted.
+	DefaultGatewayStreamLimit = 131072
 	// MaxDatagramCount limits a customer's waiting datagrams on one spacecraft.
 	MaxDatagramCount = 16384
 	// LargeExtentBytes of backlog may have one extent. Further extents, and all datagrams, are excess index.
@@ -73,6 +75,12 @@ func countExcessExtents(extentCount int, byteCount int64) int64 {
 
 func getPriorityIndex(priority fleet.Priority) int {
 	return int(min(max(priority, fleet.PriorityBulk), fleet.PriorityExpedited) - fleet.PriorityBulk)
+}
+
+// CountGuaranteedStreams returns how many streams each customer may have on each of its spacecraft
+// although a gateway is full. The guarantees of the whole fleet sum to at most streamLimit, or to one for each payload.
+func CountGuaranteedStreams(streamLimit, payloadCount int) int {
+	return max(streamLimit/max(payloadCount, 1), 1)
 }
 
 // Queue is the state that admission by size depends on.

@@ -39,6 +39,8 @@ type Config struct {
 	CertificateLifetimeSeconds uint32 `json:"certificate_lifetime_s,omitempty"`
 	// MemoryLimitBytes is the Go runtime's soft limit, unless live data needs more. 0 means 400 to 800 MiB, by the size of the fleet.
 	MemoryLimitBytes int64 `json:"memory_limit_bytes,omitempty"`
+	// StreamLimit is the count of streams from which this gateway admits only those that each customer is guaranteed. 0 means 131,072.
+	StreamLimit uint32 `json:"stream_limit,omitempty"`
 	// MinimizeCPU runs the gateway on one processor while its load fits there, which saves up to a quarter of its CPU time.
 	// It is off because it doubles the p99 of save latency. Set it where CPU time is billed or shared. See journal/gateway-cpu.md.
 	MinimizeCPU bool `json:"minimize_cpu,omitempty"`

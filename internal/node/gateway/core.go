@@ -38,6 +38,8 @@ type CoreConfig struct {
 	Logger         *slog.Logger
 	Seed           *control.Seed
 	LinkPrivateKey fleet.Key
+	// StreamLimit is as in shard.Config.
+	StreamLimit int
 	// IsSeedUsed is as in controlplane.Config.
 	IsSeedUsed bool
 	// OnFatal and SegmentBytes are as in replication.Config.
@@ -88,7 +90,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		Name: config.Name, Loop: config.Loop, Router: core.Router, Clock: core.Clock, Random: config.Random,
 		Links: core.Links, GetRegistry: getRegistry, GetPlan: core.Control.GetPlan, IsInContact: core.Backhaul.IsInContact,
 		GetFreeBytes: func() uint64 { return core.Replication.GetFreeBytes() }, Routes: routeTable{core.Backhaul, core.Links},
-		IsPlanCurrent: core.Control.IsCurrent, RefusalFile: vfs.AtomicFile{FS: config.FS, Name: "refusals"},
+		IsPlanCurrent: core.Control.IsCurrent, RefusalFile: vfs.AtomicFile{FS: config.FS, Name: "refusals"}, StreamLimit: config.StreamLimit,
 	})
 	core.Backhaul.OnRouteChange(core.Shards.ObserveRoutes)
 	var err error

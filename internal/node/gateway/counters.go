@@ -16,6 +16,8 @@ func (c *Core) readCounters(ctx context.Context, edgeCounters edge.Counters, tra
 		set.AddCounters("link", &c.Links.Counters)
 		set.AddCounter("replication", "dropped_message", c.Replication.DroppedMessageCount)
 		set.AddGauge("disk_free_bytes", "Disk space that new traffic may use.", float64(c.Replication.GetFreeBytes()), nil)
+		set.AddGauge("replicated_streams", "Unfinished streams of this gateway's replicas.", float64(c.Shards.CountStreams()), nil)
+		set.AddGauge("stream_limit", "Streams from which only guaranteed ones are admitted.", float64(c.Shards.GetStreamLimit()), nil)
 		return set
 	})
 	set.AddCounter("clock", "dropped_message", c.Clock.GetStatus().DroppedMessageCount)

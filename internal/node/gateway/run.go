@@ -70,7 +70,8 @@ func Run(ctx context.Context, config Config) error {
 	core, err := NewCore(CoreConfig{
 		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, FS: directory, ReadWallClock: runtime.ReadWallClock,
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop,
-		IsSeedUsed: isUsed,
+		StreamLimit: int(config.StreamLimit),
+		IsSeedUsed:  isUsed,
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,111 @@
+package shard
+
+import (
+	"errors"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"passvpn/internal/custody"
+	"passvpn/internal/fleet"
+	"passvpn/internal/loop"
+	"passvpn/internal/plan"
+	"passvpn/internal/replication"
+	"passvpn/internal/rpc"
+	"passvpn/internal/transport"
+	"passvpn/internal/vfs"
+)
+
+// With three payloads, testStreamLimit guarantees testGuaranteedCount streams.
+const testStreamLimit, testGuaranteedCount = 12, 4
+
+type streamLimitFixture struct {
+	*loop.Scheduler
+	hosts map[string]*Host
+}
+
+// startStreamLimitFixture runs three replicas and a gateway that has only clients. Only smallGateway has testStreamLimit.
+func startStreamLimitFixture(t *testing.T, smallGateway string) *streamLimitFixture {
+	f := &streamLimitFixture{loop.NewScheduler(1), map[string]*Host{}}
+	records := fleet.Records{
+		Gateways:   []fleet.Gateway{{Name: "leader"}, {Name: "follower"}, {Name: "third"}, {Name: "edge"}},
+		Groups:     []fleet.Placement{{Group: 1, Epoch: 1, Replicas: []string{"leader", "follower", "third"}}},
+		Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}},
+	}
+	for id := byte(1); id <= 3; id++ {
+		customer, engineer := fleet.CustomerID(id), fleet.EngineerID(id)
+		records.Customers = append(records.Customers, fleet.Customer{ID: customer})
+		records.Engineers = append(records.Engineers, fleet.Engineer{ID: engineer, Name: string('a' + id), Customer: customer})
+		records.Devices = append(records.Devices, fleet.Device{ID: fleet.DeviceID(id), Engineer: engineer, PublicKey: fleet.Key{id}, Address: buildTestAddress(144, id).Addr()})
+		records.Payloads = append(records.Payloads, fleet.Payload{Spacecraft: 1, Customer: customer, Address: buildTestAddress(128, id).Addr()})
+	}
+	registry, memory := fleet.NewRegistry(records), transport.NewMemory(f.Scheduler)
+	getRegistry := func() *fleet.Registry { return registry }
+	for _, gateway := range records.Gateways {
+		name, nodeLoop := gateway.Name, f.NewLoop()
+		network := memory.AddNode(transport.Peer{Name: name, Role: fleet.RoleGateway}, nodeLoop)
+		f.hosts[name] = NewHost(Config{
+			Name: name, Loop: nodeLoop, Random: f.Random, Links: absentLinks{}, StreamLimit: map[string]int{smallGateway: testStreamLimit}[name],
+			Router:      rpc.NewRouter(rpc.Config{Name: name, Loop: nodeLoop, Network: network, Random: f.Random, GetRegistry: getRegistry}),
+			Clock:       fleet.ClockFunc(func() fleet.Time { return fleet.Time(1e18).Add(f.Now()) }),
+			GetRegistry: getRegistry, GetFreeBytes: func() uint64 { return 1 << 40 }, GetPlan: func() *plan.Plan { return &plan.Plan{} },
+		})
+		replicas, err := replication.Open(replication.Config{
+			Name: name, Loop: nodeLoop, Network: network, FS: vfs.NewMemory(), Random: f.Random, Logger: slog.New(slog.DiscardHandler),
+			NewStateMachine: f.hosts[name].NewStateMachine,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		replicas.SetPlacements(records.Groups, true)
+	}
+	if f.RunFor(time.Minute); !f.hosts["leader"].replicas[1].isServing() {
+		t.Fatal("the first replica does not lead")
+	}
+	return f
+}
+
+func buildTestAddress(network, host byte) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, network, 1, host}), 7)
+}
+
+// openUntilRefused requires a refusal after exactly expectedCount streams.
+func (f *streamLimitFixture) openUntilRefused(t *testing.T, customer byte, expectedCount int) (handles []*Handle) {
+	t.Helper()
+	var err error
+	for range expectedCount + 1 {
+		f.hosts["edge"].StartOpen(OpenRequest{DeviceAddress: buildTestAddress(144, customer), PayloadAddress: buildTestAddress(128, customer)}, func(handle *Handle, openErr error) {
+			if err = openErr; err == nil {
+				handles = append(handles, handle)
+			}
+		})
+		f.RunFor(time.Second)
+	}
+	if refusal, ok := errors.AsType[*RefusalError](err); len(handles) != expectedCount || !ok || refusal.Reason != ReasonStreamLimit {
+		t.Fatalf("customer %d opened %d streams and then got %v, expected %d and %s", customer, len(handles), err, expectedCount, ReasonStreamLimit)
+	}
+	events := f.hosts["leader"].replicas[1].machine.ListEvents(fleet.CustomerID(customer), 0, 0, 100)
+	if !slices.ContainsFunc(events, func(event custody.Event) bool { return event.Reason == ReasonStreamLimit }) {
+		t.Fatalf("customer %d has the events %+v, expected a refusal", customer, events)
+	}
+	return handles
+}
+
+func TestP3FullGatewayRefusesOnlyStreamsAboveTheGuarantee(t *testing.T) {
+	for _, smallGateway := range []string{"leader", "follower", "edge"} {
+		t.Run(smallGateway, func(t *testing.T) {
+			f := startStreamLimitFixture(t, smallGateway)
+			handles := f.openUntilRefused(t, 1, testStreamLimit)
+			f.RunFor(time.Minute)
+			f.openUntilRefused(t, 1, 0)
+			f.openUntilRefused(t, 2, testGuaranteedCount)
+			for _, handle := range handles {
+				handle.closeUnclaimed(true)
+			}
+			f.RunFor(2 * fullGatewayTimeout)
+			f.openUntilRefused(t, 2, testStreamLimit-testGuaranteedCount)
+		})
+	}
+}
