@@ -25,6 +25,8 @@ type GatewayList struct {
 	Gateways []Gateway `json:"gateways"`
 	// PublicKey is the answering gateway's current WireGuard key, in base64.
 	PublicKey string `json:"public_key"`
+	// LinkPublicKey is the answering gateway's key for the space link, in base64.
+	LinkPublicKey string `json:"link_public_key"`
 }
 
 // GatewayState says what one gateway holds, and whether the cluster can lose it now.

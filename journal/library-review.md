@@ -83,6 +83,7 @@ The random fault tests had found neither race. Both need several rare events wit
 
 - A key is still forgotten after 8,192 to 16,384 later API streams of a shard's only customer, and sooner on a shard with several busy ones.
 - The listeners of `connect` admit every local user, as those of `ssh -D` do.
-- `crypto/tls` never starts a key update, so a long-lived bulk connection passes RFC 8446's limit of 2^24.5 records (about 390 GB) for one AES-GCM key. A link session has no limit either.
-  Nonces do not repeat; the distinguishing bound rises from 2^-57 to about 2^-41 at 100 TB.
-- No command rotates the keys that gateways share.
+- `crypto/tls` never starts a key update, so one connection of the HTTPS API can pass RFC 8446's limit of about 390 GB for one AES-GCM key.
+  Links and node connections [now change their keys](rekeying.md).
+
+The keys that gateways share [can now be rotated](link-key-rotation.md).

@@ -29,7 +29,7 @@ func newClusterCommand() *cobra.Command {
 		newSafeToStopCommand(), newAddStationCommand(), newAddSpacecraftCommand(),
 		newDeploymentCommand("add-radio NAME HOST:PORT", "Write the identity of a real radio", addRadio),
 		newWriteConfigCommand(),
-		newRotateWireGuardKeyCommand(),
+		newRotateWireGuardKeyCommand(), newRotateLinkKeyCommand(),
 		newClientCommand("backup FILE", "Save the registry and the plan", writeBackup),
 		newClusterRestoreCommand(), override)
 }

@@ -25,15 +25,19 @@ func newRotateWireGuardKeyCommand() *cobra.Command {
 		if err := step(); err != nil {
 			return err
 		}
-		fmt.Fprintln(d.stdout, "Install these directories, and restart one gateway at a time:")
-		for _, gateway := range d.directory.Records.Gateways {
-			fmt.Fprintln(d.stdout, d.directory.GetNodePath(gateway.Name))
-		}
-		_, err := fmt.Fprintln(d.stdout, nextStep)
-		return err
+		return d.printGatewayDirectories(nextStep)
 	})
 	command.Flags().BoolVar(&isFinishing, "finish", false, "remove the previous key")
 	return command
+}
+
+func (d *deploymentSession) printGatewayDirectories(nextStep string) error {
+	fmt.Fprintln(d.stdout, "Install these directories, and restart one gateway at a time:")
+	for _, gateway := range d.directory.Records.Gateways {
+		fmt.Fprintln(d.stdout, d.directory.GetNodePath(gateway.Name))
+	}
+	_, err := fmt.Fprintln(d.stdout, nextStep)
+	return err
 }
 
 // refreshGatewayKey keeps a rotated key out of the profiles that are derived from this session's.

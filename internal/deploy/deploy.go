@@ -46,6 +46,12 @@ type Deployment struct {
 	WireGuardPrivateKey fleet.Key            `json:"wireguard_private_key"`
 	LinkPrivateKey      fleet.Key            `json:"link_private_key"`
 	SpacecraftKeys      map[string]fleet.Key `json:"spacecraft_keys"`
+	// LinkAuthorityKey certifies rotated link keys, and is on no node. The serials are as in session.Certificate.
+	LinkAuthorityKey fleet.Key `json:"link_authority_key"`
+	LinkKeySerial    uint64    `json:"link_key_serial,omitempty"`
+	MinLinkKeySerial uint64    `json:"min_link_key_serial,omitempty"`
+	// FirstLinkPublicKey stays in every spacecraft's configuration, so that one written during a rotation accepts both keys.
+	FirstLinkPublicKey fleet.Key `json:"first_link_public_key"`
 	// PreviousWireGuardPrivateKey is zero except during a rotation.
 	PreviousWireGuardPrivateKey fleet.Key `json:"previous_wireguard_private_key,omitzero"`
 	// Credentials holds each account's credentials, in the order of Account.Devices.
@@ -72,8 +78,9 @@ func Generate(description Description) (*Deployment, error) {
 	}
 	deployment := &Deployment{
 		Authority: authority, WireGuardPrivateKey: pki.GeneratePrivateKey(), LinkPrivateKey: pki.GeneratePrivateKey(),
-		SpacecraftKeys: map[string]fleet.Key{}, Credentials: map[string][]Credential{},
+		LinkAuthorityKey: pki.GeneratePrivateKey(), SpacecraftKeys: map[string]fleet.Key{}, Credentials: map[string][]Credential{},
 	}
+	deployment.FirstLinkPublicKey = pki.DerivePublicKey(deployment.LinkPrivateKey)
 	records := &deployment.Records
 	records.Gateways, records.Groups = description.Gateways, control.BuildZonedPlacement(description.Gateways, description.ShardCount)
 	records.Stations = description.Stations

@@ -87,8 +87,8 @@ func OpenDirectory(path string) (*Directory, error) {
 	if err := node.ReadJSONFile(d.getSecretsPath(), d); err != nil {
 		return nil, fmt.Errorf("open the deployment directory: %w", err)
 	}
-	if d.Version != fileVersion || d.RadiosByNode == nil || d.SpacecraftKeys == nil {
-		return nil, fmt.Errorf("%s has version %d, expected %d with radios_by_node and spacecraft_keys", d.getSecretsPath(), d.Version, fileVersion)
+	if d.Version != fileVersion || d.RadiosByNode == nil || d.SpacecraftKeys == nil || d.LinkAuthorityKey == (fleet.Key{}) {
+		return nil, fmt.Errorf("%s has version %d, expected %d with radios_by_node, spacecraft_keys and link_authority_key", d.getSecretsPath(), d.Version, fileVersion)
 	}
 	var err error
 	if d.certificateLifetime, err = pki.ParseLifetime(d.CertificateLifetimeSeconds); err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"passvpn/internal/control"
 	"passvpn/internal/fleet"
+	"passvpn/internal/link/session"
 	"passvpn/internal/node"
 	"passvpn/internal/node/gateway"
 	"passvpn/internal/node/spacecraft"
@@ -96,7 +97,7 @@ func (d *Directory) writeGateway(record *fleet.Gateway, bootstrap control.Bootst
 			PreviousWireGuardPrivateKey: d.PreviousWireGuardPrivateKey, Config: common, BootstrapFile: bootstrapFile, GenerationFile: "generation", FloatingAddress: floating.Addr(),
 			APIListenAddress: getListenAddress(record.APIAddress), WireGuardListenAddress: getListenAddress(record.WireGuardAddress),
 			WireGuardPrivateKey: d.WireGuardPrivateKey, LinkPrivateKey: d.LinkPrivateKey, DeadGatewayTimeoutSeconds: d.DeadGatewayTimeoutSeconds,
-			CertificateLifetimeSeconds: d.CertificateLifetimeSeconds,
+			CertificateLifetimeSeconds: d.CertificateLifetimeSeconds, LinkCertificate: d.signLinkCertificate(),
 		}
 	})
 }
@@ -125,8 +126,9 @@ func (d *Directory) writeSpacecraft(registry *fleet.Registry, record *fleet.Spac
 	radios := d.RadiosByNode[record.Name]
 	radio := d.findRadio(radios[int(record.ID-1)%len(radios)])
 	config := spacecraft.Config{
-		ID: record.ID, Prefix: record.Prefix, Radio: radio.Name, LinkPrivateKey: key, GroundPublicKey: pki.DerivePublicKey(d.LinkPrivateKey),
+		ID: record.ID, Prefix: record.Prefix, Radio: radio.Name, LinkPrivateKey: key, GroundPublicKey: d.FirstLinkPublicKey,
 		QueueLimitBytes: record.QueueLimitBytes, DownlinkLimitBytes: record.DownlinkLimitBytes,
+		LinkAuthorityPublicKey: session.DeriveAuthorityPublicKey(d.LinkAuthorityKey),
 	}
 	for _, payload := range registry.ListSpacecraftPayloads(record.ID) {
 		config.Payloads = append(config.Payloads, spacecraft.PayloadConfig{

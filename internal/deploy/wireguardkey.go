@@ -11,16 +11,16 @@ func (d *Directory) StartWireGuardKeyRotation() error {
 	if d.PreviousWireGuardPrivateKey == (fleet.Key{}) {
 		d.PreviousWireGuardPrivateKey, d.WireGuardPrivateKey = d.WireGuardPrivateKey, pki.GeneratePrivateKey()
 	}
-	return d.saveWireGuardKeys()
+	return d.saveGatewayKeys()
 }
 
 // FinishWireGuardKeyRotation removes the previous key from the gateways' directories.
 func (d *Directory) FinishWireGuardKeyRotation() error {
 	d.PreviousWireGuardPrivateKey = fleet.Key{}
-	return d.saveWireGuardKeys()
+	return d.saveGatewayKeys()
 }
 
-func (d *Directory) saveWireGuardKeys() error {
+func (d *Directory) saveGatewayKeys() error {
 	if err := d.Save(); err != nil {
 		return err
 	}

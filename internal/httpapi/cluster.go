@@ -13,7 +13,7 @@ import (
 )
 
 func (r *request) listGateways() (any, error) {
-	return api.GatewayList{PublicKey: r.WireGuardPublicKey.String(), Gateways: convertAll(r.registry.Gateways, func(record fleet.Gateway) api.Gateway {
+	return api.GatewayList{PublicKey: r.WireGuardPublicKey.String(), LinkPublicKey: r.LinkPublicKey.String(), Gateways: convertAll(r.registry.Gateways, func(record fleet.Gateway) api.Gateway {
 		if !r.isOperator() {
 			record.NodeAddress = ""
 		}

@@ -68,6 +68,7 @@ type Config struct {
 	RecoveryKey string
 	// WireGuardPublicKey is the key that profiles should have.
 	WireGuardPublicKey fleet.Key
+	LinkPublicKey      fleet.Key
 	// ReadCounters, if set, adds the counters of the process to the metrics. It is safe for concurrent use.
 	ReadCounters func(ctx context.Context) (metrics.Set, error)
 	// Logger defaults to slog.Default.

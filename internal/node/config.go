@@ -42,6 +42,9 @@ type Config struct {
 	// Peers gives the host:port of each node to dial, by name.
 	Peers    map[string]string `json:"peers,omitempty"`
 	LogLevel slog.Level        `json:"log_level,omitzero"`
+	// MetricsAddress is the host:port at which a station, spacecraft or radio serves /metrics. It is off by default,
+	// because it has no authentication. Set it on a private network, to monitor drops. See journal/design-review.md.
+	MetricsAddress string `json:"metrics_address,omitempty"`
 	// PprofAddress is a loopback IP:port that serves /debug/pprof/. It is off by default, because
 	// it has no authentication. Set it to profile a node, as for journal/gateway-cpu.md.
 	PprofAddress string           `json:"pprof_address,omitempty"`

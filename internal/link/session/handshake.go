@@ -20,15 +20,18 @@ var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.
 // Keys identifies the two ends of a link.
 type Keys struct {
 	Private, Public, PeerPublic fleet.Key
+	// Certificate is set on the ground once its key has been rotated. Authority verifies it on board, and may be nil.
+	Certificate []byte
+	Authority   *Authority
 	// Entropy supplies ephemeral keys.
 	Entropy io.Reader
 }
 
-func (k *Keys) startHandshake(isInitiator bool) (*noise.HandshakeState, error) {
+func (k *Keys) startHandshake(isInitiator bool, peerPublic fleet.Key, certificate []byte) (*noise.HandshakeState, error) {
 	return noise.NewHandshakeState(noise.Config{
 		CipherSuite: cipherSuite, Pattern: noise.HandshakeKK, Initiator: isInitiator, Random: k.Entropy,
-		Prologue:      fmt.Appendf(nil, "passvpn link %d", Version),
-		StaticKeypair: noise.DHKey{Private: k.Private[:], Public: k.Public[:]}, PeerStatic: k.PeerPublic[:],
+		Prologue:      append(fmt.Appendf(nil, "passvpn link %d", Version), certificate...),
+		StaticKeypair: noise.DHKey{Private: k.Private[:], Public: k.Public[:]}, PeerStatic: peerPublic[:],
 	})
 }
 
@@ -37,6 +40,9 @@ type Offer struct {
 	Fence fleet.Fence
 	Time  fleet.Time
 }
+
+// initiationBytes is the length of an initiation without its certificate.
+var initiationBytes = 2 + cipherSuite.DHLen() + binary.Size(Offer{}) + tagBytes
 
 // MaxResumeBytes is the largest Boot.Resume that fits a response.
 const MaxResumeBytes = 1400
@@ -98,12 +104,12 @@ type Initiator struct {
 
 // NewInitiator starts a handshake.
 func NewInitiator(keys *Keys, offer Offer) (*Initiator, error) {
-	state, err := keys.startHandshake(true)
+	state, err := keys.startHandshake(true, keys.PeerPublic, keys.Certificate)
 	if err != nil {
 		return nil, err
 	}
 	frame, _, _, err := writeMessage(state, KindInitiation, &offer, nil)
-	return &Initiator{Frame: frame, offer: offer, state: state}, err
+	return &Initiator{Frame: append(frame, keys.Certificate...), offer: offer, state: state}, err
 }
 
 // Finish reads the response. After a refusal the session is nil. Unless it returns an error, the initiator is spent.
@@ -123,7 +129,9 @@ type Responder struct {
 	// only after it has opened a frame, because an initiation can be replayed.
 	Candidate *Session
 
-	highest              Offer
+	highest Offer
+	// highestSerial is that of the key that made the highest offer.
+	highestSerial        uint64
 	index                uint8
 	initiation, response []byte
 }
@@ -134,12 +142,20 @@ func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, describe
 	if r.response != nil && bytes.Equal(frame, r.initiation) {
 		return r.response, nil
 	}
-	state, err := keys.startHandshake(false)
+	length := min(len(frame), initiationBytes)
+	ground, err := keys.authorizeGround(frame[length:])
+	if err != nil {
+		return nil, err
+	}
+	if keys.Authority.isRevoked(r.highestSerial) {
+		r.highest = Offer{} // A stolen key could have offered a fence that no leader reaches.
+	}
+	state, err := keys.startHandshake(false, ground.PublicKey, frame[length:])
 	if err != nil {
 		return nil, err
 	}
 	var offer Offer
-	if _, _, _, err := readMessage(state, frame, &offer); err != nil {
+	if _, _, _, err := readMessage(state, frame[:length], &offer); err != nil {
 		return nil, err
 	}
 	if offer.Fence == r.highest.Fence && offer.Time <= r.highest.Time {
@@ -147,7 +163,7 @@ func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, describe
 	}
 	isAccepted := !offer.Fence.IsBelow(r.highest.Fence)
 	if isAccepted {
-		r.highest = offer
+		r.highest, r.highestSerial = offer, ground.Serial
 	}
 	if r.index++; current != nil && current.firstByte == buildLongFirstByte(r.index) {
 		r.index++

@@ -6,10 +6,12 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 
 	"passvpn/internal/fleet"
+	"passvpn/internal/link/session"
 	"passvpn/internal/node"
 	"passvpn/internal/pki"
 )
@@ -33,6 +35,8 @@ type Config struct {
 	LinkPrivateKey      fleet.Key `json:"link_private_key"`
 	// PreviousWireGuardPrivateKey, if set, serves the clients that a rotation has not reached yet.
 	PreviousWireGuardPrivateKey fleet.Key `json:"previous_wireguard_private_key,omitzero"`
+	// LinkCertificate is an encoded session.Certificate for LinkPrivateKey, once that has been rotated.
+	LinkCertificate []byte `json:"link_certificate,omitempty"`
 	// DeadGatewayTimeoutSeconds is how long a gateway is unreachable before its replicas are rebuilt elsewhere. 0 means 600.
 	DeadGatewayTimeoutSeconds uint32 `json:"dead_gateway_timeout_s,omitempty"`
 	// CertificateLifetimeSeconds is the lifetime of the lease certificates that this gateway signs. 0 means 30 days.
@@ -61,10 +65,19 @@ func (c *Config) Validate() error {
 		return newMissingError("link_private_key")
 	case c.FloatingAddress.IsValid() && !c.FloatingAddress.Is4():
 		return fmt.Errorf("invalid gateway configuration: floating_address is %s, expected an IPv4 address", c.FloatingAddress)
+	case len(c.LinkCertificate) > 0 && !c.isLinkKeyCertified():
+		return errors.New("invalid gateway configuration: link_certificate is not a certificate of link_private_key")
+	case c.MetricsAddress != "":
+		return errors.New("invalid gateway configuration: metrics_address is set, but a gateway serves /metrics at api_listen_address")
 	case c.MemoryLimitBytes < 0:
 		return fmt.Errorf("invalid gateway configuration: memory_limit_bytes is %d, expected 0 or more", c.MemoryLimitBytes)
 	}
 	return nil
+}
+
+func (c *Config) isLinkKeyCertified() bool {
+	certificate, err := session.DecodeCertificate(c.LinkCertificate)
+	return err == nil && certificate.PublicKey == pki.DerivePublicKey(c.LinkPrivateKey)
 }
 
 // getRecoveryKey returns "" in a local cluster, whose only operator owns the machine.

@@ -34,10 +34,11 @@ type CoreConfig struct {
 	ReadWallClock func() time.Time
 	Random        *rand.Rand
 	// Entropy supplies key material.
-	Entropy        io.Reader
-	Logger         *slog.Logger
-	Seed           *control.Seed
-	LinkPrivateKey fleet.Key
+	Entropy         io.Reader
+	Logger          *slog.Logger
+	Seed            *control.Seed
+	LinkPrivateKey  fleet.Key
+	LinkCertificate []byte
 	// StreamLimit is as in shard.Config.
 	StreamLimit int
 	// IsSeedUsed is as in controlplane.Config.
@@ -84,7 +85,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	core.Backhaul = backhaul.New(backhaul.Config{Loop: config.Loop, Network: config.Network, Clock: core.Clock, Control: core.Control})
 	core.Links = linkdriver.NewGround(linkdriver.GroundConfig{
 		Loop: config.Loop, Clock: core.Clock, Backhaul: core.Backhaul,
-		Keys: session.Keys{Private: config.LinkPrivateKey, Public: pki.DerivePublicKey(config.LinkPrivateKey), Entropy: config.Entropy},
+		Keys: session.Keys{Private: config.LinkPrivateKey, Public: pki.DerivePublicKey(config.LinkPrivateKey), Certificate: config.LinkCertificate, Entropy: config.Entropy},
 	})
 	core.Shards = shard.NewHost(shard.Config{
 		Name: config.Name, Loop: config.Loop, Router: core.Router, Clock: core.Clock, Random: config.Random,

@@ -70,8 +70,8 @@ func Run(ctx context.Context, config Config) error {
 	core, err := NewCore(CoreConfig{
 		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, FS: directory, ReadWallClock: runtime.ReadWallClock,
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop,
-		StreamLimit: int(config.StreamLimit),
-		IsSeedUsed:  isUsed,
+		StreamLimit: int(config.StreamLimit), LinkCertificate: config.LinkCertificate,
+		IsSeedUsed: isUsed,
 	})
 	if err != nil {
 		return err
@@ -155,7 +155,7 @@ func (c *Core) startServices(config *Config, runtime *node.Runtime, onFatal func
 	}
 	apiServer := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 		Gateway: config.Name, Shards: c.Shards, Control: c.Control, Monitor: c, Clock: c.Clock, Logger: runtime.Logger, RecoveryKey: config.getRecoveryKey(),
-		WireGuardPublicKey: pki.DerivePublicKey(config.WireGuardPrivateKey),
+		WireGuardPublicKey: pki.DerivePublicKey(config.WireGuardPrivateKey), LinkPublicKey: pki.DerivePublicKey(config.LinkPrivateKey),
 		ReadCounters: func(ctx context.Context) (metrics.Set, error) {
 			edgeCounters := customerEdge.GetCounters()
 			edgeCounters.Totals["previous_key_sessions"] = server.CountPreviousKeySessions()

@@ -29,6 +29,8 @@ type Config struct {
 	// LinkPrivateKey is this spacecraft's. GroundPublicKey belongs to the gateways' link_private_key.
 	LinkPrivateKey  fleet.Key `json:"link_private_key"`
 	GroundPublicKey fleet.Key `json:"ground_public_key"`
+	// LinkAuthorityPublicKey verifies the keys that replace GroundPublicKey. Without it, a rotation makes this spacecraft unreachable.
+	LinkAuthorityPublicKey fleet.Key `json:"link_authority_public_key,omitzero"`
 	// A zero limit means the default.
 	QueueLimitBytes    uint64          `json:"queue_limit_bytes,omitempty"`
 	DownlinkLimitBytes uint64          `json:"downlink_limit_bytes,omitempty"`

@@ -43,16 +43,20 @@ type Core struct {
 	Shards      *shard.Host
 	Link        *linkdriver.Space
 	Replication *replication.Host
+
+	modem *radio.SpacecraftModem
 }
 
 // NewCore reads the spacecraft's disk and starts a new boot. Call it before the loop runs.
 func NewCore(environment CoreConfig) (*Core, error) {
 	config, nodeLoop := environment.Config, environment.Loop
 	registry, bootID, onboardClock := config.BuildRegistry(config.Name), max(environment.Random.Uint64(), 1), clock.NewOnboard(nodeLoop)
-	core := &Core{Link: linkdriver.NewSpace(linkdriver.SpaceConfig{
-		Loop: nodeLoop, Modem: radio.NewSpacecraftModem(nodeLoop, environment.Network, config.Radio), BootID: bootID, SetTime: onboardClock.SetTime,
+	modem := radio.NewSpacecraftModem(nodeLoop, environment.Network, config.Radio)
+	core := &Core{modem: modem, Link: linkdriver.NewSpace(linkdriver.SpaceConfig{
+		Loop: nodeLoop, Modem: modem, BootID: bootID, SetTime: onboardClock.SetTime,
 		Keys: session.Keys{
 			Private: config.LinkPrivateKey, Public: pki.DerivePublicKey(config.LinkPrivateKey), PeerPublic: config.GroundPublicKey, Entropy: environment.Entropy,
+			Authority: loadLinkAuthority(&environment),
 		},
 	})}
 	core.Shards = shard.NewHost(shard.Config{
