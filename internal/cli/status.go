@@ -12,8 +12,12 @@ import (
 	"passvpn/internal/connect/display"
 )
 
+// statusRetryTimeout is short because status needs no leader, and its error is a diagnosis too.
+const statusRetryTimeout = 2 * time.Second
+
 func newStatusCommand() *cobra.Command {
 	return newReportCommand("status", "Show the cluster's health, with causes", func(s *session) error {
+		s.client.RetryTimeout = statusRetryTimeout
 		status, err := s.client.GetStatus(s.ctx)
 		if err != nil {
 			return err
