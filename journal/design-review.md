@@ -49,9 +49,13 @@ Kept:
   `wire.packedReader` is a third reader, because its results must alias a string.
 - `LightClient`, `SharedSocket` and the sharing of a `HostStack` serve only simulations, but stay in `tunnel`, whose unexported parts they need.
 
+## Counters outside the gateways
+
+Nothing showed the dropped-message counters of a spacecraft's modem or of the simulated channel. Stations, spacecraft and radios now serve them at `metrics_address`.
+Relaying them to the gateways was rejected: it spends link capacity, and fails exactly when a modem drops messages.
+
 ## Open
 
-- No metric or log shows the dropped-message counters of the spacecraft's modem and the simulated channel.
 - "Hold" names a stream's restart hold, a route's lease time, and several batching delays.
 - The rules of a restart hold are in three files: `custody/hold.go`, `shard/holds.go` and `edge/dial.go`.
 - Only a comment requires `preserveStream` before a stream is modified outside `updateStream`. A missed call would put later state into a snapshot.

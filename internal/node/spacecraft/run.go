@@ -10,6 +10,7 @@ import (
 
 	"passvpn/internal/edge"
 	"passvpn/internal/fleet"
+	"passvpn/internal/httpapi/metrics"
 	"passvpn/internal/node"
 	"passvpn/internal/tunnel"
 	"passvpn/internal/vfs"
@@ -43,6 +44,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	if err := runtime.ServeMetrics(config.MetricsAddress, core.addCounters); err != nil {
+		return err
+	}
 	devices := map[netip.Addr]tunnel.Device{}
 	for _, payload := range config.Payloads {
 		if devices[payload.Address], err = payload.openDevice(); err != nil {
@@ -61,6 +65,12 @@ func Run(ctx context.Context, config Config) error {
 	})()
 	runtime.Run(loopContext)
 	return errors.Join(fatalErr, payloadEdge.Close())
+}
+
+func (c *Core) addCounters(set *metrics.Set) {
+	set.AddCounter("modem", "dropped_message", c.modem.CountDroppedMessages())
+	set.AddCounters("link", &c.Link.Counters)
+	set.AddCounters("shard", &c.Shards.Counters)
 }
 
 func (p *PayloadConfig) openDevice() (tunnel.Device, error) {

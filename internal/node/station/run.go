@@ -12,6 +12,7 @@ import (
 
 	"passvpn/internal/clock"
 	"passvpn/internal/fleet"
+	"passvpn/internal/httpapi/metrics"
 	"passvpn/internal/node"
 	"passvpn/internal/node/controlplane"
 	"passvpn/internal/node/renewal"
@@ -70,10 +71,13 @@ func Run(ctx context.Context, config Config) error {
 		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger, ListSources: follower.ListSources,
 	})
 	renewal.StartOnRuntime(runtime, config.DataDirectory, clusterClock, renewal.Config{Control: follower})
-	NewCore(CoreConfig{
+	core := NewCore(CoreConfig{
 		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger,
 		Clock: clusterClock, Control: follower, Radios: config.Radios, Incarnation: rand.Uint64(),
 	})
+	if err := runtime.ServeMetrics(config.MetricsAddress, func(set *metrics.Set) { set.AddCounters("station", new(core.GetCounters())) }); err != nil {
+		return err
+	}
 	runtime.Run(ctx)
 	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"passvpn/internal/fleet"
+	"passvpn/internal/httpapi/metrics"
 	"passvpn/internal/node"
 )
 
@@ -61,12 +62,16 @@ func Run(ctx context.Context, config Config) (err error) {
 		if openErr != nil {
 			return fmt.Errorf("record_file: %w", openErr)
 		}
-		defer func() { err = writer.Close() }()
+		defer func() { err = errors.Join(err, writer.Close()) }()
 		coreConfig.WriteRecord = writer.enqueueRecord
 	}
 	coreConfig.StartTime = fleet.FromTime(runtime.ReadWallClock())
 	channel := New(coreConfig)
 	channel.setScheduleIndex(schedule)
+	addCounters := func(set *metrics.Set) { set.AddCounter("channel", "dropped_message", channel.CountDroppedMessages()) }
+	if err := runtime.ServeMetrics(config.MetricsAddress, addCounters); err != nil {
+		return err
+	}
 	var group sync.WaitGroup
 	group.Go(func() { watcher.reloadOnChange(ctx, runtime, channel) })
 	runtime.Run(ctx)
