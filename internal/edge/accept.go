@@ -68,7 +68,7 @@ func (p *peer) refuseOrForward(request *tcpsplice.Request) {
 		}
 	}
 	if p.isFenced() {
-		p.edge.service.ForwardSYN(p.device, request.EncodeSYN())
+		p.edge.service.NotifyOwner(shard.Notice{Kind: shard.NoticeSYN, Device: p.device, Packet: request.EncodeSYN()})
 	}
 }
 

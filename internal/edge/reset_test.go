@@ -12,7 +12,6 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"passvpn/internal/custody"
-	"passvpn/internal/fleet"
 	"passvpn/internal/shard"
 	"passvpn/internal/shard/shardtest"
 	"passvpn/internal/tunnel"
@@ -148,9 +147,42 @@ func (s suspendedRefusals) OpenStream(context.Context, shard.OpenRequest) (shard
 	return nil, &shard.RefusalError{Reason: shard.ReasonQueueFull}
 }
 
-func (m groupMember) ForwardSYN(device fleet.DeviceID, packet []byte) {
-	handler, _ := m.group.handlers.Load(m.group.getOwner(device).Gateway)
-	handler.(func(shard.Notice))(shard.Notice{Kind: shard.NoticeSYN, Device: device, Packet: packet})
+func (m groupMember) NotifyOwner(notice shard.Notice) {
+	if handler, isFound := m.group.handlers.Load(m.group.getOwner(notice.Device).Gateway); isFound {
+		handler.(func(shard.Notice))(notice)
+	}
+}
+
+// lateOpens commits each stream after delay has returned, even if its peer has ended.
+type lateOpens struct {
+	shard.Service
+	delay func(context.Context)
+}
+
+func (s lateOpens) OpenStream(ctx context.Context, request shard.OpenRequest) (shard.Attachment, error) {
+	s.delay(ctx)
+	return s.Service.OpenStream(context.WithoutCancel(ctx), request)
+}
+
+func TestSYNThatIsCommittedAfterTheNewOwnersLookupIsOfferedToIt(t *testing.T) {
+	t.Parallel()
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	_, _ = f.engineer.Close(), f.gateway.Close()
+	started := make(chan struct{})
+	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], lateOpens{groupMember{f.Ground, group, gatewayNames[0]}, func(ctx context.Context) {
+		close(started)
+		<-ctx.Done()
+		time.Sleep(2 * retryInterval) // for the new owner's lookup
+	}})
+	f.startLossyEngineer()
+	result := f.startDial()
+	<-started
+	f.client.SetEndpoint(group.endpoints[1])
+	f.waitUntil("the device has moved", func() bool { return group.getOwner(1).Gateway == gatewayNames[1] })
+	groupMember{group: group}.NotifyGateway(gatewayNames[0], shard.Notice{Kind: shard.NoticeDeviceLost, Device: 1, OwnerEpoch: group.getOwner(1).Epoch})
+	if err := <-result; err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestSYNThatIsRefusedDuringASuspensionIsAnsweredAfterIt(t *testing.T) {

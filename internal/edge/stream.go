@@ -138,10 +138,18 @@ func (s *stream) serveConnection(err error) {
 	if errors.Is(cause, errRevoked) {
 		ctx = s.peer.edge.ctx
 	} else if cause != nil {
+		s.offerToOwner()
 		return
 	}
 	if err := s.attachment.Detach(ctx, detachment); err != nil {
 		slog.Debug("cannot detach", "stream", s.attachment.GetInfo().ID, "error", err)
+	}
+}
+
+// offerToOwner announces a fenced stream without bytes, which may have been committed after the new owner's lookup.
+func (s *stream) offerToOwner() {
+	if status, _ := s.attachment.GetStatus(); s.peer.isFenced() && s.attachment.GetInfo().IsEstablished && status.Saved == 0 && status.Delivered == 0 {
+		s.peer.edge.service.NotifyOwner(shard.Notice{Kind: shard.NoticeStream, Stream: s.attachment.GetInfo().ID, Device: s.peer.device})
 	}
 }
 

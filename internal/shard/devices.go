@@ -62,10 +62,8 @@ func (h *Host) NotifyGateway(gateway string, notice Notice) {
 	h.config.Loop.Post(func() { noticeNotification.Send(h.router, gateway, notice) })
 }
 
-// ForwardSYN implements Service.
-func (h *Host) ForwardSYN(device fleet.DeviceID, packet []byte) {
-	h.config.Loop.Post(func() { h.sendNotice(Notice{Kind: NoticeSYN, Device: device, Packet: packet}) })
-}
+// NotifyOwner implements Service.
+func (h *Host) NotifyOwner(notice Notice) { h.config.Loop.Post(func() { h.sendNotice(notice) }) }
 
 // ListDevices implements Service.
 func (h *Host) ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error) {

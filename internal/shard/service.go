@@ -73,8 +73,8 @@ type Service interface {
 	ClaimDevice(ctx context.Context, claim DeviceClaim) (custody.DeviceOwner, error)
 	// NotifyGateway sends a notice to a gateway's edge, without blocking.
 	NotifyGateway(gateway string, notice Notice)
-	// ForwardSYN sends NoticeSYN to the device's owner, without blocking. It takes ownership of packet.
-	ForwardSYN(device fleet.DeviceID, packet []byte)
+	// NotifyOwner sends a notice to the edge that owns its device, without blocking. It may be lost.
+	NotifyOwner(notice Notice)
 	// ListDevices returns the devices that a gateway owns, linearizably.
 	ListDevices(ctx context.Context, gateway string) ([]custody.DeviceOwner, error)
 	// VisitDevices is ListDevices for the shards that this gateway leads, or wins the current election of. It calls
