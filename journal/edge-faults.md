@@ -63,7 +63,45 @@ them. Each stream records the registry version that authorized it, so that a lea
 payload. Tests: `TestLosingAPayloadCutsItsStreams`, `TestOlderRegistryCutsNoStream`.
 
 Wrong guess: when the first of these once missed its RST, a lost packet was blamed. The test had changed the device's key. The weakness was
-real, though: a RST was sent once, and a client that only waits for a reply would hang if it was lost. It is now repeated for a minute.
+real, though: a RST was sent once, and a client that only waits for a reply would hang if it was lost. It was then repeated for a minute.
+
+## A RST or the answer to a SYN never arrived
+
+[The audit](promise-audit.md) saw these rarely, in `download-quorum-loss`, which the `quorum-loss` scenario resembles. A denser variant has 6,600 connections in 150 s with lifetimes of 2 to 8 s, and each gateway
+fails for 0.3 to 7 s, 3 to 14 s apart. It failed in 4 of 20 runs. A temporary log of every SYN and RST, at clients and gateways, gave these causes.
+
+| Cause | Fix |
+|---|---|
+| A gateway detached once it had *heard* the device after the RST. That says nothing about the other direction: in one trace the RST arrived 10 s after the detachment, when no successor would have repeated it | The evidence is now the client's own RST, in answer to a probe. Without it the record stays for 15 minutes |
+| A RST without an ACK number is ignored in SYN-SENT. The next SYN was then "refused", without an event | The SYN-ACK is repeated before the RST |
+| A SYN that was committed after its refusal was detached at once, although its RST had usually been withheld | It keeps its record as `IsRefused`, and the owner delivers the RST |
+| A fenced gateway dropped the SYNs that it held, and the transmit gate dropped refusals | A refusal waits for the gate. A fenced gateway passes the SYN, or its stream, to the owner |
+| Two gateways without a claim served one connection. The slower one found bytes released, and only the gate stopped its RST | Such a connection is attached again at the claim |
+
+Reading the code found three more ways to lose a RST: a connection that became forbidden, or reached the idle timeout, while it had no edge; and a full TIME-WAIT table.
+
+The guess that every repeat of a SYN had met a fault was half right. In the trace that was read, all five rounds up to 63 s reached a running gateway, which withheld
+the RST three times and was fenced twice. Clients failed in groups because connections that start together repeat together.
+
+The same 20 seeds, with 132,177 connections, on virtual machines with 2 cores a run. Each row includes those above it. Up to 3 runs in a row were saturated.
+
+| Change | Waited over 10 s | Over 20 s | Over 40 s | Longest wait | Runs with a violation |
+|---|---|---|---|---|---|
+| None | 1,752 | 319 | 45 | 15 never answered | 4 |
+| Confirmed RSTs, `IsRefused`, and a fenced gateway still commits | 1,425 | 140 | 1 | 63 s | 0 |
+| Refusals wait for the gate; SYNs are forwarded | 1,135 | 35 | 0 | 37 s | 0 |
+| Attachment at the claim, with separate fixes of WireGuard sessions | 780 | 19 | 0 | 33 s | 1, below |
+| `connect` repeats a SYN every 2 s, which a kernel's TCP does not | 772 | 0 | 0 | 19 s | 0 |
+
+A normal connection costs no more commits than before, and a reset one detaches after a round trip instead of 1 s or more. A late refusal costs two more.
+
+Not built:
+
+- Detaching at once, with a separate record of the pending RST. It costs a second commit. Its gain is for a client that is offline, or whose firewall
+  drops the probe: if only the reply was cut, the payload's RST now waits up to 15 minutes.
+- A short timeout for an unanswered SYN-ACK. In the one violation, a delayed SYN was accepted after another gateway had refused it, and reached the owner
+  10 s later, when the client had gone. The owner is now told at once, but the empty stream of a client that has gone still lasts 15 minutes. A successor cannot tell
+  it from a connection whose first bytes met the same outage, which a short timeout would reset.
 
 ## Barriers
 
