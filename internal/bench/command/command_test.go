@@ -72,7 +72,8 @@ func TestRunNeedsNoOtherProgramAndCheckDetectsLoss(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", directory, "passvpn/cmd/passvpn-bench").CombinedOutput(); err != nil {
 		t.Fatalf("go build: %v\n%s", err, output)
 	}
-	run := exec.CommandContext(t.Context(), filepath.Join(directory, "passvpn-bench"), "run", directory, "--output", outputDirectory, "--json")
+	run := exec.CommandContext(t.Context(), filepath.Join(directory, "passvpn-bench"), "run", directory, "--output", outputDirectory, "--json",
+		"--spacecraft-data-dir", outputDirectory, "--heap-mib", "64")
 	run.Env, run.Stderr = []string{}, t.Output()
 	output, runErr := run.Output() // A slow machine makes the run invalid.
 	var report check.Report
