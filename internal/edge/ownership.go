@@ -175,7 +175,7 @@ func (g *gateway) removeRevokedDevices() {
 	registry := g.config.Registry() // Read second, so that it is no older than any of the devices.
 	for _, device := range devices {
 		if record := registry.GetDevice(device.device); record == nil || record.IsRevoked || record.Address != device.address {
-			device.cancel(errRevoked)
+			device.cancel(shard.ErrRevoked)
 		}
 	}
 }

@@ -21,9 +21,6 @@ const (
 	claimTimeout = 2 * time.Second
 )
 
-// errRevoked ends a peer whose streams no successor will attach to.
-var errRevoked = errors.New("the device was revoked")
-
 // peer is one local IP host: a payload, or a device for as long as this gateway owns it.
 type peer struct {
 	edge    *Edge

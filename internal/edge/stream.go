@@ -135,7 +135,7 @@ func (s *stream) serveConnection(err error) {
 		detachment.Sent = status.ReadLimit
 	}
 	ctx := s.peer.ctx
-	if errors.Is(cause, errRevoked) {
+	if errors.Is(cause, shard.ErrRevoked) {
 		ctx = s.peer.edge.ctx
 	} else if cause != nil {
 		s.offerToOwner()
@@ -189,7 +189,7 @@ func classifyEnd(err error) custody.Stop {
 		return custody.StopCut
 	case errors.Is(err, tcpsplice.ErrRefused):
 		return custody.StopRefused
-	case errors.Is(err, tcpsplice.ErrReset), errors.Is(err, errRevoked):
+	case errors.Is(err, tcpsplice.ErrReset), errors.Is(err, shard.ErrRevoked):
 		return custody.StopReset
 	case errors.Is(err, shard.ErrForbidden):
 		return custody.StopForbidden

@@ -36,6 +36,7 @@ var codesByCause = []struct {
 	code  api.ErrorCode
 }{
 	{shard.ErrNotFound, api.CodeNotFound},
+	{shard.ErrRevoked, api.CodeUnauthenticated},
 	{shard.ErrForbidden, api.CodeForbidden},
 	{shard.ErrFenced, api.CodeConflict},
 	{shard.ErrConflict, api.CodeConflict},

@@ -32,9 +32,14 @@ func (c caller) withToken(token string) caller { return caller{c.t, c.cluster, t
 // sendRequest takes a request line such as "GET /v1/status".
 func (c caller) sendRequest(line, body string) response {
 	c.t.Helper()
+	return c.sendBody(line, strings.NewReader(body))
+}
+
+func (c caller) sendBody(line string, body io.Reader) response {
+	c.t.Helper()
 	method, path, _ := strings.Cut(line, " ")
 	gateway := c.cluster.Gateways[0]
-	request, err := http.NewRequestWithContext(c.t.Context(), method, gateway.URL+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(c.t.Context(), method, gateway.URL+path, body)
 	if err != nil {
 		c.t.Fatal(err)
 	}

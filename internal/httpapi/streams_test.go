@@ -2,6 +2,7 @@ package httpapi_test
 
 import (
 	"fmt"
+	"io"
 	"path"
 	"strconv"
 	"strings"
@@ -39,6 +40,29 @@ func TestUploadResumesByOffset(t *testing.T) {
 	c.expectError(409, "POST "+stream+"/reply/acknowledge", `{"offset": 10}`)
 	fetchJSON[api.ReplyAcknowledgement](c, 200, "POST "+stream+"/reply/acknowledge", `{"offset": 9}`)
 	c.expectError(410, "GET "+stream+"/reply", "")
+}
+
+func TestUploadEndsWhenAnotherWriterFinishesTheStream(t *testing.T) {
+	c := newCaller(t)
+	stream := c.openStream(echoRequest)
+	body, writer := io.Pipe()
+	responses := make(chan response, 1)
+	go func() { responses <- c.sendBody("PUT "+stream+"/data", body) }()
+	fmt.Fprint(writer, "abc")
+	for fetchJSON[api.Stream](c, 200, "GET "+stream, "").SavedBytes < 3 {
+		time.Sleep(time.Millisecond)
+	}
+	fetchJSON[api.Stream](c, 200, "PUT "+stream+"/data", "abcdef")
+	fmt.Fprint(writer, "def")
+	writer.Close()
+	select {
+	case received := <-responses:
+		if received.status != 200 {
+			t.Errorf("response = %+v, expected status 200", received)
+		}
+	case <-time.After(30 * time.Second):
+		t.Fatal("the first upload did not end")
+	}
 }
 
 func TestCutReplyNeverEndsCleanly(t *testing.T) {

@@ -102,6 +102,9 @@ func (u *upload) saveBody() error {
 	}
 	resumeOffset, reportedBytes := status.Saved, u.offset
 	for ; ; status, changed = u.attachment.GetStatus() {
+		if status.IsFINSaved { // Another writer may have finished the stream since this one attached.
+			resumeOffset = status.Saved
+		}
 		u.takePending(resumeOffset)
 		if offset := u.offset; !status.IsFINSaved && !status.IsWriteCut {
 			if data := u.takePending(status.Credit); len(data) > 0 {

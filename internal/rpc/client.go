@@ -30,6 +30,8 @@ type Options struct {
 	Timeout time.Duration
 	// IsLongPoll marks a call that may wait for hours, and that needs no order relative to other calls.
 	IsLongPoll bool
+	// Credential, if revoked, fails the call with ErrRevoked.
+	Credential Credential
 }
 
 // body is a request or response: a value and its payload, or their encoding.
@@ -59,13 +61,14 @@ func decodeBody[T any](content body) (T, []byte, error) {
 }
 
 type outgoing struct {
-	id      uint64
-	group   fleet.GroupID
-	method  string
-	request body
-	leader  leader
-	timer   loop.Timer
-	done    func(body, error)
+	id         uint64
+	group      fleet.GroupID
+	method     string
+	credential Credential
+	request    body
+	leader     leader
+	timer      loop.Timer
+	done       func(body, error)
 
 	isLongPoll, isRepeatDue bool
 }
@@ -78,7 +81,7 @@ func (m Method[Request, Response]) Call(
 ) (cancel func()) {
 	router.lastCallID++
 	call := &outgoing{
-		id: router.lastCallID, group: group, method: string(m), isLongPoll: options.IsLongPoll,
+		id: router.lastCallID, group: group, method: string(m), isLongPoll: options.IsLongPoll, credential: options.Credential,
 		request: body{value: &request, payload: options.Payload},
 		done: func(content body, err error) {
 			if err != nil {
@@ -109,6 +112,7 @@ func (m Method[Request, Response]) Call(
 func (m Method[Request, Response]) Invoke(
 	ctx context.Context, router *Router, group fleet.GroupID, request Request, options Options,
 ) (Response, error) {
+	options.Credential = GetCredential(ctx)
 	return loop.Await(ctx, router.config.Loop, func(done func(Response, error)) func() {
 		return m.Call(router, group, request, options, func(response Response, _ []byte, err error) { done(response, err) })
 	})
@@ -119,12 +123,13 @@ func (r *Router) sendCall(call *outgoing) {
 		r.sendCancel(call)
 	}
 	call.leader = r.leaders[call.group]
+	head := header{Kind: kindCall, CallID: call.id, Group: call.group, Method: call.method, Credential: call.credential}
 	switch call.leader.name {
 	case "":
 	case r.config.Name:
-		r.config.Loop.Post(func() { r.acceptCall(callKey{r.config.Name, call.id}, call.group, call.method, call.request) })
+		r.config.Loop.Post(func() { r.acceptCall(r.config.Name, &head, call.request) })
 	default:
-		r.sendMessage(call.leader.name, header{Kind: kindCall, CallID: call.id, Group: call.group, Method: call.method}, call.request)
+		r.sendMessage(call.leader.name, head, call.request)
 	}
 }
 

@@ -15,6 +15,8 @@ type header struct {
 	CallID      uint64
 	Group       fleet.GroupID
 	Method      string
+	// Credential is encoded only in a call.
+	Credential Credential
 	// Served is encoded only in an announcement.
 	Served map[fleet.GroupID]fleet.Fence
 }
@@ -25,6 +27,8 @@ func appendHeader(buffer []byte, head *header) []byte {
 	buffer = wire.AppendVarints(append(buffer, wire.Version), uint64(head.Kind), head.Incarnation, uint64(head.Class), head.Sequence, head.CallID, uint64(head.Group))
 	if buffer = wire.AppendBytes(buffer, head.Method); head.isAnnouncement() {
 		buffer = wire.AppendEncoded(buffer, head.Served)
+	} else if head.Kind == kindCall {
+		buffer = wire.AppendVarints(wire.AppendBytes(buffer, head.Credential.TokenHash), head.Credential.RegistryVersion)
 	}
 	return buffer
 }
@@ -38,6 +42,8 @@ func decodeHeader(message []byte) (head header, rest []byte, err error) {
 	}
 	if head.isAnnouncement() {
 		reader.ReadEncoded(&head.Served)
+	} else if head.Kind == kindCall {
+		head.Credential = Credential{TokenHash: string(reader.ReadBytes()), RegistryVersion: wire.ReadUnsigned[uint64](&reader)}
 	}
 	rest, err = reader.GetRemainder()
 	return head, rest, err

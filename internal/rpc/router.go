@@ -97,6 +97,7 @@ const (
 	kindCancel
 	kindNotify
 	kindAnnounceOneWay // kindAnnounce to a receiver that the sender does not hear
+	kindRevoked        // answers a call whose Credential is revoked
 )
 
 // NewRouter returns a router that serves no group.
@@ -296,7 +297,9 @@ func (r *Router) receiveMessage(from transport.Peer, message []byte) {
 	case kindResync:
 		remote.hasLostReplies = true
 	case kindCall:
-		r.acceptCall(key, head.Group, head.Method, content)
+		r.acceptCall(from.Name, &head, content)
+	case kindRevoked:
+		r.finishCall(head.CallID, body{}, ErrRevoked)
 	case kindReply:
 		r.finishCall(head.CallID, content, nil)
 	case kindCancel:

@@ -89,6 +89,23 @@ func TestLongPollsMoveToANewLeaderInBatchesNewestFirst(t *testing.T) {
 	}
 }
 
+func TestLeaderRejectsOnlyATokenThatItKnowsToBeRevoked(t *testing.T) {
+	cluster := newTestCluster(1, 0)
+	leader := cluster.routers["a"]
+	registry := fleet.NewRegistry(fleet.Records{Version: 5, Gateways: leader.config.GetRegistry().Gateways, Tokens: []fleet.Token{{Hash: "valid"}}})
+	leader.config.GetRegistry = func() *fleet.Registry { return registry }
+	leader.Serve(1, fleet.Fence{Term: 1})
+	for credential, expected := range map[Credential]error{{"valid", 4}: nil, {"revoked", 4}: ErrRevoked, {"new", 6}: nil} {
+		for _, caller := range []string{"a", "b"} {
+			actual := ErrUnavailable
+			methodDouble.Call(cluster.routers[caller], 1, 1, Options{Credential: credential}, func(_ int, _ []byte, err error) { actual = err })
+			if cluster.RunFor(time.Second); !errors.Is(actual, expected) {
+				t.Errorf("the call of %s with %v returned %v, expected %v", caller, credential, actual, expected)
+			}
+		}
+	}
+}
+
 func TestCallWithoutALeaderTimesOut(t *testing.T) {
 	cluster := newTestCluster(1, 0)
 	var result error

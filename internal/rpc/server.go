@@ -83,11 +83,16 @@ func (c *incoming) cancelCall() {
 	}
 }
 
-func (r *Router) acceptCall(key callKey, group fleet.GroupID, method string, request body) {
+func (r *Router) acceptCall(from string, head *header, request body) {
+	key, group := callKey{from, head.CallID}, head.Group
 	if _, isServed := r.served[group]; !isServed || r.incoming[key] != nil {
 		return
 	}
-	handler := r.handlers[method]
+	if r.isRevoked(head.Credential) {
+		r.rejectCall(key)
+		return
+	}
+	handler := r.handlers[head.Method]
 	if handler == nil {
 		r.MalformedCount.Add(1)
 		return
@@ -96,6 +101,14 @@ func (r *Router) acceptCall(key callKey, group fleet.GroupID, method string, req
 	r.incoming[key] = call
 	r.incomingByGroup.addCall(group, call)
 	handler(call, request)
+}
+
+func (r *Router) rejectCall(key callKey) {
+	if key.from == r.config.Name {
+		r.finishCall(key.id, body{}, ErrRevoked)
+	} else {
+		r.sendMessage(key.from, header{Kind: kindRevoked, CallID: key.id}, body{})
+	}
 }
 
 func (r *Router) cancelCallsFrom(name string) {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"passvpn/internal/custody"
+	"passvpn/internal/rpc"
 	"passvpn/internal/wire"
 )
 
@@ -14,6 +15,13 @@ func (r *replica) runAfterBarrier(read func()) {
 		r.proposeBarrier([]func(){read})
 	} else {
 		r.barriers.reads = append(r.barriers.reads, read)
+	}
+}
+
+// withBarrier makes a handler that replies at once linearizable.
+func withBarrier[Request, Response any](handler func(*replica, *rpc.Incoming[Request, Response])) func(*replica, *rpc.Incoming[Request, Response]) {
+	return func(r *replica, call *rpc.Incoming[Request, Response]) {
+		r.runAfterBarrier(func() { handler(r, call) })
 	}
 }
 

@@ -76,7 +76,7 @@ func (h *Host) StartOpen(request OpenRequest, done func(*Handle, error)) {
 		}
 	})
 	timeout.start()
-	options := rpc.Options{Timeout: 20 * h.getCallOptions().Timeout}
+	options := rpc.Options{Timeout: 20 * h.getCallOptions().Timeout, Credential: request.credential}
 	methodOpen.Call(h.router, h.findShard(call.Spacecraft), call, options, func(reply streamReply, _ []byte, err error) {
 		timeout.stop()
 		done(h.newHandle(reply, reply.getError(err), request.OwnerEpoch))
@@ -85,6 +85,7 @@ func (h *Host) StartOpen(request OpenRequest, done func(*Handle, error)) {
 
 // OpenStream implements Service.
 func (h *Host) OpenStream(ctx context.Context, request OpenRequest) (Attachment, error) {
+	request.credential = rpc.GetCredential(ctx)
 	return h.awaitHandle(ctx, request.Key == "", func(done func(*Handle, error)) { h.StartOpen(request, done) })
 }
 
@@ -155,6 +156,7 @@ func startFetchInfo[Request any](
 func fetchInfo[Request any](
 	ctx context.Context, host *Host, id fleet.StreamID, method rpc.Method[Request, streamReply], request Request, options rpc.Options,
 ) (custody.StreamInfo, error) {
+	options.Credential = rpc.GetCredential(ctx)
 	return loop.Await(ctx, host.config.Loop, func(done func(custody.StreamInfo, error)) func() {
 		return startFetchInfo(host, id, method, request, options, done)
 	})
@@ -167,7 +169,7 @@ func (h *Host) StartCancel(id fleet.StreamID, done func(custody.StreamInfo, erro
 
 // CancelStream implements Service.
 func (h *Host) CancelStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
-	return loop.Await(ctx, h.config.Loop, func(done func(custody.StreamInfo, error)) func() { return h.StartCancel(id, done) })
+	return fetchInfo(ctx, h, id, methodCommand, custody.Command{Stream: id, Cancel: true}, h.getCallOptions())
 }
 
 // RetryStream implements Service.

@@ -203,7 +203,8 @@ func (q *queueLeader) TakeDatagrams(customer fleet.CustomerID, priority fleet.Pr
 			var datagrams []custody.TakenDatagram
 			for _, index := range result.TakenDatagrams {
 				switch position, isFound := slices.BinarySearch(indexes, index); {
-				case !isFound, payloads[position] == nil, !q.host.config.GetRegistry().IsPayloadOfCustomer(selected[position].PayloadAddress.Addr(), customer):
+				case !isFound, payloads[position] == nil, q.host.isRevoked(selected[position].DeviceAddress),
+					!q.host.config.GetRegistry().IsPayloadOfCustomer(selected[position].PayloadAddress.Addr(), customer):
 					q.host.Counters.UndeliverableNotices.Add(1)
 				default:
 					datagrams = append(datagrams, custody.TakenDatagram{Datagram: selected[position], Packet: payloads[position]})

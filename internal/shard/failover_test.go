@@ -32,6 +32,20 @@ func TestOnlyACurrentLeaderDeniesAStream(t *testing.T) {
 	}
 }
 
+func TestOnlyACurrentLeaderDescribesStreamsAndQueues(t *testing.T) {
+	for isDeposed, expectedCount := range map[bool]int{false: 3, true: 0} {
+		l, replyCount := startLocalLeader(0, nil), 0
+		id := l.openConnection()
+		l.group.isDeposed = isDeposed
+		methodGetStream.Call(l.router, 1, getStreamRequest{Stream: id}, rpc.Options{}, func(streamReply, []byte, error) { replyCount++ })
+		methodListStreams.Call(l.router, 1, StreamFilter{}, rpc.Options{}, func([]custody.StreamInfo, []byte, error) { replyCount++ })
+		methodListQueues.Call(l.router, 1, 0, rpc.Options{}, func([]QueueInfo, []byte, error) { replyCount++ })
+		if l.RunFor(time.Second); replyCount != expectedCount {
+			t.Errorf("with isDeposed %t, replyCount is %d, expected %d", isDeposed, replyCount, expectedCount)
+		}
+	}
+}
+
 func (l *localLeader) commitCommand(number uint64, command custody.Command) {
 	l.replicas[1].queues[1].proposeCommand(number, command, nil, nil)
 	l.RunFor(time.Second)

@@ -1,8 +1,18 @@
 package shard
 
-import "passvpn/internal/custody"
+import (
+	"net/netip"
 
-// This file cuts the streams of a payload that was removed, or given to another customer.
+	"passvpn/internal/custody"
+)
+
+// This file cuts the streams of a payload that was removed, or given to another customer, and stops revoked devices.
+
+// isRevoked repeats on the leader the check of the device's gateway, which may have missed a revocation.
+func (h *Host) isRevoked(deviceAddress netip.AddrPort) bool {
+	device := h.config.GetRegistry().GetDeviceByAddress(deviceAddress.Addr())
+	return device != nil && device.IsRevoked
+}
 
 // isForbidden reports whether a stream still needs that cut. A registry older than the stream cannot tell.
 func (q *queueLeader) isForbidden(stream *custody.Stream) bool {

@@ -35,6 +35,7 @@ type failure custody.Failure
 const (
 	failureReleased failure = iota + 128
 	failureEOF
+	failureRevoked
 )
 
 var failureErrors = map[failure]error{
@@ -45,6 +46,7 @@ var failureErrors = map[failure]error{
 	failure(custody.FailureHeld):     ErrHeld,
 	failureReleased:                  ErrReleased,
 	failureEOF:                       io.EOF,
+	failureRevoked:                   ErrRevoked,
 }
 
 var replyNotFound = streamReply{Failure: failure(custody.FailureNotFound)}

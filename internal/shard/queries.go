@@ -22,9 +22,11 @@ func callShards[Request, Item any](
 	handle func(index int, items []Item, err error),
 ) error {
 	results, cancels := make(chan func(), len(shards)), make([]func(), len(shards))
+	options := host.getCallOptions()
+	options.Credential = rpc.GetCredential(ctx)
 	host.config.Loop.Post(func() {
 		for index, shard := range shards {
-			cancels[index] = method.Call(host.router, shard, request, host.getCallOptions(), func(items []Item, _ []byte, err error) {
+			cancels[index] = method.Call(host.router, shard, request, options, func(items []Item, _ []byte, err error) {
 				results <- func() { handle(index, items, err) }
 			})
 		}
@@ -80,16 +82,24 @@ func (h *Host) WaitForOutcome(ctx context.Context, id fleet.StreamID) (custody.S
 
 func (r *replica) handleGetStream(call *rpc.Incoming[getStreamRequest, streamReply]) {
 	call.OnCancel(r.waitForStream(call.Request.Stream, func() bool {
-		switch q, stream := r.findStream(call.Request.Stream); {
-		case stream == nil:
-			r.denyStream(call.Reply)
-		case call.Request.AwaitsOutcome && !stream.State.IsOutcome():
+		switch _, stream := r.findStream(call.Request.Stream); {
+		case stream == nil || !call.Request.AwaitsOutcome:
+			r.runAfterBarrier(func() { call.Reply(r.describeStream(call.Request.Stream), nil) })
+		case !stream.State.IsOutcome():
 			return false
-		default:
-			call.Reply(streamReply{Info: &q.describeStreams(stream)[0]}, nil)
+		default: // An outcome is final, so a deposed leader may report it.
+			call.Reply(r.describeStream(stream.ID), nil)
 		}
 		return true
 	}))
+}
+
+func (r *replica) describeStream(id fleet.StreamID) streamReply {
+	q, stream := r.findStream(id)
+	if stream == nil {
+		return replyNotFound
+	}
+	return streamReply{Info: &q.describeStreams(stream)[0]}
 }
 
 // ListConnections implements Service.
@@ -121,10 +131,6 @@ func (h *Host) StartListConnections(spacecraft fleet.SpacecraftID, device fleet.
 }
 
 func (r *replica) handleListConnections(call *rpc.Incoming[StreamFilter, []custody.StreamInfo]) {
-	r.runAfterBarrier(func() { r.handlePeekConnections(call) })
-}
-
-func (r *replica) handlePeekConnections(call *rpc.Incoming[StreamFilter, []custody.StreamInfo]) {
 	var infos []custody.StreamInfo
 	for _, stream := range r.machine.ListConnections(call.Request.Spacecraft, call.Request.Device) {
 		infos = append(infos, stream.BuildInfo())

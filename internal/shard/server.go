@@ -32,11 +32,11 @@ func (h *Host) registerHandlers() {
 	handleMethod(h, methodClaimDevice, (*replica).handleClaimDevice)
 	handleMethod(h, methodGetDevice, (*replica).handleGetDevice)
 	handleMethod(h, methodListDevices, (*replica).handleListDevices)
-	handleMethod(h, methodListConnections, (*replica).handleListConnections)
-	handleMethod(h, methodPeekConnections, (*replica).handlePeekConnections)
-	handleMethod(h, methodListStreams, (*replica).handleListStreams)
+	handleMethod(h, methodListConnections, withBarrier((*replica).handleListConnections))
+	handleMethod(h, methodPeekConnections, (*replica).handleListConnections)
+	handleMethod(h, methodListStreams, withBarrier((*replica).handleListStreams))
 	handleMethod(h, methodListEvents, (*replica).handleListEvents)
-	handleMethod(h, methodListQueues, (*replica).handleListQueues)
+	handleMethod(h, methodListQueues, withBarrier((*replica).handleListQueues))
 	noticeNotification.Handle(h.router, h.deliverNotice)
 }
 
@@ -109,6 +109,10 @@ func (r *replica) handleOpen(call *rpc.Incoming[openCall, streamReply]) {
 		call.Reply(replyNotFound, nil)
 		return
 	}
+	if r.host.isRevoked(open.Spec.DeviceAddress) {
+		call.Reply(streamReply{Failure: failureRevoked}, nil)
+		return
+	}
 	reason := q.findRefusalReason(&open.Spec, request.ExpectedBytes, request.IsLiveOnly)
 	if q.isAtStreamLimit(open.Spec.Customer, request.FullCallerLimit) {
 		reason = ReasonStreamLimit
@@ -146,6 +150,10 @@ func (r *replica) handleAppend(call *appendCall) {
 	q, stream := r.findStream(call.Request.Attachment.Stream)
 	if stream == nil {
 		r.denyStream(call.Reply)
+		return
+	}
+	if r.host.isRevoked(stream.Spec.DeviceAddress) {
+		call.Reply(streamReply{Failure: failureRevoked}, nil)
 		return
 	}
 	w := q.attachWriter(stream, call.Request.Attachment.Credit)

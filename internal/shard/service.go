@@ -19,6 +19,7 @@ var (
 	ErrFenced      = errors.New("another gateway owns the device")
 	ErrConflict    = errors.New("the stream's state does not allow this")
 	ErrUnavailable = rpc.ErrUnavailable
+	ErrRevoked     = rpc.ErrRevoked
 	ErrCut         = errors.New("the stream was cut")
 	ErrHeld        = errors.New("the stream must not be connected yet")
 	ErrReleased    = errors.New("the bytes are no longer in custody")
@@ -110,6 +111,8 @@ type Service interface {
 // OpenRequest describes a new stream. On the ground the service authorizes the
 // two addresses and applies the customer's port rules.
 type OpenRequest struct {
+	credential rpc.Credential
+
 	DeviceAddress, PayloadAddress netip.AddrPort
 	// Key makes the call idempotent for one engineer and spacecraft: a repeat
 	// attaches to the first stream. If empty, a unique one is generated.

@@ -148,6 +148,7 @@ func invokeMethod[Request any](ctx context.Context, s *Service, method rpc.Metho
 		reply   response
 		payload []byte
 	}
+	options.Credential = rpc.GetCredential(ctx)
 	received, err := loop.Await(ctx, s.config.Loop, func(done func(result, error)) func() {
 		return method.Call(s.config.Router, fleet.ControlGroup, request, options, func(reply response, payload []byte, err error) {
 			done(result{reply, slices.Clone(payload)}, err)

@@ -1,0 +1,17 @@
+# Revocation, when a gateway has missed it
+
+**Problem.** An audit paused or partitioned a gateway, revoked a key, and used it as the gateway returned. Until its registry caught up, the gateway
+listed streams, committed a new one, and saved TCP bytes that were written a second after the revocation. A restarted gateway was safe, because it serves nothing until its registry is current.
+
+| Option | Verdict |
+|---|---|
+| Ask the control group before each request | Not built. It puts that group on the data path, and a request that waits through a partition still completes afterwards |
+| A lease on the registry's freshness | Not built. Two gateways that were cut off together renew each other's, and it too misses a waiting request |
+| Ignore leaders until the registry has their version | Not built. A paused gateway wakes to old announcements in its sockets |
+| The leader checks each call's token or device against its own registry | Chosen. It needs no timing and no further message |
+
+A leader commits only while it hears a majority, so its registry trails by no more than the distribution of a change. A call carries the registry version at which
+its token was valid, so a leader that has not yet learned of a new token accepts it. `TestGatewayThatMissedARevocationNeverAcceptsTheKey` failed at its first run before the change.
+
+The same audit found that a deposed leader described streams from its old state for about a second, so `stream list` could omit a saved stream. Such reads now wait for a barrier,
+which costs them one commit. It also found that nothing could remove a revoked device's queued datagrams. They are now dropped instead of transmitted.
