@@ -57,8 +57,9 @@ type Config struct {
 
 type agent struct {
 	Config
-	root       *os.Root
-	codecSlots chan struct{}
+	removalMutex sync.Mutex
+	root         *os.Root
+	codecSlots   chan struct{}
 	// installMutex makes the version check, the rename and the command of a push one step.
 	installMutex sync.Mutex
 

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"net/netip"
 	"os"
+	"path"
 	"strings"
 	"sync"
 	"time"
@@ -23,6 +25,8 @@ const (
 	// A file is sent once it is unchanged in two consecutive scans.
 	scanInterval     = time.Second
 	outboxRetryDelay = 5 * time.Second
+	// removalDirectory holds a file, beside its name, between its transfer and its removal.
+	removalDirectory = ".passvpn-removing"
 )
 
 func isUnchanged(before, after fs.FileInfo) bool {
@@ -68,6 +72,9 @@ func (a *agent) walkOutbox(visit func(string, fs.FileInfo)) {
 				visit(name, info)
 			}
 		} else if err == nil && entry.IsDir() {
+			if entry.Name() == removalDirectory {
+				a.restoreFiles(name)
+			}
 			return fs.SkipDir
 		}
 		return nil
@@ -100,11 +107,38 @@ func (a *agent) sendOutboxFile(ctx context.Context, name string, info fs.FileInf
 	if _, err := io.Copy(io.Discard, connection); err != nil {
 		return err
 	}
-	switch latest, err := a.root.Lstat(name); {
-	case errors.Is(err, fs.ErrNotExist):
+	return a.removeIfUnchanged(name, info)
+}
+
+// removeIfUnchanged moves the file aside before it compares it with sent, because a
+// writer may rename a new file over name at any moment.
+func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo) error {
+	directory := path.Join(path.Dir(name), removalDirectory)
+	defer a.restoreFiles(directory)
+	a.removalMutex.Lock()
+	defer a.removalMutex.Unlock()
+	movedName := path.Join(directory, path.Base(name))
+	if err := cmp.Or(a.root.MkdirAll(directory, 0o700), a.root.Rename(name, movedName)); errors.Is(err, fs.ErrNotExist) {
 		return nil
-	case err != nil || !isUnchanged(info, latest):
+	} else if err != nil {
+		return err
+	}
+	if latest, err := a.root.Lstat(movedName); err != nil || !isUnchanged(sent, latest) {
 		return fmt.Errorf("%s changed during its transfer", name)
 	}
-	return a.root.Remove(name)
+	return a.root.Remove(movedName)
+}
+
+// restoreFiles empties a removalDirectory. Each file returns to its name, unless a newer one has replaced it there.
+func (a *agent) restoreFiles(directory string) {
+	a.removalMutex.Lock()
+	defer a.removalMutex.Unlock()
+	entries, _ := fs.ReadDir(a.root.FS(), directory) // After any error, the next scan tries again.
+	for _, entry := range entries {
+		movedName := path.Join(directory, entry.Name())
+		if err := a.root.Link(movedName, path.Join(path.Dir(directory), entry.Name())); err == nil || errors.Is(err, fs.ErrExist) {
+			_ = a.root.Remove(movedName)
+		}
+	}
+	_ = a.root.Remove(directory)
 }
