@@ -37,6 +37,12 @@ func WithRefusalWait(report func(*api.Error)) UploadOption {
 	return func(u *uploader) { u.reportRefusal, u.retryTimeout = report, retryForever }
 }
 
+// WithRepeatReport makes Send report the stream of an earlier call with the same idempotency key, if that saved anything.
+// Only its undelivered bytes can be compared with the source.
+func WithRepeatReport(report func(earlier api.Stream)) UploadOption {
+	return func(u *uploader) { u.reportRepeat = report }
+}
+
 // Send opens a stream and uploads source. Without an error, every byte and the
 // FIN are saved. With one, the result has the stream's ID if it was opened.
 //
@@ -50,7 +56,11 @@ func (c *Client) Send(ctx context.Context, request api.OpenStreamRequest, source
 	if err != nil {
 		return opened, err
 	}
-	stream, err := c.Upload(ctx, opened.ID, opened.SavedBytes, source, options...)
+	u := c.newUploader(opened.ID, opened.SavedBytes, source, options)
+	if u.reportRepeat != nil && (opened.SavedBytes > 0 || opened.IsComplete) {
+		u.reportRepeat(opened)
+	}
+	stream, err := u.runUpload(ctx)
 	switch {
 	case err == nil:
 		return stream, nil
@@ -102,20 +112,29 @@ type uploader struct {
 	retryTimeout   time.Duration
 	reportProgress func(savedBytes uint64)
 	reportRefusal  func(*api.Error)
+	reportRepeat   func(api.Stream)
 	result         api.Stream
 }
 
 // Upload appends source, whose first byte is at offset, to a stream, and ends
 // it with a FIN. After an error, one Read of source may still be in progress.
 func (c *Client) Upload(ctx context.Context, id string, offset uint64, source io.Reader, options ...UploadOption) (api.Stream, error) {
+	return c.newUploader(id, offset, source, options).runUpload(ctx)
+}
+
+func (c *Client) newUploader(id string, offset uint64, source io.Reader, options []UploadOption) *uploader {
 	u := &uploader{client: c, id: id, buffer: newSendBuffer(source, offset), retryTimeout: c.RetryTimeout, reportProgress: func(uint64) {}}
-	defer u.buffer.stopReading()
 	for _, applyOption := range options {
 		applyOption(u)
 	}
+	return u
+}
+
+func (u *uploader) runUpload(ctx context.Context) (api.Stream, error) {
+	defer u.buffer.stopReading()
 	for delay := time.Duration(0); ; delay = min(2*delay, maxRefusalDelay) {
 		startOffset := u.buffer.savedBytes
-		err := c.retryCall(ctx, u.retryTimeout, u.attemptUpload)
+		err := u.client.retryCall(ctx, u.retryTimeout, u.attemptUpload)
 		refusal, _ := errors.AsType[*api.Error](err)
 		if !HasCode(err, api.CodeRefused) || u.reportRefusal == nil {
 			return u.result, err

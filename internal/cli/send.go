@@ -29,12 +29,14 @@ type sendOptions struct {
 	lifetime   durationValue
 	isWaiting  bool
 	outputPath string
+	isRepeat   bool
 }
 
 // sendResult is the JSON output of send. Stream is nil if none was opened.
 type sendResult struct {
 	*api.Stream
 	SavedBytes  uint64     `json:"saved_bytes"`
+	IsRepeat    bool       `json:"is_repeat,omitempty"`
 	Reply       string     `json:"reply,omitempty"`
 	ReplyBase64 []byte     `json:"reply_base64,omitempty"`
 	Error       *api.Error `json:"error,omitempty"`
@@ -110,6 +112,10 @@ func (o *sendOptions) uploadInput(s *session) (api.Stream, error) {
 			reportedAt = time.Now()
 			s.printNotice("%s saved", humanize.IBytes(savedBytes))
 		}
+	}), client.WithRepeatReport(func(earlier api.Stream) {
+		o.isRepeat = true
+		s.printNotice("idempotency key %q belongs to stream %s; its %d saved bytes are not sent again, and the %d already delivered cannot be compared with this input",
+			o.request.IdempotencyKey, earlier.ID, earlier.SavedBytes, earlier.DeliveredBytes)
 	}))
 	switch {
 	case err == nil || stream.SavedBytes == 0 || stream.IsComplete || !stream.EndedAt.IsZero() || errors.Is(err, client.ErrContentMismatch):
