@@ -103,6 +103,7 @@ func addHandoverChains(b *builder) {
 			b.addRows(datagram, pass.spacecraft, 20, interval{handoverAt - 1, handoverAt + 1})
 		}
 	}
+	b.addGapTraffic(b.completeFleet(1), selectForm(b, 4000, 20))
 	// Every second handover coincides with a gateway fault; the others show the stall without one.
 	for i, kind := range selectForm(b, []faultKind{kill, pause, partition, kill}, []faultKind{kill, pause}) {
 		b.addGatewayFault(kind, i, aos+float64(2*i+1)*period-b.random.Float64(), selectForm(b, 10.0, 3))
