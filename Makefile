@@ -8,17 +8,19 @@ build:
 PACKAGES = $(filter-out passvpn/test,$(shell go list -e ./...))
 
 # The acceptance tests run clusters in real time, so they get the machine to themselves.
+# SKIP_RACE_PACKAGES=1 leaves out the packages whose tests test-race runs.
 test:
-	go test -p 4 $(TEST_FLAGS) $(PACKAGES)
+	go test -p 4 $(TEST_FLAGS) $(filter-out $(if $(SKIP_RACE_PACKAGES),$(RACE_PACKAGES)),$(PACKAGES))
 	go test -count 1 -parallel 4 -timeout 30m $(TEST_FLAGS) ./test
 
 # The race detector takes minutes on these packages, whose tests share no memory between goroutines.
 SEQUENTIAL_PACKAGES := bench/command bench/generate control custody link node/linkdriver orbit replication sim/deterministic
+RACE_PACKAGES = $(filter-out $(SEQUENTIAL_PACKAGES:%=passvpn/internal/%),$(PACKAGES))
 # These acceptance tests run again with the race detector in every node process.
 RACE_TESTS := TestToolsWithoutRootThroughConnectAndProxy|TestConnectionSurvivesRestartOfEachNodeOnItsPath|TestPassReportsAndUsageSurviveGatewayCrashes
 
 test-race:
-	go test -race -vet off -p 4 $(TEST_FLAGS) $(filter-out $(SEQUENTIAL_PACKAGES:%=passvpn/internal/%),$(PACKAGES))
+	go test -race -vet off -p 4 $(TEST_FLAGS) $(RACE_PACKAGES)
 	go test -race -vet off -count 1 -parallel 1 -run '$(RACE_TESTS)' $(TEST_FLAGS) ./test
 
 # golangci-lint includes gofmt and go vet. `make tools` installs it.

@@ -39,6 +39,10 @@ func TestScenariosKeepPromises(t *testing.T) {
 }
 
 func checkScenario(t *testing.T, executable, name string) {
+	speedNames := []string{"link-120ms", "link-300ms", "link-fast", "short-passes", "ingest", "leader-kills"}
+	if runtime.GOMAXPROCS(0) <= 2 && slices.Contains(speedNames, name) {
+		t.Skip("a scenario that exists to measure speed needs more than two cores")
+	}
 	options := generate.DefaultOptions()
 	options.IsShort = true
 	source, err := generate.BuildWorkload(name, options)
