@@ -205,7 +205,9 @@ func TestIdempotencyKeyResumesOnlyTheSameContent(t *testing.T) {
 		}
 	}
 	for range 2 {
-		if resumed, err := c.Send(t.Context(), request, bytes.NewReader(content)); err != nil || resumed.ID != first.ID {
+		var reportedID string
+		report := client.WithRepeatReport(func(earlier api.Stream) { reportedID = earlier.ID })
+		if resumed, err := c.Send(t.Context(), request, bytes.NewReader(content), report); err != nil || resumed.ID != first.ID || reportedID != first.ID {
 			t.Fatalf("repeated Send = %+v, %v", resumed, err)
 		}
 		cluster.SetContact(true)
