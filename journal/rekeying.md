@@ -26,7 +26,25 @@ The integrity limit, 2^52 forgeries, is not counted: the smallest frames at 1.2 
 | Our own records under exported keys | The least code, but the connection would no longer be TLS |
 | **The next session's handshake inside the current one** | Chosen. Nothing waits, and each direction changes at one point of its byte stream |
 
-`crypto/tls` keeps whatever it reads ahead, so the old session would swallow the first records of the new one. The socket now buffers reads, and hands over one record at a time.
+`crypto/tls` keeps whatever it reads ahead, so the old session would swallow the first records of the new one. Reads must stop at a record's end.
+The first version (256901a) put a buffer below every read, and its copy cost throughput. Now the reader only follows the boundaries, and withholds bytes while a successor exists.
+`BenchmarkThroughput` in MB/s, three alternating runs each, on a busy machine:
+
+| Reader | 1,500-byte messages, before | After | 256 KiB messages, before | After |
+|---|---|---|---|---|
+| Always buffered | 560-591 | 483-557 | 743-771 | 684-735 |
+| Withholds only while rekeying | 554-623 | 588-624 | 753-828 | 744-762 |
+
 The new session must present the same node. Expiry and revocation still apply to the connection's first credential.
 
-The HTTPS API's connections still keep one key. Their clients choose when to reconnect.
+## With small limits
+
+The short `link-120ms` scenario ran alternately with the defaults and with a build that changes keys every 256 frames and every 4 MiB, about 113 TLS sessions a run. No run had a violation.
+
+| Limits | Uplink yield | Downlink yield |
+|---|---|---|
+| Default | 0.974, 0.978, 0.970 | 0.962, 0.953, 0.959 |
+| Small, with the first reader | 0.973, 0.964, 0.971 | 0.965, 0.962, 0.964 |
+| Every 256 KiB, with the final reader | 0.975 | 0.960 |
+
+**Left.** The HTTPS API's connections still keep one key. Their clients choose when to reconnect.

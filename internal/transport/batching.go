@@ -1,11 +1,8 @@
 package transport
 
 import (
-	"bufio"
 	"bytes"
-	"encoding/binary"
 	"fmt"
-	"net"
 	"sync"
 
 	"passvpn/internal/rawio"
@@ -15,9 +12,6 @@ const (
 	socketWriteBytes = 256 << 10
 	// maxOutputBytes is reached only by a peer that requests TLS key updates without end.
 	maxOutputBytes = 4 * socketWriteBytes
-	// A TLS record starts with its type (1 byte), version (2) and length (2).
-	recordHeaderBytes = 5
-	socketReadBytes   = 2 * tlsRecordBytes
 )
 
 var outputBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -35,28 +29,6 @@ type batchingSocket struct {
 
 	// unsent is the output that flushOutput has taken and the kernel has not.
 	unsent *bytes.Buffer
-
-	input             *bufio.Reader
-	unreadRecordBytes int
-}
-
-func (s *batchingSocket) initialize(socket net.Conn) {
-	s.Stream = rawio.NewStream(socket)
-	s.input = bufio.NewReaderSize(s.Stream, socketReadBytes)
-}
-
-// Read stops at the end of a TLS record. crypto/tls keeps what it reads ahead, and the next record may be another session's.
-func (s *batchingSocket) Read(buffer []byte) (int, error) {
-	if s.unreadRecordBytes == 0 {
-		header, err := s.input.Peek(recordHeaderBytes)
-		if err != nil {
-			return 0, err
-		}
-		s.unreadRecordBytes = recordHeaderBytes + int(binary.BigEndian.Uint16(header[3:]))
-	}
-	count, err := s.input.Read(buffer[:min(len(buffer), s.unreadRecordBytes)])
-	s.unreadRecordBytes -= count
-	return count, err
 }
 
 func (s *batchingSocket) Write(data []byte) (int, error) {

@@ -30,6 +30,7 @@ type inboundMessage struct {
 type connection struct {
 	network  *TLS
 	socket   batchingSocket
+	records  recordReader
 	ctx      context.Context
 	close    func()
 	isDialed bool

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"passvpn/internal/pki"
+	"passvpn/internal/rawio"
 )
 
 const (
@@ -36,7 +37,8 @@ type hello struct {
 func (n *TLS) establishConnection(socket net.Conn, dialedName string, class Class) error {
 	c := newConnection(n, dialedName != "")
 	context.AfterFunc(c.ctx, func() { socket.Close() })
-	c.socket.initialize(socket)
+	c.socket.Stream = rawio.NewStream(socket)
+	c.records.source = c.socket.Stream
 	c.readSession = c.newSession(func(credential pki.Credential) error {
 		c.peer, c.credential = Peer{credential.Name, credential.Role}, credential
 		if c.isDialed && c.peer.Name != dialedName {

@@ -55,7 +55,7 @@ func (s *tlsSession) Read(buffer []byte) (int, error) {
 	if s.isTunneled {
 		return s.handshakeReader.Read(buffer)
 	}
-	count, err := s.Conn.Read(buffer)
+	count, err := s.connection.records.readRecords(buffer, func() bool { return s.successor.Load() != nil })
 	s.addBytes(count)
 	return count, err
 }
