@@ -90,7 +90,7 @@ func TestSlowerFollowerStaysReadyForFailover(t *testing.T) {
 func TestReturningFollowerCatchesUpUnderSaturation(t *testing.T) {
 	c := startSaturatedGroup(t)
 	fullRate := c.measureRate(2 * time.Second)
-	c.limitFollowerRate(fullRate)
+	c.limitFollowerRate(0.8 * fullRate)
 	c.follower.isIsolated = true
 	c.RunFor(2 * time.Second)
 	c.follower.isIsolated = false
