@@ -3,7 +3,6 @@ package test
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 )
@@ -20,7 +19,8 @@ func TestLinkKeyRotationReachesASpacecraftWithAnEmptyDisk(t *testing.T) {
 		d.requireEcho()
 	}
 	hasRevoked := func() bool {
-		return strings.Contains(d.nodes["sat-001"].stderr.String(), "revoked the ground's earlier link keys")
+		_, err := os.Stat(filepath.Join(d.root, "data", "sat-001", "link-revocation"))
+		return err == nil
 	}
 	d.runAsOperator(1, "cluster", "rotate-link-key", "--finish")
 	d.runAsOperator(0, "cluster", "rotate-link-key")
