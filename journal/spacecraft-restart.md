@@ -47,6 +47,32 @@ Such a stream is in flight. The ground cannot tell it from one that was delivere
 
 A spacecraft that hangs before its watchdog resets it keeps its carrier, and the ground kept releasing new streams to it. Releases now stop after three timeouts of silence.
 
+## Streams that still fail, and the wait in a gap
+
+One run of `holds`, which restarts each spacecraft every 12 s while its payloads are off for half of the time, failed 315 of 2,745 streams.
+
+| At the restart, the stream | Count |
+|---|---|
+| Had been dialled for under 2.2 s, so its hold had not begun | 177 |
+| Had waited longer, with a lifetime too short for a hold | 112 |
+| Had sent no SYN that the payload saw: it was in flight, or released as the spacecraft booted | 20 |
+| Anything else | 6 |
+
+So releases at a boot, which were blamed first, matter little. These options were counted on that history, and not built:
+
+| Option | Saves at most | Cost |
+|---|---|---|
+| Hold at once behind a held stream of the same engineer and port | 12 | None but the code |
+| Hold at once behind any held stream of the payload | 79 | One filtered port adds a round trip to other commands |
+| Hold after 0.5 s | 74 | A burst or a slow disk at AOS adds a round trip, or a whole window at LOS |
+| Hold a short-lived stream until 10 s before its deadline | 58 | In a gap, an urgent command waits until its last 10 s, and expires if the payload is off by then |
+
+The last three delay commands in ordinary operation, to spare a reported failure after a crash.
+
+The wait of up to 194 s for a payload that comes on in a gap cannot shrink by itself. An old copy of the disk still says "not before T", so connecting
+before T could run a command twice. Only `restart_window_ms` shortens it, together with the downtime that is survived. Since [the order of connections](connection-order.md)
+is kept for each engineer and priority, a held stream no longer delays the new streams of others.
+
 ## The rollback marker was redundant
 
 A marker file made a boot fail its unconnected streams after the log had been cut at a damaged record. The ground's `IsConnected` already
