@@ -13,7 +13,7 @@ const recoverySeconds = 10.0
 // faultSchedule holds the faults of a run, and the time sets derived from them.
 type faultSchedule struct {
 	list []history.Fault
-	// active is the time in which any fault held.
+	// active is the time in which any fault of a node held.
 	active intervalSet
 	// failover is the time of gateway faults and their recovery; stable is its complement.
 	failover, stable intervalSet
@@ -32,6 +32,8 @@ func isPartition(action string) bool {
 }
 
 func isPayloadOff(action string) bool { return action == history.ActionPayloadOff }
+
+func isCancellation(action string) bool { return action == history.ActionCancelContacts }
 
 // isOutage reports whether action stops a node or cuts it off.
 func isOutage(action string) bool { return isStop(action) || isPartition(action) }
@@ -59,7 +61,9 @@ func (f *faultSchedule) buildIndexes() {
 	var active, failover, isolated, majorityLost, diskFull []interval
 	var outages []history.Fault
 	for _, fault := range f.list {
-		active = append(active, interval{fault.Start, fault.End})
+		if !isCancellation(fault.Action) {
+			active = append(active, interval{fault.Start, fault.End})
+		}
 		if !isGateway(fault.Target) {
 			continue
 		}

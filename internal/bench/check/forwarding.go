@@ -48,6 +48,10 @@ func (r *run) checkForwarding() {
 		if !isAtPause && link.computeLateness(record.Time-record.Link.TransitSeconds) <= frameTransitSeconds {
 			continue // The station wrote in time, and an overloaded radio read late.
 		}
+		cancellations := r.faults.selectIntervals(record.Link.Spacecraft, isCancellation)
+		if lateness <= maxLateSeconds && cancellations.containsTime(record.Time) {
+			continue // The new plan reached the radio before the station.
+		}
 		if isAtPause && !excusedPauses[pauseKey{link, pauses[0].start}] {
 			excusedPauses[pauseKey{link, pauses[0].start}] = true
 			continue

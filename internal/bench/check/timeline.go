@@ -74,10 +74,11 @@ func (s *spacecraft) getLink(station string) *link {
 func (s *spacecraft) buildTimeline(faults *faultSchedule) {
 	// A partition does not cut a spacecraft off from its radio.
 	stopped := faults.selectIntervals(s.name, preventsCommits)
+	cancelled := faults.selectIntervals(s.name, isCancellation)
 	var planned []interval
 	var boundaries []float64
 	for _, link := range s.links {
-		boundaries = append(boundaries, link.buildTimeline(stopped, faults.selectIntervals(link.station, isOutage))...)
+		boundaries = append(boundaries, link.buildTimeline(cancelled, stopped, faults.selectIntervals(link.station, isOutage))...)
 		planned = append(planned, link.planned...)
 	}
 	s.passes = newIntervalSet(planned...)
@@ -103,7 +104,7 @@ func (s *spacecraft) buildTimeline(faults *faultSchedule) {
 }
 
 // buildTimeline fills the link's time sets, and returns the times at which its rates may change.
-func (l *link) buildTimeline(spacecraftOutages, stationOutages intervalSet) (boundaries []float64) {
+func (l *link) buildTimeline(cancelled, spacecraftOutages, stationOutages intervalSet) (boundaries []float64) {
 	var planned, withoutCarrier []interval
 	for _, contact := range l.contacts {
 		planned = append(planned, interval{contact.Start, contact.End})
@@ -116,10 +117,10 @@ func (l *link) buildTimeline(spacecraftOutages, stationOutages intervalSet) (bou
 		}
 	}
 	l.lockChanges.sortByTime()
-	l.planned = newIntervalSet(planned...)
+	l.planned = newIntervalSet(planned...).subtractSet(cancelled)
 	l.carrier = l.planned.subtractSet(newIntervalSet(withoutCarrier...))
 	l.available = l.carrier.subtractSet(spacecraftOutages).subtractSet(stationOutages)
-	for _, part := range l.available {
+	for _, part := range slices.Concat(l.planned, l.available) {
 		boundaries = append(boundaries, part.start, part.end)
 	}
 	return boundaries
@@ -137,7 +138,9 @@ func (s *spacecraft) addRates(link *link) {
 		segments := s.findSegments(interval{contact.Start, contact.End})
 		for i := range segments {
 			segment := &segments[i]
-			segment.plannedUplinkRate = max(segment.plannedUplinkRate, rates[uplink])
+			if link.planned.containsTime(segment.start) {
+				segment.plannedUplinkRate = max(segment.plannedUplinkRate, rates[uplink])
+			}
 			if !link.available.containsTime(segment.start) {
 				continue
 			}

@@ -61,6 +61,10 @@ var plantedViolations = []struct {
 
 	{PromiseP2, "2.500 s after LOS", func(f *fixture) { f.addFrame(history.TypeLateFrame, 112.5) }},
 	{PromiseP2, "3.000 s after LOS", func(f *fixture) { f.addLoss(90, 110, 1); f.addFrame(history.TypeLateFrame, 93) }},
+	{PromiseP2, "4.000 s after LOS", func(f *fixture) {
+		f.addFault(history.ActionCancelContacts, testSpacecraft, 50, 60)
+		f.addFrame(history.TypeLateFrame, 54)
+	}},
 	{PromiseP2, "5.000 s after LOS", func(f *fixture) { f.addLoss(10, 110, 1); f.addFrame(history.TypeLateFrame, 15) }},
 	{PromiseP2, "forwarded at 2.000 s", func(f *fixture) { f.addFrame(history.TypeLateFrame, 2) }},
 	{PromiseP2, "rejected a write at 111.000", func(f *fixture) { f.addFrame(history.TypeRejectedFrame, 111) }},
@@ -222,6 +226,10 @@ var allowedBehaviours = map[string]func(f *fixture){
 	},
 	"wait for a spacecraft with a full disk": func(f *fixture) {
 		f.addFault(history.ActionFillDisk, testSpacecraft, 5, 110)
+		f.saveCommand(1).deliverBytes(210, 210)
+	},
+	"wait through a cancelled pass": func(f *fixture) {
+		f.addFault(history.ActionCancelContacts, testSpacecraft, 12, 110)
 		f.saveCommand(1).deliverBytes(210, 210)
 	},
 	"expiry settled at the next pass": func(f *fixture) {

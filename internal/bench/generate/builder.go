@@ -146,6 +146,7 @@ var (
 	kill               = faultKind{action: history.ActionKill}
 	terminate          = faultKind{action: history.ActionTerminate}
 	payloadOff         = faultKind{action: history.ActionPayloadOff}
+	cancelContacts     = faultKind{action: history.ActionCancelContacts}
 	pause              = faultKind{action: history.ActionPause}
 	partition          = faultKind{action: history.ActionPartition}
 	partitionIn        = faultKind{action: history.ActionPartitionIn}

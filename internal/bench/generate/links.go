@@ -13,6 +13,13 @@ func addWrongPlan(b *builder) {
 	b.addFailedPass(newPass())
 	b.addReceiveOnlyPass(newPass())
 
+	// An operator cuts the middle out of a pass in progress, and later cancels its rest.
+	edited := newPass()
+	b.addLoadedContact(edited)
+	for _, removed := range []interval{window.getSubinterval(0.3, 0.45), window.getSubinterval(0.8, 1)} {
+		b.addFault(cancelContacts, edited.spacecraft.String(), removed.start, removed.getLength())
+	}
+
 	changing := newPass()
 	b.addPassTraffic(changing)
 	b.addRateSteps(changing, []float64{0.25, 1, 2, 0.5, 0.05})

@@ -62,6 +62,7 @@ const (
 	ActionFlipBits           = "flip_bits"
 	ActionKillDuringRecovery = "kill_during_recovery"
 	ActionClockSkew          = "clock_skew"
+	ActionCancelContacts     = "cancel_contacts"
 	// ActionFillDisk is applied from outside the runner, and then inserted into the history.
 	ActionFillDisk = "fill_disk"
 )

@@ -48,6 +48,7 @@ var faultActions = map[string]faultAction{
 	history.ActionPartitionIn:        {impairment: impairment{Partition: node.Partition{IsInboundBlocked: true}}},
 	history.ActionPartitionOut:       {impairment: impairment{Partition: node.Partition{IsOutboundBlocked: true}}},
 	history.ActionClockSkew:          {},
+	history.ActionCancelContacts:     {},
 	history.ActionWipe:               {impairment{isDown: true}, func(f *scheduledFault) error { return os.RemoveAll(f.node.DataDirectory) }},
 	history.ActionTruncateDisk:       {impairment{isDown: true}, func(f *scheduledFault) error { return truncateLog(f.node.DataDirectory, int64(f.Value)) }},
 	history.ActionFlipBits:           {impairment{isDown: true}, func(f *scheduledFault) error { return flipBits(f.node.DataDirectory, int(f.Value), uint64(f.number)) }},
@@ -65,7 +66,7 @@ func validateFaults(source *workload.Workload) error {
 			return fmt.Errorf("fault %d has action %q, expected one of %s", index+1, fault.Action, strings.Join(slices.Sorted(maps.Keys(faultActions)), ", "))
 		case !slices.Contains(names, fault.Target):
 			return fmt.Errorf("fault %d has target %q, which is not a node of the workload", index+1, fault.Target)
-		case fault.Action == history.ActionPayloadOff && !slices.Contains(spacecraft, fault.Target):
+		case (fault.Action == history.ActionPayloadOff || fault.Action == history.ActionCancelContacts) && !slices.Contains(spacecraft, fault.Target):
 			return fmt.Errorf("fault %d (%s) has target %q, expected a spacecraft", index+1, fault.Action, fault.Target)
 		case fault.Value < 0 && fault.Action != history.ActionClockSkew:
 			return fmt.Errorf("fault %d (%s) has value %g, expected at least 0", index+1, fault.Action, fault.Value)
@@ -119,6 +120,9 @@ func (r *runner) startFaults(ctx context.Context, group *sync.WaitGroup) {
 }
 
 func (r *runner) runFault(ctx context.Context, fault *scheduledFault) (err error) {
+	if fault.Action == history.ActionCancelContacts {
+		return r.cancelContacts(ctx, fault)
+	}
 	if fault.Action == history.ActionOldDisk && r.sleepUntil(ctx, fault.At-fault.Value) {
 		if err := copyDirectory(fault.node.DataDirectory, fault.getBackupDirectory()); err != nil {
 			return err
