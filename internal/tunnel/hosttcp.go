@@ -39,7 +39,10 @@ type TCPConn struct {
 	acked       uint64
 	ackAdvanced chan struct{}
 	// oldestUnacked is the packet of the SYN, or the latest one that starts at lastACK. It may be empty.
-	oldestUnacked     []byte
+	oldestUnacked []byte
+	// synTimestamp is the timestamp option, in milliseconds, of the SYN that netstack sent at synSentAt.
+	synTimestamp      uint32
+	synSentAt         time.Time
 	isRepeatScheduled bool
 }
 
@@ -197,7 +200,9 @@ func (c *TCPConn) recordSegment(segment header.TCP) {
 	defer c.mutex.Unlock()
 	if !c.hasSYN {
 		c.hasSYN, c.lastACK = segment.Flags().Contains(header.TCPFlagSyn), segment.AckNumber()
-		c.oldestUnacked = nil
+		if c.oldestUnacked = nil; c.hasSYN {
+			c.limitHandshakeSample(segment)
+		}
 	} else if advance := int32(segment.AckNumber() - c.lastACK); advance > 0 {
 		c.lastACK, c.oldestUnacked = segment.AckNumber(), c.oldestUnacked[:0]
 		c.acked += uint64(advance)

@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"bytes"
+	"encoding/binary"
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
@@ -16,6 +17,8 @@ const (
 	synRepeatCount        = 15
 	slowSYNRepeatInterval = 2 * time.Second
 	segmentRepeatDelay    = 300 * time.Millisecond
+	// Netstack's first retransmission timeout is three times its handshake's duration.
+	maxHandshakeSample = 250 * time.Millisecond
 )
 
 // recordOutbound keeps a copy of packet if its segment is the SYN, or has the first unacknowledged byte or FIN.
@@ -27,6 +30,23 @@ func (c *TCPConn) recordOutbound(packet []byte, segment header.TCP) {
 	defer c.mutex.Unlock()
 	if !c.hasSYN || segment.SequenceNumber() == c.lastACK {
 		c.oldestUnacked = append(c.oldestUnacked[:0], packet...)
+	}
+	if !c.hasSYN {
+		c.synTimestamp, c.synSentAt = header.ParseSynOptions(segment.Options(), false).TSVal, time.Now()
+	}
+}
+
+// limitHandshakeSample advances the timestamp that a SYN-ACK echoes, because a wait
+// for a failover is no round trip. It requires c.mutex, and leaves the checksum stale.
+func (c *TCPConn) limitHandshakeSample(synACK header.TCP) {
+	if offset := int(synACK.DataOffset()); offset < header.TCPMinimumSize || offset > len(synACK) {
+		return
+	}
+	options := header.ParseSynOptions(synACK.Options(), true)
+	earliest := c.synTimestamp + uint32((time.Since(c.synSentAt) - maxHandshakeSample).Milliseconds())
+	index := bytes.Index(synACK.Options(), binary.BigEndian.AppendUint64(nil, uint64(options.TSVal)<<32|uint64(options.TSEcr)))
+	if options.TS && index >= 0 && int32(earliest-options.TSEcr) > 0 {
+		binary.BigEndian.PutUint32(synACK.Options()[index+4:], earliest)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.zx2c4.com/wireguard/device"
+	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"passvpn/internal/fleet"
@@ -94,5 +95,17 @@ func TestClientsRepeatAnInitiationBeforeWireGuardWould(t *testing.T) {
 			}
 		}
 		_, _ = client.Close(), silent.Close()
+	}
+}
+
+func TestSlowHandshakeDoesNotInflateTheRetransmissionTimeout(t *testing.T) {
+	t.Parallel()
+	const outageDuration = 700 * time.Millisecond
+	clientDevice, serverDevice := NewPipe(MTU)
+	time.AfterFunc(outageDuration, func() { startEchoHost(t, serverDevice) })
+	var info tcpip.TCPInfoOption
+	err := dialEcho(t, startHost(t, clientDevice, clientAddress)).endpoint.GetSockOpt(&info)
+	if err != nil || info.RTT >= outageDuration {
+		t.Errorf("the round trip estimate is %v with error %v, expected about %v", info.RTT, err, maxHandshakeSample)
 	}
 }
