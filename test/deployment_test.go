@@ -96,7 +96,7 @@ func (d *deployment) startNodes(role string, names ...string) {
 	for _, name := range names {
 		var started *child
 		d.t.Cleanup(func() {
-			if log := started.stderr.Bytes(); bytes.Contains(log, []byte("DATA RACE")) || bytes.Contains(log, []byte("panic: ")) {
+			if log := []byte(started.stderr.String()); bytes.Contains(log, []byte("DATA RACE")) || bytes.Contains(log, []byte("panic: ")) {
 				d.t.Errorf("%s logged:\n%s", name, log)
 			}
 		})

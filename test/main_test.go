@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -120,11 +121,30 @@ func waitUntil(ctx context.Context, t *testing.T, description string, condition 
 	}
 }
 
-// child is a process that is killed when its test ends. Its output may be read after its exit.
+// lockedBuffer is a buffer that is safe for concurrent use.
+type lockedBuffer struct {
+	mutex   sync.Mutex
+	content strings.Builder
+}
+
+func (b *lockedBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.content.Write(data)
+}
+
+func (b *lockedBuffer) String() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.content.String()
+}
+
+// child is a process that is killed when its test ends. Its stdout may be read only after its exit.
 type child struct {
 	*exec.Cmd
-	stdout, stderr bytes.Buffer
-	exited         chan struct{}
+	stdout bytes.Buffer
+	stderr lockedBuffer
+	exited chan struct{}
 }
 
 func startChild(t *testing.T, command *exec.Cmd) *child {
@@ -141,7 +161,7 @@ func startChild(t *testing.T, command *exec.Cmd) *child {
 	}()
 	t.Cleanup(func() {
 		_ = command.Process.Kill()
-		if <-started.exited; t.Failed() && started.stderr.Len() > 0 {
+		if <-started.exited; t.Failed() && started.stderr.String() != "" {
 			t.Logf("stderr of %q:\n%.3000s", command.Args, &started.stderr)
 		}
 	})
