@@ -41,8 +41,11 @@ type TCPConn struct {
 	// oldestUnacked is the packet of the SYN, or the latest one that starts at lastACK. It may be empty.
 	oldestUnacked []byte
 	// synTimestamp is the timestamp option, in milliseconds, of the SYN that netstack sent at synSentAt.
-	synTimestamp      uint32
-	synSentAt         time.Time
+	synTimestamp uint32
+	synSentAt    time.Time
+	// sentEnd is the sequence number after the highest byte sent.
+	sentEnd           uint32
+	peerWindowScale   int
 	isRepeatScheduled bool
 }
 
@@ -193,15 +196,23 @@ func (c *TCPConn) GetAckedBytes() (uint64, <-chan struct{}) {
 }
 
 func (c *TCPConn) recordSegment(segment header.TCP) {
+	if offset := int(segment.DataOffset()); offset < header.TCPMinimumSize || offset > len(segment) {
+		return
+	}
 	if !segment.Flags().Contains(header.TCPFlagAck) || segment.Flags().Contains(header.TCPFlagRst) {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.hasSYN && !segment.Flags().Contains(header.TCPFlagSyn) {
+		c.widenShrunkWindow(segment)
+	}
 	if !c.hasSYN {
 		c.hasSYN, c.lastACK = segment.Flags().Contains(header.TCPFlagSyn), segment.AckNumber()
 		if c.oldestUnacked = nil; c.hasSYN {
-			c.limitHandshakeSample(segment)
+			options := header.ParseSynOptions(segment.Options(), true)
+			c.peerWindowScale = max(options.WS, 0)
+			c.limitHandshakeSample(segment, options)
 		}
 	} else if advance := int32(segment.AckNumber() - c.lastACK); advance > 0 {
 		c.lastACK, c.oldestUnacked = segment.AckNumber(), c.oldestUnacked[:0]

@@ -31,6 +31,9 @@ func (c *TCPConn) recordOutbound(packet []byte, segment header.TCP) {
 	if !c.hasSYN || segment.SequenceNumber() == c.lastACK {
 		c.oldestUnacked = append(c.oldestUnacked[:0], packet...)
 	}
+	if end := segment.SequenceNumber() + uint32(len(segment.Payload())); !c.hasSYN || int32(end-c.sentEnd) > 0 {
+		c.sentEnd = end
+	}
 	if !c.hasSYN {
 		c.synTimestamp, c.synSentAt = header.ParseSynOptions(segment.Options(), false).TSVal, time.Now()
 	}
@@ -38,11 +41,7 @@ func (c *TCPConn) recordOutbound(packet []byte, segment header.TCP) {
 
 // limitHandshakeSample advances the timestamp that a SYN-ACK echoes, because a wait
 // for a failover is no round trip. It requires c.mutex, and leaves the checksum stale.
-func (c *TCPConn) limitHandshakeSample(synACK header.TCP) {
-	if offset := int(synACK.DataOffset()); offset < header.TCPMinimumSize || offset > len(synACK) {
-		return
-	}
-	options := header.ParseSynOptions(synACK.Options(), true)
+func (c *TCPConn) limitHandshakeSample(synACK header.TCP, options header.TCPSynOptions) {
 	earliest := c.synTimestamp + uint32((time.Since(c.synSentAt) - maxHandshakeSample).Milliseconds())
 	index := bytes.Index(synACK.Options(), binary.BigEndian.AppendUint64(nil, uint64(options.TSVal)<<32|uint64(options.TSEcr)))
 	if options.TS && index >= 0 && int32(earliest-options.TSEcr) > 0 {

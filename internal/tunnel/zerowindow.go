@@ -64,3 +64,12 @@ func (f *zeroWindowFilter) filterInbound(packet header.IPv4) []byte {
 	}
 	return packet
 }
+
+// widenShrunkWindow raises a small window to one segment, if bytes beyond it were sent already, as after a rebuild.
+// Netstack would never retransmit into it, so it would neither fill nor close. It requires c.mutex.
+func (c *TCPConn) widenShrunkWindow(segment header.TCP) {
+	windowBytes := int(segment.WindowSize()) << c.peerWindowScale
+	if 0 < windowBytes && windowBytes < min(MTU, int(int32(c.sentEnd-segment.AckNumber()))) {
+		segment.SetWindowSize(MTU>>c.peerWindowScale + 1)
+	}
+}
