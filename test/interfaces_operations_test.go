@@ -94,7 +94,7 @@ func (o *operation) runAndInterrupt(arguments ...string) commandResult {
 func (o *operation) recordSave(result commandResult) bool {
 	if result.exitCode == 0 {
 		o.savedBytes, o.isFINSaved = uint64(len(o.request)), true
-	} else if stream := o.findStream(); !*isOverlapEnabled && (o.lifetime == 0 || result.exitCode < exitCodeRefused) && stream.State != api.StateFailed {
+	} else if stream := o.findStream(); !mayBeRefused() && (o.lifetime == 0 || result.exitCode < exitCodeRefused) && stream.State != api.StateFailed {
 		o.reportViolation("exit status is %d with quorum, for stream %+v", result.exitCode, stream)
 	}
 	return result.exitCode == 0
@@ -128,7 +128,7 @@ func (o *operation) checkReply(actual []byte, isSuccess bool) {
 	case isSuccess && len(actual) < len(o.reply):
 		o.reportViolation("the reply ended at offset %d without an error", len(actual))
 	case !isSuccess && o.lifetime == 0 && !o.mayLoseDisk():
-		if stream := o.findStream(); stream.State != api.StateFailed && (stream.IsComplete || !*isOverlapEnabled) {
+		if stream := o.findStream(); stream.State != api.StateFailed && (stream.IsComplete || !mayBeRefused()) {
 			o.reportViolation("reading the reply failed at offset %d, for stream %+v", len(actual), stream)
 		}
 	}
@@ -279,7 +279,7 @@ func (o *operation) retryStream() {
 			o.reportViolation("stream retry succeeded without a new stream")
 		}
 		o.readStoredReply(retried.ID)
-	} else if !*isOverlapEnabled {
+	} else if !mayBeRefused() {
 		o.reportViolation("both retries failed")
 	}
 }
@@ -299,7 +299,7 @@ func (o *operation) pushVersions() {
 		}
 		if result = o.runCommand(nil, slices.Concat(arguments, flags)...); result.exitCode == 0 {
 			o.compareFile(filepath.Join(o.run.GetPayloadDirectory(o.payload), o.getFileName()), content)
-		} else if result.exitCode != exitCodeRefused || !*isOverlapEnabled {
+		} else if result.exitCode != exitCodeRefused || !mayBeRefused() {
 			o.reportViolation("push --wait has exit status %d: %s", result.exitCode, result.stdout)
 		}
 	}
@@ -356,7 +356,7 @@ func (o *operation) sendOverTCP(host *tunnel.Host, remote netip.AddrPort) *tunne
 	o.recordLine("dialling %s", remote)
 	connection, err := host.DialTCPFrom(o.run.ctx, o.port, remote)
 	if o.recordLine("the dial ended with error %v", err); err != nil {
-		if o.run.ctx.Err() != nil || !*isOverlapEnabled {
+		if o.run.ctx.Err() != nil || !mayBeRefused() {
 			o.reportViolation("the connection was not accepted")
 		}
 		return nil

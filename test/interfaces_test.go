@@ -26,11 +26,14 @@ import (
 )
 
 var (
-	interfaceSeed     = flag.Uint64("interfaces.seed", 1, "seed of the passes, operations and faults of TestInterfacesKeepPromises")
-	interfaceDuration = flag.Duration("interfaces.duration", 10*time.Second, "time for which that test starts operations and faults")
-	isOverlapEnabled  = flag.Bool("interfaces.overlap", false, "let gateway faults overlap, so that quorum is lost")
-	isWipeEnabled     = flag.Bool("interfaces.wipe", false, "also empty the disk of sat-001")
+	interfaceSeed       = flag.Uint64("interfaces.seed", 1, "seed of the passes, operations and faults of TestInterfacesKeepPromises")
+	interfaceDuration   = flag.Duration("interfaces.duration", 10*time.Second, "time for which that test starts operations and faults")
+	isOverlapEnabled    = flag.Bool("interfaces.overlap", false, "let gateway faults overlap, so that quorum is lost")
+	isWipeEnabled       = flag.Bool("interfaces.wipe", false, "also empty the disk of sat-001, and with -interfaces.overlap that of gateway-1")
+	interfaceQueueBytes = flag.Int64("interfaces.queue", 0, "queue limit of each spacecraft in bytes, or 0 for the default, which is never reached")
 )
+
+func mayBeRefused() bool { return *isOverlapEnabled || *interfaceQueueBytes > 0 }
 
 var (
 	interfaceCustomers = []string{cluster.DemoCustomer, cluster.SecondCustomer}
@@ -101,6 +104,7 @@ func sleepRandomly(random *rand.Rand, minimumSeconds, maximumSeconds float64) {
 func configureInterfaceFleet(options *cluster.Options) {
 	fleet, random := cluster.BuildSmallFleet(), createRandom(-1)
 	fleet.Contacts, fleet.IsPeriodic, fleet.Duration = nil, false, interfaceDuration.Seconds()+3600
+	fleet.QueueLimitBytes = *interfaceQueueBytes
 	for _, name := range interfaceSpacecraft {
 		for index, start, end := 0, 0.0, 0.0; end < fleet.Duration; index, start = index+1, end+drawSeconds(random, -1.5, 5) {
 			if end = start + drawSeconds(random, 4, 9); end > interfaceDuration.Seconds() {
@@ -143,19 +147,25 @@ func (r *interfaceRun) startFaults(tasks *sync.WaitGroup) {
 		{"partition_in", setPartition(true, false), setPartition(false, false)},
 		{"partition_out", setPartition(false, true), setPartition(false, false)},
 	})
+	var diskFaults []nodeFault
+	if *isWipeEnabled {
+		diskFaults = []nodeFault{{"wipe", r.WipeNode, r.RestartNode}}
+	}
 	if *isOverlapEnabled {
 		for index := range allGateways {
-			tasks.Go(func() { r.injectFaults(createRandom(-10-index), allGateways[index:index+1], gatewayFaults, 9, 20) })
+			faults := gatewayFaults
+			if index == 0 {
+				faults = slices.Concat(faults, diskFaults)
+			}
+			tasks.Go(func() { r.injectFaults(createRandom(-10-index), allGateways[index:index+1], faults, 9, 20) })
 		}
 	} else {
 		tasks.Go(func() { r.injectFaults(createRandom(-2), allGateways, gatewayFaults, 3, 5) })
 	}
 	tasks.Go(func() { r.injectFaults(createRandom(-3), interfaceSpacecraft[1:2], processFaults, 2, 12) })
-	diskFaults := slices.Clone(processFaults)
-	if *isWipeEnabled {
-		diskFaults = append(diskFaults, nodeFault{"wipe", r.WipeNode, r.RestartNode})
-	}
-	tasks.Go(func() { r.injectFaults(createRandom(-4), interfaceSpacecraft[:1], diskFaults, 2, 8) })
+	tasks.Go(func() {
+		r.injectFaults(createRandom(-4), interfaceSpacecraft[:1], slices.Concat(processFaults, diskFaults), 2, 8)
+	})
 }
 
 // injectFaults applies one fault at a time to targets, until endTime.
