@@ -93,6 +93,9 @@ The same 20 seeds, with 132,177 connections, on virtual machines with 2 cores a 
 | Attachment at the claim, with separate fixes of WireGuard sessions | 780 | 19 | 0 | 33 s | 1, below |
 | `connect` repeats a SYN every 2 s, which a kernel's TCP does not | 772 | 0 | 0 | 19 s | 0 |
 
+Sending the RST at once exposed an older bug, in 1 of 75 runs. A former owner that regained quorum could learn that its next bytes were released before it learned of its fence,
+and reset its successor's download. The wait before the RST had hidden that. A failed read is now followed by a commit that checks the fence.
+
 A normal connection costs no more commits than before, and a reset one detaches after a round trip instead of 1 s or more. A late refusal costs two more.
 
 Not built:

@@ -233,3 +233,48 @@ func TestClaimFencesAnotherGatewayThatServesTheConnectionWithoutOne(t *testing.T
 	sendAndClose(server, []byte("reply"))
 	f.expectBytes(client, []byte("reply"))
 }
+
+// staleOpens returns attachments that learn of no fence, and read only once proceed is closed.
+type staleOpens struct {
+	shard.Service
+	proceed chan struct{}
+}
+
+func (s staleOpens) OpenStream(ctx context.Context, request shard.OpenRequest) (shard.Attachment, error) {
+	attachment, err := s.Service.OpenStream(ctx, request)
+	return staleAttachment{attachment, s.proceed}, err
+}
+
+type staleAttachment struct {
+	shard.Attachment
+	proceed chan struct{}
+}
+
+func (a staleAttachment) GetStatus() (shard.Status, <-chan struct{}) {
+	return shard.Status{Credit: 1000, Readable: 1}, nil
+}
+
+func (a staleAttachment) Read(ctx context.Context, _, _ uint64) ([]byte, error) {
+	waitForSignal(ctx, a.proceed)
+	return nil, shard.ErrReleased
+}
+
+func TestFormerOwnerDoesNotResetAConnectionWhoseBytesItsSuccessorReleased(t *testing.T) {
+	for name, isDetached := range map[string]bool{"in progress": false, "complete": true} {
+		t.Run(name, func(t *testing.T) {
+			proceed := make(chan struct{})
+			f, _ := startLossyFixture(t, func(service shard.Service) shard.Service { return staleOpens{service, proceed} })
+			client := f.dialFrom(f.engineer, payloadService)
+			successor := requireValue(f.Ground.Attach(f.ctx, f.getNewestStream().ID, 2))
+			if isDetached {
+				requireValue(0, successor.Detach(f.ctx, shard.Detachment{Stop: custody.StopComplete}))
+			}
+			close(proceed)
+			f.waitUntil("the connection is dropped", func() bool { return f.gateway.GetCounters().OpenConnections == 0 })
+			_ = client.SetDeadline(time.Now().Add(2 * retryInterval))
+			if _, err := client.Read(make([]byte, 1)); errors.Is(err, syscall.ECONNRESET) {
+				t.Error("the former owner reset the connection")
+			}
+		})
+	}
+}

@@ -13,8 +13,6 @@ import (
 	"passvpn/internal/shard"
 )
 
-var errProvisional = errors.New("the stream must be attached again at the device's epoch")
-
 // stream joins a custody stream to a TCP connection.
 type stream struct {
 	peer       *peer
@@ -37,17 +35,6 @@ type stream struct {
 
 func (p *peer) newStream(attachment shard.Attachment, epoch uint64, order *queuedDial) *stream {
 	return &stream{peer: p, attachment: attachment, order: order, isProvisional: epoch == 0 && !p.isPayload()}
-}
-
-// replaceAttachment rebuilds a provisional connection after the claim, because another gateway may have advanced it.
-func (s *stream) replaceAttachment() {
-	s.conn.Drop()
-	s.pumps.Wait()
-	s.attachment.Close()
-	s.order.leaveQueue()
-	if waitForSignal(s.peer.ctx, s.peer.claimed) {
-		s.peer.attachStream(s.attachment.GetInfo().ID, nil)
-	}
 }
 
 func (s *stream) releaseAttachment() {
@@ -121,7 +108,7 @@ func (s *stream) serveConnection(err error) {
 	if !s.peer.isPayload() {
 		s.order.leaveQueue() // The reset of a device can take minutes.
 	}
-	if s.conn != nil {
+	if s.conn != nil && !errors.Is(err, errDetached) {
 		s.resetConnection()
 	}
 	cause := context.Cause(s.peer.ctx)
@@ -146,13 +133,6 @@ func (s *stream) serveConnection(err error) {
 	}
 }
 
-// offerToOwner announces a fenced stream without bytes, which may have been committed after the new owner's lookup.
-func (s *stream) offerToOwner() {
-	if status, _ := s.attachment.GetStatus(); s.peer.isFenced() && s.attachment.GetInfo().IsEstablished && status.Saved == 0 && status.Delivered == 0 {
-		s.peer.edge.service.NotifyOwner(shard.Notice{Kind: shard.NoticeStream, Stream: s.attachment.GetInfo().ID, Device: s.peer.device})
-	}
-}
-
 // resetConnection sends a RST unless the connection or its peer has ended. On a gateway it returns only once the
 // client has confirmed the RST or counts as gone, because no successor resets a connection whose detachment is committed.
 func (s *stream) resetConnection() {
@@ -164,21 +144,6 @@ func (s *stream) resetConnection() {
 	default:
 		s.conn.Abort()
 	}
-}
-
-// watchForFence ends the peer if another gateway attaches to the stream before stop is called.
-func (s *stream) watchForFence() (stop func()) {
-	ctx, stop := context.WithCancel(s.peer.ctx)
-	go func() {
-		status, changed := s.attachment.GetStatus()
-		for status.Err == nil && waitForSignal(ctx, changed) {
-			status, changed = s.attachment.GetStatus()
-		}
-		if errors.Is(status.Err, shard.ErrFenced) {
-			s.peer.cancel(status.Err)
-		}
-	}()
-	return stop
 }
 
 func classifyEnd(err error) custody.Stop {
@@ -223,14 +188,14 @@ func (s *stream) runPumps() error {
 	deliveryContext, stopDelivery := context.WithCancel(s.peer.ctx)
 	defer stopDelivery()
 	s.suspendRequests = make(chan struct{})
-	readFailed := make(chan struct{})
+	readFailed := make(chan error, 1)
 	s.pumps.Go(func() {
 		defer stopSaving()
 		s.saveBytes(savingContext)
 	})
 	s.pumps.Go(func() {
 		if err := s.deliverBytes(deliveryContext); errors.Is(err, errCustodyRead) {
-			close(readFailed)
+			readFailed <- s.verifyAttachment(deliveryContext)
 		}
 	})
 	cut := cutTimer{policy: &s.peer.edge.policy}
@@ -265,9 +230,9 @@ func (s *stream) runPumps() error {
 		select {
 		case <-statusChanged:
 		case <-stateChanged:
-		case <-readFailed:
-			if readFailed = nil; s.isProvisional {
-				return errProvisional
+		case err := <-readFailed:
+			if readFailed = nil; err != nil {
+				return err
 			}
 		case <-claimed:
 			return errProvisional
