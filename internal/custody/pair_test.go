@@ -22,13 +22,13 @@ type testSide struct {
 
 // testPair is the ground and one spacecraft.
 type testPair struct {
-	t             *testing.T
+	t             testing.TB
 	now           fleet.Time
 	boot          PeerBoot
 	ground, space *testSide
 }
 
-func newTestPair(t *testing.T) *testPair {
+func newTestPair(t testing.TB) *testPair {
 	pair := &testPair{t: t, now: fleet.FromTime(time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC))}
 	pair.ground = &testSide{Machine: NewMachine(1, false), pair: pair, retained: map[uint64]bool{}}
 	pair.rebootWithEmptyDisk()

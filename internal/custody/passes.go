@@ -180,6 +180,9 @@ func (t *transaction) observePasses(command *ObservePasses) {
 	}
 	log.OpenCount = 0
 	for _, observation := range slices.Backward(command.Passes) {
+		if observation.Contact == nil {
+			continue
+		}
 		pass := log.findPass(observation.Contact.ID)
 		if pass != nil && command.PlanVersion < pass.PlanVersion {
 			continue

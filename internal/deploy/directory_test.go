@@ -13,7 +13,7 @@ import (
 	"passvpn/internal/node"
 )
 
-func requireSuccess(t *testing.T, err error) {
+func requireSuccess(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -21,7 +21,7 @@ func requireSuccess(t *testing.T, err error) {
 }
 
 // initializeExample applies one replacement to the example fleet file.
-func initializeExample(t *testing.T, path, original, replacement string) (*Directory, error) {
+func initializeExample(t testing.TB, path, original, replacement string) (*Directory, error) {
 	example, err := os.ReadFile("../../deploy/fleet.json")
 	requireSuccess(t, err)
 	fleetPath := filepath.Join(t.TempDir(), "fleet.json")

@@ -50,6 +50,7 @@ func startStreamLimitFixture(t *testing.T, smallGateway string) *streamLimitFixt
 			Name: name, Loop: nodeLoop, Random: f.Random, Links: absentLinks{}, StreamLimit: map[string]int{smallGateway: testStreamLimit}[name],
 			Router:      rpc.NewRouter(rpc.Config{Name: name, Loop: nodeLoop, Network: network, Random: f.Random, GetRegistry: getRegistry}),
 			Clock:       fleet.ClockFunc(func() fleet.Time { return fleet.Time(1e18).Add(f.Now()) }),
+			IsInContact: func(fleet.SpacecraftID) bool { return false },
 			GetRegistry: getRegistry, GetFreeBytes: func() uint64 { return 1 << 40 }, GetPlan: func() *plan.Plan { return &plan.Plan{} },
 		})
 		replicas, err := replication.Open(replication.Config{
