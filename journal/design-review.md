@@ -46,6 +46,8 @@ As in the first round, `deadcode -test` reported nothing, and the search for rep
 Kept:
 
 - `link.chunkReader` repeats the eight lines of `wire.Reader.ReadVarint`. It runs for every frame, and its other methods differ.
+  It and `wire.Unpack` moved to `wire.Reader` later (`0651f9f`). In three alternating runs on a busy machine, decoding a data frame went from 19 to 26 ns to 38 to 39 ns,
+  which is about 0.015 CPU s/GB, and a packed record from 535 to 685 ns to 660 to 810 ns.
   `wire.packedReader` is a third reader, because its results must alias a string.
 - `LightClient`, `SharedSocket` and the sharing of a `HostStack` serve only simulations, but stay in `tunnel`, whose unexported parts they need.
 

@@ -84,3 +84,47 @@ The target of 5 s is reached for new contacts only. Of 7 to 8 s for a shifted pl
 committing and applying 1.3 to 1.6, and the other gateways and stations 2. The profiles are flat. A plan without pointers, in one array for each
 spacecraft, would shorten every step, but changes every user of `*fleet.Contact`. Not decoding the request on the API's gateway, and the search
 for stated IDs only, came after these runs. Later, on 20 gateways that carried 9.8 Gbit/s, one merge of 250,000 contacts took 4.1 s.
+
+## One spacecraft at a time
+
+**Problem.** The profiles were flat, but much of them was cache misses: contacts arrived sorted by time, every step regrouped them, and IDs went
+through maps of 250,000 entries. Rollback, never timed before, fetched the old version, coded it on both loops, and returned every contact in JSON.
+
+`854f35d` keeps contacts grouped by spacecraft from the file to the index. Each step by itself, in ms, in three alternating runs on 4 cores of a busy machine:
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Read the CSV | 621, 650, 529 | 330, 345, 381 | No global sort; arrays instead of single contacts |
+| Resolve new contacts | 499, 555, 570 | 304, 350, 259 | The same, and a Bloom filter for generated IDs (`00ec68c`) |
+| Resolve a shift | 670, 765, 587 | 306, 288, 257 | IDs are inherited within each spacecraft |
+| Apply new contacts | 204, 202, 162 | 128, 139, 139 | A contact and its rates are one allocation |
+| Apply a shift | 357, 327, 334 | 195, 204, 131 | Station indexes are collected while the contacts are in the cache |
+| Encode a shift for a gateway | 83, 80, 78 | 110, 110, 68 | No gain: the smaller format needs lookups |
+| Encode it for all stations | 668, 942, 693 | 788, 549, 656 | A wrong guess: half the allocated bytes gained nothing clear |
+
+Name references, milliseconds and references to removed IDs cut the request from 10.0 to 3.9 MB, and a shift's diff from 15.2 to 7.2 MB.
+The leader now resolves a rollback from its own history, and a dry run is prepared once instead of twice.
+
+End to end, in seconds until the last node has the version: 8 gateways of 4 cores, 50 to 80 % busy with 200 passes of 70 s, and five load machines.
+The command ran on a gateway's machine, and the versions took turns. The times of the third new run were lost, because its gateways were deleted before they had written them.
+
+| Change | Before | After | `854f35d` alone, first run on new machines |
+|---|---|---|---|
+| New | 4.2, 5.6, 5.2 | 3.0, 4.0 | 3.6 |
+| Shifted | 5.3, 5.6, 5.9 | 3.6, 3.7 | 3.2 |
+| Rolled back | 5.5, 5.9, 6.1 | 2.5, 2.3 | 2.9 |
+| Replaced by other contacts | 5.4, 5.2, 6.3 | 4.1, 3.8 | 5.9 |
+| `plan rollback` exits | 9.6, 12.6, 10.7 | 1.3, 1.3 | 1.7 |
+| `plan show` exits | 3.3, 3.6, 2.8 | 2.8, 2.7 | 3.2 |
+| `plan diff` exits | 7.7, 7.2, 7.0 | 5.3, 5.6 | 6.9 |
+
+The last column's run also had more waiting streams. Mean uplink yields of the load machines were 0.976 to 0.981 after, and 0.980 to 0.981 before. Downlink
+yields were 0.967 to 0.977, except 0.950 on one machine, and 0.898 on one whose radio lagged; both were new runs. One shard changed its leader during a new run's change.
+There was no control run without changes.
+
+Only the third new run finished its drain and its check. Its only violations were eight of P5, whose details were lost too. In the unfinished histories of both
+versions, a few of 2,800 datagrams, sent before the first change, had no `datagram_expired` event. The cause is not known.
+
+**Left.** Replicas have the plan after 1 to 3 s, and the last station up to 1.6 s later. Other gateways could get the committed diff before a replica has applied it.
+One array for each spacecraft's stored contacts was rejected on paper: a single contact that later versions keep would retain its whole array.
+`show` and `diff` still exchange every contact as JSON.
