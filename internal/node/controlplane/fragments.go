@@ -14,6 +14,8 @@ const (
 	flagFragment, flagFirst, flagLast byte = 0x80, 0x01, 0x02
 )
 
+func isFragment(entry []byte) bool { return len(entry) > 0 && entry[0]&flagFragment != 0 }
+
 // splitCommand returns the entries of a command. Those of two commands must not be interleaved, unless one has a single entry.
 func splitCommand(command []byte) (entries [][]byte) {
 	if len(command) <= fragmentBytes {
@@ -30,7 +32,7 @@ func splitCommand(command []byte) (entries [][]byte) {
 // collectFragments returns the parts of the command that entry completes, or nil.
 // A first fragment discards those that a deposed leader left.
 func (m *machine) collectFragments(entry []byte) (parts [][]byte) {
-	if len(entry) == 0 || entry[0]&flagFragment == 0 {
+	if !isFragment(entry) {
 		return [][]byte{slices.Clone(entry)}
 	}
 	if entry[0]&flagFirst != 0 {

@@ -185,6 +185,10 @@ func (m *machine) StopLeading() {
 }
 
 func (s *Service) handlePropose(call *rpc.Incoming[struct{}, response]) {
+	if isFragment(call.Payload) {
+		call.Reply(response{Error: newRemoteError(fmt.Errorf("the command begins with byte %#x, expected version %d", call.Payload[0], wire.Version))}, nil)
+		return
+	}
 	s.machine.group.Propose(call.Payload, nil, func(result any, err error) {
 		// After a loss of leadership the caller repeats the call to the next leader.
 		if err == nil {
