@@ -14,6 +14,7 @@ import (
 type connectOptions struct {
 	socksAddress, httpAddress, tunName string
 	forwards                           []string
+	allowsOtherUsers                   bool
 }
 
 func newConnectCommand() *cobra.Command {
@@ -25,6 +26,7 @@ func newConnectCommand() *cobra.Command {
 	flags.StringVar(&options.socksAddress, "socks", "", "listen for SOCKS5 on `[HOST:]PORT`")
 	flags.StringVar(&options.httpAddress, "http", "", "listen as an HTTP proxy on `[HOST:]PORT`")
 	flags.StringArrayVar(&options.forwards, "forward", nil, "forward `[HOST:]PORT=TARGET:PORT`; may be repeated")
+	flags.BoolVar(&options.allowsOtherUsers, "allow-other-users", false, "let every user of this machine use the listeners, as you")
 	flags.StringVar(&options.tunName, "tun", "", "create the kernel interface `NAME` instead; needs root")
 	flags.Lookup("tun").NoOptDefVal = "passvpn0"
 	for _, name := range []string{"socks", "http", "forward"} {
@@ -53,7 +55,7 @@ func (o *connectOptions) buildConfig() (connect.Config, error) {
 	}
 	socksAddress, socksErr := parseListenAddress(o.socksAddress)
 	httpAddress, httpErr := parseListenAddress(o.httpAddress)
-	config := connect.Config{SOCKSAddress: socksAddress, HTTPAddress: httpAddress, TUNName: o.tunName}
+	config := connect.Config{SOCKSAddress: socksAddress, HTTPAddress: httpAddress, TUNName: o.tunName, AllowsOtherUsers: o.allowsOtherUsers}
 	for _, text := range o.forwards {
 		listenText, destination, _ := strings.Cut(text, "=")
 		listenAddress, _ := parseListenAddress(listenText)

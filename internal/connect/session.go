@@ -30,6 +30,9 @@ type Config struct {
 	Profile                   *api.Profile
 	SOCKSAddress, HTTPAddress string
 	Forwards                  []Forward
+	// AllowsOtherUsers opens loopback listeners to all users of the machine. It is off by default, because
+	// they then act as the engineer. Set it for a tool with its own user ID. See journal/library-review.md.
+	AllowsOtherUsers bool
 	// TUNName, if set, creates a kernel interface instead of listeners.
 	TUNName string
 	// Notify, if set, gets lines about refusals, expiries, gaps and gateway changes. Calls may be concurrent.
@@ -131,14 +134,14 @@ func (s *Session) startListeners() (err error) {
 		return err
 	}
 	s.closeDevices = s.host.Close
-	if s.listeners.SOCKSAddress, err = s.openListener(s.config.SOCKSAddress, s.newAcceptLoop(s.serveSOCKS)); err != nil {
+	if s.listeners.SOCKSAddress, err = s.openListener(s.config.SOCKSAddress, false, s.newAcceptLoop(s.serveSOCKS)); err != nil {
 		return err
 	}
-	if s.listeners.HTTPAddress, err = s.openListener(s.config.HTTPAddress, s.serveHTTPProxy); err != nil {
+	if s.listeners.HTTPAddress, err = s.openListener(s.config.HTTPAddress, false, s.serveHTTPProxy); err != nil {
 		return err
 	}
 	for _, forward := range s.config.Forwards {
-		address, err := s.openListener(forward.ListenAddress, s.newAcceptLoop(func(local *localConnection) {
+		address, err := s.openListener(forward.ListenAddress, true, s.newAcceptLoop(func(local *localConnection) {
 			if remote, err := s.dialDestination(s.ctx, forward.Destination); err == nil {
 				s.relayConnections(local, remote)
 			}
@@ -152,7 +155,7 @@ func (s *Session) startListeners() (err error) {
 }
 
 // openListener starts serve on address, and returns the bound address.
-func (s *Session) openListener(address string, serve func(net.Listener)) (string, error) {
+func (s *Session) openListener(address string, isForward bool, serve func(net.Listener)) (string, error) {
 	if address == "" {
 		return "", nil
 	}
@@ -160,11 +163,8 @@ func (s *Session) openListener(address string, serve func(net.Listener)) (string
 	if err != nil {
 		return "", err
 	}
-	if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-		s.reportNotice("warning: %s has no authentication, so anyone who reaches it can reach the payloads", address)
-	}
 	context.AfterFunc(s.ctx, func() { _ = listener.Close() })
-	go serve(listener)
+	go serve(s.restrictListener(listener.(*net.TCPListener), isForward))
 	return listener.Addr().String(), nil
 }
 

@@ -1,0 +1,77 @@
+package connect
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const otherUserID = 65534
+
+// dialAsOtherUser skips the test unless it may give a socket to another user.
+func dialAsOtherUser(t *testing.T, network, address string) (net.Conn, error) {
+	var chownErr error
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(descriptor uintptr) {
+			chownErr = errors.Join(syscall.Fchown(int(descriptor), otherUserID, -1), syscall.BindToDevice(int(descriptor), "lo"))
+		})
+	}}
+	socket, err := dialer.Dial(network, address)
+	if err == nil {
+		t.Cleanup(func() { _ = socket.Close() })
+	}
+	if chownErr != nil || os.Geteuid() == otherUserID {
+		t.Skipf("cannot create a socket of another user: %v", chownErr)
+	}
+	return socket, err
+}
+
+func listenWithOwnerLookup(t *testing.T) *net.TCPListener {
+	listener := requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = listener.Close() })
+	if _, err := findTCPOwner(getAddressPort(listener.Addr()), getAddressPort(listener.Addr())); err != nil {
+		t.Skipf("this kernel names no socket's owner: %v", err)
+	}
+	return listener.(*net.TCPListener)
+}
+
+func TestListenersRefuseOtherUsers(t *testing.T) {
+	listenWithOwnerLookup(t)
+	f := startFixture(t)
+	listeners := f.session.GetListeners()
+	for _, address := range []string{listeners.SOCKSAddress, listeners.HTTPAddress, listeners.Forwards[0].ListenAddress} {
+		socket, err := dialAsOtherUser(t, "tcp", address)
+		if err == nil {
+			_ = socket.SetDeadline(time.Now().Add(testTimeout))
+			_, err = socket.Read(make([]byte, 1))
+		}
+		if !errors.Is(err, syscall.ECONNRESET) {
+			t.Fatalf("another user's connection to %s got %v, expected a RST", address, err)
+		}
+		f.waitForNotice(address + " from user ID 65534")
+	}
+	receiver := requireValue(net.ListenPacket("udp", "127.0.0.1:0"))
+	defer receiver.Close()
+	sender := requireValue(dialAsOtherUser(t, "udp", receiver.LocalAddr().String()))
+	if !f.session.isOtherUsersDatagram(getAddressPort(sender.LocalAddr()), getAddressPort(receiver.LocalAddr())) {
+		t.Error("another user's socket may take a UDP association")
+	}
+}
+
+func TestOnlyAForwardAcceptsAClientThatHasClosed(t *testing.T) {
+	for isForward, expected := range map[bool]string{true: "closed", false: "open"} {
+		listener := (&Session{}).restrictListener(listenWithOwnerLookup(t), isForward)
+		closed, open := requireValue(net.Dial("tcp", listener.Addr().String())), requireValue(net.Dial("tcp", listener.Addr().String()))
+		_, _ = requireValue(io.WriteString(closed, "closed")), closed.Close()
+		_, _ = requireValue(io.WriteString(open, "open")), open.(*net.TCPConn).CloseWrite()
+		accepted := requireValue(listener.Accept())
+		if actual := string(requireValue(io.ReadAll(accepted))); actual != expected {
+			t.Errorf("with isForward %t, the %s client was accepted first, expected the %s one", isForward, actual, expected)
+		}
+		_, _ = accepted.Close(), open.Close()
+	}
+}
