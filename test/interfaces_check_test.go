@@ -35,6 +35,7 @@ type customerClients struct {
 	eventMutex sync.Mutex
 	// followedEvents and postedEvents are by stream ID. A repeated Webhook-Id counts once.
 	followedEvents, postedEvents map[string][]api.Event
+	refusedPorts                 sync.Map
 	webhookBodies                map[string]string
 }
 
@@ -120,6 +121,8 @@ func (r *interfaceRun) recordEvent(clients *customerClients, events map[string][
 	}
 	if isOutcome(event.Kind) {
 		events[event.StreamID] = append(events[event.StreamID], event)
+	} else if event.Kind == "refused" {
+		clients.refusedPorts.Store(event.Port, true)
 	}
 }
 
@@ -189,6 +192,7 @@ func (r *interfaceRun) checkHistory() {
 		}
 	}
 	for _, current := range r.operations {
+		current.checkRefusalEvent()
 		if current.checkAfterDrain != nil {
 			current.checkAfterDrain()
 		} else {
@@ -217,6 +221,17 @@ func (r *interfaceRun) checkEvents(stream api.Stream) {
 			!stream.IsFromPayload && (events[0].DeliveredBytes != stream.DeliveredBytes || events[0].InDoubtBytes != stream.InDoubtBytes) {
 			r.t.Errorf("VIOLATION: %s gave the outcomes %+v for stream %+v", source, events, stream)
 		}
+	}
+}
+
+func (o *operation) checkRefusalEvent() {
+	if !o.isRefused {
+		return
+	}
+	o.run.totals["refused"]++
+	// A gateway without quorum keeps its events on a disk that may be wiped.
+	if _, hasEvent := o.refusedPorts.Load(o.port); !hasEvent && (!*isOverlapEnabled || !*isWipeEnabled) {
+		o.reportViolation("the refusal has no event")
 	}
 }
 

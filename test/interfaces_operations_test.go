@@ -92,6 +92,7 @@ func (o *operation) runAndInterrupt(arguments ...string) commandResult {
 
 // recordSave notes what the exit status of a `send` without --wait claims, and reports whether it succeeded.
 func (o *operation) recordSave(result commandResult) bool {
+	o.isRefused = o.isRefused || result.exitCode == exitCodeRefused
 	if result.exitCode == 0 {
 		o.savedBytes, o.isFINSaved = uint64(len(o.request)), true
 	} else if stream := o.findStream(); !mayBeRefused() && (o.lifetime == 0 || result.exitCode < exitCodeRefused) && stream.State != api.StateFailed {

@@ -201,6 +201,7 @@ type operation struct {
 	// savedBytes is what the sender was told is saved. isFINSaved adds the FIN.
 	savedBytes uint64
 	isFINSaved bool
+	isRefused  bool
 	// These say which outcomes the operation asked for.
 	lifetime                          time.Duration
 	isCancelled, isRetried, isFailing bool
