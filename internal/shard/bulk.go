@@ -15,6 +15,7 @@ import (
 // before it. Large payloads therefore wait outside the log, in turns by stream, and
 // enter it only within a window that keeps the disks and the network busy. They also
 // wait while a follower of their shard lags, or while storing them would add to congestion.
+// A shard that cannot commit must not hold the window against the others: see releaseStalledPayloads.
 
 const (
 	maxSmallPayloadBytes = 16 << 10
@@ -22,13 +23,25 @@ const (
 	minBulkWindowBytes   = 2 << 20
 	bulkBytesPerSecond   = 200e6
 	throttlePollInterval = 5 * time.Millisecond
+	// A payload is stalled once another, proposed this much later, has been committed.
+	bulkStallTimeout = 200 * time.Millisecond
 )
 
 // bulkWindow is shared by the shards that a node leads.
 type bulkWindow struct {
+	// inFlight lists the proposed payloads that are not stalled, oldest first.
+	inFlight      []*inFlightPayload
 	inFlightBytes int
 	turns         []*bulkQueue
 	retryTimer    loop.Timer
+	probeTimer    loop.Timer
+}
+
+type inFlightPayload struct {
+	shard      *replica
+	byteCount  int
+	proposedAt time.Duration
+	isStalled  bool
 }
 
 // bulkQueue holds one stream's waiting proposals, in order.
@@ -63,15 +76,49 @@ func (q *queueLeader) proposePayload(number uint64, command custody.Command, pay
 func (h *Host) fillBulkWindow() {
 	for window, index := &h.bulk, 0; index < len(window.turns); {
 		next := window.turns[index]
-		if window.inFlightBytes >= minBulkWindowBytes+int(bulkBytesPerSecond*next.leader.shard.minCommitTime.Seconds()) {
+		shard := next.leader.shard
+		isFull := window.inFlightBytes >= minBulkWindowBytes+int(bulkBytesPerSecond*shard.minCommitTime.Seconds())
+		if isFull && !window.mayProbe(h.config.Loop.Now()) {
+			armTimer(window.probeTimer, bulkStallTimeout/2)
 			return
 		}
-		if next.isThrottled() || next.isAwaitingClient() {
+		if shard.stalledPayloadCount > 0 || isFull && window.hasPayloadOf(shard) {
+			index++
+		} else if next.isThrottled() || next.isAwaitingClient() {
 			armTimer(window.retryTimer, throttlePollInterval)
 			index++
 		} else if window.turns = slices.Delete(window.turns, index, index+1); next.proposeNext() {
 			window.turns = append(window.turns, next)
 		}
+	}
+}
+
+// mayProbe reports whether a full window has been still for so long that one more payload may test for a stall.
+func (w *bulkWindow) mayProbe(now time.Duration) bool {
+	return len(w.inFlight) > 0 && now-w.inFlight[len(w.inFlight)-1].proposedAt >= bulkStallTimeout
+}
+
+func (w *bulkWindow) hasPayloadOf(shard *replica) bool {
+	return slices.ContainsFunc(w.inFlight, func(payload *inFlightPayload) bool { return payload.shard == shard })
+}
+
+func (w *bulkWindow) removePayload(payload *inFlightPayload) {
+	if payload.isStalled {
+		payload.shard.stalledPayloadCount--
+		return
+	}
+	index := slices.Index(w.inFlight, payload)
+	w.inFlight, w.inFlightBytes = slices.Delete(w.inFlight, index, index+1), w.inFlightBytes-payload.byteCount
+}
+
+// releaseStalledPayloads takes the payloads that committed has overtaken out of the window, and suspends their shards' turns.
+// Age alone would also release those that wait for a slow disk, which all shards share.
+func (w *bulkWindow) releaseStalledPayloads(committed *inFlightPayload) {
+	for len(w.inFlight) > 0 && committed.proposedAt-w.inFlight[0].proposedAt >= bulkStallTimeout {
+		stalled := w.inFlight[0]
+		w.removePayload(stalled)
+		stalled.isStalled = true
+		stalled.shard.stalledPayloadCount++
 	}
 }
 
@@ -112,8 +159,11 @@ func (b *bulkQueue) submitProposal(proposal *bulkProposal) {
 		return
 	}
 	proposal.command.Stream, window.inFlightBytes = q.buildID(b.number), window.inFlightBytes+byteCount
+	payload := &inFlightPayload{shard: q.shard, byteCount: byteCount, proposedAt: q.host.config.Loop.Now()}
+	window.inFlight = append(window.inFlight, payload)
 	q.shard.submitProposal(proposal.command, proposal.payload, func(result *custody.Result) {
-		if window.inFlightBytes -= byteCount; result != nil {
+		if window.removePayload(payload); result != nil {
+			window.releaseStalledPayloads(payload)
 			done(result)
 		}
 		q.host.fillBulkWindow()

@@ -11,11 +11,55 @@ import (
 	"passvpn/internal/replication"
 )
 
+func newBulkHost(scheduler *loop.Scheduler) *Host {
+	host := &Host{config: Config{Loop: scheduler.NewLoop(), Clock: fleet.ClockFunc(func() fleet.Time { return 1 })}}
+	host.bulk.probeTimer = host.config.Loop.NewTimer(host.fillBulkWindow)
+	return host
+}
+
+func addManualShard(host *Host) (*queueLeader, *manualGroup) {
+	group := &manualGroup{}
+	return &queueLeader{host: host, shard: &replica{group: group, host: host}, spacecraft: &fleet.Spacecraft{}, bulkQueues: map[uint64]*bulkQueue{}}, group
+}
+
+func TestStalledShardsDoNotHoldBulkWindow(t *testing.T) {
+	const windowCount, backlogCount = minBulkWindowBytes / maxAppendBytes, 100
+	scheduler := loop.NewScheduler(1)
+	host, appliedCount := newBulkHost(scheduler), 0
+	commitNext := func(group *manualGroup) {
+		finish := group.proposals[0]
+		group.proposals = group.proposals[1:]
+		finish(&custody.Result{}, nil)
+	}
+	var groups []*manualGroup
+	for shardIndex := range 4 {
+		q, group := addManualShard(host)
+		groups, q.shard.minCommitTime = append(groups, group), time.Nanosecond
+		for range backlogCount {
+			q.proposePayload(1, custody.Command{}, make([]byte, maxAppendBytes), func(*custody.Result) { appliedCount++ })
+		}
+		if scheduler.RunFor(time.Minute); shardIndex > 0 && len(group.proposals) != 1 {
+			t.Fatalf("shard %d has %d payloads in flight while nothing commits, expected one probe", shardIndex, len(group.proposals))
+		}
+		commitNext(group)
+		for index, group := range groups {
+			if len(group.proposals) != windowCount {
+				t.Fatalf("shard %d has %d payloads in flight after a commit of shard %d, expected %d", index, len(group.proposals), shardIndex, windowCount)
+			}
+		}
+	}
+	for range len(groups) * (backlogCount - 1) {
+		commitNext(groups[slices.IndexFunc(groups, func(group *manualGroup) bool { return len(group.proposals) > 0 })])
+	}
+	if appliedCount != len(groups)*backlogCount || host.bulk.inFlightBytes != 0 || len(host.bulk.inFlight) != 0 {
+		t.Fatalf("%d payloads were applied, and the window is %+v, expected it empty", appliedCount, host.bulk)
+	}
+}
+
 func TestBulkWindow(t *testing.T) {
 	const windowCount, bulkCount = minBulkWindowBytes / maxAppendBytes, 20
-	group := &manualGroup{}
-	host := &Host{config: Config{Loop: loop.NewScheduler(1).NewLoop(), Clock: fleet.ClockFunc(func() fleet.Time { return 1 })}}
-	q := &queueLeader{host: host, shard: &replica{group: group, host: host}, spacecraft: &fleet.Spacecraft{}, bulkQueues: map[uint64]*bulkQueue{}}
+	host := newBulkHost(loop.NewScheduler(1))
+	q, group := addManualShard(host)
 	var applied []int
 	proposeBytes := func(number uint64, byteCount, label int) {
 		q.proposePayload(number, custody.Command{}, make([]byte, byteCount), func(*custody.Result) { applied = append(applied, label) })

@@ -118,7 +118,7 @@ func NewHost(config Config) *Host {
 	host.localEvents = localEvents{committing: map[uint64]custody.Event{}, timer: config.Loop.NewTimer(host.commitLocalEvents)}
 	host.loadLocalEvents()
 	host.deferred.timer = config.Loop.NewTimer(host.submitDeferred)
-	host.bulk.retryTimer = config.Loop.NewTimer(host.fillBulkWindow)
+	host.bulk.retryTimer, host.bulk.probeTimer = config.Loop.NewTimer(host.fillBulkWindow), config.Loop.NewTimer(host.fillBulkWindow)
 	host.index = indexState{scheduled: map[mergeKey]struct{}{}, timer: config.Loop.NewTimer(host.startDueMerges)}
 	host.initializeStreamLimit()
 	host.registerHandlers()

@@ -17,6 +17,7 @@ func TestCommitBacklogPausesOnlyLongStreams(t *testing.T) {
 		GetRegistry: func() *fleet.Registry { return registry }, GetFreeBytes: func() uint64 { return 1 << 40 },
 	}}
 	host.deferred.timer = host.config.Loop.NewTimer(host.submitDeferred)
+	host.bulk.probeTimer = host.config.Loop.NewTimer(host.fillBulkWindow)
 	shard := &replica{group: group, host: host, machine: custody.NewMachine(1, false)}
 	q := &queueLeader{host: host, shard: shard, spacecraft: registry.GetSpacecraft(1), queue: shard.machine.GetQueue(1), bulkQueues: map[uint64]*bulkQueue{}}
 	host.replicas, shard.queues = map[fleet.GroupID]*replica{1: shard}, map[fleet.SpacecraftID]*queueLeader{1: q}

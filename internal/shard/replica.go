@@ -30,6 +30,8 @@ type replica struct {
 	fence         fleet.Fence
 	startTimer    loop.Timer
 	minCommitTime time.Duration
+	// stalledPayloadCount counts the uncommitted payloads that have left the bulk window.
+	stalledPayloadCount int
 	// queues is nil unless this replica serves the shard.
 	queues map[fleet.SpacecraftID]*queueLeader
 	// barriers is nil unless a barrier of this leadership is in flight.
