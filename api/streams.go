@@ -162,3 +162,6 @@ type QueueList struct {
 // IdempotencyKeyHeader names the request header that makes it safe to repeat
 // the opening of a stream, or a change of the plan or the registry.
 const IdempotencyKeyHeader = "Idempotency-Key"
+
+// TransientKeyPrefix starts an idempotency key that only covers the retries of one request. Such a key evicts no other kind.
+const TransientKeyPrefix = "transient:"

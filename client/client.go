@@ -119,7 +119,7 @@ func callJSON[Response any](ctx context.Context, c *Client, method, path string,
 			return response, err
 		}
 	}
-	key := rand.Text()
+	key := api.TransientKeyPrefix + rand.Text()
 	err = c.retryCall(ctx, c.RetryTimeout, func(ctx context.Context, server *gateway, _ func()) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"net/netip"
+	"strings"
 
 	"passvpn/api"
 	"passvpn/internal/custody"
@@ -74,6 +75,9 @@ func (r *request) parseOpenRequest(body api.OpenStreamRequest) (shard.OpenReques
 	}
 	if body.IdempotencyKey != "" {
 		open.Key = "api:" + body.IdempotencyKey // The prefix separates it from the keys of the edge and of retries.
+	}
+	if strings.HasPrefix(body.IdempotencyKey, api.TransientKeyPrefix) {
+		open.Key = "\x00" + open.Key // Custody evicts it with the gateway's own keys.
 	}
 	if body.After != "" {
 		after, err := fleet.ParseStreamID(body.After)

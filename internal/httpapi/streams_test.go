@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"fmt"
 	"io"
+	"net/netip"
 	"path"
 	"strconv"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"passvpn/api"
 	"passvpn/internal/httpapi/apitest"
+	"passvpn/internal/shard"
 )
 
 func TestUploadResumesByOffset(t *testing.T) {
@@ -116,6 +118,17 @@ func TestIdempotencyKeyDependencyAndPriority(t *testing.T) {
 	fetchJSON[api.Stream](c, 200, "POST "+first+"/cancel", "")
 	if ended := fetchJSON[api.Stream](c, 200, "GET "+second+"?wait=true", ""); ended.State != api.StateFailed {
 		t.Errorf("the dependent stream is %s, expected failed", ended.State)
+	}
+}
+
+func TestTransientKeyIsEvictedWithTheGatewaysOwn(t *testing.T) {
+	c := newCaller(t)
+	expected := path.Base(c.openStream(`{"target": "sat-001", "port": 7, "idempotency_key": "transient:k"}`))
+	attachment, err := c.cluster.Ground.OpenStream(t.Context(), shard.OpenRequest{
+		DeviceAddress: netip.MustParseAddrPort("10.144.0.1:0"), PayloadAddress: netip.MustParseAddrPort("10.128.1.2:7"), Key: "\x00api:transient:k",
+	})
+	if err != nil || attachment.GetInfo().ID.String() != expected {
+		t.Fatalf("the key of stream %s does not start with a NUL; error %v", expected, err)
 	}
 }
 
