@@ -69,5 +69,5 @@ func decodeCursor(cursor string) (after map[fleet.GroupID]uint64, err error) {
 
 func (r *replica) handleListEvents(call *rpc.Incoming[eventsRequest, []custody.Event]) {
 	request := &call.Request
-	call.Reply(r.machine.ListEvents(request.Customer, request.Engineer, request.After[r.id], request.Limit), nil)
+	call.Reply(r.machine.ListEvents(request.Customer, request.Engineer, request.After[r.id], max(request.Limit, 0)), nil)
 }

@@ -34,6 +34,7 @@ func FuzzStationMessage(f *testing.F) {
 func FuzzLeaderCall(f *testing.F) {
 	f.Add(wire.Encode(control.PlanChange{Contacts: newContacts(200, 2), IsMerge: true}), true)
 	f.Add(wire.Encode(control.Command{Registry: &control.RegistryChange{Add: fleet.Records{Stations: []fleet.Station{{Name: "gs-2"}}}}}), false)
+	f.Add([]byte{flagFragment}, false)
 	f.Fuzz(func(t *testing.T, payload []byte, isPlanChange bool) {
 		cluster := newTestCluster(t)
 		var actual *response
