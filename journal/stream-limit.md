@@ -17,5 +17,18 @@ The first version took the guarantee from the leader's limit, so a smaller follo
 The default is 131,072. With 100,000 streams on 12 gateways, each replicates 25,000, or 27,300 once a dead one's replicas are rebuilt. Even three gateways admit them all;
 they then had 1,383 MiB each, so twice the limit is an estimated 3.6 GiB.
 
-**Left.** The ground does not refuse a stream that a payload opens: the payload's bytes are acknowledged already, so that would lose them. Pausing
-them would keep them unfinished, and the gateway full. A takeover is never refused either.
+A takeover is never refused.
+
+## Streams that payloads open
+
+The ground cannot refuse these: the payload's bytes are acknowledged already. A spacecraft forgot each one once the ground had saved it, so with no reader a
+payload could leave about 98,000 of them (128 MB) on each replica, and one customer with 60 payloads could exhaust 8 GiB.
+
+| Option | Verdict |
+|---|---|
+| Pause them | Their records, which are the cost, still arrive |
+| Ignore the report that opens them | The link has acknowledged it, so the next report has no addresses, and the ground would close the stream as unknown |
+| A window of new streams in the link | A receive-only pass could carry only one window |
+| **Refuse on board at 2,048, and let a full ground keep them counted there** | Chosen. The ground only withholds its *close*, so nothing saved is delayed or lost |
+
+Payloads can now exceed the limit by 2,048 streams each: 0.8 GB if all 300 do. The cost: a payload gets a RST after 2,048 connections in one gap, or to a device that stays offline.

@@ -121,7 +121,9 @@ func (q *Queue) GetCustomerUsage(customer fleet.CustomerID) *admission.Usage {
 
 func (q *Queue) chargeStream(stream *Stream, sign int) {
 	usage := q.GetCustomerUsage(stream.Spec.Customer)
-	usage.StreamCount += sign
+	if usage.StreamCount += sign; stream.ID.IsFromSpace() {
+		usage.PayloadStreamCount += sign
+	}
 	usage.OutboundExtentCount += sign * len(stream.Out.Extents)
 	usage.InboundExtentCount += sign * len(stream.In.Extents)
 	usage.OutboundBytes += int64(sign) * int64(stream.Out.CountHeldBytes())

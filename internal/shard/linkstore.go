@@ -30,6 +30,9 @@ type storeState struct {
 	// they are displaced, because the report may have to wait for the next pass.
 	unknown recentSet
 
+	deferredCloses     map[uint64]struct{}
+	deferredCloseTimer loop.Timer
+
 	requestedLimits map[uint64]uint64
 	pendingBytes    int
 	isOverloaded    bool
@@ -46,6 +49,7 @@ func (q *queueLeader) initializeStore() {
 		onStream: func(uint64) {}, onDatagrams: func() {},
 		changed: map[uint64]struct{}{}, notifyTimer: q.newTimer(q.flushNotifications),
 		unknown: recentSet{capacity: maxUnknownCount}, requestedLimits: map[uint64]uint64{},
+		deferredCloses: map[uint64]struct{}{}, deferredCloseTimer: q.newTimer(q.retryDeferredCloses),
 		pressure: map[fleet.CustomerID]admission.Pressure{}, pressureTimer: q.newTimer(q.updatePressure),
 		takenDatagrams: map[custody.Class]*takenDatagrams{},
 		cache:          extentCache{streams: map[uint64]*streamCache{}, sweepTimer: q.newTimer(q.sweepCache)},
@@ -106,6 +110,7 @@ func (q *queueLeader) GetStream(number uint64) (custody.LinkStream, bool) {
 	if stream := q.queue.GetStream(number); stream != nil && stream.NeedsLink() {
 		view := q.shard.machine.BuildLinkStream(stream, q.store.peer)
 		q.addLiftRequest(stream, &view.Report)
+		view.Report.IsClosed = view.Report.IsClosed && !q.deferClose(stream)
 		view.Report.IsPaused = view.IsReceiving && (q.isShed(stream) || q.store.pressure[view.Customer].ShouldPause(stream.In.CountHeldBytes()))
 		return view, true
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"passvpn/internal/custody"
 	"passvpn/internal/custody/admission"
 	"passvpn/internal/fleet"
 	"passvpn/internal/loop"
@@ -74,7 +75,7 @@ func (q *queueLeader) isAtStreamLimit(customer fleet.CustomerID, fullCallerLimit
 	isGuaranteeUsed := func(limit int) bool {
 		return streamCount >= admission.CountGuaranteedStreams(limit, len(registry.Payloads))
 	}
-	if streamCount >= admission.MaxStreamCount || fullCallerLimit > 0 && isGuaranteeUsed(fullCallerLimit) {
+	if streamCount >= admission.MaxStreamCount || q.isAtPayloadStreamLimit(customer) || fullCallerLimit > 0 && isGuaranteeUsed(fullCallerLimit) {
 		return true
 	}
 	placement := registry.GetPlacement(q.shard.id)
@@ -82,4 +83,29 @@ func (q *queueLeader) isAtStreamLimit(customer fleet.CustomerID, fullCallerLimit
 		full := q.host.streamLimit.fullGateways[name]
 		return q.host.config.Loop.Now() < full.expiry && isGuaranteeUsed(full.Limit)
 	})
+}
+
+// isAtPayloadStreamLimit reports, on board, whether customer's payloads may open no further stream.
+func (q *queueLeader) isAtPayloadStreamLimit(customer fleet.CustomerID) bool {
+	return q.host.isOnBoard() && q.queue.GetCustomerUsage(customer).PayloadStreamCount >= admission.MaxPayloadStreamCount
+}
+
+// deferClose reports whether the spacecraft must keep its record of a payload's stream, whose bytes are unread on a full
+// gateway. The ground cannot refuse such streams, but the spacecraft does so once it has admission.MaxPayloadStreamCount records.
+func (q *queueLeader) deferClose(stream *custody.Stream) bool {
+	if !stream.ID.IsFromSpace() || stream.In.CountHeldBytes() == 0 || !q.isAtStreamLimit(stream.Spec.Customer, 0) {
+		return false
+	}
+	q.store.deferredCloses[stream.ID.Number] = struct{}{}
+	armTimer(q.store.deferredCloseTimer, fullGatewayTimeout)
+	return true
+}
+
+func (q *queueLeader) retryDeferredCloses() {
+	for number := range q.store.deferredCloses {
+		if stream := q.queue.GetStream(number); stream == nil || !q.deferClose(stream) {
+			delete(q.store.deferredCloses, number)
+			q.notifyLink(number)
+		}
+	}
 }

@@ -62,7 +62,7 @@ func startStreamLimitFixture(t *testing.T, smallGateway string) *streamLimitFixt
 		}
 		replicas.SetPlacements(records.Groups, true)
 	}
-	if f.RunFor(time.Minute); !f.hosts["leader"].replicas[1].isServing() {
+	if f.RunFor(5 * time.Second); !f.hosts["leader"].replicas[1].isServing() {
 		t.Fatal("the first replica does not lead")
 	}
 	return f
@@ -108,5 +108,32 @@ func TestP3FullGatewayRefusesOnlyStreamsAboveTheGuarantee(t *testing.T) {
 			f.RunFor(2 * fullGatewayTimeout)
 			f.openUntilRefused(t, 2, testStreamLimit-testGuaranteedCount)
 		})
+	}
+}
+
+func TestFullGatewayDefersTheCloseOfUnreadPayloadStreams(t *testing.T) {
+	f := startStreamLimitFixture(t, "follower")
+	q := f.hosts["leader"].replicas[1].queues[1]
+	isClosed := map[uint64]bool{}
+	q.Subscribe(func(number uint64) {
+		view, _ := q.GetStream(number)
+		isClosed[number] = view.Report.IsClosed
+	}, func() {})
+	receiveStream := func(number uint64) {
+		spec := &custody.Spec{DeviceAddress: buildTestAddress(144, 1), PayloadAddress: buildTestAddress(128, 1), Lifetime: time.Hour}
+		q.SaveReports([]custody.Report{{Number: number, Spec: spec, Saved: 1, End: custody.EndFIN, Stop: custody.StopReset}})
+		q.SaveData(number, 0, []byte{1})
+		f.RunFor(2 * fullGatewayTimeout)
+	}
+	receiveStream(1)
+	handles := f.openUntilRefused(t, 1, testStreamLimit-1)
+	if receiveStream(3); !isClosed[1] || isClosed[3] || q.queue.GetStream(3).In.Saved != 1 {
+		t.Fatalf("IsClosed by stream number is %v, expected stream 3 saved and only stream 1 closed", isClosed)
+	}
+	for _, handle := range handles {
+		handle.closeUnclaimed(true)
+	}
+	if f.RunFor(3 * fullGatewayTimeout); !isClosed[3] {
+		t.Fatal("stream 3 is not closed, although no gateway is full")
 	}
 }

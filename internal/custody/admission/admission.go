@@ -13,6 +13,8 @@ const (
 	SmallStreamBytes = 16 << 10
 	// MaxStreamCount limits a customer's unfinished streams on one spacecraft.
 	MaxStreamCount = 32768
+	// MaxPayloadStreamCount limits, on board, those that the customer's payloads opened. They can exceed a gateway's limit by this many.
+	MaxPayloadStreamCount = 2048
 	// DefaultGatewayStreamLimit is the stream count of a gateway from which only guaranteed streams are admitted.
 	DefaultGatewayStreamLimit = 131072
 	// MaxDatagramCount limits a customer's waiting datagrams on one spacecraft.
@@ -37,6 +39,8 @@ type Usage struct {
 	OutboundBytes, InboundBytes             int64
 	OutboundExtentCount, InboundExtentCount int
 	StreamCount, DatagramCount              int
+	// PayloadStreamCount is the part of StreamCount that payloads opened.
+	PayloadStreamCount int
 
 	pendingBytes [fleet.PriorityExpedited - fleet.PriorityBulk + 1]int64
 }
