@@ -19,7 +19,7 @@ and 16.4 s. The values identified the timers: 0.61, 1.41 and 3.0 s are TCP's bac
 | 1.6 to 2.2 s | Those errors were not sent while no byte was saved, as for a command | They are, once the peer has sent | 0.6 to 1.0 s |
 | 1.01 s | A SYN went to the failed gateway | `connect` repeats it every 0.2 s | 0.2 to 0.8 s |
 | 3.5 s | An adopter replaced a working session by a handshake with the old endpoint | It prefers the current endpoint | Not seen again |
-| 16.4 s | A gateway left a partition, and released a session that the client had just made from a new port | It remembers released endpoints | [The symptom recurred](#a-16-s-stall-that-remains) |
+| 16.4 s | A gateway left a partition, and released a session that the client had just made from a new port | It remembers released endpoints | [The symptom recurred](lost-sessions.md) |
 | 15 s | A silent client left during a slow claim, and forgot the new owner's session | A new handshake unless the client is heard | 0.25 s in its test |
 | 5.06 s | Probably a lost initiation; not reproduced | `connect` repeats it after 0.5 s | |
 | 1.76 s to elect, at 160 ms round trip | Overlapping campaigns split the vote | Pre-votes are ordered by log and rank | 1.06 s at most |
@@ -79,12 +79,3 @@ Wrong guess: the kill. Gateway CPU seconds of the short form, on a 4-core machin
 
 Its 12.5 MB are 5,000 writes of 2,500 bytes, too far apart to share a commit. Each costs about 3 ms on three gateways, mostly in system calls,
 wakeups and fsyncs. Batching them would delay every ACK. The full form saves 130 times the bytes at three to four times the CPU a second.
-
-## A 16 s stall that remains
-
-One run of the standard workload on separate machines, at `42e6e45`, had three connections of two clients that waited 15.0 to 16.3 s. They started 10 to 14 s
-into the 20 s partition of a gateway. The client whose history was read had open streams, and had opened none for 57 s. No other connection of that slice waited over 1.2 s.
-The duration is that of WireGuard's timer, so those clients probably sent on a session that no gateway had or could attribute to a device. The logs do not show why.
-
-Three fixes of single races have not ended this kind of stall. Not tried: `connect` could start a handshake when its packets go unanswered for a second,
-whatever the cause. That would not help stock clients.

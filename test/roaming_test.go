@@ -72,18 +72,16 @@ func (f *fixture) startIdleClient(index int, network *accessNetwork) *idleClient
 	return c
 }
 
-// The timeout of both operations precedes the first timer with which WireGuard would replace a lost session.
-
 func (c *idleClient) receiveByte() error {
 	_, err := c.payloadEnd.Write([]byte{1})
-	if _ = c.clientEnd.SetDeadline(time.Now().Add(device.KeepaliveTimeout)); err == nil {
+	if _ = c.clientEnd.SetDeadline(time.Now().Add(time.Minute)); err == nil {
 		_, err = io.ReadFull(c.clientEnd, make([]byte, 1))
 	}
 	return err
 }
 
 func (c *idleClient) openConnection(ctx context.Context, destination netip.AddrPort) error {
-	ctx, cancel := context.WithTimeout(ctx, device.KeepaliveTimeout)
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	connection, err := c.host.DialTCP(ctx, destination)
 	if err == nil {
@@ -185,6 +183,10 @@ func TestIdleClientsWorkAfterGatewayFaults(t *testing.T) {
 		requireSuccess(t, err)
 		slices.Sort(durations)
 		t.Logf("%s of %s: median %v, longest %v", kind, gateways[failedIndex].Name, durations[len(durations)/2], durations[max(len(durations)-5, 0):])
+		// WireGuard's own timers take KeepaliveTimeout or more. A slow machine delays all clients, and so raises the median.
+		if limit := device.KeepaliveTimeout + 4*durations[len(durations)/2]; slices.Max(durations) > limit {
+			t.Errorf("fault %d (%s): a client waited %v, expected at most %v", faultIndex, kind, slices.Max(durations), limit)
+		}
 		requireSuccess(t, f.WaitUntilReady(f.ctx))
 	}
 }
