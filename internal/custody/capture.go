@@ -25,7 +25,8 @@ func (m *Machine) startCapture() *streamCapture {
 	return capture
 }
 
-// preserveStream must precede every modification of a stream.
+// preserveStream copies a stream for the snapshots in progress. Its only callers are loadStream and
+// updateStream, through one of which a transaction reaches every stream that it modifies.
 func (m *Machine) preserveStream(stream *Stream) {
 	m.captures = slices.DeleteFunc(m.captures, func(capture *streamCapture) bool {
 		capture.mutex.Lock()

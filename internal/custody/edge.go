@@ -32,7 +32,6 @@ func (t *transaction) openStream(open *Open, ownerEpoch uint64) {
 		stream.OwnerEpoch = ownerEpoch
 		stream.Spec.ConnectDeadline = t.latestNow.Add(open.Spec.Lifetime)
 		if dependency != nil {
-			t.preserveStream(dependency)
 			dependency.HasDependents = true
 			t.resolveDependency(stream, dependency)
 		}

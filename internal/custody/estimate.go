@@ -80,7 +80,7 @@ func (q *Queue) buildScheduler() *schedule.Scheduler[pendingTraffic] {
 
 func (t *transaction) setEstimates(estimates []Estimate) {
 	for _, estimate := range estimates {
-		stream := t.queue.streams[estimate.Number]
+		stream := t.loadStream(estimate.Number)
 		if stream == nil || stream.Out.CountPendingBytes() == 0 {
 			continue
 		}
@@ -89,7 +89,6 @@ func (t *transaction) setEstimates(estimates []Estimate) {
 			event.EstimatedDelivery = estimate.Arrival
 			t.addEvent(event)
 		}
-		t.preserveStream(stream)
 		stream.EstimatedPassEnd = estimate.PassEnd
 	}
 }

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"passvpn/internal/fleet"
@@ -42,5 +43,19 @@ func TestPositionsFollowTheLinkScheduler(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestOnlyAnEstimateAfterThePreviousPassReportsADelay(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.saveUpload(100)
+	for _, step := range []struct {
+		arrival, passEnd   fleet.Time
+		expectedEventCount int
+	}{{10, 20, 0}, {20, 20, 0}, {30, 40, 1}, {0, 0, 2}, {0, 0, 2}} {
+		pair.ground.apply(0, Command{SetEstimates: []Estimate{{Number: number, Arrival: step.arrival, PassEnd: step.passEnd}}}, 0)
+		if kinds := listEventKinds(pair.ground.Machine); !slices.Equal(kinds, slices.Repeat([]EventKind{EventDelayed}, step.expectedEventCount)) {
+			t.Fatalf("after %+v, the events are %v", step, kinds)
+		}
 	}
 }

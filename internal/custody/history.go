@@ -138,6 +138,7 @@ func (q *Queue) ListStreamsWithHistory(isSelected func(*Stream) bool) []*Stream 
 // loadStream returns a stream that the transaction may modify, even a finished one, or nil.
 func (t *transaction) loadStream(number uint64) *Stream {
 	if stream := t.queue.streams[number]; stream != nil {
+		t.preserveStream(stream)
 		return stream
 	}
 	record := t.queue.findFinished(number)

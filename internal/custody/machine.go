@@ -141,8 +141,8 @@ func (t *transaction) applyToStream(command *Command) {
 	}
 }
 
-// updateStream is the only way to modify a stream: it runs modify, draws the
-// consequences, and keeps the derived indexes in step.
+// updateStream runs modify, recomputes the stream's state, updates the derived indexes, and reports the change.
+// Only HasDependents and EstimatedPassEnd, from which nothing is derived, change outside it.
 func (t *transaction) updateStream(stream *Stream, modify func()) {
 	t.preserveStream(stream)
 	hadOutcome, orderBefore := stream.State.IsOutcome(), t.buildOrderKey(stream)
@@ -189,7 +189,6 @@ func (m *Machine) insertStream(stream *Stream) {
 }
 
 func (m *Machine) deleteStream(stream *Stream) {
-	m.preserveStream(stream)
 	queue := m.GetQueue(stream.ID.Spacecraft)
 	m.indexStream(stream, -1)
 	delete(queue.streams, stream.ID.Number)

@@ -50,7 +50,7 @@ func (t *transaction) forbidStream(stream *Stream) {
 	stream.In.endEarly()
 }
 
-// settleStream draws the consequences of a change to a stream.
+// settleStream recomputes the state of a modified stream, and releases the bytes that it no longer needs.
 func (t *transaction) settleStream(stream *Stream) {
 	in, out := &stream.In, &stream.Out
 	if in.IsReceiving() && in.Saved >= in.PeerSaved {
