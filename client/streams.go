@@ -73,7 +73,7 @@ func (c *Client) CancelStream(ctx context.Context, id string) (api.Stream, error
 	return callJSON[api.Stream](ctx, c, http.MethodPost, buildStreamPath(id)+"/cancel", nil)
 }
 
-// AbortStream gives up an upload. The payload gets the saved bytes, then a RST.
+// AbortStream ends an incomplete upload. The payload gets the saved bytes, then a RST.
 func (c *Client) AbortStream(ctx context.Context, id string) (api.Stream, error) {
 	return callJSON[api.Stream](ctx, c, http.MethodPost, buildStreamPath(id)+"/abort", nil)
 }

@@ -17,7 +17,7 @@ const (
 )
 
 type coalescer struct {
-	held          []*stream
+	delayed       []*stream
 	intervalIndex uint64
 	intervalEnd   time.Duration
 }
@@ -30,7 +30,7 @@ type writeHistory struct {
 }
 
 func (c *coalescer) getDeadline() time.Duration {
-	if len(c.held) == 0 {
+	if len(c.delayed) == 0 {
 		return Never
 	}
 	return c.intervalEnd
@@ -49,7 +49,7 @@ func (c *coalescer) recordWrite(s *stream) {
 	s.isCoalescing = max(s.writeCount, s.previousWriteCount) > maxImmediateWrites && s.isRequested &&
 		s.view.Priority != fleet.PriorityExpedited && s.view.SendEnd < s.requestedLimit+custody.OpeningBytes/2
 	if s.isCoalescing && !wasCoalescing {
-		c.held = append(c.held, s)
+		c.delayed = append(c.delayed, s)
 	}
 }
 
@@ -60,9 +60,9 @@ func (t *transfer) advanceCoalescer(now time.Duration) {
 		return
 	}
 	c.intervalIndex, c.intervalEnd = c.intervalIndex+1, now+coalesceInterval
-	for _, s := range c.held {
+	for _, s := range c.delayed {
 		s.isCoalescing = false
 		t.rankStream(s)
 	}
-	c.held = nil
+	c.delayed = nil
 }

@@ -9,10 +9,10 @@ import (
 
 // This file shortens the delay of expedited commands.
 
-// maxCommandHoldTime bounds how long other traffic waits, at the start of a
+// commandReleaseTimeout bounds how long other traffic waits, at the start of a
 // contact, for the commit that releases the waiting commands. Without the wait,
 // it would fill the radio's queue ahead of them.
-const maxCommandHoldTime = 40 * time.Millisecond
+const commandReleaseTimeout = 40 * time.Millisecond
 
 // A command of one frame is sent again this far behind its first copy, which outlasts most fades.
 var commandRepeatDelays = [...]time.Duration{20 * time.Millisecond, 60 * time.Millisecond}
@@ -29,14 +29,14 @@ type commandState struct {
 	// isContactNew is set from the start of a contact until its waiting commands are released.
 	isContactNew bool
 	// awaited is the last of those commands.
-	awaited   *stream
-	holdUntil time.Duration
+	awaited         *stream
+	releaseDeadline time.Duration
 }
 
 func (c *commandState) getDeadline() time.Duration {
 	deadline := Never
 	if c.awaited != nil {
-		deadline = c.holdUntil
+		deadline = c.releaseDeadline
 	}
 	for _, pending := range c.repeats {
 		deadline = min(deadline, pending.dueAt)
@@ -51,14 +51,14 @@ func (t *transfer) releaseWaitingCommands(now time.Duration) {
 			continue
 		}
 		if t.releaseSmallStream(s); s.view.SendLimit < s.requestedLimit {
-			t.commands.awaited, t.commands.holdUntil = s, now+maxCommandHoldTime
+			t.commands.awaited, t.commands.releaseDeadline = s, now+commandReleaseTimeout
 		}
 	}
 }
 
-// isHeldForCommands reports whether stream data has to wait.
-func (t *transfer) isHeldForCommands(now time.Duration) bool {
-	if s := t.commands.awaited; s != nil && (now >= t.commands.holdUntil || s.view.SendLimit >= s.requestedLimit) {
+// isAwaitingCommands reports whether stream data has to wait.
+func (t *transfer) isAwaitingCommands(now time.Duration) bool {
+	if s := t.commands.awaited; s != nil && (now >= t.commands.releaseDeadline || s.view.SendLimit >= s.requestedLimit) {
 		t.commands.awaited = nil
 	}
 	return t.commands.awaited != nil

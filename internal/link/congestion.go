@@ -12,8 +12,8 @@ const (
 	maxQueueingDelay    = 400 * time.Millisecond
 	congestionOnsetTime = 500 * time.Millisecond
 	// The window is removed this long after the last round trip with over half of that delay.
-	congestionHoldTime = 6 * time.Second
-	minWindowFrames    = 4
+	congestionWindowTimeout = 6 * time.Second
+	minWindowFrames         = 4
 )
 
 // congestion limits the frames in flight while a backhaul is slower than the
@@ -41,7 +41,7 @@ func (c *congestion) addSample(now, roundTrip, allowedDelay time.Duration, inFli
 		c.lastDelayedAt = now
 	}
 	switch {
-	case now-c.lastDelayedAt > congestionHoldTime:
+	case now-c.lastDelayedAt > congestionWindowTimeout:
 		c.windowFrames = 0
 	case c.windowFrames > 0 || c.delayedSince != 0 && now-c.delayedSince >= congestionOnsetTime:
 		c.windowFrames = max(int(time.Duration(inFlightCount)*target/roundTrip), minWindowFrames)

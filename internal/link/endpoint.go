@@ -29,7 +29,7 @@ const (
 	// After this many quick repeats, an initiation is sent ten times less often.
 	quickHandshakeCount = 64
 	// A hint is ignored while the session has carried a frame this recently.
-	hintHoldTime = 500 * time.Millisecond
+	minSilenceForHint = 500 * time.Millisecond
 	// A spacecraft's uptime is discounted by 1/uptimeDriftDivisor, for the drift of its clock.
 	uptimeDriftDivisor = 1000
 )
@@ -57,7 +57,7 @@ type Counters struct {
 	SentFrames, ReceivedFrames, LostFrames uint64
 	// DuplicateFrames are mostly a second station's copies.
 	DuplicateFrames, UnauthenticFrames, MalformedFrames uint64
-	// DeferredFrames were not acknowledged, for want of memory or of their stream's record.
+	// DeferredFrames were not acknowledged, because the receiver lacked memory or their stream's record.
 	DeferredFrames uint64
 	// ReturnedDatagrams had left custody, but were in no frame, when the carrier or the session ended.
 	ReturnedDatagrams uint64
@@ -134,7 +134,7 @@ func (e *Endpoint) ReceiveFrame(now time.Duration, frame []byte) {
 	case kind == session.KindResponse && !e.config.isOnBoard():
 		err = e.receiveResponse(now, frame)
 	case kind == session.KindNoSession && !e.config.isOnBoard():
-		if err = nil; now-e.lastHeardAt > hintHoldTime+e.carrier.computeAirtime(4*fleet.MaxFrameBytes) {
+		if err = nil; now-e.lastHeardAt > minSilenceForHint+e.carrier.computeAirtime(4*fleet.MaxFrameBytes) {
 			e.startHandshake()
 		}
 	}

@@ -75,7 +75,7 @@ func (t *transfer) receiveStreamData(received *chunk) bool {
 		s = t.refreshStream(received.number)
 	}
 	if s == nil {
-		return t.holdOrphan(received)
+		return t.bufferOrphan(received)
 	}
 	if !s.view.IsReceiving {
 		return true
@@ -102,7 +102,7 @@ func (t *transfer) receiveStreamData(received *chunk) bool {
 	return true
 }
 
-func (t *transfer) holdOrphan(received *chunk) bool {
+func (t *transfer) bufferOrphan(received *chunk) bool {
 	r := &t.receiver
 	if r.orphanBytes > minReceiveBufferBytes {
 		return false

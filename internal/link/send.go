@@ -23,8 +23,8 @@ const (
 	// openingCostBytes is roughly what a stream's first report takes.
 	openingCostBytes = 48
 	// A further write of at most maxKeystrokeBytes to a stream makes the link interactive for this much airtime.
-	maxKeystrokeBytes   = 128
-	interactiveHoldTime = 5 * time.Second
+	maxKeystrokeBytes  = 128
+	interactiveAirtime = 5 * time.Second
 
 	// A chunk that ends before its frame does also needs a kind and a length.
 	lengthHeaderBytes  = 3
@@ -166,7 +166,7 @@ func (t *transfer) releaseSmallStream(s *stream) {
 		return
 	}
 	if s.requestedLimit > 0 && limit-s.requestedLimit <= maxKeystrokeBytes {
-		t.interactiveUntilBytes = t.sentBytes + t.carrier.countBytes(interactiveHoldTime)
+		t.interactiveUntilBytes = t.sentBytes + t.carrier.countBytes(interactiveAirtime)
 	}
 	t.bypassBytes += t.releaseStream(s, limit)
 }

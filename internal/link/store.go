@@ -11,7 +11,7 @@ import (
 // on the loop, never blocks, and never calls back before a method returns.
 // Writes are committed in call order; their effects appear as change notifications.
 type Store interface {
-	// Subscribe sets the callbacks for a stream whose LinkStream changed, vanished
+	// Subscribe sets the callbacks for a stream whose LinkStream changed, was deleted
 	// or has bytes ready after a nil ReadStream, and for newly queued datagrams.
 	Subscribe(onStream func(number uint64), onDatagrams func())
 	// StartSession must be called for each new session, before anything is

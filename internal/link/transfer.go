@@ -194,7 +194,7 @@ func (t *transfer) appendFrame(now time.Duration, buffer []byte) []byte {
 	plaintext = t.appendDatagrams(plaintext)
 	isCopied := len(plaintext) > lengthBefore && t.reserveCopy(now, len(plaintext)+session.MaxOverheadBytes)
 	plaintext = t.appendReports(now, plaintext, &record)
-	if !isCopied && !t.isHeldForCommands(now) && !t.isWindowFull(now) {
+	if !isCopied && !t.isAwaitingCommands(now) && !t.isWindowFull(now) {
 		plaintext = t.appendStreamData(now, plaintext, &record)
 	}
 	if t.plaintext = plaintext; len(plaintext) == 0 {

@@ -71,28 +71,28 @@ func TestRealLoopRunsNothingAfterItsContextEnds(t *testing.T) {
 }
 
 func TestPostAndRunKeepsCallbacksSerialAndOrdered(t *testing.T) {
-	const posterCount, callbackCount = 4, 2000
+	const producerCount, callbackCount = 4, 2000
 	realLoop := NewReal()
 	go realLoop.Run(t.Context())
-	var posters sync.WaitGroup
-	var counts [posterCount]int
+	var producers sync.WaitGroup
+	var counts [producerCount]int
 	totalCount := 0
-	for poster := range posterCount {
-		posters.Go(func() {
+	for producer := range producerCount {
+		producers.Go(func() {
 			for index := range callbackCount {
 				post := [...]func(func()){realLoop.Post, realLoop.PostAndRun, realLoop.PostAndRun}[index%3]
 				post(func() {
-					if totalCount++; counts[poster] != index {
-						t.Errorf("callback %d ran at index %d", index, counts[poster])
+					if totalCount++; counts[producer] != index {
+						t.Errorf("callback %d ran at index %d", index, counts[producer])
 					}
-					counts[poster]++
+					counts[producer]++
 				})
 			}
 		})
 	}
-	posters.Wait()
-	if actual, _ := Call(t.Context(), realLoop, func() int { return totalCount }); actual != posterCount*callbackCount {
-		t.Errorf("callback count is %d, expected %d", actual, posterCount*callbackCount)
+	producers.Wait()
+	if actual, _ := Call(t.Context(), realLoop, func() int { return totalCount }); actual != producerCount*callbackCount {
+		t.Errorf("callback count is %d, expected %d", actual, producerCount*callbackCount)
 	}
 }
 

@@ -21,12 +21,12 @@ const (
 	// After any write, a checkpoint within this time returns the space that was released.
 	checkpointDelay = 30 * time.Second
 	reclaimInterval = time.Second
-	// Payloads are copied out of a segment once it has been at most sparseShare full for sparseHoldTime.
+	// Payloads are copied out of a segment once it has been at most sparseShare full for minSparseDuration.
 	// lowSpaceSparseShare applies once the free space is under 1/lowSpaceDivisor of the log's size.
 	sparseShare         = 0.5
 	lowSpaceSparseShare = 0.8
 	lowSpaceDivisor     = 4
-	sparseHoldTime      = 25 * time.Second
+	minSparseDuration   = 25 * time.Second
 	copyBatchBytes      = 1 << 20
 	copyBatchCount      = 256
 )
@@ -129,7 +129,7 @@ func (h *Host) listSparsePayloads(usedBytes map[uint32]int64) (keys []payloadKey
 	}
 	for _, g := range h.listGroups() {
 		for index, location := range g.storage.Payloads.iterateLocations() {
-			if since, isSparse := sparseSince[location.Segment]; isSparse && now-since >= sparseHoldTime {
+			if since, isSparse := sparseSince[location.Segment]; isSparse && now-since >= minSparseDuration {
 				keys = append(keys, payloadKey{g, index, location.Segment})
 			}
 		}

@@ -83,8 +83,8 @@ func Run(ctx context.Context, apiClient *client.Client, config Config, logger *s
 	defer state.Close()
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, endpoint := range config.Endpoints {
-		poster := &poster{endpoint, apiClient, state, logger.With("customer", endpoint.Customer)}
-		group.Go(func() error { return poster.followEvents(groupContext) })
+		sender := &eventSender{endpoint, apiClient, state, logger.With("customer", endpoint.Customer)}
+		group.Go(func() error { return sender.followEvents(groupContext) })
 	}
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
@@ -92,32 +92,32 @@ func Run(ctx context.Context, apiClient *client.Client, config Config, logger *s
 	return nil
 }
 
-type poster struct {
+type eventSender struct {
 	Endpoint
 	api    *client.Client
 	state  *os.Root
 	logger *slog.Logger
 }
 
-func (p *poster) followEvents(ctx context.Context) error {
-	cursorName := protocol.HashNames(p.Customer, p.URL)
-	cursor, err := p.state.ReadFile(cursorName)
+func (s *eventSender) followEvents(ctx context.Context) error {
+	cursorName := protocol.HashNames(s.Customer, s.URL)
+	cursor, err := s.state.ReadFile(cursorName)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
 	for err == nil {
 		var page api.EventPage
-		err = p.retryUntilSuccess(ctx, func() (err error) {
-			page, err = p.api.ListEvents(ctx, client.EventFilter{Cursor: string(cursor), IncludesAll: true})
+		err = s.retryUntilSuccess(ctx, func() (err error) {
+			page, err = s.api.ListEvents(ctx, client.EventFilter{Cursor: string(cursor), IncludesAll: true})
 			return err
 		})
 		for _, event := range page.Events {
-			if err == nil && event.Customer == p.Customer {
-				err = p.retryUntilSuccess(ctx, func() error { return p.postEvent(ctx, event) })
+			if err == nil && event.Customer == s.Customer {
+				err = s.retryUntilSuccess(ctx, func() error { return s.postEvent(ctx, event) })
 			}
 		}
 		if cursor = []byte(page.Cursor); err == nil && len(page.Events) > 0 {
-			err = protocol.WriteAtomically(p.state, ".", cursorName, 0, protocol.CopyFrom(bytes.NewReader(cursor)))
+			err = protocol.WriteAtomically(s.state, ".", cursorName, 0, protocol.CopyFrom(bytes.NewReader(cursor)))
 		} else if err == nil {
 			err = sleep.For(ctx, pollInterval)
 		}
@@ -125,29 +125,29 @@ func (p *poster) followEvents(ctx context.Context) error {
 	return err
 }
 
-func (p *poster) retryUntilSuccess(ctx context.Context, attempt func() error) error {
+func (s *eventSender) retryUntilSuccess(ctx context.Context, attempt func() error) error {
 	for delay := pollInterval; ; delay = min(2*delay, maxRetryDelay) {
 		err := attempt()
 		if err == nil || ctx.Err() != nil || client.HasCode(err, api.CodeUnauthenticated) {
 			return err
 		}
-		p.logger.Warn("webhook delivery failed", "error", err, "retry_delay", delay)
+		s.logger.Warn("webhook delivery failed", "error", err, "retry_delay", delay)
 		if err := sleep.For(ctx, delay); err != nil {
 			return err
 		}
 	}
 }
 
-func (p *poster) postEvent(ctx context.Context, event api.Event) error {
+func (s *eventSender) postEvent(ctx context.Context, event api.Event) error {
 	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
 	body, encodeErr := json.Marshal(event)
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.URL, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.URL, bytes.NewReader(body))
 	if err := errors.Join(encodeErr, err); err != nil {
 		return err
 	}
 	id, timestamp := "evt_"+protocol.HashNames(string(body))[:32], strconv.FormatInt(time.Now().Unix(), 10)
-	signature := hmac.New(sha256.New, p.Secret)
+	signature := hmac.New(sha256.New, s.Secret)
 	fmt.Fprintf(signature, "%s.%s.%s", id, timestamp, body)
 	request.Header = http.Header{
 		"Content-Type": {"application/json"}, "Webhook-Id": {id}, "Webhook-Timestamp": {timestamp},

@@ -110,7 +110,7 @@ func (a *agent) sendOutboxFile(ctx context.Context, name string, info fs.FileInf
 	return a.removeIfUnchanged(name, info)
 }
 
-// removeIfUnchanged moves the file aside before it compares it with sent, because a
+// removeIfUnchanged renames the file before it compares it with sent, because a
 // writer may rename a new file over name at any moment.
 func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo) error {
 	directory := path.Join(path.Dir(name), removalDirectory)

@@ -16,7 +16,7 @@ import (
 
 const (
 	// A route that stopped returning acknowledgements is tried again after this, or when no other is left.
-	stalledRouteHoldTime = 30 * time.Second
+	stalledRouteRetryDelay = 30 * time.Second
 	// maxPreloadTime is half of what a station buffers.
 	maxPreloadTime = 500 * time.Millisecond
 )
@@ -145,7 +145,7 @@ func (l *groundLink) computePenalty(now time.Duration, route *backhaul.Route) ti
 		return link.Never
 	}
 	if stalledAt, hasStalled := l.stalledAt[route.Contact]; hasStalled {
-		return max(stalledAt+stalledRouteHoldTime-now, 0)
+		return max(stalledAt+stalledRouteRetryDelay-now, 0)
 	}
 	return 0
 }

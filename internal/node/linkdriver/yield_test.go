@@ -119,12 +119,12 @@ func TestShortStreamOvertakesFile(t *testing.T) {
 func BenchmarkShortPasses(b *testing.B) {
 	for _, test := range yieldCases {
 		b.Run(test.name, func(b *testing.B) {
-			var firsts, seconds []float64
+			var firstPassEfficiencies, secondPassEfficiencies []float64
 			for b.Loop() {
-				efficiencies := test.measurePasses(b, uint64(len(firsts)))
-				firsts, seconds = append(firsts, efficiencies[0]), append(seconds, efficiencies[1])
+				efficiencies := test.measurePasses(b, uint64(len(firstPassEfficiencies)))
+				firstPassEfficiencies, secondPassEfficiencies = append(firstPassEfficiencies, efficiencies[0]), append(secondPassEfficiencies, efficiencies[1])
 			}
-			for name, efficiencies := range map[string][]float64{"first": firsts, "second": seconds} {
+			for name, efficiencies := range map[string][]float64{"first": firstPassEfficiencies, "second": secondPassEfficiencies} {
 				sum := 0.0
 				for _, efficiency := range efficiencies {
 					sum += efficiency

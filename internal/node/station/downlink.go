@@ -11,11 +11,11 @@ import (
 )
 
 // A message costs a gateway as much CPU as about 20 KB of frames. So a batch of at least
-// minHeldBytes, which only a bulk transfer fills, waits for those that follow it.
+// minBufferedBytes, which only a bulk transfer fills, waits for those that follow it.
 const (
-	minHeldBytes     = 8 << 10
-	maxHeldBytes     = 192 << 10
-	downlinkHoldTime = 32 * time.Millisecond
+	minBufferedBytes   = 8 << 10
+	maxBufferedBytes   = 192 << 10
+	downlinkFlushDelay = 32 * time.Millisecond
 )
 
 // downlinkBuffer holds batches that have passed the gate, and leave in one message.
@@ -53,11 +53,11 @@ func (c *Core) forwardDownlink(contact fleet.ContactID, batch radio.Batch) {
 	}
 	if buffer.parts == nil {
 		buffer.parts = [][]byte{backhaul.Downlink{Contact: contact, Deadline: clusterNow.Add(deadline - now)}.EncodeHeader()}
-		buffer.timer.Reset(downlinkHoldTime)
+		buffer.timer.Reset(downlinkFlushDelay)
 	}
 	buffer.parts, buffer.byteCount = append(buffer.parts, batch), buffer.byteCount+len(batch)
-	isClosing := deadline-now < 2*downlinkHoldTime
-	if isClosing || buffer.byteCount < minHeldBytes || buffer.byteCount >= maxHeldBytes || current.lastUplink.isInteractive {
+	isClosing := deadline-now < 2*downlinkFlushDelay
+	if isClosing || buffer.byteCount < minBufferedBytes || buffer.byteCount >= maxBufferedBytes || current.lastUplink.isInteractive {
 		c.flushDownlink(current)
 	}
 }

@@ -32,7 +32,7 @@ func TestBulkDownlinkIsJoinedUnlessInteractive(t *testing.T) {
 			}
 			f.stations["gs-1"].forwardDownlink("gs-1-sat-1", batch)
 		}
-		f.scheduler.RunFor(downlinkHoldTime + backhaulDelay + time.Millisecond)
+		f.scheduler.RunFor(downlinkFlushDelay + backhaulDelay + time.Millisecond)
 		if messageCount != expectedCount || frameCount < batchCount*batchFrameCount {
 			t.Errorf("isInteractive %t: %d frames in %d messages, expected at least %d in %d", isInteractive, frameCount, messageCount, batchCount*batchFrameCount, expectedCount)
 		}
