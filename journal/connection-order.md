@@ -55,3 +55,10 @@ Commits still overlap, but each acceptance takes a round trip to the payload. Th
 | d35b6fa: a queue for each engineer and priority | 0.34 to 0.41 s | 0.23 to 0.25 s |
 
 One queue for a payload was a wrong choice: it ordered far more than is promised, and made commands wait for other engineers' downloads.
+
+## Results
+
+| Commit | `holds` | `holds-gaps` | `holds-rollback` | `spacecraft-faults` |
+|---|---|---|---|---|
+| fd998f0 | 50 of 50 valid | 15 of 15 | 10 of 10 | Not run |
+| d35b6fa, with new seeds | 50 of 50 | 15 of 15 | 10 of 10 | 4 of 5. The fifth had [a reply that never ended](spacecraft-restart.md#related-limits) |

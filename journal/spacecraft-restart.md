@@ -91,6 +91,10 @@ TCP does not reveal the peer's oldest unacknowledged byte, so lost bytes look li
 a healthy connection after a plain restart. The edge now probes every 0.5 s, and bounds the timeout by 3 times the connection's age. A connection older
 than 43 s still waits 130 s, unless the ground had heard of the lost bytes, which fails the stream at the first report.
 
+**A reply that never ended after a rollback** came back in 1 of 5 runs of `spacecraft-faults`. A segment over 16 MiB from the expected offset was rejected
+before it could show the gap, and a payload can write that much in 2 s. The connection then waited for the 15 minutes after which a silent host counts as gone.
+Such a segment now starts the gap's timeout too.
+
 **Datagrams that vanished while their process lived.** A change of leader during the *save* loses nothing, since the call is repeated and has an ID. These did:
 
 | Cause | Change |

@@ -156,6 +156,18 @@ func TestRebuildFromAnOldDiskResetsAPeerThatCannotRetransmit(t *testing.T) {
 	}
 }
 
+func TestRebuildFromAnOldDiskResetsAPeerThatIsFarAhead(t *testing.T) {
+	const gapTimeout = 50 * time.Millisecond
+	s := newScript(t, Config{GapTimeout: gapTimeout})
+	conn, err := s.stack.Rebuild(s.record, Progress{Saved: 50, Credit: 4096})
+	requireNoError(t, err)
+	s.sendData(2*maxSequenceDistance, "")
+	expectEqual(t, "error", getState(conn).Err, nil)
+	time.Sleep(2 * gapTimeout)
+	s.sendData(2*maxSequenceDistance, "")
+	expectEqual(t, "error", getState(conn).Err, ErrReset)
+}
+
 func TestGapTimeoutFollowsTheAgeOfTheConnection(t *testing.T) {
 	for ageMilliseconds, expected := range map[uint32]error{1500: ErrReset, 2000: nil} {
 		s := newScript(t, Config{GapTimeout: time.Hour})

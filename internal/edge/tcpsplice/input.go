@@ -45,14 +45,17 @@ func (c *Conn) handleSegments(run []segment) {
 		inbound := &run[index]
 		offset := toOffset(c.record.PeerISN, inbound.sequence, c.receiver.next)
 		ack := toOffset(c.record.LocalISN, inbound.ack, c.sender.peerAck)
-		if !inbound.hasFlag(flagACK) || !c.isAcceptable(offset, ack) {
-			c.stack.rejectedSegments.Add(1)
-			continue
-		}
-		if c.hasPermanentGap(inbound, offset) {
+		// An old disk can lack any number of bytes, so a segment too far ahead to be accepted also shows a gap.
+		isFarAhead := c.phase == phaseSynchronizing && inbound.hasFlag(flagACK) && !c.isAcceptable(offset, c.sender.peerAck)
+		isAcceptable := inbound.hasFlag(flagACK) && c.isAcceptable(offset, ack)
+		if (isAcceptable || isFarAhead) && c.hasPermanentGap(inbound, isAcceptable && offset <= c.receiver.next) {
 			c.sendReset(ack)
 			c.endConnection(ErrReset, true)
 			return
+		}
+		if !isAcceptable {
+			c.stack.rejectedSegments.Add(1)
+			continue
 		}
 		c.followTimestampEcho(inbound)
 		c.handleACK(inbound, ack, index+1 < len(run) && c.isSuperseded(inbound, &run[index+1]))
@@ -92,10 +95,10 @@ func (c *Conn) isAcceptable(offset, ack int64) bool {
 	return max(distance, -distance) <= maxSequenceDistance && lowestACK <= ack && ack <= highestACK
 }
 
-// hasPermanentGap records a segment's offset, and reports whether the peer's retransmission is overdue.
+// hasPermanentGap records a segment, and reports whether the peer's retransmission is overdue.
 // By RFC 6298, its timeout is at most 3 times the connection's age, which the peer's timestamps show.
-func (c *Conn) hasPermanentGap(inbound *segment, offset int64) bool {
-	c.isContiguous = c.isContiguous || !c.isRecovered || offset <= c.receiver.next
+func (c *Conn) hasPermanentGap(inbound *segment, isContiguous bool) bool {
+	c.isContiguous = c.isContiguous || !c.isRecovered || isContiguous
 	if c.isContiguous || c.stack.config.GapTimeout == 0 {
 		return false
 	}
