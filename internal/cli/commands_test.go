@@ -101,6 +101,15 @@ func TestSendAndStreamCommands(t *testing.T) {
 		commandCase{line: "stream show --wait --json " + id, stdout: `"reply_delivered_bytes": 5`})
 }
 
+func TestSendReportsARepeatedIdempotencyKey(t *testing.T) {
+	startAPICluster(t, apitest.Engineer)
+	const line = "send sat-001:7 --idempotency-key command-1 --json"
+	if output := runCommandCases(t, commandCase{line: line, stdin: "hello"}); strings.Contains(output, "is_repeat") {
+		t.Errorf("the first send printed %s, expected no is_repeat", output)
+	}
+	runCommandCases(t, commandCase{line: line, stdin: "hello", stdout: `"is_repeat": true`})
+}
+
 func TestRepliesAndFailuresInContact(t *testing.T) {
 	cluster := startAPICluster(t, apitest.Engineer)
 	failed := runForStreamID(t, "send sat-001:9", "command")

@@ -80,7 +80,7 @@ func (o *sendOptions) runSend(s *session) (err error) {
 	if outcomeErr := getOutcomeError(stream); err == nil || client.HasCode(err, api.CodeStreamCut) {
 		err = cmp.Or(outcomeErr, err)
 	}
-	result := sendResult{SavedBytes: stream.SavedBytes}
+	result := sendResult{SavedBytes: stream.SavedBytes, IsRepeat: o.isRepeat}
 	result.Error, _ = errors.AsType[*api.Error](err)
 	if stream.ID != "" {
 		result.Stream = &stream
