@@ -33,7 +33,9 @@ func TestWireGuardKeyRotationKeepsConnectionsOpen(t *testing.T) {
 		d.runAsOperator(0, "cluster", "rotate-wireguard-key")
 	}
 	d.runAsOperator(1, "cluster", "rotate-wireguard-key", "--finish")
-	restartGateways(withPreviousKey, "gateway-1", "gateway-2", "gateway-3")
+	restartGateways(withPreviousKey, "gateway-1", "gateway-2")
+	d.runAsOperator(1, "cluster", "rotate-wireguard-key", "--finish")
+	restartGateways(withPreviousKey, "gateway-3")
 
 	d.runCLI(d.getProfilePath("engineer.2"), 0, nil, "profile", "refresh")
 	d.runAsOperator(0, "fleet", "device", "invite", "4", "engineer", "invitation.json")

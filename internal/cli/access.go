@@ -173,3 +173,12 @@ func formatQuota(quota api.Quota) string {
 	return fmt.Sprintf("%d accounts, %d devices, %d tokens%s", quota.AccountCount, quota.DeviceCount, quota.TokenCount,
 		selectText(quota.QueueBytes > 0, ", "+humanize.IBytes(quota.QueueBytes), ""))
 }
+
+// refreshGatewayKey keeps a rotated key out of the profiles that are derived from this session's.
+func (s *session) refreshGatewayKey() error {
+	list, err := s.client.ListGateways(s.ctx)
+	if err == nil {
+		s.profile.GatewayPublicKey = list.PublicKey
+	}
+	return err
+}

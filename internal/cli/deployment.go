@@ -65,13 +65,17 @@ func newClusterRestoreCommand() *cobra.Command {
 		if err := directory.RestoreBackup(arguments[0], gateways); err != nil {
 			return err
 		}
-		fmt.Fprintln(command.OutOrStdout(), "Stop every gateway and move its data directory away. Then install and start:")
-		for _, gateway := range directory.Records.Gateways {
-			fmt.Fprintln(command.OutOrStdout(), directory.GetNodePath(gateway.Name))
-		}
+		printGatewayDirectories(command.OutOrStdout(), "Stop every gateway and move its data directory away. Then install and start:", directory)
 		return nil
 	}
 	return command
+}
+
+func printGatewayDirectories(output io.Writer, heading string, directory *deploy.Directory) {
+	fmt.Fprintln(output, heading)
+	for _, gateway := range directory.Records.Gateways {
+		fmt.Fprintln(output, directory.GetNodePath(gateway.Name))
+	}
 }
 
 func writeBackup(s *session) error {
