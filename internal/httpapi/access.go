@@ -45,8 +45,10 @@ func (r *request) authorizeRequest(required access) error {
 	if !strings.EqualFold(scheme, "Bearer") {
 		return newError(api.CodeUnauthenticated, "expected the header Authorization: Bearer TOKEN")
 	}
+	hash := api.HashToken(strings.TrimSpace(secret))
+	r.waitForToken(hash)
 	now := r.Clock.Now()
-	r.token, r.account = findAccount(r.registry, api.HashToken(strings.TrimSpace(secret)), now)
+	r.token, r.account = findAccount(r.registry, hash, now)
 	switch {
 	case (now == 0 || !r.Control.IsCurrent()) && (required != accessDiagnostic && required != accessRecovery || r.account == nil):
 		return r.newNotCurrentError()
@@ -58,6 +60,16 @@ func (r *request) authorizeRequest(required access) error {
 		return newError(api.CodeForbidden, "account %q has the role %s, expected administrator or operator", r.account.Name, r.account.Role)
 	}
 	return nil
+}
+
+// waitForToken lets this gateway apply a token that another one has just committed.
+// It polls the local view, so that an unauthenticated call commits no barrier.
+func (r *request) waitForToken(hash string) {
+	const timeout, pollInterval = 250 * time.Millisecond, 10 * time.Millisecond
+	for deadline := time.Now().Add(timeout); r.registry.GetToken(hash) == nil && time.Now().Before(deadline) && sleep.For(r.ctx, pollInterval) == nil; {
+		view := r.Control.GetView()
+		r.registry, r.plan = view.Registry, view.Plan
+	}
 }
 
 // watchRevocation ends a long request once its token is no longer valid.

@@ -139,6 +139,7 @@ func (r *request) enrollDevice() (any, error) {
 		change.Add.Tokens = []fleet.Token{{Hash: body.TokenHash, Name: r.token.Name, Engineer: r.account.ID}}
 		return nil
 	}
+	r.waitForToken(api.HashToken(body.Invitation))
 	// The first check is local, so that an unauthenticated call commits no barrier.
 	if err = buildChange(&control.RegistryChange{}); err == nil {
 		var result control.Result
