@@ -1,6 +1,7 @@
 // Package deploy turns the description of a fleet into what its machines and
 // users need: keys, certificates, the bootstrap registry, node configurations
 // and profiles. It starts nothing. A Deployment holds every secret.
+// Neither it nor a Directory is safe for concurrent use.
 package deploy
 
 import (

@@ -4,4 +4,6 @@
 // thread, which then hands the processor to another thread if the call takes over 20 µs, as most
 // sends do. The calls here never block in the kernel, so they skip that. They wait in the
 // runtime's network poller, and obey deadlines and Close. See journal/gateway-cpu.md.
+//
+// A Stream is safe for concurrent use.
 package rawio

@@ -5,6 +5,8 @@
 // Protocols above it repeat what matters.
 //
 // Network.Send never blocks. It and the handlers run on the node's loop.
+//
+// A TLS connection replaces its session before the keys reach their usage limit, and loses no message by that (rekey.go).
 package transport
 
 import "passvpn/internal/fleet"

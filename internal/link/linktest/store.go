@@ -1,6 +1,7 @@
 // Package linktest provides a model of custody for tests of the link. It runs
 // in virtual time, verifies every byte, and fails the test if the link breaks
 // the contract of link.Store.
+// A Store is used on one virtual loop.
 package linktest
 
 import (

@@ -5,6 +5,8 @@
 // bytes equally with an older long one. Two rules keep priority from
 // starving another customer: expedited bytes above an allowance compete as
 // normal, and every waiting customer gets a minimum share.
+//
+// Equal sequences of calls give equal orders. A Scheduler is not safe for concurrent use.
 package schedule
 
 import (

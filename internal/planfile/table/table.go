@@ -4,6 +4,7 @@
 // semicolon, tab or pipe separators, title lines before the header, columns in
 // any order and letter case, unknown columns, padding, empty rows, repeated
 // headers and # comments. Every error names its line and cause.
+// The package keeps no state between files.
 package table
 
 import (
