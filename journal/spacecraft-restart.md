@@ -93,7 +93,7 @@ than 43 s still waits 130 s, unless the ground had heard of the lost bytes, whic
 
 **A reply that never ended after a rollback** came back in 1 of 5 runs of `spacecraft-faults`. A segment over 16 MiB from the expected offset was rejected
 before it could show the gap, and a payload can write that much in 2 s. The connection then waited for the 15 minutes after which a silent host counts as gone.
-Such a segment now starts the gap's timeout too.
+Such a segment now starts the gap's timeout too. In four repeats of that seed, the same reply was 29 to 39 MB ahead, and was reset after 131 s.
 
 **Datagrams that vanished while their process lived.** A change of leader during the *save* loses nothing, since the call is repeated and has an ID. These did:
 
