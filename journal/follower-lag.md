@@ -15,4 +15,36 @@ These simpler rules were rejected on paper:
 - **A limit for each group.** All groups share the follower's disk, so the stall would grow with their number. It still grows with the number of gateways that lead its groups.
 - **Ignoring a follower that is far behind.** Under saturating load, one that is as fast as the others would never catch up after a restart. Its initial lag is excused
   instead, and the excused amount shrinks by a third of what it writes.
-- **Ignoring a follower that has been the slowest for some seconds.** Of two healthy followers one always is. The share of time in which it throttles tells a slightly slower follower from a defective one.
+- **Ignoring a follower that has been the slowest for some seconds.** Of two healthy followers one always is.
+
+## A slow disk
+
+Three gateways had a virtual machine of 4 cores each, and the third one's disk was limited to 45 MiB/s. The load was `ingest` with six passes. The first gateway was killed at 12 s of 26.
+The builds ran alternately, and no run broke a promise.
+
+| When a follower is ignored | Build | Longest stall, s | Uplink yield | Saved before the kill, MB/s |
+|---|---|---|---|---|
+| Always: no throttle | Before `27b0ddc` | 10.7, 13.5, 12.8, 12.5 | 0.76, 0.66, 0.67, 0.74 | 69, 91, 96, 71 |
+| If it throttles for over two thirds of the time | `27b0ddc` | 9.0, 6.0, 1.5 | 0.92, 0.92, 0.975 | 53, 52, 40 |
+| Below 8 MiB/s for this leader | `d694cb2` | 4.8 | 0.92 | 51 |
+| Below 2.7 MiB/s (chosen) | `a4ff579` | 0.79, 0.69, 0.89 | 0.973, 0.973, 0.973 | 33, 38, 35 |
+
+The last two rows also had extra logging and the [pauses of late downloads](downlink-overload.md), which this load does not use. Every long stall of the middle rows followed an exemption:
+
+- **The share of time was a wrong guess.** It was meant to ignore a follower with under a third of the others' speed. But each leader refills its limit at
+  the full rate, and gets only its share of the follower, so the share of time grows with the number of leaders.
+- **8 MiB/s seemed far below 45.** But the follower's disk also serves the other leader, and the shards that it leads itself.
+
+The price is half of the bulk throughput for as long as such a disk is in the cluster. It was accepted, because a fleet's uplinks take only 6 MB/s, and a stall loses pass time for good.
+A downlink that must be stored is slowed too. There is no switch.
+
+## A defective disk
+
+The same without the kill, with a limit of 5 MiB/s. These runs were stopped before the drain, so their promises are unchecked.
+
+| | First 10 s, MB/s | Next 15 s, MB/s |
+|---|---|---|
+| No throttle | 70, 77, 76 | 61, 77, 103 |
+| Chosen | 35, 42, 36 | 78, 81, 100 |
+
+Throughput was back after 7 to 10 s. That cost can recur after each exemption of 30 s, unless the follower is pulling a snapshot by then; no run was that long.
