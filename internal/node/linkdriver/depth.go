@@ -7,8 +7,10 @@ const (
 	maxBacklogTime = 300 * time.Millisecond
 	// interactiveBacklogTime replaces minBacklogTime while the link carries keystrokes.
 	interactiveBacklogTime = 42 * time.Millisecond
-	// The depth grows by this much for each batch, so that the round trip never jumps into a timeout.
+	// The depth grows by this much for each batchTime, so that the round trip never jumps into a timeout.
 	depthGrowthStep = 4 * time.Millisecond
+	// An overloaded node sends fewer batches, and a late one takes up to this many steps.
+	maxGrowthStepCount = 8
 	// A delay is forgotten at 1/depthDecayDivisor of real time: the longest in two minutes.
 	depthDecayDivisor = 500
 )
@@ -28,11 +30,12 @@ func (d *queueDepth) observeDelay(delay time.Duration) {
 
 // advanceDepth returns the depth for the batch that is sent now.
 func (d *queueDepth) advanceDepth(now time.Duration) time.Duration {
+	growth := depthGrowthStep * min(max((now-d.updatedAt)/batchTime, 1), maxGrowthStepCount)
 	d.needed, d.updatedAt = max(d.needed-(now-d.updatedAt)/depthDecayDivisor, 0), now
 	minDepth := minBacklogTime
 	if d.isInteractive {
 		minDepth = interactiveBacklogTime
 	}
-	d.current = max(min(d.current+depthGrowthStep, d.needed), minDepth)
+	d.current = max(min(d.current+growth, d.needed), minDepth)
 	return d.current
 }

@@ -47,3 +47,14 @@ func TestKeystrokesShortenTheQueueWithoutLoweringYield(t *testing.T) {
 	uplink, _ := f.measureGoodput(now, now+4)
 	f.assertRange("uplink goodput", uplink/uplinkBPS, 0.93, 1.02)
 }
+
+func TestDepthGrowsAsFastWithFewerBatches(t *testing.T) {
+	var depth queueDepth
+	for now := time.Hour; now < time.Hour+1500*time.Millisecond; now += 150 * time.Millisecond {
+		depth.observeDelay(150 * time.Millisecond)
+		depth.advanceDepth(now)
+	}
+	if depth.current < maxBacklogTime-time.Millisecond {
+		t.Fatalf("depth is %s after 1.5 s of late batches, expected %s", depth.current, maxBacklogTime)
+	}
+}
