@@ -27,7 +27,8 @@ const (
 	bulkStallTimeout = 200 * time.Millisecond
 )
 
-// bulkWindow is shared by the shards that a node leads.
+// bulkWindow is shared by the shards that a node leads. Received bytes have their own, so that
+// many stored downloads cannot starve the uploads that an uplink waits for.
 type bulkWindow struct {
 	// inFlight lists the proposed payloads that are not stalled, oldest first.
 	inFlight      []*inFlightPayload
@@ -47,6 +48,7 @@ type inFlightPayload struct {
 // bulkQueue holds one stream's waiting proposals, in order.
 type bulkQueue struct {
 	leader    *queueLeader
+	window    *bulkWindow
 	number    uint64
 	proposals []*bulkProposal
 }
@@ -60,21 +62,30 @@ type bulkProposal struct {
 // proposePayload is propose for a stream's bytes. Only the order within that stream's bytes is kept.
 // done gets nil if dropSavedProposals removes the proposal.
 func (q *queueLeader) proposePayload(number uint64, command custody.Command, payload []byte, done func(*custody.Result)) {
-	window, waiting := &q.host.bulk, q.bulkQueues[number]
+	waiting := q.bulkQueues[number]
 	if waiting == nil && len(payload) <= maxSmallPayloadBytes {
 		q.proposeCommand(number, command, payload, done)
 		return
 	}
 	if waiting == nil {
-		waiting = &bulkQueue{leader: q, number: number}
+		window := &q.host.bulk
+		if command.Receive != nil {
+			window = &q.host.receivedBulk
+		}
+		waiting = &bulkQueue{leader: q, window: window, number: number}
 		q.bulkQueues[number], window.turns = waiting, append(window.turns, waiting)
 	}
 	waiting.proposals = append(waiting.proposals, &bulkProposal{command, payload, done})
-	q.host.fillBulkWindow()
+	q.host.fillBulkWindows()
 }
 
-func (h *Host) fillBulkWindow() {
-	for window, index := &h.bulk, 0; index < len(window.turns); {
+func (h *Host) fillBulkWindows() {
+	h.fillBulkWindow(&h.bulk)
+	h.fillBulkWindow(&h.receivedBulk)
+}
+
+func (h *Host) fillBulkWindow(window *bulkWindow) {
+	for index := 0; index < len(window.turns); {
 		next := window.turns[index]
 		shard := next.leader.shard
 		isFull := window.inFlightBytes >= minBulkWindowBytes+int(bulkBytesPerSecond*shard.minCommitTime.Seconds())
@@ -154,7 +165,7 @@ func (b *bulkQueue) proposeNext() bool {
 }
 
 func (b *bulkQueue) submitProposal(proposal *bulkProposal) {
-	q, window, byteCount, done := b.leader, &b.leader.host.bulk, len(proposal.payload), proposal.done
+	q, window, byteCount, done := b.leader, b.window, len(proposal.payload), proposal.done
 	if q.isStopped {
 		return
 	}
@@ -166,7 +177,7 @@ func (b *bulkQueue) submitProposal(proposal *bulkProposal) {
 			window.releaseStalledPayloads(payload)
 			done(result)
 		}
-		q.host.fillBulkWindow()
+		q.host.fillBulkWindows()
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 
 func newBulkHost(scheduler *loop.Scheduler) *Host {
 	host := &Host{config: Config{Loop: scheduler.NewLoop(), Clock: fleet.ClockFunc(func() fleet.Time { return 1 })}}
-	host.bulk.probeTimer = host.config.Loop.NewTimer(host.fillBulkWindow)
+	host.bulk.probeTimer = host.config.Loop.NewTimer(host.fillBulkWindows)
 	return host
 }
 
@@ -119,4 +119,15 @@ func TestLaggingFollowerDelaysOnlyBulk(t *testing.T) {
 	d.getLeader().queue.GetStream(d.handle.info.ID.Number).Spec.Priority = fleet.PriorityExpedited
 	d.receiveChunks(2)
 	d.requireCounts(5, 5, 0)
+}
+
+func TestStoredDownloadsDoNotDelayAnUpload(t *testing.T) {
+	d := startDownload(t, nil)
+	d.host.replicas[1].group.(*postingGroup).delay = time.Second
+	d.receiveChunks(2 * minBulkWindowBytes / testChunkBytes)
+	isCommitted := false
+	d.getLeader().proposePayload(1<<20, custody.Command{Append: &custody.Append{}}, make([]byte, maxAppendBytes), func(*custody.Result) { isCommitted = true })
+	if d.scheduler.RunFor(time.Second + time.Millisecond); !isCommitted {
+		t.Fatal("the append waited for the window of the received bytes")
+	}
 }

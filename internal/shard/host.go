@@ -94,6 +94,8 @@ type Host struct {
 	bufferedBytes  int
 	commitDelay    time.Duration
 	bulk           bulkWindow
+	receivedBulk   bulkWindow
+	bulkRetryTimer loop.Timer
 	index          indexState
 	streamLimit    streamLimitState
 	pendingNotices map[fleet.DeviceID][]Notice
@@ -118,7 +120,9 @@ func NewHost(config Config) *Host {
 	host.localEvents = localEvents{committing: map[uint64]custody.Event{}, timer: config.Loop.NewTimer(host.commitLocalEvents)}
 	host.loadLocalEvents()
 	host.deferred.timer = config.Loop.NewTimer(host.submitDeferred)
-	host.bulk.retryTimer, host.bulk.probeTimer = config.Loop.NewTimer(host.fillBulkWindow), config.Loop.NewTimer(host.fillBulkWindow)
+	for _, window := range []*bulkWindow{&host.bulk, &host.receivedBulk} {
+		window.retryTimer, window.probeTimer = config.Loop.NewTimer(host.fillBulkWindows), config.Loop.NewTimer(host.fillBulkWindows)
+	}
 	host.index = indexState{scheduled: map[mergeKey]struct{}{}, timer: config.Loop.NewTimer(host.startDueMerges)}
 	host.initializeStreamLimit()
 	host.registerHandlers()

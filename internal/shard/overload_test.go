@@ -17,7 +17,7 @@ func TestCommitBacklogPausesOnlyLongStreams(t *testing.T) {
 		GetRegistry: func() *fleet.Registry { return registry }, GetFreeBytes: func() uint64 { return 1 << 40 },
 	}}
 	host.deferred.timer = host.config.Loop.NewTimer(host.submitDeferred)
-	host.bulk.probeTimer = host.config.Loop.NewTimer(host.fillBulkWindow)
+	host.receivedBulk.probeTimer = host.config.Loop.NewTimer(host.fillBulkWindows)
 	shard := &replica{group: group, host: host, machine: custody.NewMachine(1, false)}
 	q := &queueLeader{host: host, shard: shard, spacecraft: registry.GetSpacecraft(1), queue: shard.machine.GetQueue(1), bulkQueues: map[uint64]*bulkQueue{}}
 	host.replicas, shard.queues = map[fleet.GroupID]*replica{1: shard}, map[fleet.SpacecraftID]*queueLeader{1: q}
@@ -45,7 +45,7 @@ func TestCommitBacklogPausesOnlyLongStreams(t *testing.T) {
 	q.SaveData(long, overloadBytes, []byte{0})
 	checkPaused(true)
 	stream := q.queue.GetStream(long)
-	for ; q.CountPendingBytes() > selectivePauseBytes; group.proposals = group.proposals[1:] {
+	for ; q.CountPendingBytes() > overloadBytes/2; group.proposals = group.proposals[1:] {
 		stream.In.Saved += 1 << 20
 		q.trimBuffer(long, stream)
 		group.proposals[0](&custody.Result{}, nil)

@@ -162,7 +162,7 @@ func TestFullBufferStoresItsOldestChunks(t *testing.T) {
 
 func TestChunksThatWaitForASlowLogAreReadAndThenNotStored(t *testing.T) {
 	d := startDownload(t, []byte{1})
-	d.host.bulk.inFlightBytes = 1 << 30
+	d.host.receivedBulk.inFlightBytes = 1 << 30
 	d.receiveChunks(3)
 	d.scheduler.RunFor(2 * bufferTimeout)
 	d.requireChunk(0)
@@ -170,8 +170,8 @@ func TestChunksThatWaitForASlowLogAreReadAndThenNotStored(t *testing.T) {
 	if pendingBytes := d.getLeader().CountPendingBytes(); pendingBytes != testChunkBytes {
 		t.Fatalf("%d bytes wait for the log, expected %d", pendingBytes, testChunkBytes)
 	}
-	d.host.bulk.inFlightBytes = 0
-	d.host.fillBulkWindow()
+	d.host.receivedBulk.inFlightBytes = 0
+	d.host.fillBulkWindows()
 	d.scheduler.RunFor(2 * deferralInterval)
 	d.requireCounts(3, 1, 0)
 }
