@@ -101,6 +101,7 @@ type Host struct {
 	pendingNotices map[fleet.DeviceID][]Notice
 
 	// Client side.
+	readWindows          map[string]*readWindow
 	pendingDatagramCount int
 	lastCounter          uint64
 	datagramSenders      map[fleet.SpacecraftID]*datagramSender
@@ -114,6 +115,7 @@ func NewHost(config Config) *Host {
 	host := &Host{
 		config: config, router: config.Router, incarnation: config.Random.Uint64(),
 		replicas:        map[fleet.GroupID]*replica{},
+		readWindows:     map[string]*readWindow{},
 		pendingNotices:  map[fleet.DeviceID][]Notice{},
 		datagramSenders: map[fleet.SpacecraftID]*datagramSender{},
 	}

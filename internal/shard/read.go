@@ -179,7 +179,9 @@ func (r *reader) tryLocalRead(local *replica) bool {
 
 func (r *reader) askLeader(isProbe bool) {
 	r.request.IsProbe = isProbe
-	r.cancelStep = methodRead.Call(r.host.router, r.shard, r.request, rpc.Options{}, func(reason failure, data []byte, err error) {
+	cancelCall, leaveWindow := func() {}, func() {}
+	handleReply := func(reason failure, data []byte, err error) {
+		leaveWindow()
 		if err = cmp.Or(err, failureErrors[reason]); err != nil {
 			r.done(nil, err)
 		} else if isProbe && len(data) == 0 {
@@ -187,7 +189,12 @@ func (r *reader) askLeader(isProbe bool) {
 		} else {
 			r.done(data, nil)
 		}
-	})
+	}
+	leaveWindow = r.enterWindow(func() { cancelCall = methodRead.Call(r.host.router, r.shard, r.request, rpc.Options{}, handleReply) })
+	r.cancelStep = func() {
+		cancelCall()
+		leaveWindow()
+	}
 }
 
 func (r *reader) waitForFollower(local *replica) {
