@@ -276,3 +276,19 @@ func TestUplinkStaysFullOnACongestedGateway(t *testing.T) {
 		t.Errorf("the yield is %.3f, expected at least 0.95", yield)
 	}
 }
+
+func TestFullBufferDropsOnlyPausedStreams(t *testing.T) {
+	p := newConnectedPair(t)
+	ground := p.ground.store
+	p.space.store.OpenStream(3, 1, fleet.PriorityNormal, 600e3)
+	p.scheduler.RunFor(500 * time.Millisecond)
+	ground.HasFullBuffer = true
+	receiver := p.ground.transfer
+	buildChunk := func() *chunk { return &chunk{number: 3, offset: receiver.streams[3].contiguousEnd} }
+	if !receiver.receiveStreamData(buildChunk()) {
+		t.Fatal("a chunk of a stream that is not paused was dropped")
+	}
+	if receiver.streams[3].view.Report.IsPaused = true; receiver.receiveStreamData(buildChunk()) {
+		t.Fatal("a chunk of a paused stream was accepted")
+	}
+}

@@ -80,8 +80,8 @@ func (t *transfer) receiveStreamData(received *chunk) bool {
 	if !s.view.IsReceiving {
 		return true
 	}
-	if s.view.Report.IsPaused && !t.carrier.isTwoWay() {
-		return false // the sender cannot hear the pause
+	if s.view.Report.IsPaused && (!t.carrier.isTwoWay() || t.store.IsBufferFull()) {
+		return false // the sender cannot hear the pause, or hears it too late
 	}
 	limitBytes := minReceiveBufferBytes
 	if t.carrier.isTwoWay() || received.offset <= s.contiguousEnd {

@@ -43,6 +43,8 @@ type Store interface {
 	SaveData(number, offset uint64, data []byte)
 	// CountPendingBytes returns the bytes given to SaveData that wait for the log.
 	CountPendingBytes() int
+	// IsBufferFull reports whether the node has no memory for the bytes that paused streams still have in flight.
+	IsBufferFull() bool
 	// GetCongestionDelay returns how much longer than usual a commit takes while the node is congested, and otherwise 0.
 	GetCongestionDelay() time.Duration
 

@@ -36,6 +36,7 @@ type storeState struct {
 	requestedLimits map[uint64]uint64
 	pendingBytes    int
 	isOverloaded    bool
+	isBufferFull    bool
 	pressure        map[fleet.CustomerID]admission.Pressure
 	pressureTimer   loop.Timer
 	takenDatagrams  map[custody.Class]*takenDatagrams
@@ -183,6 +184,8 @@ func (q *queueLeader) authorizeFromSpace(deviceAddress, payloadAddress netip.Add
 }
 
 func (q *queueLeader) CountPendingBytes() int { return q.store.pendingBytes }
+
+func (q *queueLeader) IsBufferFull() bool { return q.store.isBufferFull }
 
 func (q *queueLeader) GetCongestionDelay() time.Duration {
 	if !q.host.isCongested() {

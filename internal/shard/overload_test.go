@@ -110,3 +110,18 @@ func TestLateStreamIsPausedUntilHalfOfItsBacklogIsSaved(t *testing.T) {
 	d.requirePaused(false)
 	d.requireCounts(4, 0, 0)
 }
+
+func TestFullBufferEndsWithTheBacklog(t *testing.T) {
+	d := startCongestedDownload(t)
+	d.receiveChunks(1)
+	d.host.bufferedBytes += maxUnsavedBytes // of other spacecraft
+	if d.scheduler.RunFor(pressurePollInterval); !d.getLeader().IsBufferFull() {
+		t.Fatal("IsBufferFull is false above maxUnsavedBytes")
+	}
+	d.requirePaused(true)
+	d.acknowledgeChunks(1)
+	if d.scheduler.RunFor(pressurePollInterval); d.getLeader().IsBufferFull() {
+		t.Fatal("IsBufferFull is true without unsaved bytes")
+	}
+	d.requirePaused(false)
+}

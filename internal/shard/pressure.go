@@ -16,11 +16,13 @@ const (
 	receiveHeadroomBytes = 32 << 20
 	// A node that holds this many unsaved received bytes pauses the streams with over minPausedBacklogBytes
 	// to come. The backlog then stays with the sender, and is neither buffered nor retransmitted.
-	overloadBytes         = 96 << 20
+	overloadBytes         = 80 << 20
 	minPausedBacklogBytes = 256 << 10
 	// From this many bytes on, it pauses only those with a chunk older than lateChunkAge.
 	selectivePauseBytes = 48 << 20
 	lateChunkAge        = 750 * time.Millisecond
+	// On a saturated network a pause takes seconds to act, so beyond this many bytes the frames of paused streams are dropped.
+	maxUnsavedBytes = 104 << 20
 	// A gateway is congested while its commits take this much longer than their shard's shortest one, on average.
 	congestedCommitDelay   = 40 * time.Millisecond
 	commitDelaySampleCount = 64
@@ -70,6 +72,7 @@ func (q *queueLeader) updatePressure() {
 		unsavedBytes = q.host.bufferedBytes + q.host.countPendingBytes()
 		armTimer(q.store.pressureTimer, pressurePollInterval)
 	}
+	q.store.isBufferFull = unsavedBytes > maxUnsavedBytes
 	if q.store.isOverloaded = unsavedBytes > overloadBytes; unsavedBytes > selectivePauseBytes {
 		q.pauseLateStreams()
 	}

@@ -63,7 +63,9 @@ type Store struct {
 	CommitDelay, LoadDelay time.Duration
 	// CongestionDelay is the result of GetCongestionDelay.
 	CongestionDelay time.Duration
-	Streams         map[uint64]*Stream
+	// HasFullBuffer is the result of IsBufferFull.
+	HasFullBuffer bool
+	Streams       map[uint64]*Stream
 	// Peer is the argument of the last StartSession.
 	Peer custody.PeerBoot
 	// ReceivedBytes counts the committed bytes of all streams.
@@ -291,3 +293,6 @@ func (s *Store) DeliverDatagram(packet []byte) {
 
 // GetCongestionDelay implements link.Store.
 func (s *Store) GetCongestionDelay() time.Duration { return s.CongestionDelay }
+
+// IsBufferFull implements link.Store.
+func (s *Store) IsBufferFull() bool { return s.HasFullBuffer }
