@@ -9,8 +9,14 @@ import (
 	"passvpn/internal/plan"
 )
 
-// clockTolerance is how far a station's cluster time may lead the gateway's.
-const clockTolerance = 250 * time.Millisecond
+const (
+	// clockTolerance is how far a station's cluster time may lead the gateway's.
+	clockTolerance = 250 * time.Millisecond
+	// A link sizes its batches and buffers by the announced rates. So they count only up to
+	// maxRateFactor times the contact's highest planned rate, or minRateLimitBPS if that is more.
+	maxRateFactor   = 10
+	minRateLimitBPS = 20_000_000
+)
 
 // View gives the current plan and registry. Neither is nil.
 type View interface {
@@ -116,10 +122,14 @@ func (t *Table) buildRoute(now fleet.Time, station string, announcement Announce
 	if announcement.State == StateWithdrawn || announcement.End <= now {
 		return withdrawn, true
 	}
+	maxUplinkBPS, maxDownlinkBPS := uint64(minRateLimitBPS), uint64(minRateLimitBPS)
+	for _, rate := range contact.Rates {
+		maxUplinkBPS, maxDownlinkBPS = max(maxUplinkBPS, maxRateFactor*rate.UplinkBPS), max(maxDownlinkBPS, maxRateFactor*rate.DownlinkBPS)
+	}
 	return Route{
 		Spacecraft: spacecraft.ID, Prefix: spacecraft.Prefix, Station: station, Contact: contact.ID,
 		State: announcement.State, Start: contact.Start, End: min(contact.End, announcement.End),
-		UplinkBPS: min(announcement.UplinkBPS, plan.MaxRateBPS), DownlinkBPS: min(announcement.DownlinkBPS, plan.MaxRateBPS),
+		UplinkBPS: min(announcement.UplinkBPS, maxUplinkBPS), DownlinkBPS: min(announcement.DownlinkBPS, maxDownlinkBPS),
 		rankedBPS: min(announcement.UplinkBPS, contact.GetRate(now).UplinkBPS),
 	}, true
 }

@@ -83,6 +83,7 @@ func FuzzCalls(f *testing.F) {
 		sendFuzzCall(methodOpen), sendFuzzCall(methodAppend), sendFuzzCall(methodWatch), sendFuzzCall(methodGetStream), sendFuzzCall(methodRead),
 		sendFuzzCall(methodSendDatagrams), sendFuzzCall(methodClaimDevice), sendFuzzCall(methodGetDevice), sendFuzzCall(methodListDevices),
 		sendFuzzCall(methodListConnections), sendFuzzCall(methodListStreams), sendFuzzCall(methodListEvents), sendFuzzCall(methodListQueues),
+		sendFuzzCall(methodListPasses), sendFuzzCall(methodListUsage), sendFuzzCall(methodListLatestEvents), sendFuzzCall(methodListBacklog),
 		func(router *rpc.Router, input *fuzzinput.Reader) {
 			command := fuzzinput.ReadOneField[custody.Command](input)
 			command.Stream = fleet.StreamID{Spacecraft: 1, Number: uint64(input.ReadIndex(6))}

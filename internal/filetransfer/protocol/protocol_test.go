@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 func TestWrongContentLeavesFileUnchanged(t *testing.T) {
@@ -34,6 +37,31 @@ func FuzzRequest(f *testing.F) {
 		request, _ := ReadMessage[Request](bytes.NewReader(data))
 		if name, err := CleanPath(request.Path); err == nil && (!filepath.IsLocal(name) || name == "." || strings.HasPrefix(name+"/", StateDirectory+"/")) {
 			t.Fatalf("path %q was accepted as %q", request.Path, name)
+		}
+	})
+}
+
+// FuzzCompressedContent requires that no more than the announced size is written, and that only the announced content is accepted.
+func FuzzCompressedContent(f *testing.F) {
+	const expected = "imagery imagery imagery"
+	var compressed bytes.Buffer
+	var file File
+	if err := Compress(&compressed, zstd.SpeedDefault, func(encoder *zstd.Encoder) (err error) {
+		file.Digest, file.Bytes, err = CopyWithDigest(encoder, strings.NewReader(expected))
+		return err
+	}); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(append(EncodeMessage(Receipt{}), compressed.Bytes()...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var actual strings.Builder
+		reply := bytes.NewReader(data)
+		_, err := ReadMessage[Receipt](reply)
+		if err == nil {
+			err = Decompress(reply, func(content io.Reader) error { return file.VerifyContent(CopyFrom(content))(&actual) })
+		}
+		if actual.Len() > len(expected) || err == nil && actual.String() != expected {
+			t.Fatalf("%q was written with error %v, expected %q or an error", actual.String(), err, expected)
 		}
 	})
 }

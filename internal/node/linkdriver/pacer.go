@@ -28,6 +28,8 @@ const (
 	lateFrameFactor = 3
 	// A smaller frame would be mostly headers.
 	minDataFrameBytes = 100
+	// maxPreallocatedBytes is a batch at 1.8 Gbit/s. A rate alone, which may be false, allocates no more.
+	maxPreallocatedBytes = 4 << 20
 )
 
 // transmitter is the transmit queue of the current path.
@@ -138,7 +140,7 @@ func (p *pacer) fillQueue(now time.Duration, rateBPS uint64) bool {
 			break
 		}
 		if backlog += frameBytes; lengthBefore == 0 && frameBytes == fleet.MaxFrameBytes && backlog < targetBytes {
-			batch = slices.Grow(batch, ((targetBytes-backlog)/frameBytes+1)*len(batch))
+			batch = slices.Grow(batch, min(((targetBytes-backlog)/frameBytes+1)*len(batch), maxPreallocatedBytes))
 		}
 	}
 	if len(batch) > 0 {
