@@ -11,8 +11,10 @@ const (
 	// A shard's pass load is its mean planned rate in this window, in passes at the default rates.
 	// The window starts when a change of the preferred leader takes effect.
 	passWindowStart, passWindowEnd = 10 * time.Second, 90 * time.Second
-	// A pass costs each replica 1, and its leader this much more.
-	leaderPassCost = 2.0
+	// A pass costs each replica 1, and its leader this much more, because followers see little of the downlink.
+	leaderPassCost = 9.0
+	// A congested gateway counts as having this share of the mean load in addition, if it is one of at most maxCongestedShare.
+	congestionLoadShare, maxCongestedShare = 0.75, 0.25
 	// A change of leader interrupts the shard's passes, so it needs a gateway this far above the mean.
 	passLoadFactor = 1.1
 	// It also needs this much excess, which is what leading two passes costs.
@@ -43,6 +45,11 @@ func (p *planner) computeGatewayLoads(passLoads map[fleet.GroupID]float64) (load
 				load := cost * passLoads[placement.Group]
 				loads[name], mean, cost = loads[name]+load, mean+load/float64(len(p.targets)), 1
 			}
+		}
+	}
+	if float64(len(p.Congested)) <= maxCongestedShare*float64(len(p.targets)) {
+		for _, name := range p.Congested {
+			loads[name] += congestionLoadShare * mean
 		}
 	}
 	return loads, mean

@@ -26,6 +26,8 @@ type GroupMembers struct {
 	Voters, Learners []string
 	// Lagging lists the members that are unreachable or catching up.
 	Lagging []string
+	// CongestedLeader names the leader if its commits wait for its disk, network or processors.
+	CongestedLeader string
 }
 
 // IsAtPlacement reports whether exactly the given gateways are members, all of them voters.
@@ -41,6 +43,8 @@ type ClusterState struct {
 	Members map[fleet.GroupID]GroupMembers
 	// Dead gateways have been unreachable for so long that their replicas are rebuilt elsewhere.
 	Live, Dead []string
+	// Congested gateways have recently been unable to carry their planned load.
+	Congested []string
 	// MayBalancePasses allows changes of leaders for the passes of the next minutes.
 	MayBalancePasses bool
 }
@@ -305,6 +309,9 @@ func (p *planner) findLeaderMove(placement fleet.Placement) ([]string, float64) 
 		return nil, 0
 	}
 	for _, successor := range p.listSuccessors(placement.Replicas) {
+		if slices.Contains(p.Congested, successor) {
+			continue
+		}
 		if gain := p.leaderLoad[placement.Replicas[0]] - p.leaderLoad[successor]; p.isImbalanced(placement.Group, gain) && gain > leaderLoadTolerance*p.leaderLoad[successor] {
 			return moveToFront(placement.Replicas, successor), gain
 		}

@@ -146,7 +146,7 @@ func (b *bulkQueue) isThrottled() bool {
 
 // isAwaitingClient reports whether the next proposal stores received bytes that a congested node expects a client to acknowledge.
 func (b *bulkQueue) isAwaitingClient() bool {
-	if len(b.proposals) == 0 || b.proposals[0].command.Receive == nil || !b.leader.host.isCongested() {
+	if len(b.proposals) == 0 || b.proposals[0].command.Receive == nil || !b.leader.host.IsCongested() {
 		return false
 	}
 	return b.leader.isAwaitingClient(b.number, b.proposals[0].command.Receive.Offset)

@@ -188,7 +188,7 @@ func (q *queueLeader) CountPendingBytes() int { return q.store.pendingBytes }
 func (q *queueLeader) IsBufferFull() bool { return q.store.isBufferFull }
 
 func (q *queueLeader) GetCongestionDelay() time.Duration {
-	if !q.host.isCongested() {
+	if !q.host.IsCongested() {
 		return 0
 	}
 	return q.host.commitDelay

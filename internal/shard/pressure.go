@@ -32,7 +32,8 @@ func (h *Host) addCommitDelay(delay time.Duration) {
 	h.commitDelay += (delay - h.commitDelay) / commitDelaySampleCount
 }
 
-func (h *Host) isCongested() bool { return h.commitDelay > congestedCommitDelay && !h.isOnBoard() }
+// IsCongested reports whether the commits of the shards that this gateway leads are delayed. Call it on the loop.
+func (h *Host) IsCongested() bool { return h.commitDelay > congestedCommitDelay && !h.isOnBoard() }
 
 // pauseLateStreams pauses each late stream until half of its unsaved bytes are saved. The other half keeps its client busy while the sender resumes.
 func (q *queueLeader) pauseLateStreams() {

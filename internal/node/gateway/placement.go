@@ -29,7 +29,11 @@ const (
 func (c *Core) handleMembers(call *rpc.Incoming[struct{}, control.GroupMembers]) {
 	for _, status := range c.Replication.GetStatus() {
 		if status.Group == call.Group {
-			call.Reply(control.GroupMembers{Voters: status.Voters, Learners: status.Learners, Lagging: status.Lagging}, nil)
+			members := control.GroupMembers{Voters: status.Voters, Learners: status.Learners, Lagging: status.Lagging}
+			if c.Shards.IsCongested() {
+				members.CongestedLeader = c.config.Name
+			}
+			call.Reply(members, nil)
 		}
 	}
 }
@@ -58,6 +62,7 @@ type placementDriver struct {
 	deadTimeout                     time.Duration
 	silentSince                     map[string]time.Time
 	deferredSince, passesBalancedAt time.Time
+	congestion                      control.CongestionTracker
 }
 
 func (c *Core) runPlacement(ctx context.Context, deadTimeout time.Duration) {
@@ -100,6 +105,7 @@ func (d *placementDriver) runStep(ctx context.Context) {
 	}
 	state.Members, state.MayBalancePasses = d.ListMembers(ctx), time.Since(d.passesBalancedAt) >= passBalanceInterval
 	state.Live = d.Router.ListLiveGateways() // ListMembers waits for failed gateways.
+	state.Congested = d.congestion.AddSample(state.Now, state.Members)
 	moves := control.PlanMoves(state)
 	switch {
 	case moves.IsForPasses:
@@ -120,6 +126,6 @@ func (d *placementDriver) runStep(ctx context.Context) {
 		return
 	}
 	for _, placement := range slices.Concat(moves.Placements, moves.NewShards) {
-		d.config.Logger.Info("changed placement", "group", placement.Group, "replicas", placement.Replicas, "dead_gateways", state.Dead)
+		d.config.Logger.Info("changed placement", "group", placement.Group, "replicas", placement.Replicas, "dead_gateways", state.Dead, "congested_gateways", state.Congested)
 	}
 }
