@@ -66,6 +66,24 @@ the gain is not worth a new link session, so it is off there. One pass of a real
 Two things caused useless moves. With only minutes of plan left, the last few passes were all of the daily load, and leaders moved 20 times in two minutes;
 daily load is now weighted by the share of the day that is planned. And each move for a pass drew a daily move in return; daily leader loads may now differ by 30 %.
 
+### Followers are cheap, and machines differ
+
+In a run of 26 gateways, each led 6 to 11 passes, but followed 2 to 33, because neighbouring shards have neighbouring gateways. Following made no visible
+difference: 7 led and 2 followed took 1.8 cores, 11 and 30 took 1.5. Since pass-through a follower gets 4 % of a pass's bytes, but the planner still counted a third, and
+so took the gateways with few followers for idle. A leader now counts 10. With 251 shards the benchmark then gives 1.09 for 12 gateways and 1.33 for 45
+(1.31 and 1.86 without balance), and 0.07 and 0.15 leader changes during a pass.
+
+In the same run one machine lost 2 to 3 cores to its host. The worst downlink yield was 0.72, and the plan cannot show that. Leaders now report
+congestion with their members, and a gateway that stays congested counts as having 0.75 of the mean load more. Two clusters of six gateways at the same time,
+with 40 saturated passes for 150 s, and one gateway limited to 650 Mbit/s; one run each:
+
+| | Downlink yield: mean, worst | Gbit/s from second 100 to 130 |
+|---|---|---|
+| Before | 0.971, 0.90 | 1.81 |
+| Both changes; three leaders left at second 82 | 0.977, 0.955 | 1.95 |
+
+A daily move then put an idle shard's leader back on that gateway, so those moves now skip it. Its clients stay, and they are half of its traffic.
+
 ## More shards
 
 **Problem.** A cluster created with 24 shards could never use more than 24 leaders.
