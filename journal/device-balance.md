@@ -16,5 +16,8 @@ a round, which gives 125 moves for a net 105.
 **A client that hears the receiver but cannot reach it.** wireguard-go changes its endpoint at the initiation, before any answer. So the owner sends keepalives after an offer that
 did not lead to a claim.
 
+**Measured.** In a test, 51 clients on one gateway end within four of each other on three. Three standard runs on separate machines had no reset and no violation,
+and mean uplink yields of 0.981 to 0.982. In one of them the gateways made at least 1,638 offers.
+
 **Limits.** A device that never falls silent for 2 s stays. Its owner's packets would make it roam back during the claim, and its transfer would halt.
 `connect` behind NAT stays too.

@@ -49,7 +49,14 @@ A download needs the election (0.75 s), a link handshake, a committed read limit
 had not committed, up to 0.35 s of them. That last part came with pass-through, which raised the halt after a kill in one site from about 0.47 to 0.7 s.
 
 The standard workload across the same sites still misses the target: 2.21, 1.87 and 2.19 s. Each time the worst was a short upload that began
-within a second of the fault. That fits the client's retransmission timeout, which a slow handshake inflates, but it was not traced.
+within a second of the fault. A history showed why: a handshake of 0.8 s, a lost flight, an ACK for the one repeated segment, and then 2.1 s.
+Netstack's first retransmission timeout is three times its handshake, up to 2 s. The host now limits that sample to 250 ms. A lower maximum was not built, because it would cause
+false timeouts whenever commits are slow. Longest halt of ACKs in three dense runs, both clients side by side: 1.37, 1.27 and 2.09 s before; 1.19, 1.26 and 1.11 s after.
+One standard run then had 1.55 s for ACKs, not traced, and 1.66 s for a download. Both still miss the target.
+
+The same upload then got neither an ACK nor a zero window for 364 s, which the checker reported under P3. Its queue had filled, and its next ACK covered only 392 bytes. So the rebuilt
+connection's window had probably shrunk below the next segment. Netstack never retransmits into such a window, as a test confirmed. The host now presents it as one segment,
+so the gateway takes what fits and closes it. Only dialled connections have this correction.
 
 ## Trade-off: elections after 400 or 500 ms
 
