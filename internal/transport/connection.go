@@ -70,16 +70,16 @@ func newConnection(network *TLS, isDialed bool) *connection {
 
 func (c *connection) readMessages() error {
 	var header [headerBytes]byte
-	deliverInbox := c.deliverInbox
+	deliverInbox, limitBytes := c.deliverInbox, uint32(getMessageLimitBytes(c.peer.Role))
 	for {
 		if _, err := io.ReadFull(c.readSession.stream, header[:]); err != nil {
 			return err
 		}
 		length := binary.BigEndian.Uint32(header[1:])
 		hasSuccessor := length&flagHasSuccessor != 0
-		if length &^= flagHasSuccessor; length > MaxMessageBytes {
+		if length &^= flagHasSuccessor; length > limitBytes {
 			c.network.rejectedConnectionCount.Add(1)
-			return fmt.Errorf("message length is %d, expected at most %d", length, MaxMessageBytes)
+			return fmt.Errorf("message length is %d, expected at most %d", length, limitBytes)
 		}
 		content := make([]byte, length)
 		if _, err := io.ReadFull(c.readSession.stream, content); err != nil {

@@ -197,7 +197,7 @@ func (n *TLS) Send(to string, protocol Protocol, class Class, parts ...[]byte) b
 	// Messages wait only for a connection that is about to exist, so none is stale.
 	peer := n.peers[to]
 	isReachable := peer != nil && (peer.channels[class].isFirstDial || peer.countConnections() > 0)
-	if !isReachable || message.byteCount > MaxMessageBytes || !peer.channels[class].enqueueMessage(message) {
+	if !isReachable || message.byteCount > getMessageLimitBytes(n.config.Identity.Role) || !peer.channels[class].enqueueMessage(message) {
 		n.droppedMessageCount.Add(1)
 		return false
 	}

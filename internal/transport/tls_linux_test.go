@@ -243,6 +243,22 @@ func TestMalformedStreamIsCounted(t *testing.T) {
 	}
 }
 
+func TestStationCannotSendALargeMessage(t *testing.T) {
+	listener := startNode(t, testAuthority, "a")
+	pair, _ := testAuthority.IssueCertificate("gs-1", fleet.RoleStation)
+	station, _ := pki.ParseIdentity(testAuthority.Certificate, pair)
+	stream, err := tls.Dial("tcp", listener.GetListenAddress(), station.BuildNodeTLSConfig(func(pki.Credential) error { return nil }))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stream.Close()
+	_ = binary.Write(stream, binary.BigEndian, hello{Version: wireVersion})
+	_, _ = stream.Write(append(binary.BigEndian.AppendUint32([]byte{byte(ProtocolRPC)}, maxStationMessageBytes), make([]byte, maxStationMessageBytes)...))
+	receiveValue(t, listener.messages)
+	_, _ = stream.Write(binary.BigEndian.AppendUint32([]byte{byte(ProtocolRPC)}, maxStationMessageBytes+1))
+	waitUntil(t, func() bool { return listener.GetCounters().RejectedConnectionCount == 1 })
+}
+
 func FuzzListenerClosesAnyEndedStream(f *testing.F) {
 	for _, data := range malformedStreams {
 		f.Add(data)

@@ -14,6 +14,16 @@ import "passvpn/internal/fleet"
 // MaxMessageBytes is the size limit of one message.
 const MaxMessageBytes = 64 << 20
 
+// maxStationMessageBytes is lower, because stations are not trusted, and a decoded message can be 90 times its size.
+const maxStationMessageBytes = 1 << 20
+
+func getMessageLimitBytes(sender fleet.Role) int {
+	if sender == fleet.RoleStation {
+		return maxStationMessageBytes
+	}
+	return MaxMessageBytes
+}
+
 // Protocol selects the handler that receives a message.
 type Protocol uint8
 
