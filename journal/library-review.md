@@ -81,9 +81,38 @@ The random fault tests had found neither race. Both need several rare events wit
 
 ### Open
 
-- A key is still forgotten after 8,192 to 16,384 later API streams of a shard's only customer, and sooner on a shard with several busy ones.
-- The listeners of `connect` admit every local user, as those of `ssh -D` do.
+- A key is still forgotten after 8,192 to 16,384 later pushes and keyed streams of a shard's only customer, and sooner on a shard with several busy ones.
 - `crypto/tls` never starts a key update, so one connection of the HTTPS API can pass RFC 8446's limit of about 390 GB for one AES-GCM key.
   Links and node connections [now change their keys](rekeying.md).
 
 The keys that gateways share [can now be rotated](link-key-rotation.md).
+
+## Third review: fuzzing, key changes and defaults
+
+Most mutations of CBOR are malformed, so the new fuzz targets for custody commands, a spacecraft's reports, calls to a leader and a station's values
+build decoded values instead (`wire/fuzzinput`). Those four run a shard or a link, and reached only 9,000 to 35,000 inputs each in about two minutes.
+No report of a spacecraft crashed a replica.
+
+| Finding | Change |
+|---|---|
+| **A station that announced 1 Tbit/s** made its gateway release the whole backlog, and allocate 7.5 GB or more for a batch. The test's two seconds took 68 s | A rate counts up to ten times the plan's, and a batch preallocates at most 4 MiB. The plan's rate itself was rejected as the limit, because a plan can be too low |
+| A station's 64 MiB message could hold 67 million empty announcements, about 6 GB once decoded (by calculation) | A station's message has at most 1 MiB |
+| Payloads could open streams until a gateway had no memory | [They are bounded](stream-limit.md#streams-that-payloads-open) |
+| Three malformed calls, which only a gateway can send, caused a panic: a pass without a contact (on every replica), a negative event limit, and a control command that looks like a fragment | They are ignored or rejected |
+| Any local user could act as the engineer through `connect` | On Linux it asks the kernel for each client's user. A closed socket has none, and a forward admits that, or it would lose `echo ... >/dev/tcp/...` |
+| The client's automatic idempotency keys evicted chosen ones | They are evicted with TCP connections. Refusing new keys instead of evicting was rejected: a day's guarantee would allow a shard one push every five seconds |
+
+### No mismatch found
+
+These were read in our code, against the libraries' known behaviour. Only netlink's source was read again.
+
+- **Link key epochs.** The nonce is still the whole frame number, and each direction has its own secret, so no key and nonce repeat.
+- **TLS session replacement.** A successor exists at both ends a round trip before its first record, so the old session cannot read ahead into it.
+- **Link key rotation.** The certificate is in the Noise prologue, and only a signed one raises the minimum serial. An old deployment directory makes spacecraft unreachable only until the next rotation.
+- **WireGuard.** A gateway sends on its older session only after it has authenticated a message on it, and with that session's counter.
+- **RST confirmation, the dial order, follower throttling, and revocation checks on leaders.**
+
+### Open
+
+- A session index has 10 random bits. So in up to 3 of 1,024 mismatches it names one of the gateway's own sessions with that device, and the message starts no handshake.
+- `connect` on macOS and Windows still admits every local user, and warns.
