@@ -118,3 +118,46 @@ uploads advanced at 35 kB/s each. The gateways' threads had waited for a core 3.
 
 Stations and spacecraft now run at niceness 15, and gateways on 8 processors, when one machine has 100 stations. With that, and with the saturated downlinks moved from ten long passes to ten short ones,
 the uplinks stayed full for the whole run. The changes were not measured apart. The downlinks paid for it, with a yield of 0.67.
+
+**Why 0.67.** Three fleets on 8 cores, with four saturated downlinks that can deliver 24.3 MB/s; means of 10 s intervals of one run each:
+
+| Data on | Other load | Downlink, MB/s |
+|---|---|---|
+| tmpfs | None | 21.8 to 25.1 |
+| The one disk | None | 17.1 to 24.3 |
+| The one disk | Two busy loops at niceness 10 | 10.8 to 13.4 |
+
+So the machine has the cores, but a saturated spacecraft is the first to lose them to any other program, and it waits for the gateways' fsyncs. The earlier
+run had both. `--spacecraft-data-dir` removes the second cause.
+
+## Why load machines stalled
+
+Three of 20 slices had one late timer of the runner, 0.25 to 0.63 s, while their radios, with a limit of 0.1 s, had none. A real-time thread on each core
+then saw one pause above 40 ms, of 52 ms, in 48 machines and 12 minutes. So the guess of steal time was wrong. Execution traces of the late timers all showed the mark phase of the runner's
+own collector: it allocates 120 to 250 MB/s of packets, and at each AOS 30 replies start at once.
+
+| Runner, two slices of ten passes, first 45 s or more | Latest timer | Slowest command after AOS |
+|---|---|---|
+| Unchanged, two runs | 0.18 s, under 0.06 s | 0.38 s in the second |
+| Spacecraft data on tmpfs | 0.07 s | 0.43 s |
+| A ballast of 6 GiB, spacecraft at normal priority | 0.57 s | 0.43 s |
+| `--heap-mib 4096`, spacecraft at normal priority, 160 s | Under 0.03 s | 0.30 s |
+
+The ballast made it worse. The pacer starts a collection late after an idle period, and then makes every goroutine assist: 2.2 s of assists in a mark phase of 0.58 s.
+With the pacer off and collections forced, mark phases were as long, but had under 0.09 s of assists. Separately, a flush of the history held the lock that packet handlers take; it no longer does.
+
+## Eleven fleets on 26 gateways
+
+Ten fleets offer exactly 10 Gbit/s, and so deliver 9.7. The first run with eleven, at `d694cb2`, carried up to 10.9 Gbit/s with yields of 0.981 (0.88) and 0.976 (0.72). No load machine stalled. It found:
+
+- **5,671 wrongful refusals in two slices, which were right.** The week's plan that was merged during the run named only 3,000 of the 3,300 spacecraft, so the rest had no contact
+  volume left. The checker does not see that plan.
+- **A command delay of up to 8.2 s.** A new rule for the [order of connections](connection-order.md) made commands wait for each other. It is now kept for each engineer and priority.
+- **A shard stalled for 20 s.** Its leader's machine lost 2 to 3 cores to the host, and sent one follower about 5 MB/s. The leader [ignored](follower-lag.md) that follower, which lagged by 110 MB when the third
+  replica was killed. The rate below which a follower is ignored has since fallen from 8 to 2.7 MiB/s.
+- **That leader's other shards acknowledged no bulk bytes for 17 s.** The stalled shard's payloads filled the bulk window that they share. A payload now leaves the window once another, proposed
+  0.2 s later, has been committed, and a window that has been still for 0.2 s admits one such probe. Releasing by age alone would widen the window on a slow disk, and a window for each shard would multiply it by up to 84.
+- The planner [overrated followers](placement.md#followers-are-cheap-and-machines-differ), and did not see the slow machine.
+
+A repeat of the curve on the same machines was invalid, because its clusters became ready 2 to 5 s after the start time; one radio with 10.7 passes also ran 0.11 s late. It gave 542 and 604 Mbit/s for each of 6 and 12
+gateways. The run with 3 was stopped in its drain.
