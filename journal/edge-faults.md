@@ -98,6 +98,16 @@ and reset its successor's download. The wait before the RST had hidden that. A f
 
 A normal connection costs no more commits than before, and a reset one detaches after a round trip instead of 1 s or more. A late refusal costs two more.
 
+The final code ran on new seeds, with 4 cores a run and its data in memory. No run had a violation or was saturated.
+
+| Workload | Runs | Longest wait for a SYN's answer |
+|---|---|---|
+| `download-quorum-loss` | 64 | 19 s |
+| The dense variant, without the repeat every 2 s | 16 | 38 s |
+| `download-expiry`, `download-failover`, `idle-takeover` | 5, 6, 5 | 0.9 s |
+
+An admission refusal has no record. If its RST is lost, or its gateway is killed, only the next SYN is answered. In 20 dense runs before the last fix, that once took 65 s without the repeat every 2 s.
+
 Not built:
 
 - Detaching at once, with a separate record of the pending RST. It costs a second commit. Its gain is for a client that is offline, or whose firewall
