@@ -114,5 +114,4 @@ These were read in our code, against the libraries' known behaviour. Only netlin
 
 ### Open
 
-- A session index has 10 random bits. So in up to 3 of 1,024 mismatches it names one of the gateway's own sessions with that device, and the message starts no handshake.
 - `connect` on macOS and Windows still admits every local user, and warns.
