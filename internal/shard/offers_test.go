@@ -91,3 +91,18 @@ func TestStreamThatLeavesTheOrderDoesNotLetItsSuccessorOvertake(t *testing.T) {
 		}
 	}
 }
+
+// The edge describes offered streams one at a time, so a commit for each would delay the commands at AOS.
+func TestOnBoardStreamIsDescribedWithoutACommit(t *testing.T) {
+	l := startLocalLeader(1, nil)
+	l.group.store.StartSession(custody.PeerBoot{})
+	l.group.store.SaveReports([]custody.Report{{Number: 2, Spec: &custody.Spec{Lifetime: time.Hour, ConnectDeadline: 1 << 60}}})
+	l.RunFor(time.Second)
+	l.group.isDeposed = true
+	var actual fleet.StreamID
+	expected := fleet.StreamID{Spacecraft: 1, Number: 2}
+	startFetchInfo(l.Host, expected, methodGetStream, getStreamRequest{Stream: expected}, rpc.Options{}, func(info custody.StreamInfo, _ error) { actual = info.ID })
+	if l.RunFor(time.Second); actual != expected {
+		t.Errorf("the described stream is %v, expected %v", actual, expected)
+	}
+}

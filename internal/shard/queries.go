@@ -83,6 +83,9 @@ func (h *Host) WaitForOutcome(ctx context.Context, id fleet.StreamID) (custody.S
 func (r *replica) handleGetStream(call *rpc.Incoming[getStreamRequest, streamReply]) {
 	call.OnCancel(r.waitForStream(call.Request.Stream, func() bool {
 		switch _, stream := r.findStream(call.Request.Stream); {
+		case r.host.isOnBoard() && !call.Request.AwaitsOutcome:
+			// A sole replica is never deposed, and its edge asks for one new stream after another.
+			call.Reply(r.describeStream(call.Request.Stream), nil)
 		case stream == nil || !call.Request.AwaitsOutcome:
 			r.runAfterBarrier(func() { call.Reply(r.describeStream(call.Request.Stream), nil) })
 		case !stream.State.IsOutcome():
