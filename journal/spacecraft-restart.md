@@ -1,5 +1,7 @@
 # Streams across a spacecraft restart
 
+The code and the manual now call a hold a *connect lock*, and a lift an *unlock*.
+
 ## Problem
 
 A restart with an intact disk failed every stream that was released but not connected, such as all commands for a payload that was

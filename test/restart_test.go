@@ -29,7 +29,7 @@ func TestStreamsForAPayloadThatIsOffSurviveSpacecraftRestarts(t *testing.T) {
 		_, err := engineer.Send(f.ctx, api.OpenStreamRequest{Target: "sat-001", Port: port}, bytes.NewReader(content))
 		requireSuccess(t, err)
 	}
-	time.Sleep(6 * time.Second) // A hold starts after 2 s, and no interface shows it.
+	time.Sleep(6 * time.Second) // A connect lock starts after 2 s, and no interface shows it.
 	for range 2 {
 		f.applyToNodes(f.KillNode, "sat-001")
 		f.applyToNodes(f.RestartNode, "sat-001")

@@ -42,7 +42,7 @@ type Command struct {
 	TakeDatagrams *TakeDatagrams `cbor:",omitempty"`
 	SetEstimates  []Estimate     `cbor:",omitempty"`
 	ObservePasses *ObservePasses `cbor:",omitempty"`
-	UpdateHolds   *UpdateHolds   `cbor:",omitempty"`
+	UpdateLocks   *UpdateLocks   `cbor:",omitempty"`
 	Expire        bool           `cbor:",omitempty"`
 
 	// Operations on the shard.
@@ -154,7 +154,7 @@ const (
 	FailureFenced
 	FailureConflict
 	FailureCut
-	FailureHeld
+	FailureConnectLocked
 )
 
 // Result holds the effects of one command.

@@ -92,8 +92,8 @@ func (t *transaction) attachEdge(stream *Stream, command *Attach, ownerEpoch uin
 	case command.Connection == nil:
 	case stream.IsDetached || stream.In.IsCut:
 		t.result.Failure = FailureCut
-	case command.IsEstablished && stream.Hold.IsActive():
-		t.result.Failure = FailureHeld
+	case command.IsEstablished && stream.ConnectLock.IsActive():
+		t.result.Failure = FailureConnectLocked
 	case command.After != 0 && (t.queue.streams[command.After] == nil || !t.queue.streams[command.After].IsEstablished):
 		t.result.Failure = FailureConflict
 	case command.IsEstablished || !stream.IsEstablished:

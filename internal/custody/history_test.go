@@ -89,7 +89,7 @@ func describeFields(structType reflect.Type) (description string) {
 }
 
 func TestPackedVersionMatchesTheFields(t *testing.T) {
-	checksums := map[int]uint32{1: 0xe9ac0ec9, 2: 0xae6802b9, 3: 0x1a1b3f0f, 4: 0xcd2487b5}
+	checksums := map[int]uint32{1: 0xe9ac0ec9, 2: 0xae6802b9, 3: 0x1a1b3f0f, 4: 0xcd2487b5, 5: 0xda458411}
 	if actual := crc32.ChecksumIEEE([]byte(describeFields(reflect.TypeFor[Stream]()) + describeFields(reflect.TypeFor[Event]()))); actual != checksums[packedVersion] {
 		t.Fatalf("the fields of Stream or Event changed: raise packedVersion, and add its checksum %#x", actual)
 	}

@@ -11,7 +11,7 @@
 //     above its read limit has been given to the receiver, so an outcome that excludes
 //     those bytes is true.
 //   - A stream reaches exactly one outcome, and produces one event for it.
-//   - One boot at a time may connect a stream on board (hold.go).
+//   - One boot at a time may connect a stream on board (connectlock.go).
 //
 // A Machine is not safe for concurrent use, except that a snapshot is encoded
 // concurrently with later commands (capture.go).
@@ -84,8 +84,8 @@ func (m *Machine) Apply(index uint64, command *Command, payloadBytes int) *Resul
 		t.setEstimates(command.SetEstimates)
 	case command.ObservePasses != nil:
 		t.observePasses(command.ObservePasses)
-	case command.UpdateHolds != nil:
-		t.updateHolds(command.UpdateHolds)
+	case command.UpdateLocks != nil:
+		t.updateLocks(command.UpdateLocks)
 	case command.Expire:
 		t.expireQueue()
 	case command.AddEvent != nil:

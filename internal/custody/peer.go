@@ -33,7 +33,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 			Saved: out.Saved, End: out.End, IsCut: out.Cut != "",
 			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.GetReadLimit() > 0 || m.mayHaveReachedEarlierBoot(stream, peer)),
 			Durable:     in.Saved, Delivered: in.Delivered, Stop: in.Stop, InDoubtBytes: in.InDoubtBytes,
-			IsClosed: !m.isOnBoard && stream.isClosed(), Hold: m.buildHoldReport(stream, peer),
+			IsClosed: !m.isOnBoard && stream.isClosed(), ConnectLock: m.buildLockReport(stream, peer),
 		},
 	}
 	if !m.isOnBoard {
@@ -118,7 +118,7 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 	stream.IsPeerKnown, stream.IsReleased, stream.ConnectAfter = true, true, report.After
 	// Reports show committed state, so a contradiction means that the spacecraft runs from an old disk.
 	if report.Durable < out.Durable || report.Durable > out.SendLimit || report.Saved < in.PeerSaved || report.Stop >= StopCount ||
-		report.Stop == StopStateLost || !t.applyHoldReport(stream, report, peer) {
+		report.Stop == StopStateLost || !t.applyLockReport(stream, report, peer) {
 		t.failLostStream(stream)
 		return
 	}

@@ -15,7 +15,7 @@ const (
 	typicalStreamBytes  = 640
 	packedOverheadBytes = 4
 	// packedVersion must rise with every change of the fields of Stream or Event.
-	packedVersion = 4
+	packedVersion = 5
 )
 
 // snapshot is followed by the unfinished and then the finished streams of each queue, as separate values. The encoder

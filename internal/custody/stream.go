@@ -40,12 +40,12 @@ type Stream struct {
 	ReleasedAt  fleet.Time `cbor:",omitempty"`
 	ReleaseBoot uint64     `cbor:",omitempty"`
 	// ConnectBoot is, on board, the boot that the ground has allowed to connect the stream.
-	ConnectBoot uint64 `cbor:",omitempty"`
-	Hold        Hold   `cbor:",omitempty"`
-	// HoldExtension prolongs Hold for the boots after its own.
-	HoldExtension BootUptime `cbor:",omitempty"`
-	// LiftedEpoch is, on the ground, the Hold.Epoch of the latest lift.
-	LiftedEpoch uint64 `cbor:",omitempty"`
+	ConnectBoot uint64      `cbor:",omitempty"`
+	ConnectLock ConnectLock `cbor:",omitempty"`
+	// LockExtension prolongs ConnectLock for the boots after its own.
+	LockExtension BootUptime `cbor:",omitempty"`
+	// UnlockEpoch is, on the ground, the ConnectLock.Epoch of the latest unlock.
+	UnlockEpoch uint64 `cbor:",omitempty"`
 	// IsPeerKnown says that the peer has reported on the stream.
 	IsPeerKnown bool `cbor:",omitempty"`
 	// IsLinkDone says that the peer has no record of the stream and never will.

@@ -62,8 +62,8 @@ type Report struct {
 	// IsCut asks the peer to stop delivering and to say how far it got.
 	IsCut bool `cbor:",omitempty"`
 	// IsConnected says that the peer has delivered bytes, or an earlier boot may have, so it must make no new connection.
-	IsConnected bool `cbor:",omitempty"`
-	Hold        Hold `cbor:",omitempty"`
+	IsConnected bool        `cbor:",omitempty"`
+	ConnectLock ConnectLock `cbor:",omitempty"`
 
 	// Durable and Delivered describe what the reporter receives.
 	Durable   uint64 `cbor:",omitempty"`

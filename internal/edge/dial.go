@@ -143,21 +143,21 @@ func (s *stream) acknowledgeAnswer(ctx context.Context, record tcpsplice.Record)
 	return nil
 }
 
-// saveHandshake commits record once it is the dial's turn and the stream has no hold.
+// saveHandshake commits record once it is the dial's turn and the stream has no connect lock.
 func (s *stream) saveHandshake(ctx context.Context, record tcpsplice.Record, stale <-chan struct{}) error {
 	var redialDue <-chan time.Time
-	for wasHeld := false; ; {
+	for wasLocked := false; ; {
 		status, changed := s.attachment.GetStatus()
-		if !status.IsHeld {
+		if !status.IsConnectLocked {
 			if isCommitted, err := s.commitInTurn(ctx, record); isCommitted || err != nil {
 				return err
 			}
-		} else if !wasHeld {
-			if err := s.requestLift(ctx, record); err != nil {
+		} else if !wasLocked {
+			if err := s.requestUnlock(ctx, record); err != nil {
 				return err
 			}
 		}
-		wasHeld = status.IsHeld
+		wasLocked = status.IsConnectLocked
 		if !s.order.mustRedial() {
 			redialDue = nil
 		} else if redialDue == nil {
@@ -188,15 +188,15 @@ func (s *stream) commitInTurn(ctx context.Context, record tcpsplice.Record) (isC
 	return err == nil, ignorePostponement(err)
 }
 
-// requestLift attempts a commit, which during a hold asks the ground for a lift.
-// The commit depends on itself, so that it also fails if the hold has just ended.
-func (s *stream) requestLift(ctx context.Context, record tcpsplice.Record) error {
+// requestUnlock attempts a commit, which during a connect lock asks the ground for an unlock.
+// The commit depends on itself, so that it also fails if the lock has just ended.
+func (s *stream) requestUnlock(ctx context.Context, record tcpsplice.Record) error {
 	request := custody.Attach{Connection: record.Encode(), IsEstablished: true, After: s.attachment.GetInfo().ID.Number}
 	return ignorePostponement(s.attachment.SaveConnection(ctx, request))
 }
 
 func ignorePostponement(err error) error {
-	if errors.Is(err, shard.ErrHeld) || errors.Is(err, shard.ErrConflict) {
+	if errors.Is(err, shard.ErrConnectLocked) || errors.Is(err, shard.ErrConflict) {
 		return nil
 	}
 	return err

@@ -19,50 +19,50 @@ import (
 	"passvpn/internal/tunnel"
 )
 
-// heldAttachment has a hold while isHeld is set, if it is the first stream. A later stream reports a commit during that time.
-type heldAttachment struct {
+// lockedAttachment has a lock while isLocked is set, if it is the first stream. A later stream reports a commit during that time.
+type lockedAttachment struct {
 	shard.Attachment
-	t                       *testing.T
-	isFirst                 bool
-	isHeld, isLiftRequested *atomic.Bool
+	t                           *testing.T
+	isFirst                     bool
+	isLocked, isUnlockRequested *atomic.Bool
 }
 
-func (a heldAttachment) GetStatus() (shard.Status, <-chan struct{}) {
+func (a lockedAttachment) GetStatus() (shard.Status, <-chan struct{}) {
 	status, changed := a.Attachment.GetStatus()
-	status.IsHeld = a.isFirst && a.isHeld.Load()
+	status.IsConnectLocked = a.isFirst && a.isLocked.Load()
 	return status, changed
 }
 
-func (a heldAttachment) SaveConnection(ctx context.Context, request custody.Attach) error {
-	if request.IsEstablished && a.isHeld.Load() {
+func (a lockedAttachment) SaveConnection(ctx context.Context, request custody.Attach) error {
+	if request.IsEstablished && a.isLocked.Load() {
 		if a.isFirst {
-			a.isLiftRequested.Store(true)
-			return shard.ErrHeld
+			a.isUnlockRequested.Store(true)
+			return shard.ErrConnectLocked
 		}
-		a.t.Error("the second stream was committed as established while the first was held")
+		a.t.Error("the second stream was committed as established while the first was locked")
 	}
 	return a.Attachment.SaveConnection(ctx, request)
 }
 
 // A restart would complete the later handshake first.
-func TestHandshakeIsNotCommittedBehindAHeldStream(t *testing.T) {
+func TestHandshakeIsNotCommittedBehindALockedStream(t *testing.T) {
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	f.openThroughAPI(1, []byte("first"))
 	firstID := f.getNewestStream().ID
 	f.openThroughAPI(2, []byte("second"))
-	var isHeld, isLiftRequested atomic.Bool
-	isHeld.Store(true)
+	var isLocked, isUnlockRequested atomic.Bool
+	isLocked.Store(true)
 	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
-		return heldAttachment{inner, t, inner != nil && inner.GetInfo().ID == firstID, &isHeld, &isLiftRequested}
+		return lockedAttachment{inner, t, inner != nil && inner.GetInfo().ID == firstID, &isLocked, &isUnlockRequested}
 	})
 	device := &ackRecorder{Device: tunnel.DialSocket(f.socketPath)}
 	payload := requireValue(tunnel.NewHost(device, payloadService.Addr()))
 	f.closeAtEnd(payload)
 	first, second := requireValue(payload.ListenTCP(1)), requireValue(payload.ListenTCP(2))
 	f.SetContact(true)
-	f.waitUntil("the first stream asks for a lift", isLiftRequested.Load)
+	f.waitUntil("the first stream asks for an unlock", isUnlockRequested.Load)
 	time.Sleep(500 * time.Millisecond) // The second SYN is answered meanwhile.
-	isHeld.Store(false)
+	isLocked.Store(false)
 	f.expectBytes(f.acceptFrom(first), []byte("first"))
 	f.expectBytes(f.acceptFrom(second), []byte("second"))
 	if port := device.firstPort.Load(); port != 1 {
@@ -91,16 +91,16 @@ func (r *ackRecorder) SetReceiver(receive func([][]byte)) {
 func TestHalfOpenConnectionOfAnEarlierProcessKeepsItsPosition(t *testing.T) {
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	f.openThroughAPI(payloadService.Port(), []byte("first"))
-	var isHeld, isLiftRequested atomic.Bool
-	isHeld.Store(true)
+	var isLocked, isUnlockRequested atomic.Bool
+	isLocked.Store(true)
 	f.startPayload()
 	for range 2 {
 		f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
-			return heldAttachment{inner, t, true, &isHeld, &isLiftRequested}
+			return lockedAttachment{inner, t, true, &isLocked, &isUnlockRequested}
 		})
-		isLiftRequested.Store(false)
+		isUnlockRequested.Store(false)
 		f.SetContact(true)
-		f.waitUntil("the stream asks for a lift", isLiftRequested.Load)
+		f.waitUntil("the stream asks for an unlock", isUnlockRequested.Load)
 	}
 	time.Sleep(3100 * time.Millisecond)
 	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return inner })
@@ -247,19 +247,19 @@ func TestStreamWaitsOnlyForItsOwnEngineerAndPriority(t *testing.T) {
 	records, colleague := shardtest.NewRecords(), netip.MustParseAddrPort("10.144.0.2:0")
 	records.Engineers[1].Customer = 1
 	f := startSpaceSegment(t, records)
-	f.openThroughAPI(payloadService.Port(), []byte("held"))
-	heldID := f.getNewestStream().ID
-	var isHeld, isLiftRequested atomic.Bool
-	isHeld.Store(true)
+	f.openThroughAPI(payloadService.Port(), []byte("locked"))
+	lockedID := f.getNewestStream().ID
+	var isLocked, isUnlockRequested atomic.Bool
+	isLocked.Store(true)
 	f.startPayload()
 	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
-		if inner == nil || inner.GetInfo().ID != heldID {
+		if inner == nil || inner.GetInfo().ID != lockedID {
 			return inner
 		}
-		return heldAttachment{inner, t, true, &isHeld, &isLiftRequested}
+		return lockedAttachment{inner, t, true, &isLocked, &isUnlockRequested}
 	})
 	f.SetContact(true)
-	f.waitUntil("the first stream asks for a lift", isLiftRequested.Load)
+	f.waitUntil("the first stream asks for an unlock", isUnlockRequested.Load)
 	bulk := fleet.PriorityBulk
 	for _, request := range []shard.OpenRequest{{DeviceAddress: colleague}, {DeviceAddress: netip.AddrPortFrom(deviceAddress, 0), Priority: &bulk}} {
 		request.PayloadAddress = payloadService

@@ -80,9 +80,9 @@ func appendAck(buffer []byte, ack *acknowledgement) []byte {
 }
 
 // listReportFields gives the order of a report's presence bits. The frequent fields come first, to fit one byte.
-func listReportFields(report *custody.Report, end, stop, heldUntil *uint64, isDelivered, hasSpec *bool) ([9]*uint64, [9]*bool) {
-	return [...]*uint64{&report.Saved, &report.Durable, &report.Delivered, end, stop, &report.After, &report.InDoubtBytes, &report.Hold.Epoch, heldUntil},
-		[...]*bool{isDelivered, &report.IsConnected, hasSpec, &report.IsClosed, &report.IsUnknown, &report.IsCut, &report.IsPaused, &report.Hold.IsLifted, &report.Hold.IsFinal}
+func listReportFields(report *custody.Report, end, stop, lockedUntil *uint64, isDelivered, hasSpec *bool) ([9]*uint64, [9]*bool) {
+	return [...]*uint64{&report.Saved, &report.Durable, &report.Delivered, end, stop, &report.After, &report.InDoubtBytes, &report.ConnectLock.Epoch, lockedUntil},
+		[...]*bool{isDelivered, &report.IsConnected, hasSpec, &report.IsClosed, &report.IsUnknown, &report.IsCut, &report.IsPaused, &report.ConnectLock.IsUnlocked, &report.ConnectLock.IsFinal}
 }
 
 func appendReport(buffer []byte, report custody.Report, reference *specReference) []byte {
@@ -90,8 +90,8 @@ func appendReport(buffer []byte, report custody.Report, reference *specReference
 	if isDelivered {
 		report.Delivered = 0
 	}
-	heldUntil := uint64(report.Hold.Until)
-	numbers, flags := listReportFields(&report, &end, &stop, &heldUntil, &isDelivered, &hasSpec)
+	lockedUntil := uint64(report.ConnectLock.Until)
+	numbers, flags := listReportFields(&report, &end, &stop, &lockedUntil, &isDelivered, &hasSpec)
 	var mask uint64
 	for index := range numbers {
 		if *numbers[index] != 0 {
@@ -159,9 +159,9 @@ func (r *chunkReader) readAck() *acknowledgement {
 
 func (r *chunkReader) readReport() (*custody.Report, *specReference) {
 	report := &custody.Report{Number: r.ReadVarint(^uint64(0))}
-	var end, stop, heldUntil uint64
+	var end, stop, lockedUntil uint64
 	var isDelivered, hasSpec bool
-	numbers, flags := listReportFields(report, &end, &stop, &heldUntil, &isDelivered, &hasSpec)
+	numbers, flags := listReportFields(report, &end, &stop, &lockedUntil, &isDelivered, &hasSpec)
 	mask := r.ReadVarint(1<<(2*len(numbers)) - 1)
 	for index := range numbers {
 		if mask&(1<<(2*index)) != 0 {
@@ -170,8 +170,8 @@ func (r *chunkReader) readReport() (*custody.Report, *specReference) {
 		*flags[index] = mask&(2<<(2*index)) != 0
 	}
 	r.RejectIf(end > uint64(custody.EndReset) || stop >= uint64(custody.StopCount) || report.Number == 0 ||
-		max(report.Saved, report.Durable, report.Delivered, report.InDoubtBytes, heldUntil) > maxOffset)
-	report.Hold.Until = fleet.Time(heldUntil)
+		max(report.Saved, report.Durable, report.Delivered, report.InDoubtBytes, lockedUntil) > maxOffset)
+	report.ConnectLock.Until = fleet.Time(lockedUntil)
 	if report.End, report.Stop = custody.End(end), custody.Stop(stop); isDelivered {
 		report.Delivered = report.Durable
 	}

@@ -22,7 +22,7 @@ func buildRandomReport(random *rand.Rand) custody.Report {
 		Number: random.Uint64() | 1, After: random.Uint64() >> random.IntN(100), Saved: drawOffset(), Durable: drawOffset(), Delivered: drawOffset(),
 		InDoubtBytes: drawOffset(), End: custody.End(random.IntN(3)), Stop: custody.Stop(random.IntN(int(custody.StopCount))),
 		IsCut: drawFlag(), IsConnected: drawFlag(), IsPaused: drawFlag(), IsClosed: drawFlag(), IsUnknown: drawFlag(),
-		Hold: custody.Hold{Epoch: drawOffset(), Until: fleet.Time(drawOffset()), IsFinal: drawFlag(), IsLifted: drawFlag()},
+		ConnectLock: custody.ConnectLock{Epoch: drawOffset(), Until: fleet.Time(drawOffset()), IsFinal: drawFlag(), IsUnlocked: drawFlag()},
 	}
 	if drawFlag() {
 		report.Spec = &custody.Spec{

@@ -148,7 +148,7 @@ func (q *queueLeader) refreshWriter(number uint64) {
 		Credit: w.credit, Refusal: w.loggedRefusal, IsWriteCut: isWriteCut,
 		Readable: readable, ReadLimit: in.GetReadLimit(), ReadEnd: in.End, HasMore: in.IsReceiving() && in.PeerSaved > readable,
 		IsReadableFinal: in.End != custody.EndNone || in.PeerEnd != custody.EndNone && readable >= in.PeerSaved,
-		Delivered:       in.Delivered, IsReadCut: in.IsCut, IsHeld: stream.Hold.IsActive(),
+		Delivered:       in.Delivered, IsReadCut: in.IsCut, IsConnectLocked: stream.ConnectLock.IsActive(),
 	}
 	if status.HasMore && !q.host.isOnBoard() {
 		// Only a new attachment needs these, so during a download they wait for another change.

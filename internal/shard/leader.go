@@ -32,7 +32,7 @@ type queueLeader struct {
 	credit creditState
 	store  storeState
 	offers offerState
-	holds  holdState
+	locks  connectLockState
 	passes passState
 
 	passThrough passThroughState

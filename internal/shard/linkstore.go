@@ -110,7 +110,7 @@ func (q *queueLeader) ListStreams() []uint64 {
 func (q *queueLeader) GetStream(number uint64) (custody.LinkStream, bool) {
 	if stream := q.queue.GetStream(number); stream != nil && stream.NeedsLink() {
 		view := q.shard.machine.BuildLinkStream(stream, q.store.peer)
-		q.addLiftRequest(stream, &view.Report)
+		q.addUnlockRequest(stream, &view.Report)
 		view.Report.IsClosed = view.Report.IsClosed && !q.deferClose(stream)
 		view.Report.IsPaused = view.IsReceiving && (q.isShed(stream) || q.store.pressure[view.Customer].ShouldPause(stream.In.CountHeldBytes()))
 		return view, true

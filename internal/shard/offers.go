@@ -32,7 +32,7 @@ type offerState struct {
 
 type offer struct {
 	wasSent bool
-	hold    holdProgress
+	lock    connectLockProgress
 }
 
 func (q *queueLeader) initializeOffers() {
@@ -42,7 +42,7 @@ func (q *queueLeader) initializeOffers() {
 		repeatTimer: q.newTimer(func() { q.sendOffers(true) }),
 		orphanTimer: q.newTimer(q.offerOrphans),
 	}
-	q.holds = holdState{timer: q.newTimer(q.updateHolds), renewedAt: q.host.config.Loop.Now()}
+	q.initializeConnectLocks()
 	for _, stream := range q.queue.ListStreams(q.needsConnection) {
 		q.updateOffer(stream.ID.Number, stream)
 	}
@@ -62,16 +62,13 @@ func (q *queueLeader) updateOffer(number uint64, stream *custody.Stream) {
 	switch entry := state.waiting[number]; {
 	case stream != nil && q.needsConnection(stream):
 		if entry == nil {
-			entry = &offer{hold: holdProgress{remainingTicks: firstHoldTickCount, endsAt: q.computeHoldEnd()}}
+			entry = &offer{lock: q.newLockProgress()}
 			state.waiting[number] = entry
 		}
 		if !entry.wasSent {
 			armTimer(state.sendTimer, 0)
 		}
-		if q.host.isOnBoard() {
-			entry.hold.isAnswered = entry.hold.isAnswered && stream.Hold.IsActive()
-			armTimer(q.holds.timer, holdTickInterval)
-		}
+		q.updateLockProgress(&entry.lock, stream)
 	case entry != nil:
 		delete(state.waiting, number)
 		if stream != nil && stream.IsEstablished && !q.host.isOnBoard() {

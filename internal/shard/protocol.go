@@ -39,14 +39,14 @@ const (
 )
 
 var failureErrors = map[failure]error{
-	failure(custody.FailureNotFound): ErrNotFound,
-	failure(custody.FailureFenced):   ErrFenced,
-	failure(custody.FailureConflict): ErrConflict,
-	failure(custody.FailureCut):      ErrCut,
-	failure(custody.FailureHeld):     ErrHeld,
-	failureReleased:                  ErrReleased,
-	failureEOF:                       io.EOF,
-	failureRevoked:                   ErrRevoked,
+	failure(custody.FailureNotFound):      ErrNotFound,
+	failure(custody.FailureFenced):        ErrFenced,
+	failure(custody.FailureConflict):      ErrConflict,
+	failure(custody.FailureCut):           ErrCut,
+	failure(custody.FailureConnectLocked): ErrConnectLocked,
+	failureReleased:                       ErrReleased,
+	failureEOF:                            io.EOF,
+	failureRevoked:                        ErrRevoked,
 }
 
 var replyNotFound = streamReply{Failure: failure(custody.FailureNotFound)}

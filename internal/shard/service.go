@@ -14,15 +14,15 @@ import (
 
 // Errors of Service and Attachment, besides *RefusalError and context errors.
 var (
-	ErrNotFound    = errors.New("stream not found")
-	ErrForbidden   = errors.New("the device may not reach this payload")
-	ErrFenced      = errors.New("another gateway owns the device")
-	ErrConflict    = errors.New("the stream's state does not allow this")
-	ErrUnavailable = rpc.ErrUnavailable
-	ErrRevoked     = rpc.ErrRevoked
-	ErrCut         = errors.New("the stream was cut")
-	ErrHeld        = errors.New("the stream must not be connected yet")
-	ErrReleased    = errors.New("the bytes are no longer in custody")
+	ErrNotFound      = errors.New("stream not found")
+	ErrForbidden     = errors.New("the device may not reach this payload")
+	ErrFenced        = errors.New("another gateway owns the device")
+	ErrConflict      = errors.New("the stream's state does not allow this")
+	ErrUnavailable   = rpc.ErrUnavailable
+	ErrRevoked       = rpc.ErrRevoked
+	ErrCut           = errors.New("the stream was cut")
+	ErrConnectLocked = errors.New("the stream must not be connected yet")
+	ErrReleased      = errors.New("the bytes are no longer in custody")
 )
 
 // The reasons of a RefusalError.
@@ -154,7 +154,7 @@ type Attachment interface {
 	// SaveConnection commits the connection record of a stream that the far side
 	// opened: before its first SYN, and again with isEstablished before its
 	// first byte. It fails with ErrCut if the stream must no longer be connected,
-	// with ErrHeld if the edge must wait for the end of Status.IsHeld, and with ErrConflict for request.After.
+	// with ErrConnectLocked if the edge must wait for the end of Status.IsConnectLocked, and with ErrConflict for request.After.
 	SaveConnection(ctx context.Context, request custody.Attach) error
 	// Detach commits the end of the local connection, after queued writes, and
 	// closes the attachment. Saved bytes are still delivered; without a FIN, a RST follows them.
@@ -200,8 +200,8 @@ type Status struct {
 	// IsReadCut orders the edge to hand over no more bytes, wait briefly for
 	// outstanding acknowledgements, send a RST, and Detach with StopCut.
 	IsReadCut bool
-	// IsHeld says that the connection must not be established yet.
-	IsHeld bool `cbor:",omitempty"`
+	// IsConnectLocked says that the connection must not be established yet.
+	IsConnectLocked bool `cbor:",omitempty"`
 
 	// Err ends the attachment: ErrFenced (drop the connection silently) or ErrNotFound (reset it).
 	Err error `cbor:"-"`

@@ -20,7 +20,7 @@ const (
 type modelStream struct {
 	number                          uint64
 	target                          Target
-	isCommitted, isHeld             bool
+	isCommitted, isLocked           bool
 	isHalfOpen, isAccepted, isEnded bool
 	// ignoredCount counts the segments that were lost or filtered while the host was on, or had just answered a new SYN.
 	ignoredCount int
@@ -88,7 +88,7 @@ func (m *model) injectFaults() {
 		s.isEnded = true
 		m.removeDial(s)
 	case m.drawBool(0.5):
-		s.isHeld = !s.isCommitted && m.drawBool(0.3)
+		s.isLocked = !s.isCommitted && m.drawBool(0.3)
 	}
 }
 
@@ -162,7 +162,7 @@ func (m *model) takeTurn(s *modelStream) {
 	switch {
 	case s.dial.stage == stageOffered && m.queue.MaySendSYN(s.dial), m.queue.MustRedial(s.dial) && m.now.Sub(s.answeredAt) >= ProbeInterval:
 		m.startHandshake(s)
-	case s.isHeld:
+	case s.isLocked:
 		m.isWoken[s.dial] = true
 	case m.queue.StartCompletion(s.dial, m.now):
 		m.sendSegment(s)
@@ -178,7 +178,7 @@ func (m *model) advanceStream(s *modelStream) {
 		m.waitForHost(s)
 	case m.drawBool(0.5):
 	case s.dial.stage == stageCommitting:
-		isCommitted := !s.isHeld && (s.commitAfter == 0 || m.streams[s.commitAfter-1].isCommitted)
+		isCommitted := !s.isLocked && (s.commitAfter == 0 || m.streams[s.commitAfter-1].isCommitted)
 		s.isCommitted = s.isCommitted || isCommitted
 		m.queue.FinishCommit(s.dial, isCommitted)
 	case !s.answeredAt.IsZero() && m.now.Sub(s.answeredAt) > staleDuration:
@@ -198,7 +198,7 @@ func (m *model) runSteps() {
 			m.isHostOn, m.lossRatio = true, 0
 			m.offerStream(80) // A recovered handshake cannot redial, so only a new dial can show that one before it is silent.
 			for _, s := range m.streams {
-				s.isHeld = false
+				s.isLocked = false
 			}
 		case step == maxStepCount:
 			m.t.Fatalf("seed %d: stream %+v was never accepted", m.seed, *m.streams[slices.IndexFunc(m.streams, isPending)])
@@ -209,7 +209,7 @@ func (m *model) runSteps() {
 	}
 }
 
-func TestHostAcceptsInOrderAcrossRestartsOutagesLossAndHolds(t *testing.T) {
+func TestHostAcceptsInOrderAcrossRestartsOutagesLossAndLocks(t *testing.T) {
 	overtakeCount := 0
 	for seed := range uint64(300) {
 		m := &model{

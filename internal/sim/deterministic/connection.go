@@ -26,7 +26,7 @@ type connection struct {
 	timer  loop.Timer
 
 	isEstablished, isCommitting, isClosed bool
-	wasHeld                               bool
+	wasLocked                             bool
 	isReading, hasReadFailed, isFINQueued bool
 	cancelRead                            func()
 	writeOffset, readOffset               uint64
@@ -76,8 +76,8 @@ func (c *connection) startConnection() {
 func (c *connection) saveConnection(isEstablished bool) {
 	c.isCommitting = true
 	c.handle.StartSaveConnection(custody.Attach{Connection: c.socket.record, IsEstablished: isEstablished}, func(err error) {
-		if c.isCommitting, c.wasHeld = false, errors.Is(err, shard.ErrHeld); c.wasHeld {
-			c.simulation.result.Counts["handshake during a hold"]++
+		if c.isCommitting, c.wasLocked = false, errors.Is(err, shard.ErrConnectLocked); c.wasLocked {
+			c.simulation.result.Counts["handshake during a connect lock"]++
 			c.armTimer()
 			return
 		}
@@ -85,8 +85,8 @@ func (c *connection) saveConnection(isEstablished bool) {
 			c.failConnection(err)
 			return
 		}
-		if owner, outages := c.socket.transfer, c.node.outages; isEstablished && owner.heldAt != 0 && len(outages) > 0 && outages[len(outages)-1].start > owner.heldAt {
-			c.simulation.result.Counts["held stream connected after a restart"]++
+		if owner, outages := c.socket.transfer, c.node.outages; isEstablished && owner.lockedAt != 0 && len(outages) > 0 && outages[len(outages)-1].start > owner.lockedAt {
+			c.simulation.result.Counts["locked stream connected after a restart"]++
 		}
 		c.isEstablished = isEstablished
 		c.advanceConnection()
@@ -110,8 +110,8 @@ func (c *connection) advanceConnection() {
 		return
 	}
 	status, _ := c.handle.GetStatus()
-	if owner := c.socket.transfer; status.IsHeld && owner.heldAt == 0 {
-		owner.heldAt = c.simulation.scheduler.Now()
+	if owner := c.socket.transfer; status.IsConnectLocked && owner.lockedAt == 0 {
+		owner.lockedAt = c.simulation.scheduler.Now()
 	}
 	if k := c.socket; c.isEstablished && k.abortStop != custody.StopNone && k.sentBytes+k.receivedBytes >= k.abortBytes {
 		k.stop = cmp.Or(k.stop, k.abortStop)
@@ -125,7 +125,7 @@ func (c *connection) advanceConnection() {
 	case status.IsReadCut || c.hasReadFailed:
 		c.ackedBytes = c.socket.receivedBytes
 		c.detachStream(custody.StopCut)
-	case c.wasHeld && status.IsHeld:
+	case c.wasLocked && status.IsConnectLocked:
 	case !c.isEstablished:
 		c.dialSocket()
 	default:

@@ -136,7 +136,7 @@ func (t *transfer) isUndisturbed() bool {
 }
 
 // mayBeInDoubt reports whether the ground may be unable to tell if an earlier boot connected the transfer:
-// after a restart while the stream had no hold, or after more downtime than the restart window.
+// after a restart while the stream had no connect lock, or after more downtime than the restart window.
 func (s *simulation) mayBeInDoubt(t *transfer) bool {
 	var firstStart time.Duration
 	for _, down := range t.spacecraft.outages {
@@ -144,7 +144,7 @@ func (s *simulation) mayBeInDoubt(t *transfer) bool {
 			continue
 		}
 		firstStart = cmp.Or(firstStart, down.start)
-		if t.heldAt == 0 || down.start < t.heldAt || down.start >= t.acceptAt || down.end-firstStart > s.restartWindow-clockTolerance {
+		if t.lockedAt == 0 || down.start < t.lockedAt || down.start >= t.acceptAt || down.end-firstStart > s.restartWindow-clockTolerance {
 			return true
 		}
 	}

@@ -35,8 +35,8 @@ type transfer struct {
 	// The acceptor is switched off until acceptAt, and then refuses the connection if isRefusing.
 	acceptAt                                          time.Duration
 	isRefusing, isCancelled, isRefused, hadFailedOpen bool
-	// heldAt is when an edge first saw the stream held, or 0.
-	heldAt time.Duration
+	// lockedAt is when an edge first saw the stream locked, or 0.
+	lockedAt time.Duration
 	// earlierReceivedBytes is the most that an earlier connection of the acceptor received.
 	earlierReceivedBytes uint64
 }

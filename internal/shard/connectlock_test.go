@@ -33,7 +33,9 @@ func (f *onboardFixture) Stop(fleet.SpacecraftID) {}
 
 func (f *onboardFixture) getTime() fleet.Time { return fleet.Time(1 << 59).Add(f.scheduler.Now()) }
 
-func (f *onboardFixture) getHold() custody.Hold { return f.leader.queue.GetStream(2).Hold }
+func (f *onboardFixture) getLock() custody.ConnectLock {
+	return f.leader.queue.GetStream(2).ConnectLock
+}
 
 func startOnboardFixture(lifetime time.Duration) *onboardFixture {
 	f := &onboardFixture{scheduler: loop.NewScheduler(1)}
@@ -53,34 +55,34 @@ func startOnboardFixture(lifetime time.Duration) *onboardFixture {
 	return f
 }
 
-func TestHoldCoversTheRestartWindowAndEndsAfterAnAnswerInAGap(t *testing.T) {
+func TestConnectLockCoversTheRestartWindowAndEndsAfterAnAnswerInAGap(t *testing.T) {
 	f := startOnboardFixture(24 * time.Hour)
-	requireHoldAfter := func(duration time.Duration, expected bool) {
+	requireLockAfter := func(duration time.Duration, expected bool) {
 		t.Helper()
-		if f.scheduler.RunFor(duration); f.getHold().IsActive() != expected {
-			t.Fatalf("the hold is %+v at %s, expected IsActive %t", f.getHold(), f.scheduler.Now(), expected)
+		if f.scheduler.RunFor(duration); f.getLock().IsActive() != expected {
+			t.Fatalf("the lock is %+v at %s, expected IsActive %t", f.getLock(), f.scheduler.Now(), expected)
 		}
 	}
-	requireHoldAfter(1500*time.Millisecond, false)
+	requireLockAfter(1500*time.Millisecond, false)
 	for range 600 {
-		if requireHoldAfter(time.Second, true); f.getHold().Until.Sub(f.getTime()) < defaultRestartWindow {
-			t.Fatalf("the hold ends in %s, expected at least %s", f.getHold().Until.Sub(f.getTime()), defaultRestartWindow)
+		if requireLockAfter(time.Second, true); f.getLock().Until.Sub(f.getTime()) < defaultRestartWindow {
+			t.Fatalf("the lock ends in %s, expected at least %s", f.getLock().Until.Sub(f.getTime()), defaultRestartWindow)
 		}
 	}
 	f.leader.proposeCommand(2, custody.Command{Attach: &custody.Attach{Connection: []byte{1}, IsEstablished: true}}, nil, nil)
-	requireHoldAfter(f.getHold().Until.Sub(f.getTime()), true)
-	requireHoldAfter(2*time.Second, false)
-	requireHoldAfter(laterHoldTickCount*holdTickInterval, true) // The payload is off again.
+	requireLockAfter(f.getLock().Until.Sub(f.getTime()), true)
+	requireLockAfter(2*time.Second, false)
+	requireLockAfter(laterLockTickCount*lockTickInterval, true) // The payload is off again.
 	isPrepared := false
 	f.host.PrepareShutdown(1, func() { isPrepared = true })
-	if requireHoldAfter(time.Hour, true); !isPrepared || !f.getHold().IsFinal {
-		t.Errorf("isPrepared is %t and the hold %+v, expected a final hold", isPrepared, f.getHold())
+	if requireLockAfter(time.Hour, true); !isPrepared || !f.getLock().IsFinal {
+		t.Errorf("isPrepared is %t and the lock %+v, expected a final lock", isPrepared, f.getLock())
 	}
 }
 
-func TestP5HoldEndsBeforeTheDeadline(t *testing.T) {
+func TestP5ConnectLockEndsBeforeTheDeadline(t *testing.T) {
 	f := startOnboardFixture(10 * time.Minute)
-	if f.scheduler.RunFor(10*time.Minute - 5*time.Second); !f.getHold().IsActive() || f.getHold().Until > f.getTime() {
-		t.Errorf("the hold is %+v at %s, expected one whose time has passed", f.getHold(), f.getTime())
+	if f.scheduler.RunFor(10*time.Minute - 5*time.Second); !f.getLock().IsActive() || f.getLock().Until > f.getTime() {
+		t.Errorf("the lock is %+v at %s, expected one whose time has passed", f.getLock(), f.getTime())
 	}
 }
