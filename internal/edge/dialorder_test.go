@@ -87,7 +87,7 @@ func (r *ackRecorder) SetReceiver(receive func([][]byte)) {
 	})
 }
 
-// The payload's TCP answers a repeat of the SYN with a bare ACK, and its next SYN-ACK is due only after overtakeTimeout.
+// The payload's TCP answers a repeat of the SYN with a bare ACK, and its next SYN-ACK is due only after a retransmission timeout.
 func TestHalfOpenConnectionOfAnEarlierProcessKeepsItsPosition(t *testing.T) {
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	f.openThroughAPI(payloadService.Port(), []byte("first"))

@@ -8,6 +8,7 @@
 //     released from custody only once its receiver has acknowledged it.
 //   - A cut stream ends with a RST, never a FIN.
 //   - An unknown flow is reset only after custody has confirmed that it has no record of it.
+//   - A payload accepts the connections of one engineer and priority in the order of their offers (package dialorder).
 //   - A fenced or closed edge sends nothing, so that its successor can rebuild the connections.
 //
 // # Concurrency

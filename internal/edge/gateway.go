@@ -111,6 +111,14 @@ func (g *gateway) sendPackets(packets [][]byte) {
 	g.config.Server.Send(packets)
 }
 
+// findDeviceAddress returns the zero address if the registry is not current, or lacks the device.
+func (g *gateway) findDeviceAddress(id fleet.DeviceID) netip.Addr {
+	if registry := g.config.Registry(); registry != nil && registry.GetDevice(id) != nil {
+		return registry.GetDevice(id).Address
+	}
+	return netip.Addr{}
+}
+
 func (g *gateway) getDevice(address netip.Addr) *ownedDevice {
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
@@ -133,10 +141,7 @@ func (g *gateway) recordActivity(address netip.Addr) *peer {
 		}
 	}
 	device.lastReceive.Store(g.gate.getTime())
-	select {
-	case device.activity <- struct{}{}:
-	default:
-	}
+	sendSignal(device.activity)
 	return device.peer
 }
 
@@ -178,37 +183,4 @@ func (g *gateway) serveDevice(device *ownedDevice, adopted *custody.DeviceOwner)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	delete(g.devices, device.address)
-}
-
-func (g *gateway) handleNotice(notice shard.Notice) {
-	if notice.Kind == shard.NoticeDatagram || notice.Kind == shard.NoticeDatagramExpired {
-		g.handleDatagramNotice(notice, g.getPeer)
-		return
-	}
-	if notice.Kind == shard.NoticeTryHandshake {
-		g.workers.startTask(func() { g.tryHandshake(notice.Device, notice.Endpoint) })
-		return
-	}
-	if notice.Kind == shard.NoticeDeviceCount {
-		g.loads.Store(notice.Gateway, gatewayLoad{notice.Gateway, notice.DeviceCount, time.Now()})
-		return
-	}
-	var device *peer
-	if registry := g.config.Registry(); registry != nil && registry.GetDevice(notice.Device) != nil {
-		device = g.getPeer(registry.GetDevice(notice.Device).Address)
-	}
-	switch {
-	case device == nil:
-		g.incrementCounter(undeliverableNotices)
-	case notice.Kind == shard.NoticeStream:
-		device.handleOffer(notice.Stream, orderClass{})
-	case notice.Kind == shard.NoticeSYN:
-		device.handleForwardedSYN(notice.Packet)
-	case notice.Kind == shard.NoticeDeviceLost:
-		device.workers.startTask(func() {
-			if waitForSignal(device.ctx, device.claimed) && device.epoch.Load() < notice.OwnerEpoch {
-				device.cancel(shard.ErrFenced)
-			}
-		})
-	}
 }

@@ -81,12 +81,12 @@ func (g *gateway) recoverMisdirectedDevices() {
 
 // recoverDevice starts no handshake if the device was heard after message, or if message may have been in flight at its release.
 func (g *gateway) recoverDevice(id fleet.DeviceID, message misdirectedMessage) (isStarted bool) {
-	registry := g.config.Registry()
-	if registry == nil || registry.GetDevice(id) == nil {
+	address := g.findDeviceAddress(id)
+	if !address.IsValid() {
 		return false
 	}
 	releasedAt, isReleased := g.releases.Load(id)
-	switch device := g.getDevice(registry.GetDevice(id).Address); {
+	switch device := g.getDevice(address); {
 	case device != nil && device.ctx.Err() == nil:
 		if device.lastReceive.Load() > message.receivedAt {
 			return false

@@ -2,7 +2,6 @@ package edge
 
 import (
 	"context"
-	"errors"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -10,8 +9,6 @@ import (
 
 	"passvpn/internal/edge/tcpsplice"
 	"passvpn/internal/fleet"
-	"passvpn/internal/shard"
-	"passvpn/internal/sleep"
 )
 
 const (
@@ -107,50 +104,4 @@ func (p *peer) releaseStream(id fleet.StreamID) {
 	defer p.mutex.Unlock()
 	delete(p.flows, p.streams[id])
 	delete(p.streams, id)
-}
-
-// attachStream serves a reserved stream, and takes over the reservation. It dials only if order is not nil.
-func (p *peer) attachStream(id fleet.StreamID, order *queuedDial) {
-	if s := p.commitAttachment(id, order); s != nil {
-		s.serveAttachment()
-	}
-}
-
-// commitAttachment returns nil, and releases the stream, if it fails.
-func (p *peer) commitAttachment(id fleet.StreamID, order *queuedDial) *stream {
-	epoch := p.epoch.Load()
-	attachment, err := p.edge.service.Attach(p.ctx, id, epoch)
-	// One unavailable shard must not delay a device's streams on others.
-	mustRequeue := errors.Is(err, shard.ErrUnavailable) && order != nil && !p.isPayload()
-	if mustRequeue {
-		order.leaveQueue()
-	}
-	for errors.Is(err, shard.ErrUnavailable) && sleep.For(p.ctx, retryInterval) == nil {
-		epoch = p.epoch.Load()
-		attachment, err = p.edge.service.Attach(p.ctx, id, epoch)
-	}
-	if errors.Is(err, shard.ErrFenced) {
-		p.cancel(err)
-	}
-	if err != nil {
-		order.leaveQueue()
-		p.releaseStream(id)
-		return nil
-	}
-	if mustRequeue {
-		order = order.appendDial(id)
-	}
-	return p.newStream(attachment, epoch, order)
-}
-
-func (s *stream) serveAttachment() {
-	switch info := s.attachment.GetInfo(); {
-	case info.IsDetached, !info.IsEstablished && s.order == nil:
-		s.order.leaveQueue()
-		s.releaseAttachment()
-	case info.IsEstablished:
-		s.serveConnection(s.rebuildInTurn())
-	default:
-		s.serveConnection(s.dialConnection())
-	}
 }

@@ -39,11 +39,11 @@ func (g *gateway) searchForPath(device *ownedDevice, endpoint netip.AddrPort) {
 
 // tryHandshake sends one initiation. An answer claims the device, as any authenticated message does.
 func (g *gateway) tryHandshake(id fleet.DeviceID, endpoint netip.AddrPort) {
-	registry := g.config.Registry()
-	if registry == nil || registry.GetDevice(id) == nil {
+	address := g.findDeviceAddress(id)
+	if !address.IsValid() {
 		return
 	}
-	address, start := registry.GetDevice(id).Address, time.Now()
+	start := time.Now()
 	g.trials.Store(address, start)
 	g.config.Server.Connect(address, endpoint)
 	_ = sleep.For(g.ctx, trialTimeout)

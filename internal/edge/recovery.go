@@ -47,13 +47,13 @@ func (p *peer) takeUnknownFlows() []*tcpsplice.Request {
 
 // acquireSlots waits for count of slots. They are freed after maxSlotDuration at the latest,
 // so that an unavailable shard does not delay the others.
-func (p *peer) acquireSlots(slots *semaphore.Weighted, count int) (held context.Context, release func(), err error) {
+func (p *peer) acquireSlots(slots *semaphore.Weighted, count int) (slotContext context.Context, release func(), err error) {
 	if err := slots.Acquire(p.ctx, int64(count)); err != nil {
 		return nil, nil, err
 	}
-	held, release = context.WithTimeout(p.ctx, maxSlotDuration)
-	context.AfterFunc(held, func() { slots.Release(int64(count)) })
-	return held, release, nil
+	slotContext, release = context.WithTimeout(p.ctx, maxSlotDuration)
+	context.AfterFunc(slotContext, func() { slots.Release(int64(count)) })
+	return slotContext, release, nil
 }
 
 func (p *peer) listConnections() ([]custody.StreamInfo, error) {
@@ -162,7 +162,7 @@ func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool) map[
 // thousands of idle connections does not delay live passes. A segment from the peer bypasses it.
 func (p *peer) rebuildPacedConnections(connections []recordedConnection) {
 	for batch := range slices.Chunk(connections, maxPacedRebuilds/4) {
-		held, release, err := p.acquireSlots(p.edge.rebuildSlots, len(batch))
+		slotContext, release, err := p.acquireSlots(p.edge.rebuildSlots, len(batch))
 		if err != nil {
 			return
 		}
@@ -171,7 +171,7 @@ func (p *peer) rebuildPacedConnections(connections []recordedConnection) {
 			attempts = append(attempts, p.startRebuild(connection))
 		}
 		for _, finished := range attempts {
-			waitForSignal(held, finished)
+			waitForSignal(slotContext, finished)
 		}
 		release()
 	}

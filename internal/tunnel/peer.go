@@ -236,50 +236,6 @@ func (s *wireGuard) writeInitiation(destination udpPath, message []byte) {
 	}
 }
 
-func (p *peer) startTimer(since *time.Time) {
-	if since.IsZero() {
-		*since = time.Now()
-	}
-	if !p.isTickScheduled {
-		p.isTickScheduled = true
-		time.AfterFunc(peerTickInterval, p.runTick)
-	}
-}
-
-func (p *peer) runTick() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.isRemoved || p.local.isClosed() {
-		return
-	}
-	p.isTickScheduled = false
-	hasExpired := func(since *time.Time, timeout time.Duration) bool {
-		if since.IsZero() {
-			return false
-		}
-		if time.Since(*since) < timeout {
-			p.startTimer(since)
-			return false
-		}
-		*since = time.Time{}
-		return true
-	}
-	if hasExpired(&p.unacknowledgedSince, device.KeepaliveTimeout) && p.current.isUsable(time.Now()) {
-		p.sendEncrypted(nil)
-	}
-	if hasExpired(&p.unansweredSince, device.KeepaliveTimeout+device.RekeyTimeout) {
-		p.requestSession()
-	}
-	switch {
-	case !hasExpired(&p.initiatedAt, device.RekeyTimeout):
-	case time.Now().Before(p.retryUntil):
-		p.sendInitiation(netip.AddrPort{})
-	default:
-		p.sentInitiations = nil
-		p.dropPending()
-	}
-}
-
 // openTransport returns the padded packet in message, which is empty for a keepalive.
 func (p *peer) openTransport(now time.Time, message []byte, source udpPath) ([]byte, error) {
 	p.mutex.Lock()
@@ -318,20 +274,4 @@ func (p *peer) activateSession(established *session) {
 		p.pending = nil
 	}
 	p.scheduleErasure()
-}
-
-func (p *peer) scheduleErasure() {
-	if p.erasureTimer != nil {
-		p.erasureTimer.Stop()
-	}
-	p.erasureTimer = time.AfterFunc(keyErasureTime, p.eraseExpiredSessions)
-}
-
-func (p *peer) eraseExpiredSessions() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if now := time.Now(); !p.current.isUsable(now) && !p.next.isUsable(now) {
-		p.previous, p.current, p.next = nil, nil, nil
-		p.releaseUnusedIndexes()
-	}
 }

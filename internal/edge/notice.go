@@ -1,0 +1,40 @@
+package edge
+
+import (
+	"time"
+
+	"passvpn/internal/shard"
+)
+
+// This file dispatches the notices that a gateway's edge gets from custody and from other gateways.
+
+func (g *gateway) handleNotice(notice shard.Notice) {
+	switch notice.Kind {
+	case shard.NoticeDatagram, shard.NoticeDatagramExpired:
+		g.handleDatagramNotice(notice, g.getPeer)
+	case shard.NoticeTryHandshake:
+		g.workers.startTask(func() { g.tryHandshake(notice.Device, notice.Endpoint) })
+	case shard.NoticeDeviceCount:
+		g.loads.Store(notice.Gateway, gatewayLoad{notice.Gateway, notice.DeviceCount, time.Now()})
+	default:
+		g.handleOwnerNotice(notice)
+	}
+}
+
+// handleOwnerNotice handles a notice that only the owner of notice.Device can act on.
+func (g *gateway) handleOwnerNotice(notice shard.Notice) {
+	switch device := g.getPeer(g.findDeviceAddress(notice.Device)); {
+	case device == nil:
+		g.incrementCounter(undeliverableNotices)
+	case notice.Kind == shard.NoticeStream:
+		device.handleOffer(notice.Stream, orderClass{})
+	case notice.Kind == shard.NoticeSYN:
+		device.handleForwardedSYN(notice.Packet)
+	case notice.Kind == shard.NoticeDeviceLost:
+		device.workers.startTask(func() {
+			if waitForSignal(device.ctx, device.claimed) && device.epoch.Load() < notice.OwnerEpoch {
+				device.cancel(shard.ErrFenced)
+			}
+		})
+	}
+}
