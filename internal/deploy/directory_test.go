@@ -11,6 +11,7 @@ import (
 	"passvpn/internal/control"
 	"passvpn/internal/fleet"
 	"passvpn/internal/node"
+	"passvpn/internal/node/gateway"
 )
 
 func requireSuccess(t testing.TB, err error) {
@@ -65,6 +66,45 @@ func TestInitializationNeverReplacesKeys(t *testing.T) {
 	requireSuccess(t, err)
 	if _, err := initializeExample(t, path, "", ""); err == nil {
 		t.Error("a second initialization succeeded")
+	}
+}
+
+func TestRewrittenConfigurationKeepsTheOperatorsSettings(t *testing.T) {
+	directory, err := initializeExample(t, t.TempDir(), "", "")
+	requireSuccess(t, err)
+	for _, test := range []struct {
+		nodeName, setting string
+		value             any
+	}{
+		{"gateway-1", "stream_limit", 5000.0},
+		{"gateway-2", "log_level", "DEBUG"},
+		{"gs-01", "metrics_address", "127.0.0.1:9100"},
+		{"sat-001", "restart_window_ms", 600000.0},
+		{"radio-1", "record_file", "record.jsonl"},
+	} {
+		path := filepath.Join(directory.GetNodePath(test.nodeName), "config.json")
+		var edited, rewritten map[string]any
+		requireSuccess(t, node.ReadJSONFile(path, &edited))
+		edited[test.setting] = test.value
+		requireSuccess(t, WriteJSONFile(path, edited))
+		requireSuccess(t, directory.WriteNode(test.nodeName))
+		requireSuccess(t, node.ReadJSONFile(path, &rewritten))
+		if rewritten[test.setting] != test.value {
+			t.Errorf("%s of %s is %v, expected %v", test.setting, test.nodeName, rewritten[test.setting], test.value)
+		}
+	}
+
+	requireSuccess(t, directory.StartLinkKeyRotation())
+	requireSuccess(t, directory.StartWireGuardKeyRotation())
+	requireSuccess(t, directory.FinishWireGuardKeyRotation())
+	var config gateway.Config
+	requireSuccess(t, node.ReadJSONFile(filepath.Join(directory.GetNodePath("gateway-1"), "config.json"), &config))
+	if config.StreamLimit != 5000 {
+		t.Errorf("stream_limit is %d after the rotations, expected 5000", config.StreamLimit)
+	}
+	if config.LinkPrivateKey != directory.LinkPrivateKey || config.WireGuardPrivateKey != directory.WireGuardPrivateKey ||
+		config.PreviousWireGuardPrivateKey != (fleet.Key{}) {
+		t.Error("the configuration has a key from before the rotations")
 	}
 }
 

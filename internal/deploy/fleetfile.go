@@ -22,7 +22,7 @@ const (
 	defaultNodePort      = "7400"
 	defaultAPIPort       = "7443"
 	defaultWireGuardPort = "51820"
-	// The shard count never changes, so the default leaves two shards each for 12 gateways.
+	// A spacecraft never changes its shard, so the default leaves two shards each for 12 gateways.
 	minDefaultShardCount = 24
 	// OperatorAccount is the first account of every deployment.
 	OperatorAccount = "operator"

@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/netip"
 	"path"
@@ -48,20 +49,26 @@ func (d *Directory) writeNode(registry *fleet.Registry, name string, bootstrap c
 }
 
 // writeNodeFiles writes the identity, the configuration and the systemd unit.
-func (d *Directory) writeNodeFiles(name string, role fleet.Role, hosts []string, buildConfig func(node.Config) any) error {
+// It decodes the node's existing configuration into config, which embeds common, and then
+// calls updateConfig. Settings that the operator added to that file are therefore kept.
+func (d *Directory) writeNodeFiles(name string, role fleet.Role, hosts []string, config any, common *node.Config, updateConfig func()) error {
 	directory := d.GetNodePath(name)
-	common, err := d.WriteIdentity(directory, name, role, hosts...)
+	configPath := filepath.Join(directory, "config.json")
+	if err := node.ReadJSONFile(configPath, config); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; correct or delete that file, and repeat the command", err)
+	}
+	identity, err := d.WriteIdentity(directory, name, role, hosts...)
 	if err != nil {
 		return err
 	}
-	for _, file := range []*string{&common.CAFile, &common.CertificateFile, &common.PrivateKeyFile} {
-		*file = filepath.Base(*file)
-	}
+	common.Version, common.Name, common.CAFile = identity.Version, identity.Name, filepath.Base(identity.CAFile)
+	common.CertificateFile, common.PrivateKeyFile = filepath.Base(identity.CertificateFile), filepath.Base(identity.PrivateKeyFile)
 	common.DataDirectory = path.Join(cmp.Or(d.DataRoot, defaultDataRoot), name)
+	updateConfig()
 	capabilities := map[fleet.Role]string{fleet.RoleSpacecraft: "CAP_NET_ADMIN"}[role]
 	unit := strings.NewReplacer("{role}", string(role), "{name}", name, "{capabilities}", capabilities).Replace(unitTemplate)
 	return errors.Join(
-		WriteJSONFile(filepath.Join(directory, "config.json"), buildConfig(common)),
+		WriteJSONFile(configPath, config),
 		WriteFile(filepath.Join(directory, "passvpn-"+string(role)+".service"), []byte(unit)),
 	)
 }
@@ -90,15 +97,15 @@ func (d *Directory) writeGateway(record *fleet.Gateway, bootstrap control.Bootst
 			hosts = append(hosts, host)
 		}
 	}
-	return d.writeNodeFiles(record.Name, fleet.RoleGateway, hosts, func(common node.Config) any {
-		common.ListenAddress = getListenAddress(record.NodeAddress)
+	var config gateway.Config
+	return d.writeNodeFiles(record.Name, fleet.RoleGateway, hosts, &config, &config.Config, func() {
 		floating, _ := netip.ParseAddrPort(d.FloatingAddress) // A host name belongs to a load balancer.
-		return gateway.Config{
-			PreviousWireGuardPrivateKey: d.PreviousWireGuardPrivateKey, Config: common, BootstrapFile: bootstrapFile, GenerationFile: "generation", FloatingAddress: floating.Addr(),
-			APIListenAddress: getListenAddress(record.APIAddress), WireGuardListenAddress: getListenAddress(record.WireGuardAddress),
-			WireGuardPrivateKey: d.WireGuardPrivateKey, LinkPrivateKey: d.LinkPrivateKey, DeadGatewayTimeoutSeconds: d.DeadGatewayTimeoutSeconds,
-			CertificateLifetimeSeconds: d.CertificateLifetimeSeconds, LinkCertificate: d.signLinkCertificate(),
-		}
+		config.ListenAddress, config.FloatingAddress = getListenAddress(record.NodeAddress), floating.Addr()
+		config.APIListenAddress, config.WireGuardListenAddress = getListenAddress(record.APIAddress), getListenAddress(record.WireGuardAddress)
+		config.BootstrapFile, config.GenerationFile = bootstrapFile, "generation"
+		config.WireGuardPrivateKey, config.PreviousWireGuardPrivateKey = d.WireGuardPrivateKey, d.PreviousWireGuardPrivateKey
+		config.LinkPrivateKey, config.LinkCertificate = d.LinkPrivateKey, d.signLinkCertificate()
+		config.DeadGatewayTimeoutSeconds, config.CertificateLifetimeSeconds = d.DeadGatewayTimeoutSeconds, d.CertificateLifetimeSeconds
 	})
 }
 
@@ -106,12 +113,12 @@ func (d *Directory) writeStation(name string) error {
 	if err := d.checkRadios(name); err != nil {
 		return err
 	}
-	return d.writeNodeFiles(name, fleet.RoleStation, nil, func(common node.Config) any {
-		common.Peers = d.ListGatewayAddresses()
+	var config station.Config
+	return d.writeNodeFiles(name, fleet.RoleStation, nil, &config, &config.Config, func() {
+		config.Peers, config.Radios = d.ListGatewayAddresses(), d.RadiosByNode[name]
 		for _, radio := range d.RadiosByNode[name] {
-			common.Peers[radio] = d.findRadio(radio).Address
+			config.Peers[radio] = d.findRadio(radio).Address
 		}
-		return station.Config{Config: common, Radios: d.RadiosByNode[name]}
 	})
 }
 
@@ -125,20 +132,20 @@ func (d *Directory) writeSpacecraft(registry *fleet.Registry, record *fleet.Spac
 	}
 	radios := d.RadiosByNode[record.Name]
 	radio := d.findRadio(radios[int(record.ID-1)%len(radios)])
-	config := spacecraft.Config{
-		ID: record.ID, Prefix: record.Prefix, Radio: radio.Name, LinkPrivateKey: key, GroundPublicKey: d.FirstLinkPublicKey,
-		QueueLimitBytes: record.QueueLimitBytes, DownlinkLimitBytes: record.DownlinkLimitBytes,
-		LinkAuthorityPublicKey: session.DeriveAuthorityPublicKey(d.LinkAuthorityKey),
-	}
+	var payloads []spacecraft.PayloadConfig
 	for _, payload := range registry.ListSpacecraftPayloads(record.ID) {
-		config.Payloads = append(config.Payloads, spacecraft.PayloadConfig{
+		payloads = append(payloads, spacecraft.PayloadConfig{
 			Address: payload.Address, Customer: payload.Customer, PortRules: registry.GetCustomer(payload.Customer).PortRules,
 			TUNName: fmt.Sprintf("pvpn%d-%d", record.ID, payload.Address.As4()[3]),
 		})
 	}
-	return d.writeNodeFiles(record.Name, fleet.RoleSpacecraft, nil, func(common node.Config) any {
-		config.Config, config.Peers = common, map[string]string{radio.Name: radio.Address}
-		return config
+	var config spacecraft.Config
+	return d.writeNodeFiles(record.Name, fleet.RoleSpacecraft, nil, &config, &config.Config, func() {
+		config.ID, config.Prefix, config.Payloads = record.ID, record.Prefix, payloads
+		config.Radio, config.Peers = radio.Name, map[string]string{radio.Name: radio.Address}
+		config.QueueLimitBytes, config.DownlinkLimitBytes = record.QueueLimitBytes, record.DownlinkLimitBytes
+		config.LinkPrivateKey, config.GroundPublicKey = key, d.FirstLinkPublicKey
+		config.LinkAuthorityPublicKey = session.DeriveAuthorityPublicKey(d.LinkAuthorityKey)
 	})
 }
 
@@ -161,8 +168,8 @@ func (d *Directory) writeRadio(radio *Radio) error {
 	if err := WriteJSONFile(filepath.Join(d.GetNodePath(radio.Name), scheduleFile), schedule); err != nil {
 		return err
 	}
-	return d.writeNodeFiles(radio.Name, fleet.RoleRadio, nil, func(common node.Config) any {
-		common.ListenAddress = getListenAddress(radio.Address)
-		return channel.Config{Config: common, ScheduleFile: scheduleFile}
+	var config channel.Config
+	return d.writeNodeFiles(radio.Name, fleet.RoleRadio, nil, &config, &config.Config, func() {
+		config.ListenAddress, config.ScheduleFile = getListenAddress(radio.Address), scheduleFile
 	})
 }
