@@ -90,7 +90,7 @@ The keys that gateways share [can now be rotated](link-key-rotation.md).
 ## Third review: fuzzing, key changes and defaults
 
 Most mutations of CBOR are malformed, so the new fuzz targets for custody commands, a spacecraft's reports, calls to a leader and a station's values
-build decoded values instead (`wire/fuzzinput`). Those four run a shard or a link, and reached only 9,000 to 35,000 inputs each in about two minutes.
+build decoded values instead (`wire/fuzzinput`). Those four run a shard or a link, and reached only 9,000 to 150,000 inputs each, in 2 to 10 minutes.
 No report of a spacecraft crashed a replica.
 
 | Finding | Change |
