@@ -47,12 +47,12 @@ func TestNoInterfaceReachesAnotherCustomer(t *testing.T) {
 
 	privateContact := buildContact("gs-02", time.Now().Add(time.Hour), time.Hour, fastBPS)
 	privateContact.Spacecraft = "sat-002"
-	f.replacePlan(buildContact("gs-01", time.Now(), time.Hour, fastBPS), privateContact)
 	content := []byte("content of demo")
 	writeFile(t, f.GetPayloadDirectory(demoPayload), "outbox/scene", content)
 	for _, destination := range []string{"sat-001:7", "sat-001:1", "sat-002:2"} { // Delivered with a reply, failed, and queued.
 		f.sendStream(destination, content)
 	}
+	f.replacePlan(buildContact("gs-01", time.Now(), time.Hour, fastBPS), privateContact)
 	f.requireOutcome(1, api.StateFailed)
 	f.requireOutcome(7, api.StateDelivered)
 	f.waitForStream("the reply is saved", func(stream api.Stream) bool { return stream.Port == 7 && stream.IsReplyComplete })
