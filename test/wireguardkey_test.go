@@ -3,6 +3,9 @@ package test
 import (
 	"context"
 	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -29,13 +32,23 @@ func TestWireGuardKeyRotationKeepsConnectionsOpen(t *testing.T) {
 	}
 	withPreviousKey, err := dialEcho(d.ctx, "engineer.1")
 	requireSuccess(t, err)
+	requireSuccess(t, os.CopyFS(filepath.Join(d.root, "outdated"), os.DirFS(filepath.Join(d.root, "deployment"))))
+	expectKeyWarning := func(directory string, isExpected bool) {
+		stderr := d.runAsOperator(0, "cluster", "write-config", "gateway-1", "--dir", directory).stderr.String()
+		if strings.Contains(stderr, "lacks the WireGuard key") != isExpected {
+			t.Errorf("write-config with --dir %s printed %q; warning expected: %t", directory, stderr, isExpected)
+		}
+	}
 	for range 2 { // A repetition must keep the previous key.
 		d.runAsOperator(0, "cluster", "rotate-wireguard-key")
 	}
 	d.runAsOperator(1, "cluster", "rotate-wireguard-key", "--finish")
+	expectKeyWarning("deployment", false)
 	restartGateways(withPreviousKey, "gateway-1", "gateway-2")
 	d.runAsOperator(1, "cluster", "rotate-wireguard-key", "--finish")
 	restartGateways(withPreviousKey, "gateway-3")
+	expectKeyWarning("deployment", false)
+	expectKeyWarning("outdated", true)
 
 	d.runCLI(d.getProfilePath("engineer.2"), 0, nil, "profile", "refresh")
 	d.runAsOperator(0, "fleet", "device", "invite", "4", "engineer", "invitation.json")

@@ -106,10 +106,24 @@ func newDeploymentCommand(use, summary string, run func(*deploymentSession) erro
 		if err := d.fetchRegistry(); err != nil {
 			return err
 		}
+		if err := d.warnOfOutdatedWireGuardKey(path); err != nil {
+			return err
+		}
 		return run(d)
 	})
 	addDirectoryFlag(command, &path)
 	return command
+}
+
+// warnOfOutdatedWireGuardKey detects a copy of the deployment directory from before a rotation.
+// It does not fail the command, because that copy may be the only one, and is then needed to rotate again.
+func (d *deploymentSession) warnOfOutdatedWireGuardKey(path string) error {
+	list, err := d.client.ListGateways(d.ctx)
+	if err == nil && !d.directory.HasWireGuardKey(list.PublicKey) {
+		fmt.Fprintf(d.stderr, "warning: %s lacks the WireGuard key %s, which a running gateway uses. A gateway installed from it would not answer "+
+			"current profiles; use a newer copy, or run passvpn cluster rotate-wireguard-key and have every user refresh their profile\n", path, list.PublicKey)
+	}
+	return err
 }
 
 // fetchRegistry brings the deployment directory up to date with the cluster.

@@ -20,6 +20,11 @@ func (d *Directory) FinishWireGuardKeyRotation() error {
 	return d.saveGatewayKeys()
 }
 
+// HasWireGuardKey reports whether publicKey, in base64, belongs to the current or the previous key.
+func (d *Directory) HasWireGuardKey(publicKey string) bool {
+	return publicKey == pki.DerivePublicKey(d.WireGuardPrivateKey).String() || publicKey == pki.DerivePublicKey(d.PreviousWireGuardPrivateKey).String()
+}
+
 func (d *Directory) saveGatewayKeys() error {
 	if err := d.Save(); err != nil {
 		return err
