@@ -15,3 +15,6 @@ its token was valid, so a leader that has not yet learned of a new token accepts
 
 The same audit found that a deposed leader described streams from its old state for about a second, so `stream list` could omit a saved stream. Such reads now wait for a barrier,
 which costs them one commit. It also found that nothing could remove a revoked device's queued datagrams. They are now dropped instead of transmitted.
+
+The first version applied that barrier on board too, where the edge looks up each offered stream in turn. At AOS, commands then waited one fsync for every stream
+ahead of them, and the standard workload's command delay rose from 0.3 to 0.77 s on a busy disk. A spacecraft has one replica, so it now skips the barrier.

@@ -86,11 +86,11 @@ func (r *replica) handleGetStream(call *rpc.Incoming[getStreamRequest, streamRep
 		case r.host.isOnBoard() && !call.Request.AwaitsOutcome:
 			// A sole replica is never deposed, and its edge asks for one new stream after another.
 			call.Reply(r.describeStream(call.Request.Stream), nil)
-		case stream == nil || !call.Request.AwaitsOutcome:
+		case stream == nil || !call.Request.AwaitsOutcome && !r.host.isOnBoard():
 			r.runAfterBarrier(func() { call.Reply(r.describeStream(call.Request.Stream), nil) })
-		case !stream.State.IsOutcome():
+		case call.Request.AwaitsOutcome && !stream.State.IsOutcome():
 			return false
-		default: // An outcome is final, so a deposed leader may report it.
+		default: // An outcome is final, and a spacecraft has no other leader.
 			call.Reply(r.describeStream(stream.ID), nil)
 		}
 		return true
