@@ -161,3 +161,16 @@ Ten fleets offer exactly 10 Gbit/s, and so deliver 9.7. The first run with eleve
 
 A repeat of the curve on the same machines was invalid, because its clusters became ready 2 to 5 s after the start time; one radio with 10.7 passes also ran 0.11 s late. It gave 542 and 604 Mbit/s for each of 6 and 12
 gateways. The run with 3 was stopped in its drain.
+
+## Commands behind barriers
+
+A later fix made every description of a stream wait for a commit, because a deposed leader could omit one. On board, the edge describes new streams one at a time, so each command
+waited for the commits of all earlier streams. The slowest of five commands, in each of ten saturated passes; two runs each:
+
+| Build | Seconds after AOS |
+|---|---|
+| Before that fix | 0.27 to 0.50; 0.20 to 0.33 |
+| With it, alternating with the above | 0.47 to 1.24; 0.43 to 0.80 |
+| No barrier on board, where no leader is deposed | 0.21 to 0.49; 0.19 to 0.49 on tmpfs |
+
+The link's handshake takes 0.10 to 0.20 s of that. The rest is 0.05 s on an idle load machine, but up to 0.5 s for the last of ten passes that start within 20 s, when the other spacecraft are saving their replies.
