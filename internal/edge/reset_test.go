@@ -3,7 +3,9 @@ package edge
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -217,18 +219,25 @@ func TestClaimFencesAnotherGatewayThatServesTheConnectionWithoutOne(t *testing.T
 		claims[index] = delayedClaims{groupMember{f.Ground, group, gatewayNames[index]}, make(chan struct{}), make(chan struct{})}
 		group.edges[index], group.endpoints[index] = f.startGateway(gatewayNames[index], claims[index])
 	}
+	releaseSecondClaim := sync.OnceFunc(func() { close(claims[1].released) })
+	defer releaseSecondClaim()
 	defer close(claims[0].released)
 	f.endpoint = group.endpoints[0]
 	device := f.startLossyEngineer()
 	client, server := f.connectPair()
-	f.client.SetEndpoint(group.endpoints[1])
+	// This forbidden datagram follows the handshake's last ACK. At the second gateway, that ACK would block its flow until the claim.
+	requireValue(requireValue(f.engineer.DialUDP(netip.MustParseAddrPort("10.128.99.2:7"))).Write([]byte("barrier")))
+	f.waitUntil("the first gateway has the last ACK", func() bool { return group.edges[0].counters[forbiddenPackets].Load() > 0 })
 	f.waitUntil("the second gateway serves the connection", func() bool {
+		if f.client.GetEndpoint() != group.endpoints[1] { // Any packet of the first gateway makes the client roam back.
+			f.client.SetEndpoint(group.endpoints[1])
+		}
 		f.client.Send([][]byte{slices.Clone(*device.firstSYN.Load())})
 		return group.edges[1].GetCounters().OpenConnections == 1
 	})
 	requireValue(client.Write([]byte("command")))
 	f.expectBytes(server, []byte("command"))
-	close(claims[1].released)
+	releaseSecondClaim()
 	f.waitUntil("the first gateway is fenced", func() bool { return group.edges[0].GetCounters().OpenConnections == 0 })
 	sendAndClose(server, []byte("reply"))
 	f.expectBytes(client, []byte("reply"))
