@@ -72,7 +72,7 @@ Since `42e6e45` an elected leader announces itself, and the 30 s timeout for a s
 | `42e6e45` | 9.1, 0.1, 3.9, 0.9 | 0, 0, 0, 0 |
 
 The lag varied, so only one of these runs exercised the fix. Unit tests cover it, 2,000 new simulator seeds passed, and a real loss of quorum is still refused after 5.0 s.
-The stall remains. Not built: waiting whenever a majority of gateways is reachable, which would also delay a correct refusal when one of them has lost its disk.
+The stall was [bounded later](follower-lag.md). Not built: waiting whenever a majority of gateways is reachable, which would also delay a correct refusal when one of them has lost its disk.
 
 ## Repeated runs
 
@@ -96,7 +96,7 @@ Builds marked * had extra logging.
 
 - **The slow runs had a full connection between gateways.** With one down, commits then took 0.1 to 0.5 s instead of 0.02 s. Chunks timed out and were stored, over the same connection,
   and downloads were paused. Both logged runs of workload 2 recovered when the steal time fell. The run of 7.8 GB was still storing half of its bytes after it had fallen to 0.1 cores,
-  so storing may sustain itself. Its uplinks delivered 96 % of the bytes of the good run.
+  so storing may sustain itself ([the causes were found later](downlink-overload.md)). Its uplinks delivered 96 % of the bytes of the good run.
 - **Not explained:** one uplink pass of 0.69 in the run with a downlink yield of 0.81. The slow slice of the first measurements is also still open: there another slice kept its rate, and here all slowed together.
 - **The builds cannot be ranked,** because steal time and logging differed between the runs.
 - **The halt of 8.8 s did not recur** in a checked slice. In the unchecked run of 7.8 GB, one read waited 6.1 s.

@@ -95,7 +95,6 @@ type Host struct {
 	commitDelay    time.Duration
 	bulk           bulkWindow
 	receivedBulk   bulkWindow
-	bulkRetryTimer loop.Timer
 	index          indexState
 	streamLimit    streamLimitState
 	pendingNotices map[fleet.DeviceID][]Notice

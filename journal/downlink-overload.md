@@ -1,0 +1,65 @@
+# Downlink overload
+
+## Problem
+
+With one of three 4-core gateways down and every downlink saturated, runs on busy hosts [delivered as little as half](downlink-pass-through.md#repeated-runs), and a gateway reached 587 MiB.
+Storing was suspected of sustaining the overload. That was the smaller of two causes.
+
+## Causes
+
+A temporary log gave each gateway's rates and commit times every 3 s.
+
+- **Repeated reads.** Each late download asked its leader for up to 2 MiB. About 50 such replies overflowed the send queue of 32 MiB, each loss made the caller repeat all of its calls,
+  and those replies kept the queue full. Leaders then served 300 to 480 MB/s while the edges got 40, even 30 s after the CPU had come back. The first logs showed this, but it was taken for a flaw of the counter.
+- **Storing.** A chunk that timed out crossed the same connection again. The one pause for all streams also stopped those whose clients kept up, and ended so late that the connection went idle.
+- **The uplink** idled when a commit outlasted the 600 ms of released bytes, when the loop ran late, or when an upload was saved more slowly than the radio sent it.
+
+[docs/custody.md](../docs/custody.md#overload) has the resulting rules. A wrong guess: that the edge discarded reads at its memory limit. It discarded none.
+
+## Changes
+
+| Commit | Change |
+|---|---|
+| `0cfd40d` | A failed gateway's shards are spread after 60 s. In three of four runs with a kill under load, one survivor had led all of them. Tested in virtual time only |
+| `2dcd167` | A quarter of the live heap is left for garbage, instead of half. Its cost in CPU with a large live heap was not measured |
+| `37eba8a` | Under congestion: wait 3 s before storing, pause only late streams, and release further ahead |
+| `5962fcf`, `5b1e1cb` | The radio's queue deepens faster; uploads have their own bulk window. Not measured apart |
+| `bb073bb` | The read window |
+| `b1f2367` | Pause all at 80 MiB instead of 96, and drop frames at 104 MiB |
+
+## Measurements
+
+Three gateways had a virtual machine of 4 cores each, with the third down, and the load ran on three of 8 cores. The workload is the standard one with every downlink saturated, compressed to 84 s,
+so uploads are still being saved during their pass. Yields are the range over the three slices. No checked run broke a promise or reset a connection.
+**The hosts varied as much as some of the builds.** Without any imposed limit, `37eba8a` had 0.977 up and 0.97 down. Three minutes later the connection between the gateways
+was slow from the start, and the old build had 0.91 to 0.98 up and 0.64 down.
+
+One gateway limited to 650 Mbit/s throughout, one run each:
+
+| Build | Downlink GB in 80 s | Downlink yield | Uplink yield | Peak RSS, MiB | Repeats of all calls, on one gateway |
+|---|---|---|---|---|---|
+| Before; stopped in the drain, and one load machine was slow | 3.7 | | | 641 | |
+| `5b1e1cb` | 4.1 | 0.37 to 0.49 | 0.80 to 0.975 | 526 | 785 |
+| `bb073bb` | 6.8 | 0.72 to 0.79 | 0.92 to 0.979 | 608 | 1 in the first minute |
+| `b1f2367` (chosen) | 5.5 | 0.61 to 0.64 | 0.91 to 0.974 | 491 | Not read |
+
+The last step probably costs downlink, because dropped frames cross the limited network again. It was kept for the bound on memory.
+
+A real-time process took 55 % of every gateway core from 20 to 50 s. The first three builds alternated:
+
+| Build | Downlink yield | Uplink yield | Peak RSS, MiB |
+|---|---|---|---|
+| Before | 0.84 to 0.85; 0.84 to 0.89; 0.61 to 0.66 | 0.964 to 0.968; 0.973 to 0.976; 0.92 to 0.95 | 526, 527, 501 |
+| Only the wait and the pauses of `37eba8a` | 0.92 to 0.93 | 0.969 to 0.974 | 528 |
+| `37eba8a` | 0.81 to 0.93; 0.84 to 0.85; 0.89 to 0.90 | 0.971 to 0.979; 0.964 to 0.966; 0.967 to 0.970 | 481, 472, 458 |
+| `5b1e1cb`; repeated reads, stopped in the drain | 4.9 GB in 80 s | | 503 |
+| `b1f2367` | 0.71 to 0.76; 0.76 to 0.78 (6.7 and 6.9 GB) | 0.93 to 0.976; 0.963 to 0.974 | 428, 429 |
+
+In the last two runs, commits took 0.1 s instead of 0.015 s before the CPU was taken, and one direction between the gateways stayed slow afterwards, with no repeated reads and little storing.
+That points to the machines' network. But no older build ran beside them, so a regression after `37eba8a` is not excluded, and `b1f2367` was not run without a limit.
+
+## What remains
+
+The uplink is not independent of an overloaded downlink. It lost up to 1.5 points when only the CPU was short. On a slow connection between gateways, single passes fell to 0.42.
+In the run that was examined, their uploads were saved too slowly; an upload's calls queue behind up to 8 MiB of read replies, and small Raft appends follow bulk ones over the same connection.
+A separate connection for read replies should help both. It was not built.
