@@ -86,11 +86,11 @@ func (r *replica) handleGetStream(call *rpc.Incoming[getStreamRequest, streamRep
 		case r.host.isOnBoard() && !call.Request.AwaitsOutcome:
 			// A sole replica is never deposed, and its edge asks for one new stream after another.
 			call.Reply(r.describeStream(call.Request.Stream), nil)
-		case stream == nil || !call.Request.AwaitsOutcome && !r.host.isOnBoard():
+		case stream == nil || !call.Request.AwaitsOutcome:
 			r.runAfterBarrier(func() { call.Reply(r.describeStream(call.Request.Stream), nil) })
-		case call.Request.AwaitsOutcome && !stream.State.IsOutcome():
+		case !stream.State.IsOutcome():
 			return false
-		default: // An outcome is final, and a spacecraft has no other leader.
+		default: // An outcome is final, so a deposed leader may report it.
 			call.Reply(r.describeStream(stream.ID), nil)
 		}
 		return true
