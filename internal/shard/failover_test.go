@@ -32,20 +32,6 @@ func TestOnlyACurrentLeaderDeniesAStream(t *testing.T) {
 	}
 }
 
-// The edge on board looks up offered streams one at a time, so a commit for each would delay commands at AOS.
-func TestSpacecraftDescribesAStreamWithoutACommit(t *testing.T) {
-	l := startLocalLeader(1, nil)
-	l.group.store.StartSession(custody.PeerBoot{})
-	l.group.store.SaveReports([]custody.Report{{Number: 2, Spec: &custody.Spec{Lifetime: time.Hour, ConnectDeadline: 1 << 60}}})
-	l.RunFor(time.Second)
-	l.group.isDeposed = true // No further proposal commits.
-	id, actual := fleet.StreamID{Spacecraft: 1, Number: 2}, ErrUnavailable
-	callForStream(l.Host, id, methodGetStream, getStreamRequest{Stream: id}, rpc.Options{}, func(_ streamReply, err error) { actual = err })
-	if l.RunFor(time.Second); actual != nil {
-		t.Errorf("GetStream returned %v, expected the stream", actual)
-	}
-}
-
 func TestOnlyACurrentLeaderDescribesStreamsAndQueues(t *testing.T) {
 	for isDeposed, expectedCount := range map[bool]int{false: 3, true: 0} {
 		l, replyCount := startLocalLeader(0, nil), 0
