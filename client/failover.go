@@ -168,5 +168,9 @@ func (c *Client) runAttempt(ctx context.Context, server *gateway, attempt func(c
 			}
 		}
 	}()
-	return attempt(ctx)
+	err := attempt(ctx)
+	if errors.Is(err, context.Canceled) {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return err
 }
