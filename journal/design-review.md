@@ -56,11 +56,34 @@ Kept:
 Nothing showed the dropped-message counters of a spacecraft's modem or of the simulated channel. Stations, spacecraft and radios now serve them at `metrics_address`.
 Relaying them to the gateways was rejected: it spends link capacity, and fails exactly when a modem drops messages.
 
+## Third round
+
+It followed a byte through `tunnel`, `edge`, `shard`, `custody`, `link` and `linkdriver`, and read most product files added since 57b2bf2.
+`bench` and `sim` were again checked only with the tools.
+
+| Bug | How it was found | Change |
+|---|---|---|
+| `send --json` never printed the documented `is_repeat` | The field count: an option was written and never read | Set, with a test |
+| `rotate-wireguard-key --finish` asked one gateway, so it could succeed while another still issued the previous key | Comparison with the nearly identical `rotate-link-key` | Both use one check of every gateway |
+| `join` directly after the invitation failed with "unknown" in 2 of 29 runs. Its gateway had not yet applied the commit. A new token had the same race | Repeating the rotation's test | A gateway polls its own view for 250 ms before it refuses: 0 of 60 runs. A barrier would be exact, but would let unauthenticated calls cause commits. A gateway that lags by more still refuses |
+
+| Finding | Change |
+|---|---|
+| "Hold" named a stream's restart hold and seven unrelated delays | The first is now `custody.ConnectLock`, and a lift is an unlock. Each delay has its own name. `route.HoldTime` keeps BGP's term |
+| Its rules were also in `shard/offers.go` | Moved. `custody/connectlock.go` has the transitions and `shard/connectlock.go` the timers, since `custody` has no clock. The edge waits, and requests the unlock |
+| Three call sites had to remember `preserveStream`. Deleting each in turn showed that no test covered the one in `setEstimates` | `loadStream` calls it, and a test covers estimates. The test fixture checks a concurrent snapshot at every command |
+| Three lookups of a device's address, and two printers of the gateways' directories | `findDeviceAddress` and `printGatewayDirectories` |
+| Five files with two jobs in `edge`, `shard` and `tunnel` | Split |
+| Six incomplete package comments | Completed |
+
+`TestClaimFencesAnotherGatewayThatServesTheConnectionWithoutOne` failed in its setup in 6 of 622 runs, and then blocked its own cleanup.
+The first guess was that the client roams back. Moving it again made things worse: 19 of 640, under twice the load. Waiting until the handshake's
+last ACK had reached the first gateway gave 1 of 640, and both together 0 of 1,600. At the second gateway, that ACK is an unknown flow, which blocks the SYN until the claim.
+
 ## Open
 
-- "Hold" names a stream's restart hold, a route's lease time, and several batching delays.
-- The rules of a restart hold are in three files: `custody/hold.go`, `shard/holds.go` and `edge/dial.go`.
-- Only a comment requires `preserveStream` before a stream is modified outside `updateStream`. A missed call would put later state into a snapshot.
+- A custody command that modifies `queue.streams` directly, and has no test, could still put later state into a snapshot.
+- The agent restores an outbox file that changed during its transfer with a hard link. On a file system without them, the file stays in `.passvpn-removing`.
 
 ## The load of the cluster change tests
 
