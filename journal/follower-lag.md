@@ -48,3 +48,8 @@ The same without the kill, with a limit of 5 MiB/s. These runs were stopped befo
 | Chosen | 35, 42, 36 | 78, 81, 100 |
 
 Throughput was back after 7 to 10 s. That cost can recur after each exemption of 30 s, unless the follower is pulling a snapshot by then; no run was that long.
+
+## Without faults
+
+In its first 6 s on an idle machine of 32 cores, `ingest` saved 521, 506 and 462 MB/s before the throttle, and 512, 494 and 477 at `b1f2367`; these runs were stopped before the drain.
+There the gateways share a disk. On separate machines the figures were 110 and 86 before, and 48, 110 and 93 at `27b0ddc`; the run of 48 had over twice the steal time of the others.
