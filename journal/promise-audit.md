@@ -152,7 +152,7 @@ The first three fixes took connection resets in 15 runs of `download-quorum-loss
 | The drain waits 200 s after a rollback | Sound: it excuses nothing. The bound of 130 s is not checked there |
 | The shard's P3 test waits for the event with the final offset | Sound: it requires the same offset, and earlier events rightly have smaller ones |
 | `TestGatewayChangesUnderLoad` runs alone on two cores | Accepted: its load, faults and timeout are the same |
-| SYN order is not checked within 0.5 s of a spacecraft restart | This audit's own change. First SYNs are lost until the payload's socket reconnects. The rule for accepted connections covers that time, with a tolerance of 0.25 s |
+| SYN order is not checked within 0.5 s of a payload's reconnection after a restart | This audit's own change. First SYNs are lost until the payload's socket reconnects. The rule for accepted connections covers that time, with no tolerance |
 
 ## Final runs
 

@@ -35,3 +35,14 @@ records (316 MB) is checked in 15 s. Each figure is from one run on a busy machi
 ## A false P2 violation on two cores
 
 Three of twelve runs of the heaviest short scenarios on two cores reported writes rejected 0.25 to 0.8 s after LOS. The checker dated each write by when the radio read it, and the radio process was that far behind. The radio now records how long the write was in transit, and the checker applies the same 0.25 s to the time of the write. At a pause it still counts arrivals, and forwarded frames are still dated by the radio.
+
+## Order violations on a loaded machine
+
+One `make test` beside heavy builds reported three `syn_order` violations. Two connections were accepted 0.29 and 0.40 s before an earlier one, the second in `wrong-plan`,
+which restarts no node. One SYN overtook another 0.86 s after a scheduled restart. Their histories were not kept, so the causes below are inferred.
+
+The runner took the time of an acceptance in that connection's goroutine, and the checker allowed 0.25 s for scheduling. With all scenarios confined to six busy cores, that time lagged
+the handshake by over 0.25 s more than 100 times in each of two runs, and by about 3 s. Dated by the arrival of each handshake's last ACK, and with no tolerance, those 36 scenario runs had no inversion.
+Nor had 12 runs of the two scenarios that failed. The runner now records that time, and the tolerance is gone.
+
+The 0.5 s in which SYNs may be out of order counted from the start of the spacecraft's process, which a slow start can outlast. It now counts from the payload's reconnection, which the runner records.

@@ -45,7 +45,7 @@ func TestStreamsForAPayloadThatIsOffSurviveSpacecraftRestarts(t *testing.T) {
 func attachSwitchedPayload(payload **tunnel.Host, isOff *atomic.Bool) func(*cluster.Options) {
 	return func(options *cluster.Options) {
 		options.Forwards = nil
-		options.AttachPayload = func(record fleet.Payload, device tunnel.Device) (io.Closer, error) {
+		options.AttachPayload = func(record fleet.Payload, device *tunnel.Socket) (io.Closer, error) {
 			host, err := tunnel.NewHost(switchedDevice{device, isOff}, record.Address)
 			if record.Name == demoPayload {
 				*payload = host

@@ -30,8 +30,9 @@ type Socket struct {
 	listener net.Listener
 	workers  sync.WaitGroup
 
-	mutex      sync.Mutex
-	connection net.Conn
+	mutex       sync.Mutex
+	connection  net.Conn
+	connectedAt time.Time
 }
 
 // ListenSocket creates the spacecraft's side of a Socket, replacing a socket file left at path.
@@ -80,6 +81,13 @@ func newSocket(listener net.Listener) *Socket {
 	return socket
 }
 
+// GetConnectionTime returns when the latest connection was established.
+func (s *Socket) GetConnectionTime() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.connectedAt
+}
+
 // GetMTU implements Device.
 func (s *Socket) GetMTU() int { return SocketMTU }
 
@@ -109,7 +117,9 @@ func (s *Socket) setConnection(connection net.Conn) {
 	if s.connection != nil {
 		_ = s.connection.Close()
 	}
-	s.connection = connection
+	if s.connection = connection; connection != nil {
+		s.connectedAt = time.Now()
+	}
 	select {
 	case <-s.closed:
 		if connection != nil {

@@ -45,9 +45,9 @@ type row struct {
 	number int
 
 	// The time of the first record of each type, or never.
-	startedAt, connectedAt, refusedAt, firstByteAt float64
-	clientFINAt, clientResetAt, timeExceededAt     float64
-	synAt, payloadFINAt, payloadResetAt            float64
+	startedAt, connectedAt, refusedAt, firstByteAt  float64
+	clientFINAt, clientResetAt, timeExceededAt      float64
+	synAt, attachedAt, payloadFINAt, payloadResetAt float64
 
 	acknowledged, delivered, received series
 	// windowChanges has the value 0 for a zero window and 1 for an open one.
@@ -65,7 +65,7 @@ func newRow(number int) *row {
 		number:    number,
 		startedAt: never, connectedAt: never, refusedAt: never, firstByteAt: never,
 		clientFINAt: never, clientResetAt: never, timeExceededAt: never,
-		synAt: never, payloadFINAt: never, payloadResetAt: never,
+		synAt: never, attachedAt: never, payloadFINAt: never, payloadResetAt: never,
 	}
 }
 
@@ -103,6 +103,8 @@ func (r *row) addRecord(record *history.Record) {
 		} else {
 			setFirst(&r.refusedAt)
 		}
+	case history.TypeAttached:
+		setFirst(&r.attachedAt)
 	case history.TypeSYN:
 		setFirst(&r.synAt)
 	case history.TypeAccepted:

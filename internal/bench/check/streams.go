@@ -129,10 +129,7 @@ func (r *run) hasSpacecraftFault(row *row, matches func(action string) bool, tim
 	})
 }
 
-// acceptToleranceSeconds covers the scheduling of a payload's listeners, whose times are not taken in the packet path.
-const acceptToleranceSeconds = 0.25
-
-// payloadReconnectSeconds covers a spacecraft's start, its payload's reconnection and the repeat of a SYN.
+// payloadReconnectSeconds covers the repeat of a SYN that was lost before the payload reconnected.
 const payloadReconnectSeconds = 0.5
 
 // checkSYNOrder checks the order of the first SYNs, and of the accepted connections.
@@ -140,14 +137,15 @@ func (r *run) checkSYNOrder(craft *spacecraft) {
 	restarts := r.faults.selectIntervals(craft.name, isRestart)
 	for later, earlier := range iterateInversions(craft.rows, func(row *row) float64 { return row.synAt }) {
 		// SYNs are lost until the payload has reconnected to a restarted spacecraft, and their repeats have no order.
-		if !restarts.overlapsWindow(interval{later.synAt - payloadReconnectSeconds, later.synAt}) {
+		isReconnection := later.attachedAt <= later.synAt && slices.ContainsFunc(restarts, func(restart interval) bool { return restart.start < later.attachedAt })
+		if !isReconnection || later.synAt > later.attachedAt+payloadReconnectSeconds {
 			r.report.addViolation(PromiseSYNOrder, "the SYN of %v arrived at %.6f s, before that of %v at %.6f s", later, later.synAt, earlier, earlier.synAt)
 		}
 	}
 	getAcceptTime := func(row *row) float64 { return slices.Min(append([]float64{never}, row.acceptTimes...)) }
 	for later, earlier := range iterateInversions(craft.rows, getAcceptTime) {
 		// The drain may saturate the harness.
-		if acceptedAt := later.acceptTimes[0]; acceptedAt < min(earlier.acceptTimes[0]-acceptToleranceSeconds, r.Duration) {
+		if acceptedAt := later.acceptTimes[0]; acceptedAt < min(earlier.acceptTimes[0], r.Duration) {
 			r.report.addViolation(PromiseSYNOrder, "%v was accepted at %.3f s, before %v at %.3f s", later, acceptedAt, earlier, earlier.acceptTimes[0])
 		}
 	}

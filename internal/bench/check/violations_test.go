@@ -21,6 +21,13 @@ func (f *fixture) sendDatagram(start float64) *rowFixture {
 	return f.startRow(history.KindDatagram, 200, start)
 }
 
+// invertSYNs restarts the spacecraft, and then lets the second command's SYN arrive first, at 10.5 s.
+func (f *fixture) invertSYNs(attachedAt float64) {
+	f.addFault(history.ActionKill, testSpacecraft, 5, 6)
+	f.saveCommand(1).deliverBytes(11, 11)
+	f.saveCommand(2).addObservation(history.TypeAttached, attachedAt, 0).addObservation(history.TypeSYN, 10.5, 0).deliverBytes(12, 12)
+}
+
 var plantedViolations = []struct {
 	promise, detail string
 	plant           func(f *fixture)
@@ -44,9 +51,10 @@ var plantedViolations = []struct {
 		f.saveCommand(1).acceptConnection(11).deliverBytes(16, 16)
 	}},
 	{PromiseSYNOrder, "was accepted at 11.000 s", func(f *fixture) {
-		f.saveCommand(1).addObservation(history.TypeSYN, 10.5, 0).deliverBytes(12, 12)
+		f.saveCommand(1).addObservation(history.TypeSYN, 10.5, 0).deliverBytes(11.001, 11.001)
 		f.saveCommand(2).deliverBytes(11, 11)
 	}},
+	{PromiseSYNOrder, "arrived at 10.500000 s", func(f *fixture) { f.invertSYNs(9.9) }},
 	{PromiseP1, "lost bytes", func(f *fixture) { f.saveCommand(120) }},
 	{PromiseP1, "more bytes than were sent", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).addObservation(history.TypeDelivered, 12, 400) }},
 	{PromiseP1, "a reply of 5", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).addObservation(history.TypeReceived, 12, 5) }},
@@ -191,7 +199,8 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 }
 
 var allowedBehaviours = map[string]func(f *fixture){
-	"refusal at capacity": func(f *fixture) { f.fillQueue(62e6); f.startBulkPush(130).refuseRow() },
+	"SYNs out of order just after a slow restart": func(f *fixture) { f.invertSYNs(10.3) },
+	"refusal at capacity":                         func(f *fixture) { f.fillQueue(62e6); f.startBulkPush(130).refuseRow() },
 	"refusal that keeps another customer's share": func(f *fixture) {
 		f.saveCommand(1).setCustomer("cust-2").deliverBytes(11, 11)
 		f.fillQueue(46.5e6)

@@ -78,7 +78,7 @@ func (r *Record) validateFields() error {
 	case TypeSaturation, TypeInvalid, TypeDrain, TypeEnd,
 		TypeStart, TypeConnected, TypeRefused, TypeFirstByte, TypeAcknowledged, TypeZeroWindow,
 		TypeWindowOpen, TypeReceived, TypeClientFIN, TypeClientReset, TypeICMP,
-		TypeSYN, TypeAccepted, TypeDelivered, TypePayloadFIN, TypePayloadReset, TypeDatagram, TypeMismatch:
+		TypeSYN, TypeAttached, TypeAccepted, TypeDelivered, TypePayloadFIN, TypePayloadReset, TypeDatagram, TypeMismatch:
 	default:
 		return fmt.Errorf("unknown record type %q", r.Type)
 	}

@@ -110,7 +110,9 @@ const (
 	// TypeSYN is the first SYN of the row that reached the payload. Take Time in
 	// the packet path, where order is preserved, and not after Accept.
 	TypeSYN Type = "syn"
-	// TypeAccepted is recorded for every connection that the payload accepted.
+	// TypeAttached accompanies TypeSYN. Time is when the payload last connected to its spacecraft's socket.
+	TypeAttached Type = "attached"
+	// TypeAccepted is recorded for every connection that the payload accepted. Time is the arrival of its handshake's last ACK.
 	TypeAccepted Type = "accepted"
 	// TypeDelivered (Bytes) samples the verified bytes that the payload has read
 	// on one connection. Use a Progress for each connection.

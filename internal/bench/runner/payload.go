@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"sync"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -27,13 +28,17 @@ type payloadServer struct {
 	*recorder
 	rows    *rowTable
 	address netip.Addr
+	socket  *tunnel.Socket
 	// hasSYN belongs to the goroutine that reads the payload's device.
 	hasSYN map[*row]bool
+	// handshakeTimes maps a row to the arrival time of the first ACK after its latest SYN.
+	// The goroutines that accept connections are scheduled in any order, so their own times have none.
+	handshakeTimes sync.Map
 }
 
 // attachPayload listens on the ports of the payload's rows. Closing r.stacks ends its goroutines.
-func (r *runner) attachPayload(payload fleet.Payload, device tunnel.Device) (io.Closer, error) {
-	server := &payloadServer{recorder: r.recorder, rows: r.rows, address: payload.Address, hasSYN: map[*row]bool{}}
+func (r *runner) attachPayload(payload fleet.Payload, device *tunnel.Socket) (io.Closer, error) {
+	server := &payloadServer{recorder: r.recorder, rows: r.rows, address: payload.Address, socket: device, hasSYN: map[*row]bool{}}
 	isDropped := func(packet []byte) bool {
 		parsed, _ := parseFlow(packet)
 		if parsed.segment == nil || !parsed.segment.Flags().Contains(header.TCPFlagSyn) || len(r.rows.byPayload[payload.Name]) == 0 {
@@ -73,7 +78,7 @@ func (r *runner) attachPayload(payload fleet.Payload, device tunnel.Device) (io.
 
 func (s *payloadServer) inspectPacket(packet header.IPv4) {
 	parsed, isValid := parseFlow(packet)
-	if !isValid || parsed.segment != nil && !parsed.segment.Flags().Contains(header.TCPFlagSyn) {
+	if !isValid {
 		return
 	}
 	switch row := s.rows.findRow(parsed.source); {
@@ -82,9 +87,39 @@ func (s *payloadServer) inspectPacket(packet header.IPv4) {
 		s.recordRow(history.TypeMismatch, row, 0, fmt.Sprintf("arrived for %s, expected %s", parsed.destination, row.destination))
 	case s.address != row.destination.Addr():
 		s.recordRow(history.TypeMismatch, row, 0, fmt.Sprintf("arrived at payload %s, expected %s", s.address, row.destination.Addr()))
-	case parsed.segment != nil && !s.hasSYN[row]:
-		s.hasSYN[row] = true
-		s.recordRow(history.TypeSYN, row, 0, "")
+	case parsed.segment != nil:
+		s.trackHandshake(row, parsed.segment.Flags())
+	}
+}
+
+func (s *payloadServer) trackHandshake(row *row, flags header.TCPFlags) {
+	switch {
+	case flags.Contains(header.TCPFlagSyn):
+		s.handshakeTimes.Delete(row)
+		if !s.hasSYN[row] {
+			s.hasSYN[row] = true
+			s.recordRowAt(history.TypeAttached, row, s.toSeconds(s.socket.GetConnectionTime()))
+			s.recordRow(history.TypeSYN, row, 0, "")
+		}
+	case !flags.Contains(header.TCPFlagRst):
+		if _, isRecorded := s.handshakeTimes.Load(row); !isRecorded {
+			s.handshakeTimes.Store(row, s.readClock())
+		}
+	}
+}
+
+func (s *payloadServer) recordAcceptance(row *row) {
+	handshakeTime, isRecorded := s.handshakeTimes.Load(row)
+	if !isRecorded { // A further SYN has arrived since the handshake.
+		handshakeTime = s.readClock()
+	}
+	s.recordRowAt(history.TypeAccepted, row, handshakeTime.(float64))
+}
+
+func (s *payloadServer) recordRowAt(recordType history.Type, row *row, seconds float64) {
+	if !s.isStopped.Load() {
+		s.observationCount.Add(1)
+		s.writer.Write(history.Record{Type: recordType, Row: row.number, Time: seconds})
 	}
 }
 
@@ -114,7 +149,7 @@ func (s *payloadServer) serveConnection(connection net.Conn) {
 		connection.(*tunnel.TCPConn).SetSendBufferSize(limitedSendBufferBytes)
 	}
 	row.needsOutcome.Store(true)
-	s.recordRow(history.TypeAccepted, row, 0, "")
+	s.recordAcceptance(row)
 	request := transfer{row: row, direction: history.Uplink, totalBytes: row.getUplinkBytes()}
 	readBytes, err := s.verifyContent(context.Background(), request, connection, history.TypeDelivered, &row.deliveredBytes)
 	if err == nil {

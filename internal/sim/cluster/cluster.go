@@ -37,7 +37,7 @@ type Options struct {
 	// TUNNames gives, by payload name, a TUN interface to create in place of the simulated payload.
 	TUNNames map[string]string
 	// AttachPayload replaces the simulated payloads. The cluster closes the result and the device.
-	AttachPayload func(payload fleet.Payload, device tunnel.Device) (io.Closer, error)
+	AttachPayload func(payload fleet.Payload, device *tunnel.Socket) (io.Closer, error)
 	// TrickleInterval, if not 0, is each spacecraft's trickle_interval_ms.
 	TrickleInterval time.Duration
 	// IsRadioRecorded makes the radios write ListRadioRecordFiles, which grow without limit.

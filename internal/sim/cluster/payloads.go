@@ -64,7 +64,7 @@ func (c *Cluster) startPayloads() error {
 	return nil
 }
 
-func (c *Cluster) startSimulatedPayload(record fleet.Payload, device tunnel.Device) (io.Closer, error) {
+func (c *Cluster) startSimulatedPayload(record fleet.Payload, device *tunnel.Socket) (io.Closer, error) {
 	started, err := payload.Start(payload.Config{
 		Device: device, Address: record.Address, Directory: c.GetPayloadDirectory(record.Name), Forwards: c.forwards[record.Name],
 	})
