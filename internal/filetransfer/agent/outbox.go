@@ -113,6 +113,14 @@ func (a *agent) sendOutboxFile(ctx context.Context, name string, info fs.FileInf
 // removeIfUnchanged renames the file before it compares it with sent, because a
 // writer may rename a new file over name at any moment.
 func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo) error {
+	hasChanged := func(currentName string) bool {
+		latest, err := a.root.Lstat(currentName)
+		return !errors.Is(err, fs.ErrNotExist) && (err != nil || !isUnchanged(sent, latest))
+	}
+	errChanged := fmt.Errorf("%s changed during its transfer", name)
+	if hasChanged(name) {
+		return errChanged
+	}
 	directory := path.Join(path.Dir(name), removalDirectory)
 	defer a.restoreFiles(directory)
 	a.removalMutex.Lock()
@@ -123,8 +131,8 @@ func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo) error {
 	} else if err != nil {
 		return err
 	}
-	if latest, err := a.root.Lstat(movedName); err != nil || !isUnchanged(sent, latest) {
-		return fmt.Errorf("%s changed during its transfer", name)
+	if hasChanged(movedName) {
+		return errChanged
 	}
 	return a.root.Remove(movedName)
 }
