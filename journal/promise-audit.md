@@ -171,17 +171,83 @@ Two runs of 480 s, the second at 9a5b5cf, had each gateway and one spacecraft on
 A gateway's and the spacecraft's disk were each slowed to 10 operations a second, and each filled, for 40 to 45 s. Of 6,508 streams, 3 ended `failed` and the rest were delivered, with no operator step.
 The checker cannot see a full disk, so it called both runs invalid: for 13 `disk_full` refusals within 4 s of a gateway's disk filling, and 3 waits while the spacecraft's was full.
 
-## Open faults
+## Faults that it left open
 
-- **Order after a restart.** In 2 of 16 runs of `holds`, 4 and 5 streams were accepted before earlier ones. In the two cases read, the earlier stream was first dialled just after a restart, while the payload was off.
-  A guess: an older held stream is dialled later, its half-open connection answers, and `overtakeTimeout` then takes the position of every dial before it.
-- **A missing RST.** One client of an expired stream got none. It expired while all three gateways were partitioned. That was once in 56 runs after the fixes, and its cause is unknown.
-- **A connection without an answer.** Under overlapping gateway faults, six clients were neither accepted nor refused, although their `refused` events exist.
+All three are now fixed. The scenarios `payload-outages` and `quorum-loss` resemble the two workloads that found them.
 
-Both workloads last 150 s, with three gateways, two stations for each spacecraft, links of 2 and 30 Mbit/s and 1 % loss. Rates are for each spacecraft.
+- In 2 of 16 runs of `holds`, streams were [accepted before earlier ones](connection-order.md).
+- One client of an expired stream [got no RST](edge-faults.md#a-rst-or-the-answer-to-a-syn-never-arrived), and six were neither accepted nor refused.
 
-| | `holds` | `download-quorum-loss` |
+# The third audit
+
+## Problem
+
+The first two drove only TCP and UDP from engineers. They did not test isolation, revocation, the commands, file transfers, events, webhooks, or traffic that a payload starts.
+
+| Instrument | What it does |
+|---|---|
+| `TestInterfacesKeepPromises` | Starts five operations a second, of 15 kinds, while gateways and spacecraft fail and the clients themselves are killed. Each has its own port, so its exit status, streams, events and received bytes can be compared |
+| `TestNoInterfaceReachesAnotherCustomer` | Another customer's administrator tries every path of the OpenAPI description, the dashboard, the file agent and the tunnel |
+| `TestGatewayThatMissedARevocationNeverAcceptsTheKey` | Revokes a key while a gateway is killed, paused, partitioned or wiped, and uses it as that gateway returns |
+| `cancel_contacts`, `fill_disk` | New actions: plan edits under load, and a full disk that the checker knows of |
+
+| New workload (150 s) | Aim |
+|---|---|
+| `flapping` | About 90 pauses and partitions of 0.35 to 1.1 s, around the failure detectors' timeouts |
+| `rolling-terminate`, `five-gateway-overlap` | Overlapping SIGTERMs; overlapping faults on five gateways |
+| `lagging-follower` | One gateway is away for 6 to 12 s under heavy ingest, and another fails as it returns |
+| `one-engineer` | Eight streams a second in one order, with payload outages and restarts at both ends |
+| `holds-without-quorum`, `full-queue-without-quorum` | Those earlier workloads' conditions, while quorum is lost |
+| `long-outage` | No quorum for 35 to 70 s |
+| `plan-edits` | About 85 cuts of passes in progress, with gateway faults |
+
+## Bugs
+
+No run showed wrong content, a duplicate, a late frame, saved bytes that vanished, or another customer's data. The new workloads found nothing; the other interfaces did.
+
+| Symptom | Cause | Now |
 |---|---|---|
-| Passes | 8 spacecraft; 10 to 25 s, from 2 s of overlap to 10 s apart; a fifth defective | 6 spacecraft; 8 to 25 s, from 3 s of overlap to 8 s apart; 30 % defective |
-| Rows a second | 2 commands of any priority, half with lifetimes of 15 or 40 s; 0.2 pushes; 0.2 pulls | 1.5 commands, 0.3 pushes, 3 datagrams and 0.55 pulls; half with lifetimes of 5 to 12 s |
-| Faults | For each spacecraft, `payload_off` for 4 to 22 s, 4 to 14 s apart. Independently, `kill`, `terminate`, `kill_during_recovery` or `pause` for 0.3 to 3 s, 4 to 16 s apart | For each gateway independently, a kill, a pause or any partition for 0.3 to 9 s, 4 to 22 s apart |
+| A revoked key listed and opened streams, and its bytes reached the payload | A gateway that had been paused or partitioned trusted its old registry | [Leaders check again](revocation.md) |
+| `send` hung although its stream was delivered | Another writer had saved the bytes and the FIN. The upload neither wrote nor discarded its own copy | It discards them |
+| `stream list` showed a failed stream as active, and omitted a saved one | A deposed leader answered from its old state | The read waits for a barrier |
+| `--cancel-streams` left a revoked device's datagrams queued | Nothing could remove a datagram | They are dropped |
+| A repeated idempotency key with other content of the same length reported `delivered` | Delivered bytes are gone, so they cannot be compared | `send` says so. The limit is documented |
+| The agent could delete an outbox file that had just replaced a sent one | A check, then a removal by name. Read in the code, not reproduced | It renames first |
+| Commands failed with only "context canceled" | The cause of the cancellation was dropped | It is named |
+
+## Planted bugs
+
+The checker's tests plant violations in histories. These were planted in the product, and run in a short scenario.
+
+| Planted bug | Scenario | Violations |
+|---|---|---|
+| Bytes are acknowledged before their commit | `gateway-faults` | 1 of P1 |
+| The station's gate never closes | `mass-los` | None. No frame was late, presumably because the gateway stops at LOS by itself |
+| A station writes each batch again after 3 s | `mass-los` | 1,364 of P2 |
+| A refusal has no event and no ICMP error | `overfull-queue` | 125 of P3 |
+| No replay window | `handover-chain` | 49 of P4, and others |
+| Nothing expires | `station-faults` | 7 of P5 |
+
+## Findings that were not bugs, or are unexplained
+
+- Three runs of the interface test shared a machine whose load reached 250. Commands were refused or timed out. In one, with the race detector, 19 streams of one spacecraft were still undelivered at the test's timeout, shortly after the load fell.
+  Four runs with deliberate CPU starvation, and two with a radio or a spacecraft paused for 25 s, all drained. So starvation is the likely cause, but that is not proven.
+- In one of those three, a refusal had no event. A gateway was killed in the same 0.1 s, which is a documented limit.
+- `send` exits with 1, not 4, if its stream expires during the upload and is not yet settled. That is deliberate: 4 would invite a second send.
+- A datagram with a lifetime of 25 s arrived after 55 s. No gateway had quorum meanwhile, and a lifetime starts at the commit.
+- In another measurement on separate machines, a few first packets of new tunnels left no record. None of 8,400 such datagrams was lost here, so loss before the gateway remains a guess.
+- The payload of a vanished client got its RST after 21 minutes, not 15. That run had a takeover, which restarts the time, and the starvation above, which does not count towards it.
+
+## Review of changed checks
+
+| Change | Verdict |
+|---|---|
+| A `disk_full` refusal is right during a `fill_disk` fault | This audit's own. It needs both the injected fault and that reason in the event |
+| A write that the modem rejects is excused for 2 s after `cancel_contacts` | This audit's own, for a new action. The radio may get the plan before the station |
+| A handshake is timed in the packet path, without the tolerance of 0.25 s | Stricter. The old times lagged on a busy machine, and gave false violations |
+| SYN order is not checked for 0.5 s from the first SYN after a restart, instead of from the restart | This audit's own, and up to 5 s wider. A slow start probably caused one false violation. The rule for handshakes covers that time |
+| On two cores, CI skips six scenarios that measure speed, and runs most packages only with the race detector | Accepted: every fault scenario still runs |
+| The roaming test allows 10 s plus four times the median, not 10 s | Accepted. On a slow machine it can miss WireGuard's 15 s timer, but the tunnel's unit tests cover that |
+| The follower tests use 1 % of the rate instead of 3 %, and 80 % instead of 100 % | The first follows a lower threshold in the product. The second is stricter |
+| A late refusal must be marked refused and keep its connection, instead of being detached | Follows the design, and is as strict |
+| The tests of a payload that was off, and of the contact list's limit, were moved | The same checks, or more |
