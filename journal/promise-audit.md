@@ -245,9 +245,11 @@ The checker's tests plant violations in histories. These were planted in the pro
 | A `disk_full` refusal is right during a `fill_disk` fault | This audit's own. It needs both the injected fault and that reason in the event |
 | A write that the modem rejects is excused for 2 s after `cancel_contacts` | This audit's own, for a new action. The radio may get the plan before the station |
 | A handshake is timed in the packet path, without the tolerance of 0.25 s | Stricter. The old times lagged on a busy machine, and gave false violations |
-| SYN order is not checked for 0.5 s from the first SYN after a restart, instead of from the restart | This audit's own, and up to 5 s wider. A slow start probably caused one false violation. The rule for handshakes covers that time |
+| SYN order is not checked for 0.5 s from the payload's reconnection, instead of from the restart | Accepted: the time is as long, and now starts where SYNs can arrive. A slow start probably caused one false violation. The rule for handshakes covers that time |
 | On two cores, CI skips six scenarios that measure speed, and runs most packages only with the race detector | Accepted: every fault scenario still runs |
 | The roaming test allows 10 s plus four times the median, not 10 s | Accepted. On a slow machine it can miss WireGuard's 15 s timer, but the tunnel's unit tests cover that |
 | The follower tests use 1 % of the rate instead of 3 %, and 80 % instead of 100 % | The first follows a lower threshold in the product. The second is stricter |
 | A late refusal must be marked refused and keep its connection, instead of being detached | Follows the design, and is as strict |
+| A fencing test waits for the last ACK, and sets its client's endpoint again | Only its setup changed |
+| The isolation test saves its streams before the pass | This audit's own, and only its setup. In a pass, `send` to a closed port rightly failed in 3 of 72 runs |
 | The tests of a payload that was off, and of the contact list's limit, were moved | The same checks, or more |
