@@ -195,11 +195,16 @@ func (o *operation) recordExchange(result commandResult) {
 	}
 }
 
-// repeatCommand runs a command until it succeeds, and reports whether it did.
+// repeatCommand runs a command until it succeeds. A refusal lasts until the next pass, so it does not count as an attempt.
 func (o *operation) repeatCommand(configure func(*exec.Cmd), arguments ...string) (result commandResult) {
-	for range maxAttemptCount {
-		if result = o.runCommand(configure, arguments...); result.exitCode == 0 || o.run.ctx.Err() != nil {
-			break
+	for failureCount := 0; failureCount < maxAttemptCount; {
+		switch result = o.runCommand(configure, arguments...); {
+		case result.exitCode == 0 || o.run.ctx.Err() != nil:
+			return result
+		case result.exitCode == exitCodeRefused && mayBeRefused():
+			time.Sleep(time.Second)
+		default:
+			failureCount++
 		}
 	}
 	return result
