@@ -27,6 +27,11 @@ a leader could stall on the damaged only copy of an uncommitted payload.
 A wrong guess: the payload failures looked like the test reading replicas that had moved away. Excluding those changed nothing.
 Requiring that the other voters were heard "recently" was also not enough: one that fails together with the wiped node was.
 
+One of 17,900 later simulator seeds (430400437) never elected a leader. All gateways lost power during a rebuild, when only the learner had synced the last seven entries.
+Both voters then required a log as current as the learner's, which cannot be elected. A learner's log now counts only if the voters lack a committed entry.
+Ignoring every replica without a vote would be unsafe: a removed third voter can be the only holder of entries that it committed with a replica that has since lost its disk.
+So a removed voter is ignored only if at least three voters remain and all have answered. With two, the group waits, even if those entries were never committed.
+
 ## Options
 
 **Same Raft ID, removed and added again (chosen), or a new ID.** The library panics when a heartbeat commits beyond a follower's log.

@@ -63,16 +63,22 @@ func (g *group) describeStorage() *answer {
 	}
 }
 
-// listVoterSets returns the configurations in whose quorums this replica may have been: those of the
-// most current log and, because every log heard so far may predate a move, the placement.
-func (g *group) listVoterSets() [][]uint64 {
-	newest, hasLeader := g.describeStorage(), false
+// findNewestLog describes the most current of this replica's log and those of the answers.
+func (g *group) findNewestLog() (newest *answer, hasLeader bool) {
+	newest = g.describeStorage()
 	for _, id := range slices.Sorted(maps.Keys(g.recovery.answers)) {
 		other := g.recovery.answers[id]
 		if hasLeader = hasLeader || other.IsLeader; newest.Last.isBefore(other.Last) || newest.Last == other.Last && newest.Commit < other.Commit {
 			newest = other
 		}
 	}
+	return newest, hasLeader
+}
+
+// listVoterSets returns the configurations in whose quorums this replica may have been: those of the
+// most current log and, because every log heard so far may predate a move, the placement.
+func (g *group) listVoterSets() [][]uint64 {
+	newest, hasLeader := g.findNewestLog()
 	if hasLeader {
 		return [][]uint64{newest.Members.Voters, newest.LastVoters}
 	}
@@ -185,21 +191,42 @@ func (g *group) handleAnswer(from uint64, reply *answer) {
 	if g.recovery.answers[from] = reply; g.node == nil {
 		g.tryFinishRecovery()
 	} else {
-		g.recovery.lowerMinLog(g.storage.getLast())
+		g.lowerMinLog()
 	}
 }
 
 // lowerMinLog stops waiting for entries that their only holder has lost, unless they are known to be committed.
-func (s *recoveryState) lowerMinLog(ownLast position) {
-	newest := ownLast
-	for _, other := range s.answers {
-		if newest.isBefore(other.Last) {
-			newest = other.Last
+func (g *group) lowerMinLog() {
+	newest, _ := g.findNewestLog()
+	state, required := &g.recovery, g.recovery.computeMinLog(newest, g.host.id)
+	if ownLast := g.storage.getLast(); required.isBefore(ownLast) {
+		required = ownLast
+	}
+	if required.isBefore(state.minLog) && required.Index >= state.maxCommit {
+		state.minLog = required
+	}
+}
+
+// computeMinLog returns the end of the most current answer that may be the only one with a committed entry.
+// A replica that does not vote in newest cannot be elected, so waiting for its other entries would never end.
+func (s *recoveryState) computeMinLog(newest *answer, ownID uint64) position {
+	voters := newest.Members.Voters
+	// Any quorum that had a removed voter then also had one of the voters that answered.
+	coversRemovedVoters := len(voters) >= 3 && !slices.ContainsFunc(voters, func(id uint64) bool { return id != ownID && s.answers[id] == nil })
+	var ofAll, ofVoters position
+	for id, other := range s.answers {
+		if ofAll.isBefore(other.Last) {
+			ofAll = other.Last
+		}
+		isVoter := slices.Contains(voters, id) || slices.Contains(newest.LastVoters, id)
+		if isCovered := coversRemovedVoters || slices.Contains(newest.Members.Learners, id); (isVoter || !isCovered) && ofVoters.isBefore(other.Last) {
+			ofVoters = other.Last
 		}
 	}
-	if newest.isBefore(s.minLog) && newest.Index >= s.maxCommit {
-		s.minLog = newest
+	if ofVoters.Index < s.maxCommit {
+		return ofAll
 	}
+	return ofVoters
 }
 
 func (g *group) tryFinishRecovery() {
@@ -213,10 +240,12 @@ func (g *group) tryFinishRecovery() {
 	// A group that moved before it had a log looks like one whose replicas are unreachable, so only an override creates it.
 	isForced := state.isOverridden && g.listPlacedIDs()[0] == g.host.id && len(g.listAwaitedVoters()) == 0
 	isNewGroup := g.storage.getLast().Index == 0 && (g.host.placements[g.id].Epoch <= 1 || isForced)
+	newest, _ := g.findNewestLog()
+	if required := state.computeMinLog(newest, g.host.id); state.minLog.isBefore(required) {
+		state.minLog = required
+	}
 	for _, other := range state.answers {
-		if state.maxTerm = max(state.maxTerm, other.Term); state.minLog.isBefore(other.Last) {
-			state.minLog = other.Last
-		}
+		state.maxTerm = max(state.maxTerm, other.Term)
 		isNewGroup = isNewGroup && (other.PlacementEpoch <= 1 || isForced && other.Last.Index == 0) && !bootstrapPosition.isBefore(other.Last)
 	}
 	if state.isStarting = true; isNewGroup {
