@@ -26,7 +26,7 @@ const (
 	announceInterval = 100 * time.Millisecond
 	// Liveness counts ticks, not time, so a gateway that wakes from a pause does not declare its peers dead.
 	maxSilentTicks = 5
-	// A probe reveals the loss of the last bulk message. Probes follow it for this many ticks, and then one in this many.
+	// A probe reveals the loss of the last message of a bulk class. Probes follow it for this many ticks, and then one in this many.
 	probeTicks = 10
 )
 
@@ -81,7 +81,7 @@ type peer struct {
 	isLive         bool
 	isOneWay       bool // The peer's last announcement said that it does not hear this node.
 	silentTicks    int
-	bulkIdleTicks  int
+	idleTicks      [transport.ClassCount]int
 	hasLostReplies bool
 	hasLostCalls   bool
 }
@@ -209,10 +209,12 @@ func (r *Router) runTick() {
 		if remote.silentTicks++; remote.silentTicks > maxSilentTicks {
 			r.markDead(remote)
 		}
-		if idle := remote.bulkIdleTicks; idle > 0 && (idle < probeTicks || idle%probeTicks == 0) && r.config.GetRegistry().GetGateway(name) != nil {
-			r.sendMessage(name, header{Kind: kindProbe, Class: transport.ClassBulk}, body{})
+		for _, class := range []transport.Class{transport.ClassBulk, transport.ClassBulkReply} {
+			if idle := remote.idleTicks[class]; idle > 0 && (idle < probeTicks || idle%probeTicks == 0) && r.config.GetRegistry().GetGateway(name) != nil {
+				r.sendMessage(name, header{Kind: kindProbe, Class: class}, body{})
+			}
+			remote.idleTicks[class]++
 		}
-		remote.bulkIdleTicks++
 		if remote.hasLostCalls {
 			r.sendMessage(name, header{Kind: kindResync}, body{})
 		}
@@ -259,7 +261,10 @@ func (r *Router) updateLeaders() {
 func (r *Router) sendMessage(to string, head header, content body) {
 	remote := r.getPeer(to)
 	if content.isBulk() {
-		head.Class, remote.bulkIdleTicks = transport.ClassBulk, 0
+		if head.Class = transport.ClassBulk; head.Kind == kindReply {
+			head.Class = transport.ClassBulkReply
+		}
+		remote.idleTicks[head.Class] = 0
 	}
 	remote.sent[head.Class]++
 	head.Incarnation, head.Sequence = r.incarnation, remote.sent[head.Class]
