@@ -95,6 +95,7 @@ type Host struct {
 	commitDelay    time.Duration
 	bulk           bulkWindow
 	receivedBulk   bulkWindow
+	uplinkBulk     bulkWindow
 	index          indexState
 	streamLimit    streamLimitState
 	pendingNotices map[fleet.DeviceID][]Notice
@@ -121,7 +122,7 @@ func NewHost(config Config) *Host {
 	host.localEvents = localEvents{committing: map[uint64]custody.Event{}, timer: config.Loop.NewTimer(host.commitLocalEvents)}
 	host.loadLocalEvents()
 	host.deferred.timer = config.Loop.NewTimer(host.submitDeferred)
-	for _, window := range []*bulkWindow{&host.bulk, &host.receivedBulk} {
+	for _, window := range []*bulkWindow{&host.bulk, &host.receivedBulk, &host.uplinkBulk} {
 		window.retryTimer, window.probeTimer = config.Loop.NewTimer(host.fillBulkWindows), config.Loop.NewTimer(host.fillBulkWindows)
 	}
 	host.index = indexState{scheduled: map[mergeKey]struct{}{}, timer: config.Loop.NewTimer(host.startDueMerges)}
