@@ -10,7 +10,7 @@ import (
 	"passvpn/internal/wire"
 )
 
-// Payloads above this size travel on the bulk connection, or in a reply on the bulk reply connection.
+// Payloads above this size travel on the bulk connection.
 const maxUrgentPayloadBytes = 16 << 10
 
 const (

@@ -26,7 +26,7 @@ const (
 	announceInterval = 100 * time.Millisecond
 	// Liveness counts ticks, not time, so a gateway that wakes from a pause does not declare its peers dead.
 	maxSilentTicks = 5
-	// A probe reveals the loss of the last message of a bulk class. Probes follow it for this many ticks, and then one in this many.
+	// A probe reveals the loss of the last bulk message. Probes follow it for this many ticks, and then one in this many.
 	probeTicks = 10
 )
 
@@ -81,7 +81,7 @@ type peer struct {
 	isLive         bool
 	isOneWay       bool // The peer's last announcement said that it does not hear this node.
 	silentTicks    int
-	idleTicks      [transport.ClassCount]int
+	bulkIdleTicks  int
 	hasLostReplies bool
 	hasLostCalls   bool
 }
@@ -209,12 +209,10 @@ func (r *Router) runTick() {
 		if remote.silentTicks++; remote.silentTicks > maxSilentTicks {
 			r.markDead(remote)
 		}
-		for _, class := range []transport.Class{transport.ClassBulk, transport.ClassBulkReply} {
-			if idle := remote.idleTicks[class]; idle > 0 && (idle < probeTicks || idle%probeTicks == 0) && r.config.GetRegistry().GetGateway(name) != nil {
-				r.sendMessage(name, header{Kind: kindProbe, Class: class}, body{})
-			}
-			remote.idleTicks[class]++
+		if idle := remote.bulkIdleTicks; idle > 0 && (idle < probeTicks || idle%probeTicks == 0) && r.config.GetRegistry().GetGateway(name) != nil {
+			r.sendMessage(name, header{Kind: kindProbe, Class: transport.ClassBulk}, body{})
 		}
+		remote.bulkIdleTicks++
 		if remote.hasLostCalls {
 			r.sendMessage(name, header{Kind: kindResync}, body{})
 		}
@@ -261,10 +259,7 @@ func (r *Router) updateLeaders() {
 func (r *Router) sendMessage(to string, head header, content body) {
 	remote := r.getPeer(to)
 	if content.isBulk() {
-		if head.Class = transport.ClassBulk; head.Kind == kindReply {
-			head.Class = transport.ClassBulkReply
-		}
-		remote.idleTicks[head.Class] = 0
+		head.Class, remote.bulkIdleTicks = transport.ClassBulk, 0
 	}
 	remote.sent[head.Class]++
 	head.Incarnation, head.Sequence = r.incarnation, remote.sent[head.Class]

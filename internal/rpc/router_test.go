@@ -175,24 +175,3 @@ func FuzzMessageFromAStationIsDropped(f *testing.F) {
 		router.receiveMessage(transport.Peer{Name: "b", Role: fleet.RoleGateway}, message)
 	})
 }
-
-func TestLargeCallDoesNotWaitBehindALargeReply(t *testing.T) {
-	const replyBytes = 1 << 20
-	cluster := newTestCluster(1, 0)
-	cluster.routers["a"].Serve(1, fleet.Fence{Term: 1})
-	cluster.routers["b"].Serve(2, fleet.Fence{Term: 1})
-	cluster.network.Route = func(from, _ transport.Peer, _ transport.Protocol, message []byte) (time.Duration, bool) {
-		if from.Name == "a" && len(message) > replyBytes {
-			return time.Hour, true
-		}
-		return 0, true
-	}
-	var answered []int
-	recordResponse := func(response int, _ []byte, _ error) { answered = append(answered, response) }
-	methodDouble.Call(cluster.routers["b"], 1, 1, Options{Payload: make([]byte, replyBytes)}, recordResponse)
-	cluster.RunFor(time.Second)
-	methodDouble.Call(cluster.routers["a"], 2, 2, Options{Payload: make([]byte, 2*maxUrgentPayloadBytes)}, recordResponse)
-	if cluster.RunFor(time.Second); !slices.Equal(answered, []int{4}) {
-		t.Fatalf("the responses are %v, expected only 4", answered)
-	}
-}

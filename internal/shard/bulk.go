@@ -25,12 +25,10 @@ const (
 	throttlePollInterval = 5 * time.Millisecond
 	// A payload is stalled once another, proposed this much later, has been committed.
 	bulkStallTimeout = 200 * time.Millisecond
-	// A spacecraft's uploads use Host.uplinkBulk while its uplink would send all saved bytes within this time.
-	minUplinkBacklogTime = 5 * time.Second
 )
 
-// bulkWindow is shared by the shards that a node leads. Received bytes have their own, and so do the
-// uploads that an uplink is about to need, so that hundreds of other streams cannot starve those.
+// bulkWindow is shared by the shards that a node leads. Received bytes have their own, so that
+// many stored downloads cannot starve the uploads that an uplink waits for.
 type bulkWindow struct {
 	// inFlight lists the proposed payloads that are not stalled, oldest first.
 	inFlight      []*inFlightPayload
@@ -50,6 +48,7 @@ type inFlightPayload struct {
 // bulkQueue holds one stream's waiting proposals, in order.
 type bulkQueue struct {
 	leader    *queueLeader
+	window    *bulkWindow
 	number    uint64
 	proposals []*bulkProposal
 }
@@ -69,39 +68,18 @@ func (q *queueLeader) proposePayload(number uint64, command custody.Command, pay
 		return
 	}
 	if waiting == nil {
-		window := q.selectBulkWindow(&command)
-		waiting = &bulkQueue{leader: q, number: number}
+		window := &q.host.bulk
+		if command.Receive != nil {
+			window = &q.host.receivedBulk
+		}
+		waiting = &bulkQueue{leader: q, window: window, number: number}
 		q.bulkQueues[number], window.turns = waiting, append(window.turns, waiting)
 	}
 	waiting.proposals = append(waiting.proposals, &bulkProposal{command, payload, done})
 	q.host.fillBulkWindows()
 }
 
-func (q *queueLeader) selectBulkWindow(command *custody.Command) *bulkWindow {
-	switch {
-	case command.Receive != nil:
-		return &q.host.receivedBulk
-	case q.isUplinkBacklogLow():
-		return &q.host.uplinkBulk
-	default:
-		return &q.host.bulk
-	}
-}
-
-// isUplinkBacklogLow reports whether the preferred contact has carrier lock, and less than minUplinkBacklogTime of saved bytes to send.
-func (q *queueLeader) isUplinkBacklogLow() bool {
-	if len(q.passes.logged) == 0 {
-		return false
-	}
-	var pendingBytes int64
-	for _, usage := range q.queue.GetUsage() {
-		pendingBytes += usage.SumPending()
-	}
-	return float64(pendingBytes) < float64(q.passes.logged[0].UplinkBPS)/8*minUplinkBacklogTime.Seconds()
-}
-
 func (h *Host) fillBulkWindows() {
-	h.fillBulkWindow(&h.uplinkBulk)
 	h.fillBulkWindow(&h.bulk)
 	h.fillBulkWindow(&h.receivedBulk)
 }
@@ -120,11 +98,8 @@ func (h *Host) fillBulkWindow(window *bulkWindow) {
 		} else if next.isThrottled() || next.isAwaitingClient() {
 			armTimer(window.retryTimer, throttlePollInterval)
 			index++
-		} else if window.turns = slices.Delete(window.turns, index, index+1); next.proposeNext(window) {
-			nextWindow := next.leader.selectBulkWindow(&next.proposals[0].command)
-			if nextWindow.turns = append(nextWindow.turns, next); nextWindow != window {
-				nextWindow.retryTimer.Reset(0)
-			}
+		} else if window.turns = slices.Delete(window.turns, index, index+1); next.proposeNext() {
+			window.turns = append(window.turns, next)
 		}
 	}
 }
@@ -178,19 +153,19 @@ func (b *bulkQueue) isAwaitingClient() bool {
 }
 
 // proposeNext reports whether more proposals wait.
-func (b *bulkQueue) proposeNext(window *bulkWindow) bool {
+func (b *bulkQueue) proposeNext() bool {
 	if len(b.proposals) == 0 {
 		return false
 	}
-	b.submitProposal(window, b.proposals[0])
+	b.submitProposal(b.proposals[0])
 	if b.proposals[0], b.proposals = nil, b.proposals[1:]; len(b.proposals) == 0 {
 		delete(b.leader.bulkQueues, b.number)
 	}
 	return len(b.proposals) > 0
 }
 
-func (b *bulkQueue) submitProposal(window *bulkWindow, proposal *bulkProposal) {
-	q, byteCount, done := b.leader, len(proposal.payload), proposal.done
+func (b *bulkQueue) submitProposal(proposal *bulkProposal) {
+	q, window, byteCount, done := b.leader, b.window, len(proposal.payload), proposal.done
 	if q.isStopped {
 		return
 	}
@@ -229,7 +204,7 @@ func (q *queueLeader) dropSavedProposals(number, savedOffset uint64) {
 func (q *queueLeader) flushBulkQueues() {
 	for _, number := range slices.Sorted(maps.Keys(q.bulkQueues)) {
 		for waiting := q.bulkQueues[number]; len(waiting.proposals) > 0; {
-			waiting.proposeNext(q.selectBulkWindow(&waiting.proposals[0].command))
+			waiting.proposeNext()
 		}
 	}
 }

@@ -131,23 +131,3 @@ func TestStoredDownloadsDoNotDelayAnUpload(t *testing.T) {
 		t.Fatal("the append waited for the window of the received bytes")
 	}
 }
-
-func TestUploadOvertakesOthersOnlyWhileItsUplinkBacklogIsLow(t *testing.T) {
-	const backlogAppendCount, commitTime = 4, 10 * time.Millisecond
-	d := startDownload(t, nil)
-	d.host.replicas[1].group.(*postingGroup).delay = commitTime
-	q, otherCount, otherPayload := d.getLeader(), 0, make([]byte, maxAppendBytes)
-	for index := range uint64(400) {
-		q.proposePayload(1<<20+index, custody.Command{Append: &custody.Append{}}, otherPayload, func(*custody.Result) { otherCount++ })
-	}
-	q.passes.logged = []custody.PassObservation{{IsLocked: true, UplinkBPS: 8 * backlogAppendCount * maxAppendBytes / uint64(minUplinkBacklogTime.Seconds())}}
-	stream, data := q.queue.GetStream(d.handle.info.ID.Number), make([]byte, 30*maxAppendBytes)
-	d.handle.Write(0, data)
-	d.scheduler.RunFor(10 * commitTime)
-	if minBytes := uint64(backlogAppendCount * maxAppendBytes); stream.Out.Saved < minBytes || stream.Out.Saved > minBytes+2*minBulkWindowBytes || otherCount == 0 {
-		t.Fatalf("%d bytes and %d other appends are saved, expected %d bytes plus one window, and some others", stream.Out.Saved, otherCount, minBytes)
-	}
-	if d.scheduler.RunFor(time.Second); stream.Out.Saved != uint64(len(data)) || d.host.uplinkBulk.inFlightBytes+d.host.bulk.inFlightBytes != 0 {
-		t.Fatalf("%d bytes are saved, expected %d and empty windows", stream.Out.Saved, len(data))
-	}
-}

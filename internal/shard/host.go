@@ -95,7 +95,6 @@ type Host struct {
 	commitDelay    time.Duration
 	bulk           bulkWindow
 	receivedBulk   bulkWindow
-	uplinkBulk     bulkWindow
 	index          indexState
 	streamLimit    streamLimitState
 	pendingNotices map[fleet.DeviceID][]Notice
@@ -122,7 +121,7 @@ func NewHost(config Config) *Host {
 	host.localEvents = localEvents{committing: map[uint64]custody.Event{}, timer: config.Loop.NewTimer(host.commitLocalEvents)}
 	host.loadLocalEvents()
 	host.deferred.timer = config.Loop.NewTimer(host.submitDeferred)
-	for _, window := range []*bulkWindow{&host.bulk, &host.receivedBulk, &host.uplinkBulk} {
+	for _, window := range []*bulkWindow{&host.bulk, &host.receivedBulk} {
 		window.retryTimer, window.probeTimer = config.Loop.NewTimer(host.fillBulkWindows), config.Loop.NewTimer(host.fillBulkWindows)
 	}
 	host.index = indexState{scheduled: map[mergeKey]struct{}{}, timer: config.Loop.NewTimer(host.startDueMerges)}

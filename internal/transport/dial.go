@@ -6,7 +6,6 @@ import (
 	"net"
 	"time"
 
-	"passvpn/internal/fleet"
 	"passvpn/internal/sleep"
 )
 
@@ -28,7 +27,7 @@ func (n *TLS) restartDialing(peer *peerState, address string) {
 	peer.stopDialing()
 	ctx, cancel := context.WithCancel(n.ctx)
 	peer.address, peer.stopDialing = address, cancel
-	for class := range countClasses(n.config.Identity.Role, fleet.RoleGateway) { // A gateway dials only gateways.
+	for class := range ClassCount {
 		peer.channels[class].isFirstDial = address != ""
 		if address != "" {
 			n.goroutines.Go(func() { n.maintainConnection(ctx, peer, class, address) })

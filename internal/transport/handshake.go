@@ -84,7 +84,7 @@ func (c *connection) exchangeHello(class Class) error {
 	if received.Version != wireVersion {
 		return fmt.Errorf("transport version is %d, expected %d", received.Version, wireVersion)
 	}
-	if received.Class >= countClasses(c.network.config.Identity.Role, c.peer.Role) || c.isDialed && received.Class != class {
+	if received.Class >= ClassCount || c.isDialed && received.Class != class {
 		return fmt.Errorf("unexpected connection class %d", received.Class)
 	}
 	c.class, c.incarnation = received.Class, received.Incarnation

@@ -16,7 +16,7 @@ type outboundMessage struct {
 }
 
 // sendQueue serves protocols in round-robin order. On a saturated connection, a Raft
-// append would otherwise wait behind the calls of every upload.
+// append would otherwise wait behind the read replies of every download.
 type sendQueue struct {
 	// byProtocol is indexed by Protocol.
 	byProtocol []protocolQueue

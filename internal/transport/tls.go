@@ -160,7 +160,7 @@ func (n *TLS) ListConnectedPeers() []string {
 	defer n.mutex.Unlock()
 	var names []string
 	for name, peer := range n.peers {
-		if urgent := peer.channels[ClassUrgent].connection; urgent != nil && peer.countConnections() == int(countClasses(n.config.Identity.Role, urgent.peer.Role)) {
+		if peer.countConnections() == int(ClassCount) {
 			names = append(names, name)
 		}
 	}
@@ -176,7 +176,7 @@ func (n *TLS) GetCounters() Counters {
 // SetHandler implements Network.
 func (n *TLS) SetHandler(protocol Protocol, handler Handler) { n.handlers[protocol] = handler }
 
-// OnDisconnect implements Network. It reports the loss of any class's connection.
+// OnDisconnect implements Network. It reports the loss of either class's connection.
 func (n *TLS) OnDisconnect(callback func(Peer)) {
 	n.disconnectCallbacks = append(n.disconnectCallbacks, callback)
 }

@@ -259,22 +259,6 @@ func TestStationCannotSendALargeMessage(t *testing.T) {
 	waitUntil(t, func() bool { return listener.GetCounters().RejectedConnectionCount == 1 })
 }
 
-func TestStationHasNoBulkReplyConnection(t *testing.T) {
-	listener := startNode(t, testAuthority, "a")
-	pair, _ := testAuthority.IssueCertificate("gs-1", fleet.RoleStation)
-	identity, _ := pki.ParseIdentity(testAuthority.Certificate, pair)
-	station, err := NewTLS(TLSConfig{Identity: identity, Loop: loop.NewReal()})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer station.Close()
-	station.SetPeerAddresses(map[string]string{"a": listener.GetListenAddress()})
-	waitUntil(t, func() bool { return listener.isConnected() && len(station.ListConnectedPeers()) == 1 })
-	if station.dialPeer(t.Context(), "a", ClassBulkReply, listener.GetListenAddress()) == nil {
-		t.Fatal("the gateway accepted a station's connection of ClassBulkReply")
-	}
-}
-
 func FuzzListenerClosesAnyEndedStream(f *testing.F) {
 	for _, data := range malformedStreams {
 		f.Add(data)

@@ -45,18 +45,8 @@ type Class uint8
 const (
 	ClassUrgent Class = iota
 	ClassBulk
-	// ClassBulkReply exists only between gateways. It keeps the reads of downloads from delaying uploads and Raft appends.
-	ClassBulkReply
 	ClassCount
 )
-
-// countClasses returns the number of connections between two nodes.
-func countClasses(local, remote fleet.Role) Class {
-	if local == fleet.RoleGateway && remote == fleet.RoleGateway {
-		return ClassCount
-	}
-	return ClassBulkReply
-}
 
 // Peer is the authenticated identity of a node.
 type Peer struct {
