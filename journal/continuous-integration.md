@@ -17,6 +17,7 @@ Times are from virtual machines with two cores, whose speeds differ by about 20 
 | Lint and compile for the race detector at the lowest priority during the tests | Idle time falls from about 10 % to 1 % | Yes |
 | `GOGC=400` and no DWARF for the compiler | 138 CPU seconds instead of 161, in one run | Yes |
 | One heavy scenario at a time, beside two light ones | All scenarios in 208 to 222 s instead of 220 to 247 s | Yes |
+| On two cores, no second run of the packages that the race detector tests, and no speed scenarios | 834 s with many further tests, against 900 s before them; one run each, on a busy machine | Yes |
 | `GOMAXPROCS=1` in every node | 7 % less CPU, but fewer interleavings are tested | No |
 
 Six passing runs took 769 to 881 s, without downloads and the dashboard's linter. Later tests and the change to `TestGatewayChangesUnderLoad` below add about 50 s, so slower machines miss the target. At `f66a7f2`, one run on two cores of a larger machine took 782 s with an empty build cache. The cores are saturated, so any new test adds its CPU time.
