@@ -56,10 +56,44 @@ A real-time process took 55 % of every gateway core from 20 to 50 s. The first t
 | `b1f2367` | 0.71 to 0.76; 0.76 to 0.78 (6.7 and 6.9 GB) | 0.93 to 0.976; 0.963 to 0.974 | 428, 429 |
 
 In the last two runs, commits took 0.1 s instead of 0.015 s before the CPU was taken, and one direction between the gateways stayed slow afterwards, with no repeated reads and little storing.
-That points to the machines' network. But no older build ran beside them, so a regression after `37eba8a` is not excluded, and `b1f2367` was not run without a limit.
+That points to the machines' network. No older build ran beside them, so a regression with a short CPU is not excluded.
+
+### Without a limit
+
+There is no regression. `57b2bf2` and `6f908b7` alternated on the same machines. From here on, yields are means of all 34 passes, with the worst pass in brackets,
+and every run was valid, with no violation and no reset connection.
+
+| Build | Uplink yield | Downlink yield | Gateway CPU, s | Peak RSS, MiB |
+|---|---|---|---|---|
+| `57b2bf2` | 0.976, 0.976, 0.977 | 0.969, 0.970, 0.970 | 196, 188, 191 | 417 |
+| `6f908b7` | 0.976, 0.976, 0.976 | 0.970, 0.970, 0.970 | 189, 193, 194 | 418 |
+| `526a3e3`, all 560 s, once | 0.982 (0.979) | 0.982 (0.979) | 1,216 for 65.6 GB | 421 |
+
+## Isolating the uplink
+
+The uplink lost up to 1.5 points when only the CPU was short. On a slow connection between gateways it loses more, because uploads are saved more slowly than the radio sends them. Three changes were tried:
+
+- **Connection** (`7055b8d`). Large replies get a third connection between gateways, so that an upload's calls and Raft appends do not queue behind up to 8 MiB of read replies.
+- **Window** (`c6ac101`). Uploads to a spacecraft in a pass, with under 5 s of saved backlog, get their own bulk window instead of taking turns with hundreds of others.
+- **Credit** (not committed). Those uploads may use 16 MiB beyond a leader's 48 MiB of credit, past which a stream's window is 64 KiB.
+
+One gateway was limited to 650 Mbit/s. The builds were interleaved on two sets of machines; the runs with all three changes came last.
+
+| Build | Uplink yield of each run | Mean | Downlink yield | Peak RSS, MiB |
+|---|---|---|---|---|
+| `6f908b7` (chosen) | 0.932 (0.54), 0.925 (0.29), 0.960 (0.84), 0.937 (0.39) | 0.939 | 0.61 to 0.71 | 479 to 561 |
+| Connection | 0.967 (0.94), 0.946 (0.42), 0.929 (0.37) | 0.948 | 0.59 to 0.79 | 465 to 499 |
+| Window | 0.966 (0.83), 0.932 (0.74) | 0.949 | 0.62 to 0.75 | 497 to 507 |
+| Connection and window | 0.965 (0.90), 0.965 (0.92), 0.928 (0.59), 0.967 (0.84) | 0.956 | 0.65 to 0.81 | 459 to 527 |
+| All three | 0.962 (0.86), 0.949 (0.76), 0.965 (0.89) | 0.959 | 0.69 to 0.73 | 473 to 509 |
+
+Without the limit, one run each, the connection alone gave 0.976 up and 0.964 down, and with the window 0.976 and 0.971.
+
+A wrong guess: that the third connection would suffice. Its first run suggested so, but the next two each had a pass near 0.4.
+The changes probably gain about 2 points together. `441aab2` removed them all the same: the ranges overlap, nothing is gained without the limit,
+and failover, which a further connection could affect, was not measured with them.
 
 ## What remains
 
-The uplink is not independent of an overloaded downlink. It lost up to 1.5 points when only the CPU was short. On a slow connection between gateways, single passes fell to 0.42.
-In the run that was examined, their uploads were saved too slowly; an upload's calls queue behind up to 8 MiB of read replies, and small Raft appends follow bulk ones over the same connection.
-A separate connection for read replies should help both. It was not built.
+The uplink is not independent of a downlink that overloads a gateway's network, if the uploads are made during their pass. Such a gateway can also exceed 512 MiB.
+Uploads still share a shard's log and its connection with stored downloads, and all connections share the limited interface. Which of these matters more was not determined.
