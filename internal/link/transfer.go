@@ -115,6 +115,9 @@ func (t *transfer) setCarrier(carrier Carrier) {
 	previous := t.carrier
 	t.carrier, t.receiver.extraBufferBytes = carrier, carrier.computeExtraBufferBytes()
 	t.commands.isContactNew = t.commands.isContactNew || previous.SendBPS == 0
+	if carrier.SendBPS > previous.SendBPS { // A deadline that was set on a slow carrier can be minutes away.
+		t.reports.nextProgressAt, t.nextProbeAt = 0, 0
+	}
 	if carrier.Path == previous.Path && carrier.isTwoWay() == previous.isTwoWay() {
 		return
 	}
