@@ -199,11 +199,13 @@ The first two drove only TCP and UDP from engineers. They did not test isolation
 | `one-engineer` | Eight streams a second in one order, with payload outages and restarts at both ends |
 | `holds-without-quorum`, `full-queue-without-quorum` | Those earlier workloads' conditions, while quorum is lost |
 | `long-outage` | No quorum for 35 to 70 s |
+| `crash-during-rebuild` | All gateways are killed within 2 s of one's return with an empty or old disk |
 | `plan-edits` | About 85 cuts of passes in progress, with gateway faults |
 
 ## Bugs
 
 No run showed wrong content, a duplicate, a late frame, saved bytes that vanished, or another customer's data. The new workloads found nothing; the other interfaces did.
+The simulator found [two stalls](simulator-bugs.md), numbers 20 and 21. Each needed about 20,000 seeds, so a run of 10,000 can miss such a bug.
 
 | Symptom | Cause | Now |
 |---|---|---|
@@ -252,4 +254,5 @@ The checker's tests plant violations in histories. These were planted in the pro
 | A late refusal must be marked refused and keep its connection, instead of being detached | Follows the design, and is as strict |
 | A fencing test waits for the last ACK, and sets its client's endpoint again | Only its setup changed |
 | The isolation test saves its streams before the pass | This audit's own, and only its setup. In a pass, `send` to a closed port rightly failed in 3 of 72 runs |
+| The interface test waits 1 s after a refusal, and does not count it as an attempt | This audit's own, and accepted in a second review. The command must still succeed |
 | The tests of a payload that was off, and of the contact list's limit, were moved | The same checks, or more |

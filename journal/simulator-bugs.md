@@ -23,5 +23,7 @@
 | 17 | P5 | A downlink was never offered to its device (seed 50345). | A partitioned edge missed the loss of the device and stayed attached, which suppressed offers. | On the ground, offers repeat until the stream is established. |
 | 18 | disk | A gateway without replicas kept its segments (seed 20624). | Only a write schedules a checkpoint, and it restarted before the last one. | A start schedules one. |
 | 19 | P3 | A refusal had no event (seed 711103). | The status showed it before the commit, and the leader then failed. | The status waits for the event. |
+| 20 | progress | A shard never elected a leader after a power loss of all gateways during a rebuild (seed 430400437, one of 17,900). | Only the learner had synced the last entries. Both voters required a log as current as its own, and it cannot be elected. | [A learner's uncommitted entries do not count](replica-recovery.md). |
+| 21 | P5 | A reply stalled at 8,192 bytes for the rest of a good pass (seed 440105409, one of 28,200). | The next progress report had been set 139 s ahead on an uplink of 3 kbit/s, and kept that time at 2 Mbit/s. The spacecraft freed nothing meanwhile. | A rise of the rate resets that time. |
 
 Five of these (1, 3, 6, 7, 8) need a damaged disk on a spacecraft, the one place without a second copy.
