@@ -128,7 +128,10 @@ the uplinks stayed full for the whole run. The changes were not measured apart. 
 | The one disk | Two busy loops at niceness 10 | 10.8 to 13.4 |
 
 So the machine has the cores, but a saturated spacecraft is the first to lose them to any other program, and it waits for the gateways' fsyncs. The earlier
-run had both. `--spacecraft-data-dir` removes the second cause.
+run shared the disk, and probably the cores. `--spacecraft-data-dir` removes the second cause.
+
+With it, ten fleets on 32 cores used 27 to 28 cores, and their ten saturated downlinks gave 47 to 61 of 61 MB/s; that run was stopped after 4 minutes. With only those spacecraft and their stations
+at niceness 0, the next run was valid, with yields of 0.981 and 0.978. The launcher should make that exception itself.
 
 ## Why load machines stalled
 
@@ -174,3 +177,21 @@ waited for the commits of all earlier streams. The slowest of five commands, in 
 | No barrier on board, where no leader is deposed | 0.21 to 0.49; 0.19 to 0.49 on tmpfs |
 
 The link's handshake takes 0.10 to 0.20 s of that. The rest is 0.05 s on an idle load machine, but up to 0.5 s for the last of ten passes that start within 20 s, when the other spacecraft are saving their replies.
+
+## Eleven fleets on 30 gateways
+
+| Attempt | Commit | Result |
+|---|---|---|
+| 1 | `6f908b7` | One runner's timer was 0.269 s late at second 54.8, on a machine with 2.1 cores of steal time. Stopped at second 120 |
+| 2 | `6f908b7` | `--heap-mib 8192`, but 37 s were too few to touch that memory, so every slice began 9 to 13 s late. No timer was late |
+| 3 | `526a3e3` | The 22 machines with the least steal time carried the load. One runner's timer was 0.256 s late at second 55.7. The other 21 slices were valid |
+
+**Both late timers came at second 55.** The workload has no event then: the last AOS is at 40, the first fault at 80, and the plan at 140. But by the allocation rates of the earlier traces, a forced collection
+was due: with 4 GiB they came at seconds 34 to 41 and 48 to 65, and 8 GiB are first full at about 55. That is also when the spacecraft save replies fastest, and the mark phase took up to 0.58 s there. A timer waits while its
+processor marks, unless another is idle. These runs had no trace, so that is an inference. Late timers fell from 3 of 20 slices to 2 of 88. Not tried: reusing the buffer that `hostLink.WritePackets` allocates for each
+packet, which is three quarters of the runner's garbage.
+
+**Attempt 2 stalled acknowledgements for 3.8 to 4.0 s** in three slices, 20 s after a kill. Two gateways were congested, and lost leaders for it; the cause was not traced. Attempt 3 had 1.54 s.
+
+**An uplink of 400 Mbit/s collapsed, for an unknown reason.** In the drain of attempt 2, one spacecraft with 26 uploads got 1 to 2 MB/s for two minutes, from the machine of attempt 1. Its radio carried about 100 MB in each 6 s contact,
+so about nine tenths were repeated or discarded. That gateway reached 1,035 MiB. The guess of a slow backhaul alone was wrong: 12 Mbit/s under an uplink of 20 gave a yield of 0.58.
