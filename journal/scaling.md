@@ -188,7 +188,7 @@ The link's handshake takes 0.10 to 0.20 s of that. The rest is 0.05 s on an idle
 
 **Both late timers came at second 55.** The workload has no event then: the last AOS is at 40, the first fault at 80, and the plan at 140. But by the allocation rates of the earlier traces, a forced collection
 was due: with 4 GiB they came at seconds 34 to 41 and 48 to 65, and 8 GiB are first full at about 55. That is also when the spacecraft save replies fastest, and the mark phase took up to 0.58 s there. A timer waits while its
-processor marks, unless another is idle. These runs had no trace, so that is an inference. Late timers fell from 3 of 20 slices to 2 of 88. Not tried: reusing the buffer that `hostLink.WritePackets` allocates for each
+processor marks, unless another is idle. These runs had no trace, so that is an inference. Late timers fell from 3 of 20 slices to 2 of 88, of which 22 ran for only 120 s. Not tried: reusing the buffer that `hostLink.WritePackets` allocates for each
 packet, which is three quarters of the runner's garbage.
 
 **Attempt 2 stalled acknowledgements for 3.8 to 4.0 s** in three slices, 20 s after a kill. Two gateways were congested, and lost leaders for it; the cause was not traced. Attempt 3 had 1.54 s.
