@@ -105,6 +105,44 @@ The longest halts, in seconds. For a gateway fault they are those of delivery, o
 - The machine's virtual CPUs waited for their host for 817 s in all in run 1, 286 s in run 3, and at most 28 s in the others. That probably
   explains the latencies of run 1. Run 5 is the least disturbed baseline.
 
+## Third comparison, with the whole mass LOS
+
+`104aaf5` and `6f908b7` ran alternately on the same kind of machine, with no warm-up. The runner and checker of `6f908b7` drove both, unchanged.
+
+The workload is the first 410 s of a new instance, with 9,098 rows, cut as in the second comparison. It has 31 scored passes, eight with a saturated downlink,
+four handovers, the overfull queue, all 15 LOS of the mass LOS, the early LOS and the first 15 s of the failed pass. The wipe again moves to 200 s, and
+the clock skew lasts 110 s instead of 120. The other eight faults are unchanged.
+
+| Run | Commit | Violations | Uplink yield: mean, worst | Downlink yield: mean, worst | Failover stall, s | Command delay p99, s | Save latency p99, ms | Datagram delivery | Rejected frames | Gateway CPU, s/GB | Gateway RSS, MB |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `104aaf5` | 431 | 0.9760, 0.9668 | 0.9721, 0.9665 | 240.00 | 0.312 | 23.9 | 0.9852 | 160 | 108.3 | 433 |
+| 3 | `104aaf5` | 431 | 0.9762, 0.9653 | 0.9723, 0.9659 | 240.00 | 0.312 | 10.2 | 0.9909 | 134 | 105.8 | 434 |
+| 5 | `104aaf5` | 431 | 0.9763, 0.9697 | 0.9722, 0.9655 | 240.00 | 0.312 | 14.9 | 0.9829 | 116 | 102.3 | 434 |
+| 2 | `6f908b7` | 0 | 0.9793, 0.9694 | 0.9738, 0.9644 | 0.95 | 0.318 | 10.2 | 1.0000 | 3 | 40.3 | 436 |
+| 4 | `6f908b7` | 0 | 0.9798, 0.9724 | 0.9730, 0.9644 | 1.09 | 0.315 | 27.4 | 1.0000 | 6 | 41.5 | 433 |
+| 6 | `6f908b7` | 0 | 0.9793, 0.9676 | 0.9736, 0.9667 | 0.93 | 0.313 | 8.7 | 0.9989 | 4 | 39.0 | 435 |
+
+In all six runs, handover stall, late forwarding and connection resets were 0, 257 rows were refused, 7,925 streams were delivered and 4 expired.
+The longest halts, in seconds, as above:
+
+| Run | Kill at 80 s | Pause at 170 s | Wipe at 200 s | Partition at 230 s | Kill at 325 s | Delivery at a handover |
+|---|---|---|---|---|---|---|
+| 1 | 0.69, 0, 0.27 | 0.89, 240, 0.64 | 0.56, 210, 0.60 | 0.90, 180, 0.42 | 0.56, 85, 1.00 | 0.28 |
+| 3 | 0.60, 0.11, 0.27 | 0.91, 240, 0.63 | 0.59, 210, 2.61 | 0.87, 180, 3.00 | 0.65, 85, 1.00 | 0.38 |
+| 5 | 0.61, 0.12, 0.32 | 0.88, 240, 0.66 | 0.74, 210, 0.67 | 0.90, 180, 0.60 | 0.62, 85, 0.51 | 0.41 |
+| 2 | 0.70, 0, 0.26 | 0.95, 0, 0.61 | 0.81, 0, 0.18 | 0.93, 0, 0.60 | 0.76, 0, 0.22 | 0.26 |
+| 4 | 0.59, 0, 0.13 | 0.89, 0.10, 0.60 | 0.76, 0, 0.23 | 1.09, 0.10, 0.48 | 0.91, 0.14, 0.27 | 0.39 |
+| 6 | 0.58, 0, 0.13 | 0.89, 0, 0.61 | 0.60, 0, 0.22 | 0.93, 0, 0.49 | 0.63, 0, 0.22 | 0.31 |
+
+- The baseline's runs are not valid. Every violation is a `wrongful_refusal`, and its 240 s stall is again the first of them, a zero window at the overfull queue.
+- The median of the mean yield rose by 0.0031 on the uplink and 0.0014 on the downlink, with no overlap of the ranges. Median gateway CPU fell by 62 %, from 105.8 to 40.3 s/GB.
+- The worst passes, halts of delivery and RSS show no gain: their ranges overlap. The two lowest downlink yields, 0.9644, are those of `6f908b7`.
+  Its command delay is 1 to 6 ms longer in every run.
+- Run 4 missed the 20 ms target for save latency. Its virtual CPUs waited for their host for 649 s in all, against 802 s in run 5 and at most 28 s
+  in the others. That may be the cause, but run 5 met the target and run 1 did not.
+- Mean uplink yield is 0.0016 below that of `0718183` in the second comparison, while the baseline's is 0.0002 lower. This cut adds 11 scored passes of
+  about a minute or less, in which the start of a pass weighs more. The two commits did not run on the same workload, so a small regression is not excluded.
+
 ## Earlier full runs
 
 One machine of 32 cores, a new seed for each, all valid. [docs/performance.md](../docs/performance.md) has the current ones.
