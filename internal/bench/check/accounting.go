@@ -94,7 +94,7 @@ func (s *spacecraft) listQueueChanges(row *row) series {
 	for next, growth := range row.delivered.iterateChanges() {
 		growth = min(growth, heldBytes)
 		heldBytes -= growth
-		changes = append(changes, sample{min(cutAt, s.twoWay.advanceTime(next.time, releaseLagSeconds)), -growth})
+		changes = append(changes, sample{min(cutAt, s.reportable.advanceTime(next.time, releaseLagSeconds)), -growth})
 	}
 	return append(changes, sample{cutAt, -heldBytes})
 }

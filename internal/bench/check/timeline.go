@@ -51,6 +51,8 @@ type spacecraft struct {
 	// usable is the time with a positive best rate; twoWay is the time in which both directions have one.
 	usable [2]intervalSet
 	twoWay intervalSet
+	// reportable is the two-way time in which the ground can also commit a report of delivery.
+	reportable intervalSet
 
 	// backlog is the time with offered bytes that are not delivered, expired or rightly refused.
 	backlog [2]intervalSet
@@ -101,6 +103,7 @@ func (s *spacecraft) buildTimeline(faults *faultSchedule) {
 		s.usable[direction] = newIntervalSet(usable...)
 	}
 	s.twoWay = s.usable[uplink].intersectSet(s.usable[downlink])
+	s.reportable = s.twoWay.subtractSet(faults.majorityLost)
 }
 
 // buildTimeline fills the link's time sets, and returns the times at which its rates may change.

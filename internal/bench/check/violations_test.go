@@ -28,6 +28,16 @@ func (f *fixture) invertSYNs(attachedAt float64) {
 	f.saveCommand(2).addObservation(history.TypeAttached, attachedAt, 0).addObservation(history.TypeSYN, 10.5, 0).deliverBytes(12, 12)
 }
 
+// refuseAfterDelivery refuses a row that fits only if the ground knows of the bytes delivered at 100 s.
+func (f *fixture) refuseAfterDelivery(failedGateways ...string) {
+	for _, name := range failedGateways {
+		f.addFault(history.ActionKill, name, 99, 110)
+	}
+	f.saveRow(history.KindPush, 1e6, 99).deliverBytes(100, 101)
+	f.fillQueue(61e6)
+	f.startBulkPush(134).refuseRow()
+}
+
 var plantedViolations = []struct {
 	promise, detail string
 	plant           func(f *fixture)
@@ -177,6 +187,7 @@ var plantedViolations = []struct {
 		f.addFault(history.ActionFillDisk, testSpacecraft, 5, 100)
 		f.saveCommand(1).deliverBytes(210, 210)
 	}},
+	{PromiseRefusal, "refused at 134.010", func(f *fixture) { f.refuseAfterDelivery("gateway-1") }},
 	{PromiseRefusal, "zero window", func(f *fixture) { f.startBulkPush(130).blockClient().reportEvent(kindRefused, 131, 0) }},
 
 	{PromiseSYNOrder, "before that of row 1", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11); f.saveCommand(2).deliverBytes(10.5, 11) }},
@@ -241,6 +252,7 @@ var allowedBehaviours = map[string]func(f *fixture){
 		f.addFault(history.ActionCancelContacts, testSpacecraft, 12, 110)
 		f.saveCommand(1).deliverBytes(210, 210)
 	},
+	"refusal after a delivery without quorum": func(f *fixture) { f.refuseAfterDelivery("gateway-1", "gateway-2") },
 	"expiry settled at the next pass": func(f *fixture) {
 		f.saveCommand(109).setLifetime(30).acceptConnection(110).addObservation(history.TypeDelivered, 110, 100).
 			reportEvent(kindUnconfirmed, 140, 0).addObservation(history.TypeClientReset, 140, 0).
