@@ -255,4 +255,24 @@ The checker's tests plant violations in histories. These were planted in the pro
 | A fencing test waits for the last ACK, and sets its client's endpoint again | Only its setup changed |
 | The isolation test saves its streams before the pass | This audit's own, and only its setup. In a pass, `send` to a closed port rightly failed in 3 of 72 runs |
 | The interface test waits 1 s after a refusal, and does not count it as an attempt | This audit's own, and accepted in a second review. The command must still succeed |
+| Delivered bytes leave the checker's queue only after 2 s of two-way link with quorum | This audit's own; see below. A test shows that one failed gateway excuses nothing |
 | The tests of a payload that was off, and of the contact list's limit, were moved | The same checks, or more |
+
+## Final runs
+
+Each commit had new seeds, on machines of 8 cores. Data was in memory, except in `overfull-queue` and the interface test. No run was saturated.
+
+| Run | 6f908b7 | 526a3e3, which fixes bug 20 | faa748a, which fixes bug 21 |
+|---|---|---|---|
+| The eight full fault scenarios | Valid | Valid | Valid; gateway memory at most 420 MiB |
+| The second and third audits' workloads, `payload-outages` and `quorum-loss` | 33 valid | 33 valid | 26 valid, and 1 with 5 `wrongful_refusal` |
+| The CCSDS scenario | Valid | Valid | Valid |
+| The interface test, six runs of 150 s | 5 passed | 6 passed | 6 passed |
+| Simulator seeds | 1 of 17,900 failed | 1 of 28,200 failed | 18,000 passed |
+| A simulated day of the fleet | Passed | Passed | Not repeated |
+| Power losses of all gateways, on separate machines | 8, and full and slow disks: valid | 7, two of them just after a wipe: valid | Not repeated |
+
+- The five refusals were right. Quorum was lost from a delivery until LOS, and the next pass was receive-only, so the ground still held 144 kB that the checker had freed. The same history is valid with the corrected checker.
+- The failed interface run had repeated two `pull`s ten times within 0.5 s, while the queue was full. Its seed passes with the corrected test.
+- At faa748a, 85,801 streams were delivered, 1,710 expired and 2,260 failed, all of the last after spacecraft restarts. In `payload-outages`, about 13 % still fail.
+- Seven earlier runs on a shared machine were saturated, and had no violation.
