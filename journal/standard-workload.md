@@ -155,3 +155,10 @@ One machine of 32 cores, a new seed for each, all valid. [docs/performance.md](.
 | `93c5f61` | 0.978, 0.972 | 0.281 | 23 | 0.997 | 88 |
 | `14c0de5`, beside heavy builds | 0.981, 0.976 | 0.356 | 21 | 0.998 | 54 |
 | `9a5b5cf` | 0.982, 0.978 | 0.345 | 15 | 0.999 | 48 |
+| `f66a7f2`, three runs | 0.981 to 0.982, 0.976 | 0.303 to 0.336 | 17 to 20 | 0.998 | 52 to 57 |
+| With [a barrier on board](revocation.md), beside builds | 0.982, 0.977 | 0.768 | 18 | 1.000 | 54 |
+| `6f908b7`, two runs started together | 0.981, 0.974; 0.982, 0.975 | 0.302; 0.317 | 41; 41 | 1.000; 0.999 | 54; 53 |
+| `6f908b7`, two runs started 150 s apart | 0.982, 0.976; 0.981, 0.974 | 0.325; 0.410 | 16; 19 | 0.999; 1.000 | 56; 54 |
+
+In the runs that started together, most slow saves were in the first 30 s, when both saved their backlogs to the one disk.
+The commands that took 0.410 s were at the end of a station's 65 s pause.
