@@ -127,7 +127,7 @@ func (r *Router) sendCall(call *outgoing) {
 	switch call.leader.name {
 	case "":
 	case r.config.Name:
-		r.config.Loop.Post(func() { r.acceptCall(r.config.Name, &head, call.request) })
+		r.config.Loop.Post(func() { r.acceptCall(r.config.Name, head, call.request) })
 	default:
 		r.sendMessage(call.leader.name, head, call.request)
 	}

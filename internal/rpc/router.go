@@ -297,7 +297,7 @@ func (r *Router) receiveMessage(from transport.Peer, message []byte) {
 	case kindResync:
 		remote.hasLostReplies = true
 	case kindCall:
-		r.acceptCall(from.Name, &head, content)
+		r.acceptCall(from.Name, head, content)
 	case kindRevoked:
 		r.finishCall(head.CallID, body{}, ErrRevoked)
 	case kindReply:

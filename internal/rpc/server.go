@@ -83,7 +83,7 @@ func (c *incoming) cancelCall() {
 	}
 }
 
-func (r *Router) acceptCall(from string, head *header, request body) {
+func (r *Router) acceptCall(from string, head header, request body) {
 	key, group := callKey{from, head.CallID}, head.Group
 	if _, isServed := r.served[group]; !isServed || r.incoming[key] != nil {
 		return
