@@ -89,6 +89,7 @@ func (d *deployment) openGoldenPasses(golden goldenManifest) {
 	first := buildContact("gs-01", golden.StoppedAt, time.Hour, fastBPS)
 	second := first
 	second.Spacecraft = "sat-002"
+	d.runAsOperator(0, "fleet", "station", "set-antennas", "gs-01", "2")
 	d.replacePlan(first, second)
 }
 
@@ -197,10 +198,13 @@ func TestGoldenBackupIsRestored(t *testing.T) {
 		}
 		d.runAsOperator(0, "cluster", "restore", "backup.json")
 		d.startGroundNodes()
-		// This backup has no key of the change log, so later revocations are unknown.
-		d.waitForRestoreProblem("restore_replaying", "no station")
-		d.runAsOperator(0, "cluster", "stop-replay")
-		d.runAsOperator(0, "cluster", "resume-access")
+		if golden.HasChangeLogKey {
+			d.waitForRestoreProblem("", "")
+		} else { // Later revocations are unknown.
+			d.waitForRestoreProblem("restore_replaying", "no station")
+			d.runAsOperator(0, "cluster", "stop-replay")
+			d.runAsOperator(0, "cluster", "resume-access")
+		}
 		d.requireGoldenControlState()
 	})
 }

@@ -43,6 +43,8 @@ type goldenManifest struct {
 	Streams map[string]api.Stream
 	// JobIDs is keyed by the path of the pushed file.
 	JobIDs map[string]string
+	// HasChangeLogKey says that a restore of the backup can replay the stations' change logs.
+	HasChangeLogKey bool
 }
 
 // buildGoldenContent compresses well, and still differs at each offset.
@@ -139,6 +141,10 @@ func (w *goldenWriter) finishStreams() {
 	w.sendLabeled("finished", "sat-001:9000", buildGoldenContent("finished", 3000), "--output", os.DevNull)
 	w.sendLabeled("unread-reply", "sat-001:7", buildGoldenContent("unread-reply", 3000))
 	w.pushFile("installed.bin", "--wait")
+	// A history batch needs 256 records.
+	for range 150 {
+		w.runCLI(w.manifest.EngineerProfile, 0, []byte("archived"), "send", "sat-001:9000", "--wait")
+	}
 	// A spacecraft writes a checkpoint only after a whole segment.
 	w.sendLabeled("finished-large", "sat-001:9000", make([]byte, 9<<20), "--output", os.DevNull)
 }
@@ -174,6 +180,7 @@ func writeGoldenArchive(t *testing.T, path string) {
 	d := newDeployment(t)
 	writeFile(t, d.root, "fleet.json", fmt.Appendf(nil, fleetTemplate, filepath.Join(d.root, "data"), d.hostPrefix, `"dead_gateway_timeout_s": 0`))
 	d.runAsOperator(0, "cluster", "init", "fleet.json")
+	d.setNodeSetting("sat-001", "counter_file", filepath.Join(d.root, "sat-001.counter"))
 	w := &goldenWriter{d, d.startGroundNodes(), goldenManifest{Root: d.root, HostPrefix: d.hostPrefix, Streams: map[string]api.Stream{}, JobIDs: map[string]string{}}}
 	stopPayload := d.startSpacecraftWithAgent("sat-001")
 	d.startSpacecraft("sat-002").Close()
@@ -182,7 +189,12 @@ func writeGoldenArchive(t *testing.T, path string) {
 	w.runPass("sat-001", slowBPS, w.deliverStreamsInPart)
 	w.runPass("sat-002", slowBPS, w.transmitStreamsToStoppedPayload)
 	w.queueStreamsAroundCheckpoint()
+	waitUntil(d.ctx, t, "each gateway has a history index", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(d.root, "data", "*", "history-*"))
+		return len(paths) >= len(goldenGateways)
+	})
 	d.runAsOperator(0, "cluster", "backup", "backup.json")
+	w.golden.HasChangeLogKey = true
 	for label, stream := range w.golden.Streams {
 		stream, err := w.engineer.GetStream(d.ctx, stream.ID)
 		requireSuccess(t, err)
