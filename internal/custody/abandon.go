@@ -48,6 +48,19 @@ func (t *transaction) abandonStream(stream *Stream) {
 	}
 }
 
+// abandonUpload does nothing if another writer has continued beyond writerEnd, which may be nil, or has saved the FIN.
+func (t *transaction) abandonUpload(stream *Stream, writerEnd *uint64) {
+	if writerEnd == nil || stream.Out.Saved <= *writerEnd && stream.Out.End != EndFIN {
+		t.abandonStream(stream)
+	}
+}
+
+func (t *transaction) resumeIdleUpload(stream *Stream) {
+	if stream.Out.End == EndNone && stream.Out.IsSending() {
+		t.resumeUpload(stream)
+	}
+}
+
 // abandonDownlink reports that the connection to a device has ended before a payload's stream did. The rest can only be read by ID.
 func (t *transaction) abandonDownlink(stream *Stream) {
 	if in := &stream.In; t.revision > 0 && stream.IsEstablished && !stream.State.IsOutcome() && (in.End == EndNone || in.Delivered < in.Saved) {

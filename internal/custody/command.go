@@ -32,6 +32,12 @@ type Command struct {
 	IsInContact bool `cbor:",omitempty"`
 	// CancelReason is the reason in the events of Cancel and CancelDatagrams.
 	CancelReason string `cbor:",omitempty"`
+	// CancelIf, unless nil, gives Cancel a FailureConflict if it does not hold.
+	CancelIf *CancelCondition `cbor:",omitempty"`
+	// RequestID, unless 0, identifies the client's request of SetPriority. Its repeats have no effect.
+	RequestID uint64 `cbor:",omitempty"`
+	// WriterEnd, unless nil, is the end of the bytes that the sender of Abandon has written.
+	WriterEnd *uint64 `cbor:",omitempty"`
 
 	// SliceLength, unless 0, limits the streams and datagrams that Expire and Release change. See Result.IsIncomplete.
 	SliceLength int `cbor:",omitempty"`
@@ -58,6 +64,8 @@ type Command struct {
 	Confirm bool `cbor:",omitempty"`
 	// Abandon records that an upload's client has gone. Unlike after Detach, it can resume.
 	Abandon bool `cbor:",omitempty"`
+	// Resume undoes Abandon, for a client that is back but has no byte to append yet.
+	Resume bool `cbor:",omitempty"`
 
 	// Operations on the queue of Stream.Spacecraft.
 	Open          *Open          `cbor:",omitempty"`
@@ -224,6 +232,7 @@ const (
 	FailureConnectLocked
 	FailureMismatch
 	FailureFull
+	FailureDependency
 )
 
 // Result holds the effects of one command.

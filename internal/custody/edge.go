@@ -2,7 +2,6 @@ package custody
 
 import (
 	"bytes"
-	"strconv"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -185,37 +184,7 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 	}
 }
 
-func (t *transaction) setPriority(stream *Stream, priority fleet.Priority) {
-	if stream.State.IsOutcome() {
-		t.result.Failure = FailureConflict
-		return
-	}
-	t.changePriority(stream, priority)
-	stream.DemotedFrom = nil
-}
-
 // IsRetryable reports whether the stream has failed, and all of its bytes are still in custody.
 func (s *Stream) IsRetryable() bool {
 	return s.State == StateFailed && !s.ID.IsFromSpace() && s.Out.Start == 0 && s.Out.Delivered == 0 && s.Out.End == EndFIN
-}
-
-// retryStream moves the bytes of a failed stream, with their deadlines, to a new one.
-func (t *transaction) retryStream(failed *Stream) {
-	open := &Open{
-		Spec: failed.Spec, Engineer: failed.Engineer, Device: failed.Device, Label: failed.Label, RegistryVersion: failed.RegistryVersion,
-		Key: "\x00retry-" + strconv.FormatUint(failed.ID.Number, 16), IsUnattended: true,
-	}
-	if existing := t.queue.GetStreamByKey(open.Engineer, open.Key); existing != nil {
-		t.result.Stream = existing
-		return
-	}
-	buffer := failed.Out.Buffer
-	if !failed.IsRetryable() {
-		t.result.Failure = FailureConflict
-		return
-	}
-	t.updateStream(failed, func() { failed.Out.Extents, failed.Out.Start = nil, buffer.Saved })
-	t.openStream(open, 0)
-	stream := t.result.Stream
-	t.updateStream(stream, func() { stream.Out.Buffer = buffer })
 }

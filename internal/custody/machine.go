@@ -169,11 +169,13 @@ func (t *transaction) applyToStream(command *Command) {
 	case command.RaiseReadLimit != 0:
 		t.updateStream(stream, func() { stream.raiseReadLimit(command.RaiseReadLimit) })
 	case command.SetPriority != nil:
-		t.updateStream(stream, func() { t.setPriority(stream, *command.SetPriority) })
+		t.updateStream(stream, func() { t.setPriority(stream, *command.SetPriority, command.RequestID) })
 	case command.Cancel:
-		t.updateStream(stream, func() { t.cutStream(stream, StateCancelled, command.CancelReason) })
+		t.updateStream(stream, func() { t.cancelStream(stream, command) })
 	case command.Abandon:
-		t.updateStream(stream, func() { t.abandonStream(stream) })
+		t.updateStream(stream, func() { t.abandonUpload(stream, command.WriterEnd) })
+	case command.Resume:
+		t.updateStream(stream, func() { t.resumeIdleUpload(stream) })
 	case command.Lose:
 		t.updateStream(stream, func() { t.failLostStream(stream) })
 	case command.Forbid:

@@ -16,6 +16,10 @@ type Stream struct {
 	// Dependency is the stream that must be delivered before this one is released.
 	Dependency    uint64 `cbor:",omitempty"`
 	HasDependents bool   `cbor:",omitempty"`
+	// RetriedAs is the number of the stream to which a retry moved the bytes.
+	RetriedAs uint64 `cbor:",omitempty"`
+	// PriorityRequests has the Command.RequestID of the latest changes of priority, newest first. Snapshots share the array.
+	PriorityRequests []uint64 `cbor:",omitempty"`
 
 	Connection                []byte `cbor:",omitempty"`
 	OwnerEpoch                uint64 `cbor:",omitempty"`

@@ -60,7 +60,7 @@ func (r *request) convertStream(info custody.StreamInfo) api.Stream {
 		IsReplyComplete: info.ReplyEnd == custody.EndFIN, Spools: convertAll(info.Spools, convertSpool),
 		OpenedAt: info.OpenedAt.ToTime(), EndedAt: info.EndedAt.ToTime(), Deadline: info.Deadline.ToTime(),
 	}
-	if info.IsHashed {
+	if info.IsHashed && r.mayReadStream(&info) { // The CRC of a short command reveals its content.
 		stream.ContentHash = new(api.ContentHash(info.ContentHash))
 	}
 	if info.State == custody.StateDelivered {

@@ -59,6 +59,7 @@ type Monitor interface {
 type Shards interface {
 	shard.Service
 	shard.Reporter
+	shard.FilteredChanger
 }
 
 // KeyInstaller verifies and stores new keys, and restarts the gateway if they differ from its own. It is safe for concurrent use.

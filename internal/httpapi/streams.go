@@ -25,8 +25,8 @@ const (
 	actionView   streamAction = iota // the customer's accounts, and operators
 	actionManage                     // the sender, the customer's administrators, and operators
 	actionRead                       // the sender and the customer's administrators
-	actionWrite                      // the sender, on a stream that the API opened
-	actionFree                       // as actionWrite
+	actionWrite                      // the sender with a device, on a stream that the API opened
+	actionFree                       // the sender, unless a TCP connection in the tunnel has the stream
 )
 
 // authorizeStream returns the stream that the path names, if the caller may do action to it.
@@ -43,13 +43,31 @@ func (r *request) authorizeStream(action streamAction) (custody.StreamInfo, erro
 	case err != nil:
 	case info.Device == fleet.InboxDevice && action != actionWrite && !r.isOperator():
 	case action == actionManage && !isSender && !r.isAdministrator(),
-		action == actionRead && !isSender && r.account.Role != fleet.AccessAdministrator,
+		action == actionRead && !r.mayReadStream(&info),
 		action >= actionWrite && !isSender:
 		err = newError(api.CodeForbidden, "stream %s belongs to engineer %q", id, r.getEngineerName(info.Engineer))
-	case action >= actionWrite && info.Spec.DeviceAddress.Port() != 0:
+	case action == actionWrite && r.registry.GetDevice(r.token.Device) == nil:
+		err = r.newDevicelessError()
+	case action >= actionWrite && info.Spec.DeviceAddress.Port() != 0 && (action == actionWrite || !info.IsDetached):
 		err = newError(api.CodeConflict, "stream %s belongs to a TCP connection in the tunnel", id)
 	}
 	return info, err
+}
+
+func (r *request) mayReadStream(info *custody.StreamInfo) bool {
+	return info.Engineer == r.account.ID || r.account.Role == fleet.AccessAdministrator
+}
+
+func (r *request) newDevicelessError() error {
+	return newError(api.CodeForbidden, "token %q has no device, so it cannot send; use an engineer's profile", r.token.Name)
+}
+
+// authorizeRetry lets an administrator retry without a device, since the new stream has the sender's.
+func (r *request) authorizeRetry() error {
+	if r.account.Role == fleet.AccessEngineer && r.registry.GetDevice(r.token.Device) == nil {
+		return r.newDevicelessError()
+	}
+	return nil
 }
 
 func (r *request) buildStreamResponse(info custody.StreamInfo, err error) (any, error) {
@@ -60,7 +78,7 @@ func (r *request) parseOpenRequest(body api.OpenStreamRequest) (shard.OpenReques
 	open := shard.OpenRequest{Label: body.Label, ExpectedBytes: body.ExpectedBytes, IsUnstaged: body.IsUnstaged, IsKeyNew: body.IsKeyNew}
 	device := r.registry.GetDevice(r.token.Device)
 	if device == nil {
-		return open, newError(api.CodeForbidden, "token %q has no device, so it cannot open streams; use an engineer's profile", r.token.Name)
+		return open, r.newDevicelessError()
 	}
 	if body.Port == 0 {
 		return open, newError(api.CodeInvalidRequest, "port is 0, expected 1 to 65535")
@@ -127,6 +145,9 @@ func (r *request) parseStreamFilter() shard.StreamFilter {
 		r.parameterErr = newError(api.CodeInvalidRequest,
 			"state is %q, expected queued, active, unconfirmed, delivered, truncated, expired, cancelled or failed", filter.State)
 	}
+	if payload := r.findPayload(strings.TrimSuffix(r.query.Get("target"), fleet.DNSSuffix)); payload != nil {
+		filter.Payload = payload.Address
+	}
 	return filter
 }
 
@@ -165,7 +186,7 @@ func (r *request) updateStream() (any, error) {
 	if err := cmp.Or(err, priorityErr); err != nil {
 		return nil, err
 	}
-	updated, err := r.Shards.SetPriority(r.ctx, info.ID, priority)
+	updated, err := r.Shards.SetPriority(r.ctx, info.ID, priority, r.buildRequestID())
 	if errors.Is(err, shard.ErrConflict) {
 		err = newError(api.CodeConflict, "stream %s has ended, so its priority cannot change", info.ID)
 	}
@@ -185,13 +206,15 @@ func (r *request) cancelStream() (any, error) {
 
 func (r *request) retryStream() (any, error) {
 	info, err := r.authorizeStream(actionRead)
-	if err != nil {
+	if err := cmp.Or(err, r.authorizeRetry()); err != nil {
 		return nil, err
 	}
 	retried, err := r.Shards.RetryStream(r.ctx, info.ID)
 	if errors.Is(err, shard.ErrConflict) {
 		err = newError(api.CodeConflict, "stream %s is %s with %d bytes delivered; only a failed stream that is still whole can be retried",
 			info.ID, info.State, info.DeliveredBytes)
+	} else if errors.Is(err, shard.ErrDependency) {
+		err = newError(api.CodeConflict, "stream %s was sent after a stream that was not delivered; retry that one first", info.ID)
 	}
 	return r.buildStreamResponse(retried, err)
 }

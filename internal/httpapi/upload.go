@@ -52,6 +52,9 @@ func (r *request) uploadData() (any, error) {
 	if info.IsHashed {
 		u.hash = prefixHash
 	}
+	if info.IsAbandoned {
+		u.attachment.Resume()
+	}
 	stopReading := u.startReading()
 	err = u.saveBody()
 	if hasLostClient := r.incoming.Context().Err() != nil || u.chunks == nil && !errors.Is(u.bodyErr, io.EOF); err != nil && hasLostClient && !u.isFINQueued {

@@ -161,16 +161,6 @@ func (s streamService) CancelStream(ctx context.Context, id fleet.StreamID) (cus
 	return fetchInfo(ctx, s.hostSet, id, methodCommand, custody.Command{Stream: id, Cancel: true}, s.getCallOptions())
 }
 
-// RetryStream implements Service.
-func (s streamService) RetryStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
-	return fetchInfo(ctx, s.hostSet, id, methodCommand, custody.Command{Stream: id, Retry: true}, s.getCallOptions())
-}
-
-// SetPriority implements Service.
-func (s streamService) SetPriority(ctx context.Context, id fleet.StreamID, priority fleet.Priority) (custody.StreamInfo, error) {
-	return fetchInfo(ctx, s.hostSet, id, methodCommand, custody.Command{Stream: id, SetPriority: &priority}, s.getCallOptions())
-}
-
 // GetLeadingMachine returns, on the shard's loop, the read-only state of a shard that this node serves, or nil.
 func (s *hostSet) GetLeadingMachine(shard fleet.GroupID) *custody.Machine {
 	if local := s.GetHost(shard).replicas[shard]; local != nil && local.isServing() {

@@ -46,6 +46,7 @@ var failureErrors = map[failure]error{
 	failure(custody.FailureConnectLocked): ErrConnectLocked,
 	failure(custody.FailureMismatch):      ErrContentMismatch,
 	failure(custody.FailureFull):          ErrRecordLimit,
+	failure(custody.FailureDependency):    ErrDependency,
 	failureFreed:                          ErrFreed,
 	failureEOF:                            io.EOF,
 	failureRevoked:                        ErrRevoked,

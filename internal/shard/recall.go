@@ -74,7 +74,7 @@ func (r *replica) recallForOpen(call *rpc.Incoming[openCall, streamReply], done 
 			return
 		}
 		for _, stream := range [...]*custody.Stream{keyed, cmp.Or(queue.GetStream(open.Dependency), archived.dependency)} {
-			if stream != nil && stream.FinishedAt != 0 {
+			if stream != nil && stream.FinishedAt != 0 && stream.Spec.Customer == open.Spec.Customer { // A recall is charged to the stream's customer.
 				recalled = append(recalled, *stream)
 			}
 		}

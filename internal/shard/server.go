@@ -23,6 +23,8 @@ func handleMethod[Request, Response any](
 func (h *Host) registerHandlers() {
 	handleMethod(h, methodOpen, (*replica).handleOpen)
 	handleMethod(h, methodCommand, (*replica).handleCommand)
+	handleMethod(h, methodChangeStream, (*replica).handleChangeStream)
+	handleMethod(h, methodAbandon, (*replica).handleAbandon)
 	handleMethod(h, methodAppend, (*replica).handleAppends)
 	handleMethod(h, methodWatch, (*replica).handleWatch)
 	handleMethod(h, methodGetStream, (*replica).handleGetStream)

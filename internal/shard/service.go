@@ -113,10 +113,10 @@ type Service interface {
 	ReadUndelivered(ctx context.Context, id fleet.StreamID, offset uint64) ([]byte, error)
 	// CancelStream cuts a stream in both directions, and discards what it holds.
 	CancelStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error)
-	// RetryStream moves the bytes of a failed stream that is still whole to a new stream.
+	// RetryStream moves the bytes of a failed stream that is still whole to a new stream, which is admitted like an open.
 	RetryStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error)
-	// SetPriority changes the priority of a stream's remaining uplink bytes.
-	SetPriority(ctx context.Context, id fleet.StreamID, priority fleet.Priority) (custody.StreamInfo, error)
+	// SetPriority changes the priority of a stream's remaining uplink bytes, once for each requestID that is not empty.
+	SetPriority(ctx context.Context, id fleet.StreamID, priority fleet.Priority, requestID string) (custody.StreamInfo, error)
 	// ListEvents returns events after filter.Cursor, oldest first, and the next cursor.
 	ListEvents(ctx context.Context, filter EventFilter) ([]custody.Event, string, error)
 	// ExportKeys returns every stream with a durable idempotency key, for Config.RestoredKeys. It fails unless all shards answer.
@@ -191,8 +191,12 @@ type Attachment interface {
 	// Detach commits the end of the local connection, after queued writes, and
 	// closes the attachment. Saved bytes are still delivered; without a FIN, a RST follows them.
 	Detach(ctx context.Context, request Detachment) error
-	// Abandon records, without blocking, that the client of an incomplete upload has gone. A later write undoes that.
+	// Abandon records, without blocking, that the client of an incomplete upload has gone, unless another attachment continues the upload.
 	Abandon()
+	// Resume undoes Abandon without blocking, as a write does.
+	Resume()
+	// SaveDelivered is MarkDelivered that waits for the commit, and returns the committed offset.
+	SaveDelivered(ctx context.Context, offset uint64, isComplete bool) (uint64, error)
 	// Close frees the attachment and its credit, and leaves the stream for a later Attach.
 	Close()
 }

@@ -136,10 +136,3 @@ func (h *Handle) reportStall() {
 	status.IsStalled = true
 	h.publishStatus(status)
 }
-
-// Abandon implements Attachment.
-func (h *Handle) Abandon() {
-	h.host.config.Loop.Post(func() {
-		h.runAfterWrites(func() { h.sendCommand(custody.Command{Abandon: true}, func(error) {}) })
-	})
-}

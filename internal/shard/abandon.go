@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
+)
+
+// A gateway that has lost an upload's client cannot tell whether the client has moved to another gateway.
+// The leader can, so it logs the abandonment only once the stream has no attachment.
+
+const methodAbandon rpc.Method[custody.Command, streamReply] = "abandon"
+
+// abandonCheckInterval exceeds the time that an attachment takes to renew its watch.
+const abandonCheckInterval = 250 * time.Millisecond
+
+// Abandon implements Attachment.
+func (h *Handle) Abandon() {
+	h.host.config.Loop.Post(func() {
+		command := custody.Command{Stream: h.info.ID, Abandon: true, WriterEnd: new(max(h.writes.end, h.info.SavedBytes))}
+		options := buildOptions(h.info.Spec.Customer)
+		options.IsLongPoll = true
+		callForStream(h.host, h.info.ID, methodAbandon, command, options, func(streamReply, error) {})
+	})
+}
+
+// Resume implements Attachment.
+func (h *Handle) Resume() {
+	h.host.config.Loop.Post(func() { callLeader(h, methodCommand, custody.Command{Stream: h.info.ID, Resume: true}, func() {}) })
+}
+
+func (r *replica) hasAttachment(command *custody.Command) bool {
+	q := r.queues[command.Stream.Spacecraft]
+	return q != nil && q.writers.byStream[command.Stream.Number] != nil
+}
+
+func (r *replica) handleAbandon(call *rpc.Incoming[custody.Command, streamReply]) {
+	command := call.Request
+	timer := r.host.config.Loop.NewTimer(func() {
+		if r.hasAttachment(&command) {
+			r.handleAbandon(call)
+			return
+		}
+		r.proposeCommand(command, nil, func(*custody.Result) {
+			if !r.hasAttachment(&command) {
+				call.Reply(streamReply{}, nil)
+				return
+			}
+			// An Attach was in the log ahead of the command.
+			r.proposeCommand(custody.Command{Stream: command.Stream, Resume: true}, nil, func(*custody.Result) { r.handleAbandon(call) })
+		})
+	})
+	if call.IsPending() {
+		timer.Reset(abandonCheckInterval)
+		call.OnCancel(timer.Stop)
+	}
+}
