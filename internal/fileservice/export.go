@@ -23,9 +23,9 @@ const (
 	maxExportRetryDelay = 30 * time.Second
 	// failureEventInterval is how often a failure that lasts is reported.
 	failureEventInterval = 10 * time.Minute
-	// maxCustomerStreamCount bounds the memory of one customer's uploads on a gateway.
-	maxCustomerStreamCount = 8
-	accessCheckTimeout     = 15 * time.Second
+	// sharedStreamCount bounds the memory of a gateway's uploads. Each customer also has one stream of its own, which a slow store of another cannot block.
+	sharedStreamCount  = 7
+	accessCheckTimeout = 15 * time.Second
 )
 
 // ExportStatus describes a customer's bucket, for the shards that this gateway leads.
@@ -38,9 +38,9 @@ type ExportStatus struct {
 
 // customerExport is guarded by Service.mutex.
 type customerExport struct {
-	totals      ExportStatus
-	pending     map[*exporter][]custody.StreamInfo
-	streamSlots chan struct{}
+	totals       ExportStatus
+	pending      map[*exporter][]custody.StreamInfo
+	reservedSlot chan struct{}
 }
 
 // ListExports returns the status of each customer for which this gateway has had files to store.
@@ -64,9 +64,18 @@ func (s *Service) updateExport(customer fleet.CustomerID, update func(*customerE
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.exports[customer] == nil {
-		s.exports[customer] = &customerExport{pending: map[*exporter][]custody.StreamInfo{}, streamSlots: make(chan struct{}, maxCustomerStreamCount)}
+		s.exports[customer] = &customerExport{pending: map[*exporter][]custody.StreamInfo{}, reservedSlot: make(chan struct{}, 1)}
 	}
 	update(s.exports[customer])
+}
+
+func (s *Service) acquireExportSlot(reservedSlot chan struct{}) (release func()) {
+	select {
+	case reservedSlot <- struct{}{}:
+		return func() { <-reservedSlot }
+	case s.exportSlots <- struct{}{}:
+		return func() { <-s.exportSlots }
+	}
 }
 
 func (s *Service) openBucket(config fleet.Bucket) (*bucket.Bucket, error) {
@@ -104,7 +113,9 @@ func (s *Service) exportInbox(ctx context.Context, scope custody.RecordScope, co
 	defer store.Close()
 	e := &exporter{Service: s, scope: scope}
 	e.scope.Kind, e.collector.Source, e.collector.Destination = kindExport, e, store
-	s.updateExport(scope.Customer, func(export *customerExport) { e.collector.StreamSlots = export.streamSlots })
+	s.updateExport(scope.Customer, func(export *customerExport) {
+		e.collector.AcquireSlot = func() func() { return s.acquireExportSlot(export.reservedSlot) }
+	})
 	defer s.updateExport(scope.Customer, func(export *customerExport) { delete(export.pending, e) })
 	for delay := time.Duration(0); sleep.For(ctx, delay) == nil; {
 		err := e.exportStreams(ctx)

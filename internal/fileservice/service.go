@@ -52,6 +52,8 @@ type Service struct {
 	tasks map[taskKey]*task
 	// exports has the state of each customer's bucket.
 	exports map[fleet.CustomerID]*customerExport
+	// exportSlots is a semaphore for the streams that all customers share.
+	exportSlots chan struct{}
 }
 
 // taskKey identifies one version of a pending record, or, without a version, an inbox and its bucket.
@@ -68,7 +70,7 @@ type task struct {
 
 // Start runs the work of the shards that this gateway leads, until ctx ends.
 func Start(ctx context.Context, config Config) *Service {
-	s := &Service{Config: config, ctx: ctx, tasks: map[taskKey]*task{}, exports: map[fleet.CustomerID]*customerExport{}}
+	s := &Service{Config: config, ctx: ctx, tasks: map[taskKey]*task{}, exports: map[fleet.CustomerID]*customerExport{}, exportSlots: make(chan struct{}, sharedStreamCount)}
 	go func() {
 		for sleep.For(ctx, workPollInterval) == nil {
 			s.updateTasks()

@@ -1,7 +1,6 @@
 package filetransfer
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -39,7 +38,7 @@ func (g *collisionGuard) createFile(directory Directory, entry protocol.Receipt,
 		}
 	}
 	group.storedPaths = append(group.storedPaths, entry.Path)
-	return directory.CreateFile(context.Background(), entry.Path, entry, content)
+	return directory.writeFile(entry.Path, entry, content, protocol.RenameDurably)
 }
 
 func (g *collisionGuard) checkCollisions() error {

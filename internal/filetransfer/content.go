@@ -98,7 +98,7 @@ func (c *Client) fetchBase(ctx context.Context, jobID string, base protocol.Dige
 }
 
 func (c *Client) computeSignature(file protocol.File) ([]byte, error) {
-	content, err := c.state.Open(getContentName(file.Digest))
+	content, err := protocol.OpenForReading(c.state, getContentName(file.Digest))
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +145,7 @@ func (c *Client) encodeBody(file protocol.File, base protocol.Digest) (int64, er
 }
 
 func (c *Client) writeBody(output io.Writer, file protocol.File, base protocol.Digest) error {
-	content, err := c.state.Open(getContentName(file.Digest))
+	content, err := protocol.OpenForReading(c.state, getContentName(file.Digest))
 	if err != nil {
 		return fmt.Errorf("this machine has no copy of the content; repeat the push: %w", err)
 	}

@@ -3,10 +3,12 @@ package filetransfer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
@@ -35,12 +37,15 @@ func (d Directory) GetLocation(name string) string {
 // FindDigest hashes the file at name.
 func (d Directory) FindDigest(_ context.Context, name string) (digest protocol.Digest, isPresent bool, err error) {
 	name = LocalizePath(name)
-	if info, err := d.root.Stat(name); errors.Is(err, fs.ErrNotExist) {
+	if _, err := d.root.Lstat(name); errors.Is(err, fs.ErrNotExist) {
 		return digest, false, nil
-	} else if err != nil || !info.Mode().IsRegular() {
-		return digest, true, err
+	} else if err != nil {
+		return digest, false, markInvalidName(err)
 	}
-	file, err := d.root.Open(name)
+	if info, err := d.root.Stat(name); err != nil || !info.Mode().IsRegular() {
+		return digest, true, nil // The error is that of a symbolic link's target.
+	}
+	file, err := protocol.OpenForReading(d.root, name)
 	if err != nil {
 		return digest, true, err
 	}
@@ -49,11 +54,24 @@ func (d Directory) FindDigest(_ context.Context, name string) (digest protocol.D
 	return digest, true, err
 }
 
-// CreateFile creates or replaces name atomically, with the file's modification time.
-func (d Directory) CreateFile(_ context.Context, name string, header protocol.Receipt, content io.Reader) error {
-	name = LocalizePath(name)
-	if err := protocol.WriteAtomically(d.root, ".", name, 0o666|header.Mode&0o111, protocol.CopyFrom(content)); err != nil {
-		return err
+// markInvalidName adds fs.ErrInvalid to an error that another name can avoid.
+func markInvalidName(err error) error {
+	if errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ENAMETOOLONG) || errors.Is(err, syscall.EILSEQ) || errors.Is(err, syscall.EINVAL) {
+		return fmt.Errorf("%w: %w", fs.ErrInvalid, err)
 	}
-	return d.root.Chtimes(name, time.Time{}, header.GetModificationTime())
+	return err
+}
+
+// CreateFile creates name atomically, with the file's modification time. It fails with fs.ErrExist if name exists.
+func (d Directory) CreateFile(_ context.Context, name string, header protocol.Receipt, content io.Reader) error {
+	return markInvalidName(d.writeFile(name, header, content, protocol.RenameExclusively))
+}
+
+func (d Directory) writeFile(name string, header protocol.Receipt, content io.Reader, rename func(root *os.Root, oldName, newName string) error) error {
+	return protocol.WriteTemporaryFile(d.root, ".", 0o666|header.Mode&0o111, protocol.CopyFrom(content), func(temporaryName string) error {
+		if err := d.root.Chtimes(temporaryName, time.Time{}, header.GetModificationTime()); err != nil {
+			return err
+		}
+		return rename(d.root, temporaryName, LocalizePath(name))
+	})
 }

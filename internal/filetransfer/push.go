@@ -103,7 +103,7 @@ func (c *Client) sendAttempt(ctx context.Context, jobID string, target *api.JobT
 	}
 	source := io.Reader(bytes.NewReader(upload.Request))
 	if request.Offset < request.BodyBytes {
-		body, err := c.state.Open(getBodyName(request.Digest, request.Base))
+		body, err := protocol.OpenForReading(c.state, getBodyName(request.Digest, request.Base))
 		if err != nil {
 			return err
 		}

@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net"
 	"net/http"
@@ -33,12 +32,6 @@ const (
 	digestKey           = "Sha256"
 	modificationTimeKey = "Mtime"
 
-	// An upload has one buffer for each of its concurrent parts. S3 allows 10,000 parts.
-	minPartBytes        = 5 << 20
-	maxPartCount        = 9000
-	concurrentPartCount = 4
-	// maxFileBytes bounds those buffers, whose size follows from the length that a payload declares.
-	maxFileBytes = 256 << 30
 	// maxResponseBytes bounds a response's header and its body, which the S3 client reads into memory.
 	maxResponseBytes = 256 << 10
 
@@ -52,10 +45,10 @@ const (
 
 // Bucket is an inbox.Destination.
 type Bucket struct {
-	client       *minio.Client
+	client       *minio.Core
 	transport    *http.Transport
 	name, prefix string
-	// isSinglePart says that the S3 client sends a file of any size in one request. For an MD5, it would hold all of it in memory.
+	// isSinglePart says that a file of any size is sent in one request, because the store's multipart uploads take no precondition.
 	isSinglePart bool
 }
 
@@ -92,7 +85,7 @@ func New(config fleet.Bucket, sessionToken string, checkAddress func(address net
 		}
 		return idleTimeoutConnection{connection}, nil
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, sessionToken),
 		Secure: isTLS, Region: cmp.Or(config.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion), Transport: limitedTransport{transport}, MaxRetries: maxAttemptCount,
 	})
@@ -132,6 +125,12 @@ func (b *Bucket) wrapError(name string, err error) error {
 	if err == nil {
 		return nil
 	}
+	switch minio.ToErrorResponse(err).Code {
+	case "PreconditionFailed", "ConditionalRequestConflict":
+		err = fmt.Errorf("%w: %w", fs.ErrExist, err)
+	case "KeyTooLongError", "InvalidObjectName", "XMinioInvalidObjectName", "XMinioObjectExistsAsDirectory", "XMinioParentIsObject", "ExistingObjectIsDirectory", "ExistingObjectIsFile":
+		err = fmt.Errorf("%w: %w", fs.ErrInvalid, err)
+	}
 	return fmt.Errorf("%s: %w", b.GetLocation(name), err)
 }
 
@@ -147,25 +146,13 @@ func (b *Bucket) CheckAccess(ctx context.Context) error {
 // FindDigest returns the digest in an object's metadata.
 func (b *Bucket) FindDigest(ctx context.Context, name string) (digest protocol.Digest, isPresent bool, err error) {
 	info, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
-	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusNotFound:
 		return digest, false, nil
+	case http.StatusBadRequest: // The response to HEAD has no error code.
+		err = fmt.Errorf("%w: %w", fs.ErrInvalid, err)
 	}
 	decoded, _ := hex.DecodeString(info.UserMetadata[digestKey]) // Another program's object has none.
 	copy(digest[:], decoded)
 	return digest, err == nil, b.wrapError(name, err)
-}
-
-// CreateFile uploads an object unless one exists. The store verifies the MD5 of each request, unless isSinglePart.
-func (b *Bucket) CreateFile(ctx context.Context, name string, header protocol.Receipt, content io.Reader) error {
-	if header.Bytes < 0 || header.Bytes > maxFileBytes {
-		return b.wrapError(name, fmt.Errorf("the file has %d bytes, expected 0 to %d; receive it into a directory", header.Bytes, int64(maxFileBytes)))
-	}
-	options := minio.PutObjectOptions{UserMetadata: map[string]string{digestKey: header.Digest.String()}, SendContentMd5: !b.isSinglePart, DisableContentSha256: true}
-	if modifiedAt := header.GetModificationTime(); !modifiedAt.IsZero() {
-		options.UserMetadata[modificationTimeKey] = fmt.Sprintf("%d.%09d", modifiedAt.Unix(), modifiedAt.Nanosecond())
-	}
-	options.PartSize, options.NumThreads, options.ConcurrentStreamParts = uint64(max(minPartBytes, header.Bytes/maxPartCount)), concurrentPartCount, true
-	options.SetMatchETagExcept("*")
-	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), content, header.Bytes, options)
-	return b.wrapError(name, err)
 }

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,62 +43,58 @@ type Source interface {
 type Collector struct {
 	Source      Source
 	Destination Destination
-	// StreamSlots, unless nil, is a semaphore that limits the streams in progress of several collectors.
-	StreamSlots chan struct{}
+	// AcquireSlot, unless nil, limits the streams in progress of several collectors.
+	AcquireSlot func() (release func())
 
 	mutex sync.Mutex
 	// partHeaders has the streams that are known to be parts.
 	partHeaders map[Stream]protocol.Receipt
-	// latestStored has, for each PAYLOAD/PATH, the highest index of a stream that the current call has stored.
-	latestStored  map[string]int
-	streamIndexes map[Stream]int
+	// abandonments has the streams in which an agent ends a transfer without all its parts, with the transfer's ID.
+	abandonments map[Stream]string
+	// rejectedNames has the error for each name that the destination could not create in the current call.
+	rejectedNames sync.Map
 	nameMutexes   [256]sync.Mutex
 }
 
 // CollectStreams stores the files of streams, which are sorted oldest first. It returns the number of files that still lack parts.
-func (c *Collector) CollectStreams(ctx context.Context, streams []Stream) (incompleteCount int, err error) {
+// The link reorders streams, so their order says nothing about whether a missing part still follows.
+func (c *Collector) CollectStreams(ctx context.Context, streams []Stream) (int, error) {
 	knownHeaders := c.partHeaders
-	c.partHeaders, c.latestStored, c.streamIndexes = map[Stream]protocol.Receipt{}, map[string]int{}, map[Stream]int{}
+	c.partHeaders, c.abandonments = map[Stream]protocol.Receipt{}, map[Stream]string{}
+	c.rejectedNames.Clear()
 	var unread []Stream
-	for index, stream := range streams {
-		c.streamIndexes[stream] = index
+	for _, stream := range streams {
 		if header, isPart := knownHeaders[stream]; isPart {
 			c.partHeaders[stream] = header
 		} else {
 			unread = append(unread, stream)
 		}
 	}
-	err = visitConcurrently(c.StreamSlots, unread, func(stream Stream) error { return c.collectStream(ctx, stream) })
-	var incomplete [][]Stream
-	err = errors.Join(err, visitConcurrently(c.StreamSlots, c.groupParts(streams), func(parts []Stream) error {
-		isComplete, err := c.collectParts(ctx, parts)
-		if !isComplete {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			incomplete = append(incomplete, parts)
-		}
-		return err
-	}))
-	for _, parts := range incomplete {
-		// After an error, a part may only seem to be absent.
-		if err == nil && c.isSuperseded(parts) {
-			err = visitConcurrently(c.StreamSlots, parts, func(part Stream) error { return wrapError(part, c.Source.DiscardStream(ctx, part)) })
-		} else {
-			incompleteCount++
-		}
-	}
-	return incompleteCount, err
+	readErr := visitConcurrently(c.AcquireSlot, unread, func(stream Stream) error {
+		return retryAfterNameConflict(func() error { return c.collectStream(ctx, stream) })
+	})
+	discardErr := c.discardAbandonedParts(ctx)
+	var incompleteCount atomic.Int64
+	partsErr := visitConcurrently(c.AcquireSlot, c.groupParts(streams), func(parts []Stream) error {
+		return retryAfterNameConflict(func() error {
+			isComplete, err := c.collectParts(ctx, parts)
+			if !isComplete {
+				incompleteCount.Add(1)
+			}
+			return err
+		})
+	})
+	return int(incompleteCount.Load()), errors.Join(readErr, discardErr, partsErr)
 }
 
-func visitConcurrently[Item any](slots chan struct{}, items []Item, visit func(Item) error) error {
+func visitConcurrently[Item any](acquireSlot func() (release func()), items []Item, visit func(Item) error) error {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentStreams)
 	errs := make([]error, len(items))
 	for index, item := range items {
 		group.Go(func() error {
-			if slots != nil {
-				slots <- struct{}{}
-				defer func() { <-slots }()
+			if acquireSlot != nil {
+				defer acquireSlot()()
 			}
 			errs[index] = visit(item)
 			return nil
@@ -128,6 +125,7 @@ func wrapError(stream Stream, err error) error {
 func (c *Collector) collectStream(ctx context.Context, stream Stream) error {
 	var files []StoredFile
 	var fileCount atomic.Int64
+	var storeErr error
 	storeFile := func(header protocol.Receipt, content io.Reader) error {
 		if fileCount.Add(1) > protocol.MaxOutboxBatchFileCount {
 			return fmt.Errorf("the batch has more than %d files", protocol.MaxOutboxBatchFileCount)
@@ -135,20 +133,31 @@ func (c *Collector) collectStream(ctx context.Context, stream Stream) error {
 		file, err := c.storeFile(ctx, stream, header, content)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		files = append(files, file)
+		if failure, hasFailed := errors.AsType[*destinationError](err); hasFailed && !isNetworkError(failure.cause) {
+			if storeErr == nil || failure.isNameConflict {
+				storeErr = err
+			}
+			return nil // The other files of a batch are still stored.
+		} else if err == nil {
+			files = append(files, file)
+		}
 		return err
 	}
-	isPart := false
+	isDeferred := false
 	err := c.readStream(ctx, stream, func(header protocol.Receipt, content io.Reader) (err error) {
 		switch header.Status {
 		case protocol.StatusBatch:
-			_, err = protocol.ReadBatch(content, storeFile)
+			if _, err = protocol.ReadBatch(content, storeFile); err == nil && header.TransferID != "" && fileCount.Load() == 0 {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.abandonments[stream], isDeferred = header.TransferID, true
+			}
 		case protocol.StatusOK:
 			err = storeFile(header, header.NewVerifyingReader(content))
 		case protocol.StatusPart:
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
-			c.partHeaders[stream], isPart = header, true
+			c.partHeaders[stream], isDeferred = header, true
 		default:
 			err = header.BuildError()
 		}
@@ -156,17 +165,23 @@ func (c *Collector) collectStream(ctx context.Context, stream Stream) error {
 	})
 	if errors.Is(err, errIncompleteCopy) {
 		err = c.Source.DiscardStream(ctx, stream)
-	} else if err == nil && !isPart {
+	} else if err = cmp.Or(err, storeErr); err == nil && !isDeferred {
 		slices.SortFunc(files, func(a, b StoredFile) int { return cmp.Compare(a.Path, b.Path) })
 		err = c.Source.FinishStreams(ctx, []Stream{stream}, files)
 	}
 	return wrapError(stream, err)
 }
 
+// isNetworkError reports whether a store is unreachable, so that each further file would only wait for its timeout.
+func isNetworkError(err error) bool {
+	_, isMatch := errors.AsType[*url.Error](err)
+	return isMatch
+}
+
 // errIncompleteCopy reports a stream whose own bytes are truncated or do not match their digest.
 var errIncompleteCopy = errors.New("the copy is incomplete")
 
-// hideCause keeps the failure of a source or a destination, which may wrap io.EOF, from being taken for an incomplete copy.
+// hideCause keeps the failure of a source, which may wrap io.EOF, from being taken for an incomplete copy.
 func hideCause(err error) error {
 	if err == nil {
 		return nil

@@ -132,10 +132,25 @@ func TestPartsAreJoinedOnceInAnyOrder(t *testing.T) {
 	store.requireState(t, map[string]string{"camera/scene": "abcdef"}, 0)
 }
 
-func TestOnlyALaterVersionDiscardsParts(t *testing.T) {
+func TestAnotherVersionDiscardsNoPart(t *testing.T) {
 	other := encodeStream(describeFile("scene", "other"), "other")
-	newMemoryStore(encodePart(0, "abc"), other).requireState(t, map[string]string{"camera/scene": "other"}, 0)
-	newMemoryStore(other, encodePart(0, "abc")).requireState(t, map[string]string{"camera/scene": "other"}, 1)
+	for _, store := range []*memoryStore{newMemoryStore(encodePart(3, "def"), other), newMemoryStore(other, encodePart(3, "def"))} {
+		store.requireState(t, map[string]string{"camera/scene": "other"}, 1)
+		store.addStreams(encodePart(0, "abc"))
+		store.requireState(t, map[string]string{"camera/scene": "other", "camera/scene.bef57ec7f53a6d40": "abcdef"}, 0)
+	}
+}
+
+func TestAbandonmentDiscardsOnlyThePartsOfItsTransfer(t *testing.T) {
+	header := describeFile("scene", "abcdef")
+	header.Status, header.PartBytes, header.TransferID = protocol.StatusPart, 3, "first"
+	notice := encodeStream(protocol.Receipt{Status: protocol.StatusBatch, TransferID: "first"}, string(protocol.EncodeMessage(protocol.Receipt{Status: protocol.StatusEnd})))
+	store := newMemoryStore(encodeStream(header, "abc"), notice)
+	header.TransferID = "second"
+	store.addStreams(encodeStream(header, "abc"))
+	store.requireState(t, nil, 1)
+	store.addStreams(encodePart(3, "def"))
+	store.requireState(t, map[string]string{"camera/scene": "abcdef"}, 0)
 }
 
 func TestCorruptContentIsNeverStored(t *testing.T) {

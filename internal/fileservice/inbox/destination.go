@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"path"
 	"strings"
 	"sync/atomic"
@@ -13,11 +14,13 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
-// Destination is a directory or a bucket. It is safe for concurrent use.
+// Destination is a directory or a bucket. It is safe for concurrent use, also by several processes.
+// Its methods fail with fs.ErrInvalid for a name that it cannot store.
 type Destination interface {
 	// FindDigest returns the SHA-256 of the file at name, or the zero digest if that is unknown.
 	FindDigest(ctx context.Context, name string) (digest protocol.Digest, isPresent bool, err error)
 	// CreateFile stores header.Bytes of content durably at name. If reading content fails, it stores nothing.
+	// It replaces nothing: if name exists, it fails with fs.ErrExist.
 	CreateFile(ctx context.Context, name string, header protocol.Receipt, content io.Reader) error
 	// GetLocation returns the path or URL of name.
 	GetLocation(name string) string
@@ -30,38 +33,88 @@ type StoredFile struct {
 	Location string
 }
 
-// selectName returns PAYLOAD/PATH, with the start of the file's digest added if other content has that name.
-func (c *Collector) selectName(ctx context.Context, stream Stream, header protocol.Receipt) (name string, isStored bool, err error) {
-	plainName := path.Join(stream.Payload, header.Path)
-	extension := path.Ext(plainName)
-	for _, name = range []string{plainName, strings.TrimSuffix(plainName, extension) + "." + header.Digest.String()[:16] + extension} {
-		digest, isPresent, err := c.Destination.FindDigest(ctx, name)
-		if err != nil || !isPresent || digest == header.Digest {
-			return name, err == nil && isPresent, hideCause(err)
-		}
-	}
-	return name, false, fmt.Errorf("%s exists with other content", c.Destination.GetLocation(name))
+const (
+	// maxStoreAttempts allows for a conflict at each result of listCandidateNames.
+	maxStoreAttempts = 4
+	// maxFallbackRunes keeps a file name with its digest below 255 bytes.
+	maxFallbackRunes = 48
+)
+
+// destinationError has no Unwrap, because its cause may wrap io.EOF, which stands for an incomplete copy.
+type destinationError struct {
+	cause error
+	// isNameConflict says that another attempt selects another name, or finds the file stored.
+	isNameConflict bool
 }
 
+func (e *destinationError) Error() string { return e.cause.Error() }
+
+// retryAfterNameConflict repeats store, which must read its content from the start.
+func retryAfterNameConflict(store func() error) (err error) {
+	for range maxStoreAttempts {
+		err = store()
+		if failure, hasFailed := errors.AsType[*destinationError](err); !hasFailed || !failure.isNameConflict {
+			break
+		}
+	}
+	return err
+}
+
+// listCandidateNames returns PAYLOAD/PATH, that name with the start of the file's digest, and a short name directly in PAYLOAD.
+func listCandidateNames(payload string, file protocol.File) []string {
+	addDigest := func(name string) string {
+		extension := path.Ext(name)
+		return path.Join(payload, strings.TrimSuffix(name, extension)+"."+file.Digest.String()[:16]+extension)
+	}
+	baseName := []rune(path.Base(file.Path))
+	shortName := protocol.HashNames(file.Path)[:8] + "-" + string(baseName[max(len(baseName)-maxFallbackRunes, 0):])
+	return []string{path.Join(payload, file.Path), addDigest(file.Path), addDigest(shortName)}
+}
+
+// selectName returns the first candidate name that is free, or that has the file.
+func (c *Collector) selectName(ctx context.Context, stream Stream, header protocol.Receipt) (name string, isStored bool, err error) {
+	var errs []error
+	for _, name = range listCandidateNames(stream.Payload, header.File) {
+		if rejection, isRejected := c.rejectedNames.Load(name); isRejected {
+			errs = append(errs, rejection.(error))
+			continue
+		}
+		switch digest, isPresent, err := c.Destination.FindDigest(ctx, name); {
+		case errors.Is(err, fs.ErrInvalid):
+			errs = append(errs, err)
+		case err != nil:
+			return name, false, &destinationError{cause: err}
+		case !isPresent || digest == header.Digest:
+			return name, isPresent, nil
+		default:
+			errs = append(errs, fmt.Errorf("%s exists with other content", c.Destination.GetLocation(name)))
+		}
+	}
+	return name, false, &destinationError{cause: errors.Join(errs...)}
+}
+
+// storeFile fails with a *destinationError, or with the error of content.
 func (c *Collector) storeFile(ctx context.Context, stream Stream, header protocol.Receipt, content io.Reader) (StoredFile, error) {
-	// The choice of a name and the write are one step, also on a file system that ignores case.
+	// The mutex avoids name conflicts within this collector, also on a file system that ignores case.
 	location := strings.ToLower(c.Destination.GetLocation(path.Join(stream.Payload, header.Path)))
 	mutex := &c.nameMutexes[byte(crc32.ChecksumIEEE([]byte(location)))]
 	mutex.Lock()
 	defer mutex.Unlock()
 	name, isStored, err := c.selectName(ctx, stream, header)
-	if err == nil && !isStored {
-		input := &errorRecorder{Reader: content}
-		if err = hideCause(c.Destination.CreateFile(ctx, name, header, input)); err != nil && input.err.Load() != nil {
-			err = *input.err.Load()
-		}
+	file := StoredFile{header.File, stream, c.Destination.GetLocation(name)}
+	if err != nil || isStored {
+		return file, err
 	}
-	if key := path.Join(stream.Payload, header.Path); err == nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.latestStored[key] = max(c.latestStored[key], c.streamIndexes[stream])
+	input := &errorRecorder{Reader: content}
+	switch err = c.Destination.CreateFile(ctx, name, header, input); {
+	case err == nil:
+		return file, nil
+	case input.err.Load() != nil:
+		return file, *input.err.Load()
+	case errors.Is(err, fs.ErrInvalid):
+		c.rejectedNames.Store(name, err)
 	}
-	return StoredFile{header.File, stream, c.Destination.GetLocation(name)}, err
+	return file, &destinationError{err, errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrInvalid)}
 }
 
 // errorRecorder keeps the first read error, which a destination may not return unchanged.

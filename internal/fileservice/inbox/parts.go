@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"path"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
@@ -87,8 +86,21 @@ func (c *Collector) copyParts(ctx context.Context, parts []Stream, output io.Wri
 	return nil
 }
 
-// isSuperseded reports whether the agent gave up an incomplete file for a later version, which is stored.
-func (c *Collector) isSuperseded(parts []Stream) bool {
-	storedIndex := c.latestStored[path.Join(parts[0].Payload, c.partHeaders[parts[0]].Path)]
-	return !slices.ContainsFunc(parts, func(part Stream) bool { return c.streamIndexes[part] >= storedIndex })
+// discardAbandonedParts discards the parts of each transfer that its agent has ended, and then the stream that says so.
+func (c *Collector) discardAbandonedParts(ctx context.Context) error {
+	for notice, transferID := range c.abandonments {
+		for part, header := range c.partHeaders {
+			if part.Payload != notice.Payload || header.TransferID != transferID {
+				continue
+			}
+			if err := c.Source.DiscardStream(ctx, part); err != nil {
+				return wrapError(part, err)
+			}
+			delete(c.partHeaders, part)
+		}
+		if err := c.Source.DiscardStream(ctx, notice); err != nil {
+			return wrapError(notice, err)
+		}
+	}
+	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"syscall"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -50,17 +51,32 @@ func CopyFrom(input io.Reader) func(io.Writer) error {
 	}
 }
 
+// OpenFile is root.OpenFile with O_LARGEFILE, which os.Root omits, and without which 32-bit Linux limits a file to 2 GiB.
+func OpenFile(root *os.Root, name string, flag int, mode fs.FileMode) (*os.File, error) {
+	return root.OpenFile(name, flag|largeFileFlag, mode)
+}
+
+// OpenForReading opens a file of any size, and does not block on a named pipe.
+func OpenForReading(root *os.Root, name string) (*os.File, error) {
+	return OpenFile(root, name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+}
+
 // WriteAtomically creates or replaces name durably, or leaves it unchanged.
 // Until then the content is a hidden file in temporaryDirectory.
 func WriteAtomically(root *os.Root, temporaryDirectory, name string, mode fs.FileMode, write func(io.Writer) error) error {
-	temporaryName := path.Join(temporaryDirectory, ".passvpn-"+rand.Text())
-	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode.Perm()|0o600)
+	return WriteTemporaryFile(root, temporaryDirectory, mode, write, func(temporaryName string) error { return RenameDurably(root, temporaryName, name) })
+}
+
+// WriteTemporaryFile writes and syncs a hidden file in directory, and passes its name to commit. It removes the file after an error.
+func WriteTemporaryFile(root *os.Root, directory string, mode fs.FileMode, write func(io.Writer) error, commit func(temporaryName string) error) error {
+	temporaryName := path.Join(directory, ".passvpn-"+rand.Text())
+	file, err := OpenFile(root, temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode.Perm()|0o600)
 	if err != nil {
 		return err
 	}
 	buffered := bufio.NewWriterSize(file, 256<<10)
 	if err = cmp.Or(write(buffered), buffered.Flush(), file.Sync(), file.Close()); err == nil {
-		err = RenameDurably(root, temporaryName, name)
+		err = commit(temporaryName)
 	}
 	if err != nil {
 		_ = root.Remove(temporaryName)
@@ -70,11 +86,34 @@ func WriteAtomically(root *os.Root, temporaryDirectory, name string, mode fs.Fil
 
 // RenameDurably creates the parent directories of newName, renames, and syncs them.
 func RenameDurably(root *os.Root, oldName, newName string) error {
-	if err := root.MkdirAll(path.Dir(newName), 0o755); err != nil {
+	return createDurably(root, newName, func() error { return root.Rename(oldName, newName) })
+}
+
+// RenameExclusively is RenameDurably, but fails with fs.ErrExist if newName exists. The check is atomic.
+func RenameExclusively(root *os.Root, oldName, newName string) error {
+	return createDurably(root, newName, func() error {
+		if err := root.Link(oldName, newName); err == nil {
+			return root.Remove(oldName)
+		}
+		// On a file system without hard links, an empty file reserves newName.
+		placeholder, err := root.OpenFile(newName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		_ = placeholder.Close()
+		if err = root.Rename(oldName, newName); err != nil {
+			_ = root.Remove(newName)
+		}
+		return err
+	})
+}
+
+func createDurably(root *os.Root, name string, create func() error) error {
+	if err := root.MkdirAll(path.Dir(name), 0o755); err != nil {
 		return err
 	}
-	err := root.Rename(oldName, newName)
-	for name := newName; err == nil && name != "."; {
+	err := create()
+	for err == nil && name != "." {
 		name = path.Dir(name)
 		err = SyncDirectory(root, name)
 	}

@@ -137,13 +137,22 @@ type Receipt struct {
 	Message      string `cbor:",omitempty"`
 	CommandReply []byte `cbor:",omitempty"`
 	PartBytes    int64  `cbor:",omitempty"`
-	// ModifiedAt is the file's modification time in Unix nanoseconds, or 0 if unknown.
-	ModifiedAt int64 `cbor:",omitempty"`
+	// ModifiedAt is the file's modification time in Unix nanoseconds. 0 means unknown, unless IsModifiedAtEpoch.
+	ModifiedAt        int64 `cbor:",omitempty"`
+	IsModifiedAtEpoch bool  `cbor:",omitempty"`
+	// TransferID, in a part, identifies the agent's record of the file's confirmed parts. In the header of an empty
+	// batch, it says that the agent has dropped that record, and that the file's other parts never follow.
+	TransferID string `cbor:",omitempty"`
+}
+
+// SetModificationTime sets what GetModificationTime returns.
+func (r *Receipt) SetModificationTime(modifiedAt time.Time) {
+	r.ModifiedAt, r.IsModifiedAtEpoch = modifiedAt.UnixNano(), modifiedAt.UnixNano() == 0
 }
 
 // GetModificationTime returns the zero time if it is unknown.
 func (r Receipt) GetModificationTime() time.Time {
-	if r.ModifiedAt == 0 {
+	if r.ModifiedAt == 0 && !r.IsModifiedAtEpoch {
 		return time.Time{}
 	}
 	return time.Unix(0, r.ModifiedAt).UTC()

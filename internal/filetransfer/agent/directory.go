@@ -17,7 +17,7 @@ import (
 
 // unpackDirectory installs each file of a verified batch, unless a later job has changed its path.
 func (a *agent) unpackDirectory(request protocol.Request, batchName string) error {
-	batch, err := a.root.Open(batchName)
+	batch, err := protocol.OpenForReading(a.root, batchName)
 	if err != nil {
 		return err
 	}

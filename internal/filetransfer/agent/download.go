@@ -10,21 +10,15 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
-func (a *agent) openForReading(name string) (*os.File, error) {
-	// Without O_NONBLOCK, opening a named pipe would block.
-	return a.root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-}
-
 // openDownload opens and hashes a file. The receipt skips the client's prefix if the file still starts with it.
 func (a *agent) openDownload(request protocol.Request) (*os.File, protocol.Receipt, error) {
-	file, err := a.openForReading(request.Path)
+	file, err := protocol.OpenForReading(a.root, request.Path)
 	if err != nil {
 		return nil, protocol.Receipt{}, err
 	}
@@ -46,7 +40,8 @@ func describeFile(file *os.File, request protocol.Request) (receipt protocol.Rec
 		receipt.Offset = prefixBytes
 	}
 	suffixBytes, err := io.Copy(hash, file)
-	receipt.Status, receipt.ModifiedAt = protocol.StatusOK, info.ModTime().UnixNano()
+	receipt.Status = protocol.StatusOK
+	receipt.SetModificationTime(info.ModTime())
 	receipt.File = protocol.File{Path: request.Path, Bytes: prefixBytes + suffixBytes, Mode: info.Mode().Perm(), Digest: protocol.Digest(hash.Sum(nil))}
 	return receipt, cmp.Or(prefixErr, err)
 }

@@ -60,7 +60,7 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 		return protocol.Receipt{Status: protocol.StatusBaseMissing}, nil
 	}
 	protocol.PruneDirectory(a.root, partialDirectory, 0, partialRetention)
-	body, err := a.root.OpenFile(name, os.O_RDWR|os.O_CREATE, 0o600)
+	body, err := protocol.OpenFile(a.root, name, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return receipt, err
 	}

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
 // removalDirectory holds a file, beside its name, between its transfer and its removal.
@@ -19,7 +21,7 @@ func isUnchanged(before, after fs.FileInfo) bool {
 
 // isOpenForWriting fails if the operating system cannot tell.
 func (a *agent) isOpenForWriting(name string) (bool, error) {
-	file, err := a.openForReading(name)
+	file, err := protocol.OpenForReading(a.root, name)
 	if err != nil {
 		return false, err
 	}

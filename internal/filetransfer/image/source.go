@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
 const (
@@ -72,7 +74,7 @@ func isDockerManifest(content io.Reader) bool {
 
 func openSource(sourcePath string) (*source, error) {
 	if root, err := os.OpenRoot(sourcePath); err == nil {
-		return &source{root, func(name string) (io.ReadCloser, error) { return root.Open(name) }}, nil
+		return &source{root, func(name string) (io.ReadCloser, error) { return protocol.OpenForReading(root, name) }}, nil
 	}
 	file, err := openArchive(sourcePath)
 	if err != nil {

@@ -15,7 +15,7 @@ import (
 // Unpack replaces the OCI layout in layoutDirectory by an archive that Pack wrote.
 // index.json is the last entry, so the layout has one complete image at any time.
 func Unpack(root *os.Root, temporaryDirectory, archiveName, layoutDirectory string) error {
-	file, err := root.Open(archiveName)
+	file, err := protocol.OpenForReading(root, archiveName)
 	if err != nil {
 		return err
 	}

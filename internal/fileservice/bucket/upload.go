@@ -1,0 +1,130 @@
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"path"
+
+	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+)
+
+const (
+	// S3 allows 10,000 parts.
+	minPartBytes        = 5 << 20
+	maxPartCount        = 9000
+	concurrentPartCount = 4
+	maxFileBytes        = 256 << 30
+	maxBufferedBytes    = 64 << 20
+)
+
+// bufferBudget limits the request bodies that the process holds in memory, for all buckets together.
+var bufferBudget = semaphore.NewWeighted(maxBufferedBytes)
+
+// requestBody is buffered if the budget allows, so that the store can verify its MD5 and the request can be repeated.
+// Otherwise md5Base64 is empty, and the body is streamed under the protection of TLS or of signed chunks.
+type requestBody struct {
+	reader    io.Reader
+	md5Base64 string
+	release   func()
+}
+
+func (b requestBody) isBuffered() bool { return b.md5Base64 != "" }
+
+// prepareBody returns the next byteCount bytes of content. It never waits for the budget, which a slow store may hold.
+func prepareBody(content io.Reader, byteCount int64) (requestBody, error) {
+	if !bufferBudget.TryAcquire(byteCount) {
+		return requestBody{reader: io.LimitReader(content, byteCount), release: func() {}}, nil
+	}
+	buffer, release := make([]byte, byteCount), func() { bufferBudget.Release(byteCount) }
+	if _, err := io.ReadFull(content, buffer); err != nil {
+		release()
+		return requestBody{}, err
+	}
+	digest := md5.Sum(buffer)
+	return requestBody{bytes.NewReader(buffer), base64.StdEncoding.EncodeToString(digest[:]), release}, nil
+}
+
+// CreateFile uploads an object. If one exists, the store refuses the request that would replace it, and the error is fs.ErrExist.
+func (b *Bucket) CreateFile(ctx context.Context, name string, header protocol.Receipt, content io.Reader) error {
+	if header.Bytes < 0 || header.Bytes > maxFileBytes {
+		return b.wrapError(name, fmt.Errorf("the file has %d bytes, expected 0 to %d; receive it into a directory", header.Bytes, int64(maxFileBytes)))
+	}
+	options := minio.PutObjectOptions{UserMetadata: map[string]string{digestKey: header.Digest.String()}}
+	if modifiedAt := header.GetModificationTime(); !modifiedAt.IsZero() {
+		options.UserMetadata[modificationTimeKey] = fmt.Sprintf("%d.%09d", modifiedAt.Unix(), modifiedAt.Nanosecond())
+	}
+	upload := b.uploadMultipart
+	if header.Bytes <= minPartBytes || b.isSinglePart {
+		upload = b.uploadSinglePart
+	}
+	return b.wrapError(name, upload(ctx, path.Join(b.prefix, name), content, header.Bytes, options))
+}
+
+func (b *Bucket) uploadSinglePart(ctx context.Context, key string, content io.Reader, fileBytes int64, options minio.PutObjectOptions) error {
+	body, err := prepareBody(content, fileBytes)
+	if err != nil {
+		return err
+	}
+	defer body.release()
+	options.DisableContentSha256 = body.isBuffered() || b.isSinglePart
+	options.SetMatchETagExcept("*")
+	_, err = b.client.PutObject(ctx, b.name, key, body.reader, fileBytes, body.md5Base64, "", options)
+	return err
+}
+
+// uploadMultipart sends the precondition with CompleteMultipartUpload, where S3 evaluates it, and where minio.Client.PutObject omits it.
+func (b *Bucket) uploadMultipart(ctx context.Context, key string, content io.Reader, fileBytes int64, options minio.PutObjectOptions) error {
+	uploadID, err := b.client.NewMultipartUpload(ctx, b.name, key, options)
+	if err != nil {
+		return err
+	}
+	parts, err := b.uploadParts(ctx, key, uploadID, content, fileBytes)
+	if err == nil {
+		var precondition minio.PutObjectOptions
+		precondition.SetMatchETagExcept("*")
+		_, err = b.client.CompleteMultipartUpload(ctx, b.name, key, uploadID, parts, precondition)
+	}
+	if err != nil {
+		abortCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), dialTimeout)
+		defer cancel()
+		_ = b.client.AbortMultipartUpload(abortCtx, b.name, key, uploadID) // Otherwise the bucket's lifecycle rule removes the parts.
+	}
+	return err
+}
+
+func (b *Bucket) uploadParts(ctx context.Context, key, uploadID string, content io.Reader, fileBytes int64) (parts []minio.CompletePart, err error) {
+	partBytes := max(minPartBytes, fileBytes/maxPartCount)
+	parts = make([]minio.CompletePart, (fileBytes+partBytes-1)/partBytes)
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentPartCount)
+	for index := 0; index < len(parts) && err == nil; index++ {
+		byteCount := min(partBytes, fileBytes-int64(index)*partBytes)
+		var body requestBody
+		if body, err = prepareBody(content, byteCount); err != nil {
+			break
+		}
+		uploadPart := func() error {
+			defer body.release()
+			options := minio.PutObjectPartOptions{Md5Base64: body.md5Base64, DisableContentSha256: body.isBuffered()}
+			part, err := b.client.PutObjectPart(groupCtx, b.name, key, uploadID, index+1, body.reader, byteCount, options)
+			parts[index] = minio.CompletePart{PartNumber: index + 1, ETag: part.ETag}
+			return err
+		}
+		if body.isBuffered() {
+			group.Go(uploadPart)
+			err = groupCtx.Err()
+		} else {
+			err = uploadPart()
+		}
+	}
+	return parts, cmp.Or(group.Wait(), err)
+}

@@ -1,0 +1,5 @@
+package protocol
+
+import "syscall"
+
+const largeFileFlag = syscall.O_LARGEFILE

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package protocol
+
+const largeFileFlag = 0
