@@ -21,6 +21,8 @@ const (
 	accessOperator
 	// accessRecovery is accessOperator on a registry that may be out of date, since no quorum can confirm it.
 	accessRecovery
+	// accessOverride is accessRecovery, except that a gateway without a registry checks only the recovery key.
+	accessOverride
 )
 
 // endpoint is one operation. serve returns the JSON response, or nil if it wrote the response itself.
@@ -38,7 +40,7 @@ var endpoints = []endpoint{
 	{"GET", "/v1/health", accessPublic, "", (*request).getHealth},
 	{"GET", "/v1/openapi.json", accessPublic, "", (*request).getDescription},
 	{"GET", "/v1/status", accessDiagnostic, "", (*request).getStatus},
-	{"POST", "/v1/cluster/override-recovery", accessRecovery, "", (*request).overrideRecovery},
+	{"POST", "/v1/cluster/override-recovery", accessOverride, "", (*request).overrideRecovery},
 	{"GET", "/v1/routes", accessEngineer, "target", (*request).listRoutes},
 	{"GET", "/v1/queues", accessEngineer, "", (*request).listQueues},
 	{"GET", "/v1/passes", accessEngineer, "target limit next silent", (*request).listPasses},

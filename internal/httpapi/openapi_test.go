@@ -39,7 +39,7 @@ func parseDescription(t *testing.T) (parsed description) {
 func TestOpenAPIMatchesEndpoints(t *testing.T) {
 	roles := map[access]string{
 		accessPublic: "none", accessDiagnostic: "engineer", accessEngineer: "engineer", accessAdministrator: "administrator", accessOperator: "operator",
-		accessRecovery: "operator",
+		accessRecovery: "operator", accessOverride: "operator",
 	}
 	served, described := map[string][]string{}, map[string][]string{}
 	for _, operation := range endpoints {

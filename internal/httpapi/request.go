@@ -79,8 +79,8 @@ func (r *request) delayReset() {
 
 func (r *request) runEndpoint(operation endpoint, cancel context.CancelCauseFunc) (any, error) {
 	var err error
-	if operation.access != accessPublic {
-		if err := r.authorizeRequest(operation.access); err != nil {
+	if required := r.resolveAccess(operation.access); required != accessPublic {
+		if err := r.authorizeRequest(required); err != nil {
 			return nil, err
 		}
 		defer r.changeRequestCount(r.account.ID, -1)

@@ -24,7 +24,8 @@ func (r *request) getHealth() (any, error) {
 func (r *request) newNotCurrentError() error {
 	remedy := ""
 	if r.registry.Version == 0 {
-		remedy = ", and has no registry; start the other gateways, or run `passvpn cluster restore` if every gateway's disk is lost"
+		remedy = ", and has no registry; start the other gateways. If one is lost for good, run `passvpn cluster override-recovery " + r.Gateway +
+			"`. Run `passvpn cluster restore` only if every gateway's disk is lost"
 	}
 	return newError(api.CodeUnavailable, "%s has not caught up with the cluster since it started%s", r.Gateway, remedy)
 }
@@ -77,6 +78,17 @@ func (r *request) checkRecoveryKey() error {
 	return nil
 }
 
+// resolveAccess replaces accessOverride. A gateway on an empty disk knows no token, and gets none without a quorum.
+func (r *request) resolveAccess(required access) access {
+	switch {
+	case required != accessOverride:
+		return required
+	case r.registry.Version == 0 && r.RecoveryKey != "":
+		return accessPublic
+	}
+	return accessRecovery
+}
+
 func (r *request) overrideRecovery() (any, error) {
 	if err := r.checkRecoveryKey(); err != nil {
 		return nil, err
@@ -86,12 +98,18 @@ func (r *request) overrideRecovery() (any, error) {
 			return nil, err
 		}
 	}
-	if err := r.checkRevocation(); err != nil {
-		return nil, err
+	accountName := ""
+	if r.account != nil {
+		accountName = r.account.Name
+		if err := r.checkRevocation(); err != nil {
+			return nil, err
+		}
+	} else if r.Control.GetView().Registry.Version != 0 {
+		return nil, newError(api.CodeUnavailable, "%s has received the registry meanwhile; repeat the command if it still waits", r.Gateway)
 	}
 	count, err := r.Monitor.OverrideRecovery(r.ctx)
 	if count > 0 {
-		r.Logger.Warn("recovery was overridden", "account", r.account.Name, "replica_count", count)
+		r.Logger.Warn("recovery was overridden", "account", accountName, "replica_count", count)
 	}
 	return api.RecoveryOverride{Gateway: r.Gateway, ReplicaCount: count}, err
 }

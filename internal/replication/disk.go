@@ -107,6 +107,9 @@ func (h *Host) loadFromDisk() error {
 		if err := g.checkStoredCommands(); err != nil {
 			return err
 		}
+		if err := g.previewCommittedCommands(); err != nil {
+			return fmt.Errorf("preview group %d: %w", id, err)
+		}
 		g.checkStoredPayloads()
 		h.addImagePeers(state.Groups[id])
 	}

@@ -182,7 +182,9 @@ func (g *group) processReady() {
 				return
 			}
 		}
-		g.deliverResponses(committed.GetResponses())
+		if g.deliverResponses(committed.GetResponses()); committed != nil {
+			g.saveCommitForPreview()
+		}
 	}
 	if clear(g.arrived); g.host.config.Network == nil {
 		g.storage.trimLog(g.storage.appliedIndex)

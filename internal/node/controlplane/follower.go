@@ -191,7 +191,7 @@ func (f *Follower) handleNotice(gateway string, noticedRevision uint64, timeout 
 
 func (f *Follower) applyUpdate(encoded []byte) {
 	f.isApplying = true
-	view := f.GetView()
+	view := f.received
 	var err error
 	var hasContent bool
 	f.config.Loop.RunInBackground(func() { view, hasContent, err = applyEncodedUpdate(view, encoded) }, func() {
@@ -203,7 +203,7 @@ func (f *Follower) applyUpdate(encoded []byte) {
 		}
 		f.fetchDeadline = 0
 		if f.publishView(view); hasContent {
-			f.cache.saveView(f.GetView())
+			f.cache.saveView(f.received)
 		}
 		if f.GetView().GetRevision() < f.confirmedRevision {
 			f.sendSubscriptions()

@@ -177,6 +177,22 @@ func (m *machine) Restore(snapshot []byte) (err error) {
 	return nil
 }
 
+// PreviewCommands publishes the view of the stored log, since recovery and its override need the latest placement and tokens.
+func (m *machine) PreviewCommands(commands [][]byte) error {
+	assembler := machine{fragments: slices.Clone(m.fragments)}
+	var entries []*pendingEntry
+	for index, command := range commands {
+		if parts := assembler.collectFragments(command); parts != nil {
+			entries = append(entries, &pendingEntry{index: uint64(index), parts: parts})
+		}
+	}
+	state, _, err := executeEntries(m.state, entries)
+	if err == nil {
+		m.service.publishView(state.GetView())
+	}
+	return err
+}
+
 func (m *machine) StartLeading(fence fleet.Fence) {
 	m.unservedFence, m.planQueue = &fence, &planQueue{machine: m}
 	m.serveIfCurrent()

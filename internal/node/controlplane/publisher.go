@@ -19,6 +19,9 @@ type publisher struct {
 	confirmedRevision uint64
 	callbacks         []func()
 	notifyTimer       loop.Timer
+	// received is the latest view as it was committed. Until that is current, the published one also has startupMembership.
+	received          control.View
+	startupMembership control.Membership
 }
 
 type publication struct {
@@ -28,7 +31,7 @@ type publication struct {
 }
 
 func newPublisher(nodeLoop loop.Loop, initial control.View) *publisher {
-	p := &publisher{}
+	p := &publisher{received: initial}
 	p.latest.Store(&publication{initial, make(chan struct{})})
 	p.notifyTimer = nodeLoop.NewTimer(func() {
 		for _, callback := range p.callbacks {
@@ -60,16 +63,23 @@ func (p *publisher) OnChange(callback func()) { p.callbacks = append(p.callbacks
 // publishView ignores a view that is not newer, such as one from a replay of the log.
 func (p *publisher) publishView(view control.View) {
 	if view.GetRevision() > p.GetView().GetRevision() {
-		close(p.latest.Swap(&publication{view, make(chan struct{})}).superseded)
-		p.notifyTimer.Reset(0)
+		p.received = view
+		p.replacePublication(view.ApplyMembership(p.startupMembership))
 		p.confirmRevision(0)
 	}
 }
 
+func (p *publisher) replacePublication(view control.View) {
+	close(p.latest.Swap(&publication{view, make(chan struct{})}).superseded)
+	p.notifyTimer.Reset(0)
+}
+
 func (p *publisher) confirmRevision(revision uint64) {
 	p.confirmedRevision = max(p.confirmedRevision, revision)
-	if p.confirmedRevision > 0 && p.GetView().GetRevision() >= p.confirmedRevision && !p.isCurrent.Swap(true) {
-		p.notifyTimer.Reset(0)
+	if p.confirmedRevision > 0 && p.GetView().GetRevision() >= p.confirmedRevision && !p.IsCurrent() {
+		p.startupMembership = control.Membership{}
+		p.replacePublication(p.received)
+		p.isCurrent.Store(true)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -21,6 +22,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
+
+const missingRegistryDelay = 5 * time.Second
 
 // Config describes a gateway's control plane.
 type Config struct {
@@ -35,6 +38,9 @@ type Config struct {
 	Seed *control.Seed
 	// IsSeedUsed forbids proposing Seed, which would undo revocations and repeat stream numbers.
 	IsSeedUsed bool
+	// Membership is known from outside the data directory. Until the view is current, it replaces that of an
+	// earlier registry, which an old disk has, and that of a used Seed.
+	Membership control.Membership
 	Router     *rpc.Router
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
@@ -53,7 +59,11 @@ func New(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	initial := control.NewView()
 	initial.Registry = fleet.NewRegistry(fleet.Records{Gateways: config.Seed.Records.Gateways, Groups: config.Seed.Records.Groups})
+	if config.IsSeedUsed {
+		initial = initial.ApplyMembership(config.Membership)
+	}
 	service := &Service{publisher: newPublisher(config.Loop, initial), config: config}
+	service.startupMembership = config.Membership
 	follower := startFollower(FollowerConfig{Name: config.Name, Loop: config.Loop, Network: config.Network, Store: config.Store, Logger: config.Logger},
 		service.publisher, service.listUpstreamGateways)
 	follower.isPreferredSource = service.isPreferredSource
@@ -74,6 +84,9 @@ func New(config Config) *Service {
 	auditMethod.Handle(config.Router, service.handleAudit)
 	exportMethod.Handle(config.Router, service.handleExport)
 	service.sendBarrier()
+	if config.IsSeedUsed {
+		config.Loop.NewTimer(service.warnOfMissingRegistry).Reset(missingRegistryDelay)
+	}
 	return service
 }
 
@@ -114,4 +127,11 @@ func (s *Service) sendBarrier() {
 	proposeMethod.Call(s.config.Router, fleet.ControlGroup, struct{}{}, options, func(reply response, _ []byte, _ error) {
 		s.confirmRevision(reply.Result.GetRevision())
 	})
+}
+
+// warnOfMissingRegistry covers empty gateways whose control group has moved, and so elects no leader that could report it.
+func (s *Service) warnOfMissingRegistry() {
+	if s.GetRegistry().Version == 0 {
+		s.config.Logger.Warn("no gateway has supplied the registry; start the others, or run `passvpn cluster restore` only if every gateway's disk is lost")
+	}
 }

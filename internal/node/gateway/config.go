@@ -26,7 +26,8 @@ type Config struct {
 	// BootstrapFile holds a control.Bootstrap in JSON. It seeds a new cluster,
 	// and names the peers of a gateway whose data directory is empty.
 	BootstrapFile string `json:"bootstrap_file"`
-	// GenerationFile, if set, is outside the data directory. It keeps BootstrapFile from seeding a cluster twice.
+	// GenerationFile, if set, is outside the data directory. It keeps BootstrapFile from seeding a cluster twice,
+	// and names the peers of a gateway whose data directory is old.
 	// It has no default, because no path is known to outlast that directory. Set it in production, as package deploy does. See journal/restore.md.
 	GenerationFile string `json:"generation_file,omitempty"`
 	// APIListenAddress (TCP) and WireGuardListenAddress (UDP) are host:port.

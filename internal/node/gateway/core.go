@@ -4,7 +4,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -48,8 +47,11 @@ type CoreConfig struct {
 	MinHistoryBatchLength int
 	// RestoredKeys is as in shard.Config.
 	RestoredKeys map[fleet.GroupID][]custody.KeyRecord
-	// IsSeedUsed is as in controlplane.Config.
+	// IsSeedUsed and Membership are as in controlplane.Config.
 	IsSeedUsed bool
+	Membership control.Membership
+	// GenerationFile, if not nil, is outside FS, and receives the Membership of the next start.
+	GenerationFile controlplane.Store
 	// OnFatal, SegmentBytes and DemotionDelay are as in replication.Config.
 	OnFatal       func(error)
 	SegmentBytes  uint32
@@ -69,6 +71,7 @@ type Core struct {
 	partitions []*partition
 	isStopping atomic.Bool
 	routeQuery routeQuery
+	recorder   *membershipRecorder
 	// renewal is nil on a simulated network, which has no certificates.
 	renewal *renewal.Service
 }
@@ -84,7 +87,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	core.Control = controlplane.New(controlplane.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Store: getViewFile(config.FS),
 		Clock: fleet.ClockFunc(func() fleet.Time { return core.Clock.Now() }), Seed: config.Seed, Router: core.Router, Logger: config.Logger,
-		IsSeedUsed: config.IsSeedUsed,
+		IsSeedUsed: config.IsSeedUsed, Membership: config.Membership,
 	})
 	core.Clock = clock.New(clock.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Logger: config.Logger,
@@ -97,9 +100,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		Name: config.Name, Loop: config.Loop, Network: config.Network, FS: config.FS, Random: config.Random, Logger: config.Logger,
 		NewStateMachine: core.newStateMachine, GetMachineLoop: core.getLoop, IsMachineStalled: core.isMachineStalled,
 		OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes, DemotionDelay: config.DemotionDelay,
-		IsOnlyCopy: slices.ContainsFunc(getRegistry().Groups, func(placement fleet.Placement) bool {
-			return slices.Equal(placement.Replicas, []string{config.Name})
-		}),
+		IsOnlyCopy: control.ExtractMembership(&getRegistry().Records).IsOnlyReplica(config.Name),
 	})
 	if err != nil {
 		return nil, err
@@ -109,6 +110,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	for _, p := range core.partitions {
 		membersMethod.Handle(p.router, core.handleMembers)
 	}
+	core.recorder = newMembershipRecorder(&core.config, core.applyPlacements)
 	core.Control.OnChange(core.applyRegistry)
 	core.applyRegistry()
 	return core, nil
@@ -128,8 +130,14 @@ func (c *Core) newStateMachine(id fleet.GroupID, group replication.Group) replic
 	return c.getPartition(id).shards.NewStateMachine(id, group)
 }
 
+func (c *Core) applyPlacements() {
+	membership, isCurrent := control.ExtractMembership(&c.Control.GetRegistry().Records), c.Control.IsCurrent()
+	mayMove := c.recorder.recordMembership(membership, isCurrent)
+	c.Replication.SetPlacements(membership.Groups, isCurrent && mayMove)
+}
+
 func (c *Core) applyRegistry() {
-	c.Replication.SetPlacements(c.Control.GetRegistry().Groups, c.Control.IsCurrent())
+	c.applyPlacements()
 	for _, p := range c.partitions {
 		p.loop.Post(func() {
 			p.links.ObservePlan()

@@ -38,11 +38,7 @@ const (
 
 // Run runs a gateway until ctx ends, and then hands over its leadership and its clients.
 func Run(ctx context.Context, config Config) error {
-	seed, restoredKeys, err := readBootstrap(config.BootstrapFile)
-	if err != nil {
-		return err
-	}
-	isUsed, err := isSeedUsed(config.GenerationFile, seed)
+	startup, err := readStartupState(&config)
 	if err != nil {
 		return err
 	}
@@ -74,15 +70,14 @@ func Run(ctx context.Context, config Config) error {
 	defer stopLoop(nil)
 	core, err := NewCore(CoreConfig{
 		Name: config.Name, Loop: runtime.Loop, DataLoops: runtime.AddLoops(countDataLoops()), Network: runtime.Network, FS: directory, ReadWallClock: runtime.ReadWallClock,
-		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop,
+		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: startup.seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop,
 		StagingLead: config.getStagingLead(), StreamLimit: int(config.StreamLimit), OpenHistoryTable: config.openHistoryTable, LinkCertificate: config.LinkCertificate,
-		IsSeedUsed: isUsed, RestoredKeys: restoredKeys,
+		IsSeedUsed: startup.isSeedUsed, RestoredKeys: startup.restoredKeys, Membership: startup.membership, GenerationFile: startup.generationFile,
 	})
 	if err != nil {
 		return err
 	}
 	core.renewal = renewal.StartOnRuntime(runtime, config.DataDirectory, core.Clock, renewal.Config{Control: core.Control, HasQuorum: core.hasQuorum, Lifetime: lifetime})
-	core.recordGeneration(config.GenerationFile)
 	core.Control.OnChange(func() { spacecraftCount.Store(int64(len(core.Control.GetRegistry().Spacecraft))) })
 	core.followPeers(runtime.Transport, config.Peers)
 	stopServices, err := core.startServices(&config, runtime, stopLoop)

@@ -1,0 +1,46 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// Membership is the part of the registry from which a starting gateway learns whom it must ask.
+type Membership struct {
+	// Version is that of the registry.
+	Version  uint64            `json:"version"`
+	Gateways []fleet.Gateway   `json:"gateways"`
+	Groups   []fleet.Placement `json:"groups"`
+}
+
+// ExtractMembership returns the Membership of records.
+func ExtractMembership(records *fleet.Records) Membership {
+	return Membership{Version: records.Version, Gateways: records.Gateways, Groups: records.Groups}
+}
+
+// IsOnlyReplica reports whether a group is placed on gateway alone.
+func (m Membership) IsOnlyReplica(gateway string) bool {
+	return slices.ContainsFunc(m.Groups, func(placement fleet.Placement) bool { return slices.Equal(placement.Replicas, []string{gateway}) })
+}
+
+// HasSameMembers compares the generations, the gateways and each group's replicas. It ignores the preferred leaders.
+func (m Membership) HasSameMembers(other Membership) bool {
+	return fleet.GetGeneration(m.Version) == fleet.GetGeneration(other.Version) && slices.Equal(m.Gateways, other.Gateways) &&
+		slices.EqualFunc(m.Groups, other.Groups, func(a, b fleet.Placement) bool {
+			return slices.Equal(slices.Sorted(slices.Values(a.Replicas)), slices.Sorted(slices.Values(b.Replicas)))
+		})
+}
+
+// ApplyMembership returns v with the gateways and placements of membership, if that is later. The revision does not change.
+func (v View) ApplyMembership(membership Membership) View {
+	if membership.Version > v.Registry.Version {
+		records := v.Registry.Records
+		records.Gateways, records.Groups = membership.Gateways, membership.Groups
+		v.Registry = fleet.NewRegistry(records)
+	}
+	return v
+}
+
+// HasOnlyPeers reports whether b is for a gateway that joins a cluster. It has no account, and so must not start one.
+func (b *Bootstrap) HasOnlyPeers() bool { return len(b.Records.Engineers) == 0 }
