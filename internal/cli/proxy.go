@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"io"
+	"io/fs"
 	"os/signal"
 	"syscall"
 	"time"
@@ -49,7 +50,7 @@ func (o *sendOptions) runProxy(s *session) (err error) {
 			s.printNotice("passvpn: %s", gap)
 		}
 	}()
-	err = s.client.Relay(ctx, stream.ID, s.stdin, outputCloser{s.stdout}, client.WithRefusalWait(func(refusal *api.Error) {
+	err = s.client.Relay(ctx, stream.ID, guardPipeEnd(s.ctx, s.stdin), outputCloser{s.stdout}, client.WithRefusalWait(func(refusal *api.Error) {
 		s.printNotice("passvpn: stream %s is waiting: %v", stream.ID, refusal)
 	}))
 	isHungUp := hangUp.Err() != nil && s.ctx.Err() == nil
@@ -65,6 +66,11 @@ func (o *sendOptions) runProxy(s *session) (err error) {
 type outputCloser struct{ io.Writer }
 
 func (o outputCloser) Close() error {
+	if file, mode := getFileMode(o.Writer); mode&fs.ModeSocket != 0 { // stdin may keep the same socket open.
+		if err := shutDownWrite(file); err != nil {
+			return err
+		}
+	}
 	if closer, ok := o.Writer.(io.Closer); ok {
 		return closer.Close()
 	}

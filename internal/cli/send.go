@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
@@ -54,7 +56,20 @@ func newSendCommand() *cobra.Command {
 	flags.StringVar(&options.request.IdempotencyKey, "idempotency-key", "", "a repeat with this `KEY` resumes the first stream instead of sending again")
 	flags.BoolVar(&options.request.IsKeyNew, "new-key", false, "send under an unknown idempotency key even if the gateways have lost earlier keys")
 	flags.StringVar(&options.request.After, "after", "", "deliver only after the stream `ID` is delivered")
+	rejectEmptyFlags(command, "after", "idempotency-key")
 	return command
+}
+
+// rejectEmptyFlags makes an empty value, as from an unset shell variable, a usage error. To ignore the flag would widen the command.
+func rejectEmptyFlags(command *cobra.Command, names ...string) {
+	command.PreRunE = func(*cobra.Command, []string) error {
+		for _, name := range names {
+			if flag := command.Flag(name); flag.Changed && flag.Value.String() == "" {
+				return newUsageError("--%s is empty, expected a value", name)
+			}
+		}
+		return nil
+	}
 }
 
 func (o *sendOptions) addStreamFlags(command *cobra.Command) {
@@ -84,7 +99,7 @@ func (o *sendOptions) runSend(s *session) (err error) {
 		s.printNotice("%s", describeSavedStream(stream))
 		err = o.receiveOutcome(s, &stream, &reply)
 	}
-	if outcomeErr := getOutcomeError(stream); err == nil || client.HasCode(err, api.CodeStreamCut) {
+	if outcomeErr := getOutcomeError(stream); err == nil || isCutError(err) {
 		err = cmp.Or(outcomeErr, err)
 	}
 	result := sendResult{SavedBytes: stream.SavedBytes, IsRepeat: o.isRepeat}
@@ -99,11 +114,23 @@ func (o *sendOptions) runSend(s *session) (err error) {
 	} else {
 		result.ReplyBase64 = reply.Bytes()
 	}
-	return cmp.Or(err, s.printResult(result, func(output *table) {
+	err = cmp.Or(err, s.printResult(result, func(output *table) {
 		if err == nil && !isWaiting {
 			output.addRow(describeSavedStream(stream))
 		}
 	}))
+	if err == nil && isWaiting && stream.ReplySavedBytes > maxKeptReplyBytes && o.request.IdempotencyKey == "" {
+		return s.freeReply(stream.ID, stream.ReplySavedBytes)
+	}
+	return err
+}
+
+// freeReply removes from custody the reply bytes below offset, which the caller has written.
+func (s *session) freeReply(id string, offset uint64) error {
+	if err := syncRegularFile(s.stdout); err != nil {
+		return err
+	}
+	return s.client.AcknowledgeReply(s.ctx, id, offset)
 }
 
 func (o *sendOptions) uploadInput(s *session) (api.Stream, error) {
@@ -114,7 +141,7 @@ func (o *sendOptions) uploadInput(s *session) (api.Stream, error) {
 	defer closeInput()
 	o.request.LifetimeSeconds, o.request.ExpectedBytes = o.lifetime.Seconds(), countRemainingBytes(input)
 	reportedAt := time.Now()
-	stream, err := s.client.Send(s.ctx, o.request, input, client.WithProgress(func(savedBytes uint64) {
+	stream, err := s.client.Send(s.ctx, o.request, guardPipeEnd(s.ctx, input), client.WithProgress(func(savedBytes uint64) {
 		if time.Since(reportedAt) >= progressInterval {
 			reportedAt = time.Now()
 			s.printNotice("%s saved", humanize.IBytes(savedBytes))
@@ -158,26 +185,45 @@ func (o *sendOptions) receiveOutcome(s *session, stream *api.Stream, jsonReply i
 		destination = jsonReply
 	}
 	return writeOutput(o.outputPath, destination, func(destination io.Writer) error {
-		ended, err := s.client.WaitForOutcome(s.ctx, stream.ID)
-		if err != nil {
-			return err
-		}
-		*stream = ended
-		readReply := s.client.ReadSavedReply
-		if stream.State == api.StateDelivered || stream.State == api.StateTruncated || stream.State == api.StateFailed && stream.DeliveredBytes > 0 {
-			readReply = s.client.ReadReply
-		}
-		stream.ReplySavedBytes, err = readReply(s.ctx, stream.ID, 0, destination)
-		if err != nil || stream.State != api.StateDelivered {
+		if err := s.copyReplyUntilOutcome(stream, destination); err != nil || stream.State != api.StateDelivered {
 			return err
 		}
 		stream.IsReplyComplete = true
 		s.printNotice("stream %s delivered", stream.ID)
-		if stream.ReplySavedBytes > maxKeptReplyBytes && o.request.IdempotencyKey == "" {
-			return s.client.AcknowledgeReply(s.ctx, stream.ID, stream.ReplySavedBytes)
-		}
 		return nil
 	})
+}
+
+// copyReplyUntilOutcome reads the reply while it waits for the outcome, by when its first bytes may have expired. It updates stream.
+func (s *session) copyReplyUntilOutcome(stream *api.Stream, destination io.Writer) error {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	var ended api.Stream
+	var outcome errgroup.Group
+	outcome.Go(func() (err error) {
+		ended, err = s.client.WaitForOutcome(ctx, stream.ID)
+		mayReply := ended.State == api.StateDelivered || ended.State == api.StateTruncated || ended.State == api.StateFailed && ended.DeliveredBytes > 0
+		if !mayReply {
+			cancel()
+		}
+		return err
+	})
+	offset, err := s.client.ReadReply(ctx, stream.ID, 0, destination)
+	isInterrupted := errors.Is(err, context.Canceled)
+	if err != nil && !isInterrupted && !isCutError(err) {
+		cancel()
+		_ = outcome.Wait()
+		return err
+	}
+	if err := outcome.Wait(); err != nil {
+		return err
+	}
+	if isInterrupted {
+		offset, err = s.client.ReadSavedReply(s.ctx, stream.ID, offset, destination)
+	}
+	*stream = ended
+	stream.ReplySavedBytes = offset
+	return err
 }
 
 // writeOutput passes write the file at path, or defaultDestination if path is empty.
@@ -189,7 +235,14 @@ func writeOutput(path string, defaultDestination io.Writer, write func(io.Writer
 	if err != nil {
 		return err
 	}
-	return cmp.Or(write(file), file.Close())
+	return cmp.Or(write(file), syncRegularFile(file), file.Close())
+}
+
+func syncRegularFile(output io.Writer) error {
+	if file, mode := getFileMode(output); file != nil && mode.IsRegular() {
+		return file.Sync()
+	}
+	return nil
 }
 
 func describeSavedStream(stream api.Stream) string {

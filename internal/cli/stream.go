@@ -81,6 +81,7 @@ func newStreamChangeCommand(
 	})
 	addStreamFilterFlags(command, &filter)
 	command.Flags().StringVar(&filter.Target, "target", "", "only streams to the payload or spacecraft `NAME`")
+	rejectEmptyFlags(command, "target", "label", "state")
 	return command
 }
 
@@ -193,14 +194,18 @@ func (o *readOptions) runRead(s *session) error {
 		return err
 	})
 	if err == nil && o.isFreeing {
-		return s.client.AcknowledgeReply(s.ctx, stream.ID, offset)
+		return s.freeReply(stream.ID, offset)
 	}
 	return s.explainCut(stream.ID, err)
 }
 
+func isCutError(err error) bool {
+	return client.HasCode(err, api.CodeStreamCut) || client.HasCode(err, api.CodeReleased)
+}
+
 // explainCut replaces the error of a cut stream by its outcome.
 func (s *session) explainCut(id string, err error) error {
-	if !client.HasCode(err, api.CodeStreamCut) && !client.HasCode(err, api.CodeReleased) {
+	if !isCutError(err) {
 		return err
 	}
 	stream, _ := s.client.GetStream(s.ctx, id)

@@ -17,7 +17,12 @@ const (
 	EchoPort = 7
 	// ResetPort echoes, then answers the FIN with a RST.
 	ResetPort = 8
+	// BannerPort sends Banner, and reads nothing.
+	BannerPort = 10
 )
+
+// Banner is the reply of BannerPort.
+const Banner = "ready"
 
 func startPayload(t testing.TB, service shard.Service) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -36,10 +41,15 @@ func startPayload(t testing.TB, service shard.Service) {
 
 func serveEcho(ctx context.Context, attachment shard.Attachment) custody.Stop {
 	port := attachment.GetInfo().Spec.PayloadAddress.Port()
-	if port != EchoPort && port != ResetPort {
+	if port != EchoPort && port != ResetPort && port != BannerPort {
 		return custody.StopRefused
 	}
 	err := attachment.SaveConnection(ctx, custody.Attach{Connection: []byte{1}, IsEstablished: true})
+	if port == BannerPort {
+		attachment.Write(0, []byte(Banner))
+		<-ctx.Done()
+		return custody.StopCut
+	}
 	var offset uint64
 	for err == nil {
 		status, changed := attachment.GetStatus()

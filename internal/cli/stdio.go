@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/sleep"
+)
+
+// signalDelay bounds the time from a signal's delivery to the end of the command's context.
+const signalDelay = 100 * time.Millisecond
+
+// getFileMode returns a nil file unless stream is an open file.
+func getFileMode(stream any) (*os.File, fs.FileMode) {
+	if file, isFile := stream.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil {
+			return file, info.Mode()
+		}
+	}
+	return nil, 0
+}
+
+// guardPipeEnd makes the end of a pipe or socket an error if ctx ends with it.
+// Ctrl-C also kills the process that writes input, and the EOF can be read before the signal is handled.
+func guardPipeEnd(ctx context.Context, input io.Reader) io.Reader {
+	if _, mode := getFileMode(input); mode&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
+		return input
+	}
+	return guardedPipe{ctx, input}
+}
+
+type guardedPipe struct {
+	ctx   context.Context
+	input io.Reader
+}
+
+func (p guardedPipe) Read(buffer []byte) (int, error) {
+	byteCount, err := p.input.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		err = cmp.Or(sleep.For(p.ctx, signalDelay), context.Cause(p.ctx), err)
+	}
+	return byteCount, err
+}
