@@ -35,8 +35,10 @@ type checkpointState struct {
 	timer                   loop.Timer
 	isRunning, isCopying    bool
 	writtenBytes, sizeBytes int64
-	nextReclaimAt           time.Duration
-	sparseSince             map[uint32]time.Duration
+	// unsampledBytes were written since the sample of the free space was last discarded.
+	unsampledBytes int
+	nextReclaimAt  time.Duration
+	sparseSince    map[uint32]time.Duration
 }
 
 func (h *Host) countWrittenBytes(metadataBytes, payloadBytes int) {
@@ -47,9 +49,46 @@ func (h *Host) countWrittenBytes(metadataBytes, payloadBytes int) {
 	} else if !state.timer.IsArmed() {
 		state.timer.Reset(checkpointDelay)
 	}
-	if state.writtenBytes > int64(h.config.SegmentBytes) && h.GetFreeBytes() == 0 {
-		h.reclaimSpace()
+	if state.unsampledBytes += payloadBytes; state.unsampledBytes > int(h.config.SegmentBytes/4) {
+		state.unsampledBytes = 0
+		h.freeBytes.Store(nil)
 	}
+	if now := h.config.Loop.Now(); now >= state.nextReclaimAt && !state.isRunning && h.isSpaceLow() {
+		if state.writtenBytes > int64(h.config.SegmentBytes) || h.hasReclaimableSegment() {
+			h.reclaimSpace()
+		}
+		state.nextReclaimAt = now + reclaimInterval
+	}
+}
+
+// isSpaceLow reports whether traffic is about to wait for disk space, so that freed space must return without a delay.
+func (h *Host) isSpaceLow() bool { return h.sampleFreeBytes() < h.countSegmentBytes(lowSegmentCount) }
+
+// hasReclaimableSegment reports whether a checkpoint would delete a segment or, on a disk that is low, copy from one.
+func (h *Host) hasReclaimableSegment() bool {
+	usedBytes := h.sumUsedBytes()
+	for segment, size := range h.log.GetSegmentSizes() {
+		if float64(usedBytes[segment]) <= lowSpaceSparseShare*float64(size) {
+			return true
+		}
+	}
+	return false
+}
+
+// sumUsedBytes returns the size of the retained and the staged payloads in each segment.
+func (h *Host) sumUsedBytes() map[uint32]int64 {
+	usedBytes := map[uint32]int64{}
+	for _, g := range h.groups {
+		for segment, byteCount := range g.storage.Payloads.segmentBytes {
+			usedBytes[segment] += byteCount
+		}
+		for index, location := range g.listStagedPayloads() {
+			if g.storage.Payloads.getLocation(index) != location {
+				usedBytes[location.Segment] += int64(location.Length) + copyOverheadBytes
+			}
+		}
+	}
+	return usedBytes
 }
 
 // reclaimSpace starts a checkpoint early, because the disk is nearly or completely full.
@@ -72,15 +111,7 @@ func (h *Host) startCheckpoint() {
 	if len(h.log.GetSegmentSizes()) == 0 && state.writtenBytes < int64(h.config.SegmentBytes) {
 		return
 	}
-	usedBytes := map[uint32]int64{}
-	for _, g := range h.groups {
-		for segment, byteCount := range g.storage.Payloads.segmentBytes {
-			usedBytes[segment] += byteCount
-		}
-		for _, location := range g.listStagedPayloads() {
-			usedBytes[location.Segment] += int64(location.Length)
-		}
-	}
+	usedBytes := h.sumUsedBytes()
 	state.isRunning, state.writtenBytes = true, 0
 	writeCheckpoint := h.log.StartCheckpoint(func(segment uint32) bool { return usedBytes[segment] > 0 })
 	h.captureGroups(func(encoders []func() []byte, getSizeBytes func() int64) {
@@ -131,7 +162,10 @@ type payloadKey struct {
 func (h *Host) listSparsePayloads(usedBytes map[uint32]int64) (keys []payloadKey) {
 	now, sparseSince, sizes := h.config.Loop.Now(), map[uint32]time.Duration{}, h.log.GetSegmentSizes()
 	maxShare := sparseShare
-	if h.GetFreeBytes() < uint64(len(sizes))*uint64(h.config.SegmentBytes)/lowSpaceDivisor {
+	minDuration := minSparseDuration
+	if h.isSpaceLow() {
+		maxShare, minDuration = lowSpaceSparseShare, 0
+	} else if h.GetFreeBytes() < uint64(len(sizes))*uint64(h.config.SegmentBytes)/lowSpaceDivisor {
 		maxShare = lowSpaceSparseShare
 	}
 	for segment, size := range sizes {
@@ -145,9 +179,18 @@ func (h *Host) listSparsePayloads(usedBytes map[uint32]int64) (keys []payloadKey
 		return nil
 	}
 	for _, g := range h.listGroups() {
-		for index, location := range g.storage.Payloads.iterateLocations() {
-			if since, isSparse := sparseSince[location.Segment]; isSparse && now-since >= minSparseDuration {
+		addIfSparse := func(index uint64, location wal.Location) {
+			if since, isSparse := sparseSince[location.Segment]; isSparse && now-since >= minDuration {
 				keys = append(keys, payloadKey{g, index, location.Segment})
+			}
+		}
+		for index, location := range g.storage.Payloads.iterateLocations() {
+			addIfSparse(index, location)
+		}
+		staged := g.listStagedPayloads()
+		for _, index := range slices.Sorted(maps.Keys(staged)) {
+			if g.storage.Payloads.getLocation(index) != staged[index] {
+				addIfSparse(index, staged[index])
 			}
 		}
 	}
@@ -176,21 +219,35 @@ func (h *Host) copyPayloads(keys []payloadKey) {
 		h.copyPayloads(keys)
 	}
 	for batchBytes := uint32(0); len(keys) > 0 && keys[0].segment == segment && batchBytes < copyBatchBytes && pendingCount < copyBatchCount; keys = keys[1:] {
-		g, index := keys[0].group, keys[0].index
-		source := g.storage.Payloads.getLocation(index)
-		batchBytes, pendingCount = batchBytes+source.Length, pendingCount+1
-		g.ReadPayload(index, func(payload []byte, err error) {
-			if err != nil {
-				finishCopy()
-				return
+		batchBytes, pendingCount = batchBytes+keys[0].group.copyPayload(keys[0].index, segment, finishCopy), pendingCount+1
+	}
+}
+
+// copyPayload moves a retained or staged payload out of segment, and calls done later. It returns the payload's length.
+func (g *group) copyPayload(index uint64, segment uint32, done func()) uint32 {
+	host, source := g.host, g.storage.Payloads.getLocation(index)
+	writeCopy := func(payload []byte, err error) {
+		if err != nil {
+			done()
+			return
+		}
+		host.log.Append(copyStream, wire.Encode(&record{Group: g.id}), payload, func(target wal.Location) {
+			if g.storage.Payloads.getLocation(index) == source {
+				g.storage.Payloads.setLocation(index, target)
 			}
-			h.log.Append(copyStream, wire.Encode(&record{Group: g.id}), payload, func(target wal.Location) {
-				if g.storage.Payloads.getLocation(index) == source {
-					g.storage.Payloads.setLocation(index, target)
-				}
-				h.countWrittenBytes(0, len(payload))
-				finishCopy()
-			})
+			// An image that is being written has the old location, whose segment must stay.
+			if staged := g.listStagedPayloads(); staged[index] == source && !g.download.isInstalling {
+				staged[index] = target
+			}
+			host.countWrittenBytes(0, len(payload))
+			done()
 		})
 	}
+	if staged := g.listStagedPayloads()[index]; staged.Segment == segment && staged != source {
+		source = staged
+		host.readLocation(source, writeCopy)
+	} else {
+		g.ReadPayload(index, writeCopy)
+	}
+	return source.Length
 }

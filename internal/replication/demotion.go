@@ -35,10 +35,10 @@ func (m members) findUnsealedLearner() uint64 {
 	return raft.None
 }
 
-// findSilentVoter returns, on a leader, the only one of three voters that is unreachable, or raft.None.
+// findSilentVoter returns, on a leader, the only one of three voters that is not responsive, or raft.None.
 func (g *group) findSilentVoter() uint64 {
 	voters := g.storage.Members.Voters
-	silent := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == g.host.id || g.isReachable(id) })
+	silent := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == g.host.id || g.isResponsive(id) })
 	if len(voters) != 3 || len(silent) != 1 {
 		return raft.None
 	}
@@ -52,12 +52,20 @@ func (g *group) reconcileSilentVoter() {
 		delayTicks = min(delayTicks, g.host.countTicks(earlyDemotionTicks*tickInterval))
 	}
 	member := g.storage.Members.findUnsealedLearner()
-	if silent := g.findSilentVoter(); silent != raft.None && min(g.host.tickCount-state.heardAtTick[silent], g.election.leadingTicks) >= delayTicks {
+	if silent := g.findSilentVoter(); silent != raft.None && min(g.countUnresponsiveTicks(silent), g.election.leadingTicks) >= delayTicks {
 		member, state.demotedVoter = silent, silent
 	}
 	if member != raft.None {
 		g.proposeChange(raftpb.ConfChangeAddLearnerNode, member)
 	}
+}
+
+func (g *group) countUnresponsiveTicks(member uint64) int {
+	lastTick := g.maintenance.heardAtTick[member]
+	if remote := g.host.peers[member]; remote != nil {
+		lastTick = min(lastTick, remote.writingAtTick)
+	}
+	return g.host.tickCount - lastTick
 }
 
 // observeDisconnect takes a connection that closes without a preceding silence or shutdown as a crash. An early demotion
@@ -76,7 +84,7 @@ func (g *group) isCrashedVoterSilent() bool {
 
 // isPromotable does not wait for a voter that this replica has demoted to catch up: it would be as far behind without the demotion.
 func (g *group) isPromotable(learner uint64) bool {
-	return g.isCaughtUp(learner) || learner == g.maintenance.demotedVoter && g.storage.Members.isSealedPair() && g.isReachable(learner)
+	return g.isCaughtUp(learner) || learner == g.maintenance.demotedVoter && g.storage.Members.isSealedPair() && g.isReachable(learner) && g.host.isWritable(learner)
 }
 
 // observeLeavingMember follows each query of a member that shuts down.
@@ -84,11 +92,6 @@ func (g *group) observeLeavingMember(member uint64) {
 	if slices.Contains(g.storage.Members.Voters, member) {
 		g.maintenance.leavingVoter, g.maintenance.leavingUntilTick = member, g.host.tickCount+2*unreachableTicks
 	}
-}
-
-// isAvailable is false for a voter from the start of its shutdown, not only once it has been silent.
-func (g *group) isAvailable(member uint64) bool {
-	return g.isCaughtUp(member) && !g.isLeaving(member)
 }
 
 func (g *group) isLeaving(member uint64) bool {

@@ -181,7 +181,7 @@ func (g *group) admitRaftMessage(from uint64, received *raftMessage) bool {
 				received.Commit = 0
 			}
 		}
-		return len(received.Entries) == 0 || !g.runner.hasBacklog()
+		return len(received.Entries) == 0 || !g.runner.hasBacklog() && g.host.mayStoreEntries(received)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		return true
 	default:

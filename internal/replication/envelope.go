@@ -19,12 +19,16 @@ const (
 	flagRejected
 	flagIsolated
 	flagRefusesLeadership
+	flagRequired
+	flagBlocked
+	flagComplete
 	maxFlags = 1<<iota - 1
 )
 
 func encodeEnvelope(sent *envelope) []byte {
 	buffer := append(make([]byte, 0, 256), wire.Version)
-	buffer = wire.AppendVarints(buffer, sent.Incarnation, sent.SentBytes, sent.AckedBytes, sent.AckedIncarnation, uint64(len(sent.Messages)))
+	buffer = wire.AppendVarints(buffer, sent.Incarnation, sent.SentBytes, sent.AckedBytes, sent.AckedIncarnation)
+	buffer = wire.AppendVarints(buffer, sent.Disk.FreeBytes, wire.PackFlags(&sent.Disk.IsStalled), uint64(len(sent.Messages)))
 	for _, next := range sent.Messages {
 		buffer = appendMessage(buffer, next)
 	}
@@ -44,6 +48,15 @@ func appendMessage(buffer []byte, sent *message) []byte {
 	}
 	if raft.RefusesLeadership {
 		flags |= flagRefusesLeadership
+	}
+	if raft.IsRequired {
+		flags |= flagRequired
+	}
+	if raft.IsBlocked {
+		flags |= flagBlocked
+	}
+	if raft.IsComplete {
+		flags |= flagComplete
 	}
 	buffer = wire.AppendVarints(buffer, flags, uint64(sent.Group), uint64(raft.Type), raft.Term, raft.LogTerm, raft.Index, raft.Commit, raft.RejectHint)
 	buffer = wire.AppendVarints(wire.AppendBytes(buffer, raft.Context), uint64(len(raft.Entries)))
@@ -70,7 +83,7 @@ func readMessage(reader *wire.Reader) *message {
 		Type: raftpb.MessageType(reader.ReadVarint(math.MaxInt32)),
 		Term: readNumber(), LogTerm: readNumber(), Index: readNumber(), Commit: readNumber(), RejectHint: readNumber(),
 		Context: bytes.Clone(reader.ReadBytes()), IsRejected: flags&flagRejected != 0, IsIsolated: flags&flagIsolated != 0,
-		RefusesLeadership: flags&flagRefusesLeadership != 0,
+		RefusesLeadership: flags&flagRefusesLeadership != 0, IsRequired: flags&flagRequired != 0, IsBlocked: flags&flagBlocked != 0, IsComplete: flags&flagComplete != 0,
 	}
 	for count := reader.ReadCount(); count > 0 && !reader.HasFailed(); count-- {
 		received.Raft.Entries = append(received.Raft.Entries, logEntry{
@@ -92,6 +105,7 @@ func decodeEnvelope(data []byte) (*envelope, bool) {
 	reader := wire.NewReader(data)
 	readNumber := func() uint64 { return wire.ReadUnsigned[uint64](&reader) }
 	received := &envelope{Incarnation: readNumber(), SentBytes: readNumber(), AckedBytes: readNumber(), AckedIncarnation: readNumber()}
+	received.Disk = diskReport{FreeBytes: readNumber(), IsStalled: reader.ReadVarint(1) == 1}
 	for count := reader.ReadCount(); count > 0 && !reader.HasFailed(); count-- {
 		received.Messages = append(received.Messages, readMessage(&reader))
 	}

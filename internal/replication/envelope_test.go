@@ -10,6 +10,7 @@ import (
 func TestEnvelopeKeepsEveryRaftField(t *testing.T) {
 	raft := &raftMessage{
 		Type: raftpb.MsgApp, Term: 1 << 63, LogTerm: 5, Index: 6, Commit: 7, RejectHint: 8, IsRejected: true, IsIsolated: true, RefusesLeadership: true, Context: []byte("context"),
+		IsRequired: true, IsBlocked: true, IsComplete: true,
 		Entries: []logEntry{
 			{Position: position{Term: 9, Index: 10}, Data: []byte{3, 'c'}},
 			{Position: position{Term: 9, Index: 11}, Type: raftpb.EntryConfChange},
@@ -20,7 +21,7 @@ func TestEnvelopeKeepsEveryRaftField(t *testing.T) {
 			t.Fatalf("the sample does not set %s", field.Name)
 		}
 	}
-	expected := &envelope{Incarnation: 1, SentBytes: 2, AckedBytes: 3, AckedIncarnation: 4, Messages: []*message{
+	expected := &envelope{Incarnation: 1, SentBytes: 2, AckedBytes: 3, AckedIncarnation: 4, Disk: diskReport{FreeBytes: 14, IsStalled: true}, Messages: []*message{
 		{Group: 12, Query: &query{}},
 		{Group: 13, Raft: raft, PayloadLengths: []uint32{3, 0}, payloads: [][]byte{[]byte("abc"), {}}},
 	}}

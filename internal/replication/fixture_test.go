@@ -112,6 +112,8 @@ type testNode struct {
 	isInboundBlocked  bool
 	isOutboundBlocked bool
 	fatalError        error
+	// openError, if not nil, is the result of opening any file for reading.
+	openError error
 }
 
 // testCluster checks on every Apply that all replicas follow one history.
@@ -206,7 +208,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 	for _, node := range nodes {
 		node.loop, node.machines, node.fatalError = c.NewLoop(), map[fleet.GroupID]*testMachine{}, nil
 		config := Config{
-			Name: node.name, Loop: node.loop, FS: node.disk, Random: rand.New(rand.NewPCG(c.Random.Uint64(), 0)),
+			Name: node.name, Loop: node.loop, FS: faultyDisk{node.disk, node}, Random: rand.New(rand.NewPCG(c.Random.Uint64(), 0)),
 			Logger: c.newLogger(node), SegmentBytes: c.segmentBytes, DemotionDelay: c.demotionDelay, OnFatal: func(err error) { node.fatalError = err },
 			NewStateMachine: func(id fleet.GroupID, group Group) StateMachine {
 				node.machines[id] = &testMachine{testState{Payloads: map[uint64]storedPayload{}}, c, id, group, false}

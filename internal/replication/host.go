@@ -32,9 +32,6 @@ const (
 	// Every timeout counts ticks, so a tick grows until the longest round trip takes no more than this many.
 	maxRoundTripTicks   = 4
 	defaultSegmentBytes = 32 << 20
-	// This many segments of disk are kept for checkpoints, copying, deletions and events.
-	reservedSegmentCount = 8
-	freeBytesCacheTime   = 100 * time.Millisecond
 )
 
 // Config configures a Host.
@@ -89,11 +86,7 @@ type Host struct {
 	scrub                         scrubState
 
 	freeBytes atomic.Pointer[freeSpaceSample]
-}
-
-type freeSpaceSample struct {
-	byteCount uint64
-	expiry    time.Duration
+	progress  atomic.Pointer[progressSummary]
 }
 
 // computeRaftID derives a gateway's Raft ID, which is the same in every group, from its name.
@@ -117,6 +110,7 @@ func Open(config Config) (*Host, error) {
 		groups: map[fleet.GroupID]*group{}, peers: map[uint64]*peer{},
 	}
 	host.flushTimer, host.checkpoints.timer = config.Loop.NewTimer(host.flushGroups), config.Loop.NewTimer(host.startCheckpoint)
+	host.progress.Store(&progressSummary{})
 	if err := host.loadFromDisk(); err != nil {
 		return nil, err
 	}
@@ -168,6 +162,7 @@ func (h *Host) listPeers() []*peer {
 func (h *Host) runTick() {
 	h.tickCount++
 	h.tickScrub()
+	h.tickTrimming()
 	for _, g := range h.listGroups() {
 		g.hasInput = true
 		g.runTick()
@@ -180,6 +175,7 @@ func (h *Host) runTick() {
 		remote.needsProbe, remote.isTickDue = remote.sentBytes > remote.ackedBytes, true
 	}
 	h.publishThrottling()
+	h.publishProgress()
 	h.tickDuration = interval
 	h.tickTimer.Reset(interval)
 	h.scheduleFlush()
@@ -216,20 +212,6 @@ func (h *Host) flushGroups() {
 	h.publishThrottling()
 }
 
-// GetFreeBytes returns the disk space that new payloads may use. It may be called from any goroutine.
-func (h *Host) GetFreeBytes() uint64 {
-	sample := h.freeBytes.Load()
-	if now := h.config.Loop.Now(); sample == nil || now >= sample.expiry {
-		freeBytes, err := h.config.FS.GetFreeBytes()
-		if err != nil {
-			h.config.Logger.Warn("cannot read free disk space", "error", err)
-		}
-		sample = &freeSpaceSample{freeBytes - min(freeBytes, reservedSegmentCount*uint64(h.config.SegmentBytes)), now + freeBytesCacheTime}
-		h.freeBytes.Store(sample)
-	}
-	return sample.byteCount
-}
-
 // TransferLeadership makes this node hand over every group and seek no more, as
 // before a shutdown. It returns the number of groups that it still leads.
 func (h *Host) TransferLeadership() (leadingCount int) {
@@ -261,7 +243,7 @@ type GroupStatus struct {
 	Voters, Learners []string
 	// Awaited lists the voters that a recovering replica has not heard from.
 	Awaited []string
-	// Lagging lists, on a leader, the members that are unreachable, catching up or shutting down.
+	// Lagging lists, on a leader, the members that are unreachable, catching up, repairing payloads, unable to write or shutting down.
 	Lagging []string
 	// PayloadCount counts the payloads that occupy disk space.
 	PayloadCount int
@@ -283,7 +265,7 @@ func (h *Host) GetStatus() []GroupStatus {
 			status.State, status.Lagging = StateLeader, h.listNames(slices.DeleteFunc(members.listAll(), g.isAvailable))
 		case g.isOtherVoterLost():
 			status.State, status.Awaited = StateRecovering, h.listNames([]uint64{g.findOnlyOtherVoter()})
-		case !g.mayCampaign() || g.download != nil:
+		case !g.mayCampaign() || !g.isComplete():
 			status.State = StateRebuilding
 		}
 		statuses = append(statuses, status)

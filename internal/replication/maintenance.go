@@ -41,6 +41,8 @@ type maintenanceState struct {
 	leavingUntilTick int
 	// demotedVoter is the member that this replica demoted last, unless it was removed since.
 	demotedVoter uint64
+	// isBlocked is IsBlocked of the last heartbeat.
+	isBlocked bool
 }
 
 func (g *group) getProgress(member uint64) (result tracker.Progress) {
@@ -65,24 +67,39 @@ func (g *group) isReachable(member uint64) bool {
 }
 
 func (g *group) isCaughtUp(member uint64) bool {
-	return member == g.host.id || g.isReachable(member) && g.getProgress(member).Match >= max(g.maintenance.recentIndexes[0], 1)
+	return member == g.host.id || g.isResponsive(member) && g.getProgress(member).Match >= max(g.maintenance.recentIndexes[0], 1)
 }
 
-// trimAppliedEntries drops the entries that were applied before its previous call, unless a member needs them.
-func (g *group) trimAppliedEntries() {
+func (h *Host) tickTrimming() {
+	if h.tickCount%h.countTicks(trimTicks*tickInterval) != 0 {
+		return
+	}
+	needsSpace := h.isRetentionTooLarge()
+	for _, g := range h.listGroups() {
+		if g.node != nil {
+			g.trimAppliedEntries(needsSpace)
+		}
+	}
+	if h.isSpaceLow() && h.hasReclaimableSegment() {
+		h.reclaimSpace()
+	}
+}
+
+// trimAppliedEntries drops the entries that were applied before its previous call. Unless needsSpace, it keeps those that a member can use.
+func (g *group) trimAppliedEntries(needsSpace bool) {
 	index := g.maintenance.trimIndex
 	g.maintenance.trimIndex = g.storage.appliedIndex
 	switch {
-	case index > g.storage.Base.Index+maxRetainedEntries:
+	case index > g.storage.Base.Index+maxRetainedEntries, needsSpace && len(g.storage.freed) > 0:
 		// Raft announces a newer snapshot, and the member keeps the payloads that it has pulled.
 		for _, to := range slices.Sorted(maps.Keys(g.uploads)) {
 			g.abandonUpload(to)
 		}
-	case len(g.uploads) > 0:
+	case slices.ContainsFunc(slices.Collect(maps.Keys(g.uploads)), g.mayCatchUp):
 		return
 	case g.leadingTerm != 0:
 		for _, member := range g.storage.Members.listAll() {
-			if g.isReachable(member) {
+			if g.isReachable(member) && g.mayCatchUp(member) {
 				index = min(index, g.getProgress(member).Match)
 			}
 		}
@@ -93,11 +110,12 @@ func (g *group) trimAppliedEntries() {
 	g.storage.trimLog(index)
 }
 
+func (g *group) mayCatchUp(member uint64) bool {
+	return g.host.isWritable(member) || g.isFullMemberRequired(member)
+}
+
 func (g *group) tickMaintenance() {
 	state := &g.maintenance
-	if g.host.tickCount%g.host.countTicks(trimTicks*tickInterval) == 0 {
-		g.trimAppliedEntries()
-	}
 	if g.leadingTerm == 0 {
 		return
 	}
@@ -166,10 +184,23 @@ func (g *group) reconcileMembers() {
 
 func (g *group) reconcileLeader() {
 	placed := g.listPlacedIDs()
-	isEligible := func(member uint64) bool {
+	isCandidate := func(member uint64) bool {
 		return member != g.host.id && slices.Contains(g.storage.Members.Voters, member) && g.isCaughtUp(member) && !g.refusesLeadership[member]
 	}
-	mustLeave := !g.mayLead() || g.host.isPlacementCurrent && !slices.Contains(placed, g.host.id)
+	hasAmpleSpace := func(member uint64) bool {
+		return isCandidate(member) && g.host.hasFreeSegments(member, ampleSegmentCount)
+	}
+	isEligible, mustLeave := isCandidate, !g.mayLead() || g.host.isPlacementCurrent && !slices.Contains(placed, g.host.id)
+	// Each level at which a member receives the leadership is above the one at which it hands over, so that leadership settles.
+	switch isLow := !g.host.hasFreeSegments(g.host.id, lowSegmentCount); {
+	case slices.ContainsFunc(placed, hasAmpleSpace), !isLow && !mustLeave:
+		isEligible, mustLeave = hasAmpleSpace, mustLeave || isLow
+	case !mustLeave:
+		isEligible = func(member uint64) bool {
+			return isCandidate(member) && g.host.hasFreeSegments(member, reservedSegmentCount+1)
+		}
+		mustLeave = g.host.GetFreeBytes() == 0
+	}
 	if !mustLeave {
 		placed = placed[:min(len(placed), max(slices.Index(placed, g.host.id), 1))]
 	}

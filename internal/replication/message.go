@@ -12,6 +12,7 @@ type envelope struct {
 	// SentBytes counts the bulk bytes sent so far, and is 0 in an urgent envelope.
 	// AckedBytes is the last SentBytes taken in from the process AckedIncarnation.
 	SentBytes, AckedBytes, AckedIncarnation uint64
+	Disk                                    diskReport
 	Messages                                []*message
 }
 
@@ -44,6 +45,12 @@ type raftMessage struct {
 	IsIsolated bool
 	// RefusesLeadership marks a heartbeat response of a member that would ignore a transfer, which blocks proposals until its timeout.
 	RefusesLeadership bool
+	// IsRequired marks an append to a voter with a full disk, without which the group cannot commit.
+	IsRequired bool
+	// IsBlocked marks a heartbeat to a member that is behind because of its disk.
+	IsBlocked bool
+	// IsComplete is the sender's group.isComplete.
+	IsComplete bool
 }
 
 func (m *message) countBytes() (byteCount int) {

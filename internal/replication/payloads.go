@@ -54,11 +54,10 @@ func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 		return
 	}
 	if g.damaged[index] != nil {
-		g.repairPayload(index, done)
+		g.repairPayload(index, nil, done)
 		return
 	}
-	var err error
-	host.config.Loop.RunInBackground(func() { payload, err = wal.ReadPayload(host.config.FS, location) }, func() {
+	host.readLocation(location, func(payload []byte, err error) {
 		switch {
 		case err == nil:
 			done(payload, nil)
@@ -66,9 +65,15 @@ func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 			g.ReadPayload(index, done) // it was moved or freed, and its segment deleted
 		default:
 			host.config.Logger.Error("cannot read a payload", "group", g.id, "index", index, "error", err)
-			g.repairPayload(index, done)
+			g.repairPayload(index, err, done)
 		}
 	})
+}
+
+func (h *Host) readLocation(location wal.Location, done func([]byte, error)) {
+	var payload []byte
+	var err error
+	h.config.Loop.RunInBackground(func() { payload, err = wal.ReadPayload(h.config.FS, location) }, func() { done(payload, err) })
 }
 
 // ReadPayloads passes done the payloads of one or more entries, with nil for one that cannot be read.

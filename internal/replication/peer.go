@@ -32,6 +32,11 @@ type peer struct {
 	lag          peerLag
 	// crashedAtTick is 0 unless the current incarnation seems to have crashed.
 	crashedAtTick int
+	// disk is the last report, and writingAtTick the time of the last one without IsStalled.
+	disk          diskReport
+	writingAtTick int
+	// completeGroups has IsComplete of the current incarnation's last message in each group.
+	completeGroups map[fleet.GroupID]bool
 
 	sentBytes, ackedBytes, pipeBytes, queueBytes uint64
 	incarnation, receivedBytes, reportedBytes    uint64
@@ -49,7 +54,7 @@ type appendQueue struct {
 func (h *Host) addPeer(name string) *peer {
 	id := computeRaftID(name)
 	if h.peers[id] == nil {
-		h.peers[id] = &peer{id: id, name: name, appends: map[fleet.GroupID]*appendQueue{}}
+		h.peers[id] = &peer{id: id, name: name, appends: map[fleet.GroupID]*appendQueue{}, completeGroups: map[fleet.GroupID]bool{}}
 		h.sortedPeers = nil
 	}
 	return h.peers[id]
@@ -67,7 +72,7 @@ func (p *peer) addBulk(next *message) {
 func (g *group) sendMessage(to uint64, next *message) {
 	remote := g.host.peers[to]
 	switch next.Group = g.id; {
-	case remote == nil || to == g.host.id:
+	case remote == nil || to == g.host.id || next.Raft != nil && g.isAppendWithheld(to, next.Raft):
 		return
 	case next.Raft != nil && next.Raft.Type == raftpb.MsgApp:
 		if remote.appends[g.id] == nil {
@@ -94,9 +99,10 @@ func (g *group) sendRaftMessage(output *raftpb.Message) {
 		Type: output.GetType(), Term: output.GetTerm(), LogTerm: output.GetLogTerm(), Index: output.GetIndex(),
 		Commit: output.GetCommit(), RejectHint: output.GetRejectHint(), IsRejected: output.GetReject(), Context: output.GetContext(),
 		IsIsolated: g.election.isIsolated && !g.hasHeardQuorum(), RefusesLeadership: output.GetType() == raftpb.MsgHeartbeatResp && !g.mayLead(),
+		IsRequired: output.GetType() == raftpb.MsgApp && g.isFullMemberRequired(output.GetTo()), IsComplete: g.isComplete(),
 	}
 	if part.Type == raftpb.MsgHeartbeat {
-		part.Index = g.storage.Base.Index
+		part.Index, part.IsBlocked = g.storage.Base.Index, g.isBlocked(output.GetTo())
 	}
 	if len(output.GetEntries()) == 0 {
 		g.sendMessage(output.GetTo(), &message{Raft: &part, isDeferrable: g.isDeferrable(output.GetTo(), &part)})
@@ -248,7 +254,7 @@ func (h *Host) sendEnvelope(remote *peer, class transport.Class, messages []*mes
 		}
 	}
 	parts[0] = encodeEnvelope(&envelope{
-		Incarnation: h.incarnation, SentBytes: sentBytes, AckedBytes: remote.reportedBytes, AckedIncarnation: remote.incarnation, Messages: messages,
+		Disk: h.getDisk(h.id), Incarnation: h.incarnation, SentBytes: sentBytes, AckedBytes: remote.reportedBytes, AckedIncarnation: remote.incarnation, Messages: messages,
 	})
 	h.config.Network.Send(remote.name, transport.ProtocolReplication, class, parts...)
 }
@@ -267,6 +273,10 @@ func (h *Host) receiveEnvelope(from transport.Peer, data []byte) {
 	if remote.incarnation != received.Incarnation {
 		remote.incarnation, remote.receivedBytes, remote.reportedBytes = received.Incarnation, 0, 0
 		remote.crashedAtTick = 0
+		clear(remote.completeGroups)
+	}
+	if remote.disk = received.Disk; !remote.disk.IsStalled {
+		remote.writingAtTick = h.tickCount
 	}
 	remote.receivedBytes, remote.needsAck = max(remote.receivedBytes, received.SentBytes), remote.needsAck || received.SentBytes > 0
 	if received.AckedIncarnation == h.incarnation {
@@ -299,8 +309,9 @@ func (g *group) receiveMessage(from uint64, received *message) {
 	case received.Part != nil:
 		g.handlePart(received.Part, received.payloads)
 	case input != nil && g.admitRaftMessage(from, input):
+		g.host.peers[from].completeGroups[g.id] = input.IsComplete
 		if g.markHeard(from); input.Type == raftpb.MsgHeartbeat {
-			g.maintenance.leaderBaseIndex = input.Index
+			g.maintenance.leaderBaseIndex, g.maintenance.isBlocked = input.Index, input.IsBlocked
 		} else if input.Type == raftpb.MsgHeartbeatResp {
 			g.refusesLeadership[from] = input.RefusesLeadership
 		}

@@ -39,7 +39,7 @@ type query struct {
 	VoterEpoch uint64 `cbor:",omitempty"`
 }
 
-// answer describes a replica. It is sent once everything that it describes is durable.
+// answer describes a replica. It is sent once everything that it describes is durable, or the disk has stalled.
 type answer struct {
 	Nonce, Term, Commit, PlacementEpoch uint64
 	Last                                position
@@ -192,7 +192,8 @@ func (h *Host) answerQuery(from *peer, request *message) {
 		from.urgent = append(from.urgent, &message{Group: request.Group, Answer: reply})
 		h.scheduleFlush()
 	}
-	if g == nil || g.lastWrite == nil {
+	// A stalled write may never complete. If a crash undoes it, the asker learns that from a later answer (lowerMinLog).
+	if g == nil || g.lastWrite == nil || !reply.IsLeader && h.log.GetStallTime() >= maxDiskStall {
 		sendReply()
 	} else {
 		// The asker must not wait for entries, or delete its replica for a removal, that a crash can undo.

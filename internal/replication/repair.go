@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,7 +11,8 @@ import (
 
 // A payload that cannot be read is replaced by a peer's copy. The replica keeps
 // its vote and its other payloads, so damage on several disks loses nothing
-// unless it hits every copy of one payload.
+// unless it hits every copy of one payload. A read can also fail for lack of file
+// descriptors or memory, so each request to the peers is accompanied by another local read.
 
 const (
 	repairRetryTicks = 10
@@ -32,9 +34,11 @@ type repair struct {
 type damagedPayload struct {
 	location wal.Location
 	// ageTicks counts from the first request of an attempt, and is 0 between attempts.
-	ageTicks  int
-	readers   []func([]byte, error)
-	isWriting bool
+	ageTicks             int
+	readers              []func([]byte, error)
+	isWriting, isReading bool
+	// isCorrupt is the result of the last local read. isLost says that every member had that result in the last attempt.
+	isCorrupt, isLost bool
 	// damagedPeers lists the members that have reported a damaged copy during this attempt.
 	damagedPeers []uint64
 }
@@ -59,7 +63,7 @@ func (g *group) checkStoredPayloads() {
 	}
 	for index := stored.getCommit() + 1; index <= stored.getLast().Index; index++ {
 		if location := stored.Payloads.getLocation(index); location.Length > 0 {
-			if _, err := wal.ReadPayload(g.host.config.FS, location); err != nil {
+			if _, err := wal.ReadPayload(g.host.config.FS, location); errors.Is(err, wal.ErrCorrupt) {
 				g.host.config.Logger.Error("cutting the log at a damaged payload", "group", g.id, "index", index, "error", err)
 				stored.truncateLog(index)
 			}
@@ -67,7 +71,7 @@ func (g *group) checkStoredPayloads() {
 	}
 	for index, location := range stored.Payloads.iterateLocations() {
 		if !g.host.log.ContainsLocation(location) {
-			g.damaged[index] = &damagedPayload{location: location}
+			g.damaged[index] = &damagedPayload{location: location, isCorrupt: true}
 		}
 	}
 	if len(g.damaged) > 0 {
@@ -75,14 +79,19 @@ func (g *group) checkStoredPayloads() {
 	}
 }
 
-// repairPayload passes done a peer's copy of a payload that cannot be read here.
-func (g *group) repairPayload(index uint64, done func([]byte, error)) {
+// repairPayload passes done a peer's copy of a payload that cannot be read here. cause is the error of the read, or nil if none was tried.
+func (g *group) repairPayload(index uint64, cause error, done func([]byte, error)) {
+	isCorrupt := errors.Is(cause, wal.ErrCorrupt)
 	if !g.hasPeers() {
-		g.host.config.Loop.Post(func() { done(nil, ErrPayloadUnavailable) })
+		err := ErrPayloadUnavailable
+		if isCorrupt {
+			err = ErrPayloadLost
+		}
+		g.host.config.Loop.Post(func() { done(nil, err) })
 		return
 	}
 	if g.damaged[index] == nil {
-		g.damaged[index] = &damagedPayload{}
+		g.damaged[index] = &damagedPayload{isCorrupt: isCorrupt}
 	}
 	damaged := g.damaged[index]
 	if damaged.location, damaged.readers = g.storage.Payloads.getLocation(index), append(damaged.readers, done); damaged.ageTicks == 0 {
@@ -95,6 +104,24 @@ func (g *group) requestRepair(index uint64) {
 	for _, id := range g.storage.Members.listAll() {
 		g.sendMessage(id, &message{Repair: &repair{Index: index}})
 	}
+}
+
+// retryLocalRead ends the repair of a payload that has become readable.
+func (g *group) retryLocalRead(index uint64, damaged *damagedPayload) {
+	if damaged.isReading {
+		return
+	}
+	damaged.isReading = true
+	location := damaged.location
+	g.host.readLocation(location, func(payload []byte, err error) {
+		if damaged.isReading = false; g.damaged[index] != damaged || damaged.location != location {
+			return
+		}
+		if damaged.isCorrupt = errors.Is(err, wal.ErrCorrupt); err == nil {
+			delete(g.damaged, index)
+			damaged.finishReads(payload, nil)
+		}
+	})
 }
 
 func (g *group) tickRepairs() {
@@ -115,7 +142,7 @@ func (g *group) tickRepairs() {
 				g.storage.trimLog(index)
 			}
 			err := ErrPayloadUnavailable
-			if g.isDamagedOnAllMembers(damaged) {
+			if damaged.isLost = g.isDamagedOnAllMembers(damaged); damaged.isLost {
 				err = ErrPayloadLost
 			}
 			damaged.ageTicks, damaged.damagedPeers = 0, nil
@@ -123,6 +150,7 @@ func (g *group) tickRepairs() {
 		default:
 			if damaged.ageTicks%repairRetryTicks == 0 {
 				g.requestRepair(index)
+				g.retryLocalRead(index, damaged)
 			}
 			damaged.ageTicks++
 		}
@@ -131,7 +159,7 @@ func (g *group) tickRepairs() {
 }
 
 func (g *group) isDamagedOnAllMembers(damaged *damagedPayload) bool {
-	return !slices.ContainsFunc(g.storage.Members.listAll(), func(id uint64) bool { return id != g.host.id && !slices.Contains(damaged.damagedPeers, id) })
+	return damaged.isCorrupt && !slices.ContainsFunc(g.storage.Members.listAll(), func(id uint64) bool { return id != g.host.id && !slices.Contains(damaged.damagedPeers, id) })
 }
 
 func (g *group) handleRepair(from uint64, request *repair, payloads [][]byte) {
@@ -143,7 +171,7 @@ func (g *group) handleRepair(from uint64, request *repair, payloads [][]byte) {
 				g.sendMessage(from, &message{Repair: &repair{Index: index, IsAnswer: true}, payloads: [][]byte{payload}})
 			}
 		})
-	case !request.IsAnswer && !damaged.isWriting:
+	case !request.IsAnswer && !damaged.isWriting && damaged.isCorrupt:
 		g.sendMessage(from, &message{Repair: &repair{Index: index, IsAnswer: true}})
 	case request.IsAnswer && damaged != nil && len(payloads) == 0:
 		damaged.damagedPeers = append(damaged.damagedPeers, from)
@@ -153,7 +181,9 @@ func (g *group) handleRepair(from uint64, request *repair, payloads [][]byte) {
 		g.writeRecord(record{Repaired: index}, payloads[0], func(target wal.Location) {
 			if damaged.isWriting = false; g.storage.Payloads.getLocation(index) == source {
 				g.storage.Payloads.setLocation(index, target)
-				delete(g.damaged, index)
+				if g.damaged[index] == damaged {
+					delete(g.damaged, index)
+				}
 				damaged.finishReads(payloads[0], nil)
 			}
 		})

@@ -69,6 +69,8 @@ type download struct {
 	request      *pull
 	idleTicks    int
 	isInstalling bool
+	// needsSpace says that the next pull waits for the disk.
+	needsSpace bool
 }
 
 func (g *group) listStagedPayloads() map[uint64]wal.Location {
@@ -80,7 +82,7 @@ func (g *group) listStagedPayloads() map[uint64]wal.Location {
 
 // startUpload may capture a later state than Raft asked for, which Raft accepts.
 func (g *group) startUpload(to, term uint64) *upload {
-	started := &upload{manifest: manifest{ID: g.host.config.Random.Uint64(), Term: term, IsBlocking: g.leadingTerm == 0}}
+	started := &upload{manifest: manifest{ID: g.host.config.Random.Uint64(), Term: term, IsBlocking: g.leadingTerm == 0 || g.isFullMemberRequired(to)}}
 	g.uploads[to] = started
 	g.captureImage(func(buildImage func() *image) { g.encodeUpload(to, started, buildImage) })
 	return started
@@ -116,6 +118,9 @@ func (g *group) tickTransfers() {
 		case current.idleTicks%pullRetryTicks == 0 && current.image != nil && !current.isRelay:
 			g.sendMessage(to, &message{Manifest: &current.manifest})
 		}
+	}
+	if g.download != nil && g.download.needsSpace {
+		g.pullPayloads()
 	}
 	if current := g.download; current != nil && current.request != nil {
 		_, retryFactor := current.manifest.getPartFactor()
@@ -171,6 +176,10 @@ func (g *group) handlePart(part *pull, payloads [][]byte) {
 	}
 	if current.request = nil; len(part.Indexes) == 0 {
 		g.extendImage(payloads[0])
+	} else if !g.host.mayStorePayloads(current.manifest.IsBlocking) { // Other groups have taken the space since the pull.
+		current.missing = slices.Concat(part.Indexes, current.missing)
+		g.pullPayloads()
+		return
 	}
 	for position, index := range part.Indexes {
 		g.writeRecord(record{}, payloads[position], func(location wal.Location) {
@@ -196,6 +205,9 @@ func (g *group) extendImage(part []byte) {
 		g.host.DroppedMessageCount++
 		return
 	}
+	maps.DeleteFunc(current.staged, func(index uint64, _ wal.Location) bool {
+		return current.image.Storage.Payloads.getLocation(index).Length == 0
+	})
 	for index := range current.image.Storage.Payloads.iterateLocations() {
 		if own := g.storage.Payloads.getLocation(index); own.Length > 0 && index <= g.storage.appliedIndex {
 			current.staged[index] = own
@@ -208,8 +220,17 @@ func (g *group) extendImage(part []byte) {
 
 func (g *group) pullPayloads() {
 	current, count := g.download, 0
+	if len(current.missing) > 0 && (!g.host.mayStorePayloads(current.manifest.IsBlocking) || g.host.log.GetStallTime() >= maxQueueingStall) {
+		if !current.needsSpace {
+			current.needsSpace = true
+			g.discardFreedPayloads(current.image.Storage)
+		}
+		return
+	}
+	current.needsSpace = false
 	sizeFactor, _ := current.manifest.getPartFactor()
-	for byteCount := uint32(0); count < min(len(current.missing), sizeFactor*partPayloadCount) && int(byteCount) < sizeFactor*partBytes; count++ {
+	maxBytes := min(uint64(sizeFactor*partBytes), g.host.getDisk(g.host.id).FreeBytes/fullSegmentCount)
+	for byteCount := uint32(0); count < min(len(current.missing), sizeFactor*partPayloadCount) && uint64(byteCount) < maxBytes; count++ {
 		byteCount += current.image.Storage.Payloads.getLocation(current.missing[count]).Length
 	}
 	if count > 0 {

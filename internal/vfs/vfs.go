@@ -69,6 +69,7 @@ func (f AtomicFile) SaveParts(parts iter.Seq[[]byte]) error {
 		}
 	}
 	if err := errors.Join(err, writer.Sync(), writer.Close()); err != nil {
+		_ = f.FS.Remove(temporaryName) // It may hold the last free space.
 		return err
 	}
 	if err := f.FS.Rename(temporaryName, f.Name); err != nil {

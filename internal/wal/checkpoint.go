@@ -72,16 +72,39 @@ func saveCheckpoint(config Config, encodePart func() []byte, position Position) 
 	return vfs.AtomicFile{FS: config.FS, Name: checkpointCopyName}.SaveParts(parts)
 }
 
-// reserveName is a file of zeros. Only a checkpoint frees segments, so on a full disk it takes this file's space.
+// reserveName is a file of zeros, for a disk that another program has filled. Only a checkpoint frees segments, so it takes this
+// file's space. The file's last quarter of a segment is for the records that free payloads.
 const reserveName = "reserve"
 
-// extendReserve blocks. After an error the reserve is shorter, until the next checkpoint.
-func (l *Log) extendReserve(checkpointBytes int) {
+func (l *Log) countCheckpointReserveBytes(checkpointBytes int) int64 {
+	return 2*int64(checkpointBytes) + int64(l.config.SegmentBytes/4)
+}
+
+// measureReserve blocks.
+func (l *Log) measureReserve() (sizeBytes int64) {
 	reader, size, err := l.config.FS.OpenReader(reserveName)
 	if err == nil {
 		_ = reader.Close()
 	}
-	missingBytes := int64(2*checkpointBytes) + int64(l.config.SegmentBytes/4) - size
+	return size
+}
+
+// shrinkReserve releases the part for records. It blocks.
+func (l *Log) shrinkReserve(checkpointBytes int) {
+	if keptBytes := l.countCheckpointReserveBytes(checkpointBytes); l.measureReserve() > keptBytes {
+		if writer, err := l.config.FS.OpenWriter(reserveName, keptBytes); err == nil {
+			_ = writer.Close()
+		}
+	}
+}
+
+// extendReserve leaves the part for records to them while the disk is full. It blocks. After an error the reserve is shorter, until the next checkpoint.
+func (l *Log) extendReserve(checkpointBytes int) {
+	size := l.measureReserve()
+	missingBytes := l.countCheckpointReserveBytes(checkpointBytes) - size
+	if freeBytes, _ := l.config.FS.GetFreeBytes(); freeBytes > uint64(l.config.SegmentBytes) {
+		missingBytes += int64(l.config.SegmentBytes / 4)
+	}
 	if missingBytes <= 0 {
 		return
 	}
@@ -104,11 +127,11 @@ func (l *Log) StartCheckpoint(isInUse func(segment uint32) bool) (write func(enc
 
 func (l *Log) writeCheckpoint(position Position, unused []uint32, encoders []func() []byte, done func(error)) {
 	var err error
+	stateBytes := 0
 	l.config.Loop.RunInBackground(func() {
 		if l.needsReserve && len(unused) > 0 {
 			_ = l.config.FS.Remove(reserveName) // The checkpoint fails again if that was needed.
 		}
-		stateBytes := 0
 		encodePart := func() (part []byte) {
 			for ; part == nil && len(encoders) > 0; encoders[0], encoders = nil, encoders[1:] {
 				part = encoders[0]()
@@ -131,7 +154,7 @@ func (l *Log) writeCheckpoint(position Position, unused []uint32, encoders []fun
 		for _, segment := range unused {
 			delete(l.segmentSizes, segment)
 		}
-		l.isCheckpointing = false
+		l.isCheckpointing, l.checkpointBytes = false, stateBytes
 		done(err)
 	})
 }

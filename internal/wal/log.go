@@ -61,6 +61,8 @@ type Log struct {
 	isCheckpointing bool
 	// needsReserve says that the last checkpoint found the disk full. Only the checkpoint in progress uses it.
 	needsReserve bool
+	// checkpointBytes is the size of the last checkpoint.
+	checkpointBytes int
 }
 
 type queue struct {
@@ -146,19 +148,23 @@ func (l *Log) startBatch() {
 		}
 	}
 	if l.isWriting, l.startedAt = len(batch) > 0, l.config.Loop.Now(); l.isWriting {
-		l.writeBatch(batch)
+		l.writeBatch(batch, false)
 	}
 }
 
-func (l *Log) writeBatch(batch []*record) {
+func (l *Log) writeBatch(batch []*record, isRetry bool) {
 	start := l.end
 	if start.Offset >= l.config.SegmentBytes {
 		start = Position{Segment: start.Segment + 1}
 	}
 	var err error
+	checkpointBytes := l.checkpointBytes
 	l.config.Loop.RunInBackground(func() {
+		if isRetry {
+			l.shrinkReserve(checkpointBytes)
+		}
 		if err = l.writer.writeBatch(l.config.FS, start, batch); err == nil && start == (Position{Segment: 2}) {
-			l.extendReserve(0)
+			l.extendReserve(checkpointBytes)
 		}
 	}, func() {
 		switch {
@@ -185,7 +191,7 @@ func (l *Log) retryBatch(batch []*record) {
 		if l.isCheckpointing {
 			l.retryBatch(batch)
 		} else {
-			l.writeBatch(batch)
+			l.writeBatch(batch, true)
 		}
 	}).Reset(fullDiskDelay)
 }

@@ -39,6 +39,7 @@ func Open(config Config) (*Log, Recovered, error) {
 	if recovered.State, log.end, err = loadCheckpoint(config); err != nil {
 		return nil, Recovered{}, cmp.Or(log.findUnknownVersion(lastSegment), err)
 	}
+	log.checkpointBytes = len(recovered.State)
 	if err = log.scanSegments(lastSegment, &recovered); err != nil {
 		err = cmp.Or(log.findUnknownVersion(lastSegment), err)
 	}

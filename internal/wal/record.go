@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
@@ -88,7 +89,7 @@ const segmentNameFormat = "%010d.log"
 
 func formatSegmentName(segment uint32) string { return fmt.Sprintf(segmentNameFormat, segment) }
 
-// ReadPayload returns a verified payload. It blocks.
+// ReadPayload returns a verified payload. It blocks. An error other than ErrCorrupt says nothing about the stored bytes.
 func ReadPayload(directory vfs.FS, location Location) ([]byte, error) {
 	name, payload := formatSegmentName(location.Segment), make([]byte, location.Length)
 	reader, _, err := directory.OpenReader(name)
@@ -102,7 +103,9 @@ func ReadPayload(directory vfs.FS, location Location) ([]byte, error) {
 	if err == nil && !location.Matches(payload) {
 		err = errors.New("checksum mismatch")
 	}
-	if err != nil {
+	if errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.EAGAIN) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupt, name, location.Offset, err)
 	}
 	return payload, nil

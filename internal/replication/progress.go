@@ -1,0 +1,149 @@
+package replication
+
+import (
+	"math"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// A node whose disk is full or hung still answers heartbeats. So each envelope reports on its sender's
+// disk, and this file derives from that what a replica can do. All decisions and reports use these definitions.
+
+const (
+	unlimitedBytes = math.MaxUint64
+	// A node whose disk takes longer than this for one batch queues no further entries in memory.
+	maxQueueingStall = 5 * time.Second
+)
+
+// diskReport describes a node's disk.
+type diskReport struct {
+	// FreeBytes includes the reserve, and excludes what the pending writes will take.
+	FreeBytes uint64
+	// IsStalled says that even a write without a payload does not complete.
+	IsStalled bool
+}
+
+// getDisk returns the last report of member. A member that has sent none is assumed to have space.
+func (h *Host) getDisk(member uint64) diskReport {
+	if member == h.id {
+		freeBytes := h.sampleFreeBytes()
+		return diskReport{freeBytes - min(freeBytes, uint64(h.log.CountPendingBytes())), freeBytes == 0 || h.log.GetStallTime() >= maxDiskStall}
+	}
+	if remote := h.peers[member]; remote != nil && remote.incarnation != 0 {
+		return remote.disk
+	}
+	return diskReport{FreeBytes: unlimitedBytes}
+}
+
+// isWritable reports whether the disk of member takes payloads.
+func (h *Host) isWritable(member uint64) bool {
+	return !h.getDisk(member).IsStalled && h.hasFreeSegments(member, fullSegmentCount)
+}
+
+// isResponsive reports whether member answers, and can store a vote.
+func (g *group) isResponsive(member uint64) bool {
+	return g.isReachable(member) && !g.host.getDisk(member).IsStalled
+}
+
+// isBlocked reports, on a leader, whether member is behind and cannot catch up because of its disk.
+func (g *group) isBlocked(member uint64) bool {
+	return !g.host.isWritable(member) && !g.isCaughtUp(member)
+}
+
+// isComplete reports whether this replica has everything that it has acknowledged, except for payloads that no replica has.
+func (g *group) isComplete() bool {
+	for _, damaged := range g.damaged {
+		if !damaged.isLost {
+			return false
+		}
+	}
+	return !g.recovery.hasLostEntries && g.download == nil
+}
+
+// isAvailable reports, on a leader, whether the group can rely on member if another one stops.
+// It is false for a voter from the start of its shutdown or its crash, not only once it has been silent.
+func (g *group) isAvailable(member uint64) bool {
+	host := g.host
+	if !host.isWritable(member) || !g.isCaughtUp(member) || g.isLeaving(member) {
+		return false
+	}
+	if member == host.id {
+		return g.isComplete()
+	}
+	remote := host.peers[member]
+	hasJustCrashed := remote.crashedAtTick > 0 && host.tickCount-remote.crashedAtTick <= 2*unreachableTicks
+	wouldStopAdmission := !host.hasFreeSegments(member, reservedSegmentCount) && host.hasFreeSegments(host.id, lowSegmentCount)
+	return remote.completeGroups[g.id] && !hasJustCrashed && !wouldStopAdmission
+}
+
+// isStale reports whether this replica may have stopped applying what its group commits.
+func (g *group) isStale() bool {
+	return g.node == nil || g.download != nil || g.host.getDisk(g.host.id).IsStalled ||
+		g.leadingTerm == 0 && (g.maintenance.isBlocked || g.election.silentTicks >= leaderLeaseTicks || g.election.attemptCount > 0)
+}
+
+// progressSummary is what other goroutines know of this node's replicas. It is immutable.
+type progressSummary struct {
+	groups         map[fleet.GroupID]groupSummary
+	isStalledAlone bool
+}
+
+type groupSummary struct {
+	quorumFreeBytes uint64
+	isStale         bool
+}
+
+func (h *Host) publishProgress() {
+	summary, isStalled := &progressSummary{groups: make(map[fleet.GroupID]groupSummary, len(h.groups))}, h.getDisk(h.id).IsStalled
+	for id, g := range h.groups {
+		next := groupSummary{unlimitedBytes, g.isStale()}
+		if g.election.leadingTicks > 0 || g.leadingTerm != 0 {
+			next.quorumFreeBytes = g.computeQuorumFreeBytes()
+		}
+		summary.groups[id] = next
+		for _, voter := range g.storage.Members.Voters {
+			summary.isStalledAlone = summary.isStalledAlone || isStalled && g.isResponsive(voter)
+		}
+	}
+	h.progress.Store(summary)
+}
+
+// GetGroupFreeBytes is GetFreeBytes, limited on the leader of group id to what a quorum can store. It may be called from any goroutine.
+func (h *Host) GetGroupFreeBytes(id fleet.GroupID) uint64 {
+	if summary, exists := h.progress.Load().groups[id]; exists {
+		return min(h.GetFreeBytes(), summary.quorumFreeBytes)
+	}
+	return h.GetFreeBytes()
+}
+
+// IsReplicaStale reports whether this node's replica of group id has lost its leader, or cannot follow it. It may be called from any goroutine.
+func (h *Host) IsReplicaStale(id fleet.GroupID) bool { return h.progress.Load().groups[id].isStale }
+
+// IsStalledAlone reports whether this node's disk completes no write, while that of a peer does. It may be called from any goroutine.
+func (h *Host) IsStalledAlone() bool { return h.progress.Load().isStalledAlone }
+
+// DiskState says what a node's disk takes. Higher values are worse.
+type DiskState uint8
+
+// The disk states.
+const (
+	DiskHealthy DiskState = iota
+	DiskLow               // it is close to its reserve, so the node leads only if no other replica has space
+	DiskFull              // it takes no payloads
+	DiskStalled           // it completes no write
+)
+
+// GetDiskState describes this node's disk.
+func (h *Host) GetDiskState() DiskState {
+	switch {
+	case !h.hasFreeSegments(h.id, fullSegmentCount):
+		return DiskFull
+	case h.getDisk(h.id).IsStalled:
+		return DiskStalled
+	case !h.hasFreeSegments(h.id, lowSegmentCount):
+		return DiskLow
+	default:
+		return DiskHealthy
+	}
+}

@@ -1,0 +1,138 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Freeing space needs space: for the commands, for copies out of sparse segments, and for a checkpoint. So payloads
+// stop at two levels. A leader admits them while a quorum has more than its reserve. The other replicas
+// receive them anyway, also from several leaders, so each refuses them at a lower level, and falls behind.
+
+const (
+	// This many segments of disk are kept for checkpoints, copying, deletions and events.
+	reservedSegmentCount = 8
+	// A disk with fewer free segments is full: it takes a payload only if the group cannot commit without that.
+	fullSegmentCount = 4
+	// Even then it leaves this many segments to small messages.
+	minFreeSegmentCount = 1
+	// A leader with under lowSegmentCount free segments hands over to a voter with ampleSegmentCount.
+	lowSegmentCount    = reservedSegmentCount + 2
+	ampleSegmentCount  = lowSegmentCount + 1
+	freeBytesCacheTime = 100 * time.Millisecond
+)
+
+type freeSpaceSample struct {
+	byteCount uint64
+	expiry    time.Duration
+}
+
+func (h *Host) countSegmentBytes(segmentCount uint64) uint64 {
+	return segmentCount * uint64(h.config.SegmentBytes)
+}
+
+// sampleFreeBytes includes the reserve. It may be called from any goroutine.
+func (h *Host) sampleFreeBytes() uint64 {
+	sample := h.freeBytes.Load()
+	if now := h.config.Loop.Now(); sample == nil || now >= sample.expiry {
+		freeBytes, err := h.config.FS.GetFreeBytes()
+		if err != nil {
+			h.config.Logger.Warn("cannot read free disk space", "error", err)
+		}
+		sample = &freeSpaceSample{freeBytes, now + freeBytesCacheTime}
+		h.freeBytes.Store(sample)
+	}
+	return sample.byteCount
+}
+
+func (h *Host) subtractReserve(freeBytes uint64) uint64 {
+	return freeBytes - min(freeBytes, h.countSegmentBytes(reservedSegmentCount))
+}
+
+// GetFreeBytes returns the space on this node's disk that new payloads may use. It may be called from any goroutine.
+func (h *Host) GetFreeBytes() uint64 { return h.subtractReserve(h.sampleFreeBytes()) }
+
+func (h *Host) hasFreeSegments(member, segmentCount uint64) bool {
+	return h.getDisk(member).FreeBytes >= h.countSegmentBytes(segmentCount)
+}
+
+// mayStorePayloads reports whether this node takes payloads from a peer. isRequired says that their group cannot commit otherwise.
+func (h *Host) mayStorePayloads(isRequired bool) bool {
+	return h.hasFreeSegments(h.id, fullSegmentCount) || isRequired && h.hasFreeSegments(h.id, minFreeSegmentCount)
+}
+
+func (m *raftMessage) countPayloadBytes() (byteCount int) {
+	for _, entry := range m.Entries {
+		byteCount += entry.countPayloadBytes()
+	}
+	return byteCount
+}
+
+// mayStoreEntries reports whether this node's disk takes the entries of an append. Raft repeats the others.
+func (h *Host) mayStoreEntries(received *raftMessage) bool {
+	payloadBytes := received.countPayloadBytes()
+	return h.log.GetStallTime() < maxQueueingStall &&
+		(payloadBytes == 0 || received.IsRequired && payloadBytes <= maxUrgentBytes || h.mayStorePayloads(received.IsRequired))
+}
+
+// isFullMemberRequired reports whether member is a voter with a full disk, without which this leader has no quorum.
+func (g *group) isFullMemberRequired(member uint64) bool {
+	voters, writableCount := g.storage.Members.Voters, 0
+	if g.host.hasFreeSegments(member, fullSegmentCount) || !slices.Contains(voters, member) {
+		return false
+	}
+	for _, voter := range voters {
+		if voter == g.host.id || g.isReachable(voter) && g.host.isWritable(voter) {
+			writableCount++
+		}
+	}
+	return 2*writableCount <= len(voters)
+}
+
+// isAppendWithheld reports whether member would refuse the payloads of sent.
+func (g *group) isAppendWithheld(member uint64, sent *raftMessage) bool {
+	return sent.Type == raftpb.MsgApp && !sent.IsRequired && !g.host.hasFreeSegments(member, fullSegmentCount) && sent.countPayloadBytes() > 0
+}
+
+// computeQuorumFreeBytes returns, on a leader, the space for new payloads that enough followers have for a commit.
+// If too few followers write, it is the least among those, because the lack of a quorum is not a full disk.
+func (g *group) computeQuorumFreeBytes() uint64 {
+	voters, sizes := g.storage.Members.Voters, []uint64{unlimitedBytes}
+	for _, voter := range voters {
+		if voter != g.host.id && g.isResponsive(voter) {
+			sizes = append(sizes, g.host.subtractReserve(g.host.getDisk(voter).FreeBytes))
+		}
+	}
+	slices.Sort(sizes)
+	return sizes[max(len(sizes)-1-len(voters)/2, 0)]
+}
+
+// isRetentionTooLarge reports whether the freed payloads that this node keeps for lagging members exceed its free space.
+func (h *Host) isRetentionTooLarge() bool {
+	var retainedBytes uint64
+	for _, g := range h.groups {
+		for _, index := range g.storage.freed {
+			if index <= g.maintenance.trimIndex {
+				retainedBytes += uint64(g.storage.Payloads.getLocation(index).Length)
+			}
+		}
+	}
+	return retainedBytes > max(h.GetFreeBytes(), h.countSegmentBytes(1))
+}
+
+// discardFreedPayloads frees the payloads that a later committed state no longer has, without waiting for its installation.
+// A replica that lacks the entries that freed them cannot be elected, and its readers fall back to the leader.
+func (g *group) discardFreedPayloads(later *storage) {
+	stored := g.storage
+	if later.Base.Index < stored.appliedIndex {
+		return
+	}
+	for index := range stored.Payloads.iterateLocations() {
+		if index <= stored.appliedIndex && later.Payloads.getLocation(index).Length == 0 {
+			stored.freed = append(stored.freed, index)
+		}
+	}
+	stored.trimLog(stored.appliedIndex)
+}
