@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -58,23 +59,52 @@ type deploymentSession struct {
 	registry  *fleet.Registry
 }
 
+// changeDirectory runs change with the lock of the deployment directory at path.
+func changeDirectory(ctx context.Context, stderr io.Writer, path string, change func(*deploy.Directory) error) error {
+	directory, err := deploy.OpenDirectory(path)
+	if err != nil {
+		return err
+	}
+	if err := lockDirectory(ctx, stderr, directory); err != nil {
+		return err
+	}
+	return cmp.Or(change(directory), directory.Unlock())
+}
+
+func lockDirectory(ctx context.Context, stderr io.Writer, directory *deploy.Directory) error {
+	return directory.Lock(ctx, func() { fmt.Fprintln(stderr, "waiting: another command is changing the deployment directory") })
+}
+
+// waitForGateway lets other commands change the deployment directory meanwhile, since the wait can take hours.
+func (d *deploymentSession) waitForGateway(name string, describePending func(api.GatewayState, int) string) error {
+	if err := d.directory.Unlock(); err != nil {
+		return err
+	}
+	if err := d.session.waitForGateway(name, describePending); err != nil {
+		return err
+	}
+	if err := lockDirectory(d.ctx, d.stderr, d.directory); err != nil {
+		return err
+	}
+	return d.fetchRegistry()
+}
+
 func newDeploymentCommand(use, summary string, run func(*deploymentSession) error) *cobra.Command {
 	var path string
-	command := newClientCommand(use, summary, func(s *session) (err error) {
-		d := &deploymentSession{session: s}
-		if d.directory, err = deploy.OpenDirectory(path); err != nil {
-			return err
-		}
-		if d.directory.Authority.Certificate != s.profile.CACertificate {
-			return fmt.Errorf("the profile belongs to another cluster than %s", path)
-		}
-		if err := d.fetchRegistry(); err != nil {
-			return err
-		}
-		if err := d.warnOfOutdatedWireGuardKey(path); err != nil {
-			return err
-		}
-		return run(d)
+	command := newClientCommand(use, summary, func(s *session) error {
+		return changeDirectory(s.ctx, s.stderr, path, func(directory *deploy.Directory) error {
+			d := &deploymentSession{session: s, directory: directory}
+			if directory.Authority.Certificate != s.profile.CACertificate {
+				return fmt.Errorf("the profile belongs to another cluster than %s", path)
+			}
+			if err := d.fetchRegistry(); err != nil {
+				return err
+			}
+			if err := d.warnOfOutdatedWireGuardKey(path); err != nil {
+				return err
+			}
+			return run(d)
+		})
 	})
 	addDirectoryFlag(command, &path)
 	return command
@@ -112,11 +142,11 @@ func (d *deploymentSession) writeNode(name string) error {
 	if err := d.fetchRegistry(); err != nil {
 		return err
 	}
-	return writeNodeDirectory(d.stdout, d.directory, name)
+	return writeNodeDirectory(d.stdout, d.directory, name, d.directory.WriteNode)
 }
 
-func writeNodeDirectory(output io.Writer, directory *deploy.Directory, name string) error {
-	if err := directory.WriteNode(name); err != nil {
+func writeNodeDirectory(output io.Writer, directory *deploy.Directory, name string, writeNode func(name string) error) error {
+	if err := writeNode(name); err != nil {
 		return err
 	}
 	_, err := fmt.Fprintf(output, "Copy %s to /etc/passvpn/%s on its machine, and start it.\n", directory.GetNodePath(name), name)
@@ -134,11 +164,9 @@ func newWriteConfigCommand() *cobra.Command {
 		if !*isOffline {
 			return runOnline(command, arguments)
 		}
-		directory, err := deploy.OpenDirectory(command.Flag("dir").Value.String())
-		if err != nil {
-			return err
-		}
-		return writeNodeDirectory(command.OutOrStdout(), directory, arguments[0])
+		return changeDirectory(command.Context(), command.ErrOrStderr(), command.Flag("dir").Value.String(), func(directory *deploy.Directory) error {
+			return writeNodeDirectory(command.OutOrStdout(), directory, arguments[0], directory.WriteNodeOffline)
+		})
 	}
 	return command
 }

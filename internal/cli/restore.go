@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -23,11 +22,7 @@ func newClusterRestoreCommand() *cobra.Command {
 	command := &cobra.Command{Use: "restore [BACKUP_FILE]", Short: "Write gateway configurations that start an empty cluster from a backup", Args: cobra.MaximumNArgs(1)}
 	addDirectoryFlag(command, &path)
 	command.Flags().StringVar(&fleetPath, "gateways", "", "a fleet `FILE` whose gateways replace the backup's")
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		directory, err := deploy.OpenDirectory(path)
-		if err != nil {
-			return err
-		}
+	restoreBackup := func(directory *deploy.Directory) error {
 		var gateways []deploy.GatewayEntry
 		if fleetPath != "" {
 			file, err := deploy.ReadFleetFile(fleetPath)
@@ -36,7 +31,7 @@ func newClusterRestoreCommand() *cobra.Command {
 			}
 			gateways = append([]deploy.GatewayEntry{}, file.Gateways...)
 		}
-		if err := directory.RestoreBackup(strings.Join(arguments, ""), gateways); err != nil {
+		if err := directory.RestoreBackup(command.Flags().Arg(0), gateways); err != nil {
 			return err
 		}
 		printGatewayDirectories(command.OutOrStdout(), "Stop every gateway and move its data directory away. Then install and start:", directory)
@@ -44,6 +39,9 @@ func newClusterRestoreCommand() *cobra.Command {
 			fmt.Fprintln(command.OutOrStdout(), "Then install every station's directory and restart it. Keep the stations' data directories.")
 		}
 		return nil
+	}
+	command.RunE = func(*cobra.Command, []string) error {
+		return changeDirectory(command.Context(), command.ErrOrStderr(), path, restoreBackup)
 	}
 	return command
 }

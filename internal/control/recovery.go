@@ -15,7 +15,7 @@ const (
 	customerGenerationShift = 7
 )
 
-// RecoveryStep changes fleet.Recovery. Exactly one field is set. See journal/restore.md.
+// RecoveryStep changes fleet.Recovery. Exactly one field but Revision is set. See journal/restore.md.
 type RecoveryStep struct {
 	// LogKey starts the change log, unless it has started.
 	LogKey *fleet.Key `cbor:",omitempty"`
@@ -25,7 +25,12 @@ type RecoveryStep struct {
 	ReviewerTokenHash string `cbor:",omitempty"`
 	// ResumesAccess ends the review.
 	ResumesAccess bool `cbor:",omitempty"`
+	// Revision is RecoveryRevision in a new step. A logged step keeps the effect of its own revision.
+	Revision uint8 `cbor:",omitempty"`
 }
+
+// RecoveryRevision is the latest RecoveryStep.Revision.
+const RecoveryRevision = 1
 
 // StationLog is a part of the change log that a station has stored.
 type StationLog struct {
@@ -34,7 +39,7 @@ type StationLog struct {
 	IsTruncated bool
 }
 
-// SelectStationLog returns the changes after version. It includes the last change in any case, since that shows where log ends.
+// SelectStationLog returns the changes after version. Unless truncated, the result ends with the last change, which shows where log ends.
 func SelectStationLog(log []fleet.SealedChange, version uint64) (selected StationLog) {
 	byteCount := 0
 	for index, sealed := range log {
@@ -57,7 +62,7 @@ func (s *State) applyRecoveryStep(step RecoveryStep, author string, now fleet.Ti
 		}
 	case step.StationLog != nil:
 		if current.IsAwaited(step.StationLog.Station) && current.Suspension != fleet.SuspensionReseeded {
-			s.applyStationLog(step.StationLog, now)
+			s.applyStationLog(step.StationLog, step.Revision, now)
 		}
 	case step.ReviewerTokenHash != "" && (current.Suspension == fleet.SuspensionReplaying || current.Suspension == fleet.SuspensionReview):
 		recovery := s.deriveRecovery()
@@ -89,9 +94,9 @@ func (s *State) resumeAccess(author, subject string, now fleet.Time) {
 }
 
 // applyStationLog ignores what is not authentic, so a station can only withhold changes.
-func (s *State) applyStationLog(log *StationLog, now fleet.Time) {
+func (s *State) applyStationLog(log *StationLog, revision uint8, now fleet.Time) {
 	before := s.view.Registry
-	reportedVersion := before.Recovery.ReportedVersion
+	var partVersion uint64
 	for _, sealed := range log.Changes {
 		entry, isAuthentic := openChange(before.Recovery.LogKey, sealed)
 		if !isAuthentic {
@@ -102,17 +107,24 @@ func (s *State) applyStationLog(log *StationLog, now fleet.Time) {
 			s.deriveRecovery().Suspension = fleet.SuspensionReseeded
 			return
 		}
-		reportedVersion = max(reportedVersion, entry.Version)
-		if entry.PreviousDigest == sha256.Sum256(s.view.Registry.GetLastChange().Ciphertext) && s.replayChange(entry, now) == nil {
+		partVersion = max(partVersion, entry.Version)
+		if entry.PreviousDigest == sha256.Sum256(s.view.Registry.GetLastChange().Ciphertext) && s.replayChange(entry, revision, now) == nil {
 			s.appendToLog(sealed)
 		}
 	}
-	hasReplayed := s.view.Registry != before
+	hasReplayed, previousVersion := s.view.Registry != before, before.GetLastChange().Version
+	// Several gateways submit the same part. A repeated one says nothing of the rest of the log.
+	if revision > 0 && log.IsTruncated && partVersion <= previousVersion {
+		return
+	}
+	// A station that has reported changes beyond a gap may now continue the log.
+	mustAskAgain := revision > 0 && hasReplayed && before.Recovery.ReportedVersion > previousVersion
+	reportedVersion := max(before.Recovery.ReportedVersion, partVersion)
 	recovery := s.deriveRecovery()
 	recovery.ReportedVersion, recovery.AwaitedStations = reportedVersion, nil
 	for _, station := range s.view.Registry.Stations {
 		hasReported := station.Name == log.Station && (!log.IsTruncated || !hasReplayed)
-		if before.GetStation(station.Name) == nil || before.Recovery.IsAwaited(station.Name) && !hasReported {
+		if before.GetStation(station.Name) == nil || (mustAskAgain || before.Recovery.IsAwaited(station.Name)) && !hasReported {
 			recovery.AwaitedStations = append(recovery.AwaitedStations, station.Name)
 		}
 	}
@@ -122,7 +134,10 @@ func (s *State) applyStationLog(log *StationLog, now fleet.Time) {
 	}
 }
 
-func (s *State) replayChange(entry loggedChange, now fleet.Time) error {
+func (s *State) replayChange(entry loggedChange, revision uint8, now fleet.Time) error {
+	if entry.Change != nil && revision > 0 {
+		keepCurrentShards(s.view.Registry, &entry.Change.Update)
+	}
 	if entry.Change == nil {
 		s.deriveRecovery()
 	} else if err := s.removeContacts(&entry.Change.Remove, now); err != nil {
@@ -132,6 +147,20 @@ func (s *State) replayChange(entry loggedChange, now fleet.Time) error {
 	}
 	s.lastIDs = entry.LastIDs
 	return nil
+}
+
+// keepCurrentShards replaces the shards that updated names. The log has no added shards, so a replay can allocate others.
+func keepCurrentShards(current *fleet.Registry, updated *fleet.Records) {
+	for index, row := range updated.Spacecraft {
+		if existing := current.GetSpacecraft(row.ID); existing != nil {
+			updated.Spacecraft[index].Shard = existing.Shard
+		}
+	}
+	for index, row := range updated.Customers {
+		if existing := current.GetCustomer(row.ID); existing != nil {
+			updated.Customers[index].FormerShards = existing.FormerShards
+		}
+	}
 }
 
 // removeContacts deletes the contacts of removed nodes. The log has no plan changes, so the backup's plan may still have them.

@@ -54,7 +54,9 @@ func reportLog(t *testing.T, state *State, station string, source View) {
 	for state.view.Registry.Recovery.IsAwaited(station) && state.view.Registry.Recovery.Suspension != fleet.SuspensionReseeded {
 		log := SelectStationLog(view.Registry.ChangeLog, state.view.Registry.GetLastChange().Version)
 		log.Station = station
-		changeRegistry(t, state, RegistryChange{Recovery: &RecoveryStep{StationLog: &log}})
+		for range 2 { // Each gateway submits the part.
+			changeRegistry(t, state, RegistryChange{Recovery: &RecoveryStep{StationLog: &log, Revision: RecoveryRevision}})
+		}
 	}
 }
 
@@ -139,6 +141,51 @@ func TestIncompleteLogKeepsAccessSuspended(t *testing.T) {
 			changeRegistry(t, restored, RegistryChange{Recovery: &RecoveryStep{ResumesAccess: true}})
 			requireSuspension(t, restored, "")
 		})
+	}
+}
+
+func TestReplayContinuesALogWhoseGapAnotherStationFills(t *testing.T) {
+	original := newLoggingState(t)
+	restored := restoreBackup(t, original.ExportRegistry(), 1)
+	fillLog(t, original, 2*maxStationLogBytes)
+	outdated := original.GetView()
+	addCustomer(t, original, "beta")
+	original.view.Registry.ChangeLog = original.view.Registry.ChangeLog[5:]
+	reportLog(t, restored, "gs-1", original.GetView())
+	reportLog(t, restored, "gs-2", outdated)
+	requireSuspension(t, restored, fleet.SuspensionReplaying)
+	reportLog(t, restored, "gs-1", original.GetView())
+	requireSuspension(t, restored, "")
+	if restored.view.Registry.GetCustomerByName("beta") == nil {
+		t.Fatal("the last change was not replayed")
+	}
+}
+
+func TestReplayUpdatesASpacecraftOfAnAddedShard(t *testing.T) {
+	original := newLoggingState(t)
+	restored := restoreBackup(t, original.ExportRegistry(), 1)
+	groups := original.view.Registry.Groups
+	changeRegistry(t, original, RegistryChange{Add: fleet.Records{Groups: []fleet.Placement{{Group: fleet.GroupID(len(groups)), Replicas: groups[0].Replicas}}}})
+	added := slices.Clone(changeRegistry(t, original, RegistryChange{Add: fleet.Records{Spacecraft: []fleet.Spacecraft{{Name: "later", LinkPublicKey: fleet.Key{9}}}}}).Spacecraft)
+	added[0].TLE = "elements"
+	changeRegistry(t, original, RegistryChange{Update: fleet.Records{Spacecraft: added}})
+	reportLog(t, restored, "gs-1", original.GetView())
+	reportLog(t, restored, "gs-2", original.GetView())
+	requireSuspension(t, restored, "")
+}
+
+func TestSeedAcceptsAnOverbookedPlan(t *testing.T) {
+	state := newSeededState(t)
+	station := *state.view.Registry.GetStation("gs-1")
+	station.AntennaCount = 1
+	changeRegistry(t, state, RegistryChange{
+		Add: fleet.Records{Spacecraft: []fleet.Spacecraft{{Name: "later", LinkPublicKey: fleet.Key{9}}}}, Update: fleet.Records{Stations: []fleet.Station{station}},
+	})
+	backup := state.ExportRegistry()
+	backup.Contacts = []fleet.Contact{newContact("gs-1", 100), newContact("gs-1", 100)}
+	backup.Contacts[1].Spacecraft = "later"
+	if count := seedFromFile(t, backup).view.Plan.CountContacts(); count != 2 {
+		t.Fatalf("the plan has %d contacts, expected 2", count)
 	}
 }
 

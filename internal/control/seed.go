@@ -45,7 +45,8 @@ func PrepareSeed(bootstrap Bootstrap) (*Seed, error) {
 	if err := state.seedRegistry(bootstrap.Records, 0); err != nil {
 		return nil, err
 	}
-	command, _, err := PreparePlanChange(state.view, PlanChange{Contacts: bootstrap.Contacts, Horizon: bootstrap.Horizon}, 0)
+	// The plan of a backup has been accepted before, and may exceed an antenna count.
+	command, _, err := PreparePlanChange(state.view, PlanChange{Contacts: bootstrap.Contacts, Horizon: bootstrap.Horizon, IsOverbookingAllowed: true}, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
@@ -34,6 +35,7 @@ type Directory struct {
 	RestoredVersion uint64 `json:"restored_version,omitempty"`
 
 	path string
+	lock *flock.Flock
 }
 
 // InitializeDirectory creates a deployment at path, which must be absent or empty.

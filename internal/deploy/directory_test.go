@@ -84,6 +84,7 @@ func TestRewrittenConfigurationKeepsTheOperatorsSettings(t *testing.T) {
 		{"gateway-2", "log_level", "DEBUG"},
 		{"gs-01", "metrics_address", "127.0.0.1:9100"},
 		{"sat-001", "restart_window_ms", 600000.0},
+		{"sat-001", "downlink_limit_bytes", 1e9},
 		{"radio-1", "record_file", "record.jsonl"},
 	} {
 		path := filepath.Join(directory.GetNodePath(test.nodeName), "config.json")
@@ -130,5 +131,39 @@ func TestRestoreOntoOtherGateways(t *testing.T) {
 	requireSuccess(t, err)
 	if records := seed.Records; fleet.GetGeneration(records.Version) == 0 || len(records.Payloads) != 1 || records.Groups[1].Replicas[0] != "new" {
 		t.Errorf("the seed is %+v, expected the backup's payload on the new gateway in a later generation", records)
+	}
+}
+
+func TestOfflineWriteKeepsTheSeedUntilItsClusterHasRun(t *testing.T) {
+	directory, err := initializeExample(t, t.TempDir(), "", "")
+	requireSuccess(t, err)
+	requireSuccess(t, directory.RestoreBackup("", nil))
+	for _, hasRun := range []bool{false, true} {
+		if hasRun {
+			directory.Records.Version = directory.RestoredVersion + 1
+		}
+		requireSuccess(t, directory.WriteNodeOffline("gateway-1"))
+		var bootstrap control.Bootstrap
+		requireSuccess(t, node.ReadJSONFile(filepath.Join(directory.GetNodePath("gateway-1"), bootstrapFile), &bootstrap))
+		if bootstrap.HasOnlyPeers() != hasRun {
+			t.Errorf("HasOnlyPeers is %t, expected %t", bootstrap.HasOnlyPeers(), hasRun)
+		}
+	}
+}
+
+func TestLockWaitsForAnotherCommandAndKeepsItsKeys(t *testing.T) {
+	path := t.TempDir()
+	first, err := initializeExample(t, path, "", "")
+	requireSuccess(t, err)
+	second, err := OpenDirectory(path)
+	requireSuccess(t, err)
+	requireSuccess(t, first.Lock(t.Context(), func() { t.Error("the first command waited") }))
+	requireSuccess(t, second.Lock(t.Context(), func() {
+		first.SpacecraftKeys["later"] = fleet.Key{1}
+		requireSuccess(t, first.Save())
+		requireSuccess(t, first.Unlock())
+	}))
+	if requireSuccess(t, second.Unlock()); second.SpacecraftKeys["later"] != (fleet.Key{1}) {
+		t.Error("the second command lacks the key that the first one saved")
 	}
 }

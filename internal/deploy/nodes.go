@@ -24,14 +24,29 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 )
 
+const bootstrapFile = "bootstrap.json"
+
 //go:embed node.service
 var unitTemplate string
 
 // WriteNode writes a node's directory from Records, with a new certificate.
 // A gateway's bootstrap file names only its peers, because it joins a running cluster.
 func (d *Directory) WriteNode(name string) error {
-	peers := fleet.Records{Gateways: d.Records.Gateways, Groups: d.Records.Groups}
+	peers := fleet.Records{Version: d.Records.Version, Gateways: d.Records.Gateways, Groups: d.Records.Groups}
 	return d.writeNode(fleet.NewRegistry(d.Records), name, control.Bootstrap{Records: peers})
+}
+
+// WriteNodeOffline is WriteNode for a cluster that may not have started yet.
+// It keeps the bootstrap file of InitializeDirectory or RestoreBackup, unless Records shows that the cluster has run since.
+func (d *Directory) WriteNodeOffline(name string) error {
+	var existing control.Bootstrap
+	if err := node.ReadJSONFile(filepath.Join(d.GetNodePath(name), bootstrapFile), &existing); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; correct or delete that file, and repeat the command", err)
+	}
+	if existing.HasOnlyPeers() || existing.Records.Version < d.Records.Version {
+		return d.WriteNode(name)
+	}
+	return d.writeNode(fleet.NewRegistry(d.Records), name, existing)
 }
 
 func (d *Directory) writeNode(registry *fleet.Registry, name string, bootstrap control.Bootstrap) error {
@@ -87,7 +102,6 @@ func getListenAddress(advertised string) string {
 }
 
 func (d *Directory) writeGateway(record *fleet.Gateway, bootstrap control.Bootstrap) error {
-	const bootstrapFile = "bootstrap.json"
 	if err := WriteJSONFile(filepath.Join(d.GetNodePath(record.Name), bootstrapFile), bootstrap); err != nil {
 		return err
 	}
@@ -143,7 +157,7 @@ func (d *Directory) writeSpacecraft(registry *fleet.Registry, record *fleet.Spac
 	return d.writeNodeFiles(record.Name, fleet.RoleSpacecraft, nil, &config, &config.Config, func() {
 		config.ID, config.Prefix, config.Payloads = record.ID, record.Prefix, payloads
 		config.Radio, config.Peers = radio.Name, map[string]string{radio.Name: radio.Address}
-		config.QueueLimitBytes, config.DownlinkLimitBytes = record.QueueLimitBytes, record.DownlinkLimitBytes
+		config.QueueLimitBytes, config.DownlinkLimitBytes = record.QueueLimitBytes, cmp.Or(record.DownlinkLimitBytes, config.DownlinkLimitBytes)
 		config.LinkPrivateKey, config.GroundPublicKey = key, d.FirstLinkPublicKey
 		config.LinkAuthorityPublicKey = session.DeriveAuthorityPublicKey(d.LinkAuthorityKey)
 		if config.CounterFile == "" && d.CounterRoot != "" {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
@@ -31,11 +32,18 @@ const (
 // viewCache stores a view as a control.Update from revision 0, followed by its
 // SHA-256. The view can be fetched again, so a disk error is only logged.
 type viewCache struct {
-	loop     loop.Loop
-	store    Store
-	logger   *slog.Logger
-	latest   control.View
-	isSaving bool
+	loop   loop.Loop
+	store  Store
+	logger *slog.Logger
+	// holdsChangeLog is set on a station. A restore needs its log, so the write of a new entry is not delayed.
+	holdsChangeLog bool
+	// saved is the view of the last write that started.
+	latest, saved control.View
+	isSaving      bool
+	delayTimer    loop.Timer
+
+	writeMutex      sync.Mutex
+	writtenRevision uint64
 }
 
 func (c *viewCache) loadView() control.View {
@@ -70,25 +78,49 @@ func (c *viewCache) readView() (control.View, error) {
 
 // saveView runs one write at a time, and skips views that are superseded meanwhile.
 func (c *viewCache) saveView(view control.View) {
-	if c.latest = view; c.isSaving {
+	if c.latest = view; c.delayTimer == nil {
+		c.delayTimer = c.loop.NewTimer(c.startDueWrite)
+	}
+	c.startDueWrite()
+}
+
+func (c *viewCache) startDueWrite() {
+	if c.isSaving || c.latest == c.saved {
 		return
 	}
-	c.isSaving = true
-	var err error
+	if c.delayTimer.IsArmed() && (!c.holdsChangeLog || c.latest.Registry.GetLastChange().Version == c.saved.Registry.GetLastChange().Version) {
+		return
+	}
+	view := c.latest
+	c.isSaving, c.saved = true, view
 	var byteCount int
-	c.loop.RunInBackground(func() {
-		body := wire.Encode(control.ComputeUpdate(control.NewView(), view))
-		digest := sha256.Sum256(body)
-		byteCount, err = len(body), c.store.Save(append(body, digest[:]...))
-	}, func() {
-		if err != nil {
-			c.logger.Warn("cannot store the plan and registry", "revision", view.GetRevision(), "error", err)
-		}
-		revision := view.GetRevision()
-		c.loop.NewTimer(func() {
-			if c.isSaving = false; c.latest.GetRevision() != revision {
-				c.saveView(c.latest)
-			}
-		}).Reset(min(time.Duration(max(0, byteCount-maxUndelayedBytes))*saveDelayPerByte, maxSaveDelay))
+	c.loop.RunInBackground(func() { byteCount = c.writeView(view) }, func() {
+		c.isSaving = false
+		c.delayTimer.Reset(min(time.Duration(max(0, byteCount-maxUndelayedBytes))*saveDelayPerByte, maxSaveDelay))
+		c.startDueWrite()
 	})
+}
+
+// writeView blocks. It skips a view that is not later than the stored one.
+func (c *viewCache) writeView(view control.View) (byteCount int) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if view.GetRevision() <= c.writtenRevision {
+		return 0
+	}
+	body := wire.Encode(control.ComputeUpdate(control.NewView(), view))
+	digest := sha256.Sum256(body)
+	if err := c.store.Save(append(body, digest[:]...)); err != nil {
+		c.logger.Warn("cannot store the plan and registry", "revision", view.GetRevision(), "error", err)
+	} else {
+		c.writtenRevision = view.GetRevision()
+	}
+	return len(body)
+}
+
+// FlushView stores a view whose write is delayed or has failed. Call it after the loop has stopped.
+func (f *Follower) FlushView() {
+	if f.cache.latest.Registry != nil {
+		f.cache.writeView(f.cache.latest)
+	}
 }

@@ -68,6 +68,7 @@ type Follower struct {
 func NewFollower(config FollowerConfig) *Follower {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	follower := startFollower(config, newPublisher(config.Loop, control.NewView()), nil)
+	follower.cache.holdsChangeLog = true
 	follower.listUpstream, follower.sources = follower.ListGateways, follower.ListGateways()
 	config.Network.SetHandler(transport.ProtocolControl, func(from transport.Peer, data []byte) {
 		if received, isValid := follower.decodeMessage(data); isValid {

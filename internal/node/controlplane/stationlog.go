@@ -14,13 +14,14 @@ func (f *Follower) sendStationLog(gateway string, version uint64) {
 	f.config.Network.Send(gateway, transport.ProtocolControl, transport.ClassBulk, wire.Encode(message{Kind: kindLog}), wire.Encode(log))
 }
 
-// isStationBlocked reports whether peer is a station that may hold changes that registry lacks.
+// isStationBlocked reports whether peer is a station that may hold changes that registry lacks. During a suspension that is every
+// station: an update would replace the log that another restore needs, and the ground would refuse the streams of lost devices.
 func isStationBlocked(registry *fleet.Registry, peer transport.Peer) bool {
-	return peer.Role == fleet.RoleStation && (registry.Recovery.Suspension == fleet.SuspensionReseeded || registry.Recovery.IsAwaited(peer.Name))
+	return peer.Role == fleet.RoleStation && (registry.Recovery.IsSuspended() || registry.Recovery.IsAwaited(peer.Name))
 }
 
 func (d *distributor) requestStationLog(target *subscriber) {
-	if registry := d.source.GetRegistry(); registry.Recovery.Suspension != fleet.SuspensionReseeded {
+	if registry := d.source.GetRegistry(); registry.Recovery.Suspension != fleet.SuspensionReseeded && registry.Recovery.IsAwaited(target.peer.Name) {
 		request := message{Kind: kindLogRequest, Revision: registry.GetLastChange().Version}
 		d.network.Send(target.peer.Name, transport.ProtocolControl, transport.ClassUrgent, wire.Encode(request))
 	}
@@ -37,7 +38,7 @@ func (d *distributor) submitStationLog(target *subscriber, encoded []byte) {
 		return
 	}
 	log.Station, target.isSubmitting = target.peer.Name, true
-	d.submitChange(control.RegistryChange{Recovery: &control.RecoveryStep{StationLog: &log}}, func() { target.isSubmitting = false })
+	d.submitChange(control.RegistryChange{Recovery: &control.RecoveryStep{StationLog: &log, Revision: control.RecoveryRevision}}, func() { target.isSubmitting = false })
 }
 
 // FilterStations returns network without the messages of blocked stations, so that no route of theirs carries traffic.

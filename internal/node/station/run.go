@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -20,6 +19,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/node/controlplane"
 	"github.com/kovarra-orbital/passvpn/internal/node/renewal"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 // Config is a station's configuration file.
@@ -64,7 +64,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer runtime.Close()
-	view := viewFile(filepath.Join(config.DataDirectory, "view"))
+	view := vfs.FilePath(filepath.Join(config.DataDirectory, "view"))
 	if err := node.FindUnknownFormats(map[string]error{"view": controlplane.CheckStoredView(view), "lease": renewal.CheckStoredLease(config.DataDirectory)}); err != nil {
 		return err
 	}
@@ -101,18 +101,6 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	runtime.Run(ctx)
+	follower.FlushView()
 	return nil
-}
-
-// viewFile implements controlplane.Store. It needs no fsync: the content has a checksum, and can be fetched again.
-type viewFile string
-
-func (f viewFile) Load() ([]byte, error) { return os.ReadFile(string(f)) }
-
-func (f viewFile) Save(data []byte) error {
-	temporaryPath := string(f) + ".tmp"
-	if err := os.WriteFile(temporaryPath, data, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(temporaryPath, string(f))
 }
