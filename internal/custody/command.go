@@ -60,6 +60,8 @@ type Command struct {
 	Lose   bool `cbor:",omitempty"`
 	Forbid bool `cbor:",omitempty"`
 	Retry  bool `cbor:",omitempty"`
+	// ForbidDevice fails a payload's stream, but continues to collect its bytes.
+	ForbidDevice bool `cbor:",omitempty"`
 	// Confirm says that the client of a tentative stream was not refused. It gives FailureCut if the stream was withdrawn.
 	Confirm bool `cbor:",omitempty"`
 	// Abandon records that an upload's client has gone. Unlike after Detach, it can resume.
@@ -184,6 +186,8 @@ type PeerReport struct {
 	Device   fleet.DeviceID   `cbor:",omitempty"`
 	// RegistryVersion is as in Open.
 	RegistryVersion uint64 `cbor:",omitempty"`
+	// A stream that Spec creates gets Command.ForbidDevice if IsDeviceForbidden, and also Command.Forbid if IsPayloadForbidden.
+	IsDeviceForbidden, IsPayloadForbidden bool `cbor:",omitempty"`
 }
 
 // SaveDatagram queues the entry's payload, unless the edge with this

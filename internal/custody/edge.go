@@ -63,9 +63,12 @@ func (t *transaction) createStream(number uint64, open *Open) *Stream {
 }
 
 // IsWriteCut reports whether the local sender's further bytes would be refused.
-// On board, output that the ground has stopped is discarded for as long as the
+// On board, a reply that has expired, or output that the ground has stopped, is discarded for as long as the
 // payload has input to read, since a payload that cannot write may stop reading.
 func (m *Machine) IsWriteCut(stream *Stream) bool {
+	if stream.Out.ExpiredEnd != 0 || m.isOnBoard && !stream.ID.IsFromSpace() && stream.In.Stop == StopNone {
+		return stream.Out.End == EndReset
+	}
 	if stream.Out.Cut != "" { // The deadline of a stream can pass between its delivery and the report of that.
 		return stream.Out.Cut != StateExpired || stream.State != StateDelivered || stream.Out.End != EndFIN || stream.ID.IsFromSpace()
 	}
@@ -84,7 +87,11 @@ func (t *transaction) appendBytes(stream *Stream, command *Append) {
 		return
 	}
 	if command.IsRefused {
-		out.End = EndReset
+		out.End, out.IsRefused = EndReset, t.revision >= 2
+		return
+	}
+	if out.DeferredStop != StopNone && command.Offset+t.payloadBytes > out.Saved {
+		out.Stop = out.DeferredStop
 		return
 	}
 	stream.IsTentative = false
@@ -139,6 +146,7 @@ func (t *transaction) markDelivered(stream *Stream, command MarkDelivered) {
 	if offset := min(command.Offset, in.GetReadLimit()); offset > in.Saved && in.IsReceiving() {
 		in.Saved, stream.ActiveAt = offset, t.now
 	}
+	in.HasMissedFIN = in.HasMissedFIN && min(command.Offset, in.Saved) <= in.Delivered
 	in.Delivered = max(in.Delivered, min(command.Offset, in.Saved))
 	if command.IsComplete && in.End == EndFIN && in.Delivered == in.Saved {
 		in.Stop = StopComplete
@@ -178,6 +186,7 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 	case command.Stop == StopRefused && stream.ID.IsFromSpace():
 		t.setState(stream, StateFailed, stopReasons[StopRefused])
 	case stream.ID.IsFromSpace():
+		in.HasMissedFIN = t.revision >= 2 && stream.Out.End != EndFIN
 		t.abandonDownlink(stream)
 	default:
 		in.IsAbandoned = command.Stop == StopReset

@@ -45,11 +45,19 @@ func (m *Machine) getConnectDeadline(stream *Stream) fleet.Time {
 	isWaiting := !stream.IsPeerKnown && stream.Out.Saved == 0 && stream.Out.IsSending()
 	if m.isOnBoard {
 		isWaiting = !stream.IsEstablished && stream.In.Stop == StopNone && !stream.ID.IsFromSpace()
+	} else if stream.ID.IsFromSpace() && stream.IsPeerKnown {
+		isWaiting = !stream.IsEstablished && stream.In.End == EndFIN && stream.In.Saved == 0 && !stream.State.IsOutcome() &&
+			!isRelativeDeadline(stream.Spec.ConnectDeadline)
 	}
 	if !isWaiting {
 		return 0
 	}
 	return stream.Spec.ConnectDeadline
+}
+
+// isDialledHere reports whether getConnectDeadline concerns the inbound direction.
+func (m *Machine) isDialledHere(stream *Stream) bool {
+	return m.isOnBoard || stream.ID.IsFromSpace() && stream.IsPeerKnown
 }
 
 func (m *Machine) getIdleDeadline(stream *Stream) fleet.Time {
@@ -120,7 +128,7 @@ func (t *transaction) expireStream(stream *Stream) {
 }
 
 func (t *transaction) expireInbound(stream *Stream) {
-	if stream.In.hasExpired(t.now, t.latestStart) || isDue(stream.In.getDeadline(), t.now) || t.isOnBoard && isDue(t.getConnectDeadline(stream), t.now) {
+	if stream.In.hasExpired(t.now, t.latestStart) || isDue(stream.In.getDeadline(), t.now) || t.isDialledHere(stream) && isDue(t.getConnectDeadline(stream), t.now) {
 		t.cutInbound(stream)
 		if !t.isOnBoard {
 			t.reportDownlinkExpiry(stream)
@@ -139,7 +147,10 @@ func (t *transaction) expireIdleStream(stream *Stream) {
 }
 
 func (t *transaction) expireOutbound(stream *Stream) {
-	if !stream.Out.hasExpired(t.now, t.latestStart) && (t.isOnBoard || !isDue(t.getConnectDeadline(stream), t.now)) {
+	if !stream.Out.hasExpired(t.now, t.latestStart) && (t.isDialledHere(stream) || !isDue(t.getConnectDeadline(stream), t.now)) {
+		return
+	}
+	if t.cutConditionally(stream) {
 		return
 	}
 	if !t.isOnBoard && stream.ID.IsFromSpace() {

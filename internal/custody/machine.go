@@ -180,6 +180,8 @@ func (t *transaction) applyToStream(command *Command) {
 		t.updateStream(stream, func() { t.failLostStream(stream) })
 	case command.Forbid:
 		t.updateStream(stream, func() { t.forbidStream(stream) })
+	case command.ForbidDevice:
+		t.updateStream(stream, func() { t.forbidDevice(stream) })
 	case command.Confirm:
 		t.updateStream(stream, func() { t.confirmStream(stream) })
 	case command.Retry:

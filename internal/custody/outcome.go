@@ -1,8 +1,9 @@
 package custody
 
-import "github.com/kovarra-orbital/passvpn/internal/fleet"
-
 const reasonLifetime = "lifetime_exceeded"
+
+// ReasonNotInContact is the reason of a refusal by a live-only port rule.
+const ReasonNotInContact = "not_in_contact"
 
 var stopReasons = [StopCount]string{
 	StopCut:         reasonLifetime,
@@ -15,7 +16,7 @@ var stopReasons = [StopCount]string{
 
 // cutOutbound stops sending, and asks the peer how far it got.
 func (t *transaction) cutOutbound(stream *Stream, outcome State, reason string) {
-	if !stream.Out.IsSending() {
+	if stream.Out.ExpiredEnd = 0; !stream.Out.IsSending() {
 		return
 	}
 	stream.Out.Cut = outcome
@@ -33,17 +34,14 @@ func (t *transaction) cutInbound(stream *Stream) {
 
 func (t *transaction) cutStream(stream *Stream, outcome State, reason string) {
 	t.cutOutbound(stream, outcome, reason)
+	if outcome == StateCancelled && reason != "" { // The sender did not ask for it.
+		t.reportDiscardedReply(stream, reason)
+	}
 	t.cutInbound(stream)
 	stream.Out.freeAllBytes(t.result)
 	if stream.ID.IsFromSpace() {
 		t.setState(stream, outcome, reason)
 	}
-}
-
-// forbidStream cuts a stream whose payload its customer has lost. Saved bytes stay readable in both directions.
-func (t *transaction) forbidStream(stream *Stream) {
-	t.cutOutbound(stream, StateFailed, stopReasons[StopForbidden])
-	stream.In.endEarly()
 }
 
 // settleStream recomputes the state of a modified stream, and frees the bytes that it no longer needs.
@@ -52,7 +50,7 @@ func (t *transaction) settleStream(stream *Stream) {
 	if in.IsReceiving() && in.Saved >= in.PeerSaved {
 		in.End = in.PeerEnd
 	}
-	if t.isOnBoard {
+	if out.resolveConditionalCut(); t.isOnBoard {
 		t.settleOnBoard(stream)
 	} else {
 		t.settleOnGround(stream)
@@ -80,7 +78,7 @@ func (t *transaction) settleOnBoard(stream *Stream) {
 		stream.Out.recordLastDeadline(t.latestStart)
 	}
 	stream.Out.freeBytesBelow(stream.Out.Durable, t.result)
-	if !stream.Out.IsSending() {
+	if !stream.Out.MaySend() {
 		stream.Out.freeAllBytes(t.result)
 	}
 }
@@ -88,9 +86,10 @@ func (t *transaction) settleOnBoard(stream *Stream) {
 func (t *transaction) settleOnGround(stream *Stream) {
 	in, out := &stream.In, &stream.Out
 	t.limitAbandonedReply(stream)
-	if stream.Device == fleet.InboxDevice {
+	if stream.isForInbox() {
 		t.settleInbox(stream)
 	}
+	out.resolveDeferredStop()
 	if in.IsCut {
 		in.Stop, in.End = StopCut, EndReset
 	}
@@ -127,15 +126,16 @@ func (t *transaction) settleInbox(stream *Stream) {
 func (t *transaction) settleUplinkState(stream *Stream) {
 	out := &stream.Out
 	wasConnected := out.Delivered > 0 || stream.In.PeerSaved > 0 || out.Stop == StopComplete
-	mayDeliverEmptyStream := stream.IsReleased && out.Saved == 0 && out.End == EndFIN && t.revision > 0
 	switch {
+	case out.IsRefused && out.Delivered == out.Saved && wasConnected:
+		t.setState(stream, StateTruncated, ReasonNotInContact)
 	case out.End == EndReset && out.Delivered == out.Saved && wasConnected && t.revision > 0:
 		t.setState(stream, StateTruncated, reasonSenderAborted)
-	case out.End != EndNone && out.Delivered == out.Saved && wasConnected:
+	case out.End != EndNone && out.Delivered == out.Saved && wasConnected && (out.Stop == StopComplete || t.revision < 2):
 		t.setState(stream, StateDelivered, "")
 	case out.Stop == StopStateLost:
 		t.setState(stream, StateFailed, stopReasons[out.Stop])
-	case out.Cut != "" && (out.Stop != StopNone || out.Delivered == out.SendLimit && !mayDeliverEmptyStream):
+	case out.Cut != "" && (out.Stop != StopNone || out.Delivered == out.SendLimit && !t.mayHaveSentFIN(stream)):
 		t.setState(stream, out.Cut, stream.Reason)
 	case out.Cut != "":
 		t.setState(stream, StateUnconfirmed, stream.Reason)
@@ -152,9 +152,9 @@ func (t *transaction) settleUplinkState(stream *Stream) {
 
 func (t *transaction) settleDownlinkState(stream *Stream) {
 	switch in := &stream.In; {
-	case in.End == EndNone || in.Delivered < in.Saved:
+	case in.End == EndNone || in.Delivered < in.Saved, in.End == EndFIN && t.revision >= 2 && stream.awaitsFINDelivery():
 		t.setState(stream, StateActive, "")
-	case in.End == EndFIN:
+	case in.End == EndFIN && !in.HasMissedFIN:
 		t.setState(stream, StateDelivered, "")
 	default:
 		t.setState(stream, StateFailed, stopReasons[StopReset])

@@ -17,7 +17,9 @@ func (m *Machine) mayHaveReachedEarlierBoot(stream *Stream, peer PeerBoot) bool 
 }
 
 // isClosed reports, on the ground, whether the spacecraft has nothing more to say or do.
-func (s *Stream) isClosed() bool { return s.Out.Stop != StopNone && !s.In.IsReceiving() }
+func (s *Stream) isClosed() bool {
+	return (s.Out.Stop != StopNone || s.Out.DeferredStop != StopNone) && !s.In.IsReceiving()
+}
 
 // NeedsLink reports whether the link has to serve the stream.
 func (s *Stream) NeedsLink() bool { return !s.IsLinkDone && s.Dependency == 0 && !s.IsTentative }
@@ -31,7 +33,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		SendStart: out.Durable, SendLimit: out.SendLimit, SendEnd: out.Saved, StageableUntil: stream.getStageableUntil(),
 		Report: Report{
 			Number: stream.ID.Number, After: m.findPredecessor(stream),
-			Saved: out.Saved, End: out.End, IsCut: out.Cut != "",
+			Saved: out.Saved, End: out.End, IsCut: out.Cut != "", ExpiredEnd: out.ExpiredEnd,
 			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.GetReadLimit() > 0 || m.mayHaveReachedEarlierBoot(stream, peer)),
 			Durable:     in.Saved, Delivered: in.Delivered, Stop: in.Stop, InDoubtBytes: m.countReportedInDoubt(stream),
 			IsClosed: !m.isOnBoard && stream.isClosed(), ConnectLock: m.buildLockReport(stream, peer),
@@ -100,6 +102,15 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 	isOpenedByPeer := fleet.StreamID{Number: report.Number}.IsFromSpace() != t.isOnBoard
 	if stream == nil && report.Spec != nil && report.Number != 0 && isOpenedByPeer && !t.hasTombstone(report.Number) {
 		stream = t.createStream(report.Number, &Open{Spec: *report.Spec, Engineer: report.Engineer, Device: report.Device, RegistryVersion: report.RegistryVersion})
+		if report.IsDeviceForbidden {
+			t.updateStream(stream, func() {
+				t.mergeReport(stream, &report.Report, peer)
+				if t.forbidDevice(stream); report.IsPayloadForbidden {
+					t.forbidStream(stream)
+				}
+			})
+			return
+		}
 	}
 	if stream != nil && t.isOnBoard && report.IsClosed {
 		t.deleteStream(stream)
@@ -140,26 +151,32 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 			// On an old disk, this boot does not know how much the earlier one delivered.
 			out.InDoubtBytes = out.SendLimit - out.Delivered
 		}
+		if out.resolveConditionalCut(); t.revision >= 2 && !t.isOnBoard && out.isClosedByReceiver(report) {
+			out.Stop, out.DeferredStop = StopNone, report.Stop
+		}
 	}
 	in.PeerSaved, in.PeerEnd = max(in.PeerSaved, report.Saved), min(report.End, EndReset)
 	t.applyDialReport(stream, report)
-	if stream.Device != fleet.InboxDevice { // The inbox is the receiver, and has a retention of its own.
+	if !stream.isForInbox() { // The inbox is the receiver, and has a retention of its own.
 		in.addPeerDeadline(DeadlineMark{End: report.Saved, Deadline: report.LastDeadline}, stream.Spec.Lifetime)
 		in.addPeerDeadline(report.OldestMark, stream.Spec.Lifetime)
 	}
 	switch {
-	case !report.IsCut:
-	case t.isOnBoard:
+	case t.isOnBoard && report.requiresCut(in.Delivered):
 		t.cutInbound(stream)
+	case t.isOnBoard || !report.requiresCut(in.Saved):
 	case in.IsReceiving() && (in.Saved < in.PeerSaved || in.PeerEnd != EndFIN):
 		in.endEarly()
 		t.reportDownlinkExpiry(stream)
+		if t.revision >= 2 && stream.ID.IsFromSpace() && !stream.IsEstablished && in.CountHeldBytes() == 0 {
+			t.cutInbound(stream) // Otherwise the device would be dialled after the deadline, only to get a RST.
+		}
 	}
 }
 
 // failLostStream ends a stream whose record on board is missing or out of date.
 func (t *transaction) failLostStream(stream *Stream) {
-	if out := &stream.Out; out.Stop == StopNone {
+	if out := &stream.Out; out.Stop == StopNone && out.DeferredStop == StopNone {
 		out.Stop, out.InDoubtBytes = StopStateLost, out.SendLimit-out.Delivered
 	}
 	if t.isOnBoard {

@@ -26,7 +26,8 @@ func TestP1SpacecraftFreesUnstoredBytesOnlyOnceTheClientsACKIsCommitted(t *testi
 		{Command{RaiseReadLimit: 500}, 600, StateActive},
 		{Command{MarkDelivered: &MarkDelivered{Offset: 900}}, 400, StateActive},
 		{Command{RaiseReadLimit: 5000}, 400, StateActive},
-		{Command{MarkDelivered: &MarkDelivered{Offset: 2000}}, 0, StateDelivered},
+		{Command{MarkDelivered: &MarkDelivered{Offset: 2000}}, 0, StateActive},
+		{Command{MarkDelivered: &MarkDelivered{Offset: 2000, IsComplete: true}}, 0, StateDelivered},
 	} {
 		pair.ground.apply(number, step.command, 0)
 		pair.ground.transmit(number, pair.space)

@@ -86,6 +86,12 @@ type Outbound struct {
 	LastDeadline fleet.Time `cbor:",omitempty"`
 	// Cut is the outcome that this side asked for, or empty.
 	Cut State `cbor:",omitempty"`
+	// ExpiredEnd, unless 0, makes Cut conditional: it is revoked if Delivered reaches this offset.
+	ExpiredEnd uint64 `cbor:",omitempty"`
+	// IsRefused says that an Append with IsRefused, and not the sender, ended the direction.
+	IsRefused bool `cbor:",omitempty"`
+	// DeferredStop replaces Stop, on the ground, while the payload has closed its socket and the sender has neither ended nor sent more.
+	DeferredStop Stop `cbor:",omitempty"`
 	// The remaining fields come from the peer's report.
 	Durable, Delivered, InDoubtBytes uint64 `cbor:",omitempty"`
 	IsPaused                         bool   `cbor:",omitempty"`
@@ -105,6 +111,8 @@ type Inbound struct {
 	ReadLimit uint64 `cbor:",omitempty"`
 	// IsCut says that the edge must hand over no more bytes.
 	IsCut bool `cbor:",omitempty"`
+	// HasMissedFIN says that the receiver's connection failed before the FIN, and that no byte has been read by ID since.
+	HasMissedFIN bool `cbor:",omitempty"`
 	// IsAbandoned says that the client reset its connection.
 	IsAbandoned bool `cbor:",omitempty"`
 }
@@ -150,7 +158,7 @@ func (s *Stream) hasConnection() bool { return s.Connection != nil && !s.IsDetac
 
 // countInboundInDoubt returns the unacknowledged bytes that the local receiver may have been given, or may yet be.
 func (s *Stream) countInboundInDoubt() uint64 {
-	if (s.In.IsCut || s.Reason == stopReasons[StopRefused]) && !s.IsEstablished {
+	if (s.In.IsCut || s.Reason == stopReasons[StopRefused] || s.Reason == stopReasons[StopForbidden] && s.IsDetached && s.ID.IsFromSpace()) && !s.IsEstablished {
 		return 0
 	}
 	return s.In.GetReadLimit() - s.In.Delivered

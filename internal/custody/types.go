@@ -68,6 +68,8 @@ type Report struct {
 	OldestMark   DeadlineMark `cbor:",omitzero"`
 	// IsCut asks the peer to stop delivering and to say how far it got.
 	IsCut bool `cbor:",omitempty"`
+	// ExpiredEnd, unless 0, makes IsCut apply only if the peer's Delivered is below it.
+	ExpiredEnd uint64 `cbor:",omitempty"`
 	// IsConnected says that the peer has delivered bytes, or an earlier boot may have, so it must make no new connection.
 	IsConnected bool        `cbor:",omitempty"`
 	ConnectLock ConnectLock `cbor:",omitempty"`

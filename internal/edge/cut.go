@@ -6,10 +6,15 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
 // cutACKTimeout is how long a read cut waits for acknowledgements, which make the reported offset exact.
 const cutACKTimeout = time.Second
+
+// blockedWriterTimeout ends the deadlock with a peer that reads its reply only after a write that will never be acknowledged.
+// A kernel's TCP gives up on such a write after about as long.
+const blockedWriterTimeout = 15 * time.Minute
 
 type cutPhase uint8
 
@@ -26,6 +31,18 @@ type cutTimer struct {
 	phase                   cutPhase
 	progress                uint64
 	enteredAt, progressedAt time.Time
+	// receivedEnd is the end of the bytes that the peer has sent to this edge.
+	receivedEnd uint64
+}
+
+// isFINPending reports whether the peer has yet to acknowledge a FIN. Custody may commit ReadEnd only after the last byte's ACK.
+func isFINPending(status *shard.Status, state tcpsplice.State) bool {
+	return status.IsReadableFinal && status.ReadEnd != custody.EndReset && !state.IsFINAcked
+}
+
+// mayBlockWriter reports whether the peer has sent bytes that are not saved, or may have a zero window.
+func (c *cutTimer) mayBlockWriter(status *shard.Status) bool {
+	return !status.IsFINSaved && (c.receivedEnd > status.Saved || status.Credit < status.Saved+tunnel.MTU)
 }
 
 // computeDeadline returns the time and cause of the RST, or the zero time if none is due.
@@ -34,9 +51,9 @@ func (c *cutTimer) computeDeadline(now time.Time, status *shard.Status, state tc
 	switch {
 	case status.IsReadCut:
 		phase = phaseStopping
-	case (!status.IsWriteCut || status.IsUnconfirmed) && status.ReadEnd != custody.EndReset:
+	case (!status.IsWriteCut || status.IsUnconfirmed && !status.IsWriteRefused) && status.ReadEnd != custody.EndReset:
 		phase = phaseUncut
-	case status.HasMore || state.Acked < status.Readable:
+	case status.HasMore && !status.IsWriteRefused, state.Acked < status.Readable, isFINPending(status, state):
 		phase = phaseDraining
 	}
 	if phase != c.phase {
@@ -54,8 +71,8 @@ func (c *cutTimer) computeDeadline(now time.Time, status *shard.Status, state tc
 		return now, nil
 	case phase == phaseLingering:
 		return c.enteredAt.Add(min(c.progressedAt.Sub(c.enteredAt)+c.policy.lingerTimeout, c.policy.maxLinger)), nil
-	case phase == phaseDraining && status.IsWriteCut && state.Acked < status.Readable && c.policy.drainTimeout != 0:
-		return c.progressedAt.Add(c.policy.drainTimeout), tcpsplice.ErrTimeout
+	case phase == phaseDraining && status.IsWriteCut && state.Acked < status.Readable && c.mayBlockWriter(status):
+		return c.progressedAt.Add(blockedWriterTimeout), tcpsplice.ErrTimeout
 	default:
 		return time.Time{}, nil
 	}

@@ -52,7 +52,7 @@ func (d *delivery) stopDelivery() {
 }
 
 func (d *delivery) isFINDue(status *shard.Status) bool {
-	return d.offset == status.Readable && status.ReadEnd == custody.EndFIN && !status.IsWriteCut
+	return d.offset == status.Readable && status.ReadEnd == custody.EndFIN
 }
 
 // advanceDelivery starts deliverBytes if that has something to write. It returns when the next
@@ -100,7 +100,7 @@ func (p *pump) computeDeliveryLimit(status *shard.Status) (limit uint64, trickle
 	return max(limit, d.offset+1), time.Time{}
 }
 
-// deliverBytes writes the far side's bytes to the peer, and its FIN unless the stream is cut, until none is due.
+// deliverBytes writes the far side's bytes to the peer, and its FIN, until none is due.
 func (p *pump) deliverBytes(ctx context.Context) error {
 	for d := &p.delivery; ctx.Err() == nil; {
 		status, _ := p.attachment.GetStatus()

@@ -6,7 +6,7 @@
 //
 //   - A byte is acknowledged to its sender only once custody has saved it, and
 //     freed from custody only once its receiver has acknowledged it.
-//   - A cut stream ends with a RST, never a FIN.
+//   - A cut direction ends with a RST, never a FIN.
 //   - An unknown flow is reset only after custody has confirmed that it has no record of it.
 //   - A payload accepts the connections of one engineer and priority in the order of their offers (package dialorder).
 //   - A fenced or closed edge sends nothing, so that its successor can rebuild the connections.
@@ -61,8 +61,6 @@ type policy struct {
 	// After the prefix of a cut stream, the RST waits until the peer has sent
 	// nothing for lingerTimeout, but for no longer than maxLinger.
 	lingerTimeout, maxLinger time.Duration
-	// drainTimeout, if not 0, limits how long a peer whose writes were cut may leave its reply unread.
-	drainTimeout time.Duration
 }
 
 type counter int

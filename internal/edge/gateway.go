@@ -82,7 +82,7 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 		},
 		waitForTransmission: g.waitForTransmission, awaitsResetConfirmation: true,
 		// Some systems discard unread bytes at a RST, so the client gets a moment to read them.
-		lingerTimeout: 200 * time.Millisecond, maxLinger: 200 * time.Millisecond, drainTimeout: time.Minute,
+		lingerTimeout: 200 * time.Millisecond, maxLinger: 200 * time.Millisecond,
 	})
 	g.network = &netInterface{device: config.Server, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS}
 	if err := g.addInterface(g.network, tcpsplice.Config{IsInputAuthenticated: true}); err != nil {

@@ -148,6 +148,7 @@ func (p *pump) saveBytes(status *shard.Status) {
 			p.isPaced = p.recordReply(offset, data)
 		}
 		if !p.isFINRead {
+			p.cut.receivedEnd = offset + uint64(len(data))
 			p.attachment.Write(offset, data)
 		}
 	}

@@ -35,16 +35,22 @@ func buildRandomReport(random *rand.Rand) custody.Report {
 	return report
 }
 
+// addExtensionFields sets the fields that the golden frames lack, and that an older spacecraft skips.
+func addExtensionFields(report custody.Report, random *rand.Rand) custody.Report {
+	report.ExpiredEnd = random.Uint64N(maxOffset) >> random.IntN(100)
+	return report
+}
+
 func TestReportRoundTrip(t *testing.T) {
-	if reportCount, specCount := reflect.TypeFor[custody.Report]().NumField(), reflect.TypeFor[custody.Spec]().NumField(); reportCount != 19 || specCount != 8 {
-		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 19 and 8, apart from IsUnstaged", reportCount, specCount)
+	if reportCount, specCount := reflect.TypeFor[custody.Report]().NumField(), reflect.TypeFor[custody.Spec]().NumField(); reportCount != 20 || specCount != 8 {
+		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 20 and 8, apart from IsUnstaged", reportCount, specCount)
 	}
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 500 {
 		var expected []custody.Report
 		builder := segmentBuilder{lastOrder: new(uint64)}
 		for range 8 {
-			expected = append(expected, buildRandomReport(random))
+			expected = append(expected, addExtensionFields(buildRandomReport(random), random))
 			builder.addReport(expected[len(expected)-1])
 		}
 		if decoded, err := decodeSegment(builder.plaintext); err != nil || !reflect.DeepEqual(decoded.reports, expected) {

@@ -86,8 +86,8 @@ func (r *watchRequest) ReadFields(reader *wire.Reader) {
 	*r = watchRequest{readAttachmentKey(reader), readStatusVersion(reader)}
 }
 
-func (s *Status) listFlags() [9]*bool {
-	return [...]*bool{&s.IsFINSaved, &s.IsWriteCut, &s.IsUnconfirmed, &s.IsReadableFinal, &s.HasMore, &s.IsReadCut, &s.IsConnectLocked, &s.IsUnattended, &s.IsAnnouncedFinal}
+func (s *Status) listFlags() [10]*bool {
+	return [...]*bool{&s.IsFINSaved, &s.IsWriteCut, &s.IsUnconfirmed, &s.IsReadableFinal, &s.HasMore, &s.IsReadCut, &s.IsConnectLocked, &s.IsUnattended, &s.IsAnnouncedFinal, &s.IsWriteRefused}
 }
 
 func (s *Status) appendFields(buffer []byte) []byte {

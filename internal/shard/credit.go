@@ -158,7 +158,7 @@ func (t *writerTable) refreshWriter(number uint64) {
 		IsUnconfirmed: stream.State == custody.StateUnconfirmed, IsUnattended: stream.IsUnattended && t.side.isIncoming(stream.ID),
 	}
 	if isWriteCut {
-		status.Refusal = w.finalRefusal
+		status.Refusal, status.IsWriteRefused = w.finalRefusal, stream.Out.IsRefused
 	}
 	if status.HasMore && t.side.passesThrough() {
 		w.status.Delivered = status.Delivered // During a download it waits for another change.

@@ -70,13 +70,15 @@ func (*groundSide) limitGrant(_ *custody.Stream, grant int64) int64 { return gra
 
 func (g *groundSide) findIsolationCut(stream *custody.Stream) *custody.Command {
 	switch registry := g.host.config.GetRegistry(); {
-	case !stream.Out.IsSending() && !stream.In.IsReceiving():
+	case !stream.Out.MaySend() && !stream.In.IsReceiving():
 	case registry.Version < stream.RegistryVersion: // Only a later registry can tell.
 		g.isolation.requireScan()
 	case g.host.isCompromised(stream.Device) && !stream.ID.IsFromSpace(): // A cancellation would discard a payload's data.
 		return cancelRevokedCommand
-	case g.host.isCompromised(stream.Device), !registry.IsPayloadOfCustomer(stream.Spec.PayloadAddress.Addr(), stream.Spec.Customer):
+	case !registry.IsPayloadOfCustomer(stream.Spec.PayloadAddress.Addr(), stream.Spec.Customer):
 		return forbidCommand
+	case g.host.isCompromised(stream.Device) && (stream.Out.IsSending() || !stream.State.IsOutcome()):
+		return forbidDeviceCommand
 	}
 	return nil
 }
@@ -155,14 +157,26 @@ func (g *groundSide) authorizeReport(report custody.Report) custody.PeerReport {
 		return result
 	}
 	spec := *report.Spec
-	result.Spec = nil
+	spec.Lifetime = min(max(spec.Lifetime, time.Second), fleet.MaxLifetime)
+	registry := g.host.config.GetRegistry()
+	result.Spec, result.RegistryVersion = &spec, registry.Version
 	if flow, isAllowed := g.authorizeFromSpace(spec.DeviceAddress.Addr(), spec.PayloadAddress.Addr()); isAllowed && spec.Customer == flow.Customer.ID {
-		spec.Lifetime = min(max(spec.Lifetime, time.Second), fleet.MaxLifetime)
 		if flow.Device.ID == fleet.InboxDevice {
 			spec.Lifetime = fleet.InboxRetention
 		}
-		result.Spec, result.Engineer, result.Device = &spec, flow.Device.Engineer, flow.Device.ID
-		result.RegistryVersion = g.host.config.GetRegistry().Version
+		result.Engineer, result.Device = flow.Device.Engineer, flow.Device.ID
+		return result
+	}
+	if payload := registry.GetPayloadByAddress(spec.PayloadAddress.Addr()); payload != nil && payload.Spacecraft != g.spacecraft.ID {
+		result.Spec = nil
+		return result
+	}
+	// The spacecraft has acknowledged the stream's bytes, so its customer gets an outcome.
+	result.IsDeviceForbidden, result.IsPayloadForbidden = true, !registry.IsPayloadOfCustomer(spec.PayloadAddress.Addr(), spec.Customer)
+	if device := registry.GetDeviceByAddress(spec.DeviceAddress.Addr()); device != nil {
+		if engineer := registry.GetEngineer(device.Engineer); engineer != nil && engineer.Customer == spec.Customer {
+			result.Engineer, result.Device = engineer.ID, device.ID
+		}
 	}
 	return result
 }

@@ -17,6 +17,7 @@ const reasonDeviceRevoked = "device_revoked"
 var (
 	cancelRevokedCommand = &custody.Command{Cancel: true, CancelReason: reasonDeviceRevoked}
 	forbidCommand        = &custody.Command{Forbid: true}
+	forbidDeviceCommand  = &custody.Command{ForbidDevice: true}
 )
 
 // checkDatagramOwner counts a datagram as undeliverable, and returns false, if another customer has its payload.

@@ -36,7 +36,7 @@ const (
 	ReasonEventQuota    = "event_quota"
 	ReasonDiskFull      = "disk_full"
 	ReasonNoQuorum      = custody.ReasonNoQuorum
-	ReasonNotInContact  = "not_in_contact"
+	ReasonNotInContact  = custody.ReasonNotInContact
 )
 
 // RefusalError is an explicit refusal (P3). The service has already recorded its event.
@@ -222,8 +222,10 @@ type Status struct {
 	// IsStalled says that writes wait for a quorum. They may still be committed, even after Close.
 	IsStalled bool `cbor:"-"`
 	// IsWriteCut says that no more bytes will be saved: the stream expired, failed
-	// or was cancelled. The edge delivers what is readable, then sends a RST.
+	// or was cancelled. The edge delivers what is readable and a saved FIN, then sends a RST.
 	IsWriteCut bool
+	// IsWriteRefused says that a live-only rule caused that cut, so the RST does not wait for bytes that are still on board.
+	IsWriteRefused bool `cbor:",omitempty"`
 	// IsUnconfirmed postpones that RST, because the stream may yet be settled as delivered.
 	IsUnconfirmed bool `cbor:",omitempty"`
 

@@ -207,7 +207,7 @@ func (c *connection) deliverBytes(status *shard.Status) {
 			}
 			c.advanceConnection()
 		})
-	case status.ReadEnd == custody.EndFIN && !status.IsWriteCut && !k.hasReceivedFIN:
+	case status.ReadEnd == custody.EndFIN && !k.hasReceivedFIN:
 		s.receiveFIN(k)
 		c.loop.Post(c.advanceConnection)
 	}

@@ -1,0 +1,178 @@
+package custody
+
+import (
+	"testing"
+	"time"
+)
+
+// deliverRequest returns a stream without a FIN, whose 100 bytes the payload has. The ground does not know that yet.
+func (p *testPair) deliverRequest() uint64 {
+	number := p.ground.openStream(0)
+	p.ground.apply(number, Command{Append: &Append{}}, 100)
+	p.ground.release(number, 100)
+	p.exchangeReports(number)
+	p.deliverToPayload(number, 100)
+	return number
+}
+
+// saveDownlink returns a complete stream that a payload opened.
+func (p *testPair) saveDownlink(byteCount int) uint64 {
+	number := p.space.openStream(0)
+	p.space.apply(number, Command{Append: &Append{IsFIN: true}}, byteCount)
+	return number
+}
+
+func (p *testPair) advanceBothSides(duration time.Duration) {
+	p.advanceTime(duration)
+	p.space.apply(0, Command{Expire: true}, 0)
+}
+
+func TestResetAfterThePayloadsFINFailsOnlyFurtherBytes(t *testing.T) {
+	for expected, test := range map[State]struct {
+		command      Command
+		payloadBytes int
+	}{
+		StateDelivered: {Command{Append: &Append{Offset: 100, IsFIN: true}}, 0},
+		StateFailed:    {Command{Append: &Append{Offset: 100, IsFIN: true}}, 1},
+		StateTruncated: {Command{Detach: &Detach{Stop: StopReset}}, 0},
+		StateCancelled: {Command{Cancel: true}, 0},
+	} {
+		pair := newTestPair(t)
+		number := pair.deliverRequest()
+		pair.space.apply(number, Command{Append: &Append{IsFIN: true}}, 50)
+		pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: 100, Sent: 100}}, 0)
+		pair.space.release(number, 50)
+		pair.exchangeReports(number)
+		if stream := pair.ground.getStream(number); pair.ground.IsWriteCut(stream) || stream.In.End != EndFIN || pair.space.getStream(number) != nil {
+			t.Fatalf("the ground has %+v, expected an uncut stream with a complete reply, and no record on board", stream)
+		}
+		pair.ground.apply(number, test.command, test.payloadBytes)
+		pair.requireState(number, expected, 100, 0)
+	}
+}
+
+func TestUploadIsDeliveredOnlyWithItsFIN(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.deliverRequest()
+	pair.exchangeReports(number)
+	dependent := pair.ground.openStream(number)
+	pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: true}}, 0)
+	pair.requireState(number, StateActive, 100, 0)
+	pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: 100, Sent: 100}}, 0)
+	pair.exchangeReports(number)
+	pair.requireState(number, StateFailed, 100, 0)
+	pair.requireState(dependent, StateFailed, 0, 0)
+}
+
+func TestEmptyDownlinkStreamIsDeliveredOnlyWithItsFIN(t *testing.T) {
+	pair := newTestPair(t)
+	read, unread := pair.saveDownlink(0), pair.saveDownlink(0)
+	for _, number := range []uint64{read, unread} {
+		pair.space.release(number, 0)
+		pair.exchangeReports(number)
+	}
+	pair.requireEventKinds()
+	pair.ground.apply(read, Command{MarkDelivered: &MarkDelivered{IsComplete: true}}, 0)
+	pair.advanceTime(testLifetime)
+	pair.requireEventKinds(EventDelivered, EventExpired)
+}
+
+func TestDownlinkStreamFailsIfItsReceiverResetsBeforeTheFIN(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.saveDownlink(10)
+	pair.space.release(number, 10)
+	pair.exchangeReports(number)
+	pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+	pair.ground.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: 10}}, 0)
+	pair.ground.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: 10}}, 0)
+	pair.requireEventKinds(EventFailed)
+}
+
+func TestCancellationThatPrecedesTheFINIsNotReportedDelivered(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.deliverRequest()
+	pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: true}}, 0)
+	pair.ground.apply(number, Command{Cancel: true}, 0)
+	pair.exchangeReports(number)
+	pair.space.apply(number, Command{Detach: &Detach{Stop: StopCut, Delivered: 100, Sent: 100}}, 0)
+	pair.exchangeReports(number)
+	pair.requireEventKinds(EventUnconfirmed, EventCancelled)
+}
+
+func TestExpiryOfDeliveredRequestIsRevoked(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.deliverRequest()
+	pair.advanceBothSides(testLifetime / 2)
+	pair.ground.apply(number, Command{Append: &Append{Offset: 100}}, 20)
+	pair.advanceBothSides(testLifetime / 2)
+	pair.requireState(number, StateUnconfirmed, 0, 100)
+	pair.ground.apply(number, Command{Append: &Append{Offset: 120, IsFIN: true}}, 0)
+	pair.exchangeReports(number)
+	pair.ground.release(number, 120)
+	pair.exchangeReports(number)
+	pair.deliverToPayload(number, 120)
+	pair.exchangeReports(number)
+	pair.requireState(number, StateDelivered, 120, 0)
+}
+
+func TestExpiryOfReplyDoesNotCutTheUpload(t *testing.T) {
+	for releasedBytes, expected := range map[uint64][]EventKind{0: {EventReplyExpired}, 50: nil} {
+		pair := newTestPair(t)
+		number := pair.deliverRequest()
+		pair.space.apply(number, Command{Append: &Append{}}, 50)
+		pair.space.release(number, releasedBytes)
+		pair.space.transmit(number, pair.ground)
+		pair.ground.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: releasedBytes}}, 0)
+		pair.advanceBothSides(testLifetime)
+		if pair.space.IsWriteCut(pair.space.getStream(number)) {
+			t.Fatalf("with %d released bytes, the expiry resets the payload's connection", releasedBytes)
+		}
+		pair.space.transmit(number, pair.ground)
+		pair.exchangeReports(number)
+		pair.requireEventKinds(expected...)
+		if out := pair.space.getStream(number).Out; out.IsSending() != (releasedBytes > 0) {
+			t.Fatalf("with %d released bytes, the reply is %+v", releasedBytes, out)
+		}
+	}
+}
+
+func TestPayloadIsNotResetForBytesThatArrivedInAReceiveOnlyPass(t *testing.T) {
+	pair := newTestPair(t)
+	received, lost := pair.saveDownlink(10), pair.saveDownlink(10)
+	pair.space.release(received, 10)
+	pair.space.release(lost, 10)
+	pair.space.transmit(received, pair.ground)
+	pair.ground.apply(received, Command{MarkDelivered: &MarkDelivered{Offset: 10, IsComplete: true}}, 0)
+	pair.advanceBothSides(testLifetime)
+	for number, isCutExpected := range map[uint64]bool{received: false, lost: true} {
+		pair.exchangeReports(number)
+		if stream := pair.space.getStream(number); (pair.space.IsWriteCut(stream) || stream.In.IsCut) != isCutExpected {
+			t.Fatalf("the spacecraft has %+v, expected a cut: %t", stream, isCutExpected)
+		}
+	}
+}
+
+func TestExpiredDownlinkStreamIsNotConnected(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.saveDownlink(10)
+	pair.advanceBothSides(testLifetime)
+	pair.space.release(number, 10)
+	pair.exchangeReports(number)
+	pair.requireEventKinds(EventExpired)
+	if failure := pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}}}, 0).Failure; failure != FailureCut {
+		t.Fatalf("a dial gave failure %d, expected FailureCut", failure)
+	}
+}
+
+func TestForbiddenReplyOfDeliveredStreamIsReported(t *testing.T) {
+	for _, command := range []Command{{Forbid: true}, {Cancel: true, CancelReason: "device_revoked"}} {
+		pair := newTestPair(t)
+		number := pair.saveUpload(100)
+		pair.ground.release(number, 100)
+		pair.exchangeReports(number)
+		pair.deliverToPayload(number, 100)
+		pair.exchangeReports(number)
+		pair.ground.apply(number, command, 0)
+		pair.requireEventKinds(EventDelivered, EventReplyDiscarded)
+	}
+}

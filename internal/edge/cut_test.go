@@ -1,0 +1,95 @@
+package edge
+
+import (
+	"bytes"
+	"io"
+	"net/netip"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
+	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+)
+
+// waitOnBoard waits until the spacecraft's record of its only stream satisfies isDone.
+func (f *fixture) waitOnBoard(description string, isDone func(custody.StreamInfo) bool) {
+	f.t.Helper()
+	f.waitUntil(description, func() bool {
+		infos := requireValue(f.Space[1].ListConnections(f.ctx, 0, 0))
+		if len(infos) == 0 {
+			return isDone(custody.StreamInfo{IsDetached: true})
+		}
+		return isDone(infos[0])
+	})
+}
+
+func TestCompleteReplyEndsWithAFINAlthoughThePayloadsSocketIsGone(t *testing.T) {
+	for expected, lateRequest := range map[custody.State]string{custody.StateDelivered: "", custody.StateFailed: "late"} {
+		f, data := startFixture(t, shardtest.NewRecords()), generateBytes(300_000)
+		client, server := f.connectPair()
+		requireValue(client.Write([]byte("request")))
+		f.expectBytes(server, []byte("request"))
+		f.SetContact(false)
+		sendAndClose(server, data)
+		f.waitOnBoard("the FIN is saved", func(info custody.StreamInfo) bool { return info.End == custody.EndFIN })
+		server.Abort()
+		f.waitOnBoard("the RST has arrived", func(info custody.StreamInfo) bool { return info.IsDetached })
+		requireValue(client.Write([]byte(lateRequest)))
+		f.SetContact(true)
+		f.expectBytes(client, data)
+		f.expectEnd(client, io.EOF)
+		_ = client.CloseWrite()
+		f.expectOutcome(expected, len("request"))
+		f.waitForDetachment()
+	}
+}
+
+func TestPausedReaderIsResetOnlyIfItsWriteIsBlocked(t *testing.T) {
+	now, status := time.Now(), shard.Status{Saved: 20, Credit: 16_000, IsWriteCut: true, Readable: 1000}
+	for receivedEnd, expected := range map[uint64]time.Time{20: {}, 21: now.Add(blockedWriterTimeout)} {
+		timer := cutTimer{policy: &policy{}, receivedEnd: receivedEnd}
+		if deadline, _ := timer.computeDeadline(now, &status, tcpsplice.State{Acked: 10}); !deadline.Equal(expected) {
+			t.Errorf("with receivedEnd %d, the deadline is %s, expected %s", receivedEnd, deadline, expected)
+		}
+	}
+}
+
+func TestLiveOnlyConnectionIsResetWhileOutputWaitsOnBoard(t *testing.T) {
+	timer, status := cutTimer{policy: &policy{}}, shard.Status{IsWriteCut: true, IsWriteRefused: true, HasMore: true, Readable: 10}
+	if deadline, _ := timer.computeDeadline(time.Now(), &status, tcpsplice.State{Acked: 10}); deadline.IsZero() {
+		t.Error("no RST is due")
+	}
+}
+
+func TestStreamToAForbiddenAddressIsCollectedAndReported(t *testing.T) {
+	for name, modifyDevice := range map[string]func(*fleet.Device){
+		"retired": func(device *fleet.Device) { device.IsRevoked = true },
+		"revoked": func(device *fleet.Device) { device.IsRevoked, device.IsCompromised = true, true },
+		"unknown": func(device *fleet.Device) { device.Address = netip.MustParseAddr("10.144.9.9") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			records, data := shardtest.NewRecords(), generateBytes(100_000)
+			modifyDevice(&records.Devices[0])
+			f := startSpaceSegment(t, records)
+			f.startPayload()
+			sender := f.dialFrom(f.payload, netip.AddrPortFrom(deviceAddress, 9000))
+			sendAndClose(sender, data)
+			f.waitOnBoard("the FIN is saved", func(info custody.StreamInfo) bool { return info.End == custody.EndFIN })
+			f.SetContact(true)
+			f.waitForEvent(custody.EventFailed, "forbidden")
+			f.expectEnd(sender, syscall.ECONNRESET)
+			f.waitUntil("the stream is collected", func() bool { return f.getNewestStream().ReplyEnd == custody.EndFIN })
+			var actual []byte
+			for len(actual) < len(data) {
+				actual = append(actual, requireValue(f.Ground.ReadReply(f.ctx, f.getNewestStream().ID, uint64(len(actual))))...)
+			}
+			if !bytes.Equal(actual, data) {
+				t.Error("the collected bytes differ from those sent")
+			}
+		})
+	}
+}
