@@ -44,6 +44,12 @@ type OpenStreamRequest struct {
 	IsUnstaged bool `json:"is_unstaged,omitempty"`
 }
 
+// StreamSelection limits a filtered cancellation or retry to the streams of its dry run.
+type StreamSelection struct {
+	// StreamIDs is ordered newest first.
+	StreamIDs []string `json:"stream_ids"`
+}
+
 // UpdateStreamRequest changes a stream that has no outcome yet.
 type UpdateStreamRequest struct {
 	Priority string `json:"priority"`

@@ -63,6 +63,13 @@ func (b *sendBuffer) waitForSpace() bool {
 	return b.sourceErr == nil && !b.isClosed
 }
 
+// isIdle reports whether all bytes are saved, and the source has not ended.
+func (b *sendBuffer) isIdle() bool {
+	b.condition.L.Lock()
+	defer b.condition.L.Unlock()
+	return b.unsaved.Len() == 0 && b.sourceErr == nil
+}
+
 func (b *sendBuffer) stopReading() { b.updateState(func() { b.isClosed = true }) }
 
 func (b *sendBuffer) getSourceFailure() error {

@@ -14,7 +14,11 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
-const acknowledgementInterval = time.Second
+const (
+	acknowledgementInterval = time.Second
+	// A tool that exits closes both directions. Its last bytes and FIN get this long after a write to it has failed.
+	uploadDrainTimeout = time.Second
+)
 
 // AcknowledgeReply frees the reply bytes below offset from custody.
 func (c *Client) AcknowledgeReply(ctx context.Context, id string, offset uint64) error {
@@ -31,7 +35,10 @@ func (c *Client) Relay(ctx context.Context, id string, source io.Reader, destina
 	var uploadErr error
 	group, groupCtx := errgroup.WithContext(ctx)
 	go c.acknowledgePeriodically(groupCtx, id, &writtenBytes)
+	uploadCtx, endUpload := context.WithCancel(groupCtx)
+	defer endUpload()
 	group.Go(func() error {
+		defer endUpload()
 		if _, uploadErr = c.Upload(groupCtx, id, 0, source, options...); HasCode(uploadErr, api.CodeStreamCut) {
 			return nil // The saved part of the reply comes before the error.
 		}
@@ -40,7 +47,9 @@ func (c *Client) Relay(ctx context.Context, id string, source io.Reader, destina
 	group.Go(func() error {
 		_, err := c.ReadReply(groupCtx, id, 0, writerFunc(func(data []byte) error {
 			byteCount, err := destination.Write(data)
-			writtenBytes.Add(uint64(byteCount))
+			if writtenBytes.Add(uint64(byteCount)); err != nil {
+				_ = sleep.For(uploadCtx, uploadDrainTimeout)
+			}
 			return err
 		}))
 		if err != nil {

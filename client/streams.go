@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"reflect"
 	"strings"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 )
@@ -22,7 +23,6 @@ func escapeSegment(text string) string {
 
 func buildStreamPath(id string) string { return "/v1/streams/" + escapeSegment(id) }
 
-// buildQuery encodes the parameters that are not empty.
 // buildQuery omits zero values, because an older gateway refuses a parameter that it does not know.
 func buildQuery(parameters map[string]any) string {
 	query := url.Values{}
@@ -37,9 +37,19 @@ func buildQuery(parameters map[string]any) string {
 // OpenStream commits a new, empty stream. Upload fills it.
 // An error with api.CodeOutcomeUnknown means that the stream may exist. A repeat with the same IdempotencyKey returns it.
 func (c *Client) OpenStream(ctx context.Context, request api.OpenStreamRequest) (api.Stream, error) {
-	stream, isInDoubt, err := retryJSONCall[api.Stream](ctx, c, http.MethodPost, "/v1/streams", request)
+	if ctx.Err() != nil {
+		return api.Stream{}, context.Cause(ctx)
+	}
+	// Only the answer has the ID with which an interrupted open can be aborted, so the call outlasts ctx.
+	callCtx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancel(nil)
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(abortTimeout, func() { cancel(context.Cause(ctx)) }) })()
+	stream, isInDoubt, err := retryJSONCall[api.Stream](callCtx, c, http.MethodPost, "/v1/streams", request)
+	if err == nil && ctx.Err() != nil && request.IdempotencyKey == "" {
+		return c.abortAfterFailure(ctx, stream, context.Cause(ctx))
+	}
 	// A gateway without a quorum cannot know what became of an earlier attempt.
-	if failure, _ := errors.AsType[*api.Error](err); isInDoubt && failure != nil && failure.Reason == api.ReasonNoQuorum {
+	if failure, _ := errors.AsType[*api.Error](err); isInDoubt && err != nil && (failure == nil || failure.Reason == api.ReasonNoQuorum) {
 		err = fmt.Errorf("%w: %w", &api.Error{Code: api.CodeOutcomeUnknown, Message: "outcome unknown: no byte was sent, but an earlier attempt may have opened an empty stream"}, err)
 	}
 	return stream, err
@@ -88,12 +98,29 @@ func (c *Client) ListStreams(ctx context.Context, filter StreamFilter) (api.Stre
 
 // CancelStreams cancels the streams that filter selects, and returns them. Without filter.State, it selects only those without an outcome.
 func (c *Client) CancelStreams(ctx context.Context, filter StreamFilter) (api.StreamList, error) {
-	return callJSON[api.StreamList](ctx, c, http.MethodPost, "/v1/stream-cancellations"+filter.encodeQuery(), nil)
+	return c.changeStreams(ctx, "/v1/stream-cancellations", filter)
 }
 
 // RetryStreams retries, oldest first, the failed streams that filter selects and that are still whole. It returns the new streams.
 func (c *Client) RetryStreams(ctx context.Context, filter StreamFilter) (api.StreamList, error) {
-	return callJSON[api.StreamList](ctx, c, http.MethodPost, "/v1/stream-retries"+filter.encodeQuery(), nil)
+	return c.changeStreams(ctx, "/v1/stream-retries", filter)
+}
+
+// changeStreams names the streams of a dry run. So a repeat on another gateway returns the
+// same streams, and an attempt that a gateway delays cannot reach a stream that is saved later.
+func (c *Client) changeStreams(ctx context.Context, path string, filter StreamFilter) (api.StreamList, error) {
+	path += filter.encodeQuery()
+	selected, err := callJSON[api.StreamList](ctx, c, http.MethodPost, path+"&dry_run=true", nil)
+	if err != nil || len(selected.Streams) == 0 {
+		return selected, err
+	}
+	var selection api.StreamSelection
+	for _, stream := range selected.Streams {
+		selection.StreamIDs = append(selection.StreamIDs, stream.ID)
+	}
+	changed, err := callJSON[api.StreamList](ctx, c, http.MethodPost, path, selection)
+	changed.IsTruncated = selected.IsTruncated
+	return changed, err
 }
 
 // CancelStream discards a stream's undelivered bytes, in both directions.

@@ -64,26 +64,41 @@ func (c *Client) Send(ctx context.Context, request api.OpenStreamRequest, source
 		u.reportRepeat(opened)
 	}
 	stream, err := u.runUpload(ctx)
+	opened.SavedBytes = u.buffer.savedBytes
 	switch {
 	case err == nil:
 		return stream, nil
 	case HasCode(err, api.CodeContentMismatch), HasCode(err, api.CodeConflict) && opened.IsComplete:
 		return opened, newMismatchError(opened)
 	case request.IdempotencyKey == "":
-		return callAfterFailure(ctx, opened, c.AbortStream), err
+		return c.abortAfterFailure(ctx, opened, err)
 	default:
-		return callAfterFailure(ctx, opened, c.GetStream), err
+		stream, _ = callAfterFailure(ctx, opened, c.GetStream)
+		return stream, err
 	}
 }
 
+// abortAfterFailure returns cause, and adds api.CodeOutcomeUnknown if the stream may have stayed open.
+func (c *Client) abortAfterFailure(ctx context.Context, known api.Stream, cause error) (api.Stream, error) {
+	stream, err := callAfterFailure(ctx, known, c.AbortStream)
+	if err == nil || HasCode(cause, api.CodeOutcomeUnknown) || isFinalResult(cause) {
+		return stream, cause
+	}
+	return stream, fmt.Errorf("%w: %w", &api.Error{
+		Code: api.CodeOutcomeUnknown, StreamID: stream.ID, SavedBytes: &stream.SavedBytes,
+		Message: fmt.Sprintf("outcome unknown: stream %s could not be aborted, and its %d saved bytes may be delivered", stream.ID, stream.SavedBytes),
+	}, cause)
+}
+
 // callAfterFailure makes one short call even if ctx has ended, and returns the latest known state.
-func callAfterFailure(ctx context.Context, known api.Stream, call func(context.Context, string) (api.Stream, error)) api.Stream {
+func callAfterFailure(ctx context.Context, known api.Stream, call func(context.Context, string) (api.Stream, error)) (api.Stream, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 	defer cancel()
-	if stream, err := call(ctx, known.ID); err == nil {
-		return stream
+	stream, err := call(ctx, known.ID)
+	if err != nil {
+		return known, err
 	}
-	return known
+	return stream, nil
 }
 
 // skipSavedBytes consumes the part of source that an earlier call saved, and compares their hashes.
@@ -163,6 +178,7 @@ func (u *uploader) attemptUpload(ctx context.Context, server *gateway, markProgr
 	body := &requestBody{buffer: u.buffer, offset: u.buffer.savedBytes}
 	// The transport does not notice that ctx has ended while it waits in body.Read.
 	defer context.AfterFunc(ctx, func() { _ = body.Close() })()
+	wasIdle, startedAt := u.buffer.isIdle(), time.Now()
 	path := fmt.Sprintf("%s/data?offset=%d&progress=true", buildStreamPath(u.id), body.offset)
 	if u.buffer.savedHash != nil {
 		path += "&prefix_crc64=" + u.buffer.savedHash.String()
@@ -189,6 +205,9 @@ func (u *uploader) attemptUpload(ctx context.Context, server *gateway, markProgr
 	})
 	if sentEnd := body.finishAttempt(); !isFinalResult(err) {
 		u.inDoubtEnd = max(u.inDoubtEnd, sentEnd)
+	}
+	if wasIdle && time.Since(startedAt) > probeInterval { // The attempt had nothing to save, so its duration is no failure.
+		markProgress()
 	}
 	if failure := u.buffer.getSourceFailure(); failure != nil {
 		return localError{fmt.Errorf("read input: %w", failure)}

@@ -44,7 +44,13 @@ func TestFileThatCanNeverFitGetsNoRetryTime(t *testing.T) {
 }
 
 func TestCancelAndRetryTakeFilters(t *testing.T) {
-	startAPICluster(t, apitest.Engineer)
+	cluster := startAPICluster(t, apitest.Engineer)
+	for _, content := range []string{"c", "dd"} {
+		refused := runForStreamID(t, "send sat-001:9 --label refused", content)
+		cluster.SetContact(true)
+		runCommandCases(t, commandCase{line: "stream show --wait " + refused, code: exitFailure, stdout: "failed", stderr: "connection_refused"})
+		cluster.SetContact(false)
+	}
 	first, kept := runForStreamID(t, "send sat-001:7 --label first", "a"), runForStreamID(t, "send sat-001:7", "b")
 	for _, content := range []string{"c", "dd"} {
 		runForStreamID(t, "send sat-001:7 --label later --after "+first, content)
@@ -58,8 +64,9 @@ func TestCancelAndRetryTakeFilters(t *testing.T) {
 		{line: "stream cancel --label first --target demo-payload", stdout: "cancelled", stderr: "changed: 1"},
 		{line: "stream show " + kept, stdout: "queued"},
 		{line: "stream list --state failed", stdout: "dependency_not_delivered"},
-		{line: "stream retry --label later", stdout: "queued", stderr: "changed: 2"},
-		{line: "stream read --undelivered 1-c", stdout: "dd"},
+		{line: "stream retry --label refused", stdout: "queued", stderr: "changed: 2"},
+		{line: "stream read --undelivered 1-10", stdout: "dd"},
+		{line: "stream retry --label refused", stderr: "changed: 0"},
 		{line: "stream retry --label later", stderr: "changed: 0"},
 	}...)
 }

@@ -1,10 +1,11 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,39 +17,47 @@ import (
 
 // This file cancels and retries the streams that a filter selects.
 
-const maxConcurrentCancellations = 64
+const (
+	maxConcurrentCancellations = 64
+	// maxSelectionBytes holds maxListLimit stream IDs.
+	maxSelectionBytes = 2 << 20
+)
 
 func (r *request) cancelStreams() (any, error) {
 	filter := r.parseStreamFilter()
 	// Without a state, a filter must not discard the reply of a delivered stream.
 	filter.IsPending = filter.IsPending || filter.State == ""
-	infos, isTruncated, err := r.selectStreams(filter, r.isAdministrator())
-	if err != nil {
+	isDryRun := r.parseBool("dry_run", false)
+	infos, isTruncated, err := r.selectStreams(&filter, r.isAdministrator())
+	if err != nil || isDryRun {
+		return api.StreamList{Streams: convertAll(infos, r.convertStream), IsTruncated: isTruncated}, err
+	}
+	if infos, err = r.changeStreams(infos, filter, maxConcurrentCancellations, r.Shards.CancelMatchingStream); err != nil {
 		return nil, err
 	}
-	infos, err = r.changeStreams(infos, maxConcurrentCancellations, r.Shards.CancelStream)
-	return api.StreamList{Streams: r.awaitRecalls(infos...), IsTruncated: isTruncated}, err
+	return api.StreamList{Streams: r.awaitRecalls(infos...), IsTruncated: isTruncated}, nil
 }
 
 // retryStreams retries one stream at a time, oldest first, so that the new streams have the order of the failed ones.
 func (r *request) retryStreams() (any, error) {
 	filter := r.parseStreamFilter()
 	filter.IsRetryable = true
-	infos, isTruncated, err := r.selectStreams(filter, r.account.Role == fleet.AccessAdministrator)
+	isDryRun := r.parseBool("dry_run", false)
+	infos, isTruncated, err := r.selectStreams(&filter, r.account.Role == fleet.AccessAdministrator)
 	if err == nil && isTruncated {
 		err = newError(api.CodeInvalidRequest, "more than limit=%d streams match, and a retry of some would change their order; raise limit", len(infos))
 	}
-	if err != nil {
-		return nil, err
+	if err = cmp.Or(err, r.authorizeRetry()); err == nil && !isDryRun {
+		slices.Reverse(infos)
+		infos, err = r.changeStreams(infos, filter, 1, r.Shards.RetryMatchingStream)
+		slices.Reverse(infos)
 	}
-	slices.Reverse(infos)
-	infos, err = r.changeStreams(infos, 1, r.Shards.RetryStream)
-	slices.Reverse(infos)
 	return api.StreamList{Streams: convertAll(infos, r.convertStream)}, err
 }
 
 // selectStreams returns the unfinished streams that engineers opened and filter selects, newest first.
-func (r *request) selectStreams(filter shard.StreamFilter, mayChangeOthers bool) (infos []custody.StreamInfo, isTruncated bool, err error) {
+// If the request has a body, it returns only the IDs in that, and each change checks filter.
+func (r *request) selectStreams(filter *shard.StreamFilter, mayChangeOthers bool) (infos []custody.StreamInfo, isTruncated bool, err error) {
 	switch {
 	case r.parameterErr != nil:
 		return nil, false, r.parameterErr
@@ -58,24 +67,43 @@ func (r *request) selectStreams(filter shard.StreamFilter, mayChangeOthers bool)
 		return nil, false, newError(api.CodeForbidden, "account %q may not change the streams of other engineers", r.account.Name)
 	}
 	filter.IsUnfinished, filter.IsFromGround = true, true
-	if payload := r.findPayload(strings.TrimSuffix(r.query.Get("target"), fleet.DNSSuffix)); payload != nil {
-		filter.Payload = payload.Address
+	var body api.StreamSelection
+	if err := r.decodeOptionalBody(&body, maxSelectionBytes); err != nil {
+		return nil, false, err
 	}
-	return r.fetchStreams(filter)
+	if body.StreamIDs == nil {
+		return r.fetchStreams(*filter)
+	}
+	if len(body.StreamIDs) > maxListLimit || r.parseBool("dry_run", false) {
+		return nil, false, newError(api.CodeInvalidRequest, "stream_ids has %d items, expected at most %d, and none with dry_run", len(body.StreamIDs), maxListLimit)
+	}
+	infos = make([]custody.StreamInfo, len(body.StreamIDs))
+	for index, text := range body.StreamIDs {
+		if infos[index].ID, err = fleet.ParseStreamID(text); err != nil {
+			return nil, false, newError(api.CodeInvalidRequest, "stream_ids[%d]: %v", index, err)
+		}
+	}
+	return infos, false, nil
 }
 
-// changeStreams omits a stream whose state no longer allows the change.
+// changeStreams omits a stream that filter no longer selects, or whose state does not allow the change.
 func (r *request) changeStreams(
-	infos []custody.StreamInfo, concurrency int, change func(context.Context, fleet.StreamID) (custody.StreamInfo, error),
+	infos []custody.StreamInfo, filter shard.StreamFilter, concurrency int,
+	change func(context.Context, fleet.StreamID, shard.StreamFilter) (custody.StreamInfo, error),
 ) ([]custody.StreamInfo, error) {
 	group, ctx := errgroup.WithContext(r.ctx)
 	group.SetLimit(concurrency)
 	for index := 0; index < len(infos) && ctx.Err() == nil; index++ {
 		group.Go(func() (err error) {
-			if infos[index], err = change(ctx, infos[index].ID); errors.Is(err, shard.ErrConflict) {
+			if ctx.Err() != nil { // An earlier change failed while this one waited for its turn.
 				return nil
 			}
-			return err
+			id := infos[index].ID
+			infos[index], err = change(ctx, id, filter)
+			if err == nil || errors.Is(err, shard.ErrConflict) || errors.Is(err, shard.ErrDependency) || errors.Is(err, shard.ErrNotFound) {
+				return nil
+			}
+			return fmt.Errorf("stopped at stream %s, after %d of %d: %w", id, index, len(infos), err)
 		})
 	}
 	if err := errors.Join(group.Wait(), r.ctx.Err()); err != nil {

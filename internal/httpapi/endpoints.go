@@ -54,8 +54,8 @@ var endpoints = []endpoint{
 
 	{"POST", "/v1/streams", accessEngineer, "", (*request).openStream},
 	{"GET", "/v1/streams", accessEngineer, streamFilterParameters, (*request).listStreams},
-	{"POST", "/v1/stream-cancellations", accessEngineer, streamFilterParameters, (*request).cancelStreams},
-	{"POST", "/v1/stream-retries", accessEngineer, streamFilterParameters, (*request).retryStreams},
+	{"POST", "/v1/stream-cancellations", accessEngineer, streamFilterParameters + " dry_run", (*request).cancelStreams},
+	{"POST", "/v1/stream-retries", accessEngineer, streamFilterParameters + " dry_run", (*request).retryStreams},
 	{"GET", "/v1/streams/{id}", accessEngineer, "wait", (*request).getStream},
 	{"PATCH", "/v1/streams/{id}", accessEngineer, "", (*request).updateStream},
 	{"POST", "/v1/streams/{id}/cancel", accessEngineer, "", (*request).cancelStream},

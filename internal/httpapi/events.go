@@ -30,7 +30,7 @@ func (r *request) listEvents() (any, error) {
 		if err != nil && !errors.Is(err, shard.ErrUnavailable) {
 			return nil, err
 		}
-		page := api.EventPage{Events: convertAll(events, r.convertEvent), Cursor: cursor, IsPartial: err != nil}
+		page := api.EventPage{Events: convertAll(events, r.withCurrentRegistry().convertEvent), Cursor: cursor, IsPartial: err != nil}
 		if !isFollowing {
 			return page, nil
 		}

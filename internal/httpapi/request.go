@@ -98,7 +98,17 @@ func (r *request) runEndpoint(operation endpoint, cancel context.CancelCauseFunc
 			return nil, newError(api.CodeInvalidRequest, "query parameter %q is unknown or repeated; expected any of [%s]", name, operation.parameters)
 		}
 	}
+	if err := r.rejectUnexpectedBody(operation); err != nil {
+		return nil, err
+	}
 	return operation.serve(r)
+}
+
+// withCurrentRegistry returns a copy of a long request, which has the names that were registered since its start.
+func (r *request) withCurrentRegistry() *request {
+	current := *r
+	current.registry = r.Control.GetView().Registry
+	return &current
 }
 
 func (r *request) parseBool(name string, defaultValue bool) bool {

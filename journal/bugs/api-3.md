@@ -9,3 +9,5 @@
 **Test.** `TestInterruptThatAlsoEndsTheProducerSendsNoFIN` (cli).
 
 **Cost.** The FIN of piped input is saved 0.1 s later. Its bytes, and files, are not delayed.
+
+**A wrong turn.** The delay at first made ssh sessions end `truncated`: the write of the last reply to the departed ssh failed, and aborted the upload before its FIN. `TestProxySessionThatEndsLikeSSHIsDelivered` showed it. `Relay` now gives the upload up to a second after such a failure.

@@ -53,6 +53,11 @@ type Endpoint struct {
 	Secret   Secret `json:"secret"`
 }
 
+// isRecipientOf is true of every endpoint for a restore, which has no customer.
+func (e Endpoint) isRecipientOf(event api.Event) bool {
+	return event.Customer == e.Customer || event.Kind == "restored"
+}
+
 // Secret is a signing key. Its text form is base64, with or without the prefix whsec_.
 type Secret []byte
 
@@ -123,7 +128,7 @@ func (s *eventSender) followEvents(ctx context.Context) error {
 			return err
 		})
 		for _, event := range page.Events {
-			if err == nil && event.Customer == s.Customer {
+			if err == nil && s.isRecipientOf(event) {
 				err = s.retryUntilSuccess(ctx, func() error { return s.postEvent(ctx, event) })
 			}
 		}
