@@ -70,6 +70,8 @@ type JobTarget struct {
 	DeliveredBytes    int64      `json:"delivered_bytes"`
 	EstimatedDelivery *time.Time `json:"estimated_delivery"`
 	Attempt           int        `json:"attempt"`
+	// IsUploadIncomplete says that the sender's upload was cut, and the gateways only ask the payload for its offset. The target needs another attempt.
+	IsUploadIncomplete bool `json:"is_upload_incomplete,omitempty"`
 	// Upload is what a sender needs to continue. Operators do not see it.
 	Upload *JobUpload `json:"upload,omitempty"`
 }
@@ -102,7 +104,7 @@ type CreateJobRequest struct {
 
 // StartAttemptRequest opens a stream for a target that is saving or can be retried.
 type StartAttemptRequest struct {
-	// Attempt is the target's current attempt. With any other, the request changes nothing.
+	// Attempt is the target's current attempt, which a cancellation also raises. With any other, the request changes nothing.
 	Attempt int       `json:"attempt"`
 	Upload  JobUpload `json:"upload"`
 }

@@ -52,6 +52,9 @@ func (s *session) runJob(transfers *filetransfer.Client, job api.Job, isWaiting 
 	if s.ctx.Err() != nil {
 		err = fmt.Errorf("interrupted; saved bytes stay queued; to continue, run: passvpn job retry %s", job.ID)
 	}
+	if err == nil && !slices.ContainsFunc(job.Targets, filetransfer.NeedsAttempt) {
+		defer transfers.MarkReported(job.ID)
+	}
 	return cmp.Or(err, getJobError(job), s.printJob(job))
 }
 
@@ -62,18 +65,21 @@ func (s *session) showJob(transfers *filetransfer.Client, job api.Job, isWaiting
 		progress.stop()
 		err = cmp.Or(err, getJobError(job))
 	}
+	if !slices.ContainsFunc(job.Targets, func(target api.JobTarget) bool { return !target.State.IsFinal() }) {
+		defer transfers.MarkReported(job.ID)
+	}
 	return cmp.Or(err, s.printJob(job))
 }
 
 func getJobError(job api.Job) error {
 	failures := slices.DeleteFunc(slices.Clone(job.Targets), func(target api.JobTarget) bool {
-		return target.State == api.JobInstalled || target.State == api.JobCompleted || !target.State.IsFinal() && target.State != api.JobSaving
+		return target.State == api.JobInstalled || target.State == api.JobCompleted || !target.State.IsFinal() && !filetransfer.NeedsAttempt(target)
 	})
 	if len(failures) == 0 {
 		return nil
 	}
 	err := fmt.Errorf("not finished on %d of %d targets (%s)", len(failures), len(job.Targets), summarizeStates(failures))
-	if state := failures[0].State; state.IsRetryable() || state == api.JobSaving {
+	if filetransfer.NeedsAttempt(failures[0]) {
 		err = fmt.Errorf("%w; to send what is missing, run: passvpn job retry %s", err, job.ID)
 	}
 	if failures[0].State == api.JobExpired {

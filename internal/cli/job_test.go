@@ -94,7 +94,7 @@ func TestRetryDoesNotUndoLaterDirectoryJobs(t *testing.T) {
 	runForJob(t, "push new sat-001:tables --wait", "installed")
 	runForJob(t, "push new sat-001:other --wait", "installed")
 	runForJob(t, "file delete sat-001:tables/deleted --wait", "completed")
-	runForJob(t, "job retry --wait "+first.ID, "installed")
+	runCommandCases(t, commandCase{line: "job retry --wait " + first.ID, code: exitFailure, stdout: "superseded"})
 	runForJob(t, "job retry --wait "+deletion.ID, "completed")
 	expectFileContent(t, "payload/tables/kept", kept)
 	expectFileContent(t, "payload/other/kept", kept)

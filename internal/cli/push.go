@@ -122,15 +122,19 @@ func (s *session) countSources() (int, error) {
 
 // selectOperation also returns the name that the sources have in a PATH that ends with a slash.
 func (o *pushOptions) selectOperation(sourcePaths []string) (operation protocol.Operation, defaultName string) {
+	baseName := filepath.Base(sourcePaths[0])
+	if absolutePath, _ := filepath.Abs(sourcePaths[0]); baseName == ".." {
+		baseName = filepath.Base(absolutePath)
+	}
 	switch info, err := os.Stat(sourcePaths[0]); {
 	case len(sourcePaths) > 1:
 		return protocol.OperationPushDirectory, protocol.RootPath
 	case !o.isRaw && image.IsImage(sourcePaths[0]):
-		return protocol.OperationPushImage, filepath.Base(sourcePaths[0])
+		return protocol.OperationPushImage, baseName
 	case err == nil && info.IsDir():
-		return protocol.OperationPushDirectory, filepath.Base(sourcePaths[0])
+		return protocol.OperationPushDirectory, baseName
 	default:
-		return protocol.OperationPush, filepath.Base(sourcePaths[0])
+		return protocol.OperationPush, baseName
 	}
 }
 
@@ -158,6 +162,9 @@ func (o *pushOptions) runPush(s *session, transfers *filetransfer.Client) (err e
 	if o.isDryRun {
 		err := transfers.EstimateDelivery(s.ctx, &job)
 		return cmp.Or(err, s.printJob(job))
+	}
+	if job.ID != "" {
+		s.printNotice("continuing the equal job %s", job.ID)
 	}
 	if job, err = transfers.CreateJob(s.ctx, job); err != nil {
 		return err

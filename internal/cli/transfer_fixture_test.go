@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,6 +32,9 @@ type transferFixture struct {
 	// bytesUntilReset, if positive, counts down the agent's TCP bytes to one RST.
 	bytesUntilReset atomic.Int64
 	agentBytes      atomic.Int64
+	// agentPause blocks the agent's connections while it is locked. With pausesAfterReset, the RST locks it.
+	agentPause       sync.RWMutex
+	pausesAfterReset atomic.Bool
 }
 
 func requireResult[T any](value T, err error) T {
@@ -81,8 +85,13 @@ func (c countedConnection) Read(data []byte) (int, error)  { return c.countBytes
 func (c countedConnection) Write(data []byte) (int, error) { return c.countBytes(c.Conn.Write(data)) }
 
 func (c countedConnection) countBytes(byteCount int, err error) (int, error) {
+	c.fixture.agentPause.RLock()
 	c.fixture.agentBytes.Add(int64(byteCount))
+	c.fixture.agentPause.RUnlock()
 	if remaining := &c.fixture.bytesUntilReset; remaining.Load() > 0 && remaining.Add(-int64(byteCount)) <= 0 {
+		if c.fixture.pausesAfterReset.Load() {
+			c.fixture.agentPause.Lock()
+		}
 		c.Conn.(*tunnel.TCPConn).Abort()
 	}
 	return byteCount, err

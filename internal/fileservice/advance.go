@@ -63,7 +63,17 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 		}
 	}
 	if outcome := t.interpretReceipt(receipt); outcome.State != "" {
+		t.IsInDoubt = false
 		return s.finishTransfer(ctx, t, outcome)
+	}
+	if info.Reason == protocol.ReasonDependencyFailed && !t.IsCancelled {
+		if dependency, err := s.findDependencyTransfer(ctx, t); err != nil {
+			return err
+		} else if dependency != nil {
+			t.endAttempt(0)
+			t.IsAutomatic, t.IsAwaitingDependency, t.Message = true, true, "waiting for job "+dependency.JobID
+			return s.saveTransfer(ctx, t)
+		}
 	}
 	return s.resumeTransfer(ctx, t, info, receipt)
 }
@@ -147,6 +157,10 @@ func (t *Transfer) endAttempt(uplinkBytes uint64) {
 
 // finishTransfer commits the outcome together with its event.
 func (s *Service) finishTransfer(ctx context.Context, t *Transfer, outcome Outcome) error {
+	if t.IsCancelled && outcome.State == api.JobInterrupted { // A waiting sender resumes an interrupted transfer.
+		outcome.State = api.JobCancelled
+		outcome = t.markDoubt(outcome)
+	}
 	t.freeBody()
 	t.markObsolete(t.Stream)
 	t.Outcome, t.EndedAt = outcome, s.Clock.Now()

@@ -75,27 +75,48 @@ func (s *Service) GetSignature(ctx context.Context, customer fleet.CustomerID, j
 	return record.Value, nil
 }
 
+// ErrOtherSender reports an attempt that would replace another engineer's upload or content.
+var ErrOtherSender = errors.New("only its sender or an administrator can replace a job's upload or content")
+
+// AttemptOptions describes the caller of StartAttempt.
+type AttemptOptions struct {
+	IsUnattended, IsAdministrator bool
+	// BuildKey returns an attempt's idempotency key.
+	BuildKey func(attempt int) string
+}
+
 // StartAttempt opens a stream for the sender, options and request of next, and returns the stored transfer. It changes nothing if
-// the stored attempt is not next.Attempt, needs no more bytes, or is the same upload. buildKey returns an attempt's idempotency key.
-func (s *Service) StartAttempt(ctx context.Context, next *Transfer, isUnattended bool, buildKey func(attempt int) string) (*Transfer, error) {
+// the stored attempt is not next.Attempt, needs no more bytes, or is the same upload.
+func (s *Service) StartAttempt(ctx context.Context, next *Transfer, options AttemptOptions) (*Transfer, error) {
 	for {
 		t, err := s.reloadTransfer(ctx, next)
 		if err != nil {
 			return nil, err
 		}
 		progress, err := s.GetProgress(ctx, t)
-		isSameUpload := t.Stream != 0 && t.Sender == next.Sender && t.Request == next.Request
-		if needsStream := progress.State.IsRetryable() || progress.State == api.JobSaving && !isSameUpload; err != nil || t.Attempt != next.Attempt || !needsStream {
+		isSameUpload := t.Stream != 0 && !t.IsCancelled && t.Sender == next.Sender && t.Request == next.Request
+		// The agent installs one version once, so an attempt may follow an unconfirmed one.
+		isUnconfirmed := progress.State == api.JobUnconfirmed
+		needsStream := progress.State.IsRetryable() || isUnconfirmed || progress.IsUploadIncomplete || progress.State == api.JobSaving && !isSameUpload
+		if err != nil || t.Attempt != next.Attempt || !needsStream {
 			return t, err
 		}
+		isReplacement := progress.State == api.JobSaving && t.Stream != 0 || !t.Request.HasSameEffect(next.Request)
+		if isReplacement && t.Engineer != next.Engineer && !options.IsAdministrator {
+			return t, ErrOtherSender
+		}
+		t.IsInDoubt = t.IsInDoubt || isUnconfirmed
 		if t.Stream != 0 || t.State != "" {
 			t.freeBody()
 			t.endAttempt(progress.DeliveredBytes)
 		}
 		t.Sender, t.StreamOptions, t.Request, t.IsAutomatic, t.StalledCount = next.Sender, next.StreamOptions, next.Request, false, 0
-		t.Outcome, t.IsCancelled = Outcome{ResumeOffset: next.Request.Offset}, false
-		open := t.buildOpenRequest(buildKey(t.Attempt))
-		open.After, open.ExpectedBytes, open.IsUnattended, open.IsRetained = t.After, uint64(t.Request.CountStreamBytes()), isUnattended, true
+		t.Outcome, t.IsCancelled, t.IsAwaitingDependency = Outcome{ResumeOffset: next.Request.Offset}, false, false
+		open := t.buildOpenRequest(options.BuildKey(t.Attempt))
+		open.ExpectedBytes, open.IsUnattended, open.IsRetained = uint64(t.Request.CountStreamBytes()), options.IsUnattended, true
+		if open.After, err = s.resolveDependency(ctx, t); err != nil {
+			return nil, err
+		}
 		attachment, err := s.Shards.OpenStream(ctx, open)
 		if err != nil {
 			return nil, err
@@ -134,20 +155,23 @@ func (s *Service) saveStream(ctx context.Context, t *Transfer, id fleet.StreamID
 	return err
 }
 
-// CancelTransfer stops a transfer unless the payload has all of it.
+// CancelTransfer stops a transfer unless the payload has all of it. It raises the attempt,
+// so that no sender can start one from what it saw before the cancellation.
 func (s *Service) CancelTransfer(ctx context.Context, t *Transfer) error {
 	for {
 		progress, err := s.GetProgress(ctx, t)
-		switch {
-		case err != nil || progress.State.IsFinal() && progress.State != api.JobInterrupted:
+		switch t.Attempt++; {
+		case err != nil || progress.State.IsFinal() && !progress.State.IsRetryable():
 			return err
+		case t.State != "" && t.State != api.JobInterrupted:
+			err = s.saveTransfer(ctx, t)
 		case t.isRunning() && t.Stream != 0:
 			t.IsCancelled = true
-			if err = s.saveTransfer(ctx, t); err == nil && progress.State != api.JobDelivered {
+			if err = s.saveTransfer(ctx, t); err == nil && progress.State != api.JobDelivered && !progress.State.IsFinal() {
 				_, err = s.Shards.CancelStream(ctx, t.GetStreamID(t.Stream))
 			}
 		default:
-			err = s.finishTransfer(ctx, t, Outcome{State: api.JobCancelled, ResumeOffset: t.ResumeOffset})
+			err = s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobCancelled, ResumeOffset: t.ResumeOffset}))
 		}
 		if !errors.Is(err, shard.ErrConflict) {
 			return err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/netip"
 	"path"
@@ -62,8 +63,15 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 	// deletedAt and pushedAt have job versions by path.
 	deletedAt, pushedAt := map[string]int64{}, map[string]int64{}
 	for _, t := range slices.Backward(transfers) {
-		switch name := t.Request.Path; {
-		case t.PayloadAddress != payload.Address || t.EndedAt <= stored.ListedAt:
+		if t.PayloadAddress != payload.Address || t.EndedAt <= stored.ListedAt {
+			continue
+		}
+		name := t.Request.Path
+		overlapsPath := name == protocol.RootPath || isAtOrBelow(name, remotePath) || isAtOrBelow(remotePath, name)
+		if t.Request.Operation.IsPush() && t.Request.Operation != protocol.OperationPush && (t.hasReachedAgent() || t.State == api.JobFailed) && overlapsPath {
+			manifest.Message = cmp.Or(manifest.Message, fmt.Sprintf("it lacks the files that job %s has pushed to %s/ since", t.JobID, name))
+		}
+		switch {
 		case t.State == api.JobCompleted && t.Request.Operation == protocol.OperationDelete:
 			deletedAt[name] = t.Request.Version
 		case t.State.IsInstalled():

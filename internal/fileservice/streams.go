@@ -49,6 +49,14 @@ func (s *Service) openAutomaticStream(ctx context.Context, t *Transfer) error {
 	if err := sleep.For(ctx, min(minResumeDelay<<t.StalledCount-minResumeDelay, maxResumeDelay)); err != nil {
 		return err
 	}
+	if t.IsAwaitingDependency {
+		if hasFailed, err := s.waitForDependency(ctx, t); err != nil {
+			return err
+		} else if hasFailed {
+			return s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobFailed, Message: protocol.ReasonDependencyFailed, ResumeOffset: t.ResumeOffset}))
+		}
+		t.IsAwaitingDependency, t.Message = false, ""
+	}
 	open := t.buildOpenRequest(fmt.Sprintf("job:%s%d", t.getKey(), t.Attempt))
 	if open.Lifetime, open.IsUnattended = t.Deadline.Sub(s.Clock.Now()), true; open.Lifetime <= 0 {
 		return s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobExpired, Message: t.Message, ResumeOffset: t.ResumeOffset}))

@@ -80,6 +80,8 @@ type Transfer struct {
 	IsCancelled bool `cbor:",omitempty"`
 	// IsInDoubt says that the agent may have got all bytes of an attempt whose receipt was lost.
 	IsInDoubt bool `cbor:",omitempty"`
+	// IsAwaitingDependency says that the stream After has failed, and that the next attempt waits for the outcome of that stream's job.
+	IsAwaitingDependency bool `cbor:",omitempty"`
 	// Deadline ends the automatic attempts.
 	Deadline fleet.Time `cbor:",omitempty"`
 	// StalledCount counts the automatic attempts since ResumeOffset last rose.
@@ -175,6 +177,8 @@ type Progress struct {
 	Outcome
 	SavedBytes, DeliveredBytes uint64
 	EstimatedDelivery          fleet.Time
+	// IsUploadIncomplete is api.JobTarget.IsUploadIncomplete.
+	IsUploadIncomplete bool
 }
 
 // GetProgress reads the stream of a running transfer.
@@ -182,11 +186,20 @@ func (s *Service) GetProgress(ctx context.Context, t *Transfer) (Progress, error
 	progress := Progress{Outcome: t.Outcome}
 	switch {
 	case t.State.IsRetryable():
-		return Progress{t.Outcome, t.SavedBytes, t.DeliveredBytes, 0}, nil
+		return Progress{t.Outcome, t.SavedBytes, t.DeliveredBytes, 0, false}, nil
 	case t.State != "":
-		return Progress{t.Outcome, t.SavedBytes, t.DeliveredBytes, t.EndedAt}, nil
+		return Progress{t.Outcome, t.SavedBytes, t.DeliveredBytes, t.EndedAt, false}, nil
 	case t.IsAutomatic:
 		progress.State = api.JobQueued
+		if t.Body.Stream != 0 && t.Body.BodyOffset < t.Request.BodyBytes {
+			body, err := s.Shards.GetStream(ctx, t.GetStreamID(t.Body.Stream))
+			if err != nil && !errors.Is(err, shard.ErrNotFound) {
+				return progress, err
+			}
+			if progress.IsUploadIncomplete = body.End != custody.EndFIN; progress.IsUploadIncomplete {
+				progress.Message = "the gateways lack part of the upload; " + progress.Message
+			}
+		}
 	default:
 		progress.State = api.JobSaving
 	}
@@ -205,6 +218,9 @@ func (s *Service) GetProgress(ctx context.Context, t *Transfer) (Progress, error
 		if t.IsAutomatic || info.End == custody.EndFIN {
 			progress.State = api.JobState(info.State)
 		}
+	case custody.StateCancelled, custody.StateExpired:
+		progress.State = api.JobState(info.State)
+		progress.Outcome = t.markDoubt(progress.Outcome)
 	default:
 		progress.State = api.JobState(info.State)
 	}

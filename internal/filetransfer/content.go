@@ -31,8 +31,13 @@ func getContentName(digest protocol.Digest) string {
 	return path.Join(contentDirectory, digest.String())
 }
 
-func getBodyName(digest, base protocol.Digest) string {
-	return getContentName(digest) + "-" + base.String()
+// getBodyName gives a delta from a signature its own name, because one from a copy of base is shorter.
+func (c *Client) getBodyName(digest, base protocol.Digest) string {
+	name := getContentName(digest) + "-" + base.String()
+	if !base.IsZero() && !c.hasBaseCopy(base) {
+		name += "-signature"
+	}
+	return name
 }
 
 func getSignatureName(digest protocol.Digest) string { return getContentName(digest) + ".signature" }
@@ -125,7 +130,7 @@ func (c *Client) selectBody(request *protocol.Request) error {
 
 // encodeBody creates a body once for all targets, and returns its length.
 func (c *Client) encodeBody(file protocol.File, base protocol.Digest) (int64, error) {
-	name := getBodyName(file.Digest, base)
+	name := c.getBodyName(file.Digest, base)
 	_, err, _ := c.encodings.Do(name, func() (any, error) {
 		if c.state.Chtimes(name, time.Time{}, time.Now()) == nil {
 			return nil, nil

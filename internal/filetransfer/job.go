@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -84,7 +85,7 @@ func (c *Client) PrepareJob(ctx context.Context, options PushOptions) (job api.J
 		}
 		template.Base = base.Digest
 	}
-	if job, err := c.findUnfinishedJob(ctx, options, template.File); job.ID != "" || err != nil {
+	if job, err := c.findUnfinishedJob(ctx, options, template); job.ID != "" || err != nil {
 		return job, err
 	}
 	for _, name := range options.Targets {
@@ -107,14 +108,20 @@ func (c *Client) PrepareJob(ctx context.Context, options PushOptions) (job api.J
 	return job, err
 }
 
-// findUnfinishedJob returns the zero job unless an equal push is the latest job for the path on every target, and is unfinished on one.
-func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, file protocol.File) (api.Job, error) {
+// findUnfinishedJob returns the zero job unless an equal push is the latest job for its files on every target, and is unfinished on one or unreported.
+func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, template protocol.Request) (api.Job, error) {
+	file, paths := template.File, newPathSet(c.listChangedPaths(template))
 	findLatestID := func(target string) (string, error) {
-		list, err := c.api.ListJobs(ctx, client.JobFilter{Target: target, Path: file.Path, Limit: 1})
-		if err != nil || len(list.Jobs) == 0 || list.Jobs[0].SHA256 != file.Digest.String() {
+		job, err := c.findLatestChange(ctx, target, paths, func(api.JobTarget) bool { return true })
+		if err != nil || job.SHA256 != file.Digest.String() {
 			return "", err
 		}
-		return list.Jobs[0].ID, nil
+		return job.ID, nil
+	}
+	// Most pushes have new content, which the latest job for the path shows without a search of the history.
+	latest, err := c.api.ListJobs(ctx, client.JobFilter{Target: options.Targets[0], Path: file.Path, Limit: 1})
+	if err != nil || len(latest.Jobs) == 0 || template.Operation != protocol.OperationPushDirectory && latest.Jobs[0].SHA256 != file.Digest.String() {
+		return api.Job{}, err
 	}
 	id, err := findLatestID(options.Targets[0])
 	if id == "" {
@@ -128,7 +135,7 @@ func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, fil
 			target.Upload.Stream.LifetimeSeconds == options.Stream.LifetimeSeconds && target.Upload.Stream.IsUnstaged == options.Stream.IsUnstaged
 	})
 	if err != nil || !isEqual || !slices.ContainsFunc(job.Targets, func(target api.JobTarget) bool {
-		return !target.State.IsInstalled() && target.State != api.JobCancelled
+		return (!target.State.IsInstalled() || c.isUnreported(id)) && target.State != api.JobCancelled
 	}) {
 		return api.Job{}, err
 	}
@@ -148,31 +155,65 @@ func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, fil
 
 // findBase returns the last version that target confirmed at the request's path, or else at any path, of which a copy or a signature exists.
 func (c *Client) findBase(ctx context.Context, target string, request protocol.Request) (protocol.Digest, error) {
-	for _, remotePath := range []string{request.Path, ""} {
+	var jobs []api.Job
+	for _, remotePath := range []string{"", request.Path} {
 		list, err := c.api.ListJobs(ctx, client.JobFilter{Target: target, Path: remotePath, IsInstalled: true, Limit: baseCandidateCount})
 		if err != nil {
 			return protocol.Digest{}, err
 		}
-		for _, job := range list.Jobs {
-			if base, err := decodeRequest(&job.Targets[0]); err == nil && base.Operation == request.Operation && c.fetchBase(ctx, job.ID, base.Digest) {
+		jobs = append(jobs, list.Jobs...)
+	}
+	for _, acceptsAnyPath := range []bool{false, true} {
+		for _, job := range jobs {
+			switch base, err := decodeRequest(&job.Targets[0]); {
+			case err != nil:
+			case base.Operation == request.Operation && (acceptsAnyPath || base.Path == request.Path) && c.fetchBase(ctx, job.ID, base.Digest):
 				return base.Digest, nil
+			case base.Operation == protocol.OperationPushDirectory && request.Operation == protocol.OperationPush && !acceptsAnyPath:
+				if digest := c.extractBase(base, request.Path); !digest.IsZero() {
+					return digest, nil
+				}
 			}
 		}
 	}
 	return protocol.Digest{}, nil
 }
 
+// extractBase stores the file at remotePath of a pushed directory as a base. It returns the zero digest if this machine lacks that file.
+func (c *Client) extractBase(directory protocol.Request, remotePath string) (digest protocol.Digest) {
+	_ = c.visitBatchCopy(directory, func(file protocol.File, content io.Reader) error {
+		if file.Path != remotePath || file.Bytes <= protocol.MaxSmallFileBytes { // The agent keeps no base for a small file of a directory.
+			return nil
+		}
+		_, err, _ := c.encodings.Do(getContentName(file.Digest), func() (any, error) {
+			if c.hasBaseCopy(file.Digest) {
+				return nil, nil
+			}
+			return nil, protocol.WriteAtomically(c.state, contentDirectory, getContentName(file.Digest), 0, protocol.CopyFrom(file.NewVerifyingReader(content)))
+		})
+		if err == nil {
+			digest = file.Digest
+		}
+		return err
+	})
+	return digest
+}
+
 // CreateJob records a result of PrepareJob on the gateways, unless it has an ID.
 func (c *Client) CreateJob(ctx context.Context, job api.Job) (api.Job, error) {
 	request, err := decodeRequest(&job.Targets[0])
 	if err != nil || job.ID != "" {
-		return job, err
+		return job, cmp.Or(err, c.markUnreported(job.ID, request))
 	}
 	signature, err := c.computeSignature(request.File)
 	if err != nil {
 		return job, err
 	}
-	return c.api.CreateJob(ctx, api.CreateJobRequest{ID: "job-" + strings.ToLower(rand.Text()[:10]), ImageID: job.ImageID, Signature: signature, Targets: job.Targets})
+	id := "job-" + strings.ToLower(rand.Text()[:10])
+	if err := c.markUnreported(id, request); err != nil {
+		return job, err
+	}
+	return c.api.CreateJob(ctx, api.CreateJobRequest{ID: id, ImageID: job.ImageID, Signature: signature, Targets: job.Targets})
 }
 
 // EstimateDelivery sets each planned target's estimate from the free volume of its passes.

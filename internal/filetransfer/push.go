@@ -25,12 +25,17 @@ const (
 	maxPollInterval = time.Second
 )
 
+// NeedsAttempt reports whether a target cannot be relied on to finish unless its sender starts another attempt.
+func NeedsAttempt(target api.JobTarget) bool {
+	return target.State == api.JobSaving || target.State == api.JobUnconfirmed || target.State.IsRetryable() || target.IsUploadIncomplete
+}
+
 // QueueJob saves the bytes for every target that needs them: a new one, one whose
 // upload stopped, or one that ended without its effect. report gets each
 // change. isWaiting says that WaitForJob follows.
 func (c *Client) QueueJob(ctx context.Context, job *api.Job, isWaiting bool, report func(api.JobTarget)) error {
 	err := visitTargets(job, func(target *api.JobTarget) error {
-		if target.State != api.JobSaving && !target.State.IsRetryable() {
+		if !NeedsAttempt(*target) {
 			return nil
 		}
 		return c.sendAttempt(ctx, job.ID, target, isWaiting, report)
@@ -63,7 +68,7 @@ func (c *Client) buildNextRequest(ctx context.Context, target *api.JobTarget) (p
 	if err != nil {
 		return request, err
 	}
-	if target.State.IsRetryable() {
+	if target.State != api.JobSaving {
 		request.Offset = target.Upload.ResumeOffset
 	}
 	if request.Offset == request.BodyBytes {
@@ -103,7 +108,7 @@ func (c *Client) sendAttempt(ctx context.Context, jobID string, target *api.JobT
 	}
 	source := io.Reader(bytes.NewReader(upload.Request))
 	if request.Offset < request.BodyBytes {
-		body, err := protocol.OpenForReading(c.state, getBodyName(request.Digest, request.Base))
+		body, err := protocol.OpenForReading(c.state, c.getBodyName(request.Digest, request.Base))
 		if err != nil {
 			return err
 		}

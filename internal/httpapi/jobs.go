@@ -33,7 +33,7 @@ func (r *request) describeTransfer(t *fileservice.Transfer) (api.JobTarget, erro
 	progress, err := r.Files.GetProgress(r.ctx, t)
 	target := api.JobTarget{
 		Target: r.getPayloadName(t.PayloadAddress), Spacecraft: r.getSpacecraftName(t.GetScope().Spacecraft),
-		State: progress.State, Message: progress.Message, Attempt: t.Attempt, IsDelta: !t.Request.Base.IsZero(),
+		State: progress.State, Message: progress.Message, Attempt: t.Attempt, IsDelta: !t.Request.Base.IsZero(), IsUploadIncomplete: progress.IsUploadIncomplete,
 		UplinkBytes: t.EarlierUplinkBytes + t.Request.CountStreamBytes(),
 		SavedBytes:  t.EarlierUplinkBytes + int64(progress.SavedBytes), DeliveredBytes: t.EarlierUplinkBytes + int64(progress.DeliveredBytes),
 	}
@@ -53,7 +53,7 @@ func (r *request) describeTransfer(t *fileservice.Transfer) (api.JobTarget, erro
 	if t.After != 0 {
 		stream.After = t.GetStreamID(t.After).String()
 	}
-	if progress.State == api.JobSaving && t.Stream != 0 && t.Engineer == r.account.ID {
+	if progress.State == api.JobSaving && t.Stream != 0 && !t.IsCancelled && t.Engineer == r.account.ID {
 		stream.IdempotencyKey = r.buildUploadKey(t, t.Attempt)
 	}
 	target.Reply, target.Upload = string(progress.Reply), &api.JobUpload{Stream: stream, Request: protocol.EncodeMessage(t.Request), ResumeOffset: progress.ResumeOffset}

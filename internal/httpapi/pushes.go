@@ -87,8 +87,13 @@ func (r *request) startAttempt() (any, error) {
 		return nil, cmp.Or(lookupErr, err)
 	}
 	next.Attempt = body.Attempt
-	stored, err := r.Files.StartAttempt(r.ctx, next, body.Upload.Stream.IsUnattended, func(attempt int) string { return clientKeyPrefix + r.buildUploadKey(next, attempt) })
-	if err != nil {
+	stored, err := r.Files.StartAttempt(r.ctx, next, fileservice.AttemptOptions{
+		IsUnattended: body.Upload.Stream.IsUnattended, IsAdministrator: r.isAdministrator(),
+		BuildKey: func(attempt int) string { return clientKeyPrefix + r.buildUploadKey(next, attempt) },
+	})
+	if errors.Is(err, fileservice.ErrOtherSender) {
+		return nil, newError(api.CodeForbidden, "job %s belongs to engineer %q; %v", next.JobID, r.getEngineerName(stored.Engineer), err)
+	} else if err != nil {
 		return nil, err
 	}
 	return r.describeTransfer(stored)

@@ -27,6 +27,12 @@ func (r Request) Validate() error {
 	}
 }
 
+// HasSameEffect reports whether two requests differ only in the encoding and offset of their body.
+func (r Request) HasSameEffect(other Request) bool {
+	r.Base, r.BodyBytes, r.Offset = other.Base, other.BodyBytes, other.Offset
+	return r == other
+}
+
 // CountStreamBytes returns the length of the request with the body that follows it.
 func (r Request) CountStreamBytes() int64 {
 	return int64(len(EncodeMessage(r))) + r.BodyBytes - r.Offset
@@ -48,9 +54,12 @@ func (r Request) DescribeJob(targets []api.JobTarget) api.Job {
 	return job
 }
 
+// ReasonDependencyFailed is the reason of a stream whose dependency was not delivered.
+const ReasonDependencyFailed = "dependency_not_delivered"
+
 // IsTransient reports whether another stream can succeed after one that ended with reason.
 func IsTransient(reason string) bool {
-	return reason != "dependency_not_delivered" && reason != "forbidden"
+	return reason != ReasonDependencyFailed && reason != "forbidden"
 }
 
 // DescribeFailure explains the reason of a stream to the agent.

@@ -59,6 +59,7 @@ type Config struct {
 type agent struct {
 	Config
 	removalMutex sync.Mutex
+	reserveMutex sync.Mutex
 	root         *os.Root
 	codecSlots   chan struct{}
 	// installMutex makes the version check, the rename and the command of a push one step.
@@ -88,6 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	config.BaseLimitBytes, config.Logger = cmp.Or(config.BaseLimitBytes, defaultBaseLimitBytes), cmp.Or(config.Logger, slog.Default())
 	config.OutboxSettleTime = cmp.Or(config.OutboxSettleTime, defaultSettleTime)
 	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, codecSlots: make(chan struct{}, maxCodecCount)}
+	a.fillReserve()
 	if err := a.acceptConnections(ctx); ctx.Err() == nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 )
 
 // unpackDirectory installs each file of a verified batch, unless a later job has changed its path.
+// It fails with errSuperseded, after it has installed the rest, if such a path lacks the batch's content.
 func (a *agent) unpackDirectory(request protocol.Request, batchName string) error {
 	batch, err := protocol.OpenForReading(a.root, batchName)
 	if err != nil {
@@ -31,6 +32,7 @@ func (a *agent) unpackDirectory(request protocol.Request, batchName string) erro
 	}
 	directories, versions := a.newDirectoryVersions(), map[string]int64{}
 	var mutex sync.Mutex
+	var supersededErr error
 	if err := visitFiles(func(file protocol.File, _ io.Reader) error {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -40,20 +42,45 @@ func (a *agent) unpackDirectory(request protocol.Request, batchName string) erro
 		}
 		if receipt.Status != protocol.StatusSuperseded {
 			versions[file.Path] = request.Version
+		} else if !a.hasFile(file) {
+			supersededErr = errSuperseded
 		}
 		return nil
 	}); err != nil {
 		return err
 	}
-	if err := cmp.Or(directories.saveVersions(request.Path, versions), a.root.MkdirAll(request.Path, 0o755)); err != nil {
+	record, err := directories.loadRecord(request.Path)
+	if err := cmp.Or(err, a.root.MkdirAll(request.Path, 0o755)); err != nil || len(versions) == 0 {
+		return cmp.Or(supersededErr, err)
+	}
+	// previousVersions has the files that are not installed yet.
+	previousVersions := map[string]int64{}
+	for name := range versions {
+		previousVersions[name] = record[name]
+	}
+	if err := directories.saveVersions(request.Path, versions); err != nil {
 		return err
 	}
-	return visitFiles(func(file protocol.File, content io.Reader) error {
-		if versions[file.Path] == 0 || a.hasFile(file) {
+	if err := visitFiles(func(file protocol.File, content io.Reader) error {
+		if versions[file.Path] == 0 {
 			return nil
 		}
-		return protocol.WriteAtomically(a.root, partialDirectory, file.Path, file.Mode, protocol.CopyFrom(content))
-	})
+		if !a.hasFile(file) {
+			if err := protocol.WriteAtomically(a.root, partialDirectory, file.Path, file.Mode, protocol.CopyFrom(content)); err != nil {
+				return err
+			}
+		}
+		if file.Bytes > protocol.MaxSmallFileBytes {
+			a.keepBase(file.Path, file.Digest)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		delete(previousVersions, file.Path)
+		return nil
+	}); err != nil {
+		return errors.Join(err, directories.saveVersions(request.Path, previousVersions))
+	}
+	return supersededErr
 }
 
 // hasFile reports whether the path has the file's content, and is executable if the file is.
@@ -74,7 +101,8 @@ func (a *agent) deletePath(request protocol.Request) (protocol.Receipt, error) {
 		return receipt, nil
 	}
 	// An earlier push that is still on its way must not create the path again.
-	if err := a.saveVersion(request, protocol.Receipt{}); err != nil {
+	restoreVersion, err := a.raiseVersion(request)
+	if err != nil {
 		return protocol.Receipt{}, err
 	}
 	receipt := protocol.Receipt{Status: protocol.StatusOK}
@@ -86,30 +114,36 @@ func (a *agent) deletePath(request protocol.Request) (protocol.Receipt, error) {
 	case info.IsDir() && !request.IsRecursive:
 		err = fmt.Errorf("%s is a directory, which needs a recursive deletion", request.Path)
 	default:
-		if err = a.removeTree(request.Path, info.IsDir(), request.Version, a.newDirectoryVersions()); err == nil {
+		directories := a.newDirectoryVersions()
+		isKept := func(name string) (bool, error) { return a.isPushedLater(name, request.Version, directories) }
+		if err = a.removeTree(request.Path, info.IsDir(), isKept); err == nil {
 			err = protocol.SyncDirectory(a.root, path.Dir(request.Path))
 		}
 	}
 	if err != nil {
+		restoreVersion()
 		return receipt, err
 	}
 	return receipt, a.saveVersion(request, receipt)
 }
 
+// isPushedLater reports whether a job with a higher version has installed name, by itself or in a directory.
+func (a *agent) isPushedLater(name string, version int64, directories directoryVersions) (bool, error) {
+	isInLaterDirectory, err := directories.isPushedLater(name, version)
+	return isInLaterDirectory || a.isReplacedLater(name, version), err
+}
+
 // removeTree follows no symbolic link.
-func (a *agent) removeTree(name string, isDirectory bool, version int64, directories directoryVersions) error {
-	if isPushedLater, err := directories.isPushedLater(name, version); isPushedLater || err != nil {
+func (a *agent) removeTree(name string, isDirectory bool, isKept func(name string) (bool, error)) error {
+	if mustKeep, err := isKept(name); mustKeep || err != nil {
 		return err
-	}
-	if a.compareVersion(protocol.Request{File: protocol.File{Path: name}, Operation: protocol.OperationPush, Version: version}).Status == protocol.StatusSuperseded {
-		return nil
 	}
 	if !isDirectory {
 		return a.root.Remove(name)
 	}
 	entries, err := fs.ReadDir(a.root.FS(), name)
 	for _, entry := range entries {
-		err = cmp.Or(err, a.removeTree(path.Join(name, entry.Name()), entry.IsDir(), version, directories))
+		err = cmp.Or(err, a.removeTree(path.Join(name, entry.Name()), entry.IsDir(), isKept))
 	}
 	if err != nil {
 		return err

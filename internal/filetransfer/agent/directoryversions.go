@@ -1,11 +1,9 @@
 package agent
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"maps"
-	"os"
 	"path"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
@@ -15,12 +13,12 @@ import (
 // directoryVersions has one record for each path to which a directory was pushed, with the version of every file of those pushes.
 // A record for each file would take an fsync each. It caches the records, so it lasts only while installMutex is held.
 type directoryVersions struct {
-	root    *os.Root
+	agent   *agent
 	records map[string]map[string]int64
 }
 
 func (a *agent) newDirectoryVersions() directoryVersions {
-	return directoryVersions{a.root, map[string]map[string]int64{}}
+	return directoryVersions{a, map[string]map[string]int64{}}
 }
 
 func getDirectoryRecordName(directory string) string {
@@ -32,7 +30,7 @@ func (v directoryVersions) loadRecord(directory string) (map[string]int64, error
 		return record, nil
 	}
 	name, record := getDirectoryRecordName(directory), map[string]int64{}
-	encoded, _ := v.root.ReadFile(name)
+	encoded, _ := v.agent.root.ReadFile(name)
 	var stored map[string]int64
 	if err := wire.DecodeFile(encoded, &stored); errors.Is(err, wire.ErrUnknownFormat) {
 		return nil, &fs.PathError{Op: "read", Path: name, Err: err}
@@ -59,5 +57,5 @@ func (v directoryVersions) saveVersions(directory string, versions map[string]in
 		return err
 	}
 	maps.Copy(record, versions)
-	return protocol.WriteAtomically(v.root, partialDirectory, getDirectoryRecordName(directory), 0, protocol.CopyFrom(bytes.NewReader(wire.EncodeFile(record))))
+	return v.agent.writeRecord(getDirectoryRecordName(directory), wire.EncodeFile(record))
 }

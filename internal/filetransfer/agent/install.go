@@ -1,14 +1,15 @@
 package agent
 
 import (
-	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
 	"strconv"
+	"strings"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer/image"
@@ -40,10 +41,24 @@ func (a *agent) findReceipt(request protocol.Request, directories directoryVersi
 	if err != nil {
 		return protocol.BuildFailure(err)
 	}
-	if isPushedLater || a.isDeletedLater(request) {
+	if isPushedLater || a.isDeletedLater(request) || a.isAncestorReplacedLater(request) {
 		receipt.Status = protocol.StatusSuperseded
 	}
 	return receipt
+}
+
+// isReplacedLater reports whether a file or an image with a higher version was pushed to name.
+func (a *agent) isReplacedLater(name string, version int64) bool {
+	return a.compareVersion(protocol.Request{File: protocol.File{Path: name}, Operation: protocol.OperationPush, Version: version}).Status == protocol.StatusSuperseded
+}
+
+func (a *agent) isAncestorReplacedLater(request protocol.Request) bool {
+	for name := path.Dir(request.Path); name != protocol.RootPath; name = path.Dir(name) {
+		if a.isReplacedLater(name, request.Version) {
+			return true
+		}
+	}
+	return false
 }
 
 // compareVersion returns the receipt that follows from the request's own record, or the zero receipt.
@@ -63,8 +78,25 @@ func (a *agent) compareVersion(request protocol.Request) protocol.Receipt {
 }
 
 func (a *agent) saveVersion(request protocol.Request, receipt protocol.Receipt) error {
-	encoded := wire.EncodeFile(installedVersion{request.Version, request.Digest, receipt})
-	return protocol.WriteAtomically(a.root, partialDirectory, getVersionName(request), 0, protocol.CopyFrom(bytes.NewReader(encoded)))
+	return a.writeRecord(getVersionName(request), wire.EncodeFile(installedVersion{request.Version, request.Digest, receipt}))
+}
+
+// raiseVersion precedes a change of the request's path, so that a crash after that change cannot admit an earlier job.
+// If the change fails, the caller must call restore, because a job without an effect supersedes nothing.
+func (a *agent) raiseVersion(request protocol.Request) (restore func(), err error) {
+	name := getVersionName(request)
+	previous, err := a.root.ReadFile(name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if previous == nil {
+		previous = wire.EncodeFile(installedVersion{})
+	}
+	return func() {
+		if err := a.writeRecord(name, previous); err != nil {
+			a.Logger.Warn("cannot restore the version of a path after a failed job", "path", request.Path, "error", err)
+		}
+	}, a.saveVersion(request, protocol.Receipt{})
 }
 
 func (a *agent) installFile(ctx context.Context, request protocol.Request, writeContent func(io.Writer) error) (receipt protocol.Receipt, err error) {
@@ -80,7 +112,9 @@ func (a *agent) installFile(ctx context.Context, request protocol.Request, write
 	if receipt = a.findReceipt(request, a.newDirectoryVersions()); receipt.Status != 0 {
 		return receipt, nil
 	}
-	if err := a.replacePath(request, verifiedName); err != nil {
+	if err := a.replacePath(request, verifiedName); errors.Is(err, errSuperseded) {
+		return protocol.Receipt{Status: protocol.StatusSuperseded}, nil
+	} else if err != nil {
 		return receipt, err
 	}
 	if receipt.Status = protocol.StatusOK; request.Command.Port != 0 {
@@ -96,22 +130,68 @@ func (a *agent) installFile(ctx context.Context, request protocol.Request, write
 	return receipt, a.saveVersion(request, receipt)
 }
 
+// errSuperseded reports that some of a push is not on board, because a later job has changed its path.
+var errSuperseded = errors.New("a later job has changed a file of the push")
+
 func (a *agent) replacePath(request protocol.Request, verifiedName string) error {
-	// The version is raised first, so that a crash after the rename cannot admit an older push.
-	if err := a.saveVersion(request, protocol.Receipt{}); err != nil {
+	restoreVersion, err := a.raiseVersion(request)
+	if err != nil {
 		return err
 	}
-	baseName := path.Join(baseDirectory, request.Digest.String())
+	a.keepBase(verifiedName, request.Digest)
+	defer protocol.PruneDirectory(a.root, baseDirectory, a.BaseLimitBytes, 0)
+	isReplaced := false
+	switch request.Operation {
+	case protocol.OperationPushDirectory:
+		err = a.unpackDirectory(request, verifiedName)
+	case protocol.OperationPushImage:
+		isReplaced, err = a.unpackImage(request, verifiedName)
+	default:
+		err = protocol.RenameDurably(a.root, verifiedName, request.Path)
+		_, statErr := a.root.Lstat(verifiedName)
+		isReplaced = statErr != nil
+	}
+	if err != nil && !isReplaced {
+		restoreVersion()
+	}
+	return err
+}
+
+func (a *agent) keepBase(name string, digest protocol.Digest) {
+	baseName := path.Join(baseDirectory, digest.String())
 	_ = a.root.Remove(baseName)
-	if err := a.root.Link(verifiedName, baseName); err != nil {
-		a.Logger.Warn("cannot keep a delta base", "path", request.Path, "error", err)
+	if err := a.root.Link(name, baseName); err != nil {
+		a.Logger.Warn("cannot keep a delta base", "digest", digest, "error", err)
 	}
-	protocol.PruneDirectory(a.root, baseDirectory, a.BaseLimitBytes, 0)
-	if request.Operation == protocol.OperationPushDirectory {
-		return a.unpackDirectory(request, verifiedName)
+}
+
+// unpackImage replaces all that jobs up to request.Version have left at request.Path by the image's OCI layout. It keeps the unsent files of the outbox.
+func (a *agent) unpackImage(request protocol.Request, archiveName string) (isReplaced bool, err error) {
+	entryNames, err := image.ListEntries(a.root, archiveName)
+	if err != nil {
+		return false, err
 	}
-	if request.Operation == protocol.OperationPushImage {
-		return image.Unpack(a.root, partialDirectory, verifiedName, request.Path)
+	directories, isLayoutFile := a.newDirectoryVersions(), map[string]bool{}
+	for _, entryName := range entryNames {
+		entry := protocol.Request{File: protocol.File{Path: path.Join(request.Path, entryName)}, Operation: protocol.OperationPush, Version: request.Version}
+		if isLayoutFile[entry.Path] = true; a.findReceipt(entry, directories).Status == protocol.StatusSuperseded {
+			return false, errSuperseded
+		}
+		for name := path.Dir(entry.Path); name != protocol.RootPath; name = path.Dir(name) {
+			_, err := a.root.Readlink(name)
+			isLayoutFile[name] = err == nil // The layout is reached through this symbolic link.
+		}
 	}
-	return protocol.RenameDurably(a.root, verifiedName, request.Path)
+	if info, err := a.root.Lstat(request.Path); err == nil && info.Mode().IsRegular() {
+		if err := a.root.Remove(request.Path); err != nil {
+			return false, err
+		}
+	}
+	if err := image.Unpack(a.root, partialDirectory, archiveName, request.Path); err != nil {
+		return false, err
+	}
+	return true, a.removeTree(request.Path, true, func(name string) (bool, error) {
+		isPushedLater, err := a.isPushedLater(name, request.Version, directories)
+		return isPushedLater || isLayoutFile[name] || name == outboxDirectory || strings.HasPrefix(name, outboxDirectory+"/"), err
+	})
 }

@@ -49,6 +49,7 @@ func (a *agent) watchOutbox(ctx context.Context) {
 	defer func() { _ = o.confirmations.Wait() }()
 	o.confirmations.SetLimit(2 * maxConnectionCount)
 	for sleep.For(ctx, min(maxScanInterval, a.OutboxSettleTime)) == nil {
+		a.fillReserve()
 		o.sendFiles(ctx, o.scanFiles(time.Now()))
 	}
 }

@@ -95,8 +95,8 @@ func storeBody(body *os.File, input io.Reader, request protocol.Request) (int64,
 	chunk, offset, syncedAt := make([]byte, 256<<10), request.Offset, time.Now()
 	for {
 		byteCount, readErr := input.Read(chunk)
-		_, err := body.WriteAt(chunk[:byteCount], offset)
-		if offset += int64(byteCount); time.Since(syncedAt) >= syncInterval {
+		writtenBytes, err := body.WriteAt(chunk[:byteCount], offset)
+		if offset += int64(writtenBytes); time.Since(syncedAt) >= syncInterval {
 			err, syncedAt = cmp.Or(err, body.Sync()), time.Now()
 		}
 		if err != nil || readErr != nil {

@@ -46,7 +46,8 @@ func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo) error {
 	a.removalMutex.Lock()
 	defer a.removalMutex.Unlock()
 	movedName := path.Join(directory, path.Base(name))
-	if err := cmp.Or(a.root.MkdirAll(directory, 0o700), a.root.Rename(name, movedName)); errors.Is(err, fs.ErrNotExist) {
+	moveFile := func() error { return cmp.Or(a.root.MkdirAll(directory, 0o700), a.root.Rename(name, movedName)) }
+	if err := a.runWithReserve(moveFile); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err

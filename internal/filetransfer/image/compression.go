@@ -17,6 +17,7 @@ const (
 	// maxWindowBytes is the largest window that the zstd program writes (--long=31).
 	maxWindowBytes = 2 << 30
 	maxMagicBytes  = 6
+	zstdMagic      = "\x28\xb5\x2f\xfd"
 )
 
 // decodersByMagic maps the first bytes of each compression format to its decoder.
@@ -24,7 +25,7 @@ var decodersByMagic = map[string]func(io.Reader) (io.Reader, error){
 	"\x1f\x8b":     func(input io.Reader) (io.Reader, error) { return gzip.NewReader(input) },
 	"BZh":          func(input io.Reader) (io.Reader, error) { return bzip2.NewReader(input), nil },
 	"\xfd7zXZ\x00": func(input io.Reader) (io.Reader, error) { return xz.NewReader(input) },
-	"\x28\xb5\x2f\xfd": func(input io.Reader) (io.Reader, error) {
+	zstdMagic: func(input io.Reader) (io.Reader, error) {
 		// With a concurrency of 1 the decoder has no goroutine, and needs no Close.
 		return zstd.NewReader(input, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowBytes))
 	},
@@ -33,6 +34,9 @@ var decodersByMagic = map[string]func(io.Reader) (io.Reader, error){
 // findDecoder returns nil for uncompressed input.
 func findDecoder(input *bufio.Reader) func(io.Reader) (io.Reader, error) {
 	start, _ := input.Peek(maxMagicBytes)
+	if len(start) >= 4 && start[0]&0xf0 == 0x50 && string(start[1:4]) == "\x2a\x4d\x18" { // A skippable frame, with which pzstd starts.
+		return decodersByMagic[zstdMagic]
+	}
 	for magic, newDecoder := range decodersByMagic {
 		if bytes.HasPrefix(start, []byte(magic)) {
 			return newDecoder

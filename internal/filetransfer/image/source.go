@@ -69,7 +69,7 @@ func IsImage(sourcePath string) (isImage bool) {
 
 func isDockerManifest(content io.Reader) bool {
 	var images []imageEntries
-	return json.NewDecoder(io.LimitReader(content, maxJSONBytes)).Decode(&images) == nil && len(images) > 0 && images[0].Config != ""
+	return json.NewDecoder(io.LimitReader(content, maxJSONBytes)).Decode(&images) == nil && len(images) > 0 && images[0].Config != "" && images[0].Layers != nil
 }
 
 func openSource(sourcePath string) (*source, error) {

@@ -12,16 +12,14 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
-// Unpack replaces the OCI layout in layoutDirectory by an archive that Pack wrote.
-// index.json is the last entry, so the layout has one complete image at any time.
-func Unpack(root *os.Root, temporaryDirectory, archiveName, layoutDirectory string) error {
+// visitEntries visits the entries of an archive that Pack wrote, up to index.json, which is the last.
+func visitEntries(root *os.Root, archiveName string, visit func(name string, content io.Reader) error) error {
 	file, err := protocol.OpenForReading(root, archiveName)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	isUnpacked := map[string]bool{}
-	for archive := tar.NewReader(file); !isUnpacked[indexName]; {
+	for archive := tar.NewReader(file); ; {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
 			return fmt.Errorf("the image has no %s", indexName)
@@ -31,10 +29,30 @@ func Unpack(root *os.Root, temporaryDirectory, archiveName, layoutDirectory stri
 		if header.Name != indexName && header.Name != markerName && !blobNamePattern.MatchString(header.Name) {
 			return fmt.Errorf("entry %q is not part of an OCI layout", header.Name)
 		}
-		if err := protocol.WriteAtomically(root, temporaryDirectory, path.Join(layoutDirectory, header.Name), 0o644, protocol.CopyFrom(archive)); err != nil {
+		if err := visit(header.Name, archive); err != nil || header.Name == indexName {
 			return err
 		}
-		isUnpacked[header.Name] = true
+	}
+}
+
+// ListEntries returns the names of the files that Unpack writes.
+func ListEntries(root *os.Root, archiveName string) (names []string, err error) {
+	err = visitEntries(root, archiveName, func(name string, _ io.Reader) error {
+		names = append(names, name)
+		return nil
+	})
+	return names, err
+}
+
+// Unpack replaces the OCI layout in layoutDirectory by an archive that Pack wrote.
+// index.json is the last entry, so the layout has one complete image at any time.
+func Unpack(root *os.Root, temporaryDirectory, archiveName, layoutDirectory string) error {
+	isUnpacked := map[string]bool{}
+	if err := visitEntries(root, archiveName, func(name string, content io.Reader) error {
+		isUnpacked[name] = true
+		return protocol.WriteAtomically(root, temporaryDirectory, path.Join(layoutDirectory, name), 0o644, protocol.CopyFrom(content))
+	}); err != nil {
+		return err
 	}
 	entries, err := fs.ReadDir(root.FS(), path.Join(layoutDirectory, blobDirectory))
 	for _, entry := range entries {

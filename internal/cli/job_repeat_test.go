@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/client"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
+)
+
+// createUnsentJob returns a push that is recorded on the gateways, and has no stream yet.
+func createUnsentJob(t *testing.T, f *transferFixture) (*filetransfer.Client, api.Job) {
+	writeRandomFile("firmware", 1000, 1)
+	transfers := requireResult(filetransfer.NewClient(f.NewClient(apitest.Engineer), t.TempDir()))
+	t.Cleanup(func() { _ = transfers.Close() })
+	options := filetransfer.PushOptions{SourcePaths: []string{"firmware"}, RemotePath: "firmware", Operation: protocol.OperationPush, Targets: []string{"demo-payload"}}
+	return transfers, requireResult(transfers.CreateJob(t.Context(), requireResult(transfers.PrepareJob(t.Context(), options))))
+}
+
+func waitForJobTarget(t *testing.T, f *transferFixture, isExpected func(api.JobTarget) bool) api.Job {
+	t.Helper()
+	engineer := f.NewClient(apitest.Engineer)
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		jobs := requireResult(engineer.ListJobs(t.Context(), client.JobFilter{Limit: 1})).Jobs
+		if len(jobs) > 0 && isExpected(jobs[0].Targets[0]) {
+			return jobs[0]
+		} else if time.Now().After(deadline) {
+			t.Fatalf("timeout waiting for the latest of the jobs %+v", jobs)
+		}
+	}
+}
+
+func TestRunningPushDoesNotReviveACancelledTarget(t *testing.T) {
+	f := startTransferFixture(t)
+	transfers, job := createUnsentJob(t, f)
+	for range 2 { // The second sender is a retry that is cancelled too.
+		runForJob(t, "job cancel "+job.ID, "cancelled")
+		requireSuccess(transfers.QueueJob(t.Context(), &job, false, func(api.JobTarget) {}))
+		if state := job.Targets[0].State; state != api.JobCancelled {
+			t.Fatalf("the target is %s, expected it to stay cancelled", state)
+		}
+	}
+	requireSuccess(transfers.QueueJob(t.Context(), &job, false, func(api.JobTarget) {}))
+	runForJob(t, "job show "+job.ID, "queued")
+}
+
+func TestColleagueCannotReplaceAnUpload(t *testing.T) {
+	f := startTransferFixture(t)
+	_, job := createUnsentJob(t, f)
+	attempt := api.StartAttemptRequest{Upload: *job.Targets[0].Upload}
+	requireResult(f.NewClient(apitest.Engineer).StartAttempt(t.Context(), job.ID, attempt))
+	if _, err := f.NewClient(apitest.Colleague).StartAttempt(t.Context(), job.ID, attempt); !client.HasCode(err, api.CodeForbidden) {
+		t.Errorf("the colleague's attempt gave %v, expected %s", err, api.CodeForbidden)
+	}
+}
+
+func TestRepeatedPushContinuesItsJobUnlessItsFilesChanged(t *testing.T) {
+	startTransferFixture(t)
+	for index, name := range []string{"good/main", "bad/main", "other/notes", "settings"} {
+		writeRandomFile(name, 10, byte(index))
+	}
+	for _, sequence := range []struct {
+		push, between string
+		isSameJob     bool
+	}{
+		{"push good/main sat-001:a/", "push bad sat-001:a", false},
+		{"push good sat-001:b", "push bad/main sat-001:b/", false},
+		{"push good/main sat-001:c/", "file delete -r sat-001:c", false},
+		{"push good/main sat-001:d/", "push other sat-001:d", true},
+		{"push good settings sat-001:", "file list sat-001", true},
+	} {
+		first := runForJob(t, sequence.push, "queued")
+		runCommandCases(t, commandCase{line: sequence.between})
+		if repeat := runForJob(t, sequence.push, "queued"); (repeat.ID == first.ID) != sequence.isSameJob {
+			t.Errorf("%+v gave the jobs %s and %s", sequence, first.ID, repeat.ID)
+		}
+	}
+}
+
+func TestInterruptedPushWithACommandContinuesItsFinishedJob(t *testing.T) {
+	f := startTransferFixture(t)
+	writeRandomFile("table", 10, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	exitCode := make(chan int)
+	go func() {
+		exitCode <- Run(ctx, []string{"push", "table", "sat-001:", "--then", "9001=run", "--wait"}, nil, io.Discard, io.Discard)
+	}()
+	job := waitForJobTarget(t, f, func(target api.JobTarget) bool { return target.State == api.JobQueued })
+	cancel()
+	<-exitCode
+	f.SetContact(true)
+	waitForJobTarget(t, f, func(target api.JobTarget) bool { return target.State.IsInstalled() })
+	repeat := commandCase{line: "push table sat-001: --then 9001=run --wait", code: exitFailure, stdout: "command_failed"}
+	if first, second := runCommandCases(t, repeat), runCommandCases(t, repeat); !strings.Contains(first, job.ID) || strings.Contains(second, job.ID) {
+		t.Errorf("two repeats printed %q and %q, expected only the first to continue %s", first, second, job.ID)
+	}
+}
+
+func TestPushAfterAnUnconfirmedCancellationIsInstalled(t *testing.T) {
+	f := startTransferFixture(t)
+	content := writeRandomFile("firmware", 6<<20, 1)
+	job := runForJob(t, "push firmware sat-001:", "queued")
+	f.agentPause.Lock()
+	f.SetContact(true)
+	waitForJobTarget(t, f, func(target api.JobTarget) bool { return target.DeliveredBytes > 0 })
+	f.SetContact(false)
+	f.agentPause.Unlock()
+	runForJob(t, "job cancel "+job.ID, "unconfirmed")
+	if repeat := runForJob(t, "push firmware sat-001:", "queued"); repeat.ID != job.ID {
+		t.Errorf("the repeat is job %s, expected %s, whose command runs once", repeat.ID, job.ID)
+	}
+	f.SetContact(true)
+	runForJob(t, "job show --wait "+job.ID, "installed")
+	expectFileContent(t, "payload/firmware", content)
+}
+
+func TestRetrySavesTheBodyOfACutUpload(t *testing.T) {
+	f := startTransferFixture(t)
+	transfers, job := createUnsentJob(t, f)
+	engineer := f.NewClient(apitest.Engineer)
+	upload := requireResult(engineer.StartAttempt(t.Context(), job.ID, api.StartAttemptRequest{Upload: *job.Targets[0].Upload})).Upload
+	body, bodyWriter := io.Pipe()
+	defer bodyWriter.Close()
+	go func() {
+		_, _ = engineer.Send(t.Context(), upload.Stream, io.MultiReader(bytes.NewReader(upload.Request), body))
+	}()
+	f.pausesAfterReset.Store(true)
+	f.bytesUntilReset.Store(1)
+	f.SetContact(true)
+	job = waitForJobTarget(t, f, func(target api.JobTarget) bool { return target.Attempt > 0 })
+	err := transfers.QueueJob(t.Context(), &job, false, func(api.JobTarget) {})
+	f.agentPause.Unlock()
+	job = waitForJobTarget(t, f, func(target api.JobTarget) bool { return target.State.IsFinal() })
+	if state := job.Targets[0].State; err != nil || state != api.JobInstalled {
+		t.Errorf("the retry gave %v, and the job ended %s; expected it to be installed", err, state)
+	}
+}
+
+func TestDependentPushFollowsAResumedJob(t *testing.T) {
+	f := startTransferFixture(t)
+	writeRandomFile("firmware", 7<<20, 1)
+	writeRandomFile("settings", 10, 2)
+	first := runForJob(t, "push firmware sat-001:", "queued")
+	runForJob(t, "push settings sat-001: --after "+first.StreamID, "queued")
+	f.bytesUntilReset.Store(1000)
+	f.SetContact(true)
+	if target := waitForJobTarget(t, f, func(target api.JobTarget) bool { return target.State.IsFinal() }).Targets[0]; target.State != api.JobInstalled {
+		t.Fatalf("the dependent push is %s (%s), expected it to be installed", target.State, target.Message)
+	}
+	runForJob(t, "job show --wait "+first.ID, "installed")
+}

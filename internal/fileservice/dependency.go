@@ -1,0 +1,63 @@
+package fileservice
+
+import (
+	"context"
+	"errors"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/sleep"
+)
+
+// This file makes a dependency on the stream of a job follow that job to its later streams.
+
+// findDependencyTransfer returns the transfer of the stream t.After, or nil if that stream is delivered or belongs to no job.
+func (s *Service) findDependencyTransfer(ctx context.Context, t *Transfer) (*Transfer, error) {
+	if t.After == 0 {
+		return nil, nil
+	}
+	info, err := s.Shards.GetStream(ctx, t.GetStreamID(t.After))
+	if err != nil && !errors.Is(err, shard.ErrNotFound) {
+		return nil, err
+	}
+	if info.State == custody.StateDelivered || info.Spec.PayloadAddress.Port() != protocol.Port || info.Label == t.JobID {
+		return nil, nil
+	}
+	key := (&Transfer{JobID: info.Label, PayloadAddress: info.Spec.PayloadAddress.Addr()}).getKey()
+	record, err := s.getRecord(ctx, kindTransfer, t.scope, key)
+	if err != nil || record.Version == 0 {
+		return nil, err
+	}
+	return decodeTransfer(record)
+}
+
+func (t *Transfer) hasReachedAgent() bool { return t.State.IsFinal() && !t.State.IsRetryable() }
+
+// resolveDependency returns the stream for which a new stream of t must wait, or 0.
+func (s *Service) resolveDependency(ctx context.Context, t *Transfer) (uint64, error) {
+	switch dependency, err := s.findDependencyTransfer(ctx, t); {
+	case err != nil || dependency == nil:
+		return t.After, err
+	case dependency.hasReachedAgent():
+		return 0, nil
+	case dependency.Stream != 0 && dependency.Request.Offset < dependency.Request.BodyBytes: // A stream without a body only asks for the agent's offset.
+		return dependency.Stream, nil
+	default:
+		return t.After, nil
+	}
+}
+
+// waitForDependency returns once the job of the stream t.After has an outcome, or t.Deadline has passed.
+func (s *Service) waitForDependency(ctx context.Context, t *Transfer) (hasFailed bool, err error) {
+	for s.Clock.Now() < t.Deadline {
+		dependency, err := s.findDependencyTransfer(ctx, t)
+		if err != nil || dependency == nil || dependency.State != "" {
+			return dependency == nil || !dependency.hasReachedAgent(), err
+		}
+		if err := sleep.For(ctx, workPollInterval); err != nil {
+			return false, err
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,64 @@
+package agent
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"os"
+	"syscall"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+)
+
+const (
+	// reserveName holds the disk space that a removal needs, so that a full disk can be freed.
+	reserveName      = protocol.StateDirectory + "/reserve"
+	reserveBytes     = 1 << 20
+	reserveStepBytes = 64 << 10
+)
+
+// fillReserve takes as much of reserveBytes as the disk has. The bytes are random, because a file system may compress.
+func (a *agent) fillReserve() {
+	a.reserveMutex.Lock()
+	defer a.reserveMutex.Unlock()
+	if info, err := a.root.Stat(reserveName); err == nil && info.Size() >= reserveBytes {
+		return
+	}
+	file, err := a.root.OpenFile(reserveName, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	if fileBytes, err := file.Seek(0, io.SeekEnd); err == nil {
+		_, _ = io.CopyN(file, rand.Reader, reserveBytes-fileBytes)
+	}
+}
+
+// runWithReserve repeats an operation that finds the disk full, and releases a step of the reserve before each repeat.
+func (a *agent) runWithReserve(operation func() error) error {
+	a.reserveMutex.Lock()
+	defer a.reserveMutex.Unlock()
+	for {
+		if err := operation(); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) || !a.shrinkReserve() {
+			return err
+		}
+	}
+}
+
+func (a *agent) shrinkReserve() (hasShrunk bool) {
+	file, err := a.root.OpenFile(reserveName, os.O_WRONLY, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	fileBytes, err := file.Seek(0, io.SeekEnd)
+	return err == nil && fileBytes > 0 && file.Truncate(max(fileBytes-reserveStepBytes, 0)) == nil && file.Sync() == nil
+}
+
+// writeRecord replaces a file of the agent's state.
+func (a *agent) writeRecord(name string, encoded []byte) error {
+	return a.runWithReserve(func() error {
+		return protocol.WriteAtomically(a.root, partialDirectory, name, 0, protocol.CopyFrom(bytes.NewReader(encoded)))
+	})
+}

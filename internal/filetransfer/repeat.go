@@ -1,0 +1,118 @@
+package filetransfer
+
+import (
+	"context"
+	"io"
+	"path"
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/client"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// This file decides whether a repeated command continues an earlier one.
+
+// unreportedDirectory has a file for each job with a command whose sender has not had its result.
+const unreportedDirectory = "unreported"
+
+// jobSearchLimits are the lengths of the listings in a search of a target's jobs. The last exceeds the gateways' history.
+var jobSearchLimits = []int{16, 256, inboxPageSize}
+
+func (c *Client) markUnreported(jobID string, request protocol.Request) error {
+	if request.Command.Port == 0 {
+		return nil
+	}
+	protocol.PruneDirectory(c.state, unreportedDirectory, 0, fleet.MaxLifetime)
+	return c.saveRecord(getUnreportedName(jobID), jobID)
+}
+
+func getUnreportedName(jobID string) string {
+	return path.Join(unreportedDirectory, protocol.HashNames(jobID))
+}
+
+func (c *Client) isUnreported(jobID string) bool {
+	_, err := c.state.Stat(getUnreportedName(jobID))
+	return err == nil
+}
+
+// MarkReported records that the user has had a job's result. Until then, an equal push with a command continues the job even if it has finished.
+func (c *Client) MarkReported(jobID string) { _ = c.state.Remove(getUnreportedName(jobID)) }
+
+// pathSet maps each of its paths to true, and their other ancestors to false.
+type pathSet map[string]bool
+
+func newPathSet(paths []string) pathSet {
+	set := pathSet{}
+	for _, name := range paths {
+		for set[name] = true; name != path.Dir(name); {
+			name = path.Dir(name)
+			if _, isPresent := set[name]; !isPresent {
+				set[name] = false
+			}
+		}
+	}
+	return set
+}
+
+// overlapsPath reports whether name is at, above or below a path of the set.
+func (s pathSet) overlapsPath(name string) bool {
+	_, overlaps := s[name]
+	for !overlaps && name != path.Dir(name) {
+		name = path.Dir(name)
+		overlaps = s[name]
+	}
+	return overlaps
+}
+
+// visitBatchCopy passes visit each file of this machine's copy of a pushed directory, with its remote path.
+func (c *Client) visitBatchCopy(request protocol.Request, visit func(protocol.File, io.Reader) error) error {
+	batch, err := protocol.OpenForReading(c.state, getContentName(request.Digest))
+	if err != nil {
+		return err
+	}
+	defer batch.Close()
+	for {
+		entry, err := protocol.ReadMessage[protocol.Receipt](batch)
+		if err != nil || entry.Status == protocol.StatusEnd {
+			return err
+		}
+		entry.Path = path.Join(request.Path, entry.Path)
+		endOffset, err := batch.Seek(entry.Bytes, io.SeekCurrent)
+		if err == nil {
+			err = visit(entry.File, io.NewSectionReader(batch, endOffset-entry.Bytes, entry.Bytes))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// listChangedPaths returns the path of a job, or the files of a pushed directory if this machine has its copy.
+func (c *Client) listChangedPaths(request protocol.Request) (paths []string) {
+	if request.Operation != protocol.OperationPushDirectory || c.visitBatchCopy(request, func(file protocol.File, _ io.Reader) error {
+		paths = append(paths, file.Path)
+		return nil
+	}) != nil || paths == nil {
+		return []string{request.Path}
+	}
+	return paths
+}
+
+// findLatestChange returns target's latest push or deletion that overlaps paths and satisfies isRelevant, or the zero job.
+func (c *Client) findLatestChange(ctx context.Context, target string, paths pathSet, isRelevant func(api.JobTarget) bool) (api.Job, error) {
+	for _, limit := range jobSearchLimits {
+		list, err := c.api.ListJobs(ctx, client.JobFilter{Target: target, Limit: limit})
+		for _, job := range list.Jobs {
+			request, err := decodeRequest(&job.Targets[0])
+			if err != nil || request.Operation != protocol.OperationList && isRelevant(job.Targets[0]) && slices.ContainsFunc(c.listChangedPaths(request), paths.overlapsPath) {
+				return job, err
+			}
+		}
+		if len(list.Jobs) < limit {
+			return api.Job{}, err
+		}
+	}
+	return api.Job{}, nil
+}
