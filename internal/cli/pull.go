@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -30,12 +31,17 @@ type downloadResult struct {
 	StreamID  string `json:"stream_id"`
 	// FileCount is set for a directory, which has no SHA256.
 	FileCount *int `json:"file_count,omitempty"`
+	// RequestedAt is set if the content answers an earlier, interrupted pull.
+	RequestedAt time.Time `json:"requested_at,omitzero"`
 }
 
 func describeDownload(download filetransfer.Download) downloadResult {
 	result := downloadResult{
 		Target: download.Stream.Payload, Path: download.Path, LocalPath: download.LocalPath,
 		FileBytes: download.Bytes, SHA256: download.Digest.String(), StreamID: download.Stream.ID,
+	}
+	if download.IsEarlierReply {
+		result.RequestedAt = download.Stream.OpenedAt
 	}
 	if download.IsDirectory {
 		result.FileCount, result.SHA256 = &download.FileCount, ""
@@ -100,6 +106,11 @@ func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error 
 	if err != nil {
 		return err
 	}
+	if target, _, hasPath := strings.Cut(s.arguments[len(s.arguments)-1], ":"); hasPath && len(s.arguments) > 1 && filepath.VolumeName(target+":") == "" {
+		if _, err := s.client.ResolveTarget(s.ctx, target); err == nil {
+			return newUsageError("the last argument is a path on %s, expected a local directory", target)
+		}
+	}
 	passes, err := s.client.ListPasses(s.ctx, requests[0].target, 1)
 	if err != nil {
 		return err
@@ -115,7 +126,9 @@ func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error 
 		}
 		return s.printResult(value, func(output *table) {
 			for _, result := range results {
-				output.addRow(result)
+				if output.addRow(result); !result.RequestedAt.IsZero() {
+					s.printNotice("%s answers the interrupted pull of %s; repeat the command to ask the payload again", result.LocalPath, display.FormatTime(result.RequestedAt))
+				}
 			}
 		})
 	case errors.Is(err, filetransfer.ErrExpired):

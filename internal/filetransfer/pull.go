@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,6 +33,8 @@ type Download struct {
 	// For a directory, FileCount and Bytes count what this call has written.
 	IsDirectory bool
 	FileCount   int
+	// IsEarlierReply says that the payload sent the content before this call, in answer to an interrupted one.
+	IsEarlierReply bool
 }
 
 // ErrExpired reports that a request reached its deadline.
@@ -50,10 +54,13 @@ func (c *Client) Pull(ctx context.Context, open api.OpenStreamRequest, remotePat
 	p := &pull{Client: c, open: open, report: report, recordName: getIndexName("pull", open.Target, remotePath, absolutePath)}
 	p.open.Port, p.download.Path, p.download.LocalPath = protocol.Port, remotePath, localPath
 	partialName := ".passvpn-" + filepath.Base(p.recordName)[:16]
-	if p.partial, err = directory.OpenFile(partialName, os.O_RDWR|os.O_CREATE, 0o666); err != nil {
+	if p.partial, err = openPartialFile(directory, partialName); errors.Is(err, errLocked) {
+		return Download{}, fmt.Errorf("another pull of %s:%s is writing %s; wait for it or stop it", open.Target, remotePath, localPath)
+	} else if err != nil {
 		return Download{}, err
 	}
 	defer p.partial.Close()
+	p.loadProgress(ctx)
 	err = p.fetchWithRetries(ctx)
 	if err == nil && !p.download.IsDirectory {
 		err = cmp.Or(directory.Chtimes(partialName, time.Time{}, p.modifiedAt), protocol.RenameDurably(directory, partialName, filepath.Base(absolutePath)))
@@ -63,15 +70,71 @@ func (c *Client) Pull(ctx context.Context, open api.OpenStreamRequest, remotePat
 	return p.download, cmp.Or(err, p.collisions.checkCollisions())
 }
 
+// openPartialFile returns the locked file that name refers to.
+func openPartialFile(directory *os.Root, name string) (*os.File, error) {
+	for {
+		file, err := protocol.OpenFile(directory, name, os.O_RDWR|os.O_CREATE, 0o666)
+		if err != nil {
+			return nil, err
+		}
+		lockErr := lockFile(file)
+		locked, statErr := file.Stat()
+		named, nameErr := directory.Stat(name)
+		if errors.Is(nameErr, fs.ErrNotExist) {
+			nameErr = nil // The lock's previous holder has renamed the file.
+		}
+		if err = cmp.Or(lockErr, statErr, nameErr); err == nil && os.SameFile(locked, named) {
+			return file, nil
+		}
+		if _ = file.Close(); err != nil {
+			return nil, err
+		}
+	}
+}
+
 type pull struct {
 	*Client
 	open       api.OpenStreamRequest
 	recordName string
-	partial    *os.File
-	download   Download
-	modifiedAt time.Time
-	collisions collisionGuard
-	report     func(Download)
+	progress   pullProgress
+	// areFilesCurrent says that the payload has sent or confirmed progress.Files during this call.
+	areFilesCurrent bool
+	partial         *os.File
+	download        Download
+	modifiedAt      time.Time
+	collisions      collisionGuard
+	report          func(Download)
+}
+
+// pullProgress is the record of an unfinished pull.
+type pullProgress struct {
+	// StreamID, unless empty, is the latest request. It skips the first SkippedCount of Files, and has CursorDigest.
+	StreamID     string
+	SkippedCount int
+	CursorDigest protocol.Digest
+	// Files are the first files of a directory, which have arrived.
+	Files []protocol.File
+}
+
+// loadProgress ignores a record whose files have changed on this machine.
+func (p *pull) loadProgress(ctx context.Context) {
+	progress, err := loadRecord[pullProgress](p.Client, p.recordName)
+	if err != nil {
+		return
+	}
+	if len(progress.Files) > 0 {
+		root, err := os.OpenRoot(p.download.LocalPath)
+		if err != nil {
+			return
+		}
+		defer root.Close()
+		for _, file := range progress.Files {
+			if digest, _, _ := (Directory{root}).FindDigest(ctx, file.Path); digest != file.Digest {
+				return
+			}
+		}
+	}
+	p.progress = progress
 }
 
 func (p *pull) fetchWithRetries(ctx context.Context) error {
@@ -84,13 +147,18 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if _ = p.state.Remove(p.recordName); err != nil {
+		if err != nil {
 			_, _ = p.api.CancelStream(ctx, p.download.Stream.ID) // Otherwise the rest of the reply expires.
+		} else if !p.download.IsEarlierReply || !p.mustRevalidate(ctx) {
+			_ = p.state.Remove(p.recordName)
+			return nil
 		}
+		p.progress.StreamID = ""
+		_ = p.saveRecord(p.recordName, p.progress) // Otherwise the files are fetched again.
 		if p.download.WrittenBytes > writtenBytes {
 			stalledCount, writtenBytes = 0, p.download.WrittenBytes
 		}
-		if !errors.Is(err, errInterrupted) && !errors.Is(err, protocol.ErrCorrupt) || stalledCount == maxStalledAttempts {
+		if err != nil && (!errors.Is(err, errInterrupted) && !errors.Is(err, protocol.ErrCorrupt) || stalledCount == maxStalledAttempts) {
 			return err
 		}
 		if err := sleep.For(ctx, time.Duration(stalledCount)*time.Second); err != nil {
@@ -99,19 +167,32 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 	}
 }
 
-// sendRequest opens a stream, unless an earlier call left one that can still be read from its start.
+// mustRevalidate reports whether the payload is to confirm an earlier reply: it is in contact, or a job may have changed the path since.
+func (p *pull) mustRevalidate(ctx context.Context) bool {
+	list, err := p.api.ListPasses(ctx, p.open.Target, 1)
+	if err != nil || len(list.Passes) > 0 && !list.Passes[0].Start.After(list.Time) {
+		return true
+	}
+	job, err := p.findLatestChange(ctx, p.download.Stream.Payload, newPathSet([]string{p.download.Path}), func(target api.JobTarget) bool {
+		return !target.State.IsFinal() || target.EstimatedDelivery != nil && target.EstimatedDelivery.After(p.download.Stream.OpenedAt)
+	})
+	return err != nil || job.ID != ""
+}
+
+// sendRequest opens a stream, unless an earlier call left one that can still be read.
 func (p *pull) sendRequest(ctx context.Context) (err error) {
-	if id, err := loadRecord[string](p.Client, p.recordName); err == nil {
-		stream, err := p.api.GetStream(ctx, id)
+	if p.download.IsEarlierReply = false; p.progress.StreamID != "" {
+		stream, err := p.api.GetStream(ctx, p.progress.StreamID)
 		if isUsable := stream.EndedAt.IsZero() || stream.State == api.StateDelivered; err == nil && isUsable {
-			p.download.Stream = stream
+			p.download.Stream, p.download.IsEarlierReply = stream, stream.DeliveredBytes+stream.ReplySavedBytes > 0
 			return nil
 		}
 	}
 	request := protocol.Request{Operation: protocol.OperationPull, File: protocol.File{Path: p.download.Path}}
-	request.Cursor, _ = loadRecord[string](p.Client, p.getCursorName())
-	if _, err := os.Stat(filepath.Join(p.download.LocalPath, LocalizePath(request.Cursor))); err != nil {
-		request.Cursor = ""
+	if files := p.progress.Files; len(files) > 0 {
+		if request.Cursor = files[len(files)-1].Path; !p.areFilesCurrent {
+			request.CursorDigest = protocol.HashFiles(files)
+		}
 	}
 	if request.Digest, request.Offset, err = p.hashPartial(); err != nil {
 		return err
@@ -119,47 +200,56 @@ func (p *pull) sendRequest(ctx context.Context) (err error) {
 	if p.download.Stream, err = p.api.Send(ctx, p.open, bytes.NewReader(protocol.EncodeMessage(request))); err != nil {
 		return err
 	}
-	return p.saveRecord(p.recordName, p.download.Stream.ID)
+	_ = p.state.Remove(getSpoolName(p.download.Stream.ID)) // A rebuilt cluster can reuse the ID.
+	p.progress = pullProgress{p.download.Stream.ID, len(p.progress.Files), request.CursorDigest, p.progress.Files}
+	return p.saveRecord(p.recordName, p.progress)
 }
 
 func (p *pull) hashPartial() (protocol.Digest, int64, error) {
 	return protocol.CopyWithDigest(io.Discard, io.NewSectionReader(p.partial, 0, 1<<62))
 }
 
-func (p *pull) getCursorName() string { return p.recordName + "-cursor" }
-
-// storeDirectory records the last complete file of an interrupted batch, after which the next request continues.
-func (p *pull) storeDirectory(batch io.Reader) error {
-	p.download.IsDirectory = true
+// storeDirectory adds the complete files of a batch to the progress, after which the next request continues.
+func (p *pull) storeDirectory(header protocol.Receipt, batch io.Reader) error {
+	p.download.IsDirectory, p.areFilesCurrent, p.progress.Files = true, !p.download.IsEarlierReply, p.progress.Files[:p.progress.SkippedCount]
+	if header.Digest != p.progress.CursorDigest {
+		if p.progress.Files, p.download.FileCount, p.download.Bytes = nil, 0, 0; header.Digest.IsZero() {
+			return fmt.Errorf("%w: the agent cannot verify the files of an earlier pull", errInterrupted)
+		}
+	}
 	directory, err := OpenDirectory(p.download.LocalPath)
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
 	var mutex sync.Mutex
+	var stored []protocol.File
 	lastPath, err := protocol.ReadBatch(batch, func(entry protocol.Receipt, content io.Reader) error {
 		if err := p.collisions.createFile(directory, entry, content); err != nil {
 			return err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		stored = append(stored, entry.File)
 		p.download.FileCount, p.download.Bytes, p.download.WrittenBytes = p.download.FileCount+1, p.download.Bytes+entry.Bytes, p.download.Bytes+entry.Bytes
 		p.report(p.download)
 		return nil
 	})
-	if err == nil {
-		_ = p.state.Remove(p.getCursorName())
-	} else if lastPath != "" {
-		_ = p.saveRecord(p.getCursorName(), lastPath) // Otherwise the files are fetched again.
-	}
+	stored = slices.DeleteFunc(stored, func(file protocol.File) bool { return protocol.ComparePaths(file.Path, lastPath) > 0 })
+	slices.SortFunc(stored, func(a, b protocol.File) int { return protocol.ComparePaths(a.Path, b.Path) })
+	p.progress.Files = append(p.progress.Files, stored...)
 	return err
 }
 
 func (p *pull) storeReply(receipt protocol.Receipt, content io.Reader) error {
 	if receipt.Status == protocol.StatusBatch {
-		return p.storeDirectory(content)
+		return p.storeDirectory(receipt, content)
 	}
-	p.modifiedAt = receipt.GetModificationTime()
+	p.modifiedAt, p.download.IsDirectory, p.progress.Files = receipt.GetModificationTime(), false, nil
+	if info, err := p.partial.Stat(); err == nil {
+		// The read bits show the umask. Some file systems have no modes.
+		_ = p.partial.Chmod(info.Mode()&0o666 | info.Mode()>>2&receipt.Mode&0o111)
+	}
 	p.download.Bytes, p.download.Digest, p.download.WrittenBytes = receipt.Bytes, receipt.Digest, receipt.Offset
 	if err := p.partial.Truncate(receipt.Offset); err != nil {
 		return err
@@ -195,13 +285,17 @@ func (c *Client) readReply(ctx context.Context, id string, store func(protocol.R
 		defer reader.Close()
 		stored <- decodeReply(reader, store)
 	}()
-	var offset uint64
-	_, readErr := c.api.ReadReply(readContext, id, 0, io.MultiWriter(writer, writerFunc(func(data []byte) error {
-		if offset += uint64(len(data)); offset%freeIntervalBytes < uint64(len(data)) {
-			return c.api.AcknowledgeReply(ctx, id, offset)
-		}
-		return nil
-	})))
+	spool := c.openReplySpool(id)
+	defer func() { spool.closeFile(ctx.Err() != nil) }()
+	offset, readErr := spool.replayBytes(writer)
+	if readErr == nil {
+		_, readErr = c.api.ReadReply(readContext, id, offset, io.MultiWriter(writer, spool, writerFunc(func(data []byte) error {
+			if offset += uint64(len(data)); offset%freeIntervalBytes < uint64(len(data)) {
+				return c.api.AcknowledgeReply(ctx, id, offset)
+			}
+			return nil
+		})))
+	}
 	_ = writer.CloseWithError(readErr)
 	err := <-stored
 	if ctx.Err() == nil && offset > 0 {

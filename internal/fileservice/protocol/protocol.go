@@ -21,8 +21,10 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -65,6 +67,15 @@ type File struct {
 	Digest Digest      `cbor:",omitzero"`
 }
 
+// HashFiles returns a digest of the paths and contents of files.
+func HashFiles(files []File) Digest {
+	hash := sha256.New()
+	for _, file := range files {
+		fmt.Fprintf(hash, "%q %s\n", file.Path, file.Digest)
+	}
+	return Digest(hash.Sum(nil))
+}
+
 // Operation is the type of a Request.
 type Operation uint8
 
@@ -102,6 +113,9 @@ type Request struct {
 	Command Command `cbor:",omitzero"`
 	// Cursor, in the pull of a directory, is the last file that the client has.
 	Cursor string `cbor:",omitempty"`
+	// CursorDigest, unless zero, is HashFiles of the client's files up to Cursor. The agent answers with its own
+	// value in Receipt.Digest, and ignores Cursor if the two differ.
+	CursorDigest Digest `cbor:",omitzero"`
 	// IsRecursive lets a deletion remove a directory.
 	IsRecursive bool `cbor:",omitempty"`
 }
@@ -183,6 +197,26 @@ func ReadMessage[Message Request | Receipt](input io.Reader) (message Message, e
 		_, err = wire.Decode(encoded, &message)
 	}
 	return message, err
+}
+
+// ComparePaths is the order of the files of a pulled directory.
+func ComparePaths(a, b string) int {
+	return slices.Compare(strings.Split(a, "/"), strings.Split(b, "/"))
+}
+
+// EncodePath percent-encodes the bytes of a payload's path that are not UTF-8, which a message cannot carry.
+func EncodePath(name string) string {
+	var encoded strings.Builder
+	for name != "" {
+		character, byteCount := utf8.DecodeRuneInString(name)
+		if character == utf8.RuneError && byteCount == 1 {
+			fmt.Fprintf(&encoded, "%%%02X", name[0])
+		} else {
+			encoded.WriteRune(character)
+		}
+		name = name[byteCount:]
+	}
+	return encoded.String()
 }
 
 // IsRootPath reports whether a remote path stands for the agent's directory.

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"path"
-	"strings"
 	"sync"
 	"time"
 
@@ -141,7 +140,7 @@ func (a *agent) removeTree(name string, isDirectory bool, isKept func(name strin
 	if !isDirectory {
 		return a.root.Remove(name)
 	}
-	entries, err := fs.ReadDir(a.root.FS(), name)
+	entries, err := fs.ReadDir(rawNameFS{a.root}, name)
 	for _, entry := range entries {
 		err = cmp.Or(err, a.removeTree(path.Join(name, entry.Name()), entry.IsDir(), isKept))
 	}
@@ -174,7 +173,7 @@ func (a *agent) sendListing(output io.Writer) error {
 		return err
 	}
 	return protocol.WriteListing(output, func(addFile func(protocol.Receipt) error) (readErr error) {
-		err := fs.WalkDir(a.root.FS(), protocol.RootPath, func(name string, entry fs.DirEntry, err error) error {
+		err := fs.WalkDir(rawNameFS{a.root}, protocol.RootPath, func(name string, entry fs.DirEntry, err error) error {
 			if name == protocol.StateDirectory {
 				return fs.SkipDir
 			}
@@ -185,7 +184,7 @@ func (a *agent) sendListing(output io.Writer) error {
 			if err != nil {
 				return nil // The file has just been removed.
 			}
-			file := protocol.File{Path: strings.ToValidUTF8(name, "?"), Bytes: info.Size()}
+			file := protocol.File{Path: protocol.EncodePath(name), Bytes: info.Size()}
 			return addFile(protocol.Receipt{Status: protocol.StatusOK, File: file, ModifiedAt: info.ModTime().Truncate(time.Second).UnixNano()})
 		})
 		return cmp.Or(err, readErr)

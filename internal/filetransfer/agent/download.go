@@ -3,12 +3,14 @@ package agent
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
-	"path"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
@@ -59,22 +61,70 @@ func sendDownload(output io.Writer, file *os.File, receipt protocol.Receipt) err
 	return writeCompressedReply(output, receipt, protocol.CopyFrom(io.NewSectionReader(file, receipt.Offset, receipt.Bytes-receipt.Offset)))
 }
 
-// sendDirectory sends the regular files below request.Path that follow request.Cursor.
-func (a *agent) sendDirectory(output io.Writer, request protocol.Request) error {
-	cursor := strings.Split(path.Join(request.Path, request.Cursor), "/")
-	return a.sendBatch(output, request.Path, func(addFile func(string) error) error {
-		return fs.WalkDir(a.root.FS(), request.Path, func(name string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() || slices.Compare(strings.Split(name, "/"), cursor) <= 0 {
-				return err
+// rawNameFS differs from os.Root.FS in that it also opens directories whose names are not UTF-8.
+type rawNameFS struct{ root *os.Root }
+
+func (f rawNameFS) Open(name string) (fs.File, error) { return f.root.Open(name) }
+
+// listDirectory returns the name of each regular file, or symbolic link to one, by its path in a batch. It continues after an error.
+func (a *agent) listDirectory(directory string) (names map[string]string, readErr error) {
+	names = map[string]string{}
+	_ = fs.WalkDir(rawNameFS{a.root}, directory, func(name string, entry fs.DirEntry, err error) error {
+		if readErr = cmp.Or(readErr, ignoreAbsence(err)); err != nil || entry.IsDir() {
+			return nil
+		}
+		if !entry.Type().IsRegular() {
+			if info, err := a.root.Stat(name); err != nil || !info.Mode().IsRegular() {
+				a.Logger.Info("pull omits an entry that is not a regular file", "path", name)
+				return nil
 			}
-			return addFile(name)
-		})
+		}
+		batchPath := protocol.EncodePath(strings.TrimPrefix(name, directory+"/"))
+		if other := names[batchPath]; other != "" {
+			readErr = cmp.Or(readErr, fmt.Errorf("%q and %q both have the path %q", other, name, batchPath))
+		}
+		names[batchPath] = name
+		return nil
+	})
+	return names, readErr
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// sendDirectory sends the regular files below request.Path that follow request.Cursor. It reports an unreadable one after the rest.
+func (a *agent) sendDirectory(output io.Writer, request protocol.Request) error {
+	names, err := a.listDirectory(request.Path)
+	paths := slices.SortedFunc(maps.Keys(names), protocol.ComparePaths)
+	skippedCount := sort.Search(len(paths), func(index int) bool { return protocol.ComparePaths(paths[index], request.Cursor) > 0 })
+	var header protocol.Receipt
+	if !request.CursorDigest.IsZero() {
+		var skipped []protocol.File
+		for _, batchPath := range paths[:skippedCount] {
+			file, entry, err := a.openDownload(protocol.Request{File: protocol.File{Path: names[batchPath]}})
+			if skipped = append(skipped, protocol.File{Path: batchPath, Digest: entry.Digest}); err == nil {
+				_ = file.Close()
+			}
+		}
+		if header.Digest = protocol.HashFiles(skipped); header.Digest != request.CursorDigest {
+			skippedCount = 0
+		}
+	}
+	return a.sendBatch(output, header, request.Path, func(addFile func(string) error) error {
+		for _, batchPath := range paths[skippedCount:] {
+			err = cmp.Or(err, ignoreAbsence(addFile(names[batchPath])))
+		}
+		return err
 	})
 }
 
 // sendBatch sends each file that listFiles adds, with its path relative to directory. An error between two files ends the batch with StatusFailed.
-func (a *agent) sendBatch(output io.Writer, directory string, listFiles func(addFile func(name string) error) error) error {
-	header := protocol.Receipt{Status: protocol.StatusBatch, Message: "several files, which need a later passvpn"}
+func (a *agent) sendBatch(output io.Writer, header protocol.Receipt, directory string, listFiles func(addFile func(name string) error) error) error {
+	header.Status, header.Message = protocol.StatusBatch, "several files, which need a later passvpn"
 	return writeCompressedReply(output, header, func(batch io.Writer) error {
 		var writeErr error
 		err := listFiles(func(name string) error {
@@ -86,7 +136,7 @@ func (a *agent) sendBatch(output io.Writer, directory string, listFiles func(add
 				return err
 			}
 			defer file.Close()
-			if entry.Path, err = protocol.CleanPath(strings.TrimPrefix(name, directory)); err != nil {
+			if entry.Path, err = protocol.CleanPath(protocol.EncodePath(strings.TrimPrefix(name, directory))); err != nil {
 				return err
 			}
 			writeErr = protocol.WriteBatchEntry(batch, entry, file)

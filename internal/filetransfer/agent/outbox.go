@@ -82,7 +82,7 @@ func (o *outbox) scanFiles(now time.Time) (due []*outboxFile) {
 
 // walkOutbox visits each file, with an error if it cannot be sent.
 func (o *outbox) walkOutbox(visit func(string, fs.FileInfo, error)) {
-	_ = fs.WalkDir(o.root.FS(), outboxDirectory, func(name string, entry fs.DirEntry, err error) error {
+	_ = fs.WalkDir(rawNameFS{o.root}, outboxDirectory, func(name string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		switch {
 		case err != nil:
@@ -96,7 +96,7 @@ func (o *outbox) walkOutbox(visit func(string, fs.FileInfo, error)) {
 		case !entry.Type().IsRegular():
 			err = errors.New("it is not a regular file")
 		default:
-			if _, err = protocol.CleanPath(strings.TrimPrefix(name, outboxDirectory)); err == nil {
+			if _, err = protocol.CleanPath(protocol.EncodePath(strings.TrimPrefix(name, outboxDirectory))); err == nil {
 				info, err = o.root.Lstat(name)
 			}
 		}

@@ -66,7 +66,7 @@ func (o *outbox) checkUnchanged(file *outboxFile) error {
 func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
 	failures := map[*outboxFile]error{}
 	result := o.sendStream(ctx, func(output io.Writer) error {
-		return o.sendBatch(output, outboxDirectory, func(addFile func(string) error) error {
+		return o.sendBatch(output, protocol.Receipt{}, outboxDirectory, func(addFile func(string) error) error {
 			for _, file := range files {
 				if failures[file] = o.checkUnchanged(file); failures[file] == nil {
 					failures[file] = addFile(file.name)
@@ -95,7 +95,7 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (streams [
 		return []confirmation{newFailedConfirmation(err)}
 	}
 	defer content.Close()
-	if header.Path = strings.TrimPrefix(file.name, outboxDirectory+"/"); header.Bytes > partBytes {
+	if header.Path = protocol.EncodePath(strings.TrimPrefix(file.name, outboxDirectory+"/")); header.Bytes > partBytes {
 		header.Status, header.Message = protocol.StatusPart, "a part of a file, which needs a later passvpn"
 	}
 	progress := o.loadProgress(file.name, header)

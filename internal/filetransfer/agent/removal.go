@@ -62,7 +62,7 @@ func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo) error {
 func (a *agent) restoreFiles(directory string) {
 	a.removalMutex.Lock()
 	defer a.removalMutex.Unlock()
-	entries, _ := fs.ReadDir(a.root.FS(), directory) // After any error, the next scan tries again.
+	entries, _ := fs.ReadDir(rawNameFS{a.root}, directory) // After any error, the next scan tries again.
 	for _, entry := range entries {
 		movedName := path.Join(directory, entry.Name())
 		name := path.Join(path.Dir(directory), entry.Name())
