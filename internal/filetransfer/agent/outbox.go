@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -31,6 +30,8 @@ type outboxFile struct {
 	name        string
 	info        fs.FileInfo
 	firstSeenAt time.Time
+	// digest is known once the removal of a confirmed file is delayed.
+	digest protocol.Digest
 	// isSending is set while a transfer runs, and isConfirmed once the gateways have saved the file.
 	isSending, isConfirmed atomic.Bool
 }
@@ -42,6 +43,11 @@ type outbox struct {
 	// skippedNames has the entries that the last scan could not send, so that each is logged once.
 	skippedNames  map[string]bool
 	confirmations errgroup.Group
+	// unfinishedTransfers has, by file name, the ID of each transfer that this process began, and of which it has not written all parts.
+	unfinishedTransfers map[string]string
+	// savedFileCount and savedAt describe the last write of confirmedFilesName.
+	savedFileCount int
+	savedAt        time.Time
 }
 
 func (a *agent) watchOutbox(ctx context.Context) {
@@ -57,6 +63,10 @@ func (a *agent) watchOutbox(ctx context.Context) {
 // scanFiles returns the files that are due to be sent, and removes the confirmed ones whose removal was delayed.
 func (o *outbox) scanFiles(now time.Time) (due []*outboxFile) {
 	files, skippedNames := map[string]*outboxFile{}, map[string]bool{}
+	var confirmedFiles map[string]confirmedFile
+	if o.files == nil && o.loadRecord(confirmedFilesName, &confirmedFiles) == nil {
+		o.savedFileCount = len(confirmedFiles)
+	}
 	o.walkOutbox(func(name string, info fs.FileInfo, err error) {
 		if err != nil {
 			if skippedNames[name] = true; !o.skippedNames[name] {
@@ -67,6 +77,9 @@ func (o *outbox) scanFiles(now time.Time) (due []*outboxFile) {
 		file := o.files[name]
 		if file == nil || !file.isSending.Load() && !isUnchanged(file.info, info) {
 			file = &outboxFile{name: name, info: info, firstSeenAt: now}
+			if record, isPresent := confirmedFiles[protocol.EncodePath(name)]; isPresent {
+				o.restoreConfirmation(file, record)
+			}
 		}
 		switch files[name] = file; {
 		case file.isSending.Load() || now.Sub(file.firstSeenAt) < o.OutboxSettleTime:
@@ -76,7 +89,13 @@ func (o *outbox) scanFiles(now time.Time) (due []*outboxFile) {
 			o.removeFile(file)
 		}
 	})
+	for name, file := range o.files {
+		if files[name] == nil && o.unfinishedTransfers[name] != "" && file.isSending.Load() {
+			files[name] = file // Its confirmations may still write its progress.
+		}
+	}
 	o.files, o.skippedNames = files, skippedNames
+	o.saveConfirmedFiles(now)
 	return due
 }
 
@@ -114,13 +133,23 @@ func (o *outbox) walkOutbox(visit func(string, fs.FileInfo, error)) {
 func (o *outbox) sendFiles(ctx context.Context, files []*outboxFile) {
 	var batch []*outboxFile
 	var batchBytes int64
+	for name := range o.unfinishedTransfers {
+		if o.files[name] == nil {
+			o.dropProgress(ctx, name)
+		}
+	}
 	for _, file := range files {
-		if isOpen, _ := o.isOpenForWriting(file.name); isOpen || ctx.Err() != nil {
+		isOpen, err := o.isOpenForWriting(file.name)
+		if isOpen || ctx.Err() != nil {
+			continue
+		}
+		if _, isUnreadable := errors.AsType[*fs.PathError](err); isUnreadable {
+			file.isSending.Store(true)
+			o.finishTransfer(ctx, newFailedConfirmation(err).waitForResult, file)
 			continue
 		}
 		if file.info.Size() <= partBytes {
-			// This version makes the ground discard the parts of an earlier one, which may return to the outbox.
-			_ = o.root.Remove(getProgressName(file.name))
+			o.dropProgress(ctx, file.name)
 		}
 		if file.isSending.Store(true); file.info.Size() > protocol.MaxSmallFileBytes {
 			o.finishTransfer(ctx, o.sendLargeFile(ctx, file), file)
@@ -137,12 +166,9 @@ func (o *outbox) sendFiles(ctx context.Context, files []*outboxFile) {
 }
 
 // finishTransfer removes files, in the background, once all their streams are confirmed.
-func (o *outbox) finishTransfer(ctx context.Context, streams []confirmation, files ...*outboxFile) {
+func (o *outbox) finishTransfer(ctx context.Context, waitForConfirmation func() error, files ...*outboxFile) {
 	o.confirmations.Go(func() error {
-		var err error
-		for _, result := range streams {
-			err = cmp.Or(err, <-result)
-		}
+		err := waitForConfirmation()
 		if err != nil && ctx.Err() == nil {
 			o.Logger.Warn("outbox files will be sent again", "first_path", files[0].name, "file_count", len(files), "error", err)
 			_ = sleep.For(ctx, outboxRetryDelay)

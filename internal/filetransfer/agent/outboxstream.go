@@ -1,21 +1,19 @@
 package agent
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/netip"
-	"path"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // partBytes is the most of a file that one stream carries. A confirmed part is not sent again after a reboot.
@@ -24,14 +22,16 @@ const partBytes = 16 << 20
 // confirmation gets one value: nil once the gateways have saved a whole stream.
 type confirmation chan error
 
+func (c confirmation) waitForResult() error { return <-c }
+
 func newFailedConfirmation(err error) confirmation {
 	result := make(confirmation, 1)
 	result <- err
 	return result
 }
 
-// sendStream returns once write's bytes have left the agent. The inbox's FIN confirms them.
-func (o *outbox) sendStream(ctx context.Context, write func(io.Writer) error, onConfirmed func()) confirmation {
+// sendStream returns once write's bytes have left the agent. The inbox's FIN confirms them, and onConfirmed gets the bytes before that FIN.
+func (o *outbox) sendStream(ctx context.Context, write func(io.Writer) error, onConfirmed func(answer []byte)) confirmation {
 	connection, err := o.Dial(ctx, netip.AddrPortFrom(fleet.InboxAddress, protocol.Port))
 	if err != nil {
 		return newFailedConfirmation(err)
@@ -42,11 +42,12 @@ func (o *outbox) sendStream(ctx context.Context, write func(io.Writer) error, on
 	o.confirmations.Go(func() error {
 		defer connection.Close()
 		defer stopClosing()
+		var answer []byte
 		if err == nil {
-			_, err = io.Copy(io.Discard, connection)
+			answer, err = io.ReadAll(connection)
 		}
 		if err == nil {
-			onConfirmed()
+			onConfirmed(answer)
 		}
 		result <- err
 		return nil
@@ -74,58 +75,72 @@ func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
 			}
 			return nil
 		})
-	}, func() {})
+	}, func([]byte) {})
 	var sentFiles []*outboxFile
 	for _, file := range files {
 		if err := failures[file]; err != nil {
-			o.finishTransfer(ctx, []confirmation{newFailedConfirmation(err)}, file)
+			o.finishTransfer(ctx, newFailedConfirmation(err).waitForResult, file)
 		} else {
 			sentFiles = append(sentFiles, file)
 		}
 	}
 	if len(sentFiles) > 0 {
-		o.finishTransfer(ctx, []confirmation{result}, sentFiles...)
+		o.finishTransfer(ctx, result.waitForResult, sentFiles...)
 	}
 }
 
-// sendLargeFile sends each part that is not confirmed yet.
-func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (streams []confirmation) {
+// sendLargeFile sends each part that is not confirmed yet. The result waits until the gateways have saved all parts.
+func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForConfirmation func() error) {
 	content, header, err := o.openDownload(protocol.Request{File: protocol.File{Path: file.name}})
 	if err != nil {
-		return []confirmation{newFailedConfirmation(err)}
+		return newFailedConfirmation(err).waitForResult
 	}
 	defer content.Close()
-	if header.Path = protocol.EncodePath(strings.TrimPrefix(file.name, outboxDirectory+"/")); header.Bytes > partBytes {
-		header.Status, header.Message = protocol.StatusPart, "a part of a file, which needs a later passvpn"
+	header.Path = protocol.EncodePath(strings.TrimPrefix(file.name, outboxDirectory+"/"))
+	progress := o.loadProgress(ctx, file.name, header)
+	if header.Bytes > partBytes {
+		header.Status, header.TransferID, header.Message = protocol.StatusPart, progress.TransferID, "a part of a file, which needs a later passvpn"
 	}
-	progress := o.loadProgress(file.name, header)
-	confirmedOffsets := slices.Clone(progress.ConfirmedOffsets)
+	confirmedOffsets, partCount := slices.Clone(progress.ConfirmedOffsets), max((header.Bytes+partBytes-1)/partBytes, 1)
 	var progressMutex sync.Mutex
-	for offset := int64(0); offset < max(header.Bytes, 1); offset += partBytes {
-		if err := o.checkUnchanged(file); err != nil {
-			return append(streams, newFailedConfirmation(err))
-		}
-		if slices.Contains(confirmedOffsets, offset) {
+	var streams []confirmation
+	for offset := int64(0); offset < partCount*partBytes && err == nil; offset += partBytes {
+		if err = o.checkUnchanged(file); err != nil || slices.Contains(confirmedOffsets, offset) {
 			continue
 		}
-		header.Offset, header.PartBytes = offset, min(partBytes, header.Bytes-offset)
-		isWritten := false
+		header.Offset, header.PartBytes, err = offset, min(partBytes, header.Bytes-offset), net.ErrClosed
 		streams = append(streams, o.sendStream(ctx, func(output io.Writer) error {
-			err := o.sendPart(output, file, content, header)
-			isWritten = err == nil
+			err = o.sendPart(output, file, content, header)
 			return err
-		}, func() {
+		}, func(answer []byte) {
 			progressMutex.Lock()
 			defer progressMutex.Unlock()
+			if progress.Generation != string(answer) { // A restore from a backup has lost the earlier parts.
+				progress.Generation, progress.ConfirmedOffsets = string(answer), nil
+			}
 			if progress.ConfirmedOffsets = append(progress.ConfirmedOffsets, offset); progress.File.Bytes > partBytes {
 				o.saveProgress(file.name, progress)
 			}
 		}))
-		if !isWritten {
-			break
-		}
 	}
-	return streams
+	if err == nil {
+		delete(o.unfinishedTransfers, file.name)
+	} else if progress.isNew && header.Bytes > partBytes {
+		if o.unfinishedTransfers == nil {
+			o.unfinishedTransfers = map[string]string{}
+		}
+		o.unfinishedTransfers[file.name] = header.TransferID
+	}
+	return func() error {
+		var streamErr error
+		for _, result := range streams {
+			streamErr = cmp.Or(streamErr, <-result)
+		}
+		if int64(len(progress.ConfirmedOffsets)) < partCount {
+			return cmp.Or(streamErr, err, errors.New("the gateways were restored from a backup, and lack the earlier parts"))
+		}
+		return cmp.Or(streamErr, err)
+	}
 }
 
 // sendPart withholds the last byte of a file that has changed, so that the ground discards the part.
@@ -138,32 +153,4 @@ func (o *outbox) sendPart(output io.Writer, file *outboxFile, content io.ReaderA
 		}
 		return err
 	})
-}
-
-// outboxProgress is the record of a file's confirmed parts. Losing it only repeats them.
-type outboxProgress struct {
-	File protocol.File
-	// ModifiedAt and StartedAt are in Unix nanoseconds.
-	ModifiedAt, StartedAt int64
-	ConfirmedOffsets      []int64
-}
-
-func getProgressName(name string) string {
-	return path.Join(partialDirectory, protocol.HashNames(outboxDirectory, name))
-}
-
-// loadProgress ignores the record of other content, and one that is old enough for the inbox to expire its first parts soon.
-func (o *outbox) loadProgress(name string, header protocol.Receipt) (progress outboxProgress) {
-	encoded, _ := o.root.ReadFile(getProgressName(name))
-	err := wire.DecodeFile(encoded, &progress)
-	if err != nil || progress.File != header.File || progress.ModifiedAt != header.ModifiedAt || time.Since(time.Unix(0, progress.StartedAt)).Abs() > partialRetention {
-		return outboxProgress{File: header.File, ModifiedAt: header.ModifiedAt, StartedAt: time.Now().UnixNano()}
-	}
-	return progress
-}
-
-func (o *outbox) saveProgress(name string, progress outboxProgress) {
-	if err := protocol.WriteAtomically(o.root, partialDirectory, getProgressName(name), 0, protocol.CopyFrom(bytes.NewReader(wire.EncodeFile(progress)))); err != nil {
-		o.Logger.Warn("cannot record the progress of an outbox file", "path", name, "error", err)
-	}
 }

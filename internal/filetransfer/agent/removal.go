@@ -16,6 +16,11 @@ import (
 const removalDirectory = ".passvpn-removing"
 
 func isUnchanged(before, after fs.FileInfo) bool {
+	return isUnchangedExceptName(before, after) && getChangeTime(before) == getChangeTime(after)
+}
+
+// isUnchangedExceptName ignores the ctime, which a rename sets.
+func isUnchangedExceptName(before, after fs.FileInfo) bool {
 	return os.SameFile(before, after) && before.Size() == after.Size() && before.ModTime().Equal(after.ModTime())
 }
 
@@ -32,19 +37,19 @@ func (a *agent) isOpenForWriting(name string) (bool, error) {
 // removeIfUnchanged renames the file before it compares it with sent, because a
 // writer may rename a new file over name at any moment.
 func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo) error {
-	hasChanged := func(currentName string) bool {
+	hasChanged := func(currentName string, isSame func(before, after fs.FileInfo) bool) bool {
 		isOpen, _ := a.isOpenForWriting(currentName)
 		latest, err := a.root.Lstat(currentName)
-		return isOpen || !errors.Is(err, fs.ErrNotExist) && (err != nil || !isUnchanged(sent, latest))
+		return isOpen || !errors.Is(err, fs.ErrNotExist) && (err != nil || !isSame(sent, latest))
 	}
 	errChanged := fmt.Errorf("%s changed during its transfer", name)
-	if hasChanged(name) {
-		return errChanged
-	}
 	directory := path.Join(path.Dir(name), removalDirectory)
 	defer a.restoreFiles(directory)
 	a.removalMutex.Lock()
 	defer a.removalMutex.Unlock()
+	if hasChanged(name, isUnchanged) {
+		return errChanged
+	}
 	movedName := path.Join(directory, path.Base(name))
 	moveFile := func() error { return cmp.Or(a.root.MkdirAll(directory, 0o700), a.root.Rename(name, movedName)) }
 	if err := a.runWithReserve(moveFile); errors.Is(err, fs.ErrNotExist) {
@@ -52,7 +57,7 @@ func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo) error {
 	} else if err != nil {
 		return err
 	}
-	if hasChanged(movedName) {
+	if hasChanged(movedName, isUnchangedExceptName) {
 		return errChanged
 	}
 	return a.root.Remove(movedName)

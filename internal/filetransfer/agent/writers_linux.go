@@ -2,7 +2,9 @@ package agent
 
 import (
 	"errors"
+	"io/fs"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,3 +21,6 @@ func hasWriter(file *os.File) (bool, error) {
 	}
 	return false, err
 }
+
+// getChangeTime returns the inode's ctime in Unix nanoseconds, which no program can set back.
+func getChangeTime(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }

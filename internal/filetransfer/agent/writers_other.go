@@ -4,7 +4,10 @@ package agent
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 )
 
 func hasWriter(*os.File) (bool, error) { return false, errors.ErrUnsupported }
+
+func getChangeTime(fs.FileInfo) int64 { return 0 }

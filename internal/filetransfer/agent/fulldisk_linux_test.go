@@ -1,0 +1,42 @@
+package agent
+
+import (
+	"os"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+)
+
+func TestUnwrittenBytesAreNotCountedAsStored(t *testing.T) {
+	body, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	requireSuccess(t, err)
+	defer body.Close()
+	if storedBytes, err := storeBody(body, strings.NewReader("body"), protocol.Request{BodyBytes: 4}); storedBytes != 0 || err == nil {
+		t.Errorf("a full disk stored %d bytes with error %v, expected none and an error", storedBytes, err)
+	}
+}
+
+func TestLinuxFullDiskCanBeFreed(t *testing.T) {
+	runtime.LockOSThread() // The thread and its mount namespace end with the test.
+	if err := syscall.Unshare(syscall.CLONE_NEWNS); err != nil {
+		t.Skipf("a mount namespace needs root: %v", err)
+	}
+	o, directory := newTestOutbox(t), t.TempDir()
+	requireSuccess(t, syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, ""))
+	requireSuccess(t, syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=2m"))
+	defer func() { requireSuccess(t, syscall.Unmount(directory, syscall.MNT_DETACH)) }()
+	var err error
+	o.root, err = os.OpenRoot(directory)
+	requireSuccess(t, err)
+	defer o.root.Close()
+	requireSuccess(t, o.root.MkdirAll(partialDirectory, 0o700))
+	if o.fillReserve(); o.root.WriteFile("log", make([]byte, 2<<20), 0o600) == nil {
+		t.Fatal("the disk is not full")
+	}
+	_, err = o.deletePath(protocol.Request{Operation: protocol.OperationDelete, File: protocol.File{Path: "log"}, Version: 1})
+	requireSuccess(t, err)
+	requirePresence(t, o, "log", false)
+}

@@ -1,0 +1,140 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+)
+
+func requireSuccess(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// answeringConnection is a stream to an inbox that sends an answer before its FIN.
+type answeringConnection struct {
+	recordedConnection
+	answer       io.Reader
+	onCloseWrite func()
+}
+
+func (c *answeringConnection) Read(buffer []byte) (int, error) { return c.answer.Read(buffer) }
+
+func (c *answeringConnection) CloseWrite() error {
+	c.onCloseWrite()
+	return nil
+}
+
+// sendSettledFiles returns the header of each stream. The inbox confirms all of them with answer, after onCloseWrite.
+func sendSettledFiles(t *testing.T, o *outbox, answer string, onCloseWrite func()) (headers []protocol.Receipt) {
+	t.Helper()
+	var connections []*answeringConnection
+	o.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) {
+		connections = append(connections, &answeringConnection{answer: strings.NewReader(answer), onCloseWrite: onCloseWrite})
+		return connections[len(connections)-1], nil
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	o.scanFiles(time.Unix(0, 0))
+	o.sendFiles(ctx, o.scanFiles(time.Unix(60, 0)))
+	cancel()
+	_ = o.confirmations.Wait()
+	for _, connection := range connections {
+		header, err := protocol.ReadMessage[protocol.Receipt](&connection.written)
+		requireSuccess(t, err)
+		headers = append(headers, header)
+	}
+	return headers
+}
+
+func TestPartsFromBeforeARestoreAreSentAgain(t *testing.T) {
+	o := newTestOutbox(t)
+	requireSuccess(t, o.root.WriteFile("outbox/scene", make([]byte, partBytes+1), 0o600))
+	sendAt(t, o, 0, 0)
+	sendAt(t, o, time.Minute, 1)
+	sendSettledFiles(t, o, "1", func() {})
+	requirePresence(t, o, "outbox/scene", true)
+	if headers := sendSettledFiles(t, o, "1", func() {}); len(headers) != 1 || headers[0].Offset != 0 {
+		t.Fatalf("the streams are %+v, expected the first part", headers)
+	}
+	requirePresence(t, o, "outbox/scene", false)
+}
+
+func TestFileRewrittenWithItsOldModificationTimeIsKept(t *testing.T) {
+	o := newTestOutbox(t)
+	writeFrame := func(content string) int64 {
+		requireSuccess(t, o.root.WriteFile("outbox/frame", []byte(content), 0o600), o.root.Chtimes("outbox/frame", time.Time{}, time.Unix(1, 0)))
+		info, err := o.root.Stat("outbox/frame")
+		requireSuccess(t, err)
+		return getChangeTime(info)
+	}
+	firstChangeTime := writeFrame("wrong")
+	sendSettledFiles(t, o, "", func() {
+		for writeFrame("right") == firstChangeTime {
+			time.Sleep(time.Millisecond) // The kernel's file times are coarse.
+		}
+	})
+	requirePresence(t, o, "outbox/frame", true)
+}
+
+func TestOnlyAnUnfinishedTransferIsAbandoned(t *testing.T) {
+	for removalIndex, expectedCount := range []int{1, 0} {
+		o, closeCount := newTestOutbox(t), 0
+		requireSuccess(t, o.root.WriteFile("outbox/scene", make([]byte, partBytes+1), 0o600))
+		parts := sendSettledFiles(t, o, "", func() {
+			if closeCount++; closeCount == removalIndex+1 {
+				requireSuccess(t, o.root.Remove("outbox/scene"))
+			}
+		})
+		notices := sendSettledFiles(t, o, "", func() {})
+		if len(notices) != expectedCount || expectedCount > 0 && notices[0].TransferID != parts[0].TransferID {
+			t.Errorf("after the parts %+v, the streams are %+v, expected %d with their transfer ID", parts, notices, expectedCount)
+		}
+	}
+}
+
+func TestConfirmationAndAgeOutlastAReboot(t *testing.T) {
+	o := newTestOutbox(t)
+	requireSuccess(t, o.root.WriteFile("outbox/day/.zarray", nil, 0o600))
+	sendSettledFiles(t, o, "", func() {})
+	sendAt(t, o, delayedRemovalAge/2, 9)
+	o = &outbox{agent: o.agent}
+	if headers := append(sendAt(t, o, 0, 9), sendAt(t, o, delayedRemovalAge/2, 9)...); len(headers) > 0 {
+		t.Errorf("the streams after the reboot are %+v, expected none", headers)
+	}
+	requirePresence(t, o, "outbox/day/.zarray", false)
+}
+
+func TestNameThatIsNotUTF8IsEncoded(t *testing.T) {
+	o := newTestOutbox(t)
+	requireSuccess(t, o.root.Mkdir("outbox/45\xb0N", 0o700), o.root.WriteFile("outbox/45\xb0N/é", make([]byte, 1<<20), 0o600))
+	if headers := sendSettledFiles(t, o, "", func() {}); len(headers) != 1 || headers[0].Path != "45%B0N/é" {
+		t.Errorf("the streams are %+v, expected one for 45%%B0N/é", headers)
+	}
+	requirePresence(t, o, "outbox/45\xb0N/é", false)
+}
+
+func TestUnreadableFileOpensNoStream(t *testing.T) {
+	o := newTestOutbox(t)
+	requireSuccess(t, o.root.WriteFile("outbox/scene", nil, 0o600))
+	o.scanFiles(time.Unix(0, 0))
+	due := o.scanFiles(time.Unix(60, 0))
+	requireSuccess(t, o.root.Remove("outbox/scene"), o.root.Symlink("scene", "outbox/scene")) // Unlike a mode, a loop also stops root.
+	o.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) {
+		t.Error("the agent opened a stream without a file")
+		return nil, syscall.ECONNREFUSED
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	o.sendFiles(ctx, due)
+	cancel()
+	_ = o.confirmations.Wait()
+}
