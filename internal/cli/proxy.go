@@ -38,6 +38,7 @@ func (o *sendOptions) runProxy(s *session) (err error) {
 	defer context.AfterFunc(hangUp, func() { time.AfterFunc(hangUpTimeout, stop) })()
 	// A write to a dead gateway raises SIGPIPE too, and must not end the session. A closed stdout gives EPIPE.
 	signal.Ignore(syscall.SIGPIPE)
+	input := guardPipeEnd(s.ctx, s.stdin)
 	stream, err := s.client.OpenStream(ctx, o.request)
 	if err != nil {
 		return err
@@ -50,7 +51,7 @@ func (o *sendOptions) runProxy(s *session) (err error) {
 			s.printNotice("passvpn: %s", gap)
 		}
 	}()
-	err = s.client.Relay(ctx, stream.ID, guardPipeEnd(s.ctx, s.stdin), outputCloser{s.stdout}, client.WithRefusalWait(func(refusal *api.Error) {
+	err = s.client.Relay(ctx, stream.ID, input, outputCloser{s.stdout}, client.WithRefusalWait(func(refusal *api.Error) {
 		s.printNotice("passvpn: stream %s is waiting: %v", stream.ID, refusal)
 	}))
 	isHungUp := hangUp.Err() != nil && s.ctx.Err() == nil

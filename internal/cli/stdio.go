@@ -27,8 +27,9 @@ func getFileMode(stream any) (*os.File, fs.FileMode) {
 
 // guardPipeEnd makes the end of a pipe or socket an error if ctx ends with it.
 // Ctrl-C also kills the process that writes input, and the EOF can be read before the signal is handled.
+// The caller must call it before it opens the stream: a writer that has gone by then is taken to have finished.
 func guardPipeEnd(ctx context.Context, input io.Reader) io.Reader {
-	if _, mode := getFileMode(input); mode&(fs.ModeNamedPipe|fs.ModeSocket) == 0 {
+	if file, mode := getFileMode(input); mode&(fs.ModeNamedPipe|fs.ModeSocket) == 0 || hasWriterGone(file) {
 		return input
 	}
 	return guardedPipe{ctx, input}

@@ -8,6 +8,7 @@
 
 **Test.** `TestInterruptThatAlsoEndsTheProducerSendsNoFIN` (cli).
 
-**Cost.** The FIN of piped input is saved 0.1 s later. Its bytes, and files, are not delayed.
+**Cost.** The FIN of piped input is saved 0.1 s later, unless its writer had gone before the open. Its bytes, and files, are not delayed.
 
 **A wrong turn.** The delay at first made ssh sessions end `truncated`: the write of the last reply to the departed ssh failed, and aborted the upload before its FIN. `TestProxySessionThatEndsLikeSSHIsDelivered` showed it. `Relay` now gives the upload up to a second after such a failure.
+It also let a closed port fail `echo ... | send --wait` before its FIN was saved, so that it could not be retried. Hence the exception for a writer that has already gone.
