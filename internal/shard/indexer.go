@@ -95,6 +95,8 @@ func (x *indexer) useTable(use func() error, done func(error)) {
 		}
 	}, func() {
 		switch {
+		case errors.Is(err, history.ErrUnusable):
+			x.shard.group.Halt(err)
 		case errors.Is(err, history.ErrDamaged):
 			slog.Warn("rebuilding the history index", "shard", x.shard.id, "error", err)
 			x.lastBatch = custody.HistoryBatch{}

@@ -1,14 +1,11 @@
 package history
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io/fs"
-	"iter"
 	"os"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -38,20 +35,16 @@ func (f *fileTable) View(read func(Rows) error) error {
 func (f *fileTable) Update(build func(Rows) ([]Row, error)) error {
 	return f.useDatabase(false, func(database *bbolt.DB) error {
 		return database.Update(func(transaction *bbolt.Tx) error {
-			bucket, err := transaction.CreateBucketIfNotExists(bucketName)
+			rows, err := openRows(transaction)
 			if err != nil {
 				return err
 			}
-			bucket.FillPercent = pageFillShare
-			changes, err := build(fileRows{bucket})
-			for ; err == nil && len(changes) > 0; changes = changes[1:] {
-				if change := changes[0]; change.Value == "" {
-					err = bucket.Delete([]byte(change.Key))
-				} else {
-					err = bucket.Put([]byte(change.Key), binary.LittleEndian.AppendUint32([]byte(change.Value), computeChecksum(change)))
-				}
+			rows.bucket.FillPercent = pageFillShare
+			changes, err := build(rows)
+			if err != nil {
+				return err
 			}
-			return err
+			return rows.applyChanges(changes)
 		})
 	})
 }
@@ -59,7 +52,11 @@ func (f *fileTable) Update(build func(Rows) ([]Row, error)) error {
 func (f *fileTable) Clear() error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return os.RemoveAll(f.path)
+	err := os.RemoveAll(f.path)
+	if err != nil && !isTransient(err) {
+		return fmt.Errorf("%w: %w", ErrUnusable, err)
+	}
+	return err
 }
 
 // useDatabase wraps ErrDamaged around a panic, which is how bbolt meets an invalid page, and around any error that a retry cannot cure.
@@ -71,7 +68,7 @@ func (f *fileTable) useDatabase(isReadOnly bool, use func(*bbolt.DB) error) (err
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%v", cause)
 		}
-		if _, isOfSystem := errors.AsType[syscall.Errno](err); err != nil && (!isOfSystem || errors.Is(err, fs.ErrNotExist)) {
+		if err != nil && !isTransient(err) {
 			err = fmt.Errorf("%w: %s: %w", ErrDamaged, f.path, err)
 		}
 	}()
@@ -84,41 +81,8 @@ func (f *fileTable) useDatabase(isReadOnly bool, use func(*bbolt.DB) error) (err
 	return use(database)
 }
 
-func computeChecksum(row Row) uint32 { return crc32.ChecksumIEEE([]byte(row.Key + row.Value)) }
-
-type fileRows struct{ bucket *bbolt.Bucket }
-
-// Scan verifies the rows on both sides of boundary. Pages have no checksum, and a damaged key must not look like an absent one.
-func (r fileRows) Scan(boundary string, isDescending bool) iter.Seq[Row] {
-	return func(yield func(Row) bool) {
-		upward, downward := r.bucket.Cursor(), r.bucket.Cursor()
-		downward.Seek([]byte(boundary))
-		above, moveDown := verifyRow(upward.Seek([]byte(boundary))), downward.Prev
-		if above.Key == "" {
-			moveDown = downward.Last
-		}
-		below := verifyRow(moveDown())
-		if above.Key != "" && above.Key < boundary || below.Key != "" && below.Key >= boundary {
-			panic(fmt.Sprintf("keys %x and %x do not enclose %x", below.Key, above.Key, boundary))
-		}
-		row, advance := above, upward.Next
-		if isDescending {
-			row, advance = below, downward.Prev
-		}
-		for row.Key != "" && yield(row) {
-			row = verifyRow(advance())
-		}
-	}
-}
-
-// verifyRow returns the zero Row for a nil key, and panics if the checksum at the end of value is wrong.
-func verifyRow(key, value []byte) Row {
-	if key == nil {
-		return Row{}
-	}
-	valueEnd := len(value) - crc32.Size
-	if crc32.Update(crc32.ChecksumIEEE(key), crc32.IEEETable, value[:valueEnd]) != binary.LittleEndian.Uint32(value[valueEnd:]) {
-		panic("a row has a wrong checksum")
-	}
-	return Row{string(key), string(value[:valueEnd])}
+// isTransient reports whether err is a lack of disk space, memory or file descriptors.
+func isTransient(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE}, errno)
 }

@@ -15,7 +15,10 @@ import (
 // ErrDamaged reports a table that must be cleared and rebuilt.
 var ErrDamaged = errors.New("the history index is damaged")
 
-// Table is an ordered map. It is safe for concurrent use.
+// ErrUnusable reports a table that cannot be cleared, and so cannot be rebuilt.
+var ErrUnusable = errors.New("the history index cannot be removed")
+
+// Table is an ordered map, whose keys do not start with a zero byte. It is safe for concurrent use.
 type Table interface {
 	// View runs read on a consistent state.
 	View(read func(Rows) error) error
