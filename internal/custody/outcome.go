@@ -1,5 +1,7 @@
 package custody
 
+import "github.com/kovarra-orbital/passvpn/internal/fleet"
+
 const reasonLifetime = "lifetime_exceeded"
 
 // ReasonNotInContact is the reason of a refusal by a live-only port rule.
@@ -118,9 +120,15 @@ func (t *transaction) settleInbox(stream *Stream) {
 	case out.End != EndNone:
 	case in.IsCut || in.End == EndReset:
 		t.cutStream(stream, StateFailed, stopReasons[StopReset])
+	case t.revision >= 2 && stream.AwaitsInboxAnswer():
 	case in.End == EndFIN && out.IsSending():
 		out.End = EndFIN
 	}
+}
+
+// AwaitsInboxAnswer reports whether the leader is to append fleet.EncodeInboxAnswer and the FIN.
+func (s *Stream) AwaitsInboxAnswer() bool {
+	return s.Device == fleet.InboxDevice && fleet.GetGeneration(s.RegistryVersion) > 0 && s.In.End == EndFIN && s.Out.End == EndNone && s.Out.IsSending()
 }
 
 func (t *transaction) settleUplinkState(stream *Stream) {

@@ -164,6 +164,9 @@ func (s *Service) finishTransfer(ctx context.Context, t *Transfer, outcome Outco
 	t.freeBody()
 	t.markObsolete(t.Stream)
 	t.Outcome, t.EndedAt = outcome, s.Clock.Now()
+	if err := s.separateReply(ctx, t); err != nil {
+		return err
+	}
 	return s.saveTransfer(ctx, t, t.buildOutcomeEvent())
 }
 

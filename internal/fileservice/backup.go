@@ -1,11 +1,13 @@
 package fileservice
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -24,5 +26,10 @@ func (s *Service) ExportJobs(ctx context.Context) (records []custody.KeyRecord, 
 		put.Record = custody.Record{RecordScope: t.scope, Key: t.getKey(), Value: wire.Encode(t)}
 		records = append(records, custody.KeyRecord{Stream: custody.StreamInfo{ID: t.GetStreamID(0)}, Job: &put})
 	}
-	return records, err
+	replies, replyErr := s.Shards.ListRecords(ctx, custody.RecordFilter{RecordScope: custody.RecordScope{Kind: kindReply}})
+	for _, reply := range replies {
+		put := custody.PutRecord{Record: custody.Record{RecordScope: reply.RecordScope, Key: reply.Key, Value: reply.Value}, LimitBytes: limitBytesByKind[kindReply]}
+		records = append(records, custody.KeyRecord{Stream: custody.StreamInfo{ID: fleet.StreamID{Spacecraft: reply.Spacecraft}}, Job: &put})
+	}
+	return records, cmp.Or(err, replyErr)
 }

@@ -112,7 +112,7 @@ func (s *Service) exportInbox(ctx context.Context, scope custody.RecordScope, co
 	}
 	defer store.Close()
 	e := &exporter{Service: s, scope: scope}
-	e.scope.Kind, e.collector.Source, e.collector.Destination = kindExport, e, store
+	e.scope.Kind, e.collector.Source, e.collector.Destination, e.collector.Origins = kindExport, e, store, store
 	s.updateExport(scope.Customer, func(export *customerExport) {
 		e.collector.AcquireSlot = func() func() { return s.acquireExportSlot(export.reservedSlot) }
 	})
@@ -188,11 +188,28 @@ func (e *exporter) CopyStream(ctx context.Context, stream inbox.Stream, output i
 	return protocol.CopyFrom(&streamReader{ctx: ctx, read: e.Shards.ReadReply, id: id})(output)
 }
 
+// isDuplicateFile reports whether the agent sent file twice, and its object came from a stream other than streams. That one has the event.
+func (e *exporter) isDuplicateFile(ctx context.Context, file inbox.StoredFile, streams []inbox.Stream) (bool, error) {
+	id, err := fleet.ParseStreamID(file.OriginID)
+	if err != nil || id.Spacecraft != e.scope.Spacecraft || slices.ContainsFunc(streams, func(stream inbox.Stream) bool { return stream.ID == file.OriginID }) {
+		return false, nil
+	}
+	if _, err = e.Shards.GetStream(ctx, id); errors.Is(err, shard.ErrNotFound) {
+		return false, nil
+	}
+	return true, err
+}
+
 // FinishStreams implements inbox.Source. The record keeps a new leader from repeating the events.
 func (e *exporter) FinishStreams(ctx context.Context, streams []inbox.Stream, files []inbox.StoredFile) error {
 	var events []custody.Event
 	var storedBytes uint64
 	for _, file := range files {
+		if isDuplicate, err := e.isDuplicateFile(ctx, file, streams); err != nil {
+			return err
+		} else if isDuplicate {
+			continue
+		}
 		event := e.buildEvent(custody.EventStored, streams[len(streams)-1])
 		event.Path, event.SavedBytes, event.DeliveredBytes = file.Location, uint64(file.Bytes), uint64(file.Bytes)
 		events, storedBytes = append(events, event), storedBytes+uint64(file.Bytes)
@@ -200,7 +217,7 @@ func (e *exporter) FinishStreams(ctx context.Context, streams []inbox.Stream, fi
 	err := e.putRecord(ctx, custody.Record{RecordScope: e.scope, Key: streams[0].ID}, events...)
 	if err == nil {
 		e.updateExport(e.scope.Customer, func(export *customerExport) {
-			export.totals.StoredFileCount += uint64(len(files))
+			export.totals.StoredFileCount += uint64(len(events))
 			export.totals.StoredBytes += storedBytes
 		})
 	}

@@ -20,12 +20,13 @@ import (
 const (
 	kindTransfer  = "transfer"  // JOB/PAYLOAD_ADDRESS/: a Transfer
 	kindSignature = "signature" // JOB/: api.CreateJobRequest.Signature
+	kindReply     = "reply"     // JOB/PAYLOAD_ADDRESS/: a command's reply of more than maxInlineReplyBytes
 	kindListing   = "listing"   // PAYLOAD_ADDRESS/: a listing
 	kindExport    = "export"    // a unique key, without a value, for the events of a bucket
 )
 
 // limitBytesByKind is the history that one customer keeps on one spacecraft.
-var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindSignature: 1 << 20, kindListing: 16 << 20, kindExport: 32 << 10}
+var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindSignature: 1 << 20, kindListing: 16 << 20, kindExport: 32 << 10}
 
 // unsyncedBytes estimates how many delivered bytes a payload can lose in a reboot.
 const unsyncedBytes = 1 << 20
@@ -91,6 +92,8 @@ type Transfer struct {
 	// SavedBytes, DeliveredBytes and EndedAt are set with State.
 	SavedBytes, DeliveredBytes uint64     `cbor:",omitempty"`
 	EndedAt                    fleet.Time `cbor:",omitempty"`
+	// HasSeparateReply says that Reply is in a record of kindReply.
+	HasSeparateReply bool `cbor:",omitempty"`
 	// ObsoleteStreams may still hold bytes, and are to be cancelled.
 	ObsoleteStreams []uint64 `cbor:",omitempty"`
 

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"encoding/binary"
 	"math"
 	"net/netip"
 	"time"
@@ -17,3 +18,12 @@ const (
 	// InboxRetention is how long the gateways keep an unread byte of such a stream.
 	InboxRetention = 30 * 24 * time.Hour
 )
+
+// EncodeInboxAnswer returns the bytes before the inbox's FIN, for a stream that was accepted with registryVersion. They are empty
+// until the first restore, and differ after each, so that a sender can tell that the streams confirmed earlier are lost.
+func EncodeInboxAnswer(registryVersion uint64) []byte {
+	if generation := GetGeneration(registryVersion); generation > 0 {
+		return binary.AppendUvarint(nil, generation)
+	}
+	return nil
+}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -56,7 +57,11 @@ func (r *request) describeTransfer(t *fileservice.Transfer) (api.JobTarget, erro
 	if progress.State == api.JobSaving && t.Stream != 0 && !t.IsCancelled && t.Engineer == r.account.ID {
 		stream.IdempotencyKey = r.buildUploadKey(t, t.Attempt)
 	}
-	target.Reply, target.Upload = string(progress.Reply), &api.JobUpload{Stream: stream, Request: protocol.EncodeMessage(t.Request), ResumeOffset: progress.ResumeOffset}
+	reply, isEvicted, replyErr := r.Files.GetReply(r.ctx, t)
+	if err = cmp.Or(err, replyErr); isEvicted {
+		target.Message = cmp.Or(target.Message, "the gateways no longer keep the command's reply")
+	}
+	target.Reply, target.Upload = string(reply), &api.JobUpload{Stream: stream, Request: protocol.EncodeMessage(t.Request), ResumeOffset: progress.ResumeOffset}
 	return target, err
 }
 

@@ -12,11 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
-const (
-	// maxJobBodyBytes fits a push to 30,000 payloads.
-	maxJobBodyBytes   = 32 << 20
-	maxSignatureBytes = 64 << 10
-)
+const maxSignatureBytes = 64 << 10
 
 var jobIDPattern = regexp.MustCompile(`^[a-z0-9-]{1,64}$`)
 
@@ -45,7 +41,12 @@ func (r *request) newTransfer(jobID string, stream api.OpenStreamRequest, messag
 }
 
 func (r *request) createJob() (any, error) {
-	var body api.CreateJobRequest
+	release, err := r.reserveJobBody()
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	var body jobBody
 	if err := r.decodeBody(&body, maxJobBodyBytes); err != nil {
 		return nil, err
 	}
@@ -66,7 +67,7 @@ func (r *request) createJob() (any, error) {
 		}
 		transfers = append(transfers, t)
 	}
-	err := visitTransfers(transfers, func(t *fileservice.Transfer) error { return r.Files.CreateTransfer(r.ctx, t) })
+	err = visitTransfers(transfers, func(t *fileservice.Transfer) error { return r.Files.CreateTransfer(r.ctx, t) })
 	if err == nil && len(body.Signature) > 0 {
 		err = r.Files.SaveSignature(r.ctx, transfers[0], body.Signature)
 	}

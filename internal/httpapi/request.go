@@ -148,6 +148,11 @@ func (r *request) decodeBody(target any, maxBytes int64) error {
 	}
 	_ = controller.SetReadDeadline(time.Time{})
 	data = bytes.TrimSpace(bytes.TrimPrefix(data, []byte("\ufeff")))
+	if checker, hasCheck := target.(interface{ checkEncoding([]byte) error }); hasCheck {
+		if err := checker.checkEncoding(data); err != nil {
+			return err
+		}
+	}
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(target); err != nil {

@@ -62,6 +62,7 @@ type queueLeader struct {
 	changes   *changeNotifier
 	store     *linkStore
 	offers    *offerer
+	inbox     inboxAnswerer
 	isolation *isolator
 	expiry    *expirer
 	estimates *estimator
@@ -80,6 +81,7 @@ func newQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader {
 	q.receiver = newReceiver(context, q.changes, func(number uint64) { q.writers.publishWriter(number) })
 	q.writers, q.store = newWriterTable(q), newLinkStore(context, q.changes, q.receiver)
 	q.offers = newOfferer(context, q.writers)
+	q.inbox = newInboxAnswerer(context)
 	q.side = q.host.newQueueSide(q)
 	return q
 }
@@ -94,6 +96,7 @@ func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader
 	q.visitStreams(q.offers.restoreOffer, func() {
 		q.visitStreams(func(stream *custody.Stream) {
 			q.isolation.cutIfForbidden(stream)
+			q.inbox.observeStream(stream)
 			q.offers.updateOffer(stream.ID.Number, stream)
 			q.side.observeWriterRemoval(stream.ID.Number)
 		}, q.finishStart)
@@ -146,6 +149,7 @@ func (q *queueLeader) observeResult(command *custody.Command, result *custody.Re
 		if stream != nil {
 			q.expiry.scheduleExpiry(q.shard.machine.GetNextDeadline(stream))
 			q.isolation.cutIfForbidden(stream)
+			q.inbox.observeStream(stream)
 		}
 		q.receiver.trimBuffer(number, stream)
 		q.writers.refreshWriter(number)

@@ -31,6 +31,7 @@ const (
 	// The keys of an object's metadata. rclone and s3fs read modificationTimeKey.
 	digestKey           = "Sha256"
 	modificationTimeKey = "Mtime"
+	originKey           = "Stream"
 
 	// maxResponseBytes bounds a response's header and its body, which the S3 client reads into memory.
 	maxResponseBytes = 256 << 10

@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"maps"
 	"path"
 
 	"github.com/minio/minio-go/v7"
@@ -55,13 +56,33 @@ func prepareBody(content io.Reader, byteCount int64) (requestBody, error) {
 
 // CreateFile uploads an object. If one exists, the store refuses the request that would replace it, and the error is fs.ErrExist.
 func (b *Bucket) CreateFile(ctx context.Context, name string, header protocol.Receipt, content io.Reader) error {
+	return b.CreateFileWithOrigin(ctx, name, "", header, content)
+}
+
+// formatModificationTime returns "" for an unknown time.
+func formatModificationTime(header protocol.Receipt) string {
+	if modifiedAt := header.GetModificationTime(); !modifiedAt.IsZero() {
+		return fmt.Sprintf("%d.%09d", modifiedAt.Unix(), modifiedAt.Nanosecond())
+	}
+	return ""
+}
+
+// FindOrigin implements inbox.OriginRecorder.
+func (b *Bucket) FindOrigin(ctx context.Context, name string, header protocol.Receipt) (string, error) {
+	info, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
+	if err != nil || info.UserMetadata[modificationTimeKey] != formatModificationTime(header) {
+		return "", b.wrapError(name, err)
+	}
+	return info.UserMetadata[originKey], nil
+}
+
+// CreateFileWithOrigin implements inbox.OriginRecorder.
+func (b *Bucket) CreateFileWithOrigin(ctx context.Context, name, origin string, header protocol.Receipt, content io.Reader) error {
 	if header.Bytes < 0 || header.Bytes > maxFileBytes {
 		return b.wrapError(name, fmt.Errorf("the file has %d bytes, expected 0 to %d; receive it into a directory", header.Bytes, int64(maxFileBytes)))
 	}
-	options := minio.PutObjectOptions{UserMetadata: map[string]string{digestKey: header.Digest.String()}}
-	if modifiedAt := header.GetModificationTime(); !modifiedAt.IsZero() {
-		options.UserMetadata[modificationTimeKey] = fmt.Sprintf("%d.%09d", modifiedAt.Unix(), modifiedAt.Nanosecond())
-	}
+	options := minio.PutObjectOptions{UserMetadata: map[string]string{digestKey: header.Digest.String(), modificationTimeKey: formatModificationTime(header), originKey: origin}}
+	maps.DeleteFunc(options.UserMetadata, func(_, value string) bool { return value == "" })
 	upload := b.uploadMultipart
 	if header.Bytes <= minPartBytes || b.isSinglePart {
 		upload = b.uploadSinglePart

@@ -43,6 +43,8 @@ type Source interface {
 type Collector struct {
 	Source      Source
 	Destination Destination
+	// Origins, unless nil, creates the files of Destination.
+	Origins OriginRecorder
 	// AcquireSlot, unless nil, limits the streams in progress of several collectors.
 	AcquireSlot func() (release func())
 
@@ -163,6 +165,9 @@ func (c *Collector) collectStream(ctx context.Context, stream Stream) error {
 		}
 		return err
 	})
+	if errors.Is(err, errIncompleteCopy) && len(files) > 0 {
+		err, storeErr = nil, nil // The stored files are reported with this stream. The agent sends the rest again.
+	}
 	if errors.Is(err, errIncompleteCopy) {
 		err = c.Source.DiscardStream(ctx, stream)
 	} else if err = cmp.Or(err, storeErr); err == nil && !isDeferred {

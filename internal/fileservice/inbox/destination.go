@@ -26,11 +26,21 @@ type Destination interface {
 	GetLocation(name string) string
 }
 
+// OriginRecorder records from which stream each file of a Destination came.
+type OriginRecorder interface {
+	// CreateFileWithOrigin is CreateFile, and stores origin with the file.
+	CreateFileWithOrigin(ctx context.Context, name, origin string, header protocol.Receipt, content io.Reader) error
+	// FindOrigin returns "" if the file at name has no origin, or another modification time than header.
+	FindOrigin(ctx context.Context, name string, header protocol.Receipt) (string, error)
+}
+
 // StoredFile is a file that a destination has confirmed.
 type StoredFile struct {
 	protocol.File
 	Stream   Stream
 	Location string
+	// OriginID is the stream from which an OriginRecorder had the file already, or "".
+	OriginID string
 }
 
 const (
@@ -101,12 +111,22 @@ func (c *Collector) storeFile(ctx context.Context, stream Stream, header protoco
 	mutex.Lock()
 	defer mutex.Unlock()
 	name, isStored, err := c.selectName(ctx, stream, header)
-	file := StoredFile{header.File, stream, c.Destination.GetLocation(name)}
+	file := StoredFile{File: header.File, Stream: stream, Location: c.Destination.GetLocation(name)}
+	if isStored && c.Origins != nil {
+		if file.OriginID, err = c.Origins.FindOrigin(ctx, name, header); err != nil {
+			return file, &destinationError{cause: err}
+		}
+	}
 	if err != nil || isStored {
 		return file, err
 	}
 	input := &errorRecorder{Reader: content}
-	switch err = c.Destination.CreateFile(ctx, name, header, input); {
+	if c.Origins != nil {
+		err = c.Origins.CreateFileWithOrigin(ctx, name, stream.ID, header, input)
+	} else {
+		err = c.Destination.CreateFile(ctx, name, header, input)
+	}
+	switch {
 	case err == nil:
 		return file, nil
 	case input.err.Load() != nil:

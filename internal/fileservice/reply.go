@@ -1,0 +1,28 @@
+package fileservice
+
+import (
+	"context"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+)
+
+// A longer reply has a record and a limit of its own, so that it evicts no job.
+const maxInlineReplyBytes = 128
+
+func (s *Service) separateReply(ctx context.Context, t *Transfer) error {
+	if len(t.Reply) <= maxInlineReplyBytes {
+		return nil
+	}
+	record := custody.Record{RecordScope: t.scope, Key: t.getKey(), Value: t.Reply}
+	record.Kind, t.Reply, t.HasSeparateReply = kindReply, nil, true
+	return ignoreConflict(s.putRecord(ctx, record))
+}
+
+// GetReply returns the reply to a transfer's command. isEvicted says that later replies have taken its space.
+func (s *Service) GetReply(ctx context.Context, t *Transfer) (reply []byte, isEvicted bool, err error) {
+	if !t.HasSeparateReply {
+		return t.Reply, false, nil
+	}
+	record, err := s.getRecord(ctx, kindReply, t.scope, t.getKey())
+	return record.Value, record.Version == 0, err
+}
