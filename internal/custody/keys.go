@@ -61,6 +61,9 @@ func (t *transaction) restoreKeys(command *RestoreKeys) {
 		}
 		if stream.In.endEarly(); !info.State.IsOutcome() {
 			stream.Out.InDoubtBytes = info.SavedBytes - info.DeliveredBytes
+			if info.End == EndNone && t.revision >= 2 { // Any number of bytes may have followed the backup.
+				stream.Out.InDoubtBytes = unknownInDoubtBytes
+			}
 			t.setState(&stream, StateFailed, reasonRestored)
 		} else if info.State == StateDelivered {
 			stream.Out.Stop = StopComplete

@@ -51,3 +51,19 @@ func TestP5StreamIsNotConnectedAfterItsDeadline(t *testing.T) {
 		t.Errorf("deliveredBytes is %d after the deadline, expected 0", deliveredBytes)
 	}
 }
+
+func TestLateStreamFollowsEarlierOnesInARestoredCluster(t *testing.T) {
+	pair := newTestPair(t)
+	spec := pair.ground.getStream(pair.saveUpload(1)).Spec
+	openStream := func(isTentative bool) uint64 {
+		return pair.ground.apply(0, Command{Open: &Open{Spec: spec, Engineer: 9, IsTentative: isTentative, RegistryVersion: fleet.GetBaseVersion(5)}}, 0).Stream.ID.Number
+	}
+	late, earlier := openStream(true), openStream(false)
+	for _, number := range []uint64{earlier, late} {
+		pair.ground.apply(number, Command{Append: &Append{}}, 1)
+		pair.ground.release(number, 1)
+	}
+	if actual := pair.ground.BuildLinkStream(pair.ground.getStream(late), pair.boot).Report.After; actual != earlier {
+		t.Errorf("Report.After of the late stream is %d, expected %d", actual, earlier)
+	}
+}

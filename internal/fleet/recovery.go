@@ -36,6 +36,8 @@ type Recovery struct {
 	ReviewerTokenHash string `json:"reviewer_token_hash,omitempty"`
 	// RestoredAt is the time of the latest restore, or 0.
 	RestoredAt Time `json:"restored_at,omitempty"`
+	// RestoredKeyCounts has the number of idempotency keys and jobs that each shard must restore before it serves.
+	RestoredKeyCounts map[GroupID]int `json:"restored_key_counts,omitempty"`
 }
 
 // IsSuspended reports whether credentials must be refused.

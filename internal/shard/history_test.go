@@ -172,15 +172,28 @@ func TestConcurrentWritersOfOneKeyCannotSpliceContent(t *testing.T) {
 }
 
 func TestRestoredKeyIsNotSentAgain(t *testing.T) {
-	lost := startGroundLeader(t)
-	lost.requireOpen("api:key").Write(0, []byte("valve=open"))
-	lost.RunFor(time.Second)
-	records := callLocalLeader(lost, methodListRecentKeys, struct{}{})
-	g := startGroundLeader(t, func(config *Config) { config.RestoredKeys = GroupKeysByShard(records, config.GetRegistry()) })
-	g.restartFromSnapshot()
-	info := g.requireOpen("api:key").GetInfo()
-	if eventCount := g.countEvents(custody.EventFailed, new(uint64)); info.State != custody.StateFailed || info.InDoubtBytes != 10 || info.ContentHash == 0 || eventCount != 1 {
-		t.Errorf("the restored stream is %+v with %d events, expected failed with 10 bytes in doubt, a hash and 1 event", info, eventCount)
+	for hasFIN, expectedInDoubtBytes := range map[bool]uint64{true: 10, false: 1 << 48} {
+		lost := startGroundLeader(t)
+		handle := lost.requireOpen("api:key")
+		if handle.Write(0, []byte("valve=open")); hasFIN {
+			handle.CloseWrite(10)
+		}
+		lost.RunFor(time.Second)
+		keys := RestoredKeys{ExpectedCount: 1}
+		g := startGroundLeader(t, func(config *Config) {
+			config.GetRestoredKeys = func(fleet.GroupID) (RestoredKeys, bool) { return keys, true }
+		})
+		if g.RunFor(time.Second); g.replicas[1].isServing() {
+			t.Fatal("the leader serves without the backup's keys")
+		}
+		keys.Records = GroupKeysByShard(callLocalLeader(lost, methodListRecentKeys, struct{}{}), g.config.GetRegistry())[1]
+		g.RunFor(time.Second)
+		g.restartFromSnapshot()
+		info := g.requireOpen("api:key").GetInfo()
+		eventCount := g.countEvents(custody.EventFailed, new(uint64))
+		if info.State != custody.StateFailed || info.InDoubtBytes != expectedInDoubtBytes || info.ContentHash == 0 || eventCount != 1 {
+			t.Errorf("the restored stream is %+v with %d events, expected failed with %d bytes in doubt, a hash and 1 event", info, eventCount, expectedInDoubtBytes)
+		}
 	}
 }
 

@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/credit"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -65,8 +64,8 @@ type Config struct {
 	OpenHistoryTable func(fleet.GroupID) history.Table
 	// MinHistoryBatchLength is the number of events and finished streams from which they are archived. 0 means the default.
 	MinHistoryBatchLength int
-	// RestoredKeys has the idempotency keys of the backup that the cluster was restored from. It must be equal on all gateways.
-	RestoredKeys map[fleet.GroupID][]custody.KeyRecord
+	// GetRestoredKeys, unless nil, returns what a shard must restore before it serves. The shard waits until isKnown.
+	GetRestoredKeys func(shard fleet.GroupID) (keys RestoredKeys, isKnown bool)
 	// StreamLimit is as in GetStreamLimit. 0 means the default.
 	StreamLimit int
 	// BootID is 0 on the ground.

@@ -71,9 +71,24 @@ func (r *replica) handleListArchivedKeys(call *rpc.Incoming[custody.KeyRecord, [
 	})
 }
 
-// restoreKeys reports whether the shard's part of Config.RestoredKeys is committed. If not, it commits the next slice, and runs startServing again.
+// RestoredKeys is a shard's part of the backup that the cluster was restored from.
+type RestoredKeys struct {
+	// Records come from this gateway's bootstrap file, and ExpectedCount from the one that started the cluster.
+	Records       []custody.KeyRecord
+	ExpectedCount int
+}
+
+// restoreKeys reports whether the shard's RestoredKeys are committed. If not, it commits the next slice or waits, and runs startServing again.
 func (r *replica) restoreKeys() bool {
-	records, offset := r.host.config.RestoredKeys[r.id], r.machine.CountRestoredKeys()
+	if r.host.config.GetRestoredKeys == nil {
+		return true
+	}
+	keys, isKnown := r.host.config.GetRestoredKeys(r.id)
+	records, offset := keys.Records, r.machine.CountRestoredKeys()
+	if !isKnown || max(offset, len(records)) < keys.ExpectedCount {
+		r.startTimer.Reset(clockPollInterval)
+		return false
+	}
 	if offset >= len(records) {
 		return true
 	}
@@ -82,7 +97,7 @@ func (r *replica) restoreKeys() bool {
 	return false
 }
 
-// GroupKeysByShard returns Config.RestoredKeys for the result of ExportKeys and the registry of the same backup.
+// GroupKeysByShard returns each shard's RestoredKeys.Records for the result of ExportKeys and the registry of the same backup.
 func GroupKeysByShard(records []custody.KeyRecord, registry *fleet.Registry) map[fleet.GroupID][]custody.KeyRecord {
 	groups := map[fleet.GroupID][]custody.KeyRecord{}
 	for _, record := range records {

@@ -54,8 +54,25 @@ func readBootstrap(path string) (state startupState, err error) {
 		return state, fmt.Errorf("%s: %w", path, err)
 	}
 	state.restoredKeys = shard.GroupKeysByShard(keys, fleet.NewRegistry(state.seed.Records))
+	state.seed.Records.Recovery.RestoredKeyCounts = map[fleet.GroupID]int{}
+	for group, records := range state.restoredKeys {
+		state.seed.Records.Recovery.RestoredKeyCounts[group] = len(records)
+	}
 	if bootstrap.HasOnlyPeers() {
 		state.isSeedUsed, state.membership = true, control.ExtractMembership(&bootstrap.Records)
 	}
 	return state, nil
+}
+
+// getRestoredKeys implements shard.Config.GetRestoredKeys. It ignores a bootstrap file from which this cluster did not start.
+func (c *Core) getRestoredKeys(group fleet.GroupID) (keys shard.RestoredKeys, isKnown bool) {
+	return selectRestoredKeys(&c.config, c.Control.GetRegistry(), group)
+}
+
+func selectRestoredKeys(config *CoreConfig, registry *fleet.Registry, group fleet.GroupID) (keys shard.RestoredKeys, isKnown bool) {
+	keys.ExpectedCount = registry.Recovery.RestoredKeyCounts[group]
+	if fleet.GetGeneration(registry.Version) == fleet.GetGeneration(config.Seed.Records.Version) {
+		keys.Records = config.RestoredKeys[group]
+	}
+	return keys, registry.Version != 0
 }

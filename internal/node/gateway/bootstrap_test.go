@@ -4,6 +4,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/control"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 func TestBootstrapFileWithOnlyPeersStartsNoCluster(t *testing.T) {
@@ -14,5 +18,16 @@ func TestBootstrapFileWithOnlyPeersStartsNoCluster(t *testing.T) {
 	}
 	if state, err := readStartupState(&Config{BootstrapFile: path}); err != nil || !state.isSeedUsed || state.membership.Version != 9 {
 		t.Fatalf("readStartupState = %+v, %v; expected a used seed and membership version 9", state, err)
+	}
+}
+
+func TestOnlyTheClusterOfASeedRestoresItsKeys(t *testing.T) {
+	seedVersion := fleet.GetBaseVersion(5) + 1
+	config := &CoreConfig{Seed: &control.Seed{Records: fleet.Records{Version: seedVersion}}, RestoredKeys: map[fleet.GroupID][]custody.KeyRecord{1: {{}}}}
+	for version, expectedCount := range map[uint64]int{0: 0, 7: 0, seedVersion + 7: 1} {
+		keys, isKnown := selectRestoredKeys(config, fleet.NewRegistry(fleet.Records{Version: version}), 1)
+		if len(keys.Records) != expectedCount || isKnown != (version != 0) {
+			t.Errorf("at version %d, there are %d keys and isKnown is %t; expected %d keys", version, len(keys.Records), isKnown, expectedCount)
+		}
 	}
 }

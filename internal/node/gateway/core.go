@@ -45,7 +45,7 @@ type CoreConfig struct {
 	StreamLimit           int
 	OpenHistoryTable      func(fleet.GroupID) history.Table
 	MinHistoryBatchLength int
-	// RestoredKeys is as in shard.Config.
+	// RestoredKeys has the idempotency keys of Seed's backup.
 	RestoredKeys map[fleet.GroupID][]custody.KeyRecord
 	// IsSeedUsed and Membership are as in controlplane.Config.
 	IsSeedUsed bool

@@ -65,7 +65,7 @@ func (c *Core) buildHostConfig(p *partition, random *rand.Rand) shard.Config {
 		Links: p.links, GetRegistry: c.Control.GetRegistry, GetPlan: c.Control.GetPlan, IsInContact: c.Backhaul.IsInContact,
 		GetFreeBytes: func() uint64 { return c.Replication.GetFreeBytes() }, Routes: routeTable{c.Backhaul, p.links},
 		IsPlanCurrent: c.Control.IsCurrent, RefusalFile: getRefusalFile(config.FS), StreamLimit: config.StreamLimit,
-		RestoredKeys: config.RestoredKeys, OpenHistoryTable: config.OpenHistoryTable, MinHistoryBatchLength: config.MinHistoryBatchLength,
+		GetRestoredKeys: c.getRestoredKeys, OpenHistoryTable: config.OpenHistoryTable, MinHistoryBatchLength: config.MinHistoryBatchLength,
 		SubscribeStreams: func(id fleet.SpacecraftID, fence fleet.Fence, streams map[uint64]uint64, receive func([][]byte)) {
 			c.Backhaul.SubscribeStreams(id, fence, streams, p.forwardSegments(receive))
 		},
