@@ -29,6 +29,8 @@ type IDCounters struct {
 	Customer   fleet.CustomerID   `json:"customer" cbor:"Customer"`
 	Engineer   fleet.EngineerID   `json:"engineer" cbor:"Engineer"`
 	Device     fleet.DeviceID     `json:"device" cbor:"Device"`
+	// DeviceAddress, if valid, is the highest address that a lost device may have had.
+	DeviceAddress netip.Addr `json:"device_address,omitzero" cbor:"DeviceAddress,omitzero"`
 }
 
 // completeRecords fills the zero IDs, references, addresses and shards of added.
@@ -64,10 +66,10 @@ func completeRecords(current *fleet.Registry, added *fleet.Records, lastIDs *IDC
 		}
 	}
 	if len(added.Spacecraft)+len(added.Payloads) == 0 {
-		return allocateDeviceAddresses(current, added)
+		return allocateDeviceAddresses(current, added, *lastIDs)
 	}
 	allocateShards(current, added)
-	return cmp.Or(allocatePrefixes(current, added), allocatePayloadAddresses(current, added), allocateDeviceAddresses(current, added))
+	return cmp.Or(allocatePrefixes(current, added), allocatePayloadAddresses(current, added), allocateDeviceAddresses(current, added, *lastIDs))
 }
 
 // allocateIDs returns the ID of the only row, or 0 if there are several or none.
@@ -172,16 +174,24 @@ func allocatePayloadAddresses(current *fleet.Registry, added *fleet.Records) err
 	return nil
 }
 
-// allocateDeviceAddresses continues after the highest address in DeviceRange.
-func allocateDeviceAddresses(current *fleet.Registry, added *fleet.Records) error {
+// findNextDeviceAddress continues after the highest address in DeviceRange.
+func findNextDeviceAddress(lastIDs IDCounters, deviceLists ...[]fleet.Device) netip.Addr {
 	next := addOffset(DeviceRange.Addr(), firstHostOffset)
-	for _, rows := range [][]fleet.Device{current.Devices, added.Devices} {
+	if lastIDs.DeviceAddress.Is4() {
+		next = lastIDs.DeviceAddress.Next()
+	}
+	for _, rows := range deviceLists {
 		for _, row := range rows {
 			if DeviceRange.Contains(row.Address) && !row.Address.Less(next) {
 				next = row.Address.Next()
 			}
 		}
 	}
+	return next
+}
+
+func allocateDeviceAddresses(current *fleet.Registry, added *fleet.Records, lastIDs IDCounters) error {
+	next := findNextDeviceAddress(lastIDs, current.Devices, added.Devices)
 	for index, row := range added.Devices {
 		if row.Address.IsValid() {
 			continue

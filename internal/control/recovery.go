@@ -13,6 +13,9 @@ const (
 	maxStationLogBytes = 256 << 10
 	// After an incomplete replay, customer IDs continue from the generation shifted by this many bits.
 	customerGenerationShift = 7
+	// After an incomplete replay, this many IDs and addresses are skipped, since lost changes may have used them.
+	// The address ranges have no room for the generation.
+	skippedDeviceCount, skippedSpacecraftCount = 4096, 256
 )
 
 // RecoveryStep changes fleet.Recovery. Exactly one field but Revision is set. See journal/restore.md.
@@ -69,6 +72,9 @@ func (s *State) applyRecoveryStep(step RecoveryStep, author string, now fleet.Ti
 		recovery.Suspension, recovery.AwaitedStations, recovery.ReviewerTokenHash = fleet.SuspensionReview, nil, step.ReviewerTokenHash
 		// A spacecraft may know customers that this registry has lost. Their IDs must not match a later customer's.
 		s.lastIDs.Customer = max(s.lastIDs.Customer, fleet.CustomerID(fleet.GetGeneration(s.view.Registry.Version)<<customerGenerationShift))
+		if step.Revision > 0 && current.Suspension == fleet.SuspensionReplaying {
+			s.skipLostIDs()
+		}
 		s.logChange(nil, now)
 		s.addAuditEntry(AuditEntry{Time: now, Author: author, Action: "stop replay", Subject: "changes made after the backup may be missing"})
 	case step.ResumesAccess && current.Suspension == fleet.SuspensionReview:
@@ -77,6 +83,13 @@ func (s *State) applyRecoveryStep(step RecoveryStep, author string, now fleet.Ti
 		return fmt.Errorf("%w: this step does not apply in the restore state %q; see passvpn status", ErrConflict, current.Suspension)
 	}
 	return nil
+}
+
+func (s *State) skipLostIDs() {
+	s.lastIDs.Spacecraft += skippedSpacecraftCount
+	s.lastIDs.Engineer += skippedDeviceCount
+	s.lastIDs.Device += skippedDeviceCount
+	s.lastIDs.DeviceAddress = addOffset(findNextDeviceAddress(s.lastIDs, s.view.Registry.Devices), skippedDeviceCount-1)
 }
 
 // deriveRecovery starts the next version of the registry, and returns its Recovery for modification.
@@ -130,7 +143,11 @@ func (s *State) applyStationLog(log *StationLog, revision uint8, now fleet.Time)
 	}
 	isComplete := reportedVersion != 0 && reportedVersion == s.view.Registry.GetLastChange().Version
 	if recovery.Suspension == fleet.SuspensionReplaying && len(recovery.AwaitedStations) == 0 && isComplete {
-		s.resumeAccess("", "all changes made after the backup are replayed", now)
+		subject := "all changes made after the backup are replayed"
+		if revision > 0 {
+			subject = "all changes that a station has stored are replayed"
+		}
+		s.resumeAccess("", subject, now)
 	}
 }
 

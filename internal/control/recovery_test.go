@@ -189,6 +189,18 @@ func TestSeedAcceptsAnOverbookedPlan(t *testing.T) {
 	}
 }
 
+func TestStoppedReplayReusesNoIDOrAddressOfALostDevice(t *testing.T) {
+	original := newLoggingState(t)
+	restored := restoreBackup(t, original.ExportRegistry(), 1)
+	lost := changeRegistry(t, original, RegistryChange{Add: newAccount("engineer-2", 2)}).Devices[0]
+	changeRegistry(t, restored, RegistryChange{Recovery: &RecoveryStep{ReviewerTokenHash: "hash", Revision: RecoveryRevision}})
+	restored = seedFromFile(t, restoreSnapshot(t, restored).ExportRegistry())
+	added := changeRegistry(t, restored, RegistryChange{Add: newAccount("engineer-3", 3)}).Devices[0]
+	if added.ID <= lost.ID || added.Engineer <= lost.Engineer || !lost.Address.Less(added.Address) {
+		t.Fatalf("the new device is %+v, expected IDs and an address above those of %+v", added, lost)
+	}
+}
+
 func TestStationRevealsAReusedSeed(t *testing.T) {
 	bootstrap := newSeededState(t).ExportRegistry()
 	bootstrap.Records.Recovery = fleet.Recovery{LogKey: fleet.Key{7}, AwaitedStations: []string{"gs-1", "gs-2"}}

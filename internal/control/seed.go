@@ -67,7 +67,9 @@ func (s *State) applySeed(seed Seed, now fleet.Time) error {
 	}
 	s.recordPlan(first, PlanVersion{Time: now, Comment: "bootstrap", ChangeCount: first.CountContacts()})
 	last, saved := s.lastIDs, seed.History.LastIDs
-	s.lastIDs = IDCounters{max(last.Spacecraft, saved.Spacecraft), max(last.Customer, saved.Customer), max(last.Engineer, saved.Engineer), max(last.Device, saved.Device)}
+	s.lastIDs = IDCounters{
+		max(last.Spacecraft, saved.Spacecraft), max(last.Customer, saved.Customer), max(last.Engineer, saved.Engineer), max(last.Device, saved.Device), saved.DeviceAddress,
+	}
 	s.auditLog = slices.Clip(seed.History.AuditLog)
 	if !seed.Records.Recovery.IsSuspended() {
 		s.logChange(nil, now)

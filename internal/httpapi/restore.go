@@ -94,7 +94,7 @@ func (r *request) stopReplay() (any, error) {
 	if err := r.checkRecoveryKey(); err != nil {
 		return nil, err
 	}
-	return r.commitRecoveryStep(control.RecoveryStep{ReviewerTokenHash: r.token.Hash})
+	return r.commitRecoveryStep(control.RecoveryStep{ReviewerTokenHash: r.token.Hash, Revision: control.RecoveryRevision})
 }
 
 func (r *request) resumeAccess() (any, error) {
