@@ -62,6 +62,13 @@ func (g *group) captureImage(done func(buildImage func() *image)) {
 	})
 }
 
+// buildInitialImage returns the replica of a new group.
+func buildInitialImage(voters []uint64) *image {
+	initial := newStorage()
+	initial.Base, initial.appliedIndex, initial.Members.Voters = bootstrapPosition, bootstrapPosition.Index, voters
+	return &image{Storage: initial}
+}
+
 // completeDecoding completes a decoded image, and reports whether it is whole.
 func (i *image) completeDecoding() bool {
 	if i == nil || i.Storage == nil || i.Storage.Payloads == nil {
@@ -154,6 +161,9 @@ func (h *Host) replayLog() (*checkpoint, error) {
 	if recovered.Damage != nil {
 		h.config.Logger.Error("rolled the log back to its last valid record", "error", recovered.Damage)
 	}
+	if recovered.RestoredCount > 0 {
+		h.config.Logger.Error("restored damaged records from their mirror; their payloads may be lost", "record_count", recovered.RestoredCount)
+	}
 	state := &checkpoint{Groups: map[fleet.GroupID]*image{}}
 	h.log = log
 	for rest := recovered.State; len(rest) > 0; {
@@ -165,8 +175,14 @@ func (h *Host) replayLog() (*checkpoint, error) {
 		state.PeerNames = append(state.PeerNames, part.PeerNames...)
 	}
 	maps.DeleteFunc(state.Groups, func(_ fleet.GroupID, saved *image) bool { return !saved.completeDecoding() })
-	for _, stored := range recovered.Records {
-		if err := h.replayRecord(state, stored); err != nil {
+	for index, stored := range recovered.Records {
+		if err := h.replayRecord(state, stored); errors.Is(err, wal.ErrCorrupt) && h.config.MayRollBack {
+			h.config.Logger.Error("rolling the log back to a record that cannot be replayed", "error", err)
+			if rollbackErr := log.RollBack(recovered.Records, index); rollbackErr != nil {
+				return nil, errors.Join(err, rollbackErr)
+			}
+			return h.replayLog()
+		} else if err != nil {
 			return nil, err
 		}
 		h.checkpoints.writtenBytes += int64(len(stored.Metadata)) + int64(stored.Payload.Length)
@@ -199,6 +215,9 @@ func (h *Host) replayRecord(state *checkpoint, stored wal.Record) error {
 		}
 	case next.IsImage:
 		encoded, err := wal.ReadPayload(h.config.FS, stored.Payload)
+		if errors.Is(err, wal.ErrCorrupt) && h.config.MayRollBack && h.config.Network == nil {
+			encoded, err = wire.Encode(buildInitialImage([]uint64{h.id})), nil // Such a host writes no other image.
+		}
 		if err != nil {
 			return err
 		}

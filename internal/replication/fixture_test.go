@@ -126,6 +126,7 @@ type testCluster struct {
 	logOutput  bytes.Buffer
 
 	isStandalone    bool
+	mayRollBack     bool
 	hasMachineLoops bool
 	segmentBytes    uint32
 	demotionDelay   time.Duration
@@ -209,6 +210,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		node.loop, node.machines, node.fatalError = c.NewLoop(), map[fleet.GroupID]*testMachine{}, nil
 		config := Config{
 			Name: node.name, Loop: node.loop, FS: faultyDisk{node.disk, node}, Random: rand.New(rand.NewPCG(c.Random.Uint64(), 0)),
+			IsOnlyCopy: c.mayRollBack, MayRollBack: c.mayRollBack,
 			Logger: c.newLogger(node), SegmentBytes: c.segmentBytes, DemotionDelay: c.demotionDelay, OnFatal: func(err error) { node.fatalError = err },
 			NewStateMachine: func(id fleet.GroupID, group Group) StateMachine {
 				node.machines[id] = &testMachine{testState{Payloads: map[uint64]storedPayload{}}, c, id, group, false}

@@ -299,9 +299,7 @@ func (g *group) tryFinishRecovery() {
 		isNewGroup = isNewGroup && (other.PlacementEpoch <= 1 || isForced && other.Last.Index == 0) && !bootstrapPosition.isBefore(other.Last)
 	}
 	if state.isStarting = true; isNewGroup {
-		initial := newStorage()
-		initial.Base, initial.appliedIndex, initial.Members.Voters = bootstrapPosition, bootstrapPosition.Index, g.listPlacedIDs()
-		g.writeImage(&image{Storage: initial})
+		g.writeImage(buildInitialImage(g.listPlacedIDs()))
 	}
 	next := g.storage.Vote
 	if state.isOverridden {

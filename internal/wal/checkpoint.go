@@ -146,6 +146,8 @@ func (l *Log) writeCheckpoint(position Position, unused []uint32, encoders []fun
 		defer l.extendReserve(stateBytes)
 		if err != nil {
 			unused = nil
+		} else if l.config.hasMirrors() {
+			err = removeMirrors(l.config.FS, func(segment uint32) bool { return segment < position.Segment })
 		}
 		for _, segment := range unused {
 			err = errors.Join(err, l.config.FS.Remove(formatSegmentName(segment)))

@@ -34,7 +34,7 @@ type Config struct {
 	Loop         loop.Loop
 	FS           vfs.FS
 	SegmentBytes uint32
-	// OnFatal receives a write error other than a full disk. No append completes after it.
+	// OnFatal receives a write error other than a lack of space or file descriptors. No append completes after it.
 	OnFatal func(error)
 	// OnDiskFull, if not nil, runs after each attempt to write to a full disk.
 	OnDiskFull func()
@@ -42,7 +42,8 @@ type Config struct {
 	IsOnlyCopy bool
 	// MayRollBack lets Open cut the log at a damaged record, so that the node still starts. It is off by default,
 	// because that loses committed records. Set it only on a spacecraft, which no operator
-	// can repair, and whose rollback the ground handles. See journal/spacecraft-restart.md.
+	// can repair, and whose rollback the ground handles. With IsOnlyCopy, a mirror prevents most rollbacks (mirror.go).
+	// See journal/spacecraft-restart.md.
 	MayRollBack bool
 }
 
@@ -57,6 +58,9 @@ type Log struct {
 	isWriting    bool
 	startedAt    time.Duration
 	writer       segmentWriter
+	mirror       mirrorWriter
+	// firstReplayedSegment is that of the checkpoint that Open found.
+	firstReplayedSegment uint32
 
 	isCheckpointing bool
 	// needsReserve says that the last checkpoint found the disk full. Only the checkpoint in progress uses it.
@@ -163,7 +167,7 @@ func (l *Log) writeBatch(batch []*record, isRetry bool) {
 		if isRetry {
 			l.shrinkReserve(checkpointBytes)
 		}
-		if err = l.writer.writeBatch(l.config.FS, start, batch); err == nil && start == (Position{Segment: 2}) {
+		if err = l.writeFiles(start, batch); err == nil && start == (Position{Segment: 2}) {
 			l.extendReserve(checkpointBytes)
 		}
 	}, func() {
@@ -172,6 +176,8 @@ func (l *Log) writeBatch(batch []*record, isRetry bool) {
 			if l.retryBatch(batch); l.config.OnDiskFull != nil {
 				l.config.OnDiskFull()
 			}
+		case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+			l.retryBatch(batch)
 		case err != nil:
 			l.config.OnFatal(fmt.Errorf("write %s: %w", formatSegmentName(start.Segment), err))
 		default:
@@ -183,6 +189,17 @@ func (l *Log) writeBatch(batch []*record, isRetry bool) {
 			l.startBatch()
 		}
 	})
+}
+
+// writeFiles blocks. A retry leaves a durable batch alone, because its mirror may be partly written.
+func (l *Log) writeFiles(start Position, batch []*record) (err error) {
+	if end := l.writer.end; end.Segment != start.Segment || end.Offset <= start.Offset {
+		err = l.writer.writeBatch(l.config.FS, start, batch)
+	}
+	if err != nil || !l.config.hasMirrors() {
+		return err
+	}
+	return l.mirror.writeBatch(l.config.FS, batch)
 }
 
 // retryBatch waits for a checkpoint in progress, which must get the space of the reserve.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
@@ -19,6 +20,8 @@ type Recovered struct {
 	Records []Record
 	// Damage, if not nil, is why the log was rolled back.
 	Damage error
+	// RestoredCount is the number of damaged Records that were taken from a mirror. Their payloads may be unreadable.
+	RestoredCount int
 }
 
 // Record is a replayed record.
@@ -35,11 +38,18 @@ func Open(config Config) (*Log, Recovered, error) {
 	if err != nil {
 		return nil, Recovered{}, err
 	}
+	if config.hasMirrors() {
+		mirrored, err := listNumberedFiles(config.FS, mirrorNameFormat)
+		if err != nil {
+			return nil, Recovered{}, err
+		}
+		lastSegment = slices.Max(append(mirrored, lastSegment))
+	}
 	log, recovered := &Log{config: config, queues: map[uint64]*queue{}, segmentSizes: segmentSizes}, Recovered{}
 	if recovered.State, log.end, err = loadCheckpoint(config); err != nil {
 		return nil, Recovered{}, cmp.Or(log.findUnknownVersion(lastSegment), err)
 	}
-	log.checkpointBytes = len(recovered.State)
+	log.checkpointBytes, log.firstReplayedSegment = len(recovered.State), log.end.Segment
 	if err = log.scanSegments(lastSegment, &recovered); err != nil {
 		err = cmp.Or(log.findUnknownVersion(lastSegment), err)
 	}
@@ -54,33 +64,63 @@ func Open(config Config) (*Log, Recovered, error) {
 	case lastSegment < log.end.Segment:
 		return log, recovered, nil
 	}
-	if err := log.leaveUnreadableBlock(&recovered); err != nil {
-		return nil, Recovered{}, err
-	}
-	// After a kill, what was just read may be only in the page cache.
-	if err := log.writer.writeBatch(config.FS, log.end, nil); err != nil {
+	if err := log.prepareAppends(&recovered); err != nil {
 		return nil, Recovered{}, err
 	}
 	return log, recovered, nil
 }
 
+// prepareAppends cuts the last segment at l.end.
+func (l *Log) prepareAppends(recovered *Recovered) error {
+	if err := l.leaveUnreadableBlock(recovered); err != nil {
+		return err
+	}
+	// After a kill, what was just read may be only in the page cache.
+	if err := l.writer.writeBatch(l.config.FS, l.end, nil); err != nil {
+		return err
+	}
+	return l.saveMirrors(l.firstReplayedSegment, recovered.Records)
+}
+
+// RollBack deletes records[count:] of the result of Open, for a caller that cannot replay them. The log must then be opened again. It blocks.
+func (l *Log) RollBack(records []Record, count int) error {
+	lastSegment := l.end.Segment
+	l.end = records[count].getPosition()
+	err := l.rollBack(lastSegment)
+	if err == nil {
+		err = l.saveMirrors(l.end.Segment, records[:count])
+	}
+	if err == nil {
+		err = l.writer.writeBatch(l.config.FS, l.end, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return l.writer.file.Close()
+}
+
 // scanSegments advances l.end over the valid records.
 func (l *Log) scanSegments(lastSegment uint32, recovered *Recovered) (err error) {
-	if l.segmentSizes[l.end.Segment] < int64(l.end.Offset) {
-		return fmt.Errorf("%w: %s ends before the checkpoint", ErrCorrupt, formatSegmentName(l.end.Segment))
-	}
-	for position := l.end; err == nil && position.Segment <= lastSegment; position = (Position{Segment: position.Segment + 1}) {
-		if _, exists := l.segmentSizes[position.Segment]; !exists {
+	for position := l.end; err == nil && (position.Segment <= lastSegment || position.Offset > 0); position = (Position{Segment: position.Segment + 1}) {
+		var mirrored mirror
+		if mirrored, err = l.loadMirror(position.Segment); err != nil {
+			return err
+		}
+		switch size, exists := l.segmentSizes[position.Segment]; {
+		case mirrored.exists:
+		case size < int64(position.Offset):
+			return fmt.Errorf("%w: %s ends before the checkpoint", ErrCorrupt, formatSegmentName(position.Segment))
+		case !exists:
 			return fmt.Errorf("%w: %s is missing", ErrCorrupt, formatSegmentName(position.Segment))
 		}
-		l.end, err = l.scanSegment(position, position.Segment == lastSegment, recovered)
+		l.end, err = l.scanSegment(position, position.Segment == lastSegment, mirrored, recovered)
 	}
 	return err
 }
 
 // rollBack deletes the segments after l.end.
 func (l *Log) rollBack(lastSegment uint32) error {
-	var err error
+	err := removeMirrors(l.config.FS, func(segment uint32) bool { return segment > l.end.Segment })
 	for segment := lastSegment; err == nil && segment > l.end.Segment; segment-- {
 		if _, exists := l.segmentSizes[segment]; exists {
 			delete(l.segmentSizes, segment)
@@ -103,21 +143,28 @@ func Erase(directory vfs.FS) error {
 	for segment := range sizes {
 		err = errors.Join(err, directory.Remove(formatSegmentName(segment)))
 	}
-	if err := errors.Join(err, directory.SyncDirectory()); err != nil {
+	if err := errors.Join(err, removeMirrors(directory, func(uint32) bool { return true }), directory.SyncDirectory()); err != nil {
 		return err
 	}
 	return errors.Join(directory.Remove(checkpointName), directory.SyncDirectory())
 }
 
-func listSegments(directory vfs.FS) (sizes map[uint32]int64, lastSegment uint32, err error) {
+func listNumberedFiles(directory vfs.FS, nameFormat string) (numbers []uint32, err error) {
 	names, err := directory.ListFiles()
-	sizes = map[uint32]int64{}
 	for _, name := range names {
-		var segment uint32
-		if _, parseErr := fmt.Sscanf(name, segmentNameFormat, &segment); parseErr != nil || name != formatSegmentName(segment) {
-			continue
+		var number uint32
+		if _, parseErr := fmt.Sscanf(name, nameFormat, &number); parseErr == nil && name == fmt.Sprintf(nameFormat, number) {
+			numbers = append(numbers, number)
 		}
-		reader, size, openErr := directory.OpenReader(name)
+	}
+	return numbers, err
+}
+
+func listSegments(directory vfs.FS) (sizes map[uint32]int64, lastSegment uint32, err error) {
+	segments, err := listNumberedFiles(directory, segmentNameFormat)
+	sizes = map[uint32]int64{}
+	for _, segment := range segments {
+		reader, size, openErr := directory.OpenReader(formatSegmentName(segment))
 		if openErr != nil {
 			return nil, 0, openErr
 		}
@@ -126,18 +173,26 @@ func listSegments(directory vfs.FS) (sizes map[uint32]int64, lastSegment uint32,
 	return sizes, lastSegment, err
 }
 
-func (l *Log) scanSegment(position Position, isLast bool, recovered *Recovered) (Position, error) {
+func (l *Log) scanSegment(position Position, isLast bool, mirrored mirror, recovered *Recovered) (Position, error) {
 	name := formatSegmentName(position.Segment)
 	data, unreadableEnd, err := loadReadableBlocks(l.config.FS, name)
-	if err != nil {
+	if err != nil && (!mirrored.exists || !errors.Is(err, fs.ErrNotExist)) {
 		return position, err
 	}
+	data = append(data, make([]byte, max(int(mirrored.endOffset)-len(data), 0))...)
 	for int(position.Offset) < len(data) {
 		head, metadata, isValid := decodeRecord(data, position)
 		payload := head.locatePayload(position)
 		isIntact := isValid && (!isLast || payload.Matches(data[payload.Offset:][:payload.Length]))
 		if err := checkRecordVersion(data, position); err != nil {
 			return position, err
+		}
+		if restored, isMirrored := mirrored.byOffset[position.Offset]; isMirrored && !isIntact {
+			metadata, payload, isValid, isIntact = restored.Metadata, restored.Payload, true, true
+			recovered.RestoredCount++
+		}
+		if !isValid && mirrored.exists && position.Offset >= mirrored.endOffset && !hasLaterRecord(data, position, position.Offset+1) {
+			break // No later record was acknowledged.
 		}
 		if !isIntact && isLast && !hasLaterRecord(data, position, position.Offset+1) {
 			if l.config.IsOnlyCopy && unreadableEnd > int(position.Offset) { // This is no torn write, and may hide many batches.

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
@@ -23,6 +24,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // ErrCorrupt reports that synced data is missing or fails its checksum.
 var ErrCorrupt = errors.New("log is corrupt")
+
+// transientErrors come from the state of the process, not from the stored bytes.
+var transientErrors = []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN, fs.ErrPermission, fs.ErrClosed}
 
 // Position is a byte position in the log. Segments are numbered from 1.
 type Position struct{ Segment, Offset uint32 }
@@ -69,12 +73,18 @@ func decodeRecord(data []byte, position Position) (head header, metadata []byte,
 // decodeRecordOfVersion ignores the magic, and verifies the checksum for version.
 func decodeRecordOfVersion(data []byte, position Position, version byte) (head header, metadata []byte, isValid bool) {
 	data = data[position.Offset:]
+	head, metadata, isValid = decodeHeader(data, position, version)
+	return head, metadata, isValid && uint64(head.payloadBytes) <= uint64(len(data)-headerBytes-len(metadata))
+}
+
+// decodeHeader parses the header and the metadata with which data starts.
+func decodeHeader(data []byte, position Position, version byte) (head header, metadata []byte, isValid bool) {
 	if len(data) < headerBytes {
 		return head, nil, false
 	}
 	readField := func(index int) uint32 { return binary.LittleEndian.Uint32(data[4*index:]) }
 	head = header{readField(2), readField(3), readField(4), readField(5)}
-	if headerBytes+uint64(head.metadataBytes)+uint64(head.payloadBytes) > uint64(len(data)) {
+	if headerBytes+uint64(head.metadataBytes) > uint64(len(data)) {
 		return head, nil, false
 	}
 	metadata = data[headerBytes:][:head.metadataBytes]
@@ -93,9 +103,6 @@ func formatSegmentName(segment uint32) string { return fmt.Sprintf(segmentNameFo
 func ReadPayload(directory vfs.FS, location Location) ([]byte, error) {
 	name, payload := formatSegmentName(location.Segment), make([]byte, location.Length)
 	reader, _, err := directory.OpenReader(name)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
 	if err == nil {
 		_, err = io.ReadFull(io.NewSectionReader(reader, int64(location.Offset), int64(location.Length)), payload)
 		err = errors.Join(err, reader.Close())
@@ -103,7 +110,7 @@ func ReadPayload(directory vfs.FS, location Location) ([]byte, error) {
 	if err == nil && !location.Matches(payload) {
 		err = errors.New("checksum mismatch")
 	}
-	if errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.EAGAIN) {
+	if slices.ContainsFunc(transientErrors, func(target error) bool { return errors.Is(err, target) }) {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupt, name, location.Offset, err)

@@ -46,15 +46,17 @@ func (l *Log) endsInUnreadableBlock() bool {
 	return errors.Is(err, syscall.EIO)
 }
 
-// leaveUnreadableBlock moves l.end out of a block to which an append would fail. It drops the record
+// leaveUnreadableBlock moves l.end out of a block to which an append would fail. Without a mirror, it drops the record
 // whose payload ends there. If the checkpoint ends there, replay starts at the next segment from now on.
 func (l *Log) leaveUnreadableBlock(recovered *Recovered) error {
 	if !l.endsInUnreadableBlock() {
 		return nil
 	}
-	if count := len(recovered.Records); count > 0 {
-		last := recovered.Records[count-1]
-		recovered.Records, l.end.Offset = recovered.Records[:count-1], last.Payload.Offset-uint32(headerBytes+len(last.Metadata))
+	if count := len(recovered.Records); count > 0 && l.config.hasMirrors() {
+		l.end = Position{Segment: l.end.Segment + 1}
+		return nil
+	} else if count > 0 {
+		recovered.Records, l.end = recovered.Records[:count-1], recovered.Records[count-1].getPosition()
 		return nil
 	}
 	l.end = Position{Segment: l.end.Segment + 1}

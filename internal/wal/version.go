@@ -47,7 +47,7 @@ func (l *Log) findUnknownVersion(lastSegment uint32) error {
 	for lastSegment > 1 && l.segmentSizes[lastSegment] == 0 {
 		lastSegment--
 	}
-	if _, err := l.scanSegment(Position{Segment: lastSegment}, false, &Recovered{}); errors.Is(err, wire.ErrUnknownFormat) {
+	if _, err := l.scanSegment(Position{Segment: lastSegment}, false, mirror{}, &Recovered{}); errors.Is(err, wire.ErrUnknownFormat) {
 		return err
 	}
 	return nil

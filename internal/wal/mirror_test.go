@@ -1,0 +1,78 @@
+package wal
+
+import (
+	"reflect"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
+)
+
+func TestDamageToOneFileOfAMirroredLogLosesNoRecord(t *testing.T) {
+	damages := map[string]func(disk *vfs.Memory, name string, offset int){
+		"inverted bit": func(disk *vfs.Memory, name string, offset int) {
+			disk.ModifyFile(name, func(data []byte) []byte { return append(data[:offset], flipFirstBit(data[offset:])...) })
+		},
+		"truncation": func(disk *vfs.Memory, name string, offset int) {
+			disk.ModifyFile(name, func(data []byte) []byte { return data[:offset] })
+		},
+		"unreadable block": (*vfs.Memory).SetUnreadable,
+		"deletion":         func(disk *vfs.Memory, name string, _ int) { _, _ = disk.Remove(name), disk.SyncDirectory() },
+	}
+	l := newTestLog(t, 1)
+	l.isOnlyCopy, l.mayRollBack = true, true
+	l.requirePrefix()
+	for index, payloadBytes := range []int{100, 0, 5000, 20, 0, 4500, 100, 0, 100} {
+		l.appendRecord(0, payloadBytes)
+		if l.RunFor(time.Second); index == 0 {
+			l.StartCheckpoint(func(uint32) bool { return true })(buildEncoders([]byte("state")), func(error) {})
+		}
+	}
+	expected, _ := l.restartProcess()
+	intact := l.disk
+	names, _ := intact.ListFiles()
+	for description, damage := range damages {
+		for _, name := range names {
+			_, size, _ := intact.OpenReader(name)
+			for offset := 0; offset < int(size); offset += 13 {
+				l.disk = intact.CloneAfterCrash(l.Random)
+				damage(l.disk, name, offset)
+				for appendedCount := range 3 {
+					actual, err := l.restartProcess()
+					if count := len(expected.Records); err != nil || len(actual.Records) != count+appendedCount || !reflect.DeepEqual(actual.Records[:count], expected.Records) {
+						t.Fatalf("%s in %s at offset %d: %d records and error %v, expected %d", description, name, offset, len(actual.Records), err, count+appendedCount)
+					}
+					l.appendRecord(1, 100)
+					l.RunFor(time.Second)
+				}
+			}
+		}
+	}
+}
+
+// exhaustedFS opens no file for writing while isExhausted.
+type exhaustedFS struct {
+	vfs.FS
+	isExhausted bool
+}
+
+func (f *exhaustedFS) OpenWriter(name string, size int64) (vfs.Writer, error) {
+	if f.isExhausted {
+		return nil, syscall.EMFILE
+	}
+	return f.FS.OpenWriter(name, size)
+}
+
+func TestAppendWaitsForAFileDescriptor(t *testing.T) {
+	l := newTestLog(t, 1)
+	directory := &exhaustedFS{l.disk, true}
+	l.config.FS = directory
+	l.appendRecord(0, 100)
+	l.RunFor(time.Second)
+	directory.isExhausted = false
+	if l.RunFor(time.Second); l.completedCounts[0] != 1 {
+		t.Fatalf("%d records completed, expected 1", l.completedCounts[0])
+	}
+	l.requirePrefix()
+}
