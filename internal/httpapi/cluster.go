@@ -122,7 +122,7 @@ func findStopRisk(placement fleet.Placement, members control.GroupMembers, gatew
 	case len(members.Voters) == 0:
 		return fmt.Sprintf("group %d has no leader", placement.Group)
 	case len(lagging) > 0:
-		return fmt.Sprintf("%s is unreachable or catching up in group %d", lagging[0], placement.Group)
+		return fmt.Sprintf("%s is unreachable, catching up or unable to write in group %d", lagging[0], placement.Group)
 	case slices.Equal(members.Learners, []string{name}) && !isReachable(name):
 		// It was demoted, so the group already works without it.
 	case !members.IsAtPlacement(placement.Replicas):

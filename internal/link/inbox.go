@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/spool"
@@ -167,7 +168,7 @@ func (i *inbox) receiveData(received streamData) bool {
 	case s == nil:
 		return len(received.data) == 0 || i.bufferOrphan(received)
 	case !s.isReceiving:
-	case s.isPaused && (!i.rates.IsTwoWay() || i.store.IsBufferFull()):
+	case s.isPaused && (!i.rates.IsTwoWay() || i.store.IsBufferFull()), !i.hasSpace(s, received):
 		i.onProgress(s)
 		return false // the sender cannot hear the pause, or hears it too late
 	case received.offset <= s.contiguousEnd:
@@ -183,6 +184,13 @@ func (i *inbox) receiveData(received streamData) bool {
 	}
 	i.onProgress(s)
 	return true
+}
+
+// hasSpace reports whether custody can store the new bytes of received.
+func (i *inbox) hasSpace(s *inboundStream, received streamData) bool {
+	end := received.offset + uint64(len(received.data))
+	fillsGap := len(s.reordered) > 0 && received.offset <= s.reordered[len(s.reordered)-1].offset
+	return end <= s.contiguousEnd || i.store.HasSpace(s.customer, fillsGap || max(end, s.peerSaved) <= admission.SmallStreamBytes)
 }
 
 // copyBytes keeps a buffered piece from holding its whole message in memory.

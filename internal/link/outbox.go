@@ -117,6 +117,22 @@ func (c *cursor) getSendEnd() uint64 {
 	return max(min(c.requested, c.view.SendLimit), c.next)
 }
 
+// isTailPaused reports whether a paused stream has lost all of its last bytes. A peer without space would
+// refuse them again, and it buffers no later bytes that wait for them.
+func (c *cursor) isTailPaused() bool {
+	if !c.view.IsPaused || len(c.lost) == 0 || c.needsOpening() {
+		return false
+	}
+	start := c.next
+	for _, lost := range slices.Backward(c.lost) {
+		if lost.end < start {
+			return false
+		}
+		start = lost.start
+	}
+	return true
+}
+
 func (o *outbox) rankCursor(c *cursor) {
 	view := c.view
 	rank := schedule.Rank{
@@ -126,7 +142,7 @@ func (o *outbox) rankCursor(c *cursor) {
 	o.planner.updateCursor(c, rank, o.isLive(view), o.ensureCoalescer(view.Customer).delayCursor(c, o.segmentBytes))
 	hasReport := c.isRequested && view.IsReleased && c.next == c.requested && (c.needsOpening() || c.next == view.SendEnd && c.needsReport(c.next))
 	rank.IsSmall = rank.IsSmall || len(c.lost) > 0 || c.needsOpening()
-	o.ready.Update(&c.item, rank, !c.isLoading && (len(c.lost) > 0 || c.next < c.getSendEnd() || hasReport))
+	o.ready.Update(&c.item, rank, !c.isLoading && !c.isTailPaused() && (len(c.lost) > 0 || c.next < c.getSendEnd() || hasReport))
 }
 
 // markLost has a range put in a segment again, with the stream's report.

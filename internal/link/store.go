@@ -56,6 +56,9 @@ type Store interface {
 	CountPendingBytes() int
 	// IsBufferFull reports whether the node has no memory for the bytes that paused streams still have in flight.
 	IsBufferFull() bool
+	// HasSpace reports whether the customer's limit and the disk allow further received bytes. If not, its streams are
+	// paused, or soon will be. isSmall asks for the reserve, which is for short streams and for gaps before buffered bytes.
+	HasSpace(customer fleet.CustomerID, isSmall bool) bool
 	// GetCongestionDelay returns how much longer than usual a commit takes while the node is congested, and otherwise 0.
 	GetCongestionDelay() time.Duration
 

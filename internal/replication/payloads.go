@@ -1,6 +1,10 @@
 package replication
 
-import "github.com/kovarra-orbital/passvpn/internal/wal"
+import (
+	"errors"
+
+	"github.com/kovarra-orbital/passvpn/internal/wal"
+)
 
 // payloadCache holds the payloads written last, which are the likeliest to be read.
 type payloadCache struct {
@@ -77,15 +81,18 @@ func (h *Host) readLocation(location wal.Location, done func([]byte, error)) {
 }
 
 // ReadPayloads passes done the payloads of one or more entries, with nil for one that cannot be read.
-func ReadPayloads(source PayloadReader, indexes []uint64, done func(payloads [][]byte)) {
-	payloads, pendingCount := make([][]byte, len(indexes)), len(indexes)
+// mayRetry says that one of those is not known to be lost.
+func ReadPayloads(source PayloadReader, indexes []uint64, done func(payloads [][]byte, mayRetry bool)) {
+	payloads, pendingCount, mayRetry := make([][]byte, len(indexes)), len(indexes), false
 	for position, index := range indexes {
 		source.ReadPayload(index, func(payload []byte, err error) {
 			if err == nil {
 				payloads[position] = payload
+			} else if !errors.Is(err, ErrPayloadLost) {
+				mayRetry = true
 			}
 			if pendingCount--; pendingCount == 0 {
-				done(payloads)
+				done(payloads, mayRetry)
 			}
 		})
 	}

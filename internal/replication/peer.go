@@ -191,7 +191,7 @@ func (g *group) attachPayloads(remote *peer, queue *appendQueue) bool {
 
 // readPayloads passes done all the payloads, or nil if one cannot be read.
 func (g *group) readPayloads(indexes []uint64, done func([][]byte)) {
-	ReadPayloads(g, indexes, func(payloads [][]byte) {
+	ReadPayloads(g, indexes, func(payloads [][]byte, _ bool) {
 		if slices.ContainsFunc(payloads, func(payload []byte) bool { return payload == nil }) {
 			payloads = nil
 		}

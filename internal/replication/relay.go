@@ -55,7 +55,7 @@ func (g *group) answerRelay(to uint64, request *relay) {
 	for _, entry := range entries {
 		reply.Entries, indexes = append(reply.Entries, convertEntry(entry)), append(indexes, entry.GetIndex())
 	}
-	ReadPayloads(g, indexes, func(payloads [][]byte) {
+	ReadPayloads(g, indexes, func(payloads [][]byte, _ bool) {
 		if stored.getLast() == reply.Last {
 			g.sendMessage(to, &message{Relay: reply, payloads: payloads})
 		}

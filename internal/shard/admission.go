@@ -59,8 +59,13 @@ func (a *admitter) isIndexFull(customer fleet.CustomerID) bool {
 	return a.host.index.isIndexFull(a.queue.GetCustomerUsage(customer).CountOutboundIndexBytes())
 }
 
+// getFreeBytes returns the disk space that new payloads of the shard may use.
+func (r *replica) getFreeBytes() int64 {
+	return int64(min(r.host.config.GetShardFreeBytes(r.id), 1<<62))
+}
+
 func (a *admitter) countFreeDiskBytes() int64 {
-	return max(int64(min(a.host.config.GetFreeBytes(), 1<<62))-a.host.totals.reservedBytes.Load(), 0)
+	return max(a.shard.getFreeBytes()-a.host.totals.reservedBytes.Load(), 0)
 }
 
 // countUsedBytes returns the bytes that a customer holds, has credit for, or has reserved.

@@ -47,7 +47,7 @@ func (a *archiver) archiveBatch() {
 	switch {
 	case len(batches) > 0 && batches[0].GetExpiry() <= now:
 		a.proposeBatch(history.Batch{})
-	case recent.CountRecords() < minLength || config.GetFreeBytes() == 0: // A full disk could not index the batch.
+	case recent.CountRecords() < minLength || a.shard.getFreeBytes() == 0: // A full disk could not index the batch.
 		a.timer.Reset(archiveInterval)
 	default:
 		var batch history.Batch

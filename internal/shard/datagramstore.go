@@ -60,25 +60,52 @@ func (d *datagramStore) TakeDatagrams(customer fleet.CustomerID, priority fleet.
 	}
 	command := &custody.TakeDatagrams{Class: class, FirstIndex: indexes[0], LastIndex: indexes[len(indexes)-1]}
 	taken.lastIndex, taken.byteCount = command.LastIndex, taken.byteCount+uint64(byteCount)
-	references := make([]commandlog.Payload, len(selected))
-	for position, datagram := range selected {
-		references[position] = commandlog.Payload{Reference: datagram.Index, Length: datagram.Length}
-	}
-	d.shard.log.ReadPayloads(references, func(payloads [][]byte) {
+	d.readPackets(class, selected, func(payloads map[uint64][]byte) {
 		d.proposeCommand(0, custody.Command{TakeDatagrams: command}, nil, func(result *custody.Result) {
 			taken.byteCount -= uint64(byteCount)
 			var datagrams []custody.TakenDatagram
 			for _, index := range result.TakenDatagrams {
 				switch position, isFound := slices.BinarySearch(indexes, index); {
-				case !isFound, payloads[position] == nil, d.host.isRevoked(selected[position].DeviceAddress),
+				case !isFound, payloads[index] == nil, d.host.isRevoked(selected[position].DeviceAddress),
 					!d.host.config.GetRegistry().IsPayloadOfCustomer(selected[position].PayloadAddress.Addr(), customer):
 					d.host.Counters.UndeliverableNotices.Add(1)
 				default:
-					datagrams = append(datagrams, custody.TakenDatagram{Datagram: selected[position], Customer: customer, Packet: payloads[position]})
+					datagrams = append(datagrams, custody.TakenDatagram{Datagram: selected[position], Customer: customer, Packet: payloads[index]})
 				}
 			}
 			done(datagrams)
 		})
+	})
+}
+
+// readPackets passes done the packets of datagrams by log index. It repeats a failed read until the packet is lost or has left the queue.
+func (d *datagramStore) readPackets(class custody.Class, datagrams []custody.Datagram, done func(map[uint64][]byte)) {
+	references := make([]commandlog.Payload, len(datagrams))
+	for position, datagram := range datagrams {
+		references[position] = commandlog.Payload{Reference: datagram.Index, Length: datagram.Length}
+	}
+	d.shard.log.ReadPayloads(references, func(payloads [][]byte, mayRetry bool) {
+		packets := make(map[uint64][]byte, len(datagrams))
+		for position, datagram := range datagrams {
+			packets[datagram.Index] = payloads[position]
+		}
+		if !mayRetry {
+			done(packets)
+			return
+		}
+		d.loop.NewTimer(func() {
+			var queued []custody.Datagram
+			for _, datagram := range d.queue.ListDatagrams(class) {
+				if _, isSelected := packets[datagram.Index]; isSelected {
+					queued = append(queued, datagram)
+				}
+			}
+			if len(queued) == 0 || d.isStopped {
+				done(nil)
+			} else {
+				d.readPackets(class, queued, done)
+			}
+		}).Reset(readRetryDelay)
 	})
 }
 

@@ -49,6 +49,10 @@ type Config struct {
 	GetRegistry func() *fleet.Registry
 	// GetFreeBytes returns the disk space that new traffic may use.
 	GetFreeBytes func() uint64
+	// GetShardFreeBytes limits that to what a quorum of a shard's replicas can store. It defaults to GetFreeBytes.
+	GetShardFreeBytes func(fleet.GroupID) uint64
+	// IsReplicaStale, if not nil, reports whether this node's replica may have stopped following its shard.
+	IsReplicaStale func(fleet.GroupID) bool
 	// GetPlan and IsInContact are nil on board.
 	GetPlan     func() *plan.Plan
 	IsInContact func(fleet.SpacecraftID) bool
@@ -110,6 +114,9 @@ func NewHost(config Config) *Host { return NewNode(config).hosts[0] }
 func (n *Node) addHost(config Config) {
 	if empty := (&plan.Plan{}); config.GetPlan == nil {
 		config.GetPlan = func() *plan.Plan { return empty }
+	}
+	if config.GetShardFreeBytes == nil {
+		config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return config.GetFreeBytes() }
 	}
 	host := &Host{
 		Node: n, config: config, processID: config.BootID, router: config.Router, incarnation: config.Random.Uint64(),

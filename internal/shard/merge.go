@@ -107,7 +107,7 @@ func (t *mergeTask) mergeNextRun() {
 	if q.shard.receiveWindow.HasBacklog() {
 		run, offset = omitLargeExtents(run, offset)
 	}
-	if len(run) >= custody.MinRunExtentCount && q.host.config.GetFreeBytes() > 0 {
+	if len(run) >= custody.MinRunExtentCount && q.shard.getFreeBytes() > 0 {
 		t.start = run[len(run)-1].End
 		t.activeBytes = max(int(t.start-offset), minMergeBytes)
 		x.activeBytes += t.activeBytes

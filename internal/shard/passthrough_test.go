@@ -25,6 +25,7 @@ type postingGroup struct {
 	payloads            [][]byte
 	delay, lastCommitAt time.Duration
 	isThrottled         bool
+	ignoresNextRead     bool
 }
 
 func (g *postingGroup) Propose(command, payload []byte, done func(any, error)) {
@@ -36,6 +37,10 @@ func (g *postingGroup) Propose(command, payload []byte, done func(any, error)) {
 }
 
 func (g *postingGroup) ReadPayload(index uint64, done func([]byte, error)) {
+	if g.ignoresNextRead {
+		g.ignoresNextRead = false
+		return
+	}
 	g.loop.Post(func() { done(g.payloads[index-1], nil) })
 }
 

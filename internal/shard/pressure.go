@@ -16,6 +16,10 @@ const (
 	pressurePollInterval = 250 * time.Millisecond
 	// Receiving pauses this far before the disk is full, which leaves room for the bytes in flight.
 	receiveHeadroomBytes = 32 << 20
+	// Small streams may use that room, and exceed a customer's share by 1/smallOverdraftDivisor.
+	smallOverdraftDivisor = 32
+	// A customer that holds less than this receives small streams on any disk, so that a command can free space.
+	guaranteedReceiveBytes = 4 * admission.SmallStreamBytes
 	// A customer without credit for memory has its streams with over minPausedBacklogBytes to come paused.
 	// The backlog then stays with the sender, and is neither buffered nor retransmitted.
 	minPausedBacklogBytes = 256 << 10
@@ -43,6 +47,8 @@ type backpressure struct {
 
 	byCustomer map[fleet.CustomerID]customerPressure
 	timer      loop.Timer
+	// shareBytes is each customer's part of the limit, as of the last update.
+	shareBytes int64
 }
 
 type customerPressure struct {
@@ -63,6 +69,17 @@ func (p *backpressure) isPaused(stream *custody.Stream) bool {
 	return pressure.lacksCredit && hasBacklog(stream) || pressure.storage.ShouldPause(stream.In.CountHeldBytes())
 }
 
+// hasSpace is as link.Store.HasSpace. A pause takes a round trip, in which a new stream can arrive whole, so it bounds nothing by itself.
+func (p *backpressure) hasSpace(customer fleet.CustomerID, isSmall bool) bool {
+	hasDiskSpace := p.shard.getFreeBytes() > 0
+	if hasDiskSpace && p.byCustomer[customer].storage != admission.PressureFull {
+		return true
+	}
+	p.scheduleUpdate()
+	heldBytes := p.queue.GetCustomerUsage(customer).InboundBytes + int64(p.receiver.pendingBytes)
+	return isSmall && (heldBytes < guaranteedReceiveBytes || hasDiskSpace && heldBytes < p.shareBytes+p.shareBytes/smallOverdraftDivisor)
+}
+
 func (h *Host) computeBurstBytes(spacecraft *fleet.Spacecraft) (byteCount int) {
 	now := h.config.Clock.Now()
 	for _, contact := range h.config.GetPlan().ListSpacecraftContacts(spacecraft.Name, now.Add(-congestedBufferTimeout), now) {
@@ -81,7 +98,8 @@ func (p *backpressure) updatePressure() {
 	for _, payload := range p.host.config.GetRegistry().ListSpacecraftPayloads(p.spacecraft.ID) {
 		customers[payload.Customer] = struct{}{}
 	}
-	diskBytes := int64(min(p.host.config.GetFreeBytes(), 1<<62)) - receiveHeadroomBytes
+	diskBytes := p.shard.getFreeBytes() - receiveHeadroomBytes
+	p.shareBytes = p.getDownlinkLimitBytes() / int64(max(len(customers), 1))
 	if p.receiver.pendingBytes > 0 || len(p.receiver.buffers) > 0 {
 		p.receiver.memory.ExtendCapacity(int64(p.host.computeBurstBytes(p.spacecraft)), p.loop.Now())
 		p.scheduleUpdate()
@@ -89,7 +107,7 @@ func (p *backpressure) updatePressure() {
 	lateCustomers := p.late.updateCustomers()
 	for _, customer := range slices.Sorted(maps.Keys(customers)) {
 		usage := p.queue.GetCustomerUsage(customer)
-		limitBytes := min(p.getDownlinkLimitBytes()/int64(len(customers)), usage.InboundBytes+diskBytes)
+		limitBytes := min(p.shareBytes, usage.InboundBytes+diskBytes)
 		pressure := customerPressure{usage.GetPressure(limitBytes), p.receiver.memory.IsExhausted(customer) || lateCustomers[customer]}
 		if p.host.index.isIndexFull(usage.CountInboundIndexBytes()) {
 			pressure.storage = admission.PressureFull

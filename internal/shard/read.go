@@ -20,6 +20,8 @@ const (
 	// A follower that lags the leader by more than this is bypassed.
 	followerLagTimeout = 30 * time.Millisecond
 	lostExtentTimeout  = 5 * time.Second
+	// A read from this node's disk that takes longer is repeated on the leader.
+	localReadTimeout = 2 * time.Second
 )
 
 // findReadable returns the extents for one read, or the reason why there will
@@ -63,7 +65,11 @@ func (r *replica) readExtents(id fleet.StreamID, extents []custody.Extent, offse
 	for position, extent := range extents {
 		payloads[position] = commandlog.Payload{Reference: extent.Index, Length: int(extent.End - extent.Offset)}
 	}
-	r.log.ReadPayloads(payloads, func(parts [][]byte) {
+	r.log.ReadPayloads(payloads, func(parts [][]byte, mayRetry bool) {
+		if mayRetry {
+			done(nil)
+			return
+		}
 		for position, extent := range extents {
 			if r.host.observeRead(r, id, extent.Index, parts[position] != nil); parts[position] == nil {
 				done(nil)
@@ -157,12 +163,19 @@ func (h *Host) startRead(request readRequest, done func([]byte, error)) (cancel 
 
 func (r *reader) tryLocalRead(local *replica) bool {
 	extents, _ := findReadable(local.machine.GetStream(r.request.Stream), &r.request)
-	if extents == nil {
+	if config := &r.host.config; extents == nil || !local.isServing() && config.IsReplicaStale != nil && config.IsReplicaStale(r.shard) {
 		return false
 	}
+	timeout := r.host.config.Loop.NewTimer(func() {
+		if !r.isCancelled {
+			r.askLeader(false)
+		}
+	})
+	timeout.Reset(localReadTimeout)
 	local.readExtents(r.request.Stream, extents, r.request.Offset, func(data []byte) {
-		switch {
-		case r.isCancelled:
+		hasTimedOut := !timeout.IsArmed()
+		switch timeout.Stop(); {
+		case r.isCancelled || hasTimedOut:
 		case data == nil:
 			r.askLeader(false)
 		default:

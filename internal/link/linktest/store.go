@@ -69,6 +69,8 @@ type Store struct {
 	CommitDelay, LoadDelay time.Duration
 	// CongestionDelay is the result of GetCongestionDelay.
 	CongestionDelay time.Duration
+	// FullCustomer, if not 0, is the customer for which HasSpace is false, except with isSmall.
+	FullCustomer fleet.CustomerID
 	// HasFullBuffer is the result of IsBufferFull.
 	HasFullBuffer bool
 	Streams       map[uint64]*Stream
@@ -330,6 +332,11 @@ func (s *Store) DeliverDatagram(customer fleet.CustomerID, packet []byte) {
 
 // GetCongestionDelay implements link.Store.
 func (s *Store) GetCongestionDelay() time.Duration { return s.CongestionDelay }
+
+// HasSpace implements link.Store.
+func (s *Store) HasSpace(customer fleet.CustomerID, isSmall bool) bool {
+	return isSmall || s.FullCustomer == 0 || customer != s.FullCustomer
+}
 
 // IsBufferFull implements link.Store.
 func (s *Store) IsBufferFull() bool { return s.HasFullBuffer }

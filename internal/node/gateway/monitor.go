@@ -32,6 +32,8 @@ func (c *Core) CheckHealth(context.Context) error {
 		return errors.New("stopping")
 	case c.hasStalledLoop():
 		return errors.New("a data loop is stalled")
+	case c.Replication.IsStalledAlone():
+		return errors.New("the disk is stalled")
 	case !isServing(c.config.Name) && slices.ContainsFunc(c.Router.ListLiveGateways(), isServing):
 		return errors.New("draining")
 	}
@@ -58,9 +60,7 @@ func (c *Core) GetStatus(ctx context.Context) (api.Status, error) {
 		c.describeCertificates(&status)
 		reports.describeCounters(&status)
 		reports.describeStalledLoops(&status)
-		if c.Replication.GetFreeBytes() == 0 {
-			addProblem(&status, api.SeverityError, "disk_full", "free disk space", "%s has only its reserve of disk space left", c.config.Name)
-		}
+		reports.describeReplicaHealth(&status)
 		return status
 	})
 }
@@ -92,13 +92,10 @@ func (c *Core) describeNodes(status *api.Status, reports routeReports) {
 
 func (c *Core) describeGroups(status *api.Status) {
 	localStates := map[fleet.GroupID]replication.ReplicaState{}
-	var leaderless, rebuilding []fleet.GroupID
+	var leaderless []fleet.GroupID
 	var awaited []string
 	for _, replica := range c.Replication.GetStatus() {
 		localStates[replica.Group], awaited = replica.State, append(awaited, replica.Awaited...)
-		if replica.State == replication.StateRebuilding || replica.State == replication.StateRecovering && len(replica.Awaited) == 0 {
-			rebuilding = append(rebuilding, replica.Group)
-		}
 	}
 	for _, placement := range c.Control.GetRegistry().Groups {
 		leader := c.getRouter(placement.Group).GetLeader(placement.Group)
@@ -112,9 +109,6 @@ func (c *Core) describeGroups(status *api.Status) {
 	if len(leaderless) > 0 {
 		remedy := "start their gateways; if one is permanently lost and another has restarted, run `passvpn cluster override-recovery RESTARTED_GATEWAY`"
 		addProblem(status, api.SeverityError, "no_leader", remedy, "groups %v have no leader", leaderless)
-	}
-	if len(rebuilding) > 0 {
-		addProblem(status, api.SeverityWarning, "rebuilding", "stop no other gateway until it finishes", "%s is catching up on groups %v", c.config.Name, rebuilding)
 	}
 	if slices.Sort(awaited); len(awaited) > 0 {
 		remedy := "start them; only if they are lost for good, run `passvpn cluster override-recovery " + c.config.Name + "`"

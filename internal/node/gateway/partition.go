@@ -64,7 +64,9 @@ func (c *Core) buildHostConfig(p *partition, random *rand.Rand) shard.Config {
 		Name: config.Name, Loop: p.loop, Router: p.router, Clock: c.Clock, Random: random,
 		Links: p.links, GetRegistry: c.Control.GetRegistry, GetPlan: c.Control.GetPlan, IsInContact: c.Backhaul.IsInContact,
 		GetFreeBytes: func() uint64 { return c.Replication.GetFreeBytes() }, Routes: routeTable{c.Backhaul, p.links},
-		IsPlanCurrent: c.Control.IsCurrent, RefusalFile: getRefusalFile(config.FS), StreamLimit: config.StreamLimit,
+		GetShardFreeBytes: func(id fleet.GroupID) uint64 { return c.Replication.GetGroupFreeBytes(id) },
+		IsReplicaStale:    func(id fleet.GroupID) bool { return c.Replication.IsReplicaStale(id) },
+		IsPlanCurrent:     c.Control.IsCurrent, RefusalFile: getRefusalFile(config.FS), StreamLimit: config.StreamLimit,
 		GetRestoredKeys: c.getRestoredKeys, OpenHistoryTable: config.OpenHistoryTable, MinHistoryBatchLength: config.MinHistoryBatchLength,
 		SubscribeStreams: func(id fleet.SpacecraftID, fence fleet.Fence, streams map[uint64]uint64, receive func([][]byte)) {
 			c.Backhaul.SubscribeStreams(id, fence, streams, p.forwardSegments(receive))

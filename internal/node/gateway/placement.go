@@ -117,14 +117,15 @@ func (d *placementDriver) getRoundTrips(ctx context.Context) map[string]map[stri
 
 func (d *placementDriver) runStep(ctx context.Context) {
 	state := control.ClusterState{View: d.Control.GetView(), Now: d.Clock.Now(), Live: d.Router.ListLiveGateways()}
-	state.Dead = d.updateDeadGateways(state.Live)
+	state.Dead = d.updateDeadGateways(d.reports.selectWritable(state.Live))
 	leader, _ := loop.Call(ctx, d.config.Loop, func() string { return d.Router.GetLeader(fleet.ControlGroup) })
 	if leader != d.config.Name || !d.Control.IsCurrent() || state.Now == 0 {
+		d.reports = nil
 		return
 	}
 	state.Members, state.MayBalancePasses = d.ListMembers(ctx), time.Since(d.passesBalancedAt) >= passBalanceInterval
 	state.StationRoundTrips = d.getRoundTrips(ctx)
-	state.Live = d.Router.ListLiveGateways() // ListMembers waits for failed gateways.
+	state.Live = d.reports.selectWritable(d.Router.ListLiveGateways()) // ListMembers waits for failed gateways.
 	state.Congested = d.congestion.AddSample(state.Now, state.Members)
 	moves := control.PlanMoves(state)
 	switch {

@@ -45,6 +45,7 @@ type routeReport struct {
 	// SpacecraftWithoutCounter lists those of them that have no rollback counter.
 	SpacecraftWithoutCounter []string
 	HasStalledLoop           bool `cbor:",omitempty"`
+	Replicas                 replicaHealth
 
 	// links is not sent to other gateways.
 	links []linkdriver.LinkStatus
@@ -76,6 +77,7 @@ func (c *Core) addLinks(report *routeReport, p *partition) {
 
 func (c *Core) answerRouteRequest(request routeRequest) {
 	report := routeReport{From: c.config.Name, QueryID: request.QueryID, Stations: map[string]bool{}, Paths: c.listPaths(), HasStalledLoop: c.hasStalledLoop()}
+	report.Replicas = c.getReplicaHealth()
 	for _, status := range c.Backhaul.ListAllRoutes() {
 		report.Routes = append(report.Routes, reportedRoute{RouteStatus: status})
 	}

@@ -73,7 +73,7 @@ func TestPayloadsStayReadableUntilEachIsFreed(t *testing.T) {
 	}
 	for len(expected) > 0 {
 		if len(expected)%100 == 1 {
-			g.log.ReadPayloads(g.retained, func(actual [][]byte) {
+			g.log.ReadPayloads(g.retained, func(actual [][]byte, _ bool) {
 				if !reflect.DeepEqual(actual, expected) {
 					t.Fatalf("the %d retained payloads differ from those proposed", len(expected))
 				}

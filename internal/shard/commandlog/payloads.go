@@ -31,14 +31,14 @@ type Payload struct {
 }
 
 // ReadPayloads passes done one or more payloads, read-only, with nil for one that cannot be read.
-func (l *Log) ReadPayloads(payloads []Payload, done func([][]byte)) {
+func (l *Log) ReadPayloads(payloads []Payload, done func(parts [][]byte, mayRetry bool)) {
 	indexes := make([]uint64, 0, len(payloads))
 	for _, payload := range payloads {
 		if index, _ := splitReference(payload.Reference); len(indexes) == 0 || indexes[len(indexes)-1] != index {
 			indexes = append(indexes, index)
 		}
 	}
-	replication.ReadPayloads(l.group, indexes, func(entries [][]byte) {
+	replication.ReadPayloads(l.group, indexes, func(entries [][]byte, mayRetry bool) {
 		parts, entryPosition := make([][]byte, len(payloads)), 0
 		for position, payload := range payloads {
 			index, offset := splitReference(payload.Reference)
@@ -49,7 +49,7 @@ func (l *Log) ReadPayloads(payloads []Payload, done func([][]byte)) {
 				parts[position] = entry[offset:end:end]
 			}
 		}
-		done(parts)
+		done(parts, mayRetry)
 	})
 }
 

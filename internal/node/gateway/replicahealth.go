@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication"
+)
+
+// replicaHealth is what a gateway reports on its disk and its replicas.
+type replicaHealth struct {
+	Disk             replication.DiskState `cbor:",omitempty"`
+	RebuildingGroups []fleet.GroupID       `cbor:",omitempty"`
+}
+
+// getReplicaHealth runs on the main loop.
+func (c *Core) getReplicaHealth() replicaHealth {
+	health := replicaHealth{Disk: c.Replication.GetDiskState()}
+	for _, replica := range c.Replication.GetStatus() {
+		if replica.State == replication.StateRebuilding || replica.State == replication.StateRecovering && len(replica.Awaited) == 0 {
+			health.RebuildingGroups = append(health.RebuildingGroups, replica.Group)
+		}
+	}
+	return health
+}
+
+func (r routeReports) describeReplicaHealth(status *api.Status) {
+	const spaceRemedy = "free disk space, or cancel or collect waiting streams"
+	for _, name := range slices.Sorted(maps.Keys(r)) {
+		switch r[name].Replicas.Disk {
+		case replication.DiskHealthy:
+		case replication.DiskLow:
+			addProblem(status, api.SeverityError, "disk_full", spaceRemedy, "%s has only its reserve of disk space left", name)
+		case replication.DiskFull:
+			addProblem(status, api.SeverityError, "disk_full", spaceRemedy+"; stop no other gateway meanwhile", "%s has no disk space, and stores no further traffic", name)
+		case replication.DiskStalled:
+			addProblem(status, api.SeverityError, "disk_stalled", "repair its disk; stop no other gateway meanwhile", "the disk of %s completes no write", name)
+		}
+		if groups := r[name].Replicas.RebuildingGroups; len(groups) > 0 {
+			addProblem(status, api.SeverityWarning, "rebuilding", "stop no other gateway until it finishes", "%s is catching up on groups %v", name, groups)
+		}
+	}
+}
+
+// selectWritable omits the gateways that have reported a full or stalled disk.
+func (r routeReports) selectWritable(gateways []string) []string {
+	return slices.DeleteFunc(slices.Clone(gateways), func(name string) bool { return r[name].Replicas.Disk >= replication.DiskFull })
+}

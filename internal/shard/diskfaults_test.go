@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication"
+)
+
+func TestQuorumWithoutDiskSpaceTakesOnlyGuaranteedBytes(t *testing.T) {
+	d := startDownload(t, nil)
+	d.host.config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return 0 }
+	q := d.getLeader()
+	if reason := q.admission.findRefusalReason(&custody.Spec{Customer: 1}, 1, false); reason != ReasonDiskFull {
+		t.Errorf("the refusal reason is %q, expected %q", reason, ReasonDiskFull)
+	}
+	if q.store.HasSpace(1, false) || !q.store.HasSpace(1, true) {
+		t.Error("expected a customer that holds nothing to have space for small streams only")
+	}
+	d.receiveChunks(guaranteedReceiveBytes/testChunkBytes + 1)
+	if d.scheduler.RunFor(congestedBufferTimeout); q.store.HasSpace(1, true) {
+		t.Error("HasSpace is true beyond guaranteedReceiveBytes")
+	}
+}
+
+func TestCustomerAtItsLimitHasNoSpace(t *testing.T) {
+	d := startDownload(t, nil)
+	q := d.getLeader()
+	q.spacecraft.DownlinkLimitBytes = 64 * testChunkBytes
+	for _, step := range []struct {
+		chunkCount int
+		expected   [2]bool
+	}{{63, [2]bool{true, true}}, {1, [2]bool{false, true}}, {2, [2]bool{}}} {
+		d.receiveChunks(step.chunkCount)
+		d.scheduler.RunFor(congestedBufferTimeout)
+		if actual := [2]bool{q.store.HasSpace(1, false), q.store.HasSpace(1, true)}; actual != step.expected {
+			t.Errorf("with %d bytes, HasSpace for large and small streams is %v, expected %v", d.receivedBytes, actual, step.expected)
+		}
+	}
+}
+
+func TestDatagramSurvivesATransientReadError(t *testing.T) {
+	payload := fleet.Payload{Spacecraft: 1, Customer: 1, Address: netip.MustParseAddr("10.128.1.1")}
+	registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Groups: []fleet.Placement{{}, {Group: 1}}, Payloads: []fleet.Payload{payload}})
+	l := startLocalLeader(1, nil, func(config *Config) { config.GetRegistry = func() *fleet.Registry { return registry } })
+	l.SendDatagram(Datagram{PayloadAddress: netip.AddrPortFrom(payload.Address, 7), Packet: []byte{1}}, func(error) {})
+	l.RunFor(time.Second)
+	l.group.readErrors = map[uint64]error{}
+	for index := range l.group.payloads {
+		l.group.readErrors[index] = replication.ErrPayloadUnavailable
+	}
+	var taken []custody.TakenDatagram
+	l.group.store.TakeDatagrams(1, l.group.store.ListDatagrams()[0].Priority, 100, func(datagrams []custody.TakenDatagram) { taken = datagrams })
+	l.RunFor(5 * time.Second)
+	l.group.readErrors = nil
+	if l.RunFor(2 * time.Second); len(taken) != 1 {
+		t.Errorf("%d datagrams were taken, expected 1", len(taken))
+	}
+}
+
+func TestReadBypassesAStaleReplica(t *testing.T) {
+	d := startDownload(t, nil)
+	d.receiveChunks(1)
+	d.scheduler.RunFor(congestedBufferTimeout)
+	d.host.replicas[1].StopLeading()
+	for _, isStale := range []bool{false, true} {
+		d.host.config.IsReplicaStale = func(fleet.GroupID) bool { return isStale }
+		var actual []byte
+		d.host.StartRead(d.handle.info.ID, 0, func(data []byte, _ error) { actual = data })
+		if d.scheduler.RunFor(time.Second); (len(actual) == 0) != isStale {
+			t.Errorf("with isStale %t, a follower returned %d bytes", isStale, len(actual))
+		}
+	}
+}
+
+func TestReadGoesToTheLeaderIfTheLocalDiskHangs(t *testing.T) {
+	d := startDownload(t, nil)
+	d.receiveChunks(1)
+	d.scheduler.RunFor(congestedBufferTimeout)
+	d.host.replicas[1].group.(*postingGroup).ignoresNextRead = true
+	var actual []byte
+	d.host.StartRead(d.handle.info.ID, 0, func(data []byte, _ error) { actual = data })
+	if d.scheduler.RunFor(2 * localReadTimeout); len(actual) != testChunkBytes {
+		t.Errorf("the read returned %d bytes, expected %d", len(actual), testChunkBytes)
+	}
+}
