@@ -72,10 +72,9 @@ func serveEcho(ctx context.Context, attachment shard.Attachment) custody.Stop {
 	if !errors.Is(err, io.EOF) {
 		return custody.StopCut
 	}
-	if port == ResetPort {
+	if attachment.MarkDelivered(offset, true); port == ResetPort {
 		return custody.StopReset
 	}
 	attachment.CloseWrite(offset)
-	attachment.MarkDelivered(offset, true)
 	return custody.StopComplete
 }
