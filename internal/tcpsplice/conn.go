@@ -168,6 +168,18 @@ func (c *Conn) ResetHalfOpen() { c.runStep((*machine).resetHalfOpen) }
 // Establish acknowledges the SYN-ACK. Until then, nothing but SYNs is sent.
 func (c *Conn) Establish() { c.runStep((*machine).completeHandshake) }
 
+// WaitForAcceptance waits until the peer of a dialled connection has shown a socket. Until then, no byte or FIN is sent.
+func (c *Conn) WaitForAcceptance(ctx context.Context) (err error) {
+	m := c.startStep()
+	defer c.finishStep()
+	for m.awaitsAcceptance && err == nil {
+		if err = m.state.Err; err == nil {
+			err = c.waitForSignal(ctx, &c.stateChanged)
+		}
+	}
+	return err
+}
+
 // SetKeepaliveInterval overrides Config.KeepaliveInterval.
 func (c *Conn) SetKeepaliveInterval(interval time.Duration) {
 	c.runStep(func(m *machine) { m.setKeepaliveInterval(interval) })

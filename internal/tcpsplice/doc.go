@@ -11,6 +11,7 @@
 //     dialled and recovered connections all start from those two.
 //   - An unknown flow is reset only by Request.Reset.
 //   - In no state can a peer take a probe for data, or start the stream at another offset than 0 (probe.go).
+//   - No segment with a byte can open a connection, even if it is delayed or duplicated (cookie.go).
 //
 // # Structure
 //

@@ -11,7 +11,7 @@ func (m *machine) repeatHandshake() {
 		m.prober.delay = 0
 		m.probePeer()
 	case phaseOpen:
-		if m.awaitsAcceptance && m.sender.flight != nil {
+		if m.sender.sent > m.sender.peerAck {
 			m.retransmitFirstRange()
 		} else {
 			m.sendProbe()
@@ -44,8 +44,11 @@ func (m *machine) resetHandshake() {
 func (m *machine) completeHandshake() {
 	if m.phase == phaseCommitting {
 		m.setPhase(phaseOpen)
-		m.markPeerAlive()
-		m.sendACK(sackList{})
+		if m.markPeerAlive(); m.awaitsAcceptance {
+			m.sendProbe()
+		} else {
+			m.sendACK(sackList{})
+		}
 	}
 }
 
@@ -118,6 +121,11 @@ func (m *machine) handleRepeatedSYN(inbound *segment) {
 	// This completes the peer's handshake, or, if the peer has restarted, makes it
 	// send the RST that ends this connection (RFC 5961, section 4).
 	m.sendACK(sackList{})
+	if m.hasRepeatedSYNACK = true; m.mayCompleteHandshake() && inbound.sequence == m.record.PeerISN {
+		// A listener with TCP_DEFER_ACCEPT drops only the empty segments at offset 0.
+		m.sendSegment(new(m.buildSocketACK()))
+		m.sendOldByte()
+	}
 }
 
 // needsSYNACK reports whether the peer may still be waiting for the SYN-ACK.

@@ -68,8 +68,9 @@ func (m *machine) handleSegments(run []segment) {
 		}
 		m.followTimestampEcho(inbound)
 		m.handleACK(inbound, ack)
-		// A peer in SYN-RECEIVED sends no segment but a SYN-ACK, and an empty one in answer to the probe of a rebuild.
-		if m.phase == phaseOpen || ack > 0 || offset > 0 || len(inbound.payload) > 0 || inbound.hasFlag(flagFIN) {
+		// A peer in SYN-RECEIVED sends no segment but a SYN-ACK, and an empty one without a D-SACK block in answer to an old byte.
+		mayBeSYNReceived := m.isProbeAnOldByte && (m.hasRepeatedSYNACK || m.phase == phaseSynchronizing)
+		if !mayBeSYNReceived || inbound.sack.count > 0 || ack > 0 || offset > 0 || len(inbound.payload) > 0 || inbound.hasFlag(flagFIN) {
 			m.awaitsAcceptance = false
 		}
 		if m.phase == phaseSynchronizing {
@@ -143,6 +144,9 @@ func (m *machine) isExactReset(reset *segment) bool {
 }
 
 func (m *machine) handleReset(inbound *segment) {
+	if m.mayCompleteHandshake() && m.isProbeAnOldByte {
+		return // A listener resets an old byte although its cookie is valid. The next probe decides.
+	}
 	if m.isExactReset(inbound) {
 		m.endConnection(ErrReset, false)
 		return

@@ -76,7 +76,12 @@ type machine struct {
 	// isRecovered says that an earlier owner may have sent segments.
 	isRecovered bool
 	// awaitsAcceptance says that the peer of a dialled connection may still be in LISTEN or SYN-RECEIVED.
+	// No byte or FIN is sent until it is false.
 	awaitsAcceptance bool
+	// mayBeDelivered says that an earlier owner may have sent a byte or the FIN.
+	mayBeDelivered bool
+	// isProbeAnOldByte says that the latest probe came from sendOldByte, and hasRepeatedSYNACK that a SYN-ACK followed the handshake's ACK.
+	isProbeAnOldByte, hasRepeatedSYNACK bool
 	// mayBeHalfOpen says that the peer may still hold the handshake that restartHandshake abandoned.
 	mayBeHalfOpen      bool
 	handshakeStartedAt time.Duration
@@ -97,6 +102,7 @@ func newMachine(shared *sharedState, now time.Duration, record Record, progress 
 	m := machine{
 		sharedState: shared, now: now, record: record, isRecovered: isRecovered, handshakeStartedAt: now,
 		awaitsAcceptance: record.IsActive && progress.Delivered == 0 && progress.Saved == 0 && !progress.IsFINSaved,
+		mayBeDelivered:   progress.Sent > 0 || progress.IsFINSent,
 		timestampOffset:  record.LocalTimestamp - uint32(now.Milliseconds()),
 		receiver:         newReceiver(record, progress),
 		sender:           newSender(progress),

@@ -3,19 +3,13 @@ package tcpsplice
 import "time"
 
 // This file sends the segments that carry no stream bytes but require an answer.
-//
-// A listener that has sent a SYN cookie keeps no state, and starts the stream at the first segment that it accepts.
-// Linux adds an index of the MSS to the cookie, and so also accepts offsets near 0: it then reads a probe's byte,
-// or skips the first bytes. It resets at other offsets. So no probe is near offset 0, and until the peer
-// has accepted a dialled connection, every segment is a SYN or starts at offset 0.
 
 const (
-	// cookieOffsetRange exceeds the distance from offset 0 at which any version of Linux accepts a SYN cookie.
-	cookieOffsetRange = 8
-
 	// SYNs and the probes of a rebuilt connection back off between these delays.
 	minProbeDelay = 100 * time.Millisecond
 	maxProbeDelay = 5 * time.Second
+	// A firewall may drop duplicate SYNs, so once they are unanswered for duplicateSYNTimeout, an old byte follows every second one.
+	duplicateSYNTimeout = time.Second
 	// An end host repeats its SYN without backoff for the duration of a gateway failover.
 	hostSYNInterval  = 200 * time.Millisecond
 	failoverDuration = 3 * time.Second
@@ -94,26 +88,24 @@ func (m *machine) probePeer() {
 }
 
 func (m *machine) sendProbe() {
-	// A valid cookie would open a second socket, if an earlier owner delivered bytes to one that is closed by now.
-	mayBeDelivered := m.phase == phaseSynchronizing && m.sender.sentByEarlierOwners > 0
-	if !m.awaitsAcceptance || mayBeDelivered {
+	// A RST must show that the socket is gone, if an earlier owner may have delivered bytes to it.
+	if !m.awaitsAcceptance || m.mayBeDelivered && m.phase == phaseSynchronizing {
 		m.sendOldByte()
 		return
 	}
-	// A listener with a full accept queue drops the ACK, and an established peer answers the SYN (RFC 5961, section 4).
-	if m.sendACK(sackList{}); m.sender.sent == 0 {
-		m.sendSYN()
+	// A listener with a full accept queue drops the ACK, and only an established peer acknowledges the SYN (RFC 5961, section 4).
+	needsOldByte := !m.isProbeAnOldByte && m.prober.unansweredTime >= duplicateSYNTimeout
+	m.isProbeAnOldByte = false
+	m.sendACK(sackList{})
+	if m.sendSYN(); needsOldByte {
+		m.sendOldByte()
 	}
 }
 
 // sendOldByte sends one byte below the peer's window, which the peer discards and answers.
 // Linux does not reliably answer an empty segment with an old timestamp.
 func (m *machine) sendOldByte() {
-	offset := m.sender.peerAck - 1
-	if m.record.IsActive && offset < cookieOffsetRange {
-		offset = -cookieOffsetRange
-	}
-	probe := m.buildSegment(offset)
-	probe.payload = []byte{0}
+	probe := m.buildSegment(m.getPaddedOffset(m.sender.peerAck - 1))
+	probe.payload, m.isProbeAnOldByte = []byte{0}, true
 	m.sendSegment(&probe)
 }

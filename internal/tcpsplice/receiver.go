@@ -227,9 +227,11 @@ func (m *machine) sendWithheldACKs() {
 }
 
 func (m *machine) sendACK(sack sackList) {
-	ack := m.buildSegment(m.sender.getNextOffset())
-	if m.awaitsAcceptance {
-		ack.sequence = toSequence(m.record.LocalISN, 0)
+	var ack segment
+	if m.mayCompleteHandshake() {
+		ack = m.buildSegment(0)
+	} else {
+		ack = m.buildSocketACK()
 	}
 	if m.record.HasSACK {
 		ack.sack = sack

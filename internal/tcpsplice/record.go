@@ -49,8 +49,9 @@ type Progress struct {
 	Credit uint64
 	// Delivered bytes were acknowledged by the peer. They may lag. Conn.Write continues at Delivered.
 	Delivered uint64
-	// Sent is the most that earlier owners of the connection can have sent.
-	Sent uint64
+	// Sent is the most that earlier owners of the connection can have sent, and IsFINSent says that they can have sent the FIN.
+	Sent      uint64
+	IsFINSent bool
 }
 
 // Encode returns the record in its versioned disk format.

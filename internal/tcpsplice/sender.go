@@ -29,6 +29,8 @@ type sender struct {
 	finOffset    int64
 	// peerAck is the peer's highest ACK number. After a rebuild it may exceed written.
 	peerAck, peerWindowEnd int64
+	// ackOffset is the highest offset beyond sent that an ACK had. A peer ignores the window of a segment below it (RFC 9293, SND.WL1).
+	ackOffset int64
 	// reservedBytes may be buffered regardless of the windows.
 	reservedBytes     int64
 	handshakeDuration time.Duration
@@ -164,7 +166,7 @@ func (m *machine) getWritableBytes() int64 {
 // sendData transmits lost ranges and then new ones, as far as the windows and the pacer allow.
 func (m *machine) sendData() {
 	s, f := &m.sender, m.sender.flight
-	if f == nil {
+	if f == nil || m.awaitsAcceptance {
 		return
 	}
 	f.pacingDeadline = noDeadline
@@ -201,7 +203,9 @@ func (m *machine) sendData() {
 func (m *machine) getNewRangeEnd() int64 {
 	s, f := &m.sender, m.sender.flight
 	hasUnackedRange := s.sent > s.peerAck
-	if m.awaitsAcceptance && hasUnackedRange || f.scoreboard.ranges.getCount() >= maxRangeCount {
+	// A socket that the FIN had opened would acknowledge the bytes before it.
+	mustDelayFIN := s.sent == s.finOffset && hasUnackedRange && m.mayMatchCookie(s.sent)
+	if mustDelayFIN || f.scoreboard.ranges.getCount() >= maxRangeCount {
 		return s.sent
 	}
 	dataEnd := min(s.written, s.finOffset)
@@ -229,9 +233,13 @@ func (m *machine) transmitRange(index int64, mayProbeMTU bool) {
 	}
 	f.scoreboard.recordTransmission(index, f.controller.RecordSend(m.now, sent.getLength(), f.scoreboard.inFlightBytes))
 
+	packetBytes := max(sent.packetBytes, f.pathMTU.payloadBytes)
 	outbound, output := m.buildSegment(start), m.getOutput()
 	for isLast := false; !isLast; {
-		end := min(start+sent.packetBytes, dataEnd)
+		if start < dataEnd {
+			start = m.getPaddedOffset(start)
+		}
+		end, unackedStart := min(start+packetBytes, dataEnd), max(start, s.peerAck)
 		if isLast = end == dataEnd; isLast && sent.end > s.finOffset {
 			outbound.flags |= flagFIN
 		}
@@ -239,8 +247,10 @@ func (m *machine) transmitRange(index int64, mayProbeMTU bool) {
 			outbound.flags |= flagPSH
 		}
 		packetStart := len(output.buffer)
-		output.buffer = f.buffer.appendRange(outbound.appendHeaders(output.buffer, int(end-start)), start, end)
+		outbound.sequence = toSequence(m.record.LocalISN, start)
+		output.buffer = append(outbound.appendHeaders(output.buffer, int(end-start)), make([]byte, unackedStart-start)...)
+		output.buffer = f.buffer.appendRange(output.buffer, unackedStart, end)
 		setTCPChecksum(output.buffer[packetStart:])
-		outbound.sequence, start = outbound.sequence+uint32(end-start), end
+		start = end
 	}
 }
