@@ -137,11 +137,15 @@ type Append struct {
 type Attach struct {
 	Connection    []byte `cbor:",omitempty"`
 	IsEstablished bool   `cbor:",omitempty"`
+	// AwaitsAcceptance says that the receiver gets no byte and no FIN before an Attach with IsEstablished and without this flag.
+	AwaitsAcceptance bool `cbor:",omitempty"`
+	// BootID, on board, is the boot of an edge that takes the stream over.
+	BootID uint64 `cbor:",omitempty"`
 	// After, if not 0, is the number of a stream that must be established. Otherwise the result is FailureConflict.
 	After uint64 `cbor:",omitempty"`
 	// IsPortClosed says that the local receiver refused a SYN, which the edge repeats.
 	IsPortClosed bool `cbor:",omitempty"`
-	// IsRetracted says that the edge which established Connection has not completed its handshake, and never will.
+	// IsRetracted says that no edge has sent a byte or a FIN on Connection, or ever will.
 	IsRetracted bool `cbor:",omitempty"`
 	// AlsoRetracted has the numbers of further streams of which that is true, on board.
 	AlsoRetracted []uint64 `cbor:",omitempty"`

@@ -22,7 +22,7 @@ func (m *Machine) IsCounted(command *Command) bool {
 	queue := m.GetQueue(command.Stream.Spacecraft)
 	mayBeWaiting := func(number uint64) bool {
 		stream := queue.GetStream(number)
-		return stream == nil || !stream.IsEstablished && stream.In.Stop == StopNone
+		return stream == nil || (!stream.IsEstablished || stream.AwaitsAcceptance) && stream.In.Stop == StopNone
 	}
 	switch {
 	case command.SaveReports != nil:

@@ -19,6 +19,10 @@ type dialState struct {
 	IsPortClosed bool `cbor:",omitempty"`
 	// IsRetractable says that the latest Attach established the stream, so that no other edge can have used its Connection.
 	IsRetractable bool `cbor:",omitempty"`
+	// AwaitsAcceptance says that no edge has sent a byte or a FIN on Connection, so that any edge may retract it.
+	AwaitsAcceptance bool `cbor:",omitempty"`
+	// OtherReleaseBoot, on the ground, is the first boot besides ReleaseBoot to which the stream was released, or 0.
+	OtherReleaseBoot uint64 `cbor:",omitempty"`
 }
 
 // addDialReport sets the flags of report that matter only until a byte is delivered.
@@ -49,13 +53,18 @@ func (t *transaction) markPortClosed(stream *Stream) {
 	stream.IsPortClosed, stream.IsUnattended = true, true
 }
 
+// replacesAcceptedConnection reports whether command is late: it would undo an acceptance, after which bytes may have been sent.
+func (s *Stream) replacesAcceptedConnection(command *Attach) bool {
+	return command.AwaitsAcceptance && s.IsEstablished && !s.AwaitsAcceptance
+}
+
 func (s *Stream) retractConnection() {
-	s.Connection, s.IsEstablished, s.IsRetractable = nil, false, false
+	s.Connection, s.IsEstablished, s.IsRetractable, s.AwaitsAcceptance = nil, false, false, false
 }
 
 func (t *transaction) retractConnections(numbers []uint64) {
 	for _, number := range numbers {
-		if stream := t.queue.streams[number]; stream != nil && stream.IsRetractable && !stream.IsDetached {
+		if stream := t.queue.streams[number]; stream != nil && (stream.IsRetractable || stream.AwaitsAcceptance) && !stream.IsDetached {
 			t.updateStream(stream, stream.retractConnection)
 		}
 	}

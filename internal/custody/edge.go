@@ -117,7 +117,10 @@ func (t *transaction) attachEdge(stream *Stream, command *Attach, ownerEpoch uin
 	if t.revision > 0 && (command.IsEstablished || stream.IsEstablished) {
 		t.expireInbound(stream)
 	}
-	wasRetractable := stream.IsRetractable
+	if t.isOnBoard && command.BootID != 0 && command.BootID != stream.ConnectBoot {
+		stream.AwaitsAcceptance = false // The disk may be a copy from before the acceptance.
+	}
+	wasRetractable := stream.IsRetractable || stream.AwaitsAcceptance
 	switch stream.IsRetractable = false; {
 	case command.IsRetracted:
 		if wasRetractable && bytes.Equal(stream.Connection, command.Connection) {
@@ -126,14 +129,14 @@ func (t *transaction) attachEdge(stream *Stream, command *Attach, ownerEpoch uin
 	case command.IsPortClosed:
 		t.markPortClosed(stream)
 	case command.Connection == nil:
-	case stream.IsDetached || stream.In.IsCut:
+	case stream.IsDetached || stream.In.IsCut || stream.replacesAcceptedConnection(command):
 		t.result.Failure = FailureCut
 	case command.IsEstablished && stream.ConnectLock.IsActive():
 		t.result.Failure = FailureConnectLocked
 	case command.After != 0 && (t.queue.streams[command.After] == nil || !t.queue.streams[command.After].IsEstablished):
 		t.result.Failure = FailureConflict
 	case command.IsEstablished || !stream.IsEstablished:
-		stream.IsRetractable = t.revision > 0 && command.IsEstablished && !stream.IsEstablished
+		stream.IsRetractable, stream.AwaitsAcceptance = t.revision > 0 && command.IsEstablished && !stream.IsEstablished, command.AwaitsAcceptance
 		stream.Connection, stream.IsEstablished, stream.IsTentative = command.Connection, command.IsEstablished, false
 	}
 }

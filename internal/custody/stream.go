@@ -172,7 +172,7 @@ func (s *Stream) BuildInfo() StreamInfo {
 	info := StreamInfo{
 		ID: s.ID, Spec: s.Spec, Engineer: s.Engineer, Device: s.Device, Label: s.Label,
 		Connection: s.Connection, IsEstablished: s.IsEstablished, IsDetached: s.IsDetached, IsRefused: s.IsRefused, IsTentative: s.IsTentative,
-		State: s.State, Reason: s.Reason, OpenedAt: s.OpenedAt, EndedAt: s.EndedAt,
+		State: s.State, Reason: s.Reason, OpenedAt: s.OpenedAt, EndedAt: s.EndedAt, AwaitsAcceptance: s.AwaitsAcceptance,
 		Deadline: s.Out.getDeadline(), IsAbandoned: s.IsAbandoned, IsHashed: s.Out.IsHashed, ContentHash: s.Out.Hash,
 		SavedBytes: s.Out.Saved, DeliveredBytes: s.Out.Delivered, InDoubtBytes: s.Out.InDoubtBytes, End: s.Out.End,
 		ReplySavedBytes: s.In.Saved, ReplyDeliveredBytes: s.In.Delivered, ReplyEnd: s.In.End,

@@ -168,8 +168,9 @@ type StreamInfo struct {
 	Label string
 	// Connection is the edge's record of the local TCP connection, or nil.
 	Connection []byte
-	// IsEstablished says that the local receiver may have been given bytes.
-	IsEstablished bool
+	// IsEstablished says that the local receiver may have been given bytes, unless AwaitsAcceptance is set.
+	IsEstablished    bool
+	AwaitsAcceptance bool `cbor:",omitempty"`
 	// IsDetached says that the local connection or upload has ended.
 	IsDetached bool
 	// IsRefused says that the SYN was refused before it was committed. Connection stays until an edge has delivered the RST.

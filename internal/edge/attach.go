@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
@@ -54,7 +55,7 @@ func (s *stream) serveAttachment() {
 	case info.IsDetached, !info.IsEstablished && s.order == nil:
 		s.order.leaveQueue()
 		s.freeAttachment()
-	case info.IsEstablished:
+	case info.IsEstablished && !info.AwaitsAcceptance:
 		s.serveConnection(s.rebuildInTurn())
 	default:
 		s.serveConnection(s.dialConnection())
@@ -84,7 +85,10 @@ func (s *stream) rebuildConnection() error {
 	status, _ := s.attachment.GetStatus()
 	stack, isRefused := s.peer.network.stack, s.attachment.GetInfo().IsRefused
 	progress := tcpsplice.Progress{
-		Saved: status.Saved, IsFINSaved: status.IsFINSaved, Credit: status.Credit, Delivered: status.Delivered, Sent: status.ReadLimit,
+		Saved: status.Saved, IsFINSaved: status.IsFINSaved, Credit: status.Credit, Delivered: status.Delivered,
+	}
+	if !s.attachment.GetInfo().AwaitsAcceptance {
+		progress.Sent, progress.IsFINSent = status.ReadLimit, status.ReadEnd == custody.EndFIN
 	}
 	if isRefused || !s.peer.edge.policy.isAllowed(s.peer.address, record.Flow.Local.Addr()) {
 		if s.peer.edge.policy.awaitsResetConfirmation {

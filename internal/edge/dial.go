@@ -23,7 +23,7 @@ const (
 	maxPollDuration     = 20 * time.Second
 	// These bound the time that a server gets to accept a connection before it counts as slow.
 	minAcceptTimeout, maxAcceptTimeout = 10 * time.Millisecond, 100 * time.Millisecond
-	// A payload's handshake that waits this long after its commit is retracted, since a long restart would fail it.
+	// A payload's handshake that waits this long after its commit is retracted, since a crash without a counter would fail it.
 	maxCommittedDuration = 3 * maxAcceptTimeout
 	// The SYN of a dial that holds a slot is repeated at doubling delays between these, since the port's other dials wait for it.
 	minRepeatDelay, maxRepeatDelay = time.Millisecond, 100 * time.Millisecond
@@ -58,14 +58,24 @@ func (s *stream) dialConnection() error {
 	ctx, cancel := context.WithCancelCause(s.peer.ctx)
 	defer cancel(nil)
 	go func() { cancel(s.waitForCut(ctx)) }()
-	flow, err := s.sendFirstSYN(ctx)
-	if err == nil {
-		err = s.repeatRefusedHandshake(ctx, flow)
-	}
+	err := s.resumeOrStartHandshake(ctx)
 	if errors.Is(err, context.Canceled) {
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+func (s *stream) resumeOrStartHandshake(ctx context.Context) error {
+	if s.attachment.GetInfo().AwaitsAcceptance {
+		if err := s.resumeHandshake(ctx); !errors.Is(err, errNotAccepted) {
+			return err
+		}
+	}
+	flow, err := s.sendFirstSYN(ctx)
+	if err != nil {
+		return err
+	}
+	return s.repeatRefusedHandshake(ctx, flow)
 }
 
 func (s *stream) waitForCut(ctx context.Context) error {
@@ -90,6 +100,7 @@ func (s *stream) sendFirstSYN(ctx context.Context) (tcpsplice.Flow, error) {
 		flow.Peer, flow.Local = s.peer.orderAddresses(info.Spec.DeviceAddress, info.Spec.PayloadAddress)
 		record = stack.NewDialRecord(flow)
 	}
+	record = tcpsplice.Record{Flow: record.Flow, IsActive: true, LocalISN: record.LocalISN, LocalTimestamp: record.LocalTimestamp} // without a retracted answer
 	s.ticket = s.peer.pacer.NewTicket(record.Flow.Peer.Port(), s.order.dial.Wake)
 	for attempt := 0; ; attempt++ {
 		flow := record.Flow
@@ -189,14 +200,14 @@ func (s *stream) acknowledgeAnswer(ctx context.Context, record tcpsplice.Record)
 		return err
 	}
 	s.conn.Establish()
-	return nil
+	return s.commitAcceptance(ctx, record)
 }
 
-// retractHandshake precedes the reset of a committed handshake. A successor that rebuilt it would get a RST, and could not dial again.
+// retractHandshake precedes the reset of a committed handshake.
 // A payload's later handshakes are retracted with it, since they would overtake it after a restart.
 func (s *stream) retractHandshake(record tcpsplice.Record) {
 	request := custody.Attach{Connection: record.Encode(), IsRetracted: true}
-	if s.peer.isPayload() {
+	if s.peer.isPayload() && s.order != nil {
 		if s.order.commits.Acquire(s.peer.ctx, retractionWeight) != nil {
 			return
 		}
@@ -218,7 +229,7 @@ func (s *stream) waitForCompletion(ctx context.Context, staleAt time.Time, stale
 	}
 	for ctx.Err() == nil && time.Now().Before(staleAt) {
 		isTurn := false
-		switch isStarted := s.order.startCompletionIf(func() bool { isTurn = true; return s.ticket.StartCompletion() }); {
+		switch isStarted := s.order.startCompletionIf(func() bool { isTurn = true; return s.startCompletion() }); {
 		case isStarted:
 			return ctx.Err()
 		case !s.order.isCommitted():
@@ -246,7 +257,7 @@ func (s *stream) saveHandshake(ctx context.Context, record tcpsplice.Record, sta
 	var redialDue <-chan time.Time
 	for wasLocked := false; ; {
 		status, changed := s.attachment.GetStatus()
-		if !status.IsConnectLocked && s.order.mayCommit() {
+		if !status.IsConnectLocked && !s.peer.edge.isStopping.Load() && s.order.mayCommit() {
 			if isCommitted, err := s.commitInTurn(ctx, record); isCommitted || err != nil {
 				return err
 			}
@@ -295,7 +306,7 @@ func (s *stream) commitInTurn(ctx context.Context, record tcpsplice.Record) (isC
 		after = 0
 	}
 	startedAt := time.Now()
-	err = s.attachment.SaveConnection(ctx, custody.Attach{Connection: record.Encode(), IsEstablished: true, After: after})
+	err = s.attachment.SaveConnection(ctx, custody.Attach{Connection: record.Encode(), IsEstablished: true, AwaitsAcceptance: true, After: after})
 	if s.order.finishCommit(err == nil); err == nil {
 		s.commitDuration = max(time.Since(startedAt), 1)
 	}

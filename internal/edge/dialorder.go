@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -21,6 +22,13 @@ type orderClass struct {
 }
 
 func buildOrderClass(spec *custody.Spec) orderClass { return orderClass{spec.Engineer, spec.Priority} }
+
+func (p *peer) getOrderClass(spec *custody.Spec) orderClass {
+	if p.isPayload() {
+		return buildOrderClass(spec)
+	}
+	return orderClass{}
+}
 
 func (p *peer) getDialQueue(class orderClass) *dialQueue {
 	p.mutex.Lock()
@@ -52,6 +60,8 @@ type queuedDial struct {
 	// isRecovered says that an earlier process committed the handshake.
 	isRecovered bool
 	onLeave     func()
+	// completingCount, if not nil, counts this dial.
+	completingCount *atomic.Int64
 }
 
 func buildTarget(flow tcpsplice.Flow) dialorder.Target {
@@ -87,7 +97,10 @@ func (d *queuedDial) leaveQueue() {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.order.RemoveDial(d.dial)
+	if d.order.RemoveDial(d.dial); d.completingCount != nil {
+		d.completingCount.Add(-1)
+		d.completingCount = nil
+	}
 	if delete(d.conns, d.dial); d.onLeave != nil {
 		d.onLeave()
 	}
@@ -164,6 +177,12 @@ func (d *queuedDial) finishCommit(isCommitted bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.order.FinishCommit(d.dial, isCommitted)
+}
+
+func (d *queuedDial) allowRetraction() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.dial.AllowRetraction()
 }
 
 func (d *queuedDial) retractCommits() []uint64 {

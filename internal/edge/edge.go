@@ -46,6 +46,9 @@ type Edge struct {
 	counters         [counterCount]atomic.Uint64
 	readAheadBytes   atomic.Int64
 	pendingDatagrams atomic.Int64
+	// isStopping is set by StopDialling. completingCount counts the queued dials that have sent their last ACK.
+	isStopping      atomic.Bool
+	completingCount atomic.Int64
 }
 
 // policy holds what differs between the ground and a spacecraft.

@@ -37,6 +37,8 @@ type peer struct {
 	connect atomic.Pointer[func()]
 	// deferredFlows has, by flow, each recordedConnection that rebuildPacedConnections will reserve. No dial may use those flows.
 	deferredFlows sync.Map
+	// awaitedOffers has, by stream, the channel on which resumeHandshake waits for an offer.
+	awaitedOffers sync.Map
 	pacer         dialpace.Pacer
 
 	mutex sync.Mutex

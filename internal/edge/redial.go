@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
 )
 
-// This file dials a closed port again. A refused SYN has delivered nothing.
+// This file dials again after a refused SYN, or a handshake that was not accepted. Neither has delivered anything.
 
 const (
 	minRedialDelay, maxRedialDelay = 200 * time.Millisecond, time.Second
@@ -23,13 +23,19 @@ func (s *stream) repeatRefusedHandshake(ctx context.Context, flow tcpsplice.Flow
 	startedAt, isReported := time.Now(), false
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay+time.Duration(s.ticket.CountDials())*redialSpacing) {
 		err := s.completeHandshake(ctx)
-		if !errors.Is(err, tcpsplice.ErrRefused) {
+		isRefused := errors.Is(err, tcpsplice.ErrRefused)
+		switch {
+		case isRefused:
+			s.ticket.FreeSlot()
+			s.order.recordRefusal()
+		case errors.Is(err, errNotAccepted):
+			s.ticket.Close()
+			s.ticket, s.commitDuration = s.peer.pacer.NewTicket(flow.Peer.Port(), s.order.dial.Wake), 0
+		default:
 			return err
 		}
-		s.ticket.FreeSlot()
-		s.order.recordRefusal()
 		switch status, _ := s.attachment.GetStatus(); {
-		case isReported:
+		case isReported, !isRefused:
 		case status.IsUnattended, time.Since(startedAt) > custody.MaxLiveDelay:
 			if err := s.attachment.SaveConnection(ctx, custody.Attach{IsPortClosed: true}); err != nil {
 				return err

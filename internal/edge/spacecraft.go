@@ -64,7 +64,7 @@ func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
 			edge.handleDatagramNotice(notice, func(address netip.Addr) *peer { return peers[address] })
 		case notice.Spec == nil || offers[notice.Spec.PayloadAddress.Addr()] == nil:
 			edge.incrementCounter(undeliverableNotices)
-		default:
+		case !peers[notice.Spec.PayloadAddress.Addr()].signalOffer(notice.Stream):
 			offers[notice.Spec.PayloadAddress.Addr()].addOffer(notice.Stream, notice.Spec)
 		}
 	})

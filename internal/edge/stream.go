@@ -78,7 +78,7 @@ func (s *stream) endConnection(err error) {
 		s.tasks.Wait()
 		state := s.conn.PeekState()
 		detachment.Delivered, detachment.Sent = state.Acked, state.Sent
-	} else if status, _ := s.attachment.GetStatus(); s.attachment.GetInfo().IsEstablished {
+	} else if status, _ := s.attachment.GetStatus(); s.attachment.GetInfo().IsEstablished && !s.attachment.GetInfo().AwaitsAcceptance {
 		detachment.Sent = status.ReadLimit
 	}
 	ctx := s.peer.ctx

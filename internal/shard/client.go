@@ -78,7 +78,7 @@ func (s streamService) OpenStream(ctx context.Context, request OpenRequest) (Att
 
 // StartAttach is Service.Attach for code on the loop.
 func (h *Host) StartAttach(id fleet.StreamID, ownerEpoch uint64, done func(*Handle, error)) {
-	command := custody.Command{Stream: id, OwnerEpoch: ownerEpoch, Attach: &custody.Attach{}}
+	command := custody.Command{Stream: id, OwnerEpoch: ownerEpoch, Attach: &custody.Attach{BootID: h.config.BootID}}
 	h.sendCommand(command, h.getCallOptions(), func(reply streamReply, err error) { done(h.newHandle(reply, err, ownerEpoch)) })
 }
 

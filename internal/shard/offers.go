@@ -131,7 +131,8 @@ func (o *offerer) sendOffer(number uint64, isRepeat bool) {
 	if o.setBlockers(number, o.listBlockers(stream.ConnectAfter)); entry.blockers != nil {
 		return
 	}
-	if entry.wasSent = true; o.side.sendOffer(stream, o.writers.byStream[number] != nil) {
+	// An edge that has retracted the handshake of an earlier process is attached, but waits for its first offer.
+	if entry.wasSent = true; o.side.sendOffer(stream, o.writers.byStream[number] != nil && o.ordered.containsNumber(number)) {
 		o.ordered.addNumber(number)
 	}
 	o.repeats.Add(number)

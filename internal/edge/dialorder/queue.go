@@ -58,7 +58,12 @@ type Dial struct {
 	wasAnswered bool
 	// hasRetracted postpones the next commit until no earlier dial blocks this one, so that it is not retracted again.
 	hasRetracted bool
+	// mayBeDelivered says that an earlier process may have sent bytes, so that the handshake cannot be retracted.
+	mayBeDelivered bool
 }
+
+// AllowRetraction records that the earlier process sent no byte for a dial from AppendCommitted.
+func (d *Dial) AllowRetraction() { d.mayBeDelivered = false }
 
 func (d *Dial) isSilent() bool { return d.probeCount > MaxMissCount }
 
@@ -92,7 +97,7 @@ func (q *Queue) AppendDial(dial *Dial) {
 // AppendCommitted adds a handshake that an earlier process committed, and may not have completed.
 func (q *Queue) AppendCommitted(dial *Dial, target Target) {
 	q.AppendDial(dial)
-	dial.target = target
+	dial.target, dial.mayBeDelivered = target, true
 	q.setStage(dial, stageCommitted)
 }
 
@@ -123,7 +128,7 @@ func (q *Queue) MaySendSYN(dial *Dial) bool {
 
 // RecordSYN records the start of a handshake. No answer to an earlier handshake of dial may be recorded after it.
 func (q *Queue) RecordSYN(dial *Dial, target Target, now time.Time) {
-	if dial.target, dial.dialledAt = target, now; dial.isSilent() {
+	if dial.target, dial.dialledAt = target, now; dial.isSilent() && dial.stage == stageDialling {
 		return // A repeat after a refusal changes no turn.
 	}
 	if q.setStage(dial, stageDialling); dial.next != nil {
@@ -203,14 +208,14 @@ func (q *Queue) FinishCommit(dial *Dial, isCommitted bool) {
 	}
 }
 
-// RetractCommits returns a committed dial, and the committed ones behind it, to the stage before StartCommit.
-// It returns their numbers in order, or nil if dial is not committed. No commit may be in progress.
+// RetractCommits returns a committed or completing dial, and the committed ones behind it, to the stage before StartCommit.
+// It returns their numbers in order, or nil if dial is in another stage. No commit may be in progress.
 func (q *Queue) RetractCommits(dial *Dial) (numbers []uint64) {
-	if dial.stage != stageCommitted {
+	if dial.stage != stageCommitted && dial.stage != stageCompleting {
 		return nil
 	}
-	for dial.hasRetracted = true; dial != nil && q.stageCounts[stageCommitted] > 0; dial = dial.next {
-		if dial.stage == stageCommitted {
+	for dial.hasRetracted = true; dial != nil && (numbers == nil || q.stageCounts[stageCommitted] > 0); dial = dial.next {
+		if numbers == nil || dial.stage == stageCommitted && !dial.mayBeDelivered {
 			numbers = append(numbers, dial.Number)
 			q.setStage(dial, stageAnswered)
 			dial.Wake()

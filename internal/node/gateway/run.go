@@ -80,7 +80,7 @@ func Run(ctx context.Context, config Config) error {
 	core.renewal = renewal.StartOnRuntime(runtime, config.DataDirectory, core.Clock, renewal.Config{Control: core.Control, HasQuorum: core.hasQuorum, Lifetime: lifetime})
 	core.Control.OnChange(func() { spacecraftCount.Store(int64(len(core.Control.GetRegistry().Spacecraft))) })
 	core.followPeers(runtime.Transport, config.Peers)
-	stopServices, err := core.startServices(&config, runtime, stopLoop)
+	stopServices, err := core.startServices(ctx, &config, runtime, stopLoop)
 	if err != nil {
 		return err
 	}
@@ -134,7 +134,8 @@ func (c *Core) GetCurrentRegistry() *fleet.Registry {
 	return c.Control.GetRegistry()
 }
 
-func (c *Core) startServices(config *Config, runtime *node.Runtime, onFatal func(error)) (stop func(), err error) {
+// startServices starts the edge and the API. When ctx ends, the edge leaves new connections to the next owner of each device.
+func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.Runtime, onFatal func(error)) (stop func(), err error) {
 	tunnelAddress, err := net.ResolveUDPAddr("udp", config.WireGuardListenAddress)
 	if err != nil {
 		return nil, fmt.Errorf("wireguard_listen_address: %w", err)
@@ -151,6 +152,7 @@ func (c *Core) startServices(config *Config, runtime *node.Runtime, onFatal func
 	if err != nil {
 		return nil, err
 	}
+	context.AfterFunc(ctx, func() { customerEdge.StopDialling(ctx) }) // The handover outlasts the handshakes in progress.
 	listener, err := net.Listen("tcp", config.APIListenAddress)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("api_listen_address: %w", err), customerEdge.Close())

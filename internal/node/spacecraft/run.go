@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/edge"
@@ -17,8 +18,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
-// shutdownTimeout bounds the wait for the last commit.
-const shutdownTimeout = 3 * time.Second
+// At a stop, handshakeTimeout bounds the wait for the handshakes in progress, and shutdownTimeout that for the last commit.
+const handshakeTimeout, shutdownTimeout = time.Second, 3 * time.Second
 
 // Run runs a spacecraft until ctx ends.
 func Run(ctx context.Context, config Config) error {
@@ -70,12 +71,17 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	closeEdge := sync.OnceValue(payloadEdge.Close)
 	defer context.AfterFunc(ctx, func() {
-		runtime.Loop.Post(func() { core.Shards.PrepareShutdown(config.ID, stopLoop) })
+		handshakes, cancel := context.WithTimeout(loopContext, handshakeTimeout)
+		defer cancel()
+		payloadEdge.StopDialling(handshakes)
 		time.AfterFunc(shutdownTimeout, stopLoop)
+		_ = closeEdge() // Its delivery progress precedes the last commit. Run returns the error.
+		runtime.Loop.Post(func() { core.Shards.PrepareShutdown(config.ID, stopLoop) })
 	})()
 	runtime.Run(loopContext)
-	return errors.Join(fatalErr, payloadEdge.Close())
+	return errors.Join(fatalErr, closeEdge())
 }
 
 func (c *Core) addCounters(set *metrics.Set) {
