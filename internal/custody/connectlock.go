@@ -48,10 +48,16 @@ type UpdateLocks struct {
 	Extension BootUptime
 	// End removes locks whose time has passed.
 	End []uint64 `cbor:",omitempty"`
+	// Shutdown, if set, replaces Renew with all streams that wait for its boot.
+	Shutdown *Shutdown `cbor:",omitempty"`
 }
 
 func (t *transaction) updateLocks(command *UpdateLocks) {
-	t.updateWaitingStreams(command.Renew, func(stream *Stream) {
+	renewed := command.Renew
+	if command.Shutdown != nil {
+		renewed = t.applyShutdown(command.Shutdown)
+	}
+	t.updateWaitingStreams(renewed, func(stream *Stream) {
 		stream.ConnectLock.Until, stream.ConnectLock.IsFinal, stream.LockExtension = max(stream.ConnectLock.Until, command.Until), command.IsFinal, BootUptime{}
 	})
 	t.updateWaitingStreams(command.Extend, func(stream *Stream) {
@@ -100,7 +106,7 @@ func (t *transaction) applyLockReport(stream *Stream, report *Report, peer PeerB
 	switch claim := report.ConnectLock; {
 	case !t.mayHaveReachedEarlierBoot(stream, peer):
 		// A later handshake may give this boot a later StartedBefore.
-		stream.ReleaseBoot = peer.ID
+		stream.ReleaseBoot, stream.OtherReleaseBoot = peer.ID, 0
 		if claim.IsUnlocked && claim.Epoch == stream.ConnectLock.Epoch {
 			stream.ConnectLock.Epoch++
 			stream.UnlockEpoch = stream.ConnectLock.Epoch

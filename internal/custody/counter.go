@@ -84,5 +84,5 @@ func (m *Machine) countReportedInDoubt(stream *Stream) uint64 {
 // A deposed leader cannot commit, and so cannot reopen a stream that was delivered and deleted without its knowledge.
 func (m *Machine) needsNewRelease(stream *Stream, peer PeerBoot) bool {
 	return !m.isOnBoard && m.mayOpen(stream, peer) && stream.Out.IsSending() && stream.Out.SendLimit > 0 &&
-		max(stream.ReleasedAt, stream.LastReleasedAt) <= peer.StartedBefore
+		(max(stream.ReleasedAt, stream.LastReleasedAt) <= peer.StartedBefore || stream.ReleaseBoot != peer.ID && stream.OtherReleaseBoot == 0)
 }

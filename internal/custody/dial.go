@@ -1,6 +1,10 @@
 package custody
 
-import "time"
+import (
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
 
 // This file decides whether the far side dials a stream, and whether it dials again after a refused SYN.
 
@@ -23,6 +27,12 @@ type dialState struct {
 	AwaitsAcceptance bool `cbor:",omitempty"`
 	// OtherReleaseBoot, on the ground, is the first boot besides ReleaseBoot to which the stream was released, or 0.
 	OtherReleaseBoot uint64 `cbor:",omitempty"`
+}
+
+// HasWaited reports whether the far side opened the stream over MaxLiveDelay before now, which is 0 from a spacecraft's restart until its next pass.
+func (s *Stream) HasWaited(now fleet.Time) bool {
+	openedAt := s.Spec.ConnectDeadline.Add(-s.Spec.Lifetime)
+	return now == 0 || openedAt > 0 && now.Sub(openedAt) > MaxLiveDelay
 }
 
 // addDialReport sets the flags of report that matter only until a byte is delivered.

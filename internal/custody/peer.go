@@ -84,6 +84,8 @@ func (t *transaction) raiseSendLimit(stream *Stream, limit, bootID uint64) {
 		}
 		if stream.LastReleasedAt = t.now; stream.Out.SendLimit == 0 {
 			stream.ReleasedAt, stream.ReleaseBoot = t.now, bootID
+		} else if t.revision >= 2 && !t.isOnBoard && !stream.IsPeerKnown && bootID != stream.ReleaseBoot && stream.OtherReleaseBoot == 0 {
+			stream.OtherReleaseBoot = bootID
 		}
 		if stream.Out.IsSending() {
 			stream.Out.SendLimit = max(stream.Out.SendLimit, min(limit, stream.Out.Saved))
@@ -98,6 +100,9 @@ func (t *transaction) receiveBytes(stream *Stream, command *Receive) {
 }
 
 func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
+	if t.queue.stoppedBoot != 0 && t.queue.stoppedBoot == peer.ID {
+		return
+	}
 	stream := t.loadStream(report.Number)
 	isOpenedByPeer := fleet.StreamID{Number: report.Number}.IsFromSpace() != t.isOnBoard
 	if stream == nil && report.Spec != nil && report.Number != 0 && isOpenedByPeer && !t.hasTombstone(report.Number) {
@@ -126,6 +131,10 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 	case !stream.IsReleased && !isOpenedByPeer && !t.isOnBoard: // On board, an old disk may have lost the release.
 	case !report.IsUnknown:
 		t.updateStream(stream, func() { t.mergeReport(stream, &report.Report, peer) })
+	case !t.isOnBoard && stream.isProvenUnreceived(report.ConnectLock, peer):
+		t.updateStream(stream, func() {
+			stream.ReleaseBoot, stream.OtherReleaseBoot, stream.ReleasedAt, stream.LastReleasedAt = peer.ID, 0, 0, 0
+		})
 	case !t.isOnBoard && !t.mayOpen(stream, peer):
 		t.updateStream(stream, func() {
 			t.failLostStream(stream)

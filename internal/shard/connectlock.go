@@ -103,7 +103,7 @@ func (l *connectLocker) addUnlockRequest(stream *custody.Stream, report *custody
 	if !stream.ConnectLock.IsActive() {
 		return
 	}
-	if progress := l.waiting[stream.ID.Number]; progress != nil && progress.isAnswered {
+	if progress := l.waiting[stream.ID.Number]; progress != nil && (progress.isAnswered || stream.ConnectLock.IsFinal && l.mayConnectStream(stream)) {
 		report.ConnectLock.Epoch, report.ConnectLock.IsUnlocked = stream.ConnectLock.Epoch, true
 	}
 }
@@ -141,6 +141,7 @@ func (l *connectLocker) updateLockSlice() {
 			if isRenewalDue && stream.ConnectLock.IsActive() {
 				command.Extend, progress.endsAt = append(command.Extend, number), l.computeLockEnd()
 			}
+		case stream.ConnectLock.IsFinal: // A copy of the disk claims it for as long as its epoch lasts, so only an unlock ends it.
 		case !stream.ConnectLock.IsActive():
 			if progress.remainingTicks--; progress.remainingTicks <= 0 && l.mayLockStream(stream) {
 				command.Renew, progress.endsAt = append(command.Renew, number), l.computeLockEnd()
@@ -167,7 +168,7 @@ func (l *connectLocker) isLockCandidate(stream *custody.Stream) bool {
 }
 
 func (l *connectLocker) proposeLocks(command *custody.UpdateLocks, done func()) {
-	if len(command.Renew)+len(command.Extend)+len(command.End) == 0 {
+	if len(command.Renew)+len(command.Extend)+len(command.End) == 0 && command.Shutdown == nil {
 		done()
 		return
 	}
@@ -176,7 +177,7 @@ func (l *connectLocker) proposeLocks(command *custody.UpdateLocks, done func()) 
 }
 
 // PrepareShutdown commits, on board, that this boot connects none of its waiting
-// streams, so that they survive any downtime. It runs on the loop, and then calls done.
+// streams, so that they survive any downtime. The edge must have stopped. It runs on the loop, and then calls done.
 func (h *Host) PrepareShutdown(spacecraft fleet.SpacecraftID, done func()) {
 	// With a counter, the next process continues this boot, so a final lock would be false.
 	if q := h.findQueueLeader(spacecraft); q == nil || h.flusher.Counter != nil {
@@ -187,12 +188,7 @@ func (h *Host) PrepareShutdown(spacecraft fleet.SpacecraftID, done func()) {
 }
 
 func (l *connectLocker) proposeFinalLocks(done func()) {
-	command := &custody.UpdateLocks{IsFinal: true}
 	l.isFinal = true
-	for _, stream := range l.queue.ListStreams(l.isLockCandidate) {
-		if l.mayConnectStream(stream) {
-			command.Renew = append(command.Renew, stream.ID.Number)
-		}
-	}
-	l.proposeLocks(command, done)
+	config := &l.host.config
+	l.proposeLocks(&custody.UpdateLocks{IsFinal: true, Shutdown: l.queue.BuildShutdown(config.BootID, config.Clock.Now() != 0)}, done)
 }

@@ -155,7 +155,8 @@ func (t *writerTable) refreshWriter(number uint64) {
 		Readable: readable, ReadLimit: in.GetReadLimit(), ReadEnd: in.End, HasMore: in.IsReceiving() && in.PeerSaved > readable,
 		IsReadableFinal: in.End != custody.EndNone || in.PeerEnd != custody.EndNone && readable >= in.PeerSaved,
 		Delivered:       in.Delivered, IsReadCut: in.IsCut, IsConnectLocked: stream.ConnectLock.IsActive(),
-		IsUnconfirmed: stream.State == custody.StateUnconfirmed, IsUnattended: stream.IsUnattended && t.side.isIncoming(stream.ID),
+		IsUnconfirmed: stream.State == custody.StateUnconfirmed,
+		IsUnattended:  t.side.isIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
 	}
 	if isWriteCut {
 		status.Refusal, status.IsWriteRefused = w.finalRefusal, stream.Out.IsRefused

@@ -101,7 +101,7 @@ func (o *offerer) listBlockers(number uint64) (chain []uint64) {
 			return nil
 		}
 		chain = append(chain, number)
-		isChainKnown := stream != nil && stream.ConnectAfter != 0 || isUnusedConnection(stream)
+		isChainKnown := stream != nil && (stream.ConnectAfter != 0 || isUnusedConnection(stream) || stream.IsEstablished && !o.hasUnsentOfferBefore(stream))
 		if entry != nil || !isChainKnown || stream.ConnectAfter >= number && slices.Contains(chain, stream.ConnectAfter) {
 			return chain
 		}
@@ -110,9 +110,23 @@ func (o *offerer) listBlockers(number uint64) (chain []uint64) {
 	return nil
 }
 
+// hasUnsentOfferBefore reports whether an older stream of the same payload, engineer and priority has yet to be offered.
+func (o *offerer) hasUnsentOfferBefore(stream *custody.Stream) bool {
+	for number, entry := range o.waiting {
+		if entry.wasSent || number >= stream.ID.Number {
+			continue
+		}
+		if older := o.queue.GetStream(number); older != nil && older.Spec.Engineer == stream.Spec.Engineer &&
+			older.Spec.Priority == stream.Spec.Priority && older.Spec.PayloadAddress.Addr() == stream.Spec.PayloadAddress.Addr() {
+			return true
+		}
+	}
+	return false
+}
+
 // isUnusedConnection reports whether stream is established, but has carried no byte, and so remains in the ground's order.
 func isUnusedConnection(stream *custody.Stream) bool {
-	return stream != nil && stream.IsEstablished && stream.In.Delivered == 0 && stream.Out.Saved == 0 &&
+	return stream.IsEstablished && stream.In.Delivered == 0 && stream.Out.Saved == 0 &&
 		!stream.In.IsCut && stream.In.Stop == custody.StopNone
 }
 

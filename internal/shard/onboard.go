@@ -131,8 +131,8 @@ func (o *onboardSide) identifyBoot(peer custody.PeerBoot) custody.PeerBoot {
 	return peer
 }
 
-func (*onboardSide) buildUnknownReport(number uint64) custody.Report {
-	return custody.Report{Number: number, IsUnknown: true}
+func (o *onboardSide) buildUnknownReport(number uint64) custody.Report {
+	return o.queue.BuildUnknownReport(number)
 }
 
 func (o *onboardSide) completeReport(stream *custody.Stream, report custody.Report) custody.Report {
