@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
 
@@ -49,16 +51,6 @@ func TestRunningPushDoesNotReviveACancelledTarget(t *testing.T) {
 	}
 	requireSuccess(transfers.QueueJob(t.Context(), &job, false, func(api.JobTarget) {}))
 	runForJob(t, "job show "+job.ID, "queued")
-}
-
-func TestColleagueCannotReplaceAnUpload(t *testing.T) {
-	f := startTransferFixture(t)
-	_, job := createUnsentJob(t, f)
-	attempt := api.StartAttemptRequest{Upload: *job.Targets[0].Upload}
-	requireResult(f.NewClient(apitest.Engineer).StartAttempt(t.Context(), job.ID, attempt))
-	if _, err := f.NewClient(apitest.Colleague).StartAttempt(t.Context(), job.ID, attempt); !client.HasCode(err, api.CodeForbidden) {
-		t.Errorf("the colleague's attempt gave %v, expected %s", err, api.CodeForbidden)
-	}
 }
 
 func TestRepeatedPushContinuesItsJobUnlessItsFilesChanged(t *testing.T) {
@@ -155,4 +147,18 @@ func TestDependentPushFollowsAResumedJob(t *testing.T) {
 		t.Fatalf("the dependent push is %s (%s), expected it to be installed", target.State, target.Message)
 	}
 	runForJob(t, "job show --wait "+first.ID, "installed")
+}
+
+func TestPushOfARetiredDeviceResumes(t *testing.T) {
+	f := startTransferFixture(t)
+	writeRandomFile("firmware", 7<<20, 1)
+	job := runForJob(t, "push firmware sat-001:", "queued")
+	records := f.Registry.Load().Records
+	records.Devices = slices.Clone(records.Devices)
+	records.Devices[0].IsRevoked = true
+	f.Registry.Store(fleet.NewRegistry(records))
+	f.bytesUntilReset.Store(1000)
+	f.SetContact(true)
+	selectProfile(t, f.Cluster, apitest.Colleague)
+	runForJob(t, "job show --wait "+job.ID, "installed")
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
-// recordingShards knows every stream, attaches to none, and records the writes.
+// recordingShards knows every stream, opens and attaches to none, and records the writes.
 type recordingShards struct {
 	Shards
 	puts []custody.PutRecord
@@ -31,10 +31,14 @@ func (s *recordingShards) ListRecords(_ context.Context, filter custody.RecordFi
 }
 
 func (*recordingShards) GetStream(context.Context, fleet.StreamID) (custody.StreamInfo, error) {
-	return custody.StreamInfo{}, nil
+	return custody.StreamInfo{State: custody.StateQueued}, nil
 }
 
 func (*recordingShards) Attach(context.Context, fleet.StreamID, uint64) (shard.Attachment, error) {
+	return nil, shard.ErrUnavailable
+}
+
+func (*recordingShards) OpenStream(context.Context, shard.OpenRequest) (shard.Attachment, error) {
 	return nil, shard.ErrUnavailable
 }
 

@@ -58,6 +58,9 @@ func (s *Service) openAutomaticStream(ctx context.Context, t *Transfer) error {
 		t.IsAwaitingDependency, t.Message = false, ""
 	}
 	open := t.buildOpenRequest(fmt.Sprintf("job:%s%d", t.getKey(), t.Attempt))
+	if t.Attempt > 0 {
+		open.Key = shard.ResumptionKeyPrefix + open.Key
+	}
 	if open.Lifetime, open.IsUnattended = t.Deadline.Sub(s.Clock.Now()), true; open.Lifetime <= 0 {
 		return s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobExpired, Message: t.Message, ResumeOffset: t.ResumeOffset}))
 	}

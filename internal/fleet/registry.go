@@ -172,12 +172,20 @@ func (r *Registry) IsPayloadOfCustomer(address netip.Addr, customer CustomerID) 
 // the addresses are an unrevoked device and a payload of the same customer, or
 // InboxAddress and a payload.
 func (r *Registry) AuthorizeFlow(deviceAddress, payloadAddress netip.Addr) (Flow, bool) {
+	if flow, isAllowed := r.AuthorizeSavedFlow(deviceAddress, payloadAddress); isAllowed && !flow.Device.IsRevoked {
+		return flow, true
+	}
+	return Flow{}, false
+}
+
+// AuthorizeSavedFlow is AuthorizeFlow for bytes that the device has already saved, so it also accepts a retired device.
+func (r *Registry) AuthorizeSavedFlow(deviceAddress, payloadAddress netip.Addr) (Flow, bool) {
 	device, payload := r.GetDeviceByAddress(deviceAddress), r.GetPayloadByAddress(payloadAddress)
 	if deviceAddress == InboxAddress && payload != nil {
 		customer := r.GetCustomer(payload.Customer)
 		return Flow{Device: &Device{ID: InboxDevice, Address: InboxAddress}, Payload: payload, Customer: customer}, customer != nil
 	}
-	if device == nil || device.IsRevoked || payload == nil {
+	if device == nil || device.IsCompromised || payload == nil {
 		return Flow{}, false
 	}
 	engineer, customer := r.GetEngineer(device.Engineer), r.GetCustomer(payload.Customer)

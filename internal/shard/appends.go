@@ -66,7 +66,7 @@ func (r *replica) handleAppend(p *pendingAppend) {
 		restoreStream(r, p.call.Incoming, p.Attachment.Stream, func() { r.handleAppend(p) }, func() { p.sendReply(appendReply{Failure: replyNotFound.Failure}) })
 		return
 	}
-	if r.host.isRevoked(stream.Spec.DeviceAddress) {
+	if r.host.isStreamRevoked(stream.Spec.DeviceAddress, stream.Device, stream.Key) {
 		p.sendReply(appendReply{Failure: failureRevoked})
 		return
 	}

@@ -22,9 +22,9 @@ func buildOptions(customer fleet.CustomerID) rpc.Options {
 }
 
 // resolveTraffic authorizes new traffic and applies the port rule of its destination.
-func (h *Host) resolveTraffic(deviceAddress, payloadAddress netip.AddrPort, defaultLifetime time.Duration) (openCall, error) {
+func (h *Host) resolveTraffic(deviceAddress, payloadAddress netip.AddrPort, key string, defaultLifetime time.Duration) (openCall, error) {
 	registry := h.config.GetRegistry()
-	flow, port, isAllowed := h.authorizeTraffic(registry, deviceAddress, payloadAddress)
+	flow, port, isAllowed := h.authorizeStream(registry, deviceAddress, payloadAddress, key)
 	// If the host differs, the payload was registered after the caller had chosen this one.
 	if !isAllowed || h.GetSpacecraftHost(flow.Payload.Spacecraft) != h {
 		return openCall{}, ErrForbidden
@@ -44,7 +44,7 @@ func (h *Host) resolveTraffic(deviceAddress, payloadAddress netip.AddrPort, defa
 
 // StartOpen is Service.OpenStream for code on the loop.
 func (h *Host) StartOpen(request OpenRequest, done func(*Handle, error)) {
-	call, err := h.resolveTraffic(request.DeviceAddress, request.PayloadAddress, fleet.DefaultStreamLifetime)
+	call, err := h.resolveTraffic(request.DeviceAddress, request.PayloadAddress, request.Key, fleet.DefaultStreamLifetime)
 	if err != nil {
 		h.config.Loop.Post(func() { done(nil, err) })
 		return

@@ -62,7 +62,7 @@ func (c *datagramClient) queueDatagram(datagram Datagram, deadline fleet.Time, d
 	if len(packet) == 0 || len(packet) > MaxDatagramBytes {
 		return ErrDatagramSize
 	}
-	call, err := c.host.resolveTraffic(datagram.DeviceAddress, datagram.PayloadAddress, fleet.DefaultDatagramLifetime)
+	call, err := c.host.resolveTraffic(datagram.DeviceAddress, datagram.PayloadAddress, "", fleet.DefaultDatagramLifetime)
 	if err != nil {
 		return err
 	}

@@ -115,7 +115,7 @@ func (r *replica) admitStream(call *rpc.Incoming[openCall, streamReply], recalle
 		call.Reply(replyNotFound, nil)
 		return
 	}
-	if r.host.isRevoked(open.Spec.DeviceAddress) {
+	if r.host.isStreamRevoked(open.Spec.DeviceAddress, open.Device, open.Key) {
 		call.Reply(streamReply{Failure: failureRevoked}, nil)
 		return
 	}
