@@ -113,3 +113,21 @@ func TestRepeatedPullContinuesAPartlyFreedReply(t *testing.T) {
 		t.Errorf("the first reply gave %d bytes, expected all %d", firstStreamBytes, len(content))
 	}
 }
+
+func TestRepeatedPullIgnoresAnEarlierError(t *testing.T) {
+	p := newTestPull(t, startTransferFixture(t), "table")
+	p.queueReply(t)
+	content := writeRandomFile("payload/table", 10, 1)
+	if _, err := p.runUntil(t, nil); err != nil {
+		t.Fatal(err)
+	}
+	expectFileContent(t, "table", content)
+}
+
+func TestEmptyTransferFlagsAreUsageErrors(t *testing.T) {
+	startTransferFixture(t)
+	writeRandomFile("table", 10, 1)
+	for _, line := range []string{"push table sat-001: --after=", "push table sat-001: --then=", "push table sat-001: --base=", "receive inbox --remove --target="} {
+		runCommandCases(t, commandCase{line: line, code: exitUsage, stderr: "is empty"})
+	}
+}

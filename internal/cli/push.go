@@ -63,6 +63,7 @@ func newPushCommand() *cobra.Command {
 	flags.StringVar(&options.basePath, "base", "", "a copy of the `FILE` now at PATH, to send a delta from (default: the last one pushed)")
 	flags.StringVar(&options.request.After, "after", "", "deliver only after the stream `ID` is delivered")
 	flags.StringVar(&options.command, "then", "", "`PORT=TEXT`: once the file is installed, send the line TEXT to that port of the payload")
+	rejectEmptyFlags(command, "after", "then", "base")
 	command.MarkFlagsMutuallyExclusive("wait", "dry-run")
 	return command
 }

@@ -47,6 +47,7 @@ func newReceiveCommand() *cobra.Command {
 	flags.BoolVar(&options.IncludesReceived, "all", false, "also collect the files that this machine has already copied to the destination")
 	flags.BoolVarP(&options.isFollowing, "follow", "f", false, "keep collecting; with --json, one object on each line")
 	options.addBucketFlags(command)
+	rejectEmptyFlags(command, "target")
 	command.MarkFlagsMutuallyExclusive("keep", "remove")
 	return command
 }

@@ -158,7 +158,8 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		if p.download.WrittenBytes > writtenBytes {
 			stalledCount, writtenBytes = 0, p.download.WrittenBytes
 		}
-		if err != nil && (!errors.Is(err, errInterrupted) && !errors.Is(err, protocol.ErrCorrupt) || stalledCount == maxStalledAttempts) {
+		isOutdatedError := p.download.IsEarlierReply && errors.Is(err, protocol.ErrPayloadReported)
+		if err != nil && !isOutdatedError && (!errors.Is(err, errInterrupted) && !errors.Is(err, protocol.ErrCorrupt) || stalledCount == maxStalledAttempts) {
 			return err
 		}
 		if err := sleep.For(ctx, time.Duration(stalledCount)*time.Second); err != nil {
