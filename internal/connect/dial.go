@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,10 @@ import (
 
 // cacheLifetime is how long a resolved name is reused, and how long a gap notice is not repeated.
 const cacheLifetime = 10 * time.Second
+
+// A gateway that has not heard its client for 15 minutes forgets the connection, and answers a probe with a RST.
+// defaultKeepaliveInterval exceeds that of the gateway's own probes, so a healthy connection sends none.
+const defaultKeepaliveInterval = 75 * time.Second
 
 var errOutsideVPN = errors.New("the address is outside the VPN")
 
@@ -40,6 +45,7 @@ func (s *Session) dialDestination(ctx context.Context, destination string) (*rem
 		s.reportNotice("%v", err)
 		return nil, err
 	}
+	remote.EnableKeepAlive(cmp.Or(s.keepaliveInterval, defaultKeepaliveInterval))
 	if target, _, _ := net.SplitHostPort(destination); s.config.Notify != nil && storeBriefly(&s.reportedTargets, target, true) {
 		go s.reportGap(target)
 	}

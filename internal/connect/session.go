@@ -55,6 +55,9 @@ type Listeners struct {
 
 // Session is a running tunnel.
 type Session struct {
+	// keepaliveInterval, unless 0, replaces defaultKeepaliveInterval.
+	keepaliveInterval time.Duration
+
 	config    Config
 	ctx       context.Context
 	cancel    context.CancelFunc

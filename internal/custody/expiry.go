@@ -133,6 +133,10 @@ func (t *transaction) expireInbound(stream *Stream) {
 		if !t.isOnBoard {
 			t.reportDownlinkExpiry(stream)
 		}
+		// The client is about to be reset. The payload's RST must not wait for the confirmation of that.
+		if out := &stream.Out; t.revision >= 2 && !t.isOnBoard && stream.hasConnection() && out.End == EndNone && out.MaySend() {
+			out.End = EndReset
+		}
 	}
 }
 

@@ -164,6 +164,18 @@ func TestExpiredDownlinkStreamIsNotConnected(t *testing.T) {
 	}
 }
 
+func TestExpiredReplyResetsThePayloadBeforeTheClientIsDetached(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.deliverRequest()
+	pair.space.apply(number, Command{Append: &Append{}}, 50)
+	pair.space.release(number, 50)
+	pair.exchangeReports(number)
+	pair.advanceBothSides(testLifetime)
+	if pair.exchangeReports(number); pair.space.getStream(number).In.End != EndReset {
+		t.Fatalf("the spacecraft has %+v, expected EndReset", pair.space.getStream(number).In)
+	}
+}
+
 func TestForbiddenReplyOfDeliveredStreamIsReported(t *testing.T) {
 	for _, command := range []Command{{Forbid: true}, {Cancel: true, CancelReason: "device_revoked"}} {
 		pair := newTestPair(t)

@@ -13,6 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
 // waitOnBoard waits until the spacecraft's record of its only stream satisfies isDone.
@@ -45,6 +46,26 @@ func TestCompleteReplyEndsWithAFINAlthoughThePayloadsSocketIsGone(t *testing.T) 
 		_ = client.CloseWrite()
 		f.expectOutcome(expected, len("request"))
 		f.waitForDetachment()
+	}
+}
+
+func TestRestartedSpacecraftTricklesAtOnce(t *testing.T) {
+	f, data := startSpaceSegment(t, shardtest.NewRecords()), generateBytes(10_000)
+	restartEdge := func() {
+		_ = f.onBoard.Close()
+		payloads := map[netip.Addr]tunnel.Device{payloadService.Addr(): requireValue(tunnel.ListenSocket(f.socketPath))}
+		f.onBoard = requireValue(NewSpacecraft(SpacecraftConfig{Service: pausedService{f.Space[1], make(chan struct{})}, Payloads: payloads, TrickleInterval: time.Hour}))
+		f.closeAtEnd(f.onBoard)
+	}
+	restartEdge()
+	f.startPayload()
+	f.openThroughAPI(payloadService.Port(), data)
+	f.SetContact(true)
+	server, heldStart := f.acceptFrom(f.listener), len(data)-holdBackBytes
+	f.expectBytes(server, data[:heldStart])
+	for index := range 3 {
+		restartEdge()
+		f.expectBytes(server, data[heldStart+index:][:1])
 	}
 }
 

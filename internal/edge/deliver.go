@@ -13,7 +13,7 @@ import (
 
 const (
 	// One byte of holdBackBytes each defaultTrickleInterval lasts for 170 minutes.
-	holdBackBytes          = 512
+	holdBackBytes          = custody.HoldBackBytes
 	defaultTrickleInterval = 20 * time.Second
 	// requestHeaderBytes at the start of a stream are never held back, because
 	// servers limit the total time for a request's headers.
@@ -37,6 +37,7 @@ type delivery struct {
 	// While isRunning is set, the remaining fields belong to deliverBytes.
 	isRunning atomic.Bool
 	offset    uint64
+	// lastWrite is zero on board until the first write to a rebuilt connection, whose next held-back byte may be overdue.
 	lastWrite time.Time
 	// isFinished says that the FIN was written, or that no more can be written.
 	isFinished bool
@@ -108,6 +109,12 @@ func (p *pump) deliverBytes(ctx context.Context) error {
 		case status.IsReadCut:
 			return shard.ErrCut
 		case d.offset < limit:
+			if d.lastWrite.IsZero() { // A byte that an earlier process delivered is no progress for the server.
+				if count := p.skipAckedBytes(ctx, d.offset, limit); count > 0 {
+					d.offset, p.firstBytes = d.offset+uint64(count), nil
+					continue
+				}
+			}
 			count, err := p.copyRange(ctx, d.offset, limit)
 			if err != nil {
 				return err

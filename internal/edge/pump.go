@@ -40,7 +40,9 @@ type commitPoint struct {
 // startPump has endConnection called on another goroutine when the connection ends.
 func (s *stream) startPump() {
 	p := &pump{stream: s, cut: cutTimer{policy: &s.peer.edge.policy}, isPaced: s.ticket != nil, isTentative: s.attachment.GetInfo().IsTentative}
-	p.delivery.offset, p.delivery.lastWrite = s.startOffset, time.Now()
+	if p.delivery.offset = s.startOffset; !s.peer.isPayload() || !s.attachment.GetInfo().IsEstablished {
+		p.delivery.lastWrite = time.Now()
+	}
 	p.queueStep = func() { s.peer.edge.steps.requestStep(&p.stepper) }
 	stopWatchingPeer, startEnding := func() bool { return false }, s.peer.workers.reserveTask()
 	p.step = func() bool {

@@ -37,6 +37,8 @@ type cursor struct {
 	adoptableEnd uint64
 	// directEnd is the end of the bytes that go in direct segments.
 	directEnd uint64
+	// refillEnd is 0 until scheduleRefill sets it.
+	refillEnd uint64
 	// lost is sorted.
 	lost      []byteRange
 	isLoading bool
@@ -52,7 +54,9 @@ type outbox struct {
 	// isLive selects the streams that are released only just ahead of the radio.
 	isLive func(*custody.LinkStream) bool
 	// spoolEnd is the LOS of the contact in whose spool the segments wait. It is 0 on board.
-	spoolEnd     fleet.Time
+	spoolEnd fleet.Time
+	// isInPass says that this contact has a route.
+	isInPass     bool
 	segmentBytes int
 	planner      planner
 	coalescers   []*coalescer
@@ -88,8 +92,11 @@ func (o *outbox) updateStream(number uint64, view *custody.LinkStream) {
 	case view.SendEnd > c.view.SendEnd:
 		o.ensureCoalescer(view.Customer).recordWrite(c, view.SendEnd-c.view.SendEnd)
 	}
+	isNew := c.view == nil
 	c.view, c.isLoading = view, false
-	c.skipBytes(view.SendStart, view.SendStart)
+	if c.skipBytes(view.SendStart, view.SendStart); isNew || !o.isInPass {
+		o.scheduleRefill(c)
+	}
 	for len(c.lost) > 0 && c.lost[0].end <= view.SendStart {
 		c.lost = c.lost[1:]
 	}
@@ -139,9 +146,9 @@ func (o *outbox) rankCursor(c *cursor) {
 		Customer: view.Customer, Priority: view.Priority, Sequence: view.Sequence,
 		IsSmall: view.SendEnd <= c.departed+custody.OpeningBytes, IsShort: view.SendEnd <= c.departed+schedule.MaxShortBytes,
 	}
-	o.planner.updateCursor(c, rank, o.isLive(view), o.ensureCoalescer(view.Customer).delayCursor(c, o.segmentBytes))
+	o.planner.updateCursor(c, rank, o.isLive(view), o.isRefill(c, c.requested), o.ensureCoalescer(view.Customer).delayCursor(c, o.segmentBytes))
 	hasReport := c.isRequested && view.IsReleased && c.next == c.requested && (c.needsOpening() || c.next == view.SendEnd && c.needsReport(c.next))
-	rank.IsSmall = rank.IsSmall || len(c.lost) > 0 || c.needsOpening()
+	rank.IsSmall = rank.IsSmall || len(c.lost) > 0 || c.needsOpening() || o.isRefill(c, c.next)
 	o.ready.Update(&c.item, rank, !c.isLoading && !c.isTailPaused() && (len(c.lost) > 0 || c.next < c.getSendEnd() || hasReport))
 }
 
@@ -182,6 +189,7 @@ func (o *outbox) fillSegment(builder *segmentBuilder) (entry spool.Entry, ranges
 		if len(ranges) == 0 {
 			rank = c.item.GetRank()
 			entry = spool.Entry{CustomerTag: rank.Customer, Priority: rank.Priority, Sequence: rank.Sequence, IsLive: c.class.isLive}
+			entry.IsRefill = len(c.lost) == 0 && o.isRefill(c, c.next)
 		} else if !isWhole || c.next < c.directEnd || c.view.Customer != rank.Customer || c.view.Priority != rank.Priority || c.class.isLive != entry.IsLive {
 			break
 		}

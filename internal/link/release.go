@@ -112,7 +112,7 @@ func (p *planner) removeCursor(c *cursor) {
 	p.unsealedBytes, c.demand = p.unsealedBytes-c.unsealedBytes, demand{}
 }
 
-func (p *planner) updateCursor(c *cursor, rank schedule.Rank, isLive, isDelayed bool) {
+func (p *planner) updateCursor(c *cursor, rank schedule.Rank, isLive, isRefill, isDelayed bool) {
 	p.removeCursor(c)
 	view, key := c.view, classKey{rank.Customer, rank.Priority, rank.IsSmall, rank.IsShort, isLive}
 	if c.class, c.sequence = p.ensureClass(key), rank.Sequence; !view.IsPaused {
@@ -127,8 +127,8 @@ func (p *planner) updateCursor(c *cursor, rank schedule.Rank, isLive, isDelayed 
 	c.class.queuedBytes, p.unsealedBytes = c.class.queuedBytes+c.queuedBytes, p.unsealedBytes+c.unsealedBytes
 	c.class.unsealedBytes += c.unsealedBytes
 	switch {
-	case !c.isRequested && view.IsReleased && c.needsOpening():
-		// Custody may have released it because a later stream must connect after it.
+	case !c.isRequested && view.IsReleased && c.needsOpening(), isRefill:
+		// Custody may have released an opening because a later stream must connect after it.
 		key.isSmall, key.isShort = true, true
 		c.waitingIn = p.ensureClass(key)
 	case !c.isRequested || c.requested < view.SendEnd && !view.IsPaused && !isDelayed:

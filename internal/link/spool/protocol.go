@@ -28,6 +28,8 @@ type Entry struct {
 	Priority    fleet.Priority
 	// Sequence orders streams by age.
 	Sequence uint64
+	// IsRefill gives the segment the turn of a small stream, because the payload's server waits for its bytes.
+	IsRefill bool `cbor:",omitempty"`
 	// IsLive forbids transmitting the segment while the station has no gateway.
 	IsLive  bool `cbor:",omitempty"`
 	Pieces  []Piece

@@ -258,7 +258,7 @@ func (s *Spool) updateQueue(q *queue) {
 		remainingBytes := q.savedBytes - min(q.savedBytes, max(next.Start, 1)-1)
 		rank = schedule.Rank{
 			Customer: next.entry.CustomerTag, Priority: next.entry.Priority, Sequence: next.entry.Sequence,
-			IsSmall: remainingBytes <= maxSmallBytes || q.isAwaited && next.Start == 0, IsShort: remainingBytes <= schedule.MaxShortBytes,
+			IsSmall: remainingBytes <= maxSmallBytes || q.isAwaited && next.Start == 0 || next.entry.IsRefill, IsShort: remainingBytes <= schedule.MaxShortBytes,
 		}
 	}
 	s.turns.Update(&q.item, rank, next != nil && q.presumed == 0)

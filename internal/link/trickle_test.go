@@ -1,0 +1,35 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+func (p *pair) waitForBytesOnBoard(number, byteCount uint64) {
+	p.t.Helper()
+	p.waitUntil(5*time.Second, "the stream's next bytes are on board", func() bool {
+		return p.space.store.Streams[number] != nil && p.space.store.Streams[number].Report.Durable >= byteCount
+	})
+}
+
+func TestQueuedUploadIsRefilledForEachBacklogAndPass(t *testing.T) {
+	const uploadBytes = 1 << 30
+	p := newConnectedPair(t)
+	p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, uploadBytes)
+	p.ground.store.OpenStream(4, 1, fleet.PriorityNormal, 100)
+	p.waitForBytesOnBoard(4, 100)
+	p.ground.store.AppendBytes(4, uploadBytes)
+	p.waitForBytesOnBoard(4, custody.OpeningBytes)
+	p.scheduler.RunFor(5 * time.Second)
+	firstPassBytes := p.space.store.Streams[4].Report.Durable
+	if firstPassBytes > 3*custody.OpeningBytes {
+		t.Fatalf("%d bytes overtook the older upload", firstPassBytes)
+	}
+	p.setCarrier(0, 0, 0)
+	p.scheduler.RunFor(time.Minute)
+	p.setCarrier(2, testRateBPS, testRateBPS)
+	p.waitForBytesOnBoard(4, firstPassBytes+custody.HoldBackBytes)
+}
