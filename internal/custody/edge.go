@@ -95,7 +95,10 @@ func (t *transaction) appendBytes(stream *Stream, command *Append) {
 		return
 	}
 	stream.IsTentative = false
-	t.savePayload(stream, &out.Buffer, command.Offset)
+	wasEmpty := out.Saved == 0
+	if t.savePayload(stream, &out.Buffer, command.Offset); wasEmpty {
+		t.raiseConnectDeadline(stream)
+	}
 	out.Hash = command.EndHash
 	t.resumeUpload(stream)
 	if command.IsFIN && command.Offset+t.payloadBytes == out.Saved {
@@ -131,7 +134,7 @@ func (t *transaction) attachEdge(stream *Stream, command *Attach, ownerEpoch uin
 	case command.Connection == nil:
 	case stream.IsDetached || stream.In.IsCut || stream.replacesAcceptedConnection(command):
 		t.result.Failure = FailureCut
-	case command.IsEstablished && stream.ConnectLock.IsActive():
+	case command.IsEstablished && stream.IsConnectLocked():
 		t.result.Failure = FailureConnectLocked
 	case command.After != 0 && (t.queue.streams[command.After] == nil || !t.queue.streams[command.After].IsEstablished):
 		t.result.Failure = FailureConflict

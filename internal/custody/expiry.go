@@ -44,7 +44,7 @@ func (m *Machine) FindNextDeadline(queue *Queue) fleet.Time {
 func (m *Machine) getConnectDeadline(stream *Stream) fleet.Time {
 	isWaiting := !stream.IsPeerKnown && stream.Out.Saved == 0 && stream.Out.IsSending()
 	if m.isOnBoard {
-		isWaiting = !stream.IsEstablished && stream.In.Stop == StopNone && !stream.ID.IsFromSpace()
+		isWaiting = !stream.IsEstablished && stream.In.Stop == StopNone && !stream.ID.IsFromSpace() && !stream.IsConnectOverdue
 	} else if stream.ID.IsFromSpace() && stream.IsPeerKnown {
 		isWaiting = !stream.IsEstablished && stream.In.End == EndFIN && stream.In.Saved == 0 && !stream.State.IsOutcome() &&
 			!isRelativeDeadline(stream.Spec.ConnectDeadline)
@@ -128,6 +128,7 @@ func (t *transaction) expireStream(stream *Stream) {
 }
 
 func (t *transaction) expireInbound(stream *Stream) {
+	t.postponeOverdueConnection(stream)
 	if stream.In.hasExpired(t.now, t.latestStart) || isDue(stream.In.getDeadline(), t.now) || t.isDialledHere(stream) && isDue(t.getConnectDeadline(stream), t.now) {
 		t.cutInbound(stream)
 		if !t.isOnBoard {

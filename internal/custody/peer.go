@@ -40,11 +40,13 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		},
 	}
 	if m.isOnBoard {
-		view.Report.LastDeadline, view.Report.OldestMark = out.LastDeadline, out.findOldestMark()
+		view.Report.LastDeadline, view.Report.OldestMark = out.LastDeadline, out.findOldestMark(out.LastDeadline)
 	} else {
 		// The spacecraft has no use for the client's progress, and uplink bytes are scarce.
-		view.Report.Delivered = in.Saved
+		view.Report.Delivered, view.NextWriteBy = in.Saved, stream.predictNextWrite()
+		stream.addUplinkDeadlines(&view.Report)
 	}
+	stream.addConnectDeadline(&view.Report)
 	m.addDialReport(stream, &view.Report)
 	if !out.IsSending() {
 		view.SendStart, view.SendEnd = out.SendLimit, out.SendLimit
@@ -166,6 +168,7 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 	}
 	in.PeerSaved, in.PeerEnd = max(in.PeerSaved, report.Saved), min(report.End, EndReset)
 	t.applyDialReport(stream, report)
+	t.applyConnectDeadline(stream, report)
 	if !stream.isForInbox() { // The inbox is the receiver, and has a retention of its own.
 		in.addPeerDeadline(DeadlineMark{End: report.Saved, Deadline: report.LastDeadline}, stream.Spec.Lifetime)
 		in.addPeerDeadline(report.OldestMark, stream.Spec.Lifetime)

@@ -8,7 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// This file carries the deadlines of a payload's bytes to the ground, so that their lifetime does not start again there.
+// This file carries the deadlines of bytes across the link, so that their lifetime does not start again on the other side.
 
 const (
 	// Reports round deadlines up to DeadlineResolution, so that they change rarely.
@@ -36,14 +36,25 @@ func roundDeadline(deadline fleet.Time) fleet.Time {
 // recordLastDeadline must precede the freeing of bytes, whose report may still be lost.
 func (o *Outbound) recordLastDeadline(latestStart fleet.Time) {
 	if o.anchorDeadlinesIfRelative(len(o.Extents)-1, latestStart); len(o.Extents) > 0 {
-		o.LastDeadline = roundDeadline(o.Extents[len(o.Extents)-1].Deadline)
+		o.LastDeadline = roundDeadline(o.getLastDeadline())
+	}
+}
+
+// getLastDeadline requires a byte in custody.
+func (b *Buffer) getLastDeadline() fleet.Time { return b.Extents[len(b.Extents)-1].Deadline }
+
+// addUplinkDeadlines leaves out a small, new stream, for which its ConnectDeadline suffices.
+func (s *Stream) addUplinkDeadlines(report *Report) {
+	if out := &s.Out; out.CountPendingBytes() > 0 && len(out.Extents) > 0 && (s.IsPeerKnown || out.Saved > OpeningBytes) {
+		report.LastDeadline = roundDeadline(out.getLastDeadline())
+		report.OldestMark = out.findOldestMark(report.LastDeadline)
 	}
 }
 
 // findOldestMark describes the oldest bytes in custody, if they expire before the newest.
-func (o *Outbound) findOldestMark() (mark DeadlineMark) {
+func (o *Outbound) findOldestMark(lastDeadline fleet.Time) (mark DeadlineMark) {
 	deadline := roundDeadline(o.getDeadline())
-	if deadline == 0 || deadline == o.LastDeadline {
+	if deadline == 0 || deadline == lastDeadline {
 		return mark
 	}
 	for _, extent := range o.Extents {

@@ -67,6 +67,10 @@ type Stream struct {
 	LockExtension BootUptime `cbor:",omitempty"`
 	// UnlockEpoch is, on the ground, the ConnectLock.Epoch of the latest unlock.
 	UnlockEpoch uint64 `cbor:",omitempty"`
+	// IsConnectDeadlineRaised says, on the ground, that the spacecraft may have an earlier Spec.ConnectDeadline.
+	IsConnectDeadlineRaised bool `cbor:",omitempty"`
+	// IsConnectOverdue is, on board, that of Report.
+	IsConnectOverdue bool `cbor:",omitempty"`
 	// IsPeerKnown says that the peer has reported on the stream.
 	IsPeerKnown bool `cbor:",omitempty"`
 	// IsLinkDone says that the peer has no record of the stream and never will.

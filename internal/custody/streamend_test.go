@@ -51,6 +51,17 @@ func TestResetAfterThePayloadsFINFailsOnlyFurtherBytes(t *testing.T) {
 	}
 }
 
+func TestSpacecraftDeletesAClosedStreamWhileItsDeviceIsOffline(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.saveDownlink(10)
+	pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset}}, 0)
+	pair.space.release(number, 10)
+	pair.exchangeReports(number)
+	if stream := pair.ground.getStream(number); pair.ground.IsWriteCut(stream) || pair.space.getStream(number) != nil {
+		t.Fatalf("the ground has %+v, expected an uncut stream, and no record on board", stream)
+	}
+}
+
 func TestUploadIsDeliveredOnlyWithItsFIN(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.deliverRequest()

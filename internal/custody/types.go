@@ -7,7 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// Spec is what both sides of the link know about a stream. It never changes.
+// Spec is what both sides of the link know about a stream. Only ConnectDeadline changes.
 type Spec struct {
 	// DeviceAddress is the engineer's end. Its port is 0 for a stream of the HTTP API.
 	DeviceAddress  netip.AddrPort
@@ -55,6 +55,10 @@ type Report struct {
 	Number uint64
 	// Spec is set while the peer may have to create the stream.
 	Spec *Spec `cbor:",omitempty"`
+	// ConnectDeadline, unless 0, is from the ground, and replaces that of an earlier Spec.
+	ConnectDeadline fleet.Time `cbor:",omitempty"`
+	// IsConnectOverdue says that the spacecraft connects the stream only if it gets a later ConnectDeadline.
+	IsConnectOverdue bool `cbor:",omitempty"`
 	// After, if not 0, is a stream whose first SYN must precede this one's.
 	After uint64 `cbor:",omitempty"`
 	// IsUnattended asks the peer to repeat a refused SYN. IsPortClosed says that the reporter does so.
@@ -63,7 +67,7 @@ type Report struct {
 	// Saved and End describe what the reporter sends. With an End, Saved is the final length.
 	Saved uint64 `cbor:",omitempty"`
 	End   End    `cbor:",omitempty"`
-	// LastDeadline, unless 0, is when the byte before Saved expires. OldestMark is for earlier bytes. Only a spacecraft sets them.
+	// LastDeadline, unless 0, is when the byte before Saved expires. OldestMark is for earlier bytes.
 	LastDeadline fleet.Time   `cbor:",omitempty"`
 	OldestMark   DeadlineMark `cbor:",omitzero"`
 	// IsCut asks the peer to stop delivering and to say how far it got.
@@ -110,6 +114,8 @@ type LinkStream struct {
 	SendStart, SendLimit, SendEnd uint64
 	// StageableUntil is the time before which a contact must end for the stream to be staged in it.
 	StageableUntil fleet.Time
+	// NextWriteBy, unless 0, is when a steady sender is expected to have saved more.
+	NextWriteBy fleet.Time
 	// IsPaused says that the peer takes retransmissions only.
 	IsPaused bool
 	// IsReceiving is false once arriving bytes are of no use.

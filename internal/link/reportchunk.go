@@ -73,6 +73,7 @@ type reportFields struct {
 	offset, undelivered, afterDistance uint64
 	// These deadlines are in units of custody.DeadlineResolution.
 	lastDeadline, oldestDeadline, oldestEnd uint64
+	connectDeadlineMS                       uint64
 }
 
 // listNumbers starts with the seven that differ most often. New ones go last.
@@ -81,14 +82,14 @@ func (f *reportFields) listNumbers() []*uint64 {
 		&f.flags, &f.durable, &f.afterDistance, &f.device.low, &f.device.port, &f.engineer, &f.deadline,
 		&f.offset, &f.undelivered, &f.end, &f.stop, &f.payload.low, &f.payload.port, &f.customer,
 		&f.priority, &f.lifetime, &f.lastDeadline, &f.oldestEnd, &f.oldestDeadline, &f.inDoubtBytes, &f.lockEpoch,
-		&f.lockedUntil, &f.device.high, &f.payload.high, &f.expiredEnd,
+		&f.lockedUntil, &f.device.high, &f.payload.high, &f.expiredEnd, &f.connectDeadlineMS,
 	}
 }
 
 func listReportFlags(r *custody.Report, hasSpec *bool) []*bool {
 	return []*bool{
 		&r.IsConnected, hasSpec, &r.IsUnattended, &r.IsUnknown, &r.IsPaused, &r.IsCut, &r.IsClosed,
-		&r.ConnectLock.IsUnlocked, &r.ConnectLock.IsFinal, &r.IsPortClosed,
+		&r.ConnectLock.IsUnlocked, &r.ConnectLock.IsFinal, &r.IsPortClosed, &r.IsConnectOverdue,
 	}
 }
 
@@ -99,7 +100,7 @@ func (f *reportFields) setReport(r *custody.Report, dataBytes int) {
 		stop: uint64(r.Stop), inDoubtBytes: r.InDoubtBytes, lockEpoch: r.ConnectLock.Epoch, lockedUntil: uint64(r.ConnectLock.Until),
 		lastDeadline: uint64(r.LastDeadline) / deadlineUnit, oldestEnd: r.OldestMark.End, oldestDeadline: uint64(r.OldestMark.Deadline) / deadlineUnit,
 	}
-	if r.After != 0 {
+	if f.connectDeadlineMS = roundUpToMilliseconds(int64(r.ConnectDeadline)); r.After != 0 {
 		f.afterDistance = r.Number - r.After
 	}
 	if r.Spec != nil {
@@ -113,6 +114,7 @@ func (f *reportFields) buildReport(dataBytes int) (r custody.Report, isValid boo
 		Stop: custody.Stop(f.stop), InDoubtBytes: f.inDoubtBytes, ConnectLock: custody.ConnectLock{Epoch: f.lockEpoch, Until: fleet.Time(f.lockedUntil)},
 		LastDeadline: fleet.Time(f.lastDeadline * deadlineUnit), OldestMark: custody.DeadlineMark{End: f.oldestEnd, Deadline: fleet.Time(f.oldestDeadline * deadlineUnit)},
 	}
+	r.ConnectDeadline = fleet.Time(time.Duration(f.connectDeadlineMS) * time.Millisecond)
 	hasSpec := false
 	for index, flag := range listReportFlags(&r, &hasSpec) {
 		*flag = f.flags&(1<<index) != 0
@@ -125,7 +127,7 @@ func (f *reportFields) buildReport(dataBytes int) (r custody.Report, isValid boo
 	}
 	return r, f.isValid() && f.number != 0 && f.end <= uint64(custody.EndReset) && f.stop < uint64(custody.StopCount) &&
 		max(f.offset, r.Saved, r.Durable, r.Delivered, r.InDoubtBytes, f.lockedUntil/2, f.oldestEnd, f.expiredEnd) <= maxOffset &&
-		max(f.lastDeadline, f.oldestDeadline) <= 2*maxOffset/deadlineUnit
+		max(f.lastDeadline, f.oldestDeadline) <= 2*maxOffset/deadlineUnit && f.connectDeadlineMS <= maxMilliseconds
 }
 
 func appendDifference(buffer []byte, value, previous uint64) []byte {

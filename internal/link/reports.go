@@ -73,6 +73,13 @@ func (r *reporter) updateStream(number uint64, view *custody.LinkStream) {
 	if current.IsClosed && !sent.IsClosed && current.Stop == custody.StopComplete {
 		hasProgress, sent = true, current // both directions have ended, so the close only frees storage
 	}
+	// The peer keeps a deadline that a report no longer has.
+	if current.LastDeadline == 0 {
+		sent.LastDeadline, sent.OldestMark = 0, current.OldestMark
+	}
+	if current.ConnectDeadline == 0 {
+		sent.ConnectDeadline = 0
+	}
 	sent.Saved, sent.Durable, sent.Delivered, sent.IsConnected, sent.Spec = current.Saved, current.Durable, current.Delivered, current.IsConnected, current.Spec
 	switch {
 	case !view.IsReleased:

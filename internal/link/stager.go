@@ -127,7 +127,7 @@ func (s *stager) updateStream(number uint64, view *custody.LinkStream) {
 	if s.ground.isPreloading() {
 		view = buildPreloadView(view)
 	}
-	s.outbox.isInPass = s.contact.IsLocked
+	view, s.outbox.isInPass = s.withholdLastByte(number, view), s.contact.IsLocked
 	if c := s.outbox.cursors[number]; c != nil && (c.isOpened || c.next > c.view.SendStart) {
 		if view != nil && view.Report.After != 0 && view.Report.After != c.view.Report.After {
 			s.pending.Orders = append(s.pending.Orders, spool.Order{Stream: number, After: view.Report.After})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 )
 
 func (p *pair) waitForBytesOnBoard(number, byteCount uint64) {
@@ -32,4 +33,21 @@ func TestQueuedUploadIsRefilledForEachBacklogAndPass(t *testing.T) {
 	p.scheduler.RunFor(time.Minute)
 	p.setCarrier(2, testRateBPS, testRateBPS)
 	p.waitForBytesOnBoard(4, firstPassBytes+custody.HoldBackBytes)
+}
+
+func TestSteadyUploadHasABacklogAtLOS(t *testing.T) {
+	const savedBytes = 50_000
+	for sinceLOS, expectedBytes := range map[time.Duration]uint64{-time.Second: savedBytes, time.Second: savedBytes - 1} {
+		p := newConnectedPair(t)
+		p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, savedBytes/2)
+		p.waitUntilDrained(5 * time.Second)
+		p.ground.store.UpdateStream(2, func(stream *linktest.Stream) { stream.NextWriteBy = p.contacts[0].End.Add(sinceLOS) })
+		p.ground.store.AppendBytes(2, savedBytes/2)
+		p.scheduler.RunFor(5 * time.Second)
+		if stream := p.space.store.Streams[2]; stream.Report.Durable != expectedBytes || stream.PeerReport.Saved != savedBytes {
+			t.Fatalf("the spacecraft has %d of %d reported bytes, expected %d of %d", stream.Report.Durable, stream.PeerReport.Saved, expectedBytes, savedBytes)
+		}
+		p.ground.store.UpdateStream(2, func(stream *linktest.Stream) { stream.NextWriteBy = 0 })
+		p.waitForBytesOnBoard(2, savedBytes)
+	}
 }

@@ -154,7 +154,7 @@ func (t *writerTable) refreshWriter(number uint64) {
 		Credit: w.credit, Refusal: w.loggedRefusal, IsWriteCut: isWriteCut,
 		Readable: readable, ReadLimit: in.GetReadLimit(), ReadEnd: in.End, HasMore: in.IsReceiving() && in.PeerSaved > readable,
 		IsReadableFinal: in.End != custody.EndNone || in.PeerEnd != custody.EndNone && readable >= in.PeerSaved,
-		Delivered:       in.Delivered, IsReadCut: in.IsCut, IsConnectLocked: stream.ConnectLock.IsActive(),
+		Delivered:       in.Delivered, IsReadCut: in.IsCut, IsConnectLocked: stream.IsConnectLocked(),
 		IsUnconfirmed: stream.State == custody.StateUnconfirmed,
 		IsUnattended:  t.side.isIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
 	}

@@ -115,8 +115,11 @@ func (o *onboardSide) mayAccept(stream *custody.Stream) bool {
 }
 
 // mustDelayOffer covers the time from a restart until the next pass, when a spacecraft cannot tell whether a deadline that the sender chose has passed.
+// It also covers an opening that LOS has split, on whose first part a server would time out.
 func (o *onboardSide) mustDelayOffer(stream *custody.Stream) bool {
-	return o.host.config.Clock.Now() == 0 && stream.Spec.Lifetime < fleet.DefaultStreamLifetime
+	in := &stream.In
+	isOpeningSplit := in.IsReceiving() && in.Saved > 0 && in.Saved < min(in.PeerSaved, custody.OpeningBytes)
+	return isOpeningSplit || o.host.config.Clock.Now() == 0 && stream.Spec.Lifetime < fleet.DefaultStreamLifetime
 }
 
 func (o *onboardSide) sendOffer(stream *custody.Stream, isAttached bool) bool {

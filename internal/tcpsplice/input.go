@@ -148,6 +148,10 @@ func (m *machine) handleReset(inbound *segment) {
 		return // A listener resets an old byte although its cookie is valid. The next probe decides.
 	}
 	if m.isExactReset(inbound) {
+		// Linux delays the ACK of a FIN, so the RST of a program that aborts after EOF may be its only ACK.
+		if s := &m.sender; inbound.hasFlag(flagACK) && s.peerAck == s.finOffset && toOffset(m.record.LocalISN, inbound.ack, s.peerAck) == s.finOffset+1 {
+			m.state.IsFINAcked = true
+		}
 		m.endConnection(ErrReset, false)
 		return
 	}
