@@ -69,6 +69,56 @@ func TestRestartedSpacecraftTricklesAtOnce(t *testing.T) {
 	}
 }
 
+func TestPayloadsResetIsRepeatedByTheNextProcess(t *testing.T) {
+	f := startSpaceSegment(t, shardtest.NewRecords())
+	restartEdge := func() {
+		_ = f.onBoard.Close()
+		payloads := map[netip.Addr]tunnel.Device{payloadService.Addr(): requireValue(tunnel.ListenSocket(f.socketPath))}
+		f.onBoard = requireValue(NewSpacecraft(SpacecraftConfig{Service: f.Space[1], Records: f.Space[1], Payloads: payloads}))
+		f.closeAtEnd(f.onBoard)
+	}
+	restartEdge()
+	hostEnd, socketEnd := tunnel.NewPipe(tunnel.SocketMTU)
+	device, socket := &lossyDevice{Device: hostEnd}, tunnel.DialSocket(f.socketPath)
+	f.payload = requireValue(tunnel.NewHost(device, payloadService.Addr()))
+	f.listener = requireValue(f.payload.ListenTCP(payloadService.Port()))
+	tunnel.Bridge(socketEnd, socket)
+	f.t.Cleanup(func() { _, _, _ = f.payload.Close(), socketEnd.Close(), socket.Close() })
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.startEngineer()
+	client, server := f.connectPair()
+	requireValue(client.Write([]byte("request")))
+	f.expectBytes(server, []byte("request"))
+	device.dropsInput.Store(true)
+	requireValue(f.Ground.CancelStream(f.ctx, f.getNewestStream().ID))
+	f.waitForDetachment()
+	restartEdge()
+	time.Sleep(retryInterval) // for packets in flight
+	device.dropsInput.Store(false)
+	f.expectEnd(server, syscall.ECONNRESET)
+	f.waitUntil("the RST is recorded as confirmed", func() bool {
+		records := requireValue(f.Space[1].ListRecords(f.ctx, custody.RecordFilter{RecordScope: custody.RecordScope{Kind: resetRecordKind}}))
+		return len(records) == 1 && !records[0].IsPending
+	})
+}
+
+func TestDeferredResetIsSentWhenTheDeviceIsNextHeard(t *testing.T) {
+	f := startFixture(t, shardtest.NewRecords())
+	client := f.saveBytes([]byte("request"))
+	info := f.getNewestStream()
+	_ = f.gateway.Close()
+	attachment := requireValue(f.Ground.Attach(f.ctx, info.ID, 100))
+	reset := pendingReset{Connection: attachment.GetInfo().Connection, Saved: info.SavedBytes}
+	if err := attachment.Detach(f.ctx, shard.Detachment{Stop: custody.StopUnreachable}); err != nil {
+		t.Fatal(err)
+	}
+	f.gateway, _ = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.saveBytes([]byte("roam"))
+	f.gateway.interfaces[0].findPeer(deviceAddress).deferReset(reset)
+	f.saveBytes([]byte("other"))
+	f.expectEnd(client, syscall.ECONNRESET)
+}
+
 func TestPausedReaderIsResetOnlyIfItsWriteIsBlocked(t *testing.T) {
 	now, status := time.Now(), shard.Status{Saved: 20, Credit: 16_000, IsWriteCut: true, Readable: 1000}
 	for receivedEnd, expected := range map[uint64]time.Time{20: {}, 21: now.Add(blockedWriterTimeout)} {

@@ -33,6 +33,8 @@ import (
 
 // Edge is the running edge of one node.
 type Edge struct {
+	// records is nil on a gateway.
+	records                   shard.RecordStore
 	service                   shard.Service
 	policy                    policy
 	ctx                       context.Context

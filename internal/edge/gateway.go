@@ -137,6 +137,7 @@ func (g *gateway) recordActivity(address netip.Addr) *peer {
 	if committed := device.committedEndpoint.Load(); committed == nil || *committed != g.config.Server.GetEndpoint(address) {
 		sendSignal(device.activity)
 	}
+	device.sendDeferredResets()
 	return device.peer
 }
 

@@ -41,6 +41,8 @@ type peer struct {
 	awaitedOffers sync.Map
 	pacer         dialpace.Pacer
 
+	hasDeferredResets atomic.Bool
+
 	mutex sync.Mutex
 	dials map[orderClass]*dialQueue
 	// streams has the streams that a goroutine serves, each with its flow once that is known.
@@ -50,6 +52,7 @@ type peer struct {
 	opening         map[tcpsplice.Record]bool
 	unknownFlows    []*tcpsplice.Request
 	isLookupRunning bool
+	deferredResets  []pendingReset
 }
 
 func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *peer {

@@ -53,7 +53,7 @@ func (s *stream) startPump() {
 				stopWatchingPeer()
 				p.setDeadline(time.Time{})
 				p.delivery.stopDelivery()
-				s.endConnection(err)
+				p.endWithReset(err)
 			})
 		}
 		return !isEnded

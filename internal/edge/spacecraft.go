@@ -18,6 +18,8 @@ const gapTimeout = 130 * time.Second
 // SpacecraftConfig configures the edge of a spacecraft.
 type SpacecraftConfig struct {
 	Service shard.Service
+	// Records, unless nil, keeps unconfirmed RSTs for the next process.
+	Records shard.RecordStore
 	// Payloads has each payload's own device, by address. The edge takes ownership of the devices.
 	Payloads map[netip.Addr]tunnel.Device
 	// TrickleInterval is the time between held-back bytes of a paused upload. The default is 20 s.
@@ -32,6 +34,7 @@ func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
 		trickleInterval: cmp.Or(config.TrickleInterval, defaultTrickleInterval),
 		lingerTimeout:   2 * time.Second, maxLinger: 10 * time.Second,
 	})
+	edge.records = config.Records
 	peers := map[netip.Addr]*peer{}
 	for address, device := range config.Payloads {
 		sendPackets := func(packets [][]byte) { device.Send(tunnel.ClonePackets(packets)) }
@@ -39,6 +42,7 @@ func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
 			if source != address {
 				return nil
 			}
+			peers[address].sendDeferredResets()
 			return peers[address]
 		}}
 		if err := edge.addInterface(network, tcpsplice.Config{GapTimeout: gapTimeout}); err != nil {
@@ -52,6 +56,7 @@ func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
 		payload.network.device.SetReceiver(payload.network.receivePackets)
 		edge.workers.startTask(func() {
 			payload.recoverConnections()
+			payload.resumeResets(payload.getResetKeyPrefix())
 			payload.waitForEnd()
 		})
 		queue := newOfferQueue()

@@ -66,7 +66,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	payloadEdge, err := edge.NewSpacecraft(edge.SpacecraftConfig{
-		Service: core.Shards, Payloads: devices, TrickleInterval: time.Duration(config.TrickleIntervalMS) * time.Millisecond,
+		Service: core.Shards, Records: core.Shards, Payloads: devices, TrickleInterval: time.Duration(config.TrickleIntervalMS) * time.Millisecond,
 	})
 	if err != nil {
 		return err
