@@ -143,9 +143,9 @@ func (b *Backhaul) ListPreparedRoutes(spacecraft fleet.SpacecraftID) []Route {
 	return b.selectRoutes(spacecraft, func(state route.State) bool { return state == route.StatePrepared })
 }
 
-// IsInContact reports whether a spacecraft has an active or draining route.
+// IsInContact reports whether a spacecraft has an active or draining route with an uplink.
 func (b *Backhaul) IsInContact(spacecraft fleet.SpacecraftID) bool {
-	return len(b.ListRoutes(spacecraft)) > 0
+	return slices.ContainsFunc(b.ListRoutes(spacecraft), func(listed Route) bool { return listed.UplinkBPS > 0 })
 }
 
 // ListAllRoutes returns the active and draining routes, by spacecraft ID and then by preference.

@@ -1,6 +1,7 @@
 package controlplane
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,12 +16,22 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-const subscriptionLifetime = 10 * time.Second
+const (
+	subscriptionLifetime = 10 * time.Second
+	// A follower that returns within baseRetention gets a difference.
+	baseRetention = time.Hour
+	// maxBaseCount bounds the views that are kept for a subscriber that lags.
+	maxBaseCount = 64
+	// Each of a station's sources pushes a difference, so a larger one is only fetched.
+	maxPushBytes = 32 << 10
+	// A fetch without a FetchNumber is ignored while the send queue holds more than spool updates can explain.
+	maxQueuedBytes = 512 << 10
+)
 
 type messageKind uint8
 
 // A follower subscribes to a few gateways, and fetches from one
-// that gives notice of a later revision. Any message may be lost.
+// that gives notice of a later revision. A station also gets small differences unasked. Any message may be lost.
 const (
 	kindSubscribe  messageKind = iota + 1 // repeated
 	kindNotice                            // Revision is the gateway's; sent after a subscription and a change
@@ -37,7 +48,18 @@ type message struct {
 	ContactCount uint32 `cbor:",omitempty"`
 	// SoftwareVersion, in a subscription, is the sender's.
 	SoftwareVersion string `cbor:",omitempty"`
-	payload         []byte
+	// AcceptsPush, in a subscription, asks for differences without a fetch.
+	AcceptsPush bool `cbor:",omitempty"`
+	// SentAt, in a subscription, is the follower's monotonic time. The notice that answers it has the same.
+	SentAt time.Duration `cbor:",omitempty"`
+	// BaseRevisions, in a notice, are those from which the gateway can send a difference, in ascending order.
+	BaseRevisions []uint64 `cbor:",omitempty"`
+	// BaseRevision and Revision, in an update, are those before and after it.
+	BaseRevision uint64 `cbor:",omitempty"`
+	// FetchNumber is the same in a fetch, its repeats and their answers. A repeat is answered by an update
+	// without a payload, which follows the first answer in its class, and so proves that one lost if it arrives alone.
+	FetchNumber uint64 `cbor:",omitempty"`
+	payload     []byte
 }
 
 func (p *publisher) decodeMessage(data []byte) (decoded message, isValid bool) {
@@ -56,7 +78,7 @@ type distributor struct {
 	network     transport.Network
 	source      *publisher
 	subscribers map[string]*subscriber
-	// requests has at most one element for each subscriber. The first is being encoded.
+	// requests has at most one fetch and one push for each subscriber. The first is being encoded.
 	requests []fetchRequest
 	// softwareVersions maps a node's name to its latest SoftwareVersion. It is read off the loop.
 	softwareVersions sync.Map
@@ -67,15 +89,45 @@ type distributor struct {
 type fetchRequest struct {
 	target *subscriber
 	base   control.View
+	isPush bool
 }
 
 type subscriber struct {
 	peer    transport.Peer
 	heardAt time.Duration
-	// noticed and base are the views of the last two revisions announced to the
-	// subscriber. It normally holds base when it fetches.
-	noticed, base           control.View
-	isSending, isSubmitting bool
+	// bases are the views that the subscriber may hold, oldest first.
+	bases []control.View
+	// pushed is the base of the next push. fetched is the result of the last fetch, until the subscriber has it.
+	pushed, fetched                                 control.View
+	fetchNumber                                     uint64
+	acceptsPush, isPushing, isSending, isSubmitting bool
+}
+
+// addBase keeps the oldest base, which the subscriber holds, and the latest ones.
+func (s *subscriber) addBase(view control.View) {
+	if index, exists := s.findBase(view.GetRevision()); !exists {
+		s.bases = slices.Insert(s.bases, index, view)
+	}
+	if len(s.bases) > maxBaseCount {
+		s.bases = slices.Delete(s.bases, 1, 2)
+	}
+}
+
+func (s *subscriber) findBase(revision uint64) (index int, exists bool) {
+	return slices.BinarySearchFunc(s.bases, revision, func(view control.View, revision uint64) int { return cmp.Compare(view.GetRevision(), revision) })
+}
+
+// trimBases keeps the bases from the latest one that is not above the subscriber's revision.
+func (s *subscriber) trimBases(revision uint64) {
+	index, exists := s.findBase(revision)
+	if !exists && s.fetched.Registry != nil && s.fetched.GetRevision() == revision {
+		s.bases = slices.Insert(s.bases, index, s.fetched)
+	} else if !exists {
+		index = max(index-1, 0)
+	}
+	if s.bases = slices.Delete(s.bases, 0, index); s.fetched.Registry != nil && s.fetched.GetRevision() <= revision {
+		s.fetched = control.View{}
+	}
 }
 
 func newDistributor(nodeLoop loop.Loop, network transport.Network, source *publisher) *distributor {
@@ -100,59 +152,82 @@ func (d *distributor) handleMessage(from transport.Peer, received message) {
 	}
 	target := d.subscribers[from.Name]
 	if target == nil || target.peer != from {
-		target = &subscriber{peer: from, noticed: d.source.GetView(), base: d.source.GetView()}
+		target = &subscriber{peer: from, bases: []control.View{d.source.GetView()}}
 		d.subscribers[from.Name] = target
 	}
-	target.heardAt = d.loop.Now()
-	if received.Revision == target.noticed.GetRevision() {
-		target.base = target.noticed
+	if received.AcceptsPush && (!target.acceptsPush || d.loop.Now()-target.heardAt > subscriptionLifetime) {
+		target.pushed = d.source.GetView()
 	}
+	target.heardAt = d.loop.Now()
+	target.trimBases(received.Revision)
 	switch {
 	case received.Kind == kindSubscribe:
 		// An untrusted station chooses this text, which becomes a metric label.
 		d.softwareVersions.Store(from.Name, strings.ToValidUTF8(fmt.Sprintf("%.100s", received.SoftwareVersion), "?"))
-		d.sendNotice(target)
+		target.acceptsPush = received.AcceptsPush
+		d.sendNotice(target, received.SentAt)
 	case received.Kind == kindLog:
 		d.submitStationLog(target, received.payload)
 	case !target.isSending && !isStationBlocked(d.source.GetRegistry(), from):
-		d.queueUpdate(target, received.Revision)
+		d.handleFetch(target, received)
 	}
 }
 
 func (d *distributor) notifySubscribers() {
 	for _, name := range slices.Sorted(maps.Keys(d.subscribers)) {
-		if target := d.subscribers[name]; d.loop.Now()-target.heardAt > subscriptionLifetime {
+		if target := d.subscribers[name]; d.loop.Now()-target.heardAt > baseRetention {
 			delete(d.subscribers, name)
-		} else {
-			d.sendNotice(target)
+		} else if d.loop.Now()-target.heardAt <= subscriptionLifetime {
+			d.sendNotice(target, 0)
+			d.queuePush(target)
 		}
 	}
 }
 
-func (d *distributor) sendNotice(target *subscriber) {
+func (d *distributor) sendNotice(target *subscriber, sentAt time.Duration) {
 	if isStationBlocked(d.source.GetRegistry(), target.peer) {
 		d.requestStationLog(target)
 		return
 	}
-	if view := d.source.GetView(); view != target.noticed {
-		target.base, target.noticed = target.noticed, view
+	view := d.source.GetView()
+	target.addBase(view)
+	notice := message{Kind: kindNotice, Revision: view.GetRevision(), SentAt: sentAt}
+	for _, base := range target.bases {
+		notice.BaseRevisions = append(notice.BaseRevisions, base.GetRevision())
 	}
-	notice := message{Kind: kindNotice, Revision: target.noticed.GetRevision()}
 	if target.peer.Role == fleet.RoleGateway {
-		notice.ContactCount = uint32(target.noticed.Plan.CountContacts())
+		notice.ContactCount = uint32(view.Plan.CountContacts())
 	}
 	d.network.Send(target.peer.Name, transport.ProtocolControl, transport.ClassUrgent, wire.Encode(notice))
 }
 
-// queueUpdate queues the difference from the subscriber's revision if that view is at hand, else everything.
-func (d *distributor) queueUpdate(target *subscriber, revision uint64) {
-	request := fetchRequest{target, target.base}
-	if request.base.GetRevision() != revision {
-		request.base = control.NewView()
+// handleFetch queues the difference from the subscriber's revision if that view is at hand, else everything.
+func (d *distributor) handleFetch(target *subscriber, fetch message) {
+	if fetch.FetchNumber == 0 && d.network.GetPath(target.peer.Name).QueuedBytes[transport.ClassUplink] > maxQueuedBytes {
+		return
 	}
-	target.isSending = true
+	if fetch.FetchNumber != 0 && fetch.FetchNumber == target.fetchNumber {
+		d.sendUpdate(target, message{Kind: kindUpdate, FetchNumber: fetch.FetchNumber}, nil)
+		return
+	}
+	request := fetchRequest{target: target, base: control.NewView()}
+	if index, exists := target.findBase(fetch.Revision); exists {
+		request.base = target.bases[index]
+	}
+	target.isSending, target.fetchNumber = true, fetch.FetchNumber
+	d.queueUpdate(request)
+}
+
+func (d *distributor) queuePush(target *subscriber) {
+	if target.acceptsPush && !target.isPushing && target.pushed.GetRevision() < d.source.GetView().GetRevision() && !isStationBlocked(d.source.GetRegistry(), target.peer) {
+		target.isPushing = true
+		d.queueUpdate(fetchRequest{target: target, base: target.pushed, isPush: true})
+	}
+}
+
+func (d *distributor) queueUpdate(request fetchRequest) {
 	index := len(d.requests)
-	if target.peer.Role == fleet.RoleGateway { // It has stations waiting for it.
+	if request.target.peer.Role == fleet.RoleGateway { // It has stations waiting for it.
 		index = min(index, 1)
 	}
 	if d.requests = slices.Insert(d.requests, index, request); len(d.requests) == 1 {
@@ -172,16 +247,32 @@ func (d *distributor) sendNextUpdate() {
 		}
 	}, func() {
 		d.requests = slices.DeleteFunc(d.requests, func(other fetchRequest) bool {
-			isShared := peer.Role == fleet.RoleGateway && other.target.peer.Role == fleet.RoleGateway && other.base == request.base
-			if other == request || isShared {
-				other.target.isSending = false
-				// In ClassBulk, a plan change would wait until a slow backhaul has carried all staged data.
-				d.network.Send(other.target.peer.Name, transport.ProtocolControl, transport.ClassUplink, wire.Encode(message{Kind: kindUpdate}), encoded)
+			isServed := other == request || peer.Role == fleet.RoleGateway && other.target.peer.Role == fleet.RoleGateway && other.base == request.base
+			if isServed {
+				d.finishRequest(other, latest, encoded)
 			}
-			return !other.target.isSending
+			return isServed
 		})
 		if len(d.requests) > 0 {
 			d.sendNextUpdate()
 		}
+		d.queuePush(request.target)
 	})
+}
+
+func (d *distributor) finishRequest(request fetchRequest, latest control.View, encoded []byte) {
+	target, header := request.target, message{Kind: kindUpdate, BaseRevision: request.base.GetRevision(), Revision: latest.GetRevision()}
+	if target.addBase(latest); request.isPush {
+		target.isPushing, target.pushed = false, latest
+	} else {
+		target.isSending, target.fetched, header.FetchNumber = false, latest, target.fetchNumber
+	}
+	if !request.isPush || len(encoded) <= maxPushBytes && !isStationBlocked(latest.Registry, target.peer) {
+		d.sendUpdate(target, header, encoded)
+	}
+}
+
+// sendUpdate avoids ClassBulk, in which a plan change would wait until a slow backhaul has carried all staged data.
+func (d *distributor) sendUpdate(target *subscriber, header message, encoded []byte) {
+	d.network.Send(target.peer.Name, transport.ProtocolControl, transport.ClassUplink, wire.Encode(header), encoded)
 }

@@ -24,6 +24,8 @@ const (
 	// A follower subscribes to this many gateways that answer, whatever the size of the cluster.
 	liveSourceCount = 3
 	sourceLifetime  = 2500 * time.Millisecond
+	// maxQueuedUpdates bounds the updates that wait while another is applied.
+	maxQueuedUpdates = 64
 )
 
 // FollowerConfig describes a station's control plane.
@@ -62,13 +64,19 @@ type Follower struct {
 	// sourceExpiry holds when each gateway stops counting as one that answers.
 	sourceExpiry map[string]time.Duration
 	roundCount   int
+	// fetchSource is the gateway that has yet to answer the fetch fetchNumber, or "".
+	fetchSource  string
+	fetchNumber  uint64
+	updates      []message
+	acceptsPush  bool
+	confirmation confirmation
 }
 
 // NewFollower loads the stored view, and starts to follow. It handles transport.ProtocolControl.
 func NewFollower(config FollowerConfig) *Follower {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	follower := startFollower(config, newPublisher(config.Loop, control.NewView()), nil)
-	follower.cache.holdsChangeLog = true
+	follower.cache.holdsChangeLog, follower.acceptsPush = true, true
 	follower.listUpstream, follower.sources = follower.ListGateways, follower.ListGateways()
 	config.Network.SetHandler(transport.ProtocolControl, func(from transport.Peer, data []byte) {
 		if received, isValid := follower.decodeMessage(data); isValid {
@@ -92,6 +100,7 @@ func startFollower(config FollowerConfig, target *publisher, listUpstream func()
 	})
 	follower.subscribeTimer = config.Loop.NewTimer(follower.sendSubscriptions)
 	follower.subscribeTimer.Reset(0)
+	config.Network.OnDisconnect(func(peer transport.Peer) { follower.endFetch(peer.Name) })
 	return follower
 }
 
@@ -129,17 +138,23 @@ func (f *Follower) selectSources() (sources, others []string) {
 }
 
 func (f *Follower) sendSubscriptions() {
-	subscription := wire.Encode(message{Kind: kindSubscribe, Revision: f.GetView().GetRevision(), SoftwareVersion: fleet.GetSoftwareVersion()})
+	subscription := wire.Encode(message{
+		Kind: kindSubscribe, Revision: f.GetView().GetRevision(), SoftwareVersion: fleet.GetSoftwareVersion(), AcceptsPush: f.acceptsPush, SentAt: f.config.Loop.Now(),
+	})
 	var others []string
 	// Each round also asks one of the others, because all sources may be cut off from the control group.
 	if f.sources, others = f.selectSources(); len(others) > 0 {
 		f.roundCount++
 		others = others[f.roundCount%len(others):][:1]
 	}
-	for _, name := range slices.Concat(f.sources, others) {
+	names := slices.Concat(f.sources, others)
+	if f.fetchSource != "" && !slices.Contains(names, f.fetchSource) {
+		names = append(names, f.fetchSource)
+	}
+	for _, name := range names {
 		f.config.Network.Send(name, transport.ProtocolControl, transport.ClassUrgent, subscription)
 	}
-	if f.IsCurrent() {
+	if f.IsCurrent() && !f.IsConfirmationPending() {
 		f.subscribeTimer.Reset(subscribeInterval)
 	} else {
 		f.subscribeTimer.Reset(startupSubscribeInterval)
@@ -154,40 +169,79 @@ func (f *Follower) handleMessage(from transport.Peer, received message) {
 	case received.Kind == kindLogRequest:
 		f.sendStationLog(from.Name, received.Revision)
 	case received.Kind == kindNotice:
-		f.handleNotice(from.Name, received.Revision, fetchTimeout+time.Duration(received.ContactCount)*fetchTimeoutPerContact)
-	case f.GetView().GetRevision() >= f.confirmedRevision:
-		f.fetchDeadline = 0 // The log has overtaken the update.
-	case f.isApplying:
-		f.droppedCount.Add(1)
+		f.handleNotice(from.Name, received)
 	default:
-		f.applyUpdate(received.payload)
+		if received.FetchNumber == f.fetchNumber || received.FetchNumber == 0 && received.Revision == 0 {
+			f.endFetch(from.Name)
+		}
+		if len(f.updates) == maxQueuedUpdates {
+			f.droppedCount.Add(1)
+			return
+		}
+		if f.updates = append(f.updates, received); !f.isApplying {
+			f.applyNextUpdate()
+		}
 	}
 }
 
-func (f *Follower) handleNotice(gateway string, noticedRevision uint64, timeout time.Duration) {
+// endFetch permits a new fetch, if gateway has the one in progress.
+func (f *Follower) endFetch(gateway string) {
+	if gateway == f.fetchSource {
+		f.fetchSource, f.fetchDeadline = "", 0
+	}
+}
+
+func (f *Follower) handleNotice(gateway string, notice message) {
 	revision, now := f.GetView().GetRevision(), f.config.Loop.Now()
-	if noticedRevision < revision {
+	if notice.Revision <= revision {
+		f.endFetch(gateway)
+	}
+	if notice.Revision < revision {
 		// That gateway is behind, so it cannot confirm that this view is current.
 		return
 	}
 	// A reply that is retransmitted twice takes this long.
 	replyTime := 3 * transport.GetBaseRoundTrip(f.config.Network, gateway)
-	f.sourceExpiry[gateway], timeout = now+sourceLifetime+replyTime, timeout+replyTime
-	f.confirmRevision(noticedRevision)
-	if noticedRevision == revision || f.isApplying || now < f.fetchDeadline {
+	timeout := fetchTimeout + time.Duration(notice.ContactCount)*fetchTimeoutPerContact + replyTime
+	f.sourceExpiry[gateway] = now + sourceLifetime + replyTime
+	f.confirmRevision(notice.Revision)
+	f.recordConfirmation(notice)
+	// Another gateway would send a second copy of an update that may only be slow.
+	isFetchingElsewhere := gateway != f.fetchSource && now < f.sourceExpiry[f.fetchSource]
+	if notice.Revision == revision || f.isApplying || now < f.fetchDeadline || isFetchingElsewhere {
 		return
 	}
 	if revision >= f.awaitedRevision {
-		f.awaitedRevision, f.fallbackTime = noticedRevision, now+timeout
+		f.awaitedRevision, f.fallbackTime = notice.Revision, now+timeout
 	}
-	if f.IsCurrent() && now < f.fallbackTime && !f.isPreferredSource(gateway) {
+	// A gateway that has skipped this revision would send the whole view.
+	index, hasBase := slices.BinarySearch(notice.BaseRevisions, revision)
+	if now < f.fallbackTime && (index > 0 && !hasBase || f.IsCurrent() && !f.isPreferredSource(gateway)) {
 		return
 	}
 	if f.needsFullUpdate {
 		revision = 0
 	}
-	f.fetchDeadline = now + timeout
-	f.config.Network.Send(gateway, transport.ProtocolControl, transport.ClassUrgent, wire.Encode(message{Kind: kindFetch, Revision: revision}))
+	if f.fetchDeadline = now + timeout; gateway != f.fetchSource {
+		f.fetchSource, f.fetchNumber = gateway, f.fetchNumber+1
+	}
+	f.config.Network.Send(gateway, transport.ProtocolControl, transport.ClassUrgent, wire.Encode(message{Kind: kindFetch, Revision: revision, FetchNumber: f.fetchNumber}))
+}
+
+// applyNextUpdate skips the updates that another update or the log has overtaken. An older gateway's has no Revision.
+func (f *Follower) applyNextUpdate() {
+	revision := f.GetView().GetRevision()
+	for len(f.updates) > 0 {
+		next := f.updates[0]
+		f.updates = slices.Delete(f.updates, 0, 1)
+		if len(next.payload) > 0 && revision < cmp.Or(next.Revision, f.confirmedRevision) && (next.BaseRevision == 0 || next.BaseRevision == revision) {
+			f.applyUpdate(next.payload)
+			return
+		}
+	}
+	if revision < f.confirmedRevision && f.fetchSource == "" && !f.needsFullUpdate {
+		f.sendSubscriptions()
+	}
 }
 
 func (f *Follower) applyUpdate(encoded []byte) {
@@ -200,15 +254,10 @@ func (f *Follower) applyUpdate(encoded []byte) {
 		if err != nil {
 			f.droppedCount.Add(1)
 			f.config.Logger.Warn("a plan and registry update did not apply; requesting a full one", "error", err)
-			return
-		}
-		f.fetchDeadline = 0
-		if f.publishView(view); hasContent {
+		} else if f.publishView(view); hasContent {
 			f.cache.saveView(f.received)
 		}
-		if f.GetView().GetRevision() < f.confirmedRevision {
-			f.sendSubscriptions()
-		}
+		f.applyNextUpdate()
 	})
 }
 

@@ -88,6 +88,8 @@ func (f *fixture) IsCurrent() bool              { return true }
 func (f *fixture) ListGateways() []string       { return []string{"gateway-1", "gateway-2"} }
 func (f *fixture) ListSources() []string        { return f.ListGateways() }
 func (f *fixture) OnChange(func())              {}
+func (f *fixture) RequestConfirmation()         {}
+func (f *fixture) IsConfirmationPending() bool  { return false }
 func (f *fixture) Now() fleet.Time              { return startTime.Add(f.scheduler.Now()) }
 
 func newFixture(t testing.TB, seed uint64, passes ...pass) *fixture {

@@ -31,6 +31,9 @@ type Control interface {
 	ListGateways() []string
 	// ListSources returns the few gateways that the station follows. They report its reachability.
 	ListSources() []string
+	// RequestConfirmation makes IsConfirmationPending true until a gateway has confirmed the plan, or none answers.
+	RequestConfirmation()
+	IsConfirmationPending() bool
 }
 
 // CoreConfig is the environment of a Core.
@@ -82,12 +85,15 @@ type Core struct {
 	lastBroadcast  []route.Announcement
 	// lastServing holds the serving gateways of the last update, which still need its withdrawals.
 	lastServing []string
+	// lastRunAt is when the loop last ran detectStall.
+	lastRunAt time.Duration
+	planned   plannedReplicas
 }
 
 // NewCore starts a station. It handles transport.ProtocolBackhaul and transport.ProtocolModem.
 func NewCore(config CoreConfig) *Core {
 	config.Logger, config.SpoolLimitBytes = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.SpoolLimitBytes, DefaultSpoolLimitBytes)
-	core := &Core{config: config, announcer: route.NewAnnouncer(config.Incarnation), gatewayOffsets: map[string]time.Duration{}}
+	core := &Core{config: config, lastRunAt: config.Loop.Now(), announcer: route.NewAnnouncer(config.Incarnation), gatewayOffsets: map[string]time.Duration{}}
 	core.modem = radio.NewStationModem(radio.StationConfig{
 		Loop: config.Loop, Network: config.Network, Radios: config.Radios,
 		HandleStatus: core.handleStatus, HandleFrames: core.receiveFrames,
@@ -119,6 +125,7 @@ func (c *Core) GetCounters() Counters {
 
 // applyPlan updates the passes, the modem's tracks and the announcements.
 func (c *Core) applyPlan() {
+	c.detectStall()
 	// A pause between these two reads makes the deadlines earlier, never later.
 	monotonicNow := c.config.Loop.Now()
 	now := c.config.Clock.Now()
@@ -224,7 +231,7 @@ func (c *Core) sendUpdates() {
 		c.nextBroadcast, c.lastBroadcast = monotonicNow+route.BroadcastInterval-route.UpdateInterval/2, announcements.Announcements
 	}
 	// A pass that stays unserved may have a leader that this station's placement does not name.
-	others := slices.Concat(c.config.Control.ListSources(), c.lastServing)
+	others := slices.Concat(c.config.Control.ListSources(), c.lastServing, c.listPlannedReplicas(now))
 	for _, current := range c.passes {
 		if current.findServingGateway(monotonicNow) != "" {
 			current.servedAt = monotonicNow
@@ -259,6 +266,9 @@ func (c *Core) handleStatus(contact fleet.ContactID, link radio.Link, lockExpiry
 	current := c.findPass(contact)
 	if current == nil {
 		return
+	}
+	if c.detectStall() {
+		lockExpiry = 0
 	}
 	current.gate.SetLock(link.IsLocked, lockExpiry)
 	c.flushUplink(current)

@@ -158,3 +158,20 @@ func TestP2PlanChangeEndsLivePass(t *testing.T) {
 	f.assertArrivals("sat-1", 3.03, 4, 0, 0)
 	f.assertArrivals("gateway-1", 3.06, 4, 0, 0)
 }
+
+func TestP2PausedStationForwardsNothingUntilItsPlanIsConfirmed(t *testing.T) {
+	f := newFixture(t, buildContact("gs-1", "sat-1", 1, 60))
+	f.confirmationDelay = time.Second
+	f.startUnroutedUplink()
+	f.runUntil(4)
+	f.loops["gs-1"].Pause()
+	f.runUntil(9)
+	f.loops["gs-1"].Resume()
+	if f.runUntil(9.9); f.stations["gs-1"].caches[0].servedAt > f.loops["gs-1"].Now()-5*time.Second {
+		t.Error("messages that waited during the pause renewed servedAt")
+	}
+	f.runUntil(12)
+	f.assertArrivals("sat-1", 4.1, 10, 0, 0)
+	f.assertArrivals("gateway-1", 4.1, 10, 0, 0)
+	f.assertArrivals("gateway-1", 11, 12, 195, 205)
+}

@@ -60,6 +60,8 @@ type fixture struct {
 	isPlanStale, isClockUnset bool
 	sources                   []string
 	partitionedNode           string
+	// A requested confirmation of the plan takes confirmationDelay, and ends at confirmedAt.
+	confirmationDelay, confirmedAt time.Duration
 	// addedDelays delays the messages of gs-1, by protocol.
 	addedDelays map[transport.Protocol]time.Duration
 }
@@ -70,6 +72,8 @@ func (f *fixture) IsCurrent() bool              { return !f.isPlanStale }
 func (f *fixture) ListGateways() []string       { return []string{"gateway-1", "gateway-2"} }
 func (f *fixture) ListSources() []string        { return f.sources }
 func (f *fixture) OnChange(callback func())     { f.changeCallbacks = append(f.changeCallbacks, callback) }
+func (f *fixture) RequestConfirmation()         { f.confirmedAt = f.scheduler.Now() + f.confirmationDelay }
+func (f *fixture) IsConfirmationPending() bool  { return f.scheduler.Now() < f.confirmedAt }
 func (f *fixture) Now() fleet.Time              { return startTime.Add(f.scheduler.Now()) }
 
 func newFixture(t testing.TB, contacts ...fleet.Contact) *fixture {

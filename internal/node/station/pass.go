@@ -40,7 +40,7 @@ type subscription struct {
 }
 
 func (p *pass) renewSubscription(now time.Duration, gateway string, fence fleet.Fence) {
-	p.cache.servedAt = now
+	p.core.markServed(p.cache, now)
 	renewed := subscription{gateway, fence, now + route.HoldTime}
 	if index := slices.IndexFunc(p.subscriptions, func(old subscription) bool { return old.gateway == gateway }); index >= 0 {
 		p.subscriptions[index] = renewed

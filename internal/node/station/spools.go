@@ -97,7 +97,8 @@ func (c *Core) applySpoolUpdate(gateway string, update *spool.Update) {
 		c.counters.FencedFrameCount++
 		return
 	}
-	cache.gateway, cache.servedAt = gateway, now
+	cache.gateway = gateway
+	c.markServed(cache, now)
 	if cache.ApplyUpdate(now, update, max(c.config.SpoolLimitBytes-c.CountSpoolBytes()+cache.CountSpoolBytes(), minSpoolBytes)) {
 		c.sendSpoolStatus(cache)
 	} else {

@@ -58,3 +58,22 @@ func TestOtherGatewaysHearOnlyOfUnservedPasses(t *testing.T) {
 		t.Error("a route remains after its contact was cancelled")
 	}
 }
+
+func TestReplicasOfFutureContactsHearTheStation(t *testing.T) {
+	f := newFixture(t, buildContact("gs-2", "sat-2", 6000, 6600))
+	f.sources = nil
+	f.runUntil(5)
+	if isReplicaServed, isOtherServed := f.gateways["gateway-2"].IsStationReachable("gs-2"), f.gateways["gateway-1"].IsStationReachable("gs-2"); !isReplicaServed || isOtherServed {
+		t.Errorf("IsStationReachable is %t on the replica and %t on the other gateway, expected true and false", isReplicaServed, isOtherServed)
+	}
+}
+
+func TestReceiveOnlyPassIsNoContactForCommands(t *testing.T) {
+	contact := buildContact("gs-1", "sat-1", 1, 30)
+	contact.Rates[0].UplinkBPS = 0
+	f := newFixture(t, contact)
+	f.runUntil(3)
+	if gateway := f.gateways["gateway-1"]; len(gateway.ListRoutes(1)) != 1 || gateway.IsInContact(1) {
+		t.Errorf("routes are %+v and IsInContact is %t, expected one route and false", gateway.ListRoutes(1), gateway.IsInContact(1))
+	}
+}

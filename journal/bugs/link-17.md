@@ -1,0 +1,11 @@
+# link-17: on a slow backhaul, a station transmits 2.3 s after a plan change ended its pass
+
+Found by a model tester of the link. The round trip was 1.48 s.
+
+**Cause.** A change took three one-way delays: notice, fetch and update.
+
+**Fix.** Each gateway to which a station subscribes pushes differences of up to 32 KiB with the notice. The station applies whichever fits its revision.
+
+**Test.** `TestPlanChangeReachesStationInOneDelay`.
+
+**Cost.** A station gets each small difference from several gateways. A larger one is still fetched.
