@@ -34,14 +34,15 @@ func (p *peerState) addConnection(c *connection) {
 	p.isFirstDial = false
 }
 
-// removeConnection closes c. The connections of the other classes end with their primary.
-func (p *peerState) removeConnection(c *connection) {
+// removeConnection closes c. The connections of the other classes end with their primary. It returns all that it closed.
+func (p *peerState) removeConnection(c *connection) (closed []*connection) {
 	for class := range ClassCount {
 		if channel := &p.channels[class]; channel.connection != nil && (c.class == ClassUrgent || channel.connection == c) {
 			channel.connection.close()
-			channel.connection = nil
+			closed, channel.connection = append(closed, channel.connection), nil
 		}
 	}
+	return closed
 }
 
 // channel is the state of one class to one peer. It outlives connections.
@@ -85,8 +86,8 @@ func (n *TLS) attachConnection(c *connection) error {
 			c.close()
 			return nil
 		}
-		if peer.removeConnection(previous); !isSimultaneous {
-			n.reportDisconnect(previous.peer)
+		if closed := peer.removeConnection(previous); !isSimultaneous {
+			n.reportDisconnect(previous.peer, closed)
 		}
 	}
 	peer.addConnection(c)
@@ -114,9 +115,9 @@ func (n *TLS) detachConnection(c *connection, cause error) {
 	n.mutex.Lock()
 	isCurrent := c.state.channels[c.class].connection == c
 	if isCurrent {
-		c.state.removeConnection(c)
+		closed := c.state.removeConnection(c)
 		n.discardUnconnectedQueues(c.state)
-		n.reportDisconnect(c.peer)
+		n.reportDisconnect(c.peer, closed)
 	}
 	n.mutex.Unlock()
 	if isCurrent && n.ctx.Err() == nil {
@@ -133,8 +134,13 @@ func (n *TLS) discardUnconnectedQueues(peer *peerState) {
 	}
 }
 
-func (n *TLS) reportDisconnect(peer Peer) {
+// reportDisconnect first delivers what the closed connections have received. A later message would seem to come from the peer's next process.
+func (n *TLS) reportDisconnect(peer Peer, closed []*connection) {
 	n.config.Loop.Post(func() {
+		for _, c := range closed {
+			c.deliverInbox()
+			c.isDisconnectReported = true
+		}
 		for _, callback := range n.disconnectCallbacks {
 			callback(peer)
 		}

@@ -32,6 +32,8 @@ type connection struct {
 	incarnation incarnation
 	state       *peerState
 	generation  uint64
+	// isDisconnectReported belongs to the loop.
+	isDisconnectReported bool
 	// roundTrip is the duration of the TLS handshake.
 	roundTrip, simulatedRoundTrip time.Duration
 	// udp, unless usesUDP, is nil or only probes.

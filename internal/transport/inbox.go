@@ -59,8 +59,8 @@ func (c *connection) deliverInbox() {
 	}
 	slices.SortStableFunc(batch, func(a, b inboundMessage) int { return cmp.Compare(a.class, b.class) })
 	for _, message := range batch {
-		if channel := &c.state.channels[message.class]; c.generation < channel.deliveredGeneration {
-			// A newer connection has delivered, so this message would be out of order.
+		if channel := &c.state.channels[message.class]; c.generation < channel.deliveredGeneration || c.isDisconnectReported {
+			// A newer connection has delivered, or the end of this one is reported, so this message would be out of order.
 			c.network.droppedMessageCount.Add(1)
 		} else {
 			channel.deliveredGeneration = c.generation

@@ -97,7 +97,11 @@ func (c *Connection) hasNewBlock(now time.Duration, s *sender) bool {
 }
 
 func (c *Connection) sealFrame(buffer, prefix, plaintext []byte) ([]byte, uint64) {
-	extended, number := c.sealer.Seal(append(buffer, prefix...), plaintext)
+	seal := (*session.Session).Seal
+	if session.GetKind(prefix) == session.KindHello { // A spacecraft that has dropped the hop cannot expand a short number.
+		seal = (*session.Session).SealLong
+	}
+	extended, number := seal(c.sealer, append(buffer, prefix...), plaintext)
 	c.transmittedAt += c.rates.Send.ComputeTime(len(extended) - len(buffer))
 	return extended, number
 }

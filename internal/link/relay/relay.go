@@ -245,6 +245,11 @@ func (r *Relay) AppendFrame(now time.Duration, buffer []byte, remainingBytes int
 	if r.dialer == nil || !r.conditions.MayTransmit || now < r.mutedUntil {
 		return buffer
 	}
+	// A spacecraft that has dropped the hop would refuse a hello with the permit of the shorter contact.
+	if r.permits[0].End < r.leader.grant.End && r.dialer.IsPeerSilent(now) {
+		r.closeHop()
+		r.openHop(now)
+	}
 	r.advanceTakeover(now)
 	for r.isSelected && r.sendEntry(now, remainingBytes-r.dialer.CountQueuedBytes()) {
 	}
