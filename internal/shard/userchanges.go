@@ -93,7 +93,7 @@ func (r *replica) handleChangeStream(call *rpc.Incoming[changeRequest, streamRep
 		return
 	}
 	if reason := q.admission.findChangeRefusalReason(stream, &command); reason != "" {
-		q.admission.logRefusal(buildRefusalEvent(&stream.Spec, stream.Engineer), reason, func(refusal *RefusalError) {
+		_ = q.admission.logRefusal(buildRefusalEvent(&stream.Spec, stream.Engineer), reason, func(refusal *RefusalError) {
 			call.Reply(streamReply{Refusal: refusal}, nil)
 		})
 		return
