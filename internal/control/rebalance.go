@@ -41,7 +41,7 @@ type ClusterState struct {
 	Now  fleet.Time
 	// Members has no entry for a group without a leader.
 	Members map[fleet.GroupID]GroupMembers
-	// Dead gateways have been unreachable for so long that their replicas are rebuilt elsewhere.
+	// Live gateways are reachable and can write. Dead ones have not been live for so long that their replicas are rebuilt elsewhere.
 	Live, Dead []string
 	// Congested gateways have recently been unable to carry their planned load.
 	Congested []string
@@ -194,11 +194,17 @@ func (p *planner) planNewShards() (shards []fleet.Placement) {
 	return shards
 }
 
+// hasLiveQuorum reports whether a group can commit a move. A voter that cannot write still answers heartbeats, so the group may have a leader.
+func (p *planner) hasLiveQuorum(members GroupMembers) bool {
+	live := slices.DeleteFunc(slices.Clone(members.Voters), func(name string) bool { return !slices.Contains(p.Live, name) })
+	return 2*len(live) > len(members.Voters)
+}
+
 func (p *planner) planRepairs() (repairs []fleet.Placement) {
 	movingCount := 0
 	for _, placement := range p.registry.Groups {
 		members, hasLeader := p.Members[placement.Group]
-		if hasLeader && slices.ContainsFunc(placement.Replicas, func(name string) bool { return p.isTarget(name) && !slices.Contains(members.Voters, name) }) {
+		if hasLeader && p.hasLiveQuorum(members) && slices.ContainsFunc(placement.Replicas, func(name string) bool { return p.isTarget(name) && !slices.Contains(members.Voters, name) }) {
 			movingCount++
 		}
 	}

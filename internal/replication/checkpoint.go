@@ -49,7 +49,7 @@ func (h *Host) countWrittenBytes(metadataBytes, payloadBytes int) {
 	} else if !state.timer.IsArmed() {
 		state.timer.Reset(checkpointDelay)
 	}
-	if state.unsampledBytes += payloadBytes; state.unsampledBytes > int(h.config.SegmentBytes/4) {
+	if state.unsampledBytes += payloadBytes; state.unsampledBytes >= int(h.config.SegmentBytes/reportStepDivisor) {
 		state.unsampledBytes = 0
 		h.freeBytes.Store(nil)
 	}

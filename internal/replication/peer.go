@@ -35,6 +35,8 @@ type peer struct {
 	// disk is the last report, and writingAtTick the time of the last one without IsStalled.
 	disk          diskReport
 	writingAtTick int
+	// sentDisk is the last report on this node that the peer was sent.
+	sentDisk diskReport
 	// completeGroups has IsComplete of the current incarnation's last message in each group.
 	completeGroups map[fleet.GroupID]bool
 
@@ -232,6 +234,7 @@ func (h *Host) flushPeer(remote *peer) {
 	isAcking := remote.needsAck && h.log.CountPendingBytes() < maxLogBacklogBytes
 	isUrgentDue := slices.ContainsFunc(remote.urgent, func(next *message) bool { return !next.isDeferrable || remote.isTickDue }) ||
 		isAcking && (remote.isTickDue || remote.receivedBytes-remote.reportedBytes >= peerWindowBytes/4)
+	isUrgentDue = isUrgentDue || h.isReportUrgent(remote.sentDisk, h.getDisk(h.id))
 	isBulkDue := len(remote.bulk) > 0 || remote.needsProbe
 	if isAcking && (isUrgentDue || isBulkDue) {
 		remote.reportedBytes, remote.needsAck = remote.receivedBytes, false
@@ -253,8 +256,9 @@ func (h *Host) sendEnvelope(remote *peer, class transport.Class, messages []*mes
 			next.PayloadLengths, parts = append(next.PayloadLengths, uint32(len(payload))), append(parts, payload)
 		}
 	}
+	remote.sentDisk = h.getDisk(h.id)
 	parts[0] = encodeEnvelope(&envelope{
-		Disk: h.getDisk(h.id), Incarnation: h.incarnation, SentBytes: sentBytes, AckedBytes: remote.reportedBytes, AckedIncarnation: remote.incarnation, Messages: messages,
+		Disk: remote.sentDisk, Incarnation: h.incarnation, SentBytes: sentBytes, AckedBytes: remote.reportedBytes, AckedIncarnation: remote.incarnation, Messages: messages,
 	})
 	h.config.Network.Send(remote.name, transport.ProtocolReplication, class, parts...)
 }
@@ -275,8 +279,12 @@ func (h *Host) receiveEnvelope(from transport.Peer, data []byte) {
 		remote.crashedAtTick = 0
 		clear(remote.completeGroups)
 	}
+	isUrgent := h.isReportUrgent(remote.disk, received.Disk)
 	if remote.disk = received.Disk; !remote.disk.IsStalled {
 		remote.writingAtTick = h.tickCount
+	}
+	if isUrgent {
+		h.publishProgress()
 	}
 	remote.receivedBytes, remote.needsAck = max(remote.receivedBytes, received.SentBytes), remote.needsAck || received.SentBytes > 0
 	if received.AckedIncarnation == h.incarnation {

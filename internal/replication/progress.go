@@ -14,6 +14,8 @@ const (
 	unlimitedBytes = math.MaxUint64
 	// A node whose disk takes longer than this for one batch queues no further entries in memory.
 	maxQueueingStall = 5 * time.Second
+	// Near the reserve, each 1/reportStepDivisor of a segment that is written is reported without waiting for a heartbeat.
+	reportStepDivisor = 32
 )
 
 // diskReport describes a node's disk.
@@ -34,6 +36,12 @@ func (h *Host) getDisk(member uint64) diskReport {
 		return remote.disk
 	}
 	return diskReport{FreeBytes: unlimitedBytes}
+}
+
+// isReportUrgent reports whether leaders that know only previous would admit payloads that no longer fit.
+func (h *Host) isReportUrgent(previous, current diskReport) bool {
+	return current.FreeBytes < h.countSegmentBytes(2*reservedSegmentCount) && previous.FreeBytes > h.countSegmentBytes(reservedSegmentCount) &&
+		previous.FreeBytes >= current.FreeBytes+h.countSegmentBytes(1)/reportStepDivisor
 }
 
 // isWritable reports whether the disk of member takes payloads.
