@@ -1,0 +1,9 @@
+# A damaged record on board lost every later write
+
+Found by the simulator.
+
+- **Symptom.** Acknowledged downlink bytes after a damaged record were gone.
+- **Cause.** A command cannot be replayed without all earlier ones, so the log was cut at the damage.
+- **Fix.** Skipping the record would apply later commands to a wrong state. A spacecraft instead writes each record's header and metadata to a second file. Damage to one file loses only the payloads in it, and their streams fail. Damage to both files at the same record still cuts the log. A single gateway has no mirror, and refuses to start without erasing anything.
+- **Tests.** `TestDamageToOneFileOfAMirroredLogLosesNoRecord`.
+- **Cost.** A second fsync for each batch on board, whose time was not measured, and new `*.mirror` files.
