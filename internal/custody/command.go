@@ -80,6 +80,8 @@ type Command struct {
 	ObservePasses *ObservePasses `cbor:",omitempty"`
 	UpdateLocks   *UpdateLocks   `cbor:",omitempty"`
 	Expire        bool           `cbor:",omitempty"`
+	// SaveUptime records Uptime, on board, for the process with this ID.
+	SaveUptime *uint64 `cbor:",omitempty"`
 	// CancelDatagrams discards the datagrams of a device.
 	CancelDatagrams *fleet.DeviceID `cbor:",omitempty"`
 	AddLocalEvents  []LocalEvent    `cbor:",omitempty"`

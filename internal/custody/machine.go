@@ -116,6 +116,8 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.queue.saveBoot(*command.SaveBoot)
 	case command.UpdateLocks != nil:
 		t.updateLocks(command.UpdateLocks)
+	case command.SaveUptime != nil:
+		t.saveUptime(*command.SaveUptime, command.Uptime)
 	case command.Expire:
 		t.expireQueue(command.getSliceLength())
 	case command.AddEvent != nil:

@@ -22,6 +22,8 @@ type Queue struct {
 	datagrams     map[Class][]Datagram
 	datagramMarks []datagramMark
 	lastBoot      KnownBoot
+	// savedUptime is from the latest SaveUptime. Its BootID identifies a process.
+	savedUptime BootUptime
 	// stoppedBoot, on board, is the latest boot that heard the ground and then shut down, or 0.
 	stoppedBoot uint64
 	passLog     passLog
@@ -67,7 +69,8 @@ func (m *Machine) GetQueue(spacecraft fleet.SpacecraftID) *Queue {
 // ListSpacecraft returns the spacecraft that have ever had traffic or a pass, in order.
 func (m *Machine) ListSpacecraft() []fleet.SpacecraftID {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.queues)), func(id fleet.SpacecraftID) bool {
-		return m.queues[id].lastSequence == 0 && m.queues[id].lastBoot.ID == 0 && m.queues[id].stoppedBoot == 0 && len(m.queues[id].datagramMarks) == 0 && len(m.queues[id].passLog.Passes) == 0
+		return m.queues[id].lastSequence == 0 && m.queues[id].lastBoot.ID == 0 && m.queues[id].stoppedBoot == 0 && m.queues[id].savedUptime == BootUptime{} &&
+			len(m.queues[id].datagramMarks) == 0 && len(m.queues[id].passLog.Passes) == 0
 	})
 }
 

@@ -41,6 +41,7 @@ type queueSnapshot struct {
 	DatagramMarks   []datagramMark `cbor:",omitempty"`
 	PassLog         passLog
 	LastBoot        KnownBoot           `cbor:",omitzero"`
+	SavedUptime     BootUptime          `cbor:",omitzero"`
 	StoppedBoot     uint64              `cbor:",omitempty"`
 	PendingOutcomes []dependencyOutcome `cbor:",omitempty"`
 }
@@ -55,7 +56,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		streams := slices.AppendSeq(make([]*Stream, 0, len(queue.streams)), maps.Values(queue.streams))
 		state.Queues = append(state.Queues, queueSnapshot{
 			spacecraft, queue.lastSequence, len(streams), streams, 0,
-			maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.clone(), queue.lastBoot, queue.stoppedBoot, slices.Clone(queue.pendingOutcomes),
+			maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.clone(), queue.lastBoot, queue.savedUptime, queue.stoppedBoot, slices.Clone(queue.pendingOutcomes),
 		})
 	}
 	return func() []byte {
@@ -94,6 +95,7 @@ func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machi
 	for _, saved := range state.Queues {
 		queue := machine.GetQueue(saved.Spacecraft)
 		queue.lastSequence, queue.datagramMarks, queue.passLog, queue.lastBoot = saved.LastSequence, saved.DatagramMarks, saved.PassLog, saved.LastBoot
+		queue.savedUptime = saved.SavedUptime
 		queue.pendingOutcomes, queue.stoppedBoot = saved.PendingOutcomes, saved.StoppedBoot
 		for index := range saved.StreamCount {
 			stream := &Stream{}

@@ -13,13 +13,16 @@ const (
 	minExpiryInterval = 200 * time.Millisecond
 	// Cluster time can step, so a far deadline is compared with it again this often.
 	maxExpiryInterval = time.Minute
+	// A spacecraft saves its uptime this often while a deadline awaits its clock.
+	uptimeSaveInterval = 10 * time.Second
 )
 
 // expirer proposes an Expire command at each deadline of a queue.
 type expirer struct {
 	*queueContext
-	nextDeadline fleet.Time
-	timer        loop.Timer
+	nextDeadline  fleet.Time
+	timer         loop.Timer
+	uptimeSavedAt time.Duration
 }
 
 func newExpirer(context *queueContext) *expirer {
@@ -43,7 +46,15 @@ func (e *expirer) armExpiryTimer() {
 	e.timer.Reset(delay)
 }
 
+func (c *queueContext) saveUptime() {
+	c.proposeCommand(0, custody.Command{SaveUptime: new(c.host.incarnation)}, nil, nil)
+}
+
 func (e *expirer) runExpiry() {
+	if now := e.loop.Now(); e.host.config.Clock.Now() == 0 && e.queue.HasRelativeDeadline() && now >= e.uptimeSavedAt+uptimeSaveInterval {
+		e.uptimeSavedAt = now
+		e.saveUptime()
+	}
 	if e.host.config.Clock.Now() < e.nextDeadline {
 		e.armExpiryTimer()
 		return

@@ -46,6 +46,9 @@ func (o *onboardSide) startSide() {
 		o.host.flusher.Counter.RaiseMark(o.queue.FindHighestGroundNumber())
 	}
 	o.datagrams.discardEarlierDatagrams()
+	if o.queue.HasSavedUptime() {
+		o.saveUptime()
+	}
 }
 
 func (o *onboardSide) observeResult(command *custody.Command, result *custody.Result) {

@@ -1,0 +1,40 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// Without a clock, a spacecraft's deadlines count from the start of its process. It saves its uptime
+// meanwhile, so that the next process can subtract that from them, and does not start their lifetimes again.
+
+// HasSavedUptime reports whether a new process must apply SaveUptime before it saves a byte.
+func (q *Queue) HasSavedUptime() bool { return q.savedUptime.Uptime > 0 }
+
+// HasRelativeDeadline reports whether a stream's deadline awaits the clock.
+func (q *Queue) HasRelativeDeadline() bool {
+	first, isPresent := q.index.deadlines.Min()
+	return isPresent && isRelativeDeadline(fleet.Time(first.key))
+}
+
+func (t *transaction) saveUptime(processID uint64, uptime time.Duration) {
+	if previous := t.queue.savedUptime; previous.BootID != processID && previous.Uptime > 0 {
+		for _, stream := range t.queue.ListStreams(func(stream *Stream) bool { return slices.ContainsFunc(stream.Out.Extents, Extent.hasRelativeDeadline) }) {
+			t.updateStream(stream, func() { stream.Out.reduceRelativeDeadlines(previous.Uptime) })
+		}
+	}
+	t.queue.savedUptime = BootUptime{BootID: processID, Uptime: uptime}
+}
+
+func (e Extent) hasRelativeDeadline() bool { return isRelativeDeadline(e.Deadline) }
+
+func (b *Buffer) reduceRelativeDeadlines(elapsed time.Duration) {
+	b.Extents = slices.Clone(b.Extents)
+	for index, extent := range b.Extents {
+		if extent.hasRelativeDeadline() {
+			b.Extents[index].Deadline = max(extent.Deadline.Add(-elapsed), 1)
+		}
+	}
+}
