@@ -97,6 +97,26 @@ func TestPlacementLeavesLostGatewaysAndCoversZones(t *testing.T) {
 	}
 }
 
+func TestMovesWithoutAWritableQuorumBlockNoOther(t *testing.T) {
+	const dead, full = "gateway-3", "gateway-4"
+	state := newClusterState(5, 5, 20)
+	runUntilBalanced(t, state)
+	state.Live, state.Dead = state.Live[:3], []string{dead, full}
+	for range 100 {
+		startMoves(t, state)
+		for _, placement := range state.View.Registry.Groups {
+			if voters := state.Members[placement.Group].Voters; len(voters) > 3 || !slices.Contains(voters, dead) || !slices.Contains(voters, full) {
+				state.Members[placement.Group] = GroupMembers{Voters: placement.Replicas}
+			}
+		}
+	}
+	for _, placement := range state.View.Registry.Groups {
+		if voters := state.Members[placement.Group].Voters; slices.Contains(voters, dead) != slices.Contains(voters, full) {
+			t.Errorf("group %d has a writable quorum, and is still on %v", placement.Group, voters)
+		}
+	}
+}
+
 func TestRepairsAreRateLimitedAndSurviveTheDestination(t *testing.T) {
 	state := newClusterState(5, 5, 8)
 	state.Live = []string{"gateway-1", "gateway-2", "gateway-3"}

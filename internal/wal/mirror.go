@@ -36,8 +36,9 @@ func appendMirrorEntry(buffer []byte, mirrored Record) []byte {
 
 // mirror is the valid part of a mirror file.
 type mirror struct {
-	exists   bool
-	byOffset map[uint32]Record
+	exists    bool
+	sizeBytes int
+	byOffset  map[uint32]Record
 	// endOffset follows the last record in the segment.
 	endOffset uint32
 }
@@ -50,7 +51,7 @@ func (l *Log) loadMirror(segment uint32) (loaded mirror, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return loaded, nil
 	}
-	loaded = mirror{exists: true, byOffset: map[uint32]Record{}}
+	loaded = mirror{exists: true, sizeBytes: len(data), byOffset: map[uint32]Record{}}
 	for len(data) >= mirrorOffsetBytes+headerBytes {
 		position, encoded := Position{segment, binary.LittleEndian.Uint32(data)}, data[mirrorOffsetBytes:]
 		if data = data[1:]; !bytes.HasPrefix(encoded, []byte(recordMagic)) {
@@ -65,7 +66,7 @@ func (l *Log) loadMirror(segment uint32) (loaded mirror, err error) {
 	return loaded, err
 }
 
-// saveMirrors makes the mirrors from firstSegment on end with the replayed records. On a full disk it drops those that do not.
+// saveMirrors makes the mirrors from firstSegment on end with the replayed records.
 func (l *Log) saveMirrors(firstSegment uint32, records []Record) error {
 	if !l.config.hasMirrors() {
 		return nil
@@ -80,15 +81,24 @@ func (l *Log) saveMirrors(firstSegment uint32, records []Record) error {
 		if err != nil || !bytes.HasSuffix(data, expected[segment]) || len(expected[segment]) == 0 && len(data) > 0 {
 			data, err = expected[segment], file.Save(expected[segment])
 		}
-		if errors.Is(err, syscall.ENOSPC) {
-			data, err = nil, removeMirrors(l.config.FS, func(other uint32) bool { return other == segment })
+		if l.mirror.segment, l.mirror.sizeBytes = segment, int64(len(data)); errors.Is(err, syscall.ENOSPC) {
+			l.mirror.sizeBytes, err = l.reuseMirror(segment)
 		}
 		if err != nil {
 			return err
 		}
-		l.mirror.segment, l.mirror.sizeBytes = segment, int64(len(data))
 	}
 	return nil
+}
+
+// reuseMirror returns the offset at which to continue a mirror that cannot be rewritten, and may have the only copy of a record.
+// That is the next block, because the last may be unreadable. A mirror with records that were rolled back is removed.
+func (l *Log) reuseMirror(segment uint32) (sizeBytes int64, err error) {
+	existing, err := l.loadMirror(segment)
+	if err == nil && segment == l.end.Segment && existing.endOffset > l.end.Offset {
+		return 0, errors.Join(l.config.FS.Remove(formatMirrorName(segment)), l.config.FS.SyncDirectory())
+	}
+	return int64((existing.sizeBytes + blockBytes - 1) / blockBytes * blockBytes), err
 }
 
 func removeMirrors(directory vfs.FS, isSelected func(segment uint32) bool) error {

@@ -51,6 +51,24 @@ func TestDamageToOneFileOfAMirroredLogLosesNoRecord(t *testing.T) {
 	}
 }
 
+func TestDamagedMirrorIsKeptOnAFullDisk(t *testing.T) {
+	l := newTestLog(t, 1)
+	l.isOnlyCopy, l.mayRollBack = true, true
+	l.requirePrefix()
+	for range 3 {
+		l.appendRecord(0, 0)
+		l.RunFor(time.Second)
+	}
+	l.disk.ModifyFile(formatSegmentName(1), flipFirstBit)
+	l.disk.ModifyFile(formatMirrorName(1), func(data []byte) []byte { return data[:len(data)-1] })
+	l.disk.SetCapacity(0)
+	l.requirePrefix()
+	l.disk.SetCapacity(1 << 30)
+	l.appendRecord(0, 0)
+	l.RunFor(time.Second)
+	l.requirePrefix()
+}
+
 // exhaustedFS opens no file for writing while isExhausted.
 type exhaustedFS struct {
 	vfs.FS
