@@ -24,8 +24,10 @@ const (
 // GroupMembers is a Raft group's membership as its leader reports it.
 type GroupMembers struct {
 	Voters, Learners []string
-	// Lagging lists the members that are unreachable or catching up.
+	// Lagging lists the members that are unreachable, catching up or unable to write.
 	Lagging []string
+	// Reachable has, for each gateway that has reported, those with which it has a connection in both directions.
+	Reachable map[string][]string `cbor:"-"`
 	// CongestedLeader names the leader if its commits wait for its disk, network or processors.
 	CongestedLeader string
 }

@@ -130,6 +130,19 @@ func findStopRisk(placement fleet.Placement, members control.GroupMembers, gatew
 	case len(members.Voters) < 3:
 		return fmt.Sprintf("group %d has %d replicas, and needs all of them", placement.Group, len(members.Voters))
 	}
+	return findPartitionRisk(placement.Group, members, name)
+}
+
+// findPartitionRisk describes two voters other than name that cannot elect each other, or returns "".
+func findPartitionRisk(group fleet.GroupID, members control.GroupMembers, name string) string {
+	for _, voter := range members.Voters {
+		reachable, hasReported := members.Reachable[voter]
+		for _, other := range members.Voters {
+			if hasReported && voter != name && other != name && other != voter && !slices.Contains(reachable, other) {
+				return fmt.Sprintf("%s cannot reach %s, and both have a replica of group %d", voter, other, group)
+			}
+		}
+	}
 	return ""
 }
 

@@ -43,8 +43,22 @@ func (c *Core) handleMembers(call *rpc.Incoming[struct{}, control.GroupMembers])
 	})
 }
 
-// ListMembers asks each group's leader for its members. It omits the groups whose leader does not answer.
+// ListMembers is collectMembers, with GroupMembers.Reachable.
 func (c *Core) ListMembers(ctx context.Context) map[fleet.GroupID]control.GroupMembers {
+	membersByGroup, reachable := c.collectMembers(ctx), map[string][]string{}
+	reports, _ := c.collectRouteReports(ctx) // It fails only when ctx ends.
+	for name, report := range reports {
+		reachable[name] = report.Replicas.ReachableGateways
+	}
+	for id, members := range membersByGroup {
+		members.Reachable = reachable
+		membersByGroup[id] = members
+	}
+	return membersByGroup
+}
+
+// collectMembers asks each group's leader for its members. It omits the groups whose leader does not answer.
+func (c *Core) collectMembers(ctx context.Context) map[fleet.GroupID]control.GroupMembers {
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
 	membersByGroup := map[fleet.GroupID]control.GroupMembers{}
@@ -123,9 +137,9 @@ func (d *placementDriver) runStep(ctx context.Context) {
 		d.reports = nil
 		return
 	}
-	state.Members, state.MayBalancePasses = d.ListMembers(ctx), time.Since(d.passesBalancedAt) >= passBalanceInterval
+	state.Members, state.MayBalancePasses = d.collectMembers(ctx), time.Since(d.passesBalancedAt) >= passBalanceInterval
 	state.StationRoundTrips = d.getRoundTrips(ctx)
-	state.Live = d.reports.selectWritable(d.Router.ListLiveGateways()) // ListMembers waits for failed gateways.
+	state.Live = d.reports.selectWritable(d.Router.ListLiveGateways()) // collectMembers waits for failed gateways.
 	state.Congested = d.congestion.AddSample(state.Now, state.Members)
 	moves := control.PlanMoves(state)
 	switch {

@@ -11,13 +11,14 @@ import (
 
 // replicaHealth is what a gateway reports on its disk and its replicas.
 type replicaHealth struct {
-	Disk             replication.DiskState `cbor:",omitempty"`
-	RebuildingGroups []fleet.GroupID       `cbor:",omitempty"`
+	Disk              replication.DiskState `cbor:",omitempty"`
+	RebuildingGroups  []fleet.GroupID       `cbor:",omitempty"`
+	ReachableGateways []string              `cbor:",omitempty"`
 }
 
 // getReplicaHealth runs on the main loop.
 func (c *Core) getReplicaHealth() replicaHealth {
-	health := replicaHealth{Disk: c.Replication.GetDiskState()}
+	health := replicaHealth{Disk: c.Replication.GetDiskState(), ReachableGateways: c.Router.ListTwoWayGateways()}
 	for _, replica := range c.Replication.GetStatus() {
 		if replica.State == replication.StateRebuilding || replica.State == replication.StateRecovering && len(replica.Awaited) == 0 {
 			health.RebuildingGroups = append(health.RebuildingGroups, replica.Group)
