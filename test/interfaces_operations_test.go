@@ -40,6 +40,7 @@ var operationKinds = []struct {
 	{"send --after", (*operation).sendAfterAnother},
 	{"stream cancel", (*operation).cancelStream},
 	{"stream retry", (*operation).retryStream},
+	{"stream retry without its dependency", (*operation).retryDependentStream},
 	{"late service", (*operation).sendToLateService},
 	{"proxy", (*operation).runProxy},
 	{"push", (*operation).pushVersions},
@@ -272,9 +273,9 @@ func (o *operation) sendToLateService() {
 	}
 }
 
-// retryStream fails a stream by cancelling its dependency, and retries twice at once.
-func (o *operation) retryStream() {
-	o.isRetried, o.isFailing = true, true
+// retryDependentStream fails a stream by cancelling its dependency. No retry may then send it.
+func (o *operation) retryDependentStream() {
+	o.isFailing = true
 	var dependency api.Stream
 	if result := o.runCommand(nil, o.buildSendArguments("--json")...); result.exitCode != 0 {
 		o.recordSave(result)
@@ -291,6 +292,24 @@ func (o *operation) retryStream() {
 		o.reportViolation("stream read --undelivered printed %d bytes", len(result.stdout))
 	}
 	o.startServer(o.getPayloadHost())
+	if o.runCommand(nil, "stream", "retry", stream.ID).exitCode == 0 || o.findStream().ID != stream.ID {
+		o.reportViolation("stream retry sent a stream whose dependency is cancelled")
+	}
+}
+
+// retryStream fails a stream at a closed port, and retries twice at once. A stream that is saved in a gap waits for the port instead.
+func (o *operation) retryStream() {
+	o.isRetried, o.isFailing, o.request = true, true, o.drawContent(1, 4000)
+	startServer := sync.OnceFunc(func() { o.startServer(o.getPayloadHost()) })
+	defer time.AfterFunc(2*time.Second, startServer).Stop()
+	result := o.runCommand(o.supplyRequest, o.buildSendArguments("--wait")...)
+	startServer()
+	stream := o.findStream()
+	if o.recordExchange(result); stream.Reason != "connection_refused" || !stream.IsComplete {
+		return
+	}
+	o.run.t.Logf("retrying stream %s twice at once", stream.ID)
+	o.savedBytes, o.isFINSaved = uint64(len(o.request)), true
 	var concurrent sync.WaitGroup
 	var results [2]commandResult
 	for index := range results {
