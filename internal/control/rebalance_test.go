@@ -101,6 +101,11 @@ func TestMovesWithoutAWritableQuorumBlockNoOther(t *testing.T) {
 	const dead, full = "gateway-3", "gateway-4"
 	state := newClusterState(5, 5, 20)
 	runUntilBalanced(t, state)
+	for group := range fleet.GroupID(maxMovingGroupCount) {
+		state.View.Registry.GetPlacement(group + 1).Replicas = []string{"gateway-0", dead, full}
+	}
+	state.View.Registry.GetPlacement(maxMovingGroupCount + 1).Replicas = []string{"gateway-0", "gateway-1", dead}
+	finishMoves(state)
 	state.Live, state.Dead = state.Live[:3], []string{dead, full}
 	for range 100 {
 		startMoves(t, state)
