@@ -8,11 +8,15 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/sleep"
 	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
 )
 
 // This file accepts or refuses a peer's SYN. The peer's next repeat may be a minute away,
 // so a gateway that cannot answer passes the SYN to the device's owner.
+
+// flowReuseTimeout is how long a committed SYN waits for the end of its flow's earlier connection.
+const flowReuseTimeout = 30 * time.Second
 
 func (p *peer) handleSYN(request *tcpsplice.Request) bool {
 	if !p.edge.policy.isAllowed(p.address, request.Flow.Local.Addr()) {
@@ -52,6 +56,10 @@ func (p *peer) acceptConnection(request *tcpsplice.Request) {
 		p.refuseOrForward(request)
 	case bytes.Equal(info.Connection, encoded):
 		s.conn, err = request.Accept(status.Credit)
+		// A takeover may have rebuilt the flow's earlier connection meanwhile. The peer resets that one at its next probe.
+		for deadline := time.Now().Add(flowReuseTimeout); errors.Is(err, tcpsplice.ErrFlowInUse) && time.Now().Before(deadline) && sleep.For(p.ctx, retryInterval) == nil; {
+			s.conn, err = request.Accept(status.Credit)
+		}
 		s.serveConnection(err)
 	default: // An earlier edge committed this SYN. Attach fences it.
 		attachment.Close()
@@ -115,6 +123,12 @@ func (p *peer) openStream(record tcpsplice.Record, encoded []byte, epoch uint64)
 	}
 	request.DeviceAddress, request.PayloadAddress = p.orderAddresses(record.Flow.Peer, record.Flow.Local)
 	attachment, err = p.edge.service.OpenStream(p.ctx, request)
+	// A small TCP repeats its port and ISN after a reboot. Its SYN then has the key of the connection that it follows.
+	for err == nil && p.isPayload() && attachment.GetInfo().IsDetached {
+		attachment.Close()
+		request.Key = buildStreamKey(&record) + "-" + strconv.FormatUint(attachment.GetInfo().ID.Number, 16)
+		attachment, err = p.edge.service.OpenStream(p.ctx, request)
+	}
 	return attachment, err == nil && p.reserveStream(attachment.GetInfo().ID), err
 }
 

@@ -7,7 +7,7 @@
 //
 //   - A handshake completes only if every earlier connection was established before its SYN was sent, or if fewer
 //     connections may be in the accept queue than its assumed length, or than half of the most that the server has held without a reply.
-//   - An SSH server has at most maxLoginCount connections that may be unauthenticated.
+//   - An SSH server has at most maxLoginCount + 1 connections that may be unauthenticated.
 //
 // A Pacer and its tickets are safe for concurrent use. See journal/connection-pacing.md.
 package dialpace
@@ -15,6 +15,7 @@ package dialpace
 import (
 	"bytes"
 	"container/list"
+	"maps"
 	"sync"
 	"time"
 )
@@ -33,9 +34,12 @@ const (
 	sshPort = 22
 	// maxLoginCount is below the 10 unauthenticated connections from which OpenSSH drops new ones by default.
 	maxLoginCount = 8
-	// Authentication is encrypted, so a login counts as finished after loginExchangeCount replies, or after loginTimeout.
+	// Authentication is encrypted, so a login counts as finished after loginExchangeCount replies. After loginTimeout it is overdue: idle or stalled.
 	loginExchangeCount = 8
 	loginTimeout       = 30 * time.Second
+	// The banner, the key exchange, the service request and one attempt take minLoginExchangeCount replies. A login that gets that
+	// far shows that clients can answer, so the overdue ones that got as far are idle. One login beyond maxLoginCount may test that.
+	minLoginExchangeCount = 4
 )
 
 // sshPrefix starts each direction of an SSH connection (RFC 4253, section 4.2).
@@ -63,10 +67,12 @@ type listener struct {
 	maxHeldCount uint64
 	isSSH        bool
 	loginCount   int
+	// overdue has the logins that have left loginCount by loginTimeout.
+	overdue map[*Ticket]bool
 }
 
 func (l *listener) hasFreeSlot() bool {
-	return len(l.slots) < l.window && (!l.isSSH || len(l.slots)+l.loginCount < maxLoginCount)
+	return len(l.slots) < l.window && (!l.isSSH || len(l.slots)+l.loginCount+max(len(l.overdue)-1, 0) < maxLoginCount)
 }
 
 func (l *listener) isQueueShort() bool {
@@ -102,7 +108,7 @@ func (p *Pacer) NewTicket(port uint16, wake func()) *Ticket {
 		p.listeners = map[uint16]*listener{}
 	}
 	if p.listeners[port] == nil {
-		p.listeners[port] = &listener{window: initialWindow, slots: map[*Ticket]bool{}, isSSH: port == sshPort}
+		p.listeners[port] = &listener{window: initialWindow, slots: map[*Ticket]bool{}, overdue: map[*Ticket]bool{}, isSSH: port == sshPort}
 	}
 	p.listeners[port].ticketCount++
 	return &Ticket{pacer: p, port: port, listener: p.listeners[port], wake: wake}
@@ -207,12 +213,18 @@ func (t *Ticket) StartCompletion() (isStarted bool) {
 			l.window = min(l.window+windowIncrement, maxWindow)
 		}
 		l.completedCount, l.loginCount = l.completedCount+1, l.loginCount+1
-		t.sequence, t.loginTimer = l.completedCount, time.AfterFunc(loginTimeout, func() { t.updateListener(t.finishLogin) })
+		t.sequence, t.loginTimer = l.completedCount, time.AfterFunc(loginTimeout, func() { t.updateListener(t.markOverdue) })
 	})
 	return isStarted
 }
 
+func (t *Ticket) markOverdue(l *listener) {
+	t.finishLogin(l)
+	l.overdue[t] = true
+}
+
 func (t *Ticket) finishLogin(l *listener) {
+	delete(l.overdue, t)
 	if t.loginTimer != nil {
 		t.loginTimer.Stop()
 		t.loginTimer, l.loginCount = nil, l.loginCount-1
@@ -229,6 +241,9 @@ func (t *Ticket) RecordReply(ackedBytes uint64) (isActive bool) {
 	t.updateListener(func(l *listener) {
 		if l.acceptedCount = max(l.acceptedCount, t.sequence); ackedBytes > t.repliedOffset {
 			t.exchangeCount, t.repliedOffset = t.exchangeCount+1, ackedBytes
+			if t.exchangeCount == minLoginExchangeCount {
+				maps.DeleteFunc(l.overdue, func(other *Ticket, _ bool) bool { return other != t && other.exchangeCount >= minLoginExchangeCount })
+			}
 		}
 		if isActive = l.isSSH && t.exchangeCount < loginExchangeCount; !isActive {
 			t.leaveListener(l)

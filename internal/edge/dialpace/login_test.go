@@ -1,0 +1,51 @@
+package dialpace
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// startLogins connects sessions until the pacer allows no more, and lets each have exchangeCount exchanges.
+func startLogins(pacer *Pacer, exchangeCount uint64) (count int) {
+	for ; ; count++ {
+		ticket := pacer.NewTicket(sshPort, func() {})
+		if ticket.RecordSYN(); !ticket.AcquireSlot() || !ticket.StartCompletion() {
+			ticket.Close()
+			return count
+		}
+		ticket.FreeSlot()
+		for index := range exchangeCount {
+			ticket.RecordReply(index + 1)
+		}
+	}
+}
+
+func TestStalledLoginsStayBelowMaxStartups(t *testing.T) {
+	const maxStartups = 10
+	for _, exchangeCount := range []uint64{1, 5} {
+		synctest.Test(t, func(t *testing.T) {
+			var pacer Pacer
+			count := startLogins(&pacer, exchangeCount)
+			for range 5 {
+				time.Sleep(2 * loginTimeout)
+				count += startLogins(&pacer, 1)
+			}
+			if count >= maxStartups {
+				t.Errorf("%d logins are open, expected fewer than %d", count, maxStartups)
+			}
+		})
+	}
+}
+
+func TestIdleSessionsDoNotBlockNewLogins(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pacer Pacer
+		for range 5 {
+			if count := startLogins(&pacer, 5); count != maxLoginCount {
+				t.Fatalf("%d logins started, expected %d", count, maxLoginCount)
+			}
+			time.Sleep(2 * loginTimeout)
+		}
+	})
+}
