@@ -98,17 +98,22 @@ func (c *Client) ListStreams(ctx context.Context, filter StreamFilter) (api.Stre
 
 // CancelStreams cancels the streams that filter selects, and returns them. Without filter.State, it selects only those without an outcome.
 func (c *Client) CancelStreams(ctx context.Context, filter StreamFilter) (api.StreamList, error) {
-	return c.changeStreams(ctx, "/v1/stream-cancellations", filter)
+	return c.changeStreams(ctx, "/v1/stream-cancellations", filter, nil)
 }
 
 // RetryStreams retries, oldest first, the failed streams that filter selects and that are still whole. It returns the new streams.
 func (c *Client) RetryStreams(ctx context.Context, filter StreamFilter) (api.StreamList, error) {
-	return c.changeStreams(ctx, "/v1/stream-retries", filter)
+	return c.RetryCheckedStreams(ctx, filter, nil)
+}
+
+// RetryCheckedStreams is RetryStreams that retries nothing if checkStream, unless nil, returns an error for a selected stream.
+func (c *Client) RetryCheckedStreams(ctx context.Context, filter StreamFilter, checkStream func(api.Stream) error) (api.StreamList, error) {
+	return c.changeStreams(ctx, "/v1/stream-retries", filter, checkStream)
 }
 
 // changeStreams names the streams of a dry run. So a repeat on another gateway returns the
 // same streams, and an attempt that a gateway delays cannot reach a stream that is saved later.
-func (c *Client) changeStreams(ctx context.Context, path string, filter StreamFilter) (api.StreamList, error) {
+func (c *Client) changeStreams(ctx context.Context, path string, filter StreamFilter, checkStream func(api.Stream) error) (api.StreamList, error) {
 	path += filter.encodeQuery()
 	selected, err := callJSON[api.StreamList](ctx, c, http.MethodPost, path+"&dry_run=true", nil)
 	if err != nil || len(selected.Streams) == 0 {
@@ -116,6 +121,11 @@ func (c *Client) changeStreams(ctx context.Context, path string, filter StreamFi
 	}
 	var selection api.StreamSelection
 	for _, stream := range selected.Streams {
+		if checkStream != nil {
+			if err := checkStream(stream); err != nil {
+				return api.StreamList{}, err
+			}
+		}
 		selection.StreamIDs = append(selection.StreamIDs, stream.ID)
 	}
 	changed, err := callJSON[api.StreamList](ctx, c, http.MethodPost, path, selection)

@@ -20,8 +20,7 @@ func newStreamCommand() *cobra.Command {
 		newStreamListCommand(), newStreamShowCommand(), newStreamReadCommand(),
 		newStreamChangeCommand("cancel", "Discard the undelivered bytes and the reply of a stream, or of those that flags select",
 			(*client.Client).CancelStream, (*client.Client).CancelStreams),
-		newStreamChangeCommand("retry", "Send a failed stream again as a new stream, or those that flags select",
-			(*client.Client).RetryStream, (*client.Client).RetryStreams),
+		newStreamRetryCommand(),
 		newReportCommand("priority ID expedited|normal|bulk", "Change the priority of a waiting stream", func(s *session) error {
 			if err := new(priorityValue).Set(s.arguments[1]); err != nil {
 				return newUsageError("%w", err)

@@ -12,10 +12,16 @@ import (
 
 func newStreamRetryCommand() *cobra.Command {
 	var allowsInDoubt bool
+	checkStream := func(stream api.Stream) error {
+		if !allowsInDoubt && stream.State == api.StateFailed && stream.DeliveredBytes == 0 && stream.InDoubtBytes > 0 {
+			return fmt.Errorf("stream %s has %d bytes in doubt, so the payload may already have run it; add --in-doubt to send it again", stream.ID, stream.InDoubtBytes)
+		}
+		return nil
+	}
 	retryOne := func(apiClient *client.Client, ctx context.Context, id string) (api.Stream, error) {
 		stream, err := apiClient.GetStream(ctx, id)
-		if err == nil && !allowsInDoubt {
-			err = rejectStreamsInDoubt(stream)
+		if err == nil {
+			err = checkStream(stream)
 		}
 		if err != nil {
 			return stream, err
@@ -23,25 +29,9 @@ func newStreamRetryCommand() *cobra.Command {
 		return apiClient.RetryStream(ctx, id)
 	}
 	retrySelected := func(apiClient *client.Client, ctx context.Context, filter client.StreamFilter) (api.StreamList, error) {
-		list, err := apiClient.ListStreams(ctx, filter)
-		if err == nil && !allowsInDoubt {
-			err = rejectStreamsInDoubt(list.Streams...)
-		}
-		if err != nil {
-			return list, err
-		}
-		return apiClient.RetryStreams(ctx, filter)
+		return apiClient.RetryCheckedStreams(ctx, filter, checkStream)
 	}
 	command := newStreamChangeCommand("retry", "Send a failed stream again as a new stream, or those that flags select", retryOne, retrySelected)
 	command.Flags().BoolVar(&allowsInDoubt, "in-doubt", false, "also retry streams with bytes in doubt, which the payload may get twice")
 	return command
-}
-
-func rejectStreamsInDoubt(streams ...api.Stream) error {
-	for _, stream := range streams {
-		if stream.State == api.StateFailed && stream.DeliveredBytes == 0 && stream.InDoubtBytes > 0 {
-			return fmt.Errorf("stream %s has %d bytes in doubt, so the payload may already have run it; add --in-doubt to send it again", stream.ID, stream.InDoubtBytes)
-		}
-	}
-	return nil
 }

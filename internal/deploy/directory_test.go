@@ -53,8 +53,8 @@ func TestInvalidFleetFileWritesNothing(t *testing.T) {
 		{"{", `{"accounts": [{"name": "engineer", "customer": "acme", "devices": ["../x"]}],`, "has device"},
 		{"{", `{"shard_count": -1,`, "shard_count"},
 		{"{", `{"data_root": "data",`, "absolute"},
-		{"{", `{"counter_root": "counters",`, "absolute"},
-		{"{", `{"counter_root": "/var/lib/passvpn/",`, "another device"},
+		{"/mnt/nvram/passvpn", "counters", "absolute"},
+		{"/mnt/nvram/passvpn", "/var/lib/passvpn/", "another device"},
 	} {
 		path := t.TempDir()
 		_, err := initializeExample(t, path, test.original, test.replacement)

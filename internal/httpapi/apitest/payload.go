@@ -19,6 +19,8 @@ const (
 	ResetPort = 8
 	// BannerPort sends Banner, and reads nothing.
 	BannerPort = 10
+	// InDoubtPort is sent the first bytes, and answers with a RST.
+	InDoubtPort = 11
 )
 
 // Banner is the reply of BannerPort.
@@ -32,19 +34,30 @@ func startPayload(t testing.TB, service shard.Service) {
 		if _, isServed := servedStreams.LoadOrStore(notice.Stream, true); !isServed && notice.Kind == shard.NoticeStream {
 			go func() {
 				if attachment, err := service.Attach(ctx, notice.Stream, 0); err == nil {
-					_ = attachment.Detach(ctx, shard.Detachment{Stop: serveEcho(ctx, attachment)})
+					_ = attachment.Detach(ctx, shard.Detachment{Stop: serveEcho(ctx, attachment), Sent: countBytesInDoubt(ctx, attachment)})
 				}
 			}()
 		}
 	})
 }
 
+func countBytesInDoubt(ctx context.Context, attachment shard.Attachment) uint64 {
+	if attachment.GetInfo().Spec.PayloadAddress.Port() != InDoubtPort {
+		return 0
+	}
+	data, _ := attachment.Read(ctx, 0, 0)
+	return uint64(len(data))
+}
+
 func serveEcho(ctx context.Context, attachment shard.Attachment) custody.Stop {
 	port := attachment.GetInfo().Spec.PayloadAddress.Port()
-	if port != EchoPort && port != ResetPort && port != BannerPort {
+	if port != EchoPort && port != ResetPort && port != BannerPort && port != InDoubtPort {
 		return custody.StopRefused
 	}
 	err := attachment.SaveConnection(ctx, custody.Attach{Connection: []byte{1}, IsEstablished: true})
+	if port == InDoubtPort {
+		return custody.StopReset
+	}
 	if port == BannerPort {
 		attachment.Write(0, []byte(Banner))
 		<-ctx.Done()
