@@ -1,0 +1,11 @@
+# Recovered handshakes waited behind a port that accepts nothing
+
+A model tester of the known bugs found it; it is also old-39. Three commands waited for 100 s, and then failed.
+
+**Cause.** A recovered handshake could not be retracted, so nothing probed the port ahead of it.
+
+**Fix.** With [old-2](old-2.md), it is retracted after 0.3 s and dialled again. After a crash without a counter it still cannot be.
+
+**Test.** `TestRecoveredHandshakeOvertakesALinuxPortThatAcceptsNothing`.
+
+**Cost.** None beyond old-2.

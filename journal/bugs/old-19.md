@@ -1,0 +1,13 @@
+# A stream that was received whole ended in doubt, and a retry ran it again
+
+Status: open. The stream still ends in doubt. A RST is all that the receiver can send, whether it read the bytes or not, so no edge can tell the two apart.
+
+A model tester of the known bugs reproduced it.
+
+**Cause.** The receiver's ACKs were lost with the node, and its socket was gone at the restart. `stream retry` ignored bytes in doubt.
+
+**Fix.** `stream retry` refuses such a stream without `--in-doubt`. The API's retry is unchanged, so that existing programs keep working.
+
+**Test.** `TestRetryOfAStreamInDoubtNeedsItsFlag`.
+
+**Cost.** Scripts that retry such streams need the flag.
