@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"net/netip"
 	"sync"
+	"time"
 
 	"golang.zx2c4.com/wireguard/tun"
 )
@@ -13,33 +16,104 @@ const (
 	// tunHeadroom precedes each packet, for the platform's own header.
 	tunHeadroom = 16
 	// tunWriteBatch is small because each buffer has room for 64 KiB of coalesced segments.
-	tunWriteBatch = 32
+	tunWriteBatch     = 32
+	tunReopenInterval = 250 * time.Millisecond
 )
 
 // TUN is a Device on a kernel TUN interface.
 type TUN struct {
 	*port
-	device  tun.Device
-	workers sync.WaitGroup
+	name string
+	// isExternal says that someone else creates the interface, and so creates it again.
+	isExternal bool
+	workers    sync.WaitGroup
+
+	mutex  sync.Mutex
+	device tun.Device
+	// address and routes are the arguments of Configure.
+	address netip.Addr
+	routes  []netip.Prefix
 }
 
 // OpenTUN attaches to the TUN interface with the given name, creating it if
 // needed, and sets its MTU. That needs CAP_NET_ADMIN. A persistent interface
-// keeps its addresses and routes when the process ends.
+// keeps its addresses and routes when the process ends. One that is deleted is opened again.
 func OpenTUN(name string) (*TUN, error) {
+	_, lookupErr := net.InterfaceByName(name)
+	device, err := createTUNDevice(name)
+	if err != nil {
+		return nil, err
+	}
+	t := &TUN{port: newPort(), name: name, isExternal: lookupErr == nil, device: device}
+	t.workers.Go(t.readPackets)
+	t.workers.Go(t.writePackets)
+	return t, nil
+}
+
+func createTUNDevice(name string) (tun.Device, error) {
 	device, err := tun.CreateTUN(name, MTU)
 	if err != nil {
 		return nil, fmt.Errorf("open TUN interface %q: %w", name, err)
 	}
-	t := &TUN{port: newPort(), device: device}
-	t.workers.Go(t.readPackets)
-	t.workers.Go(t.writePackets)
 	go func() {
 		for event := range device.Events() {
 			slog.Debug("TUN interface changed", "name", name, "event", event)
 		}
 	}()
-	return t, nil
+	return device, nil
+}
+
+// Configure gives the interface an address, brings it up, and routes the given networks through it. It works only on Linux.
+func (t *TUN) Configure(address netip.Addr, routes []netip.Prefix) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.address, t.routes = address, routes
+	return configureTUN(t.device, address, routes)
+}
+
+func (t *TUN) getDevice() tun.Device {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.device
+}
+
+// waitForDevice replaces an unreadable device. It reports false if t is closed first.
+func (t *TUN) waitForDevice(err error) bool {
+	for loggedText := ""; err != nil; err = t.replaceDevice() {
+		select {
+		case <-t.closed:
+			return false
+		case <-time.After(tunReopenInterval):
+		}
+		if err.Error() != loggedText {
+			loggedText = err.Error()
+			slog.Error("TUN interface is not readable; trying to open it again", "name", t.name, "error", err)
+		}
+	}
+	slog.Info("opened the TUN interface again", "name", t.name)
+	return true
+}
+
+func (t *TUN) replaceDevice() error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	select {
+	case <-t.closed:
+		return net.ErrClosed
+	default:
+	}
+	_ = t.device.Close() // It has failed already.
+	if _, err := net.InterfaceByName(t.name); err != nil && t.isExternal {
+		return err
+	}
+	device, err := createTUNDevice(t.name)
+	if err != nil {
+		return err
+	}
+	if t.device = device; !t.address.IsValid() {
+		return nil
+	}
+	return configureTUN(device, t.address, t.routes)
 }
 
 // GetMTU implements Device.
@@ -48,7 +122,7 @@ func (t *TUN) GetMTU() int { return MTU }
 // Close implements Device.
 func (t *TUN) Close() error {
 	t.closePort()
-	err := t.device.Close()
+	err := t.getDevice().Close()
 	t.workers.Wait()
 	return err
 }
@@ -58,19 +132,14 @@ func (t *TUN) readPackets() {
 	// The buffers fit any packet, because an administrator can raise the interface's MTU.
 	buffers, packets, sizes := allocateTUNBuffers(count), make([][]byte, count), make([]int, count)
 	for {
-		count, err := t.device.Read(buffers, sizes, tunHeadroom)
+		count, err := t.getDevice().Read(buffers, sizes, tunHeadroom)
 		for index := range count {
 			packets[index] = buffers[index][tunHeadroom : tunHeadroom+sizes[index]]
 		}
 		t.deliverPackets(packets[:count])
 		if errors.Is(err, tun.ErrTooManySegments) {
 			t.dropCount.Add(1)
-		} else if err != nil {
-			select {
-			case <-t.closed:
-			default:
-				slog.Error("TUN interface is no longer readable", "error", err)
-			}
+		} else if err != nil && !t.waitForDevice(err) {
 			return
 		}
 	}
@@ -82,7 +151,7 @@ func (t *TUN) writePackets() {
 		for index, packet := range packets {
 			packets[index] = append(buffers[index][:tunHeadroom], packet...)
 		}
-		_, err := t.device.Write(packets, tunHeadroom)
+		_, err := t.getDevice().Write(packets, tunHeadroom)
 		return err
 	})
 }

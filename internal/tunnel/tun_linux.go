@@ -6,11 +6,11 @@ import (
 	"net/netip"
 
 	"github.com/vishvananda/netlink"
+	"golang.zx2c4.com/wireguard/tun"
 )
 
-// Configure gives the interface an address, brings it up, and routes the given networks through it.
-func (t *TUN) Configure(address netip.Addr, routes []netip.Prefix) error {
-	name, err := t.device.Name()
+func configureTUN(device tun.Device, address netip.Addr, routes []netip.Prefix) error {
+	name, err := device.Name()
 	if err != nil {
 		return fmt.Errorf("get the TUN interface's name: %w", err)
 	}

@@ -8,7 +8,9 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -25,6 +27,27 @@ func TestKernelTCPThroughTUN(t *testing.T) {
 		t.Fatal(err)
 	}
 	checkEcho(t, requireValue(net.DialTimeout("tcp", echoService.String(), testTimeout)), 4<<20)
+}
+
+func TestLinuxDeletedTUNIsOpenedAgain(t *testing.T) {
+	if os.Getenv(namespaceVariable) == "" {
+		runInNetworkNamespace(t)
+		return
+	}
+	device := requireValue(OpenTUN("payload0"))
+	startEchoHost(t, device)
+	if err := device.Configure(clientAddress, []netip.Prefix{netip.PrefixFrom(echoService.Addr(), 24)}); err != nil {
+		t.Fatal(err)
+	}
+	if err := netlink.LinkDel(requireValue(netlink.LinkByName("payload0"))); err != nil {
+		t.Fatal(err)
+	}
+	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(tunReopenInterval) {
+		if _, err := netlink.RouteGet(echoService.Addr().AsSlice()); err == nil {
+			break
+		}
+	}
+	checkEcho(t, requireValue(net.DialTimeout("tcp", echoService.String(), testTimeout)), 1000)
 }
 
 func runInNetworkNamespace(t *testing.T) {
