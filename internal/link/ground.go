@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -31,6 +32,8 @@ type GroundConfig struct {
 	IsStagingEnabled bool
 	// SendUpdate reports false if it dropped the update. It must not keep the pointer.
 	SendUpdate func(station string, update *spool.Update) bool
+	// FindStation returns the station that may hold a spool for a planned contact, or "".
+	FindStation func(contact fleet.ContactID) string
 }
 
 // Ground is a leader's end of one spacecraft's link.
@@ -39,15 +42,19 @@ type Ground struct {
 	// peer is the latest boot that any leader has heard. Its ID is 0 before the first.
 	peer custody.KnownBoot
 	// channel and inbox are nil until this leader's first handshake.
-	channel *channel
-	inbox   *inbox
-	stagers []*stager
+	channel  *channel
+	inbox    *inbox
+	stagers  []*stager
+	discards []*discard
 	// unrefreshed, unless nil, has the streams that the latest session or epoch has yet to read.
 	unrefreshed StreamCursor
 	// unconfirmed is what the last pass transmitted too late for a report. Most of it has arrived.
-	unconfirmed []spool.Progress
+	unconfirmed         []spool.Progress
+	isUnconfirmedOneWay bool
 	// unheardBytes is what stations without a backhaul may have delivered since the spacecraft was last heard.
 	unheardBytes int
+	// hasUnheardBytes says that it includes those of earlier leaders.
+	hasUnheardBytes bool
 	// carrier is the stager that takes the session's segments, in the epoch carrierEpoch.
 	carrier              *stager
 	carrierEpoch, pathID uint64
@@ -236,6 +243,7 @@ func (g *Ground) receivePlaintext(now time.Duration, number uint64, plaintext []
 
 // ReceiveStatus processes the status of a station's spool.
 func (g *Ground) ReceiveStatus(status *spool.Status) {
+	g.receiveDiscardStatus(status)
 	for _, s := range g.stagers {
 		if s.contact.ID == status.Contact {
 			s.receiveStatus(status)
@@ -246,7 +254,7 @@ func (g *Ground) ReceiveStatus(status *spool.Status) {
 // Advance does what is due, and returns when to call it again. contacts has the preferred route first.
 func (g *Ground) Advance(now time.Duration, contacts []Contact) (deadline time.Duration) {
 	g.updateStagers(now, contacts)
-	if deadline = g.refreshStreams(now); g.channel != nil {
+	if deadline = min(g.sendDiscards(now), g.refreshStreams(now)); g.channel != nil {
 		deadline = min(deadline, g.advanceSession(now, contacts))
 	}
 	for _, s := range g.stagers {
@@ -291,13 +299,16 @@ func (g *Ground) updateStagers(now time.Duration, contacts []Contact) {
 
 // endStager allows for what a station may have delivered without the ground's knowledge.
 func (g *Ground) endStager(ended *stager) {
+	if ended.contact.End > g.config.Clock.Now() {
+		g.startDiscard(ended.contact.ID, ended.contact.Station)
+	}
 	if !ended.contact.IsConnected && ended.contact.End <= g.config.Clock.Now() {
 		g.unheardBytes = min(g.unheardBytes+min(ended.contact.PassBytes, ended.countSpooledBytes()), maxUnheardBytes)
 	}
-	if ended.status.Hop.IsSelected {
-		g.unconfirmed = ended.listUnconfirmed()
+	if ended.status.Hop.IsSelected || ended.wasOneWay {
+		g.unconfirmed, g.isUnconfirmedOneWay = ended.listUnconfirmed(), ended.wasOneWay
 		for _, s := range g.stagers {
-			s.pending.Presumed = g.unconfirmed
+			s.pending.Presumed, s.pending.IsPresumedOneWay = g.unconfirmed, g.isUnconfirmedOneWay
 		}
 	}
 }
@@ -312,7 +323,7 @@ func (g *Ground) ensureStager(existing []*stager, contact Contact) *stager {
 	if contact.PassBytes == 0 {
 		return nil
 	}
-	permit, err := g.config.Keys.SealPermit(session.Permit{Fence: g.config.Fence, End: contact.End.Add(permitGrace), Contact: contact.ID}, g.getVersion(), g.peer.Secret)
+	permit, err := g.config.Keys.SealPermit(session.Permit{Fence: g.config.Fence, End: contact.End.Add(permitGrace), Contact: contact.ID, StationTag: crc32.ChecksumIEEE([]byte(contact.Station))}, g.getVersion(), g.peer.Secret)
 	if g.config.Counters.countError(err); err != nil {
 		return nil
 	}

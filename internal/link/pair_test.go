@@ -60,6 +60,7 @@ func newPair(t testing.TB, seed uint64) *pair {
 	clock := fleet.ClockFunc(func() fleet.Time { return fleet.Time(p.getTime()) })
 	p.groundLink = NewGround(GroundConfig{
 		Config: p.ground.buildConfig(groundKeys), Fence: fleet.Fence{Epoch: 1, Term: 5}, Clock: clock, LastOrder: new(uint64), IsStagingEnabled: true, SendUpdate: p.applyUpdate,
+		FindStation: func(fleet.ContactID) string { return "" },
 	})
 	p.spaceLink = NewSpace(SpaceConfig{
 		Config: p.space.buildConfig(spaceKeys), HopCounters: &p.spaceHop, DescribeBoot: func() session.Boot { return session.Boot{ID: 1, HasCounter: seed%2 == 1} },

@@ -70,7 +70,7 @@ type stager struct {
 	// pending collects the next update.
 	pending   spool.Update
 	confirmed map[uint64]uint64
-	// recalls has, for each stream, the number of the update with its recall, until the station has applied that.
+	// recalls has, for each stream, the number of the update with its recall, until the station can transmit no more of it.
 	recalls map[uint64]uint64
 	// status is the station's latest, apart from its streams.
 	status      spool.Status
@@ -81,7 +81,9 @@ type stager struct {
 	isOutOfSync bool
 	nextEpochAt time.Duration
 	// isRestartSuspected stops live releases until the spacecraft answers, because a stream released around a restart can fail.
-	isRestartSuspected         bool
+	isRestartSuspected bool
+	// wasOneWay says that the contact's last route had no downlink.
+	wasOneWay                  bool
 	lastSentAt, scheduledUntil time.Duration
 }
 
@@ -94,7 +96,7 @@ func (s *stager) startEpoch(now time.Duration) {
 		KeyTag: g.config.Keys.DeriveKeyTag(g.peer.Secret), End: s.permit.End, Version: g.getVersion(), Permit: s.permit.Sealed, HopKey: s.permit.HopKey,
 		IsOverlapping: s.contact.IsOverlapping, IsUnbound: g.isPreloading(),
 	}}
-	s.pending.Recalls, s.pending.Presumed = slices.Sorted(maps.Keys(s.recalls)), g.unconfirmed
+	s.pending.Recalls, s.pending.Presumed, s.pending.IsPresumedOneWay = slices.Sorted(maps.Keys(s.recalls)), g.unconfirmed, g.isUnconfirmedOneWay
 	for number := range s.recalls {
 		s.recalls[number] = 0
 	}
@@ -117,6 +119,9 @@ func (s *stager) computeSegmentBytes() int {
 }
 
 func (s *stager) setContact(contact Contact) {
+	if contact.IsLocked {
+		s.wasOneWay = contact.Rates.Receive == 0
+	}
 	s.isRestartSuspected = s.isRestartSuspected || s.contact.IsLocked && !contact.IsLocked
 	// A lost connection has probably lost an update, which the station would need a round trip to report.
 	s.contact, s.isOutOfSync = contact, s.isOutOfSync || !contact.IsConnected
@@ -182,9 +187,9 @@ func (s *stager) receiveStatus(status *spool.Status) {
 	if status.IsStarved && s == s.ground.carrier && s.ground.channel != nil {
 		s.ground.channel.datagrams.yieldAirtime()
 	}
-	maps.DeleteFunc(s.recalls, func(_, updateNumber uint64) bool { return updateNumber < status.UpdateCount })
+	maps.DeleteFunc(s.recalls, func(_, updateNumber uint64) bool { return updateNumber+status.UnsettledCount < status.UpdateCount })
 	for _, stream := range status.Streams {
-		if _, isRecalled := s.recalls[stream.Stream]; !isRecalled && stream.End > 0 {
+		if updateNumber, isRecalled := s.recalls[stream.Stream]; (!isRecalled || updateNumber < status.UpdateCount) && stream.End > 0 {
 			s.applyStreamStatus(stream)
 		}
 	}
@@ -219,6 +224,19 @@ func (s *stager) applyStreamStatus(status spool.StreamStatus) {
 	s.outbox.rankCursor(c)
 }
 
+// inheritUnheardBytes counts, once for each leader, the released bytes that its first spool lacks. An earlier contact may have delivered them.
+func (s *stager) inheritUnheardBytes() {
+	g := s.ground
+	if g.hasUnheardBytes || g.channel != nil || !s.hasAllStreams || !s.isSpoolListed || g.isPreloading() {
+		return
+	}
+	var byteCount uint64
+	for _, c := range s.outbox.cursors {
+		byteCount += c.adoptableEnd - min(c.adoptableEnd, c.next)
+	}
+	g.unheardBytes, g.hasUnheardBytes = int(min(byteCount, maxUnheardBytes)), true
+}
+
 // countSpooledBytes returns about how much waits in the spool.
 func (s *stager) countSpooledBytes() (byteCount int) {
 	for _, listed := range s.outbox.planner.classes {
@@ -231,8 +249,12 @@ func (s *stager) countSpooledBytes() (byteCount int) {
 func (s *stager) listUnconfirmed() (unconfirmed []spool.Progress) {
 	unreportedBytes := uint64(s.contact.Rates.Send.CountBytes(spool.StatusInterval + s.contact.RoundTrip/2)) // They followed the last status.
 	for number, c := range s.outbox.cursors {
-		if c.departed > c.view.SendStart && c.view.Priority != fleet.PriorityExpedited {
+		switch {
+		case c.departed <= c.view.SendStart || c.view.Priority == fleet.PriorityExpedited:
+		case !s.wasOneWay:
 			unconfirmed = append(unconfirmed, spool.Progress{Stream: number, Position: 2 + min(c.departed+unreportedBytes, c.next)})
+		case c.view.SendEnd > custody.OpeningBytes: // No feedback may correct a guess, so commands are always repeated.
+			unconfirmed = append(unconfirmed, spool.Progress{Stream: number, Position: 1 + c.departed})
 		}
 	}
 	slices.SortFunc(unconfirmed, func(a, b spool.Progress) int { return cmp.Compare(a.Stream, b.Stream) })
@@ -240,8 +262,10 @@ func (s *stager) listUnconfirmed() (unconfirmed []spool.Progress) {
 }
 
 // mayGoLive reports whether traffic that is sent now is expected to arrive.
+// A modem can report lock without a spacecraft, and one without a counter would fail every stream that was released before its start.
 func (s *stager) mayGoLive() bool {
-	return s.contact.IsLocked && !s.isRestartSuspected && !s.ground.needsHandshake() &&
+	isAwaitingAnswer := !s.ground.peer.HasCounter && s.contact.Rates.IsTwoWay() && !s.status.Hop.IsAnswered
+	return s.contact.IsLocked && !isAwaitingAnswer && !s.isRestartSuspected && !s.ground.needsHandshake() &&
 		s.contact.End.Sub(s.ground.config.Clock.Now()) > s.contact.RoundTrip+endingTime
 }
 
@@ -259,7 +283,9 @@ func (s *stager) computeHorizon() (limits horizon) {
 		limits.stagedBytes = liveBytes
 	}
 	if s.isSpoolListed {
-		limits.stagedBytes = max(min(s.contact.VolumeBytes+s.contact.VolumeBytes/32+s.ground.unheardBytes, s.status.LimitBytes), limits.liveBytes)
+		// Unheard bytes have a share of their own, because the spacecraft has probably received them.
+		newBytes := min(s.contact.VolumeBytes+s.contact.VolumeBytes/32, s.status.LimitBytes)
+		limits.stagedBytes = max(newBytes+min(s.ground.unheardBytes, s.status.LimitBytes), limits.liveBytes)
 	}
 	if s.ground.isPreloading() {
 		limits.stagedBytes = min(limits.stagedBytes, maxPreloadBytes)
@@ -274,6 +300,7 @@ func (s *stager) advance(now time.Duration) time.Duration {
 		return now + lockedUpdateInterval
 	}
 	s.outbox.segmentBytes = s.computeSegmentBytes()
+	s.inheritUnheardBytes()
 	deadline := s.outbox.releaseBytes(now, s.computeHorizon())
 	rate := max(stagingRateFactor*s.contact.Rates.Send, minStagingRate)
 	if s.contact.IsLocked {
@@ -329,6 +356,7 @@ func (s *stager) sendUpdate(now time.Duration) {
 		s.pending.Confirmed = append(s.pending.Confirmed, spool.Progress{Stream: number, Position: s.confirmed[number]})
 	}
 	clear(s.confirmed)
+	s.pending.IsStandby = s.ground.carrier != nil && s.ground.carrier != s && s.ground.carrier.status.Hop.IsSelected
 	s.isOutOfSync, s.lastSentAt = !s.ground.config.SendUpdate(s.contact.Station, &s.pending), now
 	s.pending = spool.Update{Contact: s.pending.Contact, Fence: s.pending.Fence, Epoch: s.pending.Epoch, Number: s.pending.Number + 1}
 }

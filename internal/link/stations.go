@@ -45,6 +45,8 @@ type station struct {
 	isFeedbackDue, hasDropped bool
 	// isTakingOver is as in relay.Feedback.
 	isTakingOver bool
+	// isUnresponsive is the latest result of IsPeerDeaf.
+	isUnresponsive bool
 	// changed lists the streams whose progress it has not been sent.
 	changed        []uint64
 	changedStreams map[uint64]*inboundStream
@@ -89,7 +91,8 @@ func (s *station) sendFeedback(now time.Duration, rate airtime.Rate, isSelected 
 // listMerits returns what makes a station preferable, most important first.
 func (s *station) listMerits(heardSince time.Duration) []uint64 {
 	isHeard, isStaying, isListening, isActive := s.GetLastHeard() >= heardSince, !s.state.IsEnding, !s.state.IsDeaf, !s.state.IsDraining
-	return []uint64{wire.PackFlags(&isActive, &s.state.HasBacklog, &s.state.HasGateway, &isListening, &isStaying, &isHeard), uint64(s.state.UplinkRate)}
+	isResponsive := !s.isUnresponsive
+	return []uint64{wire.PackFlags(&isActive, &s.state.HasBacklog, &s.state.HasGateway, &isListening, &isStaying, &isResponsive, &isHeard), uint64(s.state.UplinkRate)}
 }
 
 // selectStation keeps the current station among equals.
@@ -100,6 +103,11 @@ func (s *Space) selectStation(now time.Duration) {
 	best, heardSince := s.selected, now-stationTimeout-s.rates.ComputeFrameQueueing()
 	if !slices.Contains(s.stations, best) {
 		best = nil
+	}
+	for _, candidate := range s.stations {
+		// The acknowledgement of this feedback shows when the station hears again.
+		candidate.isFeedbackDue = candidate.isFeedbackDue || candidate.IsPeerDeaf() && !candidate.isUnresponsive
+		candidate.isUnresponsive = candidate.IsPeerDeaf() && !candidate.state.IsDeaf
 	}
 	for _, candidate := range s.stations {
 		if candidate.hasState && (best == nil || slices.Compare(candidate.listMerits(heardSince), best.listMerits(heardSince)) > 0) {
@@ -135,7 +143,9 @@ func (s *Space) receiveHello(now time.Duration, frame []byte) error {
 	if earliest, _ := s.config.GetTimeBounds(); s.hasTime && earliest > permit.End {
 		return session.ErrReplayed
 	}
-	isReplaced := func(old *station) bool { return old.permits[0].Contact == permit.Contact }
+	isReplaced := func(old *station) bool {
+		return old.permits[0].Contact == permit.Contact && old.permits[0].StationTag == permit.StationTag
+	}
 	if index := slices.IndexFunc(s.stations, isReplaced); index >= 0 && now-s.stations[index].acceptedAt < minHopLifetime && s.stations[index].permits[0].IsUnbound == permit.IsUnbound {
 		return session.ErrReplayed // The station repeats its hello.
 	}

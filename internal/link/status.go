@@ -42,14 +42,21 @@ func (g *Ground) ListSpools(number uint64) (spools []custody.SpoolInfo) {
 			spools = append(spools, info)
 		}
 	}
-	return spools
+	return append(spools, g.listDiscardedSpools(number)...)
 }
 
-// isRecalling is also true of a cut stream that an earlier leader may have staged, until the station has listed its spool.
+// isRecalling is also true of a cut stream whose cut the stager has yet to see, and of one that an
+// earlier leader may have staged, until the station has listed its spool and settled that leader's recalls.
 func (s *stager) isRecalling(number uint64) bool {
-	if _, isRecalled := s.recalls[number]; isRecalled || s.isSpoolListed {
-		return isRecalled
+	if _, isRecalled := s.recalls[number]; isRecalled {
+		return true
 	}
-	view := readStream(s.ground.config.Store, number)
+	c := s.outbox.cursors[number]
+	mayBeHeld := c != nil && (c.isOpened || c.next > c.view.SendStart) || !s.isSpoolListed || s.status.UnsettledCount == s.status.UpdateCount
+	return mayBeHeld && s.ground.isCutAfterRelease(number)
+}
+
+func (g *Ground) isCutAfterRelease(number uint64) bool {
+	view := readStream(g.config.Store, number)
 	return view != nil && view.Report.IsCut && view.SendLimit > 0
 }

@@ -87,3 +87,10 @@ func (e *BacklogEstimator) drainQueue(until time.Duration) {
 func ComputeQueueLimit(rateBPS uint64) int {
 	return int(min(max(rateBPS/8, 16*fleet.MaxFrameBytes), 64<<20))
 }
+
+// IsQueueStale reports whether a radio must discard its queue at a change of rate. Frames that were
+// queued for a far higher rate would hold up the hop's acknowledgements for seconds or minutes.
+func IsQueueStale(previousBPS, rateBPS uint64) bool {
+	const maxSlowdown = 16
+	return rateBPS == 0 || rateBPS < previousBPS/maxSlowdown
+}

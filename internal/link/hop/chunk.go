@@ -18,6 +18,8 @@ const (
 	kindOneWayParity
 	// kindShortBlock is a block that another follows in its frame.
 	kindShortBlock
+	// kindMessageStart is the offset of the first message that starts in the frame's one-way block.
+	kindMessageStart
 	kindBlock = 8
 )
 

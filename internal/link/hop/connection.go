@@ -75,19 +75,24 @@ type Connection struct {
 	windowBlocks, sendWindowBlocks uint64
 	frameEnd, acknowledgedFrameEnd uint64
 	lastHeardAt, lastAckAt         time.Duration
+	// acknowledgedAt is when the peer last acknowledged a new frame, or the connection's start.
+	acknowledgedAt time.Duration
 	// transmittedAt is when the radio will have sent the frames built so far.
 	transmittedAt time.Duration
 	frameBytes    int
 	plaintext     []byte
+	// messageStart is that of the frame being received, or -1.
+	messageStart int
 }
 
 func newConnection(now time.Duration, rates airtime.Rates, counters *Counters) *Connection {
-	c := &Connection{counters: counters, lastHeardAt: now, lastAckAt: now - maxAckInterval, frameBytes: fleet.MaxFrameBytes}
+	c := &Connection{counters: counters, lastHeardAt: now, acknowledgedAt: now, lastAckAt: now - maxAckInterval, frameBytes: fleet.MaxFrameBytes}
 	if c.SetRates(rates); rates.Receive == 0 {
 		c.oneWay = &oneWaySender{}
 	}
 	for lane := range LaneCount {
 		c.senders[lane].limit, c.receivers[lane].parity = computeWindow(rates.Send, rates.Receive)/2, map[groupKey][]parityShard{}
+		c.receivers[lane].messageStarts = map[uint64]int{}
 	}
 	return c
 }
@@ -193,7 +198,7 @@ func (c *Connection) ReceiveFrame(now time.Duration, frame []byte) error {
 	if err != nil {
 		return err
 	}
-	c.lastHeardAt, c.frameEnd = now, max(c.frameEnd, number+1)
+	c.lastHeardAt, c.frameEnd, c.messageStart = now, max(c.frameEnd, number+1), -1
 	reader := wire.NewUnversionedReader(plaintext)
 	for reader.CountUnreadBytes() > 0 {
 		head := reader.ReadVarint(maxNumber)
@@ -216,7 +221,17 @@ func (c *Connection) mayHoldBlock(r *receiver, number uint64) bool {
 
 func (c *Connection) receiveBlock(lane Lane, number uint64, data []byte) {
 	r := &c.receivers[lane]
+	if number >= r.spanEnd && r.contiguousEnd < r.spanEnd {
+		r.skipTo(r.spanEnd) // No further parity of that span follows.
+	}
+	if c.prefix != nil && number >= r.contiguousEnd+2*maxSpanBlocks {
+		// A late listener needs room for this block. The new first block is missing, so nothing is joined from there.
+		r.skipToGap(number - maxSpanBlocks)
+	}
 	if r.isAckDue = true; c.mayHoldBlock(r, number) {
+		if c.messageStart >= 0 && number > r.contiguousEnd {
+			r.messageStarts[number] = c.messageStart
+		}
 		r.addBlock(number, data)
 	}
 }
@@ -226,13 +241,19 @@ func (c *Connection) receiveChunk(kind uint64, lane Lane, body []byte) (isValid 
 	switch kind {
 	case kindPoll:
 		r.isAckDue = true
+	case kindMessageStart:
+		if offset := reader.ReadVarint(maxCodedBlockBytes); c.prefix != nil {
+			c.messageStart = int(offset)
+		}
 	case kindShortBlock:
 		if number := reader.ReadVarint(maxNumber); reader.CountUnreadBytes() > 0 {
 			c.receiveBlock(lane, number, reader.ReadFixedBytes(reader.CountUnreadBytes()))
 		}
 	case kindAck:
 		if ack, s := decodeAck(&reader), &c.senders[lane]; !reader.HasFailed() && ack.frameEnd >= c.acknowledgedFrameEnd && c.oneWay == nil {
-			c.acknowledgedFrameEnd = ack.frameEnd
+			if ack.frameEnd > c.acknowledgedFrameEnd {
+				c.acknowledgedFrameEnd, c.acknowledgedAt = ack.frameEnd, c.lastHeardAt
+			}
 			c.sealer.MarkAcknowledged(ack.frameEnd)
 			s.receiveAck(&ack)
 			s.limit = min(s.limit, s.base+c.sendWindowBlocks+maxSpanBlocks) // False credit must not grow the sender.
@@ -245,6 +266,7 @@ func (c *Connection) receiveChunk(kind uint64, lane Lane, body []byte) (isValid 
 		}
 		if kind == kindOneWayParity {
 			r.skipTo(shard.start)
+			r.spanEnd = shard.getEnd()
 		}
 		if r.isAckDue = true; c.mayHoldBlock(r, shard.start) {
 			r.addParity(shard, int(2*c.windowBlocks/groupBlocks))

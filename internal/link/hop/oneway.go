@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // This file sends without a return link. Custody takes bytes in order only, so
@@ -51,6 +53,46 @@ func (o *oneWaySender) getDeadline(s *sender) time.Duration {
 	return o.openedAt + idleSpanAge
 }
 
+// appendMessageStart describes the next block. The chunk fits the room that a frame leaves for the header of parity.
+func (o *oneWaySender) appendMessageStart(plaintext []byte) []byte {
+	offset := o.messageLengths[0]
+	if o.isAtBoundary {
+		offset = 0
+	}
+	if offset >= maxCodedBlockBytes {
+		return plaintext
+	}
+	return wire.AppendBytes(appendHead(plaintext, kindMessageStart, LaneBulk), wire.AppendVarints(nil, uint64(offset)))
+}
+
+// salvageMessages takes the whole messages between the last missing block and end, which starts a span.
+// A station that joins a broadcast inside a span so continues where the previous station stopped.
+func (r *receiver) salvageMessages(end uint64) {
+	if end <= r.contiguousEnd || end > r.getEnd() {
+		return
+	}
+	first := end
+	for number := end; number > r.contiguousEnd && r.blocks[number-1-r.base] != nil; number-- {
+		if _, hasStart := r.messageStarts[number-1]; hasStart {
+			first = number - 1
+		}
+	}
+	r.assembler.partial, r.assembler.header = nil, nil
+	for number, offset := first, r.messageStarts[first]; number < end; number, offset = number+1, 0 {
+		block := r.blocks[number-r.base]
+		r.assembler.addBytes(block[min(offset, len(block)):])
+	}
+}
+
+// skipToGap gives up the blocks before the last missing one that is not beyond limit.
+func (r *receiver) skipToGap(limit uint64) {
+	for limit > r.contiguousEnd && limit < r.getEnd() && r.blocks[limit-r.base] != nil {
+		limit--
+	}
+	r.freeBlocks(limit)
+	r.contiguousEnd, r.assembler.partial, r.assembler.header = limit, nil, nil
+}
+
 // limitBlock returns the size of the next block, which the caller must cut.
 func (o *oneWaySender) limitBlock(now time.Duration, s *sender, maxBytes int) int {
 	if len(s.blocks) == 0 {
@@ -83,7 +125,7 @@ func (o *oneWaySender) advanceSpan(now time.Duration, s *sender) {
 		o.finished = append(o.finished, finishedSpan{now, o.messageCount - uint64(len(o.messageLengths))})
 	case o.isAtBoundary && (o.isClosing(now, s) || s.queuedBytes == 0 && now-o.openedAt >= idleSpanAge):
 		closed := span{s.base, len(s.blocks)}
-		o.isClosed = s.queueParity(closed, closed.count/closed.countGroups()/8+extraParityRows)
+		o.isClosed = s.queueParity(closed, countOneWayRows(closed))
 	}
 }
 
@@ -95,4 +137,21 @@ func (c *Connection) CountUnprotectedMessages(now time.Duration) uint64 {
 		}
 	}
 	return c.oneWay.messageCount
+}
+
+// CountParityBytes returns about how much airtime the parity of a one-way connection's open span still takes.
+func (c *Connection) CountParityBytes() int {
+	s := &c.senders[LaneBulk]
+	if c.oneWay == nil || len(s.blocks) == 0 {
+		return 0
+	}
+	if c.oneWay.isClosed {
+		return len(s.repairs) * fleet.MaxFrameBytes
+	}
+	open := span{s.base, len(s.blocks)}
+	return open.countGroups() * countOneWayRows(open) * fleet.MaxFrameBytes
+}
+
+func countOneWayRows(covered span) int {
+	return covered.count/covered.countGroups()/8 + extraParityRows
 }

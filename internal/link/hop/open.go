@@ -24,6 +24,8 @@ const (
 	// A station repeats its hello at this interval until the spacecraft answers. With its silence, the interval grows up to maxHelloBackoff times.
 	helloInterval   = 20 * time.Millisecond
 	maxHelloBackoff = 10
+	// Hellos are the only keepalive of a one-way hop, which the spacecraft forgets after 10 s plus the airtime of three frames.
+	maxOneWayHelloInterval = 3 * time.Second
 	// Afterwards it is heard at least every keepaliveInterval, or keepaliveSpacingBytes of airtime.
 	keepaliveInterval     = 100 * time.Millisecond
 	keepaliveSpacingBytes = 1500
@@ -90,7 +92,11 @@ func (d *Dialer) AppendFrame(now time.Duration, buffer []byte) []byte {
 	switch d.transmittedAt = max(d.transmittedAt, now); {
 	case d.welcome == nil && d.transmittedAt >= d.nextHelloAt || now >= d.getHelloDeadline():
 		interval := max(helloInterval, d.rates.Send.ComputeTime(2*fleet.MaxFrameBytes))
-		d.nextHelloAt = d.transmittedAt + min(max((d.transmittedAt-d.lastHeardAt)/3, interval), maxHelloBackoff*interval)
+		maxInterval := maxHelloBackoff * interval
+		if d.IsOneWay() {
+			maxInterval = max(min(maxInterval, maxOneWayHelloInterval), interval)
+		}
+		d.nextHelloAt = d.transmittedAt + min(max((d.transmittedAt-d.lastHeardAt)/3, interval), maxInterval)
 		buffer, _ = d.sealFrame(buffer, d.hello, nil)
 	case now >= d.getKeepaliveDeadline() && d.selectLane(now) == LaneCount:
 		d.lastPollAt = now
@@ -143,6 +149,8 @@ type Acceptor struct {
 	*Connection
 	hello, welcome []byte
 	isWelcomeDue   bool
+	// The station sent hellos, and acknowledged nothing, from firstHelloAt to lastHelloAt.
+	firstHelloAt, lastHelloAt time.Duration
 }
 
 // Accept answers a hello, if it was sealed with key.
@@ -160,9 +168,18 @@ func (a *Acceptor) MatchesHello(hello Hello) bool { return bytes.Equal(a.hello, 
 
 // ReceiveHello processes a matching hello.
 func (a *Acceptor) ReceiveHello(now time.Duration, hello Hello) error {
-	err := a.ReceiveFrame(now, hello.sealed)
-	a.isWelcomeDue = a.isWelcomeDue || err == nil
-	return err
+	if err := a.ReceiveFrame(now, hello.sealed); err != nil {
+		return err
+	}
+	if a.isWelcomeDue, a.lastHelloAt = true, now; a.firstHelloAt < a.acknowledgedAt {
+		a.firstHelloAt = now
+	}
+	return nil
+}
+
+// IsPeerDeaf reports whether the station has repeated its hello for longer than a welcome takes, and acknowledged nothing since.
+func (a *Acceptor) IsPeerDeaf() bool {
+	return a.firstHelloAt >= a.acknowledgedAt && a.lastHelloAt-a.firstHelloAt > silenceTimeout+a.rates.ComputeFrameQueueing()
 }
 
 // AppendFrame is as for a Connection.

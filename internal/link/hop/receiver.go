@@ -39,6 +39,10 @@ type receiver struct {
 	// isThrottled withholds credit, so that what the next hop cannot carry stays with the sender.
 	isThrottled    bool
 	recoveredCount uint64
+	// messageStarts has, by block number, the offsets of kindMessageStart beyond a missing block.
+	messageStarts map[uint64]int
+	// spanEnd is that of the latest one-way span of which parity has arrived.
+	spanEnd uint64
 }
 
 func (r *receiver) getEnd() uint64 { return r.base + uint64(len(r.blocks)) }
@@ -110,6 +114,7 @@ func (r *receiver) countDeficit(key groupKey) int {
 
 // skipTo gives up the blocks before a one-way span, which starts with a message.
 func (r *receiver) skipTo(start uint64) {
+	r.salvageMessages(start)
 	if r.freeBlocks(start); r.contiguousEnd < start {
 		r.contiguousEnd, r.assembler.partial, r.assembler.header = start, nil, nil
 		r.joinBlocks()
@@ -123,6 +128,7 @@ func (r *receiver) freeBlocks(base uint64) {
 	count := min(base, r.getEnd()) - r.base
 	clear(r.blocks[:count])
 	r.blocks, r.base = r.blocks[count:], base
+	maps.DeleteFunc(r.messageStarts, func(number uint64, _ int) bool { return number < base })
 	maps.DeleteFunc(r.parity, func(key groupKey, _ []parityShard) bool { return key.start < base })
 }
 

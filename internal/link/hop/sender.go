@@ -39,7 +39,9 @@ type sender struct {
 	// parts holds the bytes that are in no block yet.
 	parts       [][]byte
 	queuedBytes int
-	// repeatedBytes is how many of them are sent three times.
+	// totalBytes counts all bytes that were ever queued.
+	totalBytes uint64
+	// repeatedBytes is how many of queuedBytes are sent three times.
 	repeatedBytes int
 	// blocks starts at number base.
 	blocks      []sentBlock
@@ -68,6 +70,7 @@ func (s *sender) queueMessage(parts [][]byte) (byteCount int) {
 	}
 	header := wire.AppendVarints(nil, uint64(byteCount))
 	s.parts, s.queuedBytes = append(append(s.parts, header), parts...), s.queuedBytes+len(header)+byteCount
+	s.totalBytes += uint64(len(header) + byteCount)
 	return len(header) + byteCount
 }
 

@@ -153,6 +153,9 @@ func (c *Connection) appendBlock(now time.Duration, plaintext []byte, lane Lane,
 	if s.lastSentAt = now; len(s.repairs) > 0 {
 		return c.appendRepair(plaintext, lane)
 	}
+	if c.prefix != nil && len(s.blocks) > 0 { // A span starts with a message.
+		plaintext = c.oneWay.appendMessageStart(plaintext)
+	}
 	plaintext = appendHead(plaintext, kindBlock+s.getEnd(), lane)
 	maxBytes, isRepeated := limitBytes-len(plaintext), s.repeatedBytes > 0
 	// A repair must fit a frame with a long header too.

@@ -26,6 +26,8 @@ type leaderState struct {
 	nextStatusAt time.Duration
 	// hadControlGap says that an update since the last status found the control lane empty.
 	hadControlGap bool
+	// These are as in the latest spool.Update that had them.
+	isStandby, isPresumedOneWay bool
 }
 
 // GetFence returns that of the leader whose updates the spool follows.
@@ -43,14 +45,17 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *spool.Update, limitBytes 
 		r.applyGrant(now, update.Grant)
 		*status, r.leader.nextStatusAt = spool.Status{Contact: update.Contact, Fence: update.Fence, Epoch: update.Epoch}, 0
 		r.spool.MarkAllChanged()
+		for index := range r.recalls.pending {
+			r.recalls.pending[index].updateNumber = 0
+		}
 	}
 	if r.leader.grant == nil || update.Fence != status.Fence || update.Epoch != status.Epoch || update.Number != status.UpdateCount {
 		return false
 	}
 	status.UpdateCount++
-	r.leader.isStatusDue = true
+	r.leader.isStatusDue, r.leader.isStandby = true, update.IsStandby
 	for _, stream := range update.Recalls {
-		r.spool.Recall(stream)
+		r.recallStream(stream, update.Number)
 		r.leader.nextStatusAt = 0
 	}
 	for _, progress := range update.Confirmed {
@@ -65,6 +70,7 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *spool.Update, limitBytes 
 	for _, progress := range update.Presumed {
 		if r.dialer == nil {
 			r.spool.Presume(progress.Stream, progress.Position)
+			r.leader.isPresumedOneWay = update.IsPresumedOneWay
 		}
 	}
 	for _, entry := range update.Entries {
@@ -121,6 +127,9 @@ func (r *Relay) getHopStatus(now time.Duration) spool.HopStatus {
 // TakeStatus returns the status that is due, or nil, and when to call it again.
 func (r *Relay) TakeStatus(now time.Duration) (due *spool.Status, deadline time.Duration) {
 	leader, hopStatus := &r.leader, r.getHopStatus(now)
+	if count := r.settleRecalls(now); count != leader.status.UnsettledCount {
+		leader.status.UnsettledCount, leader.isStatusDue = count, true
+	}
 	if leader.grant != nil && (hopStatus != leader.status.Hop || now >= leader.nextStatusAt && (leader.isStatusDue || r.spool.HasChanges())) {
 		leader.status.Hop, leader.isStatusDue, leader.nextStatusAt = hopStatus, false, now+spool.StatusInterval
 		due = new(leader.status)

@@ -69,6 +69,7 @@ type Relay struct {
 	broadcast *hop.Connection
 	// The remaining fields describe the dialer.
 	isSelected bool
+	recalls    hopRecalls
 	// After a handover, the next takeoverBytes are presumed to arrive from the previous station.
 	takeoverBytes int
 	// presumedUntil is 0 if the next feedback ends the presumptions.
@@ -107,15 +108,16 @@ func (r *Relay) SetConditions(now time.Duration, conditions Conditions) {
 
 func (r *Relay) openHop(now time.Duration) {
 	grant := r.leader.grant
-	if r.dialer != nil || grant == nil || r.conditions.Rates.Send == 0 {
+	if r.dialer != nil || grant == nil || grant.IsEmpty() || r.conditions.Rates.Send == 0 {
 		return
 	}
 	r.dialer = hop.Dial(now, r.conditions.Rates, &r.counters.Hop, r.entropy, min(grant.Version, session.SupportedVersions.Max), grant.Permit, grant.HopKey)
 	r.isSelected, r.sentState, r.permits = !grant.IsOverlapping || r.dialer.IsOneWay(), State{}, []*spool.Grant{grant}
+	r.recalls.streamEnds = map[uint64]hop.Position{}
 	for lane := range r.lanePermits {
 		r.lanePermits[lane] = map[int]bool{0: true} // The hello has permit 0.
 	}
-	if r.dialer.IsOneWay() {
+	if r.dialer.IsOneWay() && !r.leader.isPresumedOneWay {
 		r.spool.EndPresumptions()
 	}
 	r.sendState()
@@ -124,7 +126,7 @@ func (r *Relay) openHop(now time.Duration) {
 
 func (r *Relay) closeHop() {
 	if r.dialer != nil {
-		r.dialer, r.mutedUntil = nil, 0
+		r.dialer, r.mutedUntil, r.recalls = nil, 0, hopRecalls{}
 		r.spool.Rewind()
 		r.spool.ResumeStreams()
 	}
@@ -251,7 +253,8 @@ func (r *Relay) AppendFrame(now time.Duration, buffer []byte, remainingBytes int
 		r.openHop(now)
 	}
 	r.advanceTakeover(now)
-	for r.isSelected && r.sendEntry(now, remainingBytes-r.dialer.CountQueuedBytes()) {
+	isStandby := r.leader.isStandby && r.conditions.HasGateway && r.dialer.IsOneWay()
+	for r.isSelected && !isStandby && r.sendEntry(now, remainingBytes-r.dialer.CountQueuedBytes()) {
 	}
 	r.dialer.LimitFrames(remainingBytes - remainingBytes/32) // A frame that LOS cuts is lost whole.
 	return r.dialer.AppendFrame(now, buffer)
@@ -276,8 +279,12 @@ func (r *Relay) advanceTakeover(now time.Duration) {
 
 // sendEntry moves the spool's next segment to its lane, and reports whether to call it again.
 func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
+	if r.dialer.IsOneWay() && r.spool.Peek() == nil {
+		r.spool.EndPresumptions()
+	}
 	entry, lane := r.spool.Peek(), hop.LaneBulk
-	if entry == nil || remainingBytes <= 0 {
+	// The next one-way pass continues after these bytes, so their parity must precede LOS.
+	if entry == nil || remainingBytes <= 0 || r.dialer.IsOneWay() && !entry.IsSmall && remainingBytes < 2*len(entry.Segment)+r.dialer.CountParityBytes() {
 		return false
 	}
 	if entry.IsLive && !r.conditions.HasGateway {
@@ -302,6 +309,9 @@ func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
 	}
 	if r.counters.Spool.TransmittedBytes += uint64(byteCount); !r.conditions.HasGateway {
 		r.counters.Spool.AutonomousBytes += uint64(byteCount)
+	}
+	for _, piece := range entry.Pieces {
+		r.recalls.streamEnds[piece.Stream] = r.dialer.GetPosition()
 	}
 	r.spool.MarkSent(entry)
 	return true

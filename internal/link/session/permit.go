@@ -25,6 +25,8 @@ type Permit struct {
 	Fence   fleet.Fence
 	End     fleet.Time
 	Contact fleet.ContactID
+	// StationTag tells apart the stations of a contact that was moved. Unless it is 0, it follows permitContent.
+	StationTag uint32
 	// Sealed is what the station transmits.
 	Sealed []byte
 	// Channel seals the segments. It has no replay window, because offsets and report orders make a repeat harmless.
@@ -51,7 +53,11 @@ func (k *Keys) SealPermit(permit Permit, version uint8, bootSecret fleet.Key) (*
 	if err != nil {
 		return nil, err
 	}
-	sealed, channel, hop, err := writeMessage(state, header, &permitContent{permit.Fence, permit.End}, nil)
+	var stationTag []byte
+	if permit.StationTag != 0 {
+		stationTag = binary.BigEndian.AppendUint32(nil, permit.StationTag)
+	}
+	sealed, channel, hop, err := writeMessage(state, header, &permitContent{permit.Fence, permit.End}, stationTag)
 	if err != nil {
 		return nil, err
 	}
@@ -77,12 +83,14 @@ func (k *Keys) OpenPermit(sealed []byte, bootSecret fleet.Key) (*Permit, error) 
 		return nil, err
 	}
 	var content permitContent
-	_, channel, hop, err := readMessage(state, message, &content)
+	rest, channel, hop, err := readMessage(state, message, &content)
 	if err != nil {
 		return nil, err
 	}
+	var stationTag [4]byte
+	copy(stationTag[:], rest)
 	return &Permit{
-		Fence: content.Fence, End: content.End, Contact: fleet.ContactID(contact), Sealed: bytes.Clone(sealed),
+		Fence: content.Fence, End: content.End, Contact: fleet.ContactID(contact), StationTag: binary.BigEndian.Uint32(stationTag[:]), Sealed: bytes.Clone(sealed),
 		Channel: newChannel(channel.UnsafeKey(), tagBytes), HopKey: hop.UnsafeKey(), serial: ground.Serial, IsUnbound: bootSecret == fleet.Key{},
 	}, nil
 }

@@ -83,12 +83,17 @@ type Grant struct {
 	IsOverlapping bool `cbor:",omitempty"`
 }
 
+// IsEmpty reports whether the grant permits nothing, and so only has the station discard its spool and close its hop.
+func (g *Grant) IsEmpty() bool { return len(g.Permit) == 0 }
+
 // Update goes from a leader to a station. The updates of one Fence and Epoch are numbered from 0, and the first has the Grant.
 type Update struct {
 	Contact       fleet.ContactID
 	Fence         fleet.Fence
 	Epoch, Number uint64
 	Grant         *Grant `cbor:",omitempty"`
+	// IsStandby says that the spacecraft has selected another station. One without a downlink cannot hear that.
+	IsStandby bool `cbor:",omitempty"`
 	// The station applies these in order.
 	Recalls   []uint64   `cbor:",omitempty"`
 	Confirmed []Progress `cbor:",omitempty"`
@@ -98,7 +103,9 @@ type Update struct {
 	Awaited []uint64 `cbor:",omitempty"`
 	// Presumed is what an earlier station transmitted just before its LOS. It is skipped until the spacecraft has answered.
 	Presumed []Progress `cbor:",omitempty"`
-	Entries  []Entry    `cbor:",omitempty"`
+	// IsPresumedOneWay says that a station without a downlink transmitted it, with parity. Another such station repeats it only after all else.
+	IsPresumedOneWay bool    `cbor:",omitempty"`
+	Entries          []Entry `cbor:",omitempty"`
 	// Segments belong to the session. They are transmitted at once, or never.
 	Segments [][]byte `cbor:",omitempty"`
 }
@@ -123,10 +130,13 @@ type HopStatus struct {
 const StatusInterval = 100 * time.Millisecond
 
 // Status goes from a station to the leader. The statuses of one Fence and Epoch are numbered from 0.
+// One without an Epoch says only that the station holds a spool that no leader updates.
 type Status struct {
 	Contact                    fleet.ContactID
 	Fence                      fleet.Fence
 	Epoch, Number, UpdateCount uint64
+	// UnsettledCount is the number of last updates whose recalled segments the hop may still deliver.
+	UnsettledCount uint64 `cbor:",omitempty"`
 	// IsOutOfSync says that an update is missing, so the leader must start a new epoch.
 	IsOutOfSync bool `cbor:",omitempty"`
 	Hop         HopStatus

@@ -1,6 +1,7 @@
 package linkdriver
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -135,7 +136,7 @@ func newFixtureWithConditions(t testing.TB, seed uint64, applied conditions, pas
 
 func (f *fixture) startStation(config station.CoreConfig) {
 	config.Loop, config.Network = f.addNode(config.Name, fleet.RoleStation)
-	config.Control, config.Clock, config.Radios, config.Logger = f, f, []string{"radio-1"}, slog.New(slog.DiscardHandler)
+	config.Control, config.Clock, config.Radios, config.Logger = cmp.Or(config.Control, station.Control(f)), f, []string{"radio-1"}, slog.New(slog.DiscardHandler)
 	config.Incarnation, config.Entropy = 1+uint64(f.scheduler.Now()), f.spaceKeys.Entropy
 	f.stations[config.Name] = station.NewCore(config)
 }

@@ -101,7 +101,7 @@ func (g *Ground) Start(spacecraft *fleet.Spacecraft, fence fleet.Fence, store li
 	served.Ground = link.NewGround(link.GroundConfig{
 		Config: link.Config{Keys: keys, Store: store, Counters: &g.Counters, OnWork: served.scheduleRun},
 		Fence:  fence, Clock: g.config.Clock, LastOrder: g.lastOrders[spacecraft.ID], IsStagingEnabled: g.config.StagingLead > 0,
-		SendUpdate: g.config.Backhaul.SendSpoolUpdate,
+		SendUpdate: g.config.Backhaul.SendSpoolUpdate, FindStation: served.findStation,
 	})
 	g.links[spacecraft.ID] = served
 	g.config.Backhaul.Subscribe(spacecraft.ID, fence)
@@ -147,6 +147,14 @@ func (g *Ground) ListSpools(stream fleet.StreamID) (spools []custody.SpoolInfo) 
 		spools[index].IsCutOff = listed.IsCutOff || !g.config.Backhaul.IsStationReachable(listed.Station)
 	}
 	return spools
+}
+
+func (l *groundLink) findStation(id fleet.ContactID) string {
+	now, contact := l.config.Clock.Now(), l.config.Control.GetPlan().GetContact(l.spacecraft.Name, id)
+	if contact == nil || contact.End <= now || contact.Start >= now.Add(backhaul.MaxStagingLead) {
+		return ""
+	}
+	return contact.Station
 }
 
 func (l *groundLink) scheduleRun() {

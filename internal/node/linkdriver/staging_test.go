@@ -146,7 +146,11 @@ func TestFailedPassReleasesNothingThatMustGoLive(t *testing.T) {
 		if f.runUntil(14); f.groundStore.Streams[command].IsReleased || started.SendLimit != limit || limit == 0 {
 			t.Errorf("%s: a failed pass released the command, or raised SendLimit from %d to %d", name, limit, started.SendLimit)
 		}
-		f.assertRange(name+": delay in the next pass", f.measureArrival(f.spaceStore, command), 0, 0.2)
+		answerSeconds := 0.0
+		if f.lacksCounter { // The release must follow the spacecraft's answer to the station.
+			answerSeconds = 2 * earlierPass.delayMS / 1000
+		}
+		f.assertRange(name+": delay in the next pass", f.measureArrival(f.spaceStore, command)-answerSeconds, 0, 0.2)
 	}
 }
 

@@ -137,7 +137,9 @@ func (a *adapter) computeLock(now time.Duration) (result lock) {
 		return lock{}
 	}
 	if a.role == fleet.RoleSpacecraft && now < a.uplinkExpiry {
-		return lock{Link: radio.Link{IsLocked: true, UplinkBPS: a.config.UplinkBPS, DownlinkBPS: a.config.DownlinkBPS}, end: a.uplinkExpiry}
+		// uplinkExpiry moves on with each frame that is heard, and may be nearer than the end of one downlink frame.
+		frameTime := airtime.Rate(a.config.DownlinkBPS).ComputeTime(a.config.FrameBytes + a.config.FrameOverheadBytes)
+		return lock{Link: radio.Link{IsLocked: true, UplinkBPS: a.config.UplinkBPS, DownlinkBPS: a.config.DownlinkBPS}, end: a.uplinkExpiry + frameTime}
 	}
 	origin := a.stationClock.GetOrigin()
 	for _, track := range a.tracks {
@@ -159,7 +161,7 @@ func (a *adapter) updateLock() {
 		rate = airtime.Rate(next.UplinkBPS)
 	}
 	hasLostLock := a.lock.IsLocked && (!next.IsLocked || next.contact != a.lock.contact)
-	if a.transmitter.rate > 0 && (hasLostLock || rate == 0) {
+	if a.transmitter.rate > 0 && (hasLostLock || radio.IsQueueStale(uint64(a.transmitter.rate), uint64(rate))) {
 		if a.transmitter.discardQueue(); a.device != nil {
 			a.device.discardUnsent()
 		}

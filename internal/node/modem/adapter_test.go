@@ -160,3 +160,15 @@ func TestOnlyPermittedBatchesAreTransmitted(t *testing.T) {
 		}
 	}
 }
+
+func TestDownlinkFrameMayOutlastTheLockTimeout(t *testing.T) {
+	f, expected := newFixture(), buildBatch(1500)
+	f.onboard.config.UplinkBPS, f.onboard.config.FrameBytes = 256_000, 1504
+	f.startPass("sat", time.Hour, 1e6)
+	loop.StartTicker(f.loops["gs"], 100*time.Millisecond, func() { f.sendUplink(buildBatch(20)) })
+	f.RunFor(time.Second)
+	f.spacecraft.SendFrames(expected)
+	if f.RunFor(3 * time.Second); !bytes.Equal(f.receivedDown, expected) {
+		t.Errorf("received %d bytes, expected %d", len(f.receivedDown), len(expected))
+	}
+}

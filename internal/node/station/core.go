@@ -136,6 +136,7 @@ func (c *Core) applyPlan() {
 	hadPasses := len(c.passes) > 0
 	c.selectPasses(now)
 	c.discardEndedCaches()
+	c.reportUnservedSpools()
 	var tracks []radio.Track
 	delay := route.UpdateInterval
 	for _, current := range c.passes {
@@ -200,6 +201,11 @@ func (c *Core) selectPasses(now fleet.Time) {
 		if !slices.Contains(passes, previous) {
 			previous.gate.SetWindow(0, 0)
 			previous.pacer.Stop()
+			for _, next := range passes {
+				if next.contact.Spacecraft == previous.contact.Spacecraft && next.contact.Start >= previous.contact.End && next.cache != previous.cache {
+					next.cache.AdoptBroadcast(previous.cache.Relay)
+				}
+			}
 			c.counters.GatedFrameCount += previous.gate.DiscardQueue()
 			c.config.Logger.Info("contact ended", "contact", previous.contact.ID, "spacecraft", previous.contact.Spacecraft, "total_drops", c.GetCounters())
 		}

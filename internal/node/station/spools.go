@@ -34,6 +34,8 @@ type contactCache struct {
 	gateway     string
 	servedAt    time.Duration
 	statusTimer loop.Timer
+	// reportedAt is when reportUnservedSpools last reported the spool.
+	reportedAt time.Duration
 }
 
 func (c *Core) ensureCache(contact *fleet.Contact) *contactCache {
@@ -71,6 +73,21 @@ func (c *Core) discardEndedCaches() {
 		}
 		return hasEnded
 	})
+}
+
+// reportUnservedSpools tells the shard's replicas of each spool that gets no updates. A leader that does not stage its contact then empties it.
+func (c *Core) reportUnservedSpools() {
+	now, registry := c.config.Loop.Now(), c.config.Control.GetRegistry()
+	for _, cache := range c.caches {
+		spacecraft := registry.GetSpacecraftByName(cache.spacecraft)
+		if now-max(cache.servedAt, cache.reportedAt) <= route.HoldTime || cache.CountSpoolBytes() == 0 || spacecraft == nil || registry.GetPlacement(spacecraft.Shard) == nil {
+			continue
+		}
+		cache.reportedAt = now
+		for _, gateway := range registry.GetPlacement(spacecraft.Shard).Replicas {
+			c.sendStatusTo(gateway, &spool.Status{Contact: cache.contact})
+		}
+	}
 }
 
 // CountSpoolBytes returns the memory that all spools take.

@@ -52,9 +52,10 @@ func (t *transmitter) enqueueBatch(sender *source, frames radio.Frames) (isAccep
 	return true
 }
 
-// setRate discards the sender's frames if rateBPS is 0, and returns their length.
+// setRate discards the sender's frames if radio.IsQueueStale says so, and returns their length.
 func (t *transmitter) setRate(sender *source, rateBPS uint64) (discardedBytes int) {
-	if sender.rateBPS = rateBPS; rateBPS > 0 || sender.queuedBytes == 0 {
+	isStale := radio.IsQueueStale(sender.rateBPS, rateBPS)
+	if sender.rateBPS = rateBPS; !isStale || sender.queuedBytes == 0 {
 		return 0
 	}
 	if t.queue[0].source == sender {

@@ -1,0 +1,44 @@
+package linkdriver
+
+import (
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/plan"
+)
+
+// updateContact replaces the plan with one that has only the changed contact.
+func (f *fixture) updateContact(id fleet.ContactID, update func(*fleet.Contact)) {
+	contact := *f.plan.GetContact("sat-1", id)
+	update(&contact)
+	contact.Rates = []fleet.RateSegment{{Start: contact.Start, UplinkBPS: uplinkBPS, DownlinkBPS: downlinkBPS}}
+	var err error
+	if f.plan, err = plan.New(2, 0, []fleet.Contact{contact}); err != nil {
+		f.t.Fatal(err)
+	}
+	f.gateways["gateway-1"].ObservePlan()
+}
+
+func TestPostponedContactKeepsNoSpool(t *testing.T) {
+	for _, hasNewLeader := range []bool{false, true} {
+		f := newFixture(t, 1, earlierPass, buildPass("gs-1", 115, 415))
+		records := f.registry.Records
+		records.Groups = []fleet.Placement{{Group: records.Spacecraft[0].Shard, Replicas: f.ListGateways()}}
+		f.registry = fleet.NewRegistry(records)
+		f.runUntil(3)
+		command := f.openStream(f.groundStore, 1, 0, 200)
+		f.runUntil(10)
+		f.updateContact("contact-2", func(contact *fleet.Contact) { contact.Start, contact.End = toTime(145), toTime(445) })
+		if hasNewLeader {
+			f.changeLeader()
+		}
+		f.runUntil(14)
+		f.cancelStream(command)
+		if f.runUntil(16); len(f.gateways["gateway-2"].ListSpools(fleet.StreamID{Spacecraft: 1, Number: command})) > 0 {
+			t.Error("the new leader has no confirmation 2 s after the cancellation")
+		}
+		f.cutBackhaul("gs-1")
+		f.runUntil(150)
+		f.assertRange("cancelled bytes on board", f.countDurableBytes(command), 0, 0)
+	}
+}

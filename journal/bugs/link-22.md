@@ -1,0 +1,11 @@
+# link-22: an overlapping uplink-only station halves the uplink
+
+Found by a model tester of the link. A pass of 9.7 MB carried 5.1 MB.
+
+**Cause.** A station without a downlink cannot hear that another is selected, so both transmitted the same bytes.
+
+**Fix.** The leader's updates tell it to stand by while the spacecraft answers and selects another station.
+
+**Test.** `TestUplinkOnlyStationYieldsToATwoWayOne`.
+
+**Cost.** An additive field. Without a backhaul to either station, both still transmit.
