@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := 2.12.2
 MODULE := github.com/kovarra-orbital/passvpn
 
-.PHONY: build dist guest-kernel test test-32bit test-guest test-mutations test-race lint tools
+.PHONY: build dist guest-kernel test test-32bit test-guest test-known-bugs test-known-bugs-slow test-mutations test-race lint tools
 
 build:
 	go build -o bin/ ./cmd/...
@@ -52,9 +52,21 @@ guest-kernel:
 test-mutations:
 	go test -count 1 -parallel 4 -timeout 30m -run TestScenariosDetectPlantedBugs $(TEST_FLAGS) ./test -mutations
 
-# golangci-lint includes gofmt and go vet. `make tools` installs it.
+# The expected failures of the README's known issues. They need root, and mostly wait. BUG selects one ID.
+BUG ?= .*
+RUN_KNOWN_BUGS = PASSVPN=$(CURDIR)/bin/passvpn PASSVPN_BENCH=$(CURDIR)/bin/passvpn-bench WIREGUARD_GO=$$(go tool -n wireguard) \
+	go test -C test/knownbugs -count 1 -timeout 0 -run 'TestKnownBugs/^$(BUG)(\#|$$)'
+
+test-known-bugs: build
+	$(RUN_KNOWN_BUGS) -parallel $$((2 * $(PARALLELISM))) -set quick
+
+test-known-bugs-slow: build
+	$(RUN_KNOWN_BUGS) -parallel 1 -set slow
+
+# golangci-lint includes gofmt and go vet. `make tools` installs it, but not ruff.
 lint:
 	golangci-lint run ./...
+	ruff check --no-cache test/knownbugs
 	cd internal/dashboard && npm ci --no-audit --no-fund && npm run lint
 
 # The tool in go.mod is the stock wireguard-go client of the acceptance tests.

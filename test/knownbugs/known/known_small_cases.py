@@ -1,0 +1,374 @@
+"""Short reproductions. Usage: known_small_cases.py CASE [--control], where CASE is a key of CASES."""
+import http.server
+
+from netcluster import *
+
+
+def plan_contacts(cluster, rows):
+    """rows holds (station, start, end, uplink_bps, downlink_bps), with times in seconds from now. Returns now."""
+    origin = time.time()
+    cluster.apply_plan([(station, "sat-001", origin + start, origin + end, *rates) for station, start, end, *rates in rows])
+    return origin
+
+
+def queue_downlink(cluster, byte_count):
+    connection = cluster.namespaces["sat-001"].create_socket()
+    connection.connect((cluster.get_device_address("a1"), 9000))
+    connection.sendall(os.urandom(byte_count))
+    connection.shutdown(socket.SHUT_WR)
+    return connection
+
+
+def check_history_damage(cluster, is_control):
+    """C13, C26: one history batch is damaged on all three replicas (--control: on two), and the indexes are lost."""
+    api_client, marker = ApiClient(cluster), os.urandom(8).hex()
+    for index in range(300):
+        api_client.require_api("POST", f"streams/{api_client.send_stream(b'x', idempotency_key=f'{marker}-{index}')}/cancel")
+    time.sleep(45)
+    for name in cluster.gateways:
+        cluster.stop_node(name)
+    for name in cluster.gateways[is_control:]:
+        damaged_count = 0
+        with open(max(glob.glob(f"{cluster.directory}/data/{name}/*.log")), "r+b") as file:
+            data, offset = file.read(), 0
+            while (offset := data.find(b"PVL\x01", offset)) >= 0:
+                metadata_bytes, payload_bytes = struct.unpack_from("<II", data, offset + 8)
+                offset += 24 + metadata_bytes + payload_bytes
+                if payload_bytes > 1000:
+                    file.seek(offset - 500)
+                    damaged_count += file.write(bytes([data[offset - 500] ^ 1]))
+        require_result(damaged_count, "no history batch was found")
+    for name in cluster.gateways:
+        for path in glob.glob(f"{cluster.directory}/data/{name}/history-*"):
+            os.remove(path)
+        cluster.start_node(name)
+    time.sleep(10)
+    status, body = cluster.call_api("a1", "POST", "streams", {"target": "sat-001", "port": 9000, "idempotency_key": "new"}, timeout_s=90)
+    event_count = len(cluster.list_events("a1"))
+    return status != 200, f"an open with a new key returned {status} {body.get('code', '')}; {event_count} of 300 events remain"
+
+
+def check_usage(cluster, is_control):
+    """O37: gs-01 delivers 1 MiB without a backhaul, the spacecraft restarts (not with --control), and gs-02 has the next pass."""
+    server = RecordingServer(cluster, "sat-001", 9000)
+    start_pass(cluster)
+    origin = plan_contacts(cluster, [("gs-01", 10, 20, 2_000_000, 50_000_000), ("gs-02", 28, 40, 2_000_000, 50_000_000), ("gs-01", 3000, 3600, 2_000_000, 50_000_000)])
+    sleep_until(origin + 3)
+    send_stream(cluster, bytes(1 << 20))
+    sleep_until(origin + 8)
+    heal_partition = cluster.partition_node("gs-01", cluster.gateways)
+    sleep_until(origin + 22)
+    require_result(server.connections and server.connections[0]["end"] == "fin", "the pass without a backhaul did not deliver the stream")
+    heal_partition()
+    if not is_control:
+        restart_node(cluster, "sat-001", signal.SIGTERM)
+    sleep_until(origin + 46)
+    usage = {row["station"]: row["uplink_bytes"] for row in cluster.call_api("operator", "GET", "usage")[1]["usage"]}
+    return usage.get("gs-01", 0) < 1 << 20, f"gs-01 carried 1,048,576 bytes; the usage is {usage}"
+
+
+def check_receive_only_fade(cluster, is_control):
+    """B5: a fade of 1 s (not with --control) early in the first of two receive-only passes, each of which could carry the whole stream."""
+    start_pass(cluster)
+    end_pass(cluster)
+    queue_downlink(cluster, 12 << 20)
+    origin = plan_contacts(cluster, [("gs-01", 5, 25, 0, 10_000_000), ("gs-01", 32, 52, 0, 10_000_000), ("gs-01", 3000, 3600, 2_000_000, 50_000_000)])
+    if not is_control:
+        cluster.set_radio_conditions([{"station": "gs-01", "spacecraft": "sat-001", "start": format_time(origin + 9), "end": format_time(origin + 10), "loss": 0.9, "burst_frames": 50}])
+    saved_counts = []
+    for offset_s in 12, 28, 55:
+        sleep_until(origin + offset_s)
+        saved_counts.append(sum(queue["downlink_bytes"] for queue in cluster.call_api("operator", "GET", "queues")[1]["queues"]))
+    return saved_counts[-1] < 12 << 20, f"of {12 << 20} bytes, the ground had {saved_counts} just after the fade, after the first pass and after the second"
+
+
+def check_connection_order(cluster, is_control):
+    """C28: the first connection's last ACK and first segment are lost (not with --control)."""
+    cluster.start_tunnel("a1")
+    server, connections = RecordingServer(cluster, "sat-001", 9000), []
+    start_pass(cluster)
+    end_loss = drop_output(cluster, "a1", f"tcp sport {1 if is_control else 5000} tcp flags & syn == 0")
+    for index in range(2):
+        connections.append(cluster.namespaces["a1"].create_socket())
+        connections[-1].bind(("0.0.0.0", 5000 + index))
+        connections[-1].connect((cluster.payload_addresses["sat-001", "alpha"], 9000))
+        connections[-1].sendall(b"%d" % index)
+    time.sleep(0.15)
+    end_loss()
+    time.sleep(5)
+    order = [entry["data"] for entry in server.connections]
+    return order != [b"0", b"1"], f"the payload accepted {order}"
+
+
+def check_revoked_status(cluster, is_control):
+    """S6: a gateway is cut off (not with --control), and a device is revoked."""
+    plan_passes(cluster, [(100, 3000)])
+    if not is_control:
+        cluster.partition_node("gateway-3", ["gateway-1", "gateway-2"])
+    device_id = cluster.call_api("operator", "GET", "fleet")[1]["devices"][0]["id"]
+    require_result(cluster.call_api("operator", "DELETE", f"fleet/devices/{device_id}")[0] == 200, "the revocation failed")
+    time.sleep(30)
+    statuses = {path: cluster.call_api("a1", "GET", path, gateway="gateway-3")[0] for path in ("fleet", "status", "routes", "streams")}
+    return 200 in statuses.values(), f"30 s after the revocation, the token gets {statuses}"
+
+
+def check_bucket_secret(cluster, is_control):
+    """S13, S17: a bucket's secret is plain text on the gateways' disks. --control sets no bucket."""
+    class StoreHandler(http.server.BaseHTTPRequestHandler):
+        def do_HEAD(self):
+            self.send_response_only(200)
+            self.end_headers()
+
+    with cluster.core.enter_namespace():
+        store = http.server.ThreadingHTTPServer(("192.0.2.1", 9000), StoreHandler, bind_and_activate=False)
+    store.socket.bind(("192.0.2.1", 9000))
+    store.socket.listen()
+    start_thread(store.serve_forever)
+    secret = os.urandom(16).hex()
+    cluster.environment |= {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": secret}
+    if not is_control:
+        run_json_command(cluster, "bucket", "set", "alpha", "s3://imagery/raw", "--endpoint", "http://192.0.2.1:9000", account="operator")
+    cluster.run_command("operator", "cluster", "write-config", "gateway-1")
+    cluster.run_command("operator", "cluster", "backup", "backup.json")
+    time.sleep(2)
+    paths = sorted(os.path.relpath(path, cluster.directory) for path in glob.glob(cluster.directory + "/**", recursive=True) if os.path.isfile(path) and secret.encode() in open(path, "rb").read(1 << 24))
+    return bool(paths), f"the secret is plain text in {paths}"
+
+
+def check_short_lifetime(cluster, is_control):
+    """C50: two commands, the first with a lifetime of one hour, wait on board for a payload that is off. It comes on in the gap, after a restart (not with --control)."""
+    server = RecordingServer(cluster, "sat-001", 9000)
+    start_pass(cluster)
+    end_outage = cluster.drop_packets("sat-001", "ip saddr 10.144.0.0/15")
+    send_stream(cluster, b"short", lifetime_s=3600)
+    send_stream(cluster, b"default")
+    time.sleep(2)
+    end_pass(cluster)
+    if not is_control:
+        restart_node(cluster, "sat-001", signal.SIGTERM)
+    end_outage()
+    wait_until(lambda: len(server.connections) == 2, 30)
+    return len(server.connections) < 2, f"{len(server.connections)} of 2 commands ran within 30 s of the payload coming on"
+
+
+def check_staged_cancellation(cluster, is_control):
+    """B5, S5: a staged command's device is revoked 3 s before AOS, while the station is cut off (not with --control)."""
+    server = RecordingServer(cluster, "sat-001", 9000)
+    start_pass(cluster)
+    origin = plan_passes(cluster, [(12, 30), (3000, 3600)])
+    sleep_until(origin + 3)
+    send_stream(cluster, b"fire thruster")
+    sleep_until(origin + 6)
+    if not is_control:
+        cluster.partition_node("gs-01", cluster.gateways)
+    sleep_until(origin + 9)
+    device_id = cluster.call_api("operator", "GET", "fleet")[1]["devices"][0]["id"]
+    require_result(cluster.call_api("operator", "DELETE", f"fleet/devices/{device_id}")[0] == 200, "the revocation failed")
+    sleep_until(origin + 20)
+    return bool(server.connections), f"the revoked device's command ran {len(server.connections)} times"
+
+
+def check_downlink_without_backhaul(cluster, is_control):
+    """B5: the station is cut off for a whole pass (not with --control), and returns after LOS."""
+    start_pass(cluster)
+    origin = plan_passes(cluster, [(8, 18), (3000, 3600)])
+    sleep_until(origin + 3)
+    queue_downlink(cluster, 1 << 20)
+    heal_partition = (lambda: None) if is_control else cluster.partition_node("gs-01", cluster.gateways)
+    sleep_until(origin + 20)
+    heal_partition()
+    time.sleep(15)
+    saved_bytes = sum(queue["downlink_bytes"] for queue in cluster.call_api("operator", "GET", "queues")[1]["queues"])
+    return saved_bytes < 1 << 20, f"the ground has {saved_bytes} of {1 << 20} bytes"
+
+
+def check_local_acknowledgement(cluster, is_control):
+    """B1: a tool sees its bytes acknowledged by a forward of `connect`, whose path is down (not with --control). `connect` is then killed."""
+    server = RecordingServer(cluster, "sat-001", 9000)
+    start_pass(cluster)
+    cluster.commands["a1"] = [PASSVPN, "connect", "--forward", "2222=sat-001:9000", "--profile", cluster.profile_paths["a1"]]
+    cluster.start_node("a1")
+    time.sleep(3)
+    connection = cluster.namespaces["a1"].create_socket()
+    connection.connect(("127.0.0.1", 2222))
+    require_result(wait_until(lambda: server.connections, 10), "the forward did not connect")
+    heal_partition = (lambda: None) if is_control else cluster.partition_node("a1", cluster.gateways)
+    connection.sendall(bytes(10000))
+    time.sleep(1)
+    acknowledged_bytes = get_acknowledged_bytes(connection) - 1
+    cluster.stop_node("a1")
+    heal_partition()
+    time.sleep(10)
+    return len(server.connections[0]["data"]) < acknowledged_bytes, f"{acknowledged_bytes} bytes were acknowledged, and {len(server.connections[0]['data'])} arrived"
+
+
+def check_override(cluster, is_control):
+    """B1: gateway-1 and gateway-2 save a command. gateway-1 is lost, and gateway-2 is overridden on an old disk (--control: its intact one)."""
+    server, disk = RecordingServer(cluster, "sat-001", 9000), cluster.directory + "/data/gateway-2"
+    start_pass(cluster)
+    end_pass(cluster)
+    time.sleep(35)
+    shutil.copytree(disk, disk + ".old", ignore=shutil.ignore_patterns("reserve"))
+    heal_partition = cluster.partition_node("gateway-3", ["gateway-1", "gateway-2"])
+    stream_id = send_stream(cluster, b"command")
+    cluster.stop_node("gateway-1")
+    cluster.stop_node("gateway-2")
+    heal_partition()
+    if not is_control:
+        shutil.rmtree(disk)
+        os.rename(disk + ".old", disk)
+    cluster.start_node("gateway-2")
+    time.sleep(8)
+    code, output, errors = cluster.run_command("operator", "cluster", "override-recovery", "gateway-2")
+    print(output.decode(), errors)
+    if code:
+        return is_control, "override-recovery was refused"
+    require_result(wait_until(lambda: cluster.call_api("a1", "GET", "queues", gateway="gateway-2")[0] == 200, 30), "the cluster did not resume")
+    next_id = send_stream(cluster, b"other", gateway="gateway-2", port=8999)
+    plan_passes(cluster, [(0, 3000)])
+    wait_until(lambda: server.connections, 20)
+    kinds = [event["kind"] for event in cluster.list_events("a1", "gateway-2") if event.get("port") != 8999]
+    return not server.connections and not kinds, (f"saved stream {stream_id} ran {len(server.connections)} times, with events {kinds}; the next stream got the ID {next_id}, "
+                                                  f"and {stream_id} is now reported as {cluster.call_api('a1', 'GET', 'streams/' + stream_id, gateway='gateway-2')[1].get('state', 'not found')}")
+
+
+def check_reset_with_offline_client(cluster, is_control):
+    """C9: a reply expires while its TCP client is offline (--control: online, and not reading). The payload must get a RST."""
+    run_json_command(cluster, "fleet", "customer", "rule", "alpha", 9000, "--lifetime", "10s", account="operator")
+    cluster.start_tunnel("a1")
+    listener, client = cluster.listen_tcp("sat-001", 9000), cluster.namespaces["a1"].create_socket()
+    start_pass(cluster)
+    client.connect((cluster.payload_addresses["sat-001", "alpha"], 9000))
+    client.sendall(b"request")
+    connection, _ = listener.accept()
+    connection.recv(100)
+    if not is_control:
+        cluster.partition_node("a1", cluster.gateways)
+    connection.settimeout(100)
+    start_time = time.time()
+    try:
+        connection.sendall(bytes(1 << 20))
+        end = connection.recv(1)
+    except OSError as error:
+        end = error
+    kinds = [event["kind"] for event in cluster.list_events("a1") if event.get("port") == 9000]
+    return isinstance(end, TimeoutError) and kinds, f"after {time.time() - start_time:.0f} s the payload's read gave {end!r}; events: {kinds}"
+
+
+def check_leader_failure_at_los(cluster, is_control):
+    """B5: a download of 1 MiB reaches the ground 0.5 s before LOS, toward a client that is briefly offline. The leader is killed at LOS (not with --control)."""
+    cluster.start_tunnel("a1")
+    server, connection = RecordingServer(cluster, "a1", 9000), cluster.namespaces["sat-001"].create_socket()
+    start_pass(cluster)
+    origin = plan_passes(cluster, [(0, 8), (3000, 3600)])
+    connection.connect((cluster.get_device_address("a1"), 9000))
+    connection.sendall(bytes(1 << 20))
+    sleep_until(origin + 6.9)
+    end_outage = cluster.drop_packets("a1", "tcp dport 9000")
+    sleep_until(origin + 7.3)
+    connection.sendall(bytes(1 << 20))
+    sleep_until(origin + 8)
+    if not is_control:
+        cluster.stop_node("gateway-1")
+    end_outage()
+    wait_until(lambda: len(server.connections[0]["data"]) == 2 << 20, 20)
+    return len(server.connections[0]["data"]) < 2 << 20, f"in the gap, the client has {len(server.connections[0]['data'])} of {2 << 20} bytes"
+
+
+def check_whole_stream_abandoned(cluster, is_control):
+    """C6: a device reads a payload's whole stream and closes (not with --control) while all gateways are down, and its last ACKs are lost with them."""
+    cluster.start_tunnel("a1")
+    cluster.namespaces["a1"].run_shell("echo 1 > /proc/sys/net/ipv4/tcp_orphan_retries")
+    listener = cluster.listen_tcp("a1", 9000)
+    start_pass(cluster)
+    end_loss = drop_output(cluster, "a1", "tcp sport 9000 tcp flags & syn == 0")
+    queue_downlink(cluster, 100)
+    connection, _ = listener.accept()
+    byte_count = len(connection.recv(200))
+    for name in cluster.gateways:
+        cluster.stop_node(name)
+    end_loss()
+    if not is_control:
+        connection.close()
+    time.sleep(5)
+    for name in cluster.gateways:
+        cluster.start_node(name)
+    time.sleep(25)
+    state = next(stream["state"] for stream in list_streams(cluster) if stream.get("is_from_payload"))
+    return state not in OUTCOMES, f"the device read {byte_count} of 100 bytes; the stream is {state}, with events {[event['kind'] for event in cluster.list_events('a1') if event.get('port') != 8999]}"
+
+
+def check_estimate(cluster, is_control):
+    """C27, K8: another customer's expedited backlog (not with --control) fills the first pass. `push --dry-run` and `push` must name the pass that delivers the file."""
+    _other_server, server = RecordingServer(cluster, "sat-001", 9000), RecordingServer(cluster, "sat-001", 7070)
+    start_pass(cluster)
+    origin = plan_passes(cluster, [(15, 35), (60, 90), (3000, 3600)])
+    time.sleep(3)
+    if not is_control:
+        send_stream(cluster, bytes(12 << 20), "b1", priority="expedited")
+    with open(cluster.directory + "/firmware.bin", "wb") as file:
+        file.write(os.urandom(4 << 20))
+    times = [parse_time(run_json_command(cluster, "push", "firmware.bin", "sat-001:firmware.bin", *flags)["targets"][0]["estimated_delivery"]) for flags in (["--dry-run"], [])]
+    times.append(require_result(wait_until(lambda: server.connections and server.connections[0].get("ended_at"), 100), "the push was not delivered"))
+    offsets_s = tuple(value - origin for value in times)
+    return len({offset_s > 50 for offset_s in offsets_s}) > 1, "passes are at 15 and 60 s; the dry run said %.0f s, the push %.0f s, and the file arrived at %.0f s" % offsets_s
+
+
+def check_lock_delay(cluster, is_control):
+    """C50: without a counter (--control: with one), a command on board waits for its connect lock after the payload has come on in a gap."""
+    server = RecordingServer(cluster, "sat-001", 9000)
+    start_pass(cluster)
+    end_outage = cluster.drop_packets("sat-001", "ip saddr 10.144.0.0/15")
+    send_stream(cluster, b"command")
+    time.sleep(5)
+    end_pass(cluster)
+    end_outage()
+    start_time = time.time()
+    wait_until(lambda: server.connections, 220)
+    return time.time() - start_time > 30, f"the command waited {time.time() - start_time:.0f} s after the payload came on"
+
+
+def check_delayed_syn(cluster, is_control):
+    """C14: a SYN whose client has gone (--control: and answers the SYN-ACK with a RST) leaves an empty stream."""
+    cluster.start_tunnel("a1")
+    server = RecordingServer(cluster, "sat-001", 9000)
+    start_pass(cluster)
+    end_loss = cluster.drop_packets("a1", "tcp sport 9000")
+    with cluster.namespaces["a1"].create_socket() as client, contextlib.suppress(TimeoutError):
+        client.settimeout(0.5)
+        client.connect((cluster.payload_addresses["sat-001", "alpha"], 9000))
+    if is_control:
+        end_loss()
+    time.sleep(120)
+    stream_count = sum(row["stream_count"] for queue in cluster.call_api("operator", "GET", "queues")[1]["queues"] for row in queue["customers"] or [])
+    states = [stream["state"] for stream in list_streams(cluster, "&port=9000")]
+    return server.connections or set(states) - set(OUTCOMES), f"after 120 s the stream is {states}, the queue counts {stream_count} streams, and the payload got {len(server.connections)} connections"
+
+
+def check_first_contact(cluster, is_control):
+    """B5, C33: the first pass of a spacecraft that the ground has never heard (--control: has heard) has no backhaul."""
+    server = RecordingServer(cluster, "sat-001", 9000)
+    if is_control:
+        start_pass(cluster)
+    origin = plan_passes(cluster, [(12, 25), (3000, 3600)])
+    sleep_until(origin + 3)
+    send_stream(cluster, b"command")
+    sleep_until(origin + 9)
+    cluster.partition_node("gs-01", cluster.gateways)
+    sleep_until(origin + 28)
+    return not server.connections, f"the command ran {len(server.connections)} times in that pass"
+
+
+CASES = {"17-lock": check_lock_delay, "26-syn": check_delayed_syn, "L21": check_first_contact,
+         "6-override": check_override, "28": check_estimate, "37": check_reset_with_offline_client, "40": check_leader_failure_at_los, "abandoned": check_whole_stream_abandoned,
+         "18": check_history_damage, "27": check_usage, "29": check_receive_only_fade, "41": check_connection_order, "46": check_revoked_status, "48": check_bucket_secret,
+         "L11": check_short_lifetime, "L17": check_local_acknowledgement, "L22": check_downlink_without_backhaul, "L23": check_staged_cancellation}
+
+
+def reproduce_bug(is_control):
+    os.environ["PASSVPN_STATE_DIR"] = "state"
+    with Cluster(has_counter=is_control or sys.argv[1] != "17-lock", engineers={"a1": "alpha", "b1": "beta"} if sys.argv[1] == "28" else None, gateway_settings={"bucket_networks": ["192.0.2.1/32"]}) as cluster:
+        return CASES[sys.argv[1]](cluster, is_control)
+
+
+run_reproduction(reproduce_bug)

@@ -1,0 +1,111 @@
+package knownbugs
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+var selectedSet = flag.String("set", "", "run the scripts of this set of cases.tsv, quick or slow, on the executable in $PASSVPN")
+
+var timeoutBySet = map[string]time.Duration{"quick": 6 * time.Minute, "slow": 30 * time.Minute}
+
+// bugCase is a row of cases.tsv.
+type bugCase struct{ id, set, command string }
+
+func readFile(t *testing.T, path string) string {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.TrimSpace(string(content))
+}
+
+func readCases(t *testing.T) (cases []bugCase) {
+	for line := range strings.SplitSeq(readFile(t, "cases.tsv"), "\n") {
+		fields := strings.Split(line, "\t")
+		if len(fields) != 3 || timeoutBySet[fields[1]] == 0 {
+			t.Fatalf("cases.tsv has the row %q, expected an ID, quick or slow, and a command", line)
+		}
+		cases = append(cases, bugCase{fields[0], fields[1], fields[2]})
+	}
+	return cases
+}
+
+func TestKnownIssuesMatchCases(t *testing.T) {
+	var listedIDs, caseIDs []string
+	for _, match := range regexp.MustCompile("(?m)^\\| `([a-z]+-L?\\d+)` \\|").FindAllStringSubmatch(readFile(t, "../../README.md"), -1) {
+		listedIDs = append(listedIDs, match[1])
+	}
+	for _, bug := range readCases(t) {
+		if caseIDs = append(caseIDs, bug.id); !slices.Contains(listedIDs, bug.id) {
+			t.Errorf("README.md has no known issue %s", bug.id)
+		}
+		if _, err := os.Stat(strings.Fields(bug.command)[0]); err != nil {
+			t.Error(err)
+		}
+	}
+	for _, id := range listedIDs {
+		if !slices.Contains(caseIDs, id) {
+			t.Errorf("cases.tsv has no case for the known issue %s", id)
+		}
+	}
+}
+
+// TestKnownBugs prints one result for each script. None fails the test, because many triggers depend on timing.
+func TestKnownBugs(t *testing.T) {
+	if *selectedSet == "" {
+		t.Skip("make test-known-bugs runs it")
+	}
+	if signal.Ignored(os.Interrupt) { // A background job ignores SIGINT, and the commands under test would inherit that.
+		signal.Notify(make(chan os.Signal, 1), os.Interrupt)
+	}
+	for _, bug := range readCases(t) {
+		if bug.set == *selectedSet {
+			t.Run(bug.id, func(t *testing.T) {
+				t.Parallel()
+				runScript(t, bug)
+			})
+		}
+	}
+}
+
+func runScript(t *testing.T, bug bugCase) {
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), timeoutBySet[bug.set])
+	defer cancel()
+	command := exec.CommandContext(ctx, "python3", append([]string{"-B", "-u"}, strings.Fields(bug.command)...)...)
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, &syscall.SysProcAttr{Setsid: true}
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, 30*time.Second
+	startedAt := time.Now()
+	if err := command.Run(); command.ProcessState == nil {
+		t.Fatal(err)
+	}
+	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
+
+	result, lineCount := "SET-UP FAILED", 8
+	switch exitCode := command.ProcessState.ExitCode(); {
+	case ctx.Err() != nil:
+		result = "TIMED OUT"
+	case exitCode == 0:
+		result, lineCount = "UNEXPECTED PASS", 1
+	case exitCode == 1:
+		result, lineCount = "expected failure", 1
+	}
+	lines := strings.Split(readFile(t, log.Name()), "\n")
+	fmt.Printf("%s\t%s\t%s\t%.0f s\t%.1000s\n", result, bug.id, bug.command, time.Since(startedAt).Seconds(), strings.Join(lines[max(len(lines)-lineCount, 0):], "\n\t"))
+}
