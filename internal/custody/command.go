@@ -86,6 +86,9 @@ type Command struct {
 	CancelDatagrams *fleet.DeviceID `cbor:",omitempty"`
 	AddLocalEvents  []LocalEvent    `cbor:",omitempty"`
 
+	// RecordOverride, unless 0, is the fence epoch of a leader that follows a recovery override.
+	RecordOverride uint64 `cbor:",omitempty"`
+
 	// Operations on the shard.
 	Archive     *Archive     `cbor:",omitempty"`
 	RestoreKeys *RestoreKeys `cbor:",omitempty"`

@@ -27,7 +27,7 @@ func (t *transaction) openStream(open *Open, ownerEpoch uint64) {
 	if t.isOnBoard {
 		number = open.BootID<<bootNumberShift + number | 1
 	} else {
-		number += fleet.GetGeneration(open.RegistryVersion) << generationNumberShift
+		number += t.computeNumberOffset(open.RegistryVersion)
 	}
 	stream := t.createStream(number, open)
 	t.updateStream(stream, func() {

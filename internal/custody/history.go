@@ -36,7 +36,8 @@ type history struct {
 	// Tombstones has the archived streams that payloads opened, which a spacecraft with an old disk must not open again.
 	Tombstones map[fleet.StreamID]tombstoneWord
 	// RestoredKeyCount counts the records that RestoreKeys commands have applied.
-	RestoredKeyCount int `cbor:",omitempty"`
+	RestoredKeyCount int            `cbor:",omitempty"`
+	Override         overrideRecord `cbor:",omitzero"`
 }
 
 // HistoryBatch identifies the log entry whose payload holds archived events and streams.

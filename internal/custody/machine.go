@@ -128,6 +128,8 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.cancelDatagrams(*command.CancelDatagrams, command.CancelReason)
 	case command.Archive != nil:
 		t.archiveHistory(command.Archive)
+	case command.RecordOverride != 0:
+		t.recordOverride(command.RecordOverride)
 	case command.RestoreKeys != nil:
 		t.restoreKeys(command.RestoreKeys)
 	case command.PutRecord != nil:

@@ -58,7 +58,7 @@ func (t *transaction) moveLateStream(stream *Stream, before, after orderKey) ord
 		return after
 	}
 	t.queue.lastSequence++
-	stream.OrderPosition = t.queue.lastSequence<<1 + fleet.GetGeneration(stream.RegistryVersion)<<generationNumberShift
+	stream.OrderPosition = t.queue.lastSequence<<1 + t.computeNumberOffset(stream.RegistryVersion)
 	return t.buildOrderKey(stream)
 }
 

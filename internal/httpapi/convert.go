@@ -73,7 +73,7 @@ func (r *request) convertStream(info custody.StreamInfo) api.Stream {
 
 func (r *request) convertEvent(event custody.Event) api.Event {
 	if event.Kind == custody.EventRestored {
-		return api.Event{Time: event.Time.ToTime(), Kind: string(event.Kind), Count: event.Count}
+		return api.Event{Time: event.Time.ToTime(), Kind: string(event.Kind), Reason: event.Reason, Count: event.Count}
 	}
 	address := event.PayloadAddress
 	converted := api.Event{

@@ -98,8 +98,10 @@ func decodeCursor(cursor string) (after map[fleet.GroupID]uint64, err error) {
 
 func (r *replica) handleListEvents(call *rpc.Incoming[eventsRequest, []eventPage]) {
 	request, after, recent := call.Request, call.Request.After[r.id], r.machine.GetRecentHistory()
+	override := r.machine.GetOverrideEvent()
 	readPage := func(reader history.Reader) ([]eventPage, error) {
 		events, err := reader.ListEvents(history.Scope{Customer: request.Customer, Engineer: request.Engineer}, after, max(request.Limit, 1))
+		events = insertOverrideEvent(events, override, after, max(request.Limit, 1))
 		page := eventPage{Shard: r.id, Events: events, LastSequence: reader.Recent.LastSequence}
 		if len(events) >= max(request.Limit, 1) {
 			page.LastSequence = events[len(events)-1].Sequence

@@ -123,7 +123,7 @@ func (r *replica) startServing() {
 		r.startTimer.Reset(clockPollInterval)
 		return
 	}
-	if !r.restoreKeys() {
+	if !r.recordOverride() || !r.restoreKeys() {
 		return
 	}
 	r.queues, r.archiver = map[fleet.SpacecraftID]*queueLeader{}, startArchiver(r)

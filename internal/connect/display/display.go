@@ -36,6 +36,9 @@ func FormatTime(value time.Time) string {
 
 // FormatEvent returns one line that describes event.
 func FormatEvent(event api.Event) string {
+	if event.Reason == "recovery_overridden" {
+		return FormatTime(event.Time) + " restored: an operator resumed the cluster without a lost gateway, so traffic saved earlier may be lost"
+	}
 	if event.Kind == "restored" {
 		return FormatTime(event.Time) + " restored: the gateways were restored from a backup, so traffic saved earlier, and jobs created after the backup, may be lost"
 	}

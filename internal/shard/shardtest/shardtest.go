@@ -92,7 +92,7 @@ func (c *Cluster) startHost(config shard.Config) *shard.Host {
 	for index := range config.GetRegistry().CountShards() {
 		group := &memoryGroup{loop: c.loop, payloads: map[uint64][]byte{}}
 		group.machine = host.NewStateMachine(fleet.GroupID(index+1), group)
-		group.machine.StartLeading(fleet.Fence{Epoch: 1, Term: 1})
+		group.machine.StartLeading(fleet.Fence{Term: 1})
 		c.groups = append(c.groups, group)
 	}
 	return host

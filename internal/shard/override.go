@@ -1,0 +1,27 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+)
+
+// recordOverride reports whether the fence's epoch is committed. If not, it commits it, and runs startServing again.
+func (r *replica) recordOverride() bool {
+	if r.fence.Epoch <= r.machine.GetOverrideEpoch() {
+		return true
+	}
+	r.proposeCommand(custody.Command{RecordOverride: r.fence.Epoch}, nil, func(*custody.Result) { r.startServing() })
+	return false
+}
+
+// insertOverrideEvent adds override to the first limit events above the sequence after.
+func insertOverrideEvent(events []custody.Event, override custody.Event, after uint64, limit int) []custody.Event {
+	if override.Sequence <= after {
+		return events
+	}
+	events = append(events, override)
+	slices.SortFunc(events, func(a, b custody.Event) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	return events[:min(len(events), limit)]
+}
