@@ -2,7 +2,6 @@ package deploy
 
 import (
 	"cmp"
-	_ "embed"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -25,9 +23,6 @@ import (
 )
 
 const bootstrapFile = "bootstrap.json"
-
-//go:embed node.service
-var unitTemplate string
 
 // WriteNode writes a node's directory from Records, with a new certificate.
 // A gateway's bootstrap file names only its peers, because it joins a running cluster.
@@ -80,12 +75,7 @@ func (d *Directory) writeNodeFiles(name string, role fleet.Role, hosts []string,
 	common.CertificateFile, common.PrivateKeyFile = filepath.Base(identity.CertificateFile), filepath.Base(identity.PrivateKeyFile)
 	common.DataDirectory = path.Join(cmp.Or(d.DataRoot, defaultDataRoot), name)
 	updateConfig()
-	capabilities := map[fleet.Role]string{fleet.RoleSpacecraft: "CAP_NET_ADMIN"}[role]
-	unit := strings.NewReplacer("{role}", string(role), "{name}", name, "{capabilities}", capabilities).Replace(unitTemplate)
-	return errors.Join(
-		WriteJSONFile(configPath, config),
-		WriteFile(filepath.Join(directory, "passvpn-"+string(role)+".service"), []byte(unit)),
-	)
+	return errors.Join(WriteJSONFile(configPath, config), d.writeUnit(name, role, config))
 }
 
 // getListenAddress binds all interfaces, because an advertised address may be
