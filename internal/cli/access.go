@@ -66,8 +66,8 @@ func newJoinCommand() *cobra.Command {
 			return err
 		}
 		defer connection.Close()
-		return createProfile(arguments[1], func() (api.Profile, error) {
-			profile, key, secret := *invitation, pki.GeneratePrivateKey(), api.GenerateToken()
+		profile, key, secret := *invitation, pki.GeneratePrivateKey(), api.GenerateToken()
+		err = createProfile(arguments[1], func() (api.Profile, error) {
 			device, err := connection.EnrollDevice(command.Context(), api.Enrollment{
 				Invitation: invitation.Token, PublicKey: pki.DerivePublicKey(key).String(), TokenHash: api.HashToken(secret),
 			})
@@ -77,23 +77,37 @@ func newJoinCommand() *cobra.Command {
 			profile.Token, profile.DevicePrivateKey, profile.DeviceAddress = secret, key.String(), device.Address
 			return profile, err
 		})
+		if err != nil {
+			return err
+		}
+		enrolled, err := client.New(&profile)
+		if err != nil {
+			return err
+		}
+		defer enrolled.Close()
+		if err := refreshProfile(&session{ctx: command.Context(), client: enrolled, profile: &profile, profilePath: arguments[1]}); err != nil {
+			return fmt.Errorf("%s is written, but its gateway key may be outdated; run passvpn profile refresh: %w", arguments[1], err)
+		}
+		return nil
 	}
 	return command
 }
 
+func refreshProfile(s *session) error {
+	list, err := s.client.ListGateways(s.ctx)
+	if err != nil {
+		return err
+	}
+	s.profile.Gateways, s.profile.GatewayPublicKey = nil, list.PublicKey
+	for _, gateway := range list.Gateways {
+		s.profile.Gateways = append(s.profile.Gateways, gateway.BuildProfileEntry())
+	}
+	return deploy.WriteJSONFile(s.profilePath, s.profile)
+}
+
 func newProfileCommand() *cobra.Command {
 	return newParentCommand("profile", "Update or export a profile",
-		newClientCommand("refresh", "Replace the profile's gateways and their key with the cluster's current ones", func(s *session) error {
-			list, err := s.client.ListGateways(s.ctx)
-			if err != nil {
-				return err
-			}
-			s.profile.Gateways, s.profile.GatewayPublicKey = nil, list.PublicKey
-			for _, gateway := range list.Gateways {
-				s.profile.Gateways = append(s.profile.Gateways, gateway.BuildProfileEntry())
-			}
-			return deploy.WriteJSONFile(s.profilePath, s.profile)
-		}),
+		newClientCommand("refresh", "Replace the profile's gateways and their key with the cluster's current ones", refreshProfile),
 		newClientCommand("wireguard", "Print the wg-quick file of the profile's device", func(s *session) error {
 			if s.profile.DevicePrivateKey == "" {
 				return errors.New("the profile has no device_private_key; use an engineer's profile")

@@ -171,12 +171,24 @@ func newWriteConfigCommand() *cobra.Command {
 	return command
 }
 
+// prepareNode checks the name of a station or spacecraft, and assigns its radios. It accepts
+// the repeat of a command: a node that isRegistered with the requested values, and has those radios.
+func (d *deploymentSession) prepareNode(name string, radios []string, isRegistered bool) error {
+	previousRadios := d.directory.RadiosByNode[name]
+	err := d.directory.AssignRadios(name, radios)
+	if isRegistered && slices.Equal(previousRadios, d.directory.RadiosByNode[name]) {
+		return err
+	}
+	return cmp.Or(d.directory.CheckNewName(name), err)
+}
+
 func newAddStationCommand() *cobra.Command {
 	var station api.Station
 	var radios []string
 	command := newDeploymentCommand("add-station NAME", "Register a station, and write its configuration and keys", func(d *deploymentSession) error {
 		station.Name = d.arguments[0]
-		if err := cmp.Or(d.directory.CheckNewName(station.Name), d.directory.AssignRadios(station.Name, radios)); err != nil {
+		existing := d.registry.GetStation(station.Name)
+		if err := d.prepareNode(station.Name, radios, existing != nil && *existing == fleet.Station(station)); err != nil {
 			return err
 		}
 		if d.registry.GetStation(station.Name) == nil {
@@ -196,7 +208,10 @@ func newAddSpacecraftCommand() *cobra.Command {
 	var customers []string
 	command := newDeploymentCommand("add-spacecraft NAME", "Register a spacecraft with its payloads, and write its configuration and keys", func(d *deploymentSession) error {
 		name := d.arguments[0]
-		if err := cmp.Or(d.directory.CheckNewName(name), d.directory.AssignRadios(name, strings.Fields(radio))); err != nil {
+		isRegistered := d.registry.GetSpacecraftByName(name) != nil && !slices.ContainsFunc(customers, func(customer string) bool {
+			return d.registry.GetPayloadByName(deploy.FormatPayloadName(customer, name)) == nil
+		})
+		if err := d.prepareNode(name, strings.Fields(radio), isRegistered); err != nil {
 			return err
 		}
 		if err := d.registerSpacecraft(name, customers); err != nil {

@@ -151,7 +151,7 @@ func (o *removalOptions) addFlags(command *cobra.Command) *cobra.Command {
 func (o *removalOptions) removeGateway(d *deploymentSession) error {
 	name := d.arguments[0]
 	if slices.Contains(d.registry.RetiredNames, name) { // An earlier run may have been interrupted.
-		return d.replaceSharedKeys(o.keepsWireGuardKey)
+		return o.completeRemoval(d, name)
 	}
 	if gateway, targetCount, err := d.fetchGateway(name); err != nil {
 		return err
@@ -164,6 +164,9 @@ func (o *removalOptions) removeGateway(d *deploymentSession) error {
 	if err := d.waitForGateway(name, describeReplicas); err != nil {
 		return err
 	}
+	if err := d.directory.RecordGatewayRemoval(name, false); err != nil {
+		return err
+	}
 	if _, err := d.client.RemoveRecord(d.ctx, "gateways", name); err != nil {
 		return err
 	}
@@ -171,7 +174,23 @@ func (o *removalOptions) removeGateway(d *deploymentSession) error {
 	if err := d.fetchRegistry(); err != nil {
 		return err
 	}
-	return d.replaceSharedKeys(o.keepsWireGuardKey)
+	return o.completeRemoval(d, name)
+}
+
+// completeRemoval replaces the shared keys, once, after the gateway name was unregistered.
+func (o *removalOptions) completeRemoval(d *deploymentSession, name string) error {
+	switch isComplete, isKnown := d.directory.RemovedGateways[name]; {
+	case !isKnown:
+		return fmt.Errorf("gateway %q is not registered, and the deployment directory records no removal of it; "+
+			"if it was a gateway whose keys still work, run rotate-link-key and rotate-wireguard-key", name)
+	case isComplete:
+		d.printNotice("the removal of %s is already complete", name)
+		return nil
+	}
+	if err := d.replaceSharedKeys(o.keepsWireGuardKey); err != nil {
+		return err
+	}
+	return d.directory.RecordGatewayRemoval(name, true)
 }
 
 func (o *removalOptions) replaceGateway(d *deploymentSession, record fleet.Gateway) error {

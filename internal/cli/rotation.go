@@ -37,11 +37,21 @@ func newRotateLinkKeyCommand() *cobra.Command {
 func newRotateWireGuardKeyCommand() *cobra.Command {
 	var isFinishing bool
 	command := newDeploymentCommand("rotate-wireguard-key", "Give the gateways a new WireGuard key, and later remove the previous one", func(d *deploymentSession) error {
+		checkInstalled := func() error {
+			return d.checkKeyInstalled("WireGuard", d.directory.WireGuardPrivateKey, func(list api.GatewayList) string { return list.PublicKey })
+		}
+		if !isFinishing && d.directory.PreviousWireGuardPrivateKey != (fleet.Key{}) {
+			const message = "no new key was made, because an earlier rotation is not finished; for another key, first complete that one with --finish and install-keys"
+			if checkInstalled() == nil {
+				return errors.New(message)
+			}
+			d.printNotice(message)
+		}
 		if !isFinishing {
 			return d.runRotationStep(d.directory.StartWireGuardKeyRotation, "Then have every user run passvpn profile refresh, and repeat this command with --finish.")
 		}
 		// A gateway with the previous key still puts that key into refreshed profiles.
-		if err := d.checkKeyInstalled("WireGuard", d.directory.WireGuardPrivateKey, func(list api.GatewayList) string { return list.PublicKey }); err != nil {
+		if err := checkInstalled(); err != nil {
 			return err
 		}
 		return d.runRotationStep(d.directory.FinishWireGuardKeyRotation, "A client with the previous key then gets no answer until its profile is refreshed.")

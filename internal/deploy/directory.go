@@ -33,6 +33,8 @@ type Directory struct {
 	History control.RegistryHistory `json:"history,omitzero"`
 	// RestoredVersion is the first registry version of the latest restore.
 	RestoredVersion uint64 `json:"restored_version,omitempty"`
+	// RemovedGateways has each gateway whose removal has begun. The value is true once the keys that it shared are replaced.
+	RemovedGateways map[string]bool `json:"removed_gateways,omitempty"`
 
 	path string
 	lock *flock.Flock
@@ -217,4 +219,13 @@ func (d *Directory) AddRadio(radio Radio) error {
 		d.Radios = append(d.Radios, radio)
 	}
 	return err
+}
+
+// RecordGatewayRemoval saves an entry of RemovedGateways.
+func (d *Directory) RecordGatewayRemoval(name string, isComplete bool) error {
+	if d.RemovedGateways == nil {
+		d.RemovedGateways = map[string]bool{}
+	}
+	d.RemovedGateways[name] = isComplete
+	return d.Save()
 }
