@@ -33,6 +33,12 @@ func TestKeysOfARemovedGatewayStopWorking(t *testing.T) {
 
 	d.runAsOperator(0, "cluster", "remove-gateway", "gateway-1")
 	d.stopNodes(syscall.SIGKILL, "gateway-1")
+	requireText(t, d.runAsOperator(0, "cluster", "remove-gateway", "gateway-1").stderr.String(), "already complete")
+	for range 2 { // An addition can be repeated.
+		d.runAsOperator(0, "cluster", "add-station", "gs-spare")
+	}
+	d.runAsOperator(0, "fleet", "station", "remove", "gs-spare")
+	d.runAsOperator(1, "cluster", "remove-gateway", "gs-spare")
 	d.requireSmallEcho("the echo through connect", connection)
 	stockProfile, err := api.LoadProfile(d.getProfilePath("engineer.3"))
 	requireSuccess(t, err)

@@ -39,6 +39,7 @@ func TestWireGuardKeyRotationKeepsConnectionsOpen(t *testing.T) {
 			t.Errorf("write-config with --dir %s printed %q; warning expected: %t", directory, stderr, isExpected)
 		}
 	}
+	d.runAsOperator(0, "fleet", "device", "invite", "6", "engineer", "earlier.json")
 	for range 2 { // A repetition must keep the previous key.
 		d.runAsOperator(0, "cluster", "rotate-wireguard-key")
 	}
@@ -49,6 +50,8 @@ func TestWireGuardKeyRotationKeepsConnectionsOpen(t *testing.T) {
 	restartGateways(withPreviousKey, "gateway-3")
 	expectKeyWarning("deployment", false)
 	expectKeyWarning("outdated", true)
+	requireText(t, d.runAsOperator(1, "cluster", "rotate-wireguard-key").stderr.String(), "no new key")
+	d.runAsOperator(0, "join", "earlier.json", d.getProfilePath("engineer.6"))
 
 	d.runCLI(d.getProfilePath("engineer.2"), 0, nil, "profile", "refresh")
 	d.runAsOperator(0, "fleet", "device", "invite", "4", "engineer", "invitation.json")
@@ -58,7 +61,7 @@ func TestWireGuardKeyRotationKeepsConnectionsOpen(t *testing.T) {
 	requireSuccess(t, err)
 	d.runAsOperator(0, "cluster", "rotate-wireguard-key", "--finish")
 	restartGateways(withNewKey, "gateway-1")
-	for _, profileName := range []string{"engineer.4", "engineer.5"} {
+	for _, profileName := range []string{"engineer.4", "engineer.5", "engineer.6"} {
 		_, err = dialEcho(d.ctx, profileName)
 		requireSuccess(t, err)
 	}

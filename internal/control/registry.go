@@ -33,6 +33,8 @@ type RegistryChange struct {
 	CancelsStreams bool `cbor:",omitempty"`
 	// RenewedTokenHash identifies a token that has been used.
 	RenewedTokenHash string `cbor:",omitempty"`
+	// PrunesTokens deletes the expired tokens of each customer that gets a token.
+	PrunesTokens bool `cbor:",omitempty"`
 	// Recovery, if set, replaces all other fields but Author.
 	Recovery *RecoveryStep `cbor:",omitempty"`
 }
@@ -73,6 +75,10 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 	retireNodeNames(current, &records, change.Remove)
 	retirePayloads(current, &records, change.Remove.Payloads)
 	countRevocations(current, &records, change.Update.Devices)
+	pruneTombstones(&records, change.Add.Tombstones)
+	if change.PrunesTokens {
+		pruneTokens(current, &records, change.Add.Tokens, now)
+	}
 	next := current.DeriveRegistry(records)
 	if err := validateRegistry(current, next); err != nil {
 		return added, err
@@ -92,7 +98,7 @@ func cloneRecords(r fleet.Records) fleet.Records {
 		Gateways: slices.Clone(r.Gateways), Groups: slices.Clone(r.Groups), Stations: slices.Clone(r.Stations),
 		Spacecraft: slices.Clone(r.Spacecraft), Payloads: slices.Clone(r.Payloads), Customers: slices.Clone(r.Customers),
 		Engineers: slices.Clone(r.Engineers), Devices: slices.Clone(r.Devices), Tokens: slices.Clone(r.Tokens),
-		RetiredNames: slices.Clone(r.RetiredNames),
+		RetiredNames: slices.Clone(r.RetiredNames), Tombstones: slices.Clone(r.Tombstones),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
@@ -26,6 +27,9 @@ var (
 )
 
 const maxRequestCount = 1024
+
+// RequestScopeSeparator precedes the optional scope at the end of a request ID. A request evicts only results of its scope.
+const RequestScopeSeparator = "#scope="
 
 // View is the registry and the plan at one point of the control group's log.
 type View struct {
@@ -69,6 +73,7 @@ type completedRequest struct {
 	ID     string
 	IsPlan bool
 	Result Result
+	Scope  string `cbor:",omitempty"`
 }
 
 // State is one replica's state.
@@ -125,12 +130,13 @@ func (s *State) Apply(command Command) (Result, error) {
 	}
 	result.PlanVersion, result.RegistryVersion = s.view.Plan.GetVersion(), s.view.Registry.Version
 	if command.RequestID != "" {
-		s.requests = append(s.requests[max(0, len(s.requests)+1-maxRequestCount):], completedRequest{requestID, isPlan, result})
+		s.recordRequest(requestID, isPlan, result)
 	}
 	return result, nil
 }
 
 func (s *State) findResult(requestID string, isPlan bool) (result Result, isFound bool) {
+	requestID, _, _ = strings.Cut(requestID, RequestScopeSeparator)
 	for index := range s.requests {
 		if request := &s.requests[index]; request.ID == requestID && request.IsPlan == isPlan {
 			return request.Result, true

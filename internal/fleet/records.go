@@ -52,6 +52,8 @@ type Records struct {
 	// ChangeLog holds the latest changes, oldest first.
 	ChangeLog []SealedChange `json:"change_log,omitempty"`
 	Recovery  Recovery       `json:"recovery,omitzero"`
+	// Tombstones are in the order of removal.
+	Tombstones []Tombstone `json:"tombstones,omitempty"`
 }
 
 // Gateway is a gateway's registry record. Addresses are host:port.

@@ -22,6 +22,7 @@ type Registry struct {
 	deviceByAddress      layeredIndex[netip.Addr, Device]
 	deviceByPublicKey    layeredIndex[Key, Device]
 	tokenByHash          layeredIndex[string, Token]
+	tombstoneByKey       layeredIndex[TombstoneKey, Tombstone]
 	payloadsBySpacecraft map[SpacecraftID][]*Payload
 	payloadsByCustomer   map[CustomerID][]*Payload
 	shardCount           int
@@ -56,6 +57,7 @@ func (r *Registry) DeriveRegistry(records Records) *Registry {
 	next.deviceByAddress.updateRows(r.Devices, records.Devices, func(record *Device) netip.Addr { return record.Address })
 	next.deviceByPublicKey.updateRows(r.Devices, records.Devices, func(record *Device) Key { return record.PublicKey })
 	next.tokenByHash.updateRows(r.Tokens, records.Tokens, func(record *Token) string { return record.Hash })
+	next.tombstoneByKey.updateRows(r.Tombstones, records.Tombstones, func(record *Tombstone) TombstoneKey { return record.Key })
 	if !IsSameSlice(r.Devices, records.Devices) {
 		next.compromisedCount = 0
 		for index := range records.Devices {

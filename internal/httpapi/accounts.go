@@ -37,6 +37,12 @@ func (r *request) canManageAccount(engineer *fleet.Engineer) bool {
 	return engineer != nil && r.isAdministrator() && r.canSeeCustomer(engineer.Customer)
 }
 
+// canManageDevicesOf also covers a removed account, whose retired devices can still be revoked.
+func (r *request) canManageDevicesOf(id fleet.EngineerID) bool {
+	removed := fleet.Engineer{Customer: r.registry.GetTombstone(fleet.TombstoneKey{Engineer: id}).Customer}
+	return r.canManageAccount(cmp.Or(r.registry.GetEngineer(id), &removed))
+}
+
 func (r *request) resolveEngineer(name string) (*fleet.Engineer, error) {
 	engineer := r.registry.GetEngineerByName(name)
 	if !r.canManageAccount(engineer) {
@@ -96,7 +102,7 @@ func (r *request) addDevice() (any, error) {
 func (r *request) revokeDevice() (any, error) {
 	id, err := strconv.ParseUint(r.incoming.PathValue("id"), 10, 32)
 	device := r.registry.GetDevice(fleet.DeviceID(id))
-	if err != nil || device == nil || !r.canManageAccount(r.registry.GetEngineer(device.Engineer)) {
+	if err != nil || device == nil || !r.canManageDevicesOf(device.Engineer) {
 		return nil, newNotFoundError("device", r.incoming.PathValue("id"))
 	}
 	return r.revokeRecords(fleet.Records{Devices: []fleet.Device{*device}})
@@ -141,6 +147,7 @@ func (r *request) addToken() (any, error) {
 
 func (r *request) revokeToken() (any, error) {
 	id := r.incoming.PathValue("id")
+	var matches []fleet.Token // An enrolling client chooses its hash, so an ID may match several.
 	for _, token := range r.registry.Tokens {
 		if r.convertToken(token).ID != id || !r.canManageAccount(r.registry.GetEngineer(token.Engineer)) {
 			continue
@@ -148,7 +155,10 @@ func (r *request) revokeToken() (any, error) {
 		if token.Hash == r.token.Hash && r.isOperator() {
 			return nil, newError(api.CodeConflict, "an operator's token cannot revoke itself; use another token")
 		}
-		return r.removeRecords(fleet.Records{Tokens: []fleet.Token{token}})
+		matches = append(matches, token)
 	}
-	return nil, newNotFoundError("token", id)
+	if len(matches) == 0 {
+		return nil, newNotFoundError("token", id)
+	}
+	return r.removeRecords(fleet.Records{Tokens: matches})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -48,7 +49,14 @@ func checkOffset(offset, savedBytes uint64) error {
 func (r *request) copyStreamBytes(
 	read func(context.Context, fleet.StreamID, uint64) ([]byte, error), id fleet.StreamID, offset, endOffset uint64,
 ) error {
-	for offset < endOffset {
+	for checkedAt := time.Now(); offset < endOffset; {
+		// read may use the local replica. The leader checks the token even if this gateway has missed its revocation.
+		if time.Since(checkedAt) >= revocationCheckInterval {
+			if _, err := r.Shards.GetStream(r.ctx, id); err != nil {
+				return err
+			}
+			checkedAt = time.Now()
+		}
 		data, err := read(r.ctx, id, offset)
 		if errors.Is(err, io.EOF) {
 			break

@@ -11,7 +11,7 @@ import (
 
 func (r *request) getFleet() (any, error) {
 	canSeeAccount := func(id fleet.EngineerID) bool {
-		return id == r.account.ID || r.isOperator() || r.canManageAccount(r.registry.GetEngineer(id))
+		return id == r.account.ID || r.canManageDevicesOf(id)
 	}
 	records := &r.registry.Records
 	return api.Fleet{

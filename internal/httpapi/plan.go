@@ -22,7 +22,12 @@ func (r *request) buildRequestID() string {
 	if key == "" {
 		return ""
 	}
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%d %s %q %s", r.account.ID, r.incoming.Method, r.incoming.URL.Path, key)))
+	scope := fmt.Sprint("customer ", r.account.Customer)
+	if r.isOperator() {
+		scope = fmt.Sprint("operator ", r.account.ID)
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s %q %s", r.account.ID, r.incoming.Method, r.incoming.URL.Path, key))
+	return fmt.Sprintf("%x%s%s", digest, control.RequestScopeSeparator, scope)
 }
 
 func (r *request) getPlan() (any, error) {

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -30,8 +31,24 @@ func (r *request) refreshView() error {
 
 // changeRegistry commits a change in the caller's name.
 func (r *request) changeRegistry(requestID string, change control.RegistryChange) (control.Result, error) {
-	change.Author = r.account.Name
+	change.Author, change.Add.Tombstones, change.PrunesTokens = r.account.Name, change.Remove.BuildTombstones(), len(change.Add.Tokens) > 0
 	return r.Control.ChangeRegistry(r.ctx, requestID, change)
+}
+
+// makeRepeatable lets the repeat of a keyed removal return the first result, although remove no longer finds the record.
+func makeRepeatable(remove func(*request) (any, error)) func(*request) (any, error) {
+	return func(r *request) (any, error) {
+		response, err := remove(r)
+		if err == nil || r.buildRequestID() == "" || r.convertError(err).Code != api.CodeNotFound {
+			return response, err
+		}
+		// No registry has this version, so only a repeat succeeds.
+		first, repeatErr := r.changeRegistry(r.buildRequestID(), control.RegistryChange{ExpectedVersion: math.MaxUint64})
+		if errors.Is(repeatErr, control.ErrVersionMismatch) {
+			return nil, err
+		}
+		return api.Removal{Version: first.RegistryVersion}, repeatErr
+	}
 }
 
 // updateRegistry commits the change that build derives from the current registry. It repeats both if another change commits first.

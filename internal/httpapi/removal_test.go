@@ -1,0 +1,30 @@
+package httpapi_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
+)
+
+func TestRetiredDeviceOfARemovedAccountCanBeRevoked(t *testing.T) {
+	c := newCaller(t).withToken(apitest.Operator)
+	device := fetchJSON[api.Device](c, 200, "POST /v1/fleet/devices", fmt.Sprintf(`{"name": "spare", "engineer": "demo-engineer", "public_key": %q}`, fleet.Key{7}))
+	fetchJSON[any](c, 200, "DELETE /v1/fleet/engineers/demo-engineer?retire=true", "")
+	fetchJSON[any](c, 200, fmt.Sprint("DELETE /v1/fleet/devices/", device.ID), "")
+}
+
+func TestRevocationRemovesEveryTokenWithTheID(t *testing.T) {
+	c, hash := newCaller(t).withToken(apitest.Operator), api.HashToken("secret")
+	for index, tokenHash := range []string{fmt.Sprintf("%.16s%048d", hash, 0), hash} {
+		invitation := fetchJSON[api.Token](c, 200, "POST /v1/fleet/tokens", `{"name": "spare", "engineer": "demo-engineer", "is_invitation": true}`)
+		enrollment := api.Enrollment{Invitation: invitation.Secret, PublicKey: fleet.Key{7, byte(index)}.String(), TokenHash: tokenHash}
+		if _, err := c.cluster.NewClient(c.token).EnrollDevice(t.Context(), enrollment); err != nil {
+			t.Fatal(err)
+		}
+	}
+	fetchJSON[any](c, 200, "DELETE /v1/fleet/tokens/"+hash[:16], "")
+	c.withToken("secret").expectError(401, "GET /v1/fleet", "")
+}
