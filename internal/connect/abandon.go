@@ -12,13 +12,20 @@ import (
 
 const ownerPollInterval = time.Second
 
+// canFindOwner reports whether a lookup finds the tool's socket while it is open. An ownerListener has shown that already.
+func (s *Session) canFindOwner(local *localConnection) bool {
+	tool := getAddressPort(local.RemoteAddr())
+	if isLoopback := tool.Addr().IsLoopback(); !isLoopback || !s.config.AllowsOtherUsers {
+		return isLoopback
+	}
+	_, err := findTCPOwner(tool, getAddressPort(local.LocalAddr()))
+	return err == nil
+}
+
 // abortOnceClosed resets remote when the tool behind a half-closed connection has closed its socket, and all that it sent is saved.
 // The gateway then reports the stream as abandoned, and keeps its reply.
-func (s *Session) abortOnceClosed(ctx context.Context, local *localConnection, remote *remoteConnection) {
+func abortOnceClosed(ctx context.Context, local *localConnection, remote *remoteConnection) {
 	tool, listener := getAddressPort(local.RemoteAddr()), getAddressPort(local.LocalAddr())
-	if s.config.AllowsOtherUsers || !tool.Addr().IsLoopback() {
-		return // The lookup may not find a socket that is open.
-	}
 	for sleep.For(ctx, ownerPollInterval) == nil {
 		if _, err := findTCPOwner(tool, listener); errors.Is(err, errNoOwner) && remote.IsFINAcked() {
 			remote.Abort()

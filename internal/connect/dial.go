@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/connect/display"
+	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
 // cacheLifetime is how long a resolved name is reused, and how long a gap notice is not repeated.
@@ -31,14 +32,24 @@ func (s *Session) DialContext(ctx context.Context, network, destination string) 
 	if network != "tcp" && network != "tcp4" || s.host == nil {
 		return nil, net.UnknownNetworkError(network)
 	}
-	return s.dialDestination(ctx, destination)
+	return s.dialTunnel(ctx, destination, s.host.DialTCP)
 }
 
+// dialDestination opens a connection for a relay.
 func (s *Session) dialDestination(ctx context.Context, destination string) (*remoteConnection, error) {
-	remote := &remoteConnection{}
+	remote, err := s.dialTunnel(ctx, destination, s.host.DialTCPWithManualACK)
+	if err != nil {
+		return nil, err
+	}
+	return newRemoteConnection(remote), nil
+}
+
+func (s *Session) dialTunnel(
+	ctx context.Context, destination string, dial func(context.Context, netip.AddrPort) (*tunnel.TCPConn, error),
+) (remote *tunnel.TCPConn, err error) {
 	address, err := s.resolveDestination(ctx, destination)
 	if err == nil {
-		remote.TCPConn, err = s.host.DialTCP(ctx, address)
+		remote, err = dial(ctx, address)
 	}
 	if err != nil {
 		err = fmt.Errorf("connect to %s: %w", destination, err)

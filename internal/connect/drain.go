@@ -19,35 +19,42 @@ const (
 // ErrUnsavedBytes reports that a Session ended before the gateway had saved all that its tools sent.
 var ErrUnsavedBytes = errors.New("some bytes that local tools sent are not saved")
 
-// drainRelays waits for the gateway to save the relayed bytes, as long as it makes progress.
+// drainRelays waits up to s.drainTimeout for the gateway to save the relayed bytes and FINs.
 func (s *Session) drainRelays() error {
-	startedAt, progressedAt := time.Now(), time.Now()
+	startedAt, remotes := time.Now(), map[*remoteConnection]struct{}{}
 	for previousBytes, quietPollCount := uint64(0), 0; ; time.Sleep(drainPollInterval) {
-		relayCount, ackedBytes, unsaved := s.readRelayProgress()
-		if ackedBytes != previousBytes {
+		ackedBytes, unsaved, resetCount := s.readRelayProgress(remotes)
+		if quietPollCount++; ackedBytes != previousBytes || len(unsaved) > resetCount {
 			// A local socket may hold more bytes, even if all that was read from it is saved.
-			previousBytes, progressedAt, quietPollCount = ackedBytes, time.Now(), 0
-		} else if quietPollCount++; len(unsaved) == 0 && (relayCount == 0 || quietPollCount >= minQuietPollCount) {
+			previousBytes, quietPollCount = ackedBytes, 0
+		}
+		isQuiet := quietPollCount >= minQuietPollCount
+		if len(unsaved) == 0 && (len(remotes) == 0 || isQuiet) {
 			return nil
 		}
-		if len(unsaved) > 0 && time.Since(progressedAt) > remoteDrainTimeout || time.Since(startedAt) > maxDrainTime {
+		if isQuiet || time.Since(startedAt) > s.drainTimeout {
 			return fmt.Errorf("%w, so the connections to %v were reset; `passvpn stream list` shows the saved bytes", ErrUnsavedBytes, unsaved)
 		}
 	}
 }
 
-// readRelayProgress returns the saved bytes of all relays, and the destinations of those with more to save.
-func (s *Session) readRelayProgress() (relayCount int, totalBytes uint64, unsaved []string) {
+// readRelayProgress adds the current relays to remotes, so that one that fails during the drain is reported too.
+// It returns their saved bytes, the destinations of those with more to save, and how many of the latter are reset.
+func (s *Session) readRelayProgress(remotes map[*remoteConnection]struct{}) (totalBytes uint64, unsaved []string, resetCount int) {
 	for _, destination := range s.dialingForwards.Range {
 		unsaved = append(unsaved, destination.(string))
 	}
 	for key := range s.relays.Range {
-		relayCount++
-		remote := key.(*remoteConnection)
+		remotes[key.(*remoteConnection)] = struct{}{}
+	}
+	for remote := range remotes {
 		ackedBytes, _ := remote.GetAckedBytes()
-		if totalBytes += ackedBytes; ackedBytes < remote.writtenBytes.Load() {
-			unsaved = append(unsaved, remote.RemoteAddr().String())
+		if totalBytes += ackedBytes; remote.isSaved() {
+			continue
+		}
+		if unsaved = append(unsaved, remote.RemoteAddr().String()); remote.IsReset() {
+			resetCount++
 		}
 	}
-	return relayCount, totalBytes, unsaved
+	return totalBytes, unsaved, resetCount
 }

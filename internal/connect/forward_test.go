@@ -32,7 +32,7 @@ func TestCloseReportsAConnectionThatNoGatewayHasAnswered(t *testing.T) {
 	}
 	requireValue(io.WriteString(f.dialListener(f.session.GetListeners().Forwards[0].ListenAddress), "command"))
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if _, _, unsaved := f.session.readRelayProgress(); len(unsaved) > 0 {
+		if _, unsaved, _ := f.session.readRelayProgress(map[*remoteConnection]struct{}{}); len(unsaved) > 0 {
 			break
 		}
 	}

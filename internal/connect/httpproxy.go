@@ -1,74 +1,80 @@
 package connect
 
 import (
-	"context"
+	"bufio"
+	"cmp"
+	"fmt"
 	"io"
-	"log"
+	"math"
 	"net"
 	"net/http"
-	"net/http/httputil"
+	"time"
 )
 
-type socketKey struct{}
+// A plain request is relayed like any other connection, with only its headers changed. The server and transport of
+// net/http would discard a request body once the response starts, end a cut request with a FIN, and repeat requests.
 
-func (s *Session) serveHTTPProxy(listener net.Listener) {
-	server := s.newHTTPProxy()
-	defer server.Close()
-	_ = server.Serve(listener) // It returns when the session closes the listener.
-}
-
-// newHTTPProxy serves CONNECT, and plain requests with an absolute URL.
-func (s *Session) newHTTPProxy() *http.Server {
-	discardLog := log.New(io.Discard, "", 0)
-	forwarder := &httputil.ReverseProxy{
-		Rewrite: func(request *httputil.ProxyRequest) { request.Out.URL.RawQuery = request.In.URL.RawQuery },
-		// The transport would repeat a request that failed on a reused connection.
-		Transport:     &http.Transport{DialContext: s.DialContext, DisableKeepAlives: true, DisableCompression: true},
-		FlushInterval: -1,
-		ErrorLog:      discardLog,
-		ErrorHandler:  writeGatewayError,
-	}
-	return &http.Server{
-		ReadHeaderTimeout: handshakeTimeout,
-		ErrorLog:          discardLog,
-		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
-			return context.WithValue(ctx, socketKey{}, socket)
-		},
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			switch {
-			case request.Method == http.MethodConnect:
-				s.serveConnect(writer, request)
-			case request.URL.Scheme != "http":
-				http.Error(writer, "passvpn: this is an HTTP proxy; expected CONNECT or an absolute http:// URL", http.StatusBadRequest)
-			default:
-				// If the response is cut, ServeHTTP panics and the socket closes with a RST.
-				socket := request.Context().Value(socketKey{}).(*net.TCPConn)
-				_ = socket.SetLinger(0)
-				forwarder.ServeHTTP(writer, request)
-				_ = socket.SetLinger(-1)
-			}
-		}),
+// serveHTTPProxy serves one CONNECT request, or one plain request with an absolute URL.
+func (s *Session) serveHTTPProxy(local *localConnection) {
+	limited := &io.LimitedReader{R: local.TCPConn, N: http.DefaultMaxHeaderBytes}
+	buffered := bufio.NewReader(limited)
+	_ = local.SetDeadline(time.Now().Add(handshakeTimeout))
+	request, err := http.ReadRequest(buffered)
+	_ = local.SetDeadline(time.Time{})
+	limited.N, local.reader = math.MaxInt64, buffered
+	switch {
+	case err == nil && request.Method == http.MethodConnect:
+		if remote := s.dialForHTTPClient(local, request.Host); remote != nil {
+			_, _ = io.WriteString(local, "HTTP/1.1 200 Connection established\r\n\r\n")
+			s.relayConnections(local, remote)
+		}
+	case err == nil && request.URL.Scheme == "http":
+		s.servePlainRequest(local, request)
+	default:
+		rejectHTTP(local, http.StatusBadRequest, "this is an HTTP proxy; expected CONNECT or an absolute http:// URL")
 	}
 }
 
-func writeGatewayError(writer http.ResponseWriter, _ *http.Request, err error) {
-	http.Error(writer, "passvpn: "+err.Error(), http.StatusBadGateway)
-}
-
-func (s *Session) serveConnect(writer http.ResponseWriter, request *http.Request) {
-	remote, err := s.dialDestination(s.ctx, request.Host)
+// dialForHTTPClient returns nil once it has reported a failure to local.
+func (s *Session) dialForHTTPClient(local *localConnection, destination string) *remoteConnection {
+	remote, err := s.dialDestination(s.ctx, destination)
 	if err != nil {
-		writeGatewayError(writer, request, err)
+		s.dialingForwards.Delete(local.TCPConn)
+		rejectHTTP(local, http.StatusBadGateway, err.Error())
+	}
+	return remote
+}
+
+func (s *Session) servePlainRequest(local *localConnection, request *http.Request) {
+	destination := net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "80"))
+	s.dialingForwards.Store(local.TCPConn, destination)
+	remote := s.dialForHTTPClient(local, destination)
+	if remote == nil {
 		return
 	}
-	socket, buffered, err := http.NewResponseController(writer).Hijack()
-	if err != nil {
-		remote.Abort()
-		return
+	if request.ProtoAtLeast(1, 1) && hasHeaderToken(request.Header, "Expect", "100-continue") {
+		// In a gap, the body must be saved before the server can answer.
+		request.Header.Del("Expect")
+		_, _ = io.WriteString(local, "HTTP/1.1 100 Continue\r\n\r\n")
 	}
-	serveSocket(socket, func(local *localConnection) {
-		local.reader = io.MultiReader(io.LimitReader(buffered, int64(buffered.Reader.Buffered())), socket)
-		_, _ = io.WriteString(local, "HTTP/1.1 200 Connection established\r\n\r\n")
-		s.relayConnections(local, remote)
-	})
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	remainder := local.reader
+	go func() { writer.CloseWithError(forwardRequest(writer, request, remainder)) }()
+	local.reader, remote.reader = reader, newResponseReader(remote)
+	s.relayConnections(local, remote)
+}
+
+// rejectHTTP reads on after the response, because unread bytes would cause a RST that can overtake it.
+func rejectHTTP(local *localConnection, status int, message string) {
+	_ = local.SetDeadline(time.Now().Add(handshakeTimeout))
+	_, _ = io.WriteString(local, formatErrorResponse(status, message))
+	_ = local.CloseWrite()
+	_, _ = io.Copy(io.Discard, local.TCPConn)
+}
+
+func formatErrorResponse(status int, message string) string {
+	body := "passvpn: " + message + "\n"
+	return fmt.Sprintf("HTTP/1.1 %d %s\r\n%sContent-Type: text/plain; charset=utf-8\r\nX-Content-Type-Options: nosniff\r\nContent-Length: %d\r\n\r\n%s",
+		status, http.StatusText(status), closeHeader, len(body), body)
 }

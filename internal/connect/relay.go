@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -29,7 +30,7 @@ type connection interface {
 
 // Relay joins a kernel socket to a user-space connection until both or ctx end, and closes them.
 func Relay(ctx context.Context, socket *net.TCPConn, remote *tunnel.TCPConn) {
-	serveSocket(socket, func(local *localConnection) { copyBothDirections(ctx, local, &remoteConnection{TCPConn: remote}) })
+	serveSocket(socket, func(local *localConnection) { copyBothDirections(ctx, local, newRemoteConnection(remote)) })
 }
 
 func (s *Session) relayConnections(local *localConnection, remote *remoteConnection) {
@@ -40,26 +41,34 @@ func (s *Session) relayConnections(local *localConnection, remote *remoteConnect
 	s.dialingForwards.Delete(local.TCPConn)
 	relayCtx, endRelay := context.WithCancel(s.ctx)
 	defer endRelay()
-	local.onEOF = func() { go s.abortOnceClosed(relayCtx, local, remote) }
+	if s.canFindOwner(local) {
+		local.onEOF = func() { go abortOnceClosed(relayCtx, local, remote) }
+	}
 	copyBothDirections(s.ctx, local, remote)
 }
 
 // copyBothDirections passes a FIN on as a FIN and a RST as a RST.
-func copyBothDirections(ctx context.Context, local connection, remote *remoteConnection) {
+func copyBothDirections(ctx context.Context, socket *localConnection, remote *remoteConnection) {
+	local := &replyWriter{localConnection: socket, remote: remote, changed: make(chan struct{}, 1)}
 	defer context.AfterFunc(ctx, func() {
+		local.forwardACK()
 		_ = local.Close()
 		remote.Abort()
 	})()
+	isReplyAcked := make(chan bool, 1)
+	go func() { isReplyAcked <- local.forwardACKs(ctx) }()
 	var group sync.WaitGroup
 	var isRemoteBroken, isLocalBroken bool
-	group.Go(func() { isRemoteBroken = copyDirection(remote, local) })
+	group.Go(func() {
+		if isRemoteBroken = copyDirection(remote, local); remote.isWriteClosed.Load() {
+			remote.waitUntilAcked(ctx) // Until then, the end of a Session must wait for the bytes or report them.
+		}
+	})
 	isLocalBroken = copyDirection(local, remote)
 	group.Wait()
-	if isLocalBroken || isRemoteBroken {
+	if isLocalBroken || isRemoteBroken || !<-isReplyAcked {
 		local.Abort()
 		remote.Abort()
-	} else {
-		remote.waitUntilAcked(ctx) // Until then, the end of a Session must wait for the bytes or report them.
 	}
 	_, _ = remote.Close(), local.Close()
 }
@@ -77,6 +86,9 @@ func copyDirection(destination, source connection) bool {
 		}
 		if errors.Is(err, io.EOF) {
 			return destination.CloseWrite() != nil
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) { // forwardACKs has found that an earlier write failed.
+			return true
 		}
 		if err != nil {
 			destination.Abort()
@@ -130,8 +142,28 @@ func (c *localConnection) Abort() {
 // remoteConnection is a connection through the tunnel.
 type remoteConnection struct {
 	*tunnel.TCPConn
-	writtenBytes atomic.Uint64
-	isAborted    atomic.Bool
+	// reader has the connection's bytes, and insertedBytes more that the HTTP proxy has added.
+	reader                   io.Reader
+	insertedBytes            atomic.Int64
+	writtenBytes             atomic.Uint64
+	isWriteClosed, isAborted atomic.Bool
+}
+
+func newRemoteConnection(conn *tunnel.TCPConn) *remoteConnection {
+	return &remoteConnection{TCPConn: conn, reader: conn}
+}
+
+func (c *remoteConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+func (c *remoteConnection) CloseWrite() error {
+	c.isWriteClosed.Store(true)
+	return c.TCPConn.CloseWrite()
+}
+
+// isSaved reports whether the gateway has acknowledged all written bytes, and any FIN.
+func (c *remoteConnection) isSaved() bool {
+	ackedBytes, _ := c.GetAckedBytes()
+	return ackedBytes >= c.writtenBytes.Load() && (!c.isWriteClosed.Load() || c.IsFINAcked())
 }
 
 func (c *remoteConnection) Write(data []byte) (int, error) {
@@ -148,11 +180,11 @@ func (c *remoteConnection) Abort() {
 	c.TCPConn.Abort()
 }
 
-// waitUntilAcked returns once all written bytes are acknowledged, the connection is reset, or ctx ends.
+// waitUntilAcked returns once isSaved holds, the connection is reset, or ctx ends.
 func (c *remoteConnection) waitUntilAcked(ctx context.Context) {
 	for ctx.Err() == nil && !c.isAborted.Load() && !c.IsReset() {
-		ackedBytes, changed := c.GetAckedBytes()
-		if ackedBytes >= c.writtenBytes.Load() {
+		_, changed := c.GetAckedBytes()
+		if c.isSaved() {
 			return
 		}
 		select {

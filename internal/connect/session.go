@@ -71,8 +71,9 @@ type Session struct {
 	relayLock    sync.RWMutex
 	// relays has the *remoteConnection of each relay as a key.
 	relays sync.Map
-	// dialingForwards has the destination of each socket that a forward has accepted, until it has a relay.
+	// dialingForwards has the destination of each socket of a forward or plain HTTP request, until it has a relay.
 	dialingForwards sync.Map
+	drainTimeout    time.Duration
 
 	resolvedTargets, reportedTargets sync.Map
 }
@@ -83,7 +84,7 @@ func Start(config Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{config: config, client: apiClient}
+	s := &Session{config: config, client: apiClient, drainTimeout: maxDrainTime}
 	if s.wireGuard, err = openWireGuard(config.Profile); err != nil {
 		return nil, err
 	}
@@ -146,7 +147,7 @@ func (s *Session) startListeners() (err error) {
 	if s.listeners.SOCKSAddress, err = s.openListener(s.config.SOCKSAddress, s.newAcceptLoop(s.serveSOCKS)); err != nil {
 		return err
 	}
-	if s.listeners.HTTPAddress, err = s.openListener(s.config.HTTPAddress, s.serveHTTPProxy); err != nil {
+	if s.listeners.HTTPAddress, err = s.openListener(s.config.HTTPAddress, s.newAcceptLoop(s.serveHTTPProxy)); err != nil {
 		return err
 	}
 	for _, forward := range s.config.Forwards {

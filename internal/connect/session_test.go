@@ -186,6 +186,7 @@ func TestCloseWaitsForUnsavedBytesOrReportsThem(t *testing.T) {
 				receivedBytes <- byteCount
 			}()
 		} else {
+			f.session.drainTimeout = remoteDrainTimeout
 			f.servers[f.activeIndex.Load()].SetReceiver(func([][]byte) {})
 		}
 		if err := f.session.Close(); !errors.Is(err, expectedErr) {
@@ -207,6 +208,7 @@ func TestCloseReportsUnsavedBytesAfterBothFINs(t *testing.T) {
 	}
 	requireValue(io.WriteString(local, "command"))
 	_ = local.CloseWrite()
+	f.session.drainTimeout = remoteDrainTimeout
 	time.Sleep(500 * time.Millisecond) // The relay reads the bytes and the FIN.
 	if err := f.session.Close(); !errors.Is(err, ErrUnsavedBytes) {
 		t.Fatalf("Close = %v, expected %v", err, ErrUnsavedBytes)

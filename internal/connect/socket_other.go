@@ -7,6 +7,15 @@ import (
 	"time"
 )
 
+// getSocketState reports an empty send queue, whose length is unknown here. It fails once socket is closed.
+func getSocketState(socket *net.TCPConn) (isOpen bool, unsentBytes int, err error) {
+	raw, err := socket.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(uintptr) {})
+	}
+	return err == nil, 0, err
+}
+
 func isConnected(socket *net.TCPConn) bool {
 	_, err := socket.Write(nil)
 	return err == nil

@@ -6,11 +6,14 @@ import (
 	"io"
 	"net"
 	"net/netip"
-
-	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-const maxUDPPayloadBytes = tunnel.MTU - 28
+const (
+	// maxUDPPayloadBytes is the limit of IPv4. The host fragments a datagram above the tunnel's MTU.
+	maxUDPPayloadBytes = 1<<16 - 1 - 28
+	// udpReceiveBufferBytes holds a tool's burst. The kernel may cap it.
+	udpReceiveBufferBytes = 4 << 20
+)
 
 // unfragmentedPrefix starts every SOCKS5 datagram that is not a fragment.
 const unfragmentedPrefix = "\x00\x00\x00"
@@ -23,6 +26,7 @@ func (s *Session) serveUDPAssociation(control *localConnection) {
 		return
 	}
 	defer local.Close()
+	_ = local.SetReadBuffer(udpReceiveBufferBytes)
 	remote, err := s.host.ListenUDP(0)
 	if err != nil {
 		rejectSOCKS(control, socksGeneralFailure)
@@ -38,7 +42,7 @@ func (s *Session) serveUDPAssociation(control *localConnection) {
 // forwardLocalDatagrams serves the first socket of clientHost that sends, and ignores any other.
 func (s *Session) forwardLocalDatagrams(local *net.UDPConn, remote net.PacketConn, clientHost netip.Addr) {
 	var clientAddress netip.AddrPort
-	for buffer := make([]byte, 2*tunnel.MTU); ; {
+	for buffer := make([]byte, 1<<16); ; {
 		byteCount, sender, err := local.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			return

@@ -110,6 +110,9 @@ func (m *machine) receiveSegment(inbound *segment, offset int64, runBytes int, i
 	if inbound.hasTimestamp && !r.isACKDue && offset <= r.next && int32(inbound.timestamp-r.recentTimestamp) > 0 {
 		r.recentTimestamp = inbound.timestamp
 	}
+	if m.config.IsEndHost && len(r.heldACKs) > 0 && offset < r.acked {
+		m.sendACK(sackList{}) // An application may withhold ACKs for any time, and the answer to a probe must not wait for them.
+	}
 	if len(inbound.payload) == 0 && !inbound.hasFlag(flagFIN) {
 		// Keepalives and window probes are one below SND.UNA. Other old ACKs are just reordered.
 		if offset < r.acked {

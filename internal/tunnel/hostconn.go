@@ -21,6 +21,7 @@ const (
 	maxReceiveBufferBytes = 8 << 20
 	// orphanTimeout is how long a closed connection waits for the peer's FIN, as in Linux.
 	orphanTimeout = time.Minute
+	noACKLimit    = math.MaxInt64
 )
 
 // TCPConn is a connection of a Host. It has no idle timeout. A reset is reported
@@ -36,9 +37,10 @@ type TCPConn struct {
 	unread []byte
 }
 
-func newTCPConn(flow tcpsplice.Flow, conn *tcpsplice.Conn) *TCPConn {
+// newTCPConn returns a connection that acknowledges the bytes below ackLimit on arrival.
+func newTCPConn(flow tcpsplice.Flow, conn *tcpsplice.Conn, ackLimit uint64) *TCPConn {
 	conn.SetSendBufferBytes(initialBufferBytes)
-	conn.Commit(math.MaxInt64, false, initialBufferBytes)
+	conn.Commit(ackLimit, false, initialBufferBytes)
 	return &TCPConn{flow: flow, conn: conn}
 }
 
@@ -141,6 +143,11 @@ func (c *TCPConn) IsFINAcked() bool {
 func (c *TCPConn) GetAckedBytes() (uint64, <-chan struct{}) {
 	state, changed := c.conn.GetState()
 	return state.Acked, changed
+}
+
+// AcknowledgeBytes acknowledges the bytes below offset, and the FIN at offset if includesFIN. See Host.DialTCPWithManualACK.
+func (c *TCPConn) AcknowledgeBytes(offset uint64, includesFIN bool) {
+	c.conn.Commit(offset, includesFIN, 0)
 }
 
 // EnableKeepAlive probes an idle connection, so that a peer that has lost it answers with a RST.

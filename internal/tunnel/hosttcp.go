@@ -67,6 +67,15 @@ func (h *Host) DialTCP(ctx context.Context, remote netip.AddrPort) (*TCPConn, er
 
 // DialTCPFrom is DialTCP from localPort, or from a free port if that is 0.
 func (h *Host) DialTCPFrom(ctx context.Context, localPort uint16, remote netip.AddrPort) (*TCPConn, error) {
+	return h.dialTCP(ctx, localPort, remote, noACKLimit)
+}
+
+// DialTCPWithManualACK is DialTCP for a connection that acknowledges only what TCPConn.AcknowledgeBytes covers.
+func (h *Host) DialTCPWithManualACK(ctx context.Context, remote netip.AddrPort) (*TCPConn, error) {
+	return h.dialTCP(ctx, 0, remote, 0)
+}
+
+func (h *Host) dialTCP(ctx context.Context, localPort uint16, remote netip.AddrPort, ackLimit uint64) (*TCPConn, error) {
 	var conn *tcpsplice.Conn
 	flow := tcpsplice.Flow{Peer: netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())}
 	err := h.bindPort(localPort, func(port uint16) (err error) {
@@ -77,7 +86,7 @@ func (h *Host) DialTCPFrom(ctx context.Context, localPort uint16, remote netip.A
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s from port %d: %w", remote, localPort, err)
 	}
-	connection := newTCPConn(flow, conn)
+	connection := newTCPConn(flow, conn, ackLimit)
 	switch _, err = conn.WaitForHandshake(ctx); {
 	case err == nil, errors.Is(err, tcpsplice.ErrReset): // A reset after the handshake is for Read to report, after any data.
 		return connection, nil
@@ -124,7 +133,7 @@ func (h *Host) handleSYN(request *tcpsplice.Request) {
 
 // queueAcceptedConn runs at a handshake's last ACK, so Accept returns connections in that order.
 func (h *Host) queueAcceptedConn(flow tcpsplice.Flow, conn *tcpsplice.Conn) {
-	connection := newTCPConn(flow, conn)
+	connection := newTCPConn(flow, conn, noACKLimit)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if listener := h.listeners[flow.Local.Port()]; listener != nil {
