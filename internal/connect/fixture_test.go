@@ -83,7 +83,10 @@ func startFixture(t *testing.T) *fixture {
 		Profile: profile, SOCKSAddress: "127.0.0.1:0", HTTPAddress: "127.0.0.1:0", Forwards: []Forward{{"127.0.0.1:0", "sat-001:80"}},
 		Notify: func(line string) { f.notices <- line },
 	}))
-	t.Cleanup(func() { _ = f.session.Close() })
+	t.Cleanup(func() {
+		f.session.drainTimeout = 0
+		_ = f.session.Close()
+	})
 	return f
 }
 

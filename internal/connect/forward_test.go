@@ -36,6 +36,7 @@ func TestCloseReportsAConnectionThatNoGatewayHasAnswered(t *testing.T) {
 			break
 		}
 	}
+	f.session.drainTimeout = remoteDrainTimeout
 	if err := f.session.Close(); !errors.Is(err, ErrUnsavedBytes) {
 		t.Errorf("Close returned %v, expected ErrUnsavedBytes", err)
 	}

@@ -59,9 +59,10 @@ func (s *Session) servePlainRequest(local *localConnection, request *http.Reques
 	}
 	reader, writer := io.Pipe()
 	defer reader.Close()
-	remainder := local.reader
-	go func() { writer.CloseWithError(forwardRequest(writer, request, remainder)) }()
-	local.reader, remote.reader = reader, newResponseReader(remote)
+	remainder, response := local.reader, newResponseReader(remote)
+	response.isUploading.Store(request.ContentLength != 0)
+	go func() { writer.CloseWithError(forwardRequest(writer, request, remainder, response)) }()
+	local.reader, remote.reader = reader, response
 	s.relayConnections(local, remote)
 }
 

@@ -34,7 +34,7 @@ func hasHeaderToken(header http.Header, name, token string) bool {
 }
 
 // forwardRequest writes request in origin form, and then reads remainder to its end. It fails if the body is incomplete.
-func forwardRequest(destination io.Writer, request *http.Request, remainder io.Reader) error {
+func forwardRequest(destination io.Writer, request *http.Request, remainder io.Reader, response *responseReader) error {
 	isUpgrade := hasHeaderToken(request.Header, "Connection", "upgrade")
 	_, err := destination.Write(formatRequestHeader(request, isUpgrade))
 	if err == nil && len(request.TransferEncoding) > 0 {
@@ -45,7 +45,12 @@ func forwardRequest(destination io.Writer, request *http.Request, remainder io.R
 	if err != nil {
 		return err
 	}
+	response.isUploading.Store(false)
 	if !isUpgrade {
+		// After a persistent response, the next request ends the connection, and the tool opens another.
+		if byteCount, err := io.Copy(io.Discard, io.LimitReader(remainder, 1)); byteCount == 0 || response.isPersistent.Load() {
+			return err
+		}
 		destination = io.Discard // A tool repeats its pipelined requests after a response with closeHeader.
 	}
 	_, err = io.Copy(destination, remainder)
@@ -91,6 +96,8 @@ type responseReader struct {
 	// status is empty until the current response's status line.
 	status                            string
 	isMidLine, hasCloseHeader, isBody bool
+	// A response that starts while isUploading is persistent, because closeHeader would make curl stop its upload.
+	isUploading, isPersistent atomic.Bool
 	// err follows output.
 	err error
 }
@@ -125,7 +132,8 @@ func (r *responseReader) rewriteLine() {
 		if match := statusLinePattern.FindSubmatch(line); match != nil {
 			r.status = string(match[1])
 		}
-		r.isBody = r.status == "" || r.status == "101"
+		r.isPersistent.Store(r.status >= "200" && r.isUploading.Load())
+		r.isBody = r.status == "" || r.status == "101" || r.isPersistent.Load()
 	case len(bytes.TrimRight(line, "\r\n")) == 0:
 		r.status, r.isBody = "", r.hasCloseHeader
 	default:
