@@ -230,12 +230,20 @@ func (m *machine) sendWithheldACKs() {
 }
 
 func (m *machine) sendACK(sack sackList) {
-	var ack segment
-	if m.mayCompleteHandshake() {
-		ack = m.buildSegment(0)
-	} else {
-		ack = m.buildSocketACK()
+	switch s := &m.sender; {
+	case m.mayCompleteHandshake():
+		m.sendWithSACK(m.buildSegment(0), sack)
+	case s.peerAck <= s.finOffset:
+		m.sendWithSACK(m.buildSocketACK(), sack)
+	default:
+		// gVisor drops an ACK beyond the FIN, and no byte remains for a second socket. Other peers take the window only from ackOffset on.
+		if m.sendWithSACK(m.buildSegment(s.peerAck), sack); s.ackOffset > s.peerAck {
+			m.sendWithSACK(m.buildSegment(s.ackOffset), sack)
+		}
 	}
+}
+
+func (m *machine) sendWithSACK(ack segment, sack sackList) {
 	if m.record.HasSACK {
 		ack.sack = sack
 	}
