@@ -70,7 +70,7 @@ func (q *Queue) FindRetry(failed *Stream) uint64 {
 }
 
 // retryStream moves the bytes of a failed stream, with their deadlines and their dependency, to a new one.
-func (t *transaction) retryStream(failed *Stream) {
+func (t *transaction) retryStream(failed *Stream, device fleet.DeviceID) {
 	if existing := t.queue.GetStream(t.queue.FindRetry(failed)); existing != nil {
 		t.result.Stream = existing
 		return
@@ -95,6 +95,7 @@ func (t *transaction) retryStream(failed *Stream) {
 	t.openStream(open, 0)
 	stream := t.result.Stream
 	t.updateStream(stream, func() {
+		stream.recordDevices(append([]fleet.DeviceID{device}, failed.OtherDevices...)...)
 		if stream.Out.Buffer = buffer; t.revision >= 2 && buffer.getDeadline() != 0 {
 			stream.Spec.ConnectDeadline = buffer.getDeadline()
 		}

@@ -36,6 +36,8 @@ type Command struct {
 	CancelIf *CancelCondition `cbor:",omitempty"`
 	// RequestID, unless 0, identifies the client's request of SetPriority. Its repeats have no effect.
 	RequestID uint64 `cbor:",omitempty"`
+	// WriterDevice, unless 0, is the device that requests Append or Retry. It need not have opened the stream.
+	WriterDevice fleet.DeviceID `cbor:",omitempty"`
 	// WriterEnd, unless nil, is the end of the bytes that the sender of Abandon has written.
 	WriterEnd *uint64 `cbor:",omitempty"`
 
@@ -60,6 +62,8 @@ type Command struct {
 	Lose   bool `cbor:",omitempty"`
 	Forbid bool `cbor:",omitempty"`
 	Retry  bool `cbor:",omitempty"`
+	// EndLink gives a stream of a removed spacecraft its outcome, since no report can arrive.
+	EndLink bool `cbor:",omitempty"`
 	// ForbidDevice fails a payload's stream, but continues to collect its bytes.
 	ForbidDevice bool `cbor:",omitempty"`
 	// Confirm says that the client of a tentative stream was not refused. It gives FailureCut if the stream was withdrawn.

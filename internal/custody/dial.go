@@ -17,6 +17,8 @@ type dialState struct {
 	IsTentative bool `cbor:",omitempty"`
 	// OpenCallID is the CallID of the Open that created the stream, until it is confirmed or another call repeats the key.
 	OpenCallID uint64 `cbor:",omitempty"`
+	// OtherDevices have appended to the stream or retried it. Their revocation cancels it, like that of Device.
+	OtherDevices []fleet.DeviceID `cbor:",omitempty"`
 	// IsUnattended says that the stream has waited or has no client, so that a refused SYN is repeated until the deadline.
 	IsUnattended bool `cbor:",omitempty"`
 	// IsPortClosed says that the receiver has refused a SYN of an unattended stream.

@@ -15,6 +15,18 @@ func (t *transaction) forbidStream(stream *Stream) {
 	stream.In.endEarly()
 }
 
+// endLink is forbidStream without the wait for a report. Every transmitted byte that is not delivered stays in doubt.
+func (t *transaction) endLink(stream *Stream) {
+	t.forbidStream(stream)
+	if out := &stream.Out; stream.ID.IsFromSpace() {
+		t.forbidDevice(stream)
+	} else if out.Stop == StopNone {
+		out.Stop, out.InDoubtBytes = StopForbidden, out.SendLimit-out.Delivered
+		t.setState(stream, StateFailed, stopReasons[StopForbidden])
+	}
+	stream.IsLinkDone = true
+}
+
 // forbidDevice fails a payload's stream that its device must not get. Its bytes are still collected, to be read by ID.
 func (t *transaction) forbidDevice(stream *Stream) {
 	t.cutOutbound(stream, StateFailed, stopReasons[StopForbidden])

@@ -155,7 +155,11 @@ func (t *transaction) applyToStream(command *Command) {
 	case isFromEdge && stream.IsFenced(command.OwnerEpoch):
 		t.result.Failure = FailureFenced
 	case command.Append != nil:
-		t.updateStream(stream, func() { t.appendBytes(stream, command.Append) })
+		t.updateStream(stream, func() {
+			if t.appendBytes(stream, command.Append); t.result.HasAppended {
+				stream.recordDevices(command.WriterDevice)
+			}
+		})
 	case command.Attach != nil:
 		t.updateStream(stream, func() { t.attachEdge(stream, command.Attach, command.OwnerEpoch) })
 		t.retractConnections(command.Attach.AlsoRetracted)
@@ -184,12 +188,14 @@ func (t *transaction) applyToStream(command *Command) {
 		t.updateStream(stream, func() { t.failLostStream(stream) })
 	case command.Forbid:
 		t.updateStream(stream, func() { t.forbidStream(stream) })
+	case command.EndLink:
+		t.updateStream(stream, func() { t.endLink(stream) })
 	case command.ForbidDevice:
 		t.updateStream(stream, func() { t.forbidDevice(stream) })
 	case command.Confirm:
 		t.updateStream(stream, func() { t.confirmStream(stream) })
 	case command.Retry:
-		t.retryStream(stream)
+		t.retryStream(stream, command.WriterDevice)
 	}
 }
 

@@ -86,7 +86,7 @@ func (s *Service) updateTasks() {
 		work = shard.LeaderWork{}
 	}
 	for _, record := range work.PendingRecords {
-		if registry.GetSpacecraft(record.Spacecraft) != nil {
+		if registry.GetSpacecraft(record.Spacecraft) != nil || registry.IsSpacecraftRemoved(record.Spacecraft) {
 			isCurrent[s.startTransferTask(record)] = true
 		}
 	}

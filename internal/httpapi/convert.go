@@ -25,18 +25,27 @@ func convertSelected[Input, Output any](values []Input, isSelected func(Input) b
 	return converted
 }
 
-// The names of removed records are empty.
+// The names of removed records come from their tombstones, so that events never change.
 
 func (r *request) getSpacecraftName(id fleet.SpacecraftID) string {
-	return cmp.Or(r.registry.GetSpacecraft(id), &fleet.Spacecraft{}).Name
+	return cmp.Or(r.registry.GetSpacecraft(id), &fleet.Spacecraft{Name: r.registry.GetTombstone(fleet.TombstoneKey{Spacecraft: id}).Name}).Name
 }
 
 func (r *request) getCustomerName(id fleet.CustomerID) string {
-	return cmp.Or(r.registry.GetCustomer(id), &fleet.Customer{}).Name
+	return cmp.Or(r.registry.GetCustomer(id), &fleet.Customer{Name: r.registry.GetTombstone(fleet.TombstoneKey{Customer: id}).Name}).Name
 }
 
 func (r *request) getEngineerName(id fleet.EngineerID) string {
-	return cmp.Or(r.registry.GetEngineer(id), &fleet.Engineer{}).Name
+	return cmp.Or(r.registry.GetEngineer(id), &fleet.Engineer{Name: r.registry.GetTombstone(fleet.TombstoneKey{Engineer: id}).Name}).Name
+}
+
+// getRecordedPayloadName also covers a removed payload, whose address a later spacecraft may have.
+func (r *request) getRecordedPayloadName(spacecraft fleet.SpacecraftID, address netip.Addr) string {
+	removed := r.registry.GetTombstone(fleet.TombstoneKey{Spacecraft: spacecraft, PayloadAddress: address})
+	if removed.Customer != 0 && r.canSeeCustomer(removed.Customer) {
+		return removed.Name
+	}
+	return r.getPayloadName(address)
 }
 
 func (r *request) getPayloadName(address netip.Addr) string {
@@ -51,7 +60,7 @@ func (r *request) convertStream(info custody.StreamInfo) api.Stream {
 	stream := api.Stream{
 		ID: info.ID.String(), State: api.State(info.State), Reason: info.Reason,
 		Spacecraft: r.getSpacecraftName(info.ID.Spacecraft),
-		Payload:    r.getPayloadName(address.Addr()), PayloadAddress: address.Addr(), Port: address.Port(),
+		Payload:    r.getRecordedPayloadName(info.ID.Spacecraft, address.Addr()), PayloadAddress: address.Addr(), Port: address.Port(),
 		Customer: r.getCustomerName(info.Spec.Customer), Engineer: r.getEngineerName(info.Engineer),
 		Label: info.Label, Priority: info.Spec.Priority.String(), IsFromPayload: info.ID.IsFromSpace(), IsDetached: info.IsDetached,
 		SavedBytes: info.SavedBytes, DeliveredBytes: info.DeliveredBytes, InDoubtBytes: info.InDoubtBytes,
@@ -79,7 +88,7 @@ func (r *request) convertEvent(event custody.Event) api.Event {
 	converted := api.Event{
 		Time: event.Time.ToTime(), Kind: string(event.Kind), Reason: event.Reason,
 		Spacecraft: r.getSpacecraftName(event.Stream.Spacecraft),
-		Payload:    r.getPayloadName(address.Addr()), PayloadAddress: address.Addr(), Port: address.Port(),
+		Payload:    r.getRecordedPayloadName(event.Stream.Spacecraft, address.Addr()), PayloadAddress: address.Addr(), Port: address.Port(),
 		DeviceAddress: event.DeviceAddress, IsDatagram: event.IsDatagram,
 		Customer: r.getCustomerName(event.Customer), Engineer: r.getEngineerName(event.Engineer),
 		SavedBytes: event.SavedBytes, DeliveredBytes: event.DeliveredBytes, InDoubtBytes: event.InDoubtBytes,

@@ -5,20 +5,14 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/control"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/orbit"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
-
-// retirementDelay lets traffic that was authorized before a payload's removal reach its shard.
-const retirementDelay = time.Second
 
 // refreshView makes the request's registry and plan include every change committed so far.
 func (r *request) refreshView() error {
@@ -192,7 +186,7 @@ func (r *request) enrollDevice() (any, error) {
 	return nil, err
 }
 
-// removeSpacecraft removes the payloads first, which refuses new traffic and gives each stream an event.
+// removeSpacecraft is one change of the registry. The shard then gives each remaining stream and datagram an outcome.
 func (r *request) removeSpacecraft() (any, error) {
 	isForced := r.parseBool("force", false)
 	if err := cmp.Or(r.parameterErr, r.refreshView()); err != nil {
@@ -205,28 +199,19 @@ func (r *request) removeSpacecraft() (any, error) {
 	if contacts := r.plan.ListSpacecraftContacts(spacecraft.Name, r.Clock.Now(), plan.MaxTime); len(contacts) > 0 {
 		return nil, newError(api.CodeConflict, "spacecraft %q has %d planned contacts; remove them from the plan first", spacecraft.Name, len(contacts))
 	}
-	if _, err := r.checkCustody(spacecraft, isForced); err != nil {
+	if err := r.checkCustody(spacecraft, isForced); err != nil {
 		return nil, err
 	}
 	payloads := convertAll(r.registry.ListSpacecraftPayloads(spacecraft.ID), func(payload *fleet.Payload) fleet.Payload { return *payload })
-	_, err := r.changeRegistry("", control.RegistryChange{Remove: fleet.Records{Payloads: payloads}})
-	for hasUncutStream := true; err == nil && hasUncutStream; {
-		if err = sleep.For(r.ctx, retirementDelay); err == nil {
-			hasUncutStream, err = r.checkCustody(spacecraft, isForced)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return r.removeRecords(fleet.Records{Spacecraft: []fleet.Spacecraft{*spacecraft}})
+	return r.removeRecords(fleet.Records{Spacecraft: []fleet.Spacecraft{*spacecraft}, Payloads: payloads})
 }
 
 // checkCustody fails if removing the spacecraft would discard traffic that isForced does not cover.
-func (r *request) checkCustody(spacecraft *fleet.Spacecraft, isForced bool) (hasUncutStream bool, err error) {
+func (r *request) checkCustody(spacecraft *fleet.Spacecraft, isForced bool) error {
 	queues, queueErr := r.Shards.ListQueues(r.ctx, 0)
 	pending, streamErr := r.Shards.ListStreams(r.ctx, shard.StreamFilter{Spacecraft: spacecraft.ID, IsPending: true})
 	if err := cmp.Or(queueErr, streamErr); err != nil {
-		return false, err
+		return err
 	}
 	heldBytes, datagramCount := uint64(0), 0
 	for _, queue := range slices.DeleteFunc(queues, func(queue shard.QueueInfo) bool { return queue.Spacecraft != spacecraft.ID }) {
@@ -236,12 +221,10 @@ func (r *request) checkCustody(spacecraft *fleet.Spacecraft, isForced bool) (has
 	}
 	switch {
 	case datagramCount > 0:
-		return false, newError(api.CodeConflict, "spacecraft %q has %d queued datagrams; remove its payloads, and wait until they expire", spacecraft.Name, datagramCount)
+		return newError(api.CodeConflict, "spacecraft %q has %d queued datagrams; remove its payloads, and wait until they expire", spacecraft.Name, datagramCount)
 	case !isForced && (heldBytes > 0 || len(pending) > 0):
-		return false, newError(api.CodeForceRequired, "spacecraft %q has %d pending streams and %d undelivered or unread bytes; read or cancel them, or use force to fail the streams and discard the bytes",
+		return newError(api.CodeForceRequired, "spacecraft %q has %d pending streams and %d undelivered or unread bytes; read or cancel them, or use force to fail the streams and discard the bytes",
 			spacecraft.Name, len(pending), heldBytes)
 	}
-	return slices.ContainsFunc(pending, func(stream custody.StreamInfo) bool {
-		return stream.State != custody.StateUnconfirmed && !stream.ID.IsFromSpace()
-	}), nil
+	return nil
 }

@@ -28,3 +28,27 @@ func TestRevocationRemovesEveryTokenWithTheID(t *testing.T) {
 	fetchJSON[any](c, 200, "DELETE /v1/fleet/tokens/"+hash[:16], "")
 	c.withToken("secret").expectError(401, "GET /v1/fleet", "")
 }
+
+func TestStreamOutlivesTheRecordsThatItNames(t *testing.T) {
+	c := newCaller(t)
+	stream, operator := c.sendStream(echoRequest, "x"), c.withToken(apitest.Operator)
+	before := fetchJSON[api.Stream](operator, 200, "GET "+stream, "")
+	fetchJSON[any](operator, 200, "DELETE /v1/fleet/engineers/demo-engineer?retire=true", "")
+	fetchJSON[any](operator, 200, "DELETE /v1/fleet/spacecraft/sat-001?force=true", "")
+	operator.waitForStream(stream, "failed with its names", func(after api.Stream) bool {
+		return after.State == api.StateFailed && after.Engineer == before.Engineer && after.Payload == before.Payload && after.Spacecraft == before.Spacecraft
+	})
+}
+
+func TestRevocationCancelsAStreamThatTheDeviceResumed(t *testing.T) {
+	c := newCaller(t)
+	stream, operator := c.openStream(echoRequest), c.withToken(apitest.Operator)
+	for _, opener := range fetchJSON[api.Fleet](c, 200, "GET /v1/fleet", "").Devices {
+		fetchJSON[any](operator, 200, fmt.Sprintf("DELETE /v1/fleet/devices/%d?retire=true", opener.ID), "")
+	}
+	device := fetchJSON[api.Device](operator, 200, "POST /v1/fleet/devices", fmt.Sprintf(`{"name": "spare", "engineer": "demo-engineer", "public_key": %q}`, fleet.Key{7}))
+	token := fetchJSON[api.Token](operator, 200, "POST /v1/fleet/tokens", fmt.Sprintf(`{"name": "spare", "engineer": "demo-engineer", "device_id": %d}`, device.ID))
+	fetchJSON[any](c.withToken(token.Secret), 200, "PUT "+stream+"/data", "x")
+	fetchJSON[any](operator, 200, fmt.Sprint("DELETE /v1/fleet/devices/", device.ID), "")
+	operator.waitForStream(stream, "cancelled", func(after api.Stream) bool { return after.State == api.StateCancelled })
+}

@@ -48,6 +48,7 @@ func (r *request) uploadData() (any, error) {
 		return nil, err
 	}
 	defer u.attachment.Close()
+	u.attachment.SetWriterDevice(r.token.Device)
 	info := u.attachment.GetInfo()
 	if info.IsHashed {
 		u.hash = prefixHash

@@ -66,7 +66,7 @@ func (r *replica) handleAppend(p *pendingAppend) {
 		restoreStream(r, p.call.Incoming, p.Attachment.Stream, func() { r.handleAppend(p) }, func() { p.sendReply(appendReply{Failure: replyNotFound.Failure}) })
 		return
 	}
-	if r.host.isStreamRevoked(stream.Spec.DeviceAddress, stream.Device, stream.Key) {
+	if r.host.isWriterRevoked(stream, p.WriterDevice) {
 		p.sendReply(appendReply{Failure: failureRevoked})
 		return
 	}
@@ -87,7 +87,7 @@ func (t *writerTable) proposeContiguousAppends(stream *custody.Stream, w *writer
 			}
 			next.Append.IsRefused = w.finalRefusal != nil
 		}
-		command := custody.Command{Append: &next.Append, OwnerEpoch: next.Attachment.OwnerEpoch}
+		command := custody.Command{Append: &next.Append, OwnerEpoch: next.Attachment.OwnerEpoch, WriterDevice: next.WriterDevice}
 		t.bulk.proposePayload(stream.ID.Number, next.Append.Offset, command, next.payload, next.finishAppend)
 	}
 }

@@ -47,7 +47,7 @@ func (b *appendBatch) AppendFields(buffer []byte) []byte {
 	for index := range *b {
 		request, write := &(*b)[index], &(*b)[index].Append
 		buffer = wire.AppendVarints(request.Attachment.appendFields(buffer),
-			uint64(request.ByteCount), write.Offset, write.StartHash, write.EndHash, packFlags(&write.IsFIN, &write.IsRefused))
+			uint64(request.ByteCount), write.Offset, write.StartHash, write.EndHash, packFlags(&write.IsFIN, &write.IsRefused)|uint64(request.WriterDevice)<<32)
 	}
 	return buffer
 }
@@ -58,7 +58,9 @@ func (b *appendBatch) ReadFields(reader *wire.Reader) {
 		request, write := &(*b)[index], &(*b)[index].Append
 		request.Attachment, request.ByteCount = readAttachmentKey(reader), wire.ReadUnsigned[uint32](reader)
 		write.Offset, write.StartHash, write.EndHash = readNumber(reader), readNumber(reader), readNumber(reader)
-		unpackFlags(readNumber(reader), &write.IsFIN, &write.IsRefused)
+		flags := readNumber(reader)
+		request.WriterDevice = fleet.DeviceID(flags >> 32)
+		unpackFlags(flags, &write.IsFIN, &write.IsRefused)
 	}
 }
 

@@ -42,6 +42,9 @@ func (g *groundSide) observeResult(command *custody.Command, result *custody.Res
 	if len(result.Changed)+len(result.FreedPayloads) > 0 || command.SaveDatagram != nil {
 		g.estimates.isCurrent = false
 	}
+	if command.WriterDevice != 0 && result.Stream != nil { // The scan after a revocation may have preceded this command.
+		g.isolation.cutIfForbidden(result.Stream)
+	}
 	if command.Append != nil {
 		g.estimates.scheduleUpdate()
 	}
@@ -70,10 +73,14 @@ func (*groundSide) limitGrant(_ *custody.Stream, grant int64) int64 { return gra
 
 func (g *groundSide) findIsolationCut(stream *custody.Stream) *custody.Command {
 	switch registry := g.host.config.GetRegistry(); {
+	case registry.IsSpacecraftRemoved(g.spacecraft.ID):
+		if !stream.IsLinkDone || !stream.State.IsOutcome() {
+			return endLinkCommand
+		}
 	case !stream.Out.MaySend() && !stream.In.IsReceiving():
 	case registry.Version < stream.RegistryVersion: // Only a later registry can tell.
 		g.isolation.requireScan()
-	case g.host.isCompromised(stream.Device) && !stream.ID.IsFromSpace(): // A cancellation would discard a payload's data.
+	case g.host.hasCompromisedDevice(stream) && !stream.ID.IsFromSpace(): // A cancellation would discard a payload's data.
 		return cancelRevokedCommand
 	case !registry.IsPayloadOfCustomer(stream.Spec.PayloadAddress.Addr(), stream.Spec.Customer):
 		return forbidCommand

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 )
@@ -35,13 +36,14 @@ type Handle struct {
 	afterChange func()
 
 	// The remaining fields belong to the loop.
-	version    statusVersion
-	subscriber func()
-	isClosed   bool
-	calls      map[uint64]func()
-	lastCallID uint64
-	writes     writeQueue
-	direct     directState
+	version      statusVersion
+	subscriber   func()
+	isClosed     bool
+	calls        map[uint64]func()
+	lastCallID   uint64
+	writerDevice fleet.DeviceID
+	writes       writeQueue
+	direct       directState
 
 	sentProgress      custody.MarkDelivered
 	isProgressPending bool

@@ -17,6 +17,7 @@ const reasonDeviceRevoked = "device_revoked"
 var (
 	cancelRevokedCommand = &custody.Command{Cancel: true, CancelReason: reasonDeviceRevoked}
 	forbidCommand        = &custody.Command{Forbid: true}
+	endLinkCommand       = &custody.Command{EndLink: true}
 	forbidDeviceCommand  = &custody.Command{ForbidDevice: true}
 )
 
@@ -35,6 +36,7 @@ type isolator struct {
 	// checkedOwners has the customer of each payload address at the latest scan.
 	checkedOwners           map[netip.Addr]fleet.CustomerID
 	checkedCompromisedCount int
+	isSpacecraftRemoved     bool
 	// deferredCuts has, by stream number, the cuts that are not yet proposed. deferredNumbers has
 	// their order, and deferredEngineers at least the engineers of their streams.
 	deferredCuts      map[uint64]*custody.Command
@@ -115,6 +117,10 @@ func (i *isolator) startScan() bool {
 	registry, owners := i.host.config.GetRegistry(), map[netip.Addr]fleet.CustomerID{}
 	for _, payload := range registry.ListSpacecraftPayloads(i.spacecraft.ID) {
 		owners[payload.Address] = payload.Customer
+	}
+	if !i.isSpacecraftRemoved && registry.IsSpacecraftRemoved(i.spacecraft.ID) {
+		i.isSpacecraftRemoved = true
+		i.requireScan()
 	}
 	if i.checkedOwners != nil && maps.Equal(owners, i.checkedOwners) && i.checkedCompromisedCount == registry.CountCompromisedDevices() {
 		return false

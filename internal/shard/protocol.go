@@ -106,9 +106,10 @@ type attachmentKey struct {
 }
 
 type appendRequest struct {
-	Attachment attachmentKey
-	Append     custody.Append
-	ByteCount  uint32
+	WriterDevice fleet.DeviceID `cbor:",omitempty"`
+	Attachment   attachmentKey
+	Append       custody.Append
+	ByteCount    uint32
 }
 
 // appendBatch describes the bytes that are concatenated in the call's payload.

@@ -172,7 +172,7 @@ func (r *replica) handleListStreams(call *rpc.Incoming[StreamFilter, []custody.S
 		replyFromHistory(r, call, func(reader history.Reader) ([]custody.StreamInfo, error) {
 			scope := history.Scope{Customer: filter.Customer, Engineer: filter.Engineer, Spacecraft: filter.Spacecraft, Label: filter.Label}
 			finished, err := reader.ListStreams(scope, filter.getLimit(), func(stream *custody.Stream) bool {
-				return filter.matchesStream(stream) && registry.GetSpacecraft(stream.ID.Spacecraft) != nil
+				return filter.matchesStream(stream) && (registry.GetSpacecraft(stream.ID.Spacecraft) != nil || registry.IsSpacecraftRemoved(stream.ID.Spacecraft))
 			})
 			return filter.keepNewest(slices.Concat(infos, finished)), err
 		})
@@ -230,7 +230,7 @@ func (r *replica) handleListQueues(call *rpc.Incoming[fleet.CustomerID, []QueueI
 	var queues []QueueInfo
 	isOfCustomer := func(payload *fleet.Payload) bool { return payload.Customer == call.Request }
 	for _, id := range slices.Sorted(maps.Keys(r.queues)) {
-		if call.Request != 0 && !slices.ContainsFunc(r.host.config.GetRegistry().ListSpacecraftPayloads(id), isOfCustomer) {
+		if r.host.config.GetRegistry().IsSpacecraftRemoved(id) || call.Request != 0 && !slices.ContainsFunc(r.host.config.GetRegistry().ListSpacecraftPayloads(id), isOfCustomer) {
 			continue
 		}
 		if info := r.queues[id].estimates.describeQueue(); len(info.Customers)+len(info.SilentContacts) > 0 {

@@ -15,7 +15,7 @@ func (v registryView) findShard(id fleet.SpacecraftID) fleet.GroupID {
 	if spacecraft := v.getRegistry().GetSpacecraft(id); spacecraft != nil {
 		return spacecraft.Shard
 	}
-	return 0
+	return v.getRegistry().GetTombstone(fleet.TombstoneKey{Spacecraft: id}).Shard
 }
 
 // findDeviceShard returns the shard that records a device's owner.

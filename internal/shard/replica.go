@@ -174,15 +174,17 @@ func (r *replica) isServing() bool { return r.queues != nil }
 func (r *replica) updateQueues() {
 	registry := r.host.config.GetRegistry()
 	for _, id := range slices.Sorted(maps.Keys(r.queues)) {
-		if registry.GetSpacecraft(id) == nil {
+		if registry.GetSpacecraft(id) == nil && !registry.IsSpacecraftRemoved(id) {
 			r.queues[id].isolation.cutForbiddenStreams()
 			r.queues[id].isolation.proposeAllDeferredCuts()
 			r.queues[id].stop()
 			delete(r.queues, id)
 		}
 	}
-	for index := range registry.Spacecraft {
-		switch spacecraft := &registry.Spacecraft[index]; {
+	// The queue of a removed spacecraft still ends its streams, expires its bytes and answers queries.
+	records := append(slices.Clip(registry.Spacecraft), registry.ListRemovedSpacecraft()...)
+	for index := range records {
+		switch spacecraft := &records[index]; {
 		case spacecraft.Shard != r.id:
 		case r.queues[spacecraft.ID] == nil:
 			r.queues[spacecraft.ID] = startQueueLeader(r, spacecraft)

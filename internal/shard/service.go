@@ -171,6 +171,8 @@ type Attachment interface {
 	// Writes are contiguous from Status.Saved or earlier, and end at or below Status.Credit.
 	// Those of a stream with IsHashed start at GetInfo().SavedBytes or earlier.
 	Write(offset uint64, data []byte)
+	// SetWriterDevice names the device of later writes. The default is the one that opened the stream.
+	SetWriterDevice(device fleet.DeviceID)
 	// CloseWrite queues the FIN after length bytes.
 	CloseWrite(length uint64)
 	// Read is Service.ReadReply, but waits for a leader indefinitely, and may

@@ -44,7 +44,11 @@ func (s streamService) CancelMatchingStream(ctx context.Context, id fleet.Stream
 
 // RetryMatchingStream implements FilteredChanger.
 func (s streamService) RetryMatchingStream(ctx context.Context, id fleet.StreamID, filter StreamFilter) (custody.StreamInfo, error) {
-	return s.changeStream(ctx, custody.Command{Stream: id, Retry: true}, filter)
+	command := custody.Command{Stream: id, Retry: true}
+	if token := s.getRegistry().GetToken(rpc.GetCredential(ctx).TokenHash); token != nil {
+		command.WriterDevice = token.Device
+	}
+	return s.changeStream(ctx, command, filter)
 }
 
 // RetryStream implements Service.

@@ -73,7 +73,7 @@ func (h *Handle) takeAppend() (request appendRequest, payload []byte) {
 		command.EndHash = uint64(queue.hash)
 	}
 	queue.pendingCount++
-	return appendRequest{Attachment: h.buildKey(), Append: command, ByteCount: uint32(len(payload))}, payload
+	return appendRequest{Attachment: h.buildKey(), Append: command, WriterDevice: h.writerDevice, ByteCount: uint32(len(payload))}, payload
 }
 
 func (h *Handle) finishAppend(reply streamReply, err error) {
