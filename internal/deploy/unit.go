@@ -4,7 +4,6 @@ import (
 	"cmp"
 	_ "embed"
 	"net"
-	"os"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -55,16 +54,7 @@ func (d *Directory) writeUnit(name string, role fleet.Role, config any) error {
 	}
 	unit := strings.NewReplacer("{role}", string(role), "{name}", name, "{capabilities}", capabilities, "{protect_home}", protectHome,
 		"{mount_paths}", strings.Join(mountPaths, " "), "{writable_paths}", strings.Join(writablePaths, " ")).Replace(unitTemplate)
-	return WriteFile(d.getUnitPath(name, role), []byte(unit))
-}
-
-// getUnitPath keeps a unit that is named only after its role, since its machine would otherwise start the node twice.
-func (d *Directory) getUnitPath(name string, role fleet.Role) string {
-	prefix := filepath.Join(d.GetNodePath(name), "passvpn-"+string(role))
-	if _, err := os.Stat(prefix + ".service"); err == nil {
-		return prefix + ".service"
-	}
-	return prefix + "-" + name + ".service"
+	return WriteFile(filepath.Join(d.GetNodePath(name), "passvpn-"+string(role)+".service"), []byte(unit))
 }
 
 func hasPrivilegedPort(address string) bool {

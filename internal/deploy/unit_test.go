@@ -3,7 +3,6 @@ package deploy
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 )
@@ -19,21 +18,10 @@ func TestUnitPermitsTheConfiguredPathsAndPorts(t *testing.T) {
 	} {
 		directory, err := initializeExample(t, t.TempDir(), test.original, test.replacement)
 		requireSuccess(t, err)
-		unit, err := os.ReadFile(filepath.Join(directory.GetNodePath("gateway-1"), "passvpn-gateway-gateway-1.service"))
+		unit, err := os.ReadFile(filepath.Join(directory.GetNodePath("gateway-1"), "passvpn-gateway.service"))
 		requireSuccess(t, err)
 		if !strings.Contains(string(unit), test.expected) || strings.Contains(string(unit), "PrivateTmp") {
 			t.Errorf("%s: expected %q and no PrivateTmp in:\n%s", test.replacement, test.expected, unit)
 		}
-	}
-}
-
-func TestExistingUnitKeepsItsName(t *testing.T) {
-	directory, err := initializeExample(t, t.TempDir(), "{", "{")
-	requireSuccess(t, err)
-	prefix := filepath.Join(directory.GetNodePath("gs-01"), "passvpn-station")
-	requireSuccess(t, os.Rename(prefix+"-gs-01.service", prefix+".service"))
-	requireSuccess(t, directory.WriteNode("gs-01"))
-	if units, _ := filepath.Glob(prefix + "*"); !slices.Equal(units, []string{prefix + ".service"}) {
-		t.Errorf("units are %q, expected only passvpn-station.service", units)
 	}
 }

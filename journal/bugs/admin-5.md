@@ -2,10 +2,10 @@
 
 **Found by** a model tester of the operator's tools. Of two stations on a machine, only one ran.
 
-**Cause.** The unit was named after the role.
+**Cause.** Step 4 installed the unit under the name of its role.
 
-**Fix.** It is named after the role and the node. An existing node keeps its name, so that it is not started twice.
+**Fix.** Step 4 adds the node's name if another node has that unit. Renaming the generated file was tried and undone: it broke scripts that use the documented names.
 
-**Test.** `TestExistingUnitKeepsItsName`.
+**Test.** No Go test, since the fix is in the installation commands.
 
-**Cost.** Scripts need `'passvpn-gateway*'` for new nodes.
+**Cost.** A script that copied the earlier commands keeps the fault.
