@@ -44,9 +44,11 @@ func (m *Machine) buildOrderKey(stream *Stream) orderKey {
 	if m.isOnBoard || stream.ID.IsFromSpace() || !stream.NeedsLink() || !stream.Out.IsSending() || isConnected {
 		return orderKey{}
 	}
-	priority := *cmp.Or(stream.OrderPriority, &stream.Spec.Priority)
+	priority := stream.getOrderPriority()
 	return orderKey{orderClass{stream.Engineer, stream.Spec.PayloadAddress.Addr(), priority}, stream.IsReleased, stream.getOrderPosition(), stream.ID.Number}
 }
+
+func (s *Stream) getOrderPriority() fleet.Priority { return *cmp.Or(s.OrderPriority, &s.Spec.Priority) }
 
 func (s *Stream) getOrderPosition() uint64 { return cmp.Or(s.OrderPosition, s.ID.Number) }
 

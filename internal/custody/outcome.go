@@ -153,7 +153,7 @@ func (t *transaction) settleUplinkState(stream *Stream) {
 		t.setState(stream, StateExpired, stopReasons[out.Stop])
 	case out.Stop != StopNone:
 		t.setState(stream, StateFailed, stopReasons[out.Stop])
-	case stream.IsReleased:
+	case stream.IsReleased && !stream.IsOnlyOrdered:
 		t.setState(stream, StateActive, "")
 	}
 }

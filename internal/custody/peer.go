@@ -54,8 +54,12 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 	if m.needsNewRelease(stream, peer) {
 		view.IsReleased, view.WasReleased, view.SendLimit = false, true, 0
 	}
+	if stream.IsOnlyOrdered && out.Saved == 0 && out.Cut == "" {
+		view.IsReleased = false // SendLimit does not stop the opening of an empty stream.
+	}
 	if m.mayOpen(stream, peer) {
 		spec := stream.Spec
+		spec.Priority = stream.getOrderPriority() // The spacecraft connects in order only within one priority.
 		spec.Engineer, view.Report.Spec = stream.Engineer, &spec
 	}
 	return view
@@ -64,22 +68,23 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 func (t *transaction) releaseStream(stream *Stream, command *Release, sliceLength int) {
 	predecessors := t.listUnreleasedPredecessors(stream, sliceLength)
 	for _, earlier := range predecessors {
-		t.raiseSendLimit(earlier, command.getOpeningLimit(earlier), command.BootID)
+		limit := command.getOpeningLimit(earlier)
+		t.raiseSendLimit(earlier, limit, command.BootID, limit == 0 && t.revision >= 2)
 	}
 	if t.result.IsIncomplete = len(predecessors) == sliceLength; t.result.IsIncomplete {
 		return
 	}
-	t.raiseSendLimit(stream, command.Limit, command.BootID)
+	t.raiseSendLimit(stream, command.Limit, command.BootID, false)
 }
 
-func (t *transaction) raiseSendLimit(stream *Stream, limit, bootID uint64) {
+func (t *transaction) raiseSendLimit(stream *Stream, limit, bootID uint64, isOnlyOrdered bool) {
 	// The leader's expiry timer may lag, and expired bytes must not be released.
 	t.updateStream(stream, func() { t.expireOutbound(stream) })
 	if !stream.NeedsLink() {
 		return
 	}
 	t.updateStream(stream, func() {
-		if !stream.IsReleased {
+		if stream.IsOnlyOrdered = isOnlyOrdered; !stream.IsReleased {
 			stream.IsReleased = true
 			stream.IsUnattended = stream.IsUnattended || t.now.Sub(stream.OpenedAt) > MaxLiveDelay
 			stream.Spec.ConnectDeadline = max(stream.Spec.ConnectDeadline, stream.Out.getDeadline())

@@ -55,6 +55,8 @@ type Stream struct {
 	In  Inbound
 
 	IsReleased bool `cbor:",omitempty"`
+	// IsOnlyOrdered says that the release only lets later, staged streams name this one as their predecessor. Nothing of it may be transmitted.
+	IsOnlyOrdered bool `cbor:",omitempty"`
 	// ReleasedAt and ReleaseBoot describe the first release that could carry a byte, or the boot to which the stream was moved.
 	ReleasedAt  fleet.Time `cbor:",omitempty"`
 	ReleaseBoot uint64     `cbor:",omitempty"`

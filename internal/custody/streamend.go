@@ -22,7 +22,7 @@ func (o *Outbound) resolveDeferredStop() {
 // mayHaveSentFIN reports, on the ground, whether the payload can have been given every byte and the FIN.
 func (t *transaction) mayHaveSentFIN(stream *Stream) bool {
 	out := &stream.Out
-	return stream.IsReleased && out.End == EndFIN && (out.Saved == 0 && t.revision > 0 || out.SendLimit == out.Saved && t.revision >= 2)
+	return stream.IsReleased && !stream.IsOnlyOrdered && out.End == EndFIN && (out.Saved == 0 && t.revision > 0 || out.SendLimit == out.Saved && t.revision >= 2)
 }
 
 // awaitsFINDelivery reports whether the receiver of a payload's stream, which has every byte, has yet to get the FIN.
