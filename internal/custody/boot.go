@@ -15,6 +15,16 @@ type KnownBoot struct {
 	Secret          fleet.Key
 	LinkVersion     uint8
 	SoftwareVersion string
+	Downlink        KnownDownlink `cbor:",omitzero"`
+}
+
+// KnownDownlink lets a later leader open the session's downlink in a pass that permits no handshake.
+type KnownDownlink struct {
+	// Secret and FirstByte are as in session.OpeningKey. PeerPublic is the spacecraft's link key.
+	Secret, PeerPublic fleet.Key
+	FirstByte          byte
+	// SegmentEnd is the highest of the session's SaveReports. An earlier segment may have a report that is older than a committed one.
+	SegmentEnd uint64
 }
 
 // GetPeer returns the part that custody's rules use.

@@ -190,6 +190,8 @@ type SaveReports struct {
 	Peer    PeerBoot
 	Reports []PeerReport
 	Tallies []Tally `cbor:",omitempty"`
+	// SegmentEnd, on the ground, follows the numbers of all segments that the reports came in.
+	SegmentEnd uint64 `cbor:",omitempty"`
 }
 
 // PeerReport is a report and, on the ground, the recipient that its Spec addresses.

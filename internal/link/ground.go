@@ -41,11 +41,12 @@ type Ground struct {
 	config GroundConfig
 	// peer is the latest boot that any leader has heard. Its ID is 0 before the first.
 	peer custody.KnownBoot
-	// channel and inbox are nil until this leader's first handshake.
-	channel  *channel
-	inbox    *inbox
-	stagers  []*stager
-	discards []*discard
+	// channel is nil until this leader's first handshake. So is inbox, unless inherited has opened a segment of an earlier leader's session.
+	inherited session.Opener
+	channel   *channel
+	inbox     *inbox
+	stagers   []*stager
+	discards  []*discard
 	// unrefreshed, unless nil, has the streams that the latest session or epoch has yet to read.
 	unrefreshed StreamCursor
 	// unconfirmed is what the last pass transmitted too late for a report. Most of it has arrived.
@@ -53,8 +54,6 @@ type Ground struct {
 	isUnconfirmedOneWay bool
 	// unheardBytes is what stations without a backhaul may have delivered since the spacecraft was last heard.
 	unheardBytes int
-	// hasUnheardBytes says that it includes those of earlier leaders.
-	hasUnheardBytes bool
 	// carrier is the stager that takes the session's segments, in the epoch carrierEpoch.
 	carrier              *stager
 	carrierEpoch, pathID uint64
@@ -77,7 +76,7 @@ type routeKey struct {
 func NewGround(config GroundConfig) *Ground {
 	g := &Ground{config: config, peer: config.Store.GetLastBoot()}
 	config.Store.Subscribe(func(number uint64) {
-		if g.channel != nil || len(g.stagers) > 0 {
+		if g.inbox != nil || len(g.stagers) > 0 {
 			g.refreshStream(number)
 			config.OnWork()
 		}
@@ -95,6 +94,8 @@ func (g *Ground) refreshStream(number uint64) {
 	view := readStream(g.config.Store, number)
 	if g.channel != nil {
 		g.channel.reporter.updateStream(number, view)
+	}
+	if g.inbox != nil {
 		g.inbox.updateStream(number, view)
 	}
 	for _, s := range g.stagers {
@@ -186,7 +187,7 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 		}
 		return nil
 	}
-	if g.channel != nil {
+	if g.inbox != nil {
 		g.inbox.flush(airtime.Never)
 		g.Stop()
 	}
@@ -196,10 +197,12 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 	for _, s := range g.stagers {
 		s.isRestartSuspected = false
 	}
+	key := established.GetOpeningKey(g.config.Fence)
 	g.peer = custody.KnownBoot{
 		ID: answer.ID, StartedBefore: g.computeStartedBefore(answer.Boot),
 		HasCounter: answer.HasCounter, HighestLostNumber: answer.HighestLostNumber,
 		Secret: answer.Secret, LinkVersion: answer.Version, SoftwareVersion: answer.SoftwareVersion,
+		Downlink: custody.KnownDownlink{Secret: key.Secret, PeerPublic: g.config.Keys.PeerPublic, FirstByte: key.FirstByte},
 	}
 	g.config.Store.StartSession(g.peer.GetPeer())
 	g.config.Store.SaveBoot(g.peer)
@@ -222,7 +225,7 @@ func (g *Ground) computeStartedBefore(boot session.Boot) fleet.Time {
 // ReceiveSegment processes a segment of the session, and takes ownership of it. Call Advance after a batch of them.
 func (g *Ground) ReceiveSegment(now time.Duration, segment []byte) {
 	if g.channel == nil {
-		g.config.Counters.UnauthenticFrames++
+		g.config.Counters.countError(g.receiveInheritedSegment(segment))
 		return
 	}
 	plaintext, number, err := g.channel.session.Open(segment)
@@ -236,6 +239,7 @@ func (g *Ground) ReceiveSegment(now time.Duration, segment []byte) {
 func (g *Ground) receivePlaintext(now time.Duration, number uint64, plaintext []byte) {
 	received, err := decodeSegment(plaintext)
 	if g.config.Counters.countError(err); err == nil {
+		g.inbox.segmentEnd = max(g.inbox.segmentEnd, number+1)
 		g.channel.receiveSegment(now, number, &received, g.inbox)
 		g.releasePreloaded(received.sendLimits)
 	}
@@ -254,7 +258,7 @@ func (g *Ground) ReceiveStatus(status *spool.Status) {
 // Advance does what is due, and returns when to call it again. contacts has the preferred route first.
 func (g *Ground) Advance(now time.Duration, contacts []Contact) (deadline time.Duration) {
 	g.updateStagers(now, contacts)
-	if deadline = min(g.sendDiscards(now), g.refreshStreams(now)); g.channel != nil {
+	if deadline = min(g.sendDiscards(now), g.refreshStreams(now)); g.inbox != nil {
 		deadline = min(deadline, g.advanceSession(now, contacts))
 	}
 	for _, s := range g.stagers {
@@ -360,6 +364,9 @@ func (g *Ground) advanceSession(now time.Duration, contacts []Contact) time.Dura
 		}
 	}
 	deadline, carrier := g.inbox.flush(now), g.selectCarrier()
+	if g.channel == nil {
+		return deadline
+	}
 	if carrier == nil {
 		g.carrier = nil
 		g.channel.setPath(path{})

@@ -43,6 +43,8 @@ type inbox struct {
 	onProgress func(*inboundStream)
 	rates      airtime.Rates
 	reports    []custody.Report
+	// segmentEnd is as in custody.SaveReports.
+	segmentEnd uint64
 	// unsaved lists the streams that have contiguous bytes.
 	unsaved       []*inboundStream
 	bufferedBytes int
@@ -267,6 +269,7 @@ func (i *inbox) appendContiguous(s *inboundStream, next streamData) {
 
 func (i *inbox) saveReports() {
 	if len(i.reports) > 0 {
+		i.store.SetSegmentEnd(i.segmentEnd)
 		i.store.SaveReports(i.reports)
 		i.reports = nil
 	}

@@ -75,6 +75,8 @@ type stager struct {
 	// status is the station's latest, apart from its streams.
 	status      spool.Status
 	statusCount uint64
+	// committedUnheardBytes is Store.CountUnheardBytes at that status, which includes the passes of earlier leaders.
+	committedUnheardBytes int
 	// hasAllStreams says that this epoch has read custody's streams, and isSpoolListed that the station has listed its own.
 	hasAllStreams, isSpoolListed bool
 	// isOutOfSync says that the next update must start a new epoch, at nextEpochAt or later.
@@ -181,7 +183,7 @@ func (s *stager) receiveStatus(status *spool.Status) {
 	if s.isOutOfSync = status.IsOutOfSync || status.Number != s.statusCount; s.isOutOfSync {
 		return
 	}
-	s.status, s.statusCount = *status, s.statusCount+1
+	s.status, s.statusCount, s.committedUnheardBytes = *status, s.statusCount+1, int(min(s.ground.config.Store.CountUnheardBytes(), maxUnheardBytes))
 	s.status.Streams, s.isSpoolListed = nil, s.isSpoolListed || !status.HasMore
 	s.isRestartSuspected = status.Hop.IsSilent || s.isRestartSuspected && (!status.Hop.IsAnswered || !s.contact.IsLocked)
 	if status.IsStarved && s == s.ground.carrier && s.ground.channel != nil {
@@ -222,19 +224,6 @@ func (s *stager) applyStreamStatus(status spool.StreamStatus) {
 	c.skipBytes(max(status.Departed, 1)-1, min(status.End-1, c.adoptableEnd))
 	c.isRequested, c.isOpened, c.hasDeparted = true, view.Report.Spec != nil, c.hasDeparted || status.Departed > 0
 	s.outbox.rankCursor(c)
-}
-
-// inheritUnheardBytes counts, once for each leader, the released bytes that its first spool lacks. An earlier contact may have delivered them.
-func (s *stager) inheritUnheardBytes() {
-	g := s.ground
-	if g.hasUnheardBytes || g.channel != nil || !s.hasAllStreams || !s.isSpoolListed || g.isPreloading() {
-		return
-	}
-	var byteCount uint64
-	for _, c := range s.outbox.cursors {
-		byteCount += c.adoptableEnd - min(c.adoptableEnd, c.next)
-	}
-	g.unheardBytes, g.hasUnheardBytes = int(min(byteCount, maxUnheardBytes)), true
 }
 
 // countSpooledBytes returns about how much waits in the spool.
@@ -285,7 +274,7 @@ func (s *stager) computeHorizon() (limits horizon) {
 	if s.isSpoolListed {
 		// Unheard bytes have a share of their own, because the spacecraft has probably received them.
 		newBytes := min(s.contact.VolumeBytes+s.contact.VolumeBytes/32, s.status.LimitBytes)
-		limits.stagedBytes = max(newBytes+min(s.ground.unheardBytes, s.status.LimitBytes), limits.liveBytes)
+		limits.stagedBytes = max(newBytes+min(max(s.ground.unheardBytes, s.committedUnheardBytes), s.status.LimitBytes), limits.liveBytes)
 	}
 	if s.ground.isPreloading() {
 		limits.stagedBytes = min(limits.stagedBytes, maxPreloadBytes)
@@ -300,7 +289,6 @@ func (s *stager) advance(now time.Duration) time.Duration {
 		return now + lockedUpdateInterval
 	}
 	s.outbox.segmentBytes = s.computeSegmentBytes()
-	s.inheritUnheardBytes()
 	deadline := s.outbox.releaseBytes(now, s.computeHorizon())
 	rate := max(stagingRateFactor*s.contact.Rates.Send, minStagingRate)
 	if s.contact.IsLocked {

@@ -26,6 +26,8 @@ type Store interface {
 	// SaveBoot commits, on the ground, what a later leader needs to stage without a session. GetLastBoot returns that.
 	SaveBoot(boot custody.KnownBoot)
 	GetLastBoot() custody.KnownBoot
+	// CountUnheardBytes is that of custody.Queue.
+	CountUnheardBytes() uint64
 
 	// OpenCursor returns a cursor over the streams that the link has to serve, oldest first.
 	OpenCursor() StreamCursor
@@ -45,6 +47,8 @@ type Store interface {
 	// SaveReports commits the peer's reports. For each stream, the link must
 	// never pass a report older than one that it passed before in this session.
 	SaveReports(reports []custody.Report)
+	// SetSegmentEnd sets the SegmentEnd that the next SaveReports commits.
+	SetSegmentEnd(end uint64)
 	// SaveTallies has the spacecraft's tallies committed with the next SaveReports.
 	SaveTallies(tallies []custody.Tally)
 	// SaveData commits at most 1 MiB of received bytes, and takes ownership of

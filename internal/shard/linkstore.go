@@ -29,8 +29,9 @@ type linkStore struct {
 	// they are displaced, because the report may have to wait for the next pass.
 	unknown         recentSet
 	requestedLimits map[uint64]uint64
-	// tallies wait for the next SaveReports.
-	tallies []custody.Tally
+	// tallies and segmentEnd wait for the next SaveReports.
+	tallies    []custody.Tally
+	segmentEnd uint64
 }
 
 var _ link.Store = (*linkStore)(nil)
@@ -62,6 +63,8 @@ func (s *linkStore) SaveBoot(boot custody.KnownBoot) {
 }
 
 func (s *linkStore) GetLastBoot() custody.KnownBoot { return s.queue.GetLastBoot() }
+
+func (s *linkStore) CountUnheardBytes() uint64 { return s.queue.CountUnheardBytes() }
 
 func (s *linkStore) OpenCursor() link.StreamCursor {
 	readStreams := s.queue.OpenCursor()
@@ -117,8 +120,10 @@ func (s *linkStore) SaveTallies(tallies []custody.Tally) {
 	}
 }
 
+func (s *linkStore) SetSegmentEnd(end uint64) { s.segmentEnd = end }
+
 func (s *linkStore) SaveReports(reports []custody.Report) {
-	command := &custody.SaveReports{Peer: s.peer, Reports: make([]custody.PeerReport, len(reports)), Tallies: s.tallies}
+	command := &custody.SaveReports{Peer: s.peer, Reports: make([]custody.PeerReport, len(reports)), Tallies: s.tallies, SegmentEnd: s.segmentEnd}
 	s.tallies = nil
 	for index, report := range reports {
 		command.Reports[index] = s.side.authorizeReport(report)

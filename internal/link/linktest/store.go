@@ -71,6 +71,8 @@ type Store struct {
 	CongestionDelay time.Duration
 	// FullCustomer, if not 0, is the customer for which HasSpace is false, except with isSmall.
 	FullCustomer fleet.CustomerID
+	// UnheardBytes is the result of CountUnheardBytes.
+	UnheardBytes uint64
 	// HasFullBuffer is the result of IsBufferFull.
 	HasFullBuffer bool
 	Streams       map[uint64]*Stream
@@ -177,6 +179,14 @@ func (s *Store) StartSession(peer custody.PeerBoot) { s.Peer = peer }
 func (s *Store) SaveBoot(boot custody.KnownBoot) {
 	s.scheduleChange(s.CommitDelay, func() { s.lastBoot = boot })
 }
+
+// SetSegmentEnd implements link.Store.
+func (s *Store) SetSegmentEnd(end uint64) {
+	s.lastBoot.Downlink.SegmentEnd = max(s.lastBoot.Downlink.SegmentEnd, end)
+}
+
+// CountUnheardBytes implements link.Store.
+func (s *Store) CountUnheardBytes() uint64 { return s.UnheardBytes }
 
 // GetLastBoot implements link.Store.
 func (s *Store) GetLastBoot() custody.KnownBoot { return s.lastBoot }

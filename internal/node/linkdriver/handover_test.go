@@ -98,6 +98,7 @@ func TestSecondCutOffPassHasAFullSpool(t *testing.T) {
 		f.runUntil(9)
 		f.cutBackhaul("gs-1")
 		if f.runUntil(42); hasNewLeader {
+			f.groundStore.UnheardBytes = 30 * uplinkBPS / 8
 			f.changeLeader()
 		}
 		f.runUntil(54)
