@@ -143,7 +143,7 @@ func (r *responseReader) rewriteLine() {
 	if r.isMidLine = errors.Is(err, bufio.ErrBufferFull); !r.isMidLine {
 		r.err = err
 	}
-	if err == nil && r.status >= "200" && !r.hasCloseHeader {
+	if err == nil && r.status >= "200" && !r.hasCloseHeader && !r.isPersistent.Load() {
 		r.hasCloseHeader = true
 		r.insertText(closeHeader)
 	}

@@ -22,7 +22,7 @@ func (f *fixture) startHTTPUpload() (*net.TCPConn, net.Conn) {
 func TestHTTPProxyRelaysBodyAfterResponse(t *testing.T) {
 	local, remote := startFixture(t).startHTTPUpload()
 	requireValue(io.WriteString(remote, "HTTP/1.1 202 Accepted\r\nContent-Length: 2\r\n\r\nok"))
-	expectText(t, local, "HTTP/1.1 202 Accepted\r\nConnection: close\r\nContent-Length: 2\r\n\r\nok")
+	expectText(t, local, "HTTP/1.1 202 Accepted\r\nContent-Length: 2\r\n\r\nok")
 	expectText(t, remote, "start")
 	transferText(t, local, remote, strings.Repeat("0123456789", 100_000))
 }
