@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"testing"
-	"time"
 )
 
 func TestForwardDialsABacklogInAcceptOrder(t *testing.T) {
@@ -31,11 +30,7 @@ func TestCloseReportsAConnectionThatNoGatewayHasAnswered(t *testing.T) {
 		_ = server.Close()
 	}
 	requireValue(io.WriteString(f.dialListener(f.session.GetListeners().Forwards[0].ListenAddress), "command"))
-	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if _, unsaved, _ := f.session.readRelayProgress(map[*remoteConnection]struct{}{}); len(unsaved) > 0 {
-			break
-		}
-	}
+	f.waitForUnsavedBytes()
 	f.session.drainTimeout = remoteDrainTimeout
 	if err := f.session.Close(); !errors.Is(err, ErrUnsavedBytes) {
 		t.Errorf("Close returned %v, expected ErrUnsavedBytes", err)

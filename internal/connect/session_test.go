@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -142,12 +141,7 @@ func TestSOCKSRelaysDatagrams(t *testing.T) {
 		byteCount, sender, _ := echo.ReadFrom(buffer)
 		_, _ = echo.WriteTo(buffer[:byteCount], sender)
 	}()
-	control := f.dialListener(f.session.GetSOCKSAddress())
-	requireValue(io.WriteString(control, "\x05\x01\x00"+"\x05\x03\x00\x01\x00\x00\x00\x00\x00\x00"))
-	expectText(t, control, "\x05\x00"+"\x05\x00\x00")
-	socket := requireValue(net.Dial("udp", (&socksReader{source: control}).readAddress()))
-	defer socket.Close()
-	_ = socket.SetDeadline(time.Now().Add(testTimeout))
+	socket := f.openUDPAssociation()
 	requireValue(io.WriteString(socket, "\x00"))
 	f.waitForNotice("dropped a datagram")
 	requireValue(io.WriteString(socket, "\x00\x00\x00\x03\x07sat-001\x00\x07ping"))

@@ -1,3 +1,3 @@
 # A stopped connect ignored unsaved HTTP uploads
 
-Found by a model tester of the edge. Plain requests were no relays, so the drain missed them. Since clients-1 they are. Only the script checks this for HTTP.
+Found by a model tester of the edge. Plain requests were no relays, so the drain missed them. Since clients-1 they are. Test: TestCloseReportsUnsavedHTTPUpload.

@@ -1,3 +1,3 @@
 # SOCKS5 dropped datagrams above 1,392 bytes (also clients-10)
 
-Found by model testers. The proxy had its own limit, although the host fragments. The limit is now that of IPv4. Only the script checks it.
+Found by model testers. The proxy had its own limit, although the host fragments. The limit is now that of IPv4. Test: TestSOCKSRelaysDatagramsAboveMTU.
