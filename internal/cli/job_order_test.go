@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"testing/fstest"
 
@@ -72,7 +73,12 @@ func TestImageReplacesEarlierContent(t *testing.T) {
 	runForJob(t, "push image.tar.zst sat-001:images/second --wait", "installed")
 	runCommandCases(t, commandCase{line: "job retry --wait " + earlierID, code: exitFailure, stdout: "superseded"})
 	expectFileContent(t, "payload/images/second/index.json", requireResult(os.ReadFile("payload/images/first/index.json")))
-	waitForFileCount(t, "payload/images/second/*", 3)
+	waitForFileCount(t, "payload/images/second/*", 4)
+	expectFileContent(t, "payload/images/second/archive", requireResult(os.ReadFile("release/second/index.json")))
+	t.Chdir("payload/images/first")
+	if job := runForJob(t, "push . sat-001:copies/ --dry-run", "planned"); job.Path != "copies/first" {
+		t.Errorf("path is %q, expected copies/first", job.Path)
+	}
 }
 
 func TestOrdinaryDirectoryIsPushedBelowItsPath(t *testing.T) {
@@ -86,11 +92,11 @@ func TestOrdinaryDirectoryIsPushedBelowItsPath(t *testing.T) {
 func TestShortestKnownBaseIsUsed(t *testing.T) {
 	startTransferFixture(t).SetContact(true)
 	content := writeRandomFile("app/main", 1<<20, 1)
-	runForJob(t, "push app sat-001:app --wait", "installed")
+	runForJob(t, "push app/main sat-001:app/ --wait", "installed")
 	content[0]++
 	requireSuccess(os.WriteFile("second", content, 0o600))
 	if job := runForJob(t, "push second sat-001:app/main --wait", "installed"); job.UplinkBytes > 2000 {
-		t.Errorf("uplink_bytes is %d, expected a delta from the directory's file", job.UplinkBytes)
+		t.Errorf("uplink_bytes is %d, expected a delta", job.UplinkBytes)
 	}
 	t.Setenv(stateVariable, t.TempDir())
 	for index := 0; index < len(content); index += 200 {
@@ -100,5 +106,20 @@ func TestShortestKnownBaseIsUsed(t *testing.T) {
 	fromSignature := runForJob(t, "push third sat-001:app/main --dry-run", "planned")
 	if job := runForJob(t, "push third sat-001:app/main --base second --wait", "installed"); job.UplinkBytes > fromSignature.UplinkBytes/10 {
 		t.Errorf("uplink_bytes is %d with --base, and %d without", job.UplinkBytes, fromSignature.UplinkBytes)
+	}
+}
+
+func TestFilesOfADirectoryAreNotBases(t *testing.T) {
+	startTransferFixture(t).SetContact(true)
+	writeRandomFile("app/main", 1<<20, 1)
+	runForJob(t, "push app sat-001:app --wait", "installed")
+	if job := runForJob(t, "push app/main sat-001:app/ --dry-run", "planned"); job.Targets[0].IsDelta {
+		t.Error("the push is a delta from a file that the payload can change in place")
+	}
+	installed := requireResult(os.Stat("payload/app/main"))
+	for _, name := range requireResult(filepath.Glob("payload/.passvpn/*/*")) {
+		if info, err := os.Stat(name); err == nil && os.SameFile(installed, info) {
+			t.Errorf("%s is a hard link of the installed file, so a deletion frees no space", name)
+		}
 	}
 }

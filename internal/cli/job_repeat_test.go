@@ -162,3 +162,21 @@ func TestPushOfARetiredDeviceResumes(t *testing.T) {
 	selectProfile(t, f.Cluster, apitest.Colleague)
 	runForJob(t, "job show --wait "+job.ID, "installed")
 }
+
+func TestRepeatedPushQueuesItsCommandOnce(t *testing.T) {
+	startTransferFixture(t)
+	for index, name := range []string{"main", "a", "b"} {
+		writeRandomFile(name, 10, byte(index))
+	}
+	const push = "push main sat-001:firmware/ --then 9001=run"
+	first := runForJob(t, push, "queued")
+	queueCancelledJob(t, "file delete -r sat-001:firmware")
+	if repeat := runForJob(t, push, "queued"); repeat.ID != first.ID {
+		t.Fatalf("the repeat is job %s, expected %s", repeat.ID, first.ID)
+	}
+	runForJob(t, "push a b sat-001:", "queued")
+	t.Setenv(stateVariable, t.TempDir())
+	runCommandCases(t, commandCase{line: push, code: exitFailure, stderr: "job retry " + first.ID})
+	runForJob(t, "job cancel "+first.ID, "cancelled")
+	runForJob(t, push, "queued")
+}

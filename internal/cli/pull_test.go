@@ -131,3 +131,14 @@ func TestEmptyTransferFlagsAreUsageErrors(t *testing.T) {
 		runCommandCases(t, commandCase{line: line, code: exitUsage, stderr: "is empty"})
 	}
 }
+
+func TestRepeatedPullStoresTheReplyOfARemovedFile(t *testing.T) {
+	p := newTestPull(t, startTransferFixture(t), "scene")
+	content := writeRandomFile("payload/scene", 10, 1)
+	p.queueReply(t)
+	requireSuccess(os.Remove("payload/scene"))
+	if download, err := p.runUntil(t, nil); err != nil || !download.IsEarlierReply {
+		t.Fatalf("the repeat gave %+v and %v, expected the earlier reply", download, err)
+	}
+	expectFileContent(t, "scene", content)
+}

@@ -124,14 +124,15 @@ func (s *session) countSources() (int, error) {
 // selectOperation also returns the name that the sources have in a PATH that ends with a slash.
 func (o *pushOptions) selectOperation(sourcePaths []string) (operation protocol.Operation, defaultName string) {
 	baseName := filepath.Base(sourcePaths[0])
-	if absolutePath, _ := filepath.Abs(sourcePaths[0]); baseName == ".." {
+	absolutePath, _ := filepath.Abs(sourcePaths[0])
+	if baseName == ".." {
 		baseName = filepath.Base(absolutePath)
 	}
 	switch info, err := os.Stat(sourcePaths[0]); {
 	case len(sourcePaths) > 1:
 		return protocol.OperationPushDirectory, protocol.RootPath
 	case !o.isRaw && image.IsImage(sourcePaths[0]):
-		return protocol.OperationPushImage, baseName
+		return protocol.OperationPushImage, filepath.Base(absolutePath)
 	case err == nil && info.IsDir():
 		return protocol.OperationPushDirectory, baseName
 	default:

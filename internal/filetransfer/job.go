@@ -7,7 +7,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -85,7 +84,7 @@ func (c *Client) PrepareJob(ctx context.Context, options PushOptions) (job api.J
 		}
 		template.Base = base.Digest
 	}
-	if job, err := c.findUnfinishedJob(ctx, options, template); job.ID != "" || err != nil {
+	if job, err := c.findRepeatedJob(ctx, options, template); job.ID != "" || err != nil {
 		return job, err
 	}
 	for _, name := range options.Targets {
@@ -108,11 +107,35 @@ func (c *Client) PrepareJob(ctx context.Context, options PushOptions) (job api.J
 	return job, err
 }
 
+// findRepeatedJob returns the job that a push continues, or the zero job. It fails if a new job would repeat
+// the command of an unfinished one, and this machine cannot tell whether a later job has changed its files.
+func (c *Client) findRepeatedJob(ctx context.Context, options PushOptions, template protocol.Request) (api.Job, error) {
+	job, err := c.findUnfinishedJob(ctx, options, template, true)
+	if err != nil || job.ID != "" || options.Command.Port == 0 {
+		return job, err
+	}
+	if job, err = c.findUnfinishedJob(ctx, options, template, false); err != nil || job.ID == "" {
+		return api.Job{}, err
+	}
+	return api.Job{}, fmt.Errorf("job %[1]s has the same content and command, and a later directory push may have changed its files; "+
+		"to continue it, run: passvpn job retry %[1]s; before a new job, run: passvpn job cancel %[1]s, or passvpn job show --wait %[1]s", job.ID)
+}
+
 // findUnfinishedJob returns the zero job unless an equal push is the latest job for its files on every target, and is unfinished on one or unreported.
-func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, template protocol.Request) (api.Job, error) {
+// With countsUnknownDirectories, a directory push of which this machine has no copy changes all below its path.
+func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, template protocol.Request, countsUnknownDirectories bool) (api.Job, error) {
 	file, paths := template.File, newPathSet(c.listChangedPaths(template))
 	findLatestID := func(target string) (string, error) {
-		job, err := c.findLatestChange(ctx, target, paths, func(api.JobTarget) bool { return true })
+		job, err := c.findLatestChange(ctx, target, paths, func(other api.JobTarget) bool {
+			request, _ := decodeRequest(&other) // findLatestChange returns the error.
+			if request.File == file && request.Command == options.Command {
+				return true
+			}
+			if _, err := c.state.Stat(getContentName(request.Digest)); err != nil && request.Operation == protocol.OperationPushDirectory && !countsUnknownDirectories {
+				return false
+			}
+			return other.DeliveredBytes > 0 || other.State != api.JobCancelled && other.State != api.JobExpired
+		})
 		if err != nil || job.SHA256 != file.Digest.String() {
 			return "", err
 		}
@@ -165,38 +188,13 @@ func (c *Client) findBase(ctx context.Context, target string, request protocol.R
 	}
 	for _, acceptsAnyPath := range []bool{false, true} {
 		for _, job := range jobs {
-			switch base, err := decodeRequest(&job.Targets[0]); {
-			case err != nil:
-			case base.Operation == request.Operation && (acceptsAnyPath || base.Path == request.Path) && c.fetchBase(ctx, job.ID, base.Digest):
+			base, err := decodeRequest(&job.Targets[0])
+			if err == nil && base.Operation == request.Operation && (acceptsAnyPath || base.Path == request.Path) && c.fetchBase(ctx, job.ID, base.Digest) {
 				return base.Digest, nil
-			case base.Operation == protocol.OperationPushDirectory && request.Operation == protocol.OperationPush && !acceptsAnyPath:
-				if digest := c.extractBase(base, request.Path); !digest.IsZero() {
-					return digest, nil
-				}
 			}
 		}
 	}
 	return protocol.Digest{}, nil
-}
-
-// extractBase stores the file at remotePath of a pushed directory as a base. It returns the zero digest if this machine lacks that file.
-func (c *Client) extractBase(directory protocol.Request, remotePath string) (digest protocol.Digest) {
-	_ = c.visitBatchCopy(directory, func(file protocol.File, content io.Reader) error {
-		if file.Path != remotePath || file.Bytes <= protocol.MaxSmallFileBytes { // The agent keeps no base for a small file of a directory.
-			return nil
-		}
-		_, err, _ := c.encodings.Do(getContentName(file.Digest), func() (any, error) {
-			if c.hasBaseCopy(file.Digest) {
-				return nil, nil
-			}
-			return nil, protocol.WriteAtomically(c.state, contentDirectory, getContentName(file.Digest), 0, protocol.CopyFrom(file.NewVerifyingReader(content)))
-		})
-		if err == nil {
-			digest = file.Digest
-		}
-		return err
-	})
-	return digest
 }
 
 // CreateJob records a result of PrepareJob on the gateways, unless it has an ID.

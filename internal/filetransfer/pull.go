@@ -66,6 +66,8 @@ func (c *Client) Pull(ctx context.Context, open api.OpenStreamRequest, remotePat
 		err = cmp.Or(directory.Chtimes(partialName, time.Time{}, p.modifiedAt), protocol.RenameDurably(directory, partialName, filepath.Base(absolutePath)))
 	} else if info, statErr := p.partial.Stat(); p.download.IsDirectory || statErr == nil && info.Size() == 0 {
 		_ = directory.Remove(partialName)
+	} else {
+		err = fmt.Errorf("%w; the bytes that have arrived are in %s", err, filepath.Join(directory.Name(), partialName))
 	}
 	return p.download, cmp.Or(err, p.collisions.checkCollisions())
 }
@@ -99,11 +101,13 @@ type pull struct {
 	progress   pullProgress
 	// areFilesCurrent says that the payload has sent or confirmed progress.Files during this call.
 	areFilesCurrent bool
-	partial         *os.File
-	download        Download
-	modifiedAt      time.Time
-	collisions      collisionGuard
-	report          func(Download)
+	// hasCompleteReply says that all of an earlier reply is stored, and no later one has begun to replace it.
+	hasCompleteReply bool
+	partial          *os.File
+	download         Download
+	modifiedAt       time.Time
+	collisions       collisionGuard
+	report           func(Download)
 }
 
 // pullProgress is the record of an unfinished pull.
@@ -138,6 +142,7 @@ func (p *pull) loadProgress(ctx context.Context) {
 }
 
 func (p *pull) fetchWithRetries(ctx context.Context) error {
+	var earlierReply Download
 	for stalledCount, writtenBytes := 0, int64(0); ; stalledCount++ {
 		if err := p.sendRequest(ctx); err != nil {
 			return err
@@ -150,6 +155,13 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		if err != nil {
 			_, _ = p.api.CancelStream(ctx, p.download.Stream.ID) // Otherwise the rest of the reply expires.
 		} else if !p.download.IsEarlierReply || !p.mustRevalidate(ctx) {
+			_ = p.state.Remove(p.recordName)
+			return nil
+		}
+		if err == nil {
+			earlierReply, p.hasCompleteReply = p.download, true
+		} else if p.hasCompleteReply && (errors.Is(err, protocol.ErrPayloadReported) || errors.Is(err, ErrExpired)) {
+			p.download = earlierReply // It has left custody, and may be the only copy.
 			_ = p.state.Remove(p.recordName)
 			return nil
 		}
@@ -243,7 +255,7 @@ func (p *pull) storeDirectory(header protocol.Receipt, batch io.Reader) error {
 }
 
 func (p *pull) storeReply(receipt protocol.Receipt, content io.Reader) error {
-	if receipt.Status == protocol.StatusBatch {
+	if p.hasCompleteReply = false; receipt.Status == protocol.StatusBatch {
 		return p.storeDirectory(receipt, content)
 	}
 	p.modifiedAt, p.download.IsDirectory, p.progress.Files = receipt.GetModificationTime(), false, nil

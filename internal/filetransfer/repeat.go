@@ -67,7 +67,7 @@ func (s pathSet) overlapsPath(name string) bool {
 }
 
 // visitBatchCopy passes visit each file of this machine's copy of a pushed directory, with its remote path.
-func (c *Client) visitBatchCopy(request protocol.Request, visit func(protocol.File, io.Reader) error) error {
+func (c *Client) visitBatchCopy(request protocol.Request, visit func(protocol.File)) error {
 	batch, err := protocol.OpenForReading(c.state, getContentName(request.Digest))
 	if err != nil {
 		return err
@@ -79,11 +79,8 @@ func (c *Client) visitBatchCopy(request protocol.Request, visit func(protocol.Fi
 			return err
 		}
 		entry.Path = path.Join(request.Path, entry.Path)
-		endOffset, err := batch.Seek(entry.Bytes, io.SeekCurrent)
-		if err == nil {
-			err = visit(entry.File, io.NewSectionReader(batch, endOffset-entry.Bytes, entry.Bytes))
-		}
-		if err != nil {
+		visit(entry.File)
+		if _, err := batch.Seek(entry.Bytes, io.SeekCurrent); err != nil {
 			return err
 		}
 	}
@@ -91,9 +88,8 @@ func (c *Client) visitBatchCopy(request protocol.Request, visit func(protocol.Fi
 
 // listChangedPaths returns the path of a job, or the files of a pushed directory if this machine has its copy.
 func (c *Client) listChangedPaths(request protocol.Request) (paths []string) {
-	if request.Operation != protocol.OperationPushDirectory || c.visitBatchCopy(request, func(file protocol.File, _ io.Reader) error {
+	if request.Operation != protocol.OperationPushDirectory || c.visitBatchCopy(request, func(file protocol.File) {
 		paths = append(paths, file.Path)
-		return nil
 	}) != nil || paths == nil {
 		return []string{request.Path}
 	}

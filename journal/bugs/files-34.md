@@ -1,5 +1,7 @@
 # files-34: an image did not replace the earlier content of its path
 
+Status: open. The removal of other files, described below, caused transfer-1 and is undone. An image still replaces a plain file.
+
 Found by a model tester of file transfers.
 
 **Symptom.** An image over a raw archive failed with ENOTDIR, and other files stayed.

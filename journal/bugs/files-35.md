@@ -1,6 +1,6 @@
 # files-35: a push sent a whole file for one changed byte
 
-Status: open. The directory case is fixed for files above 256 KiB. A machine without a copy still sends the whole file once its signature is evicted.
+Status: open. The fix below caused transfer-4 and transfer-7, and is undone. A machine without a copy still sends the whole file once its signature is evicted.
 
 Found by a model tester of file transfers.
 

@@ -69,9 +69,6 @@ func (a *agent) unpackDirectory(request protocol.Request, batchName string) erro
 				return err
 			}
 		}
-		if file.Bytes > protocol.MaxSmallFileBytes {
-			a.keepBase(file.Path, file.Digest)
-		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		delete(previousVersions, file.Path)

@@ -102,7 +102,15 @@ func (a *agent) sendDirectory(output io.Writer, request protocol.Request) error 
 	paths := slices.SortedFunc(maps.Keys(names), protocol.ComparePaths)
 	skippedCount := sort.Search(len(paths), func(index int) bool { return protocol.ComparePaths(paths[index], request.Cursor) > 0 })
 	var header protocol.Receipt
-	if !request.CursorDigest.IsZero() {
+	if request.CursorDigest.IsZero() {
+		for _, batchPath := range paths[:skippedCount] { // An interrupted reply lacks the error of a file that it omitted.
+			_, pathErr := protocol.CleanPath(batchPath)
+			file, _, readErr := a.openDownload(protocol.Request{File: protocol.File{Path: names[batchPath]}})
+			if err = cmp.Or(err, ignoreAbsence(readErr), pathErr); readErr == nil {
+				_ = file.Close()
+			}
+		}
+	} else {
 		var skipped []protocol.File
 		for _, batchPath := range paths[:skippedCount] {
 			file, entry, err := a.openDownload(protocol.Request{File: protocol.File{Path: names[batchPath]}})

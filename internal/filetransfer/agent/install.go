@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"path"
 	"strconv"
-	"strings"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer/image"
@@ -165,21 +164,17 @@ func (a *agent) keepBase(name string, digest protocol.Digest) {
 	}
 }
 
-// unpackImage replaces all that jobs up to request.Version have left at request.Path by the image's OCI layout. It keeps the unsent files of the outbox.
+// unpackImage replaces the file or OCI layout at request.Path by the image's layout. Other files below that path stay.
 func (a *agent) unpackImage(request protocol.Request, archiveName string) (isReplaced bool, err error) {
 	entryNames, err := image.ListEntries(a.root, archiveName)
 	if err != nil {
 		return false, err
 	}
-	directories, isLayoutFile := a.newDirectoryVersions(), map[string]bool{}
+	directories := a.newDirectoryVersions()
 	for _, entryName := range entryNames {
 		entry := protocol.Request{File: protocol.File{Path: path.Join(request.Path, entryName)}, Operation: protocol.OperationPush, Version: request.Version}
-		if isLayoutFile[entry.Path] = true; a.findReceipt(entry, directories).Status == protocol.StatusSuperseded {
+		if a.findReceipt(entry, directories).Status == protocol.StatusSuperseded {
 			return false, errSuperseded
-		}
-		for name := path.Dir(entry.Path); name != protocol.RootPath; name = path.Dir(name) {
-			_, err := a.root.Readlink(name)
-			isLayoutFile[name] = err == nil // The layout is reached through this symbolic link.
 		}
 	}
 	if info, err := a.root.Lstat(request.Path); err == nil && info.Mode().IsRegular() {
@@ -190,8 +185,5 @@ func (a *agent) unpackImage(request protocol.Request, archiveName string) (isRep
 	if err := image.Unpack(a.root, partialDirectory, archiveName, request.Path); err != nil {
 		return false, err
 	}
-	return true, a.removeTree(request.Path, true, func(name string) (bool, error) {
-		isPushedLater, err := a.isPushedLater(name, request.Version, directories)
-		return isPushedLater || isLayoutFile[name] || name == outboxDirectory || strings.HasPrefix(name, outboxDirectory+"/"), err
-	})
+	return true, nil
 }

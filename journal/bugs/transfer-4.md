@@ -1,0 +1,11 @@
+# transfer-4: a push after a directory push lacked its base
+
+Found by a model tester of file transfers.
+
+**Cause.** The fix of files-35 hard-linked the large files of a directory as bases.
+
+**Fix.** That half of the fix is undone.
+
+**Test.** `TestFilesOfADirectoryAreNotBases`.
+
+**Cost.** files-35 is open again.
