@@ -154,6 +154,10 @@ func (s *stream) completeHandshake(ctx context.Context) error {
 		if !errors.Is(err, errRedial) && !errors.Is(err, errQueueMayBeFull) {
 			return err
 		}
+		if awaited := s.order.findAwaitedConn(); awaited != nil { // Without SYN cookies, this half-open connection may fill the listener's queue.
+			s.conn.ResetHalfOpen()
+			awaited.RepeatHandshake()
+		}
 		s.order.recordSYN(record.Flow, time.Now())
 		s.ticket.RecordSYN()
 		if s.conn.RestartHandshake(); errors.Is(err, errRedial) || !s.pollAcceptQueue(ctx) {

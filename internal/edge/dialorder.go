@@ -113,6 +113,16 @@ func (d *queuedDial) setConn(conn *tcpsplice.Conn) {
 	d.conns[d.dial] = conn
 }
 
+// findAwaitedConn returns the earliest dial's connection if this dial must redial for it, or nil.
+func (d *queuedDial) findAwaitedConn() *tcpsplice.Conn {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.order.MustRedial(d.dial) {
+		return nil
+	}
+	return d.conns[d.order.GetFirstDial()]
+}
+
 // waitUntil returns false if ctx ends before mayAdvance returns true.
 func (d *queuedDial) waitUntil(ctx context.Context, mayAdvance func() bool) bool {
 	for !mayAdvance() {

@@ -121,6 +121,9 @@ func (q *Queue) RemoveDial(dial *Dial) {
 	q.setStage(dial, stageRemoved)
 }
 
+// GetFirstDial returns the earliest dial, or nil.
+func (q *Queue) GetFirstDial() *Dial { return q.first }
+
 // MaySendSYN reports whether every earlier dial has sent its first SYN.
 func (q *Queue) MaySendSYN(dial *Dial) bool {
 	return dial.previous == nil || dial.previous.stage != stageOffered
