@@ -58,7 +58,7 @@ RUN_KNOWN_BUGS = PASSVPN=$(CURDIR)/bin/passvpn PASSVPN_BENCH=$(CURDIR)/bin/passv
 	go test -C test/knownbugs -count 1 -timeout 0 -run 'TestKnownBugs/^$(BUG)(\#|$$)'
 
 test-known-bugs: build
-	$(RUN_KNOWN_BUGS) -parallel $$((2 * $(PARALLELISM))) -set quick
+	$(RUN_KNOWN_BUGS) -parallel $$((3 * $(PARALLELISM))) -set quick
 
 test-known-bugs-slow: build
 	$(RUN_KNOWN_BUGS) -parallel 1 -set slow

@@ -1,5 +1,7 @@
 # An upload that kept up with the link got no trickle
 
+Status: open. The reported case is fixed; what remains is below.
+
 - **Found by:** a model tester of recorded histories, and one of gaps of real length (longgap-2).
 - **Symptom:** nginx timed out a slow upload in the gap, and its saved remainder ended `failed`.
 - **Cause:** The spacecraft holds bytes back only while it knows of a backlog, and a slow sender has none at LOS.

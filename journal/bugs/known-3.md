@@ -1,5 +1,7 @@
 # After an override, a lost stream's ID was reused
 
+Status: open. The reported case is fixed; what remains is below.
+
 **Found by** a model tester of the known bugs.
 
 **Symptom.** A command that the override lost had no event. The next stream got its ID, so it read `delivered`.

@@ -1,5 +1,7 @@
 # No pass refilled the trickle
 
+Status: open. The reported case is fixed; what remains is below.
+
 - **Found by:** a model tester of gaps of real length.
 - **Symptom:** A PUT that waited through two gaps was timed out with 4,096 bytes delivered.
 - **Cause:** The 512 held bytes last for one gap, and nothing sent more while older uploads took the passes.

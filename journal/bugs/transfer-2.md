@@ -1,5 +1,7 @@
 # transfer-2: a repeated push ran its command twice after an unrelated job
 
+Status: open. The reported case is fixed; what remains is below.
+
 Found by a model tester of file transfers.
 
 **Cause.** Cancelled jobs and directories without a local copy counted as changes.

@@ -1,5 +1,7 @@
 # transfer-6: a resumed pull exited 0 without an unreadable file
 
+Status: open. The reported case is fixed; what remains is below.
+
 Found by a model tester of file transfers.
 
 **Cause.** The error came at the end of the reply that was cut.
