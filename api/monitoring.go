@@ -84,7 +84,7 @@ type UsageList struct {
 type RouteExplanation struct {
 	Spacecraft  string `json:"spacecraft"`
 	IsReachable bool   `json:"is_reachable"`
-	// Cause is in_contact, receive_only, no_reply, no_leader, station_unreachable, no_lock, between_passes or no_planned_pass.
+	// Cause is in_contact, receive_only, uplink_only, no_reply, no_leader, station_unreachable, no_lock, between_passes or no_planned_pass.
 	Cause       string  `json:"cause"`
 	Explanation string  `json:"explanation"`
 	Routes      []Route `json:"routes"`

@@ -37,9 +37,11 @@ type Contact struct {
 
 // Plan is one version of the contact plan. It is complete up to Horizon.
 type Plan struct {
-	Version  uint64    `json:"version"`
-	Horizon  time.Time `json:"horizon,omitzero"`
-	Contacts []Contact `json:"contacts"`
+	Version uint64    `json:"version"`
+	Horizon time.Time `json:"horizon,omitzero"`
+	// DerivedHorizon repeats Horizon if no change stated one, so that each spacecraft's plan ends with its last contact.
+	DerivedHorizon time.Time `json:"derived_horizon,omitzero"`
+	Contacts       []Contact `json:"contacts"`
 }
 
 // PlanRequest replaces the plan with Contacts, or merges them into it.
@@ -89,6 +91,9 @@ type PlanDiff struct {
 	RemovedCount  int             `json:"removed_count"`
 	// LiveCount counts the modified and removed contacts that were in progress.
 	LiveCount int `json:"live_count"`
+	// PreviousHorizon and Horizon are the stated horizons before and after the change, which hold for every spacecraft.
+	PreviousHorizon time.Time `json:"previous_horizon,omitzero"`
+	Horizon         time.Time `json:"horizon,omitzero"`
 	// LateStreams, in a preview, holds the saved streams that the change would make miss their deadline.
 	LateStreams []LateStream `json:"late_streams,omitempty"`
 }

@@ -144,8 +144,12 @@ func addContactRows(output *table, sign string, rows []api.Contact, note string)
 }
 
 func summarizePlanDiff(diff api.PlanDiff) string {
-	return fmt.Sprintf("%d added, %d modified, %d removed; %d in progress affected",
+	summary := fmt.Sprintf("%d added, %d modified, %d removed; %d in progress affected",
 		diff.AddedCount, diff.ModifiedCount, diff.RemovedCount, diff.LiveCount)
+	if !diff.Horizon.Equal(diff.PreviousHorizon) {
+		summary += "; the horizon of every spacecraft becomes " + selectText(diff.Horizon.IsZero(), "the end of its last contact", diff.Horizon.UTC().Format(time.RFC3339))
+	}
+	return summary
 }
 
 func (s *session) printPlanChange(diff api.PlanDiff, err error) error {

@@ -165,8 +165,7 @@ func (g *planGenerator) printBooking(s *session, booking orbit.Booking) error {
 		return planfile.WriteCSV(s.stdout, contacts)
 	}
 	return s.printResult(struct {
-		Horizon    fleet.Time        `json:"horizon"`
 		Contacts   []planfile.Row    `json:"contacts"`
 		Shortfalls []orbit.Shortfall `json:"shortfalls"`
-	}{g.request.End, planfile.ListRows(contacts), append([]orbit.Shortfall{}, booking.Shortfalls...)}, nil)
+	}{planfile.ListRows(contacts), append([]orbit.Shortfall{}, booking.Shortfalls...)}, nil)
 }

@@ -34,7 +34,7 @@ type PlanChange struct {
 	IsForced bool
 	// IsDryRun computes the result without changing anything. It needs no force.
 	IsDryRun bool
-	// IsCountOnly leaves the Summary of the result empty.
+	// IsCountOnly leaves the contacts out of the Summary of the result.
 	IsCountOnly     bool
 	Author, Comment string
 }
@@ -70,6 +70,7 @@ func (c PlanChange) BuildResult(version uint64, summary plan.Summary, now fleet.
 	for _, modification := range summary.Modified {
 		countIfLive(modification.Before)
 	}
+	result.Summary = plan.Summary{PreviousHorizon: summary.PreviousHorizon, Horizon: summary.Horizon}
 	if !c.IsCountOnly {
 		summary.SortByStart()
 		result.Summary = summary
@@ -95,7 +96,11 @@ func (s *State) ResolvePlanChange(requestID string, change PlanChange, now fleet
 		if err != nil {
 			return Command{}, PlanResult{}, err
 		}
-		change.Contacts, change.Horizon, change.IsMerge, change.IsForced = retained.CopyContacts(), retained.GetHorizon(), false, true
+		change.Contacts, change.Horizon, change.IsMerge, change.IsForced = retained.CopyContacts(), retained.GetStatedHorizon(), false, true
+		registry := s.view.Registry
+		change.Contacts = slices.DeleteFunc(change.Contacts, func(contact fleet.Contact) bool {
+			return contact.End <= now && (registry.GetStation(contact.Station) == nil || registry.GetSpacecraftByName(contact.Spacecraft) == nil)
+		})
 		change.IsOverbookingAllowed = true
 	}
 	command, summary, err := PreparePlanChange(s.view, change, now)
@@ -162,6 +167,9 @@ func PreparePlanChange(view View, change PlanChange, now fleet.Time) (*PlanComma
 		if err := checkRemovedShare(view.Plan, summary, now); err != nil {
 			return nil, plan.Summary{}, err
 		}
+	}
+	if len(summary.Added)+len(summary.Modified)+len(summary.Removed) == 0 && diff.Horizon == view.Plan.GetHorizon() {
+		diff.Changes = nil // Pruning alone would create a version, and a rollback would restore the one before it.
 	}
 	return &PlanCommand{Diff: diff, Author: change.Author, Comment: change.Comment}, summary, nil
 }

@@ -47,6 +47,8 @@ func TestInvalidFleetFileWritesNothing(t *testing.T) {
 		{"192.0.2.12", "192.0.2.11", "shares node_address"},
 		{`"stations": [`, `"stations": [{"name": "gs-02", "latitude": null, "longitude": 5},`, "is null"},
 		{`"stations": [`, `"stations": [{"name": "gs-02", "longitude": 5},`, "both latitude and longitude"},
+		{"{", `{"stations": [],`, `the key "stations" is repeated`},
+		{`"customers": ["acme"]`, `"tle": "junk", "customers": ["acme"]`, "invalid tle"},
 		{"true", "false", "names no radio"},
 		{`["acme"]`, `["other"]`, "not in customers"},
 		{"{", `{"accounts": [{"name": "engineer"}],`, "not in customers"},

@@ -15,6 +15,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/node"
+	"github.com/kovarra-orbital/passvpn/internal/orbit"
 )
 
 const (
@@ -186,6 +187,9 @@ func (f *FleetFile) buildDescription() (description Description, err error) {
 		})
 	}
 	for _, entry := range f.Spacecraft {
+		if _, err := orbit.ParseTLE(entry.TLE); entry.TLE != "" && err != nil {
+			return description, fmt.Errorf("spacecraft %q: invalid tle: %w", entry.Name, err)
+		}
 		description.Spacecraft = append(description.Spacecraft, entry.Spacecraft)
 	}
 	description.Gateways, err = buildGatewayRecords(f.Gateways)

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/control"
@@ -40,6 +41,9 @@ func (r *request) getPlan() (any, error) {
 		return nil, err
 	}
 	response := api.Plan{Version: selected.GetVersion(), Horizon: selected.GetHorizon().ToTime(), Contacts: []api.Contact{}}
+	if selected.GetStatedHorizon() == 0 {
+		response.DerivedHorizon = response.Horizon
+	}
 	for _, contact := range selected.ListContacts(0, plan.MaxTime) {
 		response.Contacts = append(response.Contacts, ConvertContact(contact)...)
 	}
@@ -124,19 +128,35 @@ func (r *request) rollbackPlan() (any, error) {
 func (r *request) buildPlanDiff(result control.PlanResult, err error) (api.PlanDiff, error) {
 	diff, now := api.PlanDiff{Version: result.Version, Changes: []api.ContactChange{}}, r.Clock.Now()
 	diff.AddedCount, diff.ModifiedCount, diff.RemovedCount, diff.LiveCount = result.AddedCount, result.ModifiedCount, result.RemovedCount, result.LiveCount
+	diff.PreviousHorizon, diff.Horizon = result.Summary.PreviousHorizon.ToTime(), result.Summary.Horizon.ToTime()
 	for _, contact := range result.Summary.Removed {
 		diff.Changes = append(diff.Changes, api.ContactChange{Kind: "removed", Before: ConvertContact(contact), IsLive: contact.ContainsTime(now), IsCut: contact.ContainsTime(now)})
 	}
 	for _, change := range result.Summary.Modified {
 		diff.Changes = append(diff.Changes, api.ContactChange{
 			Kind: "modified", Before: ConvertContact(change.Before), After: ConvertContact(change.After), IsLive: change.Before.ContainsTime(now),
-			IsCut: change.Before.ContainsTime(now) && (!change.After.ContainsTime(now) || change.After.End < change.Before.End || change.After.Station != change.Before.Station),
+			IsCut: isPassCut(change.Before, change.After, now),
 		})
 	}
 	for _, contact := range result.Summary.Added {
 		diff.Changes = append(diff.Changes, api.ContactChange{Kind: "added", After: ConvertContact(contact)})
 	}
 	return diff, err
+}
+
+// isPassCut reports whether a contact in progress loses its link, or a direction of it for some of the remaining time.
+func isPassCut(before, after *fleet.Contact, now fleet.Time) bool {
+	if !before.ContainsTime(now) {
+		return false
+	}
+	if !after.ContainsTime(now) || after.End < before.End || after.Station != before.Station || after.Spacecraft != before.Spacecraft {
+		return true
+	}
+	return slices.ContainsFunc(slices.Concat(before.Rates, after.Rates), func(segment fleet.RateSegment) bool {
+		at := max(segment.Start, now)
+		old, next := before.GetRate(at), after.GetRate(at)
+		return at < before.End && (old.UplinkBPS > 0 && next.UplinkBPS == 0 || old.DownlinkBPS > 0 && next.DownlinkBPS == 0)
+	})
 }
 
 func (r *request) listPlanVersions() (any, error) {

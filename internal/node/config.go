@@ -111,6 +111,10 @@ func decodeJSON(text []byte, value any) error {
 	case len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0:
 		return fmt.Errorf("unexpected text after the JSON object, which ends on line %d", findLine(decoder.InputOffset()))
 	}
+	decoder = json.NewDecoder(bytes.NewReader(text))
+	if err := checkRepeatedKeys(decoder, true); err != nil {
+		return fmt.Errorf("line %d: %w", findLine(decoder.InputOffset()), err)
+	}
 	return nil
 }
 

@@ -27,19 +27,22 @@ type station struct {
 	rate fleet.RateSegment
 }
 
-// appendFixedReservation reserves span, which must not start before any reservation, on the
-// antenna that is free first. If that is still reserved, its last reservation is extended.
-func (s *station) appendFixedReservation(span interval) {
-	earliest := &s.antennas[0]
-	for index := range s.antennas {
-		if s.antennas[index].getLastEnd() < earliest.getLastEnd() {
-			earliest = &s.antennas[index]
+// findEarliestAntenna returns the index of the antenna whose reservations end first.
+func findEarliestAntenna(antennas []antenna) (earliest int) {
+	for index := range antennas {
+		if antennas[index].getLastEnd() < antennas[earliest].getLastEnd() {
+			earliest = index
 		}
 	}
-	if lastEnd := earliest.getLastEnd(); lastEnd > span.start {
-		(*earliest)[len(*earliest)-1].end = max(lastEnd, span.end)
+	return earliest
+}
+
+// appendFixedReservation reserves span, which must not start before any reservation. If the antenna is still reserved, its last reservation is extended.
+func (a *antenna) appendFixedReservation(span interval) {
+	if lastEnd := a.getLastEnd(); lastEnd > span.start {
+		(*a)[len(*a)-1].end = max(lastEnd, span.end)
 	} else {
-		earliest.addReservation(span, nil)
+		a.addReservation(span, nil)
 	}
 }
 
@@ -52,7 +55,14 @@ func (a *antenna) getLastEnd() fleet.Time {
 
 // findFreeInterval returns the longest part of window in which one antenna is free.
 func (s *station) findFreeInterval(window interval) (longest interval, antennaIndex int) {
-	for index, reservations := range s.antennas {
+	return s.findFreeIntervalFrom(window, 0)
+}
+
+// findFreeIntervalFrom is findFreeInterval with a preference for the antenna at firstIndex.
+func (s *station) findFreeIntervalFrom(window interval, firstIndex int) (longest interval, antennaIndex int) {
+	for offset := range s.antennas {
+		index := (firstIndex + offset) % len(s.antennas)
+		reservations := s.antennas[index]
 		next := sort.Search(len(reservations), func(i int) bool { return reservations[i].end.Add(s.turnaround) > window.start })
 		for start := window.start; start < window.end; next++ {
 			free := interval{start, window.end}

@@ -13,29 +13,32 @@ import (
 
 // applyPreviousPlan retains the previous contacts that the request does not cover. It restores the others, and returns them.
 func (b *Booking) applyPreviousPlan(request *Request, stations []*station, schedules map[string]*schedule) (covered []fleet.Contact) {
-	for _, contact := range request.Previous {
-		s := schedules[contact.Spacecraft]
+	stationsByName, previousAntennas := map[string]*station{}, map[string][]antenna{}
+	for _, site := range stations {
+		stationsByName[site.name], previousAntennas[site.name] = site, make([]antenna, len(site.antennas))
+	}
+	var coveredAntennas []int
+	// One pass in order of start gives every contact an antenna, if any assignment does.
+	for _, contact := range slices.SortedStableFunc(slices.Values(request.Previous), func(a, b fleet.Contact) int { return cmp.Compare(a.Start, b.Start) }) {
+		s, site, span := schedules[contact.Spacecraft], stationsByName[contact.Station], interval{contact.Start, contact.End}
+		antennaIndex := findEarliestAntenna(previousAntennas[contact.Station])
+		if site != nil {
+			previousAntennas[contact.Station][antennaIndex].appendFixedReservation(span)
+		}
 		if s != nil && contact.Start >= request.Start && contact.Start < request.End && (request.AllowOverrun || contact.End <= request.End) {
-			covered = append(covered, contact)
+			covered, coveredAntennas = append(covered, contact), append(coveredAntennas, antennaIndex)
 			continue
 		}
 		if b.Retained = append(b.Retained, contact); s != nil {
 			s.excludeContact(&contact)
 		}
-	}
-	slices.SortStableFunc(b.Retained, func(a, b fleet.Contact) int { return cmp.Compare(a.Start, b.Start) })
-	stationsByName := map[string]*station{}
-	for _, site := range stations {
-		stationsByName[site.name] = site
-	}
-	for _, contact := range b.Retained {
-		if site := stationsByName[contact.Station]; site != nil {
-			site.appendFixedReservation(interval{contact.Start, contact.End})
+		if site != nil {
+			site.antennas[antennaIndex].appendFixedReservation(span)
 		}
 	}
 	var moved, unmoved []*candidate
 	for index, contact := range covered {
-		switch pass := schedules[contact.Spacecraft].assignCandidate(&covered[index], stationsByName[contact.Station] != nil); {
+		switch pass := schedules[contact.Spacecraft].assignCandidate(&covered[index], coveredAntennas[index], stationsByName[contact.Station] != nil); {
 		case pass == nil:
 		case pass.window.intersect(interval{contact.Start, contact.End}).getDuration() < pass.getMinRestoredDuration():
 			moved = append(moved, pass)
@@ -54,16 +57,23 @@ func (c *candidate) matchesContact(contact *fleet.Contact) bool {
 	return c.window.start < contact.End && contact.Start < c.window.end && c.station.name == contact.Station
 }
 
-// excludeContact keeps the pass of a retained contact from being booked again.
+// excludeContact keeps the pass of a retained contact from being booked again, and counts it. Calls are in order of start.
 func (s *schedule) excludeContact(contact *fleet.Contact) {
 	if contact.Start < s.request.Start {
 		s.previousEnd = max(s.previousEnd, contact.End)
+	} else {
+		if dayIndex := s.getDayIndex(contact.Start); dayIndex < len(s.passCounts) {
+			s.passCounts[dayIndex]++
+		}
+		if s.nextStart == 0 && contact.Start <= s.request.End.Add(s.request.Policy.MaxGap) {
+			s.nextStart = contact.Start
+		}
 	}
 	s.candidates = slices.DeleteFunc(s.candidates, func(c *candidate) bool { return c.id == contact.ID || c.matchesContact(contact) })
 }
 
 // assignCandidate returns the window that continues contact, or nil. Without the station's site, it takes the contact as visible.
-func (s *schedule) assignCandidate(contact *fleet.Contact, hasSite bool) *candidate {
+func (s *schedule) assignCandidate(contact *fleet.Contact, antennaIndex int, hasSite bool) *candidate {
 	pass := &candidate{owner: s, station: &station{name: contact.Station, antennas: make([]antenna, 1)}, window: interval{contact.Start, contact.End}}
 	if hasSite {
 		index := slices.IndexFunc(s.candidates, func(c *candidate) bool { return c.matchesContact(contact) })
@@ -74,7 +84,7 @@ func (s *schedule) assignCandidate(contact *fleet.Contact, hasSite bool) *candid
 			pass = &candidate{owner: s, station: pass.station, window: pass.window}
 		}
 	}
-	pass.id, pass.previous = cmp.Or(contact.ID, pass.id), contact
+	pass.id, pass.previous, pass.antennaIndex, pass.isFixed = cmp.Or(contact.ID, pass.id), contact, antennaIndex, !hasSite
 	return pass
 }
 
@@ -88,7 +98,7 @@ func (c *candidate) restoreContact() {
 	// The smallest shift is the least likely to displace a contact that is restored later.
 	shiftedStart := min(max(booked.start, c.window.start), c.window.end.Add(-minDuration))
 	for _, bounds := range []interval{booked, {shiftedStart, shiftedStart.Add(minDuration)}} {
-		if free, antennaIndex := c.station.findFreeInterval(bounds.intersect(c.window)); free.getDuration() >= minDuration {
+		if free, antennaIndex := c.station.findFreeIntervalFrom(bounds.intersect(c.window), c.antennaIndex); free.getDuration() >= minDuration {
 			c.owner.reserveSlot(c, free, antennaIndex)
 			return
 		}

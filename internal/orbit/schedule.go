@@ -32,7 +32,9 @@ type candidate struct {
 	remainingCost float64
 
 	// previous is the contact of Request.Previous that the pass continues, or nil.
-	previous     *fleet.Contact
+	previous *fleet.Contact
+	// isFixed says that the station has no site, so the previous contact is kept whatever the limits.
+	isFixed      bool
 	isBooked     bool
 	span         interval
 	antennaIndex int
@@ -46,6 +48,8 @@ type schedule struct {
 	passCounts         []int // by day
 	// previousEnd is the last LOS of the contacts that start before the request, or 0.
 	previousEnd fleet.Time
+	// nextStart is the first AOS of the contacts that end after the request, or 0 if a later request can still close the gap to it.
+	nextStart fleet.Time
 	// cursor is the LOS after which bookNextPass searches.
 	cursor     fleet.Time
 	shortfalls []Shortfall
@@ -217,7 +221,7 @@ func (s *schedule) listGaps() []interval {
 	for _, pass := range s.booked {
 		gaps, los = append(gaps, interval{los, pass.span.start}), max(los, pass.span.end)
 	}
-	return append(gaps, interval{los, s.request.End})
+	return append(gaps, interval{los, cmp.Or(s.nextStart, s.request.End)})
 }
 
 // removeExcessPasses enforces MaxPassesPerDay by removing the passes that leave the shortest gaps, new ones first.
@@ -230,7 +234,7 @@ func (s *schedule) removeExcessPasses() {
 			if pass.previous != nil {
 				gap += math.MaxInt64 / 2
 			}
-			if gap < shortest && s.passCounts[s.getDayIndex(pass.span.start)] > s.request.Policy.MaxPassesPerDay {
+			if gap < shortest && !pass.isFixed && s.passCounts[s.getDayIndex(pass.span.start)] > s.request.Policy.MaxPassesPerDay {
 				excess, shortest = pass, gap
 			}
 		}

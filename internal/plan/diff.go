@@ -164,6 +164,8 @@ func (p *Plan) ApplyDiff(diff Diff) (*Plan, error) {
 type Summary struct {
 	Added, Removed []*fleet.Contact
 	Modified       []Modification
+	// PreviousHorizon and Horizon are GetStatedHorizon before and after the change.
+	PreviousHorizon, Horizon fleet.Time `cbor:",omitempty"`
 }
 
 // Modification is a contact that kept its ID.
@@ -172,6 +174,7 @@ type Modification struct{ Before, After *fleet.Contact }
 // SummarizeDiff describes a diff whose base is p. It omits removed contacts that ended more than Retention before now.
 func (p *Plan) SummarizeDiff(diff Diff, now fleet.Time) Summary {
 	summary := Summary{Modified: slices.Grow([]Modification(nil), min(p.contactCount, diff.CountChanges()/2))}
+	summary.PreviousHorizon, summary.Horizon = p.GetStatedHorizon(), p.findStatedHorizon(diff)
 	// pairContacts removes from removed the contacts that have the ID of an added one.
 	pairContacts := func(removed map[fleet.ContactID]*fleet.Contact, added []*fleet.Contact) {
 		for _, contact := range added {

@@ -45,3 +45,34 @@ func (p *Plan) computeDefaultHorizon(targets map[string][]*fleet.Contact, isMerg
 	}
 	return horizon
 }
+
+// GetStatedHorizon returns the horizon if it holds for the whole fleet, and otherwise 0.
+func (p *Plan) GetStatedHorizon() fleet.Time {
+	if p.isHorizonStated() {
+		return p.horizon
+	}
+	return 0
+}
+
+// findStatedHorizon returns GetStatedHorizon of the version that diff creates.
+func (p *Plan) findStatedHorizon(diff Diff) fleet.Time {
+	var latestEnd fleet.Time
+	removedIDs := make(map[string][]fleet.ContactID, len(diff.Changes))
+	for _, change := range diff.Changes {
+		latestEnd, removedIDs[change.Spacecraft] = max(latestEnd, findLatestEnd(change.Added)), change.Removed
+	}
+	byID := map[fleet.ContactID]*fleet.Contact{}
+	for name, line := range p.bySpacecraft {
+		indexByID(byID, line.listCandidates(latestEnd))
+		for _, id := range removedIDs[name] {
+			delete(byID, id)
+		}
+		for _, contact := range byID {
+			latestEnd = max(latestEnd, contact.End)
+		}
+	}
+	if diff.Horizon == latestEnd {
+		return 0
+	}
+	return diff.Horizon
+}

@@ -36,14 +36,14 @@ func (im *importer) parseSTK(text []byte) error {
 	if err != nil {
 		return err
 	}
-	return im.addWindows(lines, rows)
+	return im.addWindows(lines, rows, nil)
 }
 
 // gmatParser reads a ContactLocator report.
 type gmatParser struct {
 	target, observer string
 	lines            []int
-	rows             []Row
+	rows, sections   []Row
 	// countedRowCount is the number of rows that an event count has confirmed.
 	countedRowCount int
 	isComplete      bool
@@ -61,7 +61,7 @@ func (im *importer) parseGMAT(text []byte) error {
 	if !p.isComplete {
 		return fmt.Errorf(`line %d: the report is truncated: expected "Number of events"`, lineNumber)
 	}
-	return im.addWindows(p.lines, p.rows)
+	return im.addWindows(p.lines, p.rows, p.sections)
 }
 
 func (p *gmatParser) parseLine(lineNumber int, fields []string) error {
@@ -75,6 +75,7 @@ func (p *gmatParser) parseLine(lineNumber int, fields []string) error {
 		return errors.New(`expected "Target: NAME", with which a GMAT contact report begins`)
 	case key == "observer":
 		p.observer, p.isComplete = value, false
+		p.sections = append(p.sections, Row{Station: p.observer, Spacecraft: p.target})
 	case strings.HasPrefix(key, "no contact") || strings.HasPrefix(key, "there are no contact"):
 		p.isComplete = len(p.rows) == p.countedRowCount
 	case key == "number of events":

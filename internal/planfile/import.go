@@ -54,6 +54,8 @@ type importer struct {
 	builder     Builder
 	links       []directedLink
 	notices     []Notice
+	// cancellationLines holds the line of each of file.Cancellations.
+	cancellationLines []int
 }
 
 var parsersByFormat = map[string]func(*importer, []byte) error{
@@ -96,7 +98,7 @@ func (im *importer) readFile(input io.Reader) (File, error) {
 	if err := parse(im, text); err != nil {
 		return File{}, err
 	}
-	if err := im.pairLinks(); err != nil {
+	if err := cmp.Or(im.pairLinks(), im.checkCancellations()); err != nil {
 		return File{}, err
 	}
 	im.file.Contacts, err = im.builder.BuildContacts()
@@ -135,7 +137,8 @@ func (im *importer) selectLink(line int, station, spacecraft string) bool {
 
 // addWindows adds the rows of a format without rates. If the rows name at most one
 // station and the options name exactly one, that is its name; likewise for spacecraft.
-func (im *importer) addWindows(lines []int, rows []Row) error {
+// sections holds the names of the file's sections, which may have no rows.
+func (im *importer) addWindows(lines []int, rows, sections []Row) error {
 	for _, role := range []struct {
 		flag    string
 		names   []string
@@ -144,7 +147,9 @@ func (im *importer) addWindows(lines []int, rows []Row) error {
 		{"station", im.Stations, func(row *Row) *string { return &row.Station }},
 		{"spacecraft", im.Spacecraft, func(row *Row) *string { return &row.Spacecraft }},
 	} {
-		hasSeveralNames := slices.ContainsFunc(rows, func(row Row) bool { return *role.getName(&row) != *role.getName(&rows[0]) })
+		hasSeveralNames := len(rows) > 0 && slices.ContainsFunc(slices.Concat(rows, sections), func(row Row) bool {
+			return *role.getName(&row) != *role.getName(&rows[0])
+		})
 		for index := range rows {
 			name := role.getName(&rows[index])
 			if len(role.names) == 1 && !hasSeveralNames && !im.isListed(role.names, *name) {

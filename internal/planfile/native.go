@@ -28,8 +28,8 @@ var nativeSchema = table.Schema{
 		{Name: "status", Aliases: []string{"contact status", "booking status"}, IsOptional: true},
 		{Name: "timezone", Aliases: []string{"tz", "utc offset"}, IsOptional: true},
 	}),
-	// The last three are in the output of plan show, convert and generate.
-	ArrayKey: "contacts", DocumentKeys: []string{"horizon", "version", "notices", "shortfalls"},
+	// The last four are in the output of plan show, convert and generate.
+	ArrayKey: "contacts", DocumentKeys: []string{"horizon", "derived_horizon", "version", "notices", "shortfalls"},
 }
 
 // minRowBytes is less than two times and the separators.
@@ -43,7 +43,7 @@ func (im *importer) parseNative(text []byte) error {
 		return im.newReader(nativeSchema).ReadCSV(text, im.addNativeRow)
 	}
 	members, err := im.newReader(nativeSchema).ReadJSON(text, im.addNativeRow)
-	if err != nil || members["horizon"] == "" {
+	if err != nil || members["horizon"] == "" || members["horizon"] == members["derived_horizon"] {
 		return err
 	}
 	horizon, err := table.ParseTime(members["horizon"])

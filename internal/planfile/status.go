@@ -49,9 +49,31 @@ func (im *importer) skipUnbooked(row *table.Row, column string, contact Row) (is
 			return true, nil
 		}
 		contact.Station, contact.Spacecraft = im.mapName(contact.Station), im.mapName(contact.Spacecraft)
-		im.file.Cancellations = append(im.file.Cancellations, contact)
+		im.file.Cancellations, im.cancellationLines = append(im.file.Cancellations, contact), append(im.cancellationLines, row.Line)
 		message += "; merging this file removes the contact from the plan"
 	}
 	im.addNotice(row.Line, message)
 	return true, nil
+}
+
+// checkCancellations refuses a file that both books and cancels a contact, because the order of its records is unknown.
+func (im *importer) checkCancellations() error {
+	lines := map[Row]int{}
+	for index, cancellation := range im.file.Cancellations {
+		key := Row{ID: cancellation.ID}
+		if key.ID == "" {
+			key = Row{Station: cancellation.Station, Spacecraft: cancellation.Spacecraft, Start: cancellation.Start, End: cancellation.End}
+		}
+		lines[key] = im.cancellationLines[index]
+	}
+	for index, contact := range im.builder.contacts {
+		line, isCancelled := lines[Row{ID: contact.ID}]
+		if !isCancelled && contact.ID == "" {
+			line, isCancelled = lines[Row{Station: contact.Station, Spacecraft: contact.Spacecraft, Start: contact.Start, End: contact.End}]
+		}
+		if isCancelled {
+			return fmt.Errorf("line %d: the contact is not booked, but line %d books it; keep only its latest record", line, im.builder.lines[index])
+		}
+	}
+	return nil
 }

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf16"
@@ -85,16 +84,16 @@ func ReadStrictRows(input io.Reader, columns []Column, visit func(row *Row) erro
 // ReadCSV calls visit for each data row of the result of ReadText. The row is valid only during the call.
 // It stops at the first error of the file, of a Row accessor or of visit, and prefixes it with the line number.
 func (r *Reader) ReadCSV(text []byte, visit func(row *Row) error) error {
-	layout, err := r.findHeader(norm.NFC.Bytes(text))
+	text = norm.NFC.Bytes(text)
+	layout, err := r.findHeader(text)
 	if err != nil {
 		return err
 	}
 	if err := r.checkUnknownFields(&layout, nil); err != nil {
 		return fmt.Errorf("line %d: %w", layout.line, err)
 	}
-	if match := findErrorCell(layout.body); match != nil {
-		line := layout.line + 1 + bytes.Count(layout.body[:match[0]], []byte("\n"))
-		return fmt.Errorf("line %d: the first cell is the spreadsheet error %s", line, layout.body[match[0]:match[1]])
+	if err := r.checkSkippedLines(text, &layout); err != nil {
+		return err
 	}
 	reader := newReader(layout.body, layout.separator)
 	reader.Comment, reader.ReuseRecord = '#', true
@@ -119,17 +118,6 @@ func (r *Reader) ReadCSV(text []byte, visit func(row *Row) error) error {
 			return fmt.Errorf("line %d: %w", row.Line, err)
 		}
 	}
-}
-
-// leadingErrorCell matches a row that would otherwise be skipped as a comment.
-var leadingErrorCell = regexp.MustCompile(`(?m)^#(?:N/A\b|[A-Z/0]+[!?])`)
-
-// findErrorCell skips the regular expression where it can, because that takes 0.5 s for 20 MB.
-func findErrorCell(body []byte) []int {
-	if !bytes.ContainsRune(body, '#') {
-		return nil
-	}
-	return leadingErrorCell.FindIndex(body)
 }
 
 func newReader(text []byte, separator rune) *csv.Reader {

@@ -83,10 +83,13 @@ func resolveLocalTime(local time.Time, zone *time.Location) (time.Time, error) {
 
 var fixedZonePattern = regexp.MustCompile(`^(?i:UTC|GMT|Z)? *(?:([-+])(0?\d|1[0-4])(?::?([0-5]\d))?)?$`)
 
+// minuteOffsetPattern matches an offset such as -420, which could be in minutes.
+var minuteOffsetPattern = regexp.MustCompile(`[-+]\d{3}$`)
+
 // ParseZone reads an IANA zone name or a UTC offset. An empty text is UTC.
 // It rejects abbreviations such as CST, which have several meanings.
 func ParseZone(text string) (*time.Location, error) {
-	if match := fixedZonePattern.FindStringSubmatch(text); match != nil {
+	if match := fixedZonePattern.FindStringSubmatch(text); match != nil && !minuteOffsetPattern.MatchString(text) {
 		// An absent part is 0.
 		hours, _ := strconv.Atoi(match[1] + match[2])
 		minutes, _ := strconv.Atoi(match[1] + match[3])
