@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"edge", "shard", "fileservice"},
 	{"custody", "link", "route", "forwarder", "control", "plan", "planfile", "orbit"},
 	{"replication", "rpc", "wal", "credit", "tunnel", "tcpsplice", "radio", "transport", "clock"},
-	{"fleet", "wire", "pki", "vfs", "loop", "sleep", "rawio", "congestion"},
+	{"fleet", "wire", "pki", "vfs", "loop", "sleep", "rawio", "congestion", "connlimit"},
 	{"api"},
 }
 

@@ -83,6 +83,7 @@ func (r *request) runEndpoint(operation endpoint, cancel context.CancelCauseFunc
 		if err := r.authorizeRequest(required); err != nil {
 			return nil, err
 		}
+		retainConnection(r.ctx)
 		defer r.changeRequestCount(r.account.ID, -1)
 		if r.changeRequestCount(r.account.ID, 1) > maxAccountRequestCount {
 			return nil, newError(api.CodeTooManyRequests, "account %q has %d requests in progress", r.account.Name, maxAccountRequestCount)

@@ -108,7 +108,7 @@ func NewHandler(config Config) http.Handler {
 // NewServer returns a server with the timeouts and buffers that the API needs.
 // Start it with Serve. Requests can last for hours, so stop it with Close.
 func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
-	return &http.Server{
+	server := &http.Server{
 		Handler:           handler,
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: 10 * time.Second,
@@ -123,6 +123,8 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config) *http.Server {
 			MaxReadFrameSize: uploadChunkBytes,
 		},
 	}
+	limitConnections(server, maxUnauthenticatedCount)
+	return server
 }
 
 // changeRequestCount adds delta to an account's requests in progress, and returns the sum.

@@ -43,7 +43,7 @@ func NewRuntime(config Config, role fleet.Role) (*Runtime, error) {
 	if err != nil {
 		return nil, err
 	}
-	handler := slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})
+	handler := slog.NewTextHandler(&logWriter{output: os.Stderr}, &slog.HandlerOptions{Level: config.LogLevel})
 	runtime := &Runtime{Loop: loop.NewReal(), Identity: identity, Logger: slog.New(handler).With("node", config.Name)}
 	if err := runtime.openResources(config); err != nil {
 		runtime.Close()
@@ -73,7 +73,8 @@ func (r *Runtime) openResources(config Config) error {
 		}
 	}
 	if role := r.Identity.Role; role == fleet.RoleGateway || role == fleet.RoleStation {
-		r.Network = relay.New(r.Loop, r.Network, role, NewRandom().Uint64())
+		relayed := relay.New(r.Loop, r.Network, transport.Peer{Name: config.Name, Role: role}, NewRandom().Uint64())
+		r.Network, relayed.CloseConnection = relayed, r.Transport.CloseConnection
 	}
 	if config.PprofAddress != "" {
 		mux := http.NewServeMux()

@@ -30,6 +30,7 @@ type peer struct {
 	urgent, bulk []*message
 	appends      map[fleet.GroupID]*appendQueue
 	lag          peerLag
+	isRelayed    bool
 	// crashedAtTick is 0 unless the current incarnation seems to have crashed.
 	crashedAtTick int
 	// disk is the last report, and writingAtTick the time of the last one without IsStalled.
@@ -63,7 +64,7 @@ func (h *Host) addPeer(name string) *peer {
 }
 
 func (p *peer) setPath(path transport.Path) {
-	p.pipeBytes = path.GetPipeBytes()
+	p.pipeBytes, p.isRelayed = path.GetPipeBytes(), path.Relay != ""
 	p.queueBytes = min(cmp.Or(uint64(path.RateBytesPerSecond*maxPeerQueueTime.Seconds()), peerWindowBytes), peerWindowBytes)
 }
 

@@ -82,7 +82,7 @@ func (g *group) isAvailable(member uint64) bool {
 	remote := host.peers[member]
 	hasJustCrashed := remote.crashedAtTick > 0 && host.tickCount-remote.crashedAtTick <= 2*unreachableTicks
 	wouldStopAdmission := !host.hasFreeSegments(member, reservedSegmentCount) && host.hasFreeSegments(host.id, lowSegmentCount)
-	return remote.completeGroups[g.id] && !hasJustCrashed && !wouldStopAdmission
+	return remote.completeGroups[g.id] && !hasJustCrashed && !remote.isRelayed && !wouldStopAdmission
 }
 
 // isStale reports whether this replica may have stopped applying what its group commits.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/connlimit"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
@@ -117,7 +118,7 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 }
 
 func (n *TLS) acceptConnections() {
-	handshakeSlots := make(chan struct{}, maxPendingHandshakeCount)
+	handshakes := connlimit.Limiter{MaxCount: maxPendingHandshakeCount}
 	for {
 		socket, err := n.listener.Accept()
 		if err != nil {
@@ -128,13 +129,13 @@ func (n *TLS) acceptConnections() {
 			time.Sleep(maxRedialDelay)
 			continue
 		}
-		handshakeSlots <- struct{}{}
+		handshakes.AddConnection(socket)
 		n.goroutines.Go(func() {
+			defer handshakes.RemoveConnection(socket)
 			if err := n.establishConnection(socket.(*net.TCPConn), "", 0); err != nil && !errors.Is(err, io.EOF) { // A dialer closes its surplus attempts.
 				n.rejectedConnectionCount.Add(1)
 				n.config.Logger.Debug("connection rejected", "address", socket.RemoteAddr(), "error", err)
 			}
-			<-handshakeSlots
 		})
 	}
 }

@@ -162,6 +162,13 @@ func (n *TLS) SetCredentialCheck(check func(pki.Credential) error) {
 	n.closeConnections(func(c *connection) bool { return check(c.credential) != nil })
 }
 
+// CloseConnection ends the connections with the named peer, which is then dialed again.
+func (n *TLS) CloseConnection(name string) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.closeConnections(func(c *connection) bool { return c.peer.Name == name })
+}
+
 // closeConnections runs with n.mutex held.
 func (n *TLS) closeConnections(isRefused func(*connection) bool) {
 	for _, peer := range n.peers {

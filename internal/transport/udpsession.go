@@ -132,13 +132,17 @@ func (u *udpSession) finishInput() {
 		u.isConfirmed = true
 		close(u.confirmed)
 	}
-	if u.isCarrying && status.Silence > getUnresponsiveTimeout(status.RoundTrip) {
+	if u.isUnresponsive(status) {
 		c.cancel(fmt.Errorf("no acknowledgement for %s", status.Silence.Round(time.Millisecond)))
 	}
 	if readTime := u.session.ScheduleRead(now); readTime > now {
 		u.reader.input.DeferInput(readTime)
 	}
 	u.sendPackets()
+}
+
+func (u *udpSession) isUnresponsive(status datagram.Status) bool {
+	return u.isCarrying && status.Silence > getUnresponsiveTimeout(status.RoundTrip)
 }
 
 func (u *udpSession) resumeInput() {
@@ -182,6 +186,10 @@ func (u *udpSession) sendPackets() {
 	deadline := u.session.GetDeadline(now)
 	if len(u.unsent) > 0 {
 		deadline = now + socketRetryDelay
+	}
+	// Each message postpones the deadline of the next probe, so frequent ones would keep finishInput from running.
+	if u.isUnresponsive(u.session.GetStatus(now)) {
+		deadline = now
 	}
 	u.reader.task.SetDeadline(deadline)
 }

@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/net/ipv4"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/kovarra-orbital/passvpn/internal/connlimit"
 )
 
 // A UDP stream is a Host's TCP connection with each packet in one UDP datagram. It replaces a kernel connection
@@ -32,6 +34,7 @@ const (
 	// A cookie opens a stream during the cookiePeriod in which it was issued, and the next.
 	cookiePeriod = time.Minute
 	// Beyond these counts, in all and for one IPv4 address or IPv6 subnet, clients get no cookie, and use kernel TCP.
+	// Only streams that have authenticated can fill the first: a new stream evicts one of the others.
 	maxUDPStreamCount        = 2048
 	maxUDPStreamCountPerHost = 256
 	// udpStreamIdleTimeout exceeds the interval of HTTP/2 pings.
@@ -51,7 +54,9 @@ type udpStreamServer struct {
 	clients map[netip.AddrPort]udpStreamClient
 	// hostCounts counts clients by getHostPrefix.
 	hostCounts map[netip.Prefix]int
-	sweptAt    time.Time
+	// evictable has the cookies of the clients that have not authenticated.
+	evictable connlimit.Pool[netip.AddrPort]
+	sweptAt   time.Time
 }
 
 func newUDPStreamServer(udp *net.UDPConn) *udpStreamServer {
@@ -62,13 +67,14 @@ func newUDPStreamServer(udp *net.UDPConn) *udpStreamServer {
 }
 
 func getHostPrefix(client netip.AddrPort) netip.Prefix {
-	address := client.Addr().Unmap()
-	return netip.PrefixFrom(address, min(address.BitLen(), 64)).Masked()
+	return connlimit.GetHost(client.Addr())
 }
 
 type udpStreamClient struct {
 	path       udpPath
 	receivedAt time.Time
+	// stream is nil until it is accepted.
+	stream *TCPConn
 }
 
 // ListenUDPStreams accepts UDP streams. DialStream finds them at the address and port number of a TCP listener.
@@ -84,7 +90,7 @@ func ListenUDPStreams(address netip.AddrPort) (net.Listener, error) {
 	}
 	listener, err := host.ListenTCP(udpStreamService.Port())
 	go server.readDatagrams(server.socket, maxCoalescedBytes, server.appendPackets)
-	return udpStreamListener{listener, host, udp.LocalAddr()}, err
+	return udpStreamListener{listener, server, host, udp.LocalAddr()}, err
 }
 
 func (s *udpStreamServer) GetMTU() int { return udpStreamMTU }
@@ -130,6 +136,7 @@ func (s *udpStreamServer) removeIdleClients(now time.Time) {
 	for cookie, client := range s.clients {
 		if now.Sub(client.receivedAt) > udpStreamIdleTimeout {
 			delete(s.clients, cookie)
+			s.evictable.RemoveConnection(cookie)
 		} else {
 			s.hostCounts[getHostPrefix(client.path.remote)]++
 		}
@@ -138,7 +145,7 @@ func (s *udpStreamServer) removeIdleClients(now time.Time) {
 }
 
 func (s *udpStreamServer) hasCapacity(client netip.AddrPort) bool {
-	return len(s.clients) < maxUDPStreamCount && s.hostCounts[getHostPrefix(client)] < maxUDPStreamCountPerHost
+	return len(s.clients)-s.evictable.CountConnections() < maxUDPStreamCount && s.hostCounts[getHostPrefix(client)] < maxUDPStreamCountPerHost
 }
 
 // admitClient counts a new client if its cookie is valid and there is capacity.
@@ -146,8 +153,21 @@ func (s *udpStreamServer) admitClient(now time.Time, client, cookie netip.AddrPo
 	if !s.hasCapacity(client) || cookie != s.computeCookie(client, now) && cookie != s.computeCookie(client, now.Add(-cookiePeriod)) {
 		return false
 	}
+	if s.evictable.RemoveConnection(cookie); len(s.clients) >= maxUDPStreamCount && s.evictable.CountConnections() > 0 {
+		s.evictClient()
+	}
 	s.hostCounts[getHostPrefix(client)]++
+	s.evictable.AddConnection(cookie, client.Addr())
 	return true
+}
+
+func (s *udpStreamServer) evictClient() {
+	cookie := s.evictable.EvictConnection()
+	client := s.clients[cookie]
+	delete(s.clients, cookie)
+	if s.hostCounts[getHostPrefix(client.path.remote)]--; client.stream != nil {
+		go client.stream.Abort() // It calls Send, which takes s.mutex.
+	}
 }
 
 // appendPackets appends the TCP packets whose source is the right cookie, rejects the others, and answers cookie requests.
@@ -171,7 +191,7 @@ func (s *udpStreamServer) appendPackets(packets [][]byte, now time.Time, datagra
 		}
 		cookie := netip.AddrPortFrom(netip.AddrFrom4(header.IPv4(packet).SourceAddress().As4()), segment.SourcePort())
 		if s.clients[cookie].path.remote == source.remote || s.admitClient(now, source.remote, cookie) {
-			s.clients[cookie], packets = udpStreamClient{source, now}, append(packets, packet)
+			s.clients[cookie], packets = udpStreamClient{source, now, s.clients[cookie].stream}, append(packets, packet)
 		} else {
 			sendMessage(kindCookieRejection, cookie)
 		}
@@ -181,6 +201,7 @@ func (s *udpStreamServer) appendPackets(packets [][]byte, now time.Time, datagra
 
 type udpStreamListener struct {
 	net.Listener
+	server  *udpStreamServer
 	host    *Host
 	address net.Addr
 }
@@ -194,13 +215,31 @@ func (l udpStreamListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return acceptedUDPStream{accepted.(*TCPConn)}, nil
+	stream := accepted.(*TCPConn)
+	l.server.mutex.Lock()
+	defer l.server.mutex.Unlock()
+	if client, isKnown := l.server.clients[stream.flow.Peer]; isKnown {
+		client.stream = stream
+		l.server.clients[stream.flow.Peer] = client
+	}
+	return AcceptedUDPStream{stream, l.server}, nil
 }
 
-type acceptedUDPStream struct{ *TCPConn }
+// AcceptedUDPStream is a connection of ListenUDPStreams.
+type AcceptedUDPStream struct {
+	*TCPConn
+	server *udpStreamServer
+}
+
+// PreventEviction follows the client's authentication. Until then, a full server aborts the stream for a new one.
+func (s AcceptedUDPStream) PreventEviction() {
+	s.server.mutex.Lock()
+	defer s.server.mutex.Unlock()
+	s.server.evictable.RemoveConnection(s.flow.Peer)
+}
 
 // Close limits the retransmissions to a client that is gone.
-func (s acceptedUDPStream) Close() error {
+func (s AcceptedUDPStream) Close() error {
 	time.AfterFunc(orphanTimeout, s.conn.Abort)
 	return s.TCPConn.Close()
 }

@@ -82,15 +82,40 @@ func TestUDPStreamIgnoresMessagesWithAnotherCookie(t *testing.T) {
 	}
 }
 
+// offerPacket reports whether server accepts a packet of client, with a cookie from issuedAt.
+func offerPacket(server *udpStreamServer, now time.Time, client netip.AddrPort, issuedAt time.Time) bool {
+	cookie, packet := server.computeCookie(client, issuedAt), header.IPv4{0: 0x45, 3: 40, 9: 6, 32: 0x50, 39: 0}
+	copy(packet.SourceAddressSlice(), cookie.Addr().AsSlice())
+	header.TCP(packet.Payload()).SetSourcePort(cookie.Port())
+	return len(server.appendPackets(nil, now, packet, udpStreamMTU, udpPath{remote: client})) == 1
+}
+
+func TestFullUDPStreamServerEvictsOnlyAnUnauthenticatedStream(t *testing.T) {
+	server, now := newUDPStreamServer(requireValue(listenUDP(loopback))), time.Now()
+	_ = server.Close() // It transmits no answer.
+	getClient := func(index int) netip.AddrPort {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, byte(1 + index/maxUDPStreamCountPerHost)}), uint16(1+index))
+	}
+	for index := range 3 * maxUDPStreamCount {
+		if !offerPacket(server, now, getClient(index), now) || len(server.clients) > maxUDPStreamCount {
+			t.Fatalf("stream %d was rejected or exceeds the limit, with %d clients", index, len(server.clients))
+		}
+		if index == 0 {
+			stream := &TCPConn{}
+			stream.flow.Peer = server.computeCookie(getClient(0), now)
+			AcceptedUDPStream{stream, server}.PreventEviction()
+		}
+	}
+	if _, isKnown := server.clients[server.computeCookie(getClient(0), now)]; !isKnown {
+		t.Error("the authenticated stream was evicted")
+	}
+}
+
 func TestUDPStreamServerExpiresCookiesAndLimitsEachHost(t *testing.T) {
 	server, now := newUDPStreamServer(requireValue(listenUDP(loopback))), time.Now()
 	_ = server.Close() // It transmits no answer.
 	isAccepted := func(address string, port uint16, issuedAt time.Time) bool {
-		client := netip.AddrPortFrom(netip.MustParseAddr(address), port)
-		cookie, packet := server.computeCookie(client, issuedAt), header.IPv4{0: 0x45, 3: 40, 9: 6, 32: 0x50, 39: 0}
-		copy(packet.SourceAddressSlice(), cookie.Addr().AsSlice())
-		header.TCP(packet.Payload()).SetSourcePort(cookie.Port())
-		return len(server.appendPackets(nil, now, packet, udpStreamMTU, udpPath{remote: client})) == 1
+		return offerPacket(server, now, netip.AddrPortFrom(netip.MustParseAddr(address), port), issuedAt)
 	}
 	if isAccepted("127.0.0.1", 1, now.Add(-2*cookiePeriod)) {
 		t.Error("an expired cookie opened a stream")

@@ -70,6 +70,8 @@ type Core struct {
 	config     CoreConfig
 	partitions []*partition
 	isStopping atomic.Bool
+	// checkedAt is the main loop's time of the last checkDataLoops.
+	checkedAt  atomic.Int64
 	routeQuery routeQuery
 	recorder   *membershipRecorder
 	// renewal is nil on a simulated network, which has no certificates.

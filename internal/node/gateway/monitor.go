@@ -30,6 +30,8 @@ func (c *Core) CheckHealth(context.Context) error {
 		return errors.New("no quorum")
 	case c.isStopping.Load():
 		return errors.New("stopping")
+	case c.isMainLoopStalled():
+		return errors.New("the main loop is stalled")
 	case c.hasStalledLoop():
 		return errors.New("a data loop is stalled")
 	case c.Replication.IsStalledAlone():

@@ -55,6 +55,7 @@ func (c *Core) startPartitions() {
 		p.shards = c.Shards.GetHost(fleet.GroupID(index))
 	}
 	c.forwardBackhaulEvents()
+	c.checkedAt.Store(int64(config.Loop.Now()))
 	loop.StartTicker(config.Loop, loop.WatchdogInterval, c.checkDataLoops)
 }
 

@@ -49,6 +49,9 @@ func (c *Core) describePaths(status *api.Status, reports routeReports) {
 		for _, peer := range slices.Sorted(maps.Keys(reports[gateway].Paths)) {
 			path := reports[gateway].Paths[peer]
 			status.Paths = append(status.Paths, api.NodePath{Gateway: gateway, Peer: peer, Path: httpapi.ConvertPath(shard.SummarizePath(path))})
+			if path.Relay != "" && gateway < peer && c.Control.GetRegistry().GetGateway(peer) != nil {
+				addProblem(status, api.SeverityWarning, "gateway_unreachable", "repair the network between them", "%s reaches %s only through %s", gateway, peer, path.Relay)
+			}
 			if c.describePassLimits(status, gateway, peer, shard.SummarizePath(path)); path.Kind == transport.PathTCP {
 				tcpPeers = append(tcpPeers, peer)
 			}

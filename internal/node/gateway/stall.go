@@ -4,17 +4,27 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// This file keeps the main loop independent of a data loop that has stopped running.
+// This file keeps the main loop independent of a data loop that has stopped running, and detects a blocked main loop.
 
 // visitTimeout lets a partial route report arrive before its query ends.
 const visitTimeout = routeQueryTimeout * 9 / 10
 
+// mainLoopStallTimeout lets clients move before their calls time out.
+const mainLoopStallTimeout = 2 * time.Second
+
+// isMainLoopStalled may be called from any goroutine. While it is true, whatever that loop has published is out of date.
+func (c *Core) isMainLoopStalled() bool {
+	return c.config.Loop.Now()-time.Duration(c.checkedAt.Load()) > mainLoopStallTimeout
+}
+
 func (c *Core) checkDataLoops() {
+	c.checkedAt.Store(int64(c.config.Loop.Now()))
 	for index, p := range c.partitions {
 		switch {
 		case !p.watchdog.CheckProgress():

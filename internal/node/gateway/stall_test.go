@@ -31,3 +31,16 @@ func TestVisitOmitsPartitionThatDoesNotRespond(t *testing.T) {
 	requireCounts(time.Millisecond, 3, 2)
 	requireCounts(time.Second, 3, 2)
 }
+
+func TestBlockedMainLoopIsStalledUntilItRuns(t *testing.T) {
+	scheduler := loop.NewScheduler(1)
+	mainLoop := scheduler.NewLoop()
+	core := &Core{config: CoreConfig{Loop: mainLoop}}
+	loop.StartTicker(mainLoop, loop.WatchdogInterval, core.checkDataLoops)
+	for index, step := range []func(){func() {}, mainLoop.Pause, mainLoop.Resume} {
+		step()
+		if scheduler.RunFor(3 * time.Second); core.isMainLoopStalled() != (index == 1) {
+			t.Errorf("isMainLoopStalled returns %t in step %d", index != 1, index)
+		}
+	}
+}

@@ -146,7 +146,7 @@ func (s *simulation) startNode(target *node) {
 	s.network.RemoveNode(target.Name) // After a power loss, peers learn only now that their connections are gone.
 	endpoint := s.network.AddNode(target.Peer, started.loop)
 	if target.Role != fleet.RoleSpacecraft {
-		endpoint = relay.New(started.loop, endpoint, target.Role, uint64(s.scheduler.Now()))
+		endpoint = relay.New(started.loop, endpoint, target.Peer, uint64(s.scheduler.Now()))
 	}
 	var err error
 	switch target.Role {

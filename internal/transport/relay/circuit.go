@@ -15,12 +15,14 @@ const (
 	probeInterval = 250 * time.Millisecond
 	// A circuit ends after silenceTimeout and two round trips without a message.
 	silenceTimeout = 3 * time.Second
-	// searchLifetime is how long a station seeks a circuit after it last needed one.
+	// searchLifetime is how long a node seeks a circuit after it last needed one.
 	searchLifetime = 10 * time.Second
 )
 
 type circuit struct {
-	peer, relay                string
+	peer                       transport.Peer
+	relay                      string
+	isDialed                   bool
 	id                         uint64
 	sentCounts, receivedCounts [transport.ClassCount]uint64
 	heardAt                    time.Duration
@@ -36,9 +38,6 @@ type search struct {
 }
 
 func (n *Network) requestCircuit(peer string) {
-	if n.role != fleet.RoleStation {
-		return
-	}
 	if n.searches[peer] == nil {
 		n.searches[peer] = &search{}
 	}
@@ -48,12 +47,13 @@ func (n *Network) requestCircuit(peer string) {
 func (n *Network) runTick() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.tickNeighbors()
 	now := n.loop.Now()
 	for _, name := range slices.Sorted(maps.Keys(n.circuits)) {
 		open := n.circuits[name]
 		if now-open.heardAt > silenceTimeout+2*min(open.stationView.MinRoundTrip, transport.MaxRoundTrip) || n.inner.GetPath(name).IsConnected {
 			n.closeCircuit(name)
-		} else if n.role == fleet.RoleStation {
+		} else if open.isDialed {
 			n.sendOnCircuit(open, header{Kind: kindProbe, SentAt: now, Path: new(n.describePath(name))}, nil)
 		}
 	}
@@ -66,19 +66,25 @@ func (n *Network) runTick() {
 	}
 }
 
-// probeNextRelay tries the connected gateways in turn, nearest first.
-func (n *Network) probeNextRelay(peer string, current *search) {
+// listRelays returns the connected gateways other than peer, nearest first.
+func (n *Network) listRelays(peer string) []string {
 	relays := slices.DeleteFunc(slices.Sorted(maps.Keys(n.roles)), func(name string) bool {
-		return n.roles[name] != fleet.RoleGateway || !n.inner.GetPath(name).IsConnected
+		return name == peer || name == n.self.Name || n.roles[name] != fleet.RoleGateway || !n.inner.GetPath(name).IsConnected
 	})
-	if len(relays) == 0 {
-		return
-	}
 	slices.SortStableFunc(relays, func(a, b string) int {
 		return cmp.Compare(n.inner.GetPath(a).MinRoundTrip, n.inner.GetPath(b).MinRoundTrip)
 	})
+	return relays
+}
+
+// probeNextRelay tries the relays in turn.
+func (n *Network) probeNextRelay(peer string, current *search) {
+	relays := n.listRelays(peer)
+	if len(relays) == 0 {
+		return
+	}
 	n.lastCircuitID++
-	current.candidate = circuit{peer: peer, relay: relays[current.attemptCount%len(relays)], id: n.lastCircuitID}
+	current.candidate = circuit{peer: transport.Peer{Name: peer, Role: fleet.RoleGateway}, isDialed: true, relay: relays[current.attemptCount%len(relays)], id: n.lastCircuitID}
 	current.attemptCount++
 	// The round trip beyond the relay is unknown, so each attempt waits longer.
 	now, path := n.loop.Now(), n.inner.GetPath(current.candidate.relay)
@@ -87,7 +93,7 @@ func (n *Network) probeNextRelay(peer string, current *search) {
 }
 
 func (n *Network) sendOnCircuit(open *circuit, head header, parts [][]byte) bool {
-	head.To, head.CircuitID, head.Sequence = open.peer, open.id, open.sentCounts[head.Class]
+	head.To, head.CircuitID, head.Sequence = open.peer.Name, open.id, open.sentCounts[head.Class]
 	isAccepted := n.inner.Send(open.relay, transport.ProtocolRelay, head.Class, append([][]byte{wire.Encode(head)}, parts...)...)
 	if isAccepted {
 		open.sentCounts[head.Class]++
@@ -96,17 +102,18 @@ func (n *Network) sendOnCircuit(open *circuit, head header, parts [][]byte) bool
 }
 
 func (n *Network) receiveOnCircuit(relay string, head header, content []byte) {
+	origin := head.getOrigin(n.self.Role)
 	if current := n.searches[head.From]; current != nil && current.candidate.id == head.CircuitID {
 		n.circuits[head.From] = &current.candidate
 		delete(n.searches, head.From)
-	} else if n.role == fleet.RoleGateway && head.Kind == kindProbe && head.Sequence == 0 {
+	} else if n.self.Role == fleet.RoleGateway && head.Kind == kindProbe && head.Sequence == 0 {
 		n.closeCircuit(head.From)
-		n.circuits[head.From] = &circuit{peer: head.From, relay: relay, id: head.CircuitID}
+		n.circuits[head.From] = &circuit{peer: origin, relay: relay, id: head.CircuitID}
 	}
 	open := n.circuits[head.From]
 	if open == nil || open.id != head.CircuitID {
 		if head.Kind == kindProbe {
-			n.sendOnCircuit(&circuit{peer: head.From, relay: relay, id: head.CircuitID}, header{Kind: kindReset}, nil)
+			n.sendOnCircuit(&circuit{peer: origin, relay: relay, id: head.CircuitID}, header{Kind: kindReset}, nil)
 		}
 		return
 	}
@@ -125,13 +132,13 @@ func (n *Network) receiveOnCircuit(relay string, head header, content []byte) {
 	case head.Kind == kindData && n.handlers[head.Protocol] != nil:
 		n.mutex.Unlock()
 		defer n.mutex.Lock()
-		n.handlers[head.Protocol](transport.Peer{Name: head.From, Role: getFarRole(n.role)}, content)
+		n.handlers[head.Protocol](origin, content)
 	}
 }
 
 func (n *Network) closeCircuit(peer string) {
-	if n.circuits[peer] != nil {
+	if open := n.circuits[peer]; open != nil {
 		delete(n.circuits, peer)
-		n.reportDisconnect(transport.Peer{Name: peer, Role: getFarRole(n.role)})
+		n.reportDisconnect(open.peer)
 	}
 }

@@ -1,8 +1,8 @@
-// Package relay connects a station to a gateway that it cannot reach, through a gateway that it can.
+// Package relay connects a station or a gateway to a gateway that it cannot reach, through a gateway that it can.
 //
 // Such a circuit behaves like a connection: messages stay in order, and both ends report a disconnect
 // when it loses a message, times out, or gives way to a direct connection. The relaying gateway keeps no
-// state, and vouches for the station's name.
+// state, and vouches for the sender's name and role.
 package relay
 
 import (
@@ -19,18 +19,22 @@ import (
 
 // Network adds circuits to the transport.Network of a station or a gateway.
 type Network struct {
+	// CloseConnection, if not nil, ends the direct connection with a gateway that answers only through another. Set it before the loop runs.
+	CloseConnection func(peer string)
+
 	inner               transport.Network
 	loop                loop.Loop
-	role                fleet.Role
+	self                transport.Peer
 	handlers            map[transport.Protocol]transport.Handler
 	disconnectCallbacks []func(transport.Peer)
 
 	// mutex guards the following fields. It is released for handlers and callbacks, which may send.
 	mutex sync.Mutex
 	// roles holds the role of each node from which a message has arrived directly.
-	roles    map[string]fleet.Role
-	circuits map[string]*circuit
-	// A station seeks a circuit to each node in searches.
+	roles     map[string]fleet.Role
+	circuits  map[string]*circuit
+	neighbors map[string]*neighbor
+	// This node seeks a circuit to each gateway in searches.
 	searches      map[string]*search
 	lastCircuitID uint64
 }
@@ -39,9 +43,11 @@ type messageKind uint8
 
 const (
 	kindData  messageKind = iota // A message of Protocol follows.
-	kindProbe                    // From the station: opens the circuit, or keeps it open.
+	kindProbe                    // From the dialer: opens the circuit, or keeps it open.
 	kindReply
 	kindReset // Answers a probe of a circuit that the gateway has closed.
+	kindPing  // Belongs to no circuit, and asks whether a gateway runs.
+	kindPong
 )
 
 // header starts each message of transport.ProtocolRelay.
@@ -55,16 +61,26 @@ type header struct {
 	Class     transport.Class    `cbor:"6,keyasint,omitempty"`
 	// Sequence counts the circuit's earlier messages of Class.
 	Sequence uint64 `cbor:"7,keyasint,omitempty"`
-	// SentAt is the station's time of a probe, and Path its view of the circuit.
+	// SentAt is the sender's time of a probe or a ping, and Path its view of the circuit.
 	SentAt time.Duration   `cbor:"8,keyasint,omitempty"`
 	Path   *transport.Path `cbor:"9,keyasint,omitempty"`
+	// IsBetweenGateways is set by the relaying gateway.
+	IsBetweenGateways bool `cbor:"10,keyasint,omitempty"`
+}
+
+// getOrigin returns the node from which a message was relayed to a node of receiverRole.
+func (h *header) getOrigin(receiverRole fleet.Role) transport.Peer {
+	if receiverRole == fleet.RoleStation || h.IsBetweenGateways {
+		return transport.Peer{Name: h.From, Role: fleet.RoleGateway}
+	}
+	return transport.Peer{Name: h.From, Role: fleet.RoleStation}
 }
 
 // New wraps inner. incarnation is a random number that distinguishes this process's circuits from its predecessors'.
-func New(nodeLoop loop.Loop, inner transport.Network, role fleet.Role, incarnation uint64) *Network {
+func New(nodeLoop loop.Loop, inner transport.Network, self transport.Peer, incarnation uint64) *Network {
 	n := &Network{
-		inner: inner, loop: nodeLoop, role: role, lastCircuitID: incarnation, handlers: map[transport.Protocol]transport.Handler{},
-		roles: map[string]fleet.Role{}, circuits: map[string]*circuit{}, searches: map[string]*search{},
+		inner: inner, loop: nodeLoop, self: self, lastCircuitID: incarnation, handlers: map[transport.Protocol]transport.Handler{},
+		roles: map[string]fleet.Role{}, circuits: map[string]*circuit{}, searches: map[string]*search{}, neighbors: map[string]*neighbor{},
 	}
 	inner.SetHandler(transport.ProtocolRelay, n.receiveMessage)
 	inner.OnDisconnect(n.handleDisconnect)
@@ -77,7 +93,7 @@ func (n *Network) SetHandler(protocol transport.Protocol, handler transport.Hand
 	n.handlers[protocol] = handler
 	n.inner.SetHandler(protocol, func(from transport.Peer, message []byte) {
 		n.mutex.Lock()
-		n.roles[from.Name] = from.Role
+		n.markHeardDirectly(from)
 		n.closeCircuit(from.Name)
 		n.mutex.Unlock()
 		handler(from, message)
@@ -93,11 +109,14 @@ func (n *Network) OnDisconnect(callback func(transport.Peer)) {
 func (n *Network) Send(to string, protocol transport.Protocol, class transport.Class, parts ...[]byte) bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if protocol == transport.ProtocolRPC && n.self.Role == fleet.RoleGateway && to != n.self.Name {
+		n.markAddressed(to)
+	}
 	if open := n.circuits[to]; open != nil {
 		return n.sendOnCircuit(open, header{Protocol: protocol, Class: class}, parts)
 	}
 	isAccepted := n.inner.Send(to, protocol, class, parts...)
-	if !isAccepted && protocol != transport.ProtocolModem {
+	if !isAccepted && protocol != transport.ProtocolModem && n.self.Role == fleet.RoleStation {
 		n.requestCircuit(to)
 	}
 	return isAccepted
@@ -114,41 +133,43 @@ func (n *Network) describePath(peer string) transport.Path {
 	open := n.circuits[peer]
 	if open == nil {
 		path := n.inner.GetPath(peer)
-		if !path.IsConnected {
+		if !path.IsConnected && n.self.Role == fleet.RoleStation {
 			n.requestCircuit(peer)
 		}
 		return path
 	}
 	path := n.inner.GetPath(open.relay)
-	if path.Relay, path.RoundTrip, path.MinRoundTrip = open.relay, open.stationView.RoundTrip, open.stationView.MinRoundTrip; n.role == fleet.RoleGateway {
+	if path.Relay, path.RoundTrip, path.MinRoundTrip = open.relay, open.stationView.RoundTrip, open.stationView.MinRoundTrip; open.peer.Role == fleet.RoleStation {
 		path.Kind, path.Inbound = open.stationView.Kind, open.stationView.GetOutbound()
 		path.SetOutbound(open.stationView.Inbound)
 	}
 	return path
 }
 
-// getFarRole returns the role at the other end of a circuit.
-func getFarRole(role fleet.Role) fleet.Role {
-	if role == fleet.RoleStation {
-		return fleet.RoleGateway
-	}
-	return fleet.RoleStation
+// mayHaveCircuit reports whether nodes of these roles may be the ends of a circuit.
+func mayHaveCircuit(first, second fleet.Role) bool {
+	return first == fleet.RoleGateway && (second == fleet.RoleGateway || second == fleet.RoleStation) || first == fleet.RoleStation && second == fleet.RoleGateway
 }
 
 func (n *Network) receiveMessage(from transport.Peer, message []byte) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.roles[from.Name] = from.Role
+	n.markHeardDirectly(from)
 	var head header
 	content, err := wire.Decode(message, &head)
 	switch {
 	case err != nil || head.Class >= transport.ClassCount || head.Path != nil && !head.Path.IsValid():
 	case head.To != "":
-		if to := head.To; n.role == fleet.RoleGateway && n.roles[to] == getFarRole(from.Role) && from.Role == getFarRole(n.roles[to]) {
-			head.To, head.From = "", from.Name
+		if to := head.To; n.self.Role == fleet.RoleGateway && mayHaveCircuit(from.Role, n.roles[to]) {
+			head.To, head.From, head.IsBetweenGateways = "", from.Name, from.Role == n.roles[to]
 			n.inner.Send(to, transport.ProtocolRelay, head.Class, wire.Encode(head), content)
 		}
-	case from.Role == fleet.RoleGateway && !n.inner.GetPath(head.From).IsConnected:
+	case from.Role != fleet.RoleGateway:
+	case head.Kind == kindPing:
+		n.sendPing(from.Name, header{Kind: kindPong, To: head.From, SentAt: head.SentAt})
+	case head.Kind == kindPong:
+		n.receivePong(head)
+	case !n.inner.GetPath(head.From).IsConnected:
 		n.receiveOnCircuit(from.Name, head, content)
 	}
 }

@@ -41,7 +41,7 @@ func newFixture(t *testing.T) *fixture {
 	names := []string{"g1", "g2", "g3", "s1", "s2"}
 	for _, name := range names {
 		nodeLoop := f.NewLoop()
-		network := New(nodeLoop, f.memory.AddNode(transport.Peer{Name: name, Role: roles[name]}, nodeLoop), roles[name], 1)
+		network := New(nodeLoop, f.memory.AddNode(transport.Peer{Name: name, Role: roles[name]}, nodeLoop), transport.Peer{Name: name, Role: roles[name]}, 1)
 		f.networks[name] = network
 		network.OnDisconnect(func(peer transport.Peer) { f.flows[peer.Name+name].mayHaveGap = true })
 		network.SetHandler(transport.ProtocolBackhaul, func(from transport.Peer, message []byte) {
@@ -134,4 +134,60 @@ func FuzzStationSpeaksOnlyInItsOwnName(f *testing.F) {
 		}
 		cluster.RunFor(2 * time.Second)
 	})
+}
+
+// startAnnouncements makes each gateway call the others. It returns the time at which the second of two gateways last heard the first.
+func (f *fixture) startAnnouncements() map[string]time.Duration {
+	heardAt, gateways := map[string]time.Duration{}, []string{"g1", "g2", "g3"}
+	for _, name := range gateways {
+		network := f.networks[name]
+		network.SetHandler(transport.ProtocolRPC, func(from transport.Peer, _ []byte) {
+			if heardAt[from.Name+name] = f.Now(); from.Role != fleet.RoleGateway {
+				f.t.Fatalf("%s received an announcement from %v", name, from)
+			}
+		})
+		loop.StartTicker(network.loop, 100*time.Millisecond, func() {
+			for _, other := range gateways {
+				if other != name {
+					network.Send(other, transport.ProtocolRPC, transport.ClassUrgent)
+				}
+			}
+		})
+	}
+	return heardAt
+}
+
+func TestGatewaysWithoutAPathAreRelayedUntilItReturns(t *testing.T) {
+	f := newFixture(t)
+	heardAt := f.startAnnouncements()
+	for _, relay := range []string{"g2", ""} {
+		f.isDown["g1g3"] = relay != ""
+		f.RunFor(4 * time.Second)
+		for _, ends := range [][2]string{{"g1", "g3"}, {"g3", "g1"}} {
+			if silence, path := f.Now()-heardAt[ends[0]+ends[1]], f.networks[ends[0]].GetPath(ends[1]); silence > hopDelay || path.Relay != relay {
+				t.Fatalf("%v: the silence is %v and the path %+v, expected announcements through %q", ends, silence, path, relay)
+			}
+		}
+	}
+}
+
+func TestSilentConnectionIsClosedOnlyIfItsGatewayRuns(t *testing.T) {
+	f, closeCount := newFixture(t), 0
+	f.startAnnouncements()
+	f.networks["g1"].CloseConnection = func(string) { closeCount++ }
+	for _, name := range []string{"g1", "g3"} {
+		paused := f.networks[name].loop.(*loop.Virtual)
+		paused.Pause()
+		f.RunFor(8 * time.Second)
+		paused.Resume()
+		if f.RunFor(8 * time.Second); closeCount != 0 {
+			t.Fatalf("a pause of %s closed a connection", name)
+		}
+	}
+	f.memory.Route = func(from, to transport.Peer, _ transport.Protocol, _ []byte) (time.Duration, bool) {
+		return 0, from.Name+to.Name != "g3g1"
+	}
+	if f.RunFor(8 * time.Second); closeCount == 0 {
+		t.Error("the connection that drops g3's messages is still open")
+	}
 }

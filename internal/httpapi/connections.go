@@ -1,0 +1,50 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+
+	"github.com/kovarra-orbital/passvpn/internal/connlimit"
+	"github.com/kovarra-orbital/passvpn/internal/tunnel"
+)
+
+// maxUnauthenticatedCount limits the TCP connections that have not yet carried a valid token.
+const maxUnauthenticatedCount = 8192
+
+// retainConnectionKey is the context key of a func() that exempts a request's connection from eviction.
+type retainConnectionKey struct{}
+
+// limitConnections keeps clients without a token from exhausting the server's file descriptors or its UDP streams.
+func limitConnections(server *http.Server, maxCount int) {
+	limiter := &connlimit.Limiter{MaxCount: maxCount}
+	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		socket := getSocket(connection)
+		if stream, isUDP := socket.(tunnel.AcceptedUDPStream); isUDP {
+			return context.WithValue(ctx, retainConnectionKey{}, stream.PreventEviction)
+		}
+		limiter.AddConnection(socket)
+		return context.WithValue(ctx, retainConnectionKey{}, func() { limiter.RemoveConnection(socket) })
+	}
+	server.ConnState = func(connection net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			limiter.RemoveConnection(getSocket(connection))
+		}
+	}
+}
+
+// getSocket returns the connection below TLS, whose Close does not wait for the peer.
+func getSocket(connection net.Conn) net.Conn {
+	if secure, isTLS := connection.(*tls.Conn); isTLS {
+		return secure.NetConn()
+	}
+	return connection
+}
+
+// retainConnection follows the authentication of the request that has ctx.
+func retainConnection(ctx context.Context) {
+	if retain, isLimited := ctx.Value(retainConnectionKey{}).(func()); isLimited {
+		retain()
+	}
+}

@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httptrace"
+	"testing"
+	"time"
+)
+
+func TestConnectionsWithoutATokenEvictOnlyEachOther(t *testing.T) {
+	const maxCount = 4
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = NewServer(http.HandlerFunc(func(_ http.ResponseWriter, incoming *http.Request) { retainConnection(incoming.Context()) }), nil)
+	server.Config.ReadHeaderTimeout = 0
+	limitConnections(server.Config, maxCount)
+	server.StartTLS()
+	defer server.Close()
+	sendRequest := func() (isReused bool) {
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { isReused = info.Reused }})
+		outgoing, _ := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
+		response, err := server.Client().Do(outgoing)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		return isReused
+	}
+	sendRequest()
+	var idle []net.Conn
+	for range 3 * maxCount {
+		connection, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer connection.Close()
+		idle = append(idle, connection)
+	}
+	for index, connection := range idle[:2*maxCount] {
+		_ = connection.SetReadDeadline(time.Now().Add(30 * time.Second))
+		if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			t.Fatalf("reading idle connection %d returned %v, expected EOF", index, err)
+		}
+	}
+	if !sendRequest() {
+		t.Error("the authenticated connection was evicted")
+	}
+	if server.Client().CloseIdleConnections(); sendRequest() {
+		t.Error("the last request opened no connection")
+	}
+}
