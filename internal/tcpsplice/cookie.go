@@ -13,6 +13,9 @@ package tcpsplice
 // cookieOffsetRange exceeds the distance between the two offsets at which any version of Linux accepts a SYN cookie.
 const cookieOffsetRange = 8
 
+// maxACKDistance is how far beyond SND.NXT an empty segment can start.
+const maxACKDistance = 2*cookieOffsetRange - 1
+
 // mayMatchCookie reports whether a listener could take a segment at offset for the last ACK of a handshake.
 func (m *machine) mayMatchCookie(offset int64) bool {
 	distance := offset - m.receiver.acked
@@ -30,15 +33,29 @@ func (m *machine) getPaddedOffset(offset int64) int64 {
 // mayCompleteHandshake reports whether the handshake's ACK may be sent: no owner has sent a byte or a FIN.
 func (m *machine) mayCompleteHandshake() bool { return m.awaitsAcceptance && !m.mayBeDelivered }
 
+// getHighestACKOffset returns ackOffset, reduced to what an ACK of any owner can have had at the current SND.NXT and ACK number.
+func (m *machine) getHighestACKOffset() int64 {
+	s := &m.sender
+	return min(s.ackOffset, s.getNextOffset()+maxACKDistance, s.peerWindowEnd-1, m.receiver.acked-cookieOffsetRange)
+}
+
+// inheritACKOffset sets ackOffset to an upper bound on that of the earlier owners, which did not commit theirs.
+func (m *machine) inheritACKOffset(progress Progress) {
+	if m.record.IsActive && !m.config.IsEndHost && !m.mayCompleteHandshake() {
+		sentEnd := countFIN(max(progress.Sent, progress.Delivered), progress.IsFINSent)
+		m.sender.ackOffset = min(m.receiver.acked+cookieOffsetRange, sentEnd+maxACKDistance)
+	}
+}
+
 // buildSocketACK returns a segment without new bytes that only an existing socket accepts.
 func (m *machine) buildSocketACK() segment {
 	s := &m.sender
-	offset := max(s.getNextOffset(), s.ackOffset)
-	if m.mayMatchCookie(offset) {
+	offset := m.getHighestACKOffset()
+	if m.mayMatchCookie(s.getNextOffset()) {
 		offset = m.receiver.acked + cookieOffsetRange
 	}
 	if offset > s.getNextOffset() && offset < s.peerWindowEnd {
-		s.ackOffset = offset
+		s.ackOffset = max(s.ackOffset, offset)
 		return m.buildSegment(offset)
 	}
 	if m.mayMatchCookie(s.getNextOffset()) {

@@ -111,3 +111,78 @@ func TestLinuxListenerWithDeferredAcceptGetsTheStream(t *testing.T) {
 	f.writeAndClose(conn, "command")
 	expectStream(t, f.acceptConnection(), "command")
 }
+
+func TestLinuxServerTakesTheWindowOfARebuiltConnection(t *testing.T) {
+	for name, smallWriteCount := range map[string]int{"one small write": 1, "many small writes": 20} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const request, smallWrite, credit = "0123456789", "9000000\n", 1 << 20
+			f, ctx := newKernelFixture(t, Config{}, nil), newTestContext(t)
+			conn, record := f.startHandshake(1)
+			conn.Establish()
+			accepted := f.acceptConnection()
+			f.deliverBytes(conn, accepted, request)
+			var saved uint64
+			saveBytes := func() {
+				_, data, err := conn.Read(ctx)
+				requireNoError(t, err)
+				saved += uint64(len(data))
+				conn.Commit(saved, false, credit)
+			}
+			for range smallWriteCount {
+				_, err := accepted.Write([]byte(smallWrite))
+				requireNoError(t, err)
+				saveBytes()
+			}
+			go func() { _, _ = accepted.Write(make([]byte, 2*credit)) }()
+			for credit-saved >= 1<<localWindowScale {
+				saveBytes()
+			}
+			waitForTCPInfo(t, accepted, func(info *unix.TCPInfo) bool { return info.Unacked == 0 && info.Snd_wnd == 0 })
+			conn.Drop()
+			conn, err := f.stack.Rebuild(record, Progress{Saved: saved, Credit: 2 * credit, Delivered: uint64(len(request)), Sent: uint64(len(request))})
+			requireNoError(t, err)
+			for saved < credit+credit/2 {
+				saveBytes()
+			}
+		})
+	}
+}
+
+func waitForTCPInfo(t *testing.T, conn *net.TCPConn, isExpected func(*unix.TCPInfo) bool) {
+	raw, err := conn.SyscallConn()
+	requireNoError(t, err)
+	for isDone := false; !isDone; time.Sleep(time.Millisecond) {
+		requireNoError(t, raw.Control(func(descriptor uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+			requireNoError(t, err)
+			isDone = isExpected(info)
+		}))
+	}
+}
+
+func TestLinuxAbortAfterAFINDiffersFromADeletedSocket(t *testing.T) {
+	for name, isAborted := range map[string]bool{"abort": true, "close": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newKernelFixture(t, Config{}, map[string]string{"tcp_fin_timeout": "1"})
+			conn, accepted := f.openAcceptedConnection()
+			f.deliverBytes(conn, accepted, "a request of some length")
+			requireNoError(t, accepted.CloseWrite())
+			expectRead(t, conn, 0, "", io.EOF)
+			conn.Commit(0, true, 0)
+			waitForTCPInfo(t, accepted, func(info *unix.TCPInfo) bool { return info.State == unix.BPF_TCP_FIN_WAIT2 })
+			if isAborted {
+				requireNoError(t, accepted.SetLinger(0))
+			} else {
+				conn.SetKeepaliveInterval(300 * time.Millisecond)
+			}
+			requireNoError(t, accepted.Close())
+			state, changed := conn.GetState()
+			for ; state.Err == nil; state, changed = conn.GetState() {
+				<-changed
+			}
+			expectEqual(t, "IsAbortedAfterFIN", state.IsAbortedAfterFIN, isAborted)
+		})
+	}
+}

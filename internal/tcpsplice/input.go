@@ -152,6 +152,9 @@ func (m *machine) handleReset(inbound *segment) {
 		if s := &m.sender; inbound.hasFlag(flagACK) && s.peerAck == s.finOffset && toOffset(m.record.LocalISN, inbound.ack, s.peerAck) == s.finOffset+1 {
 			m.state.IsFINAcked = true
 		}
+		// A RST for an unknown connection has no ACK (RFC 9293, section 3.10.7.1), but lwIP sets one.
+		isUnsolicited := inbound.hasFlag(flagACK) && m.prober.delay == 0
+		m.state.IsAbortedAfterFIN = isUnsolicited && m.receiver.finOffset != noFIN
 		m.endConnection(ErrReset, false)
 		return
 	}

@@ -49,6 +49,8 @@ type State struct {
 	IsAccepted bool
 	// IsComplete says that the FIN is acknowledged and the peer's FIN is committed.
 	IsComplete bool
+	// IsAbortedAfterFIN says that the peer followed its FIN with a RST that answers no probe, so its socket still existed.
+	IsAbortedAfterFIN bool
 	// Err is ErrRefused, ErrReset, ErrTimeout or ErrClosed once the connection has failed.
 	Err error
 }
@@ -113,6 +115,9 @@ func newMachine(shared *sharedState, now time.Duration, record Record, progress 
 	}
 	if record.IsEstablished {
 		m.phase = phaseSynchronizing
+	}
+	if isRecovered {
+		m.inheritACKOffset(progress)
 	}
 	return m
 }

@@ -29,7 +29,7 @@ type sender struct {
 	finOffset    int64
 	// peerAck is the peer's highest ACK number. After a rebuild it may exceed written.
 	peerAck, peerWindowEnd int64
-	// ackOffset is the highest offset beyond sent that an ACK had. A peer ignores the window of a segment below it (RFC 9293, SND.WL1).
+	// ackOffset is the highest offset beyond sent that an ACK can have had. A peer ignores the window of a segment below it (RFC 9293, SND.WL1).
 	ackOffset int64
 	// reservedBytes may be buffered regardless of the windows.
 	reservedBytes     int64
