@@ -158,8 +158,8 @@ func (t *writerTable) refreshWriter(number uint64) {
 		IsUnconfirmed: stream.State == custody.StateUnconfirmed,
 		IsUnattended:  t.side.isIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
 	}
-	if isWriteCut {
-		status.Refusal, status.IsWriteRefused = w.finalRefusal, stream.Out.IsRefused
+	if isWriteCut && stream.Out.IsRefused { // After any other cut, the event of finalRefusal may be uncommitted.
+		status.Refusal, status.IsWriteRefused = w.finalRefusal, true
 	}
 	if status.HasMore && t.side.passesThrough() {
 		w.status.Delivered = status.Delivered // During a download it waits for another change.
