@@ -80,6 +80,8 @@ func (r *reporter) updateStream(number uint64, view *custody.LinkStream) {
 	if current.ConnectDeadline == 0 {
 		sent.ConnectDeadline = 0
 	}
+	// A peer that did not know the stream has ignored a report without the Spec.
+	isReopened := current.Spec != nil && sent.Spec == nil
 	sent.Saved, sent.Durable, sent.Delivered, sent.IsConnected, sent.Spec = current.Saved, current.Durable, current.Delivered, current.IsConnected, current.Spec
 	switch {
 	case !view.IsReleased:
@@ -89,7 +91,7 @@ func (r *reporter) updateStream(number uint64, view *custody.LinkStream) {
 		if s.isSent = s.isSent && (!s.hasBaseline || current == sent); !s.isSent || !s.hasBaseline {
 			s.sent, s.hasBaseline = current, true
 		}
-	case !s.hasBaseline || current != sent:
+	case !s.hasBaseline || current != sent || isReopened:
 		r.markDue(s)
 	case hasProgress && !s.isProgressDue:
 		s.isProgressDue, r.progress = true, append(r.progress, s)
