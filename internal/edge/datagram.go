@@ -10,14 +10,15 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 const (
-	// maxPendingDatagrams bounds the datagrams that wait for a stalled loop. Custody's own limit, which gives an event, is lower.
-	maxPendingDatagrams = 32768
-	icmpTTL             = 64
-	fragmentUnitBytes   = 8
+	// maxPendingFrames bounds the datagrams that wait for a stalled loop, by shard.CountFrames. Each peer may have minPendingFrames regardless.
+	maxPendingFrames = 32768
+	minPendingFrames = 64
+	icmpTTL          = 64
 )
 
 type icmpError struct {
@@ -27,10 +28,11 @@ type icmpError struct {
 
 // Linux reports the two "prohibited" codes to a connected UDP socket, but hides "host unreachable".
 var (
-	icmpForbidden = icmpError{header.ICMPv4DstUnreachable, header.ICMPv4AdminProhibited}
-	icmpRefused   = icmpError{header.ICMPv4DstUnreachable, header.ICMPv4HostProhibited}
-	icmpOversize  = icmpError{header.ICMPv4DstUnreachable, header.ICMPv4FragmentationNeeded}
-	icmpExpired   = icmpError{header.ICMPv4TimeExceeded, header.ICMPv4TTLExceeded}
+	icmpForbidden  = icmpError{header.ICMPv4DstUnreachable, header.ICMPv4AdminProhibited}
+	icmpRefused    = icmpError{header.ICMPv4DstUnreachable, header.ICMPv4HostProhibited}
+	icmpOversize   = icmpError{header.ICMPv4DstUnreachable, header.ICMPv4FragmentationNeeded}
+	icmpExpired    = icmpError{header.ICMPv4TimeExceeded, header.ICMPv4TTLExceeded}
+	icmpIncomplete = icmpError{header.ICMPv4TimeExceeded, header.ICMPv4ReassemblyTimeout}
 )
 
 func getSource(packet header.IPv4) netip.Addr { return netip.AddrFrom4(packet.SourceAddress().As4()) }
@@ -40,6 +42,7 @@ func getDestination(packet header.IPv4) netip.Addr {
 }
 
 // forwardDatagram passes a copy of a valid packet to custody, or answers with an ICMP error.
+// Fragments are reassembled first, so that a datagram has one port rule, one admission and one deadline.
 func (p *peer) forwardDatagram(packet header.IPv4) {
 	if !p.edge.policy.isAllowed(p.address, getDestination(packet)) {
 		p.rejectDatagram(packet, icmpForbidden, forbiddenPackets)
@@ -49,57 +52,44 @@ func (p *peer) forwardDatagram(packet header.IPv4) {
 		p.rejectDatagram(packet, icmpOversize, oversizeDatagrams)
 		return
 	}
-	var sourcePort, destinationPort uint16
-	if udp := header.UDP(packet.Payload()); packet.TransportProtocol() == header.UDPProtocolNumber &&
-		packet.FragmentOffset() == 0 && len(udp) >= header.UDPMinimumSize {
-		sourcePort, destinationPort = udp.SourcePort(), udp.DestinationPort()
-	}
-	device, payload := p.orderAddresses(netip.AddrPortFrom(p.address, sourcePort), netip.AddrPortFrom(getDestination(packet), destinationPort))
-	for _, fragment := range fragmentPacket(packet) {
-		if p.edge.pendingDatagrams.Load() >= maxPendingDatagrams {
-			p.rejectDatagram(packet, icmpRefused, refusedDatagrams)
-			return
-		}
-		p.edge.pendingDatagrams.Add(1)
-		p.edge.service.SendDatagram(shard.Datagram{DeviceAddress: device, PayloadAddress: payload, Packet: fragment}, func(err error) {
-			p.edge.pendingDatagrams.Add(-1)
-			if errors.Is(err, shard.ErrForbidden) {
-				p.rejectDatagram(fragment, icmpForbidden, forbiddenPackets)
-			} else if err != nil && !errors.Is(err, shard.ErrOutcomeUnknown) {
-				p.rejectDatagram(fragment, icmpRefused, refusedDatagrams)
-			}
-		})
+	if !ipfragment.IsFragment(packet) {
+		p.saveDatagram(bytes.Clone(packet))
+	} else if packet = p.fragments.AddFragment(packet, p.rejectIncompleteDatagram); packet != nil {
+		p.saveDatagram(packet)
 	}
 }
 
-// fragmentPacket copies a valid packet into fragments of at most shard.MaxDatagramBytes.
-func fragmentPacket(packet header.IPv4) []header.IPv4 {
-	if len(packet) <= shard.MaxDatagramBytes {
-		return []header.IPv4{bytes.Clone(packet)}
+func (p *peer) rejectIncompleteDatagram(fragment header.IPv4) {
+	p.rejectDatagram(fragment, icmpIncomplete, malformedPackets)
+}
+
+// saveDatagram takes ownership of packet.
+func (p *peer) saveDatagram(packet header.IPv4) {
+	device, payload := p.orderAddresses(shard.ReadPacketAddresses(packet))
+	datagram, frameCount := shard.Datagram{DeviceAddress: device, PayloadAddress: payload, Packet: packet}, int64(shard.CountFrames(packet))
+	if p.edge.pendingDatagrams.Load() >= maxPendingFrames && p.pendingFrames.Load() >= minPendingFrames {
+		p.edge.service.ReportRefusedDatagram(datagram)
+		p.rejectDatagram(packet, icmpRefused, refusedDatagrams)
+		return
 	}
-	var fragments []header.IPv4
-	headerBytes, payload := int(packet.HeaderLength()), packet.Payload()
-	step := (shard.MaxDatagramBytes - headerBytes) / fragmentUnitBytes * fragmentUnitBytes
-	for start := 0; start < len(payload); start += step {
-		end, flags := min(start+step, len(payload)), packet.Flags()
-		if end < len(payload) {
-			flags |= header.IPv4FlagMoreFragments
+	p.edge.pendingDatagrams.Add(frameCount)
+	p.pendingFrames.Add(frameCount)
+	p.edge.service.SendDatagram(datagram, func(err error) {
+		p.edge.pendingDatagrams.Add(-frameCount)
+		p.pendingFrames.Add(-frameCount)
+		if errors.Is(err, shard.ErrForbidden) {
+			p.rejectDatagram(packet, icmpForbidden, forbiddenPackets)
+		} else if err != nil && !errors.Is(err, shard.ErrOutcomeUnknown) {
+			p.rejectDatagram(packet, icmpRefused, refusedDatagrams)
 		}
-		fragment := slices.Concat(packet[:headerBytes], payload[start:end])
-		fragment.SetTotalLength(uint16(len(fragment)))
-		fragment.SetFlagsFragmentOffset(flags, packet.FragmentOffset()+uint16(start))
-		fragment.SetChecksum(0)
-		fragment.SetChecksum(^fragment.CalculateChecksum())
-		fragments = append(fragments, fragment)
-	}
-	return fragments
+	})
 }
 
 // rejectDatagram counts a packet, which may be truncated after its IP header, and reports it to the peer.
 func (p *peer) rejectDatagram(packet header.IPv4, reason icmpError, index counter) {
 	p.edge.incrementCounter(index)
 	if reply := buildICMPError(packet, reason); reply != nil {
-		p.network.sendPackets([][]byte{reply})
+		p.queueOutput(outputPacket{data: reply})
 	}
 }
 
@@ -138,11 +128,13 @@ func (e *Edge) handleDatagramNotice(notice shard.Notice, findPeer func(netip.Add
 		getAddress = getSource
 	}
 	switch local := findPeer(getAddress(packet)); {
+	case local == nil && notice.Kind == shard.NoticeDatagram:
+		e.discardDatagram(packet, shard.ReasonUnreachable)
 	case local == nil:
 		e.incrementCounter(undeliverableNotices)
 	case notice.Kind == shard.NoticeDatagramExpired:
 		local.rejectDatagram(packet, icmpExpired, expiredDatagrams)
 	default:
-		local.network.sendPackets([][]byte{packet})
+		local.queueOutput(outputPacket{data: packet, isFromCustody: true})
 	}
 }

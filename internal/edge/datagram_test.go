@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"io"
 	"net/netip"
 	"testing"
 	"time"
@@ -10,7 +11,9 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/checksum"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
@@ -95,7 +98,7 @@ func FuzzDatagram(f *testing.F) {
 		}
 		packet = packet[:packet.TotalLength()]
 		var payload []byte
-		for _, fragment := range fragmentPacket(packet) {
+		for _, fragment := range ipfragment.SplitPacket(packet) {
 			if !fragment.IsValid(len(fragment)) || len(fragment) > shard.MaxDatagramBytes {
 				t.Fatalf("invalid fragment of %d bytes", len(fragment))
 			}
@@ -108,4 +111,56 @@ func FuzzDatagram(f *testing.F) {
 			t.Fatal("the ICMP error has an invalid checksum")
 		}
 	})
+}
+
+func (f *fixture) countEvents(kind custody.EventKind, reason string) (count uint64) {
+	events, _, err := f.Ground.ListEvents(f.ctx, shard.EventFilter{Limit: 1000})
+	for _, event := range requireValue(events, err) {
+		if event.Kind == kind && event.Reason == reason && event.IsDatagram && event.Engineer != 0 {
+			count += event.Count
+		}
+	}
+	return count
+}
+
+func TestFragmentedDatagramIsQueuedOrRefusedWhole(t *testing.T) {
+	records := shardtest.NewRecords()
+	records.Customers[0].PortRules = []fleet.PortRule{{Port: 1, IsLiveOnly: true}, {Port: payloadService.Port(), Priority: fleet.PriorityExpedited}}
+	f, data := startFixture(t, records), generateBytes(8000)
+	server := requireValue(f.payload.ListenUDP(payloadService.Port()))
+	requireValue(requireValue(f.engineer.DialUDP(netip.AddrPortFrom(payloadService.Addr(), 1))).Write(data))
+	requireValue(requireValue(f.engineer.DialUDP(payloadService)).Write(data))
+	var queued shard.CustomerUsage
+	f.waitUntil("the second datagram is queued", func() bool {
+		for _, queue := range requireValue(f.Ground.ListQueues(f.ctx, 0)) {
+			for _, queued = range queue.Customers {
+				return queued.DatagramCount > 0
+			}
+		}
+		return false
+	})
+	if refusedCount := f.countEvents(custody.EventRefused, shard.ReasonNotInContact); queued.DatagramCount != 1 || refusedCount != 1 {
+		t.Fatalf("%d datagrams are queued and %d were refused, expected 1 of each", queued.DatagramCount, refusedCount)
+	}
+	f.connectPair()
+	requireValue(requireValue(f.engineer.DialUDP(payloadService)).Write(data)) // The first may precede the payload's socket.
+	_ = server.SetDeadline(time.Now().Add(testTimeout))
+	f.expectBytes(server.(io.Reader), data)
+}
+
+func TestDatagramToOfflineDeviceHasOneEvent(t *testing.T) {
+	f := startSpaceSegment(t, shardtest.NewRecords())
+	f.startPayload()
+	f.SetContact(true)
+	probe := requireValue(f.payload.DialUDP(netip.MustParseAddrPort("10.144.9.9:9")))
+	f.waitUntil("the payload's socket is connected", func() bool {
+		requireValue(probe.Write([]byte("probe")))
+		return f.Ground.Counters.ForbiddenFromSpace.Load() > 0
+	})
+	requireValue(requireValue(f.payload.DialUDP(netip.AddrPortFrom(deviceAddress, 9))).Write(generateBytes(8000)))
+	f.waitUntil("all fragments are dropped", func() bool { return f.Ground.Counters.UndeliverableNotices.Load() == 6 })
+	f.waitUntil("the event is committed", func() bool { return f.countEvents(custody.EventDatagramExpired, shard.ReasonUnreachable) > 0 })
+	if count := f.countEvents(custody.EventDatagramExpired, shard.ReasonUnreachable); count != 1 {
+		t.Errorf("the events count %d datagrams, expected 1", count)
+	}
 }

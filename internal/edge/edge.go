@@ -59,6 +59,8 @@ type policy struct {
 	isAllowed func(peer, remote netip.Addr) bool
 	// waitForTransmission, if set, blocks until a packet for a peer would be transmitted. It returns false if the peer ends first.
 	waitForTransmission func(*peer) bool
+	// waitForSession, if set, is waitForTransmission that also returns false if the peer is offline.
+	waitForSession func(*peer) bool
 	// awaitsResetConfirmation keeps a connection's record in custody until the peer has confirmed its RST.
 	awaitsResetConfirmation bool
 	// trickleInterval, if not 0, enables hold-back.

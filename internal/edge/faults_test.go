@@ -152,7 +152,7 @@ func TestDatagramToOfflineDeviceIsCounted(t *testing.T) {
 	socket = requireValue(f.payload.DialUDP(netip.AddrPortFrom(deviceAddress, 9000)))
 	f.waitUntil("a datagram to a device without a session is counted", func() bool {
 		requireValue(socket.Write([]byte("telemetry")))
-		return f.gateway.GetCounters().Totals["device_drops"] > 10
+		return f.gateway.GetCounters().Totals["undeliverable_notices"] > 10
 	})
 }
 

@@ -80,7 +80,7 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 			_, isAllowed := config.Registry().AuthorizeFlow(device, payload)
 			return isAllowed
 		},
-		waitForTransmission: g.waitForTransmission, awaitsResetConfirmation: true,
+		waitForTransmission: g.waitForTransmission, waitForSession: g.waitForSession, awaitsResetConfirmation: true,
 		// Some systems discard unread bytes at a RST, so the client gets a moment to read them.
 		lingerTimeout: 200 * time.Millisecond, maxLinger: 200 * time.Millisecond,
 	})

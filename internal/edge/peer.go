@@ -9,6 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialpace"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
 )
 
@@ -42,6 +43,11 @@ type peer struct {
 	pacer         dialpace.Pacer
 
 	hasDeferredResets atomic.Bool
+
+	fragments ipfragment.Reassembler
+	output    datagramOutput
+	// pendingFrames is the peer's part of Edge.pendingDatagrams.
+	pendingFrames atomic.Int64
 
 	mutex sync.Mutex
 	dials map[orderClass]*dialQueue

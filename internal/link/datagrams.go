@@ -1,12 +1,16 @@
 package link
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/hop"
+	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 	"github.com/kovarra-orbital/passvpn/internal/link/schedule"
 	"github.com/kovarra-orbital/passvpn/internal/link/spool"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -32,21 +36,59 @@ type datagramQueue struct {
 	// scheduledUntil is the end of the airtime that shares has given out.
 	scheduledUntil time.Duration
 	lastCallAt     time.Duration
-	taken          []custody.TakenDatagram
-	takenBytes     int
+	// taken has the fragments that have their airtime, and unscheduled the rest of each class's large datagrams.
+	taken       []takenFragment
+	takenBytes  int
+	unscheduled map[custody.Class][]takenFragment
+}
+
+// takenFragment is a datagram that fits one frame, or a fragment of a larger one.
+type takenFragment struct {
+	customer fleet.CustomerID
+	packet   []byte
+	// whole is set in a datagram's last fragment. The datagram cannot arrive without it, so until then it may be queued again.
+	whole *custody.TakenDatagram
+}
+
+func (q *datagramQueue) listUnscheduledClasses() []custody.Class {
+	return slices.SortedFunc(maps.Keys(q.unscheduled), func(a, b custody.Class) int {
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), cmp.Compare(a.Customer, b.Customer))
+	})
+}
+
+// listBacklogs is Store.ListDatagrams with the unscheduled fragments.
+func (q *datagramQueue) listBacklogs() []custody.DatagramBacklog {
+	backlogs := q.config.Store.ListDatagrams()
+	for _, class := range q.listUnscheduledClasses() {
+		if !slices.ContainsFunc(backlogs, func(other custody.DatagramBacklog) bool {
+			return other.Customer == class.Customer && other.Priority == class.Priority
+		}) {
+			backlogs = append(backlogs, custody.DatagramBacklog{Customer: class.Customer, Priority: class.Priority, Bytes: uint64(len(q.unscheduled[class]) * ipfragment.MaxFragmentBytes)})
+		}
+	}
+	return backlogs
 }
 
 // setOpen gives the taken datagrams back to custody, which alone can expire them, once there is no two-way path.
 func (q *datagramQueue) setOpen(isOpen bool) {
-	if q.isOpen = isOpen; isOpen || len(q.taken) == 0 {
+	if q.isOpen = isOpen; isOpen || len(q.taken)+len(q.unscheduled) == 0 {
 		return
 	}
-	for _, datagram := range q.taken {
-		q.takenBytes -= len(datagram.Packet)
-		q.config.Counters.ReturnedDatagrams++
+	for _, fragment := range q.taken {
+		q.takenBytes -= len(fragment.packet)
 	}
-	q.config.Store.ReturnDatagrams(q.taken)
-	q.taken = nil
+	for _, class := range q.listUnscheduledClasses() {
+		q.taken = append(q.taken, q.unscheduled[class]...)
+	}
+	var returned []custody.TakenDatagram
+	for _, fragment := range q.taken {
+		if fragment.whole != nil {
+			returned = append(returned, *fragment.whole)
+		}
+	}
+	q.config.Counters.ReturnedDatagrams += uint64(len(returned))
+	q.config.Store.ReturnDatagrams(returned)
+	q.taken, q.unscheduled = nil, nil
 }
 
 // takeDatagrams shares the airtime since its last call with competitors, and returns when to call it again.
@@ -57,7 +99,7 @@ func (q *datagramQueue) takeDatagrams(now time.Duration, rate airtime.Rate, comp
 		if q.scheduledUntil > now {
 			return q.scheduledUntil
 		}
-		backlogs := q.config.Store.ListDatagrams()
+		backlogs := q.listBacklogs()
 		if q.isStale = len(backlogs) > 0; !q.isStale {
 			break
 		}
@@ -103,17 +145,43 @@ func (q *datagramQueue) selectTurn(backlogs []custody.DatagramBacklog, competito
 }
 
 func (q *datagramQueue) takeClass(rank schedule.Rank, rate airtime.Rate, maxBytes int) {
+	class := custody.Class{Customer: rank.Customer, Priority: rank.Priority}
+	if len(q.unscheduled[class]) > 0 {
+		q.scheduleFragments(rank, rate, maxBytes, nil)
+		return
+	}
 	reservedBytes := max(maxBytes, fleet.MaxFrameBytes)
 	q.takenBytes += reservedBytes
 	q.config.Store.TakeDatagrams(rank.Customer, rank.Priority, maxBytes, func(taken []custody.TakenDatagram) {
-		q.taken, q.takenBytes, q.isStale = append(q.taken, taken...), q.takenBytes-reservedBytes, true
-		for _, datagram := range taken {
-			q.takenBytes += len(datagram.Packet)
-			q.chargeAirtime(rank, rate, len(datagram.Packet), datagramHeaderBytes+len(datagram.Packet)/datagramMarginDivisor)
-		}
+		q.takenBytes, q.isStale = q.takenBytes-reservedBytes, true
+		q.scheduleFragments(rank, rate, maxBytes, taken)
 		q.setOpen(q.isOpen)
 		q.config.OnWork()
 	})
+}
+
+// scheduleFragments adds datagrams to their class, and gives airtime to its next maxBytes, or to one fragment.
+// A large datagram thus delays other traffic no longer than small ones do.
+func (q *datagramQueue) scheduleFragments(rank schedule.Rank, rate airtime.Rate, maxBytes int, datagrams []custody.TakenDatagram) {
+	class := custody.Class{Customer: rank.Customer, Priority: rank.Priority}
+	fragments := q.unscheduled[class]
+	for index := range datagrams {
+		for _, packet := range ipfragment.SplitPacket(datagrams[index].Packet) {
+			fragments = append(fragments, takenFragment{customer: datagrams[index].Customer, packet: packet})
+		}
+		fragments[len(fragments)-1].whole = &datagrams[index]
+	}
+	for byteCount := 0; len(fragments) > 0 && (byteCount == 0 || byteCount+len(fragments[0].packet) <= maxBytes); fragments = fragments[1:] {
+		length := len(fragments[0].packet)
+		q.taken, q.takenBytes, byteCount = append(q.taken, fragments[0]), q.takenBytes+length, byteCount+length
+		q.chargeAirtime(rank, rate, length, datagramHeaderBytes+length/datagramMarginDivisor)
+	}
+	if delete(q.unscheduled, class); len(fragments) > 0 {
+		if q.unscheduled == nil {
+			q.unscheduled = map[custody.Class][]takenFragment{}
+		}
+		q.unscheduled[class] = fragments
+	}
 }
 
 // advanceDatagrams takes datagrams while the path is known to work, and returns when to call it again.
@@ -129,13 +197,13 @@ func (c *channel) sealDatagrams(now time.Duration) []byte {
 	queue, builder := &c.datagrams, c.startSegment()
 	var customer fleet.CustomerID
 	for len(queue.taken) > 0 && len(builder.plaintext) < maxSegmentBytes {
-		if queue.taken[0].Customer != customer {
-			customer = queue.taken[0].Customer
+		if queue.taken[0].customer != customer {
+			customer = queue.taken[0].customer
 			builder.addChunk(chunkCustomer, wire.AppendVarints(nil, uint64(customer)))
 		}
-		packet := queue.taken[0].Packet
+		packet := queue.taken[0].packet
 		builder.addChunk(chunkDatagram, packet)
-		queue.taken[0], queue.taken, queue.takenBytes = custody.TakenDatagram{}, queue.taken[1:], queue.takenBytes-len(packet)
+		queue.taken[0], queue.taken, queue.takenBytes = takenFragment{}, queue.taken[1:], queue.takenBytes-len(packet)
 	}
 	if len(builder.plaintext) == 0 {
 		return nil

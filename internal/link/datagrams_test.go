@@ -4,6 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 )
 
@@ -34,5 +38,38 @@ func TestP5DatagramsInNoFrameReturnToCustody(t *testing.T) {
 		if p.ground.counters.ReturnedDatagrams == 0 {
 			t.Errorf("no datagram was returned after a %s", name)
 		}
+	}
+}
+
+// fragmentStore records the datagrams that return to custody.
+type fragmentStore struct {
+	Store
+	queued, returned []custody.TakenDatagram
+}
+
+func (s *fragmentStore) ListDatagrams() (backlogs []custody.DatagramBacklog) {
+	for _, datagram := range s.queued {
+		backlogs = append(backlogs, custody.DatagramBacklog{Customer: datagram.Customer, Bytes: uint64(len(datagram.Packet))})
+	}
+	return backlogs
+}
+
+func (s *fragmentStore) TakeDatagrams(_ fleet.CustomerID, _ fleet.Priority, _ int, done func([]custody.TakenDatagram)) {
+	done(s.queued)
+	s.queued = nil
+}
+
+func (s *fragmentStore) ReturnDatagrams(datagrams []custody.TakenDatagram) { s.returned = datagrams }
+
+func TestLargeDatagramIsPacedAndReturnsWhole(t *testing.T) {
+	packet := make(header.IPv4, 60000)
+	packet.Encode(&header.IPv4Fields{TotalLength: uint16(len(packet))})
+	store := &fragmentStore{queued: []custody.TakenDatagram{{Customer: 1, Packet: packet}}}
+	queue := datagramQueue{config: &Config{Store: store, Counters: &Counters{}, OnWork: func() {}}, isStale: true, isOpen: true}
+	if queue.takeDatagrams(time.Second, 100_000, nil); len(queue.taken) == 0 || queue.takenBytes > 2*fleet.MaxFrameBytes {
+		t.Errorf("%d fragments with %d bytes have airtime, expected 1 or 2", len(queue.taken), queue.takenBytes)
+	}
+	if queue.setOpen(false); len(store.returned) != 1 || len(store.returned[0].Packet) != len(packet) || queue.takenBytes != 0 {
+		t.Errorf("%d datagrams were returned and %d bytes remain, expected the whole datagram and 0", len(store.returned), queue.takenBytes)
 	}
 }

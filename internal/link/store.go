@@ -72,7 +72,7 @@ type Store interface {
 	// least one and otherwise up to maxBytes, then passes them to
 	// done, possibly none. Each must be transmitted at most once.
 	TakeDatagrams(customer fleet.CustomerID, priority fleet.Priority, maxBytes int, done func([]custody.TakenDatagram))
-	// ReturnDatagrams queues taken datagrams again, which were in no frame. It works even after the link was stopped.
+	// ReturnDatagrams queues taken datagrams again, whose last fragment was in no frame. It works even after the link was stopped.
 	ReturnDatagrams([]custody.TakenDatagram)
 	// DeliverDatagram hands a received IP packet to the edge, which owns it afterwards. It drops one whose payload does not belong to customer.
 	DeliverDatagram(customer fleet.CustomerID, packet []byte)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
@@ -12,14 +13,17 @@ import (
 )
 
 const (
-	// These bound the datagrams that wait for a commit: of one sender, and of all. Each sender may have minPendingDatagrams regardless.
+	// These bound the datagrams that wait for a commit, by CountFrames: of one sender, and of all. Each sender may have minPendingDatagrams regardless.
 	maxUnsentDatagrams  = 2048
 	maxPendingDatagrams = 16384
 	minPendingDatagrams = 32
 )
 
-// ErrDatagramSize reports an empty datagram, or one above MaxDatagramBytes.
+// ErrDatagramSize reports an empty datagram, or one above the 65,535 bytes of an IP packet.
 var ErrDatagramSize = errors.New("invalid datagram size")
+
+// CountFrames returns about how many fragments the link makes of packet.
+func CountFrames(packet []byte) int { return (len(packet) + MaxDatagramBytes - 1) / MaxDatagramBytes }
 
 // datagramClient takes a node's datagrams to their leaders.
 type datagramClient struct {
@@ -41,9 +45,10 @@ type senderKey struct {
 // datagramSender has one batch in flight, so that counters
 // reach the log in order and one number detects every repeat.
 type datagramSender struct {
-	requests  []datagramRequest
-	packets   [][]byte
-	callbacks []func(error)
+	requests   []datagramRequest
+	packets    [][]byte
+	callbacks  []func(error)
+	frameCount int
 }
 
 // SendDatagram implements Service.
@@ -59,7 +64,7 @@ func (n *Node) SendDatagram(datagram Datagram, done func(err error)) {
 // queueDatagram starts a lifetime at the commit if deadline is 0.
 func (c *datagramClient) queueDatagram(datagram Datagram, deadline fleet.Time, done func(error)) error {
 	packet := datagram.Packet
-	if len(packet) == 0 || len(packet) > MaxDatagramBytes {
+	if len(packet) == 0 || len(packet) > math.MaxUint16 {
 		return ErrDatagramSize
 	}
 	call, err := c.host.resolveTraffic(datagram.DeviceAddress, datagram.PayloadAddress, "", fleet.DefaultDatagramLifetime)
@@ -83,12 +88,13 @@ func (c *datagramClient) queueDatagram(datagram Datagram, deadline fleet.Time, d
 		c.senders[key] = sender
 		defer c.sendDatagramBatch(key)
 	}
-	if count := len(sender.requests); count >= maxUnsentDatagrams || count >= minPendingDatagrams && c.pendingCount >= maxPendingDatagrams {
+	if count := sender.frameCount; count >= maxUnsentDatagrams || count >= minPendingDatagrams && c.pendingCount >= maxPendingDatagrams {
 		return c.host.localEvents.refuseLocally(call.Spacecraft, request.buildRefusalEvent(), ReasonQueueFull)
 	}
 	sender.requests, sender.packets = append(sender.requests, request), append(sender.packets, packet)
 	sender.callbacks = append(sender.callbacks, done)
-	c.pendingCount++
+	sender.frameCount += CountFrames(packet)
+	c.pendingCount += CountFrames(packet)
 	return nil
 }
 
@@ -107,13 +113,13 @@ func (c *datagramClient) sendDatagramBatch(key senderKey) {
 	c.senders[key] = &datagramSender{}
 	wasSent := false
 	finishBatch := func(refusals []*RefusalError, err error) {
-		c.pendingCount -= len(batch.callbacks)
+		c.pendingCount -= batch.frameCount
 		for index, done := range batch.callbacks {
 			switch {
 			case err != nil && wasSent:
 				done(c.host.localEvents.reportUnknownOutcome(spacecraft, batch.requests[index].buildRefusalEvent()))
 			case err != nil, index >= len(refusals): // The leader's registry may not have the spacecraft yet.
-				done(c.host.localEvents.refuseLocally(spacecraft, batch.requests[index].buildRefusalEvent(), ReasonNoQuorum))
+				c.host.refuseWithoutQuorum(spacecraft, batch.requests[index].buildRefusalEvent(), func(refusal *RefusalError) { done(refusal) })
 			case refusals[index] != nil:
 				done(refusals[index])
 			default:

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 func TestDatagramFloodDoesNotDisplaceAnotherCustomer(t *testing.T) {
@@ -27,5 +29,30 @@ func TestDatagramFloodDoesNotDisplaceAnotherCustomer(t *testing.T) {
 	}
 	if l.RunFor(time.Second); savedCounts != [...]int{maxUnsentDatagrams + 1, 10} {
 		t.Errorf("the customers saved %v datagrams, expected %d and 10", savedCounts, maxUnsentDatagrams+1)
+	}
+}
+
+func TestDownlinkBacklogWaitsForTheLookupOfItsOwner(t *testing.T) {
+	l := startLocalLeader(0, nil)
+	l.group.machine.(*replica).proposeCommand(custody.Command{ClaimDevice: &custody.ClaimDevice{Device: 1, Gateway: "node"}}, nil, nil)
+	l.RunFor(time.Second)
+	const datagramCount = 16384
+	for range datagramCount {
+		l.notices.sendNotice(Notice{Kind: NoticeDatagram, Device: 1, Packet: make([]byte, MaxDatagramBytes)})
+	}
+	if l.RunFor(time.Second); len(l.offered) != datagramCount {
+		t.Errorf("the edge got %d datagrams, expected %d", len(l.offered), datagramCount)
+	}
+}
+
+func TestRefusalWithoutQuorumIsSavedBeforeItsReply(t *testing.T) {
+	file, savedCount := vfs.AtomicFile{FS: vfs.NewMemory(), Name: "refusals"}, -1
+	l := startLocalLeader(0, file.FS)
+	l.refuseWithoutQuorum(1, custody.Event{Kind: custody.EventRefused}, func(*RefusalError) {
+		events, _ := ReadRefusals(file)
+		savedCount = len(events)
+	})
+	if l.RunFor(refusalSaveTimeout / 2); savedCount != 1 {
+		t.Errorf("the file had %d events at the reply, expected 1", savedCount)
 	}
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"math"
 	"net/netip"
 	"slices"
@@ -65,17 +66,35 @@ func (d *datagramStore) TakeDatagrams(customer fleet.CustomerID, priority fleet.
 			taken.byteCount -= uint64(byteCount)
 			var datagrams []custody.TakenDatagram
 			for _, index := range result.TakenDatagrams {
-				switch position, isFound := slices.BinarySearch(indexes, index); {
-				case !isFound, payloads[index] == nil, d.host.isRevoked(selected[position].DeviceAddress),
-					!d.host.config.GetRegistry().IsPayloadOfCustomer(selected[position].PayloadAddress.Addr(), customer):
+				position, isFound := slices.BinarySearch(indexes, index)
+				if !isFound {
+					continue
+				}
+				datagram := custody.TakenDatagram{Datagram: selected[position], Customer: customer, Packet: payloads[index]}
+				if reason := d.findDiscardReason(&datagram); reason != "" {
 					d.host.Counters.UndeliverableNotices.Add(1)
-				default:
-					datagrams = append(datagrams, custody.TakenDatagram{Datagram: selected[position], Customer: customer, Packet: payloads[index]})
+					d.reportTakenDatagram(&datagram, custody.EventDatagramExpired, reason)
+				} else {
+					datagrams = append(datagrams, datagram)
 				}
 			}
 			done(datagrams)
 		})
 	})
+}
+
+// findDiscardReason returns "" if a datagram may be transmitted.
+func (d *datagramStore) findDiscardReason(datagram *custody.TakenDatagram) string {
+	switch {
+	case d.host.isRevoked(datagram.DeviceAddress):
+		return reasonDeviceRevoked
+	case !d.host.config.GetRegistry().IsPayloadOfCustomer(datagram.PayloadAddress.Addr(), datagram.Customer):
+		return reasonForbidden
+	case datagram.Packet == nil:
+		return reasonUnreadable
+	default:
+		return ""
+	}
 }
 
 // readPackets passes done the packets of datagrams by log index. It repeats a failed read until the packet is lost or has left the queue.
@@ -113,7 +132,11 @@ func (d *datagramStore) readPackets(class custody.Class, datagrams []custody.Dat
 func (d *datagramStore) ReturnDatagrams(datagrams []custody.TakenDatagram) {
 	for _, taken := range datagrams {
 		datagram := Datagram{DeviceAddress: taken.DeviceAddress, PayloadAddress: taken.PayloadAddress, Packet: taken.Packet}
-		d.host.config.Loop.Post(func() { _ = d.host.datagrams.queueDatagram(datagram, taken.Deadline, func(error) {}) })
+		d.host.config.Loop.Post(func() {
+			if err := d.host.datagrams.queueDatagram(datagram, taken.Deadline, func(error) {}); errors.Is(err, ErrForbidden) {
+				d.reportTakenDatagram(&taken, custody.EventDatagramExpired, reasonForbidden)
+			}
+		})
 	}
 }
 
@@ -137,5 +160,7 @@ func (d *datagramStore) DeliverDatagram(customer fleet.CustomerID, packet []byte
 	}
 	if device, isAllowed := d.side.authorizeDatagram(customer, source, destination); isAllowed {
 		d.host.notices.sendNotice(Notice{Kind: NoticeDatagram, Device: device, Packet: packet})
+	} else if payload := d.host.config.GetRegistry().GetPayloadByAddress(source); payload != nil && payload.Customer == customer && payload.Spacecraft == d.spacecraft.ID {
+		d.host.ReportUndeliveredPacket(packet, reasonForbidden)
 	}
 }

@@ -126,7 +126,7 @@ func (n *Node) addHost(config Config) {
 	if n.hosts = append(n.hosts, host); n.config == nil {
 		n.config, n.nodeSide = &host.config, newNodeSide(&host.config)
 	}
-	host.notices, host.datagrams, host.usage = &noticeRouter{host: host, pending: map[fleet.DeviceID][]Notice{}}, newDatagramClient(host), newUsageMeter(host)
+	host.notices, host.datagrams, host.usage = &noticeRouter{host: host, pending: map[fleet.DeviceID]*pendingNotices{}}, newDatagramClient(host), newUsageMeter(host)
 	host.writes = newWriteScheduler(config.Loop)
 	host.flusher = commandlog.NewFlusher(config.Loop, host.getDeferralInterval())
 	host.index, host.streamLimit = newExtentIndex(config.Loop, &n.totals), newStreamLimiter(host)

@@ -22,6 +22,8 @@ const (
 	localEventCommitInterval = time.Second
 	maxCommittedEventCount   = 1024
 	noQuorumRetryDelay       = 5 * time.Second
+	// refusalSaveTimeout is how long a refusal waits for a stalled disk.
+	refusalSaveTimeout = 2 * time.Second
 )
 
 // localEvents holds the events that this gateway recorded without a quorum, until
@@ -39,6 +41,9 @@ type localEvents struct {
 	committing        map[fleet.SpacecraftID][]custody.LocalEvent
 	timer             loop.Timer
 	isDirty, isSaving bool
+	// saveWaiters are called after the next write that starts.
+	saveWaiters []func()
+	fragments   reportedFragments
 }
 
 func openLocalEvents(host *Host) *localEvents {
@@ -54,6 +59,28 @@ func (l *localEvents) refuseLocally(spacecraft fleet.SpacecraftID, event custody
 	l.addLocalEvent(spacecraft, event)
 	l.host.Counters.Refusals.Add(1)
 	return &RefusalError{Reason: event.Reason, RetryAt: event.RetryAt}
+}
+
+// refuseWithoutQuorum is refuseLocally that calls done, on the host's loop, once the event would survive a crash.
+func (h *Host) refuseWithoutQuorum(spacecraft fleet.SpacecraftID, event custody.Event, done func(*RefusalError)) {
+	l := h.localEvents
+	refusal := l.refuseLocally(spacecraft, event, ReasonNoQuorum)
+	if l.host.config.RefusalFile.FS == nil {
+		done(refusal)
+		return
+	}
+	finish := sync.OnceFunc(func() { done(refusal) })
+	timeout := h.config.Loop.NewTimer(finish)
+	timeout.Reset(refusalSaveTimeout)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.scheduleSave()
+	l.saveWaiters = append(l.saveWaiters, func() {
+		h.config.Loop.Post(func() {
+			timeout.Stop()
+			finish()
+		})
+	})
 }
 
 // reportUnknownOutcome records traffic that was sent to a leader without an answer, and may still be committed.
@@ -157,11 +184,16 @@ func (l *localEvents) saveLocalEvents() {
 		events = append(events, l.committing[key]...)
 	}
 	events = append(events, l.events...)
+	waiters := l.saveWaiters
+	l.saveWaiters = nil
 	l.host.config.Loop.RunInBackground(func() {
 		if err := l.host.config.RefusalFile.Save(wire.EncodeCheckedFile(events)); err != nil {
 			slog.Debug("cannot save uncommitted refusals", "error", err)
 		}
 	}, func() {
+		for _, waiter := range waiters {
+			waiter()
+		}
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if l.isSaving = false; l.isDirty {

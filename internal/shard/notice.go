@@ -55,10 +55,19 @@ type Notice struct {
 type noticeRouter struct {
 	host *Host
 	// pending has the notices that wait for the lookup of their device's owner.
-	pending map[fleet.DeviceID][]Notice
+	pending map[fleet.DeviceID]*pendingNotices
 }
 
-const maxPendingNotices = 4096
+type pendingNotices struct {
+	notices   []Notice
+	byteCount int
+}
+
+const (
+	// maxPendingNoticeBytes, for one device, exceeds a full queue of datagrams that fit one frame.
+	maxPendingNoticeBytes = 32 << 20
+	noticeOverheadBytes   = 256
+)
 
 func (n *noticeRouter) sendNotice(notice Notice) { n.host.sendNotice(n.host, notice) }
 
@@ -69,31 +78,41 @@ func (n *noticeRouter) sendToOwner(notice Notice) {
 		n.host.NotifyOwner(notice)
 		return
 	}
-	pendingCount := len(n.pending[device])
-	if pendingCount >= maxPendingNotices {
-		n.host.Counters.UndeliverableNotices.Add(1)
+	pending, isLookupRunning := n.pending[device]
+	if !isLookupRunning {
+		pending = &pendingNotices{}
+		n.pending[device] = pending
+	}
+	if pending.byteCount >= maxPendingNoticeBytes {
+		n.discardNotice(notice, ReasonQueueFull)
 		return
 	}
-	n.pending[device] = append(n.pending[device], notice)
-	if pendingCount > 0 {
+	pending.notices, pending.byteCount = append(pending.notices, notice), pending.byteCount+noticeOverheadBytes+len(notice.Packet)
+	if isLookupRunning {
 		return
 	}
 	methodGetDevice.Call(n.host.router, n.host.findDeviceShard(device), device, n.host.getCallOptions(), func(owner custody.DeviceOwner, _ []byte, _ error) {
-		for _, pending := range n.pending[device] {
+		for _, notice := range pending.notices {
 			if owner.Gateway == "" {
-				n.host.Counters.UndeliverableNotices.Add(1)
+				n.discardNotice(notice, ReasonUnreachable)
 			} else {
-				noticeNotification.Send(n.host.router, owner.Gateway, pending)
+				noticeNotification.Send(n.host.router, owner.Gateway, notice)
 			}
 		}
 		delete(n.pending, device)
 	})
 }
 
+func (n *noticeRouter) discardNotice(notice Notice, reason string) {
+	if n.host.Counters.UndeliverableNotices.Add(1); notice.Kind == NoticeDatagram {
+		n.host.ReportUndeliveredPacket(notice.Packet, reason)
+	}
+}
+
 func (n *noticeRouter) deliverNotice(notice Notice) {
 	if handler := n.host.noticeHandler.Load(); handler != nil {
 		(*handler)(notice)
 	} else {
-		n.host.Counters.UndeliverableNotices.Add(1)
+		n.discardNotice(notice, ReasonUnreachable)
 	}
 }

@@ -43,9 +43,11 @@ func (o *opening) handleReply(reply streamReply, _ []byte, err error) {
 			return
 		}
 		if handle.closeOnLoop(); errors.Is(err, ErrCut) && !o.hasTimedOut {
-			err = o.host.localEvents.refuseLocally(o.call.Spacecraft, o.buildEvent(), ReasonNoQuorum)
+			o.timeout.stop()
+			o.refuseOpen()
+		} else {
+			o.finishOpen(nil, err)
 		}
-		o.finishOpen(nil, err)
 	})
 }
 
@@ -72,5 +74,9 @@ func (o *opening) handleTimeout() {
 		withdrawal := &custody.WithdrawOpen{Engineer: open.Engineer, Key: open.Key, CallID: open.CallID}
 		o.host.sendCommand(custody.Command{Stream: fleet.StreamID{Spacecraft: o.call.Spacecraft}, WithdrawOpen: withdrawal}, o.options, func(streamReply, error) {})
 	}
-	o.done(nil, o.host.localEvents.refuseLocally(o.call.Spacecraft, o.buildEvent(), ReasonNoQuorum))
+	o.refuseOpen()
+}
+
+func (o *opening) refuseOpen() {
+	o.host.refuseWithoutQuorum(o.call.Spacecraft, o.buildEvent(), func(refusal *RefusalError) { o.done(nil, refusal) })
 }

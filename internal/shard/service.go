@@ -9,6 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 )
 
@@ -81,6 +82,10 @@ type Service interface {
 	// SendDatagram queues an IP packet without blocking, and takes ownership of
 	// it. Datagrams of one spacecraft keep their order. done runs on the loop of their shard, so it must not block.
 	SendDatagram(datagram Datagram, done func(err error))
+	// ReportRefusedDatagram adds the event of a datagram that the edge has refused for lack of memory. It does not block.
+	ReportRefusedDatagram(datagram Datagram)
+	// ReportUndeliveredPacket adds the event of a NoticeDatagram's packet that is never delivered. It does not block.
+	ReportUndeliveredPacket(packet []byte, reason string)
 	// SetNoticeHandler sets the edge's receiver of notices. It runs on several loops at once, so it must not block.
 	SetNoticeHandler(handler func(Notice))
 
@@ -265,8 +270,8 @@ type Datagram struct {
 	Packet                        []byte
 }
 
-// MaxDatagramBytes is the largest IP packet that fits one frame. It is also the tunnel MTU.
-const MaxDatagramBytes = 1420
+// MaxDatagramBytes is the largest IP packet that fits one frame. It is also the tunnel MTU. The link fragments a larger Datagram.
+const MaxDatagramBytes = ipfragment.MaxFragmentBytes
 
 // StreamFilter selects streams. A zero field matches everything.
 type StreamFilter struct {

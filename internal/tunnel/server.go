@@ -130,10 +130,16 @@ func (s *Server) GetEndpoint(address netip.Addr) netip.AddrPort {
 	return netip.AddrPort{}
 }
 
+// HasActiveSession reports whether a device has a usable session, and was heard within maxSilence.
+func (s *Server) HasActiveSession(address netip.Addr, maxSilence time.Duration) bool {
+	known := s.getPeer(address)
+	return known != nil && known.hasActiveSession(maxSilence)
+}
+
 // Connect makes a device roam to this gateway. It sends a keepalive if the
 // device has an active session, and otherwise one handshake initiation to endpoint.
 func (s *Server) Connect(address netip.Addr, endpoint netip.AddrPort) {
-	if known := s.getPeer(address); known == nil || !known.hasActiveSession(sessionIdleTimeout) {
+	if !s.HasActiveSession(address, sessionIdleTimeout) {
 		s.connectMutex.Lock()
 		defer s.connectMutex.Unlock()
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link"
+	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 )
 
 const (
@@ -79,7 +80,9 @@ func (e *linkEnd) transferChanges(peer link.Store) {
 	for _, backlog := range e.store.ListDatagrams() {
 		e.store.TakeDatagrams(backlog.Customer, backlog.Priority, int(backlog.Bytes), func(datagrams []custody.TakenDatagram) {
 			for _, datagram := range datagrams {
-				peer.DeliverDatagram(datagram.Customer, bytes.Clone(datagram.Packet))
+				for _, fragment := range ipfragment.SplitPacket(datagram.Packet) {
+					peer.DeliverDatagram(datagram.Customer, bytes.Clone(fragment))
+				}
 			}
 		})
 	}

@@ -1,0 +1,62 @@
+package ipfragment
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+)
+
+func buildPacket(id uint16, length int, fill byte) header.IPv4 {
+	packet := header.IPv4(bytes.Repeat([]byte{fill}, length))
+	packet.Encode(&header.IPv4Fields{ID: id, TTL: 64, Protocol: 17, SrcAddr: header.IPv4Any, DstAddr: header.IPv4Broadcast})
+	updateHeader(packet, 0, 0)
+	return packet
+}
+
+func TestFragmentsAreJoinedInAnyOrderAndOnce(t *testing.T) {
+	for _, length := range []int{MaxFragmentBytes + 1, 8000, math.MaxUint16} {
+		var reassembler Reassembler
+		packet := buildPacket(1, length, 7)
+		fragments := SplitPacket(packet)
+		slices.Reverse(fragments)
+		for index, fragment := range slices.Insert(fragments, 0, fragments[0]) {
+			joined := reassembler.AddFragment(fragment, func(header.IPv4) { t.Error("the packet was discarded") })
+			if isLast := index == len(fragments); isLast && !bytes.Equal(joined, packet) || !isLast && joined != nil {
+				t.Errorf("fragment %d of %d bytes gave %d bytes", index, length, len(joined))
+			}
+		}
+	}
+}
+
+func TestIncompletePacketsAreDiscarded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reassembler Reassembler
+		discarded := make(chan header.IPv4, 2*maxDistance)
+		addFragment := func(fragment header.IPv4) header.IPv4 {
+			return reassembler.AddFragment(fragment, func(lowest header.IPv4) { discarded <- lowest })
+		}
+		replacement := buildPacket(1, 2000, 2)
+		addFragment(SplitPacket(buildPacket(1, 2000, 1))[0])
+		addFragment(SplitPacket(replacement)[0])
+		if joined := addFragment(SplitPacket(replacement)[1]); !bytes.Equal(joined, replacement) || len(discarded) != 1 {
+			t.Errorf("a reused ID gave %d bytes and %d discards, expected the second packet and 1", len(joined), len(discarded))
+		}
+		const packetCount = 100
+		for id := range uint16(packetCount) {
+			for _, fragment := range SplitPacket(buildPacket(id, 60000, 1))[1:] {
+				addFragment(fragment)
+			}
+		}
+		if byteCount := reassembler.countBufferedBytes(); byteCount > maxBufferedBytes {
+			t.Errorf("%d bytes are buffered, expected at most %d", byteCount, maxBufferedBytes)
+		}
+		if time.Sleep(2 * reassemblyTimeout); len(discarded) != 1+packetCount {
+			t.Errorf("%d packets were discarded, expected %d", len(discarded), 1+packetCount)
+		}
+	})
+}

@@ -1,0 +1,106 @@
+package shard
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
+)
+
+// This file gives an event to each datagram that is dropped outside its queue.
+
+// The reasons of a datagram_expired event that precedes the deadline.
+const (
+	ReasonUnreachable = "unreachable"
+	reasonForbidden   = "forbidden"
+	reasonUnreadable  = "unreadable"
+)
+
+// ReadPacketAddresses returns the source and the destination of an IPv4 packet of at least 20 bytes. Ports are 0 unless it has a UDP header.
+func ReadPacketAddresses(packet header.IPv4) (source, destination netip.AddrPort) {
+	var sourcePort, destinationPort uint16
+	if udp := header.UDP(packet[min(len(packet), int(packet.HeaderLength())):]); packet.TransportProtocol() == header.UDPProtocolNumber &&
+		packet.FragmentOffset() == 0 && len(udp) >= header.UDPMinimumSize {
+		sourcePort, destinationPort = udp.SourcePort(), udp.DestinationPort()
+	}
+	return netip.AddrPortFrom(netip.AddrFrom4(packet.SourceAddress().As4()), sourcePort),
+		netip.AddrPortFrom(netip.AddrFrom4(packet.DestinationAddress().As4()), destinationPort)
+}
+
+// reportedFragments has the latest fragmented datagrams that were reported, so that each counts once. It is safe for concurrent use.
+type reportedFragments struct {
+	mutex sync.Mutex
+	keys  []ipfragment.Key
+}
+
+const maxReportedFragmentCount = 64
+
+func (r *reportedFragments) addFragment(fragment header.IPv4) (isNew bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	key := ipfragment.GetKey(fragment)
+	if isNew = fragment.FragmentOffset() == 0 || !slices.Contains(r.keys, key); isNew {
+		r.keys = append(r.keys[max(len(r.keys)+1-maxReportedFragmentCount, 0):], key)
+	}
+	return isNew
+}
+
+// ReportUndeliveredPacket implements Service.
+func (s queryService) ReportUndeliveredPacket(packet []byte, reason string) {
+	if len(packet) < header.IPv4MinimumSize || ipfragment.IsFragment(packet) && !s.localEvents.fragments.addFragment(packet) {
+		return
+	}
+	device, payload := ReadPacketAddresses(packet)
+	isFromPayload := s.config.BootID == 0
+	if isFromPayload {
+		device, payload = payload, device
+	}
+	if spacecraft, event := s.buildDatagramEvent(device, payload); spacecraft != 0 {
+		event.Kind, event.Reason = custody.EventDatagramExpired, reason
+		s.localEvents.addLocalEvent(spacecraft, event)
+	}
+}
+
+// ReportRefusedDatagram implements Service.
+func (s queryService) ReportRefusedDatagram(datagram Datagram) {
+	if spacecraft, event := s.buildDatagramEvent(datagram.DeviceAddress, datagram.PayloadAddress); spacecraft != 0 {
+		event.Kind = custody.EventRefused
+		_ = s.localEvents.refuseLocally(spacecraft, event, ReasonQueueFull)
+	}
+}
+
+// buildDatagramEvent returns spacecraft 0 for an unknown payload.
+func (s *hostSet) buildDatagramEvent(deviceAddress, payloadAddress netip.AddrPort) (fleet.SpacecraftID, custody.Event) {
+	payload := s.getRegistry().GetPayloadByAddress(payloadAddress.Addr())
+	if payload == nil {
+		return 0, custody.Event{}
+	}
+	return payload.Spacecraft, custody.Event{
+		Customer: payload.Customer, Engineer: s.findEngineer(deviceAddress.Addr(), payload.Customer),
+		DeviceAddress: deviceAddress, PayloadAddress: payloadAddress, IsDatagram: true,
+	}
+}
+
+// findEngineer returns 0 unless the device at address is one of customer's.
+func (s *hostSet) findEngineer(address netip.Addr, customer fleet.CustomerID) fleet.EngineerID {
+	registry := s.getRegistry()
+	if device := registry.GetDeviceByAddress(address); device != nil {
+		if engineer := registry.GetEngineer(device.Engineer); engineer != nil && engineer.Customer == customer {
+			return engineer.ID
+		}
+	}
+	return 0
+}
+
+// reportTakenDatagram adds the event of a datagram that has left its queue, but is not transmitted.
+func (d *datagramStore) reportTakenDatagram(taken *custody.TakenDatagram, kind custody.EventKind, reason string) {
+	d.host.localEvents.addLocalEvent(d.spacecraft.ID, custody.Event{
+		Kind: kind, Reason: reason, Customer: taken.Customer, Engineer: taken.Engineer, IsDatagram: true,
+		DeviceAddress: taken.DeviceAddress, PayloadAddress: taken.PayloadAddress,
+	})
+}
