@@ -7,6 +7,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer. Stop no other gateway."}
+      - alert: PassvpnGatewayUnhealthy
+        expr: passvpn_healthy == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} answers, but cannot save traffic. Stop no other gateway."}
       - alert: PassvpnNoHealthyGateway
         expr: absent(passvpn_healthy == 1)
         for: 30s
@@ -18,10 +23,10 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Raft group {{ $labels.group }} has no leader. Run passvpn status."}
       - alert: PassvpnStationUnreachable
-        expr: min by (station) (passvpn_station_reachable) == 0
+        expr: max by (station) (passvpn_station_reachable) == 0
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "A gateway has no session with {{ $labels.station }}, so it cannot use that station's passes."}
+        annotations: {summary: "The gateways that need {{ $labels.station }} have no session with it, so they cannot use its passes."}
       - alert: PassvpnPlanEndsSoon
         expr: max(passvpn_plan_remaining_seconds) < 6 * 3600
         labels: {severity: warning}

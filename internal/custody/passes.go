@@ -72,6 +72,12 @@ type PassRecord struct {
 	IsAutonomous, IsUnheard bool `cbor:",omitempty"`
 }
 
+// IsOfContact reports whether the record describes contact, and not an earlier booking with its ID.
+func (p *PassRecord) IsOfContact(contact *fleet.Contact) bool {
+	own := p.Contact
+	return own.ID == contact.ID && own.Spacecraft == contact.Spacecraft && own.Station == contact.Station && own.Start < contact.End && contact.Start < own.End
+}
+
 // UsageRecord is a customer's traffic through one station in the UTC day that starts at Day.
 type UsageRecord struct {
 	Day     fleet.Time
@@ -227,7 +233,7 @@ func (t *transaction) observePasses(command *ObservePasses) {
 		if pass != nil && command.PlanVersion < pass.PlanVersion {
 			continue
 		}
-		if log.OpenCount++; pass == nil {
+		if log.OpenCount++; pass == nil || t.revision >= 2 && !pass.IsOfContact(observation.Contact) {
 			log.Passes = append(log.Passes, PassRecord{FirstObservedAt: t.now})
 			if pass = &log.Passes[len(log.Passes)-1]; command.IsNewLeader {
 				pass.LeaderChangeCount++

@@ -131,3 +131,23 @@ func TestTalliedBytesCountTowardTheirOwnPass(t *testing.T) {
 		t.Errorf("record is %+v, expected 500 confirmed bytes without a backhaul", record)
 	}
 }
+
+func TestRebookedContactIDGetsANewRecord(t *testing.T) {
+	for name, test := range map[string]struct {
+		station       string
+		delay         time.Duration
+		expectedCount int
+	}{"shifted": {"gs-01", time.Second, 1}, "later": {"gs-01", time.Hour, 2}, "other station": {"gs-02", 0, 2}} {
+		pair := newTestPair(t)
+		first := pair.newLockedPass("gs-01")
+		pair.observePasses(false, first)
+		pair.now = pair.now.Add(test.delay)
+		second := pair.newLockedPass(test.station)
+		second.Contact.ID = first.Contact.ID
+		pair.observePasses(false, second)
+		pair.observePasses(false, second)
+		if log := pair.ground.GetQueue(1).passLog; len(log.Passes) != test.expectedCount || log.OpenCount != 1 {
+			t.Errorf("%s: %d records of which %d are open, expected %d and 1", name, len(log.Passes), log.OpenCount, test.expectedCount)
+		}
+	}
+}

@@ -94,6 +94,11 @@ func (r *request) findRouteCause(spacecraft *fleet.Spacecraft, routes []api.Rout
 		if selected.UplinkBPS == 0 {
 			return "receive_only", selected.Station + " has lock, but the pass has no uplink"
 		}
+		if slices.ContainsFunc(r.plan.ListSpacecraftContacts(spacecraft.Name, now, now+1), func(contact *fleet.Contact) bool {
+			return contact.Station == selected.Station && contact.GetRate(now).DownlinkBPS == 0
+		}) {
+			return "uplink_only", selected.Station + " has lock, but the pass has no downlink, so outcomes and replies wait for a later one"
+		}
 		if isConfirmed, err := r.Shards.IsLinkConfirmed(r.ctx, spacecraft.ID); err != nil {
 			return "no_leader", fmt.Sprintf("the leader of its shard %d does not answer; see passvpn status", spacecraft.Shard)
 		} else if !isConfirmed {

@@ -17,7 +17,7 @@ const shardScrapeTimeout = 2 * time.Second
 
 func (r *request) getMetrics() (any, error) {
 	var set metrics.Set
-	status, err := r.fetchStatus()
+	status, err := r.fetchStatusWithProblems()
 	if err == nil && r.ReadCounters != nil {
 		set, err = r.ReadCounters(r.ctx)
 	}

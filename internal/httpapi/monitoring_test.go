@@ -110,3 +110,34 @@ func TestMonitoringEndpointsCheckAccessAndParameters(t *testing.T) {
 		}
 	}
 }
+
+func TestPlanChangeShowsItsHorizon(t *testing.T) {
+	operator, request := newCaller(t).withToken(apitest.Operator), buildPlanRequest("gs-01", time.Hour)
+	operator.applyPlan(request)
+	if shown := fetchJSON[api.Plan](operator, 200, "GET /v1/plan", ""); shown.Horizon.IsZero() || !shown.DerivedHorizon.Equal(shown.Horizon) {
+		t.Errorf("the plan is %+v, expected a derived horizon", shown)
+	}
+	for horizon, expected := range map[time.Time]time.Time{request.Contacts[0].End: {}, request.Contacts[0].Start: request.Contacts[0].Start} {
+		request.Horizon = horizon
+		if diff := operator.diffPlan(request); !diff.PreviousHorizon.IsZero() || !diff.Horizon.Equal(expected) {
+			t.Errorf("the diff is %+v, expected the horizon %s", diff, expected)
+		}
+	}
+}
+
+func TestProblemsMetricHasPlanProblems(t *testing.T) {
+	operator := newCaller(t).withToken(apitest.Operator)
+	operator.applyPlan(buildPlanRequest("gs-01", time.Hour))
+	if text := operator.sendRequest("GET /metrics", "").body; !strings.Contains(text, `passvpn_problems{code="plan_ending"`) {
+		t.Errorf("the metrics lack plan_ending:\n%s", text)
+	}
+}
+
+func TestUplinkOnlyPassExpectsNoReply(t *testing.T) {
+	engineer, request := newCaller(t), buildPlanRequest("gs-01", -time.Minute)
+	request.Contacts[0].DownlinkBPS = 0
+	engineer.applyPlan(request)
+	if actual := fetchJSON[api.RouteExplanation](engineer, 200, "GET /v1/routes/sat-001", ""); actual.Cause != "uplink_only" {
+		t.Errorf("explanation is %+v, expected the cause uplink_only", actual)
+	}
+}

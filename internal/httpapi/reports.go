@@ -46,19 +46,19 @@ func (r *request) listPassReports() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	isRecorded := map[fleet.ContactID]bool{}
-	for _, record := range records {
-		isRecorded[record.Contact.ID] = true
-	}
-	for _, contact := range r.plan.ListContacts(filter.From, filter.To) {
-		if !isRecorded[contact.ID] {
-			records = append(records, custody.PassRecord{PassObservation: custody.PassObservation{Contact: contact}})
-		}
-	}
-	records = slices.DeleteFunc(records, func(record custody.PassRecord) bool {
-		spacecraft := r.registry.GetSpacecraftByName(record.Contact.Spacecraft)
+	isHidden := func(contact *fleet.Contact) bool {
+		spacecraft := r.registry.GetSpacecraftByName(contact.Spacecraft)
 		return !r.canSeeSpacecraft(spacecraft) || filter.Spacecraft != 0 && spacecraft.ID != filter.Spacecraft
-	})
+	}
+	planned := slices.DeleteFunc(slices.Clone(r.plan.ListContacts(filter.From, filter.To)), isHidden)
+	unrecorded, err := r.listUnrecordedContacts(filter, planned, records, now)
+	if err != nil {
+		return nil, err
+	}
+	for _, contact := range unrecorded {
+		records = append(records, custody.PassRecord{PassObservation: custody.PassObservation{Contact: contact}})
+	}
+	records = slices.DeleteFunc(records, func(record custody.PassRecord) bool { return isHidden(record.Contact) })
 	slices.SortFunc(records, func(a, b custody.PassRecord) int {
 		return cmp.Or(cmp.Compare(a.Contact.Start, b.Contact.Start), cmp.Compare(a.Contact.ID, b.Contact.ID))
 	})
@@ -66,6 +66,30 @@ func (r *request) listPassReports() (any, error) {
 		return buildPassReport(&record, r.account.Customer, now)
 	})
 	return api.PassReportList{Reports: reports, IsTruncated: len(records) > filter.Limit}, nil
+}
+
+// listUnrecordedContacts returns the planned contacts that are not in records, except those whose record may have been evicted.
+func (r *request) listUnrecordedContacts(filter shard.ReportFilter, planned []*fleet.Contact, records []custody.PassRecord, now fleet.Time) ([]*fleet.Contact, error) {
+	recordsByID := map[fleet.ContactID][]*custody.PassRecord{}
+	for index := range records {
+		recordsByID[records[index].Contact.ID] = append(recordsByID[records[index].Contact.ID], &records[index])
+	}
+	contacts := slices.DeleteFunc(planned, func(contact *fleet.Contact) bool {
+		return slices.ContainsFunc(recordsByID[contact.ID], func(record *custody.PassRecord) bool { return record.IsOfContact(contact) })
+	})
+	if !slices.ContainsFunc(contacts, func(contact *fleet.Contact) bool { return contact.End < now }) {
+		return contacts, nil
+	}
+	filter.From, filter.To = 0, plan.MaxTime
+	kept, err := r.Shards.ListPasses(r.ctx, filter)
+	counts, firstStarts := map[string]int{}, map[string]fleet.Time{}
+	for _, record := range kept {
+		name, start := record.Contact.Spacecraft, record.Contact.Start
+		counts[name], firstStarts[name] = counts[name]+1, min(start, cmp.Or(firstStarts[name], start))
+	}
+	return slices.DeleteFunc(contacts, func(contact *fleet.Contact) bool {
+		return counts[contact.Spacecraft] == custody.MaxPassCount && contact.Start <= firstStarts[contact.Spacecraft]
+	}), err
 }
 
 func (r *request) listUsage() (any, error) {

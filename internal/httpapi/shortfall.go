@@ -153,6 +153,7 @@ func addVolumeShortfalls(report *api.PassReport, record *custody.PassRecord) {
 		{"other_station", "an overlapping contact carried the traffic", record.StandbyBits / 8, 1},
 		{"queue_empty", "no traffic was waiting", record.IdleBits / 8, 1},
 		{"no_backhaul", "the station ran without its backhaul: headers, retransmissions, or a spool that ran empty", autonomousBits / 8, maxOverheadShare},
+		{"uplink_only", "the pass had no downlink, so its bytes are counted once the spacecraft is heard", countUplinkOnlyBits(record.Contact) / 8, 1},
 		{"link_overhead", "headers, retransmissions, or a spacecraft that took no data", plannedBytes, maxOverheadShare},
 	} {
 		if byteCount := min(candidate.byteCount, unexplainedBytes); byteCount > 0 {
@@ -163,4 +164,16 @@ func addVolumeShortfalls(report *api.PassReport, record *custody.PassRecord) {
 			})
 		}
 	}
+}
+
+// countUplinkOnlyBits returns the planned uplink volume of the times without a downlink.
+func countUplinkOnlyBits(contact *fleet.Contact) (bitCount uint64) {
+	end := contact.End
+	for _, segment := range slices.Backward(contact.Rates) {
+		if segment.DownlinkBPS == 0 {
+			bitCount += custody.CountPlannedBits(contact, segment.Start, end)
+		}
+		end = segment.Start
+	}
+	return bitCount
 }

@@ -17,7 +17,7 @@ func getPassTime(seconds time.Duration) fleet.Time {
 // newEndedPass returns a contact with 50 s at 100 B/s, then 50 s at 200 B/s.
 func newEndedPass() *custody.PassRecord {
 	contact := &fleet.Contact{Start: getPassTime(0), End: getPassTime(100), Rates: []fleet.RateSegment{
-		{Start: getPassTime(0), UplinkBPS: 800}, {Start: getPassTime(50), UplinkBPS: 1600},
+		{Start: getPassTime(0), UplinkBPS: 800, DownlinkBPS: 800}, {Start: getPassTime(50), UplinkBPS: 1600, DownlinkBPS: 800},
 	}}
 	return &custody.PassRecord{
 		PassObservation: custody.PassObservation{Contact: contact, IsStationReachable: true},
@@ -60,4 +60,14 @@ func TestMissedPassNamesItsCause(t *testing.T) {
 	expectShortfalls(t, buildPassReport(record, 0, getPassTime(200)), api.PassMissed, map[string]uint64{"no_lock": 15_000})
 	record.IsStationReachable = false
 	expectShortfalls(t, buildPassReport(record, 0, getPassTime(200)), api.PassMissed, map[string]uint64{"station_unreachable": 15_000})
+}
+
+func TestUplinkOnlyPassIsNoFault(t *testing.T) {
+	record := newEndedPass()
+	record.Locks = []custody.Interval{{Start: getPassTime(0), End: getPassTime(100)}}
+	record.Contact.Rates[0].DownlinkBPS, record.Contact.Rates[1].DownlinkBPS = 0, 0
+	report := buildPassReport(record, 0, getPassTime(200))
+	if expectShortfalls(t, report, api.PassCompleted, map[string]uint64{"uplink_only": 15000}); report.Shortfalls[0].IsFault {
+		t.Error("the shortfall is a fault")
+	}
 }

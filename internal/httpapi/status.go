@@ -43,12 +43,18 @@ func (r *request) fetchStatus() (api.Status, error) {
 	return status, err
 }
 
-func (r *request) getStatus() (any, error) {
+// fetchStatusWithProblems adds the problems of the plan and the registry to fetchStatus.
+func (r *request) fetchStatusWithProblems() (api.Status, error) {
 	status, err := r.fetchStatus()
 	status.Problems = append(status.Problems, listPlanProblems(r.plan, r.registry, r.Clock.Now())...)
 	if recovery := &r.registry.Recovery; recovery.IsSuspended() {
 		status.Problems = append(status.Problems, describeSuspension(recovery))
 	}
+	return status, err
+}
+
+func (r *request) getStatus() (any, error) {
+	status, err := r.fetchStatusWithProblems()
 	isHealthy := !slices.ContainsFunc(status.Problems, func(problem api.Problem) bool { return problem.Severity == api.SeverityError })
 	if !r.isOperator() {
 		// The texts can name other customers' spacecraft.

@@ -25,10 +25,18 @@ type estimator struct {
 	positions    map[uint64]custody.Position
 	carriedBytes uint64
 	isCurrent    bool
+	// reported holds the estimates that clients got for streams that have no logged one.
+	reported map[uint64]reportedEstimate
+}
+
+// reportedEstimate is the first estimate for the savedBytes of a stream.
+type reportedEstimate struct {
+	custody.Estimate
+	savedBytes uint64
 }
 
 func newEstimator(context *queueContext, forecaster *forecaster) *estimator {
-	e := &estimator{queueContext: context, forecaster: forecaster}
+	e := &estimator{queueContext: context, forecaster: forecaster, reported: map[uint64]reportedEstimate{}}
 	e.timer = e.loop.NewTimer(e.updateEstimates)
 	return e
 }
@@ -61,6 +69,7 @@ func (e *estimator) getPosition(stream *custody.Stream) uint64 {
 func (e *estimator) updateEstimates() {
 	if e.queue.CountPendingStreams() == 0 {
 		e.positions = nil
+		clear(e.reported)
 		return
 	}
 	if e.timer.Reset(estimateInterval); e.isUpdating {
@@ -80,9 +89,39 @@ func (e *estimator) updateEstimates() {
 		byNumber := indexPositions(positions)
 		return func() {
 			e.positions, e.carriedBytes, e.isCurrent = byNumber, view.CarriedBytes, false
-			e.logEstimates(changed)
+			e.logEstimates(append(e.takeReportedEstimates(forecast), changed...))
 		}
 	})
+}
+
+// recordReportedEstimate keeps the baseline from which a slip before the stream's first logged estimate is detected.
+func (e *estimator) recordReportedEstimate(stream *custody.Stream, arrival fleet.Time) {
+	number := stream.ID.Number
+	if arrival != 0 && stream.EstimatedPassEnd == 0 && stream.Out.CountPendingBytes() > 0 && e.reported[number].savedBytes != stream.Out.Saved {
+		_, passEnd := e.forecaster.config.GetPlan().EstimateDelivery(e.spacecraft.Name, arrival-1, 0)
+		e.reported[number] = reportedEstimate{custody.Estimate{Number: number, Arrival: arrival, PassEnd: passEnd}, stream.Out.Saved}
+	}
+}
+
+// takeReportedEstimates returns the reported estimates that current contradicts. The log must have them before the new ones.
+func (e *estimator) takeReportedEstimates(current forecast) (estimates []custody.Estimate) {
+	for _, number := range slices.Sorted(maps.Keys(e.reported)) {
+		position, isKnown := e.positions[number]
+		if stream := e.queue.GetStream(number); !isKnown && stream != nil && stream.Out.CountPendingBytes() > 0 {
+			continue // It is newer than the positions.
+		}
+		reported := e.reported[number]
+		delete(e.reported, number)
+		if !isKnown || position.EstimatedPassEnd != 0 || position.SavedBytes != reported.savedBytes {
+			continue
+		}
+		if _, passEnd := current.estimateQueued(position.Bytes, position.UnreleasedBytes); passEnd == 0 {
+			estimates = append(estimates, reported.Estimate, custody.Estimate{Number: number})
+		} else if passEnd > reported.PassEnd {
+			estimates = append(estimates, reported.Estimate)
+		}
+	}
+	return estimates
 }
 
 func (e *estimator) logEstimates(estimates []custody.Estimate) {
@@ -100,6 +139,7 @@ func awaitsDelivery(stream *custody.Stream) bool {
 func (e *estimator) describeStream(stream *custody.Stream) custody.StreamInfo {
 	info := stream.BuildInfo()
 	info.EstimatedDelivery = e.side.estimateDelivery(stream)
+	e.recordReportedEstimate(stream, info.EstimatedDelivery)
 	info.Spools = e.host.config.listSpools(stream.ID)
 	return info
 }

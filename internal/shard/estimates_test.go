@@ -116,3 +116,25 @@ func TestEstimateInALongQueueRunsNoScheduler(t *testing.T) {
 		}
 	}
 }
+
+func TestUplinkOnlyContactIsNotSilent(t *testing.T) {
+	_, q := startEstimateLeader(t, -time.Minute, fixedRoutes{isReachable: true, hasLock: true})
+	q.estimates.forecaster.config.GetPlan().GetContact("sat-1", "gs-1").Rates[0].DownlinkBPS = 0
+	if silent := q.estimates.forecaster.listSilentContacts(); len(silent) > 0 {
+		t.Errorf("the contacts %v are silent, expected none", silent)
+	}
+}
+
+func TestSlipFromTheFirstReportedEstimateIsLogged(t *testing.T) {
+	for _, removed := range [][]fleet.ContactID{nil, {"gs-1"}, {"gs-1", "gs-2"}} {
+		l, q := startEstimateLeader(t, time.Minute, fixedRoutes{isReachable: true})
+		q.estimates.describeStream(saveUpload(l, q, 4))
+		config := q.estimates.forecaster.config
+		changed := config.GetPlan().OmitContacts("sat-1", removed)
+		config.GetPlan = func() *plan.Plan { return changed }
+		l.RunFor(3 * estimateInterval)
+		if events := l.replicas[1].machine.GetRecentHistory().Events; len(events) != min(len(removed), 1) || len(events) > 0 && events[0].Kind != custody.EventDelayed {
+			t.Errorf("removing %v gave the events %v", removed, events)
+		}
+	}
+}

@@ -121,5 +121,6 @@ func (f *forecaster) findSilentContacts() (silent []fleet.ContactID) {
 
 func (f *forecaster) isAnswering(contact *fleet.Contact, now fleet.Time) bool {
 	hasLock := slices.ContainsFunc(f.config.Routes.ListLocks(f.spacecraft.ID), func(lock Lock) bool { return lock.Contact == contact.ID })
-	return hasLock && (contact.GetRate(now).UplinkBPS == 0 || f.config.Routes.IsLinkConfirmed(f.spacecraft.ID))
+	rate := contact.GetRate(now)
+	return hasLock && (min(rate.UplinkBPS, rate.DownlinkBPS) == 0 || f.config.Routes.IsLinkConfirmed(f.spacecraft.ID))
 }

@@ -47,6 +47,8 @@ type SpacecraftUsage struct {
 type BacklogStream struct {
 	Info        custody.StreamInfo
 	First, Last BacklogByte
+	// Dependency is the number of the stream that must be delivered first, or 0.
+	Dependency uint64 `cbor:",omitempty"`
 }
 
 // BacklogByte is on time if the uplink carries Position bytes before Deadline.
@@ -157,7 +159,7 @@ func listBacklog(view *custody.View) (backlog []BacklogStream) {
 		out, position := &stream.Out, positions[stream.ID.Number]
 		if extents := out.FindExtents(out.Durable); position.Bytes > 0 && len(extents) > 0 {
 			backlog = append(backlog, BacklogStream{
-				Info:  stream.BuildInfo(),
+				Info: stream.BuildInfo(), Dependency: stream.Dependency,
 				First: BacklogByte{position.Bytes - out.CountPendingBytes() + 1, extents[0].Deadline},
 				Last:  BacklogByte{position.Bytes, extents[len(extents)-1].Deadline},
 			})

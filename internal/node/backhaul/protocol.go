@@ -27,6 +27,8 @@ type Update struct {
 	route.Update
 	// GatewayTime is that of the last Subscriptions plus the time since their arrival, or 0.
 	GatewayTime time.Duration
+	// UnansweredFor is the age of the oldest Update to this gateway that no Subscriptions have followed.
+	UnansweredFor time.Duration `cbor:",omitempty"`
 }
 
 // Subscriptions replaces a gateway's subscriptions at a station.

@@ -18,6 +18,8 @@ type SessionStatus struct {
 }
 
 type session struct {
+	// Updates have arrived without a pause of route.HoldTime from heardSince to lastUpdateAt.
+	heardSince, lastUpdateAt    time.Duration
 	station                     string
 	holdExpiry, roundTrip       time.Duration
 	expiryTimer, subscribeTimer loop.Timer
@@ -36,7 +38,10 @@ func (b *Backhaul) ListSessions() []SessionStatus {
 	return statuses
 }
 
-// IsStationReachable reports whether this gateway hears a station's updates.
+// maxUnansweredTime is how long a station can miss every answer to its updates before its session and routes lapse.
+const maxUnansweredTime = 5 * time.Second
+
+// IsStationReachable reports whether this gateway hears a station's updates, and the station hears the answers.
 func (b *Backhaul) IsStationReachable(station string) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -46,9 +51,16 @@ func (b *Backhaul) IsStationReachable(station string) bool {
 func (b *Backhaul) applyUpdate(station string, update Update) {
 	current, now := b.sessions[station], b.config.Loop.Now()
 	if current == nil {
-		current = &session{station: station}
+		current = &session{station: station, heardSince: now}
 		current.expiryTimer = b.config.Loop.NewTimer(func() { b.revalidateSession(current) })
 		current.subscribeTimer = b.config.Loop.NewTimer(func() { b.sendSubscriptions(station) })
+	}
+	if now >= current.lastUpdateAt+route.HoldTime {
+		current.heardSince = now
+	}
+	if current.lastUpdateAt = now; min(update.UnansweredFor, now-current.heardSince) > maxUnansweredTime {
+		b.sendSubscriptions(station)
+		return
 	}
 	b.changeRoutes(func() {
 		b.sessions[station], current.holdExpiry = current, now+route.HoldTime

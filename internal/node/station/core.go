@@ -80,9 +80,11 @@ type Core struct {
 	caches    []*contactCache
 	// gatewayOffsets holds each gateway's last GatewayTime minus the local time of its arrival.
 	gatewayOffsets map[string]time.Duration
-	counters       Counters
-	nextBroadcast  time.Duration
-	lastBroadcast  []route.Announcement
+	// unansweredSince holds the time of the first update to each gateway since its last subscriptions.
+	unansweredSince map[string]time.Duration
+	counters        Counters
+	nextBroadcast   time.Duration
+	lastBroadcast   []route.Announcement
 	// lastServing holds the serving gateways of the last update, which still need its withdrawals.
 	lastServing []string
 	// lastRunAt is when the loop last ran detectStall.
@@ -94,6 +96,7 @@ type Core struct {
 func NewCore(config CoreConfig) *Core {
 	config.Logger, config.SpoolLimitBytes = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.SpoolLimitBytes, DefaultSpoolLimitBytes)
 	core := &Core{config: config, lastRunAt: config.Loop.Now(), announcer: route.NewAnnouncer(config.Incarnation), gatewayOffsets: map[string]time.Duration{}}
+	core.unansweredSince = map[string]time.Duration{}
 	core.modem = radio.NewStationModem(radio.StationConfig{
 		Loop: config.Loop, Network: config.Network, Radios: config.Radios,
 		HandleStatus: core.handleStatus, HandleFrames: core.receiveFrames,
@@ -252,7 +255,10 @@ func (c *Core) sendUpdates() {
 		} else if !isBroadcast || !slices.Contains(others, gateway) {
 			continue
 		}
-		update := backhaul.Update{Update: announcements}
+		if _, isUnanswered := c.unansweredSince[gateway]; !isUnanswered {
+			c.unansweredSince[gateway] = monotonicNow
+		}
+		update := backhaul.Update{Update: announcements, UnansweredFor: monotonicNow - c.unansweredSince[gateway]}
 		if offset, isKnown := c.gatewayOffsets[gateway]; isKnown {
 			update.GatewayTime = c.config.Loop.Now() + offset
 		}

@@ -77,3 +77,21 @@ func TestReceiveOnlyPassIsNoContactForCommands(t *testing.T) {
 		t.Errorf("routes are %+v and IsInContact is %t, expected one route and false", gateway.ListRoutes(1), gateway.IsInContact(1))
 	}
 }
+
+func TestStationThatHearsNoGatewayIsUnreachable(t *testing.T) {
+	f := newFixture(t, buildContact("gs-2", "sat-2", 3, 60))
+	gateway := f.gateways["gateway-2"]
+	gateway.Subscribe(2, fleet.Fence{Epoch: 1, Term: 1})
+	f.memory.Route = func(from, to transport.Peer, protocol transport.Protocol, message []byte) (time.Duration, bool) {
+		delay, isDelivered := f.routeMessage(from, to, protocol, message)
+		return delay, isDelivered && (to.Name != "gs-2" || protocol != transport.ProtocolBackhaul || f.Now() < toTime(5) || f.Now() > toTime(20))
+	}
+	for _, step := range []struct {
+		seconds    float64
+		isExpected bool
+	}{{8, true}, {13, false}, {20, false}, {21.5, true}} {
+		if f.runUntil(step.seconds); gateway.IsStationReachable("gs-2") != step.isExpected || gateway.IsInContact(2) != step.isExpected {
+			t.Errorf("at %g s IsStationReachable is %t and IsInContact %t", step.seconds, gateway.IsStationReachable("gs-2"), gateway.IsInContact(2))
+		}
+	}
+}
