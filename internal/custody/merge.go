@@ -82,15 +82,15 @@ func (b *Buffer) getExtentStart(index int) uint64 {
 	return b.Extents[index-1].End
 }
 
-// MeasureIndex sums the extents and the excess index memory of all queues, customers and directions.
-func (m *Machine) MeasureIndex() (extentCount int, excessBytes int64) {
+// IterateUsage yields what each customer holds in each queue, read-only and in no order.
+func (m *Machine) IterateUsage(yield func(fleet.CustomerID, *admission.Usage) bool) {
 	for _, queue := range m.queues {
-		for _, usage := range queue.usage {
-			extentCount += usage.OutboundExtentCount + usage.InboundExtentCount
-			excessBytes += usage.CountOutboundIndexBytes() + usage.CountInboundIndexBytes()
+		for customer, usage := range queue.usage {
+			if !yield(customer, usage) {
+				return
+			}
 		}
 	}
-	return extentCount, excessBytes
 }
 
 // mergeExtents replaces the extents that merged covers. It reports false if they have been freed.

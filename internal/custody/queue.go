@@ -175,6 +175,9 @@ func (q *Queue) chargeStream(stream *Stream, sign int) {
 	if usage.StreamCount += sign; stream.ID.IsFromSpace() {
 		usage.PayloadStreamCount += sign
 	}
+	if stream.isForInbox() {
+		usage.InboxStreamCount += sign
+	}
 	usage.OutboundExtentCount += sign * len(stream.Out.Extents)
 	usage.InboundExtentCount += sign * len(stream.In.Extents)
 	usage.OutboundBytes += int64(sign) * int64(stream.Out.CountHeldBytes())

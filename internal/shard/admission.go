@@ -21,7 +21,7 @@ type admitter struct {
 
 	// creditedBytes sums the credit that writers have not used.
 	creditedBytes map[fleet.CustomerID]int64
-	// reserved sums the reservations, including those of streams whose Open is in flight.
+	// reserved sums the reservations, including those of the streams and datagrams whose command is in flight.
 	reserved map[fleet.CustomerID]admission.Usage
 	// pendingUsage is the buffer of sumPendingUsage.
 	pendingUsage map[fleet.CustomerID]*admission.Usage
@@ -41,22 +41,15 @@ func (a *admitter) getQuota(customer fleet.CustomerID) fleet.Quota {
 // countAdmissibleBytes returns how many bytes may follow offset in a stream or
 // datagram described by spec, and the refusal reason for any more.
 func (a *admitter) countAdmissibleBytes(spec *custody.Spec, offset uint64) (int64, string) {
-	if a.isIndexFull(spec.Customer) {
-		return 0, ReasonQueueFull
-	}
 	smallBytes := smallCreditBytes - int64(min(offset, smallCreditBytes))
 	freeBytes, reason := a.countFreeQueueBytes(spec, smallBytes, a.countUsedBytes), ReasonQueueFull
-	if diskBytes := max(a.countFreeDiskBytes()-a.host.totals.uncreditedBytes.Load(), min(a.countFreeDiskBytes(), smallBytes)); diskBytes < freeBytes {
+	if diskBytes := max(a.countUnpromisedDiskBytes(spec.Customer), min(a.countFreeDiskBytes(), smallBytes)); diskBytes < freeBytes {
 		freeBytes, reason = diskBytes, ReasonDiskFull
 	}
 	if volumeBytes, isKnown := a.side.countFreeVolume(spec, smallBytes); isKnown && volumeBytes < freeBytes {
 		freeBytes, reason = volumeBytes, ReasonContactVolume
 	}
 	return freeBytes, reason
-}
-
-func (a *admitter) isIndexFull(customer fleet.CustomerID) bool {
-	return a.host.index.isIndexFull(a.queue.GetCustomerUsage(customer).CountOutboundIndexBytes())
 }
 
 // getFreeBytes returns the disk space that new payloads of the shard may use.
@@ -66,6 +59,21 @@ func (r *replica) getFreeBytes() int64 {
 
 func (a *admitter) countFreeDiskBytes() int64 {
 	return max(a.shard.getFreeBytes()-a.host.totals.reservedBytes.Load(), 0)
+}
+
+// countUnpromisedDiskBytes returns the disk space that the customer may add to its credit and reservations.
+func (a *admitter) countUnpromisedDiskBytes(customer fleet.CustomerID) int64 {
+	totals := &a.host.totals
+	promisedBytes, own := totals.reservedBytes.Load()+totals.uncreditedBytes.Load(), totals.getCustomerTotals(customer)
+	return a.describeDisk(a.shard.getFreeBytes(), promisedBytes).CountFreeBytes(own.heldBytes.Load() + own.promisedBytes.Load())
+}
+
+// describeDisk returns the state of a disk on which promisedBytes of freeBytes count as used.
+func (c *queueContext) describeDisk(freeBytes, promisedBytes int64) admission.Disk {
+	return admission.Disk{
+		FreeBytes: freeBytes - promisedBytes, UsedBytes: c.host.totals.heldBytes.Load() + promisedBytes,
+		CustomerCount: len(c.host.config.GetRegistry().Customers),
+	}
 }
 
 // countUsedBytes returns the bytes that a customer holds, has credit for, or has reserved.
@@ -93,10 +101,11 @@ func (a *admitter) countFreeQueueBytes(spec *custody.Spec, smallBytes int64, cou
 func (a *admitter) countFreeVolume(spec *custody.Spec, smallBytes int64) (int64, bool) {
 	now, usage := a.host.config.Clock.Now(), a.sumPendingUsage()
 	volume, isKnown := a.host.config.GetPlan().GetUplinkVolume(a.spacecraft.Name, now, now.Add(spec.Lifetime))
-	countLeft := func(ownBytes int64) int64 {
-		return int64(min(volume, 1<<62)) - admission.CountLinkBytes(usage, spec.Customer, spec.Priority, ownBytes)
+	if !isKnown {
+		return 0, false
 	}
-	return max(countLeft(usage[spec.Customer].GetPending(spec.Priority)), min(countLeft(0), smallBytes), 0), isKnown
+	carriedBytes := admission.CountCarriedBytes(usage, spec.Customer, spec.Priority, int64(min(volume, 1<<60)))
+	return max(carriedBytes-usage[spec.Customer].GetPending(spec.Priority), min(carriedBytes, smallBytes)), true
 }
 
 // sumPendingUsage returns each customer's saved and reserved bytes that need the link. The result is valid until the next call.
@@ -129,6 +138,9 @@ func (a *admitter) buildRefusal(customer fleet.CustomerID, reason string) *Refus
 		return &RefusalError{Reason: reason, RetryAt: a.findEventQuotaEnd(customer)}
 	}
 	now := a.host.config.Clock.Now()
+	if reason == ReasonStreamLimit && a.queue.GetCustomerUsage(customer).SumPending() == 0 { // No pass ends those streams.
+		return &RefusalError{Reason: reason, RetryAt: now.Add(defaultRetryDelay)}
+	}
 	retryAt, _ := a.forecaster.estimateDelivery(guaranteedWindowBytes)
 	return &RefusalError{Reason: reason, RetryAt: max(cmp.Or(retryAt, now.Add(defaultRetryDelay)), now.Add(minRetryDelay))}
 }
@@ -141,11 +153,19 @@ func (a *admitter) buildOpenRefusal(open *custody.Open, reason string) *RefusalE
 	}
 	if reason == ReasonContactVolume && open.ExpectedBytes > 0 {
 		windowStart := a.host.config.GetPlan().FindVolumeWindow(a.spacecraft.Name, a.host.config.Clock.Now(), open.Spec.Lifetime, open.ExpectedBytes)
-		if refusal.RetryAt = max(refusal.RetryAt, windowStart); windowStart == 0 {
+		if refusal.RetryAt = max(refusal.RetryAt, windowStart, a.estimateVolumeRetry(open)); windowStart == 0 {
 			refusal.RetryAt = 0
 		}
 	}
 	return refusal
+}
+
+// estimateVolumeRetry returns when the backlog has shrunk so far that an open's length fits within its lifetime, or 0.
+func (a *admitter) estimateVolumeRetry(open *custody.Open) fleet.Time {
+	spec, usage := &open.Spec, a.sumPendingUsage()
+	ownBytes := usage[spec.Customer].GetPending(spec.Priority) + int64(open.ExpectedBytes)
+	linkBytes := admission.CountLinkBytes(usage, spec.Customer, spec.Priority, ownBytes)
+	return a.host.config.GetPlan().FindVolumeWindow(a.spacecraft.Name, a.host.config.Clock.Now(), spec.Lifetime, uint64(linkBytes))
 }
 
 // logRefusal logs a refusal's event, and calls done, if not nil, once it is committed.
@@ -172,13 +192,25 @@ func (a *admitter) commitRefusal(event custody.Event, refusal *RefusalError, don
 	return refusal
 }
 
-// findRefusalReason returns why new traffic of expectedBytes, 0 if unknown, cannot be admitted, or "".
+// findRefusalReason returns why a new stream of expectedBytes, 0 if unknown, cannot be admitted, or "".
 func (a *admitter) findRefusalReason(spec *custody.Spec, expectedBytes uint64, isLiveOnly bool) string {
+	return a.findTrafficRefusalReason(spec, expectedBytes, isLiveOnly, a.isIndexFull(spec.Customer))
+}
+
+// findDatagramRefusalReason is findRefusalReason for a datagram.
+func (a *admitter) findDatagramRefusalReason(spec *custody.Spec, length uint64, isLiveOnly bool) string {
+	return a.findTrafficRefusalReason(spec, length, isLiveOnly, a.isAtDatagramLimit(spec.Customer))
+}
+
+func (a *admitter) findTrafficRefusalReason(spec *custody.Spec, expectedBytes uint64, isLiveOnly, isIndexFull bool) string {
 	if isLiveOnly && a.side.isOutOfContact() {
 		return ReasonNotInContact
 	}
 	if a.findEventQuotaEnd(spec.Customer) != 0 {
 		return ReasonEventQuota
+	}
+	if isIndexFull {
+		return ReasonQueueFull
 	}
 	if freeBytes, reason := a.countAdmissibleBytes(spec, 0); uint64(freeBytes) < max(expectedBytes, 1) {
 		return reason

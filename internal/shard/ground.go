@@ -67,6 +67,10 @@ func (g *groundSide) getLimitBytes() int64 {
 	return int64(cmp.Or(g.spacecraft.QueueLimitBytes, fleet.DefaultQueueLimitBytes))
 }
 
+func (g *groundSide) getReceiveShareBytes(customerCount int) int64 {
+	return g.getDownlinkLimitBytes() / int64(max(customerCount, 1))
+}
+
 func (g *groundSide) isOutOfContact() bool { return !g.host.config.IsInContact(g.spacecraft.ID) }
 
 func (*groundSide) limitGrant(_ *custody.Stream, grant int64) int64 { return grant }
@@ -144,7 +148,7 @@ func (g *groundSide) deferClose(stream *custody.Stream) bool {
 	if !stream.ID.IsFromSpace() {
 		return false
 	}
-	isUnreadAtLimit := stream.In.CountHeldBytes() > 0 && g.admission.isAtStreamLimit(stream.Spec.Customer, 0)
+	isUnreadAtLimit := stream.In.CountHeldBytes() > 0 && g.admission.isUnreadStreamAtLimit(stream)
 	if !isUnreadAtLimit && g.admission.findEventQuotaEnd(stream.Spec.Customer) == 0 {
 		return false
 	}

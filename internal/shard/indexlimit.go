@@ -2,14 +2,23 @@ package shard
 
 import (
 	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // This file limits the memory that indexes a node's backlog (journal/backlog-memory.md).
 
-// isIndexFull reports whether a customer, whose part of a queue's index has excessBytes, may add nothing to it.
-func (x *extentIndex) isIndexFull(excessBytes int64) bool {
-	if excessBytes < admission.GuaranteedIndexBytes {
-		return false
-	}
-	return x.totals.excessIndexBytes.Load() >= admission.MaxIndexBytes
+// isExtentIndexFull reports whether a customer, whose extents in one queue and direction have queueBytes of excess index, may add none.
+func (t *nodeTotals) isExtentIndexFull(customer fleet.CustomerID, queueBytes int64) bool {
+	return admission.IsIndexFull(queueBytes, t.getCustomerTotals(customer).extentIndexBytes.Load(), t.excessIndexBytes.Load())
+}
+
+func (a *admitter) isIndexFull(customer fleet.CustomerID) bool {
+	return a.host.totals.isExtentIndexFull(customer, a.queue.GetCustomerUsage(customer).CountOutboundIndexBytes())
+}
+
+// isAtDatagramLimit reports whether the customer may queue no further datagram.
+func (a *admitter) isAtDatagramLimit(customer fleet.CustomerID) bool {
+	usage, totals := a.queue.GetCustomerUsage(customer), &a.host.totals
+	return usage.DatagramCount+a.reserved[customer].DatagramCount >= admission.MaxDatagramCount ||
+		admission.IsIndexFull(usage.CountDatagramIndexBytes(), totals.getCustomerTotals(customer).datagramIndexBytes.Load(), totals.excessIndexBytes.Load())
 }

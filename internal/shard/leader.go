@@ -152,6 +152,7 @@ func (q *queueLeader) observeResult(command *custody.Command, result *custody.Re
 			q.inbox.observeStream(stream)
 		}
 		q.receiver.trimBuffer(number, stream)
+		q.receiver.pressure.observeStream(number, stream)
 		q.writers.refreshWriter(number)
 		q.offers.updateOffer(number, stream)
 		q.changes.notifyLink(number)

@@ -25,6 +25,7 @@ const (
 type onboardSide struct {
 	*queueContext
 	datagrams *datagramStore
+	admission *admitter
 
 	locks *connectLocker
 	// tombstones has the streams deleted in this boot, which a delayed frame must not create again.
@@ -38,7 +39,7 @@ type onboardSide struct {
 }
 
 func newOnboardSide(q *queueLeader) *onboardSide {
-	return &onboardSide{queueContext: q.queueContext, datagrams: q.store.datagramStore, locks: newConnectLocker(q.queueContext), tombstones: recentSet{capacity: maxTombstoneCount}}
+	return &onboardSide{queueContext: q.queueContext, datagrams: q.store.datagramStore, admission: q.admission, locks: newConnectLocker(q.queueContext), tombstones: recentSet{capacity: maxTombstoneCount}}
 }
 
 func (o *onboardSide) startSide() {
@@ -72,6 +73,9 @@ func (o *onboardSide) observeRelease(byteCount uint64) {
 
 func (o *onboardSide) getLimitBytes() int64 { return o.getDownlinkLimitBytes() }
 
+// getReceiveShareBytes is unlimited, because the ground's queue limit already bounds and divides the undelivered bytes.
+func (*onboardSide) getReceiveShareBytes(int) int64 { return 1 << 60 }
+
 func (*onboardSide) isOutOfContact() bool { return false }
 
 func (o *onboardSide) limitGrant(stream *custody.Stream, grant int64) int64 {
@@ -101,7 +105,7 @@ func (o *onboardSide) findIsolationCut(stream *custody.Stream) *custody.Command 
 func (*onboardSide) countFreeVolume(*custody.Spec, int64) (int64, bool) { return 0, false }
 
 func (o *onboardSide) isAtPayloadStreamLimit(customer fleet.CustomerID) bool {
-	return o.queue.GetCustomerUsage(customer).PayloadStreamCount >= admission.MaxPayloadStreamCount
+	return o.queue.GetCustomerUsage(customer).PayloadStreamCount+o.admission.reserved[customer].StreamCount >= admission.MaxPayloadStreamCount
 }
 
 func (*onboardSide) estimateDelivery(*custody.Stream) fleet.Time { return 0 }

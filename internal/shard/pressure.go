@@ -8,6 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
@@ -49,6 +50,8 @@ type backpressure struct {
 	timer      loop.Timer
 	// shareBytes is each customer's part of the limit, as of the last update.
 	shareBytes int64
+	// readOffsets has the highest offset that was requested of each receiving stream. A reader need not free the bytes below it.
+	readOffsets map[uint64]uint64
 }
 
 type customerPressure struct {
@@ -57,7 +60,7 @@ type customerPressure struct {
 }
 
 func newBackpressure(receiver *receiver, changes *changeNotifier) *backpressure {
-	p := &backpressure{queueContext: receiver.queueContext, receiver: receiver, changes: changes, byCustomer: map[fleet.CustomerID]customerPressure{}}
+	p := &backpressure{queueContext: receiver.queueContext, receiver: receiver, changes: changes, byCustomer: map[fleet.CustomerID]customerPressure{}, readOffsets: map[uint64]uint64{}}
 	p.timer, p.late = p.loop.NewTimer(p.updatePressure), lateClients{receiver: receiver, streams: map[uint64]time.Duration{}}
 	return p
 }
@@ -66,7 +69,57 @@ func (p *backpressure) scheduleUpdate() { armTimer(p.timer, pressurePollInterval
 
 func (p *backpressure) isPaused(stream *custody.Stream) bool {
 	pressure := p.byCustomer[stream.Spec.Customer]
-	return pressure.lacksCredit && hasBacklog(stream) || pressure.storage.ShouldPause(stream.In.CountHeldBytes())
+	return pressure.lacksCredit && hasBacklog(stream) || p.isPausedForStorage(stream)
+}
+
+// isPausedForStorage keeps the last part of a customer's share for the streams that are being read.
+func (p *backpressure) isPausedForStorage(stream *custody.Stream) bool {
+	switch in := &stream.In; p.byCustomer[stream.Spec.Customer].storage {
+	case admission.PressureNone:
+		return false
+	case admission.PressureHigh:
+		return stream.Device == fleet.InboxDevice || in.Saved >= max(in.Start, p.readOffsets[stream.ID.Number])+admission.ActiveReaderBytes
+	default:
+		return in.CountHeldBytes() > 0 || !p.hasReader(stream)
+	}
+}
+
+func (p *backpressure) hasReader(stream *custody.Stream) bool {
+	_, wasRequested := p.readOffsets[stream.ID.Number]
+	return stream.Device != fleet.InboxDevice && (wasRequested || stream.IsEstablished && !stream.IsDetached)
+}
+
+// observeRead follows a request for the stream's received bytes at offset. A reader that has reached their end always asks the leader.
+func (p *backpressure) observeRead(stream *custody.Stream, offset uint64) {
+	if number := stream.ID.Number; stream.In.IsReceiving() {
+		wasPaused := p.isPausedForStorage(stream)
+		if p.readOffsets[number] = max(p.readOffsets[number], offset); wasPaused && !p.isPausedForStorage(stream) {
+			p.changes.notifyLink(number)
+		}
+	}
+}
+
+// observeStream follows a change of a stream, which is nil if it was deleted.
+func (p *backpressure) observeStream(number uint64, stream *custody.Stream) {
+	if stream == nil || !stream.In.IsReceiving() {
+		delete(p.readOffsets, number)
+	}
+}
+
+// GetStorageClass implements link.StorageClassifier.
+func (s *linkStore) GetStorageClass(customer fleet.CustomerID, number uint64, isOpenedForInbox bool) link.StorageClass {
+	p := s.pressure
+	if p.byCustomer[customer].storage == admission.PressureNone {
+		return link.StorageDefault
+	}
+	switch stream := p.queue.GetStream(number); {
+	case isOpenedForInbox, stream != nil && stream.Device == fleet.InboxDevice:
+		return link.StorageNone
+	case stream != nil && p.hasReader(stream) && stream.In.CountHeldBytes()+uint64(p.receiver.pendingBytes) < admission.ActiveReaderBytes:
+		return link.StorageReserve
+	default:
+		return link.StorageDefault
+	}
 }
 
 // hasSpace is as link.Store.HasSpace. A pause takes a round trip, in which a new stream can arrive whole, so it bounds nothing by itself.
@@ -98,8 +151,8 @@ func (p *backpressure) updatePressure() {
 	for _, payload := range p.host.config.GetRegistry().ListSpacecraftPayloads(p.spacecraft.ID) {
 		customers[payload.Customer] = struct{}{}
 	}
-	diskBytes := p.shard.getFreeBytes() - receiveHeadroomBytes
-	p.shareBytes = p.getDownlinkLimitBytes() / int64(max(len(customers), 1))
+	disk := p.describeDisk(p.shard.getFreeBytes()-receiveHeadroomBytes, 0)
+	p.shareBytes = p.side.getReceiveShareBytes(len(customers))
 	if p.receiver.pendingBytes > 0 || len(p.receiver.buffers) > 0 {
 		p.receiver.memory.ExtendCapacity(int64(p.host.computeBurstBytes(p.spacecraft)), p.loop.Now())
 		p.scheduleUpdate()
@@ -107,9 +160,9 @@ func (p *backpressure) updatePressure() {
 	lateCustomers := p.late.updateCustomers()
 	for _, customer := range slices.Sorted(maps.Keys(customers)) {
 		usage := p.queue.GetCustomerUsage(customer)
-		limitBytes := min(p.shareBytes, usage.InboundBytes+diskBytes)
+		limitBytes := min(p.shareBytes, usage.InboundBytes+disk.CountFreeBytes(p.host.totals.getCustomerTotals(customer).heldBytes.Load()))
 		pressure := customerPressure{usage.GetPressure(limitBytes), p.receiver.memory.IsExhausted(customer) || lateCustomers[customer]}
-		if p.host.index.isIndexFull(usage.CountInboundIndexBytes()) {
+		if p.host.totals.isExtentIndexFull(customer, usage.CountInboundIndexBytes()) {
 			pressure.storage = admission.PressureFull
 		}
 		if pressure != (customerPressure{}) {

@@ -90,6 +90,9 @@ func joinParts(parts [][]byte) []byte {
 }
 
 func (r *replica) handleRead(call *rpc.Incoming[readRequest, failure]) {
+	if q, stream := r.findStream(call.Request.Stream); stream != nil && !call.Request.IsOutbound {
+		q.receiver.pressure.observeRead(stream, call.Request.Offset)
+	}
 	isCancelled := false
 	retryRead := func() {
 		if !isCancelled {

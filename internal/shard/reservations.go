@@ -19,6 +19,8 @@ type reservation struct {
 	// uncreditedBytes is the part of unsavedBytes that a writer's credit does not cover.
 	unsavedBytes, uncreditedBytes int64
 	timer                         loop.Timer
+	// These count a stream or a datagram until it is in the queue's usage.
+	streamCount, datagramCount int
 }
 
 // reservationTable has a queue's reservations, and keeps their sums in admission.
@@ -64,14 +66,28 @@ func (t *reservationTable) chargeReservation(r *reservation, sign int64) {
 	usage := t.admission.reserved[r.class.Customer]
 	usage.OutboundBytes += sign * r.uncreditedBytes
 	usage.AddPending(r.class.Priority, sign*r.unsavedBytes)
+	usage.StreamCount += int(sign) * r.streamCount
+	usage.DatagramCount += int(sign) * r.datagramCount
 	t.admission.reserved[r.class.Customer] = usage
+	t.host.totals.getCustomerTotals(r.class.Customer).promisedBytes.Add(sign * r.uncreditedBytes)
 	t.host.totals.uncreditedBytes.Add(sign * r.uncreditedBytes)
 }
 
-// reserveForOpen reserves the length of a stream that is not yet committed, until free is called.
-func (t *reservationTable) reserveForOpen(open *custody.Open) (free func()) {
-	byteCount := int64(open.ExpectedBytes)
-	r := &reservation{class: custody.Class{Customer: open.Spec.Customer, Priority: open.Spec.Priority}, unsavedBytes: byteCount, uncreditedBytes: byteCount}
+// reserveForOpen counts a stream that is not yet committed, and reserves its length, until free is called. A repeat needs neither.
+func (t *reservationTable) reserveForOpen(open *custody.Open, isRepeat bool) (free func()) {
+	if isRepeat {
+		return func() {}
+	}
+	return t.reserveForProposal(&open.Spec, int64(open.ExpectedBytes), &reservation{streamCount: 1})
+}
+
+// reserveForDatagram is reserveForOpen for a datagram.
+func (t *reservationTable) reserveForDatagram(spec *custody.Spec, length int) (free func()) {
+	return t.reserveForProposal(spec, int64(length), &reservation{datagramCount: 1})
+}
+
+func (t *reservationTable) reserveForProposal(spec *custody.Spec, byteCount int64, r *reservation) (free func()) {
+	r.class, r.unsavedBytes, r.uncreditedBytes = custody.Class{Customer: spec.Customer, Priority: spec.Priority}, byteCount, byteCount
 	t.chargeReservation(r, +1)
 	return func() {
 		if !t.isStopped {
@@ -122,7 +138,8 @@ func (t *reservationTable) removeAllReservations() {
 	for number := range t.byStream {
 		t.removeReservation(number)
 	}
-	for _, usage := range t.admission.reserved {
+	for customer, usage := range t.admission.reserved {
+		t.host.totals.getCustomerTotals(customer).promisedBytes.Add(-usage.OutboundBytes)
 		t.host.totals.uncreditedBytes.Add(-usage.OutboundBytes)
 	}
 	clear(t.admission.reserved)
@@ -131,10 +148,12 @@ func (t *reservationTable) removeAllReservations() {
 // countGrantableBytes is countAdmissibleBytes for a writer. reservedBytes is the part of freeBytes that the stream has reserved.
 func (t *reservationTable) countGrantableBytes(stream *custody.Stream, w *writer) (freeBytes, reservedBytes int64, reason string) {
 	number := stream.ID.Number
-	freeBytes, reason = t.admission.countAdmissibleBytes(&stream.Spec, w.credit)
+	if freeBytes, reason = t.admission.countAdmissibleBytes(&stream.Spec, w.credit); t.admission.isIndexFull(w.customer) {
+		freeBytes, reason = 0, ReasonQueueFull
+	}
 	remainingBytes := max(int64(stream.ExpectedBytes-w.credit), 0)
 	switch {
-	case remainingBytes == 0 || t.admission.isIndexFull(w.customer):
+	case remainingBytes == 0:
 		return freeBytes, 0, reason
 	case t.byStream[number] == nil:
 		if freeBytes < remainingBytes {

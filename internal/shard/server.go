@@ -144,7 +144,7 @@ func (r *replica) admitStream(call *rpc.Incoming[openCall, streamReply], recalle
 	if isRepeat {
 		open.ExpectedBytes = 0
 	}
-	free := q.writers.reservations.reserveForOpen(open)
+	free := q.writers.reservations.reserveForOpen(open, isRepeat)
 	q.proposeCommand(0, custody.Command{Open: open, OwnerEpoch: request.OwnerEpoch, Recalled: recalled}, nil, func(result *custody.Result) {
 		if free(); open.ExpectedBytes > 0 && result.Failure == custody.FailureNone {
 			q.writers.reservations.reserveRemainder(result.Stream.ID.Number)

@@ -58,6 +58,8 @@ type queueSide interface {
 
 	// getLimitBytes returns the size of the outbound queue.
 	getLimitBytes() int64
+	// getReceiveShareBytes returns how many received bytes each of customerCount customers may hold.
+	getReceiveShareBytes(customerCount int) int64
 	isOutOfContact() bool
 	// limitGrant returns the part of a credit grant for a long stream that may be given now.
 	limitGrant(stream *custody.Stream, grant int64) int64

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -68,11 +69,38 @@ func (l *streamLimiter) announceFullGateway() {
 
 // isAtStreamLimit reports whether customer may open no further stream to the spacecraft. fullCallerLimit is as in openCall.
 func (a *admitter) isAtStreamLimit(customer fleet.CustomerID, fullCallerLimit int) bool {
-	registry, streamCount := a.host.config.GetRegistry(), a.queue.GetCustomerUsage(customer).StreamCount
+	return a.side.isAtPayloadStreamLimit(customer) || a.isCountAtLimit(a.countStreams(customer), fullCallerLimit)
+}
+
+// countStreams omits the streams to the inbox, so that kept files refuse no command.
+func (a *admitter) countStreams(customer fleet.CustomerID) int {
+	usage := a.queue.GetCustomerUsage(customer)
+	return usage.StreamCount - usage.InboxStreamCount + a.reserved[customer].StreamCount
+}
+
+// isUnreadStreamAtLimit reports whether a stream that a payload opened would be refused, if the ground could refuse it.
+func (a *admitter) isUnreadStreamAtLimit(stream *custody.Stream) bool {
+	if stream.Device == fleet.InboxDevice {
+		return a.isCountAtLimit(a.queue.GetCustomerUsage(stream.Spec.Customer).InboxStreamCount, 0)
+	}
+	return a.isAtStreamLimit(stream.Spec.Customer, 0)
+}
+
+// isNearStreamLimit reports whether the customer has half of the streams at which it is refused, or would be if this gateway's streams doubled.
+func (a *admitter) isNearStreamLimit(customer fleet.CustomerID) bool {
+	halfFullLimit := 0
+	if limit := a.host.GetStreamLimit(); 2*a.host.CountStreams() >= limit {
+		halfFullLimit = limit
+	}
+	return a.isCountAtLimit(2*a.countStreams(customer), halfFullLimit)
+}
+
+func (a *admitter) isCountAtLimit(streamCount, fullCallerLimit int) bool {
+	registry := a.host.config.GetRegistry()
 	isGuaranteeUsed := func(limit int) bool {
 		return streamCount >= admission.CountGuaranteedStreams(limit, len(registry.Payloads))
 	}
-	if streamCount >= admission.MaxStreamCount || a.side.isAtPayloadStreamLimit(customer) || fullCallerLimit > 0 && isGuaranteeUsed(fullCallerLimit) {
+	if streamCount >= admission.MaxStreamCount || fullCallerLimit > 0 && isGuaranteeUsed(fullCallerLimit) {
 		return true
 	}
 	placement := registry.GetPlacement(a.shard.id)

@@ -11,7 +11,7 @@ import "github.com/kovarra-orbital/passvpn/internal/fleet"
 const (
 	// SmallStreamBytes is how much of a stream of normal priority may use the reserve.
 	SmallStreamBytes = 16 << 10
-	// MaxStreamCount limits a customer's unfinished streams on one spacecraft.
+	// MaxStreamCount limits a customer's unfinished streams on one spacecraft. Those to the inbox have an equal limit of their own.
 	MaxStreamCount = 32768
 	// MaxPayloadStreamCount limits, on board, those that the customer's payloads opened. They can exceed a gateway's limit by this many.
 	MaxPayloadStreamCount = 2048
@@ -19,10 +19,10 @@ const (
 	DefaultGatewayStreamLimit = 131072
 	// MaxDatagramCount limits a customer's waiting datagrams on one spacecraft.
 	MaxDatagramCount = 16384
-	// LargeExtentBytes of backlog may have one extent. Further extents, and all datagrams, are excess index.
+	// Each stream, and each LargeExtentBytes of backlog, may have one extent. Further extents, and all datagrams, are excess index.
 	LargeExtentBytes = 32 << 10
-	// MaxIndexBytes is the excess index of a node from which each customer may have
-	// only GuaranteedIndexBytes of it, for each spacecraft and direction.
+	// MaxIndexBytes is the most excess index of one account on a node. GuaranteedIndexBytes
+	// of it are always available, for each spacecraft and direction.
 	MaxIndexBytes        = 48 << 20
 	GuaranteedIndexBytes = 16 << 10
 	// The memory of one index entry, with its location in the log, as BenchmarkBacklogMemory measures it.
@@ -30,8 +30,8 @@ const (
 	datagramIndexBytes = 260
 
 	reserveDivisor = 32
-	// A stream whose reader keeps up holds less than this, and is not paused by its customer's backlog.
-	activeReaderBytes = 256 << 10
+	// ActiveReaderBytes exceeds the unread bytes of a stream whose reader keeps up. Its customer's backlog does not pause it.
+	ActiveReaderBytes = 256 << 10
 )
 
 // Usage is what one customer holds in one queue.
@@ -39,8 +39,8 @@ type Usage struct {
 	OutboundBytes, InboundBytes             int64
 	OutboundExtentCount, InboundExtentCount int
 	StreamCount, DatagramCount              int
-	// PayloadStreamCount is the part of StreamCount that payloads opened.
-	PayloadStreamCount int
+	// PayloadStreamCount is the part of StreamCount that payloads opened, and InboxStreamCount the part of that for the inbox, on the ground.
+	PayloadStreamCount, InboxStreamCount int
 
 	pendingBytes [fleet.PriorityExpedited - fleet.PriorityBulk + 1]int64
 }
@@ -63,18 +63,21 @@ func (u *Usage) SumPending() (total int64) {
 	return total
 }
 
-// CountOutboundIndexBytes returns the excess index memory of the outbound streams and the datagrams.
+// CountOutboundIndexBytes returns the excess index memory of the outbound streams.
 func (u *Usage) CountOutboundIndexBytes() int64 {
-	return countExcessExtents(u.OutboundExtentCount, u.OutboundBytes)*extentIndexBytes + int64(u.DatagramCount)*datagramIndexBytes
+	return u.countExcessExtents(u.OutboundExtentCount, u.OutboundBytes) * extentIndexBytes
 }
 
 // CountInboundIndexBytes returns the excess index memory of the inbound streams.
 func (u *Usage) CountInboundIndexBytes() int64 {
-	return countExcessExtents(u.InboundExtentCount, u.InboundBytes) * extentIndexBytes
+	return u.countExcessExtents(u.InboundExtentCount, u.InboundBytes) * extentIndexBytes
 }
 
-func countExcessExtents(extentCount int, byteCount int64) int64 {
-	return max(int64(extentCount)-byteCount/LargeExtentBytes, 0)
+// CountDatagramIndexBytes returns the index memory of the datagrams.
+func (u *Usage) CountDatagramIndexBytes() int64 { return int64(u.DatagramCount) * datagramIndexBytes }
+
+func (u *Usage) countExcessExtents(extentCount int, byteCount int64) int64 {
+	return max(int64(extentCount-u.StreamCount)-byteCount/LargeExtentBytes, 0)
 }
 
 func getPriorityIndex(priority fleet.Priority) int {
@@ -113,22 +116,6 @@ func (q Queue) CountFreeBytes(customer fleet.CustomerID, mayUseReserve bool) int
 	return max(min(capacity-q.UsedBytes[customer], unused), 0)
 }
 
-// CountLinkBytes returns how many bytes the link carries until it has sent
-// ownBytes of a customer at a priority: all bytes of higher priority, and a
-// fair share for each other customer.
-func CountLinkBytes(usage map[fleet.CustomerID]*Usage, customer fleet.CustomerID, priority fleet.Priority, ownBytes int64) int64 {
-	total := ownBytes
-	for other, otherUsage := range usage {
-		for _, byteCount := range otherUsage.pendingBytes[getPriorityIndex(priority)+1:] {
-			total += byteCount
-		}
-		if other != customer {
-			total += min(otherUsage.GetPending(priority), ownBytes)
-		}
-	}
-	return total
-}
-
 // Pressure says how full a customer's part of a receiving queue is.
 type Pressure uint8
 
@@ -136,22 +123,17 @@ type Pressure uint8
 const (
 	PressureNone Pressure = iota
 	PressureHigh          // only streams whose readers keep up receive
-	PressureFull          // nothing receives
+	PressureFull          // only streams whose readers have freed all their bytes receive
 )
 
 // GetPressure compares a customer's received bytes with its share of the receiving queue.
 func (u *Usage) GetPressure(shareBytes int64) Pressure {
 	switch {
-	case u.InboundBytes >= shareBytes || u.StreamCount > 2*MaxStreamCount:
+	case u.InboundBytes >= shareBytes || u.StreamCount-u.InboxStreamCount > 2*MaxStreamCount:
 		return PressureFull
 	case u.InboundBytes >= shareBytes-shareBytes/8:
 		return PressureHigh
 	default:
 		return PressureNone
 	}
-}
-
-// ShouldPause reports whether a stream with unreadBytes in custody must stop receiving.
-func (p Pressure) ShouldPause(unreadBytes uint64) bool {
-	return p == PressureFull || p == PressureHigh && unreadBytes >= activeReaderBytes
 }

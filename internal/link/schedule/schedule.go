@@ -20,14 +20,27 @@ const (
 	// A customer's expedited allowance holds this much, and gains 1/allowanceDivisor of all bytes sent.
 	maxAllowanceBytes = 256 << 10
 	allowanceDivisor  = 8
-	// A waiting customer is owed 1/MinShareDivisor of all bytes sent, and is served once owed minShareBytes.
-	// If more customers than that wait, their number is the divisor.
+	// A waiting customer is owed 1/GetMinShareDivisor of all bytes sent, and is served once owed MinShareBytes.
 	MinShareDivisor = 20
-	minShareBytes   = 8 << 10
+	MinShareBytes   = 8 << 10
 
 	// MaxShortBytes is the most that a short item has left to send.
 	MaxShortBytes = 1 << 20
 )
+
+// GetMinShareDivisor returns the inverse of each waiting customer's minimum share.
+// Above MinShareDivisor customers, those shares sum to half of the link, and priority decides about the other half.
+func GetMinShareDivisor(waitingCount int) int64 {
+	if waitingCount <= MinShareDivisor {
+		return MinShareDivisor
+	}
+	return 2 * int64(waitingCount)
+}
+
+// CountAllowanceBytes returns how many bytes of one customer are served as expedited while the link sends linkBytes.
+func CountAllowanceBytes(linkBytes int64) int64 {
+	return maxAllowanceBytes + linkBytes/allowanceDivisor
+}
 
 // Item is something that waits to be sent. Change its Rank only through Scheduler.Update.
 type Item[T any] struct {
@@ -147,7 +160,7 @@ func (s *Scheduler[T]) Peek() *Item[T] {
 		if first == nil {
 			continue
 		}
-		if candidate.owedShares >= minShareBytes*MinShareDivisor {
+		if candidate.owedShares >= MinShareBytes*MinShareDivisor {
 			return first
 		}
 		level := candidate.getLevel(first.rank.Priority)
@@ -165,7 +178,7 @@ func (s *Scheduler[T]) Charge(rank Rank, byteCount int) {
 	// A customer that was idle starts level with the others, and has saved nothing up.
 	s.virtualBytes[level] = max(s.virtualBytes[level], served.servedBytes[level])
 	served.servedBytes[level] = s.virtualBytes[level] + cost
-	waitingCount := int64(0)
+	waitingCount := 0
 	for _, other := range s.customers {
 		other.allowanceBytes = min(other.allowanceBytes+cost/allowanceDivisor, maxAllowanceBytes)
 		if len(other.shortItems)+len(other.longItems) > 0 {
@@ -186,7 +199,7 @@ func (s *Scheduler[T]) Charge(rank Rank, byteCount int) {
 	default:
 		served.shortLeadBytes -= cost
 	}
-	served.owedShares = max(served.owedShares, 0) - cost*max(MinShareDivisor, waitingCount)
+	served.owedShares = max(served.owedShares, 0) - cost*GetMinShareDivisor(waitingCount)
 }
 
 type itemHeap[T any] []*Item[T]

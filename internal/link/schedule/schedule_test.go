@@ -75,7 +75,7 @@ func TestNoneOfManyCustomersStarves(t *testing.T) {
 		}
 		addItems(&scheduler, ranks)
 		frameCounts := make([]int, customerCount)
-		for range 200 * max(customerCount, MinShareDivisor) {
+		for range 200 * GetMinShareDivisor(customerCount) {
 			item := scheduler.Peek()
 			scheduler.Charge(item.GetRank(), 1500)
 			frameCounts[item.Value]++
@@ -83,6 +83,18 @@ func TestNoneOfManyCustomersStarves(t *testing.T) {
 		if slices.Min(frameCounts) < 180 {
 			t.Errorf("frame counts are %v, expected at least 180 each", frameCounts)
 		}
+	}
+}
+
+func TestPriorityHasHalfOfTheLinkAmongManyCustomers(t *testing.T) {
+	for _, customerCount := range []int{21, 31, 100} {
+		var scheduler Scheduler[int]
+		ranks, expected := []Rank{{Priority: expedited}}, []float64{0.5 + 0.5/float64(customerCount)}
+		for len(ranks) < customerCount {
+			ranks, expected = append(ranks, Rank{Customer: fleet.CustomerID(len(ranks)), Priority: bulk}), append(expected, 0.5/float64(customerCount))
+		}
+		addItems(&scheduler, ranks)
+		assertShares(t, measureShares(&scheduler, customerCount, 50e6), expected)
 	}
 }
 

@@ -1,0 +1,150 @@
+package shard
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link"
+)
+
+func (d *download) isPaused() bool {
+	view, _ := d.getLeader().store.GetStream(d.handle.info.ID.Number)
+	return view.Report.IsPaused
+}
+
+func TestReaderThatFreesNothingIsPausedOnlyAtTheWholeShare(t *testing.T) {
+	d := startDownload(t, nil)
+	q, id := d.getLeader(), d.handle.info.ID
+	q.spacecraft.DownlinkLimitBytes = 64 * testChunkBytes
+	d.receiveChunks(60)
+	if d.scheduler.RunFor(time.Second); !d.isPaused() {
+		t.Fatal("an unread stream is not paused above seven eighths of the share")
+	}
+	wasLinkNotified := false
+	q.changes.Subscribe(func(uint64) { wasLinkNotified = true }, func() {})
+	d.host.StartRead(id, d.receivedBytes, func([]byte, error) {})
+	if d.scheduler.RunFor(time.Second); d.isPaused() || !wasLinkNotified {
+		t.Fatalf("with a read at the end, isPaused is %t and wasLinkNotified is %t", d.isPaused(), wasLinkNotified)
+	}
+	d.receiveChunks(4)
+	d.host.StartRead(id, d.receivedBytes, func([]byte, error) {})
+	if d.scheduler.RunFor(time.Second); !d.isPaused() {
+		t.Fatal("the stream is not paused at the whole share")
+	}
+}
+
+func TestStreamWithAReaderAndNoBytesReceivesOnAFullDisk(t *testing.T) {
+	d := startDownload(t, nil)
+	d.host.config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return receiveHeadroomBytes / 2 }
+	q, id := d.getLeader(), d.handle.info.ID
+	if q.receiver.pressure.updatePressure(); !d.isPaused() {
+		t.Fatal("a stream without a reader is not paused")
+	}
+	d.host.StartRead(id, 0, func([]byte, error) {})
+	d.scheduler.RunFor(time.Second)
+	if class := q.store.GetStorageClass(1, id.Number, false); d.isPaused() || class != link.StorageReserve {
+		t.Fatalf("with a reader, isPaused is %t and the storage class is %d", d.isPaused(), class)
+	}
+	if d.receiveChunks(1); !d.isPaused() || q.store.GetStorageClass(1, id.Number, false) != link.StorageDefault {
+		t.Fatal("a stream that holds bytes is not paused, or may use the reserve")
+	}
+}
+
+func TestDownlinkLimitDoesNotPauseTheUplink(t *testing.T) {
+	l := startLocalLeader(1, nil)
+	l.addFlow()
+	q := l.replicas[1].queues[1]
+	q.spacecraft.DownlinkLimitBytes, q.queue.GetCustomerUsage(1).InboundBytes = 8<<20, 16<<20
+	if q.receiver.pressure.updatePressure(); q.receiver.pressure.byCustomer[1].storage != admission.PressureNone {
+		t.Errorf("the pressure on board is %+v, expected none", q.receiver.pressure.byCustomer[1])
+	}
+}
+
+func (f *streamLimitFixture) receiveInboxFile(number uint64) {
+	q := f.hosts["leader"].replicas[1].queues[1]
+	spec := &custody.Spec{DeviceAddress: netip.AddrPortFrom(fleet.InboxAddress, 7), PayloadAddress: buildTestAddress(128, 1), Customer: 1, Lifetime: time.Hour}
+	q.store.SaveReports([]custody.Report{{Number: number, Spec: spec, Saved: 700}})
+	q.receiver.SaveData(number, 0, make([]byte, 700))
+	f.RunFor(time.Second)
+}
+
+func TestInboxLeavesTheLastEighthOfTheShare(t *testing.T) {
+	f := startStreamLimitFixture(t, "")
+	q := f.hosts["leader"].replicas[1].queues[1]
+	q.spacecraft.DownlinkLimitBytes = 3 * 800
+	f.receiveInboxFile(1)
+	view, _ := q.store.GetStream(1)
+	actual := [3]link.StorageClass{q.store.GetStorageClass(1, 1, false), q.store.GetStorageClass(1, 3, true), q.store.GetStorageClass(1, 3, false)}
+	if expected := [3]link.StorageClass{link.StorageNone, link.StorageNone, link.StorageDefault}; actual != expected || !view.Report.IsPaused {
+		t.Errorf("the classes of an inbox stream, a new one and another stream are %v, expected %v; IsPaused is %t", actual, expected, view.Report.IsPaused)
+	}
+}
+
+func TestInboxFilesDoNotCountTowardTheStreamLimitOfCommands(t *testing.T) {
+	f := startStreamLimitFixture(t, "leader")
+	for index := range uint64(testStreamLimit) {
+		f.receiveInboxFile(2*index + 1)
+	}
+	f.openUntilRefused(t, 1, testGuaranteedCount)
+}
+
+func TestBurstOfOpensStopsAtTheStreamLimit(t *testing.T) {
+	g := startGroundLeader(t)
+	g.replicas[1].queues[1].queue.GetCustomerUsage(1).StreamCount = admission.MaxStreamCount - 3
+	admittedCount := 0
+	for range 10 {
+		g.StartOpen(g.request, func(_ *Handle, err error) {
+			if err == nil {
+				admittedCount++
+			}
+		})
+	}
+	if g.RunFor(time.Second); admittedCount != 3 {
+		t.Errorf("%d streams were admitted, expected 3", admittedCount)
+	}
+}
+
+func TestDatagramsFillOnlyTheirOwnCustomersIndex(t *testing.T) {
+	scheduler, q, streams := startIndexFixture(t)
+	q.shard.machine.GetQueue(2).GetCustomerUsage(1).DatagramCount = 200_000
+	for _, stream := range streams {
+		usage := q.queue.GetCustomerUsage(stream.Spec.Customer)
+		usage.DatagramCount, usage.OutboundExtentCount = 1000, 1000
+	}
+	q.host.usage.scheduleUpdate()
+	scheduler.RunFor(usageUpdateInterval)
+	var actual []string
+	for _, stream := range streams {
+		actual = append(actual, q.admission.findDatagramRefusalReason(&stream.Spec, 1, false), q.admission.findRefusalReason(&stream.Spec, 1, false))
+	}
+	if expected := []string{ReasonQueueFull, "", "", ""}; !slices.Equal(actual, expected) {
+		t.Errorf("the reasons for each customer's datagram and stream are %q, expected %q", actual, expected)
+	}
+}
+
+func TestReservationsLeaveOtherCustomersTheirShareOfTheDisk(t *testing.T) {
+	const freeBytes = 240 << 20
+	f := startStreamLimitFixture(t, "")
+	f.hosts["leader"].config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return freeBytes }
+	reserveBytes := func(customer byte, byteCount uint64) error {
+		err := errors.New("StartOpen has not finished")
+		request := OpenRequest{DeviceAddress: buildTestAddress(144, customer), PayloadAddress: buildTestAddress(128, customer), ExpectedBytes: byteCount}
+		f.hosts["edge"].StartOpen(request, func(_ *Handle, openErr error) { err = openErr })
+		f.RunFor(time.Second)
+		return err
+	}
+	for byteCount := uint64(256 << 20); byteCount >= 1<<20; byteCount /= 2 {
+		_ = reserveBytes(1, byteCount) // Those that fit take all that the customer can get.
+	}
+	for customer := byte(2); customer <= 3; customer++ {
+		if err := reserveBytes(customer, 9<<20); err != nil {
+			t.Errorf("customer %d got %v within its share of 10 MiB", customer, err)
+		}
+	}
+}
