@@ -170,6 +170,7 @@ type MarkDelivered struct {
 type Detach struct {
 	Stop            Stop
 	Delivered, Sent uint64
+	StopDetail      StopDetail `cbor:",omitzero"`
 	// IsRefusal makes the command do nothing if an edge has attached to the stream since it was opened.
 	// Otherwise a connection becomes IsRefused instead of IsDetached.
 	IsRefusal bool `cbor:",omitempty"`

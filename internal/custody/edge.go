@@ -182,7 +182,7 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 	switch {
 	case in.Stop != StopNone:
 	case t.isOnBoard:
-		in.Stop = command.Stop
+		in.Stop, in.StopDetail = command.Stop, command.StopDetail
 		if in.Stop == StopNone || in.Stop == StopComplete {
 			in.Stop = StopReset
 		} else if in.Stop == StopCut && !in.IsCut { // The edge could not read. The ground would report an expiry.

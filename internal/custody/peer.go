@@ -35,7 +35,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 			Number: stream.ID.Number, After: m.findPredecessor(stream),
 			Saved: out.Saved, End: out.End, IsCut: out.Cut != "", ExpiredEnd: out.ExpiredEnd,
 			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.GetReadLimit() > 0 || m.mayHaveReachedEarlierBoot(stream, peer)),
-			Durable:     in.Saved, Delivered: in.Delivered, Stop: in.Stop, InDoubtBytes: m.countReportedInDoubt(stream),
+			Durable:     in.Saved, Delivered: in.Delivered, Stop: in.Stop, StopDetail: in.StopDetail, InDoubtBytes: m.countReportedInDoubt(stream),
 			IsClosed: !m.isOnBoard && stream.isClosed(), ConnectLock: m.buildLockReport(stream, peer),
 		},
 	}
@@ -167,8 +167,8 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 			// On an old disk, this boot does not know how much the earlier one delivered.
 			out.InDoubtBytes = out.SendLimit - out.Delivered
 		}
-		if out.resolveConditionalCut(); t.revision >= 2 && !t.isOnBoard && out.isClosedByReceiver(report) {
-			out.Stop, out.DeferredStop = StopNone, report.Stop
+		if out.resolveConditionalCut(); t.revision >= 2 && !t.isOnBoard {
+			out.interpretStop(report)
 		}
 	}
 	in.PeerSaved, in.PeerEnd = max(in.PeerSaved, report.Saved), min(report.End, EndReset)

@@ -107,10 +107,11 @@ type Outbound struct {
 // Inbound is the direction from the link to the local edge.
 type Inbound struct {
 	Buffer
-	PeerSaved               uint64 `cbor:",omitempty"`
-	PeerEnd                 End    `cbor:",omitempty"`
-	Delivered, InDoubtBytes uint64 `cbor:",omitempty"`
-	Stop                    Stop   `cbor:",omitempty"`
+	PeerSaved               uint64     `cbor:",omitempty"`
+	PeerEnd                 End        `cbor:",omitempty"`
+	Delivered, InDoubtBytes uint64     `cbor:",omitempty"`
+	Stop                    Stop       `cbor:",omitempty"`
+	StopDetail              StopDetail `cbor:",omitzero"`
 	// PeerDeadlines has, on the ground, the marks of undelivered bytes. Snapshots share the array.
 	PeerDeadlines []DeadlineMark `cbor:",omitempty"`
 	// ReadLimit lets the receiver be given bytes that are not saved here. Its ACK of them advances Saved.

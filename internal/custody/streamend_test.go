@@ -69,10 +69,32 @@ func TestUploadIsDeliveredOnlyWithItsFIN(t *testing.T) {
 	dependent := pair.ground.openStream(number)
 	pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: true}}, 0)
 	pair.requireState(number, StateActive, 100, 0)
-	pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: 100, Sent: 100}}, 0)
+	pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset, StopDetail: StopDetail{IsFINUnacked: true}, Delivered: 100, Sent: 100}}, 0)
 	pair.exchangeReports(number)
 	pair.requireState(number, StateFailed, 100, 0)
 	pair.requireState(dependent, StateFailed, 0, 0)
+}
+
+func TestAbortAfterAHalfCloseFailsTheUpload(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.deliverRequest()
+	pair.space.apply(number, Command{Append: &Append{IsFIN: true}}, 0)
+	pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset, StopDetail: StopDetail{IsFINUnacked: true, IsAborted: true}, Delivered: 100, Sent: 100}}, 0)
+	pair.exchangeReports(number)
+	pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: true}}, 0)
+	pair.requireState(number, StateFailed, 100, 0)
+}
+
+func TestResetWithoutStopDetailMayAcknowledgeOnlyASavedFIN(t *testing.T) {
+	for expected, isFINSaved := range map[State]bool{StateDelivered: true, StateFailed: false} {
+		pair := newTestPair(t)
+		number := pair.deliverRequest()
+		pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: isFINSaved}}, 0)
+		pair.exchangeReports(number)
+		pair.space.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: 100, Sent: 100}}, 0)
+		pair.exchangeReports(number)
+		pair.requireState(number, expected, 100, 0)
+	}
 }
 
 func TestEmptyDownlinkStreamIsDeliveredOnlyWithItsFIN(t *testing.T) {

@@ -84,8 +84,9 @@ type Report struct {
 	// IsPaused asks the peer to send no new bytes for now.
 	IsPaused bool `cbor:",omitempty"`
 	// Stop makes Delivered final. InDoubtBytes further bytes may have been delivered.
-	Stop         Stop   `cbor:",omitempty"`
-	InDoubtBytes uint64 `cbor:",omitempty"`
+	Stop         Stop       `cbor:",omitempty"`
+	InDoubtBytes uint64     `cbor:",omitempty"`
+	StopDetail   StopDetail `cbor:",omitzero"`
 
 	// IsClosed comes from the ground: the spacecraft may delete the stream.
 	IsClosed bool `cbor:",omitempty"`

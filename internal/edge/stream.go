@@ -72,12 +72,13 @@ func (s *stream) endConnection(err error) {
 		s.resetConnection()
 	}
 	cause := context.Cause(s.peer.ctx)
-	detachment := shard.Detachment{Stop: classifyEnd(err)}
+	detachment := shard.Detachment{Stop: classifyEnd(err), StopDetail: custody.StopDetail{IsFINUnacked: true}}
 	if s.conn != nil {
 		s.conn.Drop()
 		s.tasks.Wait()
 		state := s.conn.PeekState()
 		detachment.Delivered, detachment.Sent = state.Acked, state.Sent
+		detachment.StopDetail = custody.StopDetail{IsFINUnacked: !state.IsFINAcked, IsAborted: state.IsAbortedAfterFIN}
 	} else if status, _ := s.attachment.GetStatus(); s.attachment.GetInfo().IsEstablished && !s.attachment.GetInfo().AwaitsAcceptance {
 		detachment.Sent = status.ReadLimit
 	}

@@ -68,14 +68,23 @@ func TestUploadEndsWhenAnotherWriterFinishesTheStream(t *testing.T) {
 }
 
 func TestCutReplyNeverEndsCleanly(t *testing.T) {
+	for _, port := range []int{apitest.ResetPort, apitest.UnackedFINPort} {
+		t.Run(strconv.Itoa(port), func(t *testing.T) { checkCutReply(t, port) })
+	}
+}
+
+func checkCutReply(t *testing.T, port int) {
 	c := newCaller(t)
 	c.cluster.SetContact(true)
-	stream := c.sendStream(`{"target": "sat-001", "port": 8}`, "prefix")
+	stream := c.sendStream(`{"target": "sat-001", "port": `+strconv.Itoa(port)+`}`, "prefix")
 	if reply := c.sendRequest("GET "+stream+"/reply", ""); reply.body != "prefix" || reply.readErr == nil {
 		t.Errorf("reply = %+v, expected the prefix and a read error", reply)
 	}
 	if failure := c.expectError(410, "GET "+stream+"/reply?offset=6", ""); failure.Code != api.CodeStreamCut {
 		t.Errorf("code = %s", failure.Code)
+	}
+	if reply := c.sendRequest("GET "+stream, ""); !strings.Contains(reply.body, `"delivered"`) {
+		t.Errorf("reply = %+v, expected the state delivered", reply)
 	}
 }
 

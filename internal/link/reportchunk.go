@@ -89,7 +89,7 @@ func (f *reportFields) listNumbers() []*uint64 {
 func listReportFlags(r *custody.Report, hasSpec *bool) []*bool {
 	return []*bool{
 		&r.IsConnected, hasSpec, &r.IsUnattended, &r.IsUnknown, &r.IsPaused, &r.IsCut, &r.IsClosed,
-		&r.ConnectLock.IsUnlocked, &r.ConnectLock.IsFinal, &r.IsPortClosed, &r.IsConnectOverdue,
+		&r.ConnectLock.IsUnlocked, &r.ConnectLock.IsFinal, &r.IsPortClosed, &r.IsConnectOverdue, &r.StopDetail.IsFINUnacked, &r.StopDetail.IsAborted,
 	}
 }
 

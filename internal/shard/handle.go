@@ -229,7 +229,7 @@ func (h *Handle) StartDetach(request Detachment, done func(error)) {
 			if progress.IsComplete {
 				request.Stop = custody.StopComplete
 			}
-			detach := &custody.Detach{Stop: request.Stop, Delivered: max(request.Delivered, progress.Offset), Sent: request.Sent}
+			detach := &custody.Detach{Stop: request.Stop, Delivered: max(request.Delivered, progress.Offset), Sent: request.Sent, StopDetail: request.StopDetail}
 			h.sendCommand(custody.Command{Detach: detach}, func(err error) {
 				h.closeOnLoop()
 				done(err)

@@ -215,6 +215,7 @@ type Detachment struct {
 	Stop custody.Stop
 	// Delivered is what the receiver acknowledged. Sent is the most that it can have received.
 	Delivered, Sent uint64
+	StopDetail      custody.StopDetail
 }
 
 // Status is the committed progress of a stream, as its local end sees it.

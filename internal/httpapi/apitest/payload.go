@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"testing"
 
@@ -21,6 +22,8 @@ const (
 	BannerPort = 10
 	// InDoubtPort is sent the first bytes, and answers with a RST.
 	InDoubtPort = 11
+	// UnackedFINPort is ResetPort behind an older spacecraft, which does not count the RST as an ACK of the FIN.
+	UnackedFINPort = 12
 )
 
 // Banner is the reply of BannerPort.
@@ -51,7 +54,7 @@ func countBytesInDoubt(ctx context.Context, attachment shard.Attachment) uint64 
 
 func serveEcho(ctx context.Context, attachment shard.Attachment) custody.Stop {
 	port := attachment.GetInfo().Spec.PayloadAddress.Port()
-	if port != EchoPort && port != ResetPort && port != BannerPort && port != InDoubtPort {
+	if !slices.Contains([]uint16{EchoPort, ResetPort, BannerPort, InDoubtPort, UnackedFINPort}, port) {
 		return custody.StopRefused
 	}
 	err := attachment.SaveConnection(ctx, custody.Attach{Connection: []byte{1}, IsEstablished: true})
@@ -84,6 +87,9 @@ func serveEcho(ctx context.Context, attachment shard.Attachment) custody.Stop {
 	}
 	if !errors.Is(err, io.EOF) {
 		return custody.StopCut
+	}
+	if port == UnackedFINPort {
+		return custody.StopReset
 	}
 	if attachment.MarkDelivered(offset, true); port == ResetPort {
 		return custody.StopReset

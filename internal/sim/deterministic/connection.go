@@ -251,7 +251,8 @@ func (c *connection) detachStream(stop custody.Stop) {
 	}
 	c.isCommitting = true
 	c.cancelRead()
-	c.handle.StartDetach(shard.Detachment{Stop: stop, Delivered: c.ackedBytes, Sent: c.sentLimit}, func(error) { c.closeConnection() })
+	detail := custody.StopDetail{IsFINUnacked: !c.socket.hasReceivedFIN}
+	c.handle.StartDetach(shard.Detachment{Stop: stop, StopDetail: detail, Delivered: c.ackedBytes, Sent: c.sentLimit}, func(error) { c.closeConnection() })
 }
 
 func (c *connection) closeConnection() {
