@@ -226,18 +226,6 @@ func (s *session) copyReplyUntilOutcome(stream *api.Stream, destination io.Write
 	return err
 }
 
-// writeOutput passes write the file at path, or defaultDestination if path is empty.
-func writeOutput(path string, defaultDestination io.Writer, write func(io.Writer) error) error {
-	if path == "" {
-		return write(defaultDestination)
-	}
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(write(file), syncRegularFile(file), file.Close())
-}
-
 func syncRegularFile(output io.Writer) error {
 	if file, mode := getFileMode(output); file != nil && mode.IsRegular() {
 		return file.Sync()

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"time"
 
@@ -190,6 +191,9 @@ func (o *readOptions) runRead(s *session) error {
 	}
 	err = writeOutput(o.outputPath, s.stdout, func(destination io.Writer) error {
 		offset, err = readBytes(s.ctx, stream.ID, offset, destination)
+		if output, isFile := destination.(*outputFile); isFile && output.hasPreviousContent && err == nil && o.offset < 0 && offset > 0 {
+			return fmt.Errorf("stream %s has no bytes after the %d already delivered, so --output %s is unchanged", stream.ID, offset, o.outputPath)
+		}
 		return err
 	})
 	if err == nil && o.isFreeing {

@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
+)
+
+func createOutputFile(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "reply")
+	if err := os.WriteFile(path, []byte("previous content"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func expectOutputFile(t *testing.T, path, expected string) {
+	t.Helper()
+	if actual, err := os.ReadFile(path); err != nil || string(actual) != expected {
+		t.Fatalf("ReadFile(%s) = %q, %v; expected %q", path, actual, err, expected)
+	}
+}
+
+func TestRepeatedCommandKeepsOutputFile(t *testing.T) {
+	cluster, path := startAPICluster(t, apitest.Engineer), createOutputFile(t)
+	const sendLine = "send sat-001:7 --idempotency-key dump-1"
+	readLine := "stream read " + runForStreamID(t, sendLine, "hello") + " --release -o " + path
+	cluster.SetContact(true)
+	for _, command := range []commandCase{
+		{line: readLine},
+		{line: sendLine + " -o " + path, stdin: "hello", code: exitFailure},
+		{line: readLine, code: exitFailure, stderr: "is unchanged"},
+	} {
+		runCommandCases(t, command)
+		expectOutputFile(t, path, "hello")
+	}
+}
+
+func TestEmptyOutputTruncatesFileOnlyOnSuccess(t *testing.T) {
+	for expected, writeErr := range map[string]error{"": nil, "previous content": io.ErrUnexpectedEOF} {
+		path := createOutputFile(t)
+		if err := writeOutput(path, nil, func(io.Writer) error { return writeErr }); !errors.Is(err, writeErr) {
+			t.Fatalf("writeOutput = %v, expected %v", err, writeErr)
+		}
+		expectOutputFile(t, path, expected)
+	}
+}
