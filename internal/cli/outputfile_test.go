@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
 
@@ -47,5 +48,14 @@ func TestEmptyOutputTruncatesFileOnlyOnSuccess(t *testing.T) {
 			t.Fatalf("writeOutput = %v, expected %v", err, writeErr)
 		}
 		expectOutputFile(t, path, expected)
+	}
+}
+
+func TestSendOpensOutputFileFirst(t *testing.T) {
+	cluster := startAPICluster(t, apitest.Engineer)
+	cluster.SetContact(true)
+	runCommandCases(t, commandCase{line: "send sat-001:7 -o " + filepath.Join(t.TempDir(), "absent", "reply"), stdin: "hello", code: exitFailure, stderr: "absent"})
+	if list := requireResult(cluster.NewClient(apitest.Engineer).ListStreams(t.Context(), client.StreamFilter{})); len(list.Streams) > 0 {
+		t.Errorf("the streams are %+v, expected none", list.Streams)
 	}
 }

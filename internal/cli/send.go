@@ -89,16 +89,24 @@ func (o *sendOptions) runSend(s *session) (err error) {
 		return err
 	}
 	o.request.IsUnattended = !o.isWaiting && o.outputPath == ""
-	stream, err := o.uploadInput(s)
-	if errors.Is(err, client.ErrContentMismatch) {
-		stream = api.Stream{} // Its state is that of other content.
-	}
-	isWaiting := err == nil && !o.request.IsUnattended
+	var stream api.Stream
+	var isWaiting bool
 	var reply bytes.Buffer
-	if isWaiting {
-		s.printNotice("%s", describeSavedStream(stream))
-		err = o.receiveOutcome(s, &stream, &reply)
+	destination := s.stdout
+	if s.isJSON {
+		destination = &reply
 	}
+	// --output is opened first, so that nothing is sent if it cannot be written.
+	err = writeOutput(o.outputPath, destination, func(destination io.Writer) (err error) {
+		if stream, err = o.uploadInput(s); errors.Is(err, client.ErrContentMismatch) {
+			stream = api.Stream{} // Its state is that of other content.
+		}
+		if isWaiting = err == nil && !o.request.IsUnattended; !isWaiting {
+			return err
+		}
+		s.printNotice("%s", describeSavedStream(stream))
+		return s.receiveOutcome(&stream, destination)
+	})
 	if outcomeErr := getOutcomeError(stream); err == nil || isCutError(err) {
 		err = cmp.Or(outcomeErr, err)
 	}
@@ -178,20 +186,14 @@ func countRemainingBytes(input io.Reader) uint64 {
 	return uint64(max(info.Size()-offset, 0))
 }
 
-// receiveOutcome updates stream, and copies its reply to --output, to jsonReply or to stdout.
-func (o *sendOptions) receiveOutcome(s *session, stream *api.Stream, jsonReply io.Writer) error {
-	destination := s.stdout
-	if s.isJSON {
-		destination = jsonReply
+// receiveOutcome updates stream, and copies its reply to destination.
+func (s *session) receiveOutcome(stream *api.Stream, destination io.Writer) error {
+	if err := s.copyReplyUntilOutcome(stream, destination); err != nil || stream.State != api.StateDelivered {
+		return cmp.Or(err, getOutcomeError(*stream))
 	}
-	return writeOutput(o.outputPath, destination, func(destination io.Writer) error {
-		if err := s.copyReplyUntilOutcome(stream, destination); err != nil || stream.State != api.StateDelivered {
-			return err
-		}
-		stream.IsReplyComplete = true
-		s.printNotice("stream %s delivered", stream.ID)
-		return nil
-	})
+	stream.IsReplyComplete = true
+	s.printNotice("stream %s delivered", stream.ID)
+	return nil
 }
 
 // copyReplyUntilOutcome reads the reply while it waits for the outcome, by when its first bytes may have expired. It updates stream.
