@@ -76,8 +76,8 @@ func TestRepeatedPushContinuesItsJobUnlessItsFilesChanged(t *testing.T) {
 	}
 }
 
-func TestInterruptedPushWithACommandContinuesItsFinishedJob(t *testing.T) {
-	f := startTransferFixture(t)
+// interruptPushWithCommand returns the queued job of a push that was stopped before its result.
+func interruptPushWithCommand(t *testing.T, f *transferFixture) api.Job {
 	writeRandomFile("table", 10, 1)
 	ctx, cancel := context.WithCancel(t.Context())
 	exitCode := make(chan int)
@@ -87,11 +87,48 @@ func TestInterruptedPushWithACommandContinuesItsFinishedJob(t *testing.T) {
 	job := waitForJobTarget(t, f, func(target api.JobTarget) bool { return target.State == api.JobQueued })
 	cancel()
 	<-exitCode
+	return job
+}
+
+func TestInterruptedPushWithACommandIsRefusedUntilItsResultIsShown(t *testing.T) {
+	f := startTransferFixture(t)
+	job := interruptPushWithCommand(t, f)
 	f.SetContact(true)
 	waitForJobTarget(t, f, func(target api.JobTarget) bool { return target.State.IsInstalled() })
-	repeat := commandCase{line: "push table sat-001: --then 9001=run --wait", code: exitFailure, stdout: "command_failed"}
-	if first, second := runCommandCases(t, repeat), runCommandCases(t, repeat); !strings.Contains(first, job.ID) || strings.Contains(second, job.ID) {
-		t.Errorf("two repeats printed %q and %q, expected only the first to continue %s", first, second, job.ID)
+	const push = "push table sat-001: --then 9001=run --wait"
+	refusal := commandCase{line: push, code: exitFailure, stderr: "job show " + job.ID}
+	runCommandCases(t, refusal, refusal)
+	if latest := waitForJobTarget(t, f, func(api.JobTarget) bool { return true }); latest.ID != job.ID {
+		t.Fatalf("a refused push created job %s", latest.ID)
+	}
+	runForJob(t, "job show "+job.ID, "command_failed")
+	if output := runCommandCases(t, commandCase{line: push, code: exitFailure, stdout: "command_failed"}); strings.Contains(output, job.ID) {
+		t.Errorf("the push printed %q, expected a new job", output)
+	}
+}
+
+func TestInterruptedPushWithACommandNeverGetsASecondJob(t *testing.T) {
+	job := interruptPushWithCommand(t, startTransferFixture(t))
+	const push = "push table sat-001: --then 9001=run"
+	runCommandCases(t, commandCase{line: push + " --priority expedited", code: exitFailure, stderr: "job retry " + job.ID})
+	writeRandomFile("other", 10, 2)
+	runForJob(t, "push other sat-001:table", "queued")
+	runCommandCases(t, commandCase{line: push, code: exitFailure, stderr: "job retry " + job.ID})
+}
+
+func TestRepeatedPushIgnoresACancelledPushToItsPath(t *testing.T) {
+	startTransferFixture(t)
+	writeRandomFile("table", 10, 1)
+	writeRandomFile("other", 10, 2)
+	const push = "push table sat-001: --then 9001=run"
+	first := runForJob(t, push, "queued")
+	queueCancelledJob(t, "push other sat-001:table")
+	if repeat := runForJob(t, push, "queued"); repeat.ID != first.ID {
+		t.Fatalf("the repeat is job %s, expected %s", repeat.ID, first.ID)
+	}
+	runForJob(t, "push other sat-001:table", "queued")
+	if rollback := runForJob(t, push, "queued"); rollback.ID == first.ID {
+		t.Error("the push after another version continued the first job, expected a new one")
 	}
 }
 

@@ -107,23 +107,34 @@ func (c *Client) PrepareJob(ctx context.Context, options PushOptions) (job api.J
 	return job, err
 }
 
-// findRepeatedJob returns the job that a push continues, or the zero job. It fails if a new job would repeat
-// the command of an unfinished one, and this machine cannot tell whether a later job has changed its files.
+// findRepeatedJob returns the job that a push continues, or the zero job. It fails if a new job might repeat a command against its
+// sender's intent: the sender has not had the earlier job's result, or that job is unfinished and no later one is known to change its files.
 func (c *Client) findRepeatedJob(ctx context.Context, options PushOptions, template protocol.Request) (api.Job, error) {
 	job, err := c.findUnfinishedJob(ctx, options, template, true)
 	if err != nil || job.ID != "" || options.Command.Port == 0 {
 		return job, err
 	}
-	if job, err = c.findUnfinishedJob(ctx, options, template, false); err != nil || job.ID == "" {
+	if job, err = c.findUnreportedJob(ctx, options.Targets, template); err != nil {
 		return api.Job{}, err
+	} else if job.ID != "" && !hasRunningTarget(job) {
+		return api.Job{}, fmt.Errorf("nothing was sent: job %[1]s has the same content and command, and ended after its push had stopped; "+
+			"for its result, run: passvpn job show %[1]s; after that, this push sends the file and the command again", job.ID)
+	} else if job.ID == "" {
+		if job, err = c.findUnfinishedJob(ctx, options, template, false); err != nil || !hasRunningTarget(job) {
+			return api.Job{}, err
+		}
 	}
-	return api.Job{}, fmt.Errorf("job %[1]s has the same content and command, and a later directory push may have changed its files; "+
+	return api.Job{}, fmt.Errorf("nothing was sent: the unfinished job %[1]s has the same content and command, but has other options, or a later job may change its files; "+
 		"to continue it, run: passvpn job retry %[1]s; before a new job, run: passvpn job cancel %[1]s, or passvpn job show --wait %[1]s", job.ID)
 }
 
-// findUnfinishedJob returns the zero job unless an equal push is the latest job for its files on every target, and is unfinished on one or unreported.
-// With countsUnknownDirectories, a directory push of which this machine has no copy changes all below its path.
-func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, template protocol.Request, countsUnknownDirectories bool) (api.Job, error) {
+func hasRunningTarget(job api.Job) bool {
+	return slices.ContainsFunc(job.Targets, func(target api.JobTarget) bool { return !target.State.IsFinal() })
+}
+
+// findUnfinishedJob returns the zero job unless an equal push is the latest job for its files on every target, and is unfinished on one.
+// With countsPossibleChanges, a job that failed changes its files, and a directory push of which this machine has no copy changes all below its path.
+func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, template protocol.Request, countsPossibleChanges bool) (api.Job, error) {
 	file, paths := template.File, newPathSet(c.listChangedPaths(template))
 	findLatestID := func(target string) (string, error) {
 		job, err := c.findLatestChange(ctx, target, paths, func(other api.JobTarget) bool {
@@ -131,7 +142,8 @@ func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, tem
 			if request.File == file && request.Command == options.Command {
 				return true
 			}
-			if _, err := c.state.Stat(getContentName(request.Digest)); err != nil && request.Operation == protocol.OperationPushDirectory && !countsUnknownDirectories {
+			if _, err := c.state.Stat(getContentName(request.Digest)); !countsPossibleChanges &&
+				(other.State.IsRetryable() || err != nil && request.Operation == protocol.OperationPushDirectory) {
 				return false
 			}
 			return other.DeliveredBytes > 0 || other.State != api.JobCancelled && other.State != api.JobExpired
@@ -143,7 +155,7 @@ func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, tem
 	}
 	// Most pushes have new content, which the latest job for the path shows without a search of the history.
 	latest, err := c.api.ListJobs(ctx, client.JobFilter{Target: options.Targets[0], Path: file.Path, Limit: 1})
-	if err != nil || len(latest.Jobs) == 0 || template.Operation != protocol.OperationPushDirectory && latest.Jobs[0].SHA256 != file.Digest.String() {
+	if err != nil || len(latest.Jobs) == 0 || options.Command.Port == 0 && template.Operation != protocol.OperationPushDirectory && latest.Jobs[0].SHA256 != file.Digest.String() {
 		return api.Job{}, err
 	}
 	id, err := findLatestID(options.Targets[0])
@@ -158,7 +170,7 @@ func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, tem
 			target.Upload.Stream.LifetimeSeconds == options.Stream.LifetimeSeconds && target.Upload.Stream.IsUnstaged == options.Stream.IsUnstaged
 	})
 	if err != nil || !isEqual || !slices.ContainsFunc(job.Targets, func(target api.JobTarget) bool {
-		return (!target.State.IsInstalled() || c.isUnreported(id)) && target.State != api.JobCancelled
+		return !target.State.IsInstalled() && target.State != api.JobCancelled
 	}) {
 		return api.Job{}, err
 	}

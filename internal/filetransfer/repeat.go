@@ -2,7 +2,9 @@ package filetransfer
 
 import (
 	"context"
+	"errors"
 	"io"
+	"io/fs"
 	"path"
 	"slices"
 
@@ -20,24 +22,46 @@ const unreportedDirectory = "unreported"
 // jobSearchLimits are the lengths of the listings in a search of a target's jobs. The last exceeds the gateways' history.
 var jobSearchLimits = []int{16, 256, inboxPageSize}
 
+type unreportedJob struct {
+	ID      string
+	File    protocol.File
+	Command protocol.Command
+}
+
 func (c *Client) markUnreported(jobID string, request protocol.Request) error {
 	if request.Command.Port == 0 {
 		return nil
 	}
 	protocol.PruneDirectory(c.state, unreportedDirectory, 0, fleet.MaxLifetime)
-	return c.saveRecord(getUnreportedName(jobID), jobID)
+	return c.saveRecord(getUnreportedName(jobID), unreportedJob{jobID, request.File, request.Command})
 }
 
 func getUnreportedName(jobID string) string {
 	return path.Join(unreportedDirectory, protocol.HashNames(jobID))
 }
 
-func (c *Client) isUnreported(jobID string) bool {
-	_, err := c.state.Stat(getUnreportedName(jobID))
-	return err == nil
+// findUnreportedJob returns an unreported job with the file and command of request, whose command has run or may run on one of targets, or the zero job.
+func (c *Client) findUnreportedJob(ctx context.Context, targets []string, request protocol.Request) (api.Job, error) {
+	entries, err := fs.ReadDir(c.state.FS(), unreportedDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return api.Job{}, err
+	}
+	for _, entry := range entries {
+		record, err := loadRecord[unreportedJob](c, path.Join(unreportedDirectory, entry.Name()))
+		if err != nil || record.File != request.File || record.Command != request.Command {
+			continue
+		}
+		job, err := c.api.GetJob(ctx, record.ID)
+		if err != nil && !client.HasCode(err, api.CodeNotFound) || slices.ContainsFunc(job.Targets, func(target api.JobTarget) bool {
+			return slices.Contains(targets, target.Target) && (target.State.IsInstalled() || !target.State.IsFinal())
+		}) {
+			return job, err
+		}
+	}
+	return api.Job{}, nil
 }
 
-// MarkReported records that the user has had a job's result. Until then, an equal push with a command continues the job even if it has finished.
+// MarkReported records that the user has had a job's result. Until then, no push with the same file and command creates a new job.
 func (c *Client) MarkReported(jobID string) { _ = c.state.Remove(getUnreportedName(jobID)) }
 
 // pathSet maps each of its paths to true, and their other ancestors to false.

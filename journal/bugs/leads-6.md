@@ -6,8 +6,8 @@ Found by a model tester of other testers' leads.
 
 **Cause.** Only unfinished jobs were continued.
 
-**Fix.** The client records a job with a command before it creates it, until a command has printed its result. An equal push continues such a job even if it has finished.
+**Fix.** The client records a job with a command before it creates it, until a command has printed its result. If such a job has finished, an equal push is refused (see transfer-9).
 
-**Test.** `TestInterruptedPushWithACommandContinuesItsFinishedJob`.
+**Test.** `TestInterruptedPushWithACommandIsRefusedUntilItsResultIsShown`.
 
 **Cost.** The record is in the state directory, so a repeat from another machine is a new job; `job retry` is safe from anywhere.
