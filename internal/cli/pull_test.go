@@ -142,3 +142,39 @@ func TestRepeatedPullStoresTheReplyOfARemovedFile(t *testing.T) {
 	}
 	expectFileContent(t, "scene", content)
 }
+
+// planContact makes the plan have a contact now, whatever the state of the link.
+func (p testPull) planContact(t *testing.T) {
+	start := time.Now().Add(-time.Minute).Truncate(time.Second)
+	requireResult(p.NewClient(apitest.Operator).ApplyPlan(t.Context(), api.PlanRequest{IsForced: true, Contacts: []api.Contact{
+		{Station: "gs-01", Spacecraft: "sat-001", Start: start, End: start.Add(time.Hour), UplinkBPS: 1e8, DownlinkBPS: 1e8},
+	}}))
+}
+
+func TestRepeatedPullDoesNotWaitForASpacecraftThatIsDown(t *testing.T) {
+	p := newTestPull(t, startTransferFixture(t), "scene")
+	content := writeRandomFile("payload/scene", 10, 1)
+	p.queueReply(t)
+	p.SetContact(false)
+	p.planContact(t)
+	p.transfers.RevalidationTimeout = time.Millisecond
+	if download, err := p.runUntil(t, nil); err != nil || !download.IsEarlierReply {
+		t.Fatalf("the repeat gave %+v and %v, expected the earlier reply", download, err)
+	}
+	expectFileContent(t, "scene", content)
+}
+
+func TestEarlierReplyOutlastsAnInterruptedRevalidation(t *testing.T) {
+	p := newTestPull(t, startTransferFixture(t), "scene")
+	content := writeRandomFile("payload/scene", 10, 1)
+	streamID := p.queueReply(t)
+	p.planContact(t)
+	requireSuccess(os.Remove("payload/scene"))
+	if _, err := p.runUntil(t, func(download filetransfer.Download) bool { return download.Stream.ID != streamID }); err == nil {
+		t.Fatal("the interrupted repeat succeeded")
+	}
+	if download, err := p.runUntil(t, nil); err != nil || download.Stream.ID != streamID {
+		t.Fatalf("the second repeat gave %+v and %v, expected the reply of stream %s", download, err, streamID)
+	}
+	expectFileContent(t, "scene", content)
+}

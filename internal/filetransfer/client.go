@@ -14,6 +14,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -30,6 +31,9 @@ const (
 
 // Client transfers files for one account.
 type Client struct {
+	// RevalidationTimeout is how long a repeated pull that has an earlier reply waits for a spacecraft that the plan has in contact.
+	RevalidationTimeout time.Duration
+
 	api         *client.Client
 	state       *os.Root
 	encodings   singleflight.Group
@@ -42,7 +46,7 @@ func NewClient(apiClient *client.Client, stateDirectory string) (*Client, error)
 		return nil, err
 	}
 	state, err := os.OpenRoot(stateDirectory)
-	return &Client{api: apiClient, state: state, encoderSlot: make(chan struct{}, 1)}, err
+	return &Client{RevalidationTimeout: defaultRevalidationTimeout, api: apiClient, state: state, encoderSlot: make(chan struct{}, 1)}, err
 }
 
 // Close closes the state directory.

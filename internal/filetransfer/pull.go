@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -101,13 +102,11 @@ type pull struct {
 	progress   pullProgress
 	// areFilesCurrent says that the payload has sent or confirmed progress.Files during this call.
 	areFilesCurrent bool
-	// hasCompleteReply says that all of an earlier reply is stored, and no later one has begun to replace it.
-	hasCompleteReply bool
-	partial          *os.File
-	download         Download
-	modifiedAt       time.Time
-	collisions       collisionGuard
-	report           func(Download)
+	partial         *os.File
+	download        Download
+	modifiedAt      time.Time
+	collisions      collisionGuard
+	report          func(Download)
 }
 
 // pullProgress is the record of an unfinished pull.
@@ -118,6 +117,10 @@ type pullProgress struct {
 	CursorDigest protocol.Digest
 	// Files are the first files of a directory, which have arrived.
 	Files []protocol.File
+	// OmissionMessage, unless empty, is the payload's error for a file that precedes the last of Files, and was not sent.
+	OmissionMessage string `cbor:",omitempty"`
+	// CompleteReply, unless nil, is stored whole and has left custody. No later reply has begun to replace it.
+	CompleteReply *completeReply `cbor:",omitempty"`
 }
 
 // loadProgress ignores a record whose files have changed on this machine.
@@ -138,17 +141,27 @@ func (p *pull) loadProgress(ctx context.Context) {
 			}
 		}
 	}
+	if reply := progress.CompleteReply; reply != nil && !reply.IsDirectory {
+		if digest, _, _ := p.hashPartial(); digest != reply.File.Digest {
+			progress.CompleteReply = nil
+		}
+	}
 	p.progress = progress
 }
 
 func (p *pull) fetchWithRetries(ctx context.Context) error {
-	var earlierReply Download
 	for stalledCount, writtenBytes := 0, int64(0); ; stalledCount++ {
 		if err := p.sendRequest(ctx); err != nil {
 			return err
 		}
 		p.report(p.download)
-		err := p.readReply(ctx, p.download.Stream.ID, p.storeReply)
+		err := p.waitForRevalidation(ctx)
+		if err == nil {
+			err = p.readReply(ctx, p.download.Stream.ID, p.storeReply)
+		}
+		if err == nil && p.progress.OmissionMessage != "" {
+			err = protocol.Receipt{Message: p.progress.OmissionMessage}.BuildError()
+		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -159,9 +172,10 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 			return nil
 		}
 		if err == nil {
-			earlierReply, p.hasCompleteReply = p.download, true
-		} else if p.hasCompleteReply && (errors.Is(err, protocol.ErrPayloadReported) || errors.Is(err, ErrExpired)) {
-			p.download = earlierReply // It has left custody, and may be the only copy.
+			p.recordCompleteReply()
+		} else if p.progress.CompleteReply != nil && (errors.Is(err, ErrExpired) || errors.Is(err, errUnreachable) ||
+			errors.Is(err, protocol.ErrPayloadReported) && (!p.download.IsEarlierReply || !p.mustRevalidate(ctx))) {
+			p.restoreCompleteReply() // It may be the only copy.
 			_ = p.state.Remove(p.recordName)
 			return nil
 		}
@@ -178,18 +192,6 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 			return err
 		}
 	}
-}
-
-// mustRevalidate reports whether the payload is to confirm an earlier reply: it is in contact, or a job may have changed the path since.
-func (p *pull) mustRevalidate(ctx context.Context) bool {
-	list, err := p.api.ListPasses(ctx, p.open.Target, 1)
-	if err != nil || len(list.Passes) > 0 && !list.Passes[0].Start.After(list.Time) {
-		return true
-	}
-	job, err := p.findLatestChange(ctx, p.download.Stream.Payload, newPathSet([]string{p.download.Path}), func(target api.JobTarget) bool {
-		return !target.State.IsFinal() || target.EstimatedDelivery != nil && target.EstimatedDelivery.After(p.download.Stream.OpenedAt)
-	})
-	return err != nil || job.ID != ""
 }
 
 // sendRequest opens a stream, unless an earlier call left one that can still be read.
@@ -214,7 +216,7 @@ func (p *pull) sendRequest(ctx context.Context) (err error) {
 		return err
 	}
 	_ = p.state.Remove(getSpoolName(p.download.Stream.ID)) // A rebuilt cluster can reuse the ID.
-	p.progress = pullProgress{p.download.Stream.ID, len(p.progress.Files), request.CursorDigest, p.progress.Files}
+	p.progress.StreamID, p.progress.SkippedCount, p.progress.CursorDigest = p.download.Stream.ID, len(p.progress.Files), request.CursorDigest
 	return p.saveRecord(p.recordName, p.progress)
 }
 
@@ -225,6 +227,9 @@ func (p *pull) hashPartial() (protocol.Digest, int64, error) {
 // storeDirectory adds the complete files of a batch to the progress, after which the next request continues.
 func (p *pull) storeDirectory(header protocol.Receipt, batch io.Reader) error {
 	p.download.IsDirectory, p.areFilesCurrent, p.progress.Files = true, !p.download.IsEarlierReply, p.progress.Files[:p.progress.SkippedCount]
+	if p.progress.SkippedCount == 0 || !p.progress.CursorDigest.IsZero() { // This reply covers every file.
+		p.progress.OmissionMessage = ""
+	}
 	if header.Digest != p.progress.CursorDigest {
 		if p.progress.Files, p.download.FileCount, p.download.Bytes = nil, 0, 0; header.Digest.IsZero() {
 			return fmt.Errorf("%w: the agent cannot verify the files of an earlier pull", errInterrupted)
@@ -243,7 +248,7 @@ func (p *pull) storeDirectory(header protocol.Receipt, batch io.Reader) error {
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		stored = append(stored, entry.File)
+		stored, p.progress.OmissionMessage = append(stored, entry.File), cmp.Or(p.progress.OmissionMessage, entry.Message)
 		p.download.FileCount, p.download.Bytes, p.download.WrittenBytes = p.download.FileCount+1, p.download.Bytes+entry.Bytes, p.download.Bytes+entry.Bytes
 		p.report(p.download)
 		return nil
@@ -255,10 +260,10 @@ func (p *pull) storeDirectory(header protocol.Receipt, batch io.Reader) error {
 }
 
 func (p *pull) storeReply(receipt protocol.Receipt, content io.Reader) error {
-	if p.hasCompleteReply = false; receipt.Status == protocol.StatusBatch {
+	if p.progress.CompleteReply = nil; receipt.Status == protocol.StatusBatch {
 		return p.storeDirectory(receipt, content)
 	}
-	p.modifiedAt, p.download.IsDirectory, p.progress.Files = receipt.GetModificationTime(), false, nil
+	p.modifiedAt, p.download.IsDirectory, p.progress.Files, p.progress.OmissionMessage = receipt.GetModificationTime(), false, nil, ""
 	if info, err := p.partial.Stat(); err == nil {
 		// The read bits show the umask. Some file systems have no modes.
 		_ = p.partial.Chmod(info.Mode()&0o666 | info.Mode()>>2&receipt.Mode&0o111)
@@ -293,13 +298,15 @@ func (c *Client) readReply(ctx context.Context, id string, store func(protocol.R
 	readContext, stopReading := context.WithCancel(ctx)
 	reader, writer := io.Pipe()
 	stored := make(chan error, 1)
+	spool := c.openReplySpool(id)
+	defer func() { spool.closeFile(ctx.Err() != nil) }()
 	go func() {
 		defer stopReading()
 		defer reader.Close()
-		stored <- decodeReply(reader, store)
+		stored <- decodeReply(reader, func(receipt protocol.Receipt, content io.Reader) error {
+			return store(receipt, io.TeeReader(content, spool.newSpaceGuard()))
+		})
 	}()
-	spool := c.openReplySpool(id)
-	defer func() { spool.closeFile(ctx.Err() != nil) }()
 	offset, readErr := spool.replayBytes(writer)
 	if readErr == nil {
 		_, readErr = c.api.ReadReply(readContext, id, offset, io.MultiWriter(writer, spool, writerFunc(func(data []byte) error {
@@ -313,6 +320,9 @@ func (c *Client) readReply(ctx context.Context, id string, store func(protocol.R
 	err := <-stored
 	if ctx.Err() == nil && offset > 0 {
 		_ = c.api.AcknowledgeReply(ctx, id, offset) // Otherwise the reply expires.
+	}
+	if errors.Is(err, syscall.ENOSPC) && spool.hasCopy() { // The removal of the copy may free enough.
+		return fmt.Errorf("%w: %w", errInterrupted, err)
 	}
 	if !isReplyLost(err) && !protocol.IsTruncated(err) {
 		return err

@@ -76,3 +76,6 @@ func (d *Directory) Rename(oldName, newName string) error {
 
 // SyncDirectory implements FS.
 func (d *Directory) SyncDirectory() error { return d.handle.Sync() }
+
+// GetFreeBytes implements FS.
+func (d *Directory) GetFreeBytes() (uint64, error) { return GetFreeBytes(d.path) }

@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// GetFreeBytes implements FS.
-func (d *Directory) GetFreeBytes() (uint64, error) {
+// GetFreeBytes returns the space that this user can still allocate on the file system of path.
+func GetFreeBytes(path string) (uint64, error) {
 	var stat unix.Statfs_t
-	err := unix.Statfs(d.path, &stat)
+	err := unix.Statfs(path, &stat)
 	return stat.Bavail * uint64(stat.Bsize), err
 }

@@ -10,4 +10,4 @@ Found by a model tester of file transfers.
 
 **Test.** `TestFileRewrittenWithItsOldModificationTimeIsKept`.
 
-**Cost.** A `chmod`, `chown` or new hard link during a transfer sends the file again. The rename itself sets the change time, so the check after it still relies on length, modification time and the lease.
+**Cost.** A new change time costs a comparison of the digest (see transfer-8). The rename itself sets the change time, so the check after it still relies on length, modification time and the lease.

@@ -1,13 +1,11 @@
 # transfer-6: a resumed pull exited 0 without an unreadable file
 
-Status: open. The reported case is fixed; what remains is below.
-
 Found by a model tester of file transfers.
 
 **Cause.** The error came at the end of the reply that was cut.
 
-**Fix.** The agent reads the files before the cursor and reports their errors.
+**Fix.** Each entry after an omitted file carries its error, which the client records with its cursor and reports at the end, even if the file has become readable or has gone. For earlier clients, the agent also reads the files before the cursor.
 
-**Test.** `TestResumedPullReportsAnOmittedFile`.
+**Test.** `TestResumedPullReportsAnOmittedFile`, `TestResumedPullReportsAnOmissionOfTheCutReply`.
 
-**Cost.** A resumption reads those files again. One that has become readable since is still omitted.
+**Cost.** A resumption reads the skipped files again.

@@ -19,29 +19,31 @@ import (
 )
 
 // openDownload opens and hashes a file. The receipt skips the client's prefix if the file still starts with it.
-func (a *agent) openDownload(request protocol.Request) (*os.File, protocol.Receipt, error) {
+// Each of observers gets the content.
+func (a *agent) openDownload(request protocol.Request, observers ...io.Writer) (*os.File, protocol.Receipt, error) {
 	file, err := protocol.OpenForReading(a.root, request.Path)
 	if err != nil {
 		return nil, protocol.Receipt{}, err
 	}
-	receipt, err := describeFile(file, request)
+	receipt, err := describeFile(file, request, observers...)
 	if err != nil {
 		_ = file.Close()
 	}
 	return file, receipt, err
 }
 
-func describeFile(file *os.File, request protocol.Request) (receipt protocol.Receipt, err error) {
+func describeFile(file *os.File, request protocol.Request, observers ...io.Writer) (receipt protocol.Receipt, err error) {
 	info, err := file.Stat()
 	if err != nil || !info.Mode().IsRegular() {
 		return receipt, cmp.Or(err, fmt.Errorf("%s is not a regular file", request.Path))
 	}
 	hash := sha256.New()
-	prefixBytes, prefixErr := io.Copy(hash, io.LimitReader(file, request.Offset))
+	output := io.MultiWriter(append(observers, hash)...)
+	prefixBytes, prefixErr := io.Copy(output, io.LimitReader(file, request.Offset))
 	if protocol.Digest(hash.Sum(nil)) == request.Digest {
 		receipt.Offset = prefixBytes
 	}
-	suffixBytes, err := io.Copy(hash, file)
+	suffixBytes, err := io.Copy(output, file)
 	receipt.Status = protocol.StatusOK
 	receipt.SetModificationTime(info.ModTime())
 	receipt.File = protocol.File{Path: request.Path, Bytes: prefixBytes + suffixBytes, Mode: info.Mode().Perm(), Digest: protocol.Digest(hash.Sum(nil))}
@@ -122,33 +124,41 @@ func (a *agent) sendDirectory(output io.Writer, request protocol.Request) error 
 			skippedCount = 0
 		}
 	}
-	return a.sendBatch(output, header, request.Path, func(addFile func(string) error) error {
+	return a.sendBatch(output, header, request.Path, func(addFile addFileFunc) error {
 		for _, batchPath := range paths[skippedCount:] {
-			err = cmp.Or(err, ignoreAbsence(addFile(names[batchPath])))
+			_, addErr := addFile(names[batchPath], err)
+			err = cmp.Or(err, ignoreAbsence(addErr))
 		}
 		return err
 	})
 }
 
+// addFileFunc adds a file to a batch, and returns the digest of what it sent. The entry's Message has omissionErr,
+// the error of an earlier file that the batch lacks, so that the receiver knows of it even if the batch is cut.
+type addFileFunc func(name string, omissionErr error) (protocol.Digest, error)
+
 // sendBatch sends each file that listFiles adds, with its path relative to directory. An error between two files ends the batch with StatusFailed.
-func (a *agent) sendBatch(output io.Writer, header protocol.Receipt, directory string, listFiles func(addFile func(name string) error) error) error {
+func (a *agent) sendBatch(output io.Writer, header protocol.Receipt, directory string, listFiles func(addFileFunc) error) error {
 	header.Status, header.Message = protocol.StatusBatch, "several files, which need a later passvpn"
 	return writeCompressedReply(output, header, func(batch io.Writer) error {
 		var writeErr error
-		err := listFiles(func(name string) error {
+		err := listFiles(func(name string, omissionErr error) (digest protocol.Digest, err error) {
 			if writeErr != nil {
-				return writeErr
+				return digest, writeErr
 			}
 			file, entry, err := a.openDownload(protocol.Request{File: protocol.File{Path: name}})
 			if err != nil {
-				return err
+				return digest, err
 			}
 			defer file.Close()
 			if entry.Path, err = protocol.CleanPath(protocol.EncodePath(strings.TrimPrefix(name, directory))); err != nil {
-				return err
+				return digest, err
+			}
+			if omissionErr != nil {
+				entry.Message = protocol.BuildFailure(omissionErr).Message
 			}
 			writeErr = protocol.WriteBatchEntry(batch, entry, file)
-			return writeErr
+			return entry.Digest, writeErr
 		})
 		if writeErr != nil {
 			return writeErr

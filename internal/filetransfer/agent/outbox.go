@@ -30,7 +30,7 @@ type outboxFile struct {
 	name        string
 	info        fs.FileInfo
 	firstSeenAt time.Time
-	// digest is known once the removal of a confirmed file is delayed.
+	// digest is that of the content that was sent.
 	digest protocol.Digest
 	// isSending is set while a transfer runs, and isConfirmed once the gateways have saved the file.
 	isSending, isConfirmed atomic.Bool
@@ -75,7 +75,7 @@ func (o *outbox) scanFiles(now time.Time) (due []*outboxFile) {
 			return
 		}
 		file := o.files[name]
-		if file == nil || !file.isSending.Load() && !isUnchanged(file.info, info) {
+		if file == nil || !file.isSending.Load() && !o.refreshFileInfo(file, info) {
 			file = &outboxFile{name: name, info: info, firstSeenAt: now}
 			if record, isPresent := confirmedFiles[protocol.EncodePath(name)]; isPresent {
 				o.restoreConfirmation(file, record)
@@ -97,6 +97,17 @@ func (o *outbox) scanFiles(now time.Time) (due []*outboxFile) {
 	o.files, o.skippedNames = files, skippedNames
 	o.saveConfirmedFiles(now)
 	return due
+}
+
+// refreshFileInfo sets file.info to latest and returns true, unless latest is another version of the file.
+// A new ctime may come from chmod or from another hard link, so for a confirmed file the digest decides.
+func (o *outbox) refreshFileInfo(file *outboxFile, latest fs.FileInfo) bool {
+	if !isUnchangedExceptCtime(file.info, latest) ||
+		file.isConfirmed.Load() && getChangeTime(file.info) != getChangeTime(latest) && !o.hasDigest(file.name, file.digest) {
+		return false
+	}
+	file.info = latest
+	return true
 }
 
 // walkOutbox visits each file, with an error if it cannot be sent.
@@ -188,7 +199,7 @@ func (o *outbox) removeFile(file *outboxFile) {
 	if file.info.Size() > partBytes {
 		_ = o.root.Remove(getProgressName(file.name))
 	}
-	if err := o.removeIfUnchanged(file.name, file.info); err != nil {
+	if err := o.removeIfUnchanged(file.name, file.info, file.digest); err != nil {
 		o.Logger.Debug("outbox file is kept", "path", file.name, "error", err)
 	} else {
 		file.isConfirmed.Store(false) // A later file can have the same inode, size and modification time.

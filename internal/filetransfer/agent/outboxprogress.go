@@ -48,7 +48,7 @@ func (o *outbox) dropProgress(ctx context.Context, name string) {
 	delete(o.unfinishedTransfers, name)
 	if o.root.Remove(getProgressName(name)) == nil && transferID != "" && protocol.SyncDirectory(o.root, partialDirectory) == nil {
 		o.sendStream(ctx, func(output io.Writer) error {
-			return o.sendBatch(output, protocol.Receipt{TransferID: transferID}, outboxDirectory, func(func(string) error) error { return nil })
+			return o.sendBatch(output, protocol.Receipt{TransferID: transferID}, outboxDirectory, func(addFileFunc) error { return nil })
 		}, func([]byte) {})
 	}
 }
@@ -82,18 +82,10 @@ type confirmedFile struct {
 	Age time.Duration
 }
 
-// hashFile sets file.digest, unless the file has changed since its scan.
-func (o *outbox) hashFile(file *outboxFile) {
-	if content, header, err := o.openDownload(protocol.Request{File: protocol.File{Path: file.name}}); err == nil {
-		if _ = content.Close(); o.checkUnchanged(file) == nil {
-			file.digest = header.Digest
-		}
-	}
-}
-
 // restoreConfirmation marks a file that the gateways confirmed to an earlier agent.
 func (o *outbox) restoreConfirmation(file *outboxFile, record confirmedFile) {
-	if o.hashFile(file); file.digest == record.Digest && file.info.ModTime().UnixNano() == record.ModifiedAt {
+	if file.info.ModTime().UnixNano() == record.ModifiedAt && o.hasDigest(file.name, record.Digest) {
+		file.digest = record.Digest
 		file.isConfirmed.Store(true)
 		file.firstSeenAt = file.firstSeenAt.Add(-record.Age)
 	}
@@ -103,13 +95,7 @@ func (o *outbox) restoreConfirmation(file *outboxFile, record confirmedFile) {
 func (o *outbox) saveConfirmedFiles(now time.Time) {
 	record := map[string]confirmedFile{}
 	for name, file := range o.files {
-		if file.isSending.Load() || !file.isConfirmed.Load() {
-			continue
-		}
-		if file.digest.IsZero() {
-			o.hashFile(file)
-		}
-		if !file.digest.IsZero() {
+		if !file.isSending.Load() && file.isConfirmed.Load() {
 			record[protocol.EncodePath(name)] = confirmedFile{file.digest, file.info.ModTime().UnixNano(), now.Sub(file.firstSeenAt)}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -137,4 +138,82 @@ func TestUnreadableFileOpensNoStream(t *testing.T) {
 	o.sendFiles(ctx, due)
 	cancel()
 	_ = o.confirmations.Wait()
+}
+
+// repeatUntilCtimeChanges repeats change, because the kernel's file times are coarse.
+func repeatUntilCtimeChanges(t *testing.T, o *outbox, name string, change func() error) {
+	t.Helper()
+	readCtime := func() int64 {
+		info, err := o.root.Stat(name)
+		requireSuccess(t, err)
+		return getChangeTime(info)
+	}
+	for first := readCtime(); readCtime() == first; time.Sleep(time.Millisecond) {
+		requireSuccess(t, change())
+	}
+}
+
+func TestChmodNeitherDelaysNorRepeatsATransfer(t *testing.T) {
+	for byteCount, expectedCount := range map[int]int{10: 1, partBytes + 1: 2} {
+		o := newTestOutbox(t)
+		requireSuccess(t, o.root.WriteFile("outbox/scene", make([]byte, byteCount), 0o600))
+		changeMode := func() {
+			repeatUntilCtimeChanges(t, o, "outbox/scene", func() error { return o.root.Chmod("outbox/scene", 0o600) })
+		}
+		o.scanFiles(time.Unix(0, 0))
+		changeMode()
+		if due := o.scanFiles(time.Unix(60, 0)); len(due) != 1 {
+			t.Fatalf("%d files are due after a chmod, expected 1", len(due))
+		}
+		if headers := sendSettledFiles(t, o, "", changeMode); len(headers) != expectedCount {
+			t.Errorf("the streams are %+v, expected %d", headers, expectedCount)
+		}
+		requirePresence(t, o, "outbox/scene", false)
+	}
+}
+
+func TestHardLinksAreRemovedAfterOneTransfer(t *testing.T) {
+	o := newTestOutbox(t)
+	requireSuccess(t, o.root.WriteFile("outbox/a", nil, 0o600), o.root.Link("outbox/a", "outbox/b"))
+	sendSettledFiles(t, o, "", func() { // The removal of outbox/a then sets another ctime.
+		requireSuccess(t, o.root.WriteFile("clock", nil, 0o600))
+		repeatUntilCtimeChanges(t, o, "clock", func() error { return o.root.Chmod("clock", 0o600) })
+	})
+	requirePresence(t, o, "outbox/a", false)
+	requirePresence(t, o, "outbox/b", false)
+}
+
+func rewriteLastByte(t *testing.T, o *outbox, name string, value byte) {
+	t.Helper()
+	repeatUntilCtimeChanges(t, o, name, func() error {
+		file, err := o.root.OpenFile(name, os.O_WRONLY, 0)
+		requireSuccess(t, err)
+		info, err := file.Stat()
+		requireSuccess(t, err)
+		_, err = file.WriteAt([]byte{value}, info.Size()-1)
+		return errors.Join(err, file.Close(), o.root.Chtimes(name, time.Time{}, info.ModTime()))
+	})
+}
+
+func TestPartOfOtherContentIsNotConfirmed(t *testing.T) {
+	o, value := newTestOutbox(t), byte(0)
+	requireSuccess(t, o.root.WriteFile("outbox/scene", make([]byte, partBytes+1), 0o600))
+	sendSettledFiles(t, o, "", func() { // The content differs only while the second part is read.
+		value ^= 1
+		rewriteLastByte(t, o, "outbox/scene", value)
+	})
+	requirePresence(t, o, "outbox/scene", true)
+}
+
+func TestConfirmedFileIsSentAgainOnlyWithNewContent(t *testing.T) {
+	o := newTestOutbox(t)
+	const name = "outbox/day/.zarray"
+	requireSuccess(t, o.root.WriteFile(name, []byte{0}, 0o600))
+	sendSettledFiles(t, o, "", func() {})
+	for value := range 2 {
+		rewriteLastByte(t, o, name, byte(value))
+		if headers := sendSettledFiles(t, o, "", func() {}); len(headers) != value {
+			t.Errorf("after a write of %d, the streams are %+v, expected %[1]d", value, headers)
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net"
 	"net/netip"
@@ -57,7 +58,7 @@ func (o *outbox) sendStream(ctx context.Context, write func(io.Writer) error, on
 
 func (o *outbox) checkUnchanged(file *outboxFile) error {
 	latest, err := o.root.Lstat(file.name)
-	if err == nil && !isUnchanged(file.info, latest) {
+	if err == nil && !isUnchangedExceptCtime(file.info, latest) {
 		err = fmt.Errorf("%s changed during its transfer", file.name)
 	}
 	return err
@@ -67,10 +68,10 @@ func (o *outbox) checkUnchanged(file *outboxFile) error {
 func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
 	failures := map[*outboxFile]error{}
 	result := o.sendStream(ctx, func(output io.Writer) error {
-		return o.sendBatch(output, protocol.Receipt{}, outboxDirectory, func(addFile func(string) error) error {
+		return o.sendBatch(output, protocol.Receipt{}, outboxDirectory, func(addFile addFileFunc) error {
 			for _, file := range files {
 				if failures[file] = o.checkUnchanged(file); failures[file] == nil {
-					failures[file] = addFile(file.name)
+					file.digest, failures[file] = addFile(file.name, nil)
 				}
 			}
 			return nil
@@ -91,12 +92,13 @@ func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
 
 // sendLargeFile sends each part that is not confirmed yet. The result waits until the gateways have saved all parts.
 func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForConfirmation func() error) {
-	content, header, err := o.openDownload(protocol.Request{File: protocol.File{Path: file.name}})
+	var checksums partChecksums
+	content, header, err := o.openDownload(protocol.Request{File: protocol.File{Path: file.name}}, &checksums)
 	if err != nil {
 		return newFailedConfirmation(err).waitForResult
 	}
 	defer content.Close()
-	header.Path = protocol.EncodePath(strings.TrimPrefix(file.name, outboxDirectory+"/"))
+	file.digest, header.Path = header.Digest, protocol.EncodePath(strings.TrimPrefix(file.name, outboxDirectory+"/"))
 	progress := o.loadProgress(ctx, file.name, header)
 	if header.Bytes > partBytes {
 		header.Status, header.TransferID, header.Message = protocol.StatusPart, progress.TransferID, "a part of a file, which needs a later passvpn"
@@ -110,7 +112,7 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 		}
 		header.Offset, header.PartBytes, err = offset, min(partBytes, header.Bytes-offset), net.ErrClosed
 		streams = append(streams, o.sendStream(ctx, func(output io.Writer) error {
-			err = o.sendPart(output, file, content, header)
+			err = o.sendPart(output, file, content, header, checksums)
 			return err
 		}, func(answer []byte) {
 			progressMutex.Lock()
@@ -144,13 +146,37 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 }
 
 // sendPart withholds the last byte of a file that has changed, so that the ground discards the part.
-func (o *outbox) sendPart(output io.Writer, file *outboxFile, content io.ReaderAt, header protocol.Receipt) error {
+func (o *outbox) sendPart(output io.Writer, file *outboxFile, content io.ReaderAt, header protocol.Receipt, checksums partChecksums) error {
 	return writeCompressedReply(output, header, func(encoder io.Writer) error {
-		part := io.NewSectionReader(content, header.Offset, header.PartBytes)
-		_, err := io.CopyN(encoder, part, header.PartBytes-1)
-		if err = cmp.Or(err, o.checkUnchanged(file)); err == nil {
-			_, err = io.CopyN(encoder, part, 1)
+		checksum := crc32.NewIEEE()
+		part := io.TeeReader(io.NewSectionReader(content, header.Offset, header.PartBytes), checksum)
+		_, copyErr := io.CopyN(encoder, part, header.PartBytes-1)
+		lastByte, err := io.ReadAll(part)
+		if err = cmp.Or(copyErr, err, o.checkUnchanged(file)); err != nil {
+			return err
 		}
+		if header.PartBytes == 0 || checksum.Sum32() != checksums.values[header.Offset/partBytes] {
+			return fmt.Errorf("the content of %s changed during its transfer", file.name)
+		}
+		_, err = encoder.Write(lastByte)
 		return err
 	})
+}
+
+// partChecksums has the CRC-32 of each part of the content that is written to it.
+type partChecksums struct {
+	values    []uint32
+	byteCount int64
+}
+
+func (c *partChecksums) Write(data []byte) (int, error) {
+	for remaining := data; len(remaining) > 0; {
+		if c.byteCount%partBytes == 0 {
+			c.values = append(c.values, 0)
+		}
+		length, last := min(int64(len(remaining)), partBytes-c.byteCount%partBytes), &c.values[len(c.values)-1]
+		*last = crc32.Update(*last, crc32.IEEETable, remaining[:length])
+		remaining, c.byteCount = remaining[length:], c.byteCount+length
+	}
+	return len(data), nil
 }

@@ -15,12 +15,16 @@ import (
 // removalDirectory holds a file, beside its name, between its transfer and its removal.
 const removalDirectory = ".passvpn-removing"
 
-func isUnchanged(before, after fs.FileInfo) bool {
-	return isUnchangedExceptName(before, after) && getChangeTime(before) == getChangeTime(after)
+func (a *agent) hasDigest(name string, expected protocol.Digest) bool {
+	file, receipt, err := a.openDownload(protocol.Request{File: protocol.File{Path: name}})
+	if err == nil {
+		_ = file.Close()
+	}
+	return err == nil && receipt.Digest == expected
 }
 
-// isUnchangedExceptName ignores the ctime, which a rename sets.
-func isUnchangedExceptName(before, after fs.FileInfo) bool {
+// isUnchangedExceptCtime does not prove equal content, because a writer can set the modification time back.
+func isUnchangedExceptCtime(before, after fs.FileInfo) bool {
 	return os.SameFile(before, after) && before.Size() == after.Size() && before.ModTime().Equal(after.ModTime())
 }
 
@@ -35,19 +39,21 @@ func (a *agent) isOpenForWriting(name string) (bool, error) {
 }
 
 // removeIfUnchanged renames the file before it compares it with sent, because a
-// writer may rename a new file over name at any moment.
-func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo) error {
-	hasChanged := func(currentName string, isSame func(before, after fs.FileInfo) bool) bool {
+// writer may rename a new file over name at any moment. If the ctime had changed before that, it also compares sentDigest.
+func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo, sentDigest protocol.Digest) error {
+	var hasNewCtime bool
+	hasChanged := func(currentName string) bool {
 		isOpen, _ := a.isOpenForWriting(currentName)
 		latest, err := a.root.Lstat(currentName)
-		return isOpen || !errors.Is(err, fs.ErrNotExist) && (err != nil || !isSame(sent, latest))
+		hasNewCtime = err == nil && getChangeTime(latest) != getChangeTime(sent)
+		return isOpen || !errors.Is(err, fs.ErrNotExist) && (err != nil || !isUnchangedExceptCtime(sent, latest))
 	}
 	errChanged := fmt.Errorf("%s changed during its transfer", name)
 	directory := path.Join(path.Dir(name), removalDirectory)
 	defer a.restoreFiles(directory)
 	a.removalMutex.Lock()
 	defer a.removalMutex.Unlock()
-	if hasChanged(name, isUnchanged) {
+	if hasChanged(name) {
 		return errChanged
 	}
 	movedName := path.Join(directory, path.Base(name))
@@ -57,7 +63,7 @@ func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo) error {
 	} else if err != nil {
 		return err
 	}
-	if hasChanged(movedName, isUnchangedExceptName) {
+	if hasNewCtime && !a.hasDigest(movedName, sentDigest) || hasChanged(movedName) {
 		return errChanged
 	}
 	return a.root.Remove(movedName)

@@ -1,0 +1,14 @@
+package vfs
+
+import (
+	"golang.org/x/sys/windows"
+)
+
+// GetFreeBytes returns the space that this user can still allocate on the file system of path.
+func GetFreeBytes(path string) (freeBytes uint64, err error) {
+	encodedPath, err := windows.UTF16PtrFromString(path)
+	if err == nil {
+		err = windows.GetDiskFreeSpaceEx(encodedPath, &freeBytes, nil, nil)
+	}
+	return freeBytes, err
+}
