@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,6 +117,9 @@ func (c *Client) RetryCheckedStreams(ctx context.Context, filter StreamFilter, c
 func (c *Client) changeStreams(ctx context.Context, path string, filter StreamFilter, checkStream func(api.Stream) error) (api.StreamList, error) {
 	path += filter.encodeQuery()
 	selected, err := callJSON[api.StreamList](ctx, c, http.MethodPost, path+"&dry_run=true", nil)
+	if failure, _ := errors.AsType[*api.Error](err); failure != nil && failure.Code == api.CodeInvalidRequest && strings.Contains(failure.Message, `parameter "dry_run" is unknown`) {
+		return c.changeStreamsWithoutDryRun(ctx, path, filter, checkStream)
+	}
 	if err != nil || len(selected.Streams) == 0 {
 		return selected, err
 	}
@@ -131,6 +135,25 @@ func (c *Client) changeStreams(ctx context.Context, path string, filter StreamFi
 	changed, err := callJSON[api.StreamList](ctx, c, http.MethodPost, path, selection)
 	changed.IsTruncated = selected.IsTruncated
 	return changed, err
+}
+
+// changeStreamsWithoutDryRun serves an older gateway, which selects and changes in one call. checkStream gets the failed streams of a listing.
+func (c *Client) changeStreamsWithoutDryRun(ctx context.Context, path string, filter StreamFilter, checkStream func(api.Stream) error) (api.StreamList, error) {
+	if filter.State = cmp.Or(filter.State, api.StateFailed); checkStream != nil {
+		listed, err := c.ListStreams(ctx, filter)
+		if err == nil && listed.IsTruncated {
+			err = fmt.Errorf("more than limit=%d streams match, so not all can be checked; raise limit", len(listed.Streams))
+		}
+		for _, stream := range listed.Streams {
+			if err == nil && !stream.IsFromPayload {
+				err = checkStream(stream)
+			}
+		}
+		if err != nil {
+			return api.StreamList{}, err
+		}
+	}
+	return callJSON[api.StreamList](ctx, c, http.MethodPost, path, nil)
 }
 
 // CancelStream discards a stream's undelivered bytes, in both directions.
