@@ -21,6 +21,7 @@ func newProxyCommand() *cobra.Command {
 	var options sendOptions
 	command := newClientCommand("proxy TARGET PORT", "Carry one stream on stdin and stdout, for ssh's ProxyCommand", options.runProxy)
 	command.Example = "  ssh -o ProxyCommand='passvpn proxy %h %p' root@sat-001"
+	command.Annotations = map[string]string{hangUpAnnotation: "true"}
 	options.addStreamFlags(command)
 	return command
 }

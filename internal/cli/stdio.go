@@ -29,10 +29,23 @@ func getFileMode(stream any) (*os.File, fs.FileMode) {
 // Ctrl-C also kills the process that writes input, and the EOF can be read before the signal is handled.
 // The caller must call it before it opens the stream: a writer that has gone by then is taken to have finished.
 func guardPipeEnd(ctx context.Context, input io.Reader) io.Reader {
-	if file, mode := getFileMode(input); mode&(fs.ModeNamedPipe|fs.ModeSocket) == 0 || hasWriterGone(file) {
+	if file, mode := getFileMode(input); mode&fs.ModeCharDevice != 0 {
+		return guardedTerminal{file}
+	} else if mode&(fs.ModeNamedPipe|fs.ModeSocket) == 0 || hasWriterGone(file) {
 		return input
 	}
 	return guardedPipe{ctx, input}
+}
+
+// guardedTerminal tells a hang-up, which also reads as EOF, from Ctrl-D.
+type guardedTerminal struct{ file *os.File }
+
+func (t guardedTerminal) Read(buffer []byte) (int, error) {
+	byteCount, err := t.file.Read(buffer)
+	if errors.Is(err, io.EOF) && hasWriterGone(t.file) {
+		err = errors.New("the terminal closed before the end of the input")
+	}
+	return byteCount, err
 }
 
 type guardedPipe struct {

@@ -1,0 +1,32 @@
+package test
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/api"
+)
+
+func TestHangUpAbortsASend(t *testing.T) {
+	f := startCluster(t, nil)
+	f.openPass()
+	command := f.buildCLICommand(f.manifest.EngineerProfile, "send", "sat-001:7")
+	input, err := command.StdinPipe()
+	// A child inherits an ignored SIGHUP, as under nohup, but gets the default action for one that is handled.
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	requireSuccess(t, errors.Join(err, command.Start()))
+	signal.Stop(signals)
+	_, err = io.WriteString(input, "first half")
+	requireSuccess(t, err)
+	f.waitForStream("the first half is saved", func(stream api.Stream) bool { return stream.Port == 7 && stream.SavedBytes > 0 })
+	requireSuccess(t, command.Process.Signal(syscall.SIGHUP))
+	if err := command.Wait(); command.ProcessState.ExitCode() != 1 {
+		t.Fatalf("send ended with %v, expected exit code 1", err)
+	}
+	f.requireOutcome(7, api.StateTruncated)
+}
