@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"strconv"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -27,6 +28,11 @@ func (r *request) readReply() (any, error) {
 	if !awaitsEnd && info.ReplyEnd == custody.EndNone {
 		endOffset = info.ReplySavedBytes
 	}
+	if err := r.prepareHTTP10Body(!awaitsEnd && info.ReplyEnd == custody.EndNone || info.ReplyEnd == custody.EndFIN, info.ReplySavedBytes-offset); err != nil {
+		return nil, err
+	} else if r.contentLength != "" {
+		endOffset = info.ReplySavedBytes
+	}
 	return nil, r.copyStreamBytes(r.Shards.ReadReply, info.ID, offset, endOffset)
 }
 
@@ -36,7 +42,22 @@ func (r *request) readUndelivered() (any, error) {
 	if err := cmp.Or(r.parameterErr, err, checkOffset(offset, info.SavedBytes)); err != nil {
 		return nil, err
 	}
+	if err := r.prepareHTTP10Body(r.convertStream(info).IsComplete, info.SavedBytes-offset); err != nil {
+		return nil, err
+	}
 	return nil, r.copyStreamBytes(r.Shards.ReadUndelivered, info.ID, offset, math.MaxUint64)
+}
+
+// prepareHTTP10Body gives an HTTP/1.0 response a length, or refuses it. That protocol has no chunks, so without a length a cut body looks complete.
+func (r *request) prepareHTTP10Body(isLengthKnown bool, byteCount uint64) error {
+	if r.incoming.ProtoAtLeast(1, 1) {
+		return nil
+	}
+	if !isLengthKnown {
+		return newError(api.CodeInvalidRequest, "these bytes have no FIN, and HTTP/1.0 cannot report a cut response; expected HTTP/1.1 or later")
+	}
+	r.contentLength = strconv.FormatUint(byteCount, 10)
+	return nil
 }
 
 func checkOffset(offset, savedBytes uint64) error {

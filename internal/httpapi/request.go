@@ -44,6 +44,8 @@ type request struct {
 	// parameterErr is the first error of parseBool and parseUint.
 	parameterErr error
 	isStreaming  bool
+	// contentLength, unless empty, is that header of a streamed response.
+	contentLength string
 }
 
 func (h *handler) serveEndpoint(operation endpoint, writer http.ResponseWriter, incoming *http.Request) {
@@ -182,6 +184,9 @@ func (r *request) startStreaming(contentType string) {
 	if !r.isStreaming {
 		r.isStreaming = true
 		r.writer.Header().Set("Content-Type", contentType)
+		if r.contentLength != "" {
+			r.writer.Header().Set("Content-Length", r.contentLength)
+		}
 	}
 }
 

@@ -6,6 +6,6 @@
 
 **Fix.** It asks the shard's leader, which checks the token, whenever a second has passed.
 
-**Test.** No Go test yet; only the script `revoked_token_reads_reply.py`.
+**Test.** `TestRunningReadEndsWhenTheLeaderRejectsItsToken`.
 
 **Cost.** One call a second, and a read stops while its shard has no leader.

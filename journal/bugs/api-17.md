@@ -2,4 +2,4 @@
 
 Found by a model tester of the API. For bulk retries, see leads-3.
 
-**Repeated removals** gave 404, because the record was looked up before the request ID. `makeRepeatable` now returns the first result, for one more commit on each keyed 404. Only the script tests this.
+**Repeated removals** gave 404, because the record was looked up before the request ID. `makeRepeatable` now returns the first result, for one more commit on each keyed 404. Test: `TestRepeatedKeyedRemovalReturnsItsFirstResult`.
