@@ -55,7 +55,9 @@ type Collector struct {
 	abandonments map[Stream]string
 	// rejectedNames has the error for each name that the destination could not create in the current call.
 	rejectedNames sync.Map
-	nameMutexes   [256]sync.Mutex
+	// conflictingNames has each name at which a creation has failed with fs.ErrExist in the current call.
+	conflictingNames sync.Map
+	nameMutexes      [256]sync.Mutex
 }
 
 // CollectStreams stores the files of streams, which are sorted oldest first. It returns the number of files that still lack parts.
@@ -64,6 +66,7 @@ func (c *Collector) CollectStreams(ctx context.Context, streams []Stream) (int, 
 	knownHeaders := c.partHeaders
 	c.partHeaders, c.abandonments = map[Stream]protocol.Receipt{}, map[Stream]string{}
 	c.rejectedNames.Clear()
+	c.conflictingNames.Clear()
 	var unread []Stream
 	for _, stream := range streams {
 		if header, isPart := knownHeaders[stream]; isPart {

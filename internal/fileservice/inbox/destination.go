@@ -133,6 +133,11 @@ func (c *Collector) storeFile(ctx context.Context, stream Stream, header protoco
 		return file, *input.err.Load()
 	case errors.Is(err, fs.ErrInvalid):
 		c.rejectedNames.Store(name, err)
+	case errors.Is(err, fs.ErrExist):
+		// A second conflict means that FindDigest cannot see what has the name, such as a directory in SeaweedFS.
+		if _, isRepeat := c.conflictingNames.LoadOrStore(name, nil); isRepeat {
+			c.rejectedNames.Store(name, err)
+		}
 	}
 	return file, &destinationError{err, errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrInvalid)}
 }
