@@ -6,6 +6,6 @@
 
 **Fix.** Tombstones keep the names, as in api-4.
 
-**Test.** `TestStreamOutlivesTheRecordsThatItNames`, for the other kinds of record.
+**Test.** `TestEventsOfARemovedCustomerArePosted`.
 
 **Cost.** Records that were removed before the upgrade have no tombstone.

@@ -1,8 +1,8 @@
 // Package webhook posts each customer's events to the URLs that the operator
 // lists, signed as the Standard Webhooks specification describes.
 //
-// Delivery is at least once: an endpoint's cursor is saved only after it has
-// answered a page of events with 2xx, and a repeat has the same webhook-id.
+// Delivery is at least once: an endpoint's cursor is saved only once each event of a page
+// has been answered with 2xx or is in the endpoint's backlog on disk. A repeat has the same webhook-id.
 // Each endpoint has a goroutine, so one that fails delays no other.
 package webhook
 
@@ -12,7 +12,6 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,6 +20,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -99,7 +99,7 @@ func Run(ctx context.Context, apiClient *client.Client, config Config, logger *s
 	defer state.Close()
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, endpoint := range config.Endpoints {
-		sender := &eventSender{endpoint, apiClient, state, logger.With("customer", endpoint.Customer)}
+		sender := &eventSender{Endpoint: endpoint, api: apiClient, state: state, logger: logger.With("customer", endpoint.Customer)}
 		group.Go(func() error { return sender.followEvents(groupContext) })
 	}
 	if err := group.Wait(); ctx.Err() == nil {
@@ -110,9 +110,10 @@ func Run(ctx context.Context, apiClient *client.Client, config Config, logger *s
 
 type eventSender struct {
 	Endpoint
-	api    *client.Client
-	state  *os.Root
-	logger *slog.Logger
+	api     *client.Client
+	state   *os.Root
+	logger  *slog.Logger
+	backlog backlog
 }
 
 func (s *eventSender) followEvents(ctx context.Context) error {
@@ -121,15 +122,21 @@ func (s *eventSender) followEvents(ctx context.Context) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
+	if err == nil {
+		err = s.loadBacklog(cursorName + ".backlog")
+	}
 	for err == nil {
 		var page api.EventPage
 		err = s.retryUntilSuccess(ctx, func() (err error) {
 			page, err = s.api.ListEvents(ctx, client.EventFilter{Cursor: string(cursor), IncludesAll: true})
 			return err
 		})
+		if err == nil {
+			err = s.retryBacklog(ctx, slices.ContainsFunc(page.Events, s.isRecipientOf))
+		}
 		for _, event := range page.Events {
 			if err == nil && s.isRecipientOf(event) {
-				err = s.retryUntilSuccess(ctx, func() error { return s.postEvent(ctx, event) })
+				err = s.deliverEvent(ctx, event)
 			}
 		}
 		if cursor = []byte(page.Cursor); err == nil && len(page.Events) > 0 {
@@ -154,12 +161,11 @@ func (s *eventSender) retryUntilSuccess(ctx context.Context, attempt func() erro
 	}
 }
 
-func (s *eventSender) postEvent(ctx context.Context, event api.Event) error {
+func (s *eventSender) postEvent(ctx context.Context, body []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
-	body, encodeErr := json.Marshal(event)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.URL, bytes.NewReader(body))
-	if err := errors.Join(encodeErr, err); err != nil {
+	if err != nil {
 		return err
 	}
 	id, timestamp := "evt_"+protocol.HashNames(string(body))[:32], strconv.FormatInt(time.Now().Unix(), 10)
@@ -175,8 +181,12 @@ func (s *eventSender) postEvent(ctx context.Context, event api.Event) error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("%s answered %s, expected 2xx", request.URL.Host, response.Status)
+	if response.StatusCode/100 == 2 {
+		return nil
 	}
-	return nil
+	err = fmt.Errorf("%s answered %s with %s, expected 2xx", request.URL.Host, id, response.Status)
+	if slices.Contains(unavailableStatuses, response.StatusCode) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errEventRefused, err)
 }

@@ -1,0 +1,112 @@
+package webhook
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
+)
+
+type testEndpoint struct {
+	config Config
+	// acceptedIDs gets the stream of each event that was answered with 200.
+	acceptedIDs chan string
+}
+
+func startEndpoint(t *testing.T, customer string, getStatus func(streamID string) int) testEndpoint {
+	acceptedIDs := make(chan string, 100)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var event api.Event
+		if err := json.NewDecoder(request.Body).Decode(&event); err != nil {
+			return // The sender was stopped.
+		}
+		status := getStatus(event.StreamID)
+		if writer.WriteHeader(status); status == http.StatusOK {
+			acceptedIDs <- event.StreamID
+		}
+	}))
+	t.Cleanup(server.Close)
+	return testEndpoint{Config{StateDirectory: t.TempDir(), Endpoints: []Endpoint{{customer, server.URL, make([]byte, minSecretBytes)}}}, acceptedIDs}
+}
+
+func (e testEndpoint) startSender(t *testing.T, cluster *apitest.Cluster) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	stopped, operator := make(chan error, 1), cluster.NewClient(apitest.Operator)
+	go func() { stopped <- Run(ctx, operator, e.config, slog.New(slog.DiscardHandler)) }()
+	return func() {
+		if cancel(); <-stopped != nil {
+			t.Error("Run failed")
+		}
+	}
+}
+
+func (e testEndpoint) expectEvents(t *testing.T, expectedIDs ...string) {
+	t.Helper()
+	for _, expected := range expectedIDs {
+		select {
+		case actual := <-e.acceptedIDs:
+			if actual != expected {
+				t.Fatalf("the endpoint got stream %s, expected %s of %v", actual, expected, expectedIDs)
+			}
+		case <-time.After(time.Minute):
+			t.Fatalf("timeout waiting for stream %s of %v", expected, expectedIDs)
+		}
+	}
+}
+
+func TestRefusedEventDoesNotBlockLaterOnes(t *testing.T) {
+	cluster := apitest.Start(t)
+	refusedID, laterID := createEvent(t, cluster, apitest.Engineer), createEvent(t, cluster, apitest.Engineer)
+	var acceptsAll atomic.Bool
+	endpoint := startEndpoint(t, "demo", func(streamID string) int {
+		if streamID == refusedID && !acceptsAll.Load() {
+			return http.StatusInternalServerError
+		}
+		return http.StatusOK
+	})
+	defer endpoint.startSender(t, cluster)()
+	endpoint.expectEvents(t, laterID)
+	acceptsAll.Store(true)
+	endpoint.expectEvents(t, refusedID)
+}
+
+func TestBacklogOutlastsTheGatewaysEventsAndKeepsItsOrder(t *testing.T) {
+	cluster := apitest.Start(t)
+	ids := []string{createEvent(t, cluster, apitest.Engineer), createEvent(t, cluster, apitest.Engineer), createEvent(t, cluster, apitest.Engineer)}
+	var status atomic.Int32
+	status.Store(http.StatusServiceUnavailable)
+	endpoint := startEndpoint(t, "demo", func(string) int { return int(status.Load()) })
+	stop := endpoint.startSender(t, cluster)
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if names, _ := filepath.Glob(endpoint.config.StateDirectory + "/*.backlog/*"); len(names) == len(ids) {
+			break
+		}
+	}
+	stop()
+	status.Store(http.StatusOK)
+	defer endpoint.startSender(t, apitest.Start(t))() // This cluster has none of the events.
+	endpoint.expectEvents(t, ids...)
+}
+
+func TestEventsOfARemovedCustomerArePosted(t *testing.T) {
+	cluster := apitest.Start(t)
+	id := createEvent(t, cluster, apitest.Engineer)
+	for _, record := range []string{"payloads/demo-payload", "engineers/" + apitest.Engineer, "engineers/" + apitest.Colleague, "engineers/" + apitest.Administrator, "customers/demo"} {
+		request, response := httptest.NewRequest(http.MethodDelete, "/v1/fleet/"+record, nil), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+apitest.Operator)
+		if cluster.Gateways[0].Config.Handler.ServeHTTP(response, request); response.Code != http.StatusOK {
+			t.Fatalf("the removal of %s gave %d %s", record, response.Code, response.Body)
+		}
+	}
+	endpoint := startEndpoint(t, "demo", func(string) int { return http.StatusOK })
+	defer endpoint.startSender(t, cluster)()
+	endpoint.expectEvents(t, id)
+}
