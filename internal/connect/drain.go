@@ -7,49 +7,80 @@ import (
 )
 
 // A local tool's bytes are acknowledged by loopback, before the gateway saves
-// them. This file keeps the end of a Session from losing them silently.
+// them. This file keeps the end of a Session from silently losing them, or cutting a reply.
 
 const (
 	maxDrainTime      = 30 * time.Second
 	drainPollInterval = 20 * time.Millisecond
-	// minQuietPollCount outlasts a relay that waits for a core, and the 200 ms timer of a local socket whose window was closed.
+	// minQuietPollCount outlasts the 200 ms timer of a local socket whose window was closed.
 	minQuietPollCount = 15
 )
 
 // ErrUnsavedBytes reports that a Session ended before the gateway had saved all that its tools sent.
 var ErrUnsavedBytes = errors.New("some bytes that local tools sent are not saved")
 
-// drainRelays waits up to s.drainTimeout for the gateway to save the relayed bytes and FINs.
-func (s *Session) drainRelays() error {
-	startedAt, remotes := time.Now(), map[*remoteConnection]struct{}{}
+// ErrUndeliveredReply reports that a Session ended while a reply was passing to a tool.
+var ErrUndeliveredReply = errors.New("some replies have not reached their local tools")
+
+// drain has what the end of a Session knows of each relay, so that one that fails meanwhile is reported too.
+type drain map[*remoteConnection]*replyProgress
+
+type replyProgress struct {
+	deliveredBytes int64
+	// quietPollCount is the number of polls since deliveredBytes changed.
+	quietPollCount int
+}
+
+// drainRelays waits up to s.drainTimeout for the gateway to save the relayed bytes and FINs, and for the tools to take the replies in progress.
+func (s *Session) drainRelays(remotes drain) error {
+	startedAt := time.Now()
 	for previousBytes, quietPollCount := uint64(0), 0; ; time.Sleep(drainPollInterval) {
 		ackedBytes, unsaved, resetCount := s.readRelayProgress(remotes)
+		undelivered := s.listRepliesInProgress(remotes)
 		if quietPollCount++; ackedBytes != previousBytes || len(unsaved) > resetCount {
-			// A local socket may hold more bytes, even if all that was read from it is saved.
+			// A tool's socket may hold more bytes, even if all that have arrived are saved.
 			previousBytes, quietPollCount = ackedBytes, 0
 		}
-		isQuiet := quietPollCount >= minQuietPollCount
-		if len(unsaved) == 0 && (len(remotes) == 0 || isQuiet) {
-			return nil
-		}
-		if isQuiet || time.Since(startedAt) > s.drainTimeout {
-			return fmt.Errorf("%w, so the connections to %v were reset; `passvpn stream list` shows the saved bytes", ErrUnsavedBytes, unsaved)
+		isQuiet := quietPollCount >= minQuietPollCount || len(unsaved) == 0 && len(remotes) == 0
+		if isQuiet && len(undelivered) == 0 || time.Since(startedAt) > s.drainTimeout {
+			unsavedErr := buildUnsavedError(unsaved)
+			if !isQuiet && unsavedErr == nil {
+				unsavedErr = fmt.Errorf("%w, because a tool was still sending; `passvpn stream list` shows the saved bytes", ErrUnsavedBytes)
+			}
+			return errors.Join(unsavedErr, buildUndeliveredError(undelivered))
 		}
 	}
 }
 
-// readRelayProgress adds the current relays to remotes, so that one that fails during the drain is reported too.
+func buildUnsavedError(destinations []string) error {
+	if len(destinations) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w, so the connections to %v were reset; `passvpn stream list` shows the saved bytes", ErrUnsavedBytes, destinations)
+}
+
+func buildUndeliveredError(destinations []string) error {
+	if len(destinations) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w, so the connections to %v were reset; `passvpn stream read` has the rest, unless a reply_discarded event reports it", ErrUndeliveredReply, destinations)
+}
+
+// readRelayProgress adds the current relays to remotes.
 // It returns their saved bytes, the destinations of those with more to save, and how many of the latter are reset.
-func (s *Session) readRelayProgress(remotes map[*remoteConnection]struct{}) (totalBytes uint64, unsaved []string, resetCount int) {
+func (s *Session) readRelayProgress(remotes drain) (totalBytes uint64, unsaved []string, resetCount int) {
 	for _, destination := range s.dialingForwards.Range {
 		unsaved = append(unsaved, destination.(string))
 	}
 	for key := range s.relays.Range {
-		remotes[key.(*remoteConnection)] = struct{}{}
+		if remote := key.(*remoteConnection); remotes[remote] == nil {
+			remotes[remote] = &replyProgress{remote.deliveredBytes.Load(), minQuietPollCount}
+		}
 	}
 	for remote := range remotes {
 		ackedBytes, _ := remote.GetAckedBytes()
-		if totalBytes += ackedBytes; remote.isSaved() {
+		local, isOpen := s.relays.Load(remote)
+		if totalBytes += ackedBytes; (!isOpen || !hasUnreadBytes(local.(*localConnection).TCPConn)) && remote.isSaved() {
 			continue
 		}
 		if unsaved = append(unsaved, remote.RemoteAddr().String()); remote.IsReset() {
@@ -57,4 +88,18 @@ func (s *Session) readRelayProgress(remotes map[*remoteConnection]struct{}) (tot
 		}
 	}
 	return totalBytes, unsaved, resetCount
+}
+
+// listRepliesInProgress returns the destinations of the open relays whose tools lack bytes that have arrived, or have just got some.
+func (s *Session) listRepliesInProgress(remotes drain) (destinations []string) {
+	for remote, progress := range remotes {
+		if deliveredBytes := remote.deliveredBytes.Load(); deliveredBytes != progress.deliveredBytes {
+			*progress = replyProgress{deliveredBytes: deliveredBytes}
+		}
+		progress.quietPollCount++
+		if _, isOpen := s.relays.Load(remote); isOpen && (progress.quietPollCount < minQuietPollCount || remote.readBytes.Load() > progress.deliveredBytes) {
+			destinations = append(destinations, remote.RemoteAddr().String())
+		}
+	}
+	return destinations
 }

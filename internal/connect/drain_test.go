@@ -13,7 +13,7 @@ import (
 // waitForUnsavedBytes returns once the drain would find an unsaved connection, or after testTimeout.
 func (f *fixture) waitForUnsavedBytes() {
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if _, unsaved, _ := f.session.readRelayProgress(map[*remoteConnection]struct{}{}); len(unsaved) > 0 {
+		if _, unsaved, _ := f.session.readRelayProgress(drain{}); len(unsaved) > 0 {
 			break
 		}
 	}

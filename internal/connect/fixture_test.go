@@ -29,7 +29,9 @@ type fixture struct {
 	servers []*tunnel.Server
 	// activeIndex is the server that last received a packet.
 	activeIndex atomic.Int32
-	payload     *tunnel.Host
+	// isUplinkDown drops the packets from the session to the payload.
+	isUplinkDown atomic.Bool
+	payload      *tunnel.Host
 	// listener is the payload's port 80, to which the session has a forward.
 	listener net.Listener
 	notices  chan string
@@ -66,7 +68,9 @@ func startFixture(t *testing.T) *fixture {
 		}))
 		t.Cleanup(func() { _ = server.Close() })
 		server.SetReceiver(func(packets [][]byte) {
-			f.activeIndex.Store(int32(index))
+			if f.activeIndex.Store(int32(index)); f.isUplinkDown.Load() {
+				return
+			}
 			for _, packet := range packets {
 				gatewaySide.Send([][]byte{append([]byte{}, packet...)})
 			}

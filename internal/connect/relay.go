@@ -36,7 +36,7 @@ func Relay(ctx context.Context, socket *net.TCPConn, remote *tunnel.TCPConn) {
 func (s *Session) relayConnections(local *localConnection, remote *remoteConnection) {
 	s.relayLock.RLock()
 	defer s.relayLock.RUnlock()
-	s.relays.Store(remote, nil)
+	s.relays.Store(remote, local)
 	defer s.relays.Delete(remote)
 	s.dialingForwards.Delete(local.TCPConn)
 	relayCtx, endRelay := context.WithCancel(s.ctx)
@@ -143,17 +143,24 @@ func (c *localConnection) Abort() {
 type remoteConnection struct {
 	*tunnel.TCPConn
 	// reader has the connection's bytes, and insertedBytes more that the HTTP proxy has added.
-	reader                   io.Reader
-	insertedBytes            atomic.Int64
-	writtenBytes             atomic.Uint64
-	isWriteClosed, isAborted atomic.Bool
+	reader        io.Reader
+	insertedBytes atomic.Int64
+	// writtenBytes includes those of a Write that is blocked or has failed.
+	writtenBytes atomic.Uint64
+	// readBytes have come from reader, and the tool's socket has acknowledged deliveredBytes of them.
+	readBytes, deliveredBytes atomic.Int64
+	isWriteClosed, isAborted  atomic.Bool
 }
 
 func newRemoteConnection(conn *tunnel.TCPConn) *remoteConnection {
 	return &remoteConnection{TCPConn: conn, reader: conn}
 }
 
-func (c *remoteConnection) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+func (c *remoteConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.reader.Read(buffer)
+	c.readBytes.Add(int64(byteCount))
+	return byteCount, err
+}
 
 func (c *remoteConnection) CloseWrite() error {
 	c.isWriteClosed.Store(true)
@@ -167,9 +174,8 @@ func (c *remoteConnection) isSaved() bool {
 }
 
 func (c *remoteConnection) Write(data []byte) (int, error) {
-	byteCount, err := c.TCPConn.Write(data)
-	c.writtenBytes.Add(uint64(byteCount))
-	return byteCount, err
+	c.writtenBytes.Add(uint64(len(data)))
+	return c.TCPConn.Write(data)
 }
 
 func (c *remoteConnection) Abort() {

@@ -2,6 +2,7 @@ package connect
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -22,6 +23,8 @@ type replyWriter struct {
 	// isComplete says that remote's FIN follows writtenBytes, and isFINQueued that the send queue counts a FIN.
 	isComplete, isFINQueued atomic.Bool
 	changed                 chan struct{}
+	// deliveryMutex keeps concurrent calls of forwardACK from lowering remote.deliveredBytes.
+	deliveryMutex sync.Mutex
 }
 
 func (w *replyWriter) Write(data []byte) (int, error) {
@@ -71,6 +74,9 @@ func (w *replyWriter) forwardACK() replyState {
 	if isFINQueued {
 		unackedBytes = max(unackedBytes-1, 0)
 	}
+	w.deliveryMutex.Lock()
+	w.remote.deliveredBytes.Store(max(w.remote.deliveredBytes.Load(), writtenBytes-int64(unackedBytes)))
+	w.deliveryMutex.Unlock()
 	offset := max(writtenBytes-int64(unackedBytes)-w.remote.insertedBytes.Load(), 0)
 	w.remote.AcknowledgeBytes(uint64(offset), isComplete && unackedBytes == 0)
 	switch {

@@ -114,13 +114,18 @@ func (s *Session) GetListeners() Listeners { return s.listeners }
 // GetSOCKSAddress returns the bound address of the SOCKS5 proxy.
 func (s *Session) GetSOCKSAddress() string { return s.listeners.SOCKSAddress }
 
-// Close lets the gateway save what local tools have sent, or returns ErrUnsavedBytes.
+// Close lets the gateway save what local tools have sent, or returns ErrUnsavedBytes, and lets the tools take
+// the replies in progress, or returns ErrUndeliveredReply.
 // It then resets the open connections and ends the tunnel. Saved bytes are still delivered.
 func (s *Session) Close() error {
-	drainErr := s.drainRelays()
+	remotes := drain{}
+	drainErr := s.drainRelays(remotes)
 	s.cancel()
 	s.relayLock.Lock()
 	defer s.relayLock.Unlock()
+	if _, unsaved, _ := s.readRelayProgress(remotes); !errors.Is(drainErr, ErrUnsavedBytes) { // A relay may have read bytes since the drain's last poll.
+		drainErr = errors.Join(drainErr, buildUnsavedError(unsaved))
+	}
 	s.client.Close()
 	time.Sleep(flushDelay)
 	closeDevices := s.closeDevices

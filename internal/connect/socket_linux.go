@@ -20,6 +20,15 @@ func getSocketState(socket *net.TCPConn) (isOpen bool, unsentBytes int, err erro
 	return isOpen, unsentBytes, err
 }
 
+// hasUnreadBytes reports whether the kernel has acknowledged bytes that this process has not read.
+func hasUnreadBytes(socket *net.TCPConn) bool {
+	var byteCount int
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) }) // A closed socket has none.
+	}
+	return byteCount > 0
+}
+
 func isConnected(socket *net.TCPConn) bool {
 	isOpen, _, _ := getSocketState(socket)
 	return isOpen

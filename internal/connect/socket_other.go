@@ -16,6 +16,9 @@ func getSocketState(socket *net.TCPConn) (isOpen bool, unsentBytes int, err erro
 	return err == nil, 0, err
 }
 
+// hasUnreadBytes reports an empty receive queue, whose length is unknown here.
+func hasUnreadBytes(*net.TCPConn) bool { return false }
+
 func isConnected(socket *net.TCPConn) bool {
 	_, err := socket.Write(nil)
 	return err == nil

@@ -1,3 +1,11 @@
-# A stopped connect discards the rest of a reply
+# clients-2: a stopped connect discarded the rest of a reply, and exited 0
 
-Status: open. Since edge-3, `reply_delivered_bytes` is true and `stream read` exits 1, but the script's remaining 8 MB are unreadable. By the docs, the gateway keeps only 1 MiB of a reply whose reading had begun. Found by a model tester of the clients.
+Found by a model tester of the clients.
+
+**Cause.** Bytes were acknowledged on arrival (see edge-3), and the drain looked only at the uplink.
+
+**Fix.** The drain also waits, within its 30 s, while a tool lacks bytes that have arrived or is still receiving. If that time does not suffice, `connect` exits 1 and names the connection. The rest is then that of any client that has gone: kept up to 1 MiB, and otherwise discarded with a `reply_discarded` event.
+
+**Test.** `TestLinuxCloseWaitsForASlowReader`, `TestLinuxUnreadReplyIsReportedAndNotAcknowledged`.
+
+**Cost.** A stop during a long download takes 30 s, unless a second signal ends it.
