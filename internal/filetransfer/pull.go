@@ -142,7 +142,7 @@ func (p *pull) loadProgress(ctx context.Context) {
 		}
 	}
 	if reply := progress.CompleteReply; reply != nil && !reply.IsDirectory {
-		if digest, _, _ := p.hashPartial(); digest != reply.File.Digest {
+		if digest, _, _ := p.hashPartial(); digest != reply.Digest {
 			progress.CompleteReply = nil
 		}
 	}
