@@ -23,7 +23,9 @@ type Command struct {
 	// While Now is 0 it equals Uptime, so that deadlines are relative to the start of the process.
 	MaxClockLag time.Duration `cbor:",omitempty"`
 	// Uptime is, on board, a lower bound on the age of the process, and at most MaxUptime. Append does not need it.
-	Uptime     time.Duration `cbor:",omitempty"`
+	Uptime time.Duration `cbor:",omitempty"`
+	// ProcessID, on board, is the Incarnation of the events that the command adds. Without it, the command adds none.
+	ProcessID  uint64 `cbor:",omitempty"`
 	Stream     fleet.StreamID
 	OwnerEpoch uint64 `cbor:",omitempty"`
 	// Recalled has the finished streams that the operation refers to, since they may be archived by now.
@@ -89,6 +91,11 @@ type Command struct {
 	// CancelDatagrams discards the datagrams of a device.
 	CancelDatagrams *fleet.DeviceID `cbor:",omitempty"`
 	AddLocalEvents  []LocalEvent    `cbor:",omitempty"`
+
+	// ResumeDatagrams and LockDatagrams have the ID of a boot. These four are used on board.
+	ResumeDatagrams, LockDatagrams *uint64  `cbor:",omitempty"`
+	UnlockDatagrams                bool     `cbor:",omitempty"`
+	ConfirmEvents                  *EventID `cbor:",omitempty"`
 
 	// RecordOverride, unless 0, is the fence epoch of a leader that follows a recovery override.
 	RecordOverride uint64 `cbor:",omitempty"`
@@ -221,6 +228,8 @@ type SaveDatagram struct {
 type TakeDatagrams struct {
 	Class                 Class
 	FirstIndex, LastIndex uint64
+	// CallID lets a deposed leader recognize its own command.
+	CallID uint64 `cbor:",omitempty"`
 }
 
 // Estimate says when, and in which pass, a stream is expected to be delivered. Both are 0 beyond the plan.
@@ -270,6 +279,8 @@ type Result struct {
 	Unknown []uint64
 	// HasRefused says that a SaveDatagram refused a datagram for the first time.
 	HasRefused bool
+	// HasNewEventBatch says that Machine.GetEventBatch has new events.
+	HasNewEventBatch bool
 	// RefusalReason is that of the latest event for the sender of a refused datagram.
 	RefusalReason string
 	// FreedPayloads lists the log entries whose payloads are no longer needed.

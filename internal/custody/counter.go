@@ -16,7 +16,7 @@ const unknownInDoubtBytes = 1 << 48
 // maxRollbackCount distinguishes the consecutive boot IDs of one counter from unrelated, random ones.
 const maxRollbackCount = 1000
 
-// IsCounted reports, on board, whether a command may connect or stop a stream that waits for its connection.
+// IsCounted reports, on board, whether a command may connect or stop a stream that waits for its connection, or unlocks the datagrams.
 // The stream may be created by a command that is not yet applied.
 func (m *Machine) IsCounted(command *Command) bool {
 	queue := m.GetQueue(command.Stream.Spacecraft)
@@ -29,7 +29,7 @@ func (m *Machine) IsCounted(command *Command) bool {
 		// Any other report can stop a stream only with all of its bytes in doubt.
 		return slices.ContainsFunc(command.SaveReports.Reports, func(report PeerReport) bool { return report.IsCut && mayBeWaiting(report.Number) })
 	case command.Stream.Number == 0:
-		return command.Expire
+		return command.Expire || command.UnlockDatagrams
 	case command.Receive != nil, command.Release != nil, command.Merge != nil, command.Attach != nil && !command.Attach.IsEstablished:
 		return false
 	default:

@@ -149,8 +149,12 @@ func (t *transaction) takeDatagrams(command *TakeDatagrams) {
 
 func (t *transaction) reportDiscardedDatagram(class Class, datagram *Datagram, reason string) {
 	t.result.ExpiredDatagrams = append(t.result.ExpiredDatagrams, *datagram)
+	t.addDatagramEvent(class, datagram, EventDatagramExpired, reason)
+}
+
+func (t *transaction) addDatagramEvent(class Class, datagram *Datagram, kind EventKind, reason string) {
 	t.addEvent(Event{
-		Kind: EventDatagramExpired, Customer: class.Customer, Engineer: datagram.Engineer, IsDatagram: true,
+		Kind: kind, Customer: class.Customer, Engineer: datagram.Engineer, IsDatagram: true,
 		Stream: fleet.StreamID{Spacecraft: t.queue.spacecraft}, Reason: reason,
 		DeviceAddress: datagram.DeviceAddress, PayloadAddress: datagram.PayloadAddress,
 	})

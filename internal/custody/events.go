@@ -79,6 +79,7 @@ func (m *Machine) HasUnpublishedRepeats() bool { return m.history.Repeats.HasRep
 
 func (t *transaction) addEvent(event Event) {
 	if t.isOnBoard {
+		t.addOnboardEvent(event)
 		return
 	}
 	event.Time, event.Count = cmp.Or(event.Time, t.now), max(event.Count, 1)
@@ -133,7 +134,11 @@ func (t *transaction) addLocalEvents(events []LocalEvent) {
 		if mark := t.touchMark(event.Incarnation); event.Sequence > mark.EventSequence || event.Incarnation == 0 {
 			mark.EventSequence = event.Sequence
 			event.Time = cmp.Or(event.Time, t.now)
-			t.publishEvent(event.Event)
+			if t.isOnBoard && t.processID != 0 {
+				t.addOnboardEvent(event.Event)
+			} else {
+				t.publishEvent(event.Event)
+			}
 		}
 	}
 }

@@ -32,6 +32,9 @@ type Machine struct {
 	history   history
 	records   recordTable
 	captures  []*streamCapture
+	// outbox and datagramLockBoot, which is 0 while the datagrams are unlocked, are used on board.
+	outbox           eventOutbox
+	datagramLockBoot uint64
 
 	// Derived from queues.
 	connections map[fleet.DeviceID]map[fleet.StreamID]*Stream
@@ -65,6 +68,7 @@ type transaction struct {
 	loadedNumbers []uint64
 	isPayloadKept bool
 	revision      uint8
+	processID     uint64
 	isInContact   bool
 	// hasPublishedEvent says that no reader can have seen the last event.
 	hasPublishedEvent      bool
@@ -83,7 +87,7 @@ func (m *Machine) Apply(index uint64, command *Command, payloadBytes int) *Resul
 func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payloadBytes int) {
 	*result = Result{Changed: result.Changed[:0], FreedPayloads: result.FreedPayloads[:0]}
 	t := transaction{
-		Machine: m, queue: m.GetQueue(command.Stream.Spacecraft), revision: command.Revision, isInContact: command.IsInContact,
+		Machine: m, queue: m.GetQueue(command.Stream.Spacecraft), revision: command.Revision, isInContact: command.IsInContact, processID: command.ProcessID,
 		now: command.Now, latestNow: command.Now.Add(command.MaxClockLag), index: index, payloadBytes: uint64(payloadBytes), result: result,
 	}
 	if t.now != 0 {
@@ -109,6 +113,14 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.saveDatagram(command.SaveDatagram)
 	case command.TakeDatagrams != nil:
 		t.takeDatagrams(command.TakeDatagrams)
+	case command.ResumeDatagrams != nil:
+		t.resumeDatagrams(*command.ResumeDatagrams)
+	case command.LockDatagrams != nil:
+		t.datagramLockBoot = *command.LockDatagrams
+	case command.UnlockDatagrams:
+		t.datagramLockBoot = 0
+	case command.ConfirmEvents != nil:
+		t.confirmEvents(*command.ConfirmEvents)
 	case command.SetEstimates != nil:
 		t.setEstimates(command.SetEstimates)
 	case command.ObservePasses != nil:

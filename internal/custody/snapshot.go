@@ -20,12 +20,14 @@ const (
 // copies a value once for each level of nesting, which made ten times a snapshot's size in garbage.
 type snapshot struct {
 	// PackedVersion is the version of the whole snapshot.
-	PackedVersion int
-	Queues        []queueSnapshot
-	Devices       map[fleet.DeviceID]DeviceOwner
-	History       history
-	FinishedCount int
-	Records       []Record `cbor:",omitempty"`
+	PackedVersion    int
+	Queues           []queueSnapshot
+	Devices          map[fleet.DeviceID]DeviceOwner
+	History          history
+	FinishedCount    int
+	Records          []Record    `cbor:",omitempty"`
+	Outbox           eventOutbox `cbor:",omitzero"`
+	DatagramLockBoot uint64      `cbor:",omitempty"`
 	// Events is set in version 5 only.
 	Events *packedEventLog `cbor:",omitempty"`
 }
@@ -50,6 +52,7 @@ type queueSnapshot struct {
 func (m *Machine) Snapshot() (encode func() []byte) {
 	finished, records := m.finished.Clone(), m.records.byKey.Clone()
 	state := snapshot{PackedVersion: snapshotVersion, Devices: maps.Clone(m.devices), History: m.history.clone(), FinishedCount: finished.Len()}
+	state.Outbox, state.DatagramLockBoot = m.outbox.clone(), m.datagramLockBoot
 	sizeBytes, capture := finished.Len()*typicalStreamBytes, m.startCapture()
 	for _, spacecraft := range m.ListSpacecraft() {
 		queue := m.queues[spacecraft]
@@ -88,7 +91,7 @@ func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machi
 		return nil, fmt.Errorf("decode the snapshot of shard %d: %w", shard, err)
 	}
 	maps.Copy(machine.devices, state.Devices)
-	machine.history = state.History.clone()
+	machine.history, machine.outbox, machine.datagramLockBoot = state.History.clone(), state.Outbox, state.DatagramLockBoot
 	for _, record := range state.Records {
 		machine.records.insertRecord(&record)
 	}

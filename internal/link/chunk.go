@@ -26,6 +26,8 @@ const (
 	chunkCustomer
 	chunkTally
 	chunkSendLimit
+	chunkEvent
+	chunkEventConfirmation
 )
 
 const (
@@ -60,12 +62,14 @@ type content struct {
 	receipt []numberRange
 	probe   *probe
 	// order is higher in a segment whose reports were read from custody later.
-	order      uint64
-	reports    []custody.Report
-	tallies    []custody.Tally
-	sendLimits []sendLimit
-	datagrams  []custody.TakenDatagram
-	data       []streamData
+	order             uint64
+	reports           []custody.Report
+	tallies           []custody.Tally
+	sendLimits        []sendLimit
+	datagrams         []custody.TakenDatagram
+	data              []streamData
+	events            []custody.LocalEvent
+	eventConfirmation *custody.EventID
 }
 
 // segmentBuilder encodes one segment.
@@ -190,6 +194,11 @@ func decodeSegment(plaintext []byte) (decoded content, err error) {
 			decoded.datagrams = append(decoded.datagrams, custody.TakenDatagram{Customer: customer, Packet: body})
 		case chunkData:
 			decoded.data = append(decoded.data, reader.readData())
+		case chunkEvent:
+			decoded.events = append(decoded.events, reader.readEvent())
+			reader.RejectIf(len(decoded.events) > custody.MaxEventBatchLength)
+		case chunkEventConfirmation:
+			decoded.eventConfirmation = new(reader.readEventID())
 		case chunkTally:
 			decoded.tallies = append(decoded.tallies, reader.readTally())
 			reader.RejectIf(len(decoded.tallies) > maxTallyCount)

@@ -180,8 +180,10 @@ func (l *connectLocker) proposeLocks(command *custody.UpdateLocks, done func()) 
 // streams, so that they survive any downtime. The edge must have stopped. It runs on the loop, and then calls done.
 func (h *Host) PrepareShutdown(spacecraft fleet.SpacecraftID, done func()) {
 	// With a counter, the next process continues this boot, so a final lock would be false.
-	if q := h.findQueueLeader(spacecraft); q == nil || h.flusher.Counter != nil {
+	if q := h.findQueueLeader(spacecraft); q == nil {
 		done()
+	} else if q.store.isClosed = true; h.flusher.Counter != nil {
+		q.store.lockDatagrams(done)
 	} else {
 		q.side.(*onboardSide).locks.proposeFinalLocks(done)
 	}

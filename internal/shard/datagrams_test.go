@@ -56,3 +56,27 @@ func TestRefusalWithoutQuorumIsSavedBeforeItsReply(t *testing.T) {
 		t.Errorf("the file had %d events at the reply, expected 1", savedCount)
 	}
 }
+
+func TestDeposedLeaderQueuesItsTakenDatagramsAgain(t *testing.T) {
+	payload, device := netip.MustParseAddrPort("10.128.1.2:7"), netip.MustParseAddrPort("10.144.0.1:7")
+	registry := fleet.NewRegistry(fleet.Records{
+		Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Groups: []fleet.Placement{{}, {Group: 1}}, Customers: []fleet.Customer{{ID: 1}},
+		Engineers: []fleet.Engineer{{ID: 1, Customer: 1}}, Devices: []fleet.Device{{ID: 1, Engineer: 1, Address: device.Addr()}},
+		Payloads: []fleet.Payload{{Spacecraft: 1, Customer: 1, Address: payload.Addr()}},
+	})
+	l := startLocalLeader(0, nil, func(config *Config) { config.GetRegistry = func() *fleet.Registry { return registry } })
+	l.SendDatagram(Datagram{DeviceAddress: device, PayloadAddress: payload, Packet: []byte{1}}, func(error) {})
+	l.RunFor(time.Second)
+	l.group.isDeposed = true
+	l.group.store.TakeDatagrams(1, fleet.PriorityNormal, 1, func([]custody.TakenDatagram) { t.Error("the stopped link got datagrams") })
+	l.RunFor(time.Second)
+	l.group.machine.StopLeading()
+	l.group.isDeposed = false
+	for _, commit := range l.group.postponed { // The next leader commits the removal.
+		commit()
+	}
+	l.group.machine.StartLeading(fleet.Fence{Term: 2})
+	if l.RunFor(3 * time.Second); len(l.group.postponed) == 0 || len(l.group.store.ListDatagrams()) != 1 {
+		t.Errorf("the backlog is %v after %d postponed proposals, expected the datagram", l.group.store.ListDatagrams(), len(l.group.postponed))
+	}
+}

@@ -2,21 +2,30 @@ package shard
 
 import (
 	"errors"
-	"math"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/shard/commandlog"
 )
 
-const ipv4HeaderBytes = 20
+const (
+	ipv4HeaderBytes = 20
+	// interruptedTakeTimeout is how long a deposed leader waits to learn that its removal of datagrams was committed.
+	interruptedTakeTimeout = time.Minute
+)
 
 // datagramStore is the datagram part of link.Store.
 type datagramStore struct {
 	*queueContext
 	taken map[custody.Class]*takenDatagrams
+	// lockTimer is armed while the datagrams are unlocked.
+	lockTimer loop.Timer
+	// isClosed keeps the link from taking datagrams during a shutdown.
+	isClosed bool
 }
 
 // takenDatagrams describes the datagrams of a class whose removal is under way.
@@ -27,6 +36,9 @@ type takenDatagrams struct {
 
 // ListDatagrams implements link.Store.
 func (d *datagramStore) ListDatagrams() []custody.DatagramBacklog {
+	if d.isClosed {
+		return nil
+	}
 	backlog := d.queue.ListDatagramBacklog()
 	for index, entry := range backlog {
 		if taken := d.taken[custody.Class{Customer: entry.Customer, Priority: entry.Priority}]; taken != nil {
@@ -62,7 +74,7 @@ func (d *datagramStore) TakeDatagrams(customer fleet.CustomerID, priority fleet.
 	command := &custody.TakeDatagrams{Class: class, FirstIndex: indexes[0], LastIndex: indexes[len(indexes)-1]}
 	taken.lastIndex, taken.byteCount = command.LastIndex, taken.byteCount+uint64(byteCount)
 	d.readPackets(class, selected, func(payloads map[uint64][]byte) {
-		d.proposeCommand(0, custody.Command{TakeDatagrams: command}, nil, func(result *custody.Result) {
+		d.proposeRemoval(command, func(result *custody.Result) {
 			taken.byteCount -= uint64(byteCount)
 			var datagrams []custody.TakenDatagram
 			for _, index := range result.TakenDatagrams {
@@ -78,9 +90,42 @@ func (d *datagramStore) TakeDatagrams(customer fleet.CustomerID, priority fleet.
 					datagrams = append(datagrams, datagram)
 				}
 			}
-			done(datagrams)
+			if d.isStopped {
+				d.ReturnDatagrams(datagrams)
+			} else {
+				done(datagrams)
+			}
 		})
 	})
+}
+
+// proposeRemoval calls done when the command is applied, even after the leadership has ended, since only this node has the packets then.
+func (d *datagramStore) proposeRemoval(command *custody.TakeDatagrams, done func(*custody.Result)) {
+	if d.isStopped || d.isClosed {
+		return
+	}
+	d.unlockDatagrams()
+	d.host.lastCounter++
+	id, removals := d.host.incarnation+d.host.lastCounter, d.shard.datagramRemovals
+	command.CallID, removals[id] = id, done
+	d.shard.submitProposal(custody.Command{Stream: fleet.StreamID{Spacecraft: d.spacecraft.ID}, TakeDatagrams: command}, nil, func(result *custody.Result) {
+		if result == nil {
+			d.host.config.Loop.NewTimer(func() { delete(removals, id) }).Reset(interruptedTakeTimeout)
+		}
+	})
+}
+
+// observeDatagramResult follows each applied command, on leaders and followers.
+func (r *replica) observeDatagramResult(command *custody.Command, result *custody.Result) {
+	if command.TakeDatagrams != nil {
+		if done := r.datagramRemovals[command.TakeDatagrams.CallID]; done != nil {
+			delete(r.datagramRemovals, command.TakeDatagrams.CallID)
+			done(result)
+		}
+	}
+	if result.HasNewEventBatch && r.queues[command.Stream.Spacecraft] != nil {
+		r.queues[command.Stream.Spacecraft].changes.notifyDatagrams()
+	}
 }
 
 // findDiscardReason returns "" if a datagram may be transmitted.
@@ -135,18 +180,6 @@ func (d *datagramStore) ReturnDatagrams(datagrams []custody.TakenDatagram) {
 		d.host.config.Loop.Post(func() {
 			if err := d.host.datagrams.queueDatagram(datagram, taken.Deadline, func(error) {}); errors.Is(err, ErrForbidden) {
 				d.reportTakenDatagram(&taken, custody.EventDatagramExpired, reasonForbidden)
-			}
-		})
-	}
-}
-
-// discardEarlierDatagrams expires, at a spacecraft's start, the datagrams of
-// earlier boots. The disk may be old, so they may have been transmitted (P4).
-func (d *datagramStore) discardEarlierDatagrams() {
-	for _, backlog := range d.ListDatagrams() {
-		d.TakeDatagrams(backlog.Customer, backlog.Priority, int(min(backlog.Bytes, math.MaxInt)), func(datagrams []custody.TakenDatagram) {
-			for _, datagram := range datagrams {
-				d.host.notices.sendNotice(Notice{Kind: NoticeDatagramExpired, Packet: datagram.Quote})
 			}
 		})
 	}

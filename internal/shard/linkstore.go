@@ -39,7 +39,7 @@ var _ link.Store = (*linkStore)(nil)
 func newLinkStore(context *queueContext, changes *changeNotifier, receiver *receiver) *linkStore {
 	return &linkStore{
 		queueContext: context, changeNotifier: changes, extentCache: newExtentCache(context, changes), receiver: receiver,
-		datagramStore: &datagramStore{context, map[custody.Class]*takenDatagrams{}},
+		datagramStore: &datagramStore{queueContext: context, taken: map[custody.Class]*takenDatagrams{}},
 		peer:          context.queue.GetLastBoot().GetPeer(), unknown: recentSet{capacity: maxUnknownCount}, requestedLimits: map[uint64]uint64{},
 	}
 }

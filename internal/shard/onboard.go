@@ -46,7 +46,7 @@ func (o *onboardSide) startSide() {
 	if o.queue.MarkRestart(); o.host.flusher.Counter != nil {
 		o.host.flusher.Counter.RaiseMark(o.queue.FindHighestGroundNumber())
 	}
-	o.datagrams.discardEarlierDatagrams()
+	o.datagrams.resumeDatagrams()
 	if o.queue.HasSavedUptime() {
 		o.saveUptime()
 	}

@@ -29,6 +29,8 @@ type replica struct {
 	indexer *indexer
 	// waiters are woken, on leaders and followers, after each change of their stream.
 	waiters map[fleet.StreamID][]*waiter
+	// datagramRemovals has the callbacks of this node's TakeDatagrams commands, by CallID.
+	datagramRemovals map[uint64]func(*custody.Result)
 
 	fence       fleet.Fence
 	startTimer  loop.Timer
@@ -48,7 +50,7 @@ type replica struct {
 func (h *Host) NewStateMachine(id fleet.GroupID, group replication.Group) replication.StateMachine {
 	shard := &replica{
 		host: h, id: id, group: group,
-		waiters: map[fleet.StreamID][]*waiter{},
+		waiters: map[fleet.StreamID][]*waiter{}, datagramRemovals: map[uint64]func(*custody.Result){},
 	}
 	shard.writeWindow = credit.NewWindow(h.config.Loop, h.budgets.writeReplication)
 	shard.receiveWindow = credit.NewWindow(h.config.Loop, h.budgets.receiveReplication)
@@ -80,6 +82,7 @@ func (r *replica) applyCommand(reference uint64, command *custody.Command, paylo
 		r.indexer.scheduleUpdate()
 	}
 	r.host.usage.scheduleUpdate()
+	r.observeDatagramResult(command, result)
 	done(result)
 	for _, number := range result.Changed {
 		r.wakeWaiters(fleet.StreamID{Spacecraft: command.Stream.Spacecraft, Number: number})
@@ -224,6 +227,9 @@ func (r *replica) submitProposal(proposal custody.Command, payload []byte, done 
 	*command = proposal
 	command.Now, command.MaxClockLag, command.Revision = r.host.config.Clock.Now(), r.host.getMaxClockLag(), custody.CommandRevision
 	command.Uptime = r.host.getUptime()
+	if command.MayAddOnboardEvent() {
+		command.ProcessID = r.host.processID
+	}
 	isCounted := r.prepareCounter(command)
 	r.log.Propose(command, payload, commandlog.Options{MayWait: r.mayDefer(command, len(payload)), IsCounted: isCounted}, done)
 }

@@ -66,10 +66,6 @@ func (s *simulation) sendDatagramBurst(random randomSource) {
 func (s *simulation) setDatagramOutcome(packet []byte, outcome string) *datagram {
 	index := binary.BigEndian.Uint32(packet[indexOffset:])
 	sent := s.workload.datagrams[index]
-	// A spacecraft with an old disk does not know that it sent the datagram.
-	if outcome == "expired" && sent.device != 0 && sent.spacecraft.rolledBackAt >= sent.sentAt {
-		return sent
-	}
 	if sent.outcome != "" && (outcome == "delivered" || sent.outcome == "delivered") {
 		s.reportViolation(PropertyDatagrams, "datagram %d (%s, to device %d) was %s, then %s", index, sent.spacecraft.Name, sent.device, sent.outcome, outcome)
 	}

@@ -243,7 +243,7 @@ func (f fault) rollBackDisk() {
 	f.scheduleWithinPhase(f.drawLaterTime(f.random)-f.scheduler.Now(), func() {
 		f.damageDisk(target, func() {
 			target.logger.Info("disk rolled back")
-			target.disk, target.rolledBackAt = backup, f.scheduler.Now()
+			target.disk = backup
 		})
 	})
 }
@@ -251,8 +251,6 @@ func (f fault) rollBackDisk() {
 func (f fault) damageFile(damage func(disk *vfs.Memory, name string, offset int)) {
 	target := f.drawNode()
 	f.damageDisk(target, func() {
-		// Damage at the end of the log looks like a torn write, so it amounts to a rollback.
-		target.rolledBackAt = f.scheduler.Now()
 		f.faults.hasLatentDamage = f.faults.hasLatentDamage || target.Role == fleet.RoleGateway
 		if names, _ := target.disk.ListFiles(); len(names) > 0 {
 			name := drawElement(f.random, names...)

@@ -52,9 +52,8 @@ type node struct {
 	isTampering bool
 	// hadStall says that a pause, or a slow or full disk, may have delayed commits.
 	hadStall bool
-	// lostStateAt is when a spacecraft last started from a damaged disk, and
-	// rolledBackAt when that disk may also have held old records.
-	lostStateAt, rolledBackAt time.Duration
+	// lostStateAt is when a spacecraft last started from a damaged disk.
+	lostStateAt time.Duration
 	// firstConnectionAt, if after lostStateAt, is when the node first completed a dial since then.
 	firstConnectionAt time.Duration
 }

@@ -1,0 +1,54 @@
+package link
+
+import (
+	"net/netip"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+)
+
+// memoryEventStore commits at once.
+type memoryEventStore struct{ batch, saved []custody.LocalEvent }
+
+func (s *memoryEventStore) GetEventBatch() []custody.LocalEvent { return s.batch }
+
+func (s *memoryEventStore) ConfirmEvents(last custody.EventID) {
+	if s.batch[len(s.batch)-1].GetID() == last {
+		s.batch = nil
+	}
+}
+
+func (s *memoryEventStore) SaveEvents(events []custody.LocalEvent, done func()) {
+	s.saved = events
+	done()
+}
+
+func TestEventBatchIsRepeatedUntilItIsConfirmed(t *testing.T) {
+	batch := []custody.LocalEvent{{Incarnation: 1 << 63, Event: custody.Event{
+		Sequence: 2, Time: fleet.Time(time.Hour), Kind: custody.EventRefused, Customer: 3, Reason: "queue_full", Count: 4, IsDatagram: true,
+		PayloadAddress: netip.MustParseAddrPort("10.128.1.2:9"),
+	}}}
+	spaceStore, groundStore, twoWay := &memoryEventStore{batch: batch}, &memoryEventStore{}, path{rates: airtime.Rates{Send: 1e6, Receive: 1e6}}
+	space, ground := &eventExchange{store: spaceStore}, &eventExchange{store: groundStore}
+	sendSegment := func(now time.Duration, sender, receiver *eventExchange) {
+		var builder segmentBuilder
+		sender.fillSegment(now, twoWay, &builder)
+		received, err := decodeSegment(builder.plaintext)
+		if err != nil {
+			t.Fatal(err)
+		}
+		receiver.receiveContent(&received, func() {})
+	}
+	sendSegment(0, space, &eventExchange{}) // The segment is lost.
+	repeatAt := space.getDeadline(twoWay)
+	if sendSegment(repeatAt, space, ground); repeatAt == 0 || repeatAt > maxEventInterval || !reflect.DeepEqual(groundStore.saved, batch) {
+		t.Fatalf("the ground saved %+v at %s, expected %+v", groundStore.saved, repeatAt, batch)
+	}
+	if sendSegment(repeatAt, ground, space); min(space.getDeadline(twoWay), ground.getDeadline(twoWay)) != airtime.Never {
+		t.Error("a segment is due after the confirmation")
+	}
+}
