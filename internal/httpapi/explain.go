@@ -63,7 +63,7 @@ func (r *request) explainRoute() (any, error) {
 	status, err := r.Monitor.GetStatus(r.ctx)
 	routes = slices.DeleteFunc(append([]api.Route{}, routes...), func(route api.Route) bool { return route.Spacecraft != spacecraft.Name })
 	cause, detail := r.findRouteCause(spacecraft, routes, &status)
-	result := api.RouteExplanation{Spacecraft: spacecraft.Name, IsReachable: cause == "in_contact", Cause: cause, Routes: routes}
+	result := api.RouteExplanation{Spacecraft: spacecraft.Name, IsReachable: cause == "in_contact" || cause == "uplink_only", Cause: cause, Routes: routes}
 	if result.Explanation = spacecraft.Name + " is not reachable: " + detail; result.IsReachable {
 		result.Explanation = spacecraft.Name + " is reachable: " + detail
 	}

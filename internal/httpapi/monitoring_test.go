@@ -137,7 +137,7 @@ func TestUplinkOnlyPassExpectsNoReply(t *testing.T) {
 	engineer, request := newCaller(t), buildPlanRequest("gs-01", -time.Minute)
 	request.Contacts[0].DownlinkBPS = 0
 	engineer.applyPlan(request)
-	if actual := fetchJSON[api.RouteExplanation](engineer, 200, "GET /v1/routes/sat-001", ""); actual.Cause != "uplink_only" {
+	if actual := fetchJSON[api.RouteExplanation](engineer, 200, "GET /v1/routes/sat-001", ""); actual.Cause != "uplink_only" || !actual.IsReachable {
 		t.Errorf("explanation is %+v, expected the cause uplink_only", actual)
 	}
 }
