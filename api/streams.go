@@ -93,6 +93,10 @@ type Stream struct {
 	ReplySavedBytes     uint64 `json:"reply_saved_bytes"`
 	ReplyDeliveredBytes uint64 `json:"reply_delivered_bytes"`
 	IsReplyComplete     bool   `json:"is_reply_complete"`
+	// IsReplyPaused says that the rest waits on board until the customer frees downlink bytes. A listing omits it.
+	IsReplyPaused bool `json:"is_reply_paused,omitempty"`
+	// IsNearStreamLimit says that the customer has half of the streams that it may have, counting those that keep a reply. A listing omits it.
+	IsNearStreamLimit bool `json:"is_near_stream_limit,omitempty"`
 
 	OpenedAt time.Time `json:"opened_at"`
 	EndedAt  time.Time `json:"ended_at,omitzero"`

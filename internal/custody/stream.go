@@ -182,7 +182,7 @@ func (s *Stream) BuildInfo() StreamInfo {
 		State: s.State, Reason: s.Reason, OpenedAt: s.OpenedAt, EndedAt: s.EndedAt, AwaitsAcceptance: s.AwaitsAcceptance,
 		Deadline: s.Out.getDeadline(), IsAbandoned: s.IsAbandoned, IsHashed: s.Out.IsHashed, ContentHash: s.Out.Hash,
 		SavedBytes: s.Out.Saved, DeliveredBytes: s.Out.Delivered, InDoubtBytes: s.Out.InDoubtBytes, End: s.Out.End,
-		ReplySavedBytes: s.In.Saved, ReplyDeliveredBytes: s.In.Delivered, ReplyEnd: s.In.End,
+		ReplySavedBytes: s.In.Saved, ReplyDeliveredBytes: s.In.Delivered, ReplyEnd: s.In.End, ExpectedBytes: s.ExpectedBytes,
 	}
 	if info.Deadline == 0 {
 		info.Deadline = s.In.getDeadline()

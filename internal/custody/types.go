@@ -202,6 +202,10 @@ type StreamInfo struct {
 	ReplyEnd                             End
 	// Spools is set only where the leader describes a single stream.
 	Spools []SpoolInfo `cbor:",omitempty"`
+	// IsReplyPaused and IsNearStreamLimit are set there too, and are as in api.Stream.
+	IsReplyPaused, IsNearStreamLimit bool `cbor:",omitempty"`
+	// ExpectedBytes is as in Open.
+	ExpectedBytes uint64 `cbor:",omitempty"`
 }
 
 // EventKind is the type of an Event.

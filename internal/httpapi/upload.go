@@ -162,6 +162,9 @@ func (u *upload) saveBody() error {
 			if data := u.takePending(status.Credit); len(data) > 0 {
 				u.attachment.Write(offset, data)
 			}
+			if len(u.pending) > 0 && info.ExpectedBytes > 0 && u.offset == info.ExpectedBytes {
+				u.attachment.ReportSurplusBytes()
+			}
 		}
 		if isDone, err := u.checkCompletion(status); isDone || err != nil {
 			return err

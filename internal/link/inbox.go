@@ -62,6 +62,8 @@ type inboundStream struct {
 	isReceiving, isPaused bool
 	// isOpening says that custody has yet to commit the report that creates the stream.
 	isOpening bool
+	// isOpenedForInbox comes from that report.
+	isOpenedForInbox bool
 	// isRefused is as in spool.Progress.
 	isRefused bool
 	// contiguous holds the bytes not yet saved, which end at contiguousEnd. reordered is sorted, and lies beyond.
@@ -145,6 +147,7 @@ func (i *inbox) receiveReport(order reportOrder, report *custody.Report) {
 	if s == nil && report.Spec != nil {
 		// Custody creates the stream, or reports it unknown, before it sees the bytes that follow.
 		s = &inboundStream{number: report.Number, customer: report.Spec.Customer, isReceiving: true, isOpening: true}
+		s.isOpenedForInbox = report.Spec.DeviceAddress.Addr() == fleet.InboxAddress
 		i.streams[s.number] = s
 		i.onProgress(s)
 	}
@@ -192,7 +195,12 @@ func (i *inbox) receiveData(received streamData) bool {
 func (i *inbox) hasSpace(s *inboundStream, received streamData) bool {
 	end := received.offset + uint64(len(received.data))
 	fillsGap := len(s.reordered) > 0 && received.offset <= s.reordered[len(s.reordered)-1].offset
-	return end <= s.contiguousEnd || i.store.HasSpace(s.customer, fillsGap || max(end, s.peerSaved) <= admission.SmallStreamBytes)
+	if end <= s.contiguousEnd {
+		return true
+	}
+	class := i.store.GetStorageClass(s.customer, s.number, s.isOpenedForInbox)
+	isSmall := fillsGap || class == admission.StorageReserve || max(end, s.peerSaved) <= admission.SmallStreamBytes
+	return (fillsGap || class != admission.StorageNone) && i.store.HasSpace(s.customer, isSmall)
 }
 
 // copyBytes keeps a buffered piece from holding its whole message in memory.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 )
@@ -35,4 +36,19 @@ func TestNewStreamWaitsAtItsSenderWhileTheReceiverHasNoSpace(t *testing.T) {
 		receiver.UpdateStream(number, func(stream *linktest.Stream) { stream.Report.IsPaused = false })
 		p.waitUntilDrained(3 * time.Second)
 	}
+}
+
+func TestStorageClassOverridesAStreamsLength(t *testing.T) {
+	p := newConnectedPair(t)
+	sender, receiver := p.space.store, p.ground.store
+	receiver.FullCustomer, receiver.StorageClasses = 1, map[uint64]admission.StorageClass{3: admission.StorageReserve, 5: admission.StorageNone}
+	sender.OpenStream(3, 1, fleet.PriorityNormal, 50e3)
+	p.scheduler.RunFor(time.Second)
+	sender.OpenStream(5, 2, fleet.PriorityNormal, 100)
+	p.scheduler.RunFor(time.Second)
+	if actual, expected := [2]uint64{receiver.Streams[3].Report.Durable, receiver.Streams[5].Report.Durable}, [2]uint64{50e3, 0}; actual != expected {
+		t.Fatalf("the streams have %v durable bytes, expected %v", actual, expected)
+	}
+	receiver.StorageClasses = nil
+	p.waitUntilDrained(3 * time.Second)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
@@ -63,6 +64,8 @@ type Store interface {
 	// HasSpace reports whether the customer's limit and the disk allow further received bytes. If not, its streams are
 	// paused, or soon will be. isSmall asks for the reserve, which is for short streams and for gaps before buffered bytes.
 	HasSpace(customer fleet.CustomerID, isSmall bool) bool
+	// GetStorageClass also accepts a stream that is not yet committed, for which isOpenedForInbox comes from its Spec.
+	GetStorageClass(customer fleet.CustomerID, number uint64, isOpenedForInbox bool) admission.StorageClass
 	// GetCongestionDelay returns how much longer than usual a commit takes while the node is congested, and otherwise 0.
 	GetCongestionDelay() time.Duration
 

@@ -25,10 +25,11 @@ type admitter struct {
 	reserved map[fleet.CustomerID]admission.Usage
 	// pendingUsage is the buffer of sumPendingUsage.
 	pendingUsage map[fleet.CustomerID]*admission.Usage
+	inherited    inheritedCredit
 }
 
 func newAdmitter(context *queueContext, forecaster *forecaster) *admitter {
-	return &admitter{context, forecaster, map[fleet.CustomerID]int64{}, map[fleet.CustomerID]admission.Usage{}, map[fleet.CustomerID]*admission.Usage{}}
+	return &admitter{context, forecaster, map[fleet.CustomerID]int64{}, map[fleet.CustomerID]admission.Usage{}, map[fleet.CustomerID]*admission.Usage{}, inheritedCredit{}}
 }
 
 func (a *admitter) getQuota(customer fleet.CustomerID) fleet.Quota {
@@ -41,7 +42,7 @@ func (a *admitter) getQuota(customer fleet.CustomerID) fleet.Quota {
 // countAdmissibleBytes returns how many bytes may follow offset in a stream or
 // datagram described by spec, and the refusal reason for any more.
 func (a *admitter) countAdmissibleBytes(spec *custody.Spec, offset uint64) (int64, string) {
-	smallBytes := smallCreditBytes - int64(min(offset, smallCreditBytes))
+	smallBytes := countSmallBytes(offset)
 	freeBytes, reason := a.countFreeQueueBytes(spec, smallBytes, a.countUsedBytes), ReasonQueueFull
 	if diskBytes := max(a.countUnpromisedDiskBytes(spec.Customer), min(a.countFreeDiskBytes(), smallBytes)); diskBytes < freeBytes {
 		freeBytes, reason = diskBytes, ReasonDiskFull
@@ -50,6 +51,11 @@ func (a *admitter) countAdmissibleBytes(spec *custody.Spec, offset uint64) (int6
 		freeBytes, reason = volumeBytes, ReasonContactVolume
 	}
 	return freeBytes, reason
+}
+
+// countSmallBytes returns how many bytes after offset still count as those of a small stream.
+func countSmallBytes(offset uint64) int64 {
+	return smallCreditBytes - int64(min(offset, smallCreditBytes))
 }
 
 // getFreeBytes returns the disk space that new payloads of the shard may use.

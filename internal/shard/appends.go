@@ -130,7 +130,10 @@ func (r *replica) handleWatch(call *rpc.Incoming[watchRequest, streamReply]) {
 		return
 	}
 	w := q.writers.attachWriter(stream, key.Credit)
-	w.watchCount++
+	if w.watchCount++; call.Request.HasSurplusBytes {
+		w.hasSurplusBytes = true
+		q.writers.refreshWriter(key.Stream.Number)
+	}
 	stopWaiting := r.waitForStream(key.Stream, func() bool {
 		var reply streamReply
 		switch {

@@ -81,11 +81,12 @@ func (r *appendReplies) ReadFields(reader *wire.Reader) {
 }
 
 func (r *watchRequest) AppendFields(buffer []byte) []byte {
-	return r.Known.appendFields(r.Attachment.appendFields(buffer))
+	return wire.AppendVarints(r.Known.appendFields(r.Attachment.appendFields(buffer)), packFlags(&r.HasSurplusBytes))
 }
 
 func (r *watchRequest) ReadFields(reader *wire.Reader) {
-	*r = watchRequest{readAttachmentKey(reader), readStatusVersion(reader)}
+	r.Attachment, r.Known = readAttachmentKey(reader), readStatusVersion(reader)
+	unpackFlags(readNumber(reader), &r.HasSurplusBytes)
 }
 
 func (s *Status) listFlags() [10]*bool {

@@ -53,6 +53,10 @@ type writer struct {
 	version                uint64
 	// finalRefusal is the refusal that ends the direction.
 	finalRefusal *RefusalError
+	// hasSurplusBytes says that the sender has more than the stream's ExpectedBytes.
+	hasSurplusBytes bool
+	// awaitsInheritedCredit says that the writer has no credit, and that it is not yet known whether to refuse it.
+	awaitsInheritedCredit bool
 	// proposedEnd is the end of the bytes in the log, and parked has the appends that arrived ahead of it.
 	proposedEnd uint64
 	parked      []*pendingAppend
@@ -77,6 +81,7 @@ func (t *writerTable) attachWriter(stream *custody.Stream, heldCredit uint64) *w
 	if w == nil {
 		w = &writer{customer: stream.Spec.Customer}
 		t.byStream[number] = w
+		t.admission.inherited.removeStream(stream)
 	}
 	w.credit, w.lastSeenAt = max(w.credit, heldCredit), t.loop.Now()
 	if w.watchCount == 0 {
@@ -125,6 +130,7 @@ func (t *writerTable) returnAllCredit() {
 func (t *writerTable) setReservedBytes(w *writer, byteCount int64) {
 	t.admission.creditedBytes[w.customer] += byteCount - w.reservedBytes
 	t.host.totals.reservedBytes.Add(byteCount - w.reservedBytes)
+	t.host.totals.getCustomerTotals(w.customer).promisedBytes.Add(byteCount - w.reservedBytes)
 	t.memory.ChargeBytes(w.customer, max(byteCount, guaranteedWindowBytes)-max(w.reservedBytes, guaranteedWindowBytes))
 	w.reservedBytes = byteCount
 }
@@ -138,6 +144,7 @@ func (t *writerTable) refreshWriter(number uint64) {
 	}
 	w.credit, w.proposedEnd = max(w.credit, stream.Out.Saved), max(w.proposedEnd, stream.Out.Saved)
 	isWriteCut := t.shard.machine.IsWriteCut(stream)
+	w.awaitsInheritedCredit = false
 	if stream.Out.End == custody.EndNone && !isWriteCut {
 		t.grantCredit(stream, w)
 		t.reservations.updateReservation(number)
@@ -178,13 +185,24 @@ func (t *writerTable) publishWriter(number uint64) {
 	t.shard.wakeWaiters(t.buildID(number))
 }
 
-// isRefusalPending reports whether the status must wait for the commit of its refusal's event.
-func (w *writer) isRefusalPending() bool { return w.refusal != nil && w.loggedRefusal == nil }
+// isRefusalPending reports whether the status must wait for the decision on a refusal, or for the commit of its event.
+func (w *writer) isRefusalPending() bool {
+	return w.refusal != nil && w.loggedRefusal == nil || w.awaitsInheritedCredit
+}
+
+// hasCreditForExpectedBytes reports whether an upload of known length needs no further credit.
+func (w *writer) hasCreditForExpectedBytes(stream *custody.Stream) bool {
+	return stream.ExpectedBytes > 0 && w.credit >= stream.ExpectedBytes && stream.Out.Saved <= stream.ExpectedBytes && !w.hasSurplusBytes
+}
+
+func growWindow(initialBytes int64, savedBytes uint64) int64 {
+	return min(initialBytes+2*int64(min(savedBytes, maxWindowBytes)), maxWindowBytes)
+}
 
 // computeWindow starts small and grows with use, so that idle connections cannot fill a queue.
 func (t *writerTable) computeWindow(w *writer, savedBytes uint64) int64 {
 	initial := min(max(t.side.getLimitBytes()/int64(max(8*len(t.byStream), 1024)), minWindowBytes), admission.SmallStreamBytes)
-	window := min(initial+2*int64(min(savedBytes, maxWindowBytes)), maxWindowBytes)
+	window := growWindow(initial, savedBytes)
 	if window <= guaranteedWindowBytes {
 		return window
 	}
@@ -204,7 +222,8 @@ func (t *writerTable) grantCredit(stream *custody.Stream, w *writer) {
 		w.refusal = nil
 		return
 	}
-	grant := min(window-w.reservedBytes, freeBytes)
+	grant := min(window-w.reservedBytes, reservedBytes+t.admission.limitByInheritedCredit(&stream.Spec, w.credit, freeBytes-reservedBytes))
+	w.awaitsInheritedCredit = grant == 0 && freeBytes > 0 && w.reservedBytes < exhaustedCreditBytes
 	if w.credit >= admission.SmallStreamBytes {
 		grant = t.side.limitGrant(stream, grant)
 	}
@@ -215,7 +234,7 @@ func (t *writerTable) grantCredit(stream *custody.Stream, w *writer) {
 		t.starved.Add(stream.ID.Number)
 	}
 	switch {
-	case !isStarved || freeBytes > 0:
+	case !isStarved || freeBytes > 0, w.hasCreditForExpectedBytes(stream):
 		w.refusal = nil
 	case w.refusal == nil || w.status.Saved != stream.Out.Saved:
 		w.refusal = t.admission.logRefusal(stream.BuildEvent(custody.EventRefused), reason, func(logged *RefusalError) {

@@ -7,7 +7,6 @@ import (
 	"math"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 )
@@ -145,21 +144,23 @@ func (c *datagramClient) sendDatagramBatch(key senderKey) {
 func (r *replica) handleSendDatagrams(call *rpc.Incoming[datagramBatch, []*RefusalError]) {
 	var refusals []*RefusalError
 	q, packets := r.queues[call.Request.Spacecraft], call.Payload
-	// Datagrams of this batch are not yet in the queue's usage.
-	batchBytes := map[fleet.CustomerID]uint64{}
+	if q != nil && len(call.Request.Datagrams) > 0 && q.admission.deferForInheritedCredit(&call.Request.Datagrams[0].Spec, int64(len(packets)), func() {
+		if call.IsPending() {
+			r.handleSendDatagrams(call)
+		}
+	}) {
+		return
+	}
 	for _, request := range call.Request.Datagrams {
 		length, spec := request.Save.Datagram.Length, &request.Spec
 		if q == nil || length <= 0 || length > len(packets) {
 			break
 		}
-		reason := q.admission.findRefusalReason(spec, batchBytes[spec.Customer]+uint64(length), request.IsLiveOnly)
-		if q.queue.GetCustomerUsage(spec.Customer).DatagramCount >= admission.MaxDatagramCount {
-			reason = ReasonQueueFull
-		}
+		reason, free := q.admission.findDatagramRefusalReason(spec, uint64(length), request.IsLiveOnly), func() {}
 		var refusal *RefusalError
 		packet := packets[:length:length]
 		if packets = packets[length:]; reason == "" {
-			batchBytes[spec.Customer] += uint64(length)
+			free = q.writers.reservations.reserveForDatagram(spec, length)
 			deadline := r.host.config.Clock.Now().Add(r.host.getMaxClockLag() + min(spec.Lifetime, fleet.MaxLifetime))
 			request.Save.Datagram.Deadline = cmp.Or(request.Save.Datagram.Deadline, deadline)
 		} else {
@@ -168,7 +169,7 @@ func (r *replica) handleSendDatagrams(call *rpc.Incoming[datagramBatch, []*Refus
 		}
 		// The log decides, because a repeat of the call may find the queue fuller or emptier.
 		q.proposeCommand(0, custody.Command{SaveDatagram: &request.Save}, packet, func(result *custody.Result) {
-			if result.HasRefused {
+			if free(); result.HasRefused {
 				r.host.Counters.Refusals.Add(1)
 			}
 			if result.Failure == custody.FailureNone {

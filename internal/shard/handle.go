@@ -36,14 +36,15 @@ type Handle struct {
 	afterChange func()
 
 	// The remaining fields belong to the loop.
-	version      statusVersion
-	subscriber   func()
-	isClosed     bool
-	calls        map[uint64]func()
-	lastCallID   uint64
-	writerDevice fleet.DeviceID
-	writes       writeQueue
-	direct       directState
+	version         statusVersion
+	subscriber      func()
+	isClosed        bool
+	calls           map[uint64]func()
+	lastCallID      uint64
+	writerDevice    fleet.DeviceID
+	hasSurplusBytes bool
+	writes          writeQueue
+	direct          directState
 
 	sentProgress      custody.MarkDelivered
 	isProgressPending bool
@@ -156,7 +157,17 @@ func (h *Handle) acceptReply(reply streamReply, err error) {
 }
 
 func (h *Handle) watchStatus() {
-	callLeader(h, methodWatch, watchRequest{Attachment: h.buildKey(), Known: h.version}, h.watchStatus)
+	callLeader(h, methodWatch, watchRequest{Attachment: h.buildKey(), Known: h.version, HasSurplusBytes: h.hasSurplusBytes}, h.watchStatus)
+}
+
+// ReportSurplusBytes implements Attachment. The watch in progress cannot say it, so one more does.
+func (h *Handle) ReportSurplusBytes() {
+	h.host.config.Loop.Post(func() {
+		if !h.hasSurplusBytes {
+			h.hasSurplusBytes = true
+			callLeader(h, methodWatch, watchRequest{Attachment: h.buildKey(), Known: h.version, HasSurplusBytes: true}, func() {})
+		}
+	})
 }
 
 // MarkDelivered implements Attachment. It runs for each ACK, so it wakes the loop only if a commit is due.

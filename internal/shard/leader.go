@@ -89,13 +89,13 @@ func newQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader {
 // startQueueLeader reads a long queue over several turns. The link starts, and the shard takes calls, only after that.
 func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader {
 	q := newQueueLeader(shard, spacecraft)
-	q.writers.reservations.restoreReservations()
 	q.receiver.pressure.updatePressure()
 	q.isolation.startScan()
 	q.side.startSide()
 	q.visitStreams(q.offers.restoreOffer, func() {
 		q.visitStreams(func(stream *custody.Stream) {
 			q.isolation.cutIfForbidden(stream)
+			q.writers.reservations.restoreReservation(stream)
 			q.inbox.observeStream(stream)
 			q.offers.updateOffer(stream.ID.Number, stream)
 			q.side.observeWriterRemoval(stream.ID.Number)
@@ -126,6 +126,7 @@ func (c *queueContext) visitStreams(visit func(*custody.Stream), done func()) {
 func (q *queueLeader) finishStart() {
 	q.expiry.scheduleExpiry(q.shard.machine.FindNextDeadline(q.queue))
 	q.isStarted = true
+	q.loop.NewTimer(func() { q.admission.inherited = inheritedCredit{} }).Reset(watchGracePeriod)
 	q.host.config.Links.Start(q.spacecraft, q.shard.fence.AddGeneration(fleet.GetGeneration(q.host.config.GetRegistry().Version)), q.store)
 	q.shard.serveIfStarted()
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
@@ -106,19 +105,19 @@ func (p *backpressure) observeStream(number uint64, stream *custody.Stream) {
 	}
 }
 
-// GetStorageClass implements link.StorageClassifier.
-func (s *linkStore) GetStorageClass(customer fleet.CustomerID, number uint64, isOpenedForInbox bool) link.StorageClass {
+// GetStorageClass implements link.Store.
+func (s *linkStore) GetStorageClass(customer fleet.CustomerID, number uint64, isOpenedForInbox bool) admission.StorageClass {
 	p := s.pressure
 	if p.byCustomer[customer].storage == admission.PressureNone {
-		return link.StorageDefault
+		return admission.StorageDefault
 	}
 	switch stream := p.queue.GetStream(number); {
 	case isOpenedForInbox, stream != nil && stream.Device == fleet.InboxDevice:
-		return link.StorageNone
+		return admission.StorageNone
 	case stream != nil && p.hasReader(stream) && stream.In.CountHeldBytes()+uint64(p.receiver.pendingBytes) < admission.ActiveReaderBytes:
-		return link.StorageReserve
+		return admission.StorageReserve
 	default:
-		return link.StorageDefault
+		return admission.StorageDefault
 	}
 }
 

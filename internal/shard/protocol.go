@@ -129,6 +129,8 @@ type appendReply struct {
 type watchRequest struct {
 	Attachment attachmentKey
 	Known      statusVersion
+	// HasSurplusBytes follows Attachment.ReportSurplusBytes.
+	HasSurplusBytes bool
 }
 
 type getStreamRequest struct {

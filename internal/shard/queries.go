@@ -110,7 +110,11 @@ func (r *replica) describeStream(stream *custody.Stream) streamReply {
 	if stream == nil || r.queues[stream.ID.Spacecraft] == nil {
 		return replyNotFound
 	}
-	return streamReply{Info: new(r.queues[stream.ID.Spacecraft].estimates.describeStream(stream))}
+	q := r.queues[stream.ID.Spacecraft]
+	info := q.estimates.describeStream(stream)
+	info.IsReplyPaused = stream.In.IsReceiving() && stream.In.PeerSaved > stream.In.Saved && q.receiver.pressure.isPausedForStorage(stream)
+	info.IsNearStreamLimit = q.admission.isNearStreamLimit(stream.Spec.Customer)
+	return streamReply{Info: &info}
 }
 
 // ListConnections implements Service.

@@ -36,21 +36,15 @@ func newReservationTable(admission *admitter, writers map[uint64]*writer) *reser
 	return &reservationTable{admission.queueContext, admission, writers, map[uint64]*reservation{}}
 }
 
-func (t *reservationTable) restoreReservations() {
-	activeSince := t.host.config.Clock.Now().Add(-reservationTimeout)
-	t.maintenance.addJob(func(view *custody.View) func() {
-		var numbers []uint64
-		for stream := range view.IterateStreams() {
-			if countUnsavedBytes(stream) > 0 && stream.ActiveAt > activeSince {
-				numbers = append(numbers, stream.ID.Number)
-			}
-		}
-		return func() {
-			for _, number := range numbers {
-				t.reserveRemainder(number)
-			}
-		}
-	})
+// restoreReservation takes over the space that an earlier leader may have promised to a stream.
+func (t *reservationTable) restoreReservation(stream *custody.Stream) {
+	reservedBytes := countUnsavedBytes(stream)
+	if reservedBytes > 0 && stream.ActiveAt > t.host.config.Clock.Now().Add(-reservationTimeout) {
+		t.reserveRemainder(stream.ID.Number)
+	} else {
+		reservedBytes = 0
+	}
+	t.admission.inherited.addStream(stream, reservedBytes)
 }
 
 // countUnsavedBytes returns the expected bytes that stream, which may be nil, can still save.
@@ -158,6 +152,9 @@ func (t *reservationTable) countGrantableBytes(stream *custody.Stream, w *writer
 	case t.byStream[number] == nil:
 		if freeBytes < remainingBytes {
 			return 0, 0, reason
+		}
+		if t.admission.limitByInheritedCredit(&stream.Spec, w.credit, remainingBytes) < remainingBytes {
+			return freeBytes, 0, reason
 		}
 		t.reserveRemainder(number)
 		return freeBytes, remainingBytes, reason

@@ -135,6 +135,13 @@ func (r *replica) admitStream(call *rpc.Incoming[openCall, streamReply], recalle
 		})
 		return
 	}
+	if !isRepeat && q.admission.deferForInheritedCredit(&open.Spec, int64(open.ExpectedBytes), func() {
+		if call.IsPending() {
+			r.admitStream(call, recalled)
+		}
+	}) {
+		return
+	}
 	open.IsUnattended = open.IsUnattended || q.side.isOutOfContact()
 	isDependency := func(stream custody.Stream) bool { return stream.ID.Number == open.Dependency }
 	if !isRepeat && open.Dependency != 0 && q.queue.GetStream(open.Dependency) == nil && !slices.ContainsFunc(recalled, isDependency) {

@@ -178,6 +178,8 @@ type Attachment interface {
 	Write(offset uint64, data []byte)
 	// SetWriterDevice names the device of later writes. The default is the one that opened the stream.
 	SetWriterDevice(device fleet.DeviceID)
+	// ReportSurplusBytes says that the sender has more than ExpectedBytes. Until then, a lack of credit beyond them is no refusal.
+	ReportSurplusBytes()
 	// CloseWrite queues the FIN after length bytes.
 	CloseWrite(length uint64)
 	// Read is Service.ReadReply, but waits for a leader indefinitely, and may

@@ -10,7 +10,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link"
 )
 
 func (d *download) isPaused() bool {
@@ -37,6 +36,9 @@ func TestReaderThatFreesNothingIsPausedOnlyAtTheWholeShare(t *testing.T) {
 	if d.scheduler.RunFor(time.Second); !d.isPaused() {
 		t.Fatal("the stream is not paused at the whole share")
 	}
+	if !q.shard.describeStream(q.queue.GetStream(id.Number)).Info.IsReplyPaused {
+		t.Error("the stream's description omits the pause")
+	}
 }
 
 func TestStreamWithAReaderAndNoBytesReceivesOnAFullDisk(t *testing.T) {
@@ -48,10 +50,10 @@ func TestStreamWithAReaderAndNoBytesReceivesOnAFullDisk(t *testing.T) {
 	}
 	d.host.StartRead(id, 0, func([]byte, error) {})
 	d.scheduler.RunFor(time.Second)
-	if class := q.store.GetStorageClass(1, id.Number, false); d.isPaused() || class != link.StorageReserve {
+	if class := q.store.GetStorageClass(1, id.Number, false); d.isPaused() || class != admission.StorageReserve {
 		t.Fatalf("with a reader, isPaused is %t and the storage class is %d", d.isPaused(), class)
 	}
-	if d.receiveChunks(1); !d.isPaused() || q.store.GetStorageClass(1, id.Number, false) != link.StorageDefault {
+	if d.receiveChunks(1); !d.isPaused() || q.store.GetStorageClass(1, id.Number, false) != admission.StorageDefault {
 		t.Fatal("a stream that holds bytes is not paused, or may use the reserve")
 	}
 }
@@ -80,8 +82,8 @@ func TestInboxLeavesTheLastEighthOfTheShare(t *testing.T) {
 	q.spacecraft.DownlinkLimitBytes = 3 * 800
 	f.receiveInboxFile(1)
 	view, _ := q.store.GetStream(1)
-	actual := [3]link.StorageClass{q.store.GetStorageClass(1, 1, false), q.store.GetStorageClass(1, 3, true), q.store.GetStorageClass(1, 3, false)}
-	if expected := [3]link.StorageClass{link.StorageNone, link.StorageNone, link.StorageDefault}; actual != expected || !view.Report.IsPaused {
+	actual := [3]admission.StorageClass{q.store.GetStorageClass(1, 1, false), q.store.GetStorageClass(1, 3, true), q.store.GetStorageClass(1, 3, false)}
+	if expected := [3]admission.StorageClass{admission.StorageNone, admission.StorageNone, admission.StorageDefault}; actual != expected || !view.Report.IsPaused {
 		t.Errorf("the classes of an inbox stream, a new one and another stream are %v, expected %v; IsPaused is %t", actual, expected, view.Report.IsPaused)
 	}
 }

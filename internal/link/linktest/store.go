@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -69,6 +70,8 @@ type Store struct {
 	CommitDelay, LoadDelay time.Duration
 	// CongestionDelay is the result of GetCongestionDelay.
 	CongestionDelay time.Duration
+	// StorageClasses is indexed by stream number.
+	StorageClasses map[uint64]admission.StorageClass
 	// FullCustomer, if not 0, is the customer for which HasSpace is false, except with isSmall.
 	FullCustomer fleet.CustomerID
 	// UnheardBytes is the result of CountUnheardBytes.
@@ -346,6 +349,11 @@ func (s *Store) GetCongestionDelay() time.Duration { return s.CongestionDelay }
 // HasSpace implements link.Store.
 func (s *Store) HasSpace(customer fleet.CustomerID, isSmall bool) bool {
 	return isSmall || s.FullCustomer == 0 || customer != s.FullCustomer
+}
+
+// GetStorageClass implements link.Store.
+func (s *Store) GetStorageClass(_ fleet.CustomerID, number uint64, _ bool) admission.StorageClass {
+	return s.StorageClasses[number]
 }
 
 // IsBufferFull implements link.Store.

@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// writeUpTo uses the handle's credit until endOffset is saved or the credit ends.
+func (g *groundLeader) writeUpTo(handle *Handle, endOffset uint64) {
+	for status := handle.status; min(status.Credit, endOffset) > status.Saved; status = handle.status {
+		handle.Write(status.Saved, make([]byte, min(status.Credit, endOffset)-status.Saved))
+		g.RunFor(200 * time.Millisecond)
+	}
+}
+
+func TestUploadOfKnownLengthIsRefusedOnlyItsSurplus(t *testing.T) {
+	const length = 100_000
+	g := startGroundLeader(t)
+	g.config.GetRegistry().GetCustomer(1).Quota.QueueBytes, g.request.ExpectedBytes = length, length
+	handle, cursor := g.requireOpen(""), uint64(0)
+	g.writeUpTo(handle, length)
+	g.RunFor(2 * time.Second)
+	if count := g.countEvents(custody.EventRefused, &cursor); count != 0 || handle.status.Saved != length {
+		t.Fatalf("the upload has %d refusals and %+v, expected none and %d saved bytes", count, handle.status, length)
+	}
+	handle.ReportSurplusBytes()
+	g.RunFor(2 * time.Second)
+	if count := g.countEvents(custody.EventRefused, &cursor); count != 1 || handle.status.Refusal == nil {
+		t.Errorf("the surplus has %d refusals and %+v, expected 1", count, handle.status)
+	}
+}
+
+func TestNewLeaderDoesNotGrantTheSpaceOfUnreportedCredit(t *testing.T) {
+	const quotaBytes = 1 << 20
+	g := startGroundLeader(t)
+	g.config.GetRegistry().GetCustomer(1).Quota.QueueBytes = quotaBytes
+	idle, busy := g.requireOpen(""), g.requireOpen("")
+	g.writeUpTo(idle, 100_000)
+	g.writeUpTo(busy, quotaBytes)
+	for _, cancelCall := range idle.calls { // Its gateway is slow to find the new leader.
+		g.group.machine.StopLeading()
+		cancelCall()
+	}
+	g.group.machine.StartLeading(fleet.Fence{Term: 2})
+	g.RunFor(time.Second)
+	g.writeUpTo(busy, quotaBytes)
+	if totalBytes := idle.status.Credit + busy.status.Credit; totalBytes > quotaBytes {
+		t.Fatalf("the streams have %d bytes of credit, expected at most %d", totalBytes, quotaBytes)
+	}
+	earlierCredit := busy.status.Credit
+	if g.RunFor(watchGracePeriod); busy.status.Credit == earlierCredit {
+		t.Error("the credit of an attachment that has gone is never granted again")
+	}
+}
+
+func TestBurstOfDatagramsStopsAtTheLimit(t *testing.T) {
+	g := startGroundLeader(t)
+	usage := g.replicas[1].queues[1].queue.GetCustomerUsage(1)
+	usage.DatagramCount = admission.MaxDatagramCount - 3
+	for range 10 {
+		g.SendDatagram(Datagram{DeviceAddress: g.request.DeviceAddress, PayloadAddress: g.request.PayloadAddress, Packet: []byte{1}}, func(error) {})
+	}
+	if g.RunFor(time.Second); usage.DatagramCount != admission.MaxDatagramCount {
+		t.Errorf("%d datagrams wait, expected %d", usage.DatagramCount, admission.MaxDatagramCount)
+	}
+}
