@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -89,6 +90,10 @@ func (r *request) parseOpenRequest(body api.OpenStreamRequest) (shard.OpenReques
 	if err := cmp.Or(targetErr, priorityErr, lifetimeErr,
 		checkTextLength("label", body.Label), checkTextLength("idempotency_key", body.IdempotencyKey)); err != nil {
 		return open, err
+	}
+	// JSON encoders and decoders replace bytes that are not UTF-8, which would make different keys equal.
+	if strings.Contains(body.IdempotencyKey, string(utf8.RuneError)) {
+		return open, newError(api.CodeInvalidRequest, "idempotency_key is %q, expected valid UTF-8 without U+FFFD", body.IdempotencyKey)
 	}
 	open.DeviceAddress, open.PayloadAddress = netip.AddrPortFrom(device.Address, 0), netip.AddrPortFrom(payload.Address, body.Port)
 	open.Lifetime, open.IsUnattended = lifetime, body.IsUnattended
