@@ -44,6 +44,11 @@ func (h *Host) resolveTraffic(deviceAddress, payloadAddress netip.AddrPort, key 
 
 // StartOpen is Service.OpenStream for code on the loop.
 func (h *Host) StartOpen(request OpenRequest, done func(*Handle, error)) {
+	h.startOpen(context.Background(), request, done)
+}
+
+// startOpen withdraws the stream instead of confirming it, if ctx has ended by then.
+func (h *Host) startOpen(ctx context.Context, request OpenRequest, done func(*Handle, error)) {
 	call, err := h.resolveTraffic(request.DeviceAddress, request.PayloadAddress, request.Key, fleet.DefaultStreamLifetime)
 	if err != nil {
 		h.config.Loop.Post(func() { done(nil, err) })
@@ -66,14 +71,17 @@ func (h *Host) StartOpen(request OpenRequest, done func(*Handle, error)) {
 	}
 	options := rpc.Options{Timeout: 20 * h.getCallOptions().Timeout, Credential: request.credential}
 	options.Credential.Customer = open.Spec.Customer
-	h.startOpenCall(call, request, options, done)
+	h.startOpenCall(ctx, call, request, options, done)
 }
 
 // OpenStream implements Service.
 func (s streamService) OpenStream(ctx context.Context, request OpenRequest) (Attachment, error) {
+	if err := ctx.Err(); err != nil && request.Connection == nil { // The owner of a SYN's device answers it.
+		return nil, err
+	}
 	request.credential = rpc.GetCredential(ctx)
 	host := s.GetPayloadHost(request.PayloadAddress.Addr())
-	return host.awaitHandle(ctx, request.Key == "", func(done func(*Handle, error)) { host.StartOpen(request, done) })
+	return host.awaitHandle(ctx, request.Key == "", func(done func(*Handle, error)) { host.startOpen(ctx, request, done) })
 }
 
 // StartAttach is Service.Attach for code on the loop.

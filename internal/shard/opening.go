@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"context"
 	"errors"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -12,6 +13,7 @@ import (
 // opening takes one open through its commits, or to its refusal for lack of a quorum.
 // A stream that is committed after that refusal stays tentative, so the payload never sees it.
 type opening struct {
+	ctx        context.Context
 	host       *Host
 	call       openCall
 	request    OpenRequest
@@ -23,8 +25,8 @@ type opening struct {
 	isConfirming, hasTimedOut bool
 }
 
-func (h *Host) startOpenCall(call openCall, request OpenRequest, options rpc.Options, done func(*Handle, error)) {
-	o := &opening{host: h, call: call, request: request, options: options, done: done}
+func (h *Host) startOpenCall(ctx context.Context, call openCall, request OpenRequest, options rpc.Options, done func(*Handle, error)) {
+	o := &opening{ctx: ctx, host: h, call: call, request: request, options: options, done: done}
 	o.timeout = h.newQuorumTimer(call.Spacecraft, o.handleTimeout)
 	o.timeout.start()
 	o.cancelCall = methodOpen.Call(h.router, h.findShard(call.Spacecraft), call, options, o.handleReply)
@@ -34,6 +36,13 @@ func (o *opening) handleReply(reply streamReply, _ []byte, err error) {
 	handle, err := o.host.newHandle(reply, reply.getError(err), o.request.OwnerEpoch)
 	if o.isConfirming = err == nil && handle.info.IsTentative && !o.hasTimedOut && !o.request.IsConfirmedLater; !o.isConfirming {
 		o.finishOpen(handle, err)
+		return
+	}
+	// A caller that has gone may have repeated the request elsewhere, and been refused.
+	if err := o.ctx.Err(); err != nil {
+		o.withdrawOpen()
+		handle.closeUnclaimed(o.request.Key == "")
+		o.finishOpen(nil, err)
 		return
 	}
 	handle.sendCommand(custody.Command{Confirm: true}, func(err error) {
@@ -69,12 +78,18 @@ func (o *opening) handleTimeout() {
 		o.done(nil, o.host.localEvents.reportUnknownOutcome(o.call.Spacecraft, o.buildEvent()))
 		return
 	}
-	if open := &o.call.Open; open.CallID != 0 { // A repeat of the key may own the stream, so only custody can decide whether to cancel it.
+	if o.call.Open.CallID != 0 {
 		o.cancelCall()
+	}
+	o.withdrawOpen()
+	o.refuseOpen()
+}
+
+func (o *opening) withdrawOpen() {
+	if open := &o.call.Open; open.CallID != 0 { // A repeat of the key may own the stream, so only custody can decide whether to cancel it.
 		withdrawal := &custody.WithdrawOpen{Engineer: open.Engineer, Key: open.Key, CallID: open.CallID}
 		o.host.sendCommand(custody.Command{Stream: fleet.StreamID{Spacecraft: o.call.Spacecraft}, WithdrawOpen: withdrawal}, o.options, func(streamReply, error) {})
 	}
-	o.refuseOpen()
 }
 
 func (o *opening) refuseOpen() {
