@@ -98,6 +98,8 @@ type CreateJobRequest struct {
 	ImageID string `json:"image_id,omitempty"`
 	// Signature lets a sender without a copy of this content make a delta from it.
 	Signature []byte `json:"signature,omitempty"`
+	// FileSizes has each file of a directory or image, by its path below the job's, for the manifest. It is ignored above MaxJobFileCount files or 64 KiB.
+	FileSizes map[string]int64 `json:"file_sizes,omitempty"`
 	// Targets need only upload. Those of an imported job may also have attempt, and a final state with its message and reply.
 	Targets []JobTarget `json:"targets"`
 }
@@ -108,6 +110,9 @@ type StartAttemptRequest struct {
 	Attempt int       `json:"attempt"`
 	Upload  JobUpload `json:"upload"`
 }
+
+// MaxJobFileCount limits CreateJobRequest.FileSizes.
+const MaxJobFileCount = 2000
 
 // JobSignature holds the block hashes of a push's content.
 type JobSignature struct {
@@ -134,7 +139,7 @@ type Manifest struct {
 
 // RemoteFile is a file on a payload.
 type RemoteFile struct {
-	// Path ends with a slash for a directory or image that was pushed after the listing.
+	// Path ends with a slash for a directory or image that was pushed after the listing, and whose files are unknown.
 	Path       string    `json:"path"`
 	Bytes      int64     `json:"bytes"`
 	ModifiedAt time.Time `json:"modified_at"`

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
@@ -44,5 +45,22 @@ func TestFilteredRetryIsCheckedWithoutDryRun(t *testing.T) {
 	}
 	if list, err := c.RetryStreams(t.Context(), filter); err != nil || len(list.Streams) != 1 {
 		t.Fatalf("RetryStreams = %+v, %v; expected one stream", list, err)
+	}
+}
+
+func TestJobIsCreatedWithoutFileSizes(t *testing.T) {
+	var hasFileSizes []bool
+	c := newInterceptedClient(t, apitest.Start(t), "/v1/jobs", func(_ http.Handler, writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		hasFileSizes = append(hasFileSizes, strings.Contains(string(body), "file_sizes"))
+		if writer.Header().Set("Content-Type", "application/json"); hasFileSizes[len(hasFileSizes)-1] {
+			writer.WriteHeader(http.StatusBadRequest)
+			_, _ = io.WriteString(writer, `{"code": "invalid_request", "message": "invalid JSON body: json: unknown field \"file_sizes\""}`)
+			return
+		}
+		_, _ = io.WriteString(writer, `{"job_id": "job-1"}`)
+	})
+	if job, err := c.CreateJob(t.Context(), api.CreateJobRequest{ID: "job-1", FileSizes: map[string]int64{"a": 1}}); err != nil || job.ID != "job-1" || !hasFileSizes[0] {
+		t.Errorf("CreateJob = %+v, %v after requests with file_sizes %v; expected a second request without it", job, err, hasFileSizes)
 	}
 }

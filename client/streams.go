@@ -35,6 +35,13 @@ func buildQuery(parameters map[string]any) string {
 	return "?" + query.Encode()
 }
 
+// isUnknownToGateway reports whether err is an older gateway's rejection of the query parameter or body field name.
+func isUnknownToGateway(err error, name string) bool {
+	failure, _ := errors.AsType[*api.Error](err)
+	return failure != nil && failure.Code == api.CodeInvalidRequest &&
+		(strings.Contains(failure.Message, `parameter "`+name+`" is unknown`) || strings.Contains(failure.Message, `unknown field "`+name+`"`))
+}
+
 // OpenStream commits a new, empty stream. Upload fills it.
 // An error with api.CodeOutcomeUnknown means that the stream may exist. A repeat with the same IdempotencyKey returns it.
 func (c *Client) OpenStream(ctx context.Context, request api.OpenStreamRequest) (api.Stream, error) {
@@ -117,7 +124,7 @@ func (c *Client) RetryCheckedStreams(ctx context.Context, filter StreamFilter, c
 func (c *Client) changeStreams(ctx context.Context, path string, filter StreamFilter, checkStream func(api.Stream) error) (api.StreamList, error) {
 	path += filter.encodeQuery()
 	selected, err := callJSON[api.StreamList](ctx, c, http.MethodPost, path+"&dry_run=true", nil)
-	if failure, _ := errors.AsType[*api.Error](err); failure != nil && failure.Code == api.CodeInvalidRequest && strings.Contains(failure.Message, `parameter "dry_run" is unknown`) {
+	if isUnknownToGateway(err, "dry_run") {
 		return c.changeStreamsWithoutDryRun(ctx, path, filter, checkStream)
 	}
 	if err != nil || len(selected.Streams) == 0 {

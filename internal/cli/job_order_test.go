@@ -4,14 +4,20 @@ import (
 	"archive/tar"
 	"bytes"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/fstest"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
 
 // queueCancelledJob returns the ID of a job that reaches the payload after later ones, once it is retried. It needs a gap.
@@ -111,15 +117,67 @@ func TestShortestKnownBaseIsUsed(t *testing.T) {
 
 func TestFilesOfADirectoryAreNotBases(t *testing.T) {
 	startTransferFixture(t).SetContact(true)
-	writeRandomFile("app/main", 1<<20, 1)
+	content := writeRandomFile("app/main", 1<<20, 1)
 	runForJob(t, "push app sat-001:app --wait", "installed")
-	if job := runForJob(t, "push app/main sat-001:app/ --dry-run", "planned"); job.Targets[0].IsDelta {
-		t.Error("the push is a delta from a file that the payload can change in place")
-	}
 	installed := requireResult(os.Stat("payload/app/main"))
 	for _, name := range requireResult(filepath.Glob("payload/.passvpn/*/*")) {
 		if info, err := os.Stat(name); err == nil && os.SameFile(installed, info) {
 			t.Errorf("%s is a hard link of the installed file, so a deletion frees no space", name)
+		}
+	}
+	writeRandomFile("payload/app/main", 1<<20, 2) // The payload changes the file in place.
+	content[0]++
+	requireSuccess(os.WriteFile("app/main", content, 0o600))
+	const push = "push app/main sat-001:app/"
+	fromCopy := runForJob(t, push+" --dry-run", "planned")
+	t.Setenv(stateVariable, t.TempDir())
+	job := runForJob(t, push+" --wait", "installed")
+	if target := job.Targets[0]; target.Attempt > 0 || max(job.UplinkBytes, fromCopy.UplinkBytes) > 5000 {
+		t.Errorf("uplink_bytes is %d with a copy of the directory, and without it the target is %+v; expected deltas whose base is on board", fromCopy.UplinkBytes, target)
+	}
+	expectFileContent(t, "payload/app/main", content)
+}
+
+func TestCachedListingHasTheFilesOfDirectoriesAndImages(t *testing.T) {
+	f := startTransferFixture(t)
+	f.SetContact(true)
+	for _, name := range []string{"payload/camera/gain", "payload/camera/kept", "payload/image/blobs/sha256/" + strings.Repeat("0", 64)} {
+		writeRandomFile(name, 10, 1)
+	}
+	runCommandCases(t, commandCase{line: "file list sat-001 --wait", stdout: "camera/gain"})
+	writeRandomFile("camera/gain", 20, 2)
+	writeRandomFile("camera/lut/red", 30, 3)
+	writeImageArchive("image.tar.zst")
+	runForJob(t, "push camera sat-001:camera --wait", "installed")
+	runForJob(t, "push image.tar.zst sat-001:image --wait", "installed")
+	listFiles := func(flag string) map[string]int64 {
+		var manifest api.Manifest
+		requireSuccess(json.Unmarshal([]byte(runCommandCases(t, commandCase{line: "file list sat-001 --json " + flag})), &manifest))
+		if manifest.Message != "" {
+			t.Errorf("the listing with %s has the message %q", flag, manifest.Message)
+		}
+		sizes := map[string]int64{}
+		for _, file := range manifest.Files {
+			sizes[file.Path] = file.Bytes
+		}
+		return sizes
+	}
+	if cached, actual := listFiles("--cached"), listFiles("--wait"); !maps.Equal(cached, actual) || actual["camera/lut/red"] != 30 {
+		t.Errorf("the cached listing is %v, expected the payload's %v", cached, actual)
+	}
+}
+
+func TestOnlyTheSignaturesOfReplacedVersionsAreFreed(t *testing.T) {
+	f := startTransferFixture(t)
+	f.SetContact(true)
+	var jobIDs []string
+	for index, name := range []string{"firmware", "table", "table", "table"} {
+		requireSuccess(os.WriteFile(name, bytes.Repeat([]byte{byte(index)}, 1<<20), 0o600))
+		jobIDs = append(jobIDs, runForJob(t, "push "+name+" sat-001: --wait", "installed").ID)
+	}
+	for index, isExpected := range []bool{true, false, true, true} {
+		if _, err := f.NewClient(apitest.Engineer).GetJobSignature(t.Context(), jobIDs[index]); (err == nil) != isExpected {
+			t.Errorf("the signature of push %d gave the error %v, expected its presence to be %t", index, err, isExpected)
 		}
 	}
 }

@@ -61,6 +61,11 @@ var ErrJobNotFound = errors.New("the job has no such record")
 
 // SaveSignature stores a job's signature beside one of its transfers.
 func (s *Service) SaveSignature(ctx context.Context, t *Transfer, signature []byte) error {
+	if len(signature) >= minLargeSignatureBytes {
+		if err := s.freeReplacedSignature(ctx, t); err != nil {
+			s.Logger.Debug("cannot free the signature of a replaced version", "job_id", t.JobID, "error", err)
+		}
+	}
 	record := custody.Record{RecordScope: t.scope, Key: t.JobID + "/", Value: signature}
 	record.Kind = kindSignature
 	return ignoreConflict(s.putRecord(ctx, record))
@@ -69,7 +74,7 @@ func (s *Service) SaveSignature(ctx context.Context, t *Transfer, signature []by
 // GetSignature returns what SaveSignature stored.
 func (s *Service) GetSignature(ctx context.Context, customer fleet.CustomerID, jobID string) ([]byte, error) {
 	record, err := s.getRecord(ctx, kindSignature, custody.RecordScope{Customer: customer}, jobID+"/")
-	if record.Version == 0 {
+	if len(record.Value) == 0 {
 		return nil, cmp.Or(err, ErrJobNotFound)
 	}
 	return record.Value, nil

@@ -40,6 +40,34 @@ func (s *Service) saveListing(ctx context.Context, t *Transfer, latest listing) 
 	return s.putRecord(ctx, record)
 }
 
+const maxFileSizesBytes = 64 << 10
+
+// SaveFileSizes stores the files of a directory or image push on the spacecraft of t, unless they are too many.
+func (s *Service) SaveFileSizes(ctx context.Context, t *Transfer, sizes map[string]int64) error {
+	if len(sizes) > api.MaxJobFileCount {
+		return nil
+	}
+	record := custody.Record{RecordScope: t.scope, Key: t.JobID + "/", Value: wire.Encode(sizes)}
+	if record.Kind = kindFileSizes; len(record.Value) > maxFileSizesBytes {
+		return nil
+	}
+	return ignoreConflict(s.putRecord(ctx, record))
+}
+
+// loadFileSizes returns what SaveFileSizes stored for the customer and spacecraft of payload, by job ID.
+func (s *Service) loadFileSizes(ctx context.Context, payload *fleet.Payload) (map[string]map[string]int64, error) {
+	records, err := s.Shards.ListRecords(ctx, custody.RecordFilter{RecordScope: custody.RecordScope{Kind: kindFileSizes, Customer: payload.Customer, Spacecraft: payload.Spacecraft}})
+	sizesByJob := map[string]map[string]int64{}
+	for _, record := range records {
+		var sizes map[string]int64
+		if _, err := wire.DecodeStored(record.Value, &sizes); err != nil {
+			return nil, err
+		}
+		sizesByJob[strings.TrimSuffix(record.Key, "/")] = sizes
+	}
+	return sizesByJob, err
+}
+
 func isAtOrBelow(name, directory string) bool {
 	return directory == "" || name == directory || strings.HasPrefix(name, directory+"/")
 }
@@ -48,7 +76,8 @@ func isAtOrBelow(name, directory string) bool {
 func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remotePath string) (api.Manifest, error) {
 	_, stored, listingErr := s.loadListing(ctx, custody.RecordScope{Customer: payload.Customer, Spacecraft: payload.Spacecraft}, payload.Address)
 	transfers, err := s.ListTransfers(ctx, payload.Customer, payload.Spacecraft, "")
-	if err := cmp.Or(listingErr, err); err != nil {
+	sizesByJob, sizesErr := s.loadFileSizes(ctx, payload)
+	if err := cmp.Or(listingErr, err, sizesErr); err != nil {
 		return api.Manifest{}, err
 	}
 	manifest, files := api.Manifest{Target: payload.Name, Files: []api.RemoteFile{}}, map[string]api.RemoteFile{}
@@ -67,6 +96,17 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 			continue
 		}
 		name := t.Request.Path
+		if sizes := sizesByJob[t.JobID]; sizes != nil && t.State.IsInstalled() && t.Request.Operation != protocol.OperationPush {
+			if t.Request.Operation == protocol.OperationPushImage { // It replaces a file, or the blobs of an earlier image.
+				delete(files, name)
+				deletedAt[path.Join(name, "blobs/sha256")] = t.Request.Version
+			}
+			for relativePath, byteCount := range sizes {
+				filePath := path.Join(name, relativePath)
+				files[filePath], pushedAt[filePath] = api.RemoteFile{Path: filePath, Bytes: byteCount, ModifiedAt: t.EndedAt.ToTime()}, t.Request.Version
+			}
+			continue
+		}
 		overlapsPath := name == protocol.RootPath || isAtOrBelow(name, remotePath) || isAtOrBelow(remotePath, name)
 		if t.Request.Operation.IsPush() && t.Request.Operation != protocol.OperationPush && (t.hasReachedAgent() || t.State == api.JobFailed) && overlapsPath {
 			manifest.Message = cmp.Or(manifest.Message, fmt.Sprintf("it lacks the files that job %s has pushed to %s/ since", t.JobID, name))

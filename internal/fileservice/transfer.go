@@ -20,13 +20,14 @@ import (
 const (
 	kindTransfer  = "transfer"  // JOB/PAYLOAD_ADDRESS/: a Transfer
 	kindSignature = "signature" // JOB/: api.CreateJobRequest.Signature
+	kindFileSizes = "filesizes" // JOB/: api.CreateJobRequest.FileSizes
 	kindReply     = "reply"     // JOB/PAYLOAD_ADDRESS/: a command's reply of more than maxInlineReplyBytes
 	kindListing   = "listing"   // PAYLOAD_ADDRESS/: a listing
 	kindExport    = "export"    // a unique key, without a value, for the events of a bucket
 )
 
 // limitBytesByKind is the history that one customer keeps on one spacecraft.
-var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindSignature: 1 << 20, kindListing: 16 << 20, kindExport: 32 << 10}
+var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindSignature: 1 << 20, kindFileSizes: 1 << 20, kindListing: 16 << 20, kindExport: 32 << 10}
 
 // unsyncedBytes estimates how many delivered bytes a payload can lose in a reboot.
 const unsyncedBytes = 1 << 20

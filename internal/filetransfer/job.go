@@ -17,12 +17,15 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/filetransfer/image"
 )
 
 const (
 	maxConcurrentTargets = 16
 	// baseCandidateCount is how many of a target's latest pushes are considered as the base of a delta.
 	baseCandidateCount = 8
+	// maxBatchToFileRatio keeps the push of a small file from indexing a much larger directory as its base.
+	maxBatchToFileRatio = 256
 	// StatePlanned is the state of the targets of a job that is not created yet.
 	StatePlanned api.JobState = "planned"
 )
@@ -188,7 +191,7 @@ func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, tem
 	return job, err
 }
 
-// findBase returns the last version that target confirmed at the request's path, or else at any path, of which a copy or a signature exists.
+// findBase returns the last version that target confirmed at the request's path, also as part of a directory, or else at any path, of which a copy or a signature exists.
 func (c *Client) findBase(ctx context.Context, target string, request protocol.Request) (protocol.Digest, error) {
 	var jobs []api.Job
 	for _, remotePath := range []string{"", request.Path} {
@@ -198,15 +201,27 @@ func (c *Client) findBase(ctx context.Context, target string, request protocol.R
 		}
 		jobs = append(jobs, list.Jobs...)
 	}
-	for _, acceptsAnyPath := range []bool{false, true} {
+	for _, isCandidate := range []func(base protocol.Request) bool{
+		func(base protocol.Request) bool {
+			return base.Operation == request.Operation && base.Path == request.Path || c.hasBaseCopy(base.Digest) && c.mayContainFile(base, request)
+		},
+		func(base protocol.Request) bool { return c.mayContainFile(base, request) },
+		func(base protocol.Request) bool { return base.Operation == request.Operation },
+	} {
 		for _, job := range jobs {
-			base, err := decodeRequest(&job.Targets[0])
-			if err == nil && base.Operation == request.Operation && (acceptsAnyPath || base.Path == request.Path) && c.fetchBase(ctx, job.ID, base.Digest) {
+			if base, err := decodeRequest(&job.Targets[0]); err == nil && isCandidate(base) && c.fetchBase(ctx, job.ID, base.Digest) {
 				return base.Digest, nil
 			}
 		}
 	}
 	return protocol.Digest{}, nil
+}
+
+// mayContainFile reports whether base is a directory whose batch can be the base of the single file of request.
+// The agent keeps that batch, in which the payload cannot change the file.
+func (c *Client) mayContainFile(base, request protocol.Request) bool {
+	return request.Operation == protocol.OperationPush && base.Operation == protocol.OperationPushDirectory &&
+		base.Bytes/maxBatchToFileRatio <= request.Bytes && newPathSet(c.listChangedPaths(base)).overlapsPath(request.Path)
 }
 
 // CreateJob records a result of PrepareJob on the gateways, unless it has an ID.
@@ -219,11 +234,31 @@ func (c *Client) CreateJob(ctx context.Context, job api.Job) (api.Job, error) {
 	if err != nil {
 		return job, err
 	}
+	fileSizes, err := c.listFileSizes(request)
+	if err != nil {
+		return job, err
+	}
 	id := "job-" + strings.ToLower(rand.Text()[:10])
 	if err := c.markUnreported(id, request); err != nil {
 		return job, err
 	}
-	return c.api.CreateJob(ctx, api.CreateJobRequest{ID: id, ImageID: job.ImageID, Signature: signature, Targets: job.Targets})
+	return c.api.CreateJob(ctx, api.CreateJobRequest{ID: id, ImageID: job.ImageID, Signature: signature, FileSizes: fileSizes, Targets: job.Targets})
+}
+
+// listFileSizes returns api.CreateJobRequest.FileSizes.
+func (c *Client) listFileSizes(request protocol.Request) (sizes map[string]int64, err error) {
+	switch request.Operation {
+	case protocol.OperationPushImage:
+		sizes, err = image.ListEntries(c.state, getContentName(request.Digest))
+	case protocol.OperationPushDirectory:
+		sizes, request.Path = map[string]int64{}, protocol.RootPath
+		err = c.visitBatchCopy(request, func(file protocol.File) { sizes[file.Path] = file.Bytes })
+	default:
+	}
+	if len(sizes) > api.MaxJobFileCount {
+		return nil, err
+	}
+	return sizes, err
 }
 
 // EstimateDelivery sets each planned target's estimate from the free volume of its passes.

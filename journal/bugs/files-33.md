@@ -1,15 +1,13 @@
 # files-33: some compressed images were pushed as plain files
 
-Status: open. `pzstd` is fixed. An archive from `xz --x86` cannot be read, so it is still sent as a plain file.
-
 Found by a model tester of file transfers.
 
 **Symptom.** An archive from `pzstd` or `xz --x86` was installed as a file.
 
-**Cause.** Detection did not know zstd's skippable frames. The xz library has no BCJ filter.
+**Cause.** Detection did not know zstd's skippable frames. The xz library had no branch filters.
 
-**Fix.** A skippable frame selects zstd.
+**Fix.** A skippable frame selects zstd, and xz is read with `github.com/mikelolasagasti/xz`.
 
-**Test.** `TestImageReplacesEarlierContent`.
+**Test.** `TestImageReplacesEarlierContent`, `TestXZArchiveMayHaveABranchFilter`.
 
-**Cost.** None.
+**Cost.** One more module. It lacks the newer filters `--arm64` and `--riscv`, so such an archive is still sent as a plain file.

@@ -1,6 +1,4 @@
-# files-35: a push sent a whole file for one changed byte
-
-Status: open. The fix below caused transfer-4 and transfer-7, and is undone. A machine without a copy still sends the whole file once its signature is evicted.
+# files-35: a push sends a whole file for one changed byte
 
 Found by a model tester of file transfers.
 
@@ -8,8 +6,10 @@ Found by a model tester of file transfers.
 
 **Cause.** Bases were looked for only among jobs with the same operation. The gateways keep 1 MiB of signatures for each customer and spacecraft.
 
-**Fix.** The client takes the base from its copy of the directory, and the agent keeps the large files of a directory as bases.
+**Failed attempt.** Hard links of a directory's large files as bases caused transfer-4 and transfer-7, and were undone.
 
-**Test.** `TestShortestKnownBaseIsUsed`.
+**Fix.** The base is the directory's whole batch, which every agent already keeps apart from the installed files. It is used if it is among the target's last 8 installed jobs, and at most 256 times as long as the file. A push also frees the signature of its path's version before the installed one, so repeated pushes evict no other file's.
 
-**Cost.** Those files count towards `base_limit_bytes`.
+**Test.** `TestFilesOfADirectoryAreNotBases`, `TestOnlyTheSignaturesOfReplacedVersionsAreFreed`.
+
+**Cost.** The client indexes the whole batch. If the agent has evicted it, the push ends `interrupted`, as with any missing base. A large push searches the job history once more. The 1 MiB remains: after about 30 pushes to other paths, a machine without a copy sends the whole file, or needs `--base`.

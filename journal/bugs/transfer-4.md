@@ -8,4 +8,4 @@ Found by a model tester of file transfers.
 
 **Test.** `TestFilesOfADirectoryAreNotBases`.
 
-**Cost.** files-35 is open again.
+**Cost.** That case of files-35 needed another fix.

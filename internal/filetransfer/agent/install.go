@@ -166,12 +166,12 @@ func (a *agent) keepBase(name string, digest protocol.Digest) {
 
 // unpackImage replaces the file or OCI layout at request.Path by the image's layout. Other files below that path stay.
 func (a *agent) unpackImage(request protocol.Request, archiveName string) (isReplaced bool, err error) {
-	entryNames, err := image.ListEntries(a.root, archiveName)
+	entrySizes, err := image.ListEntries(a.root, archiveName)
 	if err != nil {
 		return false, err
 	}
 	directories := a.newDirectoryVersions()
-	for _, entryName := range entryNames {
+	for entryName := range entrySizes {
 		entry := protocol.Request{File: protocol.File{Path: path.Join(request.Path, entryName)}, Operation: protocol.OperationPush, Version: request.Version}
 		if a.findReceipt(entry, directories).Status == protocol.StatusSuperseded {
 			return false, errSuperseded

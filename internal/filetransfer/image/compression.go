@@ -10,21 +10,23 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
-	"github.com/ulikunitz/xz"
+	"github.com/mikelolasagasti/xz"
 )
 
 const (
 	// maxWindowBytes is the largest window that the zstd program writes (--long=31).
 	maxWindowBytes = 2 << 30
-	maxMagicBytes  = 6
-	zstdMagic      = "\x28\xb5\x2f\xfd"
+	// maxDictionaryBytes is the largest dictionary that the xz program writes.
+	maxDictionaryBytes = 1536 << 20
+	maxMagicBytes      = 6
+	zstdMagic          = "\x28\xb5\x2f\xfd"
 )
 
 // decodersByMagic maps the first bytes of each compression format to its decoder.
 var decodersByMagic = map[string]func(io.Reader) (io.Reader, error){
 	"\x1f\x8b":     func(input io.Reader) (io.Reader, error) { return gzip.NewReader(input) },
 	"BZh":          func(input io.Reader) (io.Reader, error) { return bzip2.NewReader(input), nil },
-	"\xfd7zXZ\x00": func(input io.Reader) (io.Reader, error) { return xz.NewReader(input) },
+	"\xfd7zXZ\x00": func(input io.Reader) (io.Reader, error) { return xz.NewReader(input, maxDictionaryBytes) },
 	zstdMagic: func(input io.Reader) (io.Reader, error) {
 		// With a concurrency of 1 the decoder has no goroutine, and needs no Close.
 		return zstd.NewReader(input, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowBytes))

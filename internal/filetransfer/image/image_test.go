@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -105,5 +106,15 @@ func TestLayerMayHaveALongZstdWindow(t *testing.T) {
 	var actual bytes.Buffer
 	if err := readDecompressed(strings.NewReader(frame), func(content io.Reader) error { return protocol.CopyFrom(content)(&actual) }); err != nil || actual.String() != "layer" {
 		t.Errorf("the layer is %q with error %v, expected %q", actual.String(), err, "layer")
+	}
+}
+
+func TestXZArchiveMayHaveABranchFilter(t *testing.T) {
+	const expected = "layer\xe8\x00\x01\x00\x00 with a call"
+	// The output of xz --x86 --lzma2=preset=0 --check=crc32.
+	compressed := hex.NewDecoder(strings.NewReader("fd377a585a0000016922de360201040021010c00d67c18af0100156c61796572e80a010000207769746820612063616c6c000000e2a82aa700012a1652cc39bb9042990d010000000001595a"))
+	var actual bytes.Buffer
+	if err := readDecompressed(compressed, func(content io.Reader) error { return protocol.CopyFrom(content)(&actual) }); err != nil || actual.String() != expected {
+		t.Errorf("the content is %q with error %v, expected %q", actual.String(), err, expected)
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // visitEntries visits the entries of an archive that Pack wrote, up to index.json, which is the last.
-func visitEntries(root *os.Root, archiveName string, visit func(name string, content io.Reader) error) error {
+func visitEntries(root *os.Root, archiveName string, visit func(header *tar.Header, content io.Reader) error) error {
 	file, err := protocol.OpenForReading(root, archiveName)
 	if err != nil {
 		return err
@@ -29,28 +29,28 @@ func visitEntries(root *os.Root, archiveName string, visit func(name string, con
 		if header.Name != indexName && header.Name != markerName && !blobNamePattern.MatchString(header.Name) {
 			return fmt.Errorf("entry %q is not part of an OCI layout", header.Name)
 		}
-		if err := visit(header.Name, archive); err != nil || header.Name == indexName {
+		if err := visit(header, archive); err != nil || header.Name == indexName {
 			return err
 		}
 	}
 }
 
-// ListEntries returns the names of the files that Unpack writes.
-func ListEntries(root *os.Root, archiveName string) (names []string, err error) {
-	err = visitEntries(root, archiveName, func(name string, _ io.Reader) error {
-		names = append(names, name)
+// ListEntries returns the size of each file that Unpack writes, by its name.
+func ListEntries(root *os.Root, archiveName string) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	return sizes, visitEntries(root, archiveName, func(header *tar.Header, _ io.Reader) error {
+		sizes[header.Name] = header.Size
 		return nil
 	})
-	return names, err
 }
 
 // Unpack replaces the OCI layout in layoutDirectory by an archive that Pack wrote.
 // index.json is the last entry, so the layout has one complete image at any time.
 func Unpack(root *os.Root, temporaryDirectory, archiveName, layoutDirectory string) error {
 	isUnpacked := map[string]bool{}
-	if err := visitEntries(root, archiveName, func(name string, content io.Reader) error {
-		isUnpacked[name] = true
-		return protocol.WriteAtomically(root, temporaryDirectory, path.Join(layoutDirectory, name), 0o644, protocol.CopyFrom(content))
+	if err := visitEntries(root, archiveName, func(header *tar.Header, content io.Reader) error {
+		isUnpacked[header.Name] = true
+		return protocol.WriteAtomically(root, temporaryDirectory, path.Join(layoutDirectory, header.Name), 0o644, protocol.CopyFrom(content))
 	}); err != nil {
 		return err
 	}
