@@ -68,7 +68,7 @@ func (p *peer) saveDatagram(packet header.IPv4) {
 	device, payload := p.orderAddresses(shard.ReadPacketAddresses(packet))
 	datagram, frameCount := shard.Datagram{DeviceAddress: device, PayloadAddress: payload, Packet: packet}, int64(shard.CountFrames(packet))
 	if p.edge.pendingDatagrams.Load() >= maxPendingFrames && p.pendingFrames.Load() >= minPendingFrames {
-		p.edge.service.ReportRefusedDatagram(datagram)
+		p.edge.service.ReportRefusal(shard.Refusal{DeviceAddress: device, PayloadAddress: payload, Reason: shard.ReasonQueueFull, IsDatagram: true})
 		p.rejectDatagram(packet, icmpRefused, refusedDatagrams)
 		return
 	}

@@ -86,6 +86,8 @@ const (
 	adoptedDevices
 	fencedDevices
 	startedMoves
+	pausedConnections
+	droppedInputSegments
 	counterCount
 )
 
@@ -94,7 +96,7 @@ var counterNames = [counterCount]string{
 	refusedConnections: "refused_connections", rebuiltConnections: "rebuilt_connections", unknownFlowResets: "unknown_flow_resets",
 	refusedDatagrams: "refused_datagrams", oversizeDatagrams: "oversize_datagrams", expiredDatagrams: "expired_datagrams",
 	undeliverableNotices: "undeliverable_notices", adoptedDevices: "adopted_devices", fencedDevices: "fenced_devices",
-	startedMoves: "offered_devices",
+	startedMoves: "offered_devices", pausedConnections: "paused_connections", droppedInputSegments: "overload_segments",
 }
 
 // Counters describes an edge's load and history.

@@ -18,6 +18,8 @@ const (
 	refusalTimeout = 8 * time.Second
 	// The newest maxWithheldBytes for each device are sent after a suspension.
 	maxWithheldBytes = 32 << 10
+	// A packet of up to maxACKBytes counts as one byte. A device can have thousands of connections that each wait for an ACK.
+	maxACKBytes = 80
 )
 
 // transmitGate suspends transmission while this gateway may have lost devices
@@ -71,6 +73,13 @@ type withheldTable struct {
 	byPeer map[*peer]*withheldOutput
 }
 
+func countWithheldBytes(packet []byte) int {
+	if len(packet) <= maxACKBytes {
+		return 1
+	}
+	return len(packet)
+}
+
 // addPackets takes ownership of packets.
 func (t *withheldTable) addPackets(p *peer, packets [][]byte) (isReleased <-chan struct{}) {
 	t.mutex.Lock()
@@ -81,10 +90,10 @@ func (t *withheldTable) addPackets(p *peer, packets [][]byte) (isReleased <-chan
 		t.byPeer[p] = output
 	}
 	for _, packet := range packets {
-		output.packets, output.byteCount = append(output.packets, packet), output.byteCount+len(packet)
+		output.packets, output.byteCount = append(output.packets, packet), output.byteCount+countWithheldBytes(packet)
 	}
 	for output.byteCount > maxWithheldBytes {
-		output.byteCount -= len(output.packets[0])
+		output.byteCount -= countWithheldBytes(output.packets[0])
 		output.packets[0], output.packets = nil, output.packets[1:]
 	}
 	return output.isReleased

@@ -35,6 +35,7 @@ type gateway struct {
 	*Edge
 	config        GatewayConfig
 	network       *netInterface
+	inputQueues   []*inputQueue
 	gate          transmitGate
 	withheld      withheldTable
 	verification  verification
@@ -84,10 +85,11 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 		// Some systems discard unread bytes at a RST, so the client gets a moment to read them.
 		lingerTimeout: 200 * time.Millisecond, maxLinger: 200 * time.Millisecond,
 	})
-	g.network = &netInterface{device: config.Server, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS}
+	g.network = &netInterface{device: config.Server, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS, deferSegment: g.deferSegment}
 	if err := g.addInterface(g.network, tcpsplice.Config{IsInputAuthenticated: true}); err != nil {
 		return nil, errors.Join(err, g.Close(), config.Server.Close())
 	}
+	g.startInputQueues()
 	config.Server.SetSessionHandler(g)
 	config.Server.SetReceiver(g.network.receivePackets)
 	config.Service.SetNoticeHandler(g.handleNotice)

@@ -21,6 +21,8 @@ type netInterface struct {
 	findPeer func(source netip.Addr) *peer
 	// sendPackets retains no packet.
 	sendPackets func(packets [][]byte)
+	// deferSegment, if set, returns true for a TCP packet that it passes to stack later.
+	deferSegment func(sender *peer, packet header.IPv4) bool
 	// serveLocally, if set, returns true for a datagram that the edge answers itself.
 	serveLocally func(header.IPv4) bool
 }
@@ -60,7 +62,9 @@ func (n *netInterface) receivePackets(packets [][]byte) {
 		case sender == nil:
 			n.edge.incrementCounter(forbiddenPackets)
 		case ip.TransportProtocol() == header.TCPProtocolNumber:
-			segments = append(segments, packet)
+			if n.deferSegment == nil || len(segments) > 0 || !n.deferSegment(sender, ip) { // No segment overtakes an earlier one.
+				segments = append(segments, packet)
+			}
 		case n.serveLocally != nil && n.serveLocally(ip):
 		default:
 			sender.forwardDatagram(ip[:ip.TotalLength()])

@@ -48,6 +48,8 @@ type peer struct {
 	output    datagramOutput
 	// pendingFrames is the peer's part of Edge.pendingDatagrams.
 	pendingFrames atomic.Int64
+	// queuedFlowCount counts the flows in an inputQueue, and in its current turn.
+	queuedFlowCount atomic.Int64
 
 	mutex sync.Mutex
 	dials map[orderClass]*dialQueue

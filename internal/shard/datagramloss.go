@@ -66,11 +66,21 @@ func (s queryService) ReportUndeliveredPacket(packet []byte, reason string) {
 	}
 }
 
-// ReportRefusedDatagram implements Service.
-func (s queryService) ReportRefusedDatagram(datagram Datagram) {
-	if spacecraft, event := s.buildDatagramEvent(datagram.DeviceAddress, datagram.PayloadAddress); spacecraft != 0 {
-		event.Kind = custody.EventRefused
-		_ = s.localEvents.refuseLocally(spacecraft, event, ReasonQueueFull)
+// ReasonOverloaded is the reason of a zero window from a gateway that lacks CPU time.
+const ReasonOverloaded = "overloaded"
+
+// Refusal describes traffic that the edge has refused without asking custody.
+type Refusal struct {
+	DeviceAddress, PayloadAddress netip.AddrPort
+	Reason                        string
+	IsDatagram                    bool
+}
+
+// ReportRefusal implements Service.
+func (s queryService) ReportRefusal(refusal Refusal) {
+	if spacecraft, event := s.buildDatagramEvent(refusal.DeviceAddress, refusal.PayloadAddress); spacecraft != 0 {
+		event.Kind, event.IsDatagram = custody.EventRefused, refusal.IsDatagram
+		_ = s.localEvents.refuseLocally(spacecraft, event, refusal.Reason)
 	}
 }
 

@@ -82,8 +82,8 @@ type Service interface {
 	// SendDatagram queues an IP packet without blocking, and takes ownership of
 	// it. Datagrams of one spacecraft keep their order. done runs on the loop of their shard, so it must not block.
 	SendDatagram(datagram Datagram, done func(err error))
-	// ReportRefusedDatagram adds the event of a datagram that the edge has refused for lack of memory. It does not block.
-	ReportRefusedDatagram(datagram Datagram)
+	// ReportRefusal adds the event of traffic that the edge has refused by itself. It does not block.
+	ReportRefusal(refusal Refusal)
 	// ReportUndeliveredPacket adds the event of a NoticeDatagram's packet that is never delivered. It does not block.
 	ReportUndeliveredPacket(packet []byte, reason string)
 	// SetNoticeHandler sets the edge's receiver of notices. It runs on several loops at once, so it must not block.
