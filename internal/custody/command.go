@@ -186,6 +186,8 @@ type Detach struct {
 // Release raises the send limit. BootID is the peer's boot in the current session.
 type Release struct {
 	Limit, BootID uint64
+	// GroundEpoch is that of PeerBoot.
+	GroundEpoch uint64 `cbor:",omitempty"`
 	// StagedUntil, unless 0, is the end of the contact in whose spool the bytes will wait.
 	StagedUntil fleet.Time `cbor:",omitempty"`
 }
@@ -218,8 +220,10 @@ type PeerReport struct {
 // records a refusal. Saving a refused datagram fails with FailureConflict.
 type SaveDatagram struct {
 	Incarnation, Counter uint64
-	Class                Class
-	Datagram             Datagram
+	// BatchStart, unless 0, is the first Counter of the call. The edge repeats no earlier one.
+	BatchStart uint64 `cbor:",omitempty"`
+	Class      Class
+	Datagram   Datagram
 	// Refusal is the event of a command without a payload. A repeat of the command does not add it again.
 	Refusal *Event `cbor:",omitempty"`
 }
@@ -281,7 +285,7 @@ type Result struct {
 	HasRefused bool
 	// HasNewEventBatch says that Machine.GetEventBatch has new events.
 	HasNewEventBatch bool
-	// RefusalReason is that of the latest event for the sender of a refused datagram.
+	// RefusalReason is that of a refused datagram's event, or else of the latest one for its sender.
 	RefusalReason string
 	// FreedPayloads lists the log entries whose payloads are no longer needed.
 	FreedPayloads []uint64

@@ -48,6 +48,31 @@ type datagramMark struct {
 	Incarnation, Counter, RefusedCounter uint64
 	EventSequence                        uint64 `cbor:",omitempty"`
 	RefusalReason                        string `cbor:",omitempty"`
+	// Refusals are those of the latest batch, in order. Snapshots share the array.
+	Refusals []refusalRange `cbor:",omitempty"`
+}
+
+// refusalRange is consecutive datagrams of one sender that were refused for one reason.
+type refusalRange struct {
+	First, Last uint64
+	Reason      string
+}
+
+// findRefusalReason returns "" unless Refusals has counter.
+func (m *datagramMark) findRefusalReason(counter uint64) string {
+	index, _ := slices.BinarySearchFunc(m.Refusals, counter, func(refusal refusalRange, counter uint64) int { return cmp.Compare(refusal.Last, counter) })
+	if index == len(m.Refusals) || counter < m.Refusals[index].First {
+		return ""
+	}
+	return m.Refusals[index].Reason
+}
+
+func (m *datagramMark) recordRefusal(counter uint64, reason string) {
+	added, earlier := refusalRange{counter, counter, reason}, m.Refusals
+	if last := len(earlier) - 1; last >= 0 && earlier[last].Reason == reason && earlier[last].Last > m.Counter {
+		added.First, earlier = earlier[last].First, earlier[:last]
+	}
+	m.Refusals = append(slices.Clip(earlier), added)
 }
 
 // ListDatagrams returns a class's datagrams, oldest first and read-only.
@@ -100,13 +125,22 @@ func (t *transaction) touchMark(incarnation uint64) *datagramMark {
 
 func (t *transaction) saveDatagram(command *SaveDatagram) {
 	mark := t.touchMark(command.Incarnation)
+	if len(mark.Refusals) > 0 && mark.Refusals[0].First < command.BatchStart {
+		mark.Refusals = nil
+	}
+	if t.result.RefusalReason = mark.findRefusalReason(command.Counter); t.result.RefusalReason != "" {
+		t.result.Failure = FailureConflict
+		return
+	}
 	if command.Counter <= mark.Counter {
 		return
 	}
 	if t.payloadBytes == 0 || command.Counter <= mark.RefusedCounter {
 		if command.Refusal != nil && command.Counter > mark.RefusedCounter {
 			mark.RefusalReason, t.result.HasRefused = command.Refusal.Reason, true
-			t.addEvent(*command.Refusal)
+			if t.addEvent(*command.Refusal); command.BatchStart != 0 {
+				mark.recordRefusal(command.Counter, command.Refusal.Reason)
+			}
 		}
 		t.result.RefusalReason = mark.RefusalReason
 		mark.RefusedCounter, t.result.Failure = max(mark.RefusedCounter, command.Counter), FailureConflict

@@ -27,10 +27,14 @@ func (t *transaction) endLink(stream *Stream) {
 	stream.IsLinkDone = true
 }
 
-// forbidDevice fails a payload's stream that its device must not get. Its bytes are still collected, to be read by ID.
 func (t *transaction) forbidDevice(stream *Stream) {
-	t.cutOutbound(stream, StateFailed, stopReasons[StopForbidden])
-	t.setState(stream, StateFailed, stopReasons[StopForbidden])
+	t.withholdFromDevice(stream, stopReasons[StopForbidden])
+}
+
+// withholdFromDevice fails a payload's stream that its device must not get. Its bytes are still collected, to be read by ID.
+func (t *transaction) withholdFromDevice(stream *Stream, reason string) {
+	t.cutOutbound(stream, StateFailed, reason)
+	t.setState(stream, StateFailed, reason)
 	stream.IsDetached, stream.Connection = true, nil
 }
 

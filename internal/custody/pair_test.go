@@ -25,6 +25,7 @@ type testPair struct {
 	t             testing.TB
 	now           fleet.Time
 	boot          PeerBoot
+	groundEpoch   uint64
 	ground, space *testSide
 }
 
@@ -93,8 +94,16 @@ func (p *testPair) saveUpload(byteCount int) uint64 {
 	return number
 }
 
+func (s *testSide) getPeer() PeerBoot {
+	peer := s.pair.boot
+	if s.isOnBoard {
+		peer.GroundEpoch = s.pair.groundEpoch
+	}
+	return peer
+}
+
 func (s *testSide) release(number, limit uint64) {
-	s.apply(number, Command{Release: &Release{Limit: limit, BootID: s.pair.boot.ID}}, 0)
+	s.apply(number, Command{Release: &Release{Limit: limit, BootID: s.pair.boot.ID, GroundEpoch: s.getPeer().GroundEpoch}}, 0)
 }
 
 // transmit sends a stream's report and released bytes, and returns any IsUnknown report.
@@ -103,7 +112,7 @@ func (s *testSide) transmit(number uint64, peer *testSide) {
 	if stream == nil || !stream.NeedsLink() || !stream.IsReleased {
 		return
 	}
-	view := s.BuildLinkStream(stream, s.pair.boot)
+	view := s.BuildLinkStream(stream, s.getPeer())
 	if len(peer.saveReport(view.Report).Unknown) > 0 {
 		s.saveReport(Report{Number: number, IsUnknown: true, IsClosed: !peer.isOnBoard})
 	} else if view.SendLimit > view.SendStart {

@@ -16,6 +16,11 @@ func (m *Machine) mayHaveReachedEarlierBoot(stream *Stream, peer PeerBoot) bool 
 		!peer.isUnusedByEarlierBoots(stream)
 }
 
+// mayHaveReachedEarlierGround reports, on board, whether a log that the ground has since lost may have had the stream.
+func (s *Stream) mayHaveReachedEarlierGround(peer PeerBoot) bool {
+	return s.ReleaseEpoch != 0 && s.ReleaseEpoch != peer.GroundEpoch && !s.IsPeerKnown && (s.Out.SendLimit > 0 || s.Out.Saved == 0 && s.Out.End == EndFIN)
+}
+
 // isClosed reports, on the ground, whether the spacecraft has nothing more to say or do.
 func (s *Stream) isClosed() bool {
 	return (s.Out.Stop != StopNone || s.Out.DeferredStop != StopNone) && !s.In.IsReceiving()
@@ -34,7 +39,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		Report: Report{
 			Number: stream.ID.Number, After: m.findPredecessor(stream),
 			Saved: out.Saved, End: out.End, IsCut: out.Cut != "", ExpiredEnd: out.ExpiredEnd,
-			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.GetReadLimit() > 0 || m.mayHaveReachedEarlierBoot(stream, peer)),
+			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.GetReadLimit() > 0 || m.mayHaveReachedEarlierBoot(stream, peer)) || stream.mayHaveReachedEarlierGround(peer),
 			Durable:     in.Saved, Delivered: in.Delivered, Stop: in.Stop, StopDetail: in.StopDetail, InDoubtBytes: m.countReportedInDoubt(stream),
 			IsClosed: !m.isOnBoard && stream.isClosed(), ConnectLock: m.buildLockReport(stream, peer),
 		},
@@ -69,15 +74,15 @@ func (t *transaction) releaseStream(stream *Stream, command *Release, sliceLengt
 	predecessors := t.listUnreleasedPredecessors(stream, sliceLength)
 	for _, earlier := range predecessors {
 		limit := command.getOpeningLimit(earlier)
-		t.raiseSendLimit(earlier, limit, command.BootID, limit == 0 && t.revision >= 2)
+		t.raiseSendLimit(earlier, limit, command, limit == 0 && t.revision >= 2)
 	}
 	if t.result.IsIncomplete = len(predecessors) == sliceLength; t.result.IsIncomplete {
 		return
 	}
-	t.raiseSendLimit(stream, command.Limit, command.BootID, false)
+	t.raiseSendLimit(stream, command.Limit, command, false)
 }
 
-func (t *transaction) raiseSendLimit(stream *Stream, limit, bootID uint64, isOnlyOrdered bool) {
+func (t *transaction) raiseSendLimit(stream *Stream, limit uint64, command *Release, isOnlyOrdered bool) {
 	// The leader's expiry timer may lag, and expired bytes must not be released.
 	t.updateStream(stream, func() { t.expireOutbound(stream) })
 	if !stream.NeedsLink() {
@@ -90,9 +95,9 @@ func (t *transaction) raiseSendLimit(stream *Stream, limit, bootID uint64, isOnl
 			stream.Spec.ConnectDeadline = max(stream.Spec.ConnectDeadline, stream.Out.getDeadline())
 		}
 		if stream.LastReleasedAt = t.now; stream.Out.SendLimit == 0 {
-			stream.ReleasedAt, stream.ReleaseBoot = t.now, bootID
-		} else if t.revision >= 2 && !t.isOnBoard && !stream.IsPeerKnown && bootID != stream.ReleaseBoot && stream.OtherReleaseBoot == 0 {
-			stream.OtherReleaseBoot = bootID
+			stream.ReleasedAt, stream.ReleaseBoot, stream.ReleaseEpoch = t.now, command.BootID, command.GroundEpoch
+		} else if t.revision >= 2 && !t.isOnBoard && !stream.IsPeerKnown && command.BootID != stream.ReleaseBoot && stream.OtherReleaseBoot == 0 {
+			stream.OtherReleaseBoot = command.BootID
 		}
 		if stream.Out.IsSending() {
 			stream.Out.SendLimit = max(stream.Out.SendLimit, min(limit, stream.Out.Saved))
@@ -120,6 +125,14 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 				if t.forbidDevice(stream); report.IsPayloadForbidden {
 					t.forbidStream(stream)
 				}
+			})
+			return
+		}
+		// The inbox's collector and its agent recognize a repeat.
+		if report.IsConnected && !t.isOnBoard && !stream.isForInbox() && t.revision >= 2 {
+			t.updateStream(stream, func() {
+				t.mergeReport(stream, &report.Report, peer)
+				t.withholdFromDevice(stream, reasonRestored)
 			})
 			return
 		}

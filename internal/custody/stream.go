@@ -60,6 +60,8 @@ type Stream struct {
 	// ReleasedAt and ReleaseBoot describe the first release that could carry a byte, or the boot to which the stream was moved.
 	ReleasedAt  fleet.Time `cbor:",omitempty"`
 	ReleaseBoot uint64     `cbor:",omitempty"`
+	// ReleaseEpoch is, on board, the Release.GroundEpoch of the first release that could carry a byte.
+	ReleaseEpoch uint64 `cbor:",omitempty"`
 	// LastReleasedAt is the time of the latest release. No command's effect depends on it.
 	LastReleasedAt fleet.Time `cbor:",omitempty"`
 	// ConnectBoot is, on board, the boot that the ground has allowed to connect the stream.
@@ -167,6 +169,9 @@ func (s *Stream) hasConnection() bool { return s.Connection != nil && !s.IsDetac
 func (s *Stream) countInboundInDoubt() uint64 {
 	if (s.In.IsCut || s.Reason == stopReasons[StopRefused] || s.Reason == stopReasons[StopForbidden] && s.IsDetached && s.ID.IsFromSpace()) && !s.IsEstablished {
 		return 0
+	}
+	if s.ID.IsFromSpace() && s.Reason == reasonRestored {
+		return max(s.In.Saved, s.In.PeerSaved) - s.In.Delivered
 	}
 	return s.In.GetReadLimit() - s.In.Delivered
 }

@@ -75,6 +75,7 @@ type Report struct {
 	// ExpiredEnd, unless 0, makes IsCut apply only if the peer's Delivered is below it.
 	ExpiredEnd uint64 `cbor:",omitempty"`
 	// IsConnected says that the peer has delivered bytes, or an earlier boot may have, so it must make no new connection.
+	// From the spacecraft, it says that a ground with another log may have.
 	IsConnected bool        `cbor:",omitempty"`
 	ConnectLock ConnectLock `cbor:",omitempty"`
 
@@ -125,7 +126,7 @@ type LinkStream struct {
 	Report Report
 }
 
-// PeerBoot identifies the spacecraft process behind a link session. On board, it has only the own ID.
+// PeerBoot identifies the spacecraft process behind a link session. On board, it has only the own ID and GroundEpoch.
 type PeerBoot struct {
 	// ID is new for each process, unless a rollback counter lets it continue (counter.go).
 	ID uint64
@@ -135,6 +136,8 @@ type PeerBoot struct {
 	HasCounter bool `cbor:",omitempty"`
 	// HighestLostNumber bounds the ground-opened streams that earlier boots with this counter connected or stopped.
 	HighestLostNumber uint64 `cbor:",omitempty"`
+	// GroundEpoch is, on board, 1 above the Epoch of the session's fence, which changes with each restore and recovery override.
+	GroundEpoch uint64 `cbor:",omitempty"`
 }
 
 // DatagramBacklog counts the waiting datagrams of one customer and priority.

@@ -177,7 +177,7 @@ func (s *Space) receiveSessionSegment(now time.Duration, segment []byte) error {
 func (s *Space) startSession(established *session.Session) {
 	s.inbox.flush(airtime.Never)
 	s.Stop()
-	s.config.Store.StartSession(custody.PeerBoot{})
+	s.config.Store.StartSession(custody.PeerBoot{GroundEpoch: s.responder.CandidateFence.Epoch + 1})
 	s.channel = newChannel(&s.config.Config, established, s.responder.CandidateFence, &s.lastOrder)
 	if minSerial := s.config.Keys.GetMinSerial(); minSerial != s.minSerial {
 		s.minSerial = minSerial

@@ -167,6 +167,7 @@ func (r *replica) handleSendDatagrams(call *rpc.Incoming[datagramBatch, []*Refus
 			packet, refusal = nil, q.admission.buildRefusal(spec.Customer, reason)
 			request.Save.Refusal = q.admission.completeRefusalEvent(request.buildRefusalEvent(), refusal)
 		}
+		request.Save.BatchStart = call.Request.Datagrams[0].Save.Counter
 		// The log decides, because a repeat of the call may find the queue fuller or emptier.
 		q.proposeCommand(0, custody.Command{SaveDatagram: &request.Save}, packet, func(result *custody.Result) {
 			if free(); result.HasRefused {

@@ -104,7 +104,7 @@ func (s *linkStore) StageStream(number, limit uint64, end fleet.Time) {
 	s.side.observeRelease(limit - min(limit, max(stream.Out.SendLimit, s.requestedLimits[number])))
 	s.requestedLimits[number] = limit
 	s.loadRanges(stream, stream.Out.SendLimit, limit)
-	s.proposeCommand(number, custody.Command{Release: &custody.Release{Limit: limit, BootID: s.peer.ID, StagedUntil: end}}, nil, func(*custody.Result) {
+	s.proposeCommand(number, custody.Command{Release: &custody.Release{Limit: limit, BootID: s.peer.ID, GroundEpoch: s.peer.GroundEpoch, StagedUntil: end}}, nil, func(*custody.Result) {
 		if s.requestedLimits[number] == limit {
 			delete(s.requestedLimits, number)
 		}
