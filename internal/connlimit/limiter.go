@@ -6,9 +6,9 @@ import (
 )
 
 // descriptorShareDivisor keeps most file descriptors for the disk and for authenticated peers.
-const descriptorShareDivisor = 4
+const descriptorShareDivisor = 8
 
-// Limiter closes accepted TCP connections beyond MaxCount, or beyond a quarter of the process's file descriptors. It is safe for concurrent use.
+// Limiter closes accepted TCP connections beyond MaxCount, or beyond an eighth of the process's file descriptors. It is safe for concurrent use.
 type Limiter struct {
 	MaxCount int
 
@@ -29,9 +29,9 @@ func (l *Limiter) AddConnection(connection net.Conn) {
 	l.pool.AddConnection(connection, source.AddrPort().Addr())
 }
 
-// RemoveConnection follows the authentication or the end of connection. It may be repeated.
-func (l *Limiter) RemoveConnection(connection net.Conn) {
+// RemoveConnection follows the authentication or the end of connection. It reports whether that was counted.
+func (l *Limiter) RemoveConnection(connection net.Conn) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.pool.RemoveConnection(connection)
+	return l.pool.RemoveConnection(connection)
 }

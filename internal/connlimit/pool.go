@@ -43,17 +43,18 @@ func (p *Pool[Key]) AddConnection(key Key, source netip.Addr) {
 	p.elements[key] = p.hosts[host].PushBack(entry[Key]{key, host, p.addedCount})
 }
 
-// RemoveConnection ignores a key that is not in the pool.
-func (p *Pool[Key]) RemoveConnection(key Key) {
+// RemoveConnection reports whether key was in the pool.
+func (p *Pool[Key]) RemoveConnection(key Key) bool {
 	element := p.elements[key]
 	if element == nil {
-		return
+		return false
 	}
 	delete(p.elements, key)
 	host := element.Value.(entry[Key]).host
 	if p.hosts[host].Remove(element); p.hosts[host].Len() == 0 {
 		delete(p.hosts, host)
 	}
+	return true
 }
 
 // EvictConnection removes and returns the oldest connection of the hosts that have the most. The pool must not be empty.

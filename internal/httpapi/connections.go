@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-// maxUnauthenticatedCount limits the TCP connections that have not yet carried a valid token.
+// maxUnauthenticatedCount limits the TCP connections that have sent no ClientHello and, separately, those that have not yet carried a valid token.
 const maxUnauthenticatedCount = 8192
 
 // retainConnectionKey is the context key of a func() that exempts a request's connection from eviction.
@@ -18,18 +18,30 @@ type retainConnectionKey struct{}
 
 // limitConnections keeps clients without a token from exhausting the server's file descriptors or its UDP streams.
 func limitConnections(server *http.Server, maxCount int) {
-	limiter := &connlimit.Limiter{MaxCount: maxCount}
+	silent, anonymous := &connlimit.Limiter{MaxCount: maxCount}, &connlimit.Limiter{MaxCount: maxCount}
+	removeConnection := func(socket net.Conn) {
+		silent.RemoveConnection(socket)
+		anonymous.RemoveConnection(socket)
+	}
+	if server.TLSConfig = server.TLSConfig.Clone(); server.TLSConfig != nil {
+		server.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if silent.RemoveConnection(hello.Conn) {
+				anonymous.AddConnection(hello.Conn)
+			}
+			return nil, nil
+		}
+	}
 	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
 		socket := getSocket(connection)
 		if stream, isUDP := socket.(tunnel.AcceptedUDPStream); isUDP {
 			return context.WithValue(ctx, retainConnectionKey{}, stream.PreventEviction)
 		}
-		limiter.AddConnection(socket)
-		return context.WithValue(ctx, retainConnectionKey{}, func() { limiter.RemoveConnection(socket) })
+		silent.AddConnection(socket)
+		return context.WithValue(ctx, retainConnectionKey{}, func() { removeConnection(socket) })
 	}
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
 		if state == http.StateClosed {
-			limiter.RemoveConnection(getSocket(connection))
+			removeConnection(getSocket(connection))
 		}
 	}
 }

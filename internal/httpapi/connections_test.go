@@ -1,12 +1,14 @@
 package httpapi
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
+	"os"
 	"testing"
 	"time"
 )
@@ -15,8 +17,9 @@ func TestConnectionsWithoutATokenEvictOnlyEachOther(t *testing.T) {
 	const maxCount = 4
 	server := httptest.NewUnstartedServer(nil)
 	server.Config = NewServer(http.HandlerFunc(func(_ http.ResponseWriter, incoming *http.Request) { retainConnection(incoming.Context()) }), nil)
-	server.Config.ReadHeaderTimeout = 0
+	server.Config.ReadHeaderTimeout, server.Config.TLSConfig = 0, &tls.Config{}
 	limitConnections(server.Config, maxCount)
+	server.TLS = server.Config.TLSConfig
 	server.StartTLS()
 	defer server.Close()
 	sendRequest := func() (isReused bool) {
@@ -31,8 +34,11 @@ func TestConnectionsWithoutATokenEvictOnlyEachOther(t *testing.T) {
 	}
 	sendRequest()
 	var idle []net.Conn
-	for range 3 * maxCount {
+	for index := range 4 * maxCount {
 		connection, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err == nil && index%2 == 1 {
+			err = tls.Client(connection, &tls.Config{InsecureSkipVerify: true}).Handshake()
+		}
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -41,8 +47,8 @@ func TestConnectionsWithoutATokenEvictOnlyEachOther(t *testing.T) {
 	}
 	for index, connection := range idle[:2*maxCount] {
 		_ = connection.SetReadDeadline(time.Now().Add(30 * time.Second))
-		if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-			t.Fatalf("reading idle connection %d returned %v, expected EOF", index, err)
+		if _, err := io.Copy(io.Discard, connection); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatalf("reading idle connection %d returned %v, expected its end", index, err)
 		}
 	}
 	if !sendRequest() {

@@ -36,6 +36,9 @@ func (w *Watchdog) CheckProgress() (hasChanged bool) {
 }
 
 // IsStalled may be called from any goroutine.
-func (w *Watchdog) IsStalled() bool {
-	return w.idleCheckCount.Load() >= int64(StallTimeout/WatchdogInterval)
+func (w *Watchdog) IsStalled() bool { return w.GetStallTime() >= StallTimeout }
+
+// GetStallTime returns for how long the checks have seen no progress. It may be called from any goroutine.
+func (w *Watchdog) GetStallTime() time.Duration {
+	return time.Duration(w.idleCheckCount.Load()) * WatchdogInterval
 }

@@ -35,21 +35,17 @@ func (w *logWriter) Write(line []byte) (int, error) {
 	}
 	w.mutex.Unlock()
 	if !wasWriting {
-		drained := make(chan struct{})
-		go func() {
-			defer close(drained)
-			for lines := w.takeLines(); len(lines) > 0; lines = w.takeLines() {
-				for line := range bytes.Lines(lines) {
-					_, _ = w.output.Write(line) // There is nowhere to report the error.
-				}
-			}
-		}()
-		select {
-		case <-drained:
-		case <-time.After(logWriteTimeout):
-		}
+		WaitForTask(StartTask(w.writeLines), logWriteTimeout)
 	}
 	return len(line), nil
+}
+
+func (w *logWriter) writeLines() {
+	for lines := w.takeLines(); len(lines) > 0; lines = w.takeLines() {
+		for line := range bytes.Lines(lines) {
+			_, _ = w.output.Write(line) // There is nowhere to report the error.
+		}
+	}
 }
 
 // takeLines empties the queue. An empty result ends the caller's right to write.

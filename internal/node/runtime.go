@@ -110,15 +110,39 @@ func (r *Runtime) AddLoops(count int) (loops []loop.Loop) {
 	return loops
 }
 
-// Run accepts connections and runs the loops until ctx ends.
+// Run accepts connections and runs the loops until ctx ends. It abandons an added loop that is stalled, so the process must then exit.
 func (r *Runtime) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	defer loops.Wait()
+	defer func() {
+		if !WaitForTask(StartTask(loops.Wait), loop.StallTimeout) {
+			r.Logger.Error("a data loop did not stop")
+		}
+	}()
 	for _, extra := range r.extraLoops {
 		loops.Go(func() { extra.Run(ctx) })
 	}
 	r.Transport.StartAccepting()
 	r.Loop.Run(ctx)
+}
+
+// StartTask runs task on a goroutine, and closes the result when it returns.
+func StartTask(task func()) <-chan struct{} {
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		task()
+	}()
+	return finished
+}
+
+// WaitForTask reports whether a task of StartTask has returned within timeout.
+func WaitForTask(finished <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-finished:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
 }
 
 // Close ends the connections and servers, and unlocks the data directory.

@@ -236,7 +236,7 @@ func (g *group) copyPayload(index uint64, segment uint32, done func()) uint32 {
 				g.storage.Payloads.setLocation(index, target)
 			}
 			// An image that is being written has the old location, whose segment must stay.
-			if staged := g.listStagedPayloads(); staged[index] == source && !g.download.isInstalling {
+			if staged := g.listStagedPayloads(); staged[index] == source && (g.download == nil || !g.download.isInstalling) {
 				staged[index] = target
 			}
 			host.countWrittenBytes(0, len(payload))

@@ -18,7 +18,7 @@ import (
 const (
 	// defaultDemotionDelay exceeds a restart, and ends before successorTicks, since a new leader counts from 0.
 	defaultDemotionDelay = 50 * time.Second
-	// earlyDemotionTicks replaces that delay for a voter that has crashed, and while another voter shuts down.
+	// earlyDemotionTicks replaces that delay for a voter whose process has ended, and while another voter shuts down.
 	earlyDemotionTicks = 40
 )
 
@@ -48,7 +48,7 @@ func (g *group) findSilentVoter() uint64 {
 // reconcileSilentVoter proposes a demotion or its seal, if one is due.
 func (g *group) reconcileSilentVoter() {
 	state, delayTicks := &g.maintenance, g.host.countTicks(g.host.config.DemotionDelay)
-	if g.host.isLeaving || g.host.tickCount < state.leavingUntilTick || g.isCrashedVoterSilent() {
+	if g.isAnyVoterLeaving() || g.isCrashedVoterSilent() {
 		delayTicks = min(delayTicks, g.host.countTicks(earlyDemotionTicks*tickInterval))
 	}
 	member := g.storage.Members.findUnsealedLearner()
@@ -68,10 +68,10 @@ func (g *group) countUnresponsiveTicks(member uint64) int {
 	return g.host.tickCount - lastTick
 }
 
-// observeDisconnect takes a connection that closes without a preceding silence or shutdown as a crash. An early demotion
+// observeDisconnect takes a connection that closes without a preceding silence as a crash or the end of a shutdown. An early demotion
 // then costs no availability, because the member cannot vote again before it has heard both other voters.
 func (g *group) observeDisconnect(member uint64) {
-	if g.isReachable(member) && !g.isLeaving(member) && slices.Contains(g.storage.Members.Voters, member) {
+	if g.isReachable(member) && slices.Contains(g.storage.Members.Voters, member) {
 		g.host.peers[member].crashedAtTick = g.host.tickCount
 	}
 }
@@ -83,8 +83,18 @@ func (g *group) isCrashedVoterSilent() bool {
 }
 
 // isPromotable does not wait for a voter that this replica has demoted to catch up: it would be as far behind without the demotion.
+// Nor does it while one of two voters shuts down.
 func (g *group) isPromotable(learner uint64) bool {
-	return g.isCaughtUp(learner) || learner == g.maintenance.demotedVoter && g.storage.Members.isSealedPair() && g.isReachable(learner) && g.host.isWritable(learner)
+	return g.isCaughtUp(learner) || (learner == g.maintenance.demotedVoter || g.isAnyVoterLeaving()) && g.mayCompletePair(learner)
+}
+
+// mayCompletePair reports whether learner could be the third voter.
+func (g *group) mayCompletePair(learner uint64) bool {
+	return g.storage.Members.isSealedPair() && g.isReachable(learner) && g.host.isWritable(learner) && slices.Contains(g.listPlacedIDs(), learner)
+}
+
+func (g *group) isAnyVoterLeaving() bool {
+	return g.host.isLeaving || g.host.tickCount < g.maintenance.leavingUntilTick
 }
 
 // observeLeavingMember follows each query of a member that shuts down.
@@ -99,11 +109,12 @@ func (g *group) isLeaving(member uint64) bool {
 }
 
 func (g *group) isDemotionPending() bool {
-	return g.findSilentVoter() != raft.None || g.storage.Members.findUnsealedLearner() != raft.None
+	return g.findSilentVoter() != raft.None || g.storage.Members.findUnsealedLearner() != raft.None ||
+		slices.ContainsFunc(g.storage.Members.Learners, g.mayCompletePair)
 }
 
 // CountPendingDemotions returns, after TransferLeadership, the number of groups that have yet to
-// demote a silent voter. If this node stops before that, its restart waits for that voter.
+// demote a silent voter, or to promote one that is back. If this node stops before that, its restart waits for the first, or the group for its restart.
 func (h *Host) CountPendingDemotions() (count int) {
 	for _, g := range h.groups {
 		if g.node == nil || !slices.Contains(g.storage.Members.Voters, h.id) {

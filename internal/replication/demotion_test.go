@@ -118,18 +118,53 @@ func TestDemotedVoterIsPromotedBeforeItHasCaughtUp(t *testing.T) {
 	c.requireConvergence()
 }
 
-func TestRollingRestartDemotesNobody(t *testing.T) {
-	c := startCluster(t, 1, 2)
-	for _, node := range c.nodes {
-		if c.stopNode(node); !slices.Equal(c.findLeader().getStatus(0).Lagging, []string{node.name}) {
-			c.failTest("%s has just stopped, and is not reported as lagging", node.name)
+func TestRollingRestartKeepsAQuorumAndDemotesOnlyAfterALongStop(t *testing.T) {
+	for _, downtime := range []time.Duration{time.Second, defaultDemotionDelay - 5*time.Second} {
+		c := startCluster(t, 1, 2)
+		for _, node := range c.nodes {
+			if c.stopNode(node); !slices.Equal(c.findLeader().getStatus(0).Lagging, []string{node.name}) {
+				c.failTest("%s has just stopped, and is not reported as lagging", node.name)
+			}
+			c.commitCommands(0, 3, 1000, false)
+			c.RunFor(downtime)
+			c.startNodes(node)
+			c.requireConvergence()
 		}
-		c.RunFor(defaultDemotionDelay - 5*time.Second)
-		c.startNodes(node)
+		if downtime == time.Second && strings.Contains(c.logOutput.String(), "membership changed") {
+			c.failTest("the membership changed, expected three voters throughout")
+		}
+	}
+}
+
+func TestCrashSoonAfterAnOrderlyShutdownNeedsNoOverride(t *testing.T) {
+	for index := range 6 {
+		c := startCluster(t, 1, 1)
+		stopped, restarted := c.nodes[index/2], c.nodes[(index/2+1+index%2)%3]
+		c.stopNode(stopped)
+		c.RunFor(3 * time.Second)
+		c.commitCommands(0, 3, 1000, false)
+		c.crashNodes(restarted)
+		c.startNodes(restarted)
+		c.RunFor(5 * time.Second)
+		c.commitCommands(0, 3, 1000, false)
+		c.startNodes(stopped)
 		c.requireConvergence()
 	}
-	if strings.Contains(c.logOutput.String(), "membership changed") {
-		c.failTest("the membership changed, expected three voters throughout")
+}
+
+func TestShutdownWaitsForThePromotionOfAVoterThatIsBehind(t *testing.T) {
+	for stoppedIndex := range 2 {
+		c := startCluster(t, 1, 1)
+		returned := c.nodes[2]
+		c.stopNode(returned)
+		c.waitForDemotion(returned)
+		c.commitCommands(0, 20, 500_000, false)
+		c.RunFor(15 * time.Second)
+		c.limitInboundRate(returned, 1e6)
+		c.startNodes(returned)
+		c.stopNode(c.nodes[stoppedIndex])
+		c.RunFor(20 * time.Second)
+		c.commitCommands(0, 3, 1000, false)
 	}
 }
 

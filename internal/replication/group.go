@@ -58,6 +58,9 @@ type group struct {
 	lag         lagState
 	uploads     map[uint64]*upload
 	download    *download
+	interrupted stagedPayloads
+	// repairAnswers has the copies for peers that are being read, or may be in transit.
+	repairAnswers map[repairKey]*message
 	// counter is nil except after OpenCounter.
 	counter *Counter
 	// hasInput makes the next flush visit the group.
@@ -84,7 +87,7 @@ func (h *Host) addGroup(id fleet.GroupID, stored *storage) *group {
 		host: h, id: id, storage: stored, uploads: map[uint64]*upload{}, reportedIndexes: map[uint64]position{},
 		unstable: map[position]*unstablePayload{}, arrived: map[position][]byte{}, damaged: map[uint64]*damagedPayload{},
 		recovery: recoveryState{nonce: h.config.Random.Uint64(), answers: map[uint64]*answer{}},
-		lag:      lagState{followers: map[uint64]followerLag{}}, refusesLeadership: map[uint64]bool{},
+		lag:      lagState{followers: map[uint64]followerLag{}}, refusesLeadership: map[uint64]bool{}, repairAnswers: map[repairKey]*message{},
 	}
 	g.runner, h.groups[id], h.sortedGroups = startMachineRunner(g), g, nil
 	return g

@@ -84,6 +84,9 @@ type Host struct {
 	flushTimer, tickTimer         loop.Timer
 	checkpoints                   checkpointState
 	scrub                         scrubState
+	// encodings wait until fewer than maxEncodingCount images are being encoded for peers.
+	encodings     []func()
+	encodingCount int
 
 	freeBytes atomic.Pointer[freeSpaceSample]
 	progress  atomic.Pointer[progressSummary]

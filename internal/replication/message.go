@@ -33,6 +33,8 @@ type message struct {
 	payloads [][]byte
 	// isDeferrable marks an urgent message that nothing waits for. It joins the next envelope, or leaves at the next tick.
 	isDeferrable bool
+	// bulkMark is the peer's sentBytes after this message, or 0 unless it went as bulk.
+	bulkMark uint64
 }
 
 type raftMessage struct {

@@ -46,12 +46,23 @@ type peer struct {
 	needsProbe, needsAck, isTickDue, hasAppends  bool
 }
 
-// appendQueue keeps one group's appends to one peer in order. Their payloads are attached only when they are sent.
+// appendQueue keeps one group's appends and snapshot parts to one peer in order. Their payloads are attached only when they are sent.
 type appendQueue struct {
 	messages  []*message
 	isLoading bool
 	// bulkMark is the peer's sentBytes after the last append that went as bulk.
 	bulkMark uint64
+}
+
+// removeRepeatedAppends drops the appends whose entries Raft sends again from next on, as it does
+// after a rejection and with each probe. The first stays, because its payloads may be loading.
+func (q *appendQueue) removeRepeatedAppends(next *message) {
+	for last := len(q.messages) - 1; last > 0 && next.Raft != nil && len(next.Raft.Entries) > 0; last-- {
+		if queued := q.messages[last].Raft; queued == nil || queued.Index < next.Raft.Index {
+			return
+		}
+		q.messages[last], q.messages = nil, q.messages[:last]
+	}
 }
 
 func (h *Host) addPeer(name string) *peer {
@@ -70,6 +81,13 @@ func (p *peer) setPath(path transport.Path) {
 
 func (p *peer) addBulk(next *message) {
 	p.bulk, p.sentBytes = append(p.bulk, next), p.sentBytes+uint64(next.countBytes())+1
+	next.bulkMark = p.sentBytes
+}
+
+// isInTransit reports whether sent waits for the window, or went as bulk and has been neither acknowledged nor found to be lost.
+func (p *peer) isInTransit(sent *message) bool {
+	queue := p.appends[sent.Group]
+	return sent.bulkMark > p.ackedBytes || queue != nil && slices.Contains(queue.messages, sent)
 }
 
 func (g *group) sendMessage(to uint64, next *message) {
@@ -77,11 +95,12 @@ func (g *group) sendMessage(to uint64, next *message) {
 	switch next.Group = g.id; {
 	case remote == nil || to == g.host.id || next.Raft != nil && g.isAppendWithheld(to, next.Raft):
 		return
-	case next.Raft != nil && next.Raft.Type == raftpb.MsgApp:
+	case next.Part != nil || next.Raft != nil && next.Raft.Type == raftpb.MsgApp:
 		if remote.appends[g.id] == nil {
 			remote.appends[g.id] = &appendQueue{}
 		}
-		if queue := remote.appends[g.id]; len(queue.messages) < maxQueuedAppends {
+		queue := remote.appends[g.id]
+		if queue.removeRepeatedAppends(next); len(queue.messages) < maxQueuedAppends {
 			queue.messages, remote.hasAppends = append(queue.messages, next), true
 		}
 	case next.countBytes() > maxUrgentBytes:
@@ -149,7 +168,7 @@ func (h *Host) advanceQueue(remote *peer, queue *appendQueue) bool {
 	next := queue.messages[0]
 	g, isSmall := h.groups[next.Group], next.countBytes() <= maxUrgentBytes
 	switch {
-	case g == nil || g.node == nil || next.Raft.Term != g.writtenVote.Term:
+	case g == nil || g.node == nil || next.Raft != nil && next.Raft.Term != g.writtenVote.Term || next.Part != nil && !g.isPartCurrent(remote.id, next):
 	case !isSmall && remote.sentBytes-remote.ackedBytes >= max(remote.queueBytes, 2*maxMessageBytes)+remote.pipeBytes, next.payloads == nil && !g.attachPayloads(remote, queue):
 		return false
 	case isSmall && queue.bulkMark <= remote.ackedBytes:

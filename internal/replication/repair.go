@@ -31,6 +31,8 @@ type repair struct {
 	IsAnswer bool
 }
 
+type repairKey struct{ peer, index uint64 }
+
 type damagedPayload struct {
 	location wal.Location
 	// ageTicks counts from the first request of an attempt, and is 0 between attempts.
@@ -125,6 +127,9 @@ func (g *group) retryLocalRead(index uint64, damaged *damagedPayload) {
 }
 
 func (g *group) tickRepairs() {
+	maps.DeleteFunc(g.repairAnswers, func(key repairKey, sent *message) bool {
+		return sent.payloads != nil && !g.host.peers[key.peer].isInTransit(sent)
+	})
 	windowBytes := repairWindowBytes
 	for _, index := range slices.Sorted(maps.Keys(g.damaged)) {
 		damaged := g.damaged[index]
@@ -162,15 +167,28 @@ func (g *group) isDamagedOnAllMembers(damaged *damagedPayload) bool {
 	return damaged.isCorrupt && !slices.ContainsFunc(g.storage.Members.listAll(), func(id uint64) bool { return id != g.host.id && !slices.Contains(damaged.damagedPeers, id) })
 }
 
+// sendRepairCopy ignores a repeated request while the answer is on its way, because more copies would delay it.
+func (g *group) sendRepairCopy(to, index uint64) {
+	key, reply := repairKey{to, index}, &message{Repair: &repair{Index: index, IsAnswer: true}}
+	if g.repairAnswers[key] != nil {
+		return
+	}
+	g.repairAnswers[key] = reply
+	g.ReadPayload(index, func(payload []byte, err error) {
+		if err != nil {
+			delete(g.repairAnswers, key)
+			return
+		}
+		reply.payloads = [][]byte{payload}
+		g.sendMessage(to, reply)
+	})
+}
+
 func (g *group) handleRepair(from uint64, request *repair, payloads [][]byte) {
 	index, damaged := request.Index, g.damaged[request.Index]
 	switch {
 	case !request.IsAnswer && damaged == nil:
-		g.ReadPayload(index, func(payload []byte, err error) {
-			if err == nil {
-				g.sendMessage(from, &message{Repair: &repair{Index: index, IsAnswer: true}, payloads: [][]byte{payload}})
-			}
-		})
+		g.sendRepairCopy(from, index)
 	case !request.IsAnswer && !damaged.isWriting && damaged.isCorrupt:
 		g.sendMessage(from, &message{Repair: &repair{Index: index, IsAnswer: true}})
 	case request.IsAnswer && damaged != nil && len(payloads) == 0:

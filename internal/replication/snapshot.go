@@ -16,6 +16,9 @@ import (
 // A replica that is too far behind pulls the leader's image, then the payloads
 // that it lacks, one part at a time and each written before the next is asked
 // for. Only then does Raft see the snapshot. The group commits meanwhile.
+//
+// Parts share the peer's window with the appends of all groups, so one can wait for any time. Meanwhile
+// the two ends repeat the pull and the manifest, and a transfer times out only if one of them is silent.
 
 const (
 	partBytes        = 1 << 20
@@ -24,8 +27,10 @@ const (
 	// Each part waits behind a full window of other groups' appends, so a blocked group takes parts of that size.
 	blockingPartFactor  = peerWindowBytes / partBytes
 	blockingRetryFactor = 3
-	// A transfer that makes no progress for this many ticks is abandoned, and Raft starts another.
+	// A transfer whose other end is silent for this many ticks is abandoned, and Raft starts another.
 	transferTimeoutTicks = 100
+	// A returning gateway may need the images of all groups, whose encoding must leave the loops their cores.
+	maxEncodingCount = 2
 )
 
 type manifest struct {
@@ -48,14 +53,19 @@ type pull struct {
 	ID      uint64
 	Offset  int
 	Indexes []uint64
+	// IsWriting asks for nothing: the sender is still writing the last part.
+	IsWriting bool `cbor:",omitempty"`
 }
 
 type upload struct {
 	manifest manifest
 	image    []byte
 	// isRelay marks an upload that Raft did not ask for. It is announced once, so that a leader's manifest replaces it.
-	isRelay   bool
-	idleTicks int
+	isRelay               bool
+	idleTicks             int
+	isEncoding, isReading bool
+	// part answers the last pull.
+	part *message
 }
 
 type download struct {
@@ -64,18 +74,24 @@ type download struct {
 	encoded  []byte
 	image    *image
 	// missing lists the payloads still to be pulled; staged locates the others in this node's log.
-	missing      []uint64
-	staged       map[uint64]wal.Location
-	request      *pull
-	idleTicks    int
-	isInstalling bool
+	missing                 []uint64
+	staged                  map[uint64]wal.Location
+	request                 *pull
+	idleTicks               int
+	isWriting, isInstalling bool
 	// needsSpace says that the next pull waits for the disk.
 	needsSpace bool
 }
 
+// stagedPayloads are those of a download that timed out. The next one takes them, unless the replica gets beyond appliedIndex from the log.
+type stagedPayloads struct {
+	locations    map[uint64]wal.Location
+	appliedIndex uint64
+}
+
 func (g *group) listStagedPayloads() map[uint64]wal.Location {
 	if g.download == nil {
-		return nil
+		return g.interrupted.locations
 	}
 	return g.download.staged
 }
@@ -84,12 +100,31 @@ func (g *group) listStagedPayloads() map[uint64]wal.Location {
 func (g *group) startUpload(to, term uint64) *upload {
 	started := &upload{manifest: manifest{ID: g.host.config.Random.Uint64(), Term: term, IsBlocking: g.leadingTerm == 0 || g.isFullMemberRequired(to)}}
 	g.uploads[to] = started
-	g.captureImage(func(buildImage func() *image) { g.encodeUpload(to, started, buildImage) })
+	if remote := g.host.peers[to]; remote != nil && remote.appends[g.id] != nil {
+		remote.appends[g.id].messages = nil // The image replaces them.
+	}
+	g.captureImage(func(buildImage func() *image) {
+		started.isEncoding = true
+		g.host.encodings = append(g.host.encodings, func() { g.encodeUpload(to, started, buildImage) })
+		g.host.startEncodings()
+	})
 	return started
 }
 
+func (h *Host) startEncodings() {
+	for len(h.encodings) > 0 && h.encodingCount < maxEncodingCount {
+		start := h.encodings[0]
+		h.encodings[0], h.encodings = nil, h.encodings[1:]
+		start()
+	}
+}
+
 func (g *group) encodeUpload(to uint64, started *upload, buildImage func() *image) {
+	if g.uploads[to] != started {
+		return
+	}
 	var encoded []byte
+	g.host.encodingCount++
 	g.host.config.Loop.RunInBackground(func() {
 		captured := buildImage()
 		// A later leader may replace the entries after Base, so the receiver must not store their payloads.
@@ -97,7 +132,9 @@ func (g *group) encodeUpload(to uint64, started *upload, buildImage func() *imag
 		captured.Storage.Log = nil
 		encoded = wire.Encode(captured)
 	}, func() {
-		started.image, started.manifest.ImageBytes = encoded, len(encoded)
+		g.host.encodingCount--
+		g.host.startEncodings()
+		started.image, started.manifest.ImageBytes, started.isEncoding = encoded, len(encoded), false
 		g.sendMessage(to, &message{Manifest: &started.manifest})
 	})
 }
@@ -113,23 +150,40 @@ func (g *group) tickTransfers() {
 		switch current.idleTicks++; {
 		case g.getProgress(to).PendingSnapshot == 0 && !current.isRelay:
 			delete(g.uploads, to)
+		case current.isEncoding:
+			current.idleTicks = 0
 		case current.idleTicks > transferTimeoutTicks:
 			g.abandonUpload(to)
 		case current.idleTicks%pullRetryTicks == 0 && current.image != nil && !current.isRelay:
 			g.sendMessage(to, &message{Manifest: &current.manifest})
 		}
 	}
+	if g.storage.appliedIndex > g.interrupted.appliedIndex {
+		g.interrupted = stagedPayloads{}
+	}
 	if g.download != nil && g.download.needsSpace {
 		g.pullPayloads()
+	}
+	if current := g.download; current != nil && (current.isWriting || current.isInstalling) && g.host.tickCount%(pullRetryTicks/2) == 0 {
+		g.sendMessage(current.from, &message{Pull: &pull{ID: current.manifest.ID, IsWriting: true}})
 	}
 	if current := g.download; current != nil && current.request != nil {
 		_, retryFactor := current.manifest.getPartFactor()
 		if current.idleTicks++; current.idleTicks > transferTimeoutTicks {
-			g.download = nil
+			g.download, g.interrupted = nil, stagedPayloads{current.staged, g.storage.appliedIndex}
 		} else if current.idleTicks%(retryFactor*pullRetryTicks) == 0 {
 			g.sendMessage(current.from, &message{Pull: current.request})
 		}
 	}
+}
+
+func (p *pull) isEqual(other *pull) bool {
+	return p.ID == other.ID && p.Offset == other.Offset && slices.Equal(p.Indexes, other.Indexes)
+}
+
+// isPartCurrent reports whether the transfer still needs a part that was queued for a peer.
+func (g *group) isPartCurrent(to uint64, part *message) bool {
+	return g.uploads[to] != nil && g.uploads[to].part == part
 }
 
 func (g *group) handlePull(from uint64, request *pull) {
@@ -137,10 +191,22 @@ func (g *group) handlePull(from uint64, request *pull) {
 	if current == nil || current.manifest.ID != request.ID || request.Offset < 0 || request.Offset >= len(current.image) {
 		return
 	}
-	sendPart := func(payloads [][]byte) {
-		if payloads != nil {
+	if request.IsWriting {
+		current.idleTicks = 0
+		return
+	}
+	if current.isReading || current.part != nil && current.part.Part.isEqual(request) && g.host.peers[from].isInTransit(current.part) {
+		if !current.isReading { // A payload that stays unreadable must end the transfer.
 			current.idleTicks = 0
-			g.sendMessage(from, &message{Part: request, payloads: payloads})
+		}
+		g.sendMessage(from, &message{Manifest: &current.manifest})
+		return
+	}
+	current.isReading = true
+	sendPart := func(payloads [][]byte) {
+		if current.isReading = false; payloads != nil {
+			current.idleTicks, current.part = 0, &message{Part: request, payloads: payloads}
+			g.sendMessage(from, current.part)
 		}
 	}
 	if len(request.Indexes) == 0 {
@@ -152,13 +218,20 @@ func (g *group) handlePull(from uint64, request *pull) {
 
 func (g *group) handleManifest(from uint64, received *manifest) {
 	previous := g.download
-	if received.Term < g.writtenVote.Term || previous != nil && (previous.manifest.ID == received.ID || previous.isInstalling) {
+	if received.Term < g.writtenVote.Term || previous != nil && (previous.isWriting || previous.isInstalling) {
 		return
 	}
-	g.download = &download{from: from, manifest: *received, staged: map[uint64]wal.Location{}}
-	if previous != nil {
-		g.download.staged = previous.staged
+	if previous != nil && previous.manifest.ID == received.ID {
+		// The sender has the transfer. This must not postpone the next pull, which replaces one that was lost.
+		_, retryFactor := received.getPartFactor()
+		previous.idleTicks %= retryFactor * pullRetryTicks
+		return
 	}
+	staged := g.listStagedPayloads()
+	if staged == nil {
+		staged = map[uint64]wal.Location{}
+	}
+	g.download, g.interrupted = &download{from: from, manifest: *received, staged: staged}, stagedPayloads{}
 	g.requestPart(&pull{})
 }
 
@@ -170,8 +243,7 @@ func (g *group) requestPart(request *pull) {
 
 func (g *group) handlePart(part *pull, payloads [][]byte) {
 	current := g.download
-	if current == nil || current.request == nil || part.ID != current.manifest.ID || part.Offset != current.request.Offset ||
-		!slices.Equal(part.Indexes, current.request.Indexes) || len(payloads) != max(len(part.Indexes), 1) {
+	if current == nil || current.request == nil || !part.isEqual(current.request) || len(payloads) != max(len(part.Indexes), 1) {
 		return
 	}
 	if current.request = nil; len(part.Indexes) == 0 {
@@ -181,9 +253,11 @@ func (g *group) handlePart(part *pull, payloads [][]byte) {
 		g.pullPayloads()
 		return
 	}
+	current.isWriting = len(part.Indexes) > 0
 	for position, index := range part.Indexes {
 		g.writeRecord(record{}, payloads[position], func(location wal.Location) {
 			if current.staged[index] = location; position == len(payloads)-1 && g.download == current {
+				current.isWriting = false
 				g.pullPayloads()
 			}
 		})
@@ -205,8 +279,10 @@ func (g *group) extendImage(part []byte) {
 		g.host.DroppedMessageCount++
 		return
 	}
-	maps.DeleteFunc(current.staged, func(index uint64, _ wal.Location) bool {
-		return current.image.Storage.Payloads.getLocation(index).Length == 0
+	maps.DeleteFunc(current.staged, func(index uint64, own wal.Location) bool {
+		// After an override, the index may be that of another payload.
+		expected := current.image.Storage.Payloads.getLocation(index)
+		return expected.Length != own.Length || expected.Checksum != own.Checksum
 	})
 	for index := range current.image.Storage.Payloads.iterateLocations() {
 		if own := g.storage.Payloads.getLocation(index); own.Length > 0 && index <= g.storage.appliedIndex {

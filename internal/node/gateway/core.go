@@ -52,6 +52,8 @@ type CoreConfig struct {
 	Membership control.Membership
 	// GenerationFile, if not nil, is outside FS, and receives the Membership of the next start.
 	GenerationFile controlplane.Store
+	// OnHungLoop, if not nil, should restart the gateway. It is called when a data loop has been stalled for hungLoopTimeout.
+	OnHungLoop func(error)
 	// OnFatal, SegmentBytes and DemotionDelay are as in replication.Config.
 	OnFatal       func(error)
 	SegmentBytes  uint32

@@ -10,7 +10,9 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime/pprof"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -68,9 +70,21 @@ func Run(ctx context.Context, config Config) error {
 	}
 	loopContext, stopLoop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stopLoop(nil)
+	ctx, startShutdown := context.WithCancel(ctx)
+	defer startShutdown()
+	var hangErr error // It belongs to the main loop.
+	restartGateway := func(err error) {
+		if hangErr == nil {
+			var stacks strings.Builder
+			_ = pprof.Lookup("goroutine").WriteTo(&stacks, 1) // A strings.Builder does not fail.
+			runtime.Logger.Error("exiting, to be restarted", "error", err, "stacks", stacks.String())
+			hangErr = err
+			startShutdown()
+		}
+	}
 	core, err := NewCore(CoreConfig{
 		Name: config.Name, Loop: runtime.Loop, DataLoops: runtime.AddLoops(countDataLoops()), Network: runtime.Network, FS: directory, ReadWallClock: runtime.ReadWallClock,
-		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: startup.seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop,
+		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: startup.seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop, OnHungLoop: restartGateway,
 		StagingLead: config.getStagingLead(), StreamLimit: int(config.StreamLimit), OpenHistoryTable: config.openHistoryTable, LinkCertificate: config.LinkCertificate,
 		IsSeedUsed: startup.isSeedUsed, RestoredKeys: startup.restoredKeys, Membership: startup.membership, GenerationFile: startup.generationFile,
 	})
@@ -92,14 +106,17 @@ func Run(ctx context.Context, config Config) error {
 			time.Sleep(time.Until(clientDeadline))
 			core.waitForGroups(loopContext, demotionTimeout, core.Replication.CountPendingDemotions)
 		}
-		stopServices()
+		// The services wait for calls that a stalled data loop never finishes.
+		for stopped := node.StartTask(stopServices); !node.WaitForTask(stopped, loop.StallTimeout) && !core.hasStalledLoop(); {
+			continue
+		}
 		stopLoop(nil)
 	})
 	runtime.Run(loopContext)
 	if err := context.Cause(loopContext); !errors.Is(err, context.Canceled) {
 		return err
 	}
-	return nil
+	return hangErr
 }
 
 // followPeers dials the registry's gateways, and admits only registered nodes once the registry is current.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -18,6 +19,9 @@ const visitTimeout = routeQueryTimeout * 9 / 10
 // mainLoopStallTimeout lets clients move before their calls time out.
 const mainLoopStallTimeout = 2 * time.Second
 
+// hungLoopTimeout bounds the time for which a stalled data loop prevents checkpoints, without which the disk fills.
+const hungLoopTimeout = time.Minute
+
 // isMainLoopStalled may be called from any goroutine. While it is true, whatever that loop has published is out of date.
 func (c *Core) isMainLoopStalled() bool {
 	return c.config.Loop.Now()-time.Duration(c.checkedAt.Load()) > mainLoopStallTimeout
@@ -32,6 +36,9 @@ func (c *Core) checkDataLoops() {
 			c.config.Logger.Error("a data loop is stalled; transferring the leadership of its shards", "partition", index)
 		default:
 			c.config.Logger.Info("a stalled data loop has resumed", "partition", index)
+		}
+		if p.watchdog.GetStallTime() == hungLoopTimeout && c.config.OnHungLoop != nil {
+			c.config.OnHungLoop(fmt.Errorf("the data loop of partition %d has finished no callback for %s", index, hungLoopTimeout))
 		}
 	}
 }

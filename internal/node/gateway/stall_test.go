@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -41,6 +42,22 @@ func TestBlockedMainLoopIsStalledUntilItRuns(t *testing.T) {
 		step()
 		if scheduler.RunFor(3 * time.Second); core.isMainLoopStalled() != (index == 1) {
 			t.Errorf("isMainLoopStalled returns %t in step %d", index != 1, index)
+		}
+	}
+}
+
+func TestOnlyADataLoopThatStaysStalledRestartsTheGateway(t *testing.T) {
+	scheduler, hangCount := loop.NewScheduler(1), 0
+	mainLoop := scheduler.NewLoop()
+	core, dataLoop := &Core{config: CoreConfig{Loop: mainLoop, Logger: slog.New(slog.DiscardHandler), OnHungLoop: func(error) { hangCount++ }}}, mainLoop.NewChild()
+	core.partitions = []*partition{{loop: dataLoop, watchdog: loop.NewWatchdog(dataLoop)}}
+	loop.StartTicker(mainLoop, loop.WatchdogInterval, core.checkDataLoops)
+	for expectedCount, duration := range []time.Duration{hungLoopTimeout - time.Second, 2 * hungLoopTimeout} {
+		dataLoop.Pause()
+		scheduler.RunFor(duration)
+		dataLoop.Resume()
+		if scheduler.RunFor(2 * hungLoopTimeout); hangCount != expectedCount {
+			t.Errorf("after a stall of %v, OnHungLoop has run %d times, expected %d", duration, hangCount, expectedCount)
 		}
 	}
 }
