@@ -6,6 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 )
@@ -37,14 +39,31 @@ func newClusterCommand() *cobra.Command {
 		newClientCommand("resume-access", "Admit all credentials again after stop-replay", resumeAccess), override)
 }
 
-func overrideRecovery(s *session, deploymentPath string) error {
-	var recoveryKey string
-	if directory, err := deploy.OpenDirectory(deploymentPath); err == nil {
-		recoveryKey = pki.DeriveRecoveryKey(directory.LinkPrivateKey, s.arguments[0])
-	} else if _, statErr := os.Stat(deploymentPath); statErr == nil { // A local cluster has no such directory.
+// sendWithRecoveryKey signs the request if the gateway has another link key than directory, as during a rotation.
+// The derived key comes first, because a gateway of an earlier release accepts no other.
+func sendWithRecoveryKey(directory *deploy.Directory, gateway string, sendRequest func(recoveryKey string) error) error {
+	if err := sendRequest(pki.DeriveRecoveryKey(directory.LinkPrivateKey, gateway)); !client.HasCode(err, api.CodeForbidden) {
 		return err
 	}
-	result, err := s.client.OverrideRecovery(s.ctx, s.arguments[0], recoveryKey)
+	signedKey, err := directory.Authority.SignRecoveryKey(gateway)
+	if err != nil {
+		return err
+	}
+	return sendRequest(signedKey)
+}
+
+func overrideRecovery(s *session, deploymentPath string) error {
+	var result api.RecoveryOverride
+	sendRequest := func(recoveryKey string) (err error) {
+		result, err = s.client.OverrideRecovery(s.ctx, s.arguments[0], recoveryKey)
+		return err
+	}
+	directory, err := deploy.OpenDirectory(deploymentPath)
+	if err == nil {
+		err = sendWithRecoveryKey(directory, s.arguments[0], sendRequest)
+	} else if _, statErr := os.Stat(deploymentPath); statErr != nil { // A local cluster has no such directory.
+		err = sendRequest("")
+	}
 	if err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
-	"github.com/kovarra-orbital/passvpn/internal/pki"
 )
 
 func writeBackup(s *session) error {
@@ -63,7 +62,7 @@ func newStopReplayCommand() *cobra.Command {
 			return err
 		}
 		defer gatewayClient.Close()
-		if err := gatewayClient.StopReplay(s.ctx, pki.DeriveRecoveryKey(directory.LinkPrivateKey, gateway.Name)); err != nil {
+		if err := sendWithRecoveryKey(directory, gateway.Name, func(key string) error { return gatewayClient.StopReplay(s.ctx, key) }); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintln(s.stdout, "Only this profile works now. Repeat the revocations that passvpn fleet audit lacks, then run passvpn cluster resume-access.")

@@ -20,7 +20,7 @@ func ComputeUpdate(base, target View) Update {
 }
 
 // ComputeStationUpdate is ComputeUpdate for what a station may know: its own record and
-// contacts, the gateways, the placement, the spacecraft and the sealed change log. It reveals nothing about customers.
+// contacts, the gateways, the retired names, the placement, the spacecraft and the sealed change log. It reveals nothing about customers.
 func ComputeStationUpdate(base, target View, station string) Update {
 	diff := plan.ComputeStationDiff(base.Plan, target.Plan, station)
 	return buildUpdate(selectStationRecords(base.Registry, station), selectStationRecords(target.Registry, station), diff)
@@ -28,6 +28,7 @@ func ComputeStationUpdate(base, target View, station string) Update {
 
 func selectStationRecords(registry *fleet.Registry, name string) *fleet.Records {
 	records := &fleet.Records{Version: registry.Version, Gateways: registry.Gateways, Groups: registry.Groups, Spacecraft: registry.Spacecraft, ChangeLog: registry.ChangeLog}
+	records.RetiredNames = registry.RetiredNames
 	if station := registry.GetStation(name); station != nil {
 		records.Stations = []fleet.Station{*station}
 	}

@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -167,5 +168,24 @@ func TestLockWaitsForAnotherCommandAndKeepsItsKeys(t *testing.T) {
 	}))
 	if requireSuccess(t, second.Unlock()); second.SpacecraftKeys["later"] != (fleet.Key{1}) {
 		t.Error("the second command lacks the key that the first one saved")
+	}
+}
+
+func TestUpdatedStationKeepsItsKeyAndNamesOnlyRegisteredGateways(t *testing.T) {
+	directory, err := initializeExample(t, t.TempDir(), "", "")
+	requireSuccess(t, err)
+	readKey := func() string {
+		key, err := os.ReadFile(filepath.Join(directory.GetNodePath("gs-01"), "key.pem"))
+		requireSuccess(t, err)
+		return string(key)
+	}
+	key, removed := readKey(), directory.Records.Gateways[0].Name
+	directory.Records.Gateways[0].Name = "replacement"
+	requireSuccess(t, directory.UpdateStations())
+	var config struct{ Peers map[string]string }
+	content, err := os.ReadFile(filepath.Join(directory.GetNodePath("gs-01"), "config.json"))
+	requireSuccess(t, errors.Join(err, json.Unmarshal(content, &config)))
+	if config.Peers[removed] != "" || config.Peers["replacement"] == "" || readKey() != key {
+		t.Errorf("the peers are %v, and the key was kept: %t", config.Peers, readKey() == key)
 	}
 }

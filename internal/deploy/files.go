@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -43,7 +44,10 @@ func (d *Deployment) WriteIdentity(directory, name string, role fleet.Role, host
 		Version: node.ConfigVersion, Name: name, CAFile: filepath.Join(directory, "ca.pem"),
 		CertificateFile: filepath.Join(directory, "certificate.pem"), PrivateKeyFile: filepath.Join(directory, "key.pem"),
 	}
-	pair, err := d.issueCertificates(name, role, hosts)
+	// The running node renews the lease of its key. Nothing would renew that of a new key, which may be installed much later.
+	certificate, _ := os.ReadFile(config.CertificateFile) // Without both files, the node gets a new key.
+	key, _ := os.ReadFile(config.PrivateKeyFile)
+	pair, err := d.issueCertificates(pki.KeyPair{Certificate: string(certificate), PrivateKey: string(key)}, name, role, hosts)
 	if err != nil {
 		return config, err
 	}
@@ -55,8 +59,8 @@ func (d *Deployment) WriteIdentity(directory, name string, role fleet.Role, host
 }
 
 // issueCertificates gives no lease to a spacecraft or a radio, which has no connection on which to renew it.
-func (d *Deployment) issueCertificates(name string, role fleet.Role, hosts []string) (pki.KeyPair, error) {
-	pair, err := d.Authority.IssueCertificate(name, role, hosts...)
+func (d *Deployment) issueCertificates(previous pki.KeyPair, name string, role fleet.Role, hosts []string) (pki.KeyPair, error) {
+	pair, err := d.Authority.ReissueCertificate(previous, name, role, hosts...)
 	if err != nil || role != fleet.RoleGateway && role != fleet.RoleStation {
 		return pair, err
 	}

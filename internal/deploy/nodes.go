@@ -24,7 +24,7 @@ import (
 
 const bootstrapFile = "bootstrap.json"
 
-// WriteNode writes a node's directory from Records, with a new certificate.
+// WriteNode writes a node's directory from Records, with a new certificate for its key.
 // A gateway's bootstrap file names only its peers, because it joins a running cluster.
 func (d *Directory) WriteNode(name string) error {
 	peers := fleet.Records{Version: d.Records.Version, Gateways: d.Records.Gateways, Groups: d.Records.Groups}
@@ -42,6 +42,19 @@ func (d *Directory) WriteNodeOffline(name string) error {
 		return d.WriteNode(name)
 	}
 	return d.writeNode(fleet.NewRegistry(d.Records), name, existing)
+}
+
+// UpdateStations writes the directories of the stations again, so that one which is installed from its directory finds a registered gateway.
+func (d *Directory) UpdateStations() error {
+	for _, record := range d.Records.Stations {
+		if d.checkRadios(record.Name) != nil { // It was not added from this deployment directory.
+			continue
+		}
+		if err := d.WriteNode(record.Name); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (d *Directory) writeNode(registry *fleet.Registry, name string, bootstrap control.Bootstrap) error {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
@@ -78,7 +79,8 @@ func (r *request) checkRecoveryKey() error {
 			return err
 		}
 	}
-	if r.RecoveryKey != "" && subtle.ConstantTimeCompare([]byte(body.RecoveryKey), []byte(r.RecoveryKey)) != 1 {
+	if r.RecoveryKey != "" && subtle.ConstantTimeCompare([]byte(body.RecoveryKey), []byte(r.RecoveryKey)) != 1 &&
+		!pki.IsRecoveryKeySigned(r.AuthorityCertificate, r.Gateway, body.RecoveryKey) {
 		return newError(api.CodeForbidden, "recovery_key is missing or wrong; run the command beside the deployment directory, or pass --dir")
 	}
 	return nil

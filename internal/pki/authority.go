@@ -58,6 +58,12 @@ func GenerateAuthority() (Authority, error) {
 // server certificate for name and for hosts, which are DNS names or IP addresses.
 // Other roles get no host names, so they cannot pose as an API server.
 func (a Authority) IssueCertificate(name string, role fleet.Role, hosts ...string) (KeyPair, error) {
+	return a.ReissueCertificate(KeyPair{}, name, role, hosts...)
+}
+
+// ReissueCertificate is IssueCertificate for the key of previous, if this authority has issued that to the same node.
+// The leases of that key then stay valid.
+func (a Authority) ReissueCertificate(previous KeyPair, name string, role fleet.Role, hosts ...string) (KeyPair, error) {
 	issuer, err := KeyPair(a).parseCertificate()
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("parse certificate authority: %w", err)
@@ -77,6 +83,11 @@ func (a Authority) IssueCertificate(name string, role fleet.Role, hosts ...strin
 			}
 		}
 	}
+	if existing, err := previous.parseCertificate(); err == nil && existing.Leaf.CheckSignatureFrom(issuer.Leaf) == nil && existing.Leaf.Subject.String() == template.Subject.String() {
+		if key, isECDSA := existing.PrivateKey.(*ecdsa.PrivateKey); isECDSA {
+			return signKey(template, &issuer, key)
+		}
+	}
 	return signCertificate(template, &issuer)
 }
 
@@ -86,6 +97,10 @@ func signCertificate(template *x509.Certificate, issuer *tls.Certificate) (KeyPa
 	if err != nil {
 		return KeyPair{}, err
 	}
+	return signKey(template, issuer, key)
+}
+
+func signKey(template *x509.Certificate, issuer *tls.Certificate, key *ecdsa.PrivateKey) (KeyPair, error) {
 	if issuer == nil {
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}

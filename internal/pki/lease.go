@@ -117,17 +117,18 @@ func signLease(signer *tls.Certificate, subject *x509.Certificate, now time.Time
 	return x509.CreateCertificate(rand.Reader, template, signer.Leaf, subject.PublicKey, signer.PrivateKey)
 }
 
-// InstallChain makes later handshakes present chain, which must hold this node's identity certificate and a lease.
+// InstallChain makes later handshakes present chain, which must hold a lease for this node's key. The node keeps
+// its own identity certificate, which may have been issued again since that lease.
 func (i *Identity) InstallChain(chain Chain) error {
 	credential, err := i.VerifyChain(chain)
 	if err != nil {
 		return err
 	}
 	certificate := i.current.Load().certificate
-	if !credential.certificate.Equal(certificate.Leaf) || credential.ExpiresAt.IsZero() {
+	if !bytes.Equal(credential.certificate.RawSubjectPublicKeyInfo, certificate.Leaf.RawSubjectPublicKeyInfo) || credential.Name != i.Name || credential.Role != i.Role || credential.ExpiresAt.IsZero() {
 		return fmt.Errorf("the chain holds no lease for the current key of %q", i.Name)
 	}
-	certificate.Certificate = slices.Clone(chain)
+	certificate.Certificate, credential.certificate = slices.Concat(Chain{certificate.Leaf.Raw}, chain[1:]), certificate.Leaf
 	i.current.Store(&presentedChain{certificate, credential})
 	return nil
 }

@@ -59,7 +59,9 @@ type pull struct {
 
 type upload struct {
 	manifest manifest
-	image    []byte
+	// index is the last entry of image.
+	index uint64
+	image []byte
 	// isRelay marks an upload that Raft did not ask for. It is announced once, so that a leader's manifest replaces it.
 	isRelay               bool
 	idleTicks             int
@@ -99,7 +101,7 @@ func (g *group) listStagedPayloads() map[uint64]wal.Location {
 // startUpload may capture a later state than Raft asked for, which Raft accepts.
 func (g *group) startUpload(to, term uint64) *upload {
 	started := &upload{manifest: manifest{ID: g.host.config.Random.Uint64(), Term: term, IsBlocking: g.leadingTerm == 0 || g.isFullMemberRequired(to)}}
-	g.uploads[to] = started
+	g.uploads[to], started.index = started, g.storage.appliedIndex
 	if remote := g.host.peers[to]; remote != nil && remote.appends[g.id] != nil {
 		remote.appends[g.id].messages = nil // The image replaces them.
 	}
@@ -152,7 +154,8 @@ func (g *group) tickTransfers() {
 			delete(g.uploads, to)
 		case current.isEncoding:
 			current.idleTicks = 0
-		case current.idleTicks > transferTimeoutTicks:
+		// The second holds if the member has the image, but the log was trimmed beyond that.
+		case current.idleTicks > transferTimeoutTicks, !current.isRelay && g.getProgress(to).Match >= current.index:
 			g.abandonUpload(to)
 		case current.idleTicks%pullRetryTicks == 0 && current.image != nil && !current.isRelay:
 			g.sendMessage(to, &message{Manifest: &current.manifest})

@@ -104,9 +104,9 @@ func startFollower(config FollowerConfig, target *publisher, listUpstream func()
 	return follower
 }
 
-// ListGateways returns the configured and the registered gateways, sorted.
+// ListGateways returns the configured and the registered gateways, sorted, without those that were removed.
 func (f *Follower) ListGateways() []string {
-	names := slices.Clone(f.config.Gateways)
+	names := slices.DeleteFunc(slices.Clone(f.config.Gateways), func(name string) bool { return slices.Contains(f.GetRegistry().RetiredNames, name) })
 	for _, gateway := range f.GetRegistry().Gateways {
 		names = append(names, gateway.Name)
 	}

@@ -38,3 +38,20 @@ func TestStationFollowsFewGatewaysAndSurvivesTheirLoss(t *testing.T) {
 		t.Errorf("sources = %v, expected %v and as many others", cluster.station.ListSources(), sources)
 	}
 }
+
+func TestStationDropsAConfiguredGatewayThatWasRemoved(t *testing.T) {
+	cluster := newTestCluster(t)
+	record := fleet.Records{Gateways: []fleet.Gateway{{Name: "removed"}}}
+	for _, change := range []control.RegistryChange{{Add: record}, {Remove: record}} {
+		cluster.leader.SubmitCommand(control.Command{Registry: &change}, func(_ control.Result, err error) {
+			if err != nil {
+				t.Error(err)
+			}
+		})
+		cluster.RunFor(time.Second)
+	}
+	cluster.station.config.Gateways = []string{leaderName, "removed"}
+	if names := cluster.station.ListGateways(); slices.Contains(names, "removed") {
+		t.Errorf("the station follows %v", names)
+	}
+}

@@ -78,6 +78,7 @@ func addProblem(status *api.Status, severity api.Severity, code, remedy, format 
 
 func (c *Core) describeNodes(status *api.Status, reports routeReports) {
 	const remedy = "start it, or repair its network"
+	const stationRemedy = remedy + "; if all gateways that it knows have been removed, install the result of `passvpn cluster write-config` on it"
 	for _, gateway := range c.Control.GetRegistry().Gateways {
 		isLive := slices.Contains(c.Router.ListLiveGateways(), gateway.Name)
 		if status.Gateways = append(status.Gateways, api.NodeStatus{Name: gateway.Name, IsReachable: isLive}); !isLive {
@@ -87,7 +88,7 @@ func (c *Core) describeNodes(status *api.Status, reports routeReports) {
 	for _, station := range c.Control.GetRegistry().Stations {
 		isReachable := c.isStationReachable(reports, station.Name)
 		if status.Stations = append(status.Stations, api.NodeStatus{Name: station.Name, IsReachable: isReachable}); !isReachable {
-			addProblem(status, api.SeverityWarning, "station_unreachable", remedy, "%s has no session", station.Name)
+			addProblem(status, api.SeverityWarning, "station_unreachable", stationRemedy, "%s has no session", station.Name)
 		}
 	}
 }

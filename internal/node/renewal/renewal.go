@@ -106,6 +106,10 @@ func (s *Service) loadLease() error {
 	if err := wire.DecodeFile(data, &stored); err != nil {
 		return err
 	}
+	own := s.config.Identity.GetCredential()
+	if renewed, err := s.config.Identity.VerifyChain(stored.Chain); err == nil && renewed.IssuedAt.Before(own.IssuedAt) && renewed.ExpiresAt.Before(own.ExpiresAt) {
+		return errors.New("certificate_file has a later lease")
+	}
 	if err := s.config.Identity.InstallChain(stored.Chain); err != nil {
 		return err
 	}

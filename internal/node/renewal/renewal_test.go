@@ -163,3 +163,25 @@ func TestRemovedNodeCannotRenew(t *testing.T) {
 		t.Error("the removed gateway has renewed")
 	}
 }
+
+func TestNodeUsesTheLaterLeaseOfARewrittenDirectory(t *testing.T) {
+	c := startCluster(t)
+	rewriteDirectory := func(node *testNode) {
+		pair, _ := c.authority.ReissueCertificate(node.pair, node.config.Identity.Name, node.config.Identity.Role, "192.0.2.1")
+		node.pair, _ = c.authority.AppendLease(pair, c.Now().ToTime(), testLifetime)
+	}
+	for _, node := range []*testNode{c.gateway, c.station} {
+		rewriteDirectory(node)
+		c.requireAcceptance(t, 2*testLifetime)
+		c.restartNode(t, node)
+		if node.getCredential().ExpiresAt.Before(c.Now().ToTime()) {
+			t.Fatalf("%s uses the expired lease of its directory", node.config.Identity.Name)
+		}
+		c.requireAcceptance(t, testLifetime)
+	}
+	c.station.timer.Stop()
+	c.RunFor(2 * testLifetime)
+	rewriteDirectory(c.station)
+	c.restartNode(t, c.station)
+	c.requireAcceptance(t, testLifetime)
+}

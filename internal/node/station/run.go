@@ -19,6 +19,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/node/controlplane"
 	"github.com/kovarra-orbital/passvpn/internal/node/renewal"
+	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
@@ -72,14 +73,21 @@ func Run(ctx context.Context, config Config) error {
 		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger,
 		Store: view, Gateways: config.listGateways(),
 	})
-	follower.OnChange(func() {
-		addresses := map[string]string{}
-		for _, gateway := range follower.GetRegistry().Gateways {
+	followPeers := func() {
+		registry, addresses := follower.GetRegistry(), map[string]string{}
+		isRemoved := func(name string) bool {
+			return slices.Contains(registry.RetiredNames, name) && !slices.Contains(config.Radios, name)
+		}
+		for _, gateway := range registry.Gateways {
 			addresses[gateway.Name] = gateway.NodeAddress
 		}
 		maps.Copy(addresses, config.Peers)
+		maps.DeleteFunc(addresses, func(name, _ string) bool { return isRemoved(name) })
 		runtime.Transport.SetPeerAddresses(addresses)
-	})
+		runtime.Transport.SetAuthorizer(func(peer transport.Peer) bool { return !isRemoved(peer.Name) })
+	}
+	follower.OnChange(followPeers)
+	followPeers()
 	clusterClock := clock.New(clock.Config{
 		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger, ListSources: follower.ListSources,
 	})
