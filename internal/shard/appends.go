@@ -129,6 +129,13 @@ func (r *replica) handleWatch(call *rpc.Incoming[watchRequest, streamReply]) {
 		recallStream(r, call, key.Stream, r.handleWatch)
 		return
 	}
+	// Replies to appends raise the credit without ending a watch, so one that was made for an earlier leader may report too little.
+	if call.Request.Known.Fence == r.fence {
+		q.admission.inherited.removeStream(stream)
+	} else if q.admission.needsCreditReport(stream) {
+		call.Reply(streamReply{Version: statusVersion{Fence: r.fence}}, nil)
+		return
+	}
 	w := q.writers.attachWriter(stream, key.Credit)
 	if w.watchCount++; call.Request.HasSurplusBytes {
 		w.hasSurplusBytes = true

@@ -81,7 +81,6 @@ func (t *writerTable) attachWriter(stream *custody.Stream, heldCredit uint64) *w
 	if w == nil {
 		w = &writer{customer: stream.Spec.Customer}
 		t.byStream[number] = w
-		t.admission.inherited.removeStream(stream)
 	}
 	w.credit, w.lastSeenAt = max(w.credit, heldCredit), t.loop.Now()
 	if w.watchCount == 0 {

@@ -57,6 +57,23 @@ func TestNewLeaderDoesNotGrantTheSpaceOfUnreportedCredit(t *testing.T) {
 	}
 }
 
+func TestNewLeaderLearnsTheCreditThatAppendsWereGiven(t *testing.T) {
+	const quotaBytes = 1 << 20
+	g := startGroundLeader(t)
+	g.config.GetRegistry().GetCustomer(1).Quota.QueueBytes = quotaBytes
+	idle, busy := g.requireOpen(""), g.requireOpen("")
+	g.writeUpTo(idle, 100_000)
+	g.writeUpTo(busy, quotaBytes)
+	g.restartLeadership()
+	for range 5 {
+		g.RunFor(time.Second)
+		g.writeUpTo(busy, quotaBytes)
+	}
+	if totalBytes := idle.status.Credit + busy.status.Credit; totalBytes > quotaBytes {
+		t.Errorf("the streams have %d bytes of credit, expected at most %d", totalBytes, quotaBytes)
+	}
+}
+
 func TestBurstOfDatagramsStopsAtTheLimit(t *testing.T) {
 	g := startGroundLeader(t)
 	usage := g.replicas[1].queues[1].queue.GetCustomerUsage(1)

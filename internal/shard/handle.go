@@ -150,6 +150,8 @@ func (h *Handle) acceptReply(reply streamReply, err error) {
 	case reply.Status != nil && h.version.isBefore(reply.Version):
 		status, h.version = h.applyDirect(*reply.Status), reply.Version
 		status.Credit = max(status.Credit, h.status.Credit)
+	case h.version.isBefore(reply.Version): // A new leader asks for another watch, with the current credit.
+		h.version = reply.Version
 	}
 	if h.publishStatus(status); err == nil && status.IsReadableFinal {
 		h.sendDueProgress() // The FIN waits for it.

@@ -60,3 +60,9 @@ func (a *admitter) deferForInheritedCredit(spec *custody.Spec, byteCount int64, 
 	a.loop.NewTimer(retry).Reset(creditRetryInterval)
 	return true
 }
+
+// needsCreditReport reports whether the queue may be too full to give the stream a status before its credit is known.
+func (a *admitter) needsCreditReport(stream *custody.Stream) bool {
+	_, isUnreported := a.inherited.byStream[stream.ID.Number]
+	return isUnreported && a.limitByInheritedCredit(&stream.Spec, stream.Out.Saved, maxWindowBytes) < maxWindowBytes
+}
