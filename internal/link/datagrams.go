@@ -40,6 +40,30 @@ type datagramQueue struct {
 	taken       []takenFragment
 	takenBytes  int
 	unscheduled map[custody.Class][]takenFragment
+	// unconfirmed has, on the ground, the sealed datagrams that no receipt has passed yet, without their packets.
+	unconfirmed []sealedDatagram
+}
+
+type sealedDatagram struct {
+	segmentNumber uint64
+	datagram      custody.TakenDatagram
+}
+
+// applyReceipt forgets the datagrams below end. They have arrived, or the radio has lost them.
+func (q *datagramQueue) applyReceipt(end uint64) {
+	for len(q.unconfirmed) > 0 && q.unconfirmed[0].segmentNumber < end {
+		q.unconfirmed = q.unconfirmed[1:]
+	}
+}
+
+// reportUnconfirmed follows the end of a leadership, at which the station may drop the leader's segments.
+func (c *channel) reportUnconfirmed() {
+	if c.events.store != nil {
+		for _, sealed := range c.datagrams.unconfirmed {
+			c.events.store.ReportUnconfirmedDatagram(sealed.datagram)
+		}
+	}
+	c.datagrams.unconfirmed = nil
 }
 
 // takenFragment is a datagram that fits one frame, or a fragment of a larger one.
@@ -71,6 +95,9 @@ func (q *datagramQueue) listBacklogs() []custody.DatagramBacklog {
 
 // setOpen gives the taken datagrams back to custody, which alone can expire them, once there is no two-way path.
 func (q *datagramQueue) setOpen(isOpen bool) {
+	if !isOpen {
+		q.unconfirmed = nil
+	}
 	if q.isOpen = isOpen; isOpen || len(q.taken)+len(q.unscheduled) == 0 {
 		return
 	}
@@ -203,6 +230,10 @@ func (c *channel) sealDatagrams(now time.Duration) []byte {
 		}
 		packet := queue.taken[0].packet
 		builder.addChunk(chunkDatagram, packet)
+		if whole := queue.taken[0].whole; whole != nil && c.outbox == nil {
+			queue.unconfirmed = append(queue.unconfirmed, sealedDatagram{c.nextNumber, custody.TakenDatagram{Datagram: whole.Datagram, Customer: whole.Customer}})
+			c.nextSyncAt = min(c.nextSyncAt, now+c.computeProgressInterval()) // Its probe asks for a receipt.
+		}
 		queue.taken[0], queue.taken, queue.takenBytes = takenFragment{}, queue.taken[1:], queue.takenBytes-len(packet)
 	}
 	if len(builder.plaintext) == 0 {

@@ -12,7 +12,12 @@ import (
 )
 
 // memoryEventStore commits at once.
-type memoryEventStore struct{ batch, saved []custody.LocalEvent }
+type memoryEventStore struct {
+	batch, saved     []custody.LocalEvent
+	unconfirmedCount int
+}
+
+func (s *memoryEventStore) ReportUnconfirmedDatagram(custody.TakenDatagram) { s.unconfirmedCount++ }
 
 func (s *memoryEventStore) GetEventBatch() []custody.LocalEvent { return s.batch }
 
@@ -50,5 +55,18 @@ func TestEventBatchIsRepeatedUntilItIsConfirmed(t *testing.T) {
 	}
 	if sendSegment(repeatAt, ground, space); min(space.getDeadline(twoWay), ground.getDeadline(twoWay)) != airtime.Never {
 		t.Error("a segment is due after the confirmation")
+	}
+}
+
+func TestOnlyDatagramsWithoutAReceiptAreReportedWhenTheLinkStops(t *testing.T) {
+	for _, delay := range []time.Duration{0, 2 * time.Second} {
+		p, store := newConnectedPair(t), &memoryEventStore{}
+		p.groundLink.channel.events.store = store
+		p.ground.store.QueueDatagram(100)
+		p.waitUntil(time.Second, "a sealed datagram", func() bool { return len(p.groundLink.channel.datagrams.unconfirmed) > 0 })
+		p.scheduler.RunFor(delay)
+		if p.groundLink.Stop(); (store.unconfirmedCount == 1) != (delay == 0) {
+			t.Errorf("%d datagrams were reported at a stop after %s", store.unconfirmedCount, delay)
+		}
 	}
 }

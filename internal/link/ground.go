@@ -117,6 +117,7 @@ func (g *Ground) refreshStreams(now time.Duration) time.Duration {
 // Stop gives custody the datagrams that the session has taken, or is taking. The link is unusable afterwards.
 func (g *Ground) Stop() {
 	if g.channel != nil {
+		g.channel.reportUnconfirmed()
 		g.channel.setPath(path{})
 	}
 }

@@ -182,7 +182,7 @@ func (h *Host) PrepareShutdown(spacecraft fleet.SpacecraftID, done func()) {
 	// With a counter, the next process continues this boot, so a final lock would be false.
 	if q := h.findQueueLeader(spacecraft); q == nil {
 		done()
-	} else if q.store.isClosed = true; h.flusher.Counter != nil {
+	} else if h.isDraining.Store(true); h.flusher.Counter != nil {
 		q.store.lockDatagrams(done)
 	} else {
 		q.side.(*onboardSide).locks.proposeFinalLocks(done)

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -20,6 +21,9 @@ const (
 	reasonForbidden   = "forbidden"
 	reasonUnreadable  = "unreadable"
 )
+
+// reasonSessionEnded is the reason of the outcome_unknown event of a datagram in flight.
+const reasonSessionEnded = "session_ended"
 
 // ReadPacketAddresses returns the source and the destination of an IPv4 packet of at least 20 bytes. Ports are 0 unless it has a UDP header.
 func ReadPacketAddresses(packet header.IPv4) (source, destination netip.AddrPort) {
@@ -107,10 +111,24 @@ func (s *hostSet) findEngineer(address netip.Addr, customer fleet.CustomerID) fl
 	return 0
 }
 
-// reportTakenDatagram adds the event of a datagram that has left its queue, but is not transmitted.
+// reportTakenDatagram adds the event of a datagram that has left its queue, but may not arrive.
 func (d *datagramStore) reportTakenDatagram(taken *custody.TakenDatagram, kind custody.EventKind, reason string) {
 	d.host.localEvents.addLocalEvent(d.spacecraft.ID, custody.Event{
 		Kind: kind, Reason: reason, Customer: taken.Customer, Engineer: taken.Engineer, IsDatagram: true,
 		DeviceAddress: taken.DeviceAddress, PayloadAddress: taken.PayloadAddress,
 	})
+}
+
+// ReportUnconfirmedDatagram implements link.EventStore.
+func (d *datagramStore) ReportUnconfirmedDatagram(datagram custody.TakenDatagram) {
+	d.reportTakenDatagram(&datagram, custody.EventOutcomeUnknown, reasonSessionEnded)
+}
+
+// datagramDrainTime lets the datagrams in flight arrive, and their receipt return.
+const datagramDrainTime = time.Second
+
+// DrainDatagrams leaves all further datagrams to the next leaders, before a gateway's shutdown. It blocks while some may be in flight.
+func (n *Node) DrainDatagrams() {
+	n.isDraining.Store(true)
+	time.Sleep(min(time.Duration(n.datagramsInFlightUntil.Load())-n.config.Loop.Now(), datagramDrainTime))
 }

@@ -24,8 +24,6 @@ type datagramStore struct {
 	taken map[custody.Class]*takenDatagrams
 	// lockTimer is armed while the datagrams are unlocked.
 	lockTimer loop.Timer
-	// isClosed keeps the link from taking datagrams during a shutdown.
-	isClosed bool
 }
 
 // takenDatagrams describes the datagrams of a class whose removal is under way.
@@ -36,7 +34,7 @@ type takenDatagrams struct {
 
 // ListDatagrams implements link.Store.
 func (d *datagramStore) ListDatagrams() []custody.DatagramBacklog {
-	if d.isClosed {
+	if d.host.isDraining.Load() {
 		return nil
 	}
 	backlog := d.queue.ListDatagramBacklog()
@@ -101,10 +99,11 @@ func (d *datagramStore) TakeDatagrams(customer fleet.CustomerID, priority fleet.
 
 // proposeRemoval calls done when the command is applied, even after the leadership has ended, since only this node has the packets then.
 func (d *datagramStore) proposeRemoval(command *custody.TakeDatagrams, done func(*custody.Result)) {
-	if d.isStopped || d.isClosed {
+	if d.isStopped || d.host.isDraining.Load() {
 		return
 	}
 	d.unlockDatagrams()
+	d.host.datagramsInFlightUntil.Store(int64(d.host.hostSet.config.Loop.Now() + datagramDrainTime))
 	d.host.lastCounter++
 	id, removals := d.host.incarnation+d.host.lastCounter, d.shard.datagramRemovals
 	command.CallID, removals[id] = id, done

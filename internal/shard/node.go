@@ -36,6 +36,9 @@ type Node struct {
 	budgets       *nodeBudgets
 	totals        nodeTotals
 	noticeHandler atomic.Pointer[func(Notice)]
+	// isDraining keeps the links from taking datagrams during a shutdown. datagramsInFlightUntil is a time of the first host's loop.
+	isDraining             atomic.Bool
+	datagramsInFlightUntil atomic.Int64
 }
 
 var (
