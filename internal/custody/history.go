@@ -190,6 +190,8 @@ func (t *transaction) storeFinishedStreams() {
 			if stream := t.queue.streams[number]; stream != nil && stream.isFinished() {
 				t.deleteStream(stream)
 				t.insertFinished(*stream, t.now)
+			} else if stream != nil {
+				t.deleteIfUnconfirmed(stream)
 			}
 		}
 	}

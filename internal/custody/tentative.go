@@ -48,3 +48,10 @@ func (t *transaction) withdrawStream(stream *Stream) {
 	stream.Key = ""
 	t.cutStream(stream, StateCancelled, ReasonNoQuorum)
 }
+
+// deleteIfUnconfirmed deletes, on board, a stream whose handshake has failed. The ground does not know it, and so would never close it.
+func (t *transaction) deleteIfUnconfirmed(stream *Stream) {
+	if t.isOnBoard && stream.IsTentative && stream.IsDetached {
+		t.deleteStream(stream)
+	}
+}

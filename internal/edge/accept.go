@@ -69,9 +69,12 @@ func (p *peer) acceptConnection(request *tcpsplice.Request) {
 
 // refuseOrForward sends the RST once transmission is allowed, or forwards the SYN if the peer is fenced first.
 func (p *peer) refuseOrForward(request *tcpsplice.Request) {
-	if p.waitForTransmission() {
+	switch mayTransmit := p.waitForTransmission(); {
+	case mayTransmit && p.isPayload(): // Its next connection may have the same port and ISN, and take a repeated RST for its own.
 		request.Reset()
-	} else if p.isFenced() {
+	case mayTransmit:
+		request.Refuse()
+	case p.isFenced():
 		p.edge.service.NotifyOwner(shard.Notice{Kind: shard.NoticeSYN, Device: p.device, Packet: request.EncodeSYN()})
 	}
 }

@@ -41,6 +41,7 @@ type peer struct {
 	// awaitedOffers has, by stream, the channel on which resumeHandshake waits for an offer.
 	awaitedOffers sync.Map
 	pacer         dialpace.Pacer
+	confirmations confirmationQueues
 
 	hasDeferredResets atomic.Bool
 

@@ -26,9 +26,9 @@ type pump struct {
 	isFINRead, isFINQueued bool
 	// isPaced says that the pacer needs the peer's next bytes.
 	isPaced bool
-	// isTentative says that the stream was tentative when it was attached, and that its client has yet to answer.
-	isTentative bool
-	delivery    delivery
+	// confirmation is nil unless the stream has yet to be confirmed.
+	confirmation *confirmation
+	delivery     delivery
 }
 
 // commitPoint holds the arguments of tcpsplice.Conn.Commit.
@@ -39,7 +39,7 @@ type commitPoint struct {
 
 // startPump has endConnection called on another goroutine when the connection ends.
 func (s *stream) startPump() {
-	p := &pump{stream: s, cut: cutTimer{policy: &s.peer.edge.policy}, isPaced: s.ticket != nil, isTentative: s.attachment.GetInfo().IsTentative}
+	p := &pump{stream: s, cut: cutTimer{policy: &s.peer.edge.policy}, isPaced: s.ticket != nil}
 	if p.delivery.offset = s.startOffset; !s.peer.isPayload() || !s.attachment.GetInfo().IsEstablished {
 		p.delivery.lastWrite = time.Now()
 	}
@@ -48,6 +48,7 @@ func (s *stream) startPump() {
 	p.step = func() bool {
 		isEnded, err := p.advanceConnection()
 		if isEnded {
+			p.endConfirmation()
 			p.queueFIN()
 			startEnding(func() {
 				stopWatchingPeer()
@@ -59,6 +60,7 @@ func (s *stream) startPump() {
 		return !isEnded
 	}
 	p.requestCount.Store(1) // No step precedes the registrations.
+	p.startConfirmation()
 	stopWatchingPeer = context.AfterFunc(s.peer.ctx, p.requestStep)
 	if s.isProvisional {
 		s.peer.workers.startTask(func() {
@@ -85,9 +87,10 @@ func (p *pump) advanceConnection() (isEnded bool, err error) {
 		p.conn.Commit(status.Saved, status.IsFINSaved, status.Credit)
 	}
 	state := p.conn.PeekState()
-	p.confirmIfSynchronized()
-	p.saveBytes(&status)
-	p.saveFIN(&status)
+	if p.confirmInTurn() {
+		p.saveBytes(&status)
+		p.saveFIN(&status)
+	}
 	p.leaveQueueIfAccepted(&status, state)
 	if state.Acked != p.reported.Acked || state.IsFINAcked != p.reported.IsFINAcked {
 		p.attachment.MarkDelivered(state.Acked, state.IsFINAcked)
@@ -125,17 +128,6 @@ func (p *pump) setDeadline(deadline time.Time) {
 		p.timer.Stop()
 	default:
 		p.timer.Reset(time.Until(deadline))
-	}
-}
-
-// confirmIfSynchronized keeps a tentative stream from the payload until its own client has completed the handshake.
-// Until then, another copy of the SYN may have been refused, here or on another gateway.
-func (p *pump) confirmIfSynchronized() {
-	if !p.isTentative || p.conn.IsSynchronizing() {
-		return
-	}
-	if p.isTentative = false; p.conn.PeekState().Err == nil {
-		p.attachment.Confirm()
 	}
 }
 

@@ -58,6 +58,7 @@ func (h *Host) startOpen(ctx context.Context, request OpenRequest, done func(*Ha
 	h.lastCounter++
 	open.Key = cmp.Or(request.Key, fmt.Sprintf("\x00%x-%x", h.incarnation, h.lastCounter))
 	open.Label, open.Dependency, open.Connection = request.Label, request.After, request.Connection
+	open.IsTentative = open.IsTentative || request.IsConfirmedLater
 	open.IsUnattended, open.IsRetained = request.IsUnattended, request.IsRetained
 	open.Spec.IsUnstaged = open.Spec.IsUnstaged || request.IsUnstaged
 	open.Spec.Priority = *cmp.Or(request.Priority, &open.Spec.Priority)

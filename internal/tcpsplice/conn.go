@@ -185,6 +185,11 @@ func (c *Conn) SetKeepaliveInterval(interval time.Duration) {
 	c.runStep(func(m *machine) { m.setKeepaliveInterval(interval) })
 }
 
+// SetHandshakeTimeout overrides Config.PeerTimeout for an accepted connection whose peer has never answered.
+func (c *Conn) SetHandshakeTimeout(timeout time.Duration) {
+	c.runStep(func(m *machine) { m.handshakeTimeout = timeout })
+}
+
 // Read waits for received bytes and passes their ownership to the caller. After
 // the last byte it returns the stream's length with io.EOF if a FIN followed,
 // and otherwise with State.Err. Back-pressure is applied by credit, not by ceasing to read.

@@ -3,6 +3,7 @@ package tcpsplice
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 
 	"gvisor.dev/gvisor/pkg/tcpip"
 	"gvisor.dev/gvisor/pkg/tcpip/checksum"
@@ -52,8 +53,26 @@ func (s *Stack) InputICMP(packet []byte) bool {
 		conn.runStep(func(m *machine) { m.handleFragmentationNeeded(parsed.sequence, parsed.mtu) })
 	case conn != nil && parsed.code == header.ICMPv4HostUnreachable && s.config.IsEndHost:
 		conn.runStep(func(m *machine) { m.handleUnreachable(parsed.sequence) })
+	case conn != nil && !s.config.IsEndHost:
+		conn.runStep(func(m *machine) { isValid = m.handleUnreachableSYN(parsed) })
+		return isValid
 	default:
 		return false
+	}
+	return true
+}
+
+// handleUnreachableSYN returns false unless unreachable quotes the unanswered SYN. A firewall's
+// rejection refuses the connection. After any other error the host may be down, so the SYN is repeated.
+func (m *machine) handleUnreachableSYN(unreachable unreachableError) bool {
+	if m.phase != phaseSYNSent || unreachable.sequence != m.record.LocalISN {
+		return false
+	}
+	rejections := []header.ICMPv4Code{
+		header.ICMPv4ProtoUnreachable, header.ICMPv4PortUnreachable, header.ICMPv4NetProhibited, header.ICMPv4HostProhibited, header.ICMPv4AdminProhibited,
+	}
+	if slices.Contains(rejections, unreachable.code) {
+		m.endConnection(ErrRefused, false)
 	}
 	return true
 }

@@ -87,6 +87,8 @@ type machine struct {
 	// mayBeHalfOpen says that the peer may still hold the handshake that restartHandshake abandoned.
 	mayBeHalfOpen      bool
 	handshakeStartedAt time.Duration
+	// handshakeTimeout, unless 0, replaces Config.PeerTimeout until the peer has answered the SYN-ACK.
+	handshakeTimeout time.Duration
 	// chargedBytes is this connection's part of the budget's usedBytes.
 	chargedBytes int64
 	// timestampOffset converts now, in milliseconds, to this connection's TSval.

@@ -63,7 +63,8 @@ func (m *machine) probePeer() {
 	p := &m.prober
 	p.unansweredTime += p.delay
 	mayTimeOut := m.phase == phaseSynchronizing || m.phase == phaseOpen && !m.config.IsEndHost
-	if mayTimeOut && p.unansweredTime >= m.config.PeerTimeout {
+	isHandshakeOverdue := m.handshakeTimeout > 0 && m.needsSYNACK() && p.unansweredTime >= m.handshakeTimeout
+	if mayTimeOut && p.unansweredTime >= m.config.PeerTimeout || isHandshakeOverdue {
 		m.sendReset(m.sender.peerAck)
 		m.endConnection(ErrTimeout, true)
 		return

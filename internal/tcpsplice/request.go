@@ -1,10 +1,15 @@
 package tcpsplice
 
-import "net/netip"
+import (
+	"net/netip"
+	"time"
+)
 
 const (
 	maxRequests        = 16384
 	maxRequestsPerPeer = 2048
+	// A refusal is repeated at doubling delays between these, which covers the longest interval between the SYNs of Linux.
+	minRefusalDelay, maxRefusalDelay = 500 * time.Millisecond, 32 * time.Second
 )
 
 // Request is a flow that has no connection. Further segments of the flow are
@@ -30,6 +35,36 @@ func (r *Request) Reset() {
 	if r.stack.resolveRequest(r) {
 		r.stack.sendSegment(new(r.first.buildReset()))
 	}
+}
+
+// Refuse is Reset for a SYN. The peer cannot confirm that RST, and may send its next
+// SYN only a minute later, so the RST is repeated until the flow is used again.
+func (r *Request) Refuse() {
+	if !r.stack.resolveRequest(r) {
+		return
+	}
+	r.stack.sendSegment(new(r.first.buildReset()))
+	r.stack.mutex.Lock()
+	defer r.stack.mutex.Unlock()
+	if len(r.stack.refusals) < maxRequests {
+		r.stack.refusals[r.Flow] = r
+		r.scheduleRefusal(minRefusalDelay)
+	}
+}
+
+func (r *Request) scheduleRefusal(delay time.Duration) {
+	time.AfterFunc(delay, func() {
+		r.stack.mutex.Lock()
+		isCurrent := r.stack.refusals[r.Flow] == r
+		if isCurrent && delay < maxRefusalDelay {
+			r.scheduleRefusal(2 * delay)
+		} else if isCurrent {
+			delete(r.stack.refusals, r.Flow)
+		}
+		if r.stack.mutex.Unlock(); isCurrent {
+			r.stack.sendSegment(new(r.first.buildReset()))
+		}
+	})
 }
 
 // Ignore resolves the request silently. The flow's next segment raises a new one.
@@ -87,6 +122,7 @@ func (s *Stack) addRequest(inbound *segment) *Request {
 	request := &Request{Flow: flow, stack: s, first: *inbound}
 	request.first.payload = nil
 	s.requests[flow] = request
+	delete(s.refusals, flow)
 	s.requestCountByPeer[flow.Peer.Addr()]++
 	return request
 }

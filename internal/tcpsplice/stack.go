@@ -91,6 +91,8 @@ type Stack struct {
 	conns              map[Flow]*Conn
 	requests           map[Flow]*Request
 	requestCountByPeer map[netip.Addr]int
+	// refusals has the requests whose RST is being repeated.
+	refusals map[Flow]*Request
 }
 
 // New returns a Stack without connections.
@@ -109,6 +111,7 @@ func New(config Config) (*Stack, error) {
 		isnSeed:            maphash.MakeSeed(),
 		conns:              map[Flow]*Conn{},
 		requests:           map[Flow]*Request{},
+		refusals:           map[Flow]*Request{},
 		requestCountByPeer: map[netip.Addr]int{},
 	}, nil
 }
@@ -120,6 +123,7 @@ func (s *Stack) Close() {
 	s.isClosed = true
 	conns := slices.Collect(maps.Values(s.conns))
 	clear(s.requests)
+	clear(s.refusals)
 	s.mutex.Unlock()
 	if wasClosed {
 		return
@@ -294,6 +298,7 @@ func (s *Stack) addConn(conn *Conn) error {
 		s.deleteRequest(request)
 	}
 	s.conns[flow] = conn
+	delete(s.refusals, flow)
 	s.openCount.Add(1)
 	return nil
 }
