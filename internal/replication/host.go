@@ -78,12 +78,14 @@ type Host struct {
 	incarnation                   uint64
 	tickCount                     int
 	isLeaving, isPlacementCurrent bool
-	isOpen, wasThrottled          bool
-	isHalted                      atomic.Bool
-	tickDuration                  time.Duration
-	flushTimer, tickTimer         loop.Timer
-	checkpoints                   checkpointState
-	scrub                         scrubState
+	// hasCreatedCluster says that this process found all replicas of the control group empty, so it has forgotten nothing.
+	hasCreatedCluster     bool
+	isOpen, wasThrottled  bool
+	isHalted              atomic.Bool
+	tickDuration          time.Duration
+	flushTimer, tickTimer loop.Timer
+	checkpoints           checkpointState
+	scrub                 scrubState
 	// encodings wait until fewer than maxEncodingCount images are being encoded for peers.
 	encodings     []func()
 	encodingCount int
@@ -140,7 +142,9 @@ func (h *Host) SetPlacements(placements []fleet.Placement, isCurrent bool) {
 			h.addPeer(name)
 		}
 		if h.groups[placement.Group] == nil && slices.Contains(placement.Replicas, h.config.Name) {
-			h.addGroup(placement.Group, newStorage())
+			if g := h.addGroup(placement.Group, newStorage()); placement.Epoch == 1 {
+				g.recovery.initialVoters = g.listPlacedIDs()
+			}
 		}
 	}
 	for _, g := range h.listGroups() {

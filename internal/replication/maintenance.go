@@ -151,6 +151,7 @@ func (g *group) resetMember(member uint64) {
 		return id == member || id != g.host.id && state.heardAtTick[id] <= state.resetRequestTick
 	})
 	if len(reachable) > len(voters)/2 {
+		g.discardAppends(member)
 		g.proposeChange(raftpb.ConfChangeRemoveNode, member)
 	}
 }

@@ -65,6 +65,13 @@ func (q *appendQueue) removeRepeatedAppends(next *message) {
 	}
 }
 
+// discardAppends empties the queue of a member that will get a snapshot instead, which would wait behind them.
+func (g *group) discardAppends(member uint64) {
+	if remote := g.host.peers[member]; remote != nil && remote.appends[g.id] != nil {
+		remote.appends[g.id].messages = nil
+	}
+}
+
 func (h *Host) addPeer(name string) *peer {
 	id := computeRaftID(name)
 	if h.peers[id] == nil {

@@ -19,6 +19,9 @@ import (
 // bootstrapPosition is the base of a new group's log. Since it is above 0, a replica without state gets a snapshot.
 var bootstrapPosition = position{Term: 1, Index: 1}
 
+// creationDelayTicks lets every running gateway answer before a group is created without it.
+const creationDelayTicks = 60
+
 type recoveryState struct {
 	nonce                    uint64
 	answers                  map[uint64]*answer
@@ -29,6 +32,8 @@ type recoveryState struct {
 	minLog             position
 	// relayedIndex is the last entry that was copied from a replica that cannot be elected.
 	relayedIndex uint64
+	// initialVoters is the first placement, if this process started the replica empty for it.
+	initialVoters []uint64
 }
 
 type query struct {
@@ -55,6 +60,8 @@ type answer struct {
 	Match position
 	// IsDemotionPending says, on a leader, that a voter is silent or its demotion is not sealed.
 	IsDemotionPending bool `cbor:",omitempty"`
+	// HasFullHistory is the result of group.hasFullHistory.
+	HasFullHistory bool `cbor:",omitempty"`
 }
 
 func (g *group) listPlacedIDs() []uint64 { return g.host.listPlacedIDs(g.id) }
@@ -204,7 +211,7 @@ func (h *Host) answerQuery(from *peer, request *message) {
 func (g *group) buildAnswer(asker uint64) *answer {
 	g.processReady()
 	reply := g.describeStorage()
-	if g.node != nil {
+	if reply.HasFullHistory = g.hasFullHistory(); g.node != nil {
 		// A write in progress may yet be counted together with an acknowledgement that the asker has forgotten.
 		reply.Term, reply.Last = g.writtenVote.Term, g.writtenLast
 		reply.IsLeader = g.node.BasicStatus().RaftState == raft.StateLeader
@@ -279,12 +286,36 @@ func (s *recoveryState) computeMinLog(newest *answer, ownID uint64) position {
 	return ofVoters
 }
 
+// hasFullHistory reports whether this process has held the replica ever since the group could exist.
+func (g *group) hasFullHistory() bool {
+	return g.host.hasCreatedCluster && g.recovery.initialVoters != nil
+}
+
+// isKnownUncreated reports whether a majority of the first placement has a full history without a leader. The group
+// then need not wait for a gateway that has never started, which would otherwise last beyond that one's replacement.
+func (g *group) isKnownUncreated() bool {
+	state, witnessCount := &g.recovery, 1
+	if !g.hasFullHistory() || state.isOverridden || g.storage.getLast().Index > 0 || g.host.tickCount < creationDelayTicks {
+		return false
+	}
+	for id, other := range state.answers {
+		if bootstrapPosition.isBefore(other.Last) || other.Last.Index > 0 && !slices.Equal(other.Members.Voters, state.initialVoters) {
+			return false
+		}
+		if other.HasFullHistory && slices.Contains(state.initialVoters, id) {
+			witnessCount++
+		}
+	}
+	return 2*witnessCount > len(state.initialVoters)
+}
+
 func (g *group) tryFinishRecovery() {
 	state := &g.recovery
 	if g.node != nil || state.isStarting || state.hasLostEntries || len(g.listPlacedIDs()) == 0 {
 		return
 	}
-	if !state.isOverridden && (len(g.listAwaitedVoters()) > 0 || g.isLogMissing()) {
+	isUncreated := g.isKnownUncreated()
+	if !state.isOverridden && !isUncreated && (len(g.listAwaitedVoters()) > 0 || g.isLogMissing()) {
 		return
 	}
 	// A group that moved before it had a log looks like one whose replicas are unreachable, so only an override creates it.
@@ -298,7 +329,10 @@ func (g *group) tryFinishRecovery() {
 		state.maxTerm = max(state.maxTerm, other.Term)
 		isNewGroup = isNewGroup && (other.PlacementEpoch <= 1 || isForced && other.Last.Index == 0) && !bootstrapPosition.isBefore(other.Last)
 	}
-	if state.isStarting = true; isNewGroup {
+	if state.isStarting = true; isUncreated {
+		g.writeImage(buildInitialImage(state.initialVoters))
+	} else if isNewGroup {
+		g.host.hasCreatedCluster = g.host.hasCreatedCluster || g.id == fleet.ControlGroup && !state.isOverridden && len(g.listPlacedIDs()) >= 3
 		g.writeImage(buildInitialImage(g.listPlacedIDs()))
 	}
 	next := g.storage.Vote

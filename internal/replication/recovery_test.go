@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 	"github.com/kovarra-orbital/passvpn/internal/wal"
@@ -332,6 +333,27 @@ func TestPayloadIsLostOnlyIfEveryMemberReportsDamage(t *testing.T) {
 		}
 		if c.RunFor(10 * time.Second); !errors.Is(err, ErrPayloadUnavailable) || errors.Is(err, ErrPayloadLost) == isIsolated {
 			c.failTest("with isIsolated %t, ReadPayload gave %v", isIsolated, err)
+		}
+	}
+}
+
+func TestNewClusterStartsAGroupWhoseGatewayNeverRuns(t *testing.T) {
+	for _, isWiped := range []bool{false, true} {
+		c := newCluster(t, 1, 4, 3, 2)
+		c.placements[1].Replicas = []string{c.nodes[3].name, c.nodes[0].name, c.nodes[1].name}
+		c.startNodes(c.nodes[:3]...)
+		if c.waitForLeader(); isWiped { // It can no longer tell whether it has formed a quorum with the silent node.
+			c.crashNodes(c.nodes[1])
+			c.nodes[1].disk = vfs.NewMemory()
+			c.startNodes(c.nodes[1])
+		}
+		if c.setReplicas(1, 0, 1, 2); !isWiped {
+			c.requireConvergence()
+			c.commitCommands(1, 3, 1000, false)
+			c.startNodes(c.nodes[3])
+			c.requireConvergence()
+		} else if c.RunFor(time.Minute); c.fences[1] != (fleet.Fence{}) {
+			c.failTest("the group was created although a replica may have forgotten it")
 		}
 	}
 }

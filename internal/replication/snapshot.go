@@ -102,9 +102,7 @@ func (g *group) listStagedPayloads() map[uint64]wal.Location {
 func (g *group) startUpload(to, term uint64) *upload {
 	started := &upload{manifest: manifest{ID: g.host.config.Random.Uint64(), Term: term, IsBlocking: g.leadingTerm == 0 || g.isFullMemberRequired(to)}}
 	g.uploads[to], started.index = started, g.storage.appliedIndex
-	if remote := g.host.peers[to]; remote != nil && remote.appends[g.id] != nil {
-		remote.appends[g.id].messages = nil // The image replaces them.
-	}
+	g.discardAppends(to)
 	g.captureImage(func(buildImage func() *image) {
 		started.isEncoding = true
 		g.host.encodings = append(g.host.encodings, func() { g.encodeUpload(to, started, buildImage) })

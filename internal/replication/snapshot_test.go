@@ -68,7 +68,7 @@ func TestRebuildOfManyGroupsWastesLittleOfASlowPath(t *testing.T) {
 			c.startNodes(rebuilt)
 			addFault(c, rebuilt)
 			c.waitUntil("the rebuild", 2*time.Second*backlogBytes/bytesPerSecond, func() bool { return c.hasAppliedAll(c.histories) })
-			if limitBytes := backlogBytes * 3 / 2; *sentBytes > limitBytes {
+			if limitBytes := backlogBytes * 5 / 4; *sentBytes > limitBytes {
 				c.failTest("%d bytes were sent, expected at most %d", *sentBytes, limitBytes)
 			}
 			rebuilt.loop.MaxBackgroundDelay = 0
