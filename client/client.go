@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	mathrand "math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"sync"
@@ -25,6 +26,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
 const (
@@ -34,19 +36,25 @@ const (
 	maxErrorBytes = 1 << 20
 )
 
-// Client calls the gateways of one profile.
+// Client calls the gateways of one profile, and those that join the cluster while it is in use.
 type Client struct {
 	// RetryTimeout is how long a call is retried without progress; the default
 	// is 30 seconds. Set it before the first call. Calls that wait for a pass,
 	// such as WaitForOutcome, are retried until their context ends.
 	RetryTimeout time.Duration
 
-	token    string
-	gateways []*gateway
-	probes   singleflight.Group
+	token   string
+	roots   *x509.CertPool
+	probes  singleflight.Group
+	streams tunnel.StreamDialer
 
-	mutex   sync.Mutex
-	current *gateway
+	mutex sync.Mutex
+	// gateways is append-only.
+	gateways []*gateway
+	// firstNames are the registered gateways at the first discovery.
+	firstNames   []string
+	discoveredAt time.Time
+	current      *gateway
 	// confirmedAt is when current last answered a probe. It is zero after a failure.
 	confirmedAt, changedAt time.Time
 	hasConnected           bool
@@ -59,9 +67,9 @@ func New(profile *api.Profile) (*Client, error) {
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(profile.CACertificate))
-	client := &Client{RetryTimeout: 30 * time.Second, token: profile.Token}
-	for index, entry := range profile.Gateways {
-		client.gateways = append(client.gateways, newGateway(entry, index, roots))
+	client := &Client{RetryTimeout: 30 * time.Second, token: profile.Token, roots: roots, discoveredAt: time.Now()}
+	for _, entry := range profile.Gateways {
+		client.gateways = append(client.gateways, client.newGateway(entry))
 	}
 	client.current = client.gateways[mathrand.IntN(len(client.gateways))]
 	return client, nil
@@ -69,7 +77,7 @@ func New(profile *api.Profile) (*Client, error) {
 
 // Close closes all connections.
 func (c *Client) Close() {
-	for _, server := range c.gateways {
+	for _, server := range c.getGateways() {
 		server.closeSockets()
 	}
 }
@@ -84,6 +92,8 @@ func HasCode(err error, code api.ErrorCode) bool {
 type operation struct {
 	method, path, idempotencyKey string
 	body                         io.Reader
+	// isProbe selects the connection that never queues behind an upload.
+	isProbe bool
 }
 
 // sendRequest passes the body of a successful response to readBody.
@@ -92,14 +102,19 @@ func (c *Client) sendRequest(ctx context.Context, server *gateway, call operatio
 	if err != nil {
 		return localError{err}
 	}
-	transport := server.probeTransport
+	transport := server.callTransport
+	if call.isProbe {
+		transport = server.probeTransport
+	}
 	if call.path != healthPath {
-		transport = server.callTransport
 		request.Header.Set("Authorization", "Bearer "+c.token)
 		request.Header.Set(api.IdempotencyKeyHeader, call.idempotencyKey)
 	}
 	response, err := transport.RoundTrip(request)
 	if err != nil {
+		if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() && !call.isProbe && ctx.Err() == nil {
+			c.streams.SuspendUDP() // A firewall can cut a UDP flow within its TLS handshake.
+		}
 		return fmt.Errorf("%s: %w", server.Name, err)
 	}
 	defer response.Body.Close()
@@ -133,7 +148,7 @@ func retryJSONCall[Response any](ctx context.Context, c *Client, method, path st
 		defer cancel()
 		var isConnected atomic.Bool
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
-		err := c.sendRequest(ctx, server, operation{method, path, key, bytes.NewReader(encoded)}, decodeInto(&response))
+		err := c.sendRequest(ctx, server, operation{method: method, path: path, idempotencyKey: key, body: bytes.NewReader(encoded)}, decodeInto(&response))
 		isInDoubt = isInDoubt || isConnected.Load() && !isFinalResult(err)
 		return err
 	})

@@ -20,7 +20,7 @@ func (c *Client) GetStatus(ctx context.Context) (api.Status, error) {
 func (c *Client) OverrideRecovery(ctx context.Context, gatewayName, recoveryKey string) (result api.RecoveryOverride, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	for _, server := range c.gateways {
+	for _, server := range c.getGateways() {
 		if server.Name == gatewayName {
 			body, _ := json.Marshal(api.RecoveryOverrideRequest{RecoveryKey: recoveryKey}) // A string always encodes.
 			err = c.sendRequest(ctx, server, operation{method: http.MethodPost, path: "/v1/cluster/override-recovery", body: bytes.NewReader(body)}, decodeInto(&result))

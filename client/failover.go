@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	healthPath = "/v1/health"
+	healthPath   = "/v1/health"
+	gatewaysPath = "/v1/fleet/gateways"
 	// probeInterval is how often the gateway of a call in progress is probed.
 	probeInterval = 400 * time.Millisecond
 	// probeHeadStart is how long the current gateway has before the others are
@@ -38,9 +39,9 @@ type localError struct{ error }
 
 // CheckGateway returns nil if the gateway at index in the profile can save traffic.
 func (c *Client) CheckGateway(ctx context.Context, index int) error {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := withConnectTimeout(ctx)
 	defer cancel()
-	return c.sendRequest(ctx, c.gateways[index], operation{method: http.MethodGet, path: healthPath}, decodeInto(&api.Health{}))
+	return c.sendRequest(ctx, c.getGateways()[index], operation{method: http.MethodGet, path: healthPath, isProbe: true}, decodeInto(&api.Health{}))
 }
 
 // IsGatewayFailing reports whether the gateway at index in the profile refuses connections, or says that it
@@ -51,7 +52,7 @@ func (c *Client) IsGatewayFailing(ctx context.Context, index int) bool {
 	return c.CheckGateway(ctx, index) != nil && ctx.Err() == nil
 }
 
-// SelectGateway returns the profile index of the gateway to use: the previous
+// SelectGateway returns the index in GetGateways of the gateway to use: the previous
 // one while it is healthy, else another healthy one, else any that answers.
 // A result is reused for a fraction of a second.
 func (c *Client) SelectGateway(ctx context.Context) (int, error) {
@@ -90,6 +91,7 @@ func (c *Client) findGateway(ctx context.Context, maxAge time.Duration) (*gatewa
 				c.changedAt = time.Now()
 			}
 			c.current, c.confirmedAt, c.hasConnected = server, time.Now(), true
+			c.scheduleDiscovery(server)
 			c.mutex.Unlock()
 		}
 		return server, err
@@ -107,8 +109,9 @@ func (c *Client) raceProbes(ctx context.Context, preferred *gateway, headStartDu
 	defer cancel()
 	headStart, endHeadStart := context.WithTimeout(ctx, headStartDuration)
 	defer endHeadStart()
-	errs, finished := make([]error, len(c.gateways)), make(chan *gateway, len(c.gateways))
-	for _, server := range c.gateways {
+	gateways := c.getGateways()
+	errs, finished := make([]error, len(gateways)), make(chan *gateway, len(gateways))
+	for _, server := range gateways {
 		go func() {
 			if server != preferred {
 				<-headStart.Done()
@@ -118,7 +121,7 @@ func (c *Client) raceProbes(ctx context.Context, preferred *gateway, headStartDu
 		}()
 	}
 	var unhealthy *gateway
-	for range c.gateways {
+	for range gateways {
 		server := <-finished
 		if errs[server.index] == nil {
 			cancel()

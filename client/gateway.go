@@ -1,17 +1,19 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
 // gateway holds the connections to one gateway of the profile.
@@ -22,13 +24,39 @@ type gateway struct {
 	callTransport, probeTransport *http.Transport
 	// sockets is the set of open *trackedSocket values.
 	sockets sync.Map
+	// probedAddress is the IP address and port of the latest probe connection. Calls dial it, and so need no name server.
+	probedAddress atomic.Pointer[string]
 }
 
-func newGateway(entry api.ProfileGateway, index int, roots *x509.CertPool) *gateway {
+// newGateway returns the gateway with the next index.
+func (c *Client) newGateway(entry api.ProfileGateway) *gateway {
 	entry.APIURL = strings.TrimRight(entry.APIURL, "/")
-	server := &gateway{ProfileGateway: entry, index: index}
-	server.callTransport, server.probeTransport = server.newTransport(roots, tunnel.DialStream), server.newTransport(roots, new(net.Dialer).DialContext)
+	server := &gateway{ProfileGateway: entry, index: len(c.gateways)}
+	server.probeTransport = server.newTransport(c.roots, func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err == nil {
+			server.probedAddress.Store(new(connection.RemoteAddr().String()))
+		}
+		return connection, err
+	})
+	server.callTransport = server.newTransport(c.roots, func(ctx context.Context, network, address string) (net.Conn, error) {
+		return c.streams.DialStream(ctx, network, *cmp.Or(server.probedAddress.Load(), &address))
+	})
 	return server
+}
+
+// withConnectTimeout ends ctx after connectTimeout. A name lookup restarts it, because the resolver has its own timeouts.
+func withConnectTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(connectTimeout, func() { cancel(context.DeadlineExceeded) })
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		DNSStart: func(httptrace.DNSStartInfo) { timer.Stop() },
+		DNSDone:  func(httptrace.DNSDoneInfo) { timer.Reset(connectTimeout) },
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
 }
 
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
@@ -46,11 +74,11 @@ func (g *gateway) newTransport(roots *x509.CertPool, dial dialFunc) *http.Transp
 
 func (g *gateway) trackSockets(dial dialFunc) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		ctx, cancel := withConnectTimeout(ctx)
 		defer cancel()
 		connection, err := dial(ctx, network, address)
 		if err != nil {
-			return nil, err
+			return nil, cmp.Or(context.Cause(ctx), err)
 		}
 		socket := &trackedSocket{connection, g}
 		g.sockets.Store(socket, nil)

@@ -10,7 +10,7 @@ import (
 
 // ListGateways returns the registered gateways, which may differ from the profile's.
 func (c *Client) ListGateways(ctx context.Context) (api.GatewayList, error) {
-	return callJSON[api.GatewayList](ctx, c, http.MethodGet, "/v1/fleet/gateways", nil)
+	return callJSON[api.GatewayList](ctx, c, http.MethodGet, gatewaysPath, nil)
 }
 
 // AddGateway registers a gateway. It receives replicas once it runs.

@@ -1,6 +1,7 @@
 package connect
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -8,18 +9,24 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
 const gatewayCheckInterval = 300 * time.Millisecond
 
-func openWireGuard(profile *api.Profile) (*tunnel.Client, error) {
+func (s *Session) openWireGuard(profile *api.Profile) (*tunnel.Client, error) {
 	if profile.DevicePrivateKey == "" || !profile.DeviceAddress.Is4() || len(profile.Prefixes) == 0 {
 		return nil, errors.New("the profile lacks device_private_key, device_address or prefixes; use an engineer's profile")
 	}
+	notices := rate.Sometimes{Interval: time.Minute}
 	config := tunnel.ClientConfig{SelectNextEndpoint: func(unresponsive netip.AddrPort) netip.AddrPort {
-		return selectNextEndpoint(profile.Gateways, unresponsive)
+		if unresponsive.IsValid() {
+			notices.Do(func() { s.reportNotice("UDP %s does not answer a WireGuard handshake", unresponsive) })
+		}
+		return selectNextEndpoint(s.client.GetGateways(), unresponsive)
 	}}
 	if err := config.PrivateKey.UnmarshalText([]byte(profile.DevicePrivateKey)); err != nil {
 		return nil, fmt.Errorf("device_private_key: %w", err)
@@ -35,19 +42,27 @@ func openWireGuard(profile *api.Profile) (*tunnel.Client, error) {
 	return tunnel.NewClient(config)
 }
 
-// resolveEndpoint returns the zero value if the gateway's host name does not resolve.
-func resolveEndpoint(gateway api.ProfileGateway) netip.AddrPort {
-	resolved, _ := net.ResolveUDPAddr("udp", gateway.WireGuardEndpoint)
-	return netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), resolved.AddrPort().Port())
+// resolveEndpoints returns the gateway's addresses to which this machine has a route, IPv4 first.
+func resolveEndpoints(gateway api.ProfileGateway) (endpoints []netip.AddrPort) {
+	host, port, _ := net.SplitHostPort(gateway.WireGuardEndpoint)
+	addresses, _ := net.DefaultResolver.LookupHost(context.Background(), host) // An error leaves none.
+	for _, address := range addresses {
+		// Connecting a UDP socket looks the route up, and sends nothing.
+		if socket, err := net.Dial("udp", net.JoinHostPort(address, port)); err == nil {
+			endpoint := socket.RemoteAddr().(*net.UDPAddr).AddrPort()
+			endpoints = append(endpoints, netip.AddrPortFrom(endpoint.Addr().Unmap(), endpoint.Port()))
+			_ = socket.Close()
+		}
+	}
+	slices.SortStableFunc(endpoints, func(a, b netip.AddrPort) int { return a.Addr().BitLen() - b.Addr().BitLen() })
+	return endpoints
 }
 
 // selectNextEndpoint rotates through the distinct endpoints. A gateway's UDP port can be unreachable although its API is healthy.
 func selectNextEndpoint(gateways []api.ProfileGateway, unresponsive netip.AddrPort) netip.AddrPort {
 	endpoints := []netip.AddrPort{unresponsive}
 	for _, gateway := range gateways {
-		if endpoint := resolveEndpoint(gateway); endpoint.IsValid() {
-			endpoints = append(endpoints, endpoint)
-		}
+		endpoints = append(endpoints, resolveEndpoints(gateway)...)
 	}
 	slices.SortFunc(endpoints, netip.AddrPort.Compare)
 	endpoints = slices.Compact(endpoints)
@@ -57,7 +72,7 @@ func selectNextEndpoint(gateways []api.ProfileGateway, unresponsive netip.AddrPo
 // gatewayFollower keeps the tunnel on the gateway that the API client's health probes select.
 type gatewayFollower struct {
 	*Session
-	// index is the tunnel's gateway in the profile, or -1 if a handshake is due.
+	// index is the tunnel's gateway in GetGateways, or -1 if a handshake is due.
 	index         int
 	endpoint      netip.AddrPort
 	isUnreachable bool
@@ -72,12 +87,12 @@ func (s *Session) followGateways() {
 }
 
 func (f *gatewayFollower) checkGateway() {
-	gateways := f.config.Profile.Gateways
 	selected, err := f.client.SelectGateway(f.ctx)
+	gateways := f.client.GetGateways()
 	if current := f.wireGuard.GetEndpoint(); current != f.endpoint {
 		// Another gateway took the device over, or selectNextEndpoint chose it. Moving on would rebuild every connection again.
 		f.endpoint = current
-		if index := slices.IndexFunc(gateways, func(gateway api.ProfileGateway) bool { return resolveEndpoint(gateway) == current }); index >= 0 {
+		if index := slices.IndexFunc(gateways, func(gateway api.ProfileGateway) bool { return slices.Contains(resolveEndpoints(gateway), current) }); index >= 0 {
 			f.index, f.isUnreachable = index, false
 			f.client.PreferGateway(index)
 			f.reportNotice("%s took the tunnel over", gateways[index].Name)
@@ -93,7 +108,8 @@ func (f *gatewayFollower) checkGateway() {
 		// A restarted gateway cannot take the device before it has quorum.
 	case f.index >= 0 && f.isOnlySlow():
 	default:
-		if endpoint := resolveEndpoint(gateways[selected]); endpoint.IsValid() {
+		if endpoints := resolveEndpoints(gateways[selected]); len(endpoints) > 0 {
+			endpoint := endpoints[0]
 			f.index, f.endpoint, f.isUnreachable = selected, endpoint, false
 			f.wireGuard.SetEndpoint(endpoint)
 			f.reportNotice("using %s at %s", gateways[selected].Name, endpoint)

@@ -85,7 +85,7 @@ func Start(config Config) (*Session, error) {
 		return nil, err
 	}
 	s := &Session{config: config, client: apiClient, drainTimeout: maxDrainTime}
-	if s.wireGuard, err = openWireGuard(config.Profile); err != nil {
+	if s.wireGuard, err = s.openWireGuard(config.Profile); err != nil {
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())

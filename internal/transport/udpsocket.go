@@ -37,6 +37,14 @@ func (n *TLS) wrapUDPSocket(socket *net.UDPConn) (*rawio.Datagram, error) {
 
 // listenUDP serves the socket that receives packets from addresses to which no session is connected.
 func (n *TLS) listenUDP() error {
+	// Only a socket that does not share its port fails if WireGuard's shared sockets have it.
+	exclusive, err := new(net.ListenConfig).ListenPacket(n.ctx, "udp", n.GetListenAddress())
+	if err != nil {
+		return err
+	}
+	if err := exclusive.Close(); err != nil {
+		return err
+	}
 	bound, err := (&net.ListenConfig{Control: sharePort}).ListenPacket(n.ctx, "udp", n.GetListenAddress())
 	if err != nil {
 		return err

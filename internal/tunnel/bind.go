@@ -28,15 +28,16 @@ type DatagramSocket interface {
 	Close() error
 }
 
-// newBind returns a UDP transport for WireGuard on address. The library's own can only listen on all addresses.
+// newBind returns a UDP transport for WireGuard on address. The library's own can only listen on all addresses,
+// and with segment offload it loses every batch on a route that needs IP fragmentation.
 func newBind(address netip.Addr) conn.Bind {
-	if !address.IsValid() || address.IsUnspecified() {
+	if !hasSegmentOffload && (!address.IsValid() || address.IsUnspecified()) {
 		return conn.NewStdNetBind()
 	}
 	return &addressBind{address: address}
 }
 
-// addressBind is a conn.Bind on one local address.
+// addressBind is a conn.Bind on one local address, or on all if that is unspecified.
 type addressBind struct {
 	address netip.Addr
 	socket  atomic.Pointer[ipv4.PacketConn]
@@ -60,7 +61,8 @@ func (b *addressBind) Open(port uint16) ([]conn.ReceiveFunc, uint16, error) {
 		}
 		for index, message := range messages[:count] {
 			sizes[index] = message.N
-			endpoints[index] = &conn.StdNetEndpoint{AddrPort: message.Addr.(*net.UDPAddr).AddrPort()}
+			source := message.Addr.(*net.UDPAddr).AddrPort()
+			endpoints[index] = &conn.StdNetEndpoint{AddrPort: netip.AddrPortFrom(source.Addr().Unmap(), source.Port())}
 		}
 		return count, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -68,7 +69,7 @@ func TestUDPStreamIsResetWhenItsServerStopsOrRestarts(t *testing.T) {
 func TestUDPStreamIgnoresMessagesWithAnotherCookie(t *testing.T) {
 	udp := requireValue(listenUDP(loopback))
 	defer udp.Close()
-	device := udpStreamDevice{newPort(), requireValue(net.DialUDP("udp", nil, udp.LocalAddr().(*net.UDPAddr)))}
+	device := udpStreamDevice{port: newPort(), socket: requireValue(net.DialUDP("udp", nil, udp.LocalAddr().(*net.UDPAddr))), stall: newStallDetector(nil, time.Hour)}
 	defer device.Close()
 	cookie, other := netip.MustParseAddrPort("192.0.2.7:1"), netip.MustParseAddrPort("192.0.2.7:3")
 	defer requireValue(NewHost(device, cookie.Addr())).Close()
@@ -146,4 +147,40 @@ func FuzzUDPStreamServerRequiresACookie(f *testing.F) {
 			t.Fatalf("the server accepted %x", packets)
 		}
 	})
+}
+
+func TestUDPStreamIsClosedOnlyIfItsDataIsUnanswered(t *testing.T) {
+	t.Parallel()
+	listener, _ := startUDPStreamEcho(t)
+	firewall := requireValue(listenUDP(loopback))
+	defer firewall.Close()
+	var isDropping atomic.Bool
+	go func() {
+		var client netip.AddrPort
+		server, buffer := listener.Addr().(*net.UDPAddr).AddrPort(), make([]byte, 2000)
+		for count, source, err := firewall.ReadFromUDPAddrPort(buffer); err == nil; count, source, err = firewall.ReadFromUDPAddrPort(buffer) {
+			destination := client
+			if source != server {
+				client, destination = source, server
+			}
+			if !isDropping.Load() {
+				_, _ = firewall.WriteToUDPAddrPort(buffer[:count], destination)
+			}
+		}
+	}()
+	stream := requireValue(dialUDPStream(newContext(t), firewall.LocalAddr().(*net.UDPAddr).AddrPort(), time.Second)).(dialledUDPStream)
+	defer stream.Close()
+	var dialer StreamDialer
+	stream.stall.onStall.Store(new(dialer.SuspendUDP))
+	_ = stream.SetDeadline(time.Now().Add(30 * time.Second))
+	for _, idleTime := range []time.Duration{0, stream.stall.timeout + time.Second} {
+		time.Sleep(idleTime)
+		requireValue(stream.Write([]byte("x")))
+		requireValue(stream.Read(make([]byte, 1)))
+	}
+	isDropping.Store(true)
+	requireValue(stream.Write([]byte("x")))
+	if _, err := io.ReadAll(stream); !errors.Is(err, syscall.ECONNRESET) || dialer.suspendedAt.Load() == nil {
+		t.Errorf("the stream ended with %v, expected a reset and a suspension of UDP", err)
+	}
 }

@@ -3,11 +3,15 @@ package tunnel
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"gvisor.dev/gvisor/pkg/tcpip/header"
 )
 
 const (
@@ -15,17 +19,34 @@ const (
 	minUDPStreamRoundTrip = 5 * time.Millisecond
 	// cookieRequestCount copies make it unlikely that loss is taken for a firewall.
 	cookieRequestCount = 3
+	// A UDP stream is closed if its data gets no answer for udpStallTimeout and two round trips.
+	udpStallTimeout = 2500 * time.Millisecond
+	// udpSuspension is how long new streams then use TCP.
+	udpSuspension = 5 * time.Minute
 )
+
+// StreamDialer dials streams, and stops using UDP for a while after a UDP stream has stalled. The zero value is ready for use.
+type StreamDialer struct{ suspendedAt atomic.Pointer[time.Time] }
+
+// SuspendUDP makes the next streams use TCP.
+func (d *StreamDialer) SuspendUDP() { d.suspendedAt.Store(new(time.Now())) }
 
 // DialStream connects to the TCP listener at address. It returns a UDP stream instead if the path
 // is long and the server answers on UDP, which takes two more round trips.
-func DialStream(ctx context.Context, network, address string) (net.Conn, error) {
+func (d *StreamDialer) DialStream(ctx context.Context, network, address string) (net.Conn, error) {
 	startedAt := time.Now()
 	kernelConn, err := (&net.Dialer{}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return selectStream(ctx, kernelConn, time.Since(startedAt)), nil
+	if suspendedAt := d.suspendedAt.Load(); suspendedAt != nil && time.Since(*suspendedAt) < udpSuspension {
+		return kernelConn, nil
+	}
+	stream := selectStream(ctx, kernelConn, time.Since(startedAt))
+	if udp, isUDP := stream.(dialledUDPStream); isUDP {
+		udp.stall.onStall.Store(new(d.SuspendUDP))
+	}
+	return stream, nil
 }
 
 func selectStream(ctx context.Context, kernelConn net.Conn, roundTrip time.Duration) net.Conn {
@@ -44,6 +65,37 @@ func selectStream(ctx context.Context, kernelConn net.Conn, roundTrip time.Durat
 type udpStreamDevice struct {
 	*port
 	socket *net.UDPConn
+	stall  *stallDetector
+}
+
+// stallDetector closes a socket whose data gets no answer.
+type stallDetector struct {
+	timer   *time.Timer
+	timeout time.Duration
+	isArmed atomic.Bool
+	onStall atomic.Pointer[func()]
+}
+
+func newStallDetector(socket *net.UDPConn, timeout time.Duration) *stallDetector {
+	d := &stallDetector{timeout: timeout}
+	d.timer = time.AfterFunc(time.Duration(math.MaxInt64), func() {
+		// A socket that is already closed has not stalled.
+		if !d.isArmed.Load() || socket.SetWriteDeadline(time.Now()) != nil {
+			return
+		}
+		if onStall := d.onStall.Load(); onStall != nil {
+			(*onStall)()
+		}
+		_ = socket.Close()
+	})
+	d.timer.Stop()
+	return d
+}
+
+func (d *stallDetector) recordSent(packet header.IPv4) {
+	if packet.TransportProtocol() == header.TCPProtocolNumber && len(header.TCP(packet.Payload()).Payload()) > 0 && d.isArmed.CompareAndSwap(false, true) {
+		d.timer.Reset(d.timeout)
+	}
 }
 
 func (d udpStreamDevice) GetMTU() int  { return udpStreamMTU }
@@ -51,6 +103,7 @@ func (d udpStreamDevice) Close() error { return d.socket.Close() }
 
 func (d udpStreamDevice) Send(packets [][]byte) {
 	for _, packet := range packets {
+		d.stall.recordSent(packet)
 		if _, err := d.socket.Write(packet); errors.Is(err, syscall.ECONNREFUSED) {
 			_ = d.socket.Close()
 		}
@@ -60,6 +113,7 @@ func (d udpStreamDevice) Send(packets [][]byte) {
 type dialledUDPStream struct {
 	*TCPConn
 	socket *net.UDPConn
+	stall  *stallDetector
 }
 
 // Close discards unacknowledged bytes, which an HTTP client no longer needs.
@@ -79,7 +133,7 @@ func dialUDPStream(ctx context.Context, server netip.AddrPort, cookieTimeout tim
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
-	device := udpStreamDevice{newPort(), socket}
+	device := udpStreamDevice{newPort(), socket, newStallDetector(socket, udpStallTimeout+cookieTimeout)}
 	host, err := NewHost(device, cookie.Addr())
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
@@ -94,7 +148,7 @@ func dialUDPStream(ctx context.Context, server netip.AddrPort, cookieTimeout tim
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
-	return dialledUDPStream{conn, socket}, nil
+	return dialledUDPStream{conn, socket, device.stall}, nil
 }
 
 func requestCookie(socket *net.UDPConn, timeout time.Duration) (netip.AddrPort, error) {
@@ -122,6 +176,7 @@ func (d udpStreamDevice) readPackets(cookie netip.AddrPort) {
 		if parseCookieMessage(kindCookieRejection, buffer[:min(count, segmentSize)]) == cookie {
 			return
 		}
+		d.stall.isArmed.Store(false)
 		d.deliverPackets(slices.Collect(slices.Chunk(buffer[:count], segmentSize)))
 	}
 }
