@@ -129,6 +129,9 @@ func (s *session) collectFiles(receiver *filetransfer.Receiver) (receiveResult, 
 	for _, stream := range received.Discarded {
 		s.printNotice("stream %s from %s: an incomplete copy was discarded", stream.ID, stream.Payload)
 	}
+	if received.MovedPartCount > 0 {
+		s.printNotice("the inbox is full, so %d parts of incomplete files were moved to this machine; collect the rest here, to the same destination", received.MovedPartCount)
+	}
 	result := receiveResult{Files: []downloadResult{}, IncompleteCount: received.IncompleteCount, KeptBytes: received.KeptBytes}
 	for _, file := range received.Files {
 		result.Files = append(result.Files, downloadResult{

@@ -22,7 +22,7 @@ import (
 
 const (
 	progressInterval = time.Second
-	// After send --wait, a reply up to this size stays in custody for stream read.
+	// After send --wait, a reply up to this size stays in custody for stream read, unless such replies approach the stream limit.
 	maxKeptReplyBytes = 1 << 20
 	noStagingUsage    = "send nothing to a station before its pass, so that a cancellation in a gap is final at once"
 )
@@ -91,6 +91,7 @@ func (o *sendOptions) runSend(s *session) (err error) {
 	o.request.IsUnattended = !o.isWaiting && o.outputPath == ""
 	var stream api.Stream
 	var isWaiting bool
+	mayFree := o.request.IdempotencyKey == "" // A repeat with the key prints the reply again.
 	var reply bytes.Buffer
 	destination := s.stdout
 	if s.isJSON {
@@ -105,7 +106,7 @@ func (o *sendOptions) runSend(s *session) (err error) {
 			return err
 		}
 		s.printNotice("%s", describeSavedStream(stream))
-		return s.receiveOutcome(&stream, destination)
+		return s.receiveOutcome(&stream, destination, mayFree && destination != &reply)
 	})
 	if outcomeErr := getOutcomeError(stream); err == nil || isCutError(err) {
 		err = cmp.Or(outcomeErr, err)
@@ -127,7 +128,7 @@ func (o *sendOptions) runSend(s *session) (err error) {
 			output.addRow(describeSavedStream(stream))
 		}
 	}))
-	if err == nil && isWaiting && stream.ReplySavedBytes > maxKeptReplyBytes && o.request.IdempotencyKey == "" {
+	if err == nil && isWaiting && mayFree && (stream.ReplySavedBytes > maxKeptReplyBytes || stream.ReplySavedBytes > 0 && stream.IsNearStreamLimit) {
 		return s.freeReply(stream.ID, stream.ReplySavedBytes)
 	}
 	return err
@@ -187,8 +188,8 @@ func countRemainingBytes(input io.Reader) uint64 {
 }
 
 // receiveOutcome updates stream, and copies its reply to destination.
-func (s *session) receiveOutcome(stream *api.Stream, destination io.Writer) error {
-	if err := s.copyReplyUntilOutcome(stream, destination); err != nil || stream.State != api.StateDelivered {
+func (s *session) receiveOutcome(stream *api.Stream, destination io.Writer, mayFree bool) error {
+	if err := s.copyReplyUntilOutcome(stream, destination, mayFree); err != nil || stream.State != api.StateDelivered {
 		return cmp.Or(err, getOutcomeError(*stream))
 	}
 	stream.IsReplyComplete = true
@@ -197,7 +198,7 @@ func (s *session) receiveOutcome(stream *api.Stream, destination io.Writer) erro
 }
 
 // copyReplyUntilOutcome reads the reply while it waits for the outcome, by when its first bytes may have expired. It updates stream.
-func (s *session) copyReplyUntilOutcome(stream *api.Stream, destination io.Writer) error {
+func (s *session) copyReplyUntilOutcome(stream *api.Stream, destination io.Writer, mayFree bool) error {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	var ended api.Stream
@@ -210,7 +211,7 @@ func (s *session) copyReplyUntilOutcome(stream *api.Stream, destination io.Write
 		}
 		return err
 	})
-	offset, err := s.client.ReadReply(ctx, stream.ID, 0, destination)
+	offset, err := s.readReply(ctx, stream.ID, 0, destination, mayFree)
 	isInterrupted := errors.Is(err, context.Canceled)
 	if err != nil && !isInterrupted && !isCutError(err) {
 		cancel()

@@ -176,7 +176,9 @@ func (o *readOptions) runRead(s *session) error {
 	if err != nil {
 		return err
 	}
-	readBytes, offset := s.client.ReadReply, stream.ReplyDeliveredBytes
+	offset, readBytes := stream.ReplyDeliveredBytes, func(ctx context.Context, id string, offset uint64, destination io.Writer) (uint64, error) {
+		return s.readReply(ctx, id, offset, destination, o.isFreeing)
+	}
 	if o.isUndelivered {
 		readBytes, offset = s.client.ReadUndelivered, stream.DeliveredBytes
 	} else if o.isImmediate {

@@ -8,6 +8,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/kovarra-orbital/passvpn/client"
@@ -42,6 +43,8 @@ type ReceiveResult struct {
 	IncompleteCount int
 	// KeptBytes are those of the received files that stay in the inbox.
 	KeptBytes uint64
+	// MovedPartCount counts the parts of incomplete files that have left the inbox for this machine, because the inbox was full.
+	MovedPartCount int
 }
 
 // Receiver copies the customer's inbox to a destination. It is not safe for concurrent use.
@@ -49,6 +52,7 @@ type Receiver struct {
 	client    *Client
 	options   ReceiveOptions
 	collector inbox.Collector
+	parts     partStore
 	// location identifies the destination from any working directory.
 	location string
 	// finished has the streams that this Receiver has copied.
@@ -63,7 +67,7 @@ func (c *Client) NewReceiver(options ReceiveOptions) (r *Receiver, err error) {
 	if _, isLocal := options.Destination.(Directory); isLocal {
 		r.location, err = filepath.Abs(r.location)
 	}
-	r.collector.Source, r.collector.Destination = r, options.Destination
+	r.collector.Source, r.collector.Destination, r.parts = r, options.Destination, r.openPartStore()
 	protocol.PruneDirectory(c.state, receivedDirectory, 0, fleet.InboxRetention)
 	return r, cmp.Or(err, c.state.MkdirAll(receivedDirectory, 0o700))
 }
@@ -81,8 +85,15 @@ func (r *Receiver) ReceiveFiles(ctx context.Context) (ReceiveResult, error) {
 		return ReceiveResult{}, cmp.Or(err, fmt.Errorf("the inbox has more than %d streams; collect from one spacecraft at a time with --target", inboxPageSize))
 	}
 	r.result = ReceiveResult{Files: []inbox.StoredFile{}}
-	var streams []inbox.Stream
+	streams, err := r.parts.listStreams()
+	if err != nil {
+		return r.result, err
+	}
+	arriving := map[string]string{}
 	for _, stream := range slices.Backward(list.Streams) {
+		if !stream.IsReplyComplete {
+			arriving[stream.Payload] = stream.ID
+		}
 		switch {
 		case stream.ReplySavedBytes == 0:
 		case !stream.IsReplyComplete:
@@ -95,6 +106,9 @@ func (r *Receiver) ReceiveFiles(ctx context.Context) (ReceiveResult, error) {
 	}
 	incompleteCount, err := r.collector.CollectStreams(ctx, streams)
 	r.result.IncompleteCount += incompleteCount
+	if hasFreedBytes := len(r.result.Files)+len(r.result.Discarded) > 0; r.options.IsRemoving && !hasFreedBytes && err == nil {
+		err = r.movePausedParts(ctx, arriving)
+	}
 	return r.result, cmp.Or(ctx.Err(), err)
 }
 
@@ -109,6 +123,9 @@ func (r *Receiver) wasReceived(id string) bool {
 
 // CopyStream implements inbox.Source.
 func (r *Receiver) CopyStream(ctx context.Context, stream inbox.Stream, output io.Writer) error {
+	if isMovedPart(stream) {
+		return r.parts.copyStream(stream, output)
+	}
 	_, err := r.client.api.ReadReply(ctx, stream.ID, 0, output)
 	return err
 }
@@ -117,8 +134,8 @@ func (r *Receiver) CopyStream(ctx context.Context, stream inbox.Stream, output i
 func (r *Receiver) FinishStreams(ctx context.Context, streams []inbox.Stream, files []inbox.StoredFile) (err error) {
 	var keptBytes uint64
 	for _, stream := range streams {
-		if r.options.IsRemoving {
-			err = cmp.Or(err, r.client.api.AcknowledgeReply(ctx, stream.ID, stream.Bytes))
+		if r.options.IsRemoving || isMovedPart(stream) {
+			err = cmp.Or(err, r.removeStream(ctx, stream))
 		} else {
 			err, keptBytes = cmp.Or(err, r.client.state.WriteFile(r.getMarkerName(stream.ID), nil, 0o600)), keptBytes+stream.Bytes
 		}
@@ -128,15 +145,25 @@ func (r *Receiver) FinishStreams(ctx context.Context, streams []inbox.Stream, fi
 	for _, stream := range streams {
 		r.finished[stream.ID] = err == nil
 	}
+	for index := range files {
+		files[index].Stream.ID, _, _ = strings.Cut(files[index].Stream.ID, movedSeparator)
+	}
 	r.result.Files, r.result.KeptBytes = append(r.result.Files, files...), r.result.KeptBytes+keptBytes
 	return err
 }
 
 // DiscardStream implements inbox.Source.
 func (r *Receiver) DiscardStream(ctx context.Context, stream inbox.Stream) error {
-	err := r.client.api.AcknowledgeReply(ctx, stream.ID, stream.Bytes)
+	err := r.removeStream(ctx, stream)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.result.Discarded = append(r.result.Discarded, stream)
 	return err
+}
+
+func (r *Receiver) removeStream(ctx context.Context, stream inbox.Stream) error {
+	if isMovedPart(stream) {
+		return r.parts.removeStream(stream)
+	}
+	return r.client.api.AcknowledgeReply(ctx, stream.ID, stream.Bytes)
 }

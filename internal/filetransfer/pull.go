@@ -22,7 +22,7 @@ import (
 )
 
 // freeIntervalBytes is how much of a pull is read before it is freed from custody,
-// so that a file can exceed the downlink queue.
+// so that a long pull leaves space for others. A pause at the downlink limit frees it earlier.
 const freeIntervalBytes = 256 << 20
 
 // Download is the progress or result of a file that comes from a payload.
@@ -309,12 +309,15 @@ func (c *Client) readReply(ctx context.Context, id string, store func(protocol.R
 	}()
 	offset, readErr := spool.replayBytes(writer)
 	if readErr == nil {
-		_, readErr = c.api.ReadReply(readContext, id, offset, io.MultiWriter(writer, spool, writerFunc(func(data []byte) error {
+		_, readErr = c.api.ReadReplyWithPauseHandler(readContext, id, offset, io.MultiWriter(writer, spool, writerFunc(func(data []byte) error {
 			if offset += uint64(len(data)); offset%freeIntervalBytes < uint64(len(data)) {
 				return c.api.AcknowledgeReply(ctx, id, offset)
 			}
 			return nil
-		})))
+		})), func(pausedOffset uint64) error {
+			_ = c.api.AcknowledgeReply(readContext, id, pausedOffset) // Otherwise the next call repeats it.
+			return nil
+		})
 	}
 	_ = writer.CloseWithError(readErr)
 	err := <-stored

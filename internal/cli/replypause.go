@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"sync"
+)
+
+// readReply copies a reply to destination. At the customer's downlink limit, it frees the copied bytes if mayFree, and otherwise says why it waits.
+func (s *session) readReply(ctx context.Context, id string, offset uint64, destination io.Writer, mayFree bool) (uint64, error) {
+	var notice sync.Once
+	freedEnd := offset
+	return s.client.ReadReplyWithPauseHandler(ctx, id, offset, destination, func(writtenEnd uint64) error {
+		if !mayFree || writtenEnd == freedEnd {
+			notice.Do(func() {
+				s.printNotice("stream %s is paused at the customer's downlink limit; 'stream read --release' and 'receive --remove' free space", id)
+			})
+			return nil
+		}
+		if err := syncOutput(destination); err != nil {
+			return err
+		}
+		if s.client.AcknowledgeReply(ctx, id, writtenEnd) == nil { // Otherwise the next call repeats it.
+			freedEnd = writtenEnd
+		}
+		return nil
+	})
+}
+
+func syncOutput(destination io.Writer) error {
+	if output, isFile := destination.(*outputFile); isFile {
+		destination = output.file
+	}
+	return syncRegularFile(destination)
+}
