@@ -102,6 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	context.AfterFunc(ctx, func() {
 		core.isStopping.Store(true)
 		clientDeadline := time.Now().Add(clientHandoverDelay)
+		core.Shards.DrainDatagrams()
 		if core.waitForGroups(loopContext, handoverTimeout, core.Replication.TransferLeadership); core.hasQuorum() {
 			time.Sleep(time.Until(clientDeadline))
 			core.waitForGroups(loopContext, demotionTimeout, core.Replication.CountPendingDemotions)
