@@ -20,7 +20,7 @@ const (
 	requestHeaderBytes = custody.OpeningBytes - holdBackBytes
 
 	// Once all connections together have read readAheadBudgetBytes that their
-	// peers have no window for, each keeps only minReadAheadBytes of a read.
+	// peers have no window for, each keeps of a read only what its window takes, up to minReadAheadBytes.
 	readAheadBudgetBytes = 32 << 20
 	minReadAheadBytes    = 32 << 10
 	// A connection reads at most maxReadAheadBytes in each round trip to the leader.
@@ -71,6 +71,8 @@ func (p *pump) advanceDelivery(status *shard.Status) (trickleAt time.Time, err e
 	}
 	if limit, dueAt := p.computeDeliveryLimit(status); d.offset >= limit && !d.isFINDue(status) {
 		return dueAt, nil
+	} else if d.offset < limit && p.isWaitingForWindow() {
+		return trickleAt, nil
 	}
 	if d.ctx == nil {
 		d.ctx, d.cancel = context.WithCancel(p.peer.ctx)
@@ -108,6 +110,8 @@ func (p *pump) deliverBytes(ctx context.Context) error {
 		switch limit, _ := p.computeDeliveryLimit(&status); {
 		case status.IsReadCut:
 			return shard.ErrCut
+		case d.offset < limit && p.isWaitingForWindow():
+			return nil
 		case d.offset < limit:
 			if d.lastWrite.IsZero() { // A byte that an earlier process delivered is no progress for the server.
 				if count := p.skipAckedBytes(ctx, d.offset, limit); count > 0 {
@@ -128,6 +132,11 @@ func (p *pump) deliverBytes(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// isWaitingForWindow reports whether the next bytes must stay in custody, so that a peer that does not read costs neither a buffer nor a goroutine.
+func (s *stream) isWaitingForWindow() bool {
+	return s.peer.edge.readAheadBytes.Load() > readAheadBudgetBytes && s.conn.CountWindowBytes(1) == 0
 }
 
 // skipAckedBytes skips the bytes from offset to limit that the peer already has, and returns how many.
@@ -174,7 +183,7 @@ func (s *stream) copyRange(ctx context.Context, offset, limit uint64) (int, erro
 	}
 	data = data[:min(uint64(len(data)), limit-offset)]
 	if readAhead.Load() > readAheadBudgetBytes {
-		data = bytes.Clone(data[:min(len(data), minReadAheadBytes)])
+		data = bytes.Clone(data[:min(len(data), s.conn.CountWindowBytes(minReadAheadBytes))])
 	}
 	return s.writeParts(ctx, data)
 }

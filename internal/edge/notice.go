@@ -35,6 +35,8 @@ func (g *gateway) handleOwnerNotice(notice shard.Notice) {
 	switch device := g.getPeer(g.findDeviceAddress(notice.Device)); {
 	case device == nil:
 		g.incrementCounter(undeliverableNotices)
+	case notice.Kind == shard.NoticeStream && notice.Spec != nil:
+		device.queueOffer(notice.Stream, notice.Spec)
 	case notice.Kind == shard.NoticeStream:
 		device.handleOffer(notice.Stream, orderClass{})
 	case notice.Kind == shard.NoticeSYN:

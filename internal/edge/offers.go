@@ -15,6 +15,8 @@ const (
 	maxActiveDialCount = 128
 	// dialStallTimeout is how long a class's dials may all wait before an offer for another target may test whether their port is silent.
 	dialStallTimeout = time.Second
+	// minTargetLimit bounds the targets that one orderClass dials. The limit doubles in each dialStallTimeout in which all of them are silent.
+	minTargetLimit = 2 * maxRedialledTargetCount
 )
 
 type offer struct {
@@ -25,11 +27,27 @@ type offer struct {
 type targetCounts struct {
 	offerCount int
 	dialCount  atomic.Int64
+	// dials has the target's dials in order, and some that have ended. The streams in suspended follow them.
+	dials     []*startedDial
+	suspended []fleet.StreamID
+	// suspendedAt is zero unless the target is in classOffers.suspended.
+	suspendedAt time.Time
 }
 
-// offerQueue holds one payload's offers until they may dial. It drops none, since a repeated
+type startedDial struct {
+	stream   fleet.StreamID
+	hasEnded atomic.Bool
+}
+
+// dialStarter starts a dial, which calls onLeave when it has ended.
+type dialStarter = func(id fleet.StreamID, class orderClass, onLeave func())
+
+// offerQueue holds one peer's offers until they may dial. It drops none, since a repeated
 // offer would follow later ones. It has each stream once, so custody's stream limit bounds it.
 type offerQueue struct {
+	// isOfDevice lifts maxActiveDialCount, which would limit the rate of connections over a long path.
+	isOfDevice bool
+
 	mutex    sync.Mutex
 	classes  map[orderClass]*classOffers
 	isQueued map[fleet.StreamID]bool
@@ -41,6 +59,12 @@ type classOffers struct {
 	targets map[dialorder.Target]*targetCounts
 	// startedAt is the start of the latest dial.
 	startedAt time.Time
+	// activeTargetCount counts the targets that have a dial.
+	activeTargetCount atomic.Int64
+	targetLimit       int64
+	// suspended has the targets with suspended dials, oldest first.
+	suspended []*targetCounts
+	resumedAt time.Time
 }
 
 func newOfferQueue() *offerQueue {
@@ -53,46 +77,83 @@ func (q *offerQueue) addOffer(id fleet.StreamID, spec *custody.Spec) {
 	if q.isQueued[id] {
 		return
 	}
+	waiting, target := q.findTarget(spec)
+	q.isQueued[id], waiting.offers = true, append(waiting.offers, offer{id, target})
+	target.offerCount++
+	sendSignal(q.changed)
+}
+
+// findTarget adds the class and the target of a stream if they are new.
+func (q *offerQueue) findTarget(spec *custody.Spec) (*classOffers, *targetCounts) {
 	class, target := buildOrderClass(spec), dialorder.Target{Source: spec.DeviceAddress.Addr(), Port: spec.PayloadAddress.Port()}
+	if q.isOfDevice {
+		class, target = orderClass{}, dialorder.Target{Source: spec.PayloadAddress.Addr(), Port: spec.DeviceAddress.Port()}
+	}
 	if q.classes[class] == nil {
-		q.classes[class] = &classOffers{targets: map[dialorder.Target]*targetCounts{}}
+		q.classes[class] = &classOffers{targets: map[dialorder.Target]*targetCounts{}, targetLimit: minTargetLimit}
 	}
 	waiting := q.classes[class]
 	if waiting.targets[target] == nil {
 		waiting.targets[target] = &targetCounts{}
 	}
-	q.isQueued[id], waiting.offers = true, append(waiting.offers, offer{id, waiting.targets[target]})
-	waiting.targets[target].offerCount++
-	sendSignal(q.changed)
+	return waiting, waiting.targets[target]
 }
 
 // startDials passes start the offers that may dial now, in order, and reports whether others remain.
-func (q *offerQueue) startDials(now time.Time, start func(id fleet.StreamID, class orderClass, onLeave func())) (hasMore bool) {
+func (q *offerQueue) startDials(now time.Time, start dialStarter) (hasMore bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for class, waiting := range q.classes {
-		for isStalled := now.Sub(waiting.startedAt) >= dialStallTimeout; len(waiting.offers) > 0; {
+		isStalled := now.Sub(waiting.startedAt) >= dialStallTimeout
+		if activeCount := waiting.activeTargetCount.Load(); activeCount < minTargetLimit {
+			waiting.targetLimit = minTargetLimit
+		} else if isStalled && len(waiting.offers) > 0 {
+			waiting.targetLimit = 2 * activeCount
+		}
+		for len(waiting.offers) > 0 {
 			next := waiting.offers[0]
-			blocksOtherTarget := isStalled && next.target.offerCount < len(waiting.offers)
-			if next.target.dialCount.Load() >= maxActiveDialCount && !blocksOtherTarget {
-				hasMore = true
+			blocksOtherTarget, dialCount := isStalled && next.target.offerCount < len(waiting.offers), next.target.dialCount.Load()
+			if dialCount >= maxActiveDialCount && !q.isOfDevice && !blocksOtherTarget || dialCount == 0 && waiting.activeTargetCount.Load() >= waiting.targetLimit {
 				break
 			}
 			waiting.offers, waiting.startedAt = waiting.offers[1:], now
-			delete(q.isQueued, next.stream)
 			next.target.offerCount--
-			next.target.dialCount.Add(1)
-			start(next.stream, class, sync.OnceFunc(func() {
-				next.target.dialCount.Add(-1)
-				sendSignal(q.changed)
-			}))
+			q.resumeTarget(class, next.target, start)
+			q.startOffer(class, next, start)
 		}
+		hasMore = q.resumeOldestTargets(now, class, start) || len(waiting.offers) > 0 || hasMore
 	}
 	return hasMore
 }
 
+func (q *offerQueue) startOffer(class orderClass, next offer, start dialStarter) {
+	waiting, target, dial := q.classes[class], next.target, &startedDial{stream: next.stream}
+	delete(q.isQueued, next.stream)
+	dialCount := target.dialCount.Add(1)
+	if dialCount == 1 {
+		waiting.activeTargetCount.Add(1)
+	}
+	if int64(len(target.dials)) >= 2*dialCount {
+		target.removeEndedDials()
+	}
+	target.dials = append(target.dials, dial)
+	start(next.stream, class, sync.OnceFunc(func() {
+		if dial.hasEnded.Store(true); target.dialCount.Add(-1) == 0 {
+			waiting.activeTargetCount.Add(-1)
+		}
+		sendSignal(q.changed)
+	}))
+}
+
+// queueOffer has a stream that the far side opened connected in its turn. It does not block.
+func (p *peer) queueOffer(id fleet.StreamID, spec *custody.Spec) {
+	p.offers.addOffer(id, spec)
+	p.startRouting.Do(func() { p.workers.startTask(p.routeOffers) })
+}
+
 // routeOffers dials the offered streams once the connections of an earlier process are listed.
-func (p *peer) routeOffers(queue *offerQueue) {
+func (p *peer) routeOffers() {
+	queue := p.offers
 	for waitForSignal(p.ctx, p.listed) && p.ctx.Err() == nil {
 		var stallCheck <-chan time.Time
 		if queue.startDials(time.Now(), p.startDial) {

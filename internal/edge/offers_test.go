@@ -41,3 +41,45 @@ func TestOffersWaitForActiveDialsUnlessThoseBlockAnotherPort(t *testing.T) {
 	addOffer(offerCount+1, 8)
 	requireStarted(0, offerCount+2)
 }
+
+func TestRefusedDialsToManyPortsAreSuspendedInOrder(t *testing.T) {
+	const portCount = 5000
+	queue, now := newOfferQueue(), time.Now()
+	buildSpec := func(number uint64) *custody.Spec {
+		return &custody.Spec{PayloadAddress: netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(number%portCount))}
+	}
+	active := map[uint64]func(){}
+	startDials := func() (started []uint64) {
+		queue.startDials(now, func(id fleet.StreamID, _ orderClass, onLeave func()) {
+			started, active[id.Number] = append(started, id.Number), onLeave
+		})
+		return started
+	}
+	refuseDial := func(number uint64) bool {
+		return queue.suspendDial(now, fleet.StreamID{Number: number}, buildSpec(number), func() {
+			active[number]()
+			delete(active, number)
+		})
+	}
+	for number := range uint64(portCount) {
+		queue.addOffer(fleet.StreamID{Number: number}, buildSpec(number))
+	}
+	startedCount := 0
+	for started := startDials(); len(started) > 0; started = startDials() {
+		if startedCount += len(started); len(active) > minTargetLimit {
+			t.Fatalf("%d dials are active, expected at most %d", len(active), minTargetLimit)
+		}
+		for _, number := range started {
+			refuseDial(number)
+		}
+	}
+	const suspended, successor = portCount - 1, 2*portCount - 1
+	queue.addOffer(fleet.StreamID{Number: suspended}, buildSpec(suspended)) // a repeat
+	queue.addOffer(fleet.StreamID{Number: successor}, buildSpec(successor))
+	if started := startDials(); startedCount != portCount || !slices.Equal(started, []uint64{suspended, successor}) || refuseDial(suspended) {
+		t.Fatalf("%v followed %d dials, expected the suspended stream and its successor, in lasting order", started, startedCount)
+	}
+	if now = now.Add(minSuspension); len(startDials()) != resumedTargetCount {
+		t.Errorf("%d dials are active after minSuspension, expected %d more", len(active), resumedTargetCount)
+	}
+}

@@ -42,6 +42,8 @@ type peer struct {
 	awaitedOffers sync.Map
 	pacer         dialpace.Pacer
 	confirmations confirmationQueues
+	offers        *offerQueue
+	startRouting  sync.Once
 
 	hasDeferredResets atomic.Bool
 
@@ -71,7 +73,8 @@ func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *
 		streams: map[fleet.StreamID]tcpsplice.Flow{}, flows: map[tcpsplice.Flow]fleet.StreamID{}, opening: map[tcpsplice.Record]bool{},
 		isLookupRunning: true, // by recoverConnections
 	}
-	p.pacer.IsDistant = !p.isPayload()
+	p.offers = newOfferQueue()
+	p.pacer.IsDistant, p.offers.isOfDevice = !p.isPayload(), !p.isPayload()
 	p.ctx, p.cancel = context.WithCancelCause(p.edge.ctx)
 	return p
 }

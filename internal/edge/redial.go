@@ -44,6 +44,9 @@ func (s *stream) repeatRefusedHandshake(ctx context.Context, flow tcpsplice.Flow
 		case s.peer.isPayload(), delay > minRedialDelay: // A payload's FIN, which makes its stream unattended, gets one delay to arrive.
 			return err
 		}
+		if isRefused && isReported && s.suspendDial() {
+			return errSuspended
+		}
 		if err := sleep.For(ctx, delay); err != nil {
 			return err
 		}

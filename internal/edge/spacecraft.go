@@ -50,8 +50,7 @@ func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
 		}
 		peers[address] = newPeer(network, address, 0)
 	}
-	offers := map[netip.Addr]*offerQueue{}
-	for address, payload := range peers {
+	for _, payload := range peers {
 		close(payload.claimed)
 		payload.network.device.SetReceiver(payload.network.receivePackets)
 		edge.workers.startTask(func() {
@@ -59,18 +58,15 @@ func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
 			payload.resumeResets(payload.getResetKeyPrefix())
 			payload.waitForEnd()
 		})
-		queue := newOfferQueue()
-		offers[address] = queue
-		edge.workers.startTask(func() { payload.routeOffers(queue) })
 	}
 	config.Service.SetNoticeHandler(func(notice shard.Notice) {
 		switch {
 		case notice.Kind != shard.NoticeStream:
 			edge.handleDatagramNotice(notice, func(address netip.Addr) *peer { return peers[address] })
-		case notice.Spec == nil || offers[notice.Spec.PayloadAddress.Addr()] == nil:
+		case notice.Spec == nil || peers[notice.Spec.PayloadAddress.Addr()] == nil:
 			edge.incrementCounter(undeliverableNotices)
 		case !peers[notice.Spec.PayloadAddress.Addr()].signalOffer(notice.Stream):
-			offers[notice.Spec.PayloadAddress.Addr()].addOffer(notice.Stream, notice.Spec)
+			peers[notice.Spec.PayloadAddress.Addr()].queueOffer(notice.Stream, notice.Spec)
 		}
 	})
 	return edge, nil

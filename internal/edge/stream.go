@@ -48,7 +48,7 @@ func (s *stream) freeAttachment() {
 func (s *stream) serveConnection(err error) {
 	if err == nil {
 		s.startPump()
-	} else {
+	} else if !errors.Is(err, errSuspended) {
 		s.endConnection(err)
 	}
 }

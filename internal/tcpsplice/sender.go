@@ -34,6 +34,8 @@ type sender struct {
 	// reservedBytes may be buffered regardless of the windows.
 	reservedBytes     int64
 	handshakeDuration time.Duration
+	// awaitsWindow says that CountWindowBytes has returned 0.
+	awaitsWindow bool
 	// flight is nil until there is something to send, which keeps a connection that waits for a pass small.
 	flight *flight
 }
@@ -163,9 +165,27 @@ func (m *machine) getWritableBytes() int64 {
 	return max(min(end, s.peerAck+m.budget.getBufferLimit())-s.written, 0)
 }
 
+// CountWindowBytes returns how many more bytes the peer's window takes, plus one that starts the window probes, up to limit.
+// After it has returned 0, the observer is called once the window has opened.
+func (c *Conn) CountWindowBytes(limit int) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.machine.phase != phaseOpen {
+		return limit
+	}
+	s := &c.machine.sender
+	count := min(max(max(s.peerWindowEnd, s.peerAck)+1-s.written, 0), int64(limit))
+	s.awaitsWindow = count == 0
+	return int(count)
+}
+
 // sendData transmits lost ranges and then new ones, as far as the windows and the pacer allow.
 func (m *machine) sendData() {
 	s, f := &m.sender, m.sender.flight
+	if s.awaitsWindow && s.written <= max(s.peerWindowEnd, s.peerAck) {
+		s.awaitsWindow = false
+		m.events |= eventStateChanged
+	}
 	if f == nil || m.awaitsAcceptance {
 		return
 	}
