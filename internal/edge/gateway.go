@@ -85,7 +85,7 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 		// Some systems discard unread bytes at a RST, so the client gets a moment to read them.
 		lingerTimeout: 200 * time.Millisecond, maxLinger: 200 * time.Millisecond,
 	})
-	g.network = &netInterface{device: config.Server, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS, deferSegment: g.deferSegment}
+	g.network = &netInterface{device: config.Server, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS, refusesAll: config.Server.HasUnverifiedPeers, deferSegment: g.deferSegment}
 	if err := g.addInterface(g.network, tcpsplice.Config{IsInputAuthenticated: true}); err != nil {
 		return nil, errors.Join(err, g.Close(), config.Server.Close())
 	}
@@ -131,6 +131,9 @@ func (g *gateway) getPeer(address netip.Addr) *peer {
 func (g *gateway) recordActivity(address netip.Addr) *peer {
 	device := g.getDevice(address)
 	if device == nil {
+		if g.config.Server.HasUnverifiedPeers() {
+			return nil
+		}
 		if device = g.addDevice(g.config.Registry().GetDeviceByAddress(address), nil); device == nil {
 			return nil
 		}

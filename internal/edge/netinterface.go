@@ -25,6 +25,8 @@ type netInterface struct {
 	deferSegment func(sender *peer, packet header.IPv4) bool
 	// serveLocally, if set, returns true for a datagram that the edge answers itself.
 	serveLocally func(header.IPv4) bool
+	// refusesAll, if set, returns true while findPeer admits nobody, and senders must be told so.
+	refusesAll func() bool
 }
 
 // addInterface completes network. The caller then sets receivePackets as its device's receiver.
@@ -37,7 +39,15 @@ func (e *Edge) addInterface(network *netInterface, config tcpsplice.Config) (err
 		}
 	}
 	config.MTU, config.Output = network.device.GetMTU(), network.sendPackets
-	config.OnSYN, config.OnUnknownFlow = dispatchTo((*peer).handleSYN), dispatchTo((*peer).handleUnknownFlow)
+	dispatchSYN := dispatchTo((*peer).handleSYN)
+	config.OnUnknownFlow = dispatchTo((*peer).handleUnknownFlow)
+	config.OnSYN = func(request *tcpsplice.Request) {
+		if network.isRefusing() {
+			network.refuseSYN(request)
+		} else {
+			dispatchSYN(request)
+		}
+	}
 	network.edge = e
 	if network.stack, err = tcpsplice.New(config); err == nil {
 		e.interfaces = append(e.interfaces, network)
@@ -59,8 +69,12 @@ func (n *netInterface) receivePackets(packets [][]byte) {
 		}
 		switch {
 		case n.stack.InputICMP(packet): // Its source may be a router.
-		case sender == nil:
+		case sender == nil && !n.isRefusing():
 			n.edge.incrementCounter(forbiddenPackets)
+		case sender == nil && ip.TransportProtocol() == header.TCPProtocolNumber:
+			segments = append(segments, packet)
+		case sender == nil:
+			n.refuseDatagram(ip[:ip.TotalLength()])
 		case ip.TransportProtocol() == header.TCPProtocolNumber:
 			if n.deferSegment == nil || len(segments) > 0 || !n.deferSegment(sender, ip) { // No segment overtakes an earlier one.
 				segments = append(segments, packet)

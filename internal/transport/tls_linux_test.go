@@ -168,6 +168,7 @@ func TestPeerIsReconnectedAtItsNewAddress(t *testing.T) {
 		if peer := receiveValue(t, dialer.disconnects); peer != (Peer{"b", fleet.RoleGateway}) {
 			t.Fatalf("disconnected peer is %+v", peer)
 		}
+		waitUntil(t, func() bool { return !dialer.isConnected() }) // On TCP, the first report may be that of another class's connection.
 		if dialer.Send("b", ProtocolRPC, ClassBulk, []byte("stale")) {
 			t.Fatal("Send accepted a message for a disconnected peer")
 		}

@@ -39,6 +39,8 @@ type ServerConfig struct {
 	FloatingAddress netip.Addr
 	// Registry returns the current registry, or nil if there is none yet.
 	Registry func() *fleet.Registry
+	// GetStaleRegistry, if set, replaces a Registry of nil unless it returns nil too. See Server.HasUnverifiedPeers.
+	GetStaleRegistry func() *fleet.Registry
 	// Clock is the cluster time, which stamps handshake initiations. If it is nil, the wall clock does.
 	Clock fleet.Clock
 }
@@ -77,8 +79,9 @@ type Server struct {
 	// connectMutex keeps a takeover's thousands of initiations on one core. Otherwise they starve the loop and their own responses.
 	connectMutex sync.Mutex
 	// peerMutex is taken before any peer's mutex.
-	peerMutex sync.RWMutex
-	peers     map[netip.Addr]*peer
+	peerMutex          sync.RWMutex
+	peers              map[netip.Addr]*peer
+	hasUnverifiedPeers atomic.Bool
 }
 
 // NewServer starts a WireGuard server.
@@ -167,6 +170,10 @@ func (s *Server) Disconnect(address netip.Addr) {
 	s.removePeer(address)
 }
 
+// HasUnverifiedPeers reports whether a session may belong to a revoked device, so that all packets must be refused.
+// It holds from a handshake under the stale registry until each peer has been checked against the current one.
+func (s *Server) HasUnverifiedPeers() bool { return s.hasUnverifiedPeers.Load() }
+
 // CountSessions returns the number of loaded peers.
 func (s *Server) CountSessions() int {
 	s.peerMutex.RLock()
@@ -196,6 +203,11 @@ func (s *Server) loadDevice(findDevice func(*fleet.Registry) *fleet.Device) *pee
 	s.peerMutex.Lock()
 	defer s.peerMutex.Unlock()
 	registry := s.config.Registry()
+	if registry == nil && s.config.GetStaleRegistry != nil {
+		if registry = s.config.GetStaleRegistry(); registry != nil {
+			s.hasUnverifiedPeers.Store(true)
+		}
+	}
 	if registry == nil {
 		return nil
 	}
@@ -309,7 +321,7 @@ func (s *Server) followRegistry() {
 		case <-ticks:
 		}
 		registry := s.config.Registry()
-		if registry == nil || registry == previous {
+		if registry == nil || registry == previous && !s.HasUnverifiedPeers() {
 			continue
 		}
 		previous = registry
@@ -319,6 +331,7 @@ func (s *Server) followRegistry() {
 				s.removePeer(known.address)
 			}
 		}
+		s.hasUnverifiedPeers.Store(false)
 		s.peerMutex.Unlock()
 	}
 }

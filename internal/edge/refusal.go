@@ -1,0 +1,24 @@
+package edge
+
+import (
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+)
+
+// A gateway that restarts without a quorum may have missed a revocation, so its sessions reach no custody.
+// It answers them only with refusals, because silence would leave its clients waiting for their timeouts.
+
+func (n *netInterface) isRefusing() bool { return n.refusesAll != nil && n.refusesAll() }
+
+// refuseDatagram reports a packet other than TCP to its sender.
+func (n *netInterface) refuseDatagram(packet header.IPv4) {
+	if reply := buildICMPError(packet, icmpRefused); reply != nil {
+		n.sendPackets([][]byte{reply})
+	}
+}
+
+func (n *netInterface) refuseSYN(request *tcpsplice.Request) {
+	n.edge.incrementCounter(refusedConnections)
+	request.Reset()
+}
