@@ -115,7 +115,7 @@ func (t *withheldTable) takeOutputs(isSelected func(*peer) bool) map[*peer]*with
 // MayTransmit implements tunnel.SessionHandler. The tunnel may still hold packets
 // from before a suspension, so it sends none until sendPackets could admit new ones.
 func (g *gateway) MayTransmit(address netip.Addr, isUnsolicited bool) bool {
-	if g.config.Server.HasUnverifiedPeers() {
+	if server := g.config.Server; server != nil && server.HasUnverifiedPeers() {
 		return !isUnsolicited
 	}
 	if g.gate.isOpen() {

@@ -36,6 +36,8 @@ const (
 	handoverPollInterval = 20 * time.Millisecond
 	// clientHandoverDelay keeps the tunnel serving while clients and a floating address react to the failing health check.
 	clientHandoverDelay = 1500 * time.Millisecond
+	// refusalDelay lets gateways that start together elect a leader before tunnel clients are refused.
+	refusalDelay = 5 * time.Second
 )
 
 // Run runs a gateway until ctx ends, and then hands over its leadership and its clients.
@@ -143,7 +145,6 @@ func isPeerAdmitted(peer transport.Peer, registry *fleet.Registry, isCurrent boo
 		peer.Role == fleet.RoleStation && (mayBeNew || registry.GetStation(peer.Name) != nil)
 }
 
-// GetCurrentRegistry returns nil while the registry may predate a revocation.
 // GetCurrentRegistry returns nil while the edge must not act on the registry.
 func (c *Core) GetCurrentRegistry() *fleet.Registry {
 	if !c.Control.IsCurrent() || c.Control.GetRegistry().Recovery.IsSuspended() {
@@ -158,9 +159,16 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	if err != nil {
 		return nil, fmt.Errorf("wireguard_listen_address: %w", err)
 	}
+	startedAt := time.Now()
+	getStaleRegistry := func() *fleet.Registry {
+		if c.Control.IsCurrent() || time.Since(startedAt) < refusalDelay || c.Router.GetLeader(fleet.ControlGroup) != "" {
+			return nil
+		}
+		return c.Control.GetRegistry()
+	}
 	server, err := tunnel.NewServer(tunnel.ServerConfig{
 		PrivateKey: config.WireGuardPrivateKey, PreviousPrivateKey: config.PreviousWireGuardPrivateKey,
-		Registry: c.GetCurrentRegistry, Clock: c.Clock, FloatingAddress: config.FloatingAddress,
+		Registry: c.GetCurrentRegistry, GetStaleRegistry: getStaleRegistry, Clock: c.Clock, FloatingAddress: config.FloatingAddress,
 		ListenAddress: netip.AddrPortFrom(cmp.Or(tunnelAddress.AddrPort().Addr().Unmap(), netip.IPv4Unspecified()), uint16(tunnelAddress.Port)),
 	})
 	if err != nil {
