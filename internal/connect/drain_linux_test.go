@@ -5,19 +5,27 @@ import (
 	"io"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-// largeReplyBytes exceeds the buffers of a loopback connection whose reader has a fixed, small buffer.
-const largeReplyBytes = 6 << 20
+// largeReplyBytes exceeds the smallest receive buffer, and fits the default send buffer.
+const largeReplyBytes = 12 << 10
 
-// startUnreadReply returns once the relay has bytes of a complete reply that the tool's socket has not acknowledged.
+// startUnreadReply returns once the relay has read a whole reply, most of which the tool's socket cannot take.
 func (f *fixture) startUnreadReply() (*net.TCPConn, *tunnel.TCPConn) {
-	local, remote := f.openConnection()
-	_ = local.SetReadBuffer(256 << 10)
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(descriptor uintptr) {
+			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 1)
+		})
+	}}
+	local := requireValue(dialer.Dial("tcp", f.session.GetListeners().Forwards[0].ListenAddress)).(*net.TCPConn)
+	f.t.Cleanup(func() { _ = local.Close() })
+	_ = local.SetDeadline(time.Now().Add(testTimeout))
+	remote := requireValue(f.listener.Accept()).(*tunnel.TCPConn)
 	_ = local.CloseWrite()
 	go func() {
 		_, _ = remote.Write(make([]byte, largeReplyBytes))
@@ -25,12 +33,12 @@ func (f *fixture) startUnreadReply() (*net.TCPConn, *tunnel.TCPConn) {
 	}()
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		for key := range f.session.relays.Range {
-			if relay := key.(*remoteConnection); relay.readBytes.Load() > 1<<20 && relay.isWriteClosed.Load() && relay.isSaved() {
+			if relay := key.(*remoteConnection); relay.readBytes.Load() == largeReplyBytes && relay.isWriteClosed.Load() && relay.isSaved() {
 				return local, remote
 			}
 		}
 	}
-	f.t.Fatal("timeout waiting for the relay to read 1 MiB of the reply")
+	f.t.Fatal("timeout waiting for the relay to read the reply")
 	return nil, nil
 }
 
