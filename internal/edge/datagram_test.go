@@ -164,3 +164,12 @@ func TestDatagramToOfflineDeviceHasOneEvent(t *testing.T) {
 		t.Errorf("the events count %d datagrams, expected 1", count)
 	}
 }
+
+func TestDatagramToDetachedPayloadIsReported(t *testing.T) {
+	f := startSpaceSegment(t, shardtest.NewRecords())
+	f.gateway, f.endpoint = f.startGateway(shardtest.GatewayName, f.Ground)
+	f.startEngineer()
+	f.SetContact(true)
+	requireValue(requireValue(f.engineer.DialUDP(payloadService)).Write([]byte("command")))
+	f.waitUntil("the datagram is reported", func() bool { return f.onBoard.GetCounters().Totals["undeliverable_notices"] == 1 })
+}

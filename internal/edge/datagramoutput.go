@@ -8,6 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
+	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
 const (
@@ -18,6 +19,8 @@ const (
 	// A device that has been silent for deviceSilenceTimeout gets datagrams only after a handshake within deviceAnswerTimeout.
 	deviceSilenceTimeout = 30 * time.Second
 	deviceAnswerTimeout  = 6 * time.Second
+	// payloadAttachTimeout lets a payload on a socket reconnect.
+	payloadAttachTimeout = time.Second
 )
 
 // datagramOutput holds a peer's datagrams and ICMP errors until it can be reached, and keeps their system calls off the loops and socket readers.
@@ -100,10 +103,21 @@ func (g *gateway) waitForSession(p *peer) bool {
 		(*connect)()
 	}
 	server.RenewSession(p.address, netip.AddrPort{})
-	for deadline := time.Now().Add(deviceAnswerTimeout); !server.HasActiveSession(p.address, deviceSilenceTimeout); {
+	return p.pollCondition(deviceAnswerTimeout, func() bool { return server.HasActiveSession(p.address, deviceSilenceTimeout) }) && g.waitForTransmission(p)
+}
+
+// waitForAttachment implements policy.waitForSession on board. A TUN interface cannot tell whether its payload is on.
+func waitForAttachment(p *peer) bool {
+	socket, isSocket := p.network.device.(*tunnel.Socket)
+	return !isSocket || p.pollCondition(payloadAttachTimeout, socket.IsConnected)
+}
+
+// pollCondition returns false if timeout passes, or the peer ends, before isMet returns true.
+func (p *peer) pollCondition(timeout time.Duration, isMet func() bool) bool {
+	for deadline := time.Now().Add(timeout); !isMet(); {
 		if time.Now().After(deadline) || sleep.For(p.ctx, retryInterval/10) != nil {
 			return false
 		}
 	}
-	return g.waitForTransmission(p)
+	return true
 }

@@ -32,6 +32,7 @@ func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
 		// Only the ground knows the devices, so it authorizes the remote address.
 		isAllowed:       func(_, remote netip.Addr) bool { return config.Payloads[remote] == nil },
 		trickleInterval: cmp.Or(config.TrickleInterval, defaultTrickleInterval),
+		waitForSession:  waitForAttachment,
 		lingerTimeout:   2 * time.Second, maxLinger: 10 * time.Second,
 	})
 	edge.records = config.Records

@@ -40,7 +40,7 @@ type datagramQueue struct {
 	taken       []takenFragment
 	takenBytes  int
 	unscheduled map[custody.Class][]takenFragment
-	// unconfirmed has, on the ground, the sealed datagrams that no receipt has passed yet, without their packets.
+	// unconfirmed has the sealed datagrams that no receipt has passed yet, without their packets.
 	unconfirmed []sealedDatagram
 }
 
@@ -56,7 +56,7 @@ func (q *datagramQueue) applyReceipt(end uint64) {
 	}
 }
 
-// reportUnconfirmed follows the end of a leadership, at which the station may drop the leader's segments.
+// reportUnconfirmed follows the end of a session, whose last segments the station or the next leader may have dropped.
 func (c *channel) reportUnconfirmed() {
 	if c.events.store != nil {
 		for _, sealed := range c.datagrams.unconfirmed {
@@ -230,7 +230,7 @@ func (c *channel) sealDatagrams(now time.Duration) []byte {
 		}
 		packet := queue.taken[0].packet
 		builder.addChunk(chunkDatagram, packet)
-		if whole := queue.taken[0].whole; whole != nil && c.outbox == nil {
+		if whole := queue.taken[0].whole; whole != nil {
 			queue.unconfirmed = append(queue.unconfirmed, sealedDatagram{c.nextNumber, custody.TakenDatagram{Datagram: whole.Datagram, Customer: whole.Customer}})
 			c.nextSyncAt = min(c.nextSyncAt, now+c.computeProgressInterval()) // Its probe asks for a receipt.
 		}

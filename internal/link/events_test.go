@@ -60,13 +60,19 @@ func TestEventBatchIsRepeatedUntilItIsConfirmed(t *testing.T) {
 
 func TestOnlyDatagramsWithoutAReceiptAreReportedWhenTheLinkStops(t *testing.T) {
 	for _, delay := range []time.Duration{0, 2 * time.Second} {
-		p, store := newConnectedPair(t), &memoryEventStore{}
-		p.groundLink.channel.events.store = store
-		p.ground.store.QueueDatagram(100)
-		p.waitUntil(time.Second, "a sealed datagram", func() bool { return len(p.groundLink.channel.datagrams.unconfirmed) > 0 })
-		p.scheduler.RunFor(delay)
-		if p.groundLink.Stop(); (store.unconfirmedCount == 1) != (delay == 0) {
-			t.Errorf("%d datagrams were reported at a stop after %s", store.unconfirmedCount, delay)
+		for _, isOnBoard := range []bool{false, true} {
+			p, events := newConnectedPair(t), &memoryEventStore{}
+			store, sender, stopLink := p.ground.store, p.groundLink.channel, p.groundLink.Stop
+			if isOnBoard {
+				store, sender, stopLink = p.space.store, p.spaceLink.channel, p.spaceLink.Stop
+			}
+			sender.events.store = events
+			store.QueueDatagram(100)
+			p.waitUntil(time.Second, "a sealed datagram", func() bool { return len(sender.datagrams.unconfirmed) > 0 })
+			p.scheduler.RunFor(delay)
+			if stopLink(); (events.unconfirmedCount == 1) != (delay == 0) {
+				t.Errorf("%d datagrams were reported at a stop after %s; on board: %t", events.unconfirmedCount, delay, isOnBoard)
+			}
 		}
 	}
 }

@@ -108,6 +108,7 @@ func (s *Space) refreshStream(number uint64) {
 // Stop gives custody the datagrams that the session has taken, or is taking. The session is unusable afterwards.
 func (s *Space) Stop() {
 	if s.channel != nil {
+		s.channel.reportUnconfirmed()
 		s.channel.setPath(path{})
 	}
 }

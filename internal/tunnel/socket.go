@@ -88,6 +88,13 @@ func (s *Socket) GetConnectionTime() time.Time {
 	return s.connectedAt
 }
 
+// IsConnected reports whether the other side is attached.
+func (s *Socket) IsConnected() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.connection != nil
+}
+
 // GetMTU implements Device.
 func (s *Socket) GetMTU() int { return SocketMTU }
 
@@ -152,7 +159,13 @@ func (s *Socket) writeBatch(packets [][]byte) error {
 
 // readConnection delivers packets until the connection ends or its framing is invalid.
 func (s *Socket) readConnection(connection io.ReadCloser) {
-	defer func() { _ = connection.Close() }()
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if _ = connection.Close(); s.connection == connection {
+			s.connection = nil
+		}
+	}()
 	reader := bufio.NewReaderSize(connection, socketBufferBytes)
 	for {
 		if _, err := reader.Peek(reader.Buffered() + 1); err != nil {
