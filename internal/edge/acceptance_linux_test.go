@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"testing"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 )
 
 // runInNamespace runs a shell command in the network namespace of startLinuxPayload.
@@ -68,6 +70,24 @@ func TestHandshakeThatALinuxServerForgetsIsDialledAgain(t *testing.T) {
 }
 
 func TestRecoveredHandshakeOvertakesALinuxPortThatAcceptsNothing(t *testing.T) {
+	checkRecoveredHandshakeOvertakes(t, func(*fixture) {})
+}
+
+// After a crash without a counter, any committed handshake may have carried bytes.
+func TestHandshakeThatCannotBeRetractedOvertakesALinuxPortThatAcceptsNothing(t *testing.T) {
+	checkRecoveredHandshakeOvertakes(t, func(f *fixture) {
+		_ = f.onBoard.Close()
+		for _, info := range requireValue(f.Space[1].ListConnections(f.ctx, 0, 0)) {
+			attachment := requireValue(f.Space[1].Attach(f.ctx, info.ID, 0))
+			if err := attachment.SaveConnection(f.ctx, custody.Attach{Connection: info.Connection, IsEstablished: info.IsEstablished}); err != nil {
+				t.Fatal(err)
+			}
+			attachment.Close()
+		}
+	})
+}
+
+func checkRecoveredHandshakeOvertakes(t *testing.T, beforeRestart func(*fixture)) {
 	t.Parallel()
 	f := startLinuxPayload(t)
 	f.listenWithBacklog(5)
@@ -79,6 +99,7 @@ func TestRecoveredHandshakeOvertakesALinuxPortThatAcceptsNothing(t *testing.T) {
 	f.SetContact(true)
 	f.waitForCommittedHandshakes(1)
 	time.Sleep(maxCommittedDuration / 3)
+	beforeRestart(f)
 	f.restartSpacecraftOnTUN(f.Space[1])
 	_ = healthy.SetDeadline(time.Now().Add(testTimeout))
 	conn := requireValue(healthy.Accept())

@@ -68,8 +68,13 @@ func (s *stream) rebuildInTurn() error {
 		s.order.leaveQueue()
 		return s.rebuildConnection()
 	}
-	if !s.order.waitUntil(s.peer.ctx, s.order.startCompletion) {
-		return context.Cause(s.peer.ctx)
+	for !s.waitForRebuildTurn() {
+		if s.peer.ctx.Err() != nil {
+			return context.Cause(s.peer.ctx)
+		}
+		if s.peer.isPayload() && s.order.needsHostProbe() {
+			s.probeHost()
+		}
 	}
 	err := s.rebuildConnection()
 	s.order.setConn(s.conn)

@@ -118,9 +118,13 @@ func (s *stream) sendFirstSYN(ctx context.Context) (tcpsplice.Flow, error) {
 		if sleep.For(ctx, min(time.Duration(attempt)*time.Millisecond, retryInterval)) != nil {
 			return flow, ctx.Err()
 		}
-		flow.Local = netip.AddrPortFrom(flow.Local.Addr(), firstEphemeralPort+rand.N[uint16](1<<16-firstEphemeralPort))
+		flow.Local = chooseEphemeralPort(flow.Local.Addr())
 		record = stack.NewDialRecord(flow)
 	}
+}
+
+func chooseEphemeralPort(address netip.Addr) netip.AddrPort {
+	return netip.AddrPortFrom(address, firstEphemeralPort+rand.N[uint16](1<<16-firstEphemeralPort))
 }
 
 func (s *stream) dialRecord(record tcpsplice.Record) error {

@@ -146,9 +146,24 @@ func (d *queuedDial) recordSYN(flow tcpsplice.Flow, sentAfter time.Time) {
 }
 
 func (d *queuedDial) recordAnswer() {
+	d.sendProbes(func() []*dialorder.Dial { return d.order.RecordAnswer(d.dial, time.Now()) })
+}
+
+func (d *queuedDial) recordHostAnswer(sentAt time.Time) {
+	d.sendProbes(func() []*dialorder.Dial { return d.order.RecordHostAnswer(d.dial, sentAt, time.Now()) })
+}
+
+func (d *queuedDial) needsHostProbe() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.order.NeedsHostProbe(d.dial)
+}
+
+// sendProbes repeats the handshakes that listDials returns under the mutex.
+func (d *queuedDial) sendProbes(listDials func() []*dialorder.Dial) {
 	var conns []*tcpsplice.Conn
 	d.mutex.Lock()
-	for _, earlier := range d.order.RecordAnswer(d.dial, time.Now()) {
+	for _, earlier := range listDials() {
 		if conn := d.conns[earlier]; conn != nil { // A rebuild without one is about to send its first probe.
 			conns = append(conns, conn)
 		}

@@ -141,6 +141,38 @@ func (q *Queue) RecordSYN(dial *Dial, target Target, now time.Time) {
 
 // RecordAnswer records a SYN-ACK. It returns the earlier dials that must repeat their latest segment now.
 func (q *Queue) RecordAnswer(dial *Dial, now time.Time) (probes []*Dial) {
+	probes = q.probeEarlierDials(dial, now)
+	if dial.isSilent() {
+		q.clearProbeCounts(dial.target)
+	}
+	dial.probeCount, dial.wasAnswered = 0, true
+	q.setStage(dial, stageAnswered)
+	return probes
+}
+
+// NeedsHostProbe reports whether a committed dial directly follows one that waits for the host.
+// If it cannot be retracted, no redial of its own tells a silent port from a host that is off.
+func (q *Queue) NeedsHostProbe(dial *Dial) bool {
+	isHostAwaited := false
+	for blocking := range q.iterateBlocking {
+		if !blocking.isWaitingForHost() {
+			return isHostAwaited && blocking == dial
+		}
+		isHostAwaited = true
+	}
+	return false
+}
+
+// RecordHostAnswer is RecordAnswer for a SYN that a committed dial sent at sentAt, from another port.
+func (q *Queue) RecordHostAnswer(dial *Dial, sentAt, now time.Time) (probes []*Dial) {
+	dial.dialledAt = sentAt
+	probes = q.probeEarlierDials(dial, now)
+	dial.wasAnswered = true
+	q.setStage(dial, dial.stage)
+	return probes
+}
+
+func (q *Queue) probeEarlierDials(dial *Dial, now time.Time) (probes []*Dial) {
 	for earlier := q.first; earlier != dial; earlier = earlier.next {
 		if !earlier.isWaitingForHost() {
 			continue
@@ -158,11 +190,6 @@ func (q *Queue) RecordAnswer(dial *Dial, now time.Time) (probes []*Dial) {
 		}
 		earlier.probedAt, probes = now, append(probes, earlier)
 	}
-	if dial.isSilent() {
-		q.clearProbeCounts(dial.target)
-	}
-	dial.probeCount, dial.wasAnswered = 0, true
-	q.setStage(dial, stageAnswered)
 	return probes
 }
 
