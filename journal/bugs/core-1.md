@@ -6,6 +6,6 @@ A model tester of the core found it; core-5 has the same cause. The connection h
 
 **Fix.** The edge answers a repeated SYN-ACK with an empty segment at offset 8, which such a listener accepts. So the connection has a socket at once.
 
-**Test.** `TestLinuxListenerWithDeferredAcceptGetsTheStream` needs that segment. The script of core-5, which takes 16 minutes, was not run.
+**Test.** `TestLinuxListenerWithDeferredAcceptGetsTheStream` needs that segment.
 
 **Cost.** Such a server accepts a connection before its first byte, so its own timeouts start then.

@@ -4,8 +4,8 @@ A model tester of the known bugs found it; it is also old-39. Three commands wai
 
 **Cause.** A recovered handshake could not be retracted, so nothing probed the port ahead of it.
 
-**Fix.** With [old-2](old-2.md), it is retracted after 0.3 s and dialled again. After a crash without a counter it still cannot be.
+**Fix.** With [old-2](old-2.md), it is retracted after 0.3 s and dialled again. After a crash without a counter it cannot be, so it probes the host with SYNs from another port, and then overtakes the silent one.
 
-**Test.** `TestRecoveredHandshakeOvertakesALinuxPortThatAcceptsNothing`.
+**Test.** `TestRecoveredHandshakeOvertakesALinuxPortThatAcceptsNothing`, `TestHandshakeThatCannotBeRetractedOvertakesALinuxPortThatAcceptsNothing`.
 
 **Cost.** None beyond old-2.

@@ -1,15 +1,8 @@
-# After a restore, a payload's stream is delivered a second time
+# After a restore, a payload's stream was delivered a second time
 
-Status: open. The stream is still delivered twice.
-
-**Found by** a model tester of other testers' leads.
-
-**Symptom.** A stream that was delivered in a receive-only pass reached the engineer's server again after a restore.
-
-**Cause.** The spacecraft had heard no report, and opened the stream again at a ground that had no record of it.
-
-**Fix.** None yet. A design that has not been run: the spacecraft records the ground's generation at a stream's first release, and sets `Report.IsConnected` when it opens the stream at another generation. The ground then publishes an event and keeps the bytes readable, but does not dial the device. Cutting such streams on board would lose all that was transmitted during the outage.
-
-**Test.** None.
-
-**Cost.** None.
+- **Found by:** a model tester of other testers' leads.
+- **Symptom:** A stream that was delivered in a receive-only pass reached the engineer's server again.
+- **Cause:** The spacecraft had heard no report, and opened the stream again at a ground that had no record of it.
+- **Fix:** The spacecraft records the fence's epoch at a stream's first release, and reports a stream that it opens in another epoch. The ground fails it with `restored_from_backup` and its bytes in doubt, keeps them readable, and does not dial the device. That also covers a recovery override. Cutting such streams on board would lose them.
+- **Test:** `TestRestoredGroundDialsOnlyStreamsThatTheEarlierOneCannotHave`.
+- **Cost:** A stream that was transmitted but had not reached its device needs `stream read`. The spacecraft must be upgraded. Three stored fields.

@@ -1,6 +1,6 @@
 # Without a counter, a restart failed saved streams
 
-Status: open. A crash without a counter still fails the streams in flight, since it looks like a rollback, and a lock still delays a payload that starts in a gap. A fleet file may still omit `counter_root`.
+Status: open. A crash without a counter still fails the streams in flight, since it looks like a rollback, and a lock still delays a payload that starts in a gap. Neither can be fixed: the disk and the ground are exactly as after a delivery and a rollback, and the lock is the only proof against that. A fleet file may still omit `counter_root`, so that those of 73b1aa6 keep working; `status` then warns.
 
 A model tester of the known bugs reproduced it on the example fleet file: 9 of 100 commands failed, also at SIGTERM.
 

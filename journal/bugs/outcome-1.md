@@ -1,0 +1,8 @@
+# A stream whose payload half-closed and then aborted ended `delivered`
+
+- **Found by:** a model tester of outcomes. The fix of edge-1 caused it.
+- **Symptom:** The payload never got the FIN, but the `--after` command ran.
+- **Cause:** Every RST after the payload's FIN counted as the answer of a deleted socket.
+- **Fix:** A RST that has an ACK and answers no probe is an abort. The spacecraft reports that, and the ground fails the stream.
+- **Test:** `TestLinuxAbortAfterAFINDiffersFromADeletedSocket`, `TestAbortAfterAHalfCloseFailsTheUpload`.
+- **Cost:** One flag in reports. An abort whose RST is lost, or that an older spacecraft reports, still looks like a close.
