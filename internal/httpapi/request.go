@@ -55,7 +55,7 @@ func (h *handler) serveEndpoint(operation endpoint, writer http.ResponseWriter, 
 	call := &request{handler: h, ctx: ctx, writer: writer, incoming: incoming, registry: view.Registry, plan: view.Plan}
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
-	response, err := call.runEndpoint(operation, cancel)
+	err := call.runEndpoint(operation, cancel)
 	switch {
 	case err != nil && call.isStreaming:
 		// A clean end would tell the client that the body is complete.
@@ -65,8 +65,6 @@ func (h *handler) serveEndpoint(operation endpoint, writer http.ResponseWriter, 
 	case err != nil:
 		h.writeError(writer, err)
 		call.delayReset()
-	case response != nil:
-		writeJSON(writer, http.StatusOK, response)
 	}
 }
 
@@ -79,32 +77,36 @@ func (r *request) delayReset() {
 	}
 }
 
-func (r *request) runEndpoint(operation endpoint, cancel context.CancelCauseFunc) (any, error) {
+func (r *request) runEndpoint(operation endpoint, cancel context.CancelCauseFunc) error {
 	var err error
 	if required := r.resolveAccess(operation.access); required != accessPublic {
 		if err := r.authorizeRequest(required); err != nil {
-			return nil, err
+			return err
 		}
 		retainConnection(r.ctx)
 		defer r.changeRequestCount(r.account.ID, -1)
 		if r.changeRequestCount(r.account.ID, 1) > maxAccountRequestCount {
-			return nil, newError(api.CodeTooManyRequests, "account %q has %d requests in progress", r.account.Name, maxAccountRequestCount)
+			return newError(api.CodeTooManyRequests, "account %q has %d requests in progress", r.account.Name, maxAccountRequestCount)
 		}
 		r.ctx = rpc.WithCredential(r.ctx, rpc.Credential{TokenHash: r.token.Hash, RegistryVersion: r.registry.Version, Customer: r.account.Customer})
 		defer time.AfterFunc(revocationCheckInterval, func() { r.watchRevocation(cancel) }).Stop()
 	}
 	if r.query, err = url.ParseQuery(r.incoming.URL.RawQuery); err != nil {
-		return nil, newError(api.CodeInvalidRequest, "invalid query: %v", err)
+		return newError(api.CodeInvalidRequest, "invalid query: %v", err)
 	}
 	for name, values := range r.query {
 		if !slices.Contains(strings.Fields(operation.parameters), name) || len(values) > 1 {
-			return nil, newError(api.CodeInvalidRequest, "query parameter %q is unknown or repeated; expected any of [%s]", name, operation.parameters)
+			return newError(api.CodeInvalidRequest, "query parameter %q is unknown or repeated; expected any of [%s]", name, operation.parameters)
 		}
 	}
 	if err := r.rejectUnexpectedBody(operation); err != nil {
-		return nil, err
+		return err
 	}
-	return operation.serve(r)
+	response, err := operation.serve(r)
+	if err != nil || response == nil {
+		return err
+	}
+	return r.writeResponse(response)
 }
 
 // withCurrentRegistry returns a copy of a long request, which has the names that were registered since its start.

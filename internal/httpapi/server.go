@@ -97,6 +97,7 @@ type handler struct {
 	tokenRenewals singleflight.Group
 	mutex         sync.Mutex
 	requestCounts map[fleet.EngineerID]int
+	responses     responseBudget
 }
 
 // NewHandler returns the handler of the API, the metrics and the dashboard.

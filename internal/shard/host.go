@@ -94,9 +94,10 @@ type Host struct {
 	notices     *noticeRouter
 
 	// Leader side.
-	flusher     *commandlog.Flusher
-	index       *extentIndex
-	streamLimit *streamLimiter
+	flusher      *commandlog.Flusher
+	index        *extentIndex
+	streamLimit  *streamLimiter
+	historyScans historyScanQueue
 
 	// Client side.
 	writes      *writeScheduler

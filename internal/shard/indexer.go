@@ -126,21 +126,27 @@ func (x *indexer) openReader() (history.Reader, bool) {
 
 // readHistory runs read off the loop until it succeeds, and passes done its result, unless call is cancelled first.
 func readHistory[Request, Response, Result any](r *replica, call *rpc.Incoming[Request, Response], read func(history.Reader) (Result, error), done func(Result)) {
-	retryAfter := func(delay time.Duration) {
-		r.host.config.Loop.NewTimer(func() { readHistory(r, call, read, done) }).Reset(delay)
-	}
+	tryReadHistory(r, call, read, done, func() {}, func() { readHistory(r, call, read, done) })
+}
+
+// tryReadHistory is one attempt of readHistory. It calls onIdle once it no longer uses the table, and then retry if it has failed.
+func tryReadHistory[Request, Response, Result any](
+	r *replica, call *rpc.Incoming[Request, Response], read func(history.Reader) (Result, error), done func(Result), onIdle, retry func(),
+) {
 	var result Result
 	switch reader, isIndexed := r.indexer.openReader(); {
 	case !call.IsPending():
+		onIdle()
 	case !isIndexed:
-		retryAfter(indexPollInterval)
+		onIdle()
+		r.host.config.Loop.NewTimer(retry).Reset(indexPollInterval)
 	default:
 		r.indexer.useTable(func() (err error) {
 			result, err = read(reader)
 			return err
 		}, func(err error) {
-			if err != nil {
-				retryAfter(indexRetryDelay)
+			if onIdle(); err != nil {
+				r.host.config.Loop.NewTimer(retry).Reset(indexRetryDelay)
 			} else if call.IsPending() {
 				done(result)
 			}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -167,20 +168,27 @@ func (r *replica) handleListStreams(call *rpc.Incoming[StreamFilter, []custody.S
 		forecast := q.estimates.forecaster.getForecast()
 		return func(view *custody.View) []custody.StreamInfo { return filter.describeStreams(view, forecast) }
 	}
-	call.OnCancel(scanQueues(r, filter.Customer, filter.Spacecraft, newJob, func(infos []custody.StreamInfo) {
+	var isCancelled atomic.Bool
+	cancelScans := scanQueues(r, filter.Customer, filter.Spacecraft, newJob, func(infos []custody.StreamInfo) {
 		if filter.IsPending || filter.IsUnfinished {
 			call.ReplyInBackground(func() []custody.StreamInfo { return filter.keepNewest(infos) })
 			return
 		}
 		registry := r.host.config.GetRegistry()
-		replyFromHistory(r, call, func(reader history.Reader) ([]custody.StreamInfo, error) {
+		replyFromHistoryScan(r, call, filter.Customer, func(reader history.Reader) ([]custody.StreamInfo, error) {
+			reader.IsCancelled = &isCancelled
 			scope := history.Scope{Customer: filter.Customer, Engineer: filter.Engineer, Spacecraft: filter.Spacecraft, Label: filter.Label}
+			scope.Summary = history.StreamSummary{State: filter.State, IsAbandoned: filter.IsAbandoned, Port: filter.Port, Device: filter.Device, Payload: filter.Payload}
 			finished, err := reader.ListStreams(scope, filter.getLimit(), func(stream *custody.Stream) bool {
 				return filter.matchesStream(stream) && (registry.GetSpacecraft(stream.ID.Spacecraft) != nil || registry.IsSpacecraftRemoved(stream.ID.Spacecraft))
 			})
 			return filter.keepNewest(slices.Concat(infos, finished)), err
 		})
-	}))
+	})
+	call.OnCancel(func() {
+		cancelScans()
+		isCancelled.Store(true)
+	})
 }
 
 func matchesUnlessZero[T comparable](expected, actual T) bool {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -107,6 +108,30 @@ func TestQueriesJoinArchivedAndRecentRecords(t *testing.T) {
 		first, _ := reader.ListKeys(custody.KeyRecord{}, 300)
 		if rest, err := reader.ListKeys(first[299], math.MaxInt); len(rest) != 710 {
 			t.Errorf("%d keys follow the first 300 (%v), expected 710", len(rest), err)
+		}
+	})
+}
+
+func TestListingDecodesOnlyTheStreamsOfItsSummary(t *testing.T) {
+	runWithEachTable(t, func(t *testing.T, a *archive) {
+		a.archiveStreams(600)
+		reader := a.indexBatches(a.machine.ListHistoryBatches())
+		countDecoded := func(scope Scope) (count int) {
+			if _, err := reader.ListStreams(scope, math.MaxInt, func(*custody.Stream) bool { count++; return true }); err != nil {
+				t.Fatal(err)
+			}
+			return count
+		}
+		for summary, expectedCount := range map[StreamSummary]int{
+			{}: 300, {State: custody.StateCancelled}: 300, {State: custody.StateFailed}: 0, {Port: 7}: 0, {Device: 1}: 0, {IsAbandoned: true}: 0,
+		} {
+			if count := countDecoded(Scope{Engineer: 1, Spacecraft: 1, Summary: summary}); count != expectedCount {
+				t.Errorf("summary %+v decoded %d streams, expected %d", summary, count, expectedCount)
+			}
+		}
+		reader.IsCancelled = &atomic.Bool{}
+		if reader.IsCancelled.Store(true); countDecoded(Scope{}) != 0 {
+			t.Error("a cancelled scan decoded streams")
 		}
 	})
 }

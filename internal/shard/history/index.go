@@ -13,15 +13,18 @@ import (
 
 // A key is one of these bytes, then ordered integers. The value of any row but the first two is the key of a record.
 const (
-	rowBatch  = 'b' // log index; the value is the batch's time
+	rowBatch  = 'b' // log index; the value is the batch's time and indexVersion
 	rowRecord = 'r' // log index, position in the batch; the value is the encoded record
 
 	rowEvent        = 'e' // scope, sequence
-	rowStreamByTime = 't' // scope, OpenedAt, spacecraft, number
+	rowStreamByTime = 't' // scope, OpenedAt, spacecraft, number, summary
 	rowStreamByID   = 'i' // spacecraft, number
 	rowStreamByKey  = 'k' // spacecraft, engineer, idempotency key
 	rowLatestLoss   = 'l' // no integers
 )
+
+// A table with another indexVersion seems to belong to another log, and is rebuilt.
+const indexVersion = 2
 
 // appendIntegers keeps the order of integers: each is its length, then its significant bytes.
 func appendIntegers(prefix string, integers ...uint64) string {
@@ -43,6 +46,8 @@ type Scope struct {
 	Engineer   fleet.EngineerID
 	Spacecraft fleet.SpacecraftID
 	Label      string
+	// Summary applies only to streams.
+	Summary StreamSummary
 }
 
 // listPrefixes returns the prefix of each index that has all records of the scope, the most selective first.
@@ -70,13 +75,14 @@ func (r record) listKeys() (keys []string) {
 		keys = append(keys, buildKey(rowLatestLoss))
 	}
 	if event := r.Event; event != nil {
-		for _, prefix := range (Scope{event.Customer, event.Engineer, event.Stream.Spacecraft, ""}).listPrefixes(rowEvent) {
+		for _, prefix := range (Scope{Customer: event.Customer, Engineer: event.Engineer, Spacecraft: event.Stream.Spacecraft}).listPrefixes(rowEvent) {
 			keys = append(keys, appendIntegers(prefix, event.Sequence))
 		}
 	}
 	if stream := r.Stream; stream != nil {
-		for _, prefix := range (Scope{stream.Spec.Customer, stream.Engineer, stream.ID.Spacecraft, stream.Label}).listPrefixes(rowStreamByTime) {
-			keys = append(keys, appendIntegers(prefix, uint64(stream.OpenedAt), uint64(stream.ID.Spacecraft), stream.ID.Number))
+		summary := encodeSummary(stream)
+		for _, prefix := range (Scope{Customer: stream.Spec.Customer, Engineer: stream.Engineer, Spacecraft: stream.ID.Spacecraft, Label: stream.Label}).listPrefixes(rowStreamByTime) {
+			keys = append(keys, appendIntegers(prefix, uint64(stream.OpenedAt), uint64(stream.ID.Spacecraft), stream.ID.Number)+summary)
 		}
 		if keys = append(keys, buildIDKey(stream.ID)); custody.IsDurableKey(stream.Key) {
 			keys = append(keys, buildIdempotencyKey(stream.ID.Spacecraft, stream.Engineer, stream.Key))
@@ -86,7 +92,7 @@ func (r record) listKeys() (keys []string) {
 }
 
 func buildBatchRow(batch custody.HistoryBatch) Row {
-	return Row{buildKey(rowBatch, batch.Index), appendIntegers("", uint64(batch.ArchivedAt))}
+	return Row{buildKey(rowBatch, batch.Index), appendIntegers("", uint64(batch.ArchivedAt), indexVersion)}
 }
 
 func hasBatch(rows Rows, batch custody.HistoryBatch) bool {

@@ -6,14 +6,19 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// A scan unlocks the table after this many rows, so that it delays no lookup and maps few pages.
-const scanPageLength = 256
+const (
+	// A scan unlocks the table after this many records, so that it delays no lookup and maps few pages.
+	scanPageLength = 256
+	// A record costs as much as this many rows that are skipped by their key.
+	skippedRowsPerRecord = 32
+)
 
 // Reader answers queries about a shard's history at one point of its log. Any one goroutine may use it.
 type Reader struct {
@@ -21,11 +26,18 @@ type Reader struct {
 	// Table must have indexed Batches.
 	Table   Table
 	Batches []custody.HistoryBatch
+	// IsCancelled, unless nil, ends a scan early, with an incomplete result.
+	IsCancelled *atomic.Bool
 }
 
 // scanRecords visits the records of the index rows with prefix, as Rows.Scan orders them, until visit returns false.
-func (r Reader) scanRecords(prefix, boundary string, isDescending bool, visit func(key string, found record) bool) (err error) {
-	for hasMore := len(r.Batches) > 0; hasMore && err == nil; {
+func (r Reader) scanRecords(prefix, boundary string, isDescending bool, visit func(key string, found record) bool) error {
+	return r.scanSelectedRecords(prefix, boundary, isDescending, func(string) bool { return true }, visit)
+}
+
+// scanSelectedRecords is scanRecords for the rows whose key isKeySelected accepts.
+func (r Reader) scanSelectedRecords(prefix, boundary string, isDescending bool, isKeySelected func(string) bool, visit func(key string, found record) bool) (err error) {
+	for hasMore := len(r.Batches) > 0; hasMore && err == nil && (r.IsCancelled == nil || !r.IsCancelled.Load()); {
 		hasMore = false
 		err = r.Table.View(func(rows Rows) error {
 			if last := r.Batches[len(r.Batches)-1]; !hasBatch(rows, last) {
@@ -33,12 +45,15 @@ func (r Reader) scanRecords(prefix, boundary string, isDescending bool, visit fu
 			}
 			rowCount := 0
 			for row := range rows.Scan(boundary, isDescending) {
-				if hasMore = rowCount == scanPageLength; hasMore || !strings.HasPrefix(row.Key, prefix) {
+				if hasMore = rowCount >= scanPageLength*skippedRowsPerRecord; hasMore || !strings.HasPrefix(row.Key, prefix) {
 					break
 				}
-				var found record
-				if _, err := wire.DecodeStored([]byte(getValue(rows, row.Value)), &found); err != nil || !visit(row.Key, found) {
-					return err
+				if isKeySelected(row.Key) {
+					var found record
+					if _, err := wire.DecodeStored([]byte(getValue(rows, row.Value)), &found); err != nil || !visit(row.Key, found) {
+						return err
+					}
+					rowCount += skippedRowsPerRecord - 1
 				}
 				if boundary, rowCount = row.Key, rowCount+1; !isDescending {
 					boundary += "\x00"
@@ -111,7 +126,7 @@ func (r Reader) ListStreams(scope Scope, limit int, isSelected func(*custody.Str
 		}
 	}
 	prefix, recentCount := scope.listPrefixes(rowStreamByTime)[0], len(infos)
-	err = r.scanRecords(prefix, prefix+afterIntegers, true, func(_ string, found record) bool {
+	err = r.scanSelectedRecords(prefix, prefix+afterIntegers, true, scope.buildKeyFilter(), func(_ string, found record) bool {
 		if !isRecent[found.Stream.ID] && isSelected(found.Stream) {
 			infos = append(infos, found.Stream.BuildInfo())
 		}
