@@ -6,7 +6,9 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -62,6 +64,55 @@ func (e testEndpoint) expectEvents(t *testing.T, expectedIDs ...string) {
 	}
 }
 
+func (e testEndpoint) waitForBacklog(t *testing.T, expectedCount int) (names []string) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); len(names) != expectedCount; time.Sleep(10 * time.Millisecond) {
+		if names, _ = filepath.Glob(e.config.StateDirectory + "/*.backlog/*"); time.Now().After(deadline) {
+			t.Fatalf("the backlog is %v, expected %d events", names, expectedCount)
+		}
+	}
+	return names
+}
+
+// expireRefusals makes the events of the backlog older than refusalTimeout, the first one last.
+func (e testEndpoint) expireRefusals(t *testing.T, expectedCount int) {
+	t.Helper()
+	for _, name := range slices.Backward(e.waitForBacklog(t, expectedCount)) {
+		if err := os.Chtimes(name, time.Time{}, time.Now().Add(-2*refusalTimeout)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestOutageWithStatus500KeepsTheOrder(t *testing.T) {
+	for _, isLong := range []bool{false, true} {
+		cluster := apitest.Start(t)
+		var ids []string
+		for range 4 {
+			ids = append(ids, createEvent(t, cluster, apitest.Engineer))
+		}
+		var firstPostCount atomic.Int32
+		var hasRecovered atomic.Bool
+		endpoint := startEndpoint(t, "demo", func(streamID string) int { // It recovers in the middle of any round that passes the first event.
+			if streamID == ids[2] || streamID == ids[0] && !isLong && firstPostCount.Add(1) > maxDirectAttempts+1 {
+				hasRecovered.Store(true)
+			}
+			if hasRecovered.Load() {
+				return http.StatusOK
+			}
+			return http.StatusInternalServerError
+		})
+		stop := endpoint.startSender(t, cluster)
+		if isLong {
+			endpoint.expireRefusals(t, len(ids))
+			endpoint.expectEvents(t, ids[2], ids[0], ids[1], ids[3])
+		} else {
+			endpoint.expectEvents(t, ids...)
+		}
+		stop()
+	}
+}
+
 func TestRefusedEventDoesNotBlockLaterOnes(t *testing.T) {
 	cluster := apitest.Start(t)
 	refusedID, laterID := createEvent(t, cluster, apitest.Engineer), createEvent(t, cluster, apitest.Engineer)
@@ -73,6 +124,7 @@ func TestRefusedEventDoesNotBlockLaterOnes(t *testing.T) {
 		return http.StatusOK
 	})
 	defer endpoint.startSender(t, cluster)()
+	endpoint.expireRefusals(t, 2)
 	endpoint.expectEvents(t, laterID)
 	acceptsAll.Store(true)
 	endpoint.expectEvents(t, refusedID)
@@ -85,11 +137,7 @@ func TestBacklogOutlastsTheGatewaysEventsAndKeepsItsOrder(t *testing.T) {
 	status.Store(http.StatusServiceUnavailable)
 	endpoint := startEndpoint(t, "demo", func(string) int { return int(status.Load()) })
 	stop := endpoint.startSender(t, cluster)
-	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if names, _ := filepath.Glob(endpoint.config.StateDirectory + "/*.backlog/*"); len(names) == len(ids) {
-			break
-		}
-	}
+	endpoint.waitForBacklog(t, len(ids))
 	stop()
 	status.Store(http.StatusOK)
 	defer endpoint.startSender(t, apitest.Start(t))() // This cluster has none of the events.
