@@ -3,6 +3,7 @@ package connect
 import (
 	"errors"
 	"fmt"
+	"net"
 	"time"
 )
 
@@ -31,9 +32,25 @@ type replyProgress struct {
 	quietPollCount int
 }
 
+// forwardDial is the dial for a tool that may have written its bytes, and exited, already.
+type forwardDial struct {
+	destination string
+	hasFailed   bool
+}
+
+// recordDialFailure ends the entry of socket in s.dialingForwards. During the drain, the entry stays to be reported.
+func (s *Session) recordDialFailure(socket net.Conn) {
+	if value, isPresent := s.dialingForwards.Load(socket); isPresent && s.isDraining.Load() {
+		s.dialingForwards.Store(socket, forwardDial{value.(forwardDial).destination, true})
+	} else {
+		s.dialingForwards.Delete(socket)
+	}
+}
+
 // drainRelays waits up to s.drainTimeout for the gateway to save the relayed bytes and FINs, and for the tools to take the replies in progress.
 func (s *Session) drainRelays(remotes drain) error {
 	startedAt := time.Now()
+	s.isDraining.Store(true)
 	for previousBytes, quietPollCount := uint64(0), 0; ; time.Sleep(drainPollInterval) {
 		ackedBytes, unsaved, resetCount := s.readRelayProgress(remotes)
 		undelivered := s.listRepliesInProgress(remotes)
@@ -69,8 +86,11 @@ func buildUndeliveredError(destinations []string) error {
 // readRelayProgress adds the current relays to remotes.
 // It returns their saved bytes, the destinations of those with more to save, and how many of the latter are reset.
 func (s *Session) readRelayProgress(remotes drain) (totalBytes uint64, unsaved []string, resetCount int) {
-	for _, destination := range s.dialingForwards.Range {
-		unsaved = append(unsaved, destination.(string))
+	for _, value := range s.dialingForwards.Range {
+		dial := value.(forwardDial)
+		if unsaved = append(unsaved, dial.destination); dial.hasFailed {
+			resetCount++
+		}
 	}
 	for key := range s.relays.Range {
 		if remote := key.(*remoteConnection); remotes[remote] == nil {

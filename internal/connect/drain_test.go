@@ -36,3 +36,20 @@ func TestCloseReportsUnsavedHTTPUpload(t *testing.T) {
 		t.Fatalf("Close = %v, expected ErrUnsavedBytes for %s", err, remote.LocalAddr())
 	}
 }
+
+func TestCloseReportsADialThatIsRefusedMeanwhile(t *testing.T) {
+	f := startFixture(t)
+	f.isUplinkDown.Store(true)
+	_ = f.listener.Close()
+	requireValue(io.WriteString(f.dialListener(f.session.GetListeners().Forwards[0].ListenAddress), "command"))
+	f.waitForUnsavedBytes()
+	go func() {
+		for !f.session.isDraining.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		f.isUplinkDown.Store(false)
+	}()
+	if err := f.session.Close(); !errors.Is(err, ErrUnsavedBytes) || !strings.Contains(err.Error(), "sat-001:80") {
+		t.Fatalf("Close = %v, expected ErrUnsavedBytes for sat-001:80", err)
+	}
+}

@@ -46,13 +46,14 @@ func (s *Session) serveForward(listener batchListener, destination string) {
 		var dials sync.WaitGroup
 		dials.Add(len(sockets))
 		for _, socket := range sockets {
-			s.dialingForwards.Store(socket, destination)
+			s.dialingForwards.Store(socket, forwardDial{destination: destination})
 			go serveSocket(socket, func(local *localConnection) {
-				defer s.dialingForwards.Delete(socket)
 				remote, err := s.dialDestination(s.ctx, destination)
 				dials.Done()
 				if err == nil {
 					s.relayConnections(local, remote)
+				} else {
+					s.recordDialFailure(socket)
 				}
 			})
 		}

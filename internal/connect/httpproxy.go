@@ -39,7 +39,7 @@ func (s *Session) serveHTTPProxy(local *localConnection) {
 func (s *Session) dialForHTTPClient(local *localConnection, destination string) *remoteConnection {
 	remote, err := s.dialDestination(s.ctx, destination)
 	if err != nil {
-		s.dialingForwards.Delete(local.TCPConn)
+		s.recordDialFailure(local.TCPConn)
 		rejectHTTP(local, http.StatusBadGateway, err.Error())
 	}
 	return remote
@@ -47,7 +47,7 @@ func (s *Session) dialForHTTPClient(local *localConnection, destination string) 
 
 func (s *Session) servePlainRequest(local *localConnection, request *http.Request) {
 	destination := net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "80"))
-	s.dialingForwards.Store(local.TCPConn, destination)
+	s.dialingForwards.Store(local.TCPConn, forwardDial{destination: destination})
 	remote := s.dialForHTTPClient(local, destination)
 	if remote == nil {
 		return

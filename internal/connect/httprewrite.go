@@ -20,8 +20,8 @@ import (
 
 const (
 	closeHeader = "Connection: close\r\n"
-	// maxHeldLineBytes is below any congestion window, because the gateway gets no ACK for a line that is held back.
-	maxHeldLineBytes = 1024
+	// maxInspectedLineBytes is how much of a response's header line is remembered.
+	maxInspectedLineBytes = 1024
 )
 
 var (
@@ -73,9 +73,18 @@ func formatRequestHeader(request *http.Request, isUpgrade bool) []byte {
 		header.Add("Trailer", name)
 	}
 	var output bytes.Buffer
-	fmt.Fprintf(&output, "%s %s %s\r\nHost: %s\r\n", request.Method, request.URL.RequestURI(), request.Proto, request.Host)
+	fmt.Fprintf(&output, "%s %s %s\r\nHost: %s\r\n", request.Method, getOriginForm(request), request.Proto, request.Host)
 	_ = header.Write(&output) // Writing to memory does not fail.
 	return append(output.Bytes(), "\r\n"...)
+}
+
+// getOriginForm returns the path and query as the tool wrote them. URL.RequestURI would decode some escapes.
+func getOriginForm(request *http.Request) string {
+	_, remainder, _ := strings.Cut(request.RequestURI, "://")
+	if index := strings.IndexAny(remainder, "/?"); index >= 0 {
+		return "/" + strings.TrimPrefix(remainder[index:], "/")
+	}
+	return "/"
 }
 
 func writeChunkedBody(destination io.Writer, request *http.Request) error {
@@ -93,9 +102,11 @@ type responseReader struct {
 	source        *bufio.Reader
 	insertedBytes *atomic.Int64
 	output        bytes.Buffer
+	// line is the start of the current header line, which is in output or beyond.
+	line []byte
 	// status is empty until the current response's status line.
-	status                            string
-	isMidLine, hasCloseHeader, isBody bool
+	status                 string
+	hasCloseHeader, isBody bool
 	// A response that starts while isUploading is persistent, because closeHeader would make curl stop its upload.
 	isUploading, isPersistent atomic.Bool
 	// err follows output.
@@ -103,7 +114,7 @@ type responseReader struct {
 }
 
 func newResponseReader(remote *remoteConnection) *responseReader {
-	return &responseReader{source: bufio.NewReaderSize(remote.TCPConn, maxHeldLineBytes), insertedBytes: &remote.insertedBytes}
+	return &responseReader{source: bufio.NewReader(remote.TCPConn), insertedBytes: &remote.insertedBytes}
 }
 
 func (r *responseReader) Read(buffer []byte) (int, error) {
@@ -120,30 +131,43 @@ func (r *responseReader) Read(buffer []byte) (int, error) {
 	}
 }
 
-// rewriteLine moves one header line, or maxHeldLineBytes of it, to r.output.
+// rewriteLine moves what has arrived of one header line to r.output. It holds no byte back, because the gateway
+// gets no ACK for such a byte, and so would send neither a lost segment after it nor a RST.
 func (r *responseReader) rewriteLine() {
-	line, err := r.source.ReadSlice('\n')
-	switch {
-	case r.isMidLine:
-	case r.status == "" && len(line) == 0 && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)):
-		r.insertText(formatErrorResponse(http.StatusBadGateway, "the connection ended before a response: "+err.Error()))
-		err = io.EOF
-	case r.status == "":
-		if match := statusLinePattern.FindSubmatch(line); match != nil {
+	if _, r.err = r.source.Peek(1); r.err != nil {
+		if r.status == "" && len(r.line) == 0 && (errors.Is(r.err, io.EOF) || errors.Is(r.err, syscall.ECONNRESET)) {
+			r.insertText(formatErrorResponse(http.StatusBadGateway, "the connection ended before a response: "+r.err.Error()))
+			r.err = io.EOF
+		}
+		return
+	}
+	part, _ := r.source.Peek(r.source.Buffered()) // Neither this nor Discard can fail for buffered bytes.
+	endIndex := bytes.IndexByte(part, '\n')
+	if endIndex >= 0 {
+		part = part[:endIndex+1]
+	}
+	// The replacement keeps the length. If the token's start is sent already, the tool gets an unknown token, which it ignores.
+	sentBytes := len(r.line)
+	r.line = append(r.line, part...)
+	r.output.Write(keepAlivePattern.ReplaceAll(r.line, []byte("${1}close     "))[sentBytes:])
+	_, _ = r.source.Discard(len(part))
+	if r.line = r.line[:min(len(r.line), maxInspectedLineBytes)]; endIndex >= 0 {
+		r.finishLine()
+		r.line = r.line[:0]
+	}
+}
+
+func (r *responseReader) finishLine() {
+	if r.status == "" {
+		if match := statusLinePattern.FindSubmatch(r.line); match != nil {
 			r.status = string(match[1])
 		}
 		r.isPersistent.Store(r.status >= "200" && r.isUploading.Load())
 		r.isBody = r.status == "" || r.status == "101" || r.isPersistent.Load()
-	case len(bytes.TrimRight(line, "\r\n")) == 0:
+	} else if len(bytes.TrimRight(r.line, "\r\n")) == 0 {
 		r.status, r.isBody = "", r.hasCloseHeader
-	default:
-		line = keepAlivePattern.ReplaceAll(line, []byte("${1}close     "))
 	}
-	r.output.Write(line)
-	if r.isMidLine = errors.Is(err, bufio.ErrBufferFull); !r.isMidLine {
-		r.err = err
-	}
-	if err == nil && r.status >= "200" && !r.hasCloseHeader && !r.isPersistent.Load() {
+	if r.status >= "200" && !r.hasCloseHeader && !r.isPersistent.Load() {
 		r.hasCloseHeader = true
 		r.insertText(closeHeader)
 	}

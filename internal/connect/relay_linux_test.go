@@ -61,3 +61,23 @@ func TestLinuxReplyToClosedSocketIsNotAcknowledged(t *testing.T) {
 		t.Fatalf("ackedBytes = %d and IsReset = %t, expected 0 and true", ackedBytes, remote.IsReset())
 	}
 }
+
+func TestHTTPProxyKeepsThePathAndHoldsNoByteOfAHeader(t *testing.T) {
+	f := startFixture(t)
+	local := f.dialListener(f.session.GetListeners().HTTPAddress)
+	requireValue(io.WriteString(local, "GET http://sat-001//camera%2Fraw|old?a=/ HTTP/1.1\r\nHost: sat-001\r\n\r\n"))
+	remote := requireValue(f.listener.Accept())
+	_ = remote.SetDeadline(time.Now().Add(testTimeout))
+	expectText(t, remote, "GET //camera%2Fraw|old?a=/ HTTP/1.1\r\n")
+	for _, step := range []struct{ sent, expected string }{
+		{"HTTP/1.1 2", "HTTP/1.1 2"},
+		{"00 OK\r\nConnection: ", "00 OK\r\n" + closeHeader + "Connection: "},
+		{"keep-alive\r\nSet-Coo", "close     \r\nSet-Coo"},
+		{"kie: " + strings.Repeat("x", 5000) + "\r", "kie: " + strings.Repeat("x", 5000) + "\r"},
+		{"\n\r", "\n\r"},
+		{"\nConnection: keep-alive\r\n", "\nConnection: keep-alive\r\n"}, // This is the body.
+	} {
+		requireValue(io.WriteString(remote, step.sent))
+		expectText(t, local, step.expected)
+	}
+}

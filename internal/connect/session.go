@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -71,8 +72,9 @@ type Session struct {
 	relayLock    sync.RWMutex
 	// relays has the *remoteConnection of each relay as a key.
 	relays sync.Map
-	// dialingForwards has the destination of each socket of a forward or plain HTTP request, until it has a relay.
+	// dialingForwards has a forwardDial for each socket of a forward or plain HTTP request, until it has a relay.
 	dialingForwards sync.Map
+	isDraining      atomic.Bool
 	drainTimeout    time.Duration
 
 	resolvedTargets, reportedTargets sync.Map
