@@ -7,6 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 )
@@ -29,4 +30,21 @@ func TestHangUpAbortsASend(t *testing.T) {
 		t.Fatalf("send ended with %v, expected exit code 1", err)
 	}
 	f.requireOutcome(7, api.StateTruncated)
+}
+
+func TestProxyUnderNohupIgnoresAHangUp(t *testing.T) {
+	f := startCluster(t, nil)
+	f.openPass()
+	command := f.buildCLICommand(f.manifest.EngineerProfile, "proxy", "sat-001", "7")
+	command.Args = append([]string{"sh", "-c", `trap "" HUP; exec "$@"`, "sh", command.Path}, command.Args[1:]...)
+	command.Path = "/bin/sh"
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	requireSuccess(t, errors.Join(inputErr, outputErr, command.Start()))
+	requireRoundTrip(t, input, output)
+	requireSuccess(t, command.Process.Signal(syscall.SIGHUP))
+	time.Sleep(2 * time.Second) // A proxy that handles the signal ends after 1 s.
+	requireRoundTrip(t, input, output)
+	requireSuccess(t, errors.Join(input.Close(), command.Wait()))
+	f.requireOutcome(7, api.StateDelivered)
 }

@@ -36,7 +36,8 @@ func writeOutput(path string, defaultDestination io.Writer, write func(io.Writer
 	if path == "" {
 		return write(defaultDestination)
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
+	// With O_RDWR, a FIFO would take the bytes without a reader, and drop them at the close.
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o666)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func (o *sendOptions) runProxy(s *session) (err error) {
 		return err
 	}
 	// ssh closes the stdin of its ProxyCommand and sends SIGHUP at once. Without time to save the FIN, the stream would end truncated.
-	hangUp, stopSignals := signal.NotifyContext(s.ctx, syscall.SIGHUP)
+	hangUp, stopSignals := cancelOnHangUp(s.ctx)
 	defer stopSignals()
 	ctx, stop := context.WithCancel(s.ctx)
 	defer stop()
