@@ -200,7 +200,7 @@ func (a *admitter) commitRefusal(event custody.Event, refusal *RefusalError, don
 
 // findRefusalReason returns why a new stream of expectedBytes, 0 if unknown, cannot be admitted, or "".
 func (a *admitter) findRefusalReason(spec *custody.Spec, expectedBytes uint64, isLiveOnly bool) string {
-	return a.findTrafficRefusalReason(spec, expectedBytes, isLiveOnly, a.isIndexFull(spec.Customer))
+	return a.findTrafficRefusalReason(spec, expectedBytes, isLiveOnly, a.isIndexFull(spec))
 }
 
 // findDatagramRefusalReason is findRefusalReason for a datagram.

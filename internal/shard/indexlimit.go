@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -12,8 +13,13 @@ func (t *nodeTotals) isExtentIndexFull(customer fleet.CustomerID, queueBytes int
 	return admission.IsIndexFull(queueBytes, t.getCustomerTotals(customer).extentIndexBytes.Load(), t.excessIndexBytes.Load())
 }
 
-func (a *admitter) isIndexFull(customer fleet.CustomerID) bool {
-	return a.host.totals.isExtentIndexFull(customer, a.queue.GetCustomerUsage(customer).CountOutboundIndexBytes())
+// isIndexFull reports whether a stream may add no extent. Expedited commands pass while they have few bytes, and thus few extents.
+func (a *admitter) isIndexFull(spec *custody.Spec) bool {
+	usage := a.queue.GetCustomerUsage(spec.Customer)
+	if spec.Priority == fleet.PriorityExpedited && usage.GetPending(spec.Priority) < admission.SmallStreamBytes {
+		return false
+	}
+	return a.host.totals.isExtentIndexFull(spec.Customer, usage.CountOutboundIndexBytes())
 }
 
 // isAtDatagramLimit reports whether the customer may queue no further datagram.

@@ -96,6 +96,7 @@ func startQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader
 		q.visitStreams(func(stream *custody.Stream) {
 			q.isolation.cutIfForbidden(stream)
 			q.writers.reservations.restoreReservation(stream)
+			q.host.index.restoreMerges(q.queueContext, stream)
 			q.inbox.observeStream(stream)
 			q.offers.updateOffer(stream.ID.Number, stream)
 			q.side.observeWriterRemoval(stream.ID.Number)

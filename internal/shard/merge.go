@@ -6,6 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
 
@@ -68,6 +69,15 @@ func (x *extentIndex) scheduleMerge(q *queueContext, stream *custody.Stream, isI
 	armTimer(x.timer, coarseMergeDelay)
 }
 
+// restoreMerges schedules the runs that an earlier leader may have left unmerged.
+func (x *extentIndex) restoreMerges(q *queueContext, stream *custody.Stream) {
+	for _, isInbound := range []bool{false, true} {
+		if buffer := stream.GetBuffer(isInbound); uint64(len(buffer.Extents)) > buffer.CountHeldBytes()/admission.LargeExtentBytes {
+			x.scheduleMerge(q, stream, isInbound, buffer.Start)
+		}
+	}
+}
+
 func (x *extentIndex) isIndexLarge() bool {
 	return x.totals.extentCount.Load() >= largeIndexExtentCount
 }
@@ -107,7 +117,12 @@ func (t *mergeTask) mergeNextRun() {
 	if q.shard.receiveWindow.HasBacklog() {
 		run, offset = omitLargeExtents(run, offset)
 	}
-	if len(run) >= custody.MinRunExtentCount && q.shard.getFreeBytes() > 0 {
+	if len(run) >= custody.MinRunExtentCount && q.shard.getFreeBytes() == 0 {
+		x.tasks = append(x.tasks, mergeTask{mergeKey: t.mergeKey, start: offset, scheduledAt: x.loop.Now()})
+		armTimer(x.timer, coarseMergeDelay)
+		return
+	}
+	if len(run) >= custody.MinRunExtentCount {
 		t.start = run[len(run)-1].End
 		t.activeBytes = max(int(t.start-offset), minMergeBytes)
 		x.activeBytes += t.activeBytes

@@ -140,3 +140,33 @@ func TestSlowWritersAreMergedWithoutNetworkCredit(t *testing.T) {
 		}
 	}
 }
+
+func TestSkippedRunsAreMergedLater(t *testing.T) {
+	for _, hasLeaderChanged := range []bool{false, true} {
+		scheduler, q, streams := startIndexFixture(t)
+		freeBytes := uint64(0)
+		q.host.config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return freeBytes }
+		for offset := range uint64(100) {
+			q.proposeCommand(streams[0].ID.Number, custody.Command{Append: &custody.Append{Offset: offset}}, []byte{1}, nil)
+		}
+		if scheduler.RunFor(3 * mergeDelay); hasLeaderChanged {
+			q.stop()
+			scheduler.RunFor(3 * mergeDelay)
+			q.shard.queues[1] = startQueueLeader(q.shard, q.spacecraft)
+		}
+		freeBytes = 1 << 40
+		if scheduler.RunFor(3 * mergeDelay); len(streams[0].Out.Extents) != 1 {
+			t.Errorf("with hasLeaderChanged %t, the stream has %d extents, expected 1", hasLeaderChanged, len(streams[0].Out.Extents))
+		}
+	}
+}
+
+func TestFullIndexAdmitsAnExpeditedCommand(t *testing.T) {
+	scheduler, q, _ := startIndexFixture(t)
+	q.queue.GetCustomerUsage(1).OutboundExtentCount = 1_000_000
+	q.host.usage.scheduleUpdate()
+	scheduler.RunFor(usageUpdateInterval)
+	if reason := q.admission.findRefusalReason(&custody.Spec{Customer: 1, Priority: fleet.PriorityExpedited}, 0, false); reason != "" {
+		t.Errorf("the command is refused with %s", reason)
+	}
+}

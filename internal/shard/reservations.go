@@ -142,7 +142,7 @@ func (t *reservationTable) removeAllReservations() {
 // countGrantableBytes is countAdmissibleBytes for a writer. reservedBytes is the part of freeBytes that the stream has reserved.
 func (t *reservationTable) countGrantableBytes(stream *custody.Stream, w *writer) (freeBytes, reservedBytes int64, reason string) {
 	number := stream.ID.Number
-	if freeBytes, reason = t.admission.countAdmissibleBytes(&stream.Spec, w.credit); t.admission.isIndexFull(w.customer) {
+	if freeBytes, reason = t.admission.countAdmissibleBytes(&stream.Spec, w.credit); t.admission.isIndexFull(&stream.Spec) {
 		freeBytes, reason = 0, ReasonQueueFull
 	}
 	remainingBytes := max(int64(stream.ExpectedBytes-w.credit), 0)
