@@ -199,3 +199,11 @@ func TestFollowNamesWhatIsRegisteredAfterItsStart(t *testing.T) {
 		t.Errorf("the events are %+v, expected the second to name the payload added", events)
 	}
 }
+
+func TestUploadIsAbandonedAlthoughAnEarlierRequestIsStillOpen(t *testing.T) {
+	c := newCaller(t)
+	stream := c.openStream(echoRequest)
+	c.startIdleUpload(stream, 0, "a")
+	c.startIdleUpload(stream, 1, "b")()
+	c.waitForStream(stream, "abandoned", func(stream api.Stream) bool { return stream.IsAbandoned })
+}

@@ -8,7 +8,7 @@ import (
 )
 
 // A gateway that has lost an upload's client cannot tell whether the client has moved to another gateway.
-// The leader can, so it logs the abandonment only once the stream has no attachment.
+// The leader can, so it logs the abandonment only once the stream has no attachment that the client may have moved to.
 
 const methodAbandon rpc.Method[custody.Command, streamReply] = "abandon"
 
@@ -18,7 +18,7 @@ const abandonCheckInterval = 250 * time.Millisecond
 // Abandon implements Attachment.
 func (h *Handle) Abandon() {
 	h.host.config.Loop.Post(func() {
-		command := custody.Command{Stream: h.info.ID, Abandon: true, WriterEnd: new(max(h.writes.end, h.info.SavedBytes))}
+		command := custody.Command{Stream: h.info.ID, Abandon: true, RequestID: h.id, WriterEnd: new(max(h.writes.end, h.info.SavedBytes))}
 		options := buildOptions(h.info.Spec.Customer)
 		options.IsLongPoll = true
 		callForStream(h.host, h.info.ID, methodAbandon, command, options, func(streamReply, error) {})
@@ -30,9 +30,23 @@ func (h *Handle) Resume() {
 	h.host.config.Loop.Post(func() { callLeader(h, methodCommand, custody.Command{Stream: h.info.ID, Resume: true}, func() {}) })
 }
 
+// hasAttachment ignores those that the client left for the sender of command, whose RequestID is a HandleID.
+// A gateway notices such a departure only at a timeout, if the client's path to it has failed.
 func (r *replica) hasAttachment(command *custody.Command) bool {
 	q := r.queues[command.Stream.Spacecraft]
-	return q != nil && q.writers.byStream[command.Stream.Number] != nil
+	if q == nil {
+		return false
+	}
+	w := q.writers.byStream[command.Stream.Number]
+	return w != nil && (w.lastAppenderID == 0 || w.lastAppenderID != command.RequestID)
+}
+
+func (w *writer) recordAppend(handleID uint64, hasAppended bool) {
+	if hasAppended {
+		w.lastAppenderID = handleID
+	} else if handleID != w.lastAppenderID {
+		w.lastAppenderID = 0
+	}
 }
 
 func (r *replica) handleAbandon(call *rpc.Incoming[custody.Command, streamReply]) {

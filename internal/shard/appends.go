@@ -99,6 +99,7 @@ func (p *pendingAppend) finishAppend(result *custody.Result) {
 	}
 	t, stream, offset := p.table, result.Stream, p.Append.Offset
 	w := t.findOrAttachWriter(stream, p.Attachment.Credit)
+	w.recordAppend(p.Attachment.HandleID, result.HasAppended)
 	isOverlapping := stream.Out.IsHashed && offset < w.status.Saved && w.status.Saved < offset+uint64(len(p.payload))
 	if isOverlapping {
 		savedBytes := int(w.status.Saved - offset) // Without them, the state machine can compare their hash.

@@ -62,8 +62,10 @@ type writer struct {
 	parked      []*pendingAppend
 	// The reply to an append gave the handle repliedID the status of repliedVersion, so its watch need not.
 	repliedID, repliedVersion uint64
-	watchCount                int
-	lastSeenAt                time.Duration
+	// lastAppenderID is the handle that saved the last bytes, or 0 if another has attached or appended since.
+	lastAppenderID uint64
+	watchCount     int
+	lastSeenAt     time.Duration
 }
 
 func newWriterTable(q *queueLeader) *writerTable {

@@ -66,7 +66,8 @@ func (r *replica) buildCommandReply(result *custody.Result, isAttaching bool) st
 	}
 	var reply streamReply
 	if isAttaching {
-		reply = q.writers.buildStatusReply(q.writers.attachWriter(stream, 0))
+		w := q.writers.attachWriter(stream, 0)
+		w.lastAppenderID, reply = 0, q.writers.buildStatusReply(w)
 	}
 	reply.Info = new(stream.BuildInfo())
 	if stream.Out.Cut != "" {
