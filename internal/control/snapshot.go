@@ -11,10 +11,11 @@ import (
 
 // snapshot is followed by the encoded list of storedPlan.
 type snapshot struct {
-	Records  fleet.Records
-	LastIDs  IDCounters
-	Requests []completedRequest
-	AuditLog []AuditEntry
+	Records       fleet.Records
+	LastIDs       IDCounters
+	Requests      []completedRequest
+	AuditLog      []AuditEntry
+	OverrideEpoch uint64 `cbor:",omitempty"`
 }
 
 // storedPlan is a version as its diff from the previous retained one, or from the empty plan.
@@ -25,7 +26,7 @@ type storedPlan struct {
 
 // Snapshot captures the state. The returned function encodes it on any goroutine.
 func (s *State) Snapshot() (encode func() []byte) {
-	captured := snapshot{Records: s.view.Registry.Records, LastIDs: s.lastIDs, Requests: slices.Clone(s.requests), AuditLog: s.auditLog}
+	captured := snapshot{Records: s.view.Registry.Records, LastIDs: s.lastIDs, Requests: slices.Clone(s.requests), AuditLog: s.auditLog, OverrideEpoch: s.overrideEpoch}
 	encodeHistory := s.encodeHistory
 	return func() []byte { return slices.Concat(wire.Encode(captured), encodeHistory()) }
 }
@@ -55,7 +56,7 @@ func RestoreState(data []byte) (*State, error) {
 		return nil, fmt.Errorf("decode control snapshot: %w", err)
 	}
 	state.view.Registry, state.lastIDs, state.requests = fleet.NewRegistry(stored.Records), stored.LastIDs, stored.Requests
-	state.auditLog = stored.AuditLog
+	state.auditLog, state.overrideEpoch = stored.AuditLog, stored.OverrideEpoch
 	for _, entry := range plans {
 		next, err := state.view.Plan.ApplyDiff(entry.Diff)
 		if err != nil {

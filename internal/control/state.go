@@ -55,6 +55,8 @@ type Command struct {
 	Seed     *Seed           `cbor:",omitempty"`
 	Plan     *PlanCommand    `cbor:",omitempty"`
 	Registry *RegistryChange `cbor:",omitempty"`
+	// OverrideEpoch, if not 0, is the fence epoch of a leader that follows a recovery override. It excludes the other changes.
+	OverrideEpoch uint64 `cbor:",omitempty"`
 }
 
 // Result is the effect of a command.
@@ -78,11 +80,12 @@ type completedRequest struct {
 
 // State is one replica's state.
 type State struct {
-	view     View
-	history  History
-	lastIDs  IDCounters
-	requests []completedRequest
-	auditLog []AuditEntry
+	view          View
+	history       History
+	lastIDs       IDCounters
+	requests      []completedRequest
+	auditLog      []AuditEntry
+	overrideEpoch uint64
 	// encodeHistory caches its result, because a loaded gateway takes a snapshot every few seconds.
 	encodeHistory func() []byte
 }
@@ -119,6 +122,8 @@ func (s *State) Apply(command Command) (Result, error) {
 		err = s.applySeed(*command.Seed, command.Time)
 	case !s.IsSeeded():
 		err = fmt.Errorf("%w: the control group has not been seeded from a bootstrap file", ErrConflict)
+	case command.OverrideEpoch != 0:
+		s.recordOverride(command.OverrideEpoch, command.Time)
 	case command.Plan != nil:
 		err = s.applyPlanCommand(*command.Plan, command.Time)
 		result.IsPlanChanged = s.view.Plan.GetVersion() != command.Plan.Diff.BaseVersion

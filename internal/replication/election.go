@@ -174,6 +174,9 @@ func (g *group) admitRaftMessage(from uint64, received *raftMessage) bool {
 			return false
 		}
 		g.election = electionState{lastLeader: from, lastTerm: received.Term}
+		if !g.mayFollow(from, received.Term) {
+			return false
+		}
 		if received.Type == raftpb.MsgHeartbeat {
 			// Raft trusts a heartbeat's commit index to lie within a matching log, which an old disk breaks.
 			g.recovery.hasLostEntries = g.recovery.hasLostEntries || received.Commit > g.writtenLast.Index

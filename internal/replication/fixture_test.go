@@ -55,7 +55,9 @@ type testMachine struct {
 
 func (m *testMachine) Apply(applied Entry) any {
 	id, releasedIndex := binary.BigEndian.Uint64(applied.Command), binary.BigEndian.Uint64(applied.Command[8:])
-	if history := m.cluster.histories[m.groupID]; len(m.AppliedIDs) == len(history) {
+	if diverged := m.cluster.divergedNode; diverged != nil && diverged.machines[m.groupID] == m {
+		m.cluster.t.Logf("%s applied command %d", diverged.name, id)
+	} else if history := m.cluster.histories[m.groupID]; len(m.AppliedIDs) == len(history) {
 		m.cluster.histories[m.groupID] = append(history, id)
 	} else if expected := history[len(m.AppliedIDs)]; id != expected {
 		m.cluster.failTest("group %d applied command %d at index %d, expected %d", m.groupID, id, applied.Index, expected)
@@ -137,6 +139,9 @@ type testCluster struct {
 	acknowledgedIDs map[fleet.GroupID][]uint64
 	lastID          uint64
 	packetCount     int
+	forbidsCreation bool
+	// divergedNode may apply commands that an override has lost.
+	divergedNode *testNode
 }
 
 // newCluster places groupCount groups on the first replicaCount nodes, and starts none.
@@ -210,7 +215,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		node.loop, node.machines, node.fatalError = c.NewLoop(), map[fleet.GroupID]*testMachine{}, nil
 		config := Config{
 			Name: node.name, Loop: node.loop, FS: faultyDisk{node.disk, node}, Random: rand.New(rand.NewPCG(c.Random.Uint64(), 0)),
-			IsOnlyCopy: c.mayRollBack, MayRollBack: c.mayRollBack,
+			IsOnlyCopy: c.mayRollBack, MayRollBack: c.mayRollBack, MayCreateGroup: func(fleet.GroupID) bool { return !c.forbidsCreation },
 			Logger: c.newLogger(node), SegmentBytes: c.segmentBytes, DemotionDelay: c.demotionDelay, OnFatal: func(err error) { node.fatalError = err },
 			NewStateMachine: func(id fleet.GroupID, group Group) StateMachine {
 				node.machines[id] = &testMachine{testState{Payloads: map[uint64]storedPayload{}}, c, id, group, false}

@@ -48,6 +48,9 @@ type Config struct {
 	GetMachineLoop func(fleet.GroupID) loop.Loop
 	// IsMachineStalled, if not nil, reports whether that loop has stopped running. This node does not lead such a group.
 	IsMachineStalled func(fleet.GroupID) bool
+	// MayCreateGroup, if not nil, returns false while a placement may be out of date, so that its empty
+	// replicas do not show that the group is new. Call SetPlacements when the result changes.
+	MayCreateGroup func(fleet.GroupID) bool
 	// OnFatal must stop the node. It is called, on any of these loops, after a failed write, or at an entry of an unknown format.
 	OnFatal func(error)
 	// SegmentBytes defaults to 32 MiB. The cache of recent payloads has the same size.

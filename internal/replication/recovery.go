@@ -34,6 +34,8 @@ type recoveryState struct {
 	relayedIndex uint64
 	// initialVoters is the first placement, if this process started the replica empty for it.
 	initialVoters []uint64
+	// comparedEpoch is that of the last leader that has this replica's commits. uncomparedLeader has yet to say so.
+	comparedEpoch, uncomparedLeader uint64
 }
 
 type query struct {
@@ -42,6 +44,8 @@ type query struct {
 	IsLeaving      bool `cbor:",omitempty"`
 	// VoterEpoch, if not 0, is the placement epoch of an asker that cannot be elected without the receiver's vote.
 	VoterEpoch uint64 `cbor:",omitempty"`
+	// Commit is the asker's last committed entry.
+	Commit position `cbor:",omitzero"`
 }
 
 // answer describes a replica. It is sent once everything that it describes is durable, or the disk has stalled.
@@ -62,6 +66,9 @@ type answer struct {
 	IsDemotionPending bool `cbor:",omitempty"`
 	// HasFullHistory is the result of group.hasFullHistory.
 	HasFullHistory bool `cbor:",omitempty"`
+	// LacksCommit says, on a leader, that its log does not have ComparedCommit, which is query.Commit.
+	ComparedCommit position `cbor:",omitzero"`
+	LacksCommit    bool     `cbor:",omitempty"`
 }
 
 func (g *group) listPlacedIDs() []uint64 { return g.host.listPlacedIDs(g.id) }
@@ -153,17 +160,18 @@ func (g *group) isLogMissing() bool {
 // tickRecovery also asks while the replica is no longer placed here, to learn when
 // it may be deleted; while minLog may have to be lowered; while an override may follow; and during a shutdown.
 func (g *group) tickRecovery() {
-	isRecovered := g.node != nil && !g.recovery.hasLostEntries && !g.writtenLast.isBefore(g.recovery.minLog) && !g.isOtherVoterLost()
+	isRecovered := g.node != nil && !g.recovery.hasLostEntries && !g.writtenLast.isBefore(g.recovery.minLog) && !g.isOtherVoterLost() &&
+		g.recovery.uncomparedLeader == raft.None
 	if g.host.tickCount%heartbeatTicks != 0 || isRecovered && !g.host.isLeaving && slices.Contains(g.listPlacedIDs(), g.host.id) {
 		return
 	}
-	ids := slices.Concat(append(g.listVoterSets(), g.listPlacedIDs(), g.storage.Members.Learners)...)
+	ids := slices.Concat(append(g.listVoterSets(), g.listPlacedIDs(), g.storage.Members.Learners, []uint64{g.recovery.uncomparedLeader})...)
 	if g.node == nil && g.isLogMissing() {
 		ids = slices.Collect(maps.Keys(g.host.peers))
 	}
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
-		g.sendMessage(id, &message{Query: &query{g.recovery.nonce, g.recovery.hasLostEntries, g.host.isLeaving, g.findVoterEpoch(id)}})
+		g.sendMessage(id, &message{Query: &query{g.recovery.nonce, g.recovery.hasLostEntries, g.host.isLeaving, g.findVoterEpoch(id), g.getCommitPosition()}})
 	}
 }
 
@@ -185,7 +193,9 @@ func (h *Host) answerQuery(from *peer, request *message) {
 		g = h.addGroup(request.Group, newStorage())
 	}
 	if g != nil {
-		reply = g.buildAnswer(from.id)
+		if reply = g.buildAnswer(from.id); reply.IsLeader {
+			reply.ComparedCommit, reply.LacksCommit = request.Query.Commit, g.storage.lacksCommit(request.Query.Commit)
+		}
 		if request.Query.IsLeaving {
 			g.observeLeavingMember(from.id)
 		}
@@ -228,6 +238,9 @@ func (g *group) handleAnswer(from uint64, reply *answer) {
 	}
 	for _, name := range reply.Names {
 		g.host.addPeer(name)
+	}
+	if reply.IsLeader && !g.compareWithLeader(reply) {
+		return
 	}
 	g.recovery.maxCommit = max(g.recovery.maxCommit, reply.Commit)
 	isExcluded := !slices.Contains(reply.Members.listAll(), g.host.id) && !slices.Contains(g.listPlacedIDs(), g.host.id)
@@ -328,6 +341,9 @@ func (g *group) tryFinishRecovery() {
 	for _, other := range state.answers {
 		state.maxTerm = max(state.maxTerm, other.Term)
 		isNewGroup = isNewGroup && (other.PlacementEpoch <= 1 || isForced && other.Last.Index == 0) && !bootstrapPosition.isBefore(other.Last)
+	}
+	if mayCreate := g.host.config.MayCreateGroup; isNewGroup && mayCreate != nil && !mayCreate(g.id) {
+		return
 	}
 	if state.isStarting = true; isUncreated {
 		g.writeImage(buildInitialImage(state.initialVoters))

@@ -357,3 +357,58 @@ func TestNewClusterStartsAGroupWhoseGatewayNeverRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicaThatReturnsAfterAnOverrideKeepsNoLostCommit(t *testing.T) {
+	// The group's log is then shorter than the lost one, longer, and trimmed.
+	for _, test := range []struct {
+		laterCount int
+		absence    time.Duration
+	}{{1, 0}, {30, 0}, {30, 15 * time.Second}} {
+		c := startCluster(t, 1, 1)
+		lost, wiped, survivor := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.commitCommands(0, 3, 1000, false)
+		c.requireConvergence()
+		c.crashNodes(survivor)
+		c.commitCommands(0, 10, 1000, false)
+		c.crashNodes(lost, wiped)
+		wiped.disk = vfs.NewMemory()
+		history := c.histories[0]
+		c.histories[0], c.acknowledgedIDs[0] = slices.Clone(history[:3]), nil
+		c.startNodes(wiped, survivor)
+		c.requireNoLeader()
+		wiped.host.OverrideRecovery()
+		survivor.host.OverrideRecovery()
+		c.waitForLeader()
+		c.commitCommands(0, test.laterCount, 1000, false)
+		c.RunFor(test.absence)
+		// Until it hears of the override, the lost node applies its own history.
+		history, c.histories[0], lost.isIsolated = c.histories[0], history, true
+		c.startNodes(lost)
+		c.RunFor(time.Second)
+		c.histories[0], lost.isIsolated, c.divergedNode = history, false, lost
+		c.RunFor(5 * time.Second)
+		if c.divergedNode = nil; !slices.Equal(lost.machines[0].AppliedIDs, history) {
+			c.failTest("with %+v, the returned node has applied %v, expected %v", test, lost.machines[0].AppliedIDs, history)
+		}
+		c.requireConvergence()
+	}
+}
+
+func TestGroupIsNotCreatedFromAPlacementThatMayBeOutOfDate(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	c.setReplicas(0, 0, 1, 2)
+	c.commitCommands(0, 3, 1000, false)
+	c.crashNodes(c.nodes...)
+	wiped, current := c.nodes[0], c.placements
+	wiped.disk, c.placements, c.forbidsCreation = vfs.NewMemory(), []fleet.Placement{{Epoch: 1, Replicas: []string{wiped.name}}}, true
+	c.startNodes(wiped)
+	wiped.host.OverrideRecovery()
+	c.requireNoLeader()
+	c.crashNodes(wiped)
+	c.startNodes(wiped)
+	c.placements = current
+	c.startNodes(c.nodes[1:]...)
+	c.waitForLeader()
+	wiped.host.SetPlacements(current, true)
+	c.requireConvergence()
+}

@@ -42,7 +42,7 @@ func (g *group) answerRelay(to uint64, request *relay) {
 	stored := g.storage
 	if request.Last.isBefore(stored.Base) {
 		if g.node != nil && g.uploads[to] == nil {
-			g.startUpload(to, request.Term).isRelay = true
+			g.startUpload(to, request.Term).manifest.IsRelay = true
 		}
 		return
 	}

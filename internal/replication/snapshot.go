@@ -38,6 +38,8 @@ type manifest struct {
 	ImageBytes int
 	// IsBlocking says that the group can commit nothing until the receiver has caught up.
 	IsBlocking bool `cbor:",omitempty"`
+	// IsRelay marks an upload that Raft did not ask for. It is announced once, so that a leader's manifest replaces it.
+	IsRelay bool `cbor:",omitempty"`
 }
 
 // getPartFactor multiplies the size limits of a part, and its retry interval.
@@ -60,10 +62,8 @@ type pull struct {
 type upload struct {
 	manifest manifest
 	// index is the last entry of image.
-	index uint64
-	image []byte
-	// isRelay marks an upload that Raft did not ask for. It is announced once, so that a leader's manifest replaces it.
-	isRelay               bool
+	index                 uint64
+	image                 []byte
 	idleTicks             int
 	isEncoding, isReading bool
 	// part answers the last pull.
@@ -148,14 +148,14 @@ func (g *group) tickTransfers() {
 	for _, to := range slices.Sorted(maps.Keys(g.uploads)) {
 		current := g.uploads[to]
 		switch current.idleTicks++; {
-		case g.getProgress(to).PendingSnapshot == 0 && !current.isRelay:
+		case g.getProgress(to).PendingSnapshot == 0 && !current.manifest.IsRelay:
 			delete(g.uploads, to)
 		case current.isEncoding:
 			current.idleTicks = 0
 		// The second holds if the member has the image, but the log was trimmed beyond that.
-		case current.idleTicks > transferTimeoutTicks, !current.isRelay && g.getProgress(to).Match >= current.index:
+		case current.idleTicks > transferTimeoutTicks, !current.manifest.IsRelay && g.getProgress(to).Match >= current.index:
 			g.abandonUpload(to)
-		case current.idleTicks%pullRetryTicks == 0 && current.image != nil && !current.isRelay:
+		case current.idleTicks%pullRetryTicks == 0 && current.image != nil && !current.manifest.IsRelay:
 			g.sendMessage(to, &message{Manifest: &current.manifest})
 		}
 	}
@@ -219,7 +219,7 @@ func (g *group) handlePull(from uint64, request *pull) {
 
 func (g *group) handleManifest(from uint64, received *manifest) {
 	previous := g.download
-	if received.Term < g.writtenVote.Term || previous != nil && (previous.isWriting || previous.isInstalling) {
+	if received.Term < g.writtenVote.Term || !received.IsRelay && !g.mayFollow(from, received.Term) || previous != nil && (previous.isWriting || previous.isInstalling) {
 		return
 	}
 	if previous != nil && previous.manifest.ID == received.ID {
@@ -280,13 +280,14 @@ func (g *group) extendImage(part []byte) {
 		g.host.DroppedMessageCount++
 		return
 	}
-	maps.DeleteFunc(current.staged, func(index uint64, own wal.Location) bool {
-		// After an override, the index may be that of another payload.
+	// After an override, the index may be that of another payload.
+	isOtherPayload := func(index uint64, own wal.Location) bool {
 		expected := current.image.Storage.Payloads.getLocation(index)
 		return expected.Length != own.Length || expected.Checksum != own.Checksum
-	})
+	}
+	maps.DeleteFunc(current.staged, isOtherPayload)
 	for index := range current.image.Storage.Payloads.iterateLocations() {
-		if own := g.storage.Payloads.getLocation(index); own.Length > 0 && index <= g.storage.appliedIndex {
+		if own := g.storage.Payloads.getLocation(index); !isOtherPayload(index, own) && index <= g.storage.appliedIndex {
 			current.staged[index] = own
 		} else if _, isStaged := current.staged[index]; !isStaged {
 			current.missing = append(current.missing, index)

@@ -85,7 +85,7 @@ func TestImagesForAReturningNodeAreEncodedFewAtATime(t *testing.T) {
 		maxCount = max(maxCount, encodingCount)
 	}}
 	for _, g := range leader.host.listGroups() {
-		g.startUpload(computeRaftID(rebuilt.name), g.writtenVote.Term).isRelay = true
+		g.startUpload(computeRaftID(rebuilt.name), g.writtenVote.Term).manifest.IsRelay = true
 	}
 	c.RunFor(time.Second)
 	for _, g := range leader.host.listGroups() {

@@ -55,3 +55,33 @@ func TestStationDropsAConfiguredGatewayThatWasRemoved(t *testing.T) {
 		t.Errorf("the station follows %v", names)
 	}
 }
+
+func TestStationFollowsAndNoIDRepeatsAfterAnOverrideLosesChanges(t *testing.T) {
+	cluster := newTestCluster(t)
+	snapshot := cluster.leader.machine.Snapshot()()
+	addCustomer := func(name string) fleet.CustomerID {
+		var added fleet.Records
+		change := control.RegistryChange{Add: fleet.Records{Customers: []fleet.Customer{{Name: name}}}}
+		cluster.leader.SubmitCommand(control.Command{Registry: &change}, func(result control.Result, _ error) { added = result.Added })
+		cluster.RunFor(time.Second)
+		return added.Customers[0].ID
+	}
+	lostID := addCustomer("lost")
+	for range 3 {
+		cluster.extendPlan()
+	}
+	cluster.checkStation(103, true)
+	machine := cluster.leader.machine
+	machine.StopLeading()
+	if err := machine.Restore(snapshot); err != nil {
+		t.Fatal(err)
+	}
+	machine.StartLeading(fleet.Fence{Epoch: 2, Term: 1})
+	if id := addCustomer("later"); id <= lostID {
+		t.Errorf("the new customer has ID %d, expected one above the lost %d", id, lostID)
+	}
+	cluster.checkStation(100, true)
+	cluster.extendPlan()
+	cluster.RunFor(time.Second)
+	cluster.checkStation(101, true)
+}

@@ -67,7 +67,8 @@ type machine struct {
 	// fragments is the start of a command whose last entry has not been committed.
 	fragments [][]byte
 	// unservedFence is set from StartLeading until the entries of earlier terms have been executed.
-	unservedFence *fleet.Fence
+	unservedFence      *fleet.Fence
+	isOverrideProposed bool
 	// planQueue is nil unless this replica leads.
 	planQueue *planQueue
 }
@@ -194,7 +195,7 @@ func (m *machine) PreviewCommands(commands [][]byte) error {
 }
 
 func (m *machine) StartLeading(fence fleet.Fence) {
-	m.unservedFence, m.planQueue = &fence, &planQueue{machine: m}
+	m.unservedFence, m.isOverrideProposed, m.planQueue = &fence, false, &planQueue{machine: m}
 	m.serveIfCurrent()
 }
 
@@ -205,6 +206,13 @@ func (m *machine) serveIfCurrent() {
 	config, fence := m.service.config, *m.unservedFence
 	if !m.state.IsSeeded() && config.IsSeedUsed {
 		config.Logger.Error("all control gateways are empty, but this cluster has run before; stop them, and run `passvpn cluster restore`")
+		return
+	}
+	if m.state.IsSeeded() && fence.Epoch > m.state.GetOverrideEpoch() { // No change may reuse a revision that the override has lost.
+		if !m.isOverrideProposed {
+			m.isOverrideProposed = true
+			m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), OverrideEpoch: fence.Epoch}), nil, nil)
+		}
 		return
 	}
 	if m.unservedFence = nil; !m.state.IsSeeded() {

@@ -103,7 +103,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	core.Replication, err = replication.Open(replication.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, FS: config.FS, Random: config.Random, Logger: config.Logger,
 		NewStateMachine: core.newStateMachine, GetMachineLoop: core.getLoop, IsMachineStalled: core.isMachineStalled,
-		OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes, DemotionDelay: config.DemotionDelay,
+		MayCreateGroup: core.mayCreateGroup, OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes, DemotionDelay: config.DemotionDelay,
 		IsOnlyCopy: control.ExtractMembership(&getRegistry().Records).IsOnlyReplica(config.Name),
 	})
 	if err != nil {
@@ -125,6 +125,12 @@ func (c *Core) listElectedGroups() []fleet.GroupID {
 		return nil
 	}
 	return c.Replication.ListElectedGroups()
+}
+
+// mayCreateGroup returns false if the cluster has run, and the group may have moved to a gateway that is not in its known placement.
+func (c *Core) mayCreateGroup(id fleet.GroupID) bool {
+	registry := c.Control.GetRegistry()
+	return !c.config.IsSeedUsed || c.Control.IsCurrent() || len(registry.GetPlacement(id).Replicas) >= len(registry.Gateways)
 }
 
 func (c *Core) newStateMachine(id fleet.GroupID, group replication.Group) replication.StateMachine {

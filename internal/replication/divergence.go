@@ -1,0 +1,53 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+)
+
+// An override continues a group without the commits of a lost gateway, which may return. Raft assumes that a
+// committed entry is in every later leader's log, so it would keep that replica's entries and their state.
+// A replica therefore follows the leader of a later epoch only once that has compared its log with the
+// replica's last commit. If the two differ, the replica starts again empty. If the leader has trimmed that
+// entry, the replica gets a snapshot or has a later entry in common, and either is safe.
+
+func getEpoch(term uint64) uint64 { return term >> epochShift }
+
+func (g *group) getCommitPosition() position { return g.storage.getPosition(g.storage.getCommit()) }
+
+// mayFollow reports whether the leader of term is known to have this replica's commits. If not, tickRecovery asks it.
+func (g *group) mayFollow(leader, term uint64) bool {
+	state := &g.recovery
+	if getEpoch(term) <= max(getEpoch(g.writtenLast.Term), state.comparedEpoch) || !bootstrapPosition.isBefore(g.getCommitPosition()) {
+		state.uncomparedLeader = raft.None
+		return true
+	}
+	state.uncomparedLeader = leader
+	return false
+}
+
+// lacksCommit reports whether a leader's log shows that it does not have the entry at commit.
+func (s *storage) lacksCommit(commit position) bool {
+	own := s.getPosition(commit.Index)
+	return commit.Index > s.getLast().Index || own.Term != 0 && own != commit
+}
+
+// compareWithLeader handles the answer of a leader. It returns false if this replica must not continue.
+func (g *group) compareWithLeader(reply *answer) bool {
+	state := &g.recovery
+	if getEpoch(reply.Term) <= getEpoch(g.storage.getLast().Term) || reply.ComparedCommit != g.getCommitPosition() {
+		return true
+	}
+	if !reply.LacksCommit {
+		state.comparedEpoch, state.uncomparedLeader = max(state.comparedEpoch, getEpoch(reply.Term)), raft.None
+		return true
+	}
+	if g.lastWrite == nil { // Otherwise a later answer deletes it.
+		g.host.config.Logger.Error("discarding a replica whose commits an override has replaced", "group", g.id, "commit_index", reply.ComparedCommit.Index)
+		if g.deleteReplica(); slices.Contains(g.listPlacedIDs(), g.host.id) {
+			g.host.addGroup(g.id, newStorage())
+		}
+	}
+	return false
+}
