@@ -1,7 +1,5 @@
 # After an override, a lost stream's ID was reused
 
-Status: open. The reported case is fixed; what remains is below.
-
 **Found by** a model tester of the known bugs.
 
 **Symptom.** A command that the override lost had no event. The next stream got its ID, so it read `delivered`.
@@ -10,7 +8,7 @@ Status: open. The reported case is fixed; what remains is below.
 
 **Fix.** A shard's first leader in a higher fence epoch commits that epoch before it serves. Stream numbers and event sequences then skip ahead, and every reader gets a `restored` event with the reason `recovery_overridden`. Advancing the registry's generation was rejected on paper: a shard can resume before the control group, and readers would get all retained events again.
 
-IDs of registry changes that an override loses can still be given out again.
+The control group skips its IDs in the same way (see ops-3).
 
 **Test.** `TestOverrideIsReportedAndReusesNoStreamIDOrEventSequence`.
 
