@@ -3,21 +3,41 @@ package fileservice
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 const restoredMessage = "restored_from_backup; the payload may have finished since the backup, and a retry then gets its receipt"
+
+// dropSatisfiedDependency clears t.After if t may be retried and that stream is delivered, which a restored cluster cannot know.
+func (s *Service) dropSatisfiedDependency(ctx context.Context, t *Transfer) error {
+	if t.After == 0 || t.hasReachedAgent() {
+		return nil
+	}
+	info, err := s.Shards.GetStream(ctx, t.GetStreamID(t.After))
+	if errors.Is(err, shard.ErrNotFound) {
+		return nil
+	}
+	if err == nil && info.State == custody.StateDelivered {
+		t.After = 0
+	}
+	return err
+}
 
 // ExportJobs returns every job, oldest first, as a restore is to store it. A backup has no traffic, so a job without an outcome fails, with an event.
 func (s *Service) ExportJobs(ctx context.Context) (records []custody.KeyRecord, err error) {
 	transfers, err := s.ListTransfers(ctx, 0, 0, "")
 	for _, t := range slices.Backward(transfers) {
 		put := custody.PutRecord{LimitBytes: limitBytesByKind[kindTransfer]}
+		if err := s.dropSatisfiedDependency(ctx, t); err != nil {
+			return nil, err
+		}
 		if t.State == "" {
 			t.Outcome, t.EndedAt = Outcome{State: api.JobFailed, Message: restoredMessage}, s.Clock.Now()
 			put.Events = []custody.Event{t.buildOutcomeEvent()}
