@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -32,7 +34,27 @@ func (r *request) getSpacecraftName(id fleet.SpacecraftID) string {
 }
 
 func (r *request) getCustomerName(id fleet.CustomerID) string {
-	return cmp.Or(r.registry.GetCustomer(id), &fleet.Customer{Name: r.registry.GetTombstone(fleet.TombstoneKey{Customer: id}).Name}).Name
+	if customer := r.registry.GetCustomer(id); customer != nil {
+		return customer.Name
+	}
+	name := r.registry.GetTombstone(fleet.TombstoneKey{Customer: id}).Name
+	if name != "" && r.isCustomerNameReused(id, name) { // Webhooks select events by this name.
+		return fmt.Sprintf("%s (removed customer %d)", name, id)
+	}
+	return name
+}
+
+// isCustomerNameReused reports whether another customer has had name since the removal of id.
+func (r *request) isCustomerNameReused(id fleet.CustomerID, name string) bool {
+	if r.registry.GetCustomerByName(name) != nil {
+		return true
+	}
+	for _, tombstone := range slices.Backward(r.registry.Tombstones) {
+		if tombstone.Key.Customer != 0 && tombstone.Name == name {
+			return tombstone.Key.Customer != id
+		}
+	}
+	return false
 }
 
 func (r *request) getEngineerName(id fleet.EngineerID) string {
