@@ -79,7 +79,7 @@ func (t *transaction) retryStream(failed *Stream, device fleet.DeviceID) {
 		Spec: failed.Spec, Engineer: failed.Engineer, Device: failed.Device, Label: failed.Label, RegistryVersion: failed.RegistryVersion,
 		Key: buildRetryKey(failed), IsUnattended: true,
 	}
-	if !failed.IsRetryable() || failed.RetriedAs != 0 {
+	if !failed.isWholeFailure() || t.revision >= 2 && failed.belongsToJob() || failed.RetriedAs != 0 {
 		t.result.Failure = FailureConflict
 		return
 	}

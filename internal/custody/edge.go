@@ -199,7 +199,9 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 	}
 }
 
-// IsRetryable reports whether the stream has failed, and all of its bytes are still in custody.
-func (s *Stream) IsRetryable() bool {
+// IsRetryable reports whether the stream has failed, all of its bytes are still in custody, and no job resumes it.
+func (s *Stream) IsRetryable() bool { return s.isWholeFailure() && !s.belongsToJob() }
+
+func (s *Stream) isWholeFailure() bool {
 	return s.State == StateFailed && !s.ID.IsFromSpace() && s.Out.Start == 0 && s.Out.Delivered == 0 && s.Out.End == EndFIN
 }

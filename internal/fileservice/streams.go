@@ -57,7 +57,7 @@ func (s *Service) openAutomaticStream(ctx context.Context, t *Transfer) error {
 		}
 		t.IsAwaitingDependency, t.Message = false, ""
 	}
-	open := t.buildOpenRequest(fmt.Sprintf("job:%s%d", t.getKey(), t.Attempt))
+	open := t.buildOpenRequest(fmt.Sprintf("%s%s%d", custody.JobKeyPrefix, t.getKey(), t.Attempt))
 	if t.Attempt > 0 {
 		open.Key = shard.ResumptionKeyPrefix + open.Key
 	}
