@@ -47,7 +47,9 @@ func (t *transaction) resumeDependents() {
 
 func (t *transaction) resolveDependency(stream *Stream, isDelivered bool) {
 	if isDelivered {
-		stream.Dependency = 0
+		if stream.Dependency = 0; stream.IsOverridden && stream.Out.IsSending() {
+			t.releaseOverridden(stream)
+		}
 	} else {
 		t.cutOutbound(stream, StateFailed, "dependency_not_delivered")
 	}

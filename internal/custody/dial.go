@@ -29,6 +29,8 @@ type dialState struct {
 	AwaitsAcceptance bool `cbor:",omitempty"`
 	// OtherReleaseBoot, on the ground, is the first boot besides ReleaseBoot to which the stream was released, or 0.
 	OtherReleaseBoot uint64 `cbor:",omitempty"`
+	// IsOverridden says that commands which a recovery override lost may have delivered the stream.
+	IsOverridden bool `cbor:",omitempty"`
 }
 
 // HasWaited reports whether the far side opened the stream over MaxLiveDelay before now, which is 0 from a spacecraft's restart until its next pass.

@@ -38,6 +38,8 @@ type history struct {
 	// RestoredKeyCount counts the records that RestoreKeys commands have applied.
 	RestoredKeyCount int            `cbor:",omitempty"`
 	Override         overrideRecord `cbor:",omitzero"`
+	// HasRevision2 says that a command of revision 2 has been applied. Earlier ones recorded no override, so the first record may be of an old one.
+	HasRevision2 bool `cbor:",omitempty"`
 }
 
 // HistoryBatch identifies the log entry whose payload holds archived events and streams.

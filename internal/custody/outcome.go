@@ -107,7 +107,9 @@ func (t *transaction) settleOnGround(stream *Stream) {
 		t.cutOutbound(stream, StateCancelled, "")
 	}
 	if out.Cut != "" && !stream.IsReleased {
-		stream.IsLinkDone = true
+		if stream.IsLinkDone = true; stream.IsOverridden {
+			out.InDoubtBytes = out.Saved
+		}
 		in.endEarly()
 	}
 	t.settleUplinkState(stream)

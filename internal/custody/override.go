@@ -1,6 +1,11 @@
 package custody
 
-import "github.com/kovarra-orbital/passvpn/internal/fleet"
+import (
+	"maps"
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
 
 // A recovery override may lose the end of the log. Clients and spacecraft still know its stream numbers and event sequences.
 const (
@@ -8,6 +13,8 @@ const (
 	epochNumberShift = 25
 	// epochSequenceShift leaves room for 2^32 lost events.
 	epochSequenceShift = 32
+
+	reasonOverridden = "recovery_overridden"
 )
 
 // overrideRecord describes a shard's latest recovery override.
@@ -22,14 +29,58 @@ func (m *Machine) GetOverrideEpoch() uint64 { return m.history.Override.Epoch }
 // GetOverrideEvent returns the event of the latest override, which is for every reader. Without one, its Sequence is 0.
 func (m *Machine) GetOverrideEvent() Event {
 	override := m.history.Override
-	return Event{Kind: EventRestored, Reason: "recovery_overridden", Shard: m.shard, Sequence: override.EventSequence, Time: override.Time, Count: 1}
+	return Event{Kind: EventRestored, Reason: reasonOverridden, Shard: m.shard, Sequence: override.EventSequence, Time: override.Time, Count: 1}
 }
 
 func (t *transaction) recordOverride(epoch uint64) {
 	if h := &t.history; epoch > h.Override.Epoch {
 		h.LastSequence += (epoch - h.Override.Epoch) << epochSequenceShift
 		h.Override = overrideRecord{Epoch: epoch, EventSequence: h.LastSequence, Time: t.now}
+		if h.HasRevision2 {
+			t.overrideQueues()
+		}
 	}
+}
+
+// overrideQueues treats all traffic in custody as possibly forwarded by the lost commands.
+func (t *transaction) overrideQueues() {
+	for _, spacecraft := range slices.Sorted(maps.Keys(t.queues)) {
+		t.queue = t.queues[spacecraft]
+		for _, number := range slices.Sorted(maps.Keys(t.queue.streams)) {
+			stream := t.queue.streams[number]
+			t.updateStream(stream, func() { t.overrideStream(stream) })
+		}
+		t.storeFinishedStreams()
+		t.result.Changed, t.loadedNumbers = nil, nil // No queue has a leader before this command.
+		for _, class := range t.queue.listDatagramClasses() {
+			for _, datagram := range t.queue.datagrams[class] {
+				t.queue.chargeDatagram(class, &datagram, -1)
+				t.result.FreedPayloads = append(t.result.FreedPayloads, datagram.Index)
+				t.addDatagramEvent(class, &datagram, EventOutcomeUnknown, reasonOverridden)
+			}
+			t.queue.setDatagrams(class, nil)
+		}
+	}
+}
+
+func (t *transaction) overrideStream(stream *Stream) {
+	switch {
+	case stream.ID.IsFromSpace():
+		if !stream.IsEstablished && !stream.isForInbox() && !stream.State.IsOutcome() {
+			t.withholdFromDevice(stream, reasonOverridden)
+		}
+	case !stream.IsLinkDone && !stream.IsTentative && stream.Out.IsSending():
+		if stream.IsOverridden = true; stream.Dependency == 0 {
+			t.releaseOverridden(stream)
+		}
+	}
+}
+
+// releaseOverridden releases every saved byte, as if to an unknown boot when the stream was opened.
+// So only a process that has run since then is asked to create the stream, and it remembers those that it has closed.
+func (t *transaction) releaseOverridden(stream *Stream) {
+	t.applyRelease(stream, stream.Out.Saved, &Release{}, false)
+	stream.ReleasedAt, stream.ReleaseBoot, stream.OtherReleaseBoot = stream.OpenedAt, 0, 0
 }
 
 // computeNumberOffset returns what the ground adds to stream numbers, so that none repeats after a restore or an override.

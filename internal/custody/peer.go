@@ -59,6 +59,9 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 	if m.needsNewRelease(stream, peer) {
 		view.IsReleased, view.WasReleased, view.SendLimit = false, true, 0
 	}
+	if stream.IsOverridden && !stream.IsPeerKnown {
+		view.StageableUntil = 0 // A spool could outlast the process that remembers the stream.
+	}
 	if stream.IsOnlyOrdered && out.Saved == 0 && out.Cut == "" {
 		view.IsReleased = false // SendLimit does not stop the opening of an empty stream.
 	}
@@ -88,21 +91,23 @@ func (t *transaction) raiseSendLimit(stream *Stream, limit uint64, command *Rele
 	if !stream.NeedsLink() {
 		return
 	}
-	t.updateStream(stream, func() {
-		if stream.IsOnlyOrdered = isOnlyOrdered; !stream.IsReleased {
-			stream.IsReleased = true
-			stream.IsUnattended = stream.IsUnattended || t.now.Sub(stream.OpenedAt) > MaxLiveDelay
-			stream.Spec.ConnectDeadline = max(stream.Spec.ConnectDeadline, stream.Out.getDeadline())
-		}
-		if stream.LastReleasedAt = t.now; stream.Out.SendLimit == 0 {
-			stream.ReleasedAt, stream.ReleaseBoot, stream.ReleaseEpoch = t.now, command.BootID, command.GroundEpoch
-		} else if t.revision >= 2 && !t.isOnBoard && !stream.IsPeerKnown && command.BootID != stream.ReleaseBoot && stream.OtherReleaseBoot == 0 {
-			stream.OtherReleaseBoot = command.BootID
-		}
-		if stream.Out.IsSending() {
-			stream.Out.SendLimit = max(stream.Out.SendLimit, min(limit, stream.Out.Saved))
-		}
-	})
+	t.updateStream(stream, func() { t.applyRelease(stream, limit, command, isOnlyOrdered) })
+}
+
+func (t *transaction) applyRelease(stream *Stream, limit uint64, command *Release, isOnlyOrdered bool) {
+	if stream.IsOnlyOrdered = isOnlyOrdered; !stream.IsReleased {
+		stream.IsReleased = true
+		stream.IsUnattended = stream.IsUnattended || t.now.Sub(stream.OpenedAt) > MaxLiveDelay
+		stream.Spec.ConnectDeadline = max(stream.Spec.ConnectDeadline, stream.Out.getDeadline())
+	}
+	if stream.LastReleasedAt = t.now; stream.Out.SendLimit == 0 && !stream.IsOverridden {
+		stream.ReleasedAt, stream.ReleaseBoot, stream.ReleaseEpoch = t.now, command.BootID, command.GroundEpoch
+	} else if t.revision >= 2 && !t.isOnBoard && !stream.IsPeerKnown && command.BootID != stream.ReleaseBoot && stream.OtherReleaseBoot == 0 {
+		stream.OtherReleaseBoot = command.BootID
+	}
+	if stream.Out.IsSending() {
+		stream.Out.SendLimit = max(stream.Out.SendLimit, min(limit, stream.Out.Saved))
+	}
 }
 
 func (t *transaction) receiveBytes(stream *Stream, command *Receive) {
@@ -151,11 +156,11 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 	case !stream.IsReleased && !isOpenedByPeer && !t.isOnBoard: // On board, an old disk may have lost the release.
 	case !report.IsUnknown:
 		t.updateStream(stream, func() { t.mergeReport(stream, &report.Report, peer) })
-	case !t.isOnBoard && stream.isProvenUnreceived(report.ConnectLock, peer):
+	case !t.isOnBoard && !stream.IsOverridden && stream.isProvenUnreceived(report.ConnectLock, peer):
 		t.updateStream(stream, func() {
 			stream.ReleaseBoot, stream.OtherReleaseBoot, stream.ReleasedAt, stream.LastReleasedAt = peer.ID, 0, 0, 0
 		})
-	case !t.isOnBoard && !t.mayOpen(stream, peer):
+	case !t.isOnBoard && (stream.IsOverridden || !t.mayOpen(stream, peer)):
 		t.updateStream(stream, func() {
 			t.failLostStream(stream)
 			stream.IsLinkDone = true

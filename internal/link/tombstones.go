@@ -45,11 +45,17 @@ func (t *tombstones) filterStaged(fence fleet.Fence, received *content, onRemove
 		}
 		return t.isClosed[number]
 	}
+	var reopened []custody.Report
 	received.reports = slices.DeleteFunc(received.reports, func(report custody.Report) bool {
+		if t.isClosed[report.Number] && report.Spec != nil && t.closes[0].order.fence.Epoch < fence.Epoch {
+			// After a recovery override, the ground may have lost the close. Custody answers that the stream is unknown.
+			reopened = append(reopened, custody.Report{Number: report.Number})
+		}
 		if isTooOld && report.Spec != nil {
 			onRemoved(&inboundStream{number: report.Number, isRefused: true})
 		}
 		return isClosed(report.Number) || isTooOld
 	})
+	received.reports = append(received.reports, reopened...)
 	received.data = slices.DeleteFunc(received.data, func(data streamData) bool { return isClosed(data.number) })
 }

@@ -1,0 +1,75 @@
+package custody
+
+import "testing"
+
+// overrideFrom replaces the ground with an earlier snapshot, and records the override.
+func (p *testPair) overrideFrom(snapshot []byte) {
+	machine, err := RestoreMachine(1, false, snapshot)
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	p.ground.Machine = machine
+	for index := range p.ground.index {
+		p.ground.retained[index+1] = true
+	}
+	p.ground.apply(0, Command{RecordOverride: 1}, 0)
+}
+
+func TestOverrideDeliversAStreamThatTheSpacecraftNeverSaw(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.saveUpload(100)
+	pair.overrideFrom(pair.ground.Snapshot()())
+	pair.ground.release(number, 100)
+	pair.exchangeReports(number)
+	pair.deliverToPayload(number, 100)
+	pair.exchangeReports(number)
+	pair.requireState(number, StateDelivered, 100, 0)
+}
+
+func TestOverrideSendsNoStreamThatALostLogMayHaveDelivered(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		pair := newTestPair(t)
+		number := pair.saveUpload(100)
+		dependent := pair.ground.openStream(number)
+		pair.ground.apply(dependent, Command{Append: &Append{IsFIN: true}}, 7)
+		snapshot := pair.ground.Snapshot()()
+		if isRestarted { // With a counter, the ID stays.
+			pair.boot.StartedBefore, pair.boot.HasCounter = pair.now+1, true
+		}
+		pair.now += 2
+		pair.overrideFrom(snapshot)
+		pair.ground.release(number, 100)
+		if spec := pair.ground.BuildLinkStream(pair.ground.getStream(number), pair.boot).Report.Spec; (spec == nil) != isRestarted {
+			t.Errorf("with isRestarted %t, the report has the spec %v", isRestarted, spec)
+		}
+		pair.ground.saveReport(Report{Number: number, IsUnknown: true}) // Without a restart, its tombstone answers.
+		pair.requireState(number, StateFailed, 0, 100)
+		pair.requireState(dependent, StateFailed, 0, 7)
+	}
+}
+
+func TestOverrideConfirmsNoExpiry(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.saveUpload(100)
+	snapshot := pair.ground.Snapshot()()
+	pair.now = pair.now.Add(2 * testLifetime)
+	pair.overrideFrom(snapshot)
+	pair.advanceTime(1)
+	if state := pair.ground.getStream(number).State; state != StateUnconfirmed {
+		t.Errorf("the stream is %s, expected unconfirmed", state)
+	}
+}
+
+func TestOverrideDiscardsQueuedDatagrams(t *testing.T) {
+	pair := newTestPair(t)
+	class := Class{Customer: 1}
+	pair.saveUpload(1)
+	queue := pair.ground.GetQueue(1)
+	queue.setDatagrams(class, []Datagram{{Index: 1000, Length: 10, Deadline: pair.now.Add(testLifetime)}})
+	queue.chargeDatagram(class, &queue.datagrams[class][0], +1)
+	pair.ground.retained[1000] = true
+	pair.overrideFrom(pair.ground.Snapshot()())
+	if events := pair.ground.GetRecentHistory().Events; len(pair.ground.GetQueue(1).datagrams[class]) > 0 || len(events) != 1 || events[0].Kind != EventOutcomeUnknown {
+		t.Errorf("the events are %+v, expected outcome_unknown and no datagram", events)
+	}
+}
