@@ -150,7 +150,7 @@ func (o *sendOptions) uploadInput(s *session) (api.Stream, error) {
 	defer closeInput()
 	o.request.LifetimeSeconds, o.request.ExpectedBytes = o.lifetime.Seconds(), countRemainingBytes(input)
 	reportedAt := time.Now()
-	stream, err := s.client.Send(s.ctx, o.request, guardPipeEnd(s.ctx, input), client.WithProgress(func(savedBytes uint64) {
+	stream, err := s.client.Send(s.ctx, o.request, guardPipeEndAfterDelay(s.ctx, input), client.WithProgress(func(savedBytes uint64) {
 		if time.Since(reportedAt) >= progressInterval {
 			reportedAt = time.Now()
 			s.printNotice("%s saved", humanize.IBytes(savedBytes))

@@ -37,6 +37,15 @@ func guardPipeEnd(ctx context.Context, input io.Reader) io.Reader {
 	return guardedPipe{ctx, input}
 }
 
+// guardPipeEndAfterDelay is guardPipeEnd that delays the stream's open as long as the guard delays its FIN.
+// Otherwise a short pipeline's stream could fail at a closed port before its FIN is saved, and so could not be retried.
+func guardPipeEndAfterDelay(ctx context.Context, input io.Reader) io.Reader {
+	if _, isGuarded := guardPipeEnd(ctx, input).(guardedPipe); isGuarded {
+		_ = sleep.For(ctx, signalDelay) // The open reports the end of ctx.
+	}
+	return guardPipeEnd(ctx, input)
+}
+
 // guardedTerminal tells a hang-up, which also reads as EOF, from Ctrl-D.
 type guardedTerminal struct{ file *os.File }
 
