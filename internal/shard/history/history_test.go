@@ -180,7 +180,7 @@ func TestDamagedFileNeverHidesAKey(t *testing.T) {
 			offset = random.IntN(len(content))
 		}
 		damaged[offset] ^= 1 << random.IntN(8)
-		if err := errors.Join(a.table.Clear(), os.WriteFile(path, damaged, 0o600)); err != nil {
+		if err := os.WriteFile(path, damaged, 0o600); err != nil {
 			t.Fatal(err)
 		}
 		for index := range streamCount {
