@@ -215,8 +215,9 @@ func (h *Host) replayRecord(state *checkpoint, stored wal.Record) error {
 		}
 	case next.IsImage:
 		encoded, err := wal.ReadPayload(h.config.FS, stored.Payload)
-		if errors.Is(err, wal.ErrCorrupt) && h.config.MayRollBack && h.config.Network == nil {
-			encoded, err = wire.Encode(buildInitialImage([]uint64{h.id})), nil // Such a host writes no other image.
+		if initial := wire.Encode(buildInitialImage([]uint64{h.id})); errors.Is(err, wal.ErrCorrupt) &&
+			(stored.Payload.Matches(initial) || h.config.MayRollBack && h.config.Network == nil) { // Such a host writes no other image.
+			encoded, err = initial, nil
 		}
 		if err != nil {
 			return err

@@ -38,11 +38,11 @@ type Config struct {
 	OnFatal func(error)
 	// OnDiskFull, if not nil, runs after each attempt to write to a full disk.
 	OnDiskFull func()
-	// IsOnlyCopy has each checkpoint written twice, because no peer can replace a damaged one.
+	// IsOnlyCopy has each checkpoint and each record's metadata (mirror.go) written twice, because no peer can replace a damaged one.
 	IsOnlyCopy bool
 	// MayRollBack lets Open cut the log at a damaged record, so that the node still starts. It is off by default,
 	// because that loses committed records. Set it only on a spacecraft, which no operator
-	// can repair, and whose rollback the ground handles. With IsOnlyCopy, a mirror prevents most rollbacks (mirror.go).
+	// can repair, and whose rollback the ground handles.
 	// See journal/spacecraft-restart.md.
 	MayRollBack bool
 }

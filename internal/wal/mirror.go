@@ -11,7 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
-// A record cannot be replayed without the metadata of all earlier ones. So a log that no peer or operator can repair keeps
+// A record cannot be replayed without the metadata of all earlier ones. So a log that no peer can repair keeps
 // a mirror of each segment after the checkpoint, without the payloads, and damage to one file loses only the payloads in it.
 // An entry of a mirror is a record's offset, header and metadata. It is written after the record is durable, so it is never that of a torn write.
 
@@ -22,7 +22,7 @@ const (
 
 func formatMirrorName(segment uint32) string { return fmt.Sprintf(mirrorNameFormat, segment) }
 
-func (c *Config) hasMirrors() bool { return c.IsOnlyCopy && c.MayRollBack }
+func (c *Config) hasMirrors() bool { return c.IsOnlyCopy }
 
 func (r Record) getPosition() Position {
 	return Position{r.Payload.Segment, r.Payload.Offset - uint32(headerBytes+len(r.Metadata))}
@@ -41,6 +41,8 @@ type mirror struct {
 	byOffset  map[uint32]Record
 	// endOffset follows the last record in the segment.
 	endOffset uint32
+	// isDamaged says that the file has bytes of no valid entry.
+	isDamaged bool
 }
 
 func (l *Log) loadMirror(segment uint32) (loaded mirror, err error) {
@@ -52,6 +54,7 @@ func (l *Log) loadMirror(segment uint32) (loaded mirror, err error) {
 		return loaded, nil
 	}
 	loaded = mirror{exists: true, sizeBytes: len(data), byOffset: map[uint32]Record{}}
+	validBytes := 0
 	for len(data) >= mirrorOffsetBytes+headerBytes {
 		position, encoded := Position{segment, binary.LittleEndian.Uint32(data)}, data[mirrorOffsetBytes:]
 		if data = data[1:]; !bytes.HasPrefix(encoded, []byte(recordMagic)) {
@@ -61,8 +64,10 @@ func (l *Log) loadMirror(segment uint32) (loaded mirror, err error) {
 			payload := head.locatePayload(position)
 			loaded.byOffset[position.Offset], loaded.endOffset = Record{metadata, payload}, payload.Offset+payload.Length
 			data = encoded[headerBytes+len(metadata):]
+			validBytes += mirrorOffsetBytes + headerBytes + len(metadata)
 		}
 	}
+	loaded.isDamaged = validBytes < loaded.sizeBytes
 	return loaded, err
 }
 

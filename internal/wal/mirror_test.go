@@ -10,6 +10,11 @@ import (
 )
 
 func TestDamageToOneFileOfAMirroredLogLosesNoRecord(t *testing.T) {
+	t.Run("spacecraft", func(t *testing.T) { checkDamageToOneFile(t, true) })
+	t.Run("single gateway", func(t *testing.T) { checkDamageToOneFile(t, false) })
+}
+
+func checkDamageToOneFile(t *testing.T, mayRollBack bool) {
 	damages := map[string]func(disk *vfs.Memory, name string, offset int){
 		"inverted bit": func(disk *vfs.Memory, name string, offset int) {
 			disk.ModifyFile(name, func(data []byte) []byte { return append(data[:offset], flipFirstBit(data[offset:])...) })
@@ -21,7 +26,7 @@ func TestDamageToOneFileOfAMirroredLogLosesNoRecord(t *testing.T) {
 		"deletion":         func(disk *vfs.Memory, name string, _ int) { _, _ = disk.Remove(name), disk.SyncDirectory() },
 	}
 	l := newTestLog(t, 1)
-	l.isOnlyCopy, l.mayRollBack = true, true
+	l.isOnlyCopy, l.mayRollBack = true, mayRollBack
 	l.requirePrefix()
 	for index, payloadBytes := range []int{100, 0, 5000, 20, 0, 4500, 100, 0, 100} {
 		l.appendRecord(0, payloadBytes)
@@ -93,4 +98,15 @@ func TestAppendWaitsForAFileDescriptor(t *testing.T) {
 		t.Fatalf("%d records completed, expected 1", l.completedCounts[0])
 	}
 	l.requirePrefix()
+}
+
+func TestLogWithPeersRemovesItsMirrors(t *testing.T) {
+	l := newCheckpointedLog(t)
+	l.isOnlyCopy = false
+	if _, err := l.restartProcess(); err != nil {
+		t.Fatal(err)
+	}
+	if segments, err := listNumberedFiles(l.disk, mirrorNameFormat); len(segments) > 0 || err != nil {
+		t.Errorf("the segments %v have mirrors (%v), expected none", segments, err)
+	}
 }

@@ -72,6 +72,12 @@ func Open(config Config) (*Log, Recovered, error) {
 
 // prepareAppends cuts the last segment at l.end.
 func (l *Log) prepareAppends(recovered *Recovered) error {
+	// A mirror that is no longer written would mislead a later start with IsOnlyCopy.
+	if !l.config.hasMirrors() {
+		if err := removeMirrors(l.config.FS, func(uint32) bool { return true }); err != nil {
+			return err
+		}
+	}
 	if err := l.leaveUnreadableBlock(recovered); err != nil {
 		return err
 	}
@@ -191,7 +197,7 @@ func (l *Log) scanSegment(position Position, isLast bool, mirrored mirror, recov
 			metadata, payload, isValid, isIntact = restored.Metadata, restored.Payload, true, true
 			recovered.RestoredCount++
 		}
-		if !isValid && mirrored.exists && position.Offset >= mirrored.endOffset && !hasLaterRecord(data, position, position.Offset+1) {
+		if !isValid && mirrored.exists && (l.config.MayRollBack || !mirrored.isDamaged) && position.Offset >= mirrored.endOffset && !hasLaterRecord(data, position, position.Offset+1) {
 			break // No later record was acknowledged.
 		}
 		if !isIntact && isLast && !hasLaterRecord(data, position, position.Offset+1) {

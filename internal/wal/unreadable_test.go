@@ -48,6 +48,7 @@ func TestUnreadableBlockIsRolledBack(t *testing.T) {
 func TestOnlyCopyWithoutRollbackKeepsAnUnreadableTail(t *testing.T) {
 	l := newCheckpointedLog(t)
 	l.disk.SetUnreadable(formatSegmentName(3), 0)
+	l.disk.SetUnreadable(formatMirrorName(3), 0)
 	if _, err := l.restartProcess(); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("Open returned %v, expected ErrCorrupt", err)
 	}
