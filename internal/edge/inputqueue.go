@@ -19,7 +19,9 @@ import (
 // with one write and one ACK. A flow that has waited for pauseDelay gets a zero window and a refused event.
 
 const (
-	pauseDelay = 3 * time.Second
+	pauseDelay = 2 * time.Second
+	// Zero windows are sent at this interval, so that they share system calls and events.
+	pauseInterval = time.Second
 	// A customer may queue twice as much as maxInputBytes has free. Each segment is charged segmentOverheadBytes more.
 	maxInputBytes        = 32 << 20
 	segmentOverheadBytes = 64
@@ -146,9 +148,7 @@ func (g *gateway) startInputQueues() {
 		g.inputQueues = append(g.inputQueues, queue)
 		g.workers.startTask(func() {
 			for waitForSignal(g.ctx, queue.isReady) {
-				for g.ctx.Err() == nil && g.serveInputTurn(queue) {
-					runtime.Gosched() // The commits and ACKs of earlier turns go first.
-				}
+				g.drainInput(queue)
 			}
 		})
 	}
@@ -176,20 +176,29 @@ func (g *gateway) findCustomer(p *peer) fleet.CustomerID {
 	return 0
 }
 
-// serveInputTurn reports false if the queue was empty.
-func (g *gateway) serveInputTurn(queue *inputQueue) bool {
-	flows := queue.takeTurn()
-	for _, flow := range flows {
-		if flow.peer.ctx.Err() == nil {
-			g.network.stack.Input(flow.segments)
+// drainInput returns once the queue is empty.
+func (g *gateway) drainInput(queue *inputQueue) {
+	pausedAt := time.Now()
+	for flows := queue.takeTurn(); len(flows) > 0 && g.ctx.Err() == nil; flows = queue.takeTurn() {
+		for _, flow := range flows {
+			if flow.peer.ctx.Err() == nil {
+				g.network.stack.Input(flow.segments)
+			}
+			flow.peer.queuedFlowCount.Add(-1)
 		}
-		flow.peer.queuedFlowCount.Add(-1)
+		if now := time.Now(); now.Sub(pausedAt) >= pauseInterval {
+			pausedAt = now
+			g.pauseOverdueFlows(queue, now)
+		}
+		runtime.Gosched() // Commits and ACKs go first, so that the backlog stays here, where it is answered.
 	}
-	for _, segments := range queue.takeOverdueSegments(time.Now()) {
+}
+
+func (g *gateway) pauseOverdueFlows(queue *inputQueue, now time.Time) {
+	for _, segments := range queue.takeOverdueSegments(now) {
 		for _, flow := range g.network.stack.PauseSenders(segments) {
 			g.incrementCounter(pausedConnections)
 			g.service.ReportRefusal(shard.Refusal{DeviceAddress: flow.Peer, PayloadAddress: flow.Local, Reason: shard.ReasonOverloaded})
 		}
 	}
-	return len(flows) > 0
 }
