@@ -9,6 +9,6 @@ Found by a model tester of stress.
 **Fix.** ICMP errors go through the device's own output queue, in batches, on its own goroutine (`edge/datagramoutput.go`). None is rate-limited. The edge's own refusals now have events, and each peer keeps a share of the pending datagrams.
 Afterwards the median was 0.55 to 0.63 s for all 12 devices, on a machine with a load average of about 100. A flood that exceeds a reader's rate of decryption would still fill its socket.
 
-**Test.** No Go test measures this delay. `TestUndeliverableDatagramsGetICMPErrors` covers the queue.
+**Test.** `TestICMPErrorsAreSentInBatchesOffTheReader`.
 
 **Cost.** Up to 32 MiB of errors for a device that cannot take them.
