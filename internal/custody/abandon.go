@@ -30,7 +30,7 @@ func (s *Stream) GetScheduleSequence() uint64 {
 // abandonStream reports that saved bytes will be delivered although their sender has gone, and demotes them unless they are few.
 func (t *transaction) abandonStream(stream *Stream) {
 	out := &stream.Out
-	if t.isOnBoard || t.revision == 0 || stream.ID.IsFromSpace() || stream.IsAbandoned || !out.IsSending() || out.Delivered == out.Saved {
+	if t.isOnBoard || t.revision == 0 || stream.ID.IsFromSpace() || stream.IsAbandoned || !out.MaySend() || out.Delivered == out.Saved {
 		return
 	}
 	// The last few bytes of a live session, such as ssh's disconnect message, arrive before anyone could cancel them.
@@ -40,7 +40,7 @@ func (t *transaction) abandonStream(stream *Stream) {
 	t.reportAbandonment(stream)
 	// The kernel sends a FIN for a killed process too, so only the FIN of an API upload proves that it is whole.
 	isWhole := out.End == EndFIN && stream.Spec.DeviceAddress.Port() == 0
-	if isWhole || out.CountPendingBytes() <= admission.SmallStreamBytes {
+	if isWhole || out.Saved-out.Durable <= admission.SmallStreamBytes {
 		return
 	}
 	if stream.DemotedFrom = new(stream.Spec.Priority); out.End != EndFIN {
@@ -56,7 +56,7 @@ func (t *transaction) abandonUpload(stream *Stream, writerEnd *uint64) {
 }
 
 func (t *transaction) resumeIdleUpload(stream *Stream) {
-	if stream.Out.End == EndNone && stream.Out.IsSending() {
+	if stream.Out.End == EndNone && stream.Out.MaySend() {
 		t.resumeUpload(stream)
 	}
 }

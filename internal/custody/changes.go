@@ -19,6 +19,9 @@ type CancelCondition struct {
 }
 
 func (c *CancelCondition) holdsFor(stream *Stream) bool {
+	if stream.State.IsOutcome() && stream.belongsToJob() { // Its job may yet resume from its bytes.
+		return false
+	}
 	return (c.State == "" || c.State == stream.State) && (!c.IsPending || !stream.State.IsOutcome()) && (!c.IsAbandoned || stream.IsAbandoned)
 }
 
@@ -46,6 +49,15 @@ func (t *transaction) setPriority(stream *Stream, priority fleet.Priority, reque
 	}
 }
 
+func (t *transaction) recordChangeRefusal(stream *Stream) {
+	t.updateStream(stream, func() { stream.ChangeRefusedAt = t.now })
+}
+
+// precedesRefusal reports whether a request may be the first attempt of one that was refused. The clock may have stepped back since.
+func (t *transaction) precedesRefusal(stream *Stream, requestedAt fleet.Time) bool {
+	return requestedAt != 0 && requestedAt < stream.ChangeRefusedAt && stream.ChangeRefusedAt <= t.now
+}
+
 func buildRetryKey(failed *Stream) string {
 	return "\x00retry-" + strconv.FormatUint(failed.ID.Number, 16)
 }
@@ -70,7 +82,7 @@ func (q *Queue) FindRetry(failed *Stream) uint64 {
 }
 
 // retryStream moves the bytes of a failed stream, with their deadlines and their dependency, to a new one.
-func (t *transaction) retryStream(failed *Stream, device fleet.DeviceID) {
+func (t *transaction) retryStream(failed *Stream, command *Command) {
 	if existing := t.queue.GetStream(t.queue.FindRetry(failed)); existing != nil {
 		t.result.Stream = existing
 		return
@@ -83,10 +95,11 @@ func (t *transaction) retryStream(failed *Stream, device fleet.DeviceID) {
 		t.result.Failure = FailureConflict
 		return
 	}
-	if t.revision >= 2 && failed.Dependency != 0 {
+	if t.revision >= 2 && failed.Dependency != 0 && !command.IgnoresDependency {
 		var dependency *Stream
 		if open.Dependency, dependency = t.queue.FindLastAttempt(failed.Dependency); dependency == nil || dependency.State.IsOutcome() && !dependency.satisfiesDependents() {
 			t.result.Failure = FailureDependency
+			t.recordChangeRefusal(failed)
 			return
 		}
 	}
@@ -95,7 +108,9 @@ func (t *transaction) retryStream(failed *Stream, device fleet.DeviceID) {
 	t.openStream(open, 0)
 	stream := t.result.Stream
 	t.updateStream(stream, func() {
-		stream.recordDevices(append([]fleet.DeviceID{device}, failed.OtherDevices...)...)
+		// The retry keeps the client's port, but no TCP connection has it.
+		stream.IsDetached = t.revision >= 2 && failed.Spec.DeviceAddress.Port() != 0
+		stream.recordDevices(append([]fleet.DeviceID{command.WriterDevice}, failed.OtherDevices...)...)
 		if stream.Out.Buffer = buffer; t.revision >= 2 && buffer.getDeadline() != 0 {
 			stream.Spec.ConnectDeadline = buffer.getDeadline()
 		}

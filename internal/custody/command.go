@@ -38,6 +38,10 @@ type Command struct {
 	CancelIf *CancelCondition `cbor:",omitempty"`
 	// RequestID, unless 0, identifies the client's request of SetPriority. Its repeats have no effect.
 	RequestID uint64 `cbor:",omitempty"`
+	// RequestedAt, unless 0, is when a gateway got the request of Retry or SetPriority. Before the stream's ChangeRefusedAt, it gives FailureSuperseded.
+	RequestedAt fleet.Time `cbor:",omitempty"`
+	// IgnoresDependency is set with Retry if a job has sent the bytes of the stream's Dependency in later streams.
+	IgnoresDependency bool `cbor:",omitempty"`
 	// WriterDevice, unless 0, is the device that requests Append or Retry. It need not have opened the stream.
 	WriterDevice fleet.DeviceID `cbor:",omitempty"`
 	// WriterEnd, unless nil, is the end of the bytes that the sender of Abandon has written.
@@ -72,6 +76,8 @@ type Command struct {
 	Confirm bool `cbor:",omitempty"`
 	// Abandon records that an upload's client has gone. Unlike after Detach, it can resume.
 	Abandon bool `cbor:",omitempty"`
+	// RefuseChange records that a Retry or SetPriority was refused.
+	RefuseChange bool `cbor:",omitempty"`
 	// Resume undoes Abandon, for a client that is back but has no byte to append yet.
 	Resume bool `cbor:",omitempty"`
 
@@ -266,6 +272,7 @@ const (
 	FailureMismatch
 	FailureFull
 	FailureDependency
+	FailureSuperseded
 )
 
 // Result holds the effects of one command.

@@ -10,14 +10,32 @@ import "github.com/kovarra-orbital/passvpn/internal/fleet"
 func (t *transaction) cutConditionally(stream *Stream) bool {
 	out := &stream.Out
 	expiredEnd := out.findExpiredEnd(t.now)
-	isGroundReply := !t.isOnBoard && stream.ID.IsFromSpace()
-	if t.revision < 2 || expiredEnd == 0 || expiredEnd > out.SendLimit || stream.IsRetained || isGroundReply || !out.MaySend() {
+	if t.revision < 2 || expiredEnd == 0 || expiredEnd > out.SendLimit || stream.IsRetained || !out.MaySend() {
 		return false
 	}
-	t.cutOutbound(stream, StateExpired, reasonLifetime)
-	out.ExpiredEnd = expiredEnd
+	if !t.isGroundReply(stream) { // The state and reason of a payload's stream describe its other direction.
+		t.cutOutbound(stream, StateExpired, reasonLifetime)
+	}
+	out.Cut, out.ExpiredEnd = StateExpired, expiredEnd
 	out.freeBytesBelow(expiredEnd, t.result)
 	return true
+}
+
+// isGroundReply reports whether the outbound direction is a device's reply on a payload's stream.
+func (m *Machine) isGroundReply(stream *Stream) bool { return !m.isOnBoard && stream.ID.IsFromSpace() }
+
+// reportConditionalExpiry follows each change of a stream whose cut was conditional, and reports a device's reply once the cut is final.
+func (t *transaction) reportConditionalExpiry(stream *Stream) {
+	if out := &stream.Out; t.isGroundReply(stream) && out.ExpiredEnd == 0 && out.Cut != "" {
+		t.addEvent(stream.BuildEvent(EventReplyExpired))
+		out.freeAllBytes(t.result)
+	}
+}
+
+// PostponesReset reports whether a local connection whose writes are cut must stay open: the
+// stream may yet be settled as delivered, or its reply has expired while the payload's bytes are still to come.
+func (m *Machine) PostponesReset(stream *Stream) bool {
+	return stream.State == StateUnconfirmed || m.isGroundReply(stream) && stream.Out.Cut == StateExpired && stream.In.IsReceiving()
 }
 
 // findExpiredEnd returns the end of the leading extents that are due at now, or 0.

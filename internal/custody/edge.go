@@ -173,7 +173,7 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 	} else {
 		stream.IsDetached, stream.Connection = true, nil
 	}
-	if stream.Out.End == EndNone && (t.isOnBoard || stream.Out.IsSending()) {
+	if stream.Out.End == EndNone && (t.isOnBoard || stream.Out.MaySend()) {
 		stream.Out.End = EndReset
 	}
 	if command.Stop != StopComplete || stream.Out.End == EndReset {

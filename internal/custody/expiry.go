@@ -61,7 +61,7 @@ func (m *Machine) isDialledHere(stream *Stream) bool {
 }
 
 func (m *Machine) getIdleDeadline(stream *Stream) fleet.Time {
-	if m.isOnBoard || !stream.hasConnection() && !stream.Out.IsSending() && !stream.In.IsReceiving() {
+	if m.isOnBoard || !stream.hasConnection() && !stream.Out.MaySend() && !stream.In.IsReceiving() {
 		return 0
 	}
 	return stream.ActiveAt.Add(max(idleTimeout, stream.Spec.Lifetime))
@@ -143,7 +143,7 @@ func (t *transaction) expireInbound(stream *Stream) {
 
 // expireIdleStream leaves a connection that it cuts to an edge, which has another idle timeout to deliver the RST.
 func (t *transaction) expireIdleStream(stream *Stream) {
-	needsReset := stream.hasConnection() && stream.IsEstablished && (stream.Out.IsSending() || stream.In.Stop == StopNone)
+	needsReset := stream.hasConnection() && stream.IsEstablished && (stream.Out.MaySend() || stream.In.Stop == StopNone)
 	if t.cutStream(stream, StateExpired, "idle_timeout"); needsReset {
 		stream.ActiveAt = t.now
 	} else {
@@ -158,7 +158,7 @@ func (t *transaction) expireOutbound(stream *Stream) {
 	if t.cutConditionally(stream) {
 		return
 	}
-	if !t.isOnBoard && stream.ID.IsFromSpace() {
+	if t.isGroundReply(stream) && stream.Out.ExpiredEnd == 0 { // Otherwise reportConditionalExpiry follows.
 		t.addEvent(stream.BuildEvent(EventReplyExpired))
 	}
 	t.cutOutbound(stream, StateExpired, reasonLifetime)

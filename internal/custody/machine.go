@@ -168,6 +168,10 @@ func (t *transaction) applyToStream(command *Command) {
 	switch {
 	case isFromEdge && stream.IsFenced(command.OwnerEpoch):
 		t.result.Failure = FailureFenced
+	case t.precedesRefusal(stream, command.RequestedAt):
+		t.result.Failure = FailureSuperseded
+	case command.RefuseChange:
+		t.recordChangeRefusal(stream)
 	case command.Append != nil:
 		t.updateStream(stream, func() {
 			if t.appendBytes(stream, command.Append); t.result.HasAppended {
@@ -209,7 +213,7 @@ func (t *transaction) applyToStream(command *Command) {
 	case command.Confirm:
 		t.updateStream(stream, func() { t.confirmStream(stream) })
 	case command.Retry:
-		t.retryStream(stream, command.WriterDevice)
+		t.retryStream(stream, command)
 	}
 }
 
@@ -218,14 +222,16 @@ func (t *transaction) applyToStream(command *Command) {
 func (t *transaction) updateStream(stream *Stream, modify func()) {
 	t.preserveStream(stream)
 	hadOutcome, keysBefore := stream.State.IsOutcome(), t.buildIndexKeys(stream)
-	hadConnection := stream.hasConnection()
+	hadConnection, hadConditionalCut := stream.hasConnection(), stream.Out.ExpiredEnd != 0
 	t.queue.chargeStream(stream, -1)
 	uplinkBefore, downlinkBefore := stream.Out.Durable, stream.In.Saved
 	modify()
 	t.countUplinkBytes(stream.Spec.Customer, stream.Out.Durable-uplinkBefore)
 	t.countTraffic(Traffic{Customer: stream.Spec.Customer, DownlinkBytes: stream.In.Saved - downlinkBefore})
 	t.queue.carriedBytes += stream.Out.Durable - uplinkBefore
-	t.settleStream(stream)
+	if t.settleStream(stream); hadConditionalCut {
+		t.reportConditionalExpiry(stream)
+	}
 	if t.queue.chargeStream(stream, +1); stream.hasConnection() != hadConnection {
 		t.indexConnection(stream, !hadConnection)
 	}

@@ -18,7 +18,8 @@ var stopReasons = [StopCount]string{
 
 // cutOutbound stops sending, and asks the peer how far it got.
 func (t *transaction) cutOutbound(stream *Stream, outcome State, reason string) {
-	if stream.Out.ExpiredEnd = 0; !stream.Out.IsSending() {
+	maySend := stream.Out.MaySend()
+	if stream.Out.ExpiredEnd = 0; !maySend {
 		return
 	}
 	stream.Out.Cut = outcome

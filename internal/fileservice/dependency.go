@@ -34,6 +34,15 @@ func (s *Service) findDependencyTransfer(ctx context.Context, t *Transfer) (*Tra
 
 func (t *Transfer) hasReachedAgent() bool { return t.State.IsFinal() && !t.State.IsRetryable() }
 
+// HasDependencyReachedAgent reports whether info follows an undelivered stream of a job, whose later streams have reached the agent.
+func (s *Service) HasDependencyReachedAgent(ctx context.Context, info *custody.StreamInfo) (bool, error) {
+	scope := custody.RecordScope{Customer: info.Spec.Customer, Spacecraft: info.ID.Spacecraft}
+	dependent := &Transfer{scope: scope}
+	dependent.After = info.Dependency
+	dependency, err := s.findDependencyTransfer(ctx, dependent)
+	return dependency != nil && dependency.hasReachedAgent(), err
+}
+
 // resolveDependency returns the stream for which a new stream of t must wait, or 0.
 func (s *Service) resolveDependency(ctx context.Context, t *Transfer) (uint64, error) {
 	switch dependency, err := s.findDependencyTransfer(ctx, t); {

@@ -49,10 +49,23 @@ func (r *request) retryStreams() (any, error) {
 	}
 	if err = cmp.Or(err, r.authorizeRetry()); err == nil && !isDryRun {
 		slices.Reverse(infos)
-		infos, err = r.changeStreams(infos, filter, 1, r.Shards.RetryMatchingStream)
+		infos, err = r.changeStreams(infos, filter, 1, r.retryMatchingStream)
 		slices.Reverse(infos)
 	}
 	return api.StreamList{Streams: convertAll(infos, r.convertStream)}, err
+}
+
+// retryMatchingStream counts a dependency on the failed stream of a job as met, once that job's later streams have reached the agent.
+func (r *request) retryMatchingStream(ctx context.Context, id fleet.StreamID, filter shard.StreamFilter) (custody.StreamInfo, error) {
+	info, err := r.Shards.GetStream(ctx, id)
+	isMet := false
+	if err == nil {
+		isMet, err = r.Files.HasDependencyReachedAgent(ctx, &info)
+	}
+	if err != nil {
+		return custody.StreamInfo{}, err
+	}
+	return r.Shards.RetryMatchingStream(ctx, id, filter, isMet)
 }
 
 // selectStreams returns the unfinished streams that engineers opened and filter selects, newest first.

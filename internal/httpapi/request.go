@@ -18,6 +18,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
 const (
@@ -49,7 +50,7 @@ type request struct {
 }
 
 func (h *handler) serveEndpoint(operation endpoint, writer http.ResponseWriter, incoming *http.Request) {
-	ctx, cancel := context.WithCancelCause(incoming.Context())
+	ctx, cancel := context.WithCancelCause(shard.WithRequestTime(incoming.Context(), h.Clock.Now()))
 	defer cancel(nil)
 	view := h.Control.GetView()
 	call := &request{handler: h, ctx: ctx, writer: writer, incoming: incoming, registry: view.Registry, plan: view.Plan}

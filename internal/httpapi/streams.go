@@ -214,7 +214,7 @@ func (r *request) retryStream() (any, error) {
 	if err := cmp.Or(err, r.authorizeRetry()); err != nil {
 		return nil, err
 	}
-	retried, err := r.Shards.RetryStream(r.ctx, info.ID)
+	retried, err := r.retryMatchingStream(r.ctx, info.ID, shard.StreamFilter{})
 	if errors.Is(err, shard.ErrConflict) {
 		err = newError(api.CodeConflict, "stream %s is %s with %d bytes delivered; only a failed stream that is still whole, and belongs to no job, can be retried",
 			info.ID, info.State, info.DeliveredBytes)

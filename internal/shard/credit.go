@@ -163,7 +163,7 @@ func (t *writerTable) refreshWriter(number uint64) {
 		Readable: readable, ReadLimit: in.GetReadLimit(), ReadEnd: in.End, HasMore: in.IsReceiving() && in.PeerSaved > readable,
 		IsReadableFinal: in.End != custody.EndNone || in.PeerEnd != custody.EndNone && readable >= in.PeerSaved,
 		Delivered:       in.Delivered, IsReadCut: in.IsCut, IsConnectLocked: stream.IsConnectLocked(),
-		IsUnconfirmed: stream.State == custody.StateUnconfirmed,
+		IsUnconfirmed: t.shard.machine.PostponesReset(stream),
 		IsUnattended:  t.side.isIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
 	}
 	if isWriteCut && stream.Out.IsRefused { // After any other cut, the event of finalRefusal may be uncommitted.

@@ -17,7 +17,7 @@ type inheritedCredit struct {
 type creditBound struct{ guaranteedBytes, budgetedBytes int64 }
 
 func (c *inheritedCredit) addStream(stream *custody.Stream, reservedBytes int64) {
-	if stream.Out.End != custody.EndNone || !stream.Out.IsSending() {
+	if stream.Out.End != custody.EndNone || !stream.Out.MaySend() {
 		return
 	}
 	if c.byStream == nil {

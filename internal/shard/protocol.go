@@ -47,6 +47,7 @@ var failureErrors = map[failure]error{
 	failure(custody.FailureMismatch):      ErrContentMismatch,
 	failure(custody.FailureFull):          ErrRecordLimit,
 	failure(custody.FailureDependency):    ErrDependency,
+	failure(custody.FailureSuperseded):    ErrUnavailable,
 	failureFreed:                          ErrFreed,
 	failureEOF:                            io.EOF,
 	failureRevoked:                        ErrRevoked,

@@ -49,7 +49,7 @@ func (t *reservationTable) restoreReservation(stream *custody.Stream) {
 
 // countUnsavedBytes returns the expected bytes that stream, which may be nil, can still save.
 func countUnsavedBytes(stream *custody.Stream) int64 {
-	if stream == nil || stream.Out.End != custody.EndNone || !stream.Out.IsSending() {
+	if stream == nil || stream.Out.End != custody.EndNone || !stream.Out.MaySend() {
 		return 0
 	}
 	return max(int64(stream.ExpectedBytes-stream.Out.Saved), 0)

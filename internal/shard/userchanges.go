@@ -28,11 +28,22 @@ type changeRequest struct {
 type FilteredChanger interface {
 	// CancelMatchingStream is Service.CancelStream. It fails with ErrConflict if the stream's state no longer matches.
 	CancelMatchingStream(ctx context.Context, id fleet.StreamID, filter StreamFilter) (custody.StreamInfo, error)
-	// RetryMatchingStream is Service.RetryStream.
-	RetryMatchingStream(ctx context.Context, id fleet.StreamID, filter StreamFilter) (custody.StreamInfo, error)
+	// RetryMatchingStream is Service.RetryStream. With ignoresDependency, the new stream waits for no other.
+	RetryMatchingStream(ctx context.Context, id fleet.StreamID, filter StreamFilter, ignoresDependency bool) (custody.StreamInfo, error)
+}
+
+type requestTimeKey struct{}
+
+// WithRequestTime records when a client's request arrived. A retry or a change of priority under the returned context
+// fails with ErrUnavailable if one has been refused since, because that may have been the client's repeat at another gateway.
+func WithRequestTime(ctx context.Context, arrival fleet.Time) context.Context {
+	return context.WithValue(ctx, requestTimeKey{}, arrival)
 }
 
 func (s streamService) changeStream(ctx context.Context, command custody.Command, filter StreamFilter) (custody.StreamInfo, error) {
+	if !command.Cancel {
+		command.RequestedAt, _ = ctx.Value(requestTimeKey{}).(fleet.Time)
+	}
 	return fetchInfo(ctx, s.hostSet, command.Stream, methodChangeStream, changeRequest{command, filter}, s.getCallOptions())
 }
 
@@ -43,8 +54,8 @@ func (s streamService) CancelMatchingStream(ctx context.Context, id fleet.Stream
 }
 
 // RetryMatchingStream implements FilteredChanger.
-func (s streamService) RetryMatchingStream(ctx context.Context, id fleet.StreamID, filter StreamFilter) (custody.StreamInfo, error) {
-	command := custody.Command{Stream: id, Retry: true}
+func (s streamService) RetryMatchingStream(ctx context.Context, id fleet.StreamID, filter StreamFilter, ignoresDependency bool) (custody.StreamInfo, error) {
+	command := custody.Command{Stream: id, Retry: true, IgnoresDependency: ignoresDependency}
 	if token := s.getRegistry().GetToken(rpc.GetCredential(ctx).TokenHash); token != nil {
 		command.WriterDevice = token.Device
 	}
@@ -53,7 +64,7 @@ func (s streamService) RetryMatchingStream(ctx context.Context, id fleet.StreamI
 
 // RetryStream implements Service.
 func (s streamService) RetryStream(ctx context.Context, id fleet.StreamID) (custody.StreamInfo, error) {
-	return s.RetryMatchingStream(ctx, id, StreamFilter{})
+	return s.RetryMatchingStream(ctx, id, StreamFilter{}, false)
 }
 
 // SetPriority implements Service.
@@ -97,7 +108,13 @@ func (r *replica) handleChangeStream(call *rpc.Incoming[changeRequest, streamRep
 		return
 	}
 	if reason := q.admission.findChangeRefusalReason(stream, &command); reason != "" {
+		r.proposeCommand(custody.Command{Stream: command.Stream, RefuseChange: true}, nil, nil)
 		_ = q.admission.logRefusal(buildRefusalEvent(&stream.Spec, stream.Engineer), reason, func(refusal *RefusalError) {
+			if command.Retry && q.queue.FindRetry(stream) != 0 { // An earlier attempt was proposed, but not yet applied.
+				call.Request.Command.RequestedAt = 0
+				r.handleChangeStream(call)
+				return
+			}
 			call.Reply(streamReply{Refusal: refusal}, nil)
 		})
 		return

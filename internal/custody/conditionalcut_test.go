@@ -1,0 +1,61 @@
+package custody
+
+import "testing"
+
+// expireDeliveredRequest returns an unconfirmed stream with 100 bytes that arrived in time, and 20 later ones.
+func (p *testPair) expireDeliveredRequest() uint64 {
+	number := p.deliverRequest()
+	p.advanceBothSides(testLifetime / 2)
+	p.ground.apply(number, Command{Append: &Append{Offset: 100}}, 20)
+	p.advanceBothSides(testLifetime / 2)
+	return number
+}
+
+func TestAbortOfAnUnconfirmedStreamOutlastsTheCut(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.expireDeliveredRequest()
+	pair.ground.apply(number, Command{Detach: &Detach{Stop: StopReset}}, 0)
+	pair.exchangeReports(number)
+	pair.ground.release(number, 120)
+	pair.exchangeReports(number)
+	if end := pair.space.getStream(number).In.End; end != EndReset {
+		t.Fatalf("the spacecraft has End %d, expected EndReset", end)
+	}
+	pair.deliverToPayload(number, 120)
+	pair.exchangeReports(number)
+	pair.requireEventKinds(EventUnconfirmed, EventAbandoned, EventTruncated)
+}
+
+func TestCancellationOfAnUnconfirmedStreamIsNotReportedAsExpiry(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.expireDeliveredRequest()
+	pair.ground.apply(number, Command{Cancel: true}, 0)
+	pair.exchangeReports(number)
+	pair.requireEventKinds(EventUnconfirmed, EventCancelled)
+}
+
+func TestDeviceReplyExpiresOnlyIfItWasLateAndKeepsTheConnection(t *testing.T) {
+	for deliveredBytes, expected := range map[uint64][]EventKind{7: nil, 0: {EventReplyExpired}} {
+		pair := newTestPair(t)
+		number := pair.space.openStream(0)
+		pair.space.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+		pair.space.release(number, 0)
+		pair.exchangeReports(number)
+		pair.ground.apply(number, Command{Append: &Append{}}, 7)
+		if pair.ground.release(number, 7); deliveredBytes > 0 {
+			pair.ground.transmit(number, pair.space)
+			pair.space.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: deliveredBytes}}, 0)
+		}
+		pair.advanceBothSides(testLifetime)
+		if pair.exchangeReports(number); deliveredBytes == 0 {
+			pair.space.apply(number, Command{Append: &Append{}}, 7)
+			pair.space.apply(number, Command{Detach: &Detach{Stop: StopCut}}, 0)
+			pair.exchangeReports(number)
+		}
+		pair.requireEventKinds(expected...)
+		stream := pair.ground.getStream(number)
+		if isCut := pair.ground.IsWriteCut(stream); isCut != (deliveredBytes == 0) || isCut != pair.ground.PostponesReset(stream) {
+			t.Errorf("with %d bytes delivered in time, the ground has %+v", deliveredBytes, stream)
+		}
+	}
+}
