@@ -2,6 +2,7 @@ package clock
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -11,6 +12,8 @@ const (
 	sourceSlewRate = 0.001
 	// followerSlewRate is higher, because a follower only corrects its own measurement error.
 	followerSlewRate = 0.05
+	// maxSlewedError is the largest difference that counts as drift. A larger one means that cluster time was set again.
+	maxSlewedError = time.Second
 )
 
 // reading is one gateway's clock minus the local monotonic time.
@@ -21,7 +24,7 @@ type reading struct {
 
 // readings holds the best sample of each source, sorted by offset.
 type readings struct {
-	wall, cluster []reading
+	wall, cluster, resumed []reading
 	// hasSynchronizedPeer is set even if that peer has too few samples for a reading.
 	hasSynchronizedPeer bool
 }
@@ -31,6 +34,9 @@ func (c *Clock) collectReadings() readings {
 	if c.isSource() {
 		offset := time.Duration(c.config.ReadWallClock().UnixNano()) - c.config.Loop.Now()
 		collected.wall = append(collected.wall, reading{gateway: c.config.Name, offset: offset})
+		if c.resumedOffset != 0 {
+			collected.resumed = append(collected.resumed, reading{gateway: c.config.Name, offset: c.resumedOffset})
+		}
 	}
 	for _, name := range c.config.ListSources() {
 		samples := c.listFreshSamples(name)
@@ -46,6 +52,9 @@ func (c *Clock) collectReadings() readings {
 		if best.hasWallTime {
 			collected.wall = append(collected.wall, reading{name, best.wallOffset, best.roundTrip / 2})
 		}
+		if best.hasResumedTime {
+			collected.resumed = append(collected.resumed, reading{name, best.resumedOffset, best.roundTrip / 2})
+		}
 		if best.hasClusterTime {
 			collected.cluster = append(collected.cluster, reading{name, best.clusterOffset, best.roundTrip / 2})
 		}
@@ -53,6 +62,7 @@ func (c *Clock) collectReadings() readings {
 	compareOffsets := func(a, b reading) int { return cmp.Compare(a.offset, b.offset) }
 	slices.SortStableFunc(collected.wall, compareOffsets)
 	slices.SortStableFunc(collected.cluster, compareOffsets)
+	slices.SortStableFunc(collected.resumed, compareOffsets)
 	return collected
 }
 
@@ -84,10 +94,26 @@ func (c *Clock) adjustTime() {
 	if c.isSource() {
 		hasReference = c.adjustSourceTime(collected)
 	} else if hasReference {
+		c.followCorrection(collected.cluster)
 		median := getMedian(collected.cluster)
 		c.time.followOffset(median.offset, median.maxError)
 	}
 	c.publishStatus(collected, hasReference)
+}
+
+// followCorrection steps a follower back if a majority of its sources is far behind it.
+func (c *Clock) followCorrection(sorted []reading) {
+	index := len(c.config.ListSources()) / 2
+	if index >= len(sorted) {
+		return
+	}
+	previous := c.Now()
+	if c.time.stepBack(sorted[index].offset, sorted[index].maxError) {
+		c.config.Logger.Warn("cluster time was set back", "previous_time", previous, "time", c.Now())
+		if c.config.OnStepBack != nil {
+			c.config.OnStepBack(fmt.Errorf("the control gateways have set cluster time back from %s to %s", previous, c.Now()))
+		}
+	}
 }
 
 // adjustSourceTime reports whether a majority of wall clocks agrees.
@@ -99,8 +125,8 @@ func (c *Clock) adjustSourceTime(collected readings) bool {
 		// Running peers carry cluster time across this restart, whatever the wall clocks say.
 		c.time.stepForward(getMedian(collected.cluster).offset)
 	case !isSet:
-		if hasMajority && !collected.hasSynchronizedPeer {
-			c.time.stepForward(majority)
+		if offset, isKnown := c.selectStartOffset(collected); isKnown && !collected.hasSynchronizedPeer {
+			c.time.stepForward(offset)
 		}
 	case !hasMajority:
 		c.time.slewToward(current, 0)

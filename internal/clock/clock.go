@@ -1,11 +1,12 @@
 // Package clock gives every node cluster time without trusting any one wall clock.
 //
-// Cluster time is the node's monotonic time plus an offset, and never
-// decreases. On a control gateway the offset slews, at a bounded rate, toward
+// Cluster time is the node's monotonic time plus an offset. On a control
+// gateway it never decreases: the offset slews, at a bounded rate, toward
 // the wall clocks of a majority of control gateways that agree within
 // AgreementBound; without such a majority it holds over. Other nodes follow the
 // control gateways' cluster time and never read a wall clock. A spacecraft gets
-// it over the link (Onboard).
+// it over the link (Onboard). They step back only if their sources have restarted
+// with an earlier time.
 //
 // Now and GetStatus are safe for concurrent use; the rest runs on the loop.
 package clock
@@ -47,6 +48,10 @@ type Config struct {
 	ListSources func() []string
 	// ReadWallClock is nil on a station. It is read only while ListSources includes Name.
 	ReadWallClock func() time.Time
+	// ResumedTime, unless 0, is the time that the previous process's clock would read now.
+	ResumedTime fleet.Time
+	// OnStepBack, if not nil, is called after Now has decreased.
+	OnStepBack func(error)
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -77,8 +82,12 @@ type Clock struct {
 	timer          loop.Timer
 	readyCallbacks []func()
 	referencedAt   time.Duration
-	status         atomic.Pointer[Status]
-	droppedCount   atomic.Uint64
+	// resumedOffset is Config.ResumedTime minus the monotonic time, or 0.
+	resumedOffset time.Duration
+	// startDeadline ends the wait for the last sources. It is 0 until a majority has answered.
+	startDeadline time.Duration
+	status        atomic.Pointer[Status]
+	droppedCount  atomic.Uint64
 }
 
 // message is a probe or its reply. SentAt is the prober's monotonic time.
@@ -86,19 +95,24 @@ type message struct {
 	IsReply               bool
 	SentAt                time.Duration
 	WallTime, ClusterTime fleet.Time
+	// ResumedTime is 0 once there is a ClusterTime.
+	ResumedTime fleet.Time `cbor:",omitempty"`
 }
 
 // sample is one source's clocks minus the local monotonic time.
 type sample struct {
-	receivedAt, roundTrip       time.Duration
-	wallOffset, clusterOffset   time.Duration
-	hasWallTime, hasClusterTime bool
+	receivedAt, roundTrip                       time.Duration
+	wallOffset, clusterOffset, resumedOffset    time.Duration
+	hasWallTime, hasClusterTime, hasResumedTime bool
 }
 
 // New starts a clock, which handles transport.ProtocolClock.
 func New(config Config) *Clock {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	clock := &Clock{config: config, time: slewedTime{loop: config.Loop}, samples: map[string][]sample{}}
+	if config.ResumedTime != 0 {
+		clock.resumedOffset = time.Duration(config.ResumedTime) - config.Loop.Now()
+	}
 	clock.status.Store(&Status{})
 	config.Network.SetHandler(transport.ProtocolClock, clock.handleMessage)
 	clock.timer = config.Loop.NewTimer(clock.probeSources)
@@ -162,6 +176,9 @@ func (c *Clock) handleMessage(from transport.Peer, data []byte) {
 	reply := message{IsReply: true, SentAt: received.SentAt, ClusterTime: c.Now()}
 	if c.isSource() {
 		reply.WallTime = fleet.FromTime(c.config.ReadWallClock())
+		if reply.ClusterTime == 0 && c.resumedOffset != 0 {
+			reply.ResumedTime = fleet.Time(c.config.Loop.Now() + c.resumedOffset)
+		}
 	}
 	c.sendMessage(from.Name, reply)
 }
@@ -182,6 +199,7 @@ func (c *Clock) recordSample(from transport.Peer, reply message) {
 		receivedAt: now, roundTrip: roundTrip,
 		wallOffset: time.Duration(reply.WallTime) - midpoint, hasWallTime: reply.WallTime > 0,
 		clusterOffset: time.Duration(reply.ClusterTime) - midpoint, hasClusterTime: reply.ClusterTime > 0,
+		resumedOffset: time.Duration(reply.ResumedTime) - midpoint, hasResumedTime: reply.ResumedTime > 0,
 	}
 	samples := slices.DeleteFunc(c.listFreshSamples(from.Name), func(old sample) bool { return old.hasClusterTime != latest.hasClusterTime })
 	samples = append(samples, latest)

@@ -30,11 +30,13 @@ type testCluster struct {
 	loops   map[string]*stoppableLoop
 	clocks  map[string]*Clock
 	skews   map[string]time.Duration
+	// resumedTimes has each node's Config.ResumedTime for its next start.
+	resumedTimes map[string]fleet.Time
 }
 
 func newTestCluster(t *testing.T, skews map[string]time.Duration, names ...string) *testCluster {
 	scheduler := loop.NewScheduler(1)
-	cluster := &testCluster{scheduler, t, transport.NewMemory(scheduler), map[string]*stoppableLoop{}, map[string]*Clock{}, skews}
+	cluster := &testCluster{scheduler, t, transport.NewMemory(scheduler), map[string]*stoppableLoop{}, map[string]*Clock{}, skews, map[string]fleet.Time{}}
 	for _, name := range names {
 		cluster.startNode(name)
 	}
@@ -50,6 +52,7 @@ func (c *testCluster) startNode(name string) {
 	if name != stationName {
 		peer.Role, config.ReadWallClock = fleet.RoleGateway, func() time.Time { return c.getTrueTime().Add(c.skews[name]) }
 	}
+	config.ResumedTime = c.resumedTimes[name]
 	config.Network = c.network.AddNode(peer, config.Loop)
 	c.clocks[name] = New(config)
 }

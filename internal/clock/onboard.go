@@ -23,7 +23,8 @@ func NewOnboard(nodeLoop loop.Loop) *Onboard { return &Onboard{time: slewedTime{
 // Now implements fleet.Clock.
 func (o *Onboard) Now() fleet.Time { return o.time.readTime() }
 
-// SetTime takes the cluster time that the ground read at most maxAge ago. The clock steps forward to it, or slews back. Zero is ignored.
+// SetTime takes the cluster time that the ground read at most maxAge ago. Zero is ignored.
+// The clock steps forward to it or slews back. It steps back over a lead that maxAge cannot explain.
 func (o *Onboard) SetTime(received fleet.Time, maxAge time.Duration) {
 	if received <= 0 {
 		return
@@ -35,6 +36,7 @@ func (o *Onboard) SetTime(received fleet.Time, maxAge time.Duration) {
 	}
 	drift := time.Duration(float64(now-o.receivedAt) * sourceSlewRate)
 	o.received, o.receivedAt, o.maxOffset = received, now, min(max(o.maxOffset+drift, offset), offset+maxAge)
+	o.time.stepBack(offset, maxAge)
 	o.time.followOffset(offset, 0)
 }
 

@@ -50,6 +50,18 @@ func (s *slewedTime) stepForward(offset time.Duration) {
 	}
 }
 
+// stepBack sets the offset to measured if it exceeds measured by more than maxError and maxSlewedError, and reports whether it did.
+func (s *slewedTime) stepBack(measured, maxError time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := s.loop.Now()
+	isAhead := s.isSet && s.computeOffset(now) > measured+maxError+maxSlewedError
+	if isAhead {
+		s.updatedAt, s.offset, s.target = now, measured, measured
+	}
+	return isAhead
+}
+
 // slewToward moves the offset by at most rate seconds a second. rate must be below 1.
 func (s *slewedTime) slewToward(target time.Duration, rate float64) {
 	s.mutex.Lock()

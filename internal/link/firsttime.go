@@ -35,7 +35,10 @@ func (s *Space) receiveTime(now time.Duration, received fleet.Time, maxAge time.
 }
 
 func (s *Space) setTime(received fleet.Time, maxAge time.Duration) {
-	s.hasTime, s.postponedTime = true, nil
+	if s.hasTime {
+		s.recordCorrection(received.Add(maxAge))
+	}
+	s.hasTime, s.postponedTime, s.timeFence = true, nil, s.channel.fence
 	s.config.SetTime(received, maxAge)
 }
 

@@ -40,6 +40,9 @@ type Space struct {
 	secret  fleet.Key
 	rates   airtime.Rates
 	hasTime bool
+	// timeFence is that of the session that last gave the time.
+	timeFence   fleet.Fence
+	corrections []timeCorrection
 	// postponedTime is nil unless the boot has received only imprecise times.
 	postponedTime *postponedTime
 	// inbox and tombstones outlive a session, because staged segments do.

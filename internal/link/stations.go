@@ -140,7 +140,8 @@ func (s *Space) receiveHello(now time.Duration, frame []byte) error {
 		s.isHintDue = true
 		return err
 	}
-	if earliest, _ := s.config.GetTimeBounds(); s.hasTime && earliest > permit.End {
+	// A later leader may have corrected cluster time, which only a hop can bring on board.
+	if s.hasPermitEnded(permit) && !s.timeFence.IsBelow(permit.Fence) {
 		return session.ErrReplayed
 	}
 	isReplaced := func(old *station) bool {
@@ -240,6 +241,10 @@ func (s *Space) receiveStagedSegment(from *station, permit *session.Permit, segm
 	}
 	if permit.IsUnbound {
 		s.preload.addData(received.data)
+		return nil
+	}
+	if s.hasEndedBeforeCorrection(permit) {
+		from.refuseContent(&received)
 		return nil
 	}
 	s.tombstones.filterStaged(permit.Fence, &received, from.markChanged)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/spool"
 )
 
 func TestTimeFromADelayedFrameComesWithABound(t *testing.T) {
@@ -86,4 +87,33 @@ func TestImpreciseFirstTimeIsUsedIfThePassEnds(t *testing.T) {
 		}
 	}
 	p.waitUntil(maxFirstTimeTimeout+time.Second, "the time", func() bool { return hasTime })
+}
+
+func TestSpacecraftFollowsACorrectionAndKeepsPermitsEnded(t *testing.T) {
+	p := newConnectedPair(t)
+	p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, 100)
+	p.routeFrame = func(*side, []byte) []time.Duration { return nil }
+	var keptSegment []byte
+	p.observeUpdate = func(update *spool.Update) {
+		if len(update.Entries) > 0 {
+			keptSegment = update.Entries[0].Segment
+		}
+	}
+	p.waitUntil(time.Second, "a staged segment", func() bool { return keptSegment != nil })
+	p.observeUpdate = nil
+	from := p.spaceLink.stations[0]
+	// The spacecraft's clock is now an hour ahead of the next leader's.
+	offset := time.Hour
+	p.spaceLink.config.GetTimeBounds = func() (earliest, latest fleet.Time) {
+		return fleet.Time(p.getTime() + offset), fleet.Time(p.getTime() + offset)
+	}
+	p.onTime = func(fleet.Time, time.Duration) { offset = 0 }
+	p.setCarrier(2, testRateBPS, testRateBPS)
+	p.changeLeader(6)
+	p.routeFrame = deliverOnce
+	p.waitUntil(5*time.Second, "the corrected time", func() bool { return offset == 0 })
+	if err := p.spaceLink.receiveStagedSegment(from, from.permits[0], keptSegment); err != nil || !from.changedStreams[2].isRefused {
+		t.Errorf("a segment of an ended permit gave error %v and progress %+v, expected a refusal", err, from.changedStreams[2].getProgress())
+	}
+	p.waitUntilDrained(5 * time.Second)
 }

@@ -84,11 +84,13 @@ func Run(ctx context.Context, config Config) error {
 			startShutdown()
 		}
 	}
+	clockFile := newTimeFile(directory)
 	core, err := NewCore(CoreConfig{
 		Name: config.Name, Loop: runtime.Loop, DataLoops: runtime.AddLoops(countDataLoops()), Network: runtime.Network, FS: directory, ReadWallClock: runtime.ReadWallClock,
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: startup.seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop, OnHungLoop: restartGateway,
 		StagingLead: config.getStagingLead(), StreamLimit: int(config.StreamLimit), OpenHistoryTable: config.openHistoryTable, LinkCertificate: config.LinkCertificate,
 		IsSeedUsed: startup.isSeedUsed, RestoredKeys: startup.restoredKeys, Membership: startup.membership, GenerationFile: startup.generationFile,
+		ResumedTime: clockFile.readResumedTime(), OnStepBack: restartGateway,
 	})
 	if err != nil {
 		return err
@@ -100,6 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	go clockFile.followClock(ctx, core.Clock, runtime.Logger)
 	go core.runPlacement(ctx, cmp.Or(time.Duration(config.DeadGatewayTimeoutSeconds)*time.Second, defaultDeadGatewayTimeout))
 	context.AfterFunc(ctx, func() {
 		core.isStopping.Store(true)
