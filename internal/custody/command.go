@@ -68,6 +68,8 @@ type Command struct {
 	Lose   bool `cbor:",omitempty"`
 	Forbid bool `cbor:",omitempty"`
 	Retry  bool `cbor:",omitempty"`
+	// LosePayload, unless 0, is the Extent.Index of bytes that no gateway can read.
+	LosePayload uint64 `cbor:",omitempty"`
 	// EndLink gives a stream of a removed spacecraft its outcome, since no report can arrive.
 	EndLink bool `cbor:",omitempty"`
 	// ForbidDevice fails a payload's stream, but continues to collect its bytes.

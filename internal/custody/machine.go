@@ -204,6 +204,8 @@ func (t *transaction) applyToStream(command *Command) {
 		t.updateStream(stream, func() { t.resumeIdleUpload(stream) })
 	case command.Lose:
 		t.updateStream(stream, func() { t.failLostStream(stream) })
+	case command.LosePayload != 0:
+		t.updateStream(stream, func() { t.losePayload(stream, command.LosePayload) })
 	case command.Forbid:
 		t.updateStream(stream, func() { t.forbidStream(stream) })
 	case command.EndLink:

@@ -1,13 +1,16 @@
 package shard
 
 import (
+	"errors"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 func TestQuorumWithoutDiskSpaceTakesOnlyGuaranteedBytes(t *testing.T) {
@@ -85,5 +88,45 @@ func TestReadGoesToTheLeaderIfTheLocalDiskHangs(t *testing.T) {
 	d.host.StartRead(d.handle.info.ID, 0, func(data []byte, _ error) { actual = data })
 	if d.scheduler.RunFor(2 * localReadTimeout); len(actual) != testChunkBytes {
 		t.Errorf("the read returned %d bytes, expected %d", len(actual), testChunkBytes)
+	}
+}
+
+func TestLostPayloadEndsItsDirectionOnTheGround(t *testing.T) {
+	for _, isInbound := range []bool{false, true} {
+		for _, readErr := range []error{replication.ErrPayloadUnavailable, replication.ErrPayloadLost} {
+			payload := fleet.Payload{Spacecraft: 1, Customer: 1, Address: netip.MustParseAddr("10.128.1.1")}
+			registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Groups: []fleet.Placement{{}, {Group: 1}}, Payloads: []fleet.Payload{payload}})
+			l := startLocalLeader(0, vfs.NewMemory(), func(config *Config) { config.GetRegistry = func() *fleet.Registry { return registry } })
+			q := l.replicas[1].queues[1]
+			var stream *custody.Stream
+			open := &custody.Open{Spec: custody.Spec{Customer: 1, PayloadAddress: netip.AddrPortFrom(payload.Address, 7), Lifetime: time.Hour}}
+			q.proposeCommand(0, custody.Command{Open: open}, nil, func(result *custody.Result) { stream = result.Stream })
+			l.RunFor(time.Second)
+			q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{}}, []byte("request"), nil)
+			q.proposeCommand(stream.ID.Number, custody.Command{Receive: &custody.Receive{}}, []byte("reply"), nil)
+			l.RunFor(time.Second)
+			l.group.readErrors = map[uint64]error{}
+			for index := range l.group.payloads {
+				l.group.readErrors[index] = readErr
+			}
+			extents := stream.GetBuffer(isInbound).Extents
+			for range 7 {
+				q.shard.readExtents(stream.ID, extents, 0, func([]byte) {})
+				l.RunFor(time.Second)
+			}
+			events := q.shard.machine.GetRecentHistory().Events
+			isReported := slices.ContainsFunc(events, func(event custody.Event) bool { return event.Reason == "data_lost" })
+			isLost, isFailed := errors.Is(readErr, replication.ErrPayloadLost), stream.State == custody.StateFailed
+			if isReported != isLost || isFailed != (isLost && !isInbound) || stream.In.IsCut != (isLost && isInbound) || stream.IsRetryable() {
+				t.Errorf("with isInbound %t and the error %q, the stream is %+v with the events %+v", isInbound, readErr, stream, events)
+			}
+		}
+	}
+}
+
+func TestRestoredKeysIncludeARemovedSpacecraft(t *testing.T) {
+	registry := fleet.NewRegistry(fleet.Records{Tombstones: []fleet.Tombstone{{Key: fleet.TombstoneKey{Spacecraft: 1}, Shard: 2}}})
+	if groups := GroupKeysByShard([]custody.KeyRecord{{Stream: custody.StreamInfo{ID: fleet.StreamID{Spacecraft: 1}}}}, registry); len(groups[2]) != 1 {
+		t.Errorf("got %+v, expected one record in shard 2", groups)
 	}
 }

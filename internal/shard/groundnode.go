@@ -49,7 +49,9 @@ func (groundNode) describeCurrentStream(shard *replica, call *rpc.Incoming[getSt
 	shard.describeAfterBarrier(call)
 }
 
-func (groundNode) observeRead(*replica, fleet.StreamID, uint64, bool) {}
+func (groundNode) buildLossCommand(id fleet.StreamID, index uint64) custody.Command {
+	return custody.Command{Stream: id, LosePayload: index}
+}
 
 func (groundNode) getMaxClockLag() time.Duration { return 0 }
 

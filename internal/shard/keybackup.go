@@ -99,10 +99,10 @@ func (r *replica) restoreKeys() bool {
 
 // GroupKeysByShard returns each shard's RestoredKeys.Records for the result of ExportKeys and the registry of the same backup.
 func GroupKeysByShard(records []custody.KeyRecord, registry *fleet.Registry) map[fleet.GroupID][]custody.KeyRecord {
-	groups := map[fleet.GroupID][]custody.KeyRecord{}
+	groups, view := map[fleet.GroupID][]custody.KeyRecord{}, registryView{func() *fleet.Registry { return registry }}
 	for _, record := range records {
-		if spacecraft := registry.GetSpacecraft(record.Stream.ID.Spacecraft); spacecraft != nil {
-			groups[spacecraft.Shard] = append(groups[spacecraft.Shard], record)
+		if shard := view.findShard(record.Stream.ID.Spacecraft); shard != 0 {
+			groups[shard] = append(groups[shard], record)
 		}
 	}
 	return groups

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"maps"
 	"net/netip"
 	"time"
 
@@ -15,8 +14,6 @@ import (
 type onboardNode struct {
 	config    *Config
 	startedAt time.Duration
-	// unreadableSince has the first failed read of each extent by log index.
-	unreadableSince map[uint64]time.Duration
 }
 
 // getCallOptions sets no timeout, because only a slow disk can delay a call.
@@ -56,20 +53,8 @@ func (*onboardNode) describeCurrentStream(shard *replica, call *rpc.Incoming[get
 	call.Reply(shard.describeStream(stream), nil)
 }
 
-// observeRead fails a stream once one of its extents has been unreadable
-// for lostExtentTimeout, since no other replica can repair it.
-func (o *onboardNode) observeRead(shard *replica, id fleet.StreamID, index uint64, hasSucceeded bool) {
-	if hasSucceeded {
-		delete(o.unreadableSince, index)
-		return
-	}
-	now := o.config.Loop.Now()
-	if o.unreadableSince[index] = cmp.Or(o.unreadableSince[index], now); now-o.unreadableSince[index] >= lostExtentTimeout {
-		delete(o.unreadableSince, index)
-		shard.proposeCommand(custody.Command{Stream: id, Lose: true}, nil, nil)
-	}
-	// An extent that was freed during its read is never read again.
-	maps.DeleteFunc(o.unreadableSince, func(_ uint64, since time.Duration) bool { return now-since > 2*lostExtentTimeout })
+func (*onboardNode) buildLossCommand(id fleet.StreamID, _ uint64) custody.Command {
+	return custody.Command{Stream: id, Lose: true}
 }
 
 func (o *onboardNode) getMaxClockLag() time.Duration {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -71,7 +72,7 @@ func (r *replica) readExtents(id fleet.StreamID, extents []custody.Extent, offse
 			return
 		}
 		for position, extent := range extents {
-			if r.host.observeRead(r, id, extent.Index, parts[position] != nil); parts[position] == nil {
+			if r.observeRead(id, extent.Index, parts[position] != nil); parts[position] == nil {
 				done(nil)
 				return
 			}
@@ -79,6 +80,21 @@ func (r *replica) readExtents(id fleet.StreamID, extents []custody.Extent, offse
 		}
 		done(joinParts(parts))
 	})
+}
+
+// observeRead fails a stream once one of its extents has been unreadable on every replica for lostExtentTimeout.
+func (r *replica) observeRead(id fleet.StreamID, index uint64, hasSucceeded bool) {
+	if hasSucceeded {
+		delete(r.unreadableSince, index)
+		return
+	}
+	now := r.host.config.Loop.Now()
+	if r.unreadableSince[index] = cmp.Or(r.unreadableSince[index], now); now-r.unreadableSince[index] >= lostExtentTimeout {
+		delete(r.unreadableSince, index)
+		r.proposeCommand(r.host.buildLossCommand(id, index), nil, nil)
+	}
+	// An extent that was freed during its read is never read again.
+	maps.DeleteFunc(r.unreadableSince, func(_ uint64, since time.Duration) bool { return now-since > 2*lostExtentTimeout })
 }
 
 // joinParts concatenates parts, without copying a single one.

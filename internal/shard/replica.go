@@ -29,6 +29,8 @@ type replica struct {
 	indexer *indexer
 	// waiters are woken, on leaders and followers, after each change of their stream.
 	waiters map[fleet.StreamID][]*waiter
+	// unreadableSince has the first failed read of each extent by log index.
+	unreadableSince map[uint64]time.Duration
 	// datagramRemovals has the callbacks of this node's TakeDatagrams commands, by CallID.
 	datagramRemovals map[uint64]func(*custody.Result)
 
@@ -49,7 +51,7 @@ type replica struct {
 // NewStateMachine returns the replica of a shard, which replaces any earlier one.
 func (h *Host) NewStateMachine(id fleet.GroupID, group replication.Group) replication.StateMachine {
 	shard := &replica{
-		host: h, id: id, group: group,
+		host: h, id: id, group: group, unreadableSince: map[uint64]time.Duration{},
 		waiters: map[fleet.StreamID][]*waiter{}, datagramRemovals: map[uint64]func(*custody.Result){},
 	}
 	shard.writeWindow = credit.NewWindow(h.config.Loop, h.budgets.writeReplication)

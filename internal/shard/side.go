@@ -29,8 +29,8 @@ type nodeSide interface {
 	newQueueSide(q *queueLeader) queueSide
 	// describeCurrentStream answers a call with a stream's state as of the call or later.
 	describeCurrentStream(shard *replica, call *rpc.Incoming[getStreamRequest, streamReply])
-	// observeRead follows each read of the extent with a log index.
-	observeRead(shard *replica, id fleet.StreamID, index uint64, hasSucceeded bool)
+	// buildLossCommand fails a stream whose extent with a log index is unreadable on every replica.
+	buildLossCommand(id fleet.StreamID, index uint64) custody.Command
 
 	// getMaxClockLag and getUptime return the fields of a custody.Command.
 	getMaxClockLag() time.Duration
@@ -101,7 +101,7 @@ func newNodeSide(config *Config) nodeSide {
 	if config.BootID == 0 {
 		return groundNode{}
 	}
-	return &onboardNode{config: config, startedAt: config.Loop.Now(), unreadableSince: map[uint64]time.Duration{}}
+	return &onboardNode{config: config, startedAt: config.Loop.Now()}
 }
 
 func restoreMachine(id fleet.GroupID, isOnBoard bool, snapshot []byte) (*custody.Machine, error) {
