@@ -46,8 +46,12 @@ func (r *request) listPassReports() (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	isRemovedVisible := r.findVisibleRemovedSpacecraft()
 	isHidden := func(contact *fleet.Contact) bool {
 		spacecraft := r.registry.GetSpacecraftByName(contact.Spacecraft)
+		if spacecraft == nil {
+			return filter.Spacecraft != 0 || !isRemovedVisible[contact.Spacecraft]
+		}
 		return !r.canSeeSpacecraft(spacecraft) || filter.Spacecraft != 0 && spacecraft.ID != filter.Spacecraft
 	}
 	planned := slices.DeleteFunc(slices.Clone(r.plan.ListContacts(filter.From, filter.To)), isHidden)
@@ -66,6 +70,17 @@ func (r *request) listPassReports() (any, error) {
 		return buildPassReport(&record, r.account.Customer, now)
 	})
 	return api.PassReportList{Reports: reports, IsTruncated: len(records) > filter.Limit}, nil
+}
+
+// findVisibleRemovedSpacecraft returns the names of those on which the caller's customer has had a payload, or all for an operator.
+func (r *request) findVisibleRemovedSpacecraft() map[string]bool {
+	isVisible := map[string]bool{}
+	for _, tombstone := range r.registry.Tombstones {
+		if id := tombstone.Key.Spacecraft; r.registry.IsSpacecraftRemoved(id) && (r.isOperator() || tombstone.Customer == r.account.Customer) {
+			isVisible[r.getSpacecraftName(id)] = true
+		}
+	}
+	return isVisible
 }
 
 // listUnrecordedContacts returns the planned contacts that are not in records, except those whose record may have been evicted.
