@@ -12,11 +12,17 @@ type Membership struct {
 	Version  uint64            `json:"version"`
 	Gateways []fleet.Gateway   `json:"gateways"`
 	Groups   []fleet.Placement `json:"groups"`
+	// LastChangeVersion is that of the change log's last entry. It is 0 during a restore, which can be repeated with another result.
+	LastChangeVersion uint64 `json:"last_change_version,omitempty"`
 }
 
 // ExtractMembership returns the Membership of records.
 func ExtractMembership(records *fleet.Records) Membership {
-	return Membership{Version: records.Version, Gateways: records.Gateways, Groups: records.Groups}
+	membership := Membership{Version: records.Version, Gateways: records.Gateways, Groups: records.Groups}
+	if !records.Recovery.IsSuspended() {
+		membership.LastChangeVersion = records.GetLastChange().Version
+	}
+	return membership
 }
 
 // IsOnlyReplica reports whether a group is placed on gateway alone.

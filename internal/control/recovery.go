@@ -18,7 +18,7 @@ const (
 	skippedDeviceCount, skippedSpacecraftCount = 4096, 256
 )
 
-// RecoveryStep changes fleet.Recovery. Exactly one field but Revision is set. See journal/restore.md.
+// RecoveryStep changes fleet.Recovery. Exactly one field but Revision and KnownVersion is set. See journal/restore.md.
 type RecoveryStep struct {
 	// LogKey starts the change log, unless it has started.
 	LogKey *fleet.Key `cbor:",omitempty"`
@@ -30,6 +30,8 @@ type RecoveryStep struct {
 	ResumesAccess bool `cbor:",omitempty"`
 	// Revision is RecoveryRevision in a new step. A logged step keeps the effect of its own revision.
 	Revision uint8 `cbor:",omitempty"`
+	// KnownVersion accompanies StationLog. It is the Membership.LastChangeVersion that the submitting gateway had at its start.
+	KnownVersion uint64 `cbor:",omitempty"`
 }
 
 // RecoveryRevision is the latest RecoveryStep.Revision.
@@ -65,7 +67,7 @@ func (s *State) applyRecoveryStep(step RecoveryStep, author string, now fleet.Ti
 		}
 	case step.StationLog != nil:
 		if current.IsAwaited(step.StationLog.Station) && current.Suspension != fleet.SuspensionReseeded {
-			s.applyStationLog(step.StationLog, step.Revision, now)
+			s.applyStationLog(step, now)
 		}
 	case step.ReviewerTokenHash != "" && (current.Suspension == fleet.SuspensionReplaying || current.Suspension == fleet.SuspensionReview):
 		recovery := s.deriveRecovery()
@@ -107,8 +109,8 @@ func (s *State) resumeAccess(author, subject string, now fleet.Time) {
 }
 
 // applyStationLog ignores what is not authentic, so a station can only withhold changes.
-func (s *State) applyStationLog(log *StationLog, revision uint8, now fleet.Time) {
-	before := s.view.Registry
+func (s *State) applyStationLog(step RecoveryStep, now fleet.Time) {
+	log, revision, before := step.StationLog, step.Revision, s.view.Registry
 	var partVersion uint64
 	for _, sealed := range log.Changes {
 		entry, isAuthentic := openChange(before.Recovery.LogKey, sealed)
@@ -133,6 +135,10 @@ func (s *State) applyStationLog(log *StationLog, revision uint8, now fleet.Time)
 	// A station that has reported changes beyond a gap may now continue the log.
 	mustAskAgain := revision > 0 && hasReplayed && before.Recovery.ReportedVersion > previousVersion
 	reportedVersion := max(before.Recovery.ReportedVersion, partVersion)
+	// The replay stays incomplete without a change that a gateway has seen, and no station has.
+	if step.KnownVersion > s.view.Registry.GetLastChange().Version && fleet.GetGeneration(step.KnownVersion) < fleet.GetGeneration(before.Version) {
+		reportedVersion = max(reportedVersion, step.KnownVersion)
+	}
 	recovery := s.deriveRecovery()
 	recovery.ReportedVersion, recovery.AwaitedStations = reportedVersion, nil
 	for _, station := range s.view.Registry.Stations {
@@ -153,7 +159,7 @@ func (s *State) applyStationLog(log *StationLog, revision uint8, now fleet.Time)
 
 func (s *State) replayChange(entry loggedChange, revision uint8, now fleet.Time) error {
 	if entry.Change != nil && revision > 0 {
-		keepCurrentShards(s.view.Registry, &entry.Change.Update)
+		keepCurrentShards(s.view.Registry, entry.Change)
 	}
 	if entry.Change == nil {
 		s.deriveRecovery()
@@ -166,8 +172,14 @@ func (s *State) replayChange(entry loggedChange, revision uint8, now fleet.Time)
 	return nil
 }
 
-// keepCurrentShards replaces the shards that updated names. The log has no added shards, so a replay can allocate others.
-func keepCurrentShards(current *fleet.Registry, updated *fleet.Records) {
+// keepCurrentShards replaces the shards that change names for existing records. The log has no added shards, so a replay can allocate others.
+func keepCurrentShards(current *fleet.Registry, change *RegistryChange) {
+	for index, row := range change.Add.Tombstones {
+		if existing := current.GetSpacecraft(row.Key.Spacecraft); existing != nil && row.Shard != 0 {
+			change.Add.Tombstones[index].Shard = existing.Shard
+		}
+	}
+	updated := &change.Update
 	for index, row := range updated.Spacecraft {
 		if existing := current.GetSpacecraft(row.ID); existing != nil {
 			updated.Spacecraft[index].Shard = existing.Shard

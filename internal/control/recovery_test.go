@@ -253,3 +253,31 @@ func FuzzStationLogCannotChangeRecords(f *testing.F) {
 		}
 	})
 }
+
+func TestReplayedTombstoneNamesTheShardOfTheRestore(t *testing.T) {
+	original := newLoggingState(t)
+	restored := restoreBackup(t, original.ExportRegistry(), 1)
+	groups := original.view.Registry.Groups
+	changeRegistry(t, original, RegistryChange{Add: fleet.Records{Groups: []fleet.Placement{{Group: fleet.GroupID(len(groups)), Replicas: groups[0].Replicas}}}})
+	removed := changeRegistry(t, original, RegistryChange{Add: fleet.Records{Spacecraft: []fleet.Spacecraft{{Name: "later", LinkPublicKey: fleet.Key{9}}}}})
+	changeRegistry(t, original, RegistryChange{Remove: removed, Add: fleet.Records{Tombstones: removed.BuildTombstones(testNow)}})
+	reportLog(t, restored, "gs-1", original.GetView())
+	if actual := restored.view.Registry.ListRemovedSpacecraft(); len(actual) != 1 || int(actual[0].Shard) >= len(groups) {
+		t.Errorf("the removed spacecraft are %+v, expected one with a shard below %d", actual, len(groups))
+	}
+}
+
+func TestRestoreWaitsForAChangeThatOnlyAGatewayHasSeen(t *testing.T) {
+	original := newLoggingState(t)
+	backup, outdated := original.ExportRegistry(), original.GetView()
+	changeRegistry(t, original, RegistryChange{Remove: fleet.Records{Devices: []fleet.Device{{ID: 1}}}})
+	knownVersion := ExtractMembership(&original.view.Registry.Records).LastChangeVersion
+	for source, expected := range map[*View]fleet.Suspension{&outdated: fleet.SuspensionReplaying, new(original.GetView()): ""} {
+		restored := restoreBackup(t, backup, 1)
+		for _, station := range []string{"gs-1", "gs-2"} {
+			log := StationLog{Station: station, Changes: source.Registry.ChangeLog}
+			changeRegistry(t, restored, RegistryChange{Recovery: &RecoveryStep{StationLog: &log, Revision: RecoveryRevision, KnownVersion: knownVersion}})
+		}
+		requireSuspension(t, restored, expected)
+	}
+}

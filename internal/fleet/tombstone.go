@@ -2,12 +2,13 @@ package fleet
 
 import "net/netip"
 
-// TombstoneKey identifies a removed record by one ID. That of a payload has Spacecraft and PayloadAddress.
+// TombstoneKey identifies a removed record by one ID or name. That of a payload has Spacecraft and PayloadAddress.
 type TombstoneKey struct {
 	Spacecraft     SpacecraftID `json:"spacecraft,omitempty"`
 	PayloadAddress netip.Addr   `json:"payload_address,omitzero"`
 	Customer       CustomerID   `json:"customer,omitempty"`
 	Engineer       EngineerID   `json:"engineer,omitempty"`
+	Gateway        string       `json:"gateway,omitempty"`
 }
 
 // Tombstone is what events, streams, usage and devices still need of a removed record.
@@ -18,6 +19,8 @@ type Tombstone struct {
 	Customer CustomerID `json:"customer,omitempty"`
 	// Shard holds the queue of the spacecraft.
 	Shard GroupID `json:"shard,omitempty"`
+	// RemovedAt limits the leases that the gateway has signed.
+	RemovedAt Time `json:"removed_at,omitempty"`
 }
 
 // GetTombstone returns the zero Tombstone for an unknown key.
@@ -44,7 +47,10 @@ func (r *Registry) ListRemovedSpacecraft() (removed []Spacecraft) {
 }
 
 // BuildTombstones returns the tombstones to add with the removal of whole records.
-func (r *Records) BuildTombstones() (tombstones []Tombstone) {
+func (r *Records) BuildTombstones(now Time) (tombstones []Tombstone) {
+	for _, row := range r.Gateways {
+		tombstones = append(tombstones, Tombstone{Key: TombstoneKey{Gateway: row.Name}, Name: row.Name, RemovedAt: now})
+	}
 	for _, row := range r.Spacecraft {
 		tombstones = append(tombstones, Tombstone{Key: TombstoneKey{Spacecraft: row.ID}, Name: row.Name, Shard: row.Shard})
 	}

@@ -25,7 +25,7 @@ func (r *request) refreshView() error {
 
 // changeRegistry commits a change in the caller's name.
 func (r *request) changeRegistry(requestID string, change control.RegistryChange) (control.Result, error) {
-	change.Author, change.Add.Tombstones, change.PrunesTokens = r.account.Name, change.Remove.BuildTombstones(), len(change.Add.Tokens) > 0
+	change.Author, change.Add.Tombstones, change.PrunesTokens = r.account.Name, change.Remove.BuildTombstones(r.Clock.Now()), len(change.Add.Tokens) > 0
 	return r.Control.ChangeRegistry(r.ctx, requestID, change)
 }
 

@@ -84,6 +84,8 @@ type distributor struct {
 	softwareVersions sync.Map
 	// submitChange commits an idempotent change, and calls done whatever the result.
 	submitChange func(change control.RegistryChange, done func())
+	// knownChangeVersion is control.RecoveryStep.KnownVersion.
+	knownChangeVersion uint64
 }
 
 type fetchRequest struct {

@@ -68,7 +68,7 @@ func New(config Config) *Service {
 		service.publisher, service.listUpstreamGateways)
 	follower.isPreferredSource = service.isPreferredSource
 	distributor := newDistributor(config.Loop, config.Network, service.publisher)
-	service.distributor = distributor
+	service.distributor, distributor.knownChangeVersion = distributor, config.Membership.LastChangeVersion
 	distributor.submitChange = func(change control.RegistryChange, done func()) {
 		service.SubmitCommand(control.Command{Time: config.Clock.Now(), Registry: &change}, func(control.Result, error) { done() })
 	}

@@ -38,7 +38,8 @@ func (d *distributor) submitStationLog(target *subscriber, encoded []byte) {
 		return
 	}
 	log.Station, target.isSubmitting = target.peer.Name, true
-	d.submitChange(control.RegistryChange{Recovery: &control.RecoveryStep{StationLog: &log, Revision: control.RecoveryRevision}}, func() { target.isSubmitting = false })
+	step := &control.RecoveryStep{StationLog: &log, Revision: control.RecoveryRevision, KnownVersion: d.knownChangeVersion}
+	d.submitChange(control.RegistryChange{Recovery: step}, func() { target.isSubmitting = false })
 }
 
 // FilterStations returns network without the messages of blocked stations, so that no route of theirs carries traffic.

@@ -3,6 +3,9 @@ package gateway
 import (
 	"encoding/json"
 	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -30,7 +33,11 @@ func readStartupState(config *Config) (startupState, error) {
 	}
 	state.generationFile = vfs.FilePath(config.GenerationFile)
 	recorded, isFound, err := loadGenerationFile(state.generationFile)
-	if err != nil {
+	if err != nil && hasLog(config.DataDirectory) {
+		slog.Warn("ignoring an unreadable generation_file, since data_dir has a log", "path", config.GenerationFile, "error", err)
+		state.isSeedUsed = true
+		return state, nil
+	} else if err != nil {
 		return state, fmt.Errorf("generation_file %s: %w", config.GenerationFile, err)
 	}
 	state.isSeedUsed = state.isSeedUsed || isFound && recorded.generation >= fleet.GetGeneration(state.seed.Records.Version)
@@ -38,6 +45,11 @@ func readStartupState(config *Config) (startupState, error) {
 		state.membership = recorded.membership
 	}
 	return state, nil
+}
+
+func hasLog(dataDirectory string) bool {
+	segments, _ := fs.Glob(os.DirFS(dataDirectory), "*.log") // Only a pattern can be invalid.
+	return len(segments) > 0
 }
 
 func readBootstrap(path string) (state startupState, err error) {

@@ -31,3 +31,24 @@ func TestOnlyTheClusterOfASeedRestoresItsKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestDamagedGenerationFileStopsOnlyAGatewayWithoutALog(t *testing.T) {
+	directory := t.TempDir()
+	writeFile := func(name, content string) string {
+		path := filepath.Join(directory, name)
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	const content = `{"records": {"gateways": [{"name": "a"}], "groups": [{"group": 0, "replicas": ["a"]}, {"group": 1, "replicas": ["a"]}]}}`
+	config := &Config{BootstrapFile: writeFile("bootstrap.json", content), GenerationFile: writeFile("generation", "0\n{")}
+	config.DataDirectory = directory
+	if _, err := readStartupState(config); err == nil {
+		t.Error("a gateway without a log starts with a damaged generation_file")
+	}
+	writeFile("0000000001.log", "")
+	if state, err := readStartupState(config); err != nil || !state.isSeedUsed || state.generationFile == nil {
+		t.Errorf("readStartupState = %+v, %v; expected a used seed, and the file to write again", state, err)
+	}
+}

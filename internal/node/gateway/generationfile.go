@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -61,6 +62,7 @@ func newMembershipRecorder(config *CoreConfig, onSaved func()) *membershipRecord
 	recorder := &membershipRecorder{config: config, onSaved: onSaved, durable: config.Membership}
 	if config.Membership.Version < config.Seed.Records.Version {
 		recorder.durable = control.ExtractMembership(&config.Seed.Records)
+		recorder.durable.LastChangeVersion = config.Membership.LastChangeVersion
 	}
 	return recorder
 }
@@ -72,7 +74,9 @@ func (r *membershipRecorder) recordMembership(latest control.Membership, isCurre
 		return true
 	}
 	isRecorded := r.durable.HasSameMembers(latest)
-	if !r.isSaving && (!isRecorded || !r.hasSaved) && (isCurrent || latest.Version >= r.durable.Version) {
+	latest.LastChangeVersion = cmp.Or(latest.LastChangeVersion, r.durable.LastChangeVersion)
+	isOutdated := !isRecorded || !r.hasSaved || latest.LastChangeVersion != r.durable.LastChangeVersion
+	if !r.isSaving && isOutdated && (isCurrent || latest.Version >= r.durable.Version) {
 		r.startSave(latest)
 	}
 	return isRecorded || !r.durable.IsOnlyReplica(r.config.Name)

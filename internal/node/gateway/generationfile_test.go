@@ -51,3 +51,23 @@ func TestSoleReplicaGainsNoVoterBeforeTheMembershipIsSaved(t *testing.T) {
 		t.Fatalf("mayMove is %t, and the file has %+v with error %v; expected true and %+v", mayMove, record.membership, err, grown)
 	}
 }
+
+func TestLastChangeVersionIsSavedAndOutlivesARestore(t *testing.T) {
+	scheduler, file := loop.NewScheduler(1), &memoryFile{}
+	config := &CoreConfig{Name: "a", Loop: scheduler.NewLoop(), GenerationFile: file, Seed: &control.Seed{}}
+	recorder := newMembershipRecorder(config, func() {})
+	requireSavedVersion := func(latest control.Membership, expected uint64) {
+		t.Helper()
+		recorder.recordMembership(latest, true)
+		scheduler.RunFor(time.Second)
+		record, _, err := loadGenerationFile(file)
+		if config.Membership = record.membership; err != nil || record.membership.LastChangeVersion != expected {
+			t.Fatalf("the file has %+v and the error %v, expected LastChangeVersion %d", record, err, expected)
+		}
+	}
+	requireSavedVersion(control.Membership{Version: 5, LastChangeVersion: 4}, 4)
+	requireSavedVersion(control.Membership{Version: 6, LastChangeVersion: 6}, 6)
+	config.Seed.Records.Version = fleet.GetBaseVersion(1) + 1
+	recorder = newMembershipRecorder(config, func() {})
+	requireSavedVersion(control.Membership{Version: config.Seed.Records.Version}, 6)
+}

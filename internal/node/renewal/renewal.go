@@ -243,6 +243,15 @@ func (s *Service) CheckCredential(peer pki.Credential) error {
 	if peer.Signer == peer.Name && s.config.Control.IsCurrent() && !s.isRegistered(peer) {
 		return fmt.Errorf("gateway %q signed its own lease, and is not registered", peer.Name)
 	}
+	if peer.Role == fleet.RoleGateway && peer.Signer != "" && peer.Signer != peer.Name {
+		return fmt.Errorf("the lease of gateway %q is signed by %q, expected itself or the authority", peer.Name, peer.Signer)
+	}
+	// A removed gateway keeps its key, and can sign any dates. Its last legitimate lease ends one lifetime after its removal.
+	if removedAt := s.config.Control.GetRegistry().GetTombstone(fleet.TombstoneKey{Gateway: peer.Signer}).RemovedAt; removedAt != 0 {
+		if limit := removedAt.ToTime().Add(cmp.Or(s.config.Lifetime, pki.DefaultLifetime)); peer.ExpiresAt.After(limit) {
+			peer.ExpiresAt = limit
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if now := s.config.Clock.Now(); now == 0 || !now.ToTime().After(peer.ExpiresAt) || now < s.graceEnd || s.isOverdue() {

@@ -185,3 +185,18 @@ func TestNodeUsesTheLaterLeaseOfARewrittenDirectory(t *testing.T) {
 	c.restartNode(t, c.station)
 	c.requireAcceptance(t, testLifetime)
 }
+
+func TestLeaseOfARemovedSignerEndsOneLifetimeAfterTheRemoval(t *testing.T) {
+	c := startCluster(t)
+	c.records.Tombstones = (&fleet.Records{Gateways: []fleet.Gateway{{Name: "removed"}}}).BuildTombstones(c.Now())
+	lease := pki.Credential{Name: "station", Role: fleet.RoleStation, Signer: "removed", ExpiresAt: c.Now().Add(100 * testLifetime).ToTime()}
+	if c.RunFor(testLifetime - time.Second); c.gateway.CheckCredential(lease) != nil {
+		t.Error("a lease that may be from before the removal is refused")
+	}
+	if c.RunFor(2 * time.Second); c.gateway.CheckCredential(lease) == nil {
+		t.Error("a station's lease is accepted one lifetime after its signer's removal")
+	}
+	if lease.Name, lease.Role = "gateway", fleet.RoleGateway; c.station.CheckCredential(lease) == nil {
+		t.Error("a gateway's lease that another gateway has signed is accepted")
+	}
+}
