@@ -42,6 +42,12 @@ func startObjectStore(f *fixture) *objectStore {
 		"-master.volumeSizeLimitMB=256", "-volume.max=32", "-volume.minFreeSpace=0", "-filer.localSocket=" + filepath.Join(directory, "f"),
 		"-s3", "-s3.port.iceberg=0", "-s3.localSocket=" + filepath.Join(directory, "s"), "-s3.config=" + writeFile(f.t, directory, "s3.json", identities),
 	}}
+	// The server names a Unix socket in /tmp after each gRPC port, whatever its address, so concurrent servers need different ones.
+	firstPort := 20_000 + 4*rand.IntN(3000)
+	for index, component := range []string{"master", "volume", "filer", "s3"} {
+		store.arguments = append(store.arguments, fmt.Sprintf("-%s.port.grpc=%d", component, firstPort+index))
+		f.t.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", component, firstPort+index)) })
+	}
 	var err error
 	store.Client, err = minio.New(address+":8333", &minio.Options{
 		Creds: credentials.NewStaticV4(bucketAccessKey, bucketSecret, ""), Region: "us-east-1", MaxRetries: 1, Transport: &http.Transport{},

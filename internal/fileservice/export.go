@@ -99,6 +99,9 @@ type exporter struct {
 	*Service
 	scope     custody.RecordScope
 	collector inbox.Collector
+	mover     inbox.PartMover
+	// listedParts were waiting in the inbox when the moved parts were last listed.
+	listedParts []inbox.Stream
 	// streams is the latest listing by ID. isWaiting has the parts in it that only lack their file's other parts.
 	streams   map[string]custody.StreamInfo
 	isWaiting map[string]bool
@@ -112,7 +115,9 @@ func (s *Service) exportInbox(ctx context.Context, scope custody.RecordScope, co
 	}
 	defer store.Close()
 	e := &exporter{Service: s, scope: scope}
-	e.scope.Kind, e.collector.Source, e.collector.Destination, e.collector.Origins = kindExport, e, store, store
+	e.scope.Kind, e.collector.Source, e.collector.Destination, e.collector.Origins = kindExport, &e.mover, store, store
+	e.mover.Inbox, e.mover.FreeStream = e, e.DiscardStream
+	e.mover.Store = bucket.PartStore{Bucket: store, Directory: fmt.Sprintf("%s/%d-%d", inbox.PartDirectory, scope.Customer, scope.Spacecraft)}
 	s.updateExport(scope.Customer, func(export *customerExport) {
 		e.collector.AcquireSlot = func() func() { return s.acquireExportSlot(export.reservedSlot) }
 	})
@@ -137,8 +142,12 @@ func (e *exporter) exportStreams(ctx context.Context) error {
 	}
 	var streams []inbox.Stream
 	var pending []custody.StreamInfo
+	var arriving fleet.StreamID
 	e.streams = map[string]custody.StreamInfo{}
 	for _, info := range slices.Backward(infos) {
+		if info.ReplyEnd == custody.EndNone {
+			arriving = info.ID
+		}
 		if info.ReplyEnd != custody.EndFIN || info.ReplySavedBytes == 0 {
 			continue
 		}
@@ -152,12 +161,41 @@ func (e *exporter) exportStreams(ctx context.Context) error {
 		}
 	}
 	e.updateExport(e.scope.Customer, func(export *customerExport) { export.pending[e] = pending })
-	if _, err := e.collector.CollectStreams(ctx, streams); err != nil {
+	if _, err := e.collector.CollectStreams(ctx, e.mover.AddMovedParts(streams)); err != nil {
 		return err
 	}
 	e.isWaiting = map[string]bool{}
 	for id := range e.streams {
 		e.isWaiting[id] = true
+	}
+	return e.movePausedParts(ctx, arriving)
+}
+
+// movePausedParts moves the waiting parts to the bucket if the stream arriving is paused. It first lists those that another leader may have moved.
+func (e *exporter) movePausedParts(ctx context.Context, arriving fleet.StreamID) error {
+	parts := e.mover.ListWaitingParts(&e.collector)
+	var listErr error
+	if !slices.Equal(parts, e.listedParts) {
+		var hasNewPart bool
+		if hasNewPart, listErr = e.mover.LoadMovedParts(ctx); listErr == nil {
+			e.listedParts = parts
+		}
+		if hasNewPart {
+			return nil // It may complete a file.
+		}
+	}
+	if len(parts) == 0 || arriving.Number == 0 {
+		return nil
+	}
+	if info, err := e.Shards.GetStream(ctx, arriving); err != nil || !info.IsReplyPaused {
+		return err
+	} else if listErr != nil {
+		return &inbox.StreamError{Stream: parts[0], Err: listErr}
+	}
+	for _, part := range parts {
+		if err := e.mover.MovePart(ctx, part); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -202,6 +240,9 @@ func (e *exporter) isDuplicateFile(ctx context.Context, file inbox.StoredFile, s
 
 // FinishStreams implements inbox.Source. The record keeps a new leader from repeating the events.
 func (e *exporter) FinishStreams(ctx context.Context, streams []inbox.Stream, files []inbox.StoredFile) error {
+	if len(streams) == 0 { // The bucket still had the parts of a file that was finished earlier.
+		return nil
+	}
 	var events []custody.Event
 	var storedBytes uint64
 	for _, file := range files {

@@ -8,7 +8,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/kovarra-orbital/passvpn/client"
@@ -52,7 +51,7 @@ type Receiver struct {
 	client    *Client
 	options   ReceiveOptions
 	collector inbox.Collector
-	parts     partStore
+	mover     inbox.PartMover
 	// location identifies the destination from any working directory.
 	location string
 	// finished has the streams that this Receiver has copied.
@@ -67,7 +66,8 @@ func (c *Client) NewReceiver(options ReceiveOptions) (r *Receiver, err error) {
 	if _, isLocal := options.Destination.(Directory); isLocal {
 		r.location, err = filepath.Abs(r.location)
 	}
-	r.collector.Source, r.collector.Destination, r.parts = r, options.Destination, r.openPartStore()
+	r.mover.Inbox, r.mover.Store, r.mover.FreeStream = r, r.openPartStore(), r.freeStream
+	r.collector.Source, r.collector.Destination = &r.mover, options.Destination
 	protocol.PruneDirectory(c.state, receivedDirectory, 0, fleet.InboxRetention)
 	return r, cmp.Or(err, c.state.MkdirAll(receivedDirectory, 0o700))
 }
@@ -85,10 +85,10 @@ func (r *Receiver) ReceiveFiles(ctx context.Context) (ReceiveResult, error) {
 		return ReceiveResult{}, cmp.Or(err, fmt.Errorf("the inbox has more than %d streams; collect from one spacecraft at a time with --target", inboxPageSize))
 	}
 	r.result = ReceiveResult{Files: []inbox.StoredFile{}}
-	streams, err := r.parts.listStreams()
-	if err != nil {
+	if _, err := r.mover.LoadMovedParts(ctx); err != nil {
 		return r.result, err
 	}
+	var streams []inbox.Stream
 	arriving := map[string]string{}
 	for _, stream := range slices.Backward(list.Streams) {
 		if !stream.IsReplyComplete {
@@ -104,9 +104,8 @@ func (r *Receiver) ReceiveFiles(ctx context.Context) (ReceiveResult, error) {
 			streams = append(streams, inbox.Stream{ID: stream.ID, Payload: stream.Payload, Bytes: stream.ReplySavedBytes})
 		}
 	}
-	incompleteCount, err := r.collector.CollectStreams(ctx, streams)
-	r.result.IncompleteCount += incompleteCount
-	if hasFreedBytes := len(r.result.Files)+len(r.result.Discarded) > 0; r.options.IsRemoving && !hasFreedBytes && err == nil {
+	incompleteCount, err := r.collector.CollectStreams(ctx, r.mover.AddMovedParts(streams))
+	if r.result.IncompleteCount += incompleteCount; r.options.IsRemoving && err == nil {
 		err = r.movePausedParts(ctx, arriving)
 	}
 	return r.result, cmp.Or(ctx.Err(), err)
@@ -123,9 +122,6 @@ func (r *Receiver) wasReceived(id string) bool {
 
 // CopyStream implements inbox.Source.
 func (r *Receiver) CopyStream(ctx context.Context, stream inbox.Stream, output io.Writer) error {
-	if isMovedPart(stream) {
-		return r.parts.copyStream(stream, output)
-	}
 	_, err := r.client.api.ReadReply(ctx, stream.ID, 0, output)
 	return err
 }
@@ -134,8 +130,8 @@ func (r *Receiver) CopyStream(ctx context.Context, stream inbox.Stream, output i
 func (r *Receiver) FinishStreams(ctx context.Context, streams []inbox.Stream, files []inbox.StoredFile) (err error) {
 	var keptBytes uint64
 	for _, stream := range streams {
-		if r.options.IsRemoving || isMovedPart(stream) {
-			err = cmp.Or(err, r.removeStream(ctx, stream))
+		if r.options.IsRemoving {
+			err = cmp.Or(err, r.freeStream(ctx, stream))
 		} else {
 			err, keptBytes = cmp.Or(err, r.client.state.WriteFile(r.getMarkerName(stream.ID), nil, 0o600)), keptBytes+stream.Bytes
 		}
@@ -145,25 +141,19 @@ func (r *Receiver) FinishStreams(ctx context.Context, streams []inbox.Stream, fi
 	for _, stream := range streams {
 		r.finished[stream.ID] = err == nil
 	}
-	for index := range files {
-		files[index].Stream.ID, _, _ = strings.Cut(files[index].Stream.ID, movedSeparator)
-	}
 	r.result.Files, r.result.KeptBytes = append(r.result.Files, files...), r.result.KeptBytes+keptBytes
 	return err
 }
 
 // DiscardStream implements inbox.Source.
 func (r *Receiver) DiscardStream(ctx context.Context, stream inbox.Stream) error {
-	err := r.removeStream(ctx, stream)
+	err := r.freeStream(ctx, stream)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.result.Discarded = append(r.result.Discarded, stream)
 	return err
 }
 
-func (r *Receiver) removeStream(ctx context.Context, stream inbox.Stream) error {
-	if isMovedPart(stream) {
-		return r.parts.removeStream(stream)
-	}
+func (r *Receiver) freeStream(ctx context.Context, stream inbox.Stream) error {
 	return r.client.api.AcknowledgeReply(ctx, stream.ID, stream.Bytes)
 }

@@ -93,13 +93,17 @@ func New(config fleet.Bucket, sessionToken string, checkAddress func(address net
 	return &Bucket{client, transport, name, prefix, s3utils.IsGoogleEndpoint(*endpoint)}, err
 }
 
-// limitedTransport fails a response body beyond maxResponseBytes.
+// limitedTransport fails a response body beyond maxResponseBytes, or beyond the length of the object that was requested.
 type limitedTransport struct{ http.RoundTripper }
 
 func (t limitedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.RoundTripper.RoundTrip(request)
 	if err == nil {
-		response.Body = http.MaxBytesReader(nil, response.Body, maxResponseBytes)
+		limitBytes := int64(maxResponseBytes)
+		if length, isObject := request.Context().Value(contentLengthKey{}).(int64); isObject && response.StatusCode == http.StatusOK {
+			limitBytes = length
+		}
+		response.Body = http.MaxBytesReader(nil, response.Body, limitBytes)
 	}
 	return response, err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
@@ -105,6 +104,3 @@ func (c *Collector) discardAbandonedParts(ctx context.Context) error {
 	}
 	return nil
 }
-
-// ListParts returns, in no order, the streams that the latest CollectStreams found to be parts.
-func (c *Collector) ListParts() []Stream { return slices.Collect(maps.Keys(c.partHeaders)) }

@@ -1,0 +1,145 @@
+package inbox
+
+import (
+	"context"
+	"crypto/rand"
+	"io"
+	"maps"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// A file that exceeds the customer's downlink share never has all its parts in the inbox.
+// Once the inbox is paused, its parts therefore move to a PartStore, and are collected from there.
+
+const (
+	// PartDirectory has the PartStore of a destination.
+	PartDirectory = ".passvpn-parts"
+	// The ID of a moved part is that of its stream, movedSeparator, and random text, because a rebuilt cluster can reuse IDs.
+	movedSeparator = "."
+)
+
+// PartStore holds the bytes of inbox streams by name. It is safe for concurrent use.
+type PartStore interface {
+	// ListParts returns the length of each name.
+	ListParts(ctx context.Context) (map[string]int64, error)
+	// CreatePart stores byteCount bytes of content durably, or nothing.
+	CreatePart(ctx context.Context, name string, byteCount int64, content io.Reader) error
+	CopyPart(ctx context.Context, name string, byteCount int64, output io.Writer) error
+	RemovePart(ctx context.Context, name string) error
+}
+
+// PartMover is a Source that has the streams of Inbox and the parts in Store. Its other methods are not safe for concurrent use.
+type PartMover struct {
+	// Inbox.FinishStreams gets no streams if all parts of a file had moved.
+	Inbox Source
+	Store PartStore
+	// FreeStream removes a stream from Inbox.
+	FreeStream func(ctx context.Context, stream Stream) error
+
+	mutex sync.Mutex
+	// isNeeded has the parts in Store. It is false for those that are finished, which a store may refuse to remove.
+	isNeeded map[Stream]bool
+	// hasFinished says that a stream was finished or discarded since AddMovedParts.
+	hasFinished bool
+}
+
+func isMovedPart(stream Stream) bool { return strings.Contains(stream.ID, movedSeparator) }
+
+func getPartName(part Stream) string { return part.ID + "@" + url.QueryEscape(part.Payload) }
+
+// LoadMovedParts reads the list of Store, and reports whether it has a part that was unknown.
+func (m *PartMover) LoadMovedParts(ctx context.Context) (hasNewPart bool, err error) {
+	lengths, err := m.Store.ListParts(ctx)
+	if err != nil {
+		return false, err
+	}
+	earlier := m.isNeeded
+	m.isNeeded = map[Stream]bool{}
+	for name, length := range lengths {
+		id, escapedPayload, isPart := strings.Cut(name, "@")
+		payload, err := url.QueryUnescape(escapedPayload)
+		if part := (Stream{id, payload, uint64(length)}); isPart && err == nil && isMovedPart(part) {
+			isNeeded, isKnown := earlier[part]
+			m.isNeeded[part], hasNewPart = isNeeded || !isKnown, hasNewPart || !isKnown
+		}
+	}
+	return hasNewPart, nil
+}
+
+// AddMovedParts returns the argument of Collector.CollectStreams, given the streams of Inbox.
+func (m *PartMover) AddMovedParts(streams []Stream) []Stream {
+	m.hasFinished = false
+	parts := slices.DeleteFunc(slices.Collect(maps.Keys(m.isNeeded)), func(part Stream) bool { return !m.isNeeded[part] })
+	slices.SortFunc(parts, compareIDs)
+	return append(parts, streams...)
+}
+
+func compareIDs(a, b Stream) int { return strings.Compare(a.ID, b.ID) }
+
+// ListWaitingParts returns the parts in Inbox whose file collector has just found incomplete. It returns none if that has freed space.
+func (m *PartMover) ListWaitingParts(collector *Collector) []Stream {
+	if m.hasFinished {
+		return nil
+	}
+	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(collector.partHeaders), compareIDs), isMovedPart)
+}
+
+// MovePart frees a part from Inbox once Store has it. LoadMovedParts must have succeeded.
+func (m *PartMover) MovePart(ctx context.Context, part Stream) error {
+	moved := part
+	moved.ID += movedSeparator + rand.Text()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() { _ = writer.CloseWithError(hideCause(m.Inbox.CopyStream(ctx, part, writer))) }()
+	if err := m.Store.CreatePart(ctx, getPartName(moved), int64(part.Bytes), reader); err != nil {
+		return wrapError(part, err)
+	}
+	m.isNeeded[moved] = true
+	return wrapError(part, m.FreeStream(ctx, part))
+}
+
+// CopyStream implements Source.
+func (m *PartMover) CopyStream(ctx context.Context, stream Stream, output io.Writer) error {
+	if isMovedPart(stream) {
+		return m.Store.CopyPart(ctx, getPartName(stream), int64(stream.Bytes), output)
+	}
+	return m.Inbox.CopyStream(ctx, stream, output)
+}
+
+// FinishStreams implements Source.
+func (m *PartMover) FinishStreams(ctx context.Context, streams []Stream, files []StoredFile) error {
+	for index := range files {
+		files[index].Stream.ID, _, _ = strings.Cut(files[index].Stream.ID, movedSeparator)
+	}
+	if err := m.Inbox.FinishStreams(ctx, slices.DeleteFunc(slices.Clone(streams), isMovedPart), files); err != nil {
+		return err
+	}
+	for _, stream := range streams {
+		m.forgetStream(ctx, stream)
+	}
+	return nil
+}
+
+// DiscardStream implements Source.
+func (m *PartMover) DiscardStream(ctx context.Context, stream Stream) error {
+	if m.forgetStream(ctx, stream); isMovedPart(stream) {
+		return nil
+	}
+	return m.Inbox.DiscardStream(ctx, stream)
+}
+
+func (m *PartMover) forgetStream(ctx context.Context, stream Stream) {
+	if isMovedPart(stream) {
+		_ = m.Store.RemovePart(ctx, getPartName(stream)) // A part that remains only takes space.
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.hasFinished = true; isMovedPart(stream) {
+		m.isNeeded[stream] = false
+	}
+}
