@@ -8,6 +8,7 @@
 package modem
 
 import (
+	"cmp"
 	"log/slog"
 	"math"
 	"slices"
@@ -25,6 +26,9 @@ const (
 	silenceTimeout = time.Second
 	silenceBytes   = 3 * fleet.MaxFrameBytes
 )
+
+// minRateBPS is the lowest rate of a modem.
+const minRateBPS = 300
 
 // device is one connection to a modem.
 type device interface {
@@ -131,6 +135,11 @@ func (a *adapter) setDevice(connected device) {
 	a.updateLock()
 }
 
+// getUplinkRate returns, on board, the rate that the station has announced, or else the configured one.
+func (a *adapter) getUplinkRate() uint64 {
+	return min(max(cmp.Or(a.reassembler.uplinkBPS, a.config.UplinkBPS), minRateBPS), a.config.UplinkBPS)
+}
+
 // computeLock keeps the current contact where tracks overlap, because the modem has one carrier.
 func (a *adapter) computeLock(now time.Duration) (result lock) {
 	if a.device == nil {
@@ -139,7 +148,7 @@ func (a *adapter) computeLock(now time.Duration) (result lock) {
 	if a.role == fleet.RoleSpacecraft && now < a.uplinkExpiry {
 		// uplinkExpiry moves on with each frame that is heard, and may be nearer than the end of one downlink frame.
 		frameTime := airtime.Rate(a.config.DownlinkBPS).ComputeTime(a.config.FrameBytes + a.config.FrameOverheadBytes)
-		return lock{Link: radio.Link{IsLocked: true, UplinkBPS: a.config.UplinkBPS, DownlinkBPS: a.config.DownlinkBPS}, end: a.uplinkExpiry + frameTime}
+		return lock{Link: radio.Link{IsLocked: true, UplinkBPS: a.getUplinkRate(), DownlinkBPS: a.config.DownlinkBPS}, end: a.uplinkExpiry + frameTime}
 	}
 	origin := a.stationClock.GetOrigin()
 	for _, track := range a.tracks {
@@ -168,7 +177,7 @@ func (a *adapter) updateLock() {
 	}
 	if hasLostLock {
 		a.logger.Info("lost lock", "contact", a.lock.contact)
-		a.lock.Link = radio.Link{}
+		a.lock.Link, a.reassembler.uplinkBPS = radio.Link{}, 0
 		a.sendStatus()
 	}
 	if next.IsLocked && !a.lock.IsLocked {
@@ -205,7 +214,7 @@ func (a *adapter) receiveFrame(frame []byte) {
 	isUplink := a.role == fleet.RoleSpacecraft
 	batch, hasFragment := a.reassembler.addFragments(cutAX25Header(frame, a.receiveHeader), isUplink)
 	if hasFragment && isUplink {
-		a.uplinkExpiry = a.loop.Now() + silenceTimeout + airtime.Rate(a.transmitter.computePayloadRate(a.config.UplinkBPS)).ComputeTime(silenceBytes)
+		a.uplinkExpiry = a.loop.Now() + silenceTimeout + airtime.Rate(a.transmitter.computePayloadRate(a.getUplinkRate())).ComputeTime(silenceBytes)
 		if !a.lock.IsLocked {
 			a.updateLock()
 		}

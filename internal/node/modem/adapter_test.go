@@ -172,3 +172,18 @@ func TestDownlinkFrameMayOutlastTheLockTimeout(t *testing.T) {
 		t.Errorf("received %d bytes, expected %d", len(f.receivedDown), len(expected))
 	}
 }
+
+func TestSpacecraftKeepsLockOnAContactBelowTheConfiguredRate(t *testing.T) {
+	const contactBPS = 600
+	f, expected := newFixture(), buildBatch(1500)
+	f.ground.config.UplinkBPS, f.onboard.config.UplinkBPS = 2e6, 2e6
+	f.startPass("sat", time.Hour, contactBPS)
+	f.sendUplink(expected)
+	f.RunFor(time.Second)
+	if f.RunUntil(25*time.Second, func() bool { return !f.spacecraft.GetLink().IsLocked }) {
+		t.Fatalf("the spacecraft lost lock at %s", f.Now())
+	}
+	if rate := f.spacecraft.GetLink().UplinkBPS; rate > contactBPS || rate < contactBPS/2 || !bytes.Equal(f.receivedUp, expected) {
+		t.Errorf("received %d bytes at a rate of %d, expected %d at just below %d", len(f.receivedUp), rate, len(expected), contactBPS)
+	}
+}

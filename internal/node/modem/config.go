@@ -69,5 +69,5 @@ func (c *Config) Validate() error {
 	}
 	_, err := buildAX25Header(c.AX25Source, c.AX25Destination)
 	return cmp.Or(checkRange("frame_bytes", c.FrameBytes, minFrameBytes, maxFrameBytes), checkRange("frame_overhead_bytes", c.FrameOverheadBytes, 0, maxFrameBytes),
-		checkRange("uplink_bps", c.UplinkBPS, 300, plan.MaxRateBPS), checkRange("downlink_bps", c.DownlinkBPS, 300, plan.MaxRateBPS), err)
+		checkRange("uplink_bps", c.UplinkBPS, minRateBPS, plan.MaxRateBPS), checkRange("downlink_bps", c.DownlinkBPS, minRateBPS, plan.MaxRateBPS), err)
 }

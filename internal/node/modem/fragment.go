@@ -2,8 +2,10 @@ package modem
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
 )
 
@@ -15,6 +17,15 @@ const (
 	lengthBits          = 11
 	lengthMask          = 1<<lengthBits - 1
 )
+
+// A rate header follows the last fragment. It has flagUplink and the length 0, so an adapter that does not know it sees padding.
+// Its offset is the logarithm of the uplink's rate, in rateStepsPerOctave steps for each factor of 2.
+const rateStepsPerOctave = 64
+
+func appendRateHeader(modemFrame []byte, rate airtime.Rate) []byte {
+	code := min(uint32(math.Round(math.Log2(float64(rate))*rateStepsPerOctave)), lengthMask)
+	return binary.BigEndian.AppendUint32(modemFrame, flagUplink|code<<lengthBits)
+}
 
 // fragmenter queues link frames, and packs them into modem frames.
 type fragmenter struct {
@@ -52,13 +63,18 @@ func (f *fragmenter) appendFragments(modemFrame []byte, limitBytes int, isUplink
 type reassembler struct {
 	partial []byte
 	number  uint8
+	// uplinkBPS is that of the latest rate header, or 0.
+	uplinkBPS uint64
 }
 
 // addFragments returns the link frames that data completes, and whether it has any fragment of the given direction.
 func (r *reassembler) addFragments(data []byte, isUplink bool) (batch radio.Batch, hasFragment bool) {
-	for len(data) > fragmentHeaderBytes {
+	for len(data) >= fragmentHeaderBytes {
 		header := binary.BigEndian.Uint32(data)
 		number, offset, length := data[0], int(header>>lengthBits&lengthMask), int(header&lengthMask)
+		if length == 0 && header&flagUplink != 0 && isUplink && hasFragment {
+			r.uplinkBPS = uint64(math.Round(math.Exp2(float64(offset) / rateStepsPerOctave)))
+		}
 		if data = data[fragmentHeaderBytes:]; length == 0 || length > len(data) || offset+length > fleet.MaxFrameBytes || (header&flagUplink != 0) != isUplink {
 			break
 		}

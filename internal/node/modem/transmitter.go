@@ -13,6 +13,9 @@ import (
 // writeLead is how long before the end of its last frame the modem gets the next. It absorbs timer delay.
 const writeLead = 10 * time.Millisecond
 
+// rateHeaderInterval is below silenceTimeout, so a spacecraft that hears a slow uplink learns its rate before it loses lock.
+const rateHeaderInterval = silenceTimeout / 2
+
 // transmitter paces frames at the link's rate. A modem cannot recall a frame, so the queue must be here.
 type transmitter struct {
 	fragmenter
@@ -30,6 +33,9 @@ type transmitter struct {
 	// idleAt is when the modem will have transmitted the frames written so far.
 	idleAt                  time.Duration
 	lastSentAt, lastArrival time.Duration
+	// announcedRate is that of the last rate header, which was written at announcedAt.
+	announcedRate airtime.Rate
+	announcedAt   time.Duration
 }
 
 // computePayloadRate returns the part of a modem's rate that full link frames get.
@@ -57,7 +63,7 @@ func (t *transmitter) writeDueFrames() {
 			t.timer.Reset(t.idleAt - now - writeLead*3/4)
 			return
 		}
-		if frame = t.appendFragments(append(frame[:0], t.header...), t.config.FrameBytes, t.isUplink); t.config.IsFrameSizeFixed {
+		if frame = t.buildFrame(now, frame[:0]); t.config.IsFrameSizeFixed {
 			frame = append(frame, make([]byte, t.config.FrameBytes-len(frame))...)
 		}
 		if frameEnd := max(t.idleAt, now) + t.rate.ComputeTime(len(frame)+t.config.FrameOverheadBytes); frameEnd > t.end {
@@ -67,6 +73,18 @@ func (t *transmitter) writeDueFrames() {
 			t.writeFrame(frame)
 		}
 	}
+}
+
+// buildFrame tells the spacecraft the rate of an uplink that has been slower than the configured one.
+func (t *transmitter) buildFrame(now time.Duration, buffer []byte) []byte {
+	buffer = append(buffer, t.header...)
+	isReduced := t.announcedRate != 0 || uint64(t.rate) < t.config.UplinkBPS
+	hasRoom := len(buffer)+2*fragmentHeaderBytes < t.config.FrameBytes
+	if !t.isUplink || !isReduced || !hasRoom || t.rate == t.announcedRate && now < t.announcedAt+rateHeaderInterval {
+		return t.appendFragments(buffer, t.config.FrameBytes, t.isUplink)
+	}
+	t.announcedRate, t.announcedAt = t.rate, now
+	return appendRateHeader(t.appendFragments(buffer, t.config.FrameBytes-fragmentHeaderBytes, true), t.rate)
 }
 
 func (t *transmitter) buildBacklogReport(now time.Duration) radio.BacklogReport {
