@@ -122,6 +122,26 @@ func (f *flight) settleSegments(receipt rangeSet, onLost func(*sentSegment)) (la
 	return latest, latestPath
 }
 
+// findOldestOneWayLane returns the lane of oneWayPath whose first segment is the oldest, or nil.
+func (f *flight) findOldestOneWayLane() (oldest *laneFlight) {
+	for _, lane := range f.lanes {
+		if lane.path == oneWayPath && (oldest == nil || lane.segments[0].number < oldest.segments[0].number) {
+			oldest = lane
+		}
+	}
+	return oldest
+}
+
+// takeFirstSegment removes a lane's first segment, and the lane if that was its last.
+func (f *flight) takeFirstSegment(lane *laneFlight) sentSegment {
+	first := lane.segments[0]
+	if lane.segments[0], lane.segments = (sentSegment{}), lane.segments[1:]; first.hasContent() {
+		lane.contentCount--
+	}
+	f.lanes = slices.DeleteFunc(f.lanes, func(other *laneFlight) bool { return len(other.segments) == 0 })
+	return first
+}
+
 // abandonSegments counts the selected segments as lost.
 func (f *flight) abandonSegments(isSelected func(*laneFlight, *sentSegment) bool, onLost func(*sentSegment)) {
 	f.lanes = slices.DeleteFunc(f.lanes, func(lane *laneFlight) bool {

@@ -57,6 +57,8 @@ type Ground struct {
 	// carrier is the stager that takes the session's segments, in the epoch carrierEpoch.
 	carrier              *stager
 	carrierEpoch, pathID uint64
+	// fasterOneWay, unless nil, transmits the stream bytes instead of carrier.
+	fasterOneWay *stager
 
 	initiator       *session.Initiator
 	handshake       handshakeTimer
@@ -262,6 +264,7 @@ func (g *Ground) Advance(now time.Duration, contacts []Contact) (deadline time.D
 	if deadline = min(g.sendDiscards(now), g.refreshStreams(now)); g.inbox != nil {
 		deadline = min(deadline, g.advanceSession(now, contacts))
 	}
+	g.fasterOneWay = g.selectFasterOneWay(now)
 	for _, s := range g.stagers {
 		deadline = min(deadline, s.advance(now))
 	}

@@ -60,7 +60,8 @@ type Space struct {
 	// carrierAt is when the carrier was acquired. A station that has not been heard since may belong to the last pass.
 	carrierAt time.Duration
 	// broadcast is set while no station can answer.
-	broadcast *hop.Connection
+	broadcast    *hop.Connection
+	nextRepeatAt time.Duration
 	// output is the connection that takes the session's segments, or nil.
 	output           *hop.Connection
 	pathID           uint64
@@ -147,14 +148,19 @@ func (s *Space) receiveInitiation(now time.Duration, frame []byte) error {
 	if err == nil {
 		s.response = response
 	}
-	if s.responder.Candidate == previous {
-		return err
+	if s.responder.Candidate != previous {
+		s.respondedAt = now
 	}
-	// Even a delayed initiation with a higher fence proves that the current leader is deposed, so nothing is lost by not waiting for a segment.
-	if s.respondedAt = now; s.channel != nil && s.channel.fence.IsBelow(s.responder.CandidateFence) {
+	// A higher fence proves that the current leader is deposed. But if the response is lost, a new leader of the same
+	// epoch has only the current session's downlink key. An initiation that a station held until AOS precedes its hop.
+	if next := s.responder.CandidateFence; err == nil && s.channel != nil && s.channel.fence.IsBelow(next) && (next.Epoch != s.channel.fence.Epoch || s.hasTwoWayHop(now)) {
 		s.startSession(s.responder.Candidate)
 	}
 	return err
+}
+
+func (s *Space) hasTwoWayHop(now time.Duration) bool {
+	return s.rates.Send > 0 && s.selected != nil && !s.selected.state.IsDeaf && !s.selected.IsPeerSilent(now) && s.selected.GetLastHeard() >= s.carrierAt
 }
 
 func (s *Space) receiveSessionSegment(now time.Duration, segment []byte) error {
@@ -248,12 +254,16 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 		return deadline
 	}
 	liveBytes := max(rate.CountBytes(computeLiveHorizon(s.config.Store)), 2*custody.OpeningBytes)
-	return min(deadline, sender.releaseBytes(now, horizon{rate: rate, liveBytes: liveBytes, unsealedBytes: math.MaxInt}), s.channel.advanceDatagrams(now, sender))
+	deadline = min(deadline, sender.releaseBytes(now, horizon{rate: rate, liveBytes: liveBytes, unsealedBytes: math.MaxInt}), s.channel.advanceDatagrams(now, sender))
+	return min(deadline, s.repeatBroadcast(now))
 }
 
 // selectOutput leaves the downlink on board while the selected station could not forward it.
 func (s *Space) selectOutput(now time.Duration) {
-	isOneWay := s.rates.Send > 0 && (s.rates.Receive == 0 || s.selected != nil && s.selected.state.IsDeaf)
+	isOneWay := s.rates.Send > 0 && (s.rates.Receive == 0 || s.selected != nil && (s.selected.state.IsDeaf || s.selected.state.HasListener))
+	if s.rates.Receive == 0 && s.rates.Send > 0 {
+		s.response = nil // The leader would change to a session whose first segment it cannot send.
+	}
 	if s.broadcast != nil && !isOneWay {
 		unprotectedCount := s.broadcast.CountUnprotectedMessages(now)
 		s.channel.flight.abandonSegments(func(_ *laneFlight, sent *sentSegment) bool {
@@ -269,7 +279,7 @@ func (s *Space) selectOutput(now time.Duration) {
 	if isOneWay {
 		next.rates.Send = s.rates.Send
 		output.SetRates(next.rates)
-	} else if s.rates.Send > 0 && s.selected != nil && s.selected.state.HasGateway && !s.selected.IsPeerSilent(now) && s.selected.GetLastHeard() >= s.carrierAt {
+	} else if s.hasTwoWayHop(now) && s.selected.state.HasGateway {
 		output, next = s.selected.Connection, path{rates: s.rates, isReliable: !s.selected.state.IsEnding}
 	}
 	if output != nil && output != s.output {

@@ -49,6 +49,8 @@ type Contact struct {
 	End     fleet.Time
 	// IsOverlapping says that another contact is in progress at its AOS.
 	IsOverlapping bool
+	// Listeners is as in spool.Update.
+	Listeners []spool.Window
 	// IsLocked says that it has a route. Rates has the route's rates, or else the planned ones.
 	IsLocked bool
 	Rates    airtime.Rates
@@ -87,6 +89,7 @@ type stager struct {
 	// wasOneWay says that the contact's last route had no downlink.
 	wasOneWay                  bool
 	lastSentAt, scheduledUntil time.Duration
+	stall                      stallDetector
 }
 
 // startEpoch forgets what the spool holds. The station's first statuses say it again.
@@ -143,13 +146,13 @@ func (s *stager) updateStream(number uint64, view *custody.LinkStream) {
 		case view != nil && view.Report.IsCut:
 			s.recallStream(number)
 		case !hasOutput(view):
-			s.confirmed[number] = spool.Finished
+			s.confirmed[number], s.stall.hasProgress = spool.Finished, true
 		case view.Priority != before.Priority || view.Sequence != before.Sequence || view.Report.Spec != nil && before.Report.Spec == nil:
 			s.recallStream(number)
 		case view.Report.Spec != nil && view.Report.After != before.Report.After && s.isCut(before.Report.After):
 			s.recallStream(number) // Its sealed opening would wait on board for a predecessor that never arrives.
 		case view.SendStart > before.SendStart:
-			s.confirmed[number] = 1 + view.SendStart
+			s.confirmed[number], s.stall.hasProgress = 1+view.SendStart, true
 		}
 	}
 	if view != nil && view.Report.Spec == nil {
@@ -344,7 +347,9 @@ func (s *stager) sendUpdate(now time.Duration) {
 		s.pending.Confirmed = append(s.pending.Confirmed, spool.Progress{Stream: number, Position: s.confirmed[number]})
 	}
 	clear(s.confirmed)
-	s.pending.IsStandby = s.ground.carrier != nil && s.ground.carrier != s && s.ground.carrier.status.Hop.IsSelected
+	carrier, faster := s.ground.carrier, s.ground.fasterOneWay
+	s.pending.IsStandby = carrier != nil && carrier != s && carrier.status.Hop.IsSelected && faster != s
+	s.pending.IsYielding, s.pending.Listeners = faster != nil && faster != s, s.contact.Listeners
 	s.isOutOfSync, s.lastSentAt = !s.ground.config.SendUpdate(s.contact.Station, &s.pending), now
 	s.pending = spool.Update{Contact: s.pending.Contact, Fence: s.pending.Fence, Epoch: s.pending.Epoch, Number: s.pending.Number + 1}
 }

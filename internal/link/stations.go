@@ -89,8 +89,11 @@ func (s *station) sendFeedback(now time.Duration, rate airtime.Rate, isSelected 
 }
 
 // listMerits returns what makes a station preferable, most important first.
-func (s *station) listMerits(heardSince time.Duration) []uint64 {
-	isHeard, isStaying, isListening, isActive := s.GetLastHeard() >= heardSince, !s.state.IsEnding, !s.state.IsDeaf, !s.state.IsDraining
+func (s *station) listMerits(now time.Duration, rates airtime.Rates) []uint64 {
+	if s.state.UplinkRate > 0 {
+		rates.Receive = min(rates.Receive, s.state.UplinkRate) // The carrier has the rate of the fastest station.
+	}
+	isHeard, isStaying, isListening, isActive := now-s.GetLastHeard() <= stationTimeout+rates.ComputeFrameQueueing(), !s.state.IsEnding, !s.state.IsDeaf, !s.state.IsDraining
 	isResponsive := !s.isUnresponsive
 	return []uint64{wire.PackFlags(&isActive, &s.state.HasBacklog, &s.state.HasGateway, &isListening, &isStaying, &isResponsive, &isHeard), uint64(s.state.UplinkRate)}
 }
@@ -110,7 +113,7 @@ func (s *Space) selectStation(now time.Duration) {
 		candidate.isUnresponsive = candidate.IsPeerDeaf() && !candidate.state.IsDeaf
 	}
 	for _, candidate := range s.stations {
-		if candidate.hasState && (best == nil || slices.Compare(candidate.listMerits(heardSince), best.listMerits(heardSince)) > 0) {
+		if candidate.hasState && (best == nil || slices.Compare(candidate.listMerits(now, s.rates), best.listMerits(now, s.rates)) > 0) {
 			best = candidate
 		}
 	}

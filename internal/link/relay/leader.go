@@ -27,7 +27,8 @@ type leaderState struct {
 	// hadControlGap says that an update since the last status found the control lane empty.
 	hadControlGap bool
 	// These are as in the latest spool.Update that had them.
-	isStandby, isPresumedOneWay bool
+	isStandby, isYielding, isPresumedOneWay bool
+	listeners                               []spool.Window
 }
 
 // GetFence returns that of the leader whose updates the spool follows.
@@ -54,6 +55,7 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *spool.Update, limitBytes 
 	}
 	status.UpdateCount++
 	r.leader.isStatusDue, r.leader.isStandby = true, update.IsStandby
+	r.leader.isYielding, r.leader.listeners = update.IsYielding, update.Listeners
 	for _, stream := range update.Recalls {
 		r.recallStream(stream, update.Number)
 		r.leader.nextStatusAt = 0

@@ -41,12 +41,14 @@ type State struct {
 	IsEnding, IsDraining bool
 	HasBacklog           bool
 	// IsDeaf says that the station has no downlink.
-	IsDeaf     bool
-	UplinkRate airtime.Rate
+	IsDeaf bool
+	// HasListener says that the station has no gateway, and that another one has a receive-only contact.
+	HasListener bool
+	UplinkRate  airtime.Rate
 }
 
 func (s *State) listFlags() []*bool {
-	return []*bool{&s.HasGateway, &s.IsEnding, &s.IsDraining, &s.HasBacklog, &s.IsDeaf}
+	return []*bool{&s.HasGateway, &s.IsEnding, &s.IsDraining, &s.HasBacklog, &s.IsDeaf, &s.HasListener}
 }
 
 func (s State) encode() []byte {

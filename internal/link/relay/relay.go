@@ -28,6 +28,9 @@ const (
 	takeoverTimeout = 500 * time.Millisecond
 	// Feedback on preloaded bytes arrives within preloadTimeout of the first handshake.
 	preloadTimeout = time.Second
+	// A receive-only contact is announced from this long after its AOS until this long before its LOS.
+	listenerStartMargin = time.Second
+	listenerEndMargin   = 500 * time.Millisecond
 )
 
 // Counters are totals over any number of relays.
@@ -54,6 +57,7 @@ type Conditions struct {
 	// MayTransmit is false once the station has been without a gateway for longer than its operator allows.
 	MayTransmit bool
 	IsEnding    bool
+	ClusterTime fleet.Time
 }
 
 // Relay serves one contact. Times are monotonic.
@@ -136,12 +140,20 @@ func (r *Relay) sendState() {
 	current := &r.conditions
 	state := State{
 		HasGateway: current.HasGateway, IsEnding: current.IsEnding, IsDraining: current.IsDraining, IsDeaf: r.dialer.IsOneWay(), UplinkRate: current.Rates.Send,
-		HasBacklog: !current.HasGateway && current.MayTransmit && r.spool.Peek() != nil,
+		HasBacklog:  !current.HasGateway && current.MayTransmit && r.spool.Peek() != nil,
+		HasListener: !current.HasGateway && r.hasListener(),
 	}
 	if state != r.sentState {
 		r.sentState = state
 		r.dialer.Send(hop.LaneControl, state.encode())
 	}
+}
+
+// hasListener reports whether a receive-only contact is in progress, with a margin for its lock.
+func (r *Relay) hasListener() bool {
+	return slices.ContainsFunc(r.leader.listeners, func(window spool.Window) bool {
+		return r.conditions.ClusterTime >= window.Start.Add(listenerStartMargin) && r.conditions.ClusterTime < window.End.Add(-listenerEndMargin)
+	})
 }
 
 // ReceiveFrame takes ownership of a frame of the hop. It returns false for any other frame, which belongs to the leader.
@@ -253,7 +265,7 @@ func (r *Relay) AppendFrame(now time.Duration, buffer []byte, remainingBytes int
 		r.openHop(now)
 	}
 	r.advanceTakeover(now)
-	isStandby := r.leader.isStandby && r.conditions.HasGateway && r.dialer.IsOneWay()
+	isStandby := r.conditions.HasGateway && (r.leader.isYielding || r.leader.isStandby && r.dialer.IsOneWay())
 	for r.isSelected && !isStandby && r.sendEntry(now, remainingBytes-r.dialer.CountQueuedBytes()) {
 	}
 	r.dialer.LimitFrames(remainingBytes - remainingBytes/32) // A frame that LOS cuts is lost whole.

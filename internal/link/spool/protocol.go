@@ -86,6 +86,9 @@ type Grant struct {
 // IsEmpty reports whether the grant permits nothing, and so only has the station discard its spool and close its hop.
 func (g *Grant) IsEmpty() bool { return len(g.Permit) == 0 }
 
+// Window is the cluster time from Start to End.
+type Window struct{ Start, End fleet.Time }
+
 // Update goes from a leader to a station. The updates of one Fence and Epoch are numbered from 0, and the first has the Grant.
 type Update struct {
 	Contact       fleet.ContactID
@@ -94,6 +97,10 @@ type Update struct {
 	Grant         *Grant `cbor:",omitempty"`
 	// IsStandby says that the spacecraft has selected another station. One without a downlink cannot hear that.
 	IsStandby bool `cbor:",omitempty"`
+	// IsYielding says that a faster station without a downlink is transmitting, which the spacecraft cannot select.
+	IsYielding bool `cbor:",omitempty"`
+	// Listeners has the receive-only contacts that overlap this one.
+	Listeners []Window `cbor:",omitempty"`
 	// The station applies these in order.
 	Recalls   []uint64   `cbor:",omitempty"`
 	Confirmed []Progress `cbor:",omitempty"`

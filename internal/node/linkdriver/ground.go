@@ -228,6 +228,11 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 	contact.IsOverlapping = slices.ContainsFunc(schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.Start+1), func(other *fleet.Contact) bool {
 		return other.ContainsTime(planned.Start) && other.GetRate(planned.Start).UplinkBPS > 0 && (other.Start < planned.Start || other.Station < planned.Station)
 	})
+	for _, other := range schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.End) {
+		if other.ID != planned.ID && !slices.ContainsFunc(other.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 }) {
+			contact.Listeners = append(contact.Listeners, spool.Window{Start: other.Start, End: other.End})
+		}
+	}
 	return contact
 }
 

@@ -1,0 +1,61 @@
+package link
+
+import (
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+)
+
+// This file gives the uplink to a station without a downlink that is faster than the two-way station that the spacecraft has selected.
+
+const (
+	// Parity and framing leave a one-way hop at least this share of its rate.
+	oneWayEfficiency = 0.75
+	// A lost frame is repaired at the end of its span, so progress can pause for the airtime of two spans.
+	stallBytes      = 2 * 1024 * fleet.MaxFrameBytes
+	minStallTimeout = 5 * time.Second
+	maxStallTimeout = 90 * time.Second
+)
+
+// stallDetector finds a one-way hop whose bytes do not arrive. Only a two-way hop can repair those.
+type stallDetector struct {
+	// hasProgress says that the spacecraft has reported bytes since deadline was set.
+	hasProgress, isStalled bool
+	deadline               time.Duration
+	// hadUnconfirmed says that transmitted bytes were unconfirmed when deadline was set.
+	hadUnconfirmed bool
+}
+
+// selectFasterOneWay returns the preferred route's stager if that has no downlink and is faster than all two-way routes, or else nil.
+func (g *Ground) selectFasterOneWay(now time.Duration) *stager {
+	var twoWayRate airtime.Rate
+	for _, s := range g.stagers {
+		if s.contact.IsLocked && s.contact.Rates.IsTwoWay() {
+			twoWayRate = max(twoWayRate, s.contact.Rates.Send)
+		}
+	}
+	if twoWayRate == 0 || g.channel == nil {
+		return nil
+	}
+	s := g.stagers[0]
+	if !s.contact.IsConnected || s.isOutOfSync || float64(s.contact.Rates.Send)*oneWayEfficiency <= float64(twoWayRate) || s.detectStall(now) {
+		return nil
+	}
+	return s
+}
+
+// detectStall reports whether transmitted bytes have ever stayed unconfirmed for a whole timeout without any progress.
+func (s *stager) detectStall(now time.Duration) bool {
+	if stall := &s.stall; !stall.isStalled && now >= stall.deadline {
+		hasUnconfirmed := false
+		for _, c := range s.outbox.cursors {
+			hasUnconfirmed = hasUnconfirmed || c.departed > c.view.SendStart && !c.view.IsPaused
+		}
+		*stall = stallDetector{
+			isStalled: stall.hadUnconfirmed && hasUnconfirmed && !stall.hasProgress, hadUnconfirmed: hasUnconfirmed,
+			deadline: now + min(minStallTimeout+s.contact.Rates.Send.ComputeTime(stallBytes), maxStallTimeout),
+		}
+	}
+	return s.stall.isStalled
+}

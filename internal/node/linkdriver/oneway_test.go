@@ -1,0 +1,80 @@
+package linkdriver
+
+import (
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
+)
+
+// addFade loses all frames of one station between two times.
+func (f *fixture) addFade(stationName string, start, end float64) {
+	fade := channel.Condition{Window: channel.Window{Station: stationName, Spacecraft: "sat-1", Start: toTime(start), End: toTime(end)}, DelayMS: 10, Loss: 0.9999999}
+	if err := f.radio.SetSchedule(channel.Schedule{Version: channel.ScheduleVersion, IsTrackedVisible: true, Conditions: []channel.Condition{fade}}); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func TestReceiveOnlyPassFollowsAnUnansweredHandshake(t *testing.T) {
+	for _, test := range []struct {
+		name        string
+		downlinkBPS uint64
+		isCutOff    bool
+	}{{"uplink-only", 0, false}, {"cut off", downlinkBPS, true}, {"uplink-only and cut off", 0, true}} {
+		f := newFixture(t, 1, earlierPass, pass{"gs-1", 12, 16, uplinkBPS, test.downlinkBPS, 10, 0}, pass{"gs-2", 25, 35, 0, 10e6, 10, 0})
+		f.runUntil(4)
+		f.changeLeader()
+		if f.runUntil(11.9); test.isCutOff {
+			f.cutBackhaul("gs-1")
+		}
+		f.runUntil(20)
+		f.addBacklog(f.spaceStore, 1, 2e6)
+		f.runUntil(36)
+		f.assertRange(test.name+": bytes on the ground", float64(f.groundStore.ReceivedBytes), 2e6, 2e6)
+	}
+}
+
+func TestIdleBroadcastRepeatsWhatTheGroundMissed(t *testing.T) {
+	for name, fade := range map[string][2]float64{"fade": {12, 13}, "missed pass": {9, 31}} {
+		f := newFixture(t, 1, earlierPass, pass{"gs-2", 10, 30, 0, 10e6, 10, 0}, pass{"gs-2", 40, 70, 0, 10e6, 10, 0})
+		f.runUntil(4)
+		f.addFade("gs-2", fade[0], fade[1])
+		f.addBacklog(f.spaceStore, 1, 12e6)
+		f.runUntil(71)
+		f.assertRange(name+": bytes on the ground", float64(f.groundStore.ReceivedBytes), 12e6, 12e6)
+	}
+}
+
+func TestReceiveOnlyPassIsUsedBesideACutOffStation(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, buildPass("gs-1", 10, 50), pass{"gs-2", 15, 30, 0, downlinkBPS, 10, 0})
+	f.runUntil(6)
+	f.cutBackhaul("gs-1")
+	f.addBacklog(f.spaceStore, 1, 1e9)
+	_, downlink := f.measureGoodput(15, 30)
+	f.assertRange("downlink utilization", downlink/downlinkBPS, 0.7, 1)
+	f.runUntil(35)
+	delete(f.backhauls, "gs-1")
+	_, downlink = f.measureGoodput(40, 49)
+	f.assertRange("downlink utilization with the backhaul", downlink/downlinkBPS, 0.9, 1)
+}
+
+func TestFasterUplinkOnlyStationTransmitsInAnOverlap(t *testing.T) {
+	for _, slowBPS := range []uint64{9600, 64_000, 256_000} {
+		f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 60, slowBPS, 1e6, 10, 0}, pass{"gs-2", 12, 42, uplinkBPS, 0, 10, defaultLoss})
+		f.runUntil(4)
+		f.addBacklog(f.groundStore, 1, 1e9)
+		overlap, _ := f.measureGoodput(12, 43)
+		after, _ := f.measureGoodput(46, 60)
+		f.assertRange("utilization in the overlap", overlap/uplinkBPS, 0.65, 1)
+		f.assertRange("utilization of the two-way station afterwards", after/float64(slowBPS), 0.4, 30)
+	}
+}
+
+func TestTwoWayStationResumesIfTheFasterOneIsNotHeard(t *testing.T) {
+	const slowBPS = 256_000
+	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 100, slowBPS, 1e6, 10, 0}, pass{"gs-2", 12, 100, uplinkBPS, 0, 10, 0})
+	f.runUntil(4)
+	f.addFade("gs-2", 11, 101)
+	f.addBacklog(f.groundStore, 1, 1e9)
+	uplink, _ := f.measureGoodput(70, 99)
+	f.assertRange("utilization", uplink/slowBPS, 0.9, 1.05)
+}
