@@ -258,6 +258,8 @@ type ClaimDevice struct {
 	ExpectedEpoch uint64
 	// HeardAt is when the device last sent to Gateway. It is 0 for an adoption.
 	HeardAt fleet.Time
+	// IsFloating accompanies Endpoint, as in DeviceOwner.
+	IsFloating bool `cbor:",omitempty"`
 }
 
 // Failure says why a command changed nothing.

@@ -25,7 +25,7 @@ func (t *transaction) claimDevice(claim *ClaimDevice) {
 		owner.HeardAt = claim.HeardAt
 	}
 	if claim.Endpoint.IsValid() {
-		owner.Endpoint = claim.Endpoint
+		owner.Endpoint, owner.IsFloating = claim.Endpoint, claim.IsFloating
 	}
 	t.devices[claim.Device], t.result.Owner = owner, owner
 }

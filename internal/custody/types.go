@@ -271,4 +271,6 @@ type DeviceOwner struct {
 	Endpoint netip.AddrPort
 	// HeardAt is that of the latest successful ClaimDevice that had one.
 	HeardAt fleet.Time
+	// IsFloating says that Endpoint sends to the floating address.
+	IsFloating bool `cbor:",omitempty"`
 }

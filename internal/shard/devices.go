@@ -18,6 +18,8 @@ import (
 type DeviceClaim struct {
 	Device   fleet.DeviceID
 	Endpoint netip.AddrPort
+	// IsFloating is as in custody.DeviceOwner.
+	IsFloating bool
 	// ExpectedEpoch, unless 0, must be the current epoch.
 	ExpectedEpoch uint64
 	// TrafficAge, unless 0, is the time since the device's latest message here. No other gateway may have claimed it on a later one.
@@ -38,7 +40,7 @@ func (s deviceService) ClaimDevice(ctx context.Context, claim DeviceClaim) (cust
 
 // StartClaimDevice is Service.ClaimDevice for code on the loop.
 func (h *Host) StartClaimDevice(claim DeviceClaim, done func(custody.DeviceOwner, error)) (cancel func()) {
-	command := custody.ClaimDevice{Device: claim.Device, Gateway: h.config.Name, Endpoint: claim.Endpoint, ExpectedEpoch: claim.ExpectedEpoch}
+	command := custody.ClaimDevice{Device: claim.Device, Gateway: h.config.Name, Endpoint: claim.Endpoint, IsFloating: claim.IsFloating, ExpectedEpoch: claim.ExpectedEpoch}
 	if now := h.config.Clock.Now(); now != 0 && claim.TrafficAge != 0 {
 		command.HeardAt = now.Add(-claim.TrafficAge)
 	}

@@ -35,6 +35,8 @@ const (
 	// it is a replay, the answer is NoticeMisdirected, with Device and Endpoint. Both may be lost.
 	NoticeVerifyMessage
 	NoticeMisdirected
+	// NoticeFloatingHolder says that Gateway holds the floating address. It is repeated.
+	NoticeFloatingHolder
 )
 
 // Notice is a message from custody to the edge.
@@ -47,6 +49,8 @@ type Notice struct {
 	Packet      []byte
 	Gateway     string
 	DeviceCount int
+	// IsFloating says that Endpoint sends to the floating address.
+	IsFloating bool `cbor:",omitempty"`
 	// Spec is set in the NoticeStream of a stream that is not yet established.
 	Spec *custody.Spec `cbor:",omitempty"`
 }
