@@ -41,7 +41,9 @@ type answerTimer struct {
 	source       tcpip.Address
 	timeoutCount int
 	// spuriousAt is the time of the latest answer that showed a timeout to be only a delay.
-	spuriousAt  time.Time
+	spuriousAt time.Time
+	// probedSince is the start of the first ProbeGateway since the last answer. A client that only receives has no other timeout.
+	probedSince time.Time
 	answerCount uint64
 	isScheduled bool
 }
@@ -90,7 +92,7 @@ func (t *answerTimer) recordAnswer() {
 	if t.timeoutCount > 0 && t.onLateAnswer != nil {
 		go t.handleLateAnswer()
 	}
-	t.deadline, t.timeoutCount = time.Time{}, 0
+	t.deadline, t.probedSince, t.timeoutCount = time.Time{}, time.Time{}, 0
 	t.answerCount++
 }
 
@@ -104,11 +106,19 @@ func (t *answerTimer) handleLateAnswer() {
 
 func (t *answerTimer) isPathSlow() bool { return time.Since(t.spuriousAt) < slowPathDuration }
 
-// isDelayExpected reports whether the path is known to be slow, and has had no timeout since its last answer.
+// isDelayExpected reports whether the path is known to be slow, and neither a segment nor a probe has timed out since its last answer.
 func (t *answerTimer) isDelayExpected() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.isPathSlow() && t.timeoutCount == 0
+	return t.isPathSlow() && t.timeoutCount == 0 && (t.probedSince.IsZero() || time.Since(t.probedSince) < t.timeout<<slowPathDoublings)
+}
+
+func (t *answerTimer) recordProbe() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.probedSince.IsZero() {
+		t.probedSince = time.Now()
+	}
 }
 
 // getSilence returns how long a segment has waited for its answer, and the number of answers so far.
@@ -124,6 +134,7 @@ func (t *answerTimer) getSilence() (duration time.Duration, answerCount uint64) 
 // ProbeGateway reports, within 0.3 s, whether a client's gateway answers pings from source, the device's address.
 // A gateway that does is only slow, and leaving it would add load. It requires ClientConfig.SelectNextEndpoint.
 func (p *port) ProbeGateway(source netip.Addr) (isAnswering bool) {
+	p.answers.recordProbe()
 	silence, earlierCount := p.answers.getSilence()
 	for remaining := min(probeInterval, 2*probeInterval-silence); remaining > 0; remaining -= probeInterval / 3 {
 		p.answers.sendProbe(tcpip.AddrFrom4(source.As4()))

@@ -121,6 +121,18 @@ func TestProbeFindsOnlyAGatewayThatAnswersPings(t *testing.T) {
 	})
 }
 
+func TestUnansweredProbesTimeOutOnASlowPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, start := newPingedClient(), time.Now()
+		client.answers.spuriousAt = start
+		for client.ProbeGateway(clientAddress) {
+		}
+		if elapsed, expected := time.Since(start), clientAnswerTimeout<<slowPathDoublings; elapsed < expected || elapsed > expected+probeInterval {
+			t.Errorf("the gateway counted as answering for %s, expected %s", elapsed, expected)
+		}
+	})
+}
+
 // pingedClient has a gateway that answers only pings.
 type pingedClient struct {
 	*port
