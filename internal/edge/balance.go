@@ -10,7 +10,7 @@ import (
 )
 
 // This file moves idle devices to gateways that have fewer. The receiving gateway
-// starts a handshake, so a client that it cannot reach stays where it is.
+// starts a handshake, so a client that it cannot reach stays where it is. A device on the floating address moves only with that.
 
 const (
 	balanceInterval = time.Second
@@ -80,7 +80,8 @@ func (g *gateway) moveDevices(devices []*ownedDevice, receivers []string) {
 			return
 		}
 		endpoint := g.config.Server.GetEndpoint(device.address)
-		if g.getTrafficAge(device) < minIdleDuration || time.Since(device.moveStartedAt) < moveRetryInterval || !endpoint.IsValid() {
+		if g.getTrafficAge(device) < minIdleDuration || time.Since(device.moveStartedAt) < moveRetryInterval || !endpoint.IsValid() ||
+			device.isFloating.Load() {
 			continue
 		}
 		g.service.NotifyGateway(receivers[0], shard.Notice{Kind: shard.NoticeTryHandshake, Device: device.device, Endpoint: endpoint})

@@ -36,6 +36,7 @@ func (g *gateway) claimDevice(device *ownedDevice, adopted *custody.DeviceOwner)
 	}
 	device.verifiedSuspension.Store(suspendedAt)
 	device.epoch.Store(owner.Epoch)
+	device.isFloating.Store(owner.IsFloating)
 	if adopted != nil {
 		g.incrementCounter(adoptedDevices)
 	}
@@ -48,7 +49,7 @@ func (g *gateway) claimDevice(device *ownedDevice, adopted *custody.DeviceOwner)
 }
 
 func (g *gateway) connectDevice(device *ownedDevice, committed netip.AddrPort) {
-	g.config.Server.Connect(device.address, cmp.Or(g.config.Server.GetEndpoint(device.address), committed))
+	g.connectEndpoint(device.address, cmp.Or(g.config.Server.GetEndpoint(device.address), committed), device.isFloating.Load())
 }
 
 // startConnecting makes the client roam here: as soon as it has a connection, and otherwise at idleHandshakeRate.
@@ -106,6 +107,13 @@ func (g *gateway) getTrafficAge(device *ownedDevice) time.Duration {
 	return time.Duration(max(g.gate.getTime()-lastReceive, 1))
 }
 
+func (g *gateway) buildClaim(device *ownedDevice) shard.DeviceClaim {
+	server := g.config.Server
+	return shard.DeviceClaim{
+		Device: device.device, Endpoint: server.GetEndpoint(device.address), IsFloating: server.UsesFloatingAddress(device.address), TrafficAge: g.getTrafficAge(device),
+	}
+}
+
 // commitClaim fails if another gateway has a later message from the device. An adoption
 // without traffic succeeds only if the device has not moved since it was listed.
 func (g *gateway) commitClaim(device *ownedDevice, adopted *custody.DeviceOwner) (owner custody.DeviceOwner, err error) {
@@ -114,9 +122,9 @@ func (g *gateway) commitClaim(device *ownedDevice, adopted *custody.DeviceOwner)
 	}
 	for staleBefore := int64(0); ; {
 		start := g.gate.getTime()
-		claim := shard.DeviceClaim{Device: device.device, Endpoint: g.config.Server.GetEndpoint(device.address), TrafficAge: g.getTrafficAge(device)}
+		claim := g.buildClaim(device)
 		if adopted != nil && (claim.TrafficAge == 0 || device.lastReceive.Load() < staleBefore) {
-			claim.TrafficAge, claim.ExpectedEpoch = 0, adopted.Epoch
+			claim.TrafficAge, claim.ExpectedEpoch, claim.IsFloating = 0, adopted.Epoch, adopted.IsFloating
 		}
 		owner, err = g.service.ClaimDevice(device.ctx, claim)
 		switch isFenced := errors.Is(err, shard.ErrFenced); {
@@ -139,10 +147,11 @@ func (g *gateway) commitClaim(device *ownedDevice, adopted *custody.DeviceOwner)
 // followEndpoint commits each change of the device's endpoint, for a successor to use, until ownership ends.
 func (g *gateway) followEndpoint(device *ownedDevice, committed netip.AddrPort) error {
 	for device.committedEndpoint.Store(new(committed)); waitForSignal(device.ctx, device.activity); device.committedEndpoint.Store(new(committed)) {
-		if endpoint := g.config.Server.GetEndpoint(device.address); endpoint.IsValid() && endpoint != committed {
-			claim := shard.DeviceClaim{Device: device.device, Endpoint: endpoint, ExpectedEpoch: device.epoch.Load(), TrafficAge: g.getTrafficAge(device)}
+		if claim := g.buildClaim(device); claim.Endpoint.IsValid() && (claim.Endpoint != committed || claim.IsFloating != device.isFloating.Load()) {
+			claim.ExpectedEpoch = device.epoch.Load()
 			if _, err := g.service.ClaimDevice(device.ctx, claim); err == nil {
-				committed = endpoint
+				committed = claim.Endpoint
+				device.isFloating.Store(claim.IsFloating)
 			} else if errors.Is(err, shard.ErrFenced) {
 				return err
 			}

@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +46,9 @@ type fixture struct {
 	engineer, payload *tunnel.Host
 	firstServer       *tunnel.Server
 	listener          net.Listener
+	// If floatingAddress is valid, the gateways listen on all addresses, and floatingHolder names one of them.
+	floatingAddress netip.Addr
+	floatingHolder  atomic.Value
 }
 
 func requireValue[T any](value T, err error) T {
@@ -110,11 +114,17 @@ func (f *fixture) startPayload() {
 
 func (f *fixture) startGateway(name string, service shard.Service) (*Edge, netip.AddrPort) {
 	private, _ := deriveKeys(0)
-	server := requireValue(tunnel.NewServer(tunnel.ServerConfig{PrivateKey: private, ListenAddress: loopback, Registry: f.Registry.Load}))
+	config := tunnel.ServerConfig{PrivateKey: private, ListenAddress: loopback, Registry: f.Registry.Load, FloatingAddress: f.floatingAddress}
+	if f.floatingAddress.IsValid() {
+		config.ListenAddress = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
+	}
+	server := requireValue(tunnel.NewServer(config))
 	if f.firstServer == nil {
 		f.firstServer = server
 	}
-	edge := requireValue(NewGateway(GatewayConfig{Name: name, Service: service, Registry: f.Registry.Load, Server: server}))
+	edge := requireValue(NewGateway(GatewayConfig{
+		Name: name, Service: service, Registry: f.Registry.Load, Server: server, HoldsFloatingAddress: func() bool { return f.floatingHolder.Load() == name },
+	}))
 	f.closeAtEnd(edge)
 	return edge, netip.AddrPortFrom(loopback.Addr(), server.GetPort())
 }

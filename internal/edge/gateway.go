@@ -27,6 +27,8 @@ type GatewayConfig struct {
 	Registry func() *fleet.Registry
 	// Server becomes the property of the edge.
 	Server *tunnel.Server
+	// HoldsFloatingAddress defaults to that of Server.
+	HoldsFloatingAddress func() bool
 	// CheckHealth, if set, enables the balancing of devices. It fails while this gateway should serve none.
 	CheckHealth func(context.Context) error
 }
@@ -52,6 +54,11 @@ type gateway struct {
 	freeTimes sync.Map
 	// loads has a gatewayLoad by gateway name.
 	loads sync.Map
+	// holderSeenAt is the latest transmitGate time at which any gateway held the floating address.
+	holderSeenAt atomic.Int64
+	isHolder     atomic.Bool
+	// offerMutex is held by offerDevicesToHolder.
+	offerMutex sync.Mutex
 }
 
 // ownedDevice is a device that this gateway owns or is claiming.
@@ -63,16 +70,21 @@ type ownedDevice struct {
 	verifiedSuspension atomic.Int64
 	// committedEndpoint is nil until the claim is committed.
 	committedEndpoint atomic.Pointer[netip.AddrPort]
-	// activity is signalled by each authenticated message that is not from committedEndpoint.
+	// isFloating is the committed custody.DeviceOwner.IsFloating.
+	isFloating atomic.Bool
+	// activity is signalled by each authenticated message that differs from committedEndpoint or isFloating.
 	activity chan struct{}
 	// adoptions gets the listed owner from a takeover or verification that found the device here already.
 	adoptions chan *custody.DeviceOwner
-	// moveStartedAt belongs to balanceDevices.
-	moveStartedAt time.Time
+	// moveStartedAt belongs to balanceDevices, and offeredAt to offerDevicesToHolder.
+	moveStartedAt, offeredAt time.Time
 }
 
 // NewGateway starts the edge of a gateway. It does not block.
 func NewGateway(config GatewayConfig) (*Edge, error) {
+	if config.HoldsFloatingAddress == nil {
+		config.HoldsFloatingAddress = config.Server.HoldsFloatingAddress
+	}
 	g := &gateway{config: config, devices: map[netip.Addr]*ownedDevice{}, idleHandshakes: rate.NewLimiter(idleHandshakeRate, idleHandshakeBurst)}
 	g.adoptionSlots = semaphore.NewWeighted(maxPendingAdoptions)
 	g.gate.start, g.withheld.byPeer = time.Now(), map[*peer]*withheldOutput{}
@@ -97,6 +109,7 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 	g.workers.startTask(g.releaseWithheldOutput)
 	g.workers.startTask(g.shareSessions)
 	g.workers.startTask(g.recoverMisdirectedDevices)
+	g.workers.startTask(g.announceFloatingAddress)
 	if config.CheckHealth != nil {
 		g.workers.startTask(g.balanceDevices)
 	}
@@ -139,7 +152,8 @@ func (g *gateway) recordActivity(address netip.Addr) *peer {
 		}
 	}
 	device.lastReceive.Store(g.gate.getTime())
-	if committed := device.committedEndpoint.Load(); committed == nil || *committed != g.config.Server.GetEndpoint(address) {
+	if committed := device.committedEndpoint.Load(); committed == nil || *committed != g.config.Server.GetEndpoint(address) ||
+		device.isFloating.Load() != g.config.Server.UsesFloatingAddress(address) {
 		sendSignal(device.activity)
 	}
 	device.sendDeferredResets()

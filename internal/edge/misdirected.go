@@ -58,7 +58,7 @@ func (g *gateway) HandleMisdirectedMessage(message tunnel.MisdirectedMessage) {
 // verifyForwardedMessage answers unless this gateway has already received the message.
 func (g *gateway) verifyForwardedMessage(notice shard.Notice) {
 	if sender, _, isFresh := g.config.Server.Sessions.VerifyMessage(notice.Packet); isFresh {
-		g.service.NotifyGateway(notice.Gateway, shard.Notice{Kind: shard.NoticeMisdirected, Device: sender, Endpoint: notice.Endpoint})
+		g.service.NotifyGateway(notice.Gateway, shard.Notice{Kind: shard.NoticeMisdirected, Device: sender, Endpoint: notice.Endpoint, IsFloating: notice.IsFloating})
 	}
 }
 
@@ -83,7 +83,9 @@ func (g *gateway) recoverMisdirectedDevices() {
 		startedCount, live := 0, g.service.ListLiveGateways()
 		for id, message := range messages {
 			if message.Gateway != g.config.Name && slices.Contains(live, message.Gateway) {
-				g.service.NotifyGateway(message.Gateway, shard.Notice{Kind: shard.NoticeVerifyMessage, Gateway: g.config.Name, Endpoint: message.Source, Packet: message.Data})
+				g.service.NotifyGateway(message.Gateway, shard.Notice{
+					Kind: shard.NoticeVerifyMessage, Gateway: g.config.Name, Endpoint: message.Source, IsFloating: message.IsFloating, Packet: message.Data,
+				})
 			} else if last := attempts[id]; startedCount < maxRecoveryCount && time.Since(last.startedAt) >= last.delay && g.recoverDevice(id, message) {
 				attempts[id] = attempt{time.Now(), min(last.delay+inFlightDuration, maxRecoveryDelay)}
 				startedCount++
@@ -108,7 +110,7 @@ func (g *gateway) recoverDevice(id fleet.DeviceID, message misdirectedMessage) (
 	case isFreed && message.receivedAt-freedAt.(int64) < int64(inFlightDuration):
 		return false
 	default:
-		g.workers.startTask(func() { g.tryHandshake(id, message.Source) })
+		g.workers.startTask(func() { g.tryHandshake(id, message.Source, message.IsFloating) })
 	}
 	return true
 }

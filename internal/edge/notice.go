@@ -14,7 +14,9 @@ func (g *gateway) handleNotice(notice shard.Notice) {
 	case shard.NoticeDatagram, shard.NoticeDatagramExpired:
 		g.handleDatagramNotice(notice, g.getPeer)
 	case shard.NoticeTryHandshake:
-		g.workers.startTask(func() { g.tryHandshake(notice.Device, notice.Endpoint) })
+		g.workers.startTask(func() { g.tryHandshake(notice.Device, notice.Endpoint, notice.IsFloating) })
+	case shard.NoticeFloatingHolder:
+		g.workers.startTask(func() { g.offerDevicesToHolder(notice.Gateway) })
 	case shard.NoticeDeviceCount:
 		g.loads.Store(notice.Gateway, gatewayLoad{notice.Gateway, notice.DeviceCount, time.Now()})
 	case shard.NoticeListSessions:
@@ -24,7 +26,7 @@ func (g *gateway) handleNotice(notice shard.Notice) {
 	case shard.NoticeVerifyMessage:
 		g.workers.startTask(func() { g.verifyForwardedMessage(notice) })
 	case shard.NoticeMisdirected:
-		g.HandleMisdirectedMessage(tunnel.MisdirectedMessage{Device: notice.Device, Source: notice.Endpoint})
+		g.HandleMisdirectedMessage(tunnel.MisdirectedMessage{Device: notice.Device, Source: notice.Endpoint, IsFloating: notice.IsFloating})
 	default:
 		g.handleOwnerNotice(notice)
 	}

@@ -44,10 +44,13 @@ type groupMember struct {
 	name  string
 }
 
-func startGatewayGroup(t testing.TB, records fleet.Records) (*fixture, *gatewayGroup) {
+func startGatewayGroup(t testing.TB, records fleet.Records, modifiers ...func(*fixture)) (*fixture, *gatewayGroup) {
 	records.Gateways = append(records.Gateways, fleet.Gateway{Name: gatewayNames[1]}, fleet.Gateway{Name: gatewayNames[2]})
 	records.Groups = []fleet.Placement{{Group: 1, Epoch: 1, Replicas: gatewayNames[:]}}
 	f, group := startSpaceSegment(t, records), &gatewayGroup{owners: map[fleet.DeviceID]custody.DeviceOwner{}}
+	for _, modify := range modifiers {
+		modify(f)
+	}
 	f.startPayload()
 	for index, name := range gatewayNames {
 		group.edges[index], group.endpoints[index] = f.startGateway(name, groupMember{f.Ground, group, name})
@@ -114,7 +117,7 @@ func (m groupMember) ClaimDevice(_ context.Context, claim shard.DeviceClaim) (cu
 		owner.Device, owner.Gateway, owner.Epoch = device, m.name, owner.Epoch+1
 	}
 	if endpoint.IsValid() {
-		owner.Endpoint = endpoint
+		owner.Endpoint, owner.IsFloating = endpoint, claim.IsFloating
 	}
 	if m.group.owners[device] = owner; m.group.isClaimReplyLost.Load() {
 		return custody.DeviceOwner{}, shard.ErrUnavailable

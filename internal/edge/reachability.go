@@ -11,7 +11,7 @@ import (
 )
 
 // This file moves a device to a gateway that has a path to it. A NAT lets only the
-// holder of the floating address through, and no gateway knows which one that is.
+// holder of the floating address or of a load balancer's flow through.
 
 const (
 	// searchDelay is the adopter's own time for a handshake. Each other gateway then gets searchInterval.
@@ -34,21 +34,21 @@ func (g *gateway) searchForPath(device *ownedDevice, endpoint netip.AddrPort) {
 			continue
 		}
 		live := g.service.ListLiveGateways()
-		notice := shard.Notice{Kind: shard.NoticeTryHandshake, Device: device.device, Endpoint: endpoint}
+		notice := shard.Notice{Kind: shard.NoticeTryHandshake, Device: device.device, Endpoint: endpoint, IsFloating: device.isFloating.Load()}
 		g.service.NotifyGateway(live[(slices.Index(live, g.config.Name)+turn)%len(live)], notice)
 		turn++
 	}
 }
 
 // tryHandshake sends one initiation. An answer claims the device, as any authenticated message does.
-func (g *gateway) tryHandshake(id fleet.DeviceID, endpoint netip.AddrPort) {
+func (g *gateway) tryHandshake(id fleet.DeviceID, endpoint netip.AddrPort, isFloating bool) {
 	address := g.findDeviceAddress(id)
 	if !address.IsValid() {
 		return
 	}
 	start := time.Now()
 	g.trials.Store(address, start)
-	g.config.Server.Connect(address, endpoint)
+	g.connectEndpoint(address, endpoint, isFloating)
 	_ = sleep.For(g.ctx, trialTimeout)
 	if g.trials.CompareAndDelete(address, start) && g.getDevice(address) == nil {
 		g.config.Server.Disconnect(address)

@@ -23,6 +23,10 @@ func TestServerSendsFromFloatingAddress(t *testing.T) {
 		t.Errorf("replies come from %s, expected %s", actual, server.endpoint)
 	}
 
+	if !server.HoldsFloatingAddress() || !server.UsesFloatingAddress(clientAddress) {
+		t.Error("the server does not hold the floating address, or does not use it for the client")
+	}
+
 	// Like a NAT, a connected socket accepts only its peer's address.
 	socket := requireValue(net.DialUDP("udp", net.UDPAddrFromAddrPort(loopback), net.UDPAddrFromAddrPort(server.endpoint)))
 	defer socket.Close()

@@ -46,7 +46,7 @@ func (c *LightClient) startSending(config ClientConfig) {
 
 // SetEndpoint ends the current session and starts a handshake with the gateway at endpoint.
 func (c *LightClient) SetEndpoint(endpoint netip.AddrPort) {
-	c.repeater.startHandshake(func() { c.gateway.refreshSession(endpoint, 0, device.RekeyAttemptTime) }, c.watchHandshake())
+	c.repeater.startHandshake(func() { c.gateway.refreshSession(udpPath{remote: endpoint}, 0, device.RekeyAttemptTime) }, c.watchHandshake())
 }
 
 func (c *LightClient) watchHandshake() (isFinished func() bool) {

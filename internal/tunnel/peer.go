@@ -146,13 +146,13 @@ func (p *peer) hasSessionSince(start time.Time) bool {
 // refreshSession sends a keepalive if the peer was heard within maxSilence. Otherwise it
 // starts a new session at endpoint, without the usual limit on the rate of handshakes.
 // The initiation is repeated for retryDuration, or while packets wait.
-func (p *peer) refreshSession(endpoint netip.AddrPort, maxSilence, retryDuration time.Duration) {
+func (p *peer) refreshSession(endpoint udpPath, maxSilence, retryDuration time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if now := time.Now(); now.Sub(p.receivedAt) < maxSilence && p.current.isUsable(now) {
 		p.sendEncrypted(nil)
-	} else if endpoint.IsValid() {
-		p.endpoint, p.previous, p.current, p.initiatedAt = udpPath{remote: endpoint}, nil, nil, time.Time{}
+	} else if endpoint.remote.IsValid() {
+		p.endpoint, p.previous, p.current, p.initiatedAt = endpoint, nil, nil, time.Time{}
 		p.retryUntil = now.Add(retryDuration)
 		p.sendInitiation(netip.AddrPort{})
 	}

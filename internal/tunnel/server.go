@@ -63,6 +63,8 @@ type MisdirectedMessage struct {
 	Gateway string
 	Source  netip.AddrPort
 	Data    []byte
+	// IsFloating says that the message was sent to the floating address.
+	IsFloating bool
 }
 
 // Server is the gateway's WireGuard Device. A received packet's source address is
@@ -142,12 +144,16 @@ func (s *Server) HasActiveSession(address netip.Addr, maxSilence time.Duration) 
 // Connect makes a device roam to this gateway. It sends a keepalive if the
 // device has an active session, and otherwise one handshake initiation to endpoint.
 func (s *Server) Connect(address netip.Addr, endpoint netip.AddrPort) {
+	s.connectOverPath(address, udpPath{remote: endpoint})
+}
+
+func (s *Server) connectOverPath(address netip.Addr, endpoint udpPath) {
 	if !s.HasActiveSession(address, sessionIdleTimeout) {
 		s.connectMutex.Lock()
 		defer s.connectMutex.Unlock()
 	}
 	known := s.getPeer(address)
-	if known == nil && endpoint.IsValid() {
+	if known == nil && endpoint.remote.IsValid() {
 		known = s.loadDevice(func(registry *fleet.Registry) *fleet.Device { return registry.GetDeviceByAddress(address) })
 	}
 	if known != nil {
@@ -307,7 +313,7 @@ func (s *Server) observeSession(with *peer, created *session) {
 func (s *Server) observeUnknownSession(message []byte, source udpPath) {
 	sender, gateway, isFresh := s.Sessions.VerifyMessage(message)
 	if handler := s.handler.Load(); handler != nil && isFresh {
-		(*handler).HandleMisdirectedMessage(MisdirectedMessage{sender, gateway, source.remote, bytes.Clone(message)})
+		(*handler).HandleMisdirectedMessage(MisdirectedMessage{sender, gateway, source.remote, bytes.Clone(message), s.isFloatingPath(source)})
 	}
 }
 
