@@ -1,5 +1,7 @@
 package check
 
+import "slices"
+
 // The admission rules of docs/custody.md.
 const (
 	defaultQueueLimitBytes = 2 << 30
@@ -44,12 +46,14 @@ func (s *spacecraft) getAccounting() *queueAccounting {
 		return s.accounting
 	}
 	accounting := &queueAccounting{customers: map[string]*customerUsage{}}
+	// A customer whose payload only sends files has a guaranteed share too.
+	for _, row := range slices.Concat(s.rows, s.files) {
+		if accounting.customers[row.Customer] == nil {
+			accounting.customers[row.Customer] = &customerUsage{}
+		}
+	}
 	for _, row := range s.rows {
 		usage := accounting.customers[row.Customer]
-		if usage == nil {
-			usage = &customerUsage{}
-			accounting.customers[row.Customer] = usage
-		}
 		if row.refusedAt != never {
 			continue
 		}
@@ -76,6 +80,15 @@ func (s *spacecraft) getAccounting() *queueAccounting {
 	}
 	s.accounting = accounting
 	return accounting
+}
+
+// findPeakCredit returns the most credit that was outstanding in failovers. Only such credit may exceed the queue's limit.
+func (a *queueAccounting) findPeakCredit(failovers intervalSet) (peakBytes int64) {
+	for _, failover := range failovers {
+		changes := a.credit[a.credit.countUntil(failover.start):a.credit.countUntil(failover.end)]
+		peakBytes = max(peakBytes, a.credit.getValueAt(failover.start), changes.findPeak().value)
+	}
+	return peakBytes
 }
 
 // findDatagramRemoval returns the latest time at which a datagram may have been in the queue.

@@ -6,7 +6,7 @@ import "github.com/kovarra-orbital/passvpn/internal/sim/workload"
 // the expected number, plus excessLossShare of all and excessLossCount.
 const (
 	lossFactor      = 2
-	excessLossShare = 0.25
+	excessLossShare = 0.05
 	excessLossCount = 5
 )
 

@@ -33,12 +33,22 @@ func findRejoinTime(fault history.Fault, outages []history.Fault) float64 {
 	rejoinAt := fault.End
 	for _, other := range outages {
 		absentSeconds := fault.Start - other.Start
-		isDemoted := absentSeconds >= demotionSeconds || fault.Action == history.ActionTerminate && absentSeconds >= recoverySeconds
+		isDemoted := absentSeconds >= demotionSeconds || fault.Action == history.ActionTerminate && absentSeconds >= recoverySeconds ||
+			isDemotedAfterExit(other, fault.Start, outages)
 		if isRestart(fault.Action) && !isDemoted && other.Start < rejoinAt+restartSeconds {
 			rejoinAt = max(rejoinAt, other.End)
 		}
 	}
 	return rejoinAt
+}
+
+// isDemotedAfterExit reports whether the other gateways must have demoted the target of fault by time. They
+// see the exit of a process, though not a power loss, and then need recoverySeconds without another outage.
+func isDemotedAfterExit(fault history.Fault, time float64, outages []history.Fault) bool {
+	hasExited := fault.Action == history.ActionKill || fault.Action == history.ActionTerminate
+	return hasExited && time-fault.Start >= recoverySeconds && !slices.ContainsFunc(outages, func(other history.Fault) bool {
+		return other != fault && other.Start < time && other.End+restartSeconds > fault.Start
+	})
 }
 
 // listPartitions describes the outages between gateways as faults. An outage between two counts

@@ -106,9 +106,8 @@ func (r *run) checkQueueLimit(craft *spacecraft) {
 	held.accumulateDeltas()
 	peak := held.findPeak()
 	excessBytes := peak.value - r.QueueLimitBytes
-	if excessBytes > 0 && r.faults.failover.overlapsWindow(interval{0, peak.time}) {
-		// Credit that was outstanding at a change of leader may exceed the limit.
-		excessBytes -= craft.getAccounting().credit.findPeak().value
+	if excessBytes > 0 {
+		excessBytes -= craft.getAccounting().findPeakCredit(r.faults.failover.clipToWindow(interval{0, peak.time}))
 	}
 	if excessBytes > 0 {
 		r.report.addViolation(PromiseP3, "%s held %d undelivered bytes at %.3f s, over its limit of %d", craft.name, peak.value, peak.time, r.QueueLimitBytes)

@@ -189,6 +189,16 @@ func (r *row) findArrivalTime() float64 {
 	return r.delivered.findTime(r.getUplinkBytes())
 }
 
+// countOutcomeEvents includes those that listOutcomes leaves out.
+func (r *row) countOutcomeEvents() (count int) {
+	for _, event := range r.events {
+		if slices.Contains(outcomeKinds, event.Kind) {
+			count++
+		}
+	}
+	return count
+}
+
 // listOutcomes returns the row's outcome events. A SYN repeated across a
 // failover can leave a second stream without bytes, whose outcome is left out.
 func (r *row) listOutcomes() []notice {

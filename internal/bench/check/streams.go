@@ -71,6 +71,10 @@ func (r *run) checkOutcome(row *row) {
 		return
 	}
 	outcome := outcomes[0]
+	opening := interval{row.startedAt, min(row.connectedAt, row.refusedAt) + saveLeadSeconds}
+	if len(outcomes) < row.countOutcomeEvents() && !r.faults.failover.overlapsWindow(opening) && !r.faults.unstable.overlapsWindow(opening) {
+		r.report.addViolation(PromiseOutcome, "%v left a second, empty stream without a gateway fault", row)
+	}
 	if len(outcomes) > 1 {
 		r.report.addViolation(PromiseOutcome, "%v has %d outcome events: %s of stream %s, then %s of stream %s",
 			row, len(outcomes), outcome.Kind, outcome.StreamID, outcomes[1].Kind, outcomes[1].StreamID)

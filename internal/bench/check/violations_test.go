@@ -38,6 +38,12 @@ func (f *fixture) refuseAfterDelivery(failedGateways ...string) {
 	f.startBulkPush(134).refuseRow()
 }
 
+// leaveEmptyStream delivers a command whose first SYN, at 1 s, has left a stream without bytes.
+func (f *fixture) leaveEmptyStream() {
+	extra := f.saveCommand(1).deliverBytes(11, 11).reportEvent(kindCancelled, 2, 0).getLastNotice()
+	extra.StreamID, extra.SavedBytes = "1-ff", 0
+}
+
 var plantedViolations = []struct {
 	promise, detail string
 	plant           func(f *fixture)
@@ -106,6 +112,10 @@ var plantedViolations = []struct {
 	{PromiseP3, "neither an ACK nor a zero window", func(f *fixture) { f.startBulkPush(130).connectClient(130) }},
 	{PromiseP3, "no ICMP error", func(f *fixture) { f.sendDatagram(20).reportEvent(kindRefused, 21, 0) }},
 	{PromiseP3, "over its limit", func(f *fixture) { f.fillQueue(65e6) }},
+	{PromiseP3, "held 65000000 undelivered bytes", func(f *fixture) {
+		f.addFault(history.ActionKill, "gateway-1", 50, 55)
+		f.fillQueue(65e6)
+	}},
 
 	{PromiseP4, "arrived 2 times", func(f *fixture) {
 		f.sendDatagram(20).addObservation(history.TypeDatagram, 21, 200).addObservation(history.TypeDatagram, 22, 200)
@@ -142,6 +152,13 @@ var plantedViolations = []struct {
 			f.sendDatagram(float64(5 * index))
 		}
 	}},
+	{PromiseP5, "15 of 100 datagrams that met no fault", func(f *fixture) {
+		for index := range 100 {
+			if row := f.sendDatagram(20); index >= 15 {
+				row.addObservation(history.TypeDatagram, 21, 200)
+			}
+		}
+	}},
 	{PromiseP3, "1 of 2 connections were left without", func(f *fixture) {
 		f.fillQueue(62e6)
 		f.startBulkPush(130).refuseRow()
@@ -172,6 +189,13 @@ var plantedViolations = []struct {
 		f.startBulkPush(151).refuseRow()
 	}},
 
+	{PromiseRefusal, "refused at 153.010", func(f *fixture) {
+		f.addFault(history.ActionKill, "gateway-3", 110, 160)
+		f.addFault(history.ActionKill, "gateway-2", 125, 126)
+		f.startBulkPush(153).refuseRow()
+	}},
+
+	{PromiseOutcome, "a second, empty stream", (*fixture).leaveEmptyStream},
 	{PromiseOutcome, "no outcome", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11); f.removeRecords(history.TypeEvent) }},
 	{PromiseOutcome, "2 outcome events", func(f *fixture) { f.saveCommand(1).deliverBytes(11, 11).reportEvent(kindDelivered, 13, 200) }},
 	{PromiseOutcome, "final state is active", func(f *fixture) {
@@ -280,6 +304,24 @@ var allowedBehaviours = map[string]func(f *fixture){
 		f.saveCommand(1).setCustomer("cust-2").deliverBytes(11, 11)
 		f.fillQueue(46.5e6)
 		f.startBulkPush(130).refuseRow()
+	},
+	"refusal that keeps the share of a customer with only files": func(f *fixture) {
+		f.storeFile(500, interval{10, 11}).setCustomer("cust-2").sendReply(210, 211)
+		f.fillQueue(46.5e6)
+		f.startBulkPush(130).refuseRow()
+	},
+	"credit beyond the limit after a failover": func(f *fixture) {
+		f.addFault(history.ActionKill, "gateway-1", 119, 121)
+		f.fillQueue(65e6)
+	},
+	"empty stream after a failover": func(f *fixture) {
+		f.addFault(history.ActionKill, "gateway-1", 1, 2)
+		f.leaveEmptyStream()
+	},
+	"refusal after a restart soon after a power loss": func(f *fixture) {
+		f.addFault(history.ActionPowerLoss, "gateway-3", 110, 160)
+		f.addFault(history.ActionKill, "gateway-2", 125, 126)
+		f.startBulkPush(153).refuseRow()
 	},
 	"refusals counted in one event": func(f *fixture) {
 		f.fillQueue(62e6)
