@@ -151,6 +151,7 @@ func (c *connection) dialSocket() {
 	default:
 		if previous := owner.acceptor; previous != nil && previous != c.socket {
 			owner.earlierReceivedBytes = max(owner.earlierReceivedBytes, previous.receivedBytes)
+			owner.hasSecondConnection = true
 		}
 		owner.acceptor = c.socket
 		c.saveConnection(true)
@@ -169,7 +170,7 @@ func (c *connection) saveBytes(status *shard.Status) {
 	if status.Refusal != nil && c.refusal == nil {
 		s.recordRefusal(c.process, k.transfer.request.PayloadAddress, status.Refusal)
 	}
-	if c.refusal = status.Refusal; status.Credit == status.Saved && status.Refusal == nil && !status.IsStalled && !k.isOnBoard() {
+	if c.refusal = status.Refusal; status.Credit == status.Saved && status.Refusal == nil && (!status.IsStalled || s.isUndisturbedNow()) && !k.isOnBoard() {
 		s.reportViolation(PropertyRefusal, "%s: zero window at offset %d without a refusal", k.transfer, status.Saved)
 	}
 	writtenBytes, isClosed := k.countWrittenBytes(s.scheduler.Now())

@@ -19,6 +19,8 @@ type faultState struct {
 	hasLatentDamage bool
 	// activeUntil is when the faults injected so far have all ended.
 	activeUntil time.Duration
+	// endedAt is when the cancellation or the shortening of a contact in progress was confirmed.
+	endedAt map[fleet.ContactID]time.Duration
 }
 
 // fault is one injection. Its methods are the fault kinds.
@@ -57,7 +59,7 @@ var faultKinds = []faultKind{
 }
 
 func (s *simulation) scheduleFaults() {
-	s.faults = faultState{contactsByID: map[fleet.ContactID]*fleet.Contact{}, skewedGateway: drawElement(s.random, s.gateways...)}
+	s.faults = faultState{contactsByID: map[fleet.ContactID]*fleet.Contact{}, endedAt: map[fleet.ContactID]time.Duration{}, skewedGateway: drawElement(s.random, s.gateways...)}
 	for index := range s.contacts {
 		s.faults.contactsByID[s.contacts[index].ID] = &s.contacts[index]
 	}
@@ -96,6 +98,21 @@ func (f fault) scheduleRepair(repair func()) {
 	f.scheduleWithinPhase(drawLogUniform(f.random, 100*time.Millisecond, 15*time.Second), repair)
 }
 
+// recordStall notes that the commits of target may be delayed from now until repair has run.
+func (f fault) recordStall(target *node, repair func()) {
+	index := len(target.stalls)
+	target.stalls = append(target.stalls, outage{start: f.scheduler.Now(), end: f.faultDuration})
+	f.scheduleRepair(func() {
+		target.stalls[index].end = f.scheduler.Now()
+		repair()
+	})
+}
+
+// isUndisturbedNow reports whether the cluster has had recoveryTime since its start and since the end of every fault.
+func (s *simulation) isUndisturbedNow() bool {
+	return s.scheduler.Now() > s.faults.activeUntil+recoveryTime
+}
+
 func (f fault) drawNode() *node {
 	if f.targetsSpacecraft {
 		return drawElement(f.random, f.spacecraft...)
@@ -125,7 +142,12 @@ func (f fault) killOneNode() {
 		}
 	}
 	stopping.loop.Post(func() {
-		stopping.shards.GetHost(onboardShard).PrepareShutdown(f.seed.Records.Spacecraft[target.index].ID, stopProcess)
+		stopping.shards.GetHost(onboardShard).PrepareShutdown(f.seed.Records.Spacecraft[target.index].ID, func() {
+			if stopping.isRunning() {
+				stopProcess()
+				target.outages[len(target.outages)-1].isOrderly = true
+			}
+		})
 	})
 	f.scheduleWithinPhase(time.Second, stopProcess)
 }
@@ -157,9 +179,9 @@ func (f fault) pauseNode() {
 		paused = drawElement(f.random, target.listBusyLoops()...)
 	}
 	target.node.logger.Info("paused", "is_whole_process", paused == target.loop)
-	target.isPaused, target.node.hadStall = true, true
+	target.isPaused = true
 	paused.Pause()
-	f.scheduleRepair(func() {
+	f.recordStall(target.node, func() {
 		target.node.logger.Info("resumed")
 		target.isPaused = false
 		paused.Resume()
@@ -284,26 +306,25 @@ func (f fault) flipBit() {
 
 func (f fault) throttleDisk() {
 	target := f.drawNode()
-	target.hadStall = true
 	target.setDiskDelay(drawLogUniform(f.random, 10*time.Millisecond, 4*time.Second))
 	target.logger.Info("disk slowed", "delay", target.diskDelay)
-	f.scheduleRepair(func() { target.setDiskDelay(normalDiskDelay) })
+	f.recordStall(target, func() { target.setDiskDelay(normalDiskDelay) })
 }
 
 func (f fault) fillDisk() {
 	target, freeBytes := f.drawNode(), drawLogUniform(f.random, 1024, 16*uint64(f.segmentBytes))-1024
-	target.hadStall = true
 	target.logger.Info("disk filled", "free_bytes", freeBytes)
 	target.disk.SetCapacity(target.countDiskBytes() + freeBytes)
-	f.scheduleRepair(func() { target.disk.SetCapacity(diskCapacityBytes) })
+	f.recordStall(target, func() { target.disk.SetCapacity(diskCapacityBytes) })
 }
 
-func (f fault) submitCommand(gateway *process, command control.Command) {
+func (f fault) submitCommand(gateway *process, command control.Command, onCommit func()) {
 	command.RequestID, command.Time = fmt.Sprint(f.random.Uint64()), f.getTrueTime()
 	gateway.loop.Post(func() {
 		gateway.gateway.Control.SubmitCommand(command, func(_ control.Result, err error) {
 			if err == nil {
 				f.result.Counts["committed control change"]++
+				onCommit()
 			}
 		})
 	})
@@ -322,19 +343,20 @@ func (f fault) editPlan() {
 			change.Contacts = append(change.Contacts, *contact)
 		}
 	}
+	onCommit := func() { f.faults.endedAt[edited.ID] = f.scheduler.Now() }
 	switch f.random.IntN(3) {
 	case 0:
 		edited.End, edited.Rates = edited.Start.Add(now.Sub(edited.Start).Truncate(time.Millisecond)+time.Millisecond), edited.Rates[:1]
 		change.Contacts = append(change.Contacts, edited)
 	case 1:
-		edited.Rates = []fleet.RateSegment{drawRates(f.random, edited.Start)}
+		edited.Rates, onCommit = []fleet.RateSegment{drawRates(f.random, edited.Start)}, func() {}
 		change.Contacts = append(change.Contacts, edited)
 	}
 	command, _, err := control.PreparePlanChange(view, change, now)
 	if err != nil {
 		panic(fmt.Sprintf("invalid edit of contact %s: %v", edited.ID, err))
 	}
-	f.submitCommand(gateway, control.Command{Plan: command})
+	f.submitCommand(gateway, control.Command{Plan: command}, onCommit)
 }
 
 func (f fault) changePlacement() {
@@ -343,7 +365,7 @@ func (f fault) changePlacement() {
 	placement.Replicas = names[:len(placement.Replicas)]
 	if gateway := drawElement(f.random, f.gateways...).process; gateway != nil {
 		f.logger.Info("moving", "group", placement.Group, "replicas", placement.Replicas)
-		f.submitCommand(gateway, control.Command{Registry: &control.RegistryChange{Update: fleet.Records{Groups: []fleet.Placement{placement}}}})
+		f.submitCommand(gateway, control.Command{Registry: &control.RegistryChange{Update: fleet.Records{Groups: []fleet.Placement{placement}}}}, func() {})
 	}
 }
 

@@ -109,7 +109,7 @@ func decodeDownlink(protocol transport.Protocol, message []byte) (downlink backh
 
 // checkForwarding checks that a station forwards nothing after the earlier of
 // planned and real LOS, and that a gateway uses no route after planned LOS. The
-// planned LOS is that of the last plan that the sender received.
+// planned LOS is that of the last plan that the sender received. Only a fault may keep a change from a station.
 func (s *simulation) checkForwarding(sender *node, id fleet.ContactID) {
 	if sender.process == nil {
 		return
@@ -121,6 +121,9 @@ func (s *simulation) checkForwarding(sender *node, id fleet.ContactID) {
 	}
 	if sender.Role == fleet.RoleStation {
 		end = min(end, s.realEnds[id])
+		if endedAt, isEnded := s.faults.endedAt[id]; isEnded && s.isUndisturbedNow() {
+			end = min(end, startTime.Add(endedAt))
+		}
 	} else {
 		end = max(end, original.End)
 	}

@@ -50,16 +50,20 @@ type node struct {
 	diskDelay   time.Duration
 	clockOffset time.Duration
 	isTampering bool
-	// hadStall says that a pause, or a slow or full disk, may have delayed commits.
-	hadStall bool
+	// stalls are the times in which a pause, or a slow or full disk, may have delayed commits.
+	stalls []outage
 	// lostStateAt is when a spacecraft last started from a damaged disk.
 	lostStateAt time.Duration
 	// firstConnectionAt, if after lostStateAt, is when the node first completed a dial since then.
 	firstConnectionAt time.Duration
 }
 
-// outage is the time between two processes of a node.
-type outage struct{ start, end time.Duration }
+// outage is the time between two processes of a node, or that of a stall.
+type outage struct {
+	start, end time.Duration
+	// isOrderly says that the process had committed its shutdown.
+	isOrderly bool
+}
 
 // process is one run of a node's program.
 type process struct {

@@ -1,7 +1,7 @@
 package deterministic
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -15,6 +15,12 @@ const clockTolerance = time.Second
 type observedOutcome struct {
 	state   custody.State
 	endedAt fleet.Time
+}
+
+// observedLeader is the state of a shard's leader, or nil without one, and when the monitor first saw it.
+type observedLeader struct {
+	machine *custody.Machine
+	seenAt  time.Duration
 }
 
 func selectAll(*custody.Stream) bool { return true }
@@ -37,7 +43,11 @@ func (s *simulation) findLeadingMachine(shard fleet.GroupID) (found *custody.Mac
 
 func (s *simulation) listLeadingMachines() (machines []*custody.Machine) {
 	for _, placement := range s.seed.Records.Groups {
-		if machine := s.findLeadingMachine(placement.Group); machine != nil {
+		machine := s.findLeadingMachine(placement.Group)
+		if machine != s.leaders[placement.Group].machine {
+			s.leaders[placement.Group] = observedLeader{machine, s.scheduler.Now()}
+		}
+		if machine != nil {
 			machines, s.hadLeader[placement.Group] = append(machines, machine), true
 		}
 	}
@@ -49,20 +59,30 @@ func (s *simulation) checkLeaders() {
 	for _, machine := range s.listLeadingMachines() {
 		for _, id := range machine.ListSpacecraft() {
 			deadline := machine.FindNextDeadline(machine.GetQueue(id))
-			if deadline != 0 && s.scheduler.Now() > s.faults.activeUntil+recoveryTime && s.getTrueTime().Sub(deadline) > maxExpiryLag {
+			if deadline != 0 && s.isUndisturbedNow() && s.getTrueTime().Sub(deadline) > maxExpiryLag {
 				s.reportViolation(PropertyOutcomes, "the queue of spacecraft %d still holds traffic with deadline %s", id, deadline)
 			}
-			var heldBytes uint64
-			for _, stream := range machine.GetQueue(id).ListStreamsWithHistory(selectAll) {
-				heldBytes += stream.Out.CountHeldBytes()
+			streams := machine.GetQueue(id).ListStreamsWithHistory(selectAll)
+			for _, stream := range streams {
 				s.observeOutcome(stream)
 			}
-			// Credit that was outstanding at a change of leader may exceed the limit, and is itself within the limit.
-			limitBytes := s.seed.Records.Spacecraft[id-1].QueueLimitBytes
-			if limitBytes != 0 && heldBytes > limitBytes*uint64(1+min(s.faultCount, 1)) {
-				s.reportViolation(PropertyRefusal, "the queue of spacecraft %d holds %d bytes, with a limit of %d", id, heldBytes, limitBytes)
-			}
+			s.checkQueueLimit(&s.seed.Records.Spacecraft[id-1], streams)
 		}
+	}
+}
+
+// checkQueueLimit allows an excess only for credit that an earlier leader granted. That credit is itself
+// within the limit, and belongs to streams that started before the last change of leader.
+func (s *simulation) checkQueueLimit(record *fleet.Spacecraft, streams []*custody.Stream) {
+	var heldBytes, earlierBytes uint64
+	for _, stream := range streams {
+		heldBytes += stream.Out.CountHeldBytes()
+		if s.findTransfer(stream.Spec).startedAt <= s.leaders[record.Shard].seenAt {
+			earlierBytes += stream.Out.CountHeldBytes()
+		}
+	}
+	if limitBytes := record.QueueLimitBytes; limitBytes != 0 && heldBytes > limitBytes+min(limitBytes*uint64(min(s.faultCount, 1)), earlierBytes) {
+		s.reportViolation(PropertyRefusal, "the queue of spacecraft %d holds %d bytes, with a limit of %d", record.ID, heldBytes, limitBytes)
 	}
 }
 
@@ -115,6 +135,7 @@ func (s *simulation) checkHistory() {
 		}
 	}
 	for _, finished := range s.workload.transfers {
+		s.checkConnections(finished)
 		event, hasOutcome := outcomes[finished.id]
 		switch {
 		case hasOutcome:
@@ -123,6 +144,21 @@ func (s *simulation) checkHistory() {
 			s.reportViolation(PropertyOutcomes, "%s has no outcome event, with %d bytes acknowledged", finished, finished.opener.ackedBytes)
 		}
 	}
+}
+
+// checkConnections covers connections without bytes, which checkOutcome cannot see.
+func (s *simulation) checkConnections(finished *transfer) {
+	if finished.isRefused && finished.acceptor != nil {
+		s.reportViolation(PropertyRefusal, "%s was refused, but its receiver got a connection", finished)
+	}
+	if finished.hasSecondConnection && !finished.isFromSpace && len(finished.listOutages()) == 0 {
+		s.reportViolation(PropertyDelivery, "%s reached the payload on a second connection without a restart of the spacecraft", finished)
+	}
+}
+
+// listOutages returns the outages of the spacecraft that had not ended when the transfer started.
+func (t *transfer) listOutages() []outage {
+	return slices.DeleteFunc(slices.Clone(t.spacecraft.outages), func(down outage) bool { return down.end < t.startedAt-clockTolerance })
 }
 
 func (s *simulation) checkExpiredReply(event custody.Event) {
@@ -145,17 +181,17 @@ func (s *simulation) mayBeInDoubt(t *transfer) bool {
 	if metAt := t.spacecraft.firstConnectionAt; s.hasCounters && (t.spacecraft.lostStateAt == 0 || t.spacecraft.lostStateAt < metAt && metAt < t.startedAt) {
 		return t.mayHaveLostState()
 	}
-	var firstStart time.Duration
-	for _, down := range t.spacecraft.outages {
-		if down.end < t.startedAt-clockTolerance {
-			continue
-		}
-		firstStart = cmp.Or(firstStart, down.start)
-		if t.lockedAt == 0 || down.start < t.lockedAt || down.start >= t.acceptAt || down.end-firstStart > s.restartWindow-clockTolerance {
-			return true
-		}
+	outages := t.listOutages()
+	if len(outages) == 1 && outages[0].isOrderly && t.spacecraft.lostStateAt == 0 && t.lockedAt == 0 && outages[0].end-outages[0].start <= s.restartWindow-clockTolerance {
+		return false
 	}
-	return firstStart != 0 && t.spacecraft.hadStall
+	return slices.ContainsFunc(outages, func(down outage) bool {
+		// A stall up to the outage can keep the lock, or its renewal, from the disk.
+		isStalled := slices.ContainsFunc(t.spacecraft.stalls, func(stall outage) bool {
+			return stall.start < down.end+recoveryTime && down.start < stall.end+recoveryTime
+		})
+		return isStalled || t.lockedAt == 0 || down.start < t.lockedAt || down.start >= t.acceptAt || down.end-outages[0].start > s.restartWindow-clockTolerance
+	})
 }
 
 func (s *simulation) checkOutcome(finished *transfer, event custody.Event) {

@@ -39,6 +39,7 @@ type transfer struct {
 	lockedAt time.Duration
 	// earlierReceivedBytes is the most that an earlier connection of the acceptor received.
 	earlierReceivedBytes uint64
+	hasSecondConnection  bool
 }
 
 func (t *transfer) String() string {

@@ -146,7 +146,7 @@ func (s *simulation) recordRefusal(refuser *process, payload netip.AddrPort, err
 	refused, isRefusal := errors.AsType[*shard.RefusalError](err)
 	if !isRefusal {
 		// A gateway that has not yet loaded the registry knows no device. A datagram that reached a leader cannot be refused.
-		if !errors.Is(err, shard.ErrForbidden) && !errors.Is(err, shard.ErrOutcomeUnknown) {
+		if s.isUndisturbedNow() || !errors.Is(err, shard.ErrForbidden) && !errors.Is(err, shard.ErrOutcomeUnknown) {
 			s.reportViolation(PropertyRefusal, "%s failed traffic for %s with %q, expected a refusal", refuser.node.Name, payload, err)
 		}
 		return

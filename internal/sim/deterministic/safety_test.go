@@ -1,0 +1,99 @@
+package deterministic
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+// newRuleFixture returns a simulation without nodes at 100 s, and a transfer that started at 50 s.
+func newRuleFixture() (*simulation, *transfer) {
+	s, started := newSimulation(Options{}), &transfer{spacecraft: &node{}, startedAt: 50 * time.Second, acceptAt: time.Hour}
+	s.scenario = &scenario{faultCount: 1, restartWindow: time.Minute}
+	s.workload.transfersByFlow = map[flow]*transfer{{}: started}
+	s.scheduler.RunFor(100 * time.Second)
+	return s, started
+}
+
+func TestOnlyANearbyStallOrACrashPutsAStreamInDoubt(t *testing.T) {
+	crash := outage{start: 60 * time.Second, end: 61 * time.Second}
+	shutdown := outage{start: crash.start, end: crash.end, isOrderly: true}
+	for name, test := range map[string]struct {
+		down       outage
+		lockedAt   time.Duration
+		stall      outage
+		isExpected bool
+	}{
+		"locked, after an old stall":   {crash, 55 * time.Second, outage{start: time.Second, end: 2 * time.Second}, false},
+		"locked, after a recent stall": {crash, 55 * time.Second, outage{start: 56 * time.Second, end: 59 * time.Second}, true},
+		"crash without a lock":         {down: crash, isExpected: true},
+		"shutdown without a lock":      {down: shutdown},
+	} {
+		s, started := newRuleFixture()
+		started.lockedAt, started.spacecraft.outages, started.spacecraft.stalls = test.lockedAt, []outage{test.down}, []outage{test.stall}
+		if actual := s.mayBeInDoubt(started); actual != test.isExpected {
+			t.Errorf("%s: mayBeInDoubt returned %t", name, actual)
+		}
+	}
+}
+
+func TestExemptionsNeedTheirFault(t *testing.T) {
+	for name, test := range map[string]struct {
+		check, addFault func(*simulation, *transfer)
+	}{
+		"queue over its limit": {
+			func(s *simulation, _ *transfer) {
+				stream := &custody.Stream{}
+				stream.Out.Saved = 150
+				s.checkQueueLimit(&fleet.Spacecraft{Shard: 1, QueueLimitBytes: 100}, []*custody.Stream{stream})
+			},
+			func(s *simulation, _ *transfer) { s.leaders[1] = observedLeader{seenAt: 60 * time.Second} },
+		},
+		"second connection": {
+			func(s *simulation, started *transfer) {
+				started.hasSecondConnection = true
+				s.checkConnections(started)
+			},
+			func(_ *simulation, started *transfer) { started.spacecraft.outages = []outage{{end: time.Minute}} },
+		},
+		"connection after a refusal": {
+			func(s *simulation, started *transfer) {
+				started.isRefused, started.acceptor = true, &socket{}
+				s.checkConnections(started)
+			},
+			nil,
+		},
+		"unknown outcome": {
+			func(s *simulation, started *transfer) {
+				s.recordRefusal(&process{node: &node{}}, started.request.PayloadAddress, shard.ErrOutcomeUnknown)
+			},
+			func(s *simulation, _ *transfer) { s.faults.activeUntil = 90 * time.Second },
+		},
+	} {
+		s, started := newRuleFixture()
+		if test.check(s, started); s.result.Violation == nil {
+			t.Errorf("%s: no violation without a fault", name)
+		}
+		if s, started = newRuleFixture(); test.addFault != nil {
+			test.addFault(s, started)
+			if test.check(s, started); s.result.Violation != nil {
+				t.Errorf("%s: %v, although a fault explains it", name, s.result.Violation)
+			}
+		}
+	}
+}
+
+func TestStationMayMissACancellationOnlyInAFault(t *testing.T) {
+	for _, activeUntil := range []time.Duration{0, 90 * time.Second} {
+		r := startDownloadRun(1, false)
+		r.scheduler.RunFor(20 * time.Second)
+		id := r.contacts[0].ID
+		r.faults.activeUntil, r.faults.endedAt[id] = activeUntil, 23*time.Second
+		if r.checkForwarding(r.stations[0], id); (r.result.Violation == nil) != (activeUntil > 0) {
+			t.Errorf("the violation is %v with faults until %s", r.result.Violation, activeUntil)
+		}
+	}
+}
