@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"gvisor.dev/gvisor/pkg/tcpip/header"
+
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
@@ -31,7 +33,9 @@ type fixture struct {
 	activeIndex atomic.Int32
 	// isUplinkDown drops the packets from the session to the payload.
 	isUplinkDown atomic.Bool
-	payload      *tunnel.Host
+	// dropsResets keeps the session's RSTs from the payload, which would discard unread bytes that a gateway keeps.
+	dropsResets atomic.Bool
+	payload     *tunnel.Host
 	// listener is the payload's port 80, to which the session has a forward.
 	listener net.Listener
 	notices  chan string
@@ -72,7 +76,9 @@ func startFixture(t *testing.T) *fixture {
 				return
 			}
 			for _, packet := range packets {
-				gatewaySide.Send([][]byte{append([]byte{}, packet...)})
+				if !f.dropsResets.Load() || !header.TCP(header.IPv4(packet).Payload()).Flags().Contains(header.TCPFlagRst) {
+					gatewaySide.Send([][]byte{append([]byte{}, packet...)})
+				}
 			}
 		})
 		f.servers = append(f.servers, server)

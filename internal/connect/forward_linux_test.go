@@ -12,11 +12,13 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func requireSockDiag(t *testing.T) {
 	if !hasSockDiag() {
-		t.Skip("the kernel has no sock_diag")
+		skiptest.SkipOutsideCI(t, "the kernel has no sock_diag")
 	}
 }
 
@@ -30,6 +32,7 @@ func (f *fixture) readNextStream() string {
 	defer time.AfterFunc(testTimeout, func() { _ = f.listener.Close() }).Stop()
 	remote := requireValue(f.listener.Accept())
 	defer remote.Close()
+	_ = remote.SetDeadline(time.Now().Add(testTimeout))
 	return string(requireValue(io.ReadAll(remote)))
 }
 
@@ -37,6 +40,7 @@ func TestLinuxForwardCarriesOnlyItsUsersClosedConnections(t *testing.T) {
 	requireSockDiag(t)
 	const connectionCount = 20
 	f := startFixture(t)
+	f.dropsResets.Store(true)
 	address := f.session.GetListeners().Forwards[0].ListenAddress
 	for index := range connectionCount {
 		if socket, err := dialAsOtherUser(t, "tcp", address); err == nil {
@@ -55,7 +59,7 @@ func TestLinuxForwardAcceptsMappedAddressesAndTheMaximumTTL(t *testing.T) {
 	for _, ttl := range []int{64, 255} {
 		descriptor, err := unix.Socket(unix.AF_INET6, unix.SOCK_STREAM, 0)
 		if err != nil {
-			t.Skipf("cannot create an IPv6 socket: %v", err)
+			skiptest.SkipOutsideCI(t, "cannot create an IPv6 socket: %v", err)
 		}
 		defer unix.Close(descriptor)
 		if err := errors.Join(
@@ -75,6 +79,7 @@ func TestLinuxForwardAcceptsConcurrentClients(t *testing.T) {
 	requireSockDiag(t)
 	const clientCount = 100
 	f := startFixture(t)
+	f.dropsResets.Store(true)
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	for index := range clientCount {

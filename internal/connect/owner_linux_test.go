@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 const otherUserID = 65534
@@ -25,7 +27,7 @@ func dialAsOtherUser(t *testing.T, network, address string) (net.Conn, error) {
 		t.Cleanup(func() { _ = socket.Close() })
 	}
 	if chownErr != nil || os.Geteuid() == otherUserID {
-		t.Skipf("cannot create a socket of another user: %v", chownErr)
+		skiptest.SkipOutsideCI(t, "cannot create a socket of another user: %v", chownErr)
 	}
 	return socket, err
 }
