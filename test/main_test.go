@@ -16,6 +16,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 // testTimeout ends a hung test. It is not a speed target.
@@ -58,10 +60,8 @@ func getExecutable(t testing.TB) string {
 
 func skipUnless(t testing.TB, isAvailable bool, requirement string) {
 	t.Helper()
-	if !isAvailable && os.Getenv("CI") == "true" {
-		t.Fatalf("CI=true, and the test needs %s", requirement)
-	} else if !isAvailable {
-		t.Skipf("the test needs %s", requirement)
+	if !isAvailable {
+		skiptest.SkipOutsideCI(t, "the test needs %s", requirement)
 	}
 }
 

@@ -98,11 +98,11 @@ func TestOrdinaryDirectoryIsPushedBelowItsPath(t *testing.T) {
 func TestShortestKnownBaseIsUsed(t *testing.T) {
 	startTransferFixture(t).SetContact(true)
 	content := writeRandomFile("app/main", 1<<20, 1)
-	runForJob(t, "push app/main sat-001:app/ --wait", "installed")
+	runForJob(t, "push app sat-001:app --wait", "installed")
 	content[0]++
 	requireSuccess(os.WriteFile("second", content, 0o600))
 	if job := runForJob(t, "push second sat-001:app/main --wait", "installed"); job.UplinkBytes > 2000 {
-		t.Errorf("uplink_bytes is %d, expected a delta", job.UplinkBytes)
+		t.Errorf("uplink_bytes is %d, expected a delta from the directory's file", job.UplinkBytes)
 	}
 	t.Setenv(stateVariable, t.TempDir())
 	for index := 0; index < len(content); index += 200 {

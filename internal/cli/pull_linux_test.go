@@ -10,6 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestResumedPullReportsAnOmissionOfTheCutReply(t *testing.T) {
@@ -42,7 +43,7 @@ func TestResumedPullReportsAnOmissionOfTheCutReply(t *testing.T) {
 func TestLinuxPullNeedsOnlyTheSpaceOfItsFile(t *testing.T) {
 	f, disk := startTransferFixture(t), t.TempDir()
 	if err := syscall.Mount("tmpfs", disk, "tmpfs", 0, "size=12m"); err != nil {
-		t.Skipf("a mount needs root: %v", err)
+		skiptest.SkipOutsideCI(t, "a mount needs root: %v", err)
 	}
 	defer func() { requireSuccess(syscall.Unmount(disk, syscall.MNT_DETACH)) }()
 	content := writeRandomFile("payload/scene", 8<<20, 1)

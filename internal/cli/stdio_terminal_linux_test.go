@@ -7,12 +7,14 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestLinuxClosedTerminalIsNoEndOfInput(t *testing.T) {
 	master, err := os.OpenFile("/dev/ptmx", os.O_RDWR, 0)
 	if err != nil {
-		t.Skipf("no pseudoterminal: %v", err)
+		skiptest.SkipOutsideCI(t, "no pseudoterminal: %v", err)
 	}
 	requireSuccess(unix.IoctlSetPointerInt(int(master.Fd()), unix.TIOCSPTLCK, 0))
 	terminal := requireResult(os.OpenFile(fmt.Sprint("/dev/pts/", requireResult(unix.IoctlGetUint32(int(master.Fd()), unix.TIOCGPTN))), os.O_RDWR|unix.O_NOCTTY, 0))

@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"runtime"
 	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestFileAbove2GiBOpensIn32BitProcess(t *testing.T) {
@@ -14,7 +16,7 @@ func TestFileAbove2GiBOpensIn32BitProcess(t *testing.T) {
 		command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-run", t.Name(), ".")
 		command.Env = append(os.Environ(), "GOARCH=386", "CGO_ENABLED=0", "GOFLAGS=")
 		if output, err := command.CombinedOutput(); bytes.Contains(output, []byte("exec format error")) {
-			t.Skip("this kernel cannot run 32-bit programs")
+			skiptest.SkipOutsideCI(t, "this kernel cannot run 32-bit programs")
 		} else if err != nil {
 			t.Fatalf("%v: %s", err, output)
 		}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
 func TestUnwrittenBytesAreNotCountedAsStored(t *testing.T) {
@@ -22,7 +23,7 @@ func TestUnwrittenBytesAreNotCountedAsStored(t *testing.T) {
 func TestLinuxFullDiskCanBeFreed(t *testing.T) {
 	runtime.LockOSThread() // The thread and its mount namespace end with the test.
 	if err := syscall.Unshare(syscall.CLONE_NEWNS); err != nil {
-		t.Skipf("a mount namespace needs root: %v", err)
+		skiptest.SkipOutsideCI(t, "a mount namespace needs root: %v", err)
 	}
 	o, directory := newTestOutbox(t), t.TempDir()
 	requireSuccess(t, syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, ""))
