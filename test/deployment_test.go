@@ -189,6 +189,10 @@ func (d *deployment) startEchoLoad(gatewayIndex int) *echoLoad {
 	requireSuccess(d.t, err)
 	probe, err := host.DialTCP(d.ctx, echoAddress)
 	requireSuccess(d.t, err)
+	return d.startEchoRounds(connection, probe)
+}
+
+func (d *deployment) startEchoRounds(connection, probe io.ReadWriter) *echoLoad {
 	load := &echoLoad{failure: make(chan error, 1), probe: probe}
 	go func() { load.failure <- load.runRounds(d.ctx, connection) }()
 	return load

@@ -31,8 +31,16 @@ func TestKeysOfARemovedGatewayStopWorking(t *testing.T) {
 		previousConfigs[name] = readFile(t, d.getConfigPath(name))
 	}
 
+	loaded, err := session.DialContext(d.ctx, "tcp", "sat-001:7")
+	requireSuccess(t, err)
+	load := d.startEchoRounds(loaded, connection)
+	d.requireProgress("add-gateway", []*echoLoad{load})
 	d.runAsOperator(0, "cluster", "remove-gateway", "gateway-1")
 	d.stopNodes(syscall.SIGKILL, "gateway-1")
+	d.requireProgress("the replacement of the keys", []*echoLoad{load})
+	load.pause.Lock()
+	defer load.pause.Unlock()
+	waitUntil(d.ctx, t, "the load receives its pending rounds", func() bool { return load.countPendingRounds() == 0 })
 	requireText(t, d.runAsOperator(0, "cluster", "remove-gateway", "gateway-1").stderr.String(), "already complete")
 	for range 2 { // An addition can be repeated.
 		d.runAsOperator(0, "cluster", "add-station", "gs-spare")

@@ -172,6 +172,23 @@ func TestRestoreWithoutAStationLogNeedsAReview(t *testing.T) {
 	d.requireProfileRejection("engineer.2")
 }
 
+// A station that was behind the backup is no evidence that nothing changed after it.
+func TestRestoreWithEveryStationBehindTheBackupNeedsAReview(t *testing.T) {
+	t.Parallel()
+	d := startDeployment(t, 0)
+	d.waitForStationUpdate()
+	d.stopNodes(syscall.SIGTERM, "gs-01")
+	d.runAsOperator(0, "fleet", "device", "revoke", "2")
+	d.runAsOperator(0, "cluster", "backup", "backup.json")
+	d.restoreBackup()
+	d.startNodes("station", "gs-01")
+	d.waitForRestoreProblem("restore_replaying", "no station")
+	d.runAsOperator(0, "cluster", "stop-replay")
+	d.runAsOperator(0, "cluster", "resume-access")
+	d.requireEcho()
+	d.requireProfileRejection("engineer.2")
+}
+
 func TestSpacecraftRefusesAnotherCustomersStream(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, 0)
