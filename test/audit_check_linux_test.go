@@ -20,9 +20,17 @@ func (f *auditFixture) checkRecord() {
 	defer f.record.mutex.Unlock()
 	f.record.attachEvents(events)
 	f.record.markUnknownAges()
+	f.record.markStateLosses()
+	f.record.markEmptyConnections()
 	encoded, err := json.Marshal(&f.record)
 	requireSuccess(f.t, err)
 	writeFile(f.t, f.directory, "record.json", encoded)
+
+	// Events have cluster time, which does not follow a step of the wall clock.
+	now, startTime := time.Now(), f.record.Flows[0].StartTime
+	if step := now.Round(0).Sub(startTime.Round(0)) - now.Sub(startTime); step.Abs() > time.Second/2 {
+		f.t.Logf("the machine's wall clock stepped by %s, so a violation that depends on the time of an event may be false", step)
+	}
 
 	flowsByViolation, countByResult := map[string][]*auditFlow{}, map[string]int{}
 	for _, flow := range f.record.Flows {
@@ -33,6 +41,11 @@ func (f *auditFixture) checkRecord() {
 	}
 	flowsByViolation["order: accepted after a stream that was opened later"] = listOvertakenFlows(f.record.Flows)
 	f.t.Logf("%d flows, %d events, faults: %q", len(f.record.Flows), len(events), f.record.Faults)
+	for _, path := range f.record.Paths {
+		if path.Loss == 1 {
+			f.t.Logf("%.1f-%.1f s: no path between %s and %s", path.Start, path.End, path.A, path.B)
+		}
+	}
 	for _, result := range slices.Sorted(maps.Keys(countByResult)) {
 		f.t.Logf("%6d %s", countByResult[result], result)
 	}
@@ -75,7 +88,7 @@ func (r *auditRecord) attachEvents(events []api.Event) {
 		if flow.StreamID != "" {
 			flowByID[flow.StreamID] = flow
 		} else if flow.Kind == auditKindTCP {
-			flowByAddresses[[2]netip.AddrPort{netip.AddrPortFrom(flow.Source.Address, flow.SourcePort), netip.AddrPortFrom(flow.Destination.Address, flow.Port)}] = flow
+			flowByAddresses[flow.getAddresses()] = flow
 		}
 	}
 	for _, event := range events {
@@ -85,6 +98,42 @@ func (r *auditRecord) attachEvents(events []api.Event) {
 			flow.Events = append(flow.Events, event)
 		} else {
 			r.OtherEvents = append(r.OtherEvents, event)
+		}
+	}
+}
+
+// getAddresses returns the sender and the receiver of a TCP flow.
+func (f *auditFlow) getAddresses() [2]netip.AddrPort {
+	return [2]netip.AddrPort{netip.AddrPortFrom(f.Source.Address, f.SourcePort), netip.AddrPortFrom(f.Destination.Address, f.Port)}
+}
+
+// markEmptyConnections covers only TCP flows, because no interface shows the source port of an API stream.
+func (r *auditRecord) markEmptyConnections() {
+	for _, flow := range r.Flows {
+		flow.HasEmptyConnection = flow.Kind == auditKindTCP && slices.Contains(r.EmptyConnections, flow.getAddresses())
+	}
+}
+
+// markStateLosses finds the flows that had not ended before a loss of state, and began before the ground had met the boot that followed it.
+// The delivery of a stream that started after the loss proves that meeting.
+func (r *auditRecord) markStateLosses() {
+	const clockTolerance = time.Second
+	for _, loss := range r.StateLosses {
+		var metTime time.Time
+		flows := slices.DeleteFunc(slices.Clone(r.Flows), func(flow *auditFlow) bool { return flow.getSpacecraft() != loss.Spacecraft })
+		for _, flow := range flows {
+			for _, event := range flow.listEvents("delivered") {
+				if !flow.isFromPayload() && flow.StartTime.After(loss.EndTime) && (metTime.IsZero() || event.Time.Before(metTime)) {
+					metTime = event.Time
+				}
+			}
+		}
+		for _, flow := range flows {
+			outcomes := flow.listOutcomes()
+			hadEnded := flow.IsEnded && flow.EndTime.Before(loss.StartTime) && len(outcomes) > 0 && outcomes[0].Time.Add(clockTolerance).Before(loss.StartTime)
+			if !hadEnded && (metTime.IsZero() || flow.StartTime.Before(metTime.Add(clockTolerance))) {
+				flow.MayHaveLostState = true
+			}
 		}
 	}
 }
@@ -158,6 +207,8 @@ func (f *auditFlow) listViolations() (violations []string) {
 		require(!f.Reply.IsCorrupt, "P1: wrong bytes in the reply")
 		require(!f.Reply.HasFIN || f.Reply.ByteCount == f.ReplyBytes, "P1: FIN after an incomplete reply")
 	}
+	require(len(f.UnexpectedErrors) == 0, "API: an error that no fault explains")
+	require(!f.HasEmptyConnection || !f.IsRefused && !f.isForbidden(), "P3: refused and connected")
 	require(f.IsEnded, "P5: the sender is still waiting")
 	require(!f.isForbidden() || len(f.Receptions) == 0, "isolation: delivered to another customer")
 	if f.Kind != auditKindDatagram && !f.IsRefused && !f.isForbidden() {
@@ -169,12 +220,16 @@ func (f *auditFlow) listViolations() (violations []string) {
 func (f *auditFlow) checkOutcome(received *auditReception, require func(isKept bool, violation string)) {
 	// Merging extends a lifetime by 2 s. The rest is for the receiver's scheduling.
 	const deadlineTolerance = 5 * time.Second
-	canLoseDisk := f.getSpacecraft() == auditDiskLossSpacecraft && *auditUpgrade == ""
-	canFail, canBeCancelled := canLoseDisk || *auditOmitsCounters, f.CancelDelay > 0 || f.Label == auditCancelledLabel
-	if !canFail && !canBeCancelled && f.Lifetime == 0 {
+	canFail, canBeCancelled := f.MayHaveLostState, f.CancelDelay > 0 || f.Label == auditCancelledLabel
+	canLoseDisk := canFail && f.getSpacecraft() == auditDiskLossSpacecraft && *auditUpgrade == ""
+	// The switch below checks the cause of each of these outcomes. `unconfirmed` precedes a cut that came too late.
+	isCut := (f.Lifetime > 0 || canBeCancelled) && len(f.listEvents("expired", "cancelled", "unconfirmed")) > 0
+	isReplyCut := f.CancelDelay > 0 || f.Lifetime > 0 && len(f.listEvents("reply_expired")) > 0
+	if !canFail && !isCut {
 		require(f.SendError == "", "P3: neither saved nor refused")
 		require(received.ByteCount >= f.SavedBytes, "P1: saved bytes are missing")
-		require(f.IsAborted || received.HasFIN && (f.ReplyBytes == 0 || f.Reply != nil && f.Reply.HasFIN), "P1: the request or the reply is incomplete")
+		require(f.IsAborted || received.HasFIN, "P1: the request is incomplete")
+		require(f.IsAborted || isReplyCut || f.ReplyBytes == 0 || f.Reply != nil && f.Reply.HasFIN, "P1: the reply is incomplete")
 	}
 	if f.Lifetime > 0 && !f.SavedTime.IsZero() && !f.HasUnknownAge {
 		require(received.FirstByteTime.Before(f.SavedTime.Add(f.Lifetime+deadlineTolerance)), "P5: delivered after its deadline")
@@ -189,7 +244,7 @@ func (f *auditFlow) checkOutcome(received *auditReception, require func(isKept b
 		// A receiver cannot attribute an incomplete header.
 		require(outcome.DeliveredBytes <= uint64(max(received.ByteCount, auditHeaderBytes-1)), "outcome: delivered_bytes did not arrive")
 		require(uint64(received.ByteCount) <= outcome.DeliveredBytes+outcome.InDoubtBytes, "outcome: bytes arrived beyond in_doubt_bytes")
-		require(outcome.SavedBytes >= uint64(f.SavedBytes) || f.isFromPayload(), "outcome: saved_bytes is below the acknowledged count")
+		require(outcome.SavedBytes >= uint64(f.SavedBytes) || f.isFromPayload() && (canFail || outcome.Kind != "delivered" && outcome.Kind != "truncated"), "outcome: saved_bytes is below the acknowledged count")
 		switch outcome.Kind {
 		case "delivered":
 			require(received.ByteCount == f.RequestBytes && !f.IsAborted, "outcome: delivered, but incomplete")

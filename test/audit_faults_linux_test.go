@@ -18,6 +18,12 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
+const (
+	auditPauseFault    = "pause"
+	auditWipeFault     = "wipe"
+	auditRollbackFault = "rollback"
+)
+
 // auditFault returns when the node is running again.
 type auditFault struct {
 	name   string
@@ -58,9 +64,9 @@ func (f *auditFixture) startFaults(ctx context.Context, workers *sync.WaitGroup)
 }
 
 func (f *auditFixture) listFaults(node cluster.ManifestNode) []auditFault {
-	faults := []auditFault{{"kill", f.buildRestart(f.KillNode)}, {"terminate", f.buildRestart(f.TerminateNode)}, {"pause", f.pauseAndResume}}
+	faults := []auditFault{{"kill", f.buildRestart(f.KillNode)}, {"terminate", f.buildRestart(f.TerminateNode)}, {auditPauseFault, f.pauseAndResume}}
 	if node.Role != fleet.RoleSpacecraft || node.Name == auditDiskLossSpacecraft {
-		faults = append(faults, auditFault{"wipe", f.wipeDisk}, auditFault{"rollback", f.rollBackDisk})
+		faults = append(faults, auditFault{auditWipeFault, f.wipeDisk}, auditFault{auditRollbackFault, f.rollBackDisk})
 	}
 	if node.Role == fleet.RoleGateway || node.Role == fleet.RoleSpacecraft {
 		faults = append(faults, auditFault{"power loss", f.buildRestart(f.cutPower)})
@@ -125,12 +131,17 @@ func (f *auditFixture) restartAfterDemotion(other cluster.ManifestNode, downtime
 }
 
 func (f *auditFixture) injectFault(fault auditFault, node cluster.ManifestNode, duration time.Duration) {
-	start := time.Since(f.GetStartTime())
+	startTime, start := time.Now(), time.Since(f.GetStartTime())
 	if err := fault.inject(node, duration); err != nil {
 		f.t.Errorf("%s %s: %v", fault.name, node.Name, err)
 	}
 	description := fmt.Sprintf("%.1f-%.1f s: %s %s", start.Seconds(), time.Since(f.GetStartTime()).Seconds(), fault.name, node.Name)
-	f.record.applyUpdate(func() { f.record.Faults = append(f.record.Faults, description) })
+	losesState := fault.name == auditWipeFault || fault.name == auditRollbackFault || *auditOmitsCounters && fault.name != auditPauseFault
+	f.record.applyUpdate(func() {
+		if f.record.Faults = append(f.record.Faults, description); losesState && node.Role == fleet.RoleSpacecraft {
+			f.record.StateLosses = append(f.record.StateLosses, auditStateLoss{node.Name, startTime, time.Now()})
+		}
+	})
 }
 
 func (f *auditFixture) buildRestart(stopNode func(name string) error) func(cluster.ManifestNode, time.Duration) error {

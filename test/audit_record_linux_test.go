@@ -43,9 +43,13 @@ type auditFlow struct {
 	StreamID           string
 	SavedBytes         int
 	SavedTime          time.Time // Zero unless the whole request was acknowledged.
+	EndTime            time.Time // When the sender returned.
 	SendError          string
+	UnexpectedErrors   []string // Of API calls that were then repeated.
+	MayHaveLostState   bool     // A fault of auditRecord.StateLosses can have affected it.
 	IsRefused, IsEnded bool
 	HasUnknownAge      bool // No clock on board can tell when it was saved.
+	HasEmptyConnection bool // It is in auditRecord.EmptyConnections.
 	Cancellation       *api.Stream
 	Receptions         []*auditReception
 	Reply              *auditReception
@@ -62,6 +66,12 @@ type auditReception struct {
 	Error             string
 }
 
+// auditStateLoss is a fault after which a spacecraft cannot know what it has done.
+type auditStateLoss struct {
+	Spacecraft         string
+	StartTime, EndTime time.Time
+}
+
 type auditRecord struct {
 	mutex sync.Mutex
 	// progressCount grows with each update, and openCount counts the senders and receivers that have not returned.
@@ -72,10 +82,13 @@ type auditRecord struct {
 	Flows []*auditFlow
 	// UnknownHeaders belong to no flow.
 	UnknownHeaders [][]byte
-	Faults         []string
-	RestartTimes   map[string][]time.Time
-	Paths          workload.Network
-	OtherEvents    []api.Event
+	// EmptyConnections has the sender and the receiver of each connection that was reset before the end of its header.
+	EmptyConnections [][2]netip.AddrPort
+	StateLosses      []auditStateLoss
+	Faults           []string
+	RestartTimes     map[string][]time.Time
+	Paths            workload.Network
+	OtherEvents      []api.Event
 }
 
 func (r *auditRecord) applyUpdate(update func()) {

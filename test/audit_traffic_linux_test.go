@@ -87,6 +87,8 @@ func (f *auditFixture) serveConnection(host *auditHost, connection *net.TCPConn,
 		f.record.applyUpdate(func() { f.record.UnknownHeaders = append(f.record.UnknownHeaders, header[:length]) })
 		return
 	} else if err != nil {
+		addresses := [2]netip.AddrPort{netip.MustParseAddrPort(connection.RemoteAddr().String()), netip.MustParseAddrPort(connection.LocalAddr().String())}
+		f.record.applyUpdate(func() { f.record.EmptyConnections = append(f.record.EmptyConnections, addresses) })
 		return
 	}
 	firstByteTime, flow := time.Now(), f.record.findFlow(header)
@@ -222,7 +224,7 @@ func (f *auditFixture) startFlow(flow *auditFlow) (<-chan struct{}, <-chan struc
 		case auditKindDatagram:
 			recordSend(0, false, f.sendDatagram(flow))
 		}
-		f.record.applyUpdate(func() { flow.IsEnded = true })
+		f.record.applyUpdate(func() { flow.IsEnded, flow.EndTime = true, time.Now() })
 		close(ended)
 	}()
 	return sent, ended
@@ -251,7 +253,9 @@ func (f *auditFixture) runAPIFlow(flow *auditFlow, recordSend auditSendRecorder)
 			break
 		}
 		f.record.mutex.Lock() // A repeated failure is not progress.
-		flow.SendError = err.Error()
+		if flow.SendError = err.Error(); !isTransientAPIError(cause) {
+			flow.UnexpectedErrors = append(flow.UnexpectedErrors, flow.SendError)
+		}
 		f.record.mutex.Unlock()
 		time.Sleep(time.Second)
 	}
@@ -267,6 +271,11 @@ func (f *auditFixture) runAPIFlow(flow *auditFlow, recordSend auditSendRecorder)
 		reception := buildReception(reply.Bytes(), flow.generateReply(), err)
 		f.record.applyUpdate(func() { flow.Reply = reception })
 	}
+}
+
+// isTransientAPIError reports whether a fault or a limit explains cause, which is nil if no gateway answered.
+func isTransientAPIError(cause *api.Error) bool {
+	return cause == nil || slices.Contains([]api.ErrorCode{api.CodeRefused, api.CodeUnavailable, api.CodeOutcomeUnknown, api.CodeTooManyRequests}, cause.Code)
 }
 
 func (f *auditFixture) dialFlow(network string, localAddress net.Addr, flow *auditFlow) (connection net.Conn, err error) {
@@ -289,7 +298,13 @@ func (f *auditFixture) sendDatagram(flow *auditFlow) error {
 }
 
 func (f *auditFixture) runTCPFlow(flow *auditFlow, recordSend auditSendRecorder) {
-	socket, err := f.dialFlow("tcp4", &net.TCPAddr{Port: int(flow.SourcePort)}, flow)
+	// The kernel gives up this long after its last SYN. A SYN that was sent after the faults must be answered.
+	const lastSYNTimeout = 64 * time.Second
+	dial := func() (net.Conn, error) { return f.dialFlow("tcp4", &net.TCPAddr{Port: int(flow.SourcePort)}, flow) }
+	socket, err := dial()
+	for errors.Is(err, syscall.ETIMEDOUT) && time.Since(f.GetStartTime())-lastSYNTimeout < *auditDuration {
+		socket, err = dial()
+	}
 	if err != nil {
 		recordSend(0, errors.Is(err, syscall.ECONNREFUSED), err)
 		return

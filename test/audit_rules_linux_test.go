@@ -1,0 +1,72 @@
+package test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+)
+
+func getAuditTime(seconds int) time.Time {
+	return time.Unix(1e9+int64(seconds), 0)
+}
+
+// buildDeliveredFlow returns a connection that starts at startSeconds, and has ended with its reply 2 s later.
+func buildDeliveredFlow(startSeconds int) *auditFlow {
+	laptop := &auditHost{Address: netip.MustParseAddr("10.144.0.2")}
+	payload := &auditHost{Address: netip.MustParseAddr("10.128.3.2"), Spacecraft: auditDiskLossSpacecraft}
+	startTime, endTime := getAuditTime(startSeconds), getAuditTime(startSeconds+2)
+	return &auditFlow{
+		Kind: auditKindTCP, Source: laptop, Destination: payload, SourcePort: uint16(startSeconds), RequestBytes: 10, ReplyBytes: 10,
+		StartTime: startTime, SavedBytes: 10, SavedTime: startTime, IsEnded: true, EndTime: endTime,
+		Receptions: []*auditReception{{Receiver: payload.Address, Sender: laptop.Address, FirstByteTime: startTime, ByteCount: 10, HasFIN: true}},
+		Reply:      &auditReception{ByteCount: 10, HasFIN: true},
+		Events:     []api.Event{{Kind: "delivered", Time: endTime, SavedBytes: 10, DeliveredBytes: 10}},
+	}
+}
+
+// TestAuditRulesDetectViolations has a disk fault from 100 to 105 s, after which the first delivery is at 112 s.
+func TestAuditRulesDetectViolations(t *testing.T) {
+	failFlow := func(flow *auditFlow, _ *auditRecord) { flow.Events[0].Kind = "failed" }
+	for name, test := range map[string]struct {
+		startSeconds int
+		change       func(*auditFlow, *auditRecord)
+		expected     string
+	}{
+		"failure at the fault":          {99, failFlow, ""},
+		"failure before a new delivery": {108, failFlow, ""},
+		"failure before the fault":      {90, failFlow, "outcome: failed with an intact disk"},
+		"failure after a new delivery":  {120, failFlow, "outcome: failed with an intact disk"},
+		"cut reply within the lifetime": {10, func(flow *auditFlow, _ *auditRecord) {
+			flow.Lifetime, flow.Reply.HasFIN = time.Minute, false
+		}, "P1: the reply is incomplete"},
+		"error before a planned cancellation": {10, func(flow *auditFlow, _ *auditRecord) {
+			flow.CancelDelay, flow.SendError = time.Second, "reset"
+		}, "P3: neither saved nor refused"},
+		"error that a repeat erased": {10, func(flow *auditFlow, _ *auditRecord) {
+			if !isTransientAPIError(&api.Error{Code: api.CodeInternal}) {
+				flow.UnexpectedErrors = []string{"internal"}
+			}
+		}, "API: an error that no fault explains"},
+		"empty connection after a refusal": {10, func(flow *auditFlow, record *auditRecord) {
+			flow.IsRefused, flow.Receptions, record.EmptyConnections = true, nil, [][2]netip.AddrPort{flow.getAddresses()}
+		}, "P3: refused and connected"},
+		"payload's event with too few saved bytes": {10, func(flow *auditFlow, _ *auditRecord) {
+			flow.Source, flow.Destination, flow.Events[0].SavedBytes = flow.Destination, flow.Source, 9
+			flow.Receptions[0].Sender, flow.Receptions[0].Receiver = flow.Source.Address, flow.Destination.Address
+		}, "outcome: saved_bytes is below the acknowledged count"},
+	} {
+		flow := buildDeliveredFlow(test.startSeconds)
+		record := &auditRecord{
+			Flows: []*auditFlow{flow, buildDeliveredFlow(110)}, StateLosses: []auditStateLoss{{auditDiskLossSpacecraft, getAuditTime(100), getAuditTime(105)}},
+		}
+		test.change(flow, record)
+		record.markStateLosses()
+		record.markEmptyConnections()
+		if actual := flow.listViolations(); len(actual) > 0 != (test.expected != "") || test.expected != "" && !slices.Equal(actual, []string{test.expected}) {
+			t.Errorf("%s: violations are %q, expected %q", name, actual, test.expected)
+		}
+	}
+}
