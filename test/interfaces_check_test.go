@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"testing"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -210,6 +211,9 @@ func (r *interfaceRun) checkEvents(stream api.Stream) {
 	if !r.isSettled(stream) {
 		r.t.Errorf("VIOLATION: stream %+v has no outcome, or no event for it", stream)
 	}
+	if stream.Reason == reasonStateLost && !r.wasWiped(stream.Spacecraft) {
+		r.t.Errorf("VIOLATION: stream %+v failed although its spacecraft has a counter and an intact disk", stream)
+	}
 	if !isOutcome(string(stream.State)) {
 		return
 	}
@@ -230,7 +234,7 @@ func (o *operation) checkRefusalEvent() {
 	}
 	o.run.totals["refused"]++
 	// A gateway without quorum keeps its events on a disk that may be wiped.
-	if _, hasEvent := o.refusedPorts.Load(o.port); !hasEvent && (!*isOverlapEnabled || !*isWipeEnabled) {
+	if _, hasEvent := o.refusedPorts.Load(o.port); !hasEvent && !o.run.wasWiped(allGateways[0]) {
 		o.reportViolation("the refusal has no event")
 	}
 }
@@ -243,6 +247,10 @@ func (o *operation) checkStreams(streams []api.Stream) {
 	connections := slices.DeleteFunc(o.listConnections(), func(c receivedConnection) bool { return len(c.content) == 0 && !errors.Is(c.endCause, io.EOF) })
 	if len(connections) > 1 || len(streams) > 2 || len(streams) == 2 && !o.isRetried {
 		o.reportViolation("%d streams and %d connections carried bytes", len(streams), len(connections))
+	}
+	// Only a restart of the receiver's node repeats a handshake.
+	if count := len(o.listConnections()); count > 1 && o.spacecraft == unrestartedCraft && !o.isFromPayload && !o.isKeyed {
+		o.reportViolation("the payload accepted %d connections", count)
 	}
 	stream, received := append(streams, api.Stream{})[0], append(connections, receivedConnection{})[0]
 	if stream.IsFromPayload {
@@ -265,9 +273,20 @@ func (o *operation) checkStreams(streams []api.Stream) {
 		o.reportViolation("the stream is delivered, but the receiver got no FIN")
 	case stream.State == api.StateExpired && (o.lifetime == 0 || stream.EndedAt.Sub(stream.OpenedAt) < o.lifetime),
 		stream.State == api.StateCancelled && !o.isCancelled,
-		stream.State == api.StateFailed && !o.isFailing && (o.spacecraft == unrestartedCraft || stream.Reason != "spacecraft_state_lost"):
+		stream.State == api.StateFailed && !o.isFailureExpected(stream):
 		o.reportViolation("the outcome %s has no cause", stream.State)
 	case isOutcome(string(stream.State)) && readBytes > 0 && received.endCause == nil && !o.mayLoseDisk():
 		o.reportViolation("the receiver got neither a FIN nor a RST")
+	}
+}
+
+func TestOnlyAWipeExplainsLostSpacecraftState(t *testing.T) {
+	current := &operation{run: &interfaceRun{}, spacecraft: interfaceSpacecraft[0], isFailing: true}
+	stream := api.Stream{State: api.StateFailed, Reason: reasonStateLost}
+	if current.isFailureExpected(stream) {
+		t.Errorf("%s is expected with an intact disk", reasonStateLost)
+	}
+	if current.run.wipedNodes.Store(current.spacecraft, true); !current.isFailureExpected(stream) {
+		t.Errorf("%s is not expected after a wipe", reasonStateLost)
 	}
 }

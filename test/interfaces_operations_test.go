@@ -97,7 +97,7 @@ func (o *operation) recordSave(result commandResult) bool {
 	o.isRefused = o.isRefused || result.exitCode == exitCodeRefused
 	if result.exitCode == 0 {
 		o.savedBytes, o.isFINSaved = uint64(len(o.request)), true
-	} else if stream := o.findStream(); !mayBeRefused() && (o.lifetime == 0 || result.exitCode < exitCodeRefused) && stream.State != api.StateFailed {
+	} else if stream := o.findStream(); !mayBeRefused() && (o.lifetime == 0 || result.exitCode < exitCodeRefused) && !o.isFailureExpected(stream) {
 		o.reportViolation("exit status is %d with quorum, for stream %+v", result.exitCode, stream)
 	}
 	return result.exitCode == 0
@@ -131,7 +131,7 @@ func (o *operation) checkReply(actual []byte, isSuccess bool) {
 	case isSuccess && len(actual) < len(o.reply):
 		o.reportViolation("the reply ended at offset %d without an error", len(actual))
 	case !isSuccess && o.lifetime == 0 && !o.mayLoseDisk():
-		if stream := o.findStream(); stream.State != api.StateFailed && (stream.IsComplete || !mayBeRefused()) {
+		if stream := o.findStream(); !o.isFailureExpected(stream) && (stream.IsComplete || !mayBeRefused()) {
 			o.reportViolation("reading the reply failed at offset %d, for stream %+v", len(actual), stream)
 		}
 	}
@@ -197,7 +197,7 @@ func (o *operation) recordExchange(result commandResult) {
 	}
 }
 
-// repeatCommand runs a command until it succeeds. A refusal lasts until the next pass, so it does not count as an attempt.
+// repeatCommand runs a command until it succeeds, if the selected faults can make it fail. A refusal lasts until the next pass, so it does not count as an attempt.
 func (o *operation) repeatCommand(configure func(*exec.Cmd), arguments ...string) (result commandResult) {
 	for failureCount := 0; failureCount < maxAttemptCount; {
 		switch result = o.runCommand(configure, arguments...); {
@@ -205,8 +205,11 @@ func (o *operation) repeatCommand(configure func(*exec.Cmd), arguments ...string
 			return result
 		case result.exitCode == exitCodeRefused && mayBeRefused():
 			time.Sleep(time.Second)
-		default:
+		case mayBeRefused() || o.mayLoseDisk():
 			failureCount++
+		default:
+			o.reportViolation("%q has exit status %d with quorum and an intact disk", arguments, result.exitCode)
+			return result
 		}
 	}
 	return result
@@ -214,6 +217,7 @@ func (o *operation) repeatCommand(configure func(*exec.Cmd), arguments ...string
 
 func (o *operation) repeatKeyedSend() {
 	o.startServer(o.getPayloadHost())
+	o.isKeyed = true
 	arguments := o.buildSendArguments("--idempotency-key", o.getFileName())
 	o.runAndInterrupt(arguments...)
 	var concurrent sync.WaitGroup
@@ -308,8 +312,7 @@ func (o *operation) retryStream() {
 	if o.recordExchange(result); stream.Reason != "connection_refused" || !stream.IsComplete {
 		return
 	}
-	o.run.t.Logf("retrying stream %s twice at once", stream.ID)
-	o.savedBytes, o.isFINSaved = uint64(len(o.request)), true
+	o.savedBytes, o.isFINSaved, o.hasRetriedTwice = uint64(len(o.request)), true, true
 	var concurrent sync.WaitGroup
 	var results [2]commandResult
 	for index := range results {

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/sim/cluster"
@@ -47,6 +48,7 @@ const (
 	spareAccountCount   = 4
 	interfaceLinkBPS    = 40_000_000
 	unrestartedCraft    = "sat-003"
+	reasonStateLost     = "spacecraft_state_lost"
 	shortLifetimeChance = 2 // One in this many streams.
 )
 
@@ -58,6 +60,8 @@ type interfaceRun struct {
 	customers  map[string]*customerClients
 	operations []*operation
 	totals     map[string]int
+	// wipedNodes has the name of each node whose disk has been emptied.
+	wipedNodes sync.Map
 }
 
 // TestInterfacesKeepPromises covers what the benchmark does not drive: the commands, file
@@ -84,8 +88,21 @@ func TestInterfacesKeepPromises(t *testing.T) {
 		time.Sleep(operationInterval)
 	}
 	tasks.Wait()
+	run.requireDoubleRetry()
 	requireSuccess(t, run.CheckNodes())
 	run.checkHistory()
+}
+
+// requireDoubleRetry repeats retryStream after the faults until its stream fails at the closed port, which needs a pass in progress.
+func (r *interfaceRun) requireDoubleRetry() {
+	for range maxAttemptCount {
+		current := r.createOperation(len(r.operations), "stream retry after the faults")
+		r.operations = append(r.operations, current)
+		if current.retryStream(); current.hasRetriedTwice {
+			return
+		}
+	}
+	r.t.Errorf("none of %d streams failed at a closed port, so two concurrent retries were not tested", maxAttemptCount)
 }
 
 func createRandom(streamIndex int) *rand.Rand {
@@ -149,7 +166,10 @@ func (r *interfaceRun) startFaults(tasks *sync.WaitGroup) {
 	})
 	var diskFaults []nodeFault
 	if *isWipeEnabled {
-		diskFaults = []nodeFault{{"wipe", r.WipeNode, r.RestartNode}}
+		diskFaults = []nodeFault{{"wipe", func(name string) error {
+			r.wipedNodes.Store(name, true)
+			return r.WipeNode(name)
+		}, r.RestartNode}}
 	}
 	if *isOverlapEnabled {
 		for index := range allGateways {
@@ -199,12 +219,15 @@ type operation struct {
 	isFromPayload             bool
 
 	// savedBytes is what the sender was told is saved. isFINSaved adds the FIN.
-	savedBytes uint64
-	isFINSaved bool
-	isRefused  bool
+	savedBytes      uint64
+	isFINSaved      bool
+	isRefused       bool
+	hasRetriedTwice bool
 	// These say which outcomes the operation asked for.
 	lifetime                          time.Duration
 	isCancelled, isRetried, isFailing bool
+	// isKeyed says that several commands open the stream, so an interrupted one can leave an empty one.
+	isKeyed bool
 	// checkAfterDrain, if set, replaces the check of the port's streams.
 	checkAfterDrain func()
 
@@ -259,8 +282,19 @@ func (o *operation) getFileName() string { return fmt.Sprint("file-", o.port) }
 
 func (o *operation) getLocalPath() string { return filepath.Join(o.run.directory, o.getFileName()) }
 
-func (o *operation) mayLoseDisk() bool {
-	return *isWipeEnabled && o.spacecraft == interfaceSpacecraft[0]
+func (r *interfaceRun) wasWiped(nodeName string) bool {
+	_, isFound := r.wipedNodes.Load(nodeName)
+	return isFound
+}
+
+func (o *operation) mayLoseDisk() bool { return o.run.wasWiped(o.spacecraft) }
+
+// isFailureExpected reports whether stream has failed as the operation intended, or with its spacecraft's disk.
+func (o *operation) isFailureExpected(stream api.Stream) bool {
+	if stream.Reason == reasonStateLost {
+		return stream.State == api.StateFailed && o.mayLoseDisk()
+	}
+	return stream.State == api.StateFailed && o.isFailing
 }
 
 // startServer accepts connections on the operation's port, and replies to each whole request.
