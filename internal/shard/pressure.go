@@ -56,6 +56,8 @@ type backpressure struct {
 type customerPressure struct {
 	storage     admission.Pressure
 	lacksCredit bool
+	// lacksReserve says, at PressureFull, that even the bytes of a small stream would be discarded.
+	lacksReserve bool
 }
 
 func newBackpressure(receiver *receiver, changes *changeNotifier) *backpressure {
@@ -73,13 +75,14 @@ func (p *backpressure) isPaused(stream *custody.Stream) bool {
 
 // isPausedForStorage keeps the last part of a customer's share for the streams that are being read.
 func (p *backpressure) isPausedForStorage(stream *custody.Stream) bool {
-	switch in := &stream.In; p.byCustomer[stream.Spec.Customer].storage {
+	in, pressure := &stream.In, p.byCustomer[stream.Spec.Customer]
+	switch pressure.storage {
 	case admission.PressureNone:
 		return false
 	case admission.PressureHigh:
 		return stream.Device == fleet.InboxDevice || in.Saved >= max(in.Start, p.readOffsets[stream.ID.Number])+admission.ActiveReaderBytes
 	default:
-		return in.CountHeldBytes() > 0 || !p.hasReader(stream)
+		return pressure.lacksReserve || in.CountHeldBytes() > 0 || !p.hasReader(stream)
 	}
 }
 
@@ -123,13 +126,16 @@ func (s *linkStore) GetStorageClass(customer fleet.CustomerID, number uint64, is
 
 // hasSpace is as link.Store.HasSpace. A pause takes a round trip, in which a new stream can arrive whole, so it bounds nothing by itself.
 func (p *backpressure) hasSpace(customer fleet.CustomerID, isSmall bool) bool {
-	hasDiskSpace := p.shard.getFreeBytes() > 0
-	if hasDiskSpace && p.byCustomer[customer].storage != admission.PressureFull {
+	if p.shard.getFreeBytes() > 0 && p.byCustomer[customer].storage != admission.PressureFull {
 		return true
 	}
 	p.scheduleUpdate()
-	heldBytes := p.queue.GetCustomerUsage(customer).InboundBytes + int64(p.receiver.pendingBytes)
-	return isSmall && (heldBytes < guaranteedReceiveBytes || hasDiskSpace && heldBytes < p.shareBytes+p.shareBytes/smallOverdraftDivisor)
+	return isSmall && p.hasReserve(customer, p.receiver.pendingBytes)
+}
+
+func (p *backpressure) hasReserve(customer fleet.CustomerID, pendingBytes int) bool {
+	heldBytes := p.queue.GetCustomerUsage(customer).InboundBytes + int64(pendingBytes)
+	return heldBytes < guaranteedReceiveBytes || p.shard.getFreeBytes() > 0 && heldBytes < p.shareBytes+p.shareBytes/smallOverdraftDivisor
 }
 
 func (h *Host) computeBurstBytes(spacecraft *fleet.Spacecraft) (byteCount int) {
@@ -160,10 +166,11 @@ func (p *backpressure) updatePressure() {
 	for _, customer := range slices.Sorted(maps.Keys(customers)) {
 		usage := p.queue.GetCustomerUsage(customer)
 		limitBytes := min(p.shareBytes, usage.InboundBytes+disk.CountFreeBytes(p.host.totals.getCustomerTotals(customer).heldBytes.Load()))
-		pressure := customerPressure{usage.GetPressure(limitBytes), p.receiver.memory.IsExhausted(customer) || lateCustomers[customer]}
+		pressure := customerPressure{storage: usage.GetPressure(limitBytes), lacksCredit: p.receiver.memory.IsExhausted(customer) || lateCustomers[customer]}
 		if p.host.totals.isExtentIndexFull(customer, usage.CountInboundIndexBytes()) {
 			pressure.storage = admission.PressureFull
 		}
+		pressure.lacksReserve = pressure.storage == admission.PressureFull && !p.hasReserve(customer, 0)
 		if pressure != (customerPressure{}) {
 			p.scheduleUpdate()
 		}

@@ -53,6 +53,12 @@ func TestStreamWithAReaderAndNoBytesReceivesOnAFullDisk(t *testing.T) {
 	if class := q.store.GetStorageClass(1, id.Number, false); d.isPaused() || class != admission.StorageReserve {
 		t.Fatalf("with a reader, isPaused is %t and the storage class is %d", d.isPaused(), class)
 	}
+	for _, heldBytes := range []int64{2 * fleet.DefaultDownlinkLimitBytes, 0} { // Other streams hold them.
+		q.queue.GetCustomerUsage(1).InboundBytes = heldBytes
+		if q.receiver.pressure.updatePressure(); d.isPaused() != (heldBytes > 0) {
+			t.Fatalf("while its customer holds %d bytes, isPaused is %t", heldBytes, d.isPaused())
+		}
+	}
 	if d.receiveChunks(1); !d.isPaused() || q.store.GetStorageClass(1, id.Number, false) != admission.StorageDefault {
 		t.Fatal("a stream that holds bytes is not paused, or may use the reserve")
 	}
