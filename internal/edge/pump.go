@@ -39,6 +39,10 @@ type commitPoint struct {
 
 // startPump has endConnection called on another goroutine when the connection ends.
 func (s *stream) startPump() {
+	if info := s.attachment.GetInfo(); s.ticket == nil && s.peer.isPayload() && !info.ID.IsFromSpace() {
+		status, _ := s.attachment.GetStatus()
+		s.ticket = s.peer.pacer.AdoptLogin(info.Spec.PayloadAddress.Port(), status.Saved+status.Delivered)
+	}
 	p := &pump{stream: s, cut: cutTimer{policy: &s.peer.edge.policy}, isPaced: s.ticket != nil}
 	if p.delivery.offset = s.startOffset; !s.peer.isPayload() || !s.attachment.GetInfo().IsEstablished {
 		p.delivery.lastWrite = time.Now()

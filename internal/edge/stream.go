@@ -22,7 +22,7 @@ type stream struct {
 	tasks sync.WaitGroup
 	// order is nil unless the peer has yet to accept the connection.
 	order *queuedDial
-	// ticket is nil unless this edge dialled. commitDuration is that of the latest commit of its handshake, or 0 before the first.
+	// ticket is nil unless this edge dialled, or has rebuilt what may be an SSH login. commitDuration is that of the latest commit of its handshake, or 0 before the first.
 	ticket         *dialpace.Ticket
 	commitDuration time.Duration
 	// isHalfOpenReset says that the latest answer to a SYN was reset, and must not be committed.

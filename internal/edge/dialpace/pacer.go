@@ -40,6 +40,8 @@ const (
 	// The banner, the key exchange, the service request and one attempt take minLoginExchangeCount replies. A login that gets that
 	// far shows that clients can answer, so the overdue ones that got as far are idle. One login beyond maxLoginCount may test that.
 	minLoginExchangeCount = 4
+	// maxLoginBytes, in both directions together, covers a post-quantum key exchange and several RSA keys.
+	maxLoginBytes = 16 << 10
 )
 
 // sshPrefix starts each direction of an SSH connection (RFC 4253, section 4.2).
@@ -112,6 +114,23 @@ func (p *Pacer) NewTicket(port uint16, wake func()) *Ticket {
 	}
 	p.listeners[port].ticketCount++
 	return &Ticket{pacer: p, port: port, listener: p.listeners[port], wake: wake}
+}
+
+// AdoptLogin returns a ticket for a connection of an earlier process that has carried byteCount bytes, or nil unless it may be an SSH login.
+// It counts as overdue until a later login shows that clients can answer.
+func (p *Pacer) AdoptLogin(port uint16, byteCount uint64) *Ticket {
+	if port != sshPort || byteCount > maxLoginBytes {
+		return nil
+	}
+	adopted := p.NewTicket(port, func() {})
+	adopted.updateListener(func(l *listener) {
+		if len(l.overdue) >= maxLoginCount { // Idle sessions must leave room for the login that tests them.
+			adopted.leaveListener(l)
+			return
+		}
+		adopted.exchangeCount, l.overdue[adopted] = minLoginExchangeCount, true
+	})
+	return adopted
 }
 
 // updateListener runs modify unless the ticket is nil or closed, and wakes the other tickets that may advance.
