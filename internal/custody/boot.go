@@ -35,12 +35,22 @@ func (b KnownBoot) GetPeer() PeerBoot {
 // GetLastBoot returns the spacecraft's latest boot, whose ID is 0 before the first handshake.
 func (q *Queue) GetLastBoot() KnownBoot { return q.lastBoot }
 
-func (q *Queue) saveBoot(boot KnownBoot) {
+func (t *transaction) saveBoot(boot KnownBoot) {
+	q := t.queue
 	if boot.Secret != q.lastBoot.Secret {
-		q.passLog.resetBalances()
+		if q.passLog.resetBalances(); t.revision >= 2 && q.lastBoot.ID != 0 {
+			q.passLog.markUntalliedBytes(boot.StartedBefore)
+		}
+		q.oneWayProgress = nil
 	}
 	q.lastBoot = boot
 }
+
+// StreamPosition is a position of a stream, as in package spool.
+type StreamPosition struct{ Stream, Position uint64 }
+
+// GetOneWayProgress returns how far the last pass got, if it had no downlink. The result is read-only.
+func (q *Queue) GetOneWayProgress() []StreamPosition { return q.oneWayProgress }
 
 // SpoolInfo describes what one station holds for one contact.
 type SpoolInfo struct {

@@ -84,16 +84,17 @@ type Command struct {
 	Resume bool `cbor:",omitempty"`
 
 	// Operations on the queue of Stream.Spacecraft.
-	Open          *Open          `cbor:",omitempty"`
-	WithdrawOpen  *WithdrawOpen  `cbor:",omitempty"`
-	SaveReports   *SaveReports   `cbor:",omitempty"`
-	SaveBoot      *KnownBoot     `cbor:",omitempty"`
-	SaveDatagram  *SaveDatagram  `cbor:",omitempty"`
-	TakeDatagrams *TakeDatagrams `cbor:",omitempty"`
-	SetEstimates  []Estimate     `cbor:",omitempty"`
-	ObservePasses *ObservePasses `cbor:",omitempty"`
-	UpdateLocks   *UpdateLocks   `cbor:",omitempty"`
-	Expire        bool           `cbor:",omitempty"`
+	Open               *Open             `cbor:",omitempty"`
+	WithdrawOpen       *WithdrawOpen     `cbor:",omitempty"`
+	SaveReports        *SaveReports      `cbor:",omitempty"`
+	SaveBoot           *KnownBoot        `cbor:",omitempty"`
+	SaveOneWayProgress *[]StreamPosition `cbor:",omitempty"`
+	SaveDatagram       *SaveDatagram     `cbor:",omitempty"`
+	TakeDatagrams      *TakeDatagrams    `cbor:",omitempty"`
+	SetEstimates       []Estimate        `cbor:",omitempty"`
+	ObservePasses      *ObservePasses    `cbor:",omitempty"`
+	UpdateLocks        *UpdateLocks      `cbor:",omitempty"`
+	Expire             bool              `cbor:",omitempty"`
 	// SaveUptime records Uptime, on board, for the process with this ID.
 	SaveUptime *uint64 `cbor:",omitempty"`
 	// CancelDatagrams discards the datagrams of a device.

@@ -126,7 +126,9 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 	case command.ObservePasses != nil:
 		t.observePasses(command.ObservePasses)
 	case command.SaveBoot != nil:
-		t.queue.saveBoot(*command.SaveBoot)
+		t.saveBoot(*command.SaveBoot)
+	case command.SaveOneWayProgress != nil:
+		t.queue.oneWayProgress = *command.SaveOneWayProgress
 	case command.UpdateLocks != nil:
 		t.updateLocks(command.UpdateLocks)
 	case command.SaveUptime != nil:

@@ -70,6 +70,8 @@ type PassRecord struct {
 	Balances []TallyBalance `cbor:",omitempty"`
 	// IsAutonomous is that of any Tally. IsUnheard says that bytes were staged in an outage, and no report has come since.
 	IsAutonomous, IsUnheard bool `cbor:",omitempty"`
+	// UntalliedBytes is the most that the pass may have carried, unreported, to a process that has since lost its tallies.
+	UntalliedBytes uint64 `cbor:",omitempty"`
 }
 
 // IsOfContact reports whether the record describes contact, and not an earlier booking with its ID.

@@ -51,6 +51,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		view.Report.Delivered, view.NextWriteBy = in.Saved, stream.predictNextWrite()
 		stream.addUplinkDeadlines(&view.Report)
 	}
+	view.Report.Fallback = m.buildOrderFallback(stream.ID.Spacecraft, view.Report.After)
 	stream.addConnectDeadline(&view.Report)
 	m.addDialReport(stream, &view.Report)
 	if !out.IsSending() {
@@ -171,6 +172,7 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot) {
 	in, out := &stream.In, &stream.Out
 	stream.IsPeerKnown, stream.IsReleased, stream.ConnectAfter = true, true, report.After
+	stream.ConnectFallback = report.Fallback
 	// Reports show committed state, so a contradiction means that the spacecraft runs from an old disk.
 	if report.Durable < out.Durable || report.Durable > out.SendLimit || report.Saved < in.PeerSaved || report.Stop >= StopCount ||
 		report.Stop == StopStateLost || !t.applyLockReport(stream, report, peer) {

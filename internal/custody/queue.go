@@ -22,6 +22,8 @@ type Queue struct {
 	datagrams     map[Class][]Datagram
 	datagramMarks []datagramMark
 	lastBoot      KnownBoot
+	// oneWayProgress is replaced, and never modified.
+	oneWayProgress []StreamPosition
 	// savedUptime is from the latest SaveUptime. Its BootID identifies a process.
 	savedUptime BootUptime
 	// stoppedBoot, on board, is the latest boot that heard the ground and then shut down, or 0.

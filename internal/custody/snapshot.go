@@ -46,6 +46,7 @@ type queueSnapshot struct {
 	SavedUptime     BootUptime          `cbor:",omitzero"`
 	StoppedBoot     uint64              `cbor:",omitempty"`
 	PendingOutcomes []dependencyOutcome `cbor:",omitempty"`
+	OneWayProgress  []StreamPosition    `cbor:",omitempty"`
 }
 
 // Snapshot captures the state. The returned function encodes it. It must be called exactly once, on any goroutine.
@@ -60,6 +61,7 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		state.Queues = append(state.Queues, queueSnapshot{
 			spacecraft, queue.lastSequence, len(streams), streams, 0,
 			maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.clone(), queue.lastBoot, queue.savedUptime, queue.stoppedBoot, slices.Clone(queue.pendingOutcomes),
+			queue.oneWayProgress,
 		})
 	}
 	return func() []byte {
@@ -98,7 +100,7 @@ func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machi
 	for _, saved := range state.Queues {
 		queue := machine.GetQueue(saved.Spacecraft)
 		queue.lastSequence, queue.datagramMarks, queue.passLog, queue.lastBoot = saved.LastSequence, saved.DatagramMarks, saved.PassLog, saved.LastBoot
-		queue.savedUptime = saved.SavedUptime
+		queue.savedUptime, queue.oneWayProgress = saved.SavedUptime, saved.OneWayProgress
 		queue.pendingOutcomes, queue.stoppedBoot = saved.PendingOutcomes, saved.StoppedBoot
 		for index := range saved.StreamCount {
 			stream := &Stream{}

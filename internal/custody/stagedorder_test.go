@@ -30,3 +30,14 @@ func TestUnstagedPredecessorStaysQueued(t *testing.T) {
 		t.Error("the command is not active after its own release")
 	}
 }
+
+func TestReportNamesAFallbackForPredecessorsThatAreNotStaged(t *testing.T) {
+	pair := newTestPair(t)
+	released, first, second, staged := pair.saveUpload(10), pair.saveUpload(10), pair.saveUpload(10), pair.saveUpload(10)
+	pair.ground.release(released, 10)
+	pair.ground.apply(staged, Command{Release: &Release{Limit: 10, BootID: pair.boot.ID, StagedUntil: pair.now.Add(2 * testLifetime)}}, 0)
+	report := pair.ground.BuildLinkStream(pair.ground.getStream(staged), pair.boot).Report
+	if expected := (OrderFallback{pair.ground.getStream(second).Spec.ConnectDeadline, released}); report.After != second || report.Fallback != expected {
+		t.Errorf("the report has After %d and %+v, expected %d and %+v, which also skips %d", report.After, report.Fallback, second, expected, first)
+	}
+}

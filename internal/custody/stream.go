@@ -83,6 +83,8 @@ type Stream struct {
 	IsLinkDone bool `cbor:",omitempty"`
 	// ConnectAfter is the peer's Report.After.
 	ConnectAfter uint64 `cbor:",omitempty"`
+	// ConnectFallback is the peer's Report.Fallback.
+	ConnectFallback OrderFallback `cbor:",omitzero"`
 }
 
 // Outbound is the direction from the local edge to the link.

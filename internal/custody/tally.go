@@ -78,6 +78,32 @@ func (l *passLog) resetBalances() {
 	}
 }
 
+// markUntalliedBytes follows resetBalances. Only unheard passes, and the last with lock before the restart, can have bytes that were never reported.
+func (l *passLog) markUntalliedBytes(startedBefore fleet.Time) {
+	hasLastLock := false
+	for index := len(l.Passes) - 1; index >= 0; index-- {
+		pass := &l.Passes[index]
+		if pass.UntalliedBytes = pass.countUnheardBytes(); !hasLastLock && len(pass.Locks) > 0 && pass.Locks[0].Start < startedBefore {
+			hasLastLock, pass.UntalliedBytes = true, CountPlannedBits(pass.Contact, pass.Contact.Start, pass.Contact.End)/8
+		}
+	}
+}
+
+// countUntalliedBytes serves the passes with an outage first, oldest first, and returns the bytes that remain.
+func (t *transaction) countUntalliedBytes(customer fleet.CustomerID, byteCount uint64) uint64 {
+	log := &t.queue.passLog
+	for _, hasOutage := range [...]bool{true, false} {
+		for index := 0; index < len(log.Passes) && byteCount > 0; index++ {
+			if pass := &log.Passes[index]; pass.UntalliedBytes > 0 && (len(pass.Outages) > 0) == hasOutage {
+				passBytes := min(byteCount, pass.UntalliedBytes)
+				pass.UntalliedBytes, byteCount = pass.UntalliedBytes-passBytes, byteCount-passBytes
+				log.addTraffic(pass, min(t.now, pass.Contact.End-1), Traffic{Customer: customer, UplinkBytes: passBytes})
+			}
+		}
+	}
+	return byteCount
+}
+
 func (p *PassRecord) findBalance(customer fleet.CustomerID) *TallyBalance {
 	for index := range p.Balances {
 		if p.Balances[index].Customer == customer {
@@ -98,16 +124,28 @@ func (t *transaction) countUplinkBytes(customer fleet.CustomerID, byteCount uint
 			log.addTraffic(pass, min(t.now, pass.Contact.End-1), Traffic{Customer: customer, UplinkBytes: passBytes})
 		}
 	}
-	t.countTraffic(Traffic{Customer: customer, UplinkBytes: byteCount})
+	t.countTraffic(Traffic{Customer: customer, UplinkBytes: t.countUntalliedBytes(customer, byteCount)})
 }
 
 // CountUnheardBytes returns how much the stations of ended passes may have delivered since the spacecraft's last report.
-func (q *Queue) CountUnheardBytes() (byteCount uint64) {
+func (q *Queue) CountUnheardBytes() uint64 {
+	return q.CountUnheardBytesOf(func(*fleet.Contact) bool { return true })
+}
+
+// CountUnheardBytesOf is CountUnheardBytes for the selected contacts.
+func (q *Queue) CountUnheardBytesOf(isSelected func(*fleet.Contact) bool) (byteCount uint64) {
 	for index := range q.passLog.Passes {
-		if pass := &q.passLog.Passes[index]; pass.IsUnheard && pass.IsEnded && len(pass.Outages) > 0 {
-			outage := pass.Outages[len(pass.Outages)-1]
-			byteCount += min(pass.StagedBytes, CountPlannedBits(pass.Contact, outage.Start, outage.End)/8)
+		if pass := &q.passLog.Passes[index]; pass.IsUnheard && pass.IsEnded && isSelected(pass.Contact) {
+			byteCount += pass.countUnheardBytes()
 		}
 	}
 	return byteCount
+}
+
+func (p *PassRecord) countUnheardBytes() uint64 {
+	if !p.IsUnheard || len(p.Outages) == 0 {
+		return 0
+	}
+	outage := p.Outages[len(p.Outages)-1]
+	return min(p.StagedBytes, CountPlannedBits(p.Contact, outage.Start, outage.End)/8)
 }

@@ -61,6 +61,8 @@ type Report struct {
 	IsConnectOverdue bool `cbor:",omitempty"`
 	// After, if not 0, is a stream whose first SYN must precede this one's.
 	After uint64 `cbor:",omitempty"`
+	// Fallback is set if After may never be transmitted.
+	Fallback OrderFallback `cbor:",omitzero"`
 	// IsUnattended asks the peer to repeat a refused SYN. IsPortClosed says that the reporter does so.
 	IsUnattended, IsPortClosed bool `cbor:",omitempty"`
 

@@ -40,12 +40,13 @@ func addExtensionFields(report custody.Report, random *rand.Rand) custody.Report
 	report.ConnectDeadline, report.IsConnectOverdue = fleet.Time(time.Duration(random.Int64N(2e12))*time.Millisecond), random.IntN(2) == 0
 	report.StopDetail = custody.StopDetail{IsFINUnacked: random.IntN(2) == 0, IsAborted: random.IntN(2) == 0}
 	report.ExpiredEnd = random.Uint64N(maxOffset) >> random.IntN(100)
+	report.Fallback = custody.OrderFallback{Deadline: fleet.Time(time.Duration(random.Int64N(2e12)) * time.Millisecond), After: random.Uint64() >> random.IntN(100)}
 	return report
 }
 
 func TestReportRoundTrip(t *testing.T) {
-	if reportCount, specCount := reflect.TypeFor[custody.Report]().NumField(), reflect.TypeFor[custody.Spec]().NumField(); reportCount != 23 || specCount != 8 {
-		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 23 and 8, apart from IsUnstaged", reportCount, specCount)
+	if reportCount, specCount := reflect.TypeFor[custody.Report]().NumField(), reflect.TypeFor[custody.Spec]().NumField(); reportCount != 24 || specCount != 8 {
+		t.Fatalf("Report has %d fields and Spec has %d, but the encoding covers 24 and 8, apart from IsUnstaged", reportCount, specCount)
 	}
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 500 {

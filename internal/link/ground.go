@@ -19,6 +19,7 @@ const (
 	// A spacecraft's uptime is discounted by 1/uptimeDriftDivisor, for the drift of its clock.
 	uptimeDriftDivisor = 1000
 	maxUnheardBytes    = 512 << 20
+	maxSavedPositions  = 4096
 )
 
 // GroundConfig configures a Ground.
@@ -77,6 +78,9 @@ type routeKey struct {
 // NewGround returns a link without contacts.
 func NewGround(config GroundConfig) *Ground {
 	g := &Ground{config: config, peer: config.Store.GetLastBoot()}
+	for _, saved := range config.Store.GetOneWayProgress() {
+		g.unconfirmed, g.isUnconfirmedOneWay = append(g.unconfirmed, spool.Progress{Stream: saved.Stream, Position: saved.Position}), true
+	}
 	config.Store.Subscribe(func(number uint64) {
 		if g.inbox != nil || len(g.stagers) > 0 {
 			g.refreshStream(number)
@@ -315,9 +319,23 @@ func (g *Ground) endStager(ended *stager) {
 	}
 	if ended.status.Hop.IsSelected || ended.wasOneWay {
 		g.unconfirmed, g.isUnconfirmedOneWay = ended.listUnconfirmed(), ended.wasOneWay
+		g.saveOneWayProgress()
 		for _, s := range g.stagers {
 			s.pending.Presumed, s.pending.IsPresumedOneWay = g.unconfirmed, g.isUnconfirmedOneWay
 		}
+	}
+}
+
+// saveOneWayProgress lets a later leader continue after an uplink-only pass. The streams beyond maxSavedPositions are repeated.
+func (g *Ground) saveOneWayProgress() {
+	var positions []custody.StreamPosition
+	for _, progress := range g.unconfirmed[:min(len(g.unconfirmed), maxSavedPositions)] {
+		if g.isUnconfirmedOneWay {
+			positions = append(positions, custody.StreamPosition{Stream: progress.Stream, Position: progress.Position})
+		}
+	}
+	if !slices.Equal(positions, g.config.Store.GetOneWayProgress()) {
+		g.config.Store.SaveOneWayProgress(positions)
 	}
 }
 

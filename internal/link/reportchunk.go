@@ -74,6 +74,8 @@ type reportFields struct {
 	// These deadlines are in units of custody.DeadlineResolution.
 	lastDeadline, oldestDeadline, oldestEnd uint64
 	connectDeadlineMS                       uint64
+	// fallbackDistance is 0 or Number less Fallback.After.
+	fallbackDeadlineMS, fallbackDistance uint64
 }
 
 // listNumbers starts with the seven that differ most often. New ones go last.
@@ -82,7 +84,7 @@ func (f *reportFields) listNumbers() []*uint64 {
 		&f.flags, &f.durable, &f.afterDistance, &f.device.low, &f.device.port, &f.engineer, &f.deadline,
 		&f.offset, &f.undelivered, &f.end, &f.stop, &f.payload.low, &f.payload.port, &f.customer,
 		&f.priority, &f.lifetime, &f.lastDeadline, &f.oldestEnd, &f.oldestDeadline, &f.inDoubtBytes, &f.lockEpoch,
-		&f.lockedUntil, &f.device.high, &f.payload.high, &f.expiredEnd, &f.connectDeadlineMS,
+		&f.lockedUntil, &f.device.high, &f.payload.high, &f.expiredEnd, &f.connectDeadlineMS, &f.fallbackDeadlineMS, &f.fallbackDistance,
 	}
 }
 
@@ -103,6 +105,9 @@ func (f *reportFields) setReport(r *custody.Report, dataBytes int) {
 	if f.connectDeadlineMS = roundUpToMilliseconds(int64(r.ConnectDeadline)); r.After != 0 {
 		f.afterDistance = r.Number - r.After
 	}
+	if f.fallbackDeadlineMS = roundUpToMilliseconds(int64(r.Fallback.Deadline)); r.Fallback.After != 0 {
+		f.fallbackDistance = r.Number - r.Fallback.After
+	}
 	if r.Spec != nil {
 		f.specFields = buildSpecFields(r.Spec)
 	}
@@ -122,12 +127,15 @@ func (f *reportFields) buildReport(dataBytes int) (r custody.Report, isValid boo
 	if f.afterDistance != 0 {
 		r.After = f.number - f.afterDistance
 	}
+	if r.Fallback.Deadline = fleet.Time(time.Duration(f.fallbackDeadlineMS) * time.Millisecond); f.fallbackDistance != 0 {
+		r.Fallback.After = f.number - f.fallbackDistance
+	}
 	if hasSpec {
 		r.Spec = f.buildSpec()
 	}
 	return r, f.isValid() && f.number != 0 && f.end <= uint64(custody.EndReset) && f.stop < uint64(custody.StopCount) &&
 		max(f.offset, r.Saved, r.Durable, r.Delivered, r.InDoubtBytes, f.lockedUntil/2, f.oldestEnd, f.expiredEnd) <= maxOffset &&
-		max(f.lastDeadline, f.oldestDeadline) <= 2*maxOffset/deadlineUnit && f.connectDeadlineMS <= maxMilliseconds
+		max(f.lastDeadline, f.oldestDeadline) <= 2*maxOffset/deadlineUnit && max(f.connectDeadlineMS, f.fallbackDeadlineMS) <= maxMilliseconds
 }
 
 func appendDifference(buffer []byte, value, previous uint64) []byte {

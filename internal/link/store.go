@@ -27,6 +27,9 @@ type Store interface {
 	// SaveBoot commits, on the ground, what a later leader needs to stage without a session. GetLastBoot returns that.
 	SaveBoot(boot custody.KnownBoot)
 	GetLastBoot() custody.KnownBoot
+	// SaveOneWayProgress commits how far the last pass got if it had no downlink, or else no position. GetOneWayProgress returns that.
+	SaveOneWayProgress(positions []custody.StreamPosition)
+	GetOneWayProgress() []custody.StreamPosition
 	// CountUnheardBytes is that of custody.Queue.
 	CountUnheardBytes() uint64
 

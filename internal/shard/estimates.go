@@ -76,12 +76,12 @@ func (e *estimator) updateEstimates() {
 		return
 	}
 	e.isUpdating = true
-	forecast := e.forecaster.sampleLastingForecast()
+	forecast, presumedBytes := e.forecaster.sampleLastingForecast(), e.forecaster.countPresumedBytes()
 	e.maintenance.addJob(func(view *custody.View) func() {
 		var changed []custody.Estimate
 		positions := view.ListPositions()
 		for _, position := range positions {
-			mayBeDelivered := position.UnreleasedBytes == 0 && position.Bytes <= forecast.unheardBytes
+			mayBeDelivered := position.UnreleasedBytes == 0 && position.Bytes <= presumedBytes
 			if arrival, passEnd := forecast.estimateQueued(position.Bytes, position.UnreleasedBytes); passEnd != position.EstimatedPassEnd && !mayBeDelivered {
 				changed = append(changed, custody.Estimate{Number: position.Number, Arrival: arrival, PassEnd: passEnd})
 			}

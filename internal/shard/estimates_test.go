@@ -12,8 +12,8 @@ import (
 
 // fixedRoutes describes gs-1. Every other station is reachable.
 type fixedRoutes struct {
-	isReachable, hasLock, isConfirmed bool
-	stagedBytes                       uint64
+	isReachable, hasLock, isConfirmed, hasRestarted bool
+	stagedBytes                                     uint64
 }
 
 func (r fixedRoutes) ListSpools(fleet.StreamID) []custody.SpoolInfo {
@@ -23,7 +23,8 @@ func (r fixedRoutes) ListSpools(fleet.StreamID) []custody.SpoolInfo {
 func (r fixedRoutes) IsStationReachable(station string) bool {
 	return r.isReachable || station != "gs-1"
 }
-func (r fixedRoutes) IsLinkConfirmed(fleet.SpacecraftID) bool { return r.isConfirmed }
+func (r fixedRoutes) MayHaveMissedContact(*fleet.Contact) bool { return r.hasRestarted }
+func (r fixedRoutes) IsLinkConfirmed(fleet.SpacecraftID) bool  { return r.isConfirmed }
 func (r fixedRoutes) ListLocks(fleet.SpacecraftID) []Lock {
 	if r.hasLock {
 		return []Lock{{Contact: "gs-1", UplinkBPS: 8e6}}
@@ -135,6 +136,21 @@ func TestSlipFromTheFirstReportedEstimateIsLogged(t *testing.T) {
 		l.RunFor(3 * estimateInterval)
 		if events := l.replicas[1].machine.GetRecentHistory().Events; len(events) != min(len(removed), 1) || len(events) > 0 && events[0].Kind != custody.EventDelayed {
 			t.Errorf("removing %v gave the events %v", removed, events)
+		}
+	}
+}
+
+func TestStreamThatWasStagedAtACrashedStationIsReportedDelayed(t *testing.T) {
+	for _, hasRestarted := range []bool{false, true} {
+		l, q := startEstimateLeader(t, 3*time.Second, fixedRoutes{stagedBytes: 4, hasRestarted: hasRestarted})
+		q.proposeCommand(saveUpload(l, q, 4).ID.Number, custody.Command{Release: &custody.Release{Limit: 4}}, nil, nil)
+		config, start := q.estimates.forecaster.config, l.Now()
+		config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
+		l.ObserveRoutes(1)
+		l.RunFor(10 * time.Minute)
+		events := l.replicas[1].machine.GetRecentHistory().Events
+		if isDelayed := len(events) == 1 && events[0].Kind == custody.EventDelayed; isDelayed != hasRestarted {
+			t.Errorf("the events are %v with hasRestarted %t", events, hasRestarted)
 		}
 	}
 }

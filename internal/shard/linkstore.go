@@ -64,6 +64,13 @@ func (s *linkStore) SaveBoot(boot custody.KnownBoot) {
 
 func (s *linkStore) GetLastBoot() custody.KnownBoot { return s.queue.GetLastBoot() }
 
+func (s *linkStore) SaveOneWayProgress(positions []custody.StreamPosition) {
+	positions = append([]custody.StreamPosition{}, positions...) // A nil slice would be decoded as no command.
+	s.proposeCommand(0, custody.Command{SaveOneWayProgress: &positions}, nil, nil)
+}
+
+func (s *linkStore) GetOneWayProgress() []custody.StreamPosition { return s.queue.GetOneWayProgress() }
+
 func (s *linkStore) CountUnheardBytes() uint64 { return s.queue.CountUnheardBytes() }
 
 func (s *linkStore) OpenCursor() link.StreamCursor {

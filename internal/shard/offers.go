@@ -102,12 +102,30 @@ func (o *offerer) listBlockers(number uint64) (chain []uint64) {
 		}
 		chain = append(chain, number)
 		isChainKnown := stream != nil && (stream.ConnectAfter != 0 || isUnusedConnection(stream) || stream.IsEstablished && !o.hasUnsentOfferBefore(stream))
-		if entry != nil || !isChainKnown || stream.ConnectAfter >= number && slices.Contains(chain, stream.ConnectAfter) {
+		if entry != nil || !isChainKnown {
 			return chain
 		}
-		number = stream.ConnectAfter
+		predecessor := o.getPredecessor(stream)
+		if predecessor >= number && slices.Contains(chain, predecessor) {
+			return chain
+		}
+		number = predecessor
 	}
 	return nil
+}
+
+// getPredecessor skips the streams that were never transmitted, and can no longer be connected.
+func (o *offerer) getPredecessor(stream *custody.Stream) uint64 {
+	if fallback := stream.ConnectFallback; fallback.Deadline != 0 && o.host.config.Clock.Now() > fallback.Deadline && o.queue.GetStream(stream.ConnectAfter) == nil {
+		return fallback.After
+	}
+	return stream.ConnectAfter
+}
+
+// hasPendingFallback reports whether the time alone may still change the predecessor of stream number.
+func (o *offerer) hasPendingFallback(number uint64) bool {
+	stream, now := o.queue.GetStream(number), o.host.config.Clock.Now()
+	return stream != nil && stream.ConnectFallback.Deadline >= max(now, 1)
 }
 
 // hasUnsentOfferBefore reports whether an older stream of the same payload, engineer and priority has yet to be offered.
@@ -142,7 +160,11 @@ func (o *offerer) sendOffer(number uint64, isRepeat bool) {
 	if isDelayed || !o.mayConnectStream(stream) {
 		return
 	}
-	if o.setBlockers(number, o.listBlockers(stream.ConnectAfter)); entry.blockers != nil {
+	if o.setBlockers(number, o.listBlockers(o.getPredecessor(stream))); entry.blockers != nil {
+		// A blocker that waits itself repeats its own offer, and wakes this one.
+		if o.hasPendingFallback(number) || slices.ContainsFunc(entry.blockers, func(blocker uint64) bool { return o.waiting[blocker] == nil && o.hasPendingFallback(blocker) }) {
+			o.repeats.Add(number)
+		}
 		return
 	}
 	// An edge that has retracted the handshake of an earlier process is attached, but waits for its first offer.

@@ -183,3 +183,21 @@ func TestStreamWithAShortLifetimeIsNotOfferedWithoutAClock(t *testing.T) {
 		t.Errorf("offered streams are %v with a clock, expected 4 too", l.offered)
 	}
 }
+
+func TestStreamIsOfferedOnceItsUntransmittedPredecessorHasExpired(t *testing.T) {
+	now := fleet.Time(1)
+	l := startLocalLeader(1, nil, func(config *Config) { config.Clock = fleet.ClockFunc(func() fleet.Time { return now }) })
+	l.group.store.StartSession(custody.PeerBoot{})
+	spec := &custody.Spec{Lifetime: time.Hour, ConnectDeadline: 1 << 60}
+	l.group.store.SaveReports([]custody.Report{
+		{Number: 6, After: 4, Fallback: custody.OrderFallback{Deadline: 100}, Spec: spec}, {Number: 8, After: 6, Spec: spec},
+		{Number: 14, After: 12, Fallback: custody.OrderFallback{Deadline: 100, After: 10}, Spec: spec},
+	})
+	if l.RunFor(5 * time.Second); len(l.offered) > 0 {
+		t.Errorf("offered streams are %v before the deadline, expected none", l.offered)
+	}
+	now = 101
+	if l.RunFor(2 * offerRepeatInterval); len(l.offered) < 2 || !slices.Equal(l.offered[:2], []uint64{6, 8}) || slices.Contains(l.offered, 14) {
+		t.Errorf("offered streams are %v after the deadline, expected only 6 and 8", l.offered)
+	}
+}

@@ -86,16 +86,17 @@ type Store struct {
 	// ReceivedDatagrams holds the IDs of the delivered datagrams.
 	ReceivedDatagrams map[uint64]bool
 
-	t             testing.TB
-	scheduler     *loop.Scheduler
-	lastBoot      custody.KnownBoot
-	numbers       []uint64
-	datagrams     [][]byte
-	datagramCount uint64
-	pendingBytes  int
-	restartCount  int
-	onStream      func(uint64)
-	onDatagrams   func()
+	t              testing.TB
+	scheduler      *loop.Scheduler
+	lastBoot       custody.KnownBoot
+	oneWayProgress []custody.StreamPosition
+	numbers        []uint64
+	datagrams      [][]byte
+	datagramCount  uint64
+	pendingBytes   int
+	restartCount   int
+	onStream       func(uint64)
+	onDatagrams    func()
 }
 
 // NewStore returns an empty store.
@@ -182,6 +183,14 @@ func (s *Store) StartSession(peer custody.PeerBoot) { s.Peer = peer }
 func (s *Store) SaveBoot(boot custody.KnownBoot) {
 	s.scheduleChange(s.CommitDelay, func() { s.lastBoot = boot })
 }
+
+// SaveOneWayProgress implements link.Store.
+func (s *Store) SaveOneWayProgress(positions []custody.StreamPosition) {
+	s.scheduleChange(s.CommitDelay, func() { s.oneWayProgress = positions })
+}
+
+// GetOneWayProgress implements link.Store.
+func (s *Store) GetOneWayProgress() []custody.StreamPosition { return s.oneWayProgress }
 
 // SetSegmentEnd implements link.Store.
 func (s *Store) SetSegmentEnd(end uint64) {

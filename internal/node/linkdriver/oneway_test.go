@@ -2,6 +2,7 @@ package linkdriver
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
 )
@@ -77,4 +78,17 @@ func TestTwoWayStationResumesIfTheFasterOneIsNotHeard(t *testing.T) {
 	f.addBacklog(f.groundStore, 1, 1e9)
 	uplink, _ := f.measureGoodput(70, 99)
 	f.assertRange("utilization", uplink/slowBPS, 0.9, 1.05)
+}
+
+func TestNewLeaderContinuesAfterAnUplinkOnlyPass(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-1", 12, 22, uplinkBPS, 0, 10, defaultLoss}, pass{"gs-1", 42, 52, uplinkBPS, 0, 10, defaultLoss})
+	for _, gateway := range f.gateways {
+		gateway.config.StagingLead = 8 * time.Second
+	}
+	f.runUntil(3)
+	f.addBacklog(f.groundStore, 1, 3.5e6)
+	f.runUntil(25)
+	f.changeLeader()
+	f.runUntil(53)
+	f.assertRange("bytes on board", float64(f.spaceStore.ReceivedBytes), 3.5e6, 3.5e6)
 }
