@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -66,7 +67,11 @@ func newDeployment(t *testing.T) *deployment {
 // startDeploymentWithSettings adds settings, which are JSON members, to the fleet file.
 func startDeploymentWithSettings(t *testing.T, settings string) *deployment {
 	d := newDeployment(t)
-	writeFile(t, d.root, "fleet.json", fmt.Appendf(nil, fleetTemplate, filepath.Join(d.root, "data"), d.hostPrefix, settings))
+	template := fleetTemplate
+	if strings.Contains(settings, `"shard_count"`) {
+		template = strings.Replace(template, `"shard_count": 4, `, "", 1)
+	}
+	writeFile(t, d.root, "fleet.json", fmt.Appendf(nil, template, filepath.Join(d.root, "data"), d.hostPrefix, settings))
 	d.runAsOperator(0, "cluster", "init", "fleet.json")
 	d.startNodes("radio", "radio-1")
 	d.startNodes("gateway", "gateway-1", "gateway-2", "gateway-3")
