@@ -240,7 +240,7 @@ func (f fault) damageDisk(target *node, damage func()) {
 		state.damagedGateway = target
 	}
 	f.restartNode(target, true)
-	target.lostStateAt = f.scheduler.Now()
+	target.lostStateAt, target.damageTimes = f.scheduler.Now(), append(target.damageTimes, f.scheduler.Now())
 	f.result.Counts["damaged "+string(target.Role)+" disk"]++
 	damage()
 }

@@ -54,6 +54,8 @@ type node struct {
 	stalls []outage
 	// lostStateAt is when a spacecraft last started from a damaged disk.
 	lostStateAt time.Duration
+	// damageTimes has every value of lostStateAt.
+	damageTimes []time.Duration
 	// firstConnectionAt, if after lostStateAt, is when the node first completed a dial since then.
 	firstConnectionAt time.Duration
 }

@@ -15,6 +15,7 @@ const clockTolerance = time.Second
 type observedOutcome struct {
 	state   custody.State
 	endedAt fleet.Time
+	seenAt  time.Duration
 }
 
 // observedLeader is the state of a shard's leader, or nil without one, and when the monitor first saw it.
@@ -93,9 +94,9 @@ func (s *simulation) observeOutcome(stream *custody.Stream) {
 	if !stream.State.IsOutcome() {
 		return
 	}
-	current := observedOutcome{stream.State, stream.EndedAt}
+	current := observedOutcome{stream.State, stream.EndedAt, s.scheduler.Now()}
 	if first, wasObserved := s.observed[stream.ID]; wasObserved {
-		if first != current {
+		if first.state != current.state || first.endedAt != current.endedAt {
 			s.reportViolation(PropertyOutcomes, "stream %s had outcome %v, and now has %v", stream.ID, first, current)
 		}
 		return
@@ -135,6 +136,7 @@ func (s *simulation) checkHistory() {
 		}
 	}
 	for _, finished := range s.workload.transfers {
+		finished.endedAt = s.observed[finished.id].seenAt
 		s.checkConnections(finished)
 		event, hasOutcome := outcomes[finished.id]
 		switch {
@@ -169,8 +171,10 @@ func (s *simulation) checkExpiredReply(event custody.Event) {
 }
 
 // isUndisturbed reports whether nothing permits the transfer to end incomplete.
-func (t *transfer) isUndisturbed() bool {
-	return !t.isRefused && !t.isRefusing && !t.isCancelled && !t.mayHaveLostState() && t.request.Lifetime == fleet.DefaultStreamLifetime &&
+func (t *transfer) isUndisturbed() bool { return t.hasNoCutOfItsOwn() && !t.mayHaveLostState() }
+
+func (t *transfer) hasNoCutOfItsOwn() bool {
+	return !t.isRefused && !t.isRefusing && !t.isCancelled && t.request.Lifetime == fleet.DefaultStreamLifetime &&
 		t.opener.abortStop == custody.StopNone && t.acceptorBehavior.abortStop == custody.StopNone
 }
 
@@ -179,9 +183,9 @@ func (t *transfer) isUndisturbed() bool {
 // With a counter, a restart matters only until the ground has met the boot that followed the latest damage.
 func (s *simulation) mayBeInDoubt(t *transfer) bool {
 	if metAt := t.spacecraft.firstConnectionAt; s.hasCounters && (t.spacecraft.lostStateAt == 0 || t.spacecraft.lostStateAt < metAt && metAt < t.startedAt) {
-		return t.mayHaveLostState()
+		return t.mayHaveFailedWithDisk()
 	}
-	outages := t.listOutages()
+	outages := slices.DeleteFunc(t.listOutages(), func(down outage) bool { return t.hasEndedBefore(down.start) })
 	if len(outages) == 1 && outages[0].isOrderly && t.spacecraft.lostStateAt == 0 && t.lockedAt == 0 && outages[0].end-outages[0].start <= s.restartWindow-clockTolerance {
 		return false
 	}
@@ -220,7 +224,8 @@ func (s *simulation) checkOutcome(finished *transfer, event custody.Event) {
 		s.result.Counts["stream in doubt after a restart"]++
 	case finished.hadFailedOpen && event.SavedBytes == 0:
 		// The stream was committed after a refusal, and ended before its first byte.
-	case finished.isUndisturbed() && (event.Kind != custody.EventDelivered || !acceptor.hasReceivedFIN || !opener.hasReceivedFIN):
+	case finished.isUndisturbed() && (event.Kind != custody.EventDelivered || !acceptor.hasReceivedFIN || !opener.hasReceivedFIN),
+		finished.hasNoCutOfItsOwn() && !finished.mayHaveFailedWithDisk() && event.Kind != custody.EventDelivered:
 		report(PropertyDelivery, "the stream was cut without a cause")
 	}
 }

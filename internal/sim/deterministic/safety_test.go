@@ -66,6 +66,14 @@ func TestExemptionsNeedTheirFault(t *testing.T) {
 			},
 			nil,
 		},
+		"failure before a disk fault": {
+			func(s *simulation, started *transfer) {
+				started.opener, started.request.Lifetime, started.endedAt = &socket{}, fleet.DefaultStreamLifetime, 70*time.Second
+				started.spacecraft.lostStateAt, started.spacecraft.damageTimes = 80*time.Second, append(started.spacecraft.damageTimes, 80*time.Second)
+				s.checkOutcome(started, custody.Event{Kind: custody.EventFailed})
+			},
+			func(_ *simulation, started *transfer) { started.spacecraft.damageTimes = []time.Duration{time.Minute} },
+		},
 		"unknown outcome": {
 			func(s *simulation, started *transfer) {
 				s.recordRefusal(&process{node: &node{}}, started.request.PayloadAddress, shard.ErrOutcomeUnknown)

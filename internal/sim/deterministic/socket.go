@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -37,6 +38,8 @@ type transfer struct {
 	isRefusing, isCancelled, isRefused, hadFailedOpen bool
 	// lockedAt is when an edge first saw the stream locked, or 0.
 	lockedAt time.Duration
+	// endedAt is when the monitor first saw the outcome, or 0.
+	endedAt time.Duration
 	// earlierReceivedBytes is the most that an earlier connection of the acceptor received.
 	earlierReceivedBytes uint64
 	hasSecondConnection  bool
@@ -48,6 +51,15 @@ func (t *transfer) String() string {
 
 // mayHaveLostState reports whether the spacecraft's disk was damaged after the transfer began.
 func (t *transfer) mayHaveLostState() bool { return t.spacecraft.lostStateAt >= t.startedAt }
+
+// mayHaveFailedWithDisk reports whether that damage preceded the transfer's outcome.
+func (t *transfer) mayHaveFailedWithDisk() bool {
+	return slices.ContainsFunc(t.spacecraft.damageTimes, func(damagedAt time.Duration) bool { return damagedAt >= t.startedAt && !t.hasEndedBefore(damagedAt) })
+}
+
+func (t *transfer) hasEndedBefore(instant time.Duration) bool {
+	return t.endedAt != 0 && t.endedAt < instant
+}
 
 // behavior is what an application does with its connection.
 type behavior struct {
