@@ -95,8 +95,12 @@ func (o *operation) runAndInterrupt(arguments ...string) commandResult {
 // recordSave notes what the exit status of a `send` without --wait claims, and reports whether it succeeded.
 func (o *operation) recordSave(result commandResult) bool {
 	o.isRefused = o.isRefused || result.exitCode == exitCodeRefused
+	// A refusal says nothing about bytes that an earlier attempt gave to a gateway that failed.
+	isRefusedInDoubt := o.lifetime > 0 && bytes.Contains(result.stderr, []byte("may still be saved and delivered: refused: contact_volume"))
 	if result.exitCode == 0 {
 		o.savedBytes, o.isFINSaved = uint64(len(o.request)), true
+	} else if isRefusedInDoubt {
+		o.isRefused = true
 	} else if stream := o.findStream(); !mayBeRefused() && (o.lifetime == 0 || result.exitCode < exitCodeRefused) && !o.isFailureExpected(stream) {
 		o.reportViolation("exit status is %d with quorum, for stream %+v", result.exitCode, stream)
 	}

@@ -345,8 +345,8 @@ func (o *operation) listConnections() (connections []receivedConnection) {
 }
 
 type commandResult struct {
-	exitCode int
-	stdout   []byte
+	exitCode       int
+	stdout, stderr []byte
 }
 
 // runCommand runs passvpn as the customer's engineer. configure may be nil.
@@ -368,7 +368,7 @@ func (o *operation) runCommandUntil(ctx context.Context, configure func(*exec.Cm
 	if o.run.ctx.Err() != nil {
 		o.reportViolation("%q did not end", arguments)
 	}
-	return commandResult{command.ProcessState.ExitCode(), stdout.Bytes()}
+	return commandResult{command.ProcessState.ExitCode(), stdout.Bytes(), stderr.Bytes()}
 }
 
 func (r *interfaceRun) buildCommand(ctx context.Context, profilePath string, arguments ...string) *exec.Cmd {

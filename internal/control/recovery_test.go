@@ -144,6 +144,20 @@ func TestIncompleteLogKeepsAccessSuspended(t *testing.T) {
 	}
 }
 
+func TestLoggedStepsOfTheFirstRevisionStillReplay(t *testing.T) {
+	original := newLoggingState(t)
+	restored := restoreBackup(t, original.ExportRegistry(), 1)
+	addCustomer(t, original, "beta")
+	for _, station := range []string{"gs-1", "gs-2"} {
+		log := SelectStationLog(original.view.Registry.ChangeLog, restored.view.Registry.GetLastChange().Version)
+		log.Station = station
+		changeRegistry(t, restored, RegistryChange{Recovery: &RecoveryStep{StationLog: &log}})
+	}
+	if requireSuspension(t, restored, ""); restored.view.Registry.GetCustomerByName("beta") == nil {
+		t.Fatal("the change was not replayed")
+	}
+}
+
 func TestReplayContinuesALogWhoseGapAnotherStationFills(t *testing.T) {
 	original := newLoggingState(t)
 	restored := restoreBackup(t, original.ExportRegistry(), 1)
