@@ -1,0 +1,41 @@
+# old-53: the checkers excused what the promises forbid
+
+A model that reviewed the four checkers listed 23 exemptions. Most excused a failure at any time, though only one kind of fault can cause it.
+Those that remain are limits of the tests; the product's own limits are in [guarantees](../../docs/guarantees.md).
+
+| # | Exemption | Now |
+|---|---|---|
+| E1 | The benchmark let 25 % of the datagrams vanish | Narrowed to 5 %. The margin remains because losses are correlated, and the full-size scenarios were not rerun |
+| E2 | No expiry event for a datagram that met an uplink or a lossy path | Left: the history cannot show whether it was saved or transmitted |
+| E3, E4 | A quarter of a pass; 10 s of silence, and around each gateway fault | Left: they are thresholds of speed, and CI's machine is busy |
+| E5 | The interface test accepted `spacecraft_state_lost` without a disk fault | Gone, also for file transfers |
+| E6 | The audit let any stream of one spacecraft fail | Narrowed to flows that had not ended before a recorded disk fault, and began before the next delivery |
+| E7 | A queue could exceed its limit after any fault | Narrowed to streams that precede a change of leader (simulator), and to the credit outstanding in a fault (benchmark). Advertised credit cannot be withdrawn |
+| E8 | Demotion could take 75 s | Narrowed to 10 s after a process exits with no other outage. A silent gateway looks like a partition ([old-6](old-6.md)) |
+| E9 | No datagram had to arrive in the audit or the simulator | Left: one may be lost at LOS. In the fault-free runs among 600 seeds, 323 of 17,346 saved datagrams were neither delivered nor notified as expired. The benchmark's ICMP rule is unchanged |
+| E10 | Empty streams and connections were ignored | Narrowed. An extra stream needs a gateway fault (benchmark). A refused connection may not reach its receiver (simulator, and the audit's TCP flows). An unkeyed stream reaches a spacecraft that never restarts once (interfaces). No interface shows an API stream's source port, so the audit cannot attribute its empty connection |
+| E11 | Without a counter, one stall excused every later restart | Narrowed to a stall within 20 s of an outage that precedes the outcome. A single completed shutdown no longer excuses a stream without a lock. A crash still does ([old-17](old-17.md)) |
+| E12 | A lifetime or a planned cancellation skipped the audit's checks of completeness | Narrowed to flows with an event of that cut. After a cancellation by ID, the reply may be incomplete |
+| E13 | Failures after a spacecraft's disk fault | Narrowed in the simulator to faults that precede the outcome, and in the interface test to a wipe that happened. The rest is unavoidable: the only copy is lost |
+| E14 | The audit holds only the first byte to its deadline | Left while [old-23](old-23.md) is open |
+| E15 | The simulator judged a station by its last plan | Narrowed: 20 s after the last fault, a confirmed change counts. The benchmark and the audit still check only the uplink, which is all that the radio records |
+| E16 | `IsStalled`, `ErrOutcomeUnknown` and `ErrForbidden` at any time | Narrowed to 20 s after the start or a fault. A zero window on board is unchanged |
+| E17 | The simulator overrides recovery and collects abandoned streams | Left: [old-13](old-13.md) is open, and the deadlines are days |
+| E18 | A refusal without an event under overlap and wipe | Narrowed to a wipe that happened. The benchmark's rule for zero windows is unchanged |
+| E19 | A second connection after an empty one | Narrowed in the simulator to a restart of the spacecraft, which [old-2](old-2.md) needs. Towards a device it is unchanged |
+| E20 | Fewer bytes read than delivered, after a RST | Left: a RST discards unread bytes |
+| E21 | A payload's stream may count fewer saved bytes than were acknowledged | Narrowed in the audit to cut streams. Removing it failed simulator seeds 4 and 9: a cut stream's event counts only what the ground has saved |
+| E22 | A datagram both delivered and expired after a rollback | Gone, with an earlier fix |
+| E23 | One late write for each station pause | Left: a pause can fall between the check and the write, and the modem rejects it |
+
+**Retries and skips.**
+- The audit reports an API error that no fault explains, even if a repeat succeeds. The interface test repeats a failed command only if quorum or a disk can be lost, and fails unless the double retry ran.
+- The audit dials again only if the kernel's last SYN preceded the end of the faults, so never in CI. It logs the path outages, and a step of the wall clock, which falsifies the times of events.
+- With `CI=true`, a missing kernel feature or privilege fails a test. Tests that need third-party samples or a flag still skip.
+- `TestKeysOfARemovedGatewayStopWorking` replaces the keys under load. `TestRestoreWithEveryStationBehindTheBackupNeedsAReview` covers the case that another restore test avoids; the review itself remains.
+  The order after a lost ACK is tested again since [old-41](old-41.md).
+
+**Tests.** `TestPlantedViolationsAreFound`, `TestExemptionsNeedTheirFault`, `TestOnlyANearbyStallOrACrashPutsAStreamInDoubt`, `TestStationMayMissACancellationOnlyInAFault`, `TestAuditRulesDetectViolations`, `TestOnlyAWipeExplainsLostSpacecraftState`.
+The rules for `IsStalled`, and the interface test's rules for repeated commands and second connections, have no unit test.
+
+**Result.** The narrowed rules found no product bug in 600 simulator seeds, 150 with the real edge, 40 short benchmark runs, 5 audits and 16 runs of the interface test, on a busy machine.

@@ -1,0 +1,56 @@
+# Changed tests
+
+A model that wrote none of these changes compared each removed or changed line of a test with the released one. Pure changes of signatures and fixtures' new options are not listed.
+
+## Weaker, because a fix costs it
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestFailedPassReleasesNothingThatMustGoLive` | Without a counter, the limit is 0.314 s, not 0.2 s | The added radio round trip is the fix of [link-3](bugs/link-3.md). The margin and the other two cases are unchanged |
+| `TestImageReplacesEarlierContent` | An unrelated file must now survive | It no longer requires its title: [files-34](bugs/files-34.md) is open, since deleting the file was [transfer-1](bugs/transfer-1.md). The new assertions are exact |
+| `TestRollingRestartDemotesNobody`, replaced | No demotion is required only for a stop of 1 s, not 45 s | The demotion is the fix of [old-6](bugs/old-6.md). The test now also commits during each stop |
+| `TestNoneOfManyCustomersStarves` | Above 20 customers, the required share is halved | The cost of [old-42](bugs/old-42.md), with the same tolerance |
+
+## Weaker, and restored
+
+| Test | Change | Now |
+|---|---|---|
+| `TestShortestKnownBaseIsUsed` | Its first push was no longer a directory | It is again, since [files-35](bugs/files-35.md) is fixed |
+| control/recovery_test.go | Every step had the new revision, so no test replayed a released one | `TestLoggedStepsOfTheFirstRevisionStillReplay`. Submitting each part twice is stricter |
+
+## As strict, or stricter
+
+| Test | Why |
+|---|---|
+| `TestRestoredKeyIsNotSentAgain` | It requires the exact bytes in doubt with and without a FIN, and no service before the keys. Its old case, without a FIN, now expects an unbounded doubt |
+| shard/shardtest | Shards start in epoch 0 and datagrams are fragmented, as in the product |
+| httpapi/shortfall_test.go | The contact has a downlink, so it is not diagnosed as uplink-only. No assertion changed |
+| wireguardkey_test.go, envelope_test.go, openapi_test.go, `TestReportRoundTrip` | They cover one more client, field or access level |
+| commandlog/log_test.go | A callback has a new parameter |
+| The fixture of replication | One node may diverge for 5 s in one test of the override, which then compares its whole history |
+| The fixture of linkdriver | A test may supply the station's control; the default is unchanged |
+| `TestRetryDoesNotUndoLaterDirectoryJobs` | The retry reports `superseded`; the checks of content remain |
+| `TestCancelAndRetryTakeFilters`, `retryStream` | They retry streams that a port refused, and require that a dependent one is not retried |
+| `TestInterruptedPushWithACommandContinuesItsFinishedJob`, replaced | It requires a refusal without a new job, and then a new job |
+| `TestFilesOfADirectoryAreNotBases` | It allows a delta, but requires the right content after the payload has changed the file |
+| `TestOnlyALaterVersionDiscardsParts`, replaced; custody/readlimit_test.go | No part may be discarded; `delivered` needs the FIN |
+| `TestVanishedRowIsDamage`, replaced | Pages now have checksums, and three tests damage them |
+| `TestDatagramToOfflineDeviceIsCounted` | The same count, in another counter |
+| `TestGoldenBackupIsRestored` | A backup with the log's key must need no review |
+
+## Changed by the reviewer
+
+| Test | Change |
+|---|---|
+| `TestLinuxForwardAcceptsConcurrentClients`, `TestLinuxForwardCarriesOnlyItsUsersClosedConnections` | The first failed twice under QEMU on a busy machine, and also with a reader that starts 3 s late. `connect` resets a connection 1 s after its tool has gone, and the fixture's payload then discarded unread bytes, which a gateway keeps. The fixture now drops those resets. Every command must still arrive with its FIN |
+| `TestInterfacesKeepPromises` | A `send` with a short lifetime may end "outcome unknown" with a `contact_volume` refusal, which then needs its event. That is the documented answer after an attempt through a gateway that stopped. It occurred once, with seed 6 |
+
+## Reproduction scripts that a fix made impossible
+
+| Script | Change | Verdict |
+|---|---|---|
+| known19_received_stream_in_doubt.py | The loss starts after the payload's first ACK, since no byte now precedes it | As strict: it still shows the bug on the release |
+| known39_blocked_handshakes.py | The restart follows the first segment after the SYN, not the first byte | As strict: it still shows the bug on the release |
+| cookie_runs_command_twice.py | As the first | It keeps the trigger on today's code, where the 14 bytes end in doubt. It no longer shows the bug on the release, whose first ACK is that of the command; use the original there |
+| repeated_push_runs_command_twice.py, push_joins_finished_job.py | They accept a refusal, and follow the command that it names | As strict. The second also counts the commands |
+| load_with_faults_own_disks.py, deployment.py | Rollback on a mount point; style | No check changed |
