@@ -61,11 +61,16 @@ func selectStream(ctx context.Context, kernelConn net.Conn, roundTrip time.Durat
 	return stream
 }
 
+// minProbeTimeout is added to two round trips.
+const minProbeTimeout = 50 * time.Millisecond
+
 // udpStreamDevice is a socket that is connected to a udpStreamServer.
 type udpStreamDevice struct {
 	*port
 	socket *net.UDPConn
 	stall  *stallDetector
+	// probeTimeout is how long the server has to disprove an ICMP error.
+	probeTimeout time.Duration
 }
 
 // stallDetector closes a socket whose data gets no answer.
@@ -74,6 +79,8 @@ type stallDetector struct {
 	timeout time.Duration
 	isArmed atomic.Bool
 	onStall atomic.Pointer[func()]
+	// isProbing is set from probeServer until the next datagram.
+	isProbing atomic.Bool
 }
 
 func newStallDetector(socket *net.UDPConn, timeout time.Duration) *stallDetector {
@@ -105,8 +112,16 @@ func (d udpStreamDevice) Send(packets [][]byte) {
 	for _, packet := range packets {
 		d.stall.recordSent(packet)
 		if _, err := d.socket.Write(packet); errors.Is(err, syscall.ECONNREFUSED) {
-			_ = d.socket.Close()
+			d.probeServer()
 		}
+	}
+}
+
+// probeServer follows an ICMP error, which any host can cause. It ends readPackets unless a datagram arrives within probeTimeout.
+func (d udpStreamDevice) probeServer() {
+	if d.stall.isProbing.CompareAndSwap(false, true) {
+		_ = d.socket.SetReadDeadline(time.Now().Add(d.probeTimeout)) // It fails only if Read does.
+		_ = sendCookieRequests(d.socket)                             // An error is a lost packet.
 	}
 }
 
@@ -129,11 +144,12 @@ func dialUDPStream(ctx context.Context, server netip.AddrPort, cookieTimeout tim
 	}
 	// Without these options, the stream is only slower.
 	_, _ = socket.SetReadBuffer(udpBufferBytes), enableControlMessages(socket)
+	start := time.Now()
 	cookie, err := requestCookie(socket, cookieTimeout)
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
-	device := udpStreamDevice{newPort(), socket, newStallDetector(socket, udpStallTimeout+cookieTimeout)}
+	device := udpStreamDevice{newPort(), socket, newStallDetector(socket, udpStallTimeout+cookieTimeout), 2*time.Since(start) + minProbeTimeout}
 	host, err := NewHost(device, cookie.Addr())
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
@@ -151,13 +167,21 @@ func dialUDPStream(ctx context.Context, server netip.AddrPort, cookieTimeout tim
 	return dialledUDPStream{conn, socket, device.stall}, nil
 }
 
-func requestCookie(socket *net.UDPConn, timeout time.Duration) (netip.AddrPort, error) {
+func sendCookieRequests(socket *net.UDPConn) error {
 	message := [cookieMessageBytes]byte{kindCookie}
 	for range cookieRequestCount {
 		if _, err := socket.Write(message[:]); err != nil {
-			return netip.AddrPort{}, err
+			return err
 		}
 	}
+	return nil
+}
+
+func requestCookie(socket *net.UDPConn, timeout time.Duration) (netip.AddrPort, error) {
+	if err := sendCookieRequests(socket); err != nil {
+		return netip.AddrPort{}, err
+	}
+	var message [cookieMessageBytes]byte
 	_ = socket.SetReadDeadline(time.Now().Add(timeout)) // It fails only if Read does.
 	count, err := socket.Read(message[:])
 	return parseCookieMessage(kindCookie, message[:count]), errors.Join(err, socket.SetReadDeadline(time.Time{}))
@@ -169,8 +193,15 @@ func (d udpStreamDevice) readPackets(cookie netip.AddrPort) {
 	buffer, control := make([]byte, maxCoalescedBytes), make([]byte, controlBytes)
 	for {
 		count, controlCount, _, _, err := d.socket.ReadMsgUDPAddrPort(buffer, control)
-		if err != nil {
+		if _, isICMPError := errors.AsType[syscall.Errno](err); isICMPError {
+			d.probeServer()
+			continue
+		} else if err != nil {
 			return
+		}
+		if d.stall.isProbing.Load() {
+			_ = d.socket.SetReadDeadline(time.Time{}) // It fails only if Read does.
+			d.stall.isProbing.Store(false)
 		}
 		segmentSize, _ := decodeControl(control[:controlCount], len(buffer))
 		if parseCookieMessage(kindCookieRejection, buffer[:min(count, segmentSize)]) == cookie {
