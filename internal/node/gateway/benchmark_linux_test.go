@@ -91,7 +91,7 @@ func startBenchmarkCluster(b *testing.B, gatewayCount int) *benchmarkCluster {
 			ReadWallClock: time.Now, Random: node.NewRandom(), Entropy: cryptorand.Reader, Logger: runtime.Logger, Seed: seed,
 			LinkPrivateKey: pki.GeneratePrivateKey(), OnFatal: func(err error) { b.Error(err) }, StreamLimit: 1 << 20,
 		}))
-		core.followPeers(runtime.Transport, nil)
+		core.followPeers(runtime.Transport, nil, &rollbackGuard{})
 		var running sync.WaitGroup
 		running.Go(func() { runtime.Run(b.Context()) })
 		b.Cleanup(runtime.Close)

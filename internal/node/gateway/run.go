@@ -84,7 +84,7 @@ func Run(ctx context.Context, config Config) error {
 			startShutdown()
 		}
 	}
-	clockFile := newTimeFile(directory)
+	clockFile, isRestart := newTimeFile(directory), hasLog(config.DataDirectory)
 	core, err := NewCore(CoreConfig{
 		Name: config.Name, Loop: runtime.Loop, DataLoops: runtime.AddLoops(countDataLoops()), Network: runtime.Network, FS: directory, ReadWallClock: runtime.ReadWallClock,
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: startup.seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop, OnHungLoop: restartGateway,
@@ -97,7 +97,11 @@ func Run(ctx context.Context, config Config) error {
 	}
 	core.renewal = renewal.StartOnRuntime(runtime, config.DataDirectory, core.Clock, renewal.Config{Control: core.Control, HasQuorum: core.hasQuorum, Lifetime: lifetime})
 	core.Control.OnChange(func() { spacecraftCount.Store(int64(len(core.Control.GetRegistry().Spacecraft))) })
-	core.followPeers(runtime.Transport, config.Peers)
+	guard := &rollbackGuard{name: config.Name, onFatal: stopLoop}
+	core.followPeers(runtime.Transport, config.Peers, guard)
+	if isRestart && guard.isSingleGateway(core.Control.GetRegistry()) {
+		time.Sleep(peerDialWindow)
+	}
 	stopServices, err := core.startServices(ctx, &config, runtime, stopLoop)
 	if err != nil {
 		return err
@@ -126,7 +130,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // followPeers dials the registry's gateways, and admits only registered nodes once the registry is current.
-func (c *Core) followPeers(network *transport.TLS, configured map[string]string) {
+func (c *Core) followPeers(network *transport.TLS, configured map[string]string, guard *rollbackGuard) {
 	update := func() {
 		registry, isCurrent, addresses := c.Control.GetRegistry(), c.Control.IsCurrent(), map[string]string{}
 		for _, gateway := range registry.Gateways {
@@ -135,7 +139,7 @@ func (c *Core) followPeers(network *transport.TLS, configured map[string]string)
 		maps.Copy(addresses, configured)
 		delete(addresses, c.config.Name)
 		network.SetPeerAddresses(addresses)
-		network.SetAuthorizer(func(peer transport.Peer) bool { return isPeerAdmitted(peer, registry, isCurrent) })
+		network.SetAuthorizer(guard.buildAuthorizer(registry, isCurrent))
 	}
 	c.Control.OnChange(update)
 	update()
