@@ -26,6 +26,7 @@ const (
 	settleDuration      = 20 * time.Second
 	settlingHeadStart   = 2 * time.Second
 	failureCheckTimeout = 300 * time.Millisecond
+	failureRetention    = 5 * time.Second
 	maxRetryDelay       = 500 * time.Millisecond
 
 	retryForever time.Duration = math.MaxInt64
@@ -41,15 +42,25 @@ type localError struct{ error }
 func (c *Client) CheckGateway(ctx context.Context, index int) error {
 	ctx, cancel := withConnectTimeout(ctx)
 	defer cancel()
-	return c.sendRequest(ctx, c.getGateways()[index], operation{method: http.MethodGet, path: healthPath, isProbe: true}, decodeInto(&api.Health{}))
+	server := c.getGateways()[index]
+	err := c.sendRequest(ctx, server, operation{method: http.MethodGet, path: healthPath, isProbe: true}, decodeInto(&api.Health{}))
+	if err == nil {
+		server.failedAt.Store(nil)
+	} else if ctx.Err() == nil {
+		server.failedAt.Store(new(time.Now()))
+	}
+	return err
 }
 
 // IsGatewayFailing reports whether the gateway at index in the profile refuses connections, or says that it
 // is unhealthy. It waits for 0.3 s at most, and returns false for a gateway that is slow or silent.
+// On a longer path, the result is that of a probe within the last 5 s.
 func (c *Client) IsGatewayFailing(ctx context.Context, index int) bool {
 	ctx, cancel := context.WithTimeout(ctx, failureCheckTimeout)
 	defer cancel()
-	return c.CheckGateway(ctx, index) != nil && ctx.Err() == nil
+	_ = c.CheckGateway(ctx, index) // It sets failedAt.
+	failedAt := c.getGateways()[index].failedAt.Load()
+	return failedAt != nil && time.Since(*failedAt) < failureRetention
 }
 
 // SelectGateway returns the index in GetGateways of the gateway to use: the previous

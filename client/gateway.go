@@ -26,6 +26,8 @@ type gateway struct {
 	sockets sync.Map
 	// probedAddress is the IP address and port of the latest probe connection. Calls dial it, and so need no name server.
 	probedAddress atomic.Pointer[string]
+	// failedAt is nil unless the latest probe that was not cancelled has failed.
+	failedAt atomic.Pointer[time.Time]
 }
 
 // newGateway returns the gateway with the next index.
