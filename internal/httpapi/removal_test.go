@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
@@ -51,4 +52,16 @@ func TestRevocationCancelsAStreamThatTheDeviceResumed(t *testing.T) {
 	fetchJSON[any](c.withToken(token.Secret), 200, "PUT "+stream+"/data", "x")
 	fetchJSON[any](operator, 200, fmt.Sprint("DELETE /v1/fleet/devices/", device.ID), "")
 	operator.waitForStream(stream, "cancelled", func(after api.Stream) bool { return after.State == api.StateCancelled })
+}
+
+func TestPassReportsOutliveTheirSpacecraft(t *testing.T) {
+	c := newCaller(t)
+	contact := &fleet.Contact{ID: "past", Spacecraft: "sat-002", Station: "gs-01", Start: 1, End: 2}
+	c.cluster.Passes.Store(&[]custody.PassRecord{{PassObservation: custody.PassObservation{Contact: contact}}})
+	fetchJSON[any](c.withToken(apitest.Operator), 200, "DELETE /v1/fleet/spacecraft/sat-002?force=true", "")
+	for token, expectedCount := range map[string]int{apitest.Operator: 1, apitest.OtherCustomer: 1, apitest.Colleague: 0} {
+		if reports := fetchJSON[api.PassReportList](c.withToken(token), 200, "GET /v1/pass-reports", "").Reports; len(reports) != expectedCount {
+			t.Errorf("%s sees %d reports, expected %d", token, len(reports), expectedCount)
+		}
+	}
 }

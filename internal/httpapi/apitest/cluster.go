@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http/httptest"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/control"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi"
@@ -44,6 +46,8 @@ const QueueLimitBytes = 16 << 20
 type Cluster struct {
 	// OpenErrors has the errors that the next opens return.
 	OpenErrors chan error
+	// Passes, unless nil, replaces the records of the shards.
+	Passes atomic.Pointer[[]custody.PassRecord]
 	*shardtest.Cluster
 	Gateways []*Gateway
 	// IsRegistryStale makes the gateways act as if they had not caught up since their start.
@@ -215,7 +219,7 @@ func (c *pausableConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// failingService implements Cluster.OpenErrors.
+// failingService implements Cluster.OpenErrors and Cluster.Passes.
 type failingService struct {
 	*shard.Host
 	cluster *Cluster
@@ -228,4 +232,11 @@ func (s failingService) OpenStream(ctx context.Context, request shard.OpenReques
 	default:
 		return s.Host.OpenStream(ctx, request)
 	}
+}
+
+func (s failingService) ListPasses(ctx context.Context, filter shard.ReportFilter) ([]custody.PassRecord, error) {
+	if passes := s.cluster.Passes.Load(); passes != nil {
+		return slices.Clone(*passes), nil
+	}
+	return s.Host.ListPasses(ctx, filter)
 }
