@@ -6,6 +6,6 @@
 
 **Fix.** Step 4 adds the node's name if another node has that unit. Renaming the generated file was tried and undone: it broke scripts that use the documented names.
 
-**Test.** No Go test, since the fix is in the installation commands.
+**Test.** No Go test, since the fix is in the installation commands. Those were run from the manual for two stations under one systemd, and both stations ran, also after a restart.
 
 **Cost.** A script that copied the earlier commands keeps the fault.

@@ -1,6 +1,6 @@
 # A restore or reinstallation can undo changes that no station has stored
 
-Status: open. The first three cases below remain, as does the reuse of a lost payload's address, or of IDs beyond those skipped.
+Status: open. The first three cases below remain if every gateway's `generation_file` is lost too, as does the reuse of a lost payload's address, or of IDs beyond those skipped.
 
 **Found by** a model tester of the known bugs, from an entry of the journal.
 
@@ -10,8 +10,10 @@ Status: open. The first three cases below remain, as does the reuse of a lost pa
 
 **Fix.** `stop-replay` skips 4,096 device and account IDs and device addresses, and 256 spacecraft IDs with their prefixes. The audit entry of a finished replay claims only the changes that a station had stored.
 
-The other three cases were not attempted. In the first two, nothing that survives differs from a history without the change, so a fix must either hold every revocation until a station confirms it, or end every restore in a review. For the third, a new cluster would have to refuse traffic until a station has reported.
+`generation_file` also has the version of the last logged change. A replay that does not reach it stays incomplete, so the first two cases end in a review.
 
-**Test.** `TestStoppedReplayReusesNoIDOrAddressOfALostDevice`.
+Without that file, nothing that survives differs from a history without the change, so only a review after every restore could help. Reinstalled gateways are, file for file, a new cluster, which must accept traffic before its first station is installed.
 
-**Cost.** Each `stop-replay` uses 3 % of the device addresses.
+**Test.** `TestStoppedReplayReusesNoIDOrAddressOfALostDevice`, `TestRestoreWaitsForAChangeThatOnlyAGatewayHasSeen`, `TestLastChangeVersionIsSavedAndOutlivesARestore`.
+
+**Cost.** Each `stop-replay` uses 3 % of the device addresses. Each gateway writes `generation_file` after each logged change.

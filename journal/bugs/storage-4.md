@@ -1,5 +1,7 @@
 # The first gateway of a grown cluster led alone from an old disk
 
+Status: open. Only a gateway whose whole machine is rolled back, and which no later gateway can reach, still leads alone. No fix is possible: its files and its messages are then those of the single gateway that it was, which must serve.
+
 **Found by** a model tester of storage.
 
 **Symptom.** In a cluster that grew from one gateway to three, gateway-1 returned on a disk from before the growth and led every group beside the real leader. 498 of 518 acknowledged streams were lost.
@@ -8,8 +10,8 @@
 
 **Fix.** `generation_file`, which is outside the data directory, now holds the gateways and placements with the registry's version, as does a bootstrap file from `write-config`. Until the view is current, the later of those replaces the membership of an earlier registry, for recovery, peers and cluster time alike. A gateway that is recorded as a group's only replica adds no member before the file is saved.
 
-A gateway whose configuration directory is rolled back together with its data directory, or that has no `generation_file`, has no evidence of the growth, and still starts as the single gateway that it was.
+With `generation_file` rolled back too, the same 498 of 518 were still lost. A single gateway now listens for 0.5 s before it serves again, and exits if a gateway dials it that it has never registered. None of 20 was then lost.
 
-**Test.** `TestFirstGatewayWaitsForLaterOnesOnADiskFromBeforeThem`. `TestSoleReplicaGainsNoVoterBeforeTheMembershipIsSaved`.
+**Test.** `TestFirstGatewayWaitsForLaterOnesOnADiskFromBeforeThem`. `TestSoleReplicaGainsNoVoterBeforeTheMembershipIsSaved`. `TestSingleGatewayStopsWhenAnUnregisteredGatewayDials`.
 
-**Cost.** The file has a second line, which 73b1aa6 cannot read. A single gateway that cannot write it gets no further replicas.
+**Cost.** The file has a second line, which 73b1aa6 cannot read. A single gateway that cannot write it gets no further replicas. Its restart takes 0.5 s longer.

@@ -1,0 +1,13 @@
+# old-50: five weaknesses of protocols
+
+Status: open. None was changed, and no script shows them, because each takes recorded or forged traffic.
+
+**Found by** model reviewers, by reading.
+
+| Weakness | Why it remains |
+|---|---|
+| The spacecraft's key alone opens a recorded preload that preceded its boot's first session | Before a first exchange, that key is the only secret that the receiver has |
+| A forged broadcast replaces a station's connection | A spacecraft does not know which stations listen. It causes only loss, as jamming does. Signing each frame was not attempted |
+| A node connection follows a new source address | Only for an authentic packet that is the newest, so the peer's next packet moves it back. A challenge was not attempted |
+| HTTPS connections never change their key | Go's crypto/tls has no call that starts a key update. Limiting a connection's bytes was not attempted |
+| Each gateway answers a recorded WireGuard initiation once | Only the device can read the answer. Refusing it needs a commit before each handshake, and so no refusals without a quorum |
