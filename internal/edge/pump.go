@@ -41,7 +41,7 @@ type commitPoint struct {
 func (s *stream) startPump() {
 	if info := s.attachment.GetInfo(); s.ticket == nil && s.peer.isPayload() && !info.ID.IsFromSpace() {
 		status, _ := s.attachment.GetStatus()
-		s.ticket = s.peer.pacer.AdoptLogin(info.Spec.PayloadAddress.Port(), status.Saved+status.Delivered)
+		s.ticket = s.peer.pacer.AdoptLogin(info.Spec.PayloadAddress.Port(), status.Delivered, status.Saved)
 	}
 	p := &pump{stream: s, cut: cutTimer{policy: &s.peer.edge.policy}, isPaced: s.ticket != nil}
 	if p.delivery.offset = s.startOffset; !s.peer.isPayload() || !s.attachment.GetInfo().IsEstablished {

@@ -39,6 +39,8 @@ type cursor struct {
 	directEnd uint64
 	// refillEnd is 0 until scheduleRefill sets it.
 	refillEnd uint64
+	// hasResetRefill says that resetStaleRefill has done so.
+	hasResetRefill bool
 	// lost is sorted.
 	lost      []byteRange
 	isLoading bool
@@ -92,9 +94,9 @@ func (o *outbox) updateStream(number uint64, view *custody.LinkStream) {
 	case view.SendEnd > c.view.SendEnd:
 		o.ensureCoalescer(view.Customer).recordWrite(c, view.SendEnd-c.view.SendEnd)
 	}
-	isNew := c.view == nil
+	isRefillDue := c.view == nil || !o.isInPass || c.resetStaleRefill(view)
 	c.view, c.isLoading = view, false
-	if c.skipBytes(view.SendStart, view.SendStart); isNew || !o.isInPass {
+	if c.skipBytes(view.SendStart, view.SendStart); isRefillDue {
 		o.scheduleRefill(c)
 	}
 	for len(c.lost) > 0 && c.lost[0].end <= view.SendStart {
@@ -148,7 +150,10 @@ func (o *outbox) rankCursor(c *cursor) {
 	}
 	o.planner.updateCursor(c, rank, o.isLive(view), o.isRefill(c, c.requested), o.ensureCoalescer(view.Customer).delayCursor(c, o.segmentBytes))
 	hasReport := c.isRequested && view.IsReleased && c.next == c.requested && (c.needsOpening() || c.next == view.SendEnd && c.needsReport(c.next))
-	rank.IsSmall = rank.IsSmall || len(c.lost) > 0 || c.needsOpening() || o.isRefill(c, c.next)
+	rank.IsSmall = rank.IsSmall || len(c.lost) > 0 || c.needsOpening()
+	if o.isRefill(c, c.next) { // Normal traffic can fill a whole pass, so a refill is never bulk.
+		rank.IsSmall, rank.Priority = true, max(rank.Priority, fleet.PriorityNormal)
+	}
 	o.ready.Update(&c.item, rank, !c.isLoading && !c.isTailPaused() && (len(c.lost) > 0 || c.next < c.getSendEnd() || hasReport))
 }
 

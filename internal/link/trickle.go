@@ -12,6 +12,14 @@ func (o *outbox) scheduleRefill(c *cursor) {
 	}
 }
 
+// resetStaleRefill forgets, once, a refill whose bytes were already on board, because the last pass ended before their report.
+func (c *cursor) resetStaleRefill(view *custody.LinkStream) (isReset bool) {
+	if isReset = !c.hasResetRefill && c.refillEnd != 0 && view.SendStart > c.next; isReset {
+		c.refillEnd, c.hasResetRefill = 0, true
+	}
+	return isReset
+}
+
 // isRefill reports whether the bytes at offset are a refill, or complete an opening that had fewer than custody.OpeningBytes.
 func (o *outbox) isRefill(c *cursor, offset uint64) bool {
 	return o.spoolEnd != 0 && !c.needsOpening() && offset < max(c.refillEnd, custody.OpeningBytes) &&

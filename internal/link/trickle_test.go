@@ -51,3 +51,16 @@ func TestSteadyUploadHasABacklogAtLOS(t *testing.T) {
 		p.waitForBytesOnBoard(2, savedBytes)
 	}
 }
+
+func TestBulkUploadIsRefilledInAPassThatNormalTrafficFills(t *testing.T) {
+	p := newConnectedPair(t)
+	p.ground.store.OpenStream(2, 1, fleet.PriorityBulk, 1e9)
+	p.waitForBytesOnBoard(2, 100_000)
+	p.setCarrier(0, 0, 0)
+	p.scheduler.RunFor(time.Minute)
+	firstPassBytes := p.space.store.Streams[2].Report.Durable
+	p.ground.store.OpenStream(4, 1, fleet.PriorityNormal, 1e9)
+	p.scheduler.RunFor(time.Second)
+	p.setCarrier(2, testRateBPS, testRateBPS)
+	p.waitForBytesOnBoard(2, firstPassBytes+custody.HoldBackBytes)
+}

@@ -52,12 +52,12 @@ func TestIdleSessionsDoNotBlockNewLogins(t *testing.T) {
 
 func TestLoginsOfAnEarlierProcessAreCounted(t *testing.T) {
 	for _, test := range []struct{ adoptedCount, byteCount, exchangeCount, expectedCount int }{
-		{5, 1000, 1, 4}, {30, 1000, 1, 1}, {30, 1000, 5, maxLoginCount}, {30, 1 << 20, 1, maxLoginCount},
+		{5, 1000, 1, 4}, {30, 1000, 1, 1}, {5, 40, 5, 4}, {30, 1000, 5, maxLoginCount}, {30, 1 << 20, 1, maxLoginCount},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var pacer Pacer
 			for range test.adoptedCount {
-				pacer.AdoptLogin(sshPort, uint64(test.byteCount))
+				pacer.AdoptLogin(sshPort, uint64(test.byteCount), 1000)
 			}
 			if count := startLogins(&pacer, uint64(test.exchangeCount)); count != test.expectedCount {
 				t.Errorf("%+v: %d logins started", test, count)

@@ -42,6 +42,8 @@ const (
 	minLoginExchangeCount = 4
 	// maxLoginBytes, in both directions together, covers a post-quantum key exchange and several RSA keys.
 	maxLoginBytes = 16 << 10
+	// maxBannerBytes is the limit of the identification string (RFC 4253, section 4.2).
+	maxBannerBytes = 255
 )
 
 // sshPrefix starts each direction of an SSH connection (RFC 4253, section 4.2).
@@ -116,19 +118,22 @@ func (p *Pacer) NewTicket(port uint16, wake func()) *Ticket {
 	return &Ticket{pacer: p, port: port, listener: p.listeners[port], wake: wake}
 }
 
-// AdoptLogin returns a ticket for a connection of an earlier process that has carried byteCount bytes, or nil unless it may be an SSH login.
-// It counts as overdue until a later login shows that clients can answer.
-func (p *Pacer) AdoptLogin(port uint16, byteCount uint64) *Ticket {
-	if port != sshPort || byteCount > maxLoginBytes {
+// AdoptLogin returns a ticket for a connection of an earlier process with these byte counts, or nil unless it may be an SSH login.
+// It counts as overdue. If it may have exchanged keys, it is idle once a later login shows that clients can answer.
+func (p *Pacer) AdoptLogin(port uint16, clientBytes, serverBytes uint64) *Ticket {
+	if port != sshPort || clientBytes+serverBytes > maxLoginBytes {
 		return nil
 	}
 	adopted := p.NewTicket(port, func() {})
 	adopted.updateListener(func(l *listener) {
-		if len(l.overdue) >= maxLoginCount { // Idle sessions must leave room for the login that tests them.
-			adopted.leaveListener(l)
-			return
+		if l.overdue[adopted] = true; clientBytes > maxBannerBytes {
+			adopted.exchangeCount = minLoginExchangeCount
 		}
-		adopted.exchangeCount, l.overdue[adopted] = minLoginExchangeCount, true
+		for other := range l.overdue { // Idle sessions must leave room for the login that tests them.
+			if len(l.overdue) > maxLoginCount && other.exchangeCount >= minLoginExchangeCount {
+				delete(l.overdue, other)
+			}
+		}
 	})
 	return adopted
 }
