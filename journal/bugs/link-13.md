@@ -1,13 +1,13 @@
 # link-13: consecutive uplink-only passes transmit the same bytes
 
-Status: open. It is fixed for one leader and connected stations.
+Status: open. After an uplink-only pass without a backhaul, the next one still repeats it. The ground cannot tell whether that station transmitted or was dead, and in the second case continuing would deliver nothing at all. It could ask a station that has returned; that was not tried.
 
 Found by a model tester of the link. Three passes delivered the volume of one.
 
 **Cause.** Without reports, every spool started at the last reported offset.
 
-**Fix.** The leader tells the next station how far an uplink-only pass got. A station without a downlink transmits the later bytes first, and repeats the others in the time that remains. Commands are always repeated. It stops early enough for the last span's parity.
+**Fix.** The leader commits how far an uplink-only pass got, and tells the next station. A station without a downlink transmits the later bytes first, and repeats the others in the time that remains. Commands are always repeated. It stops early enough for the last span's parity.
 
-**Test.** `TestUplinkOnlyPassContinuesAfterThePreviousOne`.
+**Test.** `TestUplinkOnlyPassContinuesAfterThePreviousOne`, `TestNewLeaderContinuesAfterAnUplinkOnlyPass`.
 
-**Cost.** If the earlier pass lost a span, the later bytes are useless until the repeat, which a full pass does not reach. The position is only in the leader's memory: after a change of leader, or a pass without a backhaul, the next pass repeats.
+**Cost.** A new command. If the earlier pass lost a span, the later bytes are useless until the repeat, which a full pass does not reach.

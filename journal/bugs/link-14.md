@@ -1,13 +1,13 @@
 # link-14 = operator-15: after a change of leader, a receive-only pass carries nothing
 
-Status: open. The change of leader is fixed. A spacecraft still does not broadcast while it hears a two-way station without a backhaul (`--overlap`). That was not tried: it cannot know that anyone listens, and a broadcast that nobody hears stops its streams until the next two-way pass.
+Status: open. The reported cases are fixed. If the overlapping two-way station was cut off before it got its permit, the spacecraft has an uplink carrier and no hop, and still does not broadcast. That was not tried.
 
 Found by a model tester of the link, and one of the operator's tools. A restart, a drain or a key rotation was enough.
 
-**Cause.** The session's key was only in the old leader's memory, and such a pass permits no handshake.
+**Cause.** The session's key was only in the old leader's memory, and such a pass permits no handshake. Also, a spacecraft never broadcast while it had an uplink, even from a station without a backhaul.
 
-**Fix.** The leader commits the downlink key with the boot, and the highest segment number with each batch of reports. While no route has an uplink, a leader without a session opens the segments above that number, and takes no datagram from them.
+**Fix.** The leader commits the downlink key with the boot, and the highest segment number with each batch of reports. While no route has an uplink, a leader without a session opens the segments above that number, and takes no datagram from them. It tells each station of the overlapping receive-only contacts; one without a gateway has the spacecraft broadcast during them. See also record-4.
 
-**Test.** `TestNewLeaderUsesAReceiveOnlyPassButNoOldReport`.
+**Test.** `TestNewLeaderUsesAReceiveOnlyPassButNoOldReport`, `TestReceiveOnlyPassIsUsedBesideACutOffStation`.
 
-**Cost.** New stored fields. A gateway's disk can now decrypt a recording of the session's downlink. It needs one handshake after the upgrade.
+**Cost.** New stored and additive fields. A gateway's disk can now decrypt a recording of the session's downlink. It needs one handshake after the upgrade.

@@ -1,0 +1,13 @@
+# old-29: one unrepaired fade ended receive-only passes for their streams
+
+Status: open. It is fixed when the passes have spare time. With a backlog that fills them, the spacecraft cannot know whether to repeat or to continue, and the ground keeps only 2 MiB beyond a hole. Storing bytes out of order would save those passes; it was not tried. A stream that is paused at LOS still waits.
+
+Observed by the developers, and reproduced by a model tester.
+
+**Cause.** Each byte was broadcast once, and custody takes bytes only in order.
+
+**Fix.** While nothing new waits, the spacecraft broadcasts its unsettled segments again, oldest first, each at most every 5 s.
+
+**Test.** `TestIdleBroadcastRepeatsWhatTheGroundMissed`.
+
+**Cost.** The transmitter and the backhaul carry repeats until LOS.
