@@ -50,7 +50,7 @@ func (g *gateway) tryHandshake(id fleet.DeviceID, endpoint netip.AddrPort, isFlo
 	g.trials.Store(address, start)
 	g.connectEndpoint(address, endpoint, isFloating)
 	_ = sleep.For(g.ctx, trialTimeout)
-	if g.trials.CompareAndDelete(address, start) && g.getDevice(address) == nil {
+	if g.trials.CompareAndDelete(address, start) && g.getDevice(address) == nil && !g.config.Server.AwaitsConfirmation(address) {
 		g.config.Server.Disconnect(address)
 	}
 }

@@ -154,3 +154,19 @@ func TestHandshakesOfOnePeerAreRateLimited(t *testing.T) {
 		}
 	}
 }
+
+func TestConnectLeavesAHandshakeOfTheDeviceAlone(t *testing.T) {
+	server := startServer(t)
+	known := server.loadDevice(func(registry *fleet.Registry) *fleet.Device { return registry.GetDeviceByAddress(clientAddress) })
+	source, committed := netip.AddrPortFrom(loopback.Addr(), server.GetPort()), requireValue(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(loopback)))
+	defer committed.Close()
+	for _, age := range []time.Duration{-time.Hour, confirmationTimeout} { // No delay of the test ends the first.
+		known.mutex.Lock()
+		known.endpoint, known.next = udpPath{remote: source}, &session{createdAt: time.Now().Add(-age)}
+		known.mutex.Unlock()
+		server.Connect(clientAddress, committed.LocalAddr().(*net.UDPAddr).AddrPort())
+		if expected := age > 0; known.isInitiating() != expected || (known.getEndpoint() != source) != expected {
+			t.Errorf("%s after the device's initiation, isInitiating is %t with endpoint %s, expected %t", age, known.isInitiating(), known.getEndpoint(), expected)
+		}
+	}
+}

@@ -18,7 +18,9 @@ const (
 	maxPendingPackets = 256
 	// The initiator of a session renews it at this age even if it only receives.
 	receiverRekeyTime = device.RejectAfterTime - device.KeepaliveTimeout - device.RekeyTimeout
-	keyErasureTime    = 3 * device.RejectAfterTime
+	// confirmationTimeout exceeds the round trip in which a peer uses the session that it has initiated.
+	confirmationTimeout = 2 * time.Second
+	keyErasureTime      = 3 * device.RejectAfterTime
 )
 
 // sealBuffer holds the messages of one write.
@@ -151,11 +153,16 @@ func (p *peer) refreshSession(endpoint udpPath, maxSilence, retryDuration time.D
 	defer p.mutex.Unlock()
 	if now := time.Now(); now.Sub(p.receivedAt) < maxSilence && p.current.isUsable(now) {
 		p.sendEncrypted(nil)
-	} else if endpoint.remote.IsValid() {
+	} else if endpoint.remote.IsValid() && !p.awaitsConfirmation(min(maxSilence, confirmationTimeout)) {
 		p.endpoint, p.previous, p.current, p.initiatedAt = endpoint, nil, nil, time.Time{}
 		p.retryUntil = now.Add(retryDuration)
 		p.sendInitiation(netip.AddrPort{})
 	}
+}
+
+// awaitsConfirmation reports whether the peer has initiated within timeout, and not yet used that session. An initiation from here would make it discard its handshake.
+func (p *peer) awaitsConfirmation(timeout time.Duration) bool {
+	return p.next != nil && time.Since(p.next.createdAt) < timeout
 }
 
 func (p *peer) renewSession(alternative netip.AddrPort) {

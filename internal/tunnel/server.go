@@ -141,8 +141,19 @@ func (s *Server) HasActiveSession(address netip.Addr, maxSilence time.Duration) 
 	return known != nil && known.hasActiveSession(maxSilence)
 }
 
+// AwaitsConfirmation reports whether a device has just initiated a session, and may be about to use it.
+func (s *Server) AwaitsConfirmation(address netip.Addr) bool {
+	known := s.getPeer(address)
+	if known == nil {
+		return false
+	}
+	known.mutex.Lock()
+	defer known.mutex.Unlock()
+	return known.awaitsConfirmation(confirmationTimeout)
+}
+
 // Connect makes a device roam to this gateway. It sends a keepalive if the
-// device has an active session, and otherwise one handshake initiation to endpoint.
+// device has an active session, and otherwise one handshake initiation to endpoint, unless AwaitsConfirmation.
 func (s *Server) Connect(address netip.Addr, endpoint netip.AddrPort) {
 	s.connectOverPath(address, udpPath{remote: endpoint})
 }
