@@ -53,6 +53,10 @@ func generateKeyPair() (private, public fleet.Key) {
 	return fleet.Key(key.Bytes()), fleet.Key(key.PublicKey().Bytes())
 }
 
+func isReset(packet header.IPv4) bool {
+	return packet.TransportProtocol() == header.TCPProtocolNumber && header.TCP(packet.Payload()).Flags().Contains(header.TCPFlagRst)
+}
+
 func startFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, cluster: apitest.Start(t), notices: make(chan string, 1000)}
 	devicePrivate, devicePublic := generateKeyPair()
@@ -76,7 +80,7 @@ func startFixture(t *testing.T) *fixture {
 				return
 			}
 			for _, packet := range packets {
-				if !f.dropsResets.Load() || !header.TCP(header.IPv4(packet).Payload()).Flags().Contains(header.TCPFlagRst) {
+				if !f.dropsResets.Load() || !isReset(packet) {
 					gatewaySide.Send([][]byte{append([]byte{}, packet...)})
 				}
 			}
