@@ -8,4 +8,4 @@ Found by model testers of the link and of storage. After the documented correcti
 
 **Test.** `TestCorrectionOfAllWallClocksReachesFollowers`, `TestOnboardClockStepsBackOnlyBeyondMaxAge`, `TestSpacecraftFollowsACorrectionAndKeepsPermitsEnded`.
 
-**Cost.** A gateway that is not a control gateway exits at the step, to be restarted; no test covers that exit. Stations and spacecraft need the upgrade. Deadlines that were set under the wrong time keep their values.
+**Cost.** A gateway that is not a control gateway exits at the step, to be restarted; that was checked by hand with seven gateways, and has no automated test. Stations and spacecraft need the upgrade. Deadlines that were set under the wrong time keep their values.
