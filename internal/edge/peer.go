@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialpace"
+	"github.com/kovarra-orbital/passvpn/internal/edge/reassembly"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
 )
 
@@ -47,7 +47,7 @@ type peer struct {
 
 	hasDeferredResets atomic.Bool
 
-	fragments ipfragment.Reassembler
+	fragments reassembly.Reassembler
 	output    datagramOutput
 	// pendingFrames is the peer's part of Edge.pendingDatagrams.
 	pendingFrames atomic.Int64

@@ -1,4 +1,4 @@
-// Package ipfragment splits and reassembles IPv4 packets (RFC 791).
+// Package ipfragment splits and identifies the fragments of IPv4 packets (RFC 791).
 package ipfragment
 
 import (
@@ -26,13 +26,14 @@ func SplitPacket(packet header.IPv4) []header.IPv4 {
 			flags |= header.IPv4FlagMoreFragments
 		}
 		fragment := slices.Concat(packet[:headerBytes], payload[start:end])
-		updateHeader(fragment, flags, packet.FragmentOffset()+uint16(start))
+		UpdateHeader(fragment, flags, packet.FragmentOffset()+uint16(start))
 		fragments = append(fragments, fragment)
 	}
 	return fragments
 }
 
-func updateHeader(packet header.IPv4, flags uint8, offset uint16) {
+// UpdateHeader sets the length, flags, fragment offset and checksum of packet.
+func UpdateHeader(packet header.IPv4, flags uint8, offset uint16) {
 	packet.SetTotalLength(uint16(len(packet)))
 	packet.SetFlagsFragmentOffset(flags, offset)
 	packet.SetChecksum(0)

@@ -1,4 +1,4 @@
-package ipfragment
+package reassembly
 
 import (
 	"bytes"
@@ -9,20 +9,22 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 )
 
 func buildPacket(id uint16, length int, fill byte) header.IPv4 {
 	packet := header.IPv4(bytes.Repeat([]byte{fill}, length))
 	packet.Encode(&header.IPv4Fields{ID: id, TTL: 64, Protocol: 17, SrcAddr: header.IPv4Any, DstAddr: header.IPv4Broadcast})
-	updateHeader(packet, 0, 0)
+	ipfragment.UpdateHeader(packet, 0, 0)
 	return packet
 }
 
 func TestFragmentsAreJoinedInAnyOrderAndOnce(t *testing.T) {
-	for _, length := range []int{MaxFragmentBytes + 1, 8000, math.MaxUint16} {
+	for _, length := range []int{ipfragment.MaxFragmentBytes + 1, 8000, math.MaxUint16} {
 		var reassembler Reassembler
 		packet := buildPacket(1, length, 7)
-		fragments := SplitPacket(packet)
+		fragments := ipfragment.SplitPacket(packet)
 		slices.Reverse(fragments)
 		for index, fragment := range slices.Insert(fragments, 0, fragments[0]) {
 			joined := reassembler.AddFragment(fragment, func(header.IPv4) { t.Error("the packet was discarded") })
@@ -41,14 +43,14 @@ func TestIncompletePacketsAreDiscarded(t *testing.T) {
 			return reassembler.AddFragment(fragment, func(lowest header.IPv4) { discarded <- lowest })
 		}
 		replacement := buildPacket(1, 2000, 2)
-		addFragment(SplitPacket(buildPacket(1, 2000, 1))[0])
-		addFragment(SplitPacket(replacement)[0])
-		if joined := addFragment(SplitPacket(replacement)[1]); !bytes.Equal(joined, replacement) || len(discarded) != 1 {
+		addFragment(ipfragment.SplitPacket(buildPacket(1, 2000, 1))[0])
+		addFragment(ipfragment.SplitPacket(replacement)[0])
+		if joined := addFragment(ipfragment.SplitPacket(replacement)[1]); !bytes.Equal(joined, replacement) || len(discarded) != 1 {
 			t.Errorf("a reused ID gave %d bytes and %d discards, expected the second packet and 1", len(joined), len(discarded))
 		}
 		const packetCount = 100
 		for id := range uint16(packetCount) {
-			for _, fragment := range SplitPacket(buildPacket(id, 60000, 1))[1:] {
+			for _, fragment := range ipfragment.SplitPacket(buildPacket(id, 60000, 1))[1:] {
 				addFragment(fragment)
 			}
 		}

@@ -1,4 +1,5 @@
-package ipfragment
+// Package reassembly joins the fragments of IPv4 packets (RFC 791).
+package reassembly
 
 import (
 	"bytes"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
+
+	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 )
 
 const (
@@ -30,7 +33,7 @@ type Reassembler struct {
 }
 
 type partialPacket struct {
-	key      Key
+	key      ipfragment.Key
 	sequence uint64
 	// fragments are sorted by offset, and do not overlap.
 	fragments    []header.IPv4
@@ -46,7 +49,7 @@ func getEnd(fragment header.IPv4) int   { return getStart(fragment) + int(fragme
 func (r *Reassembler) AddFragment(fragment header.IPv4, onDiscard func(header.IPv4)) header.IPv4 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	partial := r.findPartial(GetKey(fragment))
+	partial := r.findPartial(ipfragment.GetKey(fragment))
 	if partial != nil && !partial.insertFragment(fragment) { // The sender has used the ID again.
 		r.discardPartial(partial, onDiscard)
 		partial = nil
@@ -75,7 +78,7 @@ func (r *Reassembler) countBufferedBytes() (byteCount int) {
 	return byteCount
 }
 
-func (r *Reassembler) findPartial(key Key) *partialPacket {
+func (r *Reassembler) findPartial(key ipfragment.Key) *partialPacket {
 	if index := slices.IndexFunc(r.partials, func(partial *partialPacket) bool { return partial.key == key }); index >= 0 {
 		return r.partials[index]
 	}
@@ -84,7 +87,7 @@ func (r *Reassembler) findPartial(key Key) *partialPacket {
 
 func (r *Reassembler) addPartial(fragment header.IPv4, onDiscard func(header.IPv4)) *partialPacket {
 	r.lastSequence++
-	partial := &partialPacket{key: GetKey(fragment), sequence: r.lastSequence}
+	partial := &partialPacket{key: ipfragment.GetKey(fragment), sequence: r.lastSequence}
 	partial.insertFragment(fragment)
 	partial.timer = time.AfterFunc(reassemblyTimeout, func() {
 		r.mutex.Lock()
@@ -126,6 +129,6 @@ func (p *partialPacket) joinFragments() header.IPv4 {
 	for _, fragment := range p.fragments {
 		packet = append(packet, fragment.Payload()...)
 	}
-	updateHeader(packet, 0, 0)
+	ipfragment.UpdateHeader(packet, 0, 0)
 	return packet
 }
