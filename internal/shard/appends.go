@@ -54,7 +54,7 @@ func (r *replica) handleAppends(incoming *rpc.Incoming[appendBatch, appendReplie
 		}
 	})
 	for index, request := range incoming.Request {
-		length := min(int(request.ByteCount), len(payload))
+		length := min(uint64(request.ByteCount), uint64(len(payload)))
 		appends[index], payload = pendingAppend{appendRequest: request, payload: payload[:length], call: call, index: index}, payload[length:]
 		r.handleAppend(&appends[index])
 	}
