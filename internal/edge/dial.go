@@ -145,7 +145,7 @@ func (s *stream) dialRecord(record tcpsplice.Record) error {
 }
 
 func (s *stream) completeHandshake(ctx context.Context) error {
-	for {
+	for attempt := 0; ; attempt++ {
 		record, err := s.conn.WaitForHandshake(ctx)
 		if err != nil {
 			return err
@@ -157,6 +157,10 @@ func (s *stream) completeHandshake(ctx context.Context) error {
 		err = s.acknowledgeAnswer(ctx, record)
 		if !errors.Is(err, errRedial) && !errors.Is(err, errQueueMayBeFull) {
 			return err
+		}
+		// No SYN can show room in the accept queue until an earlier handshake is established, which takes a commit.
+		if attempt > 1 && errors.Is(err, errQueueMayBeFull) && sleep.For(ctx, minRepeatDelay) != nil {
+			return ctx.Err()
 		}
 		if awaited := s.order.findAwaitedConn(); awaited != nil { // Without SYN cookies, this half-open connection may fill the listener's queue.
 			s.conn.ResetHalfOpen()
