@@ -82,7 +82,7 @@ func (p *backpressure) isPausedForStorage(stream *custody.Stream) bool {
 	case admission.PressureHigh:
 		return stream.Device == fleet.InboxDevice || in.Saved >= max(in.Start, p.readOffsets[stream.ID.Number])+admission.ActiveReaderBytes
 	default:
-		return pressure.lacksReserve || in.CountHeldBytes() > 0 || !p.hasReader(stream)
+		return pressure.lacksReserve || in.CountHeldBytes() > p.shard.machine.GetHoldBackBytes() || !p.hasReader(stream)
 	}
 }
 

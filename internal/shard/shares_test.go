@@ -156,3 +156,16 @@ func TestReservationsLeaveOtherCustomersTheirShareOfTheDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestHeldBackBytesDoNotPauseAnUploadOnAFullDisk(t *testing.T) {
+	l := startLocalLeader(1, nil)
+	l.addFlow()
+	pressure := l.replicas[1].queues[1].receiver.pressure
+	pressure.byCustomer[1] = customerPressure{storage: admission.PressureFull}
+	for heldBytes, expected := range map[uint64]bool{custody.HoldBackBytes: false, custody.HoldBackBytes + 1: true} {
+		stream := custody.Stream{Spec: custody.Spec{Customer: 1}, Device: 1, IsEstablished: true}
+		if stream.In.Saved = heldBytes; pressure.isPausedForStorage(&stream) != expected {
+			t.Errorf("with %d bytes held, the pause is %t", heldBytes, !expected)
+		}
+	}
+}
