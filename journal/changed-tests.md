@@ -53,4 +53,6 @@ A model that wrote none of these changes compared each removed or changed line o
 | known39_blocked_handshakes.py | The restart follows the first segment after the SYN, not the first byte | As strict: it still shows the bug on the release |
 | cookie_runs_command_twice.py | As the first | It keeps the trigger on today's code, where the 14 bytes end in doubt. It no longer shows the bug on the release, whose first ACK is that of the command; use the original there |
 | repeated_push_runs_command_twice.py, push_joins_finished_job.py | They accept a refusal, and follow the command that it names | As strict. The second also counts the commands |
+| unit_replaces_other_node.py | It installs the unit with the manual's commands | As strict: the fix is in those commands |
+| grown_cluster_old_machine.py | A variant that also rolls back the generation file, and waits 5 s, not 30 s | The original still runs. The variant also holds with 30 s |
 | load_with_faults_own_disks.py, deployment.py | Rollback on a mount point; style | No check changed |

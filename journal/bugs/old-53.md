@@ -38,4 +38,8 @@ Those that remain are limits of the tests; the product's own limits are in [guar
 **Tests.** `TestPlantedViolationsAreFound`, `TestExemptionsNeedTheirFault`, `TestOnlyANearbyStallOrACrashPutsAStreamInDoubt`, `TestStationMayMissACancellationOnlyInAFault`, `TestAuditRulesDetectViolations`, `TestOnlyAWipeExplainsLostSpacecraftState`.
 The rules for `IsStalled`, and the interface test's rules for repeated commands and second connections, have no unit test.
 
-**Result.** The narrowed rules found no product bug in 600 simulator seeds, 150 with the real edge, 40 short benchmark runs, 5 audits and 16 runs of the interface test, on a busy machine.
+**Result.** The narrowed rules found no product bug in 1,600 simulator seeds, 299 with the real edge, 40 short benchmark runs, 14 audits and 26 runs of the interface test, on a busy machine.
+Three other runs failed:
+- Seed 208 of `TestRealEdge` once repeated a SYN without end at one virtual instant, before `completeHandshake` got its delay.
+- The interface test rejected a correct answer once ([changed tests](../changed-tests.md)).
+- In the audit's seed 42, of 4 minutes, a stream was overtaken while a cancellation came too late. The guarantees allow that, but the audit's rule of order does not. The rule is unchanged.
