@@ -38,7 +38,7 @@ Those that remain are limits of the tests; the product's own limits are in [guar
 **Tests.** `TestPlantedViolationsAreFound`, `TestExemptionsNeedTheirFault`, `TestOnlyANearbyStallOrACrashPutsAStreamInDoubt`, `TestStationMayMissACancellationOnlyInAFault`, `TestAuditRulesDetectViolations`, `TestOnlyAWipeExplainsLostSpacecraftState`.
 The rules for `IsStalled`, and the interface test's rules for repeated commands and second connections, have no unit test.
 
-**Result.** The narrowed rules found no product bug in 1,600 simulator seeds, 299 with the real edge, 40 short benchmark runs, 14 audits and 26 runs of the interface test, on a busy machine.
+**Result.** The narrowed rules found no product bug in 1,600 simulator seeds, 299 with the real edge, 40 short benchmark runs, 13 audits and 25 runs of the interface test, on a busy machine.
 Three other runs failed:
 - Seed 208 of `TestRealEdge` once repeated a SYN without end at one virtual instant, before `completeHandshake` got its delay.
 - The interface test rejected a correct answer once ([changed tests](../changed-tests.md)).
