@@ -48,10 +48,14 @@ func (s *Stream) FindMergeableRun(isInbound bool, start, end uint64, isCoarse bo
 		maxExtentBytes = runBlockBytes
 	}
 	extents, first := buffer.Extents[:buffer.countExtentsThrough(end)], buffer.countExtentsThrough(start)
+	sharesFirstInterval := func(index int, length fleet.Time) bool {
+		return extents[index].Deadline/length == extents[0].Deadline/length
+	}
 	continuesRun := func(index int) bool {
 		return index > 0 && index < len(extents) && extents[index].Offset/runBlockBytes == extents[index-1].Offset/runBlockBytes &&
 			extents[index].Deadline/interval == extents[index-1].Deadline/interval &&
-			(extents[index].Deadline/fineInterval == extents[0].Deadline/fineInterval) == (extents[index-1].Deadline/fineInterval == extents[0].Deadline/fineInterval)
+			sharesFirstInterval(index, fineInterval) == sharesFirstInterval(index-1, fineInterval) &&
+			sharesFirstInterval(index, 1) == sharesFirstInterval(index-1, 1) // The first extent's deadline is the stream's, so it must not move.
 	}
 	for continuesRun(first) {
 		first--

@@ -90,3 +90,19 @@ func TestCoarseMergingBoundsTheExtentsOfASlowWriter(t *testing.T) {
 		}
 	}
 }
+
+func TestMergeKeepsTheDeadlineOfTheOldestByte(t *testing.T) {
+	for _, isCoarse := range []bool{false, true} {
+		pair := newTestPair(t)
+		stream, expected := pair.ground.getStream(pair.ground.openStream(0)), pair.now.Add(testLifetime)
+		for range 20 {
+			pair.ground.apply(stream.ID.Number, Command{Append: &Append{Offset: stream.Out.Saved}}, 100)
+			pair.now = pair.now.Add(time.Microsecond)
+		}
+		run, offset := stream.FindMergeableRun(false, 0, stream.Out.Saved, isCoarse)
+		pair.ground.apply(stream.ID.Number, Command{Merge: &Merge{Offset: offset}}, int(run[len(run)-1].End-offset))
+		if actual := stream.Out.getDeadline(); actual != expected || len(stream.Out.Extents) != 2 {
+			t.Errorf("with isCoarse %t, the deadline is %d and %d extents remain, expected %d and 2", isCoarse, actual, len(stream.Out.Extents), expected)
+		}
+	}
+}
