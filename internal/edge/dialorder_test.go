@@ -154,7 +154,7 @@ func (f *fixture) restartBehindFilter(filter *segmentFilter) {
 			}
 		}
 	})
-	f.onBoard = requireValue(NewSpacecraft(SpacecraftConfig{Service: f.Space[1], Payloads: map[netip.Addr]tunnel.Device{payloadService.Addr(): edgeEnd}}))
+	f.onBoard = requireValue(f.newSpacecraft(SpacecraftConfig{Service: f.Space[1], Payloads: map[netip.Addr]tunnel.Device{payloadService.Addr(): edgeEnd}}))
 	f.closeAtEnd(f.onBoard)
 }
 

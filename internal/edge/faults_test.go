@@ -49,7 +49,7 @@ func (a lateAttachment) Read(ctx context.Context, offset, maxBufferedBytes uint6
 func (f *fixture) restartSpacecraft(wrap func(shard.Attachment) shard.Attachment) {
 	_ = f.onBoard.Close()
 	payloads := map[netip.Addr]tunnel.Device{payloadService.Addr(): requireValue(tunnel.ListenSocket(f.socketPath))}
-	f.onBoard = requireValue(NewSpacecraft(SpacecraftConfig{Service: wrappingService{f.Space[1], wrap}, Payloads: payloads}))
+	f.onBoard = requireValue(f.newSpacecraft(SpacecraftConfig{Service: wrappingService{f.Space[1], wrap}, Payloads: payloads}))
 	f.closeAtEnd(f.onBoard)
 }
 

@@ -46,6 +46,7 @@ type fixture struct {
 	engineer, payload *tunnel.Host
 	firstServer       *tunnel.Server
 	listener          net.Listener
+	offerLog          offerLog
 	// If floatingAddress is valid, the gateways listen on all addresses, and floatingHolder names one of them.
 	floatingAddress netip.Addr
 	floatingHolder  atomic.Value
@@ -96,7 +97,7 @@ func (f *fixture) closeAtEnd(closer io.Closer) { f.t.Cleanup(func() { _ = closer
 
 func (f *fixture) startSpacecraft() {
 	payloads := map[netip.Addr]tunnel.Device{payloadService.Addr(): requireValue(tunnel.ListenSocket(f.socketPath))}
-	f.onBoard = requireValue(NewSpacecraft(SpacecraftConfig{Service: f.Space[1], Payloads: payloads}))
+	f.onBoard = requireValue(f.newSpacecraft(SpacecraftConfig{Service: f.Space[1], Payloads: payloads}))
 	f.closeAtEnd(f.onBoard)
 }
 

@@ -44,7 +44,7 @@ func (f *fixture) restartSpacecraftOnTUN(service shard.Service) {
 	if err := device.Configure(payloadService.Addr(), []netip.Prefix{netip.PrefixFrom(deviceAddress, 32)}); err != nil {
 		f.t.Fatal(err)
 	}
-	f.onBoard = requireValue(NewSpacecraft(SpacecraftConfig{Service: service, Payloads: map[netip.Addr]tunnel.Device{payloadService.Addr(): device}}))
+	f.onBoard = requireValue(f.newSpacecraft(SpacecraftConfig{Service: service, Payloads: map[netip.Addr]tunnel.Device{payloadService.Addr(): device}}))
 	f.closeAtEnd(f.onBoard)
 }
 
