@@ -161,14 +161,13 @@ func (e *exporter) exportStreams(ctx context.Context) error {
 		}
 	}
 	e.updateExport(e.scope.Customer, func(export *customerExport) { export.pending[e] = pending })
-	if _, err := e.collector.CollectStreams(ctx, e.mover.AddMovedParts(streams)); err != nil {
-		return err
+	if _, err = e.collector.CollectStreams(ctx, e.mover.AddMovedParts(streams)); err == nil {
+		e.isWaiting = map[string]bool{}
+		for id := range e.streams {
+			e.isWaiting[id] = true
+		}
 	}
-	e.isWaiting = map[string]bool{}
-	for id := range e.streams {
-		e.isWaiting[id] = true
-	}
-	return e.movePausedParts(ctx, arriving)
+	return errors.Join(err, e.movePausedParts(ctx, arriving))
 }
 
 // movePausedParts moves the waiting parts to the bucket if the stream arriving is paused. It first lists those that another leader may have moved.

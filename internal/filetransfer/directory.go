@@ -68,7 +68,7 @@ func (d Directory) CreateFile(_ context.Context, name string, header protocol.Re
 }
 
 func (d Directory) writeFile(name string, header protocol.Receipt, content io.Reader, rename func(root *os.Root, oldName, newName string) error) error {
-	return protocol.WriteTemporaryFile(d.root, ".", 0o666|header.Mode&0o111, protocol.CopyFrom(content), func(temporaryName string) error {
+	return writeTemporaryFile(d.root, ".", 0o666|header.Mode&0o111, content, func(temporaryName string) error {
 		if err := d.root.Chtimes(temporaryName, time.Time{}, header.GetModificationTime()); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package filetransfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path"
@@ -63,10 +64,13 @@ type Receiver struct {
 // NewReceiver returns a Receiver that records in the state directory what it has copied.
 func (c *Client) NewReceiver(options ReceiveOptions) (r *Receiver, err error) {
 	r = &Receiver{client: c, options: options, location: options.Destination.GetLocation(""), finished: map[string]bool{}}
-	if _, isLocal := options.Destination.(Directory); isLocal {
+	if destination, isLocal := options.Destination.(Directory); isLocal {
 		r.location, err = filepath.Abs(r.location)
+		removeAbandonedFiles(destination.root, ".")
 	}
-	r.mover.Inbox, r.mover.Store, r.mover.FreeStream = r, r.openPartStore(), r.freeStream
+	parts := r.openPartStore()
+	removeAbandonedFiles(parts.root, parts.directory)
+	r.mover.Inbox, r.mover.Store, r.mover.FreeStream = r, parts, r.freeStream
 	r.collector.Source, r.collector.Destination = &r.mover, options.Destination
 	protocol.PruneDirectory(c.state, receivedDirectory, 0, fleet.InboxRetention)
 	return r, cmp.Or(err, c.state.MkdirAll(receivedDirectory, 0o700))
@@ -105,8 +109,8 @@ func (r *Receiver) ReceiveFiles(ctx context.Context) (ReceiveResult, error) {
 		}
 	}
 	incompleteCount, err := r.collector.CollectStreams(ctx, r.mover.AddMovedParts(streams))
-	if r.result.IncompleteCount += incompleteCount; r.options.IsRemoving && err == nil {
-		err = r.movePausedParts(ctx, arriving)
+	if r.result.IncompleteCount += incompleteCount; r.options.IsRemoving {
+		err = errors.Join(err, r.movePausedParts(ctx, arriving))
 	}
 	return r.result, cmp.Or(ctx.Err(), err)
 }

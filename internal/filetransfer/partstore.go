@@ -44,7 +44,9 @@ func (p partStore) CreatePart(_ context.Context, name string, _ int64, content i
 	if err := p.root.MkdirAll(p.directory, 0o755); err != nil {
 		return err
 	}
-	return protocol.WriteAtomically(p.root, p.directory, path.Join(p.directory, name), 0o644, protocol.CopyFrom(content))
+	return writeTemporaryFile(p.root, p.directory, 0o644, content, func(temporaryName string) error {
+		return protocol.RenameDurably(p.root, temporaryName, path.Join(p.directory, name))
+	})
 }
 
 func (p partStore) CopyPart(_ context.Context, name string, _ int64, output io.Writer) error {

@@ -51,6 +51,8 @@ type Collector struct {
 	mutex sync.Mutex
 	// partHeaders has the streams that are known to be parts.
 	partHeaders map[Stream]protocol.Receipt
+	// waitingParts are those that the latest call left only because their file is incomplete.
+	waitingParts []Stream
 	// abandonments has the streams in which an agent ends a transfer without all its parts, with the transfer's ID.
 	abandonments map[Stream]string
 	// rejectedNames has the error for each name that the destination could not create in the current call.
@@ -64,7 +66,7 @@ type Collector struct {
 // The link reorders streams, so their order says nothing about whether a missing part still follows.
 func (c *Collector) CollectStreams(ctx context.Context, streams []Stream) (int, error) {
 	knownHeaders := c.partHeaders
-	c.partHeaders, c.abandonments = map[Stream]protocol.Receipt{}, map[Stream]string{}
+	c.partHeaders, c.abandonments, c.waitingParts = map[Stream]protocol.Receipt{}, map[Stream]string{}, nil
 	c.rejectedNames.Clear()
 	c.conflictingNames.Clear()
 	var unread []Stream
@@ -85,6 +87,11 @@ func (c *Collector) CollectStreams(ctx context.Context, streams []Stream) (int, 
 			isComplete, err := c.collectParts(ctx, parts)
 			if !isComplete {
 				incompleteCount.Add(1)
+			}
+			if !isComplete && err == nil {
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				c.waitingParts = append(c.waitingParts, parts...)
 			}
 			return err
 		})

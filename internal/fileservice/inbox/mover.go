@@ -42,8 +42,8 @@ type PartMover struct {
 	mutex sync.Mutex
 	// isNeeded has the parts in Store. It is false for those that are finished, which a store may refuse to remove.
 	isNeeded map[Stream]bool
-	// hasFinished says that a stream was finished or discarded since AddMovedParts.
-	hasFinished bool
+	// hasFreedStream has the payloads of which a stream has left Inbox since AddMovedParts.
+	hasFreedStream map[string]bool
 }
 
 func isMovedPart(stream Stream) bool { return strings.Contains(stream.ID, movedSeparator) }
@@ -71,7 +71,7 @@ func (m *PartMover) LoadMovedParts(ctx context.Context) (hasNewPart bool, err er
 
 // AddMovedParts returns the argument of Collector.CollectStreams, given the streams of Inbox.
 func (m *PartMover) AddMovedParts(streams []Stream) []Stream {
-	m.hasFinished = false
+	m.hasFreedStream = map[string]bool{}
 	parts := slices.DeleteFunc(slices.Collect(maps.Keys(m.isNeeded)), func(part Stream) bool { return !m.isNeeded[part] })
 	slices.SortFunc(parts, compareIDs)
 	return append(parts, streams...)
@@ -79,12 +79,11 @@ func (m *PartMover) AddMovedParts(streams []Stream) []Stream {
 
 func compareIDs(a, b Stream) int { return strings.Compare(a.ID, b.ID) }
 
-// ListWaitingParts returns the parts in Inbox whose file collector has just found incomplete. It returns none if that has freed space.
+// ListWaitingParts returns the parts in Inbox whose file collector has just found incomplete. It omits a payload whose space that has freed.
 func (m *PartMover) ListWaitingParts(collector *Collector) []Stream {
-	if m.hasFinished {
-		return nil
-	}
-	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(collector.partHeaders), compareIDs), isMovedPart)
+	return slices.DeleteFunc(slices.SortedFunc(slices.Values(collector.waitingParts), compareIDs), func(part Stream) bool {
+		return isMovedPart(part) || m.hasFreedStream[part.Payload]
+	})
 }
 
 // MovePart frees a part from Inbox once Store has it. LoadMovedParts must have succeeded.
@@ -139,7 +138,9 @@ func (m *PartMover) forgetStream(ctx context.Context, stream Stream) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.hasFinished = true; isMovedPart(stream) {
+	if isMovedPart(stream) {
 		m.isNeeded[stream] = false
+	} else {
+		m.hasFreedStream[stream.Payload] = true
 	}
 }

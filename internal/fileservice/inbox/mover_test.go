@@ -65,3 +65,18 @@ func TestMovedPartCompletesItsFileAfterARestart(t *testing.T) {
 		t.Error("a finished part that the store kept is collected again")
 	}
 }
+
+func TestPartsWaitAlthoughOtherStreamsFinishOrFail(t *testing.T) {
+	store := newMemoryStore(encodePart(0, "abc"), encodePart(0, "abcdef"), []byte("invalid"))
+	store.streams[1].Payload = "radar"
+	expected := slices.Clone(store.streams[:1])
+	mover := &PartMover{Inbox: store}
+	collector := &Collector{Source: mover, Destination: store}
+	if _, err := collector.CollectStreams(t.Context(), mover.AddMovedParts(slices.Clone(store.streams))); err == nil {
+		t.Error("the invalid stream gave no error")
+	}
+	store.requireState(t, map[string]string{"radar/scene": "abcdef"}, 2)
+	if actual := mover.ListWaitingParts(collector); !slices.Equal(actual, expected) {
+		t.Errorf("the waiting parts are %v, expected %v", actual, expected)
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"regexp"
 	"syscall"
 
 	"github.com/klauspost/compress/zstd"
@@ -69,11 +70,23 @@ func WriteAtomically(root *os.Root, temporaryDirectory, name string, mode fs.Fil
 
 // WriteTemporaryFile writes and syncs a hidden file in directory, and passes its name to commit. It removes the file after an error.
 func WriteTemporaryFile(root *os.Root, directory string, mode fs.FileMode, write func(io.Writer) error, commit func(temporaryName string) error) error {
+	return WriteLockedFile(root, directory, mode, func(*os.File) {}, write, commit)
+}
+
+// temporaryNamePattern matches the prefix and rand.Text.
+var temporaryNamePattern = regexp.MustCompile(`^\.passvpn-[A-Z2-7]{26,}$`)
+
+// IsTemporaryName reports whether WriteTemporaryFile can give a file that base name.
+func IsTemporaryName(name string) bool { return temporaryNamePattern.MatchString(name) }
+
+// WriteLockedFile is WriteTemporaryFile, and first passes the open file to lock. The file is closed before commit.
+func WriteLockedFile(root *os.Root, directory string, mode fs.FileMode, lock func(*os.File), write func(io.Writer) error, commit func(temporaryName string) error) error {
 	temporaryName := path.Join(directory, ".passvpn-"+rand.Text())
 	file, err := OpenFile(root, temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode.Perm()|0o600)
 	if err != nil {
 		return err
 	}
+	lock(file)
 	buffered := bufio.NewWriterSize(file, 256<<10)
 	if err = cmp.Or(write(buffered), buffered.Flush(), file.Sync(), file.Close()); err == nil {
 		err = commit(temporaryName)
