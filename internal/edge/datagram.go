@@ -135,6 +135,18 @@ func (e *Edge) handleDatagramNotice(notice shard.Notice, findPeer func(netip.Add
 	case notice.Kind == shard.NoticeDatagramExpired:
 		local.rejectDatagram(packet, icmpExpired, expiredDatagrams)
 	default:
-		local.queueOutput(outputPacket{data: packet, isFromCustody: true})
+		local.deliverDatagram(packet)
+	}
+}
+
+// deliverDatagram takes ownership of packet. It passes on a datagram's fragments together, because the link can take longer than the peer's reassembly timeout.
+func (p *peer) deliverDatagram(packet header.IPv4) {
+	if packet.IsValid(len(packet)) && ipfragment.IsFragment(packet) {
+		packet = p.outputFragments.AddFragment(packet, func(fragment header.IPv4) { p.edge.discardDatagram(fragment, shard.ReasonIncomplete) })
+	}
+	if packet != nil {
+		for _, fragment := range ipfragment.SplitPacket(packet) {
+			p.queueOutput(outputPacket{data: fragment, isFromCustody: true})
+		}
 	}
 }

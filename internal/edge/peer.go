@@ -47,8 +47,9 @@ type peer struct {
 
 	hasDeferredResets atomic.Bool
 
-	fragments reassembly.Reassembler
-	output    datagramOutput
+	// fragments are those from the peer, and outputFragments those for it.
+	fragments, outputFragments reassembly.Reassembler
+	output                     datagramOutput
 	// pendingFrames is the peer's part of Edge.pendingDatagrams.
 	pendingFrames atomic.Int64
 	// queuedFlowCount counts the flows in an inputQueue, and in its current turn.
@@ -73,7 +74,7 @@ func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *
 		streams: map[fleet.StreamID]tcpsplice.Flow{}, flows: map[tcpsplice.Flow]fleet.StreamID{}, opening: map[tcpsplice.Record]bool{},
 		isLookupRunning: true, // by recoverConnections
 	}
-	p.offers = newOfferQueue()
+	p.offers, p.outputFragments.IsOfLink = newOfferQueue(), true
 	p.pacer.IsDistant, p.offers.isOfDevice = !p.isPayload(), !p.isPayload()
 	p.ctx, p.cancel = context.WithCancelCause(p.edge.ctx)
 	return p

@@ -18,6 +18,7 @@ import (
 // The reasons of a datagram_expired event that precedes the deadline.
 const (
 	ReasonUnreachable = "unreachable"
+	ReasonIncomplete  = "incomplete"
 	reasonForbidden   = "forbidden"
 	reasonUnreadable  = "unreadable"
 )

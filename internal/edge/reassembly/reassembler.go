@@ -26,6 +26,10 @@ const (
 
 // Reassembler joins the fragments of one sender. It is safe for concurrent use, and its zero value is ready.
 type Reassembler struct {
+	// IsOfLink says that the sender is the link. It can pause a packet for any time, and repeats one whose last fragment it has not sent.
+	// So only the last fragment starts the timeout, maxDistance does not apply, and onDiscard gets only packets that have their last fragment.
+	IsOfLink bool
+
 	mutex sync.Mutex
 	// partials are the incomplete packets, oldest first.
 	partials     []*partialPacket
@@ -55,7 +59,10 @@ func (r *Reassembler) AddFragment(fragment header.IPv4, onDiscard func(header.IP
 		partial = nil
 	}
 	if partial == nil {
-		partial = r.addPartial(fragment, onDiscard)
+		partial = r.addPartial(fragment)
+	}
+	if partial.timer == nil && (!r.IsOfLink || !fragment.More()) {
+		r.startTimer(partial, onDiscard)
 	}
 	if last := partial.fragments[len(partial.fragments)-1]; !last.More() && getEnd(last) == partial.payloadBytes {
 		if partial.payloadBytes+int(partial.fragments[0].HeaderLength()) > math.MaxUint16 {
@@ -65,7 +72,7 @@ func (r *Reassembler) AddFragment(fragment header.IPv4, onDiscard func(header.IP
 		r.removePartial(partial)
 		return partial.joinFragments()
 	}
-	for len(r.partials) > 0 && (r.countBufferedBytes() > maxBufferedBytes || r.lastSequence-r.partials[0].sequence >= maxDistance) {
+	for len(r.partials) > 0 && (r.countBufferedBytes() > maxBufferedBytes || !r.IsOfLink && r.lastSequence-r.partials[0].sequence >= maxDistance) {
 		r.discardPartial(r.partials[0], onDiscard)
 	}
 	return nil
@@ -85,10 +92,15 @@ func (r *Reassembler) findPartial(key ipfragment.Key) *partialPacket {
 	return nil
 }
 
-func (r *Reassembler) addPartial(fragment header.IPv4, onDiscard func(header.IPv4)) *partialPacket {
+func (r *Reassembler) addPartial(fragment header.IPv4) *partialPacket {
 	r.lastSequence++
 	partial := &partialPacket{key: ipfragment.GetKey(fragment), sequence: r.lastSequence}
 	partial.insertFragment(fragment)
+	r.partials = append(r.partials, partial)
+	return partial
+}
+
+func (r *Reassembler) startTimer(partial *partialPacket, onDiscard func(header.IPv4)) {
 	partial.timer = time.AfterFunc(reassemblyTimeout, func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
@@ -96,18 +108,19 @@ func (r *Reassembler) addPartial(fragment header.IPv4, onDiscard func(header.IPv
 			r.discardPartial(partial, onDiscard)
 		}
 	})
-	r.partials = append(r.partials, partial)
-	return partial
 }
 
 func (r *Reassembler) removePartial(partial *partialPacket) {
-	partial.timer.Stop()
+	if partial.timer != nil {
+		partial.timer.Stop()
+	}
 	r.partials = slices.DeleteFunc(r.partials, func(other *partialPacket) bool { return other == partial })
 }
 
 func (r *Reassembler) discardPartial(partial *partialPacket, onDiscard func(header.IPv4)) {
-	r.removePartial(partial)
-	onDiscard(partial.fragments[0])
+	if r.removePartial(partial); partial.timer != nil {
+		onDiscard(partial.fragments[0])
+	}
 }
 
 // insertFragment ignores an exact copy, and reports false for any other overlap, or bytes after the last fragment.

@@ -62,3 +62,29 @@ func TestIncompletePacketsAreDiscarded(t *testing.T) {
 		}
 	})
 }
+
+func TestLinkMayPauseAndRepeatAPacketBeforeItsLastFragment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reassembler, discarded := Reassembler{IsOfLink: true}, make(chan header.IPv4, 2)
+		addFragments := func(fragments ...header.IPv4) (joined header.IPv4) {
+			for _, fragment := range fragments {
+				joined = reassembler.AddFragment(fragment, func(lowest header.IPv4) { discarded <- lowest })
+			}
+			return joined
+		}
+		packet := buildPacket(0, 8000, 1)
+		fragments := ipfragment.SplitPacket(packet)
+		addFragments(ipfragment.SplitPacket(buildPacket(0, 8000, 2))[0], fragments[0], fragments[1])
+		for id := range uint16(2 * maxDistance) {
+			addFragments(ipfragment.SplitPacket(buildPacket(1+id, 2000, 1))...)
+		}
+		time.Sleep(time.Hour)
+		if joined := addFragments(fragments[1:]...); !bytes.Equal(joined, packet) || len(discarded) != 0 {
+			t.Errorf("got %d bytes and %d discards, expected the paused packet and none", len(joined), len(discarded))
+		}
+		addFragments(fragments[1:]...)
+		if time.Sleep(2 * reassemblyTimeout); len(discarded) != 1 {
+			t.Errorf("a lost first fragment gave %d discards, expected 1", len(discarded))
+		}
+	})
+}
