@@ -200,7 +200,8 @@ func (i *inbox) hasSpace(s *inboundStream, received streamData) bool {
 	}
 	class := i.store.GetStorageClass(s.customer, s.number, s.isOpenedForInbox)
 	isSmall := fillsGap || class == admission.StorageReserve || max(end, s.peerSaved) <= admission.SmallStreamBytes
-	return (fillsGap || class != admission.StorageNone) && i.store.HasSpace(s.customer, isSmall)
+	precedingBytes := uint64(s.contiguousBytes) + max(received.offset, s.contiguousEnd) - s.contiguousEnd
+	return (fillsGap || class != admission.StorageNone) && i.store.HasSpace(s.customer, precedingBytes, isSmall)
 }
 
 // copyBytes keeps a buffered piece from holding its whole message in memory.

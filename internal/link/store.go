@@ -66,7 +66,8 @@ type Store interface {
 	IsBufferFull() bool
 	// HasSpace reports whether the customer's limit and the disk allow further received bytes. If not, its streams are
 	// paused, or soon will be. isSmall asks for the reserve, which is for short streams and for gaps before buffered bytes.
-	HasSpace(customer fleet.CustomerID, isSmall bool) bool
+	// precedingBytes of the stream come before the new ones, and have yet to be given to SaveData.
+	HasSpace(customer fleet.CustomerID, precedingBytes uint64, isSmall bool) bool
 	// GetStorageClass also accepts a stream that is not yet committed, for which isOpenedForInbox comes from its Spec.
 	GetStorageClass(customer fleet.CustomerID, number uint64, isOpenedForInbox bool) admission.StorageClass
 	// GetCongestionDelay returns how much longer than usual a commit takes while the node is congested, and otherwise 0.

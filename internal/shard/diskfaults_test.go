@@ -20,11 +20,11 @@ func TestQuorumWithoutDiskSpaceTakesOnlyGuaranteedBytes(t *testing.T) {
 	if reason := q.admission.findRefusalReason(&custody.Spec{Customer: 1}, 1, false); reason != ReasonDiskFull {
 		t.Errorf("the refusal reason is %q, expected %q", reason, ReasonDiskFull)
 	}
-	if q.store.HasSpace(1, false) || !q.store.HasSpace(1, true) {
+	if q.store.HasSpace(1, 0, false) || !q.store.HasSpace(1, 0, true) {
 		t.Error("expected a customer that holds nothing to have space for small streams only")
 	}
 	d.receiveChunks(guaranteedReceiveBytes/testChunkBytes + 1)
-	if d.scheduler.RunFor(congestedBufferTimeout); q.store.HasSpace(1, true) {
+	if d.scheduler.RunFor(congestedBufferTimeout); q.store.HasSpace(1, 0, true) {
 		t.Error("HasSpace is true beyond guaranteedReceiveBytes")
 	}
 }
@@ -39,7 +39,7 @@ func TestCustomerAtItsLimitHasNoSpace(t *testing.T) {
 	}{{63, [2]bool{true, true}}, {1, [2]bool{false, true}}, {2, [2]bool{}}} {
 		d.receiveChunks(step.chunkCount)
 		d.scheduler.RunFor(congestedBufferTimeout)
-		if actual := [2]bool{q.store.HasSpace(1, false), q.store.HasSpace(1, true)}; actual != step.expected {
+		if actual := [2]bool{q.store.HasSpace(1, 0, false), q.store.HasSpace(1, 0, true)}; actual != step.expected {
 			t.Errorf("with %d bytes, HasSpace for large and small streams is %v, expected %v", d.receivedBytes, actual, step.expected)
 		}
 	}

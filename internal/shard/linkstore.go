@@ -140,8 +140,8 @@ func (s *linkStore) SaveReports(reports []custody.Report) {
 
 func (s *linkStore) IsBufferFull() bool { return s.memory.CountFreeBytes() < -maxOverdraftBytes }
 
-func (s *linkStore) HasSpace(customer fleet.CustomerID, isSmall bool) bool {
-	return s.pressure.hasSpace(customer, isSmall)
+func (s *linkStore) HasSpace(customer fleet.CustomerID, precedingBytes uint64, isSmall bool) bool {
+	return s.pressure.hasSpace(customer, precedingBytes, isSmall)
 }
 
 func (s *linkStore) GetCongestionDelay() time.Duration {

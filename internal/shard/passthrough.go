@@ -47,8 +47,9 @@ type receiver struct {
 	// memory is charged for the chunks that wait for a client or for the log.
 	memory credit.Accounts
 	// pendingBytes are on their way to the log.
-	pendingBytes int
-	buffers      map[uint64]*receiveBuffer
+	pendingBytes         int
+	customerPendingBytes map[fleet.CustomerID]int64
+	buffers              map[uint64]*receiveBuffer
 	// extended lists the streams whose readers have yet to be woken.
 	extended              []uint64
 	wakeTimer, storeTimer loop.Timer
@@ -75,6 +76,7 @@ func (c *receivedChunk) getEnd() uint64 { return c.offset + uint64(len(c.data)) 
 
 func newReceiver(context *queueContext, changes *changeNotifier, onReadable func(number uint64)) *receiver {
 	r := &receiver{queueContext: context, onReadable: onReadable, buffers: map[uint64]*receiveBuffer{}, memory: credit.NewAccounts(context.host.budgets.receiveMemory)}
+	r.customerPendingBytes = map[fleet.CustomerID]int64{}
 	r.bulk = newBulkProposer(context, context.shard.receiveWindow)
 	r.bulk.isAwaitingClient = r.isAwaitingClient
 	r.wakeTimer, r.storeTimer, r.pressure = r.loop.NewTimer(r.wakeReaders), r.loop.NewTimer(r.storeOverdueChunks), newBackpressure(r, changes)
@@ -264,6 +266,7 @@ func (r *receiver) CountPendingBytes() int { return r.pendingBytes }
 func (r *receiver) addPendingBytes(customer fleet.CustomerID, byteCount int) {
 	if !r.isStopped {
 		r.pendingBytes += byteCount
+		r.customerPendingBytes[customer] += int64(byteCount)
 		r.memory.ChargeBytes(customer, int64(byteCount))
 	}
 }

@@ -47,7 +47,7 @@ type backpressure struct {
 
 	byCustomer map[fleet.CustomerID]customerPressure
 	timer      loop.Timer
-	// shareBytes is each customer's part of the limit, as of the last update.
+	// shareBytes is each customer's part of the limit, as of the last update, and 0 before the first.
 	shareBytes int64
 	// readOffsets has the highest offset that was requested of each receiving stream. A reader need not free the bytes below it.
 	readOffsets map[uint64]uint64
@@ -125,8 +125,11 @@ func (s *linkStore) GetStorageClass(customer fleet.CustomerID, number uint64, is
 }
 
 // hasSpace is as link.Store.HasSpace. A pause takes a round trip, in which a new stream can arrive whole, so it bounds nothing by itself.
-func (p *backpressure) hasSpace(customer fleet.CustomerID, isSmall bool) bool {
-	if p.shard.getFreeBytes() > 0 && p.byCustomer[customer].storage != admission.PressureFull {
+// The pressure lags by up to pressurePollInterval, in which one stream could also fill the reserve.
+func (p *backpressure) hasSpace(customer fleet.CustomerID, precedingBytes uint64, isSmall bool) bool {
+	freeBytes := p.shareBytes - p.queue.GetCustomerUsage(customer).InboundBytes - p.receiver.customerPendingBytes[customer]
+	fitsShare := p.shareBytes == 0 || precedingBytes < uint64(max(freeBytes, 0))
+	if fitsShare && p.shard.getFreeBytes() > 0 && p.byCustomer[customer].storage != admission.PressureFull {
 		return true
 	}
 	p.scheduleUpdate()

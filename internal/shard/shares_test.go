@@ -169,3 +169,20 @@ func TestHeldBackBytesDoNotPauseAnUploadOnAFullDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestBurstBetweenPressureUpdatesLeavesTheReserve(t *testing.T) {
+	d := startDownload(t, nil)
+	q := d.getLeader()
+	q.spacecraft.DownlinkLimitBytes = 64 * testChunkBytes
+	q.receiver.pressure.updatePressure()
+	if !q.store.HasSpace(1, 63*testChunkBytes, false) || q.store.HasSpace(1, 64*testChunkBytes, false) {
+		t.Error("the bytes that the link has buffered do not count towards the share")
+	}
+	chunkCount := 0
+	for ; chunkCount < 128 && q.store.HasSpace(1, 0, false); chunkCount++ {
+		q.receiver.storeChunk(d.handle.info.ID.Number, receivedChunk{offset: uint64(chunkCount * testChunkBytes), data: make([]byte, testChunkBytes)})
+	}
+	if d.scheduler.RunFor(time.Second); chunkCount != 64 || !d.isPaused() || !q.store.HasSpace(1, 0, true) {
+		t.Errorf("%d chunks were accepted and isPaused is %t, expected 64, a pause and a free reserve", chunkCount, d.isPaused())
+	}
+}

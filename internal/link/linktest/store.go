@@ -356,7 +356,7 @@ func (s *Store) DeliverDatagram(customer fleet.CustomerID, packet []byte) {
 func (s *Store) GetCongestionDelay() time.Duration { return s.CongestionDelay }
 
 // HasSpace implements link.Store.
-func (s *Store) HasSpace(customer fleet.CustomerID, isSmall bool) bool {
+func (s *Store) HasSpace(customer fleet.CustomerID, _ uint64, isSmall bool) bool {
 	return isSmall || s.FullCustomer == 0 || customer != s.FullCustomer
 }
 
