@@ -74,6 +74,8 @@ type Stream struct {
 	Label          string     `json:"label,omitempty"`
 	Priority       string     `json:"priority"`
 	IsFromPayload  bool       `json:"is_from_payload"`
+	// DevicePort is the device's port, if the stream is a TCP connection through the tunnel.
+	DevicePort uint16 `json:"device_port,omitempty"`
 	// IsDetached says that the client's connection has ended.
 	IsDetached bool `json:"is_detached"`
 	// IsAbandoned says that the client went away before its saved bytes were delivered.

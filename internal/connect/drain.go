@@ -59,7 +59,11 @@ func (s *Session) drainRelays(remotes drain) error {
 			previousBytes, quietPollCount = ackedBytes, 0
 		}
 		isQuiet := quietPollCount >= minQuietPollCount || len(unsaved) == 0 && len(remotes) == 0
-		if isQuiet && len(undelivered) == 0 || time.Since(startedAt) > s.drainTimeout {
+		remainingTime := s.drainTimeout - time.Since(startedAt)
+		if len(undelivered) == 0 && (isQuiet || remainingTime < 0) {
+			undelivered = s.listStalledReplies(remotes, remainingTime)
+		}
+		if isQuiet && len(undelivered) == 0 || remainingTime < 0 {
 			unsavedErr := buildUnsavedError(unsaved)
 			if !isQuiet && unsavedErr == nil {
 				unsavedErr = fmt.Errorf("%w, because a tool was still sending; `passvpn stream list` shows the saved bytes", ErrUnsavedBytes)

@@ -24,7 +24,12 @@ func (l serialListener) acceptBatch() ([]net.Conn, error) {
 
 // openForward starts forward, and returns the bound address.
 func (s *Session) openForward(forward Forward) (string, error) {
-	listener, err := s.bindListener(forward.ListenAddress)
+	return s.openBatchListener(forward.ListenAddress, func(listener batchListener) { s.serveForward(listener, forward.Destination) })
+}
+
+// openBatchListener is openListener for tools that may close their sockets as soon as they have written.
+func (s *Session) openBatchListener(address string, serve func(batchListener)) (string, error) {
+	listener, err := s.bindListener(address)
 	if err != nil {
 		return "", err
 	}
@@ -32,7 +37,7 @@ func (s *Session) openForward(forward Forward) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	go s.serveForward(batches, forward.Destination)
+	go serve(batches)
 	return listener.Addr().String(), nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -100,5 +101,25 @@ func TestSecondForwardCannotShareAPort(t *testing.T) {
 	f := startFixture(t)
 	if _, err := f.session.openForward(f.session.GetListeners().Forwards[0]); !errors.Is(err, syscall.EADDRINUSE) {
 		t.Errorf("openForward returned %v, expected EADDRINUSE", err)
+	}
+}
+
+func TestLinuxHTTPProxyCarriesTheRequestsOfClosedConnections(t *testing.T) {
+	requireSockDiag(t)
+	f := startFixture(t)
+	for range 20 {
+		sendAndClose(f.dialListener(f.session.GetListeners().HTTPAddress), "GET http://sat-001/trigger HTTP/1.1\r\n\r\n")
+		if actual := f.readNextStream(); !strings.HasPrefix(actual, "GET /trigger ") {
+			t.Fatalf("the payload got %q, expected the request", actual)
+		}
+	}
+}
+
+func TestHTTPProxySendsNoResponseWithoutARequest(t *testing.T) {
+	f := startFixture(t)
+	local := f.dialListener(f.session.GetListeners().HTTPAddress)
+	_ = local.CloseWrite()
+	if response, err := io.ReadAll(local); len(response) > 0 || err != nil {
+		t.Errorf("the tool got %q and %v, expected only a FIN", response, err)
 	}
 }

@@ -14,11 +14,33 @@ import (
 // A plain request is relayed like any other connection, with only its headers changed. The server and transport of
 // net/http would discard a request body once the response starts, end a cut request with a FIN, and repeat requests.
 
+// openHTTPProxy starts the proxy if it is configured, and returns the bound address.
+func (s *Session) openHTTPProxy() (string, error) {
+	if s.config.HTTPAddress == "" {
+		return "", nil
+	}
+	return s.openBatchListener(s.config.HTTPAddress, func(listener batchListener) {
+		for s.ctx.Err() == nil {
+			sockets, err := listener.acceptBatch()
+			if err != nil {
+				time.Sleep(acceptRetryDelay)
+			}
+			for _, socket := range sockets {
+				go serveSocket(socket, s.serveHTTPProxy)
+			}
+		}
+	})
+}
+
 // serveHTTPProxy serves one CONNECT request, or one plain request with an absolute URL.
 func (s *Session) serveHTTPProxy(local *localConnection) {
 	limited := &io.LimitedReader{R: local.TCPConn, N: http.DefaultMaxHeaderBytes}
 	buffered := bufio.NewReader(limited)
 	_ = local.SetDeadline(time.Now().Add(handshakeTimeout))
+	if _, err := buffered.Peek(1); err != nil {
+		_ = local.CloseWrite() // A tool that connected in advance would take a response for that of its first request.
+		return
+	}
 	request, err := http.ReadRequest(buffered)
 	_ = local.SetDeadline(time.Time{})
 	limited.N, local.reader = math.MaxInt64, buffered

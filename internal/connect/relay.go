@@ -150,6 +150,8 @@ type remoteConnection struct {
 	// readBytes have come from reader, and the tool's socket has acknowledged deliveredBytes of them.
 	readBytes, deliveredBytes atomic.Int64
 	isWriteClosed, isAborted  atomic.Bool
+	// isReadDone says that reader has returned a FIN or an error.
+	isReadDone atomic.Bool
 }
 
 func newRemoteConnection(conn *tunnel.TCPConn) *remoteConnection {
@@ -159,6 +161,7 @@ func newRemoteConnection(conn *tunnel.TCPConn) *remoteConnection {
 func (c *remoteConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.reader.Read(buffer)
 	c.readBytes.Add(int64(byteCount))
+	c.isReadDone.Store(err != nil)
 	return byteCount, err
 }
 

@@ -76,6 +76,7 @@ type Session struct {
 	dialingForwards sync.Map
 	isDraining      atomic.Bool
 	drainTimeout    time.Duration
+	listStreams     func(context.Context, client.StreamFilter) (api.StreamList, error)
 
 	resolvedTargets, reportedTargets sync.Map
 }
@@ -86,7 +87,7 @@ func Start(config Config) (*Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{config: config, client: apiClient, drainTimeout: maxDrainTime}
+	s := &Session{config: config, client: apiClient, drainTimeout: maxDrainTime, listStreams: apiClient.ListStreams}
 	if s.wireGuard, err = s.openWireGuard(config.Profile); err != nil {
 		return nil, err
 	}
@@ -154,7 +155,7 @@ func (s *Session) startListeners() (err error) {
 	if s.listeners.SOCKSAddress, err = s.openListener(s.config.SOCKSAddress, s.newAcceptLoop(s.serveSOCKS)); err != nil {
 		return err
 	}
-	if s.listeners.HTTPAddress, err = s.openListener(s.config.HTTPAddress, s.newAcceptLoop(s.serveHTTPProxy)); err != nil {
+	if s.listeners.HTTPAddress, err = s.openHTTPProxy(); err != nil {
 		return err
 	}
 	for _, forward := range s.config.Forwards {

@@ -88,7 +88,7 @@ func (r *request) convertStream(info custody.StreamInfo) api.Stream {
 		SavedBytes: info.SavedBytes, DeliveredBytes: info.DeliveredBytes, InDoubtBytes: info.InDoubtBytes,
 		IsComplete: info.End == custody.EndFIN, IsAbandoned: info.IsAbandoned, IsUnstaged: info.Spec.IsUnstaged,
 		ReplySavedBytes: info.ReplySavedBytes, ReplyDeliveredBytes: info.ReplyDeliveredBytes,
-		IsReplyPaused: info.IsReplyPaused, IsNearStreamLimit: info.IsNearStreamLimit,
+		IsReplyPaused: info.IsReplyPaused, IsNearStreamLimit: info.IsNearStreamLimit, DevicePort: info.Spec.DeviceAddress.Port(),
 		IsReplyComplete: info.ReplyEnd == custody.EndFIN, Spools: convertAll(info.Spools, convertSpool),
 		OpenedAt: info.OpenedAt.ToTime(), EndedAt: info.EndedAt.ToTime(), Deadline: info.Deadline.ToTime(),
 	}

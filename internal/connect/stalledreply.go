@@ -1,0 +1,47 @@
+package connect
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/client"
+)
+
+// A reply whose packets are being lost looks idle to a relay. This file asks the gateways whether they have more of it.
+
+// minStreamQueryTimeout gives the query at the end of a drain time to complete.
+const minStreamQueryTimeout = time.Second
+
+// listStalledReplies returns the destinations of the open relays that lack saved bytes of their replies, or a saved FIN.
+// A reply that has begun also counts if its tool awaits a FIN, or the gateways do not answer within timeout. It restarts their quiet periods.
+func (s *Session) listStalledReplies(remotes drain, timeout time.Duration) (destinations []string) {
+	ctx, cancel := context.WithTimeout(s.ctx, max(timeout, minStreamQueryTimeout))
+	defer cancel()
+	listings := map[uint16]func() ([]api.Stream, error){}
+	for remote, progress := range remotes {
+		if _, isOpen := s.relays.Load(remote); !isOpen || remote.isReadDone.Load() {
+			continue
+		}
+		device, payload := getAddressPort(remote.LocalAddr()), getAddressPort(remote.RemoteAddr())
+		if listings[payload.Port()] == nil {
+			listings[payload.Port()] = sync.OnceValues(func() ([]api.Stream, error) {
+				list, err := s.listStreams(ctx, client.StreamFilter{Port: payload.Port()})
+				return list.Streams, err
+			})
+		}
+		streams, err := listings[payload.Port()]()
+		// After a tool's FIN, and in a response to which the HTTP proxy has added closeHeader, only a FIN ends the reply.
+		expectsFIN := remote.isWriteClosed.Load() || remote.insertedBytes.Load() > 0
+		isStalled := (err != nil || expectsFIN) && remote.readBytes.Load() > 0 || slices.ContainsFunc(streams, func(stream api.Stream) bool {
+			isOwn := stream.DevicePort == device.Port() && stream.PayloadAddress == payload.Addr() && !stream.IsDetached && !stream.IsFromPayload
+			return isOwn && (stream.IsReplyComplete || int64(stream.ReplySavedBytes) > progress.deliveredBytes-remote.insertedBytes.Load())
+		})
+		if isStalled {
+			destinations, progress.quietPollCount = append(destinations, payload.String()), 0
+		}
+	}
+	return destinations
+}
