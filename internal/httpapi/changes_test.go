@@ -12,6 +12,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
 
@@ -206,4 +207,18 @@ func TestUploadIsAbandonedAlthoughAnEarlierRequestIsStillOpen(t *testing.T) {
 	c.startIdleUpload(stream, 0, "a")
 	c.startIdleUpload(stream, 1, "b")()
 	c.waitForStream(stream, "abandoned", func(stream api.Stream) bool { return stream.IsAbandoned })
+}
+
+func TestStreamOfARevokedDeviceIsNotRetried(t *testing.T) {
+	c := newCaller(t)
+	failed, operator := c.sendStream(closedPortRequest, "command"), c.withToken(apitest.Operator)
+	c.failStreams(failed)
+	device := fetchJSON[api.Device](operator, 200, "POST /v1/fleet/devices", fmt.Sprintf(`{"name": "spare", "engineer": "demo-engineer", "public_key": %q}`, fleet.Key{7}))
+	token := fetchJSON[api.Token](operator, 200, "POST /v1/fleet/tokens", fmt.Sprintf(`{"name": "spare", "engineer": "demo-engineer", "device_id": %d}`, device.ID))
+	fetchJSON[any](operator, 200, "DELETE /v1/fleet/devices/1", "")
+	c.withToken(token.Secret).expectError(409, "POST "+failed+"/retry", "")
+	var content strings.Builder
+	if _, err := c.cluster.NewClient(token.Secret).ReadUndelivered(t.Context(), path.Base(failed), 0, &content); err != nil || content.String() != "command" {
+		t.Errorf("ReadUndelivered = %q, %v; expected the failed stream's bytes", content.String(), err)
+	}
 }

@@ -216,7 +216,7 @@ func (r *request) retryStream() (any, error) {
 	}
 	retried, err := r.retryMatchingStream(r.ctx, info.ID, shard.StreamFilter{})
 	if errors.Is(err, shard.ErrConflict) {
-		err = newError(api.CodeConflict, "stream %s is %s with %d bytes delivered; only a failed stream that is still whole, and belongs to no job, can be retried",
+		err = newError(api.CodeConflict, "stream %s is %s with %d bytes delivered; only a failed stream that is still whole, and belongs to no job and no revoked device, can be retried",
 			info.ID, info.State, info.DeliveredBytes)
 	} else if errors.Is(err, shard.ErrDependency) {
 		err = newError(api.CodeConflict, "stream %s was sent after a stream that was not delivered; retry that one first", info.ID)

@@ -101,6 +101,10 @@ func (r *replica) handleChangeStream(call *rpc.Incoming[changeRequest, streamRep
 		call.Reply(replyNotFound, nil)
 		return
 	}
+	if command.Retry && stream.RetriedAs == 0 && r.host.hasCompromisedDevice(stream) { // The retry would take the bytes, and be cancelled.
+		call.Reply(streamReply{Failure: failure(custody.FailureConflict)}, nil)
+		return
+	}
 	if number := findArchivedAttempt(q.queue, stream); command.Retry && number != 0 {
 		restoreStream(r, call, q.buildID(number), func() { r.handleChangeStream(call) }, func() {
 			call.Reply(streamReply{Failure: failure(custody.FailureDependency)}, nil)
