@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -14,7 +15,7 @@ func TestOutputToAFIFOWithoutAReaderFails(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "fifo")
 	requireSuccess(syscall.Mkfifo(path, 0o600))
 	reader := requireResult(os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0))
-	err := writeOutput(path, nil, func(output io.Writer) error {
+	err := writeOutput(t.Context(), path, nil, func(output io.Writer) error {
 		requireSuccess(reader.Close())
 		requireSuccess(output.(*outputFile).file.SetWriteDeadline(time.Now().Add(20 * time.Second)))
 		for { // A process that another test forks has the reader's descriptor until its exec.
@@ -25,5 +26,26 @@ func TestOutputToAFIFOWithoutAReaderFails(t *testing.T) {
 	})
 	if !errors.Is(err, syscall.EPIPE) {
 		t.Errorf("writeOutput = %v, expected EPIPE", err)
+	}
+}
+
+func TestCancellationEndsTheWaitForAFIFO(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "fifo")
+	requireSuccess(syscall.Mkfifo(path, 0o600))
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	if err := writeOutput(ctx, path, nil, func(io.Writer) error { return nil }); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("without a reader, writeOutput = %v, expected the context's error", err)
+	}
+	defer requireResult(os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)).Close()
+	ctx, cancel = context.WithCancel(t.Context())
+	defer cancel()
+	err := writeOutput(ctx, path, nil, func(output io.Writer) error {
+		cancel()
+		_, err := output.Write(make([]byte, 4<<20))
+		return err
+	})
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("with a stalled reader, writeOutput = %v, expected an interrupted write", err)
 	}
 }

@@ -44,7 +44,7 @@ func TestRepeatedCommandKeepsOutputFile(t *testing.T) {
 func TestEmptyOutputTruncatesFileOnlyOnSuccess(t *testing.T) {
 	for expected, writeErr := range map[string]error{"": nil, "previous content": io.ErrUnexpectedEOF} {
 		path := createOutputFile(t)
-		if err := writeOutput(path, nil, func(io.Writer) error { return writeErr }); !errors.Is(err, writeErr) {
+		if err := writeOutput(t.Context(), path, nil, func(io.Writer) error { return writeErr }); !errors.Is(err, writeErr) {
 			t.Fatalf("writeOutput = %v, expected %v", err, writeErr)
 		}
 		expectOutputFile(t, path, expected)
@@ -57,5 +57,22 @@ func TestSendOpensOutputFileFirst(t *testing.T) {
 	runCommandCases(t, commandCase{line: "send sat-001:7 -o " + filepath.Join(t.TempDir(), "absent", "reply"), stdin: "hello", code: exitFailure, stderr: "absent"})
 	if list := requireResult(cluster.NewClient(apitest.Engineer).ListStreams(t.Context(), client.StreamFilter{})); len(list.Streams) > 0 {
 		t.Errorf("the streams are %+v, expected none", list.Streams)
+	}
+}
+
+func TestReadContinuesAFileWhoseBytesWereFreed(t *testing.T) {
+	cluster, path := startAPICluster(t, apitest.Engineer), createOutputFile(t)
+	id := runForStreamID(t, "send sat-001:7", "hello")
+	cluster.SetContact(true)
+	runCommandCases(t, commandCase{line: "stream read " + id, stdout: "hello"})
+	requireSuccess(cluster.NewClient(apitest.Engineer).AcknowledgeReply(t.Context(), id, 2))
+	for previous, expected := range map[string]string{"": "llo", "he": "hello", "hell": "hello", "hello": "hello", "h": "", "heX": "", "hello!": ""} {
+		requireSuccess(os.WriteFile(path, []byte(previous), 0o600))
+		command := commandCase{line: "stream read " + id + " -o " + path}
+		if expected == "" {
+			command.code, command.stderr, expected = exitFailure, "is unchanged", previous
+		}
+		runCommandCases(t, command)
+		expectOutputFile(t, path, expected)
 	}
 }

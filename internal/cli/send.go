@@ -98,7 +98,7 @@ func (o *sendOptions) runSend(s *session) (err error) {
 		destination = &reply
 	}
 	// --output is opened first, so that nothing is sent if it cannot be written.
-	err = writeOutput(o.outputPath, destination, func(destination io.Writer) (err error) {
+	err = writeOutput(s.ctx, o.outputPath, destination, func(destination io.Writer) (err error) {
 		if stream, err = o.uploadInput(s); errors.Is(err, client.ErrContentMismatch) {
 			stream = api.Stream{} // Its state is that of other content.
 		}

@@ -191,12 +191,19 @@ func (o *readOptions) runRead(s *session) error {
 	} else if offset > 0 {
 		s.printNotice("starting at offset %d: earlier bytes were already delivered", offset)
 	}
-	err = writeOutput(o.outputPath, s.stdout, func(destination io.Writer) error {
-		offset, err = readBytes(s.ctx, stream.ID, offset, destination)
-		if output, isFile := destination.(*outputFile); isFile && output.hasPreviousContent && err == nil && o.offset < 0 && offset > 0 {
-			return fmt.Errorf("stream %s has no bytes after the %d already delivered, so --output %s is unchanged", stream.ID, offset, o.outputPath)
+	err = writeOutput(s.ctx, o.outputPath, s.stdout, func(destination io.Writer) error {
+		output, isFile := destination.(*outputFile)
+		firstOffset, mayHaveEarlierBytes := offset, isFile && output.hasPreviousContent && o.offset < 0 && offset > 0
+		copyBytes := func(destination io.Writer) (err error) {
+			if offset, err = readBytes(s.ctx, stream.ID, offset, destination); err == nil && mayHaveEarlierBytes && offset == firstOffset {
+				return fmt.Errorf("stream %s has no bytes after the %d already delivered, so --output %s is unchanged", stream.ID, offset, o.outputPath)
+			}
+			return err
 		}
-		return err
+		if mayHaveEarlierBytes && !o.isUndelivered {
+			return output.continueReply(offset, copyBytes)
+		}
+		return copyBytes(destination)
 	})
 	if err == nil && o.isFreeing {
 		return s.freeReply(stream.ID, offset)
