@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -62,4 +63,23 @@ func TestLinuxPullNeedsOnlyTheSpaceOfItsFile(t *testing.T) {
 		t.Fatalf("the pull gave %v after the streams %v, expected success with one", err, streamIDs)
 	}
 	expectFileContent(t, filepath.Join(disk, "scene"), content)
+}
+
+func TestLinuxPullToAFullDiskKeepsItsReply(t *testing.T) {
+	p := newTestPull(t, startTransferFixture(t), "disk/scene")
+	requireSuccess(os.Mkdir("disk", 0o700))
+	if err := syscall.Mount("tmpfs", "disk", "tmpfs", 0, "size=3m"); err != nil {
+		skiptest.SkipOutsideCI(t, "a mount needs root: %v", err)
+	}
+	defer func() { requireSuccess(syscall.Unmount("disk", syscall.MNT_DETACH)) }()
+	content := writeRandomFile("payload/disk/scene", 2<<20, 1)
+	streamID := p.queueReply(t)
+	requireSuccess(os.Remove("payload/disk/scene"))
+	writeRandomFile("disk/filler", 2<<20, 2)
+	if download, err := p.runUntil(t, nil); !errors.Is(err, syscall.ENOSPC) || download.Stream.ID != streamID {
+		t.Fatalf("the pull gave %v with stream %s, expected ENOSPC with %s", err, download.Stream.ID, streamID)
+	}
+	requireSuccess(os.Remove("disk/filler"))
+	requireResult(p.runUntil(t, nil))
+	expectFileContent(t, "disk/scene", content)
 }

@@ -157,6 +157,9 @@ func TestRepeatedPullDoesNotWaitForASpacecraftThatIsDown(t *testing.T) {
 	p.queueReply(t)
 	p.SetContact(false)
 	p.planContact(t)
+	for _, gateway := range p.Gateways {
+		gateway.Routes.Store(&[]api.Route{{Spacecraft: "sat-001", Station: "gs-01", UplinkBPS: 1e8, IsSilent: true}})
+	}
 	p.transfers.RevalidationTimeout = time.Millisecond
 	if download, err := p.runUntil(t, nil); err != nil || !download.IsEarlierReply {
 		t.Fatalf("the repeat gave %+v and %v, expected the earlier reply", download, err)
@@ -176,5 +179,22 @@ func TestEarlierReplyOutlastsAnInterruptedRevalidation(t *testing.T) {
 	if download, err := p.runUntil(t, nil); err != nil || download.Stream.ID != streamID {
 		t.Fatalf("the second repeat gave %+v and %v, expected the reply of stream %s", download, err, streamID)
 	}
+	expectFileContent(t, "scene", content)
+}
+
+func TestRepeatedPullBehindABacklogDoesNotStoreOldContent(t *testing.T) {
+	p := newTestPull(t, startTransferFixture(t), "scene")
+	writeRandomFile("payload/scene", 10, 1)
+	p.queueReply(t)
+	content := writeRandomFile("payload/scene", 10, 2)
+	p.SetContact(false) // The request waits, although the route works.
+	p.planContact(t)
+	p.transfers.RevalidationTimeout = time.Millisecond
+	open := api.OpenStreamRequest{Target: "sat-001", LifetimeSeconds: 1}
+	if _, err := p.transfers.Pull(t.Context(), open, p.path, p.path, func(filetransfer.Download) {}); !errors.Is(err, filetransfer.ErrExpired) {
+		t.Fatalf("the repeat gave %v, expected it to wait until its request expires", err)
+	}
+	p.SetContact(true)
+	requireResult(p.runUntil(t, nil))
 	expectFileContent(t, "scene", content)
 }

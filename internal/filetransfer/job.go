@@ -24,8 +24,6 @@ const (
 	maxConcurrentTargets = 16
 	// baseCandidateCount is how many of a target's latest pushes are considered as the base of a delta.
 	baseCandidateCount = 8
-	// maxBatchToFileRatio keeps the push of a small file from indexing a much larger directory as its base.
-	maxBatchToFileRatio = 256
 	// StatePlanned is the state of the targets of a job that is not created yet.
 	StatePlanned api.JobState = "planned"
 )
@@ -191,7 +189,8 @@ func (c *Client) findUnfinishedJob(ctx context.Context, options PushOptions, tem
 	return job, err
 }
 
-// findBase returns the last version that target confirmed at the request's path, also as part of a directory, or else at any path, of which a copy or a signature exists.
+// findBase returns the last version that target confirmed at the request's path, or else at any path, of which a copy or a signature exists.
+// A directory's batch is no base for one of its files: the agent may not have kept it, and cannot use the installed file instead.
 func (c *Client) findBase(ctx context.Context, target string, request protocol.Request) (protocol.Digest, error) {
 	var jobs []api.Job
 	for _, remotePath := range []string{"", request.Path} {
@@ -203,9 +202,8 @@ func (c *Client) findBase(ctx context.Context, target string, request protocol.R
 	}
 	for _, isCandidate := range []func(base protocol.Request) bool{
 		func(base protocol.Request) bool {
-			return base.Operation == request.Operation && base.Path == request.Path || c.hasBaseCopy(base.Digest) && c.mayContainFile(base, request)
+			return base.Operation == request.Operation && base.Path == request.Path
 		},
-		func(base protocol.Request) bool { return c.mayContainFile(base, request) },
 		func(base protocol.Request) bool { return base.Operation == request.Operation },
 	} {
 		for _, job := range jobs {
@@ -215,13 +213,6 @@ func (c *Client) findBase(ctx context.Context, target string, request protocol.R
 		}
 	}
 	return protocol.Digest{}, nil
-}
-
-// mayContainFile reports whether base is a directory whose batch can be the base of the single file of request.
-// The agent keeps that batch, in which the payload cannot change the file.
-func (c *Client) mayContainFile(base, request protocol.Request) bool {
-	return request.Operation == protocol.OperationPush && base.Operation == protocol.OperationPushDirectory &&
-		base.Bytes/maxBatchToFileRatio <= request.Bytes && newPathSet(c.listChangedPaths(base)).overlapsPath(request.Path)
 }
 
 // CreateJob records a result of PrepareJob on the gateways, unless it has an ID.

@@ -165,6 +165,9 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		if isStorageError(err) {
+			return fmt.Errorf("%w; the reply is kept, so correct that and repeat the command", err)
+		}
 		if err != nil {
 			_, _ = p.api.CancelStream(ctx, p.download.Stream.ID) // Otherwise the rest of the reply expires.
 		} else if !p.download.IsEarlierReply || !p.mustRevalidate(ctx) {
@@ -173,7 +176,7 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		}
 		if err == nil {
 			p.recordCompleteReply()
-		} else if p.progress.CompleteReply != nil && (errors.Is(err, ErrExpired) || errors.Is(err, errUnreachable) ||
+		} else if p.progress.CompleteReply != nil && (errors.Is(err, errUnreachable) ||
 			errors.Is(err, protocol.ErrPayloadReported) && (!p.download.IsEarlierReply || !p.mustRevalidate(ctx))) {
 			p.restoreCompleteReply() // It may be the only copy.
 			_ = p.state.Remove(p.recordName)
@@ -293,13 +296,14 @@ func (d *Download) countProgress(report func(Download)) io.Writer {
 	})
 }
 
-// readReply passes store the file in a stream's reply. The bytes that were read leave custody.
+// readReply passes store the file in a stream's reply. The bytes that were read leave custody, unless this machine cannot store them.
 func (c *Client) readReply(ctx context.Context, id string, store func(protocol.Receipt, io.Reader) error) error {
 	readContext, stopReading := context.WithCancel(ctx)
 	reader, writer := io.Pipe()
 	stored := make(chan error, 1)
 	spool := c.openReplySpool(id)
-	defer func() { spool.closeFile(ctx.Err() != nil) }()
+	keepsCopy := false
+	defer func() { spool.closeFile(keepsCopy || ctx.Err() != nil) }()
 	go func() {
 		defer stopReading()
 		defer reader.Close()
@@ -308,6 +312,7 @@ func (c *Client) readReply(ctx context.Context, id string, store func(protocol.R
 		})
 	}()
 	offset, readErr := spool.replayBytes(writer)
+	hasReplayed := offset > 0
 	if readErr == nil {
 		_, readErr = c.api.ReadReplyWithPauseHandler(readContext, id, offset, io.MultiWriter(writer, spool, writerFunc(func(data []byte) error {
 			if offset += uint64(len(data)); offset%freeIntervalBytes < uint64(len(data)) {
@@ -321,11 +326,16 @@ func (c *Client) readReply(ctx context.Context, id string, store func(protocol.R
 	}
 	_ = writer.CloseWithError(readErr)
 	err := <-stored
+	if isStorageError(err) {
+		stream, streamErr := c.api.GetStream(ctx, id)
+		if keepsCopy = streamErr != nil || stream.ReplyDeliveredBytes > 0; !keepsCopy && hasReplayed && errors.Is(err, syscall.ENOSPC) {
+			spool.closeFile(false) // The gateways have the same bytes, and the copy's space may suffice.
+			return c.readReply(ctx, id, store)
+		}
+		return err
+	}
 	if ctx.Err() == nil && offset > 0 {
 		_ = c.api.AcknowledgeReply(ctx, id, offset) // Otherwise the reply expires.
-	}
-	if errors.Is(err, syscall.ENOSPC) && spool.hasCopy() { // The removal of the copy may free enough.
-		return fmt.Errorf("%w: %w", errInterrupted, err)
 	}
 	if !isReplyLost(err) && !protocol.IsTruncated(err) {
 		return err
@@ -350,4 +360,12 @@ func decodeReply(reply io.Reader, store func(protocol.Receipt, io.Reader) error)
 
 func isReplyLost(err error) bool {
 	return client.HasCode(err, api.CodeStreamCut) || client.HasCode(err, api.CodeReleased)
+}
+
+// isStorageError reports whether err is a fault of a local file system, such as a full disk, after which the same reply can be stored.
+// A name that cannot be created is none, because it would fail each repeat, even once the payload has renamed the file.
+func isStorageError(err error) bool {
+	nameErrs := []error{fs.ErrExist, syscall.EISDIR, syscall.ENOTDIR, syscall.ENAMETOOLONG, syscall.EINVAL, syscall.EILSEQ}
+	return errors.As(err, new(syscall.Errno)) && (errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError))) &&
+		!slices.ContainsFunc(nameErrs, func(nameErr error) bool { return errors.Is(err, nameErr) })
 }

@@ -74,8 +74,6 @@ func (s *replySpool) newSpaceGuard() io.Writer {
 	})
 }
 
-func (s *replySpool) hasCopy() bool { return s.file != nil }
-
 // Write appends to the copy. It never fails, but removes a copy that it cannot continue.
 func (s *replySpool) Write(data []byte) (int, error) {
 	s.mutex.Lock()
@@ -88,7 +86,7 @@ func (s *replySpool) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// closeFile and hasCopy require mutex while the reply is being read.
+// closeFile requires mutex while the reply is being read.
 func (s *replySpool) closeFile(keepsCopy bool) {
 	if s.file != nil {
 		if _, s.file = s.file.Close(), nil; !keepsCopy {

@@ -3,6 +3,7 @@ package filetransfer
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -58,8 +59,8 @@ func (p *pull) mayHaveChanged(ctx context.Context, requestedAt time.Time) bool {
 	return err != nil || job.ID != ""
 }
 
-// waitForRevalidation returns errUnreachable if only the plan's contact called for the current request, and that
-// has not reached the payload after RevalidationTimeout. The earlier reply is then as current as it would be in a gap.
+// waitForRevalidation returns errUnreachable if only the plan's contact called for the current request, that has not
+// reached the payload after RevalidationTimeout, and the spacecraft is silent. The earlier reply is then as current as it would be in a gap.
 func (p *pull) waitForRevalidation(ctx context.Context) error {
 	if reply := p.progress.CompleteReply; reply == nil || p.mayHaveChanged(ctx, time.Unix(0, reply.OpenedAt)) {
 		return nil
@@ -67,8 +68,14 @@ func (p *pull) waitForRevalidation(ctx context.Context) error {
 	waitCtx, cancel := context.WithTimeout(ctx, p.RevalidationTimeout)
 	defer cancel()
 	_, _ = p.api.WaitForOutcome(waitCtx, p.download.Stream.ID) // The read of the reply reports any error.
-	if stream, err := p.api.GetStream(ctx, p.download.Stream.ID); err == nil && stream.EndedAt.IsZero() && stream.DeliveredBytes+stream.ReplySavedBytes == 0 {
+	if stream, err := p.api.GetStream(ctx, p.download.Stream.ID); err == nil && stream.EndedAt.IsZero() && stream.DeliveredBytes+stream.ReplySavedBytes == 0 && p.isSilent(ctx) {
 		return errUnreachable
 	}
 	return nil
+}
+
+// isSilent reports whether the spacecraft is known to have no working uplink. A request that only waits behind other traffic will reach it.
+func (p *pull) isSilent(ctx context.Context) bool {
+	list, err := p.api.ListRoutes(ctx, p.open.Target)
+	return err == nil && !slices.ContainsFunc(list.Routes, func(route api.Route) bool { return route.UplinkBPS > 0 && !route.IsSilent })
 }
