@@ -85,6 +85,10 @@ func serveEcho(ctx context.Context, attachment shard.Attachment) custody.Stop {
 			attachment.MarkDelivered(offset, false)
 		}
 	}
+	// After the prefix of an aborted upload, an edge resets the connection. StopCut without IsReadCut would report lost bytes.
+	if status, _ := attachment.GetStatus(); errors.Is(err, shard.ErrCut) && !status.IsReadCut {
+		return custody.StopReset
+	}
 	if !errors.Is(err, io.EOF) {
 		return custody.StopCut
 	}
