@@ -69,5 +69,8 @@ func overrideRecovery(s *session, deploymentPath string) error {
 	}
 	return s.printResult(result, func(output *table) {
 		output.addRow(fmt.Sprintf("%d replicas on %s stopped waiting", result.ReplicaCount, result.Gateway))
+		if result.ReplicaCount > 0 {
+			output.addRow("If their logs are old, recent stream cancellations are lost: have the senders repeat them before the next pass.")
+		}
 	})
 }

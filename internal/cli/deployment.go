@@ -155,7 +155,7 @@ func writeNodeDirectory(output io.Writer, directory *deploy.Directory, name stri
 
 // newWriteConfigCommand has --offline because the cluster may need the expired gateway for its quorum.
 func newWriteConfigCommand() *cobra.Command {
-	command := newDeploymentCommand("write-config NAME", "Write a node's configuration again, with a new key and certificate", func(d *deploymentSession) error {
+	command := newDeploymentCommand("write-config NAME", "Write a node's configuration again, with a new certificate for its existing key", func(d *deploymentSession) error {
 		return d.writeNode(d.arguments[0])
 	})
 	isOffline := command.Flags().Bool("offline", false, "use the deployment directory's copy of the registry, when the cluster cannot answer")

@@ -13,19 +13,49 @@ const (
 func (s *State) GetOverrideEpoch() uint64 { return s.overrideEpoch }
 
 // recordOverride makes every node take the next view for a later one than those that were lost.
+// It suspends access until the stations have returned the lost changes, which may include revocations.
+// A counted epoch is from an earlier release, whose updates have replaced the logs of the stations.
 func (s *State) recordOverride(epoch uint64, now fleet.Time) {
 	if epoch <= s.overrideEpoch {
 		return
 	}
-	s.deriveRecovery()
-	registry := s.view.Registry
-	remainingCount := fleet.GetBaseVersion(fleet.GetGeneration(registry.Version)+1) - registry.Version
-	registry.Version += min((epoch-s.overrideEpoch)*overrideVersionCount, remainingCount/2)
 	s.overrideEpoch = epoch
-	s.skipLostIDs()
-	s.lastIDs.Customer += overrideCustomerCount
-	if registry.Recovery.Suspension != fleet.SuspensionReplaying { // The replay continues the log from its last entry.
+	recovery := s.deriveRecovery()
+	s.skipLostVersions()
+	switch stations := s.view.Registry.Stations; {
+	case fleet.IsClockEpoch(epoch) && !recovery.IsSuspended() && recovery.LogKey != (fleet.Key{}) && len(stations) > 0:
+		recovery.Suspension, recovery.IsOverridden, recovery.AwaitedStations, recovery.ReportedVersion = fleet.SuspensionReplaying, true, nil, 0
+		for _, station := range stations {
+			recovery.AwaitedStations = append(recovery.AwaitedStations, station.Name)
+		}
+	case recovery.Suspension != fleet.SuspensionReplaying:
+		s.skipOverriddenIDs()
 		s.logChange(nil, now)
+	case !recovery.IsOverridden: // The replay of a restore continues the log from its last entry.
+		s.skipOverriddenIDs()
 	}
 	s.addAuditEntry(AuditEntry{Time: now, Action: "override recovery", Subject: "the latest changes may be missing"})
+}
+
+// skipLostVersions continues above every version that a station has reported, which an earlier override may have skipped to.
+func (s *State) skipLostVersions() {
+	registry := s.view.Registry
+	endVersion := fleet.GetBaseVersion(fleet.GetGeneration(registry.Version) + 1)
+	if reported := registry.Recovery.ReportedVersion; reported < endVersion {
+		registry.Version = max(registry.Version, reported)
+	}
+	registry.Version += min(overrideVersionCount, (endVersion-registry.Version)/2)
+}
+
+func (s *State) skipOverriddenIDs() {
+	s.skipLostIDs()
+	s.lastIDs.Customer += overrideCustomerCount
+}
+
+// finishOverrideReplay skips the IDs only now, because a replayed change must allocate those that it had.
+func (s *State) finishOverrideReplay() {
+	if registry := s.view.Registry; registry.Recovery.ReportedVersion+overrideVersionCount/2 > registry.Version {
+		s.skipLostVersions()
+	}
+	s.skipOverriddenIDs()
 }

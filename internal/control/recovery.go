@@ -74,7 +74,9 @@ func (s *State) applyRecoveryStep(step RecoveryStep, author string, now fleet.Ti
 		recovery.Suspension, recovery.AwaitedStations, recovery.ReviewerTokenHash = fleet.SuspensionReview, nil, step.ReviewerTokenHash
 		// A spacecraft may know customers that this registry has lost. Their IDs must not match a later customer's.
 		s.lastIDs.Customer = max(s.lastIDs.Customer, fleet.CustomerID(fleet.GetGeneration(s.view.Registry.Version)<<customerGenerationShift))
-		if step.Revision > 0 && current.Suspension == fleet.SuspensionReplaying {
+		if current.IsOverridden && current.Suspension == fleet.SuspensionReplaying {
+			s.finishOverrideReplay()
+		} else if step.Revision > 0 && current.Suspension == fleet.SuspensionReplaying {
 			s.skipLostIDs()
 		}
 		s.logChange(nil, now)
@@ -118,7 +120,7 @@ func (s *State) applyStationLog(step RecoveryStep, now fleet.Time) {
 			break
 		}
 		// An awaited station has received nothing since the seed, so another run of this generation sealed the change.
-		if fleet.GetGeneration(entry.Version) >= fleet.GetGeneration(before.Version) {
+		if !before.Recovery.IsOverridden && fleet.GetGeneration(entry.Version) >= fleet.GetGeneration(before.Version) {
 			s.deriveRecovery().Suspension = fleet.SuspensionReseeded
 			return
 		}
@@ -136,7 +138,7 @@ func (s *State) applyStationLog(step RecoveryStep, now fleet.Time) {
 	mustAskAgain := revision > 0 && hasReplayed && before.Recovery.ReportedVersion > previousVersion
 	reportedVersion := max(before.Recovery.ReportedVersion, partVersion)
 	// The replay stays incomplete without a change that a gateway has seen, and no station has.
-	if step.KnownVersion > s.view.Registry.GetLastChange().Version && fleet.GetGeneration(step.KnownVersion) < fleet.GetGeneration(before.Version) {
+	if step.KnownVersion > s.view.Registry.GetLastChange().Version && (before.Recovery.IsOverridden || fleet.GetGeneration(step.KnownVersion) < fleet.GetGeneration(before.Version)) {
 		reportedVersion = max(reportedVersion, step.KnownVersion)
 	}
 	recovery := s.deriveRecovery()
@@ -148,10 +150,16 @@ func (s *State) applyStationLog(step RecoveryStep, now fleet.Time) {
 		}
 	}
 	isComplete := reportedVersion != 0 && reportedVersion == s.view.Registry.GetLastChange().Version
+	if recovery.IsOverridden { // The stations may lag behind the log that has survived.
+		isComplete = reportedVersion <= s.view.Registry.GetLastChange().Version
+	}
 	if recovery.Suspension == fleet.SuspensionReplaying && len(recovery.AwaitedStations) == 0 && isComplete {
 		subject := "all changes made after the backup are replayed"
 		if revision > 0 {
 			subject = "all changes that a station has stored are replayed"
+		}
+		if recovery.IsOverridden {
+			s.finishOverrideReplay()
 		}
 		s.resumeAccess("", subject, now)
 	}

@@ -31,6 +31,10 @@ type dialState struct {
 	OtherReleaseBoot uint64 `cbor:",omitempty"`
 	// IsOverridden says that commands which a recovery override lost may have delivered the stream.
 	IsOverridden bool `cbor:",omitempty"`
+	// MayHaveSentMore says that those commands may have delivered bytes beyond Out.Saved, and that no report has excluded it.
+	MayHaveSentMore bool `cbor:",omitempty"`
+	// MayHaveDeliveredMore says that they may have delivered bytes beyond In.GetReadLimit.
+	MayHaveDeliveredMore bool `cbor:",omitempty"`
 }
 
 // HasWaited reports whether the far side opened the stream over MaxLiveDelay before now, which is 0 from a spacecraft's restart until its next pass.

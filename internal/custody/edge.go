@@ -46,9 +46,6 @@ func (t *transaction) openStream(open *Open, ownerEpoch uint64) {
 // bootNumberShift leaves 40 bits of the boot ID in the number of a stream opened on board.
 const bootNumberShift = 24
 
-// generationNumberShift keeps a restored ground from using a stream number that a spacecraft still knows.
-const generationNumberShift = 32
-
 func (t *transaction) createStream(number uint64, open *Open) *Stream {
 	t.queue.lastSequence++
 	stream := &Stream{

@@ -146,7 +146,7 @@ func (t *transaction) settleUplinkState(stream *Stream) {
 		t.setState(stream, StateDelivered, "")
 	case out.Stop == StopStateLost:
 		t.setState(stream, StateFailed, stopReasons[out.Stop])
-	case out.Cut != "" && (out.Stop != StopNone || out.Delivered == out.SendLimit && !t.mayHaveSentFIN(stream)):
+	case out.Cut != "" && (out.Stop != StopNone || out.Delivered == out.SendLimit && !t.mayHaveSentFIN(stream) && (!stream.MayHaveSentMore || stream.IsLinkDone)):
 		t.setState(stream, out.Cut, stream.Reason)
 	case out.Cut != "":
 		t.setState(stream, StateUnconfirmed, stream.Reason)

@@ -13,6 +13,8 @@ const (
 	epochNumberShift = 25
 	// epochSequenceShift leaves room for 2^32 lost events.
 	epochSequenceShift = 32
+	// clockEpochSequenceShift does so for 2^25 events in each second between two overrides.
+	clockEpochSequenceShift = 24
 
 	reasonOverridden = "recovery_overridden"
 )
@@ -34,7 +36,11 @@ func (m *Machine) GetOverrideEvent() Event {
 
 func (t *transaction) recordOverride(epoch uint64) {
 	if h := &t.history; epoch > h.Override.Epoch {
-		h.LastSequence += (epoch - h.Override.Epoch) << epochSequenceShift
+		if fleet.IsClockEpoch(epoch) {
+			h.LastSequence += (epoch - h.Override.Epoch) << clockEpochSequenceShift
+		} else {
+			h.LastSequence += (epoch - h.Override.Epoch) << epochSequenceShift
+		}
 		h.Override = overrideRecord{Epoch: epoch, EventSequence: h.LastSequence, Time: t.now}
 		if h.HasRevision2 {
 			t.overrideQueues()
@@ -64,6 +70,12 @@ func (t *transaction) overrideQueues() {
 }
 
 func (t *transaction) overrideStream(stream *Stream) {
+	if !stream.IsLinkDone && !stream.IsTentative && !stream.isForInbox() && stream.Out.End == EndNone && stream.Out.IsSending() {
+		stream.MayHaveSentMore = true
+	}
+	if !stream.IsTentative && stream.In.Stop == StopNone && (stream.In.IsReceiving() || stream.In.Delivered < stream.In.Saved) {
+		stream.MayHaveDeliveredMore = true
+	}
 	switch {
 	case stream.ID.IsFromSpace():
 		if !stream.IsEstablished && !stream.isForInbox() && !stream.State.IsOutcome() {
@@ -83,7 +95,15 @@ func (t *transaction) releaseOverridden(stream *Stream) {
 	stream.ReleasedAt, stream.ReleaseBoot, stream.OtherReleaseBoot = stream.OpenedAt, 0, 0
 }
 
+// countOverriddenInDoubt returns the inbound bytes that lost commands may have delivered.
+func (s *Stream) countOverriddenInDoubt() uint64 {
+	if s.In.End == EndFIN {
+		return s.In.Saved - s.In.Delivered
+	}
+	return unknownInDoubtBytes
+}
+
 // computeNumberOffset returns what the ground adds to stream numbers, so that none repeats after a restore or an override.
 func (m *Machine) computeNumberOffset(registryVersion uint64) uint64 {
-	return fleet.GetGeneration(registryVersion)<<generationNumberShift + m.history.Override.Epoch<<epochNumberShift
+	return fleet.CombineEpoch(fleet.GetGeneration(registryVersion), m.history.Override.Epoch) << epochNumberShift
 }

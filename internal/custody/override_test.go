@@ -1,6 +1,11 @@
 package custody
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
 
 // overrideFrom replaces the ground with an earlier snapshot, and records the override.
 func (p *testPair) overrideFrom(snapshot []byte) {
@@ -71,5 +76,29 @@ func TestOverrideDiscardsQueuedDatagrams(t *testing.T) {
 	pair.overrideFrom(pair.ground.Snapshot()())
 	if events := pair.ground.GetRecentHistory().Events; len(pair.ground.GetQueue(1).datagrams[class]) > 0 || len(events) != 1 || events[0].Kind != EventOutcomeUnknown {
 		t.Errorf("the events are %+v, expected outcome_unknown and no datagram", events)
+	}
+}
+
+func TestOverrideLeavesTheLengthOfAnUnfinishedUploadInDoubt(t *testing.T) {
+	pair := newTestPair(t)
+	number := pair.ground.openStream(0)
+	pair.overrideFrom(pair.ground.Snapshot()())
+	pair.ground.saveReport(Report{Number: number, Durable: 13, Delivered: 13})
+	pair.requireState(number, StateFailed, 0, unknownInDoubtBytes)
+}
+
+func TestLaterOverrideOfAnotherLogUsesHigherNumbers(t *testing.T) {
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	var lastNumber, lastSequence uint64
+	for _, streamCount := range []int{20, 1} {
+		ground := newTestPair(t).ground
+		now = now.Add(time.Second)
+		ground.apply(0, Command{RecordOverride: fleet.ComputeOverrideEpoch(now, 0)}, 0)
+		if number, sequence := ground.openStream(0), ground.GetOverrideEvent().Sequence; number <= lastNumber || sequence <= lastSequence {
+			t.Errorf("the stream number is %d and the sequence %d, expected more than %d and %d", number, sequence, lastNumber, lastSequence)
+		}
+		for range streamCount {
+			lastNumber, lastSequence = ground.openStream(0), ground.history.LastSequence
+		}
 	}
 }

@@ -186,6 +186,8 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 		if out.Stop != StopNone && t.mayHaveReachedEarlierBoot(stream, peer) {
 			// On an old disk, this boot does not know how much the earlier one delivered.
 			out.InDoubtBytes = out.SendLimit - out.Delivered
+		} else if out.Stop != StopNone && report.InDoubtBytes != unknownInDoubtBytes {
+			stream.MayHaveSentMore = false
 		}
 		if out.resolveConditionalCut(); t.revision >= 2 && !t.isOnBoard {
 			out.interpretStop(report)

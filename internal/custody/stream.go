@@ -171,6 +171,9 @@ func (s *Stream) hasConnection() bool { return s.Connection != nil && !s.IsDetac
 
 // countInboundInDoubt returns the unacknowledged bytes that the local receiver may have been given, or may yet be.
 func (s *Stream) countInboundInDoubt() uint64 {
+	if s.MayHaveDeliveredMore {
+		return s.countOverriddenInDoubt()
+	}
 	if (s.In.IsCut || s.Reason == stopReasons[StopRefused] || s.Reason == stopReasons[StopForbidden] && s.IsDetached && s.ID.IsFromSpace()) && !s.IsEstablished {
 		return 0
 	}
@@ -198,6 +201,9 @@ func (s *Stream) BuildInfo() StreamInfo {
 	}
 	if s.State == StateUnconfirmed {
 		info.InDoubtBytes = s.Out.SendLimit - s.Out.Delivered
+	}
+	if s.MayHaveSentMore && (s.State == StateUnconfirmed || s.State.IsOutcome() && s.State != StateDelivered) {
+		info.InDoubtBytes = unknownInDoubtBytes
 	}
 	return info
 }

@@ -15,10 +15,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/node"
 )
 
-// generationOrigin is the time from which generations count minutes. A counter
-// alone would repeat if the deployment directory came from a backup too.
-var generationOrigin = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
-
 // BackupFile is a backup, with the authority of the cluster that made it.
 type BackupFile struct {
 	api.Backup
@@ -95,7 +91,7 @@ func (d *Directory) RestoreBackup(path string, gateways []GatewayEntry) error {
 	for index := range records.Gateways {
 		records.Gateways[index].IsDraining = false
 	}
-	generation := max(fleet.GetGeneration(max(sourceVersion, d.RestoredVersion))+1, uint64(max(time.Since(generationOrigin)/time.Minute, 0)))
+	generation := max(fleet.GetGeneration(max(sourceVersion, d.RestoredVersion))+1, fleet.ComputeNextGeneration(time.Now()))
 	records.Version, records.Groups = fleet.GetBaseVersion(generation), control.BuildZonedPlacement(records.Gateways, len(records.Groups)-1)
 	records.Recovery = fleet.Recovery{
 		LogKey: records.Recovery.LogKey, Suspension: fleet.SuspensionReplaying, AwaitedStations: listStationNames(records), RestoredAt: fleet.FromTime(time.Now()),

@@ -130,6 +130,11 @@ func (d *Directory) writeStation(name string) error {
 	if err := d.checkRadios(name); err != nil {
 		return err
 	}
+	if generation := fleet.GetGeneration(d.RestoredVersion); generation > 0 {
+		if err := WriteJSONFile(filepath.Join(d.GetNodePath(name), station.GenerationFileName), generation); err != nil {
+			return err
+		}
+	}
 	var config station.Config
 	return d.writeNodeFiles(name, fleet.RoleStation, nil, &config, &config.Config, func() {
 		config.Peers, config.Radios = d.ListGatewayAddresses(), d.RadiosByNode[name]

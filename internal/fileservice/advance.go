@@ -125,7 +125,7 @@ func (s *Service) resumeTransfer(ctx context.Context, t *Transfer, info custody.
 	case nextOffset < t.Body.BodyOffset:
 		outcome = t.buildInterruption()
 	default:
-		t.endAttempt(info.DeliveredBytes + info.InDoubtBytes)
+		t.endAttempt(min(info.DeliveredBytes+info.InDoubtBytes, info.SavedBytes))
 		t.Request.Offset, t.IsAutomatic = nextOffset, true
 		return s.saveTransfer(ctx, t)
 	}

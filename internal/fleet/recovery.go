@@ -15,7 +15,7 @@ type Suspension string
 
 // The suspensions.
 const (
-	// SuspensionReplaying lasts from a restore until the stations have returned the later changes.
+	// SuspensionReplaying lasts from a restore or a recovery override until the stations have returned the later changes.
 	SuspensionReplaying Suspension = "restore_replaying"
 	// SuspensionReview lasts from an operator's stop of the replay until that operator resumes access.
 	SuspensionReview Suspension = "restore_review"
@@ -34,6 +34,8 @@ type Recovery struct {
 	ReportedVersion uint64 `json:"reported_version,omitempty"`
 	// ReviewerTokenHash identifies the only token that works during SuspensionReview.
 	ReviewerTokenHash string `json:"reviewer_token_hash,omitempty"`
+	// IsOverridden says that the suspension follows a recovery override, not a restore.
+	IsOverridden bool `json:"is_overridden,omitempty"`
 	// RestoredAt is the time of the latest restore, or 0.
 	RestoredAt Time `json:"restored_at,omitempty"`
 	// RestoredKeyCounts has the number of idempotency keys and jobs that each shard must restore before it serves.

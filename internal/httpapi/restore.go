@@ -65,6 +65,15 @@ func (r *request) exportKeys() (json.RawMessage, error) {
 func describeSuspension(recovery *fleet.Recovery) api.Problem {
 	problem := api.Problem{Code: string(recovery.Suspension), Severity: api.SeverityError}
 	switch {
+	case recovery.IsOverridden && recovery.Suspension == fleet.SuspensionReview:
+		problem.Message = "the recovery override may have lost changes, so only one operator's token works"
+		problem.Remedy = "repeat the revocations, then run `passvpn cluster resume-access`"
+	case recovery.IsOverridden && len(recovery.AwaitedStations) > 0:
+		problem.Message = "the recovery override needs the change log of " + strings.Join(recovery.AwaitedStations, ", ")
+		problem.Remedy = "start them; only if they cannot return, run `passvpn cluster stop-replay`"
+	case recovery.IsOverridden:
+		problem.Message = "the stations cannot return all changes that the recovery override has lost"
+		problem.Remedy = "run `passvpn cluster stop-replay`"
 	case recovery.Suspension == fleet.SuspensionReseeded:
 		problem.Message = "the gateways started empty from a bootstrap file that had been used before"
 		problem.Remedy = "stop them, move their data directories away, and run `passvpn cluster restore`"

@@ -14,8 +14,9 @@ const lostVoterAttemptCount = 4
 
 // OverrideRecovery stops waiting for the gateways in GroupStatus.Awaited, raises the
 // fence epoch, and returns the number of replicas affected. If this node's disk
-// is old, acknowledged data can be lost.
-func (h *Host) OverrideRecovery() (count int) {
+// is old, acknowledged data can be lost. The replicas that answer may not know of an
+// earlier override, so minEpoch must exceed the epoch of each.
+func (h *Host) OverrideRecovery(minEpoch uint64) (count int) {
 	for _, g := range h.listGroups() {
 		if g.processReady(); g.isOtherVoterLost() && g.lastWrite == nil {
 			delete(g.recovery.answers, g.findOnlyOtherVoter())
@@ -24,6 +25,7 @@ func (h *Host) OverrideRecovery() (count int) {
 		if g.node == nil {
 			// The leader that counted on lost entries may be the gateway that is lost.
 			g.recovery.isOverridden, g.recovery.hasLostEntries, count = true, false, count+1
+			g.recovery.minEpoch = minEpoch
 			g.tryFinishRecovery()
 		}
 	}

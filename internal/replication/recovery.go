@@ -26,6 +26,8 @@ type recoveryState struct {
 	nonce                    uint64
 	answers                  map[uint64]*answer
 	isStarting, isOverridden bool
+	// minEpoch is the lowest epoch in which an overridden replica starts.
+	minEpoch uint64
 	// hasLostEntries says that the leader counts on entries that this replica does not have.
 	hasLostEntries     bool
 	maxTerm, maxCommit uint64
@@ -353,7 +355,7 @@ func (g *group) tryFinishRecovery() {
 	}
 	next := g.storage.Vote
 	if state.isOverridden {
-		state.maxTerm = (max(state.maxTerm, next.Term)>>epochShift + 1) << epochShift
+		state.maxTerm = max(getEpoch(max(state.maxTerm, next.Term))+1, state.minEpoch) << epochShift
 	}
 	if term := max(state.maxTerm, bootstrapPosition.Term); next.Term < term {
 		next = vote{Term: term}

@@ -158,7 +158,7 @@ func TestOverrideUnblocksARestartedReplicaAndRaisesTheEpoch(t *testing.T) {
 			}
 			c.startNodes(restarted)
 			c.requireNoLeader()
-			if count := restarted.host.OverrideRecovery(); count != 1 {
+			if count := restarted.host.OverrideRecovery(0); count != 1 {
 				c.failTest("OverrideRecovery returned %d, expected 1", count)
 			}
 			c.requireConvergence()
@@ -178,12 +178,12 @@ func TestOverrideUnblocksAGroupThatLosesAVoterDuringARebuild(t *testing.T) {
 		wiped.disk = vfs.NewMemory()
 		c.startNodes(wiped)
 		c.waitUntil("a learner", convergenceTimeout, func() bool { return len(survivor.getStatus(0).Learners) == 1 })
-		if count := survivor.host.OverrideRecovery(); count != 0 {
+		if count := survivor.host.OverrideRecovery(0); count != 0 {
 			c.failTest("OverrideRecovery returned %d for a working group, expected 0", count)
 		}
 		c.crashNodes(lost)
 		c.requireNoLeader()
-		if awaited := survivor.getStatus(0).Awaited; !slices.Equal(awaited, []string{lost.name}) || survivor.host.OverrideRecovery() != 1 {
+		if awaited := survivor.getStatus(0).Awaited; !slices.Equal(awaited, []string{lost.name}) || survivor.host.OverrideRecovery(0) != 1 {
 			c.failTest("%s awaits %v, expected %s and an override", survivor.name, awaited, lost.name)
 		}
 		c.waitForLeader()
@@ -376,8 +376,8 @@ func TestReplicaThatReturnsAfterAnOverrideKeepsNoLostCommit(t *testing.T) {
 		c.histories[0], c.acknowledgedIDs[0] = slices.Clone(history[:3]), nil
 		c.startNodes(wiped, survivor)
 		c.requireNoLeader()
-		wiped.host.OverrideRecovery()
-		survivor.host.OverrideRecovery()
+		wiped.host.OverrideRecovery(0)
+		survivor.host.OverrideRecovery(0)
 		c.waitForLeader()
 		c.commitCommands(0, test.laterCount, 1000, false)
 		c.RunFor(test.absence)
@@ -402,7 +402,7 @@ func TestGroupIsNotCreatedFromAPlacementThatMayBeOutOfDate(t *testing.T) {
 	wiped, current := c.nodes[0], c.placements
 	wiped.disk, c.placements, c.forbidsCreation = vfs.NewMemory(), []fleet.Placement{{Epoch: 1, Replicas: []string{wiped.name}}}, true
 	c.startNodes(wiped)
-	wiped.host.OverrideRecovery()
+	wiped.host.OverrideRecovery(0)
 	c.requireNoLeader()
 	c.crashNodes(wiped)
 	c.startNodes(wiped)

@@ -38,6 +38,8 @@ type FollowerConfig struct {
 	Store Store
 	// Gateways names the gateways to ask, besides those in the registry.
 	Gateways []string
+	// RestoredGeneration is that of the cluster's last restore when Gateways was written, or 0.
+	RestoredGeneration uint64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -106,12 +108,19 @@ func startFollower(config FollowerConfig, target *publisher, listUpstream func()
 
 // ListGateways returns the configured and the registered gateways, sorted, without those that were removed.
 func (f *Follower) ListGateways() []string {
-	names := slices.DeleteFunc(slices.Clone(f.config.Gateways), func(name string) bool { return slices.Contains(f.GetRegistry().RetiredNames, name) })
+	names := slices.DeleteFunc(slices.Clone(f.config.Gateways), f.IsRemoved)
 	for _, gateway := range f.GetRegistry().Gateways {
 		names = append(names, gateway.Name)
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// IsRemoved reports whether name is retired. A restore that is later than the view may have brought a configured gateway back.
+func (f *Follower) IsRemoved(name string) bool {
+	registry := f.GetRegistry()
+	isRestored := fleet.GetGeneration(registry.Version) < f.config.RestoredGeneration && slices.Contains(f.config.Gateways, name)
+	return !isRestored && slices.Contains(registry.RetiredNames, name)
 }
 
 // ListSources returns the gateways that this node follows: liveSourceCount that answer, or else all.

@@ -54,6 +54,10 @@ func TestStationDropsAConfiguredGatewayThatWasRemoved(t *testing.T) {
 	if names := cluster.station.ListGateways(); slices.Contains(names, "removed") {
 		t.Errorf("the station follows %v", names)
 	}
+	cluster.station.config.RestoredGeneration = 1
+	if names := cluster.station.ListGateways(); !slices.Contains(names, "removed") {
+		t.Errorf("after a later restore, the station follows only %v", names)
+	}
 }
 
 func TestStationFollowsAndNoIDRepeatsAfterAnOverrideLosesChanges(t *testing.T) {

@@ -69,7 +69,16 @@ func (c *Core) GetStatus(ctx context.Context) (api.Status, error) {
 
 // OverrideRecovery makes this gateway's replicas stop waiting for lost gateways.
 func (c *Core) OverrideRecovery(ctx context.Context) (int, error) {
-	return loop.Call(ctx, c.config.Loop, c.Replication.OverrideRecovery)
+	return loop.Call(ctx, c.config.Loop, func() int { return c.Replication.OverrideRecovery(c.computeOverrideEpoch()) })
+}
+
+// computeOverrideEpoch uses the machine's clock while too few gateways run to set the cluster's.
+func (c *Core) computeOverrideEpoch() uint64 {
+	now := c.config.ReadWallClock()
+	if clusterTime := c.Clock.Now(); clusterTime != 0 {
+		now = clusterTime.ToTime()
+	}
+	return fleet.ComputeOverrideEpoch(now, fleet.GetGeneration(max(c.Control.GetRegistry().Version, c.config.Seed.Records.Version)))
 }
 
 func addProblem(status *api.Status, severity api.Severity, code, remedy, format string, arguments ...any) {

@@ -5,6 +5,7 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -22,6 +23,10 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
+
+// GenerationFileName is an optional file beside certificate_file, with controlplane.FollowerConfig.RestoredGeneration.
+// It is not a setting, because a station of an earlier release refuses an unknown one.
+const GenerationFileName = "restored_generation.json"
 
 // Config is a station's configuration file.
 type Config struct {
@@ -69,14 +74,18 @@ func Run(ctx context.Context, config Config) error {
 	if err := node.FindUnknownFormats(map[string]error{"view": controlplane.CheckStoredView(view), "lease": renewal.CheckStoredLease(config.DataDirectory)}); err != nil {
 		return err
 	}
+	var restoredGeneration uint64
+	if err := node.ReadJSONFile(filepath.Join(filepath.Dir(config.CertificateFile), GenerationFileName), &restoredGeneration); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	follower := controlplane.NewFollower(controlplane.FollowerConfig{
 		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger,
-		Store: view, Gateways: config.listGateways(),
+		Store: view, Gateways: config.listGateways(), RestoredGeneration: restoredGeneration,
 	})
 	followPeers := func() {
 		registry, addresses := follower.GetRegistry(), map[string]string{}
 		isRemoved := func(name string) bool {
-			return slices.Contains(registry.RetiredNames, name) && !slices.Contains(config.Radios, name)
+			return follower.IsRemoved(name) && !slices.Contains(config.Radios, name)
 		}
 		for _, gateway := range registry.Gateways {
 			addresses[gateway.Name] = gateway.NodeAddress

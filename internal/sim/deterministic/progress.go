@@ -66,7 +66,7 @@ func (s *simulation) requireProgress(property Property, timeout time.Duration, f
 func (s *simulation) overrideUncreatedShards() {
 	for _, placement := range s.gateways[0].process.gateway.Control.GetRegistry().Groups[1:] {
 		if placement.Epoch > 1 && !s.hadLeader[placement.Group] && s.scheduler.Now() > s.faultDuration+recoveryTime {
-			s.result.Counts["recovery override"] += s.network.nodes[placement.Replicas[0]].process.replication.OverrideRecovery()
+			s.result.Counts["recovery override"] += s.network.nodes[placement.Replicas[0]].process.replication.OverrideRecovery(0)
 		}
 	}
 }
