@@ -94,10 +94,8 @@ func (q *datagramQueue) listBacklogs() []custody.DatagramBacklog {
 }
 
 // setOpen gives the taken datagrams back to custody, which alone can expire them, once there is no two-way path.
+// The unconfirmed ones stay, since the path also ends when the peer restarts.
 func (q *datagramQueue) setOpen(isOpen bool) {
-	if !isOpen {
-		q.unconfirmed = nil
-	}
 	if q.isOpen = isOpen; isOpen || len(q.taken)+len(q.unscheduled) == 0 {
 		return
 	}

@@ -76,3 +76,15 @@ func TestOnlyDatagramsWithoutAReceiptAreReportedWhenTheLinkStops(t *testing.T) {
 		}
 	}
 }
+
+func TestDatagramInFlightIsReportedIfTheSessionEndsAfterItsPath(t *testing.T) {
+	p, events := newConnectedPair(t), &memoryEventStore{}
+	sender := p.groundLink.channel
+	sender.events.store = events
+	p.ground.store.QueueDatagram(100)
+	p.waitUntil(time.Second, "a sealed datagram", func() bool { return len(sender.datagrams.unconfirmed) > 0 })
+	sender.setPath(path{})
+	if p.groundLink.Stop(); events.unconfirmedCount != 1 {
+		t.Errorf("%d datagrams were reported, expected 1", events.unconfirmedCount)
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -123,13 +122,4 @@ func (d *datagramStore) reportTakenDatagram(taken *custody.TakenDatagram, kind c
 // ReportUnconfirmedDatagram implements link.EventStore.
 func (d *datagramStore) ReportUnconfirmedDatagram(datagram custody.TakenDatagram) {
 	d.reportTakenDatagram(&datagram, custody.EventOutcomeUnknown, reasonSessionEnded)
-}
-
-// datagramDrainTime lets the datagrams in flight arrive, and their receipt return.
-const datagramDrainTime = time.Second
-
-// DrainDatagrams leaves all further datagrams to the next leaders, before a gateway's shutdown. It blocks while some may be in flight.
-func (n *Node) DrainDatagrams() {
-	n.isDraining.Store(true)
-	time.Sleep(min(time.Duration(n.datagramsInFlightUntil.Load())-n.config.Loop.Now(), datagramDrainTime))
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"net/netip"
+	"sync"
 	"sync/atomic"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -39,6 +40,8 @@ type Node struct {
 	// isDraining keeps the links from taking datagrams during a shutdown. datagramsInFlightUntil is a time of the first host's loop.
 	isDraining             atomic.Bool
 	datagramsInFlightUntil atomic.Int64
+	// shutdownTimes has, by name, the time of that loop at which a gateway last announced its shutdown.
+	shutdownTimes sync.Map
 }
 
 var (

@@ -97,7 +97,7 @@ func (n *noticeRouter) sendToOwner(notice Notice) {
 	}
 	methodGetDevice.Call(n.host.router, n.host.findDeviceShard(device), device, n.host.getCallOptions(), func(owner custody.DeviceOwner, _ []byte, _ error) {
 		for _, notice := range pending.notices {
-			if owner.Gateway == "" {
+			if owner.Gateway == "" || notice.Kind == NoticeDatagram && n.host.isGatewayStopped(owner.Gateway) {
 				n.discardNotice(notice, ReasonUnreachable)
 			} else {
 				noticeNotification.Send(n.host.router, owner.Gateway, notice)

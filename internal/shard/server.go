@@ -44,6 +44,7 @@ func (h *Host) registerHandlers() {
 	handleMethod(h, methodListRecentKeys, withBarrier((*replica).handleListRecentKeys))
 	handleMethod(h, methodListArchivedKeys, (*replica).handleListArchivedKeys)
 	noticeNotification.Handle(h.router, h.notices.deliverNotice)
+	shutdownNotification.Handle(h.router, h.recordShutdown)
 }
 
 // findStream returns a stream and its queue's leader, or nils.

@@ -36,6 +36,8 @@ const (
 	handoverPollInterval = 20 * time.Millisecond
 	// clientHandoverDelay keeps the tunnel serving while clients and a floating address react to the failing health check.
 	clientHandoverDelay = 1500 * time.Millisecond
+	// flushTimeout bounds the wait for the last datagrams and their events.
+	flushTimeout = time.Second
 	// refusalDelay lets gateways that start together elect a leader before tunnel clients are refused.
 	refusalDelay = 5 * time.Second
 )
@@ -120,6 +122,10 @@ func Run(ctx context.Context, config Config) error {
 		for stopped := node.StartTask(stopServices); !node.WaitForTask(stopped, loop.StallTimeout) && !core.hasStalledLoop(); {
 			continue
 		}
+		core.Shards.AnnounceShutdown()
+		flushContext, cancel := context.WithTimeout(loopContext, flushTimeout)
+		defer cancel()
+		core.Shards.FlushDatagrams(flushContext)
 		stopLoop(nil)
 	})
 	runtime.Run(loopContext)

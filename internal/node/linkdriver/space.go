@@ -76,8 +76,11 @@ func (s *Space) Start(_ *fleet.Spacecraft, _ fleet.Fence, store link.Store) {
 	s.pacer.ScheduleRun()
 }
 
-// Stop disconnects custody from the modem.
+// Stop disconnects custody from the modem. It may be repeated, or precede Start.
 func (s *Space) Stop(fleet.SpacecraftID) {
+	if s.pacer == nil {
+		return
+	}
 	s.config.Modem.OnFrames(func(radio.Batch) {})
 	s.pacer.Stop()
 	s.endpoint.Stop()

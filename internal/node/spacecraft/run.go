@@ -18,8 +18,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
-// At a stop, handshakeTimeout bounds the wait for the handshakes in progress, and shutdownTimeout that for the last commit.
-const handshakeTimeout, shutdownTimeout = time.Second, 3 * time.Second
+// At a stop, handshakeTimeout bounds the wait for the handshakes in progress, flushTimeout that for the last datagrams and their events, and shutdownTimeout that for the last commit.
+const handshakeTimeout, flushTimeout, shutdownTimeout = time.Second, time.Second, 4 * time.Second
 
 // Run runs a spacecraft until ctx ends.
 func Run(ctx context.Context, config Config) error {
@@ -73,11 +73,16 @@ func Run(ctx context.Context, config Config) error {
 	}
 	closeEdge := sync.OnceValue(payloadEdge.Close)
 	defer context.AfterFunc(ctx, func() {
+		core.Shards.DrainDatagrams()
 		handshakes, cancel := context.WithTimeout(loopContext, handshakeTimeout)
 		defer cancel()
 		payloadEdge.StopDialling(handshakes)
 		time.AfterFunc(shutdownTimeout, stopLoop)
 		_ = closeEdge() // Its delivery progress precedes the last commit. Run returns the error.
+		runtime.Loop.Post(func() { core.Link.Stop(config.ID) })
+		flushContext, cancelFlush := context.WithTimeout(loopContext, flushTimeout)
+		defer cancelFlush()
+		core.Shards.FlushDatagrams(flushContext)
 		runtime.Loop.Post(func() { core.Shards.PrepareShutdown(config.ID, stopLoop) })
 	})()
 	runtime.Run(loopContext)
