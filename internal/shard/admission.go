@@ -14,6 +14,9 @@ const (
 	minRetryDelay     = time.Second
 )
 
+// maxVolumeBytes keeps sums with a contact volume from overflowing.
+const maxVolumeBytes = 1 << 60
+
 // admitter decides how much new traffic a queue takes, and records the refusals.
 type admitter struct {
 	*queueContext
@@ -110,7 +113,7 @@ func (a *admitter) countFreeVolume(spec *custody.Spec, smallBytes int64) (int64,
 	if !isKnown {
 		return 0, false
 	}
-	carriedBytes := admission.CountCarriedBytes(usage, spec.Customer, spec.Priority, int64(min(volume, 1<<60)))
+	carriedBytes := admission.CountCarriedBytes(usage, spec.Customer, spec.Priority, int64(min(volume, maxVolumeBytes)))
 	return max(carriedBytes-usage[spec.Customer].GetPending(spec.Priority), min(carriedBytes, smallBytes)), true
 }
 
@@ -171,6 +174,9 @@ func (a *admitter) estimateVolumeRetry(open *custody.Open) fleet.Time {
 	spec, usage := &open.Spec, a.sumPendingUsage()
 	ownBytes := usage[spec.Customer].GetPending(spec.Priority) + int64(open.ExpectedBytes)
 	linkBytes := admission.CountLinkBytes(usage, spec.Customer, spec.Priority, ownBytes)
+	if a.takesReservedVolume(spec, open.ExpectedBytes) {
+		linkBytes = a.sumPendingBytes() + int64(open.ExpectedBytes)
+	}
 	return a.host.config.GetPlan().FindVolumeWindow(a.spacecraft.Name, a.host.config.Clock.Now(), spec.Lifetime, uint64(linkBytes))
 }
 
@@ -200,7 +206,11 @@ func (a *admitter) commitRefusal(event custody.Event, refusal *RefusalError, don
 
 // findRefusalReason returns why a new stream of expectedBytes, 0 if unknown, cannot be admitted, or "".
 func (a *admitter) findRefusalReason(spec *custody.Spec, expectedBytes uint64, isLiveOnly bool) string {
-	return a.findTrafficRefusalReason(spec, expectedBytes, isLiveOnly, a.isIndexFull(spec))
+	reason := a.findTrafficRefusalReason(spec, expectedBytes, isLiveOnly, a.isIndexFull(spec))
+	if reason == "" && a.takesReservedVolume(spec, expectedBytes) {
+		return ReasonContactVolume
+	}
+	return reason
 }
 
 // findDatagramRefusalReason is findRefusalReason for a datagram.
