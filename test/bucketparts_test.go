@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,4 +39,24 @@ func TestFileAboveTheDownlinkShareReachesBucketAcrossLeaders(t *testing.T) {
 	f.waitForEvent("the file is stored", func(event api.Event) bool { return event.Kind == "stored" })
 	waitUntil(f.ctx, t, "the parts are removed", func() bool { return countObjects() == 1 })
 	store.requireObjects("exported", files)
+}
+
+func TestBucketChangeNeedsTheMovedParts(t *testing.T) {
+	f := startCluster(t, nil)
+	store := startObjectStore(f)
+	setBucket := func(prefix string, expectedExitCode int) {
+		store.runCLI(f.manifest.OperatorProfile, bucketSecret, expectedExitCode, "bucket", "set", cluster.DemoCustomer, "s3://imagery/"+prefix)
+	}
+	createPart := func(prefix string) {
+		waitUntil(f.ctx, t, "the store has the part", func() bool {
+			_, err := store.PutObject(f.ctx, bucketName, prefix+"/.passvpn-parts/1-1/1-3.A@demo.sat-001", strings.NewReader("part"), 4, minio.PutObjectOptions{})
+			return err == nil
+		})
+	}
+	setBucket("previous", 0)
+	createPart("previous")
+	setBucket("previous", 0)
+	setBucket("next", 1)
+	createPart("next")
+	setBucket("next", 0)
 }

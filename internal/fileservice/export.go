@@ -117,7 +117,7 @@ func (s *Service) exportInbox(ctx context.Context, scope custody.RecordScope, co
 	e := &exporter{Service: s, scope: scope}
 	e.scope.Kind, e.collector.Source, e.collector.Destination, e.collector.Origins = kindExport, &e.mover, store, store
 	e.mover.Inbox, e.mover.FreeStream = e, e.DiscardStream
-	e.mover.Store = bucket.PartStore{Bucket: store, Directory: fmt.Sprintf("%s/%d-%d", inbox.PartDirectory, scope.Customer, scope.Spacecraft)}
+	e.mover.Store = openPartStore(store, scope)
 	s.updateExport(scope.Customer, func(export *customerExport) {
 		e.collector.AcquireSlot = func() func() { return s.acquireExportSlot(export.reservedSlot) }
 	})

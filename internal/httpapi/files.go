@@ -66,12 +66,15 @@ func (r *request) queueAgentRequest(message protocol.Request) (any, error) {
 
 func (r *request) setBucket() (any, error) {
 	var body api.Bucket
-	_, err := r.resolveCustomer(r.incoming.PathValue("name"))
+	present, err := r.resolveCustomer(r.incoming.PathValue("name"))
 	if err := cmp.Or(err, r.decodeBody(&body, maxBodyBytes)); err != nil {
 		return nil, err
 	}
 	if err := r.Files.CheckBucket(r.ctx, fleet.Bucket(body)); err != nil {
 		return nil, newError(api.CodeInvalidRequest, "%.2000s", err)
+	}
+	if err := r.Files.CheckBucketChange(r.ctx, r.registry, present, fleet.Bucket(body)); err != nil {
+		return nil, newError(api.CodeConflict, "%.4000s", err)
 	}
 	return r.updateCustomer(func(customer *fleet.Customer) { customer.Bucket = fleet.Bucket(body) })
 }
