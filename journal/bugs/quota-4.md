@@ -7,7 +7,7 @@ Status: open. Known lengths that cannot all fit are refused. Later traffic can s
 **Cause.** Admission checked only that the scheduler carries the new bytes, which it does at the expense of the admitted ones.
 
 **Fix.** Beyond its customer's minimum share, a known length is refused unless it fits, in the order of the deadlines, beside the other customers' known lengths of the same or a higher priority.
-The script's second and third uploads are now refused, and the first is delivered.
+The second and third uploads are now refused, and the first is delivered.
 
 **Test.** `TestLaterUploadLeavesTheReservedVolumeBeyondItsMinimumShare` (shard).
 
