@@ -22,10 +22,10 @@ const (
 	repairWindowBytes = 1 << 20
 )
 
-// ErrPayloadLost is an ErrPayloadUnavailable for which every member has reported a damaged copy.
+// ErrPayloadLost is an ErrPayloadUnavailable for which every member has reported a damaged copy, or none.
 var ErrPayloadLost = fmt.Errorf("%w: it is damaged on every replica", ErrPayloadUnavailable)
 
-// repair is a request for one damaged payload, or the answer to it. An answer without a payload says that the sender's copy is damaged too.
+// repair is a request for one damaged payload, or the answer to it. An answer without a payload says that the sender's copy is damaged too, or that it lacks the entry.
 type repair struct {
 	Index    uint64
 	IsAnswer bool
@@ -41,7 +41,7 @@ type damagedPayload struct {
 	isWriting, isReading bool
 	// isCorrupt is the result of the last local read. isLost says that every member had that result in the last attempt.
 	isCorrupt, isLost bool
-	// damagedPeers lists the members that have reported a damaged copy during this attempt.
+	// damagedPeers lists the members that have reported a damaged copy, or none, during this attempt.
 	damagedPeers []uint64
 }
 
@@ -54,6 +54,18 @@ func (d *damagedPayload) finishReads(payload []byte, err error) {
 }
 
 func (g *group) hasPeers() bool { return len(g.storage.Members.listAll()) > 1 }
+
+// isPermanentDamage reports whether a read's error counts towards ErrPayloadLost, which makes the reader discard the payload.
+// An I/O error may end, so it counts only with MayRollBack, where no operator can repair the disk or cancel the reader.
+func (h *Host) isPermanentDamage(err error) bool {
+	return errors.Is(err, wal.ErrCorrupt) && (h.config.MayRollBack || !errors.Is(err, wal.ErrUnreadable))
+}
+
+// lacksEntry reports whether this member has received the entry at index neither in its log nor in a snapshot.
+func (g *group) lacksEntry(index uint64) bool {
+	_, isStaged := g.listStagedPayloads()[index]
+	return index > g.storage.getLast().Index && !isStaged && (g.download == nil || !g.download.isWriting)
+}
 
 // checkStoredPayloads runs at start, and blocks. It finds the payloads of missing and
 // truncated segments. It also cuts the log at a damaged entry that is not known to be
@@ -83,7 +95,7 @@ func (g *group) checkStoredPayloads() {
 
 // repairPayload passes done a peer's copy of a payload that cannot be read here. cause is the error of the read, or nil if none was tried.
 func (g *group) repairPayload(index uint64, cause error, done func([]byte, error)) {
-	isCorrupt := errors.Is(cause, wal.ErrCorrupt)
+	isCorrupt := g.host.isPermanentDamage(cause)
 	if !g.hasPeers() {
 		err := ErrPayloadUnavailable
 		if isCorrupt {
@@ -119,7 +131,7 @@ func (g *group) retryLocalRead(index uint64, damaged *damagedPayload) {
 		if damaged.isReading = false; g.damaged[index] != damaged || damaged.location != location {
 			return
 		}
-		if damaged.isCorrupt = errors.Is(err, wal.ErrCorrupt); err == nil {
+		if damaged.isCorrupt = g.host.isPermanentDamage(err); err == nil {
 			delete(g.damaged, index)
 			damaged.finishReads(payload, nil)
 		}
@@ -187,9 +199,9 @@ func (g *group) sendRepairCopy(to, index uint64) {
 func (g *group) handleRepair(from uint64, request *repair, payloads [][]byte) {
 	index, damaged := request.Index, g.damaged[request.Index]
 	switch {
-	case !request.IsAnswer && damaged == nil:
+	case !request.IsAnswer && damaged == nil && !g.lacksEntry(index):
 		g.sendRepairCopy(from, index)
-	case !request.IsAnswer && !damaged.isWriting && damaged.isCorrupt:
+	case !request.IsAnswer && (damaged == nil || !damaged.isWriting && damaged.isCorrupt):
 		g.sendMessage(from, &message{Repair: &repair{Index: index, IsAnswer: true}})
 	case request.IsAnswer && damaged != nil && len(payloads) == 0:
 		damaged.damagedPeers = append(damaged.damagedPeers, from)

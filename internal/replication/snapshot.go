@@ -213,8 +213,26 @@ func (g *group) handlePull(from uint64, request *pull) {
 	if len(request.Indexes) == 0 {
 		sendPart([][]byte{current.image[request.Offset:min(request.Offset+partBytes, len(current.image))]})
 	} else {
-		g.readPayloads(request.Indexes, sendPart)
+		g.readSnapshotPayloads(request.Indexes, sendPart)
 	}
+}
+
+// readSnapshotPayloads passes done the payloads, or nil if one is unavailable. Zeros replace a lost payload, so that it does not block the snapshot.
+func (g *group) readSnapshotPayloads(indexes []uint64, done func([][]byte)) {
+	ReadPayloads(g, indexes, func(payloads [][]byte, mayRetry bool) {
+		for position, index := range indexes {
+			if payloads[position] != nil {
+				continue
+			}
+			length := g.storage.Payloads.getLocation(index).Length
+			if mayRetry || length == 0 {
+				done(nil)
+				return
+			}
+			payloads[position] = make([]byte, length)
+		}
+		done(payloads)
+	})
 }
 
 func (g *group) handleManifest(from uint64, received *manifest) {
@@ -257,6 +275,8 @@ func (g *group) handlePart(part *pull, payloads [][]byte) {
 	current.isWriting = len(part.Indexes) > 0
 	for position, index := range part.Indexes {
 		g.writeRecord(record{}, payloads[position], func(location wal.Location) {
+			// With the original's checksum, the zeros that replace a lost payload are a damaged copy of it.
+			location.Checksum = current.image.Storage.Payloads.getLocation(index).Checksum
 			if current.staged[index] = location; position == len(payloads)-1 && g.download == current {
 				current.isWriting = false
 				g.pullPayloads()

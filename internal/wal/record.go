@@ -25,8 +25,14 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // ErrCorrupt reports that synced data is missing or fails its checksum.
 var ErrCorrupt = errors.New("log is corrupt")
 
+// ErrUnreadable accompanies ErrCorrupt if the read itself failed, as with EIO. The stored bytes may be intact.
+var ErrUnreadable = errors.New("read failed")
+
 // transientErrors come from the state of the process, not from the stored bytes.
 var transientErrors = []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EAGAIN, fs.ErrPermission, fs.ErrClosed}
+
+// missingDataErrors show that a segment is missing or truncated.
+var missingDataErrors = []error{fs.ErrNotExist, io.EOF, io.ErrUnexpectedEOF}
 
 // Position is a byte position in the log. Segments are numbered from 1.
 type Position struct{ Segment, Offset uint32 }
@@ -107,13 +113,16 @@ func ReadPayload(directory vfs.FS, location Location) ([]byte, error) {
 		_, err = io.ReadFull(io.NewSectionReader(reader, int64(location.Offset), int64(location.Length)), payload)
 		err = errors.Join(err, reader.Close())
 	}
-	if err == nil && !location.Matches(payload) {
+	isCause := func(target error) bool { return errors.Is(err, target) }
+	switch {
+	case err == nil && location.Matches(payload):
+		return payload, nil
+	case err == nil:
 		err = errors.New("checksum mismatch")
-	}
-	if slices.ContainsFunc(transientErrors, func(target error) bool { return errors.Is(err, target) }) {
+	case slices.ContainsFunc(transientErrors, isCause):
 		return nil, err
-	} else if err != nil {
-		return nil, fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupt, name, location.Offset, err)
+	case !slices.ContainsFunc(missingDataErrors, isCause):
+		err = fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
-	return payload, nil
+	return nil, fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupt, name, location.Offset, err)
 }

@@ -1,0 +1,69 @@
+package replication
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestPayloadIsNotLostAfterAnIOErrorOnEveryReplica(t *testing.T) {
+	for _, c := range []*testCluster{startCluster(t, 1, 1), startStandalone(t, 1)} {
+		c.commitCommands(0, 1, 1000, false)
+		c.RunFor(time.Second)
+		c.crashNodes(c.nodes...)
+		c.startNodes(c.nodes...)
+		c.waitForLeader()
+		for _, node := range c.nodes {
+			node.openError = syscall.EIO
+		}
+		machine := c.findLeader().machines[0]
+		for range 3 {
+			var err error
+			for index := range machine.Payloads {
+				machine.group.ReadPayload(index, func(_ []byte, readErr error) { err = readErr })
+			}
+			if c.RunFor(5 * time.Second); err == nil || errors.Is(err, ErrPayloadLost) {
+				c.failTest("ReadPayload gave %v, expected ErrPayloadUnavailable", err)
+			}
+		}
+		for _, node := range c.nodes {
+			node.openError = nil
+		}
+		c.RunFor(time.Second)
+		c.requireConvergence()
+	}
+}
+
+func TestSnapshotTransfersALostPayloadAsDamaged(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	lagging := c.nodes[2]
+	lagging.isIsolated = true
+	c.commitCommands(0, 3, 1000, false)
+	c.commitCommands(0, 5, 0, false)
+	c.RunFor(2 * checkpointDelay)
+	c.crashNodes(c.nodes...)
+	for _, node := range c.nodes[:2] {
+		c.damagePayload(node, 2)
+	}
+	lagging.isIsolated = false
+	c.startNodes(c.nodes...)
+	for range 2 { // The second iteration reads after a restart.
+		c.RunFor(40 * time.Second)
+		intactCount, lostCount, reader := 0, 0, lagging.host.groups[0]
+		for index := range reader.storage.Payloads.iterateLocations() {
+			reader.ReadPayload(index, func(_ []byte, err error) {
+				if err == nil {
+					intactCount++
+				} else if errors.Is(err, ErrPayloadLost) {
+					lostCount++
+				}
+			})
+		}
+		if c.RunFor(10 * time.Second); intactCount != 2 || lostCount != 1 {
+			c.failTest("%s has %d intact and %d lost payloads, expected 2 and 1", lagging.name, intactCount, lostCount)
+		}
+		c.crashNodes(lagging)
+		c.startNodes(lagging)
+	}
+}
