@@ -74,3 +74,31 @@ func TestFloatingAddressStaysOnARunningGatewayWithoutQuorum(t *testing.T) {
 	hosts[1].server.Close()
 	waitForHolder("the address leaves a stopped gateway", 0)
 }
+
+func TestFloatingAddressIsAnnouncedAfterAPartition(t *testing.T) {
+	t.Parallel()
+	ctx, keepalivedPath, router := createContext(t), findTool(t, "keepalived"), createNamespace(t)
+	hosts := []*keepalivedHost{{namespace: createNamespace(t)}, {namespace: createNamespace(t)}}
+	router.runIP("link add bridge0 type bridge", "link set bridge0 up", "address add 192.0.2.100/24 dev bridge0")
+	for index, host := range hosts {
+		router.runIP(fmt.Sprintf("link add port%d type veth peer name eth0 netns %s", index, host.name), fmt.Sprintf("link set port%d master bridge0 up", index))
+		host.runIP("link set lo up", fmt.Sprintf("link set eth0 address 02:00:00:00:00:0%d up", index+1), fmt.Sprintf("address add 192.0.2.%d/24 dev eth0", index+1))
+	}
+	// The router sends nothing, so only a gratuitous ARP changes this entry.
+	router.runIP("neighbour add 192.0.2.10 dev bridge0 lladdr 02:00:00:00:00:09 nud stale")
+	waitForNeighbour := func(description string, index int) {
+		waitUntil(ctx, t, description, func() bool {
+			entry := runCommand(ctx, t, router.ipPath, "-n", router.name, "neighbour", "show", "192.0.2.10").stdout.String()
+			return strings.Contains(entry, fmt.Sprintf("02:00:00:00:00:0%d", index+1))
+		})
+	}
+	hosts[1].startKeepalived(keepalivedPath)
+	waitForNeighbour("the first holder announces the address", 1)
+	hosts[0].startKeepalived(keepalivedPath)
+	// There is one check of each kind per second. By then the holder has sent the ARPs that follow its transition by 5 s.
+	waitUntil(ctx, t, "both gateways are healthy", func() bool { return hosts[0].checkCount.Load() > 16 })
+	router.runIP("link set port1 nomaster")
+	waitForNeighbour("the backup announces the address", 0)
+	router.runIP("link set port1 master bridge0")
+	waitForNeighbour("the remaining holder announces the address", 1)
+}
