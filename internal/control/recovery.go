@@ -30,8 +30,10 @@ type RecoveryStep struct {
 	ResumesAccess bool `cbor:",omitempty"`
 	// Revision is RecoveryRevision in a new step. A logged step keeps the effect of its own revision.
 	Revision uint8 `cbor:",omitempty"`
-	// KnownVersion accompanies StationLog. It is the Membership.LastChangeVersion that the submitting gateway had at its start.
+	// KnownVersion accompanies StationLog or Gateway. It is the Membership.LastChangeVersion that the submitting gateway had at its start.
 	KnownVersion uint64 `cbor:",omitempty"`
+	// Gateway is an awaited gateway that reports its KnownVersion.
+	Gateway string `cbor:",omitempty"`
 }
 
 // RecoveryRevision is the latest RecoveryStep.Revision.
@@ -69,9 +71,14 @@ func (s *State) applyRecoveryStep(step RecoveryStep, author string, now fleet.Ti
 		if current.IsAwaited(step.StationLog.Station) && current.Suspension != fleet.SuspensionReseeded {
 			s.applyStationLog(step, now)
 		}
+	case step.Gateway != "":
+		if slices.Contains(current.AwaitedGateways, step.Gateway) {
+			s.applyGatewayReport(step, now)
+		}
 	case step.ReviewerTokenHash != "" && (current.Suspension == fleet.SuspensionReplaying || current.Suspension == fleet.SuspensionReview):
 		recovery := s.deriveRecovery()
 		recovery.Suspension, recovery.AwaitedStations, recovery.ReviewerTokenHash = fleet.SuspensionReview, nil, step.ReviewerTokenHash
+		recovery.AwaitedGateways = nil
 		// A spacecraft may know customers that this registry has lost. Their IDs must not match a later customer's.
 		s.lastIDs.Customer = max(s.lastIDs.Customer, fleet.CustomerID(fleet.GetGeneration(s.view.Registry.Version)<<customerGenerationShift))
 		if current.IsOverridden && current.Suspension == fleet.SuspensionReplaying {
@@ -136,26 +143,40 @@ func (s *State) applyStationLog(step RecoveryStep, now fleet.Time) {
 	}
 	// A station that has reported changes beyond a gap may now continue the log.
 	mustAskAgain := revision > 0 && hasReplayed && before.Recovery.ReportedVersion > previousVersion
-	reportedVersion := max(before.Recovery.ReportedVersion, partVersion)
-	// The replay stays incomplete without a change that a gateway has seen, and no station has.
-	if step.KnownVersion > s.view.Registry.GetLastChange().Version && (before.Recovery.IsOverridden || fleet.GetGeneration(step.KnownVersion) < fleet.GetGeneration(before.Version)) {
-		reportedVersion = max(reportedVersion, step.KnownVersion)
-	}
 	recovery := s.deriveRecovery()
-	recovery.ReportedVersion, recovery.AwaitedStations = reportedVersion, nil
+	recovery.ReportedVersion, recovery.AwaitedStations = max(recovery.ReportedVersion, partVersion), nil
 	for _, station := range s.view.Registry.Stations {
 		hasReported := station.Name == log.Station && (!log.IsTruncated || !hasReplayed)
 		if before.GetStation(station.Name) == nil || (mustAskAgain || before.Recovery.IsAwaited(station.Name)) && !hasReported {
 			recovery.AwaitedStations = append(recovery.AwaitedStations, station.Name)
 		}
 	}
-	isComplete := reportedVersion != 0 && reportedVersion == s.view.Registry.GetLastChange().Version
-	if recovery.IsOverridden { // The stations may lag behind the log that has survived.
-		isComplete = reportedVersion <= s.view.Registry.GetLastChange().Version
+	s.finishReport(recovery, step, now)
+}
+
+func (s *State) applyGatewayReport(step RecoveryStep, now fleet.Time) {
+	recovery := s.deriveRecovery()
+	recovery.AwaitedGateways = slices.DeleteFunc(slices.Clone(recovery.AwaitedGateways), func(name string) bool { return name == step.Gateway })
+	if len(recovery.AwaitedGateways) == 0 {
+		recovery.AwaitedGateways = nil // A decoded snapshot has nil.
 	}
-	if recovery.Suspension == fleet.SuspensionReplaying && len(recovery.AwaitedStations) == 0 && isComplete {
+	s.finishReport(recovery, step, now)
+}
+
+// finishReport adds step.KnownVersion to recovery, which is from deriveRecovery, and resumes access if the replay is complete.
+func (s *State) finishReport(recovery *fleet.Recovery, step RecoveryStep, now fleet.Time) {
+	lastVersion := s.view.Registry.GetLastChange().Version
+	// The replay stays incomplete without a change that a gateway has seen, and no station has.
+	if step.KnownVersion > lastVersion && (recovery.IsOverridden || fleet.GetGeneration(step.KnownVersion) < fleet.GetGeneration(s.view.Registry.Version)) {
+		recovery.ReportedVersion = max(recovery.ReportedVersion, step.KnownVersion)
+	}
+	isComplete := recovery.ReportedVersion != 0 && recovery.ReportedVersion == lastVersion
+	if recovery.IsOverridden { // The stations may lag behind the log that has survived.
+		isComplete = recovery.ReportedVersion <= lastVersion
+	}
+	if recovery.Suspension == fleet.SuspensionReplaying && len(recovery.AwaitedStations)+len(recovery.AwaitedGateways) == 0 && isComplete {
 		subject := "all changes made after the backup are replayed"
-		if revision > 0 {
+		if step.Revision > 0 {
 			subject = "all changes that a station has stored are replayed"
 		}
 		if recovery.IsOverridden {

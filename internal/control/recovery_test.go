@@ -295,3 +295,25 @@ func TestRestoreWaitsForAChangeThatOnlyAGatewayHasSeen(t *testing.T) {
 		requireSuspension(t, restored, expected)
 	}
 }
+
+func TestRestoreWaitsForTheReportOfEveryGateway(t *testing.T) {
+	original := newLoggingState(t)
+	backup, outdated := original.ExportRegistry(), original.GetView()
+	backup.Records.Recovery.AwaitedGateways = []string{"first", "second"}
+	changeRegistry(t, original, RegistryChange{Remove: fleet.Records{Devices: []fleet.Device{{ID: 1}}}})
+	knownVersions := map[string]uint64{"second": ExtractMembership(&original.view.Registry.Records).LastChangeVersion}
+	for source, expected := range map[*View]fleet.Suspension{&outdated: fleet.SuspensionReplaying, new(original.GetView()): ""} {
+		for _, order := range [][]string{{"gs-1", "gs-2", "first", "first", "second"}, {"second", "first", "gs-1", "gs-2"}, {"gs-1", "second", "gs-2", "first"}} {
+			restored := restoreBackup(t, backup, 1)
+			for _, name := range order {
+				requireSuspension(t, restored, fleet.SuspensionReplaying)
+				if strings.HasPrefix(name, "gs-") {
+					reportLog(t, restored, name, *source)
+				} else {
+					changeRegistry(t, restored, RegistryChange{Recovery: &RecoveryStep{Gateway: name, Revision: RecoveryRevision, KnownVersion: knownVersions[name]}})
+				}
+			}
+			requireSuspension(t, restored, expected)
+		}
+	}
+}

@@ -96,6 +96,9 @@ func (d *Directory) RestoreBackup(path string, gateways []GatewayEntry) error {
 	records.Recovery = fleet.Recovery{
 		LogKey: records.Recovery.LogKey, Suspension: fleet.SuspensionReplaying, AwaitedStations: listStationNames(records), RestoredAt: fleet.FromTime(time.Now()),
 	}
+	for _, gateway := range records.Gateways {
+		records.Recovery.AwaitedGateways = append(records.Recovery.AwaitedGateways, gateway.Name)
+	}
 	if _, err := control.PrepareSeed(content); err != nil {
 		return fmt.Errorf("%s: %w", cmp.Or(path, d.path), err)
 	}

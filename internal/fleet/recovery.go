@@ -30,7 +30,7 @@ type Recovery struct {
 	Suspension Suspension `json:"suspension,omitempty"`
 	// AwaitedStations have not reported their change log since the seed, and get no update or traffic until they do.
 	AwaitedStations []string `json:"awaited_stations,omitempty"`
-	// ReportedVersion is that of the latest authentic change that a station has reported.
+	// ReportedVersion is that of the latest authentic change that a station or a gateway has reported.
 	ReportedVersion uint64 `json:"reported_version,omitempty"`
 	// ReviewerTokenHash identifies the only token that works during SuspensionReview.
 	ReviewerTokenHash string `json:"reviewer_token_hash,omitempty"`
@@ -40,6 +40,8 @@ type Recovery struct {
 	RestoredAt Time `json:"restored_at,omitempty"`
 	// RestoredKeyCounts has the number of idempotency keys and jobs that each shard must restore before it serves.
 	RestoredKeyCounts map[GroupID]int `json:"restored_key_counts,omitempty"`
+	// AwaitedGateways have not reported the last change in their generation_file since the restore. The replay does not end until they do.
+	AwaitedGateways []string `json:"awaited_gateways,omitempty"`
 }
 
 // IsSuspended reports whether credentials must be refused.

@@ -80,8 +80,11 @@ func describeSuspension(recovery *fleet.Recovery) api.Problem {
 	case recovery.Suspension == fleet.SuspensionReview:
 		problem.Message = "changes made after the backup may be missing, so only one operator's token works"
 		problem.Remedy = "repeat the revocations, then run `passvpn cluster resume-access`"
-	case len(recovery.AwaitedStations) > 0:
+	case len(recovery.AwaitedStations)+len(recovery.AwaitedGateways) > 0:
 		problem.Message = "the restore needs the change log of " + strings.Join(recovery.AwaitedStations, ", ")
+		if len(recovery.AwaitedStations) == 0 {
+			problem.Message = "the restore needs the report of " + strings.Join(recovery.AwaitedGateways, ", ")
+		}
 		problem.Remedy = "start them; only if they cannot return, run `passvpn cluster stop-replay`"
 	default:
 		problem.Message = "no station has all changes made after the backup"

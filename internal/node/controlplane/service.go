@@ -84,6 +84,7 @@ func New(config Config) *Service {
 	auditMethod.Handle(config.Router, service.handleAudit)
 	exportMethod.Handle(config.Router, service.handleExport)
 	service.sendBarrier()
+	service.startGatewayReport()
 	if config.IsSeedUsed {
 		config.Loop.NewTimer(service.warnOfMissingRegistry).Reset(missingRegistryDelay)
 	}
