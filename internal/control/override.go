@@ -1,6 +1,10 @@
 package control
 
-import "github.com/kovarra-orbital/passvpn/internal/fleet"
+import (
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
 
 // A recovery override may lose the end of the log. Stations, spacecraft and gateways still know its revisions and IDs.
 const (
@@ -25,6 +29,7 @@ func (s *State) recordOverride(epoch uint64, now fleet.Time) {
 	switch stations := s.view.Registry.Stations; {
 	case fleet.IsClockEpoch(epoch) && !recovery.IsSuspended() && recovery.LogKey != (fleet.Key{}) && len(stations) > 0:
 		recovery.Suspension, recovery.IsOverridden, recovery.AwaitedStations, recovery.ReportedVersion = fleet.SuspensionReplaying, true, nil, 0
+		recovery.ReplayEndVersion = 0
 		for _, station := range stations {
 			recovery.AwaitedStations = append(recovery.AwaitedStations, station.Name)
 		}
@@ -58,4 +63,38 @@ func (s *State) finishOverrideReplay() {
 		s.skipLostVersions()
 	}
 	s.skipOverriddenIDs()
+}
+
+// IsOverrideWaiting reports whether access is suspended only because stations have not reported since an override.
+func (s *State) IsOverrideWaiting() bool {
+	recovery := &s.view.Registry.Recovery
+	return recovery.IsOverridden && recovery.Suspension == fleet.SuspensionReplaying && recovery.ReplayEndVersion == 0 &&
+		recovery.ReportedVersion <= s.view.Registry.GetLastChange().Version
+}
+
+// endOverrideWait leaves the silent stations awaited, so that none carries traffic before checkLateStationLog.
+func (s *State) endOverrideWait(now fleet.Time) {
+	if !s.IsOverrideWaiting() {
+		return
+	}
+	awaited, endVersion := s.view.Registry.Recovery.AwaitedStations, max(s.view.Registry.GetLastChange().Version, 1)
+	s.deriveRecovery()
+	s.finishOverrideReplay()
+	s.resumeAccess("", "some stations have not returned their changes", now)
+	recovery := &s.view.Registry.Recovery
+	recovery.IsOverridden, recovery.AwaitedStations, recovery.ReplayEndVersion = true, awaited, endVersion
+}
+
+// checkLateStationLog suspends access for a review if log has a lost change, which can no longer be replayed.
+func (s *State) checkLateStationLog(log *StationLog) {
+	if !s.view.Registry.Recovery.IsAwaited(log.Station) {
+		return
+	}
+	recovery := s.deriveRecovery()
+	recovery.AwaitedStations = slices.DeleteFunc(slices.Clone(recovery.AwaitedStations), func(name string) bool { return name == log.Station })
+	for _, sealed := range log.Changes {
+		if _, isAuthentic := openChange(recovery.LogKey, sealed); isAuthentic && sealed.Version > recovery.ReplayEndVersion {
+			recovery.Suspension, recovery.AwaitedStations, recovery.ReportedVersion = fleet.SuspensionReplaying, nil, sealed.Version
+		}
+	}
 }

@@ -54,3 +54,23 @@ func TestOverrideWithoutAStationEndsAfterAReview(t *testing.T) {
 		t.Errorf("the last device ID is %d, expected %d", state.lastIDs.Device, lastID+skippedDeviceCount)
 	}
 }
+
+func TestLateStationSuspendsAccessOnlyWithALostChange(t *testing.T) {
+	survivor := newLoggingState(t)
+	lost := restoreSnapshot(t, survivor)
+	addCustomer(t, lost, "beta")
+	state := overrideSnapshot(t, survivor, 1)
+	endWait := RegistryChange{Recovery: &RecoveryStep{EndsOverrideWait: true}}
+	changeRegistry(t, state, endWait)
+	if recovery := state.view.Registry.Recovery; !recovery.IsAwaited("gs-1") || !recovery.IsAwaited("gs-2") {
+		t.Fatalf("the awaited stations are %v, expected gs-1 and gs-2", recovery.AwaitedStations)
+	}
+	reportLog(t, state, "gs-1", survivor.GetView())
+	requireSuspension(t, state, "")
+	reportLog(t, state, "gs-2", lost.GetView())
+	changeRegistry(t, state, endWait)
+	requireSuspension(t, state, fleet.SuspensionReplaying)
+	changeRegistry(t, state, RegistryChange{Recovery: &RecoveryStep{ReviewerTokenHash: "hash", Revision: RecoveryRevision}})
+	changeRegistry(t, state, RegistryChange{Recovery: &RecoveryStep{ResumesAccess: true}})
+	requireSuspension(t, state, "")
+}

@@ -28,6 +28,8 @@ type RecoveryStep struct {
 	ReviewerTokenHash string `cbor:",omitempty"`
 	// ResumesAccess ends the review.
 	ResumesAccess bool `cbor:",omitempty"`
+	// EndsOverrideWait resumes access after a recovery override, although some stations have not reported.
+	EndsOverrideWait bool `cbor:",omitempty"`
 	// Revision is RecoveryRevision in a new step. A logged step keeps the effect of its own revision.
 	Revision uint8 `cbor:",omitempty"`
 	// KnownVersion accompanies StationLog or Gateway. It is the Membership.LastChangeVersion that the submitting gateway had at its start.
@@ -67,6 +69,10 @@ func (s *State) applyRecoveryStep(step RecoveryStep, author string, now fleet.Ti
 			s.deriveRecovery().LogKey = *step.LogKey
 			s.logChange(nil, now)
 		}
+	case step.EndsOverrideWait:
+		s.endOverrideWait(now)
+	case step.StationLog != nil && current.ReplayEndVersion != 0:
+		s.checkLateStationLog(step.StationLog)
 	case step.StationLog != nil:
 		if current.IsAwaited(step.StationLog.Station) && current.Suspension != fleet.SuspensionReseeded {
 			s.applyStationLog(step, now)

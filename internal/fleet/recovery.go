@@ -34,8 +34,10 @@ type Recovery struct {
 	ReportedVersion uint64 `json:"reported_version,omitempty"`
 	// ReviewerTokenHash identifies the only token that works during SuspensionReview.
 	ReviewerTokenHash string `json:"reviewer_token_hash,omitempty"`
-	// IsOverridden says that the suspension follows a recovery override, not a restore.
+	// IsOverridden says that Suspension and AwaitedStations follow a recovery override, not a restore.
 	IsOverridden bool `json:"is_overridden,omitempty"`
+	// ReplayEndVersion, unless 0, is that of the last change before an override resumed access without AwaitedStations.
+	ReplayEndVersion uint64 `json:"replay_end_version,omitempty"`
 	// RestoredAt is the time of the latest restore, or 0.
 	RestoredAt Time `json:"restored_at,omitempty"`
 	// RestoredKeyCounts has the number of idempotency keys and jobs that each shard must restore before it serves.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -19,6 +20,8 @@ const (
 	// historyMethod returns the list of retained versions for 0, or else that version as a plan.Diff in the payload,
 	// which both sides convert off the loop.
 	historyMethod rpc.Method[uint64, response] = "control.history"
+	// overrideReportTimeout is how long access waits for the stations' change logs after a recovery override.
+	overrideReportTimeout = 5 * time.Second
 )
 
 type response struct {
@@ -217,6 +220,15 @@ func (m *machine) serveIfCurrent() {
 	}
 	if m.unservedFence = nil; !m.state.IsSeeded() {
 		m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Seed: config.Seed}), nil, nil)
+	}
+	if m.state.IsOverrideWaiting() {
+		queue := m.planQueue
+		config.Loop.NewTimer(func() {
+			if m.planQueue == queue && m.state.IsOverrideWaiting() { // The queue identifies the term.
+				change := control.RegistryChange{Recovery: &control.RecoveryStep{EndsOverrideWait: true}}
+				m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Registry: &change}), nil, nil)
+			}
+		}).Reset(overrideReportTimeout)
 	}
 	config.Router.Serve(fleet.ControlGroup, fence)
 }
