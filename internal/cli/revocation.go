@@ -55,6 +55,11 @@ func removeDevice(s *session, isRetirement bool) error {
 		}
 		err = sleep.For(s.ctx, clusterPollInterval)
 	}
+	if err == nil && !isRetirement {
+		var all api.StreamList
+		all, err = s.client.ListStreams(s.ctx, client.StreamFilter{DeviceID: uint32(id), IncludesAll: true, Limit: maxStreamCount})
+		result.Streams = appendRepliesInDoubt(result.Streams, all.Streams)
+	}
 	if err != nil {
 		return fmt.Errorf("device %d is revoked, but its streams cannot be listed: %w", id, err)
 	}
@@ -64,6 +69,16 @@ func removeDevice(s *session, isRetirement bool) error {
 			addStreamRows(output, result.Streams)
 		}
 	})
+}
+
+// appendRepliesInDoubt adds the payloads' streams that have an outcome, although the device's bytes on them may still be transmitted.
+func appendRepliesInDoubt(pending, all []api.Stream) []api.Stream {
+	for _, stream := range all {
+		if stream.IsFromPayload && stream.InDoubtBytes > 0 && !slices.ContainsFunc(pending, func(other api.Stream) bool { return other.ID == stream.ID }) {
+			pending = append(pending, stream)
+		}
+	}
+	return pending
 }
 
 func isAwaitingCancellation(stream api.Stream) bool {

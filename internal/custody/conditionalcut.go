@@ -15,6 +15,10 @@ func (t *transaction) cutConditionally(stream *Stream) bool {
 	}
 	if !t.isGroundReply(stream) { // The state and reason of a payload's stream describe its other direction.
 		t.cutOutbound(stream, StateExpired, reasonLifetime)
+	} else if out.ExpiredEnd == 0 {
+		event := t.buildReplyEvent(stream)
+		event.Kind, event.Reason = EventKind(StateUnconfirmed), reasonLifetime
+		t.addEvent(event)
 	}
 	out.Cut, out.ExpiredEnd = StateExpired, expiredEnd
 	out.freeBytesBelow(expiredEnd, t.result)
@@ -27,8 +31,26 @@ func (m *Machine) isGroundReply(stream *Stream) bool { return !m.isOnBoard && st
 // reportConditionalExpiry follows each change of a stream whose cut was conditional, and reports a device's reply once the cut is final.
 func (t *transaction) reportConditionalExpiry(stream *Stream) {
 	if out := &stream.Out; t.isGroundReply(stream) && out.ExpiredEnd == 0 && out.Cut != "" {
-		t.addEvent(stream.BuildEvent(EventReplyExpired))
+		if out.Stop != StopNone || !stream.In.IsCut { // Otherwise the whole stream was cut before the spacecraft's report.
+			t.addEvent(t.buildReplyEvent(stream))
+		}
 		out.freeAllBytes(t.result)
+	}
+}
+
+// buildReplyEvent returns the reply_expired event of a device's reply, which is being cut.
+func (t *transaction) buildReplyEvent(stream *Stream) Event {
+	event := stream.BuildEvent(EventReplyExpired)
+	if out := &stream.Out; t.revision >= 2 && out.Stop == StopNone {
+		event.InDoubtBytes = max(event.InDoubtBytes, out.SendLimit-out.Delivered)
+	}
+	return event
+}
+
+// markReplyInDoubt counts the released bytes of a device's reply that is cut, until the spacecraft reports how its delivery ended.
+func (t *transaction) markReplyInDoubt(stream *Stream) {
+	if out := &stream.Out; t.revision >= 2 && t.isGroundReply(stream) && out.Cut != "" && out.Stop == StopNone {
+		out.InDoubtBytes = out.SendLimit - out.Delivered
 	}
 }
 

@@ -35,7 +35,7 @@ func TestCancellationOfAnUnconfirmedStreamIsNotReportedAsExpiry(t *testing.T) {
 }
 
 func TestDeviceReplyExpiresOnlyIfItWasLateAndKeepsTheConnection(t *testing.T) {
-	for deliveredBytes, expected := range map[uint64][]EventKind{7: nil, 0: {EventReplyExpired}} {
+	for deliveredBytes, expected := range map[uint64][]EventKind{7: {EventKind(StateUnconfirmed)}, 0: {EventKind(StateUnconfirmed), EventReplyExpired}} {
 		pair := newTestPair(t)
 		number := pair.space.openStream(0)
 		pair.space.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
@@ -57,5 +57,27 @@ func TestDeviceReplyExpiresOnlyIfItWasLateAndKeepsTheConnection(t *testing.T) {
 		if isCut := pair.ground.IsWriteCut(stream); isCut != (deliveredBytes == 0) || isCut != pair.ground.PostponesReset(stream) {
 			t.Errorf("with %d bytes delivered in time, the ground has %+v", deliveredBytes, stream)
 		}
+	}
+}
+
+func TestReleasedDeviceReplyIsInDoubtUntilTheSpacecraftReports(t *testing.T) {
+	for _, isAfterDeadline := range []bool{false, true} {
+		pair := newTestPair(t)
+		number := pair.space.openStream(0)
+		pair.space.release(number, 0)
+		pair.exchangeReports(number)
+		pair.ground.apply(number, Command{Append: &Append{}}, 7)
+		pair.ground.release(number, 7)
+		expected := []EventKind{EventKind(StateCancelled)}
+		if isAfterDeadline {
+			pair.advanceTime(testLifetime)
+			expected = append([]EventKind{EventKind(StateUnconfirmed)}, expected...)
+			if events := pair.ground.GetRecentHistory().Events; len(events) != 1 || events[0].InDoubtBytes != 7 {
+				t.Errorf("the events at the deadline are %+v, expected one with 7 bytes in doubt", events)
+			}
+		}
+		pair.ground.apply(number, Command{Cancel: true}, 0)
+		pair.requireState(number, StateCancelled, 0, 7)
+		pair.requireEventKinds(expected...)
 	}
 }

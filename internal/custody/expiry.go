@@ -159,7 +159,7 @@ func (t *transaction) expireOutbound(stream *Stream) {
 		return
 	}
 	if t.isGroundReply(stream) && stream.Out.ExpiredEnd == 0 { // Otherwise reportConditionalExpiry follows.
-		t.addEvent(stream.BuildEvent(EventReplyExpired))
+		t.addEvent(t.buildReplyEvent(stream))
 	}
 	t.cutOutbound(stream, StateExpired, reasonLifetime)
 	stream.Out.freeAllBytes(t.result)

@@ -40,6 +40,8 @@ type history struct {
 	Override         overrideRecord `cbor:",omitzero"`
 	// HasRevision2 says that a command of revision 2 has been applied. Earlier ones recorded no override, so the first record may be of an old one.
 	HasRevision2 bool `cbor:",omitempty"`
+	// LatestTime is, on the ground, the highest Command.Now since cluster time last stepped back.
+	LatestTime fleet.Time `cbor:",omitempty"`
 }
 
 // HistoryBatch identifies the log entry whose payload holds archived events and streams.

@@ -93,6 +93,7 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 	if t.now != 0 {
 		t.latestStart = t.latestNow.Add(-command.Uptime)
 	}
+	t.observeTime()
 	t.queue.advancePasses(command)
 	t.publishRepeats()
 	t.recallStreams(command.Recalled)
@@ -233,7 +234,8 @@ func (t *transaction) updateStream(stream *Stream, modify func()) {
 	t.countUplinkBytes(stream.Spec.Customer, stream.Out.Durable-uplinkBefore)
 	t.countTraffic(Traffic{Customer: stream.Spec.Customer, DownlinkBytes: stream.In.Saved - downlinkBefore})
 	t.queue.carriedBytes += stream.Out.Durable - uplinkBefore
-	if t.settleStream(stream); hadConditionalCut {
+	t.settleStream(stream)
+	if t.markReplyInDoubt(stream); hadConditionalCut {
 		t.reportConditionalExpiry(stream)
 	}
 	if t.queue.chargeStream(stream, +1); stream.hasConnection() != hadConnection {

@@ -20,41 +20,45 @@ const (
 
 // stallDetector finds a one-way hop whose bytes do not arrive. Only a two-way hop can repair those.
 type stallDetector struct {
-	// hasProgress says that the spacecraft has reported bytes since deadline was set.
-	hasProgress, isStalled bool
-	deadline               time.Duration
-	// hadUnconfirmed says that transmitted bytes were unconfirmed when deadline was set.
-	hadUnconfirmed bool
+	isStalled bool
+	deadline  time.Duration
+	// confirmedEnds has the SendStart of each stream with transmitted and unconfirmed bytes when deadline was set.
+	confirmedEnds map[uint64]uint64
 }
 
 // selectFasterOneWay returns the preferred route's stager if that has no downlink and is faster than all two-way routes, or else nil.
 func (g *Ground) selectFasterOneWay(now time.Duration) *stager {
 	var twoWayRate airtime.Rate
+	isAnswered := false
 	for _, s := range g.stagers {
 		if s.contact.IsLocked && s.contact.Rates.IsTwoWay() {
 			twoWayRate = max(twoWayRate, s.contact.Rates.Send)
+			isAnswered = isAnswered || s.status.Hop.IsAnswered && !s.isRestartSuspected
 		}
 	}
 	if twoWayRate == 0 || g.channel == nil {
 		return nil
 	}
 	s := g.stagers[0]
-	if !s.contact.IsConnected || s.isOutOfSync || float64(s.contact.Rates.Send)*oneWayEfficiency <= float64(twoWayRate) || s.detectStall(now) {
+	if isAnswered && s.contact.IsLocked && !s.contact.Rates.IsTwoWay() {
+		s.isRestartSuspected = false // Its own hop is never answered.
+	}
+	if !s.contact.IsConnected || s.isOutOfSync || s.isRestartSuspected || float64(s.contact.Rates.Send)*oneWayEfficiency <= float64(twoWayRate) || s.detectStall(now) {
 		return nil
 	}
 	return s
 }
 
-// detectStall reports whether transmitted bytes have ever stayed unconfirmed for a whole timeout without any progress.
+// detectStall reports whether any stream's transmitted bytes have ever stayed unconfirmed for a whole timeout without progress.
 func (s *stager) detectStall(now time.Duration) bool {
 	if stall := &s.stall; !stall.isStalled && now >= stall.deadline {
-		hasUnconfirmed := false
-		for _, c := range s.outbox.cursors {
-			hasUnconfirmed = hasUnconfirmed || c.departed > c.view.SendStart && !c.view.IsPaused
-		}
-		*stall = stallDetector{
-			isStalled: stall.hadUnconfirmed && hasUnconfirmed && !stall.hasProgress, hadUnconfirmed: hasUnconfirmed,
-			deadline: now + min(minStallTimeout+s.contact.Rates.Send.ComputeTime(stallBytes), maxStallTimeout),
+		previousEnds := stall.confirmedEnds
+		stall.confirmedEnds, stall.deadline = map[uint64]uint64{}, now+min(minStallTimeout+s.contact.Rates.Send.ComputeTime(stallBytes), maxStallTimeout)
+		for number, c := range s.outbox.cursors {
+			if c.departed > c.view.SendStart && !c.view.IsPaused {
+				end, wasUnconfirmed := previousEnds[number]
+				stall.confirmedEnds[number], stall.isStalled = c.view.SendStart, stall.isStalled || wasUnconfirmed && end == c.view.SendStart
+			}
 		}
 	}
 	return s.stall.isStalled

@@ -146,13 +146,13 @@ func (s *stager) updateStream(number uint64, view *custody.LinkStream) {
 		case view != nil && view.Report.IsCut:
 			s.recallStream(number)
 		case !hasOutput(view):
-			s.confirmed[number], s.stall.hasProgress = spool.Finished, true
+			s.confirmed[number] = spool.Finished
 		case view.Priority != before.Priority || view.Sequence != before.Sequence || view.Report.Spec != nil && before.Report.Spec == nil:
 			s.recallStream(number)
 		case view.Report.Spec != nil && view.Report.After != before.Report.After && s.isCut(before.Report.After):
 			s.recallStream(number) // Its sealed opening would wait on board for a predecessor that never arrives.
 		case view.SendStart > before.SendStart:
-			s.confirmed[number], s.stall.hasProgress = 1+view.SendStart, true
+			s.confirmed[number] = 1 + view.SendStart
 		}
 	}
 	if view != nil && view.Report.Spec == nil {

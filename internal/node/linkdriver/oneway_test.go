@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
 )
 
@@ -91,4 +93,31 @@ func TestNewLeaderContinuesAfterAnUplinkOnlyPass(t *testing.T) {
 	f.changeLeader()
 	f.runUntil(53)
 	f.assertRange("bytes on board", float64(f.spaceStore.ReceivedBytes), 3.5e6, 3.5e6)
+}
+
+func TestLiveCommandPassesAfterTheFasterOneWayStationLosesLock(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 100, 64_000, 1e6, 10, 0}, pass{"gs-2", 12, 100, uplinkBPS, 0, 10, 0})
+	outage := channel.Condition{Window: channel.Window{Station: "gs-2", Spacecraft: "sat-1", Start: toTime(15), End: toTime(18)}, DelayMS: 10, Loss: 1}
+	if err := f.radio.SetSchedule(channel.Schedule{Version: channel.ScheduleVersion, IsTrackedVisible: true, Conditions: []channel.Condition{outage}}); err != nil {
+		t.Fatal(err)
+	}
+	f.runUntil(25)
+	command := f.openStream(f.groundStore, 1, fleet.PriorityExpedited, 200)
+	f.groundStore.UpdateStream(command, func(stream *linktest.Stream) { stream.StageableUntil = 0 })
+	f.assertRange("delay", f.measureArrival(f.spaceStore, command), 0, 1)
+	f.addBacklog(f.groundStore, 1, 1e9)
+	uplink, _ := f.measureGoodput(30, 50)
+	f.assertRange("utilization", uplink/uplinkBPS, 0.65, 1)
+}
+
+func TestCommandThatTheFasterOneWayStationLosesIsRepairedBesideAnUpload(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 200, 64_000, 1e6, 10, 0}, pass{"gs-2", 12, 200, uplinkBPS, 0, 10, 0})
+	f.addFade("gs-2", 15, 18)
+	f.runUntil(16)
+	command := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 200)
+	f.runUntil(19)
+	f.openStream(f.groundStore, 2, fleet.PriorityBulk, 1e9)
+	if f.runUntil(60); f.countDurableBytes(command) != 200 {
+		t.Errorf("%g bytes of the command are on board after 44 s", f.countDurableBytes(command))
+	}
 }
