@@ -171,8 +171,9 @@ func TestCloseWaitsForUnsavedBytesOrReportsThem(t *testing.T) {
 		f := startFixture(t)
 		local, remote := f.openConnection()
 		transferText(t, local, remote, "start")
+		content := make([]byte, 64<<20) // On a busy machine, the allocation can outlast the deadline.
 		_ = local.SetWriteDeadline(time.Now().Add(500 * time.Millisecond))
-		writtenBytes, _ := local.Write(make([]byte, 64<<20))
+		writtenBytes, _ := local.Write(content)
 		receivedBytes := make(chan int64, 1)
 		if isReading {
 			go func() {

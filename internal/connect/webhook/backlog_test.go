@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,22 +22,27 @@ type testEndpoint struct {
 	config Config
 	// acceptedIDs gets the stream of each event that was answered with 200.
 	acceptedIDs chan string
+	// minTimestamp refuses the posts that a stopped sender left in flight.
+	minTimestamp *atomic.Int64
 }
 
 func startEndpoint(t *testing.T, customer string, getStatus func(streamID string) int) testEndpoint {
-	acceptedIDs := make(chan string, 100)
+	acceptedIDs, minTimestamp := make(chan string, 100), new(atomic.Int64)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var event api.Event
 		if err := json.NewDecoder(request.Body).Decode(&event); err != nil {
 			return // The sender was stopped.
 		}
 		status := getStatus(event.StreamID)
+		if timestamp, _ := strconv.ParseInt(request.Header.Get("Webhook-Timestamp"), 10, 64); timestamp < minTimestamp.Load() {
+			status = http.StatusServiceUnavailable
+		}
 		if writer.WriteHeader(status); status == http.StatusOK {
 			acceptedIDs <- event.StreamID
 		}
 	}))
 	t.Cleanup(server.Close)
-	return testEndpoint{Config{StateDirectory: t.TempDir(), Endpoints: []Endpoint{{customer, server.URL, make([]byte, minSecretBytes)}}}, acceptedIDs}
+	return testEndpoint{Config{StateDirectory: t.TempDir(), Endpoints: []Endpoint{{customer, server.URL, make([]byte, minSecretBytes)}}}, acceptedIDs, minTimestamp}
 }
 
 func (e testEndpoint) startSender(t *testing.T, cluster *apitest.Cluster) (stop func()) {
@@ -139,6 +145,7 @@ func TestBacklogOutlastsTheGatewaysEventsAndKeepsItsOrder(t *testing.T) {
 	stop := endpoint.startSender(t, cluster)
 	endpoint.waitForBacklog(t, len(ids))
 	stop()
+	endpoint.minTimestamp.Store(time.Now().Unix() + 1)
 	status.Store(http.StatusOK)
 	defer endpoint.startSender(t, apitest.Start(t))() // This cluster has none of the events.
 	endpoint.expectEvents(t, ids...)

@@ -54,7 +54,9 @@ func TestIncompletePacketsAreDiscarded(t *testing.T) {
 				addFragment(fragment)
 			}
 		}
-		if byteCount := reassembler.countBufferedBytes(); byteCount > maxBufferedBytes {
+		reassembler.mutex.Lock()
+		byteCount := reassembler.countBufferedBytes()
+		if reassembler.mutex.Unlock(); byteCount > maxBufferedBytes {
 			t.Errorf("%d bytes are buffered, expected at most %d", byteCount, maxBufferedBytes)
 		}
 		if time.Sleep(2 * reassemblyTimeout); len(discarded) != 1+packetCount {
