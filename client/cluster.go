@@ -46,16 +46,6 @@ func (c *Client) ListPasses(ctx context.Context, target string, limit int) (api.
 	return callJSON[api.PassList](ctx, c, http.MethodGet, "/v1/passes"+query, nil)
 }
 
-// ListPassesForPush is ListPasses with the free volume that a push of byteCount would get. An empty priority is the default one.
-func (c *Client) ListPassesForPush(ctx context.Context, target string, byteCount uint64, priority string) (api.PassList, error) {
-	query := buildQuery(map[string]any{"target": target, "push_bytes": byteCount, "push_priority": priority})
-	list, err := callJSON[api.PassList](ctx, c, http.MethodGet, "/v1/passes"+query, nil)
-	if isUnknownToGateway(err, "push_bytes") || isUnknownToGateway(err, "push_priority") {
-		return c.ListPasses(ctx, target, 0)
-	}
-	return list, err
-}
-
 // GetPlan returns a retained version of the plan, or the current one for version 0.
 func (c *Client) GetPlan(ctx context.Context, version uint64) (api.Plan, error) {
 	return callJSON[api.Plan](ctx, c, http.MethodGet, "/v1/plan?version="+strconv.FormatUint(version, 10), nil)

@@ -255,8 +255,8 @@ func (c *Client) listFileSizes(request protocol.Request) (sizes map[string]int64
 // EstimateDelivery sets each planned target's estimate from the free volume of its passes.
 func (c *Client) EstimateDelivery(ctx context.Context, job *api.Job) error {
 	return visitTargets(job, func(target *api.JobTarget) error {
+		list, err := c.api.ListPasses(ctx, target.Target, 0)
 		remainingBytes := uint64(target.UplinkBytes - target.DeliveredBytes)
-		list, err := c.api.ListPassesForPush(ctx, target.Target, remainingBytes, cmp.Or(target.Upload, &api.JobUpload{}).Stream.Priority)
 		for _, pass := range list.Passes {
 			if remainingBytes > pass.FreeUplinkBytes {
 				remainingBytes -= pass.FreeUplinkBytes

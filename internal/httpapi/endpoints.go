@@ -43,7 +43,7 @@ var endpoints = []endpoint{
 	{"POST", "/v1/cluster/override-recovery", accessOverride, "", (*request).overrideRecovery},
 	{"GET", "/v1/routes", accessEngineer, "target", (*request).listRoutes},
 	{"GET", "/v1/queues", accessEngineer, "", (*request).listQueues},
-	{"GET", "/v1/passes", accessEngineer, "target limit next silent push_bytes push_priority", (*request).listPasses},
+	{"GET", "/v1/passes", accessEngineer, "target limit next silent", (*request).listPasses},
 	{"GET", "/v1/events", accessEngineer, "cursor all limit follow", (*request).listEvents},
 	{"GET", "/v1/events/latest", accessEngineer, "target limit", (*request).listLatestEvents},
 	{"GET", "/v1/routes/{target}", accessEngineer, "", (*request).explainRoute},

@@ -1,21 +1,14 @@
 package httpapi
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
-	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
-
-// maxPushBytes keeps the sums of the link model from overflowing.
-const maxPushBytes = 1 << 50
 
 func (r *request) listPasses() (any, error) {
 	selected, limit, now := r.parseSpacecraftFilter(), r.parseLimit(), r.Clock.Now()
@@ -25,10 +18,8 @@ func (r *request) listPasses() (any, error) {
 	} else if isSilentOnly {
 		spacecraftLimit = math.MaxInt
 	}
-	pushBytes := int64(r.parseUint("push_bytes", maxPushBytes))
-	priority, err := r.parsePushPriority()
-	if err := cmp.Or(r.parameterErr, err); err != nil {
-		return nil, err
+	if r.parameterErr != nil {
+		return nil, r.parameterErr
 	}
 	queues, err := r.Shards.ListQueues(r.ctx, r.account.Customer)
 	if err != nil {
@@ -42,39 +33,12 @@ func (r *request) listPasses() (any, error) {
 	for _, spacecraft := range r.registry.Spacecraft {
 		queue := bySpacecraft[spacecraft.ID]
 		if (selected == 0 || selected == spacecraft.ID) && r.canSeeSpacecraft(&spacecraft) && (!isSilentOnly || len(queue.SilentContacts) > 0) {
-			backlogBytes := r.countVisibleBacklog(queue)
-			if pushBytes > 0 {
-				backlogBytes = countBytesBeforePush(queue, custody.Class{Customer: r.account.Customer, Priority: priority}, pushBytes)
-			}
-			passes = append(passes, buildPasses(r.plan, spacecraft.Name, now, backlogBytes, queue.SilentContacts, spacecraftLimit)...)
+			passes = append(passes, buildPasses(r.plan, spacecraft.Name, now, r.countVisibleBacklog(queue), queue.SilentContacts, spacecraftLimit)...)
 		}
 	}
 	passes = slices.DeleteFunc(passes, func(pass api.Pass) bool { return isSilentOnly && len(pass.SilentStations) == 0 })
 	slices.SortStableFunc(passes, func(a, b api.Pass) int { return a.Start.Compare(b.Start) })
 	return api.PassList{Time: now.ToTime(), Passes: passes[:min(limit, len(passes))], IsTruncated: len(passes) > limit}, nil
-}
-
-// parsePushPriority defaults to the caller's port rule for the file agent.
-func (r *request) parsePushPriority() (fleet.Priority, error) {
-	if r.query.Has("push_priority") {
-		return parsePriority(r.query.Get("push_priority"))
-	}
-	if customer := r.registry.GetCustomer(r.account.Customer); customer != nil {
-		return customer.GetPortRule(protocol.Port).Priority, nil
-	}
-	return fleet.PriorityNormal, nil
-}
-
-// countBytesBeforePush returns how much of the backlog the scheduler sends before the last of pushBytes.
-func countBytesBeforePush(queue shard.QueueInfo, class custody.Class, pushBytes int64) uint64 {
-	usage := map[fleet.CustomerID]*admission.Usage{class.Customer: {}}
-	for _, queued := range queue.Customers {
-		usage[queued.Customer] = &admission.Usage{}
-		for priority, byteCount := range queued.PriorityBytes {
-			usage[queued.Customer].AddPending(priority, byteCount)
-		}
-	}
-	return uint64(admission.CountLinkBytes(usage, class.Customer, class.Priority, usage[class.Customer].GetPending(class.Priority)+pushBytes) - pushBytes)
 }
 
 // countVisibleBacklog counts another customer's bytes only as far as they share the link with

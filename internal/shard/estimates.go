@@ -164,10 +164,6 @@ func (e *estimator) describeQueue() QueueInfo {
 			info.Customers = append(info.Customers, CustomerUsage{
 				Customer: customer, PendingBytes: uint64(usage.SumPending()), UplinkBytes: uint64(usage.OutboundBytes), DownlinkBytes: uint64(usage.InboundBytes),
 				StreamCount: usage.StreamCount, DatagramCount: usage.DatagramCount, EstimatedDrain: e.estimateCustomerDrain(customer),
-				PriorityBytes: map[fleet.Priority]int64{
-					fleet.PriorityBulk: usage.GetPending(fleet.PriorityBulk), fleet.PriorityNormal: usage.GetPending(fleet.PriorityNormal),
-					fleet.PriorityExpedited: usage.GetPending(fleet.PriorityExpedited),
-				},
 			})
 		}
 	}

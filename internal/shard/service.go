@@ -323,8 +323,6 @@ type CustomerUsage struct {
 	StreamCount, DatagramCount int
 	// PendingBytes is the part of UplinkBytes that still needs the link.
 	PendingBytes uint64
-	// PriorityBytes divides PendingBytes by priority.
-	PriorityBytes map[fleet.Priority]int64 `cbor:",omitempty"`
 	// EstimatedDrain is as in QueueInfo, for this customer's bytes.
 	EstimatedDrain fleet.Time
 }
