@@ -1,0 +1,197 @@
+"""Short reproductions on the link and the clock. Usage: link_remainders.py CASE [--control], where CASE is a key of CASES."""
+from netcluster import *
+
+LATE_PASS = ("gs-01", 3000, 3600, 2_000_000, 50_000_000)
+
+
+def plan_contacts(cluster, rows):
+    """rows holds (station, start, end, uplink_bps, downlink_bps), with times in seconds from now. Returns now."""
+    origin = time.time()
+    cluster.apply_plan([(station, "sat-001", origin + start, origin + end, *rates) for station, start, end, *rates in [*rows, LATE_PASS]])
+    return origin
+
+
+def queue_downlink(cluster, byte_count):
+    connection = cluster.namespaces["sat-001"].create_socket()
+    connection.connect((cluster.get_device_address("a1"), 9000))
+    connection.sendall(os.urandom(byte_count))
+    connection.shutdown(socket.SHUT_WR)
+    return connection
+
+
+def count_downlink_bytes(cluster):
+    return sum(queue["downlink_bytes"] for queue in cluster.call_api("operator", "GET", "queues")[1]["queues"])
+
+
+def check_reboot(cluster, is_control):
+    """C46: one gateway is dead, one wall clock is 0.5 s wrong, and the machines reboot (--control: only the processes restart)."""
+    cluster.stop_node("gateway-3")
+    time.sleep(10)
+    edit_config(cluster, "gateway-2", lambda config: config["simulation"].update(wall_clock_offset_ns=500_000_000))
+    for name in cluster.gateways[:2]:
+        cluster.stop_node(name)
+        if not is_control:
+            os.remove(f"{cluster.directory}/data/{name}/time")  # A reboot invalidates it.
+    for name in cluster.gateways[:2]:
+        cluster.start_node(name)
+    is_serving = wait_until(lambda: cluster.call_api("a1", "POST", "streams", {"target": "sat-001", "port": 7})[0] == 200, 30, 1)
+    return not is_serving, f"serving within 30 s: {bool(is_serving)}"
+
+
+def check_fade_with_backlog(cluster, is_control):
+    """B5: a fade of 1 s (not with --control) in the first of two receive-only passes, which together cannot carry the backlog."""
+    start_pass(cluster)
+    end_pass(cluster)
+    with queue_downlink(cluster, 32 << 20):
+        origin = plan_contacts(cluster, [("gs-01", 5, 15, 0, 10_000_000), ("gs-01", 20, 30, 0, 10_000_000)])
+        if not is_control:
+            cluster.set_radio_conditions([{"station": "gs-01", "spacecraft": "sat-001", "start": format_time(origin + 7), "end": format_time(origin + 8), "loss": 0.9, "burst_frames": 50}])
+        sleep_until(origin + 33)
+        return count_downlink_bytes(cluster) < 10_000_000, f"two passes of 12.5 MB carried {count_downlink_bytes(cluster)} bytes"
+
+
+def check_uplink_only_without_backhaul(cluster, is_control):
+    """B5: the first of two uplink-only passes of 2.5 MB has no backhaul (not with --control), and 3 MB wait."""
+    server = RecordingServer(cluster, "sat-001", 9000)
+    start_pass(cluster)
+    origin = plan_contacts(cluster, [("gs-01", 10, 20, 2_000_000, 0), ("gs-02", 30, 40, 2_000_000, 0)])
+    sleep_until(origin + 3)
+    send_stream(cluster, bytes(3_000_000))
+    sleep_until(origin + 8)
+    if not is_control:
+        cluster.partition_node("gs-01", cluster.gateways)
+    sleep_until(origin + 43)
+    byte_count = sum(len(entry["data"]) for entry in server.connections)
+    return byte_count < 3_000_000, f"the payload has {byte_count} of 3000000 bytes"
+
+
+def check_overlap_without_permit(cluster, is_control):
+    """C39: a two-way station that overlaps a receive-only pass is cut off before it gets a permit (--control: after that)."""
+    start_pass(cluster)
+    end_pass(cluster)
+    with queue_downlink(cluster, 1 << 20):
+        for name in cluster.gateways:
+            edit_config(cluster, name, lambda config: config.update(staging_lead_s=120 if is_control else 5))
+            restart_node(cluster, name, signal.SIGTERM)
+            time.sleep(3)
+        origin = plan_contacts(cluster, [("gs-01", 45, 62, 2_000_000, 50_000_000), ("gs-02", 47, 60, 0, 10_000_000)])
+        sleep_until(origin + 5)
+        cluster.partition_node("gs-01", cluster.gateways)
+        sleep_until(origin + 64)
+        return count_downlink_bytes(cluster) < 1 << 20, f"the ground has {count_downlink_bytes(cluster)} of {1 << 20} bytes"
+
+
+def measure_longest_silence(connection, end_time):
+    longest_s, heard_at = 0, time.time()
+    connection.settimeout(0.2)
+    while time.time() < end_time:
+        with contextlib.suppress(TimeoutError):
+            if connection.recv(65536):
+                heard_at = time.time()
+        longest_s = max(longest_s, time.time() - heard_at)
+    return longest_s
+
+
+def check_upload_silence(cluster, gap_s, write_bytes):
+    """Returns whether the server of an upload hears nothing for 5 s, with a held-back byte every 40 ms. write_bytes takes the client and the time of LOS."""
+    edit_config(cluster, "sat-001", lambda config: config.update(trickle_interval_ms=40))
+    restart_node(cluster, "sat-001", signal.SIGTERM)
+    cluster.start_tunnel("a1")
+    listener = cluster.listen_tcp("sat-001", 80)
+    start_pass(cluster)
+    origin = plan_contacts(cluster, [("gs-01", 0, 8, 2_000_000, 50_000_000)])
+    with cluster.namespaces["a1"].create_socket() as client:
+        client.connect((cluster.payload_addresses["sat-001", "alpha"], 80))
+        start_thread(write_bytes, client, origin + 8)
+        listener.settimeout(10)
+        longest_s = measure_longest_silence(listener.accept()[0], origin + 8 + gap_s)
+    return longest_s > 5, f"the server heard nothing for {longest_s:.1f} s"
+
+
+def check_paused_sender(cluster, is_control):
+    """C10: a steady upload pauses for 3 s (not with --control) just before LOS, and then continues."""
+    def write_bytes(client, los_time):
+        while time.time() < los_time + 3:
+            if is_control or not los_time - 3 < time.time() < los_time:
+                client.sendall(bytes(10_000))
+            time.sleep(0.2)
+
+    return check_upload_silence(cluster, 12, write_bytes)
+
+
+def check_missed_pass(cluster, is_control):
+    """K27: a missed pass doubles the gap (not with --control), beyond the 512 held-back bytes."""
+    return check_upload_silence(cluster, 17 if is_control else 34, lambda client, _: client.sendall(bytes(5_000_000)))
+
+
+def check_stalled_logins(cluster, is_control):
+    """K27: logins stall in their key exchange, the spacecraft restarts (not with --control), another login succeeds, and more stall."""
+    cluster.start_tunnel("a1")
+    listener, accepted, clients = cluster.listen_tcp("sat-001", 22), [], []
+
+    def serve_connection(connection):
+        with contextlib.suppress(OSError):
+            while connection.recv(4096):
+                connection.sendall(b"SSH-2.0-server\r\n")
+
+    def accept_connections():
+        while True:
+            accepted.append(listener.accept()[0])
+            start_thread(serve_connection, accepted[-1])
+
+    def start_login(exchange_count):
+        clients.append(cluster.namespaces["a1"].create_socket())
+        clients[-1].connect((cluster.payload_addresses["sat-001", "alpha"], 22))
+        clients[-1].settimeout(20)
+        clients[-1].sendall(bytes(1000))
+        for _ in range(exchange_count):
+            clients[-1].recv(100)
+            clients[-1].sendall(bytes(100))
+
+    start_thread(accept_connections)
+    start_pass(cluster)
+    for _ in range(7):
+        start_login(1)
+    if not is_control:
+        time.sleep(2)
+        restart_node(cluster, "sat-001", signal.SIGTERM)
+    start_login(9)
+    for _ in range(8):
+        start_login(0)
+    time.sleep(5)
+    return len(accepted) - 1 > 10, f"the server has {len(accepted) - 1} unfinished logins"
+
+
+def check_gateway_failure_at_los(cluster, is_control):
+    """B5: a download reaches the ground 0.5 s before LOS, toward a client that is briefly offline. The gateways are killed at LOS, and restart (not with --control)."""
+    cluster.start_tunnel("a1")
+    server, connection = RecordingServer(cluster, "a1", 9000), cluster.namespaces["sat-001"].create_socket()
+    start_pass(cluster)
+    origin = plan_passes(cluster, [(0, 8), (3000, 3600)])
+    connection.connect((cluster.get_device_address("a1"), 9000))
+    connection.sendall(bytes(1 << 20))
+    sleep_until(origin + 7.4)
+    end_outage = cluster.drop_packets("a1", "tcp dport 9000")
+    sleep_until(origin + 7.5)
+    connection.sendall(bytes(1 << 19))
+    sleep_until(origin + 8)
+    if not is_control:
+        for name in cluster.gateways:
+            cluster.stop_node(name)
+        for name in cluster.gateways:
+            cluster.start_node(name)
+    end_outage()
+    wait_until(lambda: len(server.connections[0]["data"]) == 3 << 19, 20)
+    return len(server.connections[0]["data"]) < 3 << 19, f"in the gap, the client has {len(server.connections[0]['data'])} of {3 << 19} bytes"
+
+
+CASES = {"reboot": check_reboot, "fade": check_fade_with_backlog, "uplink-only": check_uplink_only_without_backhaul, "overlap": check_overlap_without_permit,
+         "pause": check_paused_sender, "missed-pass": check_missed_pass, "logins": check_stalled_logins, "los": check_gateway_failure_at_los}
+
+
+def reproduce_bug(is_control):
+    with Cluster() as cluster:
+        return CASES[sys.argv[1]](cluster, is_control)
+
+
+run_reproduction(reproduce_bug)

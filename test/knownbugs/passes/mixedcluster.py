@@ -1,0 +1,53 @@
+"""A Cluster whose roles in $OLD_ROLES (comma-separated) run the executable $PASSVPN_OLD, and helpers for passes and clock corrections."""
+from netcluster import *
+
+
+class MixedCluster(Cluster):
+    clock_offset_s = 0
+
+    def start_node(self, name):
+        if self.commands[name][1] in os.environ.get("OLD_ROLES", "").split(","):
+            self.commands[name][0] = os.environ["PASSVPN_OLD"]
+        if name in self.gateways:
+            edit_config(self, name, lambda config: config["simulation"].update(wall_clock_offset_ns=int(self.clock_offset_s * 1e9)))
+        super().start_node(name)
+
+    def correct_clocks(self, offset_s):
+        """Follows docs/plan.md: sets all wall clocks, stops all gateways, and starts them."""
+        self.clock_offset_s = offset_s
+        for name in self.gateways:
+            self.signal_node(name, signal.SIGTERM)
+        for name in self.gateways:
+            self.processes[name].wait(60)
+        for name in self.gateways:
+            self.start_node(name)
+        require_result(wait_until(lambda: all(self.call_api("operator", "GET", "health", gateway=name)[0] == 200 for name in self.gateways), 40), "the gateways are not healthy")
+
+    def plan_contacts(self, rows):
+        """rows holds (station, start, end, uplink_bps, downlink_bps), in seconds of cluster time from now. Returns time.time()."""
+        origin = time.time()
+        base = origin + self.clock_offset_s
+        self.apply_plan([(station, "sat-001", base + start, base + end, up, down) for station, start, end, up, down in rows])
+        return origin
+
+    def open_pass(self):
+        """Starts a long two-way pass, and waits for the delivery of a probe."""
+        if not hasattr(self, "probe_server"):
+            self.probe_server = RecordingServer(self, "sat-001", 8999)
+        self.plan_contacts([("gs-01", 0, 3000, 2_000_000, 50_000_000)])
+        stream_id = send_stream(self, b"probe", port=8999, priority="expedited")
+        require_result(wait_until(lambda: get_stream(self, stream_id)["state"] == "delivered", 40), "the pass delivered nothing in 40 s")
+
+    def close_pass(self):
+        self.plan_contacts([("gs-01", 9000, 9600, 2_000_000, 50_000_000)])
+        time.sleep(3)
+
+
+def create_cluster(clock_offset_s=0, **options):
+    cluster = MixedCluster(**options)
+    cluster.clock_offset_s = clock_offset_s
+    return cluster
+
+
+def fade_station(cluster, station, start, end, loss=1.0):
+    cluster.set_radio_conditions([{"station": station, "spacecraft": "sat-001", "start": format_time(start), "end": format_time(end), "loss": loss}])
