@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -261,6 +262,7 @@ func (f *auditFlow) checkOutcome(received *auditReception, require func(isKept b
 }
 
 // listOvertakenFlows compares the streams of one engineer and priority to one listener. An aborted stream of over 16 KiB can become bulk.
+// A stream stops no later one from the request for its cancellation on, even if that comes too late.
 func listOvertakenFlows(flows []*auditFlow) (overtaken []*auditFlow) {
 	accepted := slices.DeleteFunc(slices.Clone(flows), func(flow *auditFlow) bool {
 		return flow.isFromPayload() || flow.IsAborted && flow.RequestBytes > 16<<10 || flow.SavedTime.IsZero() || len(flow.Receptions) == 0
@@ -268,13 +270,16 @@ func listOvertakenFlows(flows []*auditFlow) (overtaken []*auditFlow) {
 	slices.SortFunc(accepted, func(first, second *auditFlow) int {
 		return first.Receptions[0].AcceptIndex - second.Receptions[0].AcceptIndex
 	})
-	latestStartByClass := map[string]time.Time{}
+	// A class has each flow that started after all that were accepted before it, so start times and accept times both ascend.
+	flowsByClass := map[string][]*auditFlow{}
 	for _, flow := range accepted {
 		class := fmt.Sprint(flow.Destination.Address, flow.Port, flow.Priority)
-		if latestStart := latestStartByClass[class]; flow.SavedTime.Before(latestStart) {
+		earlier := flowsByClass[class]
+		firstIndex := sort.Search(len(earlier), func(index int) bool { return earlier[index].StartTime.After(flow.SavedTime) })
+		if firstIndex < len(earlier) && (flow.CancelTime.IsZero() || earlier[firstIndex].Receptions[0].AcceptTime.Before(flow.CancelTime)) {
 			overtaken = append(overtaken, flow)
-		} else if flow.StartTime.After(latestStart) {
-			latestStartByClass[class] = flow.StartTime
+		} else if len(earlier) == 0 || flow.StartTime.After(earlier[len(earlier)-1].StartTime) {
+			flowsByClass[class] = append(earlier, flow)
 		}
 	}
 	return overtaken

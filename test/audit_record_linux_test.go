@@ -48,8 +48,9 @@ type auditFlow struct {
 	UnexpectedErrors   []string // Of API calls that were then repeated.
 	MayHaveLostState   bool     // A fault of auditRecord.StateLosses can have affected it.
 	IsRefused, IsEnded bool
-	HasUnknownAge      bool // No clock on board can tell when it was saved.
-	HasEmptyConnection bool // It is in auditRecord.EmptyConnections.
+	HasUnknownAge      bool      // No clock on board can tell when it was saved.
+	HasEmptyConnection bool      // It is in auditRecord.EmptyConnections.
+	CancelTime         time.Time // When its cancellation was requested.
 	Cancellation       *api.Stream
 	Receptions         []*auditReception
 	Reply              *auditReception
@@ -60,6 +61,7 @@ type auditFlow struct {
 type auditReception struct {
 	Receiver, Sender  netip.Addr
 	AcceptIndex       int
+	AcceptTime        time.Time
 	FirstByteTime     time.Time
 	ByteCount         int
 	IsCorrupt, HasFIN bool
@@ -96,6 +98,14 @@ func (r *auditRecord) applyUpdate(update func()) {
 	defer r.mutex.Unlock()
 	r.progressCount.Add(1)
 	update()
+}
+
+func (r *auditRecord) recordCancelTime(flows ...*auditFlow) {
+	r.applyUpdate(func() {
+		for _, flow := range flows {
+			flow.CancelTime = time.Now()
+		}
+	})
 }
 
 // findFlow returns nil, and records header, if no flow has it.

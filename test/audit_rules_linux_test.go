@@ -70,3 +70,25 @@ func TestAuditRulesDetectViolations(t *testing.T) {
 		}
 	}
 }
+
+// TestOnlyAnEarlierCancellationExplainsOvertaking has a stream that is saved at 10 s, and accepted after two that are accepted at 20 and 30 s.
+func TestOnlyAnEarlierCancellationExplainsOvertaking(t *testing.T) {
+	for name, test := range map[string]struct {
+		cancelTime  time.Time
+		isViolation bool
+	}{
+		"no cancellation":               {time.Time{}, true},
+		"cancellation before both":      {getAuditTime(15), false},
+		"cancellation after the first":  {getAuditTime(25), true},
+		"cancellation after the second": {getAuditTime(35), true},
+	} {
+		flows := []*auditFlow{buildDeliveredFlow(11), buildDeliveredFlow(12), buildDeliveredFlow(10)}
+		for index, flow := range flows {
+			flow.Receptions[0].AcceptIndex, flow.Receptions[0].AcceptTime = index, getAuditTime(20+10*index)
+		}
+		flows[2].CancelTime = test.cancelTime
+		if overtaken := listOvertakenFlows(flows); slices.Equal(overtaken, flows[2:]) != test.isViolation || len(overtaken) > 1 {
+			t.Errorf("%s: %d flows were overtaken, expected a violation: %t", name, len(overtaken), test.isViolation)
+		}
+	}
+}

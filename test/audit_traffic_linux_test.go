@@ -52,7 +52,7 @@ func (f *auditFixture) startReceivers(host *auditHost) {
 				if err != nil {
 					return
 				}
-				go f.serveConnection(host, connection, acceptIndex)
+				go f.serveConnection(host, connection, acceptIndex, time.Now())
 			}
 		}()
 	}
@@ -77,7 +77,7 @@ func configureKeepAlive(host *auditHost, connection *net.TCPConn) {
 	_ = connection.SetKeepAlive(host.Spacecraft == auditDiskLossSpacecraft) // The next read reports a closed socket.
 }
 
-func (f *auditFixture) serveConnection(host *auditHost, connection *net.TCPConn, acceptIndex int) {
+func (f *auditFixture) serveConnection(host *auditHost, connection *net.TCPConn, acceptIndex int, acceptTime time.Time) {
 	f.record.openCount.Add(1)
 	defer f.record.openCount.Add(-1)
 	defer connection.Close()
@@ -96,7 +96,7 @@ func (f *auditFixture) serveConnection(host *auditHost, connection *net.TCPConn,
 		return
 	}
 	reception := &auditReception{
-		Receiver: host.Address, Sender: connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), AcceptIndex: acceptIndex, FirstByteTime: firstByteTime,
+		Receiver: host.Address, Sender: connection.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(), AcceptIndex: acceptIndex, AcceptTime: acceptTime, FirstByteTime: firstByteTime,
 	}
 	f.record.applyUpdate(func() { flow.Receptions = append(flow.Receptions, reception) })
 	result := readReception(io.MultiReader(bytes.NewReader(header), connection), flow.generateRequest)
@@ -176,13 +176,14 @@ func (f *auditFixture) startTraffic(ctx context.Context, workers *sync.WaitGroup
 func (f *auditFixture) sendBurst(ctx context.Context, random *rand.Rand, payload *auditHost, streamCount int) {
 	const concurrentSendCount = 300
 	var results []<-chan struct{}
+	var labelledFlows []*auditFlow
 	deadline := time.Now().Add(min(*auditDuration/2, time.Minute))
 	for index := 0; index < streamCount && ctx.Err() == nil; index++ {
 		flow := f.buildFlow(random, auditKindAPI, payload)
 		flow.RequestBytes, flow.ReplyBytes, flow.CancelDelay, flow.Lifetime = selectByteCount(random, 1000), 0, 0, 0
 		switch index % 4 {
 		case 0:
-			flow.Label = auditCancelledLabel
+			flow.Label, labelledFlows = auditCancelledLabel, append(labelledFlows, flow)
 		case 1:
 			flow.Lifetime = max(time.Until(deadline), 5*time.Second)
 		}
@@ -191,6 +192,7 @@ func (f *auditFixture) sendBurst(ctx context.Context, random *rand.Rand, payload
 			<-results[index-concurrentSendCount]
 		}
 	}
+	f.record.recordCancelTime(labelledFlows...)
 	filter := client.StreamFilter{Target: payload.Spacecraft, Label: auditCancelledLabel, Limit: 10_000}
 	if _, err := f.laptopByCustomer[payload.Customer].client.CancelStreams(f.ctx, filter); err != nil {
 		f.t.Logf("the bulk cancellation for %s returned: %v", payload.Address, err)
@@ -261,6 +263,7 @@ func (f *auditFixture) runAPIFlow(flow *auditFlow, recordSend auditSendRecorder)
 	}
 	if stream.ID != "" && flow.CancelDelay > 0 {
 		time.Sleep(flow.CancelDelay)
+		f.record.recordCancelTime(flow)
 		if result, err := engineer.CancelStream(f.ctx, stream.ID); err == nil {
 			f.record.applyUpdate(func() { flow.Cancellation = &result })
 		}
