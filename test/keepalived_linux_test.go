@@ -79,7 +79,8 @@ func TestFloatingAddressIsAnnouncedAfterAPartition(t *testing.T) {
 	t.Parallel()
 	ctx, keepalivedPath, router := createContext(t), findTool(t, "keepalived"), createNamespace(t)
 	hosts := []*keepalivedHost{{namespace: createNamespace(t)}, {namespace: createNamespace(t)}}
-	router.runIP("link add bridge0 type bridge", "link set bridge0 up", "address add 192.0.2.100/24 dev bridge0")
+	// A bridge without an address of its own takes a port's, and forgets its neighbours when that port leaves.
+	router.runIP("link add bridge0 address 02:00:00:00:00:64 type bridge", "link set bridge0 up", "address add 192.0.2.100/24 dev bridge0")
 	for index, host := range hosts {
 		router.runIP(fmt.Sprintf("link add port%d type veth peer name eth0 netns %s", index, host.name), fmt.Sprintf("link set port%d master bridge0 up", index))
 		host.runIP("link set lo up", fmt.Sprintf("link set eth0 address 02:00:00:00:00:0%d up", index+1), fmt.Sprintf("address add 192.0.2.%d/24 dev eth0", index+1))
