@@ -4,8 +4,8 @@ Found by a model review, and reproduced by a model tester of the known bugs.
 
 **Cause.** An event was repeated until it was accepted, and the later ones existed only on the gateways.
 
-**Fix.** After three failures, an event goes to a backlog in the state directory, from which it is retried without end. Later events join the backlog in order, and overtake one that has been refused for an hour (see tools-6).
+**Fix.** After three failures, an event goes to a backlog in the state directory, from which it is retried without end. Later events join the backlog in order, and wait there (see [tools-6](tools-6.md)).
 
-**Test.** `TestRefusedEventDoesNotBlockLaterOnes`, `TestBacklogOutlastsTheGatewaysEventsAndKeepsItsOrder`.
+**Test.** `TestBacklogOutlastsTheGatewaysEventsAndKeepsItsOrder`.
 
-**Cost.** Events can arrive out of order after such a refusal. The backlog takes one file for each event, without a limit. Events still expire if the webhook process itself is stopped for longer than their retention.
+**Cost.** The backlog takes one file for each event, without a limit. Events still expire if the webhook process itself is stopped for longer than their retention.

@@ -4,8 +4,10 @@ Found by a model tester of the tools.
 
 **Cause.** The fix of old-43 took each 500 for a refusal of that one event, and went on to the next.
 
-**Fix.** Later events overtake only one that has been in the backlog for an hour. After each that does, the oldest is tried again, so the end of a longer outage lets at most one event overtake.
+**Fix.** No event overtakes another, as in 73b1aa6. The backlog alone prevents the loss of old-43.
 
-**Test.** `TestOutageWithStatus500KeepsTheOrder`.
+**Failed attempt.** Later events overtook only one that had been refused for an hour. An outage with status 500 that lasted longer still changed the order.
 
-**Cost.** An event that is always refused delays the later ones by an hour.
+**Test.** `TestOutageWithStatus500KeepsTheOrder`, `TestLaterEventsWaitUntilARefusedOneIsAcceptedOrDropped`.
+
+**Cost.** An event that is always refused holds the later ones until the operator deletes its file. Each retry logs the directory.

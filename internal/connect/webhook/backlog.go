@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"path"
-	"slices"
 	"strconv"
 	"time"
 
@@ -18,29 +16,18 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
-// This file keeps the events that an endpoint has not accepted, so that they neither expire on the gateways nor block later ones for good.
+// This file keeps the events that an endpoint has not accepted, in order, so that they do not expire on the gateways.
 
-const (
-	// maxDirectAttempts is how often an event is posted before it starts a backlog.
-	maxDirectAttempts = 3
-	// refusalTimeout is how long an event is in the backlog before later ones may overtake it, if the endpoint refuses it.
-	refusalTimeout = time.Hour
-)
-
-// errEventRefused marks an answer that may concern only one event. Any other failure concerns the endpoint.
-var errEventRefused = errors.New("the event is refused")
-
-var unavailableStatuses = []int{http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}
+// maxDirectAttempts is how often an event is posted before it starts a backlog.
+const maxDirectAttempts = 3
 
 // backlog is a directory with one file for each event's body, named by its sequence number.
 type backlog struct {
 	directory string
 	// sequenceNumbers is sorted.
 	sequenceNumbers []uint64
-	// isBlocked says that new events must wait for one of the backlog, and so join it without an attempt.
-	isBlocked  bool
-	retryAt    time.Time
-	retryDelay time.Duration
+	retryAt         time.Time
+	retryDelay      time.Duration
 }
 
 func (b *backlog) getFileName(sequenceNumber uint64) string {
@@ -68,12 +55,11 @@ func (s *eventSender) deliverEvent(ctx context.Context, event api.Event) error {
 		return err
 	}
 	b := &s.backlog
-	for attempt := 1; !b.isBlocked; attempt++ {
+	for attempt := 1; len(b.sequenceNumbers) == 0; attempt++ {
 		if err = s.postEvent(ctx, body); err == nil {
 			return nil
 		}
-		if s.logger.Warn("webhook delivery failed", "error", err); attempt == maxDirectAttempts || len(b.sequenceNumbers) > 0 {
-			b.isBlocked = true
+		if s.logger.Warn("webhook delivery failed", "error", err); attempt == maxDirectAttempts {
 			break
 		}
 		if err := sleep.For(ctx, time.Duration(attempt)*pollInterval); err != nil {
@@ -88,35 +74,16 @@ func (s *eventSender) deliverEvent(ctx context.Context, event api.Event) error {
 	return protocol.WriteAtomically(s.state, ".", b.getFileName(sequenceNumber), 0, protocol.CopyFrom(bytes.NewReader(body)))
 }
 
-// retryBacklog posts the backlog, oldest first, up to an event for which the later ones must wait.
-// Before its retry is due, it does that only with hasNewEvents, and if the endpoint now accepts the oldest.
-func (s *eventSender) retryBacklog(ctx context.Context, hasNewEvents bool) error {
+// retryBacklog posts the backlog if its retry is due, oldest first, up to the first event that fails.
+func (s *eventSender) retryBacklog(ctx context.Context) error {
 	b := &s.backlog
 	if time.Now().Before(b.retryAt) {
-		if !hasNewEvents || b.isBlocked || len(b.sequenceNumbers) == 0 {
-			return nil
-		}
-		if postErr, err := s.postFromBacklog(ctx, 0); postErr != nil || err != nil {
-			return err
-		}
+		return nil
 	}
-	var lastErr error
-	b.isBlocked = false
-	for index := 0; index < len(b.sequenceNumbers) && !b.isBlocked; {
-		postErr, err := s.postFromBacklog(ctx, index)
-		if postErr == nil && err == nil && index > 0 { // If an outage has just ended, no further event is to overtake.
-			var oldestErr error
-			if oldestErr, err = s.postFromBacklog(ctx, 0); oldestErr == nil {
-				index = 0
-			}
-		}
-		if err != nil {
+	var lastErr, err error
+	for lastErr == nil && len(b.sequenceNumbers) > 0 {
+		if lastErr, err = s.postFromBacklog(ctx); err != nil {
 			return err
-		}
-		if postErr != nil {
-			info, statErr := s.state.Stat(b.getFileName(b.sequenceNumbers[index]))
-			b.isBlocked = !errors.Is(postErr, errEventRefused) || statErr != nil || time.Since(info.ModTime()) < refusalTimeout
-			index, lastErr = index+1, postErr
 		}
 	}
 	if len(b.sequenceNumbers) == 0 {
@@ -128,10 +95,10 @@ func (s *eventSender) retryBacklog(ctx context.Context, hasNewEvents bool) error
 	return ctx.Err()
 }
 
-// postFromBacklog removes the event at index, unless the endpoint fails with postErr or the disk with err.
-func (s *eventSender) postFromBacklog(ctx context.Context, index int) (postErr, err error) {
+// postFromBacklog removes the oldest event, unless the endpoint fails with postErr or the disk with err.
+func (s *eventSender) postFromBacklog(ctx context.Context) (postErr, err error) {
 	b := &s.backlog
-	name := b.getFileName(b.sequenceNumbers[index])
+	name := b.getFileName(b.sequenceNumbers[0])
 	body, err := s.state.ReadFile(name)
 	if err == nil {
 		if postErr := s.postEvent(ctx, body); postErr != nil {
@@ -142,6 +109,6 @@ func (s *eventSender) postFromBacklog(ctx context.Context, index int) (postErr, 
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // Without its file, the operator has dropped the event.
 		return nil, err
 	}
-	b.sequenceNumbers = slices.Delete(b.sequenceNumbers, index, index+1)
+	b.sequenceNumbers = b.sequenceNumbers[1:]
 	return nil, nil
 }

@@ -80,60 +80,58 @@ func (e testEndpoint) waitForBacklog(t *testing.T, expectedCount int) (names []s
 	return names
 }
 
-// expireRefusals makes the events of the backlog older than refusalTimeout, the first one last.
-func (e testEndpoint) expireRefusals(t *testing.T, expectedCount int) {
+// ageBacklog makes the events of the backlog a day old, the first one last.
+func (e testEndpoint) ageBacklog(t *testing.T, expectedCount int) {
 	t.Helper()
 	for _, name := range slices.Backward(e.waitForBacklog(t, expectedCount)) {
-		if err := os.Chtimes(name, time.Time{}, time.Now().Add(-2*refusalTimeout)); err != nil {
+		if err := os.Chtimes(name, time.Time{}, time.Now().Add(-24*time.Hour)); err != nil {
 			t.Fatal(err)
 		}
 	}
 }
 
 func TestOutageWithStatus500KeepsTheOrder(t *testing.T) {
-	for _, isLong := range []bool{false, true} {
-		cluster := apitest.Start(t)
-		var ids []string
-		for range 4 {
-			ids = append(ids, createEvent(t, cluster, apitest.Engineer))
-		}
-		var firstPostCount atomic.Int32
-		var hasRecovered atomic.Bool
-		endpoint := startEndpoint(t, "demo", func(streamID string) int { // It recovers in the middle of any round that passes the first event.
-			if streamID == ids[2] || streamID == ids[0] && !isLong && firstPostCount.Add(1) > maxDirectAttempts+1 {
-				hasRecovered.Store(true)
-			}
-			if hasRecovered.Load() {
-				return http.StatusOK
-			}
-			return http.StatusInternalServerError
-		})
-		stop := endpoint.startSender(t, cluster)
-		if isLong {
-			endpoint.expireRefusals(t, len(ids))
-			endpoint.expectEvents(t, ids[2], ids[0], ids[1], ids[3])
-		} else {
-			endpoint.expectEvents(t, ids...)
-		}
-		stop()
-	}
-}
-
-func TestRefusedEventDoesNotBlockLaterOnes(t *testing.T) {
 	cluster := apitest.Start(t)
-	refusedID, laterID := createEvent(t, cluster, apitest.Engineer), createEvent(t, cluster, apitest.Engineer)
-	var acceptsAll atomic.Bool
-	endpoint := startEndpoint(t, "demo", func(streamID string) int {
-		if streamID == refusedID && !acceptsAll.Load() {
-			return http.StatusInternalServerError
+	var ids []string
+	for range 4 {
+		ids = append(ids, createEvent(t, cluster, apitest.Engineer))
+	}
+	var firstPostCount atomic.Int32
+	var hasRecovered atomic.Bool
+	endpoint := startEndpoint(t, "demo", func(streamID string) int { // It recovers in the middle of any round that passes the first event.
+		if streamID == ids[2] || streamID == ids[0] && firstPostCount.Add(1) > maxDirectAttempts+2 {
+			hasRecovered.Store(true)
 		}
-		return http.StatusOK
+		if hasRecovered.Load() {
+			return http.StatusOK
+		}
+		return http.StatusInternalServerError
 	})
 	defer endpoint.startSender(t, cluster)()
-	endpoint.expireRefusals(t, 2)
-	endpoint.expectEvents(t, laterID)
-	acceptsAll.Store(true)
-	endpoint.expectEvents(t, refusedID)
+	endpoint.ageBacklog(t, len(ids))
+	endpoint.expectEvents(t, ids...)
+}
+
+func TestLaterEventsWaitUntilARefusedOneIsAcceptedOrDropped(t *testing.T) {
+	for _, isDropped := range []bool{false, true} {
+		cluster := apitest.Start(t)
+		refusedID, laterID := createEvent(t, cluster, apitest.Engineer), createEvent(t, cluster, apitest.Engineer)
+		var refusalCount atomic.Int32
+		endpoint := startEndpoint(t, "demo", func(streamID string) int {
+			if streamID == refusedID && (isDropped || refusalCount.Add(1) <= maxDirectAttempts+2) {
+				return http.StatusBadRequest
+			}
+			return http.StatusOK
+		})
+		stop := endpoint.startSender(t, cluster)
+		if endpoint.ageBacklog(t, 2); !isDropped {
+			endpoint.expectEvents(t, refusedID)
+		} else if err := os.Remove(endpoint.waitForBacklog(t, 2)[0]); err != nil {
+			t.Fatal(err)
+		}
+		endpoint.expectEvents(t, laterID)
+		stop()
+	}
 }
 
 func TestBacklogOutlastsTheGatewaysEventsAndKeepsItsOrder(t *testing.T) {

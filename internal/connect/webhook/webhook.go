@@ -20,7 +20,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"slices"
 	"strconv"
 	"time"
 
@@ -132,7 +131,7 @@ func (s *eventSender) followEvents(ctx context.Context) error {
 			return err
 		})
 		if err == nil {
-			err = s.retryBacklog(ctx, slices.ContainsFunc(page.Events, s.isRecipientOf))
+			err = s.retryBacklog(ctx)
 		}
 		for _, event := range page.Events {
 			if err == nil && s.isRecipientOf(event) {
@@ -184,9 +183,5 @@ func (s *eventSender) postEvent(ctx context.Context, body []byte) error {
 	if response.StatusCode/100 == 2 {
 		return nil
 	}
-	err = fmt.Errorf("%s answered %s with %s, expected 2xx", request.URL.Host, id, response.Status)
-	if slices.Contains(unavailableStatuses, response.StatusCode) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", errEventRefused, err)
+	return fmt.Errorf("%s answered %s with %s, expected 2xx", request.URL.Host, id, response.Status)
 }
