@@ -133,14 +133,20 @@ func TestEmptyTransferFlagsAreUsageErrors(t *testing.T) {
 }
 
 func TestRepeatedPullStoresTheReplyOfARemovedFile(t *testing.T) {
-	p := newTestPull(t, startTransferFixture(t), "scene")
-	content := writeRandomFile("payload/scene", 10, 1)
-	p.queueReply(t)
-	requireSuccess(os.Remove("payload/scene"))
-	if download, err := p.runUntil(t, nil); err != nil || !download.IsEarlierReply {
-		t.Fatalf("the repeat gave %+v and %v, expected the earlier reply", download, err)
+	for name, expectedErr := range map[string]error{"gap": nil, "contact": filetransfer.ErrUnconfirmedReply} {
+		t.Run(name, func(t *testing.T) {
+			p := newTestPull(t, startTransferFixture(t), "scene")
+			content := writeRandomFile("payload/scene", 10, 1)
+			if p.queueReply(t); expectedErr != nil {
+				p.planContact(t)
+			}
+			requireSuccess(os.Remove("payload/scene"))
+			if download, err := p.runUntil(t, nil); !errors.Is(err, expectedErr) || !download.IsEarlierReply {
+				t.Fatalf("the repeat gave %+v and %v, expected the earlier reply and %v", download, err, expectedErr)
+			}
+			expectFileContent(t, "scene", content)
+		})
 	}
-	expectFileContent(t, "scene", content)
 }
 
 // planContact makes the plan have a contact now, whatever the state of the link.
@@ -161,8 +167,8 @@ func TestRepeatedPullDoesNotWaitForASpacecraftThatIsDown(t *testing.T) {
 		gateway.Routes.Store(&[]api.Route{{Spacecraft: "sat-001", Station: "gs-01", UplinkBPS: 1e8, IsSilent: true}})
 	}
 	p.transfers.RevalidationTimeout = time.Millisecond
-	if download, err := p.runUntil(t, nil); err != nil || !download.IsEarlierReply {
-		t.Fatalf("the repeat gave %+v and %v, expected the earlier reply", download, err)
+	if download, err := p.runUntil(t, nil); !errors.Is(err, filetransfer.ErrUnconfirmedReply) || !download.IsEarlierReply {
+		t.Fatalf("the repeat gave %+v and %v, expected the earlier reply and ErrUnconfirmedReply", download, err)
 	}
 	expectFileContent(t, "scene", content)
 }
@@ -176,8 +182,8 @@ func TestEarlierReplyOutlastsAnInterruptedRevalidation(t *testing.T) {
 	if _, err := p.runUntil(t, func(download filetransfer.Download) bool { return download.Stream.ID != streamID }); err == nil {
 		t.Fatal("the interrupted repeat succeeded")
 	}
-	if download, err := p.runUntil(t, nil); err != nil || download.Stream.ID != streamID {
-		t.Fatalf("the second repeat gave %+v and %v, expected the reply of stream %s", download, err, streamID)
+	if download, err := p.runUntil(t, nil); !errors.Is(err, filetransfer.ErrUnconfirmedReply) || download.Stream.ID != streamID {
+		t.Fatalf("the second repeat gave %+v and %v, expected ErrUnconfirmedReply and the reply of stream %s", download, err, streamID)
 	}
 	expectFileContent(t, "scene", content)
 }

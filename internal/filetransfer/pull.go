@@ -70,7 +70,7 @@ func (c *Client) Pull(ctx context.Context, open api.OpenStreamRequest, remotePat
 	} else {
 		err = fmt.Errorf("%w; the bytes that have arrived are in %s", err, filepath.Join(directory.Name(), partialName))
 	}
-	return p.download, cmp.Or(err, p.collisions.checkCollisions())
+	return p.download, cmp.Or(err, errors.Join(p.collisions.checkCollisions(), p.checkRevalidation()))
 }
 
 // openPartialFile returns the locked file that name refers to.
@@ -107,6 +107,8 @@ type pull struct {
 	modifiedAt      time.Time
 	collisions      collisionGuard
 	report          func(Download)
+	// revalidationErr, unless nil, is why the payload has not confirmed the earlier reply that is stored.
+	revalidationErr error
 }
 
 // pullProgress is the record of an unfinished pull.
@@ -179,6 +181,7 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		} else if p.progress.CompleteReply != nil && (errors.Is(err, errUnreachable) ||
 			errors.Is(err, protocol.ErrPayloadReported) && (!p.download.IsEarlierReply || !p.mustRevalidate(ctx))) {
 			p.restoreCompleteReply() // It may be the only copy.
+			p.revalidationErr = err
 			_ = p.state.Remove(p.recordName)
 			return nil
 		}

@@ -3,6 +3,7 @@ package filetransfer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 // This file has the payload confirm the reply to an earlier, interrupted pull.
 
 const defaultRevalidationTimeout = 10 * time.Second
+
+// ErrUnconfirmedReply reports that Pull has stored the reply to an interrupted call, which the payload failed to confirm.
+var ErrUnconfirmedReply = errors.New("it may be outdated")
 
 var errUnreachable = errors.New("the request did not reach the payload")
 
@@ -46,6 +50,14 @@ func (p *pull) restoreCompleteReply() {
 	}
 }
 
+func (p *pull) checkRevalidation() error {
+	if p.revalidationErr == nil {
+		return nil
+	}
+	return fmt.Errorf("%s now has the reply to the interrupted pull of %s; %w: %w",
+		p.download.LocalPath, p.download.Stream.OpenedAt.Format(time.RFC3339), ErrUnconfirmedReply, p.revalidationErr)
+}
+
 // mustRevalidate reports whether the payload is to confirm an earlier reply: it is in contact, or a job may have changed the path since.
 func (p *pull) mustRevalidate(ctx context.Context) bool {
 	list, err := p.api.ListPasses(ctx, p.open.Target, 1)
@@ -60,7 +72,7 @@ func (p *pull) mayHaveChanged(ctx context.Context, requestedAt time.Time) bool {
 }
 
 // waitForRevalidation returns errUnreachable if only the plan's contact called for the current request, that has not
-// reached the payload after RevalidationTimeout, and the spacecraft is silent. The earlier reply is then as current as it would be in a gap.
+// reached the payload after RevalidationTimeout, and the spacecraft is silent.
 func (p *pull) waitForRevalidation(ctx context.Context) error {
 	if reply := p.progress.CompleteReply; reply == nil || p.mayHaveChanged(ctx, time.Unix(0, reply.OpenedAt)) {
 		return nil

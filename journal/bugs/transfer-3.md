@@ -8,4 +8,5 @@ Found by a model tester of file transfers.
 
 **Test.** `TestRepeatedPullStoresTheReplyOfARemovedFile`, `TestRepeatedPullDoesNotWaitForASpacecraftThatIsDown`, `TestEarlierReplyOutlastsAnInterruptedRevalidation`.
 
-**Cost.** The content can predate a deletion. The command says so.
+**Cost.** The content can predate a deletion. The command used to say so and exit 0, which a script took for current content. It now exits 1 (`ErrUnconfirmedReply`).
+Collecting the reply in a gap asks for no confirmation, and exits 0 with the time of the request.
