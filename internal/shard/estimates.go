@@ -98,9 +98,24 @@ func (e *estimator) updateEstimates() {
 func (e *estimator) recordReportedEstimate(stream *custody.Stream, arrival fleet.Time) {
 	number := stream.ID.Number
 	if arrival != 0 && stream.EstimatedPassEnd == 0 && stream.Out.CountPendingBytes() > 0 && e.reported[number].savedBytes != stream.Out.Saved {
-		_, passEnd := e.forecaster.config.GetPlan().EstimateDelivery(e.spacecraft.Name, arrival-1, 0)
-		e.reported[number] = reportedEstimate{custody.Estimate{Number: number, Arrival: arrival, PassEnd: passEnd}, stream.Out.Saved}
+		e.reported[number] = reportedEstimate{e.buildEstimate(stream, arrival), stream.Out.Saved}
 	}
+}
+
+// logFirstEstimate precedes the barrier of a query, so that a later leader has the baseline that the client is about to get.
+// It leaves out an upload in progress, whose estimate is not for all of its bytes.
+func (e *estimator) logFirstEstimate(stream *custody.Stream) {
+	if stream.EstimatedPassEnd != 0 || stream.Out.CountPendingBytes() == 0 || stream.Out.End == custody.EndNone && stream.Connection == nil {
+		return
+	}
+	if arrival := e.side.estimateDelivery(stream); arrival != 0 {
+		e.proposeCommand(0, custody.Command{SetEstimates: []custody.Estimate{e.buildEstimate(stream, arrival)}}, nil, nil)
+	}
+}
+
+func (e *estimator) buildEstimate(stream *custody.Stream, arrival fleet.Time) custody.Estimate {
+	_, passEnd := e.forecaster.config.GetPlan().EstimateDelivery(e.spacecraft.Name, arrival-1, 0)
+	return custody.Estimate{Number: stream.ID.Number, Arrival: arrival, PassEnd: passEnd}
 }
 
 // takeReportedEstimates returns the reported estimates that current contradicts. The log must have them before the new ones.

@@ -140,6 +140,28 @@ func TestSlipFromTheFirstReportedEstimateIsLogged(t *testing.T) {
 	}
 }
 
+func TestReportedEstimateSurvivesAChangeOfLeader(t *testing.T) {
+	for _, removed := range [][]fleet.ContactID{nil, {"gs-1"}, {"gs-1", "gs-2"}} {
+		l, q := startEstimateLeader(t, time.Minute, fixedRoutes{isReachable: true})
+		id := saveUpload(l, q, 4).ID
+		q.proposeCommand(id.Number, custody.Command{Append: &custody.Append{Offset: 4, IsFIN: true}}, nil, nil)
+		l.RunFor(0)
+		hasReplied := false
+		methodGetStream.Call(l.router, 1, getStreamRequest{Stream: id}, l.getCallOptions(), func(streamReply, []byte, error) { hasReplied = true })
+		if !l.RunUntil(time.Second, func() bool { return hasReplied }) {
+			t.Fatal("timeout waiting for the estimate")
+		}
+		config := q.estimates.forecaster.config
+		changed := config.GetPlan().OmitContacts("sat-1", removed)
+		config.GetPlan = func() *plan.Plan { return changed }
+		l.restartLeadership()
+		l.RunFor(3 * estimateInterval)
+		if events := l.replicas[1].machine.GetRecentHistory().Events; len(events) != min(len(removed), 1) || len(events) > 0 && events[0].Kind != custody.EventDelayed {
+			t.Errorf("removing %v gave the events %v", removed, events)
+		}
+	}
+}
+
 func TestStreamThatWasStagedAtACrashedStationIsReportedDelayed(t *testing.T) {
 	for _, hasRestarted := range []bool{false, true} {
 		l, q := startEstimateLeader(t, 3*time.Second, fixedRoutes{stagedBytes: 4, hasRestarted: hasRestarted})

@@ -46,6 +46,9 @@ func (groundNode) mayServe(shard *replica) bool {
 func (groundNode) newQueueSide(q *queueLeader) queueSide { return newGroundSide(q) }
 
 func (groundNode) describeCurrentStream(shard *replica, call *rpc.Incoming[getStreamRequest, streamReply]) {
+	if q, stream := shard.findStream(call.Request.Stream); q != nil && stream != nil {
+		q.estimates.logFirstEstimate(stream)
+	}
 	shard.describeAfterBarrier(call)
 }
 
