@@ -64,6 +64,8 @@ type Command struct {
 	Cancel      bool            `cbor:",omitempty"`
 	// RaiseReadLimit, unless 0, is a new Inbound.ReadLimit.
 	RaiseReadLimit uint64 `cbor:",omitempty"`
+	// SaveDeadlines adds the peer's marks to Inbound.PeerDeadlines.
+	SaveDeadlines []DeadlineMark `cbor:",omitempty"`
 	// Lose fails a stream whose bytes a spacecraft cannot read from its disk.
 	Lose   bool `cbor:",omitempty"`
 	Forbid bool `cbor:",omitempty"`

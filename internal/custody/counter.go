@@ -30,7 +30,7 @@ func (m *Machine) IsCounted(command *Command) bool {
 		return slices.ContainsFunc(command.SaveReports.Reports, func(report PeerReport) bool { return report.IsCut && mayBeWaiting(report.Number) })
 	case command.Stream.Number == 0:
 		return command.Expire || command.UnlockDatagrams
-	case command.Receive != nil, command.Release != nil, command.Merge != nil, command.Attach != nil && !command.Attach.IsEstablished:
+	case command.Receive != nil, command.Release != nil, command.Merge != nil, command.SaveDeadlines != nil, command.Attach != nil && !command.Attach.IsEstablished:
 		return false
 	default:
 		return mayBeWaiting(command.Stream.Number)

@@ -192,6 +192,8 @@ func (t *transaction) applyToStream(command *Command) {
 		t.releaseStream(stream, command.Release, command.getSliceLength())
 	case command.Receive != nil:
 		t.updateStream(stream, func() { t.receiveBytes(stream, command.Receive) })
+	case command.SaveDeadlines != nil:
+		t.updateStream(stream, func() { t.addPeerDeadlines(stream, command.SaveDeadlines...) })
 	case command.Merge != nil:
 		merged := Extent{Index: t.index, Offset: command.Merge.Offset, End: command.Merge.Offset + t.payloadBytes}
 		t.updateStream(stream, func() { t.isPayloadKept = stream.GetBuffer(command.Merge.IsInbound).mergeExtents(merged, t.result) })

@@ -196,10 +196,7 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 	in.PeerSaved, in.PeerEnd = max(in.PeerSaved, report.Saved), min(report.End, EndReset)
 	t.applyDialReport(stream, report)
 	t.applyConnectDeadline(stream, report)
-	if !stream.isForInbox() { // The inbox is the receiver, and has a retention of its own.
-		in.addPeerDeadline(DeadlineMark{End: report.Saved, Deadline: report.LastDeadline}, stream.Spec.Lifetime)
-		in.addPeerDeadline(report.OldestMark, stream.Spec.Lifetime)
-	}
+	t.addPeerDeadlines(stream, DeadlineMark{End: report.Saved, Deadline: report.LastDeadline}, report.OldestMark)
 	switch {
 	case t.isOnBoard && report.requiresCut(in.Delivered):
 		t.cutInbound(stream)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -13,8 +14,10 @@ import (
 const (
 	// Reports round deadlines up to DeadlineResolution, so that they change rarely.
 	DeadlineResolution = time.Second
-	// The ground keeps about maxDeadlineMarkCount marks for a stream, by dropping those that are close to the next one.
-	maxDeadlineMarkCount = 100
+	// Of the marks that cover few bytes, a stream keeps preciseDeadlineMarkCount, and then about maxDeadlineMarkCount
+	// more, by dropping those that are close to the next one.
+	preciseDeadlineMarkCount = 64
+	maxDeadlineMarkCount     = 100
 )
 
 // DeadlineMark says that every byte below End expires at Deadline or earlier. The zero value says nothing.
@@ -66,19 +69,66 @@ func (o *Outbound) findOldestMark(lastDeadline fleet.Time) (mark DeadlineMark) {
 	return mark
 }
 
-// addPeerDeadline keeps PeerDeadlines ascending in both fields. It never drops the first mark for being close to the next.
-func (i *Inbound) addPeerDeadline(added DeadlineMark, lifetime time.Duration) {
-	if added.Deadline == 0 || added.End <= i.Delivered || slices.ContainsFunc(i.PeerDeadlines, added.isImpliedBy) {
-		return
+// ListOutboundDeadlines returns the marks of the outbound bytes from start to end. The last mark can reach beyond end.
+func (s *Stream) ListOutboundDeadlines(start, end uint64) (marks []DeadlineMark) {
+	var previous DeadlineMark
+	for _, extent := range s.Out.FindExtents(start) {
+		deadline := roundDeadline(extent.Deadline)
+		if previous.End >= end && deadline != previous.Deadline {
+			break
+		}
+		if previous = (DeadlineMark{End: extent.End, Deadline: deadline}); deadline != 0 {
+			marks = insertDeadlineMark(marks, previous, s.Spec.Lifetime, true)
+		}
 	}
-	marks := slices.DeleteFunc(slices.Clone(i.PeerDeadlines), func(mark DeadlineMark) bool { return mark.isImpliedBy(added) })
-	index, _ := slices.BinarySearchFunc(marks, added, func(a, b DeadlineMark) int { return cmp.Compare(a.End, b.End) })
-	if index > 1 && added.Deadline.Sub(marks[index-2].Deadline) <= lifetime/maxDeadlineMarkCount {
-		marks[index-1] = added
-	} else {
-		marks = slices.Insert(marks, index, added)
+	return marks
+}
+
+func (t *transaction) addPeerDeadlines(stream *Stream, marks ...DeadlineMark) {
+	if !stream.isForInbox() { // The inbox is the receiver, and has a retention of its own.
+		stream.In.addPeerDeadlines(marks, stream.Spec.Lifetime, t.revision >= 2)
 	}
-	i.PeerDeadlines = marks
+}
+
+// addPeerDeadlines takes isPrecise as insertDeadlineMark does.
+func (i *Inbound) addPeerDeadlines(marks []DeadlineMark, lifetime time.Duration, isPrecise bool) {
+	isShared := true
+	for _, added := range marks {
+		if !i.LacksPeerDeadline(added) {
+			continue
+		}
+		if isShared {
+			i.PeerDeadlines, isShared = slices.Clone(i.PeerDeadlines), false
+		}
+		i.PeerDeadlines = insertDeadlineMark(i.PeerDeadlines, added, lifetime, isPrecise)
+	}
+}
+
+// LacksPeerDeadline reports whether mark makes the deadline of an undelivered byte earlier.
+func (i *Inbound) LacksPeerDeadline(mark DeadlineMark) bool {
+	index := findDeadlineMark(i.PeerDeadlines, mark.End)
+	return mark.Deadline != 0 && mark.End > i.Delivered && (index == len(i.PeerDeadlines) || !mark.isImpliedBy(i.PeerDeadlines[index]))
+}
+
+// findDeadlineMark returns the index of the first mark whose End is at least end.
+func findDeadlineMark(marks []DeadlineMark, end uint64) int {
+	index, _ := slices.BinarySearchFunc(marks, end, func(mark DeadlineMark, target uint64) int { return cmp.Compare(mark.End, target) })
+	return index
+}
+
+// insertDeadlineMark modifies marks, none of which may imply added, and keeps them ascending in both fields. It drops the preceding mark if that is
+// close to its neighbours, unless it is the first. isPrecise also keeps one that covers a large extent, or is among preciseDeadlineMarkCount.
+func insertDeadlineMark(marks []DeadlineMark, added DeadlineMark, lifetime time.Duration, isPrecise bool) []DeadlineMark {
+	end := findDeadlineMark(marks, added.End+1)
+	start := end
+	for start > 0 && marks[start-1].isImpliedBy(added) {
+		start--
+	}
+	if start > 1 && added.Deadline.Sub(marks[start-2].Deadline) <= lifetime/maxDeadlineMarkCount &&
+		(!isPrecise || len(marks)-(end-start) >= preciseDeadlineMarkCount && marks[start-1].End-marks[start-2].End < admission.LargeExtentBytes) {
+		start--
+	}
+	return slices.Replace(marks, start, end, added)
 }
 
 func (m DeadlineMark) isImpliedBy(other DeadlineMark) bool {
@@ -102,3 +152,6 @@ func (i *Inbound) getDeadline() fleet.Time {
 	}
 	return min(i.Buffer.getDeadline(), i.PeerDeadlines[0].Deadline)
 }
+
+// IsOverdue reports whether the oldest byte in custody has reached its own deadline, or the peer's.
+func (i *Inbound) IsOverdue(now fleet.Time) bool { return isDue(i.getDeadline(), now) }

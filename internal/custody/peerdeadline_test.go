@@ -3,6 +3,8 @@ package custody
 import (
 	"testing"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 )
 
 // saveOnBoard opens a payload's stream, and saves 10 bytes at the start of each of count intervals.
@@ -50,7 +52,7 @@ func TestPeerDeadlinesAreBoundedAndNeverEarly(t *testing.T) {
 	const byteCount = uint64(testLifetime / time.Second)
 	in, start := Inbound{}, newTestPair(t).now
 	for offset := range byteCount {
-		in.addPeerDeadline(DeadlineMark{End: offset + 1, Deadline: start.Add(time.Duration(offset) * time.Second)}, testLifetime)
+		in.addPeerDeadlines([]DeadlineMark{{End: offset + 1, Deadline: start.Add(time.Duration(offset) * time.Second)}}, testLifetime, true)
 	}
 	if len(in.PeerDeadlines) > 2*maxDeadlineMarkCount {
 		t.Errorf("the stream has %d marks, expected at most %d", len(in.PeerDeadlines), 2*maxDeadlineMarkCount)
@@ -100,5 +102,26 @@ func TestP5ConnectionThatIsRebuiltAfterItsDeadlineGetsNoBytes(t *testing.T) {
 	pair.now = pair.now.Add(testLifetime + DeadlineResolution)
 	if in := pair.ground.apply(number, Command{Attach: &Attach{}}, 0).Stream.In; !in.IsCut || in.CountHeldBytes() != 0 {
 		t.Errorf("the inbound direction is %+v, expected a cut without bytes", in)
+	}
+}
+
+func TestP5BytesInTheMiddleOfATransferKeepTheirDeadline(t *testing.T) {
+	const interval = 2 * time.Second
+	for writeBytes, writeCount := range map[uint64]uint64{10: preciseDeadlineMarkCount / 2, admission.LargeExtentBytes: 3 * maxDeadlineMarkCount} {
+		pair := newTestPair(t)
+		number, deliveredCount := pair.space.openStream(0), writeCount-3
+		deadline := pair.now.Add(testLifetime + time.Duration(deliveredCount)*interval)
+		for index := range writeCount {
+			pair.space.apply(number, Command{Append: &Append{Offset: writeBytes * index}}, int(writeBytes))
+			pair.advanceTime(interval)
+		}
+		marks := pair.space.getStream(number).ListOutboundDeadlines(0, writeCount*writeBytes)
+		pair.space.release(number, writeCount*writeBytes)
+		pair.exchangeReports(number)
+		pair.ground.apply(number, Command{SaveDeadlines: marks}, 0)
+		pair.ground.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: writeBytes * deliveredCount}}, 0)
+		if actual := pair.ground.getStream(number).In.getDeadline(); actual != roundDeadline(deadline) {
+			t.Errorf("with writeBytes %d, the oldest byte expires %v after its deadline", writeBytes, actual.Sub(deadline))
+		}
 	}
 }

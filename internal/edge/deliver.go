@@ -93,6 +93,9 @@ func (p *pump) advanceDelivery(status *shard.Status) (trickleAt time.Time, err e
 // computeDeliveryLimit returns the end of the bytes that may be written now, and when one more may be, or zero.
 func (p *pump) computeDeliveryLimit(status *shard.Status) (limit uint64, trickleAt time.Time) {
 	d, interval := &p.delivery, p.peer.edge.policy.trickleInterval
+	if status.IsReadPostponed {
+		return d.offset, time.Time{}
+	}
 	if interval == 0 || !status.HasMore || d.offset >= status.Readable || status.Readable <= requestHeaderBytes {
 		return status.Readable, time.Time{}
 	}

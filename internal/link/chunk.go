@@ -28,6 +28,8 @@ const (
 	chunkSendLimit
 	chunkEvent
 	chunkEventConfirmation
+	// chunkDeadlines describes the stream bytes that precede it in the segment.
+	chunkDeadlines
 )
 
 const (
@@ -45,6 +47,8 @@ type streamData struct {
 	data           []byte
 	// origin is zero unless the bytes were staged.
 	origin origin
+	// deadlines ascends in both fields. It can omit what the stream's reports say.
+	deadlines []custody.DeadlineMark
 }
 
 // probe asks for a receipt.
@@ -194,6 +198,8 @@ func decodeSegment(plaintext []byte) (decoded content, err error) {
 			decoded.datagrams = append(decoded.datagrams, custody.TakenDatagram{Customer: customer, Packet: body})
 		case chunkData:
 			decoded.data = append(decoded.data, reader.readData())
+		case chunkDeadlines:
+			reader.readDeadlines(decoded.data)
 		case chunkEvent:
 			decoded.events = append(decoded.events, reader.readEvent())
 			reader.RejectIf(len(decoded.events) > custody.MaxEventBatchLength)

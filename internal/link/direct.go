@@ -72,6 +72,7 @@ func (o *outbox) fillDirectSegment(builder *segmentBuilder, c *cursor) (added by
 		return added, false
 	}
 	builder.addData(c.number, c.next, parts...)
+	builder.addDeadlines(added, o.store.ListDeadlines(c.number, added.start, added.end))
 	o.ready.Charge(c.item.GetRank(), len(builder.plaintext))
 	c.next, c.departed, c.hasDeparted = added.end, added.end, true
 	if needsReport = added.end > c.reportedSaved; needsReport {

@@ -22,6 +22,7 @@ const (
 	receiveBufferTime     = 2 * time.Second
 	// pieceOverheadBytes is roughly the memory of a buffered piece apart from its bytes.
 	pieceOverheadBytes = 256
+	maxFinishedCount   = 4096
 )
 
 // reportOrder orders the reports on one stream by when they were read from custody.
@@ -53,7 +54,9 @@ type inbox struct {
 	// orphans holds the bytes of streams whose first report has not arrived.
 	orphans     map[uint64][]streamData
 	orphanBytes int
-	tallies     tallySet
+	// finished has the latest streams that custody has ended. No report would adopt their late bytes.
+	finished []uint64
+	tallies  tallySet
 }
 
 type inboundStream struct {
@@ -74,6 +77,9 @@ type inboundStream struct {
 	nextSaveAt      time.Duration
 	lastOrder       reportOrder
 	peerSaved       uint64
+	// deadlines waits for the next save. lastDeadline is the latest mark that was added to it.
+	deadlines    []custody.DeadlineMark
+	lastDeadline custody.DeadlineMark
 }
 
 func newInbox(store Store, onProgress func(*inboundStream)) *inbox {
@@ -111,6 +117,9 @@ func (i *inbox) updateStream(number uint64, view *custody.LinkStream) {
 	s := i.streams[number]
 	if s == nil || s.isOpening && mayYetOpen(view) {
 		return
+	}
+	if view == nil && !s.isOpening {
+		i.finished = append(i.finished[max(len(i.finished)-maxFinishedCount+1, 0):], number)
 	}
 	before := s.getProgress()
 	if view == nil || mayYetOpen(view) {
@@ -152,6 +161,7 @@ func (i *inbox) receiveReport(order reportOrder, report *custody.Report) {
 		i.onProgress(s)
 	}
 	if s != nil && order.isBefore(s.lastOrder) {
+		i.saveStaleDeadline(s, report)
 		return
 	}
 	if i.reports = append(i.reports, *report); s != nil {
@@ -171,7 +181,7 @@ func (i *inbox) receiveData(received streamData) bool {
 	s := i.findStream(received.number)
 	switch {
 	case s == nil:
-		return len(received.data) == 0 || i.bufferOrphan(received)
+		return len(received.data) == 0 || slices.Contains(i.finished, received.number) || i.bufferOrphan(received)
 	case !s.isReceiving:
 	case s.isPaused && (!i.rates.IsTwoWay() || i.store.IsBufferFull()), !i.hasSpace(s, received):
 		i.onProgress(s)
@@ -210,7 +220,9 @@ func (d streamData) copyBytes() streamData {
 	return d
 }
 
-func (d streamData) countMemoryBytes() int { return len(d.data) + pieceOverheadBytes }
+func (d streamData) countMemoryBytes() int {
+	return len(d.data) + len(d.deadlines)*deadlineMarkBytes + pieceOverheadBytes
+}
 
 func (i *inbox) bufferOrphan(received streamData) bool {
 	if i.orphanBytes > minReceiveBufferBytes {
@@ -270,6 +282,7 @@ func (i *inbox) appendContiguous(s *inboundStream, next streamData) {
 	if s.contiguousBytes == 0 {
 		i.unsaved = append(i.unsaved, s)
 	}
+	s.addDeadlines(next.deadlines)
 	s.contiguous, s.contiguousEnd = append(s.contiguous, data), s.contiguousEnd+uint64(len(data))
 	if s.contiguousBytes += len(data); s.contiguousBytes+len(data) > saveBytes {
 		i.saveContiguous(s)
@@ -286,6 +299,7 @@ func (i *inbox) saveReports() {
 
 func (i *inbox) saveContiguous(s *inboundStream) {
 	i.saveReports()
+	i.saveDeadlines(s)
 	i.store.SaveData(s.number, s.contiguousEnd-uint64(s.contiguousBytes), bytes.Join(s.contiguous, nil))
 	clear(s.contiguous)
 	s.contiguous, s.contiguousBytes = s.contiguous[:0], 0

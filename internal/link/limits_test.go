@@ -170,3 +170,18 @@ func TestRapidHellosOpenOneHop(t *testing.T) {
 	p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, 200)
 	p.waitUntilDrained(3 * time.Second)
 }
+
+func TestLateBytesOfAFinishedStreamAreNotBuffered(t *testing.T) {
+	p := newConnectedPair(t)
+	p.space.store.OpenStream(3, 1, fleet.PriorityNormal, 1000)
+	p.waitUntilDrained(5 * time.Second)
+	receiver := p.groundLink.inbox
+	delete(p.ground.store.Streams, 3)
+	receiver.updateStream(3, nil)
+	if !receiver.receiveData(streamData{number: 3, data: make([]byte, 1000)}) || receiver.orphanBytes != 0 {
+		t.Errorf("the late bytes were refused, or orphanBytes is %d, expected 0", receiver.orphanBytes)
+	}
+	if receiver.receiveData(streamData{number: 5, data: make([]byte, 1000)}); receiver.orphanBytes == 0 {
+		t.Error("the early bytes of another stream were not buffered")
+	}
+}

@@ -250,6 +250,7 @@ func (o *outbox) addPiece(builder *segmentBuilder, c *cursor, maxBytes int) (spo
 		piece.End++
 	}
 	builder.addStream(c.number, addedReport, added.start, length, parts)
+	builder.addDeadlines(added, o.listUnreportedDeadlines(c, added))
 	if len(c.lost) == 0 {
 		c.next = added.end
 	} else if c.lost[0].start = added.end; added.end == c.lost[0].end {

@@ -93,6 +93,7 @@ func (s *stager) sealPart(order uint64, streams []streamPart) (part spool.Part) 
 	builder := &segmentBuilder{lastOrder: new(order - 1)}
 	for _, stream := range streams {
 		builder.addStream(stream.number, stream.report, stream.offset, len(stream.data), [][]byte{stream.data})
+		builder.addDeadlines(byteRange{stream.number, stream.offset, stream.offset + uint64(len(stream.data))}, stream.deadlines)
 		part.Ends = append(part.Ends, spool.Progress{Stream: stream.number, Position: stream.end})
 	}
 	part.Segment = s.sealSegment(builder)

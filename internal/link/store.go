@@ -47,7 +47,11 @@ type Store interface {
 	// nil while they are loaded from disk. It reads ahead. A result is short at
 	// the end of an extent, so call again to fill a segment.
 	ReadStream(number, offset uint64, maxBytes int) []byte
+	// ListDeadlines is custody.Stream.ListOutboundDeadlines.
+	ListDeadlines(number, start, end uint64) []custody.DeadlineMark
 
+	// SaveDeadlines commits the peer's marks, and takes ownership of them. It precedes the SaveData of their bytes.
+	SaveDeadlines(number uint64, marks []custody.DeadlineMark)
 	// SaveReports commits the peer's reports. For each stream, the link must
 	// never pass a report older than one that it passed before in this session.
 	SaveReports(reports []custody.Report)

@@ -166,6 +166,9 @@ func (t *writerTable) refreshWriter(number uint64) {
 		IsUnconfirmed: t.shard.machine.PostponesReset(stream),
 		IsUnattended:  t.side.isIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
 	}
+	if status.IsReadPostponed = t.mustPostponeRead(stream, w.status.IsReadPostponed); status.IsReadPostponed {
+		t.starved.Add(number) // Nothing else refreshes the status when the clock is set.
+	}
 	if isWriteCut && stream.Out.IsRefused { // After any other cut, the event of finalRefusal may be uncommitted.
 		status.Refusal, status.IsWriteRefused = w.finalRefusal, true
 	}
@@ -179,6 +182,16 @@ func (t *writerTable) refreshWriter(number uint64) {
 		t.lastVersion++
 		w.status, w.version = status, t.lastVersion
 	}
+}
+
+// mustPostponeRead applies the rule of onboardSide.mustDelayOffer to the bytes of an established connection.
+// Once the clock is set, the postponement of overdue bytes lasts until their cut is committed.
+func (t *writerTable) mustPostponeRead(stream *custody.Stream, wasPostponed bool) bool {
+	if t.side.passesThrough() || stream.In.CountHeldBytes() == 0 || stream.Spec.Lifetime >= fleet.DefaultStreamLifetime {
+		return false
+	}
+	now := t.host.config.Clock.Now()
+	return now == 0 || wasPostponed && stream.In.IsOverdue(now)
 }
 
 func (t *writerTable) publishWriter(number uint64) {

@@ -31,7 +31,7 @@ func (r *replica) mayDefer(command *custody.Command, payloadBytes int) bool {
 		})
 	case stream == nil:
 		return false
-	case command.Merge != nil:
+	case command.Merge != nil, command.SaveDeadlines != nil:
 		return true
 	case command.Release != nil:
 		return stream.Out.SendLimit >= admission.SmallStreamBytes && command.Release.Limit < stream.Out.Saved

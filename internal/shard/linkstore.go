@@ -138,6 +138,19 @@ func (s *linkStore) SaveReports(reports []custody.Report) {
 	s.proposeCommand(0, custody.Command{SaveReports: command}, nil, nil)
 }
 
+func (s *linkStore) ListDeadlines(number, start, end uint64) []custody.DeadlineMark {
+	if stream := s.queue.GetStream(number); stream != nil {
+		return stream.ListOutboundDeadlines(start, end)
+	}
+	return nil
+}
+
+func (s *linkStore) SaveDeadlines(number uint64, marks []custody.DeadlineMark) {
+	if stream := s.queue.GetStream(number); stream == nil || stream.In.IsReceiving() && stream.Device != fleet.InboxDevice && slices.ContainsFunc(marks, stream.In.LacksPeerDeadline) {
+		s.proposeCommand(number, custody.Command{SaveDeadlines: marks}, nil, nil)
+	}
+}
+
 func (s *linkStore) IsBufferFull() bool { return s.memory.CountFreeBytes() < -maxOverdraftBytes }
 
 func (s *linkStore) HasSpace(customer fleet.CustomerID, precedingBytes uint64, isSmall bool) bool {

@@ -258,6 +258,8 @@ type Status struct {
 	// IsReadCut orders the edge to hand over no more bytes, wait briefly for
 	// outstanding acknowledgements, send a RST, and Detach with StopCut.
 	IsReadCut bool
+	// IsReadPostponed orders the edge to hand over no bytes for now, because their deadline may have passed.
+	IsReadPostponed bool `cbor:",omitempty"`
 	// IsConnectLocked says that the connection must not be established yet.
 	IsConnectLocked bool `cbor:",omitempty"`
 	// IsUnattended says that the edge must repeat a refused SYN.

@@ -54,6 +54,8 @@ type Stream struct {
 	custody.LinkStream
 	// PeerReport is the latest report of the other side.
 	PeerReport custody.Report
+	// Deadlines has the marks of the outbound bytes, and PeerDeadlines every mark that was saved.
+	Deadlines, PeerDeadlines []custody.DeadlineMark
 
 	loadedEnd uint64
 }
@@ -280,6 +282,25 @@ func (s *Store) applyReport(stream *Stream, report custody.Report) {
 	stream.PeerReport, stream.SendStart, stream.IsPaused = report, report.Durable, report.IsPaused
 	stream.IsReleased, stream.Report.Spec = true, nil
 	s.onStream(report.Number)
+}
+
+// ListDeadlines implements link.Store.
+func (s *Store) ListDeadlines(number, start, end uint64) (marks []custody.DeadlineMark) {
+	for _, mark := range s.Streams[number].Deadlines {
+		if mark.End > start && (len(marks) == 0 || marks[len(marks)-1].End < end) {
+			marks = append(marks, mark)
+		}
+	}
+	return marks
+}
+
+// SaveDeadlines implements link.Store.
+func (s *Store) SaveDeadlines(number uint64, marks []custody.DeadlineMark) {
+	s.scheduleChange(s.CommitDelay, func() {
+		if stream := s.Streams[number]; stream != nil {
+			stream.PeerDeadlines = append(stream.PeerDeadlines, marks...)
+		}
+	})
 }
 
 // SaveData implements link.Store.

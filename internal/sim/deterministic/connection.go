@@ -197,7 +197,7 @@ func (c *connection) armTimer() {
 func (c *connection) deliverBytes(status *shard.Status) {
 	s, k := c.simulation, c.socket
 	switch {
-	case c.isReading:
+	case c.isReading, c.readOffset < status.Readable && status.IsReadPostponed:
 	case c.readOffset < status.Readable && s.scheduler.Now() < k.readAt:
 		c.armTimer()
 	case c.readOffset < status.Readable:
