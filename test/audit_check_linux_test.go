@@ -234,6 +234,7 @@ func (f *auditFlow) checkOutcome(received *auditReception, require func(isKept b
 	}
 	if f.Lifetime > 0 && !f.SavedTime.IsZero() && !f.HasUnknownAge {
 		require(received.FirstByteTime.Before(f.SavedTime.Add(f.Lifetime+deadlineTolerance)), "P5: delivered after its deadline")
+		require(received.LastByteTime.Before(f.SavedTime.Add(f.Lifetime+deadlineTolerance)), "P5: the last byte was delivered after its deadline")
 	}
 	if result := f.Cancellation; result != nil && result.State == api.StateCancelled {
 		require(uint64(received.ByteCount) <= result.DeliveredBytes+result.InDoubtBytes, "P5: delivered after a confirmed cancellation")

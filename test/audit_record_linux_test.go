@@ -63,6 +63,7 @@ type auditReception struct {
 	AcceptIndex       int
 	AcceptTime        time.Time
 	FirstByteTime     time.Time
+	LastByteTime      time.Time
 	ByteCount         int
 	IsCorrupt, HasFIN bool
 	Error             string
@@ -146,8 +147,25 @@ func buildReception(actual, expected []byte, err error) *auditReception {
 }
 
 func readReception(source io.Reader, generateExpected func() []byte) *auditReception {
-	actual, err := io.ReadAll(source)
-	return buildReception(actual, generateExpected(), err)
+	reader := &timedReader{source: source}
+	actual, err := io.ReadAll(reader)
+	reception := buildReception(actual, generateExpected(), err)
+	reception.LastByteTime = reader.lastByteTime
+	return reception
+}
+
+// timedReader records when source last returned a byte.
+type timedReader struct {
+	source       io.Reader
+	lastByteTime time.Time
+}
+
+func (r *timedReader) Read(buffer []byte) (int, error) {
+	length, err := r.source.Read(buffer)
+	if length > 0 {
+		r.lastByteTime = time.Now()
+	}
+	return length, err
 }
 
 func formatOptionalError(err error) string {

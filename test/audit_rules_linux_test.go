@@ -42,6 +42,9 @@ func TestAuditRulesDetectViolations(t *testing.T) {
 		"cut reply within the lifetime": {10, func(flow *auditFlow, _ *auditRecord) {
 			flow.Lifetime, flow.Reply.HasFIN = time.Minute, false
 		}, "P1: the reply is incomplete"},
+		"late last byte": {10, func(flow *auditFlow, _ *auditRecord) {
+			flow.Lifetime, flow.Receptions[0].LastByteTime = time.Minute, getAuditTime(80)
+		}, "P5: the last byte was delivered after its deadline"},
 		"error before a planned cancellation": {10, func(flow *auditFlow, _ *auditRecord) {
 			flow.CancelDelay, flow.SendError = time.Second, "reset"
 		}, "P3: neither saved nor refused"},

@@ -17,7 +17,7 @@ Those that remain are limits of the tests; the product's own limits are in [guar
 | E11 | Without a counter, one stall excused every later restart | Narrowed to a stall within 20 s of an outage that precedes the outcome. A single completed shutdown no longer excuses a stream without a lock. A crash still does ([old-17](old-17.md)) |
 | E12 | A lifetime or a planned cancellation skipped the audit's checks of completeness | Narrowed to flows with an event of that cut. After a cancellation by ID, the reply may be incomplete |
 | E13 | Failures after a spacecraft's disk fault | Narrowed in the simulator to faults that precede the outcome, and in the interface test to a wipe that happened. The rest is unavoidable: the only copy is lost |
-| E14 | The audit holds only the first byte to its deadline | Left while [old-23](old-23.md) is open |
+| E14 | The audit held only the first byte to its deadline | Narrowed: every byte must arrive within a lifetime of the request's last acknowledgement. The audit does not record when each byte was acknowledged |
 | E15 | The simulator judged a station by its last plan | Narrowed: 20 s after the last fault, a confirmed change counts. The benchmark and the audit still check only the uplink, which is all that the radio records |
 | E16 | `IsStalled`, `ErrOutcomeUnknown` and `ErrForbidden` at any time | Narrowed to 20 s after the start or a fault. A zero window on board is unchanged |
 | E17 | The simulator overrides recovery and collects abandoned streams | Left: [old-13](old-13.md) is open, and the deadlines are days |
