@@ -1,7 +1,7 @@
 """C35, C33: one stream that may not be staged is released by a later stream, and then blocks it in a pass without a backhaul.
 
 In a gap, `send --no-staging` precedes three ordinary commands, which are staged. The station's backhaul is cut for the next pass.
---short-lifetime uses a first stream that expires before LOS instead. --control leaves out the first stream.
+--control leaves out the first stream.
 """
 from netcluster import *
 
@@ -11,8 +11,7 @@ def reproduce_bug(is_control):
         server = RecordingServer(cluster, "sat-001", 9000)
         origin = plan_passes(cluster, [(0, 5), (18, 38), (46, 400)])
         sleep_until(origin + 7)
-        flags = ["--lifetime", "29s"] if "--short-lifetime" in sys.argv else ["--no-staging"]
-        first = None if is_control else run_json_command(cluster, "send", "sat-001:9000", *flags, data=b"first")
+        first = None if is_control else run_json_command(cluster, "send", "sat-001:9000", "--no-staging", data=b"first")
         later = [run_json_command(cluster, "send", "sat-001:9000", data=b"later") for _ in range(3)]
         sleep_until(origin + 14)
         first_state = first and get_stream(cluster, first["stream_id"])["state"]
@@ -22,7 +21,7 @@ def reproduce_bug(is_control):
         in_pass = [(entry["data"], entry["end"]) for entry in server.connections]
         heal_partition()
         sleep_until(origin + 51)
-        is_released = flags == ["--no-staging"] and first_state not in (None, "queued")
+        is_released = first_state not in (None, "queued")
         return is_released or in_pass.count((b"later", "fin")) < 3, (f"the first stream was {first_state} in the gap; staged bytes of the later ones {staged_bytes}; "
                                                                      f"the pass without a backhaul delivered {in_pass}; {len(server.connections)} connections after the next pass")
 
