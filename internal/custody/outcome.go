@@ -123,15 +123,18 @@ func (t *transaction) settleInbox(stream *Stream) {
 	case out.End != EndNone:
 	case in.IsCut || in.End == EndReset:
 		t.cutStream(stream, StateFailed, stopReasons[StopReset])
-	case t.revision >= 2 && stream.AwaitsInboxAnswer():
+	case t.revision >= 2 && t.GetInboxAnswer(stream) != nil:
 	case in.End == EndFIN && out.IsSending():
 		out.End = EndFIN
 	}
 }
 
-// AwaitsInboxAnswer reports whether the leader is to append fleet.EncodeInboxAnswer and the FIN.
-func (s *Stream) AwaitsInboxAnswer() bool {
-	return s.Device == fleet.InboxDevice && fleet.GetGeneration(s.RegistryVersion) > 0 && s.In.End == EndFIN && s.Out.End == EndNone && s.Out.IsSending()
+// GetInboxAnswer returns the bytes that the leader is to append to stream, with the FIN, or nil if none are due.
+func (m *Machine) GetInboxAnswer(stream *Stream) []byte {
+	if stream.Device != fleet.InboxDevice || stream.In.End != EndFIN || stream.Out.End != EndNone || !stream.Out.IsSending() {
+		return nil
+	}
+	return fleet.EncodeInboxAnswer(stream.RegistryVersion, m.GetOverrideEpoch())
 }
 
 func (t *transaction) settleUplinkState(stream *Stream) {

@@ -19,11 +19,14 @@ const (
 	InboxRetention = 30 * 24 * time.Hour
 )
 
-// EncodeInboxAnswer returns the bytes before the inbox's FIN, for a stream that was accepted with registryVersion. They are empty
-// until the first restore, and differ after each, so that a sender can tell that the streams confirmed earlier are lost.
-func EncodeInboxAnswer(registryVersion uint64) []byte {
-	if generation := GetGeneration(registryVersion); generation > 0 {
-		return binary.AppendUvarint(nil, generation)
+// EncodeInboxAnswer returns the bytes before the inbox's FIN, for a stream that was accepted with registryVersion, in a shard with overrideEpoch.
+// They are empty until the first restore or override, and differ after each, so that a sender can tell that the streams confirmed earlier may be lost.
+func EncodeInboxAnswer(registryVersion, overrideEpoch uint64) (answer []byte) {
+	if generation := GetGeneration(registryVersion); generation > 0 || overrideEpoch > 0 {
+		answer = binary.AppendUvarint(answer, generation)
 	}
-	return nil
+	if overrideEpoch > 0 {
+		answer = binary.AppendUvarint(answer, overrideEpoch)
+	}
+	return answer
 }

@@ -117,7 +117,7 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 		}, func(answer []byte) {
 			progressMutex.Lock()
 			defer progressMutex.Unlock()
-			if progress.Generation != string(answer) { // A restore from a backup has lost the earlier parts.
+			if progress.Generation != string(answer) { // A restore or a recovery override may have lost the earlier parts.
 				progress.Generation, progress.ConfirmedOffsets = string(answer), nil
 			}
 			if progress.ConfirmedOffsets = append(progress.ConfirmedOffsets, offset); progress.File.Bytes > partBytes {
@@ -139,7 +139,7 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 			streamErr = cmp.Or(streamErr, <-result)
 		}
 		if int64(len(progress.ConfirmedOffsets)) < partCount {
-			return cmp.Or(streamErr, err, errors.New("the gateways were restored from a backup, and lack the earlier parts"))
+			return cmp.Or(streamErr, err, errors.New("the gateways may have lost the earlier parts in a restore or a recovery override"))
 		}
 		return cmp.Or(streamErr, err)
 	}
