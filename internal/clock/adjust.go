@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 const (
@@ -20,6 +22,7 @@ const (
 type reading struct {
 	gateway          string
 	offset, maxError time.Duration
+	epoch            fleet.Time
 }
 
 // readings holds the best sample of each source, sorted by offset.
@@ -35,7 +38,7 @@ func (c *Clock) collectReadings() readings {
 		offset := time.Duration(c.config.ReadWallClock().UnixNano()) - c.config.Loop.Now()
 		collected.wall = append(collected.wall, reading{gateway: c.config.Name, offset: offset})
 		if c.resumedOffset != 0 {
-			collected.resumed = append(collected.resumed, reading{gateway: c.config.Name, offset: c.resumedOffset})
+			collected.resumed = append(collected.resumed, reading{gateway: c.config.Name, offset: c.resumedOffset, epoch: c.config.PreviousState.Epoch})
 		}
 	}
 	for _, name := range c.config.ListSources() {
@@ -50,13 +53,13 @@ func (c *Clock) collectReadings() readings {
 			return cmp.Or(cmp.Compare(a.roundTrip, b.roundTrip), cmp.Compare(b.receivedAt, a.receivedAt))
 		})
 		if best.hasWallTime {
-			collected.wall = append(collected.wall, reading{name, best.wallOffset, best.roundTrip / 2})
+			collected.wall = append(collected.wall, reading{name, best.wallOffset, best.roundTrip / 2, 0})
 		}
 		if best.hasResumedTime {
-			collected.resumed = append(collected.resumed, reading{name, best.resumedOffset, best.roundTrip / 2})
+			collected.resumed = append(collected.resumed, reading{name, best.resumedOffset, best.roundTrip / 2, best.epoch})
 		}
 		if best.hasClusterTime {
-			collected.cluster = append(collected.cluster, reading{name, best.clusterOffset, best.roundTrip / 2})
+			collected.cluster = append(collected.cluster, reading{name, best.clusterOffset, best.roundTrip / 2, best.epoch})
 		}
 	}
 	compareOffsets := func(a, b reading) int { return cmp.Compare(a.offset, b.offset) }
@@ -91,6 +94,9 @@ func findMajority(sorted []reading, sourceCount int) (time.Duration, bool) {
 func (c *Clock) adjustTime() {
 	collected := c.collectReadings()
 	hasReference := len(collected.cluster) > 0
+	if hasReference && c.Now() == 0 {
+		c.startEpoch(getMedian(collected.cluster).epoch)
+	}
 	if c.isSource() {
 		hasReference = c.adjustSourceTime(collected)
 	} else if hasReference {
@@ -98,6 +104,7 @@ func (c *Clock) adjustTime() {
 		median := getMedian(collected.cluster)
 		c.time.followOffset(median.offset, median.maxError)
 	}
+	c.followEpoch(collected.cluster)
 	c.publishStatus(collected, hasReference)
 }
 
@@ -107,8 +114,9 @@ func (c *Clock) followCorrection(sorted []reading) {
 	if index >= len(sorted) {
 		return
 	}
-	previous := c.Now()
+	previous, timestamp := c.Now(), c.GetTimestamp()
 	if c.time.stepBack(sorted[index].offset, sorted[index].maxError) {
+		c.raiseTimestampFloor(timestamp)
 		c.config.Logger.Warn("cluster time was set back", "previous_time", previous, "time", c.Now())
 		if c.config.OnStepBack != nil {
 			c.config.OnStepBack(fmt.Errorf("the control gateways have set cluster time back from %s to %s", previous, c.Now()))
@@ -126,6 +134,7 @@ func (c *Clock) adjustSourceTime(collected readings) bool {
 		c.time.stepForward(getMedian(collected.cluster).offset)
 	case !isSet:
 		if offset, isKnown := c.selectStartOffset(collected); isKnown && !collected.hasSynchronizedPeer {
+			c.startEpoch(cmp.Or(findHighestEpoch(collected.resumed, offset), fleet.Time(c.config.Loop.Now()+offset)))
 			c.time.stepForward(offset)
 		}
 	case !hasMajority:

@@ -8,7 +8,7 @@
 // it over the link (Onboard). They step back only if their sources have restarted
 // with an earlier time.
 //
-// Now and GetStatus are safe for concurrent use; the rest runs on the loop.
+// Now and the Get methods are safe for concurrent use; the rest runs on the loop.
 package clock
 
 import (
@@ -50,6 +50,8 @@ type Config struct {
 	ReadWallClock func() time.Time
 	// ResumedTime, unless 0, is the time that the previous process's clock would read now.
 	ResumedTime fleet.Time
+	// PreviousState is the last that the previous process stored. Its Epoch is that of ResumedTime.
+	PreviousState State
 	// OnStepBack, if not nil, is called after Now has decreased.
 	OnStepBack func(error)
 	// Logger defaults to slog.Default.
@@ -88,6 +90,8 @@ type Clock struct {
 	startDeadline time.Duration
 	status        atomic.Pointer[Status]
 	droppedCount  atomic.Uint64
+	// epoch and timestampFloor are as in State.
+	epoch, timestampFloor atomic.Int64
 }
 
 // message is a probe or its reply. SentAt is the prober's monotonic time.
@@ -97,6 +101,8 @@ type message struct {
 	WallTime, ClusterTime fleet.Time
 	// ResumedTime is 0 once there is a ClusterTime.
 	ResumedTime fleet.Time `cbor:",omitempty"`
+	// Epoch is that of ClusterTime or ResumedTime. TimestampFloor is as in State, and is part of a probe too.
+	Epoch, TimestampFloor fleet.Time `cbor:",omitempty"`
 }
 
 // sample is one source's clocks minus the local monotonic time.
@@ -104,6 +110,7 @@ type sample struct {
 	receivedAt, roundTrip                       time.Duration
 	wallOffset, clusterOffset, resumedOffset    time.Duration
 	hasWallTime, hasClusterTime, hasResumedTime bool
+	epoch                                       fleet.Time
 }
 
 // New starts a clock, which handles transport.ProtocolClock.
@@ -114,6 +121,7 @@ func New(config Config) *Clock {
 		clock.resumedOffset = time.Duration(config.ResumedTime) - config.Loop.Now()
 	}
 	clock.status.Store(&Status{})
+	clock.raiseTimestampFloor(config.PreviousState.TimestampFloor)
 	config.Network.SetHandler(transport.ProtocolClock, clock.handleMessage)
 	clock.timer = config.Loop.NewTimer(clock.probeSources)
 	clock.timer.Reset(0)
@@ -160,6 +168,7 @@ func (c *Clock) probeSources() {
 func (c *Clock) sendProbe(to string) { c.sendMessage(to, message{SentAt: c.config.Loop.Now()}) }
 
 func (c *Clock) sendMessage(to string, value message) {
+	value.TimestampFloor = c.getTimestampFloor()
 	c.config.Network.Send(to, transport.ProtocolClock, transport.ClassUrgent, wire.Encode(value))
 }
 
@@ -169,15 +178,18 @@ func (c *Clock) handleMessage(from transport.Peer, data []byte) {
 		c.droppedCount.Add(1)
 		return
 	}
+	if from.Role == fleet.RoleGateway && c.config.ReadWallClock != nil {
+		c.raiseTimestampFloor(received.TimestampFloor)
+	}
 	if received.IsReply {
 		c.recordSample(from, received)
 		return
 	}
-	reply := message{IsReply: true, SentAt: received.SentAt, ClusterTime: c.Now()}
+	reply := message{IsReply: true, SentAt: received.SentAt, Epoch: c.GetEpoch(), ClusterTime: c.Now()}
 	if c.isSource() {
 		reply.WallTime = fleet.FromTime(c.config.ReadWallClock())
 		if reply.ClusterTime == 0 && c.resumedOffset != 0 {
-			reply.ResumedTime = fleet.Time(c.config.Loop.Now() + c.resumedOffset)
+			reply.ResumedTime, reply.Epoch = fleet.Time(c.config.Loop.Now()+c.resumedOffset), c.config.PreviousState.Epoch
 		}
 	}
 	c.sendMessage(from.Name, reply)
@@ -196,7 +208,7 @@ func (c *Clock) recordSample(from transport.Peer, reply message) {
 	}
 	midpoint := now - roundTrip/2
 	latest := sample{
-		receivedAt: now, roundTrip: roundTrip,
+		receivedAt: now, roundTrip: roundTrip, epoch: reply.Epoch,
 		wallOffset: time.Duration(reply.WallTime) - midpoint, hasWallTime: reply.WallTime > 0,
 		clusterOffset: time.Duration(reply.ClusterTime) - midpoint, hasClusterTime: reply.ClusterTime > 0,
 		resumedOffset: time.Duration(reply.ResumedTime) - midpoint, hasResumedTime: reply.ResumedTime > 0,

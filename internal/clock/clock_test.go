@@ -32,11 +32,13 @@ type testCluster struct {
 	skews   map[string]time.Duration
 	// resumedTimes has each node's Config.ResumedTime for its next start.
 	resumedTimes map[string]fleet.Time
+	// states has each node's State when it was last killed.
+	states map[string]State
 }
 
 func newTestCluster(t *testing.T, skews map[string]time.Duration, names ...string) *testCluster {
 	scheduler := loop.NewScheduler(1)
-	cluster := &testCluster{scheduler, t, transport.NewMemory(scheduler), map[string]*stoppableLoop{}, map[string]*Clock{}, skews, map[string]fleet.Time{}}
+	cluster := &testCluster{scheduler, t, transport.NewMemory(scheduler), map[string]*stoppableLoop{}, map[string]*Clock{}, skews, map[string]fleet.Time{}, map[string]State{}}
 	for _, name := range names {
 		cluster.startNode(name)
 	}
@@ -52,12 +54,13 @@ func (c *testCluster) startNode(name string) {
 	if name != stationName {
 		peer.Role, config.ReadWallClock = fleet.RoleGateway, func() time.Time { return c.getTrueTime().Add(c.skews[name]) }
 	}
-	config.ResumedTime = c.resumedTimes[name]
+	config.ResumedTime, config.PreviousState = c.resumedTimes[name], c.states[name]
 	config.Network = c.network.AddNode(peer, config.Loop)
 	c.clocks[name] = New(config)
 }
 
 func (c *testCluster) killNode(name string) {
+	c.states[name] = c.clocks[name].GetState()
 	c.loops[name].Kill()
 	c.network.RemoveNode(name)
 	delete(c.clocks, name)

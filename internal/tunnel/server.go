@@ -41,7 +41,7 @@ type ServerConfig struct {
 	Registry func() *fleet.Registry
 	// GetStaleRegistry, if set, replaces a Registry of nil unless it returns nil too. See Server.HasUnverifiedPeers.
 	GetStaleRegistry func() *fleet.Registry
-	// Clock is the cluster time, which stamps handshake initiations. If it is nil, the wall clock does.
+	// Clock stamps handshake initiations. It is common to all gateways, and never decreases. If it is nil, the wall clock does.
 	Clock fleet.Clock
 }
 
@@ -298,7 +298,7 @@ func (s *Server) runHandshakes() {
 	}
 }
 
-// readHandshakeTime uses cluster time, because a client ignores a timestamp below the last one of any gateway.
+// readHandshakeTime uses a common clock, because a client ignores a timestamp below the last one of any gateway.
 func (s *Server) readHandshakeTime() time.Time {
 	if s.config.Clock == nil {
 		return time.Now()

@@ -54,9 +54,10 @@ type CoreConfig struct {
 	GenerationFile controlplane.Store
 	// OnHungLoop, if not nil, should restart the gateway. It is called when a data loop has been stalled for hungLoopTimeout.
 	OnHungLoop func(error)
-	// ResumedTime and OnStepBack are as in clock.Config. OnStepBack should restart the gateway, whose parts expect a time that never decreases.
-	ResumedTime fleet.Time
-	OnStepBack  func(error)
+	// ResumedTime, PreviousClockState and OnStepBack are as in clock.Config. OnStepBack should restart the gateway, whose parts expect a time that never decreases.
+	ResumedTime        fleet.Time
+	PreviousClockState clock.State
+	OnStepBack         func(error)
 	// OnFatal, SegmentBytes and DemotionDelay are as in replication.Config.
 	OnFatal       func(error)
 	SegmentBytes  uint32
@@ -99,6 +100,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	core.Clock = clock.New(clock.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Logger: config.Logger,
 		ListSources: core.Control.ListControlGateways, ReadWallClock: config.ReadWallClock, ResumedTime: config.ResumedTime, OnStepBack: config.OnStepBack,
+		PreviousState: config.PreviousClockState,
 	})
 	core.Backhaul = backhaul.New(backhaul.Config{Loop: config.Loop, Network: core.Control.FilterStations(config.Network), Clock: core.Clock, Control: core.Control})
 	core.startPartitions()

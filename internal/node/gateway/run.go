@@ -92,7 +92,7 @@ func Run(ctx context.Context, config Config) error {
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: startup.seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop, OnHungLoop: restartGateway,
 		StagingLead: config.getStagingLead(), StreamLimit: int(config.StreamLimit), OpenHistoryTable: config.openHistoryTable, LinkCertificate: config.LinkCertificate,
 		IsSeedUsed: startup.isSeedUsed, RestoredKeys: startup.restoredKeys, Membership: startup.membership, GenerationFile: startup.generationFile,
-		ResumedTime: clockFile.readResumedTime(), OnStepBack: restartGateway,
+		ResumedTime: clockFile.readResumedTime(), PreviousClockState: clockFile.loadStoredTime().State, OnStepBack: restartGateway,
 	})
 	if err != nil {
 		return err
@@ -181,7 +181,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	}
 	server, err := tunnel.NewServer(tunnel.ServerConfig{
 		PrivateKey: config.WireGuardPrivateKey, PreviousPrivateKey: config.PreviousWireGuardPrivateKey,
-		Registry: c.GetCurrentRegistry, GetStaleRegistry: getStaleRegistry, Clock: c.Clock, FloatingAddress: config.FloatingAddress,
+		Registry: c.GetCurrentRegistry, GetStaleRegistry: getStaleRegistry, Clock: fleet.ClockFunc(c.Clock.GetTimestamp), FloatingAddress: config.FloatingAddress,
 		ListenAddress: netip.AddrPortFrom(cmp.Or(tunnelAddress.AddrPort().Addr().Unmap(), netip.IPv4Unspecified()), uint16(tunnelAddress.Port)),
 	})
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/clock"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
@@ -15,11 +16,11 @@ func TestTimeFileResumesOnlyInTheSameBoot(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer directory.Close()
-	file := newTimeFile(directory)
+	file, state := newTimeFile(directory), clock.State{Epoch: 1, TimestampFloor: 2, TimestampLimit: 3}
 	if file.bootID = "first"; file.readResumedTime() != 0 {
 		t.Errorf("the time is %s without a file, expected 0", file.readResumedTime())
 	}
-	if err := file.saveOffset(time.Hour); err != nil {
+	if err := file.saveOffset(time.Hour, state); err != nil {
 		t.Fatal(err)
 	}
 	earliest := fleet.Time(loop.ReadBootTime() + time.Hour)
@@ -28,5 +29,8 @@ func TestTimeFileResumesOnlyInTheSameBoot(t *testing.T) {
 	}
 	if file.bootID = "second"; file.readResumedTime() != 0 {
 		t.Errorf("the time is %s in another boot, expected 0", file.readResumedTime())
+	}
+	if actual := file.loadStoredTime().State; actual != state {
+		t.Errorf("the state is %+v in another boot, expected %+v", actual, state)
 	}
 }
