@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -17,6 +18,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
+
+// maxClockSkew exceeds the difference between the clocks of two gateways.
+const maxClockSkew = time.Second
 
 // listing is an agent's latest answer to protocol.OperationList.
 type listing struct {
@@ -33,7 +37,8 @@ func (s *Service) loadListing(ctx context.Context, scope custody.RecordScope, pa
 
 func (s *Service) saveListing(ctx context.Context, t *Transfer, latest listing) error {
 	record, stored, err := s.loadListing(ctx, t.scope, t.PayloadAddress)
-	if err != nil || stored.ListedAt >= latest.ListedAt {
+	// A stored time in the future precedes a correction of cluster time.
+	if err != nil || stored.ListedAt >= latest.ListedAt && stored.ListedAt.Sub(s.Clock.Now()) <= maxClockSkew {
 		return err
 	}
 	record.Value = wire.Encode(latest)
@@ -72,6 +77,18 @@ func isAtOrBelow(name, directory string) bool {
 	return directory == "" || name == directory || strings.HasPrefix(name, directory+"/")
 }
 
+// hasEndedAfterListing compares the times, unless the order of the versions shows that cluster time was set back between them.
+func hasEndedAfterListing(t *Transfer, listedAt fleet.Time, listVersion int64) bool {
+	createdAt, requestedAt := fleet.FromTime(time.UnixMicro(t.Request.Version)), fleet.FromTime(time.UnixMicro(listVersion))
+	switch {
+	case t.Request.Version < listVersion && createdAt.Sub(listedAt) > maxClockSkew && createdAt.Sub(t.EndedAt) <= maxClockSkew:
+		return false
+	case t.Request.Version > listVersion && t.EndedAt != 0 && requestedAt.Sub(t.EndedAt) > maxClockSkew:
+		return true
+	}
+	return t.EndedAt > listedAt
+}
+
 // GetManifest returns a payload's files at or below remotePath, which is empty or a result of protocol.CleanPath.
 func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remotePath string) (api.Manifest, error) {
 	_, stored, listingErr := s.loadListing(ctx, custody.RecordScope{Customer: payload.Customer, Spacecraft: payload.Spacecraft}, payload.Address)
@@ -89,10 +106,16 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 			manifest.Message = err.Error()
 		}
 	}
+	var listVersion int64
+	for _, t := range transfers {
+		if t.PayloadAddress == payload.Address && t.Request.Operation == protocol.OperationList && t.State == api.JobCompleted {
+			listVersion = max(listVersion, t.Request.Version)
+		}
+	}
 	// deletedAt and pushedAt have job versions by path.
 	deletedAt, pushedAt := map[string]int64{}, map[string]int64{}
 	for _, t := range slices.Backward(transfers) {
-		if t.PayloadAddress != payload.Address || t.EndedAt <= stored.ListedAt {
+		if t.PayloadAddress != payload.Address || !hasEndedAfterListing(t, stored.ListedAt, listVersion) {
 			continue
 		}
 		name := t.Request.Path

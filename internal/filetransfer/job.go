@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -91,6 +92,9 @@ func (c *Client) PrepareJob(ctx context.Context, options PushOptions) (job api.J
 	for _, name := range options.Targets {
 		job.Targets = append(job.Targets, api.JobTarget{Target: name, State: StatePlanned})
 	}
+	if template.Version, err = c.findNextVersion(ctx, &job, template.Version); err != nil {
+		return job, err
+	}
 	err = visitTargets(&job, func(target *api.JobTarget) (err error) {
 		request, stream := template, options.Stream
 		if request.Base.IsZero() {
@@ -106,6 +110,21 @@ func (c *Client) PrepareJob(ctx context.Context, options PushOptions) (job api.J
 	job = template.DescribeJob(job.Targets)
 	job.ImageID = imageID
 	return job, err
+}
+
+// findNextVersion raises version above that of the latest job on each target of job, since cluster time may have been set back.
+func (c *Client) findNextVersion(ctx context.Context, job *api.Job, version int64) (int64, error) {
+	var mutex sync.Mutex
+	err := visitTargets(job, func(target *api.JobTarget) error {
+		latest, err := c.api.ListJobs(ctx, client.JobFilter{Target: target.Target, Limit: 1})
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil && len(latest.Jobs) > 0 {
+			version = max(version, latest.Jobs[0].CreatedAt.UnixMicro()+1)
+		}
+		return err
+	})
+	return version, err
 }
 
 // findRepeatedJob returns the job that a push continues, or the zero job. It fails if a new job might repeat a command against its

@@ -57,6 +57,14 @@ func (r *request) queueAgentRequest(message protocol.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Cluster time may have been set back since an earlier job.
+	earlier, err := r.Files.ListTransfers(r.ctx, transfer.GetScope().Customer, transfer.GetScope().Spacecraft, "")
+	if err != nil {
+		return nil, err
+	}
+	if len(earlier) > 0 {
+		transfer.Request.Version = max(message.Version, earlier[0].Request.Version+1)
+	}
 	transfer.IsAutomatic = true
 	if err := r.Files.CreateTransfer(r.ctx, transfer); err != nil {
 		return nil, err

@@ -109,7 +109,7 @@ type Request struct {
 	Offset    int64  `cbor:",omitempty"`
 	BodyBytes int64  `cbor:",omitempty"`
 	Base      Digest `cbor:",omitzero"`
-	// Version is the job's creation in cluster time. A push never replaces a higher version of its path.
+	// Version is the job's creation in cluster time, or above that of every earlier job for its targets. A push never replaces a higher version of its path.
 	Version int64   `cbor:",omitempty"`
 	Command Command `cbor:",omitzero"`
 	// Cursor, in the pull of a directory, is the last file that the client has.
