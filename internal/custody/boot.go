@@ -16,6 +16,8 @@ type KnownBoot struct {
 	LinkVersion     uint8
 	SoftwareVersion string
 	Downlink        KnownDownlink `cbor:",omitzero"`
+	// PreviousID is the ID of the boot that was saved before this one, or 0. Command.SaveBoot sets it.
+	PreviousID uint64 `cbor:",omitempty"`
 }
 
 // KnownDownlink lets a later leader open the session's downlink in a pass that permits no handshake.
@@ -42,6 +44,9 @@ func (t *transaction) saveBoot(boot KnownBoot) {
 			q.passLog.markUntalliedBytes(boot.StartedBefore)
 		}
 		q.oneWayProgress = nil
+	}
+	if boot.PreviousID = q.lastBoot.PreviousID; t.revision >= 2 && boot.ID != q.lastBoot.ID {
+		boot.PreviousID = q.lastBoot.ID
 	}
 	q.lastBoot = boot
 }

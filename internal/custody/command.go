@@ -107,6 +107,9 @@ type Command struct {
 	ResumeDatagrams, LockDatagrams *uint64  `cbor:",omitempty"`
 	UnlockDatagrams                bool     `cbor:",omitempty"`
 	ConfirmEvents                  *EventID `cbor:",omitempty"`
+	// SealDatagrams and UnsealDatagrams are used on board without a counter. The latter has the boot that the ground heard before this one.
+	SealDatagrams   *DatagramSeal `cbor:",omitempty"`
+	UnsealDatagrams *PeerBoot     `cbor:",omitempty"`
 
 	// RecordOverride, unless 0, is the fence epoch of a leader that follows a recovery override.
 	RecordOverride uint64 `cbor:",omitempty"`

@@ -32,9 +32,10 @@ type Machine struct {
 	history   history
 	records   recordTable
 	captures  []*streamCapture
-	// outbox and datagramLockBoot, which is 0 while the datagrams are unlocked, are used on board.
+	// outbox, datagramSeal and datagramLockBoot, which is 0 while the datagrams are unlocked, are used on board.
 	outbox           eventOutbox
 	datagramLockBoot uint64
+	datagramSeal     DatagramSeal
 
 	// Derived from queues.
 	connections map[fleet.DeviceID]map[fleet.StreamID]*Stream
@@ -120,6 +121,10 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.datagramLockBoot = *command.LockDatagrams
 	case command.UnlockDatagrams:
 		t.datagramLockBoot = 0
+	case command.SealDatagrams != nil:
+		t.datagramSeal = *command.SealDatagrams
+	case command.UnsealDatagrams != nil:
+		t.unsealDatagrams(*command.UnsealDatagrams)
 	case command.ConfirmEvents != nil:
 		t.confirmEvents(*command.ConfirmEvents)
 	case command.SetEstimates != nil:

@@ -25,9 +25,10 @@ type snapshot struct {
 	Devices          map[fleet.DeviceID]DeviceOwner
 	History          history
 	FinishedCount    int
-	Records          []Record    `cbor:",omitempty"`
-	Outbox           eventOutbox `cbor:",omitzero"`
-	DatagramLockBoot uint64      `cbor:",omitempty"`
+	Records          []Record     `cbor:",omitempty"`
+	Outbox           eventOutbox  `cbor:",omitzero"`
+	DatagramLockBoot uint64       `cbor:",omitempty"`
+	DatagramSeal     DatagramSeal `cbor:",omitzero"`
 	// Events is set in version 5 only.
 	Events *packedEventLog `cbor:",omitempty"`
 }
@@ -53,7 +54,7 @@ type queueSnapshot struct {
 func (m *Machine) Snapshot() (encode func() []byte) {
 	finished, records := m.finished.Clone(), m.records.byKey.Clone()
 	state := snapshot{PackedVersion: snapshotVersion, Devices: maps.Clone(m.devices), History: m.history.clone(), FinishedCount: finished.Len()}
-	state.Outbox, state.DatagramLockBoot = m.outbox.clone(), m.datagramLockBoot
+	state.Outbox, state.DatagramLockBoot, state.DatagramSeal = m.outbox.clone(), m.datagramLockBoot, m.datagramSeal
 	sizeBytes, capture := finished.Len()*typicalStreamBytes, m.startCapture()
 	for _, spacecraft := range m.ListSpacecraft() {
 		queue := m.queues[spacecraft]
@@ -94,6 +95,7 @@ func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machi
 	}
 	maps.Copy(machine.devices, state.Devices)
 	machine.history, machine.outbox, machine.datagramLockBoot = state.History.clone(), state.Outbox, state.DatagramLockBoot
+	machine.datagramSeal = state.DatagramSeal
 	for _, record := range state.Records {
 		machine.records.insertRecord(&record)
 	}

@@ -13,8 +13,13 @@ import (
 // HasSavedUptime reports whether a new process must apply SaveUptime before it saves a byte.
 func (q *Queue) HasSavedUptime() bool { return q.savedUptime.Uptime > 0 }
 
-// HasRelativeDeadline reports whether a stream's deadline awaits the clock.
+// HasRelativeDeadline reports whether the deadline of a stream or a datagram awaits the clock.
 func (q *Queue) HasRelativeDeadline() bool {
+	for _, datagrams := range q.datagrams {
+		if isRelativeDeadline(datagrams[len(datagrams)-1].Deadline) {
+			return true
+		}
+	}
 	first, isPresent := q.index.deadlines.Min()
 	return isPresent && isRelativeDeadline(fleet.Time(first.key))
 }
@@ -24,6 +29,7 @@ func (t *transaction) saveUptime(processID uint64, uptime time.Duration) {
 		for _, stream := range t.queue.ListStreams(func(stream *Stream) bool { return slices.ContainsFunc(stream.Out.Extents, Extent.hasRelativeDeadline) }) {
 			t.updateStream(stream, func() { stream.Out.reduceRelativeDeadlines(previous.Uptime) })
 		}
+		t.queue.reduceRelativeDatagramDeadlines(previous.Uptime)
 	}
 	t.queue.savedUptime = BootUptime{BootID: processID, Uptime: uptime}
 }
@@ -36,5 +42,17 @@ func (b *Buffer) reduceRelativeDeadlines(elapsed time.Duration) {
 		if extent.hasRelativeDeadline() {
 			b.Extents[index].Deadline = max(extent.Deadline.Add(-elapsed), 1)
 		}
+	}
+}
+
+func (q *Queue) reduceRelativeDatagramDeadlines(elapsed time.Duration) {
+	for class, shared := range q.datagrams {
+		datagrams := slices.Clone(shared)
+		for index := range datagrams {
+			if deadline := &datagrams[index].Deadline; isRelativeDeadline(*deadline) {
+				*deadline = max(deadline.Add(-elapsed), 1)
+			}
+		}
+		q.datagrams[class] = datagrams
 	}
 }

@@ -60,6 +60,7 @@ type channel struct {
 	reporter    reporter
 	datagrams   datagramQueue
 	events      eventExchange
+	boots       bootExchange
 	flight      flight
 	nextNumber  uint64
 	received    rangeSet
@@ -79,10 +80,11 @@ type segmentAges struct {
 func newChannel(config *Config, established *session.Session, fence fleet.Fence, lastOrder *uint64) *channel {
 	config.Counters.Sessions++
 	eventStore, _ := config.Store.(EventStore)
+	bootStore, _ := config.Store.(BootStore)
 	return &channel{
 		config: config, session: established, fence: fence, lastOrder: lastOrder, receiptAt: airtime.Never,
 		reporter: reporter{streams: map[uint64]*reportState{}}, datagrams: datagramQueue{config: config, isStale: true},
-		events: eventExchange{store: eventStore},
+		events: eventExchange{store: eventStore}, boots: bootExchange{store: bootStore},
 	}
 }
 
@@ -172,7 +174,7 @@ func (c *channel) getProbeDeadline(lane hop.Lane) time.Duration {
 }
 
 func (c *channel) getControlDeadline() time.Duration {
-	deadline := min(c.receiptAt, c.nextSyncAt, c.getProbeDeadline(hop.LaneControl), c.events.getDeadline(c.path))
+	deadline := min(c.receiptAt, c.nextSyncAt, c.getProbeDeadline(hop.LaneControl), c.events.getDeadline(c.path), c.boots.getDeadline(c.path))
 	if len(c.reporter.due) > 0 {
 		deadline = min(deadline, c.nextReportsAt)
 	}
@@ -220,6 +222,7 @@ func (c *channel) sealControl(now time.Duration) []byte {
 		c.nextReportsAt = now + rate.ComputeTime(spacingBytes)
 	}
 	c.events.fillSegment(now, c.path, builder)
+	c.boots.fillSegment(now, c.path, builder)
 	if now >= c.receiptAt || len(c.received) <= maxEarlyReceiptRanges {
 		if c.receiptAt != airtime.Never && len(c.received) > 0 {
 			builder.addReceipt(c.received)
@@ -266,6 +269,7 @@ func (c *channel) receiveSegment(now time.Duration, number uint64, received *con
 		c.config.Store.DeliverDatagram(datagram.Customer, slices.Clone(datagram.Packet))
 	}
 	c.events.receiveContent(received, c.config.OnWork)
+	c.boots.receiveContent(received)
 	if receiver.receiveContent(c.fence, received) {
 		c.received = c.received.addNumber(number)
 	} else {

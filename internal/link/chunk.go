@@ -30,6 +30,8 @@ const (
 	chunkEventConfirmation
 	// chunkDeadlines describes the stream bytes that precede it in the segment.
 	chunkDeadlines
+	chunkPreviousBootRequest
+	chunkPreviousBoot
 )
 
 const (
@@ -66,14 +68,16 @@ type content struct {
 	receipt []numberRange
 	probe   *probe
 	// order is higher in a segment whose reports were read from custody later.
-	order             uint64
-	reports           []custody.Report
-	tallies           []custody.Tally
-	sendLimits        []sendLimit
-	datagrams         []custody.TakenDatagram
-	data              []streamData
-	events            []custody.LocalEvent
-	eventConfirmation *custody.EventID
+	order                uint64
+	reports              []custody.Report
+	tallies              []custody.Tally
+	sendLimits           []sendLimit
+	datagrams            []custody.TakenDatagram
+	data                 []streamData
+	events               []custody.LocalEvent
+	eventConfirmation    *custody.EventID
+	requestsPreviousBoot bool
+	previousBoot         *uint64
 }
 
 // segmentBuilder encodes one segment.
@@ -200,6 +204,10 @@ func decodeSegment(plaintext []byte) (decoded content, err error) {
 			decoded.data = append(decoded.data, reader.readData())
 		case chunkDeadlines:
 			reader.readDeadlines(decoded.data)
+		case chunkPreviousBootRequest:
+			decoded.requestsPreviousBoot = true
+		case chunkPreviousBoot:
+			decoded.previousBoot = new(reader.ReadVarint(math.MaxUint64))
 		case chunkEvent:
 			decoded.events = append(decoded.events, reader.readEvent())
 			reader.RejectIf(len(decoded.events) > custody.MaxEventBatchLength)

@@ -185,6 +185,7 @@ func (h *Host) PrepareShutdown(spacecraft fleet.SpacecraftID, done func()) {
 	} else if h.isDraining.Store(true); h.flusher.Counter != nil {
 		q.store.lockDatagrams(done)
 	} else {
+		q.store.sealDatagrams()
 		q.side.(*onboardSide).locks.proposeFinalLocks(done)
 	}
 }

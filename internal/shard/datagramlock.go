@@ -12,7 +12,7 @@ const datagramLockDelay = 10 * time.Second
 // resumeDatagrams discards, at a spacecraft's start, the datagrams that an earlier process may have transmitted (P4).
 func (d *datagramStore) resumeDatagrams() {
 	bootID := d.host.config.BootID
-	if !d.shard.machine.HasLockedDatagrams(bootID) && (d.host.flusher.Counter != nil || len(d.ListDatagrams()) > 0) {
+	if !d.shard.machine.HasLockedDatagrams(bootID) && (d.host.flusher.Counter != nil || d.shard.machine.HasDatagramSeal() || len(d.ListDatagrams()) > 0) {
 		d.proposeCommand(0, custody.Command{ResumeDatagrams: &bootID}, nil, nil)
 	}
 }

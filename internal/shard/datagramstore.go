@@ -34,7 +34,7 @@ type takenDatagrams struct {
 
 // ListDatagrams implements link.Store.
 func (d *datagramStore) ListDatagrams() []custody.DatagramBacklog {
-	if d.host.isDraining.Load() {
+	if d.host.isDraining.Load() || d.shard.machine.HasSealedDatagrams(d.queue) {
 		return nil
 	}
 	backlog := d.queue.ListDatagramBacklog()

@@ -1,4 +1,4 @@
-"""B5: an orderly restart of a spacecraft without a counter discards the datagrams that wait on board. --control has no restart."""
+"""B5: a crash of a spacecraft without a counter discards the datagrams that wait on board. --control has no restart."""
 from netcluster import *
 
 
@@ -13,7 +13,7 @@ def reproduce_bug(is_control):
             sender.sendto(b"telemetry %d" % index, (cluster.get_device_address("a1"), 9000))
         time.sleep(2)
         if not is_control:
-            restart_node(cluster, "sat-001", signal.SIGTERM)
+            restart_node(cluster, "sat-001")
         start_pass(cluster)
         time.sleep(8)
         arrived_count = len(read_packets(receiver))

@@ -1,0 +1,78 @@
+package custody
+
+// This file lets waiting datagrams survive the orderly restart of a spacecraft that has no rollback counter.
+//
+// A boot seals its datagrams after its last removal, with the ID of the latest boot of this disk that had a session. A later boot
+// sends them only once the ground has committed that it heard this boot directly after that one. However many copies
+// of the disk are started, that is true of one boot at most.
+
+// DatagramSeal describes the datagrams that waited at an orderly shutdown.
+type DatagramSeal struct {
+	// BootID had a session, whose PeerBoot.GroundEpoch was GroundEpoch. In another epoch, the ground may have forgotten a boot.
+	BootID, GroundEpoch uint64
+	// LastIndex and IndexSum are of Datagram.Index. A log that has lost a removal does not match them.
+	LastIndex, IndexSum uint64
+	// IsInherited says that a later boot has started.
+	IsInherited bool `cbor:",omitempty"`
+}
+
+// HasDatagramSeal reports whether a new process must apply ResumeDatagrams, even without datagrams.
+func (m *Machine) HasDatagramSeal() bool { return m.datagramSeal.BootID != 0 }
+
+// HasSealedDatagrams reports whether queue has a datagram that another boot may have transmitted. None may be taken meanwhile.
+func (m *Machine) HasSealedDatagrams(queue *Queue) bool {
+	if !m.HasDatagramSeal() {
+		return false
+	}
+	for _, datagrams := range queue.datagrams {
+		if m.isSealed(&datagrams[0]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *Machine) isSealed(datagram *Datagram) bool {
+	return m.HasDatagramSeal() && datagram.Index <= m.datagramSeal.LastIndex
+}
+
+// BuildDatagramSeal returns a seal that any later save or removal makes invalid. own has no GroundEpoch if the boot had no session.
+func (m *Machine) BuildDatagramSeal(queue *Queue, own PeerBoot) *DatagramSeal {
+	seal := &DatagramSeal{BootID: own.ID, GroundEpoch: own.GroundEpoch}
+	if own.GroundEpoch == 0 || m.HasSealedDatagrams(queue) {
+		seal.BootID, seal.GroundEpoch = m.datagramSeal.BootID, m.datagramSeal.GroundEpoch
+	}
+	seal.LastIndex, seal.IndexSum = queue.summarizeDatagrams()
+	return seal
+}
+
+func (q *Queue) summarizeDatagrams() (lastIndex, indexSum uint64) {
+	for _, datagrams := range q.datagrams {
+		for index := range datagrams {
+			lastIndex, indexSum = max(lastIndex, datagrams[index].Index), indexSum+datagrams[index].Index
+		}
+	}
+	return lastIndex, indexSum
+}
+
+// inheritDatagramSeal reports whether the last process sealed exactly the datagrams that wait. Otherwise it removes the seal.
+func (t *transaction) inheritDatagramSeal() bool {
+	seal := &t.datagramSeal
+	if lastIndex, indexSum := t.queue.summarizeDatagrams(); !t.HasDatagramSeal() || seal.IsInherited || seal.LastIndex != lastIndex || seal.IndexSum != indexSum {
+		*seal = DatagramSeal{}
+		return false
+	}
+	seal.IsInherited = true
+	return true
+}
+
+// unsealDatagrams discards the sealed datagrams, unless previous, which the ground heard last before this boot, has sealed them.
+func (t *transaction) unsealDatagrams(previous PeerBoot) {
+	seal := t.datagramSeal
+	if !seal.IsInherited {
+		return
+	}
+	if t.datagramSeal = (DatagramSeal{}); previous.ID != seal.BootID || previous.GroundEpoch != seal.GroundEpoch {
+		t.discardDatagramsThrough(seal.LastIndex)
+	}
+}

@@ -1,0 +1,30 @@
+package shard
+
+import (
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/link"
+)
+
+var _ link.BootStore = (*linkStore)(nil)
+
+// NeedsPreviousBoot implements link.BootStore.
+func (s *linkStore) NeedsPreviousBoot() bool {
+	return !s.host.isDraining.Load() && s.shard.machine.HasSealedDatagrams(s.queue)
+}
+
+// GetPreviousBoot implements link.BootStore.
+func (s *linkStore) GetPreviousBoot() (id uint64, isCommitted bool) {
+	last := s.queue.GetLastBoot()
+	return last.PreviousID, last.ID != 0 && last.ID == s.peer.ID
+}
+
+// SavePreviousBoot implements link.BootStore.
+func (s *linkStore) SavePreviousBoot(id uint64) {
+	previous := &custody.PeerBoot{ID: id, GroundEpoch: s.peer.GroundEpoch}
+	s.proposeCommand(0, custody.Command{UnsealDatagrams: previous}, nil, func(*custody.Result) { s.changes.notifyDatagrams() })
+}
+
+// sealDatagrams requires that the node is draining.
+func (s *linkStore) sealDatagrams() {
+	s.proposeCommand(0, custody.Command{SealDatagrams: s.shard.machine.BuildDatagramSeal(s.queue, s.peer)}, nil, nil)
+}
