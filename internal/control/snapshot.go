@@ -15,7 +15,8 @@ type snapshot struct {
 	LastIDs       IDCounters
 	Requests      []completedRequest
 	AuditLog      []AuditEntry
-	OverrideEpoch uint64 `cbor:",omitempty"`
+	OverrideEpoch uint64           `cbor:",omitempty"`
+	Unjoined      UnjoinedReplicas `cbor:",omitempty"`
 }
 
 // storedPlan is a version as its diff from the previous retained one, or from the empty plan.
@@ -27,6 +28,7 @@ type storedPlan struct {
 // Snapshot captures the state. The returned function encodes it on any goroutine.
 func (s *State) Snapshot() (encode func() []byte) {
 	captured := snapshot{Records: s.view.Registry.Records, LastIDs: s.lastIDs, Requests: slices.Clone(s.requests), AuditLog: s.auditLog, OverrideEpoch: s.overrideEpoch}
+	captured.Unjoined = s.unjoined
 	encodeHistory := s.encodeHistory
 	return func() []byte { return slices.Concat(wire.Encode(captured), encodeHistory()) }
 }
@@ -56,7 +58,7 @@ func RestoreState(data []byte) (*State, error) {
 		return nil, fmt.Errorf("decode control snapshot: %w", err)
 	}
 	state.view.Registry, state.lastIDs, state.requests = fleet.NewRegistry(stored.Records), stored.LastIDs, stored.Requests
-	state.auditLog, state.overrideEpoch = stored.AuditLog, stored.OverrideEpoch
+	state.auditLog, state.overrideEpoch, state.unjoined = stored.AuditLog, stored.OverrideEpoch, stored.Unjoined
 	for _, entry := range plans {
 		next, err := state.view.Plan.ApplyDiff(entry.Diff)
 		if err != nil {

@@ -57,6 +57,10 @@ type Command struct {
 	Registry *RegistryChange `cbor:",omitempty"`
 	// OverrideEpoch, if not 0, is the fence epoch of a leader that follows a recovery override. It excludes the other changes.
 	OverrideEpoch uint64 `cbor:",omitempty"`
+	// Join also excludes the other changes.
+	Join *Join `cbor:",omitempty"`
+	// TracksJoins says that the replicas of the shards that the command adds commit a Join before they vote.
+	TracksJoins bool `cbor:",omitempty"`
 }
 
 // Result is the effect of a command.
@@ -66,6 +70,8 @@ type Result struct {
 	IsPlanChanged bool `cbor:",omitempty"`
 	// Added holds the records of RegistryChange.Add with their allocated IDs and addresses.
 	Added fleet.Records
+	// Unjoined describes the groups of Command.Join before that command.
+	Unjoined UnjoinedReplicas `cbor:",omitempty"`
 }
 
 // GetRevision returns the revision of the first View that includes the command.
@@ -86,6 +92,7 @@ type State struct {
 	requests      []completedRequest
 	auditLog      []AuditEntry
 	overrideEpoch uint64
+	unjoined      UnjoinedReplicas
 	// encodeHistory caches its result, because a loaded gateway takes a snapshot every few seconds.
 	encodeHistory func() []byte
 }
@@ -117,6 +124,7 @@ func (s *State) Apply(command Command) (Result, error) {
 	}
 	var result Result
 	var err error
+	shardCount := s.view.Registry.CountShards()
 	switch {
 	case command.Seed != nil:
 		err = s.applySeed(*command.Seed, command.Time)
@@ -124,6 +132,8 @@ func (s *State) Apply(command Command) (Result, error) {
 		err = fmt.Errorf("%w: the control group has not been seeded from a bootstrap file", ErrConflict)
 	case command.OverrideEpoch != 0:
 		s.recordOverride(command.OverrideEpoch, command.Time)
+	case command.Join != nil:
+		result.Unjoined = s.applyJoin(*command.Join)
 	case command.Plan != nil:
 		err = s.applyPlanCommand(*command.Plan, command.Time)
 		result.IsPlanChanged = s.view.Plan.GetVersion() != command.Plan.Diff.BaseVersion
@@ -132,6 +142,9 @@ func (s *State) Apply(command Command) (Result, error) {
 	}
 	if err != nil {
 		return Result{}, err
+	}
+	if command.TracksJoins {
+		s.trackJoins(shardCount + 1)
 	}
 	result.PlanVersion, result.RegistryVersion = s.view.Plan.GetVersion(), s.view.Registry.Version
 	if command.RequestID != "" {

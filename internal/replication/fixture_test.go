@@ -140,6 +140,9 @@ type testCluster struct {
 	lastID          uint64
 	packetCount     int
 	forbidsCreation bool
+	// joinRecords, if not nil, stands for the control group's record of the replicas that have not joined.
+	joinRecords   map[fleet.GroupID][]string
+	isJoinBlocked bool
 	// divergedNode may apply commands that an override has lost.
 	divergedNode *testNode
 }
@@ -221,6 +224,9 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 				node.machines[id] = &testMachine{testState{Payloads: map[uint64]storedPayload{}}, c, id, group, false}
 				return node.machines[id]
 			},
+		}
+		if c.joinRecords != nil {
+			config.JoinGroups = c.buildJoinFunction(node)
 		}
 		if c.hasMachineLoops {
 			machineLoop := node.loop.NewChild()

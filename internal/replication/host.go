@@ -51,6 +51,9 @@ type Config struct {
 	// MayCreateGroup, if not nil, returns false while a placement may be out of date, so that its empty
 	// replicas do not show that the group is new. Call SetPlacements when the result changes.
 	MayCreateGroup func(fleet.GroupID) bool
+	// JoinGroups, if not nil, durably records that this node may vote in the groups. It passes done, on Loop, the replicas
+	// of each group's first placement that had no such record before, or fewer of them, and none of a group that has moved.
+	JoinGroups func(groups []fleet.GroupID, done func(unjoined map[fleet.GroupID][]string, err error))
 	// OnFatal must stop the node. It is called, on any of these loops, after a failed write, or at an entry of an unknown format.
 	OnFatal func(error)
 	// SegmentBytes defaults to 32 MiB. The cache of recent payloads has the same size.
@@ -83,6 +86,7 @@ type Host struct {
 	isLeaving, isPlacementCurrent bool
 	// hasCreatedCluster says that this process found all replicas of the control group empty, so it has forgotten nothing.
 	hasCreatedCluster     bool
+	isJoining             bool
 	isOpen, wasThrottled  bool
 	isHalted              atomic.Bool
 	tickDuration          time.Duration
@@ -173,6 +177,7 @@ func (h *Host) runTick() {
 	h.tickCount++
 	h.tickScrub()
 	h.tickTrimming()
+	h.tickJoins()
 	for _, g := range h.listGroups() {
 		g.hasInput = true
 		g.runTick()

@@ -36,6 +36,9 @@ type recoveryState struct {
 	relayedIndex uint64
 	// initialVoters is the first placement, if this process started the replica empty for it.
 	initialVoters []uint64
+	// unjoinedIDs is the result of Config.JoinGroups, once hasJoined.
+	hasJoined   bool
+	unjoinedIDs []uint64
 	// comparedEpoch is that of the last leader that has this replica's commits. uncomparedLeader has yet to say so.
 	comparedEpoch, uncomparedLeader uint64
 }
@@ -139,7 +142,9 @@ func (g *group) listAwaitedVoters() (awaited []uint64) {
 		if !slices.Contains(voters, g.host.id) {
 			toleratedCount = (len(voters) - 1) / 2
 		}
-		silent := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == g.host.id || g.recovery.answers[id] != nil })
+		silent := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool {
+			return id == g.host.id || g.recovery.answers[id] != nil || g.hasNoCommonQuorum(id)
+		})
 		if len(silent) > toleratedCount {
 			awaited = append(awaited, silent...)
 		}
@@ -326,7 +331,7 @@ func (g *group) isKnownUncreated() bool {
 
 func (g *group) tryFinishRecovery() {
 	state := &g.recovery
-	if g.node != nil || state.isStarting || state.hasLostEntries || len(g.listPlacedIDs()) == 0 {
+	if g.node != nil || state.isStarting || state.hasLostEntries || len(g.listPlacedIDs()) == 0 || g.mustJoin() {
 		return
 	}
 	isUncreated := g.isKnownUncreated()

@@ -42,7 +42,7 @@ func (s *Service) SubmitCommand(command control.Command, done func(control.Resul
 // ChangeRegistry commits a registry change. A repeat of a recent successful
 // requestID returns the first result; an empty requestID is never a repeat.
 func (s *Service) ChangeRegistry(ctx context.Context, requestID string, change control.RegistryChange) (control.Result, error) {
-	return s.commitCommand(ctx, control.Command{RequestID: cmp.Or(requestID, rand.Text()), Registry: &change})
+	return s.commitCommand(ctx, control.Command{RequestID: cmp.Or(requestID, rand.Text()), Registry: &change, TracksJoins: len(change.Add.Groups) > 0})
 }
 
 // FetchCurrentView returns a view that includes every change committed before the call.

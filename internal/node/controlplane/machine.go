@@ -219,7 +219,7 @@ func (m *machine) serveIfCurrent() {
 		return
 	}
 	if m.unservedFence = nil; !m.state.IsSeeded() {
-		m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Seed: config.Seed}), nil, nil)
+		m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Seed: config.Seed, TracksJoins: true}), nil, nil)
 	}
 	if m.state.IsOverrideWaiting() {
 		queue := m.planQueue
@@ -242,7 +242,11 @@ func (m *machine) StopLeading() {
 
 func (s *Service) handlePropose(call *rpc.Incoming[struct{}, response]) {
 	// A committed command that cannot be decoded would halt every replica.
-	if _, err := decodeCommand(call.Payload); err != nil {
+	command, err := decodeCommand(call.Payload)
+	if err == nil {
+		err = s.checkFirstMoves(command.Registry)
+	}
+	if err != nil {
 		call.Reply(response{Error: newRemoteError(err)}, nil)
 		return
 	}

@@ -42,6 +42,8 @@ type Config struct {
 	// earlier registry, which an old disk has, and that of a used Seed.
 	Membership control.Membership
 	Router     *rpc.Router
+	// GetShardLeader returns the gateway that serves a shard, or "".
+	GetShardLeader func(fleet.GroupID) string
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }

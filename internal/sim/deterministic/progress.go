@@ -24,7 +24,6 @@ const (
 func (s *simulation) checkRecovery() {
 	s.logger.Info("faults ended")
 	s.requireProgress(PropertyOutcomes, s.settleTimeout, func() string {
-		s.overrideUncreatedShards()
 		s.collectAbandonedStreams()
 		return s.findUnsettledTraffic()
 	})
@@ -59,15 +58,6 @@ func (s *simulation) requireProgress(property Property, timeout time.Duration, f
 			}
 		}
 		s.reportViolation(property, "no progress: %s", problem)
-	}
-}
-
-// overrideUncreatedShards is the one operator step of a run, for a shard that was moved before its first leader.
-func (s *simulation) overrideUncreatedShards() {
-	for _, placement := range s.gateways[0].process.gateway.Control.GetRegistry().Groups[1:] {
-		if placement.Epoch > 1 && !s.hadLeader[placement.Group] && s.scheduler.Now() > s.faultDuration+recoveryTime {
-			s.result.Counts["recovery override"] += s.network.nodes[placement.Replicas[0]].process.replication.OverrideRecovery(0)
-		}
 	}
 }
 

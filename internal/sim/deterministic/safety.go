@@ -49,7 +49,7 @@ func (s *simulation) listLeadingMachines() (machines []*custody.Machine) {
 			s.leaders[placement.Group] = observedLeader{machine, s.scheduler.Now()}
 		}
 		if machine != nil {
-			machines, s.hadLeader[placement.Group] = append(machines, machine), true
+			machines = append(machines, machine)
 		}
 	}
 	return machines

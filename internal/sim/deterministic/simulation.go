@@ -96,13 +96,12 @@ type simulation struct {
 	workload                       workloadState
 	faults                         faultState
 	observed                       map[fleet.StreamID]observedOutcome
-	hadLeader                      map[fleet.GroupID]bool
 	leaders                        map[fleet.GroupID]observedLeader
 }
 
 func newSimulation(options Options) *simulation {
 	s := &simulation{
-		scheduler: loop.NewScheduler(options.Seed), result: Result{Counts: map[string]int{}}, observed: map[fleet.StreamID]observedOutcome{}, hadLeader: map[fleet.GroupID]bool{},
+		scheduler: loop.NewScheduler(options.Seed), result: Result{Counts: map[string]int{}}, observed: map[fleet.StreamID]observedOutcome{},
 		leaders: map[fleet.GroupID]observedLeader{},
 		// The scheduler has its own source, so that a change of the product's timing leaves a seed's scenario as it was.
 		random: newRandomSource(options.Seed),

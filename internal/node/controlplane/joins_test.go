@@ -1,0 +1,26 @@
+package controlplane
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/control"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+func TestShardLeavesItsFirstPlacementOnlyWithALeader(t *testing.T) {
+	cluster := newTestCluster(t)
+	move := control.RegistryChange{Update: fleet.Records{Groups: []fleet.Placement{{Group: 1, Replicas: []string{outsideName}}}}}
+	for index, step := range []struct {
+		leader   string
+		expected error
+	}{{"", control.ErrConflict}, {leaderName, nil}, {"", nil}} {
+		cluster.leader.config.GetShardLeader = func(fleet.GroupID) string { return step.leader }
+		actual := errors.New("no reply")
+		cluster.leader.SubmitCommand(control.Command{Registry: &move}, func(_ control.Result, err error) { actual = err })
+		if cluster.RunFor(time.Second); !errors.Is(actual, step.expected) {
+			t.Errorf("move %d with leader %q returned %v, expected %v", index, step.leader, actual, step.expected)
+		}
+	}
+}
