@@ -70,7 +70,7 @@ func checkOffset(offset, savedBytes uint64) error {
 func (r *request) copyStreamBytes(
 	read func(context.Context, fleet.StreamID, uint64) ([]byte, error), id fleet.StreamID, offset, endOffset uint64,
 ) error {
-	for checkedAt := time.Now(); offset < endOffset; {
+	for checkedAt, ctx := time.Now(), shard.WithLeaderCheck(r.ctx); offset < endOffset; ctx = r.ctx {
 		// read may use the local replica. The leader checks the token even if this gateway has missed its revocation.
 		if time.Since(checkedAt) >= revocationCheckInterval {
 			if _, err := r.Shards.GetStream(r.ctx, id); err != nil {
@@ -78,7 +78,7 @@ func (r *request) copyStreamBytes(
 			}
 			checkedAt = time.Now()
 		}
-		data, err := read(r.ctx, id, offset)
+		data, err := read(ctx, id, offset)
 		if errors.Is(err, io.EOF) {
 			break
 		}

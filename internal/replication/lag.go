@@ -160,6 +160,16 @@ func (g *group) removeFollowerLag(member uint64) (removed followerLag, wasTracke
 	return removed, wasTracked
 }
 
+// ListSlowFollowers returns the followers that throttling has not kept current. If another replica fails, their groups stall until they have caught up.
+func (h *Host) ListSlowFollowers() (names []string) {
+	for _, remote := range h.listPeers() {
+		if lag := &remote.lag; lag.exemptTicks > 0 || lag.lagBytes > int64(h.cache.capacityBytes) {
+			names = append(names, remote.name)
+		}
+	}
+	return names
+}
+
 // tickExemption stops waiting for a peer that costs too much throughput.
 func (h *Host) tickExemption(remote *peer) {
 	tickBytes := h.getLagLimitBytes() / requiredDrainTicks

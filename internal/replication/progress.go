@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/wal"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // A node whose disk is full or hung still answers heartbeats. So each envelope reports on its sender's
@@ -36,6 +38,20 @@ func (h *Host) getDisk(member uint64) diskReport {
 		return remote.disk
 	}
 	return diskReport{FreeBytes: unlimitedBytes}
+}
+
+// ProbeDisk writes an empty record unless another write is pending, because only a pending write shows that a disk hangs.
+// The record causes a checkpoint only if it starts a segment.
+func (h *Host) ProbeDisk() {
+	if h.log.CountPendingBytes() > 0 || h.sampleFreeBytes() == 0 {
+		return
+	}
+	segmentCount := len(h.log.GetSegmentSizes())
+	h.log.Append(copyStream, wire.Encode(&record{}), nil, func(wal.Location) {
+		if len(h.log.GetSegmentSizes()) > segmentCount {
+			h.countWrittenBytes(0, 0)
+		}
+	})
 }
 
 // isReportUrgent reports whether leaders that know only previous would admit payloads that no longer fit.

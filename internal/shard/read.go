@@ -167,11 +167,12 @@ func (h *Host) StartRead(id fleet.StreamID, offset uint64, done func([]byte, err
 	return h.startRead(readRequest{Stream: id, Offset: offset}, done)
 }
 
+// startRead reads a follower's replica only with the leader's consent if request.IsProbe is set.
 func (h *Host) startRead(request readRequest, done func([]byte, error)) (cancel func()) {
 	read := &reader{host: h, shard: h.findShard(request.Stream.Spacecraft), request: request, done: done, cancelStep: func() {}}
 	if local := h.replicas[read.shard]; read.shard == 0 || h.GetHost(read.shard) != h {
 		h.config.Loop.Post(func() { done(nil, ErrNotFound) })
-	} else if local == nil || !read.tryLocalRead(local) {
+	} else if local == nil || request.IsProbe && !local.isServing() || !read.tryLocalRead(local) {
 		read.askLeader(local != nil && !local.isServing() && local.machine.GetStream(request.Stream) != nil)
 	}
 	return func() {
@@ -243,7 +244,16 @@ func (r *reader) waitForFollower(local *replica) {
 	}
 }
 
+type leaderCheckKey struct{}
+
+// WithLeaderCheck makes ReadReply and ReadUndelivered fail for all bytes that were freed before the call.
+// Otherwise a follower returns them until it has applied that command, or is found stale.
+func WithLeaderCheck(ctx context.Context) context.Context {
+	return context.WithValue(ctx, leaderCheckKey{}, true)
+}
+
 func (h *Host) readBytes(ctx context.Context, request readRequest) ([]byte, error) {
+	request.IsProbe = ctx.Value(leaderCheckKey{}) != nil
 	return loop.Await(ctx, h.config.Loop, func(done func([]byte, error)) func() { return h.startRead(request, done) })
 }
 

@@ -3,22 +3,27 @@ package gateway
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 )
 
+// diskProbeInterval bounds the time for which an idle gateway with a hung disk looks healthy.
+const diskProbeInterval = 5 * time.Second
+
 // replicaHealth is what a gateway reports on its disk and its replicas.
 type replicaHealth struct {
 	Disk              replication.DiskState `cbor:",omitempty"`
 	RebuildingGroups  []fleet.GroupID       `cbor:",omitempty"`
 	ReachableGateways []string              `cbor:",omitempty"`
+	SlowFollowers     []string              `cbor:",omitempty"`
 }
 
 // getReplicaHealth runs on the main loop.
 func (c *Core) getReplicaHealth() replicaHealth {
-	health := replicaHealth{Disk: c.Replication.GetDiskState(), ReachableGateways: c.Router.ListTwoWayGateways()}
+	health := replicaHealth{Disk: c.Replication.GetDiskState(), ReachableGateways: c.Router.ListTwoWayGateways(), SlowFollowers: c.Replication.ListSlowFollowers()}
 	for _, replica := range c.Replication.GetStatus() {
 		if replica.State == replication.StateRebuilding || replica.State == replication.StateRecovering && len(replica.Awaited) == 0 {
 			health.RebuildingGroups = append(health.RebuildingGroups, replica.Group)
@@ -41,6 +46,10 @@ func (r routeReports) describeReplicaHealth(status *api.Status) {
 		}
 		if groups := r[name].Replicas.RebuildingGroups; len(groups) > 0 {
 			addProblem(status, api.SeverityWarning, "rebuilding", "stop no other gateway until it finishes", "%s is catching up on groups %v", name, groups)
+		}
+		for _, follower := range r[name].Replicas.SlowFollowers {
+			addProblem(status, api.SeverityWarning, "follower_slow", "stop no other gateway meanwhile; if this lasts, repair its disk or network, or replace it",
+				"%s is far behind its leader %s, and their shards save nothing without a third replica until it has caught up", follower, name)
 		}
 	}
 }

@@ -14,7 +14,7 @@ func TestStatusAndPlacementUseEveryGatewaysReplicaHealth(t *testing.T) {
 		"a": {},
 		"b": {Replicas: replicaHealth{Disk: replication.DiskLow, RebuildingGroups: []fleet.GroupID{1}}},
 		"c": {Replicas: replicaHealth{Disk: replication.DiskFull}},
-		"d": {Replicas: replicaHealth{Disk: replication.DiskStalled}},
+		"d": {Replicas: replicaHealth{Disk: replication.DiskStalled, SlowFollowers: []string{"a"}}},
 	}
 	var status api.Status
 	var codes []string
@@ -22,7 +22,7 @@ func TestStatusAndPlacementUseEveryGatewaysReplicaHealth(t *testing.T) {
 	for _, problem := range status.Problems {
 		codes = append(codes, problem.Code)
 	}
-	if expected := []string{"disk_full", "rebuilding", "disk_full", "disk_stalled"}; !slices.Equal(codes, expected) {
+	if expected := []string{"disk_full", "rebuilding", "disk_full", "disk_stalled", "follower_slow"}; !slices.Equal(codes, expected) {
 		t.Errorf("the problems are %v, expected %v", codes, expected)
 	}
 	if actual, expected := reports.selectWritable([]string{"a", "b", "c", "d", "e"}), []string{"a", "b", "e"}; !slices.Equal(actual, expected) {
