@@ -96,6 +96,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Store: getViewFile(config.FS),
 		Clock: fleet.ClockFunc(func() fleet.Time { return core.Clock.Now() }), Seed: config.Seed, Router: core.Router, Logger: config.Logger,
 		IsSeedUsed: config.IsSeedUsed, Membership: config.Membership,
+		GetShardLeader: func(id fleet.GroupID) string { return core.getRouter(id).GetLeader(id) },
 	})
 	core.Clock = clock.New(clock.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Logger: config.Logger,
@@ -109,12 +110,13 @@ func NewCore(config CoreConfig) (*Core, error) {
 		Name: config.Name, Loop: config.Loop, Network: config.Network, FS: config.FS, Random: config.Random, Logger: config.Logger,
 		NewStateMachine: core.newStateMachine, GetMachineLoop: core.getLoop, IsMachineStalled: core.isMachineStalled,
 		MayCreateGroup: core.mayCreateGroup, OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes, DemotionDelay: config.DemotionDelay,
-		IsOnlyCopy: control.ExtractMembership(&getRegistry().Records).IsOnlyReplica(config.Name),
+		JoinGroups: core.Control.JoinGroups, IsOnlyCopy: control.ExtractMembership(&getRegistry().Records).IsOnlyReplica(config.Name),
 	})
 	if err != nil {
 		return nil, err
 	}
 	core.startRouteReports()
+	loop.StartTicker(config.Loop, diskProbeInterval, core.Replication.ProbeDisk)
 	membersMethod.Handle(core.Router, core.handleMembers)
 	for _, p := range core.partitions {
 		membersMethod.Handle(p.router, core.handleMembers)
