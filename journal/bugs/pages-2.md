@@ -11,3 +11,5 @@
 **Test.** `TestPayloadIsNotLostAfterAnIOErrorOnEveryReplica`.
 
 **Cost.** If a payload's only copy stays unreadable, its stream and those behind it wait until it is cancelled or expires, and so does a new replica. A history batch in that state delays keyed opens.
+
+**Status.** That wait is open, and has a script. Failing the stream is the bug above, because an EIO does not say whether it will last. Sending the later streams first was not attempted.
