@@ -1,6 +1,6 @@
 # status-2: `safe-to-stop` exited 0 beside an idle hung disk
 
-Found by a model, by reading the fix of [storage-1](storage-1.md).
+What remained of [storage-1](storage-1.md), which a model tester of storage found.
 
 - **Symptom.** 10 s after one idle gateway's file system was frozen, `status` showed no problem, and another gateway was safe to stop.
 - **Cause.** Only a pending write showed that a disk hung.
