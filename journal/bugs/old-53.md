@@ -20,7 +20,7 @@ Those that remain are limits of the tests; the product's own limits are in [guar
 | E14 | The audit held only the first byte to its deadline | Narrowed: every byte must arrive within a lifetime of the request's last acknowledgement. The audit does not record when each byte was acknowledged |
 | E15 | The simulator judged a station by its last plan | Narrowed: 20 s after the last fault, a confirmed change counts. The benchmark and the audit still check only the uplink, which is all that the radio records |
 | E16 | `IsStalled`, `ErrOutcomeUnknown` and `ErrForbidden` at any time | Narrowed to 20 s after the start or a fault. A zero window on board is unchanged |
-| E17 | The simulator overrides recovery and collects abandoned streams | Left: [old-13](old-13.md) is open, and the deadlines are days |
+| E17 | The simulator overrides recovery and collects abandoned streams | The override is gone with [old-13](old-13.md). The collection is left: the deadlines are days |
 | E18 | A refusal without an event under overlap and wipe | Narrowed to a wipe that happened. The benchmark's rule for zero windows is unchanged |
 | E19 | A second connection after an empty one | Narrowed in the simulator to a restart of the spacecraft, which [old-2](old-2.md) needs. Towards a device it is unchanged |
 | E20 | Fewer bytes read than delivered, after a RST | Left: a RST discards unread bytes |
