@@ -134,7 +134,8 @@ func (c *Clock) adjustSourceTime(collected readings) bool {
 		c.time.stepForward(getMedian(collected.cluster).offset)
 	case !isSet:
 		if offset, isKnown := c.selectStartOffset(collected); isKnown && !collected.hasSynchronizedPeer {
-			c.startEpoch(cmp.Or(findHighestEpoch(collected.resumed, offset), fleet.Time(c.config.Loop.Now()+offset)))
+			newEpoch := fleet.BuildClockEpoch(fleet.Time(c.config.Loop.Now()+offset), len(collected.resumed) > 0)
+			c.startEpoch(cmp.Or(findHighestEpoch(collected.resumed, offset), newEpoch))
 			c.time.stepForward(offset)
 		}
 	case !hasMajority:

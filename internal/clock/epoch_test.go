@@ -55,6 +55,8 @@ func TestEpochChangesOnlyWhenTimeComesFromWallClocks(t *testing.T) {
 			cluster.RunFor(startTimeout + 5*time.Second)
 			if actual := cluster.requireCommonEpoch(); (actual != previous) != test.isNewEpoch {
 				t.Errorf("the epoch went from %s to %s, expected a change: %t", previous, actual, test.isNewEpoch)
+			} else if expected := name == "correction"; fleet.IsClockCorrection(actual) != expected {
+				t.Errorf("IsClockCorrection = %t, expected %t", !expected, expected)
 			}
 		})
 	}

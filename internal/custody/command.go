@@ -19,6 +19,8 @@ type Command struct {
 	Now fleet.Time
 	// Revision is the CommandRevision of the leader that logged the command.
 	Revision uint8 `cbor:",omitempty"`
+	// ClockEpoch is the epoch of Now, as in package clock, or 0 if the ground has already applied it.
+	ClockEpoch fleet.Time `cbor:",omitempty"`
 	// MaxClockLag is how far Now may be behind, on board. Lifetimes start that much later, so that none ends early.
 	// While Now is 0 it equals Uptime, so that deadlines are relative to the start of the process.
 	MaxClockLag time.Duration `cbor:",omitempty"`

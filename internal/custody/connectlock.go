@@ -126,7 +126,7 @@ func (s *Stream) isProvenUnconnected(claim ConnectLock, peer PeerBoot) bool {
 	if s.Out.Delivered > 0 || s.In.PeerSaved > 0 {
 		return false
 	}
-	return claim.IsFinal && claim.Epoch == s.ConnectLock.Epoch || claim.Epoch >= s.UnlockEpoch && peer.StartedBefore < claim.Until
+	return claim.IsFinal && claim.Epoch == s.ConnectLock.Epoch || !s.IsReleasedInEarlierEpoch && claim.Epoch >= s.UnlockEpoch && peer.StartedBefore < claim.Until
 }
 
 func applyGroundLockReport(stream *Stream, report *Report, bootID uint64) bool {

@@ -42,6 +42,8 @@ type history struct {
 	HasRevision2 bool `cbor:",omitempty"`
 	// LatestTime is, on the ground, the highest Command.Now since cluster time last stepped back.
 	LatestTime fleet.Time `cbor:",omitempty"`
+	// ClockEpoch is the last Command.ClockEpoch.
+	ClockEpoch fleet.Time `cbor:",omitempty"`
 }
 
 // HistoryBatch identifies the log entry whose payload holds archived events and streams.

@@ -93,6 +93,9 @@ func (t *transaction) overrideStream(stream *Stream) {
 func (t *transaction) releaseOverridden(stream *Stream) {
 	t.applyRelease(stream, stream.Out.Saved, &Release{}, false)
 	stream.ReleasedAt, stream.ReleaseBoot, stream.OtherReleaseBoot = stream.OpenedAt, 0, 0
+	if stream.IsOpenedInEarlierEpoch {
+		stream.ReleasedAt = 0
+	}
 }
 
 // countOverriddenInDoubt returns the inbound bytes that lost commands may have delivered.

@@ -1,28 +1,47 @@
 package custody
 
-import "time"
+import (
+	"cmp"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// This file keeps the ground from comparing cluster times across a correction.
 
 // maxClockSkew exceeds the difference between the clocks of two successive leaders.
 const maxClockSkew = time.Second
 
-// observeTime forgets, on the ground, when streams were released if a correction has set cluster time back.
-// Those times are compared with the start of later boots, and would prove that no earlier boot had a stream.
-func (t *transaction) observeTime() {
+// GetClockEpoch returns the last Command.ClockEpoch.
+func (m *Machine) GetClockEpoch() fleet.Time { return m.history.ClockEpoch }
+
+// observeTime detects that cluster time may have stepped: clockEpoch is new, or the command is earlier than a previous one.
+// Gateways that start together can name one epoch by slightly different times.
+func (t *transaction) observeTime(clockEpoch fleet.Time) {
 	h := &t.history
 	if t.isOnBoard || t.revision < 2 || t.now == 0 {
 		return
 	}
-	if h.LatestTime.Sub(t.now) <= maxClockSkew {
-		h.LatestTime = max(h.LatestTime, t.now)
-		return
+	hasStepped := h.LatestTime.Sub(t.now) > maxClockSkew
+	isNewEpoch := clockEpoch != 0 && h.ClockEpoch != 0 && clockEpoch.Sub(h.ClockEpoch).Abs() > maxClockSkew
+	h.LatestTime, h.ClockEpoch = max(h.LatestTime, t.now), cmp.Or(clockEpoch, h.ClockEpoch)
+	if hasStepped || isNewEpoch {
+		h.LatestTime = t.now
+		t.forgetTimes(hasStepped || fleet.IsClockCorrection(clockEpoch))
 	}
-	h.LatestTime = t.now
+}
+
+// forgetTimes removes each stored time that could prove that no earlier boot had a stream. Deadlines keep their values.
+// Connect locks count unless isStepProven, because they must outlast a power loss of all gateways.
+func (t *transaction) forgetTimes(isStepProven bool) {
 	for _, queue := range t.queues {
+		if queue.lastBoot.ID != 0 {
+			queue.lastBoot.StartedBefore = t.now
+		}
 		for _, stream := range queue.streams {
-			if stream.ReleasedAt != 0 {
-				t.preserveStream(stream)
-				stream.ReleasedAt, stream.LastReleasedAt = 0, 0
-			}
+			t.preserveStream(stream)
+			stream.ReleasedAt, stream.LastReleasedAt = 0, 0
+			stream.IsOpenedInEarlierEpoch, stream.IsReleasedInEarlierEpoch = true, stream.IsReleasedInEarlierEpoch || isStepProven && stream.Out.SendLimit > 0
 		}
 	}
 }

@@ -66,6 +66,9 @@ type Stream struct {
 	ReleaseEpoch uint64 `cbor:",omitempty"`
 	// LastReleasedAt is the time of the latest release. No command's effect depends on it.
 	LastReleasedAt fleet.Time `cbor:",omitempty"`
+	// IsOpenedInEarlierEpoch says, on the ground, that OpenedAt is not comparable with the current cluster time.
+	// IsReleasedInEarlierEpoch says so of the Until of a connect lock that the spacecraft reports.
+	IsOpenedInEarlierEpoch, IsReleasedInEarlierEpoch bool `cbor:",omitempty"`
 	// ConnectBoot is, on board, the boot that the ground has allowed to connect the stream.
 	ConnectBoot uint64      `cbor:",omitempty"`
 	ConnectLock ConnectLock `cbor:",omitempty"`

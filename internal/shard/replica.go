@@ -128,7 +128,7 @@ func (r *replica) startServing() {
 		r.startTimer.Reset(clockPollInterval)
 		return
 	}
-	if !r.recordOverride() || !r.restoreKeys() {
+	if !r.recordOverride() || !r.restoreKeys() || !r.recordClockEpoch() {
 		return
 	}
 	r.queues, r.archiver = map[fleet.SpacecraftID]*queueLeader{}, startArchiver(r)
@@ -227,6 +227,7 @@ func (r *replica) proposeCommand(command custody.Command, payload []byte, done f
 func (r *replica) submitProposal(proposal custody.Command, payload []byte, done func(*custody.Result)) {
 	command := &r.proposal
 	*command = proposal
+	command.ClockEpoch = r.getNewClockEpoch()
 	command.Now, command.MaxClockLag, command.Revision = r.host.config.Clock.Now(), r.host.getMaxClockLag(), custody.CommandRevision
 	command.Uptime = r.host.getUptime()
 	if command.MayAddOnboardEvent() {
