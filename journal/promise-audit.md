@@ -504,6 +504,7 @@ Most lasted about 4 minutes, with 14,000 to 53,000 flows, at a load of 5 to 190 
 | c25b79a | 22, 24, 34, 41, 43 | 42 |
 | With the leader's second check | 45 | 42, on the last three faults above |
 | 730a0d1 | 51, 52, 53, with 52,328 to 53,331 flows | 42 was not repeated |
+| b2b78cd, with the [corrected rule of order](bugs/old-53.md) | 2, 11, 22, 24, 34, 42, once each, with 52,008 to 52,413 flows | |
 
 At 730a0d1, the upgrade from 90501a9 delivered all 222 streams once, with its download, push, outbox and pulls. So did three earlier builds, one of them after SIGKILL.
 The rolling upgrade and downgrade passed with 9,580 flows, and twice before. Its two builds differ only in their version ranges.

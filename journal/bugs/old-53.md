@@ -42,4 +42,5 @@ The rules for `IsStalled`, and the interface test's rules for repeated commands 
 Three other runs failed:
 - Seed 208 of `TestRealEdge` once repeated a SYN without end at one virtual instant, before `completeHandshake` got its delay.
 - The interface test rejected a correct answer once ([changed tests](../changed-tests.md)).
-- In the audit's seed 42, of 4 minutes, a stream was overtaken while a cancellation came too late. The guarantees allow that, but the audit's rule of order does not. The rule is unchanged.
+- In the audit's seed 42, of 4 minutes, a stream was overtaken while a cancellation came too late. The released guarantees allow that, and the audit's rule of order did not.
+  It now accepts an overtaken stream only if its cancellation was requested before the first later one was accepted (`TestOnlyAnEarlierCancellationExplainsOvertaking`).
