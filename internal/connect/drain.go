@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 )
 
@@ -23,6 +24,10 @@ var ErrUnsavedBytes = errors.New("some bytes that local tools sent are not saved
 // ErrUndeliveredReply reports that a Session ended while a reply was passing to a tool.
 var ErrUndeliveredReply = errors.New("some replies have not reached their local tools")
 
+// ErrUnfinishedReply reports that a Session reset a connection whose reply had begun and had no FIN.
+// An idle session is indistinguishable from a download that has stalled before the gateways.
+var ErrUnfinishedReply = errors.New("some replies had begun and not ended")
+
 // drain has what the end of a Session knows of each relay, so that one that fails meanwhile is reported too.
 type drain map[*remoteConnection]*replyProgress
 
@@ -30,10 +35,13 @@ type replyProgress struct {
 	deliveredBytes int64
 	// quietPollCount is the number of polls since deliveredBytes changed.
 	quietPollCount int
+	// changedAt is when deliveredBytes changed, or the drain found the relay.
+	changedAt time.Time
 }
 
 // forwardDial is the dial for a tool that may have written its bytes, and exited, already.
 type forwardDial struct {
+	// destination is empty until a proxy has read from the tool.
 	destination string
 	hasFailed   bool
 }
@@ -51,6 +59,7 @@ func (s *Session) recordDialFailure(socket net.Conn) {
 func (s *Session) drainRelays(remotes drain) error {
 	startedAt := time.Now()
 	s.isDraining.Store(true)
+	s.startDrain()
 	for previousBytes, quietPollCount := uint64(0), 0; ; time.Sleep(drainPollInterval) {
 		ackedBytes, unsaved, resetCount := s.readRelayProgress(remotes)
 		undelivered := s.listRepliesInProgress(remotes)
@@ -58,7 +67,7 @@ func (s *Session) drainRelays(remotes drain) error {
 			// A tool's socket may hold more bytes, even if all that have arrived are saved.
 			previousBytes, quietPollCount = ackedBytes, 0
 		}
-		isQuiet := quietPollCount >= minQuietPollCount || len(unsaved) == 0 && len(remotes) == 0
+		isQuiet := quietPollCount >= minQuietPollCount || len(unsaved) == 0 && len(remotes) == 0 && !s.hasAcceptedSocket()
 		remainingTime := s.drainTimeout - time.Since(startedAt)
 		if len(undelivered) == 0 && (isQuiet || remainingTime < 0) {
 			undelivered = s.listStalledReplies(remotes, remainingTime)
@@ -71,6 +80,37 @@ func (s *Session) drainRelays(remotes drain) error {
 			return errors.Join(unsavedErr, buildUndeliveredError(undelivered))
 		}
 	}
+}
+
+func (s *Session) hasAcceptedSocket() bool {
+	for range s.dialingForwards.Range {
+		return true
+	}
+	return false
+}
+
+// reportResetRelays runs after Close has ended the relays. A reply of which the tool has nothing stays in custody, and gives only a notice.
+func (s *Session) reportResetRelays() error {
+	var unanswered, unfinished []string
+	for key, isEndedByClose := range s.drainedRelays.Range {
+		remote := key.(*remoteConnection)
+		deliveredBytes := remote.deliveredBytes.Load()
+		switch {
+		case !isEndedByClose.(bool) || remote.hasReadFIN.Load() && deliveredBytes == remote.readBytes.Load():
+		case deliveredBytes > 0:
+			unfinished = append(unfinished, remote.RemoteAddr().String())
+		default:
+			unanswered = append(unanswered, remote.RemoteAddr().String())
+		}
+	}
+	s.drainedRelays.Clear()
+	if len(unanswered) > 0 && s.config.Notify != nil {
+		s.config.Notify(fmt.Sprintf("the connections to %v were reset before their replies began; `passvpn stream list` shows their streams", unanswered))
+	}
+	if len(unfinished) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w when the connections to %v were reset; each was an idle session or a stalled download", ErrUnfinishedReply, unfinished)
 }
 
 func buildUnsavedError(destinations []string) error {
@@ -90,15 +130,27 @@ func buildUndeliveredError(destinations []string) error {
 // readRelayProgress adds the current relays to remotes.
 // It returns their saved bytes, the destinations of those with more to save, and how many of the latter are reset.
 func (s *Session) readRelayProgress(remotes drain) (totalBytes uint64, unsaved []string, resetCount int) {
-	for _, value := range s.dialingForwards.Range {
-		dial := value.(forwardDial)
+	// A connection enters each map before it leaves the previous one, so reading them in this order misses none.
+	if s.isDraining.Load() {
+		unsaved = s.listOpenListeners()
+	}
+	for key, value := range s.dialingForwards.Range {
+		socket, dial := key.(*net.TCPConn), value.(forwardDial)
+		if dial.destination == "" {
+			if !hasReceivedBytes(socket) {
+				continue
+			}
+			dial.destination = socket.LocalAddr().String()
+		}
 		if unsaved = append(unsaved, dial.destination); dial.hasFailed {
 			resetCount++
 		}
 	}
-	for key := range s.relays.Range {
-		if remote := key.(*remoteConnection); remotes[remote] == nil {
-			remotes[remote] = &replyProgress{remote.deliveredBytes.Load(), minQuietPollCount}
+	for _, relays := range []*sync.Map{&s.relays, &s.drainedRelays} {
+		for key := range relays.Range {
+			if remote := key.(*remoteConnection); remotes[remote] == nil {
+				remotes[remote] = &replyProgress{remote.deliveredBytes.Load(), minQuietPollCount, time.Now()}
+			}
 		}
 	}
 	for remote := range remotes {
@@ -118,7 +170,7 @@ func (s *Session) readRelayProgress(remotes drain) (totalBytes uint64, unsaved [
 func (s *Session) listRepliesInProgress(remotes drain) (destinations []string) {
 	for remote, progress := range remotes {
 		if deliveredBytes := remote.deliveredBytes.Load(); deliveredBytes != progress.deliveredBytes {
-			*progress = replyProgress{deliveredBytes: deliveredBytes}
+			*progress = replyProgress{deliveredBytes: deliveredBytes, changedAt: time.Now()}
 		}
 		progress.quietPollCount++
 		if _, isOpen := s.relays.Load(remote); isOpen && (progress.quietPollCount < minQuietPollCount || remote.readBytes.Load() > progress.deliveredBytes) {

@@ -70,7 +70,7 @@ func TestLinuxUnreadReplyIsReportedAndNotAcknowledged(t *testing.T) {
 func TestCloseOutlastsAnOutageWithUnsavedBytes(t *testing.T) {
 	f := startFixture(t)
 	local, remote := f.openConnection()
-	transferText(t, remote, local, "prompt")
+	transferText(t, local, remote, "prefix")
 	f.isUplinkDown.Store(true)
 	requireValue(io.WriteString(local, "command"))
 	f.waitForUnsavedBytes()
@@ -108,4 +108,21 @@ func TestLinuxCloseWaitsForBytesThatTheRelayHasNotRead(t *testing.T) {
 		t.Fatalf("Close = %v, expected it to wait for the relay", err)
 	}
 	expectText(t, remote, "command")
+}
+
+func TestLinuxCloseSavesARequestThatWasJustWritten(t *testing.T) {
+	requireSockDiag(t)
+	for index := range 10 {
+		f := startFixture(t)
+		f.dropsResets.Store(true)
+		listeners := f.session.GetListeners()
+		address := []string{listeners.HTTPAddress, listeners.Forwards[0].ListenAddress}[index%2]
+		sendAndClose(f.dialListener(address), "GET http://sat-001/trigger HTTP/1.1\r\n\r\n")
+		if err := f.session.Close(); err != nil {
+			t.Fatalf("Close = %v in round %d, expected nil", err, index)
+		}
+		if actual := f.readNextStream(); !strings.Contains(actual, "/trigger ") {
+			t.Fatalf("the payload got %q in round %d, expected the request", actual, index)
+		}
+	}
 }

@@ -3,7 +3,6 @@ package connect
 import (
 	"net"
 	"sync"
-	"time"
 )
 
 // batchListener accepts connections in batches. The clients of one batch were connecting at the same time, so they have no order.
@@ -24,11 +23,11 @@ func (l serialListener) acceptBatch() ([]net.Conn, error) {
 
 // openForward starts forward, and returns the bound address.
 func (s *Session) openForward(forward Forward) (string, error) {
-	return s.openBatchListener(forward.ListenAddress, func(listener batchListener) { s.serveForward(listener, forward.Destination) })
+	return s.openBatchListener(forward.ListenAddress, func(sockets []net.Conn) { s.serveForward(sockets, forward.Destination) })
 }
 
 // openBatchListener is openListener for tools that may close their sockets as soon as they have written.
-func (s *Session) openBatchListener(address string, serve func(batchListener)) (string, error) {
+func (s *Session) openBatchListener(address string, serve func([]net.Conn)) (string, error) {
 	listener, err := s.bindListener(address)
 	if err != nil {
 		return "", err
@@ -37,31 +36,26 @@ func (s *Session) openBatchListener(address string, serve func(batchListener)) (
 	if err != nil {
 		return "", err
 	}
-	go serve(batches)
+	s.startAcceptLoop(listener.(kernelListener), batches, serve)
 	return listener.Addr().String(), nil
 }
 
-// serveForward saves streams in the order of their batches: a gateway answers a SYN only when it has committed the stream.
-func (s *Session) serveForward(listener batchListener, destination string) {
-	for s.ctx.Err() == nil {
-		sockets, err := listener.acceptBatch()
-		if err != nil {
-			time.Sleep(acceptRetryDelay)
-		}
-		var dials sync.WaitGroup
-		dials.Add(len(sockets))
-		for _, socket := range sockets {
-			s.dialingForwards.Store(socket, forwardDial{destination: destination})
-			go serveSocket(socket, func(local *localConnection) {
-				remote, err := s.dialDestination(s.ctx, destination)
-				dials.Done()
-				if err == nil {
-					s.relayConnections(local, remote)
-				} else {
-					s.recordDialFailure(socket)
-				}
-			})
-		}
-		dials.Wait()
+// serveForward returns once one batch is dialled, so streams are saved in the order of their batches:
+// a gateway answers a SYN only when it has committed the stream.
+func (s *Session) serveForward(sockets []net.Conn, destination string) {
+	var dials sync.WaitGroup
+	dials.Add(len(sockets))
+	for _, socket := range sockets {
+		s.dialingForwards.Store(socket, forwardDial{destination: destination})
+		go serveSocket(socket, func(local *localConnection) {
+			remote, err := s.dialDestination(s.ctx, destination)
+			dials.Done()
+			if err == nil {
+				s.relayConnections(local, remote)
+			} else {
+				s.recordDialFailure(socket)
+			}
+		})
 	}
+	dials.Wait()
 }

@@ -15,7 +15,7 @@ func TestForwardDialsABacklogInAcceptOrder(t *testing.T) {
 	for index := range byte(connectionCount) {
 		requireValue(f.dialListener(listener.Addr().String()).Write([]byte{index}))
 	}
-	go f.session.serveForward(serialListener{listener}, "sat-001:80")
+	f.session.startAcceptLoop(listener.(kernelListener), serialListener{listener}, func(sockets []net.Conn) { f.session.serveForward(sockets, "sat-001:80") })
 	for index := range byte(connectionCount) {
 		var actual [1]byte
 		if requireValue(io.ReadFull(requireValue(f.listener.Accept()), actual[:])); actual[0] != index {

@@ -19,17 +19,7 @@ func (s *Session) openHTTPProxy() (string, error) {
 	if s.config.HTTPAddress == "" {
 		return "", nil
 	}
-	return s.openBatchListener(s.config.HTTPAddress, func(listener batchListener) {
-		for s.ctx.Err() == nil {
-			sockets, err := listener.acceptBatch()
-			if err != nil {
-				time.Sleep(acceptRetryDelay)
-			}
-			for _, socket := range sockets {
-				go serveSocket(socket, s.serveHTTPProxy)
-			}
-		}
-	})
+	return s.openBatchListener(s.config.HTTPAddress, s.newProxyHandler(s.serveHTTPProxy))
 }
 
 // serveHTTPProxy serves one CONNECT request, or one plain request with an absolute URL.
@@ -38,9 +28,11 @@ func (s *Session) serveHTTPProxy(local *localConnection) {
 	buffered := bufio.NewReader(limited)
 	_ = local.SetDeadline(time.Now().Add(handshakeTimeout))
 	if _, err := buffered.Peek(1); err != nil {
+		s.dialingForwards.Delete(local.TCPConn)
 		_ = local.CloseWrite() // A tool that connected in advance would take a response for that of its first request.
 		return
 	}
+	s.dialingForwards.Store(local.TCPConn, forwardDial{destination: local.LocalAddr().String()})
 	request, err := http.ReadRequest(buffered)
 	_ = local.SetDeadline(time.Time{})
 	limited.N, local.reader = math.MaxInt64, buffered
@@ -53,12 +45,14 @@ func (s *Session) serveHTTPProxy(local *localConnection) {
 	case err == nil && request.URL.Scheme == "http":
 		s.servePlainRequest(local, request)
 	default:
+		s.dialingForwards.Delete(local.TCPConn)
 		rejectHTTP(local, http.StatusBadRequest, "this is an HTTP proxy; expected CONNECT or an absolute http:// URL")
 	}
 }
 
 // dialForHTTPClient returns nil once it has reported a failure to local.
 func (s *Session) dialForHTTPClient(local *localConnection, destination string) *remoteConnection {
+	s.dialingForwards.Store(local.TCPConn, forwardDial{destination: destination})
 	remote, err := s.dialDestination(s.ctx, destination)
 	if err != nil {
 		s.recordDialFailure(local.TCPConn)
@@ -69,7 +63,6 @@ func (s *Session) dialForHTTPClient(local *localConnection, destination string) 
 
 func (s *Session) servePlainRequest(local *localConnection, request *http.Request) {
 	destination := net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "80"))
-	s.dialingForwards.Store(local.TCPConn, forwardDial{destination: destination})
 	remote := s.dialForHTTPClient(local, destination)
 	if remote == nil {
 		return

@@ -45,6 +45,9 @@ func (s *Session) relayConnections(local *localConnection, remote *remoteConnect
 		local.onEOF = func() { go abortOnceClosed(relayCtx, local, remote) }
 	}
 	copyBothDirections(s.ctx, local, remote)
+	if s.isDraining.Load() {
+		s.drainedRelays.Store(remote, s.ctx.Err() != nil)
+	}
 }
 
 // copyBothDirections passes a FIN on as a FIN and a RST as a RST.
@@ -150,8 +153,8 @@ type remoteConnection struct {
 	// readBytes have come from reader, and the tool's socket has acknowledged deliveredBytes of them.
 	readBytes, deliveredBytes atomic.Int64
 	isWriteClosed, isAborted  atomic.Bool
-	// isReadDone says that reader has returned a FIN or an error.
-	isReadDone atomic.Bool
+	// isReadDone says that reader has returned a FIN or an error, and hasReadFIN that it was a FIN.
+	isReadDone, hasReadFIN atomic.Bool
 }
 
 func newRemoteConnection(conn *tunnel.TCPConn) *remoteConnection {
@@ -161,6 +164,7 @@ func newRemoteConnection(conn *tunnel.TCPConn) *remoteConnection {
 func (c *remoteConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.reader.Read(buffer)
 	c.readBytes.Add(int64(byteCount))
+	c.hasReadFIN.Store(errors.Is(err, io.EOF))
 	c.isReadDone.Store(err != nil)
 	return byteCount, err
 }

@@ -72,11 +72,18 @@ type Session struct {
 	relayLock    sync.RWMutex
 	// relays has the *remoteConnection of each relay as a key.
 	relays sync.Map
-	// dialingForwards has a forwardDial for each socket of a forward or plain HTTP request, until it has a relay.
+	// dialingForwards has a forwardDial for each accepted socket, until it has a relay or needs none.
 	dialingForwards sync.Map
-	isDraining      atomic.Bool
-	drainTimeout    time.Duration
-	listStreams     func(context.Context, client.StreamFilter) (api.StreamList, error)
+	// openListeners has the kernelListener of each running accept loop as a key.
+	openListeners sync.Map
+	// drainedRelays has, as keys, the *remoteConnection of the relays that ended during the drain. The value is true if Close ended it.
+	drainedRelays sync.Map
+	// drainCtx ends once isDraining is set.
+	drainCtx     context.Context
+	startDrain   context.CancelFunc
+	isDraining   atomic.Bool
+	drainTimeout time.Duration
+	listStreams  func(context.Context, client.StreamFilter) (api.StreamList, error)
 
 	resolvedTargets, reportedTargets sync.Map
 }
@@ -92,6 +99,7 @@ func Start(config Config) (*Session, error) {
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.drainCtx, s.startDrain = context.WithCancel(s.ctx)
 	s.device = tunnel.DiscoverPathMTU(s.wireGuard, config.Profile.DeviceAddress, func(mtu int) {
 		s.reportNotice("the path to the gateway carries packets of up to %d bytes in the tunnel", mtu)
 	})
@@ -119,7 +127,7 @@ func (s *Session) GetSOCKSAddress() string { return s.listeners.SOCKSAddress }
 
 // Close lets the gateway save what local tools have sent, or returns ErrUnsavedBytes, and lets the tools take
 // the replies in progress, or returns ErrUndeliveredReply.
-// It then resets the open connections and ends the tunnel. Saved bytes are still delivered.
+// It then resets the open connections, and ends the tunnel. It returns ErrUnfinishedReply if one had a part of a reply. Saved bytes are still delivered.
 func (s *Session) Close() error {
 	remotes := drain{}
 	drainErr := s.drainRelays(remotes)
@@ -128,6 +136,9 @@ func (s *Session) Close() error {
 	defer s.relayLock.Unlock()
 	if _, unsaved, _ := s.readRelayProgress(remotes); !errors.Is(drainErr, ErrUnsavedBytes) { // A relay may have read bytes since the drain's last poll.
 		drainErr = errors.Join(drainErr, buildUnsavedError(unsaved))
+	}
+	if unfinishedErr := s.reportResetRelays(); !errors.Is(drainErr, ErrUndeliveredReply) {
+		drainErr = errors.Join(drainErr, unfinishedErr)
 	}
 	s.client.Close()
 	time.Sleep(flushDelay)
@@ -152,7 +163,7 @@ func (s *Session) startListeners() (err error) {
 		return err
 	}
 	s.closeDevices = s.host.Close
-	if s.listeners.SOCKSAddress, err = s.openListener(s.config.SOCKSAddress, s.newAcceptLoop(s.serveSOCKS)); err != nil {
+	if s.listeners.SOCKSAddress, err = s.openListener(s.config.SOCKSAddress, s.newProxyHandler(s.serveSOCKS)); err != nil {
 		return err
 	}
 	if s.listeners.HTTPAddress, err = s.openHTTPProxy(); err != nil {
@@ -169,7 +180,7 @@ func (s *Session) startListeners() (err error) {
 }
 
 // openListener starts serve on address, and returns the bound address.
-func (s *Session) openListener(address string, serve func(net.Listener)) (string, error) {
+func (s *Session) openListener(address string, serve func([]net.Conn)) (string, error) {
 	if address == "" {
 		return "", nil
 	}
@@ -177,7 +188,7 @@ func (s *Session) openListener(address string, serve func(net.Listener)) (string
 	if err != nil {
 		return "", err
 	}
-	go serve(listener)
+	s.startAcceptLoop(listener.(kernelListener), serialListener{listener}, serve)
 	return listener.Addr().String(), nil
 }
 
@@ -190,18 +201,6 @@ func (s *Session) bindListener(address string) (net.Listener, error) {
 	}
 	context.AfterFunc(s.ctx, func() { _ = listener.Close() })
 	return s.restrictListener(listener.(*net.TCPListener))
-}
-
-func (s *Session) newAcceptLoop(serve func(*localConnection)) func(net.Listener) {
-	return func(listener net.Listener) {
-		for s.ctx.Err() == nil {
-			if socket, err := listener.Accept(); err == nil {
-				go serveSocket(socket, serve)
-			} else {
-				time.Sleep(acceptRetryDelay)
-			}
-		}
-	}
 }
 
 func (s *Session) reportNotice(format string, arguments ...any) {

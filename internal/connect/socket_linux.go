@@ -2,6 +2,7 @@ package connect
 
 import (
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,6 +28,30 @@ func hasUnreadBytes(socket *net.TCPConn) bool {
 		_ = raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) }) // A closed socket has none.
 	}
 	return byteCount > 0
+}
+
+// hasReceivedBytes reports whether the kernel has acknowledged the start of a request, even if this process has read it.
+func hasReceivedBytes(socket *net.TCPConn) bool {
+	hasReceived := hasUnreadBytes(socket)
+	if raw, err := socket.SyscallConn(); err == nil && !hasReceived {
+		_ = raw.Control(func(descriptor uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+			hasReceived = err == nil && info.Bytes_received > 1 // A simultaneous open can count the SYN.
+		})
+	}
+	return hasReceived
+}
+
+// hasQueuedConnection reports whether the accept queue of listener may have a connection.
+func hasQueuedConnection(listener syscall.Conn) bool {
+	var isQueued bool
+	if raw, err := listener.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0)
+			isQueued = err != nil || readyCount > 0
+		})
+	}
+	return isQueued
 }
 
 func isConnected(socket *net.TCPConn) bool {

@@ -4,6 +4,7 @@ package connect
 
 import (
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -18,6 +19,12 @@ func getSocketState(socket *net.TCPConn) (isOpen bool, unsentBytes int, err erro
 
 // hasUnreadBytes reports an empty receive queue, whose length is unknown here.
 func hasUnreadBytes(*net.TCPConn) bool { return false }
+
+// hasReceivedBytes reports no bytes, because their count is unknown here.
+func hasReceivedBytes(*net.TCPConn) bool { return false }
+
+// hasQueuedConnection reports an empty accept queue, whose length is unknown here.
+func hasQueuedConnection(syscall.Conn) bool { return false }
 
 func isConnected(socket *net.TCPConn) bool {
 	_, err := socket.Write(nil)

@@ -43,6 +43,9 @@ var errNotSOCKS = errors.New("expected SOCKS5 without authentication")
 func (s *Session) serveSOCKS(local *localConnection) {
 	_ = local.SetDeadline(time.Now().Add(handshakeTimeout))
 	command, destination, err := negotiateSOCKS(local)
+	if err != nil || command != socksCommandConnect {
+		s.dialingForwards.Delete(local.TCPConn)
+	}
 	if errors.Is(err, errNotSOCKS) {
 		s.reportNotice("SOCKS client %s: %v", local.RemoteAddr(), err)
 	}
@@ -61,7 +64,11 @@ func (s *Session) serveSOCKS(local *localConnection) {
 }
 
 func (s *Session) serveSOCKSConnect(local *localConnection, destination string) {
+	s.dialingForwards.Store(local.TCPConn, forwardDial{destination: destination})
 	remote, err := s.dialDestination(s.ctx, destination)
+	if err != nil {
+		s.recordDialFailure(local.TCPConn)
+	}
 	_, isUnknownName := errors.AsType[*api.Error](err)
 	switch {
 	case errors.Is(err, errOutsideVPN):

@@ -38,8 +38,8 @@ func TestCloseWaitsForAStalledReply(t *testing.T) {
 		}
 	}
 	transferText(t, remote, local, "second")
-	if err := <-closed; err != nil {
-		t.Errorf("Close = %v, expected nil once the tool has all saved bytes", err)
+	if err := <-closed; !errors.Is(err, ErrUnfinishedReply) || errors.Is(err, ErrUndeliveredReply) {
+		t.Errorf("Close = %v, expected only ErrUnfinishedReply once the tool has all saved bytes", err)
 	}
 }
 
