@@ -129,7 +129,8 @@ func (e *Edge) handleDatagramNotice(notice shard.Notice, findPeer func(netip.Add
 	}
 	switch local := findPeer(getAddress(packet)); {
 	case local == nil && notice.Kind == shard.NoticeDatagram:
-		e.discardDatagram(packet, shard.ReasonUnreachable)
+		e.incrementCounter(undeliverableNotices)
+		e.service.ReportDiscardedLinkPacket(packet, shard.ReasonUnreachable)
 	case local == nil:
 		e.incrementCounter(undeliverableNotices)
 	case notice.Kind == shard.NoticeDatagramExpired:

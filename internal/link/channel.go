@@ -293,10 +293,10 @@ func (c *channel) receiveReceipt(number uint64, receipt rangeSet) {
 	if c.session.MarkAcknowledged(receipt[0].end); c.tallies != nil {
 		c.tallies.applyReceipt(receipt)
 	}
-	c.datagrams.applyReceipt(receipt[0].end)
 	latest, latestPath := c.flight.settleSegments(receipt, func(lost *sentSegment) {
 		c.config.Counters.LostSegments++
 		c.resendSegment(lost)
+		c.reportDatagrams(lost, false)
 	})
 	if c.isConfirmed = c.isConfirmed || latestPath == c.getFlightPath(); latest.sentAt > c.ages.receiptedAt {
 		c.ages.receiptedAt, c.ages.firstNumber = latest.sentAt, number

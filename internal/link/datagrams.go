@@ -40,30 +40,20 @@ type datagramQueue struct {
 	taken       []takenFragment
 	takenBytes  int
 	unscheduled map[custody.Class][]takenFragment
-	// unconfirmed has the sealed datagrams that no receipt has passed yet, without their packets.
-	unconfirmed []sealedDatagram
 }
 
-type sealedDatagram struct {
-	segmentNumber uint64
-	datagram      custody.TakenDatagram
-}
-
-// applyReceipt forgets the datagrams below end. They have arrived, or the radio has lost them.
-func (q *datagramQueue) applyReceipt(end uint64) {
-	for len(q.unconfirmed) > 0 && q.unconfirmed[0].segmentNumber < end {
-		q.unconfirmed = q.unconfirmed[1:]
+// reportDatagrams reports the datagrams of a segment that no receipt has shown received.
+func (c *channel) reportDatagrams(sent *sentSegment, hasSessionEnded bool) {
+	if c.events.store != nil {
+		for _, datagram := range sent.datagrams {
+			c.events.store.ReportUnconfirmedDatagram(datagram, hasSessionEnded)
+		}
 	}
 }
 
 // reportUnconfirmed follows the end of a session, whose last segments the station or the next leader may have dropped.
 func (c *channel) reportUnconfirmed() {
-	if c.events.store != nil {
-		for _, sealed := range c.datagrams.unconfirmed {
-			c.events.store.ReportUnconfirmedDatagram(sealed.datagram)
-		}
-	}
-	c.datagrams.unconfirmed = nil
+	c.flight.removeSegments(func(_ *laneFlight, sent *sentSegment) bool { return len(sent.datagrams) > 0 }, func(sent *sentSegment) { c.reportDatagrams(sent, true) })
 }
 
 // takenFragment is a datagram that fits one frame, or a fragment of a larger one.
@@ -217,9 +207,9 @@ func (c *channel) advanceDatagrams(now time.Duration, competitors *outbox) time.
 	return c.datagrams.takeDatagrams(now, c.path.rates.Send, competitors.planner.classes)
 }
 
-// sealDatagrams returns a segment of taken datagrams, or nil. The replay window drops any second copy of it.
-func (c *channel) sealDatagrams(now time.Duration) []byte {
-	queue, builder := &c.datagrams, c.startSegment()
+// sealDatagrams returns a segment of taken datagrams for lane, or nil. The replay window drops any second copy of it.
+func (c *channel) sealDatagrams(now time.Duration, lane hop.Lane) []byte {
+	queue, builder, record := &c.datagrams, c.startSegment(), &sentSegment{}
 	var customer fleet.CustomerID
 	for len(queue.taken) > 0 && len(builder.plaintext) < maxSegmentBytes {
 		if queue.taken[0].customer != customer {
@@ -229,7 +219,7 @@ func (c *channel) sealDatagrams(now time.Duration) []byte {
 		packet := queue.taken[0].packet
 		builder.addChunk(chunkDatagram, packet)
 		if whole := queue.taken[0].whole; whole != nil {
-			queue.unconfirmed = append(queue.unconfirmed, sealedDatagram{c.nextNumber, custody.TakenDatagram{Datagram: whole.Datagram, Customer: whole.Customer}})
+			record.datagrams = append(record.datagrams, custody.TakenDatagram{Datagram: whole.Datagram, Customer: whole.Customer})
 			c.nextSyncAt = min(c.nextSyncAt, now+c.computeProgressInterval()) // Its probe asks for a receipt.
 		}
 		queue.taken[0], queue.taken, queue.takenBytes = takenFragment{}, queue.taken[1:], queue.takenBytes-len(packet)
@@ -237,5 +227,8 @@ func (c *channel) sealDatagrams(now time.Duration) []byte {
 	if len(builder.plaintext) == 0 {
 		return nil
 	}
-	return c.sealSegment(now, hop.LaneControl, builder, nil)
+	if !record.hasContent() {
+		record = nil
+	}
+	return c.sealSegment(now, lane, builder, record)
 }

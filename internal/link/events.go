@@ -28,8 +28,9 @@ type EventStore interface {
 	ConfirmEvents(last custody.EventID)
 	// SaveEvents commits a batch on the ground, skipping repeats, and then calls done.
 	SaveEvents(events []custody.LocalEvent, done func())
-	// ReportUnconfirmedDatagram adds the event of a datagram that was in flight at the end of its session. It works even after the link was stopped.
-	ReportUnconfirmedDatagram(datagram custody.TakenDatagram)
+	// ReportUnconfirmedDatagram adds the event of a datagram that was in flight at the end of its session, or else is missing from the peer's receipts.
+	// It works even after the link was stopped.
+	ReportUnconfirmedDatagram(datagram custody.TakenDatagram, hasSessionEnded bool)
 }
 
 // eventExchange is the state of the events in one session.

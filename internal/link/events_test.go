@@ -3,6 +3,7 @@ package link
 import (
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,7 +18,9 @@ type memoryEventStore struct {
 	unconfirmedCount int
 }
 
-func (s *memoryEventStore) ReportUnconfirmedDatagram(custody.TakenDatagram) { s.unconfirmedCount++ }
+func (s *memoryEventStore) ReportUnconfirmedDatagram(custody.TakenDatagram, bool) {
+	s.unconfirmedCount++
+}
 
 func (s *memoryEventStore) GetEventBatch() []custody.LocalEvent { return s.batch }
 
@@ -68,7 +71,7 @@ func TestOnlyDatagramsWithoutAReceiptAreReportedWhenTheLinkStops(t *testing.T) {
 			}
 			sender.events.store = events
 			store.QueueDatagram(100)
-			p.waitUntil(time.Second, "a sealed datagram", func() bool { return len(sender.datagrams.unconfirmed) > 0 })
+			p.waitUntil(time.Second, "a sealed datagram", func() bool { return sender.flight.hasDatagrams() })
 			p.scheduler.RunFor(delay)
 			if stopLink(); (events.unconfirmedCount == 1) != (delay == 0) {
 				t.Errorf("%d datagrams were reported at a stop after %s; on board: %t", events.unconfirmedCount, delay, isOnBoard)
@@ -82,9 +85,15 @@ func TestDatagramInFlightIsReportedIfTheSessionEndsAfterItsPath(t *testing.T) {
 	sender := p.groundLink.channel
 	sender.events.store = events
 	p.ground.store.QueueDatagram(100)
-	p.waitUntil(time.Second, "a sealed datagram", func() bool { return len(sender.datagrams.unconfirmed) > 0 })
+	p.waitUntil(time.Second, "a sealed datagram", func() bool { return sender.flight.hasDatagrams() })
 	sender.setPath(path{})
 	if p.groundLink.Stop(); events.unconfirmedCount != 1 {
 		t.Errorf("%d datagrams were reported, expected 1", events.unconfirmedCount)
 	}
+}
+
+func (f *flight) hasDatagrams() bool {
+	return slices.ContainsFunc(f.lanes, func(lane *laneFlight) bool {
+		return slices.ContainsFunc(lane.segments, func(sent sentSegment) bool { return len(sent.datagrams) > 0 })
+	})
 }

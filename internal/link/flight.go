@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/link/hop"
 )
 
@@ -54,11 +55,15 @@ type sentSegment struct {
 	ranges  []byteRange
 	reports []sentReport
 	hasTime bool
+	// datagrams has those whose last fragment is in the segment, without their packets.
+	datagrams []custody.TakenDatagram
 	// directStream is 0 unless the segment is a direct one.
 	directStream uint64
 }
 
-func (s *sentSegment) hasContent() bool { return len(s.ranges)+len(s.reports) > 0 || s.hasTime }
+func (s *sentSegment) hasContent() bool {
+	return len(s.ranges)+len(s.reports)+len(s.datagrams) > 0 || s.hasTime
+}
 
 // laneFlight is the unsettled segments of one lane of one path, in order. Each stream's direct segments have their own.
 type laneFlight struct {
@@ -142,8 +147,14 @@ func (f *flight) takeFirstSegment(lane *laneFlight) sentSegment {
 	return first
 }
 
-// abandonSegments counts the selected segments as lost.
+// abandonSegments counts the selected segments as lost. Those with datagrams are never sent again, so they wait for a receipt instead.
 func (f *flight) abandonSegments(isSelected func(*laneFlight, *sentSegment) bool, onLost func(*sentSegment)) {
+	f.removeSegments(func(lane *laneFlight, sent *sentSegment) bool {
+		return len(sent.datagrams) == 0 && isSelected(lane, sent)
+	}, onLost)
+}
+
+func (f *flight) removeSegments(isSelected func(*laneFlight, *sentSegment) bool, onLost func(*sentSegment)) {
 	f.lanes = slices.DeleteFunc(f.lanes, func(lane *laneFlight) bool {
 		lane.segments = slices.DeleteFunc(lane.segments, func(segment sentSegment) bool {
 			isLost := isSelected(lane, &segment)

@@ -9,6 +9,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
+	"github.com/kovarra-orbital/passvpn/internal/link/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/link/spool"
 )
@@ -400,7 +401,8 @@ func (g *Ground) advanceSession(now time.Duration, contacts []Contact) time.Dura
 	rates.Send = carrier.contact.Rates.Send
 	g.channel.setPath(path{g.pathID, rates, carrier.mayGoLive() && carrier.status.Hop.IsAnswered})
 	deadline = min(deadline, g.channel.advanceDatagrams(now, carrier.outbox))
-	for _, seal := range [...]func(time.Duration) []byte{g.channel.sealControl, g.channel.sealDatagrams} {
+	sealDatagrams := func(now time.Duration) []byte { return g.channel.sealDatagrams(now, hop.LaneControl) }
+	for _, seal := range [...]func(time.Duration) []byte{g.channel.sealControl, sealDatagrams} {
 		for segment := seal(now); segment != nil; segment = seal(now) {
 			carrier.pending.Segments = append(carrier.pending.Segments, segment)
 		}

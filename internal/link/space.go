@@ -375,7 +375,7 @@ func (s *Space) fillLanes(now time.Duration) {
 		}
 	}
 	if hasRoom && len(c.datagrams.taken) > 0 {
-		s.sendSegment(datagramLane, c.sealDatagrams(now))
+		s.sendSegment(datagramLane, c.sealDatagrams(now, datagramLane))
 	}
 	if s.output.NeedsMessage(hop.LaneCommand) {
 		s.sendSegment(hop.LaneCommand, c.sealProbe(now, hop.LaneCommand))

@@ -22,8 +22,11 @@ const (
 	reasonUnreadable  = "unreadable"
 )
 
-// reasonSessionEnded is the reason of the outcome_unknown event of a datagram in flight.
-const reasonSessionEnded = "session_ended"
+// The reasons of the outcome_unknown event of a datagram in flight.
+const (
+	reasonSessionEnded    = "session_ended"
+	reasonLinkInterrupted = "link_interrupted"
+)
 
 // ReadPacketAddresses returns the source and the destination of an IPv4 packet of at least 20 bytes. Ports are 0 unless it has a UDP header.
 func ReadPacketAddresses(packet header.IPv4) (source, destination netip.AddrPort) {
@@ -40,6 +43,8 @@ func ReadPacketAddresses(packet header.IPv4) (source, destination netip.AddrPort
 type reportedFragments struct {
 	mutex sync.Mutex
 	keys  []ipfragment.Key
+	// firstFragments has the headers of the latest first fragments that were discarded, which alone have their datagrams' ports.
+	firstFragments []header.IPv4
 }
 
 const maxReportedFragmentCount = 64
@@ -54,12 +59,48 @@ func (r *reportedFragments) addFragment(fragment header.IPv4) (isNew bool) {
 	return isNew
 }
 
+func (r *reportedFragments) addFirstFragment(fragment header.IPv4) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	headers := slices.Clone(fragment[:min(len(fragment), header.IPv4MaximumHeaderSize+header.UDPMinimumSize)])
+	r.firstFragments = append(r.firstFragments[max(len(r.firstFragments)+1-maxReportedFragmentCount, 0):], headers)
+}
+
+// findFirstFragment returns the headers of the first fragment of packet's datagram if they are known, or else packet.
+func (r *reportedFragments) findFirstFragment(packet header.IPv4) header.IPv4 {
+	if packet.FragmentOffset() == 0 {
+		return packet
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, first := range slices.Backward(r.firstFragments) {
+		if ipfragment.GetKey(first) == ipfragment.GetKey(packet) {
+			return first
+		}
+	}
+	return packet
+}
+
+// ReportDiscardedLinkPacket implements Service.
+func (s queryService) ReportDiscardedLinkPacket(packet []byte, reason string) {
+	switch fragment := header.IPv4(packet); {
+	case len(packet) < header.IPv4MinimumSize:
+	case !fragment.More():
+		s.reportExpiredDatagram(packet, reason)
+	case fragment.FragmentOffset() == 0:
+		s.localEvents.fragments.addFirstFragment(packet)
+	}
+}
+
 // ReportUndeliveredPacket implements Service.
 func (s queryService) ReportUndeliveredPacket(packet []byte, reason string) {
-	if len(packet) < header.IPv4MinimumSize || ipfragment.IsFragment(packet) && !s.localEvents.fragments.addFragment(packet) {
-		return
+	if len(packet) >= header.IPv4MinimumSize && (!ipfragment.IsFragment(packet) || s.localEvents.fragments.addFragment(packet)) {
+		s.reportExpiredDatagram(packet, reason)
 	}
-	device, payload := ReadPacketAddresses(packet)
+}
+
+func (s queryService) reportExpiredDatagram(packet header.IPv4, reason string) {
+	device, payload := ReadPacketAddresses(s.localEvents.fragments.findFirstFragment(packet))
 	isFromPayload := s.config.BootID == 0
 	if isFromPayload {
 		device, payload = payload, device
@@ -120,6 +161,10 @@ func (d *datagramStore) reportTakenDatagram(taken *custody.TakenDatagram, kind c
 }
 
 // ReportUnconfirmedDatagram implements link.EventStore.
-func (d *datagramStore) ReportUnconfirmedDatagram(datagram custody.TakenDatagram) {
-	d.reportTakenDatagram(&datagram, custody.EventOutcomeUnknown, reasonSessionEnded)
+func (d *datagramStore) ReportUnconfirmedDatagram(datagram custody.TakenDatagram, hasSessionEnded bool) {
+	reason := reasonLinkInterrupted
+	if hasSessionEnded {
+		reason = reasonSessionEnded
+	}
+	d.reportTakenDatagram(&datagram, custody.EventOutcomeUnknown, reason)
 }

@@ -193,6 +193,6 @@ func (d *datagramStore) DeliverDatagram(customer fleet.CustomerID, packet []byte
 	if device, isAllowed := d.side.authorizeDatagram(customer, source, destination); isAllowed {
 		d.host.notices.sendNotice(Notice{Kind: NoticeDatagram, Device: device, Packet: packet})
 	} else if payload := d.host.config.GetRegistry().GetPayloadByAddress(source); payload != nil && payload.Customer == customer && payload.Spacecraft == d.spacecraft.ID {
-		d.host.ReportUndeliveredPacket(packet, reasonForbidden)
+		d.host.ReportDiscardedLinkPacket(packet, reasonForbidden)
 	}
 }

@@ -109,7 +109,7 @@ func (n *noticeRouter) sendToOwner(notice Notice) {
 
 func (n *noticeRouter) discardNotice(notice Notice, reason string) {
 	if n.host.Counters.UndeliverableNotices.Add(1); notice.Kind == NoticeDatagram {
-		n.host.ReportUndeliveredPacket(notice.Packet, reason)
+		n.host.ReportDiscardedLinkPacket(notice.Packet, reason)
 	}
 }
 

@@ -84,7 +84,11 @@ type Service interface {
 	SendDatagram(datagram Datagram, done func(err error))
 	// ReportRefusal adds the event of traffic that the edge has refused by itself. It does not block.
 	ReportRefusal(refusal Refusal)
-	// ReportUndeliveredPacket adds the event of a NoticeDatagram's packet that is never delivered. It does not block.
+	// ReportDiscardedLinkPacket takes a NoticeDatagram's packet that was discarded before reassembly. It does not block.
+	// It adds an event only for a datagram's last fragment, because the sender can queue the datagram again until it has sent that.
+	ReportDiscardedLinkPacket(packet []byte, reason string)
+	// ReportUndeliveredPacket adds the event of a datagram whose last fragment has arrived, and that is never delivered.
+	// packet is any of its fragments. It does not block.
 	ReportUndeliveredPacket(packet []byte, reason string)
 	// SetNoticeHandler sets the edge's receiver of notices. It runs on several loops at once, so it must not block.
 	SetNoticeHandler(handler func(Notice))
