@@ -10,8 +10,6 @@ import (
 // This file gives the uplink to a station without a downlink that is faster than the two-way station that the spacecraft has selected.
 
 const (
-	// Parity and framing leave a one-way hop at least this share of its rate.
-	oneWayEfficiency = 0.75
 	// A lost frame is repaired at the end of its span, so progress can pause for the airtime of two spans.
 	stallBytes      = 2 * 1024 * fleet.MaxFrameBytes
 	minStallTimeout = 5 * time.Second
@@ -22,7 +20,8 @@ const (
 type stallDetector struct {
 	isStalled bool
 	deadline  time.Duration
-	// confirmedEnds has the SendStart of each stream with transmitted and unconfirmed bytes when deadline was set.
+	// confirmedEnds has the confirmed position of each stream with a transmitted and unconfirmed opening or byte when deadline was set.
+	// It is 0 before the opening, and then 1 + SendStart.
 	confirmedEnds map[uint64]uint64
 }
 
@@ -36,28 +35,35 @@ func (g *Ground) selectFasterOneWay(now time.Duration) *stager {
 			isAnswered = isAnswered || s.status.Hop.IsAnswered && !s.isRestartSuspected
 		}
 	}
+	for _, s := range g.stagers {
+		// Its own hop is never answered, so it waits only for a two-way route's answer, and only if a restart could fail a released stream.
+		if s.contact.IsLocked && !s.contact.Rates.IsTwoWay() && (isAnswered || twoWayRate == 0 || g.peer.HasCounter) {
+			s.isRestartSuspected = false
+		}
+	}
 	if twoWayRate == 0 || g.channel == nil {
 		return nil
 	}
 	s := g.stagers[0]
-	if isAnswered && s.contact.IsLocked && !s.contact.Rates.IsTwoWay() {
-		s.isRestartSuspected = false // Its own hop is never answered.
-	}
-	if !s.contact.IsConnected || s.isOutOfSync || s.isRestartSuspected || float64(s.contact.Rates.Send)*oneWayEfficiency <= float64(twoWayRate) || s.detectStall(now) {
+	if !s.contact.IsConnected || s.isOutOfSync || s.isRestartSuspected || !fleet.IsOneWayUplinkFaster(uint64(s.contact.Rates.Send), uint64(twoWayRate)) || s.detectStall(now) {
 		return nil
 	}
 	return s
 }
 
-// detectStall reports whether any stream's transmitted bytes have ever stayed unconfirmed for a whole timeout without progress.
+// detectStall reports whether any stream's transmitted opening or bytes have ever stayed unconfirmed for a whole timeout without progress.
 func (s *stager) detectStall(now time.Duration) bool {
 	if stall := &s.stall; !stall.isStalled && now >= stall.deadline {
 		previousEnds := stall.confirmedEnds
 		stall.confirmedEnds, stall.deadline = map[uint64]uint64{}, now+min(minStallTimeout+s.contact.Rates.Send.ComputeTime(stallBytes), maxStallTimeout)
 		for number, c := range s.outbox.cursors {
-			if c.departed > c.view.SendStart && !c.view.IsPaused {
+			position, isUnconfirmed := 1+c.view.SendStart, c.departed > c.view.SendStart
+			if c.view.Report.Spec != nil {
+				position, isUnconfirmed = 0, isUnconfirmed || c.hasDeparted
+			}
+			if isUnconfirmed && !c.view.IsPaused {
 				end, wasUnconfirmed := previousEnds[number]
-				stall.confirmedEnds[number], stall.isStalled = c.view.SendStart, stall.isStalled || wasUnconfirmed && end == c.view.SendStart
+				stall.confirmedEnds[number], stall.isStalled = position, stall.isStalled || wasUnconfirmed && end == position
 			}
 		}
 	}

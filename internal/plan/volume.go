@@ -13,14 +13,30 @@ import (
 // bytes after frame headers, authentication tags and acknowledgements.
 const UplinkEfficiency = 0.97
 
-// interval is a time range with at least one contact and a constant best uplink rate.
+// oneWayUplinkEfficiency replaces UplinkEfficiency without a downlink, where parity follows the bytes.
+const oneWayUplinkEfficiency = 0.8
+
+// interval is a time range with at least one contact and constant best uplink rates.
 type interval struct {
 	start, end fleet.Time
-	uplinkBPS  uint64
+	// uplinkBPS is the highest rate of all contacts, and twoWayBPS of those with a downlink.
+	uplinkBPS, twoWayBPS uint64
 }
 
-func (i interval) getByteRate() float64 { return float64(i.uplinkBPS) * UplinkEfficiency / 8 }
-func (i interval) getVolume() float64   { return i.getByteRate() * i.end.Sub(i.start).Seconds() }
+func (i interval) getByteRate() float64 {
+	if fleet.IsOneWayUplinkFaster(i.uplinkBPS, i.twoWayBPS) {
+		return float64(i.uplinkBPS) * oneWayUplinkEfficiency / 8
+	}
+	return float64(i.twoWayBPS) * UplinkEfficiency / 8
+}
+
+func (i interval) getVolume() float64 { return i.getByteRate() * i.end.Sub(i.start).Seconds() }
+
+// getMaxVolume ignores parity.
+func (i interval) getMaxVolume() float64 {
+	i.twoWayBPS = i.uplinkBPS
+	return i.getVolume()
+}
 
 // iterateIntervals yields a spacecraft's intervals after from, in order. The
 // spacecraft has one receiver, so overlapping contacts give their highest rate.
@@ -39,7 +55,10 @@ func (p *Plan) iterateIntervals(spacecraft string, from fleet.Time) iter.Seq[int
 			}
 			for _, contact := range active {
 				current.end = min(current.end, findSegmentEnd(contact, now))
-				current.uplinkBPS = max(current.uplinkBPS, contact.GetRate(now).UplinkBPS)
+				rate := contact.GetRate(now)
+				if current.uplinkBPS = max(current.uplinkBPS, rate.UplinkBPS); rate.DownlinkBPS > 0 {
+					current.twoWayBPS = max(current.twoWayBPS, rate.UplinkBPS)
+				}
 			}
 			if len(active) > 0 && !yield(current) {
 				return
@@ -61,15 +80,24 @@ func findSegmentEnd(contact *fleet.Contact, at fleet.Time) fleet.Time {
 // GetUplinkVolume returns the stream bytes that the plan can carry to a
 // spacecraft between from and to. isKnown reports whether the spacecraft's horizon reaches to.
 func (p *Plan) GetUplinkVolume(spacecraft string, from, to fleet.Time) (bytes uint64, isKnown bool) {
+	return p.sumVolume(spacecraft, from, to, interval.getVolume), p.GetSpacecraftHorizon(spacecraft) >= to
+}
+
+// GetMaxUplinkVolume is GetUplinkVolume without the cost of parity, so that a spool of this size outlasts its pass.
+func (p *Plan) GetMaxUplinkVolume(spacecraft string, from, to fleet.Time) uint64 {
+	return p.sumVolume(spacecraft, from, to, interval.getMaxVolume)
+}
+
+func (p *Plan) sumVolume(spacecraft string, from, to fleet.Time, getVolume func(interval) float64) uint64 {
 	var volume float64
 	for current := range p.iterateIntervals(spacecraft, from) {
 		if current.start >= to {
 			break
 		}
 		current.end = min(current.end, to)
-		volume += current.getVolume()
+		volume += getVolume(current)
 	}
-	return uint64(min(volume, math.MaxInt64)), p.GetSpacecraftHorizon(spacecraft) >= to
+	return uint64(min(volume, math.MaxInt64))
 }
 
 // EstimateDelivery returns when the last of bytes, queued at from, is

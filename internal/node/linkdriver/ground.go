@@ -212,8 +212,7 @@ const maxWaitingContacts = 2
 func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) link.Contact {
 	schedule, path := l.config.Control.GetPlan(), l.config.Backhaul.GetPath(planned.Station)
 	countVolume := func(from fleet.Time) int {
-		volume, _ := schedule.GetUplinkVolume(planned.Spacecraft, from, planned.End)
-		return int(min(volume, 1<<30))
+		return int(min(schedule.GetMaxUplinkVolume(planned.Spacecraft, from, planned.End), 1<<30))
 	}
 	contact := link.Contact{
 		ID: planned.ID, Station: planned.Station, End: planned.End,

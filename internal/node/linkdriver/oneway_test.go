@@ -1,6 +1,7 @@
 package linkdriver
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -120,4 +121,64 @@ func TestCommandThatTheFasterOneWayStationLosesIsRepairedBesideAnUpload(t *testi
 	if f.runUntil(60); f.countDurableBytes(command) != 200 {
 		t.Errorf("%g bytes of the command are on board after 44 s", f.countDurableBytes(command))
 	}
+}
+
+func TestOpeningThatTheFasterOneWayStationLosesIsRepaired(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 200, 64_000, 1e6, 10, 0}, pass{"gs-2", 12, 200, uplinkBPS, 0, 10, 0})
+	f.addFade("gs-2", 15, 18)
+	f.runUntil(16)
+	connection := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 0)
+	if f.runUntil(60); f.spaceStore.Streams[connection] == nil {
+		t.Error("the stream without bytes is not on board after 44 s")
+	}
+}
+
+func TestLiveCommandPassesAfterAnUplinkOnlyPassIsInterrupted(t *testing.T) {
+	for _, applied := range []conditions{defaultConditions, conditionsWithoutCounter} {
+		for _, cause := range []string{"carrier", "backhaul"} {
+			f := newFixtureWithConditions(t, 1, applied, earlierPass, pass{"gs-2", 12, 100, uplinkBPS, 0, 10, 0})
+			if cause == "carrier" {
+				outage := channel.Condition{Window: channel.Window{Station: "gs-2", Spacecraft: "sat-1", Start: toTime(15), End: toTime(18)}, DelayMS: 10, Loss: 1}
+				if err := f.radio.SetSchedule(channel.Schedule{Version: channel.ScheduleVersion, IsTrackedVisible: true, Conditions: []channel.Condition{outage}}); err != nil {
+					t.Fatal(err)
+				}
+			} else {
+				f.runUntil(15)
+				f.cutBackhaul("gs-2")
+				f.runUntil(18)
+				delete(f.backhauls, "gs-2")
+			}
+			f.runUntil(25)
+			command := f.openStream(f.groundStore, 1, fleet.PriorityExpedited, 200)
+			f.groundStore.UpdateStream(command, func(stream *linktest.Stream) { stream.StageableUntil = 0 })
+			f.assertRange("delay after a loss of the "+cause, f.measureArrival(f.spaceStore, command), 0, 1)
+		}
+	}
+}
+
+func TestUplinkOnlyPassCarriesItsPlannedVolume(t *testing.T) {
+	for _, test := range []struct{ oneWayBPS, twoWayBPS uint64 }{
+		{64_000, 0}, {256_000, 0}, {uplinkBPS, 0}, {10e6, 0}, {uplinkBPS, 64_000}, {uplinkBPS, 1_400_000}, {uplinkBPS, 1_550_000},
+	} {
+		passes := []pass{earlierPass, {"gs-2", 12, 132, test.oneWayBPS, 0, 10, 0}}
+		if test.twoWayBPS > 0 {
+			passes = append(passes, pass{"gs-1", 12, 132, test.twoWayBPS, 5e6, 10, 0})
+		}
+		f := newFixture(t, 1, passes...)
+		f.runUntil(4)
+		f.addBacklog(f.groundStore, 1, 1e9)
+		f.runUntil(133)
+		volumeBytes, _ := f.plan.GetUplinkVolume("sat-1", toTime(12), toTime(132))
+		f.assertRange(fmt.Sprintf("share of the planned volume at %+v", test), float64(f.spaceStore.ReceivedBytes)/float64(volumeBytes), 0.99, 1.1)
+	}
+}
+
+func TestUplinkOnlyPassWithoutBackhaulIsStagedWhole(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-2", 30, 90, uplinkBPS, 0, 10, 0})
+	f.runUntil(4)
+	f.addBacklog(f.groundStore, 1, 1e9)
+	f.runUntil(29)
+	f.cutBackhaul("gs-2")
+	uplink, _ := f.measureGoodput(30, 90.2)
+	f.assertRange("utilization", uplink/uplinkBPS, 0.84, 1)
 }
