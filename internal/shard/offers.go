@@ -9,7 +9,10 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
 
-const offerRepeatInterval = time.Second
+const (
+	offerRepeatInterval = time.Second
+	maxOrderedCount     = 1 << 16
+)
 
 // offerer decides when the edge is asked to connect the streams that the far side opened.
 type offerer struct {
@@ -33,7 +36,7 @@ type offer struct {
 
 func newOfferer(context *queueContext, writers *writerTable) *offerer {
 	o := &offerer{
-		queueContext: context, writers: writers, waiting: map[uint64]*offer{}, ordered: recentSet{capacity: maxTombstoneCount}, successors: map[uint64][]uint64{},
+		queueContext: context, writers: writers, waiting: map[uint64]*offer{}, ordered: recentSet{capacity: maxOrderedCount}, successors: map[uint64][]uint64{},
 	}
 	o.candidates = loop.NewWorkQueue(o.loop, 0, func(number uint64) { o.sendOffer(number, false) })
 	o.repeats = loop.NewWorkQueue(o.loop, offerRepeatInterval, func(number uint64) { o.sendOffer(number, true) })

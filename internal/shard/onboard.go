@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// This covers more streams than the link's replay window can hold stale frames for.
-	maxTombstoneCount = 1 << 16
-
 	// With this much waiting for the downlink, a spacecraft saves its payloads'
 	// bulk output at a limited rate, so that the disk stays fast for small commits.
 	ingestThrottleBytes  = 64 << 20
@@ -28,8 +25,8 @@ type onboardSide struct {
 	admission *admitter
 
 	locks *connectLocker
-	// tombstones has the streams deleted in this boot, which a delayed frame must not create again.
-	tombstones recentSet
+	// tombstones has the streams deleted in this boot, which neither a delayed frame nor the ground after a recovery override may create again.
+	tombstones closedSet
 	// ingestReadyAt is when the throttled bytes granted so far are paid for.
 	ingestReadyAt time.Duration
 	// releasedBytes is about what the link took in the releaseDecayTime before releasedAt.
@@ -39,7 +36,7 @@ type onboardSide struct {
 }
 
 func newOnboardSide(q *queueLeader) *onboardSide {
-	return &onboardSide{queueContext: q.queueContext, datagrams: q.store.datagramStore, admission: q.admission, locks: newConnectLocker(q.queueContext), tombstones: recentSet{capacity: maxTombstoneCount}}
+	return &onboardSide{queueContext: q.queueContext, datagrams: q.store.datagramStore, admission: q.admission, locks: newConnectLocker(q.queueContext)}
 }
 
 func (o *onboardSide) startSide() {

@@ -27,3 +27,28 @@ func TestIngestThrottleSparesAStreamThatTheLinkWaitsFor(t *testing.T) {
 		}
 	}
 }
+
+func TestClosedStreamIsNeverOpenedAgain(t *testing.T) {
+	g := startGroundLeader(t)
+	side := newOnboardSide(g.findQueueLeader(g.requireOpen("").GetInfo().ID.Spacecraft))
+	mayOpen := func(number uint64) bool {
+		return side.authorizeReport(custody.Report{Number: number, Spec: &custody.Spec{}}).Spec != nil
+	}
+	const closedNumber, waitingNumber = 2, 4
+	side.authorizeReport(custody.Report{Number: closedNumber, IsClosed: true})
+	number := uint64(waitingNumber)
+	for range 100_000 {
+		number += 2
+		side.authorizeReport(custody.Report{Number: number, IsClosed: true})
+	}
+	if mayOpen(closedNumber) || !mayOpen(waitingNumber) {
+		t.Errorf("mayOpen is %t for the closed stream and %t for the waiting one, expected false and true", mayOpen(closedNumber), mayOpen(waitingNumber))
+	}
+	for range 1 << 19 { // More than the set's capacity.
+		number += 128
+		side.authorizeReport(custody.Report{Number: number, IsClosed: true})
+	}
+	if mayOpen(closedNumber) || mayOpen(number) || !mayOpen(number-2) || !mayOpen(number+2) {
+		t.Errorf("after an eviction, stream %d or %d may be opened, or a neighbour of the latter may not", closedNumber, number)
+	}
+}
