@@ -186,7 +186,7 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 			in.Stop = StopStateLost
 		}
 		in.InDoubtBytes = max(min(command.Sent, in.Saved), in.Delivered) - in.Delivered
-	case command.Stop == StopRefused && stream.ID.IsFromSpace():
+	case command.Stop == StopRefused && stream.ID.IsFromSpace() && t.revision > 0:
 		t.setState(stream, StateFailed, stopReasons[StopRefused])
 	case stream.ID.IsFromSpace():
 		in.HasMissedFIN = t.revision >= 2 && stream.Out.End != EndFIN

@@ -26,3 +26,16 @@ func TestOnlyRevision0EvictsTheOldestStreamOfTheLargestClass(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalOfAPayloadStreamKeepsTheEffectOfItsRevision(t *testing.T) {
+	for revision := range uint8(CommandRevision + 1) {
+		machine, id := NewMachine(1, false), fleet.StreamID{Spacecraft: 1, Number: 1}
+		reports := &SaveReports{Reports: []PeerReport{{Report: Report{Number: id.Number, Spec: &Spec{}, Saved: 9}}}}
+		machine.Apply(1, &Command{Now: 1, Revision: revision, Stream: fleet.StreamID{Spacecraft: 1}, SaveReports: reports}, 0)
+		machine.Apply(2, &Command{Now: 2, Revision: revision, Stream: id, Detach: &Detach{Stop: StopRefused}}, 0)
+		expectedCount := min(int(revision), 1)
+		if state, count := machine.GetStream(id).State, len(machine.GetRecentHistory().Events); (state == StateFailed) != (revision > 0) || count != expectedCount {
+			t.Errorf("revision %d: the stream is %s with %d events, expected %d, and failed from revision 1", revision, state, count, expectedCount)
+		}
+	}
+}
