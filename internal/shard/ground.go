@@ -113,8 +113,9 @@ func (g *groundSide) estimateDelivery(stream *custody.Stream) fleet.Time {
 }
 
 // mayTransmit covers a new leader, which can resend released bytes before its first Expire command cuts the stream.
+// An override releases every stream, so the same holds for the cut of a forbidden one.
 func (g *groundSide) mayTransmit(stream *custody.Stream) bool {
-	return !stream.Out.IsPastDeadline(g.host.config.Clock.Now())
+	return !stream.Out.IsPastDeadline(g.host.config.Clock.Now()) && (!stream.IsOverridden || g.findIsolationCut(stream) == nil)
 }
 
 func (*groundSide) passesThrough() bool { return true }

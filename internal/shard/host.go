@@ -64,6 +64,8 @@ type Config struct {
 	SubscribeStreams SubscribeStreams
 	// IsPlanCurrent is false until GetPlan has caught up after a restart. It is required with Routes.
 	IsPlanCurrent func() bool
+	// IsOverrideReplayed, if not nil, is false while GetRegistry may lack a change that the recovery override of epoch can replay.
+	IsOverrideReplayed func(epoch uint64) bool
 	// RefusalFile, if its FS is set, keeps the events of refusals without a quorum across a restart.
 	RefusalFile vfs.AtomicFile
 	// OpenHistoryTable returns the table for a shard's history index. If it is nil, the index is in memory.

@@ -12,6 +12,11 @@ func (r *replica) recordOverride() bool {
 	if r.fence.Epoch <= r.machine.GetOverrideEpoch() {
 		return true
 	}
+	// The lost commands may have cancelled streams for a change that the registry has lost too.
+	if isReplayed := r.host.config.IsOverrideReplayed; isReplayed != nil && !isReplayed(r.fence.Epoch) {
+		r.startTimer.Reset(clockPollInterval)
+		return false
+	}
 	r.proposeCommand(custody.Command{RecordOverride: r.fence.Epoch}, nil, func(*custody.Result) { r.startServing() })
 	return false
 }

@@ -36,3 +36,29 @@ func TestOverrideIsReportedAndReusesNoStreamIDOrEventSequence(t *testing.T) {
 		}
 	}
 }
+
+func TestOverriddenShardSendsNothingThatTheReplayedRegistryForbids(t *testing.T) {
+	isReplayed := false
+	g := startGroundLeader(t, func(config *Config) { config.IsOverrideReplayed = func(uint64) bool { return isReplayed } })
+	handle := g.requireOpen("api:key")
+	id := handle.GetInfo().ID
+	handle.Write(0, []byte("deorbit"))
+	g.RunFor(time.Second)
+	g.group.machine.StopLeading()
+	g.group.machine.StartLeading(fleet.Fence{Epoch: 1, Term: 1})
+	if g.RunFor(time.Second); g.replicas[1].isServing() {
+		t.Fatal("the shard serves before the registry is replayed")
+	}
+	isReplayed = true
+	g.RunFor(time.Second)
+	q := g.findQueueLeader(id.Spacecraft)
+	if !q.side.mayTransmit(q.queue.GetStream(id.Number)) {
+		t.Fatal("mayTransmit is false for a permitted stream")
+	}
+	records := g.config.GetRegistry().Records
+	records.Payloads = nil
+	g.config.GetRegistry = func() *fleet.Registry { return fleet.NewRegistry(records) }
+	if q.side.mayTransmit(q.queue.GetStream(id.Number)) {
+		t.Error("mayTransmit is true for a forbidden stream whose cut is not yet committed")
+	}
+}

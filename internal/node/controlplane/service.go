@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
@@ -54,6 +55,8 @@ type Service struct {
 	config      Config
 	machine     *machine
 	distributor *distributor
+	// overrideBarrier is that of the highest epoch passed to IsOverrideReplayed.
+	overrideBarrier atomic.Pointer[overrideBarrier]
 }
 
 // New starts a gateway's control plane, which handles transport.ProtocolControl.

@@ -1,0 +1,38 @@
+package controlplane
+
+import (
+	"sync/atomic"
+
+	"github.com/kovarra-orbital/passvpn/internal/control"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// overrideBarrier is a barrier that was sent after the recovery override of epoch.
+type overrideBarrier struct {
+	epoch uint64
+	// revision is 0 until the barrier is committed.
+	revision atomic.Uint64
+}
+
+// IsOverrideReplayed reports whether the view has the changes that the stations have returned since the recovery override of epoch.
+// The first call for an epoch sends a barrier, because IsCurrent may date from before the override. It is safe for concurrent use.
+func (s *Service) IsOverrideReplayed(epoch uint64) bool {
+	barrier := s.overrideBarrier.Load()
+	if barrier == nil || barrier.epoch < epoch {
+		if next := (&overrideBarrier{epoch: epoch}); s.overrideBarrier.CompareAndSwap(barrier, next) {
+			s.config.Loop.Post(func() { s.sendOverrideBarrier(next) })
+		}
+		return false
+	}
+	revision, view := barrier.revision.Load(), s.GetView()
+	return revision != 0 && view.GetRevision() >= revision && view.Registry.Recovery.Suspension != fleet.SuspensionReplaying
+}
+
+// sendOverrideBarrier leaves the retry to the next call of IsOverrideReplayed.
+func (s *Service) sendOverrideBarrier(barrier *overrideBarrier) {
+	s.SubmitCommand(control.Command{}, func(result control.Result, err error) {
+		if barrier.revision.Store(result.GetRevision()); err != nil {
+			s.overrideBarrier.CompareAndSwap(barrier, nil)
+		}
+	})
+}
