@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -17,7 +18,7 @@ const (
 func (s *State) GetOverrideEpoch() uint64 { return s.overrideEpoch }
 
 // recordOverride makes every node take the next view for a later one than those that were lost.
-// It suspends access until the stations have returned the lost changes, which may include revocations.
+// It suspends access until the stations have returned the lost changes, which may include revocations, and the gateways have reported their last one.
 // A counted epoch is from an earlier release, whose updates have replaced the logs of the stations.
 func (s *State) recordOverride(epoch uint64, now fleet.Time) {
 	if epoch <= s.overrideEpoch {
@@ -26,12 +27,15 @@ func (s *State) recordOverride(epoch uint64, now fleet.Time) {
 	s.overrideEpoch = epoch
 	recovery := s.deriveRecovery()
 	s.skipLostVersions()
-	switch stations := s.view.Registry.Stations; {
-	case fleet.IsClockEpoch(epoch) && !recovery.IsSuspended() && recovery.LogKey != (fleet.Key{}) && len(stations) > 0:
+	switch {
+	case fleet.IsClockEpoch(epoch) && !recovery.IsSuspended() && recovery.LogKey != (fleet.Key{}):
 		recovery.Suspension, recovery.IsOverridden, recovery.AwaitedStations, recovery.ReportedVersion = fleet.SuspensionReplaying, true, nil, 0
-		recovery.ReplayEndVersion = 0
-		for _, station := range stations {
+		recovery.ReplayEndVersion, recovery.AwaitedGateways = 0, nil
+		for _, station := range s.view.Registry.Stations {
 			recovery.AwaitedStations = append(recovery.AwaitedStations, station.Name)
+		}
+		for _, gateway := range s.view.Registry.Gateways {
+			recovery.AwaitedGateways = append(recovery.AwaitedGateways, gateway.Name)
 		}
 	case recovery.Suspension != fleet.SuspensionReplaying:
 		s.skipOverriddenIDs()
@@ -65,24 +69,28 @@ func (s *State) finishOverrideReplay() {
 	s.skipOverriddenIDs()
 }
 
-// IsOverrideWaiting reports whether access is suspended only because stations have not reported since an override.
+// IsOverrideWaiting reports whether access is suspended only because nodes have not reported since an override.
 func (s *State) IsOverrideWaiting() bool {
 	recovery := &s.view.Registry.Recovery
 	return recovery.IsOverridden && recovery.Suspension == fleet.SuspensionReplaying && recovery.ReplayEndVersion == 0 &&
 		recovery.ReportedVersion <= s.view.Registry.GetLastChange().Version
 }
 
-// endOverrideWait leaves the silent stations awaited, so that none carries traffic before checkLateStationLog.
+// endOverrideWait leaves the silent stations awaited, so that none carries traffic before checkLateStationLog, and the silent gateways too.
 func (s *State) endOverrideWait(now fleet.Time) {
 	if !s.IsOverrideWaiting() {
 		return
 	}
-	awaited, endVersion := s.view.Registry.Recovery.AwaitedStations, max(s.view.Registry.GetLastChange().Version, 1)
+	before, endVersion := s.view.Registry.Recovery, max(s.view.Registry.GetLastChange().Version, 1)
+	subject := "some stations have not returned their changes"
+	if len(before.AwaitedStations) == 0 {
+		subject = "all changes that a station has stored are replayed; some gateways have not reported"
+	}
 	s.deriveRecovery()
 	s.finishOverrideReplay()
-	s.resumeAccess("", "some stations have not returned their changes", now)
+	s.resumeAccess("", subject, now)
 	recovery := &s.view.Registry.Recovery
-	recovery.IsOverridden, recovery.AwaitedStations, recovery.ReplayEndVersion = true, awaited, endVersion
+	recovery.IsOverridden, recovery.AwaitedStations, recovery.AwaitedGateways, recovery.ReplayEndVersion = true, before.AwaitedStations, before.AwaitedGateways, endVersion
 }
 
 // checkLateStationLog suspends access for a review if log has a lost change, which can no longer be replayed.
@@ -93,8 +101,43 @@ func (s *State) checkLateStationLog(log *StationLog) {
 	recovery := s.deriveRecovery()
 	recovery.AwaitedStations = slices.DeleteFunc(slices.Clone(recovery.AwaitedStations), func(name string) bool { return name == log.Station })
 	for _, sealed := range log.Changes {
-		if _, isAuthentic := openChange(recovery.LogKey, sealed); isAuthentic && sealed.Version > recovery.ReplayEndVersion {
-			recovery.Suspension, recovery.AwaitedStations, recovery.ReportedVersion = fleet.SuspensionReplaying, nil, sealed.Version
+		if _, isAuthentic := openChange(recovery.LogKey, sealed); isAuthentic && (sealed.Version > recovery.ReplayEndVersion || s.isChangeSkipped(sealed)) {
+			suspendForReview(recovery, sealed.Version)
 		}
 	}
+}
+
+// checkSkippedChanges suspends access for a review if the change log has continued without a change of log, or without
+// that of reportedVersion. An earlier override does so. recovery is from deriveRecovery.
+func (s *State) checkSkippedChanges(recovery *fleet.Recovery, log *StationLog, reportedVersion uint64) {
+	if s.isChangeSkipped(fleet.SealedChange{Version: reportedVersion}) {
+		suspendForReview(recovery, reportedVersion)
+	}
+	for _, sealed := range log.Changes {
+		if _, isAuthentic := openChange(recovery.LogKey, sealed); isAuthentic && s.isChangeSkipped(sealed) {
+			suspendForReview(recovery, sealed.Version)
+		}
+	}
+}
+
+// checkKnownVersion does the same for a gateway's report. Before access resumes, a station may still return a later change.
+func (s *State) checkKnownVersion(recovery *fleet.Recovery, version uint64) {
+	if s.isChangeSkipped(fleet.SealedChange{Version: version}) || recovery.ReplayEndVersion != 0 && version > s.view.Registry.GetLastChange().Version {
+		suspendForReview(recovery, version)
+	}
+}
+
+// isChangeSkipped reports whether the change log spans the version of sealed without having it. sealed may lack its Ciphertext.
+func (s *State) isChangeSkipped(sealed fleet.SealedChange) bool {
+	log := s.view.Registry.ChangeLog
+	return len(log) > 0 && log[0].Version <= sealed.Version && sealed.Version <= log[len(log)-1].Version &&
+		!slices.ContainsFunc(log, func(logged fleet.SealedChange) bool {
+			return logged.Version == sealed.Version && (sealed.Ciphertext == nil || bytes.Equal(logged.Ciphertext, sealed.Ciphertext))
+		})
+}
+
+// suspendForReview leaves a suspension that no report and no timeout ends.
+func suspendForReview(recovery *fleet.Recovery, lostVersion uint64) {
+	recovery.Suspension, recovery.AwaitedStations, recovery.AwaitedGateways = fleet.SuspensionReplaying, nil, nil
+	recovery.ReportedVersion, recovery.ReplayEndVersion = max(recovery.ReportedVersion, lostVersion), max(recovery.ReplayEndVersion, 1)
 }

@@ -1,13 +1,22 @@
 package control
 
 import (
+	"fmt"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
+// overrideSnapshot returns a state that awaits only the stations.
 func overrideSnapshot(t *testing.T, survivor *State, epochOffset uint64) *State {
+	state := startOverride(t, survivor, epochOffset)
+	reportGateways(t, state, 0)
+	return state
+}
+
+func startOverride(t *testing.T, survivor *State, epochOffset uint64) *State {
 	state := restoreSnapshot(t, survivor)
 	applyCommand(t, state, Command{Time: testNow, OverrideEpoch: fleet.ComputeOverrideEpoch(testNow.ToTime(), 1<<20) + epochOffset})
 	requireSuspension(t, state, fleet.SuspensionReplaying)
@@ -73,4 +82,76 @@ func TestLateStationSuspendsAccessOnlyWithALostChange(t *testing.T) {
 	changeRegistry(t, state, RegistryChange{Recovery: &RecoveryStep{ReviewerTokenHash: "hash", Revision: RecoveryRevision}})
 	changeRegistry(t, state, RegistryChange{Recovery: &RecoveryStep{ResumesAccess: true}})
 	requireSuspension(t, state, "")
+}
+
+var endOverrideWait = RegistryChange{Recovery: &RecoveryStep{EndsOverrideWait: true}}
+
+func reportGateways(t *testing.T, state *State, knownVersion uint64) {
+	for _, gateway := range state.view.Registry.Gateways {
+		changeRegistry(t, state, RegistryChange{Recovery: &RecoveryStep{Gateway: gateway.Name, KnownVersion: knownVersion, Revision: RecoveryRevision}})
+	}
+}
+
+// requireReview checks that only an operator can resume access.
+func requireReview(t *testing.T, state *State) {
+	t.Helper()
+	changeRegistry(t, state, endOverrideWait)
+	requireSuspension(t, state, fleet.SuspensionReplaying)
+	changeRegistry(t, state, RegistryChange{Recovery: &RecoveryStep{ReviewerTokenHash: "hash", Revision: RecoveryRevision}})
+	changeRegistry(t, state, RegistryChange{Recovery: &RecoveryStep{ResumesAccess: true}})
+	requireSuspension(t, state, "")
+}
+
+func TestSecondOverrideDoesNotHideAChangeThatTheFirstHasLost(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		survivor := newLoggingState(t)
+		lost := restoreSnapshot(t, survivor)
+		addCustomer(t, lost, "beta")
+		state := overrideSnapshot(t, survivor, 1)
+		changeRegistry(t, state, endOverrideWait)
+		if state = overrideSnapshot(t, state, 2); isLate {
+			changeRegistry(t, state, endOverrideWait)
+		}
+		reportLog(t, state, "gs-1", survivor.GetView())
+		if isLate {
+			requireSuspension(t, state, "")
+		}
+		reportLog(t, state, "gs-2", lost.GetView())
+		requireReview(t, state)
+	}
+}
+
+func TestOverrideDoesNotHideAChangeThatOnlyAGatewayKnows(t *testing.T) {
+	for _, order := range []string{"first", "last", "late", "after another override", "before the log of another override"} {
+		for _, isLost := range []bool{false, true} {
+			t.Run(fmt.Sprint(order, " ", isLost), func(t *testing.T) {
+				survivor := newLoggingState(t)
+				known, stationView := restoreSnapshot(t, survivor), survivor.GetView()
+				if isLost {
+					addCustomer(t, known, "beta")
+				}
+				if strings.HasSuffix(order, "another override") {
+					earlier := startOverride(t, survivor, 1)
+					changeRegistry(t, earlier, endOverrideWait)
+					if stationView = earlier.GetView(); order == "after another override" {
+						survivor = earlier
+					}
+				}
+				state, version := startOverride(t, survivor, 2), known.view.Registry.GetLastChange().Version
+				if order == "first" || strings.HasPrefix(order, "before") {
+					reportGateways(t, state, version)
+				}
+				reportLog(t, state, "gs-1", stationView)
+				reportLog(t, state, "gs-2", stationView)
+				if order == "late" {
+					changeRegistry(t, state, endOverrideWait)
+					requireSuspension(t, state, "")
+				}
+				if reportGateways(t, state, version); isLost {
+					requireReview(t, state)
+				}
+				requireSuspension(t, state, "")
+			})
+		}
+	}
 }

@@ -32,7 +32,7 @@ type RecoveryStep struct {
 	EndsOverrideWait bool `cbor:",omitempty"`
 	// Revision is RecoveryRevision in a new step. A logged step keeps the effect of its own revision.
 	Revision uint8 `cbor:",omitempty"`
-	// KnownVersion accompanies StationLog or Gateway. It is the Membership.LastChangeVersion that the submitting gateway had at its start.
+	// KnownVersion accompanies StationLog or Gateway. It is the Membership.LastChangeVersion that the submitting gateway had at its start, or a later one.
 	KnownVersion uint64 `cbor:",omitempty"`
 	// Gateway is an awaited gateway that reports its KnownVersion.
 	Gateway string `cbor:",omitempty"`
@@ -157,6 +157,9 @@ func (s *State) applyStationLog(step RecoveryStep, now fleet.Time) {
 			recovery.AwaitedStations = append(recovery.AwaitedStations, station.Name)
 		}
 	}
+	if recovery.IsOverridden {
+		s.checkSkippedChanges(recovery, log, before.Recovery.ReportedVersion)
+	}
 	s.finishReport(recovery, step, now)
 }
 
@@ -165,6 +168,9 @@ func (s *State) applyGatewayReport(step RecoveryStep, now fleet.Time) {
 	recovery.AwaitedGateways = slices.DeleteFunc(slices.Clone(recovery.AwaitedGateways), func(name string) bool { return name == step.Gateway })
 	if len(recovery.AwaitedGateways) == 0 {
 		recovery.AwaitedGateways = nil // A decoded snapshot has nil.
+	}
+	if recovery.IsOverridden {
+		s.checkKnownVersion(recovery, step.KnownVersion)
 	}
 	s.finishReport(recovery, step, now)
 }
@@ -178,7 +184,7 @@ func (s *State) finishReport(recovery *fleet.Recovery, step RecoveryStep, now fl
 	}
 	isComplete := recovery.ReportedVersion != 0 && recovery.ReportedVersion == lastVersion
 	if recovery.IsOverridden { // The stations may lag behind the log that has survived.
-		isComplete = recovery.ReportedVersion <= lastVersion
+		isComplete = s.IsOverrideWaiting()
 	}
 	if recovery.Suspension == fleet.SuspensionReplaying && len(recovery.AwaitedStations)+len(recovery.AwaitedGateways) == 0 && isComplete {
 		subject := "all changes made after the backup are replayed"

@@ -36,13 +36,13 @@ type Recovery struct {
 	ReviewerTokenHash string `json:"reviewer_token_hash,omitempty"`
 	// IsOverridden says that Suspension and AwaitedStations follow a recovery override, not a restore.
 	IsOverridden bool `json:"is_overridden,omitempty"`
-	// ReplayEndVersion, unless 0, is that of the last change before an override resumed access without AwaitedStations.
+	// ReplayEndVersion, unless 0, says that an override can replay no more changes. While access is resumed, it is that of the last change before.
 	ReplayEndVersion uint64 `json:"replay_end_version,omitempty"`
 	// RestoredAt is the time of the latest restore, or 0.
 	RestoredAt Time `json:"restored_at,omitempty"`
 	// RestoredKeyCounts has the number of idempotency keys and jobs that each shard must restore before it serves.
 	RestoredKeyCounts map[GroupID]int `json:"restored_key_counts,omitempty"`
-	// AwaitedGateways have not reported the last change in their generation_file since the restore. The replay does not end until they do.
+	// AwaitedGateways have not reported the last change in their generation_file since the restore or the override. The replay of a restore does not end until they do.
 	AwaitedGateways []string `json:"awaited_gateways,omitempty"`
 }
 

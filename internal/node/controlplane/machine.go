@@ -20,7 +20,7 @@ const (
 	// historyMethod returns the list of retained versions for 0, or else that version as a plan.Diff in the payload,
 	// which both sides convert off the loop.
 	historyMethod rpc.Method[uint64, response] = "control.history"
-	// overrideReportTimeout is how long access waits for the stations' change logs after a recovery override.
+	// overrideReportTimeout is how long access waits for the reports of stations and gateways after a recovery override.
 	overrideReportTimeout = 5 * time.Second
 )
 
@@ -221,15 +221,7 @@ func (m *machine) serveIfCurrent() {
 	if m.unservedFence = nil; !m.state.IsSeeded() {
 		m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Seed: config.Seed, TracksJoins: true}), nil, nil)
 	}
-	if m.state.IsOverrideWaiting() {
-		queue := m.planQueue
-		config.Loop.NewTimer(func() {
-			if m.planQueue == queue && m.state.IsOverrideWaiting() { // The queue identifies the term.
-				change := control.RegistryChange{Recovery: &control.RecoveryStep{EndsOverrideWait: true}}
-				m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Registry: &change}), nil, nil)
-			}
-		}).Reset(overrideReportTimeout)
-	}
+	m.limitOverrideWait()
 	config.Router.Serve(fleet.ControlGroup, fence)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // overrideBarrier is a barrier that was sent after the recovery override of epoch.
@@ -35,4 +36,23 @@ func (s *Service) sendOverrideBarrier(barrier *overrideBarrier) {
 			s.overrideBarrier.CompareAndSwap(barrier, nil)
 		}
 	})
+}
+
+// limitOverrideWait resumes access without the silent nodes. It repeats, since a late station may still return a change that a gateway has reported.
+func (m *machine) limitOverrideWait() {
+	recovery := &m.state.GetView().Registry.Recovery
+	if !recovery.IsOverridden || recovery.Suspension != fleet.SuspensionReplaying {
+		return
+	}
+	config, queue := m.service.config, m.planQueue
+	config.Loop.NewTimer(func() {
+		if m.planQueue != queue { // The queue identifies the term.
+			return
+		}
+		if m.state.IsOverrideWaiting() {
+			change := control.RegistryChange{Recovery: &control.RecoveryStep{EndsOverrideWait: true}}
+			m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Registry: &change}), nil, nil)
+		}
+		m.limitOverrideWait()
+	}).Reset(overrideReportTimeout)
 }

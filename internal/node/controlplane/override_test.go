@@ -33,3 +33,27 @@ func TestOverrideIsReplayedOnlyAfterTheControlGroupHasResumedAccess(t *testing.T
 	requireReplayed(overrideReportTimeout/2, false) // gs-1 is silent.
 	requireReplayed(overrideReportTimeout, true)
 }
+
+func TestRunningGatewayReportsALostChangeAndAccessResumesAfterItsLateReplay(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.startChangeLog()
+	machine := cluster.leader.machine
+	snapshot := machine.Snapshot()()
+	change := control.RegistryChange{Add: fleet.Records{Customers: []fleet.Customer{{Name: "lost"}}}}
+	cluster.leader.SubmitCommand(control.Command{Registry: &change}, func(control.Result, error) {})
+	cluster.RunFor(10 * time.Second)
+	cluster.stationLoop.Kill()
+	machine.StopLeading()
+	if err := machine.Restore(snapshot); err != nil {
+		t.Fatal(err)
+	}
+	machine.StartLeading(fleet.Fence{Epoch: fleet.ComputeOverrideEpoch(testNow.ToTime(), 1<<20), Term: 1})
+	if cluster.RunFor(3 * overrideReportTimeout); !cluster.leader.GetRegistry().Recovery.IsSuspended() {
+		t.Fatal("access has resumed without the change that the gateway has seen")
+	}
+	cluster.restartStation()
+	cluster.RunFor(2 * overrideReportTimeout)
+	if registry := cluster.leader.GetRegistry(); registry.Recovery.IsSuspended() || len(registry.Customers) != 2 {
+		t.Errorf("the suspension is %q with %d customers, expected none and 2", registry.Recovery.Suspension, len(registry.Customers))
+	}
+}
