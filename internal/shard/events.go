@@ -19,6 +19,10 @@ import (
 // In a cursor, the entry of restoreCursorKey is the time of the latest restore that the reader knows of.
 const restoreCursorKey = ^fleet.GroupID(0)
 
+func buildRestoreEvent(restoredAt fleet.Time) custody.Event {
+	return custody.Event{Kind: custody.EventRestored, Shard: restoreCursorKey, Sequence: uint64(restoredAt), Time: restoredAt, Count: 1}
+}
+
 // ListEvents implements Service. The cursor holds the last sequence read from each shard.
 func (s queryService) ListEvents(ctx context.Context, filter EventFilter) ([]custody.Event, string, error) {
 	shards := s.listShards(filter.Customer, 0)
@@ -33,7 +37,7 @@ func (s queryService) ListEvents(ctx context.Context, filter EventFilter) ([]cus
 	var notices []custody.Event
 	// A restore restarts all sequences.
 	if restoredAt := s.config.GetRegistry().Recovery.RestoredAt; after[restoreCursorKey] < uint64(restoredAt) {
-		after, notices = nil, []custody.Event{{Kind: custody.EventRestored, Shard: restoreCursorKey, Sequence: uint64(restoredAt), Time: restoredAt, Count: 1}}
+		after, notices = nil, []custody.Event{buildRestoreEvent(restoredAt)}
 	}
 	request := eventsRequest{Customer: filter.Customer, Engineer: filter.Engineer, After: after, Limit: cmp.Or(max(filter.Limit, 0), defaultListLimit)}
 	pages, err := gatherFromShards(ctx, s.hostSet, shards, methodListEvents, request)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
 )
 
 func TestOverrideIsReportedAndReusesNoStreamIDOrEventSequence(t *testing.T) {
@@ -60,5 +61,25 @@ func TestOverriddenShardSendsNothingThatTheReplayedRegistryForbids(t *testing.T)
 	g.config.GetRegistry = func() *fleet.Registry { return fleet.NewRegistry(records) }
 	if q.side.mayTransmit(q.queue.GetStream(id.Number)) {
 		t.Error("mayTransmit is true for a forbidden stream whose cut is not yet committed")
+	}
+}
+
+func TestLatestEventsIncludeAnOverrideAndARestore(t *testing.T) {
+	g := startGroundLeader(t)
+	g.group.machine.StopLeading()
+	g.group.machine.StartLeading(fleet.Fence{Epoch: 1, Term: 1})
+	g.RunFor(time.Second)
+	filter := ReportFilter{Customer: 1, Limit: 10}
+	events := callLocalLeader(g, methodListLatestEvents, filter)
+	if len(events) != 1 || events[0].Kind != custody.EventRestored {
+		t.Errorf("the shard's latest events are %+v, expected that of the override", events)
+	}
+	records := fleet.Records{Recovery: fleet.Recovery{RestoredAt: 7}}
+	node := NewNode(Config{
+		Loop: g.NewLoop(), Router: rpc.NewRouter(rpc.Config{Loop: g.NewLoop(), Random: g.Random}), Random: g.Random, Clock: g.config.Clock,
+		GetRegistry: func() *fleet.Registry { return fleet.NewRegistry(records) },
+	})
+	if events, err := node.ListLatestEvents(t.Context(), filter); err != nil || len(events) != 1 || events[0].Kind != custody.EventRestored || events[0].Time != 7 {
+		t.Errorf("the latest events are %+v with the error %v, expected that of the restore", events, err)
 	}
 }

@@ -86,9 +86,13 @@ func (h *Host) registerReportHandlers() {
 		call.Reply(h.config.listSpools(fleet.StreamID{Spacecraft: call.Request}), nil)
 	})
 	methodListLatestEvents.Handle(h.router, func(call *rpc.Incoming[ReportFilter, []custody.Event]) {
-		filter := call.Request
+		filter, override := call.Request, h.replicas[call.Group].machine.GetOverrideEvent()
 		replyFromHistory(h.replicas[call.Group], call, func(reader history.Reader) ([]custody.Event, error) {
-			return reader.ListLatestEvents(history.Scope{Customer: filter.Customer, Spacecraft: filter.Spacecraft}, filter.Limit)
+			events, err := reader.ListLatestEvents(history.Scope{Customer: filter.Customer, Spacecraft: filter.Spacecraft}, filter.Limit)
+			if override.Sequence != 0 {
+				events = append(events, override)
+			}
+			return events, err
 		})
 	})
 }
@@ -119,6 +123,9 @@ func (s reportService) ListUsage(ctx context.Context, filter ReportFilter) ([]Sp
 // ListLatestEvents implements Reporter.
 func (s reportService) ListLatestEvents(ctx context.Context, filter ReportFilter) ([]custody.Event, error) {
 	events, err := gatherFromShards(ctx, s.hostSet, s.listShards(filter.Customer, filter.Spacecraft), methodListLatestEvents, filter)
+	if restoredAt := s.config.GetRegistry().Recovery.RestoredAt; restoredAt != 0 {
+		events = append(events, buildRestoreEvent(restoredAt))
+	}
 	return filter.keepLatest(events), err
 }
 

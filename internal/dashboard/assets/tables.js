@@ -70,10 +70,13 @@ const EVENT_COLUMNS = {
   },
   Target: {
     getKey: (event) => `${event.spacecraft}:${event.port}`,
-    render: (event) => createElement("span", { title: event.stream_id ?? "" }, createSpacecraftLink(event.spacecraft), `:${event.port}`),
+    render: (event) => (event.kind === "restored" ? "all"
+      : createElement("span", { title: event.stream_id ?? "" }, createSpacecraftLink(event.spacecraft), `:${event.port}`)),
   },
   Engineer: { getKey: (event) => event.engineer },
-  "File or bytes": { getKey: (event) => event.path ?? `${formatBytes(event.delivered_bytes)} of ${formatBytes(event.saved_bytes)}` },
+  "File or bytes": {
+    getKey: (event) => (event.kind === "restored" ? "" : event.path ?? `${formatBytes(event.delivered_bytes)} of ${formatBytes(event.saved_bytes)}`),
+  },
   Reason: { getKey: (event) => (event.path ? event.reason ?? "" : formatIdentifier(event.reason ?? "")) },
 };
 export const createEventTable = () => new Table(EVENT_COLUMNS, "No events yet.");
