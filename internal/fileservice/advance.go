@@ -91,6 +91,9 @@ func (t *Transfer) interpretReceipt(receipt protocol.Receipt) Outcome {
 		outcome.State = api.JobCommandFailed
 	case protocol.StatusSuperseded:
 		outcome.State, outcome.Message = api.JobSuperseded, "a later job for the path has reached the payload"
+		if t.IsInDoubt && t.Request.Command.Port != 0 && !receipt.IsCommandUnsent {
+			outcome.State, outcome.Message = api.JobCommandFailed, "the receipt was lost, and a later job has replaced it on the payload; the command may have run"
+		}
 	case protocol.StatusBaseMissing:
 		outcome.Message = "the base of the delta is not on board; a retry sends the whole file"
 		fallthrough

@@ -158,6 +158,8 @@ type Receipt struct {
 	// TransferID, in a part, identifies the agent's record of the file's confirmed parts. In the header of an empty
 	// batch, it says that the agent has dropped that record, and that the file's other parts never follow.
 	TransferID string `cbor:",omitempty"`
+	// IsCommandUnsent, with StatusSuperseded, says that no attempt has sent the push's command. An agent of 73b1aa6 cannot tell.
+	IsCommandUnsent bool `cbor:",omitempty"`
 }
 
 // SetModificationTime sets what GetModificationTime returns.

@@ -137,6 +137,7 @@ func (a *agent) serveRequest(ctx context.Context, connection net.Conn) error {
 		receipt, err = a.deletePath(request)
 	case request.Operation.IsPush():
 		receipt, err = a.receivePush(ctx, connection, request)
+		receipt.IsCommandUnsent = receipt.Status == protocol.StatusSuperseded && request.Command.Port != 0
 	default:
 		if info, err := a.root.Stat(request.Path); err == nil && info.IsDir() {
 			return a.sendDirectory(connection, request)

@@ -33,7 +33,9 @@ func getVersionName(request protocol.Request) string {
 // findReceipt returns the zero receipt if the request is still to be installed.
 func (a *agent) findReceipt(request protocol.Request, directories directoryVersions) protocol.Receipt {
 	receipt := a.compareVersion(request)
-	if receipt.Status != 0 {
+	if receipt.Status == protocol.StatusSuperseded && request.Command.Port != 0 {
+		return a.findCommandReceipt(request)
+	} else if receipt.Status != 0 {
 		return receipt
 	}
 	isPushedLater, err := directories.isPushedLater(request.Path, request.Version)
@@ -88,6 +90,9 @@ func (a *agent) raiseVersion(request protocol.Request) (restore func(), err erro
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	if err := a.keepCommandRecord(name, previous); err != nil {
+		return nil, err
+	}
 	if previous == nil {
 		previous = wire.EncodeFile(installedVersion{})
 	}
@@ -124,6 +129,9 @@ func (a *agent) installFile(ctx context.Context, request protocol.Request, write
 		}
 		if receipt.CommandReply, err = a.sendCommand(ctx, request.Command); err != nil {
 			receipt.Status, receipt.Message = protocol.StatusCommandFailed, fmt.Sprintf("command to port %d: %v", request.Command.Port, err)
+		}
+		if err := a.saveCommandRecord(getVersionName(request), installedVersion{request.Version, request.Digest, receipt}); err != nil {
+			return receipt, err
 		}
 	}
 	return receipt, a.saveVersion(request, receipt)

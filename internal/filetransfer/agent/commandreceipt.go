@@ -1,0 +1,53 @@
+package agent
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"strconv"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+// This file keeps the receipts of commands, because a later push replaces the record of their path.
+
+func getCommandRecordName(versionName string, version int64) string {
+	return path.Join(versionDirectory, protocol.HashNames(versionName, "command", strconv.FormatInt(version, 10)))
+}
+
+func (a *agent) saveCommandRecord(versionName string, record installedVersion) error {
+	return a.writeRecord(getCommandRecordName(versionName, record.Version), wire.EncodeFile(record))
+}
+
+// keepCommandRecord copies the record of a path if its command has no record yet: it was cut by a restart, or sent by an agent of 73b1aa6.
+func (a *agent) keepCommandRecord(versionName string, encoded []byte) error {
+	var record installedVersion
+	isValid := wire.DecodeFile(encoded, &record) == nil
+	if !isValid || record.Receipt.Status != protocol.StatusCommandFailed && len(record.Receipt.CommandReply) == 0 {
+		return nil
+	}
+	if _, err := a.root.Lstat(getCommandRecordName(versionName, record.Version)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return a.saveCommandRecord(versionName, record)
+}
+
+// findCommandReceipt returns the receipt for a push with a command whose path has a later record.
+func (a *agent) findCommandReceipt(request protocol.Request) protocol.Receipt {
+	var record installedVersion
+	name := getCommandRecordName(getVersionName(request), request.Version)
+	encoded, err := a.root.ReadFile(name)
+	if err == nil {
+		err = wire.DecodeFile(encoded, &record)
+	}
+	switch {
+	case err == nil && record.Digest == request.Digest:
+		return record.Receipt
+	case err == nil || errors.Is(err, fs.ErrNotExist):
+		return protocol.Receipt{Status: protocol.StatusSuperseded}
+	default:
+		return protocol.Receipt{Status: protocol.StatusFailed, Message: fmt.Sprintf("the command may have run; the agent's file %s: %v", name, err)}
+	}
+}
