@@ -180,3 +180,44 @@ func TestOnlyTheSignaturesOfReplacedVersionsAreFreed(t *testing.T) {
 		}
 	}
 }
+
+func TestImageThatOvertakesJobsReplacesOnlyItsLayout(t *testing.T) {
+	f := startTransferFixture(t)
+	writeImageArchive("image.tar.zst")
+	content := writeRandomFile("notes", 10, 1)
+	for _, name := range []string{"payload/whole/old", "payload/whole/blobs/old", "payload/blobs/blobs/old"} {
+		writeRandomFile(name, 10, 2)
+	}
+	deletionIDs := []string{queueCancelledJob(t, "file delete -r sat-001:whole"), queueCancelledJob(t, "file delete -r sat-001:blobs/blobs")}
+	notesID, indexID := queueCancelledJob(t, "push notes sat-001:whole/notes"), queueCancelledJob(t, "push notes sat-001:whole/index.json")
+	f.SetContact(true)
+	runForJob(t, "push image.tar.zst sat-001:whole --wait", "installed")
+	runForJob(t, "push image.tar.zst sat-001:blobs --wait", "installed")
+	runCommandCases(t, commandCase{line: "job retry --wait " + indexID, code: exitFailure, stdout: "superseded"})
+	for _, id := range deletionIDs {
+		runForJob(t, "job retry --wait "+id, "completed")
+	}
+	for pattern, expectedCount := range map[string]int{"*/old": 0, "*/blobs/old": 0, "*/blobs/sha256/*": 6, "*/index.json": 2, "*/oci-layout": 2} {
+		if names := requireResult(filepath.Glob("payload/" + pattern)); len(names) != expectedCount {
+			t.Errorf("%s matches %v, expected %d files", pattern, names, expectedCount)
+		}
+	}
+	runForJob(t, "job retry --wait "+notesID, "installed")
+	expectFileContent(t, "payload/whole/notes", content)
+}
+
+func TestCachedListingHasFilesThatOvertookADeletion(t *testing.T) {
+	f := startTransferFixture(t)
+	writeRandomFile("payload/data/old", 10, 1)
+	writeRandomFile("tree/leaf", 10, 2)
+	deletionID := queueCancelledJob(t, "file delete -r sat-001:data")
+	f.SetContact(true)
+	runForJob(t, "push tree/leaf sat-001:data/single --wait", "installed")
+	runForJob(t, "push tree sat-001:data/tree --wait", "installed")
+	runCommandCases(t, commandCase{line: "file list sat-001 --wait", stdout: "data/old"})
+	runForJob(t, "job retry --wait "+deletionID, "completed")
+	listing := runCommandCases(t, commandCase{line: "file list sat-001 --cached"})
+	if !strings.Contains(listing, "data/single") || !strings.Contains(listing, "data/tree/leaf") || strings.Contains(listing, "data/old") {
+		t.Errorf("the listing is %q, expected only data/single and data/tree/leaf", listing)
+	}
+}

@@ -89,6 +89,24 @@ func hasEndedAfterListing(t *Transfer, listedAt fleet.Time, listVersion int64) b
 	return t.EndedAt > listedAt
 }
 
+// findPushVersions returns the highest installed version of each file. It includes the pushes before the listing, which an earlier job can follow.
+func findPushVersions(transfers []*Transfer, payloadAddress netip.Addr, sizesByJob map[string]map[string]int64) map[string]int64 {
+	versions := map[string]int64{}
+	for _, t := range slices.Backward(transfers) {
+		if t.PayloadAddress != payloadAddress || !t.State.IsInstalled() {
+			continue
+		}
+		if t.Request.Operation == protocol.OperationPush {
+			versions[t.Request.Path] = t.Request.Version
+			continue
+		}
+		for relativePath := range sizesByJob[t.JobID] {
+			versions[path.Join(t.Request.Path, relativePath)] = t.Request.Version
+		}
+	}
+	return versions
+}
+
 // GetManifest returns a payload's files at or below remotePath, which is empty or a result of protocol.CleanPath.
 func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remotePath string) (api.Manifest, error) {
 	_, stored, listingErr := s.loadListing(ctx, custody.RecordScope{Customer: payload.Customer, Spacecraft: payload.Spacecraft}, payload.Address)
@@ -113,7 +131,12 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 		}
 	}
 	// deletedAt and pushedAt have job versions by path.
-	deletedAt, pushedAt := map[string]int64{}, map[string]int64{}
+	deletedAt, pushedAt := map[string]int64{}, findPushVersions(transfers, payload.Address, sizesByJob)
+	addFile := func(t *Transfer, name string, byteCount int64) {
+		if t.Request.Version >= pushedAt[name] {
+			files[name], pushedAt[name] = api.RemoteFile{Path: name, Bytes: byteCount, ModifiedAt: t.EndedAt.ToTime()}, t.Request.Version
+		}
+	}
 	for _, t := range slices.Backward(transfers) {
 		if t.PayloadAddress != payload.Address || !hasEndedAfterListing(t, stored.ListedAt, listVersion) {
 			continue
@@ -125,8 +148,7 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 				deletedAt[path.Join(name, "blobs/sha256")] = t.Request.Version
 			}
 			for relativePath, byteCount := range sizes {
-				filePath := path.Join(name, relativePath)
-				files[filePath], pushedAt[filePath] = api.RemoteFile{Path: filePath, Bytes: byteCount, ModifiedAt: t.EndedAt.ToTime()}, t.Request.Version
+				addFile(t, path.Join(name, relativePath), byteCount)
 			}
 			continue
 		}
@@ -141,7 +163,7 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 			if t.Request.Operation != protocol.OperationPush {
 				name += "/"
 			}
-			files[name], pushedAt[name] = api.RemoteFile{Path: name, Bytes: t.Request.Bytes, ModifiedAt: t.EndedAt.ToTime()}, t.Request.Version
+			addFile(t, name, t.Request.Bytes)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(files)) {

@@ -123,18 +123,18 @@ func (a *agent) deletePath(request protocol.Request) (protocol.Receipt, error) {
 	return receipt, a.saveVersion(request, receipt)
 }
 
-// isPushedLater reports whether a job with a higher version has installed name, by itself or in a directory.
+// isPushedLater reports whether a job with a higher version has installed the file name, by itself, in a directory or in an image.
 func (a *agent) isPushedLater(name string, version int64, directories directoryVersions) (bool, error) {
 	isInLaterDirectory, err := directories.isPushedLater(name, version)
-	return isInLaterDirectory || a.isReplacedLater(name, version), err
+	return isInLaterDirectory || a.isReplacedLater(name, version) || a.isInLaterImage(name, version), err
 }
 
 // removeTree follows no symbolic link.
 func (a *agent) removeTree(name string, isDirectory bool, isKept func(name string) (bool, error)) error {
-	if mustKeep, err := isKept(name); mustKeep || err != nil {
-		return err
-	}
 	if !isDirectory {
+		if mustKeep, err := isKept(name); mustKeep || err != nil {
+			return err
+		}
 		return a.root.Remove(name)
 	}
 	entries, err := fs.ReadDir(rawNameFS{a.root}, name)

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path"
 	"strconv"
+	"strings"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer/image"
@@ -53,9 +54,23 @@ func (a *agent) isReplacedLater(name string, version int64) bool {
 	return a.compareVersion(protocol.Request{File: protocol.File{Path: name}, Operation: protocol.OperationPush, Version: version}).Status == protocol.StatusSuperseded
 }
 
+// isAncestorReplacedLater reports whether a later job has pushed a file to an ancestor of the request's path, or an image whose layout has that path.
 func (a *agent) isAncestorReplacedLater(request protocol.Request) bool {
 	for name := path.Dir(request.Path); name != protocol.RootPath; name = path.Dir(name) {
-		if a.isReplacedLater(name, request.Version) {
+		if !a.isReplacedLater(name, request.Version) {
+			continue
+		}
+		if info, err := a.root.Stat(name); err != nil || !info.IsDir() {
+			return true
+		}
+	}
+	return request.Operation == protocol.OperationPush && a.isInLaterImage(request.Path, request.Version)
+}
+
+// isInLaterImage reports whether a file at name belongs to the layout of an image with a higher version.
+func (a *agent) isInLaterImage(name string, version int64) bool {
+	for directory := path.Dir(name); directory != protocol.RootPath; directory = path.Dir(directory) {
+		if image.IsLayoutName(strings.TrimPrefix(name, directory+"/")) && a.isReplacedLater(directory, version) {
 			return true
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"strings"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
@@ -33,6 +34,11 @@ func visitEntries(root *os.Root, archiveName string, visit func(header *tar.Head
 			return err
 		}
 	}
+}
+
+// IsLayoutName reports whether Unpack replaces any file at name, which is relative to the layout.
+func IsLayoutName(name string) bool {
+	return name == indexName || name == markerName || blobNamePattern.MatchString(name) || strings.HasPrefix(blobDirectory, name+"/")
 }
 
 // ListEntries returns the size of each file that Unpack writes, by its name.
