@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -137,6 +138,12 @@ func (b *Bucket) wrapError(name string, err error) error {
 		err = fmt.Errorf("%w: %w", fs.ErrInvalid, err)
 	}
 	return fmt.Errorf("%s: %w", b.GetLocation(name), err)
+}
+
+// IsAccessRefused reports whether the store has answered that the bucket does not exist, or that the credentials may not use it.
+func IsAccessRefused(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	return slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound}, response.StatusCode)
 }
 
 // CheckAccess fails unless the bucket exists and accepts the credentials.
