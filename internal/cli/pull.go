@@ -69,7 +69,7 @@ func newPullCommand() *cobra.Command {
 
 type pullRequest struct{ target, remotePath, localPath string }
 
-func parsePullRequests(arguments []string) (requests []pullRequest, err error) {
+func parsePullRequests(transfers *filetransfer.Client, arguments []string) (requests []pullRequest, err error) {
 	sources, destination := arguments, "."
 	if len(arguments) > 1 {
 		sources, destination = arguments[:len(arguments)-1], arguments[len(arguments)-1]
@@ -87,7 +87,9 @@ func parsePullRequests(arguments []string) (requests []pullRequest, err error) {
 			return nil, cmp.Or(err, newUsageError("found %d targets, expected 1", len(targets)))
 		}
 		localPath := destination
-		if isDirectory {
+		// The destination is a directory once an unfinished run of the same command has created it.
+		isRepeat := len(arguments) == 2 && destination != "." && !strings.HasSuffix(filepath.ToSlash(destination), "/") && transfers.HasUnfinishedDirectory(targets[0], remotePath, destination)
+		if isDirectory && !isRepeat {
 			localPath = filepath.Join(destination, filetransfer.LocalizePath(path.Base(remotePath)))
 		}
 		if info, err := os.Lstat(localPath); localPath == "-" || err == nil && !info.Mode().IsRegular() && !info.IsDir() {
@@ -102,7 +104,7 @@ func parsePullRequests(arguments []string) (requests []pullRequest, err error) {
 }
 
 func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error {
-	requests, err := parsePullRequests(s.arguments)
+	requests, err := parsePullRequests(transfers, s.arguments)
 	if err != nil {
 		return err
 	}

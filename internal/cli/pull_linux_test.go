@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -82,4 +83,78 @@ func TestLinuxPullToAFullDiskKeepsItsReply(t *testing.T) {
 	requireSuccess(os.Remove("disk/filler"))
 	requireResult(p.runUntil(t, nil))
 	expectFileContent(t, "disk/scene", content)
+}
+
+// mountDisk mounts a small file system at the directory "disk".
+func mountDisk(t *testing.T, size string) {
+	requireSuccess(os.Mkdir("disk", 0o700))
+	if err := syscall.Mount("tmpfs", "disk", "tmpfs", 0, "size="+size); err != nil {
+		skiptest.SkipOutsideCI(t, "a mount needs root: %v", err)
+	}
+	t.Cleanup(func() { requireSuccess(syscall.Unmount("disk", syscall.MNT_DETACH)) })
+}
+
+// newPullOnDisk has its destination and its state directory on the file system of mountDisk.
+func newPullOnDisk(t *testing.T, size, path string) testPull {
+	f := startTransferFixture(t)
+	mountDisk(t, size)
+	transfers := requireResult(filetransfer.NewClient(f.NewClient(apitest.Engineer), "disk/state"))
+	t.Cleanup(func() { _ = transfers.Close() })
+	return testPull{f, transfers, path}
+}
+
+func (p testPull) expectFullDisk(t *testing.T) {
+	t.Helper()
+	if _, err := p.runUntil(t, nil); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the pull gave %v, expected ENOSPC", err)
+	}
+}
+
+func TestLinuxNewerReplyReplacesOneThatDoesNotFit(t *testing.T) {
+	for _, path := range []string{"disk/logs", "disk/logs/core"} {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			p := newPullOnDisk(t, "3m", path)
+			requireSuccess(os.Mkdir("disk/logs", 0o700))
+			writeRandomFile("payload/disk/logs/core", 4<<20, 1)
+			streamID := p.queueReply(t)
+			p.expectFullDisk(t)
+			content := writeRandomFile("payload/disk/logs/core", 10, 2)
+			p.planContact(t)
+			if _, err := p.runUntil(t, nil); err != nil {
+				t.Fatal(err)
+			}
+			expectFileContent(t, "disk/logs/core", content)
+			if _, err := p.NewClient(apitest.Engineer).ReadReply(t.Context(), streamID, 0, io.Discard); err == nil {
+				t.Error("the replaced reply is still in custody")
+			}
+		})
+	}
+}
+
+func TestLinuxReplyThatDoesNotFitOutlastsNewRequests(t *testing.T) {
+	p := newPullOnDisk(t, "6m", "disk/scene")
+	content := writeRandomFile("payload/disk/scene", 4<<20, 1)
+	streamID := p.queueReply(t)
+	writeRandomFile("disk/filler", 4<<20, 2)
+	p.planContact(t)
+	p.expectFullDisk(t) // The payload has the same content.
+	requireSuccess(os.Remove("payload/disk/scene"))
+	p.expectFullDisk(t)
+	_, _ = p.runUntil(t, func(download filetransfer.Download) bool { return download.Stream.ID != streamID })
+	requireSuccess(os.Remove("disk/filler"))
+	if download, err := p.runUntil(t, nil); !errors.Is(err, filetransfer.ErrUnconfirmedReply) || download.Stream.ID != streamID {
+		t.Fatalf("the last repeat gave %+v and %v, expected ErrUnconfirmedReply and the reply of stream %s", download, err, streamID)
+	}
+	expectFileContent(t, "disk/scene", content)
+}
+
+func TestLinuxLongPullToAFullDiskKeepsItsReply(t *testing.T) {
+	p := newPullOnDisk(t, "262m", "disk/scene")
+	writeRandomFile("payload/disk/scene", 266<<20, 1)
+	streamID := p.queueReply(t)
+	p.expectFullDisk(t)
+	requireSuccess(errors.Join(os.Remove("payload/disk/scene"), syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=280m")))
+	if download, err := p.runUntil(t, nil); err != nil || download.Stream.ID != streamID || download.Bytes != 266<<20 {
+		t.Fatalf("the repeat gave %+v and %v, expected the reply of stream %s", download, err, streamID)
+	}
 }

@@ -21,10 +21,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
-// freeIntervalBytes is how much of a pull is read before it is freed from custody,
-// so that a long pull leaves space for others. A pause at the downlink limit frees it earlier.
-const freeIntervalBytes = 256 << 20
-
 // Download is the progress or result of a file that comes from a payload.
 type Download struct {
 	Stream api.Stream
@@ -34,7 +30,7 @@ type Download struct {
 	// For a directory, FileCount and Bytes count what this call has written.
 	IsDirectory bool
 	FileCount   int
-	// IsEarlierReply says that the payload sent the content before this call, in answer to an interrupted one.
+	// IsEarlierReply says that the payload may have sent the content before this call, in answer to an interrupted one.
 	IsEarlierReply bool
 }
 
@@ -42,6 +38,13 @@ type Download struct {
 var ErrExpired = errors.New("the request expired before a pass could carry it")
 
 var errInterrupted = errors.New("the transfer was interrupted")
+
+// HasUnfinishedDirectory reports whether a pull of the directory remotePath has begun to write localPath, and has not ended.
+func (c *Client) HasUnfinishedDirectory(target, remotePath, localPath string) bool {
+	absolutePath, pathErr := filepath.Abs(localPath)
+	progress, err := loadRecord[pullProgress](c, getIndexName("pull", target, remotePath, absolutePath))
+	return cmp.Or(pathErr, err) == nil && (progress.IsDirectory || len(progress.Files) > 0)
+}
 
 // Pull fetches remotePath from open.Target to localPath. A repeated call
 // continues from the same stream, or from the bytes that have arrived.
@@ -69,6 +72,9 @@ func (c *Client) Pull(ctx context.Context, open api.OpenStreamRequest, remotePat
 		_ = directory.Remove(partialName)
 	} else {
 		err = fmt.Errorf("%w; the bytes that have arrived are in %s", err, filepath.Join(directory.Name(), partialName))
+	}
+	if err == nil {
+		_ = p.state.Remove(p.recordName)
 	}
 	return p.download, cmp.Or(err, errors.Join(p.collisions.checkCollisions(), p.checkRevalidation()))
 }
@@ -109,6 +115,10 @@ type pull struct {
 	report          func(Download)
 	// revalidationErr, unless nil, is why the payload has not confirmed the earlier reply that is stored.
 	revalidationErr error
+	// storageErr, unless nil, is why this call could not store progress.KeptReply.
+	storageErr error
+	// replyOffset is the length of the start of partial that the latest reply omits.
+	replyOffset int64
 }
 
 // pullProgress is the record of an unfinished pull.
@@ -121,8 +131,12 @@ type pullProgress struct {
 	Files []protocol.File
 	// OmissionMessage, unless empty, is the payload's error for a file that precedes the last of Files, and was not sent.
 	OmissionMessage string `cbor:",omitempty"`
-	// CompleteReply, unless nil, is stored whole and has left custody. No later reply has begun to replace it.
+	// CompleteReply, unless nil, is stored whole and may have left custody. No later reply has begun to replace it.
 	CompleteReply *completeReply `cbor:",omitempty"`
+	// KeptReply, unless nil, precedes StreamID, whose reply has not begun.
+	KeptReply *keptReply `cbor:",omitempty"`
+	// IsDirectory says that the local path is the directory of this pull.
+	IsDirectory bool `cbor:",omitempty"`
 }
 
 // loadProgress ignores a record whose files have changed on this machine.
@@ -131,7 +145,7 @@ func (p *pull) loadProgress(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	if len(progress.Files) > 0 {
+	if p.progress.IsDirectory = progress.IsDirectory; len(progress.Files) > 0 {
 		root, err := os.OpenRoot(p.download.LocalPath)
 		if err != nil {
 			return
@@ -154,12 +168,18 @@ func (p *pull) loadProgress(ctx context.Context) {
 func (p *pull) fetchWithRetries(ctx context.Context) error {
 	for stalledCount, writtenBytes := 0, int64(0); ; stalledCount++ {
 		if err := p.sendRequest(ctx); err != nil {
+			if p.storageErr != nil && ctx.Err() == nil {
+				p.restoreKeptReply(ctx)
+				return describeStorageError(p.storageErr)
+			}
 			return err
 		}
 		p.report(p.download)
 		err := p.waitForRevalidation(ctx)
 		if err == nil {
-			err = p.readReply(ctx, p.download.Stream.ID, p.storeReply)
+			err = p.readReply(ctx, p.download.Stream.ID, func(receipt protocol.Receipt, content io.Reader) error {
+				return p.receiveReply(ctx, receipt, content)
+			})
 		}
 		if err == nil && p.progress.OmissionMessage != "" {
 			err = protocol.Receipt{Message: p.progress.OmissionMessage}.BuildError()
@@ -167,22 +187,29 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if isStorageError(err) {
-			return fmt.Errorf("%w; the reply is kept, so correct that and repeat the command", err)
+		if p.progress.KeptReply != nil {
+			if p.restoreKeptReply(ctx); p.storageErr != nil {
+				return describeStorageError(p.storageErr)
+			}
+			continue
+		}
+		if p.storageErr = nil; isStorageError(err) && !errors.Is(err, errReplyStartLost) {
+			if !p.download.IsEarlierReply || !p.mustRevalidate(ctx) {
+				return describeStorageError(err)
+			}
+			p.storageErr = err
+			p.keepReply()
+			continue
 		}
 		if err != nil {
 			_, _ = p.api.CancelStream(ctx, p.download.Stream.ID) // Otherwise the rest of the reply expires.
 		} else if !p.download.IsEarlierReply || !p.mustRevalidate(ctx) {
-			_ = p.state.Remove(p.recordName)
 			return nil
 		}
-		if err == nil {
-			p.recordCompleteReply()
-		} else if p.progress.CompleteReply != nil && (errors.Is(err, errUnreachable) ||
+		if p.progress.CompleteReply != nil && (errors.Is(err, errUnreachable) ||
 			errors.Is(err, protocol.ErrPayloadReported) && (!p.download.IsEarlierReply || !p.mustRevalidate(ctx))) {
 			p.restoreCompleteReply() // It may be the only copy.
 			p.revalidationErr = err
-			_ = p.state.Remove(p.recordName)
 			return nil
 		}
 		p.progress.StreamID = ""
@@ -205,7 +232,7 @@ func (p *pull) sendRequest(ctx context.Context) (err error) {
 	if p.download.IsEarlierReply = false; p.progress.StreamID != "" {
 		stream, err := p.api.GetStream(ctx, p.progress.StreamID)
 		if isUsable := stream.EndedAt.IsZero() || stream.State == api.StateDelivered; err == nil && isUsable {
-			p.download.Stream, p.download.IsEarlierReply = stream, stream.DeliveredBytes+stream.ReplySavedBytes > 0
+			p.download.Stream, p.download.IsEarlierReply = stream, stream.State != api.StateQueued
 			return nil
 		}
 	}
@@ -232,7 +259,7 @@ func (p *pull) hashPartial() (protocol.Digest, int64, error) {
 
 // storeDirectory adds the complete files of a batch to the progress, after which the next request continues.
 func (p *pull) storeDirectory(header protocol.Receipt, batch io.Reader) error {
-	p.download.IsDirectory, p.areFilesCurrent, p.progress.Files = true, !p.download.IsEarlierReply, p.progress.Files[:p.progress.SkippedCount]
+	p.download.IsDirectory, p.areFilesCurrent, p.progress.Files = true, !p.download.IsEarlierReply, p.progress.Files[:min(p.progress.SkippedCount, len(p.progress.Files))]
 	if p.progress.SkippedCount == 0 || !p.progress.CursorDigest.IsZero() { // This reply covers every file.
 		p.progress.OmissionMessage = ""
 	}
@@ -240,6 +267,10 @@ func (p *pull) storeDirectory(header protocol.Receipt, batch io.Reader) error {
 		if p.progress.Files, p.download.FileCount, p.download.Bytes = nil, 0, 0; header.Digest.IsZero() {
 			return fmt.Errorf("%w: the agent cannot verify the files of an earlier pull", errInterrupted)
 		}
+	}
+	if !p.progress.IsDirectory {
+		p.progress.IsDirectory = true
+		_ = p.saveRecord(p.recordName, p.progress) // Otherwise a repeat can take the directory for the parent of its destination.
 	}
 	directory, err := OpenDirectory(p.download.LocalPath)
 	if err != nil {
@@ -265,11 +296,25 @@ func (p *pull) storeDirectory(header protocol.Receipt, batch io.Reader) error {
 	return err
 }
 
+// receiveReply stores a reply, and records that before the reply leaves custody.
+func (p *pull) receiveReply(ctx context.Context, receipt protocol.Receipt, content io.Reader) error {
+	if err := p.replaceKeptReply(ctx, receipt); err != nil {
+		return err
+	}
+	if err := p.storeReply(receipt, content); err != nil || p.progress.OmissionMessage != "" {
+		return err
+	}
+	p.recordCompleteReply()
+	_ = p.saveRecord(p.recordName, p.progress) // Only the repeat of an interrupted call needs it.
+	return nil
+}
+
 func (p *pull) storeReply(receipt protocol.Receipt, content io.Reader) error {
 	if p.progress.CompleteReply = nil; receipt.Status == protocol.StatusBatch {
 		return p.storeDirectory(receipt, content)
 	}
 	p.modifiedAt, p.download.IsDirectory, p.progress.Files, p.progress.OmissionMessage = receipt.GetModificationTime(), false, nil, ""
+	p.replyOffset, p.progress.IsDirectory = receipt.Offset, false
 	if info, err := p.partial.Stat(); err == nil {
 		// The read bits show the umask. Some file systems have no modes.
 		_ = p.partial.Chmod(info.Mode()&0o666 | info.Mode()>>2&receipt.Mode&0o111)
@@ -300,6 +345,7 @@ func (d *Download) countProgress(report func(Download)) io.Writer {
 }
 
 // readReply passes store the file in a stream's reply. The bytes that were read leave custody, unless this machine cannot store them.
+// None leaves earlier except at the downlink limit, because the rest cannot be decompressed without it.
 func (c *Client) readReply(ctx context.Context, id string, store func(protocol.Receipt, io.Reader) error) error {
 	readContext, stopReading := context.WithCancel(ctx)
 	reader, writer := io.Pipe()
@@ -318,9 +364,7 @@ func (c *Client) readReply(ctx context.Context, id string, store func(protocol.R
 	hasReplayed := offset > 0
 	if readErr == nil {
 		_, readErr = c.api.ReadReplyWithPauseHandler(readContext, id, offset, io.MultiWriter(writer, spool, writerFunc(func(data []byte) error {
-			if offset += uint64(len(data)); offset%freeIntervalBytes < uint64(len(data)) {
-				return c.api.AcknowledgeReply(ctx, id, offset)
-			}
+			offset += uint64(len(data))
 			return nil
 		})), func(pausedOffset uint64) error {
 			_ = c.api.AcknowledgeReply(readContext, id, pausedOffset) // Otherwise the next call repeats it.
@@ -334,6 +378,9 @@ func (c *Client) readReply(ctx context.Context, id string, store func(protocol.R
 		if keepsCopy = streamErr != nil || stream.ReplyDeliveredBytes > 0; !keepsCopy && hasReplayed && errors.Is(err, syscall.ENOSPC) {
 			spool.closeFile(false) // The gateways have the same bytes, and the copy's space may suffice.
 			return c.readReply(ctx, id, store)
+		}
+		if stream.ReplyDeliveredBytes > 0 && spool.file == nil {
+			return fmt.Errorf("%w; %w", err, errReplyStartLost)
 		}
 		return err
 	}

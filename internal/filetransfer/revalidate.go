@@ -20,7 +20,7 @@ var ErrUnconfirmedReply = errors.New("it may be outdated")
 
 var errUnreachable = errors.New("the request did not reach the payload")
 
-// completeReply is the record of an earlier reply that awaits its revalidation.
+// completeReply is the record of a stored reply that awaits its revalidation or its rename.
 type completeReply struct {
 	StreamID, Payload string
 	// OpenedAt is in Unix nanoseconds.
@@ -74,7 +74,13 @@ func (p *pull) mayHaveChanged(ctx context.Context, requestedAt time.Time) bool {
 // waitForRevalidation returns errUnreachable if only the plan's contact called for the current request, that has not
 // reached the payload after RevalidationTimeout, and the spacecraft is silent.
 func (p *pull) waitForRevalidation(ctx context.Context) error {
-	if reply := p.progress.CompleteReply; reply == nil || p.mayHaveChanged(ctx, time.Unix(0, reply.OpenedAt)) {
+	var openedAt int64
+	if reply := p.progress.CompleteReply; reply != nil {
+		openedAt = reply.OpenedAt
+	} else if kept := p.progress.KeptReply; kept != nil {
+		openedAt = kept.OpenedAt
+	}
+	if openedAt == 0 || p.mayHaveChanged(ctx, time.Unix(0, openedAt)) {
 		return nil
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, p.RevalidationTimeout)

@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
+)
+
+func TestRepeatedPullCompletesTheDirectoryThatItCreated(t *testing.T) {
+	startTransferFixture(t).SetContact(true)
+	content := writeRandomFile("payload/scenes/a", 10, 1)
+	const omitted = "payload/scenes/.passvpn/a" // A batch cannot have this path, so the pull fails.
+	writeRandomFile(omitted, 10, 2)
+	runCommandCases(t, commandCase{line: "pull sat-001:scenes copy", code: exitFailure, stderr: "reserved"})
+	requireSuccess(os.Remove(omitted))
+	added := writeRandomFile("payload/scenes/b", 10, 3)
+	runCommandCases(t, commandCase{line: "pull sat-001:scenes copy", stdout: "copy: "})
+	expectFileContent(t, "copy/a", content)
+	expectFileContent(t, "copy/b", added)
+	runCommandCases(t, commandCase{line: "pull sat-001:scenes copy", stdout: "2 files"})
+	expectFileContent(t, "copy/scenes/b", added)
+}
+
+func TestReplyOutlastsAFailureBeforeItsRename(t *testing.T) {
+	p := newTestPull(t, startTransferFixture(t), "scene")
+	content := writeRandomFile("payload/scene", 10, 1)
+	p.SetContact(true)
+	requireSuccess(os.MkdirAll("scene/conflict", 0o700))
+	if _, err := p.runUntil(t, nil); !errors.As(err, new(*os.LinkError)) {
+		t.Fatalf("the pull gave %v, expected the rename to fail", err)
+	}
+	requireSuccess(errors.Join(os.RemoveAll("scene"), os.Remove("payload/scene")))
+	if _, err := p.runUntil(t, nil); !errors.Is(err, filetransfer.ErrUnconfirmedReply) {
+		t.Fatalf("the repeat gave %v, expected ErrUnconfirmedReply", err)
+	}
+	expectFileContent(t, "scene", content)
+}
+
+func TestReplyToATransmittedRequestIsEarlier(t *testing.T) {
+	f := startTransferFixture(t)
+	apiClient := f.NewClient(apitest.OtherCustomer) // Nothing on its spacecraft reports a delivery, as in an uplink-only pass.
+	transfers := requireResult(filetransfer.NewClient(apiClient, t.TempDir()))
+	defer transfers.Close()
+	startPull := func() filetransfer.Download {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		download, _ := transfers.Pull(ctx, api.OpenStreamRequest{Target: "sat-002"}, "scene", "scene", func(filetransfer.Download) { cancel() })
+		return download
+	}
+	first := startPull()
+	if repeat := startPull(); repeat.Stream.ID != first.Stream.ID || repeat.IsEarlierReply {
+		t.Fatalf("the repeat of a queued request gave %+v, expected stream %s without IsEarlierReply", repeat, first.Stream.ID)
+	}
+	f.SetContact(true)
+	for deadline := time.Now().Add(time.Minute); requireResult(apiClient.GetStream(t.Context(), first.Stream.ID)).State == api.StateQueued && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if repeat := startPull(); repeat.Stream.ID != first.Stream.ID || repeat.Stream.DeliveredBytes != 0 || !repeat.IsEarlierReply {
+		t.Errorf("the repeat of a transmitted request gave %+v, expected stream %s with IsEarlierReply and no delivery", repeat, first.Stream.ID)
+	}
+}
