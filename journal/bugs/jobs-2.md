@@ -10,4 +10,4 @@ Found by a model tester of file transfers and clients.
 
 **Test.** `TestLinuxPullToAFullDiskKeepsItsReply`.
 
-**Cost.** The reply uses the downlink share until the repeat or its expiry. A name that cannot be created still cancels the reply, which would otherwise fail each repeat. A reply whose start is freed, and whose local copy was given up for space, must be requested again.
+**Cost.** The reply uses the downlink share until the repeat or its expiry. A name that cannot be created still cancels the reply, which would otherwise fail each repeat. A reply whose start is freed, and whose local copy was given up for space, must be requested again (see agents-5).

@@ -10,5 +10,8 @@ A writer locks its temporary file, and `receive` starts by removing the unlocked
 
 **Tests.** `TestPartsWaitAlthoughOtherStreamsFinishOrFail` (inbox), `TestReceiverRemovesOnlyAbandonedTemporaryFiles` (filetransfer), `TestBucketChangeNeedsTheMovedParts` (on SeaweedFS).
 
+A model tester later read that the check accepted a change when it timed out, or when the present store was down. Both now refuse it, and 16 spacecraft are checked at a time (`TestBucketChangeNeedsAnAnswerOfThePresentStore`).
+A store that is gone for good therefore needs `bucket remove` first.
+
 **Cost.** A `receive` that finds such a file starts 1 s later. A concurrent `receive` of 73b1aa6 into the same directory has no lock, so it can fail; its file stays in the inbox.
-The check of a change cannot see a bucket that is unreachable or was removed, nor a part that moves between the check and the change. Those parts stay in the old bucket, and copying them completes their file.
+The check of a change cannot see a bucket that refuses its key or was removed, nor a part that moves between the check and the change. Those parts stay in the old bucket, and copying them completes their file.
