@@ -40,6 +40,11 @@ func isFINPending(status *shard.Status, state tcpsplice.State) bool {
 	return status.IsReadableFinal && status.ReadEnd != custody.EndReset && !state.IsFINAcked
 }
 
+// mayHaveUnackedFIN reports whether the peer may have read the FIN, and so the whole stream. Only its ACK makes the outcome delivered.
+func mayHaveUnackedFIN(status *shard.Status, state tcpsplice.State) bool {
+	return status.ReadEnd == custody.EndFIN && state.Acked >= status.Readable && !state.IsFINAcked
+}
+
 // mayBlockWriter reports whether the peer has sent bytes that are not saved, or may have a zero window.
 func (c *cutTimer) mayBlockWriter(status *shard.Status) bool {
 	return !status.IsFINSaved && (c.receivedEnd > status.Saved || status.Credit < status.Saved+tunnel.MTU)
@@ -63,7 +68,7 @@ func (c *cutTimer) computeDeadline(now time.Time, status *shard.Status, state tc
 		c.progress, c.progressedAt = progress, now
 	}
 	switch {
-	case phase == phaseStopping && state.Acked >= state.Sent:
+	case phase == phaseStopping && state.Acked >= state.Sent && !mayHaveUnackedFIN(status, state):
 		return now, shard.ErrCut
 	case phase == phaseStopping:
 		return c.enteredAt.Add(cutACKTimeout), shard.ErrCut
