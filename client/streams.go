@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -109,14 +110,24 @@ func (c *Client) CancelStreams(ctx context.Context, filter StreamFilter) (api.St
 	return c.changeStreams(ctx, "/v1/stream-cancellations", filter, nil)
 }
 
-// RetryStreams retries, oldest first, the failed streams that filter selects and that are still whole. It returns the new streams.
+const (
+	streamRetriesPath = "/v1/stream-retries"
+	// maxNamedStreamCount bounds the IDs in an error message.
+	maxNamedStreamCount = 20
+)
+
+// ErrNotRetried reports that a filtered retry has left some of the streams that it selected.
+var ErrNotRetried = errors.New("selected streams were not retried")
+
+// RetryStreams retries, oldest first, the failed streams that filter selects and that are still whole. It returns the new streams,
+// also with ErrNotRetried.
 func (c *Client) RetryStreams(ctx context.Context, filter StreamFilter) (api.StreamList, error) {
 	return c.RetryCheckedStreams(ctx, filter, nil)
 }
 
 // RetryCheckedStreams is RetryStreams that retries nothing if checkStream, unless nil, returns an error for a selected stream.
 func (c *Client) RetryCheckedStreams(ctx context.Context, filter StreamFilter, checkStream func(api.Stream) error) (api.StreamList, error) {
-	return c.changeStreams(ctx, "/v1/stream-retries", filter, checkStream)
+	return c.changeStreams(ctx, streamRetriesPath, filter, checkStream)
 }
 
 // changeStreams names the streams of a dry run. So a repeat on another gateway returns the
@@ -141,7 +152,22 @@ func (c *Client) changeStreams(ctx context.Context, path string, filter StreamFi
 	}
 	changed, err := callJSON[api.StreamList](ctx, c, http.MethodPost, path, selection)
 	changed.IsTruncated = selected.IsTruncated
+	if err == nil && strings.HasPrefix(path, streamRetriesPath) && len(changed.Streams) < len(selected.Streams) {
+		err = c.buildNotRetriedError(ctx, path, selection.StreamIDs, len(selected.Streams)-len(changed.Streams))
+	}
 	return changed, err
+}
+
+// buildNotRetriedError names those of selectedIDs that a dry run of path still selects.
+func (c *Client) buildNotRetriedError(ctx context.Context, path string, selectedIDs []string, omittedCount int) error {
+	var omittedIDs []string
+	remaining, _ := callJSON[api.StreamList](ctx, c, http.MethodPost, path+"&dry_run=true", nil) // After an error, only the count is reported.
+	for _, stream := range remaining.Streams {
+		if len(omittedIDs) < maxNamedStreamCount && slices.Contains(selectedIDs, stream.ID) {
+			omittedIDs = append(omittedIDs, stream.ID)
+		}
+	}
+	return fmt.Errorf("%d %w, among them %v; a retry by ID gives the reason", omittedCount, ErrNotRetried, omittedIDs)
 }
 
 // changeStreamsWithoutDryRun serves an older gateway, which selects and changes in one call. checkStream gets the failed streams of a listing.

@@ -67,6 +67,6 @@ func TestCancelAndRetryTakeFilters(t *testing.T) {
 		{line: "stream retry --label refused", stdout: "queued", stderr: "changed: 2"},
 		{line: "stream read --undelivered 1-10", stdout: "dd"},
 		{line: "stream retry --label refused", stderr: "changed: 0"},
-		{line: "stream retry --label later", stderr: "changed: 0"},
+		{line: "stream retry --label later", code: exitFailure, stderr: "2 selected streams were not retried"},
 	}...)
 }

@@ -26,7 +26,13 @@ func newStreamRetryCommand() *cobra.Command {
 		if err != nil {
 			return stream, err
 		}
-		return apiClient.RetryStream(ctx, id)
+		// A repeated request returns the earlier retry.
+		retry, err := apiClient.RetryStream(ctx, id)
+		if outcomeErr := getOutcomeError(retry); err == nil && outcomeErr != nil {
+			err = fmt.Errorf("stream %s was already retried, and is not sent again: %w%s", id, outcomeErr,
+				selectText(retry.State == api.StateFailed && retry.DeliveredBytes == 0, "; to send it again, run: passvpn stream retry "+retry.ID, ""))
+		}
+		return retry, err
 	}
 	retrySelected := func(apiClient *client.Client, ctx context.Context, filter client.StreamFilter) (api.StreamList, error) {
 		return apiClient.RetryCheckedStreams(ctx, filter, checkStream)

@@ -17,3 +17,19 @@ func TestRetryOfAStreamInDoubtNeedsItsFlag(t *testing.T) {
 		commandCase{line: "stream retry --label command", code: exitFailure, stderr: "--in-doubt"},
 		commandCase{line: "stream retry --label command --in-doubt", stderr: "changed: 1"})
 }
+
+// waitForFailure returns the ID of the stream that line saves, once that has failed.
+func waitForFailure(t *testing.T, line string) string {
+	id := runForStreamID(t, line, "")
+	runCommandCases(t, commandCase{line: "stream show --wait " + id, code: exitFailure, stdout: "failed"})
+	return id
+}
+
+func TestSecondRetryReportsThatTheFirstHasFailed(t *testing.T) {
+	cluster := startAPICluster(t, apitest.Engineer)
+	id := runForStreamID(t, fmt.Sprintf("send sat-001:%d", apitest.InDoubtPort), "command")
+	cluster.SetContact(true)
+	runCommandCases(t, commandCase{line: "stream show --wait " + id, code: exitFailure, stdout: "failed"})
+	retryID := waitForFailure(t, "stream retry --in-doubt "+id)
+	runCommandCases(t, commandCase{line: "stream retry --in-doubt " + id, code: exitFailure, stderr: "passvpn stream retry " + retryID})
+}
