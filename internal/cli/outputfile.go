@@ -20,13 +20,13 @@ type outputFile struct {
 }
 
 // continueReply appends to a file whose first offset bytes may be the only copy of a reply's start.
-// write gets a writer for the reply from offset on, which must repeat the rest of the file.
-func (o *outputFile) continueReply(offset uint64, write func(io.Writer) error) error {
+// write gets a writer for the reply from offset on, which must repeat the rest of the file. A file without such a rest needs isPrefixKnown.
+func (o *outputFile) continueReply(offset uint64, isPrefixKnown bool, write func(io.Writer) error) error {
 	o.hasPreviousContent = false
-	mismatchErr := fmt.Errorf("the first %d bytes of the reply have left custody, and --output %s is not its start, so it is unchanged; "+
-		"name another file, or overwrite it with --offset %[1]d", offset, o.file.Name())
+	mismatchErr := fmt.Errorf("the first %d bytes of the reply have left custody, and --output %s is not known to be its start, so it is unchanged; "+
+		"name another file, append to it with >>, or overwrite it with --offset %[1]d", offset, o.file.Name())
 	fileBytes, err := o.file.Seek(0, io.SeekEnd)
-	if err != nil || uint64(fileBytes) < offset {
+	if err != nil || uint64(fileBytes) < offset || uint64(fileBytes) == offset && !isPrefixKnown {
 		return cmp.Or(err, mismatchErr)
 	}
 	previous, err := os.Open(o.file.Name())
@@ -74,7 +74,7 @@ func (o *outputFile) discardPreviousContent() error {
 // If write fails before its first byte, the file keeps its content.
 func writeOutput(ctx context.Context, path string, defaultDestination io.Writer, write func(io.Writer) error) error {
 	if path == "" {
-		return write(defaultDestination)
+		return write(guardBlockedWrites(ctx, defaultDestination))
 	}
 	file, err := openOutput(ctx, path)
 	if err != nil {

@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
@@ -66,7 +68,7 @@ func TestReadContinuesAFileWhoseBytesWereFreed(t *testing.T) {
 	cluster.SetContact(true)
 	runCommandCases(t, commandCase{line: "stream read " + id, stdout: "hello"})
 	requireSuccess(cluster.NewClient(apitest.Engineer).AcknowledgeReply(t.Context(), id, 2))
-	for previous, expected := range map[string]string{"": "llo", "he": "hello", "hell": "hello", "hello": "hello", "h": "", "heX": "", "hello!": ""} {
+	for previous, expected := range map[string]string{"": "llo", "he": "", "hel": "hello", "hell": "hello", "hello": "hello", "h": "", "heX": "", "hello!": ""} {
 		requireSuccess(os.WriteFile(path, []byte(previous), 0o600))
 		command := commandCase{line: "stream read " + id + " -o " + path}
 		if expected == "" {
@@ -75,4 +77,35 @@ func TestReadContinuesAFileWhoseBytesWereFreed(t *testing.T) {
 		runCommandCases(t, command)
 		expectOutputFile(t, path, expected)
 	}
+}
+
+func TestReadContinuesAFileOfTheFreedLengthOnlyIfItWroteIt(t *testing.T) {
+	cluster, path := startAPICluster(t, apitest.Engineer), createOutputFile(t)
+	t.Setenv(stateVariable, t.TempDir())
+	apiClient := cluster.NewClient(apitest.Engineer)
+	input, inputWriter := io.Pipe()
+	defer inputWriter.Close()
+	cluster.SetContact(true)
+	go func() {
+		_, _ = apiClient.Send(t.Context(), api.OpenStreamRequest{Target: "sat-001", Port: 7}, input)
+	}()
+	requireResult(io.WriteString(inputWriter, "first"))
+	var id string
+	for deadline := time.Now().Add(time.Minute); id == ""; time.Sleep(10 * time.Millisecond) {
+		if list := requireResult(apiClient.ListStreams(t.Context(), client.StreamFilter{})); len(list.Streams) > 0 && list.Streams[0].ReplySavedBytes == 5 {
+			id = list.Streams[0].ID
+		} else if time.Now().After(deadline) {
+			t.Fatal("timeout waiting for the first 5 bytes of the reply")
+		}
+	}
+	readLine := "stream read " + id + " --release -o " + path
+	runCommandCases(t, commandCase{line: readLine + " --no-wait"})
+	requireResult(io.WriteString(inputWriter, "second"))
+	requireSuccess(inputWriter.Close())
+	requireSuccess(os.WriteFile(path, []byte("other"), 0o600))
+	runCommandCases(t, commandCase{line: readLine, code: exitFailure, stderr: "is unchanged"})
+	expectOutputFile(t, path, "other")
+	requireSuccess(os.WriteFile(path, []byte("first"), 0o600))
+	runCommandCases(t, commandCase{line: readLine})
+	expectOutputFile(t, path, "firstsecond")
 }

@@ -18,16 +18,23 @@ import (
 
 const stateVariable = "PASSVPN_STATE_DIR"
 
+func getStateDirectory() (string, error) {
+	if directory := os.Getenv(stateVariable); directory != "" {
+		return directory, nil
+	}
+	cacheDirectory, err := os.UserCacheDir()
+	if err != nil {
+		return "", newUsageError("%v; set %s", err, stateVariable)
+	}
+	return filepath.Join(cacheDirectory, "passvpn"), nil
+}
+
 // newTransferCommand returns a report command that has a file transfer client.
 func newTransferCommand(use, summary string, run func(*session, *filetransfer.Client) error) *cobra.Command {
 	return newReportCommand(use, summary, func(s *session) error {
-		directory := os.Getenv(stateVariable)
-		if directory == "" {
-			cacheDirectory, err := os.UserCacheDir()
-			if err != nil {
-				return newUsageError("%v; set %s", err, stateVariable)
-			}
-			directory = filepath.Join(cacheDirectory, "passvpn")
+		directory, err := getStateDirectory()
+		if err != nil {
+			return err
 		}
 		transfers, err := filetransfer.NewClient(s.client, filepath.Join(directory, protocol.HashNames(s.profile.CACertificate, s.profile.Token)[:16]))
 		if err != nil {
@@ -140,6 +147,17 @@ func (o *pushOptions) selectOperation(sourcePaths []string) (operation protocol.
 	}
 }
 
+// prepareJob abandons only the read of a FIFO at a stop. That of a file ends by itself, and removes its temporary files.
+func (s *session) prepareJob(transfers *filetransfer.Client, push filetransfer.PushOptions) (api.Job, error) {
+	prepare := func() (api.Job, error) { return transfers.PrepareJob(s.ctx, push) }
+	for _, path := range []string{push.SourcePaths[0], push.BasePath} {
+		if info, err := os.Stat(path); err == nil && info.Mode()&os.ModeNamedPipe != 0 {
+			return runInterruptibly(s.ctx, "the read of "+path, prepare)
+		}
+	}
+	return prepare()
+}
+
 func (o *pushOptions) runPush(s *session, transfers *filetransfer.Client) (err error) {
 	o.request.LifetimeSeconds = o.lifetime.Seconds()
 	sourceCount, err := s.countSources()
@@ -157,7 +175,7 @@ func (o *pushOptions) runPush(s *session, transfers *filetransfer.Client) (err e
 	if push.Targets, err = transfers.ResolveTargets(s.ctx, push.Targets); err != nil {
 		return err
 	}
-	job, err := transfers.PrepareJob(s.ctx, push)
+	job, err := s.prepareJob(transfers, push)
 	if err != nil {
 		return err
 	}

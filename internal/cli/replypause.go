@@ -20,6 +20,9 @@ func (s *session) readReply(ctx context.Context, id string, offset uint64, desti
 		if err := syncOutput(destination); err != nil {
 			return err
 		}
+		if output, isFile := destination.(*outputFile); isFile {
+			s.recordReplyPrefix(id, output.file.Name(), writtenEnd)
+		}
 		if s.client.AcknowledgeReply(ctx, id, writtenEnd) == nil { // Otherwise the next call repeats it.
 			freedEnd = writtenEnd
 		}

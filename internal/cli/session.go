@@ -110,7 +110,7 @@ func (s *session) openInput(path string) (input io.Reader, closeInput func(), er
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		return nil, nil, fmt.Errorf("%s is a directory, expected a file", path)
 	}
-	file, err := os.Open(path)
+	file, err := runInterruptibly(s.ctx, "the open of "+path, func() (*os.File, error) { return os.Open(path) })
 	return file, func() { _ = file.Close() }, err
 }
 
@@ -124,11 +124,11 @@ func (s *session) printNotice(format string, arguments ...any) {
 // printResult prints value with --json, and otherwise the table that fill builds.
 func (s *session) printResult(value any, fill func(*table)) error {
 	if s.isJSON {
-		encoder := json.NewEncoder(s.stdout)
+		encoder := json.NewEncoder(guardBlockedWrites(s.ctx, s.stdout))
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(value)
 	}
-	buffered := bufio.NewWriter(s.stdout)
+	buffered := bufio.NewWriter(guardBlockedWrites(s.ctx, s.stdout))
 	output := &table{tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)}
 	fill(output)
 	return cmp.Or(output.writer.Flush(), buffered.Flush())

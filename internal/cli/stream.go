@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -73,11 +74,11 @@ func newStreamChangeCommand(
 		}
 		filter.Limit = maxChangedStreamCount
 		list, err := changeSelected(s.client, s.ctx, filter)
-		if err != nil {
+		if err != nil && !errors.Is(err, client.ErrNotRetried) {
 			return err
 		}
 		s.printNotice("streams changed: %d%s", len(list.Streams), selectText(list.IsTruncated, "; more match, so repeat the command", ""))
-		return s.printResult(list, func(output *table) { addStreamRows(output, list.Streams) })
+		return errors.Join(err, s.printResult(list, func(output *table) { addStreamRows(output, list.Streams) }))
 	})
 	addStreamFilterFlags(command, &filter)
 	command.Flags().StringVar(&filter.Target, "target", "", "only streams to the payload or spacecraft `NAME`")
@@ -201,11 +202,16 @@ func (o *readOptions) runRead(s *session) error {
 			return err
 		}
 		if mayHaveEarlierBytes && !o.isUndelivered {
-			return output.continueReply(offset, copyBytes)
+			return output.continueReply(offset, s.hasReplyPrefix(stream.ID, o.outputPath, offset), copyBytes)
 		}
 		return copyBytes(destination)
 	})
 	if err == nil && o.isFreeing {
+		if o.isImmediate && (!stream.IsReplyComplete || offset < stream.ReplySavedBytes) {
+			s.recordReplyPrefix(stream.ID, o.outputPath, offset)
+		} else {
+			s.removePrefixRecord(stream.ID)
+		}
 		return s.freeReply(stream.ID, offset)
 	}
 	return s.explainCut(stream.ID, err)

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
+)
+
+func TestCancellationEndsACommandThatAPipeBlocks(t *testing.T) {
+	cluster := startAPICluster(t, apitest.Engineer)
+	cluster.SetContact(true)
+	t.Setenv(stateVariable, t.TempDir())
+	for _, line := range []string{"send sat-001:7 FIFO", "push FIFO sat-001:a", "send sat-001:7 --wait", "send sat-001:7 --wait --json"} {
+		path := filepath.Join(t.TempDir(), "fifo")
+		requireSuccess(syscall.Mkfifo(path, 0o600))
+		reader, stdout, err := os.Pipe()
+		requireSuccess(err)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		exited := make(chan int, 1)
+		go func() {
+			exited <- Run(ctx, strings.Fields(strings.Replace(line, "FIFO", path, 1)), strings.NewReader(strings.Repeat("x", 300_000)), stdout, io.Discard)
+		}()
+		select {
+		case code := <-exited:
+			if code != exitFailure {
+				t.Errorf("passvpn %s: exit code %d, expected %d", line, code, exitFailure)
+			}
+		case <-time.After(20 * time.Second):
+			t.Errorf("passvpn %s still runs after its cancellation", line)
+		}
+		cancel()
+		_, _ = reader.Close(), stdout.Close()
+		if writer, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0); err == nil { // It ends an abandoned open.
+			_ = writer.Close()
+		}
+	}
+}
