@@ -7,6 +7,7 @@ import "github.com/kovarra-orbital/passvpn/internal/fleet"
 // forbidStream cuts a stream whose payload its customer has lost. Saved bytes stay readable in both directions.
 func (t *transaction) forbidStream(stream *Stream) {
 	reason := stopReasons[StopForbidden]
+	t.reportForbiddenReply(stream, reason)
 	t.cutOutbound(stream, StateFailed, reason)
 	t.reportDiscardedReply(stream, reason)
 	if t.revision >= 2 && stream.ID.IsFromSpace() && stream.In.IsReceiving() {
@@ -33,6 +34,7 @@ func (t *transaction) forbidDevice(stream *Stream) {
 
 // withholdFromDevice fails a payload's stream that its device must not get. Its bytes are still collected, to be read by ID.
 func (t *transaction) withholdFromDevice(stream *Stream, reason string) {
+	t.reportForbiddenReply(stream, reason)
 	t.cutOutbound(stream, StateFailed, reason)
 	t.setState(stream, StateFailed, reason)
 	stream.IsDetached, stream.Connection = true, nil

@@ -234,7 +234,7 @@ func (t *transaction) applyToStream(command *Command) {
 func (t *transaction) updateStream(stream *Stream, modify func()) {
 	t.preserveStream(stream)
 	hadOutcome, keysBefore := stream.State.IsOutcome(), t.buildIndexKeys(stream)
-	hadConnection, hadConditionalCut := stream.hasConnection(), stream.Out.ExpiredEnd != 0
+	hadConnection, hadConditionalCut, couldSend := stream.hasConnection(), stream.Out.ExpiredEnd != 0, stream.Out.MaySend()
 	t.queue.chargeStream(stream, -1)
 	uplinkBefore, downlinkBefore := stream.Out.Durable, stream.In.Saved
 	modify()
@@ -244,6 +244,9 @@ func (t *transaction) updateStream(stream *Stream, modify func()) {
 	t.settleStream(stream)
 	if t.markReplyInDoubt(stream); hadConditionalCut {
 		t.reportConditionalExpiry(stream)
+	}
+	if couldSend {
+		t.reportStoppedReply(stream)
 	}
 	if t.queue.chargeStream(stream, +1); stream.hasConnection() != hadConnection {
 		t.indexConnection(stream, !hadConnection)

@@ -231,7 +231,7 @@ const (
 	EventReplyExpired    EventKind = "reply_expired"
 	EventDatagramExpired EventKind = "datagram_expired"
 	EventAbandoned       EventKind = "abandoned"       // the sender has gone, and its saved bytes are still to be delivered
-	EventReplyDiscarded  EventKind = "reply_discarded" // the reply was too long to keep for a client that has gone
+	EventReplyDiscarded  EventKind = "reply_discarded" // the reply was cut, or was too long to keep for a client that has gone
 	EventOutcomeUnknown  EventKind = "outcome_unknown" // traffic was neither acknowledged nor refused, and may still be delivered
 	EventRestored        EventKind = "restored"        // the ground was restored from a backup, so earlier traffic may be lost
 	EventInstalled       EventKind = "installed"       // the file agent has installed a push
