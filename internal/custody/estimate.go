@@ -30,8 +30,10 @@ type Position struct {
 	Number, Bytes, SavedBytes uint64
 	// UnreleasedBytes of the stream are in no spool.
 	UnreleasedBytes uint64
-	// EstimatedPassEnd is that of Stream.
-	EstimatedPassEnd fleet.Time
+	// PendingBytes of the stream still need the link.
+	PendingBytes uint64
+	// EstimatedPassEnd and ReleasedAt are those of Stream.
+	EstimatedPassEnd, ReleasedAt fleet.Time
 }
 
 // CountUnreleasedBytes returns how many outbound bytes are above the send limit. The opening counts as one.
@@ -90,9 +92,12 @@ func buildScheduler(pending iter.Seq[*Stream], datagrams []DatagramBacklog) *sch
 	}
 	var streams []pendingStream
 	for stream := range pending {
-		position := &Position{Number: stream.ID.Number, SavedBytes: stream.Out.Saved, UnreleasedBytes: stream.CountUnreleasedBytes(), EstimatedPassEnd: stream.EstimatedPassEnd}
+		position := &Position{
+			Number: stream.ID.Number, SavedBytes: stream.Out.Saved, UnreleasedBytes: stream.CountUnreleasedBytes(), PendingBytes: stream.Out.CountPendingBytes(),
+			EstimatedPassEnd: stream.EstimatedPassEnd, ReleasedAt: stream.ReleasedAt,
+		}
 		class := Class{Customer: stream.Spec.Customer, Priority: stream.Spec.Priority}
-		streams = append(streams, pendingStream{class, stream.GetScheduleSequence(), pendingTraffic{position, stream.Out.CountPendingBytes()}})
+		streams = append(streams, pendingStream{class, stream.GetScheduleSequence(), pendingTraffic{position, position.PendingBytes}})
 	}
 	hasLaterSmallStream := map[Class]bool{}
 	for _, stream := range slices.Backward(streams) {

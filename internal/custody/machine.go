@@ -238,6 +238,7 @@ func (t *transaction) updateStream(stream *Stream, modify func()) {
 	t.queue.chargeStream(stream, -1)
 	uplinkBefore, downlinkBefore := stream.Out.Durable, stream.In.Saved
 	modify()
+	t.reportLateArrival(stream, uplinkBefore)
 	t.countUplinkBytes(stream.Spec.Customer, stream.Out.Durable-uplinkBefore)
 	t.countTraffic(Traffic{Customer: stream.Spec.Customer, DownlinkBytes: stream.In.Saved - downlinkBefore})
 	t.queue.carriedBytes += stream.Out.Durable - uplinkBefore

@@ -76,12 +76,16 @@ func (e *estimator) updateEstimates() {
 		return
 	}
 	e.isUpdating = true
-	forecast, presumedBytes := e.forecaster.sampleLastingForecast(), e.forecaster.countPresumedBytes()
+	forecast, presumedBytes, presumedUntil := e.forecaster.sampleLastingForecast(), e.forecaster.countPresumedBytes(), e.queue.FindLastUnheardEnd()
 	e.maintenance.addJob(func(view *custody.View) func() {
 		var changed []custody.Estimate
 		positions := view.ListPositions()
+		var laterBytes uint64 // of the streams so far that were in no presumed spool
 		for _, position := range positions {
-			mayBeDelivered := position.UnreleasedBytes == 0 && position.Bytes <= presumedBytes
+			mayBeDelivered := position.UnreleasedBytes == 0 && position.Bytes-laterBytes <= presumedBytes
+			if position.ReleasedAt >= presumedUntil || position.UnreleasedBytes >= position.PendingBytes {
+				mayBeDelivered, laterBytes = false, laterBytes+position.PendingBytes
+			}
 			if arrival, passEnd := forecast.estimateQueued(position.Bytes, position.UnreleasedBytes); passEnd != position.EstimatedPassEnd && !mayBeDelivered {
 				changed = append(changed, custody.Estimate{Number: position.Number, Arrival: arrival, PassEnd: passEnd})
 			}

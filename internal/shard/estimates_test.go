@@ -176,3 +176,22 @@ func TestStreamThatWasStagedAtACrashedStationIsReportedDelayed(t *testing.T) {
 		}
 	}
 }
+
+func TestSpoolOfADeadStationDoesNotHideTheSlipOfALaterStream(t *testing.T) {
+	l, q := startEstimateLeader(t, 3*time.Second, fixedRoutes{stagedBytes: 200_000})
+	q.proposeCommand(saveUpload(l, q, 200_000).ID.Number, custody.Command{Release: &custody.Release{Limit: 200_000}}, nil, nil)
+	config, start := q.estimates.forecaster.config, l.Now()
+	config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
+	l.ObserveRoutes(1)
+	l.RunFor(10 * time.Minute)
+	later := saveUpload(l, q, 4)
+	l.RunFor(2 * estimateInterval)
+	q.proposeCommand(later.ID.Number, custody.Command{Release: &custody.Release{Limit: 4}}, nil, nil)
+	l.RunFor(0)
+	changed := config.GetPlan().OmitContacts("sat-1", []fleet.ContactID{"gs-2"})
+	config.GetPlan = func() *plan.Plan { return changed }
+	l.RunFor(3 * estimateInterval)
+	if events := l.replicas[1].machine.GetRecentHistory().Events; len(events) != 1 || events[0].Kind != custody.EventDelayed || events[0].Stream != later.ID {
+		t.Errorf("the events are %v, expected only a delayed event of stream %s", events, later.ID)
+	}
+}
