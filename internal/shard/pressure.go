@@ -58,6 +58,8 @@ type customerPressure struct {
 	lacksCredit bool
 	// lacksReserve says, at PressureFull, that even the bytes of a small stream would be discarded.
 	lacksReserve bool
+	// lacksReaderReserve says the same of a long stream that has a reader.
+	lacksReaderReserve bool
 }
 
 func newBackpressure(receiver *receiver, changes *changeNotifier) *backpressure {
@@ -82,7 +84,7 @@ func (p *backpressure) isPausedForStorage(stream *custody.Stream) bool {
 	case admission.PressureHigh:
 		return stream.Device == fleet.InboxDevice || in.Saved >= max(in.Start, p.readOffsets[stream.ID.Number])+admission.ActiveReaderBytes
 	default:
-		return pressure.lacksReserve || in.CountHeldBytes() > p.shard.machine.GetHoldBackBytes() || !p.hasReader(stream)
+		return pressure.lacksReserve || pressure.lacksReaderReserve && in.PeerSaved > admission.SmallStreamBytes || in.CountHeldBytes() > p.shard.machine.GetHoldBackBytes() || !p.hasReader(stream)
 	}
 }
 
@@ -117,7 +119,8 @@ func (s *linkStore) GetStorageClass(customer fleet.CustomerID, number uint64, is
 	switch stream := p.queue.GetStream(number); {
 	case isOpenedForInbox, stream != nil && stream.Device == fleet.InboxDevice:
 		return admission.StorageNone
-	case stream != nil && p.hasReader(stream) && stream.In.CountHeldBytes()+uint64(p.receiver.pendingBytes) < admission.ActiveReaderBytes:
+	case stream != nil && p.hasReader(stream) && p.hasReaderReserve(customer, p.receiver.customerPendingBytes[customer]) &&
+		stream.In.CountHeldBytes()+uint64(p.receiver.pendingBytes) < admission.ActiveReaderBytes:
 		return admission.StorageReserve
 	default:
 		return admission.StorageDefault
@@ -139,6 +142,12 @@ func (p *backpressure) hasSpace(customer fleet.CustomerID, precedingBytes uint64
 func (p *backpressure) hasReserve(customer fleet.CustomerID, pendingBytes int) bool {
 	heldBytes := p.queue.GetCustomerUsage(customer).InboundBytes + int64(pendingBytes)
 	return heldBytes < guaranteedReceiveBytes || p.shard.getFreeBytes() > 0 && heldBytes < p.shareBytes+p.shareBytes/smallOverdraftDivisor
+}
+
+// hasReaderReserve keeps half of the overdraft for small streams, because any number of long ones can have a reader that frees nothing.
+func (p *backpressure) hasReaderReserve(customer fleet.CustomerID, pendingBytes int64) bool {
+	heldBytes := p.queue.GetCustomerUsage(customer).InboundBytes + pendingBytes
+	return heldBytes < max(guaranteedReceiveBytes, p.shareBytes+p.shareBytes/(2*smallOverdraftDivisor))
 }
 
 func (h *Host) computeBurstBytes(spacecraft *fleet.Spacecraft) (byteCount int) {
@@ -174,6 +183,7 @@ func (p *backpressure) updatePressure() {
 			pressure.storage = admission.PressureFull
 		}
 		pressure.lacksReserve = pressure.storage == admission.PressureFull && !p.hasReserve(customer, 0)
+		pressure.lacksReaderReserve = pressure.storage == admission.PressureFull && !p.hasReaderReserve(customer, 0)
 		if pressure != (customerPressure{}) {
 			p.scheduleUpdate()
 		}

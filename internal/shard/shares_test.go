@@ -186,3 +186,23 @@ func TestBurstBetweenPressureUpdatesLeavesTheReserve(t *testing.T) {
 		t.Errorf("%d chunks were accepted and isPaused is %t, expected 64, a pause and a free reserve", chunkCount, d.isPaused())
 	}
 }
+
+func TestReadersOfLongStreamsLeaveAReserveForShortOnes(t *testing.T) {
+	const shareBytes = 256 * testChunkBytes
+	d := startDownload(t, []byte{1})
+	q, number := d.getLeader(), d.handle.info.ID.Number
+	q.spacecraft.DownlinkLimitBytes = shareBytes
+	for _, step := range []struct {
+		heldBytes int64
+		isStopped bool
+	}{{shareBytes, false}, {shareBytes + shareBytes/64, true}, {shareBytes, false}} {
+		q.queue.GetCustomerUsage(1).InboundBytes = step.heldBytes // Other readers have freed nothing.
+		q.receiver.pressure.updatePressure()
+		if class := q.store.GetStorageClass(1, number, false); (class != admission.StorageReserve) != step.isStopped || d.isPaused() != step.isStopped {
+			t.Errorf("with %d bytes, the reader has class %d and isPaused %t, expected isStopped %t", step.heldBytes, class, d.isPaused(), step.isStopped)
+		}
+		if !q.store.HasSpace(1, 0, true) {
+			t.Errorf("with %d bytes, a short stream has no space", step.heldBytes)
+		}
+	}
+}
