@@ -110,6 +110,9 @@ func (t *transaction) retryStream(failed *Stream, command *Command) {
 	t.updateStream(stream, func() {
 		// The retry keeps the client's port, but no TCP connection has it.
 		stream.IsDetached = t.revision >= 2 && failed.Spec.DeviceAddress.Port() != 0
+		if t.revision >= 2 {
+			stream.ExpectedBytes = failed.ExpectedBytes // The leader reserves contact volume only for a known length.
+		}
 		stream.recordDevices(append([]fleet.DeviceID{command.WriterDevice}, failed.OtherDevices...)...)
 		if stream.Out.Buffer = buffer; t.revision >= 2 && buffer.getDeadline() != 0 {
 			stream.Spec.ConnectDeadline = buffer.getDeadline()

@@ -29,10 +29,16 @@ type admitter struct {
 	// pendingUsage is the buffer of sumPendingUsage.
 	pendingUsage map[fleet.CustomerID]*admission.Usage
 	inherited    inheritedCredit
+	// reservations is reservationTable.byStream, and proposedUploads has the known lengths whose open or retry is in flight.
+	reservations    map[uint64]*reservation
+	proposedUploads map[*reservation]dueBytes
 }
 
 func newAdmitter(context *queueContext, forecaster *forecaster) *admitter {
-	return &admitter{context, forecaster, map[fleet.CustomerID]int64{}, map[fleet.CustomerID]admission.Usage{}, map[fleet.CustomerID]*admission.Usage{}, inheritedCredit{}}
+	return &admitter{
+		context, forecaster, map[fleet.CustomerID]int64{}, map[fleet.CustomerID]admission.Usage{}, map[fleet.CustomerID]*admission.Usage{}, inheritedCredit{},
+		map[uint64]*reservation{}, map[*reservation]dueBytes{},
+	}
 }
 
 func (a *admitter) getQuota(customer fleet.CustomerID) fleet.Quota {

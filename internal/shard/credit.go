@@ -37,6 +37,8 @@ type writerTable struct {
 
 	memory   credit.Accounts
 	byStream map[uint64]*writer
+	// retained has no stream of byStream.
+	retained map[uint64]*retainedCredit
 	// starved has the writers that wait for credit, and unwatched those whose attachment may be gone.
 	starved, unwatched *loop.WorkQueue[uint64]
 	lastVersion        uint64
@@ -72,7 +74,7 @@ func newWriterTable(q *queueLeader) *writerTable {
 	t := &writerTable{queueContext: q.queueContext, admission: q.admission, receiver: q.receiver, bulk: q.bulk, byStream: map[uint64]*writer{}}
 	t.starved, t.unwatched = loop.NewWorkQueue(t.loop, creditRetryInterval, t.publishWriter), loop.NewWorkQueue(t.loop, watchGracePeriod, t.sweepWriter)
 	t.memory = credit.NewAccounts(t.host.budgets.writeMemory)
-	t.reservations = newReservationTable(q.admission, t.byStream)
+	t.retained, t.reservations = map[uint64]*retainedCredit{}, newReservationTable(q.admission, t.getCredit)
 	return t
 }
 
@@ -81,7 +83,7 @@ func (t *writerTable) attachWriter(stream *custody.Stream, heldCredit uint64) *w
 	number := stream.ID.Number
 	w := t.byStream[number]
 	if w == nil {
-		w = &writer{customer: stream.Spec.Customer}
+		w = &writer{customer: stream.Spec.Customer, credit: t.takeRetainedCredit(number)}
 		t.byStream[number] = w
 	}
 	w.credit, w.lastSeenAt = max(w.credit, heldCredit), t.loop.Now()
@@ -102,8 +104,8 @@ func (t *writerTable) findOrAttachWriter(stream *custody.Stream, heldCredit uint
 
 func (t *writerTable) removeWriter(number uint64) {
 	if w := t.byStream[number]; w != nil && len(w.parked) == 0 {
-		t.setReservedBytes(w, 0)
 		delete(t.byStream, number)
+		t.retainCredit(number, w)
 		t.reservations.updateReservation(number)
 		t.side.observeWriterRemoval(number)
 	}
@@ -125,6 +127,9 @@ func (t *writerTable) returnAllCredit() {
 		t.setReservedBytes(w, 0)
 	}
 	clear(t.byStream)
+	for number := range t.retained {
+		t.takeRetainedCredit(number)
+	}
 	t.reservations.removeAllReservations()
 }
 
@@ -138,6 +143,7 @@ func (t *writerTable) setReservedBytes(w *writer, byteCount int64) {
 
 // refreshWriter tops up an attached stream's credit and recomputes its status.
 func (t *writerTable) refreshWriter(number uint64) {
+	t.updateRetainedCredit(number)
 	t.reservations.updateReservation(number)
 	w, stream := t.byStream[number], t.queue.GetStream(number)
 	if w == nil || stream == nil {

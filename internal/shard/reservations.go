@@ -27,13 +27,13 @@ type reservation struct {
 type reservationTable struct {
 	*queueContext
 	admission *admitter
-	// writers is read-only.
-	writers  map[uint64]*writer
-	byStream map[uint64]*reservation
+	// getCredit is that of writerTable.
+	getCredit func(number uint64) uint64
+	byStream  map[uint64]*reservation
 }
 
-func newReservationTable(admission *admitter, writers map[uint64]*writer) *reservationTable {
-	return &reservationTable{admission.queueContext, admission, writers, map[uint64]*reservation{}}
+func newReservationTable(admission *admitter, getCredit func(number uint64) uint64) *reservationTable {
+	return &reservationTable{admission.queueContext, admission, getCredit, admission.reservations}
 }
 
 // restoreReservation takes over the space that an earlier leader may have promised to a stream.
@@ -72,19 +72,36 @@ func (t *reservationTable) reserveForOpen(open *custody.Open, isRepeat bool) (fr
 	if isRepeat {
 		return func() {}
 	}
-	return t.reserveForProposal(&open.Spec, int64(open.ExpectedBytes), &reservation{streamCount: 1})
+	byteCount := int64(open.ExpectedBytes)
+	r := &reservation{unsavedBytes: byteCount, uncreditedBytes: byteCount, streamCount: 1}
+	if byteCount > 0 {
+		t.admission.proposedUploads[r] = dueBytes{t.host.config.Clock.Now().Add(open.Spec.Lifetime), byteCount}
+	}
+	return t.reserveForProposal(&open.Spec, r)
+}
+
+// reserveForChange is reserveForOpen for a user's change of stream. Only a retry needs anything: volume, but no space.
+func (t *reservationTable) reserveForChange(stream *custody.Stream, command *custody.Command) (free func()) {
+	if !command.Retry || !stream.IsRetryable() || stream.RetriedAs != 0 {
+		return func() {}
+	}
+	r := &reservation{unsavedBytes: int64(stream.Out.Saved)}
+	if stream.ExpectedBytes > 0 {
+		t.admission.proposedUploads[r] = buildDueBytes(stream, stream.Out.Saved)
+	}
+	return t.reserveForProposal(&stream.Spec, r)
 }
 
 // reserveForDatagram is reserveForOpen for a datagram.
 func (t *reservationTable) reserveForDatagram(spec *custody.Spec, length int) (free func()) {
-	return t.reserveForProposal(spec, int64(length), &reservation{datagramCount: 1})
+	return t.reserveForProposal(spec, &reservation{unsavedBytes: int64(length), uncreditedBytes: int64(length), datagramCount: 1})
 }
 
-func (t *reservationTable) reserveForProposal(spec *custody.Spec, byteCount int64, r *reservation) (free func()) {
-	r.class, r.unsavedBytes, r.uncreditedBytes = custody.Class{Customer: spec.Customer, Priority: spec.Priority}, byteCount, byteCount
+func (t *reservationTable) reserveForProposal(spec *custody.Spec, r *reservation) (free func()) {
+	r.class = custody.Class{Customer: spec.Customer, Priority: spec.Priority}
 	t.chargeReservation(r, +1)
 	return func() {
-		if !t.isStopped {
+		if delete(t.admission.proposedUploads, r); !t.isStopped {
 			t.chargeReservation(r, -1)
 		}
 	}
@@ -114,10 +131,8 @@ func (t *reservationTable) updateReservation(number uint64) {
 		r.timer.Reset(reservationTimeout)
 	}
 	t.chargeReservation(r, -1)
-	r.class, r.unsavedBytes, r.uncreditedBytes = custody.Class{Customer: stream.Spec.Customer, Priority: stream.Spec.Priority}, unsavedBytes, unsavedBytes
-	if w := t.writers[number]; w != nil {
-		r.uncreditedBytes = min(max(int64(stream.ExpectedBytes-w.credit), 0), unsavedBytes)
-	}
+	r.class, r.unsavedBytes = custody.Class{Customer: stream.Spec.Customer, Priority: stream.Spec.Priority}, unsavedBytes
+	r.uncreditedBytes = min(max(int64(stream.ExpectedBytes-t.getCredit(number)), 0), unsavedBytes)
 	t.chargeReservation(r, +1)
 }
 
@@ -152,6 +167,9 @@ func (t *reservationTable) countGrantableBytes(stream *custody.Stream, w *writer
 	case t.byStream[number] == nil:
 		if freeBytes < remainingBytes {
 			return 0, 0, reason
+		}
+		if t.admission.takesReservedVolume(&stream.Spec, uint64(remainingBytes)) {
+			return 0, 0, ReasonContactVolume
 		}
 		if t.admission.limitByInheritedCredit(&stream.Spec, w.credit, remainingBytes) < remainingBytes {
 			return freeBytes, 0, reason

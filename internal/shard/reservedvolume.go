@@ -22,7 +22,12 @@ type dueBytes struct {
 // takesReservedVolume reports whether an upload of expectedBytes exceeds both its customer's minimum share,
 // and the volume that the other customers' uploads of known length, and of the same or a higher priority, leave.
 func (a *admitter) takesReservedVolume(spec *custody.Spec, expectedBytes uint64) bool {
-	if expectedBytes <= admission.SmallStreamBytes {
+	return a.displacesOtherUploads(spec, dueBytes{a.host.config.Clock.Now().Add(spec.Lifetime), int64(expectedBytes)})
+}
+
+// displacesOtherUploads is takesReservedVolume for bytes with any deadline.
+func (a *admitter) displacesOtherUploads(spec *custody.Spec, added dueBytes) bool {
+	if added.byteCount <= admission.SmallStreamBytes {
 		return false
 	}
 	if _, isKnown := a.side.countFreeVolume(spec, 0); !isKnown {
@@ -36,12 +41,12 @@ func (a *admitter) takesReservedVolume(spec *custody.Spec, expectedBytes uint64)
 		}
 		return int64(min(volume, maxVolumeBytes))
 	}
-	own := dueBytes{now.Add(spec.Lifetime), int64(expectedBytes)}
+	own := added
 	for priority := spec.Priority; priority <= fleet.PriorityExpedited; priority++ {
 		own.byteCount += usage[spec.Customer].GetPending(priority)
 	}
 	volumeBytes := getVolume(own.deadline)
-	if own.byteCount <= volumeBytes/schedule.GetMinShareDivisor(len(usage)) || a.sumPendingBytes()+int64(expectedBytes) <= volumeBytes {
+	if own.byteCount <= volumeBytes/schedule.GetMinShareDivisor(len(usage)) || a.sumPendingBytes()+added.byteCount <= volumeBytes {
 		return false
 	}
 	return !fitsBeside(own, a.listOtherUploads(spec, now), getVolume)
@@ -58,14 +63,28 @@ func (a *admitter) listOtherUploads(spec *custody.Spec, now fleet.Time) (uploads
 	for _, stream := range a.queue.ListStreams(func(stream *custody.Stream) bool {
 		return stream.ExpectedBytes > 0 && stream.Spec.Customer != spec.Customer && stream.Spec.Priority >= spec.Priority
 	}) {
-		if extents, byteCount := stream.Out.Extents, stream.Out.CountPendingBytes(); byteCount > 0 && len(extents) > 0 {
-			uploads = append(uploads, dueBytes{extents[len(extents)-1].Deadline, int64(byteCount)})
+		if saved := buildDueBytes(stream, stream.Out.CountPendingBytes()); saved.byteCount > 0 {
+			uploads = append(uploads, saved)
 		}
-		if byteCount := countUnsavedBytes(stream); byteCount > 0 && stream.ActiveAt > now.Add(-reservationTimeout) {
-			uploads = append(uploads, dueBytes{now.Add(stream.Spec.Lifetime), byteCount})
+		if r := a.reservations[stream.ID.Number]; r != nil {
+			uploads = append(uploads, dueBytes{now.Add(stream.Spec.Lifetime), r.unsavedBytes})
+		}
+	}
+	for r, upload := range a.proposedUploads { // The result of fitsBeside does not depend on their order.
+		if r.class.Customer != spec.Customer && r.class.Priority >= spec.Priority {
+			uploads = append(uploads, upload)
 		}
 	}
 	return uploads
+}
+
+// buildDueBytes returns byteCount with the deadline of the stream's last saved byte, or zero if it holds none.
+func buildDueBytes(stream *custody.Stream, byteCount uint64) dueBytes {
+	extents := stream.Out.Extents
+	if len(extents) == 0 {
+		return dueBytes{}
+	}
+	return dueBytes{extents[len(extents)-1].Deadline, int64(byteCount)}
 }
 
 // fitsBeside reports whether, in the order of the deadlines, own fits without displacing a byte of others.

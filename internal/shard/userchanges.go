@@ -123,7 +123,11 @@ func (r *replica) handleChangeStream(call *rpc.Incoming[changeRequest, streamRep
 		})
 		return
 	}
-	r.proposeCommand(command, nil, func(result *custody.Result) { r.sendCommandReply(result, false, call.Reply) })
+	free := q.writers.reservations.reserveForChange(stream, &command)
+	r.proposeCommand(command, nil, func(result *custody.Result) {
+		free()
+		r.sendCommandReply(result, false, call.Reply)
+	})
 }
 
 // findArchivedAttempt returns a stream that a Retry of failed reads and that is not in memory, or 0.
@@ -152,7 +156,7 @@ func (a *admitter) findChangeRefusalReason(stream *custody.Stream, command *cust
 		return ReasonNotInContact
 	case a.findEventQuotaEnd(spec.Customer) != 0:
 		return ReasonEventQuota
-	case !a.fitsVolume(stream, spec.Priority, stream.Out.Saved):
+	case !a.fitsVolume(stream, spec.Priority, stream.Out.Saved), a.displacesOtherUploads(spec, buildDueBytes(stream, stream.Out.Saved)):
 		return ReasonContactVolume
 	default:
 		return ""

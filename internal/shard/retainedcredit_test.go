@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+)
+
+func TestCreditOfALostAttachmentIsNotGrantedAgain(t *testing.T) {
+	const quotaBytes = 1 << 20
+	for name, connection := range map[string][]byte{"API upload": nil, "TCP connection": {1}} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroundLeader(t)
+			g.config.GetRegistry().GetCustomer(1).Quota.QueueBytes, g.request.Connection = quotaBytes, connection
+			lost, busy := g.requireOpen(""), g.requireOpen("")
+			g.writeUpTo(lost, 100_000)
+			for _, cancelCall := range lost.calls { // The leader cancels the calls of a gateway that it does not hear.
+				cancelCall()
+			}
+			g.RunFor(2 * watchGracePeriod)
+			g.writeUpTo(busy, quotaBytes)
+			if totalBytes := lost.status.Credit + busy.status.Credit; totalBytes > quotaBytes {
+				t.Fatalf("the streams have %d bytes of credit, expected at most %d", totalBytes, quotaBytes)
+			}
+			earlierCredit := busy.status.Credit
+			if g.RunFor(reservationTimeout); busy.status.Credit > earlierCredit != (connection == nil) {
+				t.Errorf("after reservationTimeout the credit went from %d to %d, expected a rise only without a connection", earlierCredit, busy.status.Credit)
+			}
+			callLocalLeader(g, methodCommand, custody.Command{Stream: lost.info.ID, Detach: &custody.Detach{Stop: custody.StopReset}})
+			g.RunFor(time.Second)
+			if g.writeUpTo(busy, quotaBytes); lost.status.Saved+busy.status.Credit != quotaBytes {
+				t.Errorf("the streams use %d and %d bytes, expected %d in all", lost.status.Saved, busy.status.Credit, quotaBytes)
+			}
+		})
+	}
+}
