@@ -57,6 +57,9 @@ func (c *connection) startConnection() {
 		c.saveConnection(false)
 		return
 	}
+	if info.IsTentative && c.isCurrent() && c.socket.stop == custody.StopNone { // The client has completed the handshake.
+		c.handle.Confirm()
+	}
 	status, _ := c.handle.GetStatus()
 	c.isEstablished, c.writeOffset, c.ackedBytes, c.sentLimit = true, status.Saved, status.Delivered, status.ReadLimit
 	c.readOffset = max(status.Delivered, c.socket.receivedBytes)

@@ -136,8 +136,17 @@ func (s *simulation) handleNotice(receiver *process, notice shard.Notice) {
 
 // openStream handles a SYN, which an earlier edge may have committed.
 func (e *session) openStream(opener *socket) {
+	if e.gateway != nil && e.gateway.GetCurrentRegistry() == nil { // The tunnel drops the SYN, and the client repeats it.
+		e.runAfter(retryInterval, func() {
+			if slices.Contains(e.host.connecting, opener) {
+				e.openStream(opener)
+			}
+		})
+		return
+	}
 	owner := opener.transfer
 	request := owner.request
+	request.IsConfirmedLater = true
 	request.Key, request.Connection, request.OwnerEpoch = string(opener.record), opener.record, e.epoch
 	e.shards.GetPayloadHost(request.PayloadAddress.Addr()).StartOpen(request, func(handle *shard.Handle, err error) {
 		if err == nil {
