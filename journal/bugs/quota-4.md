@@ -17,4 +17,3 @@ The second and third uploads are now refused, and the first is delivered.
 Refusing B breaks its guarantee (stress-5), delaying B breaks the scheduling order, and sending it expires A. Each other customer's share and allowance may be used later, so only refusing most of an idle pass to A avoids all three.
 
 A later stream of unknown length, or a later upload with a later deadline, also takes its equal share. Only an order by deadline would prevent that, and it would let a short lifetime act as a priority.
-Not attempted: two opens within one commit do not see each other in the new check.
