@@ -90,10 +90,13 @@ func decodeImage(encoded []byte) (*image, error) {
 }
 
 func (h *Host) loadFromDisk() error {
+	if err := h.loadOnlyCopyMarker(); err != nil {
+		return fmt.Errorf("open the log: %w", err)
+	}
 	state, err := h.replayLog()
 	if errors.Is(err, wal.ErrCorrupt) {
 		if h.config.IsOnlyCopy && !h.config.MayRollBack {
-			return fmt.Errorf("%w; no other gateway has a replica, so nothing was erased: repair the data directory, or move it away and restore a backup", err)
+			return fmt.Errorf("%w; no other gateway is known to have all its data, so nothing was erased: repair the data directory, or move it away and restore a backup", err)
 		}
 		h.config.Logger.Error("erasing a corrupt log", "error", err)
 		if err = wal.Erase(h.config.FS); err == nil {

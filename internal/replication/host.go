@@ -61,6 +61,7 @@ type Config struct {
 	// DemotionDelay is the silence after which one of three voters becomes a learner. It defaults to 50 s.
 	DemotionDelay time.Duration
 	// IsOnlyCopy and MayRollBack are as in wal.Config. With only the first, Open fails on a corrupt log.
+	// Open also sets IsOnlyCopy for a log that is marked as one (onlycopy.go).
 	IsOnlyCopy  bool
 	MayRollBack bool
 }
@@ -93,6 +94,7 @@ type Host struct {
 	flushTimer, tickTimer loop.Timer
 	checkpoints           checkpointState
 	scrub                 scrubState
+	onlyCopy              onlyCopyState
 	// encodings wait until fewer than maxEncodingCount images are being encoded for peers.
 	encodings     []func()
 	encodingCount int
@@ -178,6 +180,7 @@ func (h *Host) runTick() {
 	h.tickScrub()
 	h.tickTrimming()
 	h.tickJoins()
+	h.tickOnlyCopyMarker()
 	for _, g := range h.listGroups() {
 		g.hasInput = true
 		g.runTick()
