@@ -170,6 +170,8 @@ func (t *transaction) settleDownlinkState(stream *Stream) {
 		t.setState(stream, StateActive, "")
 	case in.End == EndFIN && !in.HasMissedFIN:
 		t.setState(stream, StateDelivered, "")
+	case stream.Out.Stop == StopStateLost && t.revision >= 2:
+		t.setState(stream, StateFailed, stopReasons[StopStateLost])
 	default:
 		t.setState(stream, StateFailed, stopReasons[StopReset])
 	}

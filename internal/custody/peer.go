@@ -173,6 +173,9 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 	in, out := &stream.In, &stream.Out
 	stream.IsPeerKnown, stream.IsReleased, stream.ConnectAfter = true, true, report.After
 	stream.ConnectFallback = report.Fallback
+	if report.Stop == StopStateLost && !t.isOnBoard && t.revision >= 2 {
+		in.PeerSaved = max(in.PeerSaved, report.Saved) // The event counts the bytes that were lost on board.
+	}
 	// Reports show committed state, so a contradiction means that the spacecraft runs from an old disk.
 	if report.Durable < out.Durable || report.Durable > out.SendLimit || report.Saved < in.PeerSaved || report.Stop >= StopCount ||
 		report.Stop == StopStateLost || !t.applyLockReport(stream, report, peer) {

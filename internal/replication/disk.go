@@ -156,7 +156,7 @@ func (h *Host) addImagePeers(stored *image) {
 func (h *Host) replayLog() (*checkpoint, error) {
 	log, recovered, err := wal.Open(wal.Config{
 		Loop: h.config.Loop, FS: h.config.FS, SegmentBytes: h.config.SegmentBytes, OnFatal: h.config.OnFatal, OnDiskFull: h.reclaimSpace,
-		IsOnlyCopy: h.config.IsOnlyCopy, MayRollBack: h.config.MayRollBack,
+		IsOnlyCopy: h.config.IsOnlyCopy, MayRollBack: h.config.MayRollBack, WaitForDisk: h.config.WaitForDisk,
 	})
 	if err != nil {
 		return nil, err

@@ -56,9 +56,9 @@ func (d *damagedPayload) finishReads(payload []byte, err error) {
 func (g *group) hasPeers() bool { return len(g.storage.Members.listAll()) > 1 }
 
 // isPermanentDamage reports whether a read's error counts towards ErrPayloadLost, which makes the reader discard the payload.
-// An I/O error may end, so it counts only with MayRollBack, where no operator can repair the disk or cancel the reader.
-func (h *Host) isPermanentDamage(err error) bool {
-	return errors.Is(err, wal.ErrCorrupt) && (h.config.MayRollBack || !errors.Is(err, wal.ErrUnreadable))
+// An I/O error may end, so it does not count.
+func isPermanentDamage(err error) bool {
+	return errors.Is(err, wal.ErrCorrupt) && !errors.Is(err, wal.ErrUnreadable)
 }
 
 // lacksEntry reports whether this member has received the entry at index neither in its log nor in a snapshot.
@@ -95,7 +95,7 @@ func (g *group) checkStoredPayloads() {
 
 // repairPayload passes done a peer's copy of a payload that cannot be read here. cause is the error of the read, or nil if none was tried.
 func (g *group) repairPayload(index uint64, cause error, done func([]byte, error)) {
-	isCorrupt := g.host.isPermanentDamage(cause)
+	isCorrupt := isPermanentDamage(cause)
 	if !g.hasPeers() {
 		err := ErrPayloadUnavailable
 		if isCorrupt {
@@ -131,7 +131,7 @@ func (g *group) retryLocalRead(index uint64, damaged *damagedPayload) {
 		if damaged.isReading = false; g.damaged[index] != damaged || damaged.location != location {
 			return
 		}
-		if damaged.isCorrupt = g.host.isPermanentDamage(err); err == nil {
+		if damaged.isCorrupt = isPermanentDamage(err); err == nil {
 			delete(g.damaged, index)
 			damaged.finishReads(payload, nil)
 		}

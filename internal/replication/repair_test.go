@@ -8,7 +8,9 @@ import (
 )
 
 func TestPayloadIsNotLostAfterAnIOErrorOnEveryReplica(t *testing.T) {
-	for _, c := range []*testCluster{startCluster(t, 1, 1), startStandalone(t, 1)} {
+	spacecraft := startStandalone(t, 1)
+	spacecraft.mayRollBack = true
+	for _, c := range []*testCluster{startCluster(t, 1, 1), startStandalone(t, 1), spacecraft} {
 		c.commitCommands(0, 1, 1000, false)
 		c.RunFor(time.Second)
 		c.crashNodes(c.nodes...)

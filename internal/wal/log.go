@@ -45,6 +45,9 @@ type Config struct {
 	// can repair, and whose rollback the ground handles.
 	// See journal/spacecraft-restart.md.
 	MayRollBack bool
+	// WaitForDisk, if not nil, runs before a rollback or an ErrCorrupt that failed reads (EIO) may have caused. It blocks, and
+	// returns true to have the files read again. An error ends Open before any record is lost. Only MayRollBack uses it.
+	WaitForDisk func(cause error) (shouldRetry bool, err error)
 }
 
 // Log appends records.

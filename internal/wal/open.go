@@ -34,6 +34,24 @@ type Record struct {
 // a crash left incomplete. Damage to anything synced gives ErrCorrupt, or a rollback.
 // An unknown version gives wire.ErrUnknownFormat, and changes no file. It blocks.
 func Open(config Config) (*Log, Recovered, error) {
+	for shouldRetry := config.MayRollBack && config.WaitForDisk != nil; shouldRetry; {
+		strict, directory := config, &readObserver{FS: config.FS}
+		strict.FS, strict.MayRollBack = directory, false
+		log, recovered, err := openLog(strict)
+		if err == nil {
+			log.config = config
+			return log, recovered, nil
+		} else if !errors.Is(err, ErrCorrupt) || !directory.hasIOError {
+			break
+		}
+		if shouldRetry, err = config.WaitForDisk(err); err != nil {
+			return nil, Recovered{}, err
+		}
+	}
+	return openLog(config)
+}
+
+func openLog(config Config) (*Log, Recovered, error) {
 	segmentSizes, lastSegment, err := listSegments(config.FS)
 	if err != nil {
 		return nil, Recovered{}, err

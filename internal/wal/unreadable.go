@@ -66,3 +66,29 @@ func (l *Log) leaveUnreadableBlock(recovered *Recovered) error {
 		return part
 	}, l.end)
 }
+
+// readObserver records whether a read has failed with EIO.
+type readObserver struct {
+	vfs.FS
+	hasIOError bool
+}
+
+type observedReader struct {
+	vfs.Reader
+	observer *readObserver
+}
+
+func (o *readObserver) OpenReader(name string) (vfs.Reader, int64, error) {
+	reader, size, err := o.FS.OpenReader(name)
+	if err != nil {
+		o.hasIOError = o.hasIOError || errors.Is(err, syscall.EIO)
+		return nil, 0, err
+	}
+	return observedReader{reader, o}, size, nil
+}
+
+func (r observedReader) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := r.Reader.ReadAt(data, offset)
+	r.observer.hasIOError = r.observer.hasIOError || errors.Is(err, syscall.EIO)
+	return count, err
+}

@@ -2,8 +2,12 @@ package wal
 
 import (
 	"errors"
+	"reflect"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 // TestUnreadableBlockIsRolledBack makes each block of each file unreadable in turn, for each position of the checkpoint.
@@ -51,5 +55,62 @@ func TestOnlyCopyWithoutRollbackKeepsAnUnreadableTail(t *testing.T) {
 	l.disk.SetUnreadable(formatMirrorName(3), 0)
 	if _, err := l.restartProcess(); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("Open returned %v, expected ErrCorrupt", err)
+	}
+}
+
+// failingFS fails every read of the files that isFailing selects.
+type failingFS struct {
+	vfs.FS
+	isFailing func(name string) bool
+}
+
+type failingReader struct{ vfs.Reader }
+
+func (failingReader) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func (f failingFS) OpenReader(name string) (vfs.Reader, int64, error) {
+	reader, size, err := f.FS.OpenReader(name)
+	if err == nil && f.isFailing(name) {
+		reader = failingReader{reader}
+	}
+	return reader, size, err
+}
+
+func TestRollbackWaitsForReadErrorsToEnd(t *testing.T) {
+	for description, test := range map[string]struct {
+		isSelected        func(name string) bool
+		expectedWaitCount int
+	}{
+		"all files":           {func(string) bool { return true }, 3},
+		"segments and mirror": {func(name string) bool { return name != checkpointName }, 3},
+		"one segment":         {func(name string) bool { return name == formatSegmentName(3) }, 0},
+	} {
+		l := newCheckpointedLog(t)
+		expected, _ := l.restartProcess()
+		config, waitCount := l.config, 0
+		config.FS, config.MayRollBack = failingFS{l.disk, func(name string) bool { return waitCount < 3 && test.isSelected(name) }}, true
+		config.WaitForDisk = func(error) (bool, error) {
+			waitCount++
+			return true, nil
+		}
+		_, actual, err := Open(config)
+		if err != nil || waitCount != test.expectedWaitCount || !reflect.DeepEqual(actual.State, expected.State) || !reflect.DeepEqual(actual.Records, expected.Records) {
+			t.Errorf("%s: %d records and error %v after %d waits, expected %d records after %d", description, len(actual.Records), err, waitCount, len(expected.Records), test.expectedWaitCount)
+		}
+	}
+}
+
+func TestRollbackFollowsOnlyATimeoutOfTheWait(t *testing.T) {
+	l := newCheckpointedLog(t)
+	intact, _ := l.restartProcess()
+	l.disk.SetUnreadable(formatSegmentName(3), 0)
+	l.disk.SetUnreadable(formatMirrorName(3), 0)
+	config := l.config
+	config.MayRollBack = true
+	for _, expectedErr := range []error{syscall.EINTR, nil} {
+		config.WaitForDisk = func(error) (bool, error) { return false, expectedErr }
+		if _, recovered, err := Open(config); !errors.Is(err, expectedErr) || len(recovered.Records) >= len(intact.Records) {
+			t.Errorf("Open returned %d records and the error %v, expected fewer than %d and %v", len(recovered.Records), err, len(intact.Records), expectedErr)
+		}
 	}
 }

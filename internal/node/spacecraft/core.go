@@ -35,8 +35,9 @@ type CoreConfig struct {
 	// Entropy supplies key material.
 	Entropy io.Reader
 	Logger  *slog.Logger
-	// OnFatal and SegmentBytes are as in replication.Config.
+	// OnFatal, WaitForDisk and SegmentBytes are as in replication.Config.
 	OnFatal      func(error)
+	WaitForDisk  func(cause error) (shouldRetry bool, err error)
 	SegmentBytes uint32
 }
 
@@ -73,7 +74,7 @@ func NewCore(environment CoreConfig) (*Core, error) {
 	core.Replication, err = replication.Open(replication.Config{
 		Name: config.Name, Loop: nodeLoop, FS: environment.FS, Random: environment.Random, Logger: environment.Logger,
 		NewStateMachine: core.Shards.NewStateMachine, OnFatal: environment.OnFatal, SegmentBytes: cmp.Or(environment.SegmentBytes, defaultSegmentBytes),
-		IsOnlyCopy: true, MayRollBack: true,
+		IsOnlyCopy: true, MayRollBack: true, WaitForDisk: environment.WaitForDisk,
 	})
 	if err != nil {
 		return nil, err

@@ -47,7 +47,7 @@ func Run(ctx context.Context, config Config) error {
 	var fatalErr error
 	core, err := NewCore(CoreConfig{
 		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: directory, CounterFile: counterFile,
-		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger,
+		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, WaitForDisk: buildDiskWait(ctx, runtime.Logger),
 		OnFatal: func(err error) {
 			fatalErr = err
 			stopLoop()
