@@ -133,7 +133,10 @@ func (d *deploymentSession) addGateway(record fleet.Gateway) error {
 	case *existing != record:
 		return fmt.Errorf("gateway %q is already registered with other values: %+v", record.Name, *existing)
 	}
-	return d.writeNode(record.Name)
+	if err := d.writeNode(record.Name); err != nil {
+		return err
+	}
+	return d.directory.ReplaceUsedBootstrapFiles()
 }
 
 type removalOptions struct {

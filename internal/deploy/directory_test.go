@@ -189,3 +189,17 @@ func TestUpdatedStationKeepsItsKeyAndNamesOnlyRegisteredGateways(t *testing.T) {
 		t.Errorf("the peers are %v, and the key was kept: %t", config.Peers, readKey() == key)
 	}
 }
+
+func TestFirstBootstrapFilesAreReplacedWithThePeers(t *testing.T) {
+	directory, err := initializeExample(t, t.TempDir(), "", "")
+	requireSuccess(t, err)
+	first := directory.Records.Gateways[0].Name
+	directory.Records.Gateways = append(directory.Records.Gateways, fleet.Gateway{Name: "added-elsewhere"})
+	requireSuccess(t, directory.ReplaceUsedBootstrapFiles())
+	var bootstrap control.Bootstrap
+	content, err := os.ReadFile(filepath.Join(directory.GetNodePath(first), bootstrapFile))
+	requireSuccess(t, errors.Join(err, json.Unmarshal(content, &bootstrap)))
+	if !bootstrap.HasOnlyPeers() || len(bootstrap.Records.Gateways) != len(directory.Records.Gateways) {
+		t.Errorf("the bootstrap file has %+v, expected only the peers, with the added one", bootstrap.Records)
+	}
+}

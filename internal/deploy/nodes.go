@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net"
 	"net/netip"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -27,8 +28,26 @@ const bootstrapFile = "bootstrap.json"
 // WriteNode writes a node's directory from Records, with a new certificate for its key.
 // A gateway's bootstrap file names only its peers, because it joins a running cluster.
 func (d *Directory) WriteNode(name string) error {
-	peers := fleet.Records{Version: d.Records.Version, Gateways: d.Records.Gateways, Groups: d.Records.Groups}
-	return d.writeNode(fleet.NewRegistry(d.Records), name, control.Bootstrap{Records: peers})
+	return d.writeNode(fleet.NewRegistry(d.Records), name, d.buildPeerBootstrap())
+}
+
+func (d *Directory) buildPeerBootstrap() control.Bootstrap {
+	return control.Bootstrap{Records: fleet.Records{Version: d.Records.Version, Gateways: d.Records.Gateways, Groups: d.Records.Groups}}
+}
+
+// ReplaceUsedBootstrapFiles gives each gateway's directory the bootstrap file of WriteNode. The cluster must be running.
+// With its first file, a reinstalled gateway would not know of later ones, and would start a second cluster.
+func (d *Directory) ReplaceUsedBootstrapFiles() error {
+	for _, record := range d.Records.Gateways {
+		name := filepath.Join(d.GetNodePath(record.Name), bootstrapFile)
+		if _, err := os.Stat(name); errors.Is(err, fs.ErrNotExist) { // It was not added from this deployment directory.
+			continue
+		}
+		if err := WriteJSONFile(name, d.buildPeerBootstrap()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // WriteNodeOffline is WriteNode for a cluster that may not have started yet.

@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
-// peerDialWindow is how long a single gateway listens before it serves again. It exceeds two redial intervals of a peer.
+// peerDialWindow is how long a single gateway listens before it serves. It exceeds two redial intervals of a peer.
 const peerDialWindow = 500 * time.Millisecond
 
 // rollbackGuard stops a single gateway that a gateway dials which it has never registered. A gateway gets its certificate only after

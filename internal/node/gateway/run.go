@@ -86,7 +86,7 @@ func Run(ctx context.Context, config Config) error {
 			startShutdown()
 		}
 	}
-	clockFile, isRestart := newTimeFile(directory), hasLog(config.DataDirectory)
+	clockFile := newTimeFile(directory)
 	core, err := NewCore(CoreConfig{
 		Name: config.Name, Loop: runtime.Loop, DataLoops: runtime.AddLoops(countDataLoops()), Network: runtime.Network, FS: directory, ReadWallClock: runtime.ReadWallClock,
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: startup.seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop, OnHungLoop: restartGateway,
@@ -101,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 	core.Control.OnChange(func() { spacecraftCount.Store(int64(len(core.Control.GetRegistry().Spacecraft))) })
 	guard := &rollbackGuard{name: config.Name, onFatal: stopLoop}
 	core.followPeers(runtime.Transport, config.Peers, guard)
-	if isRestart && guard.isSingleGateway(core.Control.GetRegistry()) {
+	if guard.isSingleGateway(core.Control.GetRegistry()) { // An empty disk may be that of a reinstalled machine.
 		time.Sleep(peerDialWindow)
 	}
 	stopServices, err := core.startServices(ctx, &config, runtime, stopLoop)
