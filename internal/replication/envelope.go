@@ -13,6 +13,9 @@ import (
 
 // An envelope and its Raft messages are varints in the order of their fields. The rarer messages are CBOR.
 
+// envelopeVersion is an envelope's first byte. Version 1, of 73b1aa6, had no disk report, and its gateways cannot apply today's commands.
+const envelopeVersion = 2
+
 // The flags that start each message.
 const (
 	flagRaft = 1 << iota
@@ -26,7 +29,7 @@ const (
 )
 
 func encodeEnvelope(sent *envelope) []byte {
-	buffer := append(make([]byte, 0, 256), wire.Version)
+	buffer := append(make([]byte, 0, 256), envelopeVersion)
 	buffer = wire.AppendVarints(buffer, sent.Incarnation, sent.SentBytes, sent.AckedBytes, sent.AckedIncarnation)
 	buffer = wire.AppendVarints(buffer, sent.Disk.FreeBytes, wire.PackFlags(&sent.Disk.IsStalled), uint64(len(sent.Messages)))
 	for _, next := range sent.Messages {
@@ -102,7 +105,10 @@ func hasAllPayloads(entries []logEntry, payloads [][]byte) bool {
 }
 
 func decodeEnvelope(data []byte) (*envelope, bool) {
-	reader := wire.NewReader(data)
+	if len(data) == 0 || data[0] != envelopeVersion {
+		return nil, false
+	}
+	reader := wire.NewUnversionedReader(data[1:])
 	readNumber := func() uint64 { return wire.ReadUnsigned[uint64](&reader) }
 	received := &envelope{Incarnation: readNumber(), SentBytes: readNumber(), AckedBytes: readNumber(), AckedIncarnation: readNumber()}
 	received.Disk = diskReport{FreeBytes: readNumber(), IsStalled: reader.ReadVarint(1) == 1}

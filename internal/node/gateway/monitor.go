@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,14 +119,25 @@ func (c *Core) describeGroups(status *api.Status) {
 			leaderless = append(leaderless, placement.Group)
 		}
 	}
+	describeBlockedGroups(status, c.config.Name, leaderless, awaited, c.Replication.ListIncompatiblePeers())
+}
+
+// describeBlockedGroups suggests no override while a running gateway has another release, because an upgrade loses nothing.
+func describeBlockedGroups(status *api.Status, name string, leaderless []fleet.GroupID, awaited, incompatible []string) {
+	var upgradeRemedy string
+	if len(incompatible) > 0 {
+		upgradeRemedy = replication.UpgradeRemedy
+		addProblem(status, api.SeverityError, "gateway_version_refused", upgradeRemedy,
+			"%s cannot replicate with the release that runs on %s", name, strings.Join(incompatible, ", "))
+	}
 	if len(leaderless) > 0 {
-		remedy := "start their gateways; if one is permanently lost and another has restarted, run `passvpn cluster override-recovery RESTARTED_GATEWAY`"
+		remedy := cmp.Or(upgradeRemedy, "start their gateways; if one is permanently lost and another has restarted, run `passvpn cluster override-recovery RESTARTED_GATEWAY`")
 		addProblem(status, api.SeverityError, "no_leader", remedy, "groups %v have no leader", leaderless)
 	}
 	if slices.Sort(awaited); len(awaited) > 0 {
-		remedy := "start them; only if they are lost for good, run `passvpn cluster override-recovery " + c.config.Name + "`"
+		remedy := cmp.Or(upgradeRemedy, "start them; only if they are lost for good, run `passvpn cluster override-recovery "+name+"`")
 		addProblem(status, api.SeverityError, "recovery_blocked", remedy,
-			"%s has replicas that cannot continue until it hears from %s", c.config.Name, strings.Join(slices.Compact(awaited), ", "))
+			"%s has replicas that cannot continue until it hears from %s", name, strings.Join(slices.Compact(awaited), ", "))
 	}
 }
 

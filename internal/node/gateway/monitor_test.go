@@ -1,0 +1,24 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication"
+)
+
+func TestStatusSuggestsNoOverrideWhileAGatewayHasAnotherRelease(t *testing.T) {
+	for _, incompatible := range [][]string{nil, {"b"}} {
+		var status api.Status
+		describeBlockedGroups(&status, "a", []fleet.GroupID{0}, []string{"b", "c"}, incompatible)
+		if expectedCount := 2 + len(incompatible); len(status.Problems) != expectedCount {
+			t.Errorf("the problems are %+v, expected %d", status.Problems, expectedCount)
+		}
+		for _, problem := range status.Problems {
+			if (problem.Remedy == replication.UpgradeRemedy) != (incompatible != nil) {
+				t.Errorf("with the incompatible gateways %v, %s has the remedy %q", incompatible, problem.Code, problem.Remedy)
+			}
+		}
+	}
+}
