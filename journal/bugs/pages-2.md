@@ -6,7 +6,7 @@
 
 **Cause.** An EIO counted like a checksum mismatch, so it gave `ErrPayloadLost`, and the shard committed `LosePayload`.
 
-**Fix.** On a gateway, only a checksum mismatch or a missing or truncated segment counts towards `ErrPayloadLost`. Any other failed read is repeated, and still repaired from a peer. A spacecraft is unchanged.
+**Fix.** On a gateway, only a checksum mismatch or a missing or truncated segment counts towards `ErrPayloadLost`. Any other failed read is repeated, and still repaired from a peer. So does a spacecraft, since [ledger-4](ledger-4.md).
 
 **Test.** `TestPayloadIsNotLostAfterAnIOErrorOnEveryReplica`.
 

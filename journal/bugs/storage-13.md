@@ -10,4 +10,4 @@
 
 **Test.** `TestFirstGatewayWaitsForLaterOnesOnADiskFromBeforeThem`.
 
-**Cost.** A corrupt log is erased once every group is placed on further gateways, which is shortly before those have caught up.
+**Cost.** A corrupt log was erased before the further gateways had caught up, until [ledger-1](ledger-1.md).
