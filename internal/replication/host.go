@@ -99,6 +99,7 @@ type Host struct {
 	checkpoints           checkpointState
 	scrub                 scrubState
 	onlyCopy              onlyCopyState
+	nextReadErrorLogAt    time.Duration
 	// encodings wait until fewer than maxEncodingCount images are being encoded for peers.
 	encodings     []func()
 	encodingCount int

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/wal"
 )
@@ -44,6 +45,8 @@ func (c *payloadCache) evictAll() {
 	*c = payloadCache{capacityBytes: c.capacityBytes, payloads: map[wal.Location][]byte{}}
 }
 
+const readErrorLogInterval = 10 * time.Second
+
 // ReadPayload is as in Group, on the host's loop.
 func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 	host := g.host
@@ -68,7 +71,11 @@ func (g *group) ReadPayload(index uint64, done func([]byte, error)) {
 		case g.isDropped || g.storage.Payloads.getLocation(index) != location:
 			g.ReadPayload(index, done) // it was moved or freed, and its segment deleted
 		default:
-			host.config.Logger.Error("cannot read a payload", "group", g.id, "index", index, "error", err)
+			// Without a peer, the reader repeats the read for as long as it fails.
+			if now := host.config.Loop.Now(); g.hasPeers() || now >= host.nextReadErrorLogAt {
+				host.nextReadErrorLogAt = now + readErrorLogInterval
+				host.config.Logger.Error("cannot read a payload", "group", g.id, "index", index, "error", err)
+			}
 			g.repairPayload(index, err, done)
 		}
 	})

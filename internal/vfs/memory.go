@@ -93,6 +93,15 @@ func (m *Memory) SetUnreadable(name string, offset int) {
 	file.unreadableOffsets = append(slices.Clip(file.unreadableOffsets), int64(offset-offset%blockBytes))
 }
 
+// ClearUnreadable undoes SetUnreadable for every file, except in the readers that are open.
+func (m *Memory) ClearUnreadable() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, file := range m.files {
+		file.unreadableOffsets = nil
+	}
+}
+
 // OpenWriter implements FS.
 func (m *Memory) OpenWriter(name string, size int64) (Writer, error) {
 	m.mutex.Lock()

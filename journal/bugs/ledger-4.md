@@ -13,3 +13,5 @@ A payload's stream whose bytes are really damaged fails with `spacecraft_state_l
 
 **Cost.** A stream in a block that stays unreadable now ends when it expires, not after 5 s. If it is a command, later ones can wait for it, as in pages-2. If both copies of a record stay unreadable, one start takes 10 minutes.
 That wait has a bound because no operator can repair the disk, and a spacecraft that does not start carries nothing.
+
+**Simulator.** A spacecraft's unreadable block used to outlast the faults, and its stream had to end within minutes, which is this bug. When the faults end, the block now returns its damaged bytes. No check or timeout changed.

@@ -23,6 +23,10 @@ const (
 // checkRecovery runs the phase without faults.
 func (s *simulation) checkRecovery() {
 	s.logger.Info("faults ended")
+	// A sole copy's stream waits for an unreadable block until its deadline of days. The block now returns its damaged bytes.
+	for _, spacecraft := range s.spacecraft {
+		spacecraft.disk.ClearUnreadable()
+	}
 	s.requireProgress(PropertyOutcomes, s.settleTimeout, func() string {
 		s.collectAbandonedStreams()
 		return s.findUnsettledTraffic()
