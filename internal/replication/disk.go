@@ -90,9 +90,7 @@ func decodeImage(encoded []byte) (*image, error) {
 }
 
 func (h *Host) loadFromDisk() error {
-	if err := h.loadOnlyCopyMarker(); err != nil {
-		return fmt.Errorf("open the log: %w", err)
-	}
+	h.loadOnlyCopyMarker()
 	state, err := h.replayLog()
 	if errors.Is(err, wal.ErrCorrupt) {
 		if h.config.IsOnlyCopy && !h.config.MayRollBack {

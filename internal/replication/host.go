@@ -64,6 +64,8 @@ type Config struct {
 	// Open also sets IsOnlyCopy for a log that is marked as one (onlycopy.go).
 	IsOnlyCopy  bool
 	MayRollBack bool
+	// OnlyCopyMarker defaults to a file in FS. Outside FS, it is not rolled back with an old disk.
+	OnlyCopyMarker MarkerFile
 	// WaitForDisk is as in wal.Config.
 	WaitForDisk func(cause error) (shouldRetry bool, err error)
 }

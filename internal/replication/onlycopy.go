@@ -6,33 +6,43 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 // A corrupt log cannot say whether its peers have its commits, and a placement names a gateway before that has
-// any data. So an empty file marks a log from the time when it may be a group's only copy until every group has another.
+// any data. So a file marks a log from the time when it may be a group's only copy until every group has another.
 
 const (
 	onlyCopyMarkerName = "only-copy"
 	markerRetryTicks   = 200
 )
 
+// MarkerFile is a file that is replaced whole. It marks the log unless it is missing or empty.
+type MarkerFile interface {
+	Load() ([]byte, error)
+	Save(data []byte) error
+}
+
 type onlyCopyState struct {
 	isMarked, isWriting bool
 	retryAtTick         int
 }
 
-// loadOnlyCopyMarker blocks, and precedes the replay.
-func (h *Host) loadOnlyCopyMarker() error {
-	names, err := h.config.FS.ListFiles()
-	h.onlyCopy.isMarked = slices.Contains(names, onlyCopyMarkerName)
+// loadOnlyCopyMarker blocks, and precedes the replay. An unreadable file counts as a mark.
+func (h *Host) loadOnlyCopyMarker() {
+	if h.config.OnlyCopyMarker == nil {
+		h.config.OnlyCopyMarker = vfs.AtomicFile{FS: h.config.FS, Name: onlyCopyMarkerName}
+	}
+	content, err := h.config.OnlyCopyMarker.Load()
+	h.onlyCopy.isMarked = len(content) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
 	h.config.IsOnlyCopy = h.config.IsOnlyCopy || h.onlyCopy.isMarked
-	return err
 }
 
-// isOnlyReplica reports whether this replica commits alone, or is about to.
+// isOnlyReplica reports whether this replica commits alone, or is about to. An old disk can name one voter too, but does not lead.
 func (g *group) isOnlyReplica() bool {
 	own := []uint64{g.host.id}
-	return slices.Equal(g.storage.Members.Voters, own) || slices.Equal(g.listPlacedIDs(), own)
+	return g.leadingTerm != 0 && slices.Equal(g.storage.Members.Voters, own) || slices.Equal(g.listPlacedIDs(), own)
 }
 
 // hasOtherCopy reports whether another voter is known to have every commit. A promotion alone does not show that.
@@ -56,27 +66,16 @@ func (h *Host) tickOnlyCopyMarker() {
 		return
 	}
 	state.isWriting = true
+	var content []byte
+	if needsMarker {
+		content = []byte("This gateway's log may be the only copy of a group.\n")
+	}
 	var err error
-	h.config.Loop.RunInBackground(func() { err = h.saveOnlyCopyMarker(needsMarker) }, func() {
-		// After an error the file may be absent, so it is written again if it is needed.
+	h.config.Loop.RunInBackground(func() { err = h.config.OnlyCopyMarker.Save(content) }, func() {
+		// After an error the file may be empty, so it is written again if it is needed.
 		if state.isWriting, state.isMarked = false, needsMarker && err == nil; err != nil {
-			h.config.Logger.Warn("cannot update the marker of a log without another copy", "file", onlyCopyMarkerName, "error", err)
+			h.config.Logger.Warn("cannot update the marker of a log without another copy", "error", err)
 			state.retryAtTick = h.tickCount + markerRetryTicks
 		}
 	})
-}
-
-// saveOnlyCopyMarker blocks.
-func (h *Host) saveOnlyCopyMarker(isMarked bool) error {
-	if isMarked {
-		writer, err := h.config.FS.OpenWriter(onlyCopyMarkerName, 0)
-		if err != nil {
-			return err
-		}
-		return errors.Join(writer.Close(), h.config.FS.SyncDirectory())
-	}
-	if err := h.config.FS.Remove(onlyCopyMarkerName); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return h.config.FS.SyncDirectory()
 }

@@ -24,6 +24,7 @@ func (c *testCluster) openDamagedCopy(node *testNode, damagesMirror bool) (*Host
 	copyLoop := c.NewLoop()
 	defer copyLoop.Kill()
 	config.Loop, config.FS, config.Network, config.IsOnlyCopy, config.GetMachineLoop = copyLoop, disk, nil, false, nil
+	config.OnlyCopyMarker = nil
 	config.NewStateMachine = func(fleet.GroupID, Group) StateMachine { return &testMachine{} }
 	return Open(config)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/node/controlplane"
+	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
@@ -23,6 +24,7 @@ type startupState struct {
 	isSeedUsed     bool
 	membership     control.Membership
 	generationFile controlplane.Store
+	onlyCopyMarker replication.MarkerFile
 }
 
 // readStartupState reads bootstrap_file and generation_file.
@@ -31,7 +33,7 @@ func readStartupState(config *Config) (startupState, error) {
 	if err != nil || config.GenerationFile == "" {
 		return state, err
 	}
-	state.generationFile = vfs.FilePath(config.GenerationFile)
+	state.generationFile, state.onlyCopyMarker = vfs.FilePath(config.GenerationFile), vfs.FilePath(config.GenerationFile+".only-copy")
 	recorded, isFound, err := loadGenerationFile(state.generationFile)
 	if err != nil && hasLog(config.DataDirectory) {
 		slog.Warn("ignoring an unreadable generation_file, since data_dir has a log", "path", config.GenerationFile, "error", err)

@@ -52,6 +52,8 @@ type CoreConfig struct {
 	Membership control.Membership
 	// GenerationFile, if not nil, is outside FS, and receives the Membership of the next start.
 	GenerationFile controlplane.Store
+	// OnlyCopyMarker is as in replication.Config.
+	OnlyCopyMarker replication.MarkerFile
 	// OnHungLoop, if not nil, should restart the gateway. It is called when a data loop has been stalled for hungLoopTimeout.
 	OnHungLoop func(error)
 	// ResumedTime, PreviousClockState and OnStepBack are as in clock.Config. OnStepBack should restart the gateway, whose parts expect a time that never decreases.
@@ -111,6 +113,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		NewStateMachine: core.newStateMachine, GetMachineLoop: core.getLoop, IsMachineStalled: core.isMachineStalled,
 		MayCreateGroup: core.mayCreateGroup, OnFatal: config.OnFatal, SegmentBytes: config.SegmentBytes, DemotionDelay: config.DemotionDelay,
 		JoinGroups: core.Control.JoinGroups, IsOnlyCopy: control.ExtractMembership(&getRegistry().Records).IsOnlyReplica(config.Name),
+		OnlyCopyMarker: config.OnlyCopyMarker,
 	})
 	if err != nil {
 		return nil, err
