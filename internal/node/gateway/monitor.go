@@ -119,11 +119,14 @@ func (c *Core) describeGroups(status *api.Status) {
 			leaderless = append(leaderless, placement.Group)
 		}
 	}
-	describeBlockedGroups(status, c.config.Name, leaderless, awaited, c.Replication.ListIncompatiblePeers())
+	isReplaying := c.Control.GetRegistry().Recovery.Suspension == fleet.SuspensionReplaying
+	describeBlockedGroups(status, c.config.Name, leaderless, awaited, c.Replication.ListIncompatiblePeers(), isReplaying)
 }
 
-// describeBlockedGroups suggests no override while a running gateway has another release, because an upgrade loses nothing.
-func describeBlockedGroups(status *api.Status, name string, leaderless []fleet.GroupID, awaited, incompatible []string) {
+const replayRemedy = "an overridden shard serves only once the stations' registry changes are replayed, so wait for that, and do not repeat override-recovery meanwhile"
+
+// describeBlockedGroups suggests no override while a running gateway has another release, because an upgrade loses nothing, or while the shards wait for a replay.
+func describeBlockedGroups(status *api.Status, name string, leaderless []fleet.GroupID, awaited, incompatible []string, isReplaying bool) {
 	var upgradeRemedy string
 	if len(incompatible) > 0 {
 		upgradeRemedy = replication.UpgradeRemedy
@@ -131,8 +134,11 @@ func describeBlockedGroups(status *api.Status, name string, leaderless []fleet.G
 			"%s cannot replicate with the release that runs on %s", name, strings.Join(incompatible, ", "))
 	}
 	if len(leaderless) > 0 {
-		remedy := cmp.Or(upgradeRemedy, "start their gateways; if one is permanently lost and another has restarted, run `passvpn cluster override-recovery RESTARTED_GATEWAY`")
-		addProblem(status, api.SeverityError, "no_leader", remedy, "groups %v have no leader", leaderless)
+		remedy := "start their gateways; if one is permanently lost and another has restarted, run `passvpn cluster override-recovery RESTARTED_GATEWAY`"
+		if isReplaying && !slices.Contains(leaderless, fleet.ControlGroup) {
+			remedy = replayRemedy
+		}
+		addProblem(status, api.SeverityError, "no_leader", cmp.Or(upgradeRemedy, remedy), "groups %v have no leader", leaderless)
 	}
 	if slices.Sort(awaited); len(awaited) > 0 {
 		remedy := cmp.Or(upgradeRemedy, "start them; only if they are lost for good, run `passvpn cluster override-recovery "+name+"`")

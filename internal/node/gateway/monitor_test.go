@@ -11,13 +11,25 @@ import (
 func TestStatusSuggestsNoOverrideWhileAGatewayHasAnotherRelease(t *testing.T) {
 	for _, incompatible := range [][]string{nil, {"b"}} {
 		var status api.Status
-		describeBlockedGroups(&status, "a", []fleet.GroupID{0}, []string{"b", "c"}, incompatible)
+		describeBlockedGroups(&status, "a", []fleet.GroupID{0}, []string{"b", "c"}, incompatible, false)
 		if expectedCount := 2 + len(incompatible); len(status.Problems) != expectedCount {
 			t.Errorf("the problems are %+v, expected %d", status.Problems, expectedCount)
 		}
 		for _, problem := range status.Problems {
 			if (problem.Remedy == replication.UpgradeRemedy) != (incompatible != nil) {
 				t.Errorf("with the incompatible gateways %v, %s has the remedy %q", incompatible, problem.Code, problem.Remedy)
+			}
+		}
+	}
+}
+
+func TestStatusSuggestsNoOverrideForShardsThatWaitForAReplay(t *testing.T) {
+	for _, group := range []fleet.GroupID{fleet.ControlGroup, 1} {
+		for _, isReplaying := range []bool{false, true} {
+			var status api.Status
+			describeBlockedGroups(&status, "a", []fleet.GroupID{group}, nil, nil, isReplaying)
+			if remedy := status.Problems[0].Remedy; (remedy == replayRemedy) != (isReplaying && group != fleet.ControlGroup) {
+				t.Errorf("with isReplaying %t, group %d has the remedy %q", isReplaying, group, remedy)
 			}
 		}
 	}
