@@ -1,5 +1,7 @@
 # files-33: some compressed images were pushed as plain files
 
+Status: open for the two filters under Cost. The expected failure `files-33` shows `--arm64`.
+
 Found by a model tester of file transfers.
 
 **Symptom.** An archive from `pzstd` or `xz --x86` was installed as a file.

@@ -1,5 +1,7 @@
 # After a restore, a payload's stream was delivered a second time
 
+Status: open with a spacecraft of 73b1aa6, which does not record the epoch. The expected failure `leads-7` shows it.
+
 - **Found by:** a model tester of other testers' leads.
 - **Symptom:** A stream that was delivered in a receive-only pass reached the engineer's server again.
 - **Cause:** The spacecraft had heard no report, and opened the stream again at a ground that had no record of it.

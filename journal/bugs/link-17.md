@@ -1,5 +1,7 @@
 # link-17: on a slow backhaul, a station transmits 2.3 s after a plan change ended its pass
 
+Status: open for a change above 32 KiB. In the expected failure `link-17`, the station kept lock and received the downlink for 2.23 s. Its uplink ended after 0.8 s.
+
 Found by a model tester of the link. The round trip was 1.48 s.
 
 **Cause.** A change took three one-way delays: notice, fetch and update.

@@ -1,5 +1,7 @@
 # orbit-7: an upload that was admitted for an uplink-only pass expired without a fault
 
+Status: open at low rates. In the expected failure `orbit-7`, 57,240 bytes were admitted for 60 s at 9.6 kbit/s, and 51,584 arrived. A lower share for low rates was not attempted.
+
 **Found by** a model tester of passes. 13.39 MB were admitted, and 12.75 MB arrived.
 
 **Cause.** The plan counted 97 % of rate × time for every contact, although a one-way hop adds parity. It also counted an uplink-only station that is too slow to replace an overlapping two-way one.

@@ -1,5 +1,7 @@
 # A stream whose payload half-closed and then aborted ended `delivered`
 
+Status: open with a spacecraft of 73b1aa6, whose report does not tell an abort from a close. The expected failure `outcome-1` shows it.
+
 - **Found by:** a model tester of outcomes. The fix of edge-1 caused it.
 - **Symptom:** The payload never got the FIN, but the `--after` command ran.
 - **Cause:** Every RST after the payload's FIN counted as the answer of a deleted socket.

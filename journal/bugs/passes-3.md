@@ -1,5 +1,7 @@
 # passes-3: a command that the fast uplink-only station loses waits behind an upload
 
+Status: open for the delay under Cost. In the expected failure `passes-3`, a command waited 27 s.
+
 **Found by** a model tester of the link. It and five later commands arrived only when the fast pass ended. This was a regression of the fix of record-2.
 
 **Cause.** Any stream's progress hid another stream's hole from the stall detector.

@@ -10,4 +10,4 @@ What remains: a cancellation that only the lost gateways held is undone. The rev
 - **Failed attempt.** Waiting for every station, as a restore does, left a cluster whose station was down without access (`TestOverrideResumesRestartedGatewaysWithoutACheckpoint`).
 - **Why the rest cannot be fixed.** Take two histories, in which a saved command is cancelled in a gap, or is not, while the survivor is down. The cancellation is on the two lost disks only, so every remaining node has the same state in both. One history requires the delivery and the other forbids it. Failing every waiting stream would lose all saved traffic in each override, also in those that lose no entry. A third copy of each cancellation would have to be on the stopped gateway or on a station, and a cancellation would then fail without one. The command now tells the operator to have cancellations repeated.
 - **Tests.** `TestOverrideReplaysLostRevocationsAndExceedsAnEarlierOverride`, `TestOverrideAcceptsStationsThatLagBehindTheSurvivor`, `TestOverrideWithoutAStationEndsAfterAReview`, `TestLateStationSuspendsAccessOnlyWithALostChange`.
-- **Cost.** Two registry fields and a step. After such an override no credential works for up to 5 s. While every station that has a lost revocation is down, its token works on the API.
+- **Cost.** Two registry fields and a step. After such an override no credential works for up to 5 s. While every station that has a lost revocation is down, its token works on the API ([split-6](split-6.md)).

@@ -51,3 +51,16 @@ def create_cluster(clock_offset_s=0, **options):
 
 def fade_station(cluster, station, start, end, loss=1.0):
     cluster.set_radio_conditions([{"station": station, "spacecraft": "sat-001", "start": format_time(start), "end": format_time(end), "loss": loss}])
+
+
+def start_adapter(cluster, client, port, **settings):
+    """Replaces the simulated radio of `client` by a `passvpn modem` with `settings`, which listens on `port` of radio-1."""
+    name, radio_path, address = client + "-modem", cluster.commands["radio-1"][-1], f"{cluster.addresses['radio-1']}:{port}"
+    radio_config, path = json.load(open(radio_path)), f"{os.path.dirname(radio_path)}/{name}.json"
+    with open(path, "w") as file:
+        json.dump({key: radio_config[key] for key in ("version", "name", "ca_file", "certificate_file", "private_key_file")}
+                  | {"data_dir": f"{cluster.directory}/{name}", "listen_address": address, "client": client} | settings, file)
+    cluster.namespaces[name], cluster.commands[name] = cluster.namespaces["radio-1"], [PASSVPN, "modem", "--config", path]
+    cluster.start_node(name)
+    edit_config(cluster, client, lambda config: config["peers"].update({"radio-1": address}))
+    restart_node(cluster, client, signal.SIGTERM)

@@ -1,0 +1,76 @@
+"""Limits of the uplink in unusual passes. Usage: uplink_limits.py CASE [--control], where CASE is a key of CASES."""
+from mixedcluster import *
+
+LATE_PASS = ("gs-01", 3000, 3600, 2_000_000, 50_000_000)
+
+
+def count_received_bytes(server):
+    return sum(len(entry["data"]) for entry in server.connections)
+
+
+def check_removed_pass(cluster, server, is_control):
+    """P2: a pass is removed from the plan 5 s before AOS, while its station is cut off (not with --control)."""
+    origin = cluster.plan_contacts([("gs-01", 12, 30, 2_000_000, 50_000_000), LATE_PASS])
+    send_stream(cluster, b"fire thruster")
+    sleep_until(origin + 6)
+    if not is_control:
+        cluster.partition_node("gs-01", cluster.gateways)
+    sleep_until(origin + 7)
+    cluster.plan_contacts([LATE_PASS])
+    sleep_until(origin + 20)
+    return bool(server.connections), f"the removed pass delivered {count_received_bytes(server)} bytes"
+
+
+def check_overlap_without_backhaul(cluster, server, is_control):
+    """B5: an uplink-only station overlaps a two-way pass of 7.3 MB, and is cut off before AOS (not with --control). 5.5 MB wait."""
+    origin = cluster.plan_contacts([("gs-01", 12, 42, 2_000_000, 50_000_000), ("gs-02", 13, 42, 2_000_000, 0), LATE_PASS])
+    send_stream(cluster, bytes(5_500_000))
+    sleep_until(origin + 9)
+    if not is_control:
+        cluster.partition_node("gs-02", cluster.gateways)
+    sleep_until(origin + 45)
+    return count_received_bytes(server) < 5_500_000, f"the payload has {count_received_bytes(server)} of 5500000 bytes"
+
+
+def check_repair_in_overlap(cluster, server, is_control):
+    """B5: a command is sent in a fade of a fast uplink-only station (--control: of a two-way one), beside a slow two-way station. An upload follows."""
+    _upload_server = RecordingServer(cluster, "sat-001", 9001)
+    origin = cluster.plan_contacts([("gs-01", 3, 200, 64_000, 1_000_000), ("gs-02", 5, 200, 2_000_000, 50_000_000 if is_control else 0)])
+    fade_station(cluster, "gs-02", origin + 10, origin + 13, loss=0.999)
+    sleep_until(origin + 11)
+    send_stream(cluster, bytes(200))
+    sleep_until(origin + 14)
+    send_stream(cluster, bytes(20_000_000), port=9001, priority="bulk")
+    wait_until(lambda: count_received_bytes(server), 70)
+    delay_s = (server.connections[0]["accepted_at"] if server.connections else time.time()) - origin - 13
+    return delay_s > 10, f"the command waited {delay_s:.1f} s after the fade"
+
+
+def check_low_rate_volume(cluster, server, is_control):
+    """C18, C27: an upload of 79.5 % of rate x time is admitted for an uplink-only pass at 9.6 kbit/s (--control: at 256 kbit/s)."""
+    uplink_bps, duration_s = 256_000 if is_control else 9600, 60
+    origin = cluster.plan_contacts([("gs-02", 8, 8 + duration_s, uplink_bps, 0), LATE_PASS])
+    time.sleep(1)
+    byte_count = int(0.795 * duration_s * uplink_bps / 8)
+    api_client = ApiClient(cluster)
+    api_client.write_request("POST", "streams", {"target": "sat-001", "port": 9000, "expected_bytes": byte_count, "lifetime_s": duration_s + 15})
+    status, body = api_client.read_response()
+    if status != 200:
+        return is_control, f"the open returned {status} {body}"
+    api_client.require_api("PUT", f"streams/{body['stream_id']}/data?final=true", os.urandom(byte_count))
+    sleep_until(origin + duration_s + 11)
+    return count_received_bytes(server) < byte_count, f"{byte_count} bytes were admitted, and the pass delivered {count_received_bytes(server)}"
+
+
+CASES = {"removed-pass": check_removed_pass, "overlap": check_overlap_without_backhaul, "repair": check_repair_in_overlap, "low-rate": check_low_rate_volume}
+
+
+def reproduce_bug(is_control):
+    with create_cluster() as cluster:
+        server = RecordingServer(cluster, "sat-001", 9000)
+        cluster.open_pass()
+        cluster.close_pass()
+        return CASES[sys.argv[1]](cluster, server, is_control)
+
+
+run_reproduction(reproduce_bug)
