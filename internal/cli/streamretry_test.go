@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
@@ -32,4 +33,22 @@ func TestSecondRetryReportsThatTheFirstHasFailed(t *testing.T) {
 	runCommandCases(t, commandCase{line: "stream show --wait " + id, code: exitFailure, stdout: "failed"})
 	retryID := waitForFailure(t, "stream retry --in-doubt "+id)
 	runCommandCases(t, commandCase{line: "stream retry --in-doubt " + id, code: exitFailure, stderr: "passvpn stream retry " + retryID})
+}
+
+func TestFilteredRetryKeepsTheOrderOfTheFirstAttempts(t *testing.T) {
+	cluster := startAPICluster(t, apitest.Engineer)
+	sendLine := fmt.Sprintf("send sat-001:%d --label ", apitest.InDoubtPort)
+	firstID, secondID := runForStreamID(t, sendLine+"first", "a"), runForStreamID(t, sendLine+"second", "b")
+	cluster.SetContact(true)
+	for _, id := range []string{firstID, secondID} {
+		runCommandCases(t, commandCase{line: "stream show --wait " + id, code: exitFailure, stdout: "failed"})
+	}
+	for range 2 {
+		firstID = waitForFailure(t, "stream retry --in-doubt "+firstID)
+	}
+	cluster.SetContact(false)
+	runCommandCases(t, commandCase{line: "stream retry --in-doubt --target sat-001", stderr: "changed: 2"})
+	if output := runCommandCases(t, commandCase{line: "stream list --pending"}); strings.Index(output, "second") > strings.Index(output, "first") {
+		t.Errorf("the retries are, newest first:\n%s\nexpected second before first", output)
+	}
 }

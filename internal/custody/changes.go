@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -119,6 +120,7 @@ func (t *transaction) retryStream(failed *Stream, command *Command) {
 		}
 	})
 	if t.revision >= 2 {
+		t.updateStream(stream, func() { stream.FirstAttempt = cmp.Or(failed.FirstAttempt, failed.ID.Number) })
 		t.updateStream(failed, func() { failed.RetriedAs = stream.ID.Number })
 	}
 }

@@ -18,6 +18,8 @@ type Stream struct {
 	HasDependents bool   `cbor:",omitempty"`
 	// RetriedAs is the number of the stream to which a retry moved the bytes.
 	RetriedAs uint64 `cbor:",omitempty"`
+	// FirstAttempt is, for a retry, the number of the stream that first had its bytes.
+	FirstAttempt uint64 `cbor:",omitempty"`
 	// ChangeRefusedAt is the time of the latest refusal of a retry or a change of priority.
 	ChangeRefusedAt fleet.Time `cbor:",omitempty"`
 	// PriorityRequests has the Command.RequestID of the latest changes of priority, newest first. Snapshots share the array.
@@ -192,7 +194,7 @@ func (s *Stream) IsFenced(ownerEpoch uint64) bool { return ownerEpoch < s.OwnerE
 // BuildInfo describes the stream, without a delivery estimate.
 func (s *Stream) BuildInfo() StreamInfo {
 	info := StreamInfo{
-		ID: s.ID, Spec: s.Spec, Engineer: s.Engineer, Device: s.Device, Label: s.Label, Dependency: s.Dependency,
+		ID: s.ID, Spec: s.Spec, Engineer: s.Engineer, Device: s.Device, Label: s.Label, Dependency: s.Dependency, FirstAttempt: s.FirstAttempt,
 		Connection: s.Connection, IsEstablished: s.IsEstablished, IsDetached: s.IsDetached, IsRefused: s.IsRefused, IsTentative: s.IsTentative,
 		State: s.State, Reason: s.Reason, OpenedAt: s.OpenedAt, EndedAt: s.EndedAt, AwaitsAcceptance: s.AwaitsAcceptance,
 		Deadline: s.Out.getDeadline(), IsAbandoned: s.IsAbandoned, IsHashed: s.Out.IsHashed, ContentHash: s.Out.Hash,

@@ -178,8 +178,8 @@ type StreamInfo struct {
 	Device   fleet.DeviceID
 	// Label is the sender's own text, such as a job ID.
 	Label string
-	// Dependency is that of the Stream.
-	Dependency uint64 `cbor:",omitempty"`
+	// Dependency and FirstAttempt are those of the Stream.
+	Dependency, FirstAttempt uint64 `cbor:",omitempty"`
 	// Connection is the edge's record of the local TCP connection, or nil.
 	Connection []byte
 	// IsEstablished says that the local receiver may have been given bytes, unless AwaitsAcceptance is set.

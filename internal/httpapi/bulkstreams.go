@@ -85,7 +85,10 @@ func (r *request) selectStreams(filter *shard.StreamFilter, mayChangeOthers bool
 		return nil, false, err
 	}
 	if body.StreamIDs == nil {
-		return r.fetchStreams(*filter)
+		if infos, isTruncated, err = r.fetchStreams(*filter); filter.IsRetryable {
+			sortByFirstAttempt(infos)
+		}
+		return infos, isTruncated, err
 	}
 	if len(body.StreamIDs) > maxListLimit || r.parseBool("dry_run", false) {
 		return nil, false, newError(api.CodeInvalidRequest, "stream_ids has %d items, expected at most %d, and none with dry_run", len(body.StreamIDs), maxListLimit)
@@ -97,6 +100,23 @@ func (r *request) selectStreams(filter *shard.StreamFilter, mayChangeOthers bool
 		}
 	}
 	return infos, false, nil
+}
+
+// sortByFirstAttempt orders each spacecraft's streams by their first attempts, newest first, within the indexes that they have in infos.
+func sortByFirstAttempt(infos []custody.StreamInfo) {
+	infosBySpacecraft := map[fleet.SpacecraftID][]custody.StreamInfo{}
+	for _, info := range infos {
+		infosBySpacecraft[info.ID.Spacecraft] = append(infosBySpacecraft[info.ID.Spacecraft], info)
+	}
+	for _, group := range infosBySpacecraft {
+		slices.SortStableFunc(group, func(a, b custody.StreamInfo) int {
+			return cmp.Compare(cmp.Or(b.FirstAttempt, b.ID.Number), cmp.Or(a.FirstAttempt, a.ID.Number))
+		})
+	}
+	for index, info := range infos {
+		group := infosBySpacecraft[info.ID.Spacecraft]
+		infos[index], infosBySpacecraft[info.ID.Spacecraft] = group[0], group[1:]
+	}
 }
 
 // changeStreams omits a stream that filter no longer selects, or whose state does not allow the change.
