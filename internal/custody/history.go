@@ -40,7 +40,7 @@ type history struct {
 	Override         overrideRecord `cbor:",omitzero"`
 	// HasRevision2 says that a command of revision 2 has been applied. Earlier ones recorded no override, so the first record may be of an old one.
 	HasRevision2 bool `cbor:",omitempty"`
-	// LatestTime is, on the ground, the highest Command.Now since cluster time last stepped back.
+	// LatestTime is, on the ground, the highest Command.Now since cluster time last stepped back. On board it is the last one other than 0.
 	LatestTime fleet.Time `cbor:",omitempty"`
 	// ClockEpoch is the last Command.ClockEpoch.
 	ClockEpoch fleet.Time `cbor:",omitempty"`

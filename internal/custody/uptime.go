@@ -24,6 +24,18 @@ func (q *Queue) HasRelativeDeadline() bool {
 	return isPresent && isRelativeDeadline(fleet.Time(first.key))
 }
 
+// IsOverdueWithoutClock reports whether the oldest inbound byte has expired even if the spacecraft had no downtime.
+func (m *Machine) IsOverdueWithoutClock(stream *Stream, uptime time.Duration) bool {
+	in, earliestNow := &stream.In, m.history.LatestTime.Add(uptime)
+	if len(in.PeerDeadlines) > 0 && isDue(in.PeerDeadlines[0].Deadline, earliestNow) {
+		return true
+	}
+	if isRelativeDeadline(in.Buffer.getDeadline()) {
+		earliestNow = fleet.Time(uptime)
+	}
+	return in.IsPastDeadline(earliestNow)
+}
+
 func (t *transaction) saveUptime(processID uint64, uptime time.Duration) {
 	if previous := t.queue.savedUptime; previous.BootID != processID && previous.Uptime > 0 {
 		for _, stream := range t.queue.ListStreams(func(stream *Stream) bool { return slices.ContainsFunc(stream.Out.Extents, Extent.hasRelativeDeadline) }) {

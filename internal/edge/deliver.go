@@ -93,13 +93,17 @@ func (p *pump) advanceDelivery(status *shard.Status) (trickleAt time.Time, err e
 // computeDeliveryLimit returns the end of the bytes that may be written now, and when one more may be, or zero.
 func (p *pump) computeDeliveryLimit(status *shard.Status) (limit uint64, trickleAt time.Time) {
 	d, interval := &p.delivery, p.peer.edge.policy.trickleInterval
-	if status.IsReadPostponed {
-		return d.offset, time.Time{}
-	}
-	if interval == 0 || !status.HasMore || d.offset >= status.Readable || status.Readable <= requestHeaderBytes {
+	canTrickle := interval != 0 && d.offset < status.Readable && status.Readable > requestHeaderBytes
+	switch {
+	case status.IsReadPostponed: // The trickle must not complete a request that may be overdue.
+		if limit = d.offset; !canTrickle || !status.MayTrickle || !status.HasMore && status.Readable-d.offset <= holdBackBytes {
+			return limit, time.Time{}
+		}
+	case canTrickle && status.HasMore:
+		limit = max(status.Readable-holdBackBytes, requestHeaderBytes)
+	default:
 		return status.Readable, time.Time{}
 	}
-	limit = max(status.Readable-holdBackBytes, requestHeaderBytes)
 	if trickleAt = d.lastWrite.Add(interval); time.Now().Before(trickleAt) {
 		return limit, trickleAt
 	}
@@ -117,7 +121,7 @@ func (p *pump) deliverBytes(ctx context.Context) error {
 			return nil
 		case d.offset < limit:
 			if d.lastWrite.IsZero() { // A byte that an earlier process delivered is no progress for the server.
-				if count := p.skipAckedBytes(ctx, d.offset, limit); count > 0 {
+				if count := p.skipAckedBytes(ctx, d.offset, status.Readable); count > 0 {
 					d.offset, p.firstBytes = d.offset+uint64(count), nil
 					continue
 				}

@@ -89,8 +89,8 @@ func (r *watchRequest) ReadFields(reader *wire.Reader) {
 	unpackFlags(readNumber(reader), &r.HasSurplusBytes)
 }
 
-func (s *Status) listFlags() [11]*bool {
-	return [...]*bool{&s.IsFINSaved, &s.IsWriteCut, &s.IsUnconfirmed, &s.IsReadableFinal, &s.HasMore, &s.IsReadCut, &s.IsConnectLocked, &s.IsUnattended, &s.IsAnnouncedFinal, &s.IsWriteRefused, &s.IsReadPostponed}
+func (s *Status) listFlags() [12]*bool {
+	return [...]*bool{&s.IsFINSaved, &s.IsWriteCut, &s.IsUnconfirmed, &s.IsReadableFinal, &s.HasMore, &s.IsReadCut, &s.IsConnectLocked, &s.IsUnattended, &s.IsAnnouncedFinal, &s.IsWriteRefused, &s.IsReadPostponed, &s.MayTrickle}
 }
 
 func (s *Status) appendFields(buffer []byte) []byte {

@@ -173,6 +173,7 @@ func (t *writerTable) refreshWriter(number uint64) {
 		IsUnattended:  t.side.isIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
 	}
 	if status.IsReadPostponed = t.mustPostponeRead(stream, w.status.IsReadPostponed); status.IsReadPostponed {
+		status.MayTrickle = t.host.config.Clock.Now() == 0 && !t.shard.machine.IsOverdueWithoutClock(stream, t.host.getUptime())
 		t.starved.Add(number) // Nothing else refreshes the status when the clock is set.
 	}
 	if isWriteCut && stream.Out.IsRefused { // After any other cut, the event of finalRefusal may be uncommitted.

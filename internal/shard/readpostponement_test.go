@@ -8,31 +8,51 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
+const postponedSavedAt = fleet.Time(1 << 60)
+
+// restartWithHeldBytes saves 10 bytes of an established stream at *now, and restarts without a clock after age.
+func restartWithHeldBytes(now *fleet.Time, lifetime, age time.Duration) (*localLeader, *writerTable, *writer) {
+	id := fleet.StreamID{Spacecraft: 1, Number: 2}
+	l := startLocalLeader(1, nil, func(config *Config) { config.Clock = fleet.ClockFunc(func() fleet.Time { return *now }) })
+	l.group.store.StartSession(custody.PeerBoot{})
+	l.group.store.SaveReports([]custody.Report{{Number: 2, Saved: 10, Spec: &custody.Spec{Lifetime: lifetime, ConnectDeadline: now.Add(lifetime)}}})
+	l.group.store.SaveData(2, 0, make([]byte, 10))
+	l.RunFor(time.Second)
+	*now = now.Add(age)
+	l.sendCommand(custody.Command{Stream: id, Attach: &custody.Attach{Connection: []byte{1}, IsEstablished: true}}, l.getCallOptions(), func(streamReply, error) {})
+	l.RunFor(time.Second)
+	*now = 0
+	l.restartLeadership()
+	l.RunFor(time.Second)
+	q, stream := l.replicas[l.findShard(1)].findStream(id)
+	w := q.writers.attachWriter(stream, 0)
+	w.watchCount++
+	return l, q.writers, w
+}
+
+func TestTrickleWithoutAClockLastsForTheRemainingLifetime(t *testing.T) {
+	now := postponedSavedAt
+	l, _, w := restartWithHeldBytes(&now, time.Hour, 59*time.Minute)
+	if l.RunFor(30 * time.Second); !w.status.MayTrickle {
+		t.Errorf("the status before the deadline is %+v", w.status)
+	}
+	if l.RunFor(time.Minute); w.status.MayTrickle || !w.status.IsReadPostponed {
+		t.Errorf("the status after the deadline is %+v", w.status)
+	}
+}
+
 func TestBytesWithAShortLifetimeAreNotDeliveredWithoutAClock(t *testing.T) {
-	const savedAt = fleet.Time(1 << 60)
 	for _, test := range []struct {
 		lifetime, downtime time.Duration
 		isPostponed, isCut bool
 	}{{time.Hour, time.Minute, true, false}, {time.Hour, 2 * time.Hour, true, true}, {fleet.DefaultStreamLifetime, time.Minute, false, false}} {
-		now, id := savedAt, fleet.StreamID{Spacecraft: 1, Number: 2}
-		l := startLocalLeader(1, nil, func(config *Config) { config.Clock = fleet.ClockFunc(func() fleet.Time { return now }) })
-		l.group.store.StartSession(custody.PeerBoot{})
-		l.group.store.SaveReports([]custody.Report{{Number: 2, Saved: 10, Spec: &custody.Spec{Lifetime: test.lifetime, ConnectDeadline: savedAt.Add(test.lifetime)}}})
-		l.group.store.SaveData(2, 0, make([]byte, 10))
-		l.RunFor(time.Second)
-		l.sendCommand(custody.Command{Stream: id, Attach: &custody.Attach{Connection: []byte{1}, IsEstablished: true}}, l.getCallOptions(), func(streamReply, error) {})
-		l.RunFor(time.Second)
-		now = 0
-		l.restartLeadership()
-		l.RunFor(time.Second)
-		q, stream := l.replicas[l.findShard(1)].findStream(id)
-		w := q.writers.attachWriter(stream, 0)
-		w.watchCount++
+		now := postponedSavedAt
+		l, writers, w := restartWithHeldBytes(&now, test.lifetime, 0)
 		if l.RunFor(time.Second); w.status.IsReadPostponed != test.isPostponed {
 			t.Errorf("%+v: the status without a clock is %+v", test, w.status)
 		}
-		now = savedAt.Add(test.downtime)
-		if q.writers.refreshWriter(2); test.isCut && !w.status.IsReadPostponed {
+		now = postponedSavedAt.Add(test.downtime)
+		if writers.refreshWriter(2); test.isCut && (!w.status.IsReadPostponed || w.status.MayTrickle) {
 			t.Errorf("%+v: the bytes are readable before the cut is committed", test)
 		}
 		if l.RunFor(time.Second); w.status.IsReadPostponed || w.status.IsReadCut != test.isCut {

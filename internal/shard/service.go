@@ -264,6 +264,8 @@ type Status struct {
 	IsReadCut bool
 	// IsReadPostponed orders the edge to hand over no bytes for now, because their deadline may have passed.
 	IsReadPostponed bool `cbor:",omitempty"`
+	// MayTrickle exempts the trickle of an upload from IsReadPostponed: only downtime could have made its bytes overdue.
+	MayTrickle bool `cbor:",omitempty"`
 	// IsConnectLocked says that the connection must not be established yet.
 	IsConnectLocked bool `cbor:",omitempty"`
 	// IsUnattended says that the edge must repeat a refused SYN.

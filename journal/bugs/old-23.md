@@ -11,7 +11,7 @@ Status: open for the three cases under "What remains".
 - **Test:** `TestBytesOfAnEstablishedConnectionKeepTheirDeadlineOnBoard`, `TestLifetimeContinuesAcrossRestartsWithoutAClock`, `TestEveryByteCrossesTheLinkWithItsDeadline`,
   `TestP5BytesInTheMiddleOfATransferKeepTheirDeadline`, `TestBytesWithAShortLifetimeAreNotDeliveredWithoutAClock`.
 - **Cost:** A stream that is being written sends more reports. Two new commands, a commit every 10 s while bytes wait on a spacecraft without a clock, and about 10 bytes in a segment.
-  From a restart until the next pass, an upload with a short lifetime gets no trickle, so its server can time it out.
+  From a restart until the next pass, an upload with a short lifetime gets only its trickle ([recheck-2](recheck-2.md)).
 
 ## What remains
 

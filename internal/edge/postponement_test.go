@@ -1,0 +1,34 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+func TestPostponedUploadIsOnlyTrickled(t *testing.T) {
+	const offset = 10_000
+	for name, test := range map[string]struct {
+		status        shard.Status
+		offset        uint64
+		expectedBytes uint64
+	}{
+		"paused upload":     {shard.Status{MayTrickle: true, HasMore: true, Readable: offset + 100}, offset, 1},
+		"slow server":       {shard.Status{MayTrickle: true, Readable: 2 * offset}, offset, 1},
+		"no byte left":      {shard.Status{MayTrickle: true, HasMore: true, Readable: offset}, offset, 0},
+		"end of a request":  {shard.Status{MayTrickle: true, Readable: offset + holdBackBytes}, offset, 0},
+		"first request":     {shard.Status{MayTrickle: true, HasMore: true, Readable: requestHeaderBytes}, 0, 0},
+		"past its deadline": {shard.Status{HasMore: true, Readable: 2 * offset}, offset, 0},
+	} {
+		p := &pump{stream: &stream{peer: &peer{edge: &Edge{policy: policy{trickleInterval: time.Hour}}}}}
+		p.delivery.offset, test.status.IsReadPostponed = test.offset, true
+		if limit, _ := p.computeDeliveryLimit(&test.status); limit != test.offset+test.expectedBytes {
+			t.Errorf("%s: the limit is %d, expected %d", name, limit, test.offset+test.expectedBytes)
+		}
+		p.delivery.lastWrite = time.Now()
+		if limit, trickleAt := p.computeDeliveryLimit(&test.status); limit != test.offset || trickleAt.IsZero() != (test.expectedBytes == 0) {
+			t.Errorf("%s: after a write, the limit is %d and trickleAt is %s", name, limit, trickleAt)
+		}
+	}
+}
