@@ -277,7 +277,8 @@ func listOvertakenFlows(flows []*auditFlow) (overtaken []*auditFlow) {
 		class := fmt.Sprint(flow.Destination.Address, flow.Port, flow.Priority)
 		earlier := flowsByClass[class]
 		firstIndex := sort.Search(len(earlier), func(index int) bool { return earlier[index].StartTime.After(flow.SavedTime) })
-		if firstIndex < len(earlier) && (flow.CancelTime.IsZero() || earlier[firstIndex].Receptions[0].AcceptTime.Before(flow.CancelTime)) {
+		wasCancelled := !flow.CancelTime.IsZero() && len(flow.listEvents("cancelled", "unconfirmed")) > 0 // A request can fail, or miss the stream.
+		if firstIndex < len(earlier) && (!wasCancelled || earlier[firstIndex].Receptions[0].AcceptTime.Before(flow.CancelTime)) {
 			overtaken = append(overtaken, flow)
 		} else if len(earlier) == 0 || flow.StartTime.After(earlier[len(earlier)-1].StartTime) {
 			flowsByClass[class] = append(earlier, flow)

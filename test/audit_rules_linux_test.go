@@ -78,18 +78,20 @@ func TestAuditRulesDetectViolations(t *testing.T) {
 func TestOnlyAnEarlierCancellationExplainsOvertaking(t *testing.T) {
 	for name, test := range map[string]struct {
 		cancelTime  time.Time
+		eventKind   string
 		isViolation bool
 	}{
-		"no cancellation":               {time.Time{}, true},
-		"cancellation before both":      {getAuditTime(15), false},
-		"cancellation after the first":  {getAuditTime(25), true},
-		"cancellation after the second": {getAuditTime(35), true},
+		"no cancellation":               {time.Time{}, "unconfirmed", true},
+		"request without an effect":     {getAuditTime(15), "delayed", true},
+		"cancellation before both":      {getAuditTime(15), "unconfirmed", false},
+		"cancellation after the first":  {getAuditTime(25), "unconfirmed", true},
+		"cancellation after the second": {getAuditTime(35), "unconfirmed", true},
 	} {
 		flows := []*auditFlow{buildDeliveredFlow(11), buildDeliveredFlow(12), buildDeliveredFlow(10)}
 		for index, flow := range flows {
 			flow.Receptions[0].AcceptIndex, flow.Receptions[0].AcceptTime = index, getAuditTime(20+10*index)
 		}
-		flows[2].CancelTime = test.cancelTime
+		flows[2].CancelTime, flows[2].Events = test.cancelTime, append(flows[2].Events, api.Event{Kind: test.eventKind})
 		if overtaken := listOvertakenFlows(flows); slices.Equal(overtaken, flows[2:]) != test.isViolation || len(overtaken) > 1 {
 			t.Errorf("%s: %d flows were overtaken, expected a violation: %t", name, len(overtaken), test.isViolation)
 		}
