@@ -51,7 +51,8 @@ def reproduce_bug(is_control):
         delay_backhaul(cluster)
         origin = cluster.plan_contacts([("gs-01", 0, 200, 2_000_000, 50_000_000), ("gs-01", 500, 900, 2_000_000, 50_000_000)])
         send_stream(cluster, bytes(20_000_000))
-        require_result(wait_until(lambda: count_received_bytes() > 2_000_000, 90), "the pass delivered under 2 MB in 90 s")
+        wait_until(lambda: count_received_bytes() > 2_000_000, 90)
+        require_result(count_received_bytes() > 2_000_000, f"the pass delivered {count_received_bytes()} bytes in 90 s, expected 2 MB")
         spans = [(0, time.time() - origin), (500, 900)] + [(1000 + 6 * index + random.random(), 1003 + 6 * index + random.random()) for index in range(0 if is_control else 3000)]
         cluster.apply_plan([("gs-01", "sat-001", origin + start, origin + end, 2_000_000, 50_000_000) for start, end in spans])
         applied_at = time.time()
