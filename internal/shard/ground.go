@@ -87,7 +87,11 @@ func (g *groundSide) findIsolationCut(stream *custody.Stream) *custody.Command {
 	case g.host.hasCompromisedDevice(stream) && !stream.ID.IsFromSpace(): // A cancellation would discard a payload's data.
 		return cancelRevokedCommand
 	case !registry.IsPayloadOfCustomer(stream.Spec.PayloadAddress.Addr(), stream.Spec.Customer):
-		return forbidCommand
+		// An override raises registry.Version before it has replayed the lost changes, which may add the payload.
+		if registry.Recovery.Suspension != fleet.SuspensionReplaying || registry.GetLastChange().Version >= stream.RegistryVersion {
+			return forbidCommand
+		}
+		g.isolation.requireScan()
 	case g.host.isCompromised(stream.Device) && (stream.Out.IsSending() || !stream.State.IsOutcome()):
 		return forbidDeviceCommand
 	}

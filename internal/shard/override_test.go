@@ -83,3 +83,29 @@ func TestLatestEventsIncludeAnOverrideAndARestore(t *testing.T) {
 		t.Errorf("the latest events are %+v with the error %v, expected that of the restore", events, err)
 	}
 }
+
+func TestStreamOfAPayloadThatIsYetToBeReplayedIsNotCut(t *testing.T) {
+	g := startGroundLeader(t)
+	id := g.requireOpen("api:key").GetInfo().ID
+	q := g.findQueueLeader(id.Spacecraft)
+	stream := *q.queue.GetStream(id.Number)
+	stream.RegistryVersion = 5
+	for name, test := range map[string]struct {
+		suspension        fleet.Suspension
+		lastChangeVersion uint64
+		expected          *custody.Command
+	}{
+		"lost addition":    {fleet.SuspensionReplaying, 4, nil},
+		"replayed removal": {fleet.SuspensionReplaying, 6, forbidCommand},
+		"stopped replay":   {fleet.SuspensionReview, 4, forbidCommand},
+		"finished replay":  {"", 4, forbidCommand},
+	} {
+		records := g.config.GetRegistry().Records
+		records.Version, records.Payloads, records.ChangeLog = 1<<20, nil, []fleet.SealedChange{{Version: test.lastChangeVersion}}
+		records.Recovery.Suspension = test.suspension
+		g.config.GetRegistry = func() *fleet.Registry { return fleet.NewRegistry(records) }
+		if actual := q.side.findIsolationCut(&stream); actual != test.expected {
+			t.Errorf("%s: the cut is %+v, expected %+v", name, actual, test.expected)
+		}
+	}
+}
