@@ -37,7 +37,8 @@ func (g *Ground) selectFasterOneWay(now time.Duration) *stager {
 	}
 	for _, s := range g.stagers {
 		// Its own hop is never answered, so it waits only for a two-way route's answer, and only if a restart could fail a released stream.
-		if s.contact.IsLocked && !s.contact.Rates.IsTwoWay() && (isAnswered || twoWayRate == 0 || g.peer.HasCounter) {
+		isOneWay := s.contact.IsLocked && !s.contact.Rates.IsTwoWay()
+		if s.isUnanswerable = isOneWay && twoWayRate == 0; isOneWay && (isAnswered || g.peer.HasCounter) {
 			s.isRestartSuspected = false
 		}
 	}

@@ -47,6 +47,8 @@ type Contact struct {
 	ID      fleet.ContactID
 	Station string
 	End     fleet.Time
+	// NextTwoWayAt, for a contact without a downlink, is the next planned start of two-way rates, or 0.
+	NextTwoWayAt fleet.Time
 	// IsOverlapping says that another contact is in progress at its AOS.
 	IsOverlapping bool
 	// Listeners is as in spool.Update.
@@ -86,6 +88,8 @@ type stager struct {
 	nextEpochAt time.Duration
 	// isRestartSuspected stops live releases until the spacecraft answers, because a stream released around a restart can fail.
 	isRestartSuspected bool
+	// isUnanswerable says that the contact has a route, and that no route can bring that answer. Only listHeldCustomers wait then.
+	isUnanswerable bool
 	// wasOneWay says that the contact's last route had no downlink.
 	wasOneWay                  bool
 	lastSentAt, scheduledUntil time.Duration
@@ -257,8 +261,23 @@ func (s *stager) listUnconfirmed() (unconfirmed []spool.Progress) {
 // A modem can report lock without a spacecraft, and one without a counter would fail every stream that was released before its start.
 func (s *stager) mayGoLive() bool {
 	isAwaitingAnswer := !s.ground.peer.HasCounter && s.contact.Rates.IsTwoWay() && !s.status.Hop.IsAnswered
-	return s.contact.IsLocked && !isAwaitingAnswer && !s.isRestartSuspected && !s.ground.needsHandshake() &&
+	return s.contact.IsLocked && !isAwaitingAnswer && (!s.isRestartSuspected || s.isUnanswerable) && !s.ground.needsHandshake() &&
 		s.contact.End.Sub(s.ground.config.Clock.Now()) > s.contact.RoundTrip+endingTime
+}
+
+// listHeldCustomers returns the customers with a new stream that a suspected restart could fail, and that the next two-way pass can still deliver.
+// Their other live streams wait too, because a release includes the openings of earlier streams.
+func (s *stager) listHeldCustomers() (customers []fleet.CustomerID) {
+	if !s.isRestartSuspected || s.contact.NextTwoWayAt == 0 {
+		return nil
+	}
+	for _, c := range s.outbox.cursors {
+		if view := c.view; view.Report.Spec != nil && view.SendLimit == 0 && (!view.IsReleased || view.SendEnd > 0) &&
+			max(view.StageableUntil, view.Report.Spec.ConnectDeadline) > s.contact.NextTwoWayAt && !slices.Contains(customers, view.Customer) {
+			customers = append(customers, view.Customer)
+		}
+	}
+	return customers
 }
 
 func (s *stager) computeHorizon() (limits horizon) {
@@ -268,7 +287,7 @@ func (s *stager) computeHorizon() (limits horizon) {
 	rate, aheadTime := s.contact.Rates.Send, computeLiveHorizon(s.ground.config.Store)+2*s.contact.RoundTrip
 	liveBytes := max(rate.CountBytes(aheadTime), 2*custody.OpeningBytes, 3*s.outbox.segmentBytes)
 	if limits.leadTime = aheadTime; s.mayGoLive() {
-		limits.liveBytes = liveBytes
+		limits.liveBytes, limits.heldCustomers = liveBytes, s.listHeldCustomers()
 	}
 	// Until the station has listed it, the spool may be full already, or without a route not exist.
 	if s.contact.IsLocked {

@@ -1,5 +1,8 @@
 # orbit-2: a short interruption of an uplink-only pass stopped its live commands until LOS
 
+Status: open without a counter. A command that outlives the next two-way pass waits for it, and so do its customer's other live streams.
+Without a downlink, a fade and a restart look the same, and a release after a restart can fail the command ([second-1](second-1.md)).
+
 **Found by** a model tester of passes. After 3 s without a carrier or a backhaul, staged uploads continued and live commands expired. This was a remainder of passes-2.
 
 **Cause.** The end of a route stops live releases until the spacecraft answers, which it cannot do without a downlink.

@@ -224,6 +224,9 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 	if contact.Rates.Send > 0 {
 		contact.PassBytes, contact.VolumeBytes = max(countVolume(planned.Start), 1), countVolume(now)
 	}
+	if slices.ContainsFunc(planned.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 && rate.DownlinkBPS == 0 }) {
+		contact.NextTwoWayAt = findNextTwoWayStart(schedule.ListSpacecraftContacts(planned.Spacecraft, now, now.Add(fleet.MaxLifetime)), now)
+	}
 	contact.IsOverlapping = slices.ContainsFunc(schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.Start+1), func(other *fleet.Contact) bool {
 		return other.ContainsTime(planned.Start) && other.GetRate(planned.Start).UplinkBPS > 0 && (other.Start < planned.Start || other.Station < planned.Station)
 	})
@@ -233,6 +236,18 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 		}
 	}
 	return contact
+}
+
+// findNextTwoWayStart returns the earliest start of two-way rates after now, or 0.
+func findNextTwoWayStart(contacts []*fleet.Contact, now fleet.Time) (start fleet.Time) {
+	for _, contact := range contacts {
+		for _, rate := range contact.Rates {
+			if rate.Start > now && rate.UplinkBPS > 0 && rate.DownlinkBPS > 0 && (start == 0 || rate.Start < start) {
+				start = rate.Start
+			}
+		}
+	}
+	return start
 }
 
 // sendInitiations gives each station with an uplink the initiation that is due, and the next station one to hold until AOS.

@@ -182,3 +182,30 @@ func TestUplinkOnlyPassWithoutBackhaulIsStagedWhole(t *testing.T) {
 	uplink, _ := f.measureGoodput(30, 90.2)
 	f.assertRange("utilization", uplink/uplinkBPS, 0.84, 1)
 }
+
+func TestInterruptedUplinkOnlyPassRisksNoStreamThatOutlivesTheNextTwoWayPass(t *testing.T) {
+	for _, applied := range []conditions{defaultConditions, conditionsWithoutCounter} {
+		f := newFixtureWithConditions(t, 1, applied, earlierPass, pass{"gs-2", 12, 40, uplinkBPS, 0, 10, 0}, pass{"gs-1", 60, 100, uplinkBPS, 5e6, 10, 0})
+		f.runUntil(15)
+		f.cutBackhaul("gs-2")
+		f.runUntil(18)
+		delete(f.backhauls, "gs-2")
+		openCommand := func(customer fleet.CustomerID, deadline float64) uint64 {
+			number := f.openStream(f.groundStore, customer, fleet.PriorityNormal, 200)
+			f.groundStore.UpdateStream(number, func(stream *linktest.Stream) {
+				stream.StageableUntil, stream.Report.Spec.ConnectDeadline = 0, toTime(deadline)
+			})
+			return number
+		}
+		longLived, shortLived := openCommand(1, 70), openCommand(2, 50)
+		if f.runUntil(30); f.countDurableBytes(shortLived) != 200 {
+			t.Errorf("%+v: the command that expires before the two-way pass is not on board", applied)
+		}
+		if isReleased := f.groundStore.Streams[longLived].IsReleased; isReleased != (applied == defaultConditions) {
+			t.Errorf("%+v: IsReleased is %t for the command that outlives the gap", applied, isReleased)
+		}
+		if f.runUntil(65); f.countDurableBytes(longLived) != 200 {
+			t.Errorf("%+v: the command that outlives the gap is not on board", applied)
+		}
+	}
+}
