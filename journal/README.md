@@ -92,6 +92,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 |---|---|---|
 | [Event loop](event-loop.md) | One loop for each node, which the simulator runs unchanged | About 0.5 µs for each of 40,000 frames a second |
 | [Figures of 90501a9](first-release-figures.md) | The first release's measurements | Uplink yield 0.98 on a perfect ground network |
+| [Cost of the fixes](fix-costs.md) | Run the fixed code beside 73b1aa6 | 3 to 6 % more gateway CPU time; no violation in five runs |
 | [Standard workload](standard-workload.md) | The radio's queue follows observed lateness | Mean uplink yield: 0.903 to 0.978 |
 | [Gateway CPU](gateway-cpu.md) | Fewer wakeups and copies; one processor only as a setting | 30 to 20 CPU-seconds for each GB |
 | [Queue length](queue-length.md) | No event costs a whole queue's work | Uplink yield beside 400 polling clients: 0.30 to 0.979 |

@@ -1,0 +1,55 @@
+# Cost of the fixes
+
+**Question.** What do the bug fixes after 73b1aa6 cost in the field and standard workloads?
+
+**Method.** Each commit ran its own `passvpn-bench`, with `--live-commands`, `--heap-mib 2048` and a tmpfs as `--spacecraft-data-dir`.
+The runs of a batch ran at the same time on a virtual machine with 32 AMD EPYC cores and one disk, pinned to separate cores: 16 each in batch 1, and otherwise 8.
+Fixes were still being added, so each batch has another commit. Every run in the table was valid, with no violation and no connection reset.
+Yields are means, with the worst pass in brackets.
+
+| Batch | Workload, seed | Commit | Uplink yield | Downlink yield | Command; live command p99, s | Failover stall, s | Save p99, s | CPU, s/GB | RSS; with the drain, MiB |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | Field, 102 | 73b1aa6 | 0.9848 (0.979) | 0.9624 (0.919) | 0.13; 0.65 | 2.38 | 0.13 | 54.0 | 554; 702 |
+| 1 | | 941d0f9 | 0.9845 (0.979) | 0.9616 (0.920) | 0.33; 0.44 | 1.97 | 0.13 | 56.2 | 526; 656 |
+| 2 | Field, 102 | 73b1aa6 | 0.9844 (0.980) | 0.9602 (0.914) | 0.25; 0.81 | 2.67 | 0.56 | 53.7 | 502; 502 |
+| 2 | | c1ac937 | 0.9841 (0.980) | 0.9590 (0.915) | 0.55; 0.82 | 4.07 | 0.46 | 55.2 | 535; 586 |
+| 2 | Standard, 411 | 73b1aa6 | 0.9843 (0.981) | 0.9799 (0.977) | 45; 0.29 | 1.59 | 0.15 | 38.1 | 445; 453 |
+| 2 | | c1ac937 | 0.9838 (0.980) | 0.9796 (0.975) | 45; 0.27 | 1.49 | 0.14 | 40.4 | 440; 440 |
+| 3 | Field, 412 | 73b1aa6 | 0.9847 (0.979) | 0.9586 (0.911) | 0.64; 0.68 | 2.27 | 0.38 | 57.3 | 445; 591 |
+| 3 | | ed53949 | 0.9839 (0.980) | 0.9552 (0.893) | 0.43; 0.73 | 3.04 | 0.34 | 59.2 | 459; 607 |
+| 3 | Field, 413 | 73b1aa6 | 0.9842 (0.979) | 0.9598 (0.918) | 0.52; 0.68 | 2.89 | 0.49 | 55.7 | 482; 550 |
+| 3 | | ed53949 | 0.9841 (0.979) | 0.9564 (0.905) | 0.69; 0.77 | 2.31 | 0.42 | 59.0 | 553; 608 |
+| 0 | Field, 401, first 120 s | 73b1aa6 | 0.9838 (0.979) | 0.9633 (0.924) | 0.10; 0.23 | 0.76 | 0.18 | 69.5 | 423; 454 |
+| 0 | Standard, 401, first 120 s | 73b1aa6 | 0.9821 (0.975) | 0.9783 (0.973) | 0.29; 0.23 | 0.81 | 0.03 | 52.0 | 421; 423 |
+
+- **In all five pairs**, the fixed code took 3 to 6 % more CPU time, and its mean yields were lower: by up to 0.0008 on the uplink, and 0.0034 on the downlink. The causes were not traced.
+- **Memory exceeded the target of 512 MiB** in three of four field runs, against one of four for 73b1aa6. On 8 cores it was 14 to 71 MiB higher, and on 16 cores 28 MiB lower. No heap profile was taken.
+- **The failover stall** was longer in two pairs and shorter in three. Each run's longest was a download.
+- **Seed 102** kept the promises twice. An earlier version had broken P3 in the field workload on machines that were at most 17 % idle. These cores were over 40 % idle, so that condition was not repeated.
+
+## Not measured
+
+- Five more pairs of 120 s runs (022fb56 on seeds 401 to 403, and 73b1aa6 on 402 and 403) hit a timeout of 400 s, and left no report. That timeout was too short: batch 0 took 394 s with its drain.
+  The first of them also waited 2,140 s in total for the host's CPUs, and the later ones probably ran beside their predecessors' processes.
+- Two fleets on three gateways, and every other row of [scaling](../docs/scaling.md), were not repeated.
+
+## Earlier figures
+
+Before 73b1aa6, three other seeds had these figures, each run on its own machine of 8 cores.
+
+| Figure | Field | Target | Standard | Target |
+|---|---|---|---|---|
+| Uplink yield, mean | 0.985, 0.985, 0.984 | 0.97 | 0.984, 0.984, 0.984 | 0.98 |
+| Uplink yield, worst | 0.977, 0.981, 0.980 | 0.95 | 0.981, 0.980, 0.980 | 0.975 |
+| Downlink yield, mean | 0.959, 0.960, 0.959 | 0.94 | 0.980, 0.978, 0.978 | 0.975 |
+| Downlink yield, worst | 0.913, 0.906, 0.904 | 0.88 | 0.977, 0.973, 0.971 | 0.965 |
+| Command delay p99, s | **0.52, 0.48, 0.47** | 0.15 | **38, 29, 37** | 0.3 |
+| Live command delay p99, s | **0.78, 0.48, 0.50** | 0.4 | 0.10, 0.14, **0.17** | 0.15 |
+| Uplink idle at a gateway fault, s | 0, 0, 0 | 0.1 | 0.02, 0.03, 0.02 | 0.1 |
+| Failover stall, s | **3.2, 3.7, 3.4** | 2.7 | **1.8, 1.4, 1.7** | 1.0 |
+| Save latency p99, s | 0.19, 0.17, 0.24 | 0.02 above its round trips | 0.012, **0.022, 0.031** | 0.02 |
+| Gateway RSS, MiB | 455, 494, 469 | 512 | 460, 462, 448 | 512 |
+| Gateway CPU, s/GB | 62, 59, 61 | | 37, 49, 49 | |
+| Handover stall, s | 0, 0, 0 | 0.1 | 0, 0, 0 | 0.1 |
+| Late forwarding, s | 0, 0, 0 | 0.25 | 0, 0, 0 | 0.25 |
+| Violations; connection resets | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
