@@ -26,6 +26,8 @@ const (
 	// sharedStreamCount bounds the memory of a gateway's uploads. Each customer also has one stream of its own, which a slow store of another cannot block.
 	sharedStreamCount  = 7
 	accessCheckTimeout = 15 * time.Second
+	// finishTimeout limits freeing a stored file's streams and moved parts. The exporter's ctx must not, because it ends once the inbox is empty.
+	finishTimeout = 10 * time.Minute
 )
 
 // ExportStatus describes a customer's bucket, for the shards that this gateway leads.
@@ -117,7 +119,8 @@ func (s *Service) exportInbox(ctx context.Context, scope custody.RecordScope, co
 	e := &exporter{Service: s, scope: scope}
 	e.scope.Kind, e.collector.Source, e.collector.Destination, e.collector.Origins = kindExport, &e.mover, store, store
 	e.mover.Inbox, e.mover.FreeStream = e, e.DiscardStream
-	e.mover.Store = openPartStore(store, scope)
+	e.mover.Store, e.mover.FinishTimeout = openPartStore(store, scope), finishTimeout
+	e.collector.LoadEarlierParts = e.mover.LoadInitialParts
 	s.updateExport(scope.Customer, func(export *customerExport) {
 		e.collector.AcquireSlot = func() func() { return s.acquireExportSlot(export.reservedSlot) }
 	})

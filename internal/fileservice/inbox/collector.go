@@ -47,6 +47,8 @@ type Collector struct {
 	Origins OriginRecorder
 	// AcquireSlot, unless nil, limits the streams in progress of several collectors.
 	AcquireSlot func() (release func())
+	// LoadEarlierParts, unless nil, returns parts that the argument of CollectStreams lacks. It is only called if that has a part or abandons one.
+	LoadEarlierParts func(ctx context.Context) []Stream
 
 	mutex sync.Mutex
 	// partHeaders has the streams that are known to be parts.
@@ -77,9 +79,14 @@ func (c *Collector) CollectStreams(ctx context.Context, streams []Stream) (int, 
 			unread = append(unread, stream)
 		}
 	}
-	readErr := visitConcurrently(c.AcquireSlot, unread, func(stream Stream) error {
+	collectStream := func(stream Stream) error {
 		return retryAfterNameConflict(func() error { return c.collectStream(ctx, stream) })
-	})
+	}
+	readErr := visitConcurrently(c.AcquireSlot, unread, collectStream)
+	if c.LoadEarlierParts != nil && len(c.partHeaders)+len(c.abandonments) > 0 {
+		earlier := c.LoadEarlierParts(ctx)
+		streams, readErr = slices.Concat(earlier, streams), errors.Join(readErr, visitConcurrently(c.AcquireSlot, earlier, collectStream))
+	}
 	discardErr := c.discardAbandonedParts(ctx)
 	var incompleteCount atomic.Int64
 	partsErr := visitConcurrently(c.AcquireSlot, c.groupParts(streams), func(parts []Stream) error {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 // A file that exceeds the customer's downlink share never has all its parts in the inbox.
@@ -38,6 +39,8 @@ type PartMover struct {
 	Store PartStore
 	// FreeStream removes a stream from Inbox.
 	FreeStream func(ctx context.Context, stream Stream) error
+	// FinishTimeout, unless zero, limits FinishStreams instead of its ctx.
+	FinishTimeout time.Duration
 
 	mutex sync.Mutex
 	// isNeeded has the parts in Store. It is false for those that are finished, which a store may refuse to remove.
@@ -67,6 +70,15 @@ func (m *PartMover) LoadMovedParts(ctx context.Context) (hasNewPart bool, err er
 		}
 	}
 	return hasNewPart, nil
+}
+
+// LoadInitialParts is a Collector.LoadEarlierParts. It returns the parts in Store, unless LoadMovedParts has already succeeded.
+func (m *PartMover) LoadInitialParts(ctx context.Context) []Stream {
+	if m.isNeeded != nil {
+		return nil
+	}
+	_, _ = m.LoadMovedParts(ctx) // A store that refuses the listing must still get the files that fit in Inbox.
+	return slices.SortedFunc(maps.Keys(m.isNeeded), compareIDs)
 }
 
 // AddMovedParts returns the argument of Collector.CollectStreams, given the streams of Inbox.
@@ -112,6 +124,11 @@ func (m *PartMover) CopyStream(ctx context.Context, stream Stream, output io.Wri
 
 // FinishStreams implements Source.
 func (m *PartMover) FinishStreams(ctx context.Context, streams []Stream, files []StoredFile) error {
+	if m.FinishTimeout > 0 {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), m.FinishTimeout)
+		defer cancel()
+	}
 	for index := range files {
 		files[index].Stream.ID, _, _ = strings.Cut(files[index].Stream.ID, movedSeparator)
 	}
