@@ -138,6 +138,7 @@ func (r *replica) handleWatch(call *rpc.Incoming[watchRequest, streamReply]) {
 		return
 	}
 	w := q.writers.attachWriter(stream, key.Credit)
+	w.holders.addHandle(key.HandleID)
 	if w.watchCount++; call.Request.HasSurplusBytes {
 		w.hasSurplusBytes = true
 		q.writers.refreshWriter(key.Stream.Number)

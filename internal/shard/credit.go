@@ -49,6 +49,7 @@ type writer struct {
 	customer      fleet.CustomerID
 	credit        uint64
 	reservedBytes int64
+	holders       creditHolders
 	// The status shows refusal only once its event is committed, which makes it loggedRefusal.
 	refusal, loggedRefusal *RefusalError
 	status                 Status
@@ -83,7 +84,10 @@ func (t *writerTable) attachWriter(stream *custody.Stream, heldCredit uint64) *w
 	number := stream.ID.Number
 	w := t.byStream[number]
 	if w == nil {
-		w = &writer{customer: stream.Spec.Customer, credit: t.takeRetainedCredit(number)}
+		w = &writer{customer: stream.Spec.Customer}
+		if r := t.retained[number]; r != nil {
+			w.holders, w.credit = r.holders, t.takeRetainedCredit(number)
+		}
 		t.byStream[number] = w
 	}
 	w.credit, w.lastSeenAt = max(w.credit, heldCredit), t.loop.Now()

@@ -84,6 +84,7 @@ func FuzzCalls(f *testing.F) {
 		sendFuzzCall(methodSendDatagrams), sendFuzzCall(methodClaimDevice), sendFuzzCall(methodGetDevice), sendFuzzCall(methodListDevices),
 		sendFuzzCall(methodListConnections), sendFuzzCall(methodListStreams), sendFuzzCall(methodListEvents), sendFuzzCall(methodListQueues),
 		sendFuzzCall(methodHandOffSegments), sendFuzzCall(methodWatchDownlinkKey), sendFuzzCall(methodPeekConnections), sendFuzzCall(methodIsLinkConfirmed),
+		sendFuzzCall(methodReturnCredit),
 		sendFuzzCall(methodListSpools), sendFuzzCall(methodListRecords), sendFuzzCall(methodListRecentKeys), sendFuzzCall(methodListArchivedKeys),
 		sendFuzzCall(methodListPasses), sendFuzzCall(methodListUsage), sendFuzzCall(methodListLatestEvents), sendFuzzCall(methodListBacklog),
 		func(router *rpc.Router, input *fuzzinput.Reader) {

@@ -275,7 +275,10 @@ func (h *Handle) Close() {
 		if progress, _ := h.getProgress(); !h.isClosed && (h.isProgressPending || progress != h.sentProgress) {
 			h.sendCommand(custody.Command{MarkDelivered: &progress}, func(error) {})
 		}
-		h.closeOnLoop()
+		wasOpen := !h.isClosed
+		if h.closeOnLoop(); wasOpen {
+			h.returnCredit()
+		}
 	})
 }
 

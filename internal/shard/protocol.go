@@ -14,6 +14,7 @@ const (
 	methodCommand         rpc.Method[custody.Command, streamReply]        = "command"
 	methodAppend          rpc.Method[appendBatch, appendReplies]          = "append"
 	methodWatch           rpc.Method[watchRequest, streamReply]           = "watch"
+	methodReturnCredit    rpc.Method[attachmentKey, streamReply]          = "return_credit"
 	methodGetStream       rpc.Method[getStreamRequest, streamReply]       = "get_stream"
 	methodRead            rpc.Method[readRequest, failure]                = "read"
 	methodSendDatagrams   rpc.Method[datagramBatch, []*RefusalError]      = "send_datagrams"

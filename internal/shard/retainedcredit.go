@@ -3,16 +3,60 @@ package shard
 import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/rpc"
 )
 
 // A leader loses the watch of a gateway on a slow or broken path, but that gateway's client keeps its window.
 // So the credit of a removed writer stays charged, and the stream's next writer takes it over.
 
-// retainedCredit lasts as long as its stream's TCP connection, and without one for reservationTimeout.
+// retainedCredit lasts as long as its stream's TCP connection, and without one for reservationTimeout, unless its only handle returns it.
 type retainedCredit struct {
-	// writer has only customer, credit and reservedBytes.
+	// writer has only customer, credit, reservedBytes and holders.
 	writer
 	timer loop.Timer
+}
+
+// creditHolders describes the handles that have watched a writer, and so know its credit.
+type creditHolders struct {
+	// lastID is 0 before the first watch. hasReturned says that the only handle has closed.
+	lastID                  uint64
+	hasSeveral, hasReturned bool
+}
+
+func (c *creditHolders) addHandle(id uint64) {
+	if id != c.lastID {
+		*c = creditHolders{lastID: id, hasSeveral: c.lastID != 0 && !c.hasReturned}
+	}
+}
+
+// removeHandle reports whether no other handle may hold the credit.
+func (c *creditHolders) removeHandle(id uint64) bool {
+	c.addHandle(id)
+	c.hasReturned = !c.hasSeveral
+	return c.hasReturned
+}
+
+// returnCredit tells the leader that h has closed, because the cancellation of its watch looks like the loss of its gateway.
+func (h *Handle) returnCredit() {
+	if s := &h.status; s.Credit > s.Saved && !s.IsFINSaved && !s.IsWriteCut && !h.info.IsEstablished {
+		callForStream(h.host, h.info.ID, methodReturnCredit, h.buildKey(), buildOptions(h.info.Spec.Customer), func(streamReply, error) {})
+	}
+}
+
+// handleReturnCredit may run before or after the cancellation of the handle's watch.
+func (r *replica) handleReturnCredit(call *rpc.Incoming[attachmentKey, streamReply]) {
+	call.Reply(streamReply{}, nil)
+	q, stream := r.findStream(call.Request.Stream)
+	if stream == nil {
+		return
+	}
+	t, number, id := q.writers, stream.ID.Number, call.Request.HandleID
+	if w := t.byStream[number]; w != nil {
+		w.holders.removeHandle(id)
+	} else if retained := t.retained[number]; retained != nil && retained.holders.removeHandle(id) {
+		retained.timer.Stop()
+		t.updateRetainedCredit(number)
+	}
 }
 
 // retainCredit moves the charge of w, which is being removed.
@@ -21,8 +65,10 @@ func (t *writerTable) retainCredit(number uint64, w *writer) {
 		return
 	}
 	t.setReservedBytes(w, 0)
-	r := &retainedCredit{writer{customer: w.customer, credit: w.credit}, t.loop.NewTimer(func() { t.updateRetainedCredit(number) })}
-	r.timer.Reset(reservationTimeout)
+	r := &retainedCredit{writer{customer: w.customer, credit: w.credit, holders: w.holders}, t.loop.NewTimer(func() { t.updateRetainedCredit(number) })}
+	if !w.holders.hasReturned {
+		r.timer.Reset(reservationTimeout)
+	}
 	t.retained[number] = r
 	t.updateRetainedCredit(number)
 }

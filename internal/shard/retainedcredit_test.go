@@ -35,3 +35,31 @@ func TestCreditOfALostAttachmentIsNotGrantedAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestClosedAttachmentReturnsOnlyItsOwnCredit(t *testing.T) {
+	for name, test := range map[string]struct {
+		connection                      []byte
+		hasLostHandle, isExpectedToFree bool
+	}{
+		"API upload": {isExpectedToFree: true}, "TCP connection": {connection: []byte{1}}, "beside a lost attachment": {hasLostHandle: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroundLeader(t)
+			g.request.Connection = test.connection
+			handle := g.requireOpen("")
+			if g.writeUpTo(handle, 100_000); test.hasLostHandle {
+				for _, cancelCall := range handle.calls {
+					cancelCall()
+				}
+				g.RunFor(2 * watchGracePeriod)
+				handle, _ = g.newHandle(streamReply{Info: &handle.info}, nil, 0)
+				g.RunFor(time.Second)
+			}
+			handle.Close()
+			g.RunFor(time.Second)
+			if reservedBytes := g.totals.reservedBytes.Load(); reservedBytes == 0 != test.isExpectedToFree {
+				t.Errorf("%d bytes are reserved after the close, expected none: %t", reservedBytes, test.isExpectedToFree)
+			}
+		})
+	}
+}

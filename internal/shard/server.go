@@ -27,6 +27,7 @@ func (h *Host) registerHandlers() {
 	handleMethod(h, methodAbandon, (*replica).handleAbandon)
 	handleMethod(h, methodAppend, (*replica).handleAppends)
 	handleMethod(h, methodWatch, (*replica).handleWatch)
+	handleMethod(h, methodReturnCredit, (*replica).handleReturnCredit)
 	handleMethod(h, methodGetStream, (*replica).handleGetStream)
 	handleMethod(h, methodRead, (*replica).handleRead)
 	handleMethod(h, methodWatchDownlinkKey, (*replica).handleWatchDownlinkKey)
