@@ -78,10 +78,12 @@ func isAtOrBelow(name, directory string) bool {
 }
 
 // hasEndedAfterListing compares the times, unless the order of the versions shows that cluster time was set back between them.
-func hasEndedAfterListing(t *Transfer, listedAt fleet.Time, listVersion int64) bool {
+func hasEndedAfterListing(t *Transfer, listedAt, now fleet.Time, listVersion int64) bool {
 	createdAt, requestedAt := fleet.FromTime(time.UnixMicro(t.Request.Version)), fleet.FromTime(time.UnixMicro(listVersion))
+	// A job that ended after a correction has an EndedAt below its version's time. It is in the future if another correction followed.
+	precedesCorrection := createdAt.Sub(t.EndedAt) <= maxClockSkew || t.EndedAt.Sub(now) > maxClockSkew
 	switch {
-	case t.Request.Version < listVersion && createdAt.Sub(listedAt) > maxClockSkew && createdAt.Sub(t.EndedAt) <= maxClockSkew:
+	case t.Request.Version < listVersion && createdAt.Sub(listedAt) > maxClockSkew && precedesCorrection:
 		return false
 	case t.Request.Version > listVersion && t.EndedAt != 0 && requestedAt.Sub(t.EndedAt) > maxClockSkew:
 		return true
@@ -124,7 +126,7 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 			manifest.Message = err.Error()
 		}
 	}
-	var listVersion int64
+	listVersion, now := int64(0), s.Clock.Now()
 	for _, t := range transfers {
 		if t.PayloadAddress == payload.Address && t.Request.Operation == protocol.OperationList && t.State == api.JobCompleted {
 			listVersion = max(listVersion, t.Request.Version)
@@ -138,7 +140,7 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 		}
 	}
 	for _, t := range slices.Backward(transfers) {
-		if t.PayloadAddress != payload.Address || !hasEndedAfterListing(t, stored.ListedAt, listVersion) {
+		if t.PayloadAddress != payload.Address || !hasEndedAfterListing(t, stored.ListedAt, now, listVersion) {
 			continue
 		}
 		name := t.Request.Path

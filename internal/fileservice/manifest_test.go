@@ -25,7 +25,7 @@ func TestListingReplacesOneFromBeforeAClockCorrection(t *testing.T) {
 }
 
 func TestVersionsOrderAJobAndAListingAcrossAClockCorrection(t *testing.T) {
-	// The times are in seconds. The correction is from about 4000 to 400.
+	// The times are in seconds. The correction is from about 4000 to 400, and it is now 500.
 	for name, test := range map[string]struct {
 		version, endedAt, listVersion, listedAt int64
 		expected                                bool
@@ -37,9 +37,10 @@ func TestVersionsOrderAJobAndAListingAcrossAClockCorrection(t *testing.T) {
 		"correction after the listing":     {3901, 410, 3900, 3910, true},
 		"slow job since the correction":    {3900, 420, 3901, 410, true},
 		"earlier job since the correction": {3900, 405, 3901, 410, false},
+		"job between two corrections":      {7900, 3910, 7901, 410, false},
 	} {
 		job := &Transfer{Request: protocol.Request{Version: test.version * 1e6}, EndedAt: fleet.Time(test.endedAt * 1e9)}
-		if actual := hasEndedAfterListing(job, fleet.Time(test.listedAt*1e9), test.listVersion*1e6); actual != test.expected {
+		if actual := hasEndedAfterListing(job, fleet.Time(test.listedAt*1e9), fleet.Time(500*time.Second), test.listVersion*1e6); actual != test.expected {
 			t.Errorf("%s: hasEndedAfterListing = %t, expected %t", name, actual, test.expected)
 		}
 	}
