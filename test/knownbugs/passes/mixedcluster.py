@@ -64,3 +64,11 @@ def start_adapter(cluster, client, port, **settings):
     cluster.start_node(name)
     edit_config(cluster, client, lambda config: config["peers"].update({"radio-1": address}))
     restart_node(cluster, client, signal.SIGTERM)
+
+
+def build_release(directory):
+    repository = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../..")
+    archive = subprocess.run(["git", "-C", repository, "archive", "73b1aa6"], stdout=subprocess.PIPE, check=True).stdout
+    subprocess.run(["tar", "-x", "-C", directory], input=archive, check=True)
+    subprocess.run(["go", "build", "-o", "passvpn", "./cmd/passvpn"], cwd=directory, check=True)
+    return directory + "/passvpn"

@@ -5,14 +5,6 @@ Its executable is $PASSVPN_OLD, or is built from the Git history. --control upgr
 from mixedcluster import *
 
 
-def build_release(directory):
-    repository = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../..")
-    archive = subprocess.run(["git", "-C", repository, "archive", "73b1aa6"], stdout=subprocess.PIPE, check=True).stdout
-    subprocess.run(["tar", "-x", "-C", directory], input=archive, check=True)
-    subprocess.run(["go", "build", "-o", "passvpn", "./cmd/passvpn"], cwd=directory, check=True)
-    return directory + "/passvpn"
-
-
 def require_command(cluster, *arguments):
     code, _, errors = cluster.run_command("operator", *arguments)
     require_result(code == 0, f"{arguments} exited with {code}: {errors}")
