@@ -17,11 +17,17 @@ type RecoveryOverride struct {
 	Gateway string `json:"gateway"`
 	// ReplicaCount is the number of replicas that were waiting.
 	ReplicaCount int `json:"replica_count"`
+	// Epoch is the lowest fence epoch in which they start.
+	Epoch uint64 `json:"epoch,omitempty"`
 }
 
 // RecoveryOverrideRequest proves that the operator holds the deployment directory.
 type RecoveryOverrideRequest struct {
 	RecoveryKey string `json:"recovery_key"`
+	// Epoch, unless 0, replaces the epoch from the gateway's clock. It must exceed that of every earlier override.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// IsDryRun returns the epoch, and overrides nothing.
+	IsDryRun bool `json:"dry_run,omitempty"`
 }
 
 // Severity ranks a Problem.

@@ -17,12 +17,17 @@ func (c *Client) GetStatus(ctx context.Context) (api.Status, error) {
 }
 
 // OverrideRecovery makes the named gateway, and no other, stop waiting for lost gateways. Saved data can be lost.
-func (c *Client) OverrideRecovery(ctx context.Context, gatewayName, recoveryKey string) (result api.RecoveryOverride, err error) {
+func (c *Client) OverrideRecovery(ctx context.Context, gatewayName, recoveryKey string) (api.RecoveryOverride, error) {
+	return c.SendRecoveryOverride(ctx, gatewayName, api.RecoveryOverrideRequest{RecoveryKey: recoveryKey})
+}
+
+// SendRecoveryOverride is OverrideRecovery with all fields of the request.
+func (c *Client) SendRecoveryOverride(ctx context.Context, gatewayName string, request api.RecoveryOverrideRequest) (result api.RecoveryOverride, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for _, server := range c.getGateways() {
 		if server.Name == gatewayName {
-			body, _ := json.Marshal(api.RecoveryOverrideRequest{RecoveryKey: recoveryKey}) // A string always encodes.
+			body, _ := json.Marshal(request) // Its fields always encode.
 			err = c.sendRequest(ctx, server, operation{method: http.MethodPost, path: "/v1/cluster/override-recovery", body: bytes.NewReader(body)}, decodeInto(&result))
 			return result, err
 		}

@@ -52,17 +52,32 @@ func sendWithRecoveryKey(directory *deploy.Directory, gateway string, sendReques
 	return sendRequest(signedKey)
 }
 
+// overrideWithReservedEpoch stores the epoch in directory before a gateway uses it, since the gateways of the next override may not know it.
+func overrideWithReservedEpoch(s *session, directory *deploy.Directory, recoveryKey string) (api.RecoveryOverride, error) {
+	gateway := s.arguments[0]
+	proposal, err := s.client.SendRecoveryOverride(s.ctx, gateway, api.RecoveryOverrideRequest{RecoveryKey: recoveryKey, IsDryRun: true})
+	if client.HasCode(err, api.CodeInvalidRequest) { // A gateway of an earlier release refuses dry_run, and counts its epochs.
+		return s.client.OverrideRecovery(s.ctx, gateway, recoveryKey)
+	} else if err != nil {
+		return proposal, err
+	}
+	epoch, err := directory.ReserveOverrideEpoch(proposal.Epoch)
+	if err != nil {
+		return proposal, fmt.Errorf("store the override's epoch in the deployment directory: %w", err)
+	}
+	return s.client.SendRecoveryOverride(s.ctx, gateway, api.RecoveryOverrideRequest{RecoveryKey: recoveryKey, Epoch: epoch})
+}
+
 func overrideRecovery(s *session, deploymentPath string) error {
 	var result api.RecoveryOverride
-	sendRequest := func(recoveryKey string) (err error) {
-		result, err = s.client.OverrideRecovery(s.ctx, s.arguments[0], recoveryKey)
-		return err
-	}
 	directory, err := deploy.OpenDirectory(deploymentPath)
 	if err == nil {
-		err = sendWithRecoveryKey(directory, s.arguments[0], sendRequest)
+		err = sendWithRecoveryKey(directory, s.arguments[0], func(recoveryKey string) (err error) {
+			result, err = overrideWithReservedEpoch(s, directory, recoveryKey)
+			return err
+		})
 	} else if _, statErr := os.Stat(deploymentPath); statErr != nil { // A local cluster has no such directory.
-		err = sendRequest("")
+		result, err = s.client.OverrideRecovery(s.ctx, s.arguments[0], "")
 	}
 	if err != nil {
 		return err

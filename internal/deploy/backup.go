@@ -91,7 +91,11 @@ func (d *Directory) RestoreBackup(path string, gateways []GatewayEntry) error {
 	for index := range records.Gateways {
 		records.Gateways[index].IsDraining = false
 	}
-	generation := max(fleet.GetGeneration(max(sourceVersion, d.RestoredVersion))+1, fleet.ComputeNextGeneration(time.Now()))
+	unusedEpoch, err := d.readUnusedEpoch()
+	if err != nil {
+		return err
+	}
+	generation := max(fleet.GetGeneration(max(sourceVersion, d.RestoredVersion))+1, fleet.ComputeNextGeneration(time.Now()), fleet.ComputeGenerationAbove(unusedEpoch))
 	records.Version, records.Groups = fleet.GetBaseVersion(generation), control.BuildZonedPlacement(records.Gateways, len(records.Groups)-1)
 	records.Recovery = fleet.Recovery{
 		LogKey: records.Recovery.LogKey, Suspension: fleet.SuspensionReplaying, AwaitedStations: listStationNames(records), RestoredAt: fleet.FromTime(time.Now()),

@@ -26,12 +26,21 @@ const (
 
 // ComputeNextGeneration returns the first generation that is above every ComputeOverrideEpoch until now.
 func ComputeNextGeneration(now time.Time) uint64 {
-	return ComputeOverrideEpoch(now, 0)/epochsPerGeneration + 1
+	return ComputeGenerationAbove(ComputeOverrideEpoch(now, 0))
 }
+
+// MaxOverrideEpoch leaves room in 32 bits for the epochs that replicas count above it.
+const MaxOverrideEpoch = 1<<32 - 1<<16
+
+// ComputeGenerationAbove returns the first generation that is above epoch.
+func ComputeGenerationAbove(epoch uint64) uint64 { return epoch/epochsPerGeneration + 1 }
+
+// ComputeFirstEpoch returns the lowest epoch of a recovery override in a cluster of generation.
+func ComputeFirstEpoch(generation uint64) uint64 { return generation*epochsPerGeneration + 1 }
 
 // ComputeOverrideEpoch returns the lowest fence epoch for a recovery override at now, in a cluster of generation.
 func ComputeOverrideEpoch(now time.Time, generation uint64) uint64 {
-	return max(uint64(max(now.Sub(generationOrigin), 0)/(time.Minute/epochsPerGeneration)), generation*epochsPerGeneration+1)
+	return max(uint64(max(now.Sub(generationOrigin), 0)/(time.Minute/epochsPerGeneration)), ComputeFirstEpoch(generation))
 }
 
 // IsClockEpoch reports whether epoch is from ComputeOverrideEpoch. Earlier releases counted their overrides.

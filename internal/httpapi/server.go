@@ -52,7 +52,8 @@ type Monitor interface {
 	// ListMembers omits the groups whose leader does not answer.
 	ListMembers(ctx context.Context) map[fleet.GroupID]control.GroupMembers
 	// OverrideRecovery returns the number of replicas that stopped waiting for lost gateways. It needs no quorum.
-	OverrideRecovery(ctx context.Context) (int, error)
+	// The parameters are as in api.RecoveryOverrideRequest.
+	OverrideRecovery(ctx context.Context, requestedEpoch uint64, isDryRun bool) (count int, epoch uint64, err error)
 }
 
 // Shards is custody with its reports. *shard.Node implements it.

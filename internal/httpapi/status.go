@@ -73,17 +73,25 @@ func (r *request) getStatus() (any, error) {
 const overrideDelay = 3 * time.Second
 
 func (r *request) checkRecoveryKey() error {
-	var body api.RecoveryOverrideRequest
+	body, err := r.readRecoveryRequest()
+	if err == nil && (body.IsDryRun || body.Epoch != 0) {
+		return newError(api.CodeInvalidRequest, "dry_run and epoch apply only to override-recovery")
+	}
+	return err
+}
+
+// readRecoveryRequest fails unless the body has the recovery key.
+func (r *request) readRecoveryRequest() (body api.RecoveryOverrideRequest, err error) {
 	if r.incoming.ContentLength != 0 {
 		if err := r.decodeBody(&body, 1024); err != nil {
-			return err
+			return body, err
 		}
 	}
 	if r.RecoveryKey != "" && subtle.ConstantTimeCompare([]byte(body.RecoveryKey), []byte(r.RecoveryKey)) != 1 &&
 		!pki.IsRecoveryKeySigned(r.AuthorityCertificate, r.Gateway, body.RecoveryKey) {
-		return newError(api.CodeForbidden, "recovery_key is missing or wrong; run the command beside the deployment directory, or pass --dir")
+		return body, newError(api.CodeForbidden, "recovery_key is missing or wrong; run the command beside the deployment directory, or pass --dir")
 	}
-	return nil
+	return body, nil
 }
 
 // resolveAccess replaces accessOverride. A gateway on an empty disk knows no token, and gets none without a quorum.
@@ -98,10 +106,14 @@ func (r *request) resolveAccess(required access) access {
 }
 
 func (r *request) overrideRecovery() (any, error) {
-	if err := r.checkRecoveryKey(); err != nil {
+	body, err := r.readRecoveryRequest()
+	if err != nil {
 		return nil, err
 	}
-	if !r.Control.IsCurrent() {
+	if body.Epoch > fleet.MaxOverrideEpoch {
+		return nil, newError(api.CodeInvalidRequest, "epoch is %d, expected at most %d", body.Epoch, uint64(fleet.MaxOverrideEpoch))
+	}
+	if !r.Control.IsCurrent() && !body.IsDryRun {
 		if err := sleep.For(r.ctx, overrideDelay); err != nil {
 			return nil, err
 		}
@@ -115,11 +127,11 @@ func (r *request) overrideRecovery() (any, error) {
 	} else if r.Control.GetView().Registry.Version != 0 {
 		return nil, newError(api.CodeUnavailable, "%s has received the registry meanwhile; repeat the command if it still waits", r.Gateway)
 	}
-	count, err := r.Monitor.OverrideRecovery(r.ctx)
+	count, epoch, err := r.Monitor.OverrideRecovery(r.ctx, body.Epoch, body.IsDryRun)
 	if count > 0 {
-		r.Logger.Warn("recovery was overridden", "account", accountName, "replica_count", count)
+		r.Logger.Warn("recovery was overridden", "account", accountName, "replica_count", count, "epoch", epoch)
 	}
-	return api.RecoveryOverride{Gateway: r.Gateway, ReplicaCount: count}, err
+	return api.RecoveryOverride{Gateway: r.Gateway, ReplicaCount: count, Epoch: epoch}, err
 }
 
 func (r *request) listRoutes() (any, error) {

@@ -184,7 +184,9 @@ func (g *Gateway) GetStatus(context.Context) (api.Status, error) {
 }
 
 // OverrideRecovery implements httpapi.Monitor for a gateway with no waiting replica.
-func (g *Gateway) OverrideRecovery(context.Context) (int, error) { return 0, nil }
+func (g *Gateway) OverrideRecovery(context.Context, uint64, bool) (int, uint64, error) {
+	return 0, 0, nil
+}
 
 // ListRoutes implements httpapi.Monitor with one route for each spacecraft.
 func (g *Gateway) ListRoutes(context.Context) ([]api.Route, error) {

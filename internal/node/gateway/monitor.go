@@ -69,17 +69,26 @@ func (c *Core) GetStatus(ctx context.Context) (api.Status, error) {
 }
 
 // OverrideRecovery makes this gateway's replicas stop waiting for lost gateways.
-func (c *Core) OverrideRecovery(ctx context.Context) (int, error) {
-	return loop.Call(ctx, c.config.Loop, func() int { return c.Replication.OverrideRecovery(c.computeOverrideEpoch()) })
+func (c *Core) OverrideRecovery(ctx context.Context, requestedEpoch uint64, isDryRun bool) (count int, epoch uint64, err error) {
+	epoch, err = loop.Call(ctx, c.config.Loop, func() uint64 { return c.computeOverrideEpoch(requestedEpoch) })
+	if err == nil && !isDryRun {
+		count, err = loop.Call(ctx, c.config.Loop, func() int { return c.Replication.OverrideRecovery(epoch) })
+	}
+	return count, epoch, err
 }
 
 // computeOverrideEpoch uses the machine's clock while too few gateways run to set the cluster's.
-func (c *Core) computeOverrideEpoch() uint64 {
+// A requestedEpoch other than 0 replaces the clock, so that the caller's record of it is exact.
+func (c *Core) computeOverrideEpoch(requestedEpoch uint64) uint64 {
+	generation := fleet.GetGeneration(max(c.Control.GetRegistry().Version, c.config.Seed.Records.Version))
+	if requestedEpoch != 0 {
+		return max(requestedEpoch, fleet.ComputeFirstEpoch(generation))
+	}
 	now := c.config.ReadWallClock()
 	if clusterTime := c.Clock.Now(); clusterTime != 0 {
 		now = clusterTime.ToTime()
 	}
-	return fleet.ComputeOverrideEpoch(now, fleet.GetGeneration(max(c.Control.GetRegistry().Version, c.config.Seed.Records.Version)))
+	return fleet.ComputeOverrideEpoch(now, generation)
 }
 
 func addProblem(status *api.Status, severity api.Severity, code, remedy, format string, arguments ...any) {

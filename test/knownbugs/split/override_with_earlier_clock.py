@@ -1,7 +1,8 @@
 """A command that was saved after a second `override-recovery` must outlive the return of the first one's survivor (B1, O16).
 
 Trigger: the first override continues from gateway-3, with clocks 1 h ahead. The second continues from gateway-1, which missed the first,
-with correct clocks. gateway-3 then returns with a correct clock. In the control, all clocks are correct throughout.
+with correct clocks and a copy of the deployment directory from before the first. gateway-3 then returns with a correct clock.
+The control keeps the deployment directory.
 """
 from override_steps import *
 
@@ -37,7 +38,9 @@ def override_from(d, survivor, offset_s):
 def run(d):
     d.start_cluster()
     d.stop_processes("gs-1", signal_number=signal.SIGTERM)
-    override_from(d, "gateway-3", 0 if IS_CONTROL else 3600)
+    override_from(d, "gateway-3", 3600)
+    if not IS_CONTROL:
+        os.remove(d.get_path("deployment", "override.json"))  # An earlier copy lacks it.
     override_from(d, "gateway-1", 0)
     stream_ids = [send_command(d, b"command") for _ in range(5)]
     start_gateway(d, "gateway-3", 0)
