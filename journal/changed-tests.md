@@ -37,6 +37,16 @@ A model that wrote none of these changes compared each removed or changed line o
 | `TestVanishedRowIsDamage`, replaced | Pages now have checksums, and three tests damage them |
 | `TestDatagramToOfflineDeviceIsCounted` | The same count, in another counter |
 | `TestGoldenBackupIsRestored` | A backup with the log's key must need no review |
+| `TestCloseWaitsForAStalledReply` | It still requires the wait and the bytes. The reply has no FIN, so `Close` must now return `ErrUnfinishedReply`, and not `ErrUndeliveredReply` |
+| `TestCloseOutlastsAnOutageWithUnsavedBytes` | The first bytes go up, not down; the outage and the assertions are unchanged. With the old prompt the command still arrives, and `Close` returns `ErrUnfinishedReply` (run) |
+| `TestForwardDialsABacklogInAcceptOrder` | It starts the product's accept loop, with the same 100 connections and order |
+| `TestCancelAndRetryTakeFilters`, last case | Stricter: the retry must fail, and count both streams as not retried |
+| `TestReadContinuesAFileWhoseBytesWereFreed` | A foreign file of exactly the freed length must now be refused and unchanged. A case with one byte of overlap is new, and another test continues a file of that length that the command wrote |
+| link/events_test.go | The waits find the same sealed datagram in its new structure, with the same timeout and counts |
+| The fixtures of 9980495d | An allocation precedes the deadline, so more is written; a count is read under its mutex; the endpoint refuses posts that are timestamped up to the second of the sender's stop, and still requires every event in order |
+| The fixture of 02993af6 | The bridge has a fixed address. Only a gratuitous ARP can still satisfy each wait |
+| The three pull tests of 60506553, the webhook tests of e630e349 | Other second readers found them as strict |
+| The audit's rule of order (ccc2bb89, 8e4c1008) | As strict as the guarantee, by another second reader, once a cancellation without effect was no excuse. 8e4c1008 only narrows the excuse: it needs an earlier request and a `cancelled` or `unconfirmed` event, and each condition has a case |
 
 ## Changed by the reviewer
 
