@@ -39,13 +39,26 @@ func (t *transaction) observeTime(clockEpoch fleet.Time) {
 // Connect locks count unless isStepProven, because they must outlast a power loss of all gateways.
 func (t *transaction) forgetTimes(isStepProven bool) {
 	for _, queue := range t.queues {
-		if queue.lastBoot.ID != 0 {
+		lastBoot := queue.lastBoot
+		if lastBoot.ID != 0 {
 			queue.lastBoot.StartedBefore = t.now
 		}
 		for _, stream := range queue.streams {
 			t.preserveStream(stream)
+			stream.moveToLaterBoot(lastBoot)
 			stream.ReleasedAt, stream.LastReleasedAt = 0, 0
 			stream.IsOpenedInEarlierEpoch, stream.IsReleasedInEarlierEpoch = true, stream.IsReleasedInEarlierEpoch || isStepProven && stream.Out.SendLimit > 0
 		}
+	}
+}
+
+// moveToLaterBoot stores without a time that the stream was released to the predecessor of boot only after boot had begun.
+// ReleasedAt and boot.StartedBefore must be of one epoch.
+func (s *Stream) moveToLaterBoot(boot KnownBoot) {
+	if boot.ID == 0 || s.IsOverridden || s.Out.SendLimit == 0 || s.ReleaseBoot != boot.PreviousID || s.ReleasedAt <= boot.StartedBefore {
+		return
+	}
+	if s.ReleaseBoot = boot.ID; s.OtherReleaseBoot == boot.ID {
+		s.OtherReleaseBoot = 0
 	}
 }

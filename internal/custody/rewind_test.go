@@ -109,3 +109,40 @@ func TestStreamIsStagedForTheLastBootAfterAStepBack(t *testing.T) {
 		t.Errorf("SendLimit is %d, expected 100", view.SendLimit)
 	}
 }
+
+func TestReleaseAfterASavedBootsStartOutlastsAClockEpoch(t *testing.T) {
+	for name, test := range map[string]struct {
+		isReleasedBeforeStart, rebootsAgain bool
+		expectedState                       State
+		expectedInDoubtBytes                uint64
+	}{
+		"release after the start":  {expectedState: StateActive},
+		"release before the start": {isReleasedBeforeStart: true, expectedState: StateFailed, expectedInDoubtBytes: 100},
+		"a further boot":           {rebootsAgain: true, expectedState: StateFailed, expectedInDoubtBytes: 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pair := newTestPair(t)
+			saveBoot := func() {
+				pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: pair.boot.ID, StartedBefore: pair.boot.StartedBefore}}, 0)
+			}
+			pair.startClockEpoch(0)
+			saveBoot()
+			pair.advanceTime(time.Minute)
+			number, releasedAt := pair.saveUpload(100), pair.now
+			pair.ground.release(number, 100)
+			pair.advanceTime(time.Minute)
+			if pair.rebootWithEmptyDisk(); !test.isReleasedBeforeStart {
+				pair.boot.StartedBefore = releasedAt.Add(-time.Second)
+			}
+			saveBoot()
+			pair.startClockEpoch(time.Minute)
+			if test.rebootsAgain {
+				pair.rebootWithEmptyDisk()
+				pair.boot.StartedBefore = releasedAt.Add(-time.Second)
+			}
+			pair.ground.release(number, 100)
+			pair.exchangeReports(number)
+			pair.requireState(number, test.expectedState, 0, test.expectedInDoubtBytes)
+		})
+	}
+}
