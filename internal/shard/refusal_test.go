@@ -98,3 +98,32 @@ func TestOpenReturnsOnlyAConfirmedStream(t *testing.T) {
 		t.Error("StartOpen did not return a confirmed stream")
 	}
 }
+
+// commitPostponed applies the commands that are postponed now, and postpones those that follow from them.
+func (l *localLeader) commitPostponed() {
+	commits := l.group.postponed
+	l.group.postponed = nil
+	for _, commit := range commits {
+		l.group.loop.Post(commit)
+	}
+	l.RunFor(10 * time.Millisecond)
+}
+
+func TestP3OpenWhoseConfirmationMayCommitIsNotRefused(t *testing.T) {
+	l, request := startLocalLeader(0, nil), OpenRequest{Key: "key"}
+	request.DeviceAddress, request.PayloadAddress = l.addFlow()
+	l.group.isDeposed = true
+	var openErr error
+	l.StartOpen(request, func(_ *Handle, err error) { openErr = err })
+	l.RunFor(time.Second)
+	l.commitPostponed()
+	id := fleet.StreamID{Spacecraft: 1, Number: 2}
+	if stream := l.replicas[1].machine.GetStream(id); stream == nil || !stream.IsTentative {
+		t.Fatalf("the stream is %+v, expected a tentative one", stream)
+	}
+	l.RunFor(2 * slowLeaderTimeout)
+	l.commitPostponed()
+	if needsLink := l.replicas[1].machine.GetStream(id).NeedsLink(); !errors.Is(openErr, ErrOutcomeUnknown) || !needsLink {
+		t.Errorf("StartOpen gave %v and NeedsLink is %t, expected ErrOutcomeUnknown and true", openErr, needsLink)
+	}
+}
