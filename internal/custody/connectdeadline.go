@@ -18,6 +18,13 @@ func (t *transaction) postponeOverdueConnection(stream *Stream) {
 	}
 }
 
+// expireOverdueArrival follows a report on the ground. The leader's expiry timer would fire only after the device has been dialled.
+func (t *transaction) expireOverdueArrival(stream *Stream) {
+	if t.revision >= 2 && !t.isOnBoard && t.isDialledHere(stream) && !stream.isForInbox() && isDue(t.getConnectDeadline(stream), t.now) {
+		t.updateStream(stream, func() { t.expireInbound(stream) })
+	}
+}
+
 func (i *Inbound) isEmptyAndOpen() bool { return i.PeerSaved == 0 && i.PeerEnd == EndNone }
 
 // IsConnectLocked reports, on board, whether the stream must not be connected now.

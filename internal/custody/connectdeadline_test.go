@@ -72,3 +72,16 @@ func TestOnlyASteadyOpenUploadHasANextWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyDownlinkStreamThatArrivesAfterItsDeadlineExpiresOnArrival(t *testing.T) {
+	for delay, expected := range map[time.Duration]State{testLifetime - time.Second: StateActive, testLifetime + time.Second: StateExpired} {
+		pair := newTestPair(t)
+		number := pair.saveDownlink(0)
+		pair.advanceBothSides(delay)
+		pair.space.release(number, 0)
+		pair.exchangeReports(number)
+		if stream := pair.ground.getStream(number); stream.State != expected || stream.In.IsCut != (expected == StateExpired) {
+			t.Errorf("after %v the stream is %s with IsCut %t, expected %s", delay, stream.State, stream.In.IsCut, expected)
+		}
+	}
+}

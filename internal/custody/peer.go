@@ -157,6 +157,7 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 	case !stream.IsReleased && !isOpenedByPeer && !t.isOnBoard: // On board, an old disk may have lost the release.
 	case !report.IsUnknown:
 		t.updateStream(stream, func() { t.mergeReport(stream, &report.Report, peer) })
+		t.expireOverdueArrival(stream)
 	case !t.isOnBoard && !stream.IsOverridden && stream.isProvenUnreceived(report.ConnectLock, peer):
 		t.updateStream(stream, func() {
 			stream.ReleaseBoot, stream.OtherReleaseBoot, stream.ReleasedAt, stream.LastReleasedAt = peer.ID, 0, 0, 0
