@@ -10,6 +10,7 @@ A model that wrote none of these changes compared each removed or changed line o
 | `TestImageReplacesEarlierContent` | An unrelated file must now survive | It no longer requires its title: [files-34](bugs/files-34.md) is open, since deleting the file was [transfer-1](bugs/transfer-1.md). The new assertions are exact |
 | `TestRollingRestartDemotesNobody`, replaced | No demotion is required only for a stop of 1 s, not 45 s | The demotion is the fix of [old-6](bugs/old-6.md). The test now also commits during each stop |
 | `TestNoneOfManyCustomersStarves` | Above 20 customers, the required share is halved | The cost of [old-42](bugs/old-42.md), with the same tolerance |
+| The simulator's recovery phase (0fc02496) | A spacecraft's read errors end with its other faults | Checks and timeouts are unchanged, but no seed now shows that a spacecraft settles and frees its disk while a block stays unreadable. That is the cost of [ledger-4](bugs/ledger-4.md). The block still returns damaged bytes, and a gateway's stays unreadable. The simulator does not run the start's wait for the disk |
 
 ## Weaker, and restored
 
@@ -17,6 +18,7 @@ A model that wrote none of these changes compared each removed or changed line o
 |---|---|---|
 | `TestShortestKnownBaseIsUsed` | Its first push was no longer a directory | It is again, since [files-35](bugs/files-35.md) is fixed |
 | control/recovery_test.go | Every step had the new revision, so no test replayed a released one | `TestLoggedStepsOfTheFirstRevisionStillReplay`. Submitting each part twice is stricter |
+| The simulator's model edge (353514d3) | It confirms a stream after the handshake, and drops a SYN without a current registry. No check changed, and the real edge does both, except that it refuses after 5 s without a control leader. But no seed now confirms within the open, as the API does | `TestP3OpenWhoseConfirmationMayCommitIsNotRefused` covers that confirmation's timeout. Package shard has no test of a confirmation that fails |
 
 ## As strict, or stricter
 

@@ -2,7 +2,7 @@
 
 Status: open. It is the cost of the fix of [passes-1](passes-1.md), whose bug ran a command twice, and so was worse.
 
-**Found by** a model tester of that fix.
+**Found by** a model tester of that fix, and by the simulator ([simulator-4](simulator-4.md)).
 
 **Symptom.** A spacecraft without a counter crashes and restarts. A command is then released in a fade or an uplink-only pass, before the ground has heard the new boot. All gateways reboot, with correct clocks. The command ends `failed` with `spacecraft_state_lost`.
 
