@@ -3,7 +3,9 @@
 A spacecraft without a counter crashes and restarts in a fade at the end of a pass, and the command is sent after that restart.
 With --one-way, it restarts in a gap, and an uplink-only pass follows. The gateways then reboot. Expected: the command is delivered.
 --control restarts the gateways without a reboot, and --counter gives the spacecraft a counter.
+With --lost-counter, it has a counter, and loses the file in the crash.
 """
+import pathlib
 import uuid
 
 from netcluster import *
@@ -24,9 +26,19 @@ def restart_gateways(cluster, is_reboot):
     require_result(wait_until(lambda: all(cluster.call_api("operator", "GET", "health", gateway=name)[0] == 200 for name in cluster.gateways), 40), "the gateways are not healthy")
 
 
+def restart_spacecraft(cluster):
+    cluster.stop_node("sat-001", signal.SIGKILL)
+    if "--lost-counter" in sys.argv:
+        paths = list(pathlib.Path(cluster.directory, "counters", "sat-001").iterdir())
+        require_result(paths, "sat-001 has no counter file")
+        for path in paths:
+            path.unlink()
+    cluster.start_node("sat-001")
+
+
 def send_during_fade(cluster):
     undo_fade = cluster.partition_node("sat-001", ["radio-1"])
-    restart_node(cluster, "sat-001")
+    restart_spacecraft(cluster)
     time.sleep(1)
     stream_id = send_stream(cluster, b"command")
     time.sleep(2)
@@ -37,7 +49,7 @@ def send_during_fade(cluster):
 
 def send_during_one_way_pass(cluster):
     end_pass(cluster)
-    restart_node(cluster, "sat-001")
+    restart_spacecraft(cluster)
     time.sleep(1)
     cluster.apply_plan([("gs-01", "sat-001", time.time() + 1, time.time() + 6, 2_000_000, 0)])
     stream_id = send_stream(cluster, b"command")
@@ -46,7 +58,7 @@ def send_during_one_way_pass(cluster):
 
 
 def reproduce_bug(is_control):
-    with Cluster(station_count=1, has_counter="--counter" in sys.argv) as cluster:
+    with Cluster(station_count=1, has_counter="--counter" in sys.argv or "--lost-counter" in sys.argv) as cluster:
         server = RecordingServer(cluster, "sat-001", 9000)
         start_pass(cluster)
         time.sleep(2)
