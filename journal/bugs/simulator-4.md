@@ -19,6 +19,6 @@ A counter is no protection if `counter_file` was lost in that restart, since the
 
 **Why the rest stays.** Without that handshake, the start is known only in the new epoch. recheck-1 has the two histories that the gateways cannot tell apart, and the attempt that ran a command twice. The checker has no exemption for it, so new seeds can still fail this way.
 
-**Test.** `TestReleaseAfterASavedBootsStartOutlastsAClockEpoch`.
+**Test.** `TestReleaseAfterASavedBootsStartOutlastsAClockEpoch`. `test/knownbugs/passes/reboot_fails_saved_stream.py`, with and without `--lost-counter`, shows what remains.
 
 **Cost.** None measured.
