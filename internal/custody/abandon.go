@@ -30,7 +30,7 @@ func (s *Stream) GetScheduleSequence() uint64 {
 // abandonStream reports that saved bytes will be delivered although their sender has gone, and demotes them unless they are few.
 func (t *transaction) abandonStream(stream *Stream) {
 	out := &stream.Out
-	if t.isOnBoard || t.revision == 0 || stream.ID.IsFromSpace() || stream.IsAbandoned || !out.MaySend() || out.Delivered == out.Saved {
+	if t.isOnBoard || t.revision == 0 || stream.ID.IsFromSpace() || stream.IsAbandoned || !t.maySend(stream) || out.Delivered == out.Saved {
 		return
 	}
 	// The last few bytes of a live session, such as ssh's disconnect message, arrive before anyone could cancel them.
@@ -56,7 +56,7 @@ func (t *transaction) abandonUpload(stream *Stream, writerEnd *uint64) {
 }
 
 func (t *transaction) resumeIdleUpload(stream *Stream) {
-	if stream.Out.End == EndNone && stream.Out.MaySend() {
+	if stream.Out.End == EndNone && t.maySend(stream) {
 		t.resumeUpload(stream)
 	}
 }

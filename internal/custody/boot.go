@@ -40,12 +40,12 @@ func (q *Queue) GetLastBoot() KnownBoot { return q.lastBoot }
 func (t *transaction) saveBoot(boot KnownBoot) {
 	q := t.queue
 	if boot.Secret != q.lastBoot.Secret {
-		if q.passLog.resetBalances(); t.revision >= 2 && q.lastBoot.ID != 0 {
+		if q.passLog.resetBalances(); t.revision >= 3 && q.lastBoot.ID != 0 {
 			q.passLog.markUntalliedBytes(boot.StartedBefore)
 		}
 		q.oneWayProgress = nil
 	}
-	if boot.PreviousID = q.lastBoot.PreviousID; t.revision >= 2 && boot.ID != q.lastBoot.ID {
+	if boot.PreviousID = q.lastBoot.PreviousID; t.revision >= 3 && boot.ID != q.lastBoot.ID {
 		boot.PreviousID = q.lastBoot.ID
 	}
 	q.lastBoot = boot

@@ -20,7 +20,7 @@ func (t *transaction) postponeOverdueConnection(stream *Stream) {
 
 // expireOverdueArrival follows a report on the ground. The leader's expiry timer would fire only after the device has been dialled.
 func (t *transaction) expireOverdueArrival(stream *Stream) {
-	if t.revision >= 2 && !t.isOnBoard && t.isDialledHere(stream) && !stream.isForInbox() && isDue(t.getConnectDeadline(stream), t.now) {
+	if t.revision >= 3 && !t.isOnBoard && t.isDialledHere(stream) && !stream.isForInbox() && isDue(t.getConnectDeadline(stream), t.now) {
 		t.updateStream(stream, func() { t.expireInbound(stream) })
 	}
 }

@@ -170,7 +170,7 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 	} else {
 		stream.IsDetached, stream.Connection = true, nil
 	}
-	if stream.Out.End == EndNone && (t.isOnBoard || stream.Out.MaySend()) {
+	if stream.Out.End == EndNone && (t.isOnBoard || t.maySend(stream)) {
 		stream.Out.End = EndReset
 	}
 	if command.Stop != StopComplete || stream.Out.End == EndReset {

@@ -122,7 +122,7 @@ func (t *transaction) expireStream(stream *Stream) {
 	}
 	t.expireOutbound(stream)
 	t.expireInbound(stream)
-	if isDue(t.getIdleDeadline(stream), t.now) {
+	if isDue(t.getIdleDeadline(stream), t.now) && (stream.hasConnection() || t.maySend(stream) || stream.In.IsReceiving()) {
 		t.expireIdleStream(stream)
 	}
 }
@@ -143,7 +143,7 @@ func (t *transaction) expireInbound(stream *Stream) {
 
 // expireIdleStream leaves a connection that it cuts to an edge, which has another idle timeout to deliver the RST.
 func (t *transaction) expireIdleStream(stream *Stream) {
-	needsReset := stream.hasConnection() && stream.IsEstablished && (stream.Out.MaySend() || stream.In.Stop == StopNone)
+	needsReset := stream.hasConnection() && stream.IsEstablished && (t.maySend(stream) || stream.In.Stop == StopNone)
 	if t.cutStream(stream, StateExpired, "idle_timeout"); needsReset {
 		stream.ActiveAt = t.now
 	} else {

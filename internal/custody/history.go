@@ -38,8 +38,8 @@ type history struct {
 	// RestoredKeyCount counts the records that RestoreKeys commands have applied.
 	RestoredKeyCount int            `cbor:",omitempty"`
 	Override         overrideRecord `cbor:",omitzero"`
-	// HasRevision2 says that a command of revision 2 has been applied. Earlier ones recorded no override, so the first record may be of an old one.
-	HasRevision2 bool `cbor:",omitempty"`
+	// HasRevision3 says that a command of revision 3 has been applied. Revisions 0 and 1 recorded no override, so the first record may be of an old one.
+	HasRevision3 bool `cbor:",omitempty"`
 	// LatestTime is, on the ground, the highest Command.Now since cluster time last stepped back. On board it is the last one other than 0.
 	LatestTime fleet.Time `cbor:",omitempty"`
 	// ClockEpoch is the last Command.ClockEpoch.

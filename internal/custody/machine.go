@@ -159,7 +159,7 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.claimDevice(command.ClaimDevice)
 	}
 	t.storeFinishedStreams()
-	m.history.HasRevision2 = m.history.HasRevision2 || t.revision >= 2
+	m.history.HasRevision3 = m.history.HasRevision3 || t.revision >= 3
 	if payloadBytes > 0 && !t.isPayloadKept {
 		t.result.FreedPayloads = append(t.result.FreedPayloads, index)
 	}

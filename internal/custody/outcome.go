@@ -18,7 +18,7 @@ var stopReasons = [StopCount]string{
 
 // cutOutbound stops sending, and asks the peer how far it got.
 func (t *transaction) cutOutbound(stream *Stream, outcome State, reason string) {
-	maySend := stream.Out.MaySend()
+	maySend := t.maySend(stream)
 	if stream.Out.ExpiredEnd = 0; !maySend {
 		return
 	}
@@ -123,7 +123,7 @@ func (t *transaction) settleInbox(stream *Stream) {
 	case out.End != EndNone:
 	case in.IsCut || in.End == EndReset:
 		t.cutStream(stream, StateFailed, stopReasons[StopReset])
-	case t.revision >= 2 && t.GetInboxAnswer(stream) != nil:
+	case (t.revision >= 3 || t.revision == 2 && fleet.GetGeneration(stream.RegistryVersion) > 0) && t.GetInboxAnswer(stream) != nil:
 	case in.End == EndFIN && out.IsSending():
 		out.End = EndFIN
 	}
@@ -170,7 +170,7 @@ func (t *transaction) settleDownlinkState(stream *Stream) {
 		t.setState(stream, StateActive, "")
 	case in.End == EndFIN && !in.HasMissedFIN:
 		t.setState(stream, StateDelivered, "")
-	case stream.Out.Stop == StopStateLost && t.revision >= 2:
+	case stream.Out.Stop == StopStateLost && t.revision >= 3:
 		t.setState(stream, StateFailed, stopReasons[StopStateLost])
 	default:
 		t.setState(stream, StateFailed, stopReasons[StopReset])

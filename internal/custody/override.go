@@ -42,7 +42,7 @@ func (t *transaction) recordOverride(epoch uint64) {
 			h.LastSequence += (epoch - h.Override.Epoch) << epochSequenceShift
 		}
 		h.Override = overrideRecord{Epoch: epoch, EventSequence: h.LastSequence, Time: t.now}
-		if h.HasRevision2 {
+		if h.HasRevision3 {
 			t.overrideQueues()
 		}
 	}

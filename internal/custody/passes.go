@@ -235,7 +235,7 @@ func (t *transaction) observePasses(command *ObservePasses) {
 		if pass != nil && command.PlanVersion < pass.PlanVersion {
 			continue
 		}
-		if log.OpenCount++; pass == nil || t.revision >= 2 && !pass.IsOfContact(observation.Contact) {
+		if log.OpenCount++; pass == nil || t.revision >= 3 && !pass.IsOfContact(observation.Contact) {
 			log.Passes = append(log.Passes, PassRecord{FirstObservedAt: t.now})
 			if pass = &log.Passes[len(log.Passes)-1]; command.IsNewLeader {
 				pass.LeaderChangeCount++

@@ -135,7 +135,7 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 			return
 		}
 		// The inbox's collector and its agent recognize a repeat.
-		if report.IsConnected && !t.isOnBoard && !stream.isForInbox() && t.revision >= 2 {
+		if report.IsConnected && !t.isOnBoard && !stream.isForInbox() && t.revision >= 3 {
 			t.updateStream(stream, func() {
 				t.mergeReport(stream, &report.Report, peer)
 				t.withholdFromDevice(stream, reasonRestored)
@@ -174,7 +174,7 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 	in, out := &stream.In, &stream.Out
 	stream.IsPeerKnown, stream.IsReleased, stream.ConnectAfter = true, true, report.After
 	stream.ConnectFallback = report.Fallback
-	if report.Stop == StopStateLost && !t.isOnBoard && t.revision >= 2 {
+	if report.Stop == StopStateLost && !t.isOnBoard && t.revision >= 3 {
 		in.PeerSaved = max(in.PeerSaved, report.Saved) // The event counts the bytes that were lost on board.
 	}
 	// Reports show committed state, so a contradiction means that the spacecraft runs from an old disk.
@@ -194,7 +194,7 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 			stream.MayHaveSentMore = false
 		}
 		if out.resolveConditionalCut(); t.revision >= 2 && !t.isOnBoard {
-			out.interpretStop(report)
+			out.interpretStop(report, t.revision)
 		}
 	}
 	in.PeerSaved, in.PeerEnd = max(in.PeerSaved, report.Saved), min(report.End, EndReset)

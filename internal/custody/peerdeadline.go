@@ -86,7 +86,7 @@ func (s *Stream) ListOutboundDeadlines(start, end uint64) (marks []DeadlineMark)
 
 func (t *transaction) addPeerDeadlines(stream *Stream, marks ...DeadlineMark) {
 	if !stream.isForInbox() { // The inbox is the receiver, and has a retention of its own.
-		stream.In.addPeerDeadlines(marks, stream.Spec.Lifetime, t.revision >= 2)
+		stream.In.addPeerDeadlines(marks, stream.Spec.Lifetime, t.revision >= 3)
 	}
 }
 

@@ -19,7 +19,7 @@ func (m *Machine) GetClockEpoch() fleet.Time { return m.history.ClockEpoch }
 // Gateways that start together can name one epoch by slightly different times.
 func (t *transaction) observeTime(clockEpoch fleet.Time) {
 	h := &t.history
-	if t.revision < 2 || t.now == 0 {
+	if t.revision < 3 || t.now == 0 {
 		return
 	}
 	if t.isOnBoard {

@@ -8,7 +8,7 @@ import "github.com/kovarra-orbital/passvpn/internal/fleet"
 // reportLateArrival follows a rise of Out.Durable from previousDurable, and precedes countUplinkBytes.
 func (t *transaction) reportLateArrival(stream *Stream, previousDurable uint64) {
 	passEnd, out := stream.EstimatedPassEnd, &stream.Out
-	if t.revision < 2 || passEnd == 0 || t.now <= passEnd || out.Durable == previousDurable || out.Cut != "" {
+	if t.revision < 3 || passEnd == 0 || t.now <= passEnd || out.Durable == previousDurable || out.Cut != "" {
 		return
 	}
 	// The estimate was only for the bytes that were saved before passEnd.

@@ -11,9 +11,9 @@ type StopDetail struct {
 }
 
 // interpretStop decides, on the ground, whether the Stop of report fails the stream.
-func (o *Outbound) interpretStop(report *Report) {
+func (o *Outbound) interpretStop(report *Report, revision uint8) {
 	switch {
-	case o.mayResetFollowFIN(report):
+	case revision >= 3 && o.mayResetFollowFIN(report):
 		o.Stop = StopComplete
 	case o.isClosedByReceiver(report):
 		o.Stop, o.DeferredStop = StopNone, report.Stop

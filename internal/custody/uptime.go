@@ -41,7 +41,9 @@ func (t *transaction) saveUptime(processID uint64, uptime time.Duration) {
 		for _, stream := range t.queue.ListStreams(func(stream *Stream) bool { return slices.ContainsFunc(stream.Out.Extents, Extent.hasRelativeDeadline) }) {
 			t.updateStream(stream, func() { stream.Out.reduceRelativeDeadlines(previous.Uptime) })
 		}
-		t.queue.reduceRelativeDatagramDeadlines(previous.Uptime)
+		if t.revision >= 3 {
+			t.queue.reduceRelativeDatagramDeadlines(previous.Uptime)
+		}
 	}
 	t.queue.savedUptime = BootUptime{BootID: processID, Uptime: uptime}
 }

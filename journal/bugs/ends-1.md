@@ -4,7 +4,7 @@
 
 **Cause.** Only the state `unconfirmed` counted released bytes, and the state of a payload's stream describes its other direction.
 
-**Fix.** From command revision 2, the released bytes of a reply that is cut are in doubt until the spacecraft reports its stop. `device revoke` lists such streams.
+**Fix.** From command revision 3, the released bytes of a reply that is cut are in doubt until the spacecraft reports its stop. `device revoke` lists such streams.
 
 **Test.** `TestReleasedDeviceReplyIsInDoubtUntilTheSpacecraftReports`, `TestRevocationListsRepliesInDoubt`.
 

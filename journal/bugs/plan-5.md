@@ -4,7 +4,7 @@
 
 **Cause.** A record was found by contact ID alone.
 
-**Fix.** From command revision 2, a contact at another station or without overlap starts a new record. The report matches planned contacts by the same rule.
+**Fix.** From command revision 3, a contact at another station or without overlap starts a new record. The report matches planned contacts by the same rule.
 
 **Test.** `TestRebookedContactIDGetsANewRecord`.
 
