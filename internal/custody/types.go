@@ -122,6 +122,8 @@ type LinkStream struct {
 	NextWriteBy fleet.Time
 	// IsPaused says that the peer takes retransmissions only.
 	IsPaused bool
+	// IsUnreadable says that a disk read of the outbound bytes has failed since the link last got any.
+	IsUnreadable bool
 	// IsReceiving is false once arriving bytes are of no use.
 	IsReceiving bool
 	// Report is this side's current report.

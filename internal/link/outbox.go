@@ -149,6 +149,11 @@ func (o *outbox) rankCursor(c *cursor) {
 		IsSmall: view.SendEnd <= c.departed+custody.OpeningBytes, IsShort: view.SendEnd <= c.departed+schedule.MaxShortBytes,
 	}
 	o.planner.updateCursor(c, rank, o.isLive(view), o.isRefill(c, c.requested), o.ensureCoalescer(view.Customer).delayCursor(c, o.segmentBytes))
+	// Released bytes that cannot be read would fill the horizon of their class. The stream stays ready, so its read is repeated.
+	// The ground keeps that limit, because each command that it releases meanwhile could end in doubt.
+	if o.spoolEnd == 0 && view.IsUnreadable && c.next < c.getSendEnd() {
+		o.planner.suspendCursor(c)
+	}
 	hasReport := c.isRequested && view.IsReleased && c.next == c.requested && (c.needsOpening() || c.next == view.SendEnd && c.needsReport(c.next))
 	rank.IsSmall = rank.IsSmall || len(c.lost) > 0 || c.needsOpening()
 	if o.isRefill(c, c.next) { // Normal traffic can fill a whole pass, so a refill is never bulk.

@@ -2,6 +2,7 @@ package link
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -26,4 +27,15 @@ func TestRangesLostInAnyOrderAreRetransmittedByOffset(t *testing.T) {
 			t.Fatalf("the next range is %+v, expected offset %d", added, expected)
 		}
 	}
+}
+
+func TestUnreadableStreamOnBoardDoesNotBlockLaterStreams(t *testing.T) {
+	const streamBytes = 900e3
+	p := newConnectedPair(t)
+	p.space.store.OpenStream(3, 1, fleet.PriorityNormal, streamBytes)
+	p.space.store.UpdateStream(3, func(stream *linktest.Stream) { stream.IsUnreadable = true })
+	p.space.store.OpenStream(5, 1, fleet.PriorityNormal, streamBytes)
+	p.waitUntil(10*time.Second, "the readable stream", func() bool { return p.ground.store.ReceivedBytes == streamBytes })
+	p.space.store.UpdateStream(3, func(stream *linktest.Stream) { stream.IsUnreadable = false })
+	p.waitUntil(10*time.Second, "the stream that has become readable", func() bool { return p.ground.store.ReceivedBytes == 2*streamBytes })
 }

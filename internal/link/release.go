@@ -114,6 +114,13 @@ func (p *planner) removeCursor(c *cursor) {
 	p.unsealedBytes, c.demand = p.unsealedBytes-c.unsealedBytes, demand{}
 }
 
+// suspendCursor removes a cursor's demand until the next updateCursor, and keeps its class.
+func (p *planner) suspendCursor(c *cursor) {
+	current := c.class
+	p.removeCursor(c)
+	c.class = current
+}
+
 func (p *planner) updateCursor(c *cursor, rank schedule.Rank, isLive, isRefill, isDelayed bool) {
 	p.removeCursor(c)
 	view, key := c.view, classKey{rank.Customer, rank.Priority, rank.IsSmall, rank.IsShort, isLive}

@@ -30,6 +30,8 @@ type streamCache struct {
 	// ranges are sorted, and do not overlap.
 	ranges  []*cachedRange
 	wasUsed bool
+	// isUnreadable says that a read has failed since ReadStream last returned bytes.
+	isUnreadable bool
 }
 
 // cachedRange is part of one extent, or a run of small ones.
@@ -74,6 +76,7 @@ func (e *extentCache) ReadStream(number, offset uint64, maxBytes int) []byte {
 	if current.data == nil {
 		return nil
 	}
+	cache.isUnreadable = false
 	data := current.data[offset-current.start:]
 	if len(data) <= maxBytes {
 		cache.removeRange(current)
@@ -120,9 +123,15 @@ func (e *extentCache) readRange(number uint64, cache *streamCache, cached *cache
 		}
 		e.host.config.Loop.NewTimer(func() {
 			cache.removeRange(cached)
+			cache.isUnreadable = true
 			e.changes.notifyLink(number)
 		}).Reset(readRetryDelay)
 	})
+}
+
+func (e *extentCache) isUnreadable(number uint64) bool {
+	cache := e.streams[number]
+	return cache != nil && cache.isUnreadable
 }
 
 func (e *extentCache) sweepStream(number uint64) {

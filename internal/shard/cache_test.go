@@ -3,11 +3,14 @@ package shard
 import (
 	"bytes"
 	"math/rand/v2"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 // Two spools read one stream at different offsets, while its extents are merged.
@@ -48,5 +51,33 @@ func TestP5BytesPastTheirDeadlineAreNotReadForTheLink(t *testing.T) {
 	q.host.config.Clock = fleet.ClockFunc(func() fleet.Time { return later })
 	if after := q.store.ReadStream(number, 0, 1); before == nil || after != nil {
 		t.Errorf("ReadStream returned %q before the deadline and %q after it, expected a byte and then nil", before, after)
+	}
+}
+
+func TestLinkIsToldOfAFailedReadUntilItGetsBytes(t *testing.T) {
+	payload := fleet.Payload{Spacecraft: 1, Customer: 1, Address: netip.MustParseAddr("10.128.1.1")}
+	registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Groups: []fleet.Placement{{}, {Group: 1}}, Payloads: []fleet.Payload{payload}})
+	l := startLocalLeader(0, vfs.NewMemory(), func(config *Config) { config.GetRegistry = func() *fleet.Registry { return registry } })
+	q := l.replicas[1].queues[1]
+	var number uint64
+	open := &custody.Open{Spec: custody.Spec{Customer: 1, PayloadAddress: netip.AddrPortFrom(payload.Address, 7), Lifetime: time.Hour}}
+	q.proposeCommand(0, custody.Command{Open: open}, nil, func(result *custody.Result) { number = result.Stream.ID.Number })
+	l.RunFor(time.Second)
+	q.proposeCommand(number, custody.Command{Append: &custody.Append{}}, []byte("request"), nil)
+	l.RunFor(time.Second)
+	for _, hasReadError := range []bool{true, false} {
+		l.group.readErrors = map[uint64]error{}
+		for index := range l.group.payloads {
+			if hasReadError {
+				l.group.readErrors[index] = replication.ErrPayloadUnavailable
+			}
+		}
+		for range 4 {
+			q.store.ReadStream(number, 0, 1)
+			l.RunFor(2 * readRetryDelay)
+		}
+		if view, _ := q.store.GetStream(number); view.IsUnreadable != hasReadError {
+			t.Errorf("IsUnreadable is %t, expected %t", view.IsUnreadable, hasReadError)
+		}
 	}
 }

@@ -91,6 +91,7 @@ func (s *linkStore) GetStream(number uint64) (custody.LinkStream, bool) {
 		view := s.shard.machine.BuildLinkStream(stream, s.peer)
 		view.Report = s.side.completeReport(stream, view.Report)
 		view.Report.IsPaused = view.IsReceiving && s.pressure.isPaused(stream)
+		view.IsUnreadable = s.isUnreadable(number)
 		return view, true
 	}
 	report := s.side.buildUnknownReport(number)

@@ -249,6 +249,10 @@ func (s *Store) ReadStream(number, offset uint64, maxBytes int) []byte {
 	if maxBytes < 1 || offset < stream.SendStart || offset+uint64(maxBytes) > stream.SendLimit && s.Peer.ID != 0 {
 		s.t.Fatalf("stream %d: read of %d bytes at offset %d, expected a range within %d to %d", number, maxBytes, offset, stream.SendStart, stream.SendLimit)
 	}
+	if stream.IsUnreadable {
+		s.scheduleChange(100*time.Millisecond, func() { s.UpdateStream(number, func(*Stream) {}) })
+		return nil
+	}
 	if s.LoadDelay == 0 || offset < stream.loadedEnd {
 		return readPattern(number, offset, maxBytes)
 	}
