@@ -18,7 +18,7 @@ func newClusterCommand() *cobra.Command {
 		func(s *session) error { return overrideRecovery(s, path) })
 	addDirectoryFlag(override, &path)
 	override.Long = "Run this only when status reports recovery_blocked or no_leader, and the missing gateways are stopped\n" +
-		"and cannot return. If the disk of GATEWAY is old or empty, saved data can be lost.\n" +
+		"and cannot return, or none is missing. If the disk of GATEWAY is old or empty, saved data can be lost.\n" +
 		"Except in a local cluster, it needs the deployment directory as well as an operator's profile."
 	var removal removalOptions
 	return newParentCommand("cluster", "Create a deployment and change its nodes",

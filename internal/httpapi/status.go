@@ -25,8 +25,9 @@ func (r *request) getHealth() (any, error) {
 func (r *request) newNotCurrentError() error {
 	remedy := ""
 	if r.registry.Version == 0 {
-		remedy = ", and has no registry; start the other gateways. If one is lost for good, run `passvpn cluster override-recovery " + r.Gateway +
-			"`. Run `passvpn cluster restore` only if every gateway's disk is lost"
+		remedy = ", and has no registry; start the other gateways. If one is lost for good, or if this lasts while all of them run, " +
+			"run `passvpn cluster override-recovery GATEWAY` for each gateway that has kept its data. Name " + r.Gateway +
+			" last, and only if the cluster is still blocked. Run `passvpn cluster restore` only if every gateway's disk is lost"
 	}
 	return newError(api.CodeUnavailable, "%s has not caught up with the cluster since it started%s", r.Gateway, remedy)
 }

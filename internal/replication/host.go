@@ -268,6 +268,8 @@ type GroupStatus struct {
 	Voters, Learners []string
 	// Awaited lists the voters that a recovering replica has not heard from.
 	Awaited []string
+	// HasOnlyLog says that a recovering replica has a log, and waits because every voter has answered without one.
+	HasOnlyLog bool
 	// Lagging lists, on a leader, the members that are unreachable, catching up, repairing payloads, unable to write or shutting down.
 	Lagging []string
 	// PayloadCount counts the payloads that occupy disk space.
@@ -286,6 +288,7 @@ func (h *Host) GetStatus() []GroupStatus {
 		switch {
 		case g.node == nil:
 			status.State, status.Awaited = StateRecovering, h.listNames(g.listAwaitedVoters())
+			status.HasOnlyLog = len(status.Awaited) == 0 && !g.recovery.isStarting && g.storage.getLast().Index > 0 && g.isLogMissing()
 		case g.leadingTerm != 0:
 			status.State, status.Lagging = StateLeader, h.listNames(slices.DeleteFunc(members.listAll(), g.isAvailable))
 		case g.isOtherVoterLost():

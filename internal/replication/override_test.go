@@ -24,3 +24,24 @@ func TestOverrideStartsAtTheMinimumEpoch(t *testing.T) {
 	c.startNodes(c.nodes[0])
 	c.requireConvergence()
 }
+
+func TestStatusNamesTheReplicaWithTheOnlyLog(t *testing.T) {
+	c := newCluster(t, 1, 2, 1, 1)
+	c.startNodes(c.nodes...)
+	c.requireConvergence()
+	c.setReplicas(0, 0, 1)
+	c.requireConvergence()
+	c.commitCommands(0, 3, 1000, false)
+	wiped, survivor := c.nodes[0], c.nodes[1]
+	c.crashNodes(c.nodes...)
+	wiped.disk = vfs.NewMemory()
+	if c.startNodes(survivor); survivor.getStatus(0).HasOnlyLog {
+		c.failTest("HasOnlyLog is true before %s has answered", wiped.name)
+	}
+	c.startNodes(wiped)
+	if c.requireNoLeader(); !survivor.getStatus(0).HasOnlyLog || wiped.getStatus(0).HasOnlyLog {
+		c.failTest("expected HasOnlyLog on %s alone", survivor.name)
+	}
+	survivor.host.OverrideRecovery(0)
+	c.requireConvergence()
+}

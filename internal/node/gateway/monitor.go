@@ -114,10 +114,13 @@ func (c *Core) describeNodes(status *api.Status, reports routeReports) {
 
 func (c *Core) describeGroups(status *api.Status) {
 	localStates := map[fleet.GroupID]replication.ReplicaState{}
-	var leaderless []fleet.GroupID
+	var leaderless, onlyLogs []fleet.GroupID
 	var awaited []string
 	for _, replica := range c.Replication.GetStatus() {
 		localStates[replica.Group], awaited = replica.State, append(awaited, replica.Awaited...)
+		if replica.HasOnlyLog {
+			onlyLogs = append(onlyLogs, replica.Group)
+		}
 	}
 	for _, placement := range c.Control.GetRegistry().Groups {
 		leader := c.getRouter(placement.Group).GetLeader(placement.Group)
@@ -129,7 +132,12 @@ func (c *Core) describeGroups(status *api.Status) {
 		}
 	}
 	isReplaying := c.Control.GetRegistry().Recovery.Suspension == fleet.SuspensionReplaying
-	describeBlockedGroups(status, c.config.Name, leaderless, awaited, c.Replication.ListIncompatiblePeers(), isReplaying)
+	incompatible := c.Replication.ListIncompatiblePeers()
+	describeBlockedGroups(status, c.config.Name, leaderless, awaited, incompatible, isReplaying)
+	if len(onlyLogs) > 0 && len(incompatible) == 0 {
+		remedy := "start every gateway; only if this lasts while all of them run, run `passvpn cluster override-recovery " + c.config.Name + "`"
+		addProblem(status, api.SeverityError, "recovery_blocked", remedy, "%s has the logs of groups %v, and the gateways that have answered have none", c.config.Name, onlyLogs)
+	}
 }
 
 const replayRemedy = "an overridden shard serves only once the stations' registry changes are replayed, so wait for that, and do not repeat override-recovery meanwhile"
