@@ -77,6 +77,7 @@ func (e *estimator) updateEstimates() {
 	}
 	e.isUpdating = true
 	forecast, presumedBytes, presumedUntil := e.forecaster.sampleLastingForecast(), e.forecaster.countPresumedBytes(), e.queue.FindLastUnheardEnd()
+	oneWay := listOneWayPasses(e.queue, forecast.now)
 	e.maintenance.addJob(func(view *custody.View) func() {
 		var changed []custody.Estimate
 		positions := view.ListPositions()
@@ -86,6 +87,7 @@ func (e *estimator) updateEstimates() {
 			if position.ReleasedAt >= presumedUntil || position.UnreleasedBytes >= position.PendingBytes {
 				mayBeDelivered, laterBytes = false, laterBytes+position.PendingBytes
 			}
+			mayBeDelivered = mayBeDelivered || oneWay.mayHaveDelivered(position)
 			if arrival, passEnd := forecast.estimateQueued(position.Bytes, position.UnreleasedBytes); passEnd != position.EstimatedPassEnd && !mayBeDelivered {
 				changed = append(changed, custody.Estimate{Number: position.Number, Arrival: arrival, PassEnd: passEnd})
 			}
@@ -93,7 +95,7 @@ func (e *estimator) updateEstimates() {
 		byNumber := indexPositions(positions)
 		return func() {
 			e.positions, e.carriedBytes, e.isCurrent = byNumber, view.CarriedBytes, false
-			e.logEstimates(append(e.takeReportedEstimates(forecast), changed...))
+			e.logEstimates(oneWay.mergeEstimates(e.takeReportedEstimates(forecast), changed, byNumber))
 		}
 	})
 }
