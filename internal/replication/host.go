@@ -270,6 +270,8 @@ type GroupStatus struct {
 	Awaited []string
 	// HasOnlyLog says that a recovering replica has a log, and waits because every voter has answered without one.
 	HasOnlyLog bool
+	// IsEmpty says that the replica has no log.
+	IsEmpty bool
 	// Lagging lists, on a leader, the members that are unreachable, catching up, repairing payloads, unable to write or shutting down.
 	Lagging []string
 	// PayloadCount counts the payloads that occupy disk space.
@@ -283,12 +285,12 @@ func (h *Host) GetStatus() []GroupStatus {
 		members := g.storage.Members
 		status := GroupStatus{
 			Group: g.id, State: StateFollower, AppliedIndex: g.storage.appliedIndex, PayloadCount: g.storage.Payloads.tree.Len(),
-			Voters: h.listNames(members.Voters), Learners: h.listNames(members.Learners),
+			Voters: h.listNames(members.Voters), Learners: h.listNames(members.Learners), IsEmpty: g.storage.getLast().Index == 0,
 		}
 		switch {
 		case g.node == nil:
 			status.State, status.Awaited = StateRecovering, h.listNames(g.listAwaitedVoters())
-			status.HasOnlyLog = len(status.Awaited) == 0 && !g.recovery.isStarting && g.storage.getLast().Index > 0 && g.isLogMissing()
+			status.HasOnlyLog = len(status.Awaited) == 0 && !g.recovery.isStarting && !status.IsEmpty && g.isLogMissing()
 		case g.leadingTerm != 0:
 			status.State, status.Lagging = StateLeader, h.listNames(slices.DeleteFunc(members.listAll(), g.isAvailable))
 		case g.isOtherVoterLost():

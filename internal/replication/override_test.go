@@ -42,6 +42,9 @@ func TestStatusNamesTheReplicaWithTheOnlyLog(t *testing.T) {
 	if c.requireNoLeader(); !survivor.getStatus(0).HasOnlyLog || wiped.getStatus(0).HasOnlyLog {
 		c.failTest("expected HasOnlyLog on %s alone", survivor.name)
 	}
+	if survivor.getStatus(0).IsEmpty || !wiped.getStatus(0).IsEmpty {
+		c.failTest("expected IsEmpty on %s alone", wiped.name)
+	}
 	survivor.host.OverrideRecovery(0)
 	c.requireConvergence()
 }

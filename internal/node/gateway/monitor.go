@@ -116,8 +116,10 @@ func (c *Core) describeGroups(status *api.Status) {
 	localStates := map[fleet.GroupID]replication.ReplicaState{}
 	var leaderless, onlyLogs []fleet.GroupID
 	var awaited []string
+	var hasEmptyReplica bool
 	for _, replica := range c.Replication.GetStatus() {
 		localStates[replica.Group], awaited = replica.State, append(awaited, replica.Awaited...)
+		hasEmptyReplica = hasEmptyReplica || replica.IsEmpty && len(replica.Awaited) > 0
 		if replica.HasOnlyLog {
 			onlyLogs = append(onlyLogs, replica.Group)
 		}
@@ -133,17 +135,21 @@ func (c *Core) describeGroups(status *api.Status) {
 	}
 	isReplaying := c.Control.GetRegistry().Recovery.Suspension == fleet.SuspensionReplaying
 	incompatible := c.Replication.ListIncompatiblePeers()
-	describeBlockedGroups(status, c.config.Name, leaderless, awaited, incompatible, isReplaying)
+	describeBlockedGroups(status, c.config.Name, leaderless, awaited, incompatible, isReplaying, hasEmptyReplica)
 	if len(onlyLogs) > 0 && len(incompatible) == 0 {
 		remedy := "start every gateway; only if this lasts while all of them run, run `passvpn cluster override-recovery " + c.config.Name + "`"
 		addProblem(status, api.SeverityError, "recovery_blocked", remedy, "%s has the logs of groups %v, and the gateways that have answered have none", c.config.Name, onlyLogs)
 	}
 }
 
+// overrideRemedy orders the overrides, because that of an empty replica can lose commits.
+const overrideRemedy = "run `passvpn cluster override-recovery GATEWAY` for each gateway that has kept its data. " +
+	"Name one that has lost its data last, and only if the cluster is still blocked"
+
 const replayRemedy = "an overridden shard serves only once the stations' registry changes are replayed, so wait for that, and do not repeat override-recovery meanwhile"
 
 // describeBlockedGroups suggests no override while a running gateway has another release, because an upgrade loses nothing, or while the shards wait for a replay.
-func describeBlockedGroups(status *api.Status, name string, leaderless []fleet.GroupID, awaited, incompatible []string, isReplaying bool) {
+func describeBlockedGroups(status *api.Status, name string, leaderless []fleet.GroupID, awaited, incompatible []string, isReplaying, hasEmptyReplica bool) {
 	var upgradeRemedy string
 	if len(incompatible) > 0 {
 		upgradeRemedy = replication.UpgradeRemedy
@@ -151,14 +157,18 @@ func describeBlockedGroups(status *api.Status, name string, leaderless []fleet.G
 			"%s cannot replicate with the release that runs on %s", name, strings.Join(incompatible, ", "))
 	}
 	if len(leaderless) > 0 {
-		remedy := "start their gateways; if one is permanently lost and another has restarted, run `passvpn cluster override-recovery RESTARTED_GATEWAY`"
+		remedy := "start their gateways; if one is permanently lost and another has restarted, " + overrideRemedy
 		if isReplaying && !slices.Contains(leaderless, fleet.ControlGroup) {
 			remedy = replayRemedy
 		}
 		addProblem(status, api.SeverityError, "no_leader", cmp.Or(upgradeRemedy, remedy), "groups %v have no leader", leaderless)
 	}
 	if slices.Sort(awaited); len(awaited) > 0 {
-		remedy := cmp.Or(upgradeRemedy, "start them; only if they are lost for good, run `passvpn cluster override-recovery "+name+"`")
+		override := "run `passvpn cluster override-recovery " + name + "`"
+		if hasEmptyReplica {
+			override = overrideRemedy + "; " + name + " has empty replicas"
+		}
+		remedy := cmp.Or(upgradeRemedy, "start them; only if they are lost for good, "+override)
 		addProblem(status, api.SeverityError, "recovery_blocked", remedy,
 			"%s has replicas that cannot continue until it hears from %s", name, strings.Join(slices.Compact(awaited), ", "))
 	}
