@@ -128,7 +128,11 @@ func (s *State) checkKnownVersion(recovery *fleet.Recovery, version uint64) {
 }
 
 // isChangeSkipped reports whether the change log spans the version of sealed without having it. sealed may lack its Ciphertext.
+// A reviewed version then counts as present. It does not identify a Ciphertext, because two overrides from the same state reuse versions.
 func (s *State) isChangeSkipped(sealed fleet.SealedChange) bool {
+	if sealed.Ciphertext == nil && slices.Contains(s.view.Registry.Recovery.ReviewedVersions, sealed.Version) {
+		return false
+	}
 	log := s.view.Registry.ChangeLog
 	return len(log) > 0 && log[0].Version <= sealed.Version && sealed.Version <= log[len(log)-1].Version &&
 		!slices.ContainsFunc(log, func(logged fleet.SealedChange) bool {
@@ -140,4 +144,11 @@ func (s *State) isChangeSkipped(sealed fleet.SealedChange) bool {
 func suspendForReview(recovery *fleet.Recovery, lostVersion uint64) {
 	recovery.Suspension, recovery.AwaitedStations, recovery.AwaitedGateways = fleet.SuspensionReplaying, nil, nil
 	recovery.ReportedVersion, recovery.ReplayEndVersion = max(recovery.ReportedVersion, lostVersion), max(recovery.ReplayEndVersion, 1)
+	addReviewedVersion(recovery, lostVersion)
+}
+
+func addReviewedVersion(recovery *fleet.Recovery, version uint64) {
+	if version != 0 && !slices.Contains(recovery.ReviewedVersions, version) {
+		recovery.ReviewedVersions = append(slices.Clip(recovery.ReviewedVersions), version)
+	}
 }

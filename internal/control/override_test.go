@@ -155,3 +155,69 @@ func TestOverrideDoesNotHideAChangeThatOnlyAGatewayKnows(t *testing.T) {
 		}
 	}
 }
+
+func TestReviewedChangeNeedsNoReviewAfterAnotherOverride(t *testing.T) {
+	state := newLoggingState(t)
+	var reviewedVersions []uint64
+	for index, name := range []string{"beta", "gamma"} {
+		lost := restoreSnapshot(t, state)
+		addCustomer(t, lost, name)
+		reviewedVersions = append(reviewedVersions, lost.view.Registry.GetLastChange().Version)
+		state = startOverride(t, state, uint64(index+1))
+		changeRegistry(t, state, endOverrideWait)
+		reportGateways(t, state, reviewedVersions[index])
+		requireReview(t, state)
+	}
+	for index, version := range reviewedVersions {
+		state = startOverride(t, state, uint64(index+3))
+		changeRegistry(t, state, endOverrideWait)
+		reportGateways(t, state, version)
+		requireSuspension(t, state, "")
+	}
+}
+
+// loseChange returns the view after a change that survivor lacks.
+func loseChange(t *testing.T, survivor *State, customerName string) View {
+	lost := restoreSnapshot(t, survivor)
+	addCustomer(t, lost, customerName)
+	return lost.GetView()
+}
+
+func overrideWithoutReports(t *testing.T, survivor *State, epochOffset uint64) *State {
+	state := startOverride(t, survivor, epochOffset)
+	changeRegistry(t, state, endOverrideWait)
+	requireSuspension(t, state, "")
+	return state
+}
+
+func TestReviewCoversOnlyTheReportedChange(t *testing.T) {
+	state := newLoggingState(t)
+	firstVersion := loseChange(t, state, "beta").Registry.GetLastChange().Version
+	state = overrideWithoutReports(t, state, 1)
+	secondVersion := loseChange(t, state, "gamma").Registry.GetLastChange().Version
+	for index, version := range []uint64{secondVersion, firstVersion, secondVersion, firstVersion} {
+		stationView := state.GetView()
+		state = startOverride(t, state, uint64(index+2))
+		reportLog(t, state, "gs-1", stationView)
+		reportLog(t, state, "gs-2", stationView)
+		if reportGateways(t, state, version); index < 2 {
+			requireReview(t, state)
+		}
+		requireSuspension(t, state, "")
+	}
+}
+
+func TestReviewDoesNotCoverAStationsChangeWithAReusedVersion(t *testing.T) {
+	survivor := newLoggingState(t)
+	reviewed, unreviewed := loseChange(t, overrideWithoutReports(t, survivor, 1), "beta"), loseChange(t, overrideWithoutReports(t, survivor, 2), "gamma")
+	version := reviewed.Registry.GetLastChange().Version
+	if actual := unreviewed.Registry.GetLastChange().Version; actual != version {
+		t.Fatalf("the second change has version %d, expected %d", actual, version)
+	}
+	state := startOverride(t, survivor, 3)
+	reportGateways(t, state, version)
+	requireReview(t, state)
+	state = overrideWithoutReports(t, state, 4)
+	reportLog(t, state, "gs-1", unreviewed)
+	requireReview(t, state)
+}

@@ -118,7 +118,10 @@ func (s *State) deriveRecovery() *fleet.Recovery {
 
 func (s *State) resumeAccess(author, subject string, now fleet.Time) {
 	recovery := s.deriveRecovery()
-	*recovery = fleet.Recovery{LogKey: recovery.LogKey, RestoredAt: recovery.RestoredAt, RestoredKeyCounts: recovery.RestoredKeyCounts}
+	if recovery.IsOverridden && recovery.Suspension == fleet.SuspensionReview {
+		addReviewedVersion(recovery, recovery.ReportedVersion)
+	}
+	*recovery = fleet.Recovery{LogKey: recovery.LogKey, ReviewedVersions: recovery.ReviewedVersions, RestoredAt: recovery.RestoredAt, RestoredKeyCounts: recovery.RestoredKeyCounts}
 	s.logChange(nil, now)
 	s.addAuditEntry(AuditEntry{Time: now, Author: author, Action: "finish restore", Subject: subject})
 }

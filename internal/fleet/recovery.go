@@ -38,6 +38,8 @@ type Recovery struct {
 	IsOverridden bool `json:"is_overridden,omitempty"`
 	// ReplayEndVersion, unless 0, says that an override can replay no more changes. While access is resumed, it is that of the last change before.
 	ReplayEndVersion uint64 `json:"replay_end_version,omitempty"`
+	// ReviewedVersions are those of the lost changes that a review after an override has covered, or that the current suspension's review will cover.
+	ReviewedVersions []uint64 `json:"reviewed_versions,omitempty"`
 	// RestoredAt is the time of the latest restore, or 0.
 	RestoredAt Time `json:"restored_at,omitempty"`
 	// RestoredKeyCounts has the number of idempotency keys and jobs that each shard must restore before it serves.
