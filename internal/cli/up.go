@@ -59,7 +59,7 @@ func runUp(command *cobra.Command, flags upFlags) (err error) {
 		}
 		options.Forwards = append(options.Forwards, forward)
 	}
-	if options.Fleet, err = selectFleet(&session{stdin: command.InOrStdin(), stderr: stderr}, flags); err != nil {
+	if options.Fleet, err = selectFleet(&session{ctx: ctx, stdin: command.InOrStdin(), stderr: stderr}, flags); err != nil {
 		return err
 	}
 	if options.Directory == "" {

@@ -17,7 +17,7 @@ func newVersionCommand() *cobra.Command {
 	command := &cobra.Command{Use: "version", Short: "Print the version of this executable", Args: cobra.NoArgs}
 	command.Flags().BoolVar(&s.isJSON, "json", false, "print the result as JSON")
 	command.RunE = func(*cobra.Command, []string) error {
-		s.stdout = command.OutOrStdout()
+		s.ctx, s.stdout = command.Context(), command.OutOrStdout()
 		version, platform := fleet.GetSoftwareVersion(), runtime.GOOS+"/"+runtime.GOARCH
 		return s.printResult(map[string]string{"version": version, "go_version": runtime.Version(), "platform": platform}, func(output *table) {
 			output.addRow("passvpn " + version + " " + runtime.Version() + " " + platform)
