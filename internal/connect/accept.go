@@ -44,11 +44,11 @@ func (s *Session) startAcceptLoop(listener kernelListener, batches batchListener
 	}()
 }
 
-// newProxyHandler returns a batch handler for a proxy, whose tools name their destinations.
-func (s *Session) newProxyHandler(serve func(*localConnection)) func([]net.Conn) {
+// newProxyHandler returns a batch handler for a proxy, whose tools name their destinations. initial is the entry of a new socket.
+func (s *Session) newProxyHandler(serve func(*localConnection), initial forwardDial) func([]net.Conn) {
 	return func(sockets []net.Conn) {
 		for _, socket := range sockets {
-			s.dialingForwards.Store(socket, forwardDial{})
+			s.dialingForwards.Store(socket, initial)
 			go serveSocket(socket, serve)
 		}
 	}

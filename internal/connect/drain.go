@@ -25,7 +25,7 @@ var ErrUnsavedBytes = errors.New("some bytes that local tools sent are not saved
 var ErrUndeliveredReply = errors.New("some replies have not reached their local tools")
 
 // ErrUnfinishedReply reports that a Session reset a connection whose reply had begun and had no FIN.
-// An idle session is indistinguishable from a download that has stalled before the gateways.
+// No downlink was seen to work after its last byte, so it may be a download that has stalled before the gateways.
 var ErrUnfinishedReply = errors.New("some replies had begun and not ended")
 
 // drain has what the end of a Session knows of each relay, so that one that fails meanwhile is reported too.
@@ -35,8 +35,6 @@ type replyProgress struct {
 	deliveredBytes int64
 	// quietPollCount is the number of polls since deliveredBytes changed.
 	quietPollCount int
-	// changedAt is when deliveredBytes changed, or the drain found the relay.
-	changedAt time.Time
 }
 
 // forwardDial is the dial for a tool that may have written its bytes, and exited, already.
@@ -44,12 +42,22 @@ type forwardDial struct {
 	// destination is empty until a proxy has read from the tool.
 	destination string
 	hasFailed   bool
+	// isHandshake says that the proxy has read only a SOCKS or CONNECT handshake, which the tool has no answer to. Only unread bytes can be lost.
+	isHandshake bool
+}
+
+func (d forwardDial) mayLoseBytes(socket *net.TCPConn) bool {
+	if d.isHandshake {
+		return hasUnreadBytes(socket)
+	}
+	return d.destination != "" || hasReceivedBytes(socket)
 }
 
 // recordDialFailure ends the entry of socket in s.dialingForwards. During the drain, the entry stays to be reported.
 func (s *Session) recordDialFailure(socket net.Conn) {
-	if value, isPresent := s.dialingForwards.Load(socket); isPresent && s.isDraining.Load() {
-		s.dialingForwards.Store(socket, forwardDial{value.(forwardDial).destination, true})
+	value, isPresent := s.dialingForwards.Load(socket)
+	if dial, _ := value.(forwardDial); isPresent && s.isDraining.Load() && dial.mayLoseBytes(socket.(*net.TCPConn)) {
+		s.dialingForwards.Store(socket, forwardDial{destination: dial.destination, hasFailed: true})
 	} else {
 		s.dialingForwards.Delete(socket)
 	}
@@ -89,14 +97,17 @@ func (s *Session) hasAcceptedSocket() bool {
 	return false
 }
 
-// reportResetRelays runs after Close has ended the relays. A reply of which the tool has nothing stays in custody, and gives only a notice.
+// reportResetRelays runs after Close has ended the relays. A reply of which the tool has nothing stays in custody, and gives only a notice, as does an idle one.
 func (s *Session) reportResetRelays() error {
-	var unanswered, unfinished []string
+	var unanswered, idle, unfinished []string
 	for key, isEndedByClose := range s.drainedRelays.Range {
 		remote := key.(*remoteConnection)
 		deliveredBytes := remote.deliveredBytes.Load()
+		state, _ := remote.idleness.getState(time.Now())
 		switch {
 		case !isEndedByClose.(bool) || remote.hasReadFIN.Load() && deliveredBytes == remote.readBytes.Load():
+		case state == idleConfirmed && remote.isListed.Load() && deliveredBytes == remote.readBytes.Load():
+			idle = append(idle, remote.RemoteAddr().String())
 		case deliveredBytes > 0:
 			unfinished = append(unfinished, remote.RemoteAddr().String())
 		default:
@@ -107,10 +118,13 @@ func (s *Session) reportResetRelays() error {
 	if len(unanswered) > 0 && s.config.Notify != nil {
 		s.config.Notify(fmt.Sprintf("the connections to %v were reset before their replies began; `passvpn stream list` shows their streams", unanswered))
 	}
+	if len(idle) > 0 && s.config.Notify != nil {
+		s.config.Notify(fmt.Sprintf("the idle connections to %v were reset", idle))
+	}
 	if len(unfinished) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w when the connections to %v were reset; each was an idle session or a stalled download", ErrUnfinishedReply, unfinished)
+	return fmt.Errorf("%w when the connections to %v were reset; no downlink was seen after their last bytes, so each was a stalled download or an idle session", ErrUnfinishedReply, unfinished)
 }
 
 func buildUnsavedError(destinations []string) error {
@@ -136,10 +150,10 @@ func (s *Session) readRelayProgress(remotes drain) (totalBytes uint64, unsaved [
 	}
 	for key, value := range s.dialingForwards.Range {
 		socket, dial := key.(*net.TCPConn), value.(forwardDial)
+		if !dial.mayLoseBytes(socket) {
+			continue
+		}
 		if dial.destination == "" {
-			if !hasReceivedBytes(socket) {
-				continue
-			}
 			dial.destination = socket.LocalAddr().String()
 		}
 		if unsaved = append(unsaved, dial.destination); dial.hasFailed {
@@ -149,7 +163,7 @@ func (s *Session) readRelayProgress(remotes drain) (totalBytes uint64, unsaved [
 	for _, relays := range []*sync.Map{&s.relays, &s.drainedRelays} {
 		for key := range relays.Range {
 			if remote := key.(*remoteConnection); remotes[remote] == nil {
-				remotes[remote] = &replyProgress{remote.deliveredBytes.Load(), minQuietPollCount, time.Now()}
+				remotes[remote] = &replyProgress{remote.deliveredBytes.Load(), minQuietPollCount}
 			}
 		}
 	}
@@ -170,7 +184,7 @@ func (s *Session) readRelayProgress(remotes drain) (totalBytes uint64, unsaved [
 func (s *Session) listRepliesInProgress(remotes drain) (destinations []string) {
 	for remote, progress := range remotes {
 		if deliveredBytes := remote.deliveredBytes.Load(); deliveredBytes != progress.deliveredBytes {
-			*progress = replyProgress{deliveredBytes: deliveredBytes, changedAt: time.Now()}
+			*progress = replyProgress{deliveredBytes: deliveredBytes}
 		}
 		progress.quietPollCount++
 		if _, isOpen := s.relays.Load(remote); isOpen && (progress.quietPollCount < minQuietPollCount || remote.readBytes.Load() > progress.deliveredBytes) {

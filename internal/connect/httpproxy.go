@@ -19,7 +19,7 @@ func (s *Session) openHTTPProxy() (string, error) {
 	if s.config.HTTPAddress == "" {
 		return "", nil
 	}
-	return s.openBatchListener(s.config.HTTPAddress, s.newProxyHandler(s.serveHTTPProxy))
+	return s.openBatchListener(s.config.HTTPAddress, s.newProxyHandler(s.serveHTTPProxy, forwardDial{}))
 }
 
 // serveHTTPProxy serves one CONNECT request, or one plain request with an absolute URL.
@@ -38,7 +38,8 @@ func (s *Session) serveHTTPProxy(local *localConnection) {
 	limited.N, local.reader = math.MaxInt64, buffered
 	switch {
 	case err == nil && request.Method == http.MethodConnect:
-		if remote := s.dialForHTTPClient(local, request.Host); remote != nil {
+		if remote := s.dialForHTTPClient(local, forwardDial{destination: request.Host, isHandshake: buffered.Buffered() == 0}); remote != nil {
+			s.dialingForwards.Store(local.TCPConn, forwardDial{destination: request.Host}) // The tool may write as soon as it has the answer.
 			_, _ = io.WriteString(local, "HTTP/1.1 200 Connection established\r\n\r\n")
 			s.relayConnections(local, remote)
 		}
@@ -51,9 +52,9 @@ func (s *Session) serveHTTPProxy(local *localConnection) {
 }
 
 // dialForHTTPClient returns nil once it has reported a failure to local.
-func (s *Session) dialForHTTPClient(local *localConnection, destination string) *remoteConnection {
-	s.dialingForwards.Store(local.TCPConn, forwardDial{destination: destination})
-	remote, err := s.dialDestination(s.ctx, destination)
+func (s *Session) dialForHTTPClient(local *localConnection, dial forwardDial) *remoteConnection {
+	s.dialingForwards.Store(local.TCPConn, dial)
+	remote, err := s.dialDestination(s.ctx, dial.destination)
 	if err != nil {
 		s.recordDialFailure(local.TCPConn)
 		rejectHTTP(local, http.StatusBadGateway, err.Error())
@@ -63,7 +64,7 @@ func (s *Session) dialForHTTPClient(local *localConnection, destination string) 
 
 func (s *Session) servePlainRequest(local *localConnection, request *http.Request) {
 	destination := net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "80"))
-	remote := s.dialForHTTPClient(local, destination)
+	remote := s.dialForHTTPClient(local, forwardDial{destination: destination})
 	if remote == nil {
 		return
 	}

@@ -155,6 +155,9 @@ type remoteConnection struct {
 	isWriteClosed, isAborted  atomic.Bool
 	// isReadDone says that reader has returned a FIN or an error, and hasReadFIN that it was a FIN.
 	isReadDone, hasReadFIN atomic.Bool
+	// isListed says that the drain's latest listing had the stream of this connection.
+	isListed atomic.Bool
+	idleness idleness
 }
 
 func newRemoteConnection(conn *tunnel.TCPConn) *remoteConnection {
@@ -163,6 +166,9 @@ func newRemoteConnection(conn *tunnel.TCPConn) *remoteConnection {
 
 func (c *remoteConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.reader.Read(buffer)
+	if byteCount > 0 {
+		c.idleness.restartPeriod(time.Now())
+	}
 	c.readBytes.Add(int64(byteCount))
 	c.hasReadFIN.Store(errors.Is(err, io.EOF))
 	c.isReadDone.Store(err != nil)

@@ -113,6 +113,7 @@ func Start(config Config) (*Session, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	go s.followGateways()
+	go s.watchIdleReplies()
 	if config.Notify != nil {
 		go s.reportEvents()
 	}
@@ -127,7 +128,7 @@ func (s *Session) GetSOCKSAddress() string { return s.listeners.SOCKSAddress }
 
 // Close lets the gateway save what local tools have sent, or returns ErrUnsavedBytes, and lets the tools take
 // the replies in progress, or returns ErrUndeliveredReply.
-// It then resets the open connections, and ends the tunnel. It returns ErrUnfinishedReply if one had a part of a reply. Saved bytes are still delivered.
+// It then resets the open connections, and ends the tunnel. It returns ErrUnfinishedReply if one had a part of a reply, and was not idle. Saved bytes are still delivered.
 func (s *Session) Close() error {
 	remotes := drain{}
 	drainErr := s.drainRelays(remotes)
@@ -163,7 +164,7 @@ func (s *Session) startListeners() (err error) {
 		return err
 	}
 	s.closeDevices = s.host.Close
-	if s.listeners.SOCKSAddress, err = s.openListener(s.config.SOCKSAddress, s.newProxyHandler(s.serveSOCKS)); err != nil {
+	if s.listeners.SOCKSAddress, err = s.openListener(s.config.SOCKSAddress, s.newProxyHandler(s.serveSOCKS, forwardDial{isHandshake: true})); err != nil {
 		return err
 	}
 	if s.listeners.HTTPAddress, err = s.openHTTPProxy(); err != nil {

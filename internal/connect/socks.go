@@ -64,7 +64,7 @@ func (s *Session) serveSOCKS(local *localConnection) {
 }
 
 func (s *Session) serveSOCKSConnect(local *localConnection, destination string) {
-	s.dialingForwards.Store(local.TCPConn, forwardDial{destination: destination})
+	s.dialingForwards.Store(local.TCPConn, forwardDial{destination: destination, isHandshake: true})
 	remote, err := s.dialDestination(s.ctx, destination)
 	if err != nil {
 		s.recordDialFailure(local.TCPConn)
@@ -78,6 +78,7 @@ func (s *Session) serveSOCKSConnect(local *localConnection, destination string) 
 	case err != nil:
 		rejectSOCKS(local, socksConnectionRefused)
 	default:
+		s.dialingForwards.Store(local.TCPConn, forwardDial{destination: destination}) // The tool may write as soon as it has the answer.
 		writeSOCKSReply(local, socksSucceeded, netip.AddrPortFrom(netip.IPv4Unspecified(), 0))
 		s.relayConnections(local, remote)
 	}
