@@ -163,6 +163,9 @@ func (o *sendOptions) pullConcurrently(s *session, transfers *filetransfer.Clien
 				previous = download
 				progress.updateBars("request saved as stream "+download.Stream.ID, totalBytes, writtenBytes)
 			})
+			for _, streamID := range download.DiscardedStreamIDs {
+				s.printNotice("a newer reply for %s has replaced that of stream %s, which could not be stored", request.localPath, streamID)
+			}
 			results[index], errs[index] = describeDownload(download), err
 			return nil
 		})

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -156,5 +158,60 @@ func TestLinuxLongPullToAFullDiskKeepsItsReply(t *testing.T) {
 	requireSuccess(errors.Join(os.Remove("payload/disk/scene"), syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=280m")))
 	if download, err := p.runUntil(t, nil); err != nil || download.Stream.ID != streamID || download.Bytes != 266<<20 {
 		t.Fatalf("the repeat gave %+v and %v, expected the reply of stream %s", download, err, streamID)
+	}
+}
+
+func TestLinuxKeptReplyOutlastsANewerOneThatLacksItsFiles(t *testing.T) {
+	p := newPullOnDisk(t, "3m", "disk/scenes")
+	content := writeRandomFile("payload/disk/scenes/a", 4<<20, 1)
+	streamID := p.queueReply(t)
+	p.planContact(t)
+	p.expectFullDisk(t) // The newer reply does not fit either.
+	requireSuccess(os.Remove("payload/disk/scenes/a"))
+	added := writeRandomFile("payload/disk/scenes/b", 10, 2)
+	if _, err := p.runUntil(t, nil); !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), streamID) {
+		t.Fatalf("the repeat gave %v, expected ENOSPC and the ID of stream %s", err, streamID)
+	}
+	expectFileContent(t, "disk/scenes/b", added)
+	requireSuccess(syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=20m"))
+	requireResult(p.runUntil(t, nil))
+	expectFileContent(t, "disk/scenes/a", content)
+	expectFileContent(t, "disk/scenes/b", added)
+}
+
+func TestLinuxKeptReplyOutlastsANewerOneThatDoesNotFit(t *testing.T) {
+	p := newPullOnDisk(t, "3m", "disk/scene")
+	content := writeRandomFile("payload/disk/scene", 4<<20, 1)
+	p.queueReply(t)
+	p.planContact(t)
+	writeRandomFile("payload/disk/scene", 5<<20, 2)
+	p.expectFullDisk(t)
+	requireSuccess(errors.Join(os.Remove("payload/disk/scene"), syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=20m")))
+	if _, err := p.runUntil(t, nil); !errors.Is(err, filetransfer.ErrUnconfirmedReply) {
+		t.Fatalf("the repeat gave %v, expected ErrUnconfirmedReply", err)
+	}
+	expectFileContent(t, "disk/scene", content)
+}
+
+func TestLinuxDeletionOrCancellationFreesAKeptReply(t *testing.T) {
+	for _, action := range []string{"delete", "cancel"} {
+		t.Run(action, func(t *testing.T) {
+			p := newPullOnDisk(t, "3m", "disk/logs")
+			writeRandomFile("payload/disk/logs/core", 4<<20, 1)
+			content := writeRandomFile("payload/disk/logs/system", 10, 2)
+			streamID := p.queueReply(t)
+			p.planContact(t)
+			if action == "delete" {
+				runCommandCases(t, commandCase{line: "file delete sat-001:disk/logs/core --wait", stdout: "delete"})
+			} else {
+				requireSuccess(os.Remove("payload/disk/logs/core"))
+				p.expectFullDisk(t)
+				runCommandCases(t, commandCase{line: "stream cancel " + streamID, stdout: streamID})
+			}
+			if download, err := p.runUntil(t, nil); err != nil || slices.Contains(download.DiscardedStreamIDs, streamID) != (action == "delete") {
+				t.Fatalf("the repeat gave %+v and %v, expected success, and stream %s as discarded only after a deletion", download, err, streamID)
+			}
+			expectFileContent(t, "disk/logs/system", content)
+		})
 	}
 }

@@ -4,16 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"path"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
-// This file asks the payload again if an earlier reply cannot be stored, and keeps that reply until a newer one begins.
+// This file asks the payload again if an earlier reply cannot be stored, and keeps that reply until a newer one is stored.
 
 // recordReserveBytes is taken from the end of the partial file, so that a full disk can hold the record of the new request.
 const recordReserveBytes = 1 << 20
 
+// maxPauseCount is how often a newer reply may be found paused at one offset before the kept reply counts as the cause.
+const maxPauseCount = 3
+
 var (
+	errReplyPaused    = errors.New("its reply is paused at the downlink limit, towards which the kept reply counts")
 	errUnchanged      = errors.New("the payload has the content of the kept reply")
 	errReplyStartLost = errors.New("the start of the reply was freed at the downlink limit, so a repeat asks the payload for the rest")
 )
@@ -27,44 +36,129 @@ type keptReply struct {
 	OpenedAt int64
 	// Digest is that of the file, or zero for a directory.
 	Digest protocol.Digest
+	// Offset is the length of the start of the partial file that the reply omits.
+	Offset int64 `cbor:",omitempty"`
 }
 
 func describeStorageError(err error) error {
 	return fmt.Errorf("%w; the reply is kept, so correct that and repeat the command", err)
 }
 
+// describeKeptReply follows restoreKeptReply. newerErr is why the new request did not replace the kept reply.
+func (p *pull) describeKeptReply(newerErr error) error {
+	return fmt.Errorf("%w\nA new request did not replace the kept reply: %s\nTo discard the kept reply instead, run `passvpn stream cancel %s`",
+		describeStorageError(p.storageErr), fmt.Sprint(newerErr), p.progress.StreamID)
+}
+
 // keepReply makes the next request a new one.
 func (p *pull) keepReply() {
 	kept := &keptReply{StreamID: p.progress.StreamID, SkippedCount: p.progress.SkippedCount, CursorDigest: p.progress.CursorDigest, OpenedAt: p.download.Stream.OpenedAt.UnixNano()}
 	if info, err := p.partial.Stat(); err == nil && !p.download.IsDirectory {
-		kept.Digest = p.download.Digest
+		kept.Digest, kept.Offset = p.download.Digest, p.replyOffset
 		_ = p.partial.Truncate(min(info.Size(), max(p.replyOffset, info.Size()-recordReserveBytes)))
 	}
 	p.progress.KeptReply, p.progress.StreamID = kept, ""
 }
 
-// restoreKeptReply cancels the current request, which has brought no newer reply.
+// restoreKeptReply cancels the current request, whose reply has not replaced the kept one.
 func (p *pull) restoreKeptReply(ctx context.Context) {
 	kept := p.progress.KeptReply
 	if p.progress.StreamID != "" {
 		_, _ = p.api.CancelStream(ctx, p.progress.StreamID) // Otherwise its reply expires.
 	}
+	p.progress.CompleteReply = nil
 	p.progress.StreamID, p.progress.SkippedCount, p.progress.CursorDigest, p.progress.KeptReply = kept.StreamID, kept.SkippedCount, kept.CursorDigest, nil
 	_ = p.saveRecord(p.recordName, p.progress) // The previous record also has the kept reply.
 }
 
-// replaceKeptReply frees any kept reply, whose share of the downlink the reply with receipt may need.
-func (p *pull) replaceKeptReply(ctx context.Context, receipt protocol.Receipt) error {
+// checkNewerReply runs before the reply with receipt is stored.
+func (p *pull) checkNewerReply(ctx context.Context, receipt protocol.Receipt) error {
+	switch kept := p.progress.KeptReply; {
+	case kept == nil || receipt.Status != protocol.StatusOK:
+	case receipt.Digest == kept.Digest:
+		return errUnchanged
+	case receipt.Offset < kept.Offset: // The kept reply lacks the start of its file, which this reply overwrites.
+		p.discardKeptReply(ctx)
+	}
+	return nil
+}
+
+// replaceKeptReply runs once a newer reply is stored. It frees any kept reply, unless that may have the only copy of a file.
+func (p *pull) replaceKeptReply(ctx context.Context) error {
 	kept := p.progress.KeptReply
 	if kept == nil {
 		return nil
 	}
-	if receipt.Status == protocol.StatusOK && receipt.Digest == kept.Digest {
-		return errUnchanged
+	if kept.Digest.IsZero() || p.download.IsDirectory {
+		names, err := p.listReplyFiles(ctx, kept.StreamID)
+		if err != nil {
+			return fmt.Errorf("its reply is stored, but may lack files of the kept reply: %w", err)
+		}
+		if name, isMissing := p.findMissingFile(ctx, names, time.Unix(0, kept.OpenedAt)); isMissing {
+			return fmt.Errorf("its reply is stored, but lacks %s", name)
+		}
 	}
-	p.progress.KeptReply = nil
-	_ = p.state.Remove(getSpoolName(kept.StreamID))
-	_ = p.saveRecord(p.recordName, p.progress)    // The previous record also has the current stream.
-	_, _ = p.api.CancelStream(ctx, kept.StreamID) // Otherwise its reply expires.
+	p.discardKeptReply(ctx)
 	return nil
+}
+
+func (p *pull) discardKeptReply(ctx context.Context) {
+	streamID := p.progress.KeptReply.StreamID
+	p.progress.KeptReply, p.discardedStreamIDs = nil, append(p.discardedStreamIDs, streamID)
+	_ = p.state.Remove(getSpoolName(streamID))
+	_ = p.saveRecord(p.recordName, p.progress) // The previous record also has the current stream.
+	_, _ = p.api.CancelStream(ctx, streamID)   // Otherwise its reply expires.
+}
+
+// listReplyFiles returns the paths in a stream's reply, relative to the pulled path. The reply stays in custody.
+func (p *pull) listReplyFiles(ctx context.Context, streamID string) (names []string, err error) {
+	if stream, err := p.api.GetStream(ctx, streamID); err != nil {
+		return nil, err
+	} else if !stream.IsReplyComplete {
+		return nil, fmt.Errorf("the gateways have only %d bytes of it", stream.ReplySavedBytes)
+	}
+	ctx, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	reader, writer := io.Pipe()
+	defer reader.Close()
+	go func() {
+		_, err := p.api.ReadReply(ctx, streamID, 0, writer)
+		_ = writer.CloseWithError(err)
+	}()
+	var mutex sync.Mutex
+	err = decodeReply(reader, func(receipt protocol.Receipt, batch io.Reader) error {
+		if receipt.Status != protocol.StatusBatch {
+			names = []string{"."}
+			return nil
+		}
+		_, err := protocol.ReadBatch(batch, func(entry protocol.Receipt, content io.Reader) error {
+			_, err := io.Copy(io.Discard, content)
+			mutex.Lock()
+			defer mutex.Unlock()
+			names = append(names, entry.Path)
+			return err
+		})
+		return err
+	})
+	return names, err
+}
+
+// findMissingFile returns the remote path of one of names that the stored reply lacks, and that no job has deleted since requestedAt.
+func (p *pull) findMissingFile(ctx context.Context, names []string, requestedAt time.Time) (remotePath string, isMissing bool) {
+	isStored := map[string]bool{}
+	for _, file := range p.progress.Files {
+		isStored[file.Path] = true
+	}
+	deleted := pathSet{}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if remotePath = path.Join(p.download.Path, name); isStored[name] || deleted.overlapsPath(remotePath) {
+			continue
+		}
+		job, err := p.findLatestChange(ctx, p.download.Stream.Payload, newPathSet([]string{remotePath}), newLaterJobFilter(requestedAt))
+		if err != nil || job.Operation != "delete" {
+			return remotePath, true
+		}
+		deleted[job.Path] = true
+	}
+	return "", false
 }

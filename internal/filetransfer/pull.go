@@ -32,6 +32,8 @@ type Download struct {
 	FileCount   int
 	// IsEarlierReply says that the payload may have sent the content before this call, in answer to an interrupted one.
 	IsEarlierReply bool
+	// DiscardedStreamIDs had earlier replies that this machine could not store, and that a newer reply has replaced.
+	DiscardedStreamIDs []string
 }
 
 // ErrExpired reports that a request reached its deadline.
@@ -76,6 +78,7 @@ func (c *Client) Pull(ctx context.Context, open api.OpenStreamRequest, remotePat
 	if err == nil {
 		_ = p.state.Remove(p.recordName)
 	}
+	p.download.DiscardedStreamIDs = p.discardedStreamIDs
 	return p.download, cmp.Or(err, errors.Join(p.collisions.checkCollisions(), p.checkRevalidation()))
 }
 
@@ -119,6 +122,8 @@ type pull struct {
 	storageErr error
 	// replyOffset is the length of the start of partial that the latest reply omits.
 	replyOffset int64
+	// discardedStreamIDs becomes Download.DiscardedStreamIDs.
+	discardedStreamIDs []string
 }
 
 // pullProgress is the record of an unfinished pull.
@@ -133,7 +138,7 @@ type pullProgress struct {
 	OmissionMessage string `cbor:",omitempty"`
 	// CompleteReply, unless nil, is stored whole and may have left custody. No later reply has begun to replace it.
 	CompleteReply *completeReply `cbor:",omitempty"`
-	// KeptReply, unless nil, precedes StreamID, whose reply has not begun.
+	// KeptReply, unless nil, precedes StreamID, whose reply has not replaced it.
 	KeptReply *keptReply `cbor:",omitempty"`
 	// IsDirectory says that the local path is the directory of this pull.
 	IsDirectory bool `cbor:",omitempty"`
@@ -170,7 +175,7 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		if err := p.sendRequest(ctx); err != nil {
 			if p.storageErr != nil && ctx.Err() == nil {
 				p.restoreKeptReply(ctx)
-				return describeStorageError(p.storageErr)
+				return p.describeKeptReply(err)
 			}
 			return err
 		}
@@ -179,7 +184,10 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		if err == nil {
 			err = p.readReply(ctx, p.download.Stream.ID, func(receipt protocol.Receipt, content io.Reader) error {
 				return p.receiveReply(ctx, receipt, content)
-			})
+			}, p.progress.KeptReply != nil)
+		}
+		if err == nil {
+			err = p.replaceKeptReply(ctx)
 		}
 		if err == nil && p.progress.OmissionMessage != "" {
 			err = protocol.Receipt{Message: p.progress.OmissionMessage}.BuildError()
@@ -189,7 +197,7 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		}
 		if p.progress.KeptReply != nil {
 			if p.restoreKeptReply(ctx); p.storageErr != nil {
-				return describeStorageError(p.storageErr)
+				return p.describeKeptReply(err)
 			}
 			continue
 		}
@@ -298,7 +306,7 @@ func (p *pull) storeDirectory(header protocol.Receipt, batch io.Reader) error {
 
 // receiveReply stores a reply, and records that before the reply leaves custody.
 func (p *pull) receiveReply(ctx context.Context, receipt protocol.Receipt, content io.Reader) error {
-	if err := p.replaceKeptReply(ctx, receipt); err != nil {
+	if err := p.checkNewerReply(ctx, receipt); err != nil {
 		return err
 	}
 	if err := p.storeReply(receipt, content); err != nil || p.progress.OmissionMessage != "" {
@@ -346,7 +354,8 @@ func (d *Download) countProgress(report func(Download)) io.Writer {
 
 // readReply passes store the file in a stream's reply. The bytes that were read leave custody, unless this machine cannot store them.
 // None leaves earlier except at the downlink limit, because the rest cannot be decompressed without it.
-func (c *Client) readReply(ctx context.Context, id string, store func(protocol.Receipt, io.Reader) error) error {
+// If followsKeptReply is set, a pause that outlasts the freeing of those bytes gives errReplyPaused.
+func (c *Client) readReply(ctx context.Context, id string, store func(protocol.Receipt, io.Reader) error, followsKeptReply bool) error {
 	readContext, stopReading := context.WithCancel(ctx)
 	reader, writer := io.Pipe()
 	stored := make(chan error, 1)
@@ -363,10 +372,14 @@ func (c *Client) readReply(ctx context.Context, id string, store func(protocol.R
 	offset, readErr := spool.replayBytes(writer)
 	hasReplayed := offset > 0
 	if readErr == nil {
+		pauseCounts := map[uint64]int{}
 		_, readErr = c.api.ReadReplyWithPauseHandler(readContext, id, offset, io.MultiWriter(writer, spool, writerFunc(func(data []byte) error {
 			offset += uint64(len(data))
 			return nil
 		})), func(pausedOffset uint64) error {
+			if pauseCounts[pausedOffset]++; followsKeptReply && pauseCounts[pausedOffset] > maxPauseCount {
+				return errReplyPaused
+			}
 			_ = c.api.AcknowledgeReply(readContext, id, pausedOffset) // Otherwise the next call repeats it.
 			return nil
 		})
@@ -377,7 +390,7 @@ func (c *Client) readReply(ctx context.Context, id string, store func(protocol.R
 		stream, streamErr := c.api.GetStream(ctx, id)
 		if keepsCopy = streamErr != nil || stream.ReplyDeliveredBytes > 0; !keepsCopy && hasReplayed && errors.Is(err, syscall.ENOSPC) {
 			spool.closeFile(false) // The gateways have the same bytes, and the copy's space may suffice.
-			return c.readReply(ctx, id, store)
+			return c.readReply(ctx, id, store, followsKeptReply)
 		}
 		if stream.ReplyDeliveredBytes > 0 && spool.file == nil {
 			return fmt.Errorf("%w; %w", err, errReplyStartLost)
@@ -386,6 +399,9 @@ func (c *Client) readReply(ctx context.Context, id string, store func(protocol.R
 	}
 	if ctx.Err() == nil && offset > 0 {
 		_ = c.api.AcknowledgeReply(ctx, id, offset) // Otherwise the reply expires.
+	}
+	if err != nil && errors.Is(readErr, errReplyPaused) {
+		return readErr
 	}
 	if !isReplyLost(err) && !protocol.IsTruncated(err) {
 		return err

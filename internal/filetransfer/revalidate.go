@@ -65,10 +65,15 @@ func (p *pull) mustRevalidate(ctx context.Context) bool {
 }
 
 func (p *pull) mayHaveChanged(ctx context.Context, requestedAt time.Time) bool {
-	job, err := p.findLatestChange(ctx, p.download.Stream.Payload, newPathSet([]string{p.download.Path}), func(target api.JobTarget) bool {
-		return !target.State.IsFinal() || target.EstimatedDelivery != nil && target.EstimatedDelivery.After(requestedAt)
-	})
+	job, err := p.findLatestChange(ctx, p.download.Stream.Payload, newPathSet([]string{p.download.Path}), newLaterJobFilter(requestedAt))
 	return err != nil || job.ID != ""
+}
+
+// newLaterJobFilter returns a filter for the jobs that may have run after requestedAt.
+func newLaterJobFilter(requestedAt time.Time) func(api.JobTarget) bool {
+	return func(target api.JobTarget) bool {
+		return !target.State.IsFinal() || target.EstimatedDelivery != nil && target.EstimatedDelivery.After(requestedAt)
+	}
 }
 
 // waitForRevalidation returns errUnreachable if only the plan's contact called for the current request, that has not
