@@ -156,7 +156,11 @@ func (o *sendOptions) pullConcurrently(s *session, transfers *filetransfer.Clien
 		open.Target, open.LifetimeSeconds = request.target, o.lifetime.Seconds()
 		group.Go(func() error {
 			var previous filetransfer.Download
-			download, err := transfers.Pull(s.ctx, open, request.remotePath, request.localPath, func(download filetransfer.Download) {
+			pull := transfers.Pull
+			if len(s.arguments) == 2 && request.localPath == s.arguments[1] {
+				pull = transfers.PullToName
+			}
+			download, err := pull(s.ctx, open, request.remotePath, request.localPath, func(download filetransfer.Download) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				totalBytes, writtenBytes = totalBytes+download.Bytes-previous.Bytes, writtenBytes+download.WrittenBytes-previous.WrittenBytes

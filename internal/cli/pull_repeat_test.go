@@ -65,3 +65,16 @@ func TestReplyToATransmittedRequestIsEarlier(t *testing.T) {
 		t.Errorf("the repeat of a transmitted request gave %+v, expected stream %s with IsEarlierReply and no delivery", repeat, first.Stream.ID)
 	}
 }
+
+func TestPullWritesBelowADirectoryThatItDidNotCreate(t *testing.T) {
+	startTransferFixture(t).SetContact(true)
+	content := writeRandomFile("payload/scenes/a", 10, 1)
+	const omitted = "payload/scenes/.passvpn/a" // A batch cannot have this path, so the pull fails.
+	writeRandomFile(omitted, 10, 2)
+	runCommandCases(t, commandCase{line: "pull sat-001:scenes copy", code: exitFailure, stderr: "reserved"})
+	requireSuccess(errors.Join(os.Remove(omitted), os.RemoveAll("copy")))
+	ownContent := writeRandomFile("copy/a", 10, 3)
+	runCommandCases(t, commandCase{line: "pull sat-001:scenes copy", stdout: "1 file"})
+	expectFileContent(t, "copy/a", ownContent)
+	expectFileContent(t, "copy/scenes/a", content)
+}

@@ -41,23 +41,37 @@ var ErrExpired = errors.New("the request expired before a pass could carry it")
 
 var errInterrupted = errors.New("the transfer was interrupted")
 
-// HasUnfinishedDirectory reports whether a pull of the directory remotePath has begun to write localPath, and has not ended.
+// HasUnfinishedDirectory reports whether PullToName has created localPath for the directory remotePath, and has not ended.
 func (c *Client) HasUnfinishedDirectory(target, remotePath, localPath string) bool {
 	absolutePath, pathErr := filepath.Abs(localPath)
-	progress, err := loadRecord[pullProgress](c, getIndexName("pull", target, remotePath, absolutePath))
-	return cmp.Or(pathErr, err) == nil && (progress.IsDirectory || len(progress.Files) > 0)
+	_, err := os.Lstat(getMarkerPath(localPath, getIndexName("pull", target, remotePath, absolutePath)))
+	return cmp.Or(pathErr, err) == nil
+}
+
+// getMarkerPath returns the empty file that tells the directory of an unfinished pull from a later one of the same name.
+func getMarkerPath(localPath, recordName string) string {
+	return filepath.Join(localPath, ".passvpn-unfinished-"+filepath.Base(recordName)[:16])
 }
 
 // Pull fetches remotePath from open.Target to localPath. A repeated call
 // continues from the same stream, or from the bytes that have arrived.
 func (c *Client) Pull(ctx context.Context, open api.OpenStreamRequest, remotePath, localPath string, report func(Download)) (Download, error) {
+	return c.runPull(ctx, open, remotePath, localPath, report, false)
+}
+
+// PullToName is Pull for a localPath that the caller takes for the parent directory if it exists, unless HasUnfinishedDirectory holds.
+func (c *Client) PullToName(ctx context.Context, open api.OpenStreamRequest, remotePath, localPath string, report func(Download)) (Download, error) {
+	return c.runPull(ctx, open, remotePath, localPath, report, true)
+}
+
+func (c *Client) runPull(ctx context.Context, open api.OpenStreamRequest, remotePath, localPath string, report func(Download), needsMarker bool) (Download, error) {
 	absolutePath, pathErr := filepath.Abs(localPath)
 	directory, err := os.OpenRoot(filepath.Dir(absolutePath))
 	if err := cmp.Or(pathErr, err); err != nil {
 		return Download{}, err
 	}
 	defer directory.Close()
-	p := &pull{Client: c, open: open, report: report, recordName: getIndexName("pull", open.Target, remotePath, absolutePath)}
+	p := &pull{Client: c, open: open, report: report, needsMarker: needsMarker, recordName: getIndexName("pull", open.Target, remotePath, absolutePath)}
 	p.open.Port, p.download.Path, p.download.LocalPath = protocol.Port, remotePath, localPath
 	partialName := ".passvpn-" + filepath.Base(p.recordName)[:16]
 	if p.partial, err = openPartialFile(directory, partialName); errors.Is(err, errLocked) {
@@ -76,7 +90,7 @@ func (c *Client) Pull(ctx context.Context, open api.OpenStreamRequest, remotePat
 		err = fmt.Errorf("%w; the bytes that have arrived are in %s", err, filepath.Join(directory.Name(), partialName))
 	}
 	if err == nil {
-		_ = p.state.Remove(p.recordName)
+		_, _ = p.state.Remove(p.recordName), os.Remove(getMarkerPath(localPath, p.recordName))
 	}
 	p.download.DiscardedStreamIDs = p.discardedStreamIDs
 	return p.download, cmp.Or(err, errors.Join(p.collisions.checkCollisions(), p.checkRevalidation()))
@@ -122,6 +136,8 @@ type pull struct {
 	storageErr error
 	// replyOffset is the length of the start of partial that the latest reply omits.
 	replyOffset int64
+	// needsMarker says that a directory gets the file of getMarkerPath until the pull has succeeded.
+	needsMarker bool
 	// discardedStreamIDs becomes Download.DiscardedStreamIDs.
 	discardedStreamIDs []string
 }
@@ -140,8 +156,6 @@ type pullProgress struct {
 	CompleteReply *completeReply `cbor:",omitempty"`
 	// KeptReply, unless nil, precedes StreamID, whose reply has not replaced it.
 	KeptReply *keptReply `cbor:",omitempty"`
-	// IsDirectory says that the local path is the directory of this pull.
-	IsDirectory bool `cbor:",omitempty"`
 }
 
 // loadProgress ignores a record whose files have changed on this machine.
@@ -150,7 +164,7 @@ func (p *pull) loadProgress(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	if p.progress.IsDirectory = progress.IsDirectory; len(progress.Files) > 0 {
+	if len(progress.Files) > 0 {
 		root, err := os.OpenRoot(p.download.LocalPath)
 		if err != nil {
 			return
@@ -276,15 +290,16 @@ func (p *pull) storeDirectory(header protocol.Receipt, batch io.Reader) error {
 			return fmt.Errorf("%w: the agent cannot verify the files of an earlier pull", errInterrupted)
 		}
 	}
-	if !p.progress.IsDirectory {
-		p.progress.IsDirectory = true
-		_ = p.saveRecord(p.recordName, p.progress) // Otherwise a repeat can take the directory for the parent of its destination.
-	}
 	directory, err := OpenDirectory(p.download.LocalPath)
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
+	if p.needsMarker {
+		if err := os.WriteFile(getMarkerPath(p.download.LocalPath, p.recordName), nil, 0o666); err != nil {
+			return err
+		}
+	}
 	var mutex sync.Mutex
 	var stored []protocol.File
 	lastPath, err := protocol.ReadBatch(batch, func(entry protocol.Receipt, content io.Reader) error {
@@ -322,7 +337,7 @@ func (p *pull) storeReply(receipt protocol.Receipt, content io.Reader) error {
 		return p.storeDirectory(receipt, content)
 	}
 	p.modifiedAt, p.download.IsDirectory, p.progress.Files, p.progress.OmissionMessage = receipt.GetModificationTime(), false, nil, ""
-	p.replyOffset, p.progress.IsDirectory = receipt.Offset, false
+	p.replyOffset = receipt.Offset
 	if info, err := p.partial.Stat(); err == nil {
 		// The read bits show the umask. Some file systems have no modes.
 		_ = p.partial.Chmod(info.Mode()&0o666 | info.Mode()>>2&receipt.Mode&0o111)
