@@ -42,3 +42,26 @@ func TestCancellationEndsACommandThatAPipeBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestCancellationEndsACommandWhoseStdoutAndStderrAreFull(t *testing.T) {
+	cluster := startAPICluster(t, apitest.Engineer)
+	cluster.SetContact(true)
+	for _, line := range []string{"send sat-001:7 --wait", "proxy sat-001 7", "events --follow --json"} {
+		reader, output, err := os.Pipe()
+		requireSuccess(err)
+		_ = output.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))
+		_, _ = output.Write(make([]byte, 4<<20)) // The deadline ends it once the pipe is full.
+		_ = output.SetWriteDeadline(time.Time{})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		exited := make(chan int, 1)
+		go func() { exited <- Run(ctx, strings.Fields(line), strings.NewReader("ping"), output, output) }()
+		runCommandCases(t, commandCase{line: "send sat-001:7 --wait", stdin: "ping", stdout: "ping"}) // It causes an event.
+		select {
+		case <-exited:
+		case <-time.After(20 * time.Second):
+			t.Errorf("passvpn %s still runs after its cancellation", line)
+		}
+		cancel()
+		_, _ = reader.Close(), output.Close()
+	}
+}

@@ -49,11 +49,12 @@ func (s *session) listEvents(filter client.EventFilter) error {
 }
 
 func (s *session) followEvents(filter client.EventFilter) error {
+	stdout := guardBlockedWrites(s.ctx, s.stdout)
 	err := s.client.FollowEvents(s.ctx, filter, func(event api.Event) error {
 		if s.isJSON {
-			return json.NewEncoder(s.stdout).Encode(event)
+			return json.NewEncoder(stdout).Encode(event)
 		}
-		_, err := fmt.Fprintln(s.stdout, display.FormatEvent(event))
+		_, err := fmt.Fprintln(stdout, display.FormatEvent(event))
 		return err
 	})
 	if s.ctx.Err() != nil {

@@ -186,7 +186,7 @@ func showPlan(s *session) error {
 	if err != nil {
 		return err
 	}
-	return planfile.WriteCSV(s.stdout, contacts)
+	return planfile.WriteCSV(guardBlockedWrites(s.ctx, s.stdout), contacts)
 }
 
 func listPlanVersions(s *session) error {

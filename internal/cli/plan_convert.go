@@ -126,7 +126,7 @@ func newPlanConvertCommand() *cobra.Command {
 			return err
 		}
 		if !s.isJSON {
-			return planfile.WriteCSV(s.stdout, file.Contacts)
+			return planfile.WriteCSV(guardBlockedWrites(s.ctx, s.stdout), file.Contacts)
 		}
 		return s.printResult(struct {
 			Horizon  fleet.Time        `json:"horizon,omitempty"`

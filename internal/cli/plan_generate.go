@@ -162,7 +162,7 @@ func (g *planGenerator) printBooking(s *session, booking orbit.Booking) error {
 	}
 	contacts := plan.SortByStart(slices.Concat(booking.Retained, booking.Contacts))
 	if !s.isJSON {
-		return planfile.WriteCSV(s.stdout, contacts)
+		return planfile.WriteCSV(guardBlockedWrites(s.ctx, s.stdout), contacts)
 	}
 	return s.printResult(struct {
 		Contacts   []planfile.Row    `json:"contacts"`

@@ -52,7 +52,7 @@ func (o *sendOptions) runProxy(s *session) (err error) {
 			s.printNotice("passvpn: %s", gap)
 		}
 	}()
-	err = s.client.Relay(ctx, stream.ID, input, outputCloser{s.stdout}, client.WithRefusalWait(func(refusal *api.Error) {
+	err = s.client.Relay(ctx, stream.ID, input, outputCloser{guardBlockedWrites(ctx, s.stdout), s.stdout}, client.WithRefusalWait(func(refusal *api.Error) {
 		s.printNotice("passvpn: stream %s is waiting: %v", stream.ID, refusal)
 	}))
 	isHungUp := hangUp.Err() != nil && s.ctx.Err() == nil
@@ -64,16 +64,19 @@ func (o *sendOptions) runProxy(s *session) (err error) {
 	return s.explainCut(stream.ID, err)
 }
 
-// outputCloser passes the payload's FIN on, if its writer can be closed.
-type outputCloser struct{ io.Writer }
+// outputCloser passes the payload's FIN on, if output can be closed. Its Writer writes to output.
+type outputCloser struct {
+	io.Writer
+	output io.Writer
+}
 
 func (o outputCloser) Close() error {
-	if file, mode := getFileMode(o.Writer); mode&fs.ModeSocket != 0 { // stdin may keep the same socket open.
+	if file, mode := getFileMode(o.output); mode&fs.ModeSocket != 0 { // stdin may keep the same socket open.
 		if err := shutDownWrite(file); err != nil {
 			return err
 		}
 	}
-	if closer, ok := o.Writer.(io.Closer); ok {
+	if closer, ok := o.output.(io.Closer); ok {
 		return closer.Close()
 	}
 	return nil

@@ -100,13 +100,14 @@ func (o *receiveOptions) runReceive(s *session, transfers *filetransfer.Client) 
 }
 
 func (s *session) followInbox(receiver *filetransfer.Receiver) error {
+	stdout := guardBlockedWrites(s.ctx, s.stdout)
 	for {
 		result, err := s.collectFiles(receiver)
 		for _, file := range result.Files {
 			if s.isJSON {
-				_ = json.NewEncoder(s.stdout).Encode(file)
+				_ = json.NewEncoder(stdout).Encode(file)
 			} else {
-				fmt.Fprintln(s.stdout, file)
+				fmt.Fprintln(stdout, file)
 			}
 		}
 		if result.Files == nil && (client.HasCode(err, api.CodeUnauthenticated) || client.HasCode(err, api.CodeNotFound)) {

@@ -85,7 +85,7 @@ func newUsageCommand() *cobra.Command {
 		for _, usage := range list.Usage {
 			rows = append(rows, []string{usage.Date, usage.Customer, usage.Spacecraft, usage.Station, fmt.Sprint(usage.UplinkBytes), fmt.Sprint(usage.DownlinkBytes)})
 		}
-		return csv.NewWriter(s.stdout).WriteAll(rows)
+		return csv.NewWriter(guardBlockedWrites(s.ctx, s.stdout)).WriteAll(rows)
 	})
 	addPeriodFlags(command, &filter)
 	return command

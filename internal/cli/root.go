@@ -86,6 +86,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	if errors.Is(err, errSilentFailure) {
 		return exitFailure
 	}
+	stderr = guardBlockedWrites(ctx, stderr)
 	for line := range strings.Lines("passvpn: " + err.Error()) {
 		fmt.Fprintln(stderr, display.EscapeText(strings.TrimSpace(line)))
 	}

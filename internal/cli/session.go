@@ -35,6 +35,8 @@ type session struct {
 
 	stderrMutex sync.Mutex
 	stderr      io.Writer
+	// notices is stderr behind guardBlockedWrites, from the first notice on.
+	notices io.Writer
 }
 
 // newClientCommand returns a command with --profile. Its arguments are checked
@@ -118,7 +120,12 @@ func (s *session) openInput(path string) (input io.Reader, closeInput func(), er
 func (s *session) printNotice(format string, arguments ...any) {
 	s.stderrMutex.Lock()
 	defer s.stderrMutex.Unlock()
-	fmt.Fprintln(s.stderr, display.EscapeText(fmt.Sprintf(format, arguments...)))
+	if s.notices == nil {
+		if s.notices = s.stderr; s.ctx != nil {
+			s.notices = guardBlockedWrites(s.ctx, s.stderr)
+		}
+	}
+	fmt.Fprintln(s.notices, display.EscapeText(fmt.Sprintf(format, arguments...)))
 }
 
 // printResult prints value with --json, and otherwise the table that fill builds.

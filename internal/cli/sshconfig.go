@@ -61,7 +61,7 @@ func (s *session) printSSHConfig(profilePath string) error {
 		if payloadCounts[payload.Spacecraft] == 1 {
 			names = append(names, payload.Spacecraft, payload.Spacecraft+fleet.DNSSuffix)
 		}
-		if _, err := fmt.Fprintf(s.stdout, sshHostFormat, strings.Join(names, " "),
+		if _, err := fmt.Fprintf(guardBlockedWrites(s.ctx, s.stdout), sshHostFormat, strings.Join(names, " "),
 			quoteProxyArgument(runtime.GOOS, executablePath), quoteProxyArgument(runtime.GOOS, profilePath), quoteProxyArgument(runtime.GOOS, payload.Name), names[1]); err != nil {
 			return err
 		}

@@ -22,7 +22,7 @@ func newWebhookCommand() *cobra.Command {
 			return fmt.Errorf("%s: %w", configPath, err)
 		}
 		config.StateDirectory = resolveConfigPath(configPath, config.StateDirectory)
-		return webhook.Run(s.ctx, s.client, config, slog.New(slog.NewTextHandler(s.stderr, nil)))
+		return webhook.Run(s.ctx, s.client, config, slog.New(slog.NewTextHandler(guardBlockedWrites(s.ctx, s.stderr), nil)))
 	})
 	command.Flags().StringVar(&configPath, "config", "", "JSON `FILE` with state_directory and endpoints")
 	_ = command.MarkFlagRequired("config")
