@@ -1,5 +1,7 @@
 # agents-1: a stopped connect cut a live download, and exited 0
 
+Status: open for a reply that is silent for 4 s beside a working downlink, which [third-2](third-2.md) made count as idle.
+
 Found by a model tester of file agents and clients, who attacked the fix of jobs-1.
 
 **Symptom.** With packets from the gateways lost for 1 s, a tool behind a forward or SOCKS got a RST at 8 of 40 MB.

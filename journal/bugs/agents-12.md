@@ -8,6 +8,7 @@ Found by a model tester of the file agent and the clients. It was a regression f
 
 **Fix.** If an earlier reply cannot be stored and is due for confirmation, the pull sends one new request. The earlier reply is freed when a reply with other content begins.
 An error, no answer, or a file with the same digest cancels the new request instead.
+That lost files, so [third-1](third-1.md) frees the earlier reply later.
 
 **Tests.** `TestLinuxNewerReplyReplacesOneThatDoesNotFit`, `TestLinuxReplyThatDoesNotFitOutlastsNewRequests`.
 

@@ -6,7 +6,7 @@ Found by a model tester of the file agent and the clients.
 
 **Cause.** The first run had created `copy`, so the repeat took it for the parent of its destination.
 
-**Fix.** The pull's record is marked before the directory is created. A pull with one source continues such a record for its last argument.
+**Fix.** The pull's record is marked before the directory is created. A pull with one source continues such a record for its last argument. [third-5](third-5.md) moved the mark into the directory.
 
 **Test.** `TestRepeatedPullCompletesTheDirectoryThatItCreated`.
 
