@@ -34,3 +34,4 @@ Six passing runs took 769 to 881 s, without downloads and the dashboard's linter
 | `TestGatewayChangesUnderLoad` timed out once, still progressing | It shared two cores with three clusters | It runs alone there |
 | `connect` closed without an error before all bytes had arrived, once | Probably 20 ms of silence on a busy machine, taken as an empty socket | It waits for 300 ms of silence |
 | A test saw a refusal 315 bytes early | The test read the status before the last commit | It waits for that commit |
+| A data race in `TestMovedPartCompletesItsFileAfterARestart`, seen again in a loop of 3,000 runs | The copy of a part outlived a move that had failed | Its caller waits for it, as does the reader of a stream |

@@ -211,13 +211,23 @@ func hideCause(err error) error {
 	return errors.New(err.Error())
 }
 
+// openStream returns the bytes of stream. closeReader returns once the call to source has ended.
+func openStream(ctx context.Context, source Source, stream Stream) (content io.Reader, closeReader func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	reader, writer := io.Pipe()
+	var copier sync.WaitGroup
+	copier.Go(func() { _ = writer.CloseWithError(hideCause(source.CopyStream(ctx, stream, writer))) })
+	return reader, func() {
+		_ = reader.Close()
+		cancel()
+		copier.Wait()
+	}
+}
+
 // readStream passes read a stream's header and decompressed content.
 func (c *Collector) readStream(ctx context.Context, stream Stream, read func(protocol.Receipt, io.Reader) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	reader, writer := io.Pipe()
-	defer reader.Close()
-	go func() { _ = writer.CloseWithError(hideCause(c.Source.CopyStream(ctx, stream, writer))) }()
+	reader, closeReader := openStream(ctx, c.Source, stream)
+	defer closeReader()
 	header, err := protocol.ReadMessage[protocol.Receipt](reader)
 	if err == nil && header.Status != protocol.StatusBatch {
 		header.Path, err = protocol.CleanPath(header.Path)

@@ -102,11 +102,8 @@ func (m *PartMover) ListWaitingParts(collector *Collector) []Stream {
 func (m *PartMover) MovePart(ctx context.Context, part Stream) error {
 	moved := part
 	moved.ID += movedSeparator + rand.Text()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	reader, writer := io.Pipe()
-	defer reader.Close()
-	go func() { _ = writer.CloseWithError(hideCause(m.Inbox.CopyStream(ctx, part, writer))) }()
+	reader, closeReader := openStream(ctx, m.Inbox, part)
+	defer closeReader()
 	if err := m.Store.CreatePart(ctx, getPartName(moved), int64(part.Bytes), reader); err != nil {
 		return wrapError(part, err)
 	}
