@@ -61,6 +61,7 @@ type channel struct {
 	datagrams   datagramQueue
 	events      eventExchange
 	boots       bootExchange
+	disk        diskReport
 	flight      flight
 	nextNumber  uint64
 	received    rangeSet
@@ -81,10 +82,11 @@ func newChannel(config *Config, established *session.Session, fence fleet.Fence,
 	config.Counters.Sessions++
 	eventStore, _ := config.Store.(EventStore)
 	bootStore, _ := config.Store.(BootStore)
+	diskStore, _ := config.Store.(DiskStore)
 	return &channel{
 		config: config, session: established, fence: fence, lastOrder: lastOrder, receiptAt: airtime.Never,
 		reporter: reporter{streams: map[uint64]*reportState{}}, datagrams: datagramQueue{config: config, isStale: true},
-		events: eventExchange{store: eventStore}, boots: bootExchange{store: bootStore},
+		events: eventExchange{store: eventStore}, boots: bootExchange{store: bootStore}, disk: diskReport{store: diskStore},
 	}
 }
 
@@ -241,6 +243,9 @@ func (c *channel) sealControl(now time.Duration) []byte {
 // buildProbe gives the ground's time when that is due. A segment that a station held back can only give a time that is too early.
 func (c *channel) buildProbe(now time.Duration, record *sentSegment) probe {
 	next := probe{floor: c.flight.getFloor(c.nextNumber), isUrgent: !c.isConfirmed}
+	if c.outbox != nil {
+		c.disk.fillProbe(&next)
+	}
 	if now >= c.nextSyncAt {
 		if c.nextSyncAt = now + max(timeSyncInterval, c.computeProgressInterval()); c.readTime != nil {
 			next.time, record.hasTime = c.readTime(), true
@@ -305,6 +310,7 @@ func (c *channel) receiveReceipt(number uint64, receipt rangeSet) {
 
 func (c *channel) receiveProbe(now time.Duration, number uint64, received *probe) {
 	c.received = slices.DeleteFunc(c.received, func(settled numberRange) bool { return settled.end <= received.floor })
+	c.disk.receiveProbe(number, received)
 	if received.isUrgent {
 		c.receiptAt = 0
 		if c.readTime != nil {

@@ -60,6 +60,8 @@ type probe struct {
 	// isUrgent asks for it at once. time is the ground's cluster time, or 0.
 	isUrgent bool
 	time     fleet.Time
+	// isDiskFull is valid with hasDiskState, which only a spacecraft sets.
+	hasDiskState, isDiskFull bool
 }
 
 // content is a decoded segment. Its bytes alias the plaintext.
@@ -116,7 +118,7 @@ func (b *segmentBuilder) addReceipt(ranges []numberRange) {
 }
 
 func (b *segmentBuilder) addProbe(sent probe) {
-	b.addChunk(chunkProbe, wire.AppendVarints(nil, sent.floor, wire.PackFlags(&sent.isUrgent), uint64(sent.time)/uint64(time.Millisecond)))
+	b.addChunk(chunkProbe, wire.AppendVarints(nil, sent.floor, wire.PackFlags(&sent.isUrgent, &sent.hasDiskState, &sent.isDiskFull), uint64(sent.time)/uint64(time.Millisecond)))
 }
 
 func (b *segmentBuilder) addTally(sent custody.Tally) {
@@ -161,7 +163,7 @@ func (r *chunkReader) readReceipt() []numberRange {
 
 func (r *chunkReader) readProbe() *probe {
 	received := &probe{floor: r.ReadVarint(maxOffset)}
-	r.ReadFlags(&received.isUrgent)
+	r.ReadFlags(&received.isUrgent, &received.hasDiskState, &received.isDiskFull)
 	received.time = fleet.Time(r.readMilliseconds())
 	return received
 }

@@ -18,6 +18,8 @@ type Status struct {
 	SoftwareVersion string
 	// LacksCounter says that the spacecraft had no rollback counter at that handshake.
 	LacksCounter bool
+	// IsDiskFull is the spacecraft's latest DiskStore.IsDiskFull in this session.
+	IsDiskFull bool
 }
 
 // GetStatus returns the state of the link.
@@ -25,6 +27,7 @@ func (g *Ground) GetStatus() Status {
 	return Status{
 		HasSession: g.channel != nil, RefusingFence: g.refusingFence, RefusingVersion: g.refusingVersion, SoftwareVersion: g.peer.SoftwareVersion,
 		LacksCounter: g.peer.ID != 0 && !g.peer.HasCounter,
+		IsDiskFull:   g.channel != nil && g.channel.disk.isPeerFull,
 		IsConfirmed:  g.channel != nil && g.channel.isConfirmed && g.carrier != nil && g.carrier.status.Hop.IsAnswered,
 	}
 }

@@ -34,6 +34,7 @@ type Counter struct {
 	// heldResponses would commit the entries that are durable in the log.
 	heldResponses []*raftpb.Message
 	isSaving      bool
+	isDiskFull    bool
 }
 
 // counterValue is the content of the file, after a CRC-32.
@@ -128,6 +129,9 @@ func (c *Counter) holdResponses(responses []*raftpb.Message) bool {
 	return true
 }
 
+// IsDiskFull reports whether commits wait for disk space for the counter's file.
+func (c *Counter) IsDiskFull() bool { return c.isDiskFull }
+
 // saveLastIndex covers all durable entries with one write.
 func (c *Counter) saveLastIndex() {
 	g, coveredCount := c.group, len(c.heldResponses)
@@ -136,8 +140,8 @@ func (c *Counter) saveLastIndex() {
 	var err error
 	c.isSaving = true
 	g.host.config.Loop.RunInBackground(func() { err = saveCounter(c.file, value) }, func() {
-		switch {
-		case errors.Is(err, syscall.ENOSPC):
+		switch c.isDiskFull = errors.Is(err, syscall.ENOSPC); {
+		case c.isDiskFull:
 			g.host.config.Loop.NewTimer(c.saveLastIndex).Reset(counterRetryDelay)
 		case err != nil:
 			g.Halt(fmt.Errorf("%w: %w", ErrCounterUnwritable, err))

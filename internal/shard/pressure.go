@@ -162,13 +162,28 @@ func hasBacklog(stream *custody.Stream) bool {
 	return stream.In.PeerSaved > stream.In.Saved+minPausedBacklogBytes
 }
 
+// countReceivableDiskBytes returns the disk space that the customer's received bytes may take before its streams are paused.
+func (p *backpressure) countReceivableDiskBytes(customer fleet.CustomerID) int64 {
+	disk := p.describeDisk(p.shard.getFreeBytes()-receiveHeadroomBytes, 0)
+	return disk.CountFreeBytes(p.host.totals.getCustomerTotals(customer).heldBytes.Load())
+}
+
+// IsDiskFull implements link.DiskStore.
+func (s *linkStore) IsDiskFull() bool {
+	for _, payload := range s.host.config.GetRegistry().ListSpacecraftPayloads(s.spacecraft.ID) {
+		if s.pressure.countReceivableDiskBytes(payload.Customer) == 0 {
+			return true
+		}
+	}
+	return s.host.flusher.Counter != nil && s.host.flusher.Counter.IsDiskFull()
+}
+
 // updatePressure pauses and resumes the peer's streams as each customer's received bytes reach its share, or it runs out of credit.
 func (p *backpressure) updatePressure() {
 	customers := map[fleet.CustomerID]struct{}{}
 	for _, payload := range p.host.config.GetRegistry().ListSpacecraftPayloads(p.spacecraft.ID) {
 		customers[payload.Customer] = struct{}{}
 	}
-	disk := p.describeDisk(p.shard.getFreeBytes()-receiveHeadroomBytes, 0)
 	p.shareBytes = p.side.getReceiveShareBytes(len(customers))
 	if p.receiver.pendingBytes > 0 || len(p.receiver.buffers) > 0 {
 		p.receiver.memory.ExtendCapacity(int64(p.host.computeBurstBytes(p.spacecraft)), p.loop.Now())
@@ -177,7 +192,7 @@ func (p *backpressure) updatePressure() {
 	lateCustomers := p.late.updateCustomers()
 	for _, customer := range slices.Sorted(maps.Keys(customers)) {
 		usage := p.queue.GetCustomerUsage(customer)
-		limitBytes := min(p.shareBytes, usage.InboundBytes+disk.CountFreeBytes(p.host.totals.getCustomerTotals(customer).heldBytes.Load()))
+		limitBytes := min(p.shareBytes, usage.InboundBytes+p.countReceivableDiskBytes(customer))
 		pressure := customerPressure{storage: usage.GetPressure(limitBytes), lacksCredit: p.receiver.memory.IsExhausted(customer) || lateCustomers[customer]}
 		if p.host.totals.isExtentIndexFull(customer, usage.CountInboundIndexBytes()) {
 			pressure.storage = admission.PressureFull

@@ -34,6 +34,7 @@ func (c *Core) getReplicaHealth() replicaHealth {
 
 func (r routeReports) describeReplicaHealth(status *api.Status) {
 	const spaceRemedy = "free disk space, or cancel or collect waiting streams"
+	r.describeSpacecraftDisks(status)
 	for _, name := range slices.Sorted(maps.Keys(r)) {
 		switch r[name].Replicas.Disk {
 		case replication.DiskHealthy:

@@ -46,6 +46,7 @@ type routeReport struct {
 	SpacecraftWithoutCounter []string
 	HasStalledLoop           bool `cbor:",omitempty"`
 	Replicas                 replicaHealth
+	SpacecraftWithFullDisk   []string `cbor:",omitempty"`
 
 	// links is not sent to other gateways.
 	links []linkdriver.LinkStatus
@@ -89,6 +90,7 @@ func (c *Core) answerRouteRequest(request routeRequest) {
 	c.visitPartitions(func(p *partition) { c.addLinks(&report, p) }, func() {
 		slices.SortFunc(report.links, func(a, b linkdriver.LinkStatus) int { return cmp.Compare(a.Spacecraft, b.Spacecraft) })
 		report.SpacecraftVersions, report.SpacecraftWithoutCounter = c.listSpacecraftVersions(report.links), c.listSpacecraftWithoutCounter(report.links)
+		report.SpacecraftWithFullDisk = c.listSpacecraftWithFullDisk(report.links)
 		routeReportNotification.Send(c.Router, request.From, report)
 	})
 }

@@ -1,0 +1,40 @@
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/sim/cluster"
+)
+
+func TestStatusNamesTheSpacecraftWithAFullDisk(t *testing.T) {
+	skipUnless(t, os.Geteuid() == 0, "root")
+	f := startCluster(t, func(options *cluster.Options) {
+		directory := filepath.Join(options.Directory, "data", "sat-001")
+		requireSuccess(t, os.MkdirAll(directory, 0o700))
+		skipUnless(t, unix.Mount("tmpfs", directory, "tmpfs", 0, fmt.Sprint("size=", int64(ampleDiskBytes))) == nil, "permission to mount a tmpfs")
+		t.Cleanup(func() { requireSuccess(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	})
+	hasProblem := func() bool {
+		var status api.Status
+		output, err := f.buildCLICommand(f.manifest.OperatorProfile, "status", "--json").Output()
+		requireSuccess(t, err)
+		requireSuccess(t, json.Unmarshal(output, &status))
+		return slices.ContainsFunc(status.Problems, func(problem api.Problem) bool {
+			return problem.Code == "spacecraft_disk_full" && strings.HasSuffix(problem.Message, ": sat-001")
+		})
+	}
+	f.setFreeBytes(80<<20, "sat-001") // Receiving pauses above the reserve of 64 MiB.
+	f.openPass()
+	waitUntil(f.ctx, t, "status names sat-001", hasProblem)
+	f.setFreeBytes(ampleDiskBytes, "sat-001")
+	waitUntil(f.ctx, t, "status no longer names sat-001", func() bool { return !hasProblem() })
+}
