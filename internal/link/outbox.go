@@ -44,7 +44,9 @@ type cursor struct {
 	// lost is sorted.
 	lost      []byteRange
 	isLoading bool
-	item      schedule.Item[*cursor]
+	// unreadableIn has the cursor among its numbers, and blockedBy among its successors. Each may be nil.
+	unreadableIn, blockedBy *unreadableGroup
+	item                    schedule.Item[*cursor]
 	demand
 	writeHistory
 }
@@ -63,10 +65,11 @@ type outbox struct {
 	planner      planner
 	coalescers   []*coalescer
 	ready        schedule.Scheduler[*cursor]
+	unreadable   map[orderClass]*unreadableGroup
 }
 
 func newOutbox(store Store, spoolEnd fleet.Time, isLive func(*custody.LinkStream) bool) *outbox {
-	return &outbox{store: store, cursors: map[uint64]*cursor{}, isLive: isLive, spoolEnd: spoolEnd}
+	return &outbox{store: store, cursors: map[uint64]*cursor{}, isLive: isLive, spoolEnd: spoolEnd, unreadable: map[orderClass]*unreadableGroup{}}
 }
 
 // hasOutput reports whether the peer still needs a stream's opening or bytes.
@@ -87,6 +90,7 @@ func (o *outbox) updateStream(number uint64, view *custody.LinkStream) {
 		delete(o.cursors, number)
 		c.view = nil
 		o.planner.removeCursor(c)
+		o.setUnreadable(c, false)
 		o.ready.Update(&c.item, c.item.GetRank(), false)
 		return
 	case c.view.IsReleased && !view.IsReleased:
@@ -150,8 +154,8 @@ func (o *outbox) rankCursor(c *cursor) {
 	}
 	o.planner.updateCursor(c, rank, o.isLive(view), o.isRefill(c, c.requested), o.ensureCoalescer(view.Customer).delayCursor(c, o.segmentBytes))
 	// Released bytes that cannot be read would fill the horizon of their class. The stream stays ready, so its read is repeated.
-	// The ground keeps that limit, because each command that it releases meanwhile could end in doubt.
-	if o.spoolEnd == 0 && view.IsUnreadable && c.next < c.getSendEnd() {
+	isUnreadable := view.IsUnreadable && c.next < c.getSendEnd()
+	if o.setUnreadable(c, isUnreadable && o.spoolEnd != 0); isUnreadable {
 		o.planner.suspendCursor(c)
 	}
 	hasReport := c.isRequested && view.IsReleased && c.next == c.requested && (c.needsOpening() || c.next == view.SendEnd && c.needsReport(c.next))

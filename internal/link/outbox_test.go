@@ -39,3 +39,37 @@ func TestUnreadableStreamOnBoardDoesNotBlockLaterStreams(t *testing.T) {
 	p.space.store.UpdateStream(3, func(stream *linktest.Stream) { stream.IsUnreadable = false })
 	p.waitUntil(10*time.Second, "the stream that has become readable", func() bool { return p.ground.store.ReceivedBytes == 2*streamBytes })
 }
+
+func TestUnreadableUplinkStreamsBlockOnlyTheirSuccessors(t *testing.T) {
+	const unreadable, alsoUnreadable, successor, other, otherBytes = 2, 4, 6, 8, 2e6
+	for name, endWait := range map[string]func(*linktest.Stream){
+		"readable":  func(stream *linktest.Stream) { stream.IsUnreadable = false },
+		"cancelled": func(stream *linktest.Stream) { stream.IsReleased, stream.Report.IsCut = true, true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newConnectedPair(t)
+			store := p.ground.store
+			for _, number := range []uint64{unreadable, alsoUnreadable} {
+				store.OpenStream(number, 1, fleet.PriorityNormal, 3e6)
+				store.UpdateStream(number, func(stream *linktest.Stream) { stream.IsUnreadable = true })
+			}
+			p.scheduler.RunFor(time.Second)
+			store.OpenStream(successor, 1, fleet.PriorityNormal, 10)
+			store.OpenStream(other, 1, fleet.PriorityNormal, otherBytes)
+			store.UpdateStream(other, func(stream *linktest.Stream) { stream.Report.Spec.Engineer++ })
+			p.waitUntil(time.Minute, "the other engineer's stream", func() bool { return p.space.store.ReceivedBytes >= otherBytes })
+			if store.Streams[successor].IsReleased {
+				t.Error("a command was released behind an unreadable opening")
+			}
+			if numbers := p.groundLink.ListUnreadableStreams(); len(numbers) == 0 || numbers[0] != unreadable {
+				t.Errorf("unreadable streams are %v, expected %d first", numbers, unreadable)
+			}
+			store.UpdateStream(unreadable, endWait)
+			store.UpdateStream(alsoUnreadable, endWait)
+			p.waitUntil(time.Minute, "the successor", func() bool { return p.space.store.Streams[successor] != nil })
+			if numbers := p.groundLink.ListUnreadableStreams(); len(numbers) != 0 {
+				t.Errorf("unreadable streams are %v, expected none", numbers)
+			}
+		})
+	}
+}

@@ -114,11 +114,12 @@ func (p *planner) removeCursor(c *cursor) {
 	p.unsealedBytes, c.demand = p.unsealedBytes-c.unsealedBytes, demand{}
 }
 
-// suspendCursor removes a cursor's demand until the next updateCursor, and keeps its class.
+// suspendCursor removes a cursor's demand until the next updateCursor, and keeps its class and its bytes in the spool.
 func (p *planner) suspendCursor(c *cursor) {
-	current := c.class
+	current, spooledBytes := c.class, max(c.queuedBytes-c.unsealedBytes, 0)
 	p.removeCursor(c)
-	c.class = current
+	c.class, c.queuedBytes = current, spooledBytes
+	current.queuedBytes += spooledBytes
 }
 
 func (p *planner) updateCursor(c *cursor, rank schedule.Rank, isLive, isRefill, isDelayed bool) {
@@ -217,6 +218,9 @@ func (o *outbox) releaseBytes(now time.Duration, limits horizon) (deadline time.
 		}
 		quantumBytes := max(min(horizonBytes, limits.unsealedBytes, maxQuantumBytes*releaseQuantumCount)/releaseQuantumCount/o.segmentBytes, 1) * o.segmentBytes
 		c, _ := selected.waiting.Min()
+		if o.blockSuccessor(c) {
+			continue
+		}
 		if selected.isSmall {
 			quantumBytes = custody.OpeningBytes
 		} else if c.needsOpening() && c.requested == 0 && o.segmentBytes > custody.OpeningBytes {

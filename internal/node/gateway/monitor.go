@@ -183,6 +183,11 @@ func (c *Core) describeLinks(status *api.Status, links []linkdriver.LinkStatus) 
 			addProblem(status, api.SeverityError, "link_version_refused", "install a release that has a version in common with it",
 				"%s has link protocol versions up to %d, and this gateway %d to %d", spacecraft.Name, link.RefusingVersion, session.SupportedVersions.Min, session.SupportedVersions.Max)
 		}
+		if numbers := link.UnreadableStreams; len(numbers) > 0 {
+			first := fleet.StreamID{Spacecraft: link.Spacecraft, Number: numbers[0]}
+			addProblem(status, api.SeverityWarning, "stream_unreadable", "repair the disk, or unblock the sender's later streams with `passvpn stream cancel "+first.String()+"`",
+				"the saved bytes of uplink stream %s cannot be read from disk (unreadable streams: %d)", first, len(numbers))
+		}
 	}
 }
 

@@ -122,13 +122,15 @@ func (g *Ground) Stop(spacecraft fleet.SpacecraftID) {
 type LinkStatus struct {
 	link.Status
 	Spacecraft fleet.SpacecraftID
+	// UnreadableStreams is the result of link.Ground.ListUnreadableStreams.
+	UnreadableStreams []uint64
 }
 
 // ListLinks returns the links that this gateway serves, by spacecraft ID.
 func (g *Ground) ListLinks() []LinkStatus {
 	statuses := make([]LinkStatus, 0, len(g.links))
 	for _, id := range slices.Sorted(maps.Keys(g.links)) {
-		statuses = append(statuses, LinkStatus{g.links[id].GetStatus(), id})
+		statuses = append(statuses, LinkStatus{g.links[id].GetStatus(), id, g.links[id].ListUnreadableStreams()})
 	}
 	return statuses
 }
