@@ -146,7 +146,7 @@ func (s *stream) dialRecord(record tcpsplice.Record) error {
 
 func (s *stream) completeHandshake(ctx context.Context) error {
 	for attempt := 0; ; attempt++ {
-		record, err := s.conn.WaitForHandshake(ctx)
+		record, err := s.waitForAnswer(ctx)
 		if err != nil {
 			return err
 		}

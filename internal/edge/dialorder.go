@@ -34,7 +34,9 @@ func (p *peer) getDialQueue(class orderClass) *dialQueue {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.dials[class] == nil {
-		p.dials[class] = &dialQueue{commits: semaphore.NewWeighted(retractionWeight), conns: map[*dialorder.Dial]*tcpsplice.Conn{}}
+		p.dials[class] = &dialQueue{
+			commits: semaphore.NewWeighted(retractionWeight), conns: map[*dialorder.Dial]*tcpsplice.Conn{}, interrupts: map[*dialorder.Dial]context.CancelFunc{},
+		}
 	}
 	return p.dials[class]
 }
@@ -49,6 +51,8 @@ type dialQueue struct {
 	mutex sync.Mutex
 	order dialorder.Queue
 	conns map[*dialorder.Dial]*tcpsplice.Conn
+	// interrupts end each dial's latest wait for a SYN-ACK.
+	interrupts map[*dialorder.Dial]context.CancelFunc
 }
 
 // queuedDial is one stream's entry in a dialQueue.
@@ -101,6 +105,7 @@ func (d *queuedDial) leaveQueue() {
 		d.completingCount.Add(-1)
 		d.completingCount = nil
 	}
+	delete(d.interrupts, d.dial)
 	if delete(d.conns, d.dial); d.onLeave != nil {
 		d.onLeave()
 	}
@@ -111,6 +116,23 @@ func (d *queuedDial) setConn(conn *tcpsplice.Conn) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.conns[d.dial] = conn
+}
+
+func (d *queuedDial) setInterrupt(interrupt context.CancelFunc) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.interrupts[d.dial] = interrupt
+}
+
+// interruptSilentDials has each silent dial that waits for a SYN-ACK attempt its suspension.
+func (q *dialQueue) interruptSilentDials() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for dial, interrupt := range q.interrupts {
+		if dial.IsSilent() {
+			interrupt()
+		}
+	}
 }
 
 // findAwaitedConn returns the earliest dial's connection if this dial must redial for it, or nil.

@@ -1,19 +1,21 @@
 package edge
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
 )
 
-// This file bounds the cost of streams to many closed ports, as after a port scan. A refused dial may be overtaken by those to other
+// This file bounds the cost of streams to many closed or silent ports, as after a port scan. Such a dial may be overtaken by those to other
 // targets, so it can become an offer again, which has no goroutine. It dials before any later offer of its own target.
 
 const (
-	// A refused dial is suspended while its class dials more targets than this.
+	// A refused or silent dial is suspended while its class dials more targets than this.
 	maxRedialledTargetCount = 128
 	// In each dialStallTimeout, resumedTargetCount targets dial again, none within minSuspension.
 	resumedTargetCount = 32
@@ -22,7 +24,22 @@ const (
 
 var errSuspended = errors.New("the dial waits as an offer")
 
-// suspendDial frees the stream, and reports true, if its refused dial is to be repeated much later.
+// waitForAnswer is WaitForHandshake, but returns errSuspended if the dial was proven silent and has been suspended.
+func (s *stream) waitForAnswer(ctx context.Context) (tcpsplice.Record, error) {
+	for {
+		attempt, interrupt := context.WithCancel(ctx)
+		s.order.setInterrupt(interrupt)
+		record, err := s.conn.WaitForHandshake(attempt)
+		if interrupt(); !errors.Is(err, context.Canceled) || ctx.Err() != nil {
+			return record, err
+		}
+		if s.suspendDial() {
+			return record, errSuspended
+		}
+	}
+}
+
+// suspendDial frees the stream, and reports true, if its refused or silent dial is to be repeated much later.
 func (s *stream) suspendDial() bool {
 	info := s.attachment.GetInfo()
 	return s.peer.offers.suspendDial(time.Now(), info.ID, &info.Spec, func() {
@@ -58,7 +75,7 @@ func (t *targetCounts) removeEndedDials() {
 // resumeOldestTargets reports whether suspended targets remain.
 func (q *offerQueue) resumeOldestTargets(now time.Time, class orderClass, start dialStarter) (hasMore bool) {
 	waiting := q.classes[class]
-	if now.Sub(waiting.resumedAt) >= dialStallTimeout && waiting.activeTargetCount.Load() < waiting.targetLimit {
+	if now.Sub(waiting.resumedAt) >= dialStallTimeout && waiting.activeTargetCount.Load() < minTargetLimit {
 		waiting.resumedAt = now
 		for count := 0; count < resumedTargetCount && len(waiting.suspended) > 0 && now.Sub(waiting.suspended[0].suspendedAt) >= minSuspension; count++ {
 			target := waiting.suspended[0]

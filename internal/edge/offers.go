@@ -15,8 +15,10 @@ const (
 	maxActiveDialCount = 128
 	// dialStallTimeout is how long a class's dials may all wait before an offer for another target may test whether their port is silent.
 	dialStallTimeout = time.Second
-	// minTargetLimit bounds the targets that one orderClass dials. The limit doubles in each dialStallTimeout in which all of them are silent.
+	// minTargetLimit bounds the targets that one orderClass dials. The limit doubles in each dialStallTimeout in which all of them are silent,
+	// up to maxTargetLimit. Further targets then get probes (targetprobe.go).
 	minTargetLimit = 2 * maxRedialledTargetCount
+	maxTargetLimit = 8 * minTargetLimit
 )
 
 type offer struct {
@@ -25,6 +27,7 @@ type offer struct {
 }
 
 type targetCounts struct {
+	key        dialorder.Target
 	offerCount int
 	dialCount  atomic.Int64
 	// dials has the target's dials in order, and some that have ended. The streams in suspended follow them.
@@ -32,6 +35,8 @@ type targetCounts struct {
 	suspended []fleet.StreamID
 	// suspendedAt is zero unless the target is in classOffers.suspended.
 	suspendedAt time.Time
+	// probeRank orders the targets for their next probe, lowest first.
+	probeRank int64
 }
 
 type startedDial struct {
@@ -65,6 +70,9 @@ type classOffers struct {
 	// suspended has the targets with suspended dials, oldest first.
 	suspended []*targetCounts
 	resumedAt time.Time
+	// isProbing says that probeTargets runs for the class.
+	isProbing     bool
+	lastProbeRank int64
 }
 
 func newOfferQueue() *offerQueue {
@@ -80,6 +88,7 @@ func (q *offerQueue) addOffer(id fleet.StreamID, spec *custody.Spec) {
 	waiting, target := q.findTarget(spec)
 	q.isQueued[id], waiting.offers = true, append(waiting.offers, offer{id, target})
 	target.offerCount++
+	waiting.prioritizeProbe(target)
 	sendSignal(q.changed)
 }
 
@@ -94,7 +103,7 @@ func (q *offerQueue) findTarget(spec *custody.Spec) (*classOffers, *targetCounts
 	}
 	waiting := q.classes[class]
 	if waiting.targets[target] == nil {
-		waiting.targets[target] = &targetCounts{}
+		waiting.targets[target] = &targetCounts{key: target}
 	}
 	return waiting, waiting.targets[target]
 }
@@ -105,10 +114,12 @@ func (q *offerQueue) startDials(now time.Time, start dialStarter) (hasMore bool)
 	defer q.mutex.Unlock()
 	for class, waiting := range q.classes {
 		isStalled := now.Sub(waiting.startedAt) >= dialStallTimeout
-		if activeCount := waiting.activeTargetCount.Load(); activeCount < minTargetLimit {
+		switch activeCount := waiting.activeTargetCount.Load(); {
+		case waiting.isProbing && waiting.targetLimit == maxTargetLimit && len(waiting.offers) > 0: // Offers replace the suspended dials at once.
+		case activeCount < minTargetLimit:
 			waiting.targetLimit = minTargetLimit
-		} else if isStalled && len(waiting.offers) > 0 {
-			waiting.targetLimit = 2 * activeCount
+		case isStalled && len(waiting.offers) > 0:
+			waiting.targetLimit = min(2*activeCount, maxTargetLimit)
 		}
 		for len(waiting.offers) > 0 {
 			next := waiting.offers[0]
@@ -158,6 +169,9 @@ func (p *peer) routeOffers() {
 		var stallCheck <-chan time.Time
 		if queue.startDials(time.Now(), p.startDial) {
 			stallCheck = time.After(dialStallTimeout)
+		}
+		for _, class := range queue.startProbing(time.Now()) {
+			p.workers.startTask(func() { p.probeTargets(class) })
 		}
 		select {
 		case <-queue.changed:

@@ -83,3 +83,20 @@ func TestRefusedDialsToManyPortsAreSuspendedInOrder(t *testing.T) {
 		t.Errorf("%d dials are active after minSuspension, expected %d more", len(active), resumedTargetCount)
 	}
 }
+
+func TestDialsToSilentPortsAreBoundedForEachClass(t *testing.T) {
+	const portCount = 20_000
+	queue, now := newOfferQueue(), time.Now()
+	for number := range uint64(portCount + 1) {
+		spec := &custody.Spec{Engineer: fleet.EngineerID(number / portCount), PayloadAddress: netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(number))}
+		queue.addOffer(fleet.StreamID{Number: number}, spec)
+	}
+	var dialCounts [2]int
+	for range 20 {
+		now = now.Add(dialStallTimeout)
+		queue.startDials(now, func(_ fleet.StreamID, class orderClass, _ func()) { dialCounts[class.engineer]++ })
+	}
+	if expected := [2]int{maxTargetLimit, 1}; dialCounts != expected {
+		t.Errorf("the engineers have %v dials, expected %v", dialCounts, expected)
+	}
+}

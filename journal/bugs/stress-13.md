@@ -1,7 +1,5 @@
 # stress-13: a port scan took 800 MiB and a core on the spacecraft
 
-Status: open. Fixed for ports that refuse. A scan of 20,000 ports that drop their SYNs still takes 768 MiB on board.
-
 Found by a model tester of stress.
 
 **Symptom.** 20,000 streams to closed ports kept 40,000 goroutines dialling until their deadline. A payload's scan of a device took up to 3 cores of the gateways.
@@ -11,9 +9,28 @@ Found by a model tester of stress.
 **Fix.** A class dials at most 256 targets. Beyond 128, a refused dial becomes an offer again, without a goroutine (`edge/dialsuspension.go`). It dials before any later stream to its target, and otherwise in turn, 32 targets a second.
 Gateways use the same queue. Afterwards the spacecraft had 284 goroutines, 0.29 cores and a peak of 191 MiB, and the gateways used 0.5 cores.
 
-Ports that do not answer at all are not suspended. If every dial is silent, the limit doubles each second, so that a stream to an open port behind them still connects. Such a scan is as costly as before.
-Suspending them by time would break the order of connections to a payload that was only off. A safe bound must first find a later port that answers, with probes that hold no stream, and then prove each batch silent. That was not attempted.
-
 **Test.** `TestRefusedDialsToManyPortsAreSuspendedInOrder`.
 
 **Cost.** With streams waiting for N closed ports, a port that opens is noticed after up to N/32 s, unless a new stream is sent to it.
+
+## Ports that never answer
+
+**Symptom.** A scan of 20,000 ports that drop their SYNs still took 768 MiB on board.
+
+**Cause.** If no dial was answered, the limit doubled each second, so that a stream to an open port behind them still connected. Suspending them by time would break the order of connections to a payload that is only off.
+
+**Fix.** The limit stops at 2,048 targets for each class. The other targets get probes, SYNs without a stream, 1,024 a second (`edge/targetprobe.go`).
+If a waiting offer's target answers, its answers prove the dials silent by the usual rule. They are then suspended, and the next offers dial. A suspended dial resumes when its port accepts a probe. No stream fails.
+
+**Test.** `TestDialsToSilentPortsAreBoundedForEachClass`, `TestScanOfSilentPortsKeepsOrderAndLosesNoStream`. One run each on the executables, with 20,000 ports:
+
+| | Before | After |
+|---|---|---|
+| Peak after 45 s | 764 MiB | 233 MiB |
+| Peak of the whole run | 1,055 MiB | 293 MiB |
+| Command of another engineer or customer | 0.3 s | 0.1 s |
+| The scanning engineer's next three commands | 2.5, 0.2, 0.2 s | 16, 3.6, 0.2 s |
+| Two streams to a scanned port that opens | 2.7 s | 16 s |
+| That engineer's command once the ports refuse | over 60 s | 0.1 s |
+
+**Cost.** The two slower rows, which need over 2,048 silent ports of one engineer, payload and priority. The limit counts targets: it does not bound the dials to one silent port while a stream to another port waits behind them.

@@ -65,7 +65,8 @@ type Dial struct {
 // AllowRetraction records that the earlier process sent no byte for a dial from AppendCommitted.
 func (d *Dial) AllowRetraction() { d.mayBeDelivered = false }
 
-func (d *Dial) isSilent() bool { return d.probeCount > MaxMissCount }
+// IsSilent reports whether dials to other targets may overtake this one.
+func (d *Dial) IsSilent() bool { return d.probeCount > MaxMissCount }
 
 func (d *Dial) isWaitingForHost() bool { return d.stage == stageDialling || d.stage == stageCompleting }
 
@@ -131,7 +132,7 @@ func (q *Queue) MaySendSYN(dial *Dial) bool {
 
 // RecordSYN records the start of a handshake. No answer to an earlier handshake of dial may be recorded after it.
 func (q *Queue) RecordSYN(dial *Dial, target Target, now time.Time) {
-	if dial.target, dial.dialledAt = target, now; dial.isSilent() && dial.stage == stageDialling {
+	if dial.target, dial.dialledAt = target, now; dial.IsSilent() && dial.stage == stageDialling {
 		return // A repeat after a refusal changes no turn.
 	}
 	if q.setStage(dial, stageDialling); dial.next != nil {
@@ -142,7 +143,7 @@ func (q *Queue) RecordSYN(dial *Dial, target Target, now time.Time) {
 // RecordAnswer records a SYN-ACK. It returns the earlier dials that must repeat their latest segment now.
 func (q *Queue) RecordAnswer(dial *Dial, now time.Time) (probes []*Dial) {
 	probes = q.probeEarlierDials(dial, now)
-	if dial.isSilent() {
+	if dial.IsSilent() {
 		q.clearProbeCounts(dial.target)
 	}
 	dial.probeCount, dial.wasAnswered = 0, true
@@ -164,6 +165,7 @@ func (q *Queue) NeedsHostProbe(dial *Dial) bool {
 }
 
 // RecordHostAnswer is RecordAnswer for a SYN that a committed dial sent at sentAt, from another port.
+// A dial that was never appended counts as the latest one.
 func (q *Queue) RecordHostAnswer(dial *Dial, sentAt, now time.Time) (probes []*Dial) {
 	dial.dialledAt = sentAt
 	probes = q.probeEarlierDials(dial, now)
@@ -173,15 +175,15 @@ func (q *Queue) RecordHostAnswer(dial *Dial, sentAt, now time.Time) (probes []*D
 }
 
 func (q *Queue) probeEarlierDials(dial *Dial, now time.Time) (probes []*Dial) {
-	for earlier := q.first; earlier != dial; earlier = earlier.next {
+	for earlier := q.first; earlier != dial && earlier != nil; earlier = earlier.next {
 		if !earlier.isWaitingForHost() {
 			continue
 		}
-		if earlier.isSilent() && earlier.target == dial.target && !dial.wasAnswered { // The port has opened.
+		if earlier.IsSilent() && earlier.target == dial.target && !dial.wasAnswered { // The port has opened.
 			earlier.probeCount = 0
 		}
 		switch {
-		case earlier.isSilent():
+		case earlier.IsSilent():
 			continue
 		case dial.wasAnswered && (earlier.probeCount == 0 || dial.dialledAt.Sub(earlier.probedAt) >= ProbeInterval):
 			earlier.probeCount++
@@ -195,7 +197,7 @@ func (q *Queue) probeEarlierDials(dial *Dial, now time.Time) (probes []*Dial) {
 
 // RecordRefusal records a RST in answer to the SYN of a dial that will be repeated.
 func (q *Queue) RecordRefusal(dial *Dial) {
-	if !dial.isSilent() {
+	if !dial.IsSilent() {
 		dial.probeCount = MaxMissCount + 1
 		q.setStage(dial, stageDialling)
 	}
@@ -284,7 +286,7 @@ func (q *Queue) iterateBlocking(yield func(*Dial) bool) {
 	isSilent := map[Target]bool{}
 	for dial := q.first; dial != nil; dial = dial.next {
 		switch {
-		case dial.isSilent():
+		case dial.IsSilent():
 			isSilent[dial.target] = true
 		case (dial.stage == stageAnswered || dial.stage == stageCommitted) && isSilent[dial.target]:
 		case !yield(dial):
