@@ -13,4 +13,4 @@ On the executables, with EIO injected by strace into 1 stream of 8 MB, 8 of 900 
 
 **Cost.** Later downlink streams overtake the unreadable one.
 
-**Not changed.** The uplink still waits ([pages-2](pages-2.md)): its streams connect in order, and each command that is released meanwhile could end in doubt.
+For the uplink, whose streams connect in order, see [pages-2](pages-2.md).
