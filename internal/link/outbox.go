@@ -100,6 +100,7 @@ func (o *outbox) updateStream(number uint64, view *custody.LinkStream) {
 	}
 	isRefillDue := c.view == nil || !o.isInPass || c.resetStaleRefill(view)
 	c.view, c.isLoading = view, false
+	c.requested = min(c.requested, view.SendEnd) // SendEnd falls if the stream stops before a requested release commits.
 	if c.skipBytes(view.SendStart, view.SendStart); isRefillDue {
 		o.scheduleRefill(c)
 	}

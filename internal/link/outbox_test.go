@@ -73,3 +73,18 @@ func TestUnreadableUplinkStreamsBlockOnlyTheirSuccessors(t *testing.T) {
 		})
 	}
 }
+
+func TestStreamThatIsLostDuringAReleaseIsStillOpened(t *testing.T) {
+	const streamBytes = 900e3
+	p := newConnectedPair(t)
+	store := p.space.store
+	store.CommitDelay = 100 * time.Millisecond
+	store.OpenStream(3, 1, fleet.PriorityNormal, streamBytes)
+	p.runTick() // The link requests the release.
+	store.UpdateStream(3, func(stream *linktest.Stream) {
+		stream.SendEnd, stream.Report.Stop = stream.SendLimit, custody.StopStateLost
+	})
+	store.OpenStream(5, 1, fleet.PriorityNormal, streamBytes)
+	p.waitUntil(10*time.Second, "the later stream", func() bool { return p.ground.store.ReceivedBytes == streamBytes })
+	p.waitUntil(10*time.Second, "the report of the loss", func() bool { return p.ground.store.Streams[3] != nil })
+}
