@@ -47,6 +47,9 @@ func TestOverrideSendsNoStreamThatALostLogMayHaveDelivered(t *testing.T) {
 		if spec := pair.ground.BuildLinkStream(pair.ground.getStream(number), pair.boot).Report.Spec; (spec == nil) != isRestarted {
 			t.Errorf("with isRestarted %t, the report has the spec %v", isRestarted, spec)
 		}
+		if !pair.ground.BuildLinkStream(pair.ground.getStream(number), pair.boot).NeedsHandshake {
+			t.Errorf("with isRestarted %t, NeedsHandshake is false", isRestarted)
+		}
 		pair.ground.saveReport(Report{Number: number, IsUnknown: true}) // Without a restart, its tombstone answers.
 		pair.requireState(number, StateFailed, 0, 100)
 		pair.requireState(dependent, StateFailed, 0, 7)

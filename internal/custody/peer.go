@@ -61,7 +61,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		view.IsReleased, view.WasReleased, view.SendLimit = false, true, 0
 	}
 	if stream.IsOverridden && !stream.IsPeerKnown {
-		view.StageableUntil = 0 // A spool could outlast the process that remembers the stream.
+		view.StageableUntil, view.NeedsHandshake = 0, true // A spool could outlast the process that remembers the stream.
 	}
 	if stream.IsOnlyOrdered && out.Saved == 0 && out.Cut == "" {
 		view.IsReleased = false // SendLimit does not stop the opening of an empty stream.

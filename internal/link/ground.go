@@ -131,6 +131,9 @@ func (g *Ground) Stop() {
 
 func (g *Ground) needsHandshake() bool { return g.initiator != nil || g.channel == nil }
 
+// isRefused reports whether the spacecraft refused the latest handshake.
+func (g *Ground) isRefused() bool { return g.refusingFence != fleet.Fence{} || g.refusingVersion != 0 }
+
 func (g *Ground) startHandshake() {
 	if g.initiator != nil {
 		return

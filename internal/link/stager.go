@@ -47,8 +47,8 @@ type Contact struct {
 	ID      fleet.ContactID
 	Station string
 	End     fleet.Time
-	// NextTwoWayAt, for a contact without a downlink, is the next planned start of two-way rates, or 0.
-	NextTwoWayAt fleet.Time
+	// EstimateTwoWayDelivery returns when byteCount bytes have arrived if they wait for the next two-way pass, or 0 if the plan lacks the volume. It may be nil.
+	EstimateTwoWayDelivery func(byteCount uint64) fleet.Time
 	// IsOverlapping says that another contact is in progress at its AOS.
 	IsOverlapping bool
 	// Listeners is as in spool.Update.
@@ -261,23 +261,47 @@ func (s *stager) listUnconfirmed() (unconfirmed []spool.Progress) {
 // A modem can report lock without a spacecraft, and one without a counter would fail every stream that was released before its start.
 func (s *stager) mayGoLive() bool {
 	isAwaitingAnswer := !s.ground.peer.HasCounter && s.contact.Rates.IsTwoWay() && !s.status.Hop.IsAnswered
-	return s.contact.IsLocked && !isAwaitingAnswer && (!s.isRestartSuspected || s.isUnanswerable) && !s.ground.needsHandshake() &&
+	// No handshake can finish without a downlink, and a permit needs only the boot that an earlier leader has committed.
+	isAwaitingHandshake := s.ground.needsHandshake() && (!s.isUnanswerable || s.ground.channel != nil || s.ground.isPreloading() || s.ground.isRefused())
+	return s.contact.IsLocked && !isAwaitingAnswer && (!s.isRestartSuspected || s.isUnanswerable) && !isAwaitingHandshake &&
 		s.contact.End.Sub(s.ground.config.Clock.Now()) > s.contact.RoundTrip+endingTime
 }
 
-// listHeldCustomers returns the customers with a new stream that a suspected restart could fail, and that the next two-way pass can still deliver.
+// listHeldCustomers returns the customers with a stream that needs a handshake, or with a new one that a suspected restart could fail, and that can wait for the next two-way pass.
 // Their other live streams wait too, because a release includes the openings of earlier streams.
 func (s *stager) listHeldCustomers() (customers []fleet.CustomerID) {
-	if !s.isRestartSuspected || s.contact.NextTwoWayAt == 0 {
+	needsHandshake := s.ground.needsHandshake()
+	if !s.isRestartSuspected && !needsHandshake {
 		return nil
 	}
+	smallArrival, backlogArrival := s.estimateHeldDelivery()
 	for _, c := range s.outbox.cursors {
-		if view := c.view; view.Report.Spec != nil && view.SendLimit == 0 && (!view.IsReleased || view.SendEnd > 0) &&
-			max(view.StageableUntil, view.Report.Spec.ConnectDeadline) > s.contact.NextTwoWayAt && !slices.Contains(customers, view.Customer) {
+		view, arrival := c.view, backlogArrival
+		if view.SendEnd <= custody.OpeningBytes {
+			arrival = smallArrival
+		}
+		isNew := view.Report.Spec != nil && view.SendLimit == 0 && (!view.IsReleased || view.SendEnd > 0)
+		canWait := isNew && arrival != 0 && max(view.StageableUntil, view.Report.Spec.ConnectDeadline) > arrival
+		if (canWait || needsHandshake && view.NeedsHandshake) && !slices.Contains(customers, view.Customer) {
 			customers = append(customers, view.Customer)
 		}
 	}
 	return customers
+}
+
+// estimateHeldDelivery applies EstimateTwoWayDelivery to the small streams, which go first, and to all streams. Both results are 0 unless a restart is suspected.
+func (s *stager) estimateHeldDelivery() (smallArrival, backlogArrival fleet.Time) {
+	if !s.isRestartSuspected || s.contact.EstimateTwoWayDelivery == nil {
+		return 0, 0
+	}
+	var smallBytes, backlogBytes uint64
+	for _, c := range s.outbox.cursors {
+		byteCount := openingCostBytes + c.view.SendEnd - c.view.SendStart
+		if backlogBytes += byteCount; c.view.SendEnd <= custody.OpeningBytes {
+			smallBytes += byteCount
+		}
+	}
+	return s.contact.EstimateTwoWayDelivery(smallBytes), s.contact.EstimateTwoWayDelivery(backlogBytes)
 }
 
 func (s *stager) computeHorizon() (limits horizon) {

@@ -227,7 +227,7 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 		contact.PassBytes, contact.VolumeBytes = max(countVolume(planned.Start), 1), countVolume(now)
 	}
 	if slices.ContainsFunc(planned.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 && rate.DownlinkBPS == 0 }) {
-		contact.NextTwoWayAt = findNextTwoWayStart(schedule.ListSpacecraftContacts(planned.Spacecraft, now, now.Add(fleet.MaxLifetime)), now)
+		contact.EstimateTwoWayDelivery = l.estimateTwoWayDelivery
 	}
 	contact.IsOverlapping = slices.ContainsFunc(schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.Start+1), func(other *fleet.Contact) bool {
 		return other.ContainsTime(planned.Start) && other.GetRate(planned.Start).UplinkBPS > 0 && (other.Start < planned.Start || other.Station < planned.Station)
@@ -238,6 +238,30 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 		}
 	}
 	return contact
+}
+
+// An estimate for held streams adds twoWayStartTime for the lock and the handshake, and 1/twoWayLossDivisor of their bytes for repairs.
+const (
+	twoWayStartTime   = 3 * time.Second
+	twoWayLossDivisor = 4
+)
+
+// estimateTwoWayDelivery implements link.Contact.EstimateTwoWayDelivery. It counts no contact of an unreachable station.
+func (l *groundLink) estimateTwoWayDelivery(byteCount uint64) (arrival fleet.Time) {
+	now, schedule := l.config.Clock.Now(), l.config.Control.GetPlan()
+	var reachable []*fleet.Contact
+	var unreachable []fleet.ContactID
+	for _, contact := range schedule.ListSpacecraftContacts(l.spacecraft.Name, now, now.Add(fleet.MaxLifetime)) {
+		if l.config.Backhaul.IsStationReachable(contact.Station) {
+			reachable = append(reachable, contact)
+		} else {
+			unreachable = append(unreachable, contact.ID)
+		}
+	}
+	if start := findNextTwoWayStart(reachable, now); start != 0 {
+		arrival, _ = schedule.OmitContacts(l.spacecraft.Name, unreachable).EstimateDelivery(l.spacecraft.Name, start.Add(twoWayStartTime), byteCount+byteCount/twoWayLossDivisor)
+	}
+	return arrival
 }
 
 // findNextTwoWayStart returns the earliest start of two-way rates after now, or 0.

@@ -209,3 +209,71 @@ func TestInterruptedUplinkOnlyPassRisksNoStreamThatOutlivesTheNextTwoWayPass(t *
 		}
 	}
 }
+
+// addLockLoss loses the frames of one station from fadeStart, and also its lock from start, until end.
+func (f *fixture) addLockLoss(stationName string, fadeStart, start, end float64) {
+	outages := []channel.Condition{{Window: channel.Window{Station: stationName, Spacecraft: "sat-1", Start: toTime(start), End: toTime(end)}, DelayMS: 10, Loss: 1}}
+	if fadeStart < start {
+		outages = append(outages, channel.Condition{Window: channel.Window{Station: stationName, Spacecraft: "sat-1", Start: toTime(fadeStart), End: toTime(start)}, DelayMS: 10, Loss: 0.9999999})
+	}
+	if err := f.radio.SetSchedule(channel.Schedule{Version: channel.ScheduleVersion, IsTrackedVisible: true, Conditions: outages}); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) openLiveStream(customer fleet.CustomerID, byteCount uint64, deadline float64) uint64 {
+	number := f.openStream(f.groundStore, customer, fleet.PriorityNormal, byteCount)
+	f.groundStore.UpdateStream(number, func(stream *linktest.Stream) {
+		stream.StageableUntil, stream.Report.Spec.ConnectDeadline = 0, toTime(deadline)
+	})
+	return number
+}
+
+func TestInterruptedUplinkOnlyPassCarriesWhatTheNextTwoWayPassCannot(t *testing.T) {
+	for name, uploadSizes := range map[string][]uint64{"one upload": {2e6}, "uploads that fit only separately": {40e3, 40e3, 40e3}} {
+		f := newFixtureWithConditions(t, 1, conditionsWithoutCounter, earlierPass, pass{"gs-2", 12, 40, uplinkBPS, 0, 10, 0}, pass{"gs-1", 60, 100, 64_000, 1e6, 10, 0})
+		f.addLockLoss("gs-2", 15, 15, 17)
+		f.runUntil(20)
+		var totalBytes float64
+		for _, byteCount := range uploadSizes {
+			f.openLiveStream(1, byteCount, 70)
+			totalBytes += float64(byteCount)
+		}
+		command := f.openLiveStream(2, 200, 70)
+		f.runUntil(40)
+		f.assertRange(name+": bytes on board", float64(f.spaceStore.ReceivedBytes), totalBytes, totalBytes)
+		if f.groundStore.Streams[command].IsReleased {
+			t.Errorf("%s: another customer's command was released, although the two-way pass can deliver it", name)
+		}
+	}
+}
+
+func TestInterruptedUplinkOnlyPassHoldsNoCommandForAnUnreachableStation(t *testing.T) {
+	f := newFixtureWithConditions(t, 1, conditionsWithoutCounter, earlierPass, pass{"gs-2", 12, 40, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 60, 100))
+	f.addLockLoss("gs-2", 15, 15, 17)
+	f.runUntil(20)
+	f.cutBackhaul("gs-1")
+	command := f.openLiveStream(1, 200, 70)
+	f.runUntil(40)
+	f.assertRange("bytes on board", f.countDurableBytes(command), 200, 200)
+}
+
+func TestNewLeaderSendsLiveStreamsInAnUplinkOnlyPass(t *testing.T) {
+	for _, applied := range []conditions{defaultConditions, conditionsWithoutCounter} {
+		for _, changeTime := range []float64{4, 15} {
+			f := newFixtureWithConditions(t, 1, applied, earlierPass, pass{"gs-2", 12, 40, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 60, 100))
+			f.runUntil(changeTime)
+			f.changeLeader()
+			command, overridden := f.openLiveStream(1, 200, 90), f.openLiveStream(2, 200, 90)
+			f.groundStore.UpdateStream(overridden, func(stream *linktest.Stream) { stream.NeedsHandshake = true })
+			f.runUntil(40)
+			name := fmt.Sprintf("%+v, leader change at %g s: ", applied, changeTime)
+			f.assertRange(name+"bytes of the command", f.countDurableBytes(command), 200, 200)
+			if f.spaceStore.Streams[overridden] != nil {
+				t.Error(name + "a stream with NeedsHandshake was opened before a handshake")
+			}
+			f.runUntil(65)
+			f.assertRange(name+"bytes of the stream with NeedsHandshake", f.countDurableBytes(overridden), 200, 200)
+		}
+	}
+}
