@@ -23,6 +23,17 @@ type stallDetector struct {
 	// confirmedEnds has the confirmed position of each stream with a transmitted and unconfirmed opening or byte when deadline was set.
 	// It is 0 before the opening, and then 1 + SendStart.
 	confirmedEnds map[uint64]uint64
+	// isPaused says that no report could arrive at observedAt.
+	isPaused   bool
+	observedAt time.Duration
+}
+
+// setPaused excludes the time in which no report can arrive from the timeout.
+func (d *stallDetector) setPaused(now time.Duration, isPaused bool) {
+	if d.isPaused {
+		d.deadline += now - d.observedAt
+	}
+	d.isPaused, d.observedAt = isPaused, now
 }
 
 // selectFasterOneWay returns the preferred route's stager if that has no downlink and is faster than all two-way routes, or else nil.
@@ -41,6 +52,7 @@ func (g *Ground) selectFasterOneWay(now time.Duration) *stager {
 		if s.isUnanswerable = isOneWay && twoWayRate == 0; isOneWay && (isAnswered || g.peer.HasCounter) {
 			s.isRestartSuspected = false
 		}
+		s.stall.setPaused(now, !isAnswered)
 	}
 	if twoWayRate == 0 || g.channel == nil {
 		return nil

@@ -258,6 +258,16 @@ func TestInterruptedUplinkOnlyPassHoldsNoCommandForAnUnreachableStation(t *testi
 	f.assertRange("bytes on board", f.countDurableBytes(command), 200, 200)
 }
 
+func TestFasterOneWayStationContinuesAfterAFadeOfTheTwoWayOne(t *testing.T) {
+	const fastBPS = 8e6
+	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 80, 64_000, 1e6, 10, 0}, pass{"gs-2", 11, 80, fastBPS, 0, 10, 0})
+	f.addFade("gs-1", 14, 39)
+	f.runUntil(4)
+	f.addBacklog(f.groundStore, 1, 1e9)
+	uplink, _ := f.measureGoodput(45, 75)
+	f.assertRange("utilization", uplink/fastBPS, 0.75, 1)
+}
+
 func TestNewLeaderSendsLiveStreamsInAnUplinkOnlyPass(t *testing.T) {
 	for _, applied := range []conditions{defaultConditions, conditionsWithoutCounter} {
 		for _, changeTime := range []float64{4, 15} {
