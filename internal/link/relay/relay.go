@@ -28,6 +28,8 @@ const (
 	takeoverTimeout = 500 * time.Millisecond
 	// Feedback on preloaded bytes arrives within preloadTimeout of the first handshake.
 	preloadTimeout = time.Second
+	// Frames are presumed lost for this long before the radio reports a loss of lock.
+	lockLossDelay = 4 * time.Second
 	// A receive-only contact is announced from this long after its AOS until this long before its LOS.
 	listenerStartMargin = time.Second
 	listenerEndMargin   = 500 * time.Millisecond
@@ -101,7 +103,13 @@ func (r *Relay) IsInteractive(now time.Duration) bool { return now < r.interacti
 // SetConditions must precede the other methods after any change.
 func (r *Relay) SetConditions(now time.Duration, conditions Conditions) {
 	r.conditions = conditions
-	if r.dialer != nil && (conditions.Rates.Send == 0 || r.dialer.IsOneWay() != (conditions.Rates.Receive == 0)) {
+	switch {
+	case r.dialer == nil:
+	case conditions.Rates.Send == 0 && r.dialer.IsOneWay():
+		// A one-way hop confirms nothing, so a whole rewind would repeat everything since AOS before any new byte.
+		r.spool.RewindRecent(r.dialer.CountUnprotectedMessages(now - lockLossDelay))
+		r.discardDialer()
+	case conditions.Rates.Send == 0 || r.dialer.IsOneWay() != (conditions.Rates.Receive == 0):
 		r.closeHop()
 	}
 	if r.openHop(now); r.dialer != nil {
@@ -121,7 +129,9 @@ func (r *Relay) openHop(now time.Duration) {
 	for lane := range r.lanePermits {
 		r.lanePermits[lane] = map[int]bool{0: true} // The hello has permit 0.
 	}
-	if r.dialer.IsOneWay() && !r.leader.isPresumedOneWay {
+	if !r.dialer.IsOneWay() {
+		r.spool.FinishRewind()
+	} else if !r.leader.isPresumedOneWay {
 		r.spool.EndPresumptions()
 	}
 	r.sendState()
@@ -130,10 +140,14 @@ func (r *Relay) openHop(now time.Duration) {
 
 func (r *Relay) closeHop() {
 	if r.dialer != nil {
-		r.dialer, r.mutedUntil, r.recalls = nil, 0, hopRecalls{}
 		r.spool.Rewind()
-		r.spool.ResumeStreams()
+		r.discardDialer()
 	}
+}
+
+func (r *Relay) discardDialer() {
+	r.dialer, r.mutedUntil, r.recalls = nil, 0, hopRecalls{}
+	r.spool.ResumeStreams()
 }
 
 func (r *Relay) sendState() {
@@ -293,6 +307,7 @@ func (r *Relay) advanceTakeover(now time.Duration) {
 func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
 	if r.dialer.IsOneWay() && r.spool.Peek() == nil {
 		r.spool.EndPresumptions()
+		r.spool.FinishRewind()
 	}
 	entry, lane := r.spool.Peek(), hop.LaneBulk
 	// The next one-way pass continues after these bytes, so their parity must precede LOS.

@@ -36,6 +36,8 @@ type Stored struct {
 	IsSmall bool
 
 	isSent, isRemoved bool
+	// sentNumber is the spool's sentCount after the entry's latest transmission.
+	sentNumber uint64
 	// queueCount is the number of streams that still need the entry.
 	queueCount int
 }
@@ -71,6 +73,9 @@ type Spool struct {
 	// deferred has the streams with a presumption in place of turns, so that the others go first.
 	turns, bypass, deferred schedule.Scheduler[*queue]
 	bypassBytes, heldBytes  int
+	sentCount               uint64
+	// postponedEnd, unless 0, is the highest sentNumber that RewindRecent has left to FinishRewind.
+	postponedEnd uint64
 }
 
 // New returns an empty spool.
@@ -166,7 +171,7 @@ func (s *Spool) PresumeEntry(entry *Stored) {
 // ListTransmitted returns how far each stream was transmitted. It leaves out commands, for which a round trip costs more than a repeat.
 func (s *Spool) ListTransmitted() (transmitted []Progress) {
 	for _, q := range sortQueues(s.sent) {
-		if q.nextIndex > 0 && q.savedBytes > maxSmallBytes && q.item.GetRank().Priority != fleet.PriorityExpedited {
+		if q.nextIndex > 0 && !q.isCommand() {
 			transmitted = append(transmitted, Progress{Stream: q.stream, Position: q.pieces[q.nextIndex-1].End})
 		}
 	}
@@ -180,6 +185,10 @@ func (s *Spool) EndPresumptions() {
 		s.updateQueue(q)
 	}
 	s.presumed = nil
+}
+
+func (q *queue) isCommand() bool {
+	return q.savedBytes <= maxSmallBytes || q.item.GetRank().Priority == fleet.PriorityExpedited
 }
 
 func (q *queue) needsTransmission(piece queuedPiece) bool {
@@ -245,7 +254,36 @@ func (s *Spool) Rewind() {
 		q.nextIndex = 0
 		s.updateQueue(q)
 	}
-	s.sent = map[uint64]*queue{}
+	s.sent, s.postponedEnd = map[uint64]*queue{}, 0
+}
+
+// RewindRecent is Rewind for commands, openings and the last entryCount transmissions. The other segments wait for FinishRewind.
+func (s *Spool) RewindRecent(entryCount uint64) {
+	s.postponedEnd = max(s.postponedEnd, s.sentCount-min(entryCount, s.sentCount))
+	s.rewindPieces(func(q *queue, piece queuedPiece) bool {
+		return q.isCommand() || piece.Start == 0 || piece.entry.sentNumber > s.postponedEnd
+	})
+}
+
+// FinishRewind has the segments transmitted again that RewindRecent has postponed.
+func (s *Spool) FinishRewind() {
+	if s.postponedEnd > 0 {
+		s.rewindPieces(func(_ *queue, piece queuedPiece) bool { return piece.entry.sentNumber <= s.postponedEnd })
+		s.postponedEnd = 0
+	}
+}
+
+func (s *Spool) rewindPieces(isSelected func(*queue, queuedPiece) bool) {
+	queues := sortQueues(s.sent)
+	for _, q := range queues {
+		for _, piece := range q.pieces {
+			piece.entry.isSent = piece.entry.isSent && !isSelected(q, piece)
+		}
+	}
+	for _, q := range queues { // Streams can share an entry, so all entries are reset first.
+		q.nextIndex = 0
+		s.updateQueue(q)
+	}
 }
 
 // updateQueue schedules a stream by its next piece, and notes it for the next status.
@@ -345,6 +383,8 @@ func (s *Spool) MarkSent(entry *Stored) {
 		s.bypassBytes += byteCount
 	}
 	s.bypassBytes, entry.isSent = max(s.bypassBytes-byteCount/bypassShareDivisor, 0), true
+	s.sentCount++
+	entry.sentNumber = s.sentCount
 	for _, piece := range entry.Pieces {
 		if q := s.queues[piece.Stream]; q != nil {
 			if s.sent[q.stream] = q; piece.Start == 0 {

@@ -287,3 +287,27 @@ func TestNewLeaderSendsLiveStreamsInAnUplinkOnlyPass(t *testing.T) {
 		}
 	}
 }
+
+func TestUplinkOnlyStationContinuesAfterALossOfLock(t *testing.T) {
+	for name, test := range map[string]struct{ fadeStart, byteCount float64 }{
+		"sudden loss": {52, 14e6}, "fade before the loss": {49, 14e6}, "long fade, with time for a repeat": {20, 4e6},
+	} {
+		f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, 92, uplinkBPS, 0, 10, 0})
+		f.addLockLoss("gs-2", test.fadeStart, 52, 53)
+		f.runUntil(4)
+		upload := f.openStream(f.groundStore, 1, fleet.PriorityNormal, uint64(test.byteCount))
+		f.runUntil(93)
+		f.assertRange(name+": durable bytes", f.countDurableBytes(upload), test.byteCount, test.byteCount)
+	}
+}
+
+func TestUplinkOnlyStationRepeatsCommandsAfterALossOfLock(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, 92, uplinkBPS, 0, 10, 0})
+	f.addLockLoss("gs-2", 20, 52, 53)
+	f.runUntil(4)
+	f.openStream(f.groundStore, 2, fleet.PriorityBulk, 1e9)
+	f.runUntil(22)
+	command := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 200)
+	f.runUntil(56)
+	f.assertRange("bytes of the command", f.countDurableBytes(command), 200, 200)
+}
