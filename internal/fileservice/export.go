@@ -104,6 +104,9 @@ type exporter struct {
 	mover     inbox.PartMover
 	// listedParts were waiting in the inbox when the moved parts were last listed.
 	listedParts []inbox.Stream
+	listedAt    time.Time
+	// incompleteCount counts the files that lack parts.
+	incompleteCount int
 	// streams is the latest listing by ID. isWaiting has the parts in it that only lack their file's other parts.
 	streams   map[string]custody.StreamInfo
 	isWaiting map[string]bool
@@ -164,7 +167,7 @@ func (e *exporter) exportStreams(ctx context.Context) error {
 		}
 	}
 	e.updateExport(e.scope.Customer, func(export *customerExport) { export.pending[e] = pending })
-	if _, err = e.collector.CollectStreams(ctx, e.mover.AddMovedParts(streams)); err == nil {
+	if e.incompleteCount, err = e.collector.CollectStreams(ctx, e.mover.AddMovedParts(streams)); err == nil {
 		e.isWaiting = map[string]bool{}
 		for id := range e.streams {
 			e.isWaiting[id] = true
@@ -173,11 +176,12 @@ func (e *exporter) exportStreams(ctx context.Context) error {
 	return errors.Join(err, e.movePausedParts(ctx, arriving))
 }
 
-// movePausedParts moves the waiting parts to the bucket if the stream arriving is paused. It first lists those that another leader may have moved.
+// movePausedParts moves the waiting parts to the bucket if the stream arriving is paused. It first lists those that another leader may have moved, or a user copied.
 func (e *exporter) movePausedParts(ctx context.Context, arriving fleet.StreamID) error {
 	parts := e.mover.ListWaitingParts(&e.collector)
 	var listErr error
-	if !slices.Equal(parts, e.listedParts) {
+	if !slices.Equal(parts, e.listedParts) || e.incompleteCount > 0 && time.Since(e.listedAt) >= maxExportRetryDelay {
+		e.listedAt = time.Now()
 		var hasNewPart bool
 		if hasNewPart, listErr = e.mover.LoadMovedParts(ctx); listErr == nil {
 			e.listedParts = parts
@@ -205,14 +209,13 @@ func (e *exporter) movePausedParts(ctx context.Context, arriving fleet.StreamID)
 // reportFailure publishes at most one event in each failureEventInterval, from all gateways together.
 func (e *exporter) reportFailure(ctx context.Context, failure *inbox.StreamError) {
 	e.updateExport(e.scope.Customer, func(export *customerExport) { export.totals.FailureCount++ })
-	event := e.buildEvent(custody.EventStoreFailed, failure.Stream)
+	event := e.buildEvent(custody.EventStoreFailed, e.streams[failure.Stream.ID])
 	event.Reason = protocol.BuildFailure(failure).Message
 	key := fmt.Sprint("failure/", e.Clock.Now().ToTime().Truncate(failureEventInterval).Unix())
 	_ = e.putRecord(ctx, custody.Record{RecordScope: e.scope, Key: key}, event) // The next failure repeats it.
 }
 
-func (e *exporter) buildEvent(kind custody.EventKind, stream inbox.Stream) custody.Event {
-	info := e.streams[stream.ID]
+func (e *exporter) buildEvent(kind custody.EventKind, info custody.StreamInfo) custody.Event {
 	return custody.Event{
 		Kind: kind, Customer: e.scope.Customer, Stream: fleet.StreamID{Spacecraft: e.scope.Spacecraft}, Lag: e.Clock.Now().Sub(info.OpenedAt),
 		DeviceAddress: info.Spec.DeviceAddress, PayloadAddress: netip.AddrPortFrom(info.Spec.PayloadAddress.Addr(), protocol.Port),
@@ -240,9 +243,32 @@ func (e *exporter) isDuplicateFile(ctx context.Context, file inbox.StoredFile, s
 	return true, err
 }
 
+// describeMovedPart returns the stream from which a moved part came, or one that is opened now if the history lacks it.
+func (e *exporter) describeMovedPart(ctx context.Context, part inbox.Stream) custody.StreamInfo {
+	if id, err := fleet.ParseStreamID(part.ID); err == nil {
+		if info, err := e.Shards.GetStream(ctx, id); err == nil {
+			return info
+		}
+	}
+	info := custody.StreamInfo{OpenedAt: e.Clock.Now()}
+	if registry := e.GetRegistry(); registry != nil {
+		if payload := registry.GetPayloadByName(part.Payload); payload != nil && payload.Customer == e.scope.Customer {
+			info.Spec.PayloadAddress = netip.AddrPortFrom(payload.Address, protocol.Port)
+		}
+	}
+	return info
+}
+
 // FinishStreams implements inbox.Source. The record keeps a new leader from repeating the events.
 func (e *exporter) FinishStreams(ctx context.Context, streams []inbox.Stream, files []inbox.StoredFile) error {
-	if len(streams) == 0 { // The bucket still had the parts of a file that was finished earlier.
+	var key string
+	var info custody.StreamInfo
+	switch {
+	case len(streams) > 0:
+		key, info = streams[0].ID, e.streams[streams[len(streams)-1].ID]
+	case len(files) > 0 && files[0].IsCreated:
+		key, info = files[0].Stream.ID, e.describeMovedPart(ctx, files[0].Stream)
+	default: // The bucket still had the parts of a file that was finished earlier.
 		return nil
 	}
 	var events []custody.Event
@@ -253,17 +279,18 @@ func (e *exporter) FinishStreams(ctx context.Context, streams []inbox.Stream, fi
 		} else if isDuplicate {
 			continue
 		}
-		event := e.buildEvent(custody.EventStored, streams[len(streams)-1])
+		event := e.buildEvent(custody.EventStored, info)
 		event.Path, event.SavedBytes, event.DeliveredBytes = file.Location, uint64(file.Bytes), uint64(file.Bytes)
 		events, storedBytes = append(events, event), storedBytes+uint64(file.Bytes)
 	}
-	err := e.putRecord(ctx, custody.Record{RecordScope: e.scope, Key: streams[0].ID}, events...)
+	err := e.putRecord(ctx, custody.Record{RecordScope: e.scope, Key: key}, events...)
 	if err == nil {
 		e.updateExport(e.scope.Customer, func(export *customerExport) {
 			export.totals.StoredFileCount += uint64(len(events))
 			export.totals.StoredBytes += storedBytes
 		})
 	}
+	err = ignoreConflict(err)
 	for _, stream := range streams {
 		if err = ignoreConflict(err); err == nil {
 			err = e.DiscardStream(ctx, stream)

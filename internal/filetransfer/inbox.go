@@ -71,7 +71,7 @@ func (c *Client) NewReceiver(options ReceiveOptions) (r *Receiver, err error) {
 	parts := r.openPartStore()
 	removeAbandonedFiles(parts.root, parts.directory)
 	r.mover.Inbox, r.mover.Store, r.mover.FreeStream = r, parts, r.freeStream
-	r.collector.Source, r.collector.Destination = &r.mover, options.Destination
+	r.collector.Source, r.collector.Destination, r.collector.CanMovedPartsChange = &r.mover, options.Destination, true
 	protocol.PruneDirectory(c.state, receivedDirectory, 0, fleet.InboxRetention)
 	return r, cmp.Or(err, c.state.MkdirAll(receivedDirectory, 0o700))
 }

@@ -157,6 +157,10 @@ func (b *Bucket) CheckAccess(ctx context.Context) error {
 
 // FindDigest returns the digest in an object's metadata.
 func (b *Bucket) FindDigest(ctx context.Context, name string) (digest protocol.Digest, isPresent bool, err error) {
+	// SeaweedFS reads a backslash as a slash. For a key that ends with one, it creates a directory, drops the content and answers 200.
+	if !fs.ValidPath(strings.ReplaceAll(name, `\`, "/")) {
+		return digest, false, b.wrapError(name, fmt.Errorf("%w: a store may take the key's backslash for a separator", fs.ErrInvalid))
+	}
 	info, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
 	switch minio.ToErrorResponse(err).StatusCode {
 	case http.StatusNotFound:

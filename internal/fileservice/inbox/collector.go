@@ -49,12 +49,16 @@ type Collector struct {
 	AcquireSlot func() (release func())
 	// LoadEarlierParts, unless nil, returns parts that the argument of CollectStreams lacks. It is only called if that has a part or abandons one.
 	LoadEarlierParts func(ctx context.Context) []Stream
+	// CanMovedPartsChange says that another program may complete a moved part without changing its length, so that each call reads an incomplete one again.
+	CanMovedPartsChange bool
 
 	mutex sync.Mutex
 	// partHeaders has the streams that are known to be parts.
 	partHeaders map[Stream]protocol.Receipt
 	// waitingParts are those that the latest call left only because their file is incomplete.
 	waitingParts []Stream
+	// incompleteParts has the moved parts that could not be read to their end.
+	incompleteParts map[Stream]bool
 	// abandonments has the streams in which an agent ends a transfer without all its parts, with the transfer's ID.
 	abandonments map[Stream]string
 	// rejectedNames has the error for each name that the destination could not create in the current call.
@@ -87,7 +91,15 @@ func (c *Collector) CollectStreams(ctx context.Context, streams []Stream) (int, 
 		earlier := c.LoadEarlierParts(ctx)
 		streams, readErr = slices.Concat(earlier, streams), errors.Join(readErr, visitConcurrently(c.AcquireSlot, earlier, collectStream))
 	}
+	// A moved part whose header is unknown may complete any file of its payload.
+	hasUnreadPart := map[string]bool{}
+	for _, stream := range streams {
+		if _, isKnown := c.partHeaders[stream]; !isKnown && isMovedPart(stream) {
+			hasUnreadPart[stream.Payload] = true
+		}
+	}
 	discardErr := c.discardAbandonedParts(ctx)
+	c.updateIncompleteParts(ctx)
 	var incompleteCount atomic.Int64
 	partsErr := visitConcurrently(c.AcquireSlot, c.groupParts(streams), func(parts []Stream) error {
 		return retryAfterNameConflict(func() error {
@@ -98,6 +110,9 @@ func (c *Collector) CollectStreams(ctx context.Context, streams []Stream) (int, 
 			if !isComplete && err == nil {
 				c.mutex.Lock()
 				defer c.mutex.Unlock()
+				if hasUnreadPart[parts[0].Payload] {
+					parts = omitLastInboxPart(parts)
+				}
 				c.waitingParts = append(c.waitingParts, parts...)
 			}
 			return err
@@ -185,7 +200,7 @@ func (c *Collector) collectStream(ctx context.Context, stream Stream) error {
 	if errors.Is(err, errIncompleteCopy) && len(files) > 0 {
 		err, storeErr = nil, nil // The stored files are reported with this stream. The agent sends the rest again.
 	}
-	if errors.Is(err, errIncompleteCopy) {
+	if errors.Is(err, errIncompleteCopy) && !isMovedPart(stream) {
 		err = c.Source.DiscardStream(ctx, stream)
 	} else if err = cmp.Or(err, storeErr); err == nil && !isDeferred {
 		slices.SortFunc(files, func(a, b StoredFile) int { return cmp.Compare(a.Path, b.Path) })

@@ -41,6 +41,8 @@ type StoredFile struct {
 	Location string
 	// OriginID is the stream from which an OriginRecorder had the file already, or "".
 	OriginID string
+	// IsCreated says that the destination did not have the file before.
+	IsCreated bool
 }
 
 const (
@@ -76,7 +78,7 @@ func listCandidateNames(payload string, file protocol.File) []string {
 		extension := path.Ext(name)
 		return path.Join(payload, strings.TrimSuffix(name, extension)+"."+file.Digest.String()[:16]+extension)
 	}
-	baseName := []rune(path.Base(file.Path))
+	baseName := []rune(strings.ReplaceAll(path.Base(file.Path), `\`, "_"))
 	shortName := protocol.HashNames(file.Path)[:8] + "-" + string(baseName[max(len(baseName)-maxFallbackRunes, 0):])
 	return []string{path.Join(payload, file.Path), addDigest(file.Path), addDigest(shortName)}
 }
@@ -128,6 +130,7 @@ func (c *Collector) storeFile(ctx context.Context, stream Stream, header protoco
 	}
 	switch {
 	case err == nil:
+		file.IsCreated = true
 		return file, nil
 	case input.err.Load() != nil:
 		return file, *input.err.Load()

@@ -41,7 +41,7 @@ func (c *Collector) collectParts(ctx context.Context, parts []Stream) (isComplet
 	var selected []Stream
 	var endOffset int64
 	for _, stream := range parts {
-		if part := c.partHeaders[stream]; part.Offset == endOffset && part.PartBytes > 0 {
+		if part := c.partHeaders[stream]; part.Offset == endOffset && part.PartBytes > 0 && !c.isIncompletePart(stream) {
 			selected, endOffset = append(selected, stream), endOffset+part.PartBytes
 		}
 	}
@@ -70,16 +70,49 @@ func (c *Collector) collectParts(ctx context.Context, parts []Stream) (isComplet
 	return true, wrapError(parts[0], err)
 }
 
-// copyParts stops at an incomplete part, and discards it.
+// omitLastInboxPart returns parts without one that must stay in the inbox, because a gateway collects only while that has a stream.
+func omitLastInboxPart(parts []Stream) []Stream {
+	parts = slices.DeleteFunc(slices.Clone(parts), isMovedPart)
+	return parts[:max(len(parts)-1, 0)]
+}
+
+func (c *Collector) isIncompletePart(part Stream) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.incompleteParts[part]
+}
+
+// updateIncompleteParts forgets the incomplete parts that are gone, have another length, or have been completed.
+func (c *Collector) updateIncompleteParts(ctx context.Context) {
+	earlier := c.incompleteParts
+	c.incompleteParts = map[Stream]bool{}
+	for part := range earlier {
+		if _, isListed := c.partHeaders[part]; isListed && (!c.CanMovedPartsChange || c.copyPart(ctx, part, io.Discard) != nil) {
+			c.incompleteParts[part] = true
+		}
+	}
+}
+
+func (c *Collector) copyPart(ctx context.Context, part Stream, output io.Writer) error {
+	return c.readStream(ctx, part, func(header protocol.Receipt, content io.Reader) error {
+		_, err := io.CopyN(output, content, header.PartBytes)
+		return err
+	})
+}
+
+// copyParts stops at an incomplete part, and discards it if it is in the inbox.
+// A moved one stays until its file is stored or abandoned, because it may be the only copy, which another program is still writing.
 func (c *Collector) copyParts(ctx context.Context, parts []Stream, output io.Writer) error {
 	for _, stream := range parts {
-		err := c.readStream(ctx, stream, func(header protocol.Receipt, content io.Reader) error {
-			_, err := io.CopyN(output, content, header.PartBytes)
+		switch err := c.copyPart(ctx, stream, output); {
+		case errors.Is(err, errIncompleteCopy) && isMovedPart(stream):
+			c.mutex.Lock()
+			c.incompleteParts[stream] = true
+			c.mutex.Unlock()
 			return err
-		})
-		if errors.Is(err, errIncompleteCopy) {
+		case errors.Is(err, errIncompleteCopy):
 			return cmp.Or(c.Source.DiscardStream(ctx, stream), err)
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 	}

@@ -1,0 +1,94 @@
+package fileservice
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/bucket"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// namedFileSource has, in each stream, a file whose path is the stream's ID.
+type namedFileSource struct{ inbox.Source }
+
+func (namedFileSource) CopyStream(_ context.Context, stream inbox.Stream, output io.Writer) error {
+	content := []byte("scene")
+	file := protocol.File{Path: stream.ID, Bytes: int64(len(content)), Digest: sha256.Sum256(content)}
+	_, _ = output.Write(protocol.EncodeMessage(protocol.Receipt{Status: protocol.StatusOK, File: file}))
+	return protocol.Compress(output, zstd.SpeedFastest, func(encoder *zstd.Encoder) error { return protocol.CopyFrom(bytes.NewReader(content))(encoder) })
+}
+
+func (namedFileSource) FinishStreams(context.Context, []inbox.Stream, []inbox.StoredFile) error {
+	return nil
+}
+
+func TestKeyIsAFileInAStoreThatSplitsAtBackslashes(t *testing.T) {
+	keys := make(chan string, 8)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			keys <- strings.TrimPrefix(request.URL.Path, "/imagery/")
+		} else {
+			writer.WriteHeader(http.StatusNotFound)
+		}
+	}))
+	defer server.Close()
+	store, err := bucket.New(fleet.Bucket{URL: "s3://imagery", Endpoint: server.URL, AccessKeyID: "key", SecretAccessKey: "secret"}, "", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	for name, isKept := range map[string]bool{`day\scene`: true, `scene\`: false, `scene.raw\`: false, `\`: false, `..\..\scene`: false, `day\.`: false} {
+		collector := inbox.Collector{Source: namedFileSource{}, Destination: store}
+		if _, err := collector.CollectStreams(t.Context(), []inbox.Stream{{ID: name, Payload: "camera"}}); err != nil {
+			t.Fatal(err)
+		}
+		if key := <-keys; !fs.ValidPath(strings.ReplaceAll(key, `\`, "/")) || isKept != (key == "camera/"+name) {
+			t.Errorf("%s has the key %s; expected to keep its name: %t", name, key, isKept)
+		}
+	}
+}
+
+func TestFileOfOnlyMovedPartsHasAnEventWhenItIsCreated(t *testing.T) {
+	for isCreated, expectedCount := range map[bool]int{true: 1, false: 0} {
+		shards := &recordingShards{}
+		e := &exporter{Service: &Service{Config: Config{Shards: shards, Clock: shards}, exports: map[fleet.CustomerID]*customerExport{}}}
+		err := e.FinishStreams(t.Context(), nil, []inbox.StoredFile{{Stream: inbox.Stream{ID: "1-3"}, IsCreated: isCreated}})
+		if err != nil || len(shards.puts) != expectedCount || isCreated && len(shards.puts[0].Events) != 1 {
+			t.Errorf("with IsCreated %t, got the records %+v and error %v, expected %d events", isCreated, shards.puts, err, expectedCount)
+		}
+	}
+}
+
+// listedPartStore only lists lengths.
+type listedPartStore struct {
+	inbox.PartStore
+	lengths map[string]int64
+}
+
+func (s listedPartStore) ListParts(context.Context) (map[string]int64, error) { return s.lengths, nil }
+
+func TestPartsThatAreCopiedToTheBucketAreFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lengths := map[string]int64{}
+		e := &exporter{mover: inbox.PartMover{Store: listedPartStore{lengths: lengths}}, incompleteCount: 1}
+		_ = e.movePausedParts(t.Context(), fleet.StreamID{})
+		lengths["1-1.A@camera"] = 1
+		time.Sleep(maxExportRetryDelay)
+		if err := e.movePausedParts(t.Context(), fleet.StreamID{}); err != nil || len(e.mover.AddMovedParts(nil)) != 1 {
+			t.Errorf("got the parts %v and error %v, expected the copied part", e.mover.AddMovedParts(nil), err)
+		}
+	})
+}
