@@ -58,7 +58,7 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 	if isListing := t.Request.Operation == protocol.OperationList; receiptErr != nil || isListing && err != nil {
 		receipt = protocol.Receipt{}
 	} else if isListing && receipt.Status == protocol.StatusOK {
-		if err := s.saveListing(ctx, t, listing{info.EndedAt, reply.Bytes()}); err != nil {
+		if err := s.saveListing(ctx, t, buildListing(info, receipt, reply.Bytes())); err != nil {
 			return err
 		}
 	}
@@ -80,7 +80,7 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 
 // interpretReceipt returns no state if another attempt can finish the transfer.
 func (t *Transfer) interpretReceipt(receipt protocol.Receipt) Outcome {
-	outcome := Outcome{Message: fmt.Sprintf("%.2000s", receipt.Message), Reply: receipt.CommandReply}
+	outcome := Outcome{Message: fmt.Sprintf("%.2000s", receipt.Message), Reply: receipt.CommandReply, Sequence: receipt.Sequence}
 	switch receipt.Status {
 	case 0, protocol.StatusIncomplete:
 	case protocol.StatusOK:

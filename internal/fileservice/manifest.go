@@ -24,8 +24,30 @@ const maxClockSkew = time.Second
 
 // listing is an agent's latest answer to protocol.OperationList.
 type listing struct {
+	// ListedAt is when the ground learned that the request was delivered.
 	ListedAt   fleet.Time
 	Compressed []byte
+	// AnsweredAt is when the agent read its directory. It and Sequence are zero for an agent of 73b1aa6.
+	AnsweredAt fleet.Time        `cbor:",omitempty"`
+	Sequence   protocol.Sequence `cbor:",omitzero"`
+}
+
+// buildListing limits the time of header, which is that of the payload's clock, to the time in which the request's stream was open.
+func buildListing(request custody.StreamInfo, header protocol.Receipt, compressed []byte) listing {
+	result := listing{ListedAt: request.EndedAt, Compressed: compressed, Sequence: header.Sequence}
+	if header.ModifiedAt != 0 {
+		result.AnsweredAt = min(max(fleet.FromTime(header.GetModificationTime()), request.OpenedAt), request.EndedAt)
+	}
+	return result
+}
+
+// compareOnBoard is negative if the step of t with sequence preceded the listing, positive if it followed, and 0 if that is unknown.
+func (l listing) compareOnBoard(t *Transfer, sequence protocol.Sequence) int {
+	order := sequence.Compare(l.Sequence)
+	if order < 0 && fleet.FromTime(time.UnixMicro(t.Request.Version)) > l.ListedAt {
+		return 0 // The job seems created after the listing came down, so the payload's disk may have been rolled back.
+	}
+	return order
 }
 
 func (s *Service) loadListing(ctx context.Context, scope custody.RecordScope, payload netip.Addr) (record custody.Record, stored listing, err error) {
@@ -38,7 +60,8 @@ func (s *Service) loadListing(ctx context.Context, scope custody.RecordScope, pa
 func (s *Service) saveListing(ctx context.Context, t *Transfer, latest listing) error {
 	record, stored, err := s.loadListing(ctx, t.scope, t.PayloadAddress)
 	// A stored time in the future precedes a correction of cluster time.
-	if err != nil || stored.ListedAt >= latest.ListedAt && stored.ListedAt.Sub(s.Clock.Now()) <= maxClockSkew {
+	isReportedEarlier := stored.ListedAt >= latest.ListedAt && stored.ListedAt.Sub(s.Clock.Now()) <= maxClockSkew
+	if order := stored.compareOnBoard(t, latest.Sequence); err != nil || order < 0 || order == 0 && isReportedEarlier {
 		return err
 	}
 	record.Value = wire.Encode(latest)
@@ -119,7 +142,8 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 	}
 	manifest, files := api.Manifest{Target: payload.Name, Files: []api.RemoteFile{}}, map[string]api.RemoteFile{}
 	if stored.ListedAt != 0 {
-		manifest.ListedAt, manifest.AgeSeconds = stored.ListedAt.ToTime(), s.Clock.Now().Sub(stored.ListedAt).Seconds()
+		answeredAt := cmp.Or(stored.AnsweredAt, stored.ListedAt)
+		manifest.ListedAt, manifest.AgeSeconds = answeredAt.ToTime(), s.Clock.Now().Sub(answeredAt).Seconds()
 		if err := protocol.ReadListing(bytes.NewReader(stored.Compressed), func(entry protocol.Receipt) {
 			files[entry.Path] = api.RemoteFile{Path: entry.Path, Bytes: entry.Bytes, ModifiedAt: entry.GetModificationTime()}
 		}); err != nil {
@@ -140,7 +164,8 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 		}
 	}
 	for _, t := range slices.Backward(transfers) {
-		if t.PayloadAddress != payload.Address || !hasEndedAfterListing(t, stored.ListedAt, now, listVersion) {
+		order := stored.compareOnBoard(t, t.Sequence)
+		if t.PayloadAddress != payload.Address || order < 0 || order == 0 && !hasEndedAfterListing(t, stored.ListedAt, now, listVersion) {
 			continue
 		}
 		name := t.Request.Path

@@ -1,9 +1,11 @@
 package fileservice
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -42,6 +44,49 @@ func TestVersionsOrderAJobAndAListingAcrossAClockCorrection(t *testing.T) {
 		job := &Transfer{Request: protocol.Request{Version: test.version * 1e6}, EndedAt: fleet.Time(test.endedAt * 1e9)}
 		if actual := hasEndedAfterListing(job, fleet.Time(test.listedAt*1e9), fleet.Time(500*time.Second), test.listVersion*1e6); actual != test.expected {
 			t.Errorf("%s: hasEndedAfterListing = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestManifestFollowsTheOrderAndTimeOnBoard(t *testing.T) {
+	// The listing has index 5. It was requested at 100 s, answered at 200 s and reported at 900 s.
+	const second = fleet.Time(time.Second)
+	for name, test := range map[string]struct {
+		sequence           protocol.Sequence
+		createdAt, endedAt fleet.Time
+		expectedFileCount  int
+	}{
+		"earlier deletion with a later receipt":  {protocol.Sequence{StateID: 1, Index: 4}, 50, 901, 1},
+		"later deletion with an earlier receipt": {protocol.Sequence{StateID: 1, Index: 6}, 150, 899, 0},
+		"the agent has lost its state":           {protocol.Sequence{StateID: 2, Index: 1}, 50, 901, 0},
+		"the agent's disk was rolled back":       {protocol.Sequence{StateID: 1, Index: 1}, 950, 951, 0},
+	} {
+		shards, compressed := &recordingShards{}, &bytes.Buffer{}
+		service := &Service{Config: Config{Shards: shards, Clock: fleet.ClockFunc(func() fleet.Time { return 1000 * second })}}
+		file, payload := protocol.File{Path: "log"}, &fleet.Payload{}
+		_ = protocol.WriteListing(compressed, func(addFile func(protocol.Receipt) error) error {
+			return addFile(protocol.Receipt{Status: protocol.StatusOK, File: file})
+		})
+		deletion := NewTransfer("job", payload, Sender{}, protocol.Request{File: file, Operation: protocol.OperationDelete, Version: int64(test.createdAt) * 1e6})
+		deletion.Outcome, deletion.EndedAt = deletion.interpretReceipt(protocol.Receipt{Status: protocol.StatusOK, Sequence: test.sequence}), test.endedAt*second
+		header := protocol.Receipt{Sequence: protocol.Sequence{StateID: 1, Index: 5}, ModifiedAt: int64(200 * second)}
+		_ = service.saveListing(t.Context(), deletion, buildListing(custody.StreamInfo{OpenedAt: 100 * second, EndedAt: 900 * second}, header, compressed.Bytes()))
+		_ = service.saveTransfer(t.Context(), deletion)
+		if manifest, err := service.GetManifest(t.Context(), payload, ""); len(manifest.Files) != test.expectedFileCount || manifest.AgeSeconds != 800 {
+			t.Errorf("%s: got %d files, age %v s and error %v, expected %d files and 800 s", name, len(manifest.Files), manifest.AgeSeconds, err, test.expectedFileCount)
+		}
+	}
+}
+
+func TestLaterOfTwoListingsThatAreReportedTogetherIsKept(t *testing.T) {
+	for index, expected := range map[uint64]int{4: 1, 5: 1, 6: 2} {
+		shards := &recordingShards{}
+		service := &Service{Config: Config{Shards: shards, Clock: shards}}
+		for _, index := range []uint64{5, index} {
+			_ = service.saveListing(t.Context(), &Transfer{}, listing{ListedAt: 1, Sequence: protocol.Sequence{StateID: 1, Index: index}})
+		}
+		if len(shards.puts) != expected {
+			t.Errorf("%d listings were stored of the indexes 5 and %d, expected %d", len(shards.puts), index, expected)
 		}
 	}
 }

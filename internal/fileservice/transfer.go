@@ -53,6 +53,8 @@ type Outcome struct {
 	Reply   []byte       `cbor:",omitempty"`
 	// ResumeOffset is how much of the body the agent is known, or estimated, to have.
 	ResumeOffset int64 `cbor:",omitempty"`
+	// Sequence is that of the agent's receipt.
+	Sequence protocol.Sequence `cbor:",omitzero"`
 }
 
 // retainedBody locates the body in the stream that the sender uploaded.

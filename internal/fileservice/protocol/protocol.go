@@ -153,6 +153,7 @@ type Receipt struct {
 	CommandReply []byte `cbor:",omitempty"`
 	PartBytes    int64  `cbor:",omitempty"`
 	// ModifiedAt is the file's modification time in Unix nanoseconds. 0 means unknown, unless IsModifiedAtEpoch.
+	// In the header of a listing, it is the time of the payload's clock.
 	ModifiedAt        int64 `cbor:",omitempty"`
 	IsModifiedAtEpoch bool  `cbor:",omitempty"`
 	// TransferID, in a part, identifies the agent's record of the file's confirmed parts. In the header of an empty
@@ -160,6 +161,8 @@ type Receipt struct {
 	TransferID string `cbor:",omitempty"`
 	// IsCommandUnsent, with StatusSuperseded, says that no attempt has sent the push's command. An agent of 73b1aa6 cannot tell.
 	IsCommandUnsent bool `cbor:",omitempty"`
+	// Sequence is taken after a job has changed its files, or before a listing reads any. An agent of 73b1aa6 has none.
+	Sequence Sequence `cbor:",omitzero"`
 }
 
 // SetModificationTime sets what GetModificationTime returns.

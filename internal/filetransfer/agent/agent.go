@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -64,6 +65,9 @@ type agent struct {
 	codecSlots   chan struct{}
 	// installMutex makes the version check, the rename and the command of a push one step.
 	installMutex sync.Mutex
+	// run and sequenceIndex give the Sequence of a receipt.
+	run           protocol.Sequence
+	sequenceIndex atomic.Uint64
 
 	pushMutex sync.Mutex
 	// pushes has the latest connection for each partial file.
@@ -89,6 +93,7 @@ func Run(ctx context.Context, config Config) error {
 	config.BaseLimitBytes, config.Logger = cmp.Or(config.BaseLimitBytes, defaultBaseLimitBytes), cmp.Or(config.Logger, slog.Default())
 	config.OutboxSettleTime = cmp.Or(config.OutboxSettleTime, defaultSettleTime)
 	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, codecSlots: make(chan struct{}, maxCodecCount)}
+	a.startRun()
 	a.fillReserve()
 	if err := a.acceptConnections(ctx); ctx.Err() == nil {
 		return err

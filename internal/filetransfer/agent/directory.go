@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"strings"
 	"sync"
 	"time"
 
@@ -102,7 +103,8 @@ func (a *agent) deletePath(request protocol.Request) (protocol.Receipt, error) {
 		return protocol.Receipt{}, err
 	}
 	receipt := protocol.Receipt{Status: protocol.StatusOK}
-	info, err := a.root.Lstat(request.Path)
+	rawName := cmp.Or(a.findRawName(protocol.RootPath, request.Path), request.Path)
+	info, err := a.root.Lstat(rawName)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		receipt.Message, err = "the path did not exist", nil
@@ -112,15 +114,38 @@ func (a *agent) deletePath(request protocol.Request) (protocol.Receipt, error) {
 	default:
 		directories := a.newDirectoryVersions()
 		isKept := func(name string) (bool, error) { return a.isPushedLater(name, request.Version, directories) }
-		if err = a.removeTree(request.Path, info.IsDir(), isKept); err == nil {
-			err = protocol.SyncDirectory(a.root, path.Dir(request.Path))
+		if err = a.removeTree(rawName, info.IsDir(), isKept); err == nil {
+			err = protocol.SyncDirectory(a.root, path.Dir(rawName))
 		}
 	}
 	if err != nil {
 		restoreVersion()
 		return receipt, err
 	}
+	receipt.Sequence = a.allocateSequence()
+	a.freeSpaceAfterDeletion(request.Path)
 	return receipt, a.saveVersion(request, receipt)
+}
+
+// findRawName returns an existing name below directory that a listing shows as encodedPath, or "". It prefers encodedPath itself.
+func (a *agent) findRawName(directory, encodedPath string) string {
+	if _, err := a.root.Lstat(path.Join(directory, encodedPath)); err == nil {
+		return path.Join(directory, encodedPath)
+	}
+	if info, err := a.root.Stat(directory); err != nil || !info.IsDir() || !strings.Contains(encodedPath, "%") {
+		return ""
+	}
+	element, rest, _ := strings.Cut(encodedPath, "/")
+	entries, _ := fs.ReadDir(rawNameFS{a.root}, directory)
+	for _, entry := range entries {
+		if protocol.EncodePath(entry.Name()) != element {
+			continue
+		}
+		if name := a.findRawName(path.Join(directory, entry.Name()), rest); name != "" {
+			return name
+		}
+	}
+	return ""
 }
 
 // isPushedLater reports whether a job with a higher version has installed the file name, by itself, in a directory or in an image.
@@ -166,7 +191,8 @@ func (a *agent) isDeletedLater(push protocol.Request) bool {
 
 // sendListing sends the regular files outside the agent's state. It lists the rest after a directory that it cannot read.
 func (a *agent) sendListing(output io.Writer) error {
-	if _, err := output.Write(protocol.EncodeMessage(protocol.Receipt{Status: protocol.StatusOK})); err != nil {
+	header := protocol.Receipt{Status: protocol.StatusOK, Sequence: a.allocateSequence(), ModifiedAt: time.Now().UnixNano()}
+	if _, err := output.Write(protocol.EncodeMessage(header)); err != nil {
 		return err
 	}
 	return protocol.WriteListing(output, func(addFile func(protocol.Receipt) error) (readErr error) {

@@ -136,9 +136,10 @@ func (a *agent) installFile(ctx context.Context, request protocol.Request, write
 	} else if err != nil {
 		return receipt, err
 	}
+	receipt.Sequence = a.allocateSequence()
 	if receipt.Status = protocol.StatusOK; request.Command.Port != 0 {
 		// This record outlasts a reboot, which the command itself may cause, and prevents a second run.
-		inDoubt := protocol.Receipt{Status: protocol.StatusCommandFailed, Message: "the agent restarted before the command's reply"}
+		inDoubt := protocol.Receipt{Status: protocol.StatusCommandFailed, Message: "the agent restarted before the command's reply", Sequence: receipt.Sequence}
 		if err := a.saveVersion(request, inDoubt); err != nil {
 			return receipt, err
 		}

@@ -46,6 +46,15 @@ func (a *agent) lockPartial(name string, connection net.Conn) (unlock func()) {
 func (a *agent) receivePush(ctx context.Context, connection net.Conn, request protocol.Request) (receipt protocol.Receipt, err error) {
 	name := path.Join(partialDirectory, protocol.HashNames(request.Path, fmt.Sprint(request.Version, request.Digest, request.Base, request.BodyBytes)))
 	defer a.lockPartial(name, connection)()
+	failedName := path.Join(partialDirectory, getFailedPrefix(request.Path)+path.Base(name))
+	_ = a.root.Rename(failedName, name) // It exists only for a retry.
+	defer func() {
+		if err != nil {
+			_ = a.root.Rename(name, failedName)
+		} else if receipt.Status == protocol.StatusOK || receipt.Status == protocol.StatusCommandFailed {
+			a.limitBases()
+		}
+	}()
 	a.installMutex.Lock()
 	receipt = a.findReceipt(request, a.newDirectoryVersions())
 	a.installMutex.Unlock()
@@ -60,6 +69,7 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 		return protocol.Receipt{Status: protocol.StatusBaseMissing}, nil
 	}
 	protocol.PruneDirectory(a.root, partialDirectory, 0, partialRetention)
+	a.freeSpaceForPush(request, name)
 	body, err := protocol.OpenFile(a.root, name, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return receipt, err
@@ -68,6 +78,7 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 	if storedBytes, err := storeBody(body, connection, request); err != nil || storedBytes < request.BodyBytes {
 		return protocol.Receipt{Status: protocol.StatusIncomplete, Offset: storedBytes}, err
 	}
+	a.freeSpaceForPush(request, name) // The body may have taken several passes.
 	receipt, err = a.installFile(ctx, request, request.VerifyContent(func(output io.Writer) error {
 		return protocol.Decompress(io.NewSectionReader(body, 0, request.BodyBytes), func(input io.Reader) error {
 			if base != nil {

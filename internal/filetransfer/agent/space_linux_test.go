@@ -1,0 +1,121 @@
+package agent
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"syscall"
+	"testing"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/skiptest"
+)
+
+// newSmallDiskAgent returns an agent on a disk that has 10 MiB beside its reserve.
+func newSmallDiskAgent(t *testing.T) *agent {
+	t.Helper()
+	runtime.LockOSThread() // The thread and its mount namespace end with the test.
+	if err := syscall.Unshare(syscall.CLONE_NEWNS); err != nil {
+		skiptest.SkipOutsideCI(t, "a mount namespace needs root: %v", err)
+	}
+	directory := t.TempDir()
+	requireSuccess(t, syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, ""))
+	requireSuccess(t, syscall.Mount("tmpfs", directory, "tmpfs", 0, "size=11m"))
+	root, err := os.OpenRoot(directory)
+	requireSuccess(t, err)
+	t.Cleanup(func() { _ = root.Close() })
+	requireSuccess(t, syscall.Unmount(directory, syscall.MNT_DETACH))
+	requireSuccess(t, root.MkdirAll(partialDirectory, 0o700))
+	requireSuccess(t, root.MkdirAll(baseDirectory, 0o700))
+	config := Config{BaseLimitBytes: defaultBaseLimitBytes, Logger: slog.New(slog.DiscardHandler)}
+	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, codecSlots: make(chan struct{}, 1)}
+	a.fillReserve()
+	return a
+}
+
+type bodyConnection struct {
+	net.Conn
+	body io.Reader
+}
+
+func (c bodyConnection) Read(buffer []byte) (int, error) { return c.body.Read(buffer) }
+
+func pushRandomFile(t *testing.T, a *agent, name string, version, byteCount int64) (protocol.Request, error) {
+	content, body := make([]byte, byteCount), &bytes.Buffer{}
+	_, _ = rand.Read(content)
+	_ = protocol.Compress(body, zstd.SpeedFastest, func(encoder *zstd.Encoder) error { return protocol.CopyFrom(bytes.NewReader(content))(encoder) })
+	file := protocol.File{Path: name, Bytes: byteCount, Digest: sha256.Sum256(content)}
+	request := protocol.Request{File: file, Operation: protocol.OperationPush, BodyBytes: int64(body.Len()), Version: version}
+	_, err := a.receivePush(t.Context(), bodyConnection{body: body}, request)
+	return request, err
+}
+
+func requireFreeSpace(t *testing.T, a *agent, byteCount int) {
+	t.Helper()
+	requireSuccess(t, a.root.WriteFile("output", make([]byte, byteCount), 0o600))
+	requireSuccess(t, a.root.Remove("output"))
+}
+
+func TestLinuxDeletedPushesDoNotFillTheDisk(t *testing.T) {
+	a := newSmallDiskAgent(t)
+	for index, byteCount := range []int64{3 << 20, 3 << 20, 4 << 20, 4 << 20} {
+		request, err := pushRandomFile(t, a, "model", int64(2*index+1), byteCount)
+		requireSuccess(t, err)
+		requireDeletion(t, a, "model", request.Version+1)
+		requireFreeSpace(t, a, 5<<20)
+		_, err = a.root.Stat(baseDirectory + "/" + request.Digest.String())
+		requireSuccess(t, err)
+	}
+}
+
+func TestLinuxBodyOfAFailedPushIsKeptOnlyForItsRetry(t *testing.T) {
+	a := newSmallDiskAgent(t)
+	requireFailure := func(version, byteCount int64) protocol.Request {
+		request, err := pushRandomFile(t, a, "model", version, byteCount)
+		if err == nil {
+			t.Fatalf("a push of %d bytes fits the disk", byteCount)
+		}
+		return request
+	}
+	requireFailure(1, 11<<20)
+	requireFailure(2, 8<<20)
+	requireDeletion(t, a, "model", 3)
+	requireFreeSpace(t, a, 9<<20)
+	requireFailure(4, 8<<20)
+	_, err := pushRandomFile(t, a, "other", 5, 4<<20)
+	requireSuccess(t, err)
+	retry := requireFailure(6, 4<<20)
+	requireDeletion(t, a, "other", 7)
+	retry.Offset = retry.BodyBytes
+	if receipt, err := a.receivePush(t.Context(), bodyConnection{body: &bytes.Buffer{}}, retry); receipt.Status != protocol.StatusOK {
+		t.Errorf("a retry without a body gave %+v and error %v", receipt, err)
+	}
+}
+
+func TestDeletionFindsAListedNameThatIsNotUTF8(t *testing.T) {
+	o := newTestOutbox(t)
+	requireSuccess(t, o.root.Mkdir("d\xe9", 0o700))
+	requireSuccess(t, o.root.Mkdir("d%E9", 0o700))
+	names := []string{"d%E9/%FF%E9", "d\xe9/%FF\xe9"}
+	for _, name := range names {
+		requireSuccess(t, o.root.WriteFile(name, nil, 0o600))
+	}
+	for index, name := range names {
+		requirePresence(t, o, name, true)
+		requireDeletion(t, o.agent, names[0], int64(index+1))
+		requirePresence(t, o, name, false)
+	}
+}
+
+func requireDeletion(t *testing.T, a *agent, name string, version int64) {
+	t.Helper()
+	_, err := a.deletePath(protocol.Request{Operation: protocol.OperationDelete, File: protocol.File{Path: name}, Version: version})
+	requireSuccess(t, err)
+}
