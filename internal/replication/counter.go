@@ -16,6 +16,9 @@ import (
 
 const counterRetryDelay = 200 * time.Millisecond
 
+// maxCounterWaitCount bounds the calls of WaitForDisk for one operation, because a failed counter device delays every start.
+const maxCounterWaitCount = 15
+
 // ErrCounterUnwritable reports a counter file that cannot be saved. The group then runs without a counter.
 var ErrCounterUnwritable = errors.New("cannot write the counter")
 
@@ -75,12 +78,31 @@ func (v counterValue) checkLog(stored *storage) error {
 	}
 }
 
+// retryCounterOperation repeats operation while its error wraps transientErr. waitErr is that of WaitForDisk.
+func (h *Host) retryCounterOperation(transientErr error, operation func() error) (err, waitErr error) {
+	for waitCount := 0; ; waitCount++ {
+		if err = operation(); !errors.Is(err, transientErr) || h.config.WaitForDisk == nil || waitCount == maxCounterWaitCount {
+			return err, nil
+		}
+		if shouldRetry, waitErr := h.config.WaitForDisk(err); !shouldRetry {
+			return err, waitErr
+		}
+	}
+}
+
 // OpenCounter compares a placed group's log with file, and saves the result there. It blocks, so call it before the
-// loop runs, on a host without a network. The error wraps wire.ErrUnknownFormat or ErrCounterUnwritable.
+// loop runs, on a host without a network. The error is that of WaitForDisk, or wraps wire.ErrUnknownFormat or ErrCounterUnwritable.
 func (h *Host) OpenCounter(id fleet.GroupID, file vfs.AtomicFile) (*Counter, error) {
 	g := h.groups[id]
-	value, err := loadCounter(file)
+	var value counterValue
+	err, waitErr := h.retryCounterOperation(syscall.EIO, func() (err error) {
+		value, err = loadCounter(file)
+		return err
+	})
+	isLoaded := err == nil
 	switch {
+	case waitErr != nil:
+		return nil, waitErr
 	case errors.Is(err, wire.ErrUnknownFormat):
 		return nil, err
 	case err != nil:
@@ -92,7 +114,15 @@ func (h *Host) OpenCounter(id fleet.GroupID, file vfs.AtomicFile) (*Counter, err
 	}
 	value.Writer, value.Index, value.NextWriter = g.storage.Writer, g.storage.getLast().Index, h.incarnation
 	counter := &Counter{Discontinuity: err, group: g, file: file, value: value}
-	if err := saveCounter(file, counter.value); err != nil {
+	if isLoaded {
+		err, waitErr = h.retryCounterOperation(syscall.ENOSPC, func() error { return saveCounter(file, value) })
+	} else {
+		err = saveCounter(file, value) // Waiting would save no stream.
+	}
+	if waitErr != nil {
+		return nil, waitErr
+	}
+	if err != nil {
 		// This process will apply entries that the file does not cover.
 		return nil, errors.Join(fmt.Errorf("%w: %w", ErrCounterUnwritable, err), file.FS.Remove(file.Name), file.FS.SyncDirectory())
 	}

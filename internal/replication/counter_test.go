@@ -164,3 +164,37 @@ func TestLostMarkCoversTheCountedEntriesOfAnEmptyDisk(t *testing.T) {
 		n.failTest("the lineage is %d with lost mark %d, expected %d and 7", actual, n.counter.GetLostMark(), lineage+1)
 	}
 }
+
+func TestLineageSurvivesATransientFaultOfTheCounterAtAStart(t *testing.T) {
+	for faultName, injectFault := range map[string]func(*vfs.Memory){
+		"EIO":    func(disk *vfs.Memory) { disk.SetUnreadable("counter", 0) },
+		"ENOSPC": func(disk *vfs.Memory) { disk.SetCapacity(0) },
+	} {
+		for _, outcome := range []string{"repaired", "cancelled", "permanent"} {
+			t.Run(faultName+"/"+outcome, func(t *testing.T) {
+				n, errCancelled, waitCount := startCountedNode(t, 1), errors.New("cancelled"), 0
+				lineage := n.counter.GetLineage()
+				repairDisk := func() {
+					n.counterDisk.ClearUnreadable()
+					n.counterDisk.SetCapacity(1000)
+				}
+				n.host.config.WaitForDisk = func(error) (bool, error) {
+					if waitCount++; outcome == "cancelled" {
+						return false, errCancelled
+					} else if outcome == "repaired" && waitCount == 3 {
+						repairDisk()
+					}
+					return true, nil
+				}
+				injectFault(n.counterDisk)
+				if _, err := n.host.OpenCounter(0, n.getCounterFile()); errors.Is(err, errCancelled) != (outcome == "cancelled") {
+					t.Errorf("OpenCounter returned %v", err)
+				}
+				repairDisk()
+				if isKept := n.restartOnDisk(nil) == lineage; isKept != (outcome != "permanent") {
+					t.Errorf("isKept is %t for the lineage, after %d waits", isKept, waitCount)
+				}
+			})
+		}
+	}
+}

@@ -16,7 +16,7 @@ func buildDiskWait(ctx context.Context, logger *slog.Logger) func(cause error) (
 	return func(cause error) (bool, error) {
 		if deadline.IsZero() {
 			deadline = time.Now().Add(diskWaitTimeout)
-			logger.Error("waiting for the disk, which fails reads of the log", "timeout", diskWaitTimeout, "error", cause)
+			logger.Error("waiting for the disk, which fails reads of the log or access to counter_file", "timeout", diskWaitTimeout, "error", cause)
 		} else if time.Now().After(deadline) {
 			return false, nil
 		}
