@@ -81,13 +81,14 @@ func (e *estimator) updateEstimates() {
 	e.maintenance.addJob(func(view *custody.View) func() {
 		var changed []custody.Estimate
 		positions := view.ListPositions()
+		arrivals := oneWay.computeArrivals(positions, forecast.now)
 		var laterBytes uint64 // of the streams so far that were in no presumed spool
 		for _, position := range positions {
 			mayBeDelivered := position.UnreleasedBytes == 0 && position.Bytes-laterBytes <= presumedBytes
 			if position.ReleasedAt >= presumedUntil || position.UnreleasedBytes >= position.PendingBytes {
 				mayBeDelivered, laterBytes = false, laterBytes+position.PendingBytes
 			}
-			mayBeDelivered = mayBeDelivered || oneWay.mayHaveDelivered(position)
+			mayBeDelivered = mayBeDelivered || arrivals.mayHaveDelivered(position.Number, position.EstimatedPassEnd)
 			if arrival, passEnd := forecast.estimateQueued(position.Bytes, position.UnreleasedBytes); passEnd != position.EstimatedPassEnd && !mayBeDelivered {
 				changed = append(changed, custody.Estimate{Number: position.Number, Arrival: arrival, PassEnd: passEnd})
 			}
@@ -95,7 +96,7 @@ func (e *estimator) updateEstimates() {
 		byNumber := indexPositions(positions)
 		return func() {
 			e.positions, e.carriedBytes, e.isCurrent = byNumber, view.CarriedBytes, false
-			e.logEstimates(oneWay.mergeEstimates(e.takeReportedEstimates(forecast), changed, byNumber))
+			e.logEstimates(arrivals.mergeEstimates(e.takeReportedEstimates(forecast), changed))
 		}
 	})
 }

@@ -11,55 +11,87 @@ import (
 // oneWayPass is an uplink-only pass with lock that no complete two-way pass has followed.
 // The leader logs no slip for what it may have delivered. Custody reports one when the spacecraft's tallies prove it.
 type oneWayPass struct {
-	end, lockEnd fleet.Time
-	// volumeBytes is the planned volume during lock, with that of the oneWayPasses before it.
-	volumeBytes uint64
+	contact *fleet.Contact
+	locks   []custody.Interval
 }
+
+func (p oneWayPass) getLockEnd() fleet.Time { return p.locks[len(p.locks)-1].End }
 
 type oneWayPasses []oneWayPass
 
 func listOneWayPasses(queue *custody.Queue, now fleet.Time) (passes oneWayPasses) {
-	var volumeBytes uint64
 	for _, record := range queue.ListPasses(0, plan.MaxTime, now) {
-		contact := record.Contact
+		contact, pass := record.Contact, oneWayPass{record.Contact, record.Locks}
 		hasDownlink := slices.ContainsFunc(contact.Rates, func(rate fleet.RateSegment) bool { return rate.DownlinkBPS > 0 })
 		hasUplink := custody.CountPlannedBits(contact, contact.Start, contact.End) > 0
 		switch {
 		case len(record.Locks) == 0 || !hasUplink:
 		case !hasDownlink:
-			lastLock := &record.Locks[len(record.Locks)-1]
 			if record.IsLocked && !record.IsEnded {
-				lastLock.End = contact.End
+				pass.locks[len(pass.locks)-1].End = contact.End
 			}
-			for _, lock := range record.Locks {
-				volumeBytes += custody.CountPlannedBits(contact, lock.Start, lock.End) / 8
-			}
-			passes = append(passes, oneWayPass{contact.End, lastLock.End, volumeBytes})
+			passes = append(passes, pass)
 		case record.IsEnded:
-			passes, volumeBytes = nil, 0
+			passes = slices.DeleteFunc(passes, func(earlier oneWayPass) bool { return earlier.getLockEnd() <= pass.getLockEnd() })
 		}
 	}
 	return passes
 }
 
-// mayHaveDelivered reports whether the pass of a stream's logged estimate can have carried all of it.
-func (passes oneWayPasses) mayHaveDelivered(position custody.Position) bool {
-	return position.UnreleasedBytes == 0 && slices.ContainsFunc(passes, func(pass oneWayPass) bool {
-		return pass.end == position.EstimatedPassEnd && position.ReleasedAt < pass.lockEnd && position.Bytes <= pass.volumeBytes
-	})
+// countVolumeBytes returns the planned volume during lock before end.
+func (passes oneWayPasses) countVolumeBytes(end fleet.Time) (byteCount uint64) {
+	for _, pass := range passes {
+		for _, lock := range pass.locks {
+			byteCount += custody.CountPlannedBits(pass.contact, lock.Start, min(lock.End, end)) / 8
+		}
+	}
+	return byteCount
+}
+
+// oneWayArrivals has, by stream number, the start of the first oneWayPass that can have completed the stream.
+type oneWayArrivals map[uint64]fleet.Time
+
+// computeArrivals requires positions in their order of delivery.
+func (passes oneWayPasses) computeArrivals(positions []custody.Position, now fleet.Time) oneWayArrivals {
+	arrivals, volumes := oneWayArrivals{}, make([]uint64, len(passes))
+	var lastLockEnd, previousReleasedAt fleet.Time
+	for index, pass := range passes {
+		volumes[index], lastLockEnd = passes.countVolumeBytes(pass.getLockEnd()), max(lastLockEnd, pass.getLockEnd())
+	}
+	// laterBytes belong to streams that none of the passes carried. endBytes is the least volume at which a stream is complete.
+	var laterBytes, endBytes uint64
+	for _, position := range positions {
+		if position.ReleasedAt >= lastLockEnd || position.UnreleasedBytes >= position.PendingBytes && lastLockEnd <= now {
+			laterBytes += position.PendingBytes
+			continue
+		}
+		if position.ReleasedAt < previousReleasedAt {
+			endBytes = 0 // The stream may have been transmitted before the previous one was released.
+		}
+		endBytes, previousReleasedAt = max(endBytes, passes.countVolumeBytes(position.ReleasedAt))+position.PendingBytes, position.ReleasedAt
+		index := slices.IndexFunc(volumes, func(volumeBytes uint64) bool { return max(endBytes, position.Bytes-laterBytes) <= volumeBytes })
+		if index >= 0 && position.UnreleasedBytes == 0 {
+			arrivals[position.Number] = passes[index].contact.Start
+		}
+	}
+	return arrivals
+}
+
+// mayHaveDelivered reports whether a stream can have arrived by the pass that was planned to end at passEnd.
+func (arrivals oneWayArrivals) mayHaveDelivered(number uint64, passEnd fleet.Time) bool {
+	start, exists := arrivals[number]
+	return exists && start < passEnd
 }
 
 // mergeEstimates appends changed to reported, except for the streams that the pass of their reported estimate may have delivered.
-func (passes oneWayPasses) mergeEstimates(reported, changed []custody.Estimate, positions map[uint64]custody.Position) (merged []custody.Estimate) {
+func (arrivals oneWayArrivals) mergeEstimates(reported, changed []custody.Estimate) (merged []custody.Estimate) {
 	isPresumed := map[uint64]bool{}
 	for index, estimate := range slices.Concat(reported, changed) {
 		if isPresumed[estimate.Number] {
 			continue
 		}
 		if merged = append(merged, estimate); index < len(reported) {
-			position := positions[estimate.Number]
-			position.EstimatedPassEnd = estimate.PassEnd
-			isPresumed[estimate.Number] = passes.mayHaveDelivered(position)
+			isPresumed[estimate.Number] = arrivals.mayHaveDelivered(estimate.Number, estimate.PassEnd)
 		}
 	}
 	return merged

@@ -58,3 +58,50 @@ func TestUploadJustBeforeAnUplinkOnlyLOSIsNotDelayed(t *testing.T) {
 		t.Errorf("EstimatedPassEnd is %d, expected the reported %d", actual, expected)
 	}
 }
+
+func TestSlipFromAnUplinkOnlyPassDependsOnTheLockAfterTheRelease(t *testing.T) {
+	for name, test := range map[string]struct {
+		uploadCount, expectedCount              int
+		hasOverlap, hasLaterUpload, isShortened bool
+	}{
+		"one upload fits":        {uploadCount: 1},
+		"later ones do not":      {uploadCount: 3, expectedCount: 2},
+		"overlap":                {uploadCount: 1, hasOverlap: true},
+		"expedited upload later": {uploadCount: 1, hasLaterUpload: true},
+		"shortened pass":         {uploadCount: 1, isShortened: true},
+	} {
+		l, q := startEstimateLeader(t, time.Hour, fixedRoutes{isReachable: true})
+		config, start := q.estimates.forecaster.config, l.Now()
+		config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
+		buildPass := func(id fleet.ContactID, duration time.Duration, downlinkBPS uint64) custody.PassObservation {
+			rates := []fleet.RateSegment{{Start: estimateTestTime, UplinkBPS: 8000, DownlinkBPS: downlinkBPS}}
+			return custody.PassObservation{Contact: &fleet.Contact{ID: id, Start: estimateTestTime, End: estimateTestTime.Add(duration), Rates: rates}, IsLocked: true}
+		}
+		observePasses := func(duration time.Duration, passes ...custody.PassObservation) {
+			q.proposeCommand(0, custody.Command{ObservePasses: &custody.ObservePasses{Passes: passes}}, nil, nil)
+			l.RunFor(0)
+			start -= duration // No timer runs, so the leader does not replace the observation.
+		}
+		oneWay := buildPass("one-way", time.Minute, 0)
+		if observePasses(10*time.Second, oneWay); test.hasOverlap {
+			observePasses(time.Second, oneWay, buildPass("two-way", 11*time.Second, 8000))
+			observePasses(time.Second, oneWay)
+		}
+		for range test.uploadCount {
+			number := saveUpload(l, q, 800).ID.Number
+			q.proposeCommand(number, custody.Command{Release: &custody.Release{Limit: 800}}, nil, nil)
+			q.proposeCommand(0, custody.Command{SetEstimates: []custody.Estimate{{Number: number, Arrival: config.Clock.Now(), PassEnd: oneWay.Contact.End}}}, nil, nil)
+		}
+		if test.isShortened {
+			oneWay = buildPass("one-way", 11*time.Second, 0)
+		}
+		observePasses(time.Second, oneWay)
+		if observePasses(time.Minute); test.hasLaterUpload {
+			q.proposeCommand(saveUpload(l, q, 12_000).ID.Number, custody.Command{SetPriority: new(fleet.PriorityExpedited)}, nil, nil)
+		}
+		l.RunFor(2 * estimateInterval)
+		if events := l.replicas[1].machine.GetRecentHistory().Events; len(events) != test.expectedCount {
+			t.Errorf("%s: there are %d events, expected %d", name, len(events), test.expectedCount)
+		}
+	}
+}
