@@ -21,8 +21,8 @@ func (s *Service) checkFirstMoves(change *control.RegistryChange) error {
 	}
 	registry := s.machine.state.GetView().Registry
 	for _, moved := range change.Update.Groups {
-		current := registry.GetPlacement(moved.Group)
-		if moved.Group != fleet.ControlGroup && current != nil && current.Epoch == 1 && s.config.GetShardLeader(moved.Group) == "" {
+		current := registry.GetPlacement(moved.Group) // It is nil while the command that creates the shard is not applied.
+		if moved.Group != fleet.ControlGroup && (current == nil || current.Epoch == 1) && s.config.GetShardLeader(moved.Group) == "" {
 			return fmt.Errorf("%w: shard %d has no leader, and cannot leave its first placement", control.ErrConflict, moved.Group)
 		}
 	}

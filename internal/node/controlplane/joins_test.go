@@ -24,3 +24,13 @@ func TestShardLeavesItsFirstPlacementOnlyWithALeader(t *testing.T) {
 		}
 	}
 }
+
+func TestShardIsNotMovedBeforeItsCreationIsApplied(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.leader.config.GetShardLeader = func(fleet.GroupID) string { return "" }
+	group := fleet.GroupID(len(cluster.leader.GetRegistry().Groups))
+	move := control.RegistryChange{Update: fleet.Records{Groups: []fleet.Placement{{Group: group, Replicas: []string{outsideName}}}}}
+	if err := cluster.leader.checkFirstMoves(&move); !errors.Is(err, control.ErrConflict) {
+		t.Errorf("checkFirstMoves returned %v, expected ErrConflict", err)
+	}
+}
