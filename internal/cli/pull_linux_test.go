@@ -10,8 +10,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 	"github.com/kovarra-orbital/passvpn/internal/skiptest"
@@ -158,6 +160,61 @@ func TestLinuxLongPullToAFullDiskKeepsItsReply(t *testing.T) {
 	requireSuccess(errors.Join(os.Remove("payload/disk/scene"), syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=280m")))
 	if download, err := p.runUntil(t, nil); err != nil || download.Stream.ID != streamID || download.Bytes != 266<<20 {
 		t.Fatalf("the repeat gave %+v and %v, expected the reply of stream %s", download, err, streamID)
+	}
+}
+
+// fillDiskAboveShare leaves a pull whose reply has lost its start at the downlink limit, and has no local copy.
+func (p testPull) fillDiskAboveShare(t *testing.T) (streamID string) {
+	t.Helper()
+	const shareBytes = 7 << 20
+	setDownlinkShare(p.Cluster, shareBytes)
+	p.SetContact(true)
+	engineer := p.NewClient(apitest.Engineer)
+	throttleAgent := func() { // The link has no rate limit, so the whole reply could otherwise precede the ground's pause.
+		if list, _ := engineer.ListStreams(t.Context(), client.StreamFilter{}); len(list.Streams) == 1 && list.Streams[0].ReplyDeliveredBytes == 0 && p.agentBytes.Load() > shareBytes {
+			time.Sleep(100 * time.Millisecond)
+		}
+	}
+	p.throttleAgent.Store(&throttleAgent)
+	download, err := p.runUntil(t, nil)
+	stream := requireResult(engineer.GetStream(t.Context(), download.Stream.ID))
+	if !errors.Is(err, syscall.ENOSPC) || stream.ReplyDeliveredBytes == 0 {
+		t.Fatalf("the pull gave %v and freed %d bytes, expected ENOSPC after it freed some", err, stream.ReplyDeliveredBytes)
+	}
+	return stream.ID
+}
+
+func TestLinuxPullAboveTheShareContinuesAfterAFullDisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		path      string
+		fileSizes []int
+	}{
+		"file":        {"disk/scenes/000", []int{28 << 20}},
+		"large files": {"disk/scenes", []int{10, 1 << 20, 26 << 20, 10, 1 << 20}},
+		"small files": {"disk/scenes", slices.Repeat([]int{200 << 10}, 140)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPullOnDisk(t, "24m", test.path)
+			requireSuccess(os.Mkdir("disk/scenes", 0o700))
+			contents := map[string][]byte{}
+			for index, byteCount := range test.fileSizes {
+				path := fmt.Sprintf("disk/scenes/%03d", index)
+				contents[path] = writeRandomFile("payload/"+path, byteCount, byte(index))
+			}
+			streamID := p.fillDiskAboveShare(t)
+			p.expectFullDisk(t)
+			requireSuccess(syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=38m"))
+			if download, err := p.runUntil(t, nil); err != nil || download.Stream.ID != streamID {
+				t.Fatalf("the repeat gave %v with stream %s, expected success with %s", err, download.Stream.ID, streamID)
+			}
+			for path, content := range contents {
+				expectFileContent(t, path, content)
+			}
+			entries, records := requireResult(os.ReadDir("disk/scenes")), requireResult(os.ReadDir("disk/state/index"))
+			if len(entries) != len(contents) || len(records) != 0 {
+				t.Errorf("the pull left the files %v and the records %v, expected %d files and no record", entries, records, len(contents))
+			}
+		})
 	}
 }
 

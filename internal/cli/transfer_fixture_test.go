@@ -35,6 +35,8 @@ type transferFixture struct {
 	// agentPause blocks the agent's connections while it is locked. With pausesAfterReset, the RST locks it.
 	agentPause       sync.RWMutex
 	pausesAfterReset atomic.Bool
+	// throttleAgent, unless nil, runs after each of the agent's reads and writes.
+	throttleAgent atomic.Pointer[func()]
 }
 
 func requireResult[T any](value T, err error) T {
@@ -88,6 +90,9 @@ func (c countedConnection) countBytes(byteCount int, err error) (int, error) {
 	c.fixture.agentPause.RLock()
 	c.fixture.agentBytes.Add(int64(byteCount))
 	c.fixture.agentPause.RUnlock()
+	if throttleAgent := c.fixture.throttleAgent.Load(); throttleAgent != nil {
+		(*throttleAgent)()
+	}
 	if remaining := &c.fixture.bytesUntilReset; remaining.Load() > 0 && remaining.Add(-int64(byteCount)) <= 0 {
 		if c.fixture.pausesAfterReset.Load() {
 			c.fixture.agentPause.Lock()

@@ -3,12 +3,9 @@ package filetransfer
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"sync"
-
-	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
 // collisionGuard keeps two files of one pull from replacing each other on a file system that ignores case. It is safe for concurrent use.
@@ -24,21 +21,21 @@ type pathGroup struct {
 }
 
 // createFile skips an entry that would replace another. checkCollisions reports that.
-func (g *collisionGuard) createFile(directory Directory, entry protocol.Receipt, content io.Reader) error {
-	value, _ := g.groups.LoadOrStore(strings.ToLower(LocalizePath(entry.Path)), &pathGroup{})
+func (g *collisionGuard) createFile(directory Directory, entryPath string, writeFile func() error) error {
+	value, _ := g.groups.LoadOrStore(strings.ToLower(LocalizePath(entryPath)), &pathGroup{})
 	group := value.(*pathGroup)
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	for _, storedPath := range group.storedPaths {
 		stored, _ := os.Stat(directory.GetLocation(storedPath))
-		replaced, _ := os.Stat(directory.GetLocation(entry.Path))
-		if storedPath != entry.Path && os.SameFile(stored, replaced) {
-			group.err = fmt.Errorf("%q was not stored, because it is the same local file as %q; pull it under another name", entry.Path, storedPath)
+		replaced, _ := os.Stat(directory.GetLocation(entryPath))
+		if storedPath != entryPath && os.SameFile(stored, replaced) {
+			group.err = fmt.Errorf("%q was not stored, because it is the same local file as %q; pull it under another name", entryPath, storedPath)
 			return nil
 		}
 	}
-	group.storedPaths = append(group.storedPaths, entry.Path)
-	return directory.writeFile(entry.Path, entry, content, protocol.RenameDurably)
+	group.storedPaths = append(group.storedPaths, entryPath)
+	return writeFile()
 }
 
 func (g *collisionGuard) checkCollisions() error {

@@ -55,7 +55,8 @@ func (p *pull) keepReply() {
 	kept := &keptReply{StreamID: p.progress.StreamID, SkippedCount: p.progress.SkippedCount, CursorDigest: p.progress.CursorDigest, OpenedAt: p.download.Stream.OpenedAt.UnixNano()}
 	if info, err := p.partial.Stat(); err == nil && !p.download.IsDirectory {
 		kept.Digest, kept.Offset = p.download.Digest, p.replyOffset
-		_ = p.partial.Truncate(min(info.Size(), max(p.replyOffset, info.Size()-recordReserveBytes)))
+		checkpoint, _ := loadRecord[replyCheckpoint](p.Client, p.getCheckpointName(kept.StreamID)) // Most replies have none.
+		_ = p.partial.Truncate(min(info.Size(), max(p.replyOffset, checkpoint.StoredBytes, info.Size()-recordReserveBytes)))
 	}
 	p.progress.KeptReply, p.progress.StreamID = kept, ""
 }
@@ -65,6 +66,7 @@ func (p *pull) restoreKeptReply(ctx context.Context) {
 	kept := p.progress.KeptReply
 	if p.progress.StreamID != "" {
 		_, _ = p.api.CancelStream(ctx, p.progress.StreamID) // Otherwise its reply expires.
+		p.removeCheckpoint(p.progress.StreamID)
 	}
 	p.progress.CompleteReply = nil
 	p.progress.StreamID, p.progress.SkippedCount, p.progress.CursorDigest, p.progress.KeptReply = kept.StreamID, kept.SkippedCount, kept.CursorDigest, nil
@@ -106,6 +108,7 @@ func (p *pull) discardKeptReply(ctx context.Context) {
 	streamID := p.progress.KeptReply.StreamID
 	p.progress.KeptReply, p.discardedStreamIDs = nil, append(p.discardedStreamIDs, streamID)
 	_ = p.state.Remove(getSpoolName(streamID))
+	p.removeCheckpoint(streamID)
 	_ = p.saveRecord(p.recordName, p.progress) // The previous record also has the current stream.
 	_, _ = p.api.CancelStream(ctx, streamID)   // Otherwise its reply expires.
 }

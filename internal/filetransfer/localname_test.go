@@ -28,7 +28,9 @@ func TestPathsThatDifferInCaseDoNotReplaceEachOther(t *testing.T) {
 	err = errors.Join(directory.root.Mkdir("logs", 0o700), directory.root.Symlink("logs", "LOGS"))
 	var guard collisionGuard
 	for _, remotePath := range []string{"logs/a", "logs/a", "LOGS/a", "logs/b"} {
-		err = errors.Join(err, guard.createFile(directory, protocol.Receipt{File: protocol.File{Path: remotePath}}, strings.NewReader(remotePath)))
+		err = errors.Join(err, guard.createFile(directory, remotePath, func() error {
+			return directory.writeFile(remotePath, protocol.Receipt{}, strings.NewReader(remotePath), protocol.RenameDurably)
+		}))
 	}
 	if content, _ := directory.root.ReadFile("logs/a"); err != nil || string(content) != "logs/a" {
 		t.Errorf("logs/a holds %q, with error %v", content, err)

@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -161,20 +160,8 @@ type pullProgress struct {
 // loadProgress ignores a record whose files have changed on this machine.
 func (p *pull) loadProgress(ctx context.Context) {
 	progress, err := loadRecord[pullProgress](p.Client, p.recordName)
-	if err != nil {
+	if err != nil || !p.hasFiles(ctx, progress.Files) {
 		return
-	}
-	if len(progress.Files) > 0 {
-		root, err := os.OpenRoot(p.download.LocalPath)
-		if err != nil {
-			return
-		}
-		defer root.Close()
-		for _, file := range progress.Files {
-			if digest, _, _ := (Directory{root}).FindDigest(ctx, file.Path); digest != file.Digest {
-				return
-			}
-		}
 	}
 	if reply := progress.CompleteReply; reply != nil && !reply.IsDirectory {
 		if digest, _, _ := p.hashPartial(); digest != reply.Digest {
@@ -182,6 +169,22 @@ func (p *pull) loadProgress(ctx context.Context) {
 		}
 	}
 	p.progress = progress
+}
+
+// hasFiles reports whether each of files is unchanged in the pulled directory.
+func (p *pull) hasFiles(ctx context.Context, files []protocol.File) bool {
+	if len(files) == 0 {
+		return true
+	}
+	root, err := os.OpenRoot(p.download.LocalPath)
+	if err != nil {
+		return false
+	}
+	defer root.Close()
+	return !slices.ContainsFunc(files, func(file protocol.File) bool {
+		digest, _, _ := Directory{root}.FindDigest(ctx, file.Path)
+		return digest != file.Digest
+	})
 }
 
 func (p *pull) fetchWithRetries(ctx context.Context) error {
@@ -196,9 +199,7 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		p.report(p.download)
 		err := p.waitForRevalidation(ctx)
 		if err == nil {
-			err = p.readReply(ctx, p.download.Stream.ID, func(receipt protocol.Receipt, content io.Reader) error {
-				return p.receiveReply(ctx, receipt, content)
-			}, p.progress.KeptReply != nil)
+			err = p.readReply(ctx, p.download.Stream.ID, p.progress.KeptReply != nil)
 		}
 		if err == nil {
 			err = p.replaceKeptReply(ctx)
@@ -256,6 +257,8 @@ func (p *pull) sendRequest(ctx context.Context) (err error) {
 		if isUsable := stream.EndedAt.IsZero() || stream.State == api.StateDelivered; err == nil && isUsable {
 			p.download.Stream, p.download.IsEarlierReply = stream, stream.State != api.StateQueued
 			return nil
+		} else if err == nil {
+			p.removeCheckpoint(p.progress.StreamID) // A full disk may need its space for the record.
 		}
 	}
 	request := protocol.Request{Operation: protocol.OperationPull, File: protocol.File{Path: p.download.Path}}
@@ -271,6 +274,8 @@ func (p *pull) sendRequest(ctx context.Context) (err error) {
 		return err
 	}
 	_ = p.state.Remove(getSpoolName(p.download.Stream.ID)) // A rebuilt cluster can reuse the ID.
+	p.removeCheckpoint(p.download.Stream.ID)
+	p.removeCheckpoint(p.progress.StreamID)
 	p.progress.StreamID, p.progress.SkippedCount, p.progress.CursorDigest = p.download.Stream.ID, len(p.progress.Files), request.CursorDigest
 	return p.saveRecord(p.recordName, p.progress)
 }
@@ -280,84 +285,85 @@ func (p *pull) hashPartial() (protocol.Digest, int64, error) {
 }
 
 // storeDirectory adds the complete files of a batch to the progress, after which the next request continues.
-func (p *pull) storeDirectory(header protocol.Receipt, batch io.Reader) error {
-	p.download.IsDirectory, p.areFilesCurrent, p.progress.Files = true, !p.download.IsEarlierReply, p.progress.Files[:min(p.progress.SkippedCount, len(p.progress.Files))]
-	if p.progress.SkippedCount == 0 || !p.progress.CursorDigest.IsZero() { // This reply covers every file.
-		p.progress.OmissionMessage = ""
+func (r *replyReader) storeDirectory(ctx context.Context, header protocol.Receipt, batch io.Reader) error {
+	r.download.IsDirectory, r.areFilesCurrent, r.progress.Files = true, !r.download.IsEarlierReply, r.progress.Files[:min(r.progress.SkippedCount, len(r.progress.Files))]
+	if r.progress.SkippedCount == 0 || !r.progress.CursorDigest.IsZero() { // This reply covers every file.
+		r.progress.OmissionMessage = ""
 	}
-	if header.Digest != p.progress.CursorDigest {
-		if p.progress.Files, p.download.FileCount, p.download.Bytes = nil, 0, 0; header.Digest.IsZero() {
+	if header.Digest != r.progress.CursorDigest {
+		if r.progress.Files, r.download.FileCount, r.download.Bytes = nil, 0, 0; header.Digest.IsZero() {
 			return fmt.Errorf("%w: the agent cannot verify the files of an earlier pull", errInterrupted)
 		}
 	}
-	directory, err := OpenDirectory(p.download.LocalPath)
+	directory, err := OpenDirectory(r.download.LocalPath)
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
-	if p.needsMarker {
-		if err := os.WriteFile(getMarkerPath(p.download.LocalPath, p.recordName), nil, 0o666); err != nil {
+	if r.needsMarker {
+		if err := os.WriteFile(getMarkerPath(r.download.LocalPath, r.recordName), nil, 0o666); err != nil {
 			return err
 		}
 	}
-	var mutex sync.Mutex
-	var stored []protocol.File
-	lastPath, err := protocol.ReadBatch(batch, func(entry protocol.Receipt, content io.Reader) error {
-		if err := p.collisions.createFile(directory, entry, content); err != nil {
-			return err
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		stored, p.progress.OmissionMessage = append(stored, entry.File), cmp.Or(p.progress.OmissionMessage, entry.Message)
-		p.download.FileCount, p.download.Bytes, p.download.WrittenBytes = p.download.FileCount+1, p.download.Bytes+entry.Bytes, p.download.Bytes+entry.Bytes
-		p.report(p.download)
-		return nil
-	})
-	stored = slices.DeleteFunc(stored, func(file protocol.File) bool { return protocol.ComparePaths(file.Path, lastPath) > 0 })
+	r.progress.OmissionMessage = cmp.Or(r.progress.OmissionMessage, r.resumed.OmissionMessage)
+	for _, file := range r.resumed.Files {
+		_ = r.collisions.createFile(directory, file.Path, func() error { return nil })
+		r.download.countFile(file)
+	}
+	stored, err := r.readBatch(ctx, directory, batch)
+	if !r.hasFiles(ctx, r.resumed.Files) { // The rest is stored first, because it may be the only copy.
+		r.download.FileCount, r.download.Bytes = 0, 0
+		return cmp.Or(err, fmt.Errorf("%w: the files of an earlier pull have changed on this machine", errInterrupted))
+	}
+	stored = append(stored, r.resumed.Files...)
 	slices.SortFunc(stored, func(a, b protocol.File) int { return protocol.ComparePaths(a.Path, b.Path) })
-	p.progress.Files = append(p.progress.Files, stored...)
+	r.progress.Files = append(r.progress.Files, stored...)
 	return err
 }
 
 // receiveReply stores a reply, and records that before the reply leaves custody.
-func (p *pull) receiveReply(ctx context.Context, receipt protocol.Receipt, content io.Reader) error {
-	if err := p.checkNewerReply(ctx, receipt); err != nil {
+func (r *replyReader) receiveReply(ctx context.Context, receipt protocol.Receipt, content io.Reader) error {
+	if err := r.checkNewerReply(ctx, receipt); err != nil {
 		return err
 	}
-	if err := p.storeReply(receipt, content); err != nil || p.progress.OmissionMessage != "" {
+	if err := r.storeReply(ctx, receipt, content); err != nil || r.progress.OmissionMessage != "" {
 		return err
 	}
-	p.recordCompleteReply()
-	_ = p.saveRecord(p.recordName, p.progress) // Only the repeat of an interrupted call needs it.
+	r.recordCompleteReply()
+	_ = r.saveRecord(r.recordName, r.progress) // Only the repeat of an interrupted call needs it.
 	return nil
 }
 
-func (p *pull) storeReply(receipt protocol.Receipt, content io.Reader) error {
-	if p.progress.CompleteReply = nil; receipt.Status == protocol.StatusBatch {
-		return p.storeDirectory(receipt, content)
+func (r *replyReader) storeReply(ctx context.Context, receipt protocol.Receipt, content io.Reader) error {
+	if r.progress.CompleteReply = nil; receipt.Status == protocol.StatusBatch {
+		return r.storeDirectory(ctx, receipt, content)
 	}
-	p.modifiedAt, p.download.IsDirectory, p.progress.Files, p.progress.OmissionMessage = receipt.GetModificationTime(), false, nil, ""
-	p.replyOffset = receipt.Offset
-	if info, err := p.partial.Stat(); err == nil {
+	r.modifiedAt, r.download.IsDirectory, r.progress.Files, r.progress.OmissionMessage = receipt.GetModificationTime(), false, nil, ""
+	r.replyOffset = receipt.Offset
+	if info, err := r.partial.Stat(); err == nil {
 		// The read bits show the umask. Some file systems have no modes.
-		_ = p.partial.Chmod(info.Mode()&0o666 | info.Mode()>>2&receipt.Mode&0o111)
+		_ = r.partial.Chmod(info.Mode()&0o666 | info.Mode()>>2&receipt.Mode&0o111)
 	}
-	p.download.Bytes, p.download.Digest, p.download.WrittenBytes = receipt.Bytes, receipt.Digest, receipt.Offset
-	if err := p.partial.Truncate(receipt.Offset); err != nil {
+	r.download.Bytes, r.download.Digest, r.download.WrittenBytes = receipt.Bytes, receipt.Digest, receipt.Offset
+	if err := r.partial.Truncate(receipt.Offset); err != nil {
 		return err
 	}
 	err := receipt.VerifyContent(func(verifier io.Writer) error {
-		if err := protocol.CopyFrom(io.NewSectionReader(p.partial, 0, receipt.Offset))(verifier); err != nil {
+		if err := protocol.CopyFrom(io.NewSectionReader(r.partial, 0, receipt.Offset))(verifier); err != nil {
 			return err
 		}
-		return protocol.CopyFrom(content)(io.MultiWriter(verifier, io.NewOffsetWriter(p.partial, receipt.Offset), p.download.countProgress(p.report)))
+		return protocol.CopyFrom(content)(io.MultiWriter(verifier, io.NewOffsetWriter(r.partial, receipt.Offset), r.download.countProgress(r.report)))
 	})(io.Discard)
-	return cmp.Or(err, p.partial.Sync())
+	return cmp.Or(err, r.partial.Sync())
 }
 
 type writerFunc func(data []byte) error
 
 func (f writerFunc) Write(data []byte) (int, error) { return len(data), f(data) }
+
+func (d *Download) countFile(file protocol.File) {
+	d.FileCount, d.Bytes, d.WrittenBytes = d.FileCount+1, d.Bytes+file.Bytes, d.Bytes+file.Bytes
+}
 
 func (d *Download) countProgress(report func(Download)) io.Writer {
 	return writerFunc(func(data []byte) error {
@@ -367,53 +373,64 @@ func (d *Download) countProgress(report func(Download)) io.Writer {
 	})
 }
 
-// readReply passes store the file in a stream's reply. The bytes that were read leave custody, unless this machine cannot store them.
-// None leaves earlier except at the downlink limit, because the rest cannot be decompressed without it.
+// readReply stores a stream's reply. The bytes that were read leave custody, unless this machine cannot store them.
+// None leaves earlier except at the downlink limit, after a checkpoint.
 // If followsKeptReply is set, a pause that outlasts the freeing of those bytes gives errReplyPaused.
-func (c *Client) readReply(ctx context.Context, id string, store func(protocol.Receipt, io.Reader) error, followsKeptReply bool) error {
+func (p *pull) readReply(ctx context.Context, id string, followsKeptReply bool) error {
 	readContext, stopReading := context.WithCancel(ctx)
 	reader, writer := io.Pipe()
 	stored := make(chan error, 1)
-	spool := c.openReplySpool(id)
+	spool := p.openReplySpool(id)
+	reply := p.newReplyReader(id, spool)
 	keepsCopy := false
-	defer func() { spool.closeFile(keepsCopy || ctx.Err() != nil) }()
+	defer func() {
+		isKept := keepsCopy || ctx.Err() != nil
+		if spool.closeFile(isKept); !isKept {
+			p.removeCheckpoint(id)
+		}
+	}()
 	go func() {
 		defer stopReading()
 		defer reader.Close()
-		stored <- decodeReply(reader, func(receipt protocol.Receipt, content io.Reader) error {
-			return store(receipt, io.TeeReader(content, spool.newSpaceGuard()))
-		})
+		stored <- reply.storeContent(ctx, reader, spool.newSpaceGuard())
 	}()
-	offset, readErr := spool.replayBytes(writer)
-	hasReplayed := offset > 0
+	replayedBytes, readErr := spool.replayBytes(writer)
+	offset, hasReplayed := reply.resumed.Offset+replayedBytes, replayedBytes > 0
 	if readErr == nil {
 		pauseCounts := map[uint64]int{}
-		_, readErr = c.api.ReadReplyWithPauseHandler(readContext, id, offset, io.MultiWriter(writer, spool, writerFunc(func(data []byte) error {
+		_, readErr = p.api.ReadReplyWithPauseHandler(readContext, id, offset, io.MultiWriter(writer, spool, writerFunc(func(data []byte) error {
 			offset += uint64(len(data))
 			return nil
 		})), func(pausedOffset uint64) error {
 			if pauseCounts[pausedOffset]++; followsKeptReply && pauseCounts[pausedOffset] > maxPauseCount {
 				return errReplyPaused
 			}
-			_ = c.api.AcknowledgeReply(readContext, id, pausedOffset) // Otherwise the next call repeats it.
-			return nil
+			checkpointOffset, err := reply.saveCheckpoint()
+			if err == nil && checkpointOffset > 0 {
+				_ = p.api.AcknowledgeReply(readContext, id, min(checkpointOffset, pausedOffset)) // Otherwise the next call repeats it.
+			}
+			return err
 		})
 	}
 	_ = writer.CloseWithError(readErr)
 	err := <-stored
 	if isStorageError(err) {
-		stream, streamErr := c.api.GetStream(ctx, id)
+		stream, streamErr := p.api.GetStream(ctx, id)
 		if keepsCopy = streamErr != nil || stream.ReplyDeliveredBytes > 0; !keepsCopy && hasReplayed && errors.Is(err, syscall.ENOSPC) {
 			spool.closeFile(false) // The gateways have the same bytes, and the copy's space may suffice.
-			return c.readReply(ctx, id, store, followsKeptReply)
+			keepsCopy = true       // The next attempt decides on its own checkpoint.
+			return p.readReply(ctx, id, followsKeptReply)
 		}
-		if stream.ReplyDeliveredBytes > 0 && spool.file == nil {
+		if spool.file == nil && stream.ReplyDeliveredBytes > reply.saved.Offset {
 			return fmt.Errorf("%w; %w", err, errReplyStartLost)
+		}
+		if spool.file == nil && keepsCopy && !p.download.IsDirectory {
+			p.replyOffset = max(p.replyOffset, reply.saved.StoredBytes)
 		}
 		return err
 	}
 	if ctx.Err() == nil && offset > 0 {
-		_ = c.api.AcknowledgeReply(ctx, id, offset) // Otherwise the reply expires.
+		_ = p.api.AcknowledgeReply(ctx, id, offset) // Otherwise the reply expires.
 	}
 	if err != nil && errors.Is(readErr, errReplyPaused) {
 		return readErr
@@ -421,7 +438,7 @@ func (c *Client) readReply(ctx context.Context, id string, store func(protocol.R
 	if !isReplyLost(err) && !protocol.IsTruncated(err) {
 		return err
 	}
-	switch stream, _ := c.api.GetStream(ctx, id); {
+	switch stream, _ := p.api.GetStream(ctx, id); {
 	case stream.State == api.StateExpired:
 		return ErrExpired
 	case stream.State == api.StateCancelled || stream.State == api.StateUnconfirmed || !protocol.IsTransient(stream.Reason):
@@ -432,9 +449,9 @@ func (c *Client) readReply(ctx context.Context, id string, store func(protocol.R
 }
 
 func decodeReply(reply io.Reader, store func(protocol.Receipt, io.Reader) error) error {
-	receipt, err := protocol.ReadMessage[protocol.Receipt](reply)
-	if err != nil || receipt.Status != protocol.StatusOK && receipt.Status != protocol.StatusBatch {
-		return cmp.Or(err, receipt.BuildError())
+	receipt, err := readReceipt(reply)
+	if err != nil {
+		return err
 	}
 	return protocol.Decompress(reply, func(content io.Reader) error { return store(receipt, content) })
 }

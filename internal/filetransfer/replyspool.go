@@ -20,8 +20,8 @@ const (
 	spaceCheckIntervalBytes = 256 << 10
 )
 
-// replySpool is a local copy of the part of a reply that was read. A reply can be decompressed only from its start,
-// which the gateways free, so a repeated pull reads the copy first. Without a copy, it asks the payload again.
+// replySpool is a local copy of the part of a reply that was read. The gateways may have freed that part,
+// so a repeated pull reads the copy first. Without a copy, it continues at a replyCheckpoint, or asks the payload again.
 type replySpool struct {
 	state *os.Root
 	name  string
@@ -44,6 +44,12 @@ func (c *Client) openReplySpool(streamID string) *replySpool {
 
 func getSpoolName(streamID string) string {
 	return path.Join(spoolDirectory, protocol.HashNames(streamID))
+}
+
+// hasBytes reports whether the copy has the first byteCount bytes of the reply.
+func (s *replySpool) hasBytes(byteCount uint64) bool {
+	info, err := s.file.Stat() // A nil file gives an error.
+	return err == nil && uint64(info.Size()) >= byteCount
 }
 
 // replayBytes writes the copy to output, and returns its length.

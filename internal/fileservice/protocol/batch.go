@@ -3,11 +3,11 @@ package protocol
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"errors"
 	"hash"
 	"io"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -29,14 +29,29 @@ func WriteBatchEntry(batch io.Writer, entry Receipt, content io.ReaderAt) error 
 // ReadBatch passes store each file of a decompressed batch, with a reader from NewVerifyingReader.
 // Small files are stored concurrently. lastPath is the file up to which all were stored, or "".
 func ReadBatch(input io.Reader, store func(Receipt, io.Reader) error) (lastPath string, err error) {
-	group, storeCtx := errgroup.WithContext(context.Background())
+	return ReadBatchWithEntryHandler(input, store, func(func() error) {})
+}
+
+// ReadBatchWithEntryHandler is ReadBatch, and calls startEntry before it reads each entry.
+// While input is being read, waitForStores waits for the earlier files, and returns the first of their errors.
+func ReadBatchWithEntryHandler(input io.Reader, store func(Receipt, io.Reader) error, startEntry func(waitForStores func() error)) (lastPath string, err error) {
+	var group errgroup.Group
+	var hasFailed atomic.Bool
 	group.SetLimit(maxConcurrentStores)
-	for err == nil && storeCtx.Err() == nil {
+	storeFile := func(entry Receipt, content io.Reader) error {
+		err := store(entry, content)
+		if err != nil {
+			hasFailed.Store(true)
+		}
+		return err
+	}
+	for err == nil && !hasFailed.Load() {
+		startEntry(group.Wait)
 		var entry Receipt
 		if entry, err = ReadMessage[Receipt](input); err != nil || entry.Status == StatusEnd {
 			break
 		}
-		if err = storeEntry(entry, input, group, store); err == nil {
+		if err = storeEntry(entry, input, &group, storeFile); err == nil {
 			lastPath = entry.Path
 		}
 	}

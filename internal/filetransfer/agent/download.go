@@ -55,8 +55,31 @@ func writeCompressedReply(output io.Writer, receipt protocol.Receipt, writeConte
 		return err
 	}
 	return protocol.Compress(output, zstd.SpeedFastest, func(encoder *zstd.Encoder) error {
-		return writeContent(struct{ io.Writer }{encoder}) // The encoder's ReadFrom would end a block after each file.
+		return writeContent(&frameWriter{encoder: encoder, output: output})
 	})
+}
+
+// frameWriter starts a new frame on output after each protocol.ReplyFrameBytes. It hides the encoder's ReadFrom, which would end a block after each file.
+type frameWriter struct {
+	encoder    *zstd.Encoder
+	output     io.Writer
+	frameBytes int
+}
+
+func (w *frameWriter) Write(data []byte) (writtenBytes int, err error) {
+	for writtenBytes < len(data) && err == nil {
+		if w.frameBytes == protocol.ReplyFrameBytes {
+			if err := w.encoder.Close(); err != nil {
+				return writtenBytes, err
+			}
+			w.encoder.Reset(w.output)
+			w.frameBytes = 0
+		}
+		var byteCount int
+		byteCount, err = w.encoder.Write(data[writtenBytes:min(len(data), writtenBytes+protocol.ReplyFrameBytes-w.frameBytes)])
+		writtenBytes, w.frameBytes = writtenBytes+byteCount, w.frameBytes+byteCount
+	}
+	return writtenBytes, err
 }
 
 func sendDownload(output io.Writer, file *os.File, receipt protocol.Receipt) error {
