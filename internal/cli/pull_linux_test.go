@@ -272,3 +272,51 @@ func TestLinuxDeletionOrCancellationFreesAKeptReply(t *testing.T) {
 		})
 	}
 }
+
+func TestLinuxKeptReplyOutlastsTheRemovalOfAStoredFile(t *testing.T) {
+	p := newPullOnDisk(t, "3m", "disk/scenes")
+	small, large := writeRandomFile("payload/disk/scenes/a", 10, 1), writeRandomFile("payload/disk/scenes/b", 4<<20, 2)
+	p.queueReply(t)
+	p.planContact(t)
+	requireSuccess(os.Remove("payload/disk/scenes/b"))
+	p.expectFullDisk(t)
+	requireSuccess(errors.Join(os.Remove("disk/scenes/a"), syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=20m")))
+	requireResult(p.runUntil(t, nil))
+	expectFileContent(t, "disk/scenes/a", small)
+	expectFileContent(t, "disk/scenes/b", large)
+}
+
+func TestReplyThatSkipsARemovedFileIsStoredBeforeANewRequest(t *testing.T) {
+	p := newTestPull(t, startTransferFixture(t), "scenes")
+	skipped := writeRandomFile("payload/scenes/a", 10, 1)
+	streamID := p.queueReply(t)
+	p.planContact(t)
+	added := writeRandomFile("payload/scenes/b", 10, 2)
+	download, _ := p.runUntil(t, func(download filetransfer.Download) bool { return download.Stream.ID != streamID })
+	requireResult(p.NewClient(apitest.Engineer).ReadReply(t.Context(), download.Stream.ID, 0, io.Discard))
+	requireSuccess(errors.Join(os.Remove("scenes/a"), os.Remove("payload/scenes/b")))
+	requireResult(p.runUntil(t, nil))
+	expectFileContent(t, "scenes/a", skipped)
+	expectFileContent(t, "scenes/b", added)
+}
+
+func TestLinuxKeptReplyDoesNotOverwriteANewerVersion(t *testing.T) {
+	for _, byteCount := range []int{10, 300 << 10} {
+		t.Run(fmt.Sprint(byteCount), func(t *testing.T) {
+			p := newPullOnDisk(t, "3m", "disk/scenes")
+			large := writeRandomFile("payload/disk/scenes/a", 4<<20, 1)
+			writeRandomFile("payload/disk/scenes/z", byteCount, 2)
+			p.queueReply(t)
+			p.planContact(t)
+			requireSuccess(os.Remove("payload/disk/scenes/a"))
+			newer := writeRandomFile("payload/disk/scenes/z", byteCount, 3)
+			p.expectFullDisk(t)
+			requireSuccess(os.Remove("payload/disk/scenes/z"))
+			p.expectFullDisk(t)
+			requireSuccess(syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=20m"))
+			requireResult(p.runUntil(t, nil))
+			expectFileContent(t, "disk/scenes/a", large)
+			expectFileContent(t, "disk/scenes/z", newer)
+		})
+	}
+}

@@ -55,7 +55,7 @@ type replyReader struct {
 	hasEnded bool
 	receipt  protocol.Receipt
 	decoder  frameDecoder
-	// skipped reads the bytes of resumed.SkippedBytes.
+	// skipped reads the rest of a batch's file that needs no write.
 	skipped io.LimitedReader
 	// pending has the bytes of a batch's current entry that are not in partFile.
 	pending  recording
@@ -185,9 +185,8 @@ func syncWithDirectory(file *os.File) error {
 
 // readBatch stores the files that follow r.resumed.Files, and returns those up to which all are stored.
 func (r *replyReader) readBatch(ctx context.Context, directory Directory, batch io.Reader) ([]protocol.File, error) {
-	r.skipped = io.LimitedReader{R: batch, N: r.resumed.SkippedBytes}
 	r.listStoredFiles = func() ([]protocol.File, error) { return r.resumed.Files, nil }
-	if _, err := io.Copy(io.Discard, &r.skipped); err != nil {
+	if err := r.skipBytes(batch, r.resumed.SkippedBytes); err != nil {
 		return nil, err
 	}
 	if entry := r.resumed.Entry; entry.Path != "" {
@@ -199,7 +198,7 @@ func (r *replyReader) readBatch(ctx context.Context, directory Directory, batch 
 		batch = io.MultiReader(io.NewSectionReader(start, 0, r.resumed.StoredBytes), batch)
 	}
 	batch = io.TeeReader(io.MultiReader(bytes.NewReader(r.resumed.Pending), batch), writerFunc(func(data []byte) error {
-		if r.partFile == nil {
+		if r.partFile == nil && r.skipped.N == 0 {
 			r.pending.appendBytes(data)
 		}
 		return nil
@@ -207,21 +206,33 @@ func (r *replyReader) readBatch(ctx context.Context, directory Directory, batch 
 	var mutex sync.Mutex
 	var stored []protocol.File
 	lastPath, err := protocol.ReadBatchWithEntryHandler(batch, func(entry protocol.Receipt, content io.Reader) error {
+		file, isLarge, unreadBytes := entry.File, entry.Bytes > protocol.MaxSmallFileBytes, entry.Bytes
 		err := r.collisions.createFile(directory, entry.Path, func() error {
-			if entry.Bytes > protocol.MaxSmallFileBytes {
-				return r.writeLargeFile(ctx, directory, entry, content)
+			if newer, isFound := r.findNewerFile(ctx, entry.Path); isFound {
+				file = newer
+				return nil
 			}
-			return directory.writeFile(entry.Path, entry, content, protocol.RenameDurably)
+			if !isLarge {
+				return directory.writeFile(entry.Path, entry, content, protocol.RenameDurably)
+			}
+			if r.offset <= r.saved.Offset && slices.Contains(r.saved.Files, file) && r.hasFiles(ctx, []protocol.File{file}) {
+				return nil // The spool repeats this file, and the checkpoint's part file may leave no space for a second copy.
+			}
+			unreadBytes = 0
+			return r.writeLargeFile(directory, entry, content)
 		})
 		if err != nil {
 			return err
 		}
 		mutex.Lock()
-		defer mutex.Unlock()
-		stored, r.progress.OmissionMessage = append(stored, entry.File), cmp.Or(r.progress.OmissionMessage, entry.Message)
-		r.download.countFile(entry.File)
+		stored, r.progress.OmissionMessage = append(stored, file), cmp.Or(r.progress.OmissionMessage, entry.Message)
+		r.download.countFile(file)
 		r.report(r.download)
-		return nil
+		mutex.Unlock()
+		if !isLarge {
+			return nil
+		}
+		return r.skipBytes(content, unreadBytes)
 	}, func(waitForStores func() error) {
 		r.pending.resetBytes()
 		r.listStoredFiles = func() ([]protocol.File, error) {
@@ -229,14 +240,19 @@ func (r *replyReader) readBatch(ctx context.Context, directory Directory, batch 
 			return slices.Concat(r.resumed.Files, stored), err
 		}
 	})
+	err = cmp.Or(r.recordNewerFiles(slices.Concat(r.resumed.Files, stored)), err)
 	return slices.DeleteFunc(stored, func(file protocol.File) bool { return protocol.ComparePaths(file.Path, lastPath) > 0 }), err
 }
 
+// skipBytes discards the last byteCount bytes of a file that already counts as stored.
+func (r *replyReader) skipBytes(content io.Reader, byteCount int64) error {
+	r.pending.resetBytes()
+	r.skipped = io.LimitedReader{R: content, N: byteCount}
+	return protocol.CopyFrom(&r.skipped)(io.Discard)
+}
+
 // writeLargeFile writes through a part file, which outlasts an error if the checkpoint refers to it.
-func (r *replyReader) writeLargeFile(ctx context.Context, directory Directory, entry protocol.Receipt, content io.Reader) error {
-	if r.offset <= r.saved.Offset && slices.Contains(r.saved.Files, entry.File) && r.hasFiles(ctx, []protocol.File{entry.File}) {
-		return nil // The spool repeats this file, and the checkpoint's part file may leave no space for a second copy.
-	}
+func (r *replyReader) writeLargeFile(directory Directory, entry protocol.Receipt, content io.Reader) error {
 	name, storedBytes := getPartName(r.streamID, entry.File), int64(0)
 	if entry.Path == r.resumed.Entry.Path {
 		storedBytes = r.resumed.StoredBytes

@@ -63,14 +63,38 @@ func (p *pull) keepReply() {
 
 // restoreKeptReply cancels the current request, whose reply has not replaced the kept one.
 func (p *pull) restoreKeptReply(ctx context.Context) {
-	kept := p.progress.KeptReply
-	if p.progress.StreamID != "" {
-		_, _ = p.api.CancelStream(ctx, p.progress.StreamID) // Otherwise its reply expires.
-		p.removeCheckpoint(p.progress.StreamID)
-	}
+	kept, newerStreamID := p.progress.KeptReply, p.progress.StreamID
 	p.progress.CompleteReply = nil
 	p.progress.StreamID, p.progress.SkippedCount, p.progress.CursorDigest, p.progress.KeptReply = kept.StreamID, kept.SkippedCount, kept.CursorDigest, nil
-	_ = p.saveRecord(p.recordName, p.progress) // The previous record also has the kept reply.
+	if err := p.saveRecord(p.recordName, p.progress); err != nil && p.hasUnrecordedFiles {
+		return // The previous record has both replies, so the repeat finds those files in the newer one.
+	}
+	if newerStreamID != "" {
+		_, _ = p.api.CancelStream(ctx, newerStreamID) // Otherwise its reply expires.
+		p.removeCheckpoint(newerStreamID)
+	}
+}
+
+// recordNewerFiles runs before the reply that stored files leaves custody.
+func (p *pull) recordNewerFiles(files []protocol.File) error {
+	if p.progress.KeptReply == nil || len(files) == 0 {
+		return nil
+	}
+	if p.progress.NewerFiles == nil {
+		p.progress.NewerFiles = map[string]protocol.File{}
+	}
+	for _, file := range files {
+		p.progress.NewerFiles[file.Path] = file
+	}
+	err := p.saveRecord(p.recordName, p.progress)
+	p.hasUnrecordedFiles = err != nil
+	return err
+}
+
+// findNewerFile returns the stored version of remotePath, if it came in a later reply than the current one.
+func (p *pull) findNewerFile(ctx context.Context, remotePath string) (_ protocol.File, isFound bool) {
+	file, isRecorded := p.progress.NewerFiles[remotePath]
+	return file, isRecorded && p.progress.KeptReply == nil && p.hasFiles(ctx, []protocol.File{file})
 }
 
 // checkNewerReply runs before the reply with receipt is stored.
@@ -106,7 +130,7 @@ func (p *pull) replaceKeptReply(ctx context.Context) error {
 
 func (p *pull) discardKeptReply(ctx context.Context) {
 	streamID := p.progress.KeptReply.StreamID
-	p.progress.KeptReply, p.discardedStreamIDs = nil, append(p.discardedStreamIDs, streamID)
+	p.progress.KeptReply, p.progress.NewerFiles, p.discardedStreamIDs = nil, nil, append(p.discardedStreamIDs, streamID)
 	_ = p.state.Remove(getSpoolName(streamID))
 	p.removeCheckpoint(streamID)
 	_ = p.saveRecord(p.recordName, p.progress) // The previous record also has the current stream.

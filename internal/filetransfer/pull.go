@@ -133,6 +133,8 @@ type pull struct {
 	revalidationErr error
 	// storageErr, unless nil, is why this call could not store progress.KeptReply.
 	storageErr error
+	// hasUnrecordedFiles says that the saved record lacks some of progress.NewerFiles.
+	hasUnrecordedFiles bool
 	// replyOffset is the length of the start of partial that the latest reply omits.
 	replyOffset int64
 	// needsMarker says that a directory gets the file of getMarkerPath until the pull has succeeded.
@@ -155,13 +157,21 @@ type pullProgress struct {
 	CompleteReply *completeReply `cbor:",omitempty"`
 	// KeptReply, unless nil, precedes StreamID, whose reply has not replaced it.
 	KeptReply *keptReply `cbor:",omitempty"`
+	// NewerFiles has, by path, what the replies after a kept one have stored. The kept reply does not overwrite it.
+	NewerFiles map[string]protocol.File `cbor:",omitempty"`
 }
 
-// loadProgress ignores a record whose files have changed on this machine.
+// loadProgress omits the record's files if they have changed on this machine, but keeps its streams, which may have the only copy of others.
 func (p *pull) loadProgress(ctx context.Context) {
 	progress, err := loadRecord[pullProgress](p.Client, p.recordName)
-	if err != nil || !p.hasFiles(ctx, progress.Files) {
+	if err != nil {
 		return
+	}
+	if !p.hasFiles(ctx, progress.Files) {
+		progress.CompleteReply, progress.Files = nil, progress.Files[:min(progress.SkippedCount, len(progress.Files))]
+		if !p.hasFiles(ctx, progress.Files) {
+			progress.Files = nil
+		}
 	}
 	if reply := progress.CompleteReply; reply != nil && !reply.IsDirectory {
 		if digest, _, _ := p.hashPartial(); digest != reply.Digest {
@@ -276,6 +286,9 @@ func (p *pull) sendRequest(ctx context.Context) (err error) {
 	_ = p.state.Remove(getSpoolName(p.download.Stream.ID)) // A rebuilt cluster can reuse the ID.
 	p.removeCheckpoint(p.download.Stream.ID)
 	p.removeCheckpoint(p.progress.StreamID)
+	if p.progress.KeptReply == nil {
+		p.progress.NewerFiles = nil
+	}
 	p.progress.StreamID, p.progress.SkippedCount, p.progress.CursorDigest = p.download.Stream.ID, len(p.progress.Files), request.CursorDigest
 	return p.saveRecord(p.recordName, p.progress)
 }
@@ -290,6 +303,7 @@ func (r *replyReader) storeDirectory(ctx context.Context, header protocol.Receip
 	if r.progress.SkippedCount == 0 || !r.progress.CursorDigest.IsZero() { // This reply covers every file.
 		r.progress.OmissionMessage = ""
 	}
+	lacksSkippedFiles := header.Digest == r.progress.CursorDigest && len(r.progress.Files) < r.progress.SkippedCount
 	if header.Digest != r.progress.CursorDigest {
 		if r.progress.Files, r.download.FileCount, r.download.Bytes = nil, 0, 0; header.Digest.IsZero() {
 			return fmt.Errorf("%w: the agent cannot verify the files of an earlier pull", errInterrupted)
@@ -311,7 +325,7 @@ func (r *replyReader) storeDirectory(ctx context.Context, header protocol.Receip
 		r.download.countFile(file)
 	}
 	stored, err := r.readBatch(ctx, directory, batch)
-	if !r.hasFiles(ctx, r.resumed.Files) { // The rest is stored first, because it may be the only copy.
+	if lacksSkippedFiles || !r.hasFiles(ctx, r.resumed.Files) { // The rest is stored first, because it may be the only copy.
 		r.download.FileCount, r.download.Bytes = 0, 0
 		return cmp.Or(err, fmt.Errorf("%w: the files of an earlier pull have changed on this machine", errInterrupted))
 	}

@@ -14,6 +14,18 @@ A complete reply left custody, and its record was removed, before the rename.
 
 **Cost.** A long pull holds its customer's downlink share until it ends or is paused. Each pull writes its record once more.
 
-**Still open.** At the downlink limit the start must be freed, or the pull never ends. If the local copy is then given up, for space or above 8 GiB, and the disk fills, the rest cannot be decompressed.
-The error says so, and the repeat asks the payload for the rest. Keeping the copy was rejected without a trial: a file that needs over half of the free space could then never be pulled.
-A fix needs an agent that starts a new compression frame at intervals, and a client that frees and resumes at those frames. Script: `shares/pull_above_share_fills_disk.py`.
+## At the downlink limit
+
+**Cause.** There the start must be freed, or the pull never ends. A reply was one compression frame, so the rest was lost if the local copy was given up, for space or above 8 GiB, and the pull then failed or was killed.
+
+**Fix.** The agent starts a new zstd frame every 4 MiB, which every release decodes. Before it frees bytes, the client syncs its output and saves a checkpoint: the offset, the start of the current frame, and the position in the file or batch.
+A directory's large file is written to a named part file, which stays while a checkpoint refers to it. A repeat without the local copy continues at the checkpoint.
+
+**Tests.** `TestLinuxPullAboveTheShareContinuesAfterAFullDisk`, `TestFrameDecoderContinuesAtEveryOffset`.
+On real processes, a file and a directory of 120 MiB were stored whole after a full disk or SIGKILL, although the payload had removed them.
+
+**Rejected.** Keeping the local copy: a file that needs over half of the free space could never be pulled.
+The first version rewrote a directory's stored files from the local copy, and the kept part file left no space for that. They are now skipped.
+
+**Cost.** At the limit, the state directory needs up to 8 MiB, or the pull fails and keeps its reply. Compression finds no matches across frames.
+An agent of 73b1aa6 or 90501a9 sends one frame, and keeps the bug. If the user removes the partial file, the repeat needs the payload.
