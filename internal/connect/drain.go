@@ -25,8 +25,8 @@ var ErrUnsavedBytes = errors.New("some bytes that local tools sent are not saved
 var ErrUndeliveredReply = errors.New("some replies have not reached their local tools")
 
 // ErrUnfinishedReply reports that a Session reset a connection whose reply had begun and had no FIN.
-// No downlink was seen to work after its last byte, so it may be a download that has stalled before the gateways.
-var ErrUnfinishedReply = errors.New("some replies had begun and not ended")
+// Only the tool's protocol tells an idle session from a stalled download, so both count. See journal/bugs/sixth-6.md.
+var ErrUnfinishedReply = errors.New("some replies may be incomplete")
 
 // drain has what the end of a Session knows of each relay, so that one that fails meanwhile is reported too.
 type drain map[*remoteConnection]*replyProgress
@@ -97,18 +97,15 @@ func (s *Session) hasAcceptedSocket() bool {
 	return false
 }
 
-// reportResetRelays runs after Close has ended the relays. A reply of which the tool has nothing stays in custody, and gives only a notice, as does an idle one.
+// reportResetRelays runs after Close has ended the relays. A reply that has not begun stays in custody, and gives only a notice.
 func (s *Session) reportResetRelays() error {
-	var unanswered, idle, unfinished []string
+	var unanswered, unfinished []string
 	for key, isEndedByClose := range s.drainedRelays.Range {
 		remote := key.(*remoteConnection)
-		deliveredBytes := remote.deliveredBytes.Load()
-		state, _ := remote.idleness.getState(time.Now())
+		readBytes := remote.readBytes.Load()
 		switch {
-		case !isEndedByClose.(bool) || remote.hasReadFIN.Load() && deliveredBytes == remote.readBytes.Load():
-		case state == idleConfirmed && remote.isListed.Load() && deliveredBytes == remote.readBytes.Load():
-			idle = append(idle, remote.RemoteAddr().String())
-		case deliveredBytes > 0:
+		case !isEndedByClose.(bool) || remote.hasReadFIN.Load() && remote.deliveredBytes.Load() == readBytes:
+		case readBytes > 0:
 			unfinished = append(unfinished, remote.RemoteAddr().String())
 		default:
 			unanswered = append(unanswered, remote.RemoteAddr().String())
@@ -118,13 +115,10 @@ func (s *Session) reportResetRelays() error {
 	if len(unanswered) > 0 && s.config.Notify != nil {
 		s.config.Notify(fmt.Sprintf("the connections to %v were reset before their replies began; `passvpn stream list` shows their streams", unanswered))
 	}
-	if len(idle) > 0 && s.config.Notify != nil {
-		s.config.Notify(fmt.Sprintf("the idle connections to %v were reset", idle))
-	}
 	if len(unfinished) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%w when the connections to %v were reset; no downlink was seen after their last bytes, so each was a stalled download or an idle session", ErrUnfinishedReply, unfinished)
+	return fmt.Errorf("%w, because the connections to %v were still open, and were reset; close idle sessions before stopping connect", ErrUnfinishedReply, unfinished)
 }
 
 func buildUnsavedError(destinations []string) error {

@@ -155,9 +155,8 @@ type remoteConnection struct {
 	isWriteClosed, isAborted  atomic.Bool
 	// isReadDone says that reader has returned a FIN or an error, and hasReadFIN that it was a FIN.
 	isReadDone, hasReadFIN atomic.Bool
-	// isListed says that the drain's latest listing had the stream of this connection.
-	isListed atomic.Bool
-	idleness idleness
+	// lastReadAt is nil until reader has returned a byte.
+	lastReadAt atomic.Pointer[time.Time]
 }
 
 func newRemoteConnection(conn *tunnel.TCPConn) *remoteConnection {
@@ -167,7 +166,7 @@ func newRemoteConnection(conn *tunnel.TCPConn) *remoteConnection {
 func (c *remoteConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.reader.Read(buffer)
 	if byteCount > 0 {
-		c.idleness.restartPeriod(time.Now())
+		c.lastReadAt.Store(new(time.Now()))
 	}
 	c.readBytes.Add(int64(byteCount))
 	c.hasReadFIN.Store(errors.Is(err, io.EOF))

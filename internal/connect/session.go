@@ -113,7 +113,6 @@ func Start(config Config) (*Session, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	go s.followGateways()
-	go s.watchIdleReplies()
 	if config.Notify != nil {
 		go s.reportEvents()
 	}
@@ -128,7 +127,7 @@ func (s *Session) GetSOCKSAddress() string { return s.listeners.SOCKSAddress }
 
 // Close lets the gateway save what local tools have sent, or returns ErrUnsavedBytes, and lets the tools take
 // the replies in progress, or returns ErrUndeliveredReply.
-// It then resets the open connections, and ends the tunnel. It returns ErrUnfinishedReply if one had a part of a reply, and was not idle. Saved bytes are still delivered.
+// It then resets the open connections, and ends the tunnel. It returns ErrUnfinishedReply if one had a reply without a FIN. Saved bytes are still delivered.
 func (s *Session) Close() error {
 	remotes := drain{}
 	drainErr := s.drainRelays(remotes)
@@ -138,9 +137,7 @@ func (s *Session) Close() error {
 	if _, unsaved, _ := s.readRelayProgress(remotes); !errors.Is(drainErr, ErrUnsavedBytes) { // A relay may have read bytes since the drain's last poll.
 		drainErr = errors.Join(drainErr, buildUnsavedError(unsaved))
 	}
-	if unfinishedErr := s.reportResetRelays(); !errors.Is(drainErr, ErrUndeliveredReply) {
-		drainErr = errors.Join(drainErr, unfinishedErr)
-	}
+	drainErr = errors.Join(drainErr, s.reportResetRelays())
 	s.client.Close()
 	time.Sleep(flushDelay)
 	closeDevices := s.closeDevices

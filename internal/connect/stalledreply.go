@@ -25,7 +25,6 @@ func (s *Session) listStalledReplies(remotes drain, timeout time.Duration) (dest
 	ctx, cancel := context.WithTimeout(s.ctx, max(timeout, minStreamQueryTimeout))
 	defer cancel()
 	queriedAt := time.Now()
-	s.probeDownlinks(ctx)
 	listings := map[uint16]func() (api.StreamList, error){}
 	for remote, progress := range remotes {
 		if _, isOpen := s.relays.Load(remote); !isOpen || remote.isReadDone.Load() {
@@ -40,27 +39,19 @@ func (s *Session) listStalledReplies(remotes drain, timeout time.Duration) (dest
 		list, err := listings[payload.Port()]()
 		// After a tool's FIN, and in a response to which the HTTP proxy has added closeHeader, only a FIN ends the reply.
 		expectsFIN := remote.isWriteClosed.Load() || remote.insertedBytes.Load() > 0
-		_, isOverdue := remote.idleness.getState(queriedAt)
-		mayBeUnlisted := err != nil || !isOverdue
+		lastReadAt := remote.lastReadAt.Load()
+		mayBeUnlisted := err != nil || lastReadAt == nil || queriedAt.Sub(*lastReadAt) < maxReplySaveDelay
 		index := slices.IndexFunc(list.Streams, func(stream api.Stream) bool {
 			return stream.DevicePort == device.Port() && stream.PayloadAddress == payload.Addr() && !stream.IsDetached && !stream.IsFromPayload
 		})
-		remote.isListed.Store(index >= 0)
 		isStalled := (mayBeUnlisted || expectsFIN) && remote.readBytes.Load() > 0 || index < 0 && list.IsTruncated
 		if index >= 0 && !isStalled {
 			stream := list.Streams[index]
-			isStalled = stream.IsReplyComplete || int64(stream.ReplySavedBytes) > progress.deliveredBytes-remote.insertedBytes.Load() ||
-				remote.readBytes.Load() > 0 && s.isReplyPaused(ctx, stream.ID)
+			isStalled = stream.IsReplyComplete || int64(stream.ReplySavedBytes) > progress.deliveredBytes-remote.insertedBytes.Load()
 		}
 		if isStalled {
 			destinations, progress.quietPollCount = append(destinations, payload.String()), 0
 		}
 	}
 	return destinations
-}
-
-// isReplyPaused reports whether the rest of a reply waits on board at the downlink limit, which a listing omits.
-func (s *Session) isReplyPaused(ctx context.Context, streamID string) bool {
-	stream, err := s.client.GetStream(ctx, streamID)
-	return err == nil && stream.IsReplyPaused
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +42,9 @@ func TestCloseIgnoresProxyConnectionsWithoutARequest(t *testing.T) {
 
 func TestCloseReportsAnUnfinishedReplyOnAConnectionThatIsOpenBothWays(t *testing.T) {
 	f := startFixture(t)
+	for _, gateway := range f.cluster.Gateways { // A working downlink does not show that the reply is complete.
+		gateway.Routes.Store(&[]api.Route{{Spacecraft: "sat-001", Station: "gs-01", UplinkBPS: 1e6, DownlinkBPS: 1e6}})
+	}
 	_, remote, _ := f.startPartialReply(api.Stream{ReplySavedBytes: 5}, nil)
 	if err := f.session.Close(); !errors.Is(err, ErrUnfinishedReply) || !strings.Contains(err.Error(), remote.LocalAddr().String()) {
 		t.Errorf("Close = %v, expected ErrUnfinishedReply for %s", err, remote.LocalAddr())
@@ -87,4 +91,39 @@ func TestCloseNamesAConnectionWithoutAReply(t *testing.T) {
 		t.Errorf("Close = %v, expected nil, because the request is saved and its reply is kept", err)
 	}
 	f.waitForNotice("reset before their replies began")
+}
+
+func TestCloseNamesAnUnfinishedReplyBesideAnUndeliveredOne(t *testing.T) {
+	f := startFixture(t)
+	f.startPartialReply(api.Stream{}, nil)
+	f.startPartialReply(api.Stream{ReplySavedBytes: 11}, nil)
+	f.session.drainTimeout = maxReplySaveDelay
+	if err := f.session.Close(); !errors.Is(err, ErrUndeliveredReply) || !errors.Is(err, ErrUnfinishedReply) {
+		t.Errorf("Close = %v, expected ErrUndeliveredReply and ErrUnfinishedReply", err)
+	}
+}
+
+func TestLinuxCloseCountsAProxyDialOnlyWithBytesAfterItsHandshake(t *testing.T) {
+	const socksGreeting, socksRequest, httpRequest = "\x05\x01\x00", "\x05\x01\x00\x03\x07sat-001\x00\x50", "CONNECT sat-001:80 HTTP/1.1\r\n\r\n"
+	for text, expectedErr := range map[string]error{
+		socksGreeting: nil, socksGreeting + socksRequest: nil, httpRequest: nil,
+		socksGreeting + socksRequest + "command": ErrUnsavedBytes, httpRequest + "command": ErrUnsavedBytes,
+	} {
+		if expectedErr != nil && runtime.GOOS != "linux" {
+			continue // The length of a receive queue is unknown.
+		}
+		f := startFixture(t)
+		f.isUplinkDown.Store(true)
+		address := f.session.GetListeners().SOCKSAddress
+		if text[0] != socksVersion {
+			address = f.session.GetListeners().HTTPAddress
+		}
+		requireValue(io.WriteString(f.dialListener(address), text))
+		if expectedErr != nil {
+			f.session.drainTimeout = 3 * minQuietPollCount * drainPollInterval
+		}
+		if err := f.session.Close(); !errors.Is(err, expectedErr) {
+			t.Errorf("Close = %v after %q, expected %v", err, text, expectedErr)
+		}
+	}
 }
