@@ -72,7 +72,7 @@ func newJoinCommand() *cobra.Command {
 				Invitation: invitation.Token, PublicKey: pki.DerivePublicKey(key).String(), TokenHash: api.HashToken(secret),
 			})
 			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "Registered device %d at %s.\n", device.ID, device.Address)
+				fmt.Fprintf(guardBlockedWrites(command.Context(), command.OutOrStdout()), "Registered device %d at %s.\n", device.ID, device.Address)
 			}
 			profile.Token, profile.DevicePrivateKey, profile.DeviceAddress = secret, key.String(), device.Address
 			return profile, err
@@ -112,7 +112,7 @@ func newProfileCommand() *cobra.Command {
 			if s.profile.DevicePrivateKey == "" {
 				return errors.New("the profile has no device_private_key; use an engineer's profile")
 			}
-			_, err := s.stdout.Write(deploy.FormatWireGuardConfig(s.profile))
+			_, err := guardBlockedWrites(s.ctx, s.stdout).Write(deploy.FormatWireGuardConfig(s.profile))
 			return err
 		}))
 }

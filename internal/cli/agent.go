@@ -43,7 +43,7 @@ func newAgentCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+		logger := slog.New(slog.NewTextHandler(guardBlockedWrites(command.Context(), command.ErrOrStderr()), nil))
 		logger.Info("file agent started", "address", listener.Addr(), "directory", config.Directory)
 		dialer := net.Dialer{Timeout: time.Minute, LocalAddr: &net.TCPAddr{IP: config.Address.AsSlice()}}
 		return agent.Run(command.Context(), agent.Config{

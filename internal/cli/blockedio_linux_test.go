@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
 
@@ -46,7 +47,10 @@ func TestCancellationEndsACommandThatAPipeBlocks(t *testing.T) {
 func TestCancellationEndsACommandWhoseStdoutAndStderrAreFull(t *testing.T) {
 	cluster := startAPICluster(t, apitest.Engineer)
 	cluster.SetContact(true)
-	for _, line := range []string{"send sat-001:7 --wait", "proxy sat-001 7", "events --follow --json"} {
+	profile := cluster.NewProfile(apitest.Engineer)
+	profile.DevicePrivateKey = apitest.WireGuardPrivateKey.String()
+	requireSuccess(deploy.WriteJSONFile(os.Getenv("PASSVPN_PROFILE"), profile))
+	for _, line := range []string{"send sat-001:7 --wait", "proxy sat-001 7", "events --follow --json", "dashboard", "profile wireguard"} {
 		reader, output, err := os.Pipe()
 		requireSuccess(err)
 		_ = output.SetWriteDeadline(time.Now().Add(100 * time.Millisecond))

@@ -18,7 +18,7 @@ func newDashboardCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintln(s.stdout, server.URL)
+		fmt.Fprintln(guardBlockedWrites(s.ctx, s.stdout), server.URL)
 		s.printNotice("Open this URL in a browser. Press Ctrl-C to stop.")
 		<-s.ctx.Done()
 		return server.Close()

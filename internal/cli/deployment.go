@@ -36,9 +36,9 @@ func newClusterInitCommand() *cobra.Command {
 			return err
 		}
 		if len(file.Gateways) < 3 {
-			fmt.Fprintln(command.ErrOrStderr(), "warning: with fewer than 3 gateways, the cluster stops when one fails")
+			fmt.Fprintln(guardBlockedWrites(command.Context(), command.ErrOrStderr()), "warning: with fewer than 3 gateways, the cluster stops when one fails")
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Wrote %d nodes. Copy %s to /etc/passvpn/NAME on each node's machine.\nThe operator's profile is %s\n",
+		_, err = fmt.Fprintf(guardBlockedWrites(command.Context(), command.OutOrStdout()), "Wrote %d nodes. Copy %s to /etc/passvpn/NAME on each node's machine.\nThe operator's profile is %s\n",
 			len(directory.ListNodeNames()), directory.GetNodePath("NAME"), directory.GetProfilePath(deploy.OperatorAccount))
 		return err
 	}
@@ -72,7 +72,9 @@ func changeDirectory(ctx context.Context, stderr io.Writer, path string, change 
 }
 
 func lockDirectory(ctx context.Context, stderr io.Writer, directory *deploy.Directory) error {
-	return directory.Lock(ctx, func() { fmt.Fprintln(stderr, "waiting: another command is changing the deployment directory") })
+	return directory.Lock(ctx, func() {
+		fmt.Fprintln(guardBlockedWrites(ctx, stderr), "waiting: another command is changing the deployment directory")
+	})
 }
 
 // waitForGateway lets other commands change the deployment directory meanwhile, since the wait can take hours.
@@ -142,7 +144,7 @@ func (d *deploymentSession) writeNode(name string) error {
 	if err := d.fetchRegistry(); err != nil {
 		return err
 	}
-	return writeNodeDirectory(d.stdout, d.directory, name, d.directory.WriteNode)
+	return writeNodeDirectory(guardBlockedWrites(d.ctx, d.stdout), d.directory, name, d.directory.WriteNode)
 }
 
 func writeNodeDirectory(output io.Writer, directory *deploy.Directory, name string, writeNode func(name string) error) error {
@@ -165,7 +167,7 @@ func newWriteConfigCommand() *cobra.Command {
 			return runOnline(command, arguments)
 		}
 		return changeDirectory(command.Context(), command.ErrOrStderr(), command.Flag("dir").Value.String(), func(directory *deploy.Directory) error {
-			return writeNodeDirectory(command.OutOrStdout(), directory, arguments[0], directory.WriteNodeOffline)
+			return writeNodeDirectory(guardBlockedWrites(command.Context(), command.OutOrStdout()), directory, arguments[0], directory.WriteNodeOffline)
 		})
 	}
 	return command

@@ -173,7 +173,7 @@ func (o *removalOptions) removeGateway(d *deploymentSession) error {
 	if _, err := d.client.RemoveRecord(d.ctx, "gateways", name); err != nil {
 		return err
 	}
-	fmt.Fprintf(d.stdout, "Removed %s. Stop it, and delete its data and its keys.\n", name)
+	fmt.Fprintf(guardBlockedWrites(d.ctx, d.stdout), "Removed %s. Stop it, and delete its data and its keys.\n", name)
 	if err := d.fetchRegistry(); err != nil {
 		return err
 	}

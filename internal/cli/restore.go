@@ -33,9 +33,9 @@ func newClusterRestoreCommand() *cobra.Command {
 		if err := directory.RestoreBackup(command.Flags().Arg(0), gateways); err != nil {
 			return err
 		}
-		printGatewayDirectories(command.OutOrStdout(), "Stop every gateway and move its data directory away. Then install and start:", directory)
+		printGatewayDirectories(guardBlockedWrites(command.Context(), command.OutOrStdout()), "Stop every gateway and move its data directory away. Then install and start:", directory)
 		if fleetPath != "" {
-			fmt.Fprintln(command.OutOrStdout(), "Then install every station's directory and restart it. Keep the stations' data directories.")
+			fmt.Fprintln(guardBlockedWrites(command.Context(), command.OutOrStdout()), "Then install every station's directory and restart it. Keep the stations' data directories.")
 		}
 		return nil
 	}
@@ -65,7 +65,7 @@ func newStopReplayCommand() *cobra.Command {
 		if err := sendWithRecoveryKey(directory, gateway.Name, func(key string) error { return gatewayClient.StopReplay(s.ctx, key) }); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintln(s.stdout, "Only this profile works now. Repeat the revocations that passvpn fleet audit lacks, then run passvpn cluster resume-access.")
+		_, err = fmt.Fprintln(guardBlockedWrites(s.ctx, s.stdout), "Only this profile works now. Repeat the revocations that passvpn fleet audit lacks, then run passvpn cluster resume-access.")
 		return err
 	})
 	addDirectoryFlag(command, &path)

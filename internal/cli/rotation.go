@@ -64,8 +64,8 @@ func (d *deploymentSession) runRotationStep(step func() error, nextInstruction s
 	if err := step(); err != nil {
 		return err
 	}
-	printGatewayDirectories(d.stdout, "Run passvpn cluster install-keys, or install these directories and restart one gateway at a time:", d.directory)
-	_, err := fmt.Fprintln(d.stdout, nextInstruction)
+	printGatewayDirectories(guardBlockedWrites(d.ctx, d.stdout), "Run passvpn cluster install-keys, or install these directories and restart one gateway at a time:", d.directory)
+	_, err := fmt.Fprintln(guardBlockedWrites(d.ctx, d.stdout), nextInstruction)
 	return err
 }
 
@@ -110,7 +110,7 @@ func (d *deploymentSession) replaceSharedKeys(keepsWireGuardKey bool) error {
 			return err
 		}
 	}
-	_, err := fmt.Fprintln(d.stdout, "Each spacecraft revokes the previous link key at its next two-way pass.\n"+instruction)
+	_, err := fmt.Fprintln(guardBlockedWrites(d.ctx, d.stdout), "Each spacecraft revokes the previous link key at its next two-way pass.\n"+instruction)
 	return err
 }
 
