@@ -1,6 +1,6 @@
 # agents-1: a stopped connect cut a live download, and exited 0
 
-Status: open for a reply that is silent for 4 s beside a working downlink, which [third-2](third-2.md) made count as idle.
+The attempt at [third-2](third-2.md) reopened it for a server that pauses, until [sixth-6](sixth-6.md).
 
 Found by a model tester of file agents and clients, who attacked the fix of jobs-1.
 

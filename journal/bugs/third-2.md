@@ -1,6 +1,6 @@
 # third-2: an idle connection made a stopped connect exit 1
 
-Status: open for a connection whose pass ends within 14 s of its reply's last byte, and that is stopped in the gap (`stopped_connect.py idle_at_los`).
+Status: open for an idle connection (`stopped_connect.py`). The SOCKS greeting is fixed.
 
 Found by a model tester of the clients' fixes. It was a regression from agents-1 and agents-4.
 
@@ -8,10 +8,9 @@ Found by a model tester of the clients' fixes. It was a regression from agents-1
 
 **Cause.** Each reply without a FIN counted as a cut download. The greeting had the cause of third-4.
 
-**Fix.** A reply is idle if its spacecraft had a working downlink at least 4 s after its last byte, the gateways have no more of it, and it is not paused at the downlink limit. Its reset gives a notice.
-`connect` looks for that evidence every 10 s and at the stop, so that it outlasts the pass.
+**Failed attempt.** A reply counted as idle if its spacecraft had a working downlink at least 4 s after its last byte, the gateways had no more of it, and it was not paused at the downlink limit.
+`connect` looked for that evidence every 10 s and at the stop. An idle connection then gave exit 0 after 0.6 s, but so did a server that paused ([agents-1](agents-1.md)) and a download behind a backlog ([sixth-6](sixth-6.md)).
+It still gave exit 1 if the pass ended within 14 s of the last byte, and in [sixth-5](sixth-5.md). It is removed, because a false success is worse.
 
-**Tests.** `idlereply_test.go` in `internal/connect`. On real processes, an idle connection now gives exit 0 after 0.6 s, and a greeting after 0.4 s. A download whose station is paused still gives exit 1.
-
-**Cost.** One route query for each idle period. A part of agents-1 is open again: a reply that is silent for 4 s beside a working downlink, as when its server pauses, counts as idle.
-Its tool gets a RST and the notice names it, but `connect` exits 0 (`stopped_connect.py paused_server`). Only the application's protocol tells the two apart, and the alternative fails each stop with an open session.
+**Why it stays open.** A whole response on an open connection and the first part of a longer one differ only in their content, which SSH and TLS encrypt. No rule on timing or link state gives 0 for the first and 1 for the second.
+Release 73b1aa6 promised an error only for unsaved bytes, and ignored replies. The error now says only that the connections were open and that their replies may be incomplete.
