@@ -1,7 +1,5 @@
 # files-33: some compressed images were pushed as plain files
 
-Status: open for the two filters under Cost. The expected failure `files-33` shows `--arm64`.
-
 Found by a model tester of file transfers.
 
 **Symptom.** An archive from `pzstd` or `xz --x86` was installed as a file.
@@ -9,7 +7,9 @@ Found by a model tester of file transfers.
 **Cause.** Detection did not know zstd's skippable frames. The xz library had no branch filters.
 
 **Fix.** A skippable frame selects zstd, and xz is read with `github.com/mikelolasagasti/xz`.
+That lacks the filters `--arm64` and `--riscv`. They change only instructions, so detection lists such an archive without reversing them, and an image is refused with an error that names them.
 
-**Test.** `TestImageReplacesEarlierContent`, `TestXZArchiveMayHaveABranchFilter`.
+**Test.** `TestImageReplacesEarlierContent`, `TestXZArchiveMayHaveABranchFilter`, `TestImageWithAnUnsupportedXZFilterIsRefused`.
+On real processes, with both filters of xz 5.8.3, an image was refused, and a binary, another tar archive and an image with `--raw` were pushed as files.
 
-**Cost.** One more module. It lacks the newer filters `--arm64` and `--riscv`, so such an archive is still sent as a plain file.
+**Cost.** One more module. An image with one of the two filters must be compressed again. Its detection reads only the first xz stream, and fails if a filter has changed a tar header, as for some non-ASCII names.

@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"cmp"
 	"compress/bzip2"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 
@@ -88,6 +90,9 @@ func openArchive(sourcePath string) (archiveFile, error) {
 		_, err := io.Copy(io.NewOffsetWriter(expanded, 0), content)
 		return err
 	})
+	if errors.Is(err, xz.ErrOptions) {
+		err = fmt.Errorf("%w: the image archive has an xz filter such as --arm64 or --riscv; compress it without that filter, or push it as a file with --raw", err)
+	}
 	if err != nil {
 		return expanded, cmp.Or(err, expanded.Close())
 	}

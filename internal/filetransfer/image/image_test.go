@@ -118,3 +118,14 @@ func TestXZArchiveMayHaveABranchFilter(t *testing.T) {
 		t.Errorf("the content is %q with error %v, expected %q", actual.String(), err, expected)
 	}
 }
+
+// The archives are from xz -T2 --block-size=700 --arm64 --lzma2=preset=0. Only the name of their second entry differs.
+func TestImageWithAnUnsupportedXZFilterIsRefused(t *testing.T) {
+	const imagePath, plainPath = "testdata/image-arm64.tar.xz", "testdata/plain-arm64.tar.xz"
+	if !IsImage(imagePath) || IsImage(plainPath) {
+		t.Errorf("IsImage is %t for %s and %t for %s, expected true and false", IsImage(imagePath), imagePath, IsImage(plainPath), plainPath)
+	}
+	if _, err := Pack(io.Discard, imagePath); err == nil || !strings.Contains(err.Error(), "--arm64") {
+		t.Errorf("Pack gave %v, expected an error that names the filter", err)
+	}
+}

@@ -5,14 +5,18 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/mikelolasagasti/xz"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
@@ -53,7 +57,7 @@ func IsImage(sourcePath string) (isImage bool) {
 		return false
 	}
 	defer file.Close()
-	_ = readDecompressed(file, func(content io.Reader) error { // What cannot be read as an archive is a plain file.
+	findManifest := func(content io.Reader) error {
 		for archive := tar.NewReader(content); !isImage; {
 			header, err := archive.Next()
 			if err != nil {
@@ -63,7 +67,13 @@ func IsImage(sourcePath string) (isImage bool) {
 			isImage = name == markerName || name == dockerManifest && isDockerManifest(archive)
 		}
 		return nil
-	})
+	}
+	// What cannot be read as an archive is a plain file.
+	if err := readDecompressed(file, findManifest); errors.Is(err, xz.ErrOptions) {
+		if content, err := newUnfilteredXZReader(io.NewSectionReader(file, 0, math.MaxInt64)); err == nil {
+			_ = findManifest(content) // Pack refuses such an image.
+		}
+	}
 	return isImage
 }
 
