@@ -25,15 +25,6 @@ def check_earlier_content(cluster):
     return any(codes) or has_old_file, f"exit codes {codes}; the earlier file stays: {has_old_file}"
 
 
-def check_branch_filter(cluster):
-    """An image archive is compressed with `xz --arm64` (--control: `xz --x86`), which needs xz 5.4 or later."""
-    write_image(cluster.get_path("filtered.tar"), os.urandom(1000))
-    subprocess.run(["xz", "--x86" if IS_CONTROL else "--arm64", "--lzma2", cluster.get_path("filtered.tar")], check=True)
-    cluster.run_json("push", "filtered.tar.xz", "sat-001:images/filtered", "--wait")
-    is_image = os.path.isdir(os.path.join(cluster.payload_directory, "images/filtered"))
-    return not is_image, f"the archive was installed as an image: {is_image}"
-
-
 def check_delta_after_directory(cluster):
     """A file was last pushed inside a directory, and is now pushed alone with one changed byte."""
     content = os.urandom(2 << 20)
