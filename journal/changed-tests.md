@@ -68,3 +68,6 @@ A model that wrote none of these changes compared each removed or changed line o
 | unit_replaces_other_node.py | It installs the unit with the manual's commands | As strict: the fix is in those commands |
 | grown_cluster_old_machine.py | A variant that also rolls back the generation file, and waits 5 s, not 30 s | The original still runs. The variant also holds with 30 s |
 | load_with_faults_own_disks.py, deployment.py | Rollback on a mount point; style | No check changed |
+
+The fix of [sixth-6](bugs/sixth-6.md) removed three tests with the inference that they tested. A second reader found that `stop_test.go` covers the two cases that must fail, under a stricter condition.
+The two that required success for an idle session are now the expected failure of [third-2](bugs/third-2.md).
