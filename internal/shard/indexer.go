@@ -27,6 +27,8 @@ type indexer struct {
 	// lastBatch is the latest batch known to be in table.
 	lastBatch          custody.HistoryBatch
 	isRunning, isStale bool
+	// overrideEpoch is that of the latest successful history.Reconcile.
+	overrideEpoch uint64
 }
 
 func newIndexer(shard *replica) *indexer {
@@ -51,11 +53,16 @@ func (x *indexer) updateIndex() {
 		return
 	}
 	x.isRunning = true
-	batches, indexedCount := x.shard.machine.ListHistoryBatches(), 0
+	batches, overrideEpoch, indexedCount := x.shard.machine.ListHistoryBatches(), x.shard.machine.GetOverrideEpoch(), 0
 	x.useTable(func() (err error) {
-		indexedCount, err = history.Reconcile(x.table, batches)
+		indexedCount, err = history.Reconcile(x.table, batches, overrideEpoch)
 		return err
-	}, func(err error) { x.addBatches(batches, indexedCount, err) })
+	}, func(err error) {
+		if err == nil {
+			x.overrideEpoch = overrideEpoch
+		}
+		x.addBatches(batches, indexedCount, err)
+	})
 }
 
 // addBatches indexes batches from indexedCount on, unless the previous step failed with err.
@@ -117,11 +124,11 @@ func getLastBatch(batches []custody.HistoryBatch) custody.HistoryBatch {
 	return batches[len(batches)-1]
 }
 
-// openReader reports false while the index lacks a batch.
+// openReader reports false while the index lacks a batch, or may have one that an override has lost.
 func (x *indexer) openReader() (history.Reader, bool) {
 	machine := x.shard.machine
 	reader := history.Reader{Recent: machine.GetRecentHistory(), Table: x.table, Batches: machine.ListHistoryBatches()}
-	return reader, getLastBatch(reader.Batches) == x.lastBatch
+	return reader, getLastBatch(reader.Batches) == x.lastBatch && (len(reader.Batches) == 0 || x.overrideEpoch == machine.GetOverrideEpoch())
 }
 
 // readHistory runs read off the loop until it succeeds, and passes done its result, unless call is cancelled first.

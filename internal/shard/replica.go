@@ -80,7 +80,7 @@ func (r *replica) applyCommand(reference uint64, command *custody.Command, paylo
 		queue.observeResult(command, result)
 	}
 	r.scheduleRepeats()
-	if command.Archive != nil {
+	if command.Archive != nil || command.RecordOverride != 0 {
 		r.indexer.scheduleUpdate()
 	}
 	r.host.usage.scheduleUpdate()

@@ -65,7 +65,7 @@ func (a *archive) archiveStreams(count int) {
 
 func (a *archive) indexBatches(batches []custody.HistoryBatch) Reader {
 	a.t.Helper()
-	count, err := Reconcile(a.table, batches)
+	count, err := Reconcile(a.table, batches, a.machine.GetOverrideEpoch())
 	for ; err == nil && count < len(batches); count++ {
 		err = AddBatch(a.table, batches[:count+1], a.payloads[batches[count].Index])
 	}
@@ -159,6 +159,28 @@ func TestIndexOfAnotherLogIsReplaced(t *testing.T) {
 		current.archiveStreams(2)
 		if stream, err := current.indexBatches(current.machine.ListHistoryBatches()).FindStreamByKey(1, 1, formatKey(4)); stream != nil || err != nil {
 			t.Errorf("got %+v and %v, expected no stream", stream, err)
+		}
+	})
+}
+
+func TestOverrideRemovesALostBatchFromTheIndex(t *testing.T) {
+	runWithEachTable(t, func(t *testing.T, a *archive) {
+		a.archiveStreams(2)
+		for epoch := range uint64(2) {
+			survivor, err := custody.RestoreMachine(1, false, a.machine.Snapshot()())
+			if err != nil {
+				t.Fatal(err)
+			}
+			a.archiveStreams(3)
+			a.indexBatches(a.machine.ListHistoryBatches())
+			a.machine = survivor
+			if keys, err := a.indexBatches(survivor.ListHistoryBatches()).ListKeys(custody.KeyRecord{}, 10); len(keys) != 5 {
+				t.Errorf("in epoch %d, a table that is only ahead has %d keys (%v), expected 5", epoch, len(keys), err)
+			}
+			a.applyCommand(custody.Command{RecordOverride: epoch + 1}, nil)
+			if events, err := a.indexBatches(survivor.ListHistoryBatches()).ListEvents(Scope{}, 0, 10); len(events) != 2 {
+				t.Errorf("override %d leaves %d events (%v), expected 2", epoch+1, len(events), err)
+			}
 		}
 	})
 }

@@ -11,10 +11,11 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// A key is one of these bytes, then ordered integers. The value of any row but the first two is the key of a record.
+// A key is one of these bytes, then ordered integers. The value of any row but the first three is the key of a record.
 const (
 	rowBatch  = 'b' // log index; the value is the batch's time and indexVersion
 	rowRecord = 'r' // log index, position in the batch; the value is the encoded record
+	rowEpoch  = 'o' // no integers; the value is the highest override epoch that Reconcile has seen
 
 	rowEvent        = 'e' // scope, sequence
 	rowStreamByTime = 't' // scope, OpenedAt, spacecraft, number, summary
@@ -116,10 +117,13 @@ func findBatchRow(rows Rows, isLast bool) Row {
 }
 
 // Reconcile removes from table what has expired, or everything if it belongs to another log. It returns how many of batches are indexed.
-func Reconcile(table Table, batches []custody.HistoryBatch) (indexedCount int, err error) {
+// overrideEpoch is that of the state machine which has batches.
+func Reconcile(table Table, batches []custody.HistoryBatch, overrideEpoch uint64) (indexedCount int, err error) {
+	epochRow, isEpochNew := Row{buildKey(rowEpoch), appendIntegers("", overrideEpoch)}, false
 	for isRemoving := len(batches) > 0; isRemoving && err == nil; {
 		err = table.Update(func(rows Rows) ([]Row, error) {
-			indexedCount = countIndexedBatches(rows, batches)
+			isEpochNew = overrideEpoch > 0 && getValue(rows, epochRow.Key) < epochRow.Value
+			indexedCount = countIndexedBatches(rows, batches, isEpochNew)
 			first := findBatchRow(rows, false)
 			if isRemoving = indexedCount > 0 && first.Key < buildBatchRow(batches[0]).Key; !isRemoving {
 				return nil, nil
@@ -130,12 +134,15 @@ func Reconcile(table Table, batches []custody.HistoryBatch) (indexedCount int, e
 	if err == nil && indexedCount == 0 {
 		err = table.Clear()
 	}
+	if err == nil && overrideEpoch > 0 && len(batches) > 0 && (isEpochNew || indexedCount == 0) {
+		err = table.Update(func(Rows) ([]Row, error) { return []Row{epochRow}, nil })
+	}
 	return indexedCount, err
 }
 
-func countIndexedBatches(rows Rows, batches []custody.HistoryBatch) int {
-	// After a restart, the table can be ahead of the state machine.
-	if hasBatch(rows, batches[len(batches)-1]) {
+func countIndexedBatches(rows Rows, batches []custody.HistoryBatch, isEpochNew bool) int {
+	// After a restart, the table can be ahead of the state machine. If that has applied a later override, the further batches are lost ones.
+	if !isEpochNew && hasBatch(rows, batches[len(batches)-1]) {
 		return len(batches)
 	}
 	last := findBatchRow(rows, true)
