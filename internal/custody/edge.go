@@ -91,6 +91,12 @@ func (t *transaction) appendBytes(stream *Stream, command *Append) {
 		out.Stop = out.DeferredStop
 		return
 	}
+	// A repeat with the idempotency key may have other input than the bytes that an override has lost, and Hash does not cover those.
+	// A job's stream is exempt, because the agent verifies its digest.
+	if t.revision >= 3 && stream.MayHaveSentMore && out.IsHashed && !stream.belongsToJob() && command.Offset+t.payloadBytes > out.Saved {
+		t.cutOutbound(stream, StateFailed, reasonOverridden)
+		return
+	}
 	stream.IsTentative = false
 	wasEmpty := out.Saved == 0
 	if t.savePayload(stream, &out.Buffer, command.Offset); wasEmpty {

@@ -105,3 +105,43 @@ func TestLaterOverrideOfAnotherLogUsesHigherNumbers(t *testing.T) {
 		}
 	}
 }
+
+func TestOverrideRefusesToExtendAKeyedUpload(t *testing.T) {
+	for _, lostBytes := range []uint64{0, 100} {
+		pair := newTestPair(t)
+		number := pair.ground.openStream(0)
+		pair.ground.getStream(number).Out.IsHashed = true
+		pair.ground.apply(number, Command{Append: &Append{}}, 100)
+		snapshot := pair.ground.Snapshot()()
+		pair.ground.apply(number, Command{Append: &Append{Offset: 100}}, int(lostBytes))
+		pair.ground.release(number, 100+lostBytes)
+		pair.ground.transmit(number, pair.space)
+		pair.deliverToPayload(number, 100+lostBytes)
+		pair.overrideFrom(snapshot)
+		if pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: true}}, 200).HasAppended {
+			t.Fatalf("with %d lost bytes, the append was saved", lostBytes)
+		}
+		pair.requireState(number, StateUnconfirmed, 0, unknownInDoubtBytes)
+		pair.exchangeReports(number)
+		if lostBytes > 0 {
+			pair.requireState(number, StateFailed, 0, unknownInDoubtBytes)
+			continue
+		}
+		pair.space.apply(number, Command{Detach: &Detach{Stop: StopCut, Delivered: 100}}, 0)
+		pair.exchangeReports(number)
+		pair.requireState(number, StateFailed, 100, 0)
+	}
+}
+
+func TestOverrideAcceptsAnAppendThatCannotReplaceLostBytes(t *testing.T) {
+	for isHashed, addedBytes := range map[bool]int{false: 100, true: 0} {
+		pair := newTestPair(t)
+		number := pair.ground.openStream(0)
+		pair.ground.getStream(number).Out.IsHashed = isHashed
+		pair.ground.apply(number, Command{Append: &Append{}}, 100)
+		pair.overrideFrom(pair.ground.Snapshot()())
+		if !pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: true}}, addedBytes).HasAppended {
+			t.Errorf("with IsHashed %t, a FIN after %d bytes was refused", isHashed, addedBytes)
+		}
+	}
+}
