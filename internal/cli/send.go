@@ -164,7 +164,7 @@ func (o *sendOptions) uploadInput(s *session) (api.Stream, error) {
 	case client.HasCode(err, api.CodeOutcomeUnknown):
 		s.printNotice("before you send it again, run: passvpn stream %s%s", selectText(stream.ID != "", "show "+stream.ID, "list"),
 			selectText(o.request.IdempotencyKey != "", "; repeating the command with the same idempotency key is safe", ""))
-	case err == nil || stream.SavedBytes == 0 || stream.IsComplete || !stream.EndedAt.IsZero() || errors.Is(err, client.ErrContentMismatch):
+	case err == nil || stream.SavedBytes == 0 || stream.IsComplete || !stream.EndedAt.IsZero() || isCutError(err) || errors.Is(err, client.ErrContentMismatch):
 	case o.request.IdempotencyKey != "":
 		s.printNotice("stream %s has %d bytes saved; repeat the command to resume", stream.ID, stream.SavedBytes)
 	default:
