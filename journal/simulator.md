@@ -38,6 +38,7 @@ its in-memory disks took the process to 20 GB. A quarter of the streams, at a qu
 | 24,600 seeds | 2: bugs 15 and 16 |
 | 10,500 new seeds, with 154,716 faults and 258,496 stream outcomes | 2: bug 17, and the check of disk use |
 | 3,000 new seeds, after all fixes | None |
+| 11,500 new seeds, at six commits from cfa1acfa to afb40492 | 8: [simulator-6](bugs/simulator-6.md), [simulator-7](bugs/simulator-7.md), and six of [simulator-4](bugs/simulator-4.md), which is open |
 | 600 seeds, each run twice | No trace hash differed |
 | 24 hours of 300 spacecraft, after bugs 1 to 13: 720 faults, 6,493 stream outcomes, 1.7 GB | None, in 33 minutes and about 3.3 GB of memory |
 

@@ -17,7 +17,7 @@ A counter is no protection if `counter_file` was lost in that restart, since the
 
 **Fix.** Before it forgets the times, a shard compares each release with the start of the saved boot. Both are of the old epoch. A stream that was released to the previous boot after that start is moved to the saved boot, which needs no time.
 
-**Why the rest stays.** Without that handshake, the start is known only in the new epoch. recheck-1 has the two histories that the gateways cannot tell apart, and the attempt that ran a command twice. The checker has no exemption for it, so new seeds can still fail this way.
+**Why the rest stays.** Without that handshake, the start is known only in the new epoch. recheck-1 has the two histories that the gateways cannot tell apart, and the attempt that ran a command twice. The checker has no exemption for it, so new seeds can still fail this way. Six of 11,500 did, and each passes if the shard keeps its release times: 810406, 810732, 1000000810122 and 1000000810484 at fb463ba0, and 813427 and 813968 at a465c7b8.
 
 **Test.** `TestReleaseAfterASavedBootsStartOutlastsAClockEpoch`. `test/knownbugs/passes/reboot_fails_saved_stream.py`, with and without `--lost-counter`, shows what remains.
 
