@@ -256,6 +256,8 @@ type TakeDatagrams struct {
 type Estimate struct {
 	Number           uint64
 	Arrival, PassEnd fleet.Time
+	// IsOnBoard says that the estimate is for a stream that waits only for its payload.
+	IsOnBoard bool `cbor:",omitempty"`
 }
 
 // ClaimDevice moves a device to Gateway, if ExpectedEpoch is 0 or its current epoch.

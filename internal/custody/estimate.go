@@ -112,13 +112,32 @@ func buildScheduler(pending iter.Seq[*Stream], datagrams []DatagramBacklog) *sch
 	return scheduler
 }
 
+// GetOnboardWaitStart returns when the oldest undelivered byte was saved, if the stream waits only for its payload, or else 0.
+// It is also 0 for a stream that waits for a closed port, which has its own event.
+func (s *Stream) GetOnboardWaitStart() fleet.Time {
+	extents := s.Out.FindExtents(s.Out.Delivered)
+	if len(extents) == 0 || s.State.IsOutcome() || !s.Out.IsSending() || s.Out.CountPendingBytes() > 0 || s.IsPortClosed && s.Out.Delivered == 0 {
+		return 0
+	}
+	return extents[0].Deadline.Add(-s.Spec.Lifetime)
+}
+
 func (t *transaction) setEstimates(estimates []Estimate) {
 	for _, estimate := range estimates {
 		stream := t.loadStream(estimate.Number)
-		if stream == nil || stream.Out.CountPendingBytes() == 0 {
+		if stream == nil {
 			continue
 		}
-		if stream.EstimatedPassEnd != 0 && (estimate.Arrival == 0 || estimate.Arrival > stream.EstimatedPassEnd) {
+		isWaiting, hasBaseline := stream.Out.CountPendingBytes() > 0, stream.EstimatedPassEnd != 0
+		if estimate.IsOnBoard {
+			// An earlier estimate was only for the bytes that were saved before its pass ended.
+			savedAt := stream.GetOnboardWaitStart()
+			isWaiting, hasBaseline = savedAt != 0, savedAt < stream.EstimatedPassEnd
+		}
+		if !isWaiting {
+			continue
+		}
+		if hasBaseline && (estimate.Arrival == 0 || estimate.Arrival > stream.EstimatedPassEnd) {
 			event := stream.BuildEvent(EventDelayed)
 			event.EstimatedDelivery = estimate.Arrival
 			t.addEvent(event)

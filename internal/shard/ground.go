@@ -18,6 +18,7 @@ type groundSide struct {
 	isolation *isolator
 
 	estimates *estimator
+	onboard   *onboardEstimator
 	passes    *passObserver
 	orphans   *orphanFinder
 	// deferredCloses has the streams for which deferClose was true.
@@ -27,14 +28,14 @@ type groundSide struct {
 func newGroundSide(q *queueLeader) *groundSide {
 	g := &groundSide{
 		queueContext: q.queueContext, admission: q.admission, changes: q.changes, isolation: q.isolation, estimates: q.estimates,
-		passes: newPassObserver(q.queueContext), orphans: newOrphanFinder(q.queueContext, q.writers),
+		onboard: newOnboardEstimator(q.queueContext), passes: newPassObserver(q.queueContext), orphans: newOrphanFinder(q.queueContext, q.writers),
 	}
 	g.deferredCloses = loop.NewWorkQueue(g.loop, fullGatewayTimeout, g.retryDeferredClose)
 	return g
 }
 
 func (g *groundSide) startSide() {
-	g.passes.observePasses()
+	g.observeContacts()
 	g.estimates.scheduleUpdate()
 }
 
@@ -57,7 +58,10 @@ func (g *groundSide) observeWaiting(_ uint64, stream *custody.Stream, _ bool) {
 	}
 }
 
-func (g *groundSide) observeContacts() { g.passes.observePasses() }
+func (g *groundSide) observeContacts() {
+	g.passes.observePasses()
+	g.onboard.scheduleUpdate()
+}
 
 func (g *groundSide) observeWriterRemoval(number uint64) { g.orphans.trackOrphan(number) }
 
