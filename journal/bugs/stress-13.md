@@ -34,3 +34,13 @@ If a waiting offer's target answers, its answers prove the dials silent by the u
 | That engineer's command once the ports refuse | over 60 s | 0.1 s |
 
 **Cost.** The two slower rows, which need over 2,048 silent ports of one engineer, payload and priority. The limit counts targets: it does not bound the dials to one silent port while a stream to another port waits behind them.
+
+## One silent port
+
+Status: open, as the expected failure `stress-13`.
+
+**Symptom.** 20,000 streams to one port that drops its SYNs took 872 MiB on board with one stream to another port behind them, and 154 MiB without it. That stream connected 5 s after AOS.
+
+**Cause.** `offerQueue.startDials` starts offers only in order, so it lifts the limit of 128 dials for one target to reach an offer for another.
+
+No fix was tried. Skipping the offers is not enough: they would lose their order if the payload is only off.
