@@ -47,13 +47,31 @@ func (s *State) recordOverride(epoch uint64, now fleet.Time) {
 }
 
 // skipLostVersions continues above every version that a station has reported, which an earlier override may have skipped to.
-func (s *State) skipLostVersions() {
+func (s *State) skipLostVersions() { s.skipVersionsAbove(s.view.Registry.Recovery.ReportedVersion) }
+
+// skipVersionsAbove modifies the current registry, which the same command must have created. It ignores a lostVersion of a later generation.
+func (s *State) skipVersionsAbove(lostVersion uint64) {
 	registry := s.view.Registry
 	endVersion := fleet.GetBaseVersion(fleet.GetGeneration(registry.Version) + 1)
-	if reported := registry.Recovery.ReportedVersion; reported < endVersion {
-		registry.Version = max(registry.Version, reported)
+	if lostVersion < endVersion {
+		registry.Version = max(registry.Version, lostVersion)
 	}
 	registry.Version += min(overrideVersionCount, (endVersion-registry.Version)/2)
+}
+
+// CanSkipRevision reports whether revision is above that of s, in the same generation, after an override.
+// The survivor of an override may lack an earlier one, whose views have then skipped as many versions.
+func (s *State) CanSkipRevision(revision uint64) bool {
+	return fleet.IsClockEpoch(s.overrideEpoch) && revision > s.view.GetRevision() &&
+		fleet.GetGeneration(revision-s.view.Plan.GetVersion()) == fleet.GetGeneration(s.view.Registry.Version)
+}
+
+// skipSupersededRevision makes the nodes that hold a view of revision accept the committed one.
+func (s *State) skipSupersededRevision(revision uint64) {
+	if s.CanSkipRevision(revision) {
+		s.deriveRecovery()
+		s.skipVersionsAbove(revision - s.view.Plan.GetVersion())
+	}
 }
 
 func (s *State) skipOverriddenIDs() {

@@ -221,3 +221,13 @@ func TestReviewDoesNotCoverAStationsChangeWithAReusedVersion(t *testing.T) {
 	reportLog(t, state, "gs-1", unreviewed)
 	requireReview(t, state)
 }
+
+func TestSupersededRevisionIsSkippedOnlyIfHigherInTheSameGeneration(t *testing.T) {
+	state := NewState()
+	state.view.Registry.Version, state.overrideEpoch = 100, fleet.ComputeFirstEpoch(1<<20)
+	for revision, expected := range map[uint64]uint64{99: 100, 100: 100, 500: 500 + overrideVersionCount, fleet.GetBaseVersion(1): 100} {
+		if result, err := state.Clone().Apply(Command{SupersededRevision: revision}); err != nil || result.RegistryVersion != expected {
+			t.Errorf("SupersededRevision %d gave version %d and error %v, expected %d", revision, result.RegistryVersion, err, expected)
+		}
+	}
+}

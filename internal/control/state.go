@@ -57,6 +57,8 @@ type Command struct {
 	Registry *RegistryChange `cbor:",omitempty"`
 	// OverrideEpoch, if not 0, is the fence epoch of a leader that follows a recovery override. It excludes the other changes.
 	OverrideEpoch uint64 `cbor:",omitempty"`
+	// SupersededRevision, if not 0, is the revision of a gateway's view that an override has lost. It also excludes the other changes.
+	SupersededRevision uint64 `cbor:",omitempty"`
 	// Join also excludes the other changes.
 	Join *Join `cbor:",omitempty"`
 	// TracksJoins says that the replicas of the shards that the command adds commit a Join before they vote.
@@ -132,6 +134,8 @@ func (s *State) Apply(command Command) (Result, error) {
 		err = fmt.Errorf("%w: the control group has not been seeded from a bootstrap file", ErrConflict)
 	case command.OverrideEpoch != 0:
 		s.recordOverride(command.OverrideEpoch, command.Time)
+	case command.SupersededRevision != 0:
+		s.skipSupersededRevision(command.SupersededRevision)
 	case command.Join != nil:
 		result.Unjoined = s.applyJoin(*command.Join)
 	case command.Plan != nil:

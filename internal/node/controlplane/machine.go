@@ -72,6 +72,8 @@ type machine struct {
 	// unservedFence is set from StartLeading until the entries of earlier terms have been executed.
 	unservedFence      *fleet.Fence
 	isOverrideProposed bool
+	// checkedRevision is the highest revision for which checkRevision has proposed a barrier in this term.
+	checkedRevision uint64
 	// planQueue is nil unless this replica leads.
 	planQueue *planQueue
 }
@@ -199,6 +201,7 @@ func (m *machine) PreviewCommands(commands [][]byte) error {
 
 func (m *machine) StartLeading(fence fleet.Fence) {
 	m.unservedFence, m.isOverrideProposed, m.planQueue = &fence, false, &planQueue{machine: m}
+	m.checkedRevision = 0
 	m.serveIfCurrent()
 }
 
@@ -221,6 +224,7 @@ func (m *machine) serveIfCurrent() {
 	if m.unservedFence = nil; !m.state.IsSeeded() {
 		m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Seed: config.Seed, TracksJoins: true}), nil, nil)
 	}
+	m.checkRevision(m.service.GetView().GetRevision())
 	m.limitOverrideWait()
 	config.Router.Serve(fleet.ControlGroup, fence)
 }

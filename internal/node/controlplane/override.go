@@ -38,6 +38,26 @@ func (s *Service) sendOverrideBarrier(barrier *overrideBarrier) {
 	})
 }
 
+// checkRevision makes a serving leader continue above revision, which is that of a gateway's view, if an override has lost that view.
+// A barrier distinguishes it from a view that is only ahead of this replica's execution.
+func (m *machine) checkRevision(revision uint64) {
+	if m.planQueue == nil || m.unservedFence != nil || revision <= m.checkedRevision || !m.state.CanSkipRevision(revision) {
+		return
+	}
+	m.checkedRevision = revision
+	queue := m.planQueue
+	m.group.Propose(wire.Encode(control.Command{}), nil, func(result any, err error) {
+		if err != nil { // The next leader repeats the check.
+			return
+		}
+		result.(*pendingEntry).done = func(response) {
+			if m.planQueue == queue && m.state.CanSkipRevision(revision) {
+				m.group.Propose(wire.Encode(control.Command{SupersededRevision: revision}), nil, nil)
+			}
+		}
+	})
+}
+
 // limitOverrideWait resumes access without the silent nodes. It repeats, since a late station may still return a change that a gateway has reported.
 func (m *machine) limitOverrideWait() {
 	recovery := &m.state.GetView().Registry.Recovery

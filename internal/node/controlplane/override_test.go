@@ -57,3 +57,42 @@ func TestRunningGatewayReportsALostChangeAndAccessResumesAfterItsLateReplay(t *t
 		t.Errorf("the suspension is %q with %d customers, expected none and 2", registry.Recovery.Suspension, len(registry.Customers))
 	}
 }
+
+func TestCommittedViewReplacesTheHigherViewOfASupersededOverride(t *testing.T) {
+	for _, holder := range []string{leaderName, outsideName} {
+		t.Run(holder, func(t *testing.T) {
+			cluster, epoch := newTestCluster(t), fleet.ComputeOverrideEpoch(testNow.ToTime(), 0)
+			machine := cluster.leader.machine
+			superseded := machine.state.Clone()
+			for _, lostEpoch := range []uint64{epoch - 2, epoch - 1} {
+				if _, err := superseded.Apply(control.Command{OverrideEpoch: lostEpoch}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if machine.StopLeading(); holder == leaderName {
+				cluster.leader.publishView(superseded.GetView())
+			}
+			machine.StartLeading(fleet.Fence{Epoch: epoch, Term: 1})
+			change := control.RegistryChange{Add: fleet.Records{Customers: []fleet.Customer{{Name: "committed"}}}}
+			cluster.leader.SubmitCommand(control.Command{Registry: &change}, func(control.Result, error) {})
+			cluster.RunFor(time.Second)
+			services := []*Service{cluster.leader}
+			if holder == outsideName {
+				outside := startService(t, outsideName, cluster.NewLoop(), cluster.memory)
+				outside.publishView(superseded.GetView())
+				outside.OnChange(func() {
+					if outside.IsCurrent() && len(outside.GetRegistry().Customers) != 2 {
+						t.Error("IsCurrent is true for the superseded view")
+					}
+				})
+				services = append(services, outside)
+			}
+			cluster.RunFor(10 * time.Second)
+			for _, service := range services {
+				if count := len(service.GetRegistry().Customers); count != 2 || !service.IsCurrent() {
+					t.Errorf("%s has %d customers and IsCurrent %t, expected 2 and true", service.config.Name, count, service.IsCurrent())
+				}
+			}
+		})
+	}
+}

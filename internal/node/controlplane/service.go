@@ -79,6 +79,9 @@ func New(config Config) *Service {
 	}
 	config.Network.SetHandler(transport.ProtocolControl, func(from transport.Peer, data []byte) {
 		if received, isValid := service.decodeMessage(data); isValid {
+			if service.machine != nil && from.Role == fleet.RoleGateway && distributor.isRegistered(from) && (received.Kind == kindSubscribe || received.Kind == kindNotice) {
+				service.machine.checkRevision(received.Revision)
+			}
 			follower.handleMessage(from, received)
 			distributor.handleMessage(from, received)
 		}
@@ -128,10 +131,15 @@ func (s *Service) isPreferredSource(gateway string) bool {
 }
 
 // sendBarrier learns which revision was committed when this process started.
+// It repeats while the view is above the result, because an override may have lost that view (machine.checkRevision).
 func (s *Service) sendBarrier() {
 	options := rpc.Options{Payload: wire.Encode(control.Command{})}
 	proposeMethod.Call(s.config.Router, fleet.ControlGroup, struct{}{}, options, func(reply response, _ []byte, _ error) {
-		s.confirmRevision(reply.Result.GetRevision())
+		if revision := reply.Result.GetRevision(); revision != 0 && revision < s.GetView().GetRevision() && !s.IsCurrent() {
+			s.config.Loop.NewTimer(s.sendBarrier).Reset(startupSubscribeInterval)
+		} else {
+			s.confirmRevision(revision)
+		}
 	})
 }
 
