@@ -51,7 +51,8 @@ type PutRecord struct {
 type RecordFilter struct {
 	RecordScope
 	KeyPrefix string
-	// LatestCount selects, in each scope, only the records that were created last.
+	// LatestCount selects, in each scope, only the records that were created last, and any others with the same CreatedAt.
+	// A restore creates many at once, which only the caller can order.
 	LatestCount int
 }
 
@@ -169,10 +170,12 @@ func (v RecordView) ListRecords(filter RecordFilter) (records []Record) {
 	slices.SortFunc(records, func(a, b Record) int {
 		return cmp.Or(compareScopes(a.RecordScope, b.RecordScope), cmp.Compare(b.CreatedAt, a.CreatedAt))
 	})
-	counts := map[RecordScope]int{}
+	counts, minCreatedAt := map[RecordScope]int{}, map[RecordScope]fleet.Time{}
 	return slices.DeleteFunc(records, func(record Record) bool {
-		counts[record.RecordScope]++
-		return counts[record.RecordScope] > filter.LatestCount
+		if counts[record.RecordScope]++; counts[record.RecordScope] <= filter.LatestCount {
+			minCreatedAt[record.RecordScope] = record.CreatedAt
+		}
+		return record.CreatedAt < minCreatedAt[record.RecordScope]
 	})
 }
 

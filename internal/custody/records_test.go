@@ -58,3 +58,15 @@ func TestEvictionSparesPendingRecordsAndOtherCustomers(t *testing.T) {
 	putTestRecord(machine, fleet.Time(1).Add(Retention), Record{RecordScope: testScope, Key: "new"})
 	requireCounts(map[string]int{"other": 1, "pending": 300 - refusedCount, "settled": 2, "new": 1})
 }
+
+func TestLatestCountIncludesAllRecordsOfTheSameCreationTime(t *testing.T) {
+	machine := NewMachine(1, false)
+	for index, createdAt := range []fleet.Time{1, 2, 2, 2, 3} {
+		putTestRecord(machine, createdAt, Record{RecordScope: testScope, Key: fmt.Sprint(index)})
+	}
+	for latestCount, expected := range map[int]int{1: 1, 2: 4, 4: 4, 9: 5} {
+		if actual := len(machine.GetRecordView().ListRecords(RecordFilter{RecordScope: testScope, LatestCount: latestCount})); actual != expected {
+			t.Errorf("LatestCount %d selected %d records, expected %d", latestCount, actual, expected)
+		}
+	}
+}
