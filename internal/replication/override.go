@@ -42,6 +42,27 @@ func (g *group) findOnlyOtherVoter() uint64 {
 	return raft.None
 }
 
+// findRemovableVoter extends findOnlyOtherVoter to a log that ends during a move, with an even number of voters of which
+// exactly half are silent. It returns one of those, if possible one that is no longer placed, or else raft.None.
+func (g *group) findRemovableVoter() uint64 {
+	stored := g.describeStorage()
+	voters := stored.LastVoters
+	if len(voters) < 4 {
+		return g.findOnlyOtherVoter()
+	}
+	silent := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return id == g.host.id || g.recovery.answers[id] != nil })
+	if _, hasLeader := g.findNewestLog(); hasLeader || 2*len(silent) != len(voters) || !slices.Contains(voters, g.host.id) {
+		return raft.None
+	}
+	// Two forced removals would be different commits at one index, so of equal logs only that of the lowest ID gets one.
+	for id, other := range g.recovery.answers {
+		if slices.Contains(voters, id) && (stored.Last.isBefore(other.Last) || other.Last == stored.Last && id < g.host.id) {
+			return raft.None
+		}
+	}
+	return silent[max(slices.IndexFunc(silent, func(id uint64) bool { return !slices.Contains(g.listPlacedIDs(), id) }), 0)]
+}
+
 func (g *group) isOtherVoterLost() bool {
 	if g.node == nil || g.election.attemptCount < lostVoterAttemptCount {
 		return false
@@ -50,8 +71,8 @@ func (g *group) isOtherVoterLost() bool {
 	return other != raft.None && !g.isReachable(other)
 }
 
-// forceRemoval commits the removal of the only other voter without it, then starts
-// Raft. Every quorum included this replica or, after a promotion, a peer that has answered.
+// forceRemoval commits the removal of voter without a quorum, then starts
+// Raft. Every quorum included this replica or a peer that has answered.
 func (g *group) forceRemoval(voter uint64) {
 	entryType, data, err := raftpb.MarshalConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &voter})
 	if err != nil {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
@@ -47,4 +48,27 @@ func TestStatusNamesTheReplicaWithTheOnlyLog(t *testing.T) {
 	}
 	survivor.host.OverrideRecovery(0)
 	c.requireConvergence()
+}
+
+func TestOverrideResumesFourVotersOfWhichTwoAreSilent(t *testing.T) {
+	for seed := range *seedCount {
+		c := newCluster(t, seed, 4, 4, 1)
+		c.startNodes(c.nodes...)
+		c.requireConvergence()
+		c.commitCommands(0, 3, 1000, false)
+		c.requireConvergence()
+		other, survivor := c.nodes[1], c.nodes[2]
+		if c.crashNodes(c.nodes...); seed%2 == 0 {
+			other.disk = vfs.NewMemory()
+		}
+		c.startNodes(other, survivor)
+		c.requireNoLeader()
+		survivor.host.OverrideRecovery(1 << 27)
+		c.RunFor(time.Duration(seed%3) * c.drawDuration(100*time.Millisecond))
+		other.host.OverrideRecovery(1<<27 + 1)
+		c.waitForLeader()
+		c.commitCommands(0, 3, 1000, false)
+		c.startNodes(c.nodes[0], c.nodes[3])
+		c.requireConvergence()
+	}
 }

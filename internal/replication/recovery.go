@@ -371,7 +371,7 @@ func (g *group) tryFinishRecovery() {
 	}
 	g.writeRecord(start, nil, func(wal.Location) {
 		g.storage.Vote, g.storage.Writer = next, start.Writer
-		other, isCurrent := g.findOnlyOtherVoter(), !g.storage.getLast().isBefore(state.minLog)
+		other, isCurrent := g.findRemovableVoter(), !g.storage.getLast().isBefore(state.minLog)
 		if state.isOverridden && isCurrent && other != raft.None && state.answers[other] == nil {
 			g.forceRemoval(other)
 		} else {
