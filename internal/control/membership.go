@@ -48,5 +48,46 @@ func (v View) ApplyMembership(membership Membership) View {
 	return v
 }
 
+// mergeMembership restores the gateways and the moves of existing groups that an override has lost, since the replicas have moved.
+// A gateway that later lacks stays registered as draining, because a log that survived may need its vote.
+// An invalid result is discarded. The caller raises the registry's version.
+func (s *State) mergeMembership(later Membership) {
+	current := s.view.Registry
+	if later.Version <= current.Version || fleet.GetGeneration(later.Version) != fleet.GetGeneration(current.Version) {
+		return
+	}
+	var change RegistryChange
+	for _, gateway := range current.Gateways {
+		if !later.HasGateway(gateway.Name) {
+			gateway.IsDraining = true
+			change.Update.Gateways = append(change.Update.Gateways, gateway)
+		}
+	}
+	for _, gateway := range later.Gateways {
+		if current.GetGateway(gateway.Name) == nil {
+			change.Add.Gateways = append(change.Add.Gateways, gateway)
+		} else {
+			change.Update.Gateways = append(change.Update.Gateways, gateway)
+		}
+	}
+	for _, placement := range later.Groups {
+		if existing := current.GetPlacement(placement.Group); existing != nil && existing.Epoch < placement.Epoch {
+			change.Update.Groups = append(change.Update.Groups, placement)
+		}
+	}
+	records, err := applyToTables(current.Records, &change)
+	if err != nil {
+		return
+	}
+	if next := current.DeriveRegistry(records); validateRegistry(current, next) == nil {
+		s.view.Registry = next
+	}
+}
+
+// HasGateway reports whether name is one of m.Gateways.
+func (m Membership) HasGateway(name string) bool {
+	return slices.ContainsFunc(m.Gateways, func(gateway fleet.Gateway) bool { return gateway.Name == name })
+}
+
 // HasOnlyPeers reports whether b is for a gateway that joins a cluster. It has no account, and so must not start one.
 func (b *Bootstrap) HasOnlyPeers() bool { return len(b.Records.Engineers) == 0 }

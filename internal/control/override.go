@@ -20,11 +20,13 @@ func (s *State) GetOverrideEpoch() uint64 { return s.overrideEpoch }
 // recordOverride makes every node take the next view for a later one than those that were lost.
 // It suspends access until the stations have returned the lost changes, which may include revocations, and the gateways have reported their last one.
 // A counted epoch is from an earlier release, whose updates have replaced the logs of the stations.
-func (s *State) recordOverride(epoch uint64, now fleet.Time) {
+func (s *State) recordOverride(epoch uint64, membership *Membership, now fleet.Time) {
 	if epoch <= s.overrideEpoch {
 		return
 	}
-	s.overrideEpoch = epoch
+	if s.overrideEpoch = epoch; membership != nil {
+		s.mergeMembership(*membership)
+	}
 	recovery := s.deriveRecovery()
 	s.skipLostVersions()
 	switch {

@@ -57,6 +57,8 @@ type Command struct {
 	Registry *RegistryChange `cbor:",omitempty"`
 	// OverrideEpoch, if not 0, is the fence epoch of a leader that follows a recovery override. It excludes the other changes.
 	OverrideEpoch uint64 `cbor:",omitempty"`
+	// Membership accompanies OverrideEpoch if the leader has seen a later registry than that of its log.
+	Membership *Membership `cbor:",omitempty"`
 	// SupersededRevision, if not 0, is the revision of a gateway's view that an override has lost. It also excludes the other changes.
 	SupersededRevision uint64 `cbor:",omitempty"`
 	// Join also excludes the other changes.
@@ -133,7 +135,7 @@ func (s *State) Apply(command Command) (Result, error) {
 	case !s.IsSeeded():
 		err = fmt.Errorf("%w: the control group has not been seeded from a bootstrap file", ErrConflict)
 	case command.OverrideEpoch != 0:
-		s.recordOverride(command.OverrideEpoch, command.Time)
+		s.recordOverride(command.OverrideEpoch, command.Membership, command.Time)
 	case command.SupersededRevision != 0:
 		s.skipSupersededRevision(command.SupersededRevision)
 	case command.Join != nil:

@@ -38,6 +38,19 @@ func (s *Service) sendOverrideBarrier(barrier *overrideBarrier) {
 	})
 }
 
+// findLaterMembership returns the latest membership that this gateway has seen, or nil if the log has it.
+// It also returns nil for one that has removed this gateway, from whose replicas the override continues.
+func (m *machine) findLaterMembership() *control.Membership {
+	config, latest := m.service.config, control.ExtractMembership(&m.service.received.Registry.Records)
+	if config.Membership.Version > latest.Version {
+		latest = config.Membership
+	}
+	if latest.Version <= m.state.GetView().Registry.Version || !latest.HasGateway(config.Name) {
+		return nil
+	}
+	return &latest
+}
+
 // checkRevision makes a serving leader continue above revision, which is that of a gateway's view, if an override has lost that view.
 // A barrier distinguishes it from a view that is only ahead of this replica's execution.
 func (m *machine) checkRevision(revision uint64) {

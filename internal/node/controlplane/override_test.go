@@ -96,3 +96,31 @@ func TestCommittedViewReplacesTheHigherViewOfASupersededOverride(t *testing.T) {
 		})
 	}
 }
+
+func TestOverrideKeepsTheMembershipThatTheLeaderHasSeen(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.leader.config.GetShardLeader = func(fleet.GroupID) string { return leaderName }
+	machine := cluster.leader.machine
+	snapshot := machine.Snapshot()()
+	change := control.RegistryChange{
+		Add:    fleet.Records{Gateways: []fleet.Gateway{{Name: "gateway-3"}}},
+		Update: fleet.Records{Groups: []fleet.Placement{{Group: 1, Replicas: []string{"gateway-3"}}}},
+		Remove: fleet.Records{Gateways: []fleet.Gateway{{Name: outsideName}}},
+	}
+	cluster.leader.SubmitCommand(control.Command{Registry: &change}, func(_ control.Result, err error) {
+		if err != nil {
+			t.Error(err)
+		}
+	})
+	cluster.RunFor(time.Second)
+	machine.StopLeading()
+	if err := machine.Restore(snapshot); err != nil {
+		t.Fatal(err)
+	}
+	machine.StartLeading(fleet.Fence{Epoch: fleet.ComputeOverrideEpoch(testNow.ToTime(), 0), Term: 1})
+	cluster.RunFor(time.Second)
+	registry := machine.state.GetView().Registry
+	if registry.GetGateway("gateway-3") == nil || registry.GetPlacement(1).Replicas[0] != "gateway-3" || !registry.GetGateway(outsideName).IsDraining {
+		t.Errorf("Gateways is %+v and Groups is %+v, expected shard 1 on gateway-3, and %s draining", registry.Gateways, registry.Groups, outsideName)
+	}
+}
