@@ -26,6 +26,10 @@ func (r *request) refreshView() error {
 // changeRegistry commits a change in the caller's name.
 func (r *request) changeRegistry(requestID string, change control.RegistryChange) (control.Result, error) {
 	change.Author, change.Add.Tombstones, change.PrunesTokens = r.account.Name, change.Remove.BuildTombstones(r.Clock.Now()), len(change.Add.Tokens) > 0
+	// The replay after an override or a restore adds the tombstone of a gateway without removing the gateway.
+	change.Add.Tombstones = slices.DeleteFunc(change.Add.Tombstones, func(row fleet.Tombstone) bool {
+		return row.Key.Gateway != "" && r.registry.GetTombstone(row.Key).Key == row.Key
+	})
 	return r.Control.ChangeRegistry(r.ctx, requestID, change)
 }
 

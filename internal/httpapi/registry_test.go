@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 	"github.com/kovarra-orbital/passvpn/internal/orbit"
@@ -122,4 +123,14 @@ func TestTokenWithoutAnExpiryGetsARenewableOne(t *testing.T) {
 	if lifetime := time.Until(token.ExpiresAt).Round(time.Hour); !token.IsRenewable || lifetime != fleet.TokenLifetime {
 		t.Errorf("the token is %+v, expected a renewable one with a lifetime of %s", token, fleet.TokenLifetime)
 	}
+}
+
+func TestGatewayWithAReplayedTombstoneCanBeRemoved(t *testing.T) {
+	c := newCaller(t).withToken(apitest.Operator)
+	added := fleet.Records{Gateways: []fleet.Gateway{{Name: "replayed"}}}
+	added.Tombstones = added.BuildTombstones(1)
+	if _, err := c.cluster.Control.ChangeRegistry(t.Context(), "", control.RegistryChange{Add: added}); err != nil {
+		t.Fatal(err)
+	}
+	fetchJSON[api.Removal](c, 200, "DELETE /v1/fleet/gateways/replayed", "")
 }

@@ -44,6 +44,8 @@ const QueueLimitBytes = 16 << 20
 // Cluster has the fleet of shardtest.NewRecords, the station gs-01, and sat-002,
 // which only the customer "other" uses. It starts out of contact.
 type Cluster struct {
+	// Control commits changes that the API cannot make.
+	Control httpapi.Control
 	// OpenErrors has the errors that the next opens return.
 	OpenErrors chan error
 	// Passes, unless nil, replaces the records of the shards.
@@ -67,6 +69,7 @@ func Start(t testing.TB) *Cluster {
 	}
 	cluster := &Cluster{OpenErrors: make(chan error, 8), Cluster: shardtest.Start(t, state.GetView().Registry.Records), t: t}
 	controlGroup := &localControl{state: state, cluster: cluster.Cluster, isStale: &cluster.IsRegistryStale}
+	cluster.Control = controlGroup
 	cluster.Plan.Store(state.GetView().Plan)
 	startPayload(t, cluster.Space[1])
 	ctx, cancel := context.WithCancel(context.Background())
