@@ -51,7 +51,8 @@ func (v View) ApplyMembership(membership Membership) View {
 // mergeMembership restores the gateways and the moves of existing groups that an override has lost, since the replicas have moved.
 // A gateway that later lacks stays registered as draining, because a log that survived may need its vote.
 // An invalid result is discarded. The caller raises the registry's version.
-func (s *State) mergeMembership(later Membership) {
+// It restores added shards only with spacecraftShards, since they change what a replay allocates.
+func (s *State) mergeMembership(later Membership, spacecraftShards map[string]fleet.GroupID) {
 	current := s.view.Registry
 	if later.Version <= current.Version || fleet.GetGeneration(later.Version) != fleet.GetGeneration(current.Version) {
 		return
@@ -73,6 +74,8 @@ func (s *State) mergeMembership(later Membership) {
 	for _, placement := range later.Groups {
 		if existing := current.GetPlacement(placement.Group); existing != nil && existing.Epoch < placement.Epoch {
 			change.Update.Groups = append(change.Update.Groups, placement)
+		} else if existing == nil && len(spacecraftShards) > 0 {
+			change.Add.Groups = append(change.Add.Groups, placement)
 		}
 	}
 	records, err := applyToTables(current.Records, &change)
@@ -80,7 +83,9 @@ func (s *State) mergeMembership(later Membership) {
 		return
 	}
 	if next := current.DeriveRegistry(records); validateRegistry(current, next) == nil {
-		s.view.Registry = next
+		if s.view.Registry = next; len(spacecraftShards) > 0 {
+			s.replayShards = spacecraftShards
+		}
 	}
 }
 

@@ -20,12 +20,13 @@ func (s *State) GetOverrideEpoch() uint64 { return s.overrideEpoch }
 // recordOverride makes every node take the next view for a later one than those that were lost.
 // It suspends access until the stations have returned the lost changes, which may include revocations, and the gateways have reported their last one.
 // A counted epoch is from an earlier release, whose updates have replaced the logs of the stations.
-func (s *State) recordOverride(epoch uint64, membership *Membership, now fleet.Time) {
+func (s *State) recordOverride(command Command) {
+	epoch, now := command.OverrideEpoch, command.Time
 	if epoch <= s.overrideEpoch {
 		return
 	}
-	if s.overrideEpoch = epoch; membership != nil {
-		s.mergeMembership(*membership)
+	if s.overrideEpoch = epoch; command.Membership != nil {
+		s.mergeMembership(*command.Membership, command.SpacecraftShards)
 	}
 	recovery := s.deriveRecovery()
 	s.skipLostVersions()

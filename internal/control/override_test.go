@@ -231,3 +231,25 @@ func TestSupersededRevisionIsSkippedOnlyIfHigherInTheSameGeneration(t *testing.T
 		}
 	}
 }
+
+func TestOverrideReplaysEachSpacecraftOntoItsShard(t *testing.T) {
+	survivor := newLoggingState(t)
+	lost, shards := restoreSnapshot(t, survivor), map[string]fleet.GroupID{}
+	for index, name := range []string{"before-shard", "after-shard"} {
+		added := fleet.Records{Spacecraft: []fleet.Spacecraft{{Name: name, LinkPublicKey: fleet.Key{99, byte(index)}}}}
+		if groups := lost.view.Registry.Groups; index == 1 {
+			added.Groups = []fleet.Placement{{Group: fleet.GroupID(len(groups)), Replicas: groups[1].Replicas}}
+		}
+		changeRegistry(t, lost, RegistryChange{Add: added})
+	}
+	expected, state := lost.view.Registry, restoreSnapshot(t, survivor)
+	for _, row := range expected.Spacecraft {
+		shards[row.Name] = row.Shard
+	}
+	applyCommand(t, state, Command{OverrideEpoch: fleet.ComputeFirstEpoch(1 << 20), Membership: new(ExtractMembership(&expected.Records)), SpacecraftShards: shards})
+	state = restoreSnapshot(t, state)
+	reportLog(t, state, "gs-1", lost.GetView())
+	if actual := state.view.Registry; !reflect.DeepEqual(actual.Groups, expected.Groups) || !reflect.DeepEqual(actual.Spacecraft, expected.Spacecraft) {
+		t.Errorf("the registry has %+v and %+v, expected %+v and %+v", actual.Groups, actual.Spacecraft, expected.Groups, expected.Spacecraft)
+	}
+}

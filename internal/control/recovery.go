@@ -204,6 +204,11 @@ func (s *State) finishReport(recovery *fleet.Recovery, step RecoveryStep, now fl
 func (s *State) replayChange(entry loggedChange, revision uint8, now fleet.Time) error {
 	if entry.Change != nil && revision > 0 {
 		keepCurrentShards(s.view.Registry, entry.Change)
+		for index, row := range entry.Change.Add.Spacecraft {
+			if shard := s.replayShards[row.Name]; shard != 0 {
+				entry.Change.Add.Spacecraft[index].Shard = shard
+			}
+		}
 	}
 	if entry.Change == nil {
 		s.deriveRecovery()

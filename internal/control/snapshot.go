@@ -15,8 +15,9 @@ type snapshot struct {
 	LastIDs       IDCounters
 	Requests      []completedRequest
 	AuditLog      []AuditEntry
-	OverrideEpoch uint64           `cbor:",omitempty"`
-	Unjoined      UnjoinedReplicas `cbor:",omitempty"`
+	ReplayShards  map[string]fleet.GroupID `cbor:",omitempty"`
+	OverrideEpoch uint64                   `cbor:",omitempty"`
+	Unjoined      UnjoinedReplicas         `cbor:",omitempty"`
 }
 
 // storedPlan is a version as its diff from the previous retained one, or from the empty plan.
@@ -28,6 +29,7 @@ type storedPlan struct {
 // Snapshot captures the state. The returned function encodes it on any goroutine.
 func (s *State) Snapshot() (encode func() []byte) {
 	captured := snapshot{Records: s.view.Registry.Records, LastIDs: s.lastIDs, Requests: slices.Clone(s.requests), AuditLog: s.auditLog, OverrideEpoch: s.overrideEpoch}
+	captured.ReplayShards = s.replayShards
 	captured.Unjoined = s.unjoined
 	encodeHistory := s.encodeHistory
 	return func() []byte { return slices.Concat(wire.Encode(captured), encodeHistory()) }
@@ -59,6 +61,7 @@ func RestoreState(data []byte) (*State, error) {
 	}
 	state.view.Registry, state.lastIDs, state.requests = fleet.NewRegistry(stored.Records), stored.LastIDs, stored.Requests
 	state.auditLog, state.overrideEpoch, state.unjoined = stored.AuditLog, stored.OverrideEpoch, stored.Unjoined
+	state.replayShards = stored.ReplayShards
 	for _, entry := range plans {
 		next, err := state.view.Plan.ApplyDiff(entry.Diff)
 		if err != nil {

@@ -59,6 +59,8 @@ type Command struct {
 	OverrideEpoch uint64 `cbor:",omitempty"`
 	// Membership accompanies OverrideEpoch if the leader has seen a later registry than that of its log.
 	Membership *Membership `cbor:",omitempty"`
+	// SpacecraftShards accompanies Membership if the leader has a registry with all its groups. The key is the spacecraft's name.
+	SpacecraftShards map[string]fleet.GroupID `cbor:",omitempty"`
 	// SupersededRevision, if not 0, is the revision of a gateway's view that an override has lost. It also excludes the other changes.
 	SupersededRevision uint64 `cbor:",omitempty"`
 	// Join also excludes the other changes.
@@ -97,6 +99,8 @@ type State struct {
 	auditLog      []AuditEntry
 	overrideEpoch uint64
 	unjoined      UnjoinedReplicas
+	// replayShards has the merged Command.SpacecraftShards, for the spacecraft that a replay adds. It is immutable.
+	replayShards map[string]fleet.GroupID
 	// encodeHistory caches its result, because a loaded gateway takes a snapshot every few seconds.
 	encodeHistory func() []byte
 }
@@ -135,7 +139,7 @@ func (s *State) Apply(command Command) (Result, error) {
 	case !s.IsSeeded():
 		err = fmt.Errorf("%w: the control group has not been seeded from a bootstrap file", ErrConflict)
 	case command.OverrideEpoch != 0:
-		s.recordOverride(command.OverrideEpoch, command.Membership, command.Time)
+		s.recordOverride(command)
 	case command.SupersededRevision != 0:
 		s.skipSupersededRevision(command.SupersededRevision)
 	case command.Join != nil:

@@ -217,7 +217,7 @@ func (m *machine) serveIfCurrent() {
 	if m.state.IsSeeded() && fence.Epoch > m.state.GetOverrideEpoch() { // No change may reuse a revision that the override has lost.
 		if !m.isOverrideProposed {
 			m.isOverrideProposed = true
-			m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), OverrideEpoch: fence.Epoch, Membership: m.findLaterMembership()}), nil, nil)
+			m.group.Propose(wire.Encode(m.buildOverrideCommand(fence.Epoch)), nil, nil)
 		}
 		return
 	}

@@ -38,17 +38,24 @@ func (s *Service) sendOverrideBarrier(barrier *overrideBarrier) {
 	})
 }
 
-// findLaterMembership returns the latest membership that this gateway has seen, or nil if the log has it.
-// It also returns nil for one that has removed this gateway, from whose replicas the override continues.
-func (m *machine) findLaterMembership() *control.Membership {
-	config, latest := m.service.config, control.ExtractMembership(&m.service.received.Registry.Records)
+// buildOverrideCommand includes the latest membership that this gateway has seen, unless the log has it.
+// It omits one that has removed this gateway, from whose replicas the override continues.
+func (m *machine) buildOverrideCommand(epoch uint64) control.Command {
+	config, registry := m.service.config, m.service.received.Registry
+	command, latest := control.Command{Time: config.Clock.Now(), OverrideEpoch: epoch}, control.ExtractMembership(&registry.Records)
 	if config.Membership.Version > latest.Version {
 		latest = config.Membership
 	}
 	if latest.Version <= m.state.GetView().Registry.Version || !latest.HasGateway(config.Name) {
-		return nil
+		return command
 	}
-	return &latest
+	if command.Membership = &latest; len(latest.Groups) == len(registry.Groups) {
+		command.SpacecraftShards = map[string]fleet.GroupID{}
+		for _, spacecraft := range registry.Spacecraft {
+			command.SpacecraftShards[spacecraft.Name] = spacecraft.Shard
+		}
+	}
+	return command
 }
 
 // checkRevision makes a serving leader continue above revision, which is that of a gateway's view, if an override has lost that view.
