@@ -127,6 +127,11 @@ func TestTokenWithoutAnExpiryGetsARenewableOne(t *testing.T) {
 
 func TestGatewayWithAReplayedTombstoneCanBeRemoved(t *testing.T) {
 	c := newCaller(t).withToken(apitest.Operator)
+	members := map[fleet.GroupID]control.GroupMembers{}
+	for _, placement := range c.cluster.Registry.Load().Groups {
+		members[placement.Group] = control.GroupMembers{Voters: placement.Replicas}
+	}
+	c.cluster.Gateways[0].Members.Store(&members)
 	added := fleet.Records{Gateways: []fleet.Gateway{{Name: "replayed"}}}
 	added.Tombstones = added.BuildTombstones(1)
 	if _, err := c.cluster.Control.ChangeRegistry(t.Context(), "", control.RegistryChange{Add: added}); err != nil {

@@ -148,6 +148,8 @@ func (c *Cluster) NewClient(token string) *client.Client {
 
 // Gateway is one API server, and its httpapi.Monitor.
 type Gateway struct {
+	// Members, unless nil, is the result of ListMembers.
+	Members atomic.Pointer[map[fleet.GroupID]control.GroupMembers]
 	*httptest.Server
 	// HasNoQuorum makes the health endpoint fail.
 	HasNoQuorum atomic.Bool

@@ -87,8 +87,13 @@ func (c *localControl) ListAuditEntries(_ context.Context, customer fleet.Custom
 	return c.state.ListAuditEntries(customer, limit), nil
 }
 
-// ListMembers implements httpapi.Monitor with no group whose leader answers.
-func (*Gateway) ListMembers(context.Context) map[fleet.GroupID]control.GroupMembers { return nil }
+// ListMembers implements httpapi.Monitor with Members, or else with no group whose leader answers.
+func (g *Gateway) ListMembers(context.Context) map[fleet.GroupID]control.GroupMembers {
+	if members := g.Members.Load(); members != nil {
+		return *members
+	}
+	return nil
+}
 
 func (c *localControl) ExportRegistry(context.Context) (control.Bootstrap, error) {
 	c.mutex.Lock()
