@@ -145,3 +145,20 @@ func TestOverrideAcceptsAnAppendThatCannotReplaceLostBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestOverrideOpensNoCompleteEmptyStreamAfterARestart(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		pair := newTestPair(t)
+		number := pair.saveUpload(0)
+		snapshot := pair.ground.Snapshot()()
+		if isRestarted {
+			pair.boot.StartedBefore, pair.boot.HasCounter = pair.now+1, true
+		}
+		pair.now += 2
+		pair.overrideFrom(snapshot)
+		pair.ground.release(number, 0)
+		if spec := pair.ground.BuildLinkStream(pair.ground.getStream(number), pair.boot).Report.Spec; (spec == nil) != isRestarted {
+			t.Errorf("with isRestarted %t, the report has the spec %v", isRestarted, spec)
+		}
+	}
+}

@@ -12,7 +12,8 @@ func (m *Machine) mayOpen(stream *Stream, peer PeerBoot) bool {
 }
 
 func (m *Machine) mayHaveReachedEarlierBoot(stream *Stream, peer PeerBoot) bool {
-	return !m.isOnBoard && stream.Out.SendLimit > 0 && stream.ReleaseBoot != peer.ID && stream.ReleasedAt <= peer.StartedBefore &&
+	hasReleasedOutput := stream.Out.SendLimit > 0 || stream.IsOverridden && stream.Out.Saved == 0 && stream.Out.End == EndFIN
+	return !m.isOnBoard && hasReleasedOutput && stream.ReleaseBoot != peer.ID && stream.ReleasedAt <= peer.StartedBefore &&
 		!peer.isUnusedByEarlierBoots(stream)
 }
 
