@@ -49,6 +49,8 @@ type Contact struct {
 	End     fleet.Time
 	// EstimateTwoWayDelivery returns when byteCount bytes have arrived if they wait for the next two-way pass, or 0 if the plan lacks the volume. It may be nil.
 	EstimateTwoWayDelivery func(byteCount uint64) fleet.Time
+	// IsLockExpected says that it is uplink-only now, and that its station has had the time to lock since AOS.
+	IsLockExpected bool
 	// IsOverlapping says that another contact is in progress at its AOS.
 	IsOverlapping bool
 	// Listeners is as in spool.Update.
@@ -131,7 +133,9 @@ func (s *stager) setContact(contact Contact) {
 	if contact.IsLocked {
 		s.wasOneWay = contact.Rates.Receive == 0
 	}
-	s.isRestartSuspected = s.isRestartSuspected || s.contact.IsLocked && !contact.IsLocked
+	// The spacecraft may have stopped before AOS, or under an earlier leader.
+	isLockExpected := s.contact.IsLocked || contact.IsLockExpected && contact.IsConnected && !s.ground.peer.HasCounter
+	s.isRestartSuspected = s.isRestartSuspected || isLockExpected && !contact.IsLocked
 	// A lost connection has probably lost an update, which the station would need a round trip to report.
 	s.contact, s.isOutOfSync = contact, s.isOutOfSync || !contact.IsConnected
 }

@@ -211,6 +211,9 @@ func (l *groundLink) listContacts() (contacts []link.Contact, idleTime time.Dura
 // maxWaitingContacts limits the spools that are filled ahead. Each further one would get the same bytes again.
 const maxWaitingContacts = 2
 
+// lockTimeout is the time from AOS after which a missing lock counts as an interruption of the pass.
+const lockTimeout = 3 * time.Second
+
 func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) link.Contact {
 	schedule, path := l.config.Control.GetPlan(), l.config.Backhaul.GetPath(planned.Station)
 	countVolume := func(from fleet.Time) int {
@@ -228,6 +231,8 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 	}
 	if slices.ContainsFunc(planned.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 && rate.DownlinkBPS == 0 }) {
 		contact.EstimateTwoWayDelivery = l.estimateTwoWayDelivery
+		rate := planned.GetRate(now)
+		contact.IsLockExpected = now.Sub(planned.Start) > lockTimeout && rate.UplinkBPS > 0 && rate.DownlinkBPS == 0
 	}
 	contact.IsOverlapping = slices.ContainsFunc(schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.Start+1), func(other *fleet.Contact) bool {
 		return other.ContainsTime(planned.Start) && other.GetRate(planned.Start).UplinkBPS > 0 && (other.Start < planned.Start || other.Station < planned.Station)

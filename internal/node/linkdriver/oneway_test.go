@@ -311,3 +311,32 @@ func TestUplinkOnlyStationRepeatsCommandsAfterALossOfLock(t *testing.T) {
 	f.runUntil(56)
 	f.assertRange("bytes of the command", f.countDurableBytes(command), 200, 200)
 }
+
+func TestOverdueLockHoldsStreamsThatCanWaitForTheNextTwoWayPass(t *testing.T) {
+	for name, test := range map[string]struct {
+		applied                 conditions
+		lossStart, lossEnd      float64
+		hasLeaderChange, isHeld bool
+	}{
+		"leader change without lock": {conditionsWithoutCounter, 15, 20, true, true},
+		"late first lock":            {conditionsWithoutCounter, 12, 20, false, true},
+		"first lock after 2 s":       {conditionsWithoutCounter, 12, 14, false, false},
+		"counter":                    {defaultConditions, 12, 20, true, false},
+	} {
+		f := newFixtureWithConditions(t, 1, test.applied, earlierPass, pass{"gs-2", 12, 40, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 60, 100))
+		f.addLockLoss("gs-2", test.lossStart, test.lossStart, test.lossEnd)
+		f.runUntil(test.lossStart + 1.5)
+		command, urgent := f.openLiveStream(1, 200, 90), f.openLiveStream(2, 200, 50)
+		f.runUntil(17)
+		if test.hasLeaderChange {
+			f.changeLeader()
+		}
+		f.runUntil(40)
+		if isReleased := f.groundStore.Streams[command].IsReleased; isReleased == test.isHeld {
+			t.Errorf("%s: IsReleased is %t after the uplink-only pass", name, isReleased)
+		}
+		f.assertRange(name+": bytes of the command that cannot wait", f.countDurableBytes(urgent), 200, 200)
+		f.runUntil(65)
+		f.assertRange(name+": bytes of the command that can wait", f.countDurableBytes(command), 200, 200)
+	}
+}
