@@ -165,6 +165,9 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 	}
 	for _, t := range slices.Backward(transfers) {
 		order := stored.compareOnBoard(t, t.Sequence)
+		if order > 0 && t.Request.Version < listVersion && t.EndedAt < fleet.FromTime(time.UnixMicro(listVersion)) {
+			order = 0 // The job ended before the listing was requested, so the payload's disk may have been rolled back.
+		}
 		if t.PayloadAddress != payload.Address || order < 0 || order == 0 && !hasEndedAfterListing(t, stored.ListedAt, now, listVersion) {
 			continue
 		}

@@ -90,3 +90,23 @@ func TestLaterOfTwoListingsThatAreReportedTogetherIsKept(t *testing.T) {
 		}
 	}
 }
+
+func TestManifestIgnoresAJobThatPrecedesARestoreOfThePayload(t *testing.T) {
+	const second = fleet.Time(time.Second)
+	for endedAt, expectedFileCount := range map[fleet.Time]int{60: 0, 899: 1} { // The listing was requested at 100 s.
+		shards, compressed, payload := &recordingShards{}, &bytes.Buffer{}, &fleet.Payload{}
+		service := &Service{Config: Config{Shards: shards, Clock: fleet.ClockFunc(func() fleet.Time { return 1000 * second })}}
+		_ = protocol.WriteListing(compressed, func(func(protocol.Receipt) error) error { return nil })
+		push := NewTransfer("push", payload, Sender{}, protocol.Request{File: protocol.File{Path: "firmware"}, Operation: protocol.OperationPush, Version: 50e6})
+		push.Outcome, push.EndedAt = push.interpretReceipt(protocol.Receipt{Status: protocol.StatusOK, Sequence: protocol.Sequence{StateID: 1, Run: 3}}), endedAt*second
+		list := NewTransfer("list", payload, Sender{}, protocol.Request{Operation: protocol.OperationList, Version: 100e6})
+		header := protocol.Receipt{Status: protocol.StatusOK, Sequence: protocol.Sequence{StateID: 1, Run: 2}}
+		list.Outcome, list.EndedAt = list.interpretReceipt(header), 900*second
+		_ = service.saveListing(t.Context(), list, buildListing(custody.StreamInfo{EndedAt: list.EndedAt}, header, compressed.Bytes()))
+		_ = service.saveTransfer(t.Context(), push)
+		_ = service.saveTransfer(t.Context(), list)
+		if manifest, err := service.GetManifest(t.Context(), payload, ""); err != nil || len(manifest.Files) != expectedFileCount {
+			t.Errorf("a push that ended at %d s gave %d files and error %v, expected %d files", endedAt, len(manifest.Files), err, expectedFileCount)
+		}
+	}
+}
