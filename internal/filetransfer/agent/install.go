@@ -176,6 +176,8 @@ func (a *agent) replacePath(request protocol.Request, verifiedName string) error
 	}
 	if err != nil && !isReplaced {
 		restoreVersion()
+	} else if request.Operation != protocol.OperationPush {
+		a.recordInstalledArchive(request.File)
 	}
 	return err
 }

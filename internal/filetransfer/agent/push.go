@@ -79,6 +79,10 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 		return protocol.Receipt{Status: protocol.StatusIncomplete, Offset: storedBytes}, err
 	}
 	a.freeSpaceForPush(request, name) // The body may have taken several passes.
+	if a.evictBaseForWholeFile(request) {
+		_ = a.root.Remove(name)
+		return protocol.Receipt{Status: protocol.StatusBaseMissing}, nil
+	}
 	receipt, err = a.installFile(ctx, request, request.VerifyContent(func(output io.Writer) error {
 		return protocol.Decompress(io.NewSectionReader(body, 0, request.BodyBytes), func(input io.Reader) error {
 			if base != nil {

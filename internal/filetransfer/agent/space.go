@@ -7,12 +7,16 @@ import (
 	"strings"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // This file frees the files that only save uplink: delta bases, and the bodies of failed pushes.
 
 // failedPrefix starts the name, in partialDirectory, of the body of a failed push.
 const failedPrefix = "failed-"
+
+// archiveDirectory has, by path, the protocol.File of the latest directory or image push. No hard link shows that its base is installed.
+const archiveDirectory = protocol.StateDirectory + "/archives"
 
 func getFailedPrefix(remotePath string) string { return failedPrefix + protocol.HashNames(remotePath) }
 
@@ -50,10 +54,32 @@ func (a *agent) evictFiles(files []cachedFile, byteCount int64) {
 	}
 }
 
+func (a *agent) recordInstalledArchive(file protocol.File) {
+	if err := a.writeRecord(path.Join(archiveDirectory, protocol.HashNames(file.Path)), wire.EncodeFile(file)); err != nil {
+		a.Logger.Warn("cannot record the delta base of a directory", "path", file.Path, "error", err)
+	}
+}
+
+// listUninstalledBases omits the latest base of each directory or image that still exists.
+func (a *agent) listUninstalledBases() []cachedFile {
+	isInstalled := map[string]bool{}
+	entries, _ := fs.ReadDir(a.root.FS(), archiveDirectory)
+	for _, entry := range entries {
+		var file protocol.File
+		if encoded, _ := a.root.ReadFile(path.Join(archiveDirectory, entry.Name())); wire.DecodeFile(encoded, &file) != nil {
+			continue
+		}
+		if info, err := a.root.Stat(file.Path); err == nil && info.IsDir() {
+			isInstalled[file.Digest.String()] = true
+		}
+	}
+	return slices.DeleteFunc(a.listCachedFiles(baseDirectory, ""), func(file cachedFile) bool { return isInstalled[path.Base(file.name)] })
+}
+
 // limitBases keeps the bases that are not installed from taking more space than they leave free.
 func (a *agent) limitBases() {
 	if freeBytes, isKnown := getFreeBytes(a.root); isKnown && freeBytes < a.BaseLimitBytes {
-		bases := a.listCachedFiles(baseDirectory, "")
+		bases := a.listUninstalledBases()
 		a.evictFiles(bases, (sumFileBytes(bases)-freeBytes)/2)
 	}
 }
@@ -76,6 +102,21 @@ func (a *agent) freeSpaceForPush(request protocol.Request, bodyName string) {
 	if sumFileBytes(files) >= missingBytes {
 		a.evictFiles(files, missingBytes+marginBytes)
 	}
+}
+
+// evictBaseForWholeFile removes the uninstalled base of a received delta if the delta's result does not fit, but a push of the whole file would.
+func (a *agent) evictBaseForWholeFile(request protocol.Request) (isEvicted bool) {
+	freeBytes, isKnown := getFreeBytes(a.root)
+	if !isKnown || freeBytes >= request.Bytes {
+		return false
+	}
+	requiredBytes := 2*request.Bytes + reserveStepBytes // The file may be incompressible.
+	if request.Operation != protocol.OperationPush {
+		requiredBytes += request.Bytes
+	}
+	files := slices.Concat(a.listCachedFiles(partialDirectory, failedPrefix), a.listUninstalledBases())
+	index := slices.IndexFunc(files, func(file cachedFile) bool { return path.Base(file.name) == request.Base.String() })
+	return index >= 0 && freeBytes+request.BodyBytes+sumFileBytes(files) >= requiredBytes && a.root.Remove(files[index].name) == nil
 }
 
 // freeSpaceAfterDeletion also removes the bodies of the failed pushes to remotePath.

@@ -99,6 +99,45 @@ func TestLinuxBodyOfAFailedPushIsKeptOnlyForItsRetry(t *testing.T) {
 	}
 }
 
+func TestLinuxBaseOfADirectoryIsKeptUntilItsDeletion(t *testing.T) {
+	a, archive := newSmallDiskAgent(t), &bytes.Buffer{}
+	content := make([]byte, 2<<20)
+	entry := protocol.Receipt{Status: protocol.StatusOK, File: protocol.File{Path: "table", Bytes: int64(len(content)), Digest: sha256.Sum256(content)}}
+	requireSuccess(t, protocol.WriteBatchEntry(archive, entry, bytes.NewReader(content)))
+	archive.Write(protocol.EncodeMessage(protocol.Receipt{Status: protocol.StatusEnd}))
+	file := protocol.File{Path: "apps/first", Bytes: int64(archive.Len()), Digest: sha256.Sum256(archive.Bytes())}
+	_, err := a.installFile(t.Context(), protocol.Request{File: file, Operation: protocol.OperationPushDirectory, Version: 1}, protocol.CopyFrom(archive))
+	requireSuccess(t, err)
+	requireSuccess(t, a.root.WriteFile("log", make([]byte, 5<<20), 0o600))
+	a.limitBases()
+	if len(a.listCachedFiles(baseDirectory, "")) != 1 {
+		t.Fatal("the base of an installed directory was evicted")
+	}
+	requireSuccess(t, a.root.RemoveAll("apps"))
+	requireSuccess(t, a.root.WriteFile("log", make([]byte, 7<<20), 0o600))
+	a.limitBases()
+	requireFreeSpace(t, a, 2<<20)
+}
+
+func TestLinuxDeletedBaseIsEvictedIfOnlyTheWholeFileFits(t *testing.T) {
+	a := newSmallDiskAgent(t)
+	first, err := pushRandomFile(t, a, "model", 1, 4<<20)
+	requireSuccess(t, err)
+	requireDeletion(t, a, "model", 2)
+	// The bodies are not valid deltas, so an attempt to install one gives StatusCorrupt.
+	for _, test := range []struct {
+		fileBytes, bodyBytes int64
+		expected             protocol.Status
+	}{{4 << 20, 1 << 20, protocol.StatusCorrupt}, {6 << 20, 3 << 20, protocol.StatusCorrupt}, {4 << 20, 3 << 20, protocol.StatusBaseMissing}} {
+		request := first
+		request.Version, request.Base, request.Bytes, request.BodyBytes = 3, first.Digest, test.fileBytes, test.bodyBytes
+		if receipt, err := a.receivePush(t.Context(), bodyConnection{body: bytes.NewReader(make([]byte, test.bodyBytes))}, request); receipt.Status != test.expected {
+			t.Fatalf("%+v: got status %d and error %v", test, receipt.Status, err)
+		}
+	}
+	requireFreeSpace(t, a, 9<<20)
+}
+
 func TestDeletionFindsAListedNameThatIsNotUTF8(t *testing.T) {
 	o := newTestOutbox(t)
 	requireSuccess(t, o.root.Mkdir("d\xe9", 0o700))
