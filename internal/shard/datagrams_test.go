@@ -80,3 +80,26 @@ func TestDeposedLeaderQueuesItsTakenDatagramsAgain(t *testing.T) {
 		t.Errorf("the backlog is %v after %d postponed proposals, expected the datagram", l.group.store.ListDatagrams(), len(l.group.postponed))
 	}
 }
+
+func TestDatagramWaitsForTheReplayOfItsPayload(t *testing.T) {
+	payloads := []fleet.Payload{{Spacecraft: 1, Customer: 1, Address: netip.MustParseAddr("10.128.1.1")}}
+	for _, replayedPayloads := range [][]fleet.Payload{payloads, nil} {
+		buildRegistry := func(payloads []fleet.Payload, suspension fleet.Suspension) *fleet.Registry {
+			return fleet.NewRegistry(fleet.Records{
+				Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Groups: []fleet.Placement{{}, {Group: 1}}, Payloads: payloads, Recovery: fleet.Recovery{Suspension: suspension},
+			})
+		}
+		registry := buildRegistry(payloads, "")
+		l := startLocalLeader(1, nil, func(config *Config) { config.GetRegistry = func() *fleet.Registry { return registry } })
+		l.SendDatagram(Datagram{PayloadAddress: netip.AddrPortFrom(payloads[0].Address, 7), Packet: []byte{1}}, func(error) {})
+		l.RunFor(time.Second)
+		registry = buildRegistry(nil, fleet.SuspensionReplaying)
+		takenCount := -1
+		l.group.store.TakeDatagrams(1, l.group.store.ListDatagrams()[0].Priority, 100, func(datagrams []custody.TakenDatagram) { takenCount = len(datagrams) })
+		l.RunFor(5 * time.Second)
+		registry = buildRegistry(replayedPayloads, "")
+		if l.RunFor(time.Second); takenCount != len(replayedPayloads) {
+			t.Errorf("%d datagrams were taken after the replay, expected %d", takenCount, len(replayedPayloads))
+		}
+	}
+}

@@ -142,6 +142,7 @@ func (d *datagramStore) findDiscardReason(datagram *custody.TakenDatagram) strin
 }
 
 // readPackets passes done the packets of datagrams by log index. It repeats a failed read until the packet is lost or has left the queue.
+// It also waits for the end of a replay, during which findDiscardReason would take a lost payload for a removed one.
 func (d *datagramStore) readPackets(class custody.Class, datagrams []custody.Datagram, done func(map[uint64][]byte)) {
 	references := make([]commandlog.Payload, len(datagrams))
 	for position, datagram := range datagrams {
@@ -152,7 +153,7 @@ func (d *datagramStore) readPackets(class custody.Class, datagrams []custody.Dat
 		for position, datagram := range datagrams {
 			packets[datagram.Index] = payloads[position]
 		}
-		if !mayRetry {
+		if !mayRetry && d.host.config.GetRegistry().Recovery.Suspension != fleet.SuspensionReplaying {
 			done(packets)
 			return
 		}
