@@ -16,4 +16,6 @@ On the executables, none of the 8 commands got the event. With 60 % loss, the 4 
 
 **Cost.** A command that is lost despite lock gets its event only in the next two-way pass. The proof has the limits of history-13: tallies are by customer, and a spacecraft's restart loses them.
 
-**Not changed.** A command that is sent in the first seconds of a fade can get `delayed` although its client was already told the later pass. It has missed the current one.
+**Still open.** A command that is sent in the first seconds of a fade can get `delayed` although its client was already told the later pass.
+In `test/knownbugs/link/false_delayed_events.py fade`, 4 of 4 such commands got the event, and none without the fade.
+By the code, the client's estimate omits the silent contact at once, but the logged one only once the silence has lasted, so the log has a slip that the client never saw. No fix was attempted.
