@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -163,9 +164,8 @@ func TestLinuxLongPullToAFullDiskKeepsItsReply(t *testing.T) {
 	}
 }
 
-// fillDiskAboveShare leaves a pull whose reply has lost its start at the downlink limit, and has no local copy.
-func (p testPull) fillDiskAboveShare(t *testing.T) (streamID string) {
-	t.Helper()
+// startPassWithSmallShare makes the first reply pause at a downlink limit of 7 MiB.
+func (p testPull) startPassWithSmallShare(t *testing.T) {
 	const shareBytes = 7 << 20
 	setDownlinkShare(p.Cluster, shareBytes)
 	p.SetContact(true)
@@ -176,8 +176,14 @@ func (p testPull) fillDiskAboveShare(t *testing.T) (streamID string) {
 		}
 	}
 	p.throttleAgent.Store(&throttleAgent)
+}
+
+// fillDiskAboveShare leaves a pull whose reply has lost its start at the downlink limit, and has no local copy.
+func (p testPull) fillDiskAboveShare(t *testing.T) (streamID string) {
+	t.Helper()
+	p.startPassWithSmallShare(t)
 	download, err := p.runUntil(t, nil)
-	stream := requireResult(engineer.GetStream(t.Context(), download.Stream.ID))
+	stream := requireResult(p.NewClient(apitest.Engineer).GetStream(t.Context(), download.Stream.ID))
 	if !errors.Is(err, syscall.ENOSPC) || stream.ReplyDeliveredBytes == 0 {
 		t.Fatalf("the pull gave %v and freed %d bytes, expected ENOSPC after it freed some", err, stream.ReplyDeliveredBytes)
 	}
@@ -216,6 +222,46 @@ func TestLinuxPullAboveTheShareContinuesAfterAFullDisk(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLinuxPullAboveTheShareSucceedsInARenamedDirectory(t *testing.T) {
+	for name, path := range map[string]string{"file": "old/scenes/b", "directory": "old/scenes"} {
+		t.Run(name, func(t *testing.T) {
+			p := newTestPull(t, startTransferFixture(t), path)
+			requireSuccess(os.MkdirAll("old/scenes", 0o700))
+			writeRandomFile("payload/old/scenes/a", 10, 1)
+			content := writeRandomFile("payload/old/scenes/b", 28<<20, 2)
+			p.startPassWithSmallShare(t)
+			renameDirectory := sync.OnceFunc(func() { requireSuccess(os.Rename("old", "new")) })
+			if _, err := p.runUntil(t, func(download filetransfer.Download) bool {
+				if download.WrittenBytes > 0 {
+					renameDirectory()
+				}
+				return false
+			}); err != nil {
+				t.Fatal(err)
+			}
+			expectFileContent(t, "new/scenes/b", content)
+		})
+	}
+}
+
+func TestLinuxPullCancelsARequestThatItCannotRecord(t *testing.T) {
+	p := newPullOnDisk(t, "1m", "scene")
+	content := writeRandomFile("payload/scene", 10, 1)
+	writeRandomFile("disk/filler", 1<<20, 2)
+	p.SetContact(false)
+	download, err := p.runUntil(t, nil)
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("the pull gave %v, expected ENOSPC", err)
+	}
+	if stream := requireResult(p.NewClient(apitest.Engineer).GetStream(t.Context(), download.Stream.ID)); stream.State != api.StateCancelled {
+		t.Errorf("the unrecorded stream is %s, expected %s", stream.State, api.StateCancelled)
+	}
+	requireSuccess(os.Remove("disk/filler"))
+	p.SetContact(true)
+	requireResult(p.runUntil(t, nil))
+	expectFileContent(t, "scene", content)
 }
 
 func TestLinuxKeptReplyOutlastsANewerOneThatLacksItsFiles(t *testing.T) {

@@ -61,6 +61,8 @@ type replyReader struct {
 	pending  recording
 	entry    protocol.File
 	partFile *os.File
+	// partDirectory contains partFile.
+	partDirectory *os.Root
 	// listStoredFiles waits for a batch's concurrent writes. It is nil for a single file.
 	listStoredFiles func() ([]protocol.File, error)
 }
@@ -158,11 +160,11 @@ func (r *replyReader) saveCheckpoint() (_ uint64, err error) {
 	}
 	checkpoint := replyCheckpoint{Offset: r.offset, Receipt: r.receipt, Frame: r.decoder.frame.data, FrameContentBytes: r.decoder.contentBytes, SkippedBytes: r.skipped.N}
 	if r.listStoredFiles == nil {
-		checkpoint.StoredBytes, err = r.download.WrittenBytes, syncWithDirectory(r.partial)
+		checkpoint.StoredBytes, err = r.download.WrittenBytes, syncWithDirectory(r.partial, r.parentDirectory)
 	} else if checkpoint.Files, err = r.listStoredFiles(); err == nil {
 		if checkpoint.OmissionMessage, checkpoint.Pending = r.progress.OmissionMessage, r.pending.data; r.partFile != nil {
 			checkpoint.StoredBytes, err = r.partFile.Seek(0, io.SeekCurrent)
-			checkpoint.Entry, err = r.entry, cmp.Or(err, syncWithDirectory(r.partFile))
+			checkpoint.Entry, err = r.entry, cmp.Or(err, syncWithDirectory(r.partFile, r.partDirectory))
 		}
 	}
 	if err == nil {
@@ -174,12 +176,7 @@ func (r *replyReader) saveCheckpoint() (_ uint64, err error) {
 	return r.saved.Offset, err
 }
 
-func syncWithDirectory(file *os.File) error {
-	directory, err := os.OpenRoot(filepath.Dir(file.Name()))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
+func syncWithDirectory(file *os.File, directory *os.Root) error {
 	return cmp.Or(file.Sync(), protocol.SyncDirectory(directory, "."))
 }
 
@@ -261,7 +258,7 @@ func (r *replyReader) writeLargeFile(directory Directory, entry protocol.Receipt
 	if err != nil {
 		return err
 	}
-	r.entry, r.partFile = entry.File, file
+	r.entry, r.partFile, r.partDirectory = entry.File, file, directory.root
 	if _, err = io.CopyN(newSeekingWriter(file), content, storedBytes); err == nil {
 		_, err = io.Copy(struct{ io.Writer }{file}, content)
 	}

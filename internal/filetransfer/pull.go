@@ -70,7 +70,7 @@ func (c *Client) runPull(ctx context.Context, open api.OpenStreamRequest, remote
 		return Download{}, err
 	}
 	defer directory.Close()
-	p := &pull{Client: c, open: open, report: report, needsMarker: needsMarker, recordName: getIndexName("pull", open.Target, remotePath, absolutePath)}
+	p := &pull{Client: c, open: open, parentDirectory: directory, report: report, needsMarker: needsMarker, recordName: getIndexName("pull", open.Target, remotePath, absolutePath)}
 	p.open.Port, p.download.Path, p.download.LocalPath = protocol.Port, remotePath, localPath
 	partialName := ".passvpn-" + filepath.Base(p.recordName)[:16]
 	if p.partial, err = openPartialFile(directory, partialName); errors.Is(err, errLocked) {
@@ -122,6 +122,8 @@ type pull struct {
 	open       api.OpenStreamRequest
 	recordName string
 	progress   pullProgress
+	// parentDirectory contains partial. It may be renamed during the pull.
+	parentDirectory *os.Root
 	// areFilesCurrent says that the payload has sent or confirmed progress.Files during this call.
 	areFilesCurrent bool
 	partial         *os.File
@@ -290,7 +292,10 @@ func (p *pull) sendRequest(ctx context.Context) (err error) {
 		p.progress.NewerFiles = nil
 	}
 	p.progress.StreamID, p.progress.SkippedCount, p.progress.CursorDigest = p.download.Stream.ID, len(p.progress.Files), request.CursorDigest
-	return p.saveRecord(p.recordName, p.progress)
+	if err = p.saveRecord(p.recordName, p.progress); err != nil {
+		_, _ = p.api.CancelStream(ctx, p.download.Stream.ID) // No repeat can find its reply, which would count towards the downlink limit until it expires.
+	}
+	return err
 }
 
 func (p *pull) hashPartial() (protocol.Digest, int64, error) {
