@@ -64,7 +64,8 @@ func (s *Session) recordDialFailure(socket net.Conn) {
 }
 
 // drainRelays waits up to s.drainTimeout for the gateway to save the relayed bytes and FINs, and for the tools to take the replies in progress.
-func (s *Session) drainRelays(remotes drain) error {
+// It returns the destinations that err names as unsaved.
+func (s *Session) drainRelays(remotes drain) (reported []string, err error) {
 	startedAt := time.Now()
 	s.isDraining.Store(true)
 	s.startDrain()
@@ -85,7 +86,7 @@ func (s *Session) drainRelays(remotes drain) error {
 			if !isQuiet && unsavedErr == nil {
 				unsavedErr = fmt.Errorf("%w, because a tool was still sending; `passvpn stream list` shows the saved bytes", ErrUnsavedBytes)
 			}
-			return errors.Join(unsavedErr, buildUndeliveredError(undelivered))
+			return unsaved, errors.Join(unsavedErr, buildUndeliveredError(undelivered))
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -130,13 +131,13 @@ func (s *Session) GetSOCKSAddress() string { return s.listeners.SOCKSAddress }
 // It then resets the open connections, and ends the tunnel. It returns ErrUnfinishedReply if one had a reply without a FIN. Saved bytes are still delivered.
 func (s *Session) Close() error {
 	remotes := drain{}
-	drainErr := s.drainRelays(remotes)
+	reported, drainErr := s.drainRelays(remotes)
 	s.cancel()
 	s.relayLock.Lock()
 	defer s.relayLock.Unlock()
-	if _, unsaved, _ := s.readRelayProgress(remotes); !errors.Is(drainErr, ErrUnsavedBytes) { // A relay may have read bytes since the drain's last poll.
-		drainErr = errors.Join(drainErr, buildUnsavedError(unsaved))
-	}
+	_, unsaved, _ := s.readRelayProgress(remotes) // A relay may have read bytes since the drain's last poll.
+	unreported := slices.DeleteFunc(unsaved, func(destination string) bool { return slices.Contains(reported, destination) })
+	drainErr = errors.Join(drainErr, buildUnsavedError(unreported))
 	drainErr = errors.Join(drainErr, s.reportResetRelays())
 	s.client.Close()
 	time.Sleep(flushDelay)

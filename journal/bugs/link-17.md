@@ -13,3 +13,5 @@ Found by a model tester of the link. The round trip was 1.48 s.
 **Cost.** A station gets each small difference from several gateways. A larger one is still fetched.
 
 In 1 of about 70 runs of its script, the set-up failed because the pass delivered under 2 MB in 90 s. No log was kept, and the cause is unknown.
+
+It failed once more, in CI on a busy machine, with 0 bytes in 90 s.
