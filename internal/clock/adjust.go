@@ -22,7 +22,7 @@ const (
 type reading struct {
 	gateway          string
 	offset, maxError time.Duration
-	epoch            fleet.Time
+	epoch            epochRecord
 }
 
 // readings holds the best sample of each source, sorted by offset.
@@ -38,7 +38,7 @@ func (c *Clock) collectReadings() readings {
 		offset := time.Duration(c.config.ReadWallClock().UnixNano()) - c.config.Loop.Now()
 		collected.wall = append(collected.wall, reading{gateway: c.config.Name, offset: offset})
 		if c.resumedOffset != 0 {
-			collected.resumed = append(collected.resumed, reading{gateway: c.config.Name, offset: c.resumedOffset, epoch: c.config.PreviousState.Epoch})
+			collected.resumed = append(collected.resumed, reading{gateway: c.config.Name, offset: c.resumedOffset, epoch: epochRecord{c.config.PreviousState.Epoch, c.config.PreviousState.Origin}})
 		}
 	}
 	for _, name := range c.config.ListSources() {
@@ -53,7 +53,7 @@ func (c *Clock) collectReadings() readings {
 			return cmp.Or(cmp.Compare(a.roundTrip, b.roundTrip), cmp.Compare(b.receivedAt, a.receivedAt))
 		})
 		if best.hasWallTime {
-			collected.wall = append(collected.wall, reading{name, best.wallOffset, best.roundTrip / 2, 0})
+			collected.wall = append(collected.wall, reading{name, best.wallOffset, best.roundTrip / 2, epochRecord{}})
 		}
 		if best.hasResumedTime {
 			collected.resumed = append(collected.resumed, reading{name, best.resumedOffset, best.roundTrip / 2, best.epoch})
@@ -134,7 +134,7 @@ func (c *Clock) adjustSourceTime(collected readings) bool {
 		c.time.stepForward(getMedian(collected.cluster).offset)
 	case !isSet:
 		if offset, isKnown := c.selectStartOffset(collected); isKnown && !collected.hasSynchronizedPeer {
-			newEpoch := fleet.BuildClockEpoch(fleet.Time(c.config.Loop.Now()+offset), len(collected.resumed) > 0)
+			newEpoch := epochRecord{fleet.BuildClockEpoch(fleet.Time(c.config.Loop.Now()+offset), len(collected.resumed) > 0), measureOrigin(collected.resumed, offset)}
 			c.startEpoch(cmp.Or(findHighestEpoch(collected.resumed, offset), newEpoch))
 			c.time.stepForward(offset)
 		}

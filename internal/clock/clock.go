@@ -90,8 +90,9 @@ type Clock struct {
 	startDeadline time.Duration
 	status        atomic.Pointer[Status]
 	droppedCount  atomic.Uint64
-	// epoch and timestampFloor are as in State.
-	epoch, timestampFloor atomic.Int64
+	epoch         atomic.Pointer[epochRecord]
+	// timestampFloor is as in State.
+	timestampFloor atomic.Int64
 }
 
 // message is a probe or its reply. SentAt is the prober's monotonic time.
@@ -103,6 +104,8 @@ type message struct {
 	ResumedTime fleet.Time `cbor:",omitempty"`
 	// Epoch is that of ClusterTime or ResumedTime. TimestampFloor is as in State, and is part of a probe too.
 	Epoch, TimestampFloor fleet.Time `cbor:",omitempty"`
+	// Origin is that of Epoch.
+	Origin fleet.ClockOrigin `cbor:",omitzero"`
 }
 
 // sample is one source's clocks minus the local monotonic time.
@@ -110,7 +113,7 @@ type sample struct {
 	receivedAt, roundTrip                       time.Duration
 	wallOffset, clusterOffset, resumedOffset    time.Duration
 	hasWallTime, hasClusterTime, hasResumedTime bool
-	epoch                                       fleet.Time
+	epoch                                       epochRecord
 }
 
 // New starts a clock, which handles transport.ProtocolClock.
@@ -121,6 +124,7 @@ func New(config Config) *Clock {
 		clock.resumedOffset = time.Duration(config.ResumedTime) - config.Loop.Now()
 	}
 	clock.status.Store(&Status{})
+	clock.epoch.Store(&epochRecord{})
 	clock.raiseTimestampFloor(config.PreviousState.TimestampFloor)
 	config.Network.SetHandler(transport.ProtocolClock, clock.handleMessage)
 	clock.timer = config.Loop.NewTimer(clock.probeSources)
@@ -185,11 +189,11 @@ func (c *Clock) handleMessage(from transport.Peer, data []byte) {
 		c.recordSample(from, received)
 		return
 	}
-	reply := message{IsReply: true, SentAt: received.SentAt, Epoch: c.GetEpoch(), ClusterTime: c.Now()}
+	reply := message{IsReply: true, SentAt: received.SentAt, Epoch: c.GetEpoch(), Origin: c.GetOrigin(), ClusterTime: c.Now()}
 	if c.isSource() {
 		reply.WallTime = fleet.FromTime(c.config.ReadWallClock())
 		if reply.ClusterTime == 0 && c.resumedOffset != 0 {
-			reply.ResumedTime, reply.Epoch = fleet.Time(c.config.Loop.Now()+c.resumedOffset), c.config.PreviousState.Epoch
+			reply.ResumedTime, reply.Epoch, reply.Origin = fleet.Time(c.config.Loop.Now()+c.resumedOffset), c.config.PreviousState.Epoch, c.config.PreviousState.Origin
 		}
 	}
 	c.sendMessage(from.Name, reply)
@@ -208,7 +212,7 @@ func (c *Clock) recordSample(from transport.Peer, reply message) {
 	}
 	midpoint := now - roundTrip/2
 	latest := sample{
-		receivedAt: now, roundTrip: roundTrip, epoch: reply.Epoch,
+		receivedAt: now, roundTrip: roundTrip, epoch: epochRecord{reply.Epoch, reply.Origin},
 		wallOffset: time.Duration(reply.WallTime) - midpoint, hasWallTime: reply.WallTime > 0,
 		clusterOffset: time.Duration(reply.ClusterTime) - midpoint, hasClusterTime: reply.ClusterTime > 0,
 		resumedOffset: time.Duration(reply.ResumedTime) - midpoint, hasResumedTime: reply.ResumedTime > 0,

@@ -86,3 +86,29 @@ func TestTimestampsIncreaseAcrossCorrectionsAndGateways(t *testing.T) {
 		t.Errorf("the timestamp is %s, expected cluster time %s", cluster.clocks["a"].GetTimestamp(), cluster.clocks["a"].Now())
 	}
 }
+
+func TestOriginSumsTheMeasuredCorrections(t *testing.T) {
+	cluster := startSkewedCluster(t, time.Hour)
+	firstEpoch := cluster.requireCommonEpoch()
+	for index, test := range []struct {
+		restart  func()
+		expected fleet.ClockOrigin
+	}{
+		{func() {}, fleet.ClockOrigin{}},
+		{func() {
+			cluster.restartGateways(map[string]time.Duration{"a": time.Minute, "b": time.Minute, "c": time.Minute}, gatewayNames...)
+		}, fleet.ClockOrigin{Epoch: firstEpoch, Step: -59 * time.Minute}},
+		{func() { cluster.restartGateways(nil, gatewayNames...) }, fleet.ClockOrigin{Epoch: firstEpoch, Step: -time.Hour}},
+		{func() { cluster.restartGateways(nil, gatewayNames...) }, fleet.ClockOrigin{Epoch: firstEpoch, Step: -time.Hour}},
+		{func() { cluster.killNode("a"); clear(cluster.states); cluster.startNode("a") }, fleet.ClockOrigin{Epoch: firstEpoch, Step: -time.Hour}},
+		{func() { cluster.rebootGateways(time.Second) }, fleet.ClockOrigin{}},
+	} {
+		test.restart()
+		cluster.RunFor(startTimeout + 5*time.Second)
+		for name, clock := range cluster.clocks {
+			if actual := clock.GetOrigin(); actual.Epoch != test.expected.Epoch || (actual.Step-test.expected.Step).Abs() > AgreementBound {
+				t.Errorf("after restart %d, the origin of %s is %+v, expected %+v", index, name, actual, test.expected)
+			}
+		}
+	}
+}

@@ -11,7 +11,7 @@ import (
 
 // CommandRevision is the Revision of new commands. Replicas replay the log from different
 // checkpoints, so it must rise whenever the effect of an existing command changes.
-const CommandRevision = 3
+const CommandRevision = 4
 
 // Command is one change in the log. The leader sets Now, so that applying it
 // reads no clock. At most one operation is set; with none, the command is a barrier.
@@ -21,6 +21,8 @@ type Command struct {
 	Revision uint8 `cbor:",omitempty"`
 	// ClockEpoch is the epoch of Now, as in package clock, or 0 if the ground has already applied it.
 	ClockEpoch fleet.Time `cbor:",omitempty"`
+	// ClockOrigin accompanies ClockEpoch.
+	ClockOrigin fleet.ClockOrigin `cbor:",omitzero"`
 	// MaxClockLag is how far Now may be behind, on board. Lifetimes start that much later, so that none ends early.
 	// While Now is 0 it equals Uptime, so that deadlines are relative to the start of the process.
 	MaxClockLag time.Duration `cbor:",omitempty"`

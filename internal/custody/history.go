@@ -43,7 +43,8 @@ type history struct {
 	// LatestTime is, on the ground, the highest Command.Now since cluster time last stepped back. On board it is the last one other than 0.
 	LatestTime fleet.Time `cbor:",omitempty"`
 	// ClockEpoch is the last Command.ClockEpoch.
-	ClockEpoch fleet.Time `cbor:",omitempty"`
+	ClockEpoch fleet.Time       `cbor:",omitempty"`
+	Correction correctionRecord `cbor:",omitzero"`
 }
 
 // HistoryBatch identifies the log entry whose payload holds archived events and streams.

@@ -94,6 +94,7 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 	if t.now != 0 {
 		t.latestStart = t.latestNow.Add(-command.Uptime)
 	}
+	t.correctDeadlines(command)
 	t.observeTime(command.ClockEpoch)
 	t.queue.advancePasses(command)
 	t.publishRepeats()

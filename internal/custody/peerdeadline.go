@@ -47,8 +47,9 @@ func (o *Outbound) recordLastDeadline(latestStart fleet.Time) {
 func (b *Buffer) getLastDeadline() fleet.Time { return b.Extents[len(b.Extents)-1].Deadline }
 
 // addUplinkDeadlines leaves out a small, new stream, for which its ConnectDeadline suffices.
+// After a correction of cluster time it includes the bytes on board, whose deadlines there are too late.
 func (s *Stream) addUplinkDeadlines(report *Report) {
-	if out := &s.Out; out.CountPendingBytes() > 0 && len(out.Extents) > 0 && (s.IsPeerKnown || out.Saved > OpeningBytes) {
+	if out := &s.Out; len(out.Extents) > 0 && (out.CountPendingBytes() > 0 && (s.IsPeerKnown || out.Saved > OpeningBytes) || s.DeadlineShift < 0 && out.IsSending()) {
 		report.LastDeadline = roundDeadline(out.getLastDeadline())
 		report.OldestMark = out.findOldestMark(report.LastDeadline)
 	}

@@ -35,7 +35,7 @@ func (t *transaction) observeTime(clockEpoch fleet.Time) {
 	}
 }
 
-// forgetTimes removes each stored time that could prove that no earlier boot had a stream. Deadlines keep their values.
+// forgetTimes removes each stored time that could prove that no earlier boot had a stream.
 // Connect locks count unless isStepProven, because they must outlast a power loss of all gateways.
 func (t *transaction) forgetTimes(isStepProven bool) {
 	for _, queue := range t.queues {

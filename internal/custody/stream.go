@@ -1,6 +1,10 @@
 package custody
 
-import "github.com/kovarra-orbital/passvpn/internal/fleet"
+import (
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
 
 // Stream is one side's record of a stream. Only Machine modifies it.
 type Stream struct {
@@ -71,6 +75,8 @@ type Stream struct {
 	// IsOpenedInEarlierEpoch says, on the ground, that OpenedAt is not comparable with the current cluster time.
 	// IsReleasedInEarlierEpoch says so of the Until of a connect lock that the spacecraft reports.
 	IsOpenedInEarlierEpoch, IsReleasedInEarlierEpoch bool `cbor:",omitempty"`
+	// DeadlineShift is, on the ground, how far corrections of cluster time have moved the stream's deadlines. It is never positive.
+	DeadlineShift time.Duration `cbor:",omitempty"`
 	// ConnectBoot is, on board, the boot that the ground has allowed to connect the stream.
 	ConnectBoot uint64      `cbor:",omitempty"`
 	ConnectLock ConnectLock `cbor:",omitempty"`

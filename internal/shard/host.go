@@ -47,6 +47,8 @@ type Config struct {
 	Links  Links
 	// GetClockEpoch, which is nil on board, returns the epoch of Clock, as in package clock.
 	GetClockEpoch func() fleet.Time
+	// GetClockOrigin, unless nil, returns the origin of that epoch.
+	GetClockOrigin func() fleet.ClockOrigin
 	// On board, the registry has only the spacecraft itself, its payloads and their customers.
 	GetRegistry func() *fleet.Registry
 	// GetFreeBytes returns the disk space that new traffic may use.

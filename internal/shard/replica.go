@@ -227,7 +227,9 @@ func (r *replica) proposeCommand(command custody.Command, payload []byte, done f
 func (r *replica) submitProposal(proposal custody.Command, payload []byte, done func(*custody.Result)) {
 	command := &r.proposal
 	*command = proposal
-	command.ClockEpoch = r.getNewClockEpoch()
+	if command.ClockEpoch = r.getNewClockEpoch(); command.ClockEpoch != 0 && r.host.config.GetClockOrigin != nil {
+		command.ClockOrigin = r.host.config.GetClockOrigin()
+	}
 	command.Now, command.MaxClockLag, command.Revision = r.host.config.Clock.Now(), r.host.getMaxClockLag(), custody.CommandRevision
 	command.Uptime = r.host.getUptime()
 	if command.MayAddOnboardEvent() {

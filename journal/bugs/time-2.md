@@ -1,11 +1,38 @@
-# time-2: after a correction of cluster time, deadlines keep their wrong times
+# time-2: after a correction of cluster time, deadlines kept their wrong times
 
-Status: open. It is what remains of passes-1.
+Status: fixed for the gateways' queues after the documented correction. The cases under "What remains" are open.
 
-**Found by** a model tester of the link. A command with a lifetime of 10 s, saved while the clocks were an hour ahead, ran in a pass after the correction, over 15 s later. By reading, the expiry of tokens and invitations, idle and confirmation timeouts, and retention are late by the same error.
+**Found by** a model tester of the link.
 
-**Cause.** Deadlines are absolute, and the size of a step is unknown if the machines rebooted.
+**Symptom.** A command with a lifetime of 10 s, saved while the clocks were an hour ahead, ran in a pass after the correction, over 15 s later.
 
-**Failed attempt.** At a new epoch, a shard limited the deadlines of unreleased streams to the current time plus their lifetime. It was written and withdrawn before a run: a shard cannot tell which epoch is the wrong one. A reboot with clocks far behind would shorten correct deadlines, and the forward correction would then expire the whole queue early. A fix needs the measured step, the epoch of each deadline, and both on the spacecraft too.
+**Cause.** Deadlines are absolute, and nothing recorded the size of a step.
 
-**Test.** The expected failure `time-2`.
+**Failed attempt.** At a new epoch, a shard limited the deadlines of unreleased streams to the current time plus their lifetime. It was withdrawn before a run: a shard cannot tell which epoch is the wrong one. A reboot with clocks far behind would shorten correct deadlines, and the forward correction would then expire the whole queue early.
+
+**Fix.** The gateways measure the step against their resumed time, and each epoch carries the sum of such steps (`fleet.ClockOrigin`). A shard moves its deadlines in the command that records the epoch (`custody/correction.go`), and reports them again for the bytes that wait on board.
+After a reboot it uses the time since its last command, which is never below the true step. Two rules keep a deadline from becoming early:
+
+- Each stream records how far it was moved back, and a forward step undoes at most that. Moving it further would extend lifetimes by the time for which the machines were off or frozen.
+- A deadline from before a reboot that went forward is not moved back, because the error may have begun with that reboot.
+
+A first version used only measured steps. After a reboot, a lifetime of 25 s was still 3,625 s, and it could not undo a wrong step at a reboot.
+
+**Test.** `TestDeadlinesMoveWithAStepOfClusterTime`, `TestCorrectedDeadlineReachesBytesThatWaitOnBoard`, `TestOriginSumsTheMeasuredCorrections`.
+With separate processes and an error of an hour, a command with a lifetime of 25 s expired in each of these cases, and one of 200 s was delivered:
+
+| Case | Its lifetime afterwards |
+|---|---|
+| The documented correction, with the command queued or on board | 25.0 s |
+| A correction with a short reboot | 26.8 s |
+| A wrong step back and its correction, with or without reboots | 25.0 s |
+
+**Cost.** Command revision 4, and additive fields in the snapshot, the clock's messages and the file `time`. A spacecraft only lowers deadlines, so one that it heard under a wrong step back stays early there.
+
+## What remains
+
+| Late by | What | Why |
+|---|---|---|
+| The time from the shard's last command until the gateways return, and at most the error | Any deadline, if all gateways reboot at or after the correction. The expected failure `time-2` shows it | A longer outage with a larger step leaves the same disks and clocks as a shorter one with a smaller step. Assuming the former expires saved bytes early |
+| The error | A deadline that was set under the wrong time before an earlier reboot of all gateways | The second rule: the error may equally have begun with that reboot |
+| The error | What a payload saved on board, an empty stream there, invitations, renewable tokens, and retention | Not attempted. The spacecraft and the registry record no epoch |

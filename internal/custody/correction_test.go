@@ -1,0 +1,78 @@
+package custody
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// correctClock moves the time by step, and commits an epoch that has measured it.
+func (p *testPair) correctClock(step time.Duration) {
+	origin := p.ground.history.Correction.Origin.ResolveEpoch(p.ground.GetClockEpoch())
+	p.now, origin.Step = p.now.Add(step), origin.Step+step
+	p.ground.apply(0, Command{ClockEpoch: fleet.BuildClockEpoch(p.now, true), ClockOrigin: origin}, 0)
+}
+
+func TestDeadlinesMoveWithAStepOfClusterTime(t *testing.T) {
+	const unit = 30 * time.Minute
+	type clockStep struct {
+		step     time.Duration
+		isReboot bool
+	}
+	for name, test := range map[string]struct {
+		steps         []clockStep
+		expectedShift time.Duration
+	}{
+		"backward":                      {[]clockStep{{-unit, false}}, -unit},
+		"backward at a reboot":          {[]clockStep{{-unit, true}}, -unit + time.Minute},
+		"backward three times":          {[]clockStep{{-unit, false}, {-unit, true}, {-unit, false}}, -3 * unit},
+		"forward":                       {[]clockStep{{unit, false}}, 0},
+		"further forward than back":     {[]clockStep{{-unit, false}, {2 * unit, false}}, 0},
+		"undone at a reboot":            {[]clockStep{{-9 * unit, false}, {9 * unit, true}}, 0},
+		"undone after a reboot":         {[]clockStep{{-9 * unit, false}, {0, true}, {9 * unit, false}}, 0},
+		"reboot ahead, corrected":       {[]clockStep{{unit, true}, {-unit, false}}, 0},
+		"reboot ahead, reboot back":     {[]clockStep{{unit, true}, {-unit, true}}, 0},
+		"reboot behind, corrected":      {[]clockStep{{-9 * unit, true}, {9 * unit, false}}, 0},
+		"reboot behind, reboot forward": {[]clockStep{{-9 * unit, true}, {9 * unit, true}}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pair := newTestPair(t)
+			pair.startClockEpoch(0)
+			number, class, deadline := pair.saveUpload(100), Class{Customer: 1}, pair.now.Add(testLifetime)
+			pair.ground.apply(0, Command{SaveDatagram: &SaveDatagram{Counter: 1, Class: class, Datagram: Datagram{Deadline: deadline}}}, 10)
+			pair.now = pair.now.Add(time.Minute)
+			for _, next := range test.steps {
+				if !next.isReboot {
+					pair.correctClock(next.step)
+					continue
+				}
+				pair.now = pair.now.Add(next.step)
+				pair.ground.apply(0, Command{ClockEpoch: fleet.BuildClockEpoch(pair.now, false)}, 0)
+			}
+			stream, queue, expected := pair.ground.getStream(number), pair.ground.GetQueue(1), deadline.Add(test.expectedShift)
+			actual := []fleet.Time{stream.BuildInfo().Deadline, stream.Spec.ConnectDeadline, queue.ListDatagrams(class)[0].Deadline, pair.ground.GetNextDeadline(stream)}
+			if slices.Min(actual) != expected || slices.Max(actual) != expected {
+				t.Fatalf("the deadlines are %v, expected %s", actual, expected)
+			}
+			pair.advanceTime(expected.Sub(pair.now) - 1)
+			pair.requireState(number, StateQueued, 0, 0)
+			pair.advanceTime(1)
+			pair.requireState(number, StateExpired, 0, 0)
+		})
+	}
+}
+
+func TestCorrectedDeadlineReachesBytesThatWaitOnBoard(t *testing.T) {
+	pair := newTestPair(t)
+	pair.startClockEpoch(0)
+	number := pair.saveUpload(100)
+	pair.ground.release(number, 100)
+	pair.exchangeReports(number)
+	pair.correctClock(-time.Hour)
+	pair.exchangeReports(number)
+	if in, deadline := &pair.space.getStream(number).In, pair.now.Add(testLifetime); in.IsOverdue(deadline-1) || !in.IsOverdue(deadline.Add(DeadlineResolution)) {
+		t.Errorf("the deadline on board is %s, expected %s", in.getDeadline(), deadline)
+	}
+}
