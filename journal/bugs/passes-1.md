@@ -1,6 +1,6 @@
 # passes-1: after a correction of cluster time, a command runs twice
 
-Status: open for one case. A connect lock keeps its wrong time if every gateway rebooted, and the shard then saw no step. The expected failure `passes-1` shows it: with clocks 40 s ahead and an outage of 45 s, a command ran twice. Deadlines keep theirs too, which is [time-2](time-2.md).
+Status: open for one case. A connect lock keeps its wrong time if every gateway rebooted, and the shard then saw no step. The expected failure `passes-1` shows it: with clocks 40 s ahead and an outage of 45 s, a command ran twice. Deadlines kept theirs too, which is [time-2](time-2.md).
 
 **Found by** a model tester of the link. A spacecraft on an empty or old disk got a command again that it had run before the step back.
 
