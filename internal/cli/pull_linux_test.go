@@ -366,3 +366,42 @@ func TestLinuxKeptReplyDoesNotOverwriteANewerVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestLinuxKeptReplyWithAFreedStartLastsUntilANewerOneIsStored(t *testing.T) {
+	for name, test := range map[string]struct {
+		newerBytes                   int
+		isInterrupted, isNewerStored bool
+	}{
+		"does not fit": {newerBytes: 28 << 20},
+		"fits":         {newerBytes: 10, isNewerStored: true},
+		"interrupted":  {newerBytes: 12 << 20, isInterrupted: true, isNewerStored: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPullOnDisk(t, "24m", "disk/scene")
+			expected := writeRandomFile("payload/disk/scene", 28<<20, 1)
+			streamID := p.fillDiskAboveShare(t)
+			setDownlinkShare(p.Cluster, 100<<20)
+			requireSuccess(os.Remove("payload/disk/scene"))
+			newer := writeRandomFile("payload/disk/scene", test.newerBytes, 2)
+			p.planContact(t)
+			_, err := p.runUntil(t, func(download filetransfer.Download) bool {
+				return test.isInterrupted && download.Bytes == int64(test.newerBytes)
+			})
+			if isFinished := test.isNewerStored && !test.isInterrupted; (err == nil) != isFinished {
+				t.Fatalf("the repeat on the full disk gave %v, expected success = %t", err, isFinished)
+			} else if !isFinished {
+				requireSuccess(errors.Join(os.Remove("payload/disk/scene"), syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=60m")))
+				if download, err := p.runUntil(t, nil); !errors.Is(err, filetransfer.ErrUnconfirmedReply) || (download.Stream.ID != streamID) != test.isNewerStored {
+					t.Fatalf("the last repeat gave %v with stream %s, expected ErrUnconfirmedReply; the kept stream is %s", err, download.Stream.ID, streamID)
+				}
+			}
+			if test.isNewerStored {
+				expected = newer
+			}
+			expectFileContent(t, "disk/scene", expected)
+			if names := requireResult(filepath.Glob("disk/.passvpn-*")); len(names) > 0 {
+				t.Errorf("the pull left %v, expected no temporary file", names)
+			}
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
 	"slices"
 	"sync"
@@ -62,17 +63,68 @@ func (p *pull) keepReply() {
 }
 
 // restoreKeptReply cancels the current request, whose reply has not replaced the kept one.
-func (p *pull) restoreKeptReply(ctx context.Context) {
+func (p *pull) restoreKeptReply(ctx context.Context) error {
 	kept, newerStreamID := p.progress.KeptReply, p.progress.StreamID
+	if err := p.restoreKeptPrefix(); err != nil {
+		return err
+	}
 	p.progress.CompleteReply = nil
 	p.progress.StreamID, p.progress.SkippedCount, p.progress.CursorDigest, p.progress.KeptReply = kept.StreamID, kept.SkippedCount, kept.CursorDigest, nil
 	if err := p.saveRecord(p.recordName, p.progress); err != nil && p.hasUnrecordedFiles {
-		return // The previous record has both replies, so the repeat finds those files in the newer one.
+		return nil // The previous record has both replies, so the repeat finds those files in the newer one.
 	}
 	if newerStreamID != "" {
 		_, _ = p.api.CancelStream(ctx, newerStreamID) // Otherwise its reply expires.
+		_ = p.state.Remove(getSpoolName(newerStreamID))
 		p.removeCheckpoint(newerStreamID)
 	}
+	return nil
+}
+
+// getKeptPrefixName returns the name, in parentDirectory, of the bytes that the kept reply omits, while a newer reply has the partial file.
+func (p *pull) getKeptPrefixName() string {
+	return p.getPartialName() + "-" + protocol.HashNames(p.progress.KeptReply.StreamID)[:16]
+}
+
+// moveKeptPrefix renames the partial file to getKeptPrefixName, and opens an empty one.
+func (p *pull) moveKeptPrefix() error {
+	if _, err := p.parentDirectory.Lstat(p.getKeptPrefixName()); !errors.Is(err, fs.ErrNotExist) {
+		return err // It is nil if an earlier attempt has moved the prefix.
+	}
+	prefixBytes := p.progress.KeptReply.Offset
+	if info, err := p.partial.Stat(); err != nil || info.Size() < prefixBytes {
+		return err // It is nil if the user has removed the prefix.
+	}
+	if err := p.partial.Truncate(prefixBytes); err != nil {
+		return err
+	}
+	if err := protocol.RenameDurably(p.parentDirectory, p.getPartialName(), p.getKeptPrefixName()); err != nil {
+		return err
+	}
+	empty, err := openPartialFile(p.parentDirectory, p.getPartialName())
+	if err == nil {
+		_, p.partial = p.partial.Close(), empty
+	}
+	return err
+}
+
+// restoreKeptPrefix reverses moveKeptPrefix, if that has run.
+func (p *pull) restoreKeptPrefix() error {
+	if _, err := p.parentDirectory.Lstat(p.getKeptPrefixName()); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	prefix, err := openPartialFile(p.parentDirectory, p.getKeptPrefixName())
+	if errors.Is(err, errLocked) { // moveKeptPrefix could not open an empty file, so partial is still the prefix.
+		return protocol.RenameExclusively(p.parentDirectory, p.getKeptPrefixName(), p.getPartialName())
+	} else if err != nil {
+		return err
+	}
+	if err := protocol.RenameDurably(p.parentDirectory, p.getKeptPrefixName(), p.getPartialName()); err != nil {
+		_ = prefix.Close()
+		return err
+	}
+	_, p.partial = p.partial.Close(), prefix
+	return nil
 }
 
 // recordNewerFiles runs before the reply that stored files leaves custody.
@@ -98,13 +150,13 @@ func (p *pull) findNewerFile(ctx context.Context, remotePath string) (_ protocol
 }
 
 // checkNewerReply runs before the reply with receipt is stored.
-func (p *pull) checkNewerReply(ctx context.Context, receipt protocol.Receipt) error {
+func (p *pull) checkNewerReply(receipt protocol.Receipt) error {
 	switch kept := p.progress.KeptReply; {
 	case kept == nil || receipt.Status != protocol.StatusOK:
 	case receipt.Digest == kept.Digest:
 		return errUnchanged
-	case receipt.Offset < kept.Offset: // The kept reply lacks the start of its file, which this reply overwrites.
-		p.discardKeptReply(ctx)
+	case receipt.Offset < kept.Offset: // The kept reply lacks the start of its file, which this reply would overwrite.
+		return p.moveKeptPrefix()
 	}
 	return nil
 }
@@ -130,6 +182,7 @@ func (p *pull) replaceKeptReply(ctx context.Context) error {
 
 func (p *pull) discardKeptReply(ctx context.Context) {
 	streamID := p.progress.KeptReply.StreamID
+	_ = p.parentDirectory.Remove(p.getKeptPrefixName())
 	p.progress.KeptReply, p.progress.NewerFiles, p.discardedStreamIDs = nil, nil, append(p.discardedStreamIDs, streamID)
 	_ = p.state.Remove(getSpoolName(streamID))
 	p.removeCheckpoint(streamID)

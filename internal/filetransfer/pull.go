@@ -72,18 +72,18 @@ func (c *Client) runPull(ctx context.Context, open api.OpenStreamRequest, remote
 	defer directory.Close()
 	p := &pull{Client: c, open: open, parentDirectory: directory, report: report, needsMarker: needsMarker, recordName: getIndexName("pull", open.Target, remotePath, absolutePath)}
 	p.open.Port, p.download.Path, p.download.LocalPath = protocol.Port, remotePath, localPath
-	partialName := ".passvpn-" + filepath.Base(p.recordName)[:16]
+	partialName := p.getPartialName()
 	if p.partial, err = openPartialFile(directory, partialName); errors.Is(err, errLocked) {
 		return Download{}, fmt.Errorf("another pull of %s:%s is writing %s; wait for it or stop it", open.Target, remotePath, localPath)
 	} else if err != nil {
 		return Download{}, err
 	}
-	defer p.partial.Close()
+	defer func() { _ = p.partial.Close() }()
 	p.loadProgress(ctx)
 	err = p.fetchWithRetries(ctx)
 	if err == nil && !p.download.IsDirectory {
 		err = cmp.Or(directory.Chtimes(partialName, time.Time{}, p.modifiedAt), protocol.RenameDurably(directory, partialName, filepath.Base(absolutePath)))
-	} else if info, statErr := p.partial.Stat(); p.download.IsDirectory || statErr == nil && info.Size() == 0 {
+	} else if info, statErr := p.partial.Stat(); p.download.IsDirectory && p.storageErr == nil && p.progress.KeptReply == nil || statErr == nil && info.Size() == 0 {
 		_ = directory.Remove(partialName)
 	} else {
 		err = fmt.Errorf("%w; the bytes that have arrived are in %s", err, filepath.Join(directory.Name(), partialName))
@@ -94,6 +94,8 @@ func (c *Client) runPull(ctx context.Context, open api.OpenStreamRequest, remote
 	p.download.DiscardedStreamIDs = p.discardedStreamIDs
 	return p.download, cmp.Or(err, errors.Join(p.collisions.checkCollisions(), p.checkRevalidation()))
 }
+
+func (p *pull) getPartialName() string { return ".passvpn-" + filepath.Base(p.recordName)[:16] }
 
 // openPartialFile returns the locked file that name refers to.
 func openPartialFile(directory *os.Root, name string) (*os.File, error) {
@@ -203,8 +205,7 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 	for stalledCount, writtenBytes := 0, int64(0); ; stalledCount++ {
 		if err := p.sendRequest(ctx); err != nil {
 			if p.storageErr != nil && ctx.Err() == nil {
-				p.restoreKeptReply(ctx)
-				return p.describeKeptReply(err)
+				return cmp.Or(p.restoreKeptReply(ctx), p.describeKeptReply(err))
 			}
 			return err
 		}
@@ -223,7 +224,10 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 			return ctx.Err()
 		}
 		if p.progress.KeptReply != nil {
-			if p.restoreKeptReply(ctx); p.storageErr != nil {
+			if err := p.restoreKeptReply(ctx); err != nil {
+				return err
+			}
+			if p.storageErr != nil {
 				return p.describeKeptReply(err)
 			}
 			continue
@@ -342,7 +346,7 @@ func (r *replyReader) storeDirectory(ctx context.Context, header protocol.Receip
 
 // receiveReply stores a reply, and records that before the reply leaves custody.
 func (r *replyReader) receiveReply(ctx context.Context, receipt protocol.Receipt, content io.Reader) error {
-	if err := r.checkNewerReply(ctx, receipt); err != nil {
+	if err := r.checkNewerReply(receipt); err != nil {
 		return err
 	}
 	if err := r.storeReply(ctx, receipt, content); err != nil || r.progress.OmissionMessage != "" {
