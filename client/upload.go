@@ -41,6 +41,11 @@ func WithRepeatReport(report func(earlier api.Stream)) UploadOption {
 	return func(u *uploader) { u.reportRepeat = report }
 }
 
+// WithOpenHandler makes Send call handleOpen before it uploads a byte. Send returns an error of handleOpen, and leaves the stream open.
+func WithOpenHandler(handleOpen func(opened api.Stream) error) UploadOption {
+	return func(u *uploader) { u.handleOpen = handleOpen }
+}
+
 // Send opens a stream and uploads source. Without an error, every byte and the
 // FIN are saved. With one, the result has the stream's ID if it was opened.
 //
@@ -60,6 +65,12 @@ func (c *Client) Send(ctx context.Context, request api.OpenStreamRequest, source
 		prefixHash = new(*opened.ContentHash)
 	}
 	u := c.newUploader(opened.ID, newSendBuffer(source, opened.SavedBytes, prefixHash), options)
+	if u.handleOpen != nil {
+		if err := u.handleOpen(opened); err != nil {
+			u.buffer.stopReading()
+			return opened, err
+		}
+	}
 	if u.reportRepeat != nil && (opened.SavedBytes > 0 || opened.IsComplete) {
 		u.reportRepeat(opened)
 	}
@@ -125,6 +136,7 @@ type uploader struct {
 	reportProgress func(savedBytes uint64)
 	reportRefusal  func(*api.Error)
 	reportRepeat   func(api.Stream)
+	handleOpen     func(api.Stream) error
 	result         api.Stream
 	// inDoubtEnd is the end of what attempts without a final result have sent.
 	inDoubtEnd uint64

@@ -41,6 +41,7 @@ func newTransferCommand(use, summary string, run func(*session, *filetransfer.Cl
 			return err
 		}
 		defer transfers.Close()
+		transfers.ClusterID = protocol.HashNames(s.profile.CACertificate)
 		if err := transfers.ImportJobs(s.ctx); err != nil {
 			s.printNotice("warning: %v", err)
 		}

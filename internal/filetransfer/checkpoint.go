@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -71,19 +72,38 @@ func (p *pull) getCheckpointName(streamID string) string {
 	return getIndexName("checkpoint", p.recordName, streamID)
 }
 
+func (p *pull) getPartPrefix(streamID string) string {
+	return ".passvpn-part-" + protocol.HashNames(p.recordName, streamID)[:16] + "-"
+}
+
 // getPartName returns the name, in the pulled directory, of a large file that is being written.
-func getPartName(streamID string, entry protocol.File) string {
-	return ".passvpn-part-" + protocol.HashNames(streamID, entry.Path, entry.Digest.String())[:16]
+func (p *pull) getPartName(streamID string, entry protocol.File) string {
+	return p.getPartPrefix(streamID) + protocol.HashNames(entry.Path, entry.Digest.String())[:16]
 }
 
 func (p *pull) getPartPath(streamID string, entry protocol.File) string {
-	return filepath.Join(p.download.LocalPath, getPartName(streamID, entry))
+	return filepath.Join(p.download.LocalPath, p.getPartName(streamID, entry))
 }
 
-// removeCheckpoint also removes the checkpoint's part file.
+// loadCheckpoint also renames a part file of 733a6d77, whose name lacks the prefix.
+func (p *pull) loadCheckpoint(streamID string) (replyCheckpoint, error) {
+	checkpoint, err := loadRecord[replyCheckpoint](p.Client, p.getCheckpointName(streamID))
+	if entry := checkpoint.Entry; err == nil && entry.Path != "" {
+		oldName := ".passvpn-part-" + protocol.HashNames(streamID, entry.Path, entry.Digest.String())[:16]
+		_ = os.Rename(filepath.Join(p.download.LocalPath, oldName), p.getPartPath(streamID, entry))
+	}
+	return checkpoint, err
+}
+
+// removeCheckpoint also removes the stream's part files, including one that a killed call began after its last checkpoint.
 func (p *pull) removeCheckpoint(streamID string) {
-	if checkpoint, err := loadRecord[replyCheckpoint](p.Client, p.getCheckpointName(streamID)); err == nil && checkpoint.Entry.Path != "" {
-		_ = os.Remove(p.getPartPath(streamID, checkpoint.Entry))
+	_, _ = p.loadCheckpoint(streamID)
+	entries, _ := os.ReadDir(p.download.LocalPath) // It fails for a single file.
+	prefix := p.getPartPrefix(streamID)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), prefix) {
+			_ = os.Remove(filepath.Join(p.download.LocalPath, entry.Name()))
+		}
 	}
 	_ = p.state.Remove(p.getCheckpointName(streamID))
 }
@@ -91,7 +111,7 @@ func (p *pull) removeCheckpoint(streamID string) {
 // newReplyReader starts at the stream's checkpoint if spool lacks the bytes before it, unless the partial file has lost bytes.
 func (p *pull) newReplyReader(streamID string, spool *replySpool) *replyReader {
 	r := &replyReader{pull: p, streamID: streamID}
-	checkpoint, err := loadRecord[replyCheckpoint](p.Client, p.getCheckpointName(streamID))
+	checkpoint, err := p.loadCheckpoint(streamID)
 	if err != nil {
 		return r
 	}
@@ -187,7 +207,7 @@ func (r *replyReader) readBatch(ctx context.Context, directory Directory, batch 
 		return nil, err
 	}
 	if entry := r.resumed.Entry; entry.Path != "" {
-		start, err := protocol.OpenForReading(directory.root, getPartName(r.streamID, entry))
+		start, err := protocol.OpenForReading(directory.root, r.getPartName(r.streamID, entry))
 		if err != nil {
 			return nil, err
 		}
@@ -250,7 +270,7 @@ func (r *replyReader) skipBytes(content io.Reader, byteCount int64) error {
 
 // writeLargeFile writes through a part file, which outlasts an error if the checkpoint refers to it.
 func (r *replyReader) writeLargeFile(directory Directory, entry protocol.Receipt, content io.Reader) error {
-	name, storedBytes := getPartName(r.streamID, entry.File), int64(0)
+	name, storedBytes := r.getPartName(r.streamID, entry.File), int64(0)
 	if entry.Path == r.resumed.Entry.Path {
 		storedBytes = r.resumed.StoredBytes
 	}

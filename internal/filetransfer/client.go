@@ -33,6 +33,9 @@ const (
 type Client struct {
 	// RevalidationTimeout is how long a repeated pull that has an earlier reply waits for a spacecraft that the plan has in contact.
 	RevalidationTimeout time.Duration
+	// ClusterID, unless empty, lets a pull continue one that the same engineer began with another token,
+	// whose Client had the same ClusterID and a sibling state directory.
+	ClusterID string
 
 	api         *client.Client
 	state       *os.Root

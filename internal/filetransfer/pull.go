@@ -79,8 +79,16 @@ func (c *Client) runPull(ctx context.Context, open api.OpenStreamRequest, remote
 		return Download{}, err
 	}
 	defer func() { _ = p.partial.Close() }()
-	p.loadProgress(ctx)
-	err = p.fetchWithRetries(ctx)
+	other, err := c.findOtherTokenState(ctx, p.recordName)
+	if other != nil {
+		defer other.Close()
+		p.Client = other
+	}
+	if err == nil {
+		p.loadProgress(ctx)
+		p.progress.ClusterID = c.ClusterID
+		err = p.fetchWithRetries(ctx)
+	}
 	if err == nil && !p.download.IsDirectory {
 		err = cmp.Or(directory.Chtimes(partialName, time.Time{}, p.modifiedAt), protocol.RenameDurably(directory, partialName, filepath.Base(absolutePath)))
 	} else if info, statErr := p.partial.Stat(); p.download.IsDirectory && p.storageErr == nil && p.progress.KeptReply == nil || statErr == nil && info.Size() == 0 {
@@ -163,13 +171,22 @@ type pullProgress struct {
 	KeptReply *keptReply `cbor:",omitempty"`
 	// NewerFiles has, by path, what the replies after a kept one have stored. The kept reply does not overwrite it.
 	NewerFiles map[string]protocol.File `cbor:",omitempty"`
+	// ClusterID is Client.ClusterID.
+	ClusterID string `cbor:",omitempty"`
 }
 
 // loadProgress omits the record's files if they have changed on this machine, but keeps its streams, which may have the only copy of others.
+// It removes the temporary files of a killed call.
 func (p *pull) loadProgress(ctx context.Context) {
 	progress, err := loadRecord[pullProgress](p.Client, p.recordName)
 	if err != nil {
 		return
+	}
+	if info, err := os.Stat(p.download.LocalPath); err == nil && info.IsDir() {
+		if root, err := os.OpenRoot(p.download.LocalPath); err == nil {
+			removeAbandonedFiles(root, ".")
+			_ = root.Close()
+		}
 	}
 	if !p.hasFiles(ctx, progress.Files) {
 		progress.CompleteReply, progress.Files = nil, progress.Files[:min(progress.SkippedCount, len(progress.Files))]
@@ -223,6 +240,9 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
+		if client.HasCode(err, api.CodeUnauthenticated) {
+			return fmt.Errorf("%w; repeat the command with a valid token to collect the reply", err)
+		}
 		if p.progress.KeptReply != nil {
 			if err := p.restoreKeptReply(ctx); err != nil {
 				return err
@@ -270,10 +290,16 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 func (p *pull) sendRequest(ctx context.Context) (err error) {
 	if p.download.IsEarlierReply = false; p.progress.StreamID != "" {
 		stream, err := p.api.GetStream(ctx, p.progress.StreamID)
-		if isUsable := stream.EndedAt.IsZero() || stream.State == api.StateDelivered; err == nil && isUsable {
+		switch {
+		case client.HasCode(err, api.CodeNotFound):
+		case err != nil:
+			return err
+		case !stream.IsComplete && stream.ReplySavedBytes == 0: // The earlier call ended before its request was saved.
+			_, _ = p.api.CancelStream(ctx, stream.ID) // Otherwise it expires.
+		case stream.EndedAt.IsZero() || stream.State == api.StateDelivered:
 			p.download.Stream, p.download.IsEarlierReply = stream, stream.State != api.StateQueued
 			return nil
-		} else if err == nil {
+		default:
 			p.removeCheckpoint(p.progress.StreamID) // A full disk may need its space for the record.
 		}
 	}
@@ -286,18 +312,23 @@ func (p *pull) sendRequest(ctx context.Context) (err error) {
 	if request.Digest, request.Offset, err = p.hashPartial(); err != nil {
 		return err
 	}
-	if p.download.Stream, err = p.api.Send(ctx, p.open, bytes.NewReader(protocol.EncodeMessage(request))); err != nil {
-		return err
-	}
-	_ = p.state.Remove(getSpoolName(p.download.Stream.ID)) // A rebuilt cluster can reuse the ID.
-	p.removeCheckpoint(p.download.Stream.ID)
+	p.download.Stream, err = p.api.Send(ctx, p.open, bytes.NewReader(protocol.EncodeMessage(request)), client.WithOpenHandler(func(opened api.Stream) error {
+		return p.recordRequest(ctx, opened.ID, request.CursorDigest)
+	}))
+	return err
+}
+
+// recordRequest precedes the request's first byte, because a reply that no repeat can find would count towards the downlink limit until it expires.
+func (p *pull) recordRequest(ctx context.Context, streamID string, cursorDigest protocol.Digest) (err error) {
+	_ = p.state.Remove(getSpoolName(streamID)) // A rebuilt cluster can reuse the ID.
+	p.removeCheckpoint(streamID)
 	p.removeCheckpoint(p.progress.StreamID)
 	if p.progress.KeptReply == nil {
 		p.progress.NewerFiles = nil
 	}
-	p.progress.StreamID, p.progress.SkippedCount, p.progress.CursorDigest = p.download.Stream.ID, len(p.progress.Files), request.CursorDigest
+	p.progress.StreamID, p.progress.SkippedCount, p.progress.CursorDigest = streamID, len(p.progress.Files), cursorDigest
 	if err = p.saveRecord(p.recordName, p.progress); err != nil {
-		_, _ = p.api.CancelStream(ctx, p.download.Stream.ID) // No repeat can find its reply, which would count towards the downlink limit until it expires.
+		_, _ = p.api.CancelStream(ctx, streamID) // Otherwise the empty stream expires.
 	}
 	return err
 }
@@ -451,6 +482,9 @@ func (p *pull) readReply(ctx context.Context, id string, followsKeptReply bool) 
 			p.replyOffset = max(p.replyOffset, reply.saved.StoredBytes)
 		}
 		return err
+	}
+	if keepsCopy = err != nil && client.HasCode(readErr, api.CodeUnauthenticated); keepsCopy {
+		return readErr
 	}
 	if ctx.Err() == nil && offset > 0 {
 		_ = p.api.AcknowledgeReply(ctx, id, offset) // Otherwise the reply expires.
