@@ -10,4 +10,14 @@ Found by a model tester of the fix of [agents-5](agents-5.md).
 
 **Test.** `TestLinuxPullCancelsARequestThatItCannotRecord`. On real processes, the repeat now succeeds.
 
-**Cost.** One more request on that error path. From reading, the stream still stays until it expires if the client is killed before it saves the record, or if the cancellation fails too.
+**Cost.** One more request on that error path.
+
+## A kill, or a failed cancellation
+
+**Cause**, from reading. The request was uploaded before the record was saved, so either still left an unrecorded reply.
+
+**Fix.** The record is saved between the stream's open and its first byte. A repeat cancels a recorded stream that lacks its request, and sends another.
+
+**Test.** `TestPullRecordsItsStreamBeforeItUploadsTheRequest`. That moment of a kill was not tried on real processes.
+
+**Cost.** A kill before the record leaves an empty stream, which gets no reply.
