@@ -37,7 +37,9 @@ def delay_backhaul(cluster):
     station, address = cluster.namespaces["gs-01"], "192.0.2.200"
     taps = open_tap(cluster.core), open_tap(station)
     cluster.core.run_shell("ip link set delay0 master br0 up")
-    station.run_shell(f"echo 1 > /proc/sys/net/ipv4/conf/all/arp_ignore; ip address add {address} dev delay0; ip link set delay0 up"
+    # An ARP request on delay0 with the address of eth0 would redirect the radio's packets to the delayed interface.
+    station.run_shell("echo 1 > /proc/sys/net/ipv4/conf/all/arp_ignore; echo 2 > /proc/sys/net/ipv4/conf/all/arp_announce")
+    station.run_shell(f"ip address add {address} dev delay0; ip link set delay0 up"
                       + "".join(f"; ip route add {cluster.addresses[name]} dev delay0 src {address}" for name in cluster.gateways))
     start_thread(forward_packets, *taps)
     start_thread(forward_packets, *reversed(taps))
