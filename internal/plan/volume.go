@@ -13,21 +13,42 @@ import (
 // bytes after frame headers, authentication tags and acknowledgements.
 const UplinkEfficiency = 0.97
 
-// oneWayUplinkEfficiency replaces UplinkEfficiency without a downlink, where parity follows the bytes.
-const oneWayUplinkEfficiency = 0.8
+const (
+	// oneWayUplinkEfficiency replaces UplinkEfficiency without a downlink, where parity follows the bytes.
+	oneWayUplinkEfficiency = 0.8
+	// A slow or short contact without a downlink carries less: oneWayCodingEfficiency of its rate,
+	// minus oneWayOverheadBytesPerSecond for hellos and each span's additional parity rows.
+	oneWayCodingEfficiency       = 0.83
+	oneWayOverheadBytesPerSecond = 60
+	minOneWayEfficiency          = 0.25
+	// Its station reserves the last oneWayReserveTime before LOS, at most maxOneWayReserveBytes, for parity and for streams of up to maxCommandBytes.
+	oneWayReserveTime     = 15 * time.Second
+	maxOneWayReserveBytes = 20 << 10
+	maxCommandBytes       = 4096
+)
 
 // interval is a time range with at least one contact and constant best uplink rates.
 type interval struct {
 	start, end fleet.Time
 	// uplinkBPS is the highest rate of all contacts, and twoWayBPS of those with a downlink.
 	uplinkBPS, twoWayBPS uint64
+	// contactTime is the duration of the contact with uplinkBPS, without its part before the start of the iteration.
+	contactTime time.Duration
 }
 
 func (i interval) getByteRate() float64 {
 	if fleet.IsOneWayUplinkFaster(i.uplinkBPS, i.twoWayBPS) {
-		return float64(i.uplinkBPS) * oneWayUplinkEfficiency / 8
+		return i.computeOneWayByteRate()
 	}
 	return float64(i.twoWayBPS) * UplinkEfficiency / 8
+}
+
+// computeOneWayByteRate spreads the reserve before LOS over contactTime.
+func (i interval) computeOneWayByteRate() float64 {
+	radioRate, seconds := float64(i.uplinkBPS)/8, i.contactTime.Seconds()
+	steadyRate := max(radioRate*oneWayCodingEfficiency-oneWayOverheadBytesPerSecond, radioRate*minOneWayEfficiency)
+	reserveBytes := min(radioRate*oneWayReserveTime.Seconds(), maxOneWayReserveBytes)
+	return min(max(steadyRate-reserveBytes/seconds, maxCommandBytes/seconds), steadyRate, radioRate*oneWayUplinkEfficiency)
 }
 
 func (i interval) getVolume() float64 { return i.getByteRate() * i.end.Sub(i.start).Seconds() }
@@ -56,7 +77,10 @@ func (p *Plan) iterateIntervals(spacecraft string, from fleet.Time) iter.Seq[int
 			for _, contact := range active {
 				current.end = min(current.end, findSegmentEnd(contact, now))
 				rate := contact.GetRate(now)
-				if current.uplinkBPS = max(current.uplinkBPS, rate.UplinkBPS); rate.DownlinkBPS > 0 {
+				if rate.UplinkBPS > current.uplinkBPS {
+					current.uplinkBPS, current.contactTime = rate.UplinkBPS, contact.End.Sub(max(contact.Start, from))
+				}
+				if rate.DownlinkBPS > 0 {
 					current.twoWayBPS = max(current.twoWayBPS, rate.UplinkBPS)
 				}
 			}

@@ -340,3 +340,17 @@ func TestOverdueLockHoldsStreamsThatCanWaitForTheNextTwoWayPass(t *testing.T) {
 		f.assertRange(name+": bytes of the command that can wait", f.countDurableBytes(command), 200, 200)
 	}
 }
+
+func TestSlowOrShortUplinkOnlyPassCarriesAnUploadOfItsPlannedVolume(t *testing.T) {
+	for _, test := range []struct {
+		rateBPS           uint64
+		sendTime, endTime float64
+	}{{1200, 4, 612}, {2400, 4, 132}, {4800, 4, 486}, {9600, 4, 22}, {9600, 4, 72}, {9600, 4, 612}, {9600, 100, 132}, {19_200, 4, 42}, {64_000, 4, 22}} {
+		f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, test.endTime, test.rateBPS, 0, 10, 0})
+		f.runUntil(test.sendTime)
+		volumeBytes, _ := f.plan.GetUplinkVolume("sat-1", f.Now(), toTime(test.endTime))
+		upload := f.openStream(f.groundStore, 1, fleet.PriorityNormal, volumeBytes)
+		f.runUntil(test.endTime + 1)
+		f.assertRange(fmt.Sprintf("durable bytes at %+v", test), f.countDurableBytes(upload), max(float64(volumeBytes), 4000), float64(volumeBytes))
+	}
+}
