@@ -54,6 +54,8 @@ type message struct {
 	SentAt time.Duration `cbor:",omitempty"`
 	// BaseRevisions, in a notice, are those from which the gateway can send a difference, in ascending order.
 	BaseRevisions []uint64 `cbor:",omitempty"`
+	// Summary, in a notice to a station, precedes a difference that the station may be unable to apply at once.
+	Summary *planSummary `cbor:",omitempty"`
 	// BaseRevision and Revision, in an update, are those before and after it.
 	BaseRevision uint64 `cbor:",omitempty"`
 	// FetchNumber is the same in a fetch, its repeats and their answers. A repeat is answered by an update
@@ -76,6 +78,7 @@ func (p *publisher) decodeMessage(data []byte) (decoded message, isValid bool) {
 type distributor struct {
 	loop        loop.Loop
 	network     transport.Network
+	clock       fleet.Clock
 	source      *publisher
 	subscribers map[string]*subscriber
 	// requests has at most one fetch and one push for each subscriber. The first is being encoded.
@@ -97,6 +100,8 @@ type fetchRequest struct {
 type subscriber struct {
 	peer    transport.Peer
 	heardAt time.Duration
+	// revision is that of its last message.
+	revision uint64
 	// bases are the views that the subscriber may hold, oldest first.
 	bases []control.View
 	// pushed is the base of the next push. fetched is the result of the last fetch, until the subscriber has it.
@@ -132,8 +137,8 @@ func (s *subscriber) trimBases(revision uint64) {
 	}
 }
 
-func newDistributor(nodeLoop loop.Loop, network transport.Network, source *publisher) *distributor {
-	d := &distributor{loop: nodeLoop, network: network, source: source, subscribers: map[string]*subscriber{}}
+func newDistributor(nodeLoop loop.Loop, network transport.Network, clock fleet.Clock, source *publisher) *distributor {
+	d := &distributor{loop: nodeLoop, network: network, clock: clock, source: source, subscribers: map[string]*subscriber{}}
 	source.OnChange(d.notifySubscribers)
 	return d
 }
@@ -160,14 +165,14 @@ func (d *distributor) handleMessage(from transport.Peer, received message) {
 	if received.AcceptsPush && (!target.acceptsPush || d.loop.Now()-target.heardAt > subscriptionLifetime) {
 		target.pushed = d.source.GetView()
 	}
-	target.heardAt = d.loop.Now()
+	target.heardAt, target.revision = d.loop.Now(), received.Revision
 	target.trimBases(received.Revision)
 	switch {
 	case received.Kind == kindSubscribe:
 		// An untrusted station chooses this text, which becomes a metric label.
 		d.softwareVersions.Store(from.Name, strings.ToValidUTF8(fmt.Sprintf("%.100s", received.SoftwareVersion), "?"))
 		target.acceptsPush = received.AcceptsPush
-		d.sendNotice(target, received.SentAt)
+		d.sendNotice(target, received.SentAt, nil)
 	case received.Kind == kindLog:
 		d.submitStationLog(target, received.payload)
 	case !target.isSending && !isStationBlocked(d.source.GetRegistry(), from):
@@ -180,20 +185,20 @@ func (d *distributor) notifySubscribers() {
 		if target := d.subscribers[name]; d.loop.Now()-target.heardAt > baseRetention {
 			delete(d.subscribers, name)
 		} else if d.loop.Now()-target.heardAt <= subscriptionLifetime {
-			d.sendNotice(target, 0)
+			d.sendNotice(target, 0, nil)
 			d.queuePush(target)
 		}
 	}
 }
 
-func (d *distributor) sendNotice(target *subscriber, sentAt time.Duration) {
+func (d *distributor) sendNotice(target *subscriber, sentAt time.Duration, summary *planSummary) {
 	if isStationBlocked(d.source.GetRegistry(), target.peer) {
 		d.requestStationLog(target)
 		return
 	}
 	view := d.source.GetView()
 	target.addBase(view)
-	notice := message{Kind: kindNotice, Revision: view.GetRevision(), SentAt: sentAt}
+	notice := message{Kind: kindNotice, Revision: view.GetRevision(), SentAt: sentAt, Summary: summary}
 	for _, base := range target.bases {
 		notice.BaseRevisions = append(notice.BaseRevisions, base.GetRevision())
 	}
@@ -271,6 +276,9 @@ func (d *distributor) finishRequest(request fetchRequest, latest control.View, e
 	}
 	if !request.isPush || len(encoded) <= maxPushBytes && !isStationBlocked(latest.Registry, target.peer) {
 		d.sendUpdate(target, header, encoded)
+	}
+	if request.isPush && (len(encoded) > maxPushBytes || target.revision != header.BaseRevision) {
+		d.sendNotice(target, 0, buildPlanSummary(d.source.GetPlan(), target.peer.Name, d.clock.Now()))
 	}
 }
 

@@ -72,6 +72,9 @@ type Follower struct {
 	updates      []message
 	acceptsPush  bool
 	confirmation confirmation
+	// summary applies while the view is below summaryRevision.
+	summary         planSummary
+	summaryRevision uint64
 }
 
 // NewFollower loads the stored view, and starts to follow. It handles transport.ProtocolControl.
@@ -215,6 +218,7 @@ func (f *Follower) handleNotice(gateway string, notice message) {
 	f.sourceExpiry[gateway] = now + sourceLifetime + replyTime
 	f.confirmRevision(notice.Revision)
 	f.recordConfirmation(notice)
+	f.recordSummary(notice)
 	// Another gateway would send a second copy of an update that may only be slow.
 	isFetchingElsewhere := gateway != f.fetchSource && now < f.sourceExpiry[f.fetchSource]
 	if notice.Revision == revision || f.isApplying || now < f.fetchDeadline || isFetchingElsewhere {

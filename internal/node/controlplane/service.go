@@ -72,7 +72,7 @@ func New(config Config) *Service {
 	follower := startFollower(FollowerConfig{Name: config.Name, Loop: config.Loop, Network: config.Network, Store: config.Store, Logger: config.Logger},
 		service.publisher, service.listUpstreamGateways)
 	follower.isPreferredSource = service.isPreferredSource
-	distributor := newDistributor(config.Loop, config.Network, service.publisher)
+	distributor := newDistributor(config.Loop, config.Network, config.Clock, service.publisher)
 	service.distributor, distributor.knownChangeVersion = distributor, config.Membership.LastChangeVersion
 	distributor.submitChange = func(change control.RegistryChange, done func()) {
 		service.SubmitCommand(control.Command{Time: config.Clock.Now(), Registry: &change}, func(control.Result, error) { done() })

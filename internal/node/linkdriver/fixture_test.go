@@ -93,6 +93,8 @@ func (f *fixture) RequestConfirmation()         {}
 func (f *fixture) IsConfirmationPending() bool  { return false }
 func (f *fixture) Now() fleet.Time              { return startTime.Add(f.scheduler.Now()) }
 
+func (f *fixture) IsContactWithdrawn(string, fleet.Time) bool { return false }
+
 func newFixture(t testing.TB, seed uint64, passes ...pass) *fixture {
 	return newFixtureWithConditions(t, seed, defaultConditions, passes...)
 }

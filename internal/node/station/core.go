@@ -34,6 +34,8 @@ type Control interface {
 	// RequestConfirmation makes IsConfirmationPending true until a gateway has confirmed the plan, or none answers.
 	RequestConfirmation()
 	IsConfirmationPending() bool
+	// IsContactWithdrawn reports whether a plan that has yet to arrive has no contact with spacecraft at now.
+	IsContactWithdrawn(spacecraft string, now fleet.Time) bool
 }
 
 // CoreConfig is the environment of a Core.
@@ -189,7 +191,7 @@ func (c *Core) selectPasses(now fleet.Time) {
 	var passes []*pass
 	for _, contact := range c.config.Control.GetPlan().ListStationContacts(c.config.Name, now, now.Add(route.PrepareTime)) {
 		spacecraft := c.config.Control.GetRegistry().GetSpacecraftByName(contact.Spacecraft)
-		if spacecraft == nil {
+		if spacecraft == nil || c.config.Control.IsContactWithdrawn(contact.Spacecraft, max(now, contact.Start)) {
 			continue
 		}
 		current := c.findPass(contact.ID)

@@ -175,3 +175,17 @@ func TestP2PausedStationForwardsNothingUntilItsPlanIsConfirmed(t *testing.T) {
 	f.assertArrivals("gateway-1", 4.1, 10, 0, 0)
 	f.assertArrivals("gateway-1", 11, 12, 195, 205)
 }
+
+func TestP2WithdrawnContactEndsBeforeThePlanArrives(t *testing.T) {
+	f := newFixture(t, buildContact("gs-1", "sat-1", 1, 60))
+	f.startUnroutedUplink()
+	f.withdrawnSpacecraft = "sat-2"
+	f.assertRoutesAt(3, "gs-1")
+	f.withdrawnSpacecraft = "sat-1"
+	f.assertRoutesAt(3.5)
+	f.runUntil(6)
+	f.assertArrivals("sat-1", 3.5, 6, 0, 0)
+	f.assertArrivals("gateway-1", 3.5, 6, 0, 0)
+	f.withdrawnSpacecraft = ""
+	f.assertRoutesAt(7, "gs-1")
+}

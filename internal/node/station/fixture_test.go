@@ -60,6 +60,7 @@ type fixture struct {
 	isPlanStale, isClockUnset bool
 	sources                   []string
 	partitionedNode           string
+	withdrawnSpacecraft       string
 	// A requested confirmation of the plan takes confirmationDelay, and ends at confirmedAt.
 	confirmationDelay, confirmedAt time.Duration
 	// addedDelays delays the messages of gs-1, by protocol.
@@ -75,6 +76,10 @@ func (f *fixture) OnChange(callback func())     { f.changeCallbacks = append(f.c
 func (f *fixture) RequestConfirmation()         { f.confirmedAt = f.scheduler.Now() + f.confirmationDelay }
 func (f *fixture) IsConfirmationPending() bool  { return f.scheduler.Now() < f.confirmedAt }
 func (f *fixture) Now() fleet.Time              { return startTime.Add(f.scheduler.Now()) }
+
+func (f *fixture) IsContactWithdrawn(spacecraft string, _ fleet.Time) bool {
+	return spacecraft == f.withdrawnSpacecraft
+}
 
 func newFixture(t testing.TB, contacts ...fleet.Contact) *fixture {
 	f := &fixture{
