@@ -1,6 +1,6 @@
 # link-17: on a slow backhaul, a station transmits 2.3 s after a plan change ended its pass
 
-Status: open for a change above 32 KiB. In the expected failure `link-17`, the station kept lock and received the downlink for 2.23 s. Its uplink ended after 0.8 s.
+Status: fixed.
 
 Found by a model tester of the link. The round trip was 1.48 s.
 
@@ -12,6 +12,22 @@ Found by a model tester of the link. The round trip was 1.48 s.
 
 **Cost.** A station gets each small difference from several gateways. A larger one is still fetched.
 
-In 1 of about 70 runs of its script, the set-up failed because the pass delivered under 2 MB in 90 s. No log was kept, and the cause is unknown.
+## A change above 32 KiB
 
-It failed once more, in CI on a busy machine, with 0 bytes in 90 s.
+**Symptom.** With 3,000 added contacts, the station kept lock and received the downlink for 2.24 s.
+
+**Fix.** In place of a difference that is too large, and beside one whose base the station has not confirmed, a gateway sends a summary of the station's contacts in the next 15 minutes.
+Until it has that revision, the station tracks no contact at a time that the summary lacks. A summary can only stop a pass. Pushing the whole difference was rejected, because its delay would still grow with its size.
+
+**Test.** `TestLargePlanChangeWithdrawsContactInOneDelay`, `TestP2WithdrawnContactEndsBeforeThePlanArrives`. On the executables, the station releases the pass after 0.91 s. One of 73b1aa6 ignores the summary: 2.23 s.
+
+**Cost.** An additive field. A pass that a large change adds or extends still waits for the fetch.
+
+## The set-up that delivered nothing
+
+The script twice delivered under 2 MB in 90 s. That was reproduced in 1 of 67 runs, and was a fault of the script.
+It gave the station a second, delayed interface on the same bridge. An ARP request on that interface with the first one's address redirected the *radio's* packets through the delay.
+Every status of the modem was then 0.74 s old, beyond its lease of 250 ms, so the station correctly kept its gate closed.
+
+In the failed run, the station saw the lock 0.74 s after the radio. With such a request sent on purpose, 1 of 2 runs delivered nothing, and the radio's neighbour entry had the delayed interface's address.
+With `arp_announce` set to 2, both runs passed. No logs of the two original failures exist, so their cause is inferred.

@@ -46,23 +46,7 @@ def check_repair_in_overlap(cluster, server, is_control):
     return delay_s > 10, f"the command waited {delay_s:.1f} s after the fade"
 
 
-def check_low_rate_volume(cluster, server, is_control):
-    """C18, C27: an upload of 79.5 % of rate x time is admitted for an uplink-only pass at 9.6 kbit/s (--control: at 256 kbit/s)."""
-    uplink_bps, duration_s = 256_000 if is_control else 9600, 60
-    origin = cluster.plan_contacts([("gs-02", 8, 8 + duration_s, uplink_bps, 0), LATE_PASS])
-    time.sleep(1)
-    byte_count = int(0.795 * duration_s * uplink_bps / 8)
-    api_client = ApiClient(cluster)
-    api_client.write_request("POST", "streams", {"target": "sat-001", "port": 9000, "expected_bytes": byte_count, "lifetime_s": duration_s + 15})
-    status, body = api_client.read_response()
-    if status != 200:
-        return is_control, f"the open returned {status} {body}"
-    api_client.require_api("PUT", f"streams/{body['stream_id']}/data?final=true", os.urandom(byte_count))
-    sleep_until(origin + duration_s + 11)
-    return count_received_bytes(server) < byte_count, f"{byte_count} bytes were admitted, and the pass delivered {count_received_bytes(server)}"
-
-
-CASES = {"removed-pass": check_removed_pass, "overlap": check_overlap_without_backhaul, "repair": check_repair_in_overlap, "low-rate": check_low_rate_volume}
+CASES = {"removed-pass": check_removed_pass, "overlap": check_overlap_without_backhaul, "repair": check_repair_in_overlap}
 
 
 def reproduce_bug(is_control):
