@@ -32,7 +32,7 @@ type Position struct {
 	UnreleasedBytes uint64
 	// PendingBytes of the stream still need the link.
 	PendingBytes uint64
-	// EstimatedPassEnd and ReleasedAt are those of Stream.
+	// EstimatedPassEnd is the stream's GetBaselinePassEnd, and ReleasedAt that of Stream.
 	EstimatedPassEnd, ReleasedAt fleet.Time
 }
 
@@ -94,7 +94,7 @@ func buildScheduler(pending iter.Seq[*Stream], datagrams []DatagramBacklog) *sch
 	for stream := range pending {
 		position := &Position{
 			Number: stream.ID.Number, SavedBytes: stream.Out.Saved, UnreleasedBytes: stream.CountUnreleasedBytes(), PendingBytes: stream.Out.CountPendingBytes(),
-			EstimatedPassEnd: stream.EstimatedPassEnd, ReleasedAt: stream.ReleasedAt,
+			EstimatedPassEnd: stream.GetBaselinePassEnd(), ReleasedAt: stream.ReleasedAt,
 		}
 		class := Class{Customer: stream.Spec.Customer, Priority: stream.Spec.Priority}
 		streams = append(streams, pendingStream{class, stream.GetScheduleSequence(), pendingTraffic{position, position.PendingBytes}})
@@ -122,6 +122,14 @@ func (s *Stream) GetOnboardWaitStart() fleet.Time {
 	return extents[0].Deadline.Add(-s.Spec.Lifetime)
 }
 
+// GetBaselinePassEnd returns EstimatedPassEnd, or 0 if the oldest undelivered byte was saved after it, and so cannot have missed that pass.
+func (s *Stream) GetBaselinePassEnd() fleet.Time {
+	if extents := s.Out.FindExtents(s.Out.Delivered); len(extents) > 0 && extents[0].Deadline.Add(-s.Spec.Lifetime) >= s.EstimatedPassEnd {
+		return 0
+	}
+	return s.EstimatedPassEnd
+}
+
 func (t *transaction) setEstimates(estimates []Estimate) {
 	for _, estimate := range estimates {
 		stream := t.loadStream(estimate.Number)
@@ -129,6 +137,9 @@ func (t *transaction) setEstimates(estimates []Estimate) {
 			continue
 		}
 		isWaiting, hasBaseline := stream.Out.CountPendingBytes() > 0, stream.EstimatedPassEnd != 0
+		if t.revision >= 4 {
+			hasBaseline = stream.GetBaselinePassEnd() != 0
+		}
 		if estimate.IsOnBoard {
 			// An earlier estimate was only for the bytes that were saved before its pass ended.
 			savedAt := stream.GetOnboardWaitStart()

@@ -52,7 +52,7 @@ func TestOnlyAnEstimateAfterThePreviousPassReportsADelay(t *testing.T) {
 	for _, step := range []struct {
 		arrival, passEnd   fleet.Time
 		expectedEventCount int
-	}{{10, 20, 0}, {20, 20, 0}, {30, 40, 1}, {0, 0, 2}, {0, 0, 2}} {
+	}{{pair.now + 10, pair.now + 20, 0}, {pair.now + 20, pair.now + 20, 0}, {pair.now + 30, pair.now + 40, 1}, {0, 0, 2}, {0, 0, 2}} {
 		pair.ground.apply(0, Command{SetEstimates: []Estimate{{Number: number, Arrival: step.arrival, PassEnd: step.passEnd}}}, 0)
 		if kinds := listEventKinds(pair.ground.Machine); !slices.Equal(kinds, slices.Repeat([]EventKind{EventDelayed}, step.expectedEventCount)) {
 			t.Fatalf("after %+v, the events are %v", step, kinds)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -77,11 +78,11 @@ func (e *estimator) updateEstimates() {
 	}
 	e.isUpdating = true
 	forecast, presumedBytes, presumedUntil := e.forecaster.sampleLastingForecast(), e.forecaster.countPresumedBytes(), e.queue.FindLastUnheardEnd()
-	oneWay := listOneWayPasses(e.queue, forecast.now)
+	oneWay, clientForecast := listOneWayPasses(e.queue, forecast.now), e.forecaster.getForecast()
 	e.maintenance.addJob(func(view *custody.View) func() {
 		var changed []custody.Estimate
 		positions := view.ListPositions()
-		arrivals := oneWay.computeArrivals(positions, forecast.now)
+		arrivals := oneWay.computeArrivals(view, forecast.now)
 		var laterBytes uint64 // of the streams so far that were in no presumed spool
 		for _, position := range positions {
 			mayBeDelivered := position.UnreleasedBytes == 0 && position.Bytes-laterBytes <= presumedBytes
@@ -96,15 +97,27 @@ func (e *estimator) updateEstimates() {
 		byNumber := indexPositions(positions)
 		return func() {
 			e.positions, e.carriedBytes, e.isCurrent = byNumber, view.CarriedBytes, false
+			changed = slices.DeleteFunc(changed, func(estimate custody.Estimate) bool { return e.advancesToSilentPass(estimate, clientForecast) })
 			e.logEstimates(arrivals.mergeEstimates(e.takeReportedEstimates(forecast), changed))
 		}
 	})
 }
 
+// advancesToSilentPass reports whether estimate is earlier than both the stream's baseline and what a client is told now.
+// Logging it would give an event for a slip that no client can see.
+func (e *estimator) advancesToSilentPass(estimate custody.Estimate, clientForecast forecast) bool {
+	position, stream := e.positions[estimate.Number], e.queue.GetStream(estimate.Number)
+	if stream == nil || estimate.PassEnd == 0 || estimate.PassEnd >= cmp.Or(stream.GetBaselinePassEnd(), e.reported[estimate.Number].PassEnd) {
+		return false
+	}
+	_, passEnd := clientForecast.estimateQueued(position.Bytes, position.UnreleasedBytes)
+	return passEnd == 0 || passEnd > estimate.PassEnd
+}
+
 // recordReportedEstimate keeps the baseline from which a slip before the stream's first logged estimate is detected.
 func (e *estimator) recordReportedEstimate(stream *custody.Stream, arrival fleet.Time) {
 	number := stream.ID.Number
-	if arrival != 0 && stream.EstimatedPassEnd == 0 && stream.Out.CountPendingBytes() > 0 && e.reported[number].savedBytes != stream.Out.Saved {
+	if arrival != 0 && stream.GetBaselinePassEnd() == 0 && stream.Out.CountPendingBytes() > 0 && e.reported[number].savedBytes != stream.Out.Saved {
 		e.reported[number] = reportedEstimate{e.buildEstimate(stream, arrival), stream.Out.Saved}
 	}
 }
@@ -112,7 +125,7 @@ func (e *estimator) recordReportedEstimate(stream *custody.Stream, arrival fleet
 // logFirstEstimate precedes the barrier of a query, so that a later leader has the baseline that the client is about to get.
 // It leaves out an upload in progress, whose estimate is not for all of its bytes.
 func (e *estimator) logFirstEstimate(stream *custody.Stream) {
-	if stream.EstimatedPassEnd != 0 || stream.Out.CountPendingBytes() == 0 || stream.Out.End == custody.EndNone && stream.Connection == nil {
+	if stream.GetBaselinePassEnd() != 0 || stream.Out.CountPendingBytes() == 0 || stream.Out.End == custody.EndNone && stream.Connection == nil {
 		return
 	}
 	if arrival := e.side.estimateDelivery(stream); arrival != 0 {
@@ -139,7 +152,7 @@ func (e *estimator) takeReportedEstimates(current forecast) (estimates []custody
 		}
 		if _, passEnd := current.estimateQueued(position.Bytes, position.UnreleasedBytes); passEnd == 0 {
 			estimates = append(estimates, reported.Estimate, custody.Estimate{Number: number})
-		} else if passEnd > reported.PassEnd {
+		} else if passEnd != reported.PassEnd {
 			estimates = append(estimates, reported.Estimate)
 		}
 	}

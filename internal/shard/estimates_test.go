@@ -32,7 +32,8 @@ func (r fixedRoutes) ListLocks(fleet.SpacecraftID) []Lock {
 	return nil
 }
 
-const estimateTestTime = fleet.Time(1000 * time.Hour)
+// estimateTestTime is late enough that custody takes no deadline for a relative one.
+const estimateTestTime = fleet.Time(1000 * 24 * time.Hour)
 
 // startEstimateLeader has a contact at gs-1 that starts after firstDelay, and one at gs-2 after two hours.
 func startEstimateLeader(t *testing.T, firstDelay time.Duration, routes fixedRoutes) (*localLeader, *queueLeader) {

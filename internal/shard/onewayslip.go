@@ -51,28 +51,16 @@ func (passes oneWayPasses) countVolumeBytes(end fleet.Time) (byteCount uint64) {
 // oneWayArrivals has, by stream number, the start of the first oneWayPass that can have completed the stream.
 type oneWayArrivals map[uint64]fleet.Time
 
-// computeArrivals requires positions in their order of delivery.
-func (passes oneWayPasses) computeArrivals(positions []custody.Position, now fleet.Time) oneWayArrivals {
-	arrivals, volumes := oneWayArrivals{}, make([]uint64, len(passes))
-	var lastLockEnd, previousReleasedAt fleet.Time
-	for index, pass := range passes {
-		volumes[index], lastLockEnd = passes.countVolumeBytes(pass.getLockEnd()), max(lastLockEnd, pass.getLockEnd())
+func (passes oneWayPasses) computeArrivals(view *custody.View, now fleet.Time) oneWayArrivals {
+	if len(passes) == 0 {
+		return nil
 	}
-	// laterBytes belong to streams that none of the passes carried. endBytes is the least volume at which a stream is complete.
-	var laterBytes, endBytes uint64
-	for _, position := range positions {
-		if position.ReleasedAt >= lastLockEnd || position.UnreleasedBytes >= position.PendingBytes && lastLockEnd <= now {
-			laterBytes += position.PendingBytes
-			continue
-		}
-		if position.ReleasedAt < previousReleasedAt {
-			endBytes = 0 // The stream may have been transmitted before the previous one was released.
-		}
-		endBytes, previousReleasedAt = max(endBytes, passes.countVolumeBytes(position.ReleasedAt))+position.PendingBytes, position.ReleasedAt
-		index := slices.IndexFunc(volumes, func(volumeBytes uint64) bool { return max(endBytes, position.Bytes-laterBytes) <= volumeBytes })
-		if index >= 0 && position.UnreleasedBytes == 0 {
-			arrivals[position.Number] = passes[index].contact.Start
-		}
+	arrivals, volumes := oneWayArrivals{}, make([]uint64, len(passes))
+	for index, pass := range passes {
+		volumes[index] = passes.countVolumeBytes(pass.getLockEnd())
+	}
+	for number, endBytes := range view.ListCompletions(now, slices.Max(volumes), passes.countVolumeBytes) {
+		arrivals[number] = passes[slices.IndexFunc(volumes, func(volumeBytes uint64) bool { return endBytes <= volumeBytes })].contact.Start
 	}
 	return arrivals
 }
