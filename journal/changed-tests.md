@@ -71,3 +71,6 @@ A model that wrote none of these changes compared each removed or changed line o
 
 The fix of [sixth-6](bugs/sixth-6.md) removed three tests with the inference that they tested. A second reader found that `stop_test.go` covers the two cases that must fail, under a stricter condition.
 The two that required success for an idle session are now the expected failure of [third-2](bugs/third-2.md).
+
+The fix of [standby-2](bugs/standby-2.md) compares a pass's end with the time of a save, so two fixtures needed real times. `estimateTestTime` (shard) is 1,000 days after 1970, not 1,000 hours, at which custody took each deadline for a relative one.
+The passes of `TestOnlyAnEstimateAfterThePreviousPassReportsADelay` now follow its save, instead of ending in 1970. No assertion changed.

@@ -5,9 +5,10 @@
 **Symptom.** A connection's queued bytes arrived in their estimated pass. It stayed open, wrote again in the next pass, and got `delayed` 1 s later, although no byte had missed a pass.
 The event is documented for an estimate that slips to a later pass.
 
-**Cause.** By the code, a stream keeps its `EstimatedPassEnd` after the estimated bytes have arrived, and `setEstimates` compares the estimate of later bytes with it.
-Only the paths for a wait on board and for a late arrival check that the bytes were saved before that pass ended.
+**Cause.** A stream kept its `EstimatedPassEnd` after the estimated bytes had arrived, and `setEstimates` compared the estimate of later bytes with it.
 
-**Still open.** No fix was attempted. The same check in `setEstimates` would change the effect of a logged command, and so needs a new revision.
+**Fix.** An estimate is the baseline only while a byte from before the end of its pass is undelivered (`GetBaselinePassEnd`). Later bytes get a first estimate, like a new stream.
 
-**Test.** The expected failure `test/knownbugs/link/false_delayed_events.py later-write`. A new connection that makes the same writes gets no event.
+**Test.** `TestEstimateIsTheBaselineOnlyForBytesFromBeforeItsPassEnded` (shard). With separate processes, the connection above got the event before the fix, and none after it.
+
+**Cost.** `SetEstimates` has this effect from revision 4.
