@@ -118,6 +118,28 @@ func PlanMoves(state ClusterState) Moves {
 	return Moves{IsBalanced: true}
 }
 
+// PlanClockSources returns a placement of the control group with a live majority, which cluster time needs for its start, or nil if it has one or none exists.
+// The group's voters can elect a leader without a majority of its placement: during a move, and after a demotion or a recovery override.
+// It drops only silent gateways that do not vote, and adds only live ones that do.
+func PlanClockSources(state ClusterState) []fleet.Placement {
+	placed, voters := state.View.Registry.GetPlacement(fleet.ControlGroup).Replicas, state.Members[fleet.ControlGroup].Voters
+	replicas := slices.DeleteFunc(slices.Clone(placed), func(name string) bool { return !slices.Contains(voters, name) && !slices.Contains(state.Live, name) })
+	for _, name := range voters {
+		if !slices.Contains(replicas, name) && slices.Contains(state.Live, name) {
+			replicas = append(replicas, name)
+		}
+	}
+	if state.hasLiveMajority(placed) || !state.hasLiveMajority(replicas) || len(replicas) < shardReplicaCount || len(replicas) > maxControlReplicaCount {
+		return nil
+	}
+	return []fleet.Placement{{Group: fleet.ControlGroup, Replicas: replicas}}
+}
+
+func (s *ClusterState) hasLiveMajority(names []string) bool {
+	live := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(s.Live, name) })
+	return 2*len(live) > len(names)
+}
+
 func newPlanner(state ClusterState) *planner {
 	p := &planner{
 		ClusterState: state, registry: state.View.Registry,
@@ -197,10 +219,7 @@ func (p *planner) planNewShards() (shards []fleet.Placement) {
 }
 
 // hasLiveQuorum reports whether a group can commit a move. A voter that cannot write still answers heartbeats, so the group may have a leader.
-func (p *planner) hasLiveQuorum(members GroupMembers) bool {
-	live := slices.DeleteFunc(slices.Clone(members.Voters), func(name string) bool { return !slices.Contains(p.Live, name) })
-	return 2*len(live) > len(members.Voters)
-}
+func (p *planner) hasLiveQuorum(members GroupMembers) bool { return p.hasLiveMajority(members.Voters) }
 
 func (p *planner) planRepairs() (repairs []fleet.Placement) {
 	movingCount := 0

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -153,5 +154,28 @@ func TestBalancingSeparatesBusyShardsBetweenPasses(t *testing.T) {
 	runUntilBalanced(t, state)
 	if inContact, inGap := state.View.Registry.GetPlacement(1), state.View.Registry.GetPlacement(4); inContact.Replicas[0] != "gateway-0" || inGap.Replicas[0] == "gateway-0" {
 		t.Errorf("the shard in contact is on %v and the other on %v, expected only the other to leave gateway-0", inContact.Replicas, inGap.Replicas)
+	}
+}
+
+func TestClockSourcesFollowTheVotersOnlyWithoutALiveMajority(t *testing.T) {
+	for name, test := range map[string]struct{ placed, voters, live, expected string }{
+		"forced removal":               {"abcd", "bcd", "cd", "bcd"},
+		"silent learner":               {"abcd", "abc", "ab", "abc"},
+		"two demoted voters":           {"abcde", "abc", "ab", "abc"},
+		"live voter that is leaving":   {"abd", "bcd", "cd", "bdc"},
+		"live majority":                {"abcd", "abc", "abc", ""},
+		"voters without a majority":    {"abcd", "abcd", "cd", ""},
+		"fewer than three would stay":  {"abc", "a", "a", ""},
+		"more than five would be kept": {"abcde", "abcdefg", "defg", ""},
+	} {
+		state := ClusterState{Live: strings.Split(test.live, ""), Members: map[fleet.GroupID]GroupMembers{fleet.ControlGroup: {Voters: strings.Split(test.voters, "")}}}
+		state.View.Registry = fleet.NewRegistry(fleet.Records{Groups: []fleet.Placement{{Group: fleet.ControlGroup, Replicas: strings.Split(test.placed, "")}}})
+		var actual string
+		for _, placement := range PlanClockSources(state) {
+			actual += strings.Join(placement.Replicas, "")
+		}
+		if actual != test.expected {
+			t.Errorf("%s: replicas = %q, expected %q", name, actual, test.expected)
+		}
 	}
 }

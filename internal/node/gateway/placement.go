@@ -133,8 +133,12 @@ func (d *placementDriver) runStep(ctx context.Context) {
 	state := control.ClusterState{View: d.Control.GetView(), Now: d.Clock.Now(), Live: d.Router.ListLiveGateways()}
 	state.Dead = d.updateDeadGateways(d.reports.selectWritable(state.Live))
 	leader, _ := loop.Call(ctx, d.config.Loop, func() string { return d.Router.GetLeader(fleet.ControlGroup) })
-	if leader != d.config.Name || !d.Control.IsCurrent() || state.Now == 0 {
+	if leader != d.config.Name || !d.Control.IsCurrent() {
 		d.reports = nil
+		return
+	}
+	if state.Now == 0 {
+		d.repairClockSources(ctx, state)
 		return
 	}
 	state.Members, state.MayBalancePasses = d.collectMembers(ctx), time.Since(d.passesBalancedAt) >= passBalanceInterval
@@ -150,7 +154,21 @@ func (d *placementDriver) runStep(ctx context.Context) {
 	case moves.IsDeferrable && d.deferredSince.IsZero():
 		d.deferredSince = time.Now()
 	}
-	if len(moves.Placements)+len(moves.NewShards) == 0 || moves.IsDeferrable && time.Since(d.deferredSince) < maxMoveDeferral {
+	if !moves.IsDeferrable || time.Since(d.deferredSince) >= maxMoveDeferral {
+		d.commitMoves(ctx, state, moves)
+	}
+}
+
+// repairClockSources commits control.PlanClockSources, the only move that needs no cluster time.
+func (d *placementDriver) repairClockSources(ctx context.Context, state control.ClusterState) {
+	if members, err := membersMethod.Invoke(ctx, d.Router, fleet.ControlGroup, struct{}{}, rpc.Options{Timeout: membersTimeout}); err == nil {
+		state.Members = map[fleet.GroupID]control.GroupMembers{fleet.ControlGroup: members}
+		d.commitMoves(ctx, state, control.Moves{Placements: control.PlanClockSources(state)})
+	}
+}
+
+func (d *placementDriver) commitMoves(ctx context.Context, state control.ClusterState, moves control.Moves) {
+	if len(moves.Placements)+len(moves.NewShards) == 0 {
 		return
 	}
 	change := control.RegistryChange{
