@@ -161,6 +161,12 @@ func (o *sendOptions) uploadInput(s *session) (api.Stream, error) {
 			o.request.IdempotencyKey, earlier.ID, earlier.SavedBytes, selectText(earlier.ContentHash != nil, "match", "have no hash to compare with"))
 	}))
 	switch {
+	case stream.ID != "" && client.HasCode(err, api.CodeNotFound):
+		s.printNotice("check the payload before you send it again: a repeat can deliver it twice")
+		err = &api.Error{
+			Code: api.CodeOutcomeUnknown, StreamID: stream.ID, SavedBytes: &stream.SavedBytes,
+			Message: fmt.Sprintf("outcome unknown: the gateways have lost stream %s, as in a restore or a recovery override, and its bytes may have been delivered", stream.ID),
+		}
 	case client.HasCode(err, api.CodeOutcomeUnknown):
 		s.printNotice("before you send it again, run: passvpn stream %s%s", selectText(stream.ID != "", "show "+stream.ID, "list"),
 			selectText(o.request.IdempotencyKey != "", "; repeating the command with the same idempotency key is safe", ""))

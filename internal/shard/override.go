@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // recordOverride reports whether the fence's epoch is committed. If not, it commits it, and runs startServing again.
@@ -19,6 +20,16 @@ func (r *replica) recordOverride() bool {
 	}
 	r.proposeCommand(custody.Command{RecordOverride: r.fence.Epoch}, nil, func(*custody.Result) { r.startServing() })
 	return false
+}
+
+// getKeyOverrideTime returns the time of the latest recovery override, or 0 once the idempotency keys that it may have lost would have expired.
+// A counted epoch is from an earlier release, which recorded no time.
+func (r *replica) getKeyOverrideTime() fleet.Time {
+	overriddenAt := r.machine.GetOverrideEvent().Time
+	if !fleet.IsClockEpoch(r.machine.GetOverrideEpoch()) || r.host.config.Clock.Now().Sub(overriddenAt) > custody.Retention {
+		return 0
+	}
+	return overriddenAt
 }
 
 // insertOverrideEvent adds override to the first limit events above the sequence after.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -108,4 +109,30 @@ func TestStreamOfAPayloadThatIsYetToBeReplayedIsNotCut(t *testing.T) {
 			t.Errorf("%s: the cut is %+v, expected %+v", name, actual, test.expected)
 		}
 	}
+}
+
+func TestKeyThatAnOverrideMayHaveLostOpensNoSecondStream(t *testing.T) {
+	g := startGroundLeader(t)
+	keptID := g.requireOpen("api:kept").GetInfo().ID
+	snapshot := g.group.machine.Snapshot()()
+	g.requireOpen("api:lost").Close()
+	g.group.machine.StopLeading()
+	if err := g.group.machine.Restore(snapshot); err != nil {
+		t.Fatal(err)
+	}
+	g.group.machine.StartLeading(fleet.Fence{Epoch: fleet.MaxOverrideEpoch, Term: 1})
+	var loss *KeyLossError
+	if _, err := g.openWithKey("api:lost"); !errors.As(err, &loss) || loss.LostUntil != g.replicas[1].machine.GetOverrideEvent().Time {
+		t.Fatalf("the lost key gave %v, expected a KeyLossError with the time of the override", err)
+	}
+	if id := g.requireOpen("api:kept").GetInfo().ID; id != keptID {
+		t.Errorf("the surviving key opened stream %s, expected %s", id, keptID)
+	}
+	g.requireOpen("")
+	g.request.IsKeyNew = true
+	g.requireOpen("api:new")
+	g.request.IsKeyNew = false
+	g.clockOffset += custody.Retention
+	g.RunFor(time.Minute)
+	g.requireOpen("api:after-expiry")
 }

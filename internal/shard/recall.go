@@ -69,8 +69,9 @@ func (r *replica) recallForOpen(call *rpc.Incoming[openCall, streamReply], done 
 		var recalled []custody.Stream
 		queue := r.machine.GetQueue(spacecraft)
 		keyed := cmp.Or(queue.GetStreamByKey(open.Engineer, open.Key), archived.keyed)
-		if keyed == nil && archived.lostUntil != 0 && custody.IsDurableKey(open.Key) && !call.Request.IsKeyNew {
-			call.Reply(streamReply{KeyLoss: &KeyLossError{archived.lostUntil}}, nil)
+		lostUntil := max(archived.lostUntil, r.getKeyOverrideTime())
+		if keyed == nil && lostUntil != 0 && custody.IsDurableKey(open.Key) && !call.Request.IsKeyNew {
+			call.Reply(streamReply{KeyLoss: &KeyLossError{lostUntil}}, nil)
 			return
 		}
 		for _, stream := range [...]*custody.Stream{keyed, cmp.Or(queue.GetStream(open.Dependency), archived.dependency)} {
