@@ -10,6 +10,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
@@ -122,5 +125,34 @@ func TestDemoSucceedsAndCleansUp(t *testing.T) {
 	startUnprivileged(t, command).requireExitCode(t, 0)
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
 		t.Errorf("the temporary directory holds %v (%v), expected nothing", entries, err)
+	}
+}
+
+func TestSIGTERMEndsUpAndDemoWhoseStdoutIsFull(t *testing.T) {
+	t.Parallel()
+	getExecutable(t)
+	for _, name := range []string{"up", "demo"} {
+		f, directory := &fixture{t: t, ctx: createContext(t)}, createUnprivilegedDirectory(t)
+		reader, output, err := os.Pipe()
+		requireSuccess(t, err)
+		t.Cleanup(func() { _, _ = reader.Close(), output.Close() })
+		capacity, err := unix.FcntlInt(output.Fd(), unix.F_GETPIPE_SZ, 0)
+		requireSuccess(t, err)
+		_, err = output.Write(make([]byte, capacity))
+		requireSuccess(t, err)
+		command := f.buildCLICommand("", name)
+		command.Stdout, command.Env = output, append(command.Environ(), "TMPDIR="+directory)
+		launcher := startUnprivileged(t, command)
+		pattern := map[string]string{"up": filepath.Join("*", cluster.ManifestFile), "demo": "*"}[name]
+		waitUntil(f.ctx, t, name+" is about to write to stdout", func() bool {
+			paths, _ := filepath.Glob(filepath.Join(directory, pattern))
+			return len(paths) > 0
+		})
+		requireSuccess(t, launcher.Process.Signal(syscall.SIGTERM))
+		select {
+		case <-launcher.exited:
+		case <-time.After(time.Minute):
+			t.Errorf("passvpn %s still runs after SIGTERM", name)
+		}
 	}
 }

@@ -19,11 +19,11 @@ func newDemoCommand() *cobra.Command {
 			if isJSON {
 				output = command.ErrOrStderr()
 			}
-			result, err := demo.Run(command.Context(), output)
+			result, err := demo.Run(command.Context(), guardBlockedWrites(command.Context(), output))
 			if err != nil || !isJSON {
 				return err
 			}
-			return json.NewEncoder(command.OutOrStdout()).Encode(result)
+			return json.NewEncoder(guardBlockedWrites(command.Context(), command.OutOrStdout())).Encode(result)
 		},
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON, and the steps on stderr")

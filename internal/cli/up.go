@@ -50,8 +50,10 @@ func newUpCommand() *cobra.Command {
 }
 
 func runUp(command *cobra.Command, flags upFlags) (err error) {
-	ctx, stderr, began := command.Context(), command.ErrOrStderr(), time.Now()
-	options := cluster.Options{Directory: flags.directory, IsPprofEnabled: flags.isPprofEnabled, Logger: slog.New(slog.NewTextHandler(stderr, nil))}
+	ctx, began := command.Context(), time.Now()
+	stdout, stderr := guardBlockedWrites(ctx, command.OutOrStdout()), guardBlockedWrites(ctx, command.ErrOrStderr())
+	logger := slog.New(slog.NewTextHandler(guardBlockedWrites(ctx, command.ErrOrStderr()), nil)) // A guard is not safe for concurrent use.
+	options := cluster.Options{Directory: flags.directory, IsPprofEnabled: flags.isPprofEnabled, Logger: logger}
 	for _, text := range flags.forwards {
 		forward, err := parsePayloadForward(text)
 		if err != nil {
@@ -80,8 +82,8 @@ func runUp(command *cobra.Command, flags upFlags) (err error) {
 	manifest := running.BuildManifest()
 	fmt.Fprintf(stderr, "%d nodes are ready after %.1f s. Press Ctrl-C to stop them.\n", len(manifest.Nodes), time.Since(began).Seconds())
 	if !flags.isJSON {
-		printManifest(command.OutOrStdout(), manifest)
-	} else if err := json.NewEncoder(command.OutOrStdout()).Encode(manifest); err != nil {
+		printManifest(stdout, manifest)
+	} else if err := json.NewEncoder(stdout).Encode(manifest); err != nil {
 		return err
 	}
 	<-ctx.Done()
