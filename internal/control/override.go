@@ -69,6 +69,17 @@ func (s *State) CanSkipRevision(revision uint64) bool {
 		fleet.GetGeneration(revision-s.view.Plan.GetVersion()) == fleet.GetGeneration(s.view.Registry.Version)
 }
 
+// LimitStationRevision bounds the revision that a station reports, which is not trusted, by the last change of its log.
+// It returns 0 unless that change is authentic and missing from this log, as one of a superseded override is.
+func (s *State) LimitStationRevision(revision uint64, last fleet.SealedChange) uint64 {
+	registry := s.view.Registry
+	entry, isAuthentic := openChange(registry.Recovery.LogKey, last)
+	if !isAuthentic || entry.Version <= registry.GetLastChange().Version && !s.isChangeSkipped(last) {
+		return 0
+	}
+	return min(revision, entry.Version+s.view.Plan.GetVersion()+overrideVersionCount)
+}
+
 // skipSupersededRevision makes the nodes that hold a view of revision accept the committed one.
 func (s *State) skipSupersededRevision(revision uint64) {
 	if s.CanSkipRevision(revision) {

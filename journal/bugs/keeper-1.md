@@ -7,4 +7,4 @@ Found by a model tester of the operator's tools.
 - **Fix.** The leader compares its revision with that of its own view and of each gateway's subscription or notice. If one is still higher after a barrier, it commits `SupersededRevision`, which continues above it. A starting gateway's barrier no longer confirms a view above its result. The epoch cannot order the revisions, because a generation has only 28 bits of versions.
 - **Tests.** `TestCommittedViewReplacesTheHigherViewOfASupersededOverride`, `TestSupersededRevisionIsSkippedOnlyIfHigherInTheSameGeneration`. On the executables, the three answers went from 200 to 401, after a review of the lost changes.
 - **Cost.** A new field of the control command, which is logged only after an override by this release.
-- **Limits.** A running gateway serves the superseded view until it reaches the leader. A station's revision is not trusted, so a station that copies that view from a gateway that never reaches the leader keeps it (read, not run).
+- **Limits.** A running gateway serves the superseded view until it reaches the leader. For a station that copies it meanwhile, see [quorum-2](quorum-2.md).

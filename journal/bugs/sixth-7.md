@@ -6,8 +6,8 @@ Found by a model tester of the clients' fixes.
 
 **Cause.** The fix of [third-3](third-3.md) missed their writes.
 
-**Fix.** The same guard covers them, the messages of the deployment commands, and the file agent's log. The simulator's `up` and `demo` still write without it.
+**Fix.** The same guard covers them, the messages of the deployment commands, the file agent's log, and the simulator's `up` and `demo`.
 
-**Test.** `TestCancellationEndsACommandWhoseStdoutAndStderrAreFull` has both commands, and failed for both. The real ones exit after 4.1 and 4.0 s with stdout and stderr full.
+**Test.** `TestCancellationEndsACommandWhoseStdoutAndStderrAreFull` has both commands, and failed for both. The real ones exit after 4.1 and 4.0 s with stdout and stderr full. `TestSIGTERMEndsUpAndDemoWhoseStdoutIsFull` runs the other two as processes.
 
 **Cost.** That of third-3.

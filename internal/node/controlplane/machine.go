@@ -74,6 +74,8 @@ type machine struct {
 	isOverrideProposed bool
 	// checkedRevision is the highest revision for which checkRevision has proposed a barrier in this term.
 	checkedRevision uint64
+	// stationRevisions has the revision of each station that checkStationRevision has asked for its last change.
+	stationRevisions map[string]uint64
 	// planQueue is nil unless this replica leads.
 	planQueue *planQueue
 }
@@ -201,7 +203,7 @@ func (m *machine) PreviewCommands(commands [][]byte) error {
 
 func (m *machine) StartLeading(fence fleet.Fence) {
 	m.unservedFence, m.isOverrideProposed, m.planQueue = &fence, false, &planQueue{machine: m}
-	m.checkedRevision = 0
+	m.checkedRevision, m.stationRevisions = 0, map[string]uint64{}
 	m.serveIfCurrent()
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -76,6 +77,37 @@ func (m *machine) checkRevision(revision uint64) {
 			}
 		}
 	})
+}
+
+// checkStationRevision is checkRevision for a station, which can copy a superseded view from a gateway that never reaches the leader.
+// The station must prove that view with its last change, or it could exhaust the registry's versions.
+func (m *machine) checkStationRevision(station string, received message) {
+	if m.planQueue == nil {
+		return
+	}
+	switch received.Kind {
+	case kindSubscribe:
+		if delete(m.stationRevisions, station); m.state.CanSkipRevision(received.Revision) {
+			m.stationRevisions[station] = received.Revision
+			request := message{Kind: kindLogRequest, Revision: received.Revision}
+			m.service.config.Network.Send(station, transport.ProtocolControl, transport.ClassUrgent, wire.Encode(request))
+		}
+	case kindLog:
+		var log control.StationLog
+		revision, isRequested := m.stationRevisions[station]
+		if delete(m.stationRevisions, station); !isRequested {
+			return
+		}
+		if _, err := wire.Decode(received.payload, &log); err != nil || len(log.Changes) != 1 || !m.state.CanSkipRevision(m.state.LimitStationRevision(revision, log.Changes[0])) {
+			return
+		}
+		// Before a barrier, the change may only be ahead of this replica's execution.
+		m.service.SubmitCommand(control.Command{}, func(_ control.Result, err error) {
+			if err == nil {
+				m.checkRevision(m.state.LimitStationRevision(revision, log.Changes[0]))
+			}
+		})
+	}
 }
 
 // limitOverrideWait resumes access without the silent nodes. It repeats, since a late station may still return a change that a gateway has reported.

@@ -124,3 +124,35 @@ func TestOverrideKeepsTheMembershipThatTheLeaderHasSeen(t *testing.T) {
 		t.Errorf("Gateways is %+v and Groups is %+v, expected shard 1 on gateway-3, and %s draining", registry.Gateways, registry.Groups, outsideName)
 	}
 }
+
+func TestStationLeavesASupersededViewThatItsLastChangeProves(t *testing.T) {
+	for name, isProven := range map[string]bool{"superseded change": true, "committed change": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster, epoch := newTestCluster(t), fleet.ComputeOverrideEpoch(testNow.ToTime(), 0)
+			machine := cluster.leader.machine
+			commitChange := func(change control.RegistryChange) {
+				cluster.leader.SubmitCommand(control.Command{Registry: &change}, func(control.Result, error) {})
+				cluster.RunFor(10 * time.Second)
+			}
+			commitChange(control.RegistryChange{Recovery: &control.RecoveryStep{LogKey: &fleet.Key{1}}})
+			machine.StopLeading()
+			machine.StartLeading(fleet.Fence{Epoch: epoch, Term: 1})
+			cluster.RunFor(10 * time.Second)
+			superseded := machine.state.Clone()
+			if isProven {
+				if _, err := superseded.Apply(control.Command{Registry: &control.RegistryChange{Add: fleet.Records{Customers: []fleet.Customer{{Name: "lost"}}}}}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			view := superseded.GetView()
+			view.Registry = new(*view.Registry)
+			view.Registry.Version += 1000
+			cluster.station.publishView(view)
+			commitChange(control.RegistryChange{Add: fleet.Records{Stations: []fleet.Station{{Name: "committed"}}}})
+			revision := cluster.leader.GetView().GetRevision()
+			if hasSkipped := revision > view.GetRevision(); hasSkipped != isProven || isProven && cluster.station.GetView().GetRevision() != revision {
+				t.Errorf("the leader has revision %d and the station %d after %d, expected a skip to be %t", revision, cluster.station.GetView().GetRevision(), view.GetRevision(), isProven)
+			}
+		})
+	}
+}

@@ -82,6 +82,9 @@ func New(config Config) *Service {
 			if service.machine != nil && from.Role == fleet.RoleGateway && distributor.isRegistered(from) && (received.Kind == kindSubscribe || received.Kind == kindNotice) {
 				service.machine.checkRevision(received.Revision)
 			}
+			if service.machine != nil && from.Role == fleet.RoleStation && distributor.isRegistered(from) && !isStationBlocked(service.GetRegistry(), from) {
+				service.machine.checkStationRevision(from.Name, received)
+			}
 			follower.handleMessage(from, received)
 			distributor.handleMessage(from, received)
 		}
