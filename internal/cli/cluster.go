@@ -86,6 +86,7 @@ func overrideRecovery(s *session, deploymentPath string) error {
 		output.addRow(fmt.Sprintf("%d replicas on %s stopped waiting", result.ReplicaCount, result.Gateway))
 		if result.ReplicaCount > 0 {
 			output.addRow("If their logs are old, recent stream cancellations are lost: have the senders repeat them before the next pass.")
+			output.addRow("Recent idempotency keys may be lost too, so tell them that a new key needs send --new-key for 30 days.")
 		}
 	})
 }
