@@ -6,7 +6,7 @@ import "cmp"
 type Sequence struct {
 	// StateID is random, and changes if the agent loses its state. 0 means that the order is unknown.
 	StateID uint64 `cbor:"1,keyasint"`
-	// Run counts the agent's starts, and Index the steps since the latest one.
+	// Run rises with each start of the agent, and Index counts the steps since the latest one.
 	Run   uint64 `cbor:"2,keyasint"`
 	Index uint64 `cbor:"3,keyasint"`
 }

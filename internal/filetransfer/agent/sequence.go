@@ -2,6 +2,7 @@ package agent
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -16,7 +17,8 @@ func (a *agent) startRun() {
 	if wire.DecodeCheckedFile(encoded, &a.run) != nil {
 		a.run = protocol.Sequence{StateID: rand.Uint64()}
 	}
-	a.run.Run++
+	// A restore of the directory sets the stored value back, but not the clock.
+	a.run.Run = max(a.run.Run+1, uint64(max(time.Now().UnixMilli(), 0)))
 	if err := a.writeRecord(runName, wire.EncodeCheckedFile(a.run)); err != nil {
 		a.Logger.Warn("cannot save the count of the agent's starts", "error", err)
 		a.run.StateID = rand.Uint64()
