@@ -28,6 +28,9 @@ func (s *Service) CreateTransfer(ctx context.Context, t *Transfer) error {
 		return ignoreConflict(s.saveTransfer(ctx, t))
 	}
 	t.Deadline = s.Clock.Now().Add(fleet.DefaultStreamLifetime)
+	if t.Request.Operation == protocol.OperationDelete {
+		return s.createDeletion(ctx, t)
+	}
 	if err := ignoreConflict(s.saveTransfer(ctx, t)); err != nil {
 		return err
 	}
@@ -40,6 +43,18 @@ func (s *Service) CreateTransfer(ctx context.Context, t *Transfer) error {
 		return nil // The job is stored, and the leader repeats the step.
 	}
 	_, err = s.reloadTransfer(ctx, t)
+	return err
+}
+
+// createDeletion stores t only once it has a stream. A refused deletion must not run later, behind the caller's next streams.
+func (s *Service) createDeletion(ctx context.Context, t *Transfer) error {
+	if _, err := s.reloadTransfer(ctx, t); !errors.Is(err, ErrJobNotFound) {
+		return err
+	}
+	if err := ignoreConflict(s.openAutomaticStream(ctx, t)); err != nil {
+		return err
+	}
+	_, err := s.reloadTransfer(ctx, t)
 	return err
 }
 
