@@ -28,6 +28,8 @@ const (
 	accessCheckTimeout = 15 * time.Second
 	// finishTimeout limits freeing a stored file's streams and moved parts. The exporter's ctx must not, because it ends once the inbox is empty.
 	finishTimeout = 10 * time.Minute
+	// The record movedPartsKey is pending while the bucket may have parts of an incomplete file, so that an empty inbox keeps its exporter.
+	movedPartsKey = "parts/"
 )
 
 // ExportStatus describes a customer's bucket, for the shards that this gateway leads.
@@ -107,6 +109,8 @@ type exporter struct {
 	listedAt    time.Time
 	// incompleteCount counts the files that lack parts.
 	incompleteCount int
+	// hasMovedParts says that the record movedPartsKey is pending. It is valid if isRecordLoaded.
+	hasMovedParts, isRecordLoaded bool
 	// streams is the latest listing by ID. isWaiting has the parts in it that only lack their file's other parts.
 	streams   map[string]custody.StreamInfo
 	isWaiting map[string]bool
@@ -146,6 +150,10 @@ func (e *exporter) exportStreams(ctx context.Context) error {
 	if err != nil || registry == nil {
 		return err
 	}
+	if !e.isRecordLoaded {
+		record, err := e.getRecord(ctx, kindExport, e.scope, movedPartsKey)
+		e.hasMovedParts, e.isRecordLoaded = record.IsPending, err == nil
+	}
 	var streams []inbox.Stream
 	var pending []custody.StreamInfo
 	var arriving fleet.StreamID
@@ -180,7 +188,7 @@ func (e *exporter) exportStreams(ctx context.Context) error {
 func (e *exporter) movePausedParts(ctx context.Context, arriving fleet.StreamID) error {
 	parts := e.mover.ListWaitingParts(&e.collector)
 	var listErr error
-	if !slices.Equal(parts, e.listedParts) || e.incompleteCount > 0 && time.Since(e.listedAt) >= maxExportRetryDelay {
+	if !slices.Equal(parts, e.listedParts) || (e.incompleteCount > 0 || e.hasMovedParts) && time.Since(e.listedAt) >= maxExportRetryDelay {
 		e.listedAt = time.Now()
 		var hasNewPart bool
 		if hasNewPart, listErr = e.mover.LoadMovedParts(ctx); listErr == nil {
@@ -190,6 +198,9 @@ func (e *exporter) movePausedParts(ctx context.Context, arriving fleet.StreamID)
 			return nil // It may complete a file.
 		}
 	}
+	if e.hasMovedParts && e.mover.IsStoreFinished() {
+		_ = e.saveMovedPartsRecord(ctx, false) // The next call repeats it.
+	}
 	if len(parts) == 0 || arriving.Number == 0 {
 		return nil
 	}
@@ -198,12 +209,25 @@ func (e *exporter) movePausedParts(ctx context.Context, arriving fleet.StreamID)
 	} else if listErr != nil {
 		return &inbox.StreamError{Stream: parts[0], Err: listErr}
 	}
+	if err := e.saveMovedPartsRecord(ctx, true); err != nil {
+		return err
+	}
 	for _, part := range parts {
 		if err := e.mover.MovePart(ctx, part); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (e *exporter) saveMovedPartsRecord(ctx context.Context, isPending bool) error {
+	record, err := e.getRecord(ctx, kindExport, e.scope, movedPartsKey)
+	if err == nil && record.IsPending != isPending {
+		record.IsPending = isPending
+		err = e.putRecord(ctx, record)
+	}
+	e.hasMovedParts = isPending || err != nil
+	return err
 }
 
 // reportFailure publishes at most one event in each failureEventInterval, from all gateways together.

@@ -86,7 +86,11 @@ func (s *Service) updateTasks() {
 		work = shard.LeaderWork{}
 	}
 	for _, record := range work.PendingRecords {
-		if registry.GetSpacecraft(record.Spacecraft) != nil || registry.IsSpacecraftRemoved(record.Spacecraft) {
+		if record.Kind == kindExport {
+			if registry.GetSpacecraft(record.Spacecraft) != nil {
+				work.DownlinkScopes = append(work.DownlinkScopes, custody.RecordScope{Customer: record.Customer, Spacecraft: record.Spacecraft})
+			}
+		} else if registry.GetSpacecraft(record.Spacecraft) != nil || registry.IsSpacecraftRemoved(record.Spacecraft) {
 			isCurrent[s.startTransferTask(record)] = true
 		}
 	}

@@ -23,7 +23,7 @@ const (
 	kindFileSizes = "filesizes" // JOB/: api.CreateJobRequest.FileSizes
 	kindReply     = "reply"     // JOB/PAYLOAD_ADDRESS/: a command's reply of more than maxInlineReplyBytes
 	kindListing   = "listing"   // PAYLOAD_ADDRESS/: a listing
-	kindExport    = "export"    // a unique key, without a value, for the events of a bucket
+	kindExport    = "export"    // a unique key, without a value, for the events of a bucket; or movedPartsKey
 )
 
 // limitBytesByKind is the history that one customer keeps on one spacecraft.

@@ -89,6 +89,11 @@ func (m *PartMover) AddMovedParts(streams []Stream) []Stream {
 	return append(parts, streams...)
 }
 
+// IsStoreFinished reports whether LoadMovedParts has succeeded, and no part in Store is needed.
+func (m *PartMover) IsStoreFinished() bool {
+	return m.isNeeded != nil && !slices.Contains(slices.Collect(maps.Values(m.isNeeded)), true)
+}
+
 func compareIDs(a, b Stream) int { return strings.Compare(a.ID, b.ID) }
 
 // ListWaitingParts returns the parts in Inbox whose file collector has just found incomplete. It omits a payload whose space that has freed.
