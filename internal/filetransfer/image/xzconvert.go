@@ -1,16 +1,22 @@
 package image
 
 import (
+	"bytes"
 	"encoding/binary"
+	"hash/crc32"
 	"io"
+	"slices"
+
+	"github.com/mikelolasagasti/xz"
 )
 
-// This file reverses the xz filters that package xz lacks, and the delta filter. The algorithms are those of XZ Embedded (0BSD).
+// This file reverses a chain of xz filters of which package xz lacks one. The ARM64 and RISC-V algorithms are those of XZ Embedded (0BSD).
 
 const (
 	deltaFilterID = 0x03
 	arm64FilterID = 0x0a
 	riscvFilterID = 0x0b
+	lzma2FilterID = 0x21
 )
 
 // filterReader reverses one filter of one block.
@@ -25,7 +31,7 @@ type filterReader struct {
 	err          error
 }
 
-// newFilterReader returns input for another filter.
+// newFilterReader returns input for LZMA2.
 func newFilterReader(input io.Reader, filterID uint64, properties []byte) io.Reader {
 	r := &filterReader{input: input}
 	if len(properties) == 4 {
@@ -38,8 +44,10 @@ func newFilterReader(input io.Reader, filterID uint64, properties []byte) io.Rea
 		r.decode = decodeARM64
 	case filterID == riscvFilterID:
 		r.decode = decodeRISCV
-	default:
+	case filterID == lzma2FilterID:
 		return input
+	default:
+		return newLibraryFilterReader(input, byte(filterID), properties)
 	}
 	return r
 }
@@ -122,4 +130,51 @@ func decodeRISCVInstruction(data []byte, programCounter uint32) int {
 	binary.LittleEndian.PutUint32(data, first)
 	binary.LittleEndian.PutUint32(data[4:], second)
 	return 8
+}
+
+// uncompressedBlock wraps input in uncompressed LZMA2 chunks. err is the error of input.
+type uncompressedBlock struct {
+	input   io.Reader
+	pending bytes.Buffer
+	err     error
+}
+
+func (b *uncompressedBlock) Read(buffer []byte) (byteCount int, _ error) {
+	const chunkType, maxChunkBytes = 1, 64 << 10
+	for b.pending.Len() == 0 && b.err == nil && len(buffer) > 0 {
+		if byteCount, b.err = b.input.Read(buffer[:min(len(buffer), maxChunkBytes)]); byteCount > 0 {
+			b.pending.Write(binary.BigEndian.AppendUint16([]byte{chunkType}, uint16(byteCount-1)))
+			b.pending.Write(buffer[:byteCount])
+		}
+		if b.err != nil {
+			b.pending.WriteByte(0)
+		}
+	}
+	return b.pending.Read(buffer)
+}
+
+// libraryFilterReader has package xz reverse a filter, in a stream of one block without an index.
+type libraryFilterReader struct {
+	block   uncompressedBlock
+	decoder *xz.Reader
+}
+
+func newLibraryFilterReader(input io.Reader, filterID byte, properties []byte) io.Reader {
+	const hasTwoFilters, dictionaryOf64KiB = 1, 8
+	appendCheck := func(data []byte) []byte { return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data)) }
+	header := slices.Concat([]byte{0, hasTwoFilters, filterID, byte(len(properties))}, properties, []byte{lzma2FilterID, 1, dictionaryOf64KiB})
+	header = append(header, make([]byte, -len(header)&3)...)
+	header[0] = byte(len(header) / 4)
+	r := &libraryFilterReader{block: uncompressedBlock{input: input}}
+	r.block.pending.Write(slices.Concat([]byte("\xfd7zXZ\x00"), appendCheck([]byte{0, 0}), appendCheck(header)))
+	r.decoder, _ = xz.NewReader(&r.block, 0) // Read repeats an error of the header.
+	return r
+}
+
+func (r *libraryFilterReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.decoder.Read(buffer)
+	if err != nil && r.block.err != nil {
+		err = r.block.err
+	}
+	return byteCount, err
 }

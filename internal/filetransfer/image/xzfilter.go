@@ -12,7 +12,7 @@ import (
 	"github.com/ulikunitz/xz/lzma"
 )
 
-// unfilteredXZReader decompresses an xz file in order to list a tar archive. It reverses only the filters of newFilterReader, and verifies no checks.
+// unfilteredXZReader decompresses an xz file in order to list a tar archive. It reverses the filters, but verifies no checks.
 type unfilteredXZReader struct {
 	// input counts down from math.MaxInt64.
 	input      io.LimitedReader
