@@ -12,7 +12,14 @@ That lacks the filters `--arm64` and `--riscv`. They change only instructions, s
 **Test.** `TestImageReplacesEarlierContent`, `TestXZArchiveMayHaveABranchFilter`, `TestImageWithAnUnsupportedXZFilterIsRefused`.
 On real processes, with both filters of xz 5.8.3, an image was refused, and a binary, another tar archive and an image with `--raw` were pushed as files.
 
-**Cost.** One more module. An image with one of the two filters must be compressed again. Its detection reads only the first xz stream, and fails if a filter has changed a tar header, as for some non-ASCII names.
+**Cost.** One more module. An image with one of the two filters must be compressed again.
 
-**Still open.** Where detection fails, the image is pushed as a plain file. That happens with `xz --delta --arm64`, since the listing does not reverse the delta filter either.
-`test/knownbugs/files/small_cases.py filter_chain` shows it; with `--delta --x86` the image is installed. No fix was attempted.
+## Filters that change a tar header
+
+**Symptom.** An image from `xz --delta --arm64` was still pushed as a plain file.
+
+**Cause.** Detection reversed no filter of such a chain, and read only the first xz stream.
+
+**Fix.** It reverses every filter, in every stream. It verifies no checks, so the image is still refused.
+
+**Test.** `TestImageIsDetectedBehindXZFiltersThatChangeItsHeaders`. Six chains of xz 5.8.3 were reversed exactly on 3 MB, and on real processes that image is refused.

@@ -10,4 +10,14 @@
 
 **Test.** `TestManifestIgnoresAJobThatPrecedesARestoreOfThePayload`. On real processes, a listing after a restore equals the directory.
 
-**Cost.** None. A listing that was requested before such a job ended, and answered after the restore, still applies the job; the next listing does not.
+**Cost.** None.
+
+## A listing that was requested before the job ended
+
+**Cause.** The ground cannot tell such a listing, if it is answered after the restore, from one that preceded the job on board.
+
+**Fix.** The agent numbers a start by its clock in milliseconds, or by the stored number plus 1 if that is higher.
+
+**Test.** `TestListingAfterARestoreFollowsTheUndoneJob`. On real processes, an expedited push overtook a listing and was undone. The listing showed its file, and no longer does.
+
+**Cost.** Up to 8 bytes in each receipt. If the payload's clock is behind the number of the job's start, that listing can still apply the job; the next one does not.

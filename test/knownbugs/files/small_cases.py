@@ -1,18 +1,8 @@
 """Independent small cases of `push` and `pull`. Usage: small_cases.py [CASE...] [--control]. Each function's docstring names its trigger."""
-import base64
 import io
-import lzma
 import tarfile
 
 from harness import *
-
-# The archive of write_image(path, b"layer") after `xz --delta --arm64 --lzma2`. Python's lzma lacks the ARM64 filter.
-FILTERED_IMAGE = base64.b64decode("""
-/Td6WFoAAATm1rRGAwIDAQAKACEBFgAAQ+OtUOAn/wFEXQA2PT8OynGNI53L0jUwfXeqeS5FLY5DOJYmP2bgaAt1cY4wdNrSEw5bRteQeMquaMGQKh6EtVDLfE2sVW4HGEvtRS2jBAuk
-hyfyozT5ltwGXk4vvisQeNPKTflN7zWiUqf6qtTtckCKDKUCVYBqmOacgmFhw0wx52qaSVjzFYz6e4UVLPfKtfr90gytrW8b2O1PXTRf2siYxiVsLa90KZHaqTHkI1Di8b1SOAxRrXND
-qaZAEL2ffbK0c9SXiC7JaPsDXtaZYdWz+XsgT+gdyBIuFD7V+zirNiLW+MglsOjJ7wQC7bLzW0EtjP6CoSCTvWeHFxh9eDmOHkxcUYePdrok7wOHS4/+FgPVFKcm57B+4iVkb3c9J1yQ
-HbTCj1wFWBxlNEEwb/1UqvhRLnz+lk1JWwnv5g+mfqzlx0tDZbPxdpShbAAAFiw7gDqXG98AAeQCgFAAAKJGpbWxxGf7AgAAAAAEWVo=
-""")
 
 
 def write_image(path, layer):
@@ -33,19 +23,6 @@ def check_earlier_content(cluster):
     codes = [cluster.run_cli("push", "image.tar", "sat-001:images/" + name, "--wait").returncode for name in ("first", "second")]
     has_old_file = os.path.exists(os.path.join(cluster.payload_directory, "images/second/image.tar"))
     return any(codes) or has_old_file, f"exit codes {codes}; the earlier file stays: {has_old_file}"
-
-
-def check_filter_chain(cluster):
-    """An image archive is compressed with `xz --delta --arm64` (--control: `xz --delta --x86`). It must be installed as an image, or refused."""
-    filters = [{"id": lzma.FILTER_DELTA}, {"id": lzma.FILTER_X86}, {"id": lzma.FILTER_LZMA2}]
-    write_image(cluster.get_path("filtered.tar"), b"layer")
-    with open(cluster.get_path("filtered.tar"), "rb") as archive:
-        write_file(cluster.get_path("filtered.tar.xz"), lzma.compress(archive.read(), filters=filters) if IS_CONTROL else FILTERED_IMAGE)
-    result = cluster.run_cli("push", "filtered.tar.xz", "sat-001:images/filtered", "--wait")
-    if result.returncode != 0 and "--arm64" not in result.stderr:
-        raise SetupError(f"push exited {result.returncode}: {result.stderr[-400:]}")
-    is_file = os.path.isfile(os.path.join(cluster.payload_directory, "images/filtered"))
-    return is_file, f"exit code {result.returncode}; the archive was installed as a plain file: {is_file}"
 
 
 def check_delta_after_directory(cluster):
