@@ -14,8 +14,9 @@ import (
 const (
 	// Reports round deadlines up to DeadlineResolution, so that they change rarely.
 	DeadlineResolution = time.Second
-	// Of the marks that cover few bytes, a stream keeps preciseDeadlineMarkCount, and then about maxDeadlineMarkCount
-	// more, by dropping those that are close to the next one.
+	// Above exactDeadlineMarkCount marks, or preciseDeadlineMarkCount in revision 3, a stream drops
+	// marks that cover few bytes, if that makes none later by more than 1/maxDeadlineMarkCount of the lifetime.
+	exactDeadlineMarkCount   = 192
 	preciseDeadlineMarkCount = 64
 	maxDeadlineMarkCount     = 100
 )
@@ -79,7 +80,7 @@ func (s *Stream) ListOutboundDeadlines(start, end uint64) (marks []DeadlineMark)
 			break
 		}
 		if previous = (DeadlineMark{End: extent.End, Deadline: deadline}); deadline != 0 {
-			marks = insertDeadlineMark(marks, previous, s.Spec.Lifetime, true)
+			marks = insertDeadlineMark(marks, previous, s.Spec.Lifetime, CommandRevision)
 		}
 	}
 	return marks
@@ -87,12 +88,11 @@ func (s *Stream) ListOutboundDeadlines(start, end uint64) (marks []DeadlineMark)
 
 func (t *transaction) addPeerDeadlines(stream *Stream, marks ...DeadlineMark) {
 	if !stream.isForInbox() { // The inbox is the receiver, and has a retention of its own.
-		stream.In.addPeerDeadlines(marks, stream.Spec.Lifetime, t.revision >= 3)
+		stream.In.addPeerDeadlines(marks, stream.Spec.Lifetime, t.revision)
 	}
 }
 
-// addPeerDeadlines takes isPrecise as insertDeadlineMark does.
-func (i *Inbound) addPeerDeadlines(marks []DeadlineMark, lifetime time.Duration, isPrecise bool) {
+func (i *Inbound) addPeerDeadlines(marks []DeadlineMark, lifetime time.Duration, revision uint8) {
 	isShared := true
 	for _, added := range marks {
 		if !i.LacksPeerDeadline(added) {
@@ -101,7 +101,7 @@ func (i *Inbound) addPeerDeadlines(marks []DeadlineMark, lifetime time.Duration,
 		if isShared {
 			i.PeerDeadlines, isShared = slices.Clone(i.PeerDeadlines), false
 		}
-		i.PeerDeadlines = insertDeadlineMark(i.PeerDeadlines, added, lifetime, isPrecise)
+		i.PeerDeadlines = insertDeadlineMark(i.PeerDeadlines, added, lifetime, revision)
 	}
 }
 
@@ -117,19 +117,40 @@ func findDeadlineMark(marks []DeadlineMark, end uint64) int {
 	return index
 }
 
-// insertDeadlineMark modifies marks, none of which may imply added, and keeps them ascending in both fields. It drops the preceding mark if that is
-// close to its neighbours, unless it is the first. isPrecise also keeps one that covers a large extent, or is among preciseDeadlineMarkCount.
-func insertDeadlineMark(marks []DeadlineMark, added DeadlineMark, lifetime time.Duration, isPrecise bool) []DeadlineMark {
+// insertDeadlineMark modifies marks, none of which may imply added, and keeps them ascending in both fields. Before revision 4, it drops the preceding
+// mark if that is close to its neighbours, unless it is the first. Revision 3 also keeps one that covers a large extent, or is among preciseDeadlineMarkCount.
+func insertDeadlineMark(marks []DeadlineMark, added DeadlineMark, lifetime time.Duration, revision uint8) []DeadlineMark {
 	end := findDeadlineMark(marks, added.End+1)
 	start := end
 	for start > 0 && marks[start-1].isImpliedBy(added) {
 		start--
 	}
+	if revision >= 4 {
+		return dropClosestDeadlineMark(slices.Replace(marks, start, end, added), lifetime)
+	}
 	if start > 1 && added.Deadline.Sub(marks[start-2].Deadline) <= lifetime/maxDeadlineMarkCount &&
-		(!isPrecise || len(marks)-(end-start) >= preciseDeadlineMarkCount && marks[start-1].End-marks[start-2].End < admission.LargeExtentBytes) {
+		(revision < 3 || len(marks)-(end-start) >= preciseDeadlineMarkCount && marks[start-1].End-marks[start-2].End < admission.LargeExtentBytes) {
 		start--
 	}
 	return slices.Replace(marks, start, end, added)
+}
+
+// dropClosestDeadlineMark removes, above exactDeadlineMarkCount, the mark of few bytes whose neighbours' deadlines differ least.
+// The error so grows with the duration of the writes, and not with their lifetime.
+func dropClosestDeadlineMark(marks []DeadlineMark, lifetime time.Duration) []DeadlineMark {
+	if len(marks) <= exactDeadlineMarkCount {
+		return marks
+	}
+	closestIndex, minInterval := 0, lifetime/maxDeadlineMarkCount
+	for index := 1; index < len(marks)-1; index++ {
+		if interval := marks[index+1].Deadline.Sub(marks[index-1].Deadline); interval <= minInterval && marks[index].End-marks[index-1].End < admission.LargeExtentBytes {
+			closestIndex, minInterval = index, interval
+		}
+	}
+	if closestIndex == 0 {
+		return marks
+	}
+	return slices.Delete(marks, closestIndex, closestIndex+1)
 }
 
 func (m DeadlineMark) isImpliedBy(other DeadlineMark) bool {

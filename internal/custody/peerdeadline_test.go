@@ -52,7 +52,7 @@ func TestPeerDeadlinesAreBoundedAndNeverEarly(t *testing.T) {
 	const byteCount = uint64(testLifetime / time.Second)
 	in, start := Inbound{}, newTestPair(t).now
 	for offset := range byteCount {
-		in.addPeerDeadlines([]DeadlineMark{{End: offset + 1, Deadline: start.Add(time.Duration(offset) * time.Second)}}, testLifetime, true)
+		in.addPeerDeadlines([]DeadlineMark{{End: offset + 1, Deadline: start.Add(time.Duration(offset) * time.Second)}}, testLifetime, CommandRevision)
 	}
 	if len(in.PeerDeadlines) > 2*maxDeadlineMarkCount {
 		t.Errorf("the stream has %d marks, expected at most %d", len(in.PeerDeadlines), 2*maxDeadlineMarkCount)
@@ -122,6 +122,32 @@ func TestP5BytesInTheMiddleOfATransferKeepTheirDeadline(t *testing.T) {
 		pair.ground.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: writeBytes * deliveredCount}}, 0)
 		if actual := pair.ground.getStream(number).In.getDeadline(); actual != roundDeadline(deadline) {
 			t.Errorf("with writeBytes %d, the oldest byte expires %v after its deadline", writeBytes, actual.Sub(deadline))
+		}
+	}
+}
+
+func TestDeadlinesOfSlowWritesAreLateByAFractionOfTheirDuration(t *testing.T) {
+	const lifetime, segmentBytes = 72 * time.Hour, 1000
+	for _, writeCount := range []uint64{85, 1000, 9000} {
+		pair := newTestPair(t)
+		sender := Stream{Spec: Spec{Customer: 1, Lifetime: lifetime}}
+		for offset := range writeCount {
+			sender.Out.appendExtent(Extent{Offset: offset, End: offset + 1, Deadline: roundDeadline(pair.now.Add(lifetime + time.Duration(offset)*time.Second))})
+		}
+		pair.ground.saveReport(Report{Number: 1, Spec: &sender.Spec, Saved: writeCount, LastDeadline: sender.Out.getLastDeadline()})
+		for start := uint64(0); start < writeCount; start += segmentBytes {
+			pair.ground.apply(1, Command{SaveDeadlines: sender.ListOutboundDeadlines(start, min(start+segmentBytes, writeCount))}, 0)
+		}
+		marks, maxExcess := pair.ground.getStream(1).In.PeerDeadlines, time.Duration(0)
+		for _, extent := range sender.Out.Extents {
+			excess := marks[findDeadlineMark(marks, extent.End)].Deadline.Sub(extent.Deadline)
+			if maxExcess = max(maxExcess, excess); excess < 0 {
+				t.Fatalf("the deadline of byte %d is %v early", extent.Offset, -excess)
+			}
+		}
+		t.Logf("with writeCount %d, %d marks are at most %v late", writeCount, len(marks), maxExcess)
+		if limit := time.Duration(writeCount) * time.Second / 100; maxExcess > limit || len(marks) > 2*maxDeadlineMarkCount {
+			t.Errorf("expected at most %d marks and %v", 2*maxDeadlineMarkCount, limit)
 		}
 	}
 }

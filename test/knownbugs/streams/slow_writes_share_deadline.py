@@ -1,10 +1,11 @@
-"""C25: on the ground, the 70th of a payload's small writes in a gap takes the deadline of a later one. --control checks the 30th."""
+"""C25: on the ground, some of a payload's 220 small writes in a gap take the deadline of a later one. --control has 85 writes."""
 from netcluster import *
 
-LIFETIME_S, WRITE_COUNT = 72 * 3600, 85
+LIFETIME_S = 72 * 3600
 
 
 def reproduce_bug(is_control):
+    write_count = 85 if is_control else 220
     with Cluster(station_count=1) as cluster:
         listener = cluster.listen_tcp("sat-001", 9000)
         listener.settimeout(15)
@@ -15,16 +16,18 @@ def reproduce_bug(is_control):
         require_result(wait_until(lambda: get_stream(cluster, stream_id)["state"] == "delivered", 15), "the request was not delivered")
         end_pass(cluster)
         write_times = []
-        for _ in range(WRITE_COUNT):
+        for _ in range(write_count):
             write_times.append(time.time())
             sender.sendall(b"x")
             time.sleep(1.05)
         start_pass(cluster)
-        require_result(wait_until(lambda: get_stream(cluster, stream_id)["reply_saved_bytes"] == WRITE_COUNT, 15), "the reply did not arrive")
-        index = 29 if is_control else 69
-        ApiClient(cluster).require_api("POST", f"streams/{stream_id}/reply/acknowledge", {"offset": index})
-        excess_s = parse_time(get_stream(cluster, stream_id)["deadline"]) - write_times[index] - LIFETIME_S
-        return excess_s > 5, f"the deadline of write {index + 1} is {excess_s:.1f} s late"
+        require_result(wait_until(lambda: get_stream(cluster, stream_id)["reply_saved_bytes"] == write_count, 15), "the reply did not arrive")
+        client, deadlines = ApiClient(cluster), []
+        for offset in range(write_count):
+            client.require_api("POST", f"streams/{stream_id}/reply/acknowledge", {"offset": offset})
+            deadlines.append(parse_time(get_stream(cluster, stream_id)["deadline"]))
+        excess_s = max(deadline - write_time - LIFETIME_S for deadline, write_time in zip(deadlines, write_times))
+        return len(set(deadlines)) < write_count, f"{write_count} writes have {len(set(deadlines))} deadlines, which are up to {excess_s:.1f} s late"
 
 
 run_reproduction(reproduce_bug)
