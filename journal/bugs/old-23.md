@@ -13,6 +13,20 @@ Status: open for the three cases under "What remains".
 - **Cost:** A stream that is being written sends more reports. Two new commands, a commit every 10 s while bytes wait on a spacecraft without a clock, and about 10 bytes in a segment.
   From a restart until the next pass, an upload with a short lifetime gets only its trickle ([recheck-2](recheck-2.md)).
 
+## Slow writes
+
+Beyond 64 marks, each new one replaced its predecessor until they were 1 % of the lifetime apart, which is 43 minutes by default. From revision 4 a stream keeps 192, and then drops the one whose neighbours are closest.
+The largest error, for a byte every second and a lifetime of 72 hours:
+
+| Writes | Before | After | Measured in |
+|---|---|---|---|
+| 85 | 22.6 s | 1.0 s, which is the rounding | Separate processes |
+| 220 | | 1.9 s | Separate processes: the expected failure |
+| 1,000 | 936 s | 7 s | `TestDeadlinesOfSlowWritesAreLateByAFractionOfTheirDuration` |
+| 9,000, the longest gap | 2,000 s | 63 s | The same |
+
+It reduces the error, and does not remove it. Such a stream has 3 kB of marks instead of 1 kB.
+
 ## What remains
 
 | Case | Why |
