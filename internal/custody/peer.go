@@ -50,6 +50,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 	} else {
 		// The spacecraft has no use for the client's progress, and uplink bytes are scarce.
 		view.Report.Delivered, view.NextWriteBy = in.Saved, stream.predictNextWrite()
+		view.MayWithholdLastByte = stream.mayWithholdLastByte()
 		stream.addUplinkDeadlines(&view.Report)
 	}
 	view.Report.Fallback = m.buildOrderFallback(stream.ID.Spacecraft, view.Report.After)

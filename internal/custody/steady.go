@@ -25,3 +25,8 @@ func (s *Stream) predictNextWrite() fleet.Time {
 	}
 	return savedAt.Add(steadyInterval)
 }
+
+// mayWithholdLastByte returns LinkStream.MayWithholdLastByte.
+func (s *Stream) mayWithholdLastByte() bool {
+	return s.Out.End == EndNone && s.Out.Saved > OpeningBytes && s.Spec.Lifetime >= minSteadyLifetime
+}

@@ -122,6 +122,8 @@ type LinkStream struct {
 	StageableUntil fleet.Time
 	// NextWriteBy, unless 0, is when a steady sender is expected to have saved more.
 	NextWriteBy fleet.Time
+	// MayWithholdLastByte says that an upload is open and beyond its opening, and that its bytes can wait for a gap.
+	MayWithholdLastByte bool
 	// IsPaused says that the peer takes retransmissions only.
 	IsPaused bool
 	// IsUnreadable says that a disk read of the outbound bytes has failed since the link last got any.

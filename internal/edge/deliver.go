@@ -14,7 +14,7 @@ import (
 const (
 	// One byte of holdBackBytes each defaultTrickleInterval lasts for 170 minutes.
 	holdBackBytes          = custody.HoldBackBytes
-	defaultTrickleInterval = 20 * time.Second
+	defaultTrickleInterval = custody.DefaultTrickleInterval
 	// requestHeaderBytes at the start of a stream are never held back, because
 	// servers limit the total time for a request's headers.
 	requestHeaderBytes = custody.OpeningBytes - holdBackBytes
@@ -34,6 +34,8 @@ type delivery struct {
 	// ctx is nil before the first deliverBytes.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// lifetime is that of the stream.
+	lifetime time.Duration
 	// While isRunning is set, the remaining fields belong to deliverBytes.
 	isRunning atomic.Bool
 	offset    uint64
@@ -100,7 +102,7 @@ func (p *pump) computeDeliveryLimit(status *shard.Status) (limit uint64, trickle
 			return limit, time.Time{}
 		}
 	case canTrickle && status.HasMore:
-		limit = max(status.Readable-holdBackBytes, requestHeaderBytes)
+		limit = max(status.Readable-custody.ComputeHoldBackBytes(status.Readable, d.lifetime), requestHeaderBytes)
 	default:
 		return status.Readable, time.Time{}
 	}

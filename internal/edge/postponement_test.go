@@ -32,3 +32,23 @@ func TestPostponedUploadIsOnlyTrickled(t *testing.T) {
 		}
 	}
 }
+
+func TestHeldBytesOutlastMissedPasses(t *testing.T) {
+	for _, test := range []struct {
+		receivedBytes      uint64
+		lifetime, expected time.Duration
+	}{
+		{1 << 20, 72 * time.Hour, 72 * time.Hour},
+		{1 << 20, 10 * time.Hour, 10 * time.Hour},
+		{1 << 30, 720 * time.Hour, 72 * time.Hour},
+		{32 << 10, 72 * time.Hour, 2 * holdBackBytes * defaultTrickleInterval},
+		{4096, 72 * time.Hour, holdBackBytes * defaultTrickleInterval},
+	} {
+		p := &pump{stream: &stream{peer: &peer{edge: &Edge{policy: policy{trickleInterval: time.Hour}}}}}
+		p.delivery.lifetime, p.delivery.lastWrite = test.lifetime, time.Now()
+		limit, _ := p.computeDeliveryLimit(&shard.Status{HasMore: true, Readable: test.receivedBytes})
+		if duration := time.Duration(test.receivedBytes-limit) * defaultTrickleInterval; duration != test.expected {
+			t.Errorf("%+v: the held bytes last for %s", test, duration)
+		}
+	}
+}

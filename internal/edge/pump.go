@@ -44,6 +44,7 @@ func (s *stream) startPump() {
 		s.ticket = s.peer.pacer.AdoptLogin(info.Spec.PayloadAddress.Port(), status.Delivered, status.Saved)
 	}
 	p := &pump{stream: s, cut: cutTimer{policy: &s.peer.edge.policy}, isPaced: s.ticket != nil}
+	p.delivery.lifetime = s.attachment.GetInfo().Spec.Lifetime
 	if p.delivery.offset = s.startOffset; !s.peer.isPayload() || !s.attachment.GetInfo().IsEstablished {
 		p.delivery.lastWrite = time.Now()
 	}

@@ -49,6 +49,8 @@ type Ground struct {
 	inbox     *inbox
 	stagers   []*stager
 	discards  []*discard
+	// uploadRuns is empty without a stager.
+	uploadRuns runTracker
 	// unrefreshed, unless nil, has the streams that the latest session or epoch has yet to read.
 	unrefreshed StreamCursor
 	// unconfirmed is what the last pass transmitted too late for a report. Most of it has arrived.
@@ -104,6 +106,9 @@ func (g *Ground) refreshStream(number uint64) {
 	}
 	if g.inbox != nil {
 		g.inbox.updateStream(number, view)
+	}
+	if len(g.stagers) > 0 {
+		g.uploadRuns.updateStream(g.config.Clock, number, view)
 	}
 	for _, s := range g.stagers {
 		s.updateStream(number, view)
@@ -269,7 +274,7 @@ func (g *Ground) ReceiveStatus(status *spool.Status) {
 // Advance does what is due, and returns when to call it again. contacts has the preferred route first.
 func (g *Ground) Advance(now time.Duration, contacts []Contact) (deadline time.Duration) {
 	g.updateStagers(now, contacts)
-	if deadline = min(g.sendDiscards(now), g.refreshStreams(now)); g.inbox != nil {
+	if deadline = min(g.sendDiscards(now), g.refreshStreams(now), g.releaseLastBytes(now)); g.inbox != nil {
 		deadline = min(deadline, g.advanceSession(now, contacts))
 	}
 	g.fasterOneWay = g.selectFasterOneWay(now)
@@ -307,6 +312,9 @@ func (g *Ground) updateStagers(now time.Duration, contacts []Contact) {
 		if !slices.Contains(g.stagers, ended) {
 			g.endStager(ended)
 		}
+	}
+	if len(g.stagers) == 0 {
+		g.uploadRuns = runTracker{}
 	}
 	if hasNewEpoch {
 		g.unrefreshed = g.config.Store.OpenCursor()

@@ -26,10 +26,10 @@ func (o *outbox) isRefill(c *cursor, offset uint64) bool {
 		c.view.SendEnd > c.departed+custody.OpeningBytes && !c.view.IsPaused
 }
 
-// withholdLastByte keeps the last byte of a steady upload out of a contact that ends before its next write.
+// withholdLastByte keeps the last byte of a steady upload out of a contact that may end before its next write.
 // The spacecraft then sees a backlog, as it does for a sender that is faster than the uplink, and holds bytes back.
 func (s *stager) withholdLastByte(number uint64, view *custody.LinkStream) *custody.LinkStream {
-	if view == nil || view.NextWriteBy <= s.contact.End || view.SendStart == view.SendEnd {
+	if view == nil || view.NextWriteBy <= s.contact.End && !s.ground.uploadRuns.isWriteAwaited(number) || view.SendStart == view.SendEnd {
 		return view
 	}
 	if c := s.outbox.cursors[number]; c != nil && c.requested >= view.SendEnd {

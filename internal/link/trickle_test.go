@@ -64,3 +64,38 @@ func TestBulkUploadIsRefilledInAPassThatNormalTrafficFills(t *testing.T) {
 	p.setCarrier(2, testRateBPS, testRateBPS)
 	p.waitForBytesOnBoard(2, firstPassBytes+custody.HoldBackBytes)
 }
+
+func TestRunningUploadAlwaysHasABacklog(t *testing.T) {
+	const writeInterval = 400 * time.Millisecond
+	for name, test := range map[string]struct {
+		writeCount                            int
+		writeBytes, replyBytes, withheldBytes uint64
+	}{
+		"upload":           {10, 10_000, 0, 1},
+		"two writes":       {2, 10_000, 0, 0},
+		"slow live stream": {10, 1000, 0, 0},
+		"answered writes":  {10, 10_000, 1, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newConnectedPair(t)
+			p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, 2*custody.OpeningBytes)
+			p.ground.store.UpdateStream(2, func(stream *linktest.Stream) { stream.MayWithholdLastByte = true })
+			p.scheduler.RunFor(2 * maxWriteInterval)
+			for index := range test.writeCount {
+				p.space.store.AppendBytes(2, test.replyBytes)
+				p.ground.store.AppendBytes(2, test.writeBytes)
+				p.scheduler.RunFor(writeInterval)
+				stream, savedBytes, expectedBytes := p.space.store.Streams[2], p.ground.store.Streams[2].SendEnd, test.withheldBytes
+				if index+1 < minRunWriteCount {
+					expectedBytes = 0
+				}
+				if max(stream.PeerReport.Saved, stream.Report.Durable) != savedBytes || stream.Report.Durable != savedBytes-expectedBytes {
+					t.Fatalf("after write %d, the spacecraft has %d of %d reported bytes, expected %d of %d", index, stream.Report.Durable, stream.PeerReport.Saved, savedBytes-expectedBytes, savedBytes)
+				}
+			}
+			if p.scheduler.RunFor(2 * writeInterval); p.space.store.Streams[2].Report.Durable != p.ground.store.Streams[2].SendEnd {
+				t.Error("the last byte is still withheld three write intervals after its write")
+			}
+		})
+	}
+}

@@ -84,7 +84,7 @@ func (p *backpressure) isPausedForStorage(stream *custody.Stream) bool {
 	case admission.PressureHigh:
 		return stream.Device == fleet.InboxDevice || in.Saved >= max(in.Start, p.readOffsets[stream.ID.Number])+admission.ActiveReaderBytes
 	default:
-		return pressure.lacksReserve || pressure.lacksReaderReserve && in.PeerSaved > admission.SmallStreamBytes || in.CountHeldBytes() > p.shard.machine.GetHoldBackBytes() || !p.hasReader(stream)
+		return pressure.lacksReserve || pressure.lacksReaderReserve && in.PeerSaved > admission.SmallStreamBytes || in.CountHeldBytes() > p.shard.machine.GetHoldBackBytes(stream) || !p.hasReader(stream)
 	}
 }
 
