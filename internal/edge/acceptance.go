@@ -24,7 +24,7 @@ func (s *stream) commitAcceptance(ctx context.Context, record tcpsplice.Record) 
 	if err != nil {
 		return err
 	}
-	return s.attachment.SaveConnection(ctx, custody.Attach{Connection: record.Encode(), IsEstablished: true})
+	return s.attachment.SaveConnection(ctx, custody.Attach{Connection: s.encodeAcceptedConnection(record), IsEstablished: true})
 }
 
 // resumeHandshake completes the handshake that an earlier edge committed. After errNotAccepted, the stream may be dialled.

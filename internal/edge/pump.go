@@ -40,8 +40,7 @@ type commitPoint struct {
 // startPump has endConnection called on another goroutine when the connection ends.
 func (s *stream) startPump() {
 	if info := s.attachment.GetInfo(); s.ticket == nil && s.peer.isPayload() && !info.ID.IsFromSpace() {
-		status, _ := s.attachment.GetStatus()
-		s.ticket = s.peer.pacer.AdoptLogin(info.Spec.PayloadAddress.Port(), status.Delivered, status.Saved)
+		s.adoptLogin()
 	}
 	p := &pump{stream: s, cut: cutTimer{policy: &s.peer.edge.policy}, isPaced: s.ticket != nil}
 	p.delivery.lifetime = s.attachment.GetInfo().Spec.Lifetime
@@ -95,6 +94,7 @@ func (p *pump) advanceConnection() (isEnded bool, err error) {
 	if p.confirmInTurn() {
 		p.saveBytes(&status)
 		p.saveFIN(&status)
+		p.saveLogin()
 	}
 	p.leaveQueueIfAccepted(&status, state)
 	if state.Acked != p.reported.Acked || state.IsFINAcked != p.reported.IsFINAcked {

@@ -25,6 +25,8 @@ type stream struct {
 	// ticket is nil unless this edge dialled, or has rebuilt what may be an SSH login. commitDuration is that of the latest commit of its handshake, or 0 before the first.
 	ticket         *dialpace.Ticket
 	commitDuration time.Duration
+	// login is nil unless the connection may be an SSH session with a payload.
+	login *savedLogin
 	// isHalfOpenReset says that the latest answer to a SYN was reset, and must not be committed.
 	isHalfOpenReset bool
 	// firstBytes, if not empty, is the start of the stream, which has yet to be written to conn.

@@ -46,6 +46,9 @@ const (
 	maxBannerBytes = 255
 )
 
+// MaxSavedExchangeCount is the highest exchangeCount that AdoptCountedLogin distinguishes.
+const MaxSavedExchangeCount = minLoginExchangeCount
+
 // sshPrefix starts each direction of an SSH connection (RFC 4253, section 4.2).
 var sshPrefix = []byte("SSH-")
 
@@ -121,14 +124,31 @@ func (p *Pacer) NewTicket(port uint16, wake func()) *Ticket {
 // AdoptLogin returns a ticket for a connection of an earlier process with these byte counts, or nil unless it may be an SSH login.
 // It counts as overdue. If it may have exchanged keys, it is idle once a later login shows that clients can answer.
 func (p *Pacer) AdoptLogin(port uint16, clientBytes, serverBytes uint64) *Ticket {
-	if port != sshPort || clientBytes+serverBytes > maxLoginBytes {
+	switch {
+	case port != sshPort:
+		return nil
+	case clientBytes > maxBannerBytes:
+		return p.AdoptCountedLogin(port, clientBytes, serverBytes, minLoginExchangeCount)
+	default:
+		return p.AdoptCountedLogin(port, clientBytes, serverBytes, 0)
+	}
+}
+
+// IsSSHPort reports whether the connections to port count as logins.
+func (p *Pacer) IsSSHPort(port uint16) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return port == sshPort || p.listeners[port] != nil && p.listeners[port].isSSH
+}
+
+// AdoptCountedLogin is AdoptLogin for an SSH connection whose result of CountExchanges was saved.
+func (p *Pacer) AdoptCountedLogin(port uint16, clientBytes, serverBytes uint64, exchangeCount int) *Ticket {
+	if clientBytes+serverBytes > maxLoginBytes {
 		return nil
 	}
 	adopted := p.NewTicket(port, func() {})
 	adopted.updateListener(func(l *listener) {
-		if l.overdue[adopted] = true; clientBytes > maxBannerBytes {
-			adopted.exchangeCount = minLoginExchangeCount
-		}
+		l.isSSH, l.overdue[adopted], adopted.exchangeCount = true, true, exchangeCount
 		for other := range l.overdue { // Idle sessions must leave room for the login that tests them.
 			if len(l.overdue) > maxLoginCount && other.exchangeCount >= minLoginExchangeCount {
 				delete(l.overdue, other)
@@ -164,6 +184,16 @@ func (t *Ticket) updateListener(modify func(*listener)) {
 func (t *Ticket) CountDials() (count int) {
 	t.updateListener(func(l *listener) { count = l.ticketCount })
 	return count
+}
+
+// CountExchanges returns the number of replies that have followed new bytes of the client, also once the ticket is closed. It accepts a nil receiver.
+func (t *Ticket) CountExchanges() int {
+	if t == nil {
+		return 0
+	}
+	t.pacer.mutex.Lock()
+	defer t.pacer.mutex.Unlock()
+	return t.exchangeCount
 }
 
 // CountSlots returns the number of handshakes that RecordStall may cause to be repeated.
