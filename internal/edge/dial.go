@@ -270,6 +270,9 @@ func (s *stream) saveHandshake(ctx context.Context, record tcpsplice.Record, sta
 	for wasLocked := false; ; {
 		status, changed := s.attachment.GetStatus()
 		if !status.IsConnectLocked && !s.peer.edge.isStopping.Load() && s.order.mayCommit() {
+			if s.requeueDial() {
+				return errSuspended
+			}
 			if isCommitted, err := s.commitInTurn(ctx, record); isCommitted || err != nil {
 				return err
 			}

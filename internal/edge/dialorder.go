@@ -41,6 +41,13 @@ func (p *peer) getDialQueue(class orderClass) *dialQueue {
 	return p.dials[class]
 }
 
+func (p *peer) findSilentTargets(class orderClass) map[dialorder.Target]bool {
+	q := p.getDialQueue(class)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.order.FindSilentTargets()
+}
+
 const retractionWeight = math.MaxInt32
 
 // dialQueue lets the goroutines of one orderClass share a dialorder.Queue.

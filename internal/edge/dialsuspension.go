@@ -42,12 +42,14 @@ func (s *stream) waitForAnswer(ctx context.Context) (tcpsplice.Record, error) {
 // suspendDial frees the stream, and reports true, if its refused or silent dial is to be repeated much later.
 func (s *stream) suspendDial() bool {
 	info := s.attachment.GetInfo()
-	return s.peer.offers.suspendDial(time.Now(), info.ID, &info.Spec, func() {
-		s.ticket.Close()
-		s.conn.Drop()
-		s.order.leaveQueue()
-		s.freeAttachment()
-	})
+	return s.peer.offers.suspendDial(time.Now(), info.ID, &info.Spec, s.freeDial)
+}
+
+func (s *stream) freeDial() {
+	s.ticket.Close()
+	s.conn.Drop()
+	s.order.leaveQueue()
+	s.freeAttachment()
 }
 
 // suspendDial accepts only a target's latest dial, so that its dials keep their order. No offer starts until freeDial has returned.
@@ -61,8 +63,10 @@ func (q *offerQueue) suspendDial(now time.Time, id fleet.StreamID, spec *custody
 	if target.removeEndedDials(); len(target.dials) == 0 || target.dials[len(target.dials)-1].stream != id {
 		return false
 	}
+	suspended := target.dials[len(target.dials)-1].offer
+	suspended.wasSuspended = true
 	freeDial()
-	if q.isQueued[id], target.suspended = true, slices.Insert(target.suspended, 0, id); target.suspendedAt.IsZero() {
+	if q.isQueued[id], target.suspended = true, slices.Insert(target.suspended, 0, suspended); target.suspendedAt.IsZero() {
 		target.suspendedAt, waiting.suspended = now, append(waiting.suspended, target)
 	}
 	return true
@@ -87,8 +91,8 @@ func (q *offerQueue) resumeOldestTargets(now time.Time, class orderClass, start 
 }
 
 func (q *offerQueue) resumeTarget(class orderClass, target *targetCounts, start dialStarter) {
-	for _, id := range target.suspended {
-		q.startOffer(class, offer{id, target}, start)
+	for _, suspended := range target.suspended {
+		q.startOffer(class, suspended, start)
 	}
 	target.suspended = nil
 }

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,9 @@ import (
 const (
 	// maxActiveDialCount limits the dials of one orderClass to one target, each of which holds goroutines and a half-open connection.
 	maxActiveDialCount = 128
-	// dialStallTimeout is how long a class's dials may all wait before an offer for another target may test whether their port is silent.
+	// While a class has maxClassDialCount dials, only a target without any gets one.
+	maxClassDialCount = 16 * maxActiveDialCount
+	// dialStallTimeout is how long a class's dials may all wait before probes of another offer's target test whether their port is silent.
 	dialStallTimeout = time.Second
 	// minTargetLimit bounds the targets that one orderClass dials. The limit doubles in each dialStallTimeout in which all of them are silent,
 	// up to maxTargetLimit. Further targets then get probes (targetprobe.go).
@@ -24,6 +27,9 @@ const (
 type offer struct {
 	stream fleet.StreamID
 	target *targetCounts
+	// sequence orders the offers of a class.
+	sequence     uint64
+	wasSuspended bool
 }
 
 type targetCounts struct {
@@ -32,7 +38,7 @@ type targetCounts struct {
 	dialCount  atomic.Int64
 	// dials has the target's dials in order, and some that have ended. The streams in suspended follow them.
 	dials     []*startedDial
-	suspended []fleet.StreamID
+	suspended []offer
 	// suspendedAt is zero unless the target is in classOffers.suspended.
 	suspendedAt time.Time
 	// probeRank orders the targets for their next probe, lowest first.
@@ -40,8 +46,12 @@ type targetCounts struct {
 }
 
 type startedDial struct {
-	stream   fleet.StreamID
-	hasEnded atomic.Bool
+	offer
+	// startSequence orders the dials of a class.
+	startSequence uint64
+	// isInOrder says that requeueDial has let the dial commit.
+	isInOrder bool
+	hasEnded  atomic.Bool
 }
 
 // dialStarter starts a dial, which calls onLeave when it has ended.
@@ -52,6 +62,8 @@ type dialStarter = func(id fleet.StreamID, class orderClass, onLeave func())
 type offerQueue struct {
 	// isOfDevice lifts maxActiveDialCount, which would limit the rate of connections over a long path.
 	isOfDevice bool
+	// findSilentTargets returns the targets of a class that later streams to other targets may overtake.
+	findSilentTargets func(orderClass) map[dialorder.Target]bool
 
 	mutex    sync.Mutex
 	classes  map[orderClass]*classOffers
@@ -66,7 +78,13 @@ type classOffers struct {
 	startedAt time.Time
 	// activeTargetCount counts the targets that have a dial.
 	activeTargetCount atomic.Int64
+	dialCount         atomic.Int64
 	targetLimit       int64
+	// isBlocked says that an offer waits behind one for another target, which is full but not proven silent.
+	isBlocked bool
+	// hasSkippedOffers says that the dials may not be in the order of their offers.
+	hasSkippedOffers bool
+	lastSequence     uint64
 	// suspended has the targets with suspended dials, oldest first.
 	suspended []*targetCounts
 	resumedAt time.Time
@@ -76,7 +94,10 @@ type classOffers struct {
 }
 
 func newOfferQueue() *offerQueue {
-	return &offerQueue{classes: map[orderClass]*classOffers{}, isQueued: map[fleet.StreamID]bool{}, changed: make(chan struct{}, 1)}
+	return &offerQueue{
+		classes: map[orderClass]*classOffers{}, isQueued: map[fleet.StreamID]bool{}, changed: make(chan struct{}, 1),
+		findSilentTargets: func(orderClass) map[dialorder.Target]bool { return nil },
+	}
 }
 
 func (q *offerQueue) addOffer(id fleet.StreamID, spec *custody.Spec) {
@@ -86,7 +107,8 @@ func (q *offerQueue) addOffer(id fleet.StreamID, spec *custody.Spec) {
 		return
 	}
 	waiting, target := q.findTarget(spec)
-	q.isQueued[id], waiting.offers = true, append(waiting.offers, offer{id, target})
+	waiting.lastSequence++
+	q.isQueued[id], waiting.offers = true, append(waiting.offers, offer{stream: id, target: target, sequence: waiting.lastSequence})
 	target.offerCount++
 	waiting.prioritizeProbe(target)
 	sendSignal(q.changed)
@@ -121,27 +143,61 @@ func (q *offerQueue) startDials(now time.Time, start dialStarter) (hasMore bool)
 		case isStalled && len(waiting.offers) > 0:
 			waiting.targetLimit = min(2*activeCount, maxTargetLimit)
 		}
-		for len(waiting.offers) > 0 {
-			next := waiting.offers[0]
-			blocksOtherTarget, dialCount := isStalled && next.target.offerCount < len(waiting.offers), next.target.dialCount.Load()
-			if dialCount >= maxActiveDialCount && !q.isOfDevice && !blocksOtherTarget || dialCount == 0 && waiting.activeTargetCount.Load() >= waiting.targetLimit {
-				break
-			}
-			waiting.offers, waiting.startedAt = waiting.offers[1:], now
-			next.target.offerCount--
-			q.resumeTarget(class, next.target, start)
-			q.startOffer(class, next, start)
-		}
+		q.startOffers(now, class, start)
 		hasMore = q.resumeOldestTargets(now, class, start) || len(waiting.offers) > 0 || hasMore
 	}
 	return hasMore
 }
 
+// isFull reports whether a target's next offer must wait for the end of a dial.
+func (q *offerQueue) isFull(waiting *classOffers, target *targetCounts) bool {
+	dialCount := target.dialCount.Load()
+	return !q.isOfDevice && (dialCount >= maxActiveDialCount || dialCount > 0 && waiting.dialCount.Load() >= maxClassDialCount)
+}
+
+// startOffers starts a class's offers in order. It skips only those of a target that is both full and silent.
+func (q *offerQueue) startOffers(now time.Time, class orderClass, start dialStarter) {
+	waiting := q.classes[class]
+	findSilentTargets := sync.OnceValue(func() map[dialorder.Target]bool { return q.findSilentTargets(class) })
+	// Dials end concurrently, so isSkipped keeps a target's later offers behind a skipped one.
+	isSkipped, remainingCount := map[*targetCounts]bool{}, len(waiting.offers)
+	waiting.hasSkippedOffers = waiting.hasSkippedOffers && (waiting.dialCount.Load() > 0 || len(waiting.suspended) > 0)
+	var index, keptCount int
+	for waiting.isBlocked = false; remainingCount > 0; index++ {
+		next := waiting.offers[index]
+		if !isSkipped[next.target] && q.isFull(waiting, next.target) {
+			if hasOthers := next.target.offerCount < remainingCount; !hasOthers || !findSilentTargets()[next.target.key] {
+				waiting.isBlocked = hasOthers
+				break
+			}
+			isSkipped[next.target], remainingCount = true, remainingCount-next.target.offerCount
+		}
+		if isSkipped[next.target] {
+			waiting.offers[keptCount], keptCount = next, keptCount+1
+			continue
+		}
+		if next.target.dialCount.Load() == 0 && waiting.activeTargetCount.Load() >= waiting.targetLimit {
+			break
+		}
+		waiting.startedAt, waiting.hasSkippedOffers, remainingCount = now, waiting.hasSkippedOffers || keptCount > 0, remainingCount-1
+		next.target.offerCount--
+		q.resumeTarget(class, next.target, start)
+		q.startOffer(class, next, start)
+	}
+	if keptCount == 0 {
+		waiting.offers = waiting.offers[index:]
+	} else {
+		waiting.offers = slices.Delete(waiting.offers, keptCount, index)
+	}
+}
+
 func (q *offerQueue) startOffer(class orderClass, next offer, start dialStarter) {
-	waiting, target, dial := q.classes[class], next.target, &startedDial{stream: next.stream}
+	waiting, target := q.classes[class], next.target
+	waiting.lastSequence++
+	dial := &startedDial{offer: next, startSequence: waiting.lastSequence}
 	delete(q.isQueued, next.stream)
 	dialCount := target.dialCount.Add(1)
-	if dialCount == 1 {
+	if waiting.dialCount.Add(1); dialCount == 1 {
 		waiting.activeTargetCount.Add(1)
 	}
 	if int64(len(target.dials)) >= 2*dialCount {
@@ -149,6 +205,7 @@ func (q *offerQueue) startOffer(class orderClass, next offer, start dialStarter)
 	}
 	target.dials = append(target.dials, dial)
 	start(next.stream, class, sync.OnceFunc(func() {
+		waiting.dialCount.Add(-1)
 		if dial.hasEnded.Store(true); target.dialCount.Add(-1) == 0 {
 			waiting.activeTargetCount.Add(-1)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -37,9 +38,14 @@ func TestOffersWaitForActiveDialsUnlessThoseBlockAnotherPort(t *testing.T) {
 	requireStarted(0, maxActiveDialCount+1)
 	addOffer(offerCount, 8)
 	requireStarted(0, maxActiveDialCount+1)
-	requireStarted(dialStallTimeout, offerCount+1)
+	requireStarted(dialStallTimeout, maxActiveDialCount+1)
+	if len(queue.startProbing(now)) != 1 {
+		t.Fatal("the blocked offer starts no probes")
+	}
+	queue.findSilentTargets = func(orderClass) map[dialorder.Target]bool { return map[dialorder.Target]bool{{Port: 7}: true} }
+	requireStarted(0, maxActiveDialCount+2)
 	addOffer(offerCount+1, 8)
-	requireStarted(0, offerCount+2)
+	requireStarted(0, maxActiveDialCount+3)
 }
 
 func TestRefusedDialsToManyPortsAreSuspendedInOrder(t *testing.T) {
@@ -98,5 +104,21 @@ func TestDialsToSilentPortsAreBoundedForEachClass(t *testing.T) {
 	}
 	if expected := [2]int{maxTargetLimit, 1}; dialCounts != expected {
 		t.Errorf("the engineers have %v dials, expected %v", dialCounts, expected)
+	}
+}
+
+func TestDialsToSeveralFullSilentPortsAreBounded(t *testing.T) {
+	const portCount = 100
+	queue, isSilent := newOfferQueue(), map[dialorder.Target]bool{}
+	queue.findSilentTargets = func(orderClass) map[dialorder.Target]bool { return isSilent }
+	for number := range uint64(portCount * maxActiveDialCount) {
+		port := uint16(number / maxActiveDialCount)
+		isSilent[dialorder.Target{Port: port}] = true
+		queue.addOffer(fleet.StreamID{Number: number}, &custody.Spec{PayloadAddress: netip.AddrPortFrom(netip.IPv4Unspecified(), port)})
+	}
+	dialCount := 0
+	queue.startDials(time.Now(), func(fleet.StreamID, orderClass, func()) { dialCount++ })
+	if expected := maxClassDialCount + portCount - maxClassDialCount/maxActiveDialCount; dialCount != expected {
+		t.Errorf("%d dials have started, expected %d", dialCount, expected)
 	}
 }

@@ -76,6 +76,7 @@ func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *
 	}
 	p.offers, p.outputFragments.IsOfLink = newOfferQueue(), true
 	p.pacer.IsDistant, p.offers.isOfDevice = !p.isPayload(), !p.isPayload()
+	p.offers.findSilentTargets = p.findSilentTargets
 	p.ctx, p.cancel = context.WithCancelCause(p.edge.ctx)
 	return p
 }

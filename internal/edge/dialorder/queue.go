@@ -125,6 +125,17 @@ func (q *Queue) RemoveDial(dial *Dial) {
 // GetFirstDial returns the earliest dial, or nil.
 func (q *Queue) GetFirstDial() *Dial { return q.first }
 
+// FindSilentTargets returns the targets that have a silent dial.
+func (q *Queue) FindSilentTargets() map[Target]bool {
+	isSilent := map[Target]bool{}
+	for dial := q.first; dial != nil; dial = dial.next {
+		if dial.IsSilent() {
+			isSilent[dial.target] = true
+		}
+	}
+	return isSilent
+}
+
 // MaySendSYN reports whether every earlier dial has sent its first SYN.
 func (q *Queue) MaySendSYN(dial *Dial) bool {
 	return dial.previous == nil || dial.previous.stage != stageOffered

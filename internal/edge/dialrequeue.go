@@ -1,0 +1,59 @@
+package edge
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// This file restores the order of a dial that started ahead of a silent target's offers, if that target answers before the dial's commit.
+
+// requeueDial frees the stream, and reports true, if its answered dial must wait for an earlier stream as an offer. It is called in the dial's turn to commit.
+func (s *stream) requeueDial() bool {
+	info := s.attachment.GetInfo()
+	return s.peer.offers.requeueDial(info.ID, &info.Spec, func() {
+		s.conn.ResetHalfOpen()
+		s.freeDial()
+	})
+}
+
+// requeueDial decides once for each dial, so it frees none that was committed. No offer starts until freeDial has returned.
+func (q *offerQueue) requeueDial(id fleet.StreamID, spec *custody.Spec, freeDial func()) (isRequeued bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	waiting, target := q.findTarget(spec)
+	if !waiting.hasSkippedOffers {
+		return false
+	}
+	index := slices.IndexFunc(target.dials, func(dial *startedDial) bool { return dial.stream == id && !dial.hasEnded.Load() })
+	if index < 0 {
+		return false
+	}
+	dial := target.dials[index]
+	if dial.isInOrder = dial.isInOrder || !q.isAheadOfEarlierStream(buildOrderClass(spec), dial); dial.isInOrder {
+		return false
+	}
+	freeDial()
+	index, _ = slices.BinarySearchFunc(waiting.offers, dial.offer, func(a, b offer) int { return cmp.Compare(a.sequence, b.sequence) })
+	q.isQueued[id], waiting.offers = true, slices.Insert(waiting.offers, index, offer{stream: id, target: target, sequence: dial.sequence})
+	target.offerCount++
+	return true
+}
+
+// isAheadOfEarlierStream reports whether a stream that dial may not overtake is still an offer, or has started after it.
+func (q *offerQueue) isAheadOfEarlierStream(class orderClass, dial *startedDial) bool {
+	waiting, isSilent := q.classes[class], q.findSilentTargets(class)
+	mustPrecede := func(other offer) bool {
+		return other.sequence < dial.sequence && (other.target == dial.target || !other.wasSuspended && !isSilent[other.target.key])
+	}
+	for _, target := range waiting.targets {
+		for _, other := range target.dials {
+			if other.startSequence > dial.startSequence && !other.hasEnded.Load() && mustPrecede(other.offer) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(waiting.offers, mustPrecede)
+}
