@@ -65,3 +65,25 @@ func TestLoginsOfAnEarlierProcessAreCounted(t *testing.T) {
 		})
 	}
 }
+
+func TestResumedLoginsAreNotIdleSessions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pacer Pacer
+		var tickets []*Ticket
+		for range maxLoginCount {
+			tickets = append(tickets, pacer.AdoptCountedLogin(sshPort, 1000, 1000, 1))
+		}
+		for _, ticket := range tickets {
+			for index := range uint64(minLoginExchangeCount) {
+				ticket.RecordReply(1001 + index)
+			}
+		}
+		if count := startLogins(&pacer, 1); count != 0 {
+			t.Errorf("%d logins started beside %d that are authenticating, expected 0", count, maxLoginCount)
+		}
+		time.Sleep(2 * loginTimeout)
+		if count := startLogins(&pacer, 5); count != maxLoginCount {
+			t.Errorf("%d logins started beside idle sessions, expected %d", count, maxLoginCount)
+		}
+	})
+}

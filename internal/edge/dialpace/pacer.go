@@ -34,7 +34,7 @@ const (
 	sshPort = 22
 	// maxLoginCount is below the 10 unauthenticated connections from which OpenSSH drops new ones by default.
 	maxLoginCount = 8
-	// Authentication is encrypted, so a login counts as finished after loginExchangeCount replies. After loginTimeout it is overdue: idle or stalled.
+	// Authentication is encrypted, so a login counts as finished after loginExchangeCount replies. After loginTimeout without one it is overdue: idle or stalled.
 	loginExchangeCount = 8
 	loginTimeout       = 30 * time.Second
 	// The banner, the key exchange, the service request and one attempt take minLoginExchangeCount replies. A login that gets that
@@ -148,7 +148,7 @@ func (p *Pacer) AdoptCountedLogin(port uint16, clientBytes, serverBytes uint64, 
 	}
 	adopted := p.NewTicket(port, func() {})
 	adopted.updateListener(func(l *listener) {
-		l.isSSH, l.overdue[adopted], adopted.exchangeCount = true, true, exchangeCount
+		l.isSSH, l.overdue[adopted], adopted.exchangeCount, adopted.repliedOffset = true, true, exchangeCount, clientBytes
 		for other := range l.overdue { // Idle sessions must leave room for the login that tests them.
 			if len(l.overdue) > maxLoginCount && other.exchangeCount >= minLoginExchangeCount {
 				delete(l.overdue, other)
@@ -266,10 +266,17 @@ func (t *Ticket) StartCompletion() (isStarted bool) {
 		if l.isQueueShort() && l.acceptedCount > 0 && (!t.pacer.IsDistant || l.window < fastWindow) {
 			l.window = min(l.window+windowIncrement, maxWindow)
 		}
-		l.completedCount, l.loginCount = l.completedCount+1, l.loginCount+1
-		t.sequence, t.loginTimer = l.completedCount, time.AfterFunc(loginTimeout, func() { t.updateListener(t.markOverdue) })
+		l.completedCount++
+		t.sequence = l.completedCount
+		t.startLoginTimer(l)
 	})
 	return isStarted
+}
+
+// startLoginTimer counts the connection in loginCount for another loginTimeout.
+func (t *Ticket) startLoginTimer(l *listener) {
+	t.finishLogin(l)
+	l.loginCount, t.loginTimer = l.loginCount+1, time.AfterFunc(loginTimeout, func() { t.updateListener(t.markOverdue) })
 }
 
 func (t *Ticket) markOverdue(l *listener) {
@@ -295,7 +302,7 @@ func (t *Ticket) RecordReply(ackedBytes uint64) (isActive bool) {
 	t.updateListener(func(l *listener) {
 		if l.acceptedCount = max(l.acceptedCount, t.sequence); ackedBytes > t.repliedOffset {
 			t.exchangeCount, t.repliedOffset = t.exchangeCount+1, ackedBytes
-			if t.exchangeCount == minLoginExchangeCount {
+			if t.startLoginTimer(l); t.exchangeCount == minLoginExchangeCount {
 				maps.DeleteFunc(l.overdue, func(other *Ticket, _ bool) bool { return other != t && other.exchangeCount >= minLoginExchangeCount })
 			}
 		}
