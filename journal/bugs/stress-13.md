@@ -33,14 +33,19 @@ If a waiting offer's target answers, its answers prove the dials silent by the u
 | Two streams to a scanned port that opens | 2.7 s | 16 s |
 | That engineer's command once the ports refuse | over 60 s | 0.1 s |
 
-**Cost.** The two slower rows, which need over 2,048 silent ports of one engineer, payload and priority. The limit counts targets: it does not bound the dials to one silent port while a stream to another port waits behind them.
+**Cost.** The two slower rows, which need over 2,048 silent ports of one engineer, payload and priority.
 
 ## One silent port
 
-Status: open, as the expected failure `stress-13`.
-
 **Symptom.** 20,000 streams to one port that drops its SYNs took 872 MiB on board with one stream to another port behind them, and 154 MiB without it. That stream connected 5 s after AOS.
 
-**Cause.** `offerQueue.startDials` starts offers only in order, so it lifts the limit of 128 dials for one target to reach an offer for another.
+**Cause.** `offerQueue.startDials` started offers only in order, so it lifted the limit of 128 dials for one target to reach an offer for another.
 
-No fix was tried. Skipping the offers is not enough: they would lose their order if the payload is only off.
+**Fix.** The limit holds. The other target gets probes, whose answers prove the dials silent by the usual rule, and only then are the silent target's offers skipped. A payload that is off answers no probe, so nothing is skipped.
+While a class has 2,048 dials, a further target gets one at a time, which also bounds many ports with 128 streams each.
+
+Skipping alone lost the order if both ports were closed and then opened: the later dial was ahead of the skipped streams. So in its turn to commit, such a dial becomes an offer again unless their target is still silent (`edge/dialrequeue.go`).
+
+**Test.** `TestStreamOvertakesASilentPortWithoutDiallingAllOfItsStreams`, `TestSkippedStreamsRegainTheirOrderWhenTheirPortOpens`, `TestDialsToSeveralFullSilentPortsAreBounded`. On the executables, the peak was 146 MiB, and the other stream still connected 5 s after AOS.
+
+**Cost.** A port whose stream waits behind over 128 stalled ones gets up to five probes a second.

@@ -82,6 +82,7 @@ def check_overlap_without_permit(cluster, is_control):
 
 
 def measure_longest_silence(connection, end_time):
+    connection.recv(1)
     longest_s, heard_at = 0, time.time()
     connection.settimeout(0.2)
     while time.time() < end_time:
@@ -120,12 +121,18 @@ def check_paused_sender(cluster, is_control):
 
 
 def check_missed_pass(cluster, is_control):
-    """K27: a missed pass doubles the gap (not with --control), beyond the 512 held-back bytes."""
-    return check_upload_silence(cluster, 17 if is_control else 34, lambda client, _: client.sendall(bytes(5_000_000)))
+    """K27: a missed pass doubles the gap (not with --control), beyond the 512 bytes that are held back of an upload with 16 kB on board."""
+    def write_bytes(client, los_time):
+        sleep_until(los_time - 3)
+        for _ in range(40):
+            client.sendall(bytes(550))
+            time.sleep(0.1)
+
+    return check_upload_silence(cluster, 17 if is_control else 34, write_bytes)
 
 
 def check_stalled_logins(cluster, is_control):
-    """K27: logins stall in their key exchange, the spacecraft restarts (not with --control), another login succeeds, and more stall."""
+    """K27: logins stall in their authentication (--control: in their key exchange), the spacecraft restarts, another login succeeds, and more stall."""
     cluster.start_tunnel("a1")
     listener, accepted, clients = cluster.listen_tcp("sat-001", 22), [], []
 
@@ -151,10 +158,9 @@ def check_stalled_logins(cluster, is_control):
     start_thread(accept_connections)
     start_pass(cluster)
     for _ in range(7):
-        start_login(1)
-    if not is_control:
-        time.sleep(2)
-        restart_node(cluster, "sat-001", signal.SIGTERM)
+        start_login(1 if is_control else 4)
+    time.sleep(2)
+    restart_node(cluster, "sat-001", signal.SIGTERM)
     start_login(9)
     for _ in range(8):
         start_login(0)
