@@ -82,7 +82,6 @@ def check_overlap_without_permit(cluster, is_control):
 
 
 def measure_longest_silence(connection, end_time):
-    connection.recv(1)
     longest_s, heard_at = 0, time.time()
     connection.settimeout(0.2)
     while time.time() < end_time:
@@ -121,12 +120,10 @@ def check_paused_sender(cluster, is_control):
 
 
 def check_missed_pass(cluster, is_control):
-    """K27: a missed pass doubles the gap (not with --control), beyond the 512 bytes that are held back of an upload with 16 kB on board."""
-    def write_bytes(client, los_time):
-        sleep_until(los_time - 3)
-        for _ in range(40):
-            client.sendall(bytes(550))
-            time.sleep(0.1)
+    """K27: a missed pass doubles the gap (not with --control), beyond the 512 bytes that are held back of an upload that waits behind another."""
+    def write_bytes(client, _):
+        send_stream(cluster, bytes(5_000_000), port=8999, priority="expedited")
+        client.sendall(bytes(5_000_000))
 
     return check_upload_silence(cluster, 17 if is_control else 34, write_bytes)
 
