@@ -74,3 +74,6 @@ The two that required success for an idle session are now the expected failure o
 
 The fix of [standby-2](bugs/standby-2.md) compares a pass's end with the time of a save, so two fixtures needed real times. `estimateTestTime` (shard) is 1,000 days after 1970, not 1,000 hours, at which custody took each deadline for a relative one.
 The passes of `TestOnlyAnEstimateAfterThePreviousPassReportsADelay` now follow its save, instead of ending in 1970. No assertion changed.
+
+`TestOffersWaitForActiveDialsUnlessThoseBlockAnotherPort` expected every offer of a stalled port to dial once another port's offer waited, which is the bug [stress-13](bugs/stress-13.md#one-silent-port). It now expects probes, and then only the other port's dials.
+The expected failures of [longgap-1](bugs/longgap-1.md) and [longgap-6](bugs/longgap-6.md) held after their fixes, and now show what remains: a stall in the authentication, and an upload that waits behind another.
