@@ -27,6 +27,24 @@ Yields are means, with the worst pass in brackets.
 - **The failover stall** was longer in two pairs and shorter in three. Each run's longest was a download.
 - **Seed 102** kept the promises twice. An earlier version had broken P3 in the field workload on machines that were at most 17 % idle. These cores were over 40 % idle, so that condition was not repeated.
 
+## Alternating runs
+
+73b1aa6 and 733a6d77 ran alternately on an otherwise idle machine of that type, with the first 120 s and the drain of seeds 501, 502 and 503.
+In each run, the standard and the field workload had 16 cores each. All twelve were valid, with no violation and no connection reset. Cells list the three seeds.
+
+| Figure | Standard, 73b1aa6 | Standard, 733a6d77 | Field, 73b1aa6 | Field, 733a6d77 |
+|---|---|---|---|---|
+| Uplink yield, mean | 0.9833, 0.9825, 0.9829 | 0.9835, 0.9830, 0.9827 | 0.9823, 0.9828, 0.9840 | 0.9837, 0.9829, 0.9840 |
+| Uplink yield, worst | 0.981, 0.979, 0.977 | 0.978, 0.975, 0.977 | 0.976, 0.978, 0.981 | 0.980, 0.980, 0.979 |
+| Downlink yield, mean | 0.9801, 0.9794, 0.9801 | 0.9796, 0.9807, 0.9788 | 0.9638, 0.9645, 0.9654 | 0.9630, 0.9663, 0.9665 |
+| Command delay p99, s | 0.29, 0.26, 0.28 | 0.28, 0.26, 0.27 | 0.08, 0.07, 0.08 | 0.09, 0.08, 0.08 |
+| Live command delay p99, s | 0.15, 0.09, 0.16 | 0.10, 0.13, 0.09 | 0.20, 0.21, 0.27 | 0.17, 0.18, 0.73 |
+| Failover stall, s | 0.62, 0.67, 0.69 | 0.55, 0.76, 0.63 | 0.89, 0.99, 1.72 | 0.82, 1.28, 1.33 |
+| CPU, s/GB | 52.3, 48.4, 49.8 | 50.6, 51.4, 47.5 | 69.3, 68.6, 67.9 | 69.8, 70.5, 66.0 |
+| RSS with the drain, MiB | 421, 421, 422 | 423, 424, 424 | 421, 437, 421 | 492, 530, 582 |
+
+Only the memory in the field workload's drain is clearly worse on all three seeds, by 71 to 161 MiB. These runs show no difference in CPU time or mean yield beyond that between seeds.
+
 ## Not measured
 
 - Five more pairs of 120 s runs (022fb56 on seeds 401 to 403, and 73b1aa6 on 402 and 403) hit a timeout of 400 s, and left no report. That timeout was too short: batch 0 took 394 s with its drain.
