@@ -39,7 +39,7 @@ type RecoveryStep struct {
 }
 
 // RecoveryRevision is the latest RecoveryStep.Revision.
-const RecoveryRevision = 1
+const RecoveryRevision = 2
 
 // StationLog is a part of the change log that a station has stored.
 type StationLog struct {
@@ -212,7 +212,7 @@ func (s *State) replayChange(entry loggedChange, revision uint8, now fleet.Time)
 	}
 	if entry.Change == nil {
 		s.deriveRecovery()
-	} else if err := s.removeContacts(&entry.Change.Remove, now); err != nil {
+	} else if err := s.removeContacts(&entry.Change.Remove, revision, now); err != nil {
 		return err
 	} else if _, err := s.applyRegistryChange(*entry.Change, entry.Time); err != nil {
 		return err
@@ -242,7 +242,7 @@ func keepCurrentShards(current *fleet.Registry, change *RegistryChange) {
 }
 
 // removeContacts deletes the contacts of removed nodes. The log has no plan changes, so the backup's plan may still have them.
-func (s *State) removeContacts(removed *fleet.Records, now fleet.Time) error {
+func (s *State) removeContacts(removed *fleet.Records, revision uint8, now fleet.Time) error {
 	isRemoved := map[string]bool{}
 	for _, row := range removed.Stations {
 		isRemoved[row.Name] = true
@@ -256,7 +256,11 @@ func (s *State) removeContacts(removed *fleet.Records, now fleet.Time) error {
 		return nil
 	}
 	contacts := slices.DeleteFunc(s.view.Plan.CopyContacts(), func(contact fleet.Contact) bool { return isRemoved[contact.Station] || isRemoved[contact.Spacecraft] })
-	command, _, err := PreparePlanChange(s.view, PlanChange{Contacts: contacts, Horizon: s.view.Plan.GetHorizon(), IsForced: true, Comment: "restore"}, now)
+	horizon := s.view.Plan.GetStatedHorizon()
+	if revision < 2 {
+		horizon = s.view.Plan.GetHorizon()
+	}
+	command, _, err := PreparePlanChange(s.view, PlanChange{Contacts: contacts, Horizon: horizon, IsForced: true, Comment: "restore"}, now)
 	if err != nil {
 		return err
 	}

@@ -317,3 +317,19 @@ func TestRestoreWaitsForTheReportOfEveryGateway(t *testing.T) {
 		}
 	}
 }
+
+func TestReplayedRemovalOfTheLastContactStatesNoHorizon(t *testing.T) {
+	for revision, isStated := range map[uint8]bool{1: true, RecoveryRevision: false} {
+		original := newLoggingState(t)
+		backup := original.ExportRegistry()
+		backup.Horizon = 0
+		restored := restoreBackup(t, backup, 1)
+		changeRegistry(t, original, RegistryChange{Remove: fleet.Records{Stations: []fleet.Station{{Name: "gs-2"}}}})
+		log := SelectStationLog(original.view.Registry.ChangeLog, restored.view.Registry.GetLastChange().Version)
+		log.Station = "gs-1"
+		changeRegistry(t, restored, RegistryChange{Recovery: &RecoveryStep{StationLog: &log, Revision: revision}})
+		if count, horizon := restored.view.Plan.CountContacts(), restored.view.Plan.GetStatedHorizon(); count != 1 || (horizon != 0) != isStated {
+			t.Errorf("revision %d leaves %d contacts and the stated horizon %d, expected 1 contact and isStated %t", revision, count, horizon, isStated)
+		}
+	}
+}

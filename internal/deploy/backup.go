@@ -58,6 +58,13 @@ func (d *Directory) readBackup(path string) (content control.Bootstrap, err erro
 			return content, fmt.Errorf("%s: %w", path, err)
 		}
 	}
+	var latestEnd fleet.Time
+	for _, contact := range content.Contacts {
+		latestEnd = max(latestEnd, contact.End)
+	}
+	if content.Horizon == latestEnd { // A derived horizon would become a stated one without its contact.
+		content.Horizon = 0
+	}
 	if d.Records.Version > content.Records.Version {
 		registry := fleet.NewRegistry(d.Records)
 		content.Records, content.History = d.Records, d.History

@@ -203,3 +203,21 @@ func TestFirstBootstrapFilesAreReplacedWithThePeers(t *testing.T) {
 		t.Errorf("the bootstrap file has %+v, expected only the peers, with the added one", bootstrap.Records)
 	}
 }
+
+func TestRestoreKeepsOnlyAStatedHorizon(t *testing.T) {
+	directory, err := initializeExample(t, t.TempDir(), "", "")
+	requireSuccess(t, err)
+	records := directory.Records
+	directory.Records.Version++
+	const lastEnd = fleet.Time(2e9)
+	for horizon, expected := range map[fleet.Time]fleet.Time{lastEnd: 0, 1e9: 1e9, 3e9: 3e9} {
+		content, err := json.Marshal(control.Bootstrap{Records: records, Horizon: horizon, Contacts: []fleet.Contact{{Spacecraft: "removed", End: lastEnd}}})
+		requireSuccess(t, err)
+		path := filepath.Join(t.TempDir(), "backup.json")
+		requireSuccess(t, WriteJSONFile(path, BackupFile{api.Backup{Version: api.BackupVersion, Content: content}, directory.Authority.Certificate}))
+		restored, err := directory.readBackup(path)
+		if requireSuccess(t, err); len(restored.Contacts) != 0 || restored.Horizon != expected {
+			t.Errorf("the backup has %d contacts and the horizon %d, expected none and %d", len(restored.Contacts), restored.Horizon, expected)
+		}
+	}
+}

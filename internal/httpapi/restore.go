@@ -32,7 +32,7 @@ func (r *request) getBackup() (any, error) {
 			return nil, err
 		}
 		registry := fleet.NewRegistry(content.Records) // It may be later than r.plan.
-		content.Horizon = r.plan.GetHorizon()
+		content.Horizon = r.plan.GetStatedHorizon()
 		for _, contact := range r.plan.ListContacts(r.Clock.Now(), plan.MaxTime) {
 			if registry.GetStation(contact.Station) != nil && registry.GetSpacecraftByName(contact.Spacecraft) != nil {
 				content.Contacts = append(content.Contacts, *contact)

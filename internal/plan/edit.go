@@ -27,8 +27,8 @@ type Edit struct {
 	IsMerge bool
 	// Cancellations are also removed by a merge: by ID or, without one, by overlap on the same link.
 	Cancellations []fleet.Contact
-	// Horizon is the new horizon. 0 means the latest end of a contact, and in a
-	// merge no less than a horizon that was stated.
+	// Horizon is the new horizon. 0 means the latest end of a contact, but a
+	// merge keeps a stated horizon unless it adds a later contact.
 	Horizon fleet.Time
 	// Now, if not 0, prunes the contacts that ended more than Retention before it.
 	Now fleet.Time

@@ -32,8 +32,8 @@ func (t *timeline) getLatestEnd() fleet.Time {
 
 // computeDefaultHorizon returns the horizon after an edit that states none, and gives the spacecraft of targets those contacts.
 func (p *Plan) computeDefaultHorizon(targets map[string][]*fleet.Contact, isMerge bool) (horizon fleet.Time) {
-	if isMerge && p.isHorizonStated() {
-		horizon = p.horizon
+	if isMerge && p.isHorizonStated() && !p.addsContactAfterHorizon(targets) {
+		return p.horizon
 	}
 	for name, line := range p.bySpacecraft {
 		if _, isChanged := targets[name]; !isChanged {
@@ -44,6 +44,20 @@ func (p *Plan) computeDefaultHorizon(targets map[string][]*fleet.Contact, isMerg
 		horizon = max(horizon, findLatestEnd(contacts))
 	}
 	return horizon
+}
+
+// addsContactAfterHorizon reports whether a contact of targets is new or extended, and ends after the horizon.
+func (p *Plan) addsContactAfterHorizon(targets map[string][]*fleet.Contact) bool {
+	byID := map[fleet.ContactID]*fleet.Contact{}
+	for name, contacts := range targets {
+		indexByID(byID, p.bySpacecraft[name].listCandidates(p.horizon))
+		for _, contact := range contacts {
+			if existing := byID[contact.ID]; contact.End > p.horizon && (existing == nil || contact.End > existing.End) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // GetStatedHorizon returns the horizon if it holds for the whole fleet, and otherwise 0.

@@ -26,6 +26,8 @@ func TestHorizonBelongsToEachSpacecraft(t *testing.T) {
 		"distant booking":              {[]Edit{mergeContact("sat-1", -time.Hour), mergeContact("sat-2", 10*day)}, [2]time.Duration{0, 10*day + time.Minute}},
 		"after a stated horizon":       {[]Edit{{Horizon: now - 1}, mergeContact("sat-2", 10*day)}, [2]time.Duration{0, 10*day + time.Minute}},
 		"moved booking":                {[]Edit{mergeContact("sat-2", 10*day), mergeContact("sat-2", 9*day)}, [2]time.Duration{0, 9*day + time.Minute}},
+		"before a kept contact":        {[]Edit{{Horizon: now.Add(day), Contacts: mergeContact("sat-2", 2*day).Contacts}, mergeContact("sat-1", time.Hour)}, [2]time.Duration{day, day}},
+		"before a repeated contact":    {[]Edit{{Horizon: now.Add(day), Contacts: mergeContact("sat-2", 2*day).Contacts}, mergeContact("sat-2", 2*day)}, [2]time.Duration{day, day}},
 		"within a stated horizon":      {[]Edit{{Horizon: now.Add(3 * day)}, mergeContact("sat-2", 2*day)}, [2]time.Duration{3 * day, 3 * day}},
 	} {
 		t.Run(name, func(t *testing.T) {
