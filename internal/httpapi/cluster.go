@@ -95,8 +95,12 @@ func (r *request) getClusterState() (any, error) {
 			IsReachable: slices.ContainsFunc(status.Gateways, func(node api.NodeStatus) bool { return node.Name == record.Name && node.IsReachable }),
 		}
 		for _, placement := range r.registry.Groups {
-			if members := membersByGroup[placement.Group]; isMember(placement, members, record.Name) {
+			members, hasLeader := membersByGroup[placement.Group]
+			hasReplica := isMember(placement, members, record.Name)
+			if hasReplica {
 				gateway.ReplicaCount++
+			}
+			if hasReplica || !hasLeader { // Without a leader's answer, the placement may be outdated.
 				gateway.StopRisk = cmp.Or(gateway.StopRisk, findStopRisk(placement, members, status.Gateways, record.Name))
 			}
 		}

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -18,6 +19,32 @@ func TestStopIsUnsafeWhileTheOtherVotersArePartitioned(t *testing.T) {
 	for _, name := range names {
 		if risk := findStopRisk(fleet.Placement{Replicas: names}, members, gateways, name); (risk != "") != (name == "a") {
 			t.Errorf("the risk of stopping %s is %q, expected one only for a", name, risk)
+		}
+	}
+}
+
+// isolatedMonitor reaches no leader.
+type isolatedMonitor struct{ Monitor }
+
+func (isolatedMonitor) ListMembers(context.Context) map[fleet.GroupID]control.GroupMembers {
+	return nil
+}
+
+func (isolatedMonitor) GetStatus(context.Context) (api.Status, error) { return api.Status{}, nil }
+
+func TestIsolatedGatewayApprovesNoStop(t *testing.T) {
+	registry := fleet.NewRegistry(fleet.Records{
+		Gateways: []fleet.Gateway{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "drained"}},
+		Groups:   []fleet.Placement{{Replicas: []string{"a", "b", "c"}}},
+	})
+	caller := request{handler: &handler{Config: Config{Monitor: isolatedMonitor{}}}, registry: registry}
+	state, err := caller.getClusterState()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, gateway := range state.(api.ClusterState).Gateways {
+		if gateway.StopRisk == "" {
+			t.Errorf("%s is safe to stop, although no leader has confirmed its replicas", gateway.Name)
 		}
 	}
 }
