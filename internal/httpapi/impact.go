@@ -24,7 +24,7 @@ const (
 
 func forecastDelivery(contactPlan *plan.Plan, spacecraft string, stream *shard.BacklogStream, now fleet.Time) deliveryForecast {
 	forecast := forecastOnTime
-	for _, waiting := range []shard.BacklogByte{stream.First, stream.Last} {
+	for _, waiting := range stream.ListBytes() {
 		switch arrival, _ := contactPlan.EstimateDelivery(spacecraft, now, waiting.Position); {
 		case arrival == 0 && contactPlan.GetSpacecraftHorizon(spacecraft) < waiting.Deadline:
 			forecast = max(forecast, forecastBeyondHorizon)
@@ -43,7 +43,7 @@ type streamForecast struct {
 
 // forecastBacklog returns, by stream number, the forecasts of one spacecraft's backlog, which is sorted by last position.
 func forecastBacklog(contactPlan *plan.Plan, spacecraft string, backlog []shard.BacklogStream, now fleet.Time) map[uint64]streamForecast {
-	forecasts, dependencies := map[uint64]streamForecast{}, map[uint64]uint64{}
+	forecasts, streams := map[uint64]streamForecast{}, map[uint64]*shard.BacklogStream{}
 	var expiringBytes uint64
 	for _, stream := range backlog {
 		pendingBytes := stream.Last.Position - stream.First.Position + 1
@@ -51,18 +51,42 @@ func forecastBacklog(contactPlan *plan.Plan, spacecraft string, backlog []shard.
 		stream.Last.Position = stream.First.Position + pendingBytes - 1
 		arrival, _ := contactPlan.EstimateDelivery(spacecraft, now, stream.Last.Position)
 		number := stream.Info.ID.Number
-		forecasts[number], dependencies[number] = streamForecast{forecastDelivery(contactPlan, spacecraft, &stream, now), arrival}, stream.Dependency
+		forecasts[number], streams[number] = streamForecast{forecastDelivery(contactPlan, spacecraft, &stream, now), arrival}, &stream
 		if volumeBytes, _ := contactPlan.GetUplinkVolume(spacecraft, now, stream.Last.Deadline); volumeBytes < stream.Last.Position {
 			expiringBytes += min(stream.Last.Position-volumeBytes, pendingBytes)
 		}
 	}
 	// A dependency has a lower number.
-	for _, number := range slices.Sorted(maps.Keys(dependencies)) {
-		if dependency := forecasts[dependencies[number]]; dependency.forecast > forecasts[number].forecast {
+	for _, number := range slices.Sorted(maps.Keys(streams)) {
+		stream, own := streams[number], forecasts[number]
+		switch dependency := forecasts[stream.Dependency]; {
+		case dependency.forecast > own.forecast:
 			forecasts[number] = streamForecast{forecast: dependency.forecast}
+		case dependency.arrival != 0 && own.arrival != 0:
+			// The stream starts only after a downlink has reported the dependency's delivery.
+			reportTime := findDownlinkTime(contactPlan, spacecraft, dependency.arrival)
+			stream.First.Position, stream.Last.Position = 1, stream.Last.Position-stream.First.Position+1
+			arrival, _ := contactPlan.EstimateDelivery(spacecraft, reportTime, stream.Last.Position)
+			if arrival != 0 {
+				arrival = max(arrival, own.arrival)
+			}
+			forecasts[number] = streamForecast{max(own.forecast, forecastDelivery(contactPlan, spacecraft, stream, reportTime)), arrival}
 		}
 	}
 	return forecasts
+}
+
+// findDownlinkTime returns the first time, not before from, at which the spacecraft has a downlink, or plan.MaxTime.
+func findDownlinkTime(contactPlan *plan.Plan, spacecraft string, from fleet.Time) fleet.Time {
+	earliest := plan.MaxTime
+	for _, contact := range contactPlan.ListSpacecraftContacts(spacecraft, from, plan.MaxTime) {
+		for _, segment := range contact.Rates {
+			if start := max(from, segment.Start); start < earliest && contact.GetRate(start).DownlinkBPS > 0 {
+				earliest = start
+			}
+		}
+	}
+	return earliest
 }
 
 // findSilentContacts returns a test for the contacts of any version of the plan that estimates omit.

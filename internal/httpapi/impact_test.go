@@ -104,3 +104,26 @@ func TestEvictedPassesAreNotUnobserved(t *testing.T) {
 		}
 	}
 }
+
+func TestForecastChecksTheMiddleOfAStream(t *testing.T) {
+	stream := buildBacklogStream(1, 1, 16000, 500, 0)
+	stream.Last.Deadline, stream.MiddleDeadlines = getPassTime(5000), []fleet.Time{getPassTime(500), getPassTime(500), getPassTime(500)}
+	for expected, secondStart := range map[deliveryForecast]time.Duration{forecastOnTime: 200, forecastLate: 1000} {
+		contactPlan := buildPlan(t, buildContact("gs-1", 100), buildContact("gs-1", secondStart))
+		if actual := forecastBacklog(contactPlan, "sat-1", []shard.BacklogStream{stream}, getPassTime(0))[1].forecast; actual != expected {
+			t.Errorf("with a second pass at %d s the forecast is %d, expected %d", secondStart, actual, expected)
+		}
+	}
+}
+
+func TestForecastWaitsForTheReportOfADependency(t *testing.T) {
+	backlog := []shard.BacklogStream{buildBacklogStream(1, 1, 10, 500, 0), buildBacklogStream(2, 11, 20, 500, 1)}
+	oneWay := buildContact("gs-1", 100)
+	oneWay.Rates[0].DownlinkBPS = 0
+	for expected, twoWayStart := range map[deliveryForecast]time.Duration{forecastOnTime: 200, forecastLate: 1000} {
+		forecasts := forecastBacklog(buildPlan(t, oneWay, buildContact("gs-1", twoWayStart)), "sat-1", backlog, getPassTime(0))
+		if forecasts[1].forecast != forecastOnTime || forecasts[2].forecast != expected || forecasts[2].arrival < getPassTime(twoWayStart) {
+			t.Errorf("forecasts are %v, expected %d for stream 2, in the two-way pass at %d s", forecasts, expected, twoWayStart)
+		}
+	}
+}

@@ -47,8 +47,27 @@ type SpacecraftUsage struct {
 type BacklogStream struct {
 	Info        custody.StreamInfo
 	First, Last BacklogByte
+	// MiddleDeadlines are those of evenly spaced bytes between First and Last. They are omitted if both have one deadline.
+	MiddleDeadlines []fleet.Time `cbor:",omitempty"`
 	// Dependency is the number of the stream that must be delivered first, or 0.
 	Dependency uint64 `cbor:",omitempty"`
+}
+
+// middleDeadlineCount limits the error of a forecast to 1/64 of a stream's pending bytes.
+const middleDeadlineCount = 63
+
+// ListBytes returns First, Last and the bytes of MiddleDeadlines.
+func (s *BacklogStream) ListBytes() []BacklogByte {
+	samples := []BacklogByte{s.First, s.Last}
+	for index, deadline := range s.MiddleDeadlines {
+		samples = append(samples, BacklogByte{s.First.Position + s.computeMiddleOffset(index), deadline})
+	}
+	return samples
+}
+
+// computeMiddleOffset returns the distance from First to the byte of MiddleDeadlines[index].
+func (s *BacklogStream) computeMiddleOffset(index int) uint64 {
+	return (s.Last.Position - s.First.Position) * uint64(index+1) / uint64(len(s.MiddleDeadlines)+1)
 }
 
 // BacklogByte is on time if the uplink carries Position bytes before Deadline.
@@ -164,12 +183,19 @@ func listBacklog(view *custody.View) (backlog []BacklogStream) {
 	positions := indexPositions(view.ListPositions())
 	for stream := range view.IterateStreams() {
 		out, position := &stream.Out, positions[stream.ID.Number]
-		if extents := out.FindExtents(out.Durable); position.Bytes > 0 && len(extents) > 0 {
-			backlog = append(backlog, BacklogStream{
+		if extents := out.FindExtents(out.Durable); position.Bytes > 0 && len(extents) > 0 && out.IsSending() {
+			entry := BacklogStream{
 				Info: stream.BuildInfo(), Dependency: stream.Dependency,
 				First: BacklogByte{position.Bytes - out.CountPendingBytes() + 1, extents[0].Deadline},
 				Last:  BacklogByte{position.Bytes, extents[len(extents)-1].Deadline},
-			})
+			}
+			if entry.First.Deadline != entry.Last.Deadline {
+				entry.MiddleDeadlines = make([]fleet.Time, middleDeadlineCount)
+				for index := range entry.MiddleDeadlines {
+					entry.MiddleDeadlines[index] = out.FindExtents(out.Durable + entry.computeMiddleOffset(index))[0].Deadline
+				}
+			}
+			backlog = append(backlog, entry)
 		}
 	}
 	return backlog
