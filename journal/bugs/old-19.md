@@ -11,3 +11,6 @@ A model tester of the known bugs reproduced it.
 **Test.** `TestRetryOfAStreamInDoubtNeedsItsFlag`.
 
 **Cost.** Scripts that retry such streams need the flag.
+
+**Why no fix is possible.** Take two crashes: one just before the bytes leave the spacecraft, and one just after the payload has read them, with its ACK lost. In both, the server then closes, and its kernel forgets the socket.
+No commit is atomic with the transmission, so the disk is the same in both, and so is the RST that answers the next process. `delivered` would be false after the first, and a repeat would run the command twice after the second.

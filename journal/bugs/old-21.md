@@ -17,6 +17,7 @@ All others are discarded with an `outcome_unknown` event and no ICMP error, so n
 
 **What remains.** After a crash, the disk looks the same as an old copy, whose datagrams the same boot sent later, and the order of boots cannot tell them apart.
 The ground would have to commit an unlock before each run of datagrams, which adds a round trip to them and stops them in a receive-only pass. That was not built.
+With a counter, the same doubt covers the datagrams since the last unlock. A counted command for each batch would narrow it to that batch, at one counter write each, but not remove it, since no write is atomic with a transmission. That was not built either.
 If both the spacecraft's disk and all of its shard's disks are rolled back, with no new epoch, the ground's order is wrong too, and a sealed datagram can be sent again. Such a ground has lost the removals of its own datagrams as well.
 
 **Test.** `TestOnlyLockedDatagramsOfTheSameBootSurviveARestart`, `TestDatagramsSurviveAnOrderlyRestartWithoutACounter`, `TestP4OnlyOneBootSendsSealedDatagrams`, `TestP4DatagramsWithoutAValidSealAreDiscarded`.
