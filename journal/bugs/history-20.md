@@ -1,6 +1,6 @@
 # An upload that kept up with the link got no trickle
 
-Status: open. A planned LOS, and an unplanned one during a running upload, are covered. A sender that pauses just before LOS, or has only just started, cannot be: it looks like one that has finished its request, whose answer a held byte would delay by a gap.
+Status: open. A planned LOS is covered from 4 KiB/s, and an unplanned one from 16 KiB/s. A sender that pauses just before LOS, or has only just started, cannot be: it looks like one that has finished its request, whose answer a held byte would delay by a gap.
 
 - **Found by:** a model tester of recorded histories, and one of gaps of real length (longgap-2).
 - **Symptom:** nginx timed out a slow upload in the gap, and its saved remainder ended `failed`.
