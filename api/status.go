@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"maps"
 	"net/netip"
 	"slices"
@@ -28,6 +29,8 @@ type RecoveryOverrideRequest struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 	// IsDryRun returns the epoch, and overrides nothing.
 	IsDryRun bool `json:"dry_run,omitempty"`
+	// Membership, unless empty, has the gateways, placements and spacecraft's shards that the deployment directory has recorded.
+	Membership json.RawMessage `json:"membership,omitempty"`
 }
 
 // Severity ranks a Problem.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
+	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 )
@@ -65,7 +67,18 @@ func overrideWithReservedEpoch(s *session, directory *deploy.Directory, recovery
 	if err != nil {
 		return proposal, fmt.Errorf("store the override's epoch in the deployment directory: %w", err)
 	}
-	return s.client.SendRecoveryOverride(s.ctx, gateway, api.RecoveryOverrideRequest{RecoveryKey: recoveryKey, Epoch: epoch})
+	request := api.RecoveryOverrideRequest{RecoveryKey: recoveryKey, Epoch: epoch}
+	if !directory.Records.Recovery.IsSuspended() { // Otherwise the records are those of a restore, which may not have been installed.
+		if request.Membership, err = json.Marshal(control.ExtractRecordedMembership(&directory.Records)); err != nil {
+			return proposal, err
+		}
+	}
+	result, err := s.client.SendRecoveryOverride(s.ctx, gateway, request)
+	if client.HasCode(err, api.CodeInvalidRequest) || client.HasCode(err, api.CodeTooLarge) { // A gateway of an earlier release refuses membership.
+		request.Membership = nil
+		return s.client.SendRecoveryOverride(s.ctx, gateway, request)
+	}
+	return result, err
 }
 
 func overrideRecovery(s *session, deploymentPath string) error {

@@ -25,6 +25,38 @@ func ExtractMembership(records *fleet.Records) Membership {
 	return membership
 }
 
+// RecordedMembership is what a recovery override takes from a registry that its log may lack.
+type RecordedMembership struct {
+	Membership
+	SpacecraftShards map[string]fleet.GroupID `json:"spacecraft_shards"`
+}
+
+// ExtractRecordedMembership returns the RecordedMembership of records.
+func ExtractRecordedMembership(records *fleet.Records) RecordedMembership {
+	recorded := RecordedMembership{Membership: ExtractMembership(records), SpacecraftShards: map[string]fleet.GroupID{}}
+	for _, spacecraft := range records.Spacecraft {
+		recorded.SpacecraftShards[spacecraft.Name] = spacecraft.Shard
+	}
+	return recorded
+}
+
+// ListLostRemovals returns the draining gateways without a replica whose removal a recovery override has lost. The replay restores only their tombstones.
+// A tombstone from before a restore does not count, because a restore chooses its own gateways.
+func ListLostRemovals(state ClusterState) (gateways []fleet.Gateway) {
+	registry := state.View.Registry
+	for _, gateway := range registry.Gateways {
+		mayHoldReplica := func(placement fleet.Placement) bool {
+			members, hasLeader := state.Members[placement.Group]
+			return !hasLeader || slices.Contains(slices.Concat(placement.Replicas, members.Voters, members.Learners), gateway.Name)
+		}
+		removedAt := registry.GetTombstone(fleet.TombstoneKey{Gateway: gateway.Name}).RemovedAt
+		if gateway.IsDraining && removedAt > registry.Recovery.RestoredAt && !slices.ContainsFunc(registry.Groups, mayHoldReplica) {
+			gateways = append(gateways, fleet.Gateway{Name: gateway.Name})
+		}
+	}
+	return gateways
+}
+
 // IsOnlyReplica reports whether a group is placed on gateway alone.
 func (m Membership) IsOnlyReplica(gateway string) bool {
 	return slices.ContainsFunc(m.Groups, func(placement fleet.Placement) bool { return slices.Equal(placement.Replicas, []string{gateway}) })

@@ -179,3 +179,26 @@ func TestClockSourcesFollowTheVotersOnlyWithoutALiveMajority(t *testing.T) {
 		}
 	}
 }
+
+func TestLostRemovalIsRepeatedOnlyForADrainedGatewayWithATombstone(t *testing.T) {
+	const name = "gateway-3"
+	for description, modify := range map[string]func(*fleet.Records, map[fleet.GroupID]GroupMembers){
+		"":             func(*fleet.Records, map[fleet.GroupID]GroupMembers) {},
+		"no tombstone": func(records *fleet.Records, _ map[fleet.GroupID]GroupMembers) { records.Tombstones = nil },
+		"not draining": func(records *fleet.Records, _ map[fleet.GroupID]GroupMembers) { records.Gateways[3].IsDraining = false },
+		"restored":     func(records *fleet.Records, _ map[fleet.GroupID]GroupMembers) { records.Recovery.RestoredAt = testNow },
+		"no leader":    func(_ *fleet.Records, members map[fleet.GroupID]GroupMembers) { delete(members, 1) },
+		"voter": func(_ *fleet.Records, members map[fleet.GroupID]GroupMembers) {
+			members[1] = GroupMembers{Voters: []string{name}}
+		},
+	} {
+		state := newClusterState(4, 1, 2)
+		records := state.View.Registry.Records
+		records.Gateways[3].IsDraining, records.Tombstones = true, []fleet.Tombstone{{Key: fleet.TombstoneKey{Gateway: name}, RemovedAt: testNow}}
+		modify(&records, state.Members)
+		state.View.Registry = fleet.NewRegistry(records)
+		if removals := ListLostRemovals(state); (len(removals) > 0) != (description == "") {
+			t.Errorf("ListLostRemovals = %+v in the case %q", removals, description)
+		}
+	}
+}

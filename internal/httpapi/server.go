@@ -37,6 +37,7 @@ type Control interface {
 	ChangeRegistry(ctx context.Context, requestID string, change control.RegistryChange) (control.Result, error)
 	FetchCurrentView(ctx context.Context) (control.View, error)
 	GetNodeVersion(name string) string
+	SetRecordedMembership(recorded *control.RecordedMembership)
 	ExportRegistry(ctx context.Context) (control.Bootstrap, error)
 	ListAuditEntries(ctx context.Context, customer fleet.CustomerID, limit int) ([]control.AuditEntry, error)
 }

@@ -2,10 +2,12 @@ package httpapi
 
 import (
 	"crypto/subtle"
+	"encoding/json"
 	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
@@ -73,10 +75,13 @@ func (r *request) getStatus() (any, error) {
 // overrideDelay lets a gateway that has just started hear from the others, and learn of revoked tokens.
 const overrideDelay = 3 * time.Second
 
+// maxRecoveryRequestBytes holds the membership of control.MaxShardCount full shards.
+const maxRecoveryRequestBytes = 1 << 20
+
 func (r *request) checkRecoveryKey() error {
 	body, err := r.readRecoveryRequest()
-	if err == nil && (body.IsDryRun || body.Epoch != 0) {
-		return newError(api.CodeInvalidRequest, "dry_run and epoch apply only to override-recovery")
+	if err == nil && (body.IsDryRun || body.Epoch != 0 || body.Membership != nil) {
+		return newError(api.CodeInvalidRequest, "membership, dry_run and epoch apply only to override-recovery")
 	}
 	return err
 }
@@ -84,7 +89,7 @@ func (r *request) checkRecoveryKey() error {
 // readRecoveryRequest fails unless the body has the recovery key.
 func (r *request) readRecoveryRequest() (body api.RecoveryOverrideRequest, err error) {
 	if r.incoming.ContentLength != 0 {
-		if err := r.decodeBody(&body, 1024); err != nil {
+		if err := r.decodeBody(&body, maxRecoveryRequestBytes); err != nil {
 			return body, err
 		}
 	}
@@ -114,6 +119,10 @@ func (r *request) overrideRecovery() (any, error) {
 	if body.Epoch > fleet.MaxOverrideEpoch {
 		return nil, newError(api.CodeInvalidRequest, "epoch is %d, expected at most %d", body.Epoch, uint64(fleet.MaxOverrideEpoch))
 	}
+	var recorded *control.RecordedMembership
+	if err := json.Unmarshal(body.Membership, &recorded); err != nil && body.Membership != nil {
+		return nil, newError(api.CodeInvalidRequest, "membership is invalid: %v", err)
+	}
 	if !r.Control.IsCurrent() && !body.IsDryRun {
 		if err := sleep.For(r.ctx, overrideDelay); err != nil {
 			return nil, err
@@ -127,6 +136,9 @@ func (r *request) overrideRecovery() (any, error) {
 		}
 	} else if r.Control.GetView().Registry.Version != 0 {
 		return nil, newError(api.CodeUnavailable, "%s has received the registry meanwhile; repeat the command if it still waits", r.Gateway)
+	}
+	if !body.IsDryRun {
+		r.Control.SetRecordedMembership(recorded)
 	}
 	count, epoch, err := r.Monitor.OverrideRecovery(r.ctx, body.Epoch, body.IsDryRun)
 	if count > 0 {

@@ -20,6 +20,8 @@ type localControl struct {
 	isStale *atomic.Bool
 }
 
+func (*localControl) SetRecordedMembership(*control.RecordedMembership) {}
+
 func (c *localControl) IsCurrent() bool { return !c.isStale.Load() }
 
 func (c *localControl) GetView() control.View {

@@ -39,22 +39,28 @@ func (s *Service) sendOverrideBarrier(barrier *overrideBarrier) {
 	})
 }
 
-// buildOverrideCommand includes the latest membership that this gateway has seen, unless the log has it.
+// SetRecordedMembership passes the deployment directory's membership to the next recovery override that this gateway leads. It is safe for concurrent use.
+func (s *Service) SetRecordedMembership(recorded *control.RecordedMembership) {
+	s.recordedMembership.Store(recorded)
+}
+
+// buildOverrideCommand includes the latest membership that this gateway or the deployment directory has seen, unless the log has it.
 // It omits one that has removed this gateway, from whose replicas the override continues.
 func (m *machine) buildOverrideCommand(epoch uint64) control.Command {
-	config, registry := m.service.config, m.service.received.Registry
-	command, latest := control.Command{Time: config.Clock.Now(), OverrideEpoch: epoch}, control.ExtractMembership(&registry.Records)
+	config, loggedVersion := m.service.config, m.state.GetView().Registry.Version
+	command, latest := control.Command{Time: config.Clock.Now(), OverrideEpoch: epoch}, control.ExtractRecordedMembership(&m.service.received.Registry.Records)
+	recorded := m.service.recordedMembership.Load()
+	if recorded != nil && recorded.Version > latest.Version && fleet.GetGeneration(recorded.Version) == fleet.GetGeneration(loggedVersion) {
+		latest = *recorded
+	}
 	if config.Membership.Version > latest.Version {
-		latest = config.Membership
-	}
-	if latest.Version <= m.state.GetView().Registry.Version || !latest.HasGateway(config.Name) {
-		return command
-	}
-	if command.Membership = &latest; len(latest.Groups) == len(registry.Groups) {
-		command.SpacecraftShards = map[string]fleet.GroupID{}
-		for _, spacecraft := range registry.Spacecraft {
-			command.SpacecraftShards[spacecraft.Name] = spacecraft.Shard
+		if len(config.Membership.Groups) != len(latest.Groups) {
+			latest.SpacecraftShards = nil
 		}
+		latest.Membership = config.Membership
+	}
+	if latest.Version > loggedVersion && latest.HasGateway(config.Name) {
+		command.Membership, command.SpacecraftShards = &latest.Membership, latest.SpacecraftShards
 	}
 	return command
 }

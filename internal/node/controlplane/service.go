@@ -57,6 +57,8 @@ type Service struct {
 	distributor *distributor
 	// overrideBarrier is that of the highest epoch passed to IsOverrideReplayed.
 	overrideBarrier atomic.Pointer[overrideBarrier]
+	// recordedMembership is nil unless the latest recovery override has supplied one.
+	recordedMembership atomic.Pointer[control.RecordedMembership]
 }
 
 // New starts a gateway's control plane, which handles transport.ProtocolControl.

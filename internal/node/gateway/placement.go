@@ -145,6 +145,9 @@ func (d *placementDriver) runStep(ctx context.Context) {
 	state.StationRoundTrips = d.getRoundTrips(ctx)
 	state.Live = d.reports.selectWritable(d.Router.ListLiveGateways()) // collectMembers waits for failed gateways.
 	state.Congested = d.congestion.AddSample(state.Now, state.Members)
+	if d.repeatLostRemovals(ctx, state) {
+		return
+	}
 	moves := control.PlanMoves(state)
 	switch {
 	case moves.IsForPasses:
@@ -157,6 +160,22 @@ func (d *placementDriver) runStep(ctx context.Context) {
 	if !moves.IsDeferrable || time.Since(d.deferredSince) >= maxMoveDeferral {
 		d.commitMoves(ctx, state, moves)
 	}
+}
+
+// repeatLostRemovals commits control.ListLostRemovals, and reports whether the registry has changed.
+func (d *placementDriver) repeatLostRemovals(ctx context.Context, state control.ClusterState) bool {
+	gateways := control.ListLostRemovals(state)
+	if len(gateways) == 0 {
+		return false
+	}
+	if _, err := d.Control.ChangeRegistry(ctx, "", control.RegistryChange{ExpectedVersion: state.View.Registry.Version, Remove: fleet.Records{Gateways: gateways}}); err != nil {
+		d.config.Logger.Info("the removal of a gateway will be retried", "error", err)
+		return false
+	}
+	for _, gateway := range gateways {
+		d.config.Logger.Warn("repeated a removal that a recovery override had lost", "gateway", gateway.Name)
+	}
+	return true
 }
 
 // repairClockSources commits control.PlanClockSources, the only move that needs no cluster time.

@@ -5,6 +5,8 @@ gateway-1 is then lost, gateway-2 restarts on an empty disk, and the override co
 gateway-5 runs throughout, and has every commit of shards 2 to 4.
 With --added-first, `add-gateway gateway-5` precedes the silence, so gateway-3's control log has four voters.
 With --unseen, gateway-5 is down during the override, and gateway-2 has lost its generation file too.
+Shard 2 then continues from gateway-3's old log, as any override may, so only shards 3 and 4 count.
+With --old-directory, the deployment directory is a copy from before the replacement.
 With --removed, gateway-4 must not be registered afterwards.
 The control lets gateway-3 catch up before the loss.
 """
@@ -20,6 +22,7 @@ def run(d):
     time.sleep(1)
     d.processes["gateway-3"].send_signal(signal.SIGSTOP)
     time.sleep(3)
+    shutil.copytree(d.get_path("deployment"), d.get_path("old-deployment"))
     d.start_process("replace", "cluster", "replace-gateway", "gateway-4", "gateway-5", "127.0.0.15")
     require(wait_until(lambda: "has not started" in d.read_log("replace"), 30), "gateway-5 was not added")
     d.install_node("gateway-5")
@@ -34,6 +37,10 @@ def run(d):
     if "--unseen" in sys.argv:
         d.stop_processes("gateway-1", "gateway-2", "gateway-5")
         shutil.rmtree(d.get_path("etc", "gateway-2"))
+        stream_ids = stream_ids[1:]
+    if "--old-directory" in sys.argv:
+        shutil.rmtree(d.get_path("deployment"))
+        os.rename(d.get_path("old-deployment"), d.get_path("deployment"))
     try:
         override_recovery(d)
     except SetupError as error:
@@ -44,6 +51,7 @@ def run(d):
         for name in "gateway-3", "gateway-2":
             log(d.run_command("cluster", "override-recovery", name, check=False).text)
     if "--removed" in sys.argv:
+        wait_until(lambda: "gateway-4" not in str(d.get_json("status", check=False)["gateways"]), 25)
         names = [gateway["name"] for gateway in d.get_json("status", check=False)["gateways"]]
         return "gateway-4" in names, f"the gateways after the override are {names}"
 
