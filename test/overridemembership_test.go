@@ -37,7 +37,9 @@ func TestOverrideKeepsAGatewayThatOnlyTheDeploymentDirectoryKnows(t *testing.T) 
 	d.runAsOperator(0, "cluster", "override-recovery", "gateway-3")
 	d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")
 	var state api.ClusterState
-	waitUntil(d.ctx, t, "access has resumed", func() bool { return d.fetchReport(&state, "cluster", "show") })
+	waitUntil(d.ctx, t, "access has resumed", func() bool {
+		return d.fetchReport(new(any), "fleet", "audit") && d.fetchReport(&state, "cluster", "show")
+	})
 	if !slices.ContainsFunc(state.Gateways, func(gateway api.GatewayState) bool { return gateway.Name == "gateway-4" }) {
 		t.Errorf("the gateways are %+v, expected gateway-4 among them", state.Gateways)
 	}

@@ -1,6 +1,6 @@
 # An override lost a gateway replacement
 
-Status: open if the override's leader has not seen the replacement. The removed gateway is also registered again.
+Status: open if neither the override's leader nor the deployment directory has seen the replacement.
 
 Found by a model tester of the operator's tools.
 
@@ -11,7 +11,14 @@ Found by a model tester of the operator's tools.
 - **Tests.** `TestOverrideKeepsTheMembershipThatTheLeaderHasSeen`, `TestOverrideResumesFourVotersOfWhichTwoAreSilent` (3,000 seeds), `TestGatewayWithAReplayedTombstoneCanBeRemoved`. `split/override_loses_gateway_replacement.py` holds without a flag, and with `--added-first`.
 - **Cost.** A new field of the override's command.
 
-**What remains** (the expected failures `keeper-2`).
+## When no running gateway knows the replacement
 
-- With `--unseen`, every gateway that knows the replacement is down during the override. The new gateway is refused when it returns, so it cannot report. A fix needs the membership in the stations' change log, which was not attempted.
-- With `--removed`, the removed gateway is registered until the removal is repeated. Retiring it in the override was rejected: that is irreversible, and a surviving log may need its vote.
+- **Symptom.** With `--unseen`, the new gateway was refused when it returned, and two shards stayed without a leader. With `--removed`, the removed gateway stayed registered.
+- **Fix.** `override-recovery` sends the membership that the deployment directory has recorded, as a third source. That needs no new stored format, unlike a membership in the stations' change log.
+  The control leader removes a draining gateway whose tombstone was replayed, once it is in no group. Retiring it in the override was rejected, because a surviving log may need its vote.
+- **Tests.** `TestOverrideKeepsAGatewayThatOnlyTheDeploymentDirectoryKnows`, `TestLostRemovalIsRepeatedOnlyForADrainedGatewayWithATombstone`. The script holds with either flag.
+  With `--unseen`, shard 2 still loses its command: the override continues it from the old log while the gateway with the later one is down.
+- **Cost.** A request field, which the client omits after an earlier gateway has refused it. An added shard that no running gateway holds needs a second `override-recovery`, since its replicas may yet return.
+
+**What remains** (the expected failures `keeper-2`, with `--old-directory`). The directory lacks what followed its last command, such as automatic moves, and a copy lacks what followed the copy.
+A station's view has those, but is not authenticated; sealing the membership for the stations was not attempted. A removal is not repeated either if no station returns its tombstone (read, not run).
