@@ -11,6 +11,7 @@ A model that wrote none of these changes compared each removed or changed line o
 | `TestRollingRestartDemotesNobody`, replaced | No demotion is required only for a stop of 1 s, not 45 s | The demotion is the fix of [old-6](bugs/old-6.md). The test now also commits during each stop |
 | `TestNoneOfManyCustomersStarves` | Above 20 customers, the required share is halved | The cost of [old-42](bugs/old-42.md), with the same tolerance |
 | The simulator's recovery phase (0fc02496) | A spacecraft's read errors end with its other faults | Checks and timeouts are unchanged, but no seed now shows that a spacecraft settles and frees its disk while a block stays unreadable. That is the cost of [ledger-4](bugs/ledger-4.md). The block still returns damaged bytes, and a gateway's stays unreadable. The simulator does not run the start's wait for the disk |
+| `split/override_loses_gateway_replacement.py` | `--unseen` no longer requires shard 2's command, and `--removed` waits up to 25 s for the removal. Its expected failures use an old deployment directory | See [keeper-2](bugs/keeper-2.md). Shard 2 is overridden from an old log while its only later copy is down, which is an override's documented loss |
 
 ## Weaker, and restored
 
