@@ -27,6 +27,24 @@ type linkInput struct {
 // ListCompletions returns, by stream number, the volume up to limitBytes at which the link can have carried
 // the bytes of the stream's estimate. It omits a stream unless they are all released. countVolumeBytes returns the volume before a time.
 func (v *View) ListCompletions(now fleet.Time, limitBytes uint64, countVolumeBytes func(fleet.Time) uint64) map[uint64]uint64 {
+	completions, _ := v.replayLink(now, limitBytes, countVolumeBytes)
+	return completions
+}
+
+// ListRemainingPositions is ListPositions without the bytes that the volume before now has carried.
+func (v *View) ListRemainingPositions(now fleet.Time, countVolumeBytes func(fleet.Time) uint64) []Position {
+	_, carriedBytes := v.replayLink(now, countVolumeBytes(now), countVolumeBytes)
+	return listPositions(func(yield func(*Stream) bool) {
+		for copied := range v.iterateCopies(v.pending) {
+			if copied.Out.Durable += carriedBytes[copied.ID.Number]; copied.Out.CountPendingBytes() > 0 && !yield(copied) {
+				return
+			}
+		}
+	}, v.datagrams)
+}
+
+// replayLink returns the result of ListCompletions, and the bytes of each stream that were sent.
+func (v *View) replayLink(now fleet.Time, limitBytes uint64, countVolumeBytes func(fleet.Time) uint64) (completions, carriedBytes map[uint64]uint64) {
 	var inputs []linkInput
 	for stream := range v.iterateCopies(v.pending) {
 		inputs = stream.appendLinkInputs(inputs, now, countVolumeBytes)
@@ -38,7 +56,7 @@ func (v *View) ListCompletions(now fleet.Time, limitBytes uint64, countVolumeByt
 		rank.IsSmall, rank.IsShort = item.Value.unsentBytes <= OpeningBytes, item.Value.unsentBytes <= schedule.MaxShortBytes
 		scheduler.Update(item, rank, item.Value.availableBytes > 0)
 	}
-	completions := map[uint64]uint64{}
+	completions, carriedBytes = map[uint64]uint64{}, map[uint64]uint64{}
 	for sentBytes := uint64(0); sentBytes < limitBytes; {
 		for ; len(inputs) > 0 && inputs[0].startBytes <= sentBytes; inputs = inputs[1:] {
 			inputs[0].item.Value.availableBytes += inputs[0].byteCount
@@ -54,6 +72,7 @@ func (v *View) ListCompletions(now fleet.Time, limitBytes uint64, countVolumeByt
 			if stream.estimatedBytes > 0 && stream.estimatedBytes <= stepBytes {
 				completions[stream.number] = sentBytes + stream.estimatedBytes
 			}
+			carriedBytes[stream.number] += stepBytes
 			scheduler.Charge(item.GetRank(), int(stepBytes))
 			stream.unsentBytes, stream.availableBytes = stream.unsentBytes-stepBytes, stream.availableBytes-stepBytes
 			stream.estimatedBytes -= min(stepBytes, stream.estimatedBytes)
@@ -61,7 +80,7 @@ func (v *View) ListCompletions(now fleet.Time, limitBytes uint64, countVolumeByt
 		}
 		sentBytes += stepBytes
 	}
-	return completions
+	return completions, carriedBytes
 }
 
 // appendLinkInputs starts a released byte at the later of its save and the stream's first release, and any other at now.

@@ -26,6 +26,8 @@ type estimator struct {
 	positions    map[uint64]custody.Position
 	carriedBytes uint64
 	isCurrent    bool
+	// progress is that of the latest update.
+	progress oneWayProgress
 	// reported holds the estimates that clients got for streams that have no logged one.
 	reported map[uint64]reportedEstimate
 }
@@ -69,7 +71,7 @@ func (e *estimator) getPosition(stream *custody.Stream) uint64 {
 
 func (e *estimator) updateEstimates() {
 	if e.queue.CountPendingStreams() == 0 {
-		e.positions = nil
+		e.positions, e.progress = nil, oneWayProgress{}
 		clear(e.reported)
 		return
 	}
@@ -79,24 +81,26 @@ func (e *estimator) updateEstimates() {
 	e.isUpdating = true
 	forecast, presumedBytes, presumedUntil := e.forecaster.sampleLastingForecast(), e.forecaster.countPresumedBytes(), e.queue.FindLastUnheardEnd()
 	oneWay, clientForecast := listOneWayPasses(e.queue, forecast.now), e.forecaster.getForecast()
+	progress := oneWay.buildProgress(e.queue, forecast.now)
 	e.maintenance.addJob(func(view *custody.View) func() {
 		var changed []custody.Estimate
 		positions := view.ListPositions()
 		arrivals := oneWay.computeArrivals(view, forecast.now)
+		progress := progress.replayPasses(view, positions, forecast.now)
 		var laterBytes uint64 // of the streams so far that were in no presumed spool
 		for _, position := range positions {
 			mayBeDelivered := position.UnreleasedBytes == 0 && position.Bytes-laterBytes <= presumedBytes
 			if position.ReleasedAt >= presumedUntil || position.UnreleasedBytes >= position.PendingBytes {
 				mayBeDelivered, laterBytes = false, laterBytes+position.PendingBytes
 			}
-			mayBeDelivered = mayBeDelivered || arrivals.mayHaveDelivered(position.Number, position.EstimatedPassEnd)
-			if arrival, passEnd := forecast.estimateQueued(position.Bytes, position.UnreleasedBytes); passEnd != position.EstimatedPassEnd && !mayBeDelivered {
+			mayBeDelivered = mayBeDelivered || progress.awaitsReport || arrivals.mayHaveDelivered(position.Number, position.EstimatedPassEnd)
+			if arrival, passEnd := progress.estimatePosition(forecast, position); passEnd != position.EstimatedPassEnd && !mayBeDelivered {
 				changed = append(changed, custody.Estimate{Number: position.Number, Arrival: arrival, PassEnd: passEnd})
 			}
 		}
 		byNumber := indexPositions(positions)
 		return func() {
-			e.positions, e.carriedBytes, e.isCurrent = byNumber, view.CarriedBytes, false
+			e.positions, e.carriedBytes, e.isCurrent, e.progress = byNumber, view.CarriedBytes, false, progress
 			changed = slices.DeleteFunc(changed, func(estimate custody.Estimate) bool { return e.advancesToSilentPass(estimate, clientForecast) })
 			e.logEstimates(arrivals.mergeEstimates(e.takeReportedEstimates(forecast), changed))
 		}
@@ -110,7 +114,7 @@ func (e *estimator) advancesToSilentPass(estimate custody.Estimate, clientForeca
 	if stream == nil || estimate.PassEnd == 0 || estimate.PassEnd >= cmp.Or(stream.GetBaselinePassEnd(), e.reported[estimate.Number].PassEnd) {
 		return false
 	}
-	_, passEnd := clientForecast.estimateQueued(position.Bytes, position.UnreleasedBytes)
+	_, passEnd := e.progress.estimatePosition(clientForecast, position)
 	return passEnd == 0 || passEnd > estimate.PassEnd
 }
 
@@ -140,6 +144,9 @@ func (e *estimator) buildEstimate(stream *custody.Stream, arrival fleet.Time) cu
 
 // takeReportedEstimates returns the reported estimates that current contradicts. The log must have them before the new ones.
 func (e *estimator) takeReportedEstimates(current forecast) (estimates []custody.Estimate) {
+	if e.progress.awaitsReport {
+		return nil
+	}
 	for _, number := range slices.Sorted(maps.Keys(e.reported)) {
 		position, isKnown := e.positions[number]
 		if stream := e.queue.GetStream(number); !isKnown && stream != nil && stream.Out.CountPendingBytes() > 0 {
@@ -150,7 +157,7 @@ func (e *estimator) takeReportedEstimates(current forecast) (estimates []custody
 		if !isKnown || position.EstimatedPassEnd != 0 || position.SavedBytes != reported.savedBytes {
 			continue
 		}
-		if _, passEnd := current.estimateQueued(position.Bytes, position.UnreleasedBytes); passEnd == 0 {
+		if _, passEnd := e.progress.estimatePosition(current, position); passEnd == 0 {
 			estimates = append(estimates, reported.Estimate, custody.Estimate{Number: number})
 		} else if passEnd != reported.PassEnd {
 			estimates = append(estimates, reported.Estimate)

@@ -98,3 +98,34 @@ func TestLaterTrafficInAnUplinkOnlyPassDelaysOnlyWhatItOvertakes(t *testing.T) {
 		}
 	}
 }
+
+func TestEstimateCountsWhatAnUplinkOnlyPassHasCarried(t *testing.T) {
+	const byteCount = 700_000 // A pass carries about 400,000.
+	for hasLock, expectedCount := range map[bool]int{true: 0, false: 1} {
+		l, q := startEstimateLeader(t, 2*time.Second, fixedRoutes{isReachable: true, hasLock: hasLock})
+		config, start := q.estimates.forecaster.config, l.Now()
+		contacts := []fleet.Contact{*config.GetPlan().GetContact("sat-1", "gs-1"), *config.GetPlan().GetContact("sat-1", "gs-2")}
+		for index, contact := range contacts {
+			contacts[index].Rates = []fleet.RateSegment{{Start: contact.Start, UplinkBPS: 8000}}
+		}
+		contactPlan, err := plan.New(2, 0, contacts)
+		if err != nil {
+			t.Fatal(err)
+		}
+		config.GetPlan = func() *plan.Plan { return contactPlan }
+		config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
+		l.ObserveRoutes(1)
+		stream := saveUpload(l, q, byteCount)
+		q.proposeCommand(stream.ID.Number, custody.Command{Release: &custody.Release{Limit: 560_000}}, nil, nil)
+		expected := q.estimates.describeStream(stream).EstimatedDelivery
+		for range 10 {
+			l.RunFor(63 * time.Second)
+			if actual := q.estimates.describeStream(stream).EstimatedDelivery; hasLock && (expected == 0 || actual.Sub(expected).Abs() > 2*time.Second) {
+				t.Errorf("after %s the estimate is %s, expected %s", l.Now()-start, actual, expected)
+			}
+		}
+		if actual := countDelayedEvents(l, stream); actual != expectedCount {
+			t.Errorf("hasLock = %t: there are %d delayed events, expected %d", hasLock, actual, expectedCount)
+		}
+	}
+}

@@ -116,7 +116,8 @@ func (g *groundSide) estimateDelivery(stream *custody.Stream) fleet.Time {
 	if byteCount > 0 {
 		byteCount = max(byteCount, g.estimates.getPosition(stream))
 	}
-	estimate, _ := g.estimates.forecaster.getForecast().estimateQueued(byteCount, stream.CountUnreleasedBytes())
+	position := custody.Position{Number: stream.ID.Number, Bytes: byteCount, UnreleasedBytes: stream.CountUnreleasedBytes()}
+	estimate, _ := g.estimates.getProgress().estimatePosition(g.estimates.forecaster.getForecast(), position)
 	return estimate
 }
 

@@ -165,8 +165,8 @@ func (r *replica) handleListStreams(call *rpc.Incoming[StreamFilter, []custody.S
 		if filter.Customer != 0 && q.queue.GetCustomerUsage(filter.Customer).StreamCount == 0 {
 			return nil
 		}
-		forecast := q.estimates.forecaster.getForecast()
-		return func(view *custody.View) []custody.StreamInfo { return filter.describeStreams(view, forecast) }
+		forecast, progress := q.estimates.forecaster.getForecast(), q.estimates.getProgress()
+		return func(view *custody.View) []custody.StreamInfo { return filter.describeStreams(view, forecast, progress) }
 	}
 	var isCancelled atomic.Bool
 	cancelScans := scanQueues(r, filter.Customer, filter.Spacecraft, newJob, func(infos []custody.StreamInfo) {
@@ -206,7 +206,7 @@ func (f StreamFilter) matchesStream(stream *custody.Stream) bool {
 
 func (f StreamFilter) getLimit() int { return cmp.Or(max(f.Limit, 0), defaultListLimit) }
 
-func (f StreamFilter) describeStreams(view *custody.View, forecast forecast) (infos []custody.StreamInfo) {
+func (f StreamFilter) describeStreams(view *custody.View, forecast forecast, progress oneWayProgress) (infos []custody.StreamInfo) {
 	getPositions := sync.OnceValue(func() map[uint64]custody.Position { return indexPositions(view.ListPositions()) })
 	for stream := range view.IterateStreams() {
 		if !f.matchesStream(stream) {
@@ -214,7 +214,8 @@ func (f StreamFilter) describeStreams(view *custody.View, forecast forecast) (in
 		}
 		info := stream.BuildInfo()
 		if awaitsDelivery(stream) {
-			info.EstimatedDelivery, _ = forecast.estimateQueued(getPositions()[stream.ID.Number].Bytes, stream.CountUnreleasedBytes())
+			byteCount := progress.countRemainingBytes(stream.ID.Number, getPositions()[stream.ID.Number].Bytes, forecast.now)
+			info.EstimatedDelivery, _ = forecast.estimateQueued(byteCount, stream.CountUnreleasedBytes())
 		}
 		infos = append(infos, info)
 	}
