@@ -66,10 +66,11 @@ type outbox struct {
 	coalescers   []*coalescer
 	ready        schedule.Scheduler[*cursor]
 	unreadable   map[orderClass]*unreadableGroup
+	order        map[uint64]*orderNode
 }
 
 func newOutbox(store Store, spoolEnd fleet.Time, isLive func(*custody.LinkStream) bool) *outbox {
-	return &outbox{store: store, cursors: map[uint64]*cursor{}, isLive: isLive, spoolEnd: spoolEnd, unreadable: map[orderClass]*unreadableGroup{}}
+	return &outbox{store: store, cursors: map[uint64]*cursor{}, isLive: isLive, spoolEnd: spoolEnd, unreadable: map[orderClass]*unreadableGroup{}, order: map[uint64]*orderNode{}}
 }
 
 // hasOutput reports whether the peer still needs a stream's opening or bytes.
@@ -79,6 +80,7 @@ func hasOutput(view *custody.LinkStream) bool {
 
 // updateStream follows a change in custody. A nil view removes the stream.
 func (o *outbox) updateStream(number uint64, view *custody.LinkStream) {
+	o.updateOrder(number, view)
 	c := o.cursors[number]
 	switch {
 	case c == nil && !hasOutput(view):
@@ -153,14 +155,14 @@ func (o *outbox) rankCursor(c *cursor) {
 		Customer: view.Customer, Priority: view.Priority, Sequence: view.Sequence,
 		IsSmall: view.SendEnd <= c.departed+custody.OpeningBytes, IsShort: view.SendEnd <= c.departed+schedule.MaxShortBytes,
 	}
-	o.planner.updateCursor(c, rank, o.isLive(view), o.isRefill(c, c.requested), o.ensureCoalescer(view.Customer).delayCursor(c, o.segmentBytes))
+	o.planner.updateCursor(c, rank, o.getNextPriority(c), o.isLive(view), o.isRefill(c, c.requested), o.ensureCoalescer(view.Customer).delayCursor(c, o.segmentBytes))
 	// Released bytes that cannot be read would fill the horizon of their class. The stream stays ready, so its read is repeated.
 	isUnreadable := view.IsUnreadable && c.next < c.getSendEnd()
 	if o.setUnreadable(c, isUnreadable && o.spoolEnd != 0); isUnreadable {
 		o.planner.suspendCursor(c)
 	}
 	hasReport := c.isRequested && view.IsReleased && c.next == c.requested && (c.needsOpening() || c.next == view.SendEnd && c.needsReport(c.next))
-	rank.IsSmall = rank.IsSmall || len(c.lost) > 0 || c.needsOpening()
+	rank.IsSmall, rank.Priority = rank.IsSmall || len(c.lost) > 0 || c.needsOpening(), o.getNextPriority(c)
 	if o.isRefill(c, c.next) { // Normal traffic can fill a whole pass, so a refill is never bulk.
 		rank.IsSmall, rank.Priority = true, max(rank.Priority, fleet.PriorityNormal)
 	}

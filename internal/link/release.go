@@ -122,7 +122,7 @@ func (p *planner) suspendCursor(c *cursor) {
 	current.queuedBytes += spooledBytes
 }
 
-func (p *planner) updateCursor(c *cursor, rank schedule.Rank, isLive, isRefill, isDelayed bool) {
+func (p *planner) updateCursor(c *cursor, rank schedule.Rank, nextPriority fleet.Priority, isLive, isRefill, isDelayed bool) {
 	p.removeCursor(c)
 	view, key := c.view, classKey{rank.Customer, rank.Priority, rank.IsSmall, rank.IsShort, isLive}
 	if c.class, c.sequence = p.ensureClass(key), rank.Sequence; !view.IsPaused {
@@ -137,9 +137,9 @@ func (p *planner) updateCursor(c *cursor, rank schedule.Rank, isLive, isRefill, 
 	c.class.queuedBytes, p.unsealedBytes = c.class.queuedBytes+c.queuedBytes, p.unsealedBytes+c.unsealedBytes
 	c.class.unsealedBytes += c.unsealedBytes
 	switch {
-	case !c.isRequested && view.IsReleased && c.needsOpening(), isRefill:
+	case !c.isRequested && (view.IsReleased && c.needsOpening() || nextPriority > rank.Priority), isRefill:
 		// Custody may have released an opening because a later stream must connect after it.
-		key.isSmall, key.isShort = true, true
+		key.isSmall, key.isShort, key.priority = true, true, nextPriority
 		c.waitingIn = p.ensureClass(key)
 	case !c.isRequested || c.requested < view.SendEnd && !view.IsPaused && !isDelayed:
 		c.waitingIn = c.class
