@@ -10,3 +10,6 @@ Status: open. No estimate can include traffic that is saved after it, and `push 
 
 **What no design can fix.** Two histories are equal until `send` prints its estimate. In one, another customer then saves traffic, or the radio loses frames, and the stream slips to the next pass.
 The estimate is the same in both, so it is wrong in one. A slip gives a `delayed` event, and `stream show` has the current estimate.
+
+**Why the dry run cannot be both right and private.** Let it name only the pass, and let that pass have the volume `V`. A bulk push of `n` bytes fits it if the others' backlog is at most about `V - n`.
+Any correct answer so lets a binary search over `n` measure the backlog, with no byte saved and no event. Real uploads can do the same, but they leave records. The choice is between the two; ebc52f7 has the other one.

@@ -17,3 +17,6 @@ The second and third uploads are now refused, and the first is delivered.
 Refusing B breaks its guarantee (stress-5), delaying B breaks the scheduling order, and sending it expires A. Each other customer's share and allowance may be used later, so only refusing most of an idle pass to A avoids all three.
 
 A later stream of unknown length, or a later upload with a later deadline, also takes its equal share. Only an order by deadline would prevent that, and it would let a short lifetime act as a priority.
+
+Refusing that later upload is no fix either. With the default lifetime, its customer's minimum share of 72 hours exceeds a whole pass, so the guarantee admits it.
+Without that exemption, a customer that keeps the next pass reserved with short lifetimes would have every upload of the others refused for as long as it liked.
