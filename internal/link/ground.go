@@ -178,7 +178,9 @@ func (g *Ground) ReceiveFrame(now time.Duration, frame []byte) {
 	case session.KindResponse:
 		g.config.Counters.countError(g.receiveResponse(now, frame))
 	case session.KindNoSession:
-		if g.channel == nil || now-g.lastHeardAt > minSilenceForHint+g.channel.path.rates.ComputeFrameQueueing() {
+		// Hints continue until the session's first segment arrives. An initiation that overtook that segment would invalidate the session.
+		isSessionStarting := g.carrier != nil && g.carrier.sessionStartCount > 0
+		if g.channel == nil || !isSessionStarting && now-g.lastHeardAt > minSilenceForHint+g.channel.path.rates.ComputeFrameQueueing() {
 			g.startHandshake()
 		}
 	default:
@@ -408,6 +410,9 @@ func (g *Ground) advanceSession(now time.Duration, contacts []Contact) time.Dura
 	}
 	if carrier != g.carrier || carrier.pending.Epoch != g.carrierEpoch {
 		g.carrier, g.carrierEpoch, g.pathID = carrier, carrier.pending.Epoch, g.pathID+1
+	}
+	if g.channel.nextNumber == 0 {
+		carrier.sessionStartCount = carrier.pending.Number + 1
 	}
 	rates.Send = carrier.contact.Rates.Send
 	g.channel.setPath(path{g.pathID, rates, carrier.mayGoLive() && carrier.status.Hop.IsAnswered})

@@ -53,8 +53,8 @@ type Contact struct {
 	IsLockExpected bool
 	// IsOverlapping says that another contact is in progress at its AOS.
 	IsOverlapping bool
-	// Listeners is as in spool.Update.
-	Listeners []spool.Window
+	// Listeners and RepeatWindows are as in spool.Update.
+	Listeners, RepeatWindows []spool.Window
 	// IsLocked says that it has a route. Rates has the route's rates, or else the planned ones.
 	IsLocked bool
 	Rates    airtime.Rates
@@ -81,6 +81,8 @@ type stager struct {
 	// status is the station's latest, apart from its streams.
 	status      spool.Status
 	statusCount uint64
+	// sessionStartCount, unless 0, is the UpdateCount at which the station will have the first segment of the session.
+	sessionStartCount uint64
 	// committedUnheardBytes is Store.CountUnheardBytes at that status, which includes the passes of earlier leaders.
 	committedUnheardBytes int
 	// hasAllStreams says that this epoch has read custody's streams, and isSpoolListed that the station has listed its own.
@@ -112,7 +114,7 @@ func (s *stager) startEpoch(now time.Duration) {
 		s.recalls[number] = 0
 	}
 	s.outbox, s.confirmed, s.statusCount, s.isOutOfSync = newOutbox(g.config.Store, s.contact.End, s.isLive), map[uint64]uint64{}, 0, false
-	s.outbox.segmentBytes = s.computeSegmentBytes()
+	s.outbox.segmentBytes, s.sessionStartCount = s.computeSegmentBytes(), 0
 }
 
 // isLive selects what must not wait in a spool. Without a counter, a restart
@@ -197,6 +199,9 @@ func (s *stager) receiveStatus(status *spool.Status) {
 	s.status, s.statusCount, s.committedUnheardBytes = *status, s.statusCount+1, int(min(s.ground.config.Store.CountUnheardBytes(), maxUnheardBytes))
 	s.status.Streams, s.isSpoolListed = nil, s.isSpoolListed || !status.HasMore
 	s.isRestartSuspected = status.Hop.IsSilent || s.isRestartSuspected && (!status.Hop.IsAnswered || !s.contact.IsLocked)
+	if status.UpdateCount >= s.sessionStartCount {
+		s.sessionStartCount = 0
+	}
 	if status.IsStarved && s == s.ground.carrier && s.ground.channel != nil {
 		s.ground.channel.datagrams.yieldAirtime()
 	}
@@ -396,7 +401,7 @@ func (s *stager) sendUpdate(now time.Duration) {
 	clear(s.confirmed)
 	carrier, faster := s.ground.carrier, s.ground.fasterOneWay
 	s.pending.IsStandby = carrier != nil && carrier != s && carrier.status.Hop.IsSelected && faster != s
-	s.pending.IsYielding, s.pending.Listeners = faster != nil && faster != s, s.contact.Listeners
+	s.pending.IsYielding, s.pending.Listeners, s.pending.RepeatWindows = faster != nil && faster != s, s.contact.Listeners, s.contact.RepeatWindows
 	s.isOutOfSync, s.lastSentAt = !s.ground.config.SendUpdate(s.contact.Station, &s.pending), now
 	s.pending = spool.Update{Contact: s.pending.Contact, Fence: s.pending.Fence, Epoch: s.pending.Epoch, Number: s.pending.Number + 1}
 }

@@ -139,6 +139,11 @@ func (c *Connection) CountUnprotectedMessages(now time.Duration) uint64 {
 	return c.oneWay.messageCount
 }
 
+// IsParityDue reports whether a one-way connection ends its open span as soon as it has no queued message.
+func (c *Connection) IsParityDue(now time.Duration) bool {
+	return now >= c.oneWay.getDeadline(&c.senders[LaneBulk])
+}
+
 // CountParityBytes returns about how much airtime the parity of a one-way connection's open span still takes.
 func (c *Connection) CountParityBytes() int {
 	s := &c.senders[LaneBulk]

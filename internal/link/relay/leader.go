@@ -28,7 +28,7 @@ type leaderState struct {
 	hadControlGap bool
 	// These are as in the latest spool.Update that had them.
 	isStandby, isYielding, isPresumedOneWay bool
-	listeners                               []spool.Window
+	listeners, repeatWindows                []spool.Window
 }
 
 // GetFence returns that of the leader whose updates the spool follows.
@@ -55,7 +55,7 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *spool.Update, limitBytes 
 	}
 	status.UpdateCount++
 	r.leader.isStatusDue, r.leader.isStandby = true, update.IsStandby
-	r.leader.isYielding, r.leader.listeners = update.IsYielding, update.Listeners
+	r.leader.isYielding, r.leader.listeners, r.leader.repeatWindows = update.IsYielding, update.Listeners, update.RepeatWindows
 	for _, stream := range update.Recalls {
 		r.recallStream(stream, update.Number)
 		r.leader.nextStatusAt = 0

@@ -33,6 +33,8 @@ const (
 	// A receive-only contact is announced from this long after its AOS until this long before its LOS.
 	listenerStartMargin = time.Second
 	listenerEndMargin   = 500 * time.Millisecond
+	// A station that yields to a faster one transmits commands for at most 1/yieldingShareDivisor of the time.
+	yieldingShareDivisor = 16
 )
 
 // Counters are totals over any number of relays.
@@ -87,6 +89,8 @@ type Relay struct {
 	permits          []*spool.Grant
 	lanePermits      [hop.LaneCount]map[int]bool
 	interactiveUntil time.Duration
+	// nextRepeatAt is the earliest start of a round of repeats, and nextCommandAt the earliest transmission while yielding.
+	nextRepeatAt, nextCommandAt time.Duration
 }
 
 // New returns a relay with an empty spool.
@@ -126,9 +130,7 @@ func (r *Relay) openHop(now time.Duration) {
 	r.dialer = hop.Dial(now, r.conditions.Rates, &r.counters.Hop, r.entropy, min(grant.Version, session.SupportedVersions.Max), grant.Permit, grant.HopKey)
 	r.isSelected, r.sentState, r.permits = !grant.IsOverlapping || r.dialer.IsOneWay(), State{}, []*spool.Grant{grant}
 	r.recalls.streamEnds = map[uint64]hop.Position{}
-	for lane := range r.lanePermits {
-		r.lanePermits[lane] = map[int]bool{0: true} // The hello has permit 0.
-	}
+	r.resetLanePermits()
 	if !r.dialer.IsOneWay() {
 		r.spool.FinishRewind()
 	} else if !r.leader.isPresumedOneWay {
@@ -136,6 +138,12 @@ func (r *Relay) openHop(now time.Duration) {
 	}
 	r.sendState()
 	r.dialer.RepeatQueued(hop.LaneControl)
+}
+
+func (r *Relay) resetLanePermits() {
+	for lane := range r.lanePermits {
+		r.lanePermits[lane] = map[int]bool{0: true} // The hello has permit 0.
+	}
 }
 
 func (r *Relay) closeHop() {
@@ -279,7 +287,7 @@ func (r *Relay) AppendFrame(now time.Duration, buffer []byte, remainingBytes int
 		r.openHop(now)
 	}
 	r.advanceTakeover(now)
-	isStandby := r.conditions.HasGateway && (r.leader.isYielding || r.leader.isStandby && r.dialer.IsOneWay())
+	isStandby := r.conditions.HasGateway && r.dialer.IsOneWay() && (r.leader.isYielding || r.leader.isStandby)
 	for r.isSelected && !isStandby && r.sendEntry(now, remainingBytes-r.dialer.CountQueuedBytes()) {
 	}
 	r.dialer.LimitFrames(remainingBytes - remainingBytes/32) // A frame that LOS cuts is lost whole.
@@ -310,6 +318,16 @@ func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
 		r.spool.FinishRewind()
 	}
 	entry, lane := r.spool.Peek(), hop.LaneBulk
+	if entry == nil && r.dialer.IsOneWay() {
+		return r.sendRepeat(now, remainingBytes)
+	}
+	// The faster station cannot repair a lost command, so a yielding one transmits commands too.
+	isYielding := r.conditions.HasGateway && r.leader.isYielding
+	if isYielding {
+		if entry = r.spool.PeekSmall(); now < r.nextCommandAt {
+			return false
+		}
+	}
 	// The next one-way pass continues after these bytes, so their parity must precede LOS.
 	if entry == nil || remainingBytes <= 0 || r.dialer.IsOneWay() && !entry.IsSmall && remainingBytes < 2*len(entry.Segment)+r.dialer.CountParityBytes() {
 		return false
@@ -324,15 +342,24 @@ func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
 	if !r.dialer.NeedsMessage(lane) {
 		return false
 	}
-	segments, byteCount := r.spool.ListSegments(entry, remainingBytes)
-	for _, segment := range segments {
-		r.dialer.Send(lane, wire.AppendVarints(nil, KindStaged+r.sendPermit(lane, entry.Grant)), segment)
+	r.sendSegments(lane, entry, remainingBytes)
+	if r.nextRepeatAt = now + repeatDelay; isYielding {
+		r.nextCommandAt = now + r.conditions.Rates.Send.ComputeTime(yieldingShareDivisor*(len(entry.Segment)+session.MaxHopOverheadBytes))
 	}
-	if entry.IsSmall && entry.Priority == fleet.PriorityExpedited && entry.Pieces[0].Start == 0 && len(entry.Segment) < 2*fleet.MaxFrameBytes {
+	if !isYielding && entry.IsSmall && entry.Priority == fleet.PriorityExpedited && entry.Pieces[0].Start == 0 && len(entry.Segment) < 2*fleet.MaxFrameBytes {
 		r.dialer.RepeatQueued(lane)
 	}
 	if entry.IsKeystroke() {
 		r.interactiveUntil = now + spool.InteractiveTime
+	}
+	r.spool.MarkSent(entry)
+	return true
+}
+
+func (r *Relay) sendSegments(lane hop.Lane, entry *spool.Stored, remainingBytes int) {
+	segments, byteCount := r.spool.ListSegments(entry, remainingBytes)
+	for _, segment := range segments {
+		r.dialer.Send(lane, wire.AppendVarints(nil, KindStaged+r.sendPermit(lane, entry.Grant)), segment)
 	}
 	if r.counters.Spool.TransmittedBytes += uint64(byteCount); !r.conditions.HasGateway {
 		r.counters.Spool.AutonomousBytes += uint64(byteCount)
@@ -340,8 +367,6 @@ func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
 	for _, piece := range entry.Pieces {
 		r.recalls.streamEnds[piece.Stream] = r.dialer.GetPosition()
 	}
-	r.spool.MarkSent(entry)
-	return true
 }
 
 // sendPermit returns the number of a grant's permit, which it sends if the lane has not carried it.

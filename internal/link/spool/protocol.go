@@ -101,6 +101,8 @@ type Update struct {
 	IsYielding bool `cbor:",omitempty"`
 	// Listeners has the receive-only contacts that overlap this one.
 	Listeners []Window `cbor:",omitempty"`
+	// RepeatWindows has the times at which no other contact has an uplink, so that repeats take no airtime from one.
+	RepeatWindows []Window `cbor:",omitempty"`
 	// The station applies these in order.
 	Recalls   []uint64   `cbor:",omitempty"`
 	Confirmed []Progress `cbor:",omitempty"`

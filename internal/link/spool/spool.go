@@ -76,6 +76,8 @@ type Spool struct {
 	sentCount               uint64
 	// postponedEnd, unless 0, is the highest sentNumber that RewindRecent has left to FinishRewind.
 	postponedEnd uint64
+	// repeats is what remains of QueueRepeats.
+	repeats []*Stored
 }
 
 // New returns an empty spool.
@@ -325,6 +327,13 @@ func (s *Spool) Peek() *Stored {
 	if s.bypassBytes < maxBypassBytes {
 		item = cmp.Or(s.bypass.Peek(), item)
 	}
+	return s.selectEntry(item)
+}
+
+// PeekSmall is Peek for the small streams above bulk priority.
+func (s *Spool) PeekSmall() *Stored { return s.selectEntry(s.bypass.Peek()) }
+
+func (s *Spool) selectEntry(item *schedule.Item[*queue]) *Stored {
 	if item == nil {
 		return nil
 	}

@@ -231,6 +231,7 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 	}
 	if slices.ContainsFunc(planned.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 && rate.DownlinkBPS == 0 }) {
 		contact.EstimateTwoWayDelivery = l.estimateTwoWayDelivery
+		contact.RepeatWindows = listRepeatWindows(planned, schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.End))
 		rate := planned.GetRate(now)
 		contact.IsLockExpected = now.Sub(planned.Start) > lockTimeout && rate.UplinkBPS > 0 && rate.DownlinkBPS == 0
 	}
@@ -243,6 +244,17 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 		}
 	}
 	return contact
+}
+
+// listRepeatWindows returns the parts of planned without another contact that has an uplink. overlapping is sorted by Start.
+func listRepeatWindows(planned *fleet.Contact, overlapping []*fleet.Contact) (windows []spool.Window) {
+	start := planned.Start
+	for _, other := range overlapping {
+		if other.ID != planned.ID && slices.ContainsFunc(other.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 }) {
+			windows, start = append(windows, spool.Window{Start: start, End: other.Start}), max(start, other.End)
+		}
+	}
+	return slices.DeleteFunc(append(windows, spool.Window{Start: start, End: planned.End}), func(window spool.Window) bool { return window.Start >= window.End })
 }
 
 // An estimate for held streams adds twoWayStartTime for the lock and the handshake, and 1/twoWayLossDivisor of their bytes for repairs.

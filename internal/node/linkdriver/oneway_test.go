@@ -354,3 +354,78 @@ func TestSlowOrShortUplinkOnlyPassCarriesAnUploadOfItsPlannedVolume(t *testing.T
 		f.assertRange(fmt.Sprintf("durable bytes at %+v", test), f.countDurableBytes(upload), max(float64(volumeBytes), 4000), float64(volumeBytes))
 	}
 }
+
+func TestIdleUplinkOnlyStationRepeatsWhatAFadeHasLost(t *testing.T) {
+	for name, test := range map[string]struct {
+		fadeStart, fadeEnd, byteCount float64
+		isCutOff                      bool
+	}{
+		"command": {11, 14, 200, false}, "upload": {14, 22, 1e6, false}, "without a backhaul": {14, 22, 1e6, true},
+		"beyond the receive buffer": {14, 16, 5e6, false}, "beyond the retention of the hop": {14, 50, 1e6, false},
+	} {
+		f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, 92, uplinkBPS, 0, 10, 0})
+		f.addFade("gs-2", test.fadeStart, test.fadeEnd)
+		f.runUntil(4)
+		upload := f.openStream(f.groundStore, 1, fleet.PriorityNormal, uint64(test.byteCount))
+		if f.runUntil(11); test.isCutOff {
+			f.cutBackhaul("gs-2")
+		}
+		f.runUntil(93)
+		f.assertRange(name+": durable bytes", f.countDurableBytes(upload), test.byteCount, test.byteCount)
+	}
+}
+
+func TestRepeatIncludesThePermitOfANewLeader(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, 50, uplinkBPS, 0, 10, 0})
+	f.addFade("gs-2", 14, 20)
+	f.runUntil(15)
+	f.changeLeader()
+	command := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 200)
+	f.runUntil(30)
+	f.assertRange("durable bytes", f.countDurableBytes(command), 200, 200)
+}
+
+func TestNewBytesDoNotWaitForRepeats(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, 70, uplinkBPS, 0, 10, 0})
+	f.runUntil(4)
+	f.openStream(f.groundStore, 1, fleet.PriorityNormal, 4e6)
+	f.runUntil(40)
+	upload := f.openStream(f.groundStore, 1, fleet.PriorityBulk, 400e3)
+	f.assertRange("delay of an upload", f.measureDelay(func() bool { return f.countDurableBytes(upload) == 400e3 }), 0, 2.5)
+	for _, sendTime := range []float64{50, 55.1, 60.2, 69.5} {
+		f.runUntil(sendTime)
+		f.assertRange("delay of a command", f.measureArrival(f.spaceStore, f.openStream(f.groundStore, 1, fleet.PriorityNormal, 200)), 0, 0.3)
+	}
+}
+
+func TestCutOffStationRepeatsNothingBesideAnotherUplink(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, 92, uplinkBPS, 0, 10, 0}, pass{"gs-1", 30, 60, uplinkBPS, downlinkBPS, 10, 0})
+	f.runUntil(4)
+	f.openStream(f.groundStore, 1, fleet.PriorityNormal, 2e6)
+	f.runUntil(11)
+	f.cutBackhaul("gs-2")
+	f.addBacklog(f.groundStore, 1, 1e9)
+	uplink, _ := f.measureGoodput(33, 59)
+	f.assertRange("utilization", uplink/uplinkBPS, 0.95, 1)
+}
+
+func TestYieldingStationRepairsACommandThatTheFasterOneLoses(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 200, 64_000, 1e6, 10, 0}, pass{"gs-2", 12, 200, uplinkBPS, 0, 10, 0})
+	f.addFade("gs-2", 15, 18)
+	f.runUntil(16)
+	f.assertRange("delay", f.measureArrival(f.spaceStore, f.openStream(f.groundStore, 1, fleet.PriorityNormal, 200)), 0, 1)
+	f.runUntil(19)
+	f.openStream(f.groundStore, 2, fleet.PriorityBulk, 1e9)
+	uplink, _ := f.measureGoodput(20, 80)
+	f.assertRange("utilization", uplink/uplinkBPS, 0.75, 1)
+}
+
+func TestCommandsOfAYieldingStationLeaveTheUplinkToTheFasterOne(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 200, 256_000, 1e6, 10, 0}, pass{"gs-2", 12, 200, uplinkBPS, 0, 10, 0})
+	f.runUntil(4)
+	for range 2000 {
+		f.openStream(f.groundStore, 1, fleet.PriorityNormal, 4000)
+	}
+	uplink, _ := f.measureGoodput(15, 40)
+	f.assertRange("utilization", uplink/uplinkBPS, 0.7, 1)
+}

@@ -9,7 +9,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
+	"github.com/kovarra-orbital/passvpn/internal/node/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/node/station"
+	"github.com/kovarra-orbital/passvpn/internal/radio"
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
@@ -42,6 +44,27 @@ func (f *fixture) cancelStream(number uint64) {
 
 func (f *fixture) countDurableBytes(number uint64) float64 {
 	return float64(cmp.Or(f.spaceStore.Streams[number], &linktest.Stream{}).Report.Durable)
+}
+
+func TestRestartTakesOneHandshakeWhileSpoolUpdatesAreDelayed(t *testing.T) {
+	f := newFixtureWithConditions(t, 1, conditions{backhaulDelay: 740 * time.Millisecond, burstFrames: 3}, buildPass("gs-1", 0, 200))
+	f.runUntil(10)
+	// A retransmission delays their class by a round trip, but not that of an initiation.
+	f.memory.Route = func(from, to transport.Peer, protocol transport.Protocol, message []byte) (time.Duration, bool) {
+		delay, isDelivered := f.routeMessage(from, to, protocol, message)
+		if protocol == transport.ProtocolBackhaul && radio.GetKind(message) == backhaul.KindSpoolUpdate {
+			delay *= 3
+		}
+		return delay, isDelivered
+	}
+	counters := &f.gateways["gateway-1"].Counters
+	for bootID := uint64(2); bootID <= 3; bootID++ { // The second restart precedes the first segment of the session.
+		f.killNode("sat-1", f.spaceStore)
+		f.startSpacecraft(bootID)
+		f.assertRange("delay of the handshake", f.measureDelay(func() bool { return counters.Sessions == bootID }), 0, 8)
+	}
+	f.assertRange("delay of a command", f.measureArrival(f.spaceStore, f.openStream(f.groundStore, 1, fleet.PriorityNormal, 200)), 0, 10)
+	f.assertRange("session count", float64(counters.Sessions), 3, 3)
 }
 
 func TestPassWithoutBackhaulUnderALeaderWithoutSession(t *testing.T) {
