@@ -336,6 +336,9 @@ func (g *Ground) endStager(ended *stager) {
 		g.saveOneWayProgress()
 		for _, s := range g.stagers {
 			s.pending.Presumed, s.pending.IsPresumedOneWay = g.unconfirmed, g.isUnconfirmedOneWay
+			if ended.wasOneWay && s.contact.IsOverlapping { // LOS can cut the last parity of a station that shares the receiver.
+				s.pending.Presumed = ended.listTransmitted()
+			}
 		}
 	}
 }
@@ -367,7 +370,7 @@ func (g *Ground) ensureStager(existing []*stager, contact Contact) *stager {
 	if g.config.Counters.countError(err); err != nil {
 		return nil
 	}
-	return &stager{ground: g, permit: permit, recalls: map[uint64]uint64{}}
+	return &stager{ground: g, permit: permit, recalls: map[uint64]uint64{}, transmitted: map[uint64]uint64{}}
 }
 
 func (g *Ground) getVersion() uint8 {

@@ -95,7 +95,9 @@ type stager struct {
 	// isUnanswerable says that the contact has a route, and that no route can bring that answer. Only listHeldCustomers wait then.
 	isUnanswerable bool
 	// wasOneWay says that the contact's last route had no downlink.
-	wasOneWay                  bool
+	wasOneWay bool
+	// transmitted has the position up to which a one-way hop has transmitted each stream and its parity. It outlives an epoch.
+	transmitted                map[uint64]uint64
 	lastSentAt, scheduledUntil time.Duration
 	stall                      stallDetector
 }
@@ -110,6 +112,7 @@ func (s *stager) startEpoch(now time.Duration) {
 		IsOverlapping: s.contact.IsOverlapping, IsUnbound: g.isPreloading(),
 	}}
 	s.pending.Recalls, s.pending.Presumed, s.pending.IsPresumedOneWay = slices.Sorted(maps.Keys(s.recalls)), g.unconfirmed, g.isUnconfirmedOneWay
+	s.pending.Transmitted = s.listTransmitted()
 	for number := range s.recalls {
 		s.recalls[number] = 0
 	}
@@ -186,6 +189,7 @@ func (s *stager) isCut(number uint64) bool {
 // recallStream has the station drop a stream, and forgets its cursor.
 func (s *stager) recallStream(number uint64) {
 	s.pending.Recalls, s.recalls[number] = append(s.pending.Recalls, number), s.pending.Number
+	delete(s.transmitted, number)
 	s.outbox.updateStream(number, nil)
 }
 
@@ -237,6 +241,7 @@ func (s *stager) applyStreamStatus(status spool.StreamStatus) {
 	if !view.IsReleased {
 		return
 	}
+	s.recordTransmitted(status)
 	c.skipBytes(max(status.Departed, 1)-1, min(status.End-1, c.adoptableEnd))
 	c.isRequested, c.isOpened, c.hasDeparted = true, view.Report.Spec != nil, c.hasDeparted || status.Departed > 0
 	s.outbox.rankCursor(c)

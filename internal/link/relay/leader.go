@@ -3,6 +3,7 @@ package relay
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -16,6 +17,9 @@ import (
 // maxStatusStreams keeps a status far below the size limit of a station's messages.
 const maxStatusStreams = 2048
 
+// stagingTimeout exceeds the round trip of the slowest backhaul.
+const stagingTimeout = 2 * time.Second
+
 type leaderState struct {
 	grant *spool.Grant
 	// status is the last one that was sent, apart from UpdateCount.
@@ -24,6 +28,8 @@ type leaderState struct {
 	sessionFence fleet.Fence
 	isStatusDue  bool
 	nextStatusAt time.Duration
+	// Until stagingUntil, the entries beyond the presumed ones may be about to arrive.
+	stagingUntil time.Duration
 	// hadControlGap says that an update since the last status found the control lane empty.
 	hadControlGap bool
 	// These are as in the latest spool.Update that had them.
@@ -41,7 +47,7 @@ func (r *Relay) HasSession(fence fleet.Fence) bool {
 
 // ApplyUpdate returns false if an earlier update is missing. The spool takes entries until it holds limitBytes.
 func (r *Relay) ApplyUpdate(now time.Duration, update *spool.Update, limitBytes int) (isInSync bool) {
-	status := &r.leader.status
+	status, isFirstUpdate := &r.leader.status, r.leader.grant == nil
 	if update.Number == 0 && update.Grant != nil {
 		r.applyGrant(now, update.Grant)
 		*status, r.leader.nextStatusAt = spool.Status{Contact: update.Contact, Fence: update.Fence, Epoch: update.Epoch}, 0
@@ -69,13 +75,13 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *spool.Update, limitBytes 
 	for _, stream := range update.Awaited {
 		r.spool.MarkAwaited(stream)
 	}
-	for _, progress := range update.Presumed {
-		if r.dialer == nil {
-			r.spool.Presume(progress.Stream, progress.Position)
-			r.leader.isPresumedOneWay = update.IsPresumedOneWay
-		}
+	if r.applyPresumptions(now, update); isFirstUpdate {
+		r.skipTransmitted(now, update.Transmitted)
 	}
 	for _, entry := range update.Entries {
+		if slices.ContainsFunc(entry.Pieces, r.spool.IsPresumed) {
+			r.leader.stagingUntil = now + stagingTimeout
+		}
 		r.spool.AddEntry(entry, r.leader.grant, r.spool.CountBytes() < limitBytes && len(entry.Segment) < hop.MaxMessageBytes)
 		r.counters.Spool.SpooledBytes += uint64(len(entry.Segment))
 	}
@@ -90,6 +96,35 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *spool.Update, limitBytes 
 		r.dialer.RepeatQueued(hop.LaneControl) // A new boot takes no staged segment before it has the time.
 	}
 	return true
+}
+
+// applyPresumptions ignores those that a new epoch repeats to a spool that is being transmitted.
+func (r *Relay) applyPresumptions(now time.Duration, update *spool.Update) {
+	isNew := update.Number > 0 || r.spool.CountBytes() == 0
+	switch {
+	case update.IsPresumedOneWay && (r.dialer == nil || r.dialer.IsOneWay() && isNew):
+		r.skipTransmitted(now, update.Presumed)
+	case r.dialer == nil:
+		for _, progress := range update.Presumed {
+			r.spool.Presume(progress.Stream, progress.Position)
+			r.leader.isPresumedOneWay = false
+		}
+	}
+}
+
+func (r *Relay) skipTransmitted(now time.Duration, transmitted []spool.Progress) {
+	for _, progress := range transmitted {
+		r.spool.SkipPieces(progress.Stream, progress.Position)
+		r.leader.isPresumedOneWay, r.leader.stagingUntil = true, now+stagingTimeout
+	}
+}
+
+// countUnprotectedBytes returns spool.Status.UnprotectedBytes.
+func (r *Relay) countUnprotectedBytes() uint64 {
+	if r.dialer == nil || !r.dialer.IsOneWay() {
+		return 0
+	}
+	return r.dialer.GetPosition()[hop.LaneBulk] - r.dialer.GetSettledPosition()[hop.LaneBulk]
 }
 
 func (r *Relay) applyGrant(now time.Duration, grant *spool.Grant) {
@@ -136,7 +171,7 @@ func (r *Relay) TakeStatus(now time.Duration) (due *spool.Status, deadline time.
 		leader.status.Hop, leader.isStatusDue, leader.nextStatusAt = hopStatus, false, now+spool.StatusInterval
 		due = new(leader.status)
 		due.Streams = r.spool.TakeChanges(maxStatusStreams)
-		due.HasMore = r.spool.HasChanges()
+		due.HasMore, due.UnprotectedBytes = r.spool.HasChanges(), r.countUnprotectedBytes()
 		due.IsStarved, leader.hadControlGap = !leader.hadControlGap && !r.isControlLaneFree(), false
 		leader.status.Number++
 	}

@@ -113,8 +113,10 @@ type Update struct {
 	// Presumed is what an earlier station transmitted just before its LOS. It is skipped until the spacecraft has answered.
 	Presumed []Progress `cbor:",omitempty"`
 	// IsPresumedOneWay says that a station without a downlink transmitted it, with parity. Another such station repeats it only after all else.
-	IsPresumedOneWay bool    `cbor:",omitempty"`
-	Entries          []Entry `cbor:",omitempty"`
+	IsPresumedOneWay bool `cbor:",omitempty"`
+	// Transmitted is what this station has transmitted in this contact, without a downlink and with parity. It applies only after a restart.
+	Transmitted []Progress `cbor:",omitempty"`
+	Entries     []Entry    `cbor:",omitempty"`
 	// Segments belong to the session. They are transmitted at once, or never.
 	Segments [][]byte `cbor:",omitempty"`
 }
@@ -151,6 +153,8 @@ type Status struct {
 	Hop         HopStatus
 	// IsStarved says that Update.Segments have occupied the hop since the previous status.
 	IsStarved bool `cbor:",omitempty"`
+	// UnprotectedBytes have departed to a one-way hop that has yet to send their parity.
+	UnprotectedBytes uint64 `cbor:",omitempty"`
 	// LimitBytes is how much the spool may hold.
 	LimitBytes int
 	// Streams has those that changed. The first statuses of an epoch have all, up to the first without HasMore.

@@ -58,6 +58,8 @@ type queue struct {
 	end, confirmed, presumed uint64
 	savedBytes               uint64
 	isPaused, isLost         bool
+	// isSkipped says that the stream keeps its turn despite its presumption.
+	isSkipped bool
 	// isAwaited says that a later stream waits on board for this one's opening.
 	isAwaited                      bool
 	isChanged                      bool
@@ -156,8 +158,21 @@ func (s *Spool) Confirm(stream, position uint64) {
 // Presume skips a stream's pieces up to position, until EndPresumptions.
 func (s *Spool) Presume(stream, position uint64) {
 	q := s.ensureQueue(stream)
-	q.presumed, s.presumed = position, append(s.presumed, q)
+	q.presumed, q.isSkipped, s.presumed = position, false, append(s.presumed, q)
 	s.updateQueue(q)
+}
+
+// SkipPieces is Presume for what a one-way hop has transmitted. No feedback may follow, so the stream keeps its turn.
+func (s *Spool) SkipPieces(stream, position uint64) {
+	q := s.ensureQueue(stream)
+	q.presumed, q.isSkipped, s.presumed = max(q.presumed, position), true, append(s.presumed, q)
+	s.updateQueue(q)
+}
+
+// IsPresumed reports whether a presumption covers piece.
+func (s *Spool) IsPresumed(piece Piece) bool {
+	q := s.queues[piece.Stream]
+	return q != nil && piece.End <= q.presumed
 }
 
 // PresumeEntry is Presume for the result of Peek, which takes its turn.
@@ -301,8 +316,9 @@ func (s *Spool) updateQueue(q *queue) {
 			IsSmall: remainingBytes <= maxSmallBytes || q.isAwaited && next.Start == 0 || next.entry.IsRefill, IsShort: remainingBytes <= schedule.MaxShortBytes,
 		}
 	}
-	s.turns.Update(&q.item, rank, next != nil && q.presumed == 0)
-	s.deferred.Update(&q.deferredItem, rank, next != nil && q.presumed > 0)
+	isDeferred := q.presumed > 0 && !q.isSkipped
+	s.turns.Update(&q.item, rank, next != nil && !isDeferred)
+	s.deferred.Update(&q.deferredItem, rank, next != nil && isDeferred)
 	s.bypass.Update(&q.bypassItem, rank, next != nil && rank.IsSmall && rank.Priority > fleet.PriorityBulk)
 	s.markChanged(q)
 }
