@@ -1,7 +1,6 @@
 # kernel-5: a short loss of lock made an uplink-only station repeat everything since AOS
 
-Status: open for a fade that keeps the lock. The station cannot see it, and repeats nothing although it is idle (`test/knownbugs/link/one_way_fade_is_not_repeated.py`).
-A rewind whenever the spool is idle would queue a stream's new bytes behind its repeats, and take airtime from an overlapping station. A separate queue of repeats with the lowest priority was not tried.
+Status: fixed when the pass has spare time. A backlog that fills it has the limit of [old-29](old-29.md).
 
 **Found by** a model tester of the core.
 
@@ -15,3 +14,15 @@ It repeats the rest once it has nothing else to send, or at once if the next hop
 **Test.** `TestUplinkOnlyStationContinuesAfterALossOfLock`; `TestUplinkOnlyStationRepeatsCommandsAfterALossOfLock` guards the repeat of commands. With separate processes, all 7 MB arrive within 40 s.
 
 **Cost.** If frames were lost for over 4 s before the loss of lock, the later bytes of an upload can be useless until the repeat, which a full pass does not reach. The whole rewind repaired that case at once.
+
+## A fade that keeps the lock
+
+**Symptom.** The station cannot see it, and repeated nothing although it was idle: 478,721 of 1,000,000 bytes arrived.
+
+**Fix.** After 5 s with nothing to send, it repeats what it has transmitted, from a separate queue that every new segment precedes. A rewind would have put a stream's new bytes behind its repeats.
+It does so only in the windows in which the leader's plan has no other uplink, so a station without a backhaul takes no airtime from another.
+
+**Test.** `TestIdleUplinkOnlyStationRepeatsWhatAFadeHasLost`, `TestRepeatIncludesThePermitOfANewLeader`; `TestNewBytesDoNotWaitForRepeats` and `TestCutOffStationRepeatsNothingBesideAnotherUplink` are guards.
+On the executables the upload arrives. Across a leader's and a spacecraft's crash, 21 repeated commands each ran once, and a cancelled and an expired one never, also with a spacecraft of 73b1aa6.
+
+**Cost.** An additive field. The transmitter carries repeats until LOS. A new command can wait for one repeated segment and its parity, which is about 10 s of airtime at 9.6 kbit/s.

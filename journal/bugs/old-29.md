@@ -11,3 +11,5 @@ Observed by the developers, and reproduced by a model tester.
 **Test.** `TestIdleBroadcastRepeatsWhatTheGroundMissed`.
 
 **Cost.** The transmitter and the backhaul carry repeats until LOS.
+
+An uplink-only pass that a backlog fills has the same limit; see [kernel-5](kernel-5.md).

@@ -5,3 +5,5 @@ Status: open. No byte is lost. No design removes the case: bytes that arrive at 
 Reasoned by the developers. It shows when the gateway that holds the bytes fails, which for a large download is the client's.
 
 **Cause.** Passed-through bytes wait in the leader's memory for the client's ACK.
+
+That change was judged from the code, and not built. It would pass the expected failure without removing the bug, and would send the last seconds of every direct download through the leader and three replicas.
