@@ -78,3 +78,5 @@ The passes of `TestOnlyAnEstimateAfterThePreviousPassReportsADelay` now follow i
 
 `TestOffersWaitForActiveDialsUnlessThoseBlockAnotherPort` expected every offer of a stalled port to dial once another port's offer waited, which is the bug [stress-13](bugs/stress-13.md#one-silent-port). It now expects probes, and then only the other port's dials.
 The expected failures of [longgap-1](bugs/longgap-1.md) and [longgap-6](bugs/longgap-6.md) held after their fixes, and now show what remains: a stall in the authentication, and an upload that waits behind another.
+
+The expected failure of [passes-3](bugs/passes-3.md) held after the fix for commands. It now measures the last byte of a stream of 20,000 bytes, with the same limit. A Go test covers the command.

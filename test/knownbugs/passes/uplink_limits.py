@@ -33,16 +33,16 @@ def check_overlap_without_backhaul(cluster, server, is_control):
 
 
 def check_repair_in_overlap(cluster, server, is_control):
-    """B5: a stream of 8,000 bytes is sent in a fade of a fast uplink-only station (--control: of a two-way one), beside a slow two-way station. An upload follows."""
+    """B5: a stream of 20,000 bytes is sent in a fade of a fast uplink-only station (--control: of a two-way one), beside a slow two-way station. An upload follows."""
     _upload_server = RecordingServer(cluster, "sat-001", 9001)
     origin = cluster.plan_contacts([("gs-01", 3, 200, 64_000, 1_000_000), ("gs-02", 5, 200, 2_000_000, 50_000_000 if is_control else 0)])
     fade_station(cluster, "gs-02", origin + 10, origin + 13, loss=0.999)
     sleep_until(origin + 11)
-    send_stream(cluster, bytes(8000))
+    send_stream(cluster, bytes(20_000))
     sleep_until(origin + 14)
     send_stream(cluster, bytes(20_000_000), port=9001, priority="bulk")
-    wait_until(lambda: count_received_bytes(server), 70)
-    delay_s = (server.connections[0]["accepted_at"] if server.connections else time.time()) - origin - 13
+    wait_until(lambda: count_received_bytes(server) == 20_000, 70)
+    delay_s = time.time() - origin - 13
     return delay_s > 10, f"the stream waited {delay_s:.1f} s after the fade"
 
 
