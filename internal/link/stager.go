@@ -94,6 +94,8 @@ type stager struct {
 	isRestartSuspected bool
 	// isUnanswerable says that the contact has a route, and that no route can bring that answer. Only listHeldCustomers wait then.
 	isUnanswerable bool
+	// bootStartBound is the result of computeBootStartBound at the start of the latest lock.
+	bootStartBound fleet.Time
 	// wasOneWay says that the contact's last route had no downlink.
 	wasOneWay bool
 	// transmitted has the position up to which a one-way hop has transmitted each stream and its parity. It outlives an epoch.
@@ -135,6 +137,9 @@ func (s *stager) computeSegmentBytes() int {
 }
 
 func (s *stager) setContact(contact Contact) {
+	if contact.IsLocked && !s.contact.IsLocked {
+		s.bootStartBound = s.ground.computeBootStartBound(&contact)
+	}
 	if contact.IsLocked {
 		s.wasOneWay = contact.Rates.Receive == 0
 	}
@@ -285,7 +290,7 @@ func (s *stager) mayGoLive() bool {
 // Their other live streams wait too, because a release includes the openings of earlier streams.
 func (s *stager) listHeldCustomers() (customers []fleet.CustomerID) {
 	needsHandshake := s.ground.needsHandshake()
-	if !s.isRestartSuspected && !needsHandshake {
+	if !s.mayPrecedeBootStart() && !needsHandshake {
 		return nil
 	}
 	smallArrival, backlogArrival := s.estimateHeldDelivery()
@@ -305,7 +310,7 @@ func (s *stager) listHeldCustomers() (customers []fleet.CustomerID) {
 
 // estimateHeldDelivery applies EstimateTwoWayDelivery to the small streams, which go first, and to all streams. Both results are 0 unless a restart is suspected.
 func (s *stager) estimateHeldDelivery() (smallArrival, backlogArrival fleet.Time) {
-	if !s.isRestartSuspected || s.contact.EstimateTwoWayDelivery == nil {
+	if !s.mayPrecedeBootStart() || s.contact.EstimateTwoWayDelivery == nil {
 		return 0, 0
 	}
 	var smallBytes, backlogBytes uint64
