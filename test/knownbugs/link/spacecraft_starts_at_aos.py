@@ -1,7 +1,7 @@
-"""Without a counter, a command that is saved while the spacecraft is down fails if the spacecraft starts at the AOS of an uplink-only pass.
+"""Without a counter, a command that is saved while the spacecraft is down fails if the spacecraft starts at the AOS of a short uplink-only pass.
 
-The lock is on time, so the leader releases the command to the old boot. The next handshake cannot prove that the release followed
-the start. With --control, the spacecraft starts 6 s after AOS.
+The lock is on time, so the leader releases the command to the old boot. With a radio delay of 1.2 s, the next handshake cannot prove that
+the release followed the start. With --control, the spacecraft starts 6 s after AOS.
 """
 from netcluster import *
 
@@ -14,7 +14,7 @@ def reproduce_bug(is_control):
         origin = time.time() + 6
         two_way_at = origin + 20
         cluster.apply_plan([("gs-01", "sat-001", origin, origin + 12, 2_000_000, 0), ("gs-01", "sat-001", two_way_at, two_way_at + 300, 2_000_000, 50_000_000)])
-        cluster.set_radio_conditions([{"station": "gs-01", "spacecraft": "sat-001", "start": format_time(origin), "end": format_time(two_way_at + 300), "delay_ms": 300}])
+        cluster.set_radio_conditions([{"station": "gs-01", "spacecraft": "sat-001", "start": format_time(origin), "end": format_time(two_way_at + 300), "delay_ms": 1200}])
         cluster.stop_node("sat-001", signal.SIGKILL)
         stream_id = send_stream(cluster, b"command")
         sleep_until(origin + (6 if is_control else 0.5))
