@@ -22,14 +22,17 @@ func (r *replica) recordOverride() bool {
 	return false
 }
 
-// getKeyOverrideTime returns the time of the latest recovery override, or 0 once the idempotency keys that it may have lost would have expired.
+// getKeyLossTime returns the time of the latest restore or recovery override, or 0 once the idempotency keys that it may have lost would have expired.
 // A counted epoch is from an earlier release, which recorded no time.
-func (r *replica) getKeyOverrideTime() fleet.Time {
-	overriddenAt := r.machine.GetOverrideEvent().Time
-	if !fleet.IsClockEpoch(r.machine.GetOverrideEpoch()) || r.host.config.Clock.Now().Sub(overriddenAt) > custody.Retention {
+func (r *replica) getKeyLossTime() fleet.Time {
+	lostAt := r.host.config.GetRegistry().Recovery.RestoredAt
+	if fleet.IsClockEpoch(r.machine.GetOverrideEpoch()) {
+		lostAt = max(lostAt, r.machine.GetOverrideEvent().Time)
+	}
+	if r.host.config.Clock.Now().Sub(lostAt) > custody.Retention {
 		return 0
 	}
-	return overriddenAt
+	return lostAt
 }
 
 // insertOverrideEvent adds override to the first limit events above the sequence after.

@@ -136,3 +136,18 @@ func TestKeyThatAnOverrideMayHaveLostOpensNoSecondStream(t *testing.T) {
 	g.RunFor(time.Minute)
 	g.requireOpen("api:after-expiry")
 }
+
+func TestKeyThatARestoreMayHaveLostOpensNoSecondStream(t *testing.T) {
+	g := startGroundLeader(t)
+	records := g.config.GetRegistry().Records
+	records.Recovery.RestoredAt = g.config.Clock.Now()
+	registry := fleet.NewRegistry(records)
+	g.config.GetRegistry = func() *fleet.Registry { return registry }
+	var loss *KeyLossError
+	if _, err := g.openWithKey("api:lost"); !errors.As(err, &loss) || loss.LostUntil != records.Recovery.RestoredAt {
+		t.Fatalf("the lost key gave %v, expected a KeyLossError with the time of the restore", err)
+	}
+	g.clockOffset += custody.Retention
+	g.RunFor(time.Minute)
+	g.requireOpen("api:after-expiry")
+}

@@ -69,7 +69,7 @@ func (r *replica) recallForOpen(call *rpc.Incoming[openCall, streamReply], done 
 		var recalled []custody.Stream
 		queue := r.machine.GetQueue(spacecraft)
 		keyed := cmp.Or(queue.GetStreamByKey(open.Engineer, open.Key), archived.keyed)
-		lostUntil := max(archived.lostUntil, r.getKeyOverrideTime())
+		lostUntil := max(archived.lostUntil, r.getKeyLossTime())
 		if keyed == nil && lostUntil != 0 && custody.IsDurableKey(open.Key) && !call.Request.IsKeyNew {
 			call.Reply(streamReply{KeyLoss: &KeyLossError{lostUntil}}, nil)
 			return

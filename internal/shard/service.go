@@ -54,11 +54,11 @@ func (e *RefusalError) Error() string {
 	return fmt.Sprintf("refused: %s; retry at %s", e.Reason, e.RetryAt)
 }
 
-// KeyLossError rejects an unknown idempotency key, because it may have been in a lost history batch, or in the commands that a recovery override has lost.
+// KeyLossError rejects an unknown idempotency key, because it may have been in a lost history batch, or in the commands that a restore or a recovery override has lost.
 type KeyLossError struct{ LostUntil fleet.Time }
 
 func (e *KeyLossError) Error() string {
-	return fmt.Sprintf("the idempotency key is unknown, but keys from before %s may have been lost in a recovery override, or damaged on every replica", e.LostUntil)
+	return fmt.Sprintf("the idempotency key is unknown, but keys from before %s may have been lost in a restore or a recovery override, or damaged on every replica", e.LostUntil)
 }
 
 // Service is custody as the edge and the HTTP API use it, on a gateway or on
