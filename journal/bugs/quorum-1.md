@@ -11,4 +11,4 @@
 
 **Tests.** `TestKeyThatAnOverrideMayHaveLostOpensNoSecondStream`, `TestKeyThatARestoreMayHaveLostOpensNoSecondStream`, `TestSendOfALostStreamHasAnUnknownOutcome`. On the executables each command now runs once. A surviving key, `--new-key`, a send without a key, `push`, `pull` and `file list` still work.
 
-**Cost.** For 30 days after a restore or an override, also one that lost nothing, the first use of each key needs `--new-key` or `is_key_new`. A gateway cannot tell what it has lost. A client of 73b1aa6 has no such flag, so it can use no new key meanwhile.
+**Cost.** For 30 days after a restore or an override, also one that lost nothing, the first use of each key needs `--new-key` or `is_key_new`. A gateway cannot tell what it has lost.
