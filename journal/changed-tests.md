@@ -80,3 +80,6 @@ The passes of `TestOnlyAnEstimateAfterThePreviousPassReportsADelay` now follow i
 The expected failures of [longgap-1](bugs/longgap-1.md) and [longgap-6](bugs/longgap-6.md) held after their fixes, and now show what remains: a stall in the authentication, and an upload that waits behind another.
 
 The expected failure of [passes-3](bugs/passes-3.md) held after the fix for commands. It now measures the last byte of a stream of 20,000 bytes, with the same limit. A Go test covers the command.
+
+Three expected failures passed after a partial fix, and now show what remains of their bugs: `correction_keeps_deadlines.py` reboots the gateways ([time-2](bugs/time-2.md)),
+`slow_writes_share_deadline.py` makes 220 writes and checks each deadline ([old-23](bugs/old-23.md)), and `spacecraft_starts_at_aos.py` has a radio delay of 1.2 s ([eighth-3](bugs/eighth-3.md)).
