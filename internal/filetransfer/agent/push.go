@@ -83,14 +83,22 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 		_ = a.root.Remove(name)
 		return protocol.Receipt{Status: protocol.StatusBaseMissing}, nil
 	}
-	receipt, err = a.installFile(ctx, request, request.VerifyContent(func(output io.Writer) error {
+	writeContent := request.VerifyContent(func(output io.Writer) error {
 		return protocol.Decompress(io.NewSectionReader(body, 0, request.BodyBytes), func(input io.Reader) error {
 			if base != nil {
 				return delta.Apply(output, base, input)
 			}
 			return protocol.CopyFrom(input)(output)
 		})
-	}))
+	})
+	receipt, err = a.installFile(ctx, request, func(output io.Writer) error {
+		err := writeContent(output)
+		if err == nil && base != nil {
+			_ = base.Close() // An open file keeps its space.
+			a.evictBaseForUnpacking(request)
+		}
+		return err
+	})
 	if errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) {
 		return protocol.Receipt{Offset: request.BodyBytes}, err // The body is kept, so that a retry after a full disk sends nothing.
 	}

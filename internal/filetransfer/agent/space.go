@@ -119,6 +119,15 @@ func (a *agent) evictBaseForWholeFile(request protocol.Request) (isEvicted bool)
 	return index >= 0 && freeBytes+request.BodyBytes+sumFileBytes(files) >= requiredBytes && a.root.Remove(files[index].name) == nil
 }
 
+// evictBaseForUnpacking removes the base of an applied delta if the files of the resulting archive only fit without it.
+func (a *agent) evictBaseForUnpacking(request protocol.Request) {
+	if freeBytes, isKnown := getFreeBytes(a.root); isKnown && request.Operation != protocol.OperationPush {
+		if files := a.listCachedFiles(baseDirectory, request.Base.String()); freeBytes+sumFileBytes(files) >= request.Bytes {
+			a.evictFiles(files, request.Bytes+reserveBytes-freeBytes) // The margin covers the archive's buffered bytes.
+		}
+	}
+}
+
 // freeSpaceAfterDeletion also removes the bodies of the failed pushes to remotePath.
 func (a *agent) freeSpaceAfterDeletion(remotePath string) {
 	bodies := a.listCachedFiles(partialDirectory, getFailedPrefix(remotePath))

@@ -15,6 +15,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/filetransfer/delta"
 	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
@@ -136,6 +137,32 @@ func TestLinuxDeletedBaseIsEvictedIfOnlyTheWholeFileFits(t *testing.T) {
 		}
 	}
 	requireFreeSpace(t, a, 9<<20)
+}
+
+func TestLinuxBaseIsEvictedToUnpackItsDelta(t *testing.T) {
+	a, content := newSmallDiskAgent(t), make([]byte, 3<<20)
+	var base []byte
+	for _, version := range []int64{1, 3} {
+		archive, body := &bytes.Buffer{}, &bytes.Buffer{}
+		_, _ = rand.Read(content[len(base)/5:])
+		entry := protocol.Receipt{Status: protocol.StatusOK, File: protocol.File{Path: "table", Bytes: int64(len(content)), Digest: sha256.Sum256(content)}}
+		requireSuccess(t, protocol.WriteBatchEntry(archive, entry, bytes.NewReader(content)))
+		archive.Write(protocol.EncodeMessage(protocol.Receipt{Status: protocol.StatusEnd}))
+		request := protocol.Request{Operation: protocol.OperationPushDirectory, Version: version}
+		request.File = protocol.File{Path: "tables", Bytes: int64(archive.Len()), Digest: sha256.Sum256(archive.Bytes())}
+		requireSuccess(t, protocol.Compress(body, zstd.SpeedFastest, func(encoder *zstd.Encoder) error {
+			if base == nil {
+				return protocol.CopyFrom(bytes.NewReader(archive.Bytes()))(encoder)
+			}
+			request.Base = sha256.Sum256(base)
+			return delta.Encode(encoder, base, bytes.NewReader(archive.Bytes()))
+		}))
+		request.BodyBytes, base = int64(body.Len()), archive.Bytes()
+		if receipt, err := a.receivePush(t.Context(), bodyConnection{body: body}, request); receipt.Status != protocol.StatusOK {
+			t.Fatalf("version %d gave %+v and error %v, expected its installation", version, receipt, err)
+		}
+		requireSuccess(t, a.root.RemoveAll("tables"))
+	}
 }
 
 func TestDeletionFindsAListedNameThatIsNotUTF8(t *testing.T) {
