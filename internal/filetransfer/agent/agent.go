@@ -35,7 +35,10 @@ const (
 
 	defaultBaseLimitBytes = 4 << 30
 	partialRetention      = 7 * 24 * time.Hour
-	maxConnectionCount    = 256
+	// maxConnectionCount bounds the connections whose request has arrived.
+	maxConnectionCount = 256
+	// maxAcceptedCount also counts the others. A killed client leaves one until its stream expires, and a gap rules out a timeout.
+	maxAcceptedCount = 16384
 	// maxCodecCount bounds the memory of concurrent decompression.
 	maxCodecCount = 8
 	// drainTimeout lets an early receipt leave before unread input causes a RST.
@@ -63,6 +66,7 @@ type agent struct {
 	reserveMutex sync.Mutex
 	root         *os.Root
 	codecSlots   chan struct{}
+	requestSlots chan struct{}
 	// installMutex makes the version check, the rename and the command of a push one step.
 	installMutex sync.Mutex
 	// run and sequenceIndex give the Sequence of a receipt.
@@ -93,6 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	config.BaseLimitBytes, config.Logger = cmp.Or(config.BaseLimitBytes, defaultBaseLimitBytes), cmp.Or(config.Logger, slog.Default())
 	config.OutboxSettleTime = cmp.Or(config.OutboxSettleTime, defaultSettleTime)
 	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, codecSlots: make(chan struct{}, maxCodecCount)}
+	a.requestSlots = make(chan struct{}, maxConnectionCount)
 	a.startRun()
 	a.fillReserve()
 	if err := a.acceptConnections(ctx); ctx.Err() == nil {
@@ -106,7 +111,7 @@ func (a *agent) acceptConnections(ctx context.Context) error {
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	listener := netutil.LimitListener(a.Listener, maxConnectionCount)
+	listener := netutil.LimitListener(a.Listener, int(min(max(getOpenFileLimit()/4, maxConnectionCount), maxAcceptedCount)))
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	group.Go(func() { a.watchOutbox(ctx) })
 	for {
@@ -128,6 +133,12 @@ func (a *agent) acceptConnections(ctx context.Context) error {
 
 func (a *agent) serveRequest(ctx context.Context, connection net.Conn) error {
 	request, err := protocol.ReadMessage[protocol.Request](connection)
+	select {
+	case a.requestSlots <- struct{}{}:
+		defer func() { <-a.requestSlots }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	if err == nil && request.Operation == protocol.OperationPull {
 		request.Path, err = protocol.CleanPath(request.Path)
 	} else if err == nil {

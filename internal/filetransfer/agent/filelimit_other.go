@@ -1,0 +1,5 @@
+//go:build !linux
+
+package agent
+
+func getOpenFileLimit() uint64 { return 0 }
