@@ -186,6 +186,9 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 		if t.Request.Operation.IsPush() && t.Request.Operation != protocol.OperationPush && (t.hasReachedAgent() || t.State == api.JobFailed) && overlapsPath {
 			manifest.Message = cmp.Or(manifest.Message, fmt.Sprintf("it lacks the files that job %s has pushed to %s/ since", t.JobID, name))
 		}
+		if t.IsInDoubt && t.Request.Operation != protocol.OperationList && t.Request.Version > pushedAt[name] && overlapsPath {
+			manifest.Message = cmp.Or(manifest.Message, fmt.Sprintf("job %s may have changed %s since, but its receipt was lost", t.JobID, name))
+		}
 		switch {
 		case t.State == api.JobCompleted && t.Request.Operation == protocol.OperationDelete:
 			deletedAt[name] = t.Request.Version

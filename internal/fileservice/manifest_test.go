@@ -110,3 +110,29 @@ func TestManifestIgnoresAJobThatPrecedesARestoreOfThePayload(t *testing.T) {
 		}
 	}
 }
+
+func TestManifestNamesAJobInDoubt(t *testing.T) {
+	for name, test := range map[string]struct {
+		operation                    protocol.Operation
+		listedPath                   string
+		installedVersion             int64
+		isInDoubt, isMessageExpected bool
+	}{
+		"push":                 {protocol.OperationPush, "", 1, true, true},
+		"deletion":             {protocol.OperationDelete, "", 1, true, true},
+		"certain failure":      {protocol.OperationPush, "", 1, false, false},
+		"another path":         {protocol.OperationPush, "logs", 1, true, false},
+		"later installed push": {protocol.OperationPush, "", 3, true, false},
+	} {
+		shards, payload, file := &recordingShards{}, &fleet.Payload{}, protocol.File{Path: "table"}
+		service := &Service{Config: Config{Shards: shards, Clock: shards}}
+		installed := NewTransfer("installed", payload, Sender{}, protocol.Request{File: file, Operation: protocol.OperationPush, Version: test.installedVersion})
+		installed.Outcome, installed.EndedAt = installed.interpretReceipt(protocol.Receipt{Status: protocol.StatusOK}), 1
+		failed := NewTransfer("failed", payload, Sender{}, protocol.Request{File: file, Operation: test.operation, Version: 2})
+		failed.Outcome, failed.EndedAt, failed.IsInDoubt = failed.interpretReceipt(protocol.Receipt{Status: protocol.StatusFailed}), 1, test.isInDoubt
+		_, _ = service.saveTransfer(t.Context(), installed), service.saveTransfer(t.Context(), failed)
+		if manifest, err := service.GetManifest(t.Context(), payload, test.listedPath); err != nil || (manifest.Message != "") != test.isMessageExpected {
+			t.Errorf("%s: got the message %q and error %v, expected a message: %t", name, manifest.Message, err, test.isMessageExpected)
+		}
+	}
+}
