@@ -31,6 +31,7 @@ func newAgentCommand() *cobra.Command {
 	command.Flags().StringVar(&configPath, "config", "", "JSON `FILE` with address and directory")
 	_ = command.MarkFlagRequired("config")
 	command.RunE = func(*cobra.Command, []string) error {
+		ignoreClosedLog()
 		var config agentConfig
 		if err := node.ReadJSONFile(configPath, &config); err != nil {
 			return err

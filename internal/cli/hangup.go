@@ -26,3 +26,6 @@ func cancelOnHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
 		stop()
 	}
 }
+
+// ignoreClosedLog keeps a service running after the reader of its stderr has gone. Otherwise the next log line ends it by SIGPIPE.
+func ignoreClosedLog() { signal.Ignore(syscall.SIGPIPE) }

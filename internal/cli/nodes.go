@@ -57,6 +57,7 @@ func newNodeCommand[Config any, Pointer interface {
 			if path == "" {
 				return newUsageError("--config is required")
 			}
+			ignoreClosedLog()
 			var config Config
 			if err := node.LoadConfig(path, Pointer(&config)); err != nil {
 				return err

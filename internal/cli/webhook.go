@@ -14,6 +14,7 @@ import (
 func newWebhookCommand() *cobra.Command {
 	var configPath string
 	command := newClientCommand("webhook", "Post customers' events to the listed URLs, with signatures", func(s *session) error {
+		ignoreClosedLog()
 		var config webhook.Config
 		if err := node.ReadJSONFile(configPath, &config); err != nil {
 			return err
