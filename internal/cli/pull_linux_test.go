@@ -405,3 +405,20 @@ func TestLinuxKeptReplyWithAFreedStartLastsUntilANewerOneIsStored(t *testing.T) 
 		})
 	}
 }
+
+func TestLinuxPullRemovesItsMarkerFromARenamedDirectory(t *testing.T) {
+	p := newTestPull(t, startTransferFixture(t), "scenes")
+	requireSuccess(os.Mkdir("old", 0o700))
+	content := writeRandomFile("payload/scenes/a", 10, 1)
+	p.SetContact(true)
+	renameDirectory := sync.OnceFunc(func() { requireSuccess(os.Rename("old", "new")) })
+	requireResult(p.transfers.PullToName(t.Context(), api.OpenStreamRequest{Target: "sat-001"}, "scenes", "old/scenes", func(download filetransfer.Download) {
+		if download.WrittenBytes > 0 {
+			renameDirectory()
+		}
+	}))
+	expectFileContent(t, "new/scenes/a", content)
+	if entries := requireResult(os.ReadDir("new/scenes")); len(entries) != 1 {
+		t.Errorf("the directory has %v, expected only the pulled file", entries)
+	}
+}

@@ -126,3 +126,20 @@ func TestRepeatedPullRemovesTheTemporaryFilesOfAKilledOne(t *testing.T) {
 		t.Errorf("the repeat left %v, expected only %s", names, otherPart)
 	}
 }
+
+func TestRepeatedPullKeepsAStreamThatItCannotLookUp(t *testing.T) {
+	f := startTransferFixture(t)
+	content := writeRandomFile("payload/scene", 10, 1)
+	p := newPullWithToken(t, f, "engineer", apitest.Engineer, nil)
+	first, _ := p.runUntil(t, func(filetransfer.Download) bool { return true })
+	f.SetContact(true)
+	requireResult(f.NewClient(apitest.Engineer).ReadReply(t.Context(), first.Stream.ID, 0, io.Discard))
+	requireSuccess(os.Remove("payload/scene"))
+	_, _ = newPullWithToken(t, f, "engineer", apitest.Engineer, func(request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/"+first.Stream.ID) { // Unlike an outage, this fails the lookup without retries.
+			request.Header.Del("Authorization")
+		}
+	}).runUntil(t, nil)
+	_, _ = p.runUntil(t, nil) // The payload may report that the file is missing.
+	expectFileContent(t, "scene", content)
+}

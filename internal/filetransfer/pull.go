@@ -98,6 +98,7 @@ func (c *Client) runPull(ctx context.Context, open api.OpenStreamRequest, remote
 	}
 	if err == nil {
 		_, _ = p.state.Remove(p.recordName), os.Remove(getMarkerPath(localPath, p.recordName))
+		_ = directory.Remove(getMarkerPath(filepath.Base(absolutePath), p.recordName)) // The parent may have been renamed.
 	}
 	p.download.DiscardedStreamIDs = p.discardedStreamIDs
 	return p.download, cmp.Or(err, errors.Join(p.collisions.checkCollisions(), p.checkRevalidation()))
