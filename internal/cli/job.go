@@ -53,7 +53,7 @@ func (s *session) runJob(transfers *filetransfer.Client, job api.Job, isWaiting 
 		err = fmt.Errorf("interrupted; saved bytes stay queued; to continue, run: passvpn job retry %s", job.ID)
 	}
 	if err == nil && !slices.ContainsFunc(job.Targets, filetransfer.NeedsAttempt) {
-		defer transfers.MarkReported(job.ID)
+		defer transfers.MarkReported(job)
 	}
 	return cmp.Or(err, getJobError(job), s.printJob(job))
 }
@@ -66,7 +66,7 @@ func (s *session) showJob(transfers *filetransfer.Client, job api.Job, isWaiting
 		err = cmp.Or(err, getJobError(job))
 	}
 	if !slices.ContainsFunc(job.Targets, func(target api.JobTarget) bool { return !target.State.IsFinal() }) {
-		defer transfers.MarkReported(job.ID)
+		defer transfers.MarkReported(job)
 	}
 	return cmp.Or(err, s.printJob(job))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -67,6 +68,7 @@ func (o *receiveOptions) openDestination(s *session) (destination inbox.Destinat
 	if err != nil {
 		return nil, nil, newUsageError("%w", err)
 	}
+	o.StoreEndpoint = strings.TrimSuffix(config.Endpoint, "/")
 	return store, store.Close, store.CheckAccess(s.ctx)
 }
 

@@ -33,8 +33,8 @@ const (
 type Client struct {
 	// RevalidationTimeout is how long a repeated pull that has an earlier reply waits for a spacecraft that the plan has in contact.
 	RevalidationTimeout time.Duration
-	// ClusterID, unless empty, lets a pull continue one that the same engineer began with another token,
-	// whose Client had the same ClusterID and a sibling state directory.
+	// ClusterID, unless empty, identifies the cluster, and says that the siblings of the state directory
+	// are those of this user's other tokens, whose unfinished work the Client may continue.
 	ClusterID string
 
 	api         *client.Client

@@ -3,6 +3,7 @@ package filetransfer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -149,8 +150,20 @@ func (c *Client) encodeBody(file protocol.File, base protocol.Digest) (int64, er
 	return info.Size(), nil
 }
 
+// openContent opens the copy with digest that any token has stored.
+func (c *Client) openContent(digest protocol.Digest) (_ *os.File, firstErr error) {
+	for tokenState := range c.iterateTokenStates {
+		content, err := protocol.OpenForReading(tokenState.state, getContentName(digest))
+		if err == nil {
+			return content, nil
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return nil, firstErr
+}
+
 func (c *Client) writeBody(output io.Writer, file protocol.File, base protocol.Digest) error {
-	content, err := protocol.OpenForReading(c.state, getContentName(file.Digest))
+	content, err := c.openContent(file.Digest)
 	if err != nil {
 		return fmt.Errorf("this machine has no copy of the content; repeat the push: %w", err)
 	}

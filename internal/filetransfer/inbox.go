@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
@@ -26,6 +28,8 @@ const (
 // ReceiveOptions describes a Receiver.
 type ReceiveOptions struct {
 	Destination inbox.Destination
+	// StoreEndpoint distinguishes equally named buckets of different object stores.
+	StoreEndpoint string
 	// Target, unless empty, selects one spacecraft.
 	Target string
 	// IsRemoving removes stored files from the inbox, for all of the customer's engineers.
@@ -55,6 +59,8 @@ type Receiver struct {
 	mover     inbox.PartMover
 	// location identifies the destination from any working directory.
 	location string
+	// stateDirectories is the result of listStateDirectories.
+	stateDirectories []string
 	// finished has the streams that this Receiver has copied.
 	finished map[string]bool
 	mutex    sync.Mutex
@@ -71,13 +77,28 @@ func (c *Client) NewReceiver(options ReceiveOptions) (r *Receiver, err error) {
 	parts := r.openPartStore()
 	removeAbandonedFiles(parts.root, parts.directory)
 	r.mover.Inbox, r.mover.Store, r.mover.FreeStream = r, parts, r.freeStream
+	r.stateDirectories = c.listStateDirectories()
+	if parts.root == c.state {
+		r.mover.Store = &tokenPartStore{partStore: parts, client: c, isInInbox: map[inbox.Stream]bool{}}
+	}
 	r.collector.Source, r.collector.Destination, r.collector.CanMovedPartsChange = &r.mover, options.Destination, true
 	protocol.PruneDirectory(c.state, receivedDirectory, 0, fleet.InboxRetention)
 	return r, cmp.Or(err, c.state.MkdirAll(receivedDirectory, 0o700))
 }
 
 func (r *Receiver) getMarkerName(id string) string {
-	return path.Join(receivedDirectory, protocol.HashNames(r.location, id))
+	return path.Join(receivedDirectory, protocol.HashNames(r.client.ClusterID, r.options.StoreEndpoint, r.location, id))
+}
+
+// hasMarker reports whether any token has a marker for the stream id that is within the inbox's retention.
+func (r *Receiver) hasMarker(id string) bool {
+	if _, err := r.client.state.Stat(path.Join(receivedDirectory, protocol.HashNames(r.location, id))); err == nil {
+		return true // A marker of 733a6d77 or earlier does not name its cluster.
+	}
+	return slices.ContainsFunc(r.stateDirectories, func(directory string) bool {
+		info, err := os.Stat(filepath.Join(directory, r.getMarkerName(id)))
+		return err == nil && time.Since(info.ModTime()) < fleet.InboxRetention
+	})
 }
 
 // ReceiveFiles stores the complete files. Files is nil if the inbox cannot be listed.
@@ -120,8 +141,7 @@ func (r *Receiver) wasReceived(id string) bool {
 	if r.finished[id] || r.options.IsRemoving || r.options.IncludesReceived {
 		return r.finished[id]
 	}
-	_, err := r.client.state.Stat(r.getMarkerName(id))
-	return err == nil
+	return r.hasMarker(id)
 }
 
 // CopyStream implements inbox.Source.

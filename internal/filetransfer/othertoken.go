@@ -9,7 +9,37 @@ import (
 	"github.com/kovarra-orbital/passvpn/client"
 )
 
-// This file finds an unfinished pull in the state directory of another token.
+// This file finds records in the state directories of other tokens. Those may belong to another customer or cluster.
+
+// listStateDirectories returns the state directory of c, and then those of the other tokens.
+func (c *Client) listStateDirectories() []string {
+	directories := []string{filepath.Clean(c.state.Name())}
+	if c.ClusterID == "" {
+		return directories
+	}
+	parent := filepath.Dir(directories[0])
+	entries, _ := os.ReadDir(parent) // Otherwise c acts as on another machine.
+	for _, entry := range entries {
+		if directory := filepath.Join(parent, entry.Name()); entry.IsDir() && directory != directories[0] {
+			directories = append(directories, directory)
+		}
+	}
+	return directories
+}
+
+// iterateTokenStates yields c, and then a Client with the token of c for each other state directory that can be opened. That one is valid until yield returns.
+func (c *Client) iterateTokenStates(yield func(*Client) bool) {
+	isContinuing := yield(c)
+	for _, directory := range c.listStateDirectories()[1:] {
+		if !isContinuing {
+			return
+		}
+		if state, err := os.OpenRoot(directory); err == nil {
+			isContinuing = yield(&Client{api: c.api, state: state})
+			_ = state.Close()
+		}
+	}
+}
 
 // getLatestStreamID returns "" if the record refers to no stream.
 func (p pullProgress) getLatestStreamID() string {
@@ -22,16 +52,12 @@ func (p pullProgress) getLatestStreamID() string {
 // findOtherTokenState returns a Client with the token of c, and the sibling state directory in which recordName has a stream of the same engineer.
 // It returns nil if there is none, or if the record of c has a stream.
 func (c *Client) findOtherTokenState(ctx context.Context, recordName string) (other *Client, err error) {
-	var entries []os.DirEntry
-	parent := filepath.Dir(c.state.Name())
-	if own, _ := loadRecord[pullProgress](c, recordName); c.ClusterID != "" && own.getLatestStreamID() == "" {
-		entries, _ = os.ReadDir(parent) // Otherwise the pull asks the payload.
+	var directories []string
+	if own, _ := loadRecord[pullProgress](c, recordName); own.getLatestStreamID() == "" {
+		directories = c.listStateDirectories()[1:]
 	}
-	for _, entry := range entries {
-		if !entry.IsDir() {
-			continue
-		}
-		state, openErr := os.OpenRoot(filepath.Join(parent, entry.Name()))
+	for _, directory := range directories {
+		state, openErr := os.OpenRoot(directory)
 		if openErr != nil {
 			continue
 		}

@@ -41,7 +41,18 @@ func getUnreportedName(jobID string) string {
 }
 
 // findUnreportedJob returns an unreported job with the file and command of request, whose command has run or may run on one of targets, or the zero job.
+// It reads the records of all tokens: job IDs are random, so the gateways find no job of another customer or cluster.
 func (c *Client) findUnreportedJob(ctx context.Context, targets []string, request protocol.Request) (api.Job, error) {
+	for tokenState := range c.iterateTokenStates {
+		if job, err := tokenState.findOwnUnreportedJob(ctx, targets, request); job.ID != "" || err != nil {
+			return job, err
+		}
+	}
+	return api.Job{}, nil
+}
+
+// findOwnUnreportedJob is findUnreportedJob for the state directory of c only.
+func (c *Client) findOwnUnreportedJob(ctx context.Context, targets []string, request protocol.Request) (api.Job, error) {
 	entries, err := fs.ReadDir(c.state.FS(), unreportedDirectory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return api.Job{}, err
@@ -62,7 +73,15 @@ func (c *Client) findUnreportedJob(ctx context.Context, targets []string, reques
 }
 
 // MarkReported records that the user has had a job's result. Until then, no push with the same file and command creates a new job.
-func (c *Client) MarkReported(jobID string) { _ = c.state.Remove(getUnreportedName(jobID)) }
+// An operator's view of the job, which has no Upload, does not count.
+func (c *Client) MarkReported(job api.Job) {
+	if !slices.ContainsFunc(job.Targets, func(target api.JobTarget) bool { return target.Upload != nil }) {
+		return
+	}
+	for tokenState := range c.iterateTokenStates {
+		_ = tokenState.state.Remove(getUnreportedName(job.ID))
+	}
+}
 
 // pathSet maps each of its paths to true, and their other ancestors to false.
 type pathSet map[string]bool

@@ -53,6 +53,20 @@ func isMovedPart(stream Stream) bool { return strings.Contains(stream.ID, movedS
 
 func getPartName(part Stream) string { return part.ID + "@" + url.QueryEscape(part.Payload) }
 
+func parsePartName(name string, length int64) (part Stream, isPart bool) {
+	id, escapedPayload, hasPayload := strings.Cut(name, "@")
+	payload, err := url.QueryUnescape(escapedPayload)
+	part = Stream{id, payload, uint64(length)}
+	return part, hasPayload && err == nil && isMovedPart(part)
+}
+
+// ParseSourceStream returns the inbox stream of which an entry of PartStore.ListParts is the copy.
+func ParseSourceStream(name string, length int64) (source Stream, isPart bool) {
+	source, isPart = parsePartName(name, length)
+	source.ID, _, _ = strings.Cut(source.ID, movedSeparator)
+	return source, isPart
+}
+
 // LoadMovedParts reads the list of Store, and reports whether it has a part that was unknown.
 func (m *PartMover) LoadMovedParts(ctx context.Context) (hasNewPart bool, err error) {
 	lengths, err := m.Store.ListParts(ctx)
@@ -62,9 +76,7 @@ func (m *PartMover) LoadMovedParts(ctx context.Context) (hasNewPart bool, err er
 	earlier := m.isNeeded
 	m.isNeeded = map[Stream]bool{}
 	for name, length := range lengths {
-		id, escapedPayload, isPart := strings.Cut(name, "@")
-		payload, err := url.QueryUnescape(escapedPayload)
-		if part := (Stream{id, payload, uint64(length)}); isPart && err == nil && isMovedPart(part) {
+		if part, isPart := parsePartName(name, length); isPart {
 			isNeeded, isKnown := earlier[part]
 			m.isNeeded[part], hasNewPart = isNeeded || !isKnown, hasNewPart || !isKnown
 		}

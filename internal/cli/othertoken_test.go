@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
+)
+
+// selectNewToken makes the following commands use a new token of the engineer.
+func selectNewToken(t *testing.T, f *transferFixture) {
+	selectProfile(t, f.Cluster, requireResult(f.NewClient(apitest.Operator).AddToken(t.Context(), api.Token{Name: "second", Engineer: apitest.Engineer, DeviceID: 1})).Secret)
+}
+
+func TestInterruptedPushWithACommandIsRefusedWithAnotherToken(t *testing.T) {
+	f := startTransferFixture(t)
+	job := interruptPushWithCommand(t, f)
+	f.SetContact(true)
+	waitForJobTarget(t, f, func(target api.JobTarget) bool { return target.State.IsInstalled() })
+	selectProfile(t, f.Cluster, apitest.Operator)
+	runForJob(t, "job show "+job.ID, "command_failed")
+	selectNewToken(t, f)
+	const push = "push table sat-001: --then 9001=run --wait"
+	runCommandCases(t, commandCase{line: push, code: exitFailure, stderr: "job show " + job.ID})
+	runForJob(t, "job show "+job.ID, "command_failed")
+	runCommandCases(t, commandCase{line: push, code: exitFailure, stdout: "command_failed"})
+}
+
+func TestRetryFindsTheContentThatAnotherTokenPushed(t *testing.T) {
+	f := startTransferFixture(t)
+	content := writeRandomFile("table", 1000, 1)
+	job := runForJob(t, "push table sat-001:", "queued")
+	runForJob(t, "job cancel "+job.ID, "cancelled")
+	selectNewToken(t, f)
+	f.SetContact(true)
+	runForJob(t, "job retry --wait "+job.ID, "installed")
+	expectFileContent(t, "payload/table", content)
+}
+
+func TestReceiveSkipsWhatAnotherTokenHasCopied(t *testing.T) {
+	f := startTransferFixture(t)
+	f.SetContact(true)
+	writeRandomFile("payload/outbox/scene", 10, 1)
+	waitForFileCount(t, "payload/outbox/scene", 0)
+	runCommandCases(t, commandCase{line: "receive inbox", stdout: "scene"})
+	requireSuccess(os.Remove("inbox/demo-payload/scene"))
+	selectNewToken(t, f)
+	runCommandCases(t, commandCase{line: "receive inbox --json", stdout: `"files": []`},
+		commandCase{line: "receive other", stdout: "scene"}, commandCase{line: "receive inbox --all", stdout: "scene"})
+}
+
+func TestReceiveCopiesToEquallyNamedBucketsOfTwoStores(t *testing.T) {
+	f := startTransferFixture(t)
+	f.SetContact(true)
+	writeRandomFile("payload/outbox/scene", 10, 1)
+	waitForFileCount(t, "payload/outbox/scene", 0)
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	for range 2 {
+		store := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if _, _ = io.Copy(io.Discard, request.Body); request.Method == http.MethodHead && strings.Contains(request.URL.Path, "demo-payload") {
+				writer.WriteHeader(http.StatusNotFound)
+			}
+		}))
+		defer store.Close()
+		line := "receive s3://imagery --endpoint " + store.URL
+		runCommandCases(t, commandCase{line: line, stdout: "scene"}, commandCase{line: line + "/ --json", stdout: `"files": []`})
+	}
+}
+
+// remoteDestination has its moved parts in the state directory, as a bucket does.
+type remoteDestination struct{ filetransfer.Directory }
+
+func TestReceiveJoinsThePartsThatAnotherTokenHasMoved(t *testing.T) {
+	f := startTransferFixture(t)
+	setDownlinkShare(f.Cluster, 20<<20)
+	f.SetContact(true)
+	content := writeRandomFile("scene", 80<<20, 1)
+	requireSuccess(os.MkdirAll("payload/outbox", 0o755))
+	requireSuccess(os.Rename("scene", "payload/outbox/scene"))
+	destination := remoteDestination{requireResult(filetransfer.OpenDirectory("inbox"))}
+	defer destination.Close()
+	receiveUntil := func(token string, isExpected func(filetransfer.ReceiveResult) bool) {
+		transfers := newPullWithToken(t, f, token, token, nil).transfers
+		receiver := requireResult(transfers.NewReceiver(filetransfer.ReceiveOptions{Destination: destination, IsRemoving: true}))
+		for deadline := time.Now().Add(2 * time.Minute); !isExpected(requireResult(receiver.ReceiveFiles(t.Context()))); time.Sleep(200 * time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("timeout waiting for the result of the token %s", token)
+			}
+		}
+	}
+	receiveUntil(apitest.Engineer, func(result filetransfer.ReceiveResult) bool { return result.MovedPartCount > 0 })
+	receiveUntil(apitest.OtherCustomer, func(result filetransfer.ReceiveResult) bool { return result.IncompleteCount == 0 })
+	receiveUntil(apitest.Colleague, func(result filetransfer.ReceiveResult) bool { return len(result.Files) > 0 })
+	expectFileContent(t, "inbox/demo-payload/scene", content)
+	waitForFileCount(t, filepath.Join("state", "*", ".passvpn-parts", "*", "*"), 0)
+}
