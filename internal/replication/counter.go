@@ -78,10 +78,11 @@ func (v counterValue) checkLog(stored *storage) error {
 	}
 }
 
-// retryCounterOperation repeats operation while its error wraps transientErr. waitErr is that of WaitForDisk.
-func (h *Host) retryCounterOperation(transientErr error, operation func() error) (err, waitErr error) {
+// retryCounterOperation repeats operation while it fails with EIO or ENOSPC. waitErr is that of WaitForDisk.
+func (h *Host) retryCounterOperation(operation func() error) (err, waitErr error) {
 	for waitCount := 0; ; waitCount++ {
-		if err = operation(); !errors.Is(err, transientErr) || h.config.WaitForDisk == nil || waitCount == maxCounterWaitCount {
+		err = operation()
+		if isTransient := errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC); !isTransient || h.config.WaitForDisk == nil || waitCount == maxCounterWaitCount {
 			return err, nil
 		}
 		if shouldRetry, waitErr := h.config.WaitForDisk(err); !shouldRetry {
@@ -95,7 +96,7 @@ func (h *Host) retryCounterOperation(transientErr error, operation func() error)
 func (h *Host) OpenCounter(id fleet.GroupID, file vfs.AtomicFile) (*Counter, error) {
 	g := h.groups[id]
 	var value counterValue
-	err, waitErr := h.retryCounterOperation(syscall.EIO, func() (err error) {
+	err, waitErr := h.retryCounterOperation(func() (err error) {
 		value, err = loadCounter(file)
 		return err
 	})
@@ -115,7 +116,7 @@ func (h *Host) OpenCounter(id fleet.GroupID, file vfs.AtomicFile) (*Counter, err
 	value.Writer, value.Index, value.NextWriter = g.storage.Writer, g.storage.getLast().Index, h.incarnation
 	counter := &Counter{Discontinuity: err, group: g, file: file, value: value}
 	if isLoaded {
-		err, waitErr = h.retryCounterOperation(syscall.ENOSPC, func() error { return saveCounter(file, value) })
+		err, waitErr = h.retryCounterOperation(func() error { return saveCounter(file, value) })
 	} else {
 		err = saveCounter(file, value) // Waiting would save no stream.
 	}

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -195,6 +196,31 @@ func TestLineageSurvivesATransientFaultOfTheCounterAtAStart(t *testing.T) {
 					t.Errorf("isKept is %t for the lineage, after %d waits", isKept, waitCount)
 				}
 			})
+		}
+	}
+}
+
+// failingSyncFS fails the next failureCount calls of SyncDirectory with EIO.
+type failingSyncFS struct {
+	vfs.FS
+	failureCount int
+}
+
+func (f *failingSyncFS) SyncDirectory() error {
+	if f.failureCount--; f.failureCount >= 0 {
+		return syscall.EIO
+	}
+	return f.FS.SyncDirectory()
+}
+
+func TestLineageSurvivesATransientWriteErrorOfTheCounterAtAStart(t *testing.T) {
+	for failureCount, expected := range map[int]bool{1: true, maxCounterWaitCount: true, maxCounterWaitCount + 1: false} {
+		n := startCountedNode(t, 1)
+		lineage := n.counter.GetLineage()
+		n.host.config.WaitForDisk = func(error) (bool, error) { return true, nil }
+		_, err := n.host.OpenCounter(0, vfs.AtomicFile{FS: &failingSyncFS{n.counterDisk, failureCount}, Name: "counter"})
+		if isKept := n.restartOnDisk(nil) == lineage; isKept != expected || (err == nil) != expected {
+			t.Errorf("after %d failures, OpenCounter returned %v and isKept is %t, expected %t", failureCount, err, isKept, expected)
 		}
 	}
 }
