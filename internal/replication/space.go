@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 // Freeing space needs space: for the commands, for copies out of sparse segments, and for a checkpoint. So payloads
@@ -41,10 +43,20 @@ func (h *Host) sampleFreeBytes() uint64 {
 		if err != nil {
 			h.config.Logger.Warn("cannot read free disk space", "error", err)
 		}
-		sample = &freeSpaceSample{freeBytes, now + freeBytesCacheTime}
+		sample = &freeSpaceSample{h.applyInodeLimit(freeBytes), now + freeBytesCacheTime}
 		h.freeBytes.Store(sample)
 	}
 	return sample.byteCount
+}
+
+// applyInodeLimit limits freeBytes to one segment for each file that can still be created.
+func (h *Host) applyInodeLimit(freeBytes uint64) uint64 {
+	if counter, isCounter := h.config.FS.(vfs.InodeCounter); isCounter {
+		if freeCount, isLimited := counter.CountFreeInodes(); isLimited && freeCount <= freeBytes/h.countSegmentBytes(1) {
+			return h.countSegmentBytes(freeCount)
+		}
+	}
+	return freeBytes
 }
 
 func (h *Host) subtractReserve(freeBytes uint64) uint64 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
 
 const bulkPayloadBytes = 30_000
@@ -128,4 +129,23 @@ func TestStandaloneHostFreesPayloadsWithoutAFreeByte(t *testing.T) {
 	c.commitCommands(0, 6, 0, true)
 	c.RunFor(2 * checkpointDelay)
 	c.requireFreeSegments(4, c.nodes...)
+}
+
+type inodeLimitedFS struct {
+	vfs.FS
+	freeCount uint64
+}
+
+func (f inodeLimitedFS) CountFreeInodes() (uint64, bool) { return f.freeCount, true }
+
+func TestDiskStateFollowsFreeInodes(t *testing.T) {
+	c := newCluster(t, 1, 1, 1, 1)
+	node := c.nodes[0]
+	c.startNodes(node)
+	for freeCount, expected := range map[uint64]DiskState{0: DiskFull, reservedSegmentCount - 1: DiskLow, 100: DiskHealthy, 1 << 63: DiskHealthy} {
+		node.host.config.FS = inodeLimitedFS{node.disk, freeCount}
+		if c.RunFor(time.Second); node.host.GetDiskState() != expected {
+			t.Errorf("the disk state is %v with %d free inodes, expected %v", node.host.GetDiskState(), freeCount, expected)
+		}
+	}
 }

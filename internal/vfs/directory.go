@@ -4,12 +4,24 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 )
+
+const inodeProbeName = "inode-probe"
+
+// InodeCounter is an FS that may limit the number of its files.
+type InodeCounter interface {
+	// CountFreeInodes returns how many more files can be created. isLimited is false if that is unknown.
+	CountFreeInodes() (freeCount uint64, isLimited bool)
+}
 
 // Directory is an FS on the real disk.
 type Directory struct {
 	path   string
 	handle *os.File
+	// lacksInodeCount says that a file was created although the file system reported no free inode.
+	lacksInodeCount atomic.Bool
 }
 
 // OpenDirectory creates path if needed.
@@ -25,7 +37,7 @@ func OpenDirectory(path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Directory{path, handle}, nil
+	return &Directory{path: path, handle: handle}, nil
 }
 
 // Close closes the directory.
@@ -79,3 +91,25 @@ func (d *Directory) SyncDirectory() error { return d.handle.Sync() }
 
 // GetFreeBytes implements FS.
 func (d *Directory) GetFreeBytes() (uint64, error) { return GetFreeBytes(d.path) }
+
+// CountFreeInodes implements InodeCounter.
+func (d *Directory) CountFreeInodes() (freeCount uint64, isLimited bool) {
+	return d.verifyInodeCount(readFreeInodeCount)
+}
+
+// verifyInodeCount tests a count of 0 by creating a file, because a file system without inodes may always report 0.
+func (d *Directory) verifyInodeCount(readCount func(path string) (uint64, bool)) (freeCount uint64, isLimited bool) {
+	if d.lacksInodeCount.Load() {
+		return 0, false
+	}
+	if freeCount, isLimited = readCount(d.path); freeCount > 0 || !isLimited {
+		return freeCount, isLimited
+	}
+	if err := os.WriteFile(filepath.Join(d.path, inodeProbeName), nil, 0o600); err != nil {
+		return 0, errors.Is(err, syscall.ENOSPC)
+	}
+	_ = d.Remove(inodeProbeName)
+	freeCount, _ = readCount(d.path) // An inode may have been freed since the first call.
+	d.lacksInodeCount.Store(freeCount == 0)
+	return freeCount, freeCount > 0
+}

@@ -12,3 +12,9 @@ func GetFreeBytes(path string) (uint64, error) {
 	err := unix.Statfs(path, &stat)
 	return stat.Bavail * uint64(stat.Bsize), err
 }
+
+func readFreeInodeCount(path string) (freeCount uint64, isLimited bool) {
+	var stat unix.Statfs_t
+	err := unix.Statfs(path, &stat)
+	return stat.Ffree, err == nil && stat.Files > 0
+}

@@ -12,3 +12,5 @@ func GetFreeBytes(path string) (freeBytes uint64, err error) {
 	}
 	return freeBytes, err
 }
+
+func readFreeInodeCount(string) (freeCount uint64, isLimited bool) { return 0, false }
