@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -59,7 +60,7 @@ func (c *Core) GetStatus(ctx context.Context) (api.Status, error) {
 		c.describePaths(&status, reports)
 		c.describeGroups(&status)
 		c.describeClock(&status)
-		c.describeLinks(&status, reports[c.config.Name].links)
+		reports.describeLinks(&status)
 		c.describeCertificates(&status)
 		reports.describeCounters(&status)
 		reports.describeStalledLoops(&status)
@@ -174,7 +175,14 @@ func describeBlockedGroups(status *api.Status, name string, leaderless []fleet.G
 	}
 }
 
-func (c *Core) describeLinks(status *api.Status, links []linkdriver.LinkStatus) {
+func (r routeReports) describeLinks(status *api.Status) {
+	for _, name := range slices.Sorted(maps.Keys(r)) {
+		status.Problems = append(status.Problems, r[name].LinkProblems...)
+	}
+}
+
+func (c *Core) listLinkProblems(links []linkdriver.LinkStatus) []api.Problem {
+	status := &api.Status{}
 	const remedy = "if this lasts, the gateways started on empty disks; restore a backup with `passvpn cluster restore`"
 	for _, link := range links {
 		if spacecraft := c.Control.GetRegistry().GetSpacecraft(link.Spacecraft); spacecraft != nil && link.RefusingFence != (fleet.Fence{}) {
@@ -189,6 +197,7 @@ func (c *Core) describeLinks(status *api.Status, links []linkdriver.LinkStatus) 
 				"the saved bytes of uplink stream %s cannot be read from disk (unreadable streams: %d)", first, len(numbers))
 		}
 	}
+	return status.Problems
 }
 
 func (c *Core) describeCertificates(status *api.Status) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -47,6 +48,8 @@ type routeReport struct {
 	HasStalledLoop           bool `cbor:",omitempty"`
 	Replicas                 replicaHealth
 	SpacecraftWithFullDisk   []string `cbor:",omitempty"`
+	// LinkProblems are those of the spacecraft that the gateway leads.
+	LinkProblems []api.Problem `cbor:",omitempty"`
 
 	// links is not sent to other gateways.
 	links []linkdriver.LinkStatus
@@ -90,7 +93,7 @@ func (c *Core) answerRouteRequest(request routeRequest) {
 	c.visitPartitions(func(p *partition) { c.addLinks(&report, p) }, func() {
 		slices.SortFunc(report.links, func(a, b linkdriver.LinkStatus) int { return cmp.Compare(a.Spacecraft, b.Spacecraft) })
 		report.SpacecraftVersions, report.SpacecraftWithoutCounter = c.listSpacecraftVersions(report.links), c.listSpacecraftWithoutCounter(report.links)
-		report.SpacecraftWithFullDisk = c.listSpacecraftWithFullDisk(report.links)
+		report.SpacecraftWithFullDisk, report.LinkProblems = c.listSpacecraftWithFullDisk(report.links), c.listLinkProblems(report.links)
 		routeReportNotification.Send(c.Router, request.From, report)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -28,5 +29,22 @@ func TestMergedRoutesAreTheLeaders(t *testing.T) {
 	}
 	if expected := []string{"a", "b", "b", "a"}; !slices.Equal(actual, expected) {
 		t.Errorf("the routes come from %v, expected %v", actual, expected)
+	}
+}
+
+func TestStatusHasTheLinkProblemsOfEveryGateway(t *testing.T) {
+	reports := routeReports{}
+	var expected []api.Problem
+	for _, code := range []string{"fence_refused", "link_version_refused", "stream_unreadable"} {
+		problem := api.Problem{Code: code, Severity: api.SeverityError, Message: "message", Remedy: "remedy"}
+		var received routeReport
+		if _, err := wire.Decode(wire.Encode(routeReport{LinkProblems: []api.Problem{problem}}), &received); err != nil {
+			t.Fatal(err)
+		}
+		reports["gateway-"+code], expected = received, append(expected, problem)
+	}
+	var status api.Status
+	if reports.describeLinks(&status); !slices.Equal(status.Problems, expected) {
+		t.Errorf("the problems are %v, expected %v", status.Problems, expected)
 	}
 }
