@@ -112,12 +112,12 @@ func (l *passLog) listPasses(isSelected func(*fleet.Contact) bool) (passes []Pas
 }
 
 func (l *passLog) findPass(id fleet.ContactID) *PassRecord {
-	return l.findLatestPass(func(other fleet.ContactID) bool { return other == id })
+	return l.findLatestPass(func(contact *fleet.Contact) bool { return contact.ID == id })
 }
 
-func (l *passLog) findLatestPass(isSelected func(fleet.ContactID) bool) *PassRecord {
+func (l *passLog) findLatestPass(isSelected func(*fleet.Contact) bool) *PassRecord {
 	for index := len(l.Passes) - 1; index >= 0; index-- {
-		if isSelected(l.Passes[index].Contact.ID) {
+		if isSelected(l.Passes[index].Contact) {
 			return &l.Passes[index]
 		}
 	}

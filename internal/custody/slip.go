@@ -39,8 +39,10 @@ func (l *passLog) needsLaterPass(customer fleet.CustomerID, byteCount uint64, in
 	for index := range l.Passes {
 		pass := &l.Passes[index]
 		uncountedBytes := pass.UntalliedBytes
-		if balance := pass.findBalance(customer); balance != nil {
-			uncountedBytes += balance.TalliedBytes - min(balance.CountedBytes, balance.TalliedBytes)
+		for _, balance := range pass.Balances {
+			if balance.Customer == customer {
+				uncountedBytes += balance.TalliedBytes - min(balance.CountedBytes, balance.TalliedBytes)
+			}
 		}
 		if pass.Contact.Start >= interval.End {
 			laterBytes += uncountedBytes

@@ -19,23 +19,35 @@ type Tally struct {
 	IsAutonomous bool `cbor:",omitempty"`
 	// Unobserved is added by the leader, if the contact has ended without a record.
 	Unobserved *fleet.Contact `cbor:",omitempty"`
+	// StationTag and ContactEnd are from the permit, and tell apart the bookings of one ID. An older spacecraft sends neither.
+	StationTag uint32     `cbor:",omitempty"`
+	ContactEnd fleet.Time `cbor:",omitempty"`
+}
+
+// MatchesContact reports whether contact can have carried the bytes. Of several such contacts, the latest did.
+func (t Tally) MatchesContact(contact *fleet.Contact) bool {
+	return ComputeContactTag(contact.ID) == t.ContactTag &&
+		(t.StationTag == 0 || ComputeStationTag(contact.Station) == t.StationTag && contact.Start < t.ContactEnd)
 }
 
 // TallyBalance is a Tally, and how many of its bytes are already in the pass's Traffic.
 type TallyBalance struct {
 	Customer                   fleet.CustomerID
 	TalliedBytes, CountedBytes uint64
+	// ContactEnd is that of the Tally. A contact has a further tally after each change of its end.
+	ContactEnd fleet.Time `cbor:",omitempty"`
 }
 
 // ComputeContactTag abbreviates a contact's ID for the radio.
 func ComputeContactTag(id fleet.ContactID) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
 
-func (l *passLog) findTaggedPass(tag uint32) *PassRecord {
-	return l.findLatestPass(func(id fleet.ContactID) bool { return ComputeContactTag(id) == tag })
-}
+// ComputeStationTag abbreviates a station's name for the radio.
+func ComputeStationTag(station string) uint32 { return crc32.ChecksumIEEE([]byte(station)) }
 
-// HasPassRecord reports whether the contact with this tag has a record.
-func (q *Queue) HasPassRecord(tag uint32) bool { return q.passLog.findTaggedPass(tag) != nil }
+// HasPassRecord reports whether the contact of tally has a record.
+func (q *Queue) HasPassRecord(tally Tally) bool {
+	return q.passLog.findLatestPass(tally.MatchesContact) != nil
+}
 
 // addUnobservedPass records a contact that its station ran while the shard had no leader.
 func (l *passLog) addUnobservedPass(contact *fleet.Contact) {
@@ -56,17 +68,17 @@ func (l *passLog) applyTallies(tallies []Tally) {
 		l.Passes[index].IsUnheard = false
 	}
 	for _, tally := range tallies {
-		if tally.Unobserved != nil && l.findPass(tally.Unobserved.ID) == nil {
+		if tally.Unobserved != nil && (l.findPass(tally.Unobserved.ID) == nil || tally.StationTag != 0 && l.findLatestPass(tally.MatchesContact) == nil) {
 			l.addUnobservedPass(tally.Unobserved)
 		}
-		pass := l.findTaggedPass(tally.ContactTag)
+		pass := l.findLatestPass(tally.MatchesContact)
 		if pass == nil {
 			continue
 		}
-		if pass.findBalance(tally.Customer) == nil {
-			pass.Balances = append(pass.Balances, TallyBalance{Customer: tally.Customer})
+		if pass.findBalance(tally) == nil {
+			pass.Balances = append(pass.Balances, TallyBalance{Customer: tally.Customer, ContactEnd: tally.ContactEnd})
 		}
-		balance := pass.findBalance(tally.Customer)
+		balance := pass.findBalance(tally)
 		balance.TalliedBytes, pass.IsAutonomous = max(balance.TalliedBytes, tally.Bytes), pass.IsAutonomous || tally.IsAutonomous
 	}
 }
@@ -104,10 +116,10 @@ func (t *transaction) countUntalliedBytes(customer fleet.CustomerID, byteCount u
 	return byteCount
 }
 
-func (p *PassRecord) findBalance(customer fleet.CustomerID) *TallyBalance {
+func (p *PassRecord) findBalance(tally Tally) *TallyBalance {
 	for index := range p.Balances {
-		if p.Balances[index].Customer == customer {
-			return &p.Balances[index]
+		if balance := &p.Balances[index]; balance.Customer == tally.Customer && balance.ContactEnd == tally.ContactEnd {
+			return balance
 		}
 	}
 	return nil
@@ -118,10 +130,12 @@ func (t *transaction) countUplinkBytes(customer fleet.CustomerID, byteCount uint
 	log := &t.queue.passLog
 	for index := len(log.Passes) - 1; index >= 0 && byteCount > 0; index-- {
 		pass := &log.Passes[index]
-		if balance := pass.findBalance(customer); balance != nil && balance.CountedBytes < balance.TalliedBytes {
-			passBytes := min(byteCount, balance.TalliedBytes-balance.CountedBytes)
-			balance.CountedBytes, byteCount = balance.CountedBytes+passBytes, byteCount-passBytes
-			log.addTraffic(pass, min(t.now, pass.Contact.End-1), Traffic{Customer: customer, UplinkBytes: passBytes})
+		for balanceIndex := len(pass.Balances) - 1; balanceIndex >= 0 && byteCount > 0; balanceIndex-- {
+			if balance := &pass.Balances[balanceIndex]; balance.Customer == customer && balance.CountedBytes < balance.TalliedBytes {
+				passBytes := min(byteCount, balance.TalliedBytes-balance.CountedBytes)
+				balance.CountedBytes, byteCount = balance.CountedBytes+passBytes, byteCount-passBytes
+				log.addTraffic(pass, min(t.now, pass.Contact.End-1), Traffic{Customer: customer, UplinkBytes: passBytes})
+			}
 		}
 	}
 	t.countTraffic(Traffic{Customer: customer, UplinkBytes: t.countUntalliedBytes(customer, byteCount)})

@@ -43,3 +43,27 @@ func TestOneWayProgressSurvivesASnapshotButNotARestartOnBoard(t *testing.T) {
 		t.Error("the progress remains after a restart of the spacecraft")
 	}
 }
+
+func TestTalliedBytesCountTowardTheirOwnBookingOfAContactID(t *testing.T) {
+	for _, station := range []string{"gs-01", "gs-02"} {
+		pair := newTestPair(t)
+		number, first := pair.saveUpload(700), pair.newLockedPass("gs-01")
+		pair.ground.release(number, 700)
+		if pair.observePasses(false, first); station == "gs-01" {
+			pair.now = first.Contact.End.Add(time.Minute)
+		}
+		second := pair.newLockedPass(station)
+		second.Contact.ID = first.Contact.ID
+		pair.observePasses(false, second)
+		extended := Tally{ContactTag: ComputeContactTag(first.Contact.ID), Customer: 1, Bytes: 300, StationTag: ComputeStationTag("gs-01"), ContactEnd: first.Contact.End}
+		original := extended
+		original.Bytes, original.ContactEnd = 200, first.Contact.End.Add(-time.Second)
+		pair.ground.apply(0, Command{SaveReports: &SaveReports{Tallies: []Tally{original, extended, extended}}}, 0)
+		pair.exchangeReports(number)
+		for index, expectedBytes := range []uint64{500, 200} {
+			if traffic := pair.ground.GetQueue(1).passLog.Passes[index].Traffic; len(traffic) != 1 || traffic[0].UplinkBytes != expectedBytes {
+				t.Errorf("pass %d has %+v after a rebooking at %s, expected %d bytes", index, traffic, station, expectedBytes)
+			}
+		}
+	}
+}

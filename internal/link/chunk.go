@@ -122,7 +122,11 @@ func (b *segmentBuilder) addProbe(sent probe) {
 }
 
 func (b *segmentBuilder) addTally(sent custody.Tally) {
-	b.addChunk(chunkTally, wire.AppendVarints(nil, uint64(sent.ContactTag), uint64(sent.Customer), sent.Bytes, wire.PackFlags(&sent.IsAutonomous)))
+	body := wire.AppendVarints(nil, uint64(sent.ContactTag), uint64(sent.Customer), sent.Bytes, wire.PackFlags(&sent.IsAutonomous))
+	if sent.StationTag != 0 {
+		body = wire.AppendVarints(body, uint64(sent.StationTag), uint64(sent.ContactEnd)/uint64(time.Millisecond))
+	}
+	b.addChunk(chunkTally, body)
 }
 
 // addStream adds report, unless that is nil, and the concatenation of parts, which has length bytes.
@@ -170,7 +174,9 @@ func (r *chunkReader) readProbe() *probe {
 
 func (r *chunkReader) readTally() custody.Tally {
 	received := custody.Tally{ContactTag: uint32(r.ReadVarint(math.MaxUint32)), Customer: fleet.CustomerID(r.ReadVarint(math.MaxUint32)), Bytes: r.ReadVarint(maxOffset)}
-	r.ReadFlags(&received.IsAutonomous)
+	if r.ReadFlags(&received.IsAutonomous); r.CountUnreadBytes() > 0 {
+		received.StationTag, received.ContactEnd = uint32(r.ReadVarint(math.MaxUint32)), fleet.Time(r.readMilliseconds())
+	}
 	return received
 }
 

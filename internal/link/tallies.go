@@ -30,9 +30,15 @@ type tally struct {
 type tallySet struct{ tallies []*tally }
 
 func (s *tallySet) addBytes(from origin, customer fleet.CustomerID, byteCount int) {
-	index := slices.IndexFunc(s.tallies, func(t *tally) bool { return t.Customer == customer && t.permit.Contact == from.permit.Contact })
+	var contactEnd fleet.Time
+	if from.permit.StationTag != 0 { // A ground that sends no tag expects one tally for each ID.
+		contactEnd = max(from.permit.End.Add(-permitGrace), 0)
+	}
+	index := slices.IndexFunc(s.tallies, func(t *tally) bool {
+		return t.Customer == customer && t.permit.Contact == from.permit.Contact && t.StationTag == from.permit.StationTag && t.ContactEnd == contactEnd
+	})
 	if index < 0 {
-		added := &tally{Tally: custody.Tally{ContactTag: custody.ComputeContactTag(from.permit.Contact), Customer: customer}}
+		added := &tally{Tally: custody.Tally{ContactTag: custody.ComputeContactTag(from.permit.Contact), Customer: customer, StationTag: from.permit.StationTag, ContactEnd: contactEnd}}
 		s.tallies = append(s.tallies[max(len(s.tallies)+1-maxTallyCount, 0):], added)
 		index = len(s.tallies) - 1
 	}

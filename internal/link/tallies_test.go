@@ -2,8 +2,12 @@ package link
 
 import (
 	"encoding/hex"
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 )
 
@@ -29,4 +33,24 @@ func TestTallyIsRepeatedUntilItHasAReceipt(t *testing.T) {
 	set.applyReceipt(rangeSet{{0, 1}})
 	set.startSession(101)
 	expectSegment(0, "")
+}
+
+func TestTalliesTellApartTheBookingsOfOneContactID(t *testing.T) {
+	const hour = fleet.Time(time.Hour)
+	contacts := []*fleet.Contact{{ID: "a", Station: "gs-1", End: hour}, {ID: "a", Station: "gs-2", End: hour}, {ID: "a", Station: "gs-1", Start: hour, End: 2 * hour}}
+	var set tallySet
+	var builder segmentBuilder
+	for _, contact := range contacts {
+		set.addBytes(origin{permit: &session.Permit{Contact: contact.ID, StationTag: custody.ComputeStationTag(contact.Station), End: contact.End.Add(permitGrace)}}, 7, 300)
+	}
+	set.fillSegment(&builder, 1)
+	decoded, err := decodeSegment(builder.plaintext)
+	if err != nil || len(decoded.tallies) != len(contacts) {
+		t.Fatalf("decodeSegment returned %+v and %v, expected %d tallies", decoded.tallies, err, len(contacts))
+	}
+	for index, received := range decoded.tallies {
+		if !received.MatchesContact(contacts[index]) || slices.ContainsFunc(contacts[index+1:], received.MatchesContact) {
+			t.Errorf("contact %d is not the latest match of %+v", index, received)
+		}
+	}
 }

@@ -121,7 +121,7 @@ func (s *linkStore) StageStream(number, limit uint64, end fleet.Time) {
 
 func (s *linkStore) SaveTallies(tallies []custody.Tally) {
 	for _, tally := range tallies {
-		tally.Unobserved = s.findUnobservedContact(tally.ContactTag)
+		tally.Unobserved = s.findUnobservedContact(tally)
 		if len(s.tallies) < maxPendingTallyCount && !slices.Contains(s.tallies, tally) {
 			s.tallies = append(s.tallies, tally)
 		}

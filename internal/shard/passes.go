@@ -106,14 +106,14 @@ func (p *passObserver) observeSpools(passes []custody.PassObservation) {
 	}
 }
 
-// findUnobservedContact returns the contact with this tag if it has ended without a pass record, and is still in the plan.
-func (c *queueContext) findUnobservedContact(tag uint32) *fleet.Contact {
-	if c.queue.HasPassRecord(tag) {
+// findUnobservedContact returns the contact of tally if it has ended without a pass record, and is still in the plan.
+func (c *queueContext) findUnobservedContact(tally custody.Tally) *fleet.Contact {
+	if c.queue.HasPassRecord(tally) {
 		return nil
 	}
 	now := c.host.config.Clock.Now()
 	for _, contact := range c.host.config.GetPlan().ListSpacecraftContacts(c.spacecraft.Name, 0, now) {
-		if contact.End <= now && custody.ComputeContactTag(contact.ID) == tag {
+		if contact.End <= now && tally.MatchesContact(contact) {
 			return contact
 		}
 	}
