@@ -16,7 +16,7 @@ import (
 
 const counterRetryDelay = 200 * time.Millisecond
 
-// maxCounterWaitCount bounds the calls of WaitForDisk for one operation, because a failed counter device delays every start.
+// maxCounterWaitCount bounds the retries of one operation, because a failed counter device delays every start and blocks commits.
 const maxCounterWaitCount = 15
 
 // ErrCounterUnwritable reports a counter file that cannot be saved. The group then runs without a counter.
@@ -38,6 +38,8 @@ type Counter struct {
 	heldResponses []*raftpb.Message
 	isSaving      bool
 	isDiskFull    bool
+	// failedSaveCount counts the EIO errors since the last successful save.
+	failedSaveCount int
 }
 
 // counterValue is the content of the file, after a CRC-32.
@@ -174,11 +176,15 @@ func (c *Counter) saveLastIndex() {
 		switch c.isDiskFull = errors.Is(err, syscall.ENOSPC); {
 		case c.isDiskFull:
 			g.host.config.Loop.NewTimer(c.saveLastIndex).Reset(counterRetryDelay)
+		case errors.Is(err, syscall.EIO) && c.failedSaveCount < maxCounterWaitCount:
+			c.failedSaveCount++
+			g.host.config.Logger.Warn("repeating a write of the counter", "error", err)
+			g.host.config.Loop.NewTimer(c.saveLastIndex).Reset(counterRetryDelay)
 		case err != nil:
 			g.Halt(fmt.Errorf("%w: %w", ErrCounterUnwritable, err))
 		default:
 			held := c.heldResponses
-			c.heldResponses, c.isSaving = nil, false
+			c.heldResponses, c.isSaving, c.failedSaveCount = nil, false, 0
 			c.uncoveredIndexes = slices.DeleteFunc(c.uncoveredIndexes, func(index uint64) bool { return index <= value.Index })
 			g.deliverResponses(held[:coveredCount])
 			g.finishWrite(held[coveredCount:])

@@ -224,3 +224,16 @@ func TestLineageSurvivesATransientWriteErrorOfTheCounterAtAStart(t *testing.T) {
 		}
 	}
 }
+
+func TestCountedEntrySurvivesTransientWriteErrorsOfTheCounter(t *testing.T) {
+	n := startCountedNode(t, 1)
+	for range 2 {
+		n.counter.file.FS = &failingSyncFS{n.counterDisk, maxCounterWaitCount}
+		n.proposeCounted()
+		for _, expected := range []bool{false, true} {
+			if n.RunFor(2 * time.Second); slices.Contains(n.machines[0].AppliedIDs, n.lastID) != expected {
+				n.failTest("%v were applied, expected isApplied %t for command %d", n.machines[0].AppliedIDs, expected, n.lastID)
+			}
+		}
+	}
+}
