@@ -124,7 +124,7 @@ func (b *segmentBuilder) addProbe(sent probe) {
 func (b *segmentBuilder) addTally(sent custody.Tally) {
 	body := wire.AppendVarints(nil, uint64(sent.ContactTag), uint64(sent.Customer), sent.Bytes, wire.PackFlags(&sent.IsAutonomous))
 	if sent.StationTag != 0 {
-		body = wire.AppendVarints(body, uint64(sent.StationTag), uint64(sent.ContactEnd)/uint64(time.Millisecond))
+		body = wire.AppendVarints(body, uint64(sent.StationTag), min(uint64(sent.ContactEnd)/uint64(time.Millisecond), maxMilliseconds))
 	}
 	b.addChunk(chunkTally, body)
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"encoding/hex"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -37,7 +38,7 @@ func TestTallyIsRepeatedUntilItHasAReceipt(t *testing.T) {
 
 func TestTalliesTellApartTheBookingsOfOneContactID(t *testing.T) {
 	const hour = fleet.Time(time.Hour)
-	contacts := []*fleet.Contact{{ID: "a", Station: "gs-1", End: hour}, {ID: "a", Station: "gs-2", End: hour}, {ID: "a", Station: "gs-1", Start: hour, End: 2 * hour}}
+	contacts := []*fleet.Contact{{ID: "a", Station: "gs-1", End: hour}, {ID: "a", Station: "gs-2", End: hour}, {ID: "a", Station: "gs-1", Start: hour, End: math.MaxInt64 - hour}}
 	var set tallySet
 	var builder segmentBuilder
 	for _, contact := range contacts {

@@ -12,5 +12,6 @@
 - **Found by:** a model tester of streams. One EIO on the write still failed 3 of 3 staged commands.
 - **Cause:** The fix repeated a read only after EIO, and a write only after ENOSPC.
 - **Fix:** Both are repeated after either error. Each attempt writes a new file whole, so it relies on no failed `fsync`.
-- **Test:** `TestLineageSurvivesATransientWriteErrorOfTheCounterAtAStart`.
+  A running spacecraft, which exited at the first EIO, repeats the write for 3 s before it does.
+- **Test:** `TestLineageSurvivesATransientWriteErrorOfTheCounterAtAStart`, `TestCountedEntrySurvivesTransientWriteErrorsOfTheCounter`. With separate processes, all three commands are delivered.
 - **Cost:** A valid counter that stays unwritable delays a start by 30 s.

@@ -1,0 +1,12 @@
+# console-7: a reused contact ID gave an uplink-only pass's bytes to the later pass
+
+- **Found by:** a model tester of the operator's tools. It is a remainder of plan-5.
+- **Symptom:** `report usage` gave gs-2 the 200,000 bytes that gs-1 had carried.
+- **Cause:** The spacecraft kept, and the ground matched, tallies by contact ID alone.
+- **Fix:** A tally also has its permit's station tag and contact end. It counts toward the latest record of that ID and station that starts before that end.
+  The station tag alone would have left the wrong pass and day after a rebooking at one station. An extension starts a further tally, so a record has a balance for each end.
+  The fields are appended to the chunk, only under a permit with a station tag. A logged tally without them keeps its effect.
+- **Test:** `TestTalliesTellApartTheBookingsOfOneContactID`, `TestTalliedBytesCountTowardTheirOwnBookingOfAContactID`.
+  With separate processes, the uplink-only pass has the bytes after a rebooking at either station.
+- **Cost:** About 11 bytes for each tally. It needs the spacecraft's upgrade.
+  By the code, a contact that is cut short, and rebooked at the same station to start before its former end, still gives its unreported bytes to the later pass.
