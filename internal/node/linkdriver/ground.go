@@ -205,7 +205,15 @@ func (l *groundLink) listContacts() (contacts []link.Contact, idleTime time.Dura
 		contacts, idleTime = append(contacts, contact), min(idleTime, planned.End.Sub(now))
 	}
 	slices.SortStableFunc(contacts, func(a, b link.Contact) int { return cmp.Compare(findRoute(a.ID), findRoute(b.ID)) })
-	return contacts[:min(len(contacts), len(routes)+maxWaitingContacts)], idleTime
+	waitingCount := 0
+	for index, contact := range contacts {
+		if !contact.IsLocked && contact.PassBytes > 0 { // A contact without an uplink gets no spool.
+			if waitingCount++; waitingCount > maxWaitingContacts {
+				return contacts[:index], idleTime
+			}
+		}
+	}
+	return contacts, idleTime
 }
 
 // maxWaitingContacts limits the spools that are filled ahead. Each further one would get the same bytes again.
