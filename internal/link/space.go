@@ -59,6 +59,8 @@ type Space struct {
 	selected *station
 	// carrierAt is when the carrier was acquired. A station that has not been heard since may belong to the last pass.
 	carrierAt time.Duration
+	// nextListener is that of the last selected station, whose hop it outlives.
+	nextListener spool.Window
 	// broadcast is set while no station can answer.
 	broadcast    *hop.Connection
 	nextRepeatAt time.Duration
@@ -244,7 +246,9 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 	if s.channel == nil {
 		return deadline
 	}
-	s.selectOutput(now)
+	hasListener, listenerDeadline := s.updateListener(now)
+	s.selectOutput(now, hasListener)
+	deadline = min(deadline, listenerDeadline)
 	sender, rate := s.channel.outbox, s.channel.path.rates.Send
 	if rate == 0 {
 		return deadline
@@ -258,9 +262,25 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 	return min(deadline, s.repeatBroadcast(now))
 }
 
-// selectOutput leaves the downlink on board while the selected station could not forward it.
-func (s *Space) selectOutput(now time.Duration) {
-	isOneWay := s.rates.Send > 0 && (s.rates.Receive == 0 || s.selected != nil && (s.selected.state.IsDeaf || s.selected.state.HasListener))
+// updateListener reports whether an announced receive-only contact is certain to be in progress, and returns when to call it again.
+func (s *Space) updateListener(now time.Duration) (hasListener bool, deadline time.Duration) {
+	if s.selected != nil {
+		s.nextListener = s.selected.state.NextListener
+		s.nextListener.End = min(s.nextListener.End, s.selected.permits[0].End) // A false state must not affect later passes.
+	}
+	if !s.hasTime || s.rates.Send == 0 || s.nextListener.End == 0 {
+		return false, airtime.Never
+	}
+	earliest, latest := s.config.GetTimeBounds()
+	if latest >= s.nextListener.End {
+		return false, airtime.Never
+	}
+	return earliest >= s.nextListener.Start, now + stationTimeout // No frame arrives in a fade.
+}
+
+// selectOutput leaves the downlink on board while no station could forward it.
+func (s *Space) selectOutput(now time.Duration, hasListener bool) {
+	isOneWay := s.rates.Send > 0 && (s.rates.Receive == 0 || hasListener && !s.hasTwoWayHop(now) || s.selected != nil && (s.selected.state.IsDeaf || s.selected.state.HasListener))
 	if s.rates.Receive == 0 && s.rates.Send > 0 {
 		s.response = nil // The leader would change to a session whose first segment it cannot send.
 	}

@@ -3,7 +3,9 @@ package relay
 import (
 	"cmp"
 	"math"
+	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/spool"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -45,14 +47,22 @@ type State struct {
 	// HasListener says that the station has no gateway, and that another one has a receive-only contact.
 	HasListener bool
 	UplinkRate  airtime.Rate
+	// NextListener is the current or next time in which another station has a receive-only contact, or zero.
+	NextListener spool.Window
 }
 
 func (s *State) listFlags() []*bool {
 	return []*bool{&s.HasGateway, &s.IsEnding, &s.IsDraining, &s.HasBacklog, &s.IsDeaf, &s.HasListener}
 }
 
+const millisecond = fleet.Time(time.Millisecond)
+
 func (s State) encode() []byte {
-	return wire.AppendVarints(nil, KindState, wire.PackFlags(s.listFlags()...), uint64(s.UplinkRate))
+	message := wire.AppendVarints(nil, KindState, wire.PackFlags(s.listFlags()...), uint64(s.UplinkRate))
+	if s.NextListener.End != 0 {
+		message = wire.AppendVarints(message, uint64(s.NextListener.Start/millisecond), uint64(s.NextListener.End/millisecond))
+	}
+	return message
 }
 
 // DecodeState parses the body of a KindState message.
@@ -60,6 +70,11 @@ func DecodeState(body []byte) (state State, err error) {
 	reader := wire.NewUnversionedReader(body)
 	reader.ReadFlags(state.listFlags()...)
 	state.UplinkRate = wire.ReadUnsigned[airtime.Rate](&reader)
+	if reader.CountUnreadBytes() > 0 {
+		for _, field := range [...]*fleet.Time{&state.NextListener.Start, &state.NextListener.End} {
+			*field = fleet.Time(reader.ReadVarint(math.MaxInt64/uint64(millisecond))) * millisecond
+		}
+	}
 	_, err = reader.GetRemainder()
 	return state, err
 }

@@ -163,7 +163,7 @@ func (r *Relay) sendState() {
 	state := State{
 		HasGateway: current.HasGateway, IsEnding: current.IsEnding, IsDraining: current.IsDraining, IsDeaf: r.dialer.IsOneWay(), UplinkRate: current.Rates.Send,
 		HasBacklog:  !current.HasGateway && current.MayTransmit && r.spool.Peek() != nil,
-		HasListener: !current.HasGateway && r.hasListener(),
+		HasListener: !current.HasGateway && r.hasListener(), NextListener: r.findNextListener(),
 	}
 	if state != r.sentState {
 		r.sentState = state
@@ -176,6 +176,22 @@ func (r *Relay) hasListener() bool {
 	return slices.ContainsFunc(r.leader.listeners, func(window spool.Window) bool {
 		return r.conditions.ClusterTime >= window.Start.Add(listenerStartMargin) && r.conditions.ClusterTime < window.End.Add(-listenerEndMargin)
 	})
+}
+
+// findNextListener returns State.NextListener, with the margins of hasListener. It joins contacts that follow each other without a gap.
+func (r *Relay) findNextListener() (next spool.Window) {
+	for _, window := range r.leader.listeners {
+		switch end := window.End.Add(-listenerEndMargin); {
+		case next.End != 0 && window.Start <= next.End.Add(listenerEndMargin):
+			next.End = max(next.End, end)
+		case next.End <= r.conditions.ClusterTime:
+			next = spool.Window{Start: window.Start.Add(listenerStartMargin), End: end}
+		}
+	}
+	if next.End <= r.conditions.ClusterTime {
+		return spool.Window{}
+	}
+	return next
 }
 
 // ReceiveFrame takes ownership of a frame of the hop. It returns false for any other frame, which belongs to the leader.
