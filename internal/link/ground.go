@@ -111,6 +111,7 @@ func (g *Ground) refreshStream(number uint64) {
 		g.uploadRuns.updateStream(g.config.Clock, number, view)
 	}
 	for _, s := range g.stagers {
+		s.countConfirmedBytes(number, view)
 		s.updateStream(number, view)
 	}
 }
