@@ -32,6 +32,11 @@ const (
 	// One message has at most this many streams, or feedbackInterval of airtime.
 	maxFeedbackStreams = 4096
 	minFeedbackStreams = 16
+	// A sample of a hop's loss covers at least this time and this many frames.
+	lossSampleTime   = time.Second
+	lossSampleFrames = 24
+	// Loss decides between two stations if the delivery ratio of one is below this part of the other's.
+	deliveryRatioThreshold = 0.75
 )
 
 // station is one hop.
@@ -51,6 +56,26 @@ type station struct {
 	changed        []uint64
 	changedStreams map[uint64]*inboundStream
 	nextFeedbackAt time.Duration
+	loss           lossEstimator
+}
+
+// lossEstimator measures the part of a hop's uplink frames that is lost.
+type lossEstimator struct {
+	// The current sample began at startedAt, with these results of CountFrames.
+	startedAt                time.Duration
+	receivedCount, sentCount uint64
+	samples                  [3]float64
+}
+
+func (e *lossEstimator) updateSamples(now time.Duration, connection *hop.Connection) {
+	receivedCount, sentCount := connection.CountFrames()
+	if e.receivedCount > 0 {
+		if now < e.startedAt+lossSampleTime || sentCount < e.sentCount+lossSampleFrames {
+			return
+		}
+		e.samples = [...]float64{e.samples[1], e.samples[2], max(1-float64(receivedCount-e.receivedCount)/float64(sentCount-e.sentCount), 0)}
+	}
+	e.startedAt, e.receivedCount, e.sentCount = now, receivedCount, sentCount
 }
 
 func (s *station) markChanged(stream *inboundStream) {
@@ -88,14 +113,19 @@ func (s *station) sendFeedback(now time.Duration, rate airtime.Rate, isSelected 
 	return s.nextFeedbackAt
 }
 
-// listMerits returns what makes a station preferable, most important first.
-func (s *station) listMerits(now time.Duration, rates airtime.Rates) []uint64 {
+// listMerits returns what makes a station preferable to other, most important first.
+func (s *station) listMerits(now time.Duration, rates airtime.Rates, other *station) []uint64 {
+	rate := uint64(s.state.UplinkRate)
+	// Its best sample is compared with the other's worst, so that neither one fade nor noise causes a handover.
+	if ratio, otherRatio := 1-slices.Min(s.loss.samples[:]), 1-slices.Max(other.loss.samples[:]); ratio < deliveryRatioThreshold*otherRatio {
+		rate = uint64(float64(rate) * ratio / otherRatio)
+	}
 	if s.state.UplinkRate > 0 {
 		rates.Receive = min(rates.Receive, s.state.UplinkRate) // The carrier has the rate of the fastest station.
 	}
 	isHeard, isStaying, isListening, isActive := now-s.GetLastHeard() <= stationTimeout+rates.ComputeFrameQueueing(), !s.state.IsEnding, !s.state.IsDeaf, !s.state.IsDraining
 	isResponsive := !s.isUnresponsive
-	return []uint64{wire.PackFlags(&isActive, &s.state.HasBacklog, &s.state.HasGateway, &isListening, &isStaying, &isResponsive, &isHeard), uint64(s.state.UplinkRate)}
+	return []uint64{wire.PackFlags(&isActive, &s.state.HasBacklog, &s.state.HasGateway, &isListening, &isStaying, &isResponsive, &isHeard), rate}
 }
 
 // selectStation keeps the current station among equals.
@@ -108,14 +138,18 @@ func (s *Space) selectStation(now time.Duration) {
 		best = nil
 	}
 	for _, candidate := range s.stations {
+		candidate.loss.updateSamples(now, candidate.Connection)
 		// The acknowledgement of this feedback shows when the station hears again.
 		candidate.isFeedbackDue = candidate.isFeedbackDue || candidate.IsPeerDeaf() && !candidate.isUnresponsive
 		candidate.isUnresponsive = candidate.IsPeerDeaf() && !candidate.state.IsDeaf
 	}
 	for _, candidate := range s.stations {
-		if candidate.hasState && (best == nil || slices.Compare(candidate.listMerits(now, s.rates), best.listMerits(now, s.rates)) > 0) {
+		if candidate.hasState && (best == nil || slices.Compare(candidate.listMerits(now, s.rates, best), best.listMerits(now, s.rates, candidate)) > 0) {
 			best = candidate
 		}
+	}
+	for _, candidate := range s.stations {
+		candidate.SetPeerStandby(candidate.hasState && candidate != best)
 	}
 	if best == s.selected {
 		return

@@ -20,6 +20,8 @@ const (
 	kindShortBlock
 	// kindMessageStart is the offset of the first message that starts in the frame's one-way block.
 	kindMessageStart
+	// kindStandby precedes the acknowledgements for a station that is not selected.
+	kindStandby
 	kindBlock = 8
 )
 

@@ -74,7 +74,11 @@ type Connection struct {
 	// The windows never fall, so that a lower rate refuses no block that had credit.
 	windowBlocks, sendWindowBlocks uint64
 	frameEnd, acknowledgedFrameEnd uint64
-	lastHeardAt, lastAckAt         time.Duration
+	receivedFrameCount             uint64
+	// bulkSpacingFactor is as in SetBulkSpacing. The bulk lane sends no block before nextBulkAt.
+	bulkSpacingFactor      int
+	nextBulkAt             time.Duration
+	lastHeardAt, lastAckAt time.Duration
 	// acknowledgedAt is when the peer last acknowledged a new frame, or the connection's start.
 	acknowledgedAt time.Duration
 	// transmittedAt is when the radio will have sent the frames built so far.
@@ -83,6 +87,9 @@ type Connection struct {
 	plaintext     []byte
 	// messageStart is that of the frame being received, or -1.
 	messageStart int
+	// isPeerStandby is as in SetPeerStandby. standbyFrameEnd follows the number of the last frame with kindStandby.
+	isPeerStandby, isStandby bool
+	standbyFrameEnd          uint64
 }
 
 func newConnection(now time.Duration, rates airtime.Rates, counters *Counters) *Connection {
@@ -122,6 +129,24 @@ func (c *Connection) SetRates(rates airtime.Rates) {
 // LimitFrames sets the size of the frames with new blocks.
 func (c *Connection) LimitFrames(maxBytes int) {
 	c.frameBytes = min(max(maxBytes, 2*minBlockBytes), fleet.MaxFrameBytes)
+}
+
+// SetBulkSpacing limits the bulk lane to one block in the airtime of factor frames. A factor of 0 removes the limit.
+func (c *Connection) SetBulkSpacing(factor int) {
+	if c.bulkSpacingFactor = factor; factor == 0 {
+		c.nextBulkAt = 0
+	}
+}
+
+// SetPeerStandby has each acknowledgement say that the peer is not selected. Under heavy loss, a message would wait behind the repairs of its lane.
+func (c *Connection) SetPeerStandby(isStandby bool) { c.isPeerStandby = isStandby }
+
+// IsStandby returns the peer's argument of SetPeerStandby at its latest acknowledgement.
+func (c *Connection) IsStandby() bool { return c.isStandby }
+
+// CountFrames returns how many frames have arrived, and how many the peer had sent up to the latest of them.
+func (c *Connection) CountFrames() (receivedCount, sentCount uint64) {
+	return c.receivedFrameCount, c.frameEnd
 }
 
 // IsOneWay reports whether the connection sends without acknowledgements.
@@ -199,6 +224,7 @@ func (c *Connection) ReceiveFrame(now time.Duration, frame []byte) error {
 		return err
 	}
 	c.lastHeardAt, c.frameEnd, c.messageStart = now, max(c.frameEnd, number+1), -1
+	c.receivedFrameCount++
 	reader := wire.NewUnversionedReader(plaintext)
 	for reader.CountUnreadBytes() > 0 {
 		head := reader.ReadVarint(maxNumber)
@@ -241,6 +267,8 @@ func (c *Connection) receiveChunk(kind uint64, lane Lane, body []byte) (isValid 
 	switch kind {
 	case kindPoll:
 		r.isAckDue = true
+	case kindStandby:
+		c.standbyFrameEnd = c.frameEnd
 	case kindMessageStart:
 		if offset := reader.ReadVarint(maxCodedBlockBytes); c.prefix != nil {
 			c.messageStart = int(offset)
@@ -254,6 +282,7 @@ func (c *Connection) receiveChunk(kind uint64, lane Lane, body []byte) (isValid 
 			if ack.frameEnd > c.acknowledgedFrameEnd {
 				c.acknowledgedFrameEnd, c.acknowledgedAt = ack.frameEnd, c.lastHeardAt
 			}
+			c.isStandby = c.standbyFrameEnd == c.frameEnd
 			c.sealer.MarkAcknowledged(ack.frameEnd)
 			s.receiveAck(&ack)
 			s.limit = min(s.limit, s.base+c.sendWindowBlocks+maxSpanBlocks) // False credit must not grow the sender.

@@ -110,7 +110,9 @@ func (c *Connection) appendAcks(now time.Duration, plaintext []byte) []byte {
 	if now < c.getAckDeadline() {
 		return plaintext
 	}
-	c.lastAckAt = now
+	if c.lastAckAt = now; c.isPeerStandby {
+		plaintext = append(appendHead(plaintext, kindStandby, LaneControl), 0)
+	}
 	for lane := range LaneCount {
 		if r := &c.receivers[lane]; r.isAckDue && len(plaintext) < maxCodedBlockBytes-maxAckBytes {
 			if lane == LaneControl && computeAckInterval(c.rates.Send) > minAckInterval && c.receivers[LaneBulk].isAckDue && r.deferAck() {
@@ -140,7 +142,7 @@ func (c *Connection) selectLane(now time.Duration) Lane {
 	}
 	for lane := range LaneCount {
 		s := &c.senders[lane]
-		if s.updateRepairs(c.transmittedAt); len(s.repairs) > 0 || c.hasNewBlock(now, s) {
+		if s.updateRepairs(c.transmittedAt); (len(s.repairs) > 0 || c.hasNewBlock(now, s)) && (lane != LaneBulk || now >= c.nextBulkAt) {
 			return lane
 		}
 	}
@@ -150,6 +152,9 @@ func (c *Connection) selectLane(now time.Duration) Lane {
 // appendBlock appends a lane's next repair or new block. It returns the block whose last frame this is, if any.
 func (c *Connection) appendBlock(now time.Duration, plaintext []byte, lane Lane, limitBytes int) ([]byte, *sentBlock) {
 	s := &c.senders[lane]
+	if lane == LaneBulk && c.bulkSpacingFactor > 0 {
+		c.nextBulkAt = now + c.rates.Send.ComputeTime(c.bulkSpacingFactor*fleet.MaxFrameBytes)
+	}
 	if s.lastSentAt = now; len(s.repairs) > 0 {
 		return c.appendRepair(plaintext, lane)
 	}

@@ -35,6 +35,8 @@ const (
 	listenerEndMargin   = 500 * time.Millisecond
 	// A station that yields to a faster one transmits commands for at most 1/yieldingShareDivisor of the time.
 	yieldingShareDivisor = 16
+	// A station that has lost its turn sends its remaining bulk blocks in at most 1/replacedShareDivisor of the time.
+	replacedShareDivisor = 32
 )
 
 // Counters are totals over any number of relays.
@@ -78,6 +80,8 @@ type Relay struct {
 	// The remaining fields describe the dialer.
 	isSelected bool
 	recalls    hopRecalls
+	// selectedAt is the last time at which IsStandby was false.
+	selectedAt time.Duration
 	// After a handover, the next takeoverBytes are presumed to arrive from the previous station.
 	takeoverBytes int
 	// presumedUntil is 0 if the next feedback ends the presumptions.
@@ -303,11 +307,24 @@ func (r *Relay) AppendFrame(now time.Duration, buffer []byte, remainingBytes int
 		r.openHop(now)
 	}
 	r.advanceTakeover(now)
+	r.limitBulkLane(now)
 	isStandby := r.conditions.HasGateway && r.dialer.IsOneWay() && (r.leader.isYielding || r.leader.isStandby)
 	for r.isSelected && !isStandby && r.sendEntry(now, remainingBytes-r.dialer.CountQueuedBytes()) {
 	}
 	r.dialer.LimitFrames(remainingBytes - remainingBytes/32) // A frame that LOS cuts is lost whole.
 	return r.dialer.AppendFrame(now, buffer)
+}
+
+// limitBulkLane leaves the spacecraft's receiver to the station that has taken over, which repeats the same bytes after takeoverTimeout.
+// A recall waits for those blocks, so it lifts the limit.
+func (r *Relay) limitBulkLane(now time.Duration) {
+	factor := 0
+	if !r.dialer.IsStandby() {
+		r.selectedAt = now
+	} else if now > r.selectedAt+takeoverTimeout && len(r.recalls.pending) == 0 {
+		factor = replacedShareDivisor
+	}
+	r.dialer.SetBulkSpacing(factor)
 }
 
 // advanceTakeover skips what the previous station is transmitting. A command is repeated instead, because a wrong presumption would delay it.
