@@ -1,0 +1,28 @@
+"""C39: after a SIGTERM restart of the spacecraft in a gap, the next receive-only pass carries nothing. --control omits the restart."""
+from netcluster import *
+
+BYTE_COUNT = 1_000_000
+
+
+def reproduce_bug(is_control):
+    with Cluster() as cluster:
+        cluster.start_tunnel("a1")
+        server = RecordingServer(cluster, "a1", 9000)
+        start_pass(cluster)
+        end_pass(cluster)
+        connection = cluster.namespaces["sat-001"].create_socket()
+        connection.connect((cluster.get_device_address("a1"), 9000))
+        connection.sendall(os.urandom(BYTE_COUNT))
+        connection.shutdown(socket.SHUT_WR)
+        require_result(wait_until(lambda: get_acknowledged_bytes(connection) > BYTE_COUNT, 30), "the spacecraft did not save the bytes in 30 s")
+        connection.close()
+        if not is_control:
+            restart_node(cluster, "sat-001", signal.SIGTERM)
+        origin = time.time() + 5
+        cluster.apply_plan([("gs-01", "sat-001", origin, origin + 15, 0, 2_000_000), ("gs-01", "sat-001", origin + 3000, origin + 3600, 2_000_000, 2_000_000)])
+        sleep_until(origin + 17)
+        received_bytes = sum(len(entry["data"]) for entry in server.connections)
+        return received_bytes < BYTE_COUNT, f"the receiver has {received_bytes} of {BYTE_COUNT} bytes after the receive-only pass"
+
+
+run_reproduction(reproduce_bug)
