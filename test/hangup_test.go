@@ -1,8 +1,10 @@
 package test
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"os/signal"
 	"syscall"
@@ -10,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/connect"
 )
 
 func TestHangUpAbortsASend(t *testing.T) {
@@ -47,4 +50,28 @@ func TestProxyUnderNohupIgnoresAHangUp(t *testing.T) {
 	requireRoundTrip(t, input, output)
 	requireSuccess(t, errors.Join(input.Close(), command.Wait()))
 	f.requireOutcome(7, api.StateDelivered)
+}
+
+// The stop prints a notice for the connection without a reply, before it closes the tunnel.
+func TestStoppedConnectSurvivesAClosedStderr(t *testing.T) {
+	for name, script := range map[string]string{"default": `exec "$@"`, "nohup": `trap "" HUP; exec "$@"`} {
+		t.Run(name, func(t *testing.T) {
+			f := startCluster(t, nil)
+			command := f.buildCLICommand(f.manifest.EngineerProfile, "connect", "--json", "--forward", "0=sat-001:7")
+			command.Args = append([]string{"sh", "-c", script, "sh", command.Path}, command.Args[1:]...)
+			command.Path = "/bin/sh"
+			stdout, stdoutErr := command.StdoutPipe()
+			stderr, stderrErr := command.StderrPipe()
+			requireSuccess(t, errors.Join(stdoutErr, stderrErr, command.Start()))
+			var listeners connect.Listeners
+			requireSuccess(t, json.NewDecoder(stdout).Decode(&listeners))
+			connection, err := new(net.Dialer).DialContext(f.ctx, "tcp", listeners.Forwards[0].ListenAddress)
+			requireSuccess(t, err)
+			defer connection.Close()
+			_, err = io.WriteString(connection, "request")
+			requireSuccess(t, err)
+			f.waitForStream("the request is saved", func(stream api.Stream) bool { return stream.Port == 7 && stream.SavedBytes > 0 })
+			requireSuccess(t, errors.Join(stderr.Close(), command.Process.Signal(syscall.SIGTERM), command.Wait()))
+		})
+	}
 }

@@ -67,7 +67,7 @@ func TestShares(t *testing.T) {
 }
 
 func TestNoneOfManyCustomersStarves(t *testing.T) {
-	for _, customerCount := range []int{11, 20, 21, 31, 100} {
+	for customerCount, shareDivisor := range map[int]int{11: 20, 20: 20, 21: 42, 31: 62, 100: 200} {
 		var scheduler Scheduler[int]
 		ranks := []Rank{{Priority: expedited}}
 		for len(ranks) < customerCount {
@@ -75,7 +75,7 @@ func TestNoneOfManyCustomersStarves(t *testing.T) {
 		}
 		addItems(&scheduler, ranks)
 		frameCounts := make([]int, customerCount)
-		for range 200 * GetMinShareDivisor(customerCount) {
+		for range 200 * shareDivisor {
 			item := scheduler.Peek()
 			scheduler.Charge(item.GetRank(), 1500)
 			frameCounts[item.Value]++
