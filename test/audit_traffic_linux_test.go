@@ -302,13 +302,7 @@ func (f *auditFixture) sendDatagram(flow *auditFlow) error {
 }
 
 func (f *auditFixture) runTCPFlow(flow *auditFlow, recordSend auditSendRecorder) {
-	// The kernel gives up this long after its last SYN. A SYN that was sent after the faults must be answered.
-	const lastSYNTimeout = 64 * time.Second
-	dial := func() (net.Conn, error) { return f.dialFlow("tcp4", &net.TCPAddr{Port: int(flow.SourcePort)}, flow) }
-	socket, err := dial()
-	for errors.Is(err, syscall.ETIMEDOUT) && time.Since(f.GetStartTime())-lastSYNTimeout < *auditDuration {
-		socket, err = dial()
-	}
+	socket, err := f.dialFlow("tcp4", &net.TCPAddr{Port: int(flow.SourcePort)}, flow)
 	if err != nil {
 		recordSend(0, errors.Is(err, syscall.ECONNREFUSED), err)
 		return

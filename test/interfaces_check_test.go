@@ -267,7 +267,7 @@ func (o *operation) checkStreams(streams []api.Stream) {
 		o.reportViolation("%d bytes were acknowledged, but the stream lacks some or its FIN", o.savedBytes)
 	case readBytes > stream.DeliveredBytes+stream.InDoubtBytes:
 		o.reportViolation("the receiver read %d bytes, more than were delivered or in doubt", readBytes)
-	case readBytes < stream.DeliveredBytes && (received.endCause == nil || hasFIN) && len(connections) == len(o.listConnections()): // A RST discards unread bytes.
+	case readBytes < stream.DeliveredBytes: // A tunnel.TCPConn returns every received byte before it reports a RST.
 		o.reportViolation("the receiver read %d bytes, fewer than were delivered", readBytes)
 	case stream.State == api.StateDelivered && o.isFINSaved && !hasFIN && o.lifetime == 0 && !o.isCancelled && !o.mayLoseDisk():
 		o.reportViolation("the stream is delivered, but the receiver got no FIN")

@@ -10,7 +10,7 @@ const (
 	excessLossCount = 5
 )
 
-// checkDatagram checks P4, and P5 for a datagram that cannot have been transmitted.
+// checkDatagram checks P4, and P5 for a datagram whose lifetime has ended.
 func (r *run) checkDatagram(row *row) {
 	if row.arrivalCount > 1 {
 		r.report.addViolation(PromiseP4, "%v arrived %d times, first at %.3f s and %.3f s", row, row.arrivalCount, row.delivered[0].time, row.delivered[1].time)
@@ -39,6 +39,17 @@ func (r *run) checkDatagram(row *row) {
 	if expiredAt != never || !mayBeLost {
 		r.requireEvent(row, kindDatagramExpired)
 	}
+	if expiredAt != never || !mayBeLost || r.isLossReportDue(row) {
+		r.requireEvent(row, kindDatagramLost)
+	}
+}
+
+// isLossReportDue reports whether a datagram was certainly saved, and the link's receipts have had time to show its loss.
+// That takes a two-way pass after its last possible transmission, and no fault until then: a killed process reports nothing.
+func (r *run) isLossReportDue(row *row) bool {
+	dueAt := r.getSpacecraft(row.Spacecraft).twoWay.advanceTime(row.startedAt+row.Lifetime, minUsableSeconds) + reportDelaySeconds
+	window := interval{row.startedAt - recoverySeconds, dueAt}
+	return dueAt < r.endAt && r.computeSaveProbability(row) == 1 && !r.faults.active.overlapsWindow(window) && !r.faults.unstable.overlapsWindow(window)
 }
 
 // computeSaveProbability returns a lower bound. A datagram may be lost on its way to a gateway, or by one that fails before it commits.

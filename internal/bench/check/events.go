@@ -60,7 +60,8 @@ func (r *run) checkEventCounts() {
 			r.report.addViolation(promise, "%d of %d %s were left without a %s event; the first of all is %v",
 				tally.requiredCount-tally.reportedCount, tally.requiredCount, key.traffic, key.kind, tally.first)
 		}
-		if key.traffic == trafficDatagrams && tally.reportedCount > tally.missingCount {
+		// A datagram whose outcome is unknown may have arrived.
+		if key.traffic == trafficDatagrams && key.kind != kindDatagramLost && tally.reportedCount > tally.missingCount {
 			r.report.addViolation(PromiseOutcome, "the %s events of %s for %s count %d datagrams, but only %d did not arrive",
 				key.kind, key.engineer, key.spacecraft, tally.reportedCount, tally.missingCount)
 		}

@@ -45,14 +45,16 @@ func (r *run) checkForwarding() {
 		pauses := r.faults.selectIntervals(link.station, func(action string) bool { return action == history.ActionPause })
 		pauses = pauses.selectEndingAfter(record.Time - maxLateSeconds)
 		isAtPause := len(pauses) > 0 && pauses[0].start <= record.Time
-		if !isAtPause && link.computeLateness(record.Time-record.Link.TransitSeconds) <= frameTransitSeconds {
+		isWrittenInTime := link.computeLateness(record.Time-record.Link.TransitSeconds) <= frameTransitSeconds
+		if !isAtPause && isWrittenInTime {
 			continue // The station wrote in time, and an overloaded radio read late.
 		}
 		cancellations := r.faults.selectIntervals(record.Link.Spacecraft, isCancellation)
 		if lateness <= maxLateSeconds && cancellations.containsTime(record.Time) {
 			continue // The new plan reached the radio before the station.
 		}
-		if isAtPause && !excusedPauses[pauseKey{link, pauses[0].start}] {
+		// A pause can fall between the station's check of LOS and its write, unless it began long after LOS.
+		if isAtPause && (isWrittenInTime || link.computeLateness(pauses[0].start) <= maxLateSeconds) && !excusedPauses[pauseKey{link, pauses[0].start}] {
 			excusedPauses[pauseKey{link, pauses[0].start}] = true
 			continue
 		}

@@ -117,6 +117,9 @@ func (r *run) addRowRecord(record *history.Record) {
 		if event := record.Notice; event.Kind == kindRefused || event.Kind == kindDatagramExpired {
 			r.getTally(eventKey{event.Kind, event.Engineer, event.Spacecraft}, event.IsDatagram).reportedCount += max(event.Count, 1)
 		}
+		if event := record.Notice; event.IsDatagram && (event.Kind == kindDatagramExpired || event.Kind == kindOutcomeUnknown) {
+			r.getTally(eventKey{kindDatagramLost, event.Engineer, event.Spacecraft}, true).reportedCount += max(event.Count, 1)
+		}
 		for _, name := range []string{record.Notice.Kind, record.Notice.Reason} {
 			key := eventKey{name, record.Notice.Engineer, record.Notice.Spacecraft}
 			if name == record.Notice.Kind || record.Notice.Kind == kindRefused {

@@ -20,6 +20,9 @@ const (
 	kindRefused         = "refused"
 	kindReplyExpired    = "reply_expired"
 	kindDatagramExpired = "datagram_expired"
+	kindOutcomeUnknown  = "outcome_unknown"
+	// kindDatagramLost names the tally of both kinds that can report a saved datagram.
+	kindDatagramLost = kindDatagramExpired + " or " + kindOutcomeUnknown
 )
 
 const reasonDiskFull = "disk_full"

@@ -100,6 +100,10 @@ var plantedViolations = []struct {
 		f.addDelayedWrite(99, 120.003)
 		f.addDelayedWrite(99, 120.004)
 	}},
+	{PromiseP2, "rejected a write at 120.005", func(f *fixture) {
+		f.addFault(history.ActionPause, testStation, 115, 120)
+		f.addFrame(history.TypeRejectedFrame, 120.005)
+	}},
 	{PromiseP2, "rejected a write at 120.002", func(f *fixture) {
 		f.addFault(history.ActionPause, testStation, 100, 120)
 		f.addFrame(history.TypeRejectedFrame, 120.001)
@@ -143,6 +147,7 @@ var plantedViolations = []struct {
 		f.addFault(history.ActionKill, "gateway-1", 5, 150)
 		f.saveCommand(1).deliverBytes(210, 210)
 	}},
+	{PromiseP5, "without a datagram_expired or outcome_unknown event", func(f *fixture) { f.sendDatagram(20).setLifetime(30) }},
 	{PromiseP5, "1 of 2 datagrams were left without", func(f *fixture) {
 		f.sendDatagram(120).setLifetime(30).reportEvent(kindDatagramExpired, 151, 0)
 		f.sendDatagram(120).setLifetime(30)
@@ -393,7 +398,14 @@ var allowedBehaviours = map[string]func(f *fixture){
 		f.addFault(history.ActionTruncateDisk, testSpacecraft, 11.01, 15)
 		f.saveCommand(1).acceptConnection(11).deliverBytes(16, 16)
 	},
-	"lost datagram": func(f *fixture) { f.sendDatagram(20).setLifetime(30) },
+	"lost datagram": func(f *fixture) { f.sendDatagram(20).setLifetime(30).reportEvent(kindOutcomeUnknown, 21, 0) },
+	"datagram lost in a killed process": func(f *fixture) {
+		f.addFault(history.ActionKill, testSpacecraft, 20.1, 25)
+		f.sendDatagram(20).setLifetime(30)
+	},
+	"datagram that arrives after outcome_unknown": func(f *fixture) {
+		f.sendDatagram(20).reportEvent(kindOutcomeUnknown, 21, 0).addObservation(history.TypeDatagram, 21.5, 200)
+	},
 	"expired datagram": func(f *fixture) {
 		f.sendDatagram(120).setLifetime(30).receiveICMP(history.ICMPTimeExceeded, 150).reportEvent(kindDatagramExpired, 151, 0)
 	},

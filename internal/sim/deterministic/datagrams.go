@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
@@ -27,6 +28,7 @@ type datagram struct {
 	spacecraft *node
 	// outcome is empty while the datagram is waiting or lost.
 	outcome string
+	isSaved bool
 }
 
 func (s *simulation) sendDatagramBurst(random randomSource) {
@@ -52,6 +54,7 @@ func (s *simulation) sendDatagramBurst(random randomSource) {
 		sender.shards.SendDatagram(request, func(err error) {
 			if err == nil {
 				s.result.Counts["datagram saved"]++
+				sent.isSaved = true
 				return
 			}
 			s.recordRefusal(sender.process, request.PayloadAddress, err)
@@ -83,4 +86,26 @@ func (s *simulation) receiveDatagram(receiver *node, notice shard.Notice) {
 
 func (s *simulation) receiveDatagramExpiry(notice shard.Notice) {
 	s.setDatagramOutcome(notice.Packet, "expired")
+}
+
+// checkDatagramEvents requires that events count each saved or refused datagram that did not arrive.
+// It skips a run with faults, because a process that is killed loses its datagrams without a report.
+func (s *simulation) checkDatagramEvents(events []custody.Event) {
+	if s.faultCount > 0 {
+		return
+	}
+	unreportedCounts := map[*node]int{}
+	for _, sent := range s.workload.datagrams {
+		if sent.outcome == "refused" || sent.isSaved && sent.outcome != "delivered" {
+			unreportedCounts[sent.spacecraft]++
+		}
+	}
+	for _, event := range events {
+		unreportedCounts[s.spacecraft[event.Stream.Spacecraft-1]] -= int(event.Count)
+	}
+	for _, spacecraft := range s.spacecraft {
+		if count := unreportedCounts[spacecraft]; count > 0 {
+			s.reportViolation(PropertyOutcomes, "%d datagrams of %s were neither delivered nor counted in an event", count, spacecraft.Name)
+		}
+	}
 }

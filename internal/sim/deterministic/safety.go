@@ -111,10 +111,14 @@ func (s *simulation) observeOutcome(stream *custody.Stream) {
 // checkHistory compares the events with what the sockets saw, once all traffic has settled.
 func (s *simulation) checkHistory() {
 	outcomes, refusals := map[fleet.StreamID]custody.Event{}, map[refusal]bool{}
+	var datagramEvents []custody.Event
 	for _, placement := range s.seed.Records.Groups[1:] {
 		events, _ := s.readEvents(placement.Group) // findDivergentReplica has succeeded.
 		for _, event := range events {
 			s.result.Counts["event "+string(event.Kind)]++
+			if event.IsDatagram {
+				datagramEvents = append(datagramEvents, event)
+			}
 			if event.Kind == custody.EventRefused {
 				refusals[refusal{event.PayloadAddress, event.Reason}] = true
 			}
@@ -130,6 +134,7 @@ func (s *simulation) checkHistory() {
 			outcomes[event.Stream] = event
 		}
 	}
+	s.checkDatagramEvents(datagramEvents)
 	for _, expected := range s.workload.refusals {
 		if !refusals[expected] {
 			s.reportViolation(PropertyRefusal, "the %s refusal of traffic for %s has no event", expected.reason, expected.payload)

@@ -105,3 +105,21 @@ func TestStationMayMissACancellationOnlyInAFault(t *testing.T) {
 		}
 	}
 }
+
+func TestLostDatagramNeedsAnEventOrAFault(t *testing.T) {
+	for _, test := range []struct {
+		faultCount  int
+		eventCount  uint64
+		isViolation bool
+	}{{0, 1, true}, {0, 2, false}, {1, 1, false}} {
+		s, started := newRuleFixture()
+		s.faultCount, s.spacecraft = test.faultCount, []*node{started.spacecraft}
+		for _, outcome := range []string{"", "expired", "delivered"} {
+			s.workload.datagrams = append(s.workload.datagrams, &datagram{spacecraft: started.spacecraft, isSaved: true, outcome: outcome})
+		}
+		s.checkDatagramEvents([]custody.Event{{Stream: fleet.StreamID{Spacecraft: 1}, Count: test.eventCount}})
+		if (s.result.Violation != nil) != test.isViolation {
+			t.Errorf("%+v gave the violation %v", test, s.result.Violation)
+		}
+	}
+}
