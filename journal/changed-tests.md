@@ -17,7 +17,6 @@ A model that wrote none of these changes compared each removed or changed line o
 
 | Test | Change | Now |
 |---|---|---|
-| `TestShortestKnownBaseIsUsed` | Its first push was no longer a directory | It is again, since [files-35](bugs/files-35.md) is fixed |
 | control/recovery_test.go | Every step had the new revision, so no test replayed a released one | `TestLoggedStepsOfTheFirstRevisionStillReplay`. Submitting each part twice is stricter |
 | The simulator's model edge (353514d3) | It confirms a stream after the handshake, and drops a SYN without a current registry. No check changed, and the real edge does both, except that it refuses after 5 s without a control leader. But no seed now confirms within the open, as the API does | `TestP3OpenWhoseConfirmationMayCommitIsNotRefused` covers that confirmation's timeout. Package shard has no test of a confirmation that fails |
 
@@ -57,6 +56,31 @@ A model that wrote none of these changes compared each removed or changed line o
 |---|---|
 | `TestLinuxForwardAcceptsConcurrentClients`, `TestLinuxForwardCarriesOnlyItsUsersClosedConnections` | The first failed twice under QEMU on a busy machine, and also with a reader that starts 3 s late. `connect` resets a connection 1 s after its tool has gone, and the fixture's payload then discarded unread bytes, which a gateway keeps. The fixture now drops those resets. Every command must still arrive with its FIN |
 | `TestInterfacesKeepPromises` | A `send` with a short lifetime may end "outcome unknown" with a `contact_volume` refusal, which then needs its event. That is the documented answer after an attempt through a gateway that stopped. It occurred once, with seed 6 |
+
+## From 81ebc0d to 733a6d77
+
+Another model, which wrote none of these changes, read every removed or changed line of the tests and checkers. These had no verdict above, an outdated one, or only their author's.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestNoneOfManyCustomersStarves` | It took the required share from the product's own function | Weaker, and restored: the shares are constants |
+| The audit's `runTCPFlow` | It repeated a dial that had timed out during the faults | Weaker, since no outage had to cover the SYNs. Restored |
+| `TestShortestKnownBaseIsUsed` | Its second push need no longer be a delta | Weaker: [jobs-3](bugs/jobs-3.md) undid that fix. The expected failure [files-35](bugs/files-35.md) has the assertion |
+| `TestUploadIsDeliveredOnlyWithItsFIN` | The reset has `IsFINUnacked` | As strict for today's spacecraft. The old input, that of a spacecraft of 73b1aa6, now gives `delivered` although the FIN never left the ground (run). That wrong answer is the cost of [outcome-2](bugs/outcome-2.md) |
+| `TestFilesOfADirectoryAreNotBases` | No dry run | As strict: the first attempt must install the right content, with the file changed and the batch evicted |
+| `TestInterfacesKeepPromises`, `recordSave` | A `contact_volume` refusal after a doubt | Justified: P3 allows that answer, and it still needs its event. The other changes of these files are stricter |
+| `TestDamagedFileNeverHidesAKey` | The table is not cleared before the damage | As strict: it keeps the checksums, so each run tests its one bit |
+| `TestFileTableMatchesMemoryTable`, `TestPermanentFileErrorIsNotRetried` | Moved to file_test.go | The first also has values of several pages; the second is identical |
+| `TestCutReplyNeverEndsCleanly`, `TestDamageToOneFileOfAMirroredLogLosesNoRecord`, replicahealth_test.go | One more case | Stricter |
+| `TestP3LaterConnectionDoesNotConfirmAnUnansweredHandshake`, udpstream_test.go, localname_test.go | Their set-up moved to a function or a callback | The same inputs and assertions |
+| The simulator's connection.go | It obeys `IsReadPostponed`, and sets `IsFINUnacked` | The real edge does both. No check is weaker |
+| The simulator's other files, bench/check, the audit's other rules | The exemptions of [old-53](bugs/old-53.md) | Stricter |
+| bench/check/accounting.go | A customer with only files has a share | It accepts more refusals, but only those of the documented admission |
+| `SkipOutsideCI`, regression_test.go | A skip fails in CI; more seeds | Stricter |
+| layers_test.go | `connlimit` is in a low layer | No rule changed |
+| The fixtures of clock, custody, edge, apitest, linktest, relay, shard and deployment_test.go; outbox_test.go, `FuzzDatagram`, replication/recovery_test.go | Signatures, and options with the old default | No assertion changed |
+
+That model narrowed exemptions E2, E9, E20 and E23. The allowed case "lost datagram" of bench/check now has an `outcome_unknown` event, and its old form is a planted violation.
 
 ## Reproduction scripts that a fix made impossible
 

@@ -5,3 +5,4 @@
 - **Cause:** `findDiscardReason` took the missing payload for a removed one.
 - **Fix:** Taken datagrams wait for the end of the replay.
 - **Test:** `TestDatagramWaitsForTheReplayOfItsPayload`.
+- **Cost:** No queued datagram is transmitted during a replay, so one can miss a pass or expire, with its event. Taken datagrams are read again until the replay ends. No format changes.

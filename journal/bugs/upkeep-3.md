@@ -9,5 +9,6 @@
 **Fix.** `add-gateway` replaces every gateway's bootstrap file with one that names only its peers, so the gateway joins. A single gateway listens at every start, so with an older copy of the directory it exits before it serves. If no peer can reach it then, storage-4 remains.
 
 **Test.** `TestFirstBootstrapFilesAreReplacedWithThePeers`. The wait was checked with real processes and the first file: the gateway acknowledged nothing, and exited.
+A model reviewer reverted each part, and that test missed both the call in `add-gateway` and the wait. `TestReinstalledFirstGatewayJoinsTheGrownCluster` fails without the first, and `TestSingleGatewayOnAnEmptyDiskListensForPeersBeforeItServes` without the second.
 
 **Cost.** A single gateway's first start takes 0.5 s longer.

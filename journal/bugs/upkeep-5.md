@@ -9,5 +9,7 @@
 **Fix.** The envelope has version 2. A gateway logs each peer that sends another version, and `status` reports `gateway_version_refused`. While it does, the remedy of `recovery_blocked` and `no_leader` is the upgrade. The transport's version is unchanged, because stations of 73b1aa6 use it.
 
 **Test.** `TestGatewayOfAnotherReleaseIsReportedUntilItIsUpgradedOrStopped`, `TestStatusSuggestsNoOverrideWhileAGatewayHasAnotherRelease`.
+A model reviewer saw them fail without the version, its observation, its removal at a disconnect, or the remedy. They passed if `status` ignored the peers, for which `TestRemediesFollowTheRegistryAndThePeersVersion` fails.
+That test also fails if `status` ignores a replay (e2bb7b00), whose own test fails only without the remedy.
 
 **Cost.** The two releases still cannot replicate. A gateway of 73b1aa6 reports nothing, and its own `status` can still suggest an override.
