@@ -82,6 +82,19 @@ Another model, which wrote none of these changes, read every removed or changed 
 
 That model narrowed exemptions E2, E9, E20 and E23. The allowed case "lost datagram" of bench/check now has an `outcome_unknown` event, and its old form is a planted violation.
 
+## From 733a6d77 to 911fba5b
+
+The same model read these changes, whose authors' reasons are below. It did not run the scripts.
+
+| Test | Verdict |
+|---|---|
+| `TestOffersWaitForActiveDialsUnlessThoseBlockAnotherPort` | As strict: the counts are exact, and the other port's offers must still start. It supplies the probes' result itself, which `TestStreamOvertakesASilentPortWithoutDiallingAllOfItsStreams` does not |
+| override_loses_gateway_replacement.py | Weaker: with `--unseen`, shard 2's confirmed command is still lost, and no longer counts. That is the loss of any override from an old log, so the script could not otherwise show a fix of keeper-2. The wait of `--removed` is needed, since the removal follows the replay |
+| link_remainders.py (logins, missed pass), uplink_limits.py (repair), spacecraft_starts_at_aos.py, correction_keeps_deadlines.py | Each has a harder trigger and the same criterion, which the README's row describes. The original triggers now have only Go tests |
+| slow_writes_share_deadline.py | Stricter: no two writes may share a deadline |
+| The other scripts and cases that were removed | Each bug's journal file names a Go test instead |
+| custody/estimate_test.go, custody/peerdeadline_test.go, shard/estimates_test.go | No assertion changed |
+
 ## Reproduction scripts that a fix made impossible
 
 | Script | Change | Verdict |
