@@ -51,6 +51,8 @@ type Contact struct {
 	EstimateTwoWayDelivery func(byteCount uint64) fleet.Time
 	// IsLockExpected says that it is uplink-only now, and that its station has had the time to lock since AOS.
 	IsLockExpected bool
+	// IsDraining says that the operator is moving traffic off its station.
+	IsDraining bool
 	// IsOverlapping says that another contact is in progress at its AOS.
 	IsOverlapping bool
 	// Listeners and RepeatWindows are as in spool.Update.
