@@ -8,3 +8,10 @@
 - **Test:** `TestDiskStateFollowsFreeInodes`, `TestInodeCountOfZeroIsIgnoredIfAFileCanBeCreated` (with a stub; no such file system was tried).
   With separate processes on a tmpfs, `safe-to-stop` names gateway-2 as unable to write.
 - **Cost:** A second `statfs` for each sample. A node with 8 or fewer free inodes refuses traffic that its open segment could still take.
+
+## Without a free file descriptor
+
+- **Symptom:** The same, in 2 of 2 runs, with gateway-2's limit of open files lowered to 3.
+- **Fix:** A gateway opens the null device for each report. If it lacks a descriptor, `safe-to-stop` counts it as unable to write, and `status` shows `disk_stalled`.
+  Placement and admission ignore this, so that a burst of connections moves no replica and refuses nothing.
+- **Test:** `TestGatewayWithoutAFreeDescriptorIsLagging`. With separate processes, `safe-to-stop` names gateway-2.

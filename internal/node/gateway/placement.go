@@ -43,7 +43,7 @@ func (c *Core) handleMembers(call *rpc.Incoming[struct{}, control.GroupMembers])
 	})
 }
 
-// ListMembers is collectMembers, with GroupMembers.Reachable.
+// ListMembers is collectMembers, with GroupMembers.Reachable and the members' own reports.
 func (c *Core) ListMembers(ctx context.Context) map[fleet.GroupID]control.GroupMembers {
 	membersByGroup, reachable := c.collectMembers(ctx), map[string][]string{}
 	reports, _ := c.collectRouteReports(ctx) // It fails only when ctx ends.
@@ -51,7 +51,7 @@ func (c *Core) ListMembers(ctx context.Context) map[fleet.GroupID]control.GroupM
 		reachable[name] = report.Replicas.ReachableGateways
 	}
 	for id, members := range membersByGroup {
-		members.Reachable = reachable
+		members.Reachable, members.Lagging = reachable, reports.listLagging(members)
 		membersByGroup[id] = members
 	}
 	return membersByGroup

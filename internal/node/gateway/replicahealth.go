@@ -1,11 +1,15 @@
 package gateway
 
 import (
+	"errors"
 	"maps"
+	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 )
@@ -19,11 +23,22 @@ type replicaHealth struct {
 	RebuildingGroups  []fleet.GroupID       `cbor:",omitempty"`
 	ReachableGateways []string              `cbor:",omitempty"`
 	SlowFollowers     []string              `cbor:",omitempty"`
+	LacksDescriptors  bool                  `cbor:",omitempty"`
+}
+
+// lacksDescriptors reports whether the process can open no further file, such as its next log segment. It accesses no disk.
+func lacksDescriptors() bool {
+	file, err := os.Open(os.DevNull)
+	if err == nil {
+		_ = file.Close()
+	}
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 // getReplicaHealth runs on the main loop.
 func (c *Core) getReplicaHealth() replicaHealth {
 	health := replicaHealth{Disk: c.Replication.GetDiskState(), ReachableGateways: c.Router.ListTwoWayGateways(), SlowFollowers: c.Replication.ListSlowFollowers()}
+	health.LacksDescriptors = lacksDescriptors()
 	for _, replica := range c.Replication.GetStatus() {
 		if replica.State == replication.StateRebuilding || replica.State == replication.StateRecovering && len(replica.Awaited) == 0 {
 			health.RebuildingGroups = append(health.RebuildingGroups, replica.Group)
@@ -45,6 +60,9 @@ func (r routeReports) describeReplicaHealth(status *api.Status) {
 		case replication.DiskStalled:
 			addProblem(status, api.SeverityError, "disk_stalled", "repair its disk; stop no other gateway meanwhile", "the disk of %s completes no write", name)
 		}
+		if r[name].Replicas.LacksDescriptors {
+			addProblem(status, api.SeverityError, "disk_stalled", "raise its limit of open files; stop no other gateway meanwhile", "%s has no free file descriptor for its next log segment", name)
+		}
 		if groups := r[name].Replicas.RebuildingGroups; len(groups) > 0 {
 			addProblem(status, api.SeverityWarning, "rebuilding", "stop no other gateway until it finishes", "%s is catching up on groups %v", name, groups)
 		}
@@ -58,4 +76,15 @@ func (r routeReports) describeReplicaHealth(status *api.Status) {
 // selectWritable omits the gateways that have reported a full or stalled disk.
 func (r routeReports) selectWritable(gateways []string) []string {
 	return slices.DeleteFunc(slices.Clone(gateways), func(name string) bool { return r[name].Replicas.Disk >= replication.DiskFull })
+}
+
+// listLagging adds to members.Lagging those without a free file descriptor, which their leader notices only at the end of a segment.
+func (r routeReports) listLagging(members control.GroupMembers) []string {
+	lagging := slices.Clone(members.Lagging)
+	for _, name := range slices.Concat(members.Voters, members.Learners) {
+		if r[name].Replicas.LacksDescriptors && !slices.Contains(lagging, name) {
+			lagging = append(lagging, name)
+		}
+	}
+	return lagging
 }
