@@ -130,3 +130,26 @@ func TestRestoredKeysIncludeARemovedSpacecraft(t *testing.T) {
 		t.Errorf("got %+v, expected one record in shard 2", groups)
 	}
 }
+
+func TestHeldBackBytesLeaveTheGuaranteeForCommands(t *testing.T) {
+	const uploadCount, uploadBytes = 6, 512 << 10
+	for unreadBytes, expected := range map[uint64]bool{0: true, guaranteedReceiveBytes / uploadCount: false} {
+		l := startLocalLeader(1, nil, func(config *Config) { config.GetEarliestTime = config.Clock.Now })
+		l.addFlow()
+		l.group.store.StartSession(custody.PeerBoot{})
+		q, spec := l.replicas[1].queues[1], &custody.Spec{Customer: 1, Lifetime: fleet.DefaultStreamLifetime, ConnectDeadline: 1 << 60}
+		for number := uint64(2); number <= 2*uploadCount; number += 2 {
+			l.group.store.SaveReports([]custody.Report{{Number: number, Spec: spec, Saved: 2 * uploadBytes}})
+			l.RunFor(time.Second)
+			q.receiver.SaveData(number, 0, make([]byte, uploadBytes))
+			l.RunFor(time.Second)
+			deliveredBytes := uploadBytes - custody.ComputeHoldBackBytes(uploadBytes, spec.Lifetime) - unreadBytes
+			q.proposeCommand(number, custody.Command{MarkDelivered: &custody.MarkDelivered{Offset: deliveredBytes}}, nil, nil)
+			l.RunFor(time.Second)
+		}
+		l.config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return 0 }
+		if q.receiver.pressure.updatePressure(); q.store.HasSpace(1, 0, true) != expected {
+			t.Errorf("with %d bytes on board, HasSpace for a small stream is %t", q.queue.GetCustomerUsage(1).InboundBytes, !expected)
+		}
+	}
+}

@@ -51,6 +51,8 @@ type backpressure struct {
 	shareBytes int64
 	// readOffsets has the highest offset that was requested of each receiving stream. A reader need not free the bytes below it.
 	readOffsets map[uint64]uint64
+	// trickleBytes has countTrickleBytes of each customer at PressureFull, as of the last update.
+	trickleBytes map[fleet.CustomerID]int64
 }
 
 type customerPressure struct {
@@ -64,6 +66,7 @@ type customerPressure struct {
 
 func newBackpressure(receiver *receiver, changes *changeNotifier) *backpressure {
 	p := &backpressure{queueContext: receiver.queueContext, receiver: receiver, changes: changes, byCustomer: map[fleet.CustomerID]customerPressure{}, readOffsets: map[uint64]uint64{}}
+	p.trickleBytes = map[fleet.CustomerID]int64{}
 	p.timer, p.late = p.loop.NewTimer(p.updatePressure), lateClients{receiver: receiver, streams: map[uint64]time.Duration{}}
 	return p
 }
@@ -141,13 +144,25 @@ func (p *backpressure) hasSpace(customer fleet.CustomerID, precedingBytes uint64
 
 func (p *backpressure) hasReserve(customer fleet.CustomerID, pendingBytes int) bool {
 	heldBytes := p.queue.GetCustomerUsage(customer).InboundBytes + int64(pendingBytes)
-	return heldBytes < guaranteedReceiveBytes || p.shard.getFreeBytes() > 0 && heldBytes < p.shareBytes+p.shareBytes/smallOverdraftDivisor
+	return heldBytes-p.trickleBytes[customer] < guaranteedReceiveBytes || p.shard.getFreeBytes() > 0 && heldBytes < p.shareBytes+p.shareBytes/smallOverdraftDivisor
 }
 
 // hasReaderReserve keeps half of the overdraft for small streams, because any number of long ones can have a reader that frees nothing.
 func (p *backpressure) hasReaderReserve(customer fleet.CustomerID, pendingBytes int64) bool {
 	heldBytes := p.queue.GetCustomerUsage(customer).InboundBytes + pendingBytes
-	return heldBytes < max(guaranteedReceiveBytes, p.shareBytes+p.shareBytes/(2*smallOverdraftDivisor))
+	return heldBytes < max(guaranteedReceiveBytes+p.trickleBytes[customer], p.shareBytes+p.shareBytes/(2*smallOverdraftDivisor))
+}
+
+// countTrickleBytes returns what the edge holds back of the customer's uploads, beyond custody.HoldBackBytes each.
+// No server can read those bytes, so they do not count toward guaranteedReceiveBytes.
+func (p *backpressure) countTrickleBytes(customer fleet.CustomerID) (byteCount int64) {
+	countBytes := func(stream *custody.Stream) int64 {
+		return int64(min(stream.In.CountHeldBytes(), p.shard.machine.GetHoldBackBytes(stream))) - custody.HoldBackBytes
+	}
+	for _, stream := range p.queue.ListStreams(func(stream *custody.Stream) bool { return stream.Spec.Customer == customer && countBytes(stream) > 0 }) {
+		byteCount += countBytes(stream)
+	}
+	return byteCount
 }
 
 func (h *Host) computeBurstBytes(spacecraft *fleet.Spacecraft) (byteCount int) {
@@ -196,6 +211,9 @@ func (p *backpressure) updatePressure() {
 		pressure := customerPressure{storage: usage.GetPressure(limitBytes), lacksCredit: p.receiver.memory.IsExhausted(customer) || lateCustomers[customer]}
 		if p.host.totals.isExtentIndexFull(customer, usage.CountInboundIndexBytes()) {
 			pressure.storage = admission.PressureFull
+		}
+		if delete(p.trickleBytes, customer); pressure.storage == admission.PressureFull && !p.side.passesThrough() {
+			p.trickleBytes[customer] = p.countTrickleBytes(customer)
 		}
 		pressure.lacksReserve = pressure.storage == admission.PressureFull && !p.hasReserve(customer, 0)
 		pressure.lacksReaderReserve = pressure.storage == admission.PressureFull && !p.hasReaderReserve(customer, 0)
