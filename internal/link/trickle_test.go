@@ -99,3 +99,18 @@ func TestRunningUploadAlwaysHasABacklog(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallWritesAfterABurstAreNotWithheld(t *testing.T) {
+	p := newConnectedPair(t)
+	p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, 2*custody.OpeningBytes)
+	p.ground.store.UpdateStream(2, func(stream *linktest.Stream) { stream.MayWithholdLastByte = true })
+	for _, writeBytes := range []uint64{30_000, 10} {
+		for range 10 {
+			p.ground.store.AppendBytes(2, writeBytes)
+			p.scheduler.RunFor(400 * time.Millisecond)
+		}
+	}
+	if actual, expected := p.space.store.Streams[2].Report.Durable, p.ground.store.Streams[2].SendEnd; actual != expected {
+		t.Errorf("4 s after the burst, the spacecraft has %d bytes, expected %d", actual, expected)
+	}
+}

@@ -24,22 +24,25 @@ const (
 
 // uploadRun is a stream's latest series of writes without a reply.
 type uploadRun struct {
-	// These are the saved bytes after the first and the last write, and those of the reply.
-	startOffset, endOffset, replyBytes uint64
-	startedAt, writtenAt               fleet.Time
-	longestInterval                    time.Duration
-	writeCount                         int
+	// These are the saved bytes after the last write, and those of the reply.
+	endOffset, replyBytes uint64
+	startedAt, writtenAt  fleet.Time
+	longestInterval       time.Duration
+	writeCount            int
+	// surplusBytes is how far the run is ahead of minRunBytesPerSecond. Its limit makes an earlier burst count only briefly.
+	surplusBytes float64
 }
 
 // recordWrite returns how long the next write is awaited, or 0.
 func (r *uploadRun) recordWrite(now fleet.Time, endOffset uint64) (timeout time.Duration) {
 	if r.writeCount == 0 || now.Sub(r.writtenAt) > maxWriteInterval || now < r.writtenAt {
-		*r = uploadRun{startOffset: endOffset, replyBytes: r.replyBytes, startedAt: now, writtenAt: now}
+		*r = uploadRun{endOffset: endOffset, replyBytes: r.replyBytes, startedAt: now, writtenAt: now}
 	}
 	r.longestInterval = max(r.longestInterval, now.Sub(r.writtenAt))
+	r.surplusBytes += float64(endOffset-r.endOffset) - minRunBytesPerSecond*now.Sub(r.writtenAt).Seconds()
+	r.surplusBytes = min(r.surplusBytes, minRunBytesPerSecond*maxWriteInterval.Seconds())
 	r.endOffset, r.writtenAt, r.writeCount = endOffset, now, min(r.writeCount+1, minRunWriteCount)
-	duration := now.Sub(r.startedAt)
-	if r.writeCount < minRunWriteCount || duration < minRunDuration || float64(endOffset-r.startOffset) < minRunBytesPerSecond*duration.Seconds() {
+	if r.writeCount < minRunWriteCount || now.Sub(r.startedAt) < minRunDuration || r.surplusBytes < 0 {
 		return 0
 	}
 	return min(max(2*r.longestInterval, minRunDuration), maxWriteInterval)
