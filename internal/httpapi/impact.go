@@ -56,6 +56,7 @@ func forecastBacklog(contactPlan *plan.Plan, spacecraft string, backlog []shard.
 			expiringBytes += min(stream.Last.Position-volumeBytes, pendingBytes)
 		}
 	}
+	releasedBytes := map[fleet.Time]uint64{}
 	// A dependency has a lower number.
 	for _, number := range slices.Sorted(maps.Keys(streams)) {
 		stream, own := streams[number], forecasts[number]
@@ -65,7 +66,9 @@ func forecastBacklog(contactPlan *plan.Plan, spacecraft string, backlog []shard.
 		case dependency.arrival != 0 && own.arrival != 0:
 			// The stream starts only after a downlink has reported the dependency's delivery.
 			reportTime := findDownlinkTime(contactPlan, spacecraft, dependency.arrival)
-			stream.First.Position, stream.Last.Position = 1, stream.Last.Position-stream.First.Position+1
+			firstPosition := releasedBytes[reportTime] + 1
+			releasedBytes[reportTime] += stream.Last.Position - stream.First.Position + 1
+			stream.First.Position, stream.Last.Position = firstPosition, releasedBytes[reportTime]
 			arrival, _ := contactPlan.EstimateDelivery(spacecraft, reportTime, stream.Last.Position)
 			if arrival != 0 {
 				arrival = max(arrival, own.arrival)

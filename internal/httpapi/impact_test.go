@@ -127,3 +127,13 @@ func TestForecastWaitsForTheReportOfADependency(t *testing.T) {
 		}
 	}
 }
+
+func TestDependentStreamsShareTheVolumeAfterTheReport(t *testing.T) {
+	backlog := []shard.BacklogStream{buildBacklogStream(1, 1, 10, 500, 0), buildBacklogStream(2, 11, 6010, 500, 1), buildBacklogStream(3, 6011, 12010, 500, 1)}
+	oneWay := buildContact("gs-1", 100)
+	oneWay.Rates[0].UplinkBPS, oneWay.Rates[0].DownlinkBPS = 1e6, 0
+	forecasts := forecastBacklog(buildPlan(t, oneWay, buildContact("gs-1", 200)), "sat-1", backlog, getPassTime(0))
+	if forecasts[2].forecast != forecastOnTime || forecasts[3].forecast != forecastLate {
+		t.Errorf("forecasts are %v, expected that the two-way pass carries only stream 2", forecasts)
+	}
+}
