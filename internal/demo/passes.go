@@ -47,7 +47,8 @@ func (d *demo) startFirstPass() error {
 	spool, err := d.waitForSpool("the pass has begun and the upload is staged", func(stream api.Stream, spool api.Spool) bool {
 		// Staging can finish before AOS, and a station that is cut off by then announces no route.
 		hasRoute := len(d.result.Stations) > 0
-		return hasRoute && (spool.StagedBytes >= minStagedBytes || stream.DeliveredBytes > fileBytes/4)
+		// Until the first delivery, the spool can be a preload, which the first handshake replaces.
+		return hasRoute && stream.DeliveredBytes > 0 && (spool.StagedBytes >= minStagedBytes || stream.DeliveredBytes > fileBytes/4)
 	})
 	if err == nil {
 		d.printStep("%s holds the next %s, sealed, ahead of its radio", firstStation, humanize.Bytes(spool.StagedBytes))
