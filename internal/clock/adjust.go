@@ -49,9 +49,7 @@ func (c *Clock) collectReadings() readings {
 		if len(samples) < minSampleCount {
 			continue
 		}
-		best := slices.MinFunc(samples, func(a, b sample) int {
-			return cmp.Or(cmp.Compare(a.roundTrip, b.roundTrip), cmp.Compare(b.receivedAt, a.receivedAt))
-		})
+		best := selectBestSample(samples)
 		if best.hasWallTime {
 			collected.wall = append(collected.wall, reading{name, best.wallOffset, best.roundTrip / 2, epochRecord{}})
 		}
@@ -67,6 +65,13 @@ func (c *Clock) collectReadings() readings {
 	slices.SortStableFunc(collected.cluster, compareOffsets)
 	slices.SortStableFunc(collected.resumed, compareOffsets)
 	return collected
+}
+
+// selectBestSample returns the latest of the samples with the shortest round trip.
+func selectBestSample(samples []sample) sample {
+	return slices.MinFunc(samples, func(a, b sample) int {
+		return cmp.Or(cmp.Compare(a.roundTrip, b.roundTrip), cmp.Compare(b.receivedAt, a.receivedAt))
+	})
 }
 
 // getMedian returns the lower median of sorted readings.
@@ -135,6 +140,13 @@ func (c *Clock) adjustSourceTime(collected readings) bool {
 	case !isSet:
 		if offset, isKnown := c.selectStartOffset(collected); isKnown && !collected.hasSynchronizedPeer {
 			newEpoch := epochRecord{fleet.BuildClockEpoch(fleet.Time(c.config.Loop.Now()+offset), len(collected.resumed) > 0), measureOrigin(collected.resumed, offset)}
+			if len(collected.resumed) == 0 {
+				if isConfirmed, isPending := c.confirmPreviousEpoch(offset); isConfirmed {
+					newEpoch = epochRecord{c.config.PreviousState.Epoch, c.config.PreviousState.Origin}
+				} else if isPending && c.config.Loop.Now() < c.startDeadline {
+					break
+				}
+			}
 			c.startEpoch(cmp.Or(findHighestEpoch(collected.resumed, offset), newEpoch))
 			c.time.stepForward(offset)
 		}

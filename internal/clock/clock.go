@@ -46,6 +46,8 @@ type Config struct {
 	Network transport.Network
 	// ListSources returns the names of the control gateways. A station may list all gateways.
 	ListSources func() []string
+	// ListStations, if not nil, returns the names of the stations, whose clocks can confirm PreviousState.Epoch after a reboot.
+	ListStations func() []string
 	// ReadWallClock is nil on a station. It is read only while ListSources includes Name.
 	ReadWallClock func() time.Time
 	// ResumedTime, unless 0, is the time that the previous process's clock would read now.
@@ -156,7 +158,7 @@ func (c *Clock) isSource() bool {
 }
 
 func (c *Clock) probeSources() {
-	for _, name := range c.config.ListSources() {
+	for _, name := range slices.Concat(c.config.ListSources(), c.listWitnesses()) {
 		if name != c.config.Name {
 			c.sendProbe(name)
 		}
@@ -202,7 +204,9 @@ func (c *Clock) handleMessage(from transport.Peer, data []byte) {
 func (c *Clock) recordSample(from transport.Peer, reply message) {
 	now := c.config.Loop.Now()
 	roundTrip := now - reply.SentAt
-	if from.Role != fleet.RoleGateway || !slices.Contains(c.config.ListSources(), from.Name) || roundTrip < 0 || roundTrip > c.getPathRoundTrip(from.Name)+maxQueueDelay {
+	isProbed := from.Role == fleet.RoleGateway && slices.Contains(c.config.ListSources(), from.Name) ||
+		from.Role == fleet.RoleStation && slices.Contains(c.listWitnesses(), from.Name) && !slices.Contains(c.config.ListSources(), from.Name)
+	if !isProbed || roundTrip < 0 || roundTrip > c.getPathRoundTrip(from.Name)+maxQueueDelay {
 		c.droppedCount.Add(1)
 		return
 	}

@@ -34,11 +34,13 @@ type testCluster struct {
 	resumedTimes map[string]fleet.Time
 	// states has each node's State when it was last killed.
 	states map[string]State
+	// stationNames is the result of Config.ListStations.
+	stationNames []string
 }
 
 func newTestCluster(t *testing.T, skews map[string]time.Duration, names ...string) *testCluster {
 	scheduler := loop.NewScheduler(1)
-	cluster := &testCluster{scheduler, t, transport.NewMemory(scheduler), map[string]*stoppableLoop{}, map[string]*Clock{}, skews, map[string]fleet.Time{}, map[string]State{}}
+	cluster := &testCluster{scheduler, t, transport.NewMemory(scheduler), map[string]*stoppableLoop{}, map[string]*Clock{}, skews, map[string]fleet.Time{}, map[string]State{}, nil}
 	for _, name := range names {
 		cluster.startNode(name)
 	}
@@ -55,6 +57,7 @@ func (c *testCluster) startNode(name string) {
 		peer.Role, config.ReadWallClock = fleet.RoleGateway, func() time.Time { return c.getTrueTime().Add(c.skews[name]) }
 	}
 	config.ResumedTime, config.PreviousState = c.resumedTimes[name], c.states[name]
+	config.ListStations = func() []string { return c.stationNames }
 	config.Network = c.network.AddNode(peer, config.Loop)
 	c.clocks[name] = New(config)
 }

@@ -8,7 +8,7 @@ import (
 
 // This file tells which cluster times are comparable, and derives timestamps that increase across a correction.
 //
-// An epoch begins when the control gateways take cluster time from their wall clocks, and is named by that time.
+// An epoch begins when the control gateways take cluster time from their wall clocks, unless a clock that kept running confirms it, and is named by that time.
 // Times of different epochs say nothing about the order of events. Epochs themselves have no order either.
 
 // timestampRateDivisor slows a timestamp that is ahead of cluster time, so that cluster time catches up with it.

@@ -103,7 +103,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 	core.Clock = clock.New(clock.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Logger: config.Logger,
 		ListSources: core.Control.ListControlGateways, ReadWallClock: config.ReadWallClock, ResumedTime: config.ResumedTime, OnStepBack: config.OnStepBack,
-		PreviousState: config.PreviousClockState,
+		PreviousState: config.PreviousClockState, ListStations: core.listStationNames,
 	})
 	core.Backhaul = backhaul.New(backhaul.Config{Loop: config.Loop, Network: core.Control.FilterStations(config.Network), Clock: core.Clock, Control: core.Control})
 	core.startPartitions()
@@ -128,6 +128,13 @@ func NewCore(config CoreConfig) (*Core, error) {
 	core.Control.OnChange(core.applyRegistry)
 	core.applyRegistry()
 	return core, nil
+}
+
+func (c *Core) listStationNames() (names []string) {
+	for _, station := range c.Control.GetRegistry().Stations {
+		names = append(names, station.Name)
+	}
+	return names
 }
 
 func (c *Core) listElectedGroups() []fleet.GroupID {

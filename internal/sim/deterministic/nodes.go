@@ -50,6 +50,8 @@ type node struct {
 	diskDelay   time.Duration
 	clockOffset time.Duration
 	isTampering bool
+	// clockState is that of a gateway's last process that had cluster time. Each start counts as a reboot, and resumes no time.
+	clockState clock.State
 	// stalls are the times in which a pause, or a slow or full disk, may have delayed commits.
 	stalls []outage
 	// lostStateAt is when a spacecraft last started from a damaged disk.
@@ -208,6 +210,7 @@ func (s *simulation) startGateway(started *process, endpoint transport.Network) 
 		ReadWallClock: func() time.Time { return s.getTrueTime().Add(target.clockOffset).ToTime() },
 		Random:        target.random.Rand, Entropy: target.random, Seed: s.seed, LinkPrivateKey: s.groundKey, MinHistoryBatchLength: 1,
 		OnFatal: func(err error) { s.handleFatalError(started, err) }, SegmentBytes: s.segmentBytes, DemotionDelay: s.demotionDelay, StagingLead: s.stagingLead,
+		PreviousClockState: target.clockState,
 	})
 	if err == nil {
 		started.shards, started.replication, started.getPlan = started.gateway.Shards, started.gateway.Replication, started.gateway.Control.GetPlan
@@ -270,6 +273,9 @@ func (s *simulation) killNode(target *node, isPowerLoss bool) {
 	target.logger.Info("killed", "is_power_loss", isPowerLoss)
 	if target.process != nil {
 		s.countDownlinkBytes(target.process)
+		if core := target.process.gateway; core != nil && core.Clock.Now() != 0 {
+			target.clockState = core.Clock.GetState()
+		}
 		target.process.loop.Kill()
 		target.process.closeEdge()
 		target.process, target.outages = nil, append(target.outages, outage{start: s.scheduler.Now()})
