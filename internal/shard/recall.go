@@ -68,6 +68,9 @@ func (r *replica) recallForOpen(call *rpc.Incoming[openCall, streamReply], done 
 	finish := func(archived openLookup) {
 		var recalled []custody.Stream
 		queue := r.machine.GetQueue(spacecraft)
+		if r.hasExpiredTransientKey(archived.keyed) {
+			archived.keyed = nil
+		}
 		keyed := cmp.Or(queue.GetStreamByKey(open.Engineer, open.Key), archived.keyed)
 		lostUntil := max(archived.lostUntil, r.getKeyLossTime())
 		if keyed == nil && lostUntil != 0 && custody.IsDurableKey(open.Key) && !call.Request.IsKeyNew {
@@ -80,6 +83,10 @@ func (r *replica) recallForOpen(call *rpc.Incoming[openCall, streamReply], done 
 			}
 		}
 		done(recalled)
+	}
+	if len(batches) > 0 && custody.IsTransientKey(open.Key) && open.Dependency == 0 {
+		r.findTransientKey(call, func(keyed *custody.Stream) { finish(openLookup{keyed: keyed}) })
+		return
 	}
 	if len(batches) == 0 || !custody.IsDurableKey(open.Key) && open.Dependency == 0 {
 		finish(openLookup{})

@@ -21,6 +21,7 @@ const (
 	rowStreamByTime = 't' // scope, OpenedAt, spacecraft, number, summary
 	rowStreamByID   = 'i' // spacecraft, number
 	rowStreamByKey  = 'k' // spacecraft, engineer, idempotency key
+	rowTransientKey = 'n' // as rowStreamByKey, but not part of a backup
 	rowLatestLoss   = 'l' // no integers
 )
 
@@ -67,7 +68,11 @@ func buildIDKey(id fleet.StreamID) string {
 }
 
 func buildIdempotencyKey(spacecraft fleet.SpacecraftID, engineer fleet.EngineerID, key string) string {
-	return buildKey(rowStreamByKey, uint64(spacecraft), uint64(engineer)) + key
+	kind := rowStreamByKey
+	if custody.IsTransientKey(key) {
+		kind = rowTransientKey
+	}
+	return buildKey(kind, uint64(spacecraft), uint64(engineer)) + key
 }
 
 // listKeys returns the keys of the rows that refer to the record.
@@ -85,7 +90,7 @@ func (r record) listKeys() (keys []string) {
 		for _, prefix := range (Scope{Customer: stream.Spec.Customer, Engineer: stream.Engineer, Spacecraft: stream.ID.Spacecraft, Label: stream.Label}).listPrefixes(rowStreamByTime) {
 			keys = append(keys, appendIntegers(prefix, uint64(stream.OpenedAt), uint64(stream.ID.Spacecraft), stream.ID.Number)+summary)
 		}
-		if keys = append(keys, buildIDKey(stream.ID)); custody.IsDurableKey(stream.Key) {
+		if keys = append(keys, buildIDKey(stream.ID)); custody.IsDurableKey(stream.Key) || custody.IsTransientKey(stream.Key) {
 			keys = append(keys, buildIdempotencyKey(stream.ID.Spacecraft, stream.Engineer, stream.Key))
 		}
 	}

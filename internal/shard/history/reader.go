@@ -150,7 +150,7 @@ func (r Reader) FindStream(id fleet.StreamID) (*custody.Stream, error) {
 	return r.findArchivedStream(buildIDKey(id))
 }
 
-// FindStreamByKey returns the archived stream with a durable idempotency key, or nil.
+// FindStreamByKey returns the archived stream with a durable or transient idempotency key, or nil.
 func (r Reader) FindStreamByKey(spacecraft fleet.SpacecraftID, engineer fleet.EngineerID, key string) (*custody.Stream, error) {
 	return r.findArchivedStream(buildIdempotencyKey(spacecraft, engineer, key))
 }
