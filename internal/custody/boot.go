@@ -16,8 +16,10 @@ type KnownBoot struct {
 	LinkVersion     uint8
 	SoftwareVersion string
 	Downlink        KnownDownlink `cbor:",omitzero"`
-	// PreviousID is the ID of the boot that was saved before this one, or 0. Command.SaveBoot sets it.
+	// PreviousID is the ID plus the UnlockCount of the boot that was saved before this one, or 0. Command.SaveBoot sets it.
 	PreviousID uint64 `cbor:",omitempty"`
+	// UnlockCount is the highest DatagramUnlock.Count of the boot.
+	UnlockCount uint64 `cbor:",omitempty"`
 }
 
 // KnownDownlink lets a later leader open the session's downlink in a pass that permits no handshake.
@@ -45,8 +47,8 @@ func (t *transaction) saveBoot(boot KnownBoot) {
 		}
 		q.oneWayProgress = nil
 	}
-	if boot.PreviousID = q.lastBoot.PreviousID; t.revision >= 3 && boot.ID != q.lastBoot.ID {
-		boot.PreviousID = q.lastBoot.ID
+	if boot.PreviousID, boot.UnlockCount = q.lastBoot.PreviousID, q.lastBoot.UnlockCount; t.revision >= 3 && boot.ID != q.lastBoot.ID {
+		boot.PreviousID, boot.UnlockCount = q.lastBoot.ID+q.lastBoot.UnlockCount, 0
 	}
 	q.lastBoot = boot
 }

@@ -114,6 +114,8 @@ type Command struct {
 	// SealDatagrams and UnsealDatagrams are used on board without a counter. The latter has the boot that the ground heard before this one.
 	SealDatagrams   *DatagramSeal `cbor:",omitempty"`
 	UnsealDatagrams *PeerBoot     `cbor:",omitempty"`
+	// SaveDatagramUnlock is used on the ground.
+	SaveDatagramUnlock *DatagramUnlock `cbor:",omitempty"`
 
 	// RecordOverride, unless 0, is the fence epoch of a leader that follows a recovery override.
 	RecordOverride uint64 `cbor:",omitempty"`

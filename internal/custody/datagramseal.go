@@ -1,12 +1,15 @@
 package custody
 
-// This file lets waiting datagrams survive the orderly restart of a spacecraft that has no rollback counter.
+// This file lets waiting datagrams survive the restart of a spacecraft that has no rollback counter.
 //
 // A boot seals its datagrams after its last removal, with the ID of the latest boot of this disk that had a session. A later boot
 // sends them only once the ground has committed that it heard this boot directly after that one. However many copies
 // of the disk are started, that is true of one boot at most.
+//
+// An open seal prepares for a crash, and also covers the datagrams that are saved after it. Its boot takes none until the ground has committed
+// its next unlock. That raises the ID by which the ground knows the boot, so the seal is then invalid on every copy of the disk.
 
-// DatagramSeal describes the datagrams that waited at an orderly shutdown.
+// DatagramSeal describes the datagrams that waited at the end of a boot.
 type DatagramSeal struct {
 	// BootID had a session, whose PeerBoot.GroundEpoch was GroundEpoch. In another epoch, the ground may have forgotten a boot.
 	BootID, GroundEpoch uint64
@@ -14,6 +17,41 @@ type DatagramSeal struct {
 	LastIndex, IndexSum uint64
 	// IsInherited says that a later boot has started.
 	IsInherited bool `cbor:",omitempty"`
+	// IsOpen says that the seal covers later datagrams too. BootID then includes the boot's count of unlocks.
+	IsOpen bool `cbor:",omitempty"`
+	// MaxUnlockCount is how far the ground's KnownBoot.PreviousID may exceed BootID.
+	MaxUnlockCount uint64 `cbor:",omitempty"`
+}
+
+// DatagramUnlock invalidates the open seals that boot BootID made before its unlock number Count.
+type DatagramUnlock struct{ BootID, Count uint64 }
+
+func (t *transaction) saveDatagramUnlock(unlock DatagramUnlock) {
+	if last := &t.queue.lastBoot; last.ID == unlock.BootID {
+		last.UnlockCount = max(last.UnlockCount, unlock.Count)
+	}
+}
+
+// HasDatagrams reports whether any datagram waits.
+func (q *Queue) HasDatagrams() bool { return len(q.datagrams) > 0 }
+
+// BuildOpenDatagramSeal returns a seal that fails with FailureConflict if a save or removal precedes its application.
+// unlockID is the boot's ID plus its count of unlocks.
+func (q *Queue) BuildOpenDatagramSeal(unlockID, groundEpoch uint64) *DatagramSeal {
+	seal := &DatagramSeal{BootID: unlockID, GroundEpoch: groundEpoch, IsOpen: true}
+	seal.LastIndex, seal.IndexSum = q.summarizeDatagrams()
+	return seal
+}
+
+func (t *transaction) sealDatagrams(seal DatagramSeal) {
+	if seal.IsOpen {
+		if lastIndex, indexSum := t.queue.summarizeDatagrams(); seal.LastIndex != lastIndex || seal.IndexSum != indexSum {
+			t.result.Failure = FailureConflict
+			return
+		}
+		seal.LastIndex, seal.IndexSum = 0, 0 // No datagram is in doubt until a later boot inherits the seal.
+	}
+	t.datagramSeal = seal
 }
 
 // HasDatagramSeal reports whether a new process must apply ResumeDatagrams, even without datagrams.
@@ -40,7 +78,7 @@ func (m *Machine) isSealed(datagram *Datagram) bool {
 func (m *Machine) BuildDatagramSeal(queue *Queue, own PeerBoot) *DatagramSeal {
 	seal := &DatagramSeal{BootID: own.ID, GroundEpoch: own.GroundEpoch}
 	if own.GroundEpoch == 0 || m.HasSealedDatagrams(queue) {
-		seal.BootID, seal.GroundEpoch = m.datagramSeal.BootID, m.datagramSeal.GroundEpoch
+		seal.BootID, seal.GroundEpoch, seal.MaxUnlockCount = m.datagramSeal.BootID, m.datagramSeal.GroundEpoch, m.datagramSeal.MaxUnlockCount
 	}
 	seal.LastIndex, seal.IndexSum = queue.summarizeDatagrams()
 	return seal
@@ -58,6 +96,10 @@ func (q *Queue) summarizeDatagrams() (lastIndex, indexSum uint64) {
 // inheritDatagramSeal reports whether the last process sealed exactly the datagrams that wait. Otherwise it removes the seal.
 func (t *transaction) inheritDatagramSeal() bool {
 	seal := &t.datagramSeal
+	if seal.IsOpen {
+		seal.LastIndex, seal.IndexSum = t.queue.summarizeDatagrams()
+		seal.IsOpen = false
+	}
 	if lastIndex, indexSum := t.queue.summarizeDatagrams(); !t.HasDatagramSeal() || seal.IsInherited || seal.LastIndex != lastIndex || seal.IndexSum != indexSum {
 		*seal = DatagramSeal{}
 		return false
@@ -72,7 +114,7 @@ func (t *transaction) unsealDatagrams(previous PeerBoot) {
 	if !seal.IsInherited {
 		return
 	}
-	if t.datagramSeal = (DatagramSeal{}); previous.ID != seal.BootID || previous.GroundEpoch != seal.GroundEpoch {
+	if t.datagramSeal = (DatagramSeal{}); previous.ID-seal.BootID > seal.MaxUnlockCount || previous.GroundEpoch != seal.GroundEpoch {
 		t.discardDatagramsThrough(seal.LastIndex)
 	}
 }

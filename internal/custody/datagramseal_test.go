@@ -140,3 +140,32 @@ func TestDatagramLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 		t.Errorf("the datagrams are %+v, expected the first unchanged, and 40 minutes for the second", datagrams)
 	}
 }
+
+func TestP4OpenSealCoversLaterDatagramsUntilTheNextUnlock(t *testing.T) {
+	for unlockCount, expectedCount := range map[uint64]int{0: 0, 1: 2, 2: 0} {
+		first, ground := startFirstBoot(t)
+		first.applyCommand(Command{SealDatagrams: first.GetQueue(1).BuildOpenDatagramSeal(first.own.ID+1, 1)}, 0)
+		first.saveDatagram(sealTestTime)
+		for _, unlock := range []DatagramUnlock{{first.own.ID, unlockCount}, {first.own.ID, 0}, {99, 5}} {
+			ground.Apply(1, &Command{Stream: fleet.StreamID{Spacecraft: 1}, Revision: CommandRevision, SaveDatagramUnlock: &unlock}, 0)
+		}
+		first.startSession(ground, 1)
+		if count := startBoot(t, 20, first).startSession(ground, 1); count != expectedCount {
+			t.Errorf("after %d unlocks, the next boot may send %d datagrams, expected %d", unlockCount, count, expectedCount)
+		}
+		if copied := startBoot(t, 30, first); copied.startSession(ground, 1) != 0 || !copied.hasOnlyUnknownOutcomes() {
+			t.Errorf("after %d unlocks, a second start from the disk did not discard its datagrams with unknown outcomes", unlockCount)
+		}
+	}
+}
+
+func TestP4OpenSealFailsInALogThatLacksARemoval(t *testing.T) {
+	first, ground := startFirstBoot(t)
+	sealOfEmptyQueue := NewMachine(1, true).GetQueue(1).BuildOpenDatagramSeal(first.own.ID, 1)
+	if failure := first.applyCommand(Command{SealDatagrams: sealOfEmptyQueue}, 0).Failure; failure != FailureConflict {
+		t.Errorf("the seal's failure is %v, expected FailureConflict", failure)
+	}
+	if count := startBoot(t, 20, first).startSession(ground, 1); count != 0 {
+		t.Errorf("the next boot may send %d datagrams, expected 0", count)
+	}
+}

@@ -123,7 +123,9 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 	case command.UnlockDatagrams:
 		t.datagramLockBoot = 0
 	case command.SealDatagrams != nil:
-		t.datagramSeal = *command.SealDatagrams
+		t.sealDatagrams(*command.SealDatagrams)
+	case command.SaveDatagramUnlock != nil:
+		t.saveDatagramUnlock(*command.SaveDatagramUnlock)
 	case command.UnsealDatagrams != nil:
 		t.unsealDatagrams(*command.UnsealDatagrams)
 	case command.ConfirmEvents != nil:

@@ -61,6 +61,7 @@ type channel struct {
 	datagrams   datagramQueue
 	events      eventExchange
 	boots       bootExchange
+	unlocks     unlockExchange
 	disk        diskReport
 	flight      flight
 	nextNumber  uint64
@@ -82,11 +83,12 @@ func newChannel(config *Config, established *session.Session, fence fleet.Fence,
 	config.Counters.Sessions++
 	eventStore, _ := config.Store.(EventStore)
 	bootStore, _ := config.Store.(BootStore)
+	unlockStore, _ := config.Store.(UnlockStore)
 	diskStore, _ := config.Store.(DiskStore)
 	return &channel{
 		config: config, session: established, fence: fence, lastOrder: lastOrder, receiptAt: airtime.Never,
 		reporter: reporter{streams: map[uint64]*reportState{}}, datagrams: datagramQueue{config: config, isStale: true},
-		events: eventExchange{store: eventStore}, boots: bootExchange{store: bootStore}, disk: diskReport{store: diskStore},
+		events: eventExchange{store: eventStore}, boots: bootExchange{store: bootStore}, unlocks: unlockExchange{store: unlockStore}, disk: diskReport{store: diskStore},
 	}
 }
 
@@ -176,7 +178,7 @@ func (c *channel) getProbeDeadline(lane hop.Lane) time.Duration {
 }
 
 func (c *channel) getControlDeadline() time.Duration {
-	deadline := min(c.receiptAt, c.nextSyncAt, c.getProbeDeadline(hop.LaneControl), c.events.getDeadline(c.path), c.boots.getDeadline(c.path))
+	deadline := min(c.receiptAt, c.nextSyncAt, c.getProbeDeadline(hop.LaneControl), c.events.getDeadline(c.path), c.boots.getDeadline(c.path), c.unlocks.getDeadline(c.path))
 	if len(c.reporter.due) > 0 {
 		deadline = min(deadline, c.nextReportsAt)
 	}
@@ -225,6 +227,7 @@ func (c *channel) sealControl(now time.Duration) []byte {
 	}
 	c.events.fillSegment(now, c.path, builder)
 	c.boots.fillSegment(now, c.path, builder)
+	c.unlocks.fillSegment(now, c.path, builder)
 	if now >= c.receiptAt || len(c.received) <= maxEarlyReceiptRanges {
 		if c.receiptAt != airtime.Never && len(c.received) > 0 {
 			builder.addReceipt(c.received)
@@ -275,6 +278,7 @@ func (c *channel) receiveSegment(now time.Duration, number uint64, received *con
 	}
 	c.events.receiveContent(received, c.config.OnWork)
 	c.boots.receiveContent(received)
+	c.unlocks.receiveContent(received)
 	if receiver.receiveContent(c.fence, received) {
 		c.received = c.received.addNumber(number)
 	} else {

@@ -13,13 +13,17 @@ const datagramLockDelay = 10 * time.Second
 func (d *datagramStore) resumeDatagrams() {
 	bootID := d.host.config.BootID
 	if !d.shard.machine.HasLockedDatagrams(bootID) && (d.host.flusher.Counter != nil || d.shard.machine.HasDatagramSeal() || len(d.ListDatagrams()) > 0) {
-		d.proposeCommand(0, custody.Command{ResumeDatagrams: &bootID}, nil, nil)
+		d.isResuming = d.shard.machine.HasDatagramSeal()
+		d.proposeCommand(0, custody.Command{ResumeDatagrams: &bootID}, nil, func(*custody.Result) { d.isResuming = false })
 	}
 }
 
 // unlockDatagrams precedes each proposal of a removal.
 func (d *datagramStore) unlockDatagrams() {
 	if d.host.flusher.Counter == nil {
+		if d.sealTimer != nil {
+			d.sealTimer.Reset(datagramLockDelay)
+		}
 		return
 	}
 	if d.lockTimer == nil {

@@ -26,5 +26,9 @@ func (s *linkStore) SavePreviousBoot(id uint64) {
 
 // sealDatagrams requires that the node is draining.
 func (s *linkStore) sealDatagrams() {
-	s.proposeCommand(0, custody.Command{SealDatagrams: s.shard.machine.BuildDatagramSeal(s.queue, s.peer)}, nil, nil)
+	seal := s.shard.machine.BuildDatagramSeal(s.queue, s.peer)
+	if seal.BootID == s.host.config.BootID {
+		seal.MaxUnlockCount = s.host.groundUnlocks.count + 1 // The ground may have committed a request whose echo is lost.
+	}
+	s.proposeCommand(0, custody.Command{SealDatagrams: seal}, nil, nil)
 }

@@ -104,6 +104,8 @@ type Host struct {
 	index        *extentIndex
 	streamLimit  *streamLimiter
 	historyScans historyScanQueue
+	// groundUnlocks is used on board without a counter.
+	groundUnlocks groundUnlocks
 
 	// Client side.
 	writes      *writeScheduler
