@@ -1,4 +1,7 @@
-"""B5: a crash of a spacecraft without a counter discards the datagrams that wait on board. --control has no restart."""
+"""B5: a crash of a spacecraft within 10 s of sending a datagram discards those that wait on board.
+
+--control has no restart. With --idle, the spacecraft sends no datagram in the first pass, and the bug does not show.
+"""
 from netcluster import *
 
 
@@ -8,6 +11,9 @@ def reproduce_bug(is_control):
         receiver, sender = (cluster.namespaces[name].create_socket(socket.SOCK_DGRAM) for name in ("a1", "sat-001"))
         receiver.bind(("0.0.0.0", 9000))
         start_pass(cluster)
+        if "--idle" not in sys.argv:
+            sender.sendto(b"live", (cluster.get_device_address("a1"), 9000))
+            require_result(wait_until(lambda: read_packets(receiver), 10), "the first datagram did not arrive within 10 s")
         end_pass(cluster)
         for index in range(20):
             sender.sendto(b"telemetry %d" % index, (cluster.get_device_address("a1"), 9000))

@@ -1,9 +1,9 @@
-"""B1, C46: a reboot of all gateways, with correct clocks, fails a command that no spacecraft process has seen.
+"""B1, C46: a reboot of all gateways and of the station, with correct clocks, fails a command that no spacecraft process has seen.
 
 A spacecraft without a counter crashes and restarts in a fade at the end of a pass, and the command is sent after that restart.
 With --one-way, it restarts in a gap, and an uplink-only pass follows. The gateways then reboot. Expected: the command is delivered.
 --control restarts the gateways without a reboot, and --counter gives the spacecraft a counter.
-With --lost-counter, it has a counter, and loses the file in the crash.
+With --lost-counter, it has a counter, and loses the file in the crash. With --running-station, the station's clock confirms the time, and the bug does not show.
 """
 import pathlib
 import uuid
@@ -16,6 +16,8 @@ def restart_gateways(cluster, is_reboot):
         cluster.signal_node(name, signal.SIGTERM)
     for name in cluster.gateways:
         cluster.processes[name].wait(60)
+    if "--running-station" not in sys.argv:
+        restart_node(cluster, "gs-01")
     with open(cluster.directory + "/boot_id", "w") as file:
         file.write(f"{uuid.uuid4()}\n")
     for name in cluster.gateways:
