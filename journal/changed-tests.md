@@ -120,3 +120,6 @@ The expected failure of [passes-3](bugs/passes-3.md) held after the fix for comm
 
 Three expected failures passed after a partial fix, and now show what remains of their bugs: `correction_keeps_deadlines.py` reboots the gateways ([time-2](bugs/time-2.md)),
 `slow_writes_share_deadline.py` makes 220 writes and checks each deadline ([old-23](bugs/old-23.md)), and `spacecraft_starts_at_aos.py` has a radio delay of 1.2 s ([eighth-3](bugs/eighth-3.md)).
+
+Three more were narrowed in the same way: `reboot_fails_saved_stream.py` also restarts the station ([recheck-1](bugs/recheck-1.md)), `restart_without_counter_discards_datagrams.py` sends a datagram shortly before the crash ([old-21](bugs/old-21.md)),
+and `late_open_on_open_connection.py` runs with `--refused` ([old-26](bugs/old-26.md)). The simulator's gateways now keep their clock state across a restart, as real ones do; no check changed.

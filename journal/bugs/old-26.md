@@ -1,6 +1,6 @@
 # A late repeat of an open or a SYN created an empty stream
 
-Status: open. A late open whose connection is still open gets a new, empty stream if its `transient:` key has been forgotten meanwhile. The gateway cannot tell it from a new request, and its client gets the stream's ID.
+Status: open. A late open whose connection is still open gets a new, empty stream if its repeat was refused, if its stream finished over a day ago, or while the leader's history index is unavailable. Its client gets the stream's ID.
 
 - **Found by:** a model that reviewed earlier reports.
 - **Symptom:** 4 of 10 late opens gave the payload an empty connection. A SYN whose client had gone held a stream for 15 minutes.
@@ -9,6 +9,11 @@ Status: open. A late open whose connection is still open gets a new, empty strea
 - **Test:** `TestP3OpenWhoseCallerHasGoneIsNotConfirmed`, `TestHandshakeTimeoutEndsOnlyAnUnansweredHandshake`.
 - **Cost:** A client that is unreachable for 90 s from its SYN on is reset.
 
-**Why it stays.** A `transient:` key carries no time, and a request can be delayed for any time, so a late repeat equals a new request once its key is forgotten.
-Keeping those keys for 30 days, like the others, would cover the script. It was not built: every open of the Go client would then enter the key index, and get `key_unverifiable` for 30 days after a recovery override or a damaged batch.
-A full fix needs a deadline in the request, which is a change of the API. A client avoids the bug by closing the connection of a request that it repeats, or with an ordinary key.
+**Second fix.** A busy shard forgot a `transient:` key when it archived the stream, 10 s or more after its end. The history index now has those keys, and an open finds them for a day, as on an idle shard (`shard/transientkey.go`).
+They are no part of a backup and never give `key_unverifiable`, and an open waits at most 250 ms for the index, so a rebuild stops no send.
+With separate processes, 10 late opens gave the payload 5 empty connections before, and none now. `TestLateRepeatOfATransientKeyFindsItsArchivedStream` shows it.
+
+It costs one index row for each such stream, and one lookup for each open. In three pairs of runs of 500 opens on a busy machine, the median went from 7.3, 6.1 and 6.8 ms to 7.5, 6.4 and 7.0, and the 99th percentile from 25, 16 and 26 ms to 27, 15 and 39.
+
+**Why the rest stays.** A client may repeat a refused open with the same key, so the late request equals a valid retry. A fix needs a deadline or an attempt number in the request, which is a change of the API.
+A client avoids the bug by closing the connection of a request that it repeats.

@@ -14,7 +14,7 @@ Status: open for one case. A connect lock keeps its wrong time if every gateway 
 
 **Test.** `TestReleaseInAnEarlierClockEpochMayHaveReachedAnyBoot`, `TestLockOfAnEarlierClockEpochProvesNothing`, `TestOverrideIgnoresTheOpeningTimeOfAnEarlierClockEpoch`, `TestLeaderCommitsEachNewClockEpoch`, `TestReleaseBeforeAStepBackMayHaveReachedAnyBoot`. With separate processes, the case above now ends `failed` after one run.
 
-**Cost.** A reboot of all control gateways starts an epoch even if their clocks are right. A stream that was released before it then fails in doubt if only its release time showed that no earlier boot had it ([recheck-1](recheck-1.md)). One command for each shard and epoch, and four stored fields.
+**Cost.** A reboot of all control gateways starts an epoch even if their clocks are right, unless the stations confirm the time. A stream that was released before it then fails in doubt if only its release time showed that no earlier boot had it ([recheck-1](recheck-1.md)). One command for each shard and epoch, and four stored fields.
 
 **Other comparisons**, by reading:
 

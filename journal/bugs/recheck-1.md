@@ -1,6 +1,6 @@
 # recheck-1: a reboot of all gateways fails a command that no spacecraft process has seen
 
-Status: open. It is the cost of the fix of [passes-1](passes-1.md), whose bug ran a command twice, and so was worse.
+Status: fixed if a majority of the stations keeps running and answers. Otherwise open. It is the cost of the fix of [passes-1](passes-1.md), whose bug ran a command twice, and so was worse.
 
 **Found by** a model tester of that fix, and by the simulator ([simulator-4](simulator-4.md)).
 
@@ -8,7 +8,16 @@ Status: open. It is the cost of the fix of [passes-1](passes-1.md), whose bug ra
 
 **Cause.** Only its release time showed that the earlier boot never had the command, and a shard forgets release times in each new epoch of cluster time.
 
-**Why it stays.** The gateways and the spacecraft end in the same state after both of these histories:
+**Fix.** A rebooted gateway probes the stations, whose cluster time ran on. It keeps its stored epoch if a majority of them has that epoch within 100 ms of the wall clocks' time, and none that it has heard differs (`clock/stations.go`).
+The shards then forget nothing. A station never supplies the time, and the messages are unchanged.
+
+With separate processes, the script's three variants with `--running-station` failed the command before, and deliver it now.
+With clocks 25 s ahead, an empty spacecraft disk and a reboot of 30 s, the command still runs once. The simulator's gateways now keep their clock state, and 300 new seeds passed.
+
+**Cost.** Without a majority of stations, gateways start later after a reboot of all: they were healthy after 5.2 s with one of three stations running, and after 0.3 s with two.
+A majority of stations that lie could hide a correction at a reboot, which matters only if a spacecraft's disk is also rolled back.
+
+**Why the rest stays.** The gateways and the spacecraft end in the same state after both of these histories:
 
 | | Correct clocks | Clocks 25 s ahead, and corrected at the reboot |
 |---|---|---|
@@ -18,8 +27,8 @@ Status: open. It is the cost of the fix of [passes-1](passes-1.md), whose bug ra
 | Gateways return | At 140 s | At 140 s |
 
 A reboot resets the monotonic clock, so nothing on a gateway measures the downtime. The first history needs a delivery, and the second forbids one.
-A station that ran throughout could tell them apart by its monotonic clock. That needs a new exchange before any shard serves, and was not tried.
+Only a clock that ran throughout tells them apart.
 
 **Failed attempt.** Release times were kept unless a step was proven. With separate processes, the command above was then delivered. With clocks 25 s ahead, an empty spacecraft disk and a reboot of 30 s, a command ran twice. Without the change it runs once.
 
-**Test.** `test/knownbugs/passes/reboot_fails_saved_stream.py` shows the bug, and `TestReleaseInAnEarlierClockEpochMayHaveReachedAnyBoot` guards the second history.
+**Test.** `TestRebootKeepsOnlyAnEpochThatTheStationsConfirm`. `TestReleaseInAnEarlierClockEpochMayHaveReachedAnyBoot` guards the second history. `test/knownbugs/passes/reboot_fails_saved_stream.py` restarts the station too, and shows what remains.

@@ -1,6 +1,6 @@
 # simulator-4: a reboot of all gateways fails a stream that no spacecraft process has seen
 
-Status: fixed if the ground had a handshake with the new boot before the reboot. Otherwise it is [recheck-1](recheck-1.md), which is open.
+Status: fixed if the ground had a handshake with the new boot before the reboot. Otherwise it is [recheck-1](recheck-1.md), which is open unless most stations keep running. The table predates that fix.
 
 **Found by** the simulator. P1 fails with "the stream was cut without a cause" and `spacecraft_state_lost`, with all bytes in doubt and none received.
 
