@@ -216,5 +216,5 @@ type QueueList struct {
 // the opening of a stream, or a change of the plan or the registry.
 const IdempotencyKeyHeader = "Idempotency-Key"
 
-// TransientKeyPrefix starts an idempotency key that only covers the retries of one request. It is forgotten soon after its stream has finished.
+// TransientKeyPrefix starts an idempotency key that only covers the retries of one request. It is forgotten a day after its stream has finished.
 const TransientKeyPrefix = "transient:"
