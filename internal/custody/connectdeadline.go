@@ -32,7 +32,7 @@ func (s *Stream) IsConnectLocked() bool { return s.ConnectLock.IsActive() || s.I
 
 func (s *Stream) addConnectDeadline(report *Report) {
 	if report.IsConnectOverdue = s.IsConnectOverdue; s.IsConnectDeadlineRaised && s.Out.Delivered == 0 && s.In.PeerSaved == 0 {
-		report.ConnectDeadline = s.Spec.ConnectDeadline
+		report.ConnectDeadline = s.computePeerDeadline(s.Spec.ConnectDeadline)
 	}
 }
 

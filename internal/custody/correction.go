@@ -8,35 +8,68 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// This file moves the ground's deadlines with a step of cluster time, so that lifetimes keep their length, and none ends early.
+// This file moves the ground's deadlines with each step of cluster time, so that their remaining lifetimes stay.
 //
 // After a reboot the step is not measured, and its upper bound, the time since the shard's last command, replaces it.
-// If that is positive, an error may have begun there, so later corrections leave the deadlines from before it.
-// A forward step only undoes earlier backward ones, because it can also be time that passed while the machines were off or frozen.
+// A positive bound is usually downtime, which counts towards a lifetime. It is therefore deferred: it only cancels backward steps.
+
+// unknownStepBound replaces the bound of the steps before revision 4.
+const unknownStepBound = 100 * 365 * 24 * time.Hour
+
+// deadlineCorrection is the effect of the steps since a stream or a datagram was saved.
+type deadlineCorrection struct {
+	// Reduction is how far the deadlines are below their highest values.
+	Reduction time.Duration `cbor:",omitempty"`
+	// DeferredStep is the part of the sum of the steps by which the deadlines have not moved.
+	DeferredStep time.Duration `cbor:",omitempty"`
+}
+
+// datagramCorrection applies to the datagrams below EndIndex that no earlier one covers.
+type datagramCorrection struct {
+	EndIndex   uint64
+	Correction deadlineCorrection `cbor:",omitzero"`
+}
 
 // correctionRecord is what a shard knows about the steps that led to its ClockEpoch.
 type correctionRecord struct {
-	// Origin is the last Command.ClockOrigin.
+	// Origin is the last Command.ClockOrigin, resolved. It is the zero value until an epoch begins in revision 4.
 	Origin fleet.ClockOrigin `cbor:",omitzero"`
-	// A backward step applies to the streams' bytes from StartTime on, and to the datagrams from StartIndex on.
-	StartTime  fleet.Time `cbor:",omitempty"`
-	StartIndex uint64     `cbor:",omitempty"`
-	// DatagramShift is Stream.DeadlineShift for the datagrams from ShiftStartIndex to ShiftEndIndex.
-	DatagramShift                  time.Duration `cbor:",omitempty"`
-	ShiftStartIndex, ShiftEndIndex uint64        `cbor:",omitempty"`
+	// Datagrams ascends by EndIndex. Snapshots share the array.
+	Datagrams []datagramCorrection `cbor:",omitempty"`
 }
 
-// timeShift adds step to the times from start on.
-type timeShift struct {
-	start fleet.Time
-	step  time.Duration
+// timeStep is a step of cluster time to now. Unless isMeasured, size is an upper bound.
+type timeStep struct {
+	size       time.Duration
+	now        fleet.Time
+	isMeasured bool
 }
 
-func (s timeShift) shiftTime(value fleet.Time) fleet.Time {
-	if value < s.start || isRelativeDeadline(value) || isRelativeDeadline(value.Add(s.step)) {
+// addStep returns how far the deadlines move.
+func (c *deadlineCorrection) addStep(step timeStep) time.Duration {
+	maxShift := max(step.size, 0)
+	if !step.isMeasured {
+		maxShift = min(maxShift, c.Reduction)
+	}
+	if c.DeferredStep += step.size; isRelativeDeadline(step.now) {
+		return 0 // The deadlines would be taken for relative ones.
+	}
+	shift := min(c.DeferredStep, maxShift)
+	c.DeferredStep, c.Reduction = c.DeferredStep-shift, max(c.Reduction-shift, 0)
+	return shift
+}
+
+func shiftTime(value fleet.Time, shift time.Duration) fleet.Time {
+	if isRelativeDeadline(value) || isRelativeDeadline(value.Add(shift)) {
 		return value
 	}
-	return value.Add(s.step)
+	return value.Add(shift)
+}
+
+// computePeerDeadline returns the value of one of the stream's deadlines for the link, which no backward step lowers.
+// The spacecraft may still have the earlier epoch's time, or return to it, and it never raises the deadline of a byte.
+func (s *Stream) computePeerDeadline(deadline fleet.Time) fleet.Time {
+	return shiftTime(deadline, s.Correction.Reduction)
 }
 
 // correctDeadlines must precede observeTime, which replaces the history's ClockEpoch.
@@ -46,73 +79,76 @@ func (t *transaction) correctDeadlines(command *Command) {
 	}
 	record := &t.history.Correction
 	previous, current := record.Origin.ResolveEpoch(t.history.ClockEpoch), command.ClockOrigin.ResolveEpoch(command.ClockEpoch)
-	step, isMeasured := current.Step-previous.Step, current.Epoch.Sub(previous.Epoch).Abs() <= maxClockSkew
-	if !isMeasured {
-		step = t.now.Sub(t.history.LatestTime)
+	step := timeStep{current.Step - previous.Step, t.now, current.Epoch.Sub(previous.Epoch).Abs() <= maxClockSkew}
+	if !step.isMeasured {
+		step.size = t.now.Sub(t.history.LatestTime)
 	}
-	start := cmp.Or(record.StartTime, t.history.ClockEpoch.Add(-maxClockSkew))
-	record.Origin, record.StartTime = command.ClockOrigin, start.Add(step)
-	if step < -maxClockSkew {
-		if record.ShiftEndIndex = t.index; record.DatagramShift == 0 {
-			record.ShiftStartIndex = record.StartIndex
-		}
-		t.shiftQueueDeadlines(timeShift{start, step}, record.StartIndex)
-		return
-	}
-	if step > maxClockSkew {
-		t.shiftQueueDeadlines(timeShift{step: step}, record.ShiftStartIndex)
-	}
-	if !isMeasured {
-		record.StartTime, record.StartIndex = t.now.Add(-maxClockSkew), t.index
-	}
-}
-
-func (t *transaction) shiftQueueDeadlines(shift timeShift, datagramStartIndex uint64) {
-	record := &t.history.Correction
-	datagramStep := min(shift.step, -record.DatagramShift)
-	record.DatagramShift += datagramStep
+	hasUnknownSteps := record.Origin.Epoch == 0 && t.history.ClockEpoch != 0
+	record.Origin = current
 	for _, queue := range t.queues {
-		if datagramStep != 0 {
-			queue.shiftDatagramDeadlines(datagramStartIndex, record.ShiftEndIndex, datagramStep)
-		}
 		for _, stream := range queue.streams {
 			t.preserveStream(stream)
-			keysBefore := t.buildIndexKeys(stream)
-			stream.shiftDeadlines(shift)
-			queue.index.moveStream(stream, keysBefore, t.buildIndexKeys(stream))
+			if hasUnknownSteps && (stream.IsOpenedInEarlierEpoch || stream.OpenedAt < t.history.ClockEpoch) {
+				stream.Correction.DeferredStep = unknownStepBound
+			}
+			previousReduction := stream.Correction.Reduction
+			if shift := stream.Correction.addStep(step); shift != 0 {
+				keysBefore := t.buildIndexKeys(stream)
+				stream.shiftDeadlines(shift, max(shift-previousReduction, 0))
+				queue.index.moveStream(stream, keysBefore, t.buildIndexKeys(stream))
+			}
 		}
 	}
+	newest := datagramCorrection{EndIndex: t.index}
+	if hasUnknownSteps {
+		newest.Correction.DeferredStep = unknownStepBound
+	}
+	record.Datagrams = t.shiftDatagramDeadlines(append(slices.Clone(record.Datagrams), newest), step)
 }
 
-// shiftDeadlines moves the deadlines of what was saved from shift.start on.
-func (s *Stream) shiftDeadlines(shift timeShift) {
-	if shift.step = min(shift.step, -s.DeadlineShift); shift.step == 0 || s.ActiveAt < shift.start {
-		return
+// shiftDeadlines adds peerShift to the deadlines that the spacecraft has set. It is never negative, because their epoch is unknown.
+func (s *Stream) shiftDeadlines(shift, peerShift time.Duration) {
+	connectShift := shift
+	if s.ID.IsFromSpace() {
+		connectShift = peerShift
 	}
-	s.ActiveAt, s.DeadlineShift = shift.shiftTime(s.ActiveAt), s.DeadlineShift+shift.step
-	shift.start = shift.start.Add(s.Spec.Lifetime)
-	s.Spec.ConnectDeadline = shift.shiftTime(s.Spec.ConnectDeadline)
+	s.ActiveAt, s.Spec.ConnectDeadline = shiftTime(s.ActiveAt, shift), shiftTime(s.Spec.ConnectDeadline, connectShift)
 	for _, buffer := range [...]*Buffer{&s.Out.Buffer, &s.In.Buffer} {
 		buffer.Extents = slices.Clone(buffer.Extents)
 		for index, extent := range buffer.Extents {
-			buffer.Extents[index].Deadline = shift.shiftTime(extent.Deadline)
+			buffer.Extents[index].Deadline = shiftTime(extent.Deadline, shift)
 		}
 	}
 	s.In.PeerDeadlines = slices.Clone(s.In.PeerDeadlines)
 	for index, mark := range s.In.PeerDeadlines {
-		s.In.PeerDeadlines[index].Deadline = shift.shiftTime(mark.Deadline)
+		s.In.PeerDeadlines[index].Deadline = shiftTime(mark.Deadline, peerShift)
 	}
 }
 
-func (q *Queue) shiftDatagramDeadlines(startIndex, endIndex uint64, step time.Duration) {
-	for class, shared := range q.datagrams {
-		datagrams := slices.Clone(shared)
-		for index := range datagrams {
-			if datagram := &datagrams[index]; startIndex <= datagram.Index && datagram.Index < endIndex {
-				datagram.Deadline = timeShift{step: step}.shiftTime(datagram.Deadline)
-			}
-			q.trackDatagramOrder(class, datagrams[:index+1])
-		}
-		q.datagrams[class] = datagrams
+// shiftDatagramDeadlines adds step to corrections, and returns those that cover a datagram.
+func (t *transaction) shiftDatagramDeadlines(corrections []datagramCorrection, step timeStep) (used []datagramCorrection) {
+	shifts, isUsed := make([]time.Duration, len(corrections)), make([]bool, len(corrections))
+	for index := range corrections {
+		shifts[index] = corrections[index].Correction.addStep(step)
 	}
+	for _, queue := range t.queues {
+		for class, shared := range queue.datagrams {
+			datagrams := slices.Clone(shared)
+			for index, datagram := range datagrams {
+				correctionIndex, _ := slices.BinarySearchFunc(corrections[:len(corrections)-1], datagram.Index+1,
+					func(correction datagramCorrection, endIndex uint64) int {
+						return cmp.Compare(correction.EndIndex, endIndex)
+					})
+				datagrams[index].Deadline, isUsed[correctionIndex] = shiftTime(datagram.Deadline, shifts[correctionIndex]), true
+				queue.trackDatagramOrder(class, datagrams[:index+1])
+			}
+			queue.datagrams[class] = datagrams
+		}
+	}
+	for index, correction := range corrections {
+		if isUsed[index] {
+			used = append(used, correction)
+		}
+	}
+	return used
 }

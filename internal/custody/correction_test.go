@@ -28,13 +28,13 @@ func TestDeadlinesMoveWithAStepOfClusterTime(t *testing.T) {
 		"backward":                      {[]clockStep{{-unit, false}}, -unit},
 		"backward at a reboot":          {[]clockStep{{-unit, true}}, -unit + time.Minute},
 		"backward three times":          {[]clockStep{{-unit, false}, {-unit, true}, {-unit, false}}, -3 * unit},
-		"forward":                       {[]clockStep{{unit, false}}, 0},
-		"further forward than back":     {[]clockStep{{-unit, false}, {2 * unit, false}}, 0},
+		"forward":                       {[]clockStep{{unit, false}}, unit},
+		"further forward than back":     {[]clockStep{{-unit, false}, {2 * unit, false}}, unit},
 		"undone at a reboot":            {[]clockStep{{-9 * unit, false}, {9 * unit, true}}, 0},
 		"undone after a reboot":         {[]clockStep{{-9 * unit, false}, {0, true}, {9 * unit, false}}, 0},
 		"reboot ahead, corrected":       {[]clockStep{{unit, true}, {-unit, false}}, 0},
 		"reboot ahead, reboot back":     {[]clockStep{{unit, true}, {-unit, true}}, 0},
-		"reboot behind, corrected":      {[]clockStep{{-9 * unit, true}, {9 * unit, false}}, 0},
+		"reboot behind, corrected":      {[]clockStep{{-9 * unit, true}, {9 * unit, false}}, time.Minute},
 		"reboot behind, reboot forward": {[]clockStep{{-9 * unit, true}, {9 * unit, true}}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -72,7 +72,12 @@ func TestCorrectedDeadlineReachesBytesThatWaitOnBoard(t *testing.T) {
 	pair.exchangeReports(number)
 	pair.correctClock(-time.Hour)
 	pair.exchangeReports(number)
-	if in, deadline := &pair.space.getStream(number).In, pair.now.Add(testLifetime); in.IsOverdue(deadline-1) || !in.IsOverdue(deadline.Add(DeadlineResolution)) {
-		t.Errorf("the deadline on board is %s, expected %s", in.getDeadline(), deadline)
+	pair.advanceTime(testLifetime - 1)
+	pair.exchangeReports(number)
+	if heldBytes := pair.space.getStream(number).In.CountHeldBytes(); heldBytes != 100 {
+		t.Fatalf("the spacecraft holds %d bytes before the deadline, expected 100", heldBytes)
 	}
+	pair.advanceTime(1)
+	pair.exchangeReports(number)
+	pair.requireState(number, StateExpired, 0, 0)
 }

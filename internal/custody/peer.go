@@ -37,6 +37,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		Customer: stream.Spec.Customer, Priority: stream.Spec.Priority, Sequence: stream.GetScheduleSequence(),
 		IsReleased: stream.IsReleased, IsPaused: out.IsPaused, IsReceiving: in.IsReceiving(),
 		SendStart: out.Durable, SendLimit: out.SendLimit, SendEnd: out.Saved, StageableUntil: stream.getStageableUntil(),
+		DeadlineReduction: stream.Correction.Reduction,
 		Report: Report{
 			Number: stream.ID.Number, After: m.findPredecessor(stream),
 			Saved: out.Saved, End: out.End, IsCut: out.Cut != "", ExpiredEnd: out.ExpiredEnd,
@@ -46,7 +47,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		},
 	}
 	if m.isOnBoard {
-		view.Report.LastDeadline, view.Report.OldestMark = out.LastDeadline, out.findOldestMark(out.LastDeadline)
+		view.Report.LastDeadline, view.Report.OldestMark = out.LastDeadline, stream.findOldestMark(out.LastDeadline)
 	} else {
 		// The spacecraft has no use for the client's progress, and uplink bytes are scarce.
 		view.Report.Delivered, view.NextWriteBy = in.Saved, stream.predictNextWrite()
@@ -70,6 +71,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 	}
 	if m.mayOpen(stream, peer) {
 		spec := stream.Spec
+		spec.ConnectDeadline = stream.computePeerDeadline(spec.ConnectDeadline)
 		spec.Priority = stream.getOrderPriority() // The spacecraft connects in order only within one priority.
 		spec.Engineer, view.Report.Spec = stream.Engineer, &spec
 	}

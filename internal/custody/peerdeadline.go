@@ -48,22 +48,21 @@ func (o *Outbound) recordLastDeadline(latestStart fleet.Time) {
 func (b *Buffer) getLastDeadline() fleet.Time { return b.Extents[len(b.Extents)-1].Deadline }
 
 // addUplinkDeadlines leaves out a small, new stream, for which its ConnectDeadline suffices.
-// After a correction of cluster time it includes the bytes on board, whose deadlines there are too late.
 func (s *Stream) addUplinkDeadlines(report *Report) {
-	if out := &s.Out; len(out.Extents) > 0 && (out.CountPendingBytes() > 0 && (s.IsPeerKnown || out.Saved > OpeningBytes) || s.DeadlineShift < 0 && out.IsSending()) {
-		report.LastDeadline = roundDeadline(out.getLastDeadline())
-		report.OldestMark = out.findOldestMark(report.LastDeadline)
+	if out := &s.Out; out.CountPendingBytes() > 0 && len(out.Extents) > 0 && (s.IsPeerKnown || out.Saved > OpeningBytes) {
+		report.LastDeadline = roundDeadline(s.computePeerDeadline(out.getLastDeadline()))
+		report.OldestMark = s.findOldestMark(report.LastDeadline)
 	}
 }
 
 // findOldestMark describes the oldest bytes in custody, if they expire before the newest.
-func (o *Outbound) findOldestMark(lastDeadline fleet.Time) (mark DeadlineMark) {
-	deadline := roundDeadline(o.getDeadline())
+func (s *Stream) findOldestMark(lastDeadline fleet.Time) (mark DeadlineMark) {
+	deadline := roundDeadline(s.computePeerDeadline(s.Out.getDeadline()))
 	if deadline == 0 || deadline == lastDeadline {
 		return mark
 	}
-	for _, extent := range o.Extents {
-		if roundDeadline(extent.Deadline) != deadline {
+	for _, extent := range s.Out.Extents {
+		if roundDeadline(s.computePeerDeadline(extent.Deadline)) != deadline {
 			break
 		}
 		mark = DeadlineMark{End: extent.End, Deadline: deadline}
@@ -75,7 +74,7 @@ func (o *Outbound) findOldestMark(lastDeadline fleet.Time) (mark DeadlineMark) {
 func (s *Stream) ListOutboundDeadlines(start, end uint64) (marks []DeadlineMark) {
 	var previous DeadlineMark
 	for _, extent := range s.Out.FindExtents(start) {
-		deadline := roundDeadline(extent.Deadline)
+		deadline := roundDeadline(s.computePeerDeadline(extent.Deadline))
 		if previous.End >= end && deadline != previous.Deadline {
 			break
 		}

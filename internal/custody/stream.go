@@ -1,10 +1,6 @@
 package custody
 
-import (
-	"time"
-
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
-)
+import "github.com/kovarra-orbital/passvpn/internal/fleet"
 
 // Stream is one side's record of a stream. Only Machine modifies it.
 type Stream struct {
@@ -75,8 +71,8 @@ type Stream struct {
 	// IsOpenedInEarlierEpoch says, on the ground, that OpenedAt is not comparable with the current cluster time.
 	// IsReleasedInEarlierEpoch says so of the Until of a connect lock that the spacecraft reports.
 	IsOpenedInEarlierEpoch, IsReleasedInEarlierEpoch bool `cbor:",omitempty"`
-	// DeadlineShift is, on the ground, how far corrections of cluster time have moved the stream's deadlines. It is never positive.
-	DeadlineShift time.Duration `cbor:",omitempty"`
+	// Correction is, on the ground, the effect of the steps of cluster time on the stream's deadlines.
+	Correction deadlineCorrection `cbor:",omitzero"`
 	// ConnectBoot is, on board, the boot that the ground has allowed to connect the stream.
 	ConnectBoot uint64      `cbor:",omitempty"`
 	ConnectLock ConnectLock `cbor:",omitempty"`

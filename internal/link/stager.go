@@ -302,7 +302,7 @@ func (s *stager) listHeldCustomers() (customers []fleet.CustomerID) {
 			arrival = smallArrival
 		}
 		isNew := view.Report.Spec != nil && view.SendLimit == 0 && (!view.IsReleased || view.SendEnd > 0)
-		canWait := isNew && arrival != 0 && max(view.StageableUntil, view.Report.Spec.ConnectDeadline) > arrival
+		canWait := isNew && arrival != 0 && max(view.StageableUntil, view.Report.Spec.ConnectDeadline.Add(-view.DeadlineReduction)) > arrival
 		if (canWait || needsHandshake && view.NeedsHandshake) && !slices.Contains(customers, view.Customer) {
 			customers = append(customers, view.Customer)
 		}
