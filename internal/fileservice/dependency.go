@@ -59,7 +59,7 @@ func (s *Service) resolveDependency(ctx context.Context, t *Transfer) (uint64, e
 
 // waitForDependency returns once the job of the stream t.After has an outcome, or t.Deadline has passed.
 func (s *Service) waitForDependency(ctx context.Context, t *Transfer) (hasFailed bool, err error) {
-	for s.Clock.Now() < t.Deadline {
+	for s.getRemainingLifetime(t) > 0 {
 		dependency, err := s.findDependencyTransfer(ctx, t)
 		if err != nil || dependency == nil || dependency.State != "" {
 			return dependency == nil || !dependency.hasReachedAgent(), err

@@ -27,7 +27,7 @@ func (s *Service) CreateTransfer(ctx context.Context, t *Transfer) error {
 	if !t.IsAutomatic {
 		return ignoreConflict(s.saveTransfer(ctx, t))
 	}
-	t.Deadline = s.Clock.Now().Add(fleet.DefaultStreamLifetime)
+	s.setDeadline(t, fleet.DefaultStreamLifetime)
 	if t.Request.Operation == protocol.OperationDelete {
 		return s.createDeletion(ctx, t)
 	}
@@ -143,7 +143,7 @@ func (s *Service) StartAttempt(ctx context.Context, next *Transfer, options Atte
 		}
 		info := attachment.GetInfo()
 		attachment.Close()
-		t.Deadline = s.Clock.Now().Add(info.Spec.Lifetime)
+		s.setDeadline(t, info.Spec.Lifetime)
 		t.Body = retainedBody{info.ID.Number, t.Request.Offset, int64(len(protocol.EncodeMessage(t.Request)))}
 		if err := s.saveStream(ctx, t, info.ID); err == nil {
 			return s.reloadTransfer(ctx, t)

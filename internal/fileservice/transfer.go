@@ -88,6 +88,8 @@ type Transfer struct {
 	IsAwaitingDependency bool `cbor:",omitempty"`
 	// Deadline ends the automatic attempts.
 	Deadline fleet.Time `cbor:",omitempty"`
+	// ClockOrigin is that of the epoch in which Deadline was set.
+	ClockOrigin fleet.ClockOrigin `cbor:",omitzero"`
 	// StalledCount counts the automatic attempts since ResumeOffset last rose.
 	StalledCount int `cbor:",omitempty"`
 	// EarlierUplinkBytes counts what the earlier attempts delivered.

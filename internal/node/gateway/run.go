@@ -199,6 +199,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	filesContext, stopFiles := context.WithCancel(context.Background())
 	files := fileservice.Start(filesContext, fileservice.Config{
 		Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, BucketNetworks: config.BucketNetworks, Logger: runtime.Logger,
+		GetClockOrigin: func() fleet.ClockOrigin { return c.Clock.GetOrigin().ResolveEpoch(c.Clock.GetEpoch()) },
 	})
 	apiServer := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 		Gateway: config.Name, Shards: c.Shards, Files: files, Control: c.Control, Monitor: c, Clock: c.Clock, Logger: runtime.Logger, RecoveryKey: config.getRecoveryKey(),
