@@ -123,3 +123,10 @@ Three expected failures passed after a partial fix, and now show what remains of
 
 Three more were narrowed in the same way: `reboot_fails_saved_stream.py` also restarts the station ([recheck-1](bugs/recheck-1.md)), `restart_without_counter_discards_datagrams.py` sends a datagram shortly before the crash ([old-21](bugs/old-21.md)),
 and `late_open_on_open_connection.py` runs with `--refused` ([old-26](bugs/old-26.md)). The simulator's gateways now keep their clock state across a restart, as real ones do; no check changed.
+
+## With the fixes of recover-1 to recover-3
+
+| Test | Why |
+|---|---|
+| `TestDeadlinesMoveWithAStepOfClusterTime` | Two rows expected a measured forward step to shorten a lifetime, which is [recover-3](bugs/recover-3.md). A third now expects the minute that a reboot leaves unobserved. All are still exact |
+| `TestCorrectedDeadlineReachesBytesThatWaitOnBoard` | It required the lowered deadline on board, which is [recover-2](bugs/recover-2.md). It now requires that the bytes stay until the corrected deadline, and that the ground's cut then expires them |
