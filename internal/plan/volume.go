@@ -21,8 +21,11 @@ const (
 	oneWayCodingEfficiency       = 0.83
 	oneWayOverheadBytesPerSecond = 60
 	minOneWayEfficiency          = 0.25
-	// Its station reserves the last oneWayReserveTime before LOS, at most maxOneWayReserveBytes, for parity and for streams of up to maxCommandBytes.
-	oneWayReserveTime     = 15 * time.Second
+	// Before LOS, its station reserves one segment and four parity rows for parity and for streams of up to maxCommandBytes.
+	// The segment takes oneWaySegmentTime, and the reserve at most maxOneWayReserveTime and maxOneWayReserveBytes.
+	oneWaySegmentTime     = 5 * time.Second
+	oneWayParityBytes     = 4 * fleet.MaxFrameBytes
+	maxOneWayReserveTime  = 15 * time.Second
 	maxOneWayReserveBytes = 20 << 10
 	maxCommandBytes       = 4096
 )
@@ -32,26 +35,37 @@ type interval struct {
 	start, end fleet.Time
 	// uplinkBPS is the highest rate of all contacts, and twoWayBPS of those with a downlink.
 	uplinkBPS, twoWayBPS uint64
-	// contactTime is the duration of the contact with uplinkBPS, without its part before the start of the iteration.
-	contactTime time.Duration
+	// contactStart and contactEnd bound the contact with uplinkBPS, without its part before the start of the iteration.
+	contactStart, contactEnd fleet.Time
 }
 
 func (i interval) getByteRate() float64 {
 	if fleet.IsOneWayUplinkFaster(i.uplinkBPS, i.twoWayBPS) {
-		return i.computeOneWayByteRate()
+		return min(i.computeCodedByteRate(), float64(i.uplinkBPS)*oneWayUplinkEfficiency/8)
 	}
 	return float64(i.twoWayBPS) * UplinkEfficiency / 8
 }
 
-// computeOneWayByteRate spreads the reserve before LOS over contactTime.
-func (i interval) computeOneWayByteRate() float64 {
-	radioRate, seconds := float64(i.uplinkBPS)/8, i.contactTime.Seconds()
-	steadyRate := max(radioRate*oneWayCodingEfficiency-oneWayOverheadBytesPerSecond, radioRate*minOneWayEfficiency)
-	reserveBytes := min(radioRate*oneWayReserveTime.Seconds(), maxOneWayReserveBytes)
-	return min(max(steadyRate-reserveBytes/seconds, maxCommandBytes/seconds), steadyRate, radioRate*oneWayUplinkEfficiency)
+func (i interval) computeCodedByteRate() float64 {
+	radioRate := float64(i.uplinkBPS) / 8
+	return max(radioRate*oneWayCodingEfficiency-oneWayOverheadBytesPerSecond, radioRate*minOneWayEfficiency)
 }
 
-func (i interval) getVolume() float64 { return i.getByteRate() * i.end.Sub(i.start).Seconds() }
+// computeOneWayContactVolume returns the stream bytes from contactStart until the reserve before LOS.
+func (i interval) computeOneWayContactVolume() float64 {
+	radioRate := float64(i.uplinkBPS) / 8
+	reserveBytes := (radioRate*oneWaySegmentTime.Seconds() + oneWayParityBytes) * oneWayCodingEfficiency
+	reserveBytes = min(reserveBytes, radioRate*maxOneWayReserveTime.Seconds(), maxOneWayReserveBytes)
+	return max(i.computeCodedByteRate()*i.contactEnd.Sub(i.contactStart).Seconds()-reserveBytes, maxCommandBytes)
+}
+
+func (i interval) getVolume() float64 {
+	volume := i.getByteRate() * i.end.Sub(i.start).Seconds()
+	if fleet.IsOneWayUplinkFaster(i.uplinkBPS, i.twoWayBPS) {
+		return min(volume, max(i.computeOneWayContactVolume()-i.getByteRate()*i.start.Sub(i.contactStart).Seconds(), 0))
+	}
+	return volume
+}
 
 // getMaxVolume ignores parity.
 func (i interval) getMaxVolume() float64 {
@@ -78,7 +92,7 @@ func (p *Plan) iterateIntervals(spacecraft string, from fleet.Time) iter.Seq[int
 				current.end = min(current.end, findSegmentEnd(contact, now))
 				rate := contact.GetRate(now)
 				if rate.UplinkBPS > current.uplinkBPS {
-					current.uplinkBPS, current.contactTime = rate.UplinkBPS, contact.End.Sub(max(contact.Start, from))
+					current.uplinkBPS, current.contactStart, current.contactEnd = rate.UplinkBPS, max(contact.Start, from), contact.End
 				}
 				if rate.DownlinkBPS > 0 {
 					current.twoWayBPS = max(current.twoWayBPS, rate.UplinkBPS)
