@@ -24,7 +24,7 @@ func (q *offerQueue) requeueDial(id fleet.StreamID, spec *custody.Spec, freeDial
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	waiting, target := q.findTarget(spec)
-	if !waiting.hasSkippedOffers {
+	if waiting.hasNewCommit = true; !waiting.hasSkippedOffers {
 		return false
 	}
 	index := slices.IndexFunc(target.dials, func(dial *startedDial) bool { return dial.stream == id && !dial.hasEnded.Load() })

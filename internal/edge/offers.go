@@ -82,6 +82,10 @@ type classOffers struct {
 	targetLimit       int64
 	// isBlocked says that an offer waits behind one for another target, which is full but not proven silent.
 	isBlocked bool
+	// blockedAt is the time since which isBlocked has held without a commit. A dial that expires is no progress, although it renews startedAt.
+	blockedAt time.Time
+	// hasNewCommit says that a dial has had its turn to commit since the last startDials.
+	hasNewCommit bool
 	// hasSkippedOffers says that the dials may not be in the order of their offers.
 	hasSkippedOffers bool
 	lastSequence     uint64
@@ -142,6 +146,9 @@ func (q *offerQueue) startDials(now time.Time, start dialStarter) (hasMore bool)
 			waiting.targetLimit = minTargetLimit
 		case isStalled && len(waiting.offers) > 0:
 			waiting.targetLimit = min(2*activeCount, maxTargetLimit)
+		}
+		if !waiting.isBlocked || waiting.hasNewCommit {
+			waiting.blockedAt, waiting.hasNewCommit = now, false
 		}
 		q.startOffers(now, class, start)
 		hasMore = q.resumeOldestTargets(now, class, start) || len(waiting.offers) > 0 || hasMore

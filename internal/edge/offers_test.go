@@ -122,3 +122,31 @@ func TestDialsToSeveralFullSilentPortsAreBounded(t *testing.T) {
 		t.Errorf("%d dials have started, expected %d", dialCount, expected)
 	}
 }
+
+func TestBlockedOfferGetsProbesBehindExpiringDialsButNotBehindConnectingOnes(t *testing.T) {
+	for _, isConnecting := range []bool{false, true} {
+		queue, now := newOfferQueue(), time.Now()
+		fullSpec := &custody.Spec{PayloadAddress: netip.AddrPortFrom(netip.IPv4Unspecified(), 7)}
+		for number := range uint64(2 * maxActiveDialCount) {
+			queue.addOffer(fleet.StreamID{Number: number}, fullSpec)
+		}
+		var endDials []func()
+		startDial := func(_ fleet.StreamID, _ orderClass, onLeave func()) { endDials = append(endDials, onLeave) }
+		queue.startDials(now, startDial)
+		const blockedStep, stepsPerTimeout = 10, 5
+		for step := range uint64(30) {
+			if step == blockedStep {
+				queue.addOffer(fleet.StreamID{Number: 1000}, &custody.Spec{PayloadAddress: netip.AddrPortFrom(netip.IPv4Unspecified(), 8)})
+			}
+			if isConnecting {
+				queue.requeueDial(fleet.StreamID{Number: step}, fullSpec, nil)
+			}
+			endDials[step]()
+			now = now.Add(dialStallTimeout / stepsPerTimeout)
+			queue.startDials(now, startDial)
+			if isStarted, expected := len(queue.startProbing(now)) > 0, !isConnecting && step == blockedStep+stepsPerTimeout; isStarted != expected {
+				t.Fatalf("isConnecting=%t, step %d: probes start: %t, expected %t", isConnecting, step, isStarted, expected)
+			}
+		}
+	}
+}

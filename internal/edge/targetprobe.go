@@ -62,7 +62,8 @@ func (p probe) waitForAnswer(ctx context.Context) (isAnswered, isOpen bool) {
 // needsProbes reports whether the class's dials keep an offer from starting, or a suspended dial from resuming.
 func (c *classOffers) needsProbes(now time.Time) bool {
 	activeCount := c.activeTargetCount.Load()
-	return activeCount >= maxTargetLimit && len(c.offers) > 0 || c.isBlocked && now.Sub(c.startedAt) >= dialStallTimeout ||
+	isStalled := max(now.Sub(c.startedAt), now.Sub(c.blockedAt)) >= dialStallTimeout
+	return activeCount >= maxTargetLimit && len(c.offers) > 0 || c.isBlocked && isStalled ||
 		activeCount >= minTargetLimit && len(c.suspended) > 0 && now.Sub(c.suspended[0].suspendedAt) >= minSuspension
 }
 
