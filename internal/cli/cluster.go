@@ -9,7 +9,6 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
-	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 )
@@ -68,8 +67,10 @@ func overrideWithReservedEpoch(s *session, directory *deploy.Directory, recovery
 		return proposal, fmt.Errorf("store the override's epoch in the deployment directory: %w", err)
 	}
 	request := api.RecoveryOverrideRequest{RecoveryKey: recoveryKey, Epoch: epoch}
-	if !directory.Records.Recovery.IsSuspended() { // Otherwise the records are those of a restore, which may not have been installed.
-		if request.Membership, err = json.Marshal(control.ExtractRecordedMembership(&directory.Records)); err != nil {
+	if membership, err := directory.ReadMembership(); err != nil {
+		return proposal, err
+	} else if membership != nil {
+		if request.Membership, err = json.Marshal(membership); err != nil {
 			return proposal, err
 		}
 	}

@@ -90,6 +90,9 @@ func (d *Directory) RestoreBackup(path string, gateways []GatewayEntry) error {
 		return err
 	}
 	records, sourceVersion := &content.Records, content.Records.Version
+	if err := d.saveSourceMembership(records); err != nil {
+		return err
+	}
 	if gateways != nil {
 		if records.Gateways, err = buildGatewayRecords(gateways); err != nil {
 			return err
