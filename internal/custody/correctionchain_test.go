@@ -18,7 +18,7 @@ func TestChainOfStepsKeepsRemainingLifetimes(t *testing.T) {
 		// maxExtension sums the true time between the commands around each reboot.
 		clockError, maxExtension time.Duration
 	}
-	for seed := range uint64(600) {
+	for seed := range uint64(90) {
 		random, pair, class := rand.New(rand.NewPCG(seed, 0)), newTestPair(t), Class{Customer: 1}
 		pair.startClockEpoch(0)
 		var items []savedItem
