@@ -254,11 +254,12 @@ func (o *outbox) addPiece(builder *segmentBuilder, c *cursor, maxBytes int) (spo
 		piece.Start, piece.After = 0, report.After
 	}
 	var addedReport *custody.Report
-	if c.needsReport(added.end) {
+	isLast := added.end == report.Saved && report.End != custody.EndNone
+	if c.needsReport(added.end) || isLast && o.spoolEnd != 0 { // A one-way hop may skip the earlier segment that has the End.
 		addedReport = report
 		c.isOpened, c.reportedSaved, c.reportedEnd = report.Spec != nil, report.Saved, report.End
 	}
-	if added.end == report.Saved && report.End != custody.EndNone {
+	if isLast {
 		piece.End++
 	}
 	builder.addStream(c.number, addedReport, added.start, length, parts)
