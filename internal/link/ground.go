@@ -334,12 +334,19 @@ func (g *Ground) endStager(ended *stager) {
 	}
 	if ended.status.Hop.IsSelected || ended.wasOneWay {
 		g.unconfirmed, g.isUnconfirmedOneWay = ended.listUnconfirmed(), ended.wasOneWay
+		isExtended := slices.ContainsFunc(g.stagers, func(s *stager) bool {
+			return s.contact.ID == ended.contact.ID && s.contact.Station == ended.contact.Station && s.contact.IsLocked
+		})
+		if ended.wasOneWay && ended.contact.End > g.config.Clock.Now() && !isExtended {
+			g.unconfirmed = ended.listTransmitted() // A removed contact loses what its hop and its radio had queued.
+		}
 		g.saveOneWayProgress()
 		for _, s := range g.stagers {
-			s.pending.Presumed, s.pending.IsPresumedOneWay = g.unconfirmed, g.isUnconfirmedOneWay
+			presumed := g.unconfirmed
 			if ended.wasOneWay && s.contact.IsOverlapping { // LOS can cut the last parity of a station that shares the receiver.
-				s.pending.Presumed = ended.listTransmitted()
+				presumed = ended.listTransmitted()
 			}
+			s.setPresumptions(presumed)
 		}
 	}
 }

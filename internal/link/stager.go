@@ -51,6 +51,10 @@ type Contact struct {
 	EstimateTwoWayDelivery func(byteCount uint64) fleet.Time
 	// IsLockExpected says that it is uplink-only now, and that its station has had the time to lock since AOS.
 	IsLockExpected bool
+	// IsUplinkOnly says that no part of it has a planned downlink, and HasStarted that its planned AOS has passed.
+	IsUplinkOnly, HasStarted bool
+	// RemainingOneWayBytes is the planned volume from now until its End, after parity. It is 0 unless both of those are true.
+	RemainingOneWayBytes uint64
 	// IsDraining says that the operator is moving traffic off its station.
 	IsDraining bool
 	// IsOverlapping says that another contact is in progress at its AOS.
@@ -98,6 +102,8 @@ type stager struct {
 	isUnanswerable bool
 	// bootStartBound is the result of computeBootStartBound at the start of the latest lock.
 	bootStartBound fleet.Time
+	// postponedPresumptions are sent at the first lock.
+	postponedPresumptions []spool.Progress
 	// wasOneWay says that the contact's last route had no downlink.
 	wasOneWay bool
 	// transmitted has the position up to which a one-way hop has transmitted each stream and its parity. It outlives an epoch.
@@ -115,8 +121,8 @@ func (s *stager) startEpoch(now time.Duration) {
 		KeyTag: g.config.Keys.DeriveKeyTag(g.peer.Secret), End: s.permit.End, Version: g.getVersion(), Permit: s.permit.Sealed, HopKey: s.permit.HopKey,
 		IsOverlapping: s.contact.IsOverlapping, IsUnbound: g.isPreloading(),
 	}}
-	s.pending.Recalls, s.pending.Presumed, s.pending.IsPresumedOneWay = slices.Sorted(maps.Keys(s.recalls)), g.unconfirmed, g.isUnconfirmedOneWay
-	s.pending.Transmitted = s.listTransmitted()
+	s.pending.Recalls, s.pending.Transmitted = slices.Sorted(maps.Keys(s.recalls)), s.listTransmitted()
+	s.setPresumptions(g.unconfirmed)
 	for number := range s.recalls {
 		s.recalls[number] = 0
 	}
@@ -296,6 +302,7 @@ func (s *stager) listHeldCustomers() (customers []fleet.CustomerID) {
 		return nil
 	}
 	smallArrival, backlogArrival := s.estimateHeldDelivery()
+	isUrgent := s.findUrgentCustomers()
 	for _, c := range s.outbox.cursors {
 		view, arrival := c.view, backlogArrival
 		if view.SendEnd <= custody.OpeningBytes {
@@ -303,7 +310,7 @@ func (s *stager) listHeldCustomers() (customers []fleet.CustomerID) {
 		}
 		isNew := view.Report.Spec != nil && view.SendLimit == 0 && (!view.IsReleased || view.SendEnd > 0)
 		canWait := isNew && arrival != 0 && max(view.StageableUntil, view.Report.Spec.ConnectDeadline.Add(-view.DeadlineReduction)) > arrival
-		if (canWait || needsHandshake && view.NeedsHandshake) && !slices.Contains(customers, view.Customer) {
+		if (canWait && !isUrgent[view.Customer] || needsHandshake && view.NeedsHandshake) && !slices.Contains(customers, view.Customer) {
 			customers = append(customers, view.Customer)
 		}
 	}
@@ -356,6 +363,7 @@ func (s *stager) advance(now time.Duration) time.Duration {
 		return now + lockedUpdateInterval
 	}
 	s.outbox.segmentBytes = s.computeSegmentBytes()
+	s.sendPostponedPresumptions()
 	deadline := s.outbox.releaseBytes(now, s.computeHorizon())
 	rate := max(stagingRateFactor*s.contact.Rates.Send, minStagingRate)
 	if s.contact.IsLocked {

@@ -347,7 +347,7 @@ func (r *Relay) advanceTakeover(now time.Duration) {
 // sendEntry moves the spool's next segment to its lane, and reports whether to call it again.
 func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
 	if r.dialer.IsOneWay() && r.spool.Peek() == nil && now >= r.leader.stagingUntil {
-		r.spool.EndPresumptions()
+		r.spool.EndStagedPresumptions()
 		r.spool.FinishRewind()
 	}
 	entry, lane := r.spool.Peek(), hop.LaneBulk

@@ -165,7 +165,10 @@ func (s *Spool) Presume(stream, position uint64) {
 // SkipPieces is Presume for what a one-way hop has transmitted. No feedback may follow, so the stream keeps its turn.
 func (s *Spool) SkipPieces(stream, position uint64) {
 	q := s.ensureQueue(stream)
-	q.presumed, q.isSkipped, s.presumed = max(q.presumed, position), true, append(s.presumed, q)
+	if q.presumed == 0 {
+		s.presumed = append(s.presumed, q)
+	}
+	q.presumed, q.isSkipped = max(q.presumed, position), true
 	s.updateQueue(q)
 }
 
@@ -202,6 +205,18 @@ func (s *Spool) EndPresumptions() {
 		s.updateQueue(q)
 	}
 	s.presumed = nil
+}
+
+// EndStagedPresumptions is EndPresumptions, except that SkipPieces still applies to a stream whose first entry has yet to arrive.
+func (s *Spool) EndStagedPresumptions() {
+	s.presumed = slices.DeleteFunc(s.presumed, func(q *queue) bool {
+		if q.isSkipped && q.end == 0 {
+			return false
+		}
+		q.presumed, q.nextIndex = 0, 0
+		s.updateQueue(q)
+		return true
+	})
 }
 
 func (q *queue) isCommand() bool {

@@ -47,3 +47,27 @@ func TestUplinkOnlyPassCarriesItsPlannedVolumeWithoutACounter(t *testing.T) {
 		f.assertRange(fmt.Sprintf("durable bytes at %+v", test), f.countDurableBytes(upload), float64(volumeBytes), float64(volumeBytes))
 	}
 }
+
+func TestHoldAtAnUplinkOnlyLockExpiresNoStream(t *testing.T) {
+	for name, test := range map[string]struct {
+		byteCount uint64
+		deadline  float64
+		isHeld    bool
+	}{
+		"command that expires in the hold": {200, 21, false},
+		"upload that needs its airtime":    {3e6, 32, false},
+		"command that outlives the hold":   {200, 40, true},
+	} {
+		f := newFixtureWithConditions(t, 1, conditionsWithoutCounter, earlierPass, pass{"gs-2", 12, 552, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 9000, 9100))
+		f.runUntil(11)
+		own, foreign := f.openLiveStream(1, 200, 10_000), f.openLiveStream(2, 200, 10_000)
+		f.runUntil(13)
+		urgent := f.openLiveStream(1, test.byteCount, test.deadline)
+		f.runUntil(20)
+		if streams := f.groundStore.Streams; streams[foreign].IsReleased || streams[own].IsReleased == test.isHeld {
+			t.Errorf("%s: IsReleased is %t for the same customer's command, and %t for another's", name, streams[own].IsReleased, streams[foreign].IsReleased)
+		}
+		f.runUntil(test.deadline)
+		f.assertRange(name+": durable bytes", f.countDurableBytes(urgent), float64(test.byteCount), float64(test.byteCount))
+	}
+}

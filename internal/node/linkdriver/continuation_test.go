@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 	"github.com/kovarra-orbital/passvpn/internal/node/station"
 )
 
@@ -45,4 +47,63 @@ func TestRestartedUplinkOnlyStationRepeatsSkippedBytesWhenIdle(t *testing.T) {
 	f.restartStation(station.CoreConfig{Name: "gs-1"})
 	f.runUntil(73)
 	f.assertRange("durable bytes", f.countDurableBytes(upload), 4e6, 4e6)
+}
+
+func TestUplinkOnlyUploadContinuesAfterTheRemovalOfAnOverlappingContact(t *testing.T) {
+	second := pass{"gs-2", 24, 54, uplinkBPS, 0, 10, defaultLoss}
+	for seed := range uint64(3) {
+		f := newFixture(t, seed, earlierPass, pass{"gs-1", 12, 42, uplinkBPS, 0, 10, defaultLoss}, second)
+		f.runUntil(4)
+		upload := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 6e6)
+		f.runUntil(26 + float64(seed))
+		f.plan = newFixture(t, seed, earlierPass, pass{"gs-1", 12, 13, uplinkBPS, 0, 10, 0}, second).plan // The contact IDs follow the indexes.
+		f.runUntil(55)
+		f.assertRange(fmt.Sprintf("seed %d: durable bytes", seed), f.countDurableBytes(upload), 6e6, 6e6)
+	}
+}
+
+func TestUplinkOnlyPassRestartsOnlyABacklogThatFits(t *testing.T) {
+	for name, test := range map[string]struct {
+		applied         conditions
+		start, deadline float64
+		byteCount       uint64
+		// laterBytes are saved during the second pass.
+		laterBytes uint64
+		hasFade    bool
+	}{
+		"fade before an overlap":     {defaultConditions, 24, 10_000, 5e6, 0, true},
+		"fade before a handover":     {defaultConditions, 26, 10_000, 5e6, 0, true},
+		"fade before a gap, live":    {conditionsWithoutCounter, 40, 10_000, 5e6, 0, true},
+		"large upload":               {defaultConditions, 24, 10_000, 6.5e6, 0, false},
+		"large upload, live":         {conditionsWithoutCounter, 40, 10_000, 7e6, 0, false},
+		"deadline before LOS":        {defaultConditions, 24, 46, 5e6, 0, false},
+		"upload that is still saved": {defaultConditions, 24, 10_000, 5e6, 1.5e6, false},
+	} {
+		f := newFixtureWithConditions(t, 1, test.applied, earlierPass,
+			pass{"gs-1", 12, 26, uplinkBPS, 0, 10, 0}, pass{"gs-2", test.start, test.start + 30, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 9000, 9100))
+		if test.hasFade {
+			f.addFade("gs-1", 14, 16)
+		}
+		f.runUntil(11)
+		upload := f.openStream(f.groundStore, 1, fleet.PriorityNormal, test.byteCount)
+		f.groundStore.UpdateStream(upload, func(stream *linktest.Stream) {
+			if stream.StageableUntil = toTime(test.deadline); test.laterBytes == 0 {
+				stream.Report.End = custody.EndFIN
+			}
+		})
+		f.runUntil(30)
+		f.groundStore.AppendBytes(upload, test.laterBytes)
+		f.runUntil(min(test.start+31, test.deadline))
+		expectedBytes := float64(test.byteCount + test.laterBytes)
+		f.assertRange(name+": durable bytes", f.countDurableBytes(upload), expectedBytes, expectedBytes)
+	}
+}
+
+func TestLiveUploadContinuesAfterTheHoldAtAnUplinkOnlyLock(t *testing.T) {
+	f := newFixtureWithConditions(t, 1, conditionsWithoutCounter, earlierPass,
+		pass{"gs-1", 12, 112, 256_000, 0, 10, 0}, pass{"gs-2", 130, 330, 256_000, 0, 10, 0}, buildPass("gs-1", 9000, 9100))
+	f.runUntil(11)
+	upload := f.openLiveStream(1, 7e6, 10_000)
+	f.runUntil(331)
+	f.assertRange("durable bytes", f.countDurableBytes(upload), 7e6, 7e6)
 }

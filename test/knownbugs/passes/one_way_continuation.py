@@ -1,0 +1,44 @@
+"""Lost airtime in consecutive uplink-only passes. Usage: one_way_continuation.py CASE [--control], where CASE is a key of CASES."""
+from mixedcluster import *
+
+FAST_BPS = 2_000_000
+TWO_WAY_PASS = ("gs-01", 9000, 9500, FAST_BPS, 50_000_000)
+
+
+@contextlib.contextmanager
+def start_known_cluster(**options):
+    """Yields a cluster whose spacecraft has had a handshake, and a server on port 9000."""
+    with create_cluster(**options) as cluster:
+        server = RecordingServer(cluster, "sat-001", 9000)
+        cluster.open_pass()
+        cluster.close_pass()
+        yield cluster, server
+
+
+def check_upload(server, expected_bytes, deadline):
+    wait_until(lambda: any(entry["end"] for entry in server.connections), deadline - time.time())
+    received_bytes = sum(len(entry["data"]) for entry in server.connections)
+    return received_bytes < expected_bytes, f"the payload has {received_bytes} of {expected_bytes} bytes"
+
+
+def check_fade_before_gap(is_control):
+    """B5: the first of two passes fades for 1 s (not with --control). The second could carry the whole upload."""
+    with start_known_cluster() as (cluster, server):
+        origin = cluster.plan_contacts([("gs-01", 5, 19, FAST_BPS, 0), ("gs-02", 25, 53, FAST_BPS, 0), TWO_WAY_PASS])
+        if not is_control:
+            fade_station(cluster, "gs-01", origin + 14, origin + 15, loss=0.999)
+        send_stream(cluster, bytes(5_000_000))
+        return check_upload(server, 5_000_000, origin + 56)
+
+
+def check_live_continuation(is_control):
+    """B5: 7.1 MB are admitted for two passes of 7.2 MB, without a counter (--control: with one)."""
+    with start_known_cluster(has_counter=is_control) as (cluster, server):
+        origin = cluster.plan_contacts([("gs-01", 5, 27, FAST_BPS, 0), ("gs-02", 33, 47, FAST_BPS, 0), TWO_WAY_PASS])
+        send_stream(cluster, bytes(7_100_000), expected_bytes=7_100_000, lifetime_s=600)
+        return check_upload(server, 7_100_000, origin + 50)
+
+
+CASES = {"fade": check_fade_before_gap, "live": check_live_continuation}
+
+run_reproduction(CASES[sys.argv[1]])
