@@ -67,6 +67,10 @@ type agent struct {
 	root         *os.Root
 	codecSlots   chan struct{}
 	requestSlots chan struct{}
+	// spaceMutex is held by each installation, and exclusively if the free space is less than requestedBytes.
+	spaceMutex sync.RWMutex
+	// requestedBytes is the disk space of the installations that hold or await spaceMutex.
+	requestedBytes atomic.Int64
 	// installMutex makes the version check, the rename and the command of a push one step.
 	installMutex sync.Mutex
 	// run and sequenceIndex give the Sequence of a receipt.
@@ -98,6 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	config.OutboxSettleTime = cmp.Or(config.OutboxSettleTime, defaultSettleTime)
 	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, codecSlots: make(chan struct{}, maxCodecCount)}
 	a.requestSlots = make(chan struct{}, maxConnectionCount)
+	a.removeTemporaryFiles()
 	a.startRun()
 	a.fillReserve()
 	if err := a.acceptConnections(ctx); ctx.Err() == nil {

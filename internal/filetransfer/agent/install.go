@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -118,13 +119,38 @@ func (a *agent) raiseVersion(request protocol.Request) (restore func(), err erro
 	}, a.saveVersion(request, protocol.Receipt{})
 }
 
+// verifiedNamePattern matches the base names of newVerifiedName.
+var verifiedNamePattern = regexp.MustCompile(`^[A-Z2-7]{26,}$`)
+
+func newVerifiedName() string { return path.Join(partialDirectory, rand.Text()) }
+
+// linkVerifiedArchive returns a new link to the archive that an earlier attempt has built from the whole body at bodyName, or "".
+func (a *agent) linkVerifiedArchive(request protocol.Request, bodyName string) (verifiedName string) {
+	if info, err := a.root.Lstat(bodyName); err != nil || min(info.Size(), request.Offset) < request.BodyBytes || request.Operation == protocol.OperationPush {
+		return ""
+	}
+	verifiedName = newVerifiedName()
+	if a.root.Link(path.Join(baseDirectory, request.Digest.String()), verifiedName) != nil {
+		return ""
+	}
+	if !a.hasFile(protocol.File{Path: verifiedName, Digest: request.Digest, Mode: request.Mode}) {
+		_ = a.root.Remove(verifiedName)
+		return ""
+	}
+	return verifiedName
+}
+
 func (a *agent) installFile(ctx context.Context, request protocol.Request, writeContent func(io.Writer) error) (receipt protocol.Receipt, err error) {
-	verifiedName := path.Join(partialDirectory, rand.Text())
+	verifiedName := newVerifiedName()
 	a.codecSlots <- struct{}{}
 	err = protocol.WriteAtomically(a.root, partialDirectory, verifiedName, request.Mode, writeContent)
 	if <-a.codecSlots; err != nil {
 		return receipt, err
 	}
+	return a.installVerifiedFile(ctx, request, verifiedName)
+}
+
+func (a *agent) installVerifiedFile(ctx context.Context, request protocol.Request, verifiedName string) (receipt protocol.Receipt, err error) {
 	defer func() { _ = a.root.Remove(verifiedName) }()
 	a.installMutex.Lock()
 	defer a.installMutex.Unlock()

@@ -46,6 +46,8 @@ func (a *agent) lockPartial(name string, connection net.Conn) (unlock func()) {
 func (a *agent) receivePush(ctx context.Context, connection net.Conn, request protocol.Request) (receipt protocol.Receipt, err error) {
 	name := path.Join(partialDirectory, protocol.HashNames(request.Path, fmt.Sprint(request.Version, request.Digest, request.Base, request.BodyBytes)))
 	defer a.lockPartial(name, connection)()
+	unlockSpace := func() {}
+	defer func() { unlockSpace() }() // It follows the closing of the files, which frees their space.
 	failedName := path.Join(partialDirectory, getFailedPrefix(request.Path)+path.Base(name))
 	_ = a.root.Rename(failedName, name) // It exists only for a retry.
 	defer func() {
@@ -61,6 +63,12 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 	if receipt.Status != 0 {
 		_ = a.root.Remove(name)
 		return receipt, nil
+	}
+	if verifiedName := a.linkVerifiedArchive(request, name); verifiedName != "" { // The earlier attempt may have evicted the base.
+		unlockSpace = a.lockSpace(request)
+		a.freeSpaceForUnpacking(request, name)
+		receipt, err = a.installVerifiedFile(ctx, request, verifiedName)
+		return a.finishInstallation(request, name, receipt, err)
 	}
 	base := a.openBase(request)
 	if base != nil {
@@ -78,6 +86,7 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 	if storedBytes, err := storeBody(body, connection, request); err != nil || storedBytes < request.BodyBytes {
 		return protocol.Receipt{Status: protocol.StatusIncomplete, Offset: storedBytes}, err
 	}
+	unlockSpace = a.lockSpace(request)
 	a.freeSpaceForPush(request, name) // The body may have taken several passes.
 	if a.evictBaseForWholeFile(request) {
 		_ = a.root.Remove(name)
@@ -99,10 +108,15 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 		}
 		return err
 	})
+	return a.finishInstallation(request, name, receipt, err)
+}
+
+// finishInstallation converts the result of an installation to that of its push, and removes the body unless a retry can use it.
+func (a *agent) finishInstallation(request protocol.Request, bodyName string, receipt protocol.Receipt, err error) (protocol.Receipt, error) {
 	if errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) {
 		return protocol.Receipt{Offset: request.BodyBytes}, err // The body is kept, so that a retry after a full disk sends nothing.
 	}
-	if _ = a.root.Remove(name); err != nil {
+	if _ = a.root.Remove(bodyName); err != nil {
 		receipt = protocol.Receipt{Status: protocol.StatusCorrupt, Message: fmt.Sprintf("%.2000s", err)}
 	}
 	return receipt, nil

@@ -84,6 +84,33 @@ func (a *agent) limitBases() {
 	}
 }
 
+// removeTemporaryFiles removes what a killed agent has left of protocol.WriteAtomically and of newVerifiedName.
+func (a *agent) removeTemporaryFiles() {
+	entries, _ := fs.ReadDir(a.root.FS(), partialDirectory)
+	for _, entry := range entries {
+		if protocol.IsTemporaryName(entry.Name()) || verifiedNamePattern.MatchString(entry.Name()) {
+			_ = a.root.Remove(path.Join(partialDirectory, entry.Name())) // Otherwise it lasts for partialRetention.
+		}
+	}
+}
+
+// lockSpace lets installations run concurrently only if the disk has space for all of them.
+func (a *agent) lockSpace(request protocol.Request) (unlock func()) {
+	byteCount := request.Bytes + reserveStepBytes
+	if request.Operation != protocol.OperationPush { // Its changed files are unpacked beside the archive.
+		byteCount += request.Bytes
+	}
+	totalBytes, locker := a.requestedBytes.Add(byteCount), a.spaceMutex.RLocker()
+	if freeBytes, isKnown := getFreeBytes(a.root); isKnown && freeBytes < totalBytes {
+		locker = &a.spaceMutex
+	}
+	locker.Lock()
+	return func() {
+		a.requestedBytes.Add(-byteCount)
+		locker.Unlock()
+	}
+}
+
 // freeSpaceForPush evicts nothing if the rest of the body at bodyName and the request's file would still not fit.
 func (a *agent) freeSpaceForPush(request protocol.Request, bodyName string) {
 	freeBytes, isKnown := getFreeBytes(a.root)
@@ -102,6 +129,12 @@ func (a *agent) freeSpaceForPush(request protocol.Request, bodyName string) {
 	if sumFileBytes(files) >= missingBytes {
 		a.evictFiles(files, missingBytes+marginBytes)
 	}
+}
+
+// freeSpaceForUnpacking is freeSpaceForPush for an archive that is on board, whose files need as much space as a single file of its size.
+func (a *agent) freeSpaceForUnpacking(request protocol.Request, bodyName string) {
+	request.Operation, request.Base = protocol.OperationPush, protocol.Digest{}
+	a.freeSpaceForPush(request, bodyName)
 }
 
 // evictBaseForWholeFile removes the uninstalled base of a received delta if the delta's result does not fit, but a push of the whole file would.
