@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
@@ -49,6 +51,12 @@ func describeStorageError(err error) error {
 func (p *pull) describeKeptReply(newerErr error) error {
 	return fmt.Errorf("%w\nA new request did not replace the kept reply: %s\nTo discard the kept reply instead, run `passvpn stream cancel %s`",
 		describeStorageError(p.storageErr), fmt.Sprint(newerErr), p.progress.StreamID)
+}
+
+// describeBothReplies reports that the reply after the kept one cannot be stored either, and stays in custody.
+func (p *pull) describeBothReplies(storageErr error) error {
+	return fmt.Errorf("%w\nAn older reply is kept too. To discard that one, run `passvpn stream cancel %s`; to discard the newer one, run `passvpn stream cancel %s`",
+		describeStorageError(storageErr), p.progress.KeptReply.StreamID, p.progress.StreamID)
 }
 
 // keepReply makes the next request a new one.
@@ -164,7 +172,7 @@ func (p *pull) checkNewerReply(receipt protocol.Receipt) error {
 // replaceKeptReply runs once a newer reply is stored. It frees any kept reply, unless that may have the only copy of a file.
 func (p *pull) replaceKeptReply(ctx context.Context) error {
 	kept := p.progress.KeptReply
-	if kept == nil {
+	if kept == nil || p.removeLostKeptReply(ctx) {
 		return nil
 	}
 	if kept.Digest.IsZero() || p.download.IsDirectory {
@@ -182,12 +190,34 @@ func (p *pull) replaceKeptReply(ctx context.Context) error {
 
 func (p *pull) discardKeptReply(ctx context.Context) {
 	streamID := p.progress.KeptReply.StreamID
+	p.discardedStreamIDs = append(p.discardedStreamIDs, streamID)
+	p.removeKeptReply()
+	_, _ = p.api.CancelStream(ctx, streamID) // Otherwise its reply expires.
+}
+
+// removeKeptReply removes the kept reply's record and files from this machine.
+func (p *pull) removeKeptReply() {
+	streamID := p.progress.KeptReply.StreamID
 	_ = p.parentDirectory.Remove(p.getKeptPrefixName())
-	p.progress.KeptReply, p.progress.NewerFiles, p.discardedStreamIDs = nil, nil, append(p.discardedStreamIDs, streamID)
+	p.progress.KeptReply, p.progress.NewerFiles, p.storageErr = nil, nil, nil
 	_ = p.state.Remove(getSpoolName(streamID))
 	p.removeCheckpoint(streamID)
 	_ = p.saveRecord(p.recordName, p.progress) // The previous record also has the current stream.
-	_, _ = p.api.CancelStream(ctx, streamID)   // Otherwise its reply expires.
+}
+
+// removeLostKeptReply calls removeKeptReply if the gateways answer that the rest of that reply has left custody, by cancellation or expiry.
+func (p *pull) removeLostKeptReply(ctx context.Context) (isRemoved bool) {
+	if p.progress.KeptReply == nil {
+		return false
+	}
+	stream, err := p.api.GetStream(ctx, p.progress.KeptReply.StreamID)
+	if err == nil {
+		_, err = p.api.ReadSavedReply(ctx, stream.ID, stream.ReplyDeliveredBytes, writerFunc(func([]byte) error { return io.ErrClosedPipe })) // One byte suffices.
+	}
+	if isRemoved = isReplyLost(err) || client.HasCode(err, api.CodeNotFound); isRemoved {
+		p.removeKeptReply()
+	}
+	return isRemoved
 }
 
 // listReplyFiles returns the paths in a stream's reply, relative to the pulled path. The reply stays in custody.

@@ -220,6 +220,7 @@ func (p *pull) hasFiles(ctx context.Context, files []protocol.File) bool {
 }
 
 func (p *pull) fetchWithRetries(ctx context.Context) error {
+	p.removeLostKeptReply(ctx)
 	for stalledCount, writtenBytes := 0, int64(0); ; stalledCount++ {
 		if err := p.sendRequest(ctx); err != nil {
 			if p.storageErr != nil && ctx.Err() == nil {
@@ -245,6 +246,12 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 			return fmt.Errorf("%w; repeat the command with a valid token to collect the reply", err)
 		}
 		if p.progress.KeptReply != nil {
+			if isStorageError(err) && p.removeLostKeptReply(ctx) {
+				continue // The newer reply may fit now.
+			}
+			if isStorageError(err) && p.download.IsEarlierReply && !errors.Is(err, errReplyStartLost) {
+				return p.describeBothReplies(err) // The payload may no longer have the content of either.
+			}
 			if err := p.restoreKeptReply(ctx); err != nil {
 				return err
 			}
