@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -14,6 +15,19 @@ import (
 )
 
 // This file has the changes that clients ask for.
+
+// recordTimeout is how long the open of a stream and its record may continue after the client has disconnected.
+const recordTimeout = 5 * time.Second
+
+// extendForRecord returns a context that ends recordTimeout after ctx. A stream that no record names stays empty until it expires.
+func extendForRecord(ctx context.Context) (context.Context, context.CancelFunc) {
+	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(recordTimeout, cancel) })
+	return extended, func() {
+		stop()
+		cancel()
+	}
+}
 
 func ignoreConflict(err error) error {
 	if errors.Is(err, shard.ErrConflict) {
@@ -51,6 +65,8 @@ func (s *Service) createDeletion(ctx context.Context, t *Transfer) error {
 	if _, err := s.reloadTransfer(ctx, t); !errors.Is(err, ErrJobNotFound) {
 		return err
 	}
+	ctx, cancel := extendForRecord(ctx)
+	defer cancel()
 	if err := ignoreConflict(s.openAutomaticStream(ctx, t)); err != nil {
 		return err
 	}
@@ -108,6 +124,8 @@ type AttemptOptions struct {
 // StartAttempt opens a stream for the sender, options and request of next, and returns the stored transfer. It changes nothing if
 // the stored attempt is not next.Attempt, needs no more bytes, or is the same upload.
 func (s *Service) StartAttempt(ctx context.Context, next *Transfer, options AttemptOptions) (*Transfer, error) {
+	recordCtx, cancel := extendForRecord(ctx)
+	defer cancel()
 	for {
 		t, err := s.reloadTransfer(ctx, next)
 		if err != nil {
@@ -137,7 +155,7 @@ func (s *Service) StartAttempt(ctx context.Context, next *Transfer, options Atte
 		if open.After, err = s.resolveDependency(ctx, t); err != nil {
 			return nil, err
 		}
-		attachment, err := s.Shards.OpenStream(ctx, open)
+		attachment, err := s.Shards.OpenStream(recordCtx, open)
 		if err != nil {
 			return nil, err
 		}
@@ -145,7 +163,7 @@ func (s *Service) StartAttempt(ctx context.Context, next *Transfer, options Atte
 		attachment.Close()
 		s.setDeadline(t, info.Spec.Lifetime)
 		t.Body = retainedBody{info.ID.Number, t.Request.Offset, int64(len(protocol.EncodeMessage(t.Request)))}
-		if err := s.saveStream(ctx, t, info.ID); err == nil {
+		if err := s.saveStream(recordCtx, t, info.ID); err == nil {
 			return s.reloadTransfer(ctx, t)
 		} else if !errors.Is(err, shard.ErrConflict) {
 			return nil, err

@@ -100,6 +100,10 @@ func isAtOrBelow(name, directory string) bool {
 	return directory == "" || name == directory || strings.HasPrefix(name, directory+"/")
 }
 
+func (t *Transfer) overlapsPath(remotePath string) bool {
+	return t.Request.Path == protocol.RootPath || isAtOrBelow(t.Request.Path, remotePath) || isAtOrBelow(remotePath, t.Request.Path)
+}
+
 // hasEndedAfterListing compares the times, unless the order of the versions shows that cluster time was set back between them.
 func hasEndedAfterListing(t *Transfer, listedAt, now fleet.Time, listVersion int64) bool {
 	createdAt, requestedAt := fleet.FromTime(time.UnixMicro(t.Request.Version)), fleet.FromTime(time.UnixMicro(listVersion))
@@ -164,6 +168,14 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 		}
 	}
 	for _, t := range slices.Backward(transfers) {
+		overlapsPath := t.overlapsPath(remotePath)
+		if t.isRunning() && t.PayloadAddress == payload.Address && t.Request.Operation != protocol.OperationList && t.Request.Version > pushedAt[t.Request.Path] && overlapsPath {
+			if progress, err := s.GetProgress(ctx, t); err != nil {
+				return api.Manifest{}, err
+			} else if t.IsInDoubt || progress.State == api.JobUnconfirmed {
+				manifest.Message = cmp.Or(manifest.Message, fmt.Sprintf("job %s may have changed %s since, but its receipt has not arrived", t.JobID, t.Request.Path))
+			}
+		}
 		order := stored.compareOnBoard(t, t.Sequence)
 		if order > 0 && t.Request.Version < listVersion && t.EndedAt < fleet.FromTime(time.UnixMicro(listVersion)) {
 			order = 0 // The job ended before the listing was requested, so the payload's disk may have been rolled back.
@@ -182,7 +194,6 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 			}
 			continue
 		}
-		overlapsPath := name == protocol.RootPath || isAtOrBelow(name, remotePath) || isAtOrBelow(remotePath, name)
 		if t.Request.Operation.IsPush() && t.Request.Operation != protocol.OperationPush && (t.hasReachedAgent() || t.State == api.JobFailed) && overlapsPath {
 			manifest.Message = cmp.Or(manifest.Message, fmt.Sprintf("it lacks the files that job %s has pushed to %s/ since", t.JobID, name))
 		}

@@ -1,0 +1,83 @@
+package fileservice
+
+import (
+	"context"
+	"strconv"
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+// interruptingShards cancels the request during OpenStream.
+type interruptingShards struct {
+	recordingShards
+	cancelRequest func()
+	streamState   custody.State
+}
+
+type emptyAttachment struct{ shard.Attachment }
+
+func (emptyAttachment) Close() {}
+
+func (emptyAttachment) GetInfo() custody.StreamInfo {
+	return custody.StreamInfo{ID: fleet.StreamID{Number: 7}}
+}
+
+func (s *interruptingShards) OpenStream(context.Context, shard.OpenRequest) (shard.Attachment, error) {
+	s.cancelRequest()
+	return emptyAttachment{}, nil
+}
+
+func (s *interruptingShards) PutRecord(ctx context.Context, put custody.PutRecord) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return s.recordingShards.PutRecord(ctx, put)
+}
+
+func (s *interruptingShards) GetStream(context.Context, fleet.StreamID) (custody.StreamInfo, error) {
+	return custody.StreamInfo{State: s.streamState}, nil
+}
+
+func TestInterruptedRequestRecordsItsStream(t *testing.T) {
+	for _, operation := range []protocol.Operation{protocol.OperationDelete, protocol.OperationPush} {
+		ctx, cancel := context.WithCancel(t.Context())
+		shards, transfer := &interruptingShards{cancelRequest: cancel}, NewTransfer("job", &fleet.Payload{}, Sender{}, protocol.Request{Operation: operation})
+		service := &Service{Config: Config{Shards: shards, Clock: shards}, tasks: map[taskKey]*task{{scope: transfer.scope, version: 1}: {}}}
+		transfer.IsAutomatic = operation == protocol.OperationDelete
+		err := service.CreateTransfer(ctx, transfer)
+		if err == nil && operation == protocol.OperationPush {
+			_, err = service.StartAttempt(ctx, transfer, AttemptOptions{BuildKey: strconv.Itoa})
+		}
+		if err != nil {
+			t.Errorf("%s gave %v, expected the record of its stream", operation.GetName(), err)
+		} else if stored, err := decodeTransfer(shards.puts[len(shards.puts)-1].Record); err != nil || stored.Stream != 7 {
+			t.Errorf("%s recorded stream %d with error %v, expected stream 7", operation.GetName(), stored.Stream, err)
+		}
+	}
+}
+
+func TestManifestNamesARunningJobInDoubt(t *testing.T) {
+	for name, test := range map[string]struct {
+		streamState                  custody.State
+		listedPath                   string
+		isInDoubt, isMessageExpected bool
+	}{
+		"unconfirmed":  {custody.StateUnconfirmed, "", false, true},
+		"resumed":      {custody.StateQueued, "", true, true},
+		"queued":       {custody.StateQueued, "", false, false},
+		"another path": {custody.StateUnconfirmed, "logs", false, false},
+	} {
+		shards, payload := &interruptingShards{streamState: test.streamState}, &fleet.Payload{}
+		service := &Service{Config: Config{Shards: shards, Clock: shards}}
+		transfer := NewTransfer("job", payload, Sender{}, protocol.Request{File: protocol.File{Path: "table"}, Operation: protocol.OperationPush, Version: 1})
+		transfer.Stream, transfer.IsInDoubt = 7, test.isInDoubt
+		_ = service.saveTransfer(t.Context(), transfer)
+		if manifest, err := service.GetManifest(t.Context(), payload, test.listedPath); err != nil || (manifest.Message != "") != test.isMessageExpected {
+			t.Errorf("%s: got the message %q and error %v, expected a message: %t", name, manifest.Message, err, test.isMessageExpected)
+		}
+	}
+}
