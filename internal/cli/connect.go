@@ -76,6 +76,7 @@ func (o *connectOptions) runConnect(s *session) error {
 	if _, err := s.client.GetStatus(s.ctx); err != nil {
 		return err
 	}
+	ignoreClosedLog()
 	config.Profile, config.Notify = s.profile, func(line string) { s.printNotice("%s", line) }
 	tunnel, err := connect.Start(config)
 	if err != nil {

@@ -19,6 +19,7 @@ func newDashboardCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintln(guardBlockedWrites(s.ctx, s.stdout), server.URL)
+		ignoreClosedLog()
 		s.printNotice("Open this URL in a browser. Press Ctrl-C to stop.")
 		<-s.ctx.Done()
 		return server.Close()

@@ -50,6 +50,7 @@ func newUpCommand() *cobra.Command {
 }
 
 func runUp(command *cobra.Command, flags upFlags) (err error) {
+	ignoreClosedLog()
 	ctx, began := command.Context(), time.Now()
 	stdout, stderr := guardBlockedWrites(ctx, command.OutOrStdout()), guardBlockedWrites(ctx, command.ErrOrStderr())
 	logger := slog.New(slog.NewTextHandler(guardBlockedWrites(ctx, command.ErrOrStderr()), nil)) // A guard is not safe for concurrent use.
