@@ -81,6 +81,17 @@ def check_overlap_without_permit(cluster, is_control):
         return count_downlink_bytes(cluster) < 1 << 20, f"the ground has {count_downlink_bytes(cluster)} of {1 << 20} bytes"
 
 
+def check_faded_overlap(cluster, is_control):
+    """C39: a two-way station that overlaps a receive-only pass has lock, but is faded from its AOS (not with --control)."""
+    start_pass(cluster)
+    end_pass(cluster)
+    with queue_downlink(cluster, 1 << 20):
+        if not is_control:
+            cluster.set_radio_conditions([{"station": "gs-01", "spacecraft": "sat-001", "start": format_time(time.time()), "end": format_time(time.time() + 100), "loss": 0.9999}])
+        sleep_until(plan_contacts(cluster, [("gs-01", 5, 25, 2_000_000, 50_000_000), ("gs-02", 7, 23, 0, 10_000_000)]) + 27)
+        return count_downlink_bytes(cluster) < 1 << 20, f"the ground has {count_downlink_bytes(cluster)} of {1 << 20} bytes"
+
+
 def measure_longest_silence(connection, end_time):
     longest_s, heard_at = 0, time.time()
     connection.settimeout(0.2)
@@ -189,6 +200,7 @@ def check_gateway_failure_at_los(cluster, is_control):
 
 
 CASES = {"reboot": check_reboot, "fade": check_fade_with_backlog, "uplink-only": check_uplink_only_without_backhaul, "overlap": check_overlap_without_permit,
+         "faded-overlap": check_faded_overlap,
          "pause": check_paused_sender, "missed-pass": check_missed_pass, "logins": check_stalled_logins, "los": check_gateway_failure_at_los}
 
 

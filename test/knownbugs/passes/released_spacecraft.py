@@ -27,6 +27,23 @@ def check_abort_after_half_close(cluster):
     return state == "delivered", f"the payload never got the FIN, and the stream is {state}"
 
 
+def check_reset_before_fin(cluster):
+    """In a gap, the payload resets and the client then closes. A receive-only pass reports the reset. Expected: the stream fails."""
+    listener = cluster.listen_tcp("sat-001", 9000)
+    listener.settimeout(20)
+    stream_id = send_stream(cluster, b"request", is_final=False)
+    connection, _ = listener.accept()
+    require_result(wait_until(lambda: get_stream(cluster, stream_id)["delivered_bytes"] == 7, 20), "the bytes were not delivered in 20 s")
+    cluster.close_pass()
+    reset_connection(connection)
+    time.sleep(2)
+    ApiClient(cluster).require_api("PUT", f"streams/{stream_id}/data?offset=7&final=true", b"")
+    cluster.plan_contacts([("gs-01", 3, 600, 0, 50_000_000)])
+    require_result(wait_until(lambda: get_stream(cluster, stream_id)["state"] in OUTCOMES, 30), "the stream has no outcome after 30 s")
+    state = get_stream(cluster, stream_id)["state"]
+    return state == "delivered", f"the FIN never left the ground, and the stream is {state}"
+
+
 def check_restore(cluster):
     """A payload's stream is delivered in a receive-only pass, and the gateways are then restored from a backup. Expected: it arrives once."""
     cluster.start_tunnel("a1")
@@ -56,7 +73,7 @@ def check_restore(cluster):
     return count_deliveries() > 1, f"the device got the stream {count_deliveries()} times"
 
 
-CASES = {"abort": check_abort_after_half_close, "restore": check_restore}
+CASES = {"abort": check_abort_after_half_close, "reset": check_reset_before_fin, "restore": check_restore}
 
 
 def reproduce_bug(is_control):
