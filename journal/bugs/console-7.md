@@ -9,4 +9,6 @@
 - **Test:** `TestTalliesTellApartTheBookingsOfOneContactID`, `TestTalliedBytesCountTowardTheirOwnBookingOfAContactID`.
   With separate processes, the uplink-only pass has the bytes after a rebooking at either station.
 - **Cost:** About 11 bytes for each tally. It needs the spacecraft's upgrade.
-  By the code, a contact that is cut short, and rebooked at the same station to start before its former end, still gives its unreported bytes to the later pass.
+
+**Open** (the expected failure `console-7`). A contact that is cut short, and rebooked at the same station to start before its former end, still gives its unreported bytes to the later pass.
+`report passes` has one row for both, with the later times and both locks. A fix changes the effect of logged commands, and was not attempted.

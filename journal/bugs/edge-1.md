@@ -6,3 +6,6 @@
 - **Fix:** The edge delivers a saved FIN whatever happened to the other direction. A RST that follows the payload's FIN and its ACK of every saved byte is kept as `DeferredStop`: the client's FIN then gives `delivered`, and only a further byte `failed`.
 - **Test:** `TestCompleteReplyEndsWithAFINAlthoughThePayloadsSocketIsGone`, `TestResetAfterThePayloadsFINFailsOnlyFurtherBytes`.
 - **Cost:** One stored field. A payload that half-closes, acknowledges every byte and then reboots cannot be told from one that closed.
+
+**Open** (the expected failure `edge-1`). With the payload's own RST dropped, an abort after a half-close ends `delivered`; with that RST, `failed`.
+No fix is possible on board: a socket that was closed and deleted, and one that was aborted unheard, send the same segments.

@@ -15,3 +15,6 @@ A station's sealed change is never exempt, because two overrides from the same s
 On three real gateways, a valid token got 503 after the return, and now gets 200. Without the review it still gets 503.
 
 **Cost.** One stored list. A gateway reports only a version, so it cannot reveal another lost change that has exactly a reviewed one's version.
+
+**Open** (the expected failure `second-3`). After four overrides, three of them from one machine snapshot, a revoked token got 200 although the gateway that stored its revocation had returned. With another version it got 503.
+A fix needs a digest of the change in the `generation` file, the report and the stored list. It was not attempted.

@@ -21,3 +21,6 @@
 **Test.** `TestListingAfterARestoreFollowsTheUndoneJob`. On real processes, an expedited push overtook a listing and was undone. The listing showed its file, and no longer does.
 
 **Cost.** Up to 8 bytes in each receipt. If the payload's clock is behind the number of the job's start, that listing can still apply the job; the next one does not.
+
+**Open** (the expected failure `seventh-1`). The script puts the stored number an hour ahead, as a start with such a clock does, and the listing shows the undone push.
+No fix was attempted: with its disk and its clock both set back, the agent has nothing that orders the two starts.

@@ -13,3 +13,5 @@ Status: the reported case is fixed. A station that is faded from its AOS, or who
 **Test.** `TestReceiveOnlyPassIsUsedBesideAFadedStation` (utilization 0 before, 0.85 after). With separate processes, all 3 MB arrive within 20 s.
 
 **Cost.** Two additive fields, sent only beside such a contact. Both the station and the spacecraft must be upgraded.
+
+**The remainder** has two expected failures under `link-14`. Beside a station that is faded from its AOS, 0 of 1,048,576 bytes arrived, and beside one whose receiver has failed, 0 of 500,000. Without the fault, all did.
