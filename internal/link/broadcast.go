@@ -40,3 +40,16 @@ func (s *Space) repeatBroadcast(now time.Duration) time.Duration {
 	}
 	return now + repeatBatchTime/2
 }
+
+// repeatFadeBroadcast has the unsettled segments of a broadcast in a fade sent again. The faded station supplied their
+// carrier, so possibly no station received them, and the ground could save nothing that follows such a gap.
+func (s *Space) repeatFadeBroadcast() {
+	if s.fadeBroadcastAt == airtime.Never {
+		return
+	}
+	for _, c := range s.channel.outbox.cursors {
+		c.repeatEnd = c.next
+	}
+	s.channel.flight.abandonSegments(func(_ *laneFlight, sent *sentSegment) bool { return sent.sentAt >= s.fadeBroadcastAt }, s.channel.resendSegment)
+	s.fadeBroadcastAt = airtime.Never
+}

@@ -41,6 +41,8 @@ type cursor struct {
 	refillEnd uint64
 	// hasResetRefill says that resetStaleRefill has done so.
 	hasResetRefill bool
+	// The lost ranges below repeatEnd are ranked by their size like new bytes, because they can have minutes of airtime.
+	repeatEnd uint64
 	// lost is sorted.
 	lost      []byteRange
 	isLoading bool
@@ -163,6 +165,9 @@ func (o *outbox) rankCursor(c *cursor) {
 	}
 	hasReport := c.isRequested && view.IsReleased && c.next == c.requested && (c.needsOpening() || c.next == view.SendEnd && c.needsReport(c.next))
 	rank.IsSmall, rank.Priority = rank.IsSmall || len(c.lost) > 0 || c.needsOpening(), o.getNextPriority(c)
+	if len(c.lost) > 0 && c.lost[0].start < c.repeatEnd && !c.needsOpening() {
+		rank.IsSmall, rank.IsShort = view.SendEnd <= c.lost[0].start+custody.OpeningBytes, view.SendEnd <= c.lost[0].start+schedule.MaxShortBytes
+	}
 	if o.isRefill(c, c.next) { // Normal traffic can fill a whole pass, so a refill is never bulk.
 		rank.IsSmall, rank.Priority = true, max(rank.Priority, fleet.PriorityNormal)
 	}

@@ -64,6 +64,8 @@ type Space struct {
 	// broadcast is set while no station can answer.
 	broadcast    *hop.Connection
 	nextRepeatAt time.Duration
+	// fadeBroadcastAt is the start of the first broadcast in a fade that repeatFadeBroadcast has not repeated, or airtime.Never.
+	fadeBroadcastAt time.Duration
 	// output is the connection that takes the session's segments, or nil.
 	output           *hop.Connection
 	pathID           uint64
@@ -81,7 +83,7 @@ type Space struct {
 
 // NewSpace returns a link in a gap.
 func NewSpace(config SpaceConfig) *Space {
-	s := &Space{config: config, preload: preload{streams: map[uint64][]streamData{}}, tombstones: tombstones{isClosed: map[uint64]bool{}}}
+	s := &Space{config: config, fadeBroadcastAt: airtime.Never, preload: preload{streams: map[uint64][]streamData{}}, tombstones: tombstones{isClosed: map[uint64]bool{}}}
 	if _, err := io.ReadFull(config.Keys.Entropy, s.secret[:]); err != nil {
 		panic(fmt.Sprintf("read the boot's secret: %v", err))
 	}
@@ -280,7 +282,12 @@ func (s *Space) updateListener(now time.Duration) (hasListener bool, deadline ti
 
 // selectOutput leaves the downlink on board while no station could forward it.
 func (s *Space) selectOutput(now time.Duration, hasListener bool) {
-	isOneWay := s.rates.Send > 0 && (s.rates.Receive == 0 || hasListener && !s.hasTwoWayHop(now) || s.selected != nil && (s.selected.state.IsDeaf || s.selected.state.HasListener))
+	isOneWay := s.rates.Send > 0 && (s.rates.Receive == 0 || s.selected != nil && (s.selected.state.IsDeaf || s.selected.state.HasListener))
+	if isOneWay {
+		s.repeatFadeBroadcast()
+	} else if hasListener && !s.hasTwoWayHop(now) {
+		isOneWay, s.fadeBroadcastAt = true, min(s.fadeBroadcastAt, now)
+	}
 	if s.rates.Receive == 0 && s.rates.Send > 0 {
 		s.response = nil // The leader would change to a session whose first segment it cannot send.
 	}

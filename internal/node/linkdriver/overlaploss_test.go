@@ -1,0 +1,35 @@
+package linkdriver
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
+)
+
+func TestGapOfABroadcastInAFadeIsRepeatedAtLOS(t *testing.T) {
+	const rateBPS = 2e6
+	for _, isLeaderKilled := range []bool{false, true} {
+		f := newFixture(t, 1, pass{"gs-1", 1, 30, uplinkBPS, rateBPS, 10, 0}, pass{"gs-2", 8, 70, 0, rateBPS, 10, 0})
+		losses := []channel.Condition{buildLoss("gs-1", 5, 30, fadeLoss)}
+		if !isLeaderKilled {
+			losses = append(losses, buildLoss("gs-2", 7, 13, 1))
+		}
+		f.setLosses(losses...)
+		f.openStream(f.spaceStore, 1, fleet.PriorityNormal, 1e9)
+		if f.runUntil(10); isLeaderKilled {
+			f.changeLeader()
+		}
+		_, downlink := f.measureGoodput(8, 68)
+		f.assertRange(fmt.Sprintf("seconds of delivered airtime with isLeaderKilled=%t", isLeaderKilled), 60*downlink/rateBPS, 0.8*(68-30), 60)
+	}
+}
+
+func TestReplyOvertakesTheRepeatOfAFade(t *testing.T) {
+	f := newFixture(t, 1, pass{"gs-1", 1, 30, uplinkBPS, 2e6, 10, 0}, pass{"gs-2", 8, 70, 0, 2e6, 10, 0})
+	f.addFade("gs-1", 5, 30)
+	f.openStream(f.spaceStore, 1, fleet.PriorityNormal, 1e9)
+	f.runUntil(33)
+	f.assertRange("the reply's delay", f.measureArrival(f.groundStore, f.openStream(f.spaceStore, 1, fleet.PriorityNormal, 100)), 0, 1)
+}
