@@ -57,6 +57,7 @@ type Space struct {
 
 	stations []*station
 	selected *station
+	holdDown lossHoldDown
 	// carrierAt is when the carrier was acquired. A station that has not been heard since may belong to the last pass.
 	carrierAt time.Duration
 	// nextListener is that of the last selected station, whose hop it outlives.

@@ -37,6 +37,8 @@ const (
 	lossSampleFrames = 24
 	// Loss decides between two stations if the delivery ratio of one is below this part of the other's.
 	deliveryRatioThreshold = 0.75
+	// lossHoldDownTime is about the shortest period of alternating loss at which handovers gain anything.
+	lossHoldDownTime = 10 * time.Second
 )
 
 // station is one hop.
@@ -78,6 +80,28 @@ func (e *lossEstimator) updateSamples(now time.Duration, connection *hop.Connect
 	e.startedAt, e.receivedCount, e.sentCount = now, receivedCount, sentCount
 }
 
+// lossHoldDown follows a handover for loss, and prevents another until isHandoverDue has been constant for lossHoldDownTime.
+// Otherwise, loss that moves between two stations every few seconds would have the lossy one selected most of the time.
+type lossHoldDown struct {
+	isActive bool
+	// isHandoverDue says that the selected station's loss makes another one preferable. It last changed at changedAt.
+	isHandoverDue bool
+	changedAt     time.Duration
+}
+
+// allowsHandover records isHandoverDue, and reports whether that handover takes place now.
+func (h *lossHoldDown) allowsHandover(now time.Duration, isHandoverDue bool) bool {
+	h.isActive = h.isActive && now < h.changedAt+lossHoldDownTime
+	if isHandoverDue && !h.isActive {
+		*h = lossHoldDown{isActive: true, changedAt: now}
+		return true
+	}
+	if isHandoverDue != h.isHandoverDue {
+		h.isHandoverDue, h.changedAt = isHandoverDue, now
+	}
+	return false
+}
+
 func (s *station) markChanged(stream *inboundStream) {
 	if s.state.IsDeaf {
 		return
@@ -114,10 +138,10 @@ func (s *station) sendFeedback(now time.Duration, rate airtime.Rate, isSelected 
 }
 
 // listMerits returns what makes a station preferable to other, most important first.
-func (s *station) listMerits(now time.Duration, rates airtime.Rates, other *station) []uint64 {
+func (s *station) listMerits(now time.Duration, rates airtime.Rates, other *station, isLossIgnored bool) []uint64 {
 	rate := uint64(s.state.UplinkRate)
 	// Its best sample is compared with the other's worst, so that neither one fade nor noise causes a handover.
-	if ratio, otherRatio := 1-slices.Min(s.loss.samples[:]), 1-slices.Max(other.loss.samples[:]); ratio < deliveryRatioThreshold*otherRatio {
+	if ratio, otherRatio := 1-slices.Min(s.loss.samples[:]), 1-slices.Max(other.loss.samples[:]); !isLossIgnored && ratio < deliveryRatioThreshold*otherRatio {
 		rate = uint64(float64(rate) * ratio / otherRatio)
 	}
 	if s.state.UplinkRate > 0 {
@@ -126,6 +150,16 @@ func (s *station) listMerits(now time.Duration, rates airtime.Rates, other *stat
 	isHeard, isStaying, isListening, isActive := now-s.GetLastHeard() <= stationTimeout+rates.ComputeFrameQueueing(), !s.state.IsEnding, !s.state.IsDeaf, !s.state.IsDraining
 	isResponsive := !s.isUnresponsive
 	return []uint64{wire.PackFlags(&isActive, &s.state.HasBacklog, &s.state.HasGateway, &isListening, &isStaying, &isResponsive, &isHeard), rate}
+}
+
+// findBestStation prefers best among equals, and ignores the loss of exempt. Both may be nil.
+func (s *Space) findBestStation(now time.Duration, best, exempt *station) *station {
+	for _, candidate := range s.stations {
+		if candidate.hasState && candidate != best && (best == nil || slices.Compare(candidate.listMerits(now, s.rates, best, candidate == exempt), best.listMerits(now, s.rates, candidate, best == exempt)) > 0) {
+			best = candidate
+		}
+	}
+	return best
 }
 
 // selectStation keeps the current station among equals.
@@ -143,10 +177,9 @@ func (s *Space) selectStation(now time.Duration) {
 		candidate.isFeedbackDue = candidate.isFeedbackDue || candidate.IsPeerDeaf() && !candidate.isUnresponsive
 		candidate.isUnresponsive = candidate.IsPeerDeaf() && !candidate.state.IsDeaf
 	}
-	for _, candidate := range s.stations {
-		if candidate.hasState && (best == nil || slices.Compare(candidate.listMerits(now, s.rates, best), best.listMerits(now, s.rates, candidate)) > 0) {
-			best = candidate
-		}
+	bestWithLoss := s.findBestStation(now, best, nil)
+	if best = s.findBestStation(now, best, best); s.holdDown.allowsHandover(now, bestWithLoss != best) {
+		best = bestWithLoss
 	}
 	for _, candidate := range s.stations {
 		candidate.SetPeerStandby(candidate.hasState && candidate != best)

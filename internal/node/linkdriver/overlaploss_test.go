@@ -33,3 +33,19 @@ func TestReplyOvertakesTheRepeatOfAFade(t *testing.T) {
 	f.runUntil(33)
 	f.assertRange("the reply's delay", f.measureArrival(f.groundStore, f.openStream(f.spaceStore, 1, fleet.PriorityNormal, 100)), 0, 1)
 }
+
+func TestAlternatingLossCausesFewHandovers(t *testing.T) {
+	const loss, duration = 0.5, 120
+	for _, period := range []float64{3, 4, 5, 6, 7.5, 10, 12, 15, 20, 30} {
+		f := newFixture(t, 1, pass{"gs-1", 1, 130, uplinkBPS, 2e6, 10, 0}, pass{"gs-2", 3, 130, uplinkBPS, 2e6, 10, 0})
+		var losses []channel.Condition
+		for index := range int(duration / period) {
+			start := 4 + period*float64(index)
+			losses = append(losses, buildLoss(fmt.Sprintf("gs-%d", 1+index%2), start, start+period, loss))
+		}
+		f.setLosses(losses...)
+		f.addBacklog(f.groundStore, 1, 1e9)
+		uplink, _ := f.measureGoodput(4, 4+duration)
+		f.assertRange(fmt.Sprintf("goodput relative to one station's with a period of %g s", period), uplink/(uplinkBPS*(1-loss/2)), 0.9, 1.34)
+	}
+}
