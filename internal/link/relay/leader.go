@@ -158,7 +158,7 @@ func (r *Relay) getHopStatus(now time.Duration) spool.HopStatus {
 		return spool.HopStatus{}
 	}
 	isAnswered := r.dialer.IsAnswered(now)
-	return spool.HopStatus{IsAnswered: isAnswered, IsSilent: r.dialer.IsPeerSilent(now), IsSelected: r.isSelected && isAnswered}
+	return spool.HopStatus{IsAnswered: isAnswered, IsSilent: r.dialer.IsPeerSilent(now), IsSelected: r.isSelected && isAnswered && !r.dialer.IsStandby()}
 }
 
 // TakeStatus returns the status that is due, or nil, and when to call it again.

@@ -49,3 +49,18 @@ func TestAlternatingLossCausesFewHandovers(t *testing.T) {
 		f.assertRange(fmt.Sprintf("goodput relative to one station's with a period of %g s", period), uplink/(uplinkBPS*(1-loss/2)), 0.9, 1.34)
 	}
 }
+
+func TestDatagramsLeaveAReplacedStation(t *testing.T) {
+	const datagramCount = 100
+	for seed := range uint64(6) {
+		f := newFixture(t, seed, pass{"gs-1", 1, 50, 1e6, 2e6, 10, 0}, pass{"gs-2", 3, 50, 1e6, 2e6, 10, 0})
+		f.setLosses(buildLoss("gs-1", 5, 50, 0.9))
+		f.addBacklog(f.groundStore, 1, 1e9)
+		for index := range datagramCount {
+			f.runUntil(18 + float64(index)/5)
+			f.groundStore.QueueDatagram(1000)
+		}
+		f.runUntil(40)
+		f.assertRange(fmt.Sprintf("received datagrams with seed %d", seed), float64(len(f.spaceStore.ReceivedDatagrams)), datagramCount, datagramCount)
+	}
+}
