@@ -19,7 +19,8 @@ const (
 
 // receiveInheritedSegment takes no datagram, because an earlier leader may have delivered it.
 func (g *Ground) receiveInheritedSegment(segment []byte) error {
-	if g.peer.Downlink.PeerPublic != g.config.Keys.PeerPublic || slices.ContainsFunc(g.routes, func(route routeKey) bool { return route.rates.Send > 0 }) {
+	hasReceiveOnlyRoute := slices.ContainsFunc(g.routes, func(route routeKey) bool { return route.rates.Send == 0 })
+	if g.peer.Downlink.PeerPublic != g.config.Keys.PeerPublic || len(g.routes) > 0 && !hasReceiveOnlyRoute {
 		return session.ErrUnauthentic
 	}
 	plaintext, number, err := g.openInheritedSegment(segment)

@@ -64,3 +64,14 @@ func TestDatagramsLeaveAReplacedStation(t *testing.T) {
 		f.assertRange(fmt.Sprintf("received datagrams with seed %d", seed), float64(len(f.spaceStore.ReceivedDatagrams)), datagramCount, datagramCount)
 	}
 }
+
+func TestNewLeaderReceivesABroadcastBesideAFadedStation(t *testing.T) {
+	const byteCount = 4_000_000
+	f := newFixture(t, 1, pass{"gs-1", 1, 60, uplinkBPS, 2e6, 10, 0}, pass{"gs-2", 3, 60, 0, 2e6, 10, 0})
+	f.addFade("gs-1", 8, 60)
+	f.addBacklog(f.spaceStore, 1, byteCount)
+	f.runUntil(13)
+	f.changeLeader()
+	f.runUntil(50)
+	f.assertRange("received bytes", float64(f.groundStore.ReceivedBytes), byteCount, byteCount)
+}
