@@ -169,6 +169,7 @@ func (c *Connection) selectSender(lane Lane) *sender {
 
 // Send queues the concatenation of parts, which must not be modified afterwards.
 func (c *Connection) Send(lane Lane, parts ...[]byte) {
+	c.Preempt()
 	if byteCount := c.selectSender(lane).queueMessage(parts); c.oneWay != nil {
 		c.oneWay.messageLengths = append(c.oneWay.messageLengths, byteCount)
 		c.oneWay.messageCount++
@@ -185,10 +186,10 @@ func (c *Connection) RepeatQueued(lane Lane) {
 	s.repeatedBytes = s.queuedBytes
 }
 
-// NeedsMessage reports whether a lane has less than a frame to send. A caller that
+// NeedsMessage reports whether a lane has less than a frame to send, or only preemptible messages. A caller that
 // waits for that chooses each message as late as possible.
 func (c *Connection) NeedsMessage(lane Lane) bool {
-	return c.selectSender(lane).queuedBytes < fleet.MaxFrameBytes
+	return c.selectSender(lane).queuedBytes < fleet.MaxFrameBytes || c.oneWay != nil && c.oneWay.preemption != nil
 }
 
 // CountQueuedBytes returns the bytes of all lanes that have yet to be transmitted once.

@@ -34,6 +34,10 @@ type oneWaySender struct {
 	// messageCount counts all messages so far, and finished has the recent spans whose parity was sent.
 	messageCount uint64
 	finished     []finishedSpan
+	// preemption is set while all unsettled messages are from SendPreemptible.
+	preemption *Preemption
+	// preemptedBytes stay unsettled until the end of the next span, because the radio may have queued their last frame.
+	preemptedBytes uint64
 }
 
 type finishedSpan struct {
@@ -118,7 +122,7 @@ func (o *oneWaySender) advanceSpan(now time.Duration, s *sender) {
 	case len(s.blocks) == 0 || len(s.repairs) > 0:
 	case o.isClosed:
 		s.freeBlocks(s.getEnd())
-		s.limit, o.isClosed = s.getEnd()+maxSpanBlocks, false
+		s.limit, o.isClosed, o.preemptedBytes = s.getEnd()+maxSpanBlocks, false, 0
 		for len(o.finished) > 1 && o.finished[1].finishedAt < now-maxSpanAge {
 			o.finished = o.finished[1:]
 		}

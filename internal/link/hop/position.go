@@ -20,6 +20,9 @@ func (c *Connection) GetSettledPosition() (position Position) {
 			position[lane] -= uint64(len(s.getBlock(number).data))
 		}
 	}
+	if c.oneWay != nil {
+		position[LaneBulk] -= c.oneWay.preemptedBytes
+	}
 	return position
 }
 

@@ -29,6 +29,7 @@ type pendingRecall struct {
 func (r *Relay) recallStream(stream, updateNumber uint64) {
 	r.spool.Recall(stream)
 	if end, wasSent := r.recalls.streamEnds[stream]; wasSent {
+		r.dialer.Preempt() // A repeat of the stream may be in progress.
 		delete(r.recalls.streamEnds, stream)
 		r.recalls.pending = append(r.recalls.pending, pendingRecall{updateNumber, end})
 	}

@@ -95,6 +95,8 @@ type Relay struct {
 	interactiveUntil time.Duration
 	// nextRepeatAt is the earliest start of a round of repeats, and nextCommandAt the earliest transmission while yielding.
 	nextRepeatAt, nextCommandAt time.Duration
+	// truncated is the latest repeat that a recall or a new message has preempted.
+	truncated truncatedRepeat
 }
 
 // New returns a relay with an empty spool.

@@ -16,6 +16,10 @@ const (
 	repeatDelay = 5 * time.Second
 	// A repeat and its parity leave this much of a repeat window, for a last command and for its own additional parity rows.
 	repeatMarginBytes = 16 * fleet.MaxFrameBytes
+	// Up to maxPreemptionRate, new messages and recalls interrupt a repeat. Above it, a segment takes under a third of a second.
+	maxPreemptionRate = 200_000
+	// maxRepeatRetryCount lets a round end, and the next repeat commands, although no gap between new messages fits a whole part.
+	maxRepeatRetryCount = 7
 )
 
 // sendRepeat is sendEntry for a one-way hop whose spool has nothing else to transmit.
@@ -33,12 +37,52 @@ func (r *Relay) sendRepeat(now time.Duration, remainingBytes int) bool {
 	if !r.hasRepeatTime(2*len(entry.Segment) + r.dialer.CountParityBytes() + repeatMarginBytes) {
 		return false
 	}
-	if !entry.IsLive || r.conditions.HasGateway {
+	switch {
+	case entry.IsLive && !r.conditions.HasGateway:
+	case r.conditions.Rates.Send > maxPreemptionRate:
 		r.sendSegments(hop.LaneBulk, entry, remainingBytes)
+	case r.dialer.MaySendPreemptible():
+		r.sendPreemptibleRepeat(entry, remainingBytes)
+	default:
+		return false
 	}
 	r.nextRepeatAt = now + repeatDelay
 	r.spool.RemoveRepeat()
 	return true
+}
+
+// truncatedRepeat is a repeat that continues at firstPartIndex. retryCount counts its attempts without progress.
+type truncatedRepeat struct {
+	entry                      *spool.Stored
+	firstPartIndex, retryCount int
+}
+
+// sendPreemptibleRepeat sends an entry in its parts, if it has any, so that a preemption wastes at most one.
+func (r *Relay) sendPreemptibleRepeat(entry *spool.Stored, remainingBytes int) {
+	source, parts, attempt := r.spool, entry.Parts, truncatedRepeat{entry: entry}
+	if len(parts) == 0 {
+		parts = []spool.Part{{Segment: entry.Segment}}
+	}
+	if r.truncated.entry == entry {
+		attempt, r.truncated = r.truncated, truncatedRepeat{}
+	}
+	if attempt.retryCount > 0 && attempt.firstPartIndex == 0 {
+		r.resetLanePermits() // Its permit may have been truncated too.
+	}
+	restoreRepeat := func(messageCount int) {
+		if attempt.retryCount++; len(parts)-messageCount > attempt.firstPartIndex {
+			attempt.firstPartIndex, attempt.retryCount = len(parts)-messageCount, 0
+		}
+		if attempt.retryCount <= maxRepeatRetryCount {
+			r.truncated = attempt
+			source.RestoreRepeat(entry)
+		}
+	}
+	r.dialer.SendPreemptible(hop.Preemption{ResumeMessage: r.sentState.encode(), OnTruncate: restoreRepeat}, func() {
+		for _, part := range parts[attempt.firstPartIndex:] {
+			r.sendSegments(hop.LaneBulk, &spool.Stored{Entry: spool.Entry{Segment: part.Segment, Pieces: entry.Pieces}, Grant: entry.Grant}, remainingBytes)
+		}
+	})
 }
 
 // hasRepeatTime reports whether byteCount bytes can be transmitted within the current repeat window.

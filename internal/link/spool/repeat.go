@@ -38,3 +38,6 @@ func (s *Spool) PeekRepeat() *Stored {
 
 // RemoveRepeat advances beyond the result of PeekRepeat.
 func (s *Spool) RemoveRepeat() { s.repeats[0], s.repeats = nil, s.repeats[1:] }
+
+// RestoreRepeat undoes RemoveRepeat for entry.
+func (s *Spool) RestoreRepeat(entry *Stored) { s.repeats = slices.Insert(s.repeats, 0, entry) }

@@ -1,0 +1,48 @@
+package linkdriver
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+func TestCommandInterruptsARepeatOnASlowUplink(t *testing.T) {
+	for sendTime := 40.0; sendTime < 70; sendTime += 1.3 {
+		f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, 300, 9600, 0, 10, 0})
+		f.runUntil(4)
+		f.openStream(f.groundStore, 1, fleet.PriorityNormal, 20_000)
+		f.runUntil(sendTime)
+		delay := f.measureArrival(f.spaceStore, f.openStream(f.groundStore, 1, fleet.PriorityNormal, 50))
+		f.assertRange(fmt.Sprintf("delay of a command at %.1f s", sendTime), delay, 0, 1.2)
+	}
+}
+
+func TestInterruptedRepeatsRepairAFadeOnASlowUplink(t *testing.T) {
+	f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, 300, 9600, 0, 10, 0})
+	f.addFade("gs-2", 14, 45)
+	f.runUntil(4)
+	upload := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 40_000)
+	for sendTime := 60.0; sendTime < 180; sendTime += 7 {
+		f.runUntil(sendTime)
+		f.assertRange("delay of a command", f.measureArrival(f.spaceStore, f.openStream(f.groundStore, 1, fleet.PriorityExpedited, 50)), 0, 1.2)
+	}
+	f.assertRange("durable bytes", f.countDurableBytes(upload), 40_000, 40_000)
+}
+
+func TestRecallInterruptsARepeatOnASlowUplink(t *testing.T) {
+	for cancelTime := 30.0; cancelTime < 50; cancelTime += 0.9 {
+		f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, 300, 9600, 0, 10, 0})
+		f.addFade("gs-2", 14, cancelTime-1)
+		f.runUntil(15)
+		command := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 3000)
+		f.runUntil(cancelTime)
+		f.cancelStream(command)
+		f.runUntil(cancelTime + 1)
+		spools := f.gateways["gateway-1"].ListSpools(fleet.StreamID{Spacecraft: 1, Number: command})
+		f.assertRange(fmt.Sprintf("unconfirmed recalls 1 s after %.1f s", cancelTime), float64(len(spools)), 0, 0)
+		receivedBytes := float64(f.spaceStore.ReceivedBytes)
+		f.runUntil(cancelTime + 15)
+		f.assertRange("bytes that arrived after the confirmation", float64(f.spaceStore.ReceivedBytes)-receivedBytes, 0, 0)
+	}
+}
