@@ -25,4 +25,4 @@ It does so only in the windows in which the leader's plan has no other uplink, s
 **Test.** `TestIdleUplinkOnlyStationRepeatsWhatAFadeHasLost`, `TestRepeatIncludesThePermitOfANewLeader`; `TestNewBytesDoNotWaitForRepeats` and `TestCutOffStationRepeatsNothingBesideAnotherUplink` are guards.
 On the executables the upload arrives. Across a leader's and a spacecraft's crash, 21 repeated commands each ran once, and a cancelled and an expired one never, also with a spacecraft of 73b1aa6.
 
-**Cost.** An additive field. The transmitter carries repeats until LOS. A new command can wait for one repeated segment and its parity, which is about 10 s of airtime at 9.6 kbit/s.
+**Cost.** An additive field. The transmitter carries repeats until LOS. A new command waited for one repeated segment and its parity, until [parity-7](parity-7.md).
