@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
 )
@@ -21,6 +22,8 @@ type pump struct {
 	cut       cutTimer
 	committed commitPoint
 	reported  tcpsplice.State
+	// readDeadline is the one that conn enforces.
+	readDeadline custody.DeadlineMark
 	// finOffset is valid if isFINRead. isFINQueued says that custody has got that FIN.
 	finOffset              uint64
 	isFINRead, isFINQueued bool
@@ -90,6 +93,9 @@ func (p *pump) advanceConnection() (isEnded bool, err error) {
 		p.committed = point
 		p.conn.Commit(status.Saved, status.IsFINSaved, status.Credit)
 	}
+	if status.ReadDeadline != p.readDeadline && !status.IsReadCut { // The status of a cut stream has no deadline.
+		p.setReadDeadline(status.ReadDeadline)
+	}
 	state := p.conn.PeekState()
 	if p.confirmInTurn() {
 		p.saveBytes(&status)
@@ -121,6 +127,17 @@ func (p *pump) advanceConnection() (isEnded bool, err error) {
 	}
 	p.setDeadline(deadline)
 	return false, nil
+}
+
+// setReadDeadline has conn transmit no byte below mark.End after mark.Deadline.
+// The cluster clock has one mutex for all connections, so it is read only once the local clock shows the deadline.
+func (p *pump) setReadDeadline(mark custody.DeadlineMark) {
+	attachment, localDeadline := p.attachment, time.Now()
+	if now := attachment.GetClusterTime(); now != 0 {
+		localDeadline = localDeadline.Add(mark.Deadline.Sub(now))
+	}
+	p.readDeadline = mark
+	p.conn.SetSendExpiry(mark.End, func() bool { return time.Until(localDeadline) <= 0 && attachment.GetClusterTime() >= mark.Deadline })
 }
 
 // setDeadline schedules a step for deadline, or none if that is zero.

@@ -70,6 +70,9 @@ func (r *appendReplies) AppendFields(buffer []byte) []byte {
 		reply := &(*r)[index]
 		buffer = reply.Status.appendFields(reply.Version.appendFields(wire.AppendVarints(buffer, uint64(reply.Failure))))
 	}
+	for index := range *r {
+		buffer = (*r)[index].Status.appendTrailer(buffer)
+	}
 	return buffer
 }
 
@@ -77,6 +80,9 @@ func (r *appendReplies) ReadFields(reader *wire.Reader) {
 	*r = make(appendReplies, reader.ReadVarint(maxBatchLength))
 	for index := range *r {
 		(*r)[index] = appendReply{wire.ReadUnsigned[failure](reader), readStatusVersion(reader), readStatus(reader)}
+	}
+	for index := range *r {
+		(*r)[index].Status.readTrailer(reader)
 	}
 }
 
@@ -110,6 +116,17 @@ func readStatus(reader *wire.Reader) Status {
 	return status
 }
 
+// appendTrailer writes the fields that end a message, where earlier releases skip and omit them.
+func (s *Status) appendTrailer(buffer []byte) []byte {
+	return wire.AppendVarints(buffer, s.ReadDeadline.End, uint64(s.ReadDeadline.Deadline))
+}
+
+func (s *Status) readTrailer(reader *wire.Reader) {
+	if reader.CountUnreadBytes() > 0 {
+		s.ReadDeadline = custody.DeadlineMark{End: readNumber(reader), Deadline: fleet.Time(readNumber(reader))}
+	}
+}
+
 func appendOptional[T any](buffer []byte, value *T) []byte {
 	if value == nil {
 		return append(buffer, 0)
@@ -130,7 +147,7 @@ func (r *streamReply) AppendFields(buffer []byte) []byte {
 	if buffer = appendOptional(buffer, r.KeyLoss); r.Status == nil {
 		return append(buffer, 0)
 	}
-	return r.Status.appendFields(append(buffer, 1))
+	return r.Status.appendTrailer(r.Status.appendFields(append(buffer, 1)))
 }
 
 func (r *streamReply) ReadFields(reader *wire.Reader) {
@@ -138,5 +155,6 @@ func (r *streamReply) ReadFields(reader *wire.Reader) {
 	r.Refusal, r.Info, r.KeyLoss = readOptional[RefusalError](reader), readOptional[custody.StreamInfo](reader), readOptional[KeyLossError](reader)
 	if reader.ReadVarint(1) == 1 {
 		r.Status = new(readStatus(reader))
+		r.Status.readTrailer(reader)
 	}
 }

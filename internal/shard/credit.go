@@ -176,9 +176,12 @@ func (t *writerTable) refreshWriter(number uint64) {
 		IsUnconfirmed: t.shard.machine.PostponesReset(stream),
 		IsUnattended:  t.side.isIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
 	}
-	if status.IsReadPostponed = t.mustPostponeRead(stream, w.status.IsReadPostponed); status.IsReadPostponed {
+	if status.IsReadPostponed = t.mustPostponeRead(stream, readable); status.IsReadPostponed {
 		status.MayTrickle = t.host.config.Clock.Now() == 0 && !t.shard.machine.IsOverdueWithoutClock(stream, t.host.getUptime())
 		t.starved.Add(number) // Nothing else refreshes the status when the clock is set.
+	}
+	if t.side.passesThrough() {
+		status.ReadDeadline = findReadDeadline(in, readable)
 	}
 	if isWriteCut && stream.Out.IsRefused { // After any other cut, the event of finalRefusal may be uncommitted.
 		status.Refusal, status.IsWriteRefused = w.finalRefusal, true
@@ -196,13 +199,25 @@ func (t *writerTable) refreshWriter(number uint64) {
 }
 
 // mustPostponeRead applies the rule of onboardSide.mustDelayOffer to the bytes of an established connection.
-// Once the clock is set, the postponement of overdue bytes lasts until their cut is committed.
-func (t *writerTable) mustPostponeRead(stream *custody.Stream, wasPostponed bool) bool {
-	if t.side.passesThrough() || stream.In.CountHeldBytes() == 0 || stream.Spec.Lifetime >= fleet.DefaultStreamLifetime {
-		return false
+// With a clock, it postpones overdue bytes until their cut is committed, which follows their arrival or an election only after minExpiryInterval.
+func (t *writerTable) mustPostponeRead(stream *custody.Stream, readable uint64) bool {
+	in, now := &stream.In, t.host.config.Clock.Now()
+	if now == 0 {
+		return !t.side.passesThrough() && in.CountHeldBytes() > 0 && stream.Spec.Lifetime < fleet.DefaultStreamLifetime
 	}
-	now := t.host.config.Clock.Now()
-	return now == 0 || wasPostponed && stream.In.IsOverdue(now)
+	return in.IsOverdue(now) || readable > in.Saved && len(in.PeerDeadlines) > 0 && in.PeerDeadlines[0].Deadline <= now
+}
+
+// findReadDeadline returns the mark of the last byte below readable that has one, or the zero value.
+func findReadDeadline(in *custody.Inbound, readable uint64) (mark custody.DeadlineMark) {
+	if readable > in.Delivered {
+		for _, mark = range in.PeerDeadlines {
+			if mark.End >= readable {
+				break
+			}
+		}
+	}
+	return mark
 }
 
 func (t *writerTable) publishWriter(number uint64) {

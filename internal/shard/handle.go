@@ -76,6 +76,9 @@ func (h *Host) newHandle(reply streamReply, err error, ownerEpoch uint64) (*Hand
 // GetInfo implements Attachment.
 func (h *Handle) GetInfo() custody.StreamInfo { return h.info }
 
+// GetClusterTime implements Attachment.
+func (h *Handle) GetClusterTime() fleet.Time { return h.host.config.Clock.Now() }
+
 // GetStatus implements Attachment.
 func (h *Handle) GetStatus() (Status, <-chan struct{}) {
 	h.mutex.Lock()

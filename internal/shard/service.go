@@ -184,6 +184,8 @@ type Attachment interface {
 	SetWriterDevice(device fleet.DeviceID)
 	// ReportSurplusBytes says that the sender has more than ExpectedBytes. Until then, a lack of credit beyond them is no refusal.
 	ReportSurplusBytes()
+	// GetClusterTime returns the time with which to compare Status.ReadDeadline, or 0. It does not block.
+	GetClusterTime() fleet.Time
 	// CloseWrite queues the FIN after length bytes.
 	CloseWrite(length uint64)
 	// Read is Service.ReadReply, but waits for a leader indefinitely, and may
@@ -264,6 +266,8 @@ type Status struct {
 	IsReadCut bool
 	// IsReadPostponed orders the edge to hand over no bytes for now, because their deadline may have passed.
 	IsReadPostponed bool `cbor:",omitempty"`
+	// ReadDeadline stops a gateway's transmissions even if no leader can order the cut. It is zero on board, and from a leader of an earlier release.
+	ReadDeadline custody.DeadlineMark `cbor:",omitzero"`
 	// MayTrickle exempts the trickle of an upload from IsReadPostponed: only downtime could have made its bytes overdue.
 	MayTrickle bool `cbor:",omitempty"`
 	// IsConnectLocked says that the connection must not be established yet.

@@ -72,7 +72,7 @@ func (c *Conn) finishStep() {
 	}
 	flow, observer := c.machine.record.Flow, c.observer
 	if c.machine.phase >= phaseTimeWait {
-		c.observer = nil // TIME-WAIT must not retain the observer's memory.
+		c.observer, c.machine.sender.isExpired = nil, nil // TIME-WAIT must not retain the observer's memory.
 	}
 	c.mutex.Unlock()
 	if observer != nil && changes&(eventStateChanged|eventReadable) != 0 {

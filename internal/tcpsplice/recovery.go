@@ -222,12 +222,12 @@ func (m *machine) handleSenderDeadlines() {
 	}
 }
 
-// retransmitFirstRange ignores the windows. If nothing is outstanding, it probes the peer's window.
+// retransmitFirstRange ignores the windows. If nothing is outstanding, or the bytes have expired, it probes the peer.
 func (m *machine) retransmitFirstRange() {
 	f := m.sender.flight
 	f.recovery.retransmissionDeadline = noDeadline
 	ranges := &f.scoreboard.ranges
-	if ranges.getCount() == 0 {
+	if ranges.getCount() == 0 || m.sender.hasExpiredBytes() {
 		m.sendProbe()
 		return
 	}

@@ -36,6 +36,9 @@ type sender struct {
 	handshakeDuration time.Duration
 	// awaitsWindow says that CountWindowBytes has returned 0.
 	awaitsWindow bool
+	// expiryEnd and isExpired are the arguments of SetSendExpiry.
+	expiryEnd int64
+	isExpired func() bool
 	// flight is nil until there is something to send, which keeps a connection that waits for a pass small.
 	flight *flight
 }
@@ -179,6 +182,16 @@ func (c *Conn) CountWindowBytes(limit int) int {
 	return int(count)
 }
 
+// SetSendExpiry suspends all transmission of bytes while one below end is unacknowledged and isExpired returns true.
+// Probes still ask the peer what it has received. isExpired must neither block nor use the connection.
+func (c *Conn) SetSendExpiry(end uint64, isExpired func() bool) {
+	c.runStep(func(m *machine) { m.sender.expiryEnd, m.sender.isExpired = int64(end), isExpired })
+}
+
+func (s *sender) hasExpiredBytes() bool {
+	return s.isExpired != nil && s.peerAck < min(s.expiryEnd, s.finOffset) && s.isExpired()
+}
+
 // sendData transmits lost ranges and then new ones, as far as the windows and the pacer allow.
 func (m *machine) sendData() {
 	s, f := &m.sender, m.sender.flight
@@ -190,7 +203,8 @@ func (m *machine) sendData() {
 		return
 	}
 	f.pacingDeadline = noDeadline
-	for windowBytes := f.controller.GetWindowBytes(); f.scoreboard.inFlightBytes < windowBytes; {
+	isExpired := s.hasExpiredBytes()
+	for windowBytes := f.controller.GetWindowBytes(); !isExpired && f.scoreboard.inFlightBytes < windowBytes; {
 		index, isLost := f.scoreboard.findLostRange(s.peerWindowEnd)
 		end := m.getNewRangeEnd()
 		if !isLost && end == s.sent {

@@ -1,0 +1,49 @@
+package edge
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
+)
+
+// expiringAttachment gives the first 5 bytes the deadline 2, at which its leader orders no cut.
+type expiringAttachment struct {
+	shard.Attachment
+	clusterTime *atomic.Int64
+}
+
+func (a expiringAttachment) GetClusterTime() fleet.Time { return fleet.Time(a.clusterTime.Load()) }
+
+func (a expiringAttachment) GetStatus() (shard.Status, <-chan struct{}) {
+	status, changed := a.Attachment.GetStatus()
+	status.ReadDeadline = custody.DeadlineMark{End: 5, Deadline: 2}
+	return status, changed
+}
+
+func TestGatewayTransmitsNoOverdueBytesWithoutACut(t *testing.T) {
+	f, clusterTime := startSpaceSegment(t, shardtest.NewRecords()), &atomic.Int64{}
+	clusterTime.Store(2)
+	f.startPayload()
+	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], wrappingService{f.Ground, func(inner shard.Attachment) shard.Attachment {
+		return expiringAttachment{inner, clusterTime}
+	}})
+	f.startEngineer()
+	f.connectPair()
+	listener := requireValue(f.engineer.ListenTCP(alertService.Port()))
+	sendAndClose(f.dialFrom(f.payload, alertService), []byte("alarm"))
+	client := f.acceptFrom(listener)
+	_ = client.SetReadDeadline(time.Now().Add(time.Second))
+	if count, err := client.Read(make([]byte, 5)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the device read %d overdue bytes with the error %v, expected a timeout", count, err)
+	}
+	clusterTime.Store(1) // After a backward correction, the bytes are in time again.
+	_ = client.SetReadDeadline(time.Now().Add(time.Minute))
+	f.expectBytes(client, []byte("alarm"))
+}

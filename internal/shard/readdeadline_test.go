@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+// receiveMarkedChunk returns the mark of one more chunk, whose deadline is after remainingLifetime.
+func (d *download) receiveMarkedChunk(remainingLifetime time.Duration) custody.DeadlineMark {
+	mark := custody.DeadlineMark{End: d.receivedBytes + testChunkBytes, Deadline: d.host.config.Clock.Now().Add(remainingLifetime)}
+	d.getLeader().store.SaveDeadlines(d.handle.info.ID.Number, []custody.DeadlineMark{mark})
+	d.receiveChunks(1)
+	return mark
+}
+
+func TestBytesThatArriveOverdueAreNeverReadable(t *testing.T) {
+	for name, connection := range map[string][]byte{"passed through": {1}, "stored": nil} {
+		d := startDownload(t, connection)
+		d.handle.Subscribe(func() {
+			if status, _ := d.handle.GetStatus(); status.Readable > 0 && !status.IsReadPostponed && !status.IsReadCut {
+				t.Errorf("%s: overdue bytes are readable in the status %+v", name, status)
+			}
+		})
+		d.receiveMarkedChunk(-time.Minute)
+		if d.scheduler.RunFor(2 * bufferTimeout); !d.handle.status.IsReadCut {
+			t.Errorf("%s: the status is %+v, expected a cut", name, d.handle.status)
+		}
+	}
+}
+
+func TestStatusHasTheDeadlineOfTheLastReadableByte(t *testing.T) {
+	d := startDownload(t, []byte{1})
+	for _, lifetime := range []time.Duration{time.Minute, 2 * time.Minute} {
+		if expected := d.receiveMarkedChunk(lifetime); d.handle.status.ReadDeadline != expected || d.handle.status.IsReadPostponed {
+			t.Errorf("the status is %+v, expected readable bytes with the deadline %+v", d.handle.status, expected)
+		}
+	}
+}
+
+func TestStatusOfAnEarlierReleaseHasNoReadDeadline(t *testing.T) {
+	expected, actual := Status{Readable: 7}, streamReply{}
+	encoded := (&streamReply{Status: &expected}).AppendFields(nil)
+	reader := wire.NewUnversionedReader(encoded[:len(encoded)-len(expected.appendTrailer(nil))])
+	if actual.ReadFields(&reader); reader.HasFailed() || *actual.Status != expected {
+		t.Errorf("decoded %+v, expected %+v without a failure", actual.Status, expected)
+	}
+}
