@@ -21,6 +21,7 @@ func (f *auditFixture) checkRecord() {
 	defer f.record.mutex.Unlock()
 	f.record.attachEvents(events)
 	f.record.markUnknownAges()
+	f.record.markLateTrickles()
 	f.record.markStateLosses()
 	f.record.markEmptyConnections()
 	encoded, err := json.Marshal(&f.record)
@@ -144,16 +145,49 @@ func (r *auditRecord) markUnknownAges() {
 	for spacecraft, restartTimes := range r.RestartTimes {
 		var startTime time.Time
 		for _, endTime := range restartTimes {
-			isWithinProcess := func(instant time.Time) bool { return instant.After(startTime) && instant.Before(endTime) }
-			hadClock := slices.ContainsFunc(r.Flows, func(flow *auditFlow) bool {
-				return flow.getSpacecraft() == spacecraft && len(flow.Receptions) > 0 && isWithinProcess(flow.StartTime) && isWithinProcess(flow.Receptions[0].FirstByteTime)
-			})
+			hadClock := r.hasPassBetween(spacecraft, startTime, endTime)
 			for _, flow := range r.Flows {
 				flow.HasUnknownAge = flow.HasUnknownAge || !hadClock && flow.Source.Spacecraft == spacecraft && flow.SavedTime.After(startTime) && flow.StartTime.Before(endTime)
 			}
 			startTime = endTime
 		}
 	}
+}
+
+// hasPassBetween reports whether a flow of spacecraft both started and arrived between startTime and endTime.
+func (r *auditRecord) hasPassBetween(spacecraft string, startTime, endTime time.Time) bool {
+	isBetween := func(instant time.Time) bool { return instant.After(startTime) && instant.Before(endTime) }
+	return slices.ContainsFunc(r.Flows, func(flow *auditFlow) bool {
+		return flow.getSpacecraft() == spacecraft && len(flow.Receptions) > 0 && isBetween(flow.StartTime) && isBetween(flow.Receptions[0].FirstByteTime)
+	})
+}
+
+// markLateTrickles finds the incomplete uploads whose late bytes arrived one in 20 s, between a restart of the spacecraft and its next pass.
+// Such a spacecraft cannot know its downtime, and must keep the server from timing out.
+func (r *auditRecord) markLateTrickles() {
+	const schedulingTolerance, trickleInterval = 3 * time.Second, 20 * time.Second
+	for _, flow := range r.Flows {
+		if flow.Lifetime == 0 || flow.isFromPayload() || len(flow.Receptions) != 1 {
+			continue
+		}
+		received, deadline, restartTimes := flow.Receptions[0], flow.getDeliveryDeadline(), r.RestartTimes[flow.getSpacecraft()]
+		isTrickle := len(received.SingleByteTimes) > 0 && received.LastBlockTime.Before(deadline) && received.ByteCount < flow.RequestBytes
+		previousTime := received.LastBlockTime
+		for _, byteTime := range received.SingleByteTimes {
+			if restartCount, _ := slices.BinarySearchFunc(restartTimes, byteTime, time.Time.Compare); isTrickle && !byteTime.Before(deadline) {
+				isTrickle = restartCount > 0 && !r.hasPassBetween(flow.getSpacecraft(), restartTimes[restartCount-1], byteTime.Add(-schedulingTolerance)) &&
+					(previousTime.Before(restartTimes[restartCount-1]) || byteTime.Sub(previousTime) > trickleInterval-schedulingTolerance)
+			}
+			previousTime = byteTime
+		}
+		flow.IsTrickledLate = isTrickle && !received.LastByteTime.Before(deadline)
+	}
+}
+
+func (f *auditFlow) getDeliveryDeadline() time.Time {
+	// Merging extends a lifetime by 2 s. The rest is for the receiver's scheduling.
+	const deadlineTolerance = 5 * time.Second
+	return f.SavedTime.Add(f.Lifetime + deadlineTolerance)
 }
 
 func (f *auditFlow) listEvents(kinds ...string) []api.Event {
@@ -219,8 +253,6 @@ func (f *auditFlow) listViolations() (violations []string) {
 }
 
 func (f *auditFlow) checkOutcome(received *auditReception, require func(isKept bool, violation string)) {
-	// Merging extends a lifetime by 2 s. The rest is for the receiver's scheduling.
-	const deadlineTolerance = 5 * time.Second
 	canFail, canBeCancelled := f.MayHaveLostState, f.CancelDelay > 0 || f.Label == auditCancelledLabel
 	canLoseDisk := canFail && f.getSpacecraft() == auditDiskLossSpacecraft && *auditUpgrade == ""
 	// The switch below checks the cause of each of these outcomes. `unconfirmed` precedes a cut that came too late.
@@ -233,8 +265,8 @@ func (f *auditFlow) checkOutcome(received *auditReception, require func(isKept b
 		require(f.IsAborted || isReplyCut || f.ReplyBytes == 0 || f.Reply != nil && f.Reply.HasFIN, "P1: the reply is incomplete")
 	}
 	if f.Lifetime > 0 && !f.SavedTime.IsZero() && !f.HasUnknownAge {
-		require(received.FirstByteTime.Before(f.SavedTime.Add(f.Lifetime+deadlineTolerance)), "P5: delivered after its deadline")
-		require(received.LastByteTime.Before(f.SavedTime.Add(f.Lifetime+deadlineTolerance)), "P5: the last byte was delivered after its deadline")
+		require(received.FirstByteTime.Before(f.getDeliveryDeadline()), "P5: delivered after its deadline")
+		require(received.LastByteTime.Before(f.getDeliveryDeadline()) || f.IsTrickledLate, "P5: the last byte was delivered after its deadline")
 	}
 	if result := f.Cancellation; result != nil && result.State == api.StateCancelled {
 		require(uint64(received.ByteCount) <= result.DeliveredBytes+result.InDoubtBytes, "P5: delivered after a confirmed cancellation")

@@ -49,6 +49,7 @@ type auditFlow struct {
 	MayHaveLostState   bool     // A fault of auditRecord.StateLosses can have affected it.
 	IsRefused, IsEnded bool
 	HasUnknownAge      bool      // No clock on board can tell when it was saved.
+	IsTrickledLate     bool      // Its only late bytes are the trickle of a spacecraft without a clock.
 	HasEmptyConnection bool      // It is in auditRecord.EmptyConnections.
 	CancelTime         time.Time // When its cancellation was requested.
 	Cancellation       *api.Stream
@@ -59,11 +60,14 @@ type auditFlow struct {
 
 // auditReception is what one socket, or one read of a reply, returned.
 type auditReception struct {
-	Receiver, Sender  netip.Addr
-	AcceptIndex       int
-	AcceptTime        time.Time
-	FirstByteTime     time.Time
-	LastByteTime      time.Time
+	Receiver, Sender netip.Addr
+	AcceptIndex      int
+	AcceptTime       time.Time
+	FirstByteTime    time.Time
+	LastByteTime     time.Time
+	// SingleByteTimes has the final reads of one byte each, and LastBlockTime the read before them.
+	SingleByteTimes   []time.Time
+	LastBlockTime     time.Time
 	ByteCount         int
 	IsCorrupt, HasFIN bool
 	Error             string
@@ -150,20 +154,26 @@ func readReception(source io.Reader, generateExpected func() []byte) *auditRecep
 	reader := &timedReader{source: source}
 	actual, err := io.ReadAll(reader)
 	reception := buildReception(actual, generateExpected(), err)
-	reception.LastByteTime = reader.lastByteTime
+	reception.LastByteTime, reception.LastBlockTime, reception.SingleByteTimes = reader.lastByteTime, reader.lastBlockTime, reader.singleByteTimes
 	return reception
 }
 
 // timedReader records when source last returned a byte.
 type timedReader struct {
-	source       io.Reader
-	lastByteTime time.Time
+	source                      io.Reader
+	lastByteTime, lastBlockTime time.Time
+	singleByteTimes             []time.Time
 }
 
 func (r *timedReader) Read(buffer []byte) (int, error) {
 	length, err := r.source.Read(buffer)
 	if length > 0 {
 		r.lastByteTime = time.Now()
+	}
+	if length == 1 {
+		r.singleByteTimes = append(r.singleByteTimes, r.lastByteTime)
+	} else if length > 1 {
+		r.lastBlockTime, r.singleByteTimes = r.lastByteTime, nil
 	}
 	return length, err
 }

@@ -97,3 +97,32 @@ func TestOnlyAnEarlierCancellationExplainsOvertaking(t *testing.T) {
 		}
 	}
 }
+
+// TestOnlyATrickleWithoutAClockMayBeLate has a deadline at 25 s, restarts at 40 and 45 s, and a pass at 110 s.
+func TestOnlyATrickleWithoutAClockMayBeLate(t *testing.T) {
+	for name, test := range map[string]struct {
+		blockSeconds, requestBytes int
+		byteSeconds                []int
+		isAllowed                  bool
+	}{
+		"trickle":            {10, 100, []int{41, 46, 66}, true},
+		"before the restart": {10, 100, []int{35, 41}, false},
+		"too frequent":       {10, 100, []int{46, 50}, false},
+		"after a pass":       {10, 100, []int{120}, false},
+		"late block":         {41, 100, []int{46}, false},
+		"complete request":   {10, 10, []int{41}, false},
+	} {
+		flow := buildDeliveredFlow(10)
+		received := flow.Receptions[0]
+		flow.Lifetime, flow.RequestBytes, received.LastBlockTime = 15*time.Second, test.requestBytes, getAuditTime(test.blockSeconds)
+		for _, seconds := range test.byteSeconds {
+			received.LastByteTime, received.SingleByteTimes = getAuditTime(seconds), append(received.SingleByteTimes, getAuditTime(seconds))
+		}
+		record := &auditRecord{
+			Flows: []*auditFlow{flow, buildDeliveredFlow(110)}, RestartTimes: map[string][]time.Time{auditDiskLossSpacecraft: {getAuditTime(40), getAuditTime(45)}},
+		}
+		if record.markLateTrickles(); flow.IsTrickledLate != test.isAllowed {
+			t.Errorf("%s: IsTrickledLate is %t, expected %t", name, flow.IsTrickledLate, test.isAllowed)
+		}
+	}
+}

@@ -102,7 +102,7 @@ func (f *auditFixture) serveConnection(host *auditHost, connection *net.TCPConn,
 	result := readReception(io.MultiReader(bytes.NewReader(header), connection), flow.generateRequest)
 	f.record.applyUpdate(func() {
 		reception.ByteCount, reception.IsCorrupt, reception.HasFIN, reception.Error = result.ByteCount, result.IsCorrupt, result.HasFIN, result.Error
-		reception.LastByteTime = result.LastByteTime
+		reception.LastByteTime, reception.LastBlockTime, reception.SingleByteTimes = result.LastByteTime, result.LastBlockTime, result.SingleByteTimes
 	})
 	if result.HasFIN {
 		_, _ = connection.Write(flow.generateReply()) // The sender records what arrives.
