@@ -186,12 +186,13 @@ func (h *Host) PrepareShutdown(spacecraft fleet.SpacecraftID, done func()) {
 		q.store.lockDatagrams(done)
 	} else {
 		q.store.sealDatagrams()
-		q.side.(*onboardSide).locks.proposeFinalLocks(done)
+		q.side.(*onboardSide).locks.proposeFinalLocks(q.store.hasHadSession, done)
 	}
 }
 
-func (l *connectLocker) proposeFinalLocks(done func()) {
+// proposeFinalLocks needs hasHadSession because a session can carry streams before it has set the clock.
+func (l *connectLocker) proposeFinalLocks(hasHadSession bool, done func()) {
 	l.isFinal = true
 	config := &l.host.config
-	l.proposeLocks(&custody.UpdateLocks{IsFinal: true, Shutdown: l.queue.BuildShutdown(config.BootID, config.Clock.Now() != 0)}, done)
+	l.proposeLocks(&custody.UpdateLocks{IsFinal: true, Shutdown: l.queue.BuildShutdown(config.BootID, hasHadSession || config.Clock.Now() != 0)}, done)
 }

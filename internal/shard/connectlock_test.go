@@ -86,3 +86,20 @@ func TestP5ConnectLockEndsBeforeTheDeadline(t *testing.T) {
 		t.Errorf("the lock is %+v at %s, expected one whose time has passed", f.getLock(), f.getTime())
 	}
 }
+
+func TestShutdownIsRecordedAfterASessionWithoutAClock(t *testing.T) {
+	for _, hasSession := range []bool{false, true} {
+		l := startLocalLeader(1, nil, func(config *Config) {
+			config.GetEarliestTime = func() fleet.Time { return 0 }
+			config.Clock = fleet.ClockFunc(config.GetEarliestTime)
+		})
+		if hasSession {
+			l.group.store.StartSession(custody.PeerBoot{})
+		}
+		l.PrepareShutdown(1, func() {})
+		l.RunFor(time.Second)
+		if lock := l.findQueueLeader(1).queue.BuildUnknownReport(2).ConnectLock; lock.IsFinal != hasSession {
+			t.Errorf("the lock of an unknown stream is %+v, expected IsFinal %t", lock, hasSession)
+		}
+	}
+}

@@ -23,8 +23,9 @@ type linkStore struct {
 	*datagramStore
 	*receiver
 
-	peer     custody.PeerBoot
-	downlink sharedDownlink
+	peer          custody.PeerBoot
+	hasHadSession bool
+	downlink      sharedDownlink
 	// unknown has the latest streams that only the peer knows. They stay until
 	// they are displaced, because the report may have to wait for the next pass.
 	unknown         recentSet
@@ -52,6 +53,7 @@ func (s *linkStore) reportUnknown(number uint64) {
 }
 
 func (s *linkStore) StartSession(peer custody.PeerBoot) {
+	s.hasHadSession = true
 	s.flushBuffers()
 	s.bulk.proposeAll()      // The reports of a new boot must be compared with all bytes of the previous one.
 	clear(s.requestedLimits) // A release that is still being committed may predate this boot.
