@@ -1,0 +1,24 @@
+# audit-2: a gateway delivered a payload's bytes after their deadline
+
+**Found by** `TestAuditOfPromises` with seed 42 and a duration of 4 minutes, once it checked the last byte ([old-53](old-53.md)). 733a6d77 fails that run with two such flows too.
+
+**Symptom.** Bytes with a lifetime of 15 s reached the device 5.7 and 8.5 s late. The outcomes were true: `delivered`, and `expired` with those bytes in doubt.
+
+**Cause.** Only a committed cut stopped a delivery. The record's times suggest one path for each flow, and tests reproduce both:
+1. The edge did not know the deadline. While its shard had no leader, its TCP kept transmitting.
+2. The leader made overdue bytes readable at once, but proposes their cut only after 200 ms. They arrived from a restarted spacecraft, which has no clock until the pass begins.
+
+**Fix.** The status carries the deadline of the last readable byte. After it, the connection sends only probes, whose answer still shows what arrived in time.
+The edge never cuts the stream itself, so that one decision stays in the log. The leader postpones overdue bytes on the ground and on board, as it did only after a spacecraft's restart.
+
+With separate processes, a device's packets were dropped, and the gateways were partitioned until after the deadline. 733a6d77 delivered bytes 7 s late. Now the device gets none, and with a longer lifetime it gets them.
+Two scripts for the second path, with a restart of the spacecraft or of all gateways, did not hit its 200 ms on 733a6d77.
+
+**Test.** `TestGatewayTransmitsNoOverdueBytesWithoutACut`, `TestExpiredBytesAreReplacedByProbes`, `TestStatusHasTheDeadlineOfTheLastReadableByte`, `TestBytesThatArriveOverdueAreNeverReadable`.
+
+**Cost.** Two integers at the end of a status message, which earlier releases skip.
+
+**What remains.** Without a leader, earlier bytes have the deadline of the last one that the edge knows. A reply that is read through the API stays readable until its cut is committed.
+
+**The audit's other six flows** were uploads that got one byte of their trickle after a restart. No spacecraft without a clock can tell that such a byte is late, and withholding it fails uploads that are in time ([recheck-2](recheck-2.md)).
+The guarantees allow it, so the audit's rule was wrong. It now accepts exactly that trickle (`TestOnlyATrickleWithoutAClockMayBeLate`).
