@@ -290,7 +290,7 @@ func (s *stager) mayGoLive() bool {
 	isAwaitingAnswer := !s.ground.peer.HasCounter && s.contact.Rates.IsTwoWay() && !s.status.Hop.IsAnswered
 	// No handshake can finish without a downlink, and a permit needs only the boot that an earlier leader has committed.
 	isAwaitingHandshake := s.ground.needsHandshake() && (!s.isUnanswerable || s.ground.channel != nil || s.ground.isPreloading() || s.ground.isRefused())
-	return s.contact.IsLocked && !isAwaitingAnswer && (!s.isRestartSuspected || s.isUnanswerable) && !isAwaitingHandshake &&
+	return s.contact.IsLocked && s.contact.Rates.Send > 0 && !isAwaitingAnswer && (!s.isRestartSuspected || s.isUnanswerable) && !isAwaitingHandshake &&
 		s.contact.End.Sub(s.ground.config.Clock.Now()) > s.contact.RoundTrip+endingTime
 }
 
