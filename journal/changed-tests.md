@@ -95,6 +95,24 @@ The same model read these changes, whose authors' reasons are below. It did not 
 | The other scripts and cases that were removed | Each bug's journal file names a Go test instead |
 | custody/estimate_test.go, custody/peerdeadline_test.go, shard/estimates_test.go | No assertion changed |
 
+## The checkers from da43207d to af1c99bc
+
+Another model, which wrote none of them, read these changes of [old-53](bugs/old-53.md). Each rule still rejects all that it rejected before. It did not run the benchmark or the interface test.
+
+| Rule | Can it fail by chance? |
+|---|---|
+| E2, in the benchmark | Only if the machine itself drops a datagram before the gateway on a path without configured loss. The earlier rule assumed that too, but only in gaps. The new tally has no upper bound, and that of `datagram_expired` keeps its own |
+| E9, in the simulator | No: a run is deterministic, and one with the real edge sends no such datagrams. It compares totals for each spacecraft, so an `outcome_unknown` for a datagram that arrived can hide a missing event |
+| E20, in the interface test | No more than before: a RST leaves `tcpsplice`'s unread bytes readable. A receiver that lags by over 1 s failed the earlier rule too |
+| E23, in the benchmark | No more than before: it adds only a write that is dated after LOS and whose pause began over 2 s after it, which was a violation without that pause |
+| The audit's single dial | Only if a SYN stays unanswered for the kernel's whole timeout, which exceeds the default run's faults |
+
+## Awaiting a second reader
+
+| Test | Change | Reason |
+|---|---|---|
+| `TestAuditOfPromises` | An incomplete upload may get late single bytes, one at a spacecraft's restart and then one in 20 s, until its next pass | Weaker by that trickle alone, which the guarantees allow: [audit-2](bugs/audit-2.md) |
+
 ## Reproduction scripts that a fix made impossible
 
 | Script | Change | Verdict |

@@ -45,7 +45,7 @@ Three other runs failed:
 - In the audit's seed 42, of 4 minutes, a stream was overtaken while a cancellation came too late. The released guarantees allow that, and the audit's rule of order did not.
   It now accepts an overtaken stream only if its cancellation was requested before the first later one was accepted (`TestOnlyAnEarlierCancellationExplainsOvertaking`).
 
-**Open: the rule of E14 fails in a long audit.** `go test ./test -run TestAuditOfPromises -audit.duration 4m -audit.seed 42` reported a late last byte in both of two runs, for 4 and 8 of about 11,000 flows. Seeds 2 and 3 passed. In the second run:
-- Six were uploads whose last byte arrived within 1 s of a spacecraft's restart, 5.8 to 8.2 s late. That is the trickle without a clock ([recheck-2](recheck-2.md)), which the guarantees allow and the rule does not.
+**The rule of E14 failed in a long audit.** `go test ./test -run TestAuditOfPromises -audit.duration 4m -audit.seed 42` reported a late last byte in both of two runs, for 4 and 8 of about 11,000 flows. Seeds 2 and 3 passed. In the second run:
+- Six were uploads whose last byte arrived within 1 s of a spacecraft's restart, 5.8 to 8.2 s late. That is the trickle without a clock ([recheck-2](recheck-2.md)), which the guarantees allow and the rule did not.
 - Two were payloads' streams whose last byte reached the device 5.7 and 8.5 s late, around a partition or an outage of a gateway. One ended `delivered`, and the other `expired` with those bytes in doubt.
-  The cause is not established. TCP may have retransmitted bytes that were first sent in time.
+  [audit-2](audit-2.md) has the causes and the fix.
