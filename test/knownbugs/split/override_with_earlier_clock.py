@@ -45,6 +45,9 @@ def run(d):
     stream_ids = [send_command(d, b"command") for _ in range(5)]
     start_gateway(d, "gateway-3", 0)
     time.sleep(25)
+    if any(problem["code"] == "restore_replaying" for problem in d.list_problems()):  # The stopped station cannot report.
+        d.run_command("cluster", "stop-replay")
+        d.run_command("cluster", "resume-access")
     states = [describe_stream(d, stream_id)["state"] for stream_id in stream_ids]
     return set(states) != {"queued"}, f"the 5 saved commands are {sorted(set(states))}"
 
