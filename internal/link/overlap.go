@@ -44,16 +44,12 @@ func (d *stallDetector) setPaused(now time.Duration, isPaused bool) {
 }
 
 // selectFasterOneWay returns the preferred route's stager if that has no downlink and is faster than all two-way routes, or else nil.
-// A drained station competes only with another drained one.
 func (g *Ground) selectFasterOneWay(now time.Duration) *stager {
-	var twoWayRate, competingRate airtime.Rate
+	var twoWayRate airtime.Rate
 	isAnswered := false
 	for _, s := range g.stagers {
 		if s.contact.IsLocked && s.contact.Rates.IsTwoWay() {
 			twoWayRate = max(twoWayRate, s.contact.Rates.Send)
-			if !s.contact.IsDraining || g.stagers[0].contact.IsDraining {
-				competingRate = max(competingRate, s.contact.Rates.Send)
-			}
 			isAnswered = isAnswered || s.status.Hop.IsAnswered && !s.isRestartSuspected
 		}
 	}
@@ -69,7 +65,7 @@ func (g *Ground) selectFasterOneWay(now time.Duration) *stager {
 		return nil
 	}
 	s := g.stagers[0]
-	if !s.contact.IsConnected || s.isOutOfSync || s.isRestartSuspected || s.contact.Rates.IsTwoWay() || !fleet.IsOneWayUplinkFaster(uint64(s.contact.Rates.Send), uint64(competingRate)) {
+	if !s.contact.IsConnected || s.isOutOfSync || s.isRestartSuspected || !fleet.IsOneWayUplinkFaster(uint64(s.contact.Rates.Send), uint64(twoWayRate)) {
 		return nil
 	}
 	if s.detectStall(now) {

@@ -55,8 +55,6 @@ type Contact struct {
 	IsUplinkOnly, HasStarted bool
 	// RemainingOneWayBytes is the planned volume from now until its End, after parity. It is 0 unless both of those are true.
 	RemainingOneWayBytes uint64
-	// IsDraining says that the operator is moving traffic off its station.
-	IsDraining bool
 	// IsOverlapping says that another contact is in progress at its AOS.
 	IsOverlapping bool
 	// Listeners and RepeatWindows are as in spool.Update.

@@ -231,9 +231,6 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 		ID: planned.ID, Station: planned.Station, End: planned.End,
 		IsConnected: path.IsConnected, RoundTrip: path.RoundTrip, QueuedBytes: path.QueuedBytes[transport.ClassUplink],
 	}
-	if station := l.config.Control.GetRegistry().GetStation(planned.Station); station != nil {
-		contact.IsDraining = station.IsDraining
-	}
 	for _, rate := range planned.Rates {
 		contact.Rates.Send = max(contact.Rates.Send, airtime.Rate(rate.UplinkBPS))
 	}
