@@ -1,5 +1,10 @@
 package custody
 
+import (
+	"cmp"
+	"math"
+)
+
 // This file lets waiting datagrams survive the restart of a spacecraft that has no rollback counter.
 //
 // A boot seals its datagrams after its last removal, with the ID of the latest boot of this disk that had a session. A later boot
@@ -21,6 +26,8 @@ type DatagramSeal struct {
 	IsOpen bool `cbor:",omitempty"`
 	// MaxUnlockCount is how far the ground's KnownBoot.PreviousID may exceed BootID.
 	MaxUnlockCount uint64 `cbor:",omitempty"`
+	// MaxCheckedIndex, unless 0, is the Index of the last save that was applied before an open seal was built. Later saves do not conflict with it.
+	MaxCheckedIndex uint64 `cbor:",omitempty"`
 }
 
 // DatagramUnlock invalidates the open seals that boot BootID made before its unlock number Count.
@@ -35,7 +42,7 @@ func (t *transaction) saveDatagramUnlock(unlock DatagramUnlock) {
 // HasDatagrams reports whether any datagram waits.
 func (q *Queue) HasDatagrams() bool { return len(q.datagrams) > 0 }
 
-// BuildOpenDatagramSeal returns a seal that fails with FailureConflict if a save or removal precedes its application.
+// BuildOpenDatagramSeal returns a seal that fails with FailureConflict if a removal, or without MaxCheckedIndex a save, precedes its application.
 // unlockID is the boot's ID plus its count of unlocks.
 func (q *Queue) BuildOpenDatagramSeal(unlockID, groundEpoch uint64) *DatagramSeal {
 	seal := &DatagramSeal{BootID: unlockID, GroundEpoch: groundEpoch, IsOpen: true}
@@ -45,7 +52,7 @@ func (q *Queue) BuildOpenDatagramSeal(unlockID, groundEpoch uint64) *DatagramSea
 
 func (t *transaction) sealDatagrams(seal DatagramSeal) {
 	if seal.IsOpen {
-		if lastIndex, indexSum := t.queue.summarizeDatagrams(); seal.LastIndex != lastIndex || seal.IndexSum != indexSum {
+		if lastIndex, indexSum := t.queue.summarizeDatagramsThrough(cmp.Or(seal.MaxCheckedIndex, math.MaxUint64)); seal.LastIndex != lastIndex || seal.IndexSum != indexSum {
 			t.result.Failure = FailureConflict
 			return
 		}
@@ -85,8 +92,12 @@ func (m *Machine) BuildDatagramSeal(queue *Queue, own PeerBoot) *DatagramSeal {
 }
 
 func (q *Queue) summarizeDatagrams() (lastIndex, indexSum uint64) {
+	return q.summarizeDatagramsThrough(math.MaxUint64)
+}
+
+func (q *Queue) summarizeDatagramsThrough(maxIndex uint64) (lastIndex, indexSum uint64) {
 	for _, datagrams := range q.datagrams {
-		for index := range datagrams {
+		for index := 0; index < len(datagrams) && datagrams[index].Index <= maxIndex; index++ {
 			lastIndex, indexSum = max(lastIndex, datagrams[index].Index), indexSum+datagrams[index].Index
 		}
 	}

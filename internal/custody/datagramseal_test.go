@@ -169,3 +169,17 @@ func TestP4OpenSealFailsInALogThatLacksARemoval(t *testing.T) {
 		t.Errorf("the next boot may send %d datagrams, expected 0", count)
 	}
 }
+
+func TestP4OpenSealChecksRemovalsThroughMaxCheckedIndex(t *testing.T) {
+	first, _ := startFirstBoot(t)
+	seal := first.GetQueue(1).BuildOpenDatagramSeal(first.own.ID, 1)
+	first.saveDatagram(sealTestTime)
+	seal.MaxCheckedIndex, _ = first.GetQueue(1).summarizeDatagrams()
+	if failure := first.applyCommand(Command{SealDatagrams: seal}, 0).Failure; failure != FailureConflict {
+		t.Errorf("in a log that lacks a removal, the seal's failure is %v, expected FailureConflict", failure)
+	}
+	seal.MaxCheckedIndex = seal.LastIndex
+	if first.applyCommand(Command{SealDatagrams: seal}, 0); !first.HasDatagramSeal() {
+		t.Error("a save above MaxCheckedIndex prevented the seal")
+	}
+}

@@ -38,7 +38,7 @@ type takenDatagrams struct {
 
 // ListDatagrams implements link.Store.
 func (d *datagramStore) ListDatagrams() []custody.DatagramBacklog {
-	if d.host.isDraining.Load() || d.host.groundUnlocks.isLocked || d.isResuming || d.shard.machine.HasSealedDatagrams(d.queue) {
+	if d.host.isDraining.Load() || d.host.groundUnlocks.isLocked() || d.isResuming || d.shard.machine.HasSealedDatagrams(d.queue) {
 		return nil
 	}
 	backlog := d.queue.ListDatagramBacklog()
@@ -69,7 +69,7 @@ func (d *datagramStore) TakeDatagrams(customer fleet.CustomerID, priority fleet.
 		indexes, byteCount = append(indexes, datagram.Index), byteCount+datagram.Length
 		selected = append(selected, datagram)
 	}
-	if len(indexes) == 0 || d.host.groundUnlocks.isLocked {
+	if len(indexes) == 0 || d.host.groundUnlocks.isLocked() {
 		d.host.config.Loop.Post(func() { done(nil) })
 		return
 	}

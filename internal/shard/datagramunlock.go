@@ -13,18 +13,24 @@ var _ link.UnlockStore = (*linkStore)(nil)
 
 // groundUnlocks is the state of one boot.
 type groundUnlocks struct {
-	// count is that of the unlocks that the ground has confirmed. The first shows that it implements them, and precedes any lock.
-	count    uint64
-	isLocked bool
+	// count is that of the unlocks that the ground has confirmed. The first of an epoch shows that it implements them, and precedes any lock.
+	count uint64
+	// unlockEpoch and sessionEpoch are the PeerBoot.GroundEpoch of the last unlock, which its seal has too, and of the last session.
+	unlockEpoch, sessionEpoch uint64
+	// isSealed says that an open seal was proposed after the last unlock.
+	isSealed bool
 }
+
+// isLocked reports whether datagrams need an unlock. The ground of a later epoch can neither validate nor invalidate the seal.
+func (u groundUnlocks) isLocked() bool { return u.isSealed && u.sessionEpoch <= u.unlockEpoch }
 
 // GetUnlockRequest implements link.UnlockStore.
 func (s *linkStore) GetUnlockRequest() (unlockID uint64, isRequired bool) {
 	unlocks := s.host.groundUnlocks
-	if !s.mayUnlockOnGround() || unlocks.count > 0 && (!unlocks.isLocked || !s.queue.HasDatagrams()) {
+	if !s.mayUnlockOnGround() || unlocks.count > 0 && unlocks.unlockEpoch == unlocks.sessionEpoch && (!unlocks.isSealed || !s.queue.HasDatagrams()) {
 		return 0, false
 	}
-	return s.host.config.BootID + unlocks.count + 1, unlocks.isLocked
+	return s.host.config.BootID + unlocks.count + 1, unlocks.isLocked()
 }
 
 func (s *linkStore) mayUnlockOnGround() bool {
@@ -36,7 +42,7 @@ func (s *linkStore) ReceiveUnlock(unlockID uint64) (needsEcho bool) {
 	count := unlockID - s.peer.ID
 	if s.host.config.BootID != 0 {
 		if s.mayUnlockOnGround() && count == s.host.groundUnlocks.count+1 {
-			if s.host.groundUnlocks = (groundUnlocks{count: count}); s.sealTimer == nil {
+			if s.host.groundUnlocks = (groundUnlocks{count: count, unlockEpoch: s.peer.GroundEpoch, sessionEpoch: s.peer.GroundEpoch}); s.sealTimer == nil {
 				s.sealTimer = s.loop.NewTimer(s.lockUntilNextUnlock)
 			}
 			if s.sealTimer.Reset(datagramLockDelay); len(s.taken) == 0 && !s.queue.HasDatagrams() {
@@ -73,8 +79,9 @@ func (s *linkStore) lockUntilNextUnlock() {
 			return
 		}
 	}
-	s.host.groundUnlocks.isLocked = true
-	seal := s.queue.BuildOpenDatagramSeal(s.host.config.BootID+s.host.groundUnlocks.count, s.peer.GroundEpoch)
+	s.host.groundUnlocks.isSealed = true
+	seal := s.queue.BuildOpenDatagramSeal(s.host.config.BootID+s.host.groundUnlocks.count, s.host.groundUnlocks.unlockEpoch)
+	seal.MaxCheckedIndex = s.shard.lastDatagramIndex
 	s.proposeCommand(0, custody.Command{SealDatagrams: seal}, nil, func(result *custody.Result) {
 		if result.Failure == custody.FailureConflict {
 			s.sealTimer.Reset(datagramLockDelay)

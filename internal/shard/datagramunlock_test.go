@@ -62,3 +62,75 @@ func TestLockedDatagramsSurviveARestartWithoutACounter(t *testing.T) {
 		}
 	}
 }
+
+// countClassesAfterCrash starts another boot, to which the ground of groundEpoch reports previousID, and returns its count of sendable classes.
+func countClassesAfterCrash(l *localLeader, previousID, groundEpoch uint64) int {
+	l.config.BootID, l.groundUnlocks = 100, groundUnlocks{}
+	l.restartLeadership()
+	l.RunFor(time.Second)
+	store := l.findQueueLeader(1).store
+	store.StartSession(custody.PeerBoot{GroundEpoch: groundEpoch})
+	store.SavePreviousBoot(previousID)
+	l.RunFor(time.Second)
+	return len(store.ListDatagrams())
+}
+
+func TestOpenSealIsCommittedDespiteAConcurrentSave(t *testing.T) {
+	l := startLockedBoot(t)
+	store := l.findQueueLeader(1).store
+	store.ReceiveUnlock(3)
+	save := &custody.SaveDatagram{Incarnation: 1, Counter: 2, Datagram: custody.Datagram{Deadline: 1 << 62}}
+	store.proposeCommand(0, custody.Command{SaveDatagram: save}, make([]byte, 100), nil)
+	store.lockUntilNextUnlock()
+	l.RunFor(time.Second)
+	if count := countClassesAfterCrash(l, 3, 1); count != 1 {
+		t.Errorf("the next boot has %d classes, expected 1", count)
+	}
+}
+
+func TestOpenSealIsRenewedInANewGroundEpoch(t *testing.T) {
+	l := startLocalLeader(1, nil, func(config *Config) { config.GetEarliestTime = config.Clock.Now })
+	store, unlockID := l.findQueueLeader(1).store, uint64(0)
+	for groundEpoch := uint64(1); groundEpoch <= 2; groundEpoch++ {
+		store.StartSession(custody.PeerBoot{GroundEpoch: groundEpoch})
+		if unlockID, _ = store.GetUnlockRequest(); unlockID == 0 {
+			t.Fatalf("GetUnlockRequest = 0 in ground epoch %d, expected a request", groundEpoch)
+		}
+		store.ReceiveUnlock(unlockID)
+		l.RunFor(time.Second)
+	}
+	save := &custody.SaveDatagram{Incarnation: 1, Counter: 1, Datagram: custody.Datagram{Deadline: 1 << 62}}
+	store.proposeCommand(0, custody.Command{SaveDatagram: save}, make([]byte, 100), nil)
+	l.RunFor(time.Second)
+	if count := countClassesAfterCrash(l, unlockID, 2); count != 1 {
+		t.Errorf("the next boot has %d classes, expected 1", count)
+	}
+}
+
+func TestP4DatagramsAreLockedOnlyInTheGroundEpochOfTheirSeal(t *testing.T) {
+	l := startLockedBoot(t)
+	store := l.findQueueLeader(1).store
+	for _, groundEpoch := range []uint64{1, 2, 1, 2} {
+		store.StartSession(custody.PeerBoot{GroundEpoch: groundEpoch})
+		l.RunFor(2 * datagramLockDelay)
+		if isLocked := len(store.ListDatagrams()) == 0; isLocked != (groundEpoch == 1) {
+			t.Fatalf("isLocked = %t in ground epoch %d, for a seal of epoch 1", isLocked, groundEpoch)
+		}
+	}
+	if count := countClassesAfterCrash(l, 2, 2); count != 0 {
+		t.Errorf("the next boot has %d classes, expected 0", count)
+	}
+}
+
+func TestP4NoSealPrecedesTheFirstUnlockOfAGroundEpoch(t *testing.T) {
+	l := startLockedBoot(t)
+	store := l.findQueueLeader(1).store
+	store.ReceiveUnlock(3)
+	store.StartSession(custody.PeerBoot{GroundEpoch: 2})
+	if l.RunFor(2 * datagramLockDelay); len(store.ListDatagrams()) != 1 {
+		t.Errorf("the backlog is %v, expected 1 class", store.ListDatagrams())
+	}
+	if count := countClassesAfterCrash(l, 3, 2); count != 0 {
+		t.Errorf("the next boot has %d classes, expected 0", count)
+	}
+}

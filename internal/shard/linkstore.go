@@ -54,6 +54,7 @@ func (s *linkStore) reportUnknown(number uint64) {
 
 func (s *linkStore) StartSession(peer custody.PeerBoot) {
 	s.hasHadSession = true
+	s.host.groundUnlocks.sessionEpoch = peer.GroundEpoch
 	s.flushBuffers()
 	s.bulk.proposeAll()      // The reports of a new boot must be compared with all bytes of the previous one.
 	clear(s.requestedLimits) // A release that is still being committed may predate this boot.

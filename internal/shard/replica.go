@@ -46,6 +46,9 @@ type replica struct {
 	awaitsQueues bool
 	// barriers is nil unless a barrier of this leadership is in flight.
 	barriers *barrierQueue
+
+	// lastDatagramIndex is the reference of the last SaveDatagram that this process has applied, or 0.
+	lastDatagramIndex uint64
 }
 
 // NewStateMachine returns the replica of a shard, which replaces any earlier one.
@@ -73,6 +76,9 @@ func (r *replica) Apply(entry replication.Entry) any {
 func (r *replica) applyCommand(reference uint64, command *custody.Command, payloadBytes int, done func(*custody.Result)) {
 	result := &r.result
 	r.machine.ApplyInto(result, reference, command, payloadBytes)
+	if command.SaveDatagram != nil && payloadBytes > 0 {
+		r.lastDatagramIndex = reference
+	}
 	for _, released := range result.FreedPayloads {
 		r.log.FreePayload(released)
 	}
