@@ -1,8 +1,11 @@
-# console-9: a drained two-way station kept the uplink beside an active uplink-only one
+# console-9: a drained two-way station keeps the uplink beside an active uplink-only one
+
+Status: open.
 
 - **Found by:** a model tester of the operator's tools.
-- **Symptom:** For an upload of 2 MB, the drained station sent 2.37 MB on its network interface, and the active one 0.25 MB.
-- **Cause:** The spacecraft selects the two-way station. The ground made that one yield only to a faster uplink-only station, and ignored drains.
-- **Fix:** In that comparison, the rate of a drained station counts only against another drained one. It still carries the downlink and repairs, and resumes if the other's bytes do not arrive.
-- **Test:** `TestDrainedTwoWayStationYieldsToAnUplinkOnlyOneThatIsHeard`. With separate processes, they send 0.35 and 2.60 MB.
-- **Cost:** The uplink has the active station's rate. The upload took 9 s instead of 8, and 37 s when the active station lost its frames.
+- **Symptom:** For an upload of 2 MB, the drained station sends 2.37 MB on its network interface, and the active one 0.25 MB.
+- **Cause:** The spacecraft selects the two-way station. The ground makes that one yield only to a faster uplink-only station, and ignores drains.
+- **Failed attempt:** In that comparison, the rate of a drained station counted only against another drained one. The stations then sent 0.35 and 2.60 MB.
+  But admission and estimates still used the drained station's rate, so an admitted upload expired beside a slow station ([unlock-1](unlock-1.md)). That is worse, and the change was reverted.
+  A fix needs contact volumes that account for drains, and a rule for what was admitted before the drain.
+- **Test:** `test/knownbugs/passes/drained_station_keeps_uplink.py`, an expected failure.
