@@ -148,3 +148,4 @@ and `late_open_on_open_connection.py` runs with `--refused` ([old-26](bugs/old-2
 |---|---|
 | `TestDeadlinesMoveWithAStepOfClusterTime` | Two rows expected a measured forward step to shorten a lifetime, which is [recover-3](bugs/recover-3.md). A third now expects the minute that a reboot leaves unobserved. All are still exact |
 | `TestCorrectedDeadlineReachesBytesThatWaitOnBoard` | It required the lowered deadline on board, which is [recover-2](bugs/recover-2.md). It now requires that the bytes stay until the corrected deadline, and that the ground's cut then expires them |
+| `TestDrainedTwoWayStationYieldsToAnUplinkOnlyOneThatIsHeard` | Removed with the reverted change that it tested, since it required [unlock-1](bugs/unlock-1.md). `TestDrainedTwoWayStationKeepsItsRateBesideASlowerUplinkOnlyOne` requires the admitted rate instead |
