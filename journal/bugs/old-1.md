@@ -22,3 +22,5 @@ Neither the client nor the takeover considers that. A SYN in the queue gets no e
 **Tests.** `TestInputQueueSharesTurnsAndMemoryBetweenCustomers`, `TestPausedSenderGetsAZeroWindowUntilItsCommit`, `TestSocketIsBackloggedWhileItsReadsStayFull`, `TestSuspensionKeepsAnACKForEachOfThousandsOfConnections`.
 
 **Cost.** While a socket is backlogged, one more copy of each segment, and up to 32 MiB for each of up to four queues.
+
+**Two attempts to show a missed pass.** Under the same load, with three gateways on a core beside four busy processes, a pass of 30 s delivered a whole upload of half its volume, both with and without staging.
