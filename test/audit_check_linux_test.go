@@ -163,9 +163,11 @@ func (r *auditRecord) hasPassBetween(spacecraft string, startTime, endTime time.
 }
 
 // markLateTrickles finds the incomplete uploads whose late bytes arrived one in 20 s, between a restart of the spacecraft and its next pass.
-// Such a spacecraft cannot know its downtime, and must keep the server from timing out.
+// Such a spacecraft cannot know its downtime, and must keep the server from timing out, for at most the flow's Lifetime after its start.
 func (r *auditRecord) markLateTrickles() {
 	const schedulingTolerance, trickleInterval = 3 * time.Second, 20 * time.Second
+	// RestartTimes precede the start of the process, and merging extends a lifetime by 2 s.
+	const startupTolerance = 10 * time.Second
 	for _, flow := range r.Flows {
 		if flow.Lifetime == 0 || flow.isFromPayload() || len(flow.Receptions) != 1 {
 			continue
@@ -176,6 +178,7 @@ func (r *auditRecord) markLateTrickles() {
 		for _, byteTime := range received.SingleByteTimes {
 			if restartCount, _ := slices.BinarySearchFunc(restartTimes, byteTime, time.Time.Compare); isTrickle && !byteTime.Before(deadline) {
 				isTrickle = restartCount > 0 && !r.hasPassBetween(flow.getSpacecraft(), restartTimes[restartCount-1], byteTime.Add(-schedulingTolerance)) &&
+					byteTime.Sub(restartTimes[restartCount-1]) < flow.Lifetime+startupTolerance &&
 					(previousTime.Before(restartTimes[restartCount-1]) || byteTime.Sub(previousTime) > trickleInterval-schedulingTolerance)
 			}
 			previousTime = byteTime

@@ -109,6 +109,7 @@ func TestOnlyATrickleWithoutAClockMayBeLate(t *testing.T) {
 		"before the restart": {10, 100, []int{35, 41}, false},
 		"too frequent":       {10, 100, []int{46, 50}, false},
 		"after a pass":       {10, 100, []int{120}, false},
+		"after the lifetime": {10, 100, []int{46, 66, 86}, false},
 		"late block":         {41, 100, []int{46}, false},
 		"complete request":   {10, 10, []int{41}, false},
 	} {
