@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/clock"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -254,7 +255,7 @@ func (f fault) eraseDisk() {
 				return
 			}
 		}
-		target.disk = vfs.NewMemory()
+		target.disk, target.clockState = vfs.NewMemory(), clock.State{}
 	})
 }
 
