@@ -107,19 +107,14 @@ Another model, which wrote none of them, read these changes of [old-53](bugs/old
 | E23, in the benchmark | No more than before: it adds only a write that is dated after LOS and whose pause began over 2 s after it, which was a violation without that pause |
 | The audit's single dial | Only if a SYN stays unanswered for the kernel's whole timeout, which exceeds the default run's faults |
 
-## Awaiting a second reader
-
-| Test | Change | Reason |
-|---|---|---|
-| `TestAuditOfPromises` | An incomplete upload may get late single bytes, one at a spacecraft's restart and then one in 20 s, until its next pass | Weaker by that trickle alone, which the guarantees allow: [audit-2](bugs/audit-2.md) |
-
 ## Reproduction scripts that a fix made impossible
 
 | Script | Change | Verdict |
 |---|---|---|
 | known19_received_stream_in_doubt.py | The loss starts after the payload's first ACK, since no byte now precedes it | As strict: it still shows the bug on the release |
 | known39_blocked_handshakes.py | The restart follows the first segment after the SYN, not the first byte | As strict: it still shows the bug on the release |
-| cookie_runs_command_twice.py | As the first | It keeps the trigger on today's code, where the 14 bytes end in doubt. It no longer shows the bug on the release, whose first ACK is that of the command; use the original there |
+| cookie_runs_command_twice.py | The loss starts when the command arrives, and must include the RST | As strict: it still shows the bug on the release, in both directions |
+| retry_runs_after_deadline.py, retry_connects_after_deadline.py | See [api-10](bugs/api-10.md) | As strict: both still show the bug on the release |
 | repeated_push_runs_command_twice.py, push_joins_finished_job.py | They accept a refusal, and follow the command that it names | As strict. The second also counts the commands |
 | unit_replaces_other_node.py | It installs the unit with the manual's commands | As strict: the fix is in those commands |
 | grown_cluster_old_machine.py | A variant that also rolls back the generation file, and waits 5 s, not 30 s | The original still runs. The variant also holds with 30 s |
@@ -149,3 +144,23 @@ and `late_open_on_open_connection.py` runs with `--refused` ([old-26](bugs/old-2
 | `TestDeadlinesMoveWithAStepOfClusterTime` | Two rows expected a measured forward step to shorten a lifetime, which is [recover-3](bugs/recover-3.md). A third now expects the minute that a reboot leaves unobserved. All are still exact |
 | `TestCorrectedDeadlineReachesBytesThatWaitOnBoard` | It required the lowered deadline on board, which is [recover-2](bugs/recover-2.md). It now requires that the bytes stay until the corrected deadline, and that the ground's cut then expires them |
 | `TestDrainedTwoWayStationYieldsToAnUplinkOnlyOneThatIsHeard` | Removed with the reverted change that it tested, since it required [unlock-1](bugs/unlock-1.md). `TestDrainedTwoWayStationKeepsItsRateBesideASlowerUplinkOnlyOne` requires the admitted rate instead |
+
+## From 911fba5b to 9f968c7a
+
+These verdicts are model-labelled. That model wrote none of the changes, and read every removed or changed line of the tests, checkers and expected failures. It did not run the expected failures.
+
+| Test | Verdict |
+|---|---|
+| The audit's late trickle ([audit-2](bugs/audit-2.md)) | Weaker than needed, and narrowed. The guarantees allow it for the rest of the lifetime after a start, but the rule allowed it until the next pass. It now ends one lifetime and 10 s after the restart. The new case "after the lifetime" failed before. One run of 4 minutes with seed 42 passed, with five late trickles |
+| The simulator's clock state | Weaker, and restored: a gateway also kept it when its disk was erased, so none returned without it. A rolled-back or damaged disk still keeps the latest state |
+| `TestCorrectedDeadlineReachesBytesThatWaitOnBoard` | Weaker, as the cost of [recover-2](bugs/recover-2.md): the spacecraft need no longer expire the bytes without the ground's cut. The README's `time-2` names that case, but its script shows only the reboot |
+| `TestDeadlinesMoveWithAStepOfClusterTime` | The two forward rows are as strict. "reboot behind, corrected" is exact but weaker: it expects a lifetime that is longer by the unobserved minute, as "backward at a reboot" does. That belongs to the open [time-2](bugs/time-2.md) |
+| The demo, which waits for a first delivery | Weaker: it avoids the trigger of [preload-1](bugs/preload-1.md), which is open and has an expected failure. Its checks are unchanged |
+| custody's golden files | As strict: the removed fields were added after 733a6d77, and no line of that commit's files is removed or changed |
+| bench/check, violations_test.go | Stricter. Only the new tally lacks an upper bound, and the old allowed case is now a planted violation |
+| interfaces_check_test.go, the audit's `runTCPFlow`, `TestNoneOfManyCustomersStarves` | Stricter: one exemption and one retry fewer, and constant shares |
+| clock_test.go, the audit's `hasPassBetween` and `getDeliveryDeadline` | As strict: a fixture's new field, and the same conditions in functions |
+| reboot_fails_saved_stream.py, restart_without_counter_discards_datagrams.py, late_open_on_open_connection.py | The same criteria with harder triggers, which the README's rows describe. The original triggers have Go tests |
+| override_with_earlier_clock.py | The same criterion. It resumes access in order to read the streams |
+| released_spacecraft.py, link_remainders.py | One more case each |
+| `TestDrainedTwoWayStationYieldsToAnUplinkOnlyOneThatIsHeard`, replaced | Weaker: the fix of [console-9](bugs/console-9.md) was undone, and yielding is now its expected failure. The other three cases were removed without need, and are restored |

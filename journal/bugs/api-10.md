@@ -9,3 +9,7 @@
 **Test.** `TestRetryIsNotConnectedAfterTheDeadlineOfItsBytes` (custody).
 
 **Cost.** Command revision 2.
+
+**Adapted script (api-10).** The stream has bytes in doubt, so its retry adds `--in-doubt` where that flag exists. It shows the bug on 73b1aa6, and holds on cfc28778.
+
+**Adapted script (link-4).** A stream whose `--after` was cancelled can no longer be retried, so the first attempt now fails at a closed port, in a longer first pass. It shows the bug on 73b1aa6, and holds on cfc28778.

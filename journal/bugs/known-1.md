@@ -11,3 +11,5 @@ A FIN without bytes is not padded, because Linux would count the padding as unre
 **Test.** `TestLinuxListenerDoesNotAcceptARetransmissionAsANewConnection`, `TestLinuxListenerGetsNoByteBeforeItHasASocket`. Four bursts of 1,000 commands with pauses or loss had no duplicate.
 
 **Cost.** One round trip to the receiver before the first byte. Its TCP must trim overlapping segments, as RFC 9293 requires.
+
+**Adapted script.** No byte now precedes the receiver's first ACK, so the loss starts when the command arrives, and must include the RST. Both directions were run. It shows the bug on 73b1aa6, and holds on cfc28778.

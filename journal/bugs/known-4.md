@@ -9,3 +9,5 @@ A model tester of the known bugs found it; it is also old-39. Three commands wai
 **Test.** `TestRecoveredHandshakeOvertakesALinuxPortThatAcceptsNothing`, `TestHandshakeThatCannotBeRetractedOvertakesALinuxPortThatAcceptsNothing`.
 
 **Cost.** None beyond old-2.
+
+**Adapted script.** The silent port no longer gets a byte, so the restart follows its first segment without SYN. It shows the bug on 73b1aa6, and holds on cfc28778.
