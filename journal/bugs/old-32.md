@@ -15,6 +15,6 @@ Found by a model, in a benchmark with 100,000 open streams.
 The expected failure `old-32` runs `open-streams --scale 10` without a downlink. Its 8 cores also ran the runner and other work.
 
 In the first run, the returning gateway installed 111 snapshots. The next 160 s had 3,269 elections, and the drain finished about 100 of 105,165 streams before the run was stopped.
-In the second, the drain's first minute had 776 elections. With a tenth of the streams it had 4.
+In the second, the drain's first minute had 776 elections. A third had 213, below the script's limit of one for each shard, so the script does not always fail. With a tenth of the streams it had 4.
 
 The cause is not established. Some leaders changed before the kill too, and the drain starts soon after the return, so the lack of CPU time may suffice without snapshots. No further fix was attempted.
