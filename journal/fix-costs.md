@@ -45,11 +45,19 @@ In each run, the standard and the field workload had 16 cores each. All twelve w
 
 Only the memory in the field workload's drain is clearly worse on all three seeds, by 71 to 161 MiB. These runs show no difference in CPU time or mean yield beyond that between seeds.
 
+5bd121dc, which has further fixes of the link, then ran seed 501 once in the same way. Both workloads were valid, without a violation.
+The standard one yielded 0.9814 up and 0.9807 down, and the field one 0.9835 and 0.9647. That standard uplink yield is below all six above; the cause was not traced.
+
+## Real gaps
+
+A load of 201 tasks with real tools crossed gaps of 70 and 150 minutes at 8f2e54ec, and one of 100 minutes at 733a6d77. Each ran once, and no task had a problem.
+
 ## Not measured
 
 - Five more pairs of 120 s runs (022fb56 on seeds 401 to 403, and 73b1aa6 on 402 and 403) hit a timeout of 400 s, and left no report. That timeout was too short: batch 0 took 394 s with its drain.
   The first of them also waited 2,140 s in total for the host's CPUs, and the later ones probably ran beside their predecessors' processes.
-- Two fleets on three gateways, and every other row of [scaling](../docs/scaling.md), were not repeated.
+- The first 120 s of two fleets on three gateways (5bd121dc, one machine) left no report: a timeout of 590 s ended the drain, which had carried 93 GB down, with 154 streams still open.
+- No other row of [scaling](../docs/scaling.md) was repeated.
 
 ## Earlier figures
 
