@@ -102,7 +102,8 @@ func Run(ctx context.Context, config Config) error {
 	config.OutboxSettleTime = cmp.Or(config.OutboxSettleTime, defaultSettleTime)
 	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, codecSlots: make(chan struct{}, maxCodecCount)}
 	a.requestSlots = make(chan struct{}, maxConnectionCount)
-	a.removeTemporaryFiles()
+	unlock := lockPartialDirectory(root, a.removeTemporaryFiles)
+	defer unlock()
 	a.startRun()
 	a.fillReserve()
 	if err := a.acceptConnections(ctx); ctx.Err() == nil {

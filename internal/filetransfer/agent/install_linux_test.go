@@ -101,3 +101,46 @@ func TestStartRemovesOnlyTemporaryFiles(t *testing.T) {
 		}
 	}
 }
+
+// notifyingListener reports each call of Accept, which follows the start of an agent.
+type notifyingListener struct {
+	net.Listener
+	notifyAccept func()
+}
+
+func (l notifyingListener) Accept() (net.Conn, error) {
+	l.notifyAccept()
+	return l.Listener.Accept()
+}
+
+func TestLinuxStartKeepsTemporaryFilesOfARunningAgent(t *testing.T) {
+	directory := t.TempDir()
+	runAgent := func() (stopAgent func()) {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		requireSuccess(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		started, result := make(chan struct{}), make(chan error, 1)
+		config := Config{Directory: directory, Listener: notifyingListener{listener, sync.OnceFunc(func() { close(started) })}}
+		go func() { result <- Run(ctx, config) }()
+		select {
+		case <-started:
+		case err := <-result:
+			t.Fatalf("Run returned %v before its first Accept", err)
+		}
+		return func() {
+			cancel()
+			requireSuccess(t, <-result)
+		}
+	}
+	stopAgent, name := runAgent(), filepath.Join(directory, newVerifiedName())
+	requireSuccess(t, os.WriteFile(name, nil, 0o600))
+	for index := range 2 {
+		stopNextAgent := runAgent()
+		if _, err := os.Stat(name); err != nil {
+			t.Errorf("overlapping start %d removed a temporary file: %v", index, err)
+		}
+		stopAgent()
+		stopAgent = stopNextAgent
+	}
+	stopAgent()
+}
