@@ -129,3 +129,33 @@ func TestImageWithAnUnsupportedXZFilterIsRefused(t *testing.T) {
 		t.Errorf("Pack gave %v, expected an error that names the filter", err)
 	}
 }
+
+func TestUnpackRewritesOnlyDamagedBlobs(t *testing.T) {
+	t.Chdir(t.TempDir())
+	root, err := os.OpenRoot(".")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer root.Close()
+	var packed bytes.Buffer
+	content, _ := buildDockerArchive("layer", "layer")
+	writeErr := root.WriteFile("source", content, 0o600)
+	_, packErr := Pack(&packed, "source")
+	if err := errors.Join(writeErr, packErr, root.WriteFile("packed", packed.Bytes(), 0o600), Unpack(root, ".", "packed", "layout")); err != nil {
+		t.Fatal(err)
+	}
+	blobName := fmt.Sprintf("layout/%s%x", blobDirectory, sha256.Sum256([]byte("layer")))
+	for _, stored := range []string{"layer", "LAYER", "lay", "layers"} {
+		writeErr := root.WriteFile(blobName, []byte(stored), 0o600)
+		before, beforeErr := root.Stat(blobName)
+		unpackErr := Unpack(root, ".", "packed", "layout")
+		after, afterErr := root.Stat(blobName)
+		actual, readErr := root.ReadFile(blobName)
+		if err := errors.Join(writeErr, beforeErr, unpackErr, afterErr, readErr); err != nil {
+			t.Fatal(err)
+		}
+		if isKept := os.SameFile(before, after); string(actual) != "layer" || isKept != (stored == "layer") {
+			t.Errorf("blob %q became %q with isKept = %t, expected the layer, and only an intact blob to be kept", stored, actual, isKept)
+		}
+	}
+}

@@ -50,13 +50,35 @@ func ListEntries(root *os.Root, archiveName string) (map[string]int64, error) {
 	})
 }
 
+// hasDurableBlob reports whether name is a regular file of byteCount bytes whose digest is its base name.
+// It syncs the file and both blob directories, which a killed Unpack may not have done.
+func hasDurableBlob(root *os.Root, name string, byteCount int64) bool {
+	if info, err := root.Lstat(name); err != nil || !info.Mode().IsRegular() || info.Size() != byteCount {
+		return false
+	}
+	file, err := protocol.OpenForReading(root, name)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	if digest, _, err := protocol.CopyWithDigest(io.Discard, file); err != nil || digest.String() != path.Base(name) {
+		return false
+	}
+	directory := path.Dir(name)
+	return errors.Join(file.Sync(), protocol.SyncDirectory(root, directory), protocol.SyncDirectory(root, path.Dir(directory))) == nil
+}
+
 // Unpack replaces the OCI layout in layoutDirectory by an archive that Pack wrote.
 // index.json is the last entry, so the layout has one complete image at any time.
 func Unpack(root *os.Root, temporaryDirectory, archiveName, layoutDirectory string) error {
 	isUnpacked := map[string]bool{}
 	if err := visitEntries(root, archiveName, func(header *tar.Header, content io.Reader) error {
 		isUnpacked[header.Name] = true
-		return protocol.WriteAtomically(root, temporaryDirectory, path.Join(layoutDirectory, header.Name), 0o644, protocol.CopyFrom(content))
+		name := path.Join(layoutDirectory, header.Name)
+		if blobNamePattern.MatchString(header.Name) && hasDurableBlob(root, name, header.Size) { // A rewrite needs space for a second copy.
+			return nil
+		}
+		return protocol.WriteAtomically(root, temporaryDirectory, name, 0o644, protocol.CopyFrom(content))
 	}); err != nil {
 		return err
 	}
