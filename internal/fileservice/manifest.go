@@ -10,17 +10,22 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // maxClockSkew exceeds the difference between the clocks of two gateways.
 const maxClockSkew = time.Second
+
+// maxUnconfirmedCount bounds the list of unconfirmed streams that GetManifest requests.
+const maxUnconfirmedCount = 1000
 
 // listing is an agent's latest answer to protocol.OperationList.
 type listing struct {
@@ -136,6 +141,28 @@ func findPushVersions(transfers []*Transfer, payloadAddress netip.Addr, sizesByJ
 	return versions
 }
 
+// newDoubtChecker returns a function that reports whether a running job of payload may have reached the agent without a receipt.
+// It lists the unconfirmed streams at most once, and queries a job's stream only if that list is truncated.
+func (s *Service) newDoubtChecker(ctx context.Context, payload *fleet.Payload) func(*Transfer) (bool, error) {
+	listUnconfirmed := sync.OnceValues(func() ([]custody.StreamInfo, error) {
+		return s.Shards.ListStreams(ctx, shard.StreamFilter{
+			Customer: payload.Customer, Spacecraft: payload.Spacecraft, State: custody.StateUnconfirmed, IsPending: true, Limit: maxUnconfirmedCount,
+		})
+	})
+	return func(t *Transfer) (bool, error) {
+		if t.IsInDoubt {
+			return true, nil
+		}
+		infos, err := listUnconfirmed()
+		isListed := slices.ContainsFunc(infos, func(info custody.StreamInfo) bool { return info.ID == t.GetStreamID(t.Stream) })
+		if err != nil || isListed || len(infos) < maxUnconfirmedCount {
+			return isListed, err
+		}
+		progress, err := s.GetProgress(ctx, t)
+		return progress.State == api.JobUnconfirmed, err
+	}
+}
+
 // GetManifest returns a payload's files at or below remotePath, which is empty or a result of protocol.CleanPath.
 func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remotePath string) (api.Manifest, error) {
 	_, stored, listingErr := s.loadListing(ctx, custody.RecordScope{Customer: payload.Customer, Spacecraft: payload.Spacecraft}, payload.Address)
@@ -167,13 +194,15 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 			files[name], pushedAt[name] = api.RemoteFile{Path: name, Bytes: byteCount, ModifiedAt: t.EndedAt.ToTime()}, t.Request.Version
 		}
 	}
+	checkDoubt := s.newDoubtChecker(ctx, payload)
 	for _, t := range slices.Backward(transfers) {
 		overlapsPath := t.overlapsPath(remotePath)
-		if t.isRunning() && t.PayloadAddress == payload.Address && t.Request.Operation != protocol.OperationList && t.Request.Version > pushedAt[t.Request.Path] && overlapsPath {
-			if progress, err := s.GetProgress(ctx, t); err != nil {
+		if manifest.Message == "" && t.isRunning() && t.PayloadAddress == payload.Address && t.Request.Operation != protocol.OperationList &&
+			t.Request.Version > pushedAt[t.Request.Path] && overlapsPath {
+			if isInDoubt, err := checkDoubt(t); err != nil {
 				return api.Manifest{}, err
-			} else if t.IsInDoubt || progress.State == api.JobUnconfirmed {
-				manifest.Message = cmp.Or(manifest.Message, fmt.Sprintf("job %s may have changed %s since, but its receipt has not arrived", t.JobID, t.Request.Path))
+			} else if isInDoubt {
+				manifest.Message = fmt.Sprintf("job %s may have changed %s since, but its receipt has not arrived", t.JobID, t.Request.Path)
 			}
 		}
 		order := stored.compareOnBoard(t, t.Sequence)

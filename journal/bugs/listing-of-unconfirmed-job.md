@@ -10,4 +10,4 @@ Found by a model tester of resumed file transfers, as a lead.
 
 **Test.** `TestManifestNamesARunningJobInDoubt`. On real processes, the warning appeared in 2 of 2 runs, against 0 of 1 before, and ended with the next pass.
 
-**Cost.** A listing reads the stream of each running job that overlaps its path.
+**Cost.** A listing read the stream of each running job that overlapped its path, until [partial-3](partial-3.md).
