@@ -259,12 +259,11 @@ func (o *outbox) addPiece(builder *segmentBuilder, c *cursor, maxBytes int) (spo
 		piece.Start, piece.After = 0, report.After
 	}
 	var addedReport *custody.Report
-	isLast := added.end == report.Saved && report.End != custody.EndNone
-	if c.needsReport(added.end) || isLast && o.spoolEnd != 0 { // A one-way hop may skip the earlier segment that has the End.
+	if c.needsReport(added.end) {
 		addedReport = report
 		c.isOpened, c.reportedSaved, c.reportedEnd = report.Spec != nil, report.Saved, report.End
 	}
-	if isLast {
+	if added.end == report.Saved && report.End != custody.EndNone {
 		piece.End++
 	}
 	builder.addStream(c.number, addedReport, added.start, length, parts)

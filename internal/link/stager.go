@@ -53,8 +53,6 @@ type Contact struct {
 	IsLockExpected bool
 	// IsUplinkOnly says that no part of it has a planned downlink, and HasStarted that its planned AOS has passed.
 	IsUplinkOnly, HasStarted bool
-	// RemainingOneWayBytes is the planned volume from now until its End, after parity. It is 0 unless both of those are true.
-	RemainingOneWayBytes uint64
 	// IsOverlapping says that another contact is in progress at its AOS.
 	IsOverlapping bool
 	// Listeners and RepeatWindows are as in spool.Update.

@@ -33,9 +33,7 @@ func (s *stager) listTransmitted() (transmitted []spool.Progress) {
 // Live streams have no entries before AOS, so after an uplink-only pass theirs wait for sendPostponedPresumptions.
 func (s *stager) setPresumptions(presumed []spool.Progress) {
 	isOneWay := s.ground.isUnconfirmedOneWay
-	if s.pending.Presumed, s.pending.IsPresumedOneWay, s.postponedPresumptions = nil, isOneWay, nil; isOneWay && s.canRepeatBacklog() {
-		return
-	}
+	s.pending.Presumed, s.pending.IsPresumedOneWay, s.postponedPresumptions = nil, isOneWay, nil
 	isBeforeAOS := isOneWay && s.contact.IsUplinkOnly && !s.contact.HasStarted
 	for _, progress := range presumed {
 		if isBeforeAOS && s.isLiveStream(progress.Stream) {
@@ -55,23 +53,6 @@ func (s *stager) sendPostponedPresumptions() {
 	if len(s.postponedPresumptions) == 0 || !s.contact.IsLocked || !s.hasAllStreams {
 		return
 	}
-	if !s.canRepeatBacklog() {
-		s.pending.Presumed, s.pending.IsPresumedOneWay = append(s.pending.Presumed, s.postponedPresumptions...), true
-	}
+	s.pending.Presumed, s.pending.IsPresumedOneWay = append(s.pending.Presumed, s.postponedPresumptions...), true
 	s.postponedPresumptions = nil
-}
-
-// canRepeatBacklog reports whether the rest of an uplink-only pass can carry every stream whole and before its deadline.
-// Skipping what an earlier station transmitted would then deliver no more, and after a fade at that station nothing.
-func (s *stager) canRepeatBacklog() bool {
-	if !s.hasAllStreams || s.countBacklogBytes() >= s.contact.RemainingOneWayBytes {
-		return false
-	}
-	for _, c := range s.outbox.cursors {
-		mayGrow := c.view.Report.End == custody.EndNone && c.view.SendEnd-c.view.SendStart > custody.OpeningBytes
-		if deadline := getUplinkDeadline(c.view); mayGrow || deadline != 0 && deadline <= s.contact.End {
-			return false
-		}
-	}
-	return true
 }

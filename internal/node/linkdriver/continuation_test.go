@@ -62,28 +62,21 @@ func TestUplinkOnlyUploadContinuesAfterTheRemovalOfAnOverlappingContact(t *testi
 	}
 }
 
-func TestUplinkOnlyPassRestartsOnlyABacklogThatFits(t *testing.T) {
+func TestUplinkOnlyPassContinuesABacklog(t *testing.T) {
 	for name, test := range map[string]struct {
 		applied         conditions
 		start, deadline float64
 		byteCount       uint64
 		// laterBytes are saved during the second pass.
 		laterBytes uint64
-		hasFade    bool
 	}{
-		"fade before an overlap":     {defaultConditions, 24, 10_000, 5e6, 0, true},
-		"fade before a handover":     {defaultConditions, 26, 10_000, 5e6, 0, true},
-		"fade before a gap, live":    {conditionsWithoutCounter, 40, 10_000, 5e6, 0, true},
-		"large upload":               {defaultConditions, 24, 10_000, 6.5e6, 0, false},
-		"large upload, live":         {conditionsWithoutCounter, 40, 10_000, 7e6, 0, false},
-		"deadline before LOS":        {defaultConditions, 24, 46, 5e6, 0, false},
-		"upload that is still saved": {defaultConditions, 24, 10_000, 5e6, 1.5e6, false},
+		"large upload":               {defaultConditions, 24, 10_000, 6.5e6, 0},
+		"large upload, live":         {conditionsWithoutCounter, 40, 10_000, 7e6, 0},
+		"deadline before LOS":        {defaultConditions, 24, 46, 5e6, 0},
+		"upload that is still saved": {defaultConditions, 24, 10_000, 5e6, 1.5e6},
 	} {
 		f := newFixtureWithConditions(t, 1, test.applied, earlierPass,
 			pass{"gs-1", 12, 26, uplinkBPS, 0, 10, 0}, pass{"gs-2", test.start, test.start + 30, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 9000, 9100))
-		if test.hasFade {
-			f.addFade("gs-1", 14, 16)
-		}
 		f.runUntil(11)
 		upload := f.openStream(f.groundStore, 1, fleet.PriorityNormal, test.byteCount)
 		f.groundStore.UpdateStream(upload, func(stream *linktest.Stream) {
@@ -96,6 +89,29 @@ func TestUplinkOnlyPassRestartsOnlyABacklogThatFits(t *testing.T) {
 		f.runUntil(min(test.start+31, test.deadline))
 		expectedBytes := float64(test.byteCount + test.laterBytes)
 		f.assertRange(name+": durable bytes", f.countDurableBytes(upload), expectedBytes, expectedBytes)
+	}
+}
+
+func TestUplinkOnlyHandoverLeavesAirtimeForLaterTraffic(t *testing.T) {
+	for name, test := range map[string]struct {
+		applied conditions
+		start   float64
+	}{
+		"overlap":   {defaultConditions, 26},
+		"handover":  {defaultConditions, 28},
+		"gap, live": {conditionsWithoutCounter, 40},
+	} {
+		f := newFixtureWithConditions(t, 1, test.applied, earlierPass,
+			pass{"gs-1", 12, 28, uplinkBPS, 0, 10, 0}, pass{"gs-2", test.start, test.start + 24, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 9000, 9100))
+		f.runUntil(11)
+		upload := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 4e6)
+		f.groundStore.UpdateStream(upload, func(stream *linktest.Stream) {
+			stream.StageableUntil, stream.Report.End = toTime(10_000), custody.EndFIN
+		})
+		f.runUntil(test.start + 4)
+		later := f.openStream(f.groundStore, 1, fleet.PriorityExpedited, 2.5e6)
+		f.runUntil(test.start + 25)
+		f.assertRange(name+": durable bytes", f.countDurableBytes(upload)+f.countDurableBytes(later), 6.5e6, 6.5e6)
 	}
 }
 

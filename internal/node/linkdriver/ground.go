@@ -244,9 +244,7 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 		contact.IsLockExpected = now.Sub(planned.Start) > lockTimeout && rate.UplinkBPS > 0 && rate.DownlinkBPS == 0
 		contact.IsUplinkOnly = !slices.ContainsFunc(planned.Rates, func(rate fleet.RateSegment) bool { return rate.DownlinkBPS > 0 })
 	}
-	if contact.HasStarted = now >= planned.Start; contact.HasStarted && contact.IsUplinkOnly {
-		contact.RemainingOneWayBytes, _ = schedule.GetUplinkVolume(planned.Spacecraft, now, planned.End)
-	}
+	contact.HasStarted = now >= planned.Start
 	contact.IsOverlapping = slices.ContainsFunc(schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.Start+1), func(other *fleet.Contact) bool {
 		return other.ContainsTime(planned.Start) && other.GetRate(planned.Start).UplinkBPS > 0 && (other.Start < planned.Start || other.Station < planned.Station)
 	})

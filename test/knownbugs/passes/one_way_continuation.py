@@ -22,8 +22,8 @@ def check_upload(server, expected_bytes, deadline):
 
 
 def check_fade_before_gap(is_control):
-    """B5: the first of two passes fades for 1 s (not with --control). The second could carry the whole upload."""
-    with start_known_cluster() as (cluster, server):
+    """B5: the first of two passes fades for 1 s (not with --control). The second could carry the whole upload, which --no-counter makes live."""
+    with start_known_cluster(has_counter="--no-counter" not in sys.argv) as (cluster, server):
         origin = cluster.plan_contacts([("gs-01", 5, 19, FAST_BPS, 0), ("gs-02", 25, 53, FAST_BPS, 0), TWO_WAY_PASS])
         if not is_control:
             fade_station(cluster, "gs-01", origin + 14, origin + 15, loss=0.999)
@@ -39,6 +39,34 @@ def check_live_continuation(is_control):
         return check_upload(server, 7_100_000, origin + 50)
 
 
-CASES = {"fade": check_fade_before_gap, "live": check_live_continuation}
+def check_fade_before_handover(is_control):
+    """B5: the first of two overlapping stations fades for 1 s (not with --control). The second could carry the whole upload."""
+    with start_known_cluster() as (cluster, server):
+        origin = cluster.plan_contacts([("gs-01", 5, 19, FAST_BPS, 0), ("gs-02", 17, 47, FAST_BPS, 0), TWO_WAY_PASS])
+        if not is_control:
+            fade_station(cluster, "gs-01", origin + 14, origin + 15, loss=0.999)
+        send_stream(cluster, bytes(5_000_000))
+        return check_upload(server, 5_000_000, origin + 50)
+
+
+def check_skipped_fin(is_control):
+    """B5: an upload is finished during the first pass (--control: before it is staged), and the next pass is staged afterwards. A bulk backlog follows."""
+    with start_known_cluster() as (cluster, server):
+        api_client = ApiClient(cluster)
+        stream_id = api_client.send_stream(bytes(4_500_000 if is_control else 4_000_000), is_final=is_control)
+        passes = [("gs-01", 5, 19, FAST_BPS, 0), TWO_WAY_PASS]
+        origin = cluster.plan_contacts(passes)
+        sleep_until(origin + 8)
+        if not is_control:
+            api_client.require_api("PUT", f"streams/{stream_id}/data?offset=4000000", bytes(500_000))
+        send_stream(cluster, bytes(10_000_000), port=8999, priority="bulk")
+        passes.append(("gs-02", 23, 49, FAST_BPS, 0))
+        cluster.apply_plan([(station, "sat-001", origin + start, origin + end, up, down) for station, start, end, up, down in passes])
+        _, summary = check_upload(server, 4_500_000, origin + 52)
+        ends = [entry["end"] for entry in server.connections]
+        return ends != ["fin"], f"{summary}, and the connection's end is {ends}"
+
+
+CASES = {"fade": check_fade_before_gap, "handover": check_fade_before_handover, "fin": check_skipped_fin, "live": check_live_continuation}
 
 run_reproduction(CASES[sys.argv[1]])
