@@ -164,3 +164,5 @@ These verdicts are model-labelled. That model wrote none of the changes, and rea
 | override_with_earlier_clock.py | The same criterion. It resumes access in order to read the streams |
 | released_spacecraft.py, link_remainders.py | One more case each |
 | `TestDrainedTwoWayStationYieldsToAnUplinkOnlyOneThatIsHeard`, replaced | Weaker: the fix of [console-9](bugs/console-9.md) was undone, and yielding is now its expected failure. The other three cases were removed without need, and are restored |
+| `TestContinuedUplinkOnlyUploadDeliversItsEnd`, removed | Weaker: the fix of [parity-6](bugs/parity-6.md) was undone, and the case is its expected failure |
+| `TestUplinkOnlyPassRestartsOnlyABacklogThatFits`, now `TestUplinkOnlyPassContinuesABacklog` | Weaker: the fix of [parity-3](bugs/parity-3.md) was undone, so the three cases with a fade gave way to its expected failures. The other four are unchanged |

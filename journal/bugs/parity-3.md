@@ -1,4 +1,4 @@
-# parity-3: a fade at one uplink-only station wastes the next one's pass (partly open)
+# parity-3: a fade at one uplink-only station wastes the next one's pass (open)
 
 **Found by** a model tester of the fix of [streams-2](streams-2.md), which extended it to handovers.
 
@@ -6,12 +6,11 @@
 
 **Cause.** The second station continued beyond the hole, then sent the skipped bytes, and had no time to repeat the others.
 
-**Fix.** At a handover the leader sends no positions if the rest of the pass can carry the whole backlog, no upload is still open, and nothing expires before LOS.
-It decides the same for live streams at the first lock after a gap, so that the fix of [parity-4](parity-4.md) does not expose them.
+**Failed attempt.** At a handover, and for live streams at the first lock after a gap, the leader sent no positions if the rest of the pass could carry the whole backlog.
+All 5 MB arrived, but the repeat took the airtime of uploads that were admitted later ([shifts-2](shifts-2.md)). That needs no fault, so it was undone.
 
-**Test.** `TestUplinkOnlyPassRestartsOnlyABacklogThatFits`. With separate processes, all 5 MB arrive.
+**Test.** The cases `fade`, `fade --no-counter` (2.78 of 5 MB) and `handover` (2.69 MB) of `test/knownbugs/passes/one_way_continuation.py` are expected failures.
+Commit 733a6d77 passes the last two, because it always started again there ([parity-4](parity-4.md), [streams-2](streams-2.md)).
 
-**Cost.** Without a fade, such a backlog arrives later by the airtime of the repeat, which later traffic then lacks. That is as before streams-2.
-
-**Open.** A station still continues beyond a hole if one of those conditions fails, after an extension or its restart, and for staged streams after a gap (`test/knownbugs/passes/one_way_continuation.py fade`).
+**Open.** A station continues beyond a hole after a handover, a gap, an extension or its restart.
 Without feedback, neither order serves both a fade and a faultless pass that fills later. Staged streams get their positions before AOS, when the backlog is not yet known; revoking them at AOS needs a new message, and was not tried.

@@ -6,11 +6,11 @@
 
 **Cause.** A live stream has no entry in the spool at AOS, so the station counted as idle and ended all presumptions.
 
-**Fix.** An idle station keeps a stream's position until its first entry has arrived. The leader sends the positions of live streams at the first lock, unless the pass can repeat everything ([parity-3](parity-3.md)).
+**Fix.** An idle station keeps a stream's position until its first entry has arrived. The leader sends the positions of live streams at the first lock.
 
 **Test.** `TestLiveUploadContinuesAfterTheHoldAtAnUplinkOnlyLock`. With separate processes, all 6.5 MB arrive in both cases.
 
-**Cost.** As in [link-13](link-13.md), if the earlier pass lost a span, the later bytes are useless until the repeat.
+**Cost.** As in [link-13](link-13.md), if the earlier pass lost a span, the later bytes are useless until the repeat ([parity-3](parity-3.md)).
 
 **Open.** After AOS the leader stages the skipped bytes first, at four times the uplink's rate, so a pass loses a quarter of their airtime.
 `test/knownbugs/passes/one_way_continuation.py live` delivers 6.62 of 7.1 admitted MB.
