@@ -36,3 +36,4 @@ Six passing runs took 769 to 881 s, without downloads and the dashboard's linter
 | A test saw a refusal 315 bytes early | The test read the status before the last commit | It waits for that commit |
 | A data race in `TestMovedPartCompletesItsFileAfterARestart`, seen again in a loop of 3,000 runs | The copy of a part outlived a move that had failed | Its caller waits for it, as does the reader of a stream |
 | `TestCloseReportsUnsavedHTTPUpload` failed in 4 of 480 runs on a busy machine | After any report of unsaved bytes, `Close` skipped its last check, so its error could omit a connection | It always checks, and adds the others; 480 of 480 runs pass |
+| `TestReceiveJoinsThePartsThatAnotherTokenHasMoved` timed out once, and in 90 of 102 runs with a late contact | The fixture's link has no rate limit and ignores `HasSpace`, so the whole file arrived before the pause, and no part needed moving | The set-up then sends another file; the assertions are unchanged. 32 of 32 runs with a late contact pass |

@@ -83,9 +83,7 @@ func TestReceiveJoinsThePartsThatAnotherTokenHasMoved(t *testing.T) {
 	f := startTransferFixture(t)
 	setDownlinkShare(f.Cluster, 20<<20)
 	f.SetContact(true)
-	content := writeRandomFile("scene", 80<<20, 1)
 	requireSuccess(os.MkdirAll("payload/outbox", 0o755))
-	requireSuccess(os.Rename("scene", "payload/outbox/scene"))
 	destination := remoteDestination{requireResult(filetransfer.OpenDirectory("inbox"))}
 	defer destination.Close()
 	receiveUntil := func(token string, isExpected func(filetransfer.ReceiveResult) bool) {
@@ -97,7 +95,23 @@ func TestReceiveJoinsThePartsThatAnotherTokenHasMoved(t *testing.T) {
 			}
 		}
 	}
-	receiveUntil(apitest.Engineer, func(result filetransfer.ReceiveResult) bool { return result.MovedPartCount > 0 })
+	var content []byte
+	// The fixture's link has no rate limit, so a whole file can precede the inbox's pause. No part is moved then.
+	for seed, hasMovedParts := byte(1), false; !hasMovedParts; seed++ {
+		if seed > 10 {
+			t.Fatal("ten files arrived without a moved part")
+		}
+		requireSuccess(os.RemoveAll("inbox/demo-payload/scene"))
+		content = writeRandomFile("scene", 80<<20, seed)
+		requireSuccess(os.Rename("scene", "payload/outbox/scene"))
+		receiveUntil(apitest.Engineer, func(result filetransfer.ReceiveResult) bool {
+			hasMovedParts = result.MovedPartCount > 0
+			return hasMovedParts || len(result.Files) > 0
+		})
+		if !hasMovedParts {
+			waitForFileCount(t, "payload/outbox/scene", 0)
+		}
+	}
 	receiveUntil(apitest.OtherCustomer, func(result filetransfer.ReceiveResult) bool { return result.IncompleteCount == 0 })
 	receiveUntil(apitest.Colleague, func(result filetransfer.ReceiveResult) bool { return len(result.Files) > 0 })
 	expectFileContent(t, "inbox/demo-payload/scene", content)
