@@ -166,3 +166,14 @@ These verdicts are model-labelled. That model wrote none of the changes, and rea
 | `TestDrainedTwoWayStationYieldsToAnUplinkOnlyOneThatIsHeard`, replaced | Weaker: the fix of [console-9](bugs/console-9.md) was undone, and yielding is now its expected failure. The other three cases were removed without need, and are restored |
 | `TestContinuedUplinkOnlyUploadDeliversItsEnd`, removed | Weaker: the fix of [parity-6](bugs/parity-6.md) was undone, and the case is its expected failure |
 | `TestUplinkOnlyPassRestartsOnlyABacklogThatFits`, now `TestUplinkOnlyPassContinuesABacklog` | Weaker: the fix of [parity-3](bugs/parity-3.md) was undone, so the three cases with a fade gave way to its expected failures. The other four are unchanged |
+
+## Second reading of ad6c5767, ca2ee321, 81602526, 82855d4b and 5bd121dc
+
+These verdicts are model-labelled. That model wrote none of the changes.
+
+| Test | Verdict |
+|---|---|
+| The audit's late trickle (ad6c5767, ca2ee321) | The exemption is justified, and ca2ee321 only narrows it, but it is still weaker than P5. Each restart allows a whole lifetime and 10 s, while P5 allows only what remained at the last clock. A planted record with a lifetime of 15 s from about 10 s, a pass at 110 s, a restart at 200 s and one byte at 201 s is accepted. The rule is not narrowed further. Late blocks, first bytes, complete requests and faster trickles still fail |
+| The simulator's erased clock state (81602526) | Stricter, and as on a real gateway. `killNode` saves the state before the erasure, so it cannot return. A rolled-back disk still keeps the latest state, so an old one is not simulated |
+| `TestDrainedTwoWayStationKeepsItsRateBesideASlowerUplinkOnlyOne` (82855d4b) | Stricter. The existing case is unchanged, and the three restored ones have their original passes, fade and limits. All four pass |
+| override_with_earlier_clock.py (5bd121dc) | As strict: all five commands must be `queued`. It fails because the commands are not found, and its control passes |

@@ -49,3 +49,14 @@ Skipping alone lost the order if both ports were closed and then opened: the lat
 **Test.** `TestStreamOvertakesASilentPortWithoutDiallingAllOfItsStreams`, `TestSkippedStreamsRegainTheirOrderWhenTheirPortOpens`, `TestDialsToSeveralFullSilentPortsAreBounded`. On the executables, the peak was 146 MiB, and the other stream still connected 5 s after AOS.
 
 **Cost.** A port whose stream waits behind over 128 stalled ones gets up to five probes a second.
+
+## One slow run
+
+In one run of the scan of closed ports on a saturated machine, memory and CPU stayed within the limits, but another customer's slowest command took 89.5 s. The 16 s above belong to another case: silent ports, and the scanning engineer's own command.
+The delay did not repeat, and its cause is unknown. Simultaneous runs of two builds, one each, show no regression of the slowest command:
+
+| | 733a6d77 | c60a290e |
+|---|---|---|
+| A load average of about 30 on 32 cores | 0.3 s | 0.4 s |
+| Seven busy loops on the spacecraft's core | 0.4 s | 0.6 s |
+| All nodes and seven busy loops on one core | 3.7 s | 3.1 s |
