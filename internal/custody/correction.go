@@ -69,7 +69,16 @@ func shiftTime(value fleet.Time, shift time.Duration) fleet.Time {
 // computePeerDeadline returns the value of one of the stream's deadlines for the link, which no backward step lowers.
 // The spacecraft may still have the earlier epoch's time, or return to it, and it never raises the deadline of a byte.
 func (s *Stream) computePeerDeadline(deadline fleet.Time) fleet.Time {
-	return shiftTime(deadline, s.Correction.Reduction)
+	return shiftTime(deadline, s.getDeadlineReduction())
+}
+
+// getDeadlineReduction returns 0 once only bytes from after the last backward step are undelivered.
+// Until then those need the reduction too, because a DeadlineMark also covers all earlier bytes.
+func (s *Stream) getDeadlineReduction() time.Duration {
+	if s.Out.Delivered >= s.BackwardStepOffset && s.Out.Saved > s.BackwardStepOffset {
+		return 0
+	}
+	return s.Correction.Reduction
 }
 
 // correctDeadlines must precede observeTime, which replaces the history's ClockEpoch.
@@ -108,6 +117,11 @@ func (t *transaction) correctDeadlines(command *Command) {
 
 // shiftDeadlines adds peerShift to the deadlines that the spacecraft has set. It is never negative, because their epoch is unknown.
 func (s *Stream) shiftDeadlines(shift, peerShift time.Duration) {
+	if shift < 0 {
+		s.BackwardStepOffset, s.In.ForwardStepOffset = s.Out.Saved, 0
+	} else {
+		s.In.ForwardStepOffset = s.In.Saved
+	}
 	connectShift := shift
 	if s.ID.IsFromSpace() {
 		connectShift = peerShift

@@ -94,3 +94,43 @@ func TestBackwardStepLowersNoDeadlineFromTheSpacecraft(t *testing.T) {
 		}
 	}
 }
+
+// A mark also covers all earlier bytes, so it stays raised while a byte from before the step is undelivered.
+func TestBytesSavedAfterBackwardStepHaveExactDeadlineOnBoard(t *testing.T) {
+	for deliveredBytes, expectedExtension := range map[uint64]time.Duration{100: 0, 99: time.Hour} {
+		pair := newTestPair(t)
+		pair.startClockEpoch(0)
+		number := pair.ground.openStream(0)
+		pair.ground.apply(number, Command{Append: &Append{}}, 100)
+		pair.ground.release(number, 100)
+		pair.exchangeReports(number)
+		pair.correctClock(-time.Hour)
+		pair.deliverToPayload(number, deliveredBytes)
+		pair.exchangeReports(number)
+		pair.ground.apply(number, Command{Append: &Append{Offset: 100}}, 10)
+		pair.ground.release(number, 110)
+		pair.exchangeReports(number)
+		marks, expected := pair.space.getStream(number).In.PeerDeadlines, DeadlineMark{End: 110, Deadline: roundDeadline(pair.now.Add(testLifetime + expectedExtension))}
+		if len(marks) != 1 || marks[0] != expected {
+			t.Errorf("with %d bytes delivered, the marks on board are %v, expected only %v", deliveredBytes, marks, expected)
+		}
+	}
+}
+
+func TestRepeatedMarkDoesNotUndoForwardStep(t *testing.T) {
+	pair := newTestPair(t)
+	pair.startClockEpoch(0)
+	number := pair.saveDownlink(100)
+	pair.space.release(number, 100)
+	pair.exchangeReports(number)
+	mark := pair.ground.getStream(number).In.PeerDeadlines[0]
+	expected := mark
+	for _, step := range []time.Duration{testLifetime / 2, -testLifetime / 2} {
+		pair.correctClock(step)
+		pair.ground.apply(number, Command{SaveDeadlines: []DeadlineMark{mark}}, 0)
+		expected.Deadline = expected.Deadline.Add(step)
+		if actual := pair.ground.getStream(number).In.PeerDeadlines[0]; actual != expected {
+			t.Errorf("after a step of %s, the mark is %v, expected %v", step, actual, expected)
+		}
+	}
+}

@@ -107,7 +107,7 @@ func (i *Inbound) addPeerDeadlines(marks []DeadlineMark, lifetime time.Duration,
 // LacksPeerDeadline reports whether mark makes the deadline of an undelivered byte earlier.
 func (i *Inbound) LacksPeerDeadline(mark DeadlineMark) bool {
 	index := findDeadlineMark(i.PeerDeadlines, mark.End)
-	return mark.Deadline != 0 && mark.End > i.Delivered && (index == len(i.PeerDeadlines) || !mark.isImpliedBy(i.PeerDeadlines[index]))
+	return mark.Deadline != 0 && mark.End > max(i.Delivered, i.ForwardStepOffset) && (index == len(i.PeerDeadlines) || !mark.isImpliedBy(i.PeerDeadlines[index]))
 }
 
 // findDeadlineMark returns the index of the first mark whose End is at least end.

@@ -73,6 +73,8 @@ type Stream struct {
 	IsOpenedInEarlierEpoch, IsReleasedInEarlierEpoch bool `cbor:",omitempty"`
 	// Correction is, on the ground, the effect of the steps of cluster time on the stream's deadlines.
 	Correction deadlineCorrection `cbor:",omitzero"`
+	// BackwardStepOffset is, on the ground, Out.Saved when the deadlines last moved back.
+	BackwardStepOffset uint64 `cbor:",omitempty"`
 	// ConnectBoot is, on board, the boot that the ground has allowed to connect the stream.
 	ConnectBoot uint64      `cbor:",omitempty"`
 	ConnectLock ConnectLock `cbor:",omitempty"`
@@ -127,6 +129,9 @@ type Inbound struct {
 	StopDetail              StopDetail `cbor:",omitzero"`
 	// PeerDeadlines has, on the ground, the marks of undelivered bytes. Snapshots share the array.
 	PeerDeadlines []DeadlineMark `cbor:",omitempty"`
+	// ForwardStepOffset is, on the ground, Saved when the deadlines last moved, or 0 if they moved back.
+	// Marks up to it are ignored, because the spacecraft repeats them with the earlier epoch's time.
+	ForwardStepOffset uint64 `cbor:",omitempty"`
 	// ReadLimit lets the receiver be given bytes that are not saved here. Its ACK of them advances Saved.
 	ReadLimit uint64 `cbor:",omitempty"`
 	// IsCut says that the edge must hand over no more bytes.
