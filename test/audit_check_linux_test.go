@@ -142,9 +142,10 @@ func (r *auditRecord) markStateLosses() {
 
 // markUnknownAges finds the payloads' flows whose spacecraft restarted before and after their save, with no evidence of a pass in between.
 func (r *auditRecord) markUnknownAges() {
-	for spacecraft, restartTimes := range r.RestartTimes {
+	for spacecraft, restarts := range r.Restarts {
 		var startTime time.Time
-		for _, endTime := range restartTimes {
+		for _, restart := range restarts {
+			endTime := restart.StartTime
 			hadClock := r.hasPassBetween(spacecraft, startTime, endTime)
 			for _, flow := range r.Flows {
 				flow.HasUnknownAge = flow.HasUnknownAge || !hadClock && flow.Source.Spacecraft == spacecraft && flow.SavedTime.After(startTime) && flow.StartTime.Before(endTime)
@@ -162,29 +163,54 @@ func (r *auditRecord) hasPassBetween(spacecraft string, startTime, endTime time.
 	})
 }
 
-// markLateTrickles finds the incomplete uploads whose late bytes arrived one in 20 s, between a restart of the spacecraft and its next pass.
-// Such a spacecraft cannot know its downtime, and must keep the server from timing out, for at most the flow's Lifetime after its start.
+// auditSchedulingTolerance bounds the delay between the delivery of a byte and its read.
+const auditSchedulingTolerance = 3 * time.Second
+
+// markLateTrickles finds the incomplete uploads whose late bytes arrived one in 20 s, from a spacecraft that could not know them to be late.
+// It must keep the server from timing out.
 func (r *auditRecord) markLateTrickles() {
-	const schedulingTolerance, trickleInterval = 3 * time.Second, 20 * time.Second
-	// RestartTimes precede the start of the process, and merging extends a lifetime by 2 s.
-	const startupTolerance = 10 * time.Second
+	const trickleInterval = 20 * time.Second
 	for _, flow := range r.Flows {
 		if flow.Lifetime == 0 || flow.isFromPayload() || len(flow.Receptions) != 1 {
 			continue
 		}
-		received, deadline, restartTimes := flow.Receptions[0], flow.getDeliveryDeadline(), r.RestartTimes[flow.getSpacecraft()]
+		received, deadline, restarts := flow.Receptions[0], flow.getDeliveryDeadline(), r.Restarts[flow.getSpacecraft()]
 		isTrickle := len(received.SingleByteTimes) > 0 && received.LastBlockTime.Before(deadline) && received.ByteCount < flow.RequestBytes
 		previousTime := received.LastBlockTime
 		for _, byteTime := range received.SingleByteTimes {
-			if restartCount, _ := slices.BinarySearchFunc(restartTimes, byteTime, time.Time.Compare); isTrickle && !byteTime.Before(deadline) {
-				isTrickle = restartCount > 0 && !r.hasPassBetween(flow.getSpacecraft(), restartTimes[restartCount-1], byteTime.Add(-schedulingTolerance)) &&
-					byteTime.Sub(restartTimes[restartCount-1]) < flow.Lifetime+startupTolerance &&
-					(previousTime.Before(restartTimes[restartCount-1]) || byteTime.Sub(previousTime) > trickleInterval-schedulingTolerance)
+			if count := countRestartsBefore(restarts, byteTime); isTrickle && !byteTime.Before(deadline) {
+				isTrickle = count > 0 && r.computeEarliestOnboardTime(flow, restarts[:count], byteTime).Before(deadline) &&
+					(previousTime.Before(restarts[count-1].StartTime) || byteTime.Sub(previousTime) > trickleInterval-auditSchedulingTolerance)
 			}
 			previousTime = byteTime
 		}
 		flow.IsTrickledLate = isTrickle && !received.LastByteTime.Before(deadline)
 	}
+}
+
+func countRestartsBefore(restarts []auditRestart, instant time.Time) int {
+	count, _ := slices.BinarySearchFunc(restarts, instant, func(restart auditRestart, target time.Time) int { return restart.StartTime.Compare(target) })
+	return count
+}
+
+// computeEarliestOnboardTime returns byteTime less what P5 does not count: the time between the spacecraft's last clock and the last of restarts.
+func (r *auditRecord) computeEarliestOnboardTime(flow *auditFlow, restarts []auditRestart, byteTime time.Time) time.Time {
+	const startupTolerance = 5 * time.Second // StartTime precedes the start of the process.
+	spacecraft, lastRestart := flow.getSpacecraft(), restarts[len(restarts)-1]
+	if r.hasPassBetween(spacecraft, lastRestart.StartTime, byteTime.Add(-auditSchedulingTolerance)) {
+		return byteTime
+	}
+	// Only a process with a clock delivers a block of flow, and a process keeps its clock until it stops.
+	clockTime := flow.Receptions[0].LastBlockTime
+	blockProcessIndex := countRestartsBefore(restarts, clockTime.Add(-auditSchedulingTolerance))
+	var startTime time.Time
+	for index, restart := range restarts {
+		if restart.DiskTime.After(clockTime) && (index == blockProcessIndex || r.hasPassBetween(spacecraft, startTime, restart.DiskTime)) {
+			clockTime = restart.DiskTime
+		}
+		startTime = restart.StartTime
+	}
+	return clockTime.Add(max(byteTime.Sub(lastRestart.StartTime)-startupTolerance, 0))
 }
 
 func (f *auditFlow) getDeliveryDeadline() time.Time {

@@ -32,7 +32,7 @@ type auditFault struct {
 
 // startFaults injects one fault at a time into each role. The outages of buildAuditPaths overlap them.
 func (f *auditFixture) startFaults(ctx context.Context, workers *sync.WaitGroup) {
-	f.record.applyUpdate(func() { f.record.RestartTimes = map[string][]time.Time{} })
+	f.record.applyUpdate(func() { f.record.Restarts = map[string][]auditRestart{} })
 	if *auditUpgrade != "" {
 		workers.Go(func() { f.runRollingUpgrades(ctx) })
 		return
@@ -146,11 +146,15 @@ func (f *auditFixture) injectFault(fault auditFault, node cluster.ManifestNode, 
 
 func (f *auditFixture) buildRestart(stopNode func(name string) error) func(cluster.ManifestNode, time.Duration) error {
 	return func(node cluster.ManifestNode, downtime time.Duration) error {
-		err := errors.Join(f.CheckNode(node.Name), stopNode(node.Name))
-		time.Sleep(downtime)
-		f.record.applyUpdate(func() { f.record.RestartTimes[node.Name] = append(f.record.RestartTimes[node.Name], time.Now()) })
-		return errors.Join(err, f.RestartNode(node.Name))
+		return f.restartAndRecord(node.Name, stopNode, downtime, time.Now())
 	}
+}
+
+func (f *auditFixture) restartAndRecord(name string, stopNode func(name string) error, downtime time.Duration, diskTime time.Time) error {
+	err := errors.Join(f.CheckNode(name), stopNode(name))
+	time.Sleep(downtime)
+	f.record.applyUpdate(func() { f.record.Restarts[name] = append(f.record.Restarts[name], auditRestart{diskTime, time.Now()}) })
+	return errors.Join(err, f.RestartNode(name))
 }
 
 func (f *auditFixture) pauseAndResume(node cluster.ManifestNode, duration time.Duration) error {
@@ -206,15 +210,15 @@ func (f *auditFixture) buildRollbackAfterCrash(crashedGateway string) func(clust
 
 // copyDisk returns once the copy is at least age old, and node may lose its disk.
 func (f *auditFixture) copyDisk(node cluster.ManifestNode, age time.Duration) (restartOnCopy func() error, _ error) {
-	snapshot := node.DataDirectory + ".snapshot"
+	snapshot, copyTime := node.DataDirectory+".snapshot", time.Now()
 	err := f.PauseNode(node.Name)
 	time.Sleep(200 * time.Millisecond) // System calls in progress complete.
 	err = errors.Join(err, f.runWithTimeout("cp", "-a", node.DataDirectory, snapshot), f.ResumeNode(node.Name))
 	time.Sleep(age)
 	return func() error {
-		return f.buildRestart(func(name string) error {
+		return f.restartAndRecord(node.Name, func(name string) error {
 			return errors.Join(f.WipeNode(name), os.Rename(snapshot, node.DataDirectory))
-		})(node, 0)
+		}, 0, copyTime)
 	}, errors.Join(err, f.waitUntilSafeToStop(node))
 }
 

@@ -79,6 +79,12 @@ type auditStateLoss struct {
 	StartTime, EndTime time.Time
 }
 
+// auditRestart has the times between two processes of a node.
+type auditRestart struct {
+	DiskTime  time.Time // When the previous process was stopped, or the copy for a rollback was made.
+	StartTime time.Time
+}
+
 type auditRecord struct {
 	mutex sync.Mutex
 	// progressCount grows with each update, and openCount counts the senders and receivers that have not returned.
@@ -93,7 +99,7 @@ type auditRecord struct {
 	EmptyConnections [][2]netip.AddrPort
 	StateLosses      []auditStateLoss
 	Faults           []string
-	RestartTimes     map[string][]time.Time
+	Restarts         map[string][]auditRestart
 	Paths            workload.Network
 	OtherEvents      []api.Event
 }

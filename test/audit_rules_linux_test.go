@@ -98,20 +98,28 @@ func TestOnlyAnEarlierCancellationExplainsOvertaking(t *testing.T) {
 	}
 }
 
-// TestOnlyATrickleWithoutAClockMayBeLate has a deadline at 25 s, restarts at 40 and 45 s, and a pass at 110 s.
+// TestOnlyATrickleWithoutAClockMayBeLate plants bytes in an upload whose deadline is at 25 s, or at 30 s with the tolerance.
 func TestOnlyATrickleWithoutAClockMayBeLate(t *testing.T) {
 	for name, test := range map[string]struct {
-		blockSeconds, requestBytes int
-		byteSeconds                []int
-		isAllowed                  bool
+		blockSeconds, requestBytes, passSeconds int
+		downtimes                               [][2]int
+		byteSeconds                             []int
+		isAllowed                               bool
 	}{
-		"trickle":            {10, 100, []int{41, 46, 66}, true},
-		"before the restart": {10, 100, []int{35, 41}, false},
-		"too frequent":       {10, 100, []int{46, 50}, false},
-		"after a pass":       {10, 100, []int{120}, false},
-		"after the lifetime": {10, 100, []int{46, 66, 86}, false},
-		"late block":         {41, 100, []int{46}, false},
-		"complete request":   {10, 10, []int{41}, false},
+		"deadline in the downtime":      {10, 100, 110, [][2]int{{20, 40}}, []int{41}, true},
+		"one byte after each restart":   {10, 100, 110, [][2]int{{20, 40}, {43, 45}}, []int{41, 46}, true},
+		"end of the remaining lifetime": {10, 100, 110, [][2]int{{10, 40}}, []int{41, 61}, true},
+		"no restart":                    {10, 100, 110, nil, []int{41}, false},
+		"before the restart":            {10, 100, 110, [][2]int{{20, 40}}, []int{35, 41}, false},
+		"too frequent":                  {10, 100, 110, [][2]int{{20, 45}}, []int{46, 50}, false},
+		"after a pass":                  {10, 100, 41, [][2]int{{11, 40}}, []int{46}, false},
+		"after the lifetime":            {10, 100, 110, [][2]int{{11, 40}}, []int{41, 65}, false},
+		"after the remaining lifetime":  {10, 100, 110, [][2]int{{24, 40}}, []int{52}, false},
+		"deadline before the stop":      {10, 100, 110, [][2]int{{35, 40}}, []int{41}, false},
+		"pass after the deadline":       {10, 100, 110, [][2]int{{195, 200}}, []int{201}, false},
+		"clock in an earlier process":   {10, 100, 110, [][2]int{{20, 40}, {195, 200}}, []int{41, 201}, false},
+		"late block":                    {41, 100, 110, [][2]int{{20, 40}, {43, 45}}, []int{46}, false},
+		"complete request":              {10, 10, 110, [][2]int{{20, 40}}, []int{41}, false},
 	} {
 		flow := buildDeliveredFlow(10)
 		received := flow.Receptions[0]
@@ -119,11 +127,14 @@ func TestOnlyATrickleWithoutAClockMayBeLate(t *testing.T) {
 		for _, seconds := range test.byteSeconds {
 			received.LastByteTime, received.SingleByteTimes = getAuditTime(seconds), append(received.SingleByteTimes, getAuditTime(seconds))
 		}
-		record := &auditRecord{
-			Flows: []*auditFlow{flow, buildDeliveredFlow(110)}, RestartTimes: map[string][]time.Time{auditDiskLossSpacecraft: {getAuditTime(40), getAuditTime(45)}},
+		var restarts []auditRestart
+		for _, downtime := range test.downtimes {
+			restarts = append(restarts, auditRestart{getAuditTime(downtime[0]), getAuditTime(downtime[1])})
 		}
-		if record.markLateTrickles(); flow.IsTrickledLate != test.isAllowed {
-			t.Errorf("%s: IsTrickledLate is %t, expected %t", name, flow.IsTrickledLate, test.isAllowed)
+		record := &auditRecord{Flows: []*auditFlow{flow, buildDeliveredFlow(test.passSeconds)}, Restarts: map[string][]auditRestart{auditDiskLossSpacecraft: restarts}}
+		record.markLateTrickles()
+		if violations := flow.listViolations(); slices.Contains(violations, "P5: the last byte was delivered after its deadline") == test.isAllowed {
+			t.Errorf("%s: the violations are %q, and isAllowed is %t", name, violations, test.isAllowed)
 		}
 	}
 }
