@@ -109,6 +109,7 @@ func TestReceiveJoinsThePartsThatAnotherTokenHasMoved(t *testing.T) {
 			return hasMovedParts || len(result.Files) > 0
 		})
 		if !hasMovedParts {
+			expectFileContent(t, "inbox/demo-payload/scene", content)
 			waitForFileCount(t, "payload/outbox/scene", 0)
 		}
 	}
