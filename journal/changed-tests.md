@@ -177,3 +177,24 @@ These verdicts are model-labelled. That model wrote none of the changes.
 | The simulator's erased clock state (81602526) | Stricter, and as on a real gateway. `killNode` saves the state before the erasure, so it cannot return. A rolled-back disk still keeps the latest state, so an old one is not simulated |
 | `TestDrainedTwoWayStationKeepsItsRateBesideASlowerUplinkOnlyOne` (82855d4b) | Stricter. The existing case is unchanged, and the three restored ones have their original passes, fade and limits. All four pass |
 | override_with_earlier_clock.py (5bd121dc) | As strict: all five commands must be `queued`. It fails because the commands are not found, and its control passes |
+
+## The audit's late trickle, narrowed to P5
+
+A late byte is now accepted only if the stop of the last process that had a clock, plus the uptime of the current one, precedes the deadline. After a rollback, the time of the copy replaces that stop.
+The tolerances are the usual 5 s, and 5 s for the start of a process. `TestOnlyATrickleWithoutAClockMayBeLate` plants 11 late deliveries, among them the byte at 201 s above, and requires the violation for each.
+Runs of 4 minutes with seeds 11 and 42 passed, with no and five late trickles.
+
+The rule, like P5, still omits the uptime of earlier processes without a clock, which a design could save. That is now the known issue [recheck-2](bugs/recheck-2.md), with an expected failure. Nobody else has read this change.
+
+## Second reading of 12ab07c3, 0d0987f4 and 50a37c6b
+
+These verdicts are model-labelled. That model wrote none of the changes.
+
+| Test | Verdict |
+|---|---|
+| `TestContinuedUplinkOnlyUploadDeliversItsEnd`, removed (12ab07c3) | Weaker than needed: only its FIN is [parity-6](bugs/parity-6.md), and its check of the bytes still holds. `TestUploadFinishedInAnUplinkOnlyPassDeliversItsBytesAndThenItsEnd` restores that, and requires the FIN in the next two-way pass |
+| The three fades of `TestUplinkOnlyPassContinuesABacklog`, removed (12ab07c3) | Weaker, as the cost of undoing [parity-3](bugs/parity-3.md). `TestTwoWayPassRepairsAFadeThatAContinuedUploadSkipped` has the same inputs, and requires the whole upload after a two-way pass |
+| The two new tests of 12ab07c3 | Stricter. Both fail with the code before that commit (run) |
+| one_way_continuation.py (12ab07c3) | Only more cases. The script was not run |
+| `TestReceiveJoinsThePartsThatAnotherTokenHasMoved` (0d0987f4) | As strict: only a missed precondition is repeated, at most ten times, and a stall still fails. A file that arrived whole was discarded unchecked; its content is now compared. Two runs with a late contact took that path, and passed |
+| `TestStatusHasTheLinkProblemsOfEveryGateway` (50a37c6b) | Too weak: it passes with [console-8](bugs/console-8.md) put back into `GetStatus`. The new `TestEveryGatewayShowsARefusedFence`, on separate processes, fails with that build, and passed 12 of 12 runs with the fix |

@@ -24,3 +24,5 @@ Neither the client nor the takeover considers that. A SYN in the queue gets no e
 **Cost.** While a socket is backlogged, one more copy of each segment, and up to 32 MiB for each of up to four queues.
 
 **Two attempts to show a missed pass.** Under the same load, with three gateways on a core beside four busy processes, a pass of 30 s delivered a whole upload of half its volume, both with and without staging.
+
+**Ten fleets.** On 24 gateways, four uploads of the first minute's burst [had no ACK for 10 to 12 s](../scaling.md#full-runs). The README lists that here, since the symptom is the same and those gateways were heavily loaded. The run was not traced, so the cause is inferred.

@@ -1,6 +1,6 @@
 # old-50: five weaknesses of protocols
 
-Status: open. None was changed, and no script shows them, because each takes recorded or forged traffic.
+Status: open. None was changed.
 
 **Found by** model reviewers, by reading.
 
@@ -11,3 +11,5 @@ Status: open. None was changed, and no script shows them, because each takes rec
 | A node connection follows a new source address | Only for an authentic packet that is the newest, so the peer's next packet moves it back. A challenge was not attempted |
 | HTTPS connections never change their key | Go's crypto/tls has no call that starts a key update. Limiting a connection's bytes was not attempted |
 | Each gateway answers a recorded WireGuard initiation once | Only the device can read the answer. Refusing it needs a commit before each handshake, and so no refusals without a quorum |
+
+The first two are now [preload-2](preload-2.md) and [broadcast-1](broadcast-1.md), which have expected failures.

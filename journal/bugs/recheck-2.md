@@ -14,3 +14,5 @@ A threshold on the remaining lifetime was rejected: after a longer downtime it w
 **Cost.** One byte in 20 s can be late by the downtime, and by the uptime of earlier processes without a clock. One status flag, and a stored time on board.
 
 **What remains.** A server still gets nothing until the next pass if a complete request has at most 512 undelivered bytes, or a stream at most 3,584 in all. Those could be an overdue command (`old-L11` in the README).
+
+The uptime of earlier processes could be saved, so that part of the cost is an open bug; no fix was attempted. In the expected failure `streams/restarts_extend_trickle.py`, a spacecraft restarts every 7 s, and still trickles 12 s after the deadline. After a single restart it does not.
