@@ -60,6 +60,13 @@ func selectRead(extents []custody.Extent, offset uint64) []custody.Extent {
 	return nil
 }
 
+// isReadOverdue reports whether the oldest byte of the requested reply has reached its deadline. The read must then wait for
+// the log, in which an acknowledgement of that byte or a clock correction may still precede the expiry.
+func (r *replica) isReadOverdue(request *readRequest) bool {
+	stream := r.machine.GetStream(request.Stream)
+	return stream != nil && !request.IsOutbound && stream.In.IsOverdue(r.host.config.Clock.Now())
+}
+
 // readExtents passes done the extents' bytes from offset on, or nil if one cannot be read.
 func (r *replica) readExtents(id fleet.StreamID, extents []custody.Extent, offset uint64, done func(data []byte)) {
 	payloads := make([]commandlog.Payload, len(extents))
@@ -118,6 +125,8 @@ func (r *replica) handleRead(call *rpc.Incoming[readRequest, failure]) {
 	stopWaiting := r.waitForStream(call.Request.Stream, func() bool {
 		extents, reason := findReadable(r.machine.GetStream(call.Request.Stream), &call.Request)
 		switch {
+		case extents != nil && r.isReadOverdue(&call.Request):
+			r.host.config.Loop.NewTimer(retryRead).Reset(readRetryDelay)
 		case reason == 0 && extents == nil:
 			parts := r.readBuffer(&call.Request)
 			if parts == nil {
@@ -183,7 +192,7 @@ func (h *Host) startRead(request readRequest, done func([]byte, error)) (cancel 
 
 func (r *reader) tryLocalRead(local *replica) bool {
 	extents, _ := findReadable(local.machine.GetStream(r.request.Stream), &r.request)
-	if config := &r.host.config; extents == nil || !local.isServing() && config.IsReplicaStale != nil && config.IsReplicaStale(r.shard) {
+	if config := &r.host.config; extents == nil || local.isReadOverdue(&r.request) || !local.isServing() && config.IsReplicaStale != nil && config.IsReplicaStale(r.shard) {
 		return false
 	}
 	timeout := r.host.config.Loop.NewTimer(func() {
