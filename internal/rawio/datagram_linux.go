@@ -65,6 +65,21 @@ func (d *Datagram) Connect(peer Address) error {
 	return outcome.getError("connect")
 }
 
+// WritePacketTo sends one datagram to destination, and leaves the socket's peer unchanged. After any error, the datagram is lost.
+func (d *Datagram) WritePacketTo(packet []byte, destination Address) {
+	destination = encodeAddress(destination.toAddrPort())
+	vector := unix.Iovec{Base: &packet[0]}
+	vector.SetLen(len(packet))
+	header := unix.Msghdr{Name: &destination[0], Namelen: uint32(len(destination)), Iov: &vector, Iovlen: 1}
+	_ = d.runCall(func(descriptor uintptr) {
+		for range 2 { // A call that reports an earlier ICMP message sends nothing.
+			if callSocket(unix.SYS_SENDMSG, descriptor, unsafe.Pointer(&header), unix.MSG_DONTWAIT, 0).errno == 0 {
+				return
+			}
+		}
+	})
+}
+
 // WriteSegments sends data, of at most MaxSegmentedBytes, to the peer in datagrams of segmentBytes. It returns
 // the part for which the socket's buffer has no room. After any other error, a datagram is lost.
 func (d *Datagram) WriteSegments(data []byte, segmentBytes int) (remainder []byte) {

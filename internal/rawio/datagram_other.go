@@ -30,6 +30,9 @@ func (*Datagram) ReadBatch(func(Message)) bool { return false }
 // Connect fails.
 func (*Datagram) Connect(Address) error { return errors.ErrUnsupported }
 
+// WritePacketTo sends nothing.
+func (*Datagram) WritePacketTo([]byte, Address) {}
+
 // WriteSegments sends nothing.
 func (*Datagram) WriteSegments(data []byte, _ int) []byte { return data }
 

@@ -22,22 +22,31 @@ type testNAT struct {
 	dialerAddress   atomic.Pointer[netip.AddrPort]
 	isUDPBlocked    atomic.Bool
 	sockets         chan *net.TCPConn
+	// duplicator, unless nil, sends each of the dialer's packets before outer does. Replies to it are not forwarded.
+	duplicator atomic.Pointer[net.UDPConn]
 }
 
 func startNAT(t *testing.T, listener *testNode) *testNAT {
+	return startNATTo(t, listener.GetListenAddress())
+}
+
+func startNATTo(t *testing.T, target string) *testNAT {
 	acceptor, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { acceptor.Close() })
-	nat := &testNAT{address: acceptor.Addr().String(), target: listener.GetListenAddress(), sockets: make(chan *net.TCPConn, 100)}
+	nat := &testNAT{address: acceptor.Addr().String(), target: target, sockets: make(chan *net.TCPConn, 100)}
 	if nat.inner, err = net.ListenUDP("udp", (*net.UDPAddr)(acceptor.Addr().(*net.TCPAddr))); err != nil {
-		return startNAT(t, listener) // Another process has that port number for UDP.
+		return startNATTo(t, target) // Another process has that port number for UDP.
 	}
 	t.Cleanup(func() { nat.inner.Close() })
 	nat.rebindUDP(t)
 	go nat.forwardPackets(nat.inner, func(packet []byte, source netip.AddrPort) {
 		nat.dialerAddress.Store(&source)
+		if duplicator := nat.duplicator.Load(); duplicator != nil {
+			_, _ = duplicator.Write(packet)
+		}
 		_, _ = nat.outer.Load().Write(packet)
 	})
 	go func() {

@@ -36,8 +36,9 @@ type udpSession struct {
 	session    *datagram.Session
 	assemblers [ClassCount]messageAssembler
 	violation  error
-	// peerAddress is zero until a packet has arrived.
+	// peerAddress is zero at the dialer, and until a packet has arrived.
 	peerAddress             rawio.Address
+	pathProbes              []pathProbe
 	isConfirmed, isCarrying bool
 	// unsent holds sealed packets of segmentBytes each.
 	unsent       []byte
@@ -92,9 +93,8 @@ func (u *udpSession) receivePackets(message rawio.Message) {
 		if err != nil {
 			u.violation = err
 		}
-		// A NAT may have given the dialer a new address.
-		if isNewest && message.Source != u.peerAddress && (u.connection.isDialed || u.socket.Connect(message.Source) == nil) {
-			u.peerAddress = message.Source
+		if isNewest && !u.connection.isDialed && message.Source != u.peerAddress {
+			u.handleNewSource(message.Source)
 		}
 	}
 }
