@@ -54,6 +54,10 @@ func (c *Client) OpenStream(ctx context.Context, request api.OpenStreamRequest) 
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(abortTimeout, func() { cancel(context.Cause(ctx)) }) })()
 	stream, isInDoubt, err := retryJSONCall[api.Stream](callCtx, c, http.MethodPost, "/v1/streams", request)
+	if request.AwaitsUpload && isUnknownToGateway(err, "awaits_upload") {
+		request.AwaitsUpload = false
+		return c.OpenStream(ctx, request)
+	}
 	if err == nil && ctx.Err() != nil && request.IdempotencyKey == "" {
 		return c.abortAfterFailure(ctx, stream, context.Cause(ctx))
 	}

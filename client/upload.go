@@ -41,7 +41,7 @@ func WithRepeatReport(report func(earlier api.Stream)) UploadOption {
 	return func(u *uploader) { u.reportRepeat = report }
 }
 
-// WithOpenHandler makes Send call handleOpen before it uploads a byte. Send returns an error of handleOpen, and leaves the stream open.
+// WithOpenHandler makes Send call handleOpen before it uploads a byte. Send returns an error of handleOpen, and the stream is cancelled after a minute without an upload.
 func WithOpenHandler(handleOpen func(opened api.Stream) error) UploadOption {
 	return func(u *uploader) { u.handleOpen = handleOpen }
 }
@@ -53,6 +53,7 @@ func WithOpenHandler(handleOpen func(opened api.Stream) error) UploadOption {
 // call resumes it. Otherwise it is aborted: the payload gets the saved bytes, then a RST.
 // An error with api.CodeOutcomeUnknown means that more bytes, and the FIN, may yet be saved and delivered.
 func (c *Client) Send(ctx context.Context, request api.OpenStreamRequest, source io.Reader, options ...UploadOption) (api.Stream, error) {
+	request.AwaitsUpload = true
 	opened, err := c.OpenStream(ctx, request)
 	if err != nil {
 		return opened, err

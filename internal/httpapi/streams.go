@@ -103,7 +103,7 @@ func (r *request) parseOpenRequest(body api.OpenStreamRequest) (shard.OpenReques
 		return open, newError(api.CodeInvalidRequest, "idempotency_key is %q, expected valid UTF-8 without U+FFFD", body.IdempotencyKey)
 	}
 	open.DeviceAddress, open.PayloadAddress = netip.AddrPortFrom(device.Address, 0), netip.AddrPortFrom(payload.Address, body.Port)
-	open.Lifetime, open.IsUnattended = lifetime, body.IsUnattended
+	open.Lifetime, open.IsUnattended, open.IsConfirmedLater = lifetime, body.IsUnattended, body.AwaitsUpload
 	if body.Priority != "" {
 		open.Priority = &priority
 	}
@@ -236,7 +236,11 @@ func (r *request) attachStream(action streamAction) (shard.Attachment, error) {
 	if err := cmp.Or(r.parameterErr, err); err != nil {
 		return nil, err
 	}
-	return r.Shards.Attach(r.ctx, info.ID, 0)
+	attachment, err := r.Shards.Attach(r.ctx, info.ID, 0)
+	if err == nil && info.IsTentative { // The client has the stream's ID, so its open was not refused.
+		attachment.Confirm()
+	}
+	return attachment, err
 }
 
 // abortStream is the API's RST: saved bytes are still delivered, and a download stops.

@@ -34,15 +34,17 @@ func (h *Host) startOpenCall(ctx context.Context, call openCall, request OpenReq
 
 func (o *opening) handleReply(reply streamReply, _ []byte, err error) {
 	handle, err := o.host.newHandle(reply, reply.getError(err), o.request.OwnerEpoch)
-	if o.isConfirming = err == nil && handle.info.IsTentative && !o.hasTimedOut && !o.request.IsConfirmedLater; !o.isConfirming {
-		o.finishOpen(handle, err)
-		return
-	}
-	// A caller that has gone may have repeated the request elsewhere, and been refused.
-	if err := o.ctx.Err(); err != nil {
+	isTentative := err == nil && handle.info.IsTentative && !o.hasTimedOut
+	isSYN := o.request.IsConfirmedLater && o.request.Connection != nil
+	// A caller that has gone may have repeated the request elsewhere, and been refused. The owner of a SYN's device answers it.
+	if err := o.ctx.Err(); err != nil && isTentative && !isSYN {
 		o.withdrawOpen()
 		handle.closeUnclaimed(o.request.Key == "")
 		o.finishOpen(nil, err)
+		return
+	}
+	if o.isConfirming = isTentative && !o.request.IsConfirmedLater; !o.isConfirming {
+		o.finishOpen(handle, err)
 		return
 	}
 	handle.sendCommand(custody.Command{Confirm: true}, func(err error) {

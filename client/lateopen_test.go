@@ -1,0 +1,76 @@
+package client_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/client"
+	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
+)
+
+func writeError(writer http.ResponseWriter, status int, failure api.Error) {
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(failure)
+}
+
+func TestOpenWhoseClientWasRefusedNeverReachesThePayload(t *testing.T) {
+	cluster, lateResponses := apitest.Start(t), make(chan []byte, 1)
+	refused := newInterceptedClient(t, cluster, "/v1/streams", func(gateway http.Handler, writer http.ResponseWriter, request *http.Request) {
+		recorder := httptest.NewRecorder()
+		gateway.ServeHTTP(recorder, request)
+		lateResponses <- recorder.Body.Bytes()
+		writeError(writer, http.StatusInsufficientStorage, api.Error{Code: api.CodeRefused})
+	})
+	if _, err := refused.Send(t.Context(), api.OpenStreamRequest{Target: "sat-001", Port: apitest.EchoPort}, strings.NewReader("command")); !client.HasCode(err, api.CodeRefused) {
+		t.Fatalf("Send returned %v, expected %s", err, api.CodeRefused)
+	}
+	var late api.Stream
+	if err := json.Unmarshal(<-lateResponses, &late); err != nil {
+		t.Fatal(err)
+	}
+	c := cluster.NewClient(apitest.Engineer)
+	cluster.SetContact(true)
+	if stream, err := c.WaitForOutcome(t.Context(), sendContent(t, c, []byte("later"))); err != nil || stream.State != api.StateDelivered {
+		t.Fatalf("the later stream is %s with error %v, expected %s", stream.State, err, api.StateDelivered)
+	}
+	requireState(t, c, late.ID, api.StateQueued)
+}
+
+func TestUploadWithoutBytesConnectsAStreamThatAwaitsIt(t *testing.T) {
+	cluster := apitest.Start(t)
+	c := cluster.NewClient(apitest.Engineer)
+	cluster.SetContact(true)
+	stream, err := c.OpenStream(t.Context(), api.OpenStreamRequest{Target: "sat-001", Port: apitest.BannerPort, AwaitsUpload: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, input := io.Pipe()
+	reply, destination := io.Pipe()
+	var relay sync.WaitGroup
+	t.Cleanup(relay.Wait)
+	defer input.Close()
+	relay.Go(func() { destination.CloseWithError(c.Relay(t.Context(), stream.ID, source, destination)) })
+	banner := make([]byte, len(apitest.Banner))
+	if _, err := io.ReadFull(reply, banner); err != nil || string(banner) != apitest.Banner {
+		t.Errorf("read %q with error %v, expected %q", banner, err, apitest.Banner)
+	}
+}
+
+func TestSendWorksWithoutAwaitsUpload(t *testing.T) {
+	c := newInterceptedClient(t, apitest.Start(t), "/v1/streams", func(gateway http.Handler, writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		if request.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte("awaits_upload")) {
+			writeError(writer, http.StatusBadRequest, api.Error{Code: api.CodeInvalidRequest, Message: `invalid JSON body: json: unknown field "awaits_upload"`})
+		} else {
+			gateway.ServeHTTP(writer, request)
+		}
+	})
+	requireState(t, c, sendContent(t, c, []byte("command")), api.StateQueued)
+}
