@@ -18,9 +18,12 @@ Two scripts for the second path, with a restart of the spacecraft or of all gate
 
 **Cost.** Two integers at the end of a status message, which earlier releases skip.
 
-**What remains.** Without a leader, earlier bytes have the deadline of the last one that the edge knows. A reply that is read through the API stays readable until its cut is committed.
-`streams/overdue_bytes_without_leader.py` shows the first: 3,000 bytes with a lifetime of 20 s arrived after 25.1 s, and none without a later write.
-The second has no script. A read needs an answer of the leader, and overdue reads returned nothing both with partitioned gateways and with each gateway's fsync delayed by 12 s.
+**What remains.** Without a leader, earlier bytes have the deadline of the last one that the edge knows.
+`streams/overdue_bytes_without_leader.py` shows it: 3,000 bytes with a lifetime of 20 s arrived after 25.1 s, and none without a later write.
+
+**Reads through the API** checked only the committed cut. With commits delayed by 2 s, `TestOverdueReplyIsUnreadableBeforeItsExpiryCommits` read 262,144 overdue bytes.
+A read on any replica now waits while the oldest byte is overdue. It does not fail at once, because an acknowledgement can still precede the expiry in the log (`TestReadContinuesIfOverdueBytesWereAcknowledgedInTime`).
+Separate processes never showed it: overdue reads returned nothing both with partitioned gateways and with each gateway's fsync delayed by 12 s.
 
 **The audit's other six flows** were uploads that got one byte of their trickle after a restart. No spacecraft without a clock can tell that such a byte is late, and withholding it fails uploads that are in time ([recheck-2](recheck-2.md)).
 The guarantees allow it, so the audit's rule was wrong. It now accepts exactly that trickle (`TestOnlyATrickleWithoutAClockMayBeLate`).

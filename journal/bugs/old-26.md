@@ -1,6 +1,6 @@
 # A late repeat of an open or a SYN created an empty stream
 
-Status: open. A late open whose connection is still open gets a new, empty stream if its repeat was refused, if its stream finished over a day ago, or while the leader's history index is unavailable. Its client gets the stream's ID.
+Status: open for API clients that omit `awaits_upload`. Their late open whose connection is still open gets a new, empty stream if its repeat was refused, if its stream finished over a day ago, or while the leader's history index is unavailable. Its client gets the stream's ID.
 
 - **Found by:** a model that reviewed earlier reports.
 - **Symptom:** 4 of 10 late opens gave the payload an empty connection. A SYN whose client had gone held a stream for 15 minutes.
@@ -15,5 +15,11 @@ With separate processes, 10 late opens gave the payload 5 empty connections befo
 
 It costs one index row for each such stream, and one lookup for each open. In three pairs of runs of 500 opens on a busy machine, the median went from 7.3, 6.1 and 6.8 ms to 7.5, 6.4 and 7.0, and the 99th percentile from 25, 16 and 26 ms to 27, 15 and 39.
 
-**Why the rest stays.** A client may repeat a refused open with the same key, so the late request equals a valid retry. A fix needs a deadline or an attempt number in the request, which is a change of the API.
-A client avoids the bug by closing the connection of a request that it repeats.
+**Third fix.** With `awaits_upload`, the gateway leaves the stream tentative, and the first upload or abort confirms it. Only a client that has the stream's ID can send those.
+The Go client's `Send`, and so `send`, `push` and `pull`, set it, as does `proxy`. They omit it after an older gateway has rejected it.
+With separate processes, 10 refused opens gave the payload 10 empty connections without the field, and none with it. `TestOpenWhoseClientWasRefusedNeverReachesThePayload` shows it.
+
+It adds no request and no commit. If an outage of over a minute separates the open from the upload, the stream is cancelled with nothing saved, and the call fails.
+A deadline in the request was rejected, because a repeat can be refused before it.
+
+**Why the rest stays.** A client may repeat a refused open with the same key, so a late request without the field equals a valid retry. As a default, the field would break clients that upload later, or only read.
