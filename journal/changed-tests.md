@@ -198,3 +198,7 @@ These verdicts are model-labelled. That model wrote none of the changes.
 | one_way_continuation.py (12ab07c3) | Only more cases. The script was not run |
 | `TestReceiveJoinsThePartsThatAnotherTokenHasMoved` (0d0987f4) | As strict: only a missed precondition is repeated, at most ten times, and a stall still fails. A file that arrived whole was discarded unchecked; its content is now compared. Two runs with a late contact took that path, and passed |
 | `TestStatusHasTheLinkProblemsOfEveryGateway` (50a37c6b) | Too weak: it passes with [console-8](bugs/console-8.md) put back into `GetStatus`. The new `TestEveryGatewayShowsARefusedFence`, on separate processes, fails with that build, and passed 12 of 12 runs with the fix |
+
+## Expected failures that link time narrowed
+
+The scripts of `recover-3`, `time-3` and `recover-8` passed after [link time](link-time.md). Each now has a reboot of all gateways, and shows the remaining case. Their checks are unchanged, and their controls pass. No second model has compared them yet.

@@ -11,7 +11,7 @@ import (
 
 // CommandRevision is the Revision of new commands. Replicas replay the log from different
 // checkpoints, so it must rise whenever the effect of an existing command changes.
-const CommandRevision = 4
+const CommandRevision = 5
 
 // Command is one change in the log. The leader sets Now, so that applying it
 // reads no clock. At most one operation is set; with none, the command is a barrier.

@@ -1,5 +1,7 @@
 package custody
 
+import "time"
+
 // A lifetime starts when a byte is saved, so a stream's first byte raises its ConnectDeadline, also after its release.
 // A spacecraft cannot tell whether the ground has saved one. At the deadline of an empty, open stream it therefore
 // only postpones the connection. The ground then either cuts the stream, or reports the later deadline.
@@ -30,9 +32,9 @@ func (i *Inbound) isEmptyAndOpen() bool { return i.PeerSaved == 0 && i.PeerEnd =
 // IsConnectLocked reports, on board, whether the stream must not be connected now.
 func (s *Stream) IsConnectLocked() bool { return s.ConnectLock.IsActive() || s.IsConnectOverdue }
 
-func (s *Stream) addConnectDeadline(report *Report) {
+func (s *Stream) addConnectDeadline(report *Report, linkOffset time.Duration) {
 	if report.IsConnectOverdue = s.IsConnectOverdue; s.IsConnectDeadlineRaised && s.Out.Delivered == 0 && s.In.PeerSaved == 0 {
-		report.ConnectDeadline = s.computePeerDeadline(s.Spec.ConnectDeadline)
+		report.ConnectDeadline = s.computePeerDeadline(s.Spec.ConnectDeadline, linkOffset)
 	}
 }
 

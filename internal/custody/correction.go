@@ -36,6 +36,7 @@ type correctionRecord struct {
 	Origin fleet.ClockOrigin `cbor:",omitzero"`
 	// Datagrams ascends by EndIndex. Snapshots share the array.
 	Datagrams []datagramCorrection `cbor:",omitempty"`
+	Link      linkCorrection       `cbor:",omitzero"`
 }
 
 // timeStep is a step of cluster time to now. Unless isMeasured, size is an upper bound.
@@ -66,11 +67,14 @@ func shiftTime(value fleet.Time, shift time.Duration) fleet.Time {
 	return value.Add(shift)
 }
 
-// computePeerDeadline returns the value of one of the stream's deadlines for the link, which no backward step lowers.
+// computePeerDeadline returns one of the stream's deadlines in link time. No step lowers it.
 // The spacecraft may still have the earlier epoch's time, or return to it, and it never raises the deadline of a byte.
-func (s *Stream) computePeerDeadline(deadline fleet.Time) fleet.Time {
-	return shiftTime(deadline, s.getDeadlineReduction())
+func (s *Stream) computePeerDeadline(deadline fleet.Time, linkOffset time.Duration) fleet.Time {
+	return shiftTime(deadline, s.getDeadlineReduction()-linkOffset)
 }
+
+// getLinkReduction returns how far the deadlines are below their highest values in link time.
+func (s *Stream) getLinkReduction() time.Duration { return s.Correction.Reduction - s.OffsetReduction }
 
 // getDeadlineReduction returns 0 once only bytes from after the last backward step are undelivered.
 // Until then those need the reduction too, because a DeadlineMark also covers all earlier bytes.
@@ -78,7 +82,21 @@ func (s *Stream) getDeadlineReduction() time.Duration {
 	if s.Out.Delivered >= s.BackwardStepOffset && s.Out.Saved > s.BackwardStepOffset {
 		return 0
 	}
-	return s.Correction.Reduction
+	return s.getLinkReduction()
+}
+
+// measureStep returns the step from the shard's epoch to the one with the resolved origin current.
+func (m *Machine) measureStep(current fleet.ClockOrigin, now fleet.Time) timeStep {
+	previous := m.history.Correction.Origin.ResolveEpoch(m.history.ClockEpoch)
+	if current.Epoch.Sub(previous.Epoch).Abs() <= maxClockSkew {
+		return timeStep{current.Step - previous.Step, now, true}
+	}
+	return timeStep{now.Sub(m.history.LatestTime), now, false}
+}
+
+// hasUnknownSteps reports whether the shard's epoch was recorded in revision 3.
+func (m *Machine) hasUnknownSteps() bool {
+	return m.history.Correction.Origin.Epoch == 0 && m.history.ClockEpoch != 0
 }
 
 // correctDeadlines must precede observeTime, which replaces the history's ClockEpoch.
@@ -86,13 +104,12 @@ func (t *transaction) correctDeadlines(command *Command) {
 	if t.revision < 4 || t.isOnBoard || command.ClockEpoch == 0 {
 		return
 	}
-	record := &t.history.Correction
-	previous, current := record.Origin.ResolveEpoch(t.history.ClockEpoch), command.ClockOrigin.ResolveEpoch(command.ClockEpoch)
-	step := timeStep{current.Step - previous.Step, t.now, current.Epoch.Sub(previous.Epoch).Abs() <= maxClockSkew}
-	if !step.isMeasured {
-		step.size = t.now.Sub(t.history.LatestTime)
+	record, current := &t.history.Correction, command.ClockOrigin.ResolveEpoch(command.ClockEpoch)
+	step, hasUnknownSteps, previousOffset := t.measureStep(current, t.now), t.hasUnknownSteps(), record.Link.Offset
+	if t.revision >= 5 {
+		record.Link = t.computeLinkCorrection(step)
 	}
-	hasUnknownSteps := record.Origin.Epoch == 0 && t.history.ClockEpoch != 0
+	offsetShift := record.Link.Offset - previousOffset
 	record.Origin = current
 	for _, queue := range t.queues {
 		for _, stream := range queue.streams {
@@ -100,10 +117,10 @@ func (t *transaction) correctDeadlines(command *Command) {
 			if hasUnknownSteps && (stream.IsOpenedInEarlierEpoch || stream.OpenedAt < t.history.ClockEpoch) {
 				stream.Correction.DeferredStep = unknownStepBound
 			}
-			previousReduction := stream.Correction.Reduction
-			if shift := stream.Correction.addStep(step); shift != 0 {
+			previousReduction := stream.getLinkReduction()
+			if shift := stream.Correction.addStep(step); shift != 0 || offsetShift != 0 {
 				keysBefore := t.buildIndexKeys(stream)
-				stream.shiftDeadlines(shift, max(shift-previousReduction, 0))
+				stream.shiftDeadlines(shift, offsetShift, previousReduction)
 				queue.index.moveStream(stream, keysBefore, t.buildIndexKeys(stream))
 			}
 		}
@@ -115,11 +132,15 @@ func (t *transaction) correctDeadlines(command *Command) {
 	record.Datagrams = t.shiftDatagramDeadlines(append(slices.Clone(record.Datagrams), newest), step)
 }
 
-// shiftDeadlines adds peerShift to the deadlines that the spacecraft has set. It is never negative, because their epoch is unknown.
-func (s *Stream) shiftDeadlines(shift, peerShift time.Duration) {
-	if shift < 0 {
+// shiftDeadlines adds shift to the ground's own deadlines, while the link offset moves by offsetShift. previousReduction is the earlier getLinkReduction.
+// The deadlines that the spacecraft has set never decrease in link time, because their epoch is unknown.
+func (s *Stream) shiftDeadlines(shift, offsetShift, previousReduction time.Duration) {
+	linkShift := shift - offsetShift
+	peerShift := offsetShift + max(linkShift-previousReduction, 0)
+	s.OffsetReduction = s.Correction.Reduction - max(previousReduction-linkShift, 0)
+	if linkShift < 0 {
 		s.BackwardStepOffset, s.In.ForwardStepOffset = s.Out.Saved, 0
-	} else {
+	} else if linkShift > 0 {
 		s.In.ForwardStepOffset = s.In.Saved
 	}
 	connectShift := shift

@@ -71,7 +71,7 @@ func TestBackwardStepLowersNoDeadlineOnBoard(t *testing.T) {
 			pair.ground.release(number, byteCount)
 			pair.exchangeReports(number)
 			onboard := pair.space.getStream(number)
-			marks := append(pair.ground.getStream(number).ListOutboundDeadlines(0, byteCount), DeadlineMark{Deadline: onboard.Spec.ConnectDeadline})
+			marks := append(pair.ground.getStream(number).ListOutboundDeadlines(0, byteCount, 0), DeadlineMark{Deadline: onboard.Spec.ConnectDeadline})
 			for _, mark := range append(marks, onboard.In.PeerDeadlines...) {
 				if mark.Deadline < deadline {
 					t.Errorf("the spacecraft gets the deadline %s, expected at least %s", mark.Deadline, deadline)

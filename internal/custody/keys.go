@@ -1,6 +1,9 @@
 package custody
 
-import "strings"
+import (
+	"strings"
+	"time"
+)
 
 // This file has the rules of idempotency keys.
 
@@ -21,6 +24,8 @@ type KeyRecord struct {
 	Stream StreamInfo `json:"stream"`
 	// Job, if set, restores a job instead, whose ID is its key. Stream then names only the spacecraft.
 	Job *PutRecord `json:"job,omitempty"`
+	// LinkOffset, unless 0, restores Machine.GetLinkOffset instead. Stream then names only a spacecraft of the shard.
+	LinkOffset time.Duration `json:"link_offset_ns,omitempty"`
 }
 
 // BuildKeyRecord describes a stream with a durable key.
@@ -49,6 +54,10 @@ func (t *transaction) restoreKeys(command *RestoreKeys) {
 	}
 	t.history.RestoredKeyCount += len(command.Records)
 	for _, record := range command.Records {
+		if record.LinkOffset != 0 {
+			t.history.Correction.Link.Offset = record.LinkOffset
+			continue
+		}
 		if record.Job != nil {
 			t.putRecord(record.Job)
 			continue

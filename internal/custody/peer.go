@@ -32,12 +32,12 @@ func (s *Stream) NeedsLink() bool { return !s.IsLinkDone && s.Dependency == 0 &&
 
 // BuildLinkStream returns the link's view of a stream that needs it.
 func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
-	in, out := &stream.In, &stream.Out
+	in, out, linkOffset := &stream.In, &stream.Out, m.GetLinkOffset()
 	view := LinkStream{
 		Customer: stream.Spec.Customer, Priority: stream.Spec.Priority, Sequence: stream.GetScheduleSequence(),
 		IsReleased: stream.IsReleased, IsPaused: out.IsPaused, IsReceiving: in.IsReceiving(),
 		SendStart: out.Durable, SendLimit: out.SendLimit, SendEnd: out.Saved, StageableUntil: stream.getStageableUntil(),
-		DeadlineReduction: stream.getDeadlineReduction(),
+		DeadlineReduction: stream.getDeadlineReduction() - linkOffset,
 		Report: Report{
 			Number: stream.ID.Number, After: m.findPredecessor(stream),
 			Saved: out.Saved, End: out.End, IsCut: out.Cut != "", ExpiredEnd: out.ExpiredEnd,
@@ -47,15 +47,15 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		},
 	}
 	if m.isOnBoard {
-		view.Report.LastDeadline, view.Report.OldestMark = out.LastDeadline, stream.findOldestMark(out.LastDeadline)
+		view.Report.LastDeadline, view.Report.OldestMark = out.LastDeadline, stream.findOldestMark(out.LastDeadline, linkOffset)
 	} else {
 		// The spacecraft has no use for the client's progress, and uplink bytes are scarce.
 		view.Report.Delivered, view.NextWriteBy = in.Saved, stream.predictNextWrite()
 		view.MayWithholdLastByte = stream.mayWithholdLastByte()
-		stream.addUplinkDeadlines(&view.Report)
+		stream.addUplinkDeadlines(&view.Report, linkOffset)
 	}
 	view.Report.Fallback = m.buildOrderFallback(stream.ID.Spacecraft, view.Report.After)
-	stream.addConnectDeadline(&view.Report)
+	stream.addConnectDeadline(&view.Report, linkOffset)
 	m.addDialReport(stream, &view.Report)
 	if !out.IsSending() {
 		view.SendStart, view.SendEnd = out.SendLimit, out.SendLimit
@@ -71,7 +71,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 	}
 	if m.mayOpen(stream, peer) {
 		spec := stream.Spec
-		spec.ConnectDeadline = stream.computePeerDeadline(spec.ConnectDeadline)
+		spec.ConnectDeadline = stream.computePeerDeadline(spec.ConnectDeadline, linkOffset)
 		spec.Priority = stream.getOrderPriority() // The spacecraft connects in order only within one priority.
 		spec.Engineer, view.Report.Spec = stream.Engineer, &spec
 	}

@@ -48,21 +48,21 @@ func (o *Outbound) recordLastDeadline(latestStart fleet.Time) {
 func (b *Buffer) getLastDeadline() fleet.Time { return b.Extents[len(b.Extents)-1].Deadline }
 
 // addUplinkDeadlines leaves out a small, new stream, for which its ConnectDeadline suffices.
-func (s *Stream) addUplinkDeadlines(report *Report) {
+func (s *Stream) addUplinkDeadlines(report *Report, linkOffset time.Duration) {
 	if out := &s.Out; out.CountPendingBytes() > 0 && len(out.Extents) > 0 && (s.IsPeerKnown || out.Saved > OpeningBytes) {
-		report.LastDeadline = roundDeadline(s.computePeerDeadline(out.getLastDeadline()))
-		report.OldestMark = s.findOldestMark(report.LastDeadline)
+		report.LastDeadline = roundDeadline(s.computePeerDeadline(out.getLastDeadline(), linkOffset))
+		report.OldestMark = s.findOldestMark(report.LastDeadline, linkOffset)
 	}
 }
 
 // findOldestMark describes the oldest bytes in custody, if they expire before the newest.
-func (s *Stream) findOldestMark(lastDeadline fleet.Time) (mark DeadlineMark) {
-	deadline := roundDeadline(s.computePeerDeadline(s.Out.getDeadline()))
+func (s *Stream) findOldestMark(lastDeadline fleet.Time, linkOffset time.Duration) (mark DeadlineMark) {
+	deadline := roundDeadline(s.computePeerDeadline(s.Out.getDeadline(), linkOffset))
 	if deadline == 0 || deadline == lastDeadline {
 		return mark
 	}
 	for _, extent := range s.Out.Extents {
-		if roundDeadline(s.computePeerDeadline(extent.Deadline)) != deadline {
+		if roundDeadline(s.computePeerDeadline(extent.Deadline, linkOffset)) != deadline {
 			break
 		}
 		mark = DeadlineMark{End: extent.End, Deadline: deadline}
@@ -70,11 +70,11 @@ func (s *Stream) findOldestMark(lastDeadline fleet.Time) (mark DeadlineMark) {
 	return mark
 }
 
-// ListOutboundDeadlines returns the marks of the outbound bytes from start to end. The last mark can reach beyond end.
-func (s *Stream) ListOutboundDeadlines(start, end uint64) (marks []DeadlineMark) {
+// ListOutboundDeadlines returns the marks of the outbound bytes from start to end, in link time. The last mark can reach beyond end.
+func (s *Stream) ListOutboundDeadlines(start, end uint64, linkOffset time.Duration) (marks []DeadlineMark) {
 	var previous DeadlineMark
 	for _, extent := range s.Out.FindExtents(start) {
-		deadline := roundDeadline(s.computePeerDeadline(extent.Deadline))
+		deadline := roundDeadline(s.computePeerDeadline(extent.Deadline, linkOffset))
 		if previous.End >= end && deadline != previous.Deadline {
 			break
 		}

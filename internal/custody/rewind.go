@@ -16,8 +16,8 @@ const maxClockSkew = time.Second
 func (m *Machine) GetClockEpoch() fleet.Time { return m.history.ClockEpoch }
 
 // observeTime detects that cluster time may have stepped: clockEpoch is new, or the command is earlier than a previous one.
-// Gateways that start together can name one epoch by slightly different times.
-func (t *transaction) observeTime(clockEpoch fleet.Time) {
+// Gateways that start together can name one epoch by slightly different times. A positive offsetShift can have set link time back.
+func (t *transaction) observeTime(clockEpoch fleet.Time, offsetShift time.Duration) {
 	h := &t.history
 	if t.revision < 3 || t.now == 0 {
 		return
@@ -31,7 +31,7 @@ func (t *transaction) observeTime(clockEpoch fleet.Time) {
 	h.LatestTime, h.ClockEpoch = max(h.LatestTime, t.now), cmp.Or(clockEpoch, h.ClockEpoch)
 	if hasStepped || isNewEpoch {
 		h.LatestTime = t.now
-		t.forgetTimes(hasStepped || fleet.IsClockCorrection(clockEpoch))
+		t.forgetTimes(hasStepped || fleet.IsClockCorrection(clockEpoch) || offsetShift > maxClockSkew)
 	}
 }
 

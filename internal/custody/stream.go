@@ -1,6 +1,10 @@
 package custody
 
-import "github.com/kovarra-orbital/passvpn/internal/fleet"
+import (
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
 
 // Stream is one side's record of a stream. Only Machine modifies it.
 type Stream struct {
@@ -73,7 +77,9 @@ type Stream struct {
 	IsOpenedInEarlierEpoch, IsReleasedInEarlierEpoch bool `cbor:",omitempty"`
 	// Correction is, on the ground, the effect of the steps of cluster time on the stream's deadlines.
 	Correction deadlineCorrection `cbor:",omitzero"`
-	// BackwardStepOffset is, on the ground, Out.Saved when the deadlines last moved back.
+	// OffsetReduction is the part of Correction.Reduction by which the link offset has moved too.
+	OffsetReduction time.Duration `cbor:",omitempty"`
+	// BackwardStepOffset is, on the ground, Out.Saved when the deadlines last moved back in link time.
 	BackwardStepOffset uint64 `cbor:",omitempty"`
 	// ConnectBoot is, on board, the boot that the ground has allowed to connect the stream.
 	ConnectBoot uint64      `cbor:",omitempty"`
@@ -129,7 +135,7 @@ type Inbound struct {
 	StopDetail              StopDetail `cbor:",omitzero"`
 	// PeerDeadlines has, on the ground, the marks of undelivered bytes. Snapshots share the array.
 	PeerDeadlines []DeadlineMark `cbor:",omitempty"`
-	// ForwardStepOffset is, on the ground, Saved when the deadlines last moved, or 0 if they moved back.
+	// ForwardStepOffset is, on the ground, Saved when the deadlines last moved in link time, or 0 if they moved back.
 	// Marks up to it are ignored, because the spacecraft repeats them with the earlier epoch's time.
 	ForwardStepOffset uint64 `cbor:",omitempty"`
 	// ReadLimit lets the receiver be given bytes that are not saved here. Its ACK of them advances Saved.

@@ -3,6 +3,7 @@ package custody
 import (
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -22,12 +23,14 @@ type Tally struct {
 	// StationTag and ContactEnd are from the permit, and tell apart the bookings of one ID. An older spacecraft sends neither.
 	StationTag uint32     `cbor:",omitempty"`
 	ContactEnd fleet.Time `cbor:",omitempty"`
+	// LinkOffset is added by the leader. ContactEnd stays in link time, in which no step changes it.
+	LinkOffset time.Duration `cbor:",omitempty"`
 }
 
 // MatchesContact reports whether contact can have carried the bytes. Of several such contacts, the latest did.
 func (t Tally) MatchesContact(contact *fleet.Contact) bool {
 	return ComputeContactTag(contact.ID) == t.ContactTag &&
-		(t.StationTag == 0 || ComputeStationTag(contact.Station) == t.StationTag && contact.Start < t.ContactEnd)
+		(t.StationTag == 0 || ComputeStationTag(contact.Station) == t.StationTag && contact.Start < t.ContactEnd.Add(t.LinkOffset))
 }
 
 // TallyBalance is a Tally, and how many of its bytes are already in the pass's Traffic.

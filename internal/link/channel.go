@@ -53,6 +53,8 @@ type channel struct {
 	outbox   *outbox
 	tallies  *tallySet
 	preload  *preload
+	// timeOffset is, on board, that of the latest probe with a time.
+	timeOffset time.Duration
 
 	path path
 	// isConfirmed says that a segment has arrived over the current path.
@@ -251,7 +253,9 @@ func (c *channel) buildProbe(now time.Duration, record *sentSegment) probe {
 	}
 	if now >= c.nextSyncAt {
 		if c.nextSyncAt = now + max(timeSyncInterval, c.computeProgressInterval()); c.readTime != nil {
-			next.time, record.hasTime = c.readTime(), true
+			clusterTime := c.readTime()
+			next.timeOffset = c.config.Store.GetTimeOffset()
+			next.time, record.hasTime = max(clusterTime.Add(-next.timeOffset), 0), true
 		}
 	}
 	return next
@@ -328,5 +332,6 @@ func (c *channel) receiveProbe(now time.Duration, number uint64, received *probe
 	if number >= c.ages.firstNumber {
 		builtAfter = c.ages.receiptedAt
 	}
+	c.timeOffset = received.timeOffset
 	c.setTime(now, received.time, now-builtAfter)
 }

@@ -57,9 +57,11 @@ type streamData struct {
 type probe struct {
 	// floor is the lowest segment number whose fate the sender does not know.
 	floor uint64
-	// isUrgent asks for it at once. time is the ground's cluster time, or 0.
+	// isUrgent asks for it at once. time is the ground's link time, or 0.
 	isUrgent bool
 	time     fleet.Time
+	// timeOffset is cluster time less time.
+	timeOffset time.Duration
 	// isDiskFull is valid with hasDiskState, which only a spacecraft sets.
 	hasDiskState, isDiskFull bool
 }
@@ -118,7 +120,12 @@ func (b *segmentBuilder) addReceipt(ranges []numberRange) {
 }
 
 func (b *segmentBuilder) addProbe(sent probe) {
-	b.addChunk(chunkProbe, wire.AppendVarints(nil, sent.floor, wire.PackFlags(&sent.isUrgent, &sent.hasDiskState, &sent.isDiskFull), uint64(sent.time)/uint64(time.Millisecond)))
+	hasOffset := sent.timeOffset != 0
+	body := wire.AppendVarints(nil, sent.floor, wire.PackFlags(&sent.isUrgent, &sent.hasDiskState, &sent.isDiskFull, &hasOffset), uint64(sent.time)/uint64(time.Millisecond))
+	if hasOffset {
+		body = binary.AppendVarint(body, sent.timeOffset.Milliseconds())
+	}
+	b.addChunk(chunkProbe, body)
 }
 
 func (b *segmentBuilder) addTally(sent custody.Tally) {
@@ -166,9 +173,11 @@ func (r *chunkReader) readReceipt() []numberRange {
 }
 
 func (r *chunkReader) readProbe() *probe {
-	received := &probe{floor: r.ReadVarint(maxOffset)}
-	r.ReadFlags(&received.isUrgent, &received.hasDiskState, &received.isDiskFull)
-	received.time = fleet.Time(r.readMilliseconds())
+	received, hasOffset := &probe{floor: r.ReadVarint(maxOffset)}, false
+	r.ReadFlags(&received.isUrgent, &received.hasDiskState, &received.isDiskFull, &hasOffset)
+	if received.time = fleet.Time(r.readMilliseconds()); hasOffset {
+		received.timeOffset = time.Duration(r.readDifference()) * time.Millisecond
+	}
 	return received
 }
 

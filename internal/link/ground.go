@@ -366,15 +366,16 @@ func (g *Ground) saveOneWayProgress() {
 
 // ensureStager returns nil if the contact has no uplink.
 func (g *Ground) ensureStager(existing []*stager, contact Contact) *stager {
+	permitEnd := contact.End.Add(permitGrace - g.config.Store.GetTimeOffset())
 	for _, s := range existing {
-		if s.contact.ID == contact.ID && s.contact.Station == contact.Station && s.permit.End >= contact.End.Add(permitGrace) {
+		if s.contact.ID == contact.ID && s.contact.Station == contact.Station && s.permit.End >= permitEnd {
 			return s
 		}
 	}
 	if contact.PassBytes == 0 {
 		return nil
 	}
-	permit, err := g.config.Keys.SealPermit(session.Permit{Fence: g.config.Fence, End: contact.End.Add(permitGrace), Contact: contact.ID, StationTag: crc32.ChecksumIEEE([]byte(contact.Station))}, g.getVersion(), g.peer.Secret)
+	permit, err := g.config.Keys.SealPermit(session.Permit{Fence: g.config.Fence, End: permitEnd, Contact: contact.ID, StationTag: crc32.ChecksumIEEE([]byte(contact.Station))}, g.getVersion(), g.peer.Secret)
 	if g.config.Counters.countError(err); err != nil {
 		return nil
 	}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -13,6 +15,14 @@ func (r *replica) getNewClockEpoch() fleet.Time {
 		}
 	}
 	return 0
+}
+
+// GetTimeOffset implements link.Store. A running leader's clock can step before it has committed the new epoch.
+func (s *linkStore) GetTimeOffset() time.Duration {
+	if epoch, config := s.shard.getNewClockEpoch(), &s.host.config; epoch != 0 && config.GetClockOrigin != nil {
+		return s.shard.machine.PredictLinkOffset(epoch, config.GetClockOrigin(), config.Clock.Now())
+	}
+	return s.shard.machine.GetLinkOffset()
 }
 
 // recordClockEpoch reports whether the clock's epoch is committed. If not, it commits it, and runs startServing again.

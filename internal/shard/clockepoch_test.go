@@ -20,3 +20,34 @@ func TestLeaderCommitsEachNewClockEpoch(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderConvertsLinkTimeFromTheStepOnward(t *testing.T) {
+	origin := fleet.ClockOrigin{Epoch: 1.8e18}
+	g := startGroundLeader(t, func(config *Config) {
+		config.GetClockEpoch, config.GetClockOrigin = func() fleet.Time { return origin.Epoch.Add(origin.Step) }, func() fleet.ClockOrigin { return origin }
+	})
+	g.RunFor(time.Second)
+	store := g.findQueueLeader(1).store
+	store.SaveBoot(custody.KnownBoot{ID: 1})
+	g.RunFor(time.Second)
+	linkTime := g.config.Clock.Now()
+	g.clockOffset, origin.Step = g.clockOffset+time.Hour, time.Hour
+	if actual := store.GetTimeOffset(); actual != time.Hour {
+		t.Errorf("before the epoch is committed, the offset is %s, expected 1h", actual)
+	}
+	g.commitCommand(0, custody.Command{Expire: true})
+
+	contact := &fleet.Contact{ID: "contact", Station: "station", Start: linkTime.Add(time.Hour)}
+	store.SaveTallies([]custody.Tally{{ContactTag: custody.ComputeContactTag(contact.ID), StationTag: custody.ComputeStationTag(contact.Station), ContactEnd: linkTime.Add(time.Minute)}})
+	if !store.tallies[0].MatchesContact(contact) {
+		t.Errorf("the tally %+v does not match its contact", store.tallies[0])
+	}
+
+	payload := g.config.GetRegistry().GetPayloadByAddress(g.request.PayloadAddress.Addr())
+	event := custody.Event{Kind: custody.EventDatagramExpired, IsDatagram: true, Sequence: 1, Count: 1, Customer: payload.Customer, PayloadAddress: g.request.PayloadAddress, Time: linkTime, RetryAt: linkTime.Add(time.Minute)}
+	store.SaveEvents([]custody.LocalEvent{{Event: event, Incarnation: 1}}, func() {})
+	g.RunFor(time.Second)
+	if events := g.replicas[1].machine.GetRecentHistory().Events; len(events) != 1 || events[0].RetryAt != event.RetryAt.Add(time.Hour) || events[0].Time < contact.Start {
+		t.Errorf("the events are %+v, expected one with times 1h after those of %+v", events, event)
+	}
+}

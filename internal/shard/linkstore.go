@@ -124,6 +124,7 @@ func (s *linkStore) StageStream(number, limit uint64, end fleet.Time) {
 
 func (s *linkStore) SaveTallies(tallies []custody.Tally) {
 	for _, tally := range tallies {
+		tally.LinkOffset = s.GetTimeOffset()
 		tally.Unobserved = s.findUnobservedContact(tally)
 		if len(s.tallies) < maxPendingTallyCount && !slices.Contains(s.tallies, tally) {
 			s.tallies = append(s.tallies, tally)
@@ -144,13 +145,17 @@ func (s *linkStore) SaveReports(reports []custody.Report) {
 
 func (s *linkStore) ListDeadlines(number, start, end uint64) []custody.DeadlineMark {
 	if stream := s.queue.GetStream(number); stream != nil {
-		return stream.ListOutboundDeadlines(start, end)
+		return stream.ListOutboundDeadlines(start, end, s.shard.machine.GetLinkOffset())
 	}
 	return nil
 }
 
 func (s *linkStore) SaveDeadlines(number uint64, marks []custody.DeadlineMark) {
-	if stream := s.queue.GetStream(number); stream == nil || stream.In.IsReceiving() && stream.Device != fleet.InboxDevice && slices.ContainsFunc(marks, stream.In.LacksPeerDeadline) {
+	stream := s.queue.GetStream(number)
+	isMissing := func(mark custody.DeadlineMark) bool {
+		return stream.In.LacksPeerDeadline(s.shard.machine.ConvertPeerMark(mark))
+	}
+	if stream == nil || stream.In.IsReceiving() && stream.Device != fleet.InboxDevice && slices.ContainsFunc(marks, isMissing) {
 		s.proposeCommand(number, custody.Command{SaveDeadlines: marks}, nil, nil)
 	}
 }

@@ -2,7 +2,7 @@
 
 **Found by** a model tester of recovery, with separate processes.
 
-Status: fixed for the gateways' queues and jobs after the documented correction. The cases under "What remains" are open.
+Status: fixed for the documented correction. The case under "What remains" is open.
 
 **Symptom.** A cluster that had started an hour behind was corrected. A command with a lifetime of 30 minutes expired after 4 s.
 
@@ -12,7 +12,8 @@ Status: fixed for the gateways' queues and jobs after the documented correction.
 
 **Cost.** If all gateways' machines were frozen, with their boot clocks, the correction extends lifetimes by the frozen time. The gateways cannot tell that from clocks that were behind.
 
+**On board.** Bytes there still expired early, because the spacecraft's clock took the step. [Link time](../link-time.md) hides it (`TestMeasuredStepsKeepLifetimesOnBothSidesOfTheLink`), and on the executables the command is delivered.
+
 ## What remains
 
-- Bytes on board still expire early, which the expected failure `recover-3` shows. A fix needs the epoch in the link's time messages and deadlines, and was not attempted.
-- A forward step at a reboot of all gateways leaves the same disks and clocks as downtime, which must count towards a lifetime.
+A forward step at a reboot of all gateways leaves them the same disks and clocks as downtime, which must count towards a lifetime. The expected failure `recover-3` shows it.

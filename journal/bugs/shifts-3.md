@@ -1,6 +1,6 @@
 # shifts-3: a forward correction expires a reply that the gateways hold
 
-Status: the case `forward` is fixed. Those under "What remains" are open.
+Status: fixed.
 
 **Found by** a model tester of clock corrections, with separate processes. 733a6d77 fails too.
 
@@ -10,13 +10,11 @@ Status: the case `forward` is fixed. Those under "What remains" are open.
 
 **Fix.** After a forward step, the ground ignores marks for the bytes that it held then (`Inbound.ForwardStepOffset`), until a backward step.
 
-**Test.** `TestRepeatedMarkDoesNotUndoForwardStep`. On the executables, `correction_expires_reply.py forward` reads the reply.
+**Test.** `TestRepeatedMarkDoesNotUndoForwardStep`. On the executables, the reply is read.
 
 **Cost.** One additive field in the snapshot.
 
-## What remains
+## A second case
 
-- A reply that is saved under a wrong backward step, on a stream from before that step, expires at the correction. The expected failure `shifts-3` shows it. `peerShift` is 0 for a step that undoes another, which is right only for marks of the first epoch.
-- By reading, a mark of the earlier epoch for bytes that were still on board also expires the stream's bytes on the ground ([recover-3](recover-3.md)).
-
-Neither was attempted. A mark does not name its epoch, and moving all marks would extend the lifetimes of correct ones.
+A reply that was saved under a wrong backward step, on a stream from before that step, still expired at the correction, because its mark did not name its epoch.
+Marks are now in [link time](../link-time.md), which a measured forward step does not change. `TestMeasuredStepsKeepLifetimesOnBothSidesOfTheLink` shows it, and on the executables the reply is read.

@@ -10,6 +10,6 @@
 
 **Test.** `TestBytesSavedAfterBackwardStepHaveExactDeadlineOnBoard`. On the executables the command no longer runs (2 of 2), and that of recover-2 is still delivered.
 
-**Cost.** One additive field in the snapshot. By reading, those later bytes now expire early on board where a new stream's do: if the step was wrong and is undone ([recover-3](recover-3.md)), or if the spacecraft has not yet stepped back.
+**Cost.** One additive field in the snapshot. Those later bytes then expired early on board if the step was wrong and was undone: with separate processes, a byte with a lifetime of 1,800 s had expired about 70 s after it was saved. With [link time](../link-time.md) it is delivered.
 
-**What remains.** A mark covers all earlier bytes. So later bytes that reach the spacecraft before the ground knows the earlier ones to be delivered are still late there, until the cut arrives ([time-2](time-2.md)).
+**What remains** of a step that link time does not hide. A mark covers all earlier bytes. So later bytes that reach the spacecraft before the ground knows the earlier ones to be delivered are still late there, until the cut arrives ([time-2](time-2.md)).

@@ -1,6 +1,6 @@
 # time-2: after a correction of cluster time, deadlines kept their wrong times
 
-Status: fixed for the gateways' queues after the documented correction. The cases under "What remains" are open.
+Status: fixed for the documented correction, on board by [link time](../link-time.md). The cases under "What remains" are open.
 The two rules and the report to the spacecraft that follow expired bytes early. [recover-1](recover-1.md) and [recover-2](recover-2.md) replaced them.
 
 **Found by** a model tester of the link.
@@ -37,5 +37,5 @@ With separate processes and an error of an hour, a command with a lifetime of 25
 | The time from the shard's last command until the gateways return, and at most the error | Any deadline, if all gateways reboot at or after the correction. The expected failure `time-2` shows it | A longer outage with a larger step leaves the same disks and clocks as a shorter one with a smaller step. Assuming the former expires saved bytes early |
 | The same bound for each earlier reboot of all gateways | The deadlines of a stream or a datagram from before that reboot | The error may have begun with that reboot |
 | The error | A job's deadline, after any reboot since it was set | [recover-4](recover-4.md) |
-| The error, or until the ground's cut arrives | The deadlines on board of a stream from before the correction | [recover-2](recover-2.md) |
-| The error | What a payload saved on board, an empty stream there, invitations, renewable tokens, and retention | Not attempted. The spacecraft and the registry record no epoch |
+| The part of the step that link time does not hide, or until the ground's cut arrives | The deadlines on board, after a reboot of all gateways or the upgrade | [recover-2](recover-2.md), [recover-8](recover-8.md) |
+| The error | Invitations, renewable tokens, and retention | Not attempted. The registry records no epoch |

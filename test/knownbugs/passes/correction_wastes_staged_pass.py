@@ -1,14 +1,16 @@
 """B5, C33: after the documented correction of cluster time, a pass without a backhaul carries nothing until a two-way pass has had one.
 
-The clocks are 1 h ahead during one pass, and are then corrected. A command is saved, and the station is cut off 3 s before the next AOS.
+The gateways reboot 1 h ahead, have one pass, and are then corrected. A command is saved, and the station is cut off 3 s before the next AOS.
 Expected: the payload gets it in that pass. --control has the same restarts with correct clocks.
 """
 from mixedcluster import *
 
 
 def reproduce_bug(is_control):
-    with create_cluster(0 if is_control else 3600, station_count=1) as cluster:
+    with create_cluster(station_count=1) as cluster:
         server = RecordingServer(cluster, "sat-001", 9000)
+        cluster.open_pass()
+        cluster.correct_clocks(0 if is_control else 3600, is_reboot=True)
         cluster.open_pass()
         cluster.close_pass()
         cluster.correct_clocks(0)

@@ -1,14 +1,16 @@
 """B5: after the documented backward correction, an uplink-only pass with a backhaul must deliver a queued command.
 
-The clocks are 1 h ahead. A command with a lifetime of 30 minutes is saved in a gap, and the clocks are corrected without a reboot.
+The gateways reboot 1 h ahead. A command with a lifetime of 30 minutes is saved in a gap, and the clocks are corrected without a reboot.
 The next pass is uplink-only, and a two-way one follows. Expected: the first one delivers the command. --control has the same restart with correct clocks.
 """
 from mixedcluster import *
 
 
 def reproduce_bug(is_control):
-    with create_cluster(0 if is_control else 3600, station_count=1) as cluster:
+    with create_cluster(station_count=1) as cluster:
         server = RecordingServer(cluster, "sat-001", 9000)
+        cluster.open_pass()
+        cluster.correct_clocks(0 if is_control else 3600, is_reboot=True)
         cluster.open_pass()
         cluster.plan_contacts([("gs-01", 600, 900, 2_000_000, 50_000_000)])
         time.sleep(3)

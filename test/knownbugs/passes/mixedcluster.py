@@ -1,4 +1,6 @@
 """A Cluster whose roles in $OLD_ROLES (comma-separated) run the executable $PASSVPN_OLD, and helpers for passes and clock corrections."""
+import uuid
+
 from netcluster import *
 
 
@@ -12,16 +14,27 @@ class MixedCluster(Cluster):
             edit_config(self, name, lambda config: config["simulation"].update(wall_clock_offset_ns=int(self.clock_offset_s * 1e9)))
         super().start_node(name)
 
-    def correct_clocks(self, offset_s):
-        """Follows docs/plan.md: sets all wall clocks, stops all gateways, and starts them."""
+    def correct_clocks(self, offset_s, is_reboot=False):
+        """Follows docs/plan.md: sets all wall clocks, stops all gateways, and starts them. With is_reboot, they get a new boot ID."""
         self.clock_offset_s = offset_s
         for name in self.gateways:
             self.signal_node(name, signal.SIGTERM)
         for name in self.gateways:
             self.processes[name].wait(60)
+        if is_reboot:
+            self.replace_boot_id()
         for name in self.gateways:
             self.start_node(name)
         require_result(wait_until(lambda: all(self.call_api("operator", "GET", "health", gateway=name)[0] == 200 for name in self.gateways), 40), "the gateways are not healthy")
+
+    def replace_boot_id(self):
+        """Only the private mount namespace of each later gateway process has the new boot ID."""
+        with open(self.directory + "/boot_id", "w") as file:
+            file.write(f"{uuid.uuid4()}\n")
+        script = f'mount --bind {self.directory}/boot_id /proc/sys/kernel/random/boot_id && exec "$@"'
+        for name in self.gateways:
+            if self.commands[name][0] != "unshare":
+                self.commands[name] = ["unshare", "--mount", "sh", "-c", script, "sh", *self.commands[name]]
 
     def plan_contacts(self, rows):
         """rows holds (station, start, end, uplink_bps, downlink_bps), in seconds of cluster time from now. Returns time.time()."""

@@ -1,0 +1,163 @@
+package custody
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// newHeardPair returns a pair whose ground has a clock epoch, and has heard the spacecraft.
+func newHeardPair(t *testing.T) *testPair {
+	pair := newTestPair(t)
+	pair.startClockEpoch(0)
+	pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: pair.boot.ID, StartedBefore: pair.boot.StartedBefore}}, 0)
+	return pair
+}
+
+// runInLinkTime runs the spacecraft's commands with the time that the ground would send.
+func (p *testPair) runInLinkTime(run func()) {
+	offset := p.ground.GetLinkOffset()
+	p.now = p.now.Add(-offset)
+	run()
+	p.now = p.now.Add(offset)
+}
+
+func TestMeasuredStepsKeepLifetimesOnBothSidesOfTheLink(t *testing.T) {
+	const byteCount = OpeningBytes + 1
+	type savedPair struct {
+		uplink, downlink uint64
+		savedAt          time.Duration
+	}
+	for seed := range uint64(5) {
+		random, pair := rand.New(rand.NewPCG(seed, 0)), newHeardPair(t)
+		var saved []savedPair
+		for elapsed := time.Duration(0); elapsed < 5*time.Minute; elapsed += time.Minute {
+			added := savedPair{uplink: pair.saveUpload(byteCount), savedAt: elapsed}
+			pair.runInLinkTime(func() {
+				added.downlink = pair.saveDownlink(100)
+				pair.space.release(added.downlink, 100)
+			})
+			if pair.ground.release(added.uplink, byteCount); random.IntN(2) == 0 {
+				pair.exchangeReports(added.uplink)
+				pair.exchangeReports(added.downlink)
+			}
+			saved = append(saved, added)
+			pair.correctClock(time.Duration(random.Int64N(int64(6*time.Hour))) - 3*time.Hour)
+			for _, item := range saved {
+				pair.exchangeReports(item.uplink)
+				pair.exchangeReports(item.downlink)
+				pair.ground.apply(item.downlink, Command{SaveDeadlines: pair.space.getStream(item.downlink).ListOutboundDeadlines(0, 100, 0)}, 0)
+				onboard, received, linkTime := pair.space.getStream(item.uplink), pair.ground.getStream(item.downlink), pair.now.Add(-pair.ground.GetLinkOffset())
+				for name, remaining := range map[string]time.Duration{
+					"uplink mark": onboard.In.PeerDeadlines[0].Deadline.Sub(linkTime), "uplink ConnectDeadline": onboard.Spec.ConnectDeadline.Sub(linkTime),
+					"downlink mark": received.In.PeerDeadlines[0].Deadline.Sub(pair.now), "downlink ConnectDeadline": received.Spec.ConnectDeadline.Sub(pair.now),
+				} {
+					if extension := remaining + elapsed - item.savedAt - testLifetime; extension < 0 || extension > DeadlineResolution {
+						t.Fatalf("seed %d, after %s: the %s of %+v moved by %s, expected 0 to %s", seed, elapsed, name, item, extension, DeadlineResolution)
+					}
+				}
+			}
+			pair.advanceTime(time.Minute)
+		}
+	}
+}
+
+func TestLinkOffsetFollowsSteps(t *testing.T) {
+	type clockStep struct {
+		after, size time.Duration
+		isReboot    bool
+	}
+	const short, long = time.Minute, maxStepAge + time.Minute
+	for name, test := range map[string]struct {
+		steps          []clockStep
+		expectedOffset time.Duration
+	}{
+		"downtime":                       {[]clockStep{{short, time.Hour, true}, {short, time.Hour, true}}, 0},
+		"backward at a reboot":           {[]clockStep{{short, -time.Hour, true}}, -time.Hour},
+		"reboot ahead, corrected":        {[]clockStep{{short, time.Hour, true}, {short, -time.Hour, false}}, 0},
+		"backward, undone at a reboot":   {[]clockStep{{short, -time.Hour, false}, {short, 2 * time.Hour, true}}, 0},
+		"forward after downtime":         {[]clockStep{{short, time.Hour, true}, {short, time.Hour, false}}, time.Hour},
+		"correction long after downtime": {[]clockStep{{short, time.Hour, true}, {long, -time.Hour, false}}, -time.Hour},
+		"downtime long after correction": {[]clockStep{{short, -time.Hour, false}, {long, time.Hour, true}}, -time.Hour},
+	} {
+		pair := newHeardPair(t)
+		for _, step := range test.steps {
+			if pair.advanceTime(step.after); step.isReboot {
+				pair.rebootGateways(step.size)
+			} else {
+				pair.correctClock(step.size)
+			}
+		}
+		if actual := pair.ground.GetLinkOffset(); actual != test.expectedOffset {
+			t.Errorf("%s: the link offset is %s, expected %s", name, actual, test.expectedOffset)
+		}
+	}
+}
+
+// rebootGateways moves the time by step, and commits an epoch that has not measured it.
+func (p *testPair) rebootGateways(step time.Duration) {
+	p.now = p.now.Add(step)
+	p.ground.apply(0, Command{ClockEpoch: fleet.BuildClockEpoch(p.now, false)}, 0)
+}
+
+func TestLinkTimeDoesNotStayIn1970(t *testing.T) {
+	pair := newTestPair(t)
+	correctTime := pair.now
+	pair.now = fleet.Time(time.Hour)
+	pair.startClockEpoch(0)
+	pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: 1}}, 0)
+	if pair.correctClock(correctTime.Sub(pair.now)); pair.ground.GetLinkOffset() != 0 {
+		t.Errorf("the link offset is %s, expected 0", pair.ground.GetLinkOffset())
+	}
+}
+
+func TestConnectLockIsComparedInLinkTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		step, bootDelay time.Duration
+		isGroundDown    bool
+		expectedState   State
+	}{
+		"forward, boot within the lock": {time.Hour, testLockDuration - time.Second, false, StateActive},
+		"backward, boot after the lock": {-time.Hour, testLockDuration + time.Second, false, StateFailed},
+		"downtime moves the offset":     {-time.Hour, testLockDuration + time.Second, true, StateFailed},
+	} {
+		pair := newHeardPair(t)
+		pair.correctClock(test.step)
+		locked := lockedStream{pair, pair.saveUpload(100)}
+		pair.ground.release(locked.number, 100)
+		pair.exchangeReports(locked.number)
+		if pair.runInLinkTime(func() { locked.renewLock(false) }); test.isGroundDown {
+			pair.rebootGateways(test.bootDelay)
+		} else {
+			pair.advanceTime(test.bootDelay)
+		}
+		pair.rebootWithDisk(locked.copyDisk())
+		pair.exchangeReports(locked.number)
+		if actual := pair.ground.getStream(locked.number).State; actual != test.expectedState {
+			t.Errorf("%s: the stream is %s, expected %s", name, actual, test.expectedState)
+		}
+	}
+}
+
+func TestCommandOfRevision4LeavesTheLinkOffset(t *testing.T) {
+	pair := newHeardPair(t)
+	now, origin := pair.now.Add(time.Hour), fleet.ClockOrigin{Epoch: pair.ground.GetClockEpoch(), Step: time.Hour}
+	if pair.ground.Apply(pair.ground.index+1, &Command{Now: now, Revision: 4, ClockEpoch: now, ClockOrigin: origin}, 0); pair.ground.GetLinkOffset() != 0 {
+		t.Errorf("the link offset is %s, expected 0", pair.ground.GetLinkOffset())
+	}
+}
+
+func TestRestoreKeepsTheLinkOffset(t *testing.T) {
+	original, restored := newHeardPair(t), newTestPair(t)
+	if records := original.ground.ListLinkOffsetRecords(); len(records) != 0 {
+		t.Errorf("without a step, the backup has the records %+v", records)
+	}
+	original.correctClock(time.Hour)
+	restored.startClockEpoch(0)
+	restored.ground.apply(0, Command{RestoreKeys: &RestoreKeys{Records: original.ground.ListLinkOffsetRecords()}}, 0)
+	if actual := restored.ground.GetLinkOffset(); actual != time.Hour {
+		t.Errorf("the restored link offset is %s, expected 1h", actual)
+	}
+}

@@ -1,0 +1,35 @@
+# Link time
+
+**Problem.** A step of cluster time reached each spacecraft's clock in its next two-way pass, but not the deadlines on board or in transit.
+Bytes expired early ([recover-3](bugs/recover-3.md), [shifts-3](bugs/shifts-3.md)) or late ([time-2](bugs/time-2.md)), and until that pass the spacecraft refused new permits ([time-3](bugs/time-3.md), [recover-8](bugs/recover-8.md)).
+
+**Options** (compared by reasoning; only the last was built).
+
+- Name the epoch in every time, mark and permit, and move the deadlines on board. That needs upgraded spacecraft, an epoch on their disks, and a rule for each pair of epochs that a reboot separates.
+- Let the stations' clocks measure the step at a reboot. A station could then expire or extend every queue, and one whose machine was frozen would do so in a cluster whose time never stepped.
+- Hide the step. Each shard keeps an offset, and converts every time that crosses the link. No message has to name an epoch, and a spacecraft of 73b1aa6 gains too.
+  A recorded permit stays ended, because the clock on board does not go back.
+
+A step moves the offset by the rule for deadlines ([recover-1](bugs/recover-1.md)), as if the link were the shard's oldest stream. Moving it by measured steps alone was rejected:
+after a reboot an hour ahead and its correction, link time would stay an hour ahead, and expire what waits on board. What the offset does not take still reaches the spacecraft,
+so the rules of [recover-2](bugs/recover-2.md) and [shifts-4](bugs/shifts-4.md) remain for that part. An epoch of 30 days clears the record of earlier steps.
+
+Only a station's next receive-only contact stays in cluster time, so a probe carries an offset that is not 0. A backup has it too, since a restore would otherwise be a step.
+
+**Result.** With separate processes, commands with lifetimes of 40 s and 100 s waited on board for ports that opened in a gap after 48 s. One run each:
+
+| Steps of an hour | Before | Now |
+|---|---|---|
+| Backward, with or without a reboot | Both ran | Only the second ran |
+| Forward | Both expired | Only the second ran |
+| Backward and undone, also with a reboot at either step; forward and undone | Only the second ran | The same |
+
+The first case, without a reboot, and the scripts of shifts-3, time-3 and recover-8 also pass with a spacecraft of 73b1aa6. A running station of 73b1aa6 carried no pass after a backward step, as before.
+
+**Cost.** Command revision 5, and additive fields in the snapshot, the probe and the backup. A spacecraft's clock keeps the cluster's old error. By reading:
+
+- A reboot of all gateways that the stations do not confirm may have undone a backward correction. Link time then goes back by the unobserved time, in total by at most that correction, and connect locks are distrusted.
+- A forward step is always hidden, even if it undoes a backward one that was not, or follows a freeze of all gateways' machines. Link time then stays behind.
+- A restore from a backup that is older than a correction passes that step on to the spacecraft.
+
+In the first two cases, deadlines on board are late and not early, and time-3 and recover-8 apply.
