@@ -14,13 +14,26 @@ type Membership struct {
 	Groups   []fleet.Placement `json:"groups"`
 	// LastChangeVersion is that of the change log's last entry. It is 0 during a restore, which can be repeated with another result.
 	LastChangeVersion uint64 `json:"last_change_version,omitempty"`
+	// LastChangeDigest is that entry's fleet.ChangeID.Digest.
+	LastChangeDigest string `json:"last_change_digest,omitempty"`
+}
+
+// GetLastChange returns LastChangeVersion and LastChangeDigest.
+func (m Membership) GetLastChange() fleet.ChangeID {
+	return fleet.ChangeID{Version: m.LastChangeVersion, Digest: m.LastChangeDigest}
+}
+
+// WithLastChange returns m with the LastChangeVersion and LastChangeDigest of id.
+func (m Membership) WithLastChange(id fleet.ChangeID) Membership {
+	m.LastChangeVersion, m.LastChangeDigest = id.Version, id.Digest
+	return m
 }
 
 // ExtractMembership returns the Membership of records.
 func ExtractMembership(records *fleet.Records) Membership {
 	membership := Membership{Version: records.Version, Gateways: records.Gateways, Groups: records.Groups}
 	if !records.Recovery.IsSuspended() {
-		membership.LastChangeVersion = records.GetLastChange().Version
+		return membership.WithLastChange(records.GetLastChange().ComputeID())
 	}
 	return membership
 }
@@ -34,6 +47,7 @@ type RecordedMembership struct {
 // ExtractRecordedMembership returns the RecordedMembership of records.
 func ExtractRecordedMembership(records *fleet.Records) RecordedMembership {
 	recorded := RecordedMembership{Membership: ExtractMembership(records), SpacecraftShards: map[string]fleet.GroupID{}}
+	recorded.LastChangeDigest = "" // An override does not read it, and an older gateway rejects a request that has it.
 	for _, spacecraft := range records.Spacecraft {
 		recorded.SpacecraftShards[spacecraft.Name] = spacecraft.Shard
 	}

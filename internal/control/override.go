@@ -125,8 +125,9 @@ func (s *State) endOverrideWait(now fleet.Time) {
 	recovery.IsOverridden, recovery.AwaitedStations, recovery.AwaitedGateways, recovery.ReplayEndVersion = true, before.AwaitedStations, before.AwaitedGateways, endVersion
 }
 
-// checkLateStationLog suspends access for a review if log has a lost change, which can no longer be replayed.
-func (s *State) checkLateStationLog(log *StationLog) {
+// checkLateStationLog suspends access for a review if step.StationLog has a lost change, which can no longer be replayed.
+func (s *State) checkLateStationLog(step RecoveryStep) {
+	log := step.StationLog
 	if !s.view.Registry.Recovery.IsAwaited(log.Station) {
 		return
 	}
@@ -137,6 +138,7 @@ func (s *State) checkLateStationLog(log *StationLog) {
 			suspendForReview(recovery, sealed.Version)
 		}
 	}
+	s.checkReportedChanges(recovery, step)
 }
 
 // checkSkippedChanges suspends access for a review if the change log has continued without a change of log, or without
@@ -165,11 +167,15 @@ func (s *State) isChangeSkipped(sealed fleet.SealedChange) bool {
 	if sealed.Ciphertext == nil && slices.Contains(s.view.Registry.Recovery.ReviewedVersions, sealed.Version) {
 		return false
 	}
-	log := s.view.Registry.ChangeLog
-	return len(log) > 0 && log[0].Version <= sealed.Version && sealed.Version <= log[len(log)-1].Version &&
-		!slices.ContainsFunc(log, func(logged fleet.SealedChange) bool {
+	return s.spansVersion(sealed.Version) &&
+		!slices.ContainsFunc(s.view.Registry.ChangeLog, func(logged fleet.SealedChange) bool {
 			return logged.Version == sealed.Version && (sealed.Ciphertext == nil || bytes.Equal(logged.Ciphertext, sealed.Ciphertext))
 		})
+}
+
+func (s *State) spansVersion(version uint64) bool {
+	log := s.view.Registry.ChangeLog
+	return len(log) > 0 && log[0].Version <= version && version <= log[len(log)-1].Version
 }
 
 // suspendForReview leaves a suspension that no report and no timeout ends.

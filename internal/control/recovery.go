@@ -18,7 +18,7 @@ const (
 	skippedDeviceCount, skippedSpacecraftCount = 4096, 256
 )
 
-// RecoveryStep changes fleet.Recovery. Exactly one field but Revision and KnownVersion is set. See journal/restore.md.
+// RecoveryStep changes fleet.Recovery. Exactly one field but Revision, KnownVersion and KnownDigest is set. See journal/restore.md.
 type RecoveryStep struct {
 	// LogKey starts the change log, unless it has started.
 	LogKey *fleet.Key `cbor:",omitempty"`
@@ -34,12 +34,14 @@ type RecoveryStep struct {
 	Revision uint8 `cbor:",omitempty"`
 	// KnownVersion accompanies StationLog or Gateway. It is the Membership.LastChangeVersion that the submitting gateway had at its start, or a later one.
 	KnownVersion uint64 `cbor:",omitempty"`
+	// KnownDigest accompanies Gateway. It is the fleet.ChangeID.Digest of KnownVersion, unless the gateway has not stored one.
+	KnownDigest string `cbor:",omitempty"`
 	// Gateway is an awaited gateway that reports its KnownVersion.
 	Gateway string `cbor:",omitempty"`
 }
 
 // RecoveryRevision is the latest RecoveryStep.Revision.
-const RecoveryRevision = 2
+const RecoveryRevision = 3
 
 // StationLog is a part of the change log that a station has stored.
 type StationLog struct {
@@ -72,7 +74,7 @@ func (s *State) applyRecoveryStep(step RecoveryStep, author string, now fleet.Ti
 	case step.EndsOverrideWait:
 		s.endOverrideWait(now)
 	case step.StationLog != nil && current.ReplayEndVersion != 0:
-		s.checkLateStationLog(step.StationLog)
+		s.checkLateStationLog(step)
 	case step.StationLog != nil:
 		if current.IsAwaited(step.StationLog.Station) && current.Suspension != fleet.SuspensionReseeded {
 			s.applyStationLog(step, now)
@@ -120,8 +122,12 @@ func (s *State) resumeAccess(author, subject string, now fleet.Time) {
 	recovery := s.deriveRecovery()
 	if recovery.IsOverridden && recovery.Suspension == fleet.SuspensionReview {
 		addReviewedVersion(recovery, recovery.ReportedVersion)
+		addReviewedChanges(recovery)
 	}
-	*recovery = fleet.Recovery{LogKey: recovery.LogKey, ReviewedVersions: recovery.ReviewedVersions, RestoredAt: recovery.RestoredAt, RestoredKeyCounts: recovery.RestoredKeyCounts}
+	*recovery = fleet.Recovery{
+		LogKey: recovery.LogKey, ReviewedVersions: recovery.ReviewedVersions, ReviewedChanges: recovery.ReviewedChanges,
+		RestoredAt: recovery.RestoredAt, RestoredKeyCounts: recovery.RestoredKeyCounts,
+	}
 	s.logChange(nil, now)
 	s.addAuditEntry(AuditEntry{Time: now, Author: author, Action: "finish restore", Subject: subject})
 }
@@ -180,6 +186,7 @@ func (s *State) applyGatewayReport(step RecoveryStep, now fleet.Time) {
 
 // finishReport adds step.KnownVersion to recovery, which is from deriveRecovery, and resumes access if the replay is complete.
 func (s *State) finishReport(recovery *fleet.Recovery, step RecoveryStep, now fleet.Time) {
+	s.checkReportedChanges(recovery, step)
 	lastVersion := s.view.Registry.GetLastChange().Version
 	// The replay stays incomplete without a change that a gateway has seen, and no station has.
 	if step.KnownVersion > lastVersion && (recovery.IsOverridden || fleet.GetGeneration(step.KnownVersion) < fleet.GetGeneration(s.view.Registry.Version)) {

@@ -1,6 +1,10 @@
 package fleet
 
-import "slices"
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+)
 
 // SealedChange is one change of the registry, encrypted and authenticated with Recovery.LogKey.
 // Stations store these, so that a restore can replay the changes made after its backup.
@@ -8,6 +12,22 @@ type SealedChange struct {
 	// Version is the registry version that the change created.
 	Version    uint64 `json:"version"`
 	Ciphertext []byte `json:"ciphertext"`
+}
+
+// ChangeID identifies a SealedChange.
+type ChangeID struct {
+	Version uint64 `json:"version"`
+	// Digest is the first 8 bytes of the ciphertext's SHA-256, in hexadecimal.
+	Digest string `json:"digest"`
+}
+
+// ComputeID returns the change's ID, which is the zero value for the zero change.
+func (c SealedChange) ComputeID() ChangeID {
+	if c.Version == 0 {
+		return ChangeID{}
+	}
+	digest := sha256.Sum256(c.Ciphertext)
+	return ChangeID{c.Version, hex.EncodeToString(digest[:8])}
 }
 
 // Suspension is a reason why the registry may hold a revoked credential. The zero value is none.
@@ -40,6 +60,9 @@ type Recovery struct {
 	ReplayEndVersion uint64 `json:"replay_end_version,omitempty"`
 	// ReviewedVersions are those of the lost changes that a review after an override has covered, or that the current suspension's review will cover.
 	ReviewedVersions []uint64 `json:"reviewed_versions,omitempty"`
+	// ReportedChanges were missing from the log when a node reported them after an override. ReviewedChanges are those that a review has covered.
+	ReportedChanges []ChangeID `json:"reported_changes,omitempty"`
+	ReviewedChanges []ChangeID `json:"reviewed_changes,omitempty"`
 	// RestoredAt is the time of the latest restore, or 0.
 	RestoredAt Time `json:"restored_at,omitempty"`
 	// RestoredKeyCounts has the number of idempotency keys and jobs that each shard must restore before it serves.

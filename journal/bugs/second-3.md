@@ -14,7 +14,12 @@ A station's sealed change is never exempt, because two overrides from the same s
 **Test.** `TestReviewedChangeNeedsNoReviewAfterAnotherOverride`, `TestReviewCoversOnlyTheReportedChange`, `TestReviewDoesNotCoverAStationsChangeWithAReusedVersion`.
 On three real gateways, a valid token got 503 after the return, and now gets 200. Without the review it still gets 503.
 
-**Cost.** One stored list. A gateway reports only a version, so it cannot reveal another lost change that has exactly a reviewed one's version.
+**Cost.** One stored list.
 
-**Open** (the expected failure `second-3`). After four overrides, three of them from one machine snapshot, a revoked token got 200 although the gateway that stored its revocation had returned. With another version it got 503.
-A fix needs a digest of the change in the `generation` file, the report and the stored list. It was not attempted.
+**Second bug.** A gateway reported only a version. After four overrides, three of them from one machine snapshot, a revoked token got 200 although the gateway that stored its revocation had returned.
+A station's replayed change with the same version hid a gateway's change too.
+
+**Second fix.** The `generation` file and the report have a digest of the change. From recovery revision 3, the registry keeps the reported and the reviewed changes by version and digest, and checks all reports again after each replay.
+With separate processes, that token now gets 503. `TestReviewCoversAGatewaysChangeOnlyIfItsDigestIsEqual` and `TestReplayCoversAGatewaysChangeOnlyIfItsDigestIsEqual` fail without the check.
+
+It costs two more stored lists. A review from before revision 3 has no digest, so its change can need another review. A gateway that has not caught up since its upgrade reports only a version.

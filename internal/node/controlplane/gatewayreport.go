@@ -1,10 +1,12 @@
 package controlplane
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
 
@@ -14,18 +16,20 @@ const gatewayReportRetryDelay = time.Second
 func (s *Service) startGatewayReport() {
 	var retryTimer loop.Timer
 	isSubmitting := false
-	var seenVersion uint64
+	var seen fleet.ChangeID
 	submitReport := func() {
-		registry := s.GetRegistry()
+		registry, known := s.GetRegistry(), cmp.Or(seen, s.config.Membership.GetLastChange())
 		isAwaited := slices.Contains(registry.Recovery.AwaitedGateways, s.config.Name)
 		if !isAwaited && !registry.Recovery.IsSuspended() { // A gateway can outlive the changes that an override loses.
-			seenVersion = max(seenVersion, registry.GetLastChange().Version)
+			if last := registry.GetLastChange(); last.Version > known.Version || last.Version == known.Version && s.IsCurrent() {
+				seen = last.ComputeID()
+			}
 		}
 		if isSubmitting || retryTimer.IsArmed() || !isAwaited {
 			return
 		}
 		isSubmitting = true
-		step := &control.RecoveryStep{Gateway: s.config.Name, Revision: control.RecoveryRevision, KnownVersion: max(seenVersion, s.config.Membership.LastChangeVersion)}
+		step := &control.RecoveryStep{Gateway: s.config.Name, Revision: control.RecoveryRevision, KnownVersion: known.Version, KnownDigest: known.Digest}
 		s.distributor.submitChange(control.RegistryChange{Recovery: step}, func() {
 			isSubmitting = false
 			retryTimer.Reset(gatewayReportRetryDelay)

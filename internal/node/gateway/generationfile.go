@@ -62,7 +62,7 @@ func newMembershipRecorder(config *CoreConfig, onSaved func()) *membershipRecord
 	recorder := &membershipRecorder{config: config, onSaved: onSaved, durable: config.Membership}
 	if config.Membership.Version < config.Seed.Records.Version {
 		recorder.durable = control.ExtractMembership(&config.Seed.Records)
-		recorder.durable.LastChangeVersion = config.Membership.LastChangeVersion
+		recorder.durable = recorder.durable.WithLastChange(config.Membership.GetLastChange())
 	}
 	return recorder
 }
@@ -74,8 +74,8 @@ func (r *membershipRecorder) recordMembership(latest control.Membership, isCurre
 		return true
 	}
 	isRecorded := r.durable.HasSameMembers(latest)
-	latest.LastChangeVersion = cmp.Or(latest.LastChangeVersion, r.durable.LastChangeVersion)
-	isOutdated := !isRecorded || !r.hasSaved || latest.LastChangeVersion != r.durable.LastChangeVersion
+	latest = latest.WithLastChange(cmp.Or(latest.GetLastChange(), r.durable.GetLastChange()))
+	isOutdated := !isRecorded || !r.hasSaved || latest.GetLastChange() != r.durable.GetLastChange()
 	if !r.isSaving && isOutdated && (isCurrent || latest.Version >= r.durable.Version) {
 		r.startSave(latest)
 	}
