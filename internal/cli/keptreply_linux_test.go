@@ -65,3 +65,17 @@ func TestLinuxNewerDirectoryReplyReplacesACancelledOne(t *testing.T) {
 	p.expectUnconfirmedReply(t, newerID)
 	expectFileContent(t, "disk/scenes/a", expected)
 }
+
+func TestLinuxFullDiskKeepsOneReplyOfAnUnchangedDirectory(t *testing.T) {
+	p := newPullOnDisk(t, "3m", "disk/scenes")
+	writeRandomFile("payload/disk/scenes/a", 10, 1)
+	writeRandomFile("payload/disk/scenes/b", 4<<20, 2)
+	keptID := p.queueReply(t)
+	newerID := p.queueNewerReply(t, keptID)
+	p.expectFullDisk(t)
+	for streamID, isKept := range map[string]bool{keptID: true, newerID: false} {
+		if _, err := p.NewClient(apitest.Engineer).ReadReply(t.Context(), streamID, 0, io.Discard); (err == nil) != isKept {
+			t.Errorf("reading the reply of stream %s gave %v, expected success = %t", streamID, err, isKept)
+		}
+	}
+}

@@ -108,11 +108,13 @@ func newPullOnDisk(t *testing.T, size, path string) testPull {
 	return testPull{f, transfers, path}
 }
 
-func (p testPull) expectFullDisk(t *testing.T) {
+func (p testPull) expectFullDisk(t *testing.T) (streamID string) {
 	t.Helper()
-	if _, err := p.runUntil(t, nil); !errors.Is(err, syscall.ENOSPC) {
+	download, err := p.runUntil(t, nil)
+	if !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("the pull gave %v, expected ENOSPC", err)
 	}
+	return download.Stream.ID
 }
 
 func TestLinuxNewerReplyReplacesOneThatDoesNotFit(t *testing.T) {
@@ -283,17 +285,29 @@ func TestLinuxKeptReplyOutlastsANewerOneThatLacksItsFiles(t *testing.T) {
 }
 
 func TestLinuxKeptReplyOutlastsANewerOneThatDoesNotFit(t *testing.T) {
-	p := newPullOnDisk(t, "3m", "disk/scene")
-	content := writeRandomFile("payload/disk/scene", 4<<20, 1)
-	p.queueReply(t)
-	p.planContact(t)
-	writeRandomFile("payload/disk/scene", 5<<20, 2)
-	p.expectFullDisk(t)
-	requireSuccess(errors.Join(os.Remove("payload/disk/scene"), syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=20m")))
-	if _, err := p.runUntil(t, nil); !errors.Is(err, filetransfer.ErrUnconfirmedReply) {
-		t.Fatalf("the repeat gave %v, expected ErrUnconfirmedReply", err)
+	for _, path := range []string{"disk/scenes", "disk/scenes/a"} {
+		for _, cancelsNewer := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s cancelsNewer=%t", filepath.Base(path), cancelsNewer), func(t *testing.T) {
+				p := newPullOnDisk(t, "3m", path)
+				requireSuccess(os.Mkdir("disk/scenes", 0o700))
+				kept := writeRandomFile("payload/disk/scenes/a", 4<<20, 1)
+				keptID := p.queueReply(t)
+				p.planContact(t)
+				expected := writeRandomFile("payload/disk/scenes/a", 5<<20, 2)
+				expectedID := p.expectFullDisk(t)
+				if streamID := p.expectFullDisk(t); streamID != expectedID || streamID == keptID {
+					t.Fatalf("the repeats ended with the streams %s and %s, expected one stream after %s", expectedID, streamID, keptID)
+				}
+				if cancelsNewer {
+					requireResult(p.NewClient(apitest.Engineer).CancelStream(t.Context(), expectedID))
+					expected, expectedID = kept, keptID
+				}
+				requireSuccess(errors.Join(os.RemoveAll("payload/disk/scenes"), syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=20m")))
+				p.expectUnconfirmedReply(t, expectedID)
+				expectFileContent(t, "disk/scenes/a", expected)
+			})
+		}
 	}
-	expectFileContent(t, "disk/scene", content)
 }
 
 func TestLinuxDeletionOrCancellationFreesAKeptReply(t *testing.T) {
@@ -369,11 +383,12 @@ func TestLinuxKeptReplyDoesNotOverwriteANewerVersion(t *testing.T) {
 
 func TestLinuxKeptReplyWithAFreedStartLastsUntilANewerOneIsStored(t *testing.T) {
 	for name, test := range map[string]struct {
-		newerBytes                   int
-		isInterrupted, isNewerStored bool
+		newerBytes                               int
+		isInterrupted, isFinished, isNewerStored bool
 	}{
-		"does not fit": {newerBytes: 28 << 20},
-		"fits":         {newerBytes: 10, isNewerStored: true},
+		"cancelled":    {newerBytes: 28 << 20},
+		"does not fit": {newerBytes: 28 << 20, isNewerStored: true},
+		"fits":         {newerBytes: 10, isFinished: true, isNewerStored: true},
 		"interrupted":  {newerBytes: 12 << 20, isInterrupted: true, isNewerStored: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -384,12 +399,15 @@ func TestLinuxKeptReplyWithAFreedStartLastsUntilANewerOneIsStored(t *testing.T) 
 			requireSuccess(os.Remove("payload/disk/scene"))
 			newer := writeRandomFile("payload/disk/scene", test.newerBytes, 2)
 			p.planContact(t)
-			_, err := p.runUntil(t, func(download filetransfer.Download) bool {
+			repeat, err := p.runUntil(t, func(download filetransfer.Download) bool {
 				return test.isInterrupted && download.Bytes == int64(test.newerBytes)
 			})
-			if isFinished := test.isNewerStored && !test.isInterrupted; (err == nil) != isFinished {
-				t.Fatalf("the repeat on the full disk gave %v, expected success = %t", err, isFinished)
-			} else if !isFinished {
+			if (err == nil) != test.isFinished {
+				t.Fatalf("the repeat on the full disk gave %v, expected success = %t", err, test.isFinished)
+			} else if !test.isFinished {
+				if !test.isNewerStored {
+					requireResult(p.NewClient(apitest.Engineer).CancelStream(t.Context(), repeat.Stream.ID))
+				}
 				requireSuccess(errors.Join(os.Remove("payload/disk/scene"), syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=60m")))
 				if download, err := p.runUntil(t, nil); !errors.Is(err, filetransfer.ErrUnconfirmedReply) || (download.Stream.ID != streamID) != test.isNewerStored {
 					t.Fatalf("the last repeat gave %v with stream %s, expected ErrUnconfirmedReply; the kept stream is %s", err, download.Stream.ID, streamID)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"sync"
@@ -55,7 +56,7 @@ func (p *pull) describeKeptReply(newerErr error) error {
 
 // describeBothReplies reports that the reply after the kept one cannot be stored either, and stays in custody.
 func (p *pull) describeBothReplies(storageErr error) error {
-	return fmt.Errorf("%w\nAn older reply is kept too. To discard that one, run `passvpn stream cancel %s`; to discard the newer one, run `passvpn stream cancel %s`",
+	return fmt.Errorf("%w\nAn older reply is kept too, and no repeat asks the payload again while there are two. To discard the older one, run `passvpn stream cancel %s`; to discard the newer one, run `passvpn stream cancel %s`",
 		describeStorageError(storageErr), p.progress.KeptReply.StreamID, p.progress.StreamID)
 }
 
@@ -176,11 +177,11 @@ func (p *pull) replaceKeptReply(ctx context.Context) error {
 		return nil
 	}
 	if kept.Digest.IsZero() || p.download.IsDirectory {
-		names, err := p.listReplyFiles(ctx, kept.StreamID)
+		files, err := p.listReplyFiles(ctx, kept.StreamID)
 		if err != nil {
 			return fmt.Errorf("its reply is stored, but may lack files of the kept reply: %w", err)
 		}
-		if name, isMissing := p.findMissingFile(ctx, names, time.Unix(0, kept.OpenedAt)); isMissing {
+		if name, isMissing := p.findMissingFile(ctx, files, time.Unix(0, kept.OpenedAt)); isMissing {
 			return fmt.Errorf("its reply is stored, but lacks %s", name)
 		}
 	}
@@ -220,8 +221,28 @@ func (p *pull) removeLostKeptReply(ctx context.Context) (isRemoved bool) {
 	return isRemoved
 }
 
-// listReplyFiles returns the paths in a stream's reply, relative to the pulled path. The reply stays in custody.
-func (p *pull) listReplyFiles(ctx context.Context, streamID string) (names []string, err error) {
+// isDuplicateReply reports whether the kept reply is known to have each file of the current one, with the same content.
+// checkNewerReply has already compared the replies for a single file.
+func (p *pull) isDuplicateReply(ctx context.Context) bool {
+	if !p.download.IsDirectory {
+		return false
+	}
+	keptFiles, err := p.listReplyFiles(ctx, p.progress.KeptReply.StreamID)
+	if err != nil {
+		return false
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, p.RevalidationTimeout)
+	defer cancel()
+	if stream, err := p.api.GetStream(waitCtx, p.progress.StreamID); err == nil && !stream.IsReplyComplete {
+		_, _ = p.api.ReadReply(waitCtx, stream.ID, stream.ReplySavedBytes, io.Discard) // listReplyFiles fails if the rest has not arrived.
+	}
+	newerFiles, err := p.listReplyFiles(ctx, p.progress.StreamID)
+	maps.DeleteFunc(newerFiles, func(name string, file protocol.File) bool { return keptFiles[name] == file })
+	return err == nil && len(newerFiles) == 0
+}
+
+// listReplyFiles returns the files in a stream's reply, by their paths relative to the pulled path. The reply stays in custody.
+func (p *pull) listReplyFiles(ctx context.Context, streamID string) (map[string]protocol.File, error) {
 	if stream, err := p.api.GetStream(ctx, streamID); err != nil {
 		return nil, err
 	} else if !stream.IsReplyComplete {
@@ -236,31 +257,32 @@ func (p *pull) listReplyFiles(ctx context.Context, streamID string) (names []str
 		_ = writer.CloseWithError(err)
 	}()
 	var mutex sync.Mutex
-	err = decodeReply(reader, func(receipt protocol.Receipt, batch io.Reader) error {
+	files := map[string]protocol.File{}
+	err := decodeReply(reader, func(receipt protocol.Receipt, batch io.Reader) error {
 		if receipt.Status != protocol.StatusBatch {
-			names = []string{"."}
+			files["."] = receipt.File
 			return nil
 		}
 		_, err := protocol.ReadBatch(batch, func(entry protocol.Receipt, content io.Reader) error {
 			_, err := io.Copy(io.Discard, content)
 			mutex.Lock()
 			defer mutex.Unlock()
-			names = append(names, entry.Path)
+			files[entry.Path] = entry.File
 			return err
 		})
 		return err
 	})
-	return names, err
+	return files, err
 }
 
-// findMissingFile returns the remote path of one of names that the stored reply lacks, and that no job has deleted since requestedAt.
-func (p *pull) findMissingFile(ctx context.Context, names []string, requestedAt time.Time) (remotePath string, isMissing bool) {
+// findMissingFile returns the remote path of one of files that the stored reply lacks, and that no job has deleted since requestedAt.
+func (p *pull) findMissingFile(ctx context.Context, files map[string]protocol.File, requestedAt time.Time) (remotePath string, isMissing bool) {
 	isStored := map[string]bool{}
 	for _, file := range p.progress.Files {
 		isStored[file.Path] = true
 	}
 	deleted := pathSet{}
-	for _, name := range slices.Sorted(slices.Values(names)) {
+	for _, name := range slices.Sorted(maps.Keys(files)) {
 		if remotePath = path.Join(p.download.Path, name); isStored[name] || deleted.overlapsPath(remotePath) {
 			continue
 		}

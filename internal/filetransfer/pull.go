@@ -249,7 +249,7 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 			if isStorageError(err) && p.removeLostKeptReply(ctx) {
 				continue // The newer reply may fit now.
 			}
-			if isStorageError(err) && p.download.IsEarlierReply && !errors.Is(err, errReplyStartLost) {
+			if isStorageError(err) && !errors.Is(err, errReplyStartLost) && !p.isDuplicateReply(ctx) {
 				return p.describeBothReplies(err) // The payload may no longer have the content of either.
 			}
 			if err := p.restoreKeptReply(ctx); err != nil {
