@@ -4,8 +4,10 @@ import (
 	"errors"
 	"io"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
@@ -78,4 +80,36 @@ func TestLinuxFullDiskKeepsOneReplyOfAnUnchangedDirectory(t *testing.T) {
 			t.Errorf("reading the reply of stream %s gave %v, expected success = %t", streamID, err, isKept)
 		}
 	}
+}
+
+// readUntilPaused frees none of the reply.
+func (p testPull) readUntilPaused(t *testing.T, streamID string) {
+	t.Helper()
+	errPaused := errors.New("paused")
+	if _, err := p.NewClient(apitest.Engineer).ReadReplyWithPauseHandler(t.Context(), streamID, 0, io.Discard, func(uint64) error { return errPaused }); !errors.Is(err, errPaused) {
+		t.Fatalf("reading the reply of stream %s gave %v, expected a pause", streamID, err)
+	}
+}
+
+func TestLinuxNewerReplyThatIsPausedInAGapStaysInCustody(t *testing.T) {
+	p := newPullOnDisk(t, "3m", "disk/scene")
+	writeRandomFile("payload/disk/scene", 9<<20, 1)
+	p.queueReply(t)
+	expected := writeRandomFile("payload/disk/scene", 8<<20, 2)
+	throttleAgent := func() { time.Sleep(200 * time.Millisecond) } // The whole reply could otherwise precede the ground's pause.
+	p.throttleAgent.Store(&throttleAgent)
+	p.planContact(t)
+	download, _ := p.runUntil(t, func(download filetransfer.Download) bool { return download.Bytes == int64(len(expected)) })
+	setDownlinkShare(p.Cluster, 7<<20)
+	p.readUntilPaused(t, download.Stream.ID)
+	p.SetContact(false)
+	p.throttleAgent.Store(nil)
+	requireSuccess(errors.Join(os.Remove("payload/disk/scene"), syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=30m")))
+	if _, err := p.runUntil(t, nil); err == nil || !strings.Contains(err.Error(), "paused") || !strings.Contains(err.Error(), download.Stream.ID) {
+		t.Fatalf("the repeat in the gap gave %v, expected the pause of stream %s", err, download.Stream.ID)
+	}
+	setDownlinkShare(p.Cluster, 100<<20)
+	p.SetContact(true)
+	p.expectUnconfirmedReply(t, download.Stream.ID)
+	expectFileContent(t, "disk/scene", expected)
 }

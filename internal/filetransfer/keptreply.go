@@ -26,7 +26,7 @@ const recordReserveBytes = 1 << 20
 const maxPauseCount = 3
 
 var (
-	errReplyPaused    = errors.New("its reply is paused at the downlink limit, towards which the kept reply counts")
+	errReplyPaused    = errors.New("the reply is paused at the downlink limit, towards which an older reply counts, and can continue only in a pass")
 	errUnchanged      = errors.New("the payload has the content of the kept reply")
 	errReplyStartLost = errors.New("the start of the reply was freed at the downlink limit, so a repeat asks the payload for the rest")
 )
@@ -55,9 +55,9 @@ func (p *pull) describeKeptReply(newerErr error) error {
 }
 
 // describeBothReplies reports that the reply after the kept one cannot be stored either, and stays in custody.
-func (p *pull) describeBothReplies(storageErr error) error {
+func (p *pull) describeBothReplies(newerErr error) error {
 	return fmt.Errorf("%w\nAn older reply is kept too, and no repeat asks the payload again while there are two. To discard the older one, run `passvpn stream cancel %s`; to discard the newer one, run `passvpn stream cancel %s`",
-		describeStorageError(storageErr), p.progress.KeptReply.StreamID, p.progress.StreamID)
+		describeStorageError(newerErr), p.progress.KeptReply.StreamID, p.progress.StreamID)
 }
 
 // keepReply makes the next request a new one.

@@ -249,7 +249,7 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 			if isStorageError(err) && p.removeLostKeptReply(ctx) {
 				continue // The newer reply may fit now.
 			}
-			if isStorageError(err) && !errors.Is(err, errReplyStartLost) && !p.isDuplicateReply(ctx) {
+			if errors.Is(err, errReplyPaused) || isStorageError(err) && !errors.Is(err, errReplyStartLost) && !p.isDuplicateReply(ctx) {
 				return p.describeBothReplies(err) // The payload may no longer have the content of either.
 			}
 			if err := p.restoreKeptReply(ctx); err != nil {
@@ -437,7 +437,7 @@ func (d *Download) countProgress(report func(Download)) io.Writer {
 
 // readReply stores a stream's reply. The bytes that were read leave custody, unless this machine cannot store them.
 // None leaves earlier except at the downlink limit, after a checkpoint.
-// If followsKeptReply is set, a pause that outlasts the freeing of those bytes gives errReplyPaused.
+// If followsKeptReply is set, a pause that outlasts the freeing of those bytes gives errReplyPaused, and the checkpoint stays.
 func (p *pull) readReply(ctx context.Context, id string, followsKeptReply bool) error {
 	readContext, stopReading := context.WithCancel(ctx)
 	reader, writer := io.Pipe()
@@ -491,14 +491,11 @@ func (p *pull) readReply(ctx context.Context, id string, followsKeptReply bool) 
 		}
 		return err
 	}
-	if keepsCopy = err != nil && client.HasCode(readErr, api.CodeUnauthenticated); keepsCopy {
+	if keepsCopy = err != nil && (client.HasCode(readErr, api.CodeUnauthenticated) || errors.Is(readErr, errReplyPaused)); keepsCopy {
 		return readErr
 	}
 	if ctx.Err() == nil && offset > 0 {
 		_ = p.api.AcknowledgeReply(ctx, id, offset) // Otherwise the reply expires.
-	}
-	if err != nil && errors.Is(readErr, errReplyPaused) {
-		return readErr
 	}
 	if !isReplyLost(err) && !protocol.IsTruncated(err) {
 		return err
