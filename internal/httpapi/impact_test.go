@@ -107,7 +107,7 @@ func TestEvictedPassesAreNotUnobserved(t *testing.T) {
 
 func TestForecastChecksTheMiddleOfAStream(t *testing.T) {
 	stream := buildBacklogStream(1, 1, 16000, 500, 0)
-	stream.Last.Deadline, stream.MiddleDeadlines = getPassTime(5000), []fleet.Time{getPassTime(500), getPassTime(500), getPassTime(500)}
+	stream.Last.Deadline, stream.Runs = getPassTime(5000), []shard.DeadlineRun{{Bytes: 12000, DeadlineIncrease: getPassTime(5000) - getPassTime(500)}}
 	for expected, secondStart := range map[deliveryForecast]time.Duration{forecastOnTime: 200, forecastLate: 1000} {
 		contactPlan := buildPlan(t, buildContact("gs-1", 100), buildContact("gs-1", secondStart))
 		if actual := forecastBacklog(contactPlan, "sat-1", []shard.BacklogStream{stream}, getPassTime(0))[1].forecast; actual != expected {

@@ -47,27 +47,39 @@ type SpacecraftUsage struct {
 type BacklogStream struct {
 	Info        custody.StreamInfo
 	First, Last BacklogByte
-	// MiddleDeadlines are those of evenly spaced bytes between First and Last. They are omitted if both have one deadline.
-	MiddleDeadlines []fleet.Time `cbor:",omitempty"`
+	// Runs divide the bytes from First by deadline. The run of Last is omitted.
+	Runs []DeadlineRun `cbor:",omitempty"`
 	// Dependency is the number of the stream that must be delivered first, or 0.
 	Dependency uint64 `cbor:",omitempty"`
 }
 
-// middleDeadlineCount limits the error of a forecast to 1/64 of a stream's pending bytes.
-const middleDeadlineCount = 63
-
-// ListBytes returns First, Last and the bytes of MiddleDeadlines.
-func (s *BacklogStream) ListBytes() []BacklogByte {
-	samples := []BacklogByte{s.First, s.Last}
-	for index, deadline := range s.MiddleDeadlines {
-		samples = append(samples, BacklogByte{s.First.Position + s.computeMiddleOffset(index), deadline})
-	}
-	return samples
+// DeadlineRun is a series of bytes with one deadline. It is encoded as an array of differences, because each extent can have its own.
+type DeadlineRun struct {
+	_     struct{} `cbor:",toarray"`
+	Bytes uint64
+	// DeadlineIncrease is the deadline of the next run minus that of this one.
+	DeadlineIncrease fleet.Time
 }
 
-// computeMiddleOffset returns the distance from First to the byte of MiddleDeadlines[index].
-func (s *BacklogStream) computeMiddleOffset(index int) uint64 {
-	return (s.Last.Position - s.First.Position) * uint64(index+1) / uint64(len(s.MiddleDeadlines)+1)
+// ListBytes returns First and the last byte of each deadline. If those are on time, so are all others.
+func (s *BacklogStream) ListBytes() []BacklogByte {
+	waiting, runStart := []BacklogByte{s.First, s.Last}, s.First
+	for _, run := range s.Runs {
+		waiting = append(waiting, BacklogByte{runStart.Position + run.Bytes - 1, runStart.Deadline})
+		runStart = BacklogByte{runStart.Position + run.Bytes, runStart.Deadline + run.DeadlineIncrease}
+	}
+	return waiting
+}
+
+// listDeadlineRuns returns BacklogStream.Runs for the bytes of extents from offset.
+func listDeadlineRuns(extents []custody.Extent, offset uint64) (runs []DeadlineRun) {
+	for index, next := range extents[1:] {
+		if extent := extents[index]; next.Deadline != extent.Deadline {
+			runs = append(runs, DeadlineRun{Bytes: extent.End - offset, DeadlineIncrease: next.Deadline - extent.Deadline})
+			offset = extent.End
+		}
+	}
+	return runs
 }
 
 // BacklogByte is on time if the uplink carries Position bytes before Deadline.
@@ -184,18 +196,12 @@ func listBacklog(view *custody.View) (backlog []BacklogStream) {
 	for stream := range view.IterateStreams() {
 		out, position := &stream.Out, positions[stream.ID.Number]
 		if extents := out.FindExtents(out.Durable); position.Bytes > 0 && len(extents) > 0 && out.IsSending() {
-			entry := BacklogStream{
+			backlog = append(backlog, BacklogStream{
 				Info: stream.BuildInfo(), Dependency: stream.Dependency,
 				First: BacklogByte{position.Bytes - out.CountPendingBytes() + 1, extents[0].Deadline},
 				Last:  BacklogByte{position.Bytes, extents[len(extents)-1].Deadline},
-			}
-			if entry.First.Deadline != entry.Last.Deadline {
-				entry.MiddleDeadlines = make([]fleet.Time, middleDeadlineCount)
-				for index := range entry.MiddleDeadlines {
-					entry.MiddleDeadlines[index] = out.FindExtents(out.Durable + entry.computeMiddleOffset(index))[0].Deadline
-				}
-			}
-			backlog = append(backlog, entry)
+				Runs:  listDeadlineRuns(extents, out.Durable),
+			})
 		}
 	}
 	return backlog
