@@ -202,3 +202,12 @@ These verdicts are model-labelled. That model wrote none of the changes.
 ## Expected failures that link time narrowed
 
 The scripts of `recover-3`, `time-3` and `recover-8` passed after [link time](link-time.md). Each now has a reboot of all gateways, and shows the remaining case. Their checks are unchanged, and their controls pass. No second model has compared them yet.
+
+## The fixes of resumed-4 and console-1
+
+Their author lists these changes.
+
+| Test | Change |
+|---|---|
+| `TestLinuxKeptReplyOutlastsANewerOneThatDoesNotFit`, `TestLinuxKeptReplyWithAFreedStartLastsUntilANewerOneIsStored` | They required the older content, which was [resumed-4](bugs/resumed-4.md). They now require the newer, and the older once the user has cancelled the newer reply |
+| `TestForecastChecksTheMiddleOfAStream` | The same bytes and deadlines, as a run instead of samples |

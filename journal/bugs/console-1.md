@@ -6,8 +6,12 @@ Found by a model tester of the operator's tools.
 
 **Cause.** The forecast checked only the first byte, which fitted, and the last, which had a later deadline.
 
-**Fix.** A shard also reports the deadlines of 63 evenly spaced bytes, and the forecast checks those.
+**First fix.** A shard also reported the deadlines of 63 evenly spaced bytes. That could miss a shortfall of under 1/64 of the stream.
 
-**Test.** `TestForecastChecksTheMiddleOfAStream`. On real processes, the diff now lists the stream.
+**Fix.** A shard reports each run of bytes with one deadline, and the forecast checks its last byte.
 
-**Cost.** About 570 bytes in a shard's answer for each stream with several deadlines. One deadline for each extent would be exact, but unbounded; the samples can miss a shortfall of under 1/64 of the stream.
+**Tests.** `TestForecastChecksTheMiddleOfAStream` and `TestPlanDiffChecksTheLastByteOfEachDeadline`.
+On real processes, a bisection of the pass's start found that 10 kB at 8 kbit/s were listed from 163 ms of lateness with the samples, and from 2 ms now.
+
+**Cost.** Up to 15 bytes in a shard's answer, and two estimates, for each extent with its own deadline. From reading, over four million of them in one shard can exceed the 64 MiB of a message, which fails the diff.
+Between gateways of different versions, only the first and last bytes are checked.

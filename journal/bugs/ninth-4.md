@@ -11,4 +11,4 @@ Its name has the kept stream's hash, so a killed pull needs no record of the ren
 
 **Test.** `TestLinuxKeptReplyWithAFreedStartLastsUntilANewerOneIsStored`. On real processes, 40 MiB with a limit of 16 MiB and a disk of 25 MiB were stored from the first reply, after a repeat that found other content.
 
-**Cost.** A newer version must fit beside that start, and comes down behind the kept reply. If it does not, its reply is cancelled, as below the limit, and the error names the stream to cancel.
+**Cost.** A newer version must fit beside that start, and comes down behind the kept reply. If it does not, both stay ([resumed-4](resumed-4.md)).

@@ -12,3 +12,4 @@ Found by a model tester of interrupted file transfers. It is a regression of [th
 
 **Cost.** The list scans the spacecraft's unfinished streams. If it reaches its limit of 1,000, the jobs are still queried in sequence, up to the first that is in doubt.
 An error of a query still fails the listing, which could otherwise lack its warning.
+No answer is wrong, so the remainder is only a time, and has no expected failure.

@@ -13,4 +13,7 @@ The body is required so that a partly delivered push can still be cancelled.
 **Test.** `TestStartRemovesOnlyTemporaryFiles` and `TestLinuxUnpackingResumesWithoutTheBaseOfItsDelta`. On real processes, both cases were installed in 2 of 2 runs, against 0 of 1 before.
 The directory had 31 MiB on a disk of 110 MiB, and took 8 kB of uplink.
 
-**Cost.** None measured. From reading, a kill between the eviction of the base and the link of its result still ends `interrupted`, and the retry sends the whole directory.
+**Cost.** None measured.
+
+**Open** (`files/killed_agent_on_short_disk.py evicted-base`). A kill between the eviction of the base and the link of its result still ends `interrupted`, and the retry sends the whole directory.
+No data is lost, and the outcome is true. No fix was attempted: the eviction also makes space for the last buffered bytes of the result, so it must precede the link.

@@ -11,4 +11,7 @@ A cancellation of the stream would be wrong: the record may have committed, and 
 
 **Test.** `TestInterruptedRequestRecordsItsStream`. On real processes, 200 timed interruptions left 23 streams before, and none in two runs after.
 
-**Cost.** None measured. From reading, the empty stream still lasts until it expires if the gateway dies or loses its quorum between the two steps, and the client also stops repeating the request.
+**Cost.** None measured.
+
+**Open** (`files/killed_gateway_leaves_empty_stream.py`). The empty stream still lasts until it expires if the gateway dies or loses its quorum between the two steps, and the client also stops repeating the request.
+With 32 concurrent clients, SIGKILL left 2 such streams (1 run). Their requests were not confirmed, and no fix was attempted.

@@ -14,8 +14,18 @@ A newer reply that an earlier call requested is no longer cancelled for a storag
 
 **Cost.** Each check takes two requests. While two replies are kept, the pull asks for no third one.
 
-**Open.** A newer reply that the same call requested is still cancelled if it does not fit (`files/full_disk_cancels_newer_reply.py`). The payload had that content during the call, and the pull fails.
+## The reply to the same call's request
 
-**Failed attempt.** Keeping that reply too, by omitting `IsEarlierReply` before `describeBothReplies`, failed three tests of kept replies. Two only expect the older content.
-`TestLinuxKeptReplyOutlastsANewerOneThatLacksItsFiles` shows the cost: one plain repeat keeps a second copy of an unchanged directory in the downlink share, and no later repeat asks the payload again.
-A complete fix needs a list of kept replies, and a comparison of two directory replies that are both in custody.
+**Symptom.** A repeat on a full disk cancelled the reply to its own request if that did not fit either. Its content was lost once the payload removed the file.
+From reading, and then in a test, a repeat in a gap also cancelled a newer reply that was paused behind the kept one.
+
+**Failed attempt.** Keeping every such reply failed `TestLinuxKeptReplyOutlastsANewerOneThatLacksItsFiles`: one plain repeat kept a second copy of an unchanged directory, and no later repeat asked the payload again.
+
+**Fix.** Both replies stay, unless both are whole in custody and the kept one has each file of the newer one, with the same digest. The comparison waits up to 10 s for the rest of the newer reply.
+A list of kept replies was rejected: a retry loop on a growing log would fill the customer's downlink share.
+
+**Tests.** `TestLinuxKeptReplyOutlastsANewerOneThatDoesNotFit`, `TestLinuxFullDiskKeepsOneReplyOfAnUnchangedDirectory` and `TestLinuxNewerReplyThatIsPausedInAGapStaysInCustody`.
+On real processes, the newer content of a file and of a directory was stored, and two repeats for an unchanged directory kept one reply (1 run each). The pause was not run on real processes.
+
+**Cost.** Two replies that do not fit need space or a `stream cancel`, even once the payload has smaller content. The error says so.
+From reading, a second copy of an unchanged directory stays until the next repeat if it takes over 10 s to arrive, and until it is stored if the two exceed the downlink limit.
