@@ -108,7 +108,7 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 	case command.WithdrawOpen != nil:
 		t.withdrawOpen(command.WithdrawOpen)
 	case command.SaveReports != nil:
-		t.queue.passLog.applyTallies(command.SaveReports.Tallies)
+		t.queue.passLog.applyTallies(command.SaveReports.Tallies, t.revision)
 		t.queue.lastBoot.Downlink.SegmentEnd = max(t.queue.lastBoot.Downlink.SegmentEnd, command.SaveReports.SegmentEnd)
 		for _, report := range command.SaveReports.Reports {
 			t.convertPeerReport(&report.Report)

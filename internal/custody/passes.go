@@ -72,10 +72,28 @@ type PassRecord struct {
 	IsAutonomous, IsUnheard bool `cbor:",omitempty"`
 	// UntalliedBytes is the most that the pass may have carried, unreported, to a process that has since lost its tallies.
 	UntalliedBytes uint64 `cbor:",omitempty"`
+	// FormerEnds are the earlier values of Contact.End, up to maxLockCount. Snapshots share the array.
+	FormerEnds []fleet.Time `cbor:",omitempty"`
 }
 
 // IsOfContact reports whether the record describes contact, and not an earlier booking with its ID.
 func (p *PassRecord) IsOfContact(contact *fleet.Contact) bool {
+	return p.overlapsContact(contact) && !p.endedBeforeRebooking(contact)
+}
+
+// endedBeforeRebooking reports whether the pass may have carried bytes, and ended before contact starts.
+// Bookings with the same end share their tallies, and so their record.
+func (p *PassRecord) endedBeforeRebooking(contact *fleet.Contact) bool {
+	return p.IsEnded && len(p.Locks)+len(p.Outages) > 0 && p.AccountedAt <= contact.Start && !p.hasHadEnd(contact.End)
+}
+
+// hasHadEnd compares at the millisecond resolution of a tally.
+func (p *PassRecord) hasHadEnd(end fleet.Time) bool {
+	isEqual := func(own fleet.Time) bool { return own.Sub(end).Abs() < time.Millisecond }
+	return isEqual(p.Contact.End) || slices.ContainsFunc(p.FormerEnds, isEqual)
+}
+
+func (p *PassRecord) overlapsContact(contact *fleet.Contact) bool {
 	own := p.Contact
 	return own.ID == contact.ID && own.Spacecraft == contact.Spacecraft && own.Station == contact.Station && own.Start < contact.End && contact.Start < own.End
 }
@@ -219,8 +237,10 @@ func CountPlannedBits(contact *fleet.Contact, from, to fleet.Time) (bitCount uin
 
 func (t *transaction) observePasses(command *ObservePasses) {
 	log := &t.queue.passLog
+	wasOpen := map[fleet.ContactID]bool{}
 	for index := range log.Passes {
 		if pass := &log.Passes[index]; !pass.IsEnded {
+			wasOpen[pass.Contact.ID] = true
 			if pass.IsEnded, pass.PlanVersion = true, command.PlanVersion; command.IsNewLeader {
 				pass.LeaderChangeCount++
 			}
@@ -235,11 +255,14 @@ func (t *transaction) observePasses(command *ObservePasses) {
 		if pass != nil && command.PlanVersion < pass.PlanVersion {
 			continue
 		}
-		if log.OpenCount++; pass == nil || t.revision >= 3 && !pass.IsOfContact(observation.Contact) {
+		if log.OpenCount++; pass == nil || t.revision >= 3 && !pass.overlapsContact(observation.Contact) ||
+			t.revision >= 5 && !wasOpen[pass.Contact.ID] && pass.endedBeforeRebooking(observation.Contact) {
 			log.Passes = append(log.Passes, PassRecord{FirstObservedAt: t.now})
 			if pass = &log.Passes[len(log.Passes)-1]; command.IsNewLeader {
 				pass.LeaderChangeCount++
 			}
+		} else if end := pass.Contact.End; t.revision >= 5 && end != observation.Contact.End && len(pass.FormerEnds) < maxLockCount {
+			pass.FormerEnds = append(slices.Clip(pass.FormerEnds), end)
 		}
 		pass.IsUnheard = pass.IsUnheard || observation.IsCutOff && observation.StagedBytes > 0
 		// AccountedAt is behind if the plan dropped the contact and then restored it.

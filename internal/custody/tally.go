@@ -27,7 +27,7 @@ type Tally struct {
 	LinkOffset time.Duration `cbor:",omitempty"`
 }
 
-// MatchesContact reports whether contact can have carried the bytes. Of several such contacts, the latest did.
+// MatchesContact reports whether contact can have carried the bytes.
 func (t Tally) MatchesContact(contact *fleet.Contact) bool {
 	return ComputeContactTag(contact.ID) == t.ContactTag &&
 		(t.StationTag == 0 || ComputeStationTag(contact.Station) == t.StationTag && contact.Start < t.ContactEnd.Add(t.LinkOffset))
@@ -65,8 +65,18 @@ func (l *passLog) addUnobservedPass(contact *fleet.Contact) {
 	l.Passes = l.Passes[max(0, len(l.Passes)-MaxPassCount):]
 }
 
+// findTalliedPass returns the latest record that matches tally. From revision 5, it prefers one that has had the tally's ContactEnd.
+func (l *passLog) findTalliedPass(tally Tally, revision uint8) *PassRecord {
+	for index := len(l.Passes) - 1; index >= 0 && revision >= 5; index-- {
+		if pass := &l.Passes[index]; pass.hasHadEnd(tally.ContactEnd.Add(tally.LinkOffset)) && tally.MatchesContact(pass.Contact) {
+			return pass
+		}
+	}
+	return l.findLatestPass(tally.MatchesContact)
+}
+
 // applyTallies runs before the reports that came with tallies.
-func (l *passLog) applyTallies(tallies []Tally) {
+func (l *passLog) applyTallies(tallies []Tally, revision uint8) {
 	for index := range l.Passes {
 		l.Passes[index].IsUnheard = false
 	}
@@ -74,7 +84,7 @@ func (l *passLog) applyTallies(tallies []Tally) {
 		if tally.Unobserved != nil && (l.findPass(tally.Unobserved.ID) == nil || tally.StationTag != 0 && l.findLatestPass(tally.MatchesContact) == nil) {
 			l.addUnobservedPass(tally.Unobserved)
 		}
-		pass := l.findLatestPass(tally.MatchesContact)
+		pass := l.findTalliedPass(tally, revision)
 		if pass == nil {
 			continue
 		}

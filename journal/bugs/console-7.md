@@ -10,5 +10,9 @@
   With separate processes, the uplink-only pass has the bytes after a rebooking at either station.
 - **Cost:** About 11 bytes for each tally. It needs the spacecraft's upgrade.
 
-**Open** (the expected failure `console-7`). A contact that is cut short, and rebooked at the same station to start before its former end, still gives its unreported bytes to the later pass.
-`report passes` has one row for both, with the later times and both locks. A fix changes the effect of logged commands, and was not attempted.
+**Second fix.** A contact that was cut short, and rebooked at the same station to start before its former end, shared one record with the later pass.
+From command revision 5, a contact with another end gets a new record if it starts after the pass has ended, and that pass had lock or an outage. A record keeps its former ends, and a tally prefers the record that has had its end.
+With separate processes, `report passes` now has the 200,000 bytes in the pass that carried them. `TestRebookingBeforeTheFormerEndTakesNoEarlierBytes` fails without the fix.
+
+**Open** (the expected failure `console-7`). If the rebooking also keeps its former end, `report passes` has one row for both passes, with the later times and both locks.
+The spacecraft has one tally for both, because a permit lacks the contact's start. Adding that changes the link protocol, and was not attempted.

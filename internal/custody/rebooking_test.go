@@ -1,0 +1,59 @@
+package custody
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestRebookingBeforeTheFormerEndTakesNoEarlierBytes(t *testing.T) {
+	for _, isShortened := range []bool{false, true} {
+		pair := newTestPair(t)
+		number, first := pair.saveUpload(700), pair.newLockedPass("gs-01")
+		pair.ground.release(number, 700)
+		if pair.observePasses(false, first); isShortened {
+			shortened := pair.newLockedPass("gs-01")
+			shortened.Contact.End = pair.now.Add(10 * time.Second)
+			pair.observePasses(false, shortened)
+		}
+		pair.now = pair.now.Add(10 * time.Second)
+		pair.observePasses(false)
+		pair.now = pair.now.Add(5 * time.Second)
+		second := pair.newLockedPass("gs-01")
+		second.Contact.ID = first.Contact.ID
+		pair.observePasses(false, second)
+		earlier := Tally{ContactTag: ComputeContactTag(first.Contact.ID), Customer: 1, Bytes: 500, StationTag: ComputeStationTag("gs-01"), ContactEnd: first.Contact.End}
+		later := earlier
+		later.Bytes, later.ContactEnd = 200, second.Contact.End
+		pair.ground.apply(0, Command{SaveReports: &SaveReports{Tallies: []Tally{earlier, later}}}, 0)
+		pair.exchangeReports(number)
+		var byteCounts []uint64
+		for _, pass := range pair.ground.GetQueue(1).passLog.Passes {
+			for _, traffic := range pass.Traffic {
+				byteCounts = append(byteCounts, traffic.UplinkBytes)
+			}
+		}
+		if expected := []uint64{500, 200}; !slices.Equal(byteCounts, expected) {
+			t.Errorf("with isShortened %t, the passes have %v bytes, expected %v", isShortened, byteCounts, expected)
+		}
+	}
+}
+
+func TestRestoredOrPostponedContactKeepsItsRecord(t *testing.T) {
+	for _, isPostponed := range []bool{false, true} {
+		pair := newTestPair(t)
+		first := pair.newLockedPass("gs-01")
+		first.IsLocked = !isPostponed
+		pair.observePasses(false, first)
+		pair.now = pair.now.Add(10 * time.Second)
+		pair.observePasses(false)
+		second := pair.newLockedPass("gs-01")
+		if second.Contact.ID = first.Contact.ID; !isPostponed {
+			second.Contact.Start = first.Contact.Start
+		}
+		pair.observePasses(false, second)
+		if count := len(pair.ground.GetQueue(1).passLog.Passes); count != 1 {
+			t.Errorf("with isPostponed %t, there are %d records, expected 1", isPostponed, count)
+		}
+	}
+}
