@@ -139,7 +139,8 @@ func (c *Clock) adjustSourceTime(collected readings) bool {
 		c.time.stepForward(getMedian(collected.cluster).offset)
 	case !isSet:
 		if offset, isKnown := c.selectStartOffset(collected); isKnown && !collected.hasSynchronizedPeer {
-			newEpoch := epochRecord{fleet.BuildClockEpoch(fleet.Time(c.config.Loop.Now()+offset), len(collected.resumed) > 0), measureOrigin(collected.resumed, offset)}
+			isCorrection := len(collected.resumed) > 0 || c.hasStationAhead(offset)
+			newEpoch := epochRecord{fleet.BuildClockEpoch(fleet.Time(c.config.Loop.Now()+offset), isCorrection), measureOrigin(collected.resumed, offset)}
 			if len(collected.resumed) == 0 {
 				if isConfirmed, isPending := c.confirmPreviousEpoch(offset); isConfirmed {
 					newEpoch = epochRecord{c.config.PreviousState.Epoch, c.config.PreviousState.Origin}

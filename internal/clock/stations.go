@@ -1,9 +1,12 @@
 package clock
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // This file keeps the epoch across a reboot of all control gateways, if the stations' clocks show that cluster time has not stepped.
-// A station only confirms the time of the wall clocks, and never supplies one.
+// A station only confirms or contradicts the time of the wall clocks, and never supplies one.
 
 // listWitnesses returns the stations that can confirm the previous epoch. It is empty once the time is set.
 func (c *Clock) listWitnesses() []string {
@@ -11,6 +14,16 @@ func (c *Clock) listWitnesses() []string {
 		return nil
 	}
 	return c.config.ListStations()
+}
+
+// hasStationAhead reports whether a station's clock shows that cluster time steps back to offset.
+// One station suffices, because a correction only makes the shards distrust connect locks.
+func (c *Clock) hasStationAhead(offset time.Duration) bool {
+	return slices.ContainsFunc(c.listWitnesses(), func(name string) bool {
+		return slices.ContainsFunc(c.listFreshSamples(name), func(reply sample) bool {
+			return reply.hasClusterTime && reply.clusterOffset > offset+maxSlewedError+reply.roundTrip/2
+		})
+	})
 }
 
 // confirmPreviousEpoch reports whether a majority of the stations has the previous epoch at offset, and none has another time or epoch.

@@ -3,6 +3,8 @@ package clock
 import (
 	"testing"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 func TestRebootKeepsOnlyAnEpochThatTheStationsConfirm(t *testing.T) {
@@ -41,5 +43,18 @@ func TestRebootKeepsOnlyAnEpochThatTheStationsConfirm(t *testing.T) {
 				t.Errorf("the epoch went from %s to %s, expected to keep it: %t", previous, actual, test.isEpochKept)
 			}
 		})
+	}
+}
+
+func TestStationThatIsAheadProvesACorrectionAtAReboot(t *testing.T) {
+	for skew, isCorrection := range map[time.Duration]bool{25 * time.Second: true, 500 * time.Millisecond: false, 0: false, -25 * time.Second: false} {
+		cluster := startSkewedCluster(t, skew)
+		cluster.stationNames = []string{"silent", stationName}
+		cluster.requireCommonEpoch()
+		cluster.rebootGateways(30 * time.Second)
+		cluster.RunFor(startTimeout + 5*time.Second)
+		if actual := fleet.IsClockCorrection(cluster.requireCommonEpoch()); actual != isCorrection {
+			t.Errorf("after a skew of %s, IsClockCorrection is %t, expected %t", skew, actual, isCorrection)
+		}
 	}
 }

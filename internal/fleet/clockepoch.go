@@ -6,7 +6,7 @@ import (
 )
 
 // BuildClockEpoch returns the name of an epoch of cluster time that begins at start.
-// Its lowest bit is isCorrection, which says that a gateway still had the previous time, and that it differed.
+// Its lowest bit is isCorrection, which says that a gateway or a station still had the previous time, and that it differed.
 func BuildClockEpoch(start Time, isCorrection bool) Time {
 	if isCorrection {
 		return start | 1

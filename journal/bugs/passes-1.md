@@ -1,6 +1,6 @@
 # passes-1: after a correction of cluster time, a command runs twice
 
-Status: open for one case. A connect lock keeps its wrong time if every gateway rebooted, and the shard then saw no step. The expected failure `passes-1` shows it: with clocks 40 s ahead and an outage of 45 s, a command ran twice. Deadlines kept theirs too, which is [time-2](time-2.md).
+Status: open for one case. A connect lock keeps its wrong time if every gateway rebooted, and neither the shard nor a running station then saw a step. The expected failure `passes-1` shows it: with clocks 40 s ahead and an outage of 45 s, a command ran twice. Deadlines kept theirs too, which is [time-2](time-2.md).
 
 **Found by** a model tester of the link. A spacecraft on an empty or old disk got a command again that it had run before the step back.
 
@@ -15,6 +15,9 @@ Status: open for one case. A connect lock keeps its wrong time if every gateway 
 **Test.** `TestReleaseInAnEarlierClockEpochMayHaveReachedAnyBoot`, `TestLockOfAnEarlierClockEpochProvesNothing`, `TestOverrideIgnoresTheOpeningTimeOfAnEarlierClockEpoch`, `TestLeaderCommitsEachNewClockEpoch`, `TestReleaseBeforeAStepBackMayHaveReachedAnyBoot`. With separate processes, the case above now ends `failed` after one run.
 
 **Cost.** A reboot of all control gateways starts an epoch even if their clocks are right, unless the stations confirm the time. A stream that was released before it then fails in doubt if only its release time showed that no earlier boot had it ([recheck-1](recheck-1.md)). One command for each shard and epoch, and four stored fields.
+
+**Second fix.** After a reboot the gateways already probe the stations. One whose clock is over 1 s ahead of the new time now proves a step too (`TestStationThatIsAheadProvesACorrectionAtAReboot`).
+With `--running-station`, the script's command ran twice before, and now runs once and ends `failed`. A station with a wrong clock can so fail a locked stream in doubt, but cannot repeat one.
 
 **Other comparisons**, by reading:
 

@@ -1,8 +1,8 @@
 """B1: after a reboot of all gateways with corrected clocks, a spacecraft on an old disk runs a command twice.
 
 The clocks are 40 s ahead, and the spacecraft has no counter. A command waits on board under a connect lock of 15 s, and runs in the gap.
-The spacecraft restarts on a copy of its disk from before that. The gateways are down for 45 s, and reboot with correct clocks.
-Expected: the payload gets the command once. --control has correct clocks throughout.
+The spacecraft restarts on a copy of its disk from before that. The gateways are down for 45 s, and reboot with correct clocks. The station restarts too.
+Expected: the payload gets the command once. --control has correct clocks throughout. With --running-station, the station's clock proves the step, and the bug does not show.
 """
 from mixedcluster import *
 
@@ -18,7 +18,6 @@ def reproduce_bug(is_control):
         cluster.close_pass()
         for name in cluster.gateways:
             cluster.stop_node(name, signal.SIGTERM)
-            os.remove(f"{cluster.directory}/data/{name}/time")  # A reboot invalidates it.
         stopped_at = time.time()
         shutil.copytree(disk, disk + ".old")
         end_outage()
@@ -29,7 +28,9 @@ def reproduce_bug(is_control):
         os.rename(disk + ".old", disk)
         cluster.start_node("sat-001")
         sleep_until(stopped_at + 45)
-        cluster.correct_clocks(0)
+        if "--running-station" not in sys.argv:
+            restart_node(cluster, "gs-01")
+        cluster.correct_clocks(0, is_reboot=True)
         cluster.open_pass()
         require_result(wait_until(lambda: get_stream(cluster, stream_id)["state"] in OUTCOMES, 30), "the command has no outcome after 30 s")
         return len(list_runs()) > 1, f"the command ran {len(list_runs())} times, and is {get_stream(cluster, stream_id)['state']}"
