@@ -118,7 +118,7 @@ func (t *transaction) correctDeadlines(command *Command) {
 				stream.Correction.DeferredStep = unknownStepBound
 			}
 			previousReduction := stream.getLinkReduction()
-			if shift := stream.Correction.addStep(step); shift != 0 || offsetShift != 0 {
+			if shift := stream.Correction.addStep(t.limitFirstStep(step, stream)); shift != 0 || offsetShift != 0 {
 				keysBefore := t.buildIndexKeys(stream)
 				stream.shiftDeadlines(shift, offsetShift, previousReduction)
 				queue.index.moveStream(stream, keysBefore, t.buildIndexKeys(stream))
@@ -130,6 +130,19 @@ func (t *transaction) correctDeadlines(command *Command) {
 		newest.Correction.DeferredStep = unknownStepBound
 	}
 	record.Datagrams = t.shiftDatagramDeadlines(append(slices.Clone(record.Datagrams), newest), step)
+}
+
+// limitFirstStep bounds the step to a shard's first epoch by the age of stream, since a shard of 73b1aa6 has no LatestTime.
+func (t *transaction) limitFirstStep(step timeStep, stream *Stream) timeStep {
+	if t.revision < 5 || t.history.LatestTime != 0 {
+		return step
+	}
+	earliest := min(stream.OpenedAt, stream.ActiveAt, t.now)
+	for _, extent := range slices.Concat(stream.Out.Extents, stream.In.Extents) {
+		earliest = min(earliest, extent.Deadline.Add(-stream.Spec.Lifetime))
+	}
+	step.size = min(step.size, t.now.Sub(earliest))
+	return step
 }
 
 // shiftDeadlines adds shift to the ground's own deadlines, while the link offset moves by offsetShift. previousReduction is the earlier getLinkReduction.

@@ -81,3 +81,17 @@ func TestCorrectedDeadlineReachesBytesThatWaitOnBoard(t *testing.T) {
 	pair.exchangeReports(number)
 	pair.requireState(number, StateExpired, 0, 0)
 }
+
+func TestCorrectionMovesADeadlineFromBeforeTheFirstEpoch(t *testing.T) {
+	const age = time.Minute
+	for upgradeStep, expectedShift := range map[time.Duration]time.Duration{0: age - time.Hour, time.Hour: 0} {
+		pair := newTestPair(t)
+		number, deadline := pair.saveUpload(100), pair.now.Add(testLifetime)
+		pair.ground.history.LatestTime = 0 // 73b1aa6 did not store it.
+		pair.rebootGateways(age + upgradeStep)
+		pair.correctClock(-time.Hour)
+		if actual := pair.ground.getStream(number).Out.getDeadline().Sub(deadline); actual != expectedShift {
+			t.Errorf("after a step of %s at the upgrade, the deadline moved by %s, expected %s", upgradeStep, actual, expectedShift)
+		}
+	}
+}

@@ -2,13 +2,15 @@
 
 **Found by** a model tester of recovery, with separate processes.
 
-Status: open.
+Status: reduced for streams, and open.
 
 **Symptom.** With clocks an hour ahead, 73b1aa6 saved a command with a lifetime of 30 s. After the upgrade and the documented correction, it ran over 30 s later.
 
 **Cause.** That release stored neither an epoch nor its cluster time, so the step at the upgrade is unknown, and all of a later backward step is taken to cancel it ([recover-1](recover-1.md)).
 
-**Why it stays.** The error may have begun when the gateways restarted for the upgrade. Moving the deadlines would then expire saved bytes early.
-A stream's `ActiveAt` would bound that step, and reduce the error to the stream's age at the upgrade, unless that release had stepped too. It was not tried.
+**Fix.** The earliest time that a stream has stored bounds the sum of all steps since then (`limitFirstStep`). On the executables, the command of the symptom now expires.
 
-**Test.** The expected failure `recover-7`.
+**What remains.** A stream is late by its age at the upgrade, and at most by the correction. The error may have begun when the gateways restarted for the upgrade, and moving the deadline further would then expire saved bytes early.
+A datagram stores no such time, and is late by the whole correction. So are bytes on board, until the ground's cut arrives.
+
+**Test.** `TestCorrectionMovesADeadlineFromBeforeTheFirstEpoch`, and the expected failure `recover-7`, whose command is 15 s old at the upgrade. With `--late-pass` it failed before, and passes now.

@@ -1,8 +1,9 @@
 """B5, C23: the documented correction must also move a deadline that 73b1aa6 has set.
 
 Its executable is $PASSVPN_OLD, or is built from the Git history.
-The clocks are 1 h ahead. A command with a lifetime of 30 s is saved in a gap. All nodes are upgraded, and then the clocks are corrected without a reboot.
-Expected: the command has expired 30 s later. --control starts with the current executable.
+The clocks are 1 h ahead. A command with a lifetime of 30 s is saved in a gap. All nodes are upgraded 15 s later, and then the clocks are corrected without a reboot.
+Expected: the command has expired 32 s after it was saved. --control starts with the current executable.
+With --late-pass, the pass also waits for the command's age at the upgrade, and the bug does not show.
 """
 from mixedcluster import *
 
@@ -12,7 +13,9 @@ def check_deadline():
         server = RecordingServer(cluster, "sat-001", 9000)
         cluster.plan_contacts([("gs-01", 5, 8, 2_000_000, 50_000_000)])  # Admission needs a pass before the deadline.
         stream_id = send_stream(cluster, b"fire thruster", lifetime_s=30)
+        saved_at = time.time()
         cluster.close_pass()
+        sleep_until(saved_at + 15)
         os.environ["OLD_ROLES"] = ""
         for name, command in cluster.commands.items():
             cluster.stop_node(name, signal.SIGTERM)
@@ -21,7 +24,7 @@ def check_deadline():
             cluster.start_node(name)
         time.sleep(3)
         cluster.correct_clocks(0)
-        time.sleep(30)
+        sleep_until(saved_at + (55 if "--late-pass" in sys.argv else 32))
         cluster.open_pass()
         require_result(wait_until(lambda: get_stream(cluster, stream_id)["state"] in OUTCOMES, 20), "the command has no outcome")
         return bool(server.connections), f"the command is {get_stream(cluster, stream_id)['state']}"
