@@ -201,7 +201,7 @@ These verdicts are model-labelled. That model wrote none of the changes.
 
 ## Expected failures that link time narrowed
 
-The scripts of `recover-3`, `time-3` and `recover-8` passed after [link time](link-time.md). Each now has a reboot of all gateways, and shows the remaining case. Their checks are unchanged, and their controls pass. No second model has compared them yet.
+The scripts of `recover-3`, `time-3` and `recover-8` passed after [link time](link-time.md). Each now has a reboot of all gateways, and shows the remaining case. For the same purpose, the script of `passes-1` restarts the station, and that of `recover-7` has an older command. Their checks are unchanged, and their controls pass. No second model has compared them yet.
 
 ## The fixes of resumed-4 and console-1
 
