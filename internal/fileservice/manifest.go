@@ -206,6 +206,9 @@ func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remot
 			}
 		}
 		order := stored.compareOnBoard(t, t.Sequence)
+		if t.Request.Version < listVersion { // The job was created before the listing, even if a correction of cluster time put its version after ListedAt.
+			order = t.Sequence.Compare(stored.Sequence)
+		}
 		if order > 0 && t.Request.Version < listVersion && t.EndedAt < fleet.FromTime(time.UnixMicro(listVersion)) {
 			order = 0 // The job ended before the listing was requested, so the payload's disk may have been rolled back.
 		}

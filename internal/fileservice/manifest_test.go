@@ -136,3 +136,23 @@ func TestManifestNamesAJobInDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestStoredListingKeepsItsOrderOnBoardAfterTwoCorrections(t *testing.T) {
+	const second = fleet.Time(time.Second)
+	// Cluster time was set back from 500 s, and again after the push had ended at 300 s. The listing came down at 100 s.
+	for pushVersion, expectedFileCount := range map[int64]int{500e6 + 1: 0, 500e6 + 3: 1} { // The higher one follows the listing and a restore.
+		shards, compressed, payload := &recordingShards{}, &bytes.Buffer{}, &fleet.Payload{}
+		service := &Service{Config: Config{Shards: shards, Clock: fleet.ClockFunc(func() fleet.Time { return 1000 * second })}}
+		_ = protocol.WriteListing(compressed, func(func(protocol.Receipt) error) error { return nil })
+		push := NewTransfer("push", payload, Sender{}, protocol.Request{File: protocol.File{Path: "firmware"}, Operation: protocol.OperationPush, Version: pushVersion})
+		push.Outcome, push.EndedAt = push.interpretReceipt(protocol.Receipt{Status: protocol.StatusOK, Sequence: protocol.Sequence{StateID: 1, Run: 1}}), 300*second
+		list := NewTransfer("list", payload, Sender{}, protocol.Request{Operation: protocol.OperationList, Version: 500e6 + 2})
+		header := protocol.Receipt{Status: protocol.StatusOK, Sequence: protocol.Sequence{StateID: 1, Run: 2}}
+		list.Outcome, list.EndedAt = list.interpretReceipt(header), 100*second
+		_ = service.saveListing(t.Context(), list, buildListing(custody.StreamInfo{EndedAt: list.EndedAt}, header, compressed.Bytes()))
+		_, _ = service.saveTransfer(t.Context(), push), service.saveTransfer(t.Context(), list)
+		if manifest, err := service.GetManifest(t.Context(), payload, ""); err != nil || len(manifest.Files) != expectedFileCount {
+			t.Errorf("a push with version %d gave %d files and error %v, expected %d files", pushVersion, len(manifest.Files), err, expectedFileCount)
+		}
+	}
+}

@@ -1,16 +1,24 @@
-"""After two backward corrections of cluster time, a stored listing shows a deleted file once the time has caught up with its push. --control has one correction."""
+"""After two backward corrections of cluster time, a stored listing shows a deleted file once the time has caught up with its push.
+
+The agent is that of 73b1aa6: $PASSVPN_OLD, or built from the Git history. --control runs the current one.
+"""
 from mixedcluster import *
 
 
 def reproduce_bug(is_control):
+    with tempfile.TemporaryDirectory() as directory:
+        return check_listing(PASSVPN if is_control else os.environ.get("PASSVPN_OLD") or build_release(directory))
+
+
+def check_listing(agent_executable):
     with create_cluster(120, station_count=1) as cluster:
         os.mkdir(root := cluster.directory + "/payload")
         cluster.environment["HOME"] = cluster.directory
         with open(root + ".json", "w") as file:
             json.dump({"address": cluster.payload_addresses["sat-001", "alpha"], "directory": root}, file)
-        cluster.commands["agent"], cluster.namespaces["agent"] = [PASSVPN, "agent", "--config", root + ".json"], cluster.namespaces["sat-001"]
+        cluster.commands["agent"], cluster.namespaces["agent"] = [agent_executable, "agent", "--config", root + ".json"], cluster.namespaces["sat-001"]
         cluster.start_node("agent")
-        for name, offset_s in ("first", 60), ("second", 60 if is_control else 0):
+        for name, offset_s in ("first", 60), ("second", 0):
             cluster.open_pass()
             with open(f"{cluster.directory}/{name}", "w") as file:
                 file.write(name)
