@@ -48,6 +48,19 @@ Only the memory in the field workload's drain is clearly worse on all three seed
 5bd121dc, which has further fixes of the link, then ran seed 501 once in the same way. Both workloads were valid, without a violation.
 The standard one yielded 0.9814 up and 0.9807 down, and the field one 0.9835 and 0.9647. That standard uplink yield is below all six above; the cause was not traced.
 
+## Two fleets on three gateways
+
+The first 120 s and the drain of seed 601 ran once for each commit, with all nodes and clients on one otherwise idle machine of 32 cores (another for each run), and `--heap-mib 16384`.
+**Both runs were invalid**, because the runner was saturated: one of its timers fired 405 ms late with 73b1aa6, and its ground network missed 838,601 packets with b2624549. So they show that [old-1](bugs/old-1.md) remains possible, but not whose delay each violation was.
+
+| Commit | P3; P5; order violations | Uplink yield | Downlink yield | Save p99, s | CPU, s/GB | RSS; with the drain, MiB |
+|---|---|---|---|---|---|---|
+| 73b1aa6 | 7,272; 0; 0 | 0.980 | 0.37 | 8.5 | 124 | 1,424; 2,391 |
+| b2624549 | 6,419; 3; 1 | 0.977 | 0.30 | 6.8 | 152 | 1,411; 2,482 |
+
+Neither lost or repeated a saved byte. The P5 violations include an expiry that was not reported within 10 s, and 84 of 427 datagrams that vanished, which the missed packets may explain.
+One command was accepted 0.2 s before a push that had begun earlier. None was traced.
+
 ## Real gaps
 
 A load of 201 tasks with real tools crossed gaps of 70 and 150 minutes at 8f2e54ec, and one of 100 minutes at 733a6d77. Each ran once, and no task had a problem.
@@ -56,7 +69,7 @@ A load of 201 tasks with real tools crossed gaps of 70 and 150 minutes at 8f2e54
 
 - Five more pairs of 120 s runs (022fb56 on seeds 401 to 403, and 73b1aa6 on 402 and 403) hit a timeout of 400 s, and left no report. That timeout was too short: batch 0 took 394 s with its drain.
   The first of them also waited 2,140 s in total for the host's CPUs, and the later ones probably ran beside their predecessors' processes.
-- The first 120 s of two fleets on three gateways (5bd121dc, one machine) left no report: a timeout of 590 s ended the drain, which had carried 93 GB down, with 154 streams still open.
+- A first run of two fleets (5bd121dc) left no report: a timeout of 590 s ended the drain.
 - No other row of [scaling](../docs/scaling.md) was repeated.
 
 ## Earlier figures

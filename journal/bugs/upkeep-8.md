@@ -7,3 +7,5 @@
 **Fix.** `ListLatestEvents` adds both, for every reader and target.
 
 **Test.** `TestLatestEventsIncludeAnOverrideAndARestore`.
+
+**Cost.** None was measured. No format or protocol changes.
