@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/credit"
@@ -180,8 +181,9 @@ func (t *writerTable) refreshWriter(number uint64) {
 		status.MayTrickle = t.host.config.Clock.Now() == 0 && !t.shard.machine.IsOverdueWithoutClock(stream, t.host.getUptime())
 		t.starved.Add(number) // Nothing else refreshes the status when the clock is set.
 	}
-	if t.side.passesThrough() {
-		status.ReadDeadline = findReadDeadline(in, readable)
+	if deadline := in.GetReadDeadline(); deadline != 0 {
+		// No later byte expires earlier, so this deadline is safe for all. Committed delivery progress raises it.
+		status.ReadDeadline = custody.DeadlineMark{End: math.MaxInt64, Deadline: deadline}
 	}
 	if isWriteCut && stream.Out.IsRefused { // After any other cut, the event of finalRefusal may be uncommitted.
 		status.Refusal, status.IsWriteRefused = w.finalRefusal, true
@@ -206,18 +208,6 @@ func (t *writerTable) mustPostponeRead(stream *custody.Stream, readable uint64) 
 		return !t.side.passesThrough() && in.CountHeldBytes() > 0 && stream.Spec.Lifetime < fleet.DefaultStreamLifetime
 	}
 	return in.IsOverdue(now) || readable > in.Saved && len(in.PeerDeadlines) > 0 && in.PeerDeadlines[0].Deadline <= now
-}
-
-// findReadDeadline returns the mark of the last byte below readable that has one, or the zero value.
-func findReadDeadline(in *custody.Inbound, readable uint64) (mark custody.DeadlineMark) {
-	if readable > in.Delivered {
-		for _, mark = range in.PeerDeadlines {
-			if mark.End >= readable {
-				break
-			}
-		}
-	}
-	return mark
 }
 
 func (t *writerTable) publishWriter(number uint64) {

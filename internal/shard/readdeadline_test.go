@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -31,12 +32,35 @@ func TestBytesThatArriveOverdueAreNeverReadable(t *testing.T) {
 	}
 }
 
-func TestStatusHasTheDeadlineOfTheLastReadableByte(t *testing.T) {
-	d := startDownload(t, []byte{1})
-	for _, lifetime := range []time.Duration{time.Minute, 2 * time.Minute} {
-		if expected := d.receiveMarkedChunk(lifetime); d.handle.status.ReadDeadline != expected || d.handle.status.IsReadPostponed {
-			t.Errorf("the status is %+v, expected readable bytes with the deadline %+v", d.handle.status, expected)
+func TestStatusHasTheDeadlineOfTheOldestUndeliveredByte(t *testing.T) {
+	for name, connection := range map[string][]byte{"passed through": {1}, "stored": nil} {
+		d := startDownload(t, connection)
+		for _, mark := range []custody.DeadlineMark{d.receiveMarkedChunk(time.Minute), d.receiveMarkedChunk(2 * time.Minute), d.receiveMarkedChunk(3 * time.Minute)} {
+			if status := d.handle.status; status.ReadDeadline.Deadline != mark.Deadline || status.ReadDeadline.End < d.receivedBytes || status.IsReadPostponed {
+				t.Errorf("%s: the status is %+v, expected %d readable bytes with the deadline %v", name, status, d.receivedBytes, mark.Deadline)
+			}
+			d.handle.MarkDelivered(mark.End, false)
+			d.scheduler.RunFor(2 * progressInterval)
 		}
+		if d.handle.status.ReadDeadline != (custody.DeadlineMark{}) {
+			t.Errorf("%s: the status is %+v after the delivery, expected no deadline", name, d.handle.status)
+		}
+	}
+}
+
+func TestStatusOnBoardHasTheDeadlineOfTheCut(t *testing.T) {
+	f := startOnboardFixture(time.Hour)
+	ownDeadline, groundDeadline := f.getTime().Add(time.Hour), f.getTime().Add(time.Minute)
+	f.scheduler.RunFor(time.Second)
+	getDeadline := func() fleet.Time {
+		return f.host.findQueueLeader(1).writers.attachWriter(f.leader.queue.GetStream(2), 0).status.ReadDeadline.Deadline
+	}
+	if actual := getDeadline(); actual < ownDeadline || actual > ownDeadline.Add(time.Second) {
+		t.Errorf("the deadline without a mark is %v, expected at most 1 s after %v", actual, ownDeadline)
+	}
+	f.leader.SaveDeadlines(2, []custody.DeadlineMark{{End: 7, Deadline: groundDeadline}})
+	if f.scheduler.RunFor(time.Second); getDeadline() != groundDeadline {
+		t.Errorf("the deadline with a mark is %v, expected %v", getDeadline(), groundDeadline)
 	}
 }
 

@@ -266,7 +266,7 @@ type Status struct {
 	IsReadCut bool
 	// IsReadPostponed orders the edge to hand over no bytes for now, because their deadline may have passed.
 	IsReadPostponed bool `cbor:",omitempty"`
-	// ReadDeadline stops a gateway's transmissions even if no leader can order the cut. It is zero on board, and from a leader of an earlier release.
+	// ReadDeadline suspends the edge's transmissions even if no cut can be committed. It is zero without undelivered bytes, and from a leader of an earlier release.
 	ReadDeadline custody.DeadlineMark `cbor:",omitzero"`
 	// MayTrickle exempts the trickle of an upload from IsReadPostponed: only downtime could have made its bytes overdue.
 	MayTrickle bool `cbor:",omitempty"`
