@@ -162,7 +162,8 @@ func (l *connectLocker) mayLockStream(stream *custody.Stream) bool {
 	return l.host.flusher.Counter == nil && stream.Spec.ConnectDeadline.Sub(l.host.config.Clock.Now()) > l.getLockDuration()+laterLockTickCount*lockTickInterval
 }
 
-// isLockCandidate leaves out streams without bytes, which any boot may connect.
+// isLockCandidate leaves out streams without bytes. Any boot may connect an empty one, and a lock
+// would delay one whose lost opening is repaired in an uplink-only pass, in which the ground cannot unlock it.
 func (l *connectLocker) isLockCandidate(stream *custody.Stream) bool {
 	return l.waiting[stream.ID.Number] != nil && stream.In.Saved > 0
 }

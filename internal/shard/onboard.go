@@ -23,6 +23,7 @@ type onboardSide struct {
 	*queueContext
 	datagrams *datagramStore
 	admission *admitter
+	pressure  *backpressure
 
 	locks *connectLocker
 	// tombstones has the streams deleted in this boot, which neither a delayed frame nor the ground after a recovery override may create again.
@@ -36,7 +37,7 @@ type onboardSide struct {
 }
 
 func newOnboardSide(q *queueLeader) *onboardSide {
-	return &onboardSide{queueContext: q.queueContext, datagrams: q.store.datagramStore, admission: q.admission, locks: newConnectLocker(q.queueContext)}
+	return &onboardSide{queueContext: q.queueContext, datagrams: q.store.datagramStore, admission: q.admission, pressure: q.receiver.pressure, locks: newConnectLocker(q.queueContext)}
 }
 
 func (o *onboardSide) startSide() {
@@ -119,11 +120,12 @@ func (o *onboardSide) mayAccept(stream *custody.Stream) bool {
 }
 
 // mustDelayOffer covers the time from a restart until the next pass, when a spacecraft cannot tell whether a deadline that the sender chose has passed.
-// It also covers an opening that LOS has split, on whose first part a server would time out.
+// It also covers an opening that LOS has split or a fade has lost, for which a server would time out.
 func (o *onboardSide) mustDelayOffer(stream *custody.Stream) bool {
 	in := &stream.In
-	isOpeningSplit := in.IsReceiving() && in.Saved > 0 && in.Saved < min(in.PeerSaved, custody.OpeningBytes)
-	return isOpeningSplit || o.host.config.Clock.Now() == 0 && stream.Spec.Lifetime < fleet.DefaultStreamLifetime
+	needsReader := in.Saved == 0 && o.pressure.isPausedForStorage(stream) // On a full disk, only its connection resumes the stream.
+	isOpeningIncomplete := in.IsReceiving() && in.Saved < min(in.PeerSaved, custody.OpeningBytes)
+	return isOpeningIncomplete && !needsReader || o.host.config.Clock.Now() == 0 && stream.Spec.Lifetime < fleet.DefaultStreamLifetime
 }
 
 func (o *onboardSide) sendOffer(stream *custody.Stream, isAttached bool) bool {

@@ -2,8 +2,10 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 func TestStreamIsNotOfferedWithAPartOfItsOpening(t *testing.T) {
@@ -16,6 +18,39 @@ func TestStreamIsNotOfferedWithAPartOfItsOpening(t *testing.T) {
 		stream := custody.Stream{In: custody.Inbound{Buffer: custody.Buffer{Saved: test.onBoardBytes}, PeerSaved: test.savedBytes}}
 		if isDelayed := side.mustDelayOffer(&stream); isDelayed != test.isDelayExpected {
 			t.Errorf("%+v gave mustDelayOffer %t", test, isDelayed)
+		}
+	}
+}
+
+func TestStreamIsNotOfferedBeforeItsFirstBytes(t *testing.T) {
+	const uploadNumber, commandNumber = 4, 6
+	for name, endWait := range map[string]func(*onboardFixture){
+		"arrival": func(f *onboardFixture) { f.leader.SaveData(uploadNumber, 0, make([]byte, custody.OpeningBytes)) },
+		"full disk": func(f *onboardFixture) {
+			f.host.config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return 0 }
+			f.leader.pressure.updatePressure()
+		},
+		"expiry": func(f *onboardFixture) {
+			f.scheduler.RunFor(time.Minute)
+			f.leader.SaveReports([]custody.Report{{Number: commandNumber, Saved: 7}})
+		},
+	} {
+		f := startOnboardFixture(time.Hour)
+		registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Payloads: []fleet.Payload{{Spacecraft: 1}}})
+		f.host.config.GetRegistry = func() *fleet.Registry { return registry }
+		f.leader.SaveReports([]custody.Report{
+			{Number: uploadNumber, Saved: 1 << 20, Spec: &custody.Spec{Lifetime: time.Minute, ConnectDeadline: f.getTime().Add(time.Minute)}},
+			{Number: commandNumber, Saved: 7, After: uploadNumber, Spec: &custody.Spec{Lifetime: time.Hour, ConnectDeadline: f.getTime().Add(time.Hour)}},
+		})
+		f.leader.SaveData(commandNumber, 0, []byte("command"))
+		f.scheduler.RunFor(10 * time.Second)
+		offers := f.host.findQueueLeader(1).offers.waiting
+		if offers[uploadNumber].wasSent || offers[commandNumber].wasSent {
+			t.Errorf("%s: the upload or its successor was offered before the upload's first byte", name)
+		}
+		endWait(f)
+		if f.scheduler.RunFor(2 * offerRepeatInterval); !offers[commandNumber].wasSent {
+			t.Errorf("%s: the upload still blocks its successor", name)
 		}
 	}
 }
