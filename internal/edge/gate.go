@@ -2,6 +2,7 @@ package edge
 
 import (
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -151,7 +152,7 @@ func (g *gateway) releaseWithheldOutput() {
 	for ticks := time.Tick(monitorInterval); waitForSignal(g.ctx, ticks); {
 		for p, output := range g.withheld.takeOutputs(func(p *peer) bool { return p.ctx.Err() != nil || g.mayTransmitTo(p.address) }) {
 			if close(output.isReleased); p.ctx.Err() == nil {
-				g.config.Server.Send(output.packets)
+				g.config.Server.Send(slices.DeleteFunc(output.packets, g.network.stack.IsPacketExpired))
 			}
 		}
 	}

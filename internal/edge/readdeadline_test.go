@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"context"
 	"errors"
 	"os"
 	"sync/atomic"
@@ -46,4 +47,41 @@ func TestGatewayTransmitsNoOverdueBytesWithoutACut(t *testing.T) {
 	clusterTime.Store(1) // After a backward correction, the bytes are in time again.
 	_ = client.SetReadDeadline(time.Now().Add(time.Minute))
 	f.expectBytes(client, []byte("alarm"))
+}
+
+// expiringService opens each stream with an expiringAttachment.
+type expiringService struct {
+	shard.Service
+	clusterTime *atomic.Int64
+}
+
+func (s expiringService) OpenStream(ctx context.Context, request shard.OpenRequest) (shard.Attachment, error) {
+	inner, err := s.Service.OpenStream(ctx, request)
+	return expiringAttachment{inner, s.clusterTime}, err
+}
+
+func TestWithheldBytesAreNotSentAfterTheirDeadline(t *testing.T) {
+	t.Parallel()
+	f, group := startGatewayGroup(t, shardtest.NewRecords())
+	clusterTime := &atomic.Int64{}
+	clusterTime.Store(1)
+	_ = f.gateway.Close()
+	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], expiringService{wrappingService{groupMember{f.Ground, group, gatewayNames[0]}, func(inner shard.Attachment) shard.Attachment {
+		return expiringAttachment{inner, clusterTime}
+	}}, clusterTime})
+	f.client.SetEndpoint(f.endpoint)
+	client, server := f.connectPair()
+	func() {
+		group.pause.Lock()
+		defer group.pause.Unlock()
+		time.Sleep(stallTimeout + 2*monitorInterval)
+		initialCount := f.gateway.counters[suspendedPackets].Load()
+		requireValue(server.Write([]byte("alarm")))
+		f.waitUntil("a packet is withheld", func() bool { return f.gateway.counters[suspendedPackets].Load() > initialCount })
+		clusterTime.Store(2)
+	}()
+	_ = client.SetReadDeadline(time.Now().Add(2 * time.Second))
+	if count, err := client.Read(make([]byte, 5)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the device read %d overdue bytes with the error %v, expected a timeout", count, err)
+	}
 }

@@ -192,6 +192,24 @@ func (s *sender) hasExpiredBytes() bool {
 	return s.isExpired != nil && s.peerAck < min(s.expiryEnd, s.finOffset) && s.isExpired()
 }
 
+// IsPacketExpired reports whether an earlier packet of Config.Output must no longer be sent:
+// it has unacknowledged bytes that SetSendExpiry suspends, or whose connection has ended.
+func (s *Stack) IsPacketExpired(packet []byte) bool {
+	var outbound segment
+	if !outbound.parsePacket(packet, false) || len(outbound.payload) == 0 {
+		return false
+	}
+	conn := s.findConn(Flow{Local: outbound.source, Peer: outbound.destination})
+	if conn == nil {
+		return true
+	}
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	m := &conn.machine
+	end := toOffset(m.record.LocalISN, outbound.sequence, m.sender.peerAck) + int64(len(outbound.payload))
+	return end > m.sender.peerAck && (m.phase >= phaseTimeWait || m.sender.hasExpiredBytes())
+}
+
 // sendData transmits lost ranges and then new ones, as far as the windows and the pacer allow.
 func (m *machine) sendData() {
 	s, f := &m.sender, m.sender.flight

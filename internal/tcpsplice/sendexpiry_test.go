@@ -33,3 +33,28 @@ func TestExpiredBytesAreReplacedByProbes(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyPacketsWithUnacknowledgedBytesExpire(t *testing.T) {
+	s := newScript(t, Config{})
+	conn := s.openConn(Progress{Credit: 4096})
+	var isExpired atomic.Bool
+	conn.SetSendExpiry(4, isExpired.Load)
+	_, err := conn.Write(t.Context(), []byte("late"))
+	requireNoError(t, err)
+	data := s.waitForSegment()
+	expectEqual(t, "expiry of bytes in time", s.stack.IsPacketExpired(data.encodePacket()), false)
+	conn.runStep(func(*machine) {
+		isExpired.Store(true)
+		s.discardOutput()
+	})
+	probe, ack := s.waitForSegment(), data
+	ack.payload = nil
+	expectEqual(t, "expiry of overdue bytes", s.stack.IsPacketExpired(data.encodePacket()), true)
+	expectEqual(t, "expiry of a probe", s.stack.IsPacketExpired(probe.encodePacket()), false)
+	conn.Abort()
+	expectEqual(t, "expiry of bytes after an abort", s.stack.IsPacketExpired(data.encodePacket()), true)
+	expectEqual(t, "expiry of a probe after an abort", s.stack.IsPacketExpired(probe.encodePacket()), false)
+	conn.runStep((*machine).endTimeWait)
+	expectEqual(t, "expiry of bytes without a connection", s.stack.IsPacketExpired(data.encodePacket()), true)
+	expectEqual(t, "expiry of an ACK without a connection", s.stack.IsPacketExpired(ack.encodePacket()), false)
+}
