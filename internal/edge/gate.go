@@ -126,6 +126,9 @@ func (g *gateway) MayTransmit(address netip.Addr, isUnsolicited bool) bool {
 	return device != nil && (g.gate.isOpenAfter(device.verifiedSuspension.Load()) || !isUnsolicited && g.gate.isOpenFor(device.lastReceive.Load()))
 }
 
+// IsPacketExpired implements tunnel.SessionHandler.
+func (g *gateway) IsPacketExpired(packet []byte) bool { return g.network.stack.IsPacketExpired(packet) }
+
 func (g *gateway) mayTransmitTo(address netip.Addr) bool { return g.MayTransmit(address, false) }
 
 func (g *gateway) sendPackets(packets [][]byte) {
@@ -152,7 +155,7 @@ func (g *gateway) releaseWithheldOutput() {
 	for ticks := time.Tick(monitorInterval); waitForSignal(g.ctx, ticks); {
 		for p, output := range g.withheld.takeOutputs(func(p *peer) bool { return p.ctx.Err() != nil || g.mayTransmitTo(p.address) }) {
 			if close(output.isReleased); p.ctx.Err() == nil {
-				g.config.Server.Send(slices.DeleteFunc(output.packets, g.network.stack.IsPacketExpired))
+				g.config.Server.Send(slices.DeleteFunc(output.packets, g.IsPacketExpired))
 			}
 		}
 	}

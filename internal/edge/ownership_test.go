@@ -178,6 +178,7 @@ type blockedPath struct{}
 
 func (blockedPath) HandleKeepalive(netip.Addr)                         {}
 func (blockedPath) HandleMisdirectedMessage(tunnel.MisdirectedMessage) {}
+func (blockedPath) IsPacketExpired([]byte) bool                        { return false }
 func (blockedPath) MayTransmit(netip.Addr, bool) bool                  { return false }
 
 func TestSilentClientMovesToTheOnlyGatewayThatReachesIt(t *testing.T) {

@@ -194,16 +194,16 @@ func (s *sender) hasExpiredBytes() bool {
 
 // IsPacketExpired reports whether an earlier packet of Config.Output must no longer be sent:
 // it has unacknowledged bytes that SetSendExpiry suspends, or whose connection has ended.
+// The caller may hold a mutex for which Output waits, so the bytes of a locked connection count as expired, and are retransmitted.
 func (s *Stack) IsPacketExpired(packet []byte) bool {
 	var outbound segment
 	if !outbound.parsePacket(packet, false) || len(outbound.payload) == 0 {
 		return false
 	}
 	conn := s.findConn(Flow{Local: outbound.source, Peer: outbound.destination})
-	if conn == nil {
+	if conn == nil || !conn.mutex.TryLock() {
 		return true
 	}
-	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	m := &conn.machine
 	end := toOffset(m.record.LocalISN, outbound.sequence, m.sender.peerAck) + int64(len(outbound.payload))

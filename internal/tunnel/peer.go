@@ -286,7 +286,7 @@ func (p *peer) activateSession(established *session) {
 		p.local.previousKeyCount.Add(1)
 	}
 	if established.isInitiator || p.pending != nil {
-		p.sendEncrypted(p.pending)
+		p.sendEncrypted(slices.DeleteFunc(p.pending, p.local.policy.isPacketExpired))
 		p.pending = nil
 	}
 	p.scheduleErasure()

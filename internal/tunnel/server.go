@@ -54,6 +54,8 @@ type SessionHandler interface {
 	// MayTransmit is asked before each transmission except a handshake response, because any message
 	// makes a client roam to this gateway. isUnsolicited marks keepalives and handshake initiations.
 	MayTransmit(address netip.Addr, isUnsolicited bool) bool
+	// IsPacketExpired reports whether a packet that has waited for a handshake must be dropped. It must not call the Server.
+	IsPacketExpired(packet []byte) bool
 }
 
 // MisdirectedMessage is a message that SessionTable.VerifyMessage has accepted.
@@ -309,6 +311,11 @@ func (s *Server) readHandshakeTime() time.Time {
 func (s *Server) mayTransmit(to *peer, isUnsolicited bool) bool {
 	handler := s.handler.Load()
 	return handler == nil || (*handler).MayTransmit(to.address, isUnsolicited)
+}
+
+func (s *Server) isPacketExpired(packet []byte) bool {
+	handler := s.handler.Load()
+	return handler != nil && (*handler).IsPacketExpired(packet)
 }
 
 func (s *Server) observeKeepalive(from *peer) {

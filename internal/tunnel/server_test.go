@@ -42,6 +42,7 @@ type testServer struct {
 
 func (s *testServer) HandleKeepalive(netip.Addr)                  { s.keepaliveCount.Add(1) }
 func (s *testServer) HandleMisdirectedMessage(MisdirectedMessage) {}
+func (s *testServer) IsPacketExpired([]byte) bool                 { return false }
 func (s *testServer) MayTransmit(netip.Addr, bool) bool           { return true }
 
 func (s *testServer) setRevoked(isRevoked bool) {

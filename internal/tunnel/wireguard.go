@@ -39,6 +39,7 @@ type wireGuardPolicy interface {
 	// readHandshakeTime returns the timestamp for an initiation, or zero if none may be sent.
 	readHandshakeTime() time.Time
 	mayTransmit(to *peer, isUnsolicited bool) bool
+	isPacketExpired(packet []byte) bool
 	observeKeepalive(from *peer)
 	// observeSession is called with the mutex of with held.
 	observeSession(with *peer, created *session)
