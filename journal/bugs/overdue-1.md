@@ -1,13 +1,14 @@
-# overdue-1: a paused spacecraft delivers a command after its deadline
+# overdue-1: a paused spacecraft delivered a command after its deadline
 
-Found by a model tester of the fix of [audit-2](audit-2.md). Status: open.
+Found by a model tester of the fix of [audit-2](audit-2.md).
 
 **Symptom.** A payload dropped packets while its connection carried a command with a lifetime of 5 s. The spacecraft was paused across the deadline, and delivered the command 10.1 s late, in 3 of 3 runs. 733a6d77 does the same.
 
-**Cause.** From reading: `refreshWriter` sets `ReadDeadline` only on the ground. On board, TCP retransmits before the cut commits.
+**Cause.** `refreshWriter` set `ReadDeadline` only on the ground. On board, TCP retransmitted before the cut was committed.
 
-**Fix.** None has been tried. The ground's deadline could apply on board too, but it must use the clock's lower bound and allow the trickle of a spacecraft without a clock.
+**Fix.** Both sides suspend TCP at the deadline at which the leader would cut, by the same clock, so no byte expires earlier. Without a clock no deadline is due, so the trickle continues.
+With separate processes the command no longer arrives. With a lifetime of 20 s it arrives after the same pause.
 
-**Test.** The expected failure `overdue-1`.
+**Test.** `TestStatusOnBoardHasTheDeadlineOfTheCut`.
 
-**Cost.** None.
+**Cost.** None known.

@@ -1,4 +1,4 @@
-# shifts-1: a fade over an upload's opening fails the saved upload (partly open)
+# shifts-1: a fade over an upload's opening failed the saved upload
 
 **Found by** a model tester of the fix of [parity-6](parity-6.md), which extended it to every finished upload.
 
@@ -12,5 +12,15 @@
 
 **Cost.** parity-6 is open again.
 
-**Open.** An upload that is finished after its opening was staged needs a later report, with the same effect (`test/knownbugs/passes/lost_opening_fails_upload.py`). Commit 733a6d77 fails that too.
-`mustDelayOffer` could also wait for the first byte. That was not tried: a stream whose bytes are paused or unreleased might then block the streams that must connect after it.
+## An upload that is finished after its opening was staged
+
+It needs a later report, which had the same effect. Commit 733a6d77 fails that too.
+
+**Fix.** `mustDelayOffer` also waits for the first byte, if the ground has reported one. The wait ends with the opening, a cut or the stream's deadline.
+A stream that a full disk pauses is still connected, because only a reader resumes it, and it would block the command that frees the space.
+With separate processes the payload got 0 of 1,000,000 bytes before, and gets all now.
+
+**Test.** `TestStreamIsNotOfferedBeforeItsFirstBytes`.
+
+**Cost.** The stream now behaves as if the later report had been lost too. The engineer's later streams of its priority wait for its opening, and without a counter a crash meanwhile can fail it (old-17).
+A stream that the spacecraft knows only as empty is connected at once, as a protocol whose server speaks first needs.
