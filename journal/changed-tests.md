@@ -211,3 +211,11 @@ Their author lists these changes.
 |---|---|
 | `TestLinuxKeptReplyOutlastsANewerOneThatDoesNotFit`, `TestLinuxKeptReplyWithAFreedStartLastsUntilANewerOneIsStored` | They required the older content, which was [resumed-4](bugs/resumed-4.md). They now require the newer, and the older once the user has cancelled the newer reply |
 | `TestForecastChecksTheMiddleOfAStream` | The same bytes and deadlines, as a run instead of samples |
+
+## The fix of audit-2's remainder
+
+Its author lists this change.
+
+| Test | Change |
+|---|---|
+| `TestStatusHasTheDeadlineOfTheLastReadableByte` | It required the bug. `TestStatusHasTheDeadlineOfTheOldestUndeliveredByte` requires the exact deadline after each delivery, of stored and of passed-through bytes |
