@@ -210,6 +210,9 @@ func (r *auditRecord) computeEarliestOnboardTime(flow *auditFlow, restarts []aud
 		}
 		startTime = restart.StartTime
 	}
+	if clockTime.Before(flow.SavedTime) { // The deadline is that of the last byte, but no byte on board had more than Lifetime left.
+		clockTime = flow.SavedTime
+	}
 	return clockTime.Add(max(byteTime.Sub(lastRestart.StartTime)-startupTolerance, 0))
 }
 

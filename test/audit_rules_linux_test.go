@@ -138,3 +138,14 @@ func TestOnlyATrickleWithoutAClockMayBeLate(t *testing.T) {
 		}
 	}
 }
+
+func TestLateTrickleOfASlowlySavedUploadEndsAfterOneLifetime(t *testing.T) {
+	flow := buildDeliveredFlow(10)
+	flow.Lifetime, flow.RequestBytes, flow.SavedTime = 15*time.Second, 100, getAuditTime(30)
+	received, byteTime := flow.Receptions[0], getAuditTime(52)
+	received.LastBlockTime, received.LastByteTime, received.SingleByteTimes = getAuditTime(10), byteTime, []time.Time{byteTime}
+	record := &auditRecord{Flows: []*auditFlow{flow}, Restarts: map[string][]auditRestart{auditDiskLossSpacecraft: {{getAuditTime(11), getAuditTime(12)}}}}
+	if record.markLateTrickles(); flow.IsTrickledLate {
+		t.Error("a late byte is accepted 40 s after the restart, with a lifetime of 15 s")
+	}
+}
