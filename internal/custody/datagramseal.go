@@ -3,6 +3,8 @@ package custody
 import (
 	"cmp"
 	"math"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // This file lets waiting datagrams survive the restart of a spacecraft that has no rollback counter.
@@ -11,7 +13,7 @@ import (
 // sends them only once the ground has committed that it heard this boot directly after that one. However many copies
 // of the disk are started, that is true of one boot at most.
 //
-// An open seal prepares for a crash, and also covers the datagrams that are saved after it. Its boot takes none until the ground has committed
+// An open seal also covers the datagrams that are saved after it, and remains valid if some expire. Its boot stops, or takes none until the ground has committed
 // its next unlock. That raises the ID by which the ground knows the boot, so the seal is then invalid on every copy of the disk.
 
 // DatagramSeal describes the datagrams that waited at the end of a boot.
@@ -28,6 +30,8 @@ type DatagramSeal struct {
 	MaxUnlockCount uint64 `cbor:",omitempty"`
 	// MaxCheckedIndex, unless 0, is the Index of the last save that was applied before an open seal was built. Later saves do not conflict with it.
 	MaxCheckedIndex uint64 `cbor:",omitempty"`
+	// BuiltAt, unless 0, is when an open seal was built. The seal expires the datagrams that were overdue then, so their expiry does not conflict with it.
+	BuiltAt fleet.Time `cbor:",omitempty"`
 }
 
 // DatagramUnlock invalidates the open seals that boot BootID made before its unlock number Count.
@@ -42,21 +46,29 @@ func (t *transaction) saveDatagramUnlock(unlock DatagramUnlock) {
 // HasDatagrams reports whether any datagram waits.
 func (q *Queue) HasDatagrams() bool { return len(q.datagrams) > 0 }
 
-// BuildOpenDatagramSeal returns a seal that fails with FailureConflict if a removal, or without MaxCheckedIndex a save, precedes its application.
-// unlockID is the boot's ID plus its count of unlocks.
-func (q *Queue) BuildOpenDatagramSeal(unlockID, groundEpoch uint64) *DatagramSeal {
-	seal := &DatagramSeal{BootID: unlockID, GroundEpoch: groundEpoch, IsOpen: true}
-	seal.LastIndex, seal.IndexSum = q.summarizeDatagrams()
-	return seal
+// BuildOpenDatagramSeal completes seal, whose BootID includes the boot's count of unlocks. The result fails
+// with FailureConflict if a save or removal precedes its application, unless MaxCheckedIndex or BuiltAt exempts that.
+func (q *Queue) BuildOpenDatagramSeal(seal DatagramSeal) *DatagramSeal {
+	seal.IsOpen = true
+	seal.LastIndex, seal.IndexSum = q.summarizeCheckedDatagrams(seal)
+	return &seal
 }
 
 func (t *transaction) sealDatagrams(seal DatagramSeal) {
 	if seal.IsOpen {
-		if lastIndex, indexSum := t.queue.summarizeDatagramsThrough(cmp.Or(seal.MaxCheckedIndex, math.MaxUint64)); seal.LastIndex != lastIndex || seal.IndexSum != indexSum {
+		if lastIndex, indexSum := t.queue.summarizeCheckedDatagrams(seal); seal.LastIndex != lastIndex || seal.IndexSum != indexSum {
 			t.result.Failure = FailureConflict
 			return
 		}
-		seal.LastIndex, seal.IndexSum = 0, 0 // No datagram is in doubt until a later boot inherits the seal.
+		if seal.BuiltAt != 0 {
+			for _, class := range t.queue.listDatagramClasses() {
+				t.expireDatagrams(class, math.MaxInt)
+			}
+		}
+		seal.LastIndex, seal.IndexSum = 0, 0 // Until a later boot inherits the seal, only the datagrams of an inherited one are in doubt.
+		if t.revision >= 5 {
+			seal.LastIndex = t.datagramSeal.LastIndex
+		}
 	}
 	t.datagramSeal = seal
 }
@@ -91,14 +103,23 @@ func (m *Machine) BuildDatagramSeal(queue *Queue, own PeerBoot) *DatagramSeal {
 	return seal
 }
 
-func (q *Queue) summarizeDatagrams() (lastIndex, indexSum uint64) {
-	return q.summarizeDatagramsThrough(math.MaxUint64)
+// FindLastDatagramIndex returns the highest Index of a waiting datagram, or 0.
+func (q *Queue) FindLastDatagramIndex() uint64 {
+	lastIndex, _ := q.summarizeDatagrams()
+	return lastIndex
 }
 
-func (q *Queue) summarizeDatagramsThrough(maxIndex uint64) (lastIndex, indexSum uint64) {
+func (q *Queue) summarizeDatagrams() (lastIndex, indexSum uint64) {
+	return q.summarizeCheckedDatagrams(DatagramSeal{})
+}
+
+func (q *Queue) summarizeCheckedDatagrams(seal DatagramSeal) (lastIndex, indexSum uint64) {
+	maxIndex := cmp.Or(seal.MaxCheckedIndex, math.MaxUint64)
 	for _, datagrams := range q.datagrams {
 		for index := 0; index < len(datagrams) && datagrams[index].Index <= maxIndex; index++ {
-			lastIndex, indexSum = max(lastIndex, datagrams[index].Index), indexSum+datagrams[index].Index
+			if datagram := &datagrams[index]; isRelativeDeadline(datagram.Deadline) || !isDue(datagram.Deadline, seal.BuiltAt) {
+				lastIndex, indexSum = max(lastIndex, datagram.Index), indexSum+datagram.Index
+			}
 		}
 	}
 	return lastIndex, indexSum

@@ -144,7 +144,7 @@ func TestDatagramLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 func TestP4OpenSealCoversLaterDatagramsUntilTheNextUnlock(t *testing.T) {
 	for unlockCount, expectedCount := range map[uint64]int{0: 0, 1: 2, 2: 0} {
 		first, ground := startFirstBoot(t)
-		first.applyCommand(Command{SealDatagrams: first.GetQueue(1).BuildOpenDatagramSeal(first.own.ID+1, 1)}, 0)
+		first.applyCommand(Command{SealDatagrams: first.GetQueue(1).BuildOpenDatagramSeal(DatagramSeal{BootID: first.own.ID + 1, GroundEpoch: 1})}, 0)
 		first.saveDatagram(sealTestTime)
 		for _, unlock := range []DatagramUnlock{{first.own.ID, unlockCount}, {first.own.ID, 0}, {99, 5}} {
 			ground.Apply(1, &Command{Stream: fleet.StreamID{Spacecraft: 1}, Revision: CommandRevision, SaveDatagramUnlock: &unlock}, 0)
@@ -161,7 +161,7 @@ func TestP4OpenSealCoversLaterDatagramsUntilTheNextUnlock(t *testing.T) {
 
 func TestP4OpenSealFailsInALogThatLacksARemoval(t *testing.T) {
 	first, ground := startFirstBoot(t)
-	sealOfEmptyQueue := NewMachine(1, true).GetQueue(1).BuildOpenDatagramSeal(first.own.ID, 1)
+	sealOfEmptyQueue := NewMachine(1, true).GetQueue(1).BuildOpenDatagramSeal(DatagramSeal{BootID: first.own.ID, GroundEpoch: 1})
 	if failure := first.applyCommand(Command{SealDatagrams: sealOfEmptyQueue}, 0).Failure; failure != FailureConflict {
 		t.Errorf("the seal's failure is %v, expected FailureConflict", failure)
 	}
@@ -172,7 +172,7 @@ func TestP4OpenSealFailsInALogThatLacksARemoval(t *testing.T) {
 
 func TestP4OpenSealChecksRemovalsThroughMaxCheckedIndex(t *testing.T) {
 	first, _ := startFirstBoot(t)
-	seal := first.GetQueue(1).BuildOpenDatagramSeal(first.own.ID, 1)
+	seal := first.GetQueue(1).BuildOpenDatagramSeal(DatagramSeal{BootID: first.own.ID, GroundEpoch: 1})
 	first.saveDatagram(sealTestTime)
 	seal.MaxCheckedIndex, _ = first.GetQueue(1).summarizeDatagrams()
 	if failure := first.applyCommand(Command{SealDatagrams: seal}, 0).Failure; failure != FailureConflict {
@@ -181,5 +181,28 @@ func TestP4OpenSealChecksRemovalsThroughMaxCheckedIndex(t *testing.T) {
 	seal.MaxCheckedIndex = seal.LastIndex
 	if first.applyCommand(Command{SealDatagrams: seal}, 0); !first.HasDatagramSeal() {
 		t.Error("a save above MaxCheckedIndex prevented the seal")
+	}
+}
+
+func TestP4OpenSealExpiresTheDatagramsThatItDoesNotCheck(t *testing.T) {
+	for _, deadline := range []fleet.Time{sealTestTime, sealTestTime + 1, fleet.Time(time.Hour)} {
+		boot := startBoot(t, 10, nil)
+		seal := boot.GetQueue(1).BuildOpenDatagramSeal(DatagramSeal{BootID: 10, GroundEpoch: 1, BuiltAt: sealTestTime})
+		boot.saveDatagram(deadline) // The log lacks its removal.
+		boot.applyCommand(Command{Now: sealTestTime, SealDatagrams: seal}, 0)
+		if isOverdue := deadline == sealTestTime; boot.HasDatagramSeal() != isOverdue || boot.GetQueue(1).HasDatagrams() == isOverdue {
+			t.Errorf("deadline %d: HasDatagramSeal = %t and HasDatagrams = %t", deadline, boot.HasDatagramSeal(), boot.GetQueue(1).HasDatagrams())
+		}
+	}
+}
+
+func TestP4InheritedDatagramsStayInDoubtUnderAnOpenSeal(t *testing.T) {
+	first, _ := startFirstBoot(t)
+	first.sealDatagrams()
+	boot := startBoot(t, 11, first)
+	queue := boot.GetQueue(1)
+	boot.applyCommand(Command{SealDatagrams: queue.BuildOpenDatagramSeal(*boot.BuildDatagramSeal(queue, boot.own))}, 0)
+	if boot.applyCommand(Command{Now: sealTestTime, Expire: true}, 0); !boot.hasOnlyUnknownOutcomes() {
+		t.Errorf("the events are %+v, expected an unknown outcome", boot.outbox.Events)
 	}
 }

@@ -12,6 +12,7 @@ const datagramLockDelay = 10 * time.Second
 // resumeDatagrams discards, at a spacecraft's start, the datagrams that an earlier process may have transmitted (P4).
 func (d *datagramStore) resumeDatagrams() {
 	bootID := d.host.config.BootID
+	d.shard.lastDatagramIndex = max(d.shard.lastDatagramIndex, d.queue.FindLastDatagramIndex(), 1)
 	if !d.shard.machine.HasLockedDatagrams(bootID) && (d.host.flusher.Counter != nil || d.shard.machine.HasDatagramSeal() || len(d.ListDatagrams()) > 0) {
 		d.isResuming = d.shard.machine.HasDatagramSeal()
 		d.proposeCommand(0, custody.Command{ResumeDatagrams: &bootID}, nil, func(*custody.Result) { d.isResuming = false })

@@ -26,9 +26,19 @@ func (s *linkStore) SavePreviousBoot(id uint64) {
 
 // sealDatagrams requires that the node is draining.
 func (s *linkStore) sealDatagrams() {
-	seal := s.shard.machine.BuildDatagramSeal(s.queue, s.peer)
+	own := s.peer
+	if s.isResuming { // The waiting datagrams are an earlier boot's, although its open seal does not say so yet.
+		own.GroundEpoch = 0
+	}
+	seal := s.shard.machine.BuildDatagramSeal(s.queue, own)
 	if seal.BootID == s.host.config.BootID {
 		seal.MaxUnlockCount = s.host.groundUnlocks.count + 1 // The ground may have committed a request whose echo is lost.
 	}
-	s.proposeCommand(0, custody.Command{SealDatagrams: seal}, nil, nil)
+	s.proposeOpenSeal(*seal, nil)
+}
+
+// proposeOpenSeal exempts the saves and expiries that are still being committed from the check of seal.
+func (s *linkStore) proposeOpenSeal(seal custody.DatagramSeal, done func(*custody.Result)) {
+	seal.MaxCheckedIndex, seal.BuiltAt = s.shard.lastDatagramIndex, s.host.config.Clock.Now()
+	s.proposeCommand(0, custody.Command{SealDatagrams: s.queue.BuildOpenDatagramSeal(seal)}, nil, done)
 }

@@ -68,7 +68,7 @@ func (s *linkStore) IsUnlockCommitted(unlockID uint64) bool {
 	return last.ID == s.peer.ID && last.ID+last.UnlockCount == unlockID
 }
 
-// lockUntilNextUnlock commits an open seal. It repeats that if a concurrent save or removal has made the seal invalid.
+// lockUntilNextUnlock commits an open seal. It repeats that if a concurrent removal has made the seal invalid.
 func (s *linkStore) lockUntilNextUnlock() {
 	if !s.mayUnlockOnGround() {
 		return
@@ -80,9 +80,8 @@ func (s *linkStore) lockUntilNextUnlock() {
 		}
 	}
 	s.host.groundUnlocks.isSealed = true
-	seal := s.queue.BuildOpenDatagramSeal(s.host.config.BootID+s.host.groundUnlocks.count, s.host.groundUnlocks.unlockEpoch)
-	seal.MaxCheckedIndex = s.shard.lastDatagramIndex
-	s.proposeCommand(0, custody.Command{SealDatagrams: seal}, nil, func(result *custody.Result) {
+	seal := custody.DatagramSeal{BootID: s.host.config.BootID + s.host.groundUnlocks.count, GroundEpoch: s.host.groundUnlocks.unlockEpoch}
+	s.proposeOpenSeal(seal, func(result *custody.Result) {
 		if result.Failure == custody.FailureConflict {
 			s.sealTimer.Reset(datagramLockDelay)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // startLockedBoot returns boot 1 without a counter, which has saved a datagram after its first unlock.
@@ -132,5 +133,31 @@ func TestP4NoSealPrecedesTheFirstUnlockOfAGroundEpoch(t *testing.T) {
 	}
 	if count := countClassesAfterCrash(l, 3, 2); count != 0 {
 		t.Errorf("the next boot has %d classes, expected 0", count)
+	}
+}
+
+// startSlowExpiry saves an overdue datagram, and holds the commit of its expiry, and all later ones, until resumeCommits.
+func startSlowExpiry(l *localLeader) (resumeCommits func()) {
+	save := &custody.SaveDatagram{Incarnation: 1, Counter: 2, Datagram: custody.Datagram{Deadline: 1 << 60}}
+	l.config.Clock = fleet.ClockFunc(func() fleet.Time { return 1 << 61 })
+	l.findQueueLeader(1).proposeCommand(0, custody.Command{SaveDatagram: save}, make([]byte, 100), func(*custody.Result) { l.group.isDeposed = true })
+	l.RunFor(2 * minExpiryInterval)
+	return func() {
+		l.group.isDeposed = false
+		for _, commit := range l.group.postponed {
+			commit()
+		}
+		l.RunFor(time.Second)
+	}
+}
+
+func TestOpenSealIsCommittedDespiteAConcurrentExpiry(t *testing.T) {
+	l := startLockedBoot(t)
+	l.findQueueLeader(1).store.ReceiveUnlock(3)
+	resumeCommits := startSlowExpiry(l)
+	l.RunFor(datagramLockDelay)
+	resumeCommits()
+	if count := countClassesAfterCrash(l, 3, 1); count != 1 {
+		t.Errorf("the next boot has %d classes, expected 1", count)
 	}
 }

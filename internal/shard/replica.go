@@ -47,7 +47,7 @@ type replica struct {
 	// barriers is nil unless a barrier of this leadership is in flight.
 	barriers *barrierQueue
 
-	// lastDatagramIndex is the reference of the last SaveDatagram that this process has applied, or 0.
+	// lastDatagramIndex is, on board, the highest reference of a datagram that this process has had, and at least 1.
 	lastDatagramIndex uint64
 }
 
