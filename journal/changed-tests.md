@@ -184,7 +184,13 @@ A late byte is now accepted only if the stop of the last process that had a cloc
 The tolerances are the usual 5 s, and 5 s for the start of a process. `TestOnlyATrickleWithoutAClockMayBeLate` plants 11 late deliveries, among them the byte at 201 s above, and requires the violation for each.
 Runs of 4 minutes with seeds 11 and 42 passed, with no and five late trickles.
 
-The rule, like P5, still omits the uptime of earlier processes without a clock, which a design could save. That is now the known issue [recheck-2](bugs/recheck-2.md), with an expected failure. Nobody else has read this change.
+The rule, like P5, still omits the uptime of earlier processes without a clock, which a design could save. That is now the known issue [recheck-2](bugs/recheck-2.md), with an expected failure.
+
+### Second reading of 8b20105b
+
+This verdict is model-labelled. That model did not write the change. It is stricter, with one exception, and no earlier planted violation was dropped.
+The deadline in the rule is that of the upload's last byte. If the save ended after the spacecraft's last clock, the rule therefore accepted more than its predecessor: a byte 40 s after a restart, with a lifetime of 15 s.
+The rule now starts no earlier than that save. `TestLateTrickleOfASlowlySavedUploadEndsAfterOneLifetime` fails without that. The reader ran the planted records, but no long audit.
 
 ## Second reading of 12ab07c3, 0d0987f4 and 50a37c6b
 

@@ -1,6 +1,6 @@
 # old-50: five weaknesses of protocols
 
-Status: open. None was changed.
+Status: open, except for the third, which [migration-1](migration-1.md) fixed.
 
 **Found by** model reviewers, by reading.
 
@@ -13,3 +13,5 @@ Status: open. None was changed.
 | Each gateway answers a recorded WireGuard initiation once | Only the device can read the answer. Refusing it needs a commit before each handshake, and so no refusals without a quorum |
 
 The first two are now [preload-2](preload-2.md) and [broadcast-1](broadcast-1.md), which have expected failures.
+The last two keep this ID. With in-process peers, `TestConnectionEndsOrChangesItsKeyAtTheCipherLimit` has one key encrypt 389 GB, and in `TestNoGatewayAnswersARepeatedInitiation` a second gateway answers.
+Closing an HTTPS connection at the limit was rejected without a trial: it would interrupt the uploads on it, and one without an idempotency key ends `truncated`.
