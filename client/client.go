@@ -19,6 +19,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -141,6 +142,9 @@ func retryJSONCall[Response any](ctx context.Context, c *Client, method, path st
 		if encoded, err = json.Marshal(body); err != nil {
 			return response, false, err
 		}
+	}
+	if strings.HasPrefix(path, statusPath) {
+		c.recordFailure() // A gateway without quorum answers this request too, so only a probe shows its failure.
 	}
 	key := api.TransientKeyPrefix + rand.Text()
 	err = c.retryCall(ctx, c.RetryTimeout, func(ctx context.Context, server *gateway, _ func()) error {

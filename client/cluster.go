@@ -13,7 +13,7 @@ import (
 
 // GetStatus returns the cluster's health, with the causes of any problem.
 func (c *Client) GetStatus(ctx context.Context) (api.Status, error) {
-	return callJSON[api.Status](ctx, c, http.MethodGet, "/v1/status", nil)
+	return callJSON[api.Status](ctx, c, http.MethodGet, statusPath, nil)
 }
 
 // OverrideRecovery makes the named gateway, and no other, stop waiting for lost gateways. Saved data can be lost.

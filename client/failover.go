@@ -15,6 +15,7 @@ import (
 
 const (
 	healthPath   = "/v1/health"
+	statusPath   = "/v1/status"
 	gatewaysPath = "/v1/fleet/gateways"
 	// probeInterval is how often the gateway of a call in progress is probed.
 	probeInterval = 400 * time.Millisecond

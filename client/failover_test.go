@@ -20,3 +20,14 @@ func TestFailedProbeCountsWhileTheNextIsUnfinished(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusPollLeavesAGatewayWithoutQuorum(t *testing.T) {
+	cluster := apitest.Start(t)
+	c := cluster.NewClient(apitest.Operator)
+	for _, hasNoQuorum := range []bool{false, true} {
+		cluster.Gateways[0].HasNoQuorum.Store(hasNoQuorum)
+		if status, err := c.GetStatus(t.Context()); err != nil || !status.Stations[1].IsReachable {
+			t.Errorf("with hasNoQuorum %t, GetStatus returned %+v and %v, expected the stations of a gateway that reaches gs-02", hasNoQuorum, status.Stations, err)
+		}
+	}
+}

@@ -35,9 +35,9 @@ export const buildPageURL = (...segments) => `#/${segments.map(encodeURIComponen
 /** @param {string} name */
 export const createSpacecraftLink = (name) => createElement("a", { href: buildPageURL("spacecraft", name) }, name);
 
-/** @param {{spacecraft: string, contact_id: string}} contact @param {Content[]} children */
+/** @param {{spacecraft: string, contact_id: string, station: string, start?: string}} contact @param {Content[]} children */
 export const createPassLink = (contact, ...children) =>
-  createElement("a", { href: buildPageURL("passes", contact.spacecraft, contact.contact_id) }, ...children);
+  createElement("a", { href: buildPageURL("passes", contact.spacecraft, contact.contact_id, contact.station, contact.start ?? "") }, ...children);
 
 /** @param {string} text @param {Color} color */
 export const createBadge = (text, color) => createElement("span", { class: `badge ${color}` }, text);

@@ -27,10 +27,10 @@ let isAuthenticated = false;
 
 /** @param {AbortSignal} signal */
 function createPage(signal) {
-  const [, section, target, contactID] = location.hash.split("/").map((segment) => new URLSearchParams(`value=${segment}`).get("value") ?? "");
+  const [, section, target, contactID, station, start] = location.hash.split("/").map((segment) => new URLSearchParams(`value=${segment}`).get("value") ?? "");
   switch (section) {
     case "spacecraft": return target ? createSpacecraftPage(signal, target) : createFleetPage(signal);
-    case "passes": return contactID ? createPassPage(signal, target, contactID) : [createTimelinePanel(signal), createReportPanel(signal)];
+    case "passes": return contactID ? createPassPage(signal, target, { contactID, station, start }) : [createTimelinePanel(signal), createReportPanel(signal)];
     case "jobs": return [createJobPanel(signal)];
     case "events": return [createEventPanel(signal, 12)];
     case "health": return createHealthPage(signal);

@@ -45,16 +45,28 @@ const createPassTiles = (report) => [
   createTile("Leader changes", String(report.leader_change_count), "of the spacecraft's shard"),
 ];
 
-/** @param {AbortSignal} signal @param {string} target @param {string} contactID */
-export function createPassPage(signal, target, contactID) {
+/** @typedef {{contactID: string, station?: string, start?: string}} Booking */
+
+/**
+ * Each booking of a contact ID has a report. A route's link has no start, and a plan change can move the start or the station.
+ * @param {API.PassReport[]} reports @param {Booking} booking
+ */
+function findReport(reports, { contactID, station, start }) {
+  const withID = reports.filter((report) => report.contact_id === contactID);
+  const atStation = withID.filter((report) => report.station === station);
+  return atStation.find((report) => report.start === start) ?? atStation.find((report) => report.state === "in_progress") ?? atStation.at(-1) ?? withID.at(-1);
+}
+
+/** @param {AbortSignal} signal @param {string} target @param {Booking} booking */
+export function createPassPage(signal, target, booking) {
   const [heading, tiles, bar] = [createElement("div"), createElement("div", { class: "tiles" }), createElement("div")];
   const [intervals, shortfalls] = [new Table(INTERVAL_COLUMNS, "None."), new Table(SHORTFALL_COLUMNS, "None.")];
   pollAPI(signal, { path: "pass-reports", getQuery: () => ({ target, to: "2200-01-01", limit: 50_000 }) }, (/** @type {API.PassReportList} */ list) => {
-    const report = list.reports.find((candidate) => candidate.contact_id === contactID);
+    const report = findReport(list.reports, booking);
     shortfalls.setRows(report?.shortfalls ?? []);
     intervals.setRows(report ? listPeriods(report) : []);
     if (!report) {
-      updateChildren(heading, [createNote(`${target} has no planned or recorded pass with the ID ${contactID}.`)]);
+      updateChildren(heading, [createNote(`${target} has no planned or recorded pass with the ID ${booking.contactID}.`)]);
       return;
     }
     updateChildren(heading, [createElement("h1", {}, createSpacecraftLink(target), ` over ${report.station} `, createPassBadge(report))]);

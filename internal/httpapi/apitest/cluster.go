@@ -184,7 +184,7 @@ func (g *Gateway) CheckHealth(context.Context) error {
 func (g *Gateway) GetStatus(context.Context) (api.Status, error) {
 	return api.Status{
 		Problems: []api.Problem{{Code: "no_route", Severity: api.SeverityWarning, Message: "sat-002 has no route", Remedy: "check gs-01"}},
-		Stations: []api.NodeStatus{{Name: "gs-01"}, {Name: "gs-02", IsReachable: true}},
+		Stations: []api.NodeStatus{{Name: "gs-01"}, {Name: "gs-02", IsReachable: !g.HasNoQuorum.Load()}},
 	}, nil
 }
 
