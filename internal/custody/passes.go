@@ -2,6 +2,7 @@ package custody
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -74,6 +75,8 @@ type PassRecord struct {
 	UntalliedBytes uint64 `cbor:",omitempty"`
 	// FormerEnds are the earlier values of Contact.End, up to maxLockCount. Snapshots share the array.
 	FormerEnds []fleet.Time `cbor:",omitempty"`
+	// ReportedContact, unless nil, is Contact with the start and the elapsed rates that a change of the plan has replaced.
+	ReportedContact *fleet.Contact `cbor:",omitempty"`
 }
 
 // IsOfContact reports whether the record describes contact, and not an earlier booking with its ID.
@@ -84,7 +87,32 @@ func (p *PassRecord) IsOfContact(contact *fleet.Contact) bool {
 // endedBeforeRebooking reports whether the pass may have carried bytes, and ended before contact starts.
 // Bookings with the same end share their tallies, and so their record.
 func (p *PassRecord) endedBeforeRebooking(contact *fleet.Contact) bool {
-	return p.IsEnded && len(p.Locks)+len(p.Outages) > 0 && p.AccountedAt <= contact.Start && !p.hasHadEnd(contact.End)
+	return p.IsEnded && p.mayHaveCarriedBytes() && p.AccountedAt <= contact.Start && !p.hasHadEnd(contact.End)
+}
+
+func (p *PassRecord) mayHaveCarriedBytes() bool { return len(p.Locks)+len(p.Outages) > 0 }
+
+// keepElapsedPlan returns a copy of replanned that has the record's start, and its rates before AccountedAt, to which the counters refer.
+// Any time between AccountedAt and replanned.Start has no rate. It returns nil if the copy would equal replanned.
+func (p *PassRecord) keepElapsedPlan(replanned *fleet.Contact) *fleet.Contact {
+	merged, own := *replanned, cmp.Or(p.ReportedContact, p.Contact)
+	merged.Start, merged.Rates = own.Start, nil
+	appendRates := func(rates []fleet.RateSegment, from, to fleet.Time) {
+		for index, segment := range rates {
+			if segment.Start = max(segment.Start, from); segment.Start < to && (index+1 == len(rates) || rates[index+1].Start > from) {
+				merged.Rates = append(merged.Rates, segment)
+			}
+		}
+	}
+	changedAt := max(p.AccountedAt, merged.Start)
+	appendRates(own.Rates, merged.Start, min(changedAt, merged.End))
+	appendRates([]fleet.RateSegment{{}}, changedAt, replanned.Start)
+	appendRates(replanned.Rates, changedAt, merged.End)
+	merged.Rates = slices.CompactFunc(merged.Rates, func(a, b fleet.RateSegment) bool { return a.UplinkBPS == b.UplinkBPS && a.DownlinkBPS == b.DownlinkBPS })
+	if slices.Equal(merged.Rates, replanned.Rates) {
+		return nil
+	}
+	return &merged
 }
 
 // hasHadEnd compares at the millisecond resolution of a tally.
@@ -152,6 +180,16 @@ func (q *Queue) ListPasses(from, to, now fleet.Time) []PassRecord {
 		q.advancePass(&passes[index], now, false)
 	}
 	return passes
+}
+
+// ListReportedPasses is ListPasses with each record's ReportedContact as its Contact.
+func (q *Queue) ListReportedPasses(from, to, now fleet.Time) []PassRecord {
+	passes := q.ListPasses(from, math.MaxInt64, now)
+	for index := range passes {
+		pass := &passes[index]
+		pass.Contact, pass.ReportedContact = cmp.Or(pass.ReportedContact, pass.Contact), nil
+	}
+	return slices.DeleteFunc(passes, func(pass PassRecord) bool { return pass.Contact.Start >= to })
 }
 
 // GetLastLockTime returns when the ground last saw lock in a contact, or else its start.
@@ -263,6 +301,9 @@ func (t *transaction) observePasses(command *ObservePasses) {
 			}
 		} else if end := pass.Contact.End; t.revision >= 5 && end != observation.Contact.End && len(pass.FormerEnds) < maxLockCount {
 			pass.FormerEnds = append(slices.Clip(pass.FormerEnds), end)
+		}
+		if t.revision >= 5 && pass.mayHaveCarriedBytes() {
+			pass.ReportedContact = pass.keepElapsedPlan(observation.Contact)
 		}
 		pass.IsUnheard = pass.IsUnheard || observation.IsCutOff && observation.StagedBytes > 0
 		// AccountedAt is behind if the plan dropped the contact and then restored it.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 func TestRebookingBeforeTheFormerEndTakesNoEarlierBytes(t *testing.T) {
@@ -54,6 +56,26 @@ func TestRestoredOrPostponedContactKeepsItsRecord(t *testing.T) {
 		pair.observePasses(false, second)
 		if count := len(pair.ground.GetQueue(1).passLog.Passes); count != 1 {
 			t.Errorf("with isPostponed %t, there are %d records, expected 1", isPostponed, count)
+		}
+	}
+}
+
+func TestReplannedPassKeepsItsElapsedVolume(t *testing.T) {
+	for _, startDelay := range []time.Duration{0, 55 * time.Second, time.Minute} {
+		pair := newTestPair(t)
+		first := pair.newLockedPass("gs-01")
+		pair.observePasses(false, first)
+		pair.now = pair.now.Add(time.Minute)
+		second, start := first, first.Contact.Start.Add(startDelay)
+		second.Contact = new(*first.Contact)
+		second.Contact.Start, second.Contact.Rates = start, []fleet.RateSegment{{Start: start, UplinkBPS: 100}}
+		for range 3 {
+			pair.observePasses(false, second)
+			pair.now = pair.now.Add(time.Second)
+		}
+		recorded := pair.ground.GetQueue(1).ListReportedPasses(0, pair.now, pair.now)[0].Contact
+		if bitCount := CountPlannedBits(recorded, recorded.Start, recorded.End); bitCount != 64000 || len(recorded.Rates) != 2 {
+			t.Errorf("with startDelay %s, the record has %d planned bits in %+v, expected 64000 in 2 segments", startDelay, bitCount, recorded.Rates)
 		}
 	}
 }

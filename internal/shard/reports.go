@@ -101,7 +101,7 @@ var _ Reporter = (*Host)(nil)
 
 func (h *Host) registerReportHandlers() {
 	handleQueueReport(h, methodListPasses, func(q *queueLeader, filter ReportFilter) []custody.PassRecord {
-		return q.queue.ListPasses(filter.From, filter.To, h.config.Clock.Now())
+		return q.queue.ListReportedPasses(filter.From, filter.To, h.config.Clock.Now())
 	})
 	handleQueueReport(h, methodListUsage, (*queueLeader).listUsage)
 	handleMethod(h, methodListBacklog, func(r *replica, call *rpc.Incoming[ReportFilter, []BacklogStream]) {

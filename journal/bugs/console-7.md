@@ -14,5 +14,5 @@
 From command revision 5, a contact with another end gets a new record if it starts after the pass has ended, and that pass had lock or an outage. A record keeps its former ends, and a tally prefers the record that has had its end.
 With separate processes, `report passes` now has the 200,000 bytes in the pass that carried them. `TestRebookingBeforeTheFormerEndTakesNoEarlierBytes` fails without the fix.
 
-**Open** (the expected failure `console-7`). If the rebooking also keeps its former end, `report passes` has one row for both passes, with the later times and both locks.
+**Open** (the expected failure `console-7`). If the rebooking also keeps its former end, `report passes` has one row for both passes, with both locks.
 The spacecraft has one tally for both, because a permit lacks the contact's start. Adding that changes the link protocol, and was not attempted.
