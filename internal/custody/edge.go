@@ -195,7 +195,7 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 	case command.Stop == StopRefused && stream.ID.IsFromSpace() && t.revision > 0:
 		t.setState(stream, StateFailed, stopReasons[StopRefused])
 	case stream.ID.IsFromSpace():
-		in.HasMissedFIN = t.revision >= 2 && stream.Out.End != EndFIN
+		in.HasMissedFIN = t.revision >= 2 && stream.Out.End != EndFIN || t.revision >= 5 && command.StopDetail.IsAborted && command.StopDetail.IsFINUnacked
 		t.abandonDownlink(stream)
 	default:
 		in.IsAbandoned = command.Stop == StopReset

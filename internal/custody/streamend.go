@@ -2,11 +2,11 @@ package custody
 
 // This file decides when a FIN counts as delivered: once the receiver has acknowledged it, or has closed its own socket after the last byte.
 
-// StopDetail is what the edge on board adds to a Stop. An older spacecraft leaves it zero.
+// StopDetail is what the edge adds to a Stop. An older spacecraft leaves it zero.
 type StopDetail struct {
-	// IsFINUnacked says that the payload has not acknowledged the FIN, not even with its RST.
+	// IsFINUnacked says that the receiver has not acknowledged the FIN, not even with its RST.
 	IsFINUnacked bool `cbor:",omitempty"`
-	// IsAborted says that the payload reset a socket that it had only half-closed.
+	// IsAborted says that the receiver reset a socket that it had only half-closed.
 	IsAborted bool `cbor:",omitempty"`
 }
 

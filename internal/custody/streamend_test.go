@@ -221,3 +221,26 @@ func TestForbiddenReplyOfDeliveredStreamIsReported(t *testing.T) {
 		pair.requireEventKinds(EventDelivered, EventReplyDiscarded)
 	}
 }
+
+func TestDownlinkStreamFailsIfItsReceiverAbortsAfterAHalfClose(t *testing.T) {
+	for name, test := range map[string]struct {
+		detail   StopDetail
+		expected EventKind
+	}{
+		"abort before the FIN": {StopDetail{IsFINUnacked: true, IsAborted: true}, EventFailed},
+		"abort after the FIN":  {StopDetail{IsAborted: true}, EventDelivered},
+		"deleted socket":       {StopDetail{IsFINUnacked: true}, EventDelivered},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pair := newTestPair(t)
+			number := pair.saveDownlink(10)
+			pair.space.release(number, 10)
+			pair.exchangeReports(number)
+			pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+			pair.ground.apply(number, Command{MarkDelivered: &MarkDelivered{Offset: 10}}, 0)
+			pair.ground.apply(number, Command{Append: &Append{IsFIN: true}}, 0)
+			pair.ground.apply(number, Command{Detach: &Detach{Stop: StopReset, Delivered: 10, StopDetail: test.detail}}, 0)
+			pair.requireEventKinds(test.expected)
+		})
+	}
+}
