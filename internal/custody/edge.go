@@ -98,9 +98,12 @@ func (t *transaction) appendBytes(stream *Stream, command *Append) {
 		return
 	}
 	stream.IsTentative = false
-	wasEmpty := out.Saved == 0
+	wasEmpty, wasDelivered := out.Saved == 0, out.Saved > 0 && out.Delivered == out.Saved
 	if t.savePayload(stream, &out.Buffer, command.Offset); wasEmpty {
 		t.raiseConnectDeadline(stream)
+	}
+	if t.revision >= 5 && wasDelivered && t.isPayloadKept {
+		stream.EstimatedPassEnd = 0 // The estimate was for the delivered bytes, and its pass may have ended early.
 	}
 	out.Hash = command.EndHash
 	t.resumeUpload(stream)
