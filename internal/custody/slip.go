@@ -26,7 +26,7 @@ func (t *transaction) reportLateArrival(stream *Stream, previousDurable uint64) 
 			arrivedBytes = min(extent.End, out.Durable) - previousDurable
 		}
 	}
-	if arrivedBytes > 0 && t.queue.passLog.needsLaterPass(stream.Spec.Customer, arrivedBytes, Interval{savedAt, passEnd}) {
+	if arrivedBytes > 0 && t.queue.passLog.needsLaterPass(stream.Spec.Customer, arrivedBytes, Interval{savedAt, passEnd}, t.revision) {
 		event := stream.BuildEvent(EventDelayed)
 		event.EstimatedDelivery, stream.EstimatedPassEnd = t.now, 0
 		t.addEvent(event)
@@ -34,7 +34,7 @@ func (t *transaction) reportLateArrival(stream *Stream, previousDurable uint64) 
 }
 
 // needsLaterPass reports whether the passes that overlap interval cannot have carried byteCount uncounted bytes of customer, and a later one has some.
-func (l *passLog) needsLaterPass(customer fleet.CustomerID, byteCount uint64, interval Interval) bool {
+func (l *passLog) needsLaterPass(customer fleet.CustomerID, byteCount uint64, interval Interval, revision uint8) bool {
 	var earlierBytes, laterBytes uint64
 	for index := range l.Passes {
 		pass := &l.Passes[index]
@@ -44,9 +44,13 @@ func (l *passLog) needsLaterPass(customer fleet.CustomerID, byteCount uint64, in
 				uncountedBytes += balance.TalliedBytes - min(balance.CountedBytes, balance.TalliedBytes)
 			}
 		}
+		end := pass.Contact.End
+		if revision >= 5 && pass.IsEnded && len(pass.Outages) == 0 {
+			end = min(end, pass.AccountedAt) // A plan may have cut the pass, which only a cut-off station continues.
+		}
 		if pass.Contact.Start >= interval.End {
 			laterBytes += uncountedBytes
-		} else if pass.Contact.End > interval.Start {
+		} else if end > interval.Start {
 			earlierBytes += uncountedBytes
 		}
 	}
