@@ -157,6 +157,10 @@ func (a *agent) installVerifiedFile(ctx context.Context, request protocol.Reques
 	if receipt = a.findReceipt(request, a.newDirectoryVersions()); receipt.Status != 0 {
 		return receipt, nil
 	}
+	// The repeat builds a file again, so it needs the same base and free space. An archive is kept by replacePath.
+	if ctx.Err() != nil && request.Command.Port != 0 && request.Operation == protocol.OperationPush {
+		return receipt, errStoppedBeforeCommand
+	}
 	if err := a.replacePath(request, verifiedName); errors.Is(err, errSuperseded) {
 		return protocol.Receipt{Status: protocol.StatusSuperseded}, nil
 	} else if err != nil {
@@ -164,13 +168,8 @@ func (a *agent) installVerifiedFile(ctx context.Context, request protocol.Reques
 	}
 	receipt.Sequence = a.allocateSequence()
 	if receipt.Status = protocol.StatusOK; request.Command.Port != 0 {
-		// This record outlasts a reboot, which the command itself may cause, and prevents a second run.
-		inDoubt := protocol.Receipt{Status: protocol.StatusCommandFailed, Message: "the agent restarted before the command's reply", Sequence: receipt.Sequence}
-		if err := a.saveVersion(request, inDoubt); err != nil {
+		if receipt, err = a.runCommand(ctx, request, receipt.Sequence); err != nil {
 			return receipt, err
-		}
-		if receipt.CommandReply, err = a.sendCommand(ctx, request.Command); err != nil {
-			receipt.Status, receipt.Message = protocol.StatusCommandFailed, fmt.Sprintf("command to port %d: %v", request.Command.Port, err)
 		}
 		if err := a.saveCommandRecord(getVersionName(request), installedVersion{request.Version, request.Digest, receipt}); err != nil {
 			return receipt, err
