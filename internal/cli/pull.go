@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/connect/display"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 )
@@ -120,7 +122,8 @@ func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error 
 	if gap := display.FormatGap(requests[0].target, passes); gap != "" {
 		s.printNotice("%s", gap)
 	}
-	switch results, err := o.pullConcurrently(s, transfers, requests); {
+	isSaved := o.queuePulls(s, transfers, requests)
+	switch results, err := o.pullConcurrently(s, transfers, requests, isSaved); {
 	case err == nil:
 		var value any = map[string]any{"files": results}
 		if len(results) == 1 {
@@ -135,6 +138,8 @@ func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error 
 		})
 	case errors.Is(err, filetransfer.ErrExpired):
 		return &exitError{exitExpired, err}
+	case s.ctx.Err() != nil && slices.Contains(isSaved, false):
+		return errors.New("interrupted before the gateways confirmed every request; repeat the command before the next pass")
 	case s.ctx.Err() != nil:
 		return errors.New("interrupted; the file still comes down to the gateways; repeat the command to collect it")
 	default:
@@ -142,8 +147,32 @@ func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error 
 	}
 }
 
-// pullConcurrently queues the requests together, so that one pass can carry them.
-func (o *sendOptions) pullConcurrently(s *session, transfers *filetransfer.Client, requests []pullRequest) ([]downloadResult, error) {
+func (o *sendOptions) buildPullOpenRequest(request pullRequest) api.OpenStreamRequest {
+	open := o.request
+	open.Target, open.LifetimeSeconds = request.target, o.lifetime.Seconds()
+	return open
+}
+
+// queuePulls saves the requests if pullConcurrently cannot start them all, so that one pass can carry them.
+func (o *sendOptions) queuePulls(s *session, transfers *filetransfer.Client, requests []pullRequest) (isSaved []bool) {
+	if isSaved = make([]bool, len(requests)); len(requests) <= maxConcurrentPulls {
+		return isSaved
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentPulls)
+	for index, request := range requests {
+		group.Go(func() error {
+			err := transfers.QueuePull(s.ctx, o.buildPullOpenRequest(request), request.remotePath, request.localPath)
+			isSaved[index] = err == nil
+			return err
+		})
+	}
+	_ = group.Wait() // pullConcurrently repeats a failed request, and reports its error.
+	return isSaved
+}
+
+// pullConcurrently runs up to maxConcurrentPulls at a time, and sets isSaved for each request that the gateways confirm.
+func (o *sendOptions) pullConcurrently(s *session, transfers *filetransfer.Client, requests []pullRequest, isSaved []bool) ([]downloadResult, error) {
 	progress := s.startProgressBars("received")
 	defer progress.stop()
 	results, errs := make([]downloadResult, len(requests)), make([]error, len(requests))
@@ -152,19 +181,17 @@ func (o *sendOptions) pullConcurrently(s *session, transfers *filetransfer.Clien
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentPulls)
 	for index, request := range requests {
-		open := o.request
-		open.Target, open.LifetimeSeconds = request.target, o.lifetime.Seconds()
 		group.Go(func() error {
 			var previous filetransfer.Download
 			pull := transfers.Pull
 			if len(s.arguments) == 2 && request.localPath == s.arguments[1] {
 				pull = transfers.PullToName
 			}
-			download, err := pull(s.ctx, open, request.remotePath, request.localPath, func(download filetransfer.Download) {
+			download, err := pull(s.ctx, o.buildPullOpenRequest(request), request.remotePath, request.localPath, func(download filetransfer.Download) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				totalBytes, writtenBytes = totalBytes+download.Bytes-previous.Bytes, writtenBytes+download.WrittenBytes-previous.WrittenBytes
-				previous = download
+				previous, isSaved[index] = download, true
 				progress.updateBars("request saved as stream "+download.Stream.ID, totalBytes, writtenBytes)
 			})
 			for _, streamID := range download.DiscardedStreamIDs {
