@@ -191,6 +191,9 @@ func (o *sendOptions) pullConcurrently(s *session, transfers *filetransfer.Clien
 				mutex.Lock()
 				defer mutex.Unlock()
 				totalBytes, writtenBytes = totalBytes+download.Bytes-previous.Bytes, writtenBytes+download.WrittenBytes-previous.WrittenBytes
+				if stream := download.Stream; previous.Stream.ID == "" && o.request.Priority != "" && stream.Priority != o.request.Priority && !stream.IsReplyComplete {
+					s.printNotice("the reply for %s keeps the priority %s; to ask again, run `passvpn stream cancel %s` and repeat the command", request.localPath, stream.Priority, stream.ID)
+				}
 				previous, isSaved[index] = download, true
 				progress.updateBars("request saved as stream "+download.Stream.ID, totalBytes, writtenBytes)
 			})

@@ -78,3 +78,25 @@ func TestPullWritesBelowADirectoryThatItDidNotCreate(t *testing.T) {
 	expectFileContent(t, "copy/a", ownContent)
 	expectFileContent(t, "copy/scenes/a", content)
 }
+
+func TestRepeatedPullChangesThePriorityOfAnUndeliveredRequest(t *testing.T) {
+	p := newTestPull(t, startTransferFixture(t), "scene")
+	writeRandomFile("payload/scene", 10, 1)
+	startPull := func(priority string) api.Stream {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		download, _ := p.transfers.Pull(ctx, api.OpenStreamRequest{Target: "sat-001", Priority: priority}, p.path, p.path, func(filetransfer.Download) { cancel() })
+		return download.Stream
+	}
+	first := startPull("bulk")
+	for _, priority := range []string{"expedited", ""} {
+		if repeat := startPull(priority); repeat.ID != first.ID || repeat.Priority != "expedited" {
+			t.Errorf("priority %q gave stream %s as %q, expected %s as expedited", priority, repeat.ID, repeat.Priority, first.ID)
+		}
+	}
+	p.SetContact(true)
+	requireResult(p.NewClient(apitest.Engineer).WaitForOutcome(t.Context(), first.ID))
+	if repeat := startPull("normal"); repeat.ID != first.ID {
+		t.Errorf("the repeat of a delivered request gave stream %q, expected %s", repeat.ID, first.ID)
+	}
+}

@@ -332,7 +332,7 @@ func (p *pull) sendRequest(ctx context.Context) (err error) {
 			_, _ = p.api.CancelStream(ctx, stream.ID) // Otherwise it expires.
 		case stream.EndedAt.IsZero() || stream.State == api.StateDelivered:
 			p.download.Stream, p.download.IsEarlierReply = stream, stream.State != api.StateQueued
-			return nil
+			return p.updatePriority(ctx)
 		default:
 			p.removeCheckpoint(p.progress.StreamID) // A full disk may need its space for the record.
 		}
@@ -349,6 +349,22 @@ func (p *pull) sendRequest(ctx context.Context) (err error) {
 	p.download.Stream, err = p.api.Send(ctx, p.open, bytes.NewReader(protocol.EncodeMessage(request)), client.WithOpenHandler(func(opened api.Stream) error {
 		return p.recordRequest(ctx, opened.ID, request.CursorDigest)
 	}))
+	return err
+}
+
+// updatePriority gives the stream of an earlier call the priority of this one, if that is set and the request is still queued.
+// The reply has the priority that the request had at its release.
+func (p *pull) updatePriority(ctx context.Context) error {
+	stream := &p.download.Stream
+	if p.open.Priority == "" || p.open.Priority == stream.Priority || stream.State != api.StateQueued {
+		return nil
+	}
+	updated, err := p.api.SetPriority(ctx, stream.ID, p.open.Priority)
+	if err == nil && updated.State == api.StateQueued {
+		stream.Priority = updated.Priority
+	} else if client.HasCode(err, api.CodeConflict) { // The request has just been delivered.
+		return nil
+	}
 	return err
 }
 
