@@ -10,11 +10,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
 
@@ -162,4 +164,29 @@ func TestEventsOfARemovedCustomerArePosted(t *testing.T) {
 	endpoint := startEndpoint(t, "demo", func(string) int { return http.StatusOK })
 	defer endpoint.startSender(t, cluster)()
 	endpoint.expectEvents(t, id)
+}
+
+func TestBacklogIsPostedWhileNoGatewayAnswers(t *testing.T) {
+	var postCount atomic.Int64
+	endpoint := startEndpoint(t, "customer", func(string) int {
+		if postCount.Add(1) == 1 {
+			return http.StatusServiceUnavailable
+		}
+		return http.StatusOK
+	})
+	state, err := os.OpenRoot(endpoint.config.StateDirectory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer state.Close()
+	stored := backlog{directory: protocol.HashNames("customer", endpoint.config.Endpoints[0].URL) + ".backlog"}
+	if err := protocol.WriteAtomically(state, ".", stored.getFileName(0), 0, protocol.CopyFrom(strings.NewReader(`{"stream_id":"1-2"}`))); err != nil {
+		t.Fatal(err)
+	}
+	cluster := apitest.Start(t)
+	for _, gateway := range cluster.Gateways {
+		gateway.Kill()
+	}
+	defer endpoint.startSender(t, cluster)()
+	endpoint.expectEvents(t, "1-2")
 }

@@ -126,11 +126,7 @@ func (s *eventSender) followEvents(ctx context.Context) error {
 	}
 	for err == nil {
 		var page api.EventPage
-		err = s.retryUntilSuccess(ctx, func() (err error) {
-			page, err = s.api.ListEvents(ctx, client.EventFilter{Cursor: string(cursor), IncludesAll: true})
-			return err
-		})
-		if err == nil {
+		if page, err = s.fetchPage(ctx, string(cursor)); err == nil {
 			err = s.retryBacklog(ctx)
 		}
 		for _, event := range page.Events {
@@ -145,6 +141,30 @@ func (s *eventSender) followEvents(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// fetchPage returns the events after cursor, and retries the backlog while no gateway answers.
+func (s *eventSender) fetchPage(ctx context.Context, cursor string) (api.EventPage, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var page api.EventPage
+	fetched := make(chan error, 1)
+	go func() {
+		fetched <- s.retryUntilSuccess(ctx, func() (err error) {
+			page, err = s.api.ListEvents(ctx, client.EventFilter{Cursor: cursor, IncludesAll: true})
+			return err
+		})
+	}()
+	for {
+		select {
+		case err := <-fetched:
+			return page, err
+		case <-time.After(pollInterval):
+			if err := s.retryBacklog(ctx); err != nil {
+				return api.EventPage{}, err
+			}
+		}
+	}
 }
 
 func (s *eventSender) retryUntilSuccess(ctx context.Context, attempt func() error) error {
