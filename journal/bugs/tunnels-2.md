@@ -1,0 +1,8 @@
+# tunnels-2: a `pull` of more than 64 sources queued only 64 requests
+
+- **Found by:** a model tester of the clients and connectors.
+- **Symptom:** A pull of 100 sources was interrupted in a gap. After a pass, its repeat stored 64 files.
+- **Cause:** Each source held one of 64 slots until its reply was stored.
+- **Fix:** Such a pull first saves every request (`QueuePull`), and then collects 64 at a time. Without the limit, it could exceed an account's 1,024 requests in progress. An interruption says if a request may be unsaved.
+- **Test:** `TestPullQueuesEverySourceOnceInAGap` fails without the fix. With separate processes the repeat stored 100 files.
+- **Cost:** Above 64 sources, one more query for each, and partial files are hashed twice. A reply can still wait on the gateways behind 64 sources of other spacecraft.
