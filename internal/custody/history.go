@@ -40,7 +40,7 @@ type history struct {
 	Override         overrideRecord `cbor:",omitzero"`
 	// HasRevision3 says that a command of revision 3 has been applied. Revisions 0 and 1 recorded no override, so the first record may be of an old one.
 	HasRevision3 bool `cbor:",omitempty"`
-	// LatestTime is, on the ground, the highest Command.Now since cluster time last stepped back. On board it is the last one other than 0.
+	// LatestTime is, on the ground, the highest Command.Now since cluster time last stepped back. On board it is the last one other than 0, plus the uptime saved since.
 	LatestTime fleet.Time `cbor:",omitempty"`
 	// ClockEpoch is the last Command.ClockEpoch.
 	ClockEpoch fleet.Time       `cbor:",omitempty"`

@@ -1,6 +1,11 @@
 package custody
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
 
 func TestLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 	pair := newTestPair(t)
@@ -16,5 +21,22 @@ func TestLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 	pair.space.apply(0, Command{Expire: true, Uptime: testLifetime / 4}, 0)
 	if actual, expected := pair.space.getStream(number).Out.getDeadline(), synchronizedAt.Add(testLifetime/4); actual != expected {
 		t.Fatalf("the deadline is %s, expected %s", actual, expected)
+	}
+}
+
+func TestInboundLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
+	boot, id := startBoot(t, 1, nil), fleet.StreamID{Spacecraft: 1, Number: 2}
+	report := Report{Number: id.Number, Saved: 10, Spec: &Spec{Lifetime: time.Hour, ConnectDeadline: sealTestTime}}
+	boot.applyCommand(Command{SaveReports: &SaveReports{Reports: []PeerReport{{Report: report}}}}, 0)
+	boot.applyCommand(Command{Stream: id, Receive: &Receive{}}, 10)
+	for processID := uint64(1); processID <= 2; processID++ {
+		boot.applyCommand(Command{SaveUptime: &processID, Uptime: 20 * time.Minute}, 0)
+		boot = startBoot(t, processID+1, boot)
+		boot.applyCommand(Command{SaveUptime: new(processID + 1)}, 0)
+	}
+	for uptime, expected := range map[time.Duration]bool{20*time.Minute - 1: false, 20 * time.Minute: true} {
+		if actual := boot.IsOverdueWithoutClock(boot.GetStream(id), 3, uptime); actual != expected {
+			t.Errorf("IsOverdueWithoutClock = %t after 40 minutes and %s, expected %t", actual, uptime, expected)
+		}
 	}
 }

@@ -184,9 +184,11 @@ func (h *Host) PrepareShutdown(spacecraft fleet.SpacecraftID, done func()) {
 	if q := h.findQueueLeader(spacecraft); q == nil {
 		done()
 	} else if h.isDraining.Store(true); h.flusher.Counter != nil {
-		q.store.lockDatagrams(done)
+		q.store.lockDatagrams()
+		q.proposeUptime(func(*custody.Result) { done() })
 	} else {
 		q.store.sealDatagrams()
+		q.saveUptime()
 		q.side.(*onboardSide).locks.proposeFinalLocks(q.store.hasHadSession, done)
 	}
 }

@@ -178,7 +178,10 @@ func (t *writerTable) refreshWriter(number uint64) {
 		IsUnattended:  t.side.isIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
 	}
 	if status.IsReadPostponed = t.mustPostponeRead(stream, readable); status.IsReadPostponed {
-		status.MayTrickle = t.host.config.Clock.Now() == 0 && !t.shard.machine.IsOverdueWithoutClock(stream, t.host.getUptime())
+		if t.host.config.Clock.Now() == 0 {
+			status.MayTrickle = !t.shard.machine.IsOverdueWithoutClock(stream, t.host.incarnation, t.host.getUptime())
+			t.saveUptimeIfDue()
+		}
 		t.starved.Add(number) // Nothing else refreshes the status when the clock is set.
 	}
 	if deadline := in.GetReadDeadline(); deadline != 0 {

@@ -28,7 +28,7 @@ func (d *datagramStore) unlockDatagrams() {
 		return
 	}
 	if d.lockTimer == nil {
-		d.lockTimer = d.loop.NewTimer(func() { d.lockDatagrams(func() {}) })
+		d.lockTimer = d.loop.NewTimer(d.lockDatagrams)
 	}
 	if !d.lockTimer.IsArmed() {
 		d.proposeCommand(0, custody.Command{UnlockDatagrams: true}, nil, nil)
@@ -36,11 +36,10 @@ func (d *datagramStore) unlockDatagrams() {
 	d.lockTimer.Reset(datagramLockDelay)
 }
 
-func (d *datagramStore) lockDatagrams(done func()) {
+func (d *datagramStore) lockDatagrams() {
 	if d.lockTimer == nil {
-		done()
 		return
 	}
 	d.lockTimer.Stop()
-	d.proposeCommand(0, custody.Command{LockDatagrams: new(d.host.config.BootID)}, nil, func(*custody.Result) { done() })
+	d.proposeCommand(0, custody.Command{LockDatagrams: new(d.host.config.BootID)}, nil, nil)
 }

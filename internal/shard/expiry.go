@@ -13,16 +13,15 @@ const (
 	minExpiryInterval = 200 * time.Millisecond
 	// Cluster time can step, so a far deadline is compared with it again this often.
 	maxExpiryInterval = time.Minute
-	// A spacecraft saves its uptime this often while a deadline awaits its clock.
-	uptimeSaveInterval = 10 * time.Second
+	// A spacecraft saves its uptime while a deadline awaits its clock. The interval is a quarter of the uptime, within these bounds, so that a crash loop counts too.
+	minUptimeSaveInterval, maxUptimeSaveInterval = time.Second, 10 * time.Second
 )
 
 // expirer proposes an Expire command at each deadline of a queue.
 type expirer struct {
 	*queueContext
-	nextDeadline  fleet.Time
-	timer         loop.Timer
-	uptimeSavedAt time.Duration
+	nextDeadline fleet.Time
+	timer        loop.Timer
 }
 
 func newExpirer(context *queueContext) *expirer {
@@ -46,14 +45,22 @@ func (e *expirer) armExpiryTimer() {
 	e.timer.Reset(delay)
 }
 
-func (c *queueContext) saveUptime() {
-	c.proposeCommand(0, custody.Command{SaveUptime: new(c.host.incarnation)}, nil, nil)
+func (c *queueContext) saveUptime() { c.proposeUptime(nil) }
+
+func (c *queueContext) proposeUptime(done func(*custody.Result)) {
+	c.savedUptime = c.host.getUptime()
+	c.proposeCommand(0, custody.Command{SaveUptime: new(c.host.incarnation)}, nil, done)
+}
+
+func (c *queueContext) saveUptimeIfDue() {
+	if c.host.getUptime() >= c.savedUptime+min(max(c.savedUptime/4, minUptimeSaveInterval), maxUptimeSaveInterval) {
+		c.saveUptime()
+	}
 }
 
 func (e *expirer) runExpiry() {
-	if now := e.loop.Now(); e.host.config.Clock.Now() == 0 && e.queue.HasRelativeDeadline() && now >= e.uptimeSavedAt+uptimeSaveInterval {
-		e.uptimeSavedAt = now
-		e.saveUptime()
+	if e.host.config.Clock.Now() == 0 && e.queue.HasRelativeDeadline() {
+		e.saveUptimeIfDue()
 	}
 	if e.host.config.Clock.Now() < e.nextDeadline {
 		e.armExpiryTimer()

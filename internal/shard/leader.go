@@ -20,6 +20,8 @@ type queueContext struct {
 	loop        *loop.Scope
 	isStopped   bool
 	maintenance *scanner
+	// savedUptime is the uptime at the last proposal of SaveUptime.
+	savedUptime time.Duration
 }
 
 func newQueueContext(shard *replica, spacecraft *fleet.Spacecraft) *queueContext {

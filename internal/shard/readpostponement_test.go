@@ -21,7 +21,7 @@ func restartWithHeldBytes(now *fleet.Time, lifetime, age time.Duration) (*localL
 	*now = now.Add(age)
 	l.sendCommand(custody.Command{Stream: id, Attach: &custody.Attach{Connection: []byte{1}, IsEstablished: true}}, l.getCallOptions(), func(streamReply, error) {})
 	l.RunFor(time.Second)
-	*now = 0
+	*now, l.nodeSide = 0, newNodeSide(&l.config)
 	l.restartLeadership()
 	l.RunFor(time.Second)
 	q, stream := l.replicas[l.findShard(1)].findStream(id)
@@ -57,6 +57,36 @@ func TestBytesWithAShortLifetimeAreNotDeliveredWithoutAClock(t *testing.T) {
 		}
 		if l.RunFor(time.Second); w.status.IsReadPostponed || w.status.IsReadCut != test.isCut {
 			t.Errorf("%+v: the status with a clock is %+v", test, w.status)
+		}
+	}
+}
+
+func TestTrickleCountsTheUptimeOfEarlierProcesses(t *testing.T) {
+	const remainingLifetime, processUptime = time.Minute, 7 * time.Second
+	for isOrderly, maxLateness := range map[bool]time.Duration{true: time.Second, false: remainingLifetime / 4} {
+		now := postponedSavedAt
+		l, _, w := restartWithHeldBytes(&now, time.Hour, time.Hour-remainingLifetime)
+		l.config.GetEarliestTime = l.config.Clock.Now
+		for elapsed := time.Duration(0); elapsed < 2*remainingLifetime; {
+			if elapsed%processUptime == 0 {
+				if isOrderly && elapsed > 0 {
+					l.PrepareShutdown(1, func() {})
+					l.RunFor(time.Millisecond)
+				}
+				l.incarnation++
+				l.nodeSide = newNodeSide(&l.config)
+				l.isDraining.Store(false)
+				l.restartLeadership()
+				l.RunFor(time.Millisecond)
+				q, stream := l.replicas[1].findStream(fleet.StreamID{Spacecraft: 1, Number: 2})
+				w = q.writers.attachWriter(stream, 0)
+				w.watchCount++
+			}
+			l.RunFor(time.Second)
+			// The process of restartWithHeldBytes ran for another second.
+			if elapsed += time.Second; w.status.MayTrickle && elapsed > remainingLifetime+maxLateness || !w.status.MayTrickle && elapsed < remainingLifetime-time.Second {
+				t.Fatalf("isOrderly = %t: MayTrickle is %t after %s of %s", isOrderly, w.status.MayTrickle, elapsed, remainingLifetime)
+			}
 		}
 	}
 }
