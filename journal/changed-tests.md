@@ -190,7 +190,8 @@ The rule, like P5, still omits the uptime of earlier processes without a clock, 
 
 This verdict is model-labelled. That model did not write the change. It is stricter, with one exception, and no earlier planted violation was dropped.
 The deadline in the rule is that of the upload's last byte. If the save ended after the spacecraft's last clock, the rule therefore accepted more than its predecessor: a byte 40 s after a restart, with a lifetime of 15 s.
-The rule now starts no earlier than that save. `TestLateTrickleOfASlowlySavedUploadEndsAfterOneLifetime` fails without that. The reader ran the planted records, but no long audit.
+The rule now starts no earlier than that save. `TestLateTrickleOfASlowlySavedUploadEndsAfterOneLifetime` fails without that. The reader ran the planted records and the default audit, but no long one.
+Since the fix of recheck-2, P5 counts the saved uptime of earlier processes. The rule still does not, so only that fix's own tests check it.
 
 ## Second reading of 12ab07c3, 0d0987f4 and 50a37c6b
 

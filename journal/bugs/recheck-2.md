@@ -11,8 +11,20 @@ A threshold on the remaining lifetime was rejected: after a longer downtime it w
 
 **Test.** `TestPostponedUploadIsOnlyTrickled`, `TestTrickleWithoutAClockLastsForTheRemainingLifetime`. With separate processes, the upload is delivered after SIGTERM and after SIGKILL.
 
-**Cost.** One byte in 20 s can be late by the downtime, and by the uptime of earlier processes without a clock. One status flag, and a stored time on board.
+**Cost.** One byte in 20 s can be late by the downtime. One status flag, and a stored time on board.
 
 **What remains.** A server still gets nothing until the next pass if a complete request has at most 512 undelivered bytes, or a stream at most 3,584 in all. Those could be an overdue command (`old-L11` in the README).
 
-The uptime of earlier processes could be saved, so that part of the cost is an open bug; no fix was attempted. In the expected failure `streams/restarts_extend_trickle.py`, a spacecraft restarts every 7 s, and still trickles 12 s after the deadline. After a single restart it does not.
+## The uptime of earlier processes
+
+**Symptom.** A spacecraft that restarted every 7 s still trickled 12 s after the deadline.
+
+**Cause.** It added only the current process's uptime to its last committed time.
+
+**Fix.** From command revision 5, a saved uptime advances that time, and reduces the relative deadlines of inbound bytes too. Uptime is a lower bound on elapsed time, so no byte expires early.
+It is saved at each orderly stop, and while a read is postponed: first every second, then after each further quarter of the uptime, and at least every 10 s.
+
+**Test.** `TestTrickleCountsTheUptimeOfEarlierProcesses`, which fails without the fix, and `TestInboundLifetimeContinuesAcrossRestartsWithoutAClock`.
+With separate processes, a lifetime of 40 s and a restart every 7 s, the last byte came 0.3 s after the deadline with SIGTERM, and 4.2 s with SIGKILL. Without a counter, that was 0.2 and 3.3 s (one run each).
+
+**Cost.** Those commits, none of which writes the counter. The uptime between the last save and a crash looks like downtime on the disk, and belongs to [old-23](old-23.md).
