@@ -15,6 +15,8 @@ type streamIndex struct {
 	// The keys of deadlines are times, and those of dependents are the numbers of dependencies.
 	deadlines, dependents *btree.BTreeG[indexEntry]
 	connectOrder          *btree.BTreeG[orderKey]
+	// movedOrder has the keys of connectOrder for which isMoved is true.
+	movedOrder *btree.BTreeG[orderKey]
 }
 
 type indexEntry struct {
@@ -36,7 +38,7 @@ func newStreamIndex() streamIndex {
 	return streamIndex{
 		all: btree.NewG(treeDegree, isOlder), pending: btree.NewG(treeDegree, isOlder),
 		deadlines: btree.NewG(treeDegree, hasLowerKey), dependents: btree.NewG(treeDegree, hasLowerKey),
-		connectOrder: btree.NewG(treeDegree, orderKey.isBefore),
+		connectOrder: btree.NewG(treeDegree, orderKey.isBefore), movedOrder: btree.NewG(treeDegree, orderKey.isBefore),
 	}
 }
 
@@ -52,6 +54,8 @@ func (i *streamIndex) moveStream(stream *Stream, before, after indexKeys) {
 	if before.order != after.order {
 		setMember(i.connectOrder, before.order, before.order.number != 0, false)
 		setMember(i.connectOrder, after.order, false, after.order.number != 0)
+		setMember(i.movedOrder, before.order, before.order.isMoved(), false)
+		setMember(i.movedOrder, after.order, false, after.order.isMoved())
 	}
 }
 

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"cmp"
+	"math"
 	"net/netip"
 
 	"github.com/google/btree"
@@ -39,6 +40,9 @@ func (k orderKey) isBefore(other orderKey) bool {
 	}
 }
 
+// isMoved reports whether the stream is unreleased, and has its position from moveLateStream.
+func (k orderKey) isMoved() bool { return !k.isReleased && k.position != k.number }
+
 func (m *Machine) buildOrderKey(stream *Stream) orderKey {
 	isConnected := stream.Out.Delivered > 0 || stream.In.PeerSaved > 0
 	if m.isOnBoard || stream.ID.IsFromSpace() || !stream.NeedsLink() || !stream.Out.IsSending() || isConnected {
@@ -54,14 +58,27 @@ func (s *Stream) getOrderPosition() uint64 { return cmp.Or(s.OrderPosition, s.ID
 
 // moveLateStream puts a stream at the end of its class if it joins after a later one was released, and returns its key.
 // That one does not name it as its predecessor, so all the streams behind that one could overtake it.
+// A stream also moves if an older one has moved past it before it joined, so that the two keep their order.
 func (t *transaction) moveLateStream(stream *Stream, before, after orderKey) orderKey {
-	if t.revision == 0 || after.number == 0 || after.isReleased || before.class == after.class ||
-		findNeighbor(t.queue.index.connectOrder.AscendGreaterOrEqual, orderKey{after.class, true, after.position, 0}) == 0 {
+	if t.revision == 0 || after.number == 0 || after.isReleased || before.class == after.class {
+		return after
+	}
+	hasReleasedSuccessor := findNeighbor(t.queue.index.connectOrder.AscendGreaterOrEqual, orderKey{after.class, true, after.position, 0}) != 0
+	if !hasReleasedSuccessor && (t.revision < 5 || !t.queue.index.hasOlderSuccessor(after)) {
 		return after
 	}
 	t.queue.lastSequence++
 	stream.OrderPosition = t.queue.lastSequence<<1 + t.computeNumberOffset(stream.RegistryVersion)
 	return t.buildOrderKey(stream)
+}
+
+// hasOlderSuccessor reports whether an unreleased stream of the class of key has a lower number and a higher position.
+func (i *streamIndex) hasOlderSuccessor(key orderKey) (isFound bool) {
+	i.movedOrder.DescendRange(orderKey{class: key.class, position: math.MaxUint64}, key, func(moved orderKey) bool {
+		isFound = moved.number < key.number
+		return !isFound
+	})
+	return isFound
 }
 
 // changePriority keeps a released stream in its orderClass. Reports on the link or in a spool name it as a

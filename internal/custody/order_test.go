@@ -67,3 +67,53 @@ func TestLateStreamFollowsEarlierOnesInARestoredCluster(t *testing.T) {
 		t.Errorf("Report.After of the late stream is %d, expected %d", actual, earlier)
 	}
 }
+
+// requireOrder releases the streams, and checks that each names the previous one as its predecessor.
+func (p *testPair) requireOrder(numbers ...uint64) {
+	p.t.Helper()
+	for _, number := range numbers {
+		p.ground.release(number, 1)
+	}
+	for index, number := range numbers[1:] {
+		if actual := p.ground.BuildLinkStream(p.ground.getStream(number), p.boot).Report.After; actual != numbers[index] {
+			p.t.Errorf("Report.After of stream %d is %d, expected %d", number, actual, numbers[index])
+		}
+	}
+}
+
+func TestLateStreamStaysBeforeLaterTentativeOnes(t *testing.T) {
+	pair := newTestPair(t)
+	spec := pair.ground.getStream(pair.saveUpload(1)).Spec
+	openTentative := func() uint64 {
+		return pair.ground.apply(0, Command{Open: &Open{Spec: spec, Engineer: 1, IsTentative: true}}, 0).Stream.ID.Number
+	}
+	first, concurrent, second, third := openTentative(), pair.saveUpload(1), openTentative(), openTentative()
+	pair.ground.release(concurrent, 1)
+	for _, number := range []uint64{first, second, third} {
+		pair.ground.apply(number, Command{Append: &Append{}}, 1)
+	}
+	pair.requireOrder(concurrent, first, second, third)
+}
+
+func (p *testPair) saveDependent(dependency uint64, byteCount int) uint64 {
+	number := p.ground.openStream(dependency)
+	p.ground.apply(number, Command{Append: &Append{IsFIN: true}}, byteCount)
+	return number
+}
+
+func TestDependentsOfOneStreamKeepTheirOrder(t *testing.T) {
+	for _, isOtherReleased := range []bool{false, true} {
+		pair := newTestPair(t)
+		dependency := pair.saveUpload(1)
+		first, other, second := pair.saveDependent(dependency, 1), pair.saveUpload(1), pair.saveDependent(dependency, 1)
+		expected := []uint64{first, other, second}
+		if pair.ground.release(dependency, 1); isOtherReleased {
+			pair.ground.release(other, 1)
+			expected = []uint64{other, first, second}
+		}
+		pair.exchangeReports(dependency)
+		pair.deliverToPayload(dependency, 1)
+		pair.exchangeReports(dependency)
+		pair.requireOrder(expected...)
+	}
+}
