@@ -260,7 +260,7 @@ func (o *outbox) addPiece(builder *segmentBuilder, c *cursor, maxBytes int) (spo
 	}
 	var addedReport *custody.Report
 	if c.needsReport(added.end) {
-		addedReport = report
+		addedReport = o.buildReport(c)
 		c.isOpened, c.reportedSaved, c.reportedEnd = report.Spec != nil, report.Saved, report.End
 	}
 	if added.end == report.Saved && report.End != custody.EndNone {

@@ -1,0 +1,30 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
+)
+
+func TestStagedOpeningSkipsReleasedPredecessorsThatExpireBeforeLOS(t *testing.T) {
+	const lasting, staged, contactEnd = 2, 8, fleet.Time(time.Hour)
+	store := linktest.NewStore(t, nil)
+	for index, margin := range []time.Duration{time.Minute, -time.Second, -time.Minute, time.Minute} {
+		number := uint64(lasting + 2*index)
+		store.OpenStream(number, 1, fleet.PriorityNormal, 1)
+		stream := store.Streams[number]
+		stream.IsReleased, stream.SendLimit, stream.Report.After, stream.Report.Spec.ConnectDeadline = true, 1, number-2, contactEnd.Add(margin)
+	}
+	sender, builder := newOutbox(store, contactEnd, func(*custody.LinkStream) bool { return false }), &segmentBuilder{lastOrder: new(uint64)}
+	sender.updateStream(staged, readStream(store, staged))
+	sender.cursors[staged].requested = 1
+	sender.addPiece(builder, sender.cursors[staged], 1)
+	decoded, err := decodeSegment(builder.plaintext)
+	expected := custody.OrderFallback{Deadline: contactEnd.Add(-time.Second), After: lasting}
+	if err != nil || len(decoded.reports) != 1 || decoded.reports[0].Fallback != expected {
+		t.Errorf("the segment has the reports %+v and error %v, expected one with %+v", decoded.reports, err, expected)
+	}
+}
