@@ -19,6 +19,14 @@ const (
 type pendingTraffic struct {
 	position  *Position
 	byteCount uint64
+	// dependentBytesBefore is the volume of all dependents that was sent when the stream's dependency was delivered.
+	dependentBytesBefore uint64
+}
+
+// blockedTraffic is a stream that the scheduler gets once its dependency is delivered.
+type blockedTraffic struct {
+	traffic pendingTraffic
+	rank    schedule.Rank
 }
 
 func (p pendingTraffic) isShort() bool {
@@ -34,6 +42,7 @@ type Position struct {
 	PendingBytes uint64
 	// EstimatedPassEnd is the stream's GetBaselinePassEnd, and ReleasedAt that of Stream.
 	EstimatedPassEnd, ReleasedAt fleet.Time
+	Wait                         DependencyWait
 }
 
 // CountUnreleasedBytes returns how many outbound bytes are above the send limit. The opening counts as one.
@@ -60,30 +69,45 @@ func (q *Queue) ListPositions() []Position {
 }
 
 func listPositions(pending iter.Seq[*Stream], datagrams []DatagramBacklog) []Position {
-	scheduler := buildScheduler(pending, datagrams)
+	scheduler, dependents := buildScheduler(pending, datagrams)
 	var positions []Position
-	var sentBytes uint64
+	var sentBytes, dependentBytes uint64
 	for item := scheduler.Peek(); item != nil; item = scheduler.Peek() {
 		rank, stepBytes := item.GetRank(), min(item.Value.byteCount, max(minStepBytes, sentBytes/stepDivisor))
 		scheduler.Charge(rank, int(stepBytes))
 		sentBytes += stepBytes
 		item.Value.byteCount -= stepBytes
+		position := item.Value.position
+		if position != nil && position.Wait.Root != 0 {
+			dependentBytes += stepBytes
+			position.Wait.FinalBytes = dependentBytes - item.Value.dependentBytesBefore
+		}
 		rank.IsShort = item.Value.isShort()
-		if scheduler.Update(item, rank, item.Value.byteCount > 0); item.Value.byteCount == 0 && item.Value.position != nil {
-			item.Value.position.Bytes = sentBytes
-			positions = append(positions, *item.Value.position)
+		if scheduler.Update(item, rank, item.Value.byteCount > 0); item.Value.byteCount == 0 && position != nil {
+			position.Bytes = sentBytes
+			positions = append(positions, *position)
+			for _, dependent := range dependents[position.Number] {
+				dependent.traffic.position.Wait, dependent.traffic.dependentBytesBefore = position.BuildDependentPosition(0).Wait, dependentBytes
+				scheduler.Update(&schedule.Item[pendingTraffic]{Value: dependent.traffic}, dependent.rank, true)
+			}
 		}
 	}
 	return positions
 }
 
-// buildScheduler returns a scheduler with all pending traffic. pending yields the oldest stream first.
-func buildScheduler(pending iter.Seq[*Stream], datagrams []DatagramBacklog) *schedule.Scheduler[pendingTraffic] {
-	scheduler := &schedule.Scheduler[pendingTraffic]{}
+// buildScheduler returns a scheduler with the pending traffic, and, by stream number, the dependents that must wait for that stream.
+// pending yields the oldest stream first.
+func buildScheduler(pending iter.Seq[*Stream], datagrams []DatagramBacklog) (*schedule.Scheduler[pendingTraffic], map[uint64][]blockedTraffic) {
+	scheduler, dependents := &schedule.Scheduler[pendingTraffic]{}, map[uint64][]blockedTraffic{}
 	addItem := func(class Class, sequence uint64, isSmall bool, traffic pendingTraffic) {
-		scheduler.Update(&schedule.Item[pendingTraffic]{Value: traffic}, schedule.Rank{
-			Customer: class.Customer, Priority: class.Priority, IsSmall: isSmall, IsShort: traffic.isShort(), Sequence: sequence,
-		}, true)
+		rank := schedule.Rank{Customer: class.Customer, Priority: class.Priority, IsSmall: isSmall, IsShort: traffic.isShort(), Sequence: sequence}
+		if position := traffic.position; position != nil {
+			if others, isPending := dependents[position.Wait.Root]; isPending {
+				dependents[position.Wait.Root] = append(others, blockedTraffic{traffic, rank})
+				return
+			}
+		}
+		scheduler.Update(&schedule.Item[pendingTraffic]{Value: traffic}, rank, true)
 	}
 	type pendingStream struct {
 		class    Class
@@ -94,10 +118,13 @@ func buildScheduler(pending iter.Seq[*Stream], datagrams []DatagramBacklog) *sch
 	for stream := range pending {
 		position := &Position{
 			Number: stream.ID.Number, SavedBytes: stream.Out.Saved, UnreleasedBytes: stream.CountUnreleasedBytes(), PendingBytes: stream.Out.CountPendingBytes(),
-			EstimatedPassEnd: stream.GetBaselinePassEnd(), ReleasedAt: stream.ReleasedAt,
+			EstimatedPassEnd: stream.GetBaselinePassEnd(), ReleasedAt: stream.ReleasedAt, Wait: DependencyWait{Root: stream.Dependency},
+		}
+		if stream.HasDependents {
+			dependents[stream.ID.Number] = nil
 		}
 		class := Class{Customer: stream.Spec.Customer, Priority: stream.Spec.Priority}
-		streams = append(streams, pendingStream{class, stream.GetScheduleSequence(), pendingTraffic{position, position.PendingBytes}})
+		streams = append(streams, pendingStream{class, stream.GetScheduleSequence(), pendingTraffic{position: position, byteCount: position.PendingBytes}})
 	}
 	hasLaterSmallStream := map[Class]bool{}
 	for _, stream := range slices.Backward(streams) {
@@ -109,7 +136,7 @@ func buildScheduler(pending iter.Seq[*Stream], datagrams []DatagramBacklog) *sch
 	for _, backlog := range datagrams {
 		addItem(Class{Customer: backlog.Customer, Priority: backlog.Priority}, 0, backlog.Bytes <= OpeningBytes, pendingTraffic{byteCount: backlog.Bytes})
 	}
-	return scheduler
+	return scheduler, dependents
 }
 
 // GetOnboardWaitStart returns when the oldest undelivered byte was saved, if the stream waits only for its payload, or else 0.

@@ -65,7 +65,7 @@ func forecastBacklog(contactPlan *plan.Plan, spacecraft string, backlog []shard.
 			forecasts[number] = streamForecast{forecast: dependency.forecast}
 		case dependency.arrival != 0 && own.arrival != 0:
 			// The stream starts only after a downlink has reported the dependency's delivery.
-			reportTime := findDownlinkTime(contactPlan, spacecraft, dependency.arrival)
+			reportTime := contactPlan.FindDownlinkTime(spacecraft, dependency.arrival)
 			firstPosition := releasedBytes[reportTime] + 1
 			releasedBytes[reportTime] += stream.Last.Position - stream.First.Position + 1
 			stream.First.Position, stream.Last.Position = firstPosition, releasedBytes[reportTime]
@@ -77,19 +77,6 @@ func forecastBacklog(contactPlan *plan.Plan, spacecraft string, backlog []shard.
 		}
 	}
 	return forecasts
-}
-
-// findDownlinkTime returns the first time, not before from, at which the spacecraft has a downlink, or plan.MaxTime.
-func findDownlinkTime(contactPlan *plan.Plan, spacecraft string, from fleet.Time) fleet.Time {
-	earliest := plan.MaxTime
-	for _, contact := range contactPlan.ListSpacecraftContacts(spacecraft, from, plan.MaxTime) {
-		for _, segment := range contact.Rates {
-			if start := max(from, segment.Start); start < earliest && contact.GetRate(start).DownlinkBPS > 0 {
-				earliest = start
-			}
-		}
-	}
-	return earliest
 }
 
 // findSilentContacts returns a test for the contacts of any version of the plan that estimates omit.

@@ -69,6 +69,21 @@ func (e *estimator) getPosition(stream *custody.Stream) uint64 {
 	return byteCount - min(byteCount, e.queue.GetCarriedBytes()-e.carriedBytes)
 }
 
+// buildPosition returns the fields of the stream's position that an estimate needs.
+func (e *estimator) buildPosition(stream *custody.Stream) custody.Position {
+	return e.followDependencies(stream, func(stream *custody.Stream) custody.Position {
+		own := buildIsolatedPosition(stream)
+		if own.PendingBytes > 0 {
+			own.Bytes = max(own.PendingBytes, e.getPosition(stream))
+		}
+		if stream.Dependency != 0 {
+			own.Wait = e.positions[own.Number].Wait
+			own.Wait.RootBytes -= min(own.Wait.RootBytes, e.queue.GetCarriedBytes()-e.carriedBytes)
+		}
+		return own
+	})
+}
+
 func (e *estimator) updateEstimates() {
 	if e.queue.CountPendingStreams() == 0 {
 		e.positions, e.progress = nil, oneWayProgress{}

@@ -106,17 +106,17 @@ func (g *groundSide) countFreeVolume(spec *custody.Spec, smallBytes int64) (int6
 	return g.admission.countFreeVolume(spec, smallBytes)
 }
 
+func (g *groundSide) countDependentVolume(stream *custody.Stream) (uint64, bool) {
+	return g.estimates.countDependentVolume(stream)
+}
+
 func (*groundSide) isAtPayloadStreamLimit(fleet.CustomerID) bool { return false }
 
 func (g *groundSide) estimateDelivery(stream *custody.Stream) fleet.Time {
 	if !awaitsDelivery(stream) {
 		return 0
 	}
-	byteCount := stream.Out.CountPendingBytes()
-	if byteCount > 0 {
-		byteCount = max(byteCount, g.estimates.getPosition(stream))
-	}
-	position := custody.Position{Number: stream.ID.Number, Bytes: byteCount, UnreleasedBytes: stream.CountUnreleasedBytes()}
+	position := g.estimates.buildPosition(stream)
 	estimate, _ := g.estimates.getProgress().estimatePosition(g.estimates.forecaster.getForecast(), position)
 	return estimate
 }

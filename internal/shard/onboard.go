@@ -102,6 +102,8 @@ func (o *onboardSide) findIsolationCut(stream *custody.Stream) *custody.Command 
 
 func (*onboardSide) countFreeVolume(*custody.Spec, int64) (int64, bool) { return 0, false }
 
+func (*onboardSide) countDependentVolume(*custody.Stream) (uint64, bool) { return 0, false }
+
 func (o *onboardSide) isAtPayloadStreamLimit(customer fleet.CustomerID) bool {
 	return o.queue.GetCustomerUsage(customer).PayloadStreamCount+o.admission.reserved[customer].StreamCount >= admission.MaxPayloadStreamCount
 }

@@ -91,9 +91,15 @@ func (p oneWayProgress) countRemainingBytes(number, positionBytes uint64, now fl
 	return positionBytes - min(positionBytes, carriedBytes)
 }
 
-// estimatePosition is forecast.estimateQueued for the remaining bytes of position.
+// estimatePosition is forecast.estimateQueued for the remaining bytes of position, or estimateWait if that is later.
 func (p oneWayProgress) estimatePosition(current forecast, position custody.Position) (arrival, passEnd fleet.Time) {
-	return current.estimateQueued(p.countRemainingBytes(position.Number, position.Bytes, current.now), position.UnreleasedBytes)
+	arrival, passEnd = current.estimateQueued(p.countRemainingBytes(position.Number, position.Bytes, current.now), position.UnreleasedBytes)
+	if position.Wait.Root != 0 && arrival != 0 {
+		if waitArrival, waitPassEnd := p.estimateWait(current, position.Wait); waitArrival == 0 || waitArrival > arrival {
+			return waitArrival, waitPassEnd
+		}
+	}
+	return arrival, passEnd
 }
 
 // getProgress returns the progress of the latest update, unless a report has since confirmed bytes.

@@ -214,8 +214,13 @@ func (f StreamFilter) describeStreams(view *custody.View, forecast forecast, pro
 		}
 		info := stream.BuildInfo()
 		if awaitsDelivery(stream) {
-			byteCount := progress.countRemainingBytes(stream.ID.Number, getPositions()[stream.ID.Number].Bytes, forecast.now)
-			info.EstimatedDelivery, _ = forecast.estimateQueued(byteCount, stream.CountUnreleasedBytes())
+			position, isPending := getPositions()[stream.ID.Number]
+			if position.Number, position.UnreleasedBytes = stream.ID.Number, stream.CountUnreleasedBytes(); !isPending && stream.Dependency != 0 {
+				dependency := getPositions()[stream.Dependency]
+				dependency.Number = stream.Dependency
+				position.Wait = dependency.BuildDependentPosition(0).Wait
+			}
+			info.EstimatedDelivery, _ = progress.estimatePosition(forecast, position)
 		}
 		infos = append(infos, info)
 	}

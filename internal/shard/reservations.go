@@ -160,6 +160,9 @@ func (t *reservationTable) countGrantableBytes(stream *custody.Stream, w *writer
 	if freeBytes, reason = t.admission.countAdmissibleBytes(&stream.Spec, w.credit); t.admission.isIndexFull(&stream.Spec) {
 		freeBytes, reason = 0, ReasonQueueFull
 	}
+	if volumeBytes, isKnown := t.side.countDependentVolume(stream); isKnown && volumeBytes < w.credit+uint64(freeBytes) {
+		freeBytes, reason = int64(volumeBytes-min(volumeBytes, w.credit)), ReasonContactVolume
+	}
 	remainingBytes := max(int64(stream.ExpectedBytes-w.credit), 0)
 	switch {
 	case remainingBytes == 0:

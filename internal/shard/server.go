@@ -128,8 +128,12 @@ func (r *replica) admitStream(call *rpc.Incoming[openCall, streamReply], recalle
 	}
 	isRepeat := q.queue.GetStreamByKey(open.Engineer, open.Key) != nil ||
 		slices.ContainsFunc(recalled, func(stream custody.Stream) bool { return stream.Engineer == open.Engineer && stream.Key == open.Key })
-	if reason != "" && !isRepeat {
-		_ = q.admission.commitRefusal(buildRefusalEvent(&open.Spec, open.Engineer), q.admission.buildOpenRefusal(open, reason), func(refusal *RefusalError) {
+	refusal := q.estimates.findDependencyRefusal(open)
+	if reason != "" {
+		refusal = q.admission.buildOpenRefusal(open, reason)
+	}
+	if refusal != nil && !isRepeat {
+		_ = q.admission.commitRefusal(buildRefusalEvent(&open.Spec, open.Engineer), refusal, func(refusal *RefusalError) {
 			if q.queue.GetStreamByKey(open.Engineer, open.Key) != nil { // An earlier call with this key was proposed, but not yet applied.
 				r.admitStream(call, recalled)
 				return

@@ -69,6 +69,8 @@ type queueSide interface {
 	// countFreeVolume returns the contact volume left for new bytes before their deadline.
 	// Up to smallBytes of them overtake the backlog of their own priority.
 	countFreeVolume(spec *custody.Spec, smallBytes int64) (byteCount int64, isKnown bool)
+	// countDependentVolume returns the contact volume that the stream's dependency leaves for it.
+	countDependentVolume(stream *custody.Stream) (byteCount uint64, isKnown bool)
 	// isAtPayloadStreamLimit reports whether customer's payloads have so many streams that this side may open none.
 	isAtPayloadStreamLimit(customer fleet.CustomerID) bool
 	// estimateDelivery returns 0 if it has no estimate.

@@ -111,7 +111,11 @@ func (r *replica) handleChangeStream(call *rpc.Incoming[changeRequest, streamRep
 		})
 		return
 	}
-	if reason := q.admission.findChangeRefusalReason(stream, &command); reason != "" {
+	reason := q.admission.findChangeRefusalReason(stream, &command)
+	if reason == "" && q.estimates.isRetryLate(stream, &command) {
+		reason = ReasonContactVolume
+	}
+	if reason != "" {
 		r.proposeCommand(custody.Command{Stream: command.Stream, RefuseChange: true}, nil, nil)
 		_ = q.admission.logRefusal(buildRefusalEvent(&stream.Spec, stream.Engineer), reason, func(refusal *RefusalError) {
 			if command.Retry && q.queue.FindRetry(stream) != 0 { // An earlier attempt was proposed, but not yet applied.

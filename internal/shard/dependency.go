@@ -1,0 +1,132 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/plan"
+)
+
+// A dependent is released only after a downlink has reported the delivery of its dependency. This file applies that to estimates and admission.
+
+// estimateAfterReport is estimateDelivery for bytes that wait for the report of a delivery at deliveredAt, which is 0 if there is none.
+func (f forecast) estimateAfterReport(deliveredAt fleet.Time, byteCount uint64) (arrival, passEnd fleet.Time) {
+	if deliveredAt == 0 {
+		return 0, 0
+	}
+	if f.now = f.plan.FindDownlinkTime(f.spacecraft, deliveredAt); f.now == plan.MaxTime {
+		return 0, 0
+	}
+	return f.estimateDelivery(byteCount)
+}
+
+// estimateWait returns when the FinalBytes of wait arrive if no independent stream delays them, or zeros.
+func (p oneWayProgress) estimateWait(current forecast, wait custody.DependencyWait) (arrival, passEnd fleet.Time) {
+	arrival = current.now
+	if byteCount := p.countRemainingBytes(wait.Root, wait.RootBytes, current.now); byteCount > 0 || wait.RootUnreleasedBytes > 0 {
+		arrival, _ = current.estimateQueued(byteCount, wait.RootUnreleasedBytes)
+	}
+	if wait.ChainBytes > 0 {
+		arrival, _ = current.estimateAfterReport(arrival, wait.ChainBytes)
+	}
+	return current.estimateAfterReport(arrival, wait.FinalBytes)
+}
+
+// estimateDependent returns when pendingBytes arrive that directly follow the stream at dependency, or 0.
+func (p oneWayProgress) estimateDependent(current forecast, dependency custody.Position, pendingBytes uint64) fleet.Time {
+	position := dependency.BuildDependentPosition(pendingBytes)
+	position.Number = dependency.Number // The uplink-only passes have advanced both by the same volume.
+	arrival, _ := p.estimatePosition(current, position)
+	return arrival
+}
+
+// checkDependency reports whether byteCount bytes of spec that follow stream number miss deadline in a plan that reaches it.
+// If so, arrival is their planned arrival, or 0.
+func (e *estimator) checkDependency(spec *custody.Spec, number, byteCount uint64, deadline fleet.Time) (arrival fleet.Time, isLate bool) {
+	dependency := e.queue.GetStream(number)
+	if !isPendingUpload(dependency) || dependency.Spec.Customer != spec.Customer {
+		return 0, false
+	}
+	contactPlan := e.host.config.GetPlan()
+	if contactPlan.GetSpacecraftHorizon(e.spacecraft.Name) < deadline {
+		return 0, false
+	}
+	position := e.buildPosition(dependency)
+	if _, isScheduled := e.positions[number]; !isScheduled && position.PendingBytes > 0 {
+		position = e.buildEarliestPosition(dependency) // getPosition is only an upper bound, which must not cause a refusal.
+	}
+	arrival = e.getProgress().estimateDependent(e.forecaster.buildForecast(contactPlan, nil), position, byteCount)
+	return arrival, arrival == 0 || arrival > deadline
+}
+
+// buildEarliestPosition returns the position of stream in a queue that has only its nearest loop.SliceLength dependencies.
+func (e *estimator) buildEarliestPosition(stream *custody.Stream) custody.Position {
+	return e.followDependencies(stream, buildIsolatedPosition)
+}
+
+// followDependencies returns getOwnPosition(stream). If that has no Wait, it derives one from up to loop.SliceLength dependencies.
+func (e *estimator) followDependencies(stream *custody.Stream, getOwnPosition func(*custody.Stream) custody.Position) (position custody.Position) {
+	var chain []custody.Position
+	for ; stream != nil && len(chain) < loop.SliceLength; stream = e.queue.GetStream(stream.Dependency) {
+		own := getOwnPosition(stream)
+		if chain = append(chain, own); own.Wait.Root != 0 {
+			break
+		}
+	}
+	for _, own := range slices.Backward(chain) {
+		if position.Number != 0 {
+			own.Wait = position.BuildDependentPosition(own.PendingBytes).Wait
+		}
+		position = own
+	}
+	return position
+}
+
+// buildIsolatedPosition returns the position of stream in an otherwise empty queue.
+func buildIsolatedPosition(stream *custody.Stream) custody.Position {
+	pendingBytes := stream.Out.CountPendingBytes()
+	return custody.Position{Number: stream.ID.Number, Bytes: pendingBytes, PendingBytes: pendingBytes, UnreleasedBytes: stream.CountUnreleasedBytes()}
+}
+
+// countDependentVolume returns the planned volume between the earliest report of the stream's dependency and the deadline of a byte that is saved now.
+// It precedes each grant of credit, and so runs no scheduler.
+func (e *estimator) countDependentVolume(stream *custody.Stream) (byteCount uint64, isKnown bool) {
+	dependency := e.queue.GetStream(stream.Dependency)
+	if !isPendingUpload(dependency) {
+		return 0, false
+	}
+	current := e.forecaster.buildForecast(e.host.config.GetPlan(), nil)
+	start, _ := e.getProgress().estimateWait(current, e.buildEarliestPosition(dependency).BuildDependentPosition(0).Wait)
+	return current.plan.GetUplinkVolume(current.spacecraft, cmp.Or(start, plan.MaxTime), current.now.Add(stream.Spec.Lifetime))
+}
+
+func isPendingUpload(stream *custody.Stream) bool {
+	return stream != nil && awaitsDelivery(stream) && !stream.ID.IsFromSpace()
+}
+
+// findDependencyRefusal returns the refusal of an open whose dependency leaves too little volume within its lifetime, or nil.
+func (e *estimator) findDependencyRefusal(open *custody.Open) *RefusalError {
+	arrival, isLate := e.checkDependency(&open.Spec, open.Dependency, open.ExpectedBytes, e.host.config.Clock.Now().Add(open.Spec.Lifetime))
+	if !isLate {
+		return nil
+	}
+	refusal := &RefusalError{Reason: ReasonContactVolume}
+	if arrival != 0 {
+		refusal.RetryAt = arrival.Add(minRetryDelay - open.Spec.Lifetime)
+	}
+	return refusal
+}
+
+// isRetryLate reports whether command retries a stream whose dependency leaves too little volume before its deadline.
+func (e *estimator) isRetryLate(failed *custody.Stream, command *custody.Command) bool {
+	due := buildDueBytes(failed, failed.Out.Saved)
+	if !command.Retry || command.IgnoresDependency || !failed.IsRetryable() || failed.RetriedAs != 0 || due.byteCount == 0 {
+		return false
+	}
+	number, _ := e.queue.FindLastAttempt(failed.Dependency)
+	_, isLate := e.checkDependency(&failed.Spec, number, failed.Out.Saved, due.deadline)
+	return isLate
+}
