@@ -82,6 +82,7 @@ func (s *Session) followGateways() {
 	keys := keyFollower{Session: s, publicKey: s.config.Profile.GatewayPublicKey}
 	for follower := (gatewayFollower{Session: s, index: -1}); s.ctx.Err() == nil; time.Sleep(gatewayCheckInterval) {
 		follower.checkGateway()
+		follower.reconnectAfterRestore()
 		keys.checkKey(follower.index, follower.endpoint)
 	}
 }
@@ -114,6 +115,14 @@ func (f *gatewayFollower) checkGateway() {
 			f.wireGuard.SetEndpoint(endpoint)
 			f.reportNotice("using %s at %s", gateways[selected].Name, endpoint)
 		}
+	}
+}
+
+// reconnectAfterRestore replaces a session that a restore has ended. Restored gateways know neither the session nor
+// the device's endpoint, so only the device can start the handshake, and the health probes can miss the outage.
+func (f *gatewayFollower) reconnectAfterRestore() {
+	if f.hasRestoreEvent.Swap(false) && f.endpoint.IsValid() && !f.wireGuard.ProbeGateway(f.config.Profile.DeviceAddress) {
+		f.wireGuard.SetEndpoint(f.wireGuard.GetEndpoint())
 	}
 }
 

@@ -38,6 +38,7 @@ type Config struct {
 	// TUNName, if set, creates a kernel interface instead of listeners.
 	TUNName string
 	// Notify, if set, gets lines about refusals, expiries, gaps and gateway changes. Calls may be concurrent.
+	// Without it, the Session reads no events, including that of a restore.
 	Notify func(line string)
 }
 
@@ -85,6 +86,9 @@ type Session struct {
 	isDraining   atomic.Bool
 	drainTimeout time.Duration
 	listStreams  func(context.Context, client.StreamFilter) (api.StreamList, error)
+
+	// hasRestoreEvent is set by reportEvents, and cleared by followGateways.
+	hasRestoreEvent atomic.Bool
 
 	resolvedTargets, reportedTargets sync.Map
 }
@@ -211,6 +215,9 @@ func (s *Session) reportNotice(format string, arguments ...any) {
 func (s *Session) reportEvents() {
 	for s.ctx.Err() == nil {
 		err := s.client.FollowEvents(s.ctx, client.EventFilter{Cursor: api.CursorNow}, func(event api.Event) error {
+			if event.Kind == "restored" {
+				s.hasRestoreEvent.Store(true)
+			}
 			if event.Kind != string(api.StateDelivered) {
 				s.reportNotice("%s", display.FormatEvent(event))
 			}
