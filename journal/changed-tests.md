@@ -226,3 +226,4 @@ Its author lists this change.
 | Test | Change |
 |---|---|
 | `TestStatusHasTheDeadlineOfTheLastReadableByte` | It required the bug. `TestStatusHasTheDeadlineOfTheOldestUndeliveredByte` requires the exact deadline after each delivery, of stored and of passed-through bytes |
+| `TestLinuxDeletedTUNIsOpenedAgain` | Its wait for the route moved to `waitForRoute`, which has the same timeout and fails at it |
