@@ -14,4 +14,6 @@ A periodic ping was not tried: it would add a timer, and traffic from every idle
 **Test.** `TestIdleSessionStartsAHandshakeAfterARestore` failed in 6 of 7 runs without the fix. The run that passed shared the machine with ten clusters, and was not examined; a change of gateway after a slow probe would explain it.
 On real processes, 10 of 10 runs with the pause and 6 of 6 without it now receive within 2 s.
 
-**Cost.** Up to three pings and one handshake for each event. An idle stock WireGuard client reads no events, so it still depends on its own rekey (not measured).
+**Cost.** Up to three pings and one handshake for each event.
+
+**Still open** for an idle stock WireGuard client, which reads no events: wireguard-go received again after 130 s (`restore_misses_idle_stock_client.py`). Endpoints in the backup could shorten that, and were not attempted.
