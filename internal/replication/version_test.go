@@ -29,3 +29,12 @@ func TestGatewayOfAnotherReleaseIsReportedUntilItIsUpgradedOrStopped(t *testing.
 		}
 	}
 }
+
+func TestGatewayThatLacksCommandRevision5IsRefused(t *testing.T) {
+	host, oldEnvelope := startCluster(t, 1, 1).nodes[0].host, encodeEnvelope(&envelope{})
+	oldEnvelope[0] = 2
+	host.receiveEnvelope(transport.Peer{Name: "old", Role: fleet.RoleGateway}, oldEnvelope)
+	if actual := host.ListIncompatiblePeers(); !slices.Equal(actual, []string{"old"}) || host.DroppedMessageCount != 1 {
+		t.Errorf("%v are listed, with %d dropped messages, expected [old] and 1", actual, host.DroppedMessageCount)
+	}
+}
