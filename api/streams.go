@@ -42,7 +42,7 @@ type OpenStreamRequest struct {
 	IsUnattended bool `json:"is_unattended,omitempty"`
 	// IsUnstaged keeps the bytes on the gateways until a pass is in progress, so that a cancellation in a gap is final at once.
 	IsUnstaged bool `json:"is_unstaged,omitempty"`
-	// AwaitsUpload keeps the stream from the payload until an upload to it starts. Without one, it is cancelled after a minute.
+	// AwaitsUpload keeps the stream from the payload until an upload to it starts. Without one, it expires at the end of its lifetime.
 	AwaitsUpload bool `json:"awaits_upload,omitempty"`
 }
 

@@ -74,3 +74,25 @@ func TestSendWorksWithoutAwaitsUpload(t *testing.T) {
 	})
 	requireState(t, c, sendContent(t, c, []byte("command")), api.StateQueued)
 }
+
+func TestStreamThatAwaitsItsUploadIsListed(t *testing.T) {
+	c := apitest.Start(t).NewClient(apitest.Engineer)
+	stream, err := c.OpenStream(t.Context(), api.OpenStreamRequest{Target: "sat-001", Port: apitest.EchoPort, Label: "x", AwaitsUpload: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if list, err := c.ListStreams(t.Context(), client.StreamFilter{Label: "x", IsPending: true}); err != nil || len(list.Streams) != 1 {
+		t.Errorf("the list is %+v with error %v, expected stream %s", list, err, stream.ID)
+	}
+}
+
+func TestStreamThatAwaitsItsUploadEndsOnlyByItsLifetime(t *testing.T) {
+	c := apitest.Start(t).NewClient(apitest.Engineer)
+	stream, err := c.OpenStream(t.Context(), api.OpenStreamRequest{Target: "sat-001", Port: apitest.EchoPort, LifetimeSeconds: 5, AwaitsUpload: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if stream, err = c.WaitForOutcome(t.Context(), stream.ID); err != nil || stream.State != api.StateExpired {
+		t.Errorf("the stream is %s (%s) with error %v, expected %s", stream.State, stream.Reason, err, api.StateExpired)
+	}
+}

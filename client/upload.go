@@ -41,7 +41,7 @@ func WithRepeatReport(report func(earlier api.Stream)) UploadOption {
 	return func(u *uploader) { u.reportRepeat = report }
 }
 
-// WithOpenHandler makes Send call handleOpen before it uploads a byte. Send returns an error of handleOpen, and the stream is cancelled after a minute without an upload.
+// WithOpenHandler makes Send call handleOpen before it uploads a byte. Send returns an error of handleOpen, and leaves the stream open.
 func WithOpenHandler(handleOpen func(opened api.Stream) error) UploadOption {
 	return func(u *uploader) { u.handleOpen = handleOpen }
 }

@@ -43,13 +43,13 @@ func (o *opening) handleReply(reply streamReply, _ []byte, err error) {
 		o.finishOpen(nil, err)
 		return
 	}
-	if o.isConfirming = isTentative && !o.request.IsConfirmedLater; !o.isConfirming {
+	if o.isConfirming = isTentative && !isSYN; !o.isConfirming {
 		o.finishOpen(handle, err)
 		return
 	}
-	handle.sendCommand(custody.Command{Confirm: true}, func(err error) {
+	o.claimStream(handle, func(err error) {
 		if err == nil {
-			handle.info.IsTentative = false
+			handle.info.IsTentative = o.request.IsConfirmedLater
 			o.finishOpen(handle, nil)
 			return
 		}
@@ -59,6 +59,23 @@ func (o *opening) handleReply(reply streamReply, _ []byte, err error) {
 		} else {
 			o.finishOpen(nil, err)
 		}
+	})
+}
+
+// claimStream commits that the caller gets the stream's ID, after which the stream is listed and cannot be withdrawn.
+// done gets ErrCut if it has been withdrawn.
+func (o *opening) claimStream(handle *Handle, done func(error)) {
+	if !o.request.IsConfirmedLater {
+		handle.sendCommand(custody.Command{Confirm: true}, done)
+		return
+	}
+	// Unlike Confirm, Attach keeps the stream off the link.
+	command := custody.Command{Stream: handle.info.ID, OwnerEpoch: handle.ownerEpoch, Attach: &custody.Attach{}}
+	startFetchInfo(o.host, command.Stream, methodCommand, command, buildOptions(handle.info.Spec.Customer), func(info custody.StreamInfo, err error) {
+		if info.Reason == ReasonNoQuorum {
+			err = ErrCut
+		}
+		done(err)
 	})
 }
 

@@ -19,7 +19,7 @@ It costs one index row for each such stream, and one lookup for each open. In th
 The Go client's `Send`, and so `send`, `push` and `pull`, set it, as does `proxy`. They omit it after an older gateway has rejected it.
 With separate processes, 10 refused opens gave the payload 10 empty connections without the field, and none with it. `TestOpenWhoseClientWasRefusedNeverReachesThePayload` shows it.
 
-It adds no request and no commit. If an outage of over a minute separates the open from the upload, the stream is cancelled with nothing saved, and the call fails.
+It adds no request. At first it also added no commit, which caused [awaits-1](awaits-1.md) and [awaits-2](awaits-2.md).
 A deadline in the request was rejected, because a repeat can be refused before it.
 
 **Why the rest stays.** A client may repeat a refused open with the same key, so a late request without the field equals a valid retry. As a default, the field would break clients that upload later, or only read.
