@@ -1,6 +1,7 @@
 """An uplink byte must count toward the contact that carried it (O36, O37).
 
 Trigger: an uplink-only pass delivers 200,000 bytes and is cut short. Its ID is booked again at that station, with its former end.
+--changed-end: the rebooking starts with another end, which is then changed to the former one.
 The control uses a new ID.
 """
 from deployment import *
@@ -23,7 +24,12 @@ def run(d):
     require(wait_until(lambda: server.count_matches(content), 30), "the uplink-only pass did not deliver the stream in 30 s")
     apply_contact(d, "booking-3", 3000, time.time() + 3600, 50000000)
     time.sleep(5)
-    apply_contact(d, "booking-4" if IS_CONTROL else "booking-2", 2, end_time, 50000000)
+    contact_id, start_s = "booking-4" if IS_CONTROL else "booking-2", 2
+    if "--changed-end" in sys.argv:
+        apply_contact(d, contact_id, start_s, end_time + 60, 0)
+        time.sleep(5)
+        start_s -= 5
+    apply_contact(d, contact_id, start_s, end_time, 50000000)
     time.sleep(11)
     require(d.get_json("stream", "show", stream_id, profile="alice.laptop")["state"] == "delivered", "the last pass did not confirm the stream")
     byte_counts = [row["uplink_bytes"] for row in sorted(d.get_json("report", "passes")["reports"], key=lambda row: row["start"])]

@@ -3,6 +3,7 @@
 The client gives up on the paused gateway, closes that connection, and repeats the open with the same `transient:` key on another, as the Go client does.
 Default: the repeat is delivered, and archived with 300 other streams. --refused: the repeat is refused with queue_full, and the queue then drains.
 In both cases the payload must get no further connection. --keep-open leaves the first connections open. --control sends nothing to the paused gateway.
+With --awaits-upload, the payload gets no connection, but the streams stay pending.
 """
 from netcluster import *
 
@@ -22,6 +23,7 @@ def reproduce_bug(is_control):
         time.sleep(0.2)
         for index, late_client in enumerate(late_clients):
             request = {"target": "sat-001", "port": 9000, "idempotency_key": f"transient:{index}"} | ({"expected_bytes": 300_000} if is_refused else {})
+            request |= {"awaits_upload": True} if "--awaits-upload" in sys.argv else {}
             if not is_control:
                 late_client.write_request("POST", "streams", request)
             if "--keep-open" not in sys.argv:
