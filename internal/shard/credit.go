@@ -184,7 +184,9 @@ func (t *writerTable) refreshWriter(number uint64) {
 		}
 		t.starved.Add(number) // Nothing else refreshes the status when the clock is set.
 	}
-	if deadline := in.GetReadDeadline(); deadline != 0 {
+	if t.side.passesThrough() {
+		status.ReadDeadline = findReadDeadline(in, readable)
+	} else if deadline := in.GetReadDeadline(); deadline != 0 {
 		// No later byte expires earlier, so this deadline is safe for all. Committed delivery progress raises it.
 		status.ReadDeadline = custody.DeadlineMark{End: math.MaxInt64, Deadline: deadline}
 	}
@@ -211,6 +213,19 @@ func (t *writerTable) mustPostponeRead(stream *custody.Stream, readable uint64) 
 		return !t.side.passesThrough() && in.CountHeldBytes() > 0 && stream.Spec.Lifetime < fleet.DefaultStreamLifetime
 	}
 	return in.IsOverdue(now) || readable > in.Saved && len(in.PeerDeadlines) > 0 && in.PeerDeadlines[0].Deadline <= now
+}
+
+// findReadDeadline returns the mark of the last byte below readable that has one, or the zero value.
+// Without a leader nothing would raise an earlier deadline, and the next leader's cut would discard the bytes that it suspended.
+func findReadDeadline(in *custody.Inbound, readable uint64) (mark custody.DeadlineMark) {
+	if readable > in.Delivered {
+		for _, mark = range in.PeerDeadlines {
+			if mark.End >= readable {
+				break
+			}
+		}
+	}
+	return mark
 }
 
 func (t *writerTable) publishWriter(number uint64) {

@@ -32,17 +32,17 @@ func TestBytesThatArriveOverdueAreNeverReadable(t *testing.T) {
 	}
 }
 
-func TestStatusHasTheDeadlineOfTheOldestUndeliveredByte(t *testing.T) {
+// An earlier deadline would suspend bytes that are in time while the shard has no leader.
+func TestStatusHasTheDeadlineOfTheLastReadableByte(t *testing.T) {
 	for name, connection := range map[string][]byte{"passed through": {1}, "stored": nil} {
 		d := startDownload(t, connection)
-		for _, mark := range []custody.DeadlineMark{d.receiveMarkedChunk(time.Minute), d.receiveMarkedChunk(2 * time.Minute), d.receiveMarkedChunk(3 * time.Minute)} {
-			if status := d.handle.status; status.ReadDeadline.Deadline != mark.Deadline || status.ReadDeadline.End < d.receivedBytes || status.IsReadPostponed {
-				t.Errorf("%s: the status is %+v, expected %d readable bytes with the deadline %v", name, status, d.receivedBytes, mark.Deadline)
+		for _, lifetime := range []time.Duration{time.Minute, 2 * time.Minute, 3 * time.Minute} {
+			if expected := d.receiveMarkedChunk(lifetime); d.handle.status.ReadDeadline != expected || d.handle.status.IsReadPostponed {
+				t.Errorf("%s: the status is %+v, expected readable bytes with the deadline %+v", name, d.handle.status, expected)
 			}
-			d.handle.MarkDelivered(mark.End, false)
-			d.scheduler.RunFor(2 * progressInterval)
 		}
-		if d.handle.status.ReadDeadline != (custody.DeadlineMark{}) {
+		d.handle.MarkDelivered(d.receivedBytes, false)
+		if d.scheduler.RunFor(2 * progressInterval); d.handle.status.ReadDeadline != (custody.DeadlineMark{}) {
 			t.Errorf("%s: the status is %+v after the delivery, expected no deadline", name, d.handle.status)
 		}
 	}
