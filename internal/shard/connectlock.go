@@ -162,10 +162,14 @@ func (l *connectLocker) mayLockStream(stream *custody.Stream) bool {
 	return l.host.flusher.Counter == nil && stream.Spec.ConnectDeadline.Sub(l.host.config.Clock.Now()) > l.getLockDuration()+laterLockTickCount*lockTickInterval
 }
 
-// isLockCandidate leaves out streams without bytes. Any boot may connect an empty one, and a lock
-// would delay one whose lost opening is repaired in an uplink-only pass, in which the ground cannot unlock it.
+// isLockCandidate leaves out empty streams, which any boot may connect. The lock of one whose opening was lost starts only
+// after LOS, since it would delay a repair in an uplink-only pass, in which the ground cannot unlock it.
 func (l *connectLocker) isLockCandidate(stream *custody.Stream) bool {
-	return l.waiting[stream.ID.Number] != nil && stream.In.Saved > 0
+	return l.waiting[stream.ID.Number] != nil && (stream.In.Saved > 0 || stream.In.PeerSaved > 0 && (stream.ConnectLock.IsActive() || l.isUplinkDown()))
+}
+
+func (l *connectLocker) isUplinkDown() bool {
+	return l.host.config.HasUplink != nil && !l.host.config.HasUplink()
 }
 
 func (l *connectLocker) proposeLocks(command *custody.UpdateLocks, done func()) {

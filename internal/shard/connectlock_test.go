@@ -80,6 +80,26 @@ func TestConnectLockCoversTheRestartWindowAndEndsAfterAnAnswerInAGap(t *testing.
 	}
 }
 
+func TestStreamWithALostOpeningIsLockedFromLOS(t *testing.T) {
+	const uploadNumber, emptyNumber = 4, 6
+	f, hasUplink := startOnboardFixture(time.Hour), true
+	f.host.config.HasUplink = func() bool { return hasUplink }
+	spec := &custody.Spec{Lifetime: time.Hour, ConnectDeadline: f.getTime().Add(time.Hour)}
+	f.leader.SaveReports([]custody.Report{{Number: uploadNumber, Saved: 1 << 20, Spec: spec}, {Number: emptyNumber, Spec: spec}})
+	getLock := func(number uint64) custody.ConnectLock { return f.leader.queue.GetStream(number).ConnectLock }
+	if f.scheduler.RunFor(time.Minute); getLock(uploadNumber).IsActive() {
+		t.Fatalf("the lock is %+v in the pass, expected none while a repair can arrive", getLock(uploadNumber))
+	}
+	hasUplink = false
+	if f.scheduler.RunFor((firstLockTickCount + 1) * lockTickInterval); !getLock(uploadNumber).IsActive() || getLock(emptyNumber).IsActive() {
+		t.Fatalf("after LOS the upload has the lock %+v and the empty stream %+v, expected only the first to be active", getLock(uploadNumber), getLock(emptyNumber))
+	}
+	hasUplink = true
+	if f.scheduler.RunFor(10 * time.Minute); getLock(uploadNumber).Until.Sub(f.getTime()) < defaultRestartWindow {
+		t.Errorf("in the next pass the lock ends in %s, expected at least %s", getLock(uploadNumber).Until.Sub(f.getTime()), defaultRestartWindow)
+	}
+}
+
 func TestP5ConnectLockEndsBeforeTheDeadline(t *testing.T) {
 	f := startOnboardFixture(10 * time.Minute)
 	if f.scheduler.RunFor(10*time.Minute - 5*time.Second); !f.getLock().IsActive() || f.getLock().Until > f.getTime() {

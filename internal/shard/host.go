@@ -83,6 +83,8 @@ type Config struct {
 	// GetEarliestTime and GetMaxClockLag are as in clock.Onboard. They are required on board.
 	GetEarliestTime func() fleet.Time
 	GetMaxClockLag  func() time.Duration
+	// HasUplink, unless nil, reports on the loop whether a spacecraft's modem is locked to an uplink.
+	HasUplink func() bool
 	// RestartWindow is the downtime after a crash that streams waiting on board survive. 0 means the default.
 	RestartWindow time.Duration
 }

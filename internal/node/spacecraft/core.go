@@ -69,6 +69,10 @@ func NewCore(environment CoreConfig) (*Core, error) {
 		GetFreeBytes:    func() uint64 { return core.Replication.GetFreeBytes() },
 		GetEarliestTime: onboardClock.GetEarliestTime, GetMaxClockLag: onboardClock.GetMaxLag,
 		RestartWindow: time.Duration(config.RestartWindowMS) * time.Millisecond,
+		HasUplink: func() bool {
+			state := modem.GetLink()
+			return state.IsLocked && state.UplinkBPS > 0
+		},
 	})
 	var err error
 	core.Replication, err = replication.Open(replication.Config{
