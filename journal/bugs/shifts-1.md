@@ -22,5 +22,5 @@ With separate processes the payload got 0 of 1,000,000 bytes before, and gets al
 
 **Test.** `TestStreamIsNotOfferedBeforeItsFirstBytes`.
 
-**Cost.** The stream now behaves as if the later report had been lost too. The engineer's later streams of its priority wait for its opening, and without a counter a crash meanwhile can fail it (old-17).
+**Cost.** The stream now behaves as if the later report had been lost too. The engineer's later streams of its priority wait for its opening. Without a counter a crash in that pass can fail it (old-17), and one in the gap did until [deadlines-2](deadlines-2.md).
 A stream that the spacecraft knows only as empty is connected at once, as a protocol whose server speaks first needs.
