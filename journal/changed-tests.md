@@ -219,9 +219,18 @@ Their author lists these changes.
 | `TestLinuxKeptReplyOutlastsANewerOneThatDoesNotFit`, `TestLinuxKeptReplyWithAFreedStartLastsUntilANewerOneIsStored` | They required the older content, which was [resumed-4](bugs/resumed-4.md). They now require the newer, and the older once the user has cancelled the newer reply |
 | `TestForecastChecksTheMiddleOfAStream` | The same bytes and deadlines, as a run instead of samples |
 
+## The fix of deadlines-1
+
+Its author lists these changes. No second model has compared them yet.
+
+| Test | Change |
+|---|---|
+| `TestStatusHasTheDeadlineOfTheOldestUndeliveredByte` | It required the cause of [deadlines-1](bugs/deadlines-1.md). `TestStatusHasTheDeadlineOfTheLastReadableByte` is back, and now also checks stored bytes, and that no deadline remains after the delivery |
+| overdue_bytes_without_leader.py | This expected failure is back, with the same check. It showed audit-2 in 2 of 3 runs. Its device now sends datagrams, since a gateway without a quorum answers only an active one: 17 of 17 runs show the bug, and the control passes |
+
 ## The fix of audit-2's remainder
 
-Its author lists this change.
+Its author lists this change. A model tester, as second reader, approved the test that bc721b89 replaced. The fix of deadlines-1 later undid that replacement.
 
 | Test | Change |
 |---|---|

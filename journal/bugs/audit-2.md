@@ -14,7 +14,7 @@ The edge never cuts the stream itself, so that one decision stays in the log. Th
 With separate processes, a device's packets were dropped, and the gateways were partitioned until after the deadline. 733a6d77 delivered bytes 7 s late. Now the device gets none, and with a longer lifetime it gets them.
 Two scripts for the second path, with a restart of the spacecraft or of all gateways, did not hit its 200 ms on 733a6d77.
 
-**Test.** `TestGatewayTransmitsNoOverdueBytesWithoutACut`, `TestExpiredBytesAreReplacedByProbes`, `TestStatusHasTheDeadlineOfTheOldestUndeliveredByte`, `TestBytesThatArriveOverdueAreNeverReadable`.
+**Test.** `TestGatewayTransmitsNoOverdueBytesWithoutACut`, `TestExpiredBytesAreReplacedByProbes`, `TestStatusHasTheDeadlineOfTheLastReadableByte`, `TestBytesThatArriveOverdueAreNeverReadable`.
 
 **Cost.** Two integers at the end of a status message, which earlier releases skip.
 
@@ -31,12 +31,14 @@ The first was known. The model that fixed it found the second in a control run, 
 
 | Path | Before, with separate processes | After | Test |
 |---|---|---|---|
-| Without a leader, earlier bytes had the deadline of the last one | Bytes with a lifetime of 20 s arrived after 25.1 s | None arrive | `TestStatusHasTheDeadlineOfTheOldestUndeliveredByte` |
+| Without a leader, earlier bytes had the deadline of the last one | Bytes with a lifetime of 20 s arrived after 25.1 s | None arrived, but that fix is undone | `overdue_bytes_without_leader.py`, an expected failure |
 | A gateway without a quorum withheld packets, and sent them when it returned | A lifetime of 8 s, and 13.6 to 14.2 s, in 3 of 3 runs | None in 3 runs | `TestWithheldBytesAreNotSentAfterTheirDeadline` |
 | Packets waited for the handshake of a device that was unreachable for over 3 minutes | A lifetime of 5 s, and 11.3 and 11.7 s, in 2 of 3 runs | None in 5 runs | `TestExpiredPacketIsNotSentAfterAHandshake` |
 
-**Fix.** The status carries the deadline of the oldest byte whose delivery is not committed, and it suspends all bytes. A list of every mark was not built, since a stream can have thousands.
+**Fix.** The status carried the deadline of the oldest byte whose delivery was not committed, and it suspended all bytes. A list of every mark was not built, since a stream can have thousands.
 Both queues ask `Stack.IsPacketExpired` before they send (`TestOnlyPacketsWithUnacknowledgedBytesExpire`). It does not cover datagrams.
 
 **Cost.** If the oldest bytes are delivered while there is no leader, later ones pause from that deadline until a leader commits the progress. They then arrived in 5 of 5 runs.
 A queued packet whose connection is locked at that instant is dropped, and retransmitted.
+
+**Open again.** That pause lost bytes before their deadline ([deadlines-1](deadlines-1.md)), so the fix of the first path is undone. Both queues keep their check, with the deadline of the last readable byte.

@@ -6,7 +6,7 @@ Found by a model tester of the fix of [audit-2](audit-2.md).
 
 **Cause.** `refreshWriter` set `ReadDeadline` only on the ground. On board, TCP retransmitted before the cut was committed.
 
-**Fix.** Both sides suspend TCP at the deadline at which the leader would cut, by the same clock, so no byte expires earlier. Without a clock no deadline is due, so the trickle continues.
+**Fix.** The spacecraft suspends TCP at the deadline at which the leader would cut, by the same clock, so no byte expires earlier. Without a clock no deadline is due, so the trickle continues.
 With separate processes the command no longer arrives. With a lifetime of 20 s it arrives after the same pause.
 
 **Test.** `TestStatusOnBoardHasTheDeadlineOfTheCut`.
