@@ -20,6 +20,8 @@ type KnownBoot struct {
 	PreviousID uint64 `cbor:",omitempty"`
 	// UnlockCount is the highest DatagramUnlock.Count of the boot.
 	UnlockCount uint64 `cbor:",omitempty"`
+	// UnconfirmedStepAt, unless 0, is the time of a step since which the spacecraft has confirmed no time. Command.SaveBoot keeps it.
+	UnconfirmedStepAt fleet.Time `cbor:",omitempty"`
 }
 
 // KnownDownlink lets a later leader open the session's downlink in a pass that permits no handshake.
@@ -50,6 +52,7 @@ func (t *transaction) saveBoot(boot KnownBoot) {
 	if boot.PreviousID, boot.UnlockCount = q.lastBoot.PreviousID, q.lastBoot.UnlockCount; t.revision >= 3 && boot.ID != q.lastBoot.ID {
 		boot.PreviousID, boot.UnlockCount = q.lastBoot.ID+q.lastBoot.UnlockCount, 0
 	}
+	boot.UnconfirmedStepAt = q.lastBoot.UnconfirmedStepAt
 	q.lastBoot = boot
 }
 

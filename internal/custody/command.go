@@ -101,6 +101,8 @@ type Command struct {
 	ObservePasses      *ObservePasses    `cbor:",omitempty"`
 	UpdateLocks        *UpdateLocks      `cbor:",omitempty"`
 	Expire             bool              `cbor:",omitempty"`
+	// ConfirmTime, unless 0, is when the ground sent a time that the spacecraft has received.
+	ConfirmTime fleet.Time `cbor:",omitempty"`
 	// SaveUptime records Uptime, on board, for the process with this ID.
 	SaveUptime *uint64 `cbor:",omitempty"`
 	// CancelDatagrams discards the datagrams of a device.

@@ -6,10 +6,12 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// This file hides the steps of cluster time from the spacecraft.
+// This file hides the backward steps of cluster time from the spacecraft.
 //
-// Every time that crosses the link is in link time: cluster time less the shard's offset. A step moves the offset
-// as it moves a deadline, so neither a spacecraft's clock nor a deadline on board changes. See journal/link-time.md.
+// Every time that crosses the link is in link time: cluster time less the shard's offset. A backward step moves the offset
+// as it moves a deadline, so neither a spacecraft's clock nor a deadline on board changes.
+// A forward step can be time that passed on board while the gateways were down or frozen, so it only undoes
+// backward ones. Link time is therefore never behind cluster time. See journal/link-time.md.
 
 // maxStepAge is the length of an epoch after which no step is taken to undo an earlier one.
 const maxStepAge = 30 * 24 * time.Hour
@@ -39,10 +41,11 @@ func (m *Machine) computeLinkCorrection(step timeStep) linkCorrection {
 	if m.history.ClockEpoch != 0 && step.now.Add(-step.size).Sub(m.history.ClockEpoch) > maxStepAge {
 		link.Steps = deadlineCorrection{}
 	}
-	shift := link.Steps.addStep(step)
-	if link.Offset += shift; shift > 0 && isRelativeDeadline(step.now.Add(-link.Offset)) {
-		return linkCorrection{} // Deadlines in such a link time would be taken for relative ones.
+	if !step.isMeasured && step.size > 0 && step.size < link.Steps.Reduction-maxClockSkew {
+		link.Steps.DeferredStep += step.size // The bound is too low for a return to the earlier time, so it is downtime.
+		return link
 	}
+	link.Offset += link.Steps.addStep(timeStep{size: step.size, now: step.now})
 	return link
 }
 

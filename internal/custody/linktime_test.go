@@ -33,6 +33,7 @@ func TestMeasuredStepsKeepLifetimesOnBothSidesOfTheLink(t *testing.T) {
 	for seed := range uint64(5) {
 		random, pair := rand.New(rand.NewPCG(seed, 0)), newHeardPair(t)
 		var saved []savedPair
+		var clockError time.Duration
 		for elapsed := time.Duration(0); elapsed < 5*time.Minute; elapsed += time.Minute {
 			added := savedPair{uplink: pair.saveUpload(byteCount), savedAt: elapsed}
 			pair.runInLinkTime(func() {
@@ -44,7 +45,9 @@ func TestMeasuredStepsKeepLifetimesOnBothSidesOfTheLink(t *testing.T) {
 				pair.exchangeReports(added.downlink)
 			}
 			saved = append(saved, added)
-			pair.correctClock(time.Duration(random.Int64N(int64(6*time.Hour))) - 3*time.Hour)
+			previousError := clockError
+			clockError = -time.Duration(random.Int64N(int64(6 * time.Hour)))
+			pair.correctClock(clockError - previousError)
 			for _, item := range saved {
 				pair.exchangeReports(item.uplink)
 				pair.exchangeReports(item.downlink)
@@ -78,7 +81,11 @@ func TestLinkOffsetFollowsSteps(t *testing.T) {
 		"backward at a reboot":           {[]clockStep{{short, -time.Hour, true}}, -time.Hour},
 		"reboot ahead, corrected":        {[]clockStep{{short, time.Hour, true}, {short, -time.Hour, false}}, 0},
 		"backward, undone at a reboot":   {[]clockStep{{short, -time.Hour, false}, {short, 2 * time.Hour, true}}, 0},
-		"forward after downtime":         {[]clockStep{{short, time.Hour, true}, {short, time.Hour, false}}, time.Hour},
+		"forward after downtime":         {[]clockStep{{short, time.Hour, true}, {short, time.Hour, false}}, 0},
+		"freeze":                         {[]clockStep{{short, time.Minute, false}}, 0},
+		"forward beyond a backward step": {[]clockStep{{short, -time.Hour, false}, {short, 2 * time.Hour, false}}, 0},
+		"downtime after correction":      {[]clockStep{{short, -time.Hour, false}, {short, 40 * time.Minute, true}, {short, 40 * time.Minute, true}}, -time.Hour},
+		"unhidden backward, undone":      {[]clockStep{{short, time.Hour, true}, {short, -time.Hour, false}, {short, time.Hour, false}}, 0},
 		"correction long after downtime": {[]clockStep{{short, time.Hour, true}, {long, -time.Hour, false}}, -time.Hour},
 		"downtime long after correction": {[]clockStep{{short, -time.Hour, false}, {long, time.Hour, true}}, -time.Hour},
 	} {
@@ -121,10 +128,13 @@ func TestConnectLockIsComparedInLinkTime(t *testing.T) {
 	}{
 		"forward, boot within the lock": {time.Hour, testLockDuration - time.Second, false, StateActive},
 		"backward, boot after the lock": {-time.Hour, testLockDuration + time.Second, false, StateFailed},
-		"downtime moves the offset":     {-time.Hour, testLockDuration + time.Second, true, StateFailed},
+		"downtime leaves the offset":    {-time.Hour, testLockDuration + time.Second, true, StateFailed},
+		"downtime moves the offset":     {-testLockDuration, testLockDuration + time.Second, true, StateFailed},
+		"downtime within the lock":      {-time.Hour, testLockDuration - time.Second, true, StateActive},
 	} {
 		pair := newHeardPair(t)
 		pair.correctClock(test.step)
+		pair.ground.apply(0, Command{ConfirmTime: pair.now}, 0)
 		locked := lockedStream{pair, pair.saveUpload(100)}
 		pair.ground.release(locked.number, 100)
 		pair.exchangeReports(locked.number)
@@ -143,7 +153,7 @@ func TestConnectLockIsComparedInLinkTime(t *testing.T) {
 
 func TestCommandOfRevision4LeavesTheLinkOffset(t *testing.T) {
 	pair := newHeardPair(t)
-	now, origin := pair.now.Add(time.Hour), fleet.ClockOrigin{Epoch: pair.ground.GetClockEpoch(), Step: time.Hour}
+	now, origin := pair.now.Add(-time.Hour), fleet.ClockOrigin{Epoch: pair.ground.GetClockEpoch(), Step: -time.Hour}
 	if pair.ground.Apply(pair.ground.index+1, &Command{Now: now, Revision: 4, ClockEpoch: now, ClockOrigin: origin}, 0); pair.ground.GetLinkOffset() != 0 {
 		t.Errorf("the link offset is %s, expected 0", pair.ground.GetLinkOffset())
 	}
@@ -154,10 +164,65 @@ func TestRestoreKeepsTheLinkOffset(t *testing.T) {
 	if records := original.ground.ListLinkOffsetRecords(); len(records) != 0 {
 		t.Errorf("without a step, the backup has the records %+v", records)
 	}
-	original.correctClock(time.Hour)
+	original.correctClock(-time.Hour)
 	restored.startClockEpoch(0)
 	restored.ground.apply(0, Command{RestoreKeys: &RestoreKeys{Records: original.ground.ListLinkOffsetRecords()}}, 0)
-	if actual := restored.ground.GetLinkOffset(); actual != time.Hour {
-		t.Errorf("the restored link offset is %s, expected 1h", actual)
+	if actual := restored.ground.GetLinkOffset(); actual != -time.Hour {
+		t.Errorf("the restored link offset is %s, expected -1h", actual)
+	}
+}
+
+func TestLockAfterAStepCountsOnlyOnceTheSpacecraftHasTheNewTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		sentAfterStep []time.Duration
+		expectedState State
+	}{
+		"handshake only":       {nil, StateFailed},
+		"time before the step": {[]time.Duration{-time.Second}, StateFailed},
+		"time after the step":  {[]time.Duration{0}, StateActive},
+	} {
+		pair := newHeardPair(t)
+		pair.rebootGateways(time.Hour)
+		pair.correctClock(-time.Hour)
+		pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: pair.boot.ID, StartedBefore: pair.boot.StartedBefore}}, 0)
+		for _, delay := range test.sentAfterStep {
+			pair.ground.apply(0, Command{ConfirmTime: pair.now.Add(delay)}, 0)
+		}
+		locked := lockedStream{pair, pair.saveUpload(100)}
+		pair.ground.release(locked.number, 100)
+		pair.exchangeReports(locked.number)
+		locked.renewLock(false)
+		pair.advanceTime(testLockDuration - time.Second)
+		pair.rebootWithDisk(locked.copyDisk())
+		pair.exchangeReports(locked.number)
+		if actual := pair.ground.getStream(locked.number).State; actual != test.expectedState {
+			t.Errorf("%s: the stream is %s, expected %s", name, actual, test.expectedState)
+		}
+	}
+}
+
+func TestOpenStreamKeepsTheLifetimesOfBytesSavedAfterABackwardStep(t *testing.T) {
+	pair := newHeardPair(t)
+	number, deadline := pair.ground.openStream(0), roundDeadline(pair.now.Add(testLifetime))
+	pair.ground.apply(number, Command{Append: &Append{}}, 100)
+	pair.ground.release(number, 100)
+	pair.exchangeReports(number)
+	pair.deliverToPayload(number, 100)
+	pair.exchangeReports(number)
+
+	pair.correctClock(-time.Hour)
+	pair.ground.apply(number, Command{Append: &Append{Offset: 100}}, 10)
+	pair.ground.release(number, 110)
+	pair.runInLinkTime(func() {
+		pair.space.apply(number, Command{Append: &Append{}}, 10)
+		pair.space.release(number, 10)
+	})
+	pair.exchangeReports(number)
+	if marks := pair.space.getStream(number).In.PeerDeadlines; len(marks) != 1 || marks[0].Deadline != deadline {
+		t.Errorf("the marks on board are %v, expected the deadline %d of a clock that has not stepped", marks, deadline)
+	}
+	pair.correctClock(time.Hour)
+	if marks := pair.ground.getStream(number).In.PeerDeadlines; len(marks) != 1 || marks[0].Deadline != deadline {
+		t.Errorf("after the step is undone, the reply's marks are %v, expected the deadline %d", marks, deadline)
 	}
 }

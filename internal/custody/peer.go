@@ -105,6 +105,9 @@ func (t *transaction) applyRelease(stream *Stream, limit uint64, command *Releas
 		stream.IsUnattended = stream.IsUnattended || t.now.Sub(stream.OpenedAt) > MaxLiveDelay
 		stream.Spec.ConnectDeadline = max(stream.Spec.ConnectDeadline, stream.Out.getDeadline())
 	}
+	if t.queue.lastBoot.UnconfirmedStepAt != 0 {
+		stream.IsReleasedInEarlierEpoch = true // The spacecraft can still lock it with the earlier epoch's time.
+	}
 	if stream.LastReleasedAt = t.now; stream.Out.SendLimit == 0 && !stream.IsOverridden {
 		stream.ReleasedAt, stream.ReleaseBoot, stream.ReleaseEpoch = t.now, command.BootID, command.GroundEpoch
 	} else if t.revision >= 2 && !t.isOnBoard && !stream.IsPeerKnown && command.BootID != stream.ReleaseBoot && stream.OtherReleaseBoot == 0 {

@@ -42,6 +42,9 @@ func (t *transaction) forgetTimes(isStepProven bool) {
 		lastBoot := queue.lastBoot
 		if lastBoot.ID != 0 {
 			queue.lastBoot.StartedBefore = t.now
+			if isStepProven && t.revision >= 5 {
+				queue.lastBoot.UnconfirmedStepAt = t.now
+			}
 		}
 		for _, stream := range queue.streams {
 			t.preserveStream(stream)
@@ -49,6 +52,17 @@ func (t *transaction) forgetTimes(isStepProven bool) {
 			stream.ReleasedAt, stream.LastReleasedAt = 0, 0
 			stream.IsOpenedInEarlierEpoch, stream.IsReleasedInEarlierEpoch = true, stream.IsReleasedInEarlierEpoch || isStepProven && stream.Out.SendLimit > 0
 		}
+	}
+}
+
+// IsStepConfirmedBy reports whether a receipt for the time that the ground sent at sentAt clears UnconfirmedStepAt.
+func (b KnownBoot) IsStepConfirmedBy(sentAt fleet.Time) bool {
+	return b.UnconfirmedStepAt != 0 && sentAt >= b.UnconfirmedStepAt
+}
+
+func (t *transaction) confirmTime(sentAt fleet.Time) {
+	if t.queue.lastBoot.IsStepConfirmedBy(sentAt) {
+		t.queue.lastBoot.UnconfirmedStepAt = 0
 	}
 }
 

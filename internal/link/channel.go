@@ -253,9 +253,9 @@ func (c *channel) buildProbe(now time.Duration, record *sentSegment) probe {
 	}
 	if now >= c.nextSyncAt {
 		if c.nextSyncAt = now + max(timeSyncInterval, c.computeProgressInterval()); c.readTime != nil {
-			clusterTime := c.readTime()
+			record.clusterTime = c.readTime()
 			next.timeOffset = c.config.Store.GetTimeOffset()
-			next.time, record.hasTime = max(clusterTime.Add(-next.timeOffset), 0), true
+			next.time, record.hasTime = max(record.clusterTime.Add(-next.timeOffset), 0), true
 		}
 	}
 	return next
@@ -306,13 +306,19 @@ func (c *channel) receiveReceipt(number uint64, receipt rangeSet) {
 	if c.session.MarkAcknowledged(receipt[0].end); c.tallies != nil {
 		c.tallies.applyReceipt(receipt)
 	}
-	latest, latestPath := c.flight.settleSegments(receipt, func(lost *sentSegment) {
+	latest, latestPath := c.flight.settleSegments(receipt, c.confirmTime, func(lost *sentSegment) {
 		c.config.Counters.LostSegments++
 		c.resendSegment(lost)
 		c.reportDatagrams(lost, false)
 	})
 	if c.isConfirmed = c.isConfirmed || latestPath == c.getFlightPath(); latest.sentAt > c.ages.receiptedAt {
 		c.ages.receiptedAt, c.ages.firstNumber = latest.sentAt, number
+	}
+}
+
+func (c *channel) confirmTime(received *sentSegment) {
+	if received.hasTime {
+		c.config.Store.ConfirmTime(received.clusterTime)
 	}
 }
 

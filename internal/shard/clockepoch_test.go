@@ -31,13 +31,20 @@ func TestLeaderConvertsLinkTimeFromTheStepOnward(t *testing.T) {
 	store.SaveBoot(custody.KnownBoot{ID: 1})
 	g.RunFor(time.Second)
 	linkTime := g.config.Clock.Now()
-	g.clockOffset, origin.Step = g.clockOffset+time.Hour, time.Hour
-	if actual := store.GetTimeOffset(); actual != time.Hour {
-		t.Errorf("before the epoch is committed, the offset is %s, expected 1h", actual)
+	g.clockOffset, origin.Step = g.clockOffset-time.Hour, -time.Hour
+	if actual := store.GetTimeOffset(); actual != -time.Hour {
+		t.Errorf("before the epoch is committed, the offset is %s, expected -1h", actual)
 	}
 	g.commitCommand(0, custody.Command{Expire: true})
+	if store.GetLastBoot().UnconfirmedStepAt == 0 {
+		t.Error("UnconfirmedStepAt is 0 before ConfirmTime")
+	}
+	store.ConfirmTime(g.config.Clock.Now())
+	if g.RunFor(time.Second); store.GetLastBoot().UnconfirmedStepAt != 0 {
+		t.Error("UnconfirmedStepAt is set after ConfirmTime")
+	}
 
-	contact := &fleet.Contact{ID: "contact", Station: "station", Start: linkTime.Add(time.Hour)}
+	contact := &fleet.Contact{ID: "contact", Station: "station", Start: linkTime.Add(-time.Hour)}
 	store.SaveTallies([]custody.Tally{{ContactTag: custody.ComputeContactTag(contact.ID), StationTag: custody.ComputeStationTag(contact.Station), ContactEnd: linkTime.Add(time.Minute)}})
 	if !store.tallies[0].MatchesContact(contact) {
 		t.Errorf("the tally %+v does not match its contact", store.tallies[0])
@@ -47,7 +54,7 @@ func TestLeaderConvertsLinkTimeFromTheStepOnward(t *testing.T) {
 	event := custody.Event{Kind: custody.EventDatagramExpired, IsDatagram: true, Sequence: 1, Count: 1, Customer: payload.Customer, PayloadAddress: g.request.PayloadAddress, Time: linkTime, RetryAt: linkTime.Add(time.Minute)}
 	store.SaveEvents([]custody.LocalEvent{{Event: event, Incarnation: 1}}, func() {})
 	g.RunFor(time.Second)
-	if events := g.replicas[1].machine.GetRecentHistory().Events; len(events) != 1 || events[0].RetryAt != event.RetryAt.Add(time.Hour) || events[0].Time < contact.Start {
-		t.Errorf("the events are %+v, expected one with times 1h after those of %+v", events, event)
+	if events := g.replicas[1].machine.GetRecentHistory().Events; len(events) != 1 || events[0].RetryAt != event.RetryAt.Add(-time.Hour) || events[0].Time < contact.Start {
+		t.Errorf("the events are %+v, expected one with times 1h before those of %+v", events, event)
 	}
 }

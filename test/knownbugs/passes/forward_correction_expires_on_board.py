@@ -1,7 +1,7 @@
 """B5, C25: a correction of clocks that are behind must not expire bytes that wait on board.
 
 The cluster starts with clocks 1 h behind. A command with a lifetime of 30 minutes reaches the spacecraft, and waits for a closed port.
-The clocks are corrected at a reboot of all gateways. Expected: the command is delivered when the port opens. --control has the same restart with correct clocks.
+The clocks are corrected, with --reboot at a reboot of all gateways. Expected: the command is delivered when the port opens. --control has the same restart with correct clocks.
 """
 from mixedcluster import *
 
@@ -11,7 +11,7 @@ def reproduce_bug(is_control):
         cluster.open_pass()
         saved_at, stream_id = time.monotonic(), send_stream(cluster, b"fire thruster", lifetime_s=1800, is_unattended=True)
         time.sleep(2)
-        cluster.correct_clocks(0, is_reboot=True)
+        cluster.correct_clocks(0, is_reboot="--reboot" in sys.argv)
         cluster.open_pass()
         time.sleep(4)
         server = RecordingServer(cluster, "sat-001", 9000)

@@ -2,7 +2,7 @@
 
 The clocks are 40 s ahead, and the spacecraft has no counter. A command waits on board under a connect lock of 15 s, and runs in the gap.
 The spacecraft restarts on a copy of its disk from before that. The gateways are down for 45 s, and reboot with correct clocks. The station restarts too.
-Expected: the payload gets the command once. --control has correct clocks throughout. With --running-station, the station's clock proves the step, and the bug does not show.
+Expected: the payload gets the command once. --control has correct clocks throughout. With --running-station, the station's clock proves the step, and the bug shows only with --lost-time-file.
 """
 from mixedcluster import *
 
@@ -18,6 +18,8 @@ def reproduce_bug(is_control):
         cluster.close_pass()
         for name in cluster.gateways:
             cluster.stop_node(name, signal.SIGTERM)
+            if "--lost-time-file" in sys.argv:
+                os.remove(f"{cluster.directory}/data/{name}/time")
         stopped_at = time.time()
         shutil.copytree(disk, disk + ".old")
         end_outage()
