@@ -18,7 +18,7 @@ Only a station's next receive-only contact stays in cluster time, so a probe car
 
 **Result.** With separate processes, commands with lifetimes of 40 s and 100 s waited on board for ports that opened in a gap after 48 s. One run each:
 
-| Steps of an hour | Before | Now |
+| Steps of an hour | Before | First version |
 |---|---|---|
 | Backward, with or without a reboot | Both ran | Only the second ran |
 | Forward | Both expired | Only the second ran |
@@ -26,10 +26,18 @@ Only a station's next receive-only contact stays in cluster time, so a probe car
 
 The first case, without a reboot, and the scripts of shifts-3, time-3 and recover-8 also pass with a spacecraft of 73b1aa6. A running station of 73b1aa6 carried no pass after a backward step, as before.
 
-**Cost.** Command revision 5, and additive fields in the snapshot, the probe and the backup. A spacecraft's clock keeps the cluster's old error. By reading:
+**Cost.** Command revision 5, and additive fields in the snapshot, the probe and the backup. A spacecraft's clock keeps the cluster's old error.
 
-- A reboot of all gateways that the stations do not confirm may have undone a backward correction. Link time then goes back by the unobserved time, in total by at most that correction, and connect locks are distrusted.
-- A forward step is always hidden, even if it undoes a backward one that was not, or follows a freeze of all gateways' machines. Link time then stays behind.
-- A restore from a backup that is older than a correction passes that step on to the spacecraft.
+## Second version: only backward steps
 
-In the first two cases, deadlines on board are late and not early, and time-3 and recover-8 apply.
+The first version predicted that a link time that stays behind makes deadlines late, and never early. That was wrong: it also repeated commands and expired new ones ([offsets-1](bugs/offsets-1.md), [offsets-2](bugs/offsets-2.md)).
+A positive offset also became a forward step whenever it was lost ([offsets-4](bugs/offsets-4.md)).
+
+| Option | Verdict |
+|---|---|
+| Let the stations tell a freeze from slow clocks | Not built. They step back to the gateways' time once those resume |
+| Take the offset from the spacecraft's clock | Not built. It needs a two-way pass, a new handshake field and an offset for each spacecraft |
+| Remove link time | Not built. It reopens [runbook-1](bugs/runbook-1.md), shifts-3, time-2, time-3 and recover-8 for the documented correction |
+| Hide a forward step only where it can undo a hidden backward one | Chosen. Any other forward step reaches the spacecraft, as in b2624549, so recover-3 is open again |
+
+All ten sequences of offsets-1 to offsets-4 and offsets-6 now pass with separate processes. The steps that remain ambiguous are [offsets-7](bugs/offsets-7.md).

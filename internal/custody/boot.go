@@ -20,7 +20,7 @@ type KnownBoot struct {
 	PreviousID uint64 `cbor:",omitempty"`
 	// UnlockCount is the highest DatagramUnlock.Count of the boot.
 	UnlockCount uint64 `cbor:",omitempty"`
-	// UnconfirmedStepAt, unless 0, is the time of a step since which the spacecraft has confirmed no time. Command.SaveBoot keeps it.
+	// UnconfirmedStepAt, unless 0, is when link time may have gone back, if the spacecraft has confirmed no time since. Command.SaveBoot keeps it.
 	UnconfirmedStepAt fleet.Time `cbor:",omitempty"`
 }
 

@@ -100,9 +100,10 @@ func (m *Machine) hasUnknownSteps() bool {
 }
 
 // correctDeadlines must precede observeTime, which replaces the history's ClockEpoch.
-func (t *transaction) correctDeadlines(command *Command) {
+// It reports whether a measurement proves that link time has not gone back.
+func (t *transaction) correctDeadlines(command *Command) (isLinkTimeMonotonic bool) {
 	if t.revision < 4 || t.isOnBoard || command.ClockEpoch == 0 {
-		return
+		return false
 	}
 	record, current := &t.history.Correction, command.ClockOrigin.ResolveEpoch(command.ClockEpoch)
 	step, hasUnknownSteps, previousOffset := t.measureStep(current, t.now), t.hasUnknownSteps(), record.Link.Offset
@@ -130,6 +131,7 @@ func (t *transaction) correctDeadlines(command *Command) {
 		newest.Correction.DeferredStep = unknownStepBound
 	}
 	record.Datagrams = t.shiftDatagramDeadlines(append(slices.Clone(record.Datagrams), newest), step)
+	return step.isMeasured && offsetShift <= min(step.size, t.now.Sub(t.history.LatestTime), 0)+maxClockSkew
 }
 
 // limitFirstStep bounds the step to a shard's first epoch by the age of stream, since a shard of 73b1aa6 has no LatestTime.

@@ -134,7 +134,6 @@ func TestConnectLockIsComparedInLinkTime(t *testing.T) {
 	} {
 		pair := newHeardPair(t)
 		pair.correctClock(test.step)
-		pair.ground.apply(0, Command{ConfirmTime: pair.now}, 0)
 		locked := lockedStream{pair, pair.saveUpload(100)}
 		pair.ground.release(locked.number, 100)
 		pair.exchangeReports(locked.number)

@@ -95,8 +95,8 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.latestStart = t.latestNow.Add(-command.Uptime)
 	}
 	previousOffset := m.GetLinkOffset()
-	t.correctDeadlines(command)
-	t.observeTime(command.ClockEpoch, m.GetLinkOffset()-previousOffset)
+	isLinkTimeMonotonic := t.correctDeadlines(command)
+	t.observeTime(command.ClockEpoch, m.GetLinkOffset()-previousOffset, isLinkTimeMonotonic)
 	t.queue.advancePasses(command)
 	t.publishRepeats()
 	t.recallStreams(command.Recalled)

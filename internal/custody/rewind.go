@@ -17,7 +17,7 @@ func (m *Machine) GetClockEpoch() fleet.Time { return m.history.ClockEpoch }
 
 // observeTime detects that cluster time may have stepped: clockEpoch is new, or the command is earlier than a previous one.
 // Gateways that start together can name one epoch by slightly different times. A positive offsetShift can have set link time back.
-func (t *transaction) observeTime(clockEpoch fleet.Time, offsetShift time.Duration) {
+func (t *transaction) observeTime(clockEpoch fleet.Time, offsetShift time.Duration, isLinkTimeMonotonic bool) {
 	h := &t.history
 	if t.revision < 3 || t.now == 0 {
 		return
@@ -31,18 +31,18 @@ func (t *transaction) observeTime(clockEpoch fleet.Time, offsetShift time.Durati
 	h.LatestTime, h.ClockEpoch = max(h.LatestTime, t.now), cmp.Or(clockEpoch, h.ClockEpoch)
 	if hasStepped || isNewEpoch {
 		h.LatestTime = t.now
-		t.forgetTimes(hasStepped || fleet.IsClockCorrection(clockEpoch) || offsetShift > maxClockSkew)
+		t.forgetTimes(hasStepped || fleet.IsClockCorrection(clockEpoch) || offsetShift > maxClockSkew, isLinkTimeMonotonic)
 	}
 }
 
 // forgetTimes removes each stored time that could prove that no earlier boot had a stream.
 // Connect locks count unless isStepProven, because they must outlast a power loss of all gateways.
-func (t *transaction) forgetTimes(isStepProven bool) {
+func (t *transaction) forgetTimes(isStepProven, isLinkTimeMonotonic bool) {
 	for _, queue := range t.queues {
 		lastBoot := queue.lastBoot
 		if lastBoot.ID != 0 {
 			queue.lastBoot.StartedBefore = t.now
-			if isStepProven && t.revision >= 5 {
+			if isStepProven && !isLinkTimeMonotonic && t.revision >= 5 {
 				queue.lastBoot.UnconfirmedStepAt = t.now
 			}
 		}

@@ -1,6 +1,6 @@
 # passes-1: after a correction of cluster time, a command runs twice
 
-Status: open for one case. A connect lock keeps its wrong time if every gateway rebooted, and neither the shard nor a running station then saw a step. The expected failure `passes-1` shows it: with clocks 40 s ahead and an outage of 45 s, a command ran twice. Deadlines kept theirs too, which is [time-2](time-2.md).
+Status: open where no step is seen. A connect lock keeps its wrong time if every gateway rebooted, and neither the shard nor a running station then saw a step. The expected failure `passes-1` shows it: with clocks 40 s ahead and an outage of 45 s, a command ran twice. Deadlines kept theirs too, which is [time-2](time-2.md).
 
 **Found by** a model tester of the link. A spacecraft on an empty or old disk got a command again that it had run before the step back.
 
@@ -18,6 +18,9 @@ Status: open for one case. A connect lock keeps its wrong time if every gateway 
 
 **Second fix.** After a reboot the gateways already probe the stations. One whose clock is over 1 s ahead of the new time now proves a step too (`TestStationThatIsAheadProvesACorrectionAtAReboot`).
 With `--running-station`, the script's command ran twice before, and now runs once and ends `failed`. A station with a wrong clock can so fail a locked stream in doubt, but cannot repeat one.
+
+Gateways without their `time` files probe no station, so with `--lost-time-file` the command still runs twice.
+It also does, as on b2624549, if all gateways were frozen for 30 s and their clocks remain behind during an uplink-only pass: no step is visible.
 
 **Other comparisons**, by reading:
 

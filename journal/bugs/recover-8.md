@@ -2,7 +2,7 @@
 
 **Found by** a model tester of recovery, with separate processes.
 
-Status: fixed, unless all gateways have rebooted.
+Status: fixed, except after a reboot of all gateways, a forward step or the upgrade, and in the cases of [offsets-7](offsets-7.md).
 
 **Symptom.** After a correction by an hour, an uplink-only pass with a backhaul delivered no queued command. The next two-way pass did.
 

@@ -17,4 +17,6 @@ Status: fixed.
 ## A second case
 
 A reply that was saved under a wrong backward step, on a stream from before that step, still expired at the correction, because its mark did not name its epoch.
-Marks are now in [link time](../link-time.md), which a measured forward step does not change. `TestMeasuredStepsKeepLifetimesOnBothSidesOfTheLink` shows it, and on the executables the reply is read.
+Marks are now in [link time](../link-time.md), which neither step changes. `TestOpenStreamKeepsTheLifetimesOfBytesSavedAfterABackwardStep` shows it, and on the executables the reply is read.
+
+By reading, bytes that [recover-3](recover-3.md) expires on board still take their stream's unread bytes on the ground with them.

@@ -1,6 +1,6 @@
 # time-3: after a correction of cluster time, a pass without a backhaul carries nothing
 
-Status: fixed, unless all gateways have rebooted.
+Status: fixed, except after a reboot of all gateways, a forward step or the upgrade, and in the cases of [offsets-7](offsets-7.md).
 
 **Found by** a model tester of the link, as a lead.
 

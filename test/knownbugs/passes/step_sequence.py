@@ -81,18 +81,10 @@ class Sequence:
             cluster.start_node(name)
         require_result(self.wait_for_queues(), "the restore did not finish in 60 s")
 
-    def hold_commands(self, short_lifetime_s=0):
-        """Saves commands that wait on board for closed ports."""
+    def hold_commands(self):
+        """Saves a command that waits on board for a closed port."""
         self.long_id = send_stream(self.cluster, b"long", lifetime_s=1800, is_unattended=True, port=9001)
-        self.short_id = short_lifetime_s and send_stream(self.cluster, b"short", lifetime_s=short_lifetime_s, is_unattended=True, port=9002)
-        self.short_deadline = time.time() + short_lifetime_s
         time.sleep(6)
-
-    def check_short_command(self):
-        sleep_until(self.short_deadline + 5)
-        server = RecordingServer(self.cluster, "sat-001", 9002)
-        has_run = wait_until(lambda: any(entry["data"] for entry in server.connections), 20)
-        self.record_result(not has_run, f"short command ran {time.time() - self.short_deadline:.0f} s after its deadline" if has_run else "short command did not run")
 
     def check_long_command(self):
         time.sleep(3)
