@@ -208,7 +208,23 @@ These verdicts are model-labelled. That model wrote none of the changes.
 
 ## Expected failures that link time narrowed
 
-The scripts of `recover-3`, `time-3` and `recover-8` passed after [link time](link-time.md). Each now has a reboot of all gateways, and shows the remaining case. For the same purpose, the script of `passes-1` restarts the station, and that of `recover-7` has an older command. Their checks are unchanged, and their controls pass. No second model has compared them yet.
+The scripts of `recover-3`, `time-3` and `recover-8` passed after [link time](link-time.md). Each now has a reboot of all gateways, and shows the remaining case. For the same purpose, the script of `passes-1` restarts the station, and that of `recover-7` has an older command. Their checks are unchanged, and their controls pass. A second model, which wrote none of the changes, found all five as strict, and ran their former triggers.
+
+| Former trigger | Now |
+|---|---|
+| `shifts-3`, whose script was deleted | `TestRepeatedMarkDoesNotUndoForwardStep`, `TestOpenStreamKeepsTheLifetimesOfBytesSavedAfterABackwardStep` |
+| `time-3`, `recover-8` | `TestLeaderConvertsLinkTimeFromTheStepOnward`, `TestSpacecraftGetsItsClockAndPermitsInLinkTime` |
+| `recover-7`, with a new command | It passes. [recover-7](bugs/recover-7.md) names the test |
+| `passes-1`, which deleted the `time` files | It still fails, and is an expected failure again (`--lost-time-file`) |
+| `recover-3` | It fails again since [offsets-1](bugs/offsets-1.md), and is an expected failure again |
+
+The fix of offsets-1 changed the tests that required a hidden forward step. Its author lists them, and nobody else has read them.
+
+| Test | Change |
+|---|---|
+| `TestMeasuredStepsKeepLifetimesOnBothSidesOfTheLink` | Weaker: the random steps go both ways, but never beyond the initial time |
+| `TestLinkOffsetFollowsSteps` | "forward after downtime" expects no offset. Four more cases |
+| `TestRestoreKeepsTheLinkOffset`, `TestCommandOfRevision4LeavesTheLinkOffset`, `TestLeaderConvertsLinkTimeFromTheStepOnward` | The same checks with a backward step |
 
 ## The fixes of resumed-4 and console-1
 
