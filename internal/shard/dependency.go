@@ -35,16 +35,8 @@ func (p oneWayProgress) estimateWait(current forecast, wait custody.DependencyWa
 	return current.estimateAfterReport(arrival, wait.FinalBytes)
 }
 
-// estimateDependent returns when pendingBytes arrive that directly follow the stream at dependency, or 0.
-func (p oneWayProgress) estimateDependent(current forecast, dependency custody.Position, pendingBytes uint64) fleet.Time {
-	position := dependency.BuildDependentPosition(pendingBytes)
-	position.Number = dependency.Number // The uplink-only passes have advanced both by the same volume.
-	arrival, _ := p.estimatePosition(current, position)
-	return arrival
-}
-
 // checkDependency reports whether byteCount bytes of spec that follow stream number miss deadline in a plan that reaches it.
-// If so, arrival is their planned arrival, or 0.
+// If so, arrival is their earliest arrival, or 0.
 func (e *estimator) checkDependency(spec *custody.Spec, number, byteCount uint64, deadline fleet.Time) (arrival fleet.Time, isLate bool) {
 	dependency := e.queue.GetStream(number)
 	if !isPendingUpload(dependency) || dependency.Spec.Customer != spec.Customer {
@@ -54,17 +46,21 @@ func (e *estimator) checkDependency(spec *custody.Spec, number, byteCount uint64
 	if contactPlan.GetSpacecraftHorizon(e.spacecraft.Name) < deadline {
 		return 0, false
 	}
-	position := e.buildPosition(dependency)
-	if _, isScheduled := e.positions[number]; !isScheduled && position.PendingBytes > 0 {
-		position = e.buildEarliestPosition(dependency) // getPosition is only an upper bound, which must not cause a refusal.
-	}
-	arrival = e.getProgress().estimateDependent(e.forecaster.buildForecast(contactPlan, nil), position, byteCount)
+	arrival = e.estimateEarliestArrival(contactPlan, dependency, byteCount)
 	return arrival, arrival == 0 || arrival > deadline
 }
 
-// buildEarliestPosition returns the position of stream in a queue that has only its nearest loop.SliceLength dependencies.
-func (e *estimator) buildEarliestPosition(stream *custody.Stream) custody.Position {
-	return e.followDependencies(stream, buildIsolatedPosition)
+// estimateEarliestArrival returns a lower bound for the arrival of byteCount bytes that follow dependency, or 0 if contactPlan has none.
+// A refusal is final, so the bound omits other traffic, which can expire or be cancelled, and released bytes, which may be on board without a report.
+func (e *estimator) estimateEarliestArrival(contactPlan *plan.Plan, dependency *custody.Stream, byteCount uint64) fleet.Time {
+	position := e.followDependencies(dependency, func(stream *custody.Stream) custody.Position {
+		own := buildIsolatedPosition(stream)
+		own.Bytes = min(own.Bytes, own.UnreleasedBytes)
+		return own
+	})
+	planned := forecast{plan: contactPlan, spacecraft: e.spacecraft.Name, now: e.host.config.Clock.Now()}
+	arrival, _ := oneWayProgress{}.estimateWait(planned, position.BuildDependentPosition(byteCount).Wait)
+	return arrival
 }
 
 // followDependencies returns getOwnPosition(stream). If that has no Wait, it derives one from up to loop.SliceLength dependencies.
@@ -92,15 +88,14 @@ func buildIsolatedPosition(stream *custody.Stream) custody.Position {
 }
 
 // countDependentVolume returns the planned volume between the earliest report of the stream's dependency and the deadline of a byte that is saved now.
-// It precedes each grant of credit, and so runs no scheduler.
 func (e *estimator) countDependentVolume(stream *custody.Stream) (byteCount uint64, isKnown bool) {
 	dependency := e.queue.GetStream(stream.Dependency)
 	if !isPendingUpload(dependency) {
 		return 0, false
 	}
-	current := e.forecaster.buildForecast(e.host.config.GetPlan(), nil)
-	start, _ := e.getProgress().estimateWait(current, e.buildEarliestPosition(dependency).BuildDependentPosition(0).Wait)
-	return current.plan.GetUplinkVolume(current.spacecraft, cmp.Or(start, plan.MaxTime), current.now.Add(stream.Spec.Lifetime))
+	contactPlan := e.host.config.GetPlan()
+	start := cmp.Or(e.estimateEarliestArrival(contactPlan, dependency, 0), plan.MaxTime)
+	return contactPlan.GetUplinkVolume(e.spacecraft.Name, start, e.host.config.Clock.Now().Add(stream.Spec.Lifetime))
 }
 
 func isPendingUpload(stream *custody.Stream) bool {
