@@ -1,6 +1,10 @@
 package link
 
-import "github.com/kovarra-orbital/passvpn/internal/custody"
+import (
+	"cmp"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+)
 
 // buildReport returns the report of c. That of a staged stream skips the predecessors that expire before the contact ends.
 // They are not in the spool even if they were released for an earlier contact, which custody's own fallback does not cover.
@@ -9,7 +13,7 @@ func (o *outbox) buildReport(c *cursor) *custody.Report {
 	if o.spoolEnd == 0 || o.isLive(c.view) {
 		return report
 	}
-	fallback := custody.OrderFallback{After: report.After}
+	fallback := cmp.Or(report.Fallback, custody.OrderFallback{After: report.After})
 	for range custody.MaxFallbackDistance {
 		if fallback.After == 0 {
 			break
@@ -23,9 +27,13 @@ func (o *outbox) buildReport(c *cursor) *custody.Report {
 		if deadline.Add(-skipped.DeadlineReduction) > o.spoolEnd {
 			break
 		}
+		// A released predecessor may be on board, and then a later deadline than custody's would only delay the stream.
+		if report.Fallback.Deadline != 0 && deadline > report.Fallback.Deadline {
+			break
+		}
 		fallback = custody.OrderFallback{Deadline: max(fallback.Deadline, deadline), After: skipped.Report.After}
 	}
-	if fallback.Deadline == 0 || fallback.Deadline < report.Fallback.Deadline {
+	if fallback.Deadline == 0 || fallback == report.Fallback {
 		return report
 	}
 	report = new(*report)

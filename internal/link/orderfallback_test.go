@@ -28,3 +28,23 @@ func TestStagedOpeningSkipsReleasedPredecessorsThatExpireBeforeLOS(t *testing.T)
 		t.Errorf("the segment has the reports %+v and error %v, expected one with %+v", decoded.reports, err, expected)
 	}
 }
+
+func TestStagedOpeningNeverPostponesTheFallbackOfCustody(t *testing.T) {
+	const released, unstaged, staged, contactEnd = 2, 4, 6, fleet.Time(time.Hour)
+	deadline := contactEnd.Add(-time.Minute)
+	for margin, expectedAfter := range map[time.Duration]uint64{-time.Second: 0, time.Second: released} {
+		store := linktest.NewStore(t, nil)
+		for number, connectDeadline := range map[uint64]fleet.Time{released: deadline.Add(margin), unstaged: deadline, staged: contactEnd.Add(time.Minute)} {
+			store.OpenStream(number, 1, fleet.PriorityNormal, 1)
+			stream := store.Streams[number]
+			stream.IsReleased, stream.Report.After, stream.Report.Spec.ConnectDeadline = true, number-2, connectDeadline
+		}
+		store.Streams[staged].Report.Fallback = custody.OrderFallback{Deadline: deadline, After: released}
+		sender := newOutbox(store, contactEnd, func(*custody.LinkStream) bool { return false })
+		sender.updateStream(staged, readStream(store, staged))
+		expected := custody.OrderFallback{Deadline: deadline, After: expectedAfter}
+		if actual := sender.buildReport(sender.cursors[staged]).Fallback; actual != expected {
+			t.Errorf("with margin %s, the fallback is %+v, expected %+v", margin, actual, expected)
+		}
+	}
+}
