@@ -64,12 +64,27 @@ func (t *transaction) moveLateStream(stream *Stream, before, after orderKey) ord
 		return after
 	}
 	hasReleasedSuccessor := findNeighbor(t.queue.index.connectOrder.AscendGreaterOrEqual, orderKey{after.class, true, after.position, 0}) != 0
-	if !hasReleasedSuccessor && (t.revision < 5 || !t.queue.index.hasOlderSuccessor(after)) {
+	if !hasReleasedSuccessor && (t.revision < 5 || !t.queue.index.mustFollowMovedStream(before, after)) {
 		return after
 	}
 	t.queue.lastSequence++
 	stream.OrderPosition = t.queue.lastSequence<<1 + t.computeNumberOffset(stream.RegistryVersion)
 	return t.buildOrderKey(stream)
+}
+
+// mustFollowMovedStream reports whether a stream whose key changes from before to after belongs behind an older stream that has moved.
+// One that only changes its priority was already saved, and so must stay before the newer streams of its new class.
+func (i *streamIndex) mustFollowMovedStream(before, after orderKey) bool {
+	return i.hasOlderSuccessor(after) && (before.number == 0 || !i.hasNewerSuccessor(after))
+}
+
+// hasNewerSuccessor reports whether an unreleased stream of the class of key has a higher number and a higher position.
+func (i *streamIndex) hasNewerSuccessor(key orderKey) (isFound bool) {
+	i.connectOrder.AscendRange(key, orderKey{class: key.class, position: math.MaxUint64}, func(later orderKey) bool {
+		isFound = later.number > key.number
+		return !isFound
+	})
+	return isFound
 }
 
 // hasOlderSuccessor reports whether an unreleased stream of the class of key has a lower number and a higher position.

@@ -117,3 +117,21 @@ func TestDependentsOfOneStreamKeepTheirOrder(t *testing.T) {
 		pair.requireOrder(expected...)
 	}
 }
+
+func TestPriorityChangeFollowsAMovedStreamOnlyIfNoNewerOneIsQueued(t *testing.T) {
+	for _, hasNewerStream := range []bool{false, true} {
+		pair := newTestPair(t)
+		spec := pair.ground.getStream(pair.saveUpload(1)).Spec
+		late := pair.ground.apply(0, Command{Open: &Open{Spec: spec, Engineer: 1, IsTentative: true}}, 0).Stream.ID.Number
+		released, changed := pair.saveUpload(1), pair.saveUpload(1)
+		pair.ground.apply(changed, Command{SetPriority: new(fleet.PriorityBulk)}, 0)
+		expected := []uint64{released, late, changed}
+		if hasNewerStream {
+			expected = []uint64{released, changed, pair.saveUpload(1), late}
+		}
+		pair.ground.release(released, 1)
+		pair.ground.apply(late, Command{Append: &Append{}}, 1)
+		pair.ground.apply(changed, Command{SetPriority: new(spec.Priority)}, 0)
+		pair.requireOrder(expected...)
+	}
+}
