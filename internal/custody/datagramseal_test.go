@@ -43,8 +43,19 @@ func (b *testBoot) saveDatagram(deadline fleet.Time) {
 	b.applyCommand(Command{SaveDatagram: &SaveDatagram{Incarnation: b.own.ID, Counter: b.lastIndex, Class: sealTestClass, Datagram: Datagram{Deadline: deadline}}}, 100)
 }
 
-func (b *testBoot) sealDatagrams() {
-	b.applyCommand(Command{SealDatagrams: b.BuildDatagramSeal(b.GetQueue(1), b.own)}, 0)
+func (b *testBoot) sealDatagrams(isOpen bool) {
+	seal := b.BuildDatagramSeal(b.GetQueue(1), b.own)
+	if isOpen {
+		seal.MaxCheckedIndex = b.lastIndex
+		seal = b.GetQueue(1).BuildOpenDatagramSeal(*seal)
+	}
+	b.applyCommand(Command{SealDatagrams: seal}, 0)
+}
+
+// runWithEachSeal runs test with the open seal of an orderly stop, and with the closed one that earlier releases logged.
+func runWithEachSeal(t *testing.T, test func(t *testing.T, isOpen bool)) {
+	t.Run("open", func(t *testing.T) { test(t, true) })
+	t.Run("closed", func(t *testing.T) { test(t, false) })
 }
 
 // startSession returns the number of datagrams that the boot may then send.
@@ -73,72 +84,80 @@ func startFirstBoot(t *testing.T) (first *testBoot, ground *Machine) {
 }
 
 func TestP4OnlyOneBootSendsSealedDatagrams(t *testing.T) {
-	first, ground := startFirstBoot(t)
-	first.sealDatagrams()
-	unheard := startBoot(t, 11, first)
-	unheard.saveDatagram(sealTestTime)
-	unheard.sealDatagrams()
-	if count := startBoot(t, 12, unheard).startSession(ground, 1); count != 2 {
-		t.Errorf("the next boot has %d datagrams, expected 2", count)
-	}
-	for index, disk := range []*testBoot{unheard, first} {
-		boot := startBoot(t, uint64(13+index), disk)
-		if boot.saveDatagram(sealTestTime); !boot.HasSealedDatagrams(boot.GetQueue(1)) {
-			t.Errorf("old disk %d may send before the ground's answer", index)
+	runWithEachSeal(t, func(t *testing.T, isOpen bool) {
+		first, ground := startFirstBoot(t)
+		first.sealDatagrams(isOpen)
+		unheard := startBoot(t, 11, first)
+		unheard.saveDatagram(sealTestTime)
+		unheard.sealDatagrams(isOpen)
+		if count := startBoot(t, 12, unheard).startSession(ground, 1); count != 2 {
+			t.Errorf("the next boot has %d datagrams, expected 2", count)
 		}
-		if count := boot.startSession(ground, 1); count != 1 || !boot.hasOnlyUnknownOutcomes() {
-			t.Errorf("old disk %d has %d datagrams and the events %+v, expected its own and unknown outcomes", index, count, boot.outbox.Events)
+		for index, disk := range []*testBoot{unheard, first} {
+			boot := startBoot(t, uint64(13+index), disk)
+			if boot.saveDatagram(sealTestTime); !boot.HasSealedDatagrams(boot.GetQueue(1)) {
+				t.Errorf("old disk %d may send before the ground's answer", index)
+			}
+			if count := boot.startSession(ground, 1); count != 1 || !boot.hasOnlyUnknownOutcomes() {
+				t.Errorf("old disk %d has %d datagrams and the events %+v, expected its own and unknown outcomes", index, count, boot.outbox.Events)
+			}
 		}
-	}
+	})
 }
 
 func TestP4DatagramsWithoutAValidSealAreDiscarded(t *testing.T) {
-	for name, change := range map[string]func(first *testBoot) (disk *testBoot, groundEpoch uint64){
-		"crash": func(first *testBoot) (*testBoot, uint64) { return first, 1 },
-		"later crash": func(first *testBoot) (*testBoot, uint64) {
-			first.sealDatagrams()
-			return startBoot(t, 11, first), 1
-		},
-		"restored ground": func(first *testBoot) (*testBoot, uint64) {
-			first.sealDatagrams()
-			return first, 2
-		},
-		"lost removal": func(first *testBoot) (*testBoot, uint64) {
-			seal := first.BuildDatagramSeal(first.GetQueue(1), first.own)
-			first.saveDatagram(sealTestTime)
-			first.applyCommand(Command{SealDatagrams: seal}, 0)
-			return first, 1
-		},
-	} {
-		first, ground := startFirstBoot(t)
-		disk, groundEpoch := change(first)
-		if boot := startBoot(t, 12, disk); boot.startSession(ground, groundEpoch) != 0 || !boot.hasOnlyUnknownOutcomes() {
-			t.Errorf("%s: the datagrams are kept, or the events are %+v", name, boot.outbox.Events)
+	runWithEachSeal(t, func(t *testing.T, isOpen bool) {
+		for name, change := range map[string]func(first *testBoot) (disk *testBoot, groundEpoch uint64){
+			"crash": func(first *testBoot) (*testBoot, uint64) { return first, 1 },
+			"later crash": func(first *testBoot) (*testBoot, uint64) {
+				first.sealDatagrams(isOpen)
+				return startBoot(t, 11, first), 1
+			},
+			"restored ground": func(first *testBoot) (*testBoot, uint64) {
+				first.sealDatagrams(isOpen)
+				return first, 2
+			},
+			"lost removal": func(first *testBoot) (*testBoot, uint64) {
+				seal := first.BuildDatagramSeal(first.GetQueue(1), first.own)
+				first.saveDatagram(sealTestTime)
+				first.applyCommand(Command{SealDatagrams: seal}, 0)
+				return first, 1
+			},
+		} {
+			first, ground := startFirstBoot(t)
+			disk, groundEpoch := change(first)
+			if boot := startBoot(t, 12, disk); boot.startSession(ground, groundEpoch) != 0 || !boot.hasOnlyUnknownOutcomes() {
+				t.Errorf("%s: the datagrams are kept, or the events are %+v", name, boot.outbox.Events)
+			}
 		}
-	}
+	})
 }
 
 func TestP4SealedDatagramIsNotReportedExpired(t *testing.T) {
-	first, _ := startFirstBoot(t)
-	first.sealDatagrams()
-	boot := startBoot(t, 11, first)
-	if result := boot.applyCommand(Command{Now: sealTestTime, Expire: true}, 0); len(result.ExpiredDatagrams) > 0 || !boot.hasOnlyUnknownOutcomes() {
-		t.Errorf("there are %d ICMP errors and the events %+v, expected an unknown outcome", len(result.ExpiredDatagrams), boot.outbox.Events)
-	}
+	runWithEachSeal(t, func(t *testing.T, isOpen bool) {
+		first, _ := startFirstBoot(t)
+		first.sealDatagrams(isOpen)
+		boot := startBoot(t, 11, first)
+		if result := boot.applyCommand(Command{Now: sealTestTime, Expire: true}, 0); len(result.ExpiredDatagrams) > 0 || !boot.hasOnlyUnknownOutcomes() {
+			t.Errorf("there are %d ICMP errors and the events %+v, expected an unknown outcome", len(result.ExpiredDatagrams), boot.outbox.Events)
+		}
+	})
 }
 
 func TestDatagramLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
-	first, _ := startFirstBoot(t)
-	if first.saveDatagram(fleet.Time(time.Hour)); !first.GetQueue(1).HasRelativeDeadline() {
-		t.Error("HasRelativeDeadline is false")
-	}
-	first.applyCommand(Command{SaveUptime: new(uint64(10)), Uptime: 20 * time.Minute}, 0)
-	first.sealDatagrams()
-	boot := startBoot(t, 11, first)
-	boot.applyCommand(Command{SaveUptime: new(uint64(11))}, 0)
-	if datagrams := boot.GetQueue(1).ListDatagrams(sealTestClass); len(datagrams) != 2 || datagrams[0].Deadline != sealTestTime || datagrams[1].Deadline != fleet.Time(40*time.Minute) {
-		t.Errorf("the datagrams are %+v, expected the first unchanged, and 40 minutes for the second", datagrams)
-	}
+	runWithEachSeal(t, func(t *testing.T, isOpen bool) {
+		first, _ := startFirstBoot(t)
+		if first.saveDatagram(fleet.Time(time.Hour)); !first.GetQueue(1).HasRelativeDeadline() {
+			t.Error("HasRelativeDeadline is false")
+		}
+		first.applyCommand(Command{SaveUptime: new(uint64(10)), Uptime: 20 * time.Minute}, 0)
+		first.sealDatagrams(isOpen)
+		boot := startBoot(t, 11, first)
+		boot.applyCommand(Command{SaveUptime: new(uint64(11))}, 0)
+		if datagrams := boot.GetQueue(1).ListDatagrams(sealTestClass); len(datagrams) != 2 || datagrams[0].Deadline != sealTestTime || datagrams[1].Deadline != fleet.Time(40*time.Minute) {
+			t.Errorf("the datagrams are %+v, expected the first unchanged, and 40 minutes for the second", datagrams)
+		}
+	})
 }
 
 func TestP4OpenSealCoversLaterDatagramsUntilTheNextUnlock(t *testing.T) {
@@ -197,12 +216,14 @@ func TestP4OpenSealExpiresTheDatagramsThatItDoesNotCheck(t *testing.T) {
 }
 
 func TestP4InheritedDatagramsStayInDoubtUnderAnOpenSeal(t *testing.T) {
-	first, _ := startFirstBoot(t)
-	first.sealDatagrams()
-	boot := startBoot(t, 11, first)
-	queue := boot.GetQueue(1)
-	boot.applyCommand(Command{SealDatagrams: queue.BuildOpenDatagramSeal(*boot.BuildDatagramSeal(queue, boot.own))}, 0)
-	if boot.applyCommand(Command{Now: sealTestTime, Expire: true}, 0); !boot.hasOnlyUnknownOutcomes() {
-		t.Errorf("the events are %+v, expected an unknown outcome", boot.outbox.Events)
-	}
+	runWithEachSeal(t, func(t *testing.T, isOpen bool) {
+		first, _ := startFirstBoot(t)
+		first.sealDatagrams(isOpen)
+		boot := startBoot(t, 11, first)
+		queue := boot.GetQueue(1)
+		boot.applyCommand(Command{SealDatagrams: queue.BuildOpenDatagramSeal(*boot.BuildDatagramSeal(queue, boot.own))}, 0)
+		if boot.applyCommand(Command{Now: sealTestTime, Expire: true}, 0); !boot.hasOnlyUnknownOutcomes() {
+			t.Errorf("the events are %+v, expected an unknown outcome", boot.outbox.Events)
+		}
+	})
 }

@@ -40,3 +40,14 @@ func TestInboundLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 		}
 	}
 }
+
+func TestSavedUptimeAdvancesTheLastKnownTimeOnlyWithoutAClock(t *testing.T) {
+	for now, expected := range map[fleet.Time]fleet.Time{0: sealTestTime.Add(time.Hour), sealTestTime + 1: sealTestTime + 1} {
+		boot := startBoot(t, 1, nil)
+		boot.applyCommand(Command{Now: sealTestTime, Expire: true}, 0)
+		boot.applyCommand(Command{Now: now, SaveUptime: new(uint64(2)), Uptime: time.Hour}, 0)
+		if actual := boot.history.LatestTime; actual != expected {
+			t.Errorf("Now = %d: LatestTime is %d, expected %d", now, actual, expected)
+		}
+	}
+}

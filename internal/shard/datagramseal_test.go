@@ -84,3 +84,38 @@ func TestDatagramThatASealExpiresHasAnEvent(t *testing.T) {
 		t.Errorf("the seal expired %d datagrams, and hasEvent is %t, expected 1 and true", expiredCount, hasEvent)
 	}
 }
+
+func TestP4BootThatStopsWhileResumingDoesNotSealWithItsOwnID(t *testing.T) {
+	const stoppedBootID = 50
+	for previousID, expectedCount := range map[uint64]int{2: 1, stoppedBootID: 0} {
+		l := startLockedBoot(t)
+		l.config.BootID, l.groundUnlocks, l.group.isDeposed = stoppedBootID, groundUnlocks{}, true
+		l.restartLeadership()
+		l.RunFor(time.Second)
+		store := l.findQueueLeader(1).store
+		if store.StartSession(custody.PeerBoot{GroundEpoch: 1}); !store.isResuming {
+			t.Fatal("isResuming is false before the first commit")
+		}
+		l.PrepareShutdown(1, func() {})
+		l.resumeCommits()
+		l.isDraining.Store(false)
+		if count := countClassesAfterCrash(l, previousID, 1); count != expectedCount {
+			t.Errorf("previousID = %d: the next boot has %d classes, expected %d", previousID, count, expectedCount)
+		}
+	}
+}
+
+func TestP4OpenSealChecksTheRemovalOfAnInheritedDatagram(t *testing.T) {
+	l := startLockedBoot(t)
+	l.config.BootID, l.groundUnlocks, l.replicas[1].lastDatagramIndex = 100, groundUnlocks{}, 0
+	l.restartLeadership()
+	l.RunFor(time.Second)
+	store := l.findQueueLeader(1).store
+	store.StartSession(custody.PeerBoot{GroundEpoch: 1})
+	store.SavePreviousBoot(7) // The datagram is discarded after the seal is built, and before it is applied.
+	var failure custody.Failure
+	store.proposeOpenSeal(custody.DatagramSeal{BootID: 100, GroundEpoch: 1}, func(result *custody.Result) { failure = result.Failure })
+	if l.RunFor(time.Second); failure != custody.FailureConflict {
+		t.Errorf("the seal's failure is %v, expected FailureConflict", failure)
+	}
+}

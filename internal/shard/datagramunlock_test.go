@@ -142,13 +142,15 @@ func startSlowExpiry(l *localLeader) (resumeCommits func()) {
 	l.config.Clock = fleet.ClockFunc(func() fleet.Time { return 1 << 61 })
 	l.findQueueLeader(1).proposeCommand(0, custody.Command{SaveDatagram: save}, make([]byte, 100), func(*custody.Result) { l.group.isDeposed = true })
 	l.RunFor(2 * minExpiryInterval)
-	return func() {
-		l.group.isDeposed = false
-		for _, commit := range l.group.postponed {
-			commit()
-		}
-		l.RunFor(time.Second)
+	return l.resumeCommits
+}
+
+func (l *localLeader) resumeCommits() {
+	l.group.isDeposed = false
+	for _, commit := range l.group.postponed {
+		commit()
 	}
+	l.RunFor(time.Second)
 }
 
 func TestOpenSealIsCommittedDespiteAConcurrentExpiry(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/replication"
 )
 
 const postponedSavedAt = fleet.Time(1 << 60)
@@ -87,6 +88,19 @@ func TestTrickleCountsTheUptimeOfEarlierProcesses(t *testing.T) {
 			if elapsed += time.Second; w.status.MayTrickle && elapsed > remainingLifetime+maxLateness || !w.status.MayTrickle && elapsed < remainingLifetime-time.Second {
 				t.Fatalf("isOrderly = %t: MayTrickle is %t after %s of %s", isOrderly, w.status.MayTrickle, elapsed, remainingLifetime)
 			}
+		}
+	}
+}
+
+func TestOrderlyStopWithACounterCommitsTheUptime(t *testing.T) {
+	for _, now := range []fleet.Time{0, postponedSavedAt} {
+		l := startLocalLeader(1, nil, func(config *Config) { config.Clock = fleet.ClockFunc(func() fleet.Time { return now }) })
+		l.flusher.Counter = &replication.Counter{}
+		queue, isSavedAtStop := l.findQueueLeader(1).queue, false
+		wasSaved := queue.HasSavedUptime()
+		l.PrepareShutdown(1, func() { isSavedAtStop = queue.HasSavedUptime() })
+		if l.RunFor(time.Millisecond); wasSaved || !isSavedAtStop {
+			t.Errorf("now = %d: HasSavedUptime is %t before the stop and %t at its end, expected false and true", now, wasSaved, isSavedAtStop)
 		}
 	}
 }
