@@ -252,3 +252,24 @@ Its author lists this change. A model tester, as second reader, approved the tes
 |---|---|
 | `TestStatusHasTheDeadlineOfTheLastReadableByte` | It required the bug. `TestStatusHasTheDeadlineOfTheOldestUndeliveredByte` requires the exact deadline after each delivery, of stored and of passed-through bytes |
 | `TestLinuxDeletedTUNIsOpenedAgain` | Its wait for the route moved to `waitForRoute`, which has the same timeout and fails at it |
+
+## Second reading of cbc1bdcc, c8048514 and 3d9f21a3
+
+These verdicts are a model tester's, which wrote none of the changes.
+
+| Test edits | Verdict |
+|---|---|
+| The datagram seal (cbc1bdcc) | As strict |
+| The saved uptime (c8048514) | As strict |
+| The audit's late trickle (3d9f21a3) | Stricter |
+
+It also found that the package tests passed without four parts of those fixes. Each now has a test, which was seen to fail without it.
+
+| Part | Test |
+|---|---|
+| `isResuming` in `sealDatagrams` | `TestP4BootThatStopsWhileResumingDoesNotSealWithItsOwnID` |
+| The call of `FindLastDatagramIndex` | `TestP4OpenSealChecksTheRemovalOfAnInheritedDatagram` |
+| The uptime save at a stop with a counter | `TestOrderlyStopWithACounterCommitsTheUptime` |
+| `t.now == 0` in `saveUptime` | `TestSavedUptimeAdvancesTheLastKnownTimeOnlyWithoutAClock` |
+
+`testBoot.sealDatagrams` built only a closed seal. Its five tests now run with the open one too, with the same assertions. No second model has read that change.

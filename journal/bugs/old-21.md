@@ -1,6 +1,6 @@
 # old-21: a restarted spacecraft discards its waiting datagrams
 
-Status: open. A spacecraft that crashes within 10 s of sending a datagram, or without a counter before the first two-way pass of its process, still discards the waiting ones, with an `outcome_unknown` event.
+Status: open. A spacecraft that crashes within 10 s of sending a datagram, or without a counter before the first two-way pass of its process, still discards the waiting ones, with an `outcome_unknown` event. So does one whose stop times out ([stops-1](stops-1.md)).
 
 Found by the simulator.
 
