@@ -3,6 +3,7 @@
 strace delays each fsync by 8 s, while the spacecraft has no clock and so saves its uptime. --control does not slow the disk. Requires strace.
 """
 from netcluster import *
+from slowdisk import delay_fsync
 
 
 def reproduce_bug(is_control):
@@ -18,11 +19,8 @@ def reproduce_bug(is_control):
             sender.sendto(b"telemetry %d" % index, (cluster.get_device_address("a1"), 9000))
         time.sleep(1)
         if not is_control:
-            tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_exit=8000000",
-                                       "-p", str(cluster.processes["sat-001"].pid)])
-            cluster.clients.append(tracer)
-        time.sleep(2.5)
-        require_result(is_control or tracer.poll() is None, "strace exited")
+            delay_fsync(cluster, "sat-001", 8)
+        time.sleep(1.5)
         restart_node(cluster, "sat-001", signal.SIGTERM)
         start_pass(cluster)
         time.sleep(6)
