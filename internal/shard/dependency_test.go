@@ -72,3 +72,22 @@ func TestEstimateAndAdmissionFollowTheDependency(t *testing.T) {
 		})
 	}
 }
+
+func TestDependentGetsARetryTimeIfItsDependencyOutlastsThePlan(t *testing.T) {
+	f := startFixture(t, shardtest.NewRecords())
+	start := f.Now().Add(time.Minute)
+	f.Plan.Store(require(plan.New(1, start.Add(time.Hour), []fleet.Contact{{
+		ID: "c-1", Station: "gs-1", Spacecraft: "sat-001", Start: start, End: start.Add(10 * time.Second),
+		Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 1e5, DownlinkBPS: 1e6}},
+	}})))
+	request := demoRequest
+	request.Lifetime = 4 * time.Hour
+	dependency := require(f.Ground.OpenStream(f.ctx, request))
+	f.writeAll(dependency, make([]byte, 300_000))
+
+	request.After, request.Lifetime = dependency.GetInfo().ID.Number, 10*time.Minute
+	_, err := f.Ground.OpenStream(f.ctx, request)
+	if refusal, isRefused := errors.AsType[*shard.RefusalError](err); !isRefused || refusal.Reason != shard.ReasonContactVolume || refusal.RetryAt == 0 {
+		t.Errorf("the open got %v, expected contact_volume with a retry time", err)
+	}
+}

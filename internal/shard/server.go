@@ -129,6 +129,9 @@ func (r *replica) admitStream(call *rpc.Incoming[openCall, streamReply], recalle
 	isRepeat := q.queue.GetStreamByKey(open.Engineer, open.Key) != nil ||
 		slices.ContainsFunc(recalled, func(stream custody.Stream) bool { return stream.Engineer == open.Engineer && stream.Key == open.Key })
 	refusal := q.estimates.findDependencyRefusal(open)
+	if reason == "" && refusal != nil && refusal.RetryAt == 0 { // A longer plan may have an arrival, so only the length can rule out a retry.
+		reason = refusal.Reason
+	}
 	if reason != "" {
 		refusal = q.admission.buildOpenRefusal(open, reason)
 	}

@@ -12,3 +12,5 @@ or while the traffic ahead of the dependency was blocked, cancelled or about to 
 **Test.** `TestDependentIsRefusedOnlyForUnreleasedBytesOfItsDependency` fails without the fix. On real processes the command is delivered in all seven variants, and the piped upload after a bulk dependency arrives whole.
 
 **Cost.** Part of witness-4 is open again.
+
+A refusal also lacked a retry time, and so said that no retry could succeed, if the dependency outlasted the plan. It now has the ordinary one (`TestDependentGetsARetryTimeIfItsDependencyOutlastsThePlan`).
