@@ -1,13 +1,13 @@
-# chains-3: a priority change put a queued stream behind newer ones
+# chains-3: a staged command waited for the deadline of a delivered stream
 
-Status: fixed. A regression of the fix of [witness-6](witness-6.md).
+Status: fixed. A regression of the fix of [witness-5](witness-5.md).
 
-Found by a model tester of dependencies. After an older connection's last ACK was late, a stream whose priority was raised reached the payload after one that was saved later.
+Found by a model tester of dependencies. In a pass without a backhaul, a command behind an expired one also waited for the deadline of an earlier stream that an uplink-only pass had delivered.
 
-**Cause.** A stream that entered a class moved to its end whenever an older stream had moved past it, also if it only changed its priority.
+**Cause.** A report has one fallback. The link extended custody's past the delivered stream, which raised its deadline.
 
-**Fix.** A priority change moves a stream for that reason only if no newer stream is queued behind it. This changes command revision 5, which no published version has written.
+**Fix.** The link extends a fallback of custody only past predecessors that do not raise its deadline.
 
-**Test.** `TestPriorityChangeFollowsAMovedStreamOnlyIfNoNewerOneIsQueued` fails without the fix. On real processes the streams arrive in saved order.
+**Test.** `TestStagedOpeningNeverPostponesTheFallbackOfCustody` fails without the fix. On real processes the command arrives 1 s after its predecessor expires.
 
-**Cost.** With a newer stream queued, the changed stream precedes the older, moved one, as in revision 4.
+**Cost.** If the earlier stream was lost instead, the command waits for the next pass, as it did before the fix of witness-5. The ground cannot distinguish the two cases.
