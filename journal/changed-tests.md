@@ -251,7 +251,6 @@ Its author lists this change. A model tester, as second reader, approved the tes
 | Test | Change |
 |---|---|
 | `TestStatusHasTheDeadlineOfTheLastReadableByte` | It required the bug. `TestStatusHasTheDeadlineOfTheOldestUndeliveredByte` requires the exact deadline after each delivery, of stored and of passed-through bytes |
-| `TestLinuxDeletedTUNIsOpenedAgain` | Its wait for the route moved to `waitForRoute`, which has the same timeout and fails at it |
 
 ## Second reading of cbc1bdcc, c8048514 and 3d9f21a3
 

@@ -40,42 +40,27 @@ type TUN struct {
 // keeps its addresses and routes when the process ends. One that is deleted is opened again.
 func OpenTUN(name string) (*TUN, error) {
 	_, lookupErr := net.InterfaceByName(name)
-	t := &TUN{port: newPort(), name: name, isExternal: lookupErr == nil}
-	var err error
-	if t.device, err = t.createDevice(); err != nil {
+	device, err := createTUNDevice(name)
+	if err != nil {
 		return nil, err
 	}
+	t := &TUN{port: newPort(), name: name, isExternal: lookupErr == nil, device: device}
 	t.workers.Go(t.readPackets)
 	t.workers.Go(t.writePackets)
 	return t, nil
 }
 
-func (t *TUN) createDevice() (tun.Device, error) {
-	device, err := tun.CreateTUN(t.name, MTU)
+func createTUNDevice(name string) (tun.Device, error) {
+	device, err := tun.CreateTUN(name, MTU)
 	if err != nil {
-		return nil, fmt.Errorf("open TUN interface %q: %w", t.name, err)
+		return nil, fmt.Errorf("open TUN interface %q: %w", name, err)
 	}
 	go func() {
 		for event := range device.Events() {
-			slog.Debug("TUN interface changed", "name", t.name, "event", event)
-			if event&tun.EventUp != 0 {
-				t.restoreRoutes(device)
-			}
+			slog.Debug("TUN interface changed", "name", name, "event", event)
 		}
 	}()
 	return device, nil
-}
-
-// restoreRoutes adds the routes of Configure again, because the kernel deletes them when the interface goes down.
-func (t *TUN) restoreRoutes(device tun.Device) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(t.routes) == 0 || t.isClosed() {
-		return
-	}
-	if err := addMissingTUNRoutes(device, t.routes); err != nil {
-		slog.Warn("cannot restore the routes of the TUN interface", "name", t.name, "error", err)
-	}
 }
 
 // Configure gives the interface an address, brings it up, and routes the given networks through it. It works only on Linux.
@@ -121,7 +106,7 @@ func (t *TUN) replaceDevice() error {
 	if _, err := net.InterfaceByName(t.name); err != nil && t.isExternal {
 		return err
 	}
-	device, err := t.createDevice()
+	device, err := createTUNDevice(t.name)
 	if err != nil {
 		return err
 	}

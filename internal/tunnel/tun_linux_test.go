@@ -2,7 +2,6 @@ package tunnel
 
 import (
 	"bytes"
-	"errors"
 	"net"
 	"net/netip"
 	"os"
@@ -43,40 +42,12 @@ func TestLinuxDeletedTUNIsOpenedAgain(t *testing.T) {
 	if err := netlink.LinkDel(requireValue(netlink.LinkByName("payload0"))); err != nil {
 		t.Fatal(err)
 	}
-	waitForRoute(t, echoService.Addr())
-	checkEcho(t, requireValue(net.DialTimeout("tcp", echoService.String(), testTimeout)), 1000)
-}
-
-func TestLinuxTUNRestoresMissingRoutesAfterLinkDown(t *testing.T) {
-	if os.Getenv(namespaceVariable) == "" {
-		runInNetworkNamespace(t)
-		return
-	}
-	device, otherAddress := requireValue(OpenTUN("payload0")), netip.MustParseAddr("192.0.2.1")
-	startEchoHost(t, device)
-	if err := device.Configure(clientAddress, []netip.Prefix{netip.PrefixFrom(otherAddress, 32), netip.PrefixFrom(echoService.Addr(), 24)}); err != nil {
-		t.Fatal(err)
-	}
-	link, otherLink := requireValue(netlink.LinkByName("payload0")), requireValue(netlink.LinkByName("lo"))
-	otherRoute := &netlink.Route{LinkIndex: otherLink.Attrs().Index, Dst: netlink.NewIPNet(otherAddress.AsSlice())}
-	if err := errors.Join(netlink.LinkSetDown(link), netlink.LinkSetUp(otherLink), netlink.RouteAdd(otherRoute), netlink.LinkSetUp(link)); err != nil {
-		t.Fatal(err)
-	}
-	waitForRoute(t, echoService.Addr())
-	checkEcho(t, requireValue(net.DialTimeout("tcp", echoService.String(), testTimeout)), 1000)
-	if route := requireValue(netlink.RouteGet(otherAddress.AsSlice()))[0]; route.LinkIndex != otherRoute.LinkIndex {
-		t.Errorf("the route to %s has link index %d, expected %d", otherAddress, route.LinkIndex, otherRoute.LinkIndex)
-	}
-}
-
-func waitForRoute(t *testing.T, destination netip.Addr) {
-	t.Helper()
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(tunReopenInterval) {
-		if _, err := netlink.RouteGet(destination.AsSlice()); err == nil {
-			return
+		if _, err := netlink.RouteGet(echoService.Addr().AsSlice()); err == nil {
+			break
 		}
 	}
-	t.Fatalf("no route to %s after %s", destination, testTimeout)
+	checkEcho(t, requireValue(net.DialTimeout("tcp", echoService.String(), testTimeout)), 1000)
 }
 
 func runInNetworkNamespace(t *testing.T) {

@@ -15,7 +15,3 @@ import (
 func configureTUN(_ tun.Device, address netip.Addr, routes []netip.Prefix) error {
 	return fmt.Errorf("set address %s and routes %v on %s: %w", address, routes, runtime.GOOS, errors.ErrUnsupported)
 }
-
-func addMissingTUNRoutes(_ tun.Device, routes []netip.Prefix) error {
-	return fmt.Errorf("add routes %v on %s: %w", routes, runtime.GOOS, errors.ErrUnsupported)
-}

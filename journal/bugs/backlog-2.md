@@ -1,13 +1,16 @@
 # backlog-2: `connect --tun` lost its routes when its interface went down and up
 
-**Found by** a model tester, as a lead.
+Status: open. **Found by** a model tester, as a lead.
 
 **Symptom.** After `ip link set passvpn0 down` and `up`, `connect` kept running without a route to the VPN, and an open connection's next byte did not arrive in 10 s. 73b1aa6 is the same.
 
 **Cause.** The kernel deletes the routes of an interface that goes down. `TUN` configured only an interface that it had just opened.
 
-**Fix.** At each event that reports the interface as up, `TUN` adds the routes that are missing. It replaces none, because the event also follows other changes, and another interface may have taken the route. It does not bring the interface up.
+**Failed attempt.** 23738ea6 added the missing routes at each event that reports the interface as up. A model tester of that fix found two worse bugs, so it was undone:
 
-**Test.** `TestLinuxTUNRestoresMissingRoutesAfterLinkDown` failed without the fix. On real processes, a connection now continues after the interface was down for 0 s and for 2 s.
+- rejoin-1: wireguard-go also sends that event for a packet capture or a new MTU. A route that the administrator had deleted returned, and a LAN host became unreachable.
+- rejoin-2: with two interfaces, the route went to the first that came up, and new connections belonged to another engineer.
 
-**Cost.** None measured. A spacecraft's interface is unaffected: its routes are the integrator's.
+Tracking `IFF_UP` would remove only the first. Without the fix, no saved byte is lost.
+
+**Test.** The expected failure `backlog-2`.
