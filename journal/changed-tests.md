@@ -235,13 +235,25 @@ Their author lists these changes.
 | `TestLinuxKeptReplyOutlastsANewerOneThatDoesNotFit`, `TestLinuxKeptReplyWithAFreedStartLastsUntilANewerOneIsStored` | They required the older content, which was [resumed-4](bugs/resumed-4.md). They now require the newer, and the older once the user has cancelled the newer reply |
 | `TestForecastChecksTheMiddleOfAStream` | The same bytes and deadlines, as a run instead of samples |
 
+## Second reading of 234e3f57, 2fa4300c, 56edd151, 5f9f0b98 and 83fa7ee9
+
+A model tester, as second reader, found the test changes of each commit as strict. The first two are those of the previous section.
+
+| Commit | Bug | Changed tests |
+|---|---|---|
+| 234e3f57 | [resumed-4](bugs/resumed-4.md) | cli/pull_linux_test.go |
+| 2fa4300c | [console-1](bugs/console-1.md) | httpapi/impact_test.go |
+| 56edd151 | [migration-1](bugs/migration-1.md) | transport/nat_linux_test.go |
+| 5f9f0b98 | [recheck-3](bugs/recheck-3.md) | listing_after_two_corrections.py |
+| 83fa7ee9 | [console-7](bugs/console-7.md) | rebooking_takes_earlier_bytes.py |
+
 ## The fix of deadlines-1
 
 Its author lists these changes. No second model has compared them yet.
 
 | Test | Change |
 |---|---|
-| `TestStatusHasTheDeadlineOfTheOldestUndeliveredByte` | It required the cause of [deadlines-1](bugs/deadlines-1.md). `TestStatusHasTheDeadlineOfTheLastReadableByte` is back, and now also checks stored bytes, and that no deadline remains after the delivery |
+| `TestStatusHasTheDeadlineOfTheOldestUndeliveredByte`, removed | It required the cause of [deadlines-1](bugs/deadlines-1.md). `TestStatusHasTheDeadlineOfTheLastReadableByte` is back, and now also checks stored bytes, and that no deadline remains after the delivery |
 | overdue_bytes_without_leader.py | This expected failure is back, with the same check. It showed audit-2 in 2 of 3 runs. Its device now sends datagrams, since a gateway without a quorum answers only an active one: 17 of 17 runs show the bug, and the control passes |
 
 ## The fix of audit-2's remainder
@@ -250,7 +262,7 @@ Its author lists this change. A model tester, as second reader, approved the tes
 
 | Test | Change |
 |---|---|
-| `TestStatusHasTheDeadlineOfTheLastReadableByte` | It required the bug. `TestStatusHasTheDeadlineOfTheOldestUndeliveredByte` requires the exact deadline after each delivery, of stored and of passed-through bytes |
+| `TestStatusHasTheDeadlineOfTheLastReadableByte` | It required the bug. Its replacement, `TestStatusHasTheDeadlineOfTheOldestUndeliveredByte`, since removed, required the exact deadline after each delivery, of stored and of passed-through bytes |
 
 ## Second reading of cbc1bdcc, c8048514 and 3d9f21a3
 

@@ -5,7 +5,7 @@
 `TestConnectionSurvivesRestartsOfBothEdges` failed in 19 of 160 runs on two shared cores. A new edge starts reading at the committed
 delivery offset, but the peer usually has more. Its first ACK says so, the edge commits that, and custody frees bytes that the edge has yet
 to read. The read failed, and the edge reset the connection. It now skips to the peer's ACK: 0 of 160. It does not skip to the committed
-offset, because an API call can raise that without the peer having the bytes. Test: `TestRebuildSkipsBytesThatThePeersACKReleased`.
+offset, because an API call can raise that without the peer having the bytes. Test: `TestRebuildSkipsBytesThatThePeersACKFreed`.
 
 On board, the same failure was reported as a cut, which the ground calls `expired`. A cut that nobody ordered is now `failed`.
 

@@ -51,7 +51,7 @@ segments beyond 32 KiB are dropped and counted. A writer may be only 32 KiB ahea
 - **gVisor's RACK after a timeout.** In 15 of 80 seeds a gVisor peer fell to two segments for each retransmission timeout. From
   its source: the first ACK after the timeout makes RACK enter fast recovery, where the lost flight counts as in flight again.
   Our sender had the same fault: a lost flight of 200 KB took 71 timeouts and 15 s in 9 of 12 runs, against 0.3 s with RFC 6675
-  recovery (`TestLostFlightIsRetransmittedInSlowStart`). RACK is now off, in the test peer too. The cost is that a lost tail
+  recovery (in a test that 2408035f removed with that sender). RACK is now off, in the test peer too. The cost is that a lost tail
   waits for a 200 ms timeout instead of a probe. At 0.1 % loss, four seeds gave 15 to 136 Mbit/s with RACK and 14 to 180 without.
 - **An ACK at every commit.** A commit can end inside a range that arrived out of order. No ordinary receiver sends that ACK
   number: with SACK it looks like reneging, and without timestamps it gives a round-trip sample as long as the recovery. Only held

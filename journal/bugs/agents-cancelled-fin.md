@@ -1,6 +1,6 @@
 # A stream was `cancelled` although its payload had read every byte and the FIN
 
-Found as a lead by a model tester of file agents and clients, once in 3,705 streams under faults. A fixer reproduced it in the edge's fixture, with a payload whose ACKs took 500 ms.
+Found as a lead by a model tester of file agents and clients, once in 3,705 streams under faults. A model reproduced it in the edge's fixture, with a payload whose ACKs took 500 ms.
 
 **Cause.** A cut waited for the ACKs of sent bytes, but not for that of a sent FIN. `delivered_bytes` was right, but the state suggested that the command had not run.
 

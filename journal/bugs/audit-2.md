@@ -1,5 +1,7 @@
 # audit-2: a gateway delivered a payload's bytes after their deadline
 
+Status: open while a shard has no leader.
+
 **Found by** `TestAuditOfPromises` with seed 42 and a duration of 4 minutes, once it checked the last byte ([old-53](old-53.md)). 733a6d77 fails that run with two such flows too.
 
 **Symptom.** Bytes with a lifetime of 15 s reached the device 5.7 and 8.5 s late. The outcomes were true: `delivered`, and `expired` with those bytes in doubt.

@@ -14,3 +14,5 @@ Status: open. **Found by** a model tester, as a lead.
 Tracking `IFF_UP` would remove only the first. Without the fix, no saved byte is lost.
 
 **Test.** The expected failure `backlog-2`.
+
+**Cost.** None, since the attempt is undone.

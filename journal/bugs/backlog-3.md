@@ -7,3 +7,5 @@
 **Cause** (by reading). The spacecraft has the whole stream, and delivers it. The agent's confirmation is the inbox's FIN, on a connection that ended with the agent. The new process cannot tell whether the gateways will save the file, so it sends it again.
 
 **Not changed.** The agent is documented to send unconfirmed parts again, and deleting the file instead could lose it. Avoiding the copy needs a query from the agent to the inbox, which was not attempted. The manual now states the second copy.
+
+**Fix, test and cost.** None. Each stream is delivered once, so this breaks no promise, and is no known issue.

@@ -7,3 +7,4 @@ Status: open. It was part of [old-50](old-50.md).
 - **Cause:** A broadcast's hop key is public, since the spacecraft does not know who listens. A frame with another ID replaces the station's connection.
 - **Fix:** Signing each frame was not attempted.
 - **Test:** The expected failure `TestUnauthenticatedFrameDoesNotDisturbABroadcast`, in one process. Without those frames, every message arrives.
+- **Cost:** None, since no code changed.

@@ -2,7 +2,9 @@
 
 Status: fixed. A regression of the fix of [witness-4](witness-4.md).
 
-Found by a model tester of dependencies. A command got `contact_volume` after an uplink-only pass or a station without a backhaul had carried its dependency,
+Found by a model tester of dependencies.
+
+**Symptom.** A command got `contact_volume` after an uplink-only pass or a station without a backhaul had carried its dependency,
 or while the traffic ahead of the dependency was blocked, cancelled or about to expire. A piped upload was refused midway after a leader change.
 
 **Cause.** Admission used the delivery estimate, which can be late. It counts other traffic, and only a leader's periodic update subtracts the bytes that were transmitted without a report.

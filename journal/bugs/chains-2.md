@@ -2,4 +2,8 @@
 
 Status: fixed.
 
-Found by a model tester of dependencies. It is the refusal of an open, where [chains-1](chains-1.md) is that of credit. That entry has the cause, the fix and the test of both.
+Found by a model tester of dependencies.
+
+**Symptom.** An open was refused, where [chains-1](chains-1.md) is the refusal of credit.
+
+**Cause, fix, test and cost.** Those of chains-1.

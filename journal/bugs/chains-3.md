@@ -2,7 +2,9 @@
 
 Status: fixed. A regression of the fix of [witness-5](witness-5.md).
 
-Found by a model tester of dependencies. In a pass without a backhaul, a command behind an expired one also waited for the deadline of an earlier stream that an uplink-only pass had delivered.
+Found by a model tester of dependencies.
+
+**Symptom.** In a pass without a backhaul, a command behind an expired one also waited for the deadline of an earlier stream that an uplink-only pass had delivered.
 
 **Cause.** A report has one fallback. The link extended custody's past the delivered stream, which raised its deadline.
 

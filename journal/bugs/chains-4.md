@@ -2,7 +2,9 @@
 
 Status: fixed. A regression of the fix of [witness-6](witness-6.md).
 
-Found by a model tester of dependencies. After an older connection's last ACK was late, a stream whose priority was raised reached the payload after one that was saved later.
+Found by a model tester of dependencies.
+
+**Symptom.** After an older connection's last ACK was late, a stream whose priority was raised reached the payload after one that was saved later.
 
 **Cause.** A stream that entered a class moved to its end whenever an older stream had moved past it, also if it only changed its priority.
 

@@ -8,4 +8,4 @@ Status: fixed.
 
 **Cause.** The backward step was not hidden, but the forward one was.
 
-**Fix and test.** Those of [offsets-1](offsets-1.md): the offset is never positive. On the executables both passes deliver.
+**Fix, test and cost.** Those of [offsets-1](offsets-1.md): the offset is never positive. On the executables both passes deliver.

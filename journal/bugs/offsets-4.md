@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** The restore lost the positive offset, so link time stepped forward.
 
-**Fix and test.** Those of [offsets-1](offsets-1.md): the offset is never positive. On the executables the bytes arrive.
+**Fix, test and cost.** Those of [offsets-1](offsets-1.md): the offset is never positive. On the executables the bytes arrive.
 
 **What remains.** Losing a negative offset makes deadlines on board late. Bytes with a lifetime of 60 s reached a device that connected after 70 s, and did not on b2624549. It is an expected failure of `time-2`.

@@ -2,7 +2,7 @@
 
 **Found by** a model tester of [link time](../link-time.md), with separate processes.
 
-Status: open, as a case of `old-17`.
+Status: open. It has the effect of [old-17](old-17.md).
 
 **Symptom.** The gateways rebooted 2 s behind. Although a two-way pass followed, a crash of a spacecraft without a counter failed a waiting command. b2624549 delivers it.
 
@@ -11,3 +11,5 @@ Status: open, as a case of `old-17`.
 **Why it stays.** Trusting the lock risks a second run. Shortening it by the step needs an upper bound on a step that only a station saw, and was not attempted.
 
 **Test.** The expected failure `offsets-5`.
+
+**Cost.** None, since no code changed.

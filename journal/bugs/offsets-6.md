@@ -8,4 +8,4 @@ Status: fixed.
 
 **Cause.** The rebooted survivor lacked the offset, and could not measure the step.
 
-**Fix and test.** Those of [offsets-1](offsets-1.md): the offset is never positive. On the executables the bytes arrive.
+**Fix, test and cost.** Those of [offsets-1](offsets-1.md): the offset is never positive. On the executables the bytes arrive.

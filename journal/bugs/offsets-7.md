@@ -12,3 +12,5 @@ Link time also steps back if a freeze, or an unconfirmed reboot that is as long 
 **Why it stays.** By reasoning, hiding the step expires older bytes early if it was an undo, and raising new deadlines lets commands run late. Neither was built.
 
 **Test.** The expected failure `offsets-7`.
+
+**Cost.** None, since no code changed.

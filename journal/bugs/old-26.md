@@ -1,6 +1,7 @@
 # A late repeat of an open or a SYN created an empty stream
 
 Status: open for API clients that omit `awaits_upload`. Their late open whose connection is still open gets a new, empty stream if its repeat was refused, if its stream finished over a day ago, or while the leader's history index is unavailable. Its client gets the stream's ID.
+With the field, that stream never reaches the payload, but stays pending until it expires ([awaits-1](awaits-1.md)).
 
 - **Found by:** a model that reviewed earlier reports.
 - **Symptom:** 4 of 10 late opens gave the payload an empty connection. A SYN whose client had gone held a stream for 15 minutes.

@@ -7,3 +7,4 @@ Status: open. It was part of [old-50](old-50.md).
 - **Cause:** A preload's permit has zeros for the boot's secret. Before a first exchange, the private key is the receiver's only secret.
 - **Fix:** None was attempted. Without preloads, a first pass would wait for the handshake.
 - **Test:** The expected failure `TestSpacecraftKeyAloneOpensNoRecordedPreload`, in one process. Its control is a permit for a known boot, which that key alone does not open.
+- **Cost:** None, since no code changed.

@@ -1,6 +1,6 @@
 # quorum-2: after two overrides, a station kept the superseded registry and plan
 
-**Found by** the fixer of [keeper-1](keeper-1.md), by reading, and reproduced with separate processes.
+**Found by** the model that fixed [keeper-1](keeper-1.md), by reading, and reproduced with separate processes.
 
 **Symptom.** The first override's survivor was paused, and the station emptied, during a second override. The survivor then ran for 8 s without reaching a gateway. The station copied its view, ignored a new pass, and carried nothing.
 

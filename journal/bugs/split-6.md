@@ -2,7 +2,7 @@
 
 Status: open. It is the cost of the fix of [split-3](split-3.md).
 
-**Found by** the fixer of split-3, by reading, and reproduced with separate processes.
+**Found by** the model that fixed split-3, by reading, and reproduced with separate processes.
 
 **Symptom.** A device was revoked while the survivor was down. The only station was down during the override, and the token then got 200 from `GET /v1/streams`.
 

@@ -12,3 +12,5 @@ b2624549 delivered all in 4 of 4 runs, but lost them too when it was stopped jus
 **Why it stays.** No fix was tried. Rarer saves bring back the late bytes of a crash loop ([recheck-2](recheck-2.md)), which are worse than a reported loss of datagrams. A longer timeout only moves the limit, and delays each stop on a full disk.
 
 **Test.** `test/knownbugs/datagrams/slow_stop_discards_datagrams.py` shows it in 3 of 3 runs. Its control passed 2 of 2.
+
+**Cost.** None, since no code changed.

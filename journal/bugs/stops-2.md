@@ -12,3 +12,5 @@ b2624549 lost the 20 waiting ones, but delivered later ones (3 of 3). With a fas
 **Why it stays.** No fix was tried. Undoing cbc1bdcc would lose datagrams in the supported order of upgrade, in which the gateways come first.
 
 **Test.** `test/knownbugs/passes/released_gateways_block_datagrams.py` shows the same block with a fast disk.
+
+**Cost.** None, since no code changed.

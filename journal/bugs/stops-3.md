@@ -14,4 +14,4 @@ From reading: with a clock, the commit records the time of the stop. Without it,
 **Test.** `TestOrderlyStopWithACounterCommitsTheUptime` requires the commit, with and without a clock.
 
 **Also seen.** With a counter and an fsync of 1.5 or 2.5 s, 19 of 20 datagrams that a payload sent 1 s before SIGTERM were lost without an event, as with b2624549 (one run of that at each delay).
-All arrived with an fsync of 0.8 s, and with one of 1.5 s and a stop 12 s later (one run each). B4 allows the loss. Its cause was not traced.
+All arrived with an fsync of 0.8 s, and with one of 1.5 s and a stop 12 s later (one run each). That is [stops-4](stops-4.md).

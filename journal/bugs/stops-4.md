@@ -6,6 +6,8 @@ Status: open. **Found by** a model that examined [stops-1](stops-1.md). b2624549
 
 **Cause.** From reading: the stop waits only `flushTimeout` for their commit, and an event would need the same disk.
 
-**Why it stays.** No fix was tried. A longer timeout only moves the limit. The brief allows the loss of a datagram, but P4 promises a report here.
+**Why it stays.** No fix was tried. A longer timeout only moves the limit. A datagram may be lost, but P4 promises a report here.
 
 **Test.** The expected failure `stops-4`.
+
+**Cost.** None, since no code changed.

@@ -1,6 +1,6 @@
 # time-1: after a correction of cluster time, a push is superseded by an earlier one
 
-**Found by** the fixer of passes-1, by reading, and reproduced with separate processes. For as long as the clocks' error, a push of a path that had been pushed under the wrong time ended `superseded`, a deletion left the file, and `file list` ignored the payload's new answers.
+**Found by** the model that fixed passes-1, by reading, and reproduced with separate processes. For as long as the clocks' error, a push of a path that had been pushed under the wrong time ended `superseded`, a deletion left the file, and `file list` ignored the payload's new answers.
 
 **Cause.** A job's version was cluster time, and the agent keeps the highest version of each path. A stored listing was replaced only by a later one.
 

@@ -38,4 +38,4 @@ With separate processes and an error of an hour, a command with a lifetime of 25
 | The same bound for each earlier reboot of all gateways | The deadlines of a stream or a datagram from before that reboot | The error may have begun with that reboot |
 | The error | A job's deadline, after any reboot since it was set | [recover-4](recover-4.md) |
 | The part of the step that link time does not hide, or until the ground's cut arrives | The deadlines on board, after a reboot of all gateways or the upgrade | [recover-2](recover-2.md), [recover-8](recover-8.md) |
-| The error | Invitations, renewable tokens, and retention | Not attempted. The registry records no epoch |
+| The error | Invitations, renewable tokens, and retention | Not attempted. The registry records no epoch ([tokens-1](tokens-1.md)) |

@@ -7,3 +7,4 @@ Status: open. It was a remainder of [time-2](time-2.md).
 - **Cause:** An expiry is an absolute cluster time, and the registry records no clock epoch. `--lifetime` uses the client's clock instead: such an invitation for 10 s was refused after 15 s.
 - **Fix:** None was attempted.
 - **Test:** The expected failure `passes/correction_extends_tokens.py`, with and without `--renewable`. It reads the expiry from the API.
+- **Cost:** None, since no code changed.

@@ -2,9 +2,11 @@
 
 Status: open. It is fixed for the dependents of one stream. A later stream with no dependency, or with one that is delivered first, still overtakes a waiting dependent.
 
-Found by a model tester of recorded histories. Two commands with the same `--after` were reversed if an idle connection was opened between them.
+Found by a model tester of recorded histories.
 
-**Cause and fix.** Those of [witness-6](witness-6.md).
+**Symptom.** Two commands with the same `--after` were reversed if an idle connection was opened between them.
+
+**Cause, fix and cost.** Those of [witness-6](witness-6.md).
 
 **Test.** `TestDependentsOfOneStreamKeepTheirOrder` fails without the fix, and the case keeps the order on real processes. `dependent_is_overtaken.py` shows the remainder.
 

@@ -3,7 +3,9 @@
 Status: open. The fix below refused streams that would have arrived. Since [chains-1](chains-1.md), admission counts only the dependencies' unreleased bytes,
 so a dependent can still be admitted and expire behind other traffic (`test/knownbugs/passes/dependent_expires_behind_backlog.py`).
 
-Found by a model tester of recorded histories. A command with a lifetime of 8 s, after an upload of 80 s, was admitted with an estimate 3 ms ahead, and expired.
+Found by a model tester of recorded histories.
+
+**Symptom.** A command with a lifetime of 8 s, after an upload of 80 s, was admitted with an estimate 3 ms ahead, and expired.
 
 **Cause.** Estimates scheduled a dependent as a ready stream, and admission looked only at its priority.
 

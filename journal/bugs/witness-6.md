@@ -2,7 +2,9 @@
 
 Status: fixed.
 
-Found by a model tester of recorded histories. With a last ACK that was 0.4 s late, the payload accepted two commands in reverse order. Without any fault, 25 commands on a 200 ms round trip had 10 inversions.
+Found by a model tester of recorded histories.
+
+**Symptom.** With a last ACK that was 0.4 s late, the payload accepted two commands in reverse order. Without any fault, 25 commands on a 200 ms round trip had 10 inversions.
 
 **Cause.** A stream that joins its class after a later one was released moves to the end. It also passed later streams that were still tentative. Those had no released successor, and joined at their old positions.
 
