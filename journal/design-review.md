@@ -48,7 +48,7 @@ There one segment is 3 points, so a change of order failed the test. The station
 |---|---|
 | `TestHandoverLosesNoFrames`: lower limit for all cases, no count of duplicates | 0.965 for the other two cases, and no duplicate |
 | `TestShortStreamOvertakesFile` lost its radio loss | Both cases, the lossy one at the old 1.2 s |
-| `TestPiecesLostInAnyOrderAreRetransmittedByOffset` deleted | Restored. It found the quadratic cost above |
+| `TestPiecesLostInAnyOrderAreRetransmittedByOffset` deleted | Restored, and now `TestRangesLostInAnyOrderAreRetransmittedByOffset`. It found the quadratic cost above |
 | `TestPacingFollowsUnplannedRateChange`, `TestBulkDownlinkIsJoinedUnlessInteractive` deleted | Rewritten in `linkdriver`, with real segments |
 | `TestPreloadReleasesNothing`: wrong for staged traffic, but its successor dropped the check of a started stream | Checked for a live stream |
 | The simulator let a gateway keep the segment that was open when traffic settled. The old check was wrong, since history can fill it late, but the new one never saw it deleted | It must be deleted within a second timeout |

@@ -1,4 +1,4 @@
-"""B5, O21: after a restore, one station that never starts keeps access suspended for every user and every other station.
+"""After a restore, one station that never starts keeps access suspended for every user and every other station.
 
 --control keeps both stations running.
 """

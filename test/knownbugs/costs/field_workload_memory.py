@@ -1,4 +1,4 @@
-"""C53: a gateway needs 512 MiB for 300 spacecraft. The field workload takes more, at least while it drains.
+"""A gateway needs 512 MiB for 300 spacecraft. The field workload takes more, at least while it drains.
 
 It takes about 15 minutes and 24 GB of disk. --control runs the short form of the workload.
 """

@@ -1,4 +1,4 @@
-"""B5: a crash of a spacecraft within 10 s of sending a datagram discards those that wait on board.
+"""A crash of a spacecraft within 10 s of sending a datagram discards those that wait on board.
 
 --control has no restart. With --idle, the spacecraft sends no datagram in the first pass, and the bug does not show.
 """

@@ -1,4 +1,4 @@
-"""B5: a spacecraft without a counter discards its waiting datagrams if its disk delays the last commit of a SIGTERM beyond 4 s.
+"""A spacecraft without a counter discards its waiting datagrams if its disk delays the last commit of a SIGTERM beyond 4 s.
 
 strace delays each fsync by 8 s, while the spacecraft has no clock and so saves its uptime. --control does not slow the disk. Requires strace.
 """

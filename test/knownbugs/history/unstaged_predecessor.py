@@ -1,4 +1,4 @@
-"""C35, C33: one stream that may not be staged is released by a later stream, and then blocks it in a pass without a backhaul.
+"""One stream that may not be staged is released by a later stream, and then blocks it in a pass without a backhaul.
 
 In a gap, `send --no-staging` precedes three ordinary commands, which are staged. The station's backhaul is cut for the next pass.
 --control leaves out the first stream.

@@ -1,4 +1,4 @@
-"""C1, C46: with one gateway away, a restart of a second one stops the cluster, although two of three run on intact disks.
+"""With one gateway away, a restart of a second one stops the cluster, although two of three run on intact disks.
 
 Default: gateway-3 is cut off, as by a power loss, and gateway-2 crashes and restarts 10 s later.
 --stopped: gateway-3 gets SIGTERM instead. --returning: gateway-3 crashes, and gateway-2 crashes for good just as gateway-3 returns.

@@ -1,4 +1,4 @@
-"""O20, O21, S5, S19, B1: three cases after the loss of all gateways' disks.
+"""Three cases after the loss of all gateways' disks.
 
 Default: a device is revoked while the station is down. After the restore, its command must not run unless the operator was told that changes may be missing.
 --reinstall: the gateways are reinstalled from deployment/nodes while the station is down. What they acknowledge must be delivered.

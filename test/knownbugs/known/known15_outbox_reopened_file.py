@@ -1,4 +1,4 @@
-"""K17, K18: a logger that opens, appends and closes every 15 s has its outbox file sent and deleted between its writes.
+"""A logger that opens, appends and closes every 15 s has its outbox file sent and deleted between its writes.
 
 The ground must end up with one file that has all three lines. --control keeps the file open.
 """

@@ -1,4 +1,4 @@
-"""B1: with an outdated counter and an old disk, a spacecraft runs a command twice.
+"""With an outdated counter and an old disk, a spacecraft runs a command twice.
 
 A command waits on board for a closed port, and runs in the gap. The spacecraft then starts on a copy of its disk and counter from before that. --control keeps the current counter.
 --empty-disk: the disk is empty instead of old, and the counter is from before the command was sent, in an uplink-only pass.

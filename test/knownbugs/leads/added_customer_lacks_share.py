@@ -1,4 +1,4 @@
-"""C17: after `payload add` on a spacecraft whose queue is full, the new customer is refused below its guaranteed share. --control adds it before the queue fills."""
+"""After `payload add` on a spacecraft whose queue is full, the new customer is refused below its guaranteed share. --control adds it before the queue fills."""
 from netcluster import *
 
 LIMIT_BYTES = 32 << 20

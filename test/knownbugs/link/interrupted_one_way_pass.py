@@ -1,4 +1,4 @@
-"""B5: without a counter, a command that is sent after a fade of 3 s in an uplink-only pass waits for the next two-way pass.
+"""Without a counter, a command that is sent after a fade of 3 s in an uplink-only pass waits for the next two-way pass.
 
 --control has no fade. With --short, the command's lifetime ends before the two-way pass, and it is sent at once.
 """

@@ -1,4 +1,4 @@
-"""B5, B10, C18: two overlapping uplink-only stations transmit the same bytes although both have a backhaul, which halves the uplink.
+"""Two overlapping uplink-only stations transmit the same bytes although both have a backhaul, which halves the uplink.
 
 --control plans only one of them. With --fade=STATION, that station keeps its lock but loses its frames.
 """

@@ -1,4 +1,4 @@
-"""C1, C33, C39: a leader's failure, or a lossy overlapping pass, wastes the airtime of a healthy station.
+"""A leader's failure, or a lossy overlapping pass, wastes the airtime of a healthy station.
 
 The first argument names a function of CASES. Its docstring describes the trigger, which --control leaves out.
 """

@@ -1,4 +1,4 @@
-"""C39: after a SIGTERM restart of the spacecraft in a gap, the next receive-only pass carries nothing. --control omits the restart."""
+"""After a SIGTERM restart of the spacecraft in a gap, the next receive-only pass carries nothing. --control omits the restart."""
 from netcluster import *
 
 BYTE_COUNT = 1_000_000

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C18: an upload that fits the next pass is refused, because admission counts the bytes that an uplink-only pass has carried. In the control those are bulk."""
+"""An upload that fits the next pass is refused, because admission counts the bytes that an uplink-only pass has carried. In the control those are bulk."""
 from netcluster import *
 
 

@@ -1,4 +1,4 @@
-"""B5, C23: the documented correction must also move a deadline that 73b1aa6 has set.
+"""The documented correction must also move a deadline that 73b1aa6 has set.
 
 Its executable is $PASSVPN_OLD, or is built from the Git history.
 The clocks are 1 h ahead. A command with a lifetime of 30 s is saved in a gap. All nodes are upgraded 15 s later, and then the clocks are corrected without a reboot.

@@ -1,4 +1,4 @@
-"""S7: a backward correction of cluster time extends an invitation with the default lifetime, or with --renewable a renewable token.
+"""A backward correction of cluster time extends an invitation with the default lifetime, or with --renewable a renewable token.
 
 The clocks are 1 h ahead when it is issued, and are then corrected. --control has the same restarts with correct clocks.
 """

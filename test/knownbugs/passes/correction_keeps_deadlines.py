@@ -1,4 +1,4 @@
-"""B5, C23: after a reboot of all gateways with corrected clocks, a lifetime grows by their downtime.
+"""After a reboot of all gateways with corrected clocks, a lifetime grows by their downtime.
 
 The clocks are 1 h ahead. A command with a lifetime of 15 s is saved in a gap. The gateways are down for 20 s, and reboot with correct clocks.
 Expected: the command has expired. --control has the same restarts with correct clocks.

@@ -1,4 +1,4 @@
-"""B5, C33: after the documented correction of cluster time, a pass without a backhaul carries nothing until a two-way pass has had one.
+"""After the documented correction of cluster time, a pass without a backhaul carries nothing until a two-way pass has had one.
 
 The gateways reboot 1 h ahead, have one pass, and are then corrected. A command is saved, and the station is cut off 3 s before the next AOS.
 Expected: the payload gets it in that pass. --control has the same restarts with correct clocks.

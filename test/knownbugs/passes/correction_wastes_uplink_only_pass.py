@@ -1,4 +1,4 @@
-"""B5: after the documented backward correction, an uplink-only pass with a backhaul must deliver a queued command.
+"""After the documented backward correction, an uplink-only pass with a backhaul must deliver a queued command.
 
 The gateways reboot 1 h ahead. A command with a lifetime of 30 minutes is saved in a gap, and the clocks are corrected without a reboot.
 The next pass is uplink-only, and a two-way one follows. Expected: the first one delivers the command. --control has the same restart with correct clocks.

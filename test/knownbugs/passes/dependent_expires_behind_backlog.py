@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C18: a stream with --after is admitted, and expires, although the backlog ahead of its dependency outlasts its lifetime. The control has no backlog."""
+"""A stream with --after is admitted, and expires, although the backlog ahead of its dependency outlasts its lifetime. The control has no backlog."""
 from netcluster import *
 
 

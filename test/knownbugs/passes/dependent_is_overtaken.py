@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C28: a command without --after overtakes an earlier one that waits for its dependency."""
+"""A command without --after overtakes an earlier one that waits for its dependency."""
 from netcluster import *
 
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C23, C33: a stream with --after misses an uplink-only pass (or, with --no-backhaul, a staged pass) that delivers its dependency."""
+"""A stream with --after misses an uplink-only pass (or, with --no-backhaul, a staged pass) that delivers its dependency."""
 from netcluster import *
 
 

@@ -1,4 +1,4 @@
-"""O14: a drained two-way station carries an upload although an active uplink-only station of the same rate has the spacecraft.
+"""A drained two-way station carries an upload although an active uplink-only station of the same rate has the spacecraft.
 
 --control gives the active station a downlink.
 """

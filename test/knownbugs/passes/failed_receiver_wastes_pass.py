@@ -1,4 +1,4 @@
-"""C39: a receive-only pass carries nothing beside a two-way station whose receiver has failed (not with --control). All three ends use `passvpn modem`."""
+"""A receive-only pass carries nothing beside a two-way station whose receiver has failed (not with --control). All three ends use `passvpn modem`."""
 from mixedcluster import *
 
 RATE_BPS, BYTE_COUNT = 1_000_000, 500_000

@@ -1,4 +1,4 @@
-"""B5, C25: a correction of clocks that are behind must not expire bytes that wait on board.
+"""A correction of clocks that are behind must not expire bytes that wait on board.
 
 The cluster starts with clocks 1 h behind. A command with a lifetime of 30 minutes reaches the spacecraft, and waits for a closed port.
 The clocks are corrected, with --reboot at a reboot of all gateways. Expected: the command is delivered when the port opens. --control has the same restart with correct clocks.

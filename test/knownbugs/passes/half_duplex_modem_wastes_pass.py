@@ -1,4 +1,4 @@
-"""B5: a `pull` can miss its pass on a half-duplex modem at 1,200 baud. Needs Dire Wolf.
+"""A `pull` can miss its pass on a half-duplex modem at 1,200 baud. Needs Dire Wolf.
 
 Two Dire Wolf processes exchange noiseless audio, with 550 bit/s configured in each direction. A file of 2 KiB, which those rates carry in 60 s, is pulled.
 Expected: it arrives in a pass of 90 s. Collisions are random, so it tries up to 10 times. --control is full duplex at the same rates.

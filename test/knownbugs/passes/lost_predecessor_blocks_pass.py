@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""C33: two expired commands block a pass without a backhaul, if the first was staged for a failed pass, and the second, never staged, expired earlier.
+"""Two expired commands block a pass without a backhaul, if the first was staged for a failed pass, and the second, never staged, expired earlier.
 
 The control omits the second command.
 """

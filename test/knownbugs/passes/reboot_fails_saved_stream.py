@@ -1,4 +1,4 @@
-"""B1, C46: a reboot of all gateways and of the station, with correct clocks, fails a command that no spacecraft process has seen.
+"""A reboot of all gateways and of the station, with correct clocks, fails a command that no spacecraft process has seen.
 
 A spacecraft without a counter crashes and restarts in a fade at the end of a pass, and the command is sent after that restart.
 With --one-way, it restarts in a gap, and an uplink-only pass follows. The gateways then reboot. Expected: the command is delivered.

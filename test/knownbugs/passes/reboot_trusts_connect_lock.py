@@ -1,4 +1,4 @@
-"""B1: after a reboot of all gateways with corrected clocks, a spacecraft on an old disk runs a command twice.
+"""After a reboot of all gateways with corrected clocks, a spacecraft on an old disk runs a command twice.
 
 The clocks are 40 s ahead, and the spacecraft has no counter. A command waits on board under a connect lock of 15 s, and runs in the gap.
 The spacecraft restarts on a copy of its disk from before that. The gateways are down for 45 s, and reboot with correct clocks. The station restarts too.

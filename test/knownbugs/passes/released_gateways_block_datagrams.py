@@ -1,4 +1,4 @@
-"""B5: beside gateways of 73b1aa6, the waiting datagrams of a restarted spacecraft block a new one. --control upgrades the gateways.
+"""Beside gateways of 73b1aa6, the waiting datagrams of a restarted spacecraft block a new one. --control upgrades the gateways.
 
 Their executable is $PASSVPN_OLD, or is built from the Git history.
 """

@@ -1,4 +1,4 @@
-"""B5: on a spacecraft without a counter, a datagram waits seconds for an idle 50 Mbit/s downlink while a 2,400 bit/s uplink is saturated.
+"""On a spacecraft without a counter, a datagram waits seconds for an idle 50 Mbit/s downlink while a 2,400 bit/s uplink is saturated.
 
 --control configures a counter. --stream-only omits the uplink's datagrams.
 """

@@ -1,4 +1,4 @@
-"""B5: two writes of 20 bytes a second keep an uplink-only pass of 9.6 kbit/s from repairing a fade. --control omits the writes."""
+"""Two writes of 20 bytes a second keep an uplink-only pass of 9.6 kbit/s from repairing a fade. --control omits the writes."""
 from mixedcluster import *
 
 UPLOAD_BYTES, PASS_END_S = 40_000, 150

@@ -1,4 +1,4 @@
-"""B5, C23, C25, C33: runs a sequence of operations on a cluster, and checks lifetimes and passes.
+"""Runs a sequence of operations on a cluster, and checks lifetimes and passes.
 
 Usage: step_sequence.py STEP... [--control]. --control omits each step that begins with "+". A step is a method of Sequence, as NAME or NAME=INTEGER.
 Set-up options, in any position: initial_offset=SECONDS, no_counter, restart_window=SECONDS.

@@ -1,4 +1,4 @@
-"""C23: on a single gateway, an unreadable payload keeps an intact later stream from being delivered in its pass.
+"""On a single gateway, an unreadable payload keeps an intact later stream from being delivered in its pass.
 
 strace fails each read of the first segment, which holds the first command, with EIO. --control injects no error. Requires strace.
 """

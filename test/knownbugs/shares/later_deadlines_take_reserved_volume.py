@@ -1,4 +1,4 @@
-"""C18: an upload is admitted 80 % of the volume before its deadline, and expires beside two later uploads with later deadlines.
+"""An upload is admitted 80 % of the volume before its deadline, and expires beside two later uploads with later deadlines.
 
 The only pass before the deadline carries about 4.8 MB. --control has only the first upload.
 """

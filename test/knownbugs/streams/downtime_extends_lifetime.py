@@ -1,4 +1,4 @@
-"""B5, C25: a spacecraft without a clock saves a payload's bytes with a lifetime of 15 s, is down for 35 s, and still delivers them. --control stays up meanwhile."""
+"""A spacecraft without a clock saves a payload's bytes with a lifetime of 15 s, is down for 35 s, and still delivers them. --control stays up meanwhile."""
 from netcluster import *
 
 

@@ -1,4 +1,4 @@
-"""K35, C3, C14, C16: an open that waited in a paused gateway is admitted when that gateway continues.
+"""An open that waited in a paused gateway is admitted when that gateway continues.
 
 The client gives up on the paused gateway, closes that connection, and repeats the open with the same `transient:` key on another, as the Go client does.
 Default: the repeat is delivered, and archived with 300 other streams. --refused: the repeat is refused with queue_full, and the queue then drains.

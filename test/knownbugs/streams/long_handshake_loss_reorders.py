@@ -1,4 +1,4 @@
-"""C28: a later connection overtakes one whose segments after the SYN are lost for 5 s of a pass. --control loses them for 0.15 s."""
+"""A later connection overtakes one whose segments after the SYN are lost for 5 s of a pass. --control loses them for 0.15 s."""
 from netcluster import *
 
 

@@ -1,4 +1,4 @@
-"""C41: a station with a round trip of RTT_S passes a relay whose UDP source port changes every 8 s.
+"""A station with a round trip of RTT_S passes a relay whose UDP source port changes every 8 s.
 
 An unstaged upload must deliver 9.3 MB in 40 s at 2 Mbit/s. --control keeps the port.
 """

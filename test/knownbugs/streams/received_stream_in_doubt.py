@@ -1,4 +1,4 @@
-"""C6, C8: a command that the payload received whole ends `failed` if the payload closes while the spacecraft is down.
+"""A command that the payload received whole ends `failed` if the payload closes while the spacecraft is down.
 
 The spacecraft is killed as the server reads the command, and the payload's ACKs of that moment are lost with it. The server closes normally, and its kernel drops the socket during the downtime
 (tcp_orphan_retries=1 shortens that from about 100 s). --control keeps the server's socket open until the restart.

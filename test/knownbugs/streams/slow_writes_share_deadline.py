@@ -1,4 +1,4 @@
-"""C25: on the ground, some of a payload's 220 small writes in a gap take the deadline of a later one. --control has 85 writes."""
+"""On the ground, some of a payload's 220 small writes in a gap take the deadline of a later one. --control has 85 writes."""
 from netcluster import *
 
 LIFETIME_S = 72 * 3600
