@@ -49,7 +49,7 @@ func newAgentCommand() *cobra.Command {
 		dialer := net.Dialer{Timeout: time.Minute, LocalAddr: &net.TCPAddr{IP: config.Address.AsSlice()}}
 		return agent.Run(command.Context(), agent.Config{
 			Directory: config.Directory, BaseLimitBytes: config.BaseLimitBytes, Listener: listener, Logger: logger,
-			OutboxSettleTime: time.Duration(config.OutboxSettleSeconds) * time.Second, StartupGracePeriod: time.Minute,
+			OutboxSettleTime: time.Duration(config.OutboxSettleSeconds) * time.Second,
 			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 				return dialer.DialContext(ctx, "tcp", address.String())
 			},

@@ -52,8 +52,6 @@ type Config struct {
 	BaseLimitBytes int64
 	// OutboxSettleTime is how long an outbox file must be unchanged before it is sent. The default is 10 seconds.
 	OutboxSettleTime time.Duration
-	// StartupGracePeriod is how long after the start a command redials its port, whose server may start after the agent.
-	StartupGracePeriod time.Duration
 	// Listener accepts connections to protocol.Port. Run closes it.
 	Listener net.Listener
 	// Dial connects to the inbox, or to the listener's address for a command. The connection must have
@@ -78,7 +76,6 @@ type agent struct {
 	// run and sequenceIndex give the Sequence of a receipt.
 	run           protocol.Sequence
 	sequenceIndex atomic.Uint64
-	startedAt     time.Time
 
 	pushMutex sync.Mutex
 	// pushes has the latest connection for each partial file.
@@ -104,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 	config.BaseLimitBytes, config.Logger = cmp.Or(config.BaseLimitBytes, defaultBaseLimitBytes), cmp.Or(config.Logger, slog.Default())
 	config.OutboxSettleTime = cmp.Or(config.OutboxSettleTime, defaultSettleTime)
 	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, codecSlots: make(chan struct{}, maxCodecCount)}
-	a.requestSlots, a.startedAt = make(chan struct{}, maxConnectionCount), time.Now()
+	a.requestSlots = make(chan struct{}, maxConnectionCount)
 	unlock := lockPartialDirectory(root, a.removeTemporaryFiles)
 	defer unlock()
 	a.startRun()

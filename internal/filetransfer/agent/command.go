@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,13 +11,10 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
 // commandTimeout also limits how long a command delays the installation of other pushes.
 const commandTimeout = 5 * time.Minute
-
-const commandRedialInterval = time.Second
 
 var (
 	errCommandUnsent = errors.New("it was not sent")
@@ -28,29 +26,34 @@ func closeWrite(connection net.Conn) error {
 	return connection.(interface{ CloseWrite() error }).CloseWrite()
 }
 
-// runCommand returns the receipt of an installed push with a command. It repeats only an attempt that wrote no byte.
+// runCommand returns the receipt of an installed push with a command. It dials once, because it holds installMutex
+// and does not know the push's lifetime.
 func (a *agent) runCommand(ctx context.Context, request protocol.Request, sequence protocol.Sequence) (protocol.Receipt, error) {
-	for ctx.Err() == nil {
-		// This record outlasts a reboot, which the command itself may cause, and prevents a second run.
-		receipt := protocol.Receipt{Status: protocol.StatusCommandFailed, Message: "the agent restarted before the command's reply", Sequence: sequence}
-		err := a.saveVersion(request, receipt)
-		if err != nil {
-			return protocol.Receipt{}, err
-		}
-		if receipt.CommandReply, err = a.sendCommand(ctx, request.Command); err == nil {
-			receipt.Status, receipt.Message = protocol.StatusOK, ""
-			return receipt, nil
-		}
-		if !errors.Is(err, errCommandUnsent) || ctx.Err() == nil && time.Since(a.startedAt) >= a.StartupGracePeriod {
-			receipt.Message = fmt.Sprintf("command to port %d: %v", request.Command.Port, err)
-			return receipt, nil
-		}
-		if err := a.saveVersion(request, protocol.Receipt{}); err != nil {
-			return protocol.Receipt{}, err
-		}
-		_ = sleep.For(ctx, commandRedialInterval) // The loop's condition checks ctx.
+	// This record outlasts a reboot, which the command itself may cause, and prevents a second run.
+	receipt := protocol.Receipt{Status: protocol.StatusCommandFailed, Message: "the agent restarted before the command's reply", Sequence: sequence}
+	err := a.saveVersion(request, receipt)
+	if err != nil {
+		return protocol.Receipt{}, err
 	}
-	return protocol.Receipt{}, errStoppedBeforeCommand
+	switch receipt.CommandReply, err = a.sendCommand(ctx, request.Command); {
+	case err == nil:
+		receipt.Status, receipt.Message = protocol.StatusOK, ""
+	case errors.Is(err, errCommandUnsent) && ctx.Err() != nil && a.canRebuildContent(request):
+		return protocol.Receipt{}, cmp.Or(a.saveVersion(request, protocol.Receipt{}), errStoppedBeforeCommand)
+	default:
+		receipt.Message = fmt.Sprintf("command to port %d: %v", request.Command.Port, err)
+	}
+	return receipt, nil
+}
+
+// canRebuildContent is false for a delta whose installation has replaced or evicted request.Base.
+func (a *agent) canRebuildContent(request protocol.Request) bool {
+	base := a.openBase(request)
+	if base == nil {
+		return request.Base.IsZero()
+	}
+	_ = base.Close()
+	return true
 }
 
 // sendCommand sends a push's command to a port of this payload, and returns the start of the reply.

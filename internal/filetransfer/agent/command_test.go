@@ -4,9 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -14,6 +18,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/filetransfer/delta"
 )
 
 // observedConnection calls onWrite for each command, and ends with the error of ctx.
@@ -40,31 +45,37 @@ func buildPushWithCommand() (protocol.Request, []byte) {
 	}, body.Bytes()
 }
 
+// pushUntilShutdown runs an agent with one push until ctx ends.
+func pushUntilShutdown(ctx context.Context, t *testing.T, config Config, request protocol.Request, body []byte) {
+	t.Helper()
+	var err error
+	if config.Listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+		t.Fatal(err)
+	}
+	connection, err := net.Dial("tcp", config.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer connection.Close()
+	_, _ = connection.Write(append(protocol.EncodeMessage(request), body...))
+	if err := Run(ctx, config); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestCommandRunsOnceAcrossAShutdown(t *testing.T) {
 	for isStoppedInDial, expected := range map[bool]protocol.Status{true: protocol.StatusOK, false: protocol.StatusCommandFailed} {
 		ctx, stopAgent := context.WithCancel(t.Context())
 		defer stopAgent()
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
 		commandCount := 0
-		config := Config{Directory: t.TempDir(), Listener: listener, Logger: slog.New(slog.DiscardHandler), Dial: func(ctx context.Context, _ netip.AddrPort) (net.Conn, error) {
+		config := Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Dial: func(ctx context.Context, _ netip.AddrPort) (net.Conn, error) {
 			if isStoppedInDial {
 				stopAgent()
 			}
 			return observedConnection{ctx: ctx, onWrite: func() { commandCount++; stopAgent() }}, ctx.Err()
 		}}
 		request, body := buildPushWithCommand()
-		connection, err := net.Dial("tcp", listener.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer connection.Close()
-		_, _ = connection.Write(append(protocol.EncodeMessage(request), body...))
-		if err := Run(ctx, config); err != nil {
-			t.Fatal(err)
-		}
+		pushUntilShutdown(ctx, t, config, request, body)
 		request.Offset = request.BodyBytes
 		for range 2 {
 			if receipt := pushToNewAgent(t, config, request, nil); receipt.Status != expected || commandCount != 1 {
@@ -74,16 +85,35 @@ func TestCommandRunsOnceAcrossAShutdown(t *testing.T) {
 	}
 }
 
-func TestCommandRedialsAClosedPortDuringStartup(t *testing.T) {
-	dialCount, commandCount := 0, 0
-	config := Config{Directory: t.TempDir(), StartupGracePeriod: time.Hour, Logger: slog.New(slog.DiscardHandler), Dial: func(ctx context.Context, _ netip.AddrPort) (net.Conn, error) {
-		if dialCount++; dialCount == 1 {
-			return nil, syscall.ECONNREFUSED
-		}
-		return observedConnection{ctx: ctx, onWrite: func() { commandCount++ }}, nil
+func TestClosedCommandPortEndsThePushAfterOneDial(t *testing.T) {
+	dialCount := 0
+	config := Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Dial: func(context.Context, netip.AddrPort) (net.Conn, error) {
+		dialCount++
+		return nil, syscall.ECONNREFUSED
 	}}
 	request, body := buildPushWithCommand()
-	if receipt := pushToNewAgent(t, config, request, body); receipt.Status != protocol.StatusOK || commandCount != 1 {
-		t.Errorf("the push gave status %d after %d commands, expected StatusOK after 1", receipt.Status, commandCount)
+	if receipt := pushToNewAgent(t, config, request, body); receipt.Status != protocol.StatusCommandFailed || dialCount != 1 {
+		t.Errorf("the push gave status %d after %d dials, expected StatusCommandFailed after 1", receipt.Status, dialCount)
+	}
+}
+
+func TestShutdownKeepsTheReceiptOfADeltaThatReplacedItsBase(t *testing.T) {
+	ctx, stopAgent := context.WithCancel(t.Context())
+	defer stopAgent()
+	config := Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Dial: func(context.Context, netip.AddrPort) (net.Conn, error) {
+		stopAgent()
+		return nil, context.Canceled
+	}}
+	request, _ := buildPushWithCommand()
+	base := []byte("factory")
+	var body bytes.Buffer
+	err := protocol.Compress(&body, zstd.SpeedFastest, func(encoder *zstd.Encoder) error { return delta.Encode(encoder, base, strings.NewReader("firmware")) })
+	if err := errors.Join(err, os.WriteFile(filepath.Join(config.Directory, request.Path), base, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	request.Base, request.BodyBytes = sha256.Sum256(base), int64(body.Len())
+	pushUntilShutdown(ctx, t, config, request, body.Bytes())
+	if receipt := pushToNewAgent(t, config, request, body.Bytes()); receipt.Status != protocol.StatusCommandFailed || !strings.Contains(receipt.Message, errCommandUnsent.Error()) {
+		t.Errorf("the repeat gave status %d (%q), expected StatusCommandFailed with %q", receipt.Status, receipt.Message, errCommandUnsent)
 	}
 }
