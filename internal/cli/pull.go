@@ -7,7 +7,6 @@ import (
 	"os"
 	"path"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/connect/display"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 )
@@ -122,8 +120,7 @@ func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error 
 	if gap := display.FormatGap(requests[0].target, passes); gap != "" {
 		s.printNotice("%s", gap)
 	}
-	isSaved := o.queuePulls(s, transfers, requests)
-	switch results, err := o.pullConcurrently(s, transfers, requests, isSaved); {
+	switch results, savedCount, err := o.pullConcurrently(s, transfers, requests); {
 	case err == nil:
 		var value any = map[string]any{"files": results}
 		if len(results) == 1 {
@@ -138,8 +135,8 @@ func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error 
 		})
 	case errors.Is(err, filetransfer.ErrExpired):
 		return &exitError{exitExpired, err}
-	case s.ctx.Err() != nil && slices.Contains(isSaved, false):
-		return errors.New("interrupted before the gateways confirmed every request; repeat the command before the next pass")
+	case s.ctx.Err() != nil && savedCount < len(requests):
+		return fmt.Errorf("interrupted; %d of %d sources have no confirmed request; repeat the command, and keep it running during the next pass", len(requests)-savedCount, len(requests))
 	case s.ctx.Err() != nil:
 		return errors.New("interrupted; the file still comes down to the gateways; repeat the command to collect it")
 	default:
@@ -147,32 +144,9 @@ func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error 
 	}
 }
 
-func (o *sendOptions) buildPullOpenRequest(request pullRequest) api.OpenStreamRequest {
-	open := o.request
-	open.Target, open.LifetimeSeconds = request.target, o.lifetime.Seconds()
-	return open
-}
-
-// queuePulls saves the requests if pullConcurrently cannot start them all, so that one pass can carry them.
-func (o *sendOptions) queuePulls(s *session, transfers *filetransfer.Client, requests []pullRequest) (isSaved []bool) {
-	if isSaved = make([]bool, len(requests)); len(requests) <= maxConcurrentPulls {
-		return isSaved
-	}
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentPulls)
-	for index, request := range requests {
-		group.Go(func() error {
-			err := transfers.QueuePull(s.ctx, o.buildPullOpenRequest(request), request.remotePath, request.localPath)
-			isSaved[index] = err == nil
-			return err
-		})
-	}
-	_ = group.Wait() // pullConcurrently repeats a failed request, and reports its error.
-	return isSaved
-}
-
-// pullConcurrently runs up to maxConcurrentPulls at a time, and sets isSaved for each request that the gateways confirm.
-func (o *sendOptions) pullConcurrently(s *session, transfers *filetransfer.Client, requests []pullRequest, isSaved []bool) ([]downloadResult, error) {
+// pullConcurrently runs up to maxConcurrentPulls at a time, because each unfinished reply holds one of the agent's request slots.
+// savedCount is the number of requests that the gateways have confirmed.
+func (o *sendOptions) pullConcurrently(s *session, transfers *filetransfer.Client, requests []pullRequest) (_ []downloadResult, savedCount int, _ error) {
 	progress := s.startProgressBars("received")
 	defer progress.stop()
 	results, errs := make([]downloadResult, len(requests)), make([]error, len(requests))
@@ -181,20 +155,25 @@ func (o *sendOptions) pullConcurrently(s *session, transfers *filetransfer.Clien
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentPulls)
 	for index, request := range requests {
+		open := o.request
+		open.Target, open.LifetimeSeconds = request.target, o.lifetime.Seconds()
 		group.Go(func() error {
 			var previous filetransfer.Download
 			pull := transfers.Pull
 			if len(s.arguments) == 2 && request.localPath == s.arguments[1] {
 				pull = transfers.PullToName
 			}
-			download, err := pull(s.ctx, o.buildPullOpenRequest(request), request.remotePath, request.localPath, func(download filetransfer.Download) {
+			download, err := pull(s.ctx, open, request.remotePath, request.localPath, func(download filetransfer.Download) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				totalBytes, writtenBytes = totalBytes+download.Bytes-previous.Bytes, writtenBytes+download.WrittenBytes-previous.WrittenBytes
+				if previous.Stream.ID == "" {
+					savedCount++
+				}
 				if stream := download.Stream; previous.Stream.ID == "" && o.request.Priority != "" && stream.Priority != o.request.Priority && !stream.IsReplyComplete {
 					s.printNotice("the reply for %s keeps the priority %s; to ask again, run `passvpn stream cancel %s` and repeat the command", request.localPath, stream.Priority, stream.ID)
 				}
-				previous, isSaved[index] = download, true
+				previous = download
 				progress.updateBars("request saved as stream "+download.Stream.ID, totalBytes, writtenBytes)
 			})
 			for _, streamID := range download.DiscardedStreamIDs {
@@ -204,5 +183,6 @@ func (o *sendOptions) pullConcurrently(s *session, transfers *filetransfer.Clien
 			return nil
 		})
 	}
-	return results, cmp.Or(group.Wait(), errors.Join(errs...))
+	err := cmp.Or(group.Wait(), errors.Join(errs...))
+	return results, savedCount, err
 }
