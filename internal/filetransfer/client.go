@@ -14,7 +14,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -42,8 +41,6 @@ type Client struct {
 	state       *os.Root
 	encodings   singleflight.Group
 	encoderSlot chan struct{}
-	// queuedStreamIDs has, by record name, the requests of QueuePull that no Pull has continued.
-	queuedStreamIDs sync.Map
 }
 
 // NewClient creates stateDirectory if it is absent.

@@ -40,9 +40,6 @@ var ErrExpired = errors.New("the request expired before a pass could carry it")
 
 var errInterrupted = errors.New("the transfer was interrupted")
 
-// errQueued ends runPull like an interruption, after the request of QueuePull is saved.
-var errQueued = errors.New("the request is queued")
-
 // HasUnfinishedDirectory reports whether PullToName has created localPath for the directory remotePath, and has not ended.
 func (c *Client) HasUnfinishedDirectory(target, remotePath, localPath string) bool {
 	absolutePath, pathErr := filepath.Abs(localPath)
@@ -65,30 +62,15 @@ func (p *pull) writeMarker() error {
 // Pull fetches remotePath from open.Target to localPath. A repeated call
 // continues from the same stream, or from the bytes that have arrived.
 func (c *Client) Pull(ctx context.Context, open api.OpenStreamRequest, remotePath, localPath string, report func(Download)) (Download, error) {
-	return c.runPull(ctx, open, remotePath, localPath, report, false, (*pull).fetchWithRetries)
+	return c.runPull(ctx, open, remotePath, localPath, report, false)
 }
 
 // PullToName is Pull for a localPath that the caller takes for the parent directory if it exists, unless HasUnfinishedDirectory holds.
 func (c *Client) PullToName(ctx context.Context, open api.OpenStreamRequest, remotePath, localPath string, report func(Download)) (Download, error) {
-	return c.runPull(ctx, open, remotePath, localPath, report, true, (*pull).fetchWithRetries)
+	return c.runPull(ctx, open, remotePath, localPath, report, true)
 }
 
-// QueuePull saves the request of a later Pull or PullToName by c, and does not wait for the reply.
-func (c *Client) QueuePull(ctx context.Context, open api.OpenStreamRequest, remotePath, localPath string) error {
-	_, err := c.runPull(ctx, open, remotePath, localPath, nil, false, func(p *pull, ctx context.Context) error {
-		err := p.sendRequest(ctx)
-		if err == nil && !p.download.IsEarlierReply {
-			c.queuedStreamIDs.Store(p.recordName, p.download.Stream.ID)
-		}
-		return cmp.Or(err, errQueued)
-	})
-	if errors.Is(err, errQueued) {
-		return nil
-	}
-	return err
-}
-
-func (c *Client) runPull(ctx context.Context, open api.OpenStreamRequest, remotePath, localPath string, report func(Download), needsMarker bool, fetch func(*pull, context.Context) error) (Download, error) {
+func (c *Client) runPull(ctx context.Context, open api.OpenStreamRequest, remotePath, localPath string, report func(Download), needsMarker bool) (Download, error) {
 	absolutePath, pathErr := filepath.Abs(localPath)
 	directory, err := os.OpenRoot(filepath.Dir(absolutePath))
 	if err := cmp.Or(pathErr, err); err != nil {
@@ -112,10 +94,7 @@ func (c *Client) runPull(ctx context.Context, open api.OpenStreamRequest, remote
 	if err == nil {
 		p.loadProgress(ctx)
 		p.progress.ClusterID = c.ClusterID
-		if streamID, isQueued := c.queuedStreamIDs.LoadAndDelete(p.recordName); isQueued {
-			p.queuedStreamID = streamID.(string)
-		}
-		err = fetch(p, ctx)
+		err = p.fetchWithRetries(ctx)
 	}
 	if err == nil && !p.download.IsDirectory {
 		err = cmp.Or(directory.Chtimes(partialName, time.Time{}, p.modifiedAt), protocol.RenameDurably(directory, partialName, filepath.Base(absolutePath)))
@@ -182,8 +161,6 @@ type pull struct {
 	needsMarker bool
 	// discardedStreamIDs becomes Download.DiscardedStreamIDs.
 	discardedStreamIDs []string
-	// queuedStreamID, unless empty, is the request of QueuePull, which counts as one of this call.
-	queuedStreamID string
 }
 
 // pullProgress is the record of an unfinished pull.
@@ -335,9 +312,6 @@ func (p *pull) sendRequest(ctx context.Context) (err error) {
 		case client.HasCode(err, api.CodeNotFound):
 		case err != nil:
 			return err
-		case stream.ID == p.queuedStreamID:
-			p.download.Stream = stream
-			return nil
 		case !stream.IsComplete && stream.ReplySavedBytes == 0: // The earlier call ended before its request was saved.
 			_, _ = p.api.CancelStream(ctx, stream.ID) // Otherwise it expires.
 		case stream.EndedAt.IsZero() || stream.State == api.StateDelivered:
