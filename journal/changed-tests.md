@@ -284,3 +284,9 @@ It also found that the package tests passed without four parts of those fixes. E
 | `t.now == 0` in `saveUptime` | `TestSavedUptimeAdvancesTheLastKnownTimeOnlyWithoutAClock` |
 
 `testBoot.sealDatagrams` built only a closed seal. Its five tests now run with the open one too, with the same assertions. No second model has read that change.
+
+| Test | Change |
+|---|---|
+| `TestCommandRedialsAClosedPortDuringStartup` | Removed with the redial, which caused redial-1. The expected failure `tunnels-1` has its requirement |
+| `TestPullQueuesEverySourceOnceInAGap` | Removed with the queueing, which caused redial-4. The expected failure `tunnels-2` has its requirement |
+| `TestCommandRunsOnceAcrossAShutdown` | Its first push moved to `pushUntilShutdown`, with the same checks |

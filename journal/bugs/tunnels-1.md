@@ -1,5 +1,7 @@
 # tunnels-1: a stopped agent dropped an unsent `--then` command
 
+Status: the closed port is open (expected failure `tunnels-1`). The redial below and its test were removed, because it caused [redial-1](redial-1.md), [redial-2](redial-2.md) and [redial-3](redial-3.md).
+
 - **Found by:** a model tester of the clients and connectors.
 - **Symptom:** After SIGTERM during an installation, the job ended `command_failed`, and the command was never sent. So did a push that reached the agent at a boot, 8 s before the command's server listened.
 - **Cause:** The agent saved a failed dial, which proves that nothing was sent, as the final receipt.

@@ -1,5 +1,7 @@
 # tunnels-2: a `pull` of more than 64 sources queued only 64 requests
 
+Status: open (expected failure `tunnels-2`). The fix below and its test were removed, because it caused [redial-4](redial-4.md). The interruption message stays true.
+
 - **Found by:** a model tester of the clients and connectors.
 - **Symptom:** A pull of 100 sources was interrupted in a gap. After a pass, its repeat stored 64 files.
 - **Cause:** Each source held one of 64 slots until its reply was stored.
