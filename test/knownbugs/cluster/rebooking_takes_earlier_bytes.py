@@ -1,4 +1,4 @@
-"""An uplink byte must count toward the contact that carried it (O36, O37).
+"""An uplink byte must count toward the contact that carried it.
 
 Trigger: an uplink-only pass delivers 200,000 bytes and is cut short. Its ID is booked again at that station, with its former end.
 --changed-end: the rebooking starts with another end, which is then changed to the former one.

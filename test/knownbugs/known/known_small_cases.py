@@ -20,7 +20,7 @@ def queue_downlink(cluster, byte_count):
 
 
 def check_history_damage(cluster, is_control):
-    """C13, C26: one history batch is damaged on all three replicas (--control: on two), and the indexes are lost."""
+    """One history batch is damaged on all three replicas (--control: on two), and the indexes are lost."""
     api_client, marker = ApiClient(cluster), os.urandom(8).hex()
     for index in range(300):
         api_client.require_api("POST", f"streams/{api_client.send_stream(b'x', idempotency_key=f'{marker}-{index}')}/cancel")
@@ -49,7 +49,7 @@ def check_history_damage(cluster, is_control):
 
 
 def check_usage(cluster, is_control):
-    """O37: gs-01 delivers 1 MiB without a backhaul, the spacecraft restarts (not with --control), and gs-02 has the next pass."""
+    """gs-01 delivers 1 MiB without a backhaul, the spacecraft restarts (not with --control), and gs-02 has the next pass."""
     server = RecordingServer(cluster, "sat-001", 9000)
     start_pass(cluster)
     origin = plan_contacts(cluster, [("gs-01", 10, 20, 2_000_000, 50_000_000), ("gs-02", 28, 40, 2_000_000, 50_000_000), ("gs-01", 3000, 3600, 2_000_000, 50_000_000)])
@@ -68,7 +68,7 @@ def check_usage(cluster, is_control):
 
 
 def check_receive_only_fade(cluster, is_control):
-    """B5: a fade of 1 s (not with --control) early in the first of two receive-only passes, each of which could carry the whole stream."""
+    """A fade of 1 s (not with --control) early in the first of two receive-only passes, each of which could carry the whole stream."""
     start_pass(cluster)
     end_pass(cluster)
     queue_downlink(cluster, 12 << 20)
@@ -83,7 +83,7 @@ def check_receive_only_fade(cluster, is_control):
 
 
 def check_connection_order(cluster, is_control):
-    """C28: the first connection's last ACK and first segment are lost (not with --control)."""
+    """The first connection's last ACK and first segment are lost (not with --control)."""
     cluster.start_tunnel("a1")
     server, connections = RecordingServer(cluster, "sat-001", 9000), []
     start_pass(cluster)
@@ -101,7 +101,7 @@ def check_connection_order(cluster, is_control):
 
 
 def check_revoked_status(cluster, is_control):
-    """S6: a gateway is cut off (not with --control), and a device is revoked."""
+    """A gateway is cut off (not with --control), and a device is revoked."""
     plan_passes(cluster, [(100, 3000)])
     if not is_control:
         cluster.partition_node("gateway-3", ["gateway-1", "gateway-2"])
@@ -113,7 +113,7 @@ def check_revoked_status(cluster, is_control):
 
 
 def check_bucket_secret(cluster, is_control):
-    """S13, S17: a bucket's secret is plain text on the gateways' disks. --control sets no bucket."""
+    """A bucket's secret is plain text on the gateways' disks. --control sets no bucket."""
     class StoreHandler(http.server.BaseHTTPRequestHandler):
         def do_HEAD(self):
             self.send_response_only(200)
@@ -136,7 +136,7 @@ def check_bucket_secret(cluster, is_control):
 
 
 def check_short_lifetime(cluster, is_control):
-    """C50: two commands, the first with a lifetime of one hour, wait on board for a payload that is off. It comes on in the gap, after a restart (not with --control)."""
+    """Two commands, the first with a lifetime of one hour, wait on board for a payload that is off. It comes on in the gap, after a restart (not with --control)."""
     server = RecordingServer(cluster, "sat-001", 9000)
     start_pass(cluster)
     end_outage = cluster.drop_packets("sat-001", "ip saddr 10.144.0.0/15")
@@ -152,7 +152,7 @@ def check_short_lifetime(cluster, is_control):
 
 
 def check_staged_cancellation(cluster, is_control):
-    """B5, S5: a staged command's device is revoked 3 s before AOS, while the station is cut off (not with --control)."""
+    """A staged command's device is revoked 3 s before AOS, while the station is cut off (not with --control)."""
     server = RecordingServer(cluster, "sat-001", 9000)
     start_pass(cluster)
     origin = plan_passes(cluster, [(12, 30), (3000, 3600)])
@@ -169,7 +169,7 @@ def check_staged_cancellation(cluster, is_control):
 
 
 def check_downlink_without_backhaul(cluster, is_control):
-    """B5: the station is cut off for a whole pass (not with --control), and returns after LOS."""
+    """The station is cut off for a whole pass (not with --control), and returns after LOS."""
     start_pass(cluster)
     origin = plan_passes(cluster, [(8, 18), (3000, 3600)])
     sleep_until(origin + 3)
@@ -183,7 +183,7 @@ def check_downlink_without_backhaul(cluster, is_control):
 
 
 def check_local_acknowledgement(cluster, is_control):
-    """B1: a tool sees its bytes acknowledged by a forward of `connect`, whose path is down (not with --control). `connect` is then killed."""
+    """A tool sees its bytes acknowledged by a forward of `connect`, whose path is down (not with --control). `connect` is then killed."""
     server = RecordingServer(cluster, "sat-001", 9000)
     start_pass(cluster)
     cluster.commands["a1"] = [PASSVPN, "connect", "--forward", "2222=sat-001:9000", "--profile", cluster.profile_paths["a1"]]
@@ -203,7 +203,7 @@ def check_local_acknowledgement(cluster, is_control):
 
 
 def check_override(cluster, is_control):
-    """B1: gateway-1 and gateway-2 save a command. gateway-1 is lost, and gateway-2 is overridden on an old disk (--control: its intact one)."""
+    """gateway-1 and gateway-2 save a command. gateway-1 is lost, and gateway-2 is overridden on an old disk (--control: its intact one)."""
     server, disk = RecordingServer(cluster, "sat-001", 9000), cluster.directory + "/data/gateway-2"
     start_pass(cluster)
     end_pass(cluster)
@@ -233,7 +233,7 @@ def check_override(cluster, is_control):
 
 
 def check_reset_with_offline_client(cluster, is_control):
-    """C9: a reply expires while its TCP client is offline (--control: online, and not reading). The payload must get a RST."""
+    """A reply expires while its TCP client is offline (--control: online, and not reading). The payload must get a RST."""
     run_json_command(cluster, "fleet", "customer", "rule", "alpha", 9000, "--lifetime", "10s", account="operator")
     cluster.start_tunnel("a1")
     listener, client = cluster.listen_tcp("sat-001", 9000), cluster.namespaces["a1"].create_socket()
@@ -256,7 +256,7 @@ def check_reset_with_offline_client(cluster, is_control):
 
 
 def check_leader_failure_at_los(cluster, is_control):
-    """B5: a download of 1 MiB reaches the ground 0.5 s before LOS, toward a client that is briefly offline. The leader is killed at LOS (not with --control)."""
+    """A download of 1 MiB reaches the ground 0.5 s before LOS, toward a client that is briefly offline. The leader is killed at LOS (not with --control)."""
     cluster.start_tunnel("a1")
     server, connection = RecordingServer(cluster, "a1", 9000), cluster.namespaces["sat-001"].create_socket()
     start_pass(cluster)
@@ -276,7 +276,7 @@ def check_leader_failure_at_los(cluster, is_control):
 
 
 def check_whole_stream_abandoned(cluster, is_control):
-    """C6: a device reads a payload's whole stream and closes (not with --control) while all gateways are down, and its last ACKs are lost with them."""
+    """A device reads a payload's whole stream and closes (not with --control) while all gateways are down, and its last ACKs are lost with them."""
     cluster.start_tunnel("a1")
     cluster.namespaces["a1"].run_shell("echo 1 > /proc/sys/net/ipv4/tcp_orphan_retries")
     listener = cluster.listen_tcp("a1", 9000)
@@ -299,7 +299,7 @@ def check_whole_stream_abandoned(cluster, is_control):
 
 
 def check_estimate(cluster, is_control):
-    """C27, K8: another customer's expedited backlog (not with --control) fills the first pass. `push --dry-run` and `push` must name the pass that delivers the file."""
+    """Another customer's expedited backlog (not with --control) fills the first pass. `push --dry-run` and `push` must name the pass that delivers the file."""
     _other_server, server = RecordingServer(cluster, "sat-001", 9000), RecordingServer(cluster, "sat-001", 7070)
     start_pass(cluster)
     origin = plan_passes(cluster, [(15, 35), (60, 90), (3000, 3600)])
@@ -315,7 +315,7 @@ def check_estimate(cluster, is_control):
 
 
 def check_lock_delay(cluster, is_control):
-    """C50: without a counter (--control: with one), a command on board waits for its connect lock after the payload has come on in a gap."""
+    """Without a counter (--control: with one), a command on board waits for its connect lock after the payload has come on in a gap."""
     server = RecordingServer(cluster, "sat-001", 9000)
     start_pass(cluster)
     end_outage = cluster.drop_packets("sat-001", "ip saddr 10.144.0.0/15")
@@ -329,7 +329,7 @@ def check_lock_delay(cluster, is_control):
 
 
 def check_delayed_syn(cluster, is_control):
-    """C14: a SYN whose client has gone (--control: and answers the SYN-ACK with a RST) leaves an empty stream."""
+    """A SYN whose client has gone (--control: and answers the SYN-ACK with a RST) leaves an empty stream."""
     cluster.start_tunnel("a1")
     server = RecordingServer(cluster, "sat-001", 9000)
     start_pass(cluster)
@@ -346,7 +346,7 @@ def check_delayed_syn(cluster, is_control):
 
 
 def check_first_contact(cluster, is_control):
-    """B5, C33: the first pass of a spacecraft that the ground has never heard (--control: has heard) has no backhaul."""
+    """The first pass of a spacecraft that the ground has never heard (--control: has heard) has no backhaul."""
     server = RecordingServer(cluster, "sat-001", 9000)
     if is_control:
         start_pass(cluster)

@@ -24,7 +24,7 @@ def count_downlink_bytes(cluster):
 
 
 def check_reboot(cluster, is_control):
-    """C46: one gateway is dead, one wall clock is 0.5 s wrong, and the machines reboot (--control: only the processes restart)."""
+    """One gateway is dead, one wall clock is 0.5 s wrong, and the machines reboot (--control: only the processes restart)."""
     cluster.stop_node("gateway-3")
     time.sleep(10)
     edit_config(cluster, "gateway-2", lambda config: config["simulation"].update(wall_clock_offset_ns=500_000_000))
@@ -39,7 +39,7 @@ def check_reboot(cluster, is_control):
 
 
 def check_fade_with_backlog(cluster, is_control):
-    """B5: a fade of 1 s (not with --control) in the first of two receive-only passes, which together cannot carry the backlog."""
+    """A fade of 1 s (not with --control) in the first of two receive-only passes, which together cannot carry the backlog."""
     start_pass(cluster)
     end_pass(cluster)
     with queue_downlink(cluster, 32 << 20):
@@ -51,7 +51,7 @@ def check_fade_with_backlog(cluster, is_control):
 
 
 def check_uplink_only_without_backhaul(cluster, is_control):
-    """B5: the first of two uplink-only passes of 2.5 MB has no backhaul (not with --control), and 3 MB wait."""
+    """The first of two uplink-only passes of 2.5 MB has no backhaul (not with --control), and 3 MB wait."""
     server = RecordingServer(cluster, "sat-001", 9000)
     start_pass(cluster)
     origin = plan_contacts(cluster, [("gs-01", 10, 20, 2_000_000, 0), ("gs-02", 30, 40, 2_000_000, 0)])
@@ -66,7 +66,7 @@ def check_uplink_only_without_backhaul(cluster, is_control):
 
 
 def check_overlap_without_permit(cluster, is_control):
-    """C39: a two-way station that overlaps a receive-only pass is cut off before it gets a permit (--control: after that)."""
+    """A two-way station that overlaps a receive-only pass is cut off before it gets a permit (--control: after that)."""
     start_pass(cluster)
     end_pass(cluster)
     with queue_downlink(cluster, 1 << 20):
@@ -82,7 +82,7 @@ def check_overlap_without_permit(cluster, is_control):
 
 
 def check_faded_overlap(cluster, is_control):
-    """C39: a two-way station that overlaps a receive-only pass has lock, but is faded from its AOS (not with --control)."""
+    """A two-way station that overlaps a receive-only pass has lock, but is faded from its AOS (not with --control)."""
     start_pass(cluster)
     end_pass(cluster)
     with queue_downlink(cluster, 1 << 20):
@@ -120,7 +120,7 @@ def check_upload_silence(cluster, gap_s, write_bytes):
 
 
 def check_paused_sender(cluster, is_control):
-    """C10: a steady upload pauses for 3 s (not with --control) just before LOS, and then continues."""
+    """A steady upload pauses for 3 s (not with --control) just before LOS, and then continues."""
     def write_bytes(client, los_time):
         while time.time() < los_time + 3:
             if is_control or not los_time - 3 < time.time() < los_time:
@@ -131,7 +131,7 @@ def check_paused_sender(cluster, is_control):
 
 
 def check_missed_pass(cluster, is_control):
-    """K27: a missed pass doubles the gap (not with --control), beyond the 512 bytes that are held back of an upload that waits behind another."""
+    """A missed pass doubles the gap (not with --control), beyond the 512 bytes that are held back of an upload that waits behind another."""
     def write_bytes(client, _):
         send_stream(cluster, bytes(5_000_000), port=8999, priority="expedited")
         client.sendall(bytes(5_000_000))
@@ -140,7 +140,7 @@ def check_missed_pass(cluster, is_control):
 
 
 def check_stalled_logins(cluster, is_control):
-    """K27: logins stall in their authentication (--control: in their key exchange), the spacecraft restarts, another login succeeds, and more stall."""
+    """Logins stall in their authentication (--control: in their key exchange), the spacecraft restarts, another login succeeds, and more stall."""
     cluster.start_tunnel("a1")
     listener, accepted, clients = cluster.listen_tcp("sat-001", 22), [], []
 
@@ -177,7 +177,7 @@ def check_stalled_logins(cluster, is_control):
 
 
 def check_gateway_failure_at_los(cluster, is_control):
-    """B5: a download reaches the ground 0.5 s before LOS, toward a client that is briefly offline. The gateways are killed at LOS, and restart (not with --control)."""
+    """A download reaches the ground 0.5 s before LOS, toward a client that is briefly offline. The gateways are killed at LOS, and restart (not with --control)."""
     cluster.start_tunnel("a1")
     server, connection = RecordingServer(cluster, "a1", 9000), cluster.namespaces["sat-001"].create_socket()
     start_pass(cluster)

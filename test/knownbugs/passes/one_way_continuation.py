@@ -22,7 +22,7 @@ def check_upload(server, expected_bytes, deadline):
 
 
 def check_fade_before_gap(is_control):
-    """B5: the first of two passes fades for 1 s (not with --control). The second could carry the whole upload, which --no-counter makes live."""
+    """The first of two passes fades for 1 s (not with --control). The second could carry the whole upload, which --no-counter makes live."""
     with start_known_cluster(has_counter="--no-counter" not in sys.argv) as (cluster, server):
         origin = cluster.plan_contacts([("gs-01", 5, 19, FAST_BPS, 0), ("gs-02", 25, 53, FAST_BPS, 0), TWO_WAY_PASS])
         if not is_control:
@@ -32,7 +32,7 @@ def check_fade_before_gap(is_control):
 
 
 def check_live_continuation(is_control):
-    """B5: 7.1 MB are admitted for two passes of 7.2 MB, without a counter (--control: with one)."""
+    """7.1 MB are admitted for two passes of 7.2 MB, without a counter (--control: with one)."""
     with start_known_cluster(has_counter=is_control) as (cluster, server):
         origin = cluster.plan_contacts([("gs-01", 5, 27, FAST_BPS, 0), ("gs-02", 33, 47, FAST_BPS, 0), TWO_WAY_PASS])
         send_stream(cluster, bytes(7_100_000), expected_bytes=7_100_000, lifetime_s=600)
@@ -40,7 +40,7 @@ def check_live_continuation(is_control):
 
 
 def check_fade_before_handover(is_control):
-    """B5: the first of two overlapping stations fades for 1 s (not with --control). The second could carry the whole upload."""
+    """The first of two overlapping stations fades for 1 s (not with --control). The second could carry the whole upload."""
     with start_known_cluster() as (cluster, server):
         origin = cluster.plan_contacts([("gs-01", 5, 19, FAST_BPS, 0), ("gs-02", 17, 47, FAST_BPS, 0), TWO_WAY_PASS])
         if not is_control:
@@ -50,7 +50,7 @@ def check_fade_before_handover(is_control):
 
 
 def check_skipped_fin(is_control):
-    """B5: an upload is finished during the first pass (--control: before it is staged), and the next pass is staged afterwards. A bulk backlog follows."""
+    """An upload is finished during the first pass (--control: before it is staged), and the next pass is staged afterwards. A bulk backlog follows."""
     with start_known_cluster() as (cluster, server):
         api_client = ApiClient(cluster)
         stream_id = api_client.send_stream(bytes(4_500_000 if is_control else 4_000_000), is_final=is_control)

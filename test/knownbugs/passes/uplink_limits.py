@@ -22,7 +22,7 @@ def check_removed_pass(cluster, server, is_control):
 
 
 def check_overlap_without_backhaul(cluster, server, is_control):
-    """B5: an uplink-only station overlaps a two-way pass of 7.3 MB, and is cut off before AOS (not with --control). 5.5 MB wait."""
+    """An uplink-only station overlaps a two-way pass of 7.3 MB, and is cut off before AOS (not with --control). 5.5 MB wait."""
     origin = cluster.plan_contacts([("gs-01", 12, 42, 2_000_000, 50_000_000), ("gs-02", 13, 42, 2_000_000, 0), LATE_PASS])
     send_stream(cluster, bytes(5_500_000))
     sleep_until(origin + 9)
@@ -33,7 +33,7 @@ def check_overlap_without_backhaul(cluster, server, is_control):
 
 
 def check_repair_in_overlap(cluster, server, is_control):
-    """B5: a stream of 20,000 bytes is sent in a fade of a fast uplink-only station (--control: of a two-way one), beside a slow two-way station. An upload follows."""
+    """A stream of 20,000 bytes is sent in a fade of a fast uplink-only station (--control: of a two-way one), beside a slow two-way station. An upload follows."""
     _upload_server = RecordingServer(cluster, "sat-001", 9001)
     origin = cluster.plan_contacts([("gs-01", 3, 200, 64_000, 1_000_000), ("gs-02", 5, 200, 2_000_000, 50_000_000 if is_control else 0)])
     fade_station(cluster, "gs-02", origin + 10, origin + 13, loss=0.999)

@@ -1,4 +1,4 @@
-"""A gateway whose data directory and generation file are from before its cluster grew must not acknowledge writes alone (B1, C2).
+"""A gateway whose data directory and generation file are from before its cluster grew must not acknowledge writes alone.
 
 Trigger: its two peers are paused while it starts. With --control they keep running.
 """

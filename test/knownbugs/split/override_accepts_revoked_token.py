@@ -1,4 +1,4 @@
-"""A revoked token must not work after `override-recovery` (S5, O16).
+"""A revoked token must not work after `override-recovery`.
 
 Trigger: the device is revoked while gateway-3 is down, and the only station is down during the override, which continues from gateway-3.
 In the control, the station stays up.

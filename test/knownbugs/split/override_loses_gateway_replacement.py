@@ -1,4 +1,4 @@
-"""`override-recovery` must resume every group that has lost only one of its three gateways (O10, B1).
+"""`override-recovery` must resume every group that has lost only one of its three gateways.
 
 Trigger: in a cluster of four, `replace-gateway gateway-4 gateway-5` moves the replicas while gateway-3 is silent.
 gateway-1 is then lost, gateway-2 restarts on an empty disk, and the override continues from gateway-3.

@@ -1,4 +1,4 @@
-"""A command that was reported `cancelled` must not run after `override-recovery` (C24, C35, O16).
+"""A command that was reported `cancelled` must not run after `override-recovery`.
 
 Trigger: the command is saved on all gateways, and cancelled while gateway-3 is down. The override continues from gateway-3.
 With --revoke, its device is revoked instead. In the control, gateway-3 stops after the cancellation.

@@ -1,4 +1,4 @@
-"""A command that was saved after a second `override-recovery` must outlive the return of the first one's survivor (B1, O16).
+"""A command that was saved after a second `override-recovery` must outlive the return of the first one's survivor.
 
 Trigger: the first override continues from gateway-3, with clocks 1 h ahead. The second continues from gateway-1, which missed the first,
 with correct clocks and a copy of the deployment directory from before the first. gateway-3 then returns with a correct clock.
