@@ -126,7 +126,8 @@ func (s *Stream) isProvenUnconnected(claim ConnectLock, peer PeerBoot) bool {
 	if s.Out.Delivered > 0 || s.In.PeerSaved > 0 {
 		return false
 	}
-	return claim.IsFinal && claim.Epoch == s.ConnectLock.Epoch || !s.IsReleasedInEarlierEpoch && claim.Epoch >= s.UnlockEpoch && peer.StartedBefore < claim.Until
+	isUntilTrusted := !s.IsReleasedInEarlierEpoch || s.TrustedLockBoot != 0 && s.TrustedLockBoot == peer.ID
+	return claim.IsFinal && claim.Epoch == s.ConnectLock.Epoch || isUntilTrusted && claim.Epoch >= s.UnlockEpoch && peer.StartedBefore < claim.Until
 }
 
 func applyGroundLockReport(stream *Stream, report *Report, bootID uint64) bool {

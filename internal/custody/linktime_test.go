@@ -225,3 +225,36 @@ func TestOpenStreamKeepsTheLifetimesOfBytesSavedAfterABackwardStep(t *testing.T)
 		t.Errorf("after the step is undone, the reply's marks are %v, expected the deadline %d", marks, deadline)
 	}
 }
+
+func TestOverrideVoidsConnectLocksOnlyAfterAnUnmeasuredStep(t *testing.T) {
+	for name, test := range map[string]struct {
+		isNewEpoch, isNewBoot bool
+		revision              uint8
+		expectedState         State
+	}{
+		"unmeasured step": {true, true, CommandRevision, StateFailed},
+		"same boot":       {true, false, CommandRevision, StateActive},
+		"same epoch":      {false, true, CommandRevision, StateActive},
+		"revision 4":      {true, true, 4, StateActive},
+	} {
+		pair := newHeardPair(t)
+		locked := lockedStream{pair, pair.saveUpload(100)}
+		pair.ground.release(locked.number, 100)
+		pair.exchangeReports(locked.number)
+		locked.renewLock(false)
+		pair.advanceTime(testLockDuration - time.Second) // After a lost backward correction, more time has passed on board.
+		command := Command{Now: pair.now, Revision: test.revision, RecordOverride: 1}
+		if test.isNewEpoch {
+			command.ClockEpoch = fleet.BuildClockEpoch(pair.now, false)
+		}
+		pair.ground.index++
+		pair.ground.Apply(pair.ground.index, &command, 0)
+		if test.isNewBoot {
+			pair.rebootWithDisk(locked.copyDisk())
+		}
+		pair.exchangeReports(locked.number)
+		if actual := pair.ground.getStream(locked.number).State; actual != test.expectedState {
+			t.Errorf("%s: the stream is %s, expected %s", name, actual, test.expectedState)
+		}
+	}
+}

@@ -96,7 +96,7 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 	}
 	previousOffset := m.GetLinkOffset()
 	isLinkTimeMonotonic := t.correctDeadlines(command)
-	t.observeTime(command.ClockEpoch, m.GetLinkOffset()-previousOffset, isLinkTimeMonotonic)
+	t.observeTime(command, m.GetLinkOffset()-previousOffset, isLinkTimeMonotonic)
 	t.queue.advancePasses(command)
 	t.publishRepeats()
 	t.recallStreams(command.Recalled)

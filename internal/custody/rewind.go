@@ -15,10 +15,10 @@ const maxClockSkew = time.Second
 // GetClockEpoch returns the last Command.ClockEpoch.
 func (m *Machine) GetClockEpoch() fleet.Time { return m.history.ClockEpoch }
 
-// observeTime detects that cluster time may have stepped: clockEpoch is new, or the command is earlier than a previous one.
+// observeTime detects that cluster time may have stepped: command.ClockEpoch is new, or the command is earlier than a previous one.
 // Gateways that start together can name one epoch by slightly different times. A positive offsetShift can have set link time back.
-func (t *transaction) observeTime(clockEpoch fleet.Time, offsetShift time.Duration, isLinkTimeMonotonic bool) {
-	h := &t.history
+func (t *transaction) observeTime(command *Command, offsetShift time.Duration, isLinkTimeMonotonic bool) {
+	h, clockEpoch := &t.history, command.ClockEpoch
 	if t.revision < 3 || t.now == 0 {
 		return
 	}
@@ -31,24 +31,31 @@ func (t *transaction) observeTime(clockEpoch fleet.Time, offsetShift time.Durati
 	h.LatestTime, h.ClockEpoch = max(h.LatestTime, t.now), cmp.Or(clockEpoch, h.ClockEpoch)
 	if hasStepped || isNewEpoch {
 		h.LatestTime = t.now
-		t.forgetTimes(hasStepped || fleet.IsClockCorrection(clockEpoch) || offsetShift > maxClockSkew, isLinkTimeMonotonic)
+		// The commands that a recovery override lost can have lowered the link offset, so link time can have gone back.
+		mayHaveLostOffset := t.revision >= 5 && command.RecordOverride > h.Override.Epoch && !isLinkTimeMonotonic
+		t.forgetTimes(hasStepped || fleet.IsClockCorrection(clockEpoch) || offsetShift > maxClockSkew, mayHaveLostOffset, isLinkTimeMonotonic)
 	}
 }
 
 // forgetTimes removes each stored time that could prove that no earlier boot had a stream.
-// Connect locks count unless isStepProven, because they must outlast a power loss of all gateways.
-func (t *transaction) forgetTimes(isStepProven, isLinkTimeMonotonic bool) {
+// Connect locks count unless isStepProven or mayHaveLostOffset, because they must outlast a power loss of all gateways.
+func (t *transaction) forgetTimes(isStepProven, mayHaveLostOffset, isLinkTimeMonotonic bool) {
 	for _, queue := range t.queues {
 		lastBoot := queue.lastBoot
 		if lastBoot.ID != 0 {
 			queue.lastBoot.StartedBefore = t.now
-			if isStepProven && !isLinkTimeMonotonic && t.revision >= 5 {
+			if mayHaveLostOffset || isStepProven && !isLinkTimeMonotonic && t.revision >= 5 {
 				queue.lastBoot.UnconfirmedStepAt = t.now
 			}
 		}
 		for _, stream := range queue.streams {
 			t.preserveStream(stream)
 			stream.moveToLaterBoot(lastBoot)
+			if isStepProven {
+				stream.TrustedLockBoot = 0
+			} else if mayHaveLostOffset && !stream.IsReleasedInEarlierEpoch && stream.Out.SendLimit > 0 {
+				stream.IsReleasedInEarlierEpoch, stream.TrustedLockBoot = true, stream.ReleaseBoot
+			}
 			stream.ReleasedAt, stream.LastReleasedAt = 0, 0
 			stream.IsOpenedInEarlierEpoch, stream.IsReleasedInEarlierEpoch = true, stream.IsReleasedInEarlierEpoch || isStepProven && stream.Out.SendLimit > 0
 		}
