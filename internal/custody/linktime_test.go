@@ -258,3 +258,22 @@ func TestOverrideVoidsConnectLocksOnlyAfterAnUnmeasuredStep(t *testing.T) {
 		}
 	}
 }
+
+func TestReceiptAfterAHiddenCorrectionConfirmsAnEarlierStep(t *testing.T) {
+	pair := newHeardPair(t)
+	pair.rebootGateways(-time.Hour)
+	pair.correctClock(-time.Hour)
+	if boot := pair.ground.GetQueue(1).GetLastBoot(); !boot.IsStepConfirmedBy(pair.now) || boot.IsStepConfirmedBy(pair.now.Add(-time.Second)) {
+		t.Errorf("UnconfirmedStepAt is %s, expected %s", boot.UnconfirmedStepAt, pair.now)
+	}
+}
+
+func TestOnlyABackwardStepAtARebootNeedsConfirmation(t *testing.T) {
+	for step, expected := range map[time.Duration]bool{time.Hour: false, -time.Hour: true} {
+		pair := newHeardPair(t)
+		pair.rebootGateways(step)
+		if actual := pair.ground.GetQueue(1).GetLastBoot().UnconfirmedStepAt != 0; actual != expected {
+			t.Errorf("after a step of %s, UnconfirmedStepAt != 0 is %t, expected %t", step, actual, expected)
+		}
+	}
+}

@@ -44,6 +44,9 @@ func (t *transaction) forgetTimes(isStepProven, mayHaveLostOffset, isLinkTimeMon
 		lastBoot := queue.lastBoot
 		if lastBoot.ID != 0 {
 			queue.lastBoot.StartedBefore = t.now
+			if lastBoot.UnconfirmedStepAt != 0 {
+				queue.lastBoot.UnconfirmedStepAt = min(lastBoot.UnconfirmedStepAt, t.now)
+			}
 			if mayHaveLostOffset || isStepProven && !isLinkTimeMonotonic && t.revision >= 5 {
 				queue.lastBoot.UnconfirmedStepAt = t.now
 			}
