@@ -1,17 +1,17 @@
 """Runs a sequence of operations on a cluster, and checks lifetimes and passes.
 
 Usage: step_sequence.py STEP... [--control]. --control omits each step that begins with "+". A step is a method of Sequence, as NAME or NAME=INTEGER.
-Set-up options, in any position: initial_offset=SECONDS, no_counter, restart_window=SECONDS.
+Set-up options, in any position: initial_offset=SECONDS, no_counter, restart_window=SECONDS, downlink_lifetime=SECONDS.
 """
 from mixedcluster import *
 
-DOWNLINK_LIFETIME_S = 60
 RATES = (2_000_000, 50_000_000)
 LATER_CONTACT = ("gs-01", 600, 900, *RATES)
 
 
 class Sequence:
-    def __init__(self, cluster):
+    def __init__(self, cluster, downlink_lifetime_s):
+        self.downlink_lifetime_s = downlink_lifetime_s
         self.cluster, self.results, self.next_port = cluster, [], 9100
 
     def record_result(self, is_correct, text):
@@ -70,16 +70,53 @@ class Sequence:
         restart_node(self.cluster, "sat-001")
         time.sleep(2)
 
+    def take_backup(self):
+        self.require_command("cluster", "backup", "backup.json")
+
+    def restore_backup(self):
+        self.restore_cluster("backup.json")
+
     def restore_without_backup(self):
+        self.restore_cluster()
+
+    def restore_cluster(self, *arguments):
         cluster = self.cluster
         self.stop_gateways()
         for name in cluster.gateways:
             shutil.rmtree(f"{cluster.directory}/data/{name}")
-        self.require_command("cluster", "restore")
+        self.require_command("cluster", "restore", *arguments)
         for name in cluster.gateways:
             edit_config(cluster, name, lambda config: config.update(simulation={}))
             cluster.start_node(name)
         require_result(self.wait_for_queues(), "the restore did not finish in 60 s")
+
+    def stop_survivor(self):
+        self.require_command("cluster", "safe-to-stop", "gateway-3", "--wait")
+        time.sleep(1)
+        self.cluster.stop_node("gateway-3", signal.SIGTERM)
+        self.cluster.gateways.remove("gateway-3")
+        time.sleep(3)
+
+    def reboot_survivor(self):
+        self.cluster.gateways = sorted({"gateway-3", *self.cluster.gateways})
+        self.cluster.replace_boot_id()
+
+    def override_recovery(self):
+        """Loses gateway-2 and the disk of gateway-1."""
+        cluster = self.cluster
+        self.stop_gateways()
+        cluster.gateways = ["gateway-1", "gateway-3"]
+        shutil.rmtree(cluster.directory + "/data/gateway-1")
+        self.require_command("cluster", "write-config", "gateway-1", "--offline")
+        for name in cluster.gateways:
+            edit_config(cluster, name, lambda config: config.update(simulation={}))
+            cluster.start_node(name)
+        time.sleep(7)
+        for _ in range(3):
+            outputs = [cluster.run_command("operator", "cluster", "override-recovery", name) for name in reversed(cluster.gateways)]
+            if self.wait_for_queues(15):
+                return
+        raise SetupError(f"the override did not resume the cluster: {outputs} {list_problems(cluster)}")
 
     def hold_commands(self):
         """Saves a command that waits on board for a closed port."""
@@ -93,14 +130,23 @@ class Sequence:
         self.record_result(outcome == "delivered" and [entry["data"] for entry in server.connections] == [b"long"], f"long command is {outcome}")
 
     def hold_downlink(self):
-        """Saves on board a payload's stream with DOWNLINK_LIFETIME_S."""
+        """Saves on board a payload's stream with downlink_lifetime_s."""
         connection = self.cluster.namespaces["sat-001"].create_socket()
         connection.connect((self.cluster.get_device_address("a1"), 8000))
         connection.sendall(bytes(100_000))
         connection.shutdown(socket.SHUT_WR)
         require_result(wait_until(lambda: get_acknowledged_bytes(connection) > 100_001, 10), "the spacecraft did not save the bytes")
         connection.close()
-        self.downlink_deadline = time.time() + DOWNLINK_LIFETIME_S
+        self.downlink_deadline = time.time() + self.downlink_lifetime_s
+
+    def check_downlink(self):
+        self.cluster.start_tunnel("a1")
+        server = RecordingServer(self.cluster, "a1", 8000)
+        self.open_pass()
+        count_bytes = lambda: sum(len(entry["data"]) for entry in server.connections)
+        is_complete = wait_until(lambda: count_bytes() == 100_000, 20)
+        streams = [(stream["state"], stream.get("reason")) for stream in list_streams(self.cluster)]
+        self.record_result(is_complete, f"the device has {count_bytes()} downlink bytes; streams {streams}")
 
     def check_expired_downlink(self):
         sleep_until(self.downlink_deadline + 10)
@@ -153,12 +199,13 @@ class Sequence:
 def reproduce_bug(is_control):
     words = [word.lstrip("+").partition("=")[::2] for word in sys.argv[1:] if word != "--control" and not (is_control and word[0] == "+")]
     options = {name: value for name, value in words if not hasattr(Sequence, name)}
-    require_result(set(options) <= {"initial_offset", "no_counter", "restart_window"}, f"unknown steps in {options}")
+    require_result(set(options) <= {"initial_offset", "no_counter", "restart_window", "downlink_lifetime"}, f"unknown steps in {options}")
+    downlink_lifetime_s = int(options.get("downlink_lifetime", 60))
     cluster = create_cluster(int(options.get("initial_offset", 0)), station_count=1, has_counter="no_counter" not in options,
                         spacecraft_settings={"restart_window_ms": 1000 * int(options.get("restart_window", 180))},
-                        payload_port_rules=[{"port": 8000, "priority": "normal", "lifetime_ns": DOWNLINK_LIFETIME_S * 10**9}])
+                        payload_port_rules=[{"port": 8000, "priority": "normal", "lifetime_ns": downlink_lifetime_s * 10**9}])
     with cluster:
-        sequence = Sequence(cluster)
+        sequence = Sequence(cluster, downlink_lifetime_s)
         for name, value in words:
             if name not in options:
                 try:
