@@ -13,5 +13,5 @@ A lock that starts in the pass was not built: no ground can unlock a stream in a
 
 **Test.** `TestStreamWithALostOpeningIsLockedFromLOS`.
 
-**Cost.** If the opening arrives only in a later uplink-only pass, the stream and its successors wait for the lock, as after an opening that LOS has split. This follows from the code, and was not measured.
+**Cost.** If the opening arrives only in a later uplink-only pass, the stream and its successors wait for the lock, as after an opening that LOS has split. A model tester measured about 200 s: see [relock-1](relock-1.md) and [relock-2](relock-2.md).
 A crash before the lock starts still fails the stream, as it fails any stream in flight (old-17).

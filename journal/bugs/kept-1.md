@@ -16,5 +16,5 @@ For a directory that had changed, and that the payload then removed, that repeat
 
 **Cost.** Such a repeat in a gap exits 1 and does not wait for the pass. The newer reply then needs space for one file beside the stored directory.
 
-**Limits, from reading.** The repeat still needs the pass, or a `stream cancel` of the newer reply, for a single file, and for a kept reply that is incomplete or whose start was freed at the downlink limit.
+**Limits, from reading.** The repeat still needs the pass, or a `stream cancel` of the newer reply, for a single file (since reproduced as [single-1](single-1.md)), and for a kept reply that is incomplete or whose start was freed at the downlink limit.
 So it does if bytes of the newer reply were freed without a checkpoint, as with an agent of 73b1aa6.
