@@ -13,3 +13,5 @@ The ground cannot unlock it without a downlink, so the stream and its successors
 That commit stays, because deadlines-2 failed a saved upload, while this bug delays streams and reports their expiry.
 
 **Test.** The expected failure `test/knownbugs/passes/lost_opening_blocks_uplink_only_pass.py` showed it in 2 of 2 runs. Its control passed.
+
+**Cost.** None, since no code changed.

@@ -15,3 +15,5 @@ As in [relock-1](relock-1.md), the ground cannot unlock it, and its successors w
 
 **An untraced lead.** With 3,000 commands of 800 bytes at 2 Mbit/s, on a busy machine, the tester's first two-way pass of 8 s completed 1,293 to 1,453 (4 runs, one with a counter).
 73b1aa6 completed 2,404 (2 runs).
+
+**Cost.** None, since no code changed.

@@ -11,3 +11,5 @@ A repeat within the lifetime delivers. So does the late repeat with b2624549, to
 **Fix.** None was attempted. `awaits_upload` stays, because without it a delayed open gives the payload an empty connection.
 
 **Test.** The expected failure `test/knownbugs/streams/killed_send_expires_with_key.py` showed it in 2 of 2 runs. Its control passed.
+
+**Cost.** None, since no code changed.

@@ -11,3 +11,5 @@ b2624549 stores the kept reply and exits 0, as does a control without the first 
 **Fix.** None was attempted.
 
 **Test.** The expected failure `test/knownbugs/files/kept_file_waits_for_pass.py` showed it in 2 of 2 runs. The other limits of kept-1 have no script.
+
+**Cost.** None, since no code changed.
