@@ -218,7 +218,8 @@ The scripts of `recover-3`, `time-3` and `recover-8` passed after [link time](li
 | `passes-1`, which deleted the `time` files | It still fails, and is an expected failure again (`--lost-time-file`) |
 | `recover-3` | It fails again since [offsets-1](bugs/offsets-1.md), and is an expected failure again |
 
-The fix of offsets-1 changed the tests that required a hidden forward step. Its author lists them, and nobody else has read them.
+The fix of offsets-1 changed the tests that required a hidden forward step. Its author lists them.
+A second model read them: the first is weaker as declared, and the others are as strict or stricter. `TestConnectLockIsComparedInLinkTime`, which the list omits, is stricter.
 
 | Test | Change |
 |---|---|

@@ -41,3 +41,6 @@ A positive offset also became a forward step whenever it was lost ([offsets-4](b
 | Hide a forward step only where it can undo a hidden backward one | Chosen. Any other forward step reaches the spacecraft, as in b2624549, so recover-3 is open again |
 
 All ten sequences of offsets-1 to offsets-4 and offsets-6 now pass with separate processes. The steps that remain ambiguous are [offsets-7](bugs/offsets-7.md).
+
+A further tester found five regressions against b2624549. The double run of [backstep-1](bugs/backstep-1.md), and [backstep-4](bugs/backstep-4.md), are fixed.
+[backstep-2](bugs/backstep-2.md), [backstep-3](bugs/backstep-3.md) and [backstep-5](bugs/backstep-5.md) are open.
