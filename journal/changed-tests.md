@@ -286,6 +286,10 @@ It also found that the package tests passed without four parts of those fixes. E
 
 `testBoot.sealDatagrams` built only a closed seal. Its five tests now run with the open one too, with the same assertions. No second model has read that change.
 
+## The fixes of redial-1 to redial-4
+
+Their author lists these changes.
+
 | Test | Change |
 |---|---|
 | `TestCommandRedialsAClosedPortDuringStartup` | Removed with the redial, which caused redial-1. The expected failure `tunnels-1` has its requirement |
