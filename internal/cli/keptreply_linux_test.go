@@ -5,12 +5,10 @@ import (
 	"io"
 	"os"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
@@ -114,61 +112,4 @@ func TestLinuxNewerReplyThatIsPausedInAGapStaysInCustody(t *testing.T) {
 	p.SetContact(true)
 	p.expectUnconfirmedReply(t, download.Stream.ID)
 	expectFileContent(t, "disk/scene", expected)
-}
-
-func TestLinuxRepeatInAGapStoresTheKeptDirectoryBeforeAnIncompleteReply(t *testing.T) {
-	for _, mode := range []string{"incomplete", "paused", "cancelled"} {
-		t.Run(mode, func(t *testing.T) {
-			p := newPullOnDisk(t, "3m", "disk/scenes")
-			engineer := p.NewClient(apitest.Engineer)
-			writeRandomFile("payload/disk/scenes/a", 300<<10, 1)
-			kept := writeRandomFile("payload/disk/scenes/b", 9<<20, 2)
-			p.queueReply(t)
-			newerSmall, newerLarge := writeRandomFile("payload/disk/scenes/a", 301<<10, 3), writeRandomFile("payload/disk/scenes/b", 24<<20, 4)
-			agentRelease, blockedOffset := make(chan struct{}), p.agentBytes.Load()+12<<20
-			releaseAgent := sync.OnceFunc(func() { close(agentRelease) })
-			defer releaseAgent()
-			throttleAgent := func() {
-				if p.agentBytes.Load() > blockedOffset {
-					<-agentRelease
-				}
-			}
-			p.throttleAgent.Store(&throttleAgent)
-			p.planContact(t)
-			for _, gateway := range p.Gateways {
-				gateway.Routes.Store(&[]api.Route{{Spacecraft: "sat-001", Station: "gs-01", UplinkBPS: 1e8}})
-			}
-			p.transfers.RevalidationTimeout = time.Millisecond
-			newerID := p.expectFullDisk(t)
-			if mode == "paused" {
-				setDownlinkShare(p.Cluster, 7<<20)
-				delayAgent := func() { time.Sleep(200 * time.Millisecond) } // The whole reply could otherwise precede the ground's pause.
-				p.throttleAgent.Store(&delayAgent)
-				releaseAgent()
-				p.readUntilPaused(t, newerID)
-			}
-			p.SetContact(false)
-			requireResult(p.NewClient(apitest.Operator).ApplyPlan(t.Context(), api.PlanRequest{IsForced: true, Horizon: time.Now().Add(2 * time.Hour)}))
-			requireSuccess(syscall.Mount("", "disk", "", syscall.MS_REMOUNT, "size=60m"))
-			for range 2 {
-				p.expectUnconfirmedReply(t, newerID)
-				expectFileContent(t, "disk/scenes/a", newerSmall)
-				expectFileContent(t, "disk/scenes/b", kept)
-			}
-			expected := newerLarge
-			if mode == "cancelled" {
-				requireResult(engineer.CancelStream(t.Context(), newerID))
-				expected = kept
-			} else {
-				p.throttleAgent.Store(nil)
-				releaseAgent()
-				setDownlinkShare(p.Cluster, 100<<20)
-				p.SetContact(true)
-				requireResult(engineer.ReadReply(t.Context(), newerID, 0, io.Discard))
-			}
-			requireResult(p.runUntil(t, nil))
-			expectFileContent(t, "disk/scenes/a", newerSmall)
-			expectFileContent(t, "disk/scenes/b", expected)
-		})
-	}
 }

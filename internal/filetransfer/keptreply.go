@@ -1,7 +1,6 @@
 package filetransfer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,12 +58,6 @@ func (p *pull) describeKeptReply(newerErr error) error {
 func (p *pull) describeBothReplies(newerErr error) error {
 	return fmt.Errorf("%w\nAn older reply is kept too, and no repeat asks the payload again while there are two. To discard the older one, run `passvpn stream cancel %s`; to discard the newer one, run `passvpn stream cancel %s`",
 		describeStorageError(newerErr), p.progress.KeptReply.StreamID, p.progress.StreamID)
-}
-
-// describeIncompleteNewerReply follows storeKeptDirectoryInGap.
-func (p *pull) describeIncompleteNewerReply() error {
-	return p.describeUnconfirmedReply(time.Unix(0, p.progress.KeptReply.OpenedAt).UTC(),
-		fmt.Errorf("a newer reply is incomplete, so repeat the command in a pass, or after `passvpn stream cancel %s`", p.progress.StreamID))
 }
 
 // keepReply makes the next request a new one.
@@ -248,62 +241,12 @@ func (p *pull) isDuplicateReply(ctx context.Context) bool {
 	return err == nil && len(newerFiles) == 0
 }
 
-// storeKeptDirectoryInGap stores the files of a kept directory reply, if the rest of the newer one needs a later pass.
-// It changes neither the record nor custody, so the pull continues with the newer reply, also after a failure.
-func (p *pull) storeKeptDirectoryInGap(ctx context.Context) (isStored bool) {
-	kept, newer := p.progress.KeptReply, p.download.Stream
-	if kept == nil || !kept.Digest.IsZero() || newer.IsReplyComplete || newer.DeliveredBytes+newer.ReplySavedBytes == 0 ||
-		p.mustRevalidate(ctx) || p.mayHaveChanged(ctx, time.Unix(0, kept.OpenedAt)) {
-		return false
-	}
-	if _, err := p.api.ReadSavedReply(ctx, newer.ID, newer.ReplySavedBytes, io.Discard); err != nil {
-		return false // restoreKeptReply follows a reply that is cancelled or cut.
-	}
-	checkpoint, _ := p.loadCheckpoint(newer.ID) // Most replies have none.
-	if newer.ReplyDeliveredBytes > checkpoint.Offset {
-		return false // A killed call may have stored unrecorded files, whose bytes have left custody.
-	}
-	newerFiles := map[string][]protocol.File{}
-	for _, file := range slices.Concat(slices.Collect(maps.Values(p.progress.NewerFiles)), p.progress.Files, checkpoint.Files, []protocol.File{checkpoint.Entry}) {
-		newerFiles[file.Path] = append(newerFiles[file.Path], file)
-	}
-	return p.decodeCompleteReply(ctx, kept.StreamID, func(receipt protocol.Receipt, batch io.Reader) error {
-		if receipt.Status != protocol.StatusBatch {
-			return errors.ErrUnsupported
-		}
-		return p.storeOlderBatch(ctx, batch, newerFiles)
-	}) == nil
-}
-
-// storeOlderBatch writes each file of batch, unless its path already has that content or one of newerFiles.
-func (p *pull) storeOlderBatch(ctx context.Context, batch io.Reader, newerFiles map[string][]protocol.File) error {
-	directory, err := OpenDirectory(p.download.LocalPath)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	if err := p.writeMarker(); err != nil {
-		return err
-	}
-	var collisions collisionGuard
-	isStored := func(file protocol.File) bool { return p.hasFiles(ctx, []protocol.File{file}) }
-	_, err = protocol.ReadBatch(batch, func(entry protocol.Receipt, content io.Reader) error {
-		return collisions.createFile(directory, entry.Path, func() error {
-			if isStored(entry.File) || slices.ContainsFunc(newerFiles[entry.Path], isStored) {
-				return nil
-			}
-			return directory.writeFile(entry.Path, entry, content, protocol.RenameDurably)
-		})
-	})
-	return cmp.Or(err, collisions.checkCollisions())
-}
-
-// decodeCompleteReply calls decodeReply for a reply that is whole in custody, where it stays.
-func (p *pull) decodeCompleteReply(ctx context.Context, streamID string, store func(protocol.Receipt, io.Reader) error) error {
+// listReplyFiles returns the files in a stream's reply, by their paths relative to the pulled path. The reply stays in custody.
+func (p *pull) listReplyFiles(ctx context.Context, streamID string) (map[string]protocol.File, error) {
 	if stream, err := p.api.GetStream(ctx, streamID); err != nil {
-		return err
+		return nil, err
 	} else if !stream.IsReplyComplete {
-		return fmt.Errorf("the gateways have only %d bytes of it", stream.ReplySavedBytes)
+		return nil, fmt.Errorf("the gateways have only %d bytes of it", stream.ReplySavedBytes)
 	}
 	ctx, stopReading := context.WithCancel(ctx)
 	defer stopReading()
@@ -313,14 +256,9 @@ func (p *pull) decodeCompleteReply(ctx context.Context, streamID string, store f
 		_, err := p.api.ReadReply(ctx, streamID, 0, writer)
 		_ = writer.CloseWithError(err)
 	}()
-	return decodeReply(reader, store)
-}
-
-// listReplyFiles returns the files in a stream's reply, by their paths relative to the pulled path. The reply stays in custody.
-func (p *pull) listReplyFiles(ctx context.Context, streamID string) (map[string]protocol.File, error) {
 	var mutex sync.Mutex
 	files := map[string]protocol.File{}
-	err := p.decodeCompleteReply(ctx, streamID, func(receipt protocol.Receipt, batch io.Reader) error {
+	err := decodeReply(reader, func(receipt protocol.Receipt, batch io.Reader) error {
 		if receipt.Status != protocol.StatusBatch {
 			files["."] = receipt.File
 			return nil

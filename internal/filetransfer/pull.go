@@ -52,13 +52,6 @@ func getMarkerPath(localPath, recordName string) string {
 	return filepath.Join(localPath, ".passvpn-unfinished-"+filepath.Base(recordName)[:16])
 }
 
-func (p *pull) writeMarker() error {
-	if !p.needsMarker {
-		return nil
-	}
-	return os.WriteFile(getMarkerPath(p.download.LocalPath, p.recordName), nil, 0o666)
-}
-
 // Pull fetches remotePath from open.Target to localPath. A repeated call
 // continues from the same stream, or from the bytes that have arrived.
 func (c *Client) Pull(ctx context.Context, open api.OpenStreamRequest, remotePath, localPath string, report func(Download)) (Download, error) {
@@ -236,9 +229,6 @@ func (p *pull) fetchWithRetries(ctx context.Context) error {
 			return err
 		}
 		p.report(p.download)
-		if p.storeKeptDirectoryInGap(ctx) {
-			return p.describeIncompleteNewerReply()
-		}
 		err := p.waitForRevalidation(ctx)
 		if err == nil {
 			err = p.readReply(ctx, p.download.Stream.ID, p.progress.KeptReply != nil)
@@ -388,8 +378,10 @@ func (r *replyReader) storeDirectory(ctx context.Context, header protocol.Receip
 		return err
 	}
 	defer directory.Close()
-	if err := r.writeMarker(); err != nil {
-		return err
+	if r.needsMarker {
+		if err := os.WriteFile(getMarkerPath(r.download.LocalPath, r.recordName), nil, 0o666); err != nil {
+			return err
+		}
 	}
 	r.progress.OmissionMessage = cmp.Or(r.progress.OmissionMessage, r.resumed.OmissionMessage)
 	for _, file := range r.resumed.Files {

@@ -54,12 +54,8 @@ func (p *pull) checkRevalidation() error {
 	if p.revalidationErr == nil {
 		return nil
 	}
-	return p.describeUnconfirmedReply(p.download.Stream.OpenedAt, p.revalidationErr)
-}
-
-func (p *pull) describeUnconfirmedReply(requestedAt time.Time, cause error) error {
 	return fmt.Errorf("%s now has the reply to the interrupted pull of %s; %w: %w",
-		p.download.LocalPath, requestedAt.Format(time.RFC3339), ErrUnconfirmedReply, cause)
+		p.download.LocalPath, p.download.Stream.OpenedAt.Format(time.RFC3339), ErrUnconfirmedReply, p.revalidationErr)
 }
 
 // mustRevalidate reports whether the payload is to confirm an earlier reply: it is in contact, or a job may have changed the path since.

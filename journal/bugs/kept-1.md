@@ -1,6 +1,8 @@
 # kept-1: a repeat in a gap does not store a complete kept reply
 
-Found by a model tester of kept replies. It is a regression of the fix of [resumed-4](resumed-4.md).
+Status: open. The README lists it as [single-1](single-1.md), its case for one file.
+
+Found by a model tester of kept replies. It is a regression of the fix of [resumed-4](resumed-4.md), which stays because that bug lost data.
 
 **Symptom.** A pull of an unchanged 20 MiB directory kept its reply on a full disk. The reply to a repeat was cut by LOS, or paused at the downlink limit.
 With free space, a repeat in the gap waited for the next pass. It had stored 1 of 5 files after the LOS (2 runs), and 2 of 5 after the pause (1 run).
@@ -8,13 +10,11 @@ b2624549 stored all 5 in both cases, as did a control without the first repeat (
 
 **Cause.** An incomplete reply cannot be shown to be a duplicate, so it stays the current one. Nothing read the kept reply until it ended.
 
-**Fix.** `storeKeptDirectoryInGap` writes the kept reply's files, except over those of a newer reply. It frees no byte and changes no record, so the repeat in the next pass continues as before.
-The pull exits 1, because exit 0 would end it while the newer reply may have the only copy of other content.
+**Failed attempt.** In 80163673, a repeat in a gap wrote the files of a kept directory, changed no record, and exited 1. It stored 5 of 5 files in both cases. A model tester of that fix found two worse bugs, so it was undone:
 
-**Test.** `TestLinuxRepeatInAGapStoresTheKeptDirectoryBeforeAnIncompleteReply`. On real processes, 5 of 5 files were stored in the gap in both cases, and the repeat in the next pass exited 0.
-For a directory that had changed, and that the payload then removed, that repeat stored the newer content.
+- single-2: after a SIGKILL, the repeat overwrote files of the newer reply with older content (4 of 4 runs), because those are recorded only at the end of a batch.
+- single-3: with space for exactly one copy, every later repeat failed with ENOSPC (3 of 3 runs).
 
-**Cost.** Such a repeat in a gap exits 1 and does not wait for the pass. The newer reply then needs space for one file beside the stored directory.
+Its parent passes both of their scripts.
 
-**Limits, from reading.** The repeat still needs the pass, or a `stream cancel` of the newer reply, for a single file (since reproduced as [single-1](single-1.md)), and for a kept reply that is incomplete or whose start was freed at the downlink limit.
-So it does if bytes of the newer reply were freed without a checkpoint, as with an agent of 73b1aa6.
+**Test.** The expected failure `single-1`.

@@ -1,15 +1,15 @@
 # single-1: a pull of one file waits for the next pass although its kept reply is complete
 
-Open. It is the remainder of [kept-1](kept-1.md), and a model tester of that fix showed it on real processes.
+Open. It is [kept-1](kept-1.md) for one file, and a model tester of kept replies showed it on real processes.
 
 **Symptom.** A pull of a 12 MB file fails on a full disk, and keeps its complete reply. The payload rewrites the file.
 A repeat fails too, and LOS leaves its reply incomplete. With free space, a repeat in the gap stores nothing and waits for the next pass.
 b2624549 stores the kept reply and exits 0, as does a control without the first repeat.
 
-**Cause.** `storeKeptDirectoryInGap` returns if `kept.Digest` is set, so nothing reads a file's kept reply until the newer one ends.
+**Cause.** Nothing reads a file's kept reply until the newer one ends.
 
-**Fix.** None was attempted.
+**Fix.** None was attempted for a file. That for a directory was undone.
 
-**Test.** The expected failure `test/knownbugs/files/kept_file_waits_for_pass.py` showed it in 2 of 2 runs. The other limits of kept-1 have no script.
+**Test.** The expected failure `test/knownbugs/files/kept_file_waits_for_pass.py` showed it in 2 of 2 runs.
 
 **Cost.** None, since no code changed.
