@@ -58,7 +58,7 @@ func (e *estimator) estimateEarliestArrival(contactPlan *plan.Plan, dependency *
 		own.Bytes = min(own.Bytes, own.UnreleasedBytes)
 		return own
 	})
-	planned := forecast{plan: contactPlan, spacecraft: e.spacecraft.Name, now: e.host.config.Clock.Now()}
+	planned := forecast{plan: contactPlan, spacecraft: e.spacecraft.Name, now: e.host.config.Clock.Now(), isLowerBound: true}
 	arrival, _ := oneWayProgress{}.estimateWait(planned, position.BuildDependentPosition(byteCount).Wait)
 	return arrival
 }

@@ -44,3 +44,26 @@ func TestDependentIsRefusedOnlyForUnreleasedBytesOfItsDependency(t *testing.T) {
 		}
 	}
 }
+
+func TestDependentThatArrivesJustBeforeLOSIsAdmitted(t *testing.T) {
+	l, q := startEstimateLeader(t, time.Minute, fixedRoutes{isReachable: true})
+	var contacts []fleet.Contact
+	for id, start := range map[fleet.ContactID]fleet.Time{"c-1": estimateTestTime.Add(time.Minute), "c-2": estimateTestTime.Add(time.Hour)} {
+		contacts = append(contacts, fleet.Contact{
+			ID: id, Station: "gs-1", Spacecraft: "sat-1", Start: start, End: start.Add(10 * time.Second),
+			Rates: []fleet.RateSegment{{Start: start, UplinkBPS: 1e5, DownlinkBPS: 1e6}},
+		})
+	}
+	contactPlan, err := plan.New(1, estimateTestTime.Add(2*time.Hour), contacts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	q.estimates.forecaster.config.GetPlan = func() *plan.Plan { return contactPlan }
+	spec, number := custody.Spec{Lifetime: 10 * time.Minute}, saveUpload(l, q, 1).ID.Number
+	passBytes, _ := contactPlan.GetUplinkVolume("sat-1", estimateTestTime, estimateTestTime.Add(spec.Lifetime))
+	for byteCount, isRefused := range map[uint64]bool{passBytes - 2000: false, passBytes + 2000: true} {
+		if refusal := q.estimates.findDependencyRefusal(&custody.Open{Spec: spec, Dependency: number, ExpectedBytes: byteCount}); (refusal != nil) != isRefused {
+			t.Errorf("the refusal of %d bytes for a pass of %d is %v, expected one: %t", byteCount, passBytes, refusal, isRefused)
+		}
+	}
+}

@@ -25,10 +25,15 @@ type forecast struct {
 	autonomousBytes, unheardBytes uint64
 	autonomousPlan                *plan.Plan
 	autonomousStart               fleet.Time
+	// isLowerBound omits the time that the report of a delivery needs before LOS.
+	isLowerBound bool
 }
 
 // estimateDelivery returns when the contacts have carried and confirmed byteCount more uplink bytes, or zeros.
 func (f forecast) estimateDelivery(byteCount uint64) (arrival, passEnd fleet.Time) {
+	if f.isLowerBound {
+		return f.plan.EstimateDelivery(f.spacecraft, f.now, max(byteCount, 1))
+	}
 	return f.plan.EstimateOutcome(f.spacecraft, f.now, max(byteCount, 1))
 }
 

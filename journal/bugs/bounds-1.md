@@ -1,11 +1,13 @@
-# bounds-1: a stream with `--after` is refused if it would arrive just before LOS
+# bounds-1: a dependent that would arrive just before LOS was refused
 
-Open. Found by a model tester of the admission check of f96479d5. b2624549 does not have it.
+**Found by** a model tester of the fix of [chains-2](chains-2.md). It was a regression of the fix of [witness-4](witness-4.md).
 
-**Symptom.** `send --after` of 1 MB fits a pass of 4.5 s, and the next pass is beyond its lifetime. It exits 3 with `contact_volume`. b2624549 delivers it in that pass.
+**Symptom.** `send --after` of 1 MB exited 3 with `contact_volume`, although a pass of 4.5 s carries it. The next pass was beyond its lifetime.
 
-**Cause, from reading.** `estimateEarliestArrival` uses `plan.EstimateOutcome`, which names the next pass for an arrival within `deliveryReportDelay` (500 ms) of LOS. That applies to the dependency too.
+**Cause.** The lower bound used `EstimateOutcome`, which names the next pass for an arrival within 500 ms of LOS.
 
-**Fix.** None was attempted.
+**Fix.** It uses `EstimateDelivery`.
 
-**Test.** The expected failure `test/knownbugs/passes/dependent_near_los_is_refused.py`. Its control passed.
+**Test.** `TestDependentThatArrivesJustBeforeLOSIsAdmitted`.
+
+**Cost.** Such a dependent can be admitted and then expire, as an independent stream can.
