@@ -250,7 +250,7 @@ A model tester, as second reader, found the test changes of each commit as stric
 
 ## The fix of deadlines-1
 
-Its author lists these changes. No second model has compared them yet.
+Its author lists these changes. A model tester, as second reader, approved both.
 
 | Test | Change |
 |---|---|
@@ -284,7 +284,7 @@ It also found that the package tests passed without four parts of those fixes. E
 | The uptime save at a stop with a counter | `TestOrderlyStopWithACounterCommitsTheUptime` |
 | `t.now == 0` in `saveUptime` | `TestSavedUptimeAdvancesTheLastKnownTimeOnlyWithoutAClock` |
 
-`testBoot.sealDatagrams` built only a closed seal. Its five tests now run with the open one too, with the same assertions. No second model has read that change.
+`testBoot.sealDatagrams` built only a closed seal. Its five tests now run with the open one too, with the same assertions. A model tester found no assertion weakened.
 
 ## The fixes of redial-1 to redial-4
 

@@ -63,7 +63,7 @@ One command was accepted 0.2 s before a push that had begun earlier. None was tr
 
 ## Real gaps
 
-A load of 201 tasks with real tools crossed gaps of 70 and 150 minutes at 8f2e54ec, and one of 100 minutes at 733a6d77. Each ran once, and no task had a problem.
+A load of 201 tasks with real tools crossed gaps of 70 and 150 minutes at 8f2e54ec, one of 100 minutes at each of 733a6d77 and b2624549, and one of 17 minutes at 71f67837. Each ran once, and no task had a problem.
 
 ## Not measured
 

@@ -15,3 +15,5 @@ That commit stays, because deadlines-2 failed a saved upload, while this bug del
 **Test.** The expected failure `test/knownbugs/passes/lost_opening_blocks_uplink_only_pass.py` showed it in 2 of 2 runs. Its control passed.
 
 **Cost.** None, since no code changed.
+
+The tester would have undone the fix of deadlines-2, as a close call: this bug needs only a fade, and that one also a crash.
