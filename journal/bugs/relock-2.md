@@ -13,7 +13,5 @@ As in [relock-1](relock-1.md), the ground cannot unlock it, and its successors w
 
 **Test.** The expected failure `test/knownbugs/passes/split_command_blocks_uplink_only_pass.py` showed it in 2 of 2 runs. Its control passed.
 
-**An untraced lead.** With 3,000 commands of 800 bytes at 2 Mbit/s, on a busy machine, the tester's first two-way pass of 8 s completed 1,293 to 1,453 (4 runs, one with a counter).
-73b1aa6 completed 2,404 (2 runs).
-
-**Cost.** None, since no code changed.
+**A lead that is a cost.** Of 3,000 commands of 800 bytes at 2 Mbit/s, a pass of 8 s had connected 1,437 by LOS, against 2,396 on 73b1aa6 (one run each, on a busy machine).
+6 s later the counts were 2,377 and 2,411. So the pass carries nearly as many, and the spacecraft connects about 180 a second to one port. Which fix set that rate was not traced.
