@@ -295,3 +295,6 @@ Their author lists these changes.
 | `TestCommandRedialsAClosedPortDuringStartup` | Removed with the redial, which caused redial-1. The expected failure `tunnels-1` has its requirement |
 | `TestPullQueuesEverySourceOnceInAGap` | Removed with the queueing, which caused redial-4. The expected failure `tunnels-2` has its requirement |
 | `TestCommandRunsOnceAcrossAShutdown` | Its first push moved to `pushUntilShutdown`, with the same checks |
+
+A model tester, as second reader, accepted them, except that the second also checked each file's content and single request. `TestPullAboveItsLimitRequestsEverySourceOnce` restores that.
+No test checks the count in the interruption's message, or a delta whose base outlasts its installation.

@@ -15,3 +15,5 @@ As in [relock-1](relock-1.md), the ground cannot unlock it, and its successors w
 
 **A lead that is a cost.** Of 3,000 commands of 800 bytes at 2 Mbit/s, a pass of 8 s had connected 1,437 by LOS, against 2,396 on 73b1aa6 (one run each, on a busy machine).
 6 s later the counts were 2,377 and 2,411. So the pass carries nearly as many, and the spacecraft connects about 180 a second to one port. Which fix set that rate was not traced.
+
+**Cost.** None, since no code changed.
