@@ -48,6 +48,17 @@ Only the memory in the field workload's drain is clearly worse on all three seed
 5bd121dc, which has further fixes of the link, then ran seed 501 once in the same way. Both workloads were valid, without a violation.
 The standard one yielded 0.9814 up and 0.9807 down, and the field one 0.9835 and 0.9647. That standard uplink yield is below all six above; the cause was not traced.
 
+73b1aa6 and 8268031c ran seeds 701, 702 and 703 in the same way. All twelve runs were valid, without a violation.
+
+| Figure | Standard, 73b1aa6 | Standard, 8268031c | Field, 73b1aa6 | Field, 8268031c |
+|---|---|---|---|---|
+| Uplink yield, mean | 0.9828, 0.9832, 0.9824 | 0.9823, 0.9828, 0.9822 | 0.9841, 0.9839, 0.9840 | 0.9829, 0.9837, 0.9828 |
+| Downlink yield, mean | 0.9806, 0.9787, 0.9787 | 0.9788, 0.9791, 0.9780 | 0.9664, 0.9655, 0.9647 | 0.9657, 0.9634, 0.9634 |
+| CPU, s/GB | 51.3, 56.9, 50.5 | 62.0, 52.1, 48.5 | 70.2, 79.5, 72.4 | 80.9, 76.0, 68.5 |
+| RSS with the drain, MiB | 421, 422, 420 | 426, 425, 424 | 489, 466, 509 | 559, 562, 567 |
+
+The mean uplink yield was lower in all six pairs, by 0.0002 to 0.0012, and the field workload's drain took 58 to 96 MiB more. 8268031c's run of seed 701 had a contended host.
+
 ## Two fleets on three gateways
 
 The first 120 s and the drain of seed 601 ran once for each commit, with all nodes and clients on one otherwise idle machine of 32 cores (another for each run), and `--heap-mib 16384`.
