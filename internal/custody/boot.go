@@ -22,6 +22,8 @@ type KnownBoot struct {
 	UnlockCount uint64 `cbor:",omitempty"`
 	// UnconfirmedStepAt, unless 0, is when link time may have gone back, if the spacecraft has confirmed no time since. Command.SaveBoot keeps it.
 	UnconfirmedStepAt fleet.Time `cbor:",omitempty"`
+	// CommittedID is the latest Command.ConfirmBoot. Command.SaveBoot keeps it.
+	CommittedID uint64 `cbor:",omitempty"`
 }
 
 // KnownDownlink lets a later leader open the session's downlink in a pass that permits no handshake.
@@ -52,7 +54,7 @@ func (t *transaction) saveBoot(boot KnownBoot) {
 	if boot.PreviousID, boot.UnlockCount = q.lastBoot.PreviousID, q.lastBoot.UnlockCount; t.revision >= 3 && boot.ID != q.lastBoot.ID {
 		boot.PreviousID, boot.UnlockCount = q.lastBoot.ID+q.lastBoot.UnlockCount, 0
 	}
-	boot.UnconfirmedStepAt = q.lastBoot.UnconfirmedStepAt
+	boot.UnconfirmedStepAt, boot.CommittedID = q.lastBoot.UnconfirmedStepAt, q.lastBoot.CommittedID
 	q.lastBoot = boot
 }
 

@@ -103,6 +103,8 @@ type Command struct {
 	Expire             bool              `cbor:",omitempty"`
 	// ConfirmTime, unless 0, is when the ground sent a time that the spacecraft has received.
 	ConfirmTime fleet.Time `cbor:",omitempty"`
+	// ConfirmBoot, unless 0, is the ID of a committed SaveBoot. A recovery override can also apply one that a deposed leader had only logged.
+	ConfirmBoot uint64 `cbor:",omitempty"`
 	// SaveUptime records Uptime, on board, for the process with this ID.
 	SaveUptime *uint64 `cbor:",omitempty"`
 	// CancelDatagrams discards the datagrams of a device.

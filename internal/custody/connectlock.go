@@ -104,7 +104,7 @@ func (t *transaction) applyLockReport(stream *Stream, report *Report, peer PeerB
 		return applyGroundLockReport(stream, report, peer.ID)
 	}
 	switch claim := report.ConnectLock; {
-	case !t.mayHaveReachedEarlierBoot(stream, peer):
+	case !t.mayHaveRunInEarlierBoot(stream, peer):
 		// A later handshake may give this boot a later StartedBefore.
 		stream.ReleaseBoot, stream.OtherReleaseBoot = peer.ID, 0
 		if claim.IsUnlocked && claim.Epoch == stream.ConnectLock.Epoch {
@@ -126,8 +126,7 @@ func (s *Stream) isProvenUnconnected(claim ConnectLock, peer PeerBoot) bool {
 	if s.Out.Delivered > 0 || s.In.PeerSaved > 0 {
 		return false
 	}
-	isUntilTrusted := !s.IsReleasedInEarlierEpoch || s.TrustedLockBoot != 0 && s.TrustedLockBoot == peer.ID
-	return claim.IsFinal && claim.Epoch == s.ConnectLock.Epoch || isUntilTrusted && claim.Epoch >= s.UnlockEpoch && peer.StartedBefore < claim.Until
+	return claim.IsFinal && claim.Epoch == s.ConnectLock.Epoch || !s.IsReleasedInEarlierEpoch && claim.Epoch >= s.UnlockEpoch && peer.StartedBefore < claim.Until
 }
 
 func applyGroundLockReport(stream *Stream, report *Report, bootID uint64) bool {

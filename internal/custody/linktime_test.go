@@ -13,6 +13,7 @@ func newHeardPair(t *testing.T) *testPair {
 	pair := newTestPair(t)
 	pair.startClockEpoch(0)
 	pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: pair.boot.ID, StartedBefore: pair.boot.StartedBefore}}, 0)
+	pair.ground.apply(0, Command{ConfirmBoot: pair.boot.ID}, 0)
 	return pair
 }
 

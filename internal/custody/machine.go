@@ -138,6 +138,8 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.observePasses(command.ObservePasses)
 	case command.SaveBoot != nil:
 		t.saveBoot(*command.SaveBoot)
+	case command.ConfirmBoot != 0:
+		t.queue.lastBoot.CommittedID = command.ConfirmBoot
 	case command.ConfirmTime != 0:
 		t.confirmTime(command.ConfirmTime)
 	case command.SaveOneWayProgress != nil:

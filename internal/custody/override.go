@@ -82,9 +82,19 @@ func (t *transaction) overrideStream(stream *Stream) {
 			t.withholdFromDevice(stream, reasonOverridden)
 		}
 	case !stream.IsLinkDone && !stream.IsTentative && stream.Out.IsSending():
+		if t.revision >= 5 {
+			stream.recordTrustedBoot(t.queue.lastBoot.CommittedID)
+		}
 		if stream.IsOverridden = true; stream.Dependency == 0 {
 			t.releaseOverridden(stream)
 		}
+	}
+}
+
+// recordTrustedBoot sets TrustedLockBoot if no boot before bootID connected the stream. The lost commands reached none of those boots.
+func (s *Stream) recordTrustedBoot(bootID uint64) {
+	if s.Out.SendLimit > 0 && s.ReleaseBoot == bootID || !s.IsReleased && !s.IsOverridden {
+		s.TrustedLockBoot = bootID
 	}
 }
 

@@ -17,6 +17,12 @@ func (m *Machine) mayHaveReachedEarlierBoot(stream *Stream, peer PeerBoot) bool 
 		!peer.isUnusedByEarlierBoots(stream)
 }
 
+// mayHaveRunInEarlierBoot reports whether the peer's record of the stream, if it has one, may lack a connection.
+// TrustedLockBoot does not count for mayOpen, because that boot may have delivered the stream and deleted its record.
+func (m *Machine) mayHaveRunInEarlierBoot(stream *Stream, peer PeerBoot) bool {
+	return m.mayHaveReachedEarlierBoot(stream, peer) && (stream.TrustedLockBoot == 0 || stream.TrustedLockBoot != peer.ID)
+}
+
 // mayHaveReachedEarlierGround reports, on board, whether a log that the ground has since lost may have had the stream.
 func (s *Stream) mayHaveReachedEarlierGround(peer PeerBoot) bool {
 	return s.ReleaseEpoch != 0 && s.ReleaseEpoch != peer.GroundEpoch && !s.IsPeerKnown && (s.Out.SendLimit > 0 || s.Out.Saved == 0 && s.Out.End == EndFIN)
@@ -41,7 +47,7 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		Report: Report{
 			Number: stream.ID.Number, After: m.findPredecessor(stream),
 			Saved: out.Saved, End: out.End, IsCut: out.Cut != "", ExpiredEnd: out.ExpiredEnd,
-			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.GetReadLimit() > 0 || m.mayHaveReachedEarlierBoot(stream, peer)) || stream.mayHaveReachedEarlierGround(peer),
+			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.GetReadLimit() > 0 || m.mayHaveRunInEarlierBoot(stream, peer)) || stream.mayHaveReachedEarlierGround(peer),
 			Durable:     in.Saved, Delivered: in.Delivered, Stop: in.Stop, StopDetail: in.StopDetail, InDoubtBytes: m.countReportedInDoubt(stream),
 			IsClosed: !m.isOnBoard && stream.isClosed(), ConnectLock: m.buildLockReport(stream, peer),
 		},

@@ -54,13 +54,8 @@ func (t *transaction) forgetTimes(isStepProven, mayHaveLostOffset, isLinkTimeMon
 		for _, stream := range queue.streams {
 			t.preserveStream(stream)
 			stream.moveToLaterBoot(lastBoot)
-			if isStepProven {
-				stream.TrustedLockBoot = 0
-			} else if mayHaveLostOffset && !stream.IsReleasedInEarlierEpoch && stream.Out.SendLimit > 0 {
-				stream.IsReleasedInEarlierEpoch, stream.TrustedLockBoot = true, stream.ReleaseBoot
-			}
 			stream.ReleasedAt, stream.LastReleasedAt = 0, 0
-			stream.IsOpenedInEarlierEpoch, stream.IsReleasedInEarlierEpoch = true, stream.IsReleasedInEarlierEpoch || isStepProven && stream.Out.SendLimit > 0
+			stream.IsOpenedInEarlierEpoch, stream.IsReleasedInEarlierEpoch = true, stream.IsReleasedInEarlierEpoch || (isStepProven || mayHaveLostOffset) && stream.Out.SendLimit > 0
 		}
 	}
 }

@@ -75,7 +75,7 @@ type Stream struct {
 	// IsOpenedInEarlierEpoch says, on the ground, that OpenedAt is not comparable with the current cluster time.
 	// IsReleasedInEarlierEpoch says so of the Until of a connect lock that the spacecraft reports.
 	IsOpenedInEarlierEpoch, IsReleasedInEarlierEpoch bool `cbor:",omitempty"`
-	// TrustedLockBoot, unless 0, is exempt from IsReleasedInEarlierEpoch. It was ReleaseBoot at a recovery override, so no earlier boot connected the stream.
+	// TrustedLockBoot, unless 0, needs no lock after a recovery override, because the surviving log proves that no earlier boot connected the stream.
 	TrustedLockBoot uint64 `cbor:",omitempty"`
 	// Correction is, on the ground, the effect of the steps of cluster time on the stream's deadlines.
 	Correction deadlineCorrection `cbor:",omitzero"`

@@ -62,7 +62,11 @@ func (s *linkStore) StartSession(peer custody.PeerBoot) {
 }
 
 func (s *linkStore) SaveBoot(boot custody.KnownBoot) {
-	s.proposeCommand(0, custody.Command{SaveBoot: &boot}, nil, nil)
+	s.proposeCommand(0, custody.Command{SaveBoot: &boot}, nil, func(*custody.Result) {
+		if s.queue.GetLastBoot().CommittedID != boot.ID {
+			s.proposeCommand(0, custody.Command{ConfirmBoot: boot.ID}, nil, nil)
+		}
+	})
 }
 
 func (s *linkStore) GetLastBoot() custody.KnownBoot { return s.queue.GetLastBoot() }

@@ -123,6 +123,10 @@ class Sequence:
         self.long_id = send_stream(self.cluster, b"long", lifetime_s=1800, is_unattended=True, port=9001)
         time.sleep(6)
 
+    def open_uplink_pass(self):
+        self.cluster.plan_contacts([("gs-01", 4, 424, 2_000_000, 0), LATER_CONTACT])
+        time.sleep(8)
+
     def check_long_command(self):
         time.sleep(3)
         server = RecordingServer(self.cluster, "sat-001", 9001)
