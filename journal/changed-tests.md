@@ -6,6 +6,7 @@ A model that wrote none of these changes compared each removed or changed line o
 
 | Test | Change | Verdict |
 |---|---|---|
+| `TestOverrideVoidsConnectLocksOnlyAfterAnUnmeasuredStep` | Now `TestOverrideVoidsTheConnectLocksOfOtherBoots`. Its case "same epoch" expects `failed`, because `active` allowed [voided-6](bugs/voided-6.md). `newHeardPair` also applies `ConfirmBoot` | No second reader |
 | `TestFailedPassReleasesNothingThatMustGoLive` | Without a counter, the limit is 0.314 s, not 0.2 s | The added radio round trip is the fix of [link-3](bugs/link-3.md). The margin and the other two cases are unchanged |
 | `TestImageReplacesEarlierContent` | An unrelated file must now survive | It no longer requires its title: [files-34](bugs/files-34.md) is open, since deleting the file was [transfer-1](bugs/transfer-1.md). The new assertions are exact |
 | `TestRollingRestartDemotesNobody`, replaced | No demotion is required only for a stop of 1 s, not 45 s | The demotion is the fix of [old-6](bugs/old-6.md). The test now also commits during each stop |

@@ -227,7 +227,7 @@ func TestOpenStreamKeepsTheLifetimesOfBytesSavedAfterABackwardStep(t *testing.T)
 	}
 }
 
-func TestOverrideVoidsConnectLocksOnlyAfterAnUnmeasuredStep(t *testing.T) {
+func TestOverrideVoidsTheConnectLocksOfOtherBoots(t *testing.T) {
 	for name, test := range map[string]struct {
 		isNewEpoch, isNewBoot bool
 		revision              uint8
@@ -235,7 +235,7 @@ func TestOverrideVoidsConnectLocksOnlyAfterAnUnmeasuredStep(t *testing.T) {
 	}{
 		"unmeasured step": {true, true, CommandRevision, StateFailed},
 		"same boot":       {true, false, CommandRevision, StateActive},
-		"same epoch":      {false, true, CommandRevision, StateActive},
+		"same epoch":      {false, true, CommandRevision, StateFailed},
 		"revision 4":      {true, true, 4, StateActive},
 	} {
 		pair := newHeardPair(t)

@@ -15,6 +15,8 @@ const (
 	epochSequenceShift = 32
 	// clockEpochSequenceShift does so for 2^25 events in each second between two overrides.
 	clockEpochSequenceShift = 24
+	// lockEpochShift leaves room for 2^24 lost increments of a stream's ConnectLock.Epoch.
+	lockEpochShift = 24
 
 	reasonOverridden = "recovery_overridden"
 )
@@ -84,6 +86,7 @@ func (t *transaction) overrideStream(stream *Stream) {
 	case !stream.IsLinkDone && !stream.IsTentative && stream.Out.IsSending():
 		if t.revision >= 5 {
 			stream.recordTrustedBoot(t.queue.lastBoot.CommittedID)
+			stream.skipLostLockEpochs(t.history.Override.Epoch)
 		}
 		if stream.IsOverridden = true; stream.Dependency == 0 {
 			t.releaseOverridden(stream)
@@ -96,6 +99,13 @@ func (s *Stream) recordTrustedBoot(bootID uint64) {
 	if s.Out.SendLimit > 0 && s.ReleaseBoot == bootID || !s.IsReleased && !s.IsOverridden {
 		s.TrustedLockBoot = bootID
 	}
+}
+
+// skipLostLockEpochs voids every earlier connect lock, since a lost command may have unlocked it.
+// The new Epoch differs from UnlockEpoch, so that it unlocks nothing.
+func (s *Stream) skipLostLockEpochs(overrideEpoch uint64) {
+	s.UnlockEpoch = overrideEpoch << lockEpochShift
+	s.ConnectLock.Epoch = s.UnlockEpoch + 1
 }
 
 // releaseOverridden releases every saved byte, as if to an unknown boot when the stream was opened.

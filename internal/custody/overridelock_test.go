@@ -13,6 +13,41 @@ func (p *testPair) overrideAfterReboot() {
 	p.ground.apply(0, Command{RecordOverride: p.ground.GetOverrideEpoch() + 1, ClockEpoch: fleet.BuildClockEpoch(p.now, false)}, 0)
 }
 
+func TestP1OverrideThatLosesAnUnlockDoesNotConnectAgain(t *testing.T) {
+	runRestarts(t, map[string]func(lockedStream){
+		"timed lock": func(s lockedStream) {
+			survivor, disk := s.ground.Snapshot()(), s.copyDisk()
+			s.deliverAfterUnlock()
+			s.rebootAfter(time.Second, disk)
+			s.overrideFrom(survivor)
+		},
+		"final lock": func(s lockedStream) {
+			s.renewLock(true)
+			survivor, disk := s.ground.Snapshot()(), s.copyDisk()
+			s.rebootAfter(time.Second, disk)
+			s.exchangeReports(s.number)
+			s.deliverAfterUnlock()
+			s.rebootAfter(2*testLockDuration, disk)
+			s.overrideFrom(survivor)
+		},
+	}, func(s lockedStream) {
+		s.requireDeliveredBytes(0)
+		s.requireState(s.number, StateFailed, 0, 100)
+	})
+}
+
+func TestP5LockCountsAgainAfterAPassThatFollowsAnOverride(t *testing.T) {
+	restartAfterPass := func(isFinal bool) func(lockedStream) {
+		return func(s lockedStream) {
+			s.overrideFrom(s.ground.Snapshot()())
+			s.exchangeReports(s.number)
+			s.renewLock(isFinal)
+			s.rebootAfter(time.Second, s.copyDisk())
+		}
+	}
+	runRestarts(t, map[string]func(lockedStream){"crash": restartAfterPass(false), "shutdown": restartAfterPass(true)}, lockedStream.deliverAfterUnlock)
+}
+
 func TestP5OverrideKeepsAStreamThatWaitsInTheKnownBoot(t *testing.T) {
 	for name, test := range map[string]struct {
 		isReleaseLost, hasCounter bool

@@ -12,7 +12,7 @@ Status: the double run is fixed. The same trigger still wastes one-way passes an
 
 **Failed attempt.** Voiding every lock failed a waiting command after an override even without a step or a spacecraft restart, because an override clears `ReleaseBoot`.
 
-**Test.** `TestOverrideVoidsConnectLocksOnlyAfterAnUnmeasuredStep` fails without either part. With separate processes, the command ran once in 2 of 2 runs, as it did in the three double-run sequences of the earlier tester.
+**Test.** `TestOverrideVoidsTheConnectLocksOfOtherBoots` fails without either part. With separate processes, the command ran once in 2 of 2 runs, as it did in the three double-run sequences of the earlier tester.
 
 **Cost.** One field of a stream. The survivor cannot know whether it missed a correction. So without a counter, a waiting command fails if the spacecraft crashes around such an override, even if time never stepped ([offsets-5](offsets-5.md)).
-From the code, so does one whose release the override lost, without a crash.
+The fixes of [voided-1](voided-1.md) and [voided-6](voided-6.md) have since widened both rules.
