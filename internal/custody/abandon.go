@@ -33,8 +33,10 @@ func (t *transaction) abandonStream(stream *Stream) {
 	if t.isOnBoard || t.revision == 0 || stream.ID.IsFromSpace() || stream.IsAbandoned || !t.maySend(stream) || out.Delivered == out.Saved {
 		return
 	}
+	// A reply proves that the payload has the connection. It can precede the first receipt, which the spacecraft commits lazily.
+	isLive := out.Delivered > 0 || t.revision >= 5 && (stream.In.Saved > 0 || stream.In.End == EndFIN)
 	// The last few bytes of a live session, such as ssh's disconnect message, arrive before anyone could cancel them.
-	if t.isInContact && out.Delivered > 0 && out.Saved-out.Delivered <= admission.SmallStreamBytes {
+	if t.isInContact && isLive && out.Saved-out.Delivered <= admission.SmallStreamBytes {
 		return
 	}
 	t.reportAbandonment(stream)

@@ -97,3 +97,33 @@ func TestPayloadStreamWhoseReceiverResetsIsReportedAndKept(t *testing.T) {
 		t.Errorf("retainedCount is %d, expected 1", retainedCount)
 	}
 }
+
+// The spacecraft reports its payload's ACKs later than the reply that follows them.
+func TestSessionWhoseReplyPrecedesItsReceiptIsNotAbandoned(t *testing.T) {
+	for name, test := range map[string]struct {
+		savedBytes, replyBytes          int
+		isFIN, isInContact, isAbandoned bool
+	}{
+		"reply":        {savedBytes: 100, replyBytes: 10, isInContact: true},
+		"FIN":          {savedBytes: 100, isFIN: true, isInContact: true},
+		"no reply":     {savedBytes: 100, isInContact: true, isAbandoned: true},
+		"gap":          {savedBytes: 100, replyBytes: 10, isAbandoned: true},
+		"large upload": {savedBytes: 1 << 20, replyBytes: 10, isInContact: true, isAbandoned: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pair := newTestPair(t)
+			number := pair.ground.openStream(0)
+			pair.ground.apply(number, Command{Append: &Append{IsFIN: true}}, test.savedBytes)
+			pair.ground.release(number, uint64(test.savedBytes))
+			pair.exchangeReports(number)
+			pair.space.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+			pair.space.apply(number, Command{Append: &Append{IsFIN: test.isFIN}}, test.replyBytes)
+			pair.space.release(number, uint64(test.replyBytes))
+			pair.exchangeReports(number)
+			pair.ground.apply(number, Command{Detach: &Detach{Stop: StopReset}, IsInContact: test.isInContact}, 0)
+			if stream := pair.ground.getStream(number); stream.IsAbandoned != test.isAbandoned || stream.Out.Delivered != 0 {
+				t.Errorf("IsAbandoned is %t with %d bytes delivered, expected %t and 0", stream.IsAbandoned, stream.Out.Delivered, test.isAbandoned)
+			}
+		})
+	}
+}
