@@ -17,7 +17,19 @@ func listenServerSockets(address netip.AddrPort, count int) (sockets []DatagramS
 		return nil, err
 	}
 	address = netip.AddrPortFrom(address.Addr(), exclusive.LocalAddr().(*net.UDPAddr).AddrPort().Port())
-	for err = exclusive.Close(); err == nil && len(sockets) < count; {
+	// The first socket stays open, because a closed one could lose its port to another socket, or stay bound in a child process.
+	raw, err := exclusive.SyscallConn()
+	if err == nil {
+		err = enablePortSharing("", "", raw)
+	}
+	if err != nil {
+		return nil, errors.Join(err, exclusive.Close())
+	}
+	first, err := wrapUDPSocket(exclusive)
+	if err != nil {
+		return nil, err
+	}
+	for sockets = []DatagramSocket{first}; err == nil && len(sockets) < count; {
 		var socket DatagramSocket
 		if socket, err = listenOnSharedPort(address); err == nil {
 			sockets = append(sockets, socket)
