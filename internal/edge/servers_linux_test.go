@@ -40,6 +40,11 @@ func startLinuxPayload(t testing.TB) *fixture {
 
 func (f *fixture) restartSpacecraftOnTUN(service shard.Service) {
 	_ = f.onBoard.Close()
+	// Until its exec, a child process of a parallel test keeps the closed interface open.
+	f.waitUntil("the previous interface is removed", func() bool {
+		_, err := net.InterfaceByName("payload0")
+		return err != nil
+	})
 	device := requireValue(tunnel.OpenTUN("payload0"))
 	if err := device.Configure(payloadService.Addr(), []netip.Prefix{netip.PrefixFrom(deviceAddress, 32)}); err != nil {
 		f.t.Fatal(err)
