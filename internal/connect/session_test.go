@@ -104,10 +104,13 @@ func TestConnectionSurvivesGatewayChanges(t *testing.T) {
 	f := startFixture(t)
 	local, remote := f.openConnection()
 	transferText(t, local, remote, "before")
+	// A delayed packet from the previous gateway would make the client roam back. So its last ACK arrives first, and it sends no more.
+	transferText(t, remote, local, "acknowledged")
 	device, first := f.session.config.Profile.DeviceAddress, f.activeIndex.Load()
-	successor := (first + 1) % 3
-	f.activeIndex.Store(successor) // A delayed ACK through the previous gateway would make the client roam back.
-	f.servers[successor].Connect(device, f.servers[first].GetEndpoint(device))
+	successor, endpoint := (first+1)%3, f.servers[first].GetEndpoint(device)
+	f.servers[first].Disconnect(device)
+	f.activeIndex.Store(successor)
+	f.servers[successor].Connect(device, endpoint)
 	f.waitForNotice("took the tunnel over")
 	transferText(t, local, remote, strings.Repeat("after the takeover", 100_000))
 
