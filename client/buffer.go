@@ -70,12 +70,6 @@ func (b *sendBuffer) isIdle() bool {
 	return b.unsaved.Len() == 0 && b.sourceErr == nil
 }
 
-func (b *sendBuffer) hasSourceEnded() bool {
-	b.condition.L.Lock()
-	defer b.condition.L.Unlock()
-	return errors.Is(b.sourceErr, io.EOF)
-}
-
 func (b *sendBuffer) stopReading() { b.updateState(func() { b.isClosed = true }) }
 
 func (b *sendBuffer) getSourceFailure() error {

@@ -18,9 +18,7 @@ import (
 func newInterceptedClient(t *testing.T, cluster *apitest.Cluster, path string, intercept func(http.Handler, http.ResponseWriter, *http.Request)) *client.Client {
 	gateway, mux := cluster.Gateways[0].Config.Handler, http.NewServeMux()
 	mux.Handle("/", gateway)
-	for _, method := range []string{"POST ", "PUT "} {
-		mux.HandleFunc(method+path, func(writer http.ResponseWriter, request *http.Request) { intercept(gateway, writer, request) })
-	}
+	mux.HandleFunc("POST "+path, func(writer http.ResponseWriter, request *http.Request) { intercept(gateway, writer, request) })
 	server := httptest.NewUnstartedServer(mux)
 	server.EnableHTTP2 = true
 	server.StartTLS()

@@ -16,7 +16,7 @@ import (
 
 const (
 	acknowledgementInterval = time.Second
-	// A tool that exits closes both directions. The source gets this long to end after a write to the tool has failed.
+	// A tool that exits closes both directions. Its last bytes and FIN get this long after a write to it has failed.
 	uploadDrainTimeout = time.Second
 )
 
@@ -30,7 +30,6 @@ func (c *Client) AcknowledgeReply(ctx context.Context, id string, offset uint64)
 // Relay runs a newly opened stream in full duplex, like a TCP connection, until
 // both directions have ended. It closes destination only after the payload's
 // FIN, and frees what it has written there. On failure it aborts the stream.
-// If destination fails and source has ended, the last bytes and the FIN first get RetryTimeout to be saved.
 func (c *Client) Relay(ctx context.Context, id string, source io.Reader, destination io.WriteCloser, options ...UploadOption) error {
 	var writtenBytes atomic.Uint64
 	var uploadErr error
@@ -38,10 +37,9 @@ func (c *Client) Relay(ctx context.Context, id string, source io.Reader, destina
 	go c.acknowledgePeriodically(groupCtx, id, &writtenBytes)
 	uploadCtx, endUpload := context.WithCancel(groupCtx)
 	defer endUpload()
-	upload := c.newUploader(id, newSendBuffer(source, 0, nil), options)
 	group.Go(func() error {
 		defer endUpload()
-		if _, uploadErr = upload.runUpload(groupCtx); HasCode(uploadErr, api.CodeStreamCut) {
+		if _, uploadErr = c.Upload(groupCtx, id, 0, source, options...); HasCode(uploadErr, api.CodeStreamCut) {
 			return nil // The saved part of the reply comes before the error.
 		}
 		return uploadErr
@@ -50,9 +48,7 @@ func (c *Client) Relay(ctx context.Context, id string, source io.Reader, destina
 		_, err := c.ReadReply(groupCtx, id, 0, writerFunc(func(data []byte) error {
 			byteCount, err := destination.Write(data)
 			if writtenBytes.Add(uint64(byteCount)); err != nil {
-				if sleep.For(uploadCtx, uploadDrainTimeout) == nil && upload.buffer.hasSourceEnded() {
-					_ = sleep.For(uploadCtx, c.RetryTimeout)
-				}
+				_ = sleep.For(uploadCtx, uploadDrainTimeout)
 			}
 			return err
 		}))

@@ -41,11 +41,6 @@ func WithRepeatReport(report func(earlier api.Stream)) UploadOption {
 	return func(u *uploader) { u.reportRepeat = report }
 }
 
-// WithEndReport calls report once the upload has saved its FIN, or has failed.
-func WithEndReport(report func()) UploadOption {
-	return func(u *uploader) { u.reportEnd = report }
-}
-
 // WithOpenHandler makes Send call handleOpen before it uploads a byte. Send returns an error of handleOpen, and leaves the stream open.
 func WithOpenHandler(handleOpen func(opened api.Stream) error) UploadOption {
 	return func(u *uploader) { u.handleOpen = handleOpen }
@@ -142,7 +137,6 @@ type uploader struct {
 	reportProgress func(savedBytes uint64)
 	reportRefusal  func(*api.Error)
 	reportRepeat   func(api.Stream)
-	reportEnd      func()
 	handleOpen     func(api.Stream) error
 	result         api.Stream
 	// inDoubtEnd is the end of what attempts without a final result have sent.
@@ -156,7 +150,7 @@ func (c *Client) Upload(ctx context.Context, id string, offset uint64, source io
 }
 
 func (c *Client) newUploader(id string, buffer *sendBuffer, options []UploadOption) *uploader {
-	u := &uploader{client: c, id: id, buffer: buffer, retryTimeout: c.RetryTimeout, reportProgress: func(uint64) {}, reportEnd: func() {}}
+	u := &uploader{client: c, id: id, buffer: buffer, retryTimeout: c.RetryTimeout, reportProgress: func(uint64) {}}
 	for _, applyOption := range options {
 		applyOption(u)
 	}
@@ -164,7 +158,6 @@ func (c *Client) newUploader(id string, buffer *sendBuffer, options []UploadOpti
 }
 
 func (u *uploader) runUpload(ctx context.Context) (api.Stream, error) {
-	defer u.reportEnd()
 	defer u.buffer.stopReading()
 	err := u.retryUpload(ctx)
 	if savedBytes := u.buffer.savedBytes; err != nil && u.inDoubtEnd > savedBytes && !HasCode(err, api.CodeStreamCut) && !HasCode(err, api.CodeContentMismatch) {

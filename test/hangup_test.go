@@ -52,27 +52,6 @@ func TestProxyUnderNohupIgnoresAHangUp(t *testing.T) {
 	f.requireOutcome(7, api.StateDelivered)
 }
 
-func TestProxySavesItsFINAfterAHangUpInAnOutage(t *testing.T) {
-	f := startCluster(t, nil)
-	command := f.buildCLICommand(f.manifest.EngineerProfile, "proxy", "sat-001", "7")
-	input, err := command.StdinPipe()
-	requireSuccess(t, errors.Join(err, command.Start()))
-	_, err = input.Write([]byte("login"))
-	requireSuccess(t, err)
-	f.waitForStream("the first bytes are saved", func(stream api.Stream) bool { return stream.SavedBytes > 0 })
-	f.applyToNodes(f.KillNode, allGateways...)
-	_, err = input.Write([]byte("disconnect"))
-	requireSuccess(t, errors.Join(err, input.Close(), command.Process.Signal(syscall.SIGHUP)))
-	time.Sleep(1500 * time.Millisecond) // A proxy whose input is still open ends after 1 s.
-	f.applyToNodes(f.RestartNode, allGateways...)
-	_ = command.Wait() // It fails, because it has no reply.
-	requireSuccess(t, f.WaitUntilReady(f.ctx))
-	stream := f.waitForStream("the stream is listed", func(stream api.Stream) bool { return stream.Port == 7 })
-	if !stream.IsComplete || stream.SavedBytes != 15 {
-		t.Errorf("the stream is %+v, expected 15 saved bytes and a FIN", stream)
-	}
-}
-
 // The stop prints a notice for the connection without a reply, before it closes the tunnel.
 func TestStoppedConnectSurvivesAClosedStderr(t *testing.T) {
 	for name, script := range map[string]string{"default": `exec "$@"`, "nohup": `trap "" HUP; exec "$@"`} {

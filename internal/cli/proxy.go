@@ -13,7 +13,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/connect/display"
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
 const hangUpTimeout = time.Second
@@ -37,15 +36,7 @@ func (o *sendOptions) runProxy(s *session) (err error) {
 	defer stopSignals()
 	ctx, stop := context.WithCancel(s.ctx)
 	defer stop()
-	uploadCtx, endUpload := context.WithCancel(ctx)
-	defer endUpload()
-	defer context.AfterFunc(hangUp, func() {
-		_ = sleep.For(ctx, hangUpTimeout)
-		if file, _ := getFileMode(s.stdin); file != nil && hasWriterGone(file) { // The input is complete, but a failover can delay its FIN.
-			_ = sleep.For(uploadCtx, s.client.RetryTimeout)
-		}
-		stop()
-	})()
+	defer context.AfterFunc(hangUp, func() { time.AfterFunc(hangUpTimeout, stop) })()
 	// A write to a dead gateway raises SIGPIPE too, and must not end the session. A closed stdout gives EPIPE.
 	signal.Ignore(syscall.SIGPIPE)
 	input := guardPipeEnd(s.ctx, s.stdin)
@@ -64,7 +55,7 @@ func (o *sendOptions) runProxy(s *session) (err error) {
 	}()
 	err = s.client.Relay(ctx, stream.ID, input, outputCloser{guardBlockedWrites(ctx, s.stdout), s.stdout}, client.WithRefusalWait(func(refusal *api.Error) {
 		s.printNotice("passvpn: stream %s is waiting: %v", stream.ID, refusal)
-	}), client.WithEndReport(endUpload))
+	}))
 	isHungUp := hangUp.Err() != nil && s.ctx.Err() == nil
 	stop()
 	<-gapReported
