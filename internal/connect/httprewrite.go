@@ -46,14 +46,15 @@ func forwardRequest(destination io.Writer, request *http.Request, remainder io.R
 		return err
 	}
 	response.isUploading.Store(false)
+	// After a persistent response, which also declines an upgrade, the next request ends the connection, and the tool opens another.
+	nextByte, err := io.ReadAll(io.LimitReader(remainder, 1))
+	if err != nil || len(nextByte) == 0 || response.isPersistent.Load() {
+		return err
+	}
 	if !isUpgrade {
-		// After a persistent response, the next request ends the connection, and the tool opens another.
-		if byteCount, err := io.Copy(io.Discard, io.LimitReader(remainder, 1)); byteCount == 0 || response.isPersistent.Load() {
-			return err
-		}
 		destination = io.Discard // A tool repeats its pipelined requests after a response with closeHeader.
 	}
-	_, err = io.Copy(destination, remainder)
+	_, err = io.Copy(destination, io.MultiReader(bytes.NewReader(nextByte), remainder))
 	return err
 }
 
