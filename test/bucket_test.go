@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -43,7 +44,15 @@ func startObjectStore(f *fixture) *objectStore {
 		"-s3", "-s3.port.iceberg=0", "-s3.localSocket=" + filepath.Join(directory, "s"), "-s3.config=" + writeFile(f.t, directory, "s3.json", identities),
 	}}
 	// The server names a Unix socket in /tmp after each gRPC port, whatever its address, so concurrent servers need different ones.
-	firstPort := 20_000 + 4*rand.IntN(3000)
+	var firstPort int
+	waitUntil(f.ctx, f.t, "a UDP socket reserves the first gRPC port", func() bool {
+		firstPort = 20_000 + 4*rand.IntN(3000)
+		reservation, err := net.ListenPacket("udp4", fmt.Sprint("127.251.0.1:", firstPort))
+		if err == nil {
+			f.t.Cleanup(func() { _ = reservation.Close() })
+		}
+		return err == nil
+	})
 	for index, component := range []string{"master", "volume", "filer", "s3"} {
 		store.arguments = append(store.arguments, fmt.Sprintf("-%s.port.grpc=%d", component, firstPort+index))
 		f.t.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", component, firstPort+index)) })
