@@ -299,3 +299,13 @@ Their author lists these changes.
 
 A model tester, as second reader, accepted them, except that the second also checked each file's content and single request. `TestPullAboveItsLimitRequestsEverySourceOnce` restores that.
 No test checks the count in the interruption's message, or a delta whose base outlasts its installation.
+
+## Set-up races
+
+These changes remove [causes of occasional failures](continuous-integration.md#what-repeated-runs-found). Their author lists them. No assertion, limit or seed changed.
+
+| Test | Change |
+|---|---|
+| `TestConnectionSurvivesGatewayChanges` | A reply precedes the takeover, and the previous server drops its session |
+| `restartSpacecraftOnTUN` | It waits until the closed interface is removed |
+| `startObjectStore` | It reserves its gRPC ports |

@@ -37,3 +37,8 @@ Six passing runs took 769 to 881 s, without downloads and the dashboard's linter
 | A data race in `TestMovedPartCompletesItsFileAfterARestart`, seen again in a loop of 3,000 runs | The copy of a part outlived a move that had failed | Its caller waits for it, as does the reader of a stream |
 | `TestCloseReportsUnsavedHTTPUpload` failed in 4 of 480 runs on a busy machine | After any report of unsaved bytes, `Close` skipped its last check, so its error could omit a connection | It always checks, and adds the others; 480 of 480 runs pass |
 | `TestReceiveJoinsThePartsThatAnotherTokenHasMoved` timed out once, and in 90 of 102 runs with a late contact | The fixture's link has no rate limit and ignores `HasSpace`, so the whole file arrived before the pause, and no part needed moving | The set-up then sends another file; the assertions are unchanged. 32 of 32 runs with a late contact pass |
+| A session that ended normally was `abandoned` | [A reply preceded its receipt](bugs/hangup-1.md) | A reply proves a live session |
+| A WireGuard server found its own port in use | [It closed and rebound the port](bugs/bind-1.md) | It keeps the first socket |
+| `TestConnectionSurvivesGatewayChanges` got no takeover notice within 3 s in 50 of 1,044 runs on a busy machine | The fixture's previous server could send a delayed ACK, so the client roamed back | That ACK arrives first, and the server then disconnects; 1,689 of 1,689 runs get the notice |
+| An edge test could not reopen its TUN interface, once | Probably a child process of a parallel test, which holds the descriptor until its exec | The fixture waits for the interface's removal |
+| A read from a test's object store ended early, in 1 of 36 runs of two concurrent suites | Probably a second store with the same random gRPC ports, which the log shows; they name Unix sockets | Each store reserves its ports |

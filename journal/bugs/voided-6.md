@@ -11,4 +11,4 @@ The spacecraft returned on the copy. After `override-recovery` the command ran a
 
 **Test.** `TestP1OverrideThatLosesAnUnlockDoesNotConnectAgain` fails without the fix. With separate processes, both sequences ran the command twice before, and once afterwards (one run each).
 
-**Cost.** Without a counter, a waiting command fails if the spacecraft restarts, even with SIGTERM, between the surviving log's last two-way pass and the first one after the override. The ground cannot tell that from the sequence above.
+**Cost.** Without a counter, a waiting command fails if the spacecraft restarts, even with SIGTERM, between the surviving log's last two-way pass and the first one after the override. The ground cannot tell that from the sequence above. The expected failure `voided-7` shows it.

@@ -70,6 +70,10 @@ class Sequence:
         restart_node(self.cluster, "sat-001")
         time.sleep(2)
 
+    def restart_spacecraft(self):
+        restart_node(self.cluster, "sat-001", signal.SIGTERM)
+        time.sleep(2)
+
     def take_backup(self):
         self.require_command("cluster", "backup", "backup.json")
 
