@@ -309,3 +309,8 @@ These changes remove [causes of occasional failures](continuous-integration.md#w
 | `TestConnectionSurvivesGatewayChanges` | A reply precedes the takeover, and the previous server drops its session |
 | `restartSpacecraftOnTUN` | It waits until the closed interface is removed |
 | `startObjectStore` | It reserves its gRPC ports |
+
+## The fix of voided-6
+
+A model tester, as second reader, found `TestOverrideVoidsTheConnectLocksOfOtherBoots` weaker than its predecessor.
+Its case "same epoch" now requires a failure instead of a delivery; the expected failure `voided-7` has the old requirement. By reading, "unmeasured step" no longer depends on `mayHaveLostOffset`.
