@@ -1,4 +1,4 @@
-// Package knownbugs has an expected-failure test for each known issue of the README.
+// Package knownbugs has an expected-failure test for each row of docs/known-issues.md.
 //
 // A row of cases.tsv has the bug's ID, its set and a command. The set "slow" has the scripts that
 // take minutes or the whole machine. A script runs the executable in $PASSVPN as separate processes,
@@ -52,12 +52,12 @@ func readCases(t *testing.T) (cases []bugCase) {
 
 func TestKnownIssuesMatchCases(t *testing.T) {
 	var listedIDs, caseIDs []string
-	for _, match := range regexp.MustCompile("(?m)^\\| `([a-z]+-L?\\d+)` \\|").FindAllStringSubmatch(readFile(t, "../../README.md"), -1) {
+	for _, match := range regexp.MustCompile("(?m)^\\| `([a-z]+-L?\\d+)` \\|").FindAllStringSubmatch(readFile(t, "../../docs/known-issues.md"), -1) {
 		listedIDs = append(listedIDs, match[1])
 	}
 	for _, bug := range readCases(t) {
 		if caseIDs = append(caseIDs, bug.id); !slices.Contains(listedIDs, bug.id) {
-			t.Errorf("README.md has no known issue %s", bug.id)
+			t.Errorf("docs/known-issues.md has no known issue %s", bug.id)
 		}
 		if _, err := os.Stat(strings.Fields(bug.command)[0]); err != nil {
 			t.Error(err)
