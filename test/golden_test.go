@@ -101,10 +101,15 @@ func TestGoldenDataIsDeliveredOnce(t *testing.T) {
 		engineer := d.startGroundNodes()
 		d.requireGoldenControlState()
 		d.requireGoldenRecords(engineer, golden)
+		requireCompletion := func() {}
+		if golden.HasPendingWork {
+			requireCompletion = d.checkGoldenPendingWork()
+		}
 		d.startSpacecraftWithAgent("sat-001")
 		d.startSpacecraft("sat-002")
 		d.openGoldenPasses(golden)
 		d.requireGoldenFiles(golden)
+		requireCompletion()
 		d.requireGoldenDeliveries(engineer, golden)
 	})
 }
@@ -174,6 +179,9 @@ func (d *deployment) requireGoldenDeliveries(engineer *client.Client, golden gol
 		}
 		expected = append(expected, buildGoldenContent(label, int(golden.Streams[label].SavedBytes)))
 	}
+	if golden.HasPendingWork {
+		expected = slices.Insert(expected, 0, []byte(goldenCommand+"\n"))
+	}
 	// An archive cannot hold the payload's end of a TCP connection, so the payload resets it. It must not be connected again.
 	before := golden.Streams["half-delivered"]
 	if stream, err := engineer.WaitForOutcome(d.ctx, before.ID); err != nil || stream.State != api.StateFailed || stream.DeliveredBytes < before.DeliveredBytes {
@@ -206,6 +214,9 @@ func TestGoldenBackupIsRestored(t *testing.T) {
 			d.runAsOperator(0, "cluster", "resume-access")
 		}
 		d.requireGoldenControlState()
+		if golden.HasPendingWork {
+			d.requireGoldenRevocation()
+		}
 	})
 }
 

@@ -5,10 +5,12 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -45,6 +47,8 @@ type goldenManifest struct {
 	JobIDs map[string]string
 	// HasChangeLogKey says that a restore of the backup can replay the stations' change logs.
 	HasChangeLogKey bool
+	// HasPendingWork says that the archive has the states of golden_pending_test.go.
+	HasPendingWork bool
 }
 
 // buildGoldenContent compresses well, and still differs at each offset.
@@ -55,7 +59,7 @@ func buildGoldenContent(label string, byteCount int) (content []byte) {
 	return content[:byteCount]
 }
 
-var goldenFileSizes = map[string]int{"installed.bin": 2000, "partial.bin": 40_000, "queued.bin": 2000}
+var goldenFileSizes = map[string]int{"installed.bin": 2000, "partial.bin": 40_000, "queued.bin": 2000, "commanded.bin": 2000}
 
 // buildGoldenFile is incompressible, so that its push takes airtime.
 func buildGoldenFile(name string) []byte {
@@ -87,12 +91,17 @@ func (d *deployment) startSpacecraftWithAgent(name string) (stopPayload func()) 
 	return stopPayload
 }
 
-// runAsEngineer keeps the job records in the deployment, and decodes the command's JSON into result.
+// startAsEngineer keeps the job records in the deployment.
+func (d *deployment) startAsEngineer(arguments ...string) *child {
+	command := d.buildCLICommand(d.manifest.EngineerProfile, arguments...)
+	command.Env = append(command.Env, "PASSVPN_STATE_DIR="+filepath.Join(d.root, "jobs"))
+	return startChild(d.t, command)
+}
+
+// runAsEngineer decodes the command's JSON into result.
 func (d *deployment) runAsEngineer(result any, arguments ...string) {
 	d.t.Helper()
-	command := d.buildCLICommand(d.manifest.EngineerProfile, append(arguments, "--json")...)
-	command.Env = append(command.Env, "PASSVPN_STATE_DIR="+filepath.Join(d.root, "jobs"))
-	requireSuccess(d.t, json.Unmarshal(startChild(d.t, command).requireExitCode(d.t, 0).stdout.Bytes(), result))
+	requireSuccess(d.t, json.Unmarshal(d.startAsEngineer(append(arguments, "--json")...).requireExitCode(d.t, 0).stdout.Bytes(), result))
 }
 
 // goldenWriter drives a deployment into the state of an archive.
@@ -141,6 +150,7 @@ func (w *goldenWriter) finishStreams() {
 	w.sendLabeled("finished", "sat-001:9000", buildGoldenContent("finished", 3000), "--output", os.DevNull)
 	w.sendLabeled("unread-reply", "sat-001:7", buildGoldenContent("unread-reply", 3000))
 	w.pushFile("installed.bin", "--wait")
+	w.runAsEngineer(new(any), "file", "list", "sat-001", "--wait")
 	// A history batch needs 256 records.
 	for range 150 {
 		w.runCLI(w.manifest.EngineerProfile, 0, []byte("archived"), "send", "sat-001:9000", "--wait")
@@ -172,8 +182,16 @@ func (w *goldenWriter) queueStreamsAroundCheckpoint() {
 	})
 	w.sendLabeled("queued-in-log", "sat-001:9000", buildGoldenContent("queued-in-log", 100_000), "--after", w.golden.Streams["queued-in-checkpoint"].ID)
 	w.pushFile("queued.bin")
+	w.queuePendingWork()
 	w.runAsOperator(0, "fleet", "customer", "add", "added-in-log")
 	w.replacePlan(buildContact("gs-01", time.Now().Add(24*time.Hour), time.Hour, fastBPS))
+}
+
+// replaceBootID makes a gateway's time file one of an earlier boot, as it is on every machine but the writer's.
+func replaceBootID(t *testing.T, directory string) {
+	stored := bytes.Replace(readFile(t, filepath.Join(directory, "time")), readFile(t, "/proc/sys/kernel/random/boot_id"), []byte("00000000-0000-4000-8000-000000000000\n"), 1)
+	stored = stored[:len(stored)-crc32.Size]
+	writeFile(t, directory, "time", binary.LittleEndian.AppendUint32(stored, crc32.ChecksumIEEE(stored)))
 }
 
 func writeGoldenArchive(t *testing.T, path string) {
@@ -181,10 +199,14 @@ func writeGoldenArchive(t *testing.T, path string) {
 	writeFile(t, d.root, "fleet.json", fmt.Appendf(nil, fleetTemplate, filepath.Join(d.root, "data"), d.hostPrefix, `"dead_gateway_timeout_s": 0`))
 	d.runAsOperator(0, "cluster", "init", "fleet.json")
 	d.setNodeSetting("sat-001", "counter_file", filepath.Join(d.root, "sat-001.counter"))
-	w := &goldenWriter{d, d.startGroundNodes(), goldenManifest{Root: d.root, HostPrefix: d.hostPrefix, Streams: map[string]api.Stream{}, JobIDs: map[string]string{}}}
+	w := &goldenWriter{deployment: d, golden: goldenManifest{Root: d.root, HostPrefix: d.hostPrefix, Streams: map[string]api.Stream{}, JobIDs: map[string]string{}}}
+	w.setWallClockOffsets(goldenClockError)
+	w.engineer = d.startGroundNodes()
 	stopPayload := d.startSpacecraftWithAgent("sat-001")
 	d.startSpacecraft("sat-002").Close()
 	const slowBPS = 100_000
+	w.correctClusterTime()
+	w.interruptPull(goldenPullNames[0])
 	w.runPass("sat-001", fastBPS, w.finishStreams)
 	w.runPass("sat-001", slowBPS, w.deliverStreamsInPart)
 	w.runPass("sat-002", slowBPS, w.transmitStreamsToStoppedPayload)
@@ -194,7 +216,8 @@ func writeGoldenArchive(t *testing.T, path string) {
 		return len(paths) >= len(goldenGateways)
 	})
 	d.runAsOperator(0, "cluster", "backup", "backup.json")
-	w.golden.HasChangeLogKey = true
+	w.revokeThirdDevice()
+	w.golden.HasChangeLogKey, w.golden.HasPendingWork = true, true
 	for label, stream := range w.golden.Streams {
 		stream, err := w.engineer.GetStream(d.ctx, stream.ID)
 		requireSuccess(t, err)
@@ -206,6 +229,9 @@ func writeGoldenArchive(t *testing.T, path string) {
 	requireSuccess(t, deploy.WriteJSONFile(filepath.Join(d.root, goldenManifestName), w.golden))
 	for _, socketName := range []string{"sat-001", "sat-002"} {
 		requireSuccess(t, os.RemoveAll(filepath.Join(d.root, socketName)))
+	}
+	for _, name := range goldenGateways {
+		replaceBootID(t, filepath.Join(d.root, "data", name))
 	}
 	var content bytes.Buffer
 	archive := zip.NewWriter(&content)
