@@ -12,7 +12,7 @@ declare namespace API {
     uplink_bps: number; downlink_bps: number; is_transmitting?: boolean; is_silent?: boolean;
   }
   interface RouteList { routes: Route[] }
-  interface RouteExplanation { is_reachable: boolean; cause: string; explanation: string }
+  interface RouteExplanation { spacecraft: string; is_reachable: boolean; cause: string; explanation: string }
   interface Spool { station: string; staged_bytes: number; is_cut_off: boolean }
   interface QueueUsage { customer: string; stream_count: number }
   interface Queue {

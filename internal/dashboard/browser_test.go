@@ -86,9 +86,18 @@ func (b browser) getPageText() string { return evaluateScript[string](b, "docume
 
 func (b browser) waitForText(selector, text string) {
 	b.t.Helper()
-	script := fmt.Sprintf("document.querySelector(%q)?.textContent.includes(%q)", selector, text)
+	b.waitForCondition(fmt.Sprintf("document.querySelector(%q)?.textContent.includes(%q)", selector, text))
+}
+
+func (b browser) waitForNoText(text string) {
+	b.t.Helper()
+	b.waitForCondition(fmt.Sprintf("!document.body.innerText.includes(%q)", text))
+}
+
+func (b browser) waitForCondition(script string) {
+	b.t.Helper()
 	if _, err := chromedp.Run(b.ctx, chromedp.Poll[bool](script)); err != nil {
-		b.t.Fatalf("wait for %q in %s: %v; the page has:\n%s", text, selector, err, b.getPageText())
+		b.t.Fatalf("wait for %s: %v; the page has:\n%s", script, err, b.getPageText())
 	}
 }
 

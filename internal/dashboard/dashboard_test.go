@@ -3,6 +3,7 @@ package dashboard_test
 import (
 	"crypto/sha256"
 	"encoding/base64"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -88,6 +89,21 @@ func TestEngineerSignsInAndSeesOnlyOwnCustomer(t *testing.T) {
 	tab.clickElement("#sign-out")
 	tab.waitForText("h1", "Sign in")
 	tab.expectNoText("sat-001")
+}
+
+func TestSpacecraftPageResolvesItsTarget(t *testing.T) {
+	engineer := startCluster(t).NewClient(apitest.Engineer)
+	payload, err := engineer.ResolveTarget(t.Context(), "sat-001")
+	if err != nil {
+		t.Fatal(err)
+	}
+	tab := startBrowser(t, startLocalServer(t, engineer))
+	tab.waitForPanelText("Queues", "321 B")
+	evaluateScript[string](tab, `location.hash = "#/spacecraft/sat-999"`)
+	tab.waitForText("#failure:not([hidden])", "sat-999")
+	tab.expectNoText("Unknown", "Nothing is waiting")
+	evaluateScript[string](tab, fmt.Sprintf(`location.hash = "#/spacecraft/%s"`, payload.Name))
+	tab.waitForPanelText("Queues", "321 B")
 }
 
 func TestLocalServerTokenIsRequiredAndReadOnly(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -34,6 +35,8 @@ func (s *outageSource) GetJSON(ctx context.Context, pathAndQuery string) (json.R
 	case path == "/v1/jobs":
 		target := api.JobTarget{Target: "demo.sat-001", State: api.JobFailed, Message: "no space left", Reply: "secret-reply", Upload: &api.JobUpload{}}
 		return json.Marshal(api.JobList{Jobs: []api.Job{{ID: "job-1", Operation: "push", Path: markupLabel, Targets: []api.JobTarget{target}}}})
+	case path == "/v1/events/latest":
+		return json.Marshal(api.EventList{Events: []api.Event{{Kind: "job_failed", Reason: "cancelled: by alice", Spacecraft: "sat-001", Path: "main.bin"}}})
 	case path == "/v1/passes":
 		start, stations := time.Now().Add(time.Minute), []string{"gs-02"}
 		return json.Marshal(api.PassList{Passes: []api.Pass{{Spacecraft: "sat-002", Start: start, End: start.Add(time.Minute), Stations: stations, SilentStations: stations}}})
@@ -99,4 +102,44 @@ func TestLinkOpensInANewTabAndSignInTakesThePrintedURL(t *testing.T) {
 	second.waitForText("form", "Paste the URL")
 	second.typeText(url + "\r")
 	second.waitForText(".explanation", "sat-001 is reachable")
+}
+
+// healthySource reports no problem while a gateway answers.
+type healthySource struct{ dashboard.Source }
+
+func (s healthySource) GetJSON(ctx context.Context, pathAndQuery string) (json.RawMessage, error) {
+	response, err := s.Source.GetJSON(ctx, pathAndQuery)
+	if err != nil || !strings.HasPrefix(pathAndQuery, "/v1/status") {
+		return response, err
+	}
+	return json.Marshal(api.Status{Time: time.Now(), IsHealthy: true, Problems: []api.Problem{}, Gateways: []api.NodeStatus{{Name: "gateway-1", IsReachable: true}}})
+}
+
+func TestNothingLooksHealthyWithoutAGateway(t *testing.T) {
+	for page, texts := range map[string][]string{"#/": {"all reachable", "Nothing is waiting"}, "#/health": {"all reachable", "No problems"}} {
+		t.Run(page, func(t *testing.T) {
+			t.Parallel()
+			cluster := apitest.Start(t)
+			tab := startBrowser(t, startLocalServer(t, healthySource{cluster.NewClient(apitest.Operator)}))
+			tab.waitForText("#health .success", "healthy")
+			tab.clickElement(fmt.Sprintf("nav a[href=%q]", page))
+			for _, text := range texts {
+				tab.waitForText("main", text)
+			}
+			for _, gateway := range cluster.Gateways {
+				gateway.Kill()
+			}
+			tab.waitForText("#health .error", "no answer")
+			for _, text := range texts {
+				tab.waitForNoText(text)
+			}
+		})
+	}
+}
+
+func TestCancelledJobIsNotShownAsFailed(t *testing.T) {
+	tab := startBrowser(t, startLocalServer(t, &outageSource{Source: apitest.Start(t).NewClient(apitest.Engineer)}))
+	tab.clickElement(`nav a[href="#/events"]`)
+	tab.waitForText("tbody .badge.muted", "job cancelled")
+	tab.expectNoText("failed")
 }

@@ -41,13 +41,14 @@ async function fetchJSON(path, query, signal) {
 }
 
 /**
- * Calls handleResponse with each response until signal aborts. A hidden tab sends no requests.
+ * Calls handleResponse with each response until signal aborts, and with undefined for each failed request, so that no view keeps
+ * stale data. A hidden tab sends no requests.
  * @template Response
  * @param {AbortSignal} signal
  * @param {{path: string, getQuery?: () => Query, intervalMs?: number}} request
- * @param {(response: Response) => void} handleResponse
+ * @param {(response: Response | undefined) => void} handleResponse
  */
-export async function pollAPI(signal, { path, getQuery = () => ({}), intervalMs = POLL_INTERVAL_MS }, handleResponse, handleFailure = () => {}) {
+export async function pollAPI(signal, { path, getQuery = () => ({}), intervalMs = POLL_INTERVAL_MS }, handleResponse) {
   const key = Symbol(path);
   signal.addEventListener("abort", () => failures.delete(key));
   while (!signal.aborted) {
@@ -57,7 +58,7 @@ export async function pollAPI(signal, { path, getQuery = () => ({}), intervalMs 
     } catch (error) {
       if (signal.aborted) return;
       failures.set(key, error instanceof Error ? error.message : String(error));
-      handleFailure();
+      handleResponse(undefined);
     }
     connectionEvents.dispatchEvent(new Event("change"));
     await new Promise((resolve) => setTimeout(resolve, failures.has(key) ? POLL_INTERVAL_MS : intervalMs));

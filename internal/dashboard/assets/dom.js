@@ -45,7 +45,7 @@ export const createBadge = (text, color) => createElement("span", { class: `badg
 /** @param {string} text */
 export const createNote = (text) => createElement("p", { class: "note" }, text);
 
-export const createUnknownNote = () => createElement("p", { class: "note warning" }, "Unknown: the cluster does not answer.");
+export const createUnknownNote = () => createElement("p", { class: "note warning" }, "Unknown: the request failed. The banner has the cause.");
 
 /** @param {Partial<Record<Color, string>>} labels */
 export const createLegend = (labels) => Object.entries(labels).map(([color, label]) => createElement("span", { class: `legend ${color}` }, label));

@@ -27,8 +27,10 @@ const GROUP_COLUMNS = {
   "Local state": (group) => group.local_state ?? "",
 };
 
-/** @param {API.Status} status */
-export function createHealthBadge({ is_healthy, problems }) {
+/** @param {API.Status | undefined} status */
+export function createHealthBadge(status) {
+  if (!status) return createBadge("no answer", "error");
+  const { is_healthy, problems } = status;
   if (!is_healthy) return createBadge("unhealthy", "error");
   return problems.length === 0 ? createBadge("healthy", "success") : createBadge(`${problems.length} warning${problems.length > 1 ? "s" : ""}`, "warning");
 }
@@ -39,11 +41,12 @@ export function createHealthPage(signal) {
   const problems = new Table(PROBLEM_COLUMNS, "No problems.");
   const [gateways, groups] = [new Table(GATEWAY_COLUMNS, "None."), new Table(GROUP_COLUMNS, "None.")];
   const operatorPanels = [createPanel("Gateways", 6, gateways.element), createPanel("Stations", 6, stations), createPanel("Raft groups", 12, groups.element)];
-  pollAPI(signal, { path: "status" }, (/** @type {API.Status} */ status) => {
-    heading.textContent = `Health, as ${status.gateway} sees it`;
+  pollAPI(signal, { path: "status" }, (/** @type {API.Status | undefined} */ status) => {
+    heading.textContent = status ? `Health, as ${status.gateway} sees it` : "Health is unknown: no gateway answers";
     updateChildren(tiles, createStatusTiles(status));
-    problems.setRows(status.problems);
-    for (const panel of operatorPanels) panel.hidden = !status.gateways;
+    problems.setRows(status?.problems);
+    for (const panel of operatorPanels) panel.hidden = !status?.gateways;
+    if (!status) return;
     gateways.setRows((status.gateways ?? []).map((gateway) => ({ ...gateway, groups: status.groups ?? [] })));
     groups.setRows(status.groups ?? []);
     updateChildren(stations, (status.stations ?? []).map((station) =>

@@ -71,9 +71,10 @@ function startSession(token, errorText = "") {
   getElement("main").replaceChildren(token ? "" : createSignInForm(errorText));
   showFailures();
   if (!token) return;
-  pollAPI(sessionPolling.signal, { path: "status" }, (/** @type {API.Status} */ status) => {
-    setClusterTime(status.time);
+  pollAPI(sessionPolling.signal, { path: "status" }, (/** @type {API.Status | undefined} */ status) => {
     updateChildren(getElement("#health"), [createHealthBadge(status)]);
+    if (!status) return;
+    setClusterTime(status.time);
     if (!isAuthenticated) showPage();
     isAuthenticated = true;
   });

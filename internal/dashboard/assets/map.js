@@ -58,8 +58,9 @@ export class WorldMap {
     this.#waitingNames = new Set(queues.filter((queue) => queue.uplink_bytes > 0).map((queue) => queue.spacecraft));
   }
 
-  /** @param {API.PositionList} positions */
+  /** Orbits stay valid after a failed request. @param {API.PositionList | undefined} positions */
   #setPositions(positions) {
+    if (!positions) return;
     const isSchematic = positions.spacecraft.every(({ track }) => track.length === 0);
     this.#frame.classList.toggle("schematic", isSchematic);
     this.#caption.textContent = isSchematic ? "Schematic: the registry has no orbital elements" : "Made with Natural Earth";

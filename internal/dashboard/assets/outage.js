@@ -42,7 +42,7 @@ export function createOutagePanel(signal, target, traffic) {
     renderRows();
   }
   panel.hidden = true;
-  pollAPI(signal, { path: "passes", getQuery: () => ({ target, silent: "true", limit: 5000 }), intervalMs: 4000 }, setPasses, setPasses);
+  pollAPI(signal, { path: "passes", getQuery: () => ({ target, silent: "true", limit: 5000 }), intervalMs: 4000 }, setPasses);
   return { panel, renderRows };
 }
 

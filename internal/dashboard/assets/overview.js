@@ -65,12 +65,12 @@ function createNodeTiles(label, nodes) {
   return [createTile(label, `${nodes.length - names.length} of ${nodes.length}`, detail)];
 }
 
-/** @param {API.Status} status */
-export const createStatusTiles = (status) => [
+/** @param {API.Status | undefined} status */
+export const createStatusTiles = (status) => (status ? [
   ...createNodeTiles("Gateways", status.gateways),
   ...createNodeTiles("Stations", status.stations),
   createTile("Plan ends in", status.plan_horizon ? formatRemainingTime(status.plan_horizon) : "–", `version ${status.plan_version}`),
-];
+] : [createTile("Gateways", "unknown", "none answers")]);
 
 /** @param {AbortSignal} signal */
 export function createOverviewPage(signal) {
@@ -81,6 +81,6 @@ export function createOverviewPage(signal) {
   function setTiles(changed) {
     updateChildren(element, Object.values(Object.assign(tiles, changed)).flat().map((tile) => tile.cloneNode(true)));
   }
-  pollAPI(signal, { path: "status" }, (/** @type {API.Status} */ status) => setTiles({ status: createStatusTiles(status) }));
+  pollAPI(signal, { path: "status" }, (/** @type {API.Status | undefined} */ status) => setTiles({ status: createStatusTiles(status) }));
   return [element, ...createTrafficPanels(signal, undefined, (traffic) => setTiles({ traffic: [createContactTile(traffic), ...createQueueTiles(traffic.listQueues())] }))];
 }

@@ -1,6 +1,6 @@
 // Pass reports: the list, and the page of one pass.
 import { getClusterTime, pollAPI } from "./api.js";
-import { createBadge, createElement, createNote, createPanel, createSpacecraftLink, createTile, updateChildren } from "./dom.js";
+import { createBadge, createElement, createNote, createPanel, createSpacecraftLink, createTile, createUnknownNote, updateChildren } from "./dom.js";
 import { formatBytes, formatDuration, formatIdentifier, formatPercent, formatTime } from "./format.js";
 import { Table } from "./table.js";
 import { createPassBadge, createReportTable, sumDurations } from "./tables.js";
@@ -61,12 +61,13 @@ function findReport(reports, { contactID, station, start }) {
 export function createPassPage(signal, target, booking) {
   const [heading, tiles, bar] = [createElement("div"), createElement("div", { class: "tiles" }), createElement("div")];
   const [intervals, shortfalls] = [new Table(INTERVAL_COLUMNS, "None."), new Table(SHORTFALL_COLUMNS, "None.")];
-  pollAPI(signal, { path: "pass-reports", getQuery: () => ({ target, to: "2200-01-01", limit: 50_000 }) }, (/** @type {API.PassReportList} */ list) => {
-    const report = findReport(list.reports, booking);
-    shortfalls.setRows(report?.shortfalls ?? []);
-    intervals.setRows(report ? listPeriods(report) : []);
+  pollAPI(signal, { path: "pass-reports", getQuery: () => ({ target, to: "2200-01-01", limit: 50_000 }) }, (/** @type {API.PassReportList | undefined} */ list) => {
+    const report = list && findReport(list.reports, booking);
+    shortfalls.setRows(list && (report?.shortfalls ?? []));
+    intervals.setRows(list && (report ? listPeriods(report) : []));
     if (!report) {
-      updateChildren(heading, [createNote(`${target} has no planned or recorded pass with the ID ${booking.contactID}.`)]);
+      updateChildren(heading, [list ? createNote(`${target} has no planned or recorded pass with the ID ${booking.contactID}.`) : createUnknownNote()]);
+      for (const element of [tiles, bar]) element.replaceChildren();
       return;
     }
     updateChildren(heading, [createElement("h1", {}, createSpacecraftLink(target), ` over ${report.station} `, createPassBadge(report))]);

@@ -52,27 +52,33 @@ export function createFleetPage(signal) {
     fleet.passes = list && new Map(list.passes.map((pass) => [pass.spacecraft, pass]));
     renderRows();
   }
-  pollAPI(signal, { path: "passes", getQuery: () => ({ next: "true", limit: 50_000 }), intervalMs: 5000 }, setPasses, setPasses);
-  pollAPI(signal, { path: "positions", intervalMs: 30_000 }, (/** @type {API.PositionList} */ list) => {
-    fleet.names = list.spacecraft.map(({ name }) => name);
-    renderRows();
+  pollAPI(signal, { path: "passes", getQuery: () => ({ next: "true", limit: 50_000 }), intervalMs: 5000 }, setPasses);
+  pollAPI(signal, { path: "positions", intervalMs: 30_000 }, (/** @type {API.PositionList | undefined} */ list) => {
+    fleet.names = list?.spacecraft.map(({ name }) => name);
+    if (list) renderRows();
+    else table.setRows(undefined);
   });
   return [createPanel("Spacecraft", 12, table.element)];
 }
 
-/** @param {AbortSignal} signal @param {string} target */
+/** @param {AbortSignal} signal @param {string} target a spacecraft, or a payload's name or address. */
 export function createSpacecraftPage(signal, target) {
   const explanation = createElement("p", { class: "explanation" });
-  pollAPI(signal, { path: `routes/${encodeURIComponent(target)}` }, (/** @type {API.RouteExplanation} */ route) => {
-    explanation.textContent = route.explanation;
-    explanation.classList.toggle("success", route.is_reachable);
-    explanation.classList.toggle("warning", !route.is_reachable && route.cause !== "between_passes");
+  const heading = createElement("div", {}, createElement("h1", {}, target), explanation);
+  pollAPI(signal, { path: `routes/${encodeURIComponent(target)}` }, (/** @type {API.RouteExplanation | undefined} */ route) => {
+    explanation.textContent = route?.explanation ?? "";
+    explanation.classList.toggle("success", route?.is_reachable === true);
+    explanation.classList.toggle("warning", route?.is_reachable === false && route.cause !== "between_passes");
+    // The panels select rows by the spacecraft's name, which only the API can resolve.
+    if (route && !heading.nextSibling) heading.after(...createSpacecraftPanels(signal, route.spacecraft));
   });
+  return [heading];
+}
+
+/** @param {AbortSignal} signal @param {string} target */
+function createSpacecraftPanels(signal, target) {
   const streams = createStreamTable();
   streams.pollRows(signal, { path: "streams", getQuery: () => ({ target, pending: "true", all: "true", limit: 1000 }) },
     (/** @type {API.StreamList} */ list) => list.streams);
-  return [
-    createElement("div", {}, createElement("h1", {}, target), explanation),
-    ...createTrafficPanels(signal, target), createPanel("Pending streams", 12, streams.element), createReportPanel(signal, target),
-  ];
+  return [...createTrafficPanels(signal, target), createPanel("Pending streams", 12, streams.element), createReportPanel(signal, target)];
 }

@@ -62,11 +62,21 @@ export class Table {
   }
 
   /**
+   * Polls for the rows. With isSearchRemote, the API selects them by the parameter search, since it has more than it returns.
    * @template {object} Response
    * @param {AbortSignal} signal @param {Parameters<typeof pollAPI>[1]} request @param {(response: Response) => Row[]} getRows
    */
-  pollRows(signal, request, getRows) {
-    pollAPI(signal, request, (/** @type {Response & {is_truncated?: boolean}} */ list) => this.setRows(getRows(list), list.is_truncated), () => this.setRows(undefined));
+  pollRows(signal, request, getRows, isSearchRemote = false) {
+    let polling = new AbortController();
+    const restartPolling = () => {
+      polling.abort();
+      polling = new AbortController();
+      const search = (isSearchRemote && this.#search.value.trim()) || undefined;
+      pollAPI(AbortSignal.any([signal, polling.signal]), { ...request, getQuery: () => ({ ...request.getQuery?.(), search }) },
+        (/** @type {Response & {is_truncated?: boolean} | undefined} */ list) => this.setRows(list && getRows(list), list?.is_truncated));
+    };
+    if (isSearchRemote) this.#search.addEventListener("input", restartPolling);
+    restartPolling();
   }
 
   #selectRows() {

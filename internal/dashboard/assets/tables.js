@@ -11,7 +11,8 @@ const FILE_AGENT_PORT = 7070;
 
 /** @type {Record<string, import("./dom.js").Color>} */
 const EVENT_COLORS = {
-  delivered: "success", installed: "success", job_completed: "success", stored: "success", cancelled: "muted", delayed: "warning", unconfirmed: "warning",
+  delivered: "success", installed: "success", job_completed: "success", stored: "success", delayed: "warning", unconfirmed: "warning",
+  cancelled: "muted", job_cancelled: "muted", job_superseded: "muted",
 };
 
 /** @param {API.Interval[]} intervals */
@@ -58,15 +59,18 @@ const QUEUE_COLUMNS = {
 };
 export const createQueueTable = () => new Table(QUEUE_COLUMNS, "Nothing is waiting.");
 
+/** The reason of job_failed begins with the job's state, which need not be a failure. @param {API.Event} event */
+const getEventName = ({ kind, reason }) => (kind === "job_failed" && /^(cancelled|superseded)\b/.test(reason ?? "") ? `job_${reason?.split(":")[0]}` : kind);
+
 /** The file agent can still reject what was delivered to it. @param {API.Event} event */
-const getEventColor = ({ kind, port }) => (kind === "delivered" && port === FILE_AGENT_PORT ? "muted" : EVENT_COLORS[kind] ?? "error");
+const getEventColor = (event) => (event.kind === "delivered" && event.port === FILE_AGENT_PORT ? "muted" : EVENT_COLORS[getEventName(event)] ?? "error");
 
 /** @type {Columns<API.Event>} */
 const EVENT_COLUMNS = {
   Time: { getKey: (event) => Date.parse(event.time), render: (event) => formatTime(event.time) },
   Event: {
-    getKey: (event) => formatIdentifier(event.kind),
-    render: (event) => createBadge(formatIdentifier(event.kind) + (event.count > 1 ? ` ×${event.count}` : ""), getEventColor(event)),
+    getKey: (event) => formatIdentifier(getEventName(event)),
+    render: (event) => createBadge(formatIdentifier(getEventName(event)) + (event.count > 1 ? ` ×${event.count}` : ""), getEventColor(event)),
   },
   Target: {
     getKey: (event) => `${event.spacecraft}:${event.port}`,

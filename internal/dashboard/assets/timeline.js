@@ -77,7 +77,8 @@ function pollTimeline(signal, body, spanMs, target) {
     visible.end = visible.start + spanMs;
     return { target, limit: MAX_PASS_COUNT, from: new Date(visible.start).toISOString(), to: new Date(visible.end).toISOString() };
   }
-  pollAPI(signal, { path: "pass-reports", getQuery, intervalMs: Math.max(1000, spanMs / 720) }, (/** @type {API.PassReportList} */ list) => {
+  pollAPI(signal, { path: "pass-reports", getQuery, intervalMs: Math.max(1000, spanMs / 720) }, (/** @type {API.PassReportList | undefined} */ list) => {
+    if (!list) return updateChildren(body, [createUnknownNote()]);
     const rows = [...Map.groupBy(list.reports, (report) => report.station)]
       .sort(([a], [b]) => compareNames(a, b))
       .map(([station, reports]) => createStationRow(station, reports, visible));
@@ -86,7 +87,7 @@ function pollTimeline(signal, body, spanMs, target) {
     const nowLine = createElement("i", { class: "now" });
     nowLine.style.setProperty("--share", String((getClusterTime() - visible.start) / spanMs));
     updateChildren(body, [createElement("div", {}, createAxis(visible), ...rows, nowLine)]);
-  }, () => updateChildren(body, [createUnknownNote()]));
+  });
 }
 
 /** @param {AbortSignal} signal @param {string} [target] */
@@ -102,11 +103,12 @@ export function createTimelinePanel(signal, target) {
   }
   select.addEventListener("change", restartPolling);
   // The length of the next passes selects the initial period.
-  pollAPI(AbortSignal.any([signal, polling.signal]), { path: "passes", getQuery: () => ({ target, limit: 3 }) }, (/** @type {API.PassList} */ list) => {
+  pollAPI(AbortSignal.any([signal, polling.signal]), { path: "passes", getQuery: () => ({ target, limit: 3 }) }, (/** @type {API.PassList | undefined} */ list) => {
+    if (!list) return updateChildren(body, [createUnknownNote()]);
     const hasShortPasses = list.passes.map(parseInterval).every(({ start, end }) => end - start < 120_000);
     select.value = String(SPANS_MS[hasShortPasses ? "6 min" : target ? "6 h" : "1 h"]);
     restartPolling();
-  }, () => updateChildren(body, [createUnknownNote()]));
+  });
   return createPanel("Passes, planned and actual", 12, body,
     ...createLegend({ info: "planned", success: "locked", warning: "shortfall", error: "missed" }), select);
 }

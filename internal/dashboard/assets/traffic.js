@@ -10,16 +10,16 @@ export class Traffic {
 
   /** @param {AbortSignal} signal @param {(path: "routes" | "queues") => void} handleChange */
   constructor(signal, handleChange) {
-    const setRoutes = (/** @type {API.RouteList | undefined} */ list = undefined) => {
+    const setRoutes = (/** @type {API.RouteList | undefined} */ list) => {
       this.routes = list && Map.groupBy(list.routes, (route) => route.spacecraft);
       handleChange("routes");
     };
-    const setQueues = (/** @type {API.QueueList | undefined} */ list = undefined) => {
+    const setQueues = (/** @type {API.QueueList | undefined} */ list) => {
       this.queues = list && new Map(list.queues.map((queue) => [queue.spacecraft, queue]));
       handleChange("queues");
     };
-    pollAPI(signal, { path: "routes" }, setRoutes, setRoutes);
-    pollAPI(signal, { path: "queues" }, setQueues, setQueues);
+    pollAPI(signal, { path: "routes" }, setRoutes);
+    pollAPI(signal, { path: "queues" }, setQueues);
   }
 
   /** @param {string} spacecraft */
