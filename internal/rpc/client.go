@@ -28,7 +28,7 @@ type Options struct {
 	Payload []byte
 	// IsUplink lets a large Payload overtake downlink data.
 	IsUplink bool
-	// Timeout fails the call with ErrUnavailable. Zero waits indefinitely.
+	// Timeout fails the call with ErrUnavailable. Each page of a reply restarts it. Zero waits indefinitely.
 	Timeout time.Duration
 	// SlowLeaderTimeout, if longer, replaces Timeout while the leader and this node hear each other.
 	// It does not apply to a call with a token, for which a user waits.
@@ -50,7 +50,9 @@ type body struct {
 	// optionalParts follow payload on the network only.
 	optionalParts [][]byte
 	encoded       []byte
-	isUplink      bool
+	// pages replace encoded in a paged reply. They are joined by the goroutine that decodes them.
+	pages    [][]byte
+	isUplink bool
 }
 
 func (b body) selectClass() transport.Class {
@@ -76,6 +78,9 @@ func decodeBody[T any](content body) (T, []byte, error) {
 	if value, isLocal := content.value.(*T); isLocal {
 		return *value, content.payload, nil
 	}
+	if content.pages != nil {
+		content.encoded = slices.Concat(content.pages...)
+	}
 	var value T
 	payload, err := decodeValue(content.encoded, &value)
 	return value, payload, err
@@ -90,8 +95,12 @@ type outgoing struct {
 	request    body
 	leader     leader
 	timer      loop.Timer
-	done       func(body, error)
-	onSend     func()
+	timeout    time.Duration
+	// pages are those received of the reply with replyID.
+	replyID uint64
+	pages   [][]byte
+	done    func(body, error)
+	onSend  func()
 
 	isLongPoll, isRepeatDue bool
 }
@@ -128,7 +137,7 @@ func (m Method[Request, Response]) CallUndecoded(
 func (r *Router) startCall(method string, group fleet.GroupID, request any, options *Options, done func(body, error)) (cancel func()) {
 	r.lastCallID++
 	call := &outgoing{
-		id: r.lastCallID, method: method, isLongPoll: options.IsLongPoll, credential: options.Credential, cost: options.Cost,
+		id: r.lastCallID, method: method, isLongPoll: options.IsLongPoll, credential: options.Credential, cost: options.Cost, timeout: options.Timeout,
 		request: body{value: request, payload: options.Payload, isUplink: options.IsUplink}, onSend: options.OnSend, done: done,
 	}
 	if options.Timeout > 0 {
@@ -171,6 +180,7 @@ func (r *Router) sendCall(call *outgoing) {
 		call.onSend()
 	}
 	head := header{Kind: kindCall, CallID: call.id, Group: call.group, Method: call.method, Credential: call.credential, Cost: call.cost}
+	head.Page = call.getNextPage()
 	switch call.leader.name {
 	case "":
 	case r.config.Name:

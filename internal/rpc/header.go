@@ -18,11 +18,17 @@ type header struct {
 	// Credential and Cost are encoded only in a call.
 	Credential Credential
 	Cost       uint32
+	// Page is encoded only in a call and in a page of a reply.
+	Page pageID
 	// Served is encoded only in an announcement.
 	Served map[fleet.GroupID]fleet.Fence
 }
 
 func (h *header) isAnnouncement() bool { return h.Kind == kindAnnounce || h.Kind == kindAnnounceOneWay }
+
+func (h *header) hasPage() bool {
+	return h.Kind == kindCall || h.Kind == kindPage || h.Kind == kindLastPage
+}
 
 func appendHeader(buffer []byte, head *header) []byte {
 	buffer = wire.AppendVarints(append(buffer, wire.Version), uint64(head.Kind), head.Incarnation, uint64(head.Class), head.Sequence, head.CallID, uint64(head.Group))
@@ -30,6 +36,9 @@ func appendHeader(buffer []byte, head *header) []byte {
 		buffer = wire.AppendEncoded(buffer, head.Served)
 	} else if head.Kind == kindCall {
 		buffer = wire.AppendVarints(wire.AppendBytes(buffer, head.Credential.TokenHash), head.Credential.RegistryVersion, uint64(head.Credential.Customer), uint64(head.Cost))
+	}
+	if head.hasPage() {
+		buffer = wire.AppendVarints(buffer, head.Page.reply, head.Page.index)
 	}
 	return buffer
 }
@@ -48,6 +57,9 @@ func decodeHeader(message []byte) (head header, rest []byte, err error) {
 	} else if head.Kind == kindCall {
 		head.Credential = Credential{TokenHash: string(reader.ReadBytes()), RegistryVersion: wire.ReadUnsigned[uint64](&reader)}
 		head.Credential.Customer, head.Cost = wire.ReadUnsigned[fleet.CustomerID](&reader), wire.ReadUnsigned[uint32](&reader)
+	}
+	if head.hasPage() {
+		head.Page = pageID{wire.ReadUnsigned[uint64](&reader), wire.ReadUnsigned[uint64](&reader)}
 	}
 	rest, err = reader.GetRemainder()
 	return head, rest, err

@@ -3,6 +3,7 @@ package rpc
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/transport"
@@ -10,6 +11,9 @@ import (
 )
 
 // A transport message is a sequence of messages, each after its length as a varint. The urgent ones of one turn share one.
+
+// maxCallBytes leaves room for the other messages of an outbox.
+const maxCallBytes = transport.MaxMessageBytes - 2*maxUrgentPayloadBytes
 
 // Compact is implemented by the pointer to a frequent request or response, which is then not encoded as CBOR.
 type Compact interface {
@@ -47,12 +51,23 @@ func (r *Router) sendMessage(to string, head header, content body) {
 		head.Class = content.selectClass()
 		remote.idleTicks[head.Class] = 0
 	}
-	remote.sent[head.Class]++
-	head.Incarnation, head.Sequence = r.incarnation, remote.sent[head.Class]
-	if r.scratch = appendHeader(r.scratch[:0], &head); content.value != nil {
+	head.Incarnation, head.Sequence = r.incarnation, remote.sent[head.Class]+1
+	r.scratch = appendHeader(r.scratch[:0], &head)
+	headerBytes := len(r.scratch)
+	if content.value != nil {
 		r.scratch = appendValue(r.scratch, content.value)
 	}
 	length := uint64(len(r.scratch) + content.countPayloadBytes())
+	switch {
+	case head.Kind == kindReply && length > pageBytes:
+		r.startPagedReply(callKey{to, head.CallID}, r.scratch[headerBytes:], content)
+		return
+	case head.Kind == kindCall && length > maxCallBytes:
+		err := fmt.Errorf("%w: %s has %d bytes, expected at most %d", ErrTooLarge, head.Method, length, maxCallBytes)
+		r.config.Loop.Post(func() { r.finishCall(head.CallID, body{}, err) })
+		return
+	}
+	remote.sent[head.Class]++
 	if head.Class != transport.ClassUrgent {
 		prefix := append(wire.AppendVarints(nil, length), r.scratch...)
 		r.config.Network.Send(to, transport.ProtocolRPC, head.Class, append([][]byte{prefix, content.payload}, content.optionalParts...)...)

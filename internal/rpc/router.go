@@ -3,7 +3,7 @@
 // Each gateway announces the groups that it serves. A call is sent again
 // whenever its group's leader changes or a message may have been lost, so every
 // method must be idempotent. Loss shows as a gap in the sequence numbers of a
-// connection, so a call that waits for hours costs no traffic.
+// connection, so a call that waits for hours costs no traffic. A reply may have any size.
 //
 // A leader handles a bounded number of customers' calls in each turn, and divides those equally between the customers.
 //
@@ -36,6 +36,9 @@ const (
 // ErrUnavailable reports that no leader answered within the call's timeout. The call may still take effect.
 var ErrUnavailable = errors.New("no reachable leader")
 
+// ErrTooLarge reports a call that exceeds the size limit of a message, and was not sent.
+var ErrTooLarge = errors.New("the request is too large for a message between gateways")
+
 // Config configures a Router. A node without peers leaves Network and GetRegistry nil.
 type Config struct {
 	Name        string
@@ -60,6 +63,7 @@ type Router struct {
 	handlers             map[string]func(*incoming, body)
 	outgoing             map[uint64]*outgoing
 	incoming             map[callKey]*incoming
+	pagedReplies         map[callKey]*pagedReply
 	outgoingByGroup      groupIndex[*outgoing]
 	incomingByGroup      groupIndex[*incoming]
 	areLongPollsUnsorted bool
@@ -114,6 +118,8 @@ const (
 	kindNotify
 	kindAnnounceOneWay // kindAnnounce to a receiver that the sender does not hear
 	kindRevoked        // answers a call whose Credential is revoked
+	kindPage
+	kindLastPage
 )
 
 // NewRouter returns a router that serves no group.
@@ -126,6 +132,7 @@ func NewRouter(config Config) *Router {
 		handlers:        map[string]func(*incoming, body){},
 		outgoing:        map[uint64]*outgoing{},
 		incoming:        map[callKey]*incoming{},
+		pagedReplies:    map[callKey]*pagedReply{},
 		outgoingByGroup: groupIndex[*outgoing]{},
 		incomingByGroup: groupIndex[*incoming]{},
 		// A random origin keeps a reply to an earlier process from matching a call of this one.
@@ -363,7 +370,10 @@ func (r *Router) receiveMessage(from transport.Peer, message []byte) {
 		r.finishCall(head.CallID, body{}, ErrRevoked)
 	case kindReply:
 		r.finishCall(head.CallID, content, nil)
+	case kindPage, kindLastPage:
+		r.receivePage(&head, rest)
 	case kindCancel:
+		r.dropPagedReply(key)
 		r.incoming[key].cancelCall()
 	case kindNotify:
 		r.acceptNotification(head.Method, content)

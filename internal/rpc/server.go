@@ -112,6 +112,10 @@ func (r *Router) acceptCall(from string, head header, request body) {
 		r.rejectCall(key)
 		return
 	}
+	if r.pagedReplies[key] != nil {
+		r.sendPage(key, head.Page)
+		return
+	}
 	handler := r.handlers[head.Method]
 	if handler == nil {
 		r.MalformedCount.Add(1)

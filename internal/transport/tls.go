@@ -218,12 +218,17 @@ func (n *TLS) Send(to string, protocol Protocol, class Class, parts ...[]byte) b
 	for _, part := range parts {
 		message.byteCount += len(part)
 	}
+	if limitBytes := getMessageLimitBytes(n.config.Identity.Role); message.byteCount > limitBytes {
+		slog.Error("a message exceeds the size limit, and was not sent", "to", to, "protocol", protocol, "bytes", message.byteCount, "limit_bytes", limitBytes)
+		n.droppedMessageCount.Add(1)
+		return false
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	// Messages wait only for a connection that is about to exist, so none is stale.
 	peer := n.peers[to]
 	isReachable := peer != nil && (peer.isFirstDial || peer.isConnected())
-	if !isReachable || message.byteCount > getMessageLimitBytes(n.config.Identity.Role) || !peer.channels[class].enqueueMessage(message) {
+	if !isReachable || !peer.channels[class].enqueueMessage(message) {
 		n.droppedMessageCount.Add(1)
 		return false
 	}
