@@ -196,7 +196,7 @@ func matchesUnlessZero[T comparable](expected, actual T) bool {
 }
 
 func (f StreamFilter) matchesStream(stream *custody.Stream) bool {
-	return matchesUnlessZero(f.Customer, stream.Spec.Customer) && matchesUnlessZero(f.Engineer, stream.Engineer) &&
+	return matchesUnlessZero(f.Customer, stream.Spec.Customer) && matchesUnlessZero(f.Engineer, stream.Engineer) && matchesUnlessZero(f.Spacecraft, stream.ID.Spacecraft) &&
 		(matchesUnlessZero(f.Device, stream.Device) || slices.Contains(stream.OtherDevices, f.Device)) && matchesUnlessZero(f.Label, stream.Label) &&
 		matchesUnlessZero(f.IsPending, !stream.State.IsOutcome()) && matchesUnlessZero(f.State, stream.State) &&
 		matchesUnlessZero(f.Port, stream.Spec.PayloadAddress.Port()) && matchesUnlessZero(f.IsAbandoned, stream.IsAbandoned) &&

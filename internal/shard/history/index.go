@@ -26,7 +26,7 @@ const (
 )
 
 // A table with another indexVersion seems to belong to another log, and is rebuilt.
-const indexVersion = 2
+const indexVersion = 3
 
 // appendIntegers keeps the order of integers: each is its length, then its significant bytes.
 func appendIntegers(prefix string, integers ...uint64) string {

@@ -22,6 +22,9 @@ type StreamSummary struct {
 // summaryFieldEnds has the end of each field in an encoded summary.
 var summaryFieldEnds = [...]int{1, 2, 4, 8, 12, 16}
 
+// severalDevices is the encoded Device of a stream that more than one has written to. It matches every device.
+const severalDevices = "\xff\xff\xff\xfe"
+
 func (s StreamSummary) encodeFields(spacecraft fleet.SpacecraftID) string {
 	encoded := make([]byte, 2)
 	if copy(encoded[:1], s.State); s.IsAbandoned { // The initials of the states differ.
@@ -33,8 +36,11 @@ func (s StreamSummary) encodeFields(spacecraft fleet.SpacecraftID) string {
 }
 
 func encodeSummary(stream *custody.Stream) string {
-	payload := stream.Spec.PayloadAddress
-	return StreamSummary{stream.State, stream.IsAbandoned, payload.Port(), stream.Device, payload.Addr()}.encodeFields(stream.ID.Spacecraft)
+	payload, device := stream.Spec.PayloadAddress, stream.Device
+	if len(stream.OtherDevices) > 0 {
+		device = fleet.DeviceID(binary.BigEndian.Uint32([]byte(severalDevices)))
+	}
+	return StreamSummary{stream.State, stream.IsAbandoned, payload.Port(), device, payload.Addr()}.encodeFields(stream.ID.Spacecraft)
 }
 
 // buildKeyFilter returns a function that is true for the rowStreamByTime of each stream in the scope.
@@ -43,7 +49,7 @@ func (s Scope) buildKeyFilter() func(key string) bool {
 	return func(key string) bool {
 		actual, start := key[len(key)-len(expected):], 0
 		for _, end := range summaryFieldEnds {
-			if field := expected[start:end]; field != actual[start:end] && strings.Trim(field, "\x00") != "" {
+			if field := expected[start:end]; field != actual[start:end] && strings.Trim(field, "\x00") != "" && actual[start:end] != severalDevices {
 				return false
 			}
 			start = end
