@@ -20,6 +20,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Scheduled routing](scheduled-routing.md) | A route is a lease for one contact | 1,999 of 2,000 frames across a handover |
 | [Forwarding deadline](forwarding-deadline.md) | Lock is a lease on the radio's clock | Late writes after a pause: 0, against 100 and 167 |
 | [Modem adapter](modem-adapter.md) | The adapter keeps the queue, and fragments frames | 6.2 of a possible 7.0 kbit/s at 9,600 baud |
+| [Modem feedback](modem-feedback.md) | Measure the modem's queue from echoes over the downlink | A modem at half speed stops 0.9 s after LOS, not 9.9 s or more |
 
 ## The ground network
 

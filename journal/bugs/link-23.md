@@ -1,6 +1,6 @@
 # link-23: a station that is cut off transmits in a pass that has left the plan
 
-Status: open. No fix is possible while staged bytes are transmitted without a backhaul.
+Status: a limit. No fix is possible while staged bytes are transmitted without a backhaul. `max_autonomy_s` now defaults to 24 hours, the longest outage that a site should work through.
 
 **Found by** a model, by reading, and reproduced with separate processes.
 
@@ -8,4 +8,4 @@ Status: open. No fix is possible while staged bytes are transmitted without a ba
 
 **Why.** The station receives the same messages whether or not the plan has changed, and a pass without a backhaul is promised to deliver what is staged. `max_autonomy_s` limits how long it does so. See also [old-L23](old-L23.md).
 
-**Test.** The expected failure `link-23`.
+**Test.** `TestOperatorLimitsAutonomy`.

@@ -64,7 +64,9 @@ type adapter struct {
 	stationClock radio.ClockOrigin
 	// uplinkExpiry is when a spacecraft loses lock unless it hears a station again.
 	uplinkExpiry time.Duration
-	lock         lock
+	// announcedUplinkBPS is, on board, that of the latest rate header, or 0.
+	announcedUplinkBPS uint64
+	lock               lock
 }
 
 // lock is the state of the carrier, with the modem's own rates. The zero value is unlocked.
@@ -137,7 +139,7 @@ func (a *adapter) setDevice(connected device) {
 
 // getUplinkRate returns, on board, the rate that the station has announced, or else the configured one.
 func (a *adapter) getUplinkRate() uint64 {
-	return min(max(cmp.Or(a.reassembler.uplinkBPS, a.config.UplinkBPS), minRateBPS), a.config.UplinkBPS)
+	return min(max(cmp.Or(a.announcedUplinkBPS, a.config.UplinkBPS), minRateBPS), a.config.UplinkBPS)
 }
 
 // computeLock keeps the current contact where tracks overlap, because the modem has one carrier.
@@ -177,7 +179,11 @@ func (a *adapter) updateLock() {
 	}
 	if hasLostLock {
 		a.logger.Info("lost lock", "contact", a.lock.contact)
-		a.lock.Link, a.reassembler.uplinkBPS = radio.Link{}, 0
+		a.lock.Link, a.announcedUplinkBPS = radio.Link{}, 0
+		if delay := a.transmitter.backlog.queueDelay; delay > 0 {
+			a.logger.Warn("the modem is slower than uplink_bps, or its channel is busy", "queue_delay", delay)
+		}
+		a.transmitter.backlog = backlogEstimator{}
 		a.sendStatus()
 	}
 	if next.IsLocked && !a.lock.IsLocked {
@@ -213,6 +219,12 @@ func (a *adapter) writeFrame(frame []byte) {
 func (a *adapter) receiveFrame(frame []byte) {
 	isUplink := a.role == fleet.RoleSpacecraft
 	batch, hasFragment := a.reassembler.addFragments(cutAX25Header(frame, a.receiveHeader), isUplink)
+	if received := a.reassembler.trailer; received != nil && isUplink {
+		a.announcedUplinkBPS = received.getRateBPS()
+		a.transmitter.queueEcho(received.number)
+	} else if received != nil {
+		a.transmitter.handleEcho(received.number, received.getHoldTime())
+	}
 	if hasFragment && isUplink {
 		a.uplinkExpiry = a.loop.Now() + silenceTimeout + airtime.Rate(a.transmitter.computePayloadRate(a.getUplinkRate())).ComputeTime(silenceBytes)
 		if !a.lock.IsLocked {

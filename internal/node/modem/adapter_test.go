@@ -2,6 +2,7 @@ package modem
 
 import (
 	"bytes"
+	"cmp"
 	"log/slog"
 	"testing"
 	"time"
@@ -21,14 +22,19 @@ type fakeDevice struct {
 	peer         *adapter
 	idleAt       time.Duration
 	discardCount int
+	// rate defaults to testRate. latency follows each frame's airtime.
+	rate             airtime.Rate
+	latency          time.Duration
+	transmittedBytes int
 }
 
 func (d *fakeDevice) discardUnsent() { d.discardCount++ }
 
 func (d *fakeDevice) writeFrame(frame []byte) error {
 	frame = bytes.Clone(frame)
-	d.idleAt = max(d.idleAt, d.scheduler.Now()) + airtime.Rate(testRate).ComputeTime(len(frame)+testOverheadBytes)
-	d.peer.loop.NewTimer(func() { d.peer.receiveFrame(frame) }).Reset(d.idleAt - d.scheduler.Now())
+	d.idleAt = max(d.idleAt, d.scheduler.Now()) + cmp.Or(d.rate, testRate).ComputeTime(len(frame)+testOverheadBytes)
+	d.peer.loop.NewTimer(func() { d.peer.receiveFrame(frame) }).Reset(d.idleAt + d.latency - d.scheduler.Now())
+	d.transmittedBytes += len(frame) + testOverheadBytes
 	return nil
 }
 

@@ -3,6 +3,7 @@ package modem
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
@@ -18,13 +19,35 @@ const (
 	lengthMask          = 1<<lengthBits - 1
 )
 
-// A rate header follows the last fragment. It has flagUplink and the length 0, so an adapter that does not know it sees padding.
-// Its offset is the logarithm of the uplink's rate, in rateStepsPerOctave steps for each factor of 2.
-const rateStepsPerOctave = 64
+// A header with the length 0 may follow the last fragment. Without a flag, it starts the padding.
+//
+// A rate header has flagUplink and a number of its own. Its offset is the logarithm of the uplink's rate, in rateStepsPerOctave
+// steps for each factor of 2. An echo has flagLast and a rate header's number. Its offset is the time since that arrived, in holdTimeUnit.
+const (
+	rateStepsPerOctave = 64
+	holdTimeUnit       = 10 * time.Millisecond
+	maxHoldTime        = lengthMask * holdTimeUnit
+)
 
-func appendRateHeader(modemFrame []byte, rate airtime.Rate) []byte {
+// trailer is a rate header or an echo.
+type trailer struct {
+	number uint8
+	offset int
+}
+
+func (t trailer) getRateBPS() uint64 {
+	return uint64(math.Round(math.Exp2(float64(t.offset) / rateStepsPerOctave)))
+}
+
+func (t trailer) getHoldTime() time.Duration { return time.Duration(t.offset) * holdTimeUnit }
+
+func appendEcho(modemFrame []byte, number uint8, holdTime time.Duration) []byte {
+	return binary.BigEndian.AppendUint32(modemFrame, uint32(number)<<24|flagLast|uint32(holdTime/holdTimeUnit)<<lengthBits)
+}
+
+func appendRateHeader(modemFrame []byte, number uint8, rate airtime.Rate) []byte {
 	code := min(uint32(math.Round(math.Log2(float64(rate))*rateStepsPerOctave)), lengthMask)
-	return binary.BigEndian.AppendUint32(modemFrame, flagUplink|code<<lengthBits)
+	return binary.BigEndian.AppendUint32(modemFrame, uint32(number)<<24|flagUplink|code<<lengthBits)
 }
 
 // fragmenter queues link frames, and packs them into modem frames.
@@ -63,17 +86,18 @@ func (f *fragmenter) appendFragments(modemFrame []byte, limitBytes int, isUplink
 type reassembler struct {
 	partial []byte
 	number  uint8
-	// uplinkBPS is that of the latest rate header, or 0.
-	uplinkBPS uint64
+	// trailer is that of the latest modem frame, or nil.
+	trailer *trailer
 }
 
 // addFragments returns the link frames that data completes, and whether it has any fragment of the given direction.
 func (r *reassembler) addFragments(data []byte, isUplink bool) (batch radio.Batch, hasFragment bool) {
+	r.trailer = nil
 	for len(data) >= fragmentHeaderBytes {
 		header := binary.BigEndian.Uint32(data)
 		number, offset, length := data[0], int(header>>lengthBits&lengthMask), int(header&lengthMask)
-		if length == 0 && header&flagUplink != 0 && isUplink && hasFragment {
-			r.uplinkBPS = uint64(math.Round(math.Exp2(float64(offset) / rateStepsPerOctave)))
+		if length == 0 && hasFragment && (isUplink && header&flagUplink != 0 || !isUplink && header&flagLast != 0) {
+			r.trailer = &trailer{number, offset}
 		}
 		if data = data[fragmentHeaderBytes:]; length == 0 || length > len(data) || offset+length > fleet.MaxFrameBytes || (header&flagUplink != 0) != isUplink {
 			break

@@ -33,9 +33,12 @@ type transmitter struct {
 	// idleAt is when the modem will have transmitted the frames written so far.
 	idleAt                  time.Duration
 	lastSentAt, lastArrival time.Duration
-	// announcedRate is that of the last rate header, which was written at announcedAt.
-	announcedRate airtime.Rate
-	announcedAt   time.Duration
+	// These describe the last rate header, which a station wrote, or a spacecraft received, at announcedAt.
+	announcedNumber uint8
+	announcedRate   airtime.Rate
+	announcedAt     time.Duration
+	isEchoQueued    bool
+	backlog         backlogEstimator
 }
 
 // computePayloadRate returns the part of a modem's rate that full link frames get.
@@ -56,35 +59,55 @@ func (t *transmitter) acceptFrames(frames radio.Frames) bool {
 }
 
 func (t *transmitter) writeDueFrames() {
-	frame := make([]byte, t.config.FrameBytes)
+	buffer := make([]byte, 0, t.config.FrameBytes)
 	for t.queuedBytes > 0 {
 		now := t.loop.Now()
 		if t.idleAt > now+writeLead {
 			t.timer.Reset(t.idleAt - now - writeLead*3/4)
 			return
 		}
-		if frame = t.buildFrame(now, frame[:0]); t.config.IsFrameSizeFixed {
+		frame, hasRateHeader := t.buildFrame(now, buffer)
+		if t.config.IsFrameSizeFixed {
 			frame = append(frame, make([]byte, t.config.FrameBytes-len(frame))...)
 		}
-		if frameEnd := max(t.idleAt, now) + t.rate.ComputeTime(len(frame)+t.config.FrameOverheadBytes); frameEnd > t.end {
+		frameTime := t.rate.ComputeTime(len(frame) + t.config.FrameOverheadBytes)
+		frameEnd := max(t.idleAt, now) + frameTime
+		if frameEnd+t.backlog.queueDelay > t.end {
 			t.discardQueue()
-		} else {
-			t.idleAt = frameEnd
-			t.writeFrame(frame)
+			return
 		}
+		if t.idleAt, t.backlog.airtime = frameEnd, t.backlog.airtime+frameTime; hasRateHeader {
+			t.backlog.probes[t.announcedNumber] = probe{frameEnd, t.backlog.airtime}
+		}
+		t.writeFrame(frame)
 	}
 }
 
-// buildFrame tells the spacecraft the rate of an uplink that has been slower than the configured one.
-func (t *transmitter) buildFrame(now time.Duration, buffer []byte) []byte {
+// buildFrame reports whether it has added a rate header.
+func (t *transmitter) buildFrame(now time.Duration, buffer []byte) (frame []byte, hasRateHeader bool) {
 	buffer = append(buffer, t.header...)
-	isReduced := t.announcedRate != 0 || uint64(t.rate) < t.config.UplinkBPS
 	hasRoom := len(buffer)+2*fragmentHeaderBytes < t.config.FrameBytes
-	if !t.isUplink || !isReduced || !hasRoom || t.rate == t.announcedRate && now < t.announcedAt+rateHeaderInterval {
-		return t.appendFragments(buffer, t.config.FrameBytes, t.isUplink)
+	hasRateHeader = hasRoom && t.isUplink && (t.rate != t.announcedRate || now >= t.announcedAt+rateHeaderInterval)
+	hasEcho := hasRoom && t.isEchoQueued && now-t.announcedAt <= maxHoldTime
+	if !hasRateHeader && !hasEcho {
+		return t.appendFragments(buffer, t.config.FrameBytes, t.isUplink), false
 	}
-	t.announcedRate, t.announcedAt = t.rate, now
-	return appendRateHeader(t.appendFragments(buffer, t.config.FrameBytes-fragmentHeaderBytes, true), t.rate)
+	buffer = t.appendFragments(buffer, t.config.FrameBytes-fragmentHeaderBytes, t.isUplink)
+	if t.isEchoQueued = false; !hasRateHeader {
+		return appendEcho(buffer, t.announcedNumber, now-t.announcedAt), false
+	}
+	t.announcedNumber, t.announcedRate, t.announcedAt = t.announcedNumber+1, t.rate, now
+	return appendRateHeader(buffer, t.announcedNumber, t.rate), true
+}
+
+// queueEcho has the next downlink frame echo the rate header that has just arrived.
+func (t *transmitter) queueEcho(number uint8) {
+	t.announcedNumber, t.announcedAt, t.isEchoQueued = number, t.loop.Now(), true
+}
+
+// handleEcho delays the next uplink frame if the modem has fallen behind.
+func (t *transmitter) handleEcho(number uint8, holdTime time.Duration) {
+	t.idleAt = max(t.idleAt, t.backlog.addEcho(number, t.loop.Now()-holdTime))
 }
 
 func (t *transmitter) buildBacklogReport(now time.Duration) radio.BacklogReport {

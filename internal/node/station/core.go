@@ -52,7 +52,7 @@ type CoreConfig struct {
 	Entropy io.Reader
 	// SpoolLimitBytes defaults to DefaultSpoolLimitBytes.
 	SpoolLimitBytes int
-	// MaxAutonomy, unless 0, is how long the station transmits without a gateway.
+	// MaxAutonomy is how long the station transmits without a gateway. 0 means defaultMaxAutonomy.
 	MaxAutonomy time.Duration
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
@@ -94,9 +94,13 @@ type Core struct {
 	planned   plannedReplicas
 }
 
+// defaultMaxAutonomy lets a site work through an outage of a day.
+const defaultMaxAutonomy = 24 * time.Hour
+
 // NewCore starts a station. It handles transport.ProtocolBackhaul and transport.ProtocolModem.
 func NewCore(config CoreConfig) *Core {
 	config.Logger, config.SpoolLimitBytes = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.SpoolLimitBytes, DefaultSpoolLimitBytes)
+	config.MaxAutonomy = cmp.Or(config.MaxAutonomy, defaultMaxAutonomy)
 	core := &Core{config: config, lastRunAt: config.Loop.Now(), announcer: route.NewAnnouncer(config.Incarnation), gatewayOffsets: map[string]time.Duration{}}
 	core.unansweredSince = map[string]time.Duration{}
 	core.modem = radio.NewStationModem(radio.StationConfig{

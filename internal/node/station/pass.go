@@ -70,7 +70,7 @@ func (p *pass) updateConditions(now time.Duration) {
 	record := config.Control.GetRegistry().GetStation(config.Name)
 	conditions := relay.Conditions{
 		HasGateway: p.findServingGateway(now) != "", IsDraining: record != nil && record.IsDraining, IsEnding: p.endsAt-now <= route.DrainTime,
-		MayTransmit: config.MaxAutonomy == 0 || now-p.cache.servedAt <= config.MaxAutonomy, ClusterTime: config.Clock.Now(),
+		MayTransmit: now-p.cache.servedAt <= config.MaxAutonomy, ClusterTime: config.Clock.Now(),
 	}
 	if p.link.IsLocked {
 		conditions.Rates = airtime.Rates{Send: airtime.Rate(p.link.UplinkBPS), Receive: airtime.Rate(p.link.DownlinkBPS)}

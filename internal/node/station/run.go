@@ -35,8 +35,8 @@ type Config struct {
 	Radios []string `json:"radios"`
 	// SpoolLimitBytes is the memory for staged segments. 0 means 512 MiB.
 	SpoolLimitBytes uint32 `json:"spool_limit_bytes,omitempty"`
-	// MaxAutonomySeconds, unless 0, is how long the station transmits without a gateway. It bounds how late a cancellation or
-	// a plan change takes effect. It is off because it leaves the rest of such a pass idle. See journal/station-staging.md.
+	// MaxAutonomySeconds is how long the station transmits without a gateway. It bounds how late a cancellation or
+	// a plan change takes effect. 0 means 24 hours.
 	MaxAutonomySeconds uint32 `json:"max_autonomy_s,omitempty"`
 }
 

@@ -8,19 +8,6 @@ def count_received_bytes(server):
     return sum(len(entry["data"]) for entry in server.connections)
 
 
-def check_removed_pass(cluster, server, is_control):
-    """P2: a pass is removed from the plan 5 s before AOS, while its station is cut off (not with --control)."""
-    origin = cluster.plan_contacts([("gs-01", 12, 30, 2_000_000, 50_000_000), LATE_PASS])
-    send_stream(cluster, b"fire thruster")
-    sleep_until(origin + 6)
-    if not is_control:
-        cluster.partition_node("gs-01", cluster.gateways)
-    sleep_until(origin + 7)
-    cluster.plan_contacts([LATE_PASS])
-    sleep_until(origin + 20)
-    return bool(server.connections), f"the removed pass delivered {count_received_bytes(server)} bytes"
-
-
 def check_overlap_without_backhaul(cluster, server, is_control):
     """An uplink-only station overlaps a two-way pass of 7.3 MB, and is cut off before AOS (not with --control). 5.5 MB wait."""
     origin = cluster.plan_contacts([("gs-01", 12, 42, 2_000_000, 50_000_000), ("gs-02", 13, 42, 2_000_000, 0), LATE_PASS])
@@ -46,7 +33,7 @@ def check_repair_in_overlap(cluster, server, is_control):
     return delay_s > 10, f"the stream waited {delay_s:.1f} s after the fade"
 
 
-CASES = {"removed-pass": check_removed_pass, "overlap": check_overlap_without_backhaul, "repair": check_repair_in_overlap}
+CASES = {"overlap": check_overlap_without_backhaul, "repair": check_repair_in_overlap}
 
 
 def reproduce_bug(is_control):
