@@ -7,19 +7,18 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kovarra-orbital/passvpn/internal/connect/display"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 )
-
-const maxConcurrentPulls = 64
 
 // downloadResult is the JSON output of pull, and of receive for each file.
 type downloadResult struct {
@@ -33,18 +32,23 @@ type downloadResult struct {
 	FileCount *int `json:"file_count,omitempty"`
 	// RequestedAt is set if the content answers an earlier, interrupted pull.
 	RequestedAt time.Time `json:"requested_at,omitzero"`
+	// Failed has the files of a pull that are not stored, and Skipped the entries of a directory that are no files.
+	Failed  []filetransfer.Omission `json:"failed,omitempty"`
+	Skipped []filetransfer.Omission `json:"skipped,omitempty"`
 }
 
 func describeDownload(download filetransfer.Download) downloadResult {
 	result := downloadResult{
 		Target: download.Stream.Payload, Path: download.Path, LocalPath: download.LocalPath,
-		FileBytes: download.Bytes, SHA256: download.Digest.String(), StreamID: download.Stream.ID,
+		FileBytes: download.Bytes, SHA256: download.Digest.String(), StreamID: download.Stream.ID, Failed: download.Failed, Skipped: download.Skipped,
 	}
 	if download.IsEarlierReply {
 		result.RequestedAt = download.Stream.OpenedAt
 	}
 	if download.IsDirectory {
 		result.FileCount, result.SHA256 = &download.FileCount, ""
+	} else if len(download.Failed) > 0 {
+		result.SHA256 = ""
 	}
 	return result
 }
@@ -69,7 +73,7 @@ func newPullCommand() *cobra.Command {
 
 type pullRequest struct{ target, remotePath, localPath string }
 
-func parsePullRequests(transfers *filetransfer.Client, arguments []string) (requests []pullRequest, err error) {
+func parsePullRequests(arguments []string) (requests []pullRequest, err error) {
 	sources, destination := arguments, "."
 	if len(arguments) > 1 {
 		sources, destination = arguments[:len(arguments)-1], arguments[len(arguments)-1]
@@ -86,11 +90,14 @@ func parsePullRequests(transfers *filetransfer.Client, arguments []string) (requ
 		if err != nil || len(targets) != 1 {
 			return nil, cmp.Or(err, newUsageError("found %d targets, expected 1", len(targets)))
 		}
+		if _, err := protocol.CleanPath(remotePath); err != nil {
+			return nil, err
+		}
 		localPath := destination
 		// The destination is a directory once an unfinished run of the same command has created it.
-		isRepeat := len(arguments) == 2 && destination != "." && !strings.HasSuffix(filepath.ToSlash(destination), "/") && transfers.HasUnfinishedDirectory(targets[0], remotePath, destination)
+		isRepeat := len(arguments) == 2 && destination != "." && !strings.HasSuffix(filepath.ToSlash(destination), "/") && filetransfer.HasUnfinishedDirectory(targets[0], remotePath, destination)
 		if isDirectory && !isRepeat {
-			localPath = filepath.Join(destination, filetransfer.LocalizePath(path.Base(remotePath)))
+			localPath = filepath.Join(destination, filetransfer.LocalizePath(path.Base(path.Clean(remotePath))))
 		}
 		if info, err := os.Lstat(localPath); localPath == "-" || err == nil && !info.Mode().IsRegular() && !info.IsDir() {
 			return nil, newUsageError("FILE is %q, expected a regular file or a directory", localPath)
@@ -104,7 +111,7 @@ func parsePullRequests(transfers *filetransfer.Client, arguments []string) (requ
 }
 
 func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error {
-	requests, err := parsePullRequests(transfers, s.arguments)
+	requests, err := parsePullRequests(s.arguments)
 	if err != nil {
 		return err
 	}
@@ -120,69 +127,104 @@ func (o *sendOptions) runPull(s *session, transfers *filetransfer.Client) error 
 	if gap := display.FormatGap(requests[0].target, passes); gap != "" {
 		s.printNotice("%s", gap)
 	}
-	switch results, savedCount, err := o.pullConcurrently(s, transfers, requests); {
+	results, isSaved, err := o.pullFromTargets(s, transfers, requests)
+	switch failures := s.printPullResults(results, len(requests)); {
 	case err == nil:
-		var value any = map[string]any{"files": results}
-		if len(results) == 1 {
-			value = results[0]
-		}
-		return s.printResult(value, func(output *table) {
-			for _, result := range results {
-				if output.addRow(result); !result.RequestedAt.IsZero() {
-					s.printNotice("%s answers the interrupted pull of %s; repeat the command to ask the payload again", result.LocalPath, display.FormatTime(result.RequestedAt))
-				}
-			}
-		})
+		return failures
 	case errors.Is(err, filetransfer.ErrExpired):
-		return &exitError{exitExpired, err}
-	case s.ctx.Err() != nil && savedCount < len(requests):
-		return fmt.Errorf("interrupted; %d of %d sources have no confirmed request; repeat the command, and keep it running during the next pass", len(requests)-savedCount, len(requests))
+		return &exitError{exitExpired, errors.Join(err, failures)}
+	case s.ctx.Err() != nil && !isSaved:
+		return errors.Join(errors.New("interrupted; the request may not be saved; repeat the command"), failures)
 	case s.ctx.Err() != nil:
-		return errors.New("interrupted; the file still comes down to the gateways; repeat the command to collect it")
+		return errors.Join(errors.New("interrupted; the file still comes down to the gateways; repeat the command to collect it"), failures)
 	default:
-		return err
+		return errors.Join(err, failures)
 	}
 }
 
-// pullConcurrently runs up to maxConcurrentPulls at a time, because each unfinished reply holds one of the agent's request slots.
-// savedCount is the number of requests that the gateways have confirmed.
-func (o *sendOptions) pullConcurrently(s *session, transfers *filetransfer.Client, requests []pullRequest) (_ []downloadResult, savedCount int, _ error) {
-	progress := s.startProgressBars("received")
-	defer progress.stop()
-	results, errs := make([]downloadResult, len(requests)), make([]error, len(requests))
-	var totalBytes, writtenBytes int64
-	var mutex sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentPulls)
-	for index, request := range requests {
-		open := o.request
-		open.Target, open.LifetimeSeconds = request.target, o.lifetime.Seconds()
-		group.Go(func() error {
-			var previous filetransfer.Download
-			pull := transfers.Pull
-			if len(s.arguments) == 2 && request.localPath == s.arguments[1] {
-				pull = transfers.PullToName
+// printPullResults returns an error that names each file that is not stored.
+func (s *session) printPullResults(results []downloadResult, sourceCount int) error {
+	if len(results) == 0 {
+		return nil
+	}
+	var value any = map[string]any{"files": results}
+	if sourceCount == 1 {
+		value = results[0]
+	}
+	errs := []error{s.printResult(value, func(output *table) {
+		for _, result := range results {
+			if result.FileCount != nil || len(result.Failed) == 0 {
+				output.addRow(result)
 			}
-			download, err := pull(s.ctx, open, request.remotePath, request.localPath, func(download filetransfer.Download) {
+			for _, omission := range result.Skipped {
+				s.printNotice("skipped %s:%s: %s", result.Target, omission.Path, omission.Message)
+			}
+			if !result.RequestedAt.IsZero() {
+				s.printNotice("%s answers the interrupted pull of %s; repeat the command to ask the payload again", result.LocalPath, display.FormatTime(result.RequestedAt))
+			}
+		}
+	})}
+	for _, result := range results {
+		for _, omission := range result.Failed {
+			errs = append(errs, errors.New(display.EscapeText(fmt.Sprintf("%s:%s is not stored: %s", result.Target, omission.Path, omission.Message))))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// pullFromTargets runs one pull for each target. It returns, in the order of requests, the results of the pulls that have ended.
+// isSaved says that the gateways have confirmed a request of each.
+func (o *sendOptions) pullFromTargets(s *session, transfers *filetransfer.Client, requests []pullRequest) (results []downloadResult, isSaved bool, err error) {
+	var directory string // All requests have the same.
+	sources, indexes := map[string][]filetransfer.PullSource{}, map[string]int{}
+	for index, request := range requests {
+		absolutePath, err := filepath.Abs(request.localPath)
+		if err != nil {
+			return nil, false, err
+		}
+		directory = filepath.Dir(absolutePath)
+		source := filetransfer.PullSource{RemotePath: request.remotePath, LocalName: filepath.Base(absolutePath), NeedsMarker: len(s.arguments) == 2 && request.localPath == s.arguments[1]}
+		sources[request.target], indexes[source.LocalName] = append(sources[request.target], source), index
+	}
+	bars := s.startProgressBars("received")
+	defer bars.stop()
+	results = make([]downloadResult, len(requests))
+	var totalBytes, writtenBytes int64
+	var savedCount int
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for target := range sources {
+		open := o.request
+		open.Target, open.LifetimeSeconds = target, o.lifetime.Seconds()
+		group.Go(func() {
+			var previous filetransfer.PullProgress
+			downloads, pullErr := transfers.Pull(s.ctx, open, sources[target], directory, func(progress filetransfer.PullProgress) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				totalBytes, writtenBytes = totalBytes+download.Bytes-previous.Bytes, writtenBytes+download.WrittenBytes-previous.WrittenBytes
-				if previous.Stream.ID == "" {
-					savedCount++
+				if stream := progress.Stream; previous.Stream.ID == "" {
+					if savedCount++; o.request.Priority != "" && stream.Priority != o.request.Priority && !stream.IsReplyComplete {
+						s.printNotice("the reply from %s keeps the priority %s; to ask again, run `passvpn stream cancel %s` and repeat the command", target, stream.Priority, stream.ID)
+					}
 				}
-				if stream := download.Stream; previous.Stream.ID == "" && o.request.Priority != "" && stream.Priority != o.request.Priority && !stream.IsReplyComplete {
-					s.printNotice("the reply for %s keeps the priority %s; to ask again, run `passvpn stream cancel %s` and repeat the command", request.localPath, stream.Priority, stream.ID)
+				if progress.ReplacesEarlierReply && !previous.ReplacesEarlierReply {
+					s.printNotice("the reply to the interrupted pull from %s is stored; it may be outdated, so the payload is asked for what has changed", target)
 				}
-				previous = download
-				progress.updateBars("request saved as stream "+download.Stream.ID, totalBytes, writtenBytes)
+				totalBytes, writtenBytes, previous = totalBytes+progress.Bytes-previous.Bytes, writtenBytes+progress.WrittenBytes-previous.WrittenBytes, progress
+				bars.updateBars("request saved as stream "+progress.Stream.ID, totalBytes, writtenBytes)
 			})
-			for _, streamID := range download.DiscardedStreamIDs {
-				s.printNotice("a newer reply for %s has replaced that of stream %s, which could not be stored", request.localPath, streamID)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if pullErr != nil && len(sources) > 1 {
+				pullErr = fmt.Errorf("%s: %w", target, pullErr)
 			}
-			results[index], errs[index] = describeDownload(download), err
-			return nil
+			err = errors.Join(err, pullErr)
+			for _, download := range downloads {
+				index := indexes[filepath.Base(download.LocalPath)]
+				download.LocalPath = requests[index].localPath
+				results[index] = describeDownload(download)
+			}
 		})
 	}
-	err := cmp.Or(group.Wait(), errors.Join(errs...))
-	return results, savedCount, err
+	group.Wait()
+	return slices.DeleteFunc(results, func(result downloadResult) bool { return result.LocalPath == "" }), savedCount == len(sources), err
 }

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -11,7 +10,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
@@ -83,45 +81,28 @@ func TestPullRecordsItsStreamBeforeItUploadsTheRequest(t *testing.T) {
 			request.Header.Del("Authorization")
 		}
 	})
-	first, _ := killed.transfers.Pull(ctx, api.OpenStreamRequest{Target: "sat-001"}, "scene", "scene", func(filetransfer.Download) {})
+	_, _ = killed.runWithOptions(ctx, api.OpenStreamRequest{}, nil)
+	record := requireResult(filepath.Glob("state/engineer/index/*"))
 	f.SetContact(true)
 	requireResult(newPullWithToken(t, f, "engineer", apitest.Engineer, nil).runUntil(t, nil))
 	expectFileContent(t, "scene", content)
-	if stream := requireResult(f.NewClient(apitest.Engineer).GetStream(t.Context(), first.Stream.ID)); stream.State != api.StateCancelled {
-		t.Errorf("the stream without a request is %s, expected %s", stream.State, api.StateCancelled)
+	if len(record) != 1 {
+		t.Errorf("the killed pull left the records %v, expected one", record)
 	}
 }
 
-func TestRepeatedPullRemovesTheTemporaryFilesOfAKilledOne(t *testing.T) {
-	p := newPullWithToken(t, startTransferFixture(t), "engineer", apitest.Engineer, nil)
-	p.path = "scenes"
+func TestRepeatedPullRemovesThePartialFileOfARemovedOne(t *testing.T) {
+	p := newTestPull(t, startTransferFixture(t), "scenes")
 	writeRandomFile("payload/scenes/a", 12<<20, 1)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	var partName atomic.Pointer[string]
-	findPartFile := func() { // It holds the rest of the reply back until the pull has a part file.
-		for ; p.agentBytes.Load() > 8<<20 && ctx.Err() == nil; time.Sleep(time.Millisecond) {
-			if names, _ := filepath.Glob("scenes/.passvpn-part-*"); len(names) > 0 {
-				partName.Store(&names[0])
-				cancel()
-			}
-		}
-	}
-	p.throttleAgent.Store(&findPartFile)
 	p.SetContact(true)
-	first, err := p.transfers.Pull(ctx, api.OpenStreamRequest{Target: "sat-001"}, p.path, p.path, func(filetransfer.Download) {})
-	if !errors.Is(err, context.Canceled) {
-		t.Fatalf("the pull gave %v, expected a cancellation", err)
-	}
-	const otherPart = "scenes/.passvpn-part-of-another-pull"
-	for _, name := range []string{*partName.Load(), "scenes/.passvpn-" + strings.Repeat("A", 26), otherPart} {
-		writeRandomFile(name, 10, 2) // Unlike a cancellation, a kill leaves these.
-	}
-	requireSuccess(p.NewClient(apitest.Engineer).AcknowledgeReply(t.Context(), first.Stream.ID, 1)) // The repeat then needs a new stream.
-	requireSuccess(errors.Join(os.RemoveAll("state/engineer/replies"), os.Remove("payload/scenes/a")))
-	content := writeRandomFile("payload/scenes/a", 10, 3)
+	first, _ := p.runUntil(t, func(progress filetransfer.PullProgress) bool { return progress.WrittenBytes > 1<<20 })
+	const otherPart = "scenes/.passvpn-of-another-pull"
+	writeRandomFile(otherPart, 10, 2)
+	requireResult(p.NewClient(apitest.Engineer).CancelStream(t.Context(), first.Stream.ID))
+	requireSuccess(os.Remove("payload/scenes/a"))
+	content := writeRandomFile("payload/scenes/b", 10, 3)
 	requireResult(p.runUntil(t, nil))
-	expectFileContent(t, "scenes/a", content)
+	expectFileContent(t, "scenes/b", content)
 	if names := requireResult(filepath.Glob("scenes/.passvpn-*")); len(names) != 1 || filepath.ToSlash(names[0]) != otherPart {
 		t.Errorf("the repeat left %v, expected only %s", names, otherPart)
 	}
@@ -131,7 +112,7 @@ func TestRepeatedPullKeepsAStreamThatItCannotLookUp(t *testing.T) {
 	f := startTransferFixture(t)
 	content := writeRandomFile("payload/scene", 10, 1)
 	p := newPullWithToken(t, f, "engineer", apitest.Engineer, nil)
-	first, _ := p.runUntil(t, func(filetransfer.Download) bool { return true })
+	first, _ := p.runUntil(t, stopAtOnce)
 	f.SetContact(true)
 	requireResult(f.NewClient(apitest.Engineer).ReadReply(t.Context(), first.Stream.ID, 0, io.Discard))
 	requireSuccess(os.Remove("payload/scene"))

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"os"
 	"testing"
@@ -15,9 +14,9 @@ import (
 func TestRepeatedPullCompletesTheDirectoryThatItCreated(t *testing.T) {
 	startTransferFixture(t).SetContact(true)
 	content := writeRandomFile("payload/scenes/a", 10, 1)
-	const omitted = "payload/scenes/.passvpn/a" // A batch cannot have this path, so the pull fails.
-	writeRandomFile(omitted, 10, 2)
-	runCommandCases(t, commandCase{line: "pull sat-001:scenes copy", code: exitFailure, stderr: "reserved"})
+	const omitted = "payload/scenes/outside"
+	requireSuccess(os.Symlink("../../outside", omitted))
+	runCommandCases(t, commandCase{line: "pull sat-001:scenes copy", code: exitFailure, stderr: "scenes/outside is not stored"})
 	requireSuccess(os.Remove(omitted))
 	added := writeRandomFile("payload/scenes/b", 10, 3)
 	runCommandCases(t, commandCase{line: "pull sat-001:scenes copy", stdout: "copy: "})
@@ -32,46 +31,38 @@ func TestReplyOutlastsAFailureBeforeItsRename(t *testing.T) {
 	content := writeRandomFile("payload/scene", 10, 1)
 	p.SetContact(true)
 	requireSuccess(os.MkdirAll("scene/conflict", 0o700))
-	if _, err := p.runUntil(t, nil); !errors.As(err, new(*os.LinkError)) {
+	if _, err := p.runUntil(t, nil); !errors.Is(err, errNotStored) {
 		t.Fatalf("the pull gave %v, expected the rename to fail", err)
 	}
 	requireSuccess(errors.Join(os.RemoveAll("scene"), os.Remove("payload/scene")))
-	if _, err := p.runUntil(t, nil); !errors.Is(err, filetransfer.ErrUnconfirmedReply) {
-		t.Fatalf("the repeat gave %v, expected ErrUnconfirmedReply", err)
+	if _, err := p.runUntil(t, nil); !errors.Is(err, errNotStored) {
+		t.Fatalf("the repeat gave %v, expected the payload's error", err)
 	}
 	expectFileContent(t, "scene", content)
 }
 
-func TestReplyToATransmittedRequestIsEarlier(t *testing.T) {
+func TestRepeatedPullKeepsATransmittedRequest(t *testing.T) {
 	f := startTransferFixture(t)
 	apiClient := f.NewClient(apitest.OtherCustomer) // Nothing on its spacecraft reports a delivery, as in an uplink-only pass.
 	transfers := requireResult(filetransfer.NewClient(apiClient, t.TempDir()))
 	defer transfers.Close()
-	startPull := func() filetransfer.Download {
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		download, _ := transfers.Pull(ctx, api.OpenStreamRequest{Target: "sat-002"}, "scene", "scene", func(filetransfer.Download) { cancel() })
-		return download
-	}
-	first := startPull()
-	if repeat := startPull(); repeat.Stream.ID != first.Stream.ID || repeat.IsEarlierReply {
-		t.Fatalf("the repeat of a queued request gave %+v, expected stream %s without IsEarlierReply", repeat, first.Stream.ID)
-	}
+	p, open := testPull{f, transfers, "scene"}, api.OpenStreamRequest{Target: "sat-002"}
+	first, _ := p.runWithOptions(t.Context(), open, stopAtOnce)
 	f.SetContact(true)
 	for deadline := time.Now().Add(time.Minute); requireResult(apiClient.GetStream(t.Context(), first.Stream.ID)).State == api.StateQueued && time.Now().Before(deadline); {
 		time.Sleep(10 * time.Millisecond)
 	}
-	if repeat := startPull(); repeat.Stream.ID != first.Stream.ID || repeat.Stream.DeliveredBytes != 0 || !repeat.IsEarlierReply {
-		t.Errorf("the repeat of a transmitted request gave %+v, expected stream %s with IsEarlierReply and no delivery", repeat, first.Stream.ID)
+	if repeat, _ := p.runWithOptions(t.Context(), open, stopAtOnce); repeat.Stream.ID != first.Stream.ID || repeat.Stream.DeliveredBytes != 0 {
+		t.Errorf("the repeat of a transmitted request gave %+v, expected stream %s without a delivery", repeat, first.Stream.ID)
 	}
 }
 
 func TestPullWritesBelowADirectoryThatItDidNotCreate(t *testing.T) {
 	startTransferFixture(t).SetContact(true)
 	content := writeRandomFile("payload/scenes/a", 10, 1)
-	const omitted = "payload/scenes/.passvpn/a" // A batch cannot have this path, so the pull fails.
-	writeRandomFile(omitted, 10, 2)
-	runCommandCases(t, commandCase{line: "pull sat-001:scenes copy", code: exitFailure, stderr: "reserved"})
+	const omitted = "payload/scenes/outside"
+	requireSuccess(os.Symlink("../../outside", omitted))
+	runCommandCases(t, commandCase{line: "pull sat-001:scenes copy", code: exitFailure, stderr: "scenes/outside is not stored"})
 	requireSuccess(errors.Join(os.Remove(omitted), os.RemoveAll("copy")))
 	ownContent := writeRandomFile("copy/a", 10, 3)
 	runCommandCases(t, commandCase{line: "pull sat-001:scenes copy", stdout: "1 file"})
@@ -83,9 +74,7 @@ func TestRepeatedPullChangesThePriorityOfAnUndeliveredRequest(t *testing.T) {
 	p := newTestPull(t, startTransferFixture(t), "scene")
 	writeRandomFile("payload/scene", 10, 1)
 	startPull := func(priority string) api.Stream {
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		download, _ := p.transfers.Pull(ctx, api.OpenStreamRequest{Target: "sat-001", Priority: priority}, p.path, p.path, func(filetransfer.Download) { cancel() })
+		download, _ := p.runWithOptions(t.Context(), api.OpenStreamRequest{Priority: priority}, stopAtOnce)
 		return download.Stream
 	}
 	first := startPull("bulk")

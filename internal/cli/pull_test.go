@@ -1,15 +1,19 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
@@ -27,21 +31,38 @@ func newTestPull(t *testing.T, f *transferFixture, path string) testPull {
 	return testPull{f, transfers, path}
 }
 
-// runUntil interrupts the pull once mustStop returns true.
-func (p testPull) runUntil(t *testing.T, mustStop func(filetransfer.Download) bool) (filetransfer.Download, error) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+// errNotStored stands for a result that names a file that is not stored.
+var errNotStored = errors.New("a file is not stored")
+
+// runWithOptions interrupts the pull once mustStop returns true. After an error, the result has the latest stream.
+func (p testPull) runWithOptions(ctx context.Context, open api.OpenStreamRequest, mustStop func(filetransfer.PullProgress) bool) (download filetransfer.Download, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	return p.transfers.Pull(ctx, api.OpenStreamRequest{Target: "sat-001"}, p.path, p.path, func(download filetransfer.Download) {
-		if mustStop != nil && mustStop(download) {
+	open.Target = cmp.Or(open.Target, "sat-001")
+	sources := []filetransfer.PullSource{{RemotePath: p.path, LocalName: filepath.Base(p.path)}}
+	downloads, err := p.transfers.Pull(ctx, open, sources, filepath.Dir(p.path), func(progress filetransfer.PullProgress) {
+		if download.Stream = progress.Stream; mustStop != nil && mustStop(progress) {
 			cancel()
 		}
 	})
+	if err != nil {
+		return download, err
+	} else if len(downloads[0].Failed) > 0 {
+		return downloads[0], fmt.Errorf("%w: %v", errNotStored, downloads[0].Failed)
+	}
+	return downloads[0], nil
 }
+
+func (p testPull) runUntil(t *testing.T, mustStop func(filetransfer.PullProgress) bool) (filetransfer.Download, error) {
+	return p.runWithOptions(t.Context(), api.OpenStreamRequest{}, mustStop)
+}
+
+func stopAtOnce(filetransfer.PullProgress) bool { return true }
 
 // queueReply interrupts the pull in a gap, and has its whole reply come down in a pass.
 func (p testPull) queueReply(t *testing.T) (streamID string) {
 	p.SetContact(false)
-	download, _ := p.runUntil(t, func(filetransfer.Download) bool { return true })
+	download, _ := p.runUntil(t, stopAtOnce)
 	p.SetContact(true)
 	requireResult(p.NewClient(apitest.Engineer).ReadReply(t.Context(), download.Stream.ID, 0, io.Discard))
 	return download.Stream.ID
@@ -49,8 +70,8 @@ func (p testPull) queueReply(t *testing.T) (streamID string) {
 
 func TestOverlappingPullIsRefused(t *testing.T) {
 	p := newTestPull(t, startTransferFixture(t), "scene")
-	_, _ = p.runUntil(t, func(filetransfer.Download) bool {
-		if _, err := p.runUntil(t, func(filetransfer.Download) bool { return true }); err == nil || !strings.Contains(err.Error(), "another pull") {
+	_, _ = p.runUntil(t, func(filetransfer.PullProgress) bool {
+		if _, err := p.runUntil(t, stopAtOnce); err == nil || !strings.Contains(err.Error(), "another pull") {
 			t.Errorf("the second pull gave %v, expected a refusal", err)
 		}
 		return true
@@ -92,7 +113,7 @@ func TestPullOfADirectoryOmitsSpecialEntries(t *testing.T) {
 	startTransferFixture(t).SetContact(true)
 	content := writeRandomFile("payload/logs/run/camera", 10, 1)
 	requireSuccess(errors.Join(os.Symlink("run", "payload/logs/latest"), os.Symlink("absent", "payload/logs/dangling")))
-	runCommandCases(t, commandCase{line: "pull sat-001:logs", stdout: "1 file"})
+	runCommandCases(t, commandCase{line: "pull sat-001:logs", stdout: "1 file", stderr: "skipped demo-payload:logs/latest"})
 	expectFileContent(t, "logs/run/camera", content)
 }
 
@@ -100,24 +121,32 @@ func TestRepeatedPullContinuesAPartlyFreedReply(t *testing.T) {
 	p := newTestPull(t, startTransferFixture(t), "scene")
 	content := writeRandomFile("payload/scene", 8<<20, 1)
 	p.SetContact(true)
-	download, _ := p.runUntil(t, func(download filetransfer.Download) bool { return download.WrittenBytes > 1<<20 })
-	requireSuccess(p.NewClient(apitest.Engineer).AcknowledgeReply(t.Context(), download.Stream.ID, 1000))
-	var firstStreamBytes int64
-	requireResult(p.runUntil(t, func(latest filetransfer.Download) bool {
-		if latest.Stream.ID == download.Stream.ID {
-			firstStreamBytes = latest.WrittenBytes
-		}
-		return false
-	}))
-	if expectFileContent(t, "scene", content); firstStreamBytes != int64(len(content)) {
-		t.Errorf("the first reply gave %d bytes, expected all %d", firstStreamBytes, len(content))
+	first, _ := p.runUntil(t, func(progress filetransfer.PullProgress) bool { return progress.WrittenBytes > 1<<20 })
+	requireSuccess(p.NewClient(apitest.Engineer).AcknowledgeReply(t.Context(), first.Stream.ID, 1000))
+	if repeat := requireResult(p.runUntil(t, nil)); repeat.Stream.ID != first.Stream.ID {
+		t.Errorf("the repeat used stream %s, expected %s", repeat.Stream.ID, first.Stream.ID)
 	}
+	expectFileContent(t, "scene", content)
+}
+
+func TestRepeatedPullReadsAgainWhatThisMachineHasLost(t *testing.T) {
+	p := newTestPull(t, startTransferFixture(t), "scene")
+	content := writeRandomFile("payload/scene", 8<<20, 1)
+	p.queueReply(t)
+	p.SetContact(false)
+	_, _ = p.runUntil(t, func(progress filetransfer.PullProgress) bool { return progress.WrittenBytes > 1<<20 })
+	for _, name := range requireResult(filepath.Glob(".passvpn-*")) {
+		requireSuccess(os.Remove(name))
+	}
+	requireResult(p.runUntil(t, nil))
+	expectFileContent(t, "scene", content)
 }
 
 func TestRepeatedPullIgnoresAnEarlierError(t *testing.T) {
 	p := newTestPull(t, startTransferFixture(t), "table")
 	p.queueReply(t)
 	content := writeRandomFile("payload/table", 10, 1)
+	p.planContact(t)
 	if _, err := p.runUntil(t, nil); err != nil {
 		t.Fatal(err)
 	}
@@ -133,7 +162,7 @@ func TestEmptyTransferFlagsAreUsageErrors(t *testing.T) {
 }
 
 func TestRepeatedPullStoresTheReplyOfARemovedFile(t *testing.T) {
-	for name, expectedErr := range map[string]error{"gap": nil, "contact": filetransfer.ErrUnconfirmedReply} {
+	for name, expectedErr := range map[string]error{"gap": nil, "contact": errNotStored} {
 		t.Run(name, func(t *testing.T) {
 			p := newTestPull(t, startTransferFixture(t), "scene")
 			content := writeRandomFile("payload/scene", 10, 1)
@@ -141,8 +170,8 @@ func TestRepeatedPullStoresTheReplyOfARemovedFile(t *testing.T) {
 				p.planContact(t)
 			}
 			requireSuccess(os.Remove("payload/scene"))
-			if download, err := p.runUntil(t, nil); !errors.Is(err, expectedErr) || !download.IsEarlierReply {
-				t.Fatalf("the repeat gave %+v and %v, expected the earlier reply and %v", download, err, expectedErr)
+			if download, err := p.runUntil(t, nil); !errors.Is(err, expectedErr) || download.IsEarlierReply != (expectedErr == nil) {
+				t.Fatalf("the repeat gave %+v and %v, expected %v", download, err, expectedErr)
 			}
 			expectFileContent(t, "scene", content)
 		})
@@ -157,50 +186,26 @@ func (p testPull) planContact(t *testing.T) {
 	}}))
 }
 
-func TestRepeatedPullDoesNotWaitForASpacecraftThatIsDown(t *testing.T) {
+func TestRepeatedPullStoresTheEarlierReplyBeforeItAsksAgain(t *testing.T) {
 	p := newTestPull(t, startTransferFixture(t), "scene")
-	content := writeRandomFile("payload/scene", 10, 1)
-	p.queueReply(t)
-	p.SetContact(false)
-	p.planContact(t)
-	for _, gateway := range p.Gateways {
-		gateway.Routes.Store(&[]api.Route{{Spacecraft: "sat-001", Station: "gs-01", UplinkBPS: 1e8, IsSilent: true}})
-	}
-	p.transfers.RevalidationTimeout = time.Millisecond
-	if download, err := p.runUntil(t, nil); !errors.Is(err, filetransfer.ErrUnconfirmedReply) || !download.IsEarlierReply {
-		t.Fatalf("the repeat gave %+v and %v, expected the earlier reply and ErrUnconfirmedReply", download, err)
-	}
-	expectFileContent(t, "scene", content)
-}
-
-func TestEarlierReplyOutlastsAnInterruptedRevalidation(t *testing.T) {
-	p := newTestPull(t, startTransferFixture(t), "scene")
-	content := writeRandomFile("payload/scene", 10, 1)
-	streamID := p.queueReply(t)
-	p.planContact(t)
-	requireSuccess(os.Remove("payload/scene"))
-	if _, err := p.runUntil(t, func(download filetransfer.Download) bool { return download.Stream.ID != streamID }); err == nil {
-		t.Fatal("the interrupted repeat succeeded")
-	}
-	if download, err := p.runUntil(t, nil); !errors.Is(err, filetransfer.ErrUnconfirmedReply) || download.Stream.ID != streamID {
-		t.Fatalf("the second repeat gave %+v and %v, expected ErrUnconfirmedReply and the reply of stream %s", download, err, streamID)
-	}
-	expectFileContent(t, "scene", content)
-}
-
-func TestRepeatedPullBehindABacklogDoesNotStoreOldContent(t *testing.T) {
-	p := newTestPull(t, startTransferFixture(t), "scene")
-	writeRandomFile("payload/scene", 10, 1)
+	earlier := writeRandomFile("payload/scene", 10, 1)
 	p.queueReply(t)
 	content := writeRandomFile("payload/scene", 10, 2)
-	p.SetContact(false) // The request waits, although the route works.
+	p.SetContact(false) // The request waits, although the plan has a contact.
 	p.planContact(t)
-	p.transfers.RevalidationTimeout = time.Millisecond
-	open := api.OpenStreamRequest{Target: "sat-001", LifetimeSeconds: 1}
-	if _, err := p.transfers.Pull(t.Context(), open, p.path, p.path, func(filetransfer.Download) {}); !errors.Is(err, filetransfer.ErrExpired) {
+	if _, err := p.runWithOptions(t.Context(), api.OpenStreamRequest{LifetimeSeconds: 1}, nil); !errors.Is(err, filetransfer.ErrExpired) {
 		t.Fatalf("the repeat gave %v, expected it to wait until its request expires", err)
 	}
+	expectFileContent(t, "scene", earlier)
 	p.SetContact(true)
 	requireResult(p.runUntil(t, nil))
 	expectFileContent(t, "scene", content)
+}
+
+// waitForReplies returns once the gateways have the whole reply of each of the engineer's streams.
+func (f *transferFixture) waitForReplies(t *testing.T) {
+	engineer := f.NewClient(apitest.Engineer)
+	for _, stream := range requireResult(engineer.ListStreams(t.Context(), client.StreamFilter{})).Streams {
+		requireResult(engineer.ReadReply(t.Context(), stream.ID, 0, io.Discard))
+	}
 }

@@ -1,7 +1,6 @@
 package filetransfer
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -10,38 +9,28 @@ import (
 
 // collisionGuard keeps two files of one pull from replacing each other on a file system that ignores case. It is safe for concurrent use.
 type collisionGuard struct {
-	// groups has a *pathGroup for each local path in lower case.
+	// groups has a *nameGroup for each name in lower case.
 	groups sync.Map
 }
 
-type pathGroup struct {
+type nameGroup struct {
 	mutex       sync.Mutex
-	storedPaths []string
-	err         error
+	storedNames []string
 }
 
-// createFile skips an entry that would replace another. checkCollisions reports that.
-func (g *collisionGuard) createFile(directory Directory, entryPath string, writeFile func() error) error {
-	value, _ := g.groups.LoadOrStore(strings.ToLower(LocalizePath(entryPath)), &pathGroup{})
-	group := value.(*pathGroup)
+// createFile calls writeFile, unless name is the same file as an earlier name.
+func (g *collisionGuard) createFile(root *os.Root, name string, writeFile func() error) error {
+	value, _ := g.groups.LoadOrStore(strings.ToLower(name), &nameGroup{})
+	group := value.(*nameGroup)
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
-	for _, storedPath := range group.storedPaths {
-		stored, _ := os.Stat(directory.GetLocation(storedPath))
-		replaced, _ := os.Stat(directory.GetLocation(entryPath))
-		if storedPath != entryPath && os.SameFile(stored, replaced) {
-			group.err = fmt.Errorf("%q was not stored, because it is the same local file as %q; pull it under another name", entryPath, storedPath)
-			return nil
+	for _, storedName := range group.storedNames {
+		stored, _ := root.Stat(storedName)
+		replaced, _ := root.Stat(name)
+		if storedName != name && os.SameFile(stored, replaced) {
+			return fmt.Errorf("it is the same local file as %q", storedName)
 		}
 	}
-	group.storedPaths = append(group.storedPaths, entryPath)
+	group.storedNames = append(group.storedNames, name)
 	return writeFile()
-}
-
-func (g *collisionGuard) checkCollisions() error {
-	var errs []error
-	for _, value := range g.groups.Range {
-		errs = append(errs, value.(*pathGroup).err)
-	}
-	return errors.Join(errs...)
 }

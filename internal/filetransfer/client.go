@@ -14,7 +14,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -31,8 +30,6 @@ const (
 
 // Client transfers files for one account.
 type Client struct {
-	// RevalidationTimeout is how long a repeated pull that has an earlier reply waits for a spacecraft that the plan has in contact.
-	RevalidationTimeout time.Duration
 	// ClusterID, unless empty, identifies the cluster, and says that the siblings of the state directory
 	// are those of this user's other tokens, whose unfinished work the Client may continue.
 	ClusterID string
@@ -49,7 +46,7 @@ func NewClient(apiClient *client.Client, stateDirectory string) (*Client, error)
 		return nil, err
 	}
 	state, err := os.OpenRoot(stateDirectory)
-	return &Client{RevalidationTimeout: defaultRevalidationTimeout, api: apiClient, state: state, encoderSlot: make(chan struct{}, 1)}, err
+	return &Client{api: apiClient, state: state, encoderSlot: make(chan struct{}, 1)}, err
 }
 
 // Close closes the state directory.

@@ -2,10 +2,7 @@ package filetransfer
 
 import (
 	"errors"
-	"strings"
 	"testing"
-
-	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
 func TestWindowsPathsHaveNoReservedNames(t *testing.T) {
@@ -27,15 +24,12 @@ func TestPathsThatDifferInCaseDoNotReplaceEachOther(t *testing.T) {
 	defer directory.Close()
 	err = errors.Join(directory.root.Mkdir("logs", 0o700), directory.root.Symlink("logs", "LOGS"))
 	var guard collisionGuard
-	for _, remotePath := range []string{"logs/a", "logs/a", "LOGS/a", "logs/b"} {
-		err = errors.Join(err, guard.createFile(directory, remotePath, func() error {
-			return directory.writeFile(remotePath, protocol.Receipt{}, strings.NewReader(remotePath), protocol.RenameDurably)
-		}))
+	for _, name := range []string{"logs/a", "logs/a", "LOGS/a", "logs/b"} {
+		if err := guard.createFile(directory.root, name, func() error { return directory.root.WriteFile(name, []byte(name), 0o600) }); (err != nil) != (name == "LOGS/a") {
+			t.Errorf("%s gave %v, expected an error only for LOGS/a", name, err)
+		}
 	}
 	if content, _ := directory.root.ReadFile("logs/a"); err != nil || string(content) != "logs/a" {
 		t.Errorf("logs/a holds %q, with error %v", content, err)
-	}
-	if err := guard.checkCollisions(); err == nil || !strings.HasPrefix(err.Error(), `"LOGS/a" was not stored`) {
-		t.Errorf("checkCollisions returned %v, expected an error for LOGS/a", err)
 	}
 }

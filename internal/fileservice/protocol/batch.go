@@ -29,12 +29,6 @@ func WriteBatchEntry(batch io.Writer, entry Receipt, content io.ReaderAt) error 
 // ReadBatch passes store each file of a decompressed batch, with a reader from NewVerifyingReader.
 // Small files are stored concurrently. lastPath is the file up to which all were stored, or "".
 func ReadBatch(input io.Reader, store func(Receipt, io.Reader) error) (lastPath string, err error) {
-	return ReadBatchWithEntryHandler(input, store, func(func() error) {})
-}
-
-// ReadBatchWithEntryHandler is ReadBatch, and calls startEntry before it reads each entry.
-// While input is being read, waitForStores waits for the earlier files, and returns the first of their errors.
-func ReadBatchWithEntryHandler(input io.Reader, store func(Receipt, io.Reader) error, startEntry func(waitForStores func() error)) (lastPath string, err error) {
 	var group errgroup.Group
 	var hasFailed atomic.Bool
 	group.SetLimit(maxConcurrentStores)
@@ -46,7 +40,6 @@ func ReadBatchWithEntryHandler(input io.Reader, store func(Receipt, io.Reader) e
 		return err
 	}
 	for err == nil && !hasFailed.Load() {
-		startEntry(group.Wait)
 		var entry Receipt
 		if entry, err = ReadMessage[Receipt](input); err != nil || entry.Status == StatusEnd {
 			break

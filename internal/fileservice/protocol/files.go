@@ -22,9 +22,6 @@ import (
 // compressionWindowBytes bounds the memory that a payload needs to decompress.
 const compressionWindowBytes = 16 << 20
 
-// ReplyFrameBytes is the most content that an agent compresses into one frame, which a client can decompress without the earlier ones.
-const ReplyFrameBytes = 4 << 20
-
 // ErrCorrupt reports content that has the wrong length or digest.
 var ErrCorrupt = errors.New("the content does not match its SHA-256")
 
@@ -37,14 +34,9 @@ func Compress(output io.Writer, level zstd.EncoderLevel, write func(*zstd.Encode
 	return cmp.Or(write(encoder), encoder.Close())
 }
 
-// NewDecoder returns a decoder that reads input only during its own Read. input may be nil until Reset.
-func NewDecoder(input io.Reader) (*zstd.Decoder, error) {
-	return zstd.NewReader(input, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressionWindowBytes))
-}
-
 // Decompress passes read the decompressed input.
 func Decompress(input io.Reader, read func(io.Reader) error) error {
-	decoder, err := NewDecoder(bufio.NewReader(input))
+	decoder, err := zstd.NewReader(bufio.NewReader(input), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(compressionWindowBytes))
 	if err != nil {
 		return err
 	}

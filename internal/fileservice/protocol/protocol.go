@@ -3,7 +3,7 @@
 // One TCP connection carries one transfer. A message is a big-endian uint16 length and a wire value.
 //
 //	push    Request, then the body from Request.Offset; the agent answers with a Receipt
-//	pull    Request; the agent answers with a Receipt, then zstd of the file from Receipt.Offset, or of a batch
+//	pull    Request, then a PullRequest; the agent answers with a Receipt, then frames of PullEntry values
 //	list    Request; the agent answers with a Receipt, then zstd of a batch without contents
 //	delete  Request; the agent answers with a Receipt
 //	outbox  the agent connects to the inbox, and sends a Receipt, then zstd of a file, a part of one, or a batch
@@ -22,7 +22,6 @@ import (
 	"io"
 	"io/fs"
 	"path"
-	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -68,26 +67,18 @@ type File struct {
 	Digest Digest      `cbor:",omitzero"`
 }
 
-// HashFiles returns a digest of the paths and contents of files.
-func HashFiles(files []File) Digest {
-	hash := sha256.New()
-	for _, file := range files {
-		fmt.Fprintf(hash, "%q %s\n", file.Path, file.Digest)
-	}
-	return Digest(hash.Sum(nil))
-}
-
 // Operation is the type of a Request.
 type Operation uint8
 
 // The operations.
 const (
-	OperationPush      Operation = iota + 1
-	OperationPushImage           // the file is a tar archive of an OCI layout
-	OperationPull
-	OperationPushDirectory // the file is a batch
+	OperationPush          Operation = iota + 1
+	OperationPushImage               // the file is a tar archive of an OCI layout
+	_                                // the pull of releases 0.1 to 0.3
+	OperationPushDirectory           // the file is a batch
 	OperationDelete
 	OperationList
+	OperationPull
 )
 
 var operationNames = map[Operation]string{
@@ -102,7 +93,7 @@ func (o Operation) IsPush() bool {
 	return o == OperationPush || o == OperationPushImage || o == OperationPushDirectory
 }
 
-// Request opens a transfer. In a pull, Digest is that of the Offset bytes that the client already has.
+// Request opens a transfer.
 type Request struct {
 	File
 	Operation Operation
@@ -112,10 +103,8 @@ type Request struct {
 	// Version is the job's creation in cluster time, or above that of every earlier job for its targets. A push never replaces a higher version of its path.
 	Version int64   `cbor:",omitempty"`
 	Command Command `cbor:",omitzero"`
-	// Cursor, in the pull of a directory, is the last file that the client has.
-	Cursor string `cbor:",omitempty"`
-	// CursorDigest, unless zero, is HashFiles of the client's files up to Cursor. The agent answers with its own
-	// value in Receipt.Digest, and ignores Cursor if the two differ.
+	// Cursor and CursorDigest have no effect. A stored job record may have them.
+	Cursor       string `cbor:",omitempty"`
 	CursorDigest Digest `cbor:",omitzero"`
 	// IsRecursive lets a deletion remove a directory.
 	IsRecursive bool `cbor:",omitempty"`
@@ -206,11 +195,6 @@ func ReadMessage[Message Request | Receipt](input io.Reader) (message Message, e
 		_, err = wire.Decode(encoded, &message)
 	}
 	return message, err
-}
-
-// ComparePaths is the order of the files of a pulled directory.
-func ComparePaths(a, b string) int {
-	return slices.Compare(strings.Split(a, "/"), strings.Split(b, "/"))
 }
 
 // EncodePath percent-encodes the bytes of a payload's path that are not UTF-8, which a message cannot carry.

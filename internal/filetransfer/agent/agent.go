@@ -35,7 +35,7 @@ const (
 
 	defaultBaseLimitBytes = 4 << 30
 	partialRetention      = 7 * 24 * time.Hour
-	// maxConnectionCount bounds the connections whose request has arrived.
+	// maxConnectionCount bounds the connections whose request has arrived: the pulls, and separately the others.
 	maxConnectionCount = 256
 	// maxAcceptedCount also counts the others. A killed client leaves one until its stream expires, and a gap rules out a timeout.
 	maxAcceptedCount = 16384
@@ -67,6 +67,7 @@ type agent struct {
 	root         *os.Root
 	codecSlots   chan struct{}
 	requestSlots chan struct{}
+	pullSlots    chan struct{}
 	// spaceMutex is held by each installation, and exclusively if the free space is less than requestedBytes.
 	spaceMutex sync.RWMutex
 	// requestedBytes is the disk space of the installations that hold or await spaceMutex.
@@ -101,7 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	config.BaseLimitBytes, config.Logger = cmp.Or(config.BaseLimitBytes, defaultBaseLimitBytes), cmp.Or(config.Logger, slog.Default())
 	config.OutboxSettleTime = cmp.Or(config.OutboxSettleTime, defaultSettleTime)
 	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, codecSlots: make(chan struct{}, maxCodecCount)}
-	a.requestSlots = make(chan struct{}, maxConnectionCount)
+	a.requestSlots, a.pullSlots = make(chan struct{}, maxConnectionCount), make(chan struct{}, maxConnectionCount)
 	unlock := lockPartialDirectory(root, a.removeTemporaryFiles)
 	defer unlock()
 	a.startRun()
@@ -139,15 +140,16 @@ func (a *agent) acceptConnections(ctx context.Context) error {
 
 func (a *agent) serveRequest(ctx context.Context, connection net.Conn) error {
 	request, err := protocol.ReadMessage[protocol.Request](connection)
+	if err == nil && request.Operation == protocol.OperationPull {
+		return a.servePull(ctx, connection, request)
+	}
 	select {
 	case a.requestSlots <- struct{}{}:
 		defer func() { <-a.requestSlots }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if err == nil && request.Operation == protocol.OperationPull {
-		request.Path, err = protocol.CleanPath(request.Path)
-	} else if err == nil {
+	if err == nil {
 		err = request.Validate()
 	}
 	var receipt protocol.Receipt
@@ -162,15 +164,6 @@ func (a *agent) serveRequest(ctx context.Context, connection net.Conn) error {
 			return err // Without a receipt, the gateways repeat the push.
 		}
 		receipt.IsCommandUnsent = receipt.Status == protocol.StatusSuperseded && request.Command.Port != 0
-	default:
-		if info, err := a.root.Stat(request.Path); err == nil && info.IsDir() {
-			return a.sendDirectory(connection, request)
-		}
-		var file *os.File
-		if file, receipt, err = a.openDownload(request); err == nil {
-			defer file.Close()
-			return sendDownload(connection, file, receipt)
-		}
 	}
 	if err != nil {
 		storedBytes := receipt.Offset

@@ -3,14 +3,10 @@ package agent
 import (
 	"cmp"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
-	"slices"
-	"sort"
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
@@ -55,35 +51,8 @@ func writeCompressedReply(output io.Writer, receipt protocol.Receipt, writeConte
 		return err
 	}
 	return protocol.Compress(output, zstd.SpeedFastest, func(encoder *zstd.Encoder) error {
-		return writeContent(&frameWriter{encoder: encoder, output: output})
+		return writeContent(struct{ io.Writer }{encoder}) // The encoder's ReadFrom would end a block after each file.
 	})
-}
-
-// frameWriter starts a new frame on output after each protocol.ReplyFrameBytes. It hides the encoder's ReadFrom, which would end a block after each file.
-type frameWriter struct {
-	encoder    *zstd.Encoder
-	output     io.Writer
-	frameBytes int
-}
-
-func (w *frameWriter) Write(data []byte) (writtenBytes int, err error) {
-	for writtenBytes < len(data) && err == nil {
-		if w.frameBytes == protocol.ReplyFrameBytes {
-			if err := w.encoder.Close(); err != nil {
-				return writtenBytes, err
-			}
-			w.encoder.Reset(w.output)
-			w.frameBytes = 0
-		}
-		var byteCount int
-		byteCount, err = w.encoder.Write(data[writtenBytes:min(len(data), writtenBytes+protocol.ReplyFrameBytes-w.frameBytes)])
-		writtenBytes, w.frameBytes = writtenBytes+byteCount, w.frameBytes+byteCount
-	}
-	return writtenBytes, err
-}
-
-func sendDownload(output io.Writer, file *os.File, receipt protocol.Receipt) error {
-	return writeCompressedReply(output, receipt, protocol.CopyFrom(io.NewSectionReader(file, receipt.Offset, receipt.Bytes-receipt.Offset)))
 }
 
 // rawNameFS differs from os.Root.FS in that it also opens directories whose names are not UTF-8.
@@ -91,81 +60,14 @@ type rawNameFS struct{ root *os.Root }
 
 func (f rawNameFS) Open(name string) (fs.File, error) { return f.root.Open(name) }
 
-// listDirectory returns the name of each regular file, or symbolic link to one, by its path in a batch. It continues after an error.
-func (a *agent) listDirectory(directory string) (names map[string]string, readErr error) {
-	names = map[string]string{}
-	_ = fs.WalkDir(rawNameFS{a.root}, directory, func(name string, entry fs.DirEntry, err error) error {
-		if readErr = cmp.Or(readErr, ignoreAbsence(err)); err != nil || entry.IsDir() {
-			return nil
-		}
-		if !entry.Type().IsRegular() {
-			if info, err := a.root.Stat(name); err != nil || !info.Mode().IsRegular() {
-				a.Logger.Info("pull omits an entry that is not a regular file", "path", name)
-				return nil
-			}
-		}
-		batchPath := protocol.EncodePath(strings.TrimPrefix(name, directory+"/"))
-		if other := names[batchPath]; other != "" {
-			readErr = cmp.Or(readErr, fmt.Errorf("%q and %q both have the path %q", other, name, batchPath))
-		}
-		names[batchPath] = name
-		return nil
-	})
-	return names, readErr
-}
+// addFileFunc adds a file to a batch, and returns the digest of what it sent.
+type addFileFunc func(name string) (protocol.Digest, error)
 
-func ignoreAbsence(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
-}
-
-// sendDirectory sends the regular files below request.Path that follow request.Cursor. It reports an unreadable one after the rest.
-func (a *agent) sendDirectory(output io.Writer, request protocol.Request) error {
-	names, err := a.listDirectory(request.Path)
-	paths := slices.SortedFunc(maps.Keys(names), protocol.ComparePaths)
-	skippedCount := sort.Search(len(paths), func(index int) bool { return protocol.ComparePaths(paths[index], request.Cursor) > 0 })
-	var header protocol.Receipt
-	if request.CursorDigest.IsZero() {
-		for _, batchPath := range paths[:skippedCount] { // An interrupted reply lacks the error of a file that it omitted.
-			_, pathErr := protocol.CleanPath(batchPath)
-			file, _, readErr := a.openDownload(protocol.Request{File: protocol.File{Path: names[batchPath]}})
-			if err = cmp.Or(err, ignoreAbsence(readErr), pathErr); readErr == nil {
-				_ = file.Close()
-			}
-		}
-	} else {
-		var skipped []protocol.File
-		for _, batchPath := range paths[:skippedCount] {
-			file, entry, err := a.openDownload(protocol.Request{File: protocol.File{Path: names[batchPath]}})
-			if skipped = append(skipped, protocol.File{Path: batchPath, Digest: entry.Digest}); err == nil {
-				_ = file.Close()
-			}
-		}
-		if header.Digest = protocol.HashFiles(skipped); header.Digest != request.CursorDigest {
-			skippedCount = 0
-		}
-	}
-	return a.sendBatch(output, header, request.Path, func(addFile addFileFunc) error {
-		for _, batchPath := range paths[skippedCount:] {
-			_, addErr := addFile(names[batchPath], err)
-			err = cmp.Or(err, ignoreAbsence(addErr))
-		}
-		return err
-	})
-}
-
-// addFileFunc adds a file to a batch, and returns the digest of what it sent. The entry's Message has omissionErr,
-// the error of an earlier file that the batch lacks, so that the receiver knows of it even if the batch is cut.
-type addFileFunc func(name string, omissionErr error) (protocol.Digest, error)
-
-// sendBatch sends each file that listFiles adds, with its path relative to directory. An error between two files ends the batch with StatusFailed.
-func (a *agent) sendBatch(output io.Writer, header protocol.Receipt, directory string, listFiles func(addFileFunc) error) error {
-	header.Status, header.Message = protocol.StatusBatch, "several files, which need a later passvpn"
-	return writeCompressedReply(output, header, func(batch io.Writer) error {
-		var writeErr error
-		err := listFiles(func(name string, omissionErr error) (digest protocol.Digest, err error) {
+// sendBatch sends each file that listFiles adds, with its path relative to the outbox.
+func (a *agent) sendBatch(output io.Writer, header protocol.Receipt, listFiles func(addFileFunc)) error {
+	header.Status = protocol.StatusBatch
+	return writeCompressedReply(output, header, func(batch io.Writer) (writeErr error) {
+		listFiles(func(name string) (digest protocol.Digest, err error) {
 			if writeErr != nil {
 				return digest, writeErr
 			}
@@ -174,23 +76,15 @@ func (a *agent) sendBatch(output io.Writer, header protocol.Receipt, directory s
 				return digest, err
 			}
 			defer file.Close()
-			if entry.Path, err = protocol.CleanPath(protocol.EncodePath(strings.TrimPrefix(name, directory))); err != nil {
+			if entry.Path, err = protocol.CleanPath(protocol.EncodePath(strings.TrimPrefix(name, outboxDirectory))); err != nil {
 				return digest, err
-			}
-			if omissionErr != nil {
-				entry.Message = protocol.BuildFailure(omissionErr).Message
 			}
 			writeErr = protocol.WriteBatchEntry(batch, entry, file)
 			return entry.Digest, writeErr
 		})
-		if writeErr != nil {
-			return writeErr
+		if writeErr == nil {
+			_, writeErr = batch.Write(protocol.EncodeMessage(protocol.Receipt{Status: protocol.StatusEnd}))
 		}
-		last := protocol.Receipt{Status: protocol.StatusEnd}
-		if err != nil {
-			last = protocol.BuildFailure(err)
-		}
-		_, writeErr = batch.Write(protocol.EncodeMessage(last))
-		return cmp.Or(err, writeErr)
+		return writeErr
 	})
 }

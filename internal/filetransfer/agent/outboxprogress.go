@@ -48,7 +48,7 @@ func (o *outbox) dropProgress(ctx context.Context, name string) {
 	delete(o.unfinishedTransfers, name)
 	if o.root.Remove(getProgressName(name)) == nil && transferID != "" && protocol.SyncDirectory(o.root, partialDirectory) == nil {
 		o.sendStream(ctx, func(output io.Writer) error {
-			return o.sendBatch(output, protocol.Receipt{TransferID: transferID}, outboxDirectory, func(addFileFunc) error { return nil })
+			return o.sendBatch(output, protocol.Receipt{TransferID: transferID}, func(addFileFunc) {})
 		}, func([]byte) {})
 	}
 }

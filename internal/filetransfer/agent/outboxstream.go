@@ -68,13 +68,12 @@ func (o *outbox) checkUnchanged(file *outboxFile) error {
 func (o *outbox) sendSmallFiles(ctx context.Context, files []*outboxFile) {
 	failures := map[*outboxFile]error{}
 	result := o.sendStream(ctx, func(output io.Writer) error {
-		return o.sendBatch(output, protocol.Receipt{}, outboxDirectory, func(addFile addFileFunc) error {
+		return o.sendBatch(output, protocol.Receipt{}, func(addFile addFileFunc) {
 			for _, file := range files {
 				if failures[file] = o.checkUnchanged(file); failures[file] == nil {
-					file.digest, failures[file] = addFile(file.name, nil)
+					file.digest, failures[file] = addFile(file.name)
 				}
 			}
-			return nil
 		})
 	}, func([]byte) {})
 	var sentFiles []*outboxFile
