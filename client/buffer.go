@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"sync"
@@ -36,8 +37,10 @@ func newSendBuffer(source io.Reader, offset uint64, prefixHash *api.ContentHash)
 		for chunk := make([]byte, minSourceReadBytes); buffer.waitForSpace(); {
 			byteCount, err := source.Read(chunk)
 			buffer.updateState(func() {
-				buffer.unsaved.Write(chunk[:byteCount])
-				buffer.sourceErr = err
+				if buffer.sourceErr == nil {
+					buffer.unsaved.Write(chunk[:byteCount])
+					buffer.sourceErr = err
+				}
 			})
 			if byteCount == len(chunk) && byteCount < sourceReadBytes {
 				chunk = make([]byte, sourceReadBytes)
@@ -72,10 +75,16 @@ func (b *sendBuffer) isIdle() bool {
 
 func (b *sendBuffer) stopReading() { b.updateState(func() { b.isClosed = true }) }
 
+// failSource ends the source with err, unless it has ended.
+func (b *sendBuffer) failSource(err error) {
+	b.updateState(func() { b.sourceErr = cmp.Or(b.sourceErr, err) })
+}
+
+// getSourceFailure returns nil until the bytes that precede the failure are saved.
 func (b *sendBuffer) getSourceFailure() error {
 	b.condition.L.Lock()
 	defer b.condition.L.Unlock()
-	if errors.Is(b.sourceErr, io.EOF) {
+	if errors.Is(b.sourceErr, io.EOF) || b.unsaved.Len() > 0 {
 		return nil
 	}
 	return b.sourceErr
@@ -114,8 +123,8 @@ func (r *requestBody) Read(destination []byte) (int, error) {
 			}
 			return byteCount, nil
 		}
-		if b.sourceErr != nil {
-			r.hasSentFIN = errors.Is(b.sourceErr, io.EOF)
+		// A failure resets the request, which would discard its unsaved bytes.
+		if r.hasSentFIN = errors.Is(b.sourceErr, io.EOF); r.hasSentFIN || b.sourceErr != nil && b.unsaved.Len() == 0 {
 			return 0, b.sourceErr
 		}
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"sync/atomic"
@@ -16,8 +17,8 @@ import (
 
 const (
 	acknowledgementInterval = time.Second
-	// A tool that exits closes both directions. Its last bytes and FIN get this long after a write to it has failed.
-	uploadDrainTimeout = time.Second
+	// InputDrainTimeout is how long Relay reads its source after a write has failed: a tool that exits closes both directions.
+	InputDrainTimeout = time.Second
 )
 
 // AcknowledgeReply frees the reply bytes below offset from custody.
@@ -30,25 +31,35 @@ func (c *Client) AcknowledgeReply(ctx context.Context, id string, offset uint64)
 // Relay runs a newly opened stream in full duplex, like a TCP connection, until
 // both directions have ended. It closes destination only after the payload's
 // FIN, and frees what it has written there. On failure it aborts the stream.
+// Unless ctx ends, it returns only once the FIN or the abort is saved.
 func (c *Client) Relay(ctx context.Context, id string, source io.Reader, destination io.WriteCloser, options ...UploadOption) error {
+	u := c.newUploader(id, newSendBuffer(source, 0, nil), options)
+	var stopUpload context.CancelCauseFunc
+	u.stop, stopUpload = context.WithCancelCause(u.stop)
+	defer stopUpload(nil)
 	var writtenBytes atomic.Uint64
 	var uploadErr error
 	group, groupCtx := errgroup.WithContext(ctx)
 	go c.acknowledgePeriodically(groupCtx, id, &writtenBytes)
 	uploadCtx, endUpload := context.WithCancel(groupCtx)
 	defer endUpload()
+	replyCtx, endReply := context.WithCancelCause(groupCtx)
+	defer endReply(nil)
 	group.Go(func() error {
 		defer endUpload()
-		if _, uploadErr = c.Upload(groupCtx, id, 0, source, options...); HasCode(uploadErr, api.CodeStreamCut) {
-			return nil // The saved part of the reply comes before the error.
+		if _, uploadErr = u.runUpload(groupCtx); uploadErr != nil && !HasCode(uploadErr, api.CodeStreamCut) {
+			return uploadErr
 		}
-		return uploadErr
+		context.AfterFunc(u.stop, func() { endReply(context.Cause(u.stop)) })
+		return nil // The saved part of the reply comes before a cut.
 	})
 	group.Go(func() error {
-		_, err := c.ReadReply(groupCtx, id, 0, writerFunc(func(data []byte) error {
+		_, err := c.ReadReply(replyCtx, id, 0, writerFunc(func(data []byte) error {
 			byteCount, err := destination.Write(data)
 			if writtenBytes.Add(uint64(byteCount)); err != nil {
-				_ = sleep.For(uploadCtx, uploadDrainTimeout)
+				_ = sleep.For(uploadCtx, InputDrainTimeout)
+				stopUpload(err)
+				<-uploadCtx.Done()
 			}
 			return err
 		}))
@@ -58,14 +69,22 @@ func (c *Client) Relay(ctx context.Context, id string, source io.Reader, destina
 		return destination.Close()
 	})
 	err := group.Wait()
-	err = cmp.Or(err, uploadErr)
 
-	// If these calls fail, the stream's deadline frees it.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+	// If these two calls fail, the stream's deadline frees the reply. After a FIN, the abort only records that the client has gone.
+	lastCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 	defer cancel()
-	_ = c.AcknowledgeReply(ctx, id, writtenBytes.Load())
-	_, _ = c.AbortStream(ctx, id) // After a FIN, this only records that the client has gone.
-	return err
+	_ = c.AcknowledgeReply(lastCtx, id, writtenBytes.Load())
+	_, abortErr := c.AbortStream(lastCtx, id)
+	for uploadErr != nil && isOutage(abortErr) && sleep.For(ctx, maxRetryDelay) == nil {
+		_, abortErr = c.AbortStream(ctx, id)
+	}
+	return cmp.Or(err, uploadErr)
+}
+
+// isOutage reports whether a call failed because no gateway could commit it.
+func isOutage(err error) bool {
+	failure, _ := errors.AsType[*api.Error](err)
+	return !isFinalResult(err) || failure != nil && failure.Reason == api.ReasonNoQuorum
 }
 
 func (c *Client) acknowledgePeriodically(ctx context.Context, id string, writtenBytes *atomic.Uint64) {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
 const (
@@ -34,6 +33,12 @@ func WithProgress(report func(savedBytes uint64)) UploadOption {
 // outage, as TCP does, instead of failing. report gets the first refusal at each offset.
 func WithRefusalWait(report func(*api.Error)) UploadOption {
 	return func(u *uploader) { u.reportRefusal, u.retryTimeout = report, retryForever }
+}
+
+// WithStop makes an upload read no further input once stop ends. It still saves what it has read, unless that is
+// refused, and sends a FIN only if the input had ended. Relay then stops reading the reply.
+func WithStop(stop context.Context) UploadOption {
+	return func(u *uploader) { u.stop = stop }
 }
 
 // WithRepeatReport makes Send report the stream of an earlier call with the same idempotency key, if that saved anything.
@@ -133,6 +138,7 @@ type uploader struct {
 	client         *Client
 	id             string
 	buffer         *sendBuffer
+	stop           context.Context
 	retryTimeout   time.Duration
 	reportProgress func(savedBytes uint64)
 	reportRefusal  func(*api.Error)
@@ -150,7 +156,7 @@ func (c *Client) Upload(ctx context.Context, id string, offset uint64, source io
 }
 
 func (c *Client) newUploader(id string, buffer *sendBuffer, options []UploadOption) *uploader {
-	u := &uploader{client: c, id: id, buffer: buffer, retryTimeout: c.RetryTimeout, reportProgress: func(uint64) {}}
+	u := &uploader{client: c, id: id, buffer: buffer, stop: context.Background(), retryTimeout: c.RetryTimeout, reportProgress: func(uint64) {}}
 	for _, applyOption := range options {
 		applyOption(u)
 	}
@@ -159,6 +165,7 @@ func (c *Client) newUploader(id string, buffer *sendBuffer, options []UploadOpti
 
 func (u *uploader) runUpload(ctx context.Context) (api.Stream, error) {
 	defer u.buffer.stopReading()
+	defer context.AfterFunc(u.stop, func() { u.buffer.failSource(context.Cause(u.stop)) })()
 	err := u.retryUpload(ctx)
 	if savedBytes := u.buffer.savedBytes; err != nil && u.inDoubtEnd > savedBytes && !HasCode(err, api.CodeStreamCut) && !HasCode(err, api.CodeContentMismatch) {
 		err = fmt.Errorf("%w: %w", &api.Error{
@@ -170,19 +177,24 @@ func (u *uploader) runUpload(ctx context.Context) (api.Stream, error) {
 }
 
 func (u *uploader) retryUpload(ctx context.Context) error {
+	stopped := u.stop.Done()
 	for delay := time.Duration(0); ; delay = min(2*delay, maxRefusalDelay) {
 		startOffset := u.buffer.savedBytes
 		err := u.client.retryCall(ctx, u.retryTimeout, u.attemptUpload)
 		refusal, _ := errors.AsType[*api.Error](err)
-		if !HasCode(err, api.CodeRefused) || u.reportRefusal == nil {
+		if !HasCode(err, api.CodeRefused) || u.reportRefusal == nil || u.stop.Err() != nil && !isOutage(err) {
 			return err
 		}
 		if delay == 0 || u.buffer.savedBytes > startOffset {
 			delay = maxRetryDelay
 			u.reportRefusal(refusal)
 		}
-		if err := sleep.For(ctx, delay); err != nil {
-			return err
+		select {
+		case <-time.After(delay):
+		case <-stopped:
+			stopped = nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
 		}
 	}
 }

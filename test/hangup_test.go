@@ -46,7 +46,7 @@ func TestProxyUnderNohupIgnoresAHangUp(t *testing.T) {
 	requireSuccess(t, errors.Join(inputErr, outputErr, command.Start()))
 	requireRoundTrip(t, input, output)
 	requireSuccess(t, command.Process.Signal(syscall.SIGHUP))
-	time.Sleep(2 * time.Second) // A proxy that handles the signal ends after 1 s.
+	time.Sleep(2 * time.Second) // A proxy that handles the signal ends within 1 s.
 	requireRoundTrip(t, input, output)
 	requireSuccess(t, errors.Join(input.Close(), command.Wait()))
 	f.requireOutcome(7, api.StateDelivered)

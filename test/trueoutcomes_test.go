@@ -84,6 +84,8 @@ func TestProxySessionThatEndsLikeSSHIsDelivered(t *testing.T) {
 		input, inputErr := command.StdinPipe()
 		output, outputErr := command.StdoutPipe()
 		requireSuccess(t, errors.Join(inputErr, outputErr, command.Start()))
+		_, _ = io.WriteString(input, "SSH-")
+		_, _ = io.CopyN(io.Discard, output, 4) // requireRoundTrip reports a failure.
 		requireRoundTrip(t, input, output)
 		_, err := io.WriteString(input, "disconnect")
 		requireSuccess(t, errors.Join(err, input.Close(), output.Close(), command.Process.Signal(syscall.SIGHUP)))

@@ -6,9 +6,6 @@ import (
 	"syscall"
 )
 
-// hangUpAnnotation marks a client command that handles SIGHUP itself.
-const hangUpAnnotation = "handles-sighup"
-
 // cancelOnHangUp makes SIGHUP stop a command as SIGTERM does, unless it is ignored, as under nohup.
 // A further SIGHUP has no effect, because both a shell and the kernel send one when a terminal closes.
 func cancelOnHangUp(ctx context.Context) (context.Context, context.CancelFunc) {

@@ -60,11 +60,9 @@ func newClientCommand(use, summary string, run func(*session) error) *cobra.Comm
 			return err
 		}
 		defer s.client.Close()
-		if command.Annotations[hangUpAnnotation] == "" {
-			var stop context.CancelFunc
-			s.ctx, stop = cancelOnHangUp(s.ctx)
-			defer stop()
-		}
+		var stop context.CancelFunc
+		s.ctx, stop = cancelOnHangUp(s.ctx)
+		defer stop()
 		return run(s)
 	}
 	return command

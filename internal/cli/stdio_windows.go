@@ -11,3 +11,6 @@ func shutDownWrite(socket *os.File) error {
 
 // hasWriterGone is false, because Windows reports the closed end of a pipe only after its last byte is read.
 func hasWriterGone(*os.File) bool { return false }
+
+// hasReaderGone is false, because Windows reports the closed end of a pipe only to a write.
+func hasReaderGone(*os.File) bool { return false }
