@@ -95,7 +95,7 @@ func (o *connectOptions) runConnect(s *session) error {
 		}
 	})
 	if err == nil {
-		<-s.ctx.Done()
+		err = tunnel.Wait(s.ctx)
 	}
 	return cmp.Or(err, tunnel.Close())
 }

@@ -51,7 +51,7 @@ func forwardRequest(destination io.Writer, request *http.Request, remainder io.R
 	if err != nil || len(nextByte) == 0 || response.isPersistent.Load() {
 		return err
 	}
-	if !isUpgrade {
+	if !isUpgrade || !response.awaitUpgrade() {
 		destination = io.Discard // A tool repeats its pipelined requests after a response with closeHeader.
 	}
 	_, err = io.Copy(destination, io.MultiReader(bytes.NewReader(nextByte), remainder))
@@ -110,12 +110,24 @@ type responseReader struct {
 	hasCloseHeader, isBody bool
 	// A response that starts while isUploading is persistent, because closeHeader would make curl stop its upload.
 	isUploading, isPersistent atomic.Bool
+	// isUpgraded is valid once statusRead is closed, which the first status other than an interim one does.
+	isUpgraded             bool
+	statusRead, replyEnded chan struct{}
 	// err follows output.
 	err error
 }
 
 func newResponseReader(remote *remoteConnection) *responseReader {
-	return &responseReader{source: bufio.NewReader(remote.TCPConn), insertedBytes: &remote.insertedBytes}
+	return &responseReader{source: bufio.NewReader(remote.TCPConn), insertedBytes: &remote.insertedBytes, statusRead: make(chan struct{}), replyEnded: remote.replyEnded}
+}
+
+// awaitUpgrade reports whether the server switches protocols. Until then, the tool's next bytes may be a request to another server.
+func (r *responseReader) awaitUpgrade() bool {
+	select {
+	case <-r.statusRead:
+	case <-r.replyEnded:
+	}
+	return r.isUpgraded
 }
 
 func (r *responseReader) Read(buffer []byte) (int, error) {
@@ -165,6 +177,10 @@ func (r *responseReader) finishLine() {
 		}
 		r.isPersistent.Store(r.status >= "200" && r.isUploading.Load())
 		r.isBody = r.status == "" || r.status == "101" || r.isPersistent.Load()
+		if r.isBody || r.status >= "200" {
+			r.isUpgraded = r.status == "101"
+			close(r.statusRead)
+		}
 	} else if len(bytes.TrimRight(r.line, "\r\n")) == 0 {
 		r.status, r.isBody = "", r.hasCloseHeader
 	}

@@ -52,7 +52,7 @@ func (s *Session) relayConnections(local *localConnection, remote *remoteConnect
 
 // copyBothDirections passes a FIN on as a FIN and a RST as a RST.
 func copyBothDirections(ctx context.Context, socket *localConnection, remote *remoteConnection) {
-	local := &replyWriter{localConnection: socket, remote: remote, changed: make(chan struct{}, 1)}
+	local := newReplyWriter(socket, remote)
 	defer context.AfterFunc(ctx, func() {
 		local.forwardACK()
 		_ = local.Close()
@@ -68,6 +68,7 @@ func copyBothDirections(ctx context.Context, socket *localConnection, remote *re
 		}
 	})
 	isLocalBroken = copyDirection(local, remote)
+	close(remote.replyEnded)
 	group.Wait()
 	if isLocalBroken || isRemoteBroken || !<-isReplyAcked {
 		local.Abort()
@@ -157,10 +158,12 @@ type remoteConnection struct {
 	isReadDone, hasReadFIN atomic.Bool
 	// lastReadAt is nil until reader has returned a byte.
 	lastReadAt atomic.Pointer[time.Time]
+	// replyEnded is closed once the relay reads no more.
+	replyEnded chan struct{}
 }
 
 func newRemoteConnection(conn *tunnel.TCPConn) *remoteConnection {
-	return &remoteConnection{TCPConn: conn, reader: conn}
+	return &remoteConnection{TCPConn: conn, reader: conn, replyEnded: make(chan struct{})}
 }
 
 func (c *remoteConnection) Read(buffer []byte) (int, error) {

@@ -2,6 +2,7 @@ package connect
 
 import (
 	"context"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,11 +21,18 @@ type replyWriter struct {
 	*localConnection
 	remote       *remoteConnection
 	writtenBytes atomic.Int64
+	// getState is getSocketState, and keepsQueueAfterClose is the constant of that name, except in tests.
+	getState             func(*net.TCPConn) (isOpen bool, unackedBytes int, err error)
+	keepsQueueAfterClose bool
 	// isComplete says that remote's FIN follows writtenBytes, and isFINQueued that the send queue counts a FIN.
 	isComplete, isFINQueued atomic.Bool
 	changed                 chan struct{}
 	// deliveryMutex keeps concurrent calls of forwardACK from lowering remote.deliveredBytes.
 	deliveryMutex sync.Mutex
+}
+
+func newReplyWriter(socket *localConnection, remote *remoteConnection) *replyWriter {
+	return &replyWriter{localConnection: socket, remote: remote, changed: make(chan struct{}, 1), getState: getSocketState, keepsQueueAfterClose: keepsQueueAfterClose}
 }
 
 func (w *replyWriter) Write(data []byte) (int, error) {
@@ -36,6 +44,10 @@ func (w *replyWriter) Write(data []byte) (int, error) {
 
 func (w *replyWriter) CloseWrite() error {
 	defer w.signalChange()
+	// The FIN can close the socket between two polls, so the bytes before it must be counted first.
+	for interval := minACKPollInterval; !w.keepsQueueAfterClose && w.forwardACK() == replyPending; interval = min(2*interval, maxACKPollInterval) {
+		time.Sleep(interval)
+	}
 	err := w.localConnection.CloseWrite()
 	w.isFINQueued.Store(err == nil)
 	w.isComplete.Store(true)
@@ -67,7 +79,7 @@ const (
 // forwardACK reads the counters before the send queue, so a concurrent write can only lower the offset.
 func (w *replyWriter) forwardACK() replyState {
 	isComplete, isFINQueued, writtenBytes := w.isComplete.Load(), w.isFINQueued.Load(), w.writtenBytes.Load()
-	isOpen, unackedBytes, err := getSocketState(w.TCPConn)
+	isOpen, unackedBytes, err := w.getState(w.TCPConn)
 	if err != nil {
 		return replyRejected
 	}
@@ -75,14 +87,15 @@ func (w *replyWriter) forwardACK() replyState {
 		unackedBytes = max(unackedBytes-1, 0)
 	}
 	w.deliveryMutex.Lock()
-	w.remote.deliveredBytes.Store(max(w.remote.deliveredBytes.Load(), writtenBytes-int64(unackedBytes)))
+	deliveredBytes := max(w.remote.deliveredBytes.Load(), writtenBytes-int64(unackedBytes))
+	w.remote.deliveredBytes.Store(deliveredBytes)
 	w.deliveryMutex.Unlock()
-	offset := max(writtenBytes-int64(unackedBytes)-w.remote.insertedBytes.Load(), 0)
-	w.remote.AcknowledgeBytes(uint64(offset), isComplete && unackedBytes == 0)
+	isAcked := deliveredBytes >= writtenBytes
+	w.remote.AcknowledgeBytes(uint64(max(deliveredBytes-w.remote.insertedBytes.Load(), 0)), isComplete && isAcked)
 	switch {
-	case unackedBytes == 0 && isComplete:
+	case isAcked && isComplete:
 		return replyComplete
-	case unackedBytes == 0:
+	case isAcked:
 		return replyIdle
 	case isOpen:
 		return replyPending
@@ -121,4 +134,13 @@ func (w *replyWriter) Abort() {
 	defer w.signalChange()
 	w.forwardACK()
 	w.localConnection.Abort()
+}
+
+// waitUntilSent waits until the peer has acknowledged the send queue, which a RST would discard.
+func waitUntilSent(socket *net.TCPConn, timeout time.Duration) {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
+		if isOpen, unsentBytes, _ := getSocketState(socket); !isOpen || unsentBytes == 0 {
+			return
+		}
+	}
 }

@@ -6,9 +6,12 @@
 package connect
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -26,6 +29,9 @@ const (
 	// flushDelay lets the last RSTs leave the WireGuard device before it closes.
 	flushDelay = 50 * time.Millisecond
 )
+
+// ErrDeviceInUse reports that another Session on this machine has the profile's WireGuard key. Each would take the other's tunnel.
+var ErrDeviceInUse = errors.New("another `passvpn connect` is using this profile, and a WireGuard key has one session; stop it, use its listeners, or use another device's profile")
 
 // Config describes a Session. Addresses are HOST:PORT, and an empty one disables its listener.
 type Config struct {
@@ -61,14 +67,17 @@ type Session struct {
 	// keepaliveInterval, unless 0, replaces defaultKeepaliveInterval.
 	keepaliveInterval time.Duration
 
-	config    Config
-	ctx       context.Context
-	cancel    context.CancelFunc
-	client    *client.Client
-	wireGuard *tunnel.Client
-	device    tunnel.Device // wireGuard, with path MTU discovery
-	host      *tunnel.Host
-	listeners Listeners
+	config     Config
+	ctx        context.Context
+	cancel     context.CancelFunc
+	client     *client.Client
+	wireGuard  *tunnel.Client
+	device     tunnel.Device // wireGuard, with path MTU discovery
+	host       *tunnel.Host
+	listeners  Listeners
+	deviceLock io.Closer
+	// routesLost is nil without a TUN interface.
+	routesLost <-chan struct{}
 	// closeDevices runs once no relay holds relayLock for reading.
 	closeDevices func() error
 	relayLock    sync.RWMutex
@@ -103,6 +112,10 @@ func Start(config Config) (*Session, error) {
 	if s.wireGuard, err = s.openWireGuard(config.Profile); err != nil {
 		return nil, err
 	}
+	// Only the holder of the private key can compute the name.
+	if s.deviceLock, err = tryLock(fmt.Sprintf("passvpn-connect-%x", sha256.Sum256([]byte(config.Profile.DevicePrivateKey)))); s.deviceLock == nil {
+		return nil, errors.Join(cmp.Or(err, fmt.Errorf("device %s: %w", config.Profile.DeviceAddress, ErrDeviceInUse)), s.wireGuard.Close())
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.drainCtx, s.startDrain = context.WithCancel(s.ctx)
 	s.device = tunnel.DiscoverPathMTU(s.wireGuard, config.Profile.DeviceAddress, func(mtu int) {
@@ -122,6 +135,16 @@ func Start(config Config) (*Session, error) {
 		go s.reportEvents()
 	}
 	return s, nil
+}
+
+// Wait returns nil once ctx ends, or an error once the Session can carry no more traffic.
+func (s *Session) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-s.routesLost:
+		return fmt.Errorf("interface %s was set down, which deleted its routes; start connect again", s.config.TUNName)
+	}
 }
 
 // GetListeners returns the bound addresses.
@@ -147,6 +170,7 @@ func (s *Session) Close() error {
 	time.Sleep(flushDelay)
 	closeDevices := s.closeDevices
 	s.closeDevices = func() error { return nil }
+	defer s.deviceLock.Close()
 	return errors.Join(drainErr, closeDevices())
 }
 
@@ -156,7 +180,7 @@ func (s *Session) startTUN() error {
 		return fmt.Errorf("%w; a TUN interface needs root or CAP_NET_ADMIN", err)
 	}
 	s.closeDevices = func() error { return errors.Join(s.device.Close(), device.Close()) }
-	s.listeners.TUNName = s.config.TUNName
+	s.listeners.TUNName, s.routesLost = s.config.TUNName, device.GetRouteLoss()
 	tunnel.Bridge(device, s.device)
 	return device.Configure(s.config.Profile.DeviceAddress, s.config.Profile.Prefixes)
 }

@@ -3,10 +3,11 @@ package connect
 import (
 	"net"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+const keepsQueueAfterClose = true
 
 // getSocketState counts the bytes and the FIN that the peer has not acknowledged, also after a RST.
 func getSocketState(socket *net.TCPConn) (isOpen bool, unsentBytes int, err error) {
@@ -57,13 +58,4 @@ func hasQueuedConnection(listener syscall.Conn) bool {
 func isConnected(socket *net.TCPConn) bool {
 	isOpen, _, _ := getSocketState(socket)
 	return isOpen
-}
-
-// waitUntilSent waits until the peer has acknowledged the send queue, which a RST would discard.
-func waitUntilSent(socket *net.TCPConn, timeout time.Duration) {
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(5 * time.Millisecond) {
-		if isOpen, unsentBytes, _ := getSocketState(socket); !isOpen || unsentBytes == 0 {
-			return
-		}
-	}
 }

@@ -3,18 +3,27 @@
 package connect
 
 import (
+	"math"
 	"net"
 	"syscall"
-	"time"
 )
 
-// getSocketState reports an empty send queue, whose length is unknown here. It fails once socket is closed.
-func getSocketState(socket *net.TCPConn) (isOpen bool, unsentBytes int, err error) {
+// keepsQueueAfterClose is false, because a RST may empty the send queue, or make it unreadable.
+const keepsQueueAfterClose = false
+
+// unknownByteCount exceeds any send queue, so it acknowledges no byte.
+const unknownByteCount = math.MaxInt
+
+// getSocketState returns an upper bound on the bytes that the peer has not acknowledged.
+func getSocketState(socket *net.TCPConn) (isOpen bool, unackedBytes int, err error) {
 	raw, err := socket.SyscallConn()
 	if err == nil {
-		err = raw.Control(func(uintptr) {})
+		err = raw.Control(func(descriptor uintptr) { isOpen, unackedBytes = readSendQueue(descriptor) })
 	}
-	return err == nil, 0, err
+	if !isOpen {
+		unackedBytes = unknownByteCount
+	}
+	return isOpen, unackedBytes, err
 }
 
 // hasUnreadBytes reports an empty receive queue, whose length is unknown here.
@@ -29,9 +38,4 @@ func hasQueuedConnection(syscall.Conn) bool { return false }
 func isConnected(socket *net.TCPConn) bool {
 	_, err := socket.Write(nil)
 	return err == nil
-}
-
-// waitUntilSent gives the send queue, whose length is unknown here, a moment to drain.
-func waitUntilSent(_ *net.TCPConn, timeout time.Duration) {
-	time.Sleep(min(timeout, 200*time.Millisecond))
 }

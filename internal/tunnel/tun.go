@@ -27,6 +27,7 @@ type TUN struct {
 	// isExternal says that someone else creates the interface, and so creates it again.
 	isExternal bool
 	workers    sync.WaitGroup
+	routesLost chan struct{}
 
 	mutex  sync.Mutex
 	device tun.Device
@@ -40,28 +41,44 @@ type TUN struct {
 // keeps its addresses and routes when the process ends. One that is deleted is opened again.
 func OpenTUN(name string) (*TUN, error) {
 	_, lookupErr := net.InterfaceByName(name)
-	device, err := createTUNDevice(name)
-	if err != nil {
+	t := &TUN{port: newPort(), name: name, isExternal: lookupErr == nil, routesLost: make(chan struct{}, 1)}
+	if err := t.createDevice(); err != nil {
 		return nil, err
 	}
-	t := &TUN{port: newPort(), name: name, isExternal: lookupErr == nil, device: device}
 	t.workers.Go(t.readPackets)
 	t.workers.Go(t.writePackets)
 	return t, nil
 }
 
-func createTUNDevice(name string) (tun.Device, error) {
-	device, err := tun.CreateTUN(name, MTU)
+func (t *TUN) createDevice() error {
+	device, err := tun.CreateTUN(t.name, MTU)
 	if err != nil {
-		return nil, fmt.Errorf("open TUN interface %q: %w", name, err)
+		return fmt.Errorf("open TUN interface %q: %w", t.name, err)
 	}
+	t.device = device
 	go func() {
-		for event := range device.Events() {
-			slog.Debug("TUN interface changed", "name", name, "event", event)
+		for range device.Events() { // wireguard-go reports a short down state only as EventMTUUpdate.
+			if t.hasLostRoutes() {
+				select {
+				case t.routesLost <- struct{}{}:
+				default:
+				}
+			}
 		}
 	}()
-	return device, nil
+	return nil
 }
+
+// hasLostRoutes is false after a deletion of the interface, and after the event that precedes Configure.
+func (t *TUN) hasLostRoutes() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.routes) > 0 && isUnrouted(t.name)
+}
+
+// GetRouteLoss returns a channel that gets a value when the interface is set down, which deletes the routes of Configure.
+// They are not added again, because an administrator may have moved them meanwhile.
+func (t *TUN) GetRouteLoss() <-chan struct{} { return t.routesLost }
 
 // Configure gives the interface an address, brings it up, and routes the given networks through it. It works only on Linux.
 func (t *TUN) Configure(address netip.Addr, routes []netip.Prefix) error {
@@ -106,14 +123,10 @@ func (t *TUN) replaceDevice() error {
 	if _, err := net.InterfaceByName(t.name); err != nil && t.isExternal {
 		return err
 	}
-	device, err := createTUNDevice(t.name)
-	if err != nil {
+	if err := t.createDevice(); err != nil || !t.address.IsValid() {
 		return err
 	}
-	if t.device = device; !t.address.IsValid() {
-		return nil
-	}
-	return configureTUN(device, t.address, t.routes)
+	return configureTUN(t.device, t.address, t.routes)
 }
 
 // GetMTU implements Device.

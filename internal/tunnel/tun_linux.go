@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 	"golang.zx2c4.com/wireguard/tun"
 )
 
@@ -31,4 +32,16 @@ func configureTUN(device tun.Device, address netip.Addr, routes []netip.Prefix) 
 		}
 	}
 	return nil
+}
+
+// isUnrouted reports whether the interface exists, and has no route in any table.
+func isUnrouted(name string) bool {
+	link, err := netlink.LinkByName(name)
+	if err != nil {
+		return false
+	}
+	routes, listErr := netlink.RouteListFiltered(netlink.FAMILY_V4, &netlink.Route{LinkIndex: link.Attrs().Index, Type: unix.RTN_UNICAST},
+		netlink.RT_FILTER_OIF|netlink.RT_FILTER_TYPE|netlink.RT_FILTER_TABLE)
+	_, err = netlink.LinkByIndex(link.Attrs().Index) // A deletion removes the routes first.
+	return len(routes) == 0 && listErr == nil && err == nil
 }

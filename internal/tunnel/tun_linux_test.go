@@ -2,6 +2,7 @@ package tunnel
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"net/netip"
 	"os"
@@ -48,6 +49,31 @@ func TestLinuxDeletedTUNIsOpenedAgain(t *testing.T) {
 		}
 	}
 	checkEcho(t, requireValue(net.DialTimeout("tcp", echoService.String(), testTimeout)), 1000)
+	if len(device.GetRouteLoss()) > 0 {
+		t.Fatal("the deletion was reported as a loss of routes")
+	}
+}
+
+func TestLinuxTUNThatIsSetDownReportsItsLostRoutes(t *testing.T) {
+	if os.Getenv(namespaceVariable) == "" {
+		runInNetworkNamespace(t)
+		return
+	}
+	device := requireValue(OpenTUN("payload0"))
+	startEchoHost(t, device)
+	if err := device.Configure(clientAddress, []netip.Prefix{netip.PrefixFrom(echoService.Addr(), 24)}); err != nil {
+		t.Fatal(err)
+	}
+	checkEcho(t, requireValue(net.DialTimeout("tcp", echoService.String(), testTimeout)), 1000)
+	link := requireValue(netlink.LinkByName("payload0"))
+	if err := errors.Join(netlink.LinkSetDown(link), netlink.LinkSetUp(link)); err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case <-device.GetRouteLoss():
+	case <-time.After(testTimeout):
+		t.Fatal("the loss of the routes was not reported")
+	}
 }
 
 func runInNetworkNamespace(t *testing.T) {

@@ -15,3 +15,5 @@ import (
 func configureTUN(_ tun.Device, address netip.Addr, routes []netip.Prefix) error {
 	return fmt.Errorf("set address %s and routes %v on %s: %w", address, routes, runtime.GOOS, errors.ErrUnsupported)
 }
+
+func isUnrouted(string) bool { return false }
