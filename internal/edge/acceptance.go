@@ -24,6 +24,7 @@ func (s *stream) commitAcceptance(ctx context.Context, record tcpsplice.Record) 
 	if err != nil {
 		return err
 	}
+	s.order.recordAcceptance()
 	return s.attachment.SaveConnection(ctx, custody.Attach{Connection: s.encodeAcceptedConnection(record), IsEstablished: true})
 }
 

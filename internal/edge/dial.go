@@ -348,6 +348,9 @@ func (s *stream) leaveQueueIfAccepted(status *shard.Status, state tcpsplice.Stat
 	if s.order == nil {
 		return
 	}
+	if state.IsAccepted {
+		s.order.recordAcceptance()
+	}
 	isProven := state.Acked > 0 || state.IsFINAcked || status.Saved > 0 || status.IsFINSaved
 	isEmpty := status.Readable == 0 && status.ReadEnd != custody.EndFIN
 	if isProven || isEmpty && !s.conn.IsSynchronizing() || !s.peer.isPayload() {

@@ -178,6 +178,15 @@ func (d *queuedDial) recordAnswer() {
 	d.sendProbes(func() []*dialorder.Dial { return d.order.RecordAnswer(d.dial, time.Now()) })
 }
 
+// recordAcceptance accepts a nil receiver.
+func (d *queuedDial) recordAcceptance() {
+	if d != nil {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		d.order.RecordAcceptance(d.dial)
+	}
+}
+
 func (d *queuedDial) recordHostAnswer(sentAt time.Time) {
 	d.sendProbes(func() []*dialorder.Dial { return d.order.RecordHostAnswer(d.dial, sentAt, time.Now()) })
 }

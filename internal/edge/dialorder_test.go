@@ -13,6 +13,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
@@ -65,24 +66,35 @@ func TestHandshakeIsNotCommittedBehindALockedStream(t *testing.T) {
 	isLocked.Store(false)
 	f.expectBytes(f.acceptFrom(first), []byte("first"))
 	f.expectBytes(f.acceptFrom(second), []byte("second"))
-	if port := device.firstPort.Load(); port != 1 {
-		t.Errorf("the first ACK went to port %d, expected 1", port)
-	}
+	device.expectPorts(t, 1, 2)
 }
 
-// ackRecorder stores the destination port of the first ACK.
+// ackRecorder stores the destination port of each connection's first ACK.
 type ackRecorder struct {
 	tunnel.Device
-	firstPort atomic.Uint32
+	mutex sync.Mutex
+	flows [][2]uint16
+}
+
+func (r *ackRecorder) expectPorts(t *testing.T, expected ...uint16) {
+	t.Helper()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !slices.EqualFunc(r.flows, expected, func(flow [2]uint16, port uint16) bool { return flow[1] == port }) {
+		t.Errorf("handshakes completed between the ports %v, expected the destinations %v", r.flows, expected)
+	}
 }
 
 func (r *ackRecorder) SetReceiver(receive func([][]byte)) {
 	r.Device.SetReceiver(func(packets [][]byte) {
+		r.mutex.Lock()
 		for _, packet := range packets {
-			if segment := header.TCP(header.IPv4(packet).Payload()); segment.Flags() == header.TCPFlagAck {
-				r.firstPort.CompareAndSwap(0, uint32(segment.DestinationPort()))
+			segment := header.TCP(header.IPv4(packet).Payload())
+			if flow := [2]uint16{segment.SourcePort(), segment.DestinationPort()}; segment.Flags() == header.TCPFlagAck && !slices.Contains(r.flows, flow) {
+				r.flows = append(r.flows, flow)
 			}
 		}
+		r.mutex.Unlock()
 		receive(packets)
 	})
 }
@@ -297,4 +309,42 @@ func TestHandshakesBehindAnUnacceptedOneAreRetracted(t *testing.T) {
 		f.expectBytes(f.acceptFrom(listener), []byte("command"))
 	}
 	filter.expectAscendingPorts(t)
+}
+
+// slowAcceptance delays the commit that follows the payload's acceptance.
+type slowAcceptance struct {
+	shard.Attachment
+	delay time.Duration
+}
+
+func (a slowAcceptance) SaveConnection(ctx context.Context, request custody.Attach) error {
+	if request.IsEstablished && !request.AwaitsAcceptance && request.After == 0 {
+		time.Sleep(a.delay)
+	}
+	return a.Attachment.SaveConnection(ctx, request)
+}
+
+// The later handshakes start again after maxHalfOpenDuration, and each answer to them probes the first connection.
+func TestSlowCommitDoesNotMakeAPortSilent(t *testing.T) {
+	t.Parallel()
+	f := startSpaceSegment(t, shardtest.NewRecords())
+	f.openThroughAPI(1, []byte("first"))
+	firstID := f.getNewestStream().ID
+	f.openThroughAPI(1, []byte("second"))
+	f.openThroughAPI(2, []byte("third"))
+	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
+		if inner == nil || inner.GetInfo().ID != firstID {
+			return inner
+		}
+		return slowAcceptance{inner, maxHalfOpenDuration + 3*dialorder.MaxMissCount*dialorder.ProbeInterval}
+	})
+	device := &ackRecorder{Device: tunnel.DialSocket(f.socketPath)}
+	payload := requireValue(tunnel.NewHost(device, payloadService.Addr()))
+	f.closeAtEnd(payload)
+	first, second := requireValue(payload.ListenTCP(1)), requireValue(payload.ListenTCP(2))
+	f.SetContact(true)
+	f.expectBytes(f.acceptFrom(first), []byte("first"))
+	f.expectBytes(f.acceptFrom(first), []byte("second"))
+	f.expectBytes(f.acceptFrom(second), []byte("third"))
+	device.expectPorts(t, 1, 1, 2)
 }

@@ -56,6 +56,8 @@ type Dial struct {
 	// first answer proves nothing: it may come from a half-open connection of an earlier process.
 	probeCount  int
 	wasAnswered bool
+	// isAccepted says that the host has shown a socket. The dial may then be waiting for a commit, so its silence says nothing of its target.
+	isAccepted bool
 	// hasRetracted postpones the next commit until no earlier dial blocks this one, so that it is not retracted again.
 	hasRetracted bool
 	// mayBeDelivered says that an earlier process may have sent bytes, so that the handshake cannot be retracted.
@@ -129,7 +131,7 @@ func (q *Queue) GetFirstDial() *Dial { return q.first }
 func (q *Queue) FindSilentTargets() map[Target]bool {
 	isSilent := map[Target]bool{}
 	for dial := q.first; dial != nil; dial = dial.next {
-		if dial.IsSilent() {
+		if dial.IsSilent() && !dial.isAccepted {
 			isSilent[dial.target] = true
 		}
 	}
@@ -160,6 +162,12 @@ func (q *Queue) RecordAnswer(dial *Dial, now time.Time) (probes []*Dial) {
 	dial.probeCount, dial.wasAnswered = 0, true
 	q.setStage(dial, stageAnswered)
 	return probes
+}
+
+// RecordAcceptance records that the host has shown a socket for a completing dial.
+func (q *Queue) RecordAcceptance(dial *Dial) {
+	dial.isAccepted = true
+	q.setStage(dial, dial.stage)
 }
 
 // NeedsHostProbe reports whether a committed dial directly follows one that waits for the host.
@@ -298,7 +306,7 @@ func (q *Queue) iterateBlocking(yield func(*Dial) bool) {
 	for dial := q.first; dial != nil; dial = dial.next {
 		switch {
 		case dial.IsSilent():
-			isSilent[dial.target] = true
+			isSilent[dial.target] = isSilent[dial.target] || !dial.isAccepted
 		case (dial.stage == stageAnswered || dial.stage == stageCommitted) && isSilent[dial.target]:
 		case !yield(dial):
 			return

@@ -146,8 +146,10 @@ func (m *model) waitForHost(s *modelStream) {
 				m.streams[probe.Number-1].ignoredCount++
 			}
 		}
-	case s.hasAnswer:
-		m.removeDial(s)
+	case s.hasAnswer: // The commit of the acceptance can outlast MaxMissCount probes.
+		if m.queue.RecordAcceptance(s.dial); m.drawBool(0.05) {
+			m.removeDial(s)
+		}
 	case !m.now.Before(s.retryAt):
 		m.sendSegment(s)
 	}
