@@ -65,13 +65,22 @@ func (r *runner) mayAwaitRollbackReset(now float64) bool {
 	})
 }
 
-// runDrainRounds adds rounds of contacts until no row is pending, or until
+// runDrainRounds adds rounds of contacts until no row is pending and no datagram is queued, or until
 // drainStallTimeout and a contact for each waiting spacecraft have brought no progress.
 func (r *runner) runDrainRounds(ctx context.Context) error {
 	planner := newDrainPlanner(r.Workload, r.rows.byStart, runtime.GOMAXPROCS(0))
 	lastCount, lastProgressAt, roundEnd, lateRoundCount := r.observationCount.Load(), r.readClock(), 0.0, 0
 	for isRunning := true; isRunning; isRunning = sleep.For(ctx, drainPollInterval) == nil {
 		now, waiting := r.readClock(), planner.listWaitingSpacecraft()
+		if len(waiting) == 0 { // A datagram's client cannot tell whether it is lost or still queued.
+			list, err := r.cluster.GetOperatorClient().ListQueues(ctx)
+			if err != nil && now-lastProgressAt <= drainStallTimeout.Seconds() {
+				continue
+			} else if err != nil {
+				return fmt.Errorf("list the queues: %w", err)
+			}
+			waiting = planner.listDatagramBacklogs(list.Queues)
+		}
 		if count := r.observationCount.Load(); count != lastCount {
 			lastCount, lastProgressAt = count, now
 		}
@@ -141,7 +150,7 @@ func newDrainPlanner(source *workload.Workload, rows []*row, coreCount int) *dra
 }
 
 // listWaitingSpacecraft returns the spacecraft that need a contact, the one served longest ago first.
-// A datagram may be lost, so it needs only one.
+// A datagram may be lost, so it counts only until the first.
 func (p *drainPlanner) listWaitingSpacecraft() []spacecraftBacklog {
 	backlogs := map[string]spacecraftBacklog{}
 	for _, row := range p.rows {
@@ -152,6 +161,21 @@ func (p *drainPlanner) listWaitingSpacecraft() []spacecraftBacklog {
 			backlogs[row.Spacecraft] = backlog
 		}
 	}
+	return p.sortBacklogs(backlogs)
+}
+
+// listDatagramBacklogs returns the spacecraft of this runner that have had a contact, but whose queue still has datagrams.
+func (p *drainPlanner) listDatagramBacklogs(queues []api.Queue) []spacecraftBacklog {
+	backlogs := map[string]spacecraftBacklog{}
+	for _, queue := range queues {
+		if p.servedAt[queue.Spacecraft] != 0 && slices.ContainsFunc(queue.Customers, func(usage api.QueueUsage) bool { return usage.DatagramCount > 0 }) {
+			backlogs[queue.Spacecraft] = spacecraftBacklog{name: queue.Spacecraft, uplinkBytes: int64(queue.UplinkBytes)}
+		}
+	}
+	return p.sortBacklogs(backlogs)
+}
+
+func (p *drainPlanner) sortBacklogs(backlogs map[string]spacecraftBacklog) []spacecraftBacklog {
 	return slices.SortedFunc(maps.Values(backlogs), func(a, b spacecraftBacklog) int {
 		return cmp.Or(cmp.Compare(p.servedAt[a.name], p.servedAt[b.name]), cmp.Compare(a.name, b.name))
 	})

@@ -17,6 +17,7 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
+	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/bench/history"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
@@ -193,6 +194,23 @@ func TestDrainRoundsServeEverySpacecraftInTurn(t *testing.T) {
 	}
 	if len(planner.servedAt) != len(rows) {
 		t.Errorf("%d spacecraft had a contact, expected %d", len(planner.servedAt), len(rows))
+	}
+}
+
+func TestDrainServesASpacecraftAgainWhileItsDatagramsAreQueued(t *testing.T) {
+	var rows []*row
+	for _, name := range []string{"sat-001", "sat-002"} {
+		rows = append(rows, &row{Traffic: workload.Traffic{Spacecraft: name, Kind: workload.KindDatagram}})
+	}
+	planner := newDrainPlanner(&workload.Workload{}, rows, 2)
+	planner.planRound(planner.listWaitingSpacecraft(), 10)
+	waiting := planner.listDatagramBacklogs([]api.Queue{
+		{Spacecraft: "sat-001", Customers: []api.QueueUsage{{StreamCount: 1}}},
+		{Spacecraft: "sat-002", UplinkBytes: 100, Customers: []api.QueueUsage{{}, {DatagramCount: 1}}},
+		{Spacecraft: "of-another-slice", Customers: []api.QueueUsage{{DatagramCount: 1}}},
+	})
+	if expected := []spacecraftBacklog{{name: "sat-002", uplinkBytes: 100}}; !slices.Equal(waiting, expected) {
+		t.Errorf("the waiting spacecraft are %+v, expected %+v", waiting, expected)
 	}
 }
 
