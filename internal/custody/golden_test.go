@@ -9,7 +9,7 @@ import (
 
 func TestGoldenEncodings(t *testing.T) {
 	wiretest.RequireGoldenEncoding(t, "command", &Command{})
-	wiretest.RequireGoldenEncoding(t, "snapshot", &snapshot{})
+	wiretest.RequireGoldenEncoding(t, "snapshot", &Snapshot{})
 	wiretest.RequireGoldenEncoding(t, "stream", &Stream{})
 	wiretest.RequireGoldenEncoding(t, "constants", &map[string]any{
 		"EndFIN": EndFIN, "EndReset": EndReset,

@@ -1,7 +1,7 @@
 package custody
 
 import (
-	"cmp"
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,15 +13,14 @@ import (
 const (
 	// typicalStreamBytes sizes a snapshot's buffer.
 	typicalStreamBytes = 640
-	snapshotVersion    = 6
+	// snapshotVersion is the first byte of a snapshot. Package migrate reads the earlier versions.
+	snapshotVersion = 7
 )
 
-// snapshot is followed by the unfinished streams of each queue and then all finished streams, as separate values. The encoder
+// Snapshot is the stored form of a Machine. Its encoding is followed by the unfinished streams of each queue and then all finished streams, as separate values. The encoder
 // copies a value once for each level of nesting, which made ten times a snapshot's size in garbage.
-type snapshot struct {
-	// PackedVersion is the version of the whole snapshot.
-	PackedVersion    int
-	Queues           []queueSnapshot
+type Snapshot struct {
+	Queues           []QueueSnapshot
 	Devices          map[fleet.DeviceID]DeviceOwner
 	History          history
 	FinishedCount    int
@@ -29,17 +28,15 @@ type snapshot struct {
 	Outbox           eventOutbox  `cbor:",omitzero"`
 	DatagramLockBoot uint64       `cbor:",omitempty"`
 	DatagramSeal     DatagramSeal `cbor:",omitzero"`
-	// Events is set in version 5 only.
-	Events *packedEventLog `cbor:",omitempty"`
+	Finished         []*Stream    `cbor:"-"`
 }
 
-type queueSnapshot struct {
-	Spacecraft   fleet.SpacecraftID
-	LastSequence uint64
-	StreamCount  int
-	streams      []*Stream
-	// FinishedCount is set in version 5 only, where each queue's finished streams follow its unfinished ones.
-	FinishedCount   int `cbor:",omitempty"`
+// QueueSnapshot is the stored form of a Queue.
+type QueueSnapshot struct {
+	Spacecraft      fleet.SpacecraftID
+	LastSequence    uint64
+	StreamCount     int
+	Streams         []*Stream `cbor:"-"`
 	Datagrams       map[Class][]Datagram
 	DatagramMarks   []datagramMark `cbor:",omitempty"`
 	PassLog         passLog
@@ -53,14 +50,14 @@ type queueSnapshot struct {
 // Snapshot captures the state. The returned function encodes it. It must be called exactly once, on any goroutine.
 func (m *Machine) Snapshot() (encode func() []byte) {
 	finished, records := m.finished.Clone(), m.records.byKey.Clone()
-	state := snapshot{PackedVersion: snapshotVersion, Devices: maps.Clone(m.devices), History: m.history.clone(), FinishedCount: finished.Len()}
+	state := Snapshot{Devices: maps.Clone(m.devices), History: m.history.clone(), FinishedCount: finished.Len()}
 	state.Outbox, state.DatagramLockBoot, state.DatagramSeal = m.outbox.clone(), m.datagramLockBoot, m.datagramSeal
 	sizeBytes, capture := finished.Len()*typicalStreamBytes, m.startCapture()
 	for _, spacecraft := range m.ListSpacecraft() {
 		queue := m.queues[spacecraft]
 		streams := slices.AppendSeq(make([]*Stream, 0, len(queue.streams)), maps.Values(queue.streams))
-		state.Queues = append(state.Queues, queueSnapshot{
-			spacecraft, queue.lastSequence, len(streams), streams, 0,
+		state.Queues = append(state.Queues, QueueSnapshot{
+			spacecraft, queue.lastSequence, len(streams), streams,
 			maps.Clone(queue.datagrams), slices.Clone(queue.datagramMarks), queue.passLog.clone(), queue.lastBoot, queue.savedUptime, queue.stoppedBoot, slices.Clone(queue.pendingOutcomes),
 			queue.oneWayProgress,
 		})
@@ -68,13 +65,13 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 	return func() []byte {
 		defer capture.finishCapture()
 		for _, queue := range state.Queues {
-			sizeBytes += len(queue.streams) * typicalStreamBytes
+			sizeBytes += len(queue.Streams) * typicalStreamBytes
 		}
 		state.Records = collectRecords(records)
-		encoded := slices.Grow(wire.Encode(&state), sizeBytes)
+		encoded := slices.Grow(wire.AppendEncoded([]byte{snapshotVersion}, &state), sizeBytes)
 		for _, queue := range state.Queues {
-			slices.SortFunc(queue.streams, compareStreams)
-			for _, stream := range queue.streams {
+			slices.SortFunc(queue.Streams, compareStreams)
+			for _, stream := range queue.Streams {
 				encoded = capture.appendStream(encoded, stream)
 			}
 		}
@@ -87,12 +84,30 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 
 // RestoreMachine returns the state that an encoded snapshot holds.
 func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machine, error) {
-	machine := NewMachine(shard, isOnBoard)
-	var state snapshot
-	rest, err := wire.DecodeStored(encoded, &state)
-	if err = cmp.Or(err, state.migrateVersion()); err != nil {
+	if !bytes.HasPrefix(encoded, []byte{snapshotVersion}) {
+		return nil, fmt.Errorf("%w: the snapshot of shard %d does not have version %d", wire.ErrUnknownFormat, shard, snapshotVersion)
+	}
+	var state Snapshot
+	rest, err := wire.DecodeStored(encoded[1:], &state)
+	decodeStreams := func(count int) (streams []*Stream) {
+		for len(streams) < count && err == nil {
+			streams = append(streams, &Stream{})
+			rest, err = wire.DecodeStored(rest, streams[len(streams)-1])
+		}
+		return streams
+	}
+	for index := range state.Queues {
+		state.Queues[index].Streams = decodeStreams(state.Queues[index].StreamCount)
+	}
+	if state.Finished = decodeStreams(state.FinishedCount); err != nil {
 		return nil, fmt.Errorf("decode the snapshot of shard %d: %w", shard, err)
 	}
+	return state.BuildMachine(shard, isOnBoard), nil
+}
+
+// BuildMachine takes ownership of the snapshot's content. It ignores FinishedCount and each StreamCount.
+func (state *Snapshot) BuildMachine(shard fleet.GroupID, isOnBoard bool) *Machine {
+	machine := NewMachine(shard, isOnBoard)
 	maps.Copy(machine.devices, state.Devices)
 	machine.history, machine.outbox, machine.datagramLockBoot = state.History.clone(), state.Outbox, state.DatagramLockBoot
 	machine.datagramSeal = state.DatagramSeal
@@ -104,19 +119,8 @@ func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machi
 		queue.lastSequence, queue.datagramMarks, queue.passLog, queue.lastBoot = saved.LastSequence, saved.DatagramMarks, saved.PassLog, saved.LastBoot
 		queue.savedUptime, queue.oneWayProgress = saved.SavedUptime, saved.OneWayProgress
 		queue.pendingOutcomes, queue.stoppedBoot = saved.PendingOutcomes, saved.StoppedBoot
-		for index := range saved.StreamCount {
-			stream := &Stream{}
-			if rest, err = wire.DecodeStored(rest, stream); err != nil {
-				return nil, fmt.Errorf("decode stream %d of spacecraft %d in the snapshot of shard %d: %w", index, saved.Spacecraft, shard, err)
-			}
+		for _, stream := range saved.Streams {
 			machine.insertStream(stream)
-		}
-		for index := range saved.FinishedCount {
-			var stream Stream
-			if rest, err = decodePackedStream(rest, &stream); err != nil {
-				return nil, fmt.Errorf("decode finished stream %d of spacecraft %d in the snapshot of shard %d: %w", index, saved.Spacecraft, shard, err)
-			}
-			machine.insertFinished(stream, stream.FinishedAt)
 		}
 		for class, datagrams := range saved.Datagrams {
 			queue.setDatagrams(class, datagrams)
@@ -126,22 +130,8 @@ func RestoreMachine(shard fleet.GroupID, isOnBoard bool, encoded []byte) (*Machi
 			}
 		}
 	}
-	for index := range state.FinishedCount {
-		var stream Stream
-		if rest, err = wire.DecodeStored(rest, &stream); err != nil {
-			return nil, fmt.Errorf("decode finished stream %d in the snapshot of shard %d: %w", index, shard, err)
-		}
-		machine.insertFinished(stream, stream.FinishedAt)
+	for _, stream := range state.Finished {
+		machine.insertFinished(*stream, stream.FinishedAt)
 	}
-	return machine, nil
-}
-
-func (s *snapshot) migrateVersion() (err error) {
-	switch {
-	case s.PackedVersion == packedSnapshotVersion && s.Events != nil:
-		s.History, err = s.Events.migrateEvents()
-	case s.PackedVersion != snapshotVersion:
-		err = fmt.Errorf("%w: snapshot version %d, expected %d or %d", wire.ErrUnknownFormat, s.PackedVersion, packedSnapshotVersion, snapshotVersion)
-	}
-	return err
+	return machine
 }

@@ -32,9 +32,7 @@ func (groundNode) offerConnection(host *Host, info *custody.StreamInfo) {
 	host.notices.sendToOwner(Notice{Kind: NoticeStream, Stream: info.ID, Device: info.Device})
 }
 
-func (groundNode) restoreMachine(id fleet.GroupID, snapshot []byte) (*custody.Machine, error) {
-	return restoreMachine(id, false, snapshot)
-}
+func (groundNode) isOnBoard() bool { return false }
 
 func (groundNode) hasHistory() bool { return true }
 

@@ -49,6 +49,9 @@ func (x *indexer) scheduleUpdate() {
 }
 
 func (x *indexer) updateIndex() {
+	if x.shard.oldMachine != nil { // The migration barrier schedules an update.
+		return
+	}
 	if x.isStale = x.isRunning; x.isRunning {
 		return
 	}

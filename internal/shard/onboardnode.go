@@ -37,9 +37,7 @@ func (*onboardNode) sendNotice(host *Host, notice Notice) {
 
 func (*onboardNode) offerConnection(*Host, *custody.StreamInfo) {}
 
-func (*onboardNode) restoreMachine(id fleet.GroupID, snapshot []byte) (*custody.Machine, error) {
-	return restoreMachine(id, true, snapshot)
-}
+func (*onboardNode) isOnBoard() bool { return true }
 
 func (*onboardNode) hasHistory() bool { return false }
 

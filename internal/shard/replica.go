@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/credit"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
@@ -22,6 +24,7 @@ type replica struct {
 	group   replication.Group
 	log     *commandlog.Log
 	machine *custody.Machine
+	migration
 	// proposal saves submitProposal an allocation.
 	proposal custody.Command
 	// result is that of the latest command. A callback that needs it later must copy it.
@@ -59,7 +62,7 @@ func (h *Host) NewStateMachine(id fleet.GroupID, group replication.Group) replic
 	}
 	shard.writeWindow = credit.NewWindow(h.config.Loop, h.budgets.writeReplication)
 	shard.receiveWindow = credit.NewWindow(h.config.Loop, h.budgets.receiveReplication)
-	shard.machine, _ = h.restoreMachine(id, nil) // Only a snapshot can be invalid.
+	shard.machine, shard.isInitial = custody.NewMachine(id, h.isOnBoard()), true
 	shard.log = h.flusher.NewLog(group, shard.applyCommand)
 	shard.startTimer = h.config.Loop.NewTimer(shard.startServing)
 	shard.repeatTimer = h.config.Loop.NewTimer(shard.publishRepeats)
@@ -69,7 +72,11 @@ func (h *Host) NewStateMachine(id fleet.GroupID, group replication.Group) replic
 }
 
 func (r *replica) Apply(entry replication.Entry) any {
-	r.log.Apply(entry)
+	if err := r.migrateEntry(entry); err != nil {
+		r.group.Halt(fmt.Errorf("entry %d: %w", entry.Index, err))
+	} else if r.oldMachine == nil {
+		r.log.Apply(entry)
+	}
 	return nil
 }
 
@@ -97,9 +104,23 @@ func (r *replica) applyCommand(reference uint64, command *custody.Command, paylo
 	}
 }
 
-func (r *replica) CheckCommand(command []byte) error { return r.log.CheckEntry(command) }
+func (r *replica) CheckCommand(command []byte) error {
+	if migrate.IsOldFormat(command) {
+		return migrate.CheckEntry(command)
+	}
+	return r.log.CheckEntry(command)
+}
 
-func (r *replica) Snapshot() func() []byte { return r.machine.Snapshot() }
+func (r *replica) Snapshot() func() []byte {
+	switch {
+	case r.isInitial:
+		return func() []byte { return nil }
+	case r.oldMachine != nil:
+		return r.oldMachine.Snapshot()
+	default:
+		return r.machine.Snapshot()
+	}
+}
 
 func (r *replica) Restore(snapshot []byte) error {
 	install, err := r.DecodeSnapshot(snapshot)
@@ -110,17 +131,30 @@ func (r *replica) Restore(snapshot []byte) error {
 }
 
 func (r *replica) DecodeSnapshot(snapshot []byte) (install func(), err error) {
-	machine, err := r.host.restoreMachine(r.id, snapshot)
+	machine, state := custody.NewMachine(r.id, r.host.isOnBoard()), migration{isInitial: len(snapshot) == 0}
+	if migrate.IsOldFormat(snapshot) {
+		state.oldMachine, err = migrate.RestoreMachine(r.id, r.host.isOnBoard(), snapshot)
+	} else if !state.isInitial {
+		machine, err = custody.RestoreMachine(r.id, r.host.isOnBoard(), snapshot)
+	}
 	if err != nil {
 		return nil, err
 	}
-	references := commandlog.CountReferences(machine.IteratePayloads)
+	payloads := machine.IteratePayloads
+	if state.oldMachine != nil {
+		payloads = state.oldMachine.IteratePayloads
+	}
+	references := commandlog.CountReferences(payloads)
 	return func() {
-		r.indexer.scheduleUpdate()
-		r.host.usage.scheduleUpdate()
-		r.machine = machine
+		r.installMachine(machine, state)
 		r.log.RestoreReferences(references)
 	}, nil
+}
+
+func (r *replica) installMachine(machine *custody.Machine, state migration) {
+	r.machine, r.migration = machine, state
+	r.indexer.scheduleUpdate()
+	r.host.usage.scheduleUpdate()
 }
 
 func (r *replica) StartLeading(fence fleet.Fence) {
@@ -130,6 +164,9 @@ func (r *replica) StartLeading(fence fleet.Fence) {
 }
 
 func (r *replica) startServing() {
+	if !r.finishMigration() {
+		return
+	}
 	if !r.host.mayServe(r) {
 		r.startTimer.Reset(clockPollInterval)
 		return

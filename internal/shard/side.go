@@ -21,8 +21,7 @@ type nodeSide interface {
 	// offerConnection follows an edge's abandonment of an established connection.
 	offerConnection(host *Host, info *custody.StreamInfo)
 
-	// restoreMachine returns the initial state if snapshot is empty.
-	restoreMachine(id fleet.GroupID, snapshot []byte) (*custody.Machine, error)
+	isOnBoard() bool
 	// hasHistory reports whether finished streams and events are archived.
 	hasHistory() bool
 	mayServe(shard *replica) bool
@@ -104,11 +103,4 @@ func newNodeSide(config *Config) nodeSide {
 		return groundNode{}
 	}
 	return &onboardNode{config: config, startedAt: config.Loop.Now()}
-}
-
-func restoreMachine(id fleet.GroupID, isOnBoard bool, snapshot []byte) (*custody.Machine, error) {
-	if len(snapshot) == 0 {
-		return custody.NewMachine(id, isOnBoard), nil
-	}
-	return custody.RestoreMachine(id, isOnBoard, snapshot)
 }

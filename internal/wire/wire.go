@@ -6,8 +6,8 @@
 // it, so a stored type must keep every field that a release wrote. Bulk bytes follow the value, outside the CBOR, so that
 // they are never copied by the encoder.
 //
-// The most frequent messages are varints in a fixed order (varint.go), as are Packed
-// records, so adding a field changes their format. Only a Reader is not safe for concurrent use.
+// The most frequent messages are varints in a fixed order (varint.go), so
+// adding a field changes their format. Only a Reader is not safe for concurrent use.
 package wire
 
 import (

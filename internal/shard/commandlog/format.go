@@ -1,6 +1,7 @@
 package commandlog
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 
@@ -9,14 +10,15 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// An entry is one command as a wire value, or batchVersion followed by commands. Each of those
-// is its kind and its payload's length as varints, and then a wire value or varints (compact.go).
-const batchVersion = 2
+// An entry is batchVersion followed by commands. Each of those is its kind and its payload's length as
+// varints, and then a wire value or varints (compact.go). Package migrate reads the earlier versions.
+const batchVersion = 3
+
+// EncodeEmptyEntry returns an entry without commands.
+func EncodeEmptyEntry() []byte { return []byte{batchVersion} }
 
 // needsOwnEntry reports whether the command's reference must be an entry index, which history batches are read by.
 func needsOwnEntry(command *custody.Command) bool { return command.Archive != nil }
-
-func encodeSingle(command *custody.Command) []byte { return wire.Encode(new(*command)) }
 
 // encoder has the storage that a command needs while it is encoded.
 type encoder struct{ scratch decodedCommand }
@@ -37,17 +39,12 @@ func (d *decoder) addCommand(reference uint64, payloadBytes int) *decodedCommand
 	return &d.commands[len(d.commands)-1]
 }
 
-func (d *decoder) decodeEntry(entry replication.Entry) (_ []decodedCommand, err error) {
-	if d.commands = d.commands[:0]; len(entry.Command) > 0 && entry.Command[0] == batchVersion {
-		err = d.decodeBatch(entry.Index, entry.Command[1:])
-	} else {
-		_, err = wire.DecodeStored(entry.Command, &d.addCommand(entry.Index, entry.PayloadBytes).command)
+func (d *decoder) decodeEntry(entry replication.Entry) ([]decodedCommand, error) {
+	if !bytes.HasPrefix(entry.Command, []byte{batchVersion}) {
+		return nil, fmt.Errorf("%w: the entry does not have version %d", wire.ErrUnknownFormat, batchVersion)
 	}
-	for index := range d.commands {
-		if revision := d.commands[index].command.Revision; revision > custody.CommandRevision {
-			return nil, fmt.Errorf("%w: command revision %d, expected at most %d", wire.ErrUnknownFormat, revision, custody.CommandRevision)
-		}
-	}
+	d.commands = d.commands[:0]
+	err := d.decodeBatch(entry.Index, entry.Command[1:])
 	return d.commands, err
 }
 
@@ -64,6 +61,9 @@ func (d *decoder) decodeBatch(index uint64, rest []byte) (err error) {
 		}
 		if rest, err = reader.GetRemainder(); err == nil && kind == kindValue {
 			rest, err = wire.DecodeStored(rest, &next.command)
+		}
+		if needsOwnEntry(&next.command) {
+			next.reference = index
 		}
 		offset += next.payloadBytes
 	}

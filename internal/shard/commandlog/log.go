@@ -41,7 +41,9 @@ type batch struct {
 	encoded, payload []byte
 	callbacks        []func(*custody.Result)
 	isCounted        bool
-	proposedAt       time.Duration
+	// isExclusive says that no further command may join.
+	isExclusive bool
+	proposedAt  time.Duration
 }
 
 // Options are the optional parts of a proposal.
@@ -80,13 +82,9 @@ func (l *Log) addCommand(command *custody.Command, payloadBytes int) *batch {
 	if len(l.unsent) == 0 {
 		l.flusher.logs = append(l.flusher.logs, l)
 	}
-	if needsOwnEntry(command) {
-		l.unsent = append(l.unsent, &batch{encoded: encodeSingle(command)})
-		return l.unsent[len(l.unsent)-1]
-	}
 	l.flusher.scratch = l.flusher.encoder.appendCommand(l.flusher.scratch[:0], command, payloadBytes)
-	if count := len(l.unsent); count == 0 || !l.unsent[count-1].hasSpace(len(l.flusher.scratch)+payloadBytes) {
-		l.unsent = append(l.unsent, &batch{encoded: append(make([]byte, 0, l.lastEncodedBytes), batchVersion)})
+	if count := len(l.unsent); count == 0 || needsOwnEntry(command) || !l.unsent[count-1].hasSpace(len(l.flusher.scratch)+payloadBytes) {
+		l.unsent = append(l.unsent, &batch{encoded: append(make([]byte, 0, l.lastEncodedBytes), batchVersion), isExclusive: needsOwnEntry(command)})
 	}
 	last := l.unsent[len(l.unsent)-1]
 	last.encoded = append(last.encoded, l.flusher.scratch...)
@@ -94,7 +92,7 @@ func (l *Log) addCommand(command *custody.Command, payloadBytes int) *batch {
 }
 
 func (b *batch) hasSpace(byteCount int) bool {
-	return b.encoded[0] == batchVersion && len(b.encoded)+len(b.payload)+byteCount <= maxBatchBytes
+	return !b.isExclusive && len(b.encoded)+len(b.payload)+byteCount <= maxBatchBytes
 }
 
 func (b *batch) failCommands() {
@@ -143,7 +141,11 @@ func (l *Log) Apply(entry replication.Entry) {
 		l.group.Halt(fmt.Errorf("entry %d: %w", entry.Index, err))
 		return
 	}
-	l.countReferences(entry.Index, commands)
+	payloadCount := 0
+	for index := range commands {
+		payloadCount += min(commands[index].payloadBytes, 1)
+	}
+	l.RetainPayloads(entry.Index, payloadCount)
 	callbacks := l.takeCallbacks()
 	for index := range commands {
 		next, done := &commands[index], func(*custody.Result) {}

@@ -65,11 +65,8 @@ func (l *Log) FreePayload(reference uint64) {
 	}
 }
 
-func (l *Log) countReferences(index uint64, commands []decodedCommand) {
-	count := 0
-	for position := range commands {
-		count += min(commands[position].payloadBytes, 1)
-	}
+// RetainPayloads records that count commands of an applied entry have a payload.
+func (l *Log) RetainPayloads(index uint64, count int) {
 	if count > 1 {
 		l.extraReferences[index] = count - 1
 	}

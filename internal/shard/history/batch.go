@@ -7,6 +7,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -15,6 +16,8 @@ const (
 	// MaxBatchLength limits the events of a batch, and likewise its streams.
 	MaxBatchLength = 1024
 	maxBatchBytes  = 16 << 20
+	// recordVersion is the first byte of a record. Package migrate reads the earlier version.
+	recordVersion = 3
 )
 
 // record is an event, a stream, or the only record of a lost batch. A batch's payload is a sequence of encoded records, compressed as one S2 block.
@@ -23,6 +26,21 @@ type record struct {
 	Stream *custody.Stream `cbor:",omitempty"`
 	// LostUntil is the lost batch's ArchivedAt.
 	LostUntil fleet.Time `cbor:",omitempty"`
+}
+
+func appendRecord(encoded []byte, value record) []byte {
+	return wire.AppendEncoded(append(encoded, recordVersion), value)
+}
+
+// decode reads the first record of encoded.
+func (r *record) decode(encoded []byte) (rest []byte, err error) {
+	if migrate.IsOldFormat(encoded) {
+		return (*migrate.HistoryRecord)(r).Decode(encoded)
+	}
+	if !bytes.HasPrefix(encoded, []byte{recordVersion}) {
+		return nil, fmt.Errorf("%w: a history record does not have version %d", wire.ErrUnknownFormat, recordVersion)
+	}
+	return wire.DecodeStored(encoded[1:], r)
 }
 
 // Batch is a proposal that archives RecordCount records.
@@ -38,7 +56,7 @@ func BuildBatch(recent custody.RecentHistory, lastSequence uint64, lastFinishedA
 	batch := Batch{Command: custody.Archive{LastFinishedAt: lastFinishedAt}}
 	for _, event := range recent.Events[:min(len(recent.Events), MaxBatchLength)] {
 		if event.Sequence <= lastSequence {
-			encoded, batch.Command.LastSequence = wire.AppendEncoded(encoded, record{Event: &event}), event.Sequence
+			encoded, batch.Command.LastSequence = appendRecord(encoded, record{Event: &event}), event.Sequence
 			batch.RecordCount++
 		}
 	}
@@ -46,7 +64,7 @@ func BuildBatch(recent custody.RecentHistory, lastSequence uint64, lastFinishedA
 		if stream.FinishedAt > lastFinishedAt || len(batch.Command.Streams) == MaxBatchLength {
 			break
 		}
-		encoded, batch.Command.Streams = wire.AppendEncoded(encoded, record{Stream: stream}), append(batch.Command.Streams, stream.ID)
+		encoded, batch.Command.Streams = appendRecord(encoded, record{Stream: stream}), append(batch.Command.Streams, stream.ID)
 		batch.RecordCount++
 	}
 	if batch.RecordCount > 0 {
@@ -58,7 +76,7 @@ func BuildBatch(recent custody.RecentHistory, lastSequence uint64, lastFinishedA
 
 // EncodeLostBatch returns the payload that is indexed instead of one that no replica can read.
 func EncodeLostBatch(batch custody.HistoryBatch) []byte {
-	return s2.Encode(nil, wire.Encode(record{LostUntil: batch.ArchivedAt}))
+	return s2.Encode(nil, appendRecord(nil, record{LostUntil: batch.ArchivedAt}))
 }
 
 // visitRecords passes visit each record of a batch's payload, with its encoding.
@@ -70,7 +88,7 @@ func visitRecords(payload []byte, visit func(decoded record, encoded []byte)) er
 	for err == nil && len(encoded) > 0 {
 		var decoded record
 		var rest []byte
-		if rest, err = wire.DecodeStored(encoded, &decoded); err == nil {
+		if rest, err = decoded.decode(encoded); err == nil {
 			visit(decoded, encoded[:len(encoded)-len(rest)])
 		}
 		encoded = rest

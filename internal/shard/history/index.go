@@ -8,7 +8,6 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // A key is one of these bytes, then ordered integers. The value of any row but the first three is the key of a record.
@@ -161,7 +160,7 @@ func listRemovals(rows Rows, batchKey string) ([]Row, error) {
 			break
 		}
 		var removed record
-		if _, err := wire.DecodeStored([]byte(row.Value), &removed); err != nil {
+		if _, err := removed.decode([]byte(row.Value)); err != nil {
 			return nil, err
 		}
 		removals = append(removals, Row{Key: row.Key})

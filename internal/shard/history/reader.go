@@ -10,7 +10,6 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 const (
@@ -50,7 +49,7 @@ func (r Reader) scanSelectedRecords(prefix, boundary string, isDescending bool, 
 				}
 				if isKeySelected(row.Key) {
 					var found record
-					if _, err := wire.DecodeStored([]byte(getValue(rows, row.Value)), &found); err != nil || !visit(row.Key, found) {
+					if _, err := found.decode([]byte(getValue(rows, row.Value))); err != nil || !visit(row.Key, found) {
 						return err
 					}
 					rowCount += skippedRowsPerRecord - 1

@@ -1,4 +1,4 @@
-package custody
+package frozen
 
 import (
 	"cmp"
@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -16,11 +16,11 @@ import (
 const packedSnapshotVersion = 5
 
 type packedEventLog struct {
-	ByCustomer   map[fleet.CustomerID][]wire.Packed
+	ByCustomer   map[fleet.CustomerID][]Packed
 	Count        int
 	LastSequence uint64
 	// LastEvicted holds, by customer<<32|engineer, the latest event that a count limit removed.
-	LastEvicted map[uint64]wire.Packed
+	LastEvicted map[uint64]Packed
 }
 
 type packedEvent struct {
@@ -94,8 +94,8 @@ type packedStream struct {
 }
 
 // migratePacked copies the fields of a packed Old to the fields of target that have the same names.
-func migratePacked[Old any](packed wire.Packed, target any) error {
-	old, err := wire.Unpack[Old](packed)
+func migratePacked[Old any](packed Packed, target any) error {
+	old, err := Unpack[Old](packed)
 	if err == nil {
 		_, err = wire.DecodeStored(wire.Encode(old), target)
 	}
@@ -103,7 +103,7 @@ func migratePacked[Old any](packed wire.Packed, target any) error {
 }
 
 func decodePackedStream(encoded []byte, stream *Stream) (rest []byte, err error) {
-	var packed wire.Packed
+	var packed Packed
 	if rest, err = wire.DecodeStored(encoded, &packed); err == nil {
 		err = migratePacked[packedStream](packed, stream)
 	}

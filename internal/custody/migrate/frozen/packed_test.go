@@ -1,4 +1,4 @@
-package wire
+package frozen
 
 import (
 	"net/netip"

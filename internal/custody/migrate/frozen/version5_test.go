@@ -1,9 +1,9 @@
-package custody
+package frozen
 
 import (
 	"testing"
 
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
 )
 
 func TestOnlyRevision0EvictsTheOldestStreamOfTheLargestClass(t *testing.T) {

@@ -1,4 +1,4 @@
-package custody
+package frozen
 
 import (
 	"bytes"
@@ -7,7 +7,7 @@ import (
 	"io"
 	"testing"
 
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 

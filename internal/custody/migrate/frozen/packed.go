@@ -1,9 +1,11 @@
-package wire
+package frozen
 
 import (
 	"fmt"
 	"net/netip"
 	"reflect"
+
+	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // Packed is a struct's exported fields in order, without names: integers as varints, and strings and
@@ -14,15 +16,15 @@ var addrPortType = reflect.TypeFor[netip.AddrPort]()
 
 // Unpack decodes a T. Strings in the result alias packed, and empty slices are nil.
 func Unpack[T any](packed Packed) (*T, error) {
-	value, reader := new(T), packedReader{NewUnversionedReader([]byte(packed)), packed}
+	value, reader := new(T), packedReader{wire.NewUnversionedReader([]byte(packed)), packed}
 	if reader.readValue(reflect.ValueOf(value).Elem()); reader.HasFailed() || reader.CountUnreadBytes() > 0 {
-		return nil, fmt.Errorf("%w: %d bytes are not a packed %T", ErrMalformed, len(packed), *value)
+		return nil, fmt.Errorf("%w: %d bytes are not a packed %T", wire.ErrMalformed, len(packed), *value)
 	}
 	return value, nil
 }
 
 type packedReader struct {
-	Reader
+	wire.Reader
 	source Packed
 }
 
@@ -36,11 +38,11 @@ func (r *packedReader) readString() string {
 func (r *packedReader) readValue(value reflect.Value) {
 	switch kind := value.Kind(); {
 	case value.CanUint():
-		value.SetUint(ReadUnsigned[uint64](&r.Reader))
+		value.SetUint(wire.ReadUnsigned[uint64](&r.Reader))
 	case value.CanInt():
-		value.SetInt(int64(ReadUnsigned[uint64](&r.Reader)))
+		value.SetInt(int64(wire.ReadUnsigned[uint64](&r.Reader)))
 	case kind == reflect.Bool:
-		value.SetBool(ReadUnsigned[uint64](&r.Reader) != 0)
+		value.SetBool(wire.ReadUnsigned[uint64](&r.Reader) != 0)
 	case kind == reflect.String:
 		value.SetString(r.readString())
 	case kind == reflect.Slice && value.Type().Elem().Kind() == reflect.Uint8:

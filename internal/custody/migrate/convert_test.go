@@ -1,0 +1,82 @@
+package migrate
+
+import (
+	"maps"
+	"reflect"
+	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen"
+)
+
+// removedFields says why no information is lost with each field that release 0.3 stored and the current types lack.
+var removedFields = map[string]string{
+	"snapshot.Events":             "frozen.RestoreMachine has moved the events of version 5 to History",
+	"snapshot.PackedVersion":      "the version is the snapshot's first byte",
+	"queueSnapshot.FinishedCount": "0 in version 6",
+}
+
+// addedFields says where each field that release 0.3 lacks gets its value from, or why zero is right.
+var addedFields = map[string]string{}
+
+// listFields returns the encoded fields of a struct by name, each as "DeclaringType.Name" and its type.
+func listFields(parent reflect.Type) map[string]reflect.StructField {
+	fields := map[string]reflect.StructField{}
+	for field := range parent.Fields() {
+		if field.Anonymous && field.Type.Kind() == reflect.Struct {
+			maps.Copy(fields, listFields(field.Type))
+		} else if field.IsExported() && field.Tag.Get("cbor") != "-" {
+			fields[field.Name] = reflect.StructField{Name: parent.Name() + "." + field.Name, Type: field.Type}
+		}
+	}
+	return fields
+}
+
+func TestEveryChangedFieldIsAccountedFor(t *testing.T) {
+	removed, added := map[string]bool{}, map[string]bool{}
+	var compareTypes func(path string, old, current reflect.Type)
+	compareTypes = func(path string, old, current reflect.Type) {
+		switch kind := old.Kind(); {
+		case kind != current.Kind():
+			t.Errorf("%s has changed from %v to %v: give it another name, and convert it", path, old, current)
+		case kind == reflect.Map:
+			compareTypes(path, old.Key(), current.Key())
+			fallthrough
+		case kind == reflect.Pointer, kind == reflect.Slice, kind == reflect.Array:
+			compareTypes(path, old.Elem(), current.Elem())
+		case kind == reflect.Struct:
+			currentFields := listFields(current)
+			for name, field := range listFields(old) {
+				if counterpart, isKept := currentFields[name]; isKept {
+					compareTypes(field.Name, field.Type, counterpart.Type)
+				} else {
+					removed[field.Name] = true
+				}
+				delete(currentFields, name)
+			}
+			for _, field := range currentFields {
+				added[field.Name] = true
+			}
+		}
+	}
+	compareTypes("snapshot", reflect.TypeFor[frozen.Snapshot](), reflect.TypeFor[custody.Snapshot]())
+	compareTypes("history", reflect.TypeFor[frozen.HistoryRecord](), reflect.TypeFor[HistoryRecord]())
+	// A backup is JSON, whose decoder also skips a field that has lost its name.
+	compareTypes("backup", reflect.TypeFor[frozen.KeyRecord](), reflect.TypeFor[custody.KeyRecord]())
+	requireExplanations(t, "removedFields", removed, removedFields)
+	requireExplanations(t, "addedFields", added, addedFields)
+}
+
+func requireExplanations(t *testing.T, tableName string, actual map[string]bool, explanations map[string]string) {
+	t.Helper()
+	for name := range actual {
+		if explanations[name] == "" {
+			t.Errorf("convert %q in convert.go if necessary, and add it to %s", name, tableName)
+		}
+	}
+	for name := range explanations {
+		if !actual[name] {
+			t.Errorf("%s has %q, expected only fields that differ", tableName, name)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package frozen
+
+import (
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/admission"
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+)
+
+// This file handles, on the ground, the streams whose client has gone.
+
+const (
+	// maxStoppedReplyBytes is how much of a reply is collected after the RST of a client that was reading it.
+	maxStoppedReplyBytes = 1 << 20
+	// maxUnreadReplyBytes applies instead if the client had gone before the first byte.
+	maxUnreadReplyBytes = 64 << 20
+
+	demotedSequenceOffset = 1 << 62
+
+	reasonSenderAborted = "sender_aborted"
+	reasonClientGone    = "client_disconnected"
+)
+
+// GetScheduleSequence orders a customer's streams of one priority for the link: by age, with the demoted ones last.
+func (s *Stream) GetScheduleSequence() uint64 {
+	if s.DemotedFrom != nil {
+		return s.Sequence + demotedSequenceOffset
+	}
+	return s.Sequence
+}
+
+// abandonStream reports that saved bytes will be delivered although their sender has gone, and demotes them unless they are few.
+func (t *transaction) abandonStream(stream *Stream) {
+	out := &stream.Out
+	if t.isOnBoard || t.revision == 0 || stream.ID.IsFromSpace() || stream.IsAbandoned || !t.maySend(stream) || out.Delivered == out.Saved {
+		return
+	}
+	// A reply proves that the payload has the connection. It can precede the first receipt, which the spacecraft commits lazily.
+	isLive := out.Delivered > 0 || t.revision >= 5 && (stream.In.Saved > 0 || stream.In.End == EndFIN)
+	// The last few bytes of a live session, such as ssh's disconnect message, arrive before anyone could cancel them.
+	if t.isInContact && isLive && out.Saved-out.Delivered <= admission.SmallStreamBytes {
+		return
+	}
+	t.reportAbandonment(stream)
+	// The kernel sends a FIN for a killed process too, so only the FIN of an API upload proves that it is whole.
+	isWhole := out.End == EndFIN && stream.Spec.DeviceAddress.Port() == 0
+	if isWhole || out.Saved-out.Durable <= admission.SmallStreamBytes {
+		return
+	}
+	if stream.DemotedFrom = new(stream.Spec.Priority); out.End != EndFIN {
+		t.changePriority(stream, fleet.PriorityBulk)
+	}
+}
+
+// abandonUpload does nothing if another writer has continued beyond writerEnd, which may be nil, or has saved the FIN.
+func (t *transaction) abandonUpload(stream *Stream, writerEnd *uint64) {
+	if writerEnd == nil || stream.Out.Saved <= *writerEnd && stream.Out.End != EndFIN {
+		t.abandonStream(stream)
+	}
+}
+
+func (t *transaction) resumeIdleUpload(stream *Stream) {
+	if stream.Out.End == EndNone && t.maySend(stream) {
+		t.resumeUpload(stream)
+	}
+}
+
+// abandonDownlink reports that the connection to a device has ended before a payload's stream did. The rest can only be read by ID.
+func (t *transaction) abandonDownlink(stream *Stream) {
+	if in := &stream.In; t.revision > 0 && stream.IsEstablished && !stream.State.IsOutcome() && (in.End == EndNone || in.Delivered < in.Saved) {
+		t.reportAbandonment(stream)
+	}
+}
+
+func (t *transaction) reportAbandonment(stream *Stream) {
+	stream.IsAbandoned = true
+	event := stream.BuildEvent(EventAbandoned)
+	event.Reason = reasonClientGone
+	t.addEvent(event)
+}
+
+// resumeUpload undoes abandonStream.
+func (t *transaction) resumeUpload(stream *Stream) {
+	if stream.DemotedFrom != nil {
+		t.changePriority(stream, *stream.DemotedFrom)
+	}
+	stream.IsAbandoned, stream.DemotedFrom = false, nil
+}
+
+// limitAbandonedReply stops a download that is too long to collect for a client that has reset its connection.
+func (t *transaction) limitAbandonedReply(stream *Stream) {
+	in, limitBytes := &stream.In, uint64(maxStoppedReplyBytes)
+	if in.Delivered == 0 && t.revision > 0 {
+		limitBytes = maxUnreadReplyBytes
+	}
+	if !in.IsAbandoned || in.IsCut || in.Stop != StopNone || max(in.Saved, in.PeerSaved)-in.Delivered <= limitBytes {
+		return
+	}
+	if t.cutInbound(stream); t.revision > 0 {
+		event := stream.BuildEvent(EventReplyDiscarded)
+		event.Reason = reasonClientGone
+		t.addEvent(event)
+	}
+}

@@ -1,0 +1,129 @@
+package frozen
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+)
+
+// This file applies users' changes of a saved stream. Each may be repeated, or arrive after its client has had an answer.
+
+// maxPriorityRequestCount bounds Stream.PriorityRequests.
+const maxPriorityRequestCount = 16
+
+// CancelCondition is the state in which the sender of a Cancel selected the stream. A zero field matches everything.
+type CancelCondition struct {
+	State                  State `cbor:",omitempty"`
+	IsPending, IsAbandoned bool  `cbor:",omitempty"`
+}
+
+func (c *CancelCondition) holdsFor(stream *Stream, revision uint8) bool {
+	if revision >= 3 && stream.State.IsOutcome() && stream.belongsToJob() { // Its job may yet resume from its bytes.
+		return false
+	}
+	return (c.State == "" || c.State == stream.State) && (!c.IsPending || !stream.State.IsOutcome()) && (!c.IsAbandoned || stream.IsAbandoned)
+}
+
+// cancelStream lets the repeat of a cancellation succeed, although the first one has made its condition false.
+func (t *transaction) cancelStream(stream *Stream, command *Command) {
+	if command.CancelIf == nil || command.CancelIf.holdsFor(stream, t.revision) {
+		t.cutStream(stream, StateCancelled, command.CancelReason)
+	} else if stream.Out.Cut != StateCancelled {
+		t.result.Failure = FailureConflict
+	}
+}
+
+func (t *transaction) setPriority(stream *Stream, priority fleet.Priority, requestID uint64) {
+	if slices.Contains(stream.PriorityRequests, requestID) {
+		return
+	}
+	if stream.State.IsOutcome() {
+		t.result.Failure = FailureConflict
+		return
+	}
+	t.changePriority(stream, priority)
+	stream.DemotedFrom = nil
+	if earlier := stream.PriorityRequests; requestID != 0 {
+		stream.PriorityRequests = slices.Concat([]uint64{requestID}, earlier[:min(len(earlier), maxPriorityRequestCount-1)])
+	}
+}
+
+func (t *transaction) recordChangeRefusal(stream *Stream) {
+	t.updateStream(stream, func() { stream.ChangeRefusedAt = t.now })
+}
+
+// precedesRefusal reports whether a request may be the first attempt of one that was refused. The clock may have stepped back since.
+func (t *transaction) precedesRefusal(stream *Stream, requestedAt fleet.Time) bool {
+	return requestedAt != 0 && requestedAt < stream.ChangeRefusedAt && stream.ChangeRefusedAt <= t.now
+}
+
+func buildRetryKey(failed *Stream) string {
+	return "\x00retry-" + strconv.FormatUint(failed.ID.Number, 16)
+}
+
+// FindLastAttempt follows the retries of stream number. It returns the last one's number, and the stream if it is in memory.
+func (q *Queue) FindLastAttempt(number uint64) (uint64, *Stream) {
+	for {
+		stream := q.GetStream(number)
+		if stream == nil || q.FindRetry(stream) == 0 {
+			return number, stream
+		}
+		number = q.FindRetry(stream)
+	}
+}
+
+// FindRetry returns the number of the stream that has the bytes of failed, or 0.
+func (q *Queue) FindRetry(failed *Stream) uint64 {
+	if retry := q.GetStreamByKey(failed.Engineer, buildRetryKey(failed)); retry != nil { // Revision 1 did not set RetriedAs.
+		return retry.ID.Number
+	}
+	return failed.RetriedAs
+}
+
+// retryStream moves the bytes of a failed stream, with their deadlines and their dependency, to a new one.
+func (t *transaction) retryStream(failed *Stream, command *Command) {
+	if existing := t.queue.GetStream(t.queue.FindRetry(failed)); existing != nil {
+		t.result.Stream = existing
+		return
+	}
+	open := &Open{
+		Spec: failed.Spec, Engineer: failed.Engineer, Device: failed.Device, Label: failed.Label, RegistryVersion: failed.RegistryVersion,
+		Key: buildRetryKey(failed), IsUnattended: true,
+	}
+	if !failed.isWholeFailure() || t.revision >= 3 && failed.belongsToJob() || failed.RetriedAs != 0 {
+		t.result.Failure = FailureConflict
+		return
+	}
+	if t.revision >= 2 && failed.Dependency != 0 && !command.IgnoresDependency {
+		var dependency *Stream
+		if open.Dependency, dependency = t.queue.FindLastAttempt(failed.Dependency); dependency == nil || dependency.State.IsOutcome() && !dependency.satisfiesDependents() {
+			if t.result.Failure = FailureDependency; t.revision >= 3 {
+				t.recordChangeRefusal(failed)
+			}
+			return
+		}
+	}
+	buffer := failed.Out.Buffer
+	t.updateStream(failed, func() { failed.Out.Extents, failed.Out.Start = nil, buffer.Saved })
+	t.openStream(open, 0)
+	stream := t.result.Stream
+	t.updateStream(stream, func() {
+		// The retry keeps the client's port, but no TCP connection has it.
+		stream.IsDetached = t.revision >= 3 && failed.Spec.DeviceAddress.Port() != 0
+		if t.revision >= 3 {
+			stream.ExpectedBytes = failed.ExpectedBytes // The leader reserves contact volume only for a known length.
+		}
+		stream.recordDevices(append([]fleet.DeviceID{command.WriterDevice}, failed.OtherDevices...)...)
+		if stream.Out.Buffer = buffer; t.revision >= 2 && buffer.getDeadline() != 0 {
+			stream.Spec.ConnectDeadline = buffer.getDeadline()
+		}
+	})
+	if t.revision >= 3 {
+		t.updateStream(stream, func() { stream.FirstAttempt = cmp.Or(failed.FirstAttempt, failed.ID.Number) })
+	}
+	if t.revision >= 2 {
+		t.updateStream(failed, func() { failed.RetriedAs = stream.ID.Number })
+	}
+}

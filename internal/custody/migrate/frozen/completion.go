@@ -1,0 +1,113 @@
+package frozen
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/schedule"
+)
+
+// Nothing confirms an uplink-only pass, so its bytes stay pending. This file replays it with the link's scheduler.
+
+// replayedStream counts the pending bytes of one stream that the replay has yet to send.
+type replayedStream struct {
+	number uint64
+	rank   schedule.Rank
+	// Of unsentBytes, availableBytes have reached the link, and estimatedBytes complete the stream's estimate.
+	unsentBytes, availableBytes, estimatedBytes uint64
+}
+
+// linkInput says that byteCount bytes of item reached the link when it had a volume of startBytes behind it.
+type linkInput struct {
+	item                  *schedule.Item[replayedStream]
+	startBytes, byteCount uint64
+}
+
+// ListCompletions returns, by stream number, the volume up to limitBytes at which the link can have carried
+// the bytes of the stream's estimate. It omits a stream unless they are all released. countVolumeBytes returns the volume before a time.
+func (v *View) ListCompletions(now fleet.Time, limitBytes uint64, countVolumeBytes func(fleet.Time) uint64) map[uint64]uint64 {
+	completions, _ := v.replayLink(now, limitBytes, countVolumeBytes)
+	return completions
+}
+
+// ListRemainingPositions is ListPositions without the bytes that the volume before now has carried.
+func (v *View) ListRemainingPositions(now fleet.Time, countVolumeBytes func(fleet.Time) uint64) []Position {
+	_, carriedBytes := v.replayLink(now, countVolumeBytes(now), countVolumeBytes)
+	return listPositions(func(yield func(*Stream) bool) {
+		for copied := range v.iterateCopies(v.pending) {
+			if copied.Out.Durable += carriedBytes[copied.ID.Number]; copied.Out.CountPendingBytes() > 0 && !yield(copied) {
+				return
+			}
+		}
+	}, v.datagrams)
+}
+
+// replayLink returns the result of ListCompletions, and the bytes of each stream that were sent.
+func (v *View) replayLink(now fleet.Time, limitBytes uint64, countVolumeBytes func(fleet.Time) uint64) (completions, carriedBytes map[uint64]uint64) {
+	var inputs []linkInput
+	for stream := range v.iterateCopies(v.pending) {
+		inputs = stream.appendLinkInputs(inputs, now, countVolumeBytes)
+	}
+	slices.SortStableFunc(inputs, func(a, b linkInput) int { return cmp.Compare(a.startBytes, b.startBytes) })
+	var scheduler schedule.Scheduler[replayedStream]
+	updateItem := func(item *schedule.Item[replayedStream]) {
+		rank := item.Value.rank
+		rank.IsSmall, rank.IsShort = item.Value.unsentBytes <= OpeningBytes, item.Value.unsentBytes <= schedule.MaxShortBytes
+		scheduler.Update(item, rank, item.Value.availableBytes > 0)
+	}
+	completions, carriedBytes = map[uint64]uint64{}, map[uint64]uint64{}
+	for sentBytes := uint64(0); sentBytes < limitBytes; {
+		for ; len(inputs) > 0 && inputs[0].startBytes <= sentBytes; inputs = inputs[1:] {
+			inputs[0].item.Value.availableBytes += inputs[0].byteCount
+			updateItem(inputs[0].item)
+		}
+		stepBytes := limitBytes - sentBytes
+		if len(inputs) > 0 {
+			stepBytes = min(stepBytes, inputs[0].startBytes-sentBytes)
+		}
+		if item := scheduler.Peek(); item != nil {
+			stream := &item.Value
+			stepBytes = min(stepBytes, stream.availableBytes, max(minStepBytes, sentBytes/stepDivisor))
+			if stream.estimatedBytes > 0 && stream.estimatedBytes <= stepBytes {
+				completions[stream.number] = sentBytes + stream.estimatedBytes
+			}
+			carriedBytes[stream.number] += stepBytes
+			scheduler.Charge(item.GetRank(), int(stepBytes))
+			stream.unsentBytes, stream.availableBytes = stream.unsentBytes-stepBytes, stream.availableBytes-stepBytes
+			stream.estimatedBytes -= min(stepBytes, stream.estimatedBytes)
+			updateItem(item)
+		}
+		sentBytes += stepBytes
+	}
+	return completions, carriedBytes
+}
+
+// appendLinkInputs starts a released byte at the later of its save and the stream's first release, and any other at now.
+func (s *Stream) appendLinkInputs(inputs []linkInput, now fleet.Time, countVolumeBytes func(fleet.Time) uint64) []linkInput {
+	item := &schedule.Item[replayedStream]{Value: replayedStream{
+		number: s.ID.Number, unsentBytes: s.Out.CountPendingBytes(),
+		rank: schedule.Rank{Customer: s.Spec.Customer, Priority: s.Spec.Priority, Sequence: s.GetScheduleSequence()},
+	}}
+	offset, estimatedEnd, passEnd := s.Out.Durable, s.Out.Durable, s.GetBaselinePassEnd()
+	addInput := func(start fleet.Time, end uint64) {
+		if end <= offset {
+			return
+		}
+		if startBytes, last := countVolumeBytes(start), len(inputs)-1; last < 0 || inputs[last].item != item || inputs[last].startBytes != startBytes {
+			inputs = append(inputs, linkInput{item: item, startBytes: startBytes})
+		}
+		inputs[len(inputs)-1].byteCount += end - offset
+		offset = end
+	}
+	for _, extent := range s.Out.FindExtents(offset) {
+		savedAt := extent.Deadline.Add(-s.Spec.Lifetime)
+		if addInput(max(savedAt, s.ReleasedAt), min(extent.End, s.Out.SendLimit)); passEnd == 0 || savedAt < passEnd {
+			estimatedEnd = extent.End
+		}
+	}
+	if addInput(now, s.Out.Saved); estimatedEnd <= s.Out.SendLimit {
+		item.Value.estimatedBytes = estimatedEnd - s.Out.Durable
+	}
+	return inputs
+}

@@ -1,0 +1,46 @@
+package frozen
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+)
+
+func (t *transaction) claimDevice(claim *ClaimDevice) {
+	owner := t.devices[claim.Device]
+	t.result.PreviousOwner = owner
+	isRepeat := owner.Gateway == claim.Gateway && owner.Epoch == claim.ExpectedEpoch+1
+	// A partition can delay a claim until the device has moved on. An owner.HeardAt in the future proves nothing.
+	isStale := claim.HeardAt != 0 && claim.HeardAt < owner.HeardAt && owner.HeardAt <= t.now && owner.Gateway != claim.Gateway
+	if isStale || claim.ExpectedEpoch != 0 && claim.ExpectedEpoch != owner.Epoch && !isRepeat {
+		t.result.Failure, t.result.Owner = FailureFenced, owner
+		return
+	}
+	if owner.Gateway != claim.Gateway {
+		owner.Epoch++
+	}
+	owner.Device, owner.Gateway = claim.Device, claim.Gateway
+	if claim.HeardAt != 0 {
+		owner.HeardAt = claim.HeardAt
+	}
+	if claim.Endpoint.IsValid() {
+		owner.Endpoint, owner.IsFloating = claim.Endpoint, claim.IsFloating
+	}
+	t.devices[claim.Device], t.result.Owner = owner, owner
+}
+
+// GetDeviceOwner returns a device's owner, or the zero value.
+func (m *Machine) GetDeviceOwner(device fleet.DeviceID) DeviceOwner { return m.devices[device] }
+
+// ListDevices returns the devices that a gateway owns, in order.
+func (m *Machine) ListDevices(gateway string) []DeviceOwner {
+	var owners []DeviceOwner
+	for _, owner := range m.devices {
+		if owner.Gateway == gateway {
+			owners = append(owners, owner)
+		}
+	}
+	slices.SortFunc(owners, func(a, b DeviceOwner) int { return cmp.Compare(a.Device, b.Device) })
+	return owners
+}

@@ -1,0 +1,213 @@
+package frozen
+
+import (
+	"bytes"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+)
+
+// This file applies the commands of the local end: the edge and the API.
+
+func (t *transaction) openStream(open *Open, ownerEpoch uint64) {
+	if existing := t.queue.GetStreamByKey(open.Engineer, open.Key); existing != nil {
+		t.result.Stream = existing
+		if existing.Spec.PayloadAddress != open.Spec.PayloadAddress {
+			t.result.Failure = FailureConflict
+		} else if existing.AwaitsConfirmation() && existing.OpenCallID != open.CallID {
+			t.updateStream(existing, func() { existing.OpenCallID, existing.ActiveAt = 0, t.now })
+		}
+		return
+	}
+	dependency := t.loadStream(open.Dependency)
+	if open.Dependency != 0 && (dependency == nil || dependency.Spec.Customer != open.Spec.Customer) {
+		t.result.Failure = FailureNotFound
+		return
+	}
+	number := (t.queue.lastSequence + 1) << 1
+	if t.isOnBoard {
+		number = open.BootID<<bootNumberShift + number | 1
+	} else {
+		number += t.computeNumberOffset(open.RegistryVersion)
+	}
+	stream := t.createStream(number, open)
+	t.updateStream(stream, func() {
+		stream.OwnerEpoch, stream.ExpectedBytes, stream.Out.IsHashed = ownerEpoch, open.ExpectedBytes, IsDurableKey(open.Key) && t.revision > 0
+		stream.Spec.ConnectDeadline = t.latestNow.Add(open.Spec.Lifetime)
+		if dependency != nil {
+			dependency.HasDependents = true
+			if dependency.State.IsOutcome() {
+				t.resolveDependency(stream, dependency.satisfiesDependents())
+			}
+		}
+	})
+	t.result.Stream = stream
+}
+
+// bootNumberShift leaves 40 bits of the boot ID in the number of a stream opened on board.
+const bootNumberShift = 24
+
+func (t *transaction) createStream(number uint64, open *Open) *Stream {
+	t.queue.lastSequence++
+	stream := &Stream{
+		ID: fleet.StreamID{Spacecraft: t.queue.spacecraft, Number: number}, Sequence: t.queue.lastSequence,
+		Spec: open.Spec, Engineer: open.Engineer, Device: open.Device, Key: open.Key, Label: open.Label,
+		Dependency: open.Dependency, Connection: open.Connection, IsEstablished: open.Connection != nil,
+		State: StateQueued, OpenedAt: t.now, ActiveAt: t.now, RegistryVersion: open.RegistryVersion, IsRetained: open.IsRetained,
+		dialState: dialState{IsTentative: open.IsTentative, OpenCallID: open.CallID, IsUnattended: open.IsUnattended},
+	}
+	t.insertStream(stream)
+	return stream
+}
+
+// IsWriteCut reports whether the local sender's further bytes would be refused.
+// On board, a reply that has expired, or output that the ground has stopped, is discarded for as long as the
+// payload has input to read, since a payload that cannot write may stop reading.
+func (m *Machine) IsWriteCut(stream *Stream) bool {
+	if stream.Out.ExpiredEnd != 0 || m.isOnBoard && !stream.ID.IsFromSpace() && stream.In.Stop == StopNone {
+		return stream.Out.End == EndReset
+	}
+	if stream.Out.Cut != "" { // The deadline of a stream can pass between its delivery and the report of that.
+		return stream.Out.Cut != StateExpired || stream.State != StateDelivered || stream.Out.End != EndFIN || stream.ID.IsFromSpace()
+	}
+	isStopped := stream.Out.Stop != StopNone && stream.Out.Stop != StopComplete
+	return isStopped && (!m.isOnBoard || stream.In.Stop != StopNone) || stream.Out.End == EndReset
+}
+
+func (t *transaction) appendBytes(stream *Stream, command *Append) {
+	out := &stream.Out
+	if out.IsHashed && !out.matchesContent(command, t.payloadBytes) {
+		t.result.Failure = FailureMismatch
+		return
+	}
+	isUnverified := out.IsHashed && command.Offset != out.Saved && command.Offset+t.payloadBytes != out.Saved
+	if out.End != EndNone || t.IsWriteCut(stream) || isUnverified {
+		return
+	}
+	if command.IsRefused {
+		out.End, out.IsRefused = EndReset, t.revision >= 2
+		return
+	}
+	if out.DeferredStop != StopNone && command.Offset+t.payloadBytes > out.Saved {
+		out.Stop = out.DeferredStop
+		return
+	}
+	// A repeat with the idempotency key may have other input than the bytes that an override has lost, and Hash does not cover those.
+	// A job's stream is exempt, because the agent verifies its digest.
+	if t.revision >= 3 && stream.MayHaveSentMore && out.IsHashed && !stream.belongsToJob() && command.Offset+t.payloadBytes > out.Saved {
+		t.cutOutbound(stream, StateFailed, reasonOverridden)
+		return
+	}
+	stream.IsTentative = false
+	wasEmpty, wasDelivered := out.Saved == 0, out.Saved > 0 && out.Delivered == out.Saved
+	if t.savePayload(stream, &out.Buffer, command.Offset); wasEmpty {
+		t.raiseConnectDeadline(stream)
+	}
+	if t.revision >= 5 && wasDelivered && t.isPayloadKept {
+		stream.EstimatedPassEnd = 0 // The estimate was for the delivered bytes, and its pass may have ended early.
+	}
+	out.Hash = command.EndHash
+	t.resumeUpload(stream)
+	if command.IsFIN && command.Offset+t.payloadBytes == out.Saved {
+		out.End = EndFIN
+	}
+	t.result.HasAppended = t.isPayloadKept || out.End == EndFIN
+}
+
+func (t *transaction) savePayload(stream *Stream, buffer *Buffer, offset uint64) {
+	stream.ActiveAt = t.now
+	t.isPayloadKept = buffer.appendExtent(Extent{
+		Index: t.index, Offset: offset, End: offset + t.payloadBytes, Deadline: t.latestNow.Add(stream.Spec.Lifetime),
+	})
+}
+
+func (t *transaction) attachEdge(stream *Stream, command *Attach, ownerEpoch uint64) {
+	stream.OwnerEpoch, stream.WasAttached = max(stream.OwnerEpoch, ownerEpoch), true
+	// The expiry timer may lag, above all when the clock has just been set or a leader elected.
+	if t.revision > 0 && (command.IsEstablished || stream.IsEstablished) {
+		t.expireInbound(stream)
+	}
+	if t.isOnBoard && command.BootID != 0 && command.BootID != stream.ConnectBoot {
+		stream.AwaitsAcceptance = false // The disk may be a copy from before the acceptance.
+	}
+	wasRetractable := stream.IsRetractable || stream.AwaitsAcceptance
+	switch stream.IsRetractable = false; {
+	case command.IsRetracted:
+		if wasRetractable && bytes.Equal(stream.Connection, command.Connection) {
+			stream.retractConnection()
+		}
+	case command.IsPortClosed:
+		t.markPortClosed(stream)
+	case command.Connection == nil:
+	case stream.IsDetached || stream.In.IsCut || stream.replacesAcceptedConnection(command):
+		t.result.Failure = FailureCut
+	case command.IsEstablished && stream.IsConnectLocked():
+		t.result.Failure = FailureConnectLocked
+	case command.After != 0 && (t.queue.streams[command.After] == nil || !t.queue.streams[command.After].IsEstablished):
+		t.result.Failure = FailureConflict
+	case command.IsEstablished || !stream.IsEstablished:
+		stream.IsRetractable, stream.AwaitsAcceptance = t.revision > 0 && command.IsEstablished && !stream.IsEstablished, command.AwaitsAcceptance
+		stream.Connection, stream.IsEstablished, stream.IsTentative = command.Connection, command.IsEstablished, false
+	}
+}
+
+func (t *transaction) markDelivered(stream *Stream, command MarkDelivered) {
+	in := &stream.In
+	if in.Stop != StopNone {
+		return
+	}
+	if offset := min(command.Offset, in.GetReadLimit()); offset > in.Saved && in.IsReceiving() {
+		in.Saved, stream.ActiveAt = offset, t.now
+	}
+	in.HasMissedFIN = in.HasMissedFIN && min(command.Offset, in.Saved) <= in.Delivered
+	in.Delivered = max(in.Delivered, min(command.Offset, in.Saved))
+	if command.IsComplete && in.End == EndFIN && in.Delivered == in.Saved {
+		in.Stop = StopComplete
+	}
+}
+
+func (t *transaction) detachEdge(stream *Stream, command Detach) {
+	if command.IsRefusal && stream.WasAttached {
+		return
+	}
+	in := &stream.In
+	t.markDelivered(stream, MarkDelivered{Offset: command.Delivered, IsComplete: command.Stop == StopComplete})
+	if stream.IsDetached {
+		return
+	}
+	if command.IsRefusal && stream.hasConnection() && !t.isOnBoard {
+		stream.IsRefused = true
+	} else {
+		stream.IsDetached, stream.Connection = true, nil
+	}
+	if stream.Out.End == EndNone && (t.isOnBoard || t.maySend(stream)) {
+		stream.Out.End = EndReset
+	}
+	if command.Stop != StopComplete || stream.Out.End == EndReset {
+		t.abandonStream(stream)
+	}
+	switch {
+	case in.Stop != StopNone:
+	case t.isOnBoard:
+		in.Stop, in.StopDetail = command.Stop, command.StopDetail
+		if in.Stop == StopNone || in.Stop == StopComplete {
+			in.Stop = StopReset
+		} else if in.Stop == StopCut && !in.IsCut { // The edge could not read. The ground would report an expiry.
+			in.Stop = StopStateLost
+		}
+		in.InDoubtBytes = max(min(command.Sent, in.Saved), in.Delivered) - in.Delivered
+	case command.Stop == StopRefused && stream.ID.IsFromSpace() && t.revision > 0:
+		t.setState(stream, StateFailed, stopReasons[StopRefused])
+	case stream.ID.IsFromSpace():
+		in.HasMissedFIN = t.revision >= 2 && stream.Out.End != EndFIN || t.revision >= 5 && command.StopDetail.IsAborted && command.StopDetail.IsFINUnacked
+		t.abandonDownlink(stream)
+	default:
+		in.IsAbandoned = command.Stop == StopReset
+	}
+}
+
+// IsRetryable reports whether the stream has failed, all of its bytes are still in custody, and no job resumes it.
+func (s *Stream) IsRetryable() bool { return s.isWholeFailure() && !s.belongsToJob() }
+
+func (s *Stream) isWholeFailure() bool {
+	return s.State == StateFailed && !s.ID.IsFromSpace() && s.Out.Start == 0 && s.Out.Delivered == 0 && s.Out.End == EndFIN
+}

@@ -1,0 +1,185 @@
+package frozen
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/schedule"
+)
+
+const (
+	// minStepBytes is what the link releases at a time at 2 Mbit/s.
+	minStepBytes = 25_000
+	// A step grows to 1/stepDivisor of the bytes before it, so 2 GiB take under 10,000 steps.
+	stepDivisor = 2048
+)
+
+// pendingTraffic is the unsent part of a stream, or of a class's datagrams if position is nil.
+type pendingTraffic struct {
+	position  *Position
+	byteCount uint64
+	// dependentBytesBefore is the volume of all dependents that was sent when the stream's dependency was delivered.
+	dependentBytesBefore uint64
+}
+
+// blockedTraffic is a stream that the scheduler gets once its dependency is delivered.
+type blockedTraffic struct {
+	traffic pendingTraffic
+	rank    schedule.Rank
+}
+
+func (p pendingTraffic) isShort() bool {
+	return p.position != nil && p.byteCount <= schedule.MaxShortBytes
+}
+
+// Position says how many Bytes the link must carry until the first SavedBytes of stream Number are delivered.
+type Position struct {
+	Number, Bytes, SavedBytes uint64
+	// UnreleasedBytes of the stream are in no spool.
+	UnreleasedBytes uint64
+	// PendingBytes of the stream still need the link.
+	PendingBytes uint64
+	// EstimatedPassEnd is the stream's GetBaselinePassEnd, and ReleasedAt that of Stream.
+	EstimatedPassEnd, ReleasedAt fleet.Time
+	Wait                         DependencyWait
+}
+
+// CountUnreleasedBytes returns how many outbound bytes are above the send limit. The opening counts as one.
+func (s *Stream) CountUnreleasedBytes() uint64 {
+	if !s.IsReleased {
+		return max(s.Out.Saved, 1)
+	}
+	return s.Out.Saved - min(s.Out.SendLimit, s.Out.Saved)
+}
+
+// GetCarriedBytes returns a counter of the stream bytes that the peer has saved. It differs between replicas by a constant.
+func (q *Queue) GetCarriedBytes() uint64 { return q.carriedBytes }
+
+// CountStreams returns the number of unfinished streams.
+func (q *Queue) CountStreams() int { return q.index.all.Len() }
+
+// CountPendingStreams returns the number of streams with bytes that need the link.
+func (q *Queue) CountPendingStreams() int { return q.index.pending.Len() }
+
+// ListPositions runs the link's scheduler on the queue, and returns the streams
+// with pending bytes in their order of delivery.
+func (q *Queue) ListPositions() []Position {
+	return listPositions(iterateTree(q.index.pending), q.ListDatagramBacklog())
+}
+
+func listPositions(pending iter.Seq[*Stream], datagrams []DatagramBacklog) []Position {
+	scheduler, dependents := buildScheduler(pending, datagrams)
+	var positions []Position
+	var sentBytes, dependentBytes uint64
+	for item := scheduler.Peek(); item != nil; item = scheduler.Peek() {
+		rank, stepBytes := item.GetRank(), min(item.Value.byteCount, max(minStepBytes, sentBytes/stepDivisor))
+		scheduler.Charge(rank, int(stepBytes))
+		sentBytes += stepBytes
+		item.Value.byteCount -= stepBytes
+		position := item.Value.position
+		if position != nil && position.Wait.Root != 0 {
+			dependentBytes += stepBytes
+			position.Wait.FinalBytes = dependentBytes - item.Value.dependentBytesBefore
+		}
+		rank.IsShort = item.Value.isShort()
+		if scheduler.Update(item, rank, item.Value.byteCount > 0); item.Value.byteCount == 0 && position != nil {
+			position.Bytes = sentBytes
+			positions = append(positions, *position)
+			for _, dependent := range dependents[position.Number] {
+				dependent.traffic.position.Wait, dependent.traffic.dependentBytesBefore = position.BuildDependentPosition(0).Wait, dependentBytes
+				scheduler.Update(&schedule.Item[pendingTraffic]{Value: dependent.traffic}, dependent.rank, true)
+			}
+		}
+	}
+	return positions
+}
+
+// buildScheduler returns a scheduler with the pending traffic, and, by stream number, the dependents that must wait for that stream.
+// pending yields the oldest stream first.
+func buildScheduler(pending iter.Seq[*Stream], datagrams []DatagramBacklog) (*schedule.Scheduler[pendingTraffic], map[uint64][]blockedTraffic) {
+	scheduler, dependents := &schedule.Scheduler[pendingTraffic]{}, map[uint64][]blockedTraffic{}
+	addItem := func(class Class, sequence uint64, isSmall bool, traffic pendingTraffic) {
+		rank := schedule.Rank{Customer: class.Customer, Priority: class.Priority, IsSmall: isSmall, IsShort: traffic.isShort(), Sequence: sequence}
+		if position := traffic.position; position != nil {
+			if others, isPending := dependents[position.Wait.Root]; isPending {
+				dependents[position.Wait.Root] = append(others, blockedTraffic{traffic, rank})
+				return
+			}
+		}
+		scheduler.Update(&schedule.Item[pendingTraffic]{Value: traffic}, rank, true)
+	}
+	type pendingStream struct {
+		class    Class
+		sequence uint64
+		pendingTraffic
+	}
+	var streams []pendingStream
+	for stream := range pending {
+		position := &Position{
+			Number: stream.ID.Number, SavedBytes: stream.Out.Saved, UnreleasedBytes: stream.CountUnreleasedBytes(), PendingBytes: stream.Out.CountPendingBytes(),
+			EstimatedPassEnd: stream.GetBaselinePassEnd(), ReleasedAt: stream.ReleasedAt, Wait: DependencyWait{Root: stream.Dependency},
+		}
+		if stream.HasDependents {
+			dependents[stream.ID.Number] = nil
+		}
+		class := Class{Customer: stream.Spec.Customer, Priority: stream.Spec.Priority}
+		streams = append(streams, pendingStream{class, stream.GetScheduleSequence(), pendingTraffic{position: position, byteCount: position.PendingBytes}})
+	}
+	hasLaterSmallStream := map[Class]bool{}
+	for _, stream := range slices.Backward(streams) {
+		// A small stream's release also opens the streams before it, which can leave them a small remainder.
+		isSmall := stream.byteCount <= OpeningBytes || hasLaterSmallStream[stream.class] && stream.byteCount <= 2*OpeningBytes
+		hasLaterSmallStream[stream.class] = hasLaterSmallStream[stream.class] || isSmall
+		addItem(stream.class, stream.sequence, isSmall, stream.pendingTraffic)
+	}
+	for _, backlog := range datagrams {
+		addItem(Class{Customer: backlog.Customer, Priority: backlog.Priority}, 0, backlog.Bytes <= OpeningBytes, pendingTraffic{byteCount: backlog.Bytes})
+	}
+	return scheduler, dependents
+}
+
+// GetOnboardWaitStart returns when the oldest undelivered byte was saved, if the stream waits only for its payload, or else 0.
+// It is also 0 for a stream that waits for a closed port, which has its own event.
+func (s *Stream) GetOnboardWaitStart() fleet.Time {
+	extents := s.Out.FindExtents(s.Out.Delivered)
+	if len(extents) == 0 || s.State.IsOutcome() || !s.Out.IsSending() || s.Out.CountPendingBytes() > 0 || s.IsPortClosed && s.Out.Delivered == 0 {
+		return 0
+	}
+	return extents[0].Deadline.Add(-s.Spec.Lifetime)
+}
+
+// GetBaselinePassEnd returns EstimatedPassEnd, or 0 if the oldest undelivered byte was saved after it, and so cannot have missed that pass.
+func (s *Stream) GetBaselinePassEnd() fleet.Time {
+	if extents := s.Out.FindExtents(s.Out.Delivered); len(extents) > 0 && extents[0].Deadline.Add(-s.Spec.Lifetime) >= s.EstimatedPassEnd {
+		return 0
+	}
+	return s.EstimatedPassEnd
+}
+
+func (t *transaction) setEstimates(estimates []Estimate) {
+	for _, estimate := range estimates {
+		stream := t.loadStream(estimate.Number)
+		if stream == nil {
+			continue
+		}
+		isWaiting, hasBaseline := stream.Out.CountPendingBytes() > 0, stream.EstimatedPassEnd != 0
+		if t.revision >= 4 {
+			hasBaseline = stream.GetBaselinePassEnd() != 0
+		}
+		if estimate.IsOnBoard {
+			// An earlier estimate was only for the bytes that were saved before its pass ended.
+			savedAt := stream.GetOnboardWaitStart()
+			isWaiting, hasBaseline = savedAt != 0, savedAt < stream.EstimatedPassEnd
+		}
+		if !isWaiting {
+			continue
+		}
+		if hasBaseline && (estimate.Arrival == 0 || estimate.Arrival > stream.EstimatedPassEnd) {
+			event := stream.BuildEvent(EventDelayed)
+			event.EstimatedDelivery = estimate.Arrival
+			t.addEvent(event)
+		}
+		stream.EstimatedPassEnd = estimate.PassEnd
+	}
+}

@@ -1,0 +1,86 @@
+package fleet
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+)
+
+// SealedChange is one change of the registry, encrypted and authenticated with Recovery.LogKey.
+// Stations store these, so that a restore can replay the changes made after its backup.
+type SealedChange struct {
+	// Version is the registry version that the change created.
+	Version    uint64 `json:"version"`
+	Ciphertext []byte `json:"ciphertext"`
+}
+
+// ChangeID identifies a SealedChange.
+type ChangeID struct {
+	Version uint64 `json:"version"`
+	// Digest is the first 8 bytes of the ciphertext's SHA-256, in hexadecimal.
+	Digest string `json:"digest"`
+}
+
+// ComputeID returns the change's ID, which is the zero value for the zero change.
+func (c SealedChange) ComputeID() ChangeID {
+	if c.Version == 0 {
+		return ChangeID{}
+	}
+	digest := sha256.Sum256(c.Ciphertext)
+	return ChangeID{c.Version, hex.EncodeToString(digest[:8])}
+}
+
+// Suspension is a reason why the registry may hold a revoked credential. The zero value is none.
+type Suspension string
+
+// The suspensions.
+const (
+	// SuspensionReplaying lasts from a restore or a recovery override until the stations have returned the later changes.
+	SuspensionReplaying Suspension = "restore_replaying"
+	// SuspensionReview lasts from an operator's stop of the replay until that operator resumes access.
+	SuspensionReview Suspension = "restore_review"
+	// SuspensionReseeded means that the cluster started from a bootstrap file that had been used before.
+	SuspensionReseeded Suspension = "restore_required"
+)
+
+// Recovery is the state that keeps a restore or a reinstallation from undoing changes. See journal/restore.md.
+type Recovery struct {
+	// LogKey seals the change log. While it is zero, no change is logged.
+	LogKey     Key        `json:"log_key,omitzero"`
+	Suspension Suspension `json:"suspension,omitempty"`
+	// AwaitedStations have not reported their change log since the seed, and get no update or traffic until they do.
+	AwaitedStations []string `json:"awaited_stations,omitempty"`
+	// ReportedVersion is that of the latest authentic change that a station or a gateway has reported.
+	ReportedVersion uint64 `json:"reported_version,omitempty"`
+	// ReviewerTokenHash identifies the only token that works during SuspensionReview.
+	ReviewerTokenHash string `json:"reviewer_token_hash,omitempty"`
+	// IsOverridden says that Suspension and AwaitedStations follow a recovery override, not a restore.
+	IsOverridden bool `json:"is_overridden,omitempty"`
+	// ReplayEndVersion, unless 0, says that an override can replay no more changes. While access is resumed, it is that of the last change before.
+	ReplayEndVersion uint64 `json:"replay_end_version,omitempty"`
+	// ReviewedVersions are those of the lost changes that a review after an override has covered, or that the current suspension's review will cover.
+	ReviewedVersions []uint64 `json:"reviewed_versions,omitempty"`
+	// ReportedChanges were missing from the log when a node reported them after an override. ReviewedChanges are those that a review has covered.
+	ReportedChanges []ChangeID `json:"reported_changes,omitempty"`
+	ReviewedChanges []ChangeID `json:"reviewed_changes,omitempty"`
+	// RestoredAt is the time of the latest restore, or 0.
+	RestoredAt Time `json:"restored_at,omitempty"`
+	// RestoredKeyCounts has the number of idempotency keys and jobs that each shard must restore before it serves.
+	RestoredKeyCounts map[GroupID]int `json:"restored_key_counts,omitempty"`
+	// AwaitedGateways have not reported the last change in their generation_file since the restore or the override. The replay of a restore does not end until they do.
+	AwaitedGateways []string `json:"awaited_gateways,omitempty"`
+}
+
+// IsSuspended reports whether credentials must be refused.
+func (r *Recovery) IsSuspended() bool { return r.Suspension != "" }
+
+// IsAwaited reports whether station is one of AwaitedStations.
+func (r *Recovery) IsAwaited(station string) bool { return slices.Contains(r.AwaitedStations, station) }
+
+// GetLastChange returns the latest entry of the change log, or the zero value.
+func (r *Records) GetLastChange() SealedChange {
+	if len(r.ChangeLog) == 0 {
+		return SealedChange{}
+	}
+	return r.ChangeLog[len(r.ChangeLog)-1]
+}

@@ -1,0 +1,198 @@
+package fleet
+
+import "net/netip"
+
+// Registry is an immutable, indexed view of Records, safe for concurrent use.
+// Lookups return nil for an unknown key. Callers must not modify what they return.
+type Registry struct {
+	Records
+
+	gatewayByName        map[string]*Gateway
+	placementByGroup     map[GroupID]*Placement
+	stationByName        map[string]*Station
+	spacecraftByID       map[SpacecraftID]*Spacecraft
+	spacecraftByName     map[string]*Spacecraft
+	payloadByAddress     map[netip.Addr]*Payload
+	payloadByName        map[string]*Payload
+	customerByID         map[CustomerID]*Customer
+	customerByName       map[string]*Customer
+	engineerByID         layeredIndex[EngineerID, Engineer]
+	engineerByName       layeredIndex[string, Engineer]
+	deviceByID           layeredIndex[DeviceID, Device]
+	deviceByAddress      layeredIndex[netip.Addr, Device]
+	deviceByPublicKey    layeredIndex[Key, Device]
+	tokenByHash          layeredIndex[string, Token]
+	tombstoneByKey       layeredIndex[TombstoneKey, Tombstone]
+	payloadsBySpacecraft map[SpacecraftID][]*Payload
+	payloadsByCustomer   map[CustomerID][]*Payload
+	shardCount           int
+	originalShardCount   int
+	compromisedCount     int
+}
+
+// NewRegistry indexes records and takes ownership of them. It does not validate them.
+func NewRegistry(records Records) *Registry { return (&Registry{}).DeriveRegistry(records) }
+
+// DeriveRegistry is NewRegistry, but shares the indexes of the records that it has in common with r.
+func (r *Registry) DeriveRegistry(records Records) *Registry {
+	next := *r
+	next.Records = records
+	next.gatewayByName = buildIndex(records.Gateways, func(record *Gateway) string { return record.Name })
+	next.placementByGroup = buildIndex(records.Groups, func(record *Placement) GroupID { return record.Group })
+	next.stationByName = buildIndex(records.Stations, func(record *Station) string { return record.Name })
+	if !IsSameSlice(r.Spacecraft, records.Spacecraft) {
+		next.spacecraftByID = buildIndex(records.Spacecraft, func(record *Spacecraft) SpacecraftID { return record.ID })
+		next.spacecraftByName = buildIndex(records.Spacecraft, func(record *Spacecraft) string { return record.Name })
+	}
+	if !IsSameSlice(r.Customers, records.Customers) {
+		next.customerByID = buildIndex(records.Customers, func(record *Customer) CustomerID { return record.ID })
+		next.customerByName = buildIndex(records.Customers, func(record *Customer) string { return record.Name })
+	}
+	if !IsSameSlice(r.Payloads, records.Payloads) {
+		next.indexPayloads()
+	}
+	next.engineerByID.updateRows(r.Engineers, records.Engineers, func(record *Engineer) EngineerID { return record.ID })
+	next.engineerByName.updateRows(r.Engineers, records.Engineers, func(record *Engineer) string { return record.Name })
+	next.deviceByID.updateRows(r.Devices, records.Devices, func(record *Device) DeviceID { return record.ID })
+	next.deviceByAddress.updateRows(r.Devices, records.Devices, func(record *Device) netip.Addr { return record.Address })
+	next.deviceByPublicKey.updateRows(r.Devices, records.Devices, func(record *Device) Key { return record.PublicKey })
+	next.tokenByHash.updateRows(r.Tokens, records.Tokens, func(record *Token) string { return record.Hash })
+	next.tombstoneByKey.updateRows(r.Tombstones, records.Tombstones, func(record *Tombstone) TombstoneKey { return record.Key })
+	if !IsSameSlice(r.Devices, records.Devices) {
+		next.compromisedCount = 0
+		for index := range records.Devices {
+			if records.Devices[index].IsCompromised {
+				next.compromisedCount++
+			}
+		}
+	}
+	next.shardCount, next.originalShardCount = 0, 0
+	for _, placement := range records.Groups {
+		if next.shardCount = max(next.shardCount, int(placement.Group)); !placement.IsAdded {
+			next.originalShardCount = max(next.originalShardCount, int(placement.Group))
+		}
+	}
+	return &next
+}
+
+func (r *Registry) indexPayloads() {
+	r.payloadByAddress = buildIndex(r.Payloads, func(record *Payload) netip.Addr { return record.Address })
+	r.payloadByName = buildIndex(r.Payloads, func(record *Payload) string { return record.Name })
+	r.payloadsBySpacecraft, r.payloadsByCustomer = map[SpacecraftID][]*Payload{}, map[CustomerID][]*Payload{}
+	for index := range r.Payloads {
+		payload := &r.Payloads[index]
+		r.payloadsBySpacecraft[payload.Spacecraft] = append(r.payloadsBySpacecraft[payload.Spacecraft], payload)
+		r.payloadsByCustomer[payload.Customer] = append(r.payloadsByCustomer[payload.Customer], payload)
+	}
+}
+
+// HasDuplicateAccountKey reports whether two engineers share a name, or two devices an address or a key.
+func (r *Registry) HasDuplicateAccountKey() bool {
+	return r.engineerByName.hasDuplicate || r.deviceByAddress.hasDuplicate || r.deviceByPublicKey.hasDuplicate
+}
+
+// GetGateway returns the gateway with the given name.
+func (r *Registry) GetGateway(name string) *Gateway { return r.gatewayByName[name] }
+
+// GetPlacement returns the placement with the given group.
+func (r *Registry) GetPlacement(group GroupID) *Placement { return r.placementByGroup[group] }
+
+// GetStation returns the station with the given name.
+func (r *Registry) GetStation(name string) *Station { return r.stationByName[name] }
+
+// GetSpacecraft returns the spacecraft with the given id.
+func (r *Registry) GetSpacecraft(id SpacecraftID) *Spacecraft { return r.spacecraftByID[id] }
+
+// GetSpacecraftByName returns the spacecraft with the given name.
+func (r *Registry) GetSpacecraftByName(name string) *Spacecraft { return r.spacecraftByName[name] }
+
+// GetPayloadByAddress returns the payload with the given address.
+func (r *Registry) GetPayloadByAddress(address netip.Addr) *Payload {
+	return r.payloadByAddress[address]
+}
+
+// GetPayloadByName returns the payload with the given name.
+func (r *Registry) GetPayloadByName(name string) *Payload { return r.payloadByName[name] }
+
+// GetCustomer returns the customer with the given id.
+func (r *Registry) GetCustomer(id CustomerID) *Customer { return r.customerByID[id] }
+
+// GetCustomerByName returns the customer with the given name.
+func (r *Registry) GetCustomerByName(name string) *Customer { return r.customerByName[name] }
+
+// GetEngineer returns the engineer with the given id.
+func (r *Registry) GetEngineer(id EngineerID) *Engineer { return r.engineerByID.getRow(id) }
+
+// GetEngineerByName returns the engineer with the given name.
+func (r *Registry) GetEngineerByName(name string) *Engineer { return r.engineerByName.getRow(name) }
+
+// GetDevice returns the device with the given id.
+func (r *Registry) GetDevice(id DeviceID) *Device { return r.deviceByID.getRow(id) }
+
+// GetDeviceByAddress returns the device with the given address.
+func (r *Registry) GetDeviceByAddress(address netip.Addr) *Device {
+	return r.deviceByAddress.getRow(address)
+}
+
+// GetDeviceByKey returns the device with the given key.
+func (r *Registry) GetDeviceByKey(key Key) *Device { return r.deviceByPublicKey.getRow(key) }
+
+// GetToken returns the token with the given hash.
+func (r *Registry) GetToken(hash string) *Token { return r.tokenByHash.getRow(hash) }
+
+// ListSpacecraftPayloads returns the payloads on a spacecraft.
+func (r *Registry) ListSpacecraftPayloads(id SpacecraftID) []*Payload {
+	return r.payloadsBySpacecraft[id]
+}
+
+// ListCustomerPayloads returns the payloads of a customer.
+func (r *Registry) ListCustomerPayloads(id CustomerID) []*Payload { return r.payloadsByCustomer[id] }
+
+// CountCompromisedDevices returns the number of devices with IsCompromised. It never decreases.
+func (r *Registry) CountCompromisedDevices() int { return r.compromisedCount }
+
+// CountShards returns the number of custody shards.
+func (r *Registry) CountShards() int { return r.shardCount }
+
+// CountOriginalShards returns the number of shards with which the cluster was created.
+func (r *Registry) CountOriginalShards() int { return r.originalShardCount }
+
+// Flow is a device and a payload that may exchange traffic.
+type Flow struct {
+	Device   *Device
+	Payload  *Payload
+	Customer *Customer
+}
+
+// IsPayloadOfCustomer reports whether customer has a payload at address.
+func (r *Registry) IsPayloadOfCustomer(address netip.Addr, customer CustomerID) bool {
+	payload := r.GetPayloadByAddress(address)
+	return payload != nil && payload.Customer == customer
+}
+
+// AuthorizeFlow is the isolation rule, for both directions: it succeeds only if
+// the addresses are an unrevoked device and a payload of the same customer, or
+// InboxAddress and a payload.
+func (r *Registry) AuthorizeFlow(deviceAddress, payloadAddress netip.Addr) (Flow, bool) {
+	if flow, isAllowed := r.AuthorizeSavedFlow(deviceAddress, payloadAddress); isAllowed && !flow.Device.IsRevoked {
+		return flow, true
+	}
+	return Flow{}, false
+}
+
+// AuthorizeSavedFlow is AuthorizeFlow for bytes that the device has already saved, so it also accepts a retired device.
+func (r *Registry) AuthorizeSavedFlow(deviceAddress, payloadAddress netip.Addr) (Flow, bool) {
+	device, payload := r.GetDeviceByAddress(deviceAddress), r.GetPayloadByAddress(payloadAddress)
+	if deviceAddress == InboxAddress && payload != nil {
+		customer := r.GetCustomer(payload.Customer)
+		return Flow{Device: &Device{ID: InboxDevice, Address: InboxAddress}, Payload: payload, Customer: customer}, customer != nil
+	}
+	if device == nil || device.IsCompromised || payload == nil {
+		return Flow{}, false
+	}
+	engineer, customer := r.GetEngineer(device.Engineer), r.GetCustomer(payload.Customer)
+	if engineer == nil || customer == nil || engineer.Customer != customer.ID {
+		return Flow{}, false
+	}
+	return Flow{Device: device, Payload: payload, Customer: customer}, true
+}

@@ -1,0 +1,303 @@
+// Package frozen is release 0.3's package custody and log decoder, with the code that they use in its subpackages.
+//
+// Do not edit it. Replicas replay the entries of releases 0.1 to 0.3 from different
+// snapshots, so they agree only if each entry has exactly the effect that it had.
+package frozen
+
+import (
+	"github.com/google/btree"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+)
+
+// Machine is one replica of a shard. It is not safe for concurrent use.
+type Machine struct {
+	shard     fleet.GroupID
+	isOnBoard bool
+	queues    map[fleet.SpacecraftID]*Queue
+	devices   map[fleet.DeviceID]DeviceOwner
+	history   history
+	records   recordTable
+	captures  []*streamCapture
+	// outbox, datagramSeal and datagramLockBoot, which is 0 while the datagrams are unlocked, are used on board.
+	outbox           eventOutbox
+	datagramLockBoot uint64
+	datagramSeal     DatagramSeal
+
+	// Derived from queues.
+	connections map[fleet.DeviceID]map[fleet.StreamID]*Stream
+	// finished has the finished streams that are not archived, by FinishedAt.
+	finished *btree.BTreeG[*Stream]
+	eviction evictionIndex
+}
+
+// NewMachine returns the initial state of a shard.
+func NewMachine(shard fleet.GroupID, isOnBoard bool) *Machine {
+	return &Machine{
+		shard: shard, isOnBoard: isOnBoard,
+		queues:      map[fleet.SpacecraftID]*Queue{},
+		devices:     map[fleet.DeviceID]DeviceOwner{},
+		finished:    btree.NewG(treeDegree, hasFinishedEarlier),
+		connections: map[fleet.DeviceID]map[fleet.StreamID]*Stream{},
+		history:     newHistory(),
+		records:     newRecordTable(),
+	}
+}
+
+// transaction is the application of one command.
+type transaction struct {
+	*Machine
+	queue          *Queue
+	now, latestNow fleet.Time
+	// latestStart is an upper bound on the start of the process, or 0 without a clock.
+	latestStart   fleet.Time
+	index         uint64
+	payloadBytes  uint64
+	loadedNumbers []uint64
+	isPayloadKept bool
+	revision      uint8
+	processID     uint64
+	isInContact   bool
+	// hasPublishedEvent says that no reader can have seen the last event.
+	hasPublishedEvent      bool
+	resolvedDependentCount int
+	result                 *Result
+}
+
+// Apply executes a command, and does not retain it. index names its payload of payloadBytes bytes, and ascends with each datagram.
+func (m *Machine) Apply(index uint64, command *Command, payloadBytes int) *Result {
+	result := &Result{}
+	m.ApplyInto(result, index, command, payloadBytes)
+	return result
+}
+
+// ApplyInto is Apply that overwrites result, and reuses its arrays.
+func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payloadBytes int) {
+	*result = Result{Changed: result.Changed[:0], FreedPayloads: result.FreedPayloads[:0]}
+	t := transaction{
+		Machine: m, queue: m.GetQueue(command.Stream.Spacecraft), revision: command.Revision, isInContact: command.IsInContact, processID: command.ProcessID,
+		now: command.Now, latestNow: command.Now.Add(command.MaxClockLag), index: index, payloadBytes: uint64(payloadBytes), result: result,
+	}
+	if t.now != 0 {
+		t.latestStart = t.latestNow.Add(-command.Uptime)
+	}
+	previousOffset := m.GetLinkOffset()
+	isLinkTimeMonotonic := t.correctDeadlines(command)
+	t.observeTime(command, m.GetLinkOffset()-previousOffset, isLinkTimeMonotonic)
+	t.queue.advancePasses(command)
+	t.publishRepeats()
+	t.recallStreams(command.Recalled)
+	switch {
+	case command.Stream.Number != 0:
+		t.applyToStream(command)
+	case command.Open != nil:
+		t.openStream(command.Open, command.OwnerEpoch)
+	case command.WithdrawOpen != nil:
+		t.withdrawOpen(command.WithdrawOpen)
+	case command.SaveReports != nil:
+		t.queue.passLog.applyTallies(command.SaveReports.Tallies, t.revision)
+		t.queue.lastBoot.Downlink.SegmentEnd = max(t.queue.lastBoot.Downlink.SegmentEnd, command.SaveReports.SegmentEnd)
+		for _, report := range command.SaveReports.Reports {
+			t.convertPeerReport(&report.Report)
+			t.applyReport(&report, command.SaveReports.Peer)
+		}
+	case command.SaveDatagram != nil:
+		t.saveDatagram(command.SaveDatagram)
+	case command.TakeDatagrams != nil:
+		t.takeDatagrams(command.TakeDatagrams)
+	case command.ResumeDatagrams != nil:
+		t.resumeDatagrams(*command.ResumeDatagrams)
+	case command.LockDatagrams != nil:
+		t.datagramLockBoot = *command.LockDatagrams
+	case command.UnlockDatagrams:
+		t.datagramLockBoot = 0
+	case command.SealDatagrams != nil:
+		t.sealDatagrams(*command.SealDatagrams)
+	case command.SaveDatagramUnlock != nil:
+		t.saveDatagramUnlock(*command.SaveDatagramUnlock)
+	case command.UnsealDatagrams != nil:
+		t.unsealDatagrams(*command.UnsealDatagrams)
+	case command.ConfirmEvents != nil:
+		t.confirmEvents(*command.ConfirmEvents)
+	case command.SetEstimates != nil:
+		t.setEstimates(command.SetEstimates)
+	case command.ObservePasses != nil:
+		t.observePasses(command.ObservePasses)
+	case command.SaveBoot != nil:
+		t.saveBoot(*command.SaveBoot)
+	case command.ConfirmBoot != 0:
+		t.queue.lastBoot.CommittedID = command.ConfirmBoot
+	case command.ConfirmTime != 0:
+		t.confirmTime(command.ConfirmTime)
+	case command.SaveOneWayProgress != nil:
+		t.queue.oneWayProgress = *command.SaveOneWayProgress
+	case command.UpdateLocks != nil:
+		t.updateLocks(command.UpdateLocks)
+	case command.SaveUptime != nil:
+		t.saveUptime(*command.SaveUptime, command.Uptime)
+	case command.Expire:
+		t.expireQueue(command.getSliceLength())
+	case command.AddEvent != nil:
+		t.addEvent(*command.AddEvent)
+	case command.AddLocalEvents != nil:
+		t.addLocalEvents(command.AddLocalEvents)
+	case command.CancelDatagrams != nil:
+		t.cancelDatagrams(*command.CancelDatagrams, command.CancelReason)
+	case command.Archive != nil:
+		t.archiveHistory(command.Archive)
+	case command.RecordOverride != 0:
+		t.recordOverride(command.RecordOverride)
+	case command.RestoreKeys != nil:
+		t.restoreKeys(command.RestoreKeys)
+	case command.PutRecord != nil:
+		t.putRecord(command.PutRecord)
+	case command.ClaimDevice != nil:
+		t.claimDevice(command.ClaimDevice)
+	}
+	t.storeFinishedStreams()
+	m.history.HasRevision3 = m.history.HasRevision3 || t.revision >= 3
+	if payloadBytes > 0 && !t.isPayloadKept {
+		t.result.FreedPayloads = append(t.result.FreedPayloads, index)
+	}
+}
+
+func (t *transaction) applyToStream(command *Command) {
+	stream := t.loadStream(command.Stream.Number)
+	if stream == nil {
+		t.result.Failure = FailureNotFound
+		return
+	}
+	t.result.Stream = stream
+	isFromEdge := command.Append != nil || command.Attach != nil || command.MarkDelivered != nil || command.Detach != nil
+	switch {
+	case isFromEdge && stream.IsFenced(command.OwnerEpoch):
+		t.result.Failure = FailureFenced
+	case t.precedesRefusal(stream, command.RequestedAt):
+		t.result.Failure = FailureSuperseded
+	case command.RefuseChange:
+		t.recordChangeRefusal(stream)
+	case command.Append != nil:
+		t.updateStream(stream, func() {
+			if t.appendBytes(stream, command.Append); t.result.HasAppended {
+				stream.recordDevices(command.WriterDevice)
+			}
+		})
+	case command.Attach != nil:
+		t.updateStream(stream, func() { t.attachEdge(stream, command.Attach, command.OwnerEpoch) })
+		t.retractConnections(command.Attach.AlsoRetracted)
+	case command.MarkDelivered != nil:
+		t.updateStream(stream, func() { t.markDelivered(stream, *command.MarkDelivered) })
+	case command.Detach != nil:
+		t.updateStream(stream, func() { t.detachEdge(stream, *command.Detach) })
+	case command.Release != nil:
+		t.releaseStream(stream, command.Release, command.getSliceLength())
+	case command.Receive != nil:
+		t.updateStream(stream, func() { t.receiveBytes(stream, command.Receive) })
+	case command.SaveDeadlines != nil:
+		t.updateStream(stream, func() { t.addPeerDeadlines(stream, t.convertPeerMarks(command.SaveDeadlines)...) })
+	case command.Merge != nil:
+		merged := Extent{Index: t.index, Offset: command.Merge.Offset, End: command.Merge.Offset + t.payloadBytes}
+		t.updateStream(stream, func() { t.isPayloadKept = stream.GetBuffer(command.Merge.IsInbound).mergeExtents(merged, t.result) })
+	case command.RaiseReadLimit != 0:
+		t.updateStream(stream, func() { stream.raiseReadLimit(command.RaiseReadLimit) })
+	case command.SetPriority != nil:
+		t.updateStream(stream, func() { t.setPriority(stream, *command.SetPriority, command.RequestID) })
+	case command.Cancel:
+		t.updateStream(stream, func() { t.cancelStream(stream, command) })
+	case command.Abandon:
+		t.updateStream(stream, func() { t.abandonUpload(stream, command.WriterEnd) })
+	case command.Resume:
+		t.updateStream(stream, func() { t.resumeIdleUpload(stream) })
+	case command.Lose:
+		t.updateStream(stream, func() { t.failLostStream(stream) })
+	case command.LosePayload != 0:
+		t.updateStream(stream, func() { t.losePayload(stream, command.LosePayload) })
+	case command.Forbid:
+		t.updateStream(stream, func() { t.forbidStream(stream) })
+	case command.EndLink:
+		t.updateStream(stream, func() { t.endLink(stream) })
+	case command.ForbidDevice:
+		t.updateStream(stream, func() { t.forbidDevice(stream) })
+	case command.Confirm:
+		t.updateStream(stream, func() { t.confirmStream(stream) })
+	case command.Retry:
+		t.retryStream(stream, command)
+	}
+}
+
+// updateStream runs modify, recomputes the stream's state, updates the derived indexes, and reports the change.
+// Only HasDependents and EstimatedPassEnd, from which nothing is derived, change outside it.
+func (t *transaction) updateStream(stream *Stream, modify func()) {
+	t.preserveStream(stream)
+	hadOutcome, keysBefore := stream.State.IsOutcome(), t.buildIndexKeys(stream)
+	hadConnection, hadConditionalCut, couldSend := stream.hasConnection(), stream.Out.ExpiredEnd != 0, stream.Out.MaySend()
+	t.queue.chargeStream(stream, -1)
+	uplinkBefore, downlinkBefore := stream.Out.Durable, stream.In.Saved
+	modify()
+	t.reportLateArrival(stream, uplinkBefore)
+	t.countUplinkBytes(stream.Spec.Customer, stream.Out.Durable-uplinkBefore)
+	t.countTraffic(Traffic{Customer: stream.Spec.Customer, DownlinkBytes: stream.In.Saved - downlinkBefore})
+	t.queue.carriedBytes += stream.Out.Durable - uplinkBefore
+	t.settleStream(stream)
+	if t.markReplyInDoubt(stream); hadConditionalCut {
+		t.reportConditionalExpiry(stream)
+	}
+	if couldSend {
+		t.reportStoppedReply(stream)
+	}
+	if t.queue.chargeStream(stream, +1); stream.hasConnection() != hadConnection {
+		t.indexConnection(stream, !hadConnection)
+	}
+	t.result.Changed = append(t.result.Changed, stream.ID.Number)
+	keysAfter := t.buildIndexKeys(stream)
+	keysAfter.order = t.moveLateStream(stream, keysBefore.order, keysAfter.order)
+	t.queue.index.moveStream(stream, keysBefore, keysAfter)
+	t.reportSuccessor(keysBefore.order, keysAfter.order)
+	if stream.HasDependents && !hadOutcome && stream.State.IsOutcome() {
+		t.resolveDependents(dependencyOutcome{Number: stream.ID.Number, IsDelivered: stream.satisfiesDependents()})
+	}
+}
+
+// indexStream adds a stream to the derived indexes (sign +1) or removes it (sign -1).
+func (m *Machine) indexStream(stream *Stream, sign int) {
+	if m.GetQueue(stream.ID.Spacecraft).chargeStream(stream, sign); stream.hasConnection() {
+		m.indexConnection(stream, sign > 0)
+	}
+}
+
+func (m *Machine) indexConnection(stream *Stream, isPresent bool) {
+	switch {
+	case !isPresent:
+		delete(m.connections[stream.Device], stream.ID)
+	case m.connections[stream.Device] == nil:
+		m.connections[stream.Device] = map[fleet.StreamID]*Stream{stream.ID: stream}
+	default:
+		m.connections[stream.Device][stream.ID] = stream
+	}
+}
+
+func (m *Machine) insertStream(stream *Stream) {
+	queue := m.GetQueue(stream.ID.Spacecraft)
+	queue.streams[stream.ID.Number] = stream
+	if stream.Key != "" {
+		queue.streamsByKey[streamKey{stream.Engineer, stream.Key}] = stream
+	}
+	queue.index.moveStream(stream, indexKeys{}, m.buildIndexKeys(stream))
+	m.indexStream(stream, +1)
+}
+
+func (m *Machine) deleteStream(stream *Stream) {
+	queue := m.GetQueue(stream.ID.Spacecraft)
+	m.indexStream(stream, -1)
+	queue.index.moveStream(stream, m.buildIndexKeys(stream), indexKeys{})
+	delete(queue.streams, stream.ID.Number)
+	delete(queue.streamsByKey, streamKey{stream.Engineer, stream.Key})
+}
+
+// GetStream returns a stream, or nil.
+func (m *Machine) GetStream(id fleet.StreamID) *Stream {
+	if queue := m.queues[id.Spacecraft]; queue != nil {
+		return queue.GetStream(id.Number)
+	}
+	return nil
+}

@@ -1,0 +1,202 @@
+package frozen
+
+import "github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+
+const reasonLifetime = "lifetime_exceeded"
+
+// ReasonNotInContact is the reason of a refusal by a live-only port rule.
+const ReasonNotInContact = "not_in_contact"
+
+var stopReasons = [StopCount]string{
+	StopCut:         reasonLifetime,
+	StopRefused:     "connection_refused",
+	StopReset:       "connection_reset",
+	StopUnreachable: "payload_unreachable",
+	StopStateLost:   "spacecraft_state_lost",
+	StopForbidden:   "forbidden",
+}
+
+// cutOutbound stops sending, and asks the peer how far it got.
+func (t *transaction) cutOutbound(stream *Stream, outcome State, reason string) {
+	maySend := t.maySend(stream)
+	if stream.Out.ExpiredEnd = 0; !maySend {
+		return
+	}
+	stream.Out.Cut = outcome
+	if !stream.State.IsOutcome() {
+		stream.Reason = reason
+	}
+}
+
+// cutInbound stops delivering, unless delivery has ended.
+func (t *transaction) cutInbound(stream *Stream) {
+	if stream.In.Stop == StopNone {
+		stream.In.IsCut = true
+	}
+}
+
+func (t *transaction) cutStream(stream *Stream, outcome State, reason string) {
+	t.cutOutbound(stream, outcome, reason)
+	if outcome == StateCancelled && reason != "" { // The sender did not ask for it.
+		t.reportDiscardedReply(stream, reason)
+	}
+	t.cutInbound(stream)
+	stream.Out.freeAllBytes(t.result)
+	if stream.ID.IsFromSpace() {
+		t.setState(stream, outcome, reason)
+	}
+}
+
+// settleStream recomputes the state of a modified stream, and frees the bytes that it no longer needs.
+func (t *transaction) settleStream(stream *Stream) {
+	in, out := &stream.In, &stream.Out
+	if in.IsReceiving() && in.Saved >= in.PeerSaved {
+		in.End = in.PeerEnd
+	}
+	if out.resolveConditionalCut(); t.isOnBoard {
+		t.settleOnBoard(stream)
+	} else {
+		t.settleOnGround(stream)
+	}
+	in.freeBytesBelow(in.Delivered, t.result)
+	if in.IsCut || in.Stop != StopNone {
+		in.freeAllBytes(t.result)
+	}
+	in.dropPeerDeadlines()
+	if stream.IsRetained && stream.State != StateExpired {
+		return
+	}
+	out.freeBytesBelow(out.Delivered, t.result)
+	if out.Stop == StopComplete || stream.State == StateExpired {
+		out.freeAllBytes(t.result)
+	}
+}
+
+func (t *transaction) settleOnBoard(stream *Stream) {
+	// With an established connection, only the edge knows how far delivery got.
+	if stream.In.IsCut && !stream.IsEstablished {
+		t.detachEdge(stream, Detach{Stop: StopCut})
+	}
+	if t.revision > 0 {
+		stream.Out.recordLastDeadline(t.latestStart)
+	}
+	stream.Out.freeBytesBelow(stream.Out.Durable, t.result)
+	if !stream.Out.MaySend() {
+		stream.Out.freeAllBytes(t.result)
+	}
+}
+
+func (t *transaction) settleOnGround(stream *Stream) {
+	in, out := &stream.In, &stream.Out
+	t.limitAbandonedReply(stream)
+	if stream.isForInbox() {
+		t.settleInbox(stream)
+	}
+	out.resolveDeferredStop()
+	if in.IsCut {
+		in.Stop, in.End = StopCut, EndReset
+	}
+	// No edge is offered a cut stream, so none would end a dial that an earlier edge began.
+	if in.IsCut && stream.hasConnection() && !stream.IsEstablished {
+		t.detachEdge(stream, Detach{Stop: StopCut})
+	}
+	if stream.ID.IsFromSpace() {
+		t.settleDownlinkState(stream)
+		return
+	}
+	if out.End == EndReset && out.Saved == 0 && !stream.IsPeerKnown {
+		t.cutOutbound(stream, StateCancelled, "")
+	}
+	if out.Cut != "" && !stream.IsReleased {
+		if stream.IsLinkDone = true; stream.IsOverridden {
+			out.InDoubtBytes = out.Saved
+		}
+		in.endEarly()
+	}
+	t.settleUplinkState(stream)
+}
+
+// settleInbox answers the payload's FIN, which tells it that all its bytes are
+// saved. A stream that was cut is discarded, because its sender still has the bytes.
+func (t *transaction) settleInbox(stream *Stream) {
+	switch in, out := &stream.In, &stream.Out; {
+	case out.End != EndNone:
+	case in.IsCut || in.End == EndReset:
+		t.cutStream(stream, StateFailed, stopReasons[StopReset])
+	case (t.revision >= 3 || t.revision == 2 && fleet.GetGeneration(stream.RegistryVersion) > 0) && t.GetInboxAnswer(stream) != nil:
+	case in.End == EndFIN && out.IsSending():
+		out.End = EndFIN
+	}
+}
+
+// GetInboxAnswer returns the bytes that the leader is to append to stream, with the FIN, or nil if none are due.
+func (m *Machine) GetInboxAnswer(stream *Stream) []byte {
+	if stream.Device != fleet.InboxDevice || stream.In.End != EndFIN || stream.Out.End != EndNone || !stream.Out.IsSending() {
+		return nil
+	}
+	return fleet.EncodeInboxAnswer(stream.RegistryVersion, m.GetOverrideEpoch())
+}
+
+func (t *transaction) settleUplinkState(stream *Stream) {
+	out := &stream.Out
+	wasConnected := out.Delivered > 0 || stream.In.PeerSaved > 0 || out.Stop == StopComplete
+	switch {
+	case out.IsRefused && out.Delivered == out.Saved && wasConnected:
+		t.setState(stream, StateTruncated, ReasonNotInContact)
+	case out.End == EndReset && out.Delivered == out.Saved && wasConnected && t.revision > 0:
+		t.setState(stream, StateTruncated, reasonSenderAborted)
+	case out.End != EndNone && out.Delivered == out.Saved && wasConnected && (out.Stop == StopComplete || t.revision < 2):
+		t.setState(stream, StateDelivered, "")
+	case out.Stop == StopStateLost:
+		t.setState(stream, StateFailed, stopReasons[out.Stop])
+	case out.Cut != "" && (out.Stop != StopNone || out.Delivered == out.SendLimit && !t.mayHaveSentFIN(stream) && (!stream.MayHaveSentMore || stream.IsLinkDone)):
+		t.setState(stream, out.Cut, stream.Reason)
+	case out.Cut != "":
+		t.setState(stream, StateUnconfirmed, stream.Reason)
+	case (out.Stop == StopCut || out.Stop == StopReset) && out.End == EndReset && out.Saved == 0:
+		t.setState(stream, StateCancelled, "")
+	case out.Stop == StopCut:
+		t.setState(stream, StateExpired, stopReasons[out.Stop])
+	case out.Stop != StopNone:
+		t.setState(stream, StateFailed, stopReasons[out.Stop])
+	case stream.IsReleased && !stream.IsOnlyOrdered:
+		t.setState(stream, StateActive, "")
+	}
+}
+
+func (t *transaction) settleDownlinkState(stream *Stream) {
+	switch in := &stream.In; {
+	case in.End == EndNone || in.Delivered < in.Saved, in.End == EndFIN && t.revision >= 2 && stream.awaitsFINDelivery():
+		t.setState(stream, StateActive, "")
+	case in.End == EndFIN && !in.HasMissedFIN:
+		t.setState(stream, StateDelivered, "")
+	case stream.Out.Stop == StopStateLost && t.revision >= 3:
+		t.setState(stream, StateFailed, stopReasons[StopStateLost])
+	default:
+		t.setState(stream, StateFailed, stopReasons[StopReset])
+	}
+}
+
+// setState changes the state, unless it is already an outcome, and reports it.
+func (t *transaction) setState(stream *Stream, state State, reason string) {
+	if stream.State.IsOutcome() || stream.State == state {
+		return
+	}
+	stream.State, stream.Reason = state, reason
+	if state.IsOutcome() {
+		stream.EndedAt = t.now
+	}
+	if state != StateActive {
+		t.addEvent(stream.BuildEvent(EventKind(state)))
+	}
+}
+
+// reportDownlinkExpiry tells the engineer that bytes from the payload were discarded.
+func (t *transaction) reportDownlinkExpiry(stream *Stream) {
+	if stream.ID.IsFromSpace() {
+		t.cutOutbound(stream, StateExpired, reasonLifetime)
+		t.setState(stream, StateExpired, reasonLifetime)
+	} else {
+		t.addEvent(stream.BuildEvent(EventReplyExpired))
+	}
+}

@@ -1,0 +1,358 @@
+package frozen
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+)
+
+// Pass records and usage derive from the commands that move bytes, so every
+// replica has the same figures, and a change of leader neither loses nor repeats a byte.
+
+const (
+	// MaxPassCount limits the pass records of one spacecraft.
+	MaxPassCount = 64
+	// UsageRetention is how long a UsageRecord is kept after the start of its day.
+	UsageRetention = 62 * dayLength
+
+	dayLength = 24 * time.Hour
+	// maxLockCount limits PassRecord.Locks and Outages. Further ones extend the last interval.
+	maxLockCount = 32
+)
+
+// ObservePasses gives a spacecraft's planned contacts in progress, preferred route first.
+type ObservePasses struct {
+	Passes []PassObservation
+	// IsNewLeader says that the routes were not observed since the previous command.
+	IsNewLeader bool   `cbor:",omitempty"`
+	PlanVersion uint64 `cbor:",omitempty"`
+}
+
+// PassObservation is the state of one contact. UplinkBPS is the radio's rate while locked.
+type PassObservation struct {
+	Contact                      *fleet.Contact
+	IsLocked, IsStationReachable bool
+	UplinkBPS                    uint64
+	Backhaul                     Backhaul `cbor:",omitzero"`
+	// StagedBytes wait in the station's spool. A PassRecord has the highest observation.
+	StagedBytes uint64 `cbor:",omitempty"`
+	// IsCutOff says that the leader cannot know whether the station has lock.
+	IsCutOff bool `cbor:",omitempty"`
+}
+
+// Interval is the time from Start to End.
+type Interval struct{ Start, End fleet.Time }
+
+// Traffic counts a customer's bytes that the far side of the link has saved, and its uplink datagrams.
+type Traffic struct {
+	Customer                   fleet.CustomerID
+	UplinkBytes, DownlinkBytes uint64
+}
+
+// PassRecord is what happened in one contact, up to AccountedAt.
+type PassRecord struct {
+	PassObservation
+	FirstObservedAt, AccountedAt fleet.Time
+	IsEnded                      bool       `cbor:",omitempty"`
+	Locks                        []Interval `cbor:",omitempty"`
+	Traffic                      []Traffic  `cbor:",omitempty"`
+	LeaderChangeCount            int        `cbor:",omitempty"`
+	// PlanVersion is that of the command that ended the pass. An older plan cannot reopen it.
+	PlanVersion uint64 `cbor:",omitempty"`
+	// The uplink volume that was not used during lock, by cause.
+	ReducedRateBits, StandbyBits, IdleBits, LeaderChangeBits, BackhaulBits uint64 `cbor:",omitempty"`
+	// DownlinkLimitedFor is the time of lock during which the backhaul from the station was saturated.
+	DownlinkLimitedFor time.Duration `cbor:",omitempty"`
+	// Outages are the periods with IsCutOff.
+	Outages  []Interval     `cbor:",omitempty"`
+	Balances []TallyBalance `cbor:",omitempty"`
+	// IsAutonomous is that of any Tally. IsUnheard says that bytes were staged in an outage, and no report has come since.
+	IsAutonomous, IsUnheard bool `cbor:",omitempty"`
+	// UntalliedBytes is the most that the pass may have carried, unreported, to a process that has since lost its tallies.
+	UntalliedBytes uint64 `cbor:",omitempty"`
+	// FormerEnds are the earlier values of Contact.End, up to maxLockCount. Snapshots share the array.
+	FormerEnds []fleet.Time `cbor:",omitempty"`
+	// ReportedContact, unless nil, is Contact with the start and the elapsed rates that a change of the plan has replaced.
+	ReportedContact *fleet.Contact `cbor:",omitempty"`
+}
+
+// IsOfContact reports whether the record describes contact, and not an earlier booking with its ID.
+func (p *PassRecord) IsOfContact(contact *fleet.Contact) bool {
+	return p.overlapsContact(contact) && !p.endedBeforeRebooking(contact)
+}
+
+// endedBeforeRebooking reports whether the pass may have carried bytes, and ended before contact starts.
+// Bookings with the same end share their tallies, and so their record.
+func (p *PassRecord) endedBeforeRebooking(contact *fleet.Contact) bool {
+	return p.IsEnded && p.mayHaveCarriedBytes() && p.AccountedAt <= contact.Start && !p.hasHadEnd(contact.End)
+}
+
+func (p *PassRecord) mayHaveCarriedBytes() bool { return len(p.Locks)+len(p.Outages) > 0 }
+
+// keepElapsedPlan returns a copy of replanned that has the record's start, and its rates before AccountedAt, to which the counters refer.
+// Any time between AccountedAt and replanned.Start has no rate. It returns nil if the copy would equal replanned.
+func (p *PassRecord) keepElapsedPlan(replanned *fleet.Contact) *fleet.Contact {
+	merged, own := *replanned, cmp.Or(p.ReportedContact, p.Contact)
+	merged.Start, merged.Rates = own.Start, nil
+	appendRates := func(rates []fleet.RateSegment, from, to fleet.Time) {
+		for index, segment := range rates {
+			if segment.Start = max(segment.Start, from); segment.Start < to && (index+1 == len(rates) || rates[index+1].Start > from) {
+				merged.Rates = append(merged.Rates, segment)
+			}
+		}
+	}
+	changedAt := max(p.AccountedAt, merged.Start)
+	appendRates(own.Rates, merged.Start, min(changedAt, merged.End))
+	appendRates([]fleet.RateSegment{{}}, changedAt, replanned.Start)
+	appendRates(replanned.Rates, changedAt, merged.End)
+	merged.Rates = slices.CompactFunc(merged.Rates, func(a, b fleet.RateSegment) bool { return a.UplinkBPS == b.UplinkBPS && a.DownlinkBPS == b.DownlinkBPS })
+	if slices.Equal(merged.Rates, replanned.Rates) {
+		return nil
+	}
+	return &merged
+}
+
+// hasHadEnd compares at the millisecond resolution of a tally.
+func (p *PassRecord) hasHadEnd(end fleet.Time) bool {
+	isEqual := func(own fleet.Time) bool { return own.Sub(end).Abs() < time.Millisecond }
+	return isEqual(p.Contact.End) || slices.ContainsFunc(p.FormerEnds, isEqual)
+}
+
+func (p *PassRecord) overlapsContact(contact *fleet.Contact) bool {
+	own := p.Contact
+	return own.ID == contact.ID && own.Spacecraft == contact.Spacecraft && own.Station == contact.Station && own.Start < contact.End && contact.Start < own.End
+}
+
+// UsageRecord is a customer's traffic through one station in the UTC day that starts at Day.
+type UsageRecord struct {
+	Day     fleet.Time
+	Station string
+	Traffic
+}
+
+// passLog holds one spacecraft's records, oldest first.
+type passLog struct {
+	Passes []PassRecord  `cbor:",omitempty"`
+	Usage  []UsageRecord `cbor:",omitempty"`
+	// Selected is the latest preferred route. Commits that follow its LOS still count toward it.
+	Selected  fleet.ContactID `cbor:",omitempty"`
+	OpenCount int             `cbor:",omitempty"`
+}
+
+func (l *passLog) clone() passLog {
+	return passLog{l.listPasses(func(*fleet.Contact) bool { return true }), slices.Clone(l.Usage), l.Selected, l.OpenCount}
+}
+
+func (l *passLog) listPasses(isSelected func(*fleet.Contact) bool) (passes []PassRecord) {
+	for _, pass := range l.Passes {
+		if isSelected(pass.Contact) {
+			pass.Locks, pass.Traffic = slices.Clone(pass.Locks), slices.Clone(pass.Traffic)
+			pass.Outages, pass.Balances = slices.Clone(pass.Outages), slices.Clone(pass.Balances)
+			passes = append(passes, pass)
+		}
+	}
+	return passes
+}
+
+func (l *passLog) findPass(id fleet.ContactID) *PassRecord {
+	return l.findLatestPass(func(contact *fleet.Contact) bool { return contact.ID == id })
+}
+
+func (l *passLog) findLatestPass(isSelected func(*fleet.Contact) bool) *PassRecord {
+	for index := len(l.Passes) - 1; index >= 0; index-- {
+		if isSelected(l.Passes[index].Contact) {
+			return &l.Passes[index]
+		}
+	}
+	return nil
+}
+
+// HasOpenPass reports whether the latest ObservePasses had a contact.
+func (q *Queue) HasOpenPass() bool { return q.passLog.OpenCount > 0 }
+
+// ListPasses returns copies of the records with End > from and Start < to, accounted up to now.
+func (q *Queue) ListPasses(from, to, now fleet.Time) []PassRecord {
+	passes := q.passLog.listPasses(func(contact *fleet.Contact) bool { return contact.End > from && contact.Start < to })
+	for index := range passes {
+		q.advancePass(&passes[index], now, false)
+	}
+	return passes
+}
+
+// ListReportedPasses is ListPasses with each record's ReportedContact as its Contact.
+func (q *Queue) ListReportedPasses(from, to, now fleet.Time) []PassRecord {
+	passes := q.ListPasses(from, math.MaxInt64, now)
+	for index := range passes {
+		pass := &passes[index]
+		pass.Contact, pass.ReportedContact = cmp.Or(pass.ReportedContact, pass.Contact), nil
+	}
+	return slices.DeleteFunc(passes, func(pass PassRecord) bool { return pass.Contact.Start >= to })
+}
+
+// GetLastLockTime returns when the ground last saw lock in a contact, or else its start.
+func (q *Queue) GetLastLockTime(contact *fleet.Contact) fleet.Time {
+	if pass := q.passLog.findPass(contact.ID); pass != nil && len(pass.Locks) > 0 {
+		return pass.Locks[len(pass.Locks)-1].End
+	}
+	return contact.Start
+}
+
+// ListUsageRecords returns the usage records by day, read-only.
+func (q *Queue) ListUsageRecords() []UsageRecord { return q.passLog.Usage }
+
+// advancePasses runs before each command, while the queue is as it was since the previous one.
+func (q *Queue) advancePasses(command *Command) {
+	isNewLeader := command.ObservePasses != nil && command.ObservePasses.IsNewLeader
+	for index, openCount := len(q.passLog.Passes)-1, q.passLog.OpenCount; index >= 0 && openCount > 0; index-- {
+		if pass := &q.passLog.Passes[index]; !pass.IsEnded {
+			q.advancePass(pass, command.Now, isNewLeader)
+			openCount--
+		}
+	}
+}
+
+func (q *Queue) advancePass(pass *PassRecord, now fleet.Time, isNewLeader bool) {
+	from, to := pass.AccountedAt, min(now, pass.Contact.End)
+	if pass.IsEnded || to <= from {
+		return
+	}
+	if pass.IsCutOff {
+		pass.addOutage(from, to)
+		if selected := q.passLog.findPass(q.passLog.Selected); selected != nil && selected.IsLocked && !selected.IsEnded {
+			pass.StandbyBits += CountPlannedBits(pass.Contact, from, to)
+		}
+	}
+	if pass.AccountedAt = to; !pass.IsLocked {
+		return
+	}
+	pass.Locks[len(pass.Locks)-1].End = to
+	plannedBits := CountPlannedBits(pass.Contact, from, to)
+	availableBits := min(countBits(pass.UplinkBPS, to.Sub(from)), plannedBits)
+	pass.ReducedRateBits += plannedBits - availableBits
+	availableBits = pass.accountBackhaul(to.Sub(from), availableBits)
+	switch {
+	case pass.Contact.ID != q.passLog.Selected:
+		pass.StandbyBits += availableBits
+	case !q.hasPendingBytes():
+		pass.IdleBits += availableBits
+	case isNewLeader:
+		pass.LeaderChangeBits += availableBits
+	}
+}
+
+func (p *PassRecord) addOutage(from, to fleet.Time) {
+	if count := len(p.Outages); count == 0 || count < maxLockCount && p.Outages[count-1].End < from {
+		p.Outages = append(p.Outages, Interval{Start: from})
+	}
+	p.Outages[len(p.Outages)-1].End = to
+}
+
+func (q *Queue) hasPendingBytes() bool {
+	for _, usage := range q.usage {
+		if usage.SumPending() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func countBits(rateBPS uint64, duration time.Duration) uint64 {
+	return uint64(float64(rateBPS) * max(duration, 0).Seconds())
+}
+
+// CountPlannedBits returns a contact's planned uplink volume between from and to.
+func CountPlannedBits(contact *fleet.Contact, from, to fleet.Time) (bitCount uint64) {
+	to = min(to, contact.End)
+	for _, segment := range slices.Backward(contact.Rates) {
+		bitCount += countBits(segment.UplinkBPS, to.Sub(max(from, segment.Start)))
+		to = min(to, segment.Start)
+	}
+	return bitCount
+}
+
+func (t *transaction) observePasses(command *ObservePasses) {
+	log := &t.queue.passLog
+	wasOpen := map[fleet.ContactID]bool{}
+	for index := range log.Passes {
+		if pass := &log.Passes[index]; !pass.IsEnded {
+			wasOpen[pass.Contact.ID] = true
+			if pass.IsEnded, pass.PlanVersion = true, command.PlanVersion; command.IsNewLeader {
+				pass.LeaderChangeCount++
+			}
+		}
+	}
+	log.OpenCount = 0
+	for _, observation := range slices.Backward(command.Passes) {
+		if observation.Contact == nil {
+			continue
+		}
+		pass := log.findPass(observation.Contact.ID)
+		if pass != nil && command.PlanVersion < pass.PlanVersion {
+			continue
+		}
+		if log.OpenCount++; pass == nil || t.revision >= 3 && !pass.overlapsContact(observation.Contact) ||
+			t.revision >= 5 && !wasOpen[pass.Contact.ID] && pass.endedBeforeRebooking(observation.Contact) {
+			log.Passes = append(log.Passes, PassRecord{FirstObservedAt: t.now})
+			if pass = &log.Passes[len(log.Passes)-1]; command.IsNewLeader {
+				pass.LeaderChangeCount++
+			}
+		} else if end := pass.Contact.End; t.revision >= 5 && end != observation.Contact.End && len(pass.FormerEnds) < maxLockCount {
+			pass.FormerEnds = append(slices.Clip(pass.FormerEnds), end)
+		}
+		if t.revision >= 5 && pass.mayHaveCarriedBytes() {
+			pass.ReportedContact = pass.keepElapsedPlan(observation.Contact)
+		}
+		pass.IsUnheard = pass.IsUnheard || observation.IsCutOff && observation.StagedBytes > 0
+		// AccountedAt is behind if the plan dropped the contact and then restored it.
+		wasLocked := pass.IsLocked && pass.AccountedAt >= t.now
+		observation.Backhaul, observation.StagedBytes = cmp.Or(observation.Backhaul, pass.Backhaul), max(observation.StagedBytes, pass.StagedBytes)
+		pass.PassObservation, pass.AccountedAt, pass.IsEnded = observation, max(pass.AccountedAt, t.now), false
+		if observation.IsLocked {
+			if log.Selected = observation.Contact.ID; !wasLocked && len(pass.Locks) < maxLockCount {
+				pass.Locks = append(pass.Locks, Interval{pass.AccountedAt, pass.AccountedAt})
+			}
+		}
+	}
+	log.Passes = log.Passes[max(0, len(log.Passes)-MaxPassCount):]
+}
+
+// countTraffic adds to the pass of the preferred route.
+func (t *transaction) countTraffic(added Traffic) {
+	if added.UplinkBytes+added.DownlinkBytes == 0 {
+		return
+	}
+	log := &t.queue.passLog
+	if pass := log.findPass(log.Selected); pass != nil {
+		log.addTraffic(pass, t.now, added)
+	}
+}
+
+func (l *passLog) addTraffic(pass *PassRecord, carriedAt fleet.Time, added Traffic) {
+	index := slices.IndexFunc(pass.Traffic, func(traffic Traffic) bool { return traffic.Customer == added.Customer })
+	if index < 0 {
+		index, pass.Traffic = len(pass.Traffic), append(pass.Traffic, Traffic{Customer: added.Customer})
+	}
+	for _, total := range [...]*Traffic{&pass.Traffic[index], l.getUsage(carriedAt, pass.Contact.Station, added.Customer)} {
+		total.UplinkBytes += added.UplinkBytes
+		total.DownlinkBytes += added.DownlinkBytes
+	}
+}
+
+// getUsage returns the counters of now's day, which it creates if needed.
+func (l *passLog) getUsage(now fleet.Time, station string, customer fleet.CustomerID) *Traffic {
+	day := now - now%fleet.Time(dayLength)
+	for index := len(l.Usage) - 1; index >= 0 && l.Usage[index].Day >= day; index-- {
+		if record := &l.Usage[index]; record.Day == day && record.Customer == customer && record.Station == station {
+			return &record.Traffic
+		}
+	}
+	for len(l.Usage) > 0 && day.Sub(l.Usage[0].Day) > UsageRetention {
+		l.Usage = l.Usage[1:]
+	}
+	index, _ := slices.BinarySearchFunc(l.Usage, day+1, func(record UsageRecord, limit fleet.Time) int { return cmp.Compare(record.Day, limit) })
+	l.Usage = slices.Insert(l.Usage, index, UsageRecord{day, station, Traffic{Customer: customer}})
+	return &l.Usage[index].Traffic
+}

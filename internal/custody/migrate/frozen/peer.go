@@ -1,0 +1,244 @@
+package frozen
+
+import "github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+
+// This file synchronizes a stream with the other side of the link.
+
+// mayOpen reports whether the peer may still be asked to create the stream. If
+// an earlier boot of the spacecraft could have received bytes, sending them
+// again could run a command twice.
+func (m *Machine) mayOpen(stream *Stream, peer PeerBoot) bool {
+	return !stream.IsPeerKnown && !m.mayHaveReachedEarlierBoot(stream, peer)
+}
+
+func (m *Machine) mayHaveReachedEarlierBoot(stream *Stream, peer PeerBoot) bool {
+	hasReleasedOutput := stream.Out.SendLimit > 0 || stream.IsOverridden && stream.Out.Saved == 0 && stream.Out.End == EndFIN
+	return !m.isOnBoard && hasReleasedOutput && stream.ReleaseBoot != peer.ID && stream.ReleasedAt <= peer.StartedBefore &&
+		!peer.isUnusedByEarlierBoots(stream)
+}
+
+// mayHaveRunInEarlierBoot reports whether the peer's record of the stream, if it has one, may lack a connection.
+// TrustedLockBoot does not count for mayOpen, because that boot may have delivered the stream and deleted its record.
+func (m *Machine) mayHaveRunInEarlierBoot(stream *Stream, peer PeerBoot) bool {
+	return m.mayHaveReachedEarlierBoot(stream, peer) && (stream.TrustedLockBoot == 0 || stream.TrustedLockBoot != peer.ID)
+}
+
+// mayHaveReachedEarlierGround reports, on board, whether a log that the ground has since lost may have had the stream.
+func (s *Stream) mayHaveReachedEarlierGround(peer PeerBoot) bool {
+	return s.ReleaseEpoch != 0 && s.ReleaseEpoch != peer.GroundEpoch && !s.IsPeerKnown && (s.Out.SendLimit > 0 || s.Out.Saved == 0 && s.Out.End == EndFIN)
+}
+
+// isClosed reports, on the ground, whether the spacecraft has nothing more to say or do.
+func (s *Stream) isClosed() bool {
+	return (s.Out.Stop != StopNone || s.Out.DeferredStop != StopNone) && !s.In.IsReceiving()
+}
+
+// NeedsLink reports whether the link has to serve the stream.
+func (s *Stream) NeedsLink() bool { return !s.IsLinkDone && s.Dependency == 0 && !s.IsTentative }
+
+// BuildLinkStream returns the link's view of a stream that needs it.
+func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
+	in, out, linkOffset := &stream.In, &stream.Out, m.GetLinkOffset()
+	view := LinkStream{
+		Customer: stream.Spec.Customer, Priority: stream.Spec.Priority, Sequence: stream.GetScheduleSequence(),
+		IsReleased: stream.IsReleased, IsPaused: out.IsPaused, IsReceiving: in.IsReceiving(),
+		SendStart: out.Durable, SendLimit: out.SendLimit, SendEnd: out.Saved, StageableUntil: stream.getStageableUntil(),
+		DeadlineReduction: stream.getDeadlineReduction() - linkOffset,
+		Report: Report{
+			Number: stream.ID.Number, After: m.findPredecessor(stream),
+			Saved: out.Saved, End: out.End, IsCut: out.Cut != "", ExpiredEnd: out.ExpiredEnd,
+			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.GetReadLimit() > 0 || m.mayHaveRunInEarlierBoot(stream, peer)) || stream.mayHaveReachedEarlierGround(peer),
+			Durable:     in.Saved, Delivered: in.Delivered, Stop: in.Stop, StopDetail: in.StopDetail, InDoubtBytes: m.countReportedInDoubt(stream),
+			IsClosed: !m.isOnBoard && stream.isClosed(), ConnectLock: m.buildLockReport(stream, peer),
+		},
+	}
+	if m.isOnBoard {
+		view.Report.LastDeadline, view.Report.OldestMark = out.LastDeadline, stream.findOldestMark(out.LastDeadline, linkOffset)
+	} else {
+		// The spacecraft has no use for the client's progress, and uplink bytes are scarce.
+		view.Report.Delivered, view.NextWriteBy = in.Saved, stream.predictNextWrite()
+		view.MayWithholdLastByte = stream.mayWithholdLastByte()
+		stream.addUplinkDeadlines(&view.Report, linkOffset)
+	}
+	view.Report.Fallback = m.buildOrderFallback(stream.ID.Spacecraft, view.Report.After)
+	stream.addConnectDeadline(&view.Report, linkOffset)
+	m.addDialReport(stream, &view.Report)
+	if !out.IsSending() {
+		view.SendStart, view.SendEnd = out.SendLimit, out.SendLimit
+	}
+	if m.needsNewRelease(stream, peer) {
+		view.IsReleased, view.WasReleased, view.SendLimit = false, true, 0
+	}
+	if stream.IsOverridden && !stream.IsPeerKnown {
+		view.StageableUntil, view.NeedsHandshake = 0, true // A spool could outlast the process that remembers the stream.
+	}
+	if stream.IsOnlyOrdered && out.Saved == 0 && out.Cut == "" {
+		view.IsReleased = false // SendLimit does not stop the opening of an empty stream.
+	}
+	if m.mayOpen(stream, peer) {
+		spec := stream.Spec
+		spec.ConnectDeadline = stream.computePeerDeadline(spec.ConnectDeadline, linkOffset)
+		spec.Priority = stream.getOrderPriority() // The spacecraft connects in order only within one priority.
+		spec.Engineer, view.Report.Spec = stream.Engineer, &spec
+	}
+	return view
+}
+
+func (t *transaction) releaseStream(stream *Stream, command *Release, sliceLength int) {
+	predecessors := t.listUnreleasedPredecessors(stream, sliceLength)
+	for _, earlier := range predecessors {
+		limit := command.getOpeningLimit(earlier)
+		t.raiseSendLimit(earlier, limit, command, limit == 0 && t.revision >= 2)
+	}
+	if t.result.IsIncomplete = len(predecessors) == sliceLength; t.result.IsIncomplete {
+		return
+	}
+	t.raiseSendLimit(stream, command.Limit, command, false)
+}
+
+func (t *transaction) raiseSendLimit(stream *Stream, limit uint64, command *Release, isOnlyOrdered bool) {
+	// The leader's expiry timer may lag, and expired bytes must not be released.
+	t.updateStream(stream, func() { t.expireOutbound(stream) })
+	if !stream.NeedsLink() {
+		return
+	}
+	t.updateStream(stream, func() { t.applyRelease(stream, limit, command, isOnlyOrdered) })
+}
+
+func (t *transaction) applyRelease(stream *Stream, limit uint64, command *Release, isOnlyOrdered bool) {
+	if stream.IsOnlyOrdered = isOnlyOrdered; !stream.IsReleased {
+		stream.IsReleased = true
+		stream.IsUnattended = stream.IsUnattended || t.now.Sub(stream.OpenedAt) > MaxLiveDelay
+		stream.Spec.ConnectDeadline = max(stream.Spec.ConnectDeadline, stream.Out.getDeadline())
+	}
+	if t.queue.lastBoot.UnconfirmedStepAt != 0 {
+		stream.IsReleasedInEarlierEpoch = true // The spacecraft can still lock it with the earlier epoch's time.
+	}
+	if stream.LastReleasedAt = t.now; stream.Out.SendLimit == 0 && !stream.IsOverridden {
+		stream.ReleasedAt, stream.ReleaseBoot, stream.ReleaseEpoch = t.now, command.BootID, command.GroundEpoch
+	} else if t.revision >= 2 && !t.isOnBoard && !stream.IsPeerKnown && command.BootID != stream.ReleaseBoot && stream.OtherReleaseBoot == 0 {
+		stream.OtherReleaseBoot = command.BootID
+	}
+	if stream.Out.IsSending() {
+		stream.Out.SendLimit = max(stream.Out.SendLimit, min(limit, stream.Out.Saved))
+	}
+}
+
+func (t *transaction) receiveBytes(stream *Stream, command *Receive) {
+	if stream.In.IsReceiving() {
+		t.savePayload(stream, &stream.In.Buffer, command.Offset)
+	}
+}
+
+func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
+	if t.queue.stoppedBoot != 0 && t.queue.stoppedBoot == peer.ID {
+		return
+	}
+	stream := t.loadStream(report.Number)
+	isOpenedByPeer := fleet.StreamID{Number: report.Number}.IsFromSpace() != t.isOnBoard
+	if stream == nil && report.Spec != nil && report.Number != 0 && isOpenedByPeer && !t.hasTombstone(report.Number) {
+		stream = t.createStream(report.Number, &Open{Spec: *report.Spec, Engineer: report.Engineer, Device: report.Device, RegistryVersion: report.RegistryVersion})
+		if report.IsDeviceForbidden {
+			t.updateStream(stream, func() {
+				t.mergeReport(stream, &report.Report, peer)
+				if t.forbidDevice(stream); report.IsPayloadForbidden {
+					t.forbidStream(stream)
+				}
+			})
+			return
+		}
+		// The inbox's collector and its agent recognize a repeat.
+		if report.IsConnected && !t.isOnBoard && !stream.isForInbox() && t.revision >= 3 {
+			t.updateStream(stream, func() {
+				t.mergeReport(stream, &report.Report, peer)
+				t.withholdFromDevice(stream, reasonRestored)
+			})
+			return
+		}
+	}
+	if stream != nil && t.isOnBoard && report.IsClosed {
+		t.deleteStream(stream)
+		stream.In.freeAllBytes(t.result)
+		stream.Out.freeAllBytes(t.result)
+		t.result.Changed, stream = append(t.result.Changed, report.Number), nil
+	}
+	switch {
+	case stream == nil || stream.IsLinkDone:
+		if !report.IsUnknown {
+			t.result.Unknown = append(t.result.Unknown, report.Number)
+		}
+	case !stream.IsReleased && !isOpenedByPeer && !t.isOnBoard: // On board, an old disk may have lost the release.
+	case !report.IsUnknown:
+		t.updateStream(stream, func() { t.mergeReport(stream, &report.Report, peer) })
+		t.expireOverdueArrival(stream)
+	case !t.isOnBoard && !stream.IsOverridden && stream.isProvenUnreceived(report.ConnectLock, peer):
+		t.updateStream(stream, func() {
+			stream.ReleaseBoot, stream.OtherReleaseBoot, stream.ReleasedAt, stream.LastReleasedAt = peer.ID, 0, 0, 0
+		})
+	case !t.isOnBoard && (stream.IsOverridden || !t.mayOpen(stream, peer)):
+		t.updateStream(stream, func() {
+			t.failLostStream(stream)
+			stream.IsLinkDone = true
+		})
+	}
+}
+
+func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot) {
+	in, out := &stream.In, &stream.Out
+	stream.IsPeerKnown, stream.IsReleased, stream.ConnectAfter = true, true, report.After
+	stream.ConnectFallback = report.Fallback
+	if report.Stop == StopStateLost && !t.isOnBoard && t.revision >= 3 {
+		in.PeerSaved = max(in.PeerSaved, report.Saved) // The event counts the bytes that were lost on board.
+	}
+	// Reports show committed state, so a contradiction means that the spacecraft runs from an old disk.
+	if report.Durable < out.Durable || report.Durable > out.SendLimit || report.Saved < in.PeerSaved || report.Stop >= StopCount ||
+		report.Stop == StopStateLost || !t.applyLockReport(stream, report, peer) {
+		t.failLostStream(stream)
+		return
+	}
+	if out.Stop == StopNone {
+		out.Durable, out.IsPaused, out.Stop = report.Durable, report.IsPaused, report.Stop
+		out.Delivered = max(out.Delivered, min(report.Delivered, report.Durable))
+		out.InDoubtBytes = min(report.InDoubtBytes, out.SendLimit-out.Delivered)
+		if out.Stop != StopNone && t.mayHaveReachedEarlierBoot(stream, peer) {
+			// On an old disk, this boot does not know how much the earlier one delivered.
+			out.InDoubtBytes = out.SendLimit - out.Delivered
+		} else if out.Stop != StopNone && report.InDoubtBytes != unknownInDoubtBytes {
+			stream.MayHaveSentMore = false
+		}
+		if out.resolveConditionalCut(); t.revision >= 2 && !t.isOnBoard {
+			out.interpretStop(report, t.revision)
+		}
+	}
+	in.PeerSaved, in.PeerEnd = max(in.PeerSaved, report.Saved), min(report.End, EndReset)
+	t.applyDialReport(stream, report)
+	t.applyConnectDeadline(stream, report)
+	t.addPeerDeadlines(stream, DeadlineMark{End: report.Saved, Deadline: report.LastDeadline}, report.OldestMark)
+	switch {
+	case t.isOnBoard && report.requiresCut(in.Delivered):
+		t.cutInbound(stream)
+	case t.isOnBoard || !report.requiresCut(in.Saved):
+	case in.IsReceiving() && (in.Saved < in.PeerSaved || in.PeerEnd != EndFIN):
+		in.endEarly()
+		t.reportDownlinkExpiry(stream)
+		if t.revision >= 2 && stream.ID.IsFromSpace() && !stream.IsEstablished && in.CountHeldBytes() == 0 {
+			t.cutInbound(stream) // Otherwise the device would be dialled after the deadline, only to get a RST.
+		}
+	}
+}
+
+// failLostStream ends a stream whose record on board is missing or out of date.
+func (t *transaction) failLostStream(stream *Stream) {
+	if out := &stream.Out; out.Stop == StopNone && out.DeferredStop == StopNone {
+		out.Stop, out.InDoubtBytes = StopStateLost, out.SendLimit-out.Delivered
+	}
+	if t.isOnBoard {
+		stream.In.IsCut, stream.In.Stop = true, StopStateLost
+	} else if stream.State == StateDelivered && stream.In.IsReceiving() {
+		// The outcome is final, so only this event reports the loss of the reply.
+		event := stream.BuildEvent(EventReplyExpired)
+		event.Reason = stopReasons[StopStateLost]
+		t.addEvent(event)
+	}
+	stream.In.endEarly()
+}

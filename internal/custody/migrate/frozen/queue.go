@@ -1,0 +1,198 @@
+package frozen
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/admission"
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+)
+
+const treeDegree = 16
+
+// Queue holds one spacecraft's streams and datagrams. Only Machine modifies it.
+type Queue struct {
+	spacecraft   fleet.SpacecraftID
+	lastSequence uint64
+	streams      map[uint64]*Stream
+	// finished has the streams that are neither in streams nor archived.
+	finished      map[uint64]*Stream
+	datagrams     map[Class][]Datagram
+	datagramMarks []datagramMark
+	lastBoot      KnownBoot
+	// oneWayProgress is replaced, and never modified.
+	oneWayProgress []StreamPosition
+	// savedUptime is from the latest SaveUptime. Its BootID identifies a process.
+	savedUptime BootUptime
+	// stoppedBoot, on board, is the latest boot that heard the ground and then shut down, or 0.
+	stoppedBoot uint64
+	passLog     passLog
+	// restartSequence is the lastSequence at MarkRestart.
+	restartSequence uint64
+
+	// Derived from streams and datagrams.
+	streamsByKey  map[streamKey]*Stream
+	index         streamIndex
+	usage         map[fleet.CustomerID]*admission.Usage
+	datagramBytes map[Class]int64
+	carriedBytes  uint64
+	// unsortedDatagrams has, by class, the log index from which the deadlines ascend.
+	unsortedDatagrams map[Class]uint64
+	// pendingOutcomes has the outcomes whose dependents the next Expire commands resolve.
+	pendingOutcomes []dependencyOutcome
+}
+
+type streamKey struct {
+	engineer fleet.EngineerID
+	key      string
+}
+
+// GetQueue returns a spacecraft's queue, which may be empty.
+func (m *Machine) GetQueue(spacecraft fleet.SpacecraftID) *Queue {
+	if m.queues[spacecraft] == nil {
+		m.queues[spacecraft] = &Queue{
+			spacecraft:    spacecraft,
+			streams:       map[uint64]*Stream{},
+			datagrams:     map[Class][]Datagram{},
+			streamsByKey:  map[streamKey]*Stream{},
+			finished:      map[uint64]*Stream{},
+			index:         newStreamIndex(),
+			usage:         map[fleet.CustomerID]*admission.Usage{},
+			datagramBytes: map[Class]int64{},
+
+			unsortedDatagrams: map[Class]uint64{},
+		}
+	}
+	return m.queues[spacecraft]
+}
+
+// ListSpacecraft returns the spacecraft that have ever had traffic or a pass, in order.
+func (m *Machine) ListSpacecraft() []fleet.SpacecraftID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.queues)), func(id fleet.SpacecraftID) bool {
+		return m.queues[id].lastSequence == 0 && m.queues[id].lastBoot.ID == 0 && m.queues[id].stoppedBoot == 0 && m.queues[id].savedUptime == BootUptime{} &&
+			len(m.queues[id].datagramMarks) == 0 && len(m.queues[id].passLog.Passes) == 0
+	})
+}
+
+// GetStream returns a stream, or nil if it is unknown or archived.
+func (q *Queue) GetStream(number uint64) *Stream {
+	if stream := q.streams[number]; stream != nil {
+		return stream
+	}
+	return q.finished[number]
+}
+
+// GetStreamByKey returns the stream that an engineer opened with key, or nil.
+func (q *Queue) GetStreamByKey(engineer fleet.EngineerID, key string) *Stream {
+	return q.streamsByKey[streamKey{engineer, key}]
+}
+
+// ListStreams returns the selected unfinished streams, oldest first.
+func (q *Queue) ListStreams(isSelected func(*Stream) bool) []*Stream {
+	return sortStreams(iterateTree(q.index.all), isSelected)
+}
+
+// StreamCursor returns the next streams of a queue, at most limit, and whether they are the last. Commands may be applied between its calls.
+type StreamCursor func(limit int) (streams []*Stream, isLast bool)
+
+// OpenCursor returns a cursor over the unfinished streams, oldest first.
+func (q *Queue) OpenCursor() StreamCursor {
+	next := &Stream{}
+	return func(limit int) (streams []*Stream, isLast bool) {
+		q.index.all.AscendGreaterOrEqual(next, func(stream *Stream) bool {
+			streams = append(streams, stream)
+			return len(streams) < limit
+		})
+		if len(streams) > 0 {
+			next.Sequence = streams[len(streams)-1].Sequence + 1
+		}
+		return streams, len(streams) < limit
+	}
+}
+
+// CaptureConnections returns a function that describes the result of ListConnections as it is now.
+// That function must be called once, on any goroutine. Only pointers are copied before.
+func (m *Machine) CaptureConnections(spacecraft fleet.SpacecraftID, device fleet.DeviceID) (describe func() []StreamInfo) {
+	streams, capture := slices.Collect(maps.Values(m.connections[device])), m.startCapture()
+	return func() (infos []StreamInfo) {
+		defer capture.finishCapture()
+		for index, stream := range streams {
+			streams[index] = new(*capture.copyStream(stream))
+		}
+		for _, stream := range sortConnections(slices.Values(streams), spacecraft) {
+			infos = append(infos, stream.BuildInfo())
+		}
+		return infos
+	}
+}
+
+// CountConnections returns the length of ListConnections for all spacecraft.
+func (m *Machine) CountConnections(device fleet.DeviceID) int { return len(m.connections[device]) }
+
+// ListConnections returns the streams that have a connection to a device.
+// Spacecraft 0 means all. On board, every stream has device 0.
+func (m *Machine) ListConnections(spacecraft fleet.SpacecraftID, device fleet.DeviceID) []*Stream {
+	return sortConnections(maps.Values(m.connections[device]), spacecraft)
+}
+
+func sortConnections(streams iter.Seq[*Stream], spacecraft fleet.SpacecraftID) []*Stream {
+	return sortStreams(streams, func(stream *Stream) bool {
+		return spacecraft == 0 || stream.ID.Spacecraft == spacecraft
+	})
+}
+
+func sortStreams(streams iter.Seq[*Stream], isSelected func(*Stream) bool) []*Stream {
+	var selected []*Stream
+	for stream := range streams {
+		if isSelected(stream) {
+			selected = append(selected, stream)
+		}
+	}
+	slices.SortFunc(selected, compareStreams)
+	return selected
+}
+
+func compareStreams(a, b *Stream) int {
+	return cmp.Or(cmp.Compare(a.ID.Spacecraft, b.ID.Spacecraft), cmp.Compare(a.Sequence, b.Sequence))
+}
+
+// GetUsage returns what each customer holds in the queue, read-only.
+func (q *Queue) GetUsage() map[fleet.CustomerID]*admission.Usage { return q.usage }
+
+// GetCustomerUsage returns what one customer holds in the queue, read-only.
+func (q *Queue) GetCustomerUsage(customer fleet.CustomerID) *admission.Usage {
+	if q.usage[customer] == nil {
+		q.usage[customer] = &admission.Usage{}
+	}
+	return q.usage[customer]
+}
+
+func (q *Queue) chargeStream(stream *Stream, sign int) {
+	if stream.isFinished() {
+		return
+	}
+	usage := q.GetCustomerUsage(stream.Spec.Customer)
+	if usage.StreamCount += sign; stream.ID.IsFromSpace() {
+		usage.PayloadStreamCount += sign
+	}
+	if stream.isForInbox() {
+		usage.InboxStreamCount += sign
+	}
+	usage.OutboundExtentCount += sign * len(stream.Out.Extents)
+	usage.InboundExtentCount += sign * len(stream.In.Extents)
+	usage.OutboundBytes += int64(sign) * int64(stream.Out.CountHeldBytes())
+	usage.InboundBytes += int64(sign) * int64(stream.In.CountHeldBytes())
+	usage.AddPending(stream.Spec.Priority, int64(sign)*int64(stream.Out.CountPendingBytes()))
+}
+
+// CountStreams returns the unfinished streams of all queues.
+func (m *Machine) CountStreams() (count int) {
+	for _, queue := range m.queues {
+		for _, usage := range queue.usage {
+			count += usage.StreamCount
+		}
+	}
+	return count
+}

@@ -1,0 +1,191 @@
+package frozen
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/google/btree"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+)
+
+const (
+	// The pending records of a scope may use this many times its LimitBytes.
+	pendingLimitFactor = 8
+	// Records older than Retention may use this fraction of LimitBytes.
+	oldRecordDivisor = 16
+	// recordOverheadBytes estimates the memory of a record besides its key and value.
+	recordOverheadBytes = 160
+)
+
+// RecordScope is one customer's records of one kind on one spacecraft.
+type RecordScope struct {
+	Kind       string
+	Customer   fleet.CustomerID
+	Spacecraft fleet.SpacecraftID
+}
+
+// Record is an immutable value that a service of the gateways keeps in a shard.
+type Record struct {
+	RecordScope
+	Key string
+	// Version is unique in the shard, and rises with each write.
+	Version              uint64
+	CreatedAt, UpdatedAt fleet.Time
+	// IsPending says that the shard's leader has work to do. Such a record is never evicted.
+	IsPending bool `cbor:",omitempty"`
+	Value     []byte
+}
+
+// PutRecord writes Record and publishes Events, if the stored record has Record.Version (0 for none).
+// Otherwise it gives FailureConflict. A new pending record in a scope that has too many gives FailureFull.
+type PutRecord struct {
+	Record Record
+	// LimitBytes is the size from which the scope's oldest records are evicted.
+	LimitBytes int
+	Events     []Event `cbor:",omitempty"`
+}
+
+// RecordFilter selects records of one kind. Any other zero field matches everything.
+type RecordFilter struct {
+	RecordScope
+	KeyPrefix string
+	// LatestCount selects, in each scope, only the records that were created last, and any others with the same CreatedAt.
+	// A restore creates many at once, which only the caller can order.
+	LatestCount int
+}
+
+func compareScopes(a, b RecordScope) int {
+	return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Customer, b.Customer), cmp.Compare(a.Spacecraft, b.Spacecraft))
+}
+
+func hasLowerKey(a, b *Record) bool {
+	return cmp.Or(compareScopes(a.RecordScope, b.RecordScope), cmp.Compare(a.Key, b.Key)) < 0
+}
+
+func hasLowerVersion(a, b *Record) bool {
+	return cmp.Or(compareScopes(a.RecordScope, b.RecordScope), cmp.Compare(a.Version, b.Version)) < 0
+}
+
+// recordSet has records by scope and age, and the size of each scope.
+type recordSet struct {
+	byAge *btree.BTreeG[*Record]
+	bytes map[RecordScope]int
+}
+
+type recordTable struct {
+	byKey            *btree.BTreeG[*Record]
+	pending, settled recordSet
+	lastVersion      uint64
+}
+
+func newRecordTable() recordTable {
+	newSet := func() recordSet { return recordSet{btree.NewG(treeDegree, hasLowerVersion), map[RecordScope]int{}} }
+	return recordTable{byKey: btree.NewG(treeDegree, hasLowerKey), pending: newSet(), settled: newSet()}
+}
+
+func (r *Record) countBytes() int { return recordOverheadBytes + len(r.Key) + len(r.Value) }
+
+func (t *recordTable) selectSet(record *Record) recordSet {
+	if record.IsPending {
+		return t.pending
+	}
+	return t.settled
+}
+
+func (t *recordTable) insertRecord(record *Record) {
+	set := t.selectSet(record)
+	t.byKey.ReplaceOrInsert(record)
+	set.byAge.ReplaceOrInsert(record)
+	set.bytes[record.RecordScope] += record.countBytes()
+	t.lastVersion = max(t.lastVersion, record.Version)
+}
+
+func (t *recordTable) deleteRecord(record *Record) {
+	set := t.selectSet(record)
+	t.byKey.Delete(record)
+	set.byAge.Delete(record)
+	set.bytes[record.RecordScope] -= record.countBytes()
+}
+
+func (t *transaction) putRecord(command *PutRecord) {
+	record, table := new(command.Record), &t.records
+	stored, isPresent := table.byKey.Get(record)
+	switch {
+	case cmp.Or(stored, &Record{}).Version != record.Version:
+		t.result.Failure = FailureConflict
+		return
+	case record.IsPending && (!isPresent || !stored.IsPending) && table.pending.bytes[record.RecordScope] > pendingLimitFactor*command.LimitBytes:
+		t.result.Failure = FailureFull
+		return
+	case isPresent:
+		table.deleteRecord(stored)
+	}
+	record.Version, record.CreatedAt, record.UpdatedAt = table.lastVersion+1, cmp.Or(stored, &Record{CreatedAt: t.now}).CreatedAt, t.now
+	table.evictRecords(record.RecordScope, command.LimitBytes, t.now)
+	table.insertRecord(record) // It is last, so that a snapshot always has lastVersion.
+	for _, event := range command.Events {
+		t.addEvent(event)
+	}
+}
+
+func (t *recordTable) evictRecords(scope RecordScope, limitBytes int, now fleet.Time) {
+	for t.settled.bytes[scope] > max(limitBytes/oldRecordDivisor, 0) {
+		var oldest *Record
+		t.settled.byAge.AscendGreaterOrEqual(&Record{RecordScope: scope}, func(record *Record) bool {
+			oldest = record
+			return false
+		})
+		if t.settled.bytes[scope] <= limitBytes && now.Sub(oldest.UpdatedAt) < Retention {
+			return
+		}
+		t.deleteRecord(oldest)
+	}
+}
+
+// RecordView is the records at one point of the log. Any goroutine may read it.
+type RecordView struct{ byKey, pending *btree.BTreeG[*Record] }
+
+// GetRecordView takes constant time.
+func (m *Machine) GetRecordView() RecordView {
+	return RecordView{m.records.byKey.Clone(), m.records.pending.byAge.Clone()}
+}
+
+// ListRecords returns the matching records by scope.
+func (v RecordView) ListRecords(filter RecordFilter) (records []Record) {
+	v.byKey.AscendGreaterOrEqual(&Record{RecordScope: filter.RecordScope, Key: filter.KeyPrefix}, func(record *Record) bool {
+		if record.Kind != filter.Kind || record.Customer != cmp.Or(filter.Customer, record.Customer) {
+			return false
+		}
+		isMatch := record.Spacecraft == cmp.Or(filter.Spacecraft, record.Spacecraft) && strings.HasPrefix(record.Key, filter.KeyPrefix)
+		if isMatch {
+			records = append(records, *record)
+		}
+		return isMatch || filter.Customer == 0 || filter.Spacecraft == 0
+	})
+	if filter.LatestCount == 0 {
+		return records
+	}
+	slices.SortFunc(records, func(a, b Record) int {
+		return cmp.Or(compareScopes(a.RecordScope, b.RecordScope), cmp.Compare(b.CreatedAt, a.CreatedAt))
+	})
+	counts, minCreatedAt := map[RecordScope]int{}, map[RecordScope]fleet.Time{}
+	return slices.DeleteFunc(records, func(record Record) bool {
+		if counts[record.RecordScope]++; counts[record.RecordScope] <= filter.LatestCount {
+			minCreatedAt[record.RecordScope] = record.CreatedAt
+		}
+		return record.CreatedAt < minCreatedAt[record.RecordScope]
+	})
+}
+
+// ListPendingRecords returns the pending records of all kinds.
+func (v RecordView) ListPendingRecords() []Record { return collectRecords(v.pending) }
+
+func collectRecords(tree *btree.BTreeG[*Record]) (records []Record) {
+	tree.Ascend(func(record *Record) bool {
+		records = append(records, *record)
+		return true
+	})
+	return records
+}

@@ -1,0 +1,229 @@
+package frozen
+
+import (
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+)
+
+// Stream is one side's record of a stream. Only Machine modifies it.
+type Stream struct {
+	ID       fleet.StreamID
+	Sequence uint64
+	Spec     Spec
+	Engineer fleet.EngineerID `cbor:",omitempty"`
+	Device   fleet.DeviceID   `cbor:",omitempty"`
+	Key      string           `cbor:",omitempty"`
+	Label    string           `cbor:",omitempty"`
+	// RegistryVersion is as in Open.
+	RegistryVersion uint64 `cbor:",omitempty"`
+	// Dependency is the stream that must be delivered before this one is released.
+	Dependency    uint64 `cbor:",omitempty"`
+	HasDependents bool   `cbor:",omitempty"`
+	// RetriedAs is the number of the stream to which a retry moved the bytes.
+	RetriedAs uint64 `cbor:",omitempty"`
+	// FirstAttempt is, for a retry, the number of the stream that first had its bytes.
+	FirstAttempt uint64 `cbor:",omitempty"`
+	// ChangeRefusedAt is the time of the latest refusal of a retry or a change of priority.
+	ChangeRefusedAt fleet.Time `cbor:",omitempty"`
+	// PriorityRequests has the Command.RequestID of the latest changes of priority, newest first. Snapshots share the array.
+	PriorityRequests []uint64 `cbor:",omitempty"`
+
+	Connection                []byte `cbor:",omitempty"`
+	OwnerEpoch                uint64 `cbor:",omitempty"`
+	IsEstablished, IsDetached bool   `cbor:",omitempty"`
+	// IsRefused is that of StreamInfo.
+	IsRefused bool `cbor:",omitempty"`
+	// WasAttached says that an Attach command has been applied.
+	WasAttached bool `cbor:",omitempty"`
+
+	// State, Reason and EndedAt are kept on the ground only.
+	State                       State
+	Reason                      string     `cbor:",omitempty"`
+	OpenedAt, ActiveAt, EndedAt fleet.Time `cbor:",omitempty"`
+	// EstimatedPassEnd is the end of the pass in which delivery was last expected.
+	EstimatedPassEnd fleet.Time `cbor:",omitempty"`
+	// FinishedAt is the time of the last command on a finished stream, and 0 for an unfinished one.
+	FinishedAt fleet.Time `cbor:",omitempty"`
+
+	// ExpectedBytes is as in Open, and IsAbandoned as in StreamInfo.
+	ExpectedBytes uint64 `cbor:",omitempty"`
+	IsAbandoned   bool   `cbor:",omitempty"`
+	// IsRetained keeps delivered outbound bytes readable until their deadline, or until the stream is cancelled.
+	IsRetained bool `cbor:",omitempty"`
+	// DemotedFrom is the earlier priority of a stream that is scheduled last because it is abandoned.
+	DemotedFrom *fleet.Priority `cbor:",omitempty"`
+	// OrderPosition, unless 0, replaces the stream's number in the order of connections.
+	OrderPosition uint64 `cbor:",omitempty"`
+	// OrderPriority is the priority at the first release, if that has changed since.
+	OrderPriority *fleet.Priority `cbor:",omitempty"`
+
+	dialState
+	Out Outbound
+	In  Inbound
+
+	IsReleased bool `cbor:",omitempty"`
+	// IsOnlyOrdered says that the release only lets later, staged streams name this one as their predecessor. Nothing of it may be transmitted.
+	IsOnlyOrdered bool `cbor:",omitempty"`
+	// ReleasedAt and ReleaseBoot describe the first release that could carry a byte, or the boot to which the stream was moved.
+	ReleasedAt  fleet.Time `cbor:",omitempty"`
+	ReleaseBoot uint64     `cbor:",omitempty"`
+	// ReleaseEpoch is, on board, the Release.GroundEpoch of the first release that could carry a byte.
+	ReleaseEpoch uint64 `cbor:",omitempty"`
+	// LastReleasedAt is the time of the latest release. No command's effect depends on it.
+	LastReleasedAt fleet.Time `cbor:",omitempty"`
+	// IsOpenedInEarlierEpoch says, on the ground, that OpenedAt is not comparable with the current cluster time.
+	// IsReleasedInEarlierEpoch says so of the Until of a connect lock that the spacecraft reports.
+	IsOpenedInEarlierEpoch, IsReleasedInEarlierEpoch bool `cbor:",omitempty"`
+	// TrustedLockBoot, unless 0, needs no lock after a recovery override, because the surviving log proves that no earlier boot connected the stream.
+	TrustedLockBoot uint64 `cbor:",omitempty"`
+	// Correction is, on the ground, the effect of the steps of cluster time on the stream's deadlines.
+	Correction deadlineCorrection `cbor:",omitzero"`
+	// OffsetReduction is the part of Correction.Reduction by which the link offset has moved too.
+	OffsetReduction time.Duration `cbor:",omitempty"`
+	// BackwardStepOffset is, on the ground, Out.Saved when the deadlines last moved back in link time.
+	BackwardStepOffset uint64 `cbor:",omitempty"`
+	// ConnectBoot is, on board, the boot that the ground has allowed to connect the stream.
+	ConnectBoot uint64      `cbor:",omitempty"`
+	ConnectLock ConnectLock `cbor:",omitempty"`
+	// LockExtension prolongs ConnectLock for the boots after its own.
+	LockExtension BootUptime `cbor:",omitempty"`
+	// UnlockEpoch is, on the ground, the ConnectLock.Epoch of the latest unlock.
+	UnlockEpoch uint64 `cbor:",omitempty"`
+	// IsConnectDeadlineRaised says, on the ground, that the spacecraft may have an earlier Spec.ConnectDeadline.
+	IsConnectDeadlineRaised bool `cbor:",omitempty"`
+	// IsConnectOverdue is, on board, that of Report.
+	IsConnectOverdue bool `cbor:",omitempty"`
+	// IsPeerKnown says that the peer has reported on the stream.
+	IsPeerKnown bool `cbor:",omitempty"`
+	// IsLinkDone says that the peer has no record of the stream and never will.
+	IsLinkDone bool `cbor:",omitempty"`
+	// ConnectAfter is the peer's Report.After.
+	ConnectAfter uint64 `cbor:",omitempty"`
+	// ConnectFallback is the peer's Report.Fallback.
+	ConnectFallback OrderFallback `cbor:",omitzero"`
+}
+
+// Outbound is the direction from the local edge to the link.
+type Outbound struct {
+	Buffer
+	SendLimit uint64 `cbor:",omitempty"`
+	// Hash is that of the bytes below Saved, if IsHashed.
+	IsHashed bool   `cbor:",omitempty"`
+	Hash     uint64 `cbor:",omitempty"`
+	// LastDeadline is, on board, Report.LastDeadline.
+	LastDeadline fleet.Time `cbor:",omitempty"`
+	// Cut is the outcome that this side asked for, or empty.
+	Cut State `cbor:",omitempty"`
+	// ExpiredEnd, unless 0, makes Cut conditional: it is revoked if Delivered reaches this offset.
+	ExpiredEnd uint64 `cbor:",omitempty"`
+	// IsRefused says that an Append with IsRefused, and not the sender, ended the direction.
+	IsRefused bool `cbor:",omitempty"`
+	// DeferredStop replaces Stop, on the ground, while the payload has closed its socket and the sender has neither ended nor sent more.
+	DeferredStop Stop `cbor:",omitempty"`
+	// The remaining fields come from the peer's report.
+	Durable, Delivered, InDoubtBytes uint64 `cbor:",omitempty"`
+	IsPaused                         bool   `cbor:",omitempty"`
+	Stop                             Stop   `cbor:",omitempty"`
+}
+
+// Inbound is the direction from the link to the local edge.
+type Inbound struct {
+	Buffer
+	PeerSaved               uint64     `cbor:",omitempty"`
+	PeerEnd                 End        `cbor:",omitempty"`
+	Delivered, InDoubtBytes uint64     `cbor:",omitempty"`
+	Stop                    Stop       `cbor:",omitempty"`
+	StopDetail              StopDetail `cbor:",omitzero"`
+	// PeerDeadlines has, on the ground, the marks of undelivered bytes. Snapshots share the array.
+	PeerDeadlines []DeadlineMark `cbor:",omitempty"`
+	// ForwardStepOffset is, on the ground, Saved when the deadlines last moved in link time, or 0 if they moved back.
+	// Marks up to it are ignored, because the spacecraft repeats them with the earlier epoch's time.
+	ForwardStepOffset uint64 `cbor:",omitempty"`
+	// ReadLimit lets the receiver be given bytes that are not saved here. Its ACK of them advances Saved.
+	ReadLimit uint64 `cbor:",omitempty"`
+	// IsCut says that the edge must hand over no more bytes.
+	IsCut bool `cbor:",omitempty"`
+	// HasMissedFIN says that the receiver's connection failed before the FIN, and that no byte has been read by ID since.
+	HasMissedFIN bool `cbor:",omitempty"`
+	// IsAbandoned says that the client reset its connection.
+	IsAbandoned bool `cbor:",omitempty"`
+}
+
+// IsSending reports whether saved bytes are still meant to reach the peer.
+func (o *Outbound) IsSending() bool { return o.Cut == "" && o.Stop == StopNone }
+
+// CountPendingBytes returns the bytes that still need the link.
+func (o *Outbound) CountPendingBytes() uint64 {
+	if !o.IsSending() {
+		return 0
+	}
+	return o.Saved - o.Durable
+}
+
+// IsReceiving reports whether more bytes from the link would be saved.
+func (i *Inbound) IsReceiving() bool { return i.End == EndNone && i.Stop == StopNone && !i.IsCut }
+
+// GetReadLimit returns the end of the bytes that the local receiver may be given. It never decreases.
+// It is at most PeerSaved or Saved, so a peer that has lost any of those bytes contradicts its own report.
+func (i *Inbound) GetReadLimit() uint64 { return max(i.Saved, min(i.ReadLimit, i.PeerSaved)) }
+
+func (s *Stream) raiseReadLimit(limit uint64) {
+	if s.In.IsReceiving() && s.IsEstablished {
+		s.In.ReadLimit = max(s.In.ReadLimit, limit)
+	}
+}
+
+// endEarly ends the direction with a RST after the bytes saved so far, unless it has ended.
+func (i *Inbound) endEarly() {
+	if i.End == EndNone {
+		i.End = EndReset
+	}
+}
+
+// isFinished reports whether the record remains only as history.
+func (s *Stream) isFinished() bool {
+	return s.IsLinkDone && s.State.IsOutcome() && !s.hasConnection() &&
+		s.Out.CountHeldBytes() == 0 && s.In.CountHeldBytes() == 0
+}
+
+func (s *Stream) hasConnection() bool { return s.Connection != nil && !s.IsDetached }
+
+// countInboundInDoubt returns the unacknowledged bytes that the local receiver may have been given, or may yet be.
+func (s *Stream) countInboundInDoubt() uint64 {
+	if s.MayHaveDeliveredMore {
+		return s.countOverriddenInDoubt()
+	}
+	if (s.In.IsCut || s.Reason == stopReasons[StopRefused] || s.Reason == stopReasons[StopForbidden] && s.IsDetached && s.ID.IsFromSpace()) && !s.IsEstablished {
+		return 0
+	}
+	if s.ID.IsFromSpace() && s.Reason == reasonRestored {
+		return max(s.In.Saved, s.In.PeerSaved) - s.In.Delivered
+	}
+	return s.In.GetReadLimit() - s.In.Delivered
+}
+
+// IsFenced reports whether a newer edge than the one with ownerEpoch holds the connection.
+func (s *Stream) IsFenced(ownerEpoch uint64) bool { return ownerEpoch < s.OwnerEpoch && !s.IsDetached }
+
+// BuildInfo describes the stream, without a delivery estimate.
+func (s *Stream) BuildInfo() StreamInfo {
+	info := StreamInfo{
+		ID: s.ID, Spec: s.Spec, Engineer: s.Engineer, Device: s.Device, Label: s.Label, Dependency: s.Dependency, FirstAttempt: s.FirstAttempt,
+		Connection: s.Connection, IsEstablished: s.IsEstablished, IsDetached: s.IsDetached, IsRefused: s.IsRefused, IsTentative: s.IsTentative,
+		State: s.State, Reason: s.Reason, OpenedAt: s.OpenedAt, EndedAt: s.EndedAt, AwaitsAcceptance: s.AwaitsAcceptance,
+		Deadline: s.Out.getDeadline(), IsAbandoned: s.IsAbandoned, IsHashed: s.Out.IsHashed, ContentHash: s.Out.Hash,
+		SavedBytes: s.Out.Saved, DeliveredBytes: s.Out.Delivered, InDoubtBytes: s.Out.InDoubtBytes, End: s.Out.End,
+		ReplySavedBytes: s.In.Saved, ReplyDeliveredBytes: s.In.Delivered, ReplyEnd: s.In.End, ExpectedBytes: s.ExpectedBytes,
+	}
+	if info.Deadline == 0 {
+		info.Deadline = s.In.getDeadline()
+	}
+	if s.State == StateUnconfirmed {
+		info.InDoubtBytes = s.Out.SendLimit - s.Out.Delivered
+	}
+	if s.MayHaveSentMore && (s.State == StateUnconfirmed || s.State.IsOutcome() && s.State != StateDelivered) {
+		info.InDoubtBytes = unknownInDoubtBytes
+	}
+	return info
+}

@@ -1,0 +1,178 @@
+package frozen
+
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
+)
+
+// The ground can learn of saved bytes long after the contact that carried them. Reports decide how
+// many bytes count, so each counts once, and the spacecraft's tallies decide toward which contact.
+
+// Tally counts the stream bytes of one customer that the spacecraft's current process has taken from one contact.
+type Tally struct {
+	ContactTag uint32
+	Customer   fleet.CustomerID
+	Bytes      uint64
+	// IsAutonomous says that some arrived while the station had no gateway.
+	IsAutonomous bool `cbor:",omitempty"`
+	// Unobserved is added by the leader, if the contact has ended without a record.
+	Unobserved *fleet.Contact `cbor:",omitempty"`
+	// StationTag and ContactEnd are from the permit, and tell apart the bookings of one ID. An older spacecraft sends neither.
+	StationTag uint32     `cbor:",omitempty"`
+	ContactEnd fleet.Time `cbor:",omitempty"`
+	// LinkOffset is added by the leader. ContactEnd stays in link time, in which no step changes it.
+	LinkOffset time.Duration `cbor:",omitempty"`
+}
+
+// MatchesContact reports whether contact can have carried the bytes.
+func (t Tally) MatchesContact(contact *fleet.Contact) bool {
+	return ComputeContactTag(contact.ID) == t.ContactTag &&
+		(t.StationTag == 0 || ComputeStationTag(contact.Station) == t.StationTag && contact.Start < t.ContactEnd.Add(t.LinkOffset))
+}
+
+// TallyBalance is a Tally, and how many of its bytes are already in the pass's Traffic.
+type TallyBalance struct {
+	Customer                   fleet.CustomerID
+	TalliedBytes, CountedBytes uint64
+	// ContactEnd is that of the Tally. A contact has a further tally after each change of its end.
+	ContactEnd fleet.Time `cbor:",omitempty"`
+}
+
+// ComputeContactTag abbreviates a contact's ID for the radio.
+func ComputeContactTag(id fleet.ContactID) uint32 { return crc32.ChecksumIEEE([]byte(id)) }
+
+// ComputeStationTag abbreviates a station's name for the radio.
+func ComputeStationTag(station string) uint32 { return crc32.ChecksumIEEE([]byte(station)) }
+
+// HasPassRecord reports whether the contact of tally has a record.
+func (q *Queue) HasPassRecord(tally Tally) bool {
+	return q.passLog.findLatestPass(tally.MatchesContact) != nil
+}
+
+// addUnobservedPass records a contact that its station ran while the shard had no leader.
+func (l *passLog) addUnobservedPass(contact *fleet.Contact) {
+	index := len(l.Passes)
+	for index > 0 && l.Passes[index-1].Contact.Start > contact.Start {
+		index--
+	}
+	l.Passes = slices.Insert(l.Passes, index, PassRecord{
+		PassObservation: PassObservation{Contact: contact}, FirstObservedAt: contact.Start, AccountedAt: contact.End,
+		Outages: []Interval{{contact.Start, contact.End}}, IsEnded: true, IsAutonomous: true,
+	})
+	l.Passes = l.Passes[max(0, len(l.Passes)-MaxPassCount):]
+}
+
+// findTalliedPass returns the latest record that matches tally. From revision 5, it prefers one that has had the tally's ContactEnd.
+func (l *passLog) findTalliedPass(tally Tally, revision uint8) *PassRecord {
+	for index := len(l.Passes) - 1; index >= 0 && revision >= 5; index-- {
+		if pass := &l.Passes[index]; pass.hasHadEnd(tally.ContactEnd.Add(tally.LinkOffset)) && tally.MatchesContact(pass.Contact) {
+			return pass
+		}
+	}
+	return l.findLatestPass(tally.MatchesContact)
+}
+
+// applyTallies runs before the reports that came with tallies.
+func (l *passLog) applyTallies(tallies []Tally, revision uint8) {
+	for index := range l.Passes {
+		l.Passes[index].IsUnheard = false
+	}
+	for _, tally := range tallies {
+		if tally.Unobserved != nil && (l.findPass(tally.Unobserved.ID) == nil || tally.StationTag != 0 && l.findLatestPass(tally.MatchesContact) == nil) {
+			l.addUnobservedPass(tally.Unobserved)
+		}
+		pass := l.findTalliedPass(tally, revision)
+		if pass == nil {
+			continue
+		}
+		if pass.findBalance(tally) == nil {
+			pass.Balances = append(pass.Balances, TallyBalance{Customer: tally.Customer, ContactEnd: tally.ContactEnd})
+		}
+		balance := pass.findBalance(tally)
+		balance.TalliedBytes, pass.IsAutonomous = max(balance.TalliedBytes, tally.Bytes), pass.IsAutonomous || tally.IsAutonomous
+	}
+}
+
+// resetBalances follows a restart of the spacecraft, whose tallies start again from 0.
+func (l *passLog) resetBalances() {
+	for index := range l.Passes {
+		l.Passes[index].Balances = nil
+	}
+}
+
+// markUntalliedBytes follows resetBalances. Only unheard passes, and the last with lock before the restart, can have bytes that were never reported.
+func (l *passLog) markUntalliedBytes(startedBefore fleet.Time) {
+	hasLastLock := false
+	for index := len(l.Passes) - 1; index >= 0; index-- {
+		pass := &l.Passes[index]
+		if pass.UntalliedBytes = pass.countUnheardBytes(); !hasLastLock && len(pass.Locks) > 0 && pass.Locks[0].Start < startedBefore {
+			hasLastLock, pass.UntalliedBytes = true, CountPlannedBits(pass.Contact, pass.Contact.Start, pass.Contact.End)/8
+		}
+	}
+}
+
+// countUntalliedBytes serves the passes with an outage first, oldest first, and returns the bytes that remain.
+func (t *transaction) countUntalliedBytes(customer fleet.CustomerID, byteCount uint64) uint64 {
+	log := &t.queue.passLog
+	for _, hasOutage := range [...]bool{true, false} {
+		for index := 0; index < len(log.Passes) && byteCount > 0; index++ {
+			if pass := &log.Passes[index]; pass.UntalliedBytes > 0 && (len(pass.Outages) > 0) == hasOutage {
+				passBytes := min(byteCount, pass.UntalliedBytes)
+				pass.UntalliedBytes, byteCount = pass.UntalliedBytes-passBytes, byteCount-passBytes
+				log.addTraffic(pass, min(t.now, pass.Contact.End-1), Traffic{Customer: customer, UplinkBytes: passBytes})
+			}
+		}
+	}
+	return byteCount
+}
+
+func (p *PassRecord) findBalance(tally Tally) *TallyBalance {
+	for index := range p.Balances {
+		if balance := &p.Balances[index]; balance.Customer == tally.Customer && balance.ContactEnd == tally.ContactEnd {
+			return balance
+		}
+	}
+	return nil
+}
+
+// countUplinkBytes serves the latest pass first, so that bytes that were tallied but never saved distort no later one.
+func (t *transaction) countUplinkBytes(customer fleet.CustomerID, byteCount uint64) {
+	log := &t.queue.passLog
+	for index := len(log.Passes) - 1; index >= 0 && byteCount > 0; index-- {
+		pass := &log.Passes[index]
+		for balanceIndex := len(pass.Balances) - 1; balanceIndex >= 0 && byteCount > 0; balanceIndex-- {
+			if balance := &pass.Balances[balanceIndex]; balance.Customer == customer && balance.CountedBytes < balance.TalliedBytes {
+				passBytes := min(byteCount, balance.TalliedBytes-balance.CountedBytes)
+				balance.CountedBytes, byteCount = balance.CountedBytes+passBytes, byteCount-passBytes
+				log.addTraffic(pass, min(t.now, pass.Contact.End-1), Traffic{Customer: customer, UplinkBytes: passBytes})
+			}
+		}
+	}
+	t.countTraffic(Traffic{Customer: customer, UplinkBytes: t.countUntalliedBytes(customer, byteCount)})
+}
+
+// CountUnheardBytes returns how much the stations of ended passes may have delivered since the spacecraft's last report.
+func (q *Queue) CountUnheardBytes() uint64 {
+	return q.CountUnheardBytesOf(func(*fleet.Contact) bool { return true })
+}
+
+// CountUnheardBytesOf is CountUnheardBytes for the selected contacts.
+func (q *Queue) CountUnheardBytesOf(isSelected func(*fleet.Contact) bool) (byteCount uint64) {
+	for index := range q.passLog.Passes {
+		if pass := &q.passLog.Passes[index]; pass.IsUnheard && pass.IsEnded && isSelected(pass.Contact) {
+			byteCount += pass.countUnheardBytes()
+		}
+	}
+	return byteCount
+}
+
+func (p *PassRecord) countUnheardBytes() uint64 {
+	if !p.IsUnheard || len(p.Outages) == 0 {
+		return 0
+	}
+	outage := p.Outages[len(p.Outages)-1]
+	return min(p.StagedBytes, CountPlannedBits(p.Contact, outage.Start, outage.End)/8)
+}
