@@ -137,6 +137,9 @@ func (s *session) collectFiles(receiver *filetransfer.Receiver) (receiveResult, 
 	}
 	result := receiveResult{Files: []downloadResult{}, IncompleteCount: received.IncompleteCount, KeptBytes: received.KeptBytes}
 	for _, file := range received.Files {
+		if file.FormatError != nil {
+			s.printNotice("stream %s from %s is not in the format of the file agent (%v), so %s has its bytes unchanged", file.Stream.ID, file.Stream.Payload, file.FormatError, file.Location)
+		}
 		result.Files = append(result.Files, downloadResult{
 			Target: file.Stream.Payload, Path: file.Path, LocalPath: file.Location, FileBytes: file.Bytes, SHA256: file.Digest.String(), StreamID: file.Stream.ID,
 		})

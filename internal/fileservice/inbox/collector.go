@@ -8,6 +8,7 @@ package inbox
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -197,6 +198,9 @@ func (c *Collector) collectStream(ctx context.Context, stream Stream) error {
 		}
 		return err
 	})
+	if isFormatError(err) && !isMovedPart(stream) {
+		return c.storeRawStream(ctx, stream, err)
+	}
 	if errors.Is(err, errIncompleteCopy) && len(files) > 0 {
 		err, storeErr = nil, nil // The stored files are reported with this stream. The agent sends the rest again.
 	}
@@ -218,12 +222,37 @@ func isNetworkError(err error) bool {
 // errIncompleteCopy reports a stream whose own bytes are truncated or do not match their digest.
 var errIncompleteCopy = errors.New("the copy is incomplete")
 
-// hideCause keeps the failure of a source, which may wrap io.EOF, from being taken for an incomplete copy.
+// sourceError has no Unwrap, because its cause may wrap io.EOF, which stands for an incomplete copy.
+type sourceError struct{ cause error }
+
+func (e sourceError) Error() string { return e.cause.Error() }
+
 func hideCause(err error) error {
 	if err == nil {
 		return nil
 	}
-	return errors.New(err.Error())
+	return sourceError{err}
+}
+
+// isFormatError reports whether err comes from the bytes of a stream, so that each repeat would have it too.
+func isFormatError(err error) bool {
+	return err != nil && !errors.Is(err, errIncompleteCopy) && !errors.As(err, new(sourceError)) && !errors.As(err, new(*destinationError))
+}
+
+// storeRawStream finishes a stream that is not in the agent's format, and stores its bytes as one file.
+func (c *Collector) storeRawStream(ctx context.Context, stream Stream, formatErr error) error {
+	hash := sha256.New()
+	if err := c.Source.CopyStream(ctx, stream, hash); err != nil {
+		return wrapError(stream, err)
+	}
+	header := protocol.Receipt{File: protocol.File{Path: "stream-" + stream.ID + ".raw", Bytes: int64(stream.Bytes), Digest: protocol.Digest(hash.Sum(nil))}}
+	reader, closeReader := openStream(ctx, c.Source, stream)
+	defer closeReader()
+	file, err := c.storeFile(ctx, stream, header, header.NewVerifyingReader(reader))
+	if file.FormatError = formatErr; err == nil {
+		err = c.Source.FinishStreams(ctx, []Stream{stream}, []StoredFile{file})
+	}
+	return wrapError(stream, err)
 }
 
 // openStream returns the bytes of stream. closeReader returns once the call to source has ended.
@@ -248,7 +277,7 @@ func (c *Collector) readStream(ctx context.Context, stream Stream, read func(pro
 		header.Path, err = protocol.CleanPath(header.Path)
 	}
 	if err != nil {
-		return fmt.Errorf("read the file header: %w", hideCause(err))
+		return fmt.Errorf("read the file header: %w", err)
 	}
 	err = protocol.Decompress(reader, func(content io.Reader) error { return read(header, content) })
 	if protocol.IsTruncated(err) || errors.Is(err, protocol.ErrCorrupt) {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -13,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -155,9 +155,17 @@ func TestAbandonmentDiscardsOnlyThePartsOfItsTransfer(t *testing.T) {
 
 func TestCorruptContentIsNeverStored(t *testing.T) {
 	newMemoryStore(encodeStream(describeFile("scene", "valid"), "other")).requireState(t, nil, 0)
-	store := newMemoryStore(encodePart(0, "abc"), encodePart(3, "xyz"))
-	if _, err := store.collectAll(t.Context()); !errors.Is(err, protocol.ErrCorrupt) || len(store.files) > 0 {
-		t.Errorf("files are %v with error %v, expected none and %v", store.files, err, protocol.ErrCorrupt)
+	first, second := encodePart(0, "abc"), encodePart(3, "xyz")
+	newMemoryStore(first, second).requireState(t, map[string]string{"camera/stream-0.raw": string(first), "camera/stream-1.raw": string(second)}, 0)
+}
+
+func TestStreamInAnotherFormatIsStoredUnchanged(t *testing.T) {
+	for _, content := range [][]byte{
+		[]byte("temp=21.5\n"), bytes.Repeat([]byte("long"), 1<<16), encodeBatch("../a"), encodeStream(protocol.Receipt{Status: protocol.StatusFailed}, ""),
+		append(protocol.EncodeMessage(describeFile("a", "a")), "no compression"...),
+	} {
+		store := newMemoryStore(content, encodeBatch("b"))
+		store.requireState(t, map[string]string{"camera/stream-0.raw": string(content), "camera/b": "b"}, 0)
 	}
 }
 
@@ -172,13 +180,40 @@ func TestLostConnectionDiscardsNothing(t *testing.T) {
 	}
 }
 
+// cutSource loses its connection after byteCount bytes, in its first failureCount calls.
+type cutSource struct {
+	*memoryStore
+	byteCount    int
+	failureCount atomic.Int64
+}
+
+func (s *cutSource) CopyStream(ctx context.Context, stream Stream, output io.Writer) error {
+	if content := s.contents[stream.ID]; s.byteCount < len(content) && s.failureCount.Add(-1) >= 0 {
+		_, _ = output.Write(content[:s.byteCount])
+		return io.ErrUnexpectedEOF
+	}
+	return s.memoryStore.CopyStream(ctx, stream, output)
+}
+
+func TestLostConnectionIsNoFormatError(t *testing.T) {
+	for _, content := range [][]byte{encodeBatch("a"), encodeStream(describeFile("a", "a"), "a"), encodePart(0, "abcdef")} {
+		for byteCount := range len(content) {
+			for failureCount := range int64(2) {
+				source := &cutSource{memoryStore: newMemoryStore(content), byteCount: byteCount}
+				source.failureCount.Store(failureCount + 1)
+				_, _ = (&Collector{Source: source, Destination: source}).CollectStreams(t.Context(), slices.Clone(source.streams))
+				if _, isRaw := source.files["camera/stream-0.raw"]; isRaw || len(source.discardedIDs) > 0 {
+					t.Fatalf("a cut after %d bytes gave the files %v and discarded %v, expected neither a raw file nor a discard", byteCount, source.files, source.discardedIDs)
+				}
+			}
+		}
+	}
+}
+
 func TestBatchFileCountIsLimited(t *testing.T) {
 	names := slices.Repeat([]string{"a"}, protocol.MaxOutboxBatchFileCount+1)
 	newMemoryStore(encodeBatch(names[1:]...)).requireState(t, map[string]string{"camera/a": "a"}, 0)
-	store := newMemoryStore(encodeBatch(names...))
-	if _, err := store.collectAll(t.Context()); err == nil || len(store.streams) != 1 {
-		t.Errorf("the result is %v with streams %v, expected an error and the stream", err, store.streams)
-	}
+	newMemoryStore(encodeBatch(names...)).requireState(t, map[string]string{"camera/a": "a", "camera/stream-0.raw": string(encodeBatch(names...))}, 0)
 }
 
 func FuzzStream(f *testing.F) {

@@ -26,6 +26,9 @@ type Destination interface {
 	GetLocation(name string) string
 }
 
+// ErrConcurrentChange reports that CreateFile has met another request for its name, and may succeed when it is repeated.
+var ErrConcurrentChange = errors.New("another request has changed the name meanwhile")
+
 // OriginRecorder records from which stream each file of a Destination came.
 type OriginRecorder interface {
 	// CreateFileWithOrigin is CreateFile, and stores origin with the file.
@@ -43,6 +46,8 @@ type StoredFile struct {
 	OriginID string
 	// IsCreated says that the destination did not have the file before.
 	IsCreated bool
+	// FormatError, unless nil, says why the stream is not in the agent's format. The file then has the stream's bytes.
+	FormatError error
 }
 
 const (
@@ -55,7 +60,7 @@ const (
 // destinationError has no Unwrap, because its cause may wrap io.EOF, which stands for an incomplete copy.
 type destinationError struct {
 	cause error
-	// isNameConflict says that another attempt selects another name, or finds the file stored.
+	// isNameConflict says that another attempt selects another name, finds the file stored, or finds the name free.
 	isNameConflict bool
 }
 
@@ -142,7 +147,7 @@ func (c *Collector) storeFile(ctx context.Context, stream Stream, header protoco
 			c.rejectedNames.Store(name, err)
 		}
 	}
-	return file, &destinationError{err, errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrInvalid)}
+	return file, &destinationError{err, errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrInvalid) || errors.Is(err, ErrConcurrentChange)}
 }
 
 // errorRecorder keeps the first read error, which a destination may not return unchanged.

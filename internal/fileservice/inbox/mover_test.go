@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 	"testing"
+
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 )
 
 // memoryPartStore refuses each removal, like a bucket whose key may not delete.
@@ -66,14 +68,24 @@ func TestMovedPartCompletesItsFileAfterARestart(t *testing.T) {
 	}
 }
 
+// refusingStore cannot store "camera/other".
+type refusingStore struct{ *memoryStore }
+
+func (s refusingStore) CreateFile(ctx context.Context, name string, header protocol.Receipt, content io.Reader) error {
+	if name == "camera/other" {
+		return errors.ErrUnsupported
+	}
+	return s.memoryStore.CreateFile(ctx, name, header, content)
+}
+
 func TestPartsWaitAlthoughOtherStreamsFinishOrFail(t *testing.T) {
-	store := newMemoryStore(encodePart(0, "abc"), encodePart(0, "abc"), encodePart(3, "def"), []byte("invalid"))
+	store := newMemoryStore(encodePart(0, "abc"), encodePart(0, "abc"), encodePart(3, "def"), encodeBatch("other"))
 	store.streams[1].Payload, store.streams[2].Payload = "radar", "radar"
 	expected := slices.Clone(store.streams[:1])
 	mover := &PartMover{Inbox: store}
-	collector := &Collector{Source: mover, Destination: store}
+	collector := &Collector{Source: mover, Destination: refusingStore{store}}
 	if _, err := collector.CollectStreams(t.Context(), mover.AddMovedParts(slices.Clone(store.streams))); err == nil || len(store.streams) != 2 {
-		t.Fatalf("got error %v and streams %v, expected the invalid stream to fail and the other payload's to finish", err, store.streams)
+		t.Fatalf("got error %v and streams %v, expected the batch to fail and the other payload's to finish", err, store.streams)
 	}
 	if actual := mover.ListWaitingParts(collector); !slices.Equal(actual, expected) {
 		t.Errorf("the waiting parts are %v, expected %v", actual, expected)

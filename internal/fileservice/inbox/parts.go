@@ -66,6 +66,8 @@ func (c *Collector) collectParts(ctx context.Context, parts []Stream) (isComplet
 	}
 	if err == nil {
 		err = c.Source.FinishStreams(ctx, parts, []StoredFile{file})
+	} else if formatErr := err; isFormatError(formatErr) && !slices.ContainsFunc(selected, isMovedPart) { // A user can replace a moved part.
+		return true, visitConcurrently(nil, selected, func(part Stream) error { return c.storeRawStream(ctx, part, formatErr) })
 	}
 	return true, wrapError(parts[0], err)
 }
@@ -111,7 +113,7 @@ func (c *Collector) copyParts(ctx context.Context, parts []Stream, output io.Wri
 			c.mutex.Unlock()
 			return err
 		case errors.Is(err, errIncompleteCopy):
-			return cmp.Or(c.Source.DiscardStream(ctx, stream), err)
+			return cmp.Or(hideCause(c.Source.DiscardStream(ctx, stream)), err)
 		case err != nil:
 			return err
 		}
