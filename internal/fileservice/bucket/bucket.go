@@ -23,6 +23,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/inbox"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -87,11 +88,16 @@ func New(config fleet.Bucket, sessionToken string, checkAddress func(address net
 		}
 		return idleTimeoutConnection{connection}, nil
 	}
+	var roundTripper http.RoundTripper = limitedTransport{transport}
+	isGoogle := strings.HasSuffix(strings.ToLower(endpoint.Hostname()), ".googleapis.com")
+	if isGoogle {
+		roundTripper = googleTransport{roundTripper, config.AccessKeyID, config.SecretAccessKey}
+	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, sessionToken),
-		Secure: isTLS, Region: cmp.Or(config.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion), Transport: limitedTransport{transport}, MaxRetries: maxAttemptCount,
+		Secure: isTLS, Region: cmp.Or(config.Region, s3utils.GetRegionFromURL(*endpoint), defaultRegion), Transport: roundTripper, MaxRetries: maxAttemptCount,
 	})
-	return &Bucket{client, transport, name, prefix, s3utils.IsGoogleEndpoint(*endpoint)}, err
+	return &Bucket{client, transport, name, prefix, isGoogle}, err
 }
 
 // limitedTransport fails a response body beyond maxResponseBytes, or beyond the length of the object that was requested.
@@ -132,7 +138,9 @@ func (b *Bucket) wrapError(name string, err error) error {
 		return nil
 	}
 	switch minio.ToErrorResponse(err).Code {
-	case "PreconditionFailed", "ConditionalRequestConflict":
+	case "ConditionalRequestConflict":
+		err = fmt.Errorf("%w: %w", inbox.ErrConcurrentChange, err)
+	case "PreconditionFailed":
 		err = fmt.Errorf("%w: %w", fs.ErrExist, err)
 	case "KeyTooLongError", "InvalidObjectName", "XMinioInvalidObjectName", "XMinioObjectExistsAsDirectory", "XMinioParentIsObject", "ExistingObjectIsDirectory", "ExistingObjectIsFile":
 		err = fmt.Errorf("%w: %w", fs.ErrInvalid, err)
