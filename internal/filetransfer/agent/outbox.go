@@ -48,6 +48,7 @@ type outbox struct {
 	// savedFileCount and savedAt describe the last write of confirmedFilesName.
 	savedFileCount int
 	savedAt        time.Time
+	sentCheckedAt  time.Time
 }
 
 func (a *agent) watchOutbox(ctx context.Context) {
@@ -66,6 +67,10 @@ func (o *outbox) scanFiles(now time.Time) (due []*outboxFile) {
 	var confirmedFiles map[string]confirmedFile
 	if o.files == nil && o.loadRecord(confirmedFilesName, &confirmedFiles) == nil {
 		o.savedFileCount = len(confirmedFiles)
+	}
+	if now.Sub(o.sentCheckedAt) >= sentCheckInterval {
+		o.checkSentFiles()
+		o.sentCheckedAt = now
 	}
 	o.walkOutbox(func(name string, info fs.FileInfo, err error) {
 		if err != nil {

@@ -42,8 +42,10 @@ func (a *agent) isOpenForWriting(name string) (bool, error) {
 // writer may rename a new file over name at any moment. If the ctime had changed before that, it also compares sentDigest.
 func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo, sentDigest protocol.Digest) error {
 	var hasNewCtime bool
+	var detectionErr error
 	hasChanged := func(currentName string) bool {
-		isOpen, _ := a.isOpenForWriting(currentName)
+		var isOpen bool
+		isOpen, detectionErr = a.isOpenForWriting(currentName)
 		latest, err := a.root.Lstat(currentName)
 		hasNewCtime = err == nil && getChangeTime(latest) != getChangeTime(sent)
 		return isOpen || !errors.Is(err, fs.ErrNotExist) && (err != nil || !isUnchangedExceptCtime(sent, latest))
@@ -66,22 +68,30 @@ func (a *agent) removeIfUnchanged(name string, sent fs.FileInfo, sentDigest prot
 	if hasNewCtime && !a.hasDigest(movedName, sentDigest) || hasChanged(movedName) {
 		return errChanged
 	}
+	if detectionErr != nil {
+		return a.keepSentFile(movedName, name, sent)
+	}
 	return a.root.Remove(movedName)
 }
 
-// restoreFiles empties a removalDirectory. Each file returns to its name, with a suffix if a newer file has taken that.
+// restoreFiles empties a removalDirectory.
 func (a *agent) restoreFiles(directory string) {
 	a.removalMutex.Lock()
 	defer a.removalMutex.Unlock()
 	entries, _ := fs.ReadDir(rawNameFS{a.root}, directory) // After any error, the next scan tries again.
 	for _, entry := range entries {
-		movedName := path.Join(directory, entry.Name())
-		name := path.Join(path.Dir(directory), entry.Name())
-		if err := a.root.Link(movedName, name); errors.Is(err, fs.ErrExist) {
-			_ = a.root.Rename(movedName, name+"."+rand.Text()[:8])
-		} else if err == nil {
-			_ = a.root.Remove(movedName)
-		}
+		_ = a.restoreFile(path.Join(directory, entry.Name()), path.Join(path.Dir(directory), entry.Name()))
 	}
 	_ = a.root.Remove(directory)
+}
+
+// restoreFile returns a file to its name. It adds a suffix if a newer file has taken that, or if the agent may not link the file.
+func (a *agent) restoreFile(movedName, name string) error {
+	if err := a.root.MkdirAll(path.Dir(name), 0o755); err != nil {
+		return err
+	}
+	if a.root.Link(movedName, name) == nil {
+		return a.root.Remove(movedName)
+	}
+	return a.root.Rename(movedName, name+"."+rand.Text()[:8])
 }
