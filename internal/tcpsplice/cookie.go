@@ -9,6 +9,7 @@ package tcpsplice
 // So only the handshake's ACK has such offsets, and the stream starts once the peer has shown a socket. A later segment that
 // would have them starts earlier, with bytes that a socket discards as duplicates, or, if it is empty, later within the window.
 // A FIN without bytes is not padded, because Linux counts the padding as unread, and would answer close with a RST.
+// Each of its transmissions instead waits for the answer to a probe.
 
 // cookieOffsetRange exceeds the distance between the two offsets at which any version of Linux accepts a SYN cookie.
 const cookieOffsetRange = 8
@@ -28,6 +29,17 @@ func (m *machine) getPaddedOffset(offset int64) int64 {
 		return m.receiver.acked - cookieOffsetRange
 	}
 	return offset
+}
+
+// sendWithheldFIN follows a segment from the peer, which shows that its socket still exists.
+func (m *machine) sendWithheldFIN() {
+	s := &m.sender
+	if s.isFINWithheld && s.peerAck == s.finOffset {
+		fin := m.buildSegment(s.finOffset)
+		fin.flags |= flagFIN
+		m.sendSegment(&fin)
+	}
+	s.isFINWithheld = false
 }
 
 // mayCompleteHandshake reports whether the handshake's ACK may be sent: no owner has sent a byte or a FIN.

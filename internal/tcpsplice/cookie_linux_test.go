@@ -55,6 +55,34 @@ func TestLinuxListenerDoesNotAcceptARetransmissionAsANewConnection(t *testing.T)
 	f.expectResetWithoutSecondConnection(conn)
 }
 
+func TestLinuxListenerDoesNotAcceptAFINAsANewConnection(t *testing.T) {
+	for name, isRetransmission := range map[string]bool{"first": false, "retransmission": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newCookieFixture(t)
+			conn, accepted := f.openAcceptedConnection()
+			conn.SetKeepaliveInterval(time.Minute)
+			var isLosingFINs, hasLostFIN atomic.Bool
+			isLosingFINs.Store(isRetransmission)
+			f.setLoss(func(outbound *segment) bool {
+				isLost := outbound.hasFlag(flagFIN) && isLosingFINs.Load()
+				hasLostFIN.CompareAndSwap(false, isLost)
+				return isLost
+			})
+			if isRetransmission {
+				for requireNoError(t, conn.CloseWrite(t.Context())); !hasLostFIN.Load(); {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			restoreOutput := f.dropServerOutput()
+			requireNoError(t, errors.Join(accepted.SetLinger(0), accepted.Close()))
+			restoreOutput()
+			isLosingFINs.Store(false)
+			_ = conn.CloseWrite(t.Context()) // A probe may have found the reset already.
+			f.expectResetWithoutSecondConnection(conn)
+		})
+	}
+}
+
 // Linux 6.1 accepts its cookie wherever the two directions have carried about the same number of bytes.
 func TestLinuxListenerDoesNotAcceptATailAsANewConnection(t *testing.T) {
 	for name, exchange := range map[string]struct{ request, reply string }{"one byte": {"#", ""}, "echo": {"# a long comment ", "# a long comment "}} {

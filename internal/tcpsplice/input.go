@@ -81,6 +81,7 @@ func (m *machine) handleSegments(run []segment) {
 	}
 	if isPeerAlive {
 		m.markPeerAlive()
+		m.sendWithheldFIN()
 	}
 	if m.receiver.isACKDue {
 		m.holdACK(sackList{})

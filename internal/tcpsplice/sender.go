@@ -36,6 +36,8 @@ type sender struct {
 	handshakeDuration time.Duration
 	// awaitsWindow says that CountWindowBytes has returned 0.
 	awaitsWindow bool
+	// isFINWithheld says that a probe has taken the place of a FIN that a listener could accept.
+	isFINWithheld bool
 	// expiryEnd and isExpired are the arguments of SetSendExpiry.
 	expiryEnd int64
 	isExpired func() bool
@@ -284,6 +286,11 @@ func (m *machine) transmitRange(index int64, mayProbeMTU bool) {
 		sent.packetBytes = min(sent.packetBytes, f.pathMTU.payloadBytes)
 	}
 	f.scoreboard.recordTransmission(index, f.controller.RecordSend(m.now, sent.getLength(), f.scoreboard.inFlightBytes))
+	if start == s.finOffset && m.mayMatchCookie(start) {
+		s.isFINWithheld = true
+		m.sendOldByte()
+		return
+	}
 
 	packetBytes := max(sent.packetBytes, f.pathMTU.payloadBytes)
 	outbound, output := m.buildSegment(start), m.getOutput()
