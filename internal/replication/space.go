@@ -66,6 +66,9 @@ func (h *Host) subtractReserve(freeBytes uint64) uint64 {
 // GetFreeBytes returns the space on this node's disk that new payloads may use. It may be called from any goroutine.
 func (h *Host) GetFreeBytes() uint64 { return h.subtractReserve(h.sampleFreeBytes()) }
 
+// GetTotalFreeBytes is GetFreeBytes with the reserve.
+func (h *Host) GetTotalFreeBytes() uint64 { return h.sampleFreeBytes() }
+
 func (h *Host) hasFreeSegments(member, segmentCount uint64) bool {
 	return h.getDisk(member).FreeBytes >= h.countSegmentBytes(segmentCount)
 }

@@ -55,6 +55,8 @@ type Config struct {
 	GetFreeBytes func() uint64
 	// GetShardFreeBytes limits that to what a quorum of a shard's replicas can store. It defaults to GetFreeBytes.
 	GetShardFreeBytes func(fleet.GroupID) uint64
+	// GetTotalFreeBytes, on board, adds the reserve through which a stream with a reader still passes. It defaults to GetFreeBytes.
+	GetTotalFreeBytes func() uint64
 	// IsReplicaStale, if not nil, reports whether this node's replica may have stopped following its shard.
 	IsReplicaStale func(fleet.GroupID) bool
 	// GetPlan and IsInContact are nil on board.
@@ -125,6 +127,9 @@ func NewHost(config Config) *Host { return NewNode(config).hosts[0] }
 func (n *Node) addHost(config Config) {
 	if empty := (&plan.Plan{}); config.GetPlan == nil {
 		config.GetPlan = func() *plan.Plan { return empty }
+	}
+	if config.GetTotalFreeBytes == nil {
+		config.GetTotalFreeBytes = config.GetFreeBytes
 	}
 	if config.GetShardFreeBytes == nil {
 		config.GetShardFreeBytes = func(fleet.GroupID) uint64 { return config.GetFreeBytes() }

@@ -16,6 +16,8 @@ const (
 	ingestThrottleBytes  = 64 << 20
 	releaseDecayTime     = 2 * time.Second
 	ingestBytesPerSecond = 10 << 20
+	// minUploadFreeBytes holds the bytes that are in flight when an upload pauses, and the commits of their delivery.
+	minUploadFreeBytes = 1 << 20
 )
 
 // onboardSide is the queueSide of a spacecraft.
@@ -122,12 +124,13 @@ func (o *onboardSide) mayAccept(stream *custody.Stream) bool {
 }
 
 // mustDelayOffer covers the time from a restart until the next pass, when a spacecraft cannot tell whether a deadline that the sender chose has passed.
-// It also covers an opening that LOS has split or a fade has lost, for which a server would time out.
+// It also covers an opening that LOS has split or a fade has lost, and an upload that the disk cannot take, for which a server would time out.
 func (o *onboardSide) mustDelayOffer(stream *custody.Stream) bool {
 	in := &stream.In
 	needsReader := in.Saved == 0 && o.pressure.isPausedForStorage(stream) // On a full disk, only its connection resumes the stream.
 	isOpeningIncomplete := in.IsReceiving() && in.Saved < min(in.PeerSaved, custody.OpeningBytes)
-	return isOpeningIncomplete && !needsReader || o.host.config.Clock.Now() == 0 && stream.Spec.Lifetime < fleet.DefaultStreamLifetime
+	lacksSpace := in.IsReceiving() && in.PeerSaved > max(in.Saved, custody.OpeningBytes) && o.host.config.GetTotalFreeBytes() < minUploadFreeBytes
+	return isOpeningIncomplete && !needsReader || lacksSpace || o.host.config.Clock.Now() == 0 && stream.Spec.Lifetime < fleet.DefaultStreamLifetime
 }
 
 func (o *onboardSide) sendOffer(stream *custody.Stream, isAttached bool) bool {

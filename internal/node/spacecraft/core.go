@@ -64,10 +64,11 @@ func NewCore(environment CoreConfig) (*Core, error) {
 	})}
 	core.Shards = shard.NewHost(shard.Config{
 		Name: config.Name, Loop: nodeLoop, Clock: onboardClock, Random: environment.Random, Links: core.Link, BootID: bootID,
-		Router:          rpc.NewRouter(rpc.Config{Name: config.Name, Loop: nodeLoop, Random: environment.Random}),
-		GetRegistry:     func() *fleet.Registry { return registry },
-		GetFreeBytes:    func() uint64 { return core.Replication.GetFreeBytes() },
-		GetEarliestTime: onboardClock.GetEarliestTime, GetMaxClockLag: onboardClock.GetMaxLag,
+		Router:            rpc.NewRouter(rpc.Config{Name: config.Name, Loop: nodeLoop, Random: environment.Random}),
+		GetRegistry:       func() *fleet.Registry { return registry },
+		GetFreeBytes:      func() uint64 { return core.Replication.GetFreeBytes() },
+		GetTotalFreeBytes: func() uint64 { return core.Replication.GetTotalFreeBytes() },
+		GetEarliestTime:   onboardClock.GetEarliestTime, GetMaxClockLag: onboardClock.GetMaxLag,
 		RestartWindow: time.Duration(config.RestartWindowMS) * time.Millisecond,
 		HasUplink: func() bool {
 			state := modem.GetLink()
