@@ -129,7 +129,8 @@ func (o *onboardSide) mustDelayOffer(stream *custody.Stream) bool {
 	in := &stream.In
 	needsReader := in.Saved == 0 && o.pressure.isPausedForStorage(stream) // On a full disk, only its connection resumes the stream.
 	isOpeningIncomplete := in.IsReceiving() && in.Saved < min(in.PeerSaved, custody.OpeningBytes)
-	lacksSpace := in.IsReceiving() && in.PeerSaved > max(in.Saved, custody.OpeningBytes) && o.host.config.GetTotalFreeBytes() < minUploadFreeBytes
+	isCommand := in.PeerEnd != custody.EndNone && in.PeerSaved <= custody.OpeningBytes // It may free space.
+	lacksSpace := in.IsReceiving() && !isCommand && o.host.config.GetTotalFreeBytes() < minUploadFreeBytes
 	return isOpeningIncomplete && !needsReader || lacksSpace || o.host.config.Clock.Now() == 0 && stream.Spec.Lifetime < fleet.DefaultStreamLifetime
 }
 

@@ -57,13 +57,17 @@ func TestStreamIsNotOfferedBeforeItsFirstBytes(t *testing.T) {
 
 func TestUploadIsNotOfferedWhileTheDiskCannotHoldItsOpening(t *testing.T) {
 	const number = 4
-	for savedBytes, isDelayExpected := range map[uint64]bool{1 << 20: true, 7: false} {
+	for savedBytes, isDelayExpected := range map[uint64]bool{1 << 20: true, 0: true, 7: false} {
 		f, freeBytes := startOnboardFixture(time.Hour), uint64(16<<10)
 		registry := fleet.NewRegistry(fleet.Records{Spacecraft: []fleet.Spacecraft{{ID: 1, Shard: 1}}, Payloads: []fleet.Payload{{Spacecraft: 1}}})
 		f.host.config.GetRegistry = func() *fleet.Registry { return registry }
 		f.host.config.GetShardFreeBytes, f.host.config.GetTotalFreeBytes = func(fleet.GroupID) uint64 { return 0 }, func() uint64 { return freeBytes }
 		f.leader.pressure.updatePressure()
-		f.leader.SaveReports([]custody.Report{{Number: number, Saved: savedBytes, Spec: &custody.Spec{Lifetime: time.Hour, ConnectDeadline: f.getTime().Add(time.Hour)}}})
+		report := custody.Report{Number: number, Saved: savedBytes, Spec: &custody.Spec{Lifetime: time.Hour, ConnectDeadline: f.getTime().Add(time.Hour)}}
+		if savedBytes > 0 {
+			report.End = custody.EndFIN
+		}
+		f.leader.SaveReports([]custody.Report{report})
 		f.scheduler.RunFor(10 * time.Second)
 		offer := f.host.findQueueLeader(1).offers.waiting[number]
 		if offer.wasSent == isDelayExpected {
