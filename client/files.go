@@ -31,12 +31,7 @@ func (c *Client) GetJob(ctx context.Context, id string) (api.Job, error) {
 
 // CreateJob records a push, whose targets then need StartAttempt.
 func (c *Client) CreateJob(ctx context.Context, request api.CreateJobRequest) (api.Job, error) {
-	job, err := callJSON[api.Job](ctx, c, http.MethodPost, "/v1/jobs", request)
-	if len(request.FileSizes) > 0 && isUnknownToGateway(err, "file_sizes") {
-		request.FileSizes = nil
-		return c.CreateJob(ctx, request)
-	}
-	return job, err
+	return callJSON[api.Job](ctx, c, http.MethodPost, "/v1/jobs", request)
 }
 
 // StartAttempt opens a target's stream. If the result's Upload.Stream has an idempotency key, Send with it fills the stream.

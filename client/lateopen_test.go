@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"bytes"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -61,18 +60,6 @@ func TestUploadWithoutBytesConnectsAStreamThatAwaitsIt(t *testing.T) {
 	if _, err := io.ReadFull(reply, banner); err != nil || string(banner) != apitest.Banner {
 		t.Errorf("read %q with error %v, expected %q", banner, err, apitest.Banner)
 	}
-}
-
-func TestSendWorksWithoutAwaitsUpload(t *testing.T) {
-	c := newInterceptedClient(t, apitest.Start(t), "/v1/streams", func(gateway http.Handler, writer http.ResponseWriter, request *http.Request) {
-		body, _ := io.ReadAll(request.Body)
-		if request.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte("awaits_upload")) {
-			writeError(writer, http.StatusBadRequest, api.Error{Code: api.CodeInvalidRequest, Message: `invalid JSON body: json: unknown field "awaits_upload"`})
-		} else {
-			gateway.ServeHTTP(writer, request)
-		}
-	})
-	requireState(t, c, sendContent(t, c, []byte("command")), api.StateQueued)
 }
 
 func TestStreamThatAwaitsItsUploadIsListed(t *testing.T) {

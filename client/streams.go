@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +24,7 @@ func escapeSegment(text string) string {
 
 func buildStreamPath(id string) string { return "/v1/streams/" + escapeSegment(id) }
 
-// buildQuery omits zero values, because an older gateway refuses a parameter that it does not know.
+// buildQuery omits zero values.
 func buildQuery(parameters map[string]any) string {
 	query := url.Values{}
 	for name, value := range parameters {
@@ -34,13 +33,6 @@ func buildQuery(parameters map[string]any) string {
 		}
 	}
 	return "?" + query.Encode()
-}
-
-// isUnknownToGateway reports whether err is an older gateway's rejection of the query parameter or body field name.
-func isUnknownToGateway(err error, name string) bool {
-	failure, _ := errors.AsType[*api.Error](err)
-	return failure != nil && failure.Code == api.CodeInvalidRequest &&
-		(strings.Contains(failure.Message, `parameter "`+name+`" is unknown`) || strings.Contains(failure.Message, `unknown field "`+name+`"`))
 }
 
 // OpenStream commits a new, empty stream. Upload fills it.
@@ -54,10 +46,6 @@ func (c *Client) OpenStream(ctx context.Context, request api.OpenStreamRequest) 
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(abortTimeout, func() { cancel(context.Cause(ctx)) }) })()
 	stream, isInDoubt, err := retryJSONCall[api.Stream](callCtx, c, http.MethodPost, "/v1/streams", request)
-	if request.AwaitsUpload && isUnknownToGateway(err, "awaits_upload") {
-		request.AwaitsUpload = false
-		return c.OpenStream(ctx, request)
-	}
 	if err == nil && ctx.Err() != nil && request.IdempotencyKey == "" {
 		return c.abortAfterFailure(ctx, stream, context.Cause(ctx))
 	}
@@ -139,9 +127,6 @@ func (c *Client) RetryCheckedStreams(ctx context.Context, filter StreamFilter, c
 func (c *Client) changeStreams(ctx context.Context, path string, filter StreamFilter, checkStream func(api.Stream) error) (api.StreamList, error) {
 	path += filter.encodeQuery()
 	selected, err := callJSON[api.StreamList](ctx, c, http.MethodPost, path+"&dry_run=true", nil)
-	if isUnknownToGateway(err, "dry_run") {
-		return c.changeStreamsWithoutDryRun(ctx, path, filter, checkStream)
-	}
 	if err != nil || len(selected.Streams) == 0 {
 		return selected, err
 	}
@@ -172,25 +157,6 @@ func (c *Client) buildNotRetriedError(ctx context.Context, path string, selected
 		}
 	}
 	return fmt.Errorf("%d %w, among them %v; a retry by ID gives the reason", omittedCount, ErrNotRetried, omittedIDs)
-}
-
-// changeStreamsWithoutDryRun serves an older gateway, which selects and changes in one call. checkStream gets the failed streams of a listing.
-func (c *Client) changeStreamsWithoutDryRun(ctx context.Context, path string, filter StreamFilter, checkStream func(api.Stream) error) (api.StreamList, error) {
-	if filter.State = cmp.Or(filter.State, api.StateFailed); checkStream != nil {
-		listed, err := c.ListStreams(ctx, filter)
-		if err == nil && listed.IsTruncated {
-			err = fmt.Errorf("more than limit=%d streams match, so not all can be checked; raise limit", len(listed.Streams))
-		}
-		for _, stream := range listed.Streams {
-			if err == nil && !stream.IsFromPayload {
-				err = checkStream(stream)
-			}
-		}
-		if err != nil {
-			return api.StreamList{}, err
-		}
-	}
-	return callJSON[api.StreamList](ctx, c, http.MethodPost, path, nil)
 }
 
 // CancelStream discards a stream's undelivered bytes, in both directions.

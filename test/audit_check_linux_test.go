@@ -286,7 +286,7 @@ func (f *auditFlow) listViolations() (violations []string) {
 
 func (f *auditFlow) checkOutcome(received *auditReception, require func(isKept bool, violation string)) {
 	canFail, canBeCancelled := f.MayHaveLostState, f.CancelDelay > 0 || f.Label == auditCancelledLabel
-	canLoseDisk := canFail && f.getSpacecraft() == auditDiskLossSpacecraft && *auditUpgrade == ""
+	canLoseDisk := canFail && f.getSpacecraft() == auditDiskLossSpacecraft
 	// The switch below checks the cause of each of these outcomes. `unconfirmed` precedes a cut that came too late.
 	isCut := (f.Lifetime > 0 || canBeCancelled) && len(f.listEvents("expired", "cancelled", "unconfirmed")) > 0
 	isReplyCut := f.CancelDelay > 0 || f.Lifetime > 0 && len(f.listEvents("reply_expired")) > 0

@@ -33,10 +33,6 @@ type auditFault struct {
 // startFaults injects one fault at a time into each role. The outages of buildAuditPaths overlap them.
 func (f *auditFixture) startFaults(ctx context.Context, workers *sync.WaitGroup) {
 	f.record.applyUpdate(func() { f.record.Restarts = map[string][]auditRestart{} })
-	if *auditUpgrade != "" {
-		workers.Go(func() { f.runRollingUpgrades(ctx) })
-		return
-	}
 	for index, role := range []fleet.Role{fleet.RoleGateway, fleet.RoleStation, fleet.RoleSpacecraft, fleet.RoleRadio} {
 		var nodes []cluster.ManifestNode
 		for _, node := range f.manifest.Nodes {
@@ -220,20 +216,4 @@ func (f *auditFixture) copyDisk(node cluster.ManifestNode, age time.Duration) (r
 			return errors.Join(f.WipeNode(name), os.Rename(snapshot, node.DataDirectory))
 		}, 0, copyTime)
 	}, errors.Join(err, f.waitUntilSafeToStop(node))
-}
-
-// runRollingUpgrades restarts every node in a random order with the executable of -audit.upgrade, and then with the first one.
-func (f *auditFixture) runRollingUpgrades(ctx context.Context) {
-	random, nodes := createAuditRandom(2), f.manifest.Nodes
-	for _, executable := range []string{*auditUpgrade, getExecutable(f.t)} {
-		err := errors.Join(os.Remove(f.executableLink), os.Symlink(executable, f.executableLink))
-		for _, index := range random.Perm(len(nodes)) {
-			_ = sleep.For(ctx, *auditDuration/time.Duration(3*len(nodes))) // The upgrade continues after the traffic.
-			err = errors.Join(err, f.waitUntilSafeToStop(nodes[index]))
-			f.injectFault(auditFault{"install " + executable, f.buildRestart(f.TerminateNode)}, nodes[index], 0)
-		}
-		if err != nil {
-			f.t.Errorf("install %s: %v", executable, err)
-		}
-	}
 }

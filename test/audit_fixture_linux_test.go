@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -41,11 +39,11 @@ type auditHost struct {
 
 type auditFixture struct {
 	*fixture
-	directory, executableLink string
-	description               *cluster.Fleet
-	laptopByCustomer          map[string]*auditHost
-	payloads                  []*auditHost
-	record                    auditRecord
+	directory        string
+	description      *cluster.Fleet
+	laptopByCustomer map[string]*auditHost
+	payloads         []*auditHost
+	record           auditRecord
 }
 
 // buildAuditFleet plans passes of 24 s with a handover every 36 s, and then one long pass. A sixth of the passes fail, and a sixth end early.
@@ -119,9 +117,9 @@ func buildAuditPaths(description *cluster.Fleet) workload.Network {
 func startAuditFixture(t *testing.T) *auditFixture {
 	f := &auditFixture{
 		fixture: &fixture{t: t, ctx: t.Context()}, directory: cmp.Or(*auditDirectory, t.TempDir()),
-		description: buildAuditFleet(), laptopByCustomer: map[string]*auditHost{}, executableLink: filepath.Join(t.TempDir(), "passvpn"),
+		description: buildAuditFleet(), laptopByCustomer: map[string]*auditHost{},
 	}
-	requireSuccess(t, os.Symlink(getExecutable(t), f.executableLink))
+
 	var startTime atomic.Pointer[time.Time]
 	startTime.Store(new(time.Now().Add(time.Hour)))
 	f.record.Paths = buildAuditPaths(f.description)
@@ -135,7 +133,7 @@ func startAuditFixture(t *testing.T) *auditFixture {
 		writeFile(t, "/proc/sys/net/ipv4", name, []byte(value))
 	}
 	options := cluster.Options{
-		Directory: f.directory, Fleet: f.description, Network: network, Executable: f.executableLink, LeadTime: 2 * time.Second,
+		Directory: f.directory, Fleet: f.description, Network: network, Executable: getExecutable(t), LeadTime: 2 * time.Second,
 		TUNNames: map[string]string{}, OmitsCounterFiles: *auditOmitsCounters, IsRadioRecorded: true, PowerLossNodes: f.description.ListGateways(),
 	}
 	for _, spacecraft := range f.description.Spacecraft {

@@ -22,7 +22,6 @@ var (
 	auditBurstCount    = flag.Int("audit.streams", 1000, "the number of streams that are queued in one burst")
 	auditDirectory     = flag.String("audit.directory", "", "a new directory in which to keep the cluster and record.json")
 	auditOmitsCounters = flag.Bool("audit.omit-counters", false, "configure the spacecraft without counter_file")
-	auditUpgrade       = flag.String("audit.upgrade", "", "the absolute path of a passvpn; a rolling upgrade to it and back replaces the node faults")
 )
 
 // TestAuditOfPromises judges only what sockets, the API and the radio's record show. It shares no code with the benchmark's checker.
@@ -56,7 +55,7 @@ func rerunInNetworkNamespace(t *testing.T) {
 	findTool(t, "wireguard")
 	findTool(t, "wg")
 	arguments := []string{"-test.run=^" + t.Name() + "$", "-test.v", "-executable=" + getExecutable(t)}
-	for _, name := range []string{"test.timeout", "audit.duration", "audit.seed", "audit.streams", "audit.directory", "audit.omit-counters", "audit.upgrade"} {
+	for _, name := range []string{"test.timeout", "audit.duration", "audit.seed", "audit.streams", "audit.directory", "audit.omit-counters"} {
 		arguments = append(arguments, "-"+name+"="+flag.Lookup(name).Value.String())
 	}
 	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)

@@ -57,9 +57,7 @@ func sendWithRecoveryKey(directory *deploy.Directory, gateway string, sendReques
 func overrideWithReservedEpoch(s *session, directory *deploy.Directory, recoveryKey string) (api.RecoveryOverride, error) {
 	gateway := s.arguments[0]
 	proposal, err := s.client.SendRecoveryOverride(s.ctx, gateway, api.RecoveryOverrideRequest{RecoveryKey: recoveryKey, IsDryRun: true})
-	if client.HasCode(err, api.CodeInvalidRequest) { // A gateway of an earlier release refuses dry_run, and counts its epochs.
-		return s.client.OverrideRecovery(s.ctx, gateway, recoveryKey)
-	} else if err != nil {
+	if err != nil {
 		return proposal, err
 	}
 	epoch, err := directory.ReserveOverrideEpoch(proposal.Epoch)
@@ -74,12 +72,7 @@ func overrideWithReservedEpoch(s *session, directory *deploy.Directory, recovery
 			return proposal, err
 		}
 	}
-	result, err := s.client.SendRecoveryOverride(s.ctx, gateway, request)
-	if client.HasCode(err, api.CodeInvalidRequest) || client.HasCode(err, api.CodeTooLarge) { // A gateway of an earlier release refuses membership.
-		request.Membership = nil
-		return s.client.SendRecoveryOverride(s.ctx, gateway, request)
-	}
-	return result, err
+	return s.client.SendRecoveryOverride(s.ctx, gateway, request)
 }
 
 func overrideRecovery(s *session, deploymentPath string) error {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
@@ -76,14 +75,8 @@ func (r *request) buildStreamResponse(info custody.StreamInfo, err error) (any, 
 	return r.convertStream(info), err
 }
 
-// isLegacyPush recognizes a push of the client of 90501a9, which cannot set IsKeyNew.
-// A second stream under a lost key is harmless, because the agent installs one version once.
-func isLegacyPush(body api.OpenStreamRequest) bool {
-	return body.Port == protocol.Port && strings.HasPrefix(body.Label, "job-") && strings.HasPrefix(body.IdempotencyKey, body.Label+"/"+body.Target+"/")
-}
-
 func (r *request) parseOpenRequest(body api.OpenStreamRequest) (shard.OpenRequest, error) {
-	open := shard.OpenRequest{Label: body.Label, ExpectedBytes: body.ExpectedBytes, IsUnstaged: body.IsUnstaged, IsKeyNew: body.IsKeyNew || isLegacyPush(body)}
+	open := shard.OpenRequest{Label: body.Label, ExpectedBytes: body.ExpectedBytes, IsUnstaged: body.IsUnstaged, IsKeyNew: body.IsKeyNew}
 	device := r.registry.GetDevice(r.token.Device)
 	if device == nil {
 		return open, r.newDevicelessError()

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -382,8 +381,9 @@ func (g *Ground) ensureStager(existing []*stager, contact Contact) *stager {
 	return &stager{ground: g, permit: permit, recalls: map[uint64]uint64{}, transmitted: map[uint64]uint64{}}
 }
 
+// getVersion ignores a version that an earlier release has saved, so that a spacecraft which still runs that release refuses the permit.
 func (g *Ground) getVersion() uint8 {
-	return cmp.Or(g.peer.LinkVersion, g.config.Keys.GetVersions().Min)
+	return max(g.peer.LinkVersion, g.config.Keys.GetVersions().Min)
 }
 
 // selectCarrier prefers the station that the spacecraft has named, then one that it answers.

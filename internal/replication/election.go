@@ -121,7 +121,6 @@ func (g *group) suspectLeader() {
 }
 
 func (h *Host) handleDisconnect(from transport.Peer) {
-	delete(h.incompatiblePeers, from.Name)
 	for _, g := range h.listGroups() {
 		g.observeDisconnect(computeRaftID(from.Name))
 		if g.node != nil && g.election.lastLeader == computeRaftID(from.Name) {

@@ -13,8 +13,7 @@ import (
 
 // An envelope and its Raft messages are varints in the order of their fields. The rarer messages are CBOR.
 
-// envelopeVersion is an envelope's first byte. It must also rise when earlier gateways cannot apply the logged commands.
-// Version 1, of 73b1aa6, had no disk report. Gateways of version 2 may lack custody.CommandRevision 5 and control.RecoveryRevision 3.
+// envelopeVersion is an envelope's first byte. The transport refuses a gateway of a release with another.
 const envelopeVersion = 3
 
 // The flags that start each message.

@@ -82,8 +82,6 @@ type Host struct {
 	groups     map[fleet.GroupID]*group
 	placements map[fleet.GroupID]fleet.Placement
 	peers      map[uint64]*peer
-	// incompatiblePeers has the connected gateways whose last envelope had another version.
-	incompatiblePeers map[string]bool
 	// sortedGroups and sortedPeers are caches, and nil after a change of their map.
 	sortedGroups []*group
 	sortedPeers  []*peer
@@ -128,7 +126,7 @@ func Open(config Config) (*Host, error) {
 	host := &Host{
 		config: config, id: computeRaftID(config.Name), incarnation: config.Random.Uint64(),
 		cache:  payloadCache{capacityBytes: int(config.SegmentBytes), payloads: map[wal.Location][]byte{}},
-		groups: map[fleet.GroupID]*group{}, peers: map[uint64]*peer{}, incompatiblePeers: map[string]bool{},
+		groups: map[fleet.GroupID]*group{}, peers: map[uint64]*peer{},
 	}
 	host.flushTimer, host.checkpoints.timer = config.Loop.NewTimer(host.flushGroups), config.Loop.NewTimer(host.startCheckpoint)
 	host.progress.Store(&progressSummary{})

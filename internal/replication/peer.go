@@ -295,7 +295,6 @@ func (h *Host) receiveEnvelope(from transport.Peer, data []byte) {
 		h.DroppedMessageCount++
 		return
 	}
-	h.observeEnvelopeVersion(from.Name, data)
 	received, isValid := decodeEnvelope(data)
 	if !isValid {
 		h.DroppedMessageCount++

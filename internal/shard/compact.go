@@ -70,9 +70,6 @@ func (r *appendReplies) AppendFields(buffer []byte) []byte {
 		reply := &(*r)[index]
 		buffer = reply.Status.appendFields(reply.Version.appendFields(wire.AppendVarints(buffer, uint64(reply.Failure))))
 	}
-	for index := range *r {
-		buffer = (*r)[index].Status.appendTrailer(buffer)
-	}
 	return buffer
 }
 
@@ -80,9 +77,6 @@ func (r *appendReplies) ReadFields(reader *wire.Reader) {
 	*r = make(appendReplies, reader.ReadVarint(maxBatchLength))
 	for index := range *r {
 		(*r)[index] = appendReply{wire.ReadUnsigned[failure](reader), readStatusVersion(reader), readStatus(reader)}
-	}
-	for index := range *r {
-		(*r)[index].Status.readTrailer(reader)
 	}
 }
 
@@ -102,7 +96,7 @@ func (s *Status) listFlags() [12]*bool {
 func (s *Status) appendFields(buffer []byte) []byte {
 	flags := s.listFlags()
 	buffer = wire.AppendVarints(buffer, s.Saved, s.Credit, s.Readable, uint64(s.ReadEnd), s.ReadLimit, s.Delivered, s.Announced, packFlags(flags[:]...))
-	return appendOptional(buffer, s.Refusal)
+	return appendOptional(wire.AppendVarints(buffer, s.ReadDeadline.End, uint64(s.ReadDeadline.Deadline)), s.Refusal)
 }
 
 func readStatus(reader *wire.Reader) Status {
@@ -112,19 +106,9 @@ func readStatus(reader *wire.Reader) Status {
 	}
 	flags := status.listFlags()
 	unpackFlags(readNumber(reader), flags[:]...)
+	status.ReadDeadline = custody.DeadlineMark{End: readNumber(reader), Deadline: fleet.Time(readNumber(reader))}
 	status.Refusal = readOptional[RefusalError](reader)
 	return status
-}
-
-// appendTrailer writes the fields that end a message, where earlier releases skip and omit them.
-func (s *Status) appendTrailer(buffer []byte) []byte {
-	return wire.AppendVarints(buffer, s.ReadDeadline.End, uint64(s.ReadDeadline.Deadline))
-}
-
-func (s *Status) readTrailer(reader *wire.Reader) {
-	if reader.CountUnreadBytes() > 0 {
-		s.ReadDeadline = custody.DeadlineMark{End: readNumber(reader), Deadline: fleet.Time(readNumber(reader))}
-	}
 }
 
 func appendOptional[T any](buffer []byte, value *T) []byte {
@@ -147,7 +131,7 @@ func (r *streamReply) AppendFields(buffer []byte) []byte {
 	if buffer = appendOptional(buffer, r.KeyLoss); r.Status == nil {
 		return append(buffer, 0)
 	}
-	return r.Status.appendTrailer(r.Status.appendFields(append(buffer, 1)))
+	return r.Status.appendFields(append(buffer, 1))
 }
 
 func (r *streamReply) ReadFields(reader *wire.Reader) {
@@ -155,6 +139,5 @@ func (r *streamReply) ReadFields(reader *wire.Reader) {
 	r.Refusal, r.Info, r.KeyLoss = readOptional[RefusalError](reader), readOptional[custody.StreamInfo](reader), readOptional[KeyLossError](reader)
 	if reader.ReadVarint(1) == 1 {
 		r.Status = new(readStatus(reader))
-		r.Status.readTrailer(reader)
 	}
 }

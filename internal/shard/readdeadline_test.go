@@ -6,7 +6,6 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // receiveMarkedChunk returns the mark of one more chunk, whose deadline is after remainingLifetime.
@@ -61,14 +60,5 @@ func TestStatusOnBoardHasTheDeadlineOfTheCut(t *testing.T) {
 	f.leader.SaveDeadlines(2, []custody.DeadlineMark{{End: 7, Deadline: groundDeadline}})
 	if f.scheduler.RunFor(time.Second); getDeadline() != groundDeadline {
 		t.Errorf("the deadline with a mark is %v, expected %v", getDeadline(), groundDeadline)
-	}
-}
-
-func TestStatusOfAnEarlierReleaseHasNoReadDeadline(t *testing.T) {
-	expected, actual := Status{Readable: 7}, streamReply{}
-	encoded := (&streamReply{Status: &expected}).AppendFields(nil)
-	reader := wire.NewUnversionedReader(encoded[:len(encoded)-len(expected.appendTrailer(nil))])
-	if actual.ReadFields(&reader); reader.HasFailed() || *actual.Status != expected {
-		t.Errorf("decoded %+v, expected %+v without a failure", actual.Status, expected)
 	}
 }

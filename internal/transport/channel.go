@@ -79,6 +79,7 @@ func (n *TLS) attachConnection(c *connection) error {
 	if err := n.checkAuthorization(c); err != nil {
 		return err
 	}
+	delete(n.refusedAt, c.peer)
 	peer := n.ensurePeer(c.peer.Name)
 	if previous := peer.channels[c.class].connection; previous != nil {
 		isSimultaneous := previous.incarnation == c.incarnation && previous.isDialed != c.isDialed

@@ -40,6 +40,8 @@ func (n *TLS) establishConnection(socket *net.TCPConn, dialedName string, class 
 	err := c.runHandshake(socket)
 	if err == nil {
 		err = n.attachConnection(c)
+	} else if errors.Is(err, errIncompatibleVersion) {
+		n.recordRefusal(c.peer, err)
 	}
 	if err != nil {
 		c.close()

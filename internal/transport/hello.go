@@ -11,8 +11,8 @@ import (
 const (
 	// modemVersion is the format of every connection with a radio, which adapters of other makers implement.
 	modemVersion = 1
-	// Gateways and stations use the highest version that both have.
-	minGroundVersion, maxGroundVersion = 2, 2
+	// Gateways and stations use the highest version that both have. It covers every protocol that they exchange. Releases 0.2 and 0.3 have version 2.
+	minGroundVersion, maxGroundVersion = 3, 3
 
 	// These fields follow the fixed part from version 2 on. A reader skips those that it does not know.
 	fieldEnd                = 0
@@ -93,8 +93,8 @@ func readHello(source io.Reader) (hello, error) {
 
 func (h hello) checkCompatibility(received hello) error {
 	if max(h.minVersion, received.minVersion) > min(h.maxVersion, received.maxVersion) {
-		return fmt.Errorf("peer has transport versions %d to %d, expected one of %d to %d: install the same release on both nodes",
-			received.minVersion, received.maxVersion, h.minVersion, h.maxVersion)
+		return fmt.Errorf("%w: it has protocol versions %d to %d, expected one of %d to %d",
+			errIncompatibleVersion, received.minVersion, received.maxVersion, h.minVersion, h.maxVersion)
 	}
 	if received.class != h.class {
 		return fmt.Errorf("connection class is %d, expected %d", received.class, h.class)

@@ -68,6 +68,8 @@ type TLS struct {
 	peers           map[string]*peerState
 	authorize       func(Peer) bool
 	checkCredential func(pki.Credential) error
+	// refusedAt has the latest refusal of each peer of an incompatible release.
+	refusedAt map[Peer]time.Time
 }
 
 // NewTLS binds the listen address. Inbound connections wait until StartAccepting.
@@ -75,7 +77,7 @@ func NewTLS(config TLSConfig) (*TLS, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	network := &TLS{
 		config: config, incarnation: generateIncarnation(), rekeyBytes: defaultRekeyBytes, socketBufferBytes: socketBufferBytes,
-		peers: map[string]*peerState{}, authorize: func(Peer) bool { return true },
+		peers: map[string]*peerState{}, refusedAt: map[Peer]time.Time{}, authorize: func(Peer) bool { return true },
 		checkCredential: func(pki.Credential) error { return nil },
 	}
 	if config.ListenAddress != "" {

@@ -291,6 +291,17 @@ func TestMalformedStreamIsCounted(t *testing.T) {
 	}
 }
 
+func TestPeerOfAnEarlierReleaseIsListedUntilItIsUpgraded(t *testing.T) {
+	listener := startNode(t, testAuthority, "a")
+	writeToNode(t, listener, hello{minVersion: 2, maxVersion: 2}.encodeBytes())
+	waitUntil(t, func() bool { return len(listener.ListIncompatiblePeers()) == 1 })
+	if listener.isConnected() {
+		t.Fatal("a peer of version 2 is connected")
+	}
+	startNode(t, testAuthority, listener.ListIncompatiblePeers()[0]).dialNode(listener)
+	waitUntil(t, func() bool { return listener.isConnected() && len(listener.ListIncompatiblePeers()) == 0 })
+}
+
 func TestStationCannotSendALargeMessage(t *testing.T) {
 	listener := startNode(t, testAuthority, "a")
 	pair, _ := testAuthority.IssueCertificate("gs-1", fleet.RoleStation)

@@ -5,8 +5,8 @@ import "cmp"
 // Versions is a range of versions of the whole link protocol.
 type Versions struct{ Min, Max uint8 }
 
-// SupportedVersions are those that this program implements.
-var SupportedVersions = Versions{2, 2}
+// SupportedVersions are those that this program implements. Releases 0.2 and 0.3 have version 2.
+var SupportedVersions = Versions{3, 3}
 
 // ContainsVersion reports whether version is in the range.
 func (v Versions) ContainsVersion(version uint8) bool { return v.Min <= version && version <= v.Max }

@@ -241,13 +241,13 @@ func (f *Follower) handleNotice(gateway string, notice message) {
 	f.config.Network.Send(gateway, transport.ProtocolControl, transport.ClassUrgent, wire.Encode(message{Kind: kindFetch, Revision: revision, FetchNumber: f.fetchNumber}))
 }
 
-// applyNextUpdate skips the updates that another update or the log has overtaken. An older gateway's has no Revision.
+// applyNextUpdate skips the updates that another update or the log has overtaken.
 func (f *Follower) applyNextUpdate() {
 	revision := f.GetView().GetRevision()
 	for len(f.updates) > 0 {
 		next := f.updates[0]
 		f.updates = slices.Delete(f.updates, 0, 1)
-		if len(next.payload) > 0 && revision < cmp.Or(next.Revision, f.confirmedRevision) && (next.BaseRevision == 0 || next.BaseRevision == revision) {
+		if len(next.payload) > 0 && revision < next.Revision && (next.BaseRevision == 0 || next.BaseRevision == revision) {
 			f.applyUpdate(next.payload)
 			return
 		}

@@ -60,6 +60,8 @@ type CoreConfig struct {
 	ResumedTime        fleet.Time
 	PreviousClockState clock.State
 	OnStepBack         func(error)
+	// ListIncompatiblePeers, unless nil, is that of transport.TLS.
+	ListIncompatiblePeers func() []string
 	// OnFatal, SegmentBytes and DemotionDelay are as in replication.Config.
 	OnFatal       func(error)
 	SegmentBytes  uint32

@@ -17,6 +17,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/node/linkdriver"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/route"
+	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
 // This file implements httpapi.Monitor. Its exported methods are called off the loop.
@@ -135,12 +136,27 @@ func (c *Core) describeGroups(status *api.Status) {
 		}
 	}
 	isReplaying := c.Control.GetRegistry().Recovery.Suspension == fleet.SuspensionReplaying
-	incompatible := c.Replication.ListIncompatiblePeers()
+	incompatible := c.describeIncompatiblePeers(status)
 	describeBlockedGroups(status, c.config.Name, leaderless, awaited, incompatible, isReplaying, hasEmptyReplica)
 	if len(onlyLogs) > 0 && len(incompatible) == 0 {
 		remedy := "start every gateway; only if this lasts while all of them run, run `passvpn cluster override-recovery " + c.config.Name + "`"
 		addProblem(status, api.SeverityError, "recovery_blocked", remedy, "%s has the logs of groups %v, and the gateways that have answered have none", c.config.Name, onlyLogs)
 	}
+}
+
+// describeIncompatiblePeers returns the gateways among them.
+func (c *Core) describeIncompatiblePeers(status *api.Status) (gateways []string) {
+	if c.config.ListIncompatiblePeers == nil {
+		return nil
+	}
+	for _, name := range c.config.ListIncompatiblePeers() {
+		code := "station_version_refused"
+		if c.Control.GetRegistry().GetStation(name) == nil {
+			code, gateways = "gateway_version_refused", append(gateways, name)
+		}
+		addProblem(status, api.SeverityError, code, transport.UpgradeRemedy, "%s refuses %s, which runs an incompatible release", c.config.Name, name)
+	}
+	return gateways
 }
 
 // overrideRemedy orders the overrides, because that of an empty replica can lose commits.
@@ -153,9 +169,7 @@ const replayRemedy = "an overridden shard serves only once the stations' registr
 func describeBlockedGroups(status *api.Status, name string, leaderless []fleet.GroupID, awaited, incompatible []string, isReplaying, hasEmptyReplica bool) {
 	var upgradeRemedy string
 	if len(incompatible) > 0 {
-		upgradeRemedy = replication.UpgradeRemedy
-		addProblem(status, api.SeverityError, "gateway_version_refused", upgradeRemedy,
-			"%s cannot replicate with the release that runs on %s", name, strings.Join(incompatible, ", "))
+		upgradeRemedy = transport.UpgradeRemedy
 	}
 	if len(leaderless) > 0 {
 		remedy := "start their gateways; if one is permanently lost and another has restarted, " + overrideRemedy
@@ -188,7 +202,7 @@ func (c *Core) listLinkProblems(links []linkdriver.LinkStatus) []api.Problem {
 		if spacecraft := c.Control.GetRegistry().GetSpacecraft(link.Spacecraft); spacecraft != nil && link.RefusingFence != (fleet.Fence{}) {
 			addProblem(status, api.SeverityError, "fence_refused", remedy, "%s has heard a later leader, with fence %+v", spacecraft.Name, link.RefusingFence)
 		} else if spacecraft != nil && link.RefusingVersion != 0 {
-			addProblem(status, api.SeverityError, "link_version_refused", "install a release that has a version in common with it",
+			addProblem(status, api.SeverityError, "link_version_refused", "install this gateway's release on the spacecraft",
 				"%s has link protocol versions up to %d, and this gateway %d to %d", spacecraft.Name, link.RefusingVersion, session.SupportedVersions.Min, session.SupportedVersions.Max)
 		}
 		if numbers := link.UnreadableStreams; len(numbers) > 0 {

@@ -6,18 +6,18 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/replication"
+	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
 func TestStatusSuggestsNoOverrideWhileAGatewayHasAnotherRelease(t *testing.T) {
 	for _, incompatible := range [][]string{nil, {"b"}} {
 		var status api.Status
 		describeBlockedGroups(&status, "a", []fleet.GroupID{0}, []string{"b", "c"}, incompatible, false, false)
-		if expectedCount := 2 + len(incompatible); len(status.Problems) != expectedCount {
-			t.Errorf("the problems are %+v, expected %d", status.Problems, expectedCount)
+		if len(status.Problems) != 2 {
+			t.Errorf("the problems are %+v, expected 2", status.Problems)
 		}
 		for _, problem := range status.Problems {
-			if (problem.Remedy == replication.UpgradeRemedy) != (incompatible != nil) {
+			if (problem.Remedy == transport.UpgradeRemedy) != (incompatible != nil) {
 				t.Errorf("with the incompatible gateways %v, %s has the remedy %q", incompatible, problem.Code, problem.Remedy)
 			}
 		}

@@ -93,6 +93,7 @@ func Run(ctx context.Context, config Config) error {
 		StagingLead: config.getStagingLead(), StreamLimit: int(config.StreamLimit), OpenHistoryTable: config.openHistoryTable, LinkCertificate: config.LinkCertificate,
 		IsSeedUsed: startup.isSeedUsed, RestoredKeys: startup.restoredKeys, Membership: startup.membership, GenerationFile: startup.generationFile, OnlyCopyMarker: startup.onlyCopyMarker,
 		ResumedTime: clockFile.readResumedTime(), PreviousClockState: clockFile.loadStoredTime().State, OnStepBack: restartGateway,
+		ListIncompatiblePeers: runtime.Transport.ListIncompatiblePeers,
 	})
 	if err != nil {
 		return err

@@ -12,7 +12,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
-	"github.com/kovarra-orbital/passvpn/internal/replication"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
 )
@@ -26,10 +25,12 @@ func TestRemediesFollowTheRegistryAndThePeersVersion(t *testing.T) {
 		Groups:   []fleet.Placement{{Epoch: 1, Replicas: []string{"a"}}, {Group: 1, Epoch: 1, Replicas: []string{"b"}}},
 		Recovery: fleet.Recovery{Suspension: fleet.SuspensionReplaying, AwaitedStations: []string{"gs-1"}},
 	}
+	var incompatiblePeers []string
 	core, err := NewCore(CoreConfig{
 		Name: "a", Loop: mainLoop, DataLoops: []loop.Loop{scheduler.NewLoop()}, Network: network.AddNode(transport.Peer{Name: "a", Role: fleet.RoleGateway}, mainLoop), FS: vfs.NewMemory(),
 		ReadWallClock: func() time.Time { return time.Unix(2e9, 0).Add(scheduler.Now()) }, Random: rand.New(rand.NewPCG(1, 1)), Entropy: cryptorand.Reader,
 		Logger: slog.New(slog.DiscardHandler), Seed: &control.Seed{Records: records}, LinkPrivateKey: pki.GeneratePrivateKey(), OnFatal: func(err error) { t.Error(err) },
+		ListIncompatiblePeers: func() []string { return incompatiblePeers },
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -46,9 +47,11 @@ func TestRemediesFollowTheRegistryAndThePeersVersion(t *testing.T) {
 		}
 		t.Errorf("the problems are %+v, expected %s with the remedy %q", status.Problems, code, expected)
 	}
-	peer := network.AddNode(transport.Peer{Name: "b", Role: fleet.RoleGateway}, scheduler.NewLoop())
 	expectRemedy("no_leader", replayRemedy)
-	peer.Send("a", transport.ProtocolReplication, transport.ClassUrgent, []byte{1, 7, 0, 0, 0, 0, 0, 0}) // An envelope of 73b1aa6.
-	expectRemedy("gateway_version_refused", replication.UpgradeRemedy)
-	expectRemedy("no_leader", replication.UpgradeRemedy)
+	incompatiblePeers = []string{"gs-1"}
+	expectRemedy("station_version_refused", transport.UpgradeRemedy)
+	expectRemedy("no_leader", replayRemedy)
+	incompatiblePeers = []string{"b"}
+	expectRemedy("gateway_version_refused", transport.UpgradeRemedy)
+	expectRemedy("no_leader", transport.UpgradeRemedy)
 }
