@@ -57,6 +57,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Client failover](client-failover.md) | Health probes on a second connection | An upload ends 0.85 s after its gateway pauses |
 | [Failover stalls](failover-stalls.md) | Remove each timer from the path of a failover | Longest halt under dense faults: 2.19 to 1.05 s |
 | [Edge overload](edge-overload.md) | Answer the newest handshake, keep sessions through a delay, and give a connection no goroutine | P3 violations in one overload: 3,174 to 0 |
+| [Ends of local tools](local-tool-ends.md) | A signal ends only the input of `proxy`, and an SSH client ends its own session | A logout survives an outage of 3 s, where 1 s lost it |
 
 ## Custody
 

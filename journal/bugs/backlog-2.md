@@ -1,5 +1,7 @@
 # backlog-2: `connect --tun` lost its routes when its interface went down and up
 
+This page describes release 0.3. [A later decision](../local-tool-ends.md) closes what it leaves open.
+
 Status: open. **Found by** a model tester, as a lead.
 
 **Symptom.** After `ip link set passvpn0 down` and `up`, `connect` kept running without a route to the VPN, and an open connection's next byte did not arrive in 10 s. 73b1aa6 is the same.

@@ -1,5 +1,7 @@
 # logout-3: a logout in an outage loses its FIN
 
+This page describes release 0.3. [A later decision](../local-tool-ends.md) closes what it leaves open.
+
 - **Found by:** a model tester of the fixes of [hangup-1](hangup-1.md).
 - **Symptom:** ssh exited while the gateways were down for 3 s, and the stream stayed `active`.
 - **Cause:** `proxy` stops 1 s after SIGHUP, and `Relay` 1 s after a failed write.

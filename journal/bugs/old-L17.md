@@ -1,5 +1,7 @@
 # old-L17: through connect's proxies and forwards, or proxy, an ACK does not mean saved
 
+This page describes release 0.3. [A later decision](../local-tool-ends.md) closes what it leaves open.
+
 Status: open. No process without root can fix it.
 
 Found by a model review.

@@ -1,5 +1,7 @@
 # third-2: an idle connection made a stopped connect exit 1
 
+This page describes release 0.3. [A later decision](../local-tool-ends.md) closes what it leaves open.
+
 Status: open for an idle connection (`stopped_connect.py`). The SOCKS greeting is fixed.
 
 Found by a model tester of the clients' fixes. It was a regression from agents-1 and agents-4.

@@ -57,33 +57,4 @@ def check_absolute_link():
         return result.returncode == 0 and not list_files(cluster.get_path("copy")), f"pull exited {result.returncode}: {result.stdout.strip()}"
 
 
-def check_sftp_interrupt():
-    """Ctrl-C at sftp's prompt must keep the session. The control uses a forward of connect instead of ssh-config."""
-    enter_private_namespaces()
-    subprocess.run("mount -t tmpfs none /run && mkdir /run/sshd", shell=True, check=True)
-    with Cluster(up_arguments=["--forward", "sat-001:22=127.0.0.1:2200"]) as cluster:
-        key_path = cluster.get_path("key")
-        subprocess.run(["ssh-keygen", "-qt", "ed25519", "-N", "", "-f", key_path], check=True)
-        config_path = write_file(cluster.get_path("ssh.conf"), (cluster.run_cli("ssh-config").stdout + f"Host *\n IdentityFile {key_path}\n StrictHostKeyChecking no\n UserKnownHostsFile /dev/null\n").encode())
-        cluster.start_process([shutil.which("sshd"), "-De", "-f", "/dev/null", "-h", key_path, "-oListenAddress=127.0.0.1:2200", "-oStrictModes=no", "-oPidFile=none",
-                               f"-oAuthorizedKeysFile={key_path}.pub", "-oSubsystem=sftp internal-sftp"], "sshd.log")
-        cluster.start_process([PASSVPN, "connect", "--forward", "2222=sat-001:22"], "connect.log", env=build_environment(cluster))
-        time.sleep(2)
-        pid, terminal = pty.fork()
-        if pid == 0:
-            signal.signal(signal.SIGINT, signal.SIG_DFL)
-            os.execvp("sftp", ["sftp", "-F", config_path] + (["-P", "2222", "127.0.0.1"] if IS_CONTROL else ["sat-001"]))
-        output = b""
-        while b"sftp>" not in output:
-            output += os.read(terminal, 4096)
-        try:
-            for keys in ("\x03", f"put {config_path} {config_path}.copy\n"):
-                os.write(terminal, keys.encode())
-                time.sleep(3)
-            output = os.read(terminal, 4096)
-        finally:
-            os.kill(pid, signal.SIGTERM)
-        return not os.path.exists(config_path + ".copy"), repr(output[-300:])
-
-
 run_script(globals()["check_" + sys.argv[1]])

@@ -182,26 +182,6 @@ def check_downlink_without_backhaul(cluster, is_control):
     return saved_bytes < 1 << 20, f"the ground has {saved_bytes} of {1 << 20} bytes"
 
 
-def check_local_acknowledgement(cluster, is_control):
-    """A tool sees its bytes acknowledged by a forward of `connect`, whose path is down (not with --control). `connect` is then killed."""
-    server = RecordingServer(cluster, "sat-001", 9000)
-    start_pass(cluster)
-    cluster.commands["a1"] = [PASSVPN, "connect", "--forward", "2222=sat-001:9000", "--profile", cluster.profile_paths["a1"]]
-    cluster.start_node("a1")
-    time.sleep(3)
-    connection = cluster.namespaces["a1"].create_socket()
-    connection.connect(("127.0.0.1", 2222))
-    require_result(wait_until(lambda: server.connections, 10), "the forward did not connect")
-    heal_partition = (lambda: None) if is_control else cluster.partition_node("a1", cluster.gateways)
-    connection.sendall(bytes(10000))
-    time.sleep(1)
-    acknowledged_bytes = get_acknowledged_bytes(connection) - 1
-    cluster.stop_node("a1")
-    heal_partition()
-    time.sleep(10)
-    return len(server.connections[0]["data"]) < acknowledged_bytes, f"{acknowledged_bytes} bytes were acknowledged, and {len(server.connections[0]['data'])} arrived"
-
-
 def check_override(cluster, is_control):
     """gateway-1 and gateway-2 save a command. gateway-1 is lost, and gateway-2 is overridden on an old disk (--control: its intact one)."""
     server, disk = RecordingServer(cluster, "sat-001", 9000), cluster.directory + "/data/gateway-2"
@@ -362,7 +342,7 @@ def check_first_contact(cluster, is_control):
 CASES = {"17-lock": check_lock_delay, "26-syn": check_delayed_syn, "L21": check_first_contact,
          "6-override": check_override, "28": check_estimate, "37": check_reset_with_offline_client, "40": check_leader_failure_at_los, "abandoned": check_whole_stream_abandoned,
          "18": check_history_damage, "27": check_usage, "29": check_receive_only_fade, "41": check_connection_order, "46": check_revoked_status, "48": check_bucket_secret,
-         "L11": check_short_lifetime, "L17": check_local_acknowledgement, "L22": check_downlink_without_backhaul, "L23": check_staged_cancellation}
+         "L11": check_short_lifetime, "L22": check_downlink_without_backhaul, "L23": check_staged_cancellation}
 
 
 def reproduce_bug(is_control):
