@@ -1,10 +1,6 @@
 """Cases in plain use, without a fault. Usage: plain_use_cases.py CASE [--control]"""
 import os
-import pty
-import shutil
-import signal
 import sqlite3
-import subprocess
 import sys
 import time
 
