@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -74,20 +75,22 @@ func TestPullRecordsItsStreamBeforeItUploadsTheRequest(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var isKilled atomic.Bool
+	var streamID atomic.Value
 	killed := newPullWithToken(t, f, "engineer", apitest.Engineer, func(request *http.Request) {
 		if request.Method == http.MethodPut || isKilled.Load() { // A killed process sends no further request.
-			isKilled.Store(true)
+			if !isKilled.Swap(true) {
+				streamID.Store(path.Base(path.Dir(request.URL.Path)))
+			}
 			cancel()
 			request.Header.Del("Authorization")
 		}
 	})
 	_, _ = killed.runWithOptions(ctx, api.OpenStreamRequest{}, nil)
-	record := requireResult(filepath.Glob("state/engineer/index/*"))
 	f.SetContact(true)
 	requireResult(newPullWithToken(t, f, "engineer", apitest.Engineer, nil).runUntil(t, nil))
 	expectFileContent(t, "scene", content)
-	if len(record) != 1 {
-		t.Errorf("the killed pull left the records %v, expected one", record)
+	if stream := requireResult(f.NewClient(apitest.Engineer).GetStream(t.Context(), streamID.Load().(string))); stream.State != api.StateCancelled {
+		t.Errorf("the stream without a request is %s, expected %s", stream.State, api.StateCancelled)
 	}
 }
 

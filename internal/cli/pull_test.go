@@ -142,6 +142,17 @@ func TestRepeatedPullReadsAgainWhatThisMachineHasLost(t *testing.T) {
 	expectFileContent(t, "scene", content)
 }
 
+func TestRepeatedPullReplacesARemovedDirectoryWhoseReplyIsPartlyFreed(t *testing.T) {
+	p := newTestPull(t, startTransferFixture(t), "scenes")
+	first, second := writeRandomFile("payload/scenes/a", 10, 1), writeRandomFile("payload/scenes/b", 8<<20, 2)
+	p.SetContact(true)
+	interrupted, _ := p.runUntil(t, func(progress filetransfer.PullProgress) bool { return progress.WrittenBytes > 1<<20 })
+	requireSuccess(errors.Join(p.NewClient(apitest.Engineer).AcknowledgeReply(t.Context(), interrupted.Stream.ID, 1000), os.RemoveAll("scenes")))
+	requireResult(p.runUntil(t, nil))
+	expectFileContent(t, "scenes/a", first)
+	expectFileContent(t, "scenes/b", second)
+}
+
 func TestRepeatedPullIgnoresAnEarlierError(t *testing.T) {
 	p := newTestPull(t, startTransferFixture(t), "table")
 	p.queueReply(t)

@@ -261,6 +261,7 @@ func (s *pullStore) startFile(key fileKey, entry protocol.PullEntry) (err error)
 	s.current = &pulledFile{PullEntry: entry, State: stateStored}
 	if s.files[key] = s.current; !s.isStored(s.current) {
 		s.current.State = statePartial
+		_ = s.root.MkdirAll(path.Dir(s.getPartialName(s.current)), 0o755) // The user may have removed it since its entry. OpenFile reports a failure.
 		s.partial, err = protocol.OpenFile(s.root, s.getPartialName(s.current), os.O_RDWR|os.O_CREATE, 0o666)
 	}
 	return err

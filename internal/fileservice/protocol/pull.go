@@ -26,6 +26,7 @@ const (
 	frameWindowBytes     = 1 << 20
 	frameHeaderBytes     = 4
 	maxPullRequestBytes  = 16 << 20
+	maxFingerprintCount  = 1 << 20
 )
 
 // PullRequest follows the Request of a pull.
@@ -46,6 +47,7 @@ func (f File) GetFingerprint() uint64 {
 
 // EncodePullRequest returns all bytes that the client sends.
 func EncodePullRequest(request PullRequest) []byte {
+	request.Fingerprints = request.Fingerprints[:min(len(request.Fingerprints), maxFingerprintCount)] // The other files come down again.
 	body := wire.Encode(request)
 	return append(EncodeMessage(Request{Operation: OperationPull, BodyBytes: int64(len(body))}), body...)
 }
