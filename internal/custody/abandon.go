@@ -30,11 +30,11 @@ func (s *Stream) GetScheduleSequence() uint64 {
 // abandonStream reports that saved bytes will be delivered although their sender has gone, and demotes them unless they are few.
 func (t *transaction) abandonStream(stream *Stream) {
 	out := &stream.Out
-	if t.isOnBoard || t.revision == 0 || stream.ID.IsFromSpace() || stream.IsAbandoned || !t.maySend(stream) || out.Delivered == out.Saved {
+	if t.isOnBoard || stream.ID.IsFromSpace() || stream.IsAbandoned || !stream.Out.MaySend() || out.Delivered == out.Saved {
 		return
 	}
 	// A reply proves that the payload has the connection. It can precede the first receipt, which the spacecraft commits lazily.
-	isLive := out.Delivered > 0 || t.revision >= 5 && (stream.In.Saved > 0 || stream.In.End == EndFIN)
+	isLive := out.Delivered > 0 || stream.In.Saved > 0 || stream.In.End == EndFIN
 	// The last few bytes of a live session, such as ssh's disconnect message, arrive before anyone could cancel them.
 	if t.isInContact && isLive && out.Saved-out.Delivered <= admission.SmallStreamBytes {
 		return
@@ -58,14 +58,14 @@ func (t *transaction) abandonUpload(stream *Stream, writerEnd *uint64) {
 }
 
 func (t *transaction) resumeIdleUpload(stream *Stream) {
-	if stream.Out.End == EndNone && t.maySend(stream) {
+	if stream.Out.End == EndNone && stream.Out.MaySend() {
 		t.resumeUpload(stream)
 	}
 }
 
 // abandonDownlink reports that the connection to a device has ended before a payload's stream did. The rest can only be read by ID.
 func (t *transaction) abandonDownlink(stream *Stream) {
-	if in := &stream.In; t.revision > 0 && stream.IsEstablished && !stream.State.IsOutcome() && (in.End == EndNone || in.Delivered < in.Saved) {
+	if in := &stream.In; stream.IsEstablished && !stream.State.IsOutcome() && (in.End == EndNone || in.Delivered < in.Saved) {
 		t.reportAbandonment(stream)
 	}
 }
@@ -88,15 +88,14 @@ func (t *transaction) resumeUpload(stream *Stream) {
 // limitAbandonedReply stops a download that is too long to collect for a client that has reset its connection.
 func (t *transaction) limitAbandonedReply(stream *Stream) {
 	in, limitBytes := &stream.In, uint64(maxStoppedReplyBytes)
-	if in.Delivered == 0 && t.revision > 0 {
+	if in.Delivered == 0 {
 		limitBytes = maxUnreadReplyBytes
 	}
 	if !in.IsAbandoned || in.IsCut || in.Stop != StopNone || max(in.Saved, in.PeerSaved)-in.Delivered <= limitBytes {
 		return
 	}
-	if t.cutInbound(stream); t.revision > 0 {
-		event := stream.BuildEvent(EventReplyDiscarded)
-		event.Reason = reasonClientGone
-		t.addEvent(event)
-	}
+	t.cutInbound(stream)
+	event := stream.BuildEvent(EventReplyDiscarded)
+	event.Reason = reasonClientGone
+	t.addEvent(event)
 }

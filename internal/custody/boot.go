@@ -46,12 +46,12 @@ func (q *Queue) GetLastBoot() KnownBoot { return q.lastBoot }
 func (t *transaction) saveBoot(boot KnownBoot) {
 	q := t.queue
 	if boot.Secret != q.lastBoot.Secret {
-		if q.passLog.resetBalances(); t.revision >= 3 && q.lastBoot.ID != 0 {
+		if q.passLog.resetBalances(); q.lastBoot.ID != 0 {
 			q.passLog.markUntalliedBytes(boot.StartedBefore)
 		}
 		q.oneWayProgress = nil
 	}
-	if boot.PreviousID, boot.UnlockCount = q.lastBoot.PreviousID, q.lastBoot.UnlockCount; t.revision >= 3 && boot.ID != q.lastBoot.ID {
+	if boot.PreviousID, boot.UnlockCount = q.lastBoot.PreviousID, q.lastBoot.UnlockCount; boot.ID != q.lastBoot.ID {
 		boot.PreviousID, boot.UnlockCount = q.lastBoot.ID+q.lastBoot.UnlockCount, 0
 	}
 	boot.UnconfirmedStepAt, boot.CommittedID = q.lastBoot.UnconfirmedStepAt, q.lastBoot.CommittedID

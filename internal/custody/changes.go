@@ -19,8 +19,8 @@ type CancelCondition struct {
 	IsPending, IsAbandoned bool  `cbor:",omitempty"`
 }
 
-func (c *CancelCondition) holdsFor(stream *Stream, revision uint8) bool {
-	if revision >= 3 && stream.State.IsOutcome() && stream.belongsToJob() { // Its job may yet resume from its bytes.
+func (c *CancelCondition) holdsFor(stream *Stream) bool {
+	if stream.State.IsOutcome() && stream.belongsToJob() { // Its job may yet resume from its bytes.
 		return false
 	}
 	return (c.State == "" || c.State == stream.State) && (!c.IsPending || !stream.State.IsOutcome()) && (!c.IsAbandoned || stream.IsAbandoned)
@@ -28,7 +28,7 @@ func (c *CancelCondition) holdsFor(stream *Stream, revision uint8) bool {
 
 // cancelStream lets the repeat of a cancellation succeed, although the first one has made its condition false.
 func (t *transaction) cancelStream(stream *Stream, command *Command) {
-	if command.CancelIf == nil || command.CancelIf.holdsFor(stream, t.revision) {
+	if command.CancelIf == nil || command.CancelIf.holdsFor(stream) {
 		t.cutStream(stream, StateCancelled, command.CancelReason)
 	} else if stream.Out.Cut != StateCancelled {
 		t.result.Failure = FailureConflict
@@ -76,7 +76,7 @@ func (q *Queue) FindLastAttempt(number uint64) (uint64, *Stream) {
 
 // FindRetry returns the number of the stream that has the bytes of failed, or 0.
 func (q *Queue) FindRetry(failed *Stream) uint64 {
-	if retry := q.GetStreamByKey(failed.Engineer, buildRetryKey(failed)); retry != nil { // Revision 1 did not set RetriedAs.
+	if retry := q.GetStreamByKey(failed.Engineer, buildRetryKey(failed)); retry != nil { // The streams of earlier releases can lack RetriedAs.
 		return retry.ID.Number
 	}
 	return failed.RetriedAs
@@ -92,16 +92,15 @@ func (t *transaction) retryStream(failed *Stream, command *Command) {
 		Spec: failed.Spec, Engineer: failed.Engineer, Device: failed.Device, Label: failed.Label, RegistryVersion: failed.RegistryVersion,
 		Key: buildRetryKey(failed), IsUnattended: true,
 	}
-	if !failed.isWholeFailure() || t.revision >= 3 && failed.belongsToJob() || failed.RetriedAs != 0 {
+	if !failed.isWholeFailure() || failed.belongsToJob() || failed.RetriedAs != 0 {
 		t.result.Failure = FailureConflict
 		return
 	}
-	if t.revision >= 2 && failed.Dependency != 0 && !command.IgnoresDependency {
+	if failed.Dependency != 0 && !command.IgnoresDependency {
 		var dependency *Stream
 		if open.Dependency, dependency = t.queue.FindLastAttempt(failed.Dependency); dependency == nil || dependency.State.IsOutcome() && !dependency.satisfiesDependents() {
-			if t.result.Failure = FailureDependency; t.revision >= 3 {
-				t.recordChangeRefusal(failed)
-			}
+			t.result.Failure = FailureDependency
+			t.recordChangeRefusal(failed)
 			return
 		}
 	}
@@ -111,19 +110,13 @@ func (t *transaction) retryStream(failed *Stream, command *Command) {
 	stream := t.result.Stream
 	t.updateStream(stream, func() {
 		// The retry keeps the client's port, but no TCP connection has it.
-		stream.IsDetached = t.revision >= 3 && failed.Spec.DeviceAddress.Port() != 0
-		if t.revision >= 3 {
-			stream.ExpectedBytes = failed.ExpectedBytes // The leader reserves contact volume only for a known length.
-		}
+		stream.IsDetached = failed.Spec.DeviceAddress.Port() != 0
+		stream.ExpectedBytes = failed.ExpectedBytes // The leader reserves contact volume only for a known length.
+		stream.FirstAttempt = cmp.Or(failed.FirstAttempt, failed.ID.Number)
 		stream.recordDevices(append([]fleet.DeviceID{command.WriterDevice}, failed.OtherDevices...)...)
-		if stream.Out.Buffer = buffer; t.revision >= 2 && buffer.getDeadline() != 0 {
+		if stream.Out.Buffer = buffer; buffer.getDeadline() != 0 {
 			stream.Spec.ConnectDeadline = buffer.getDeadline()
 		}
 	})
-	if t.revision >= 3 {
-		t.updateStream(stream, func() { stream.FirstAttempt = cmp.Or(failed.FirstAttempt, failed.ID.Number) })
-	}
-	if t.revision >= 2 {
-		t.updateStream(failed, func() { failed.RetriedAs = stream.ID.Number })
-	}
+	t.updateStream(failed, func() { failed.RetriedAs = stream.ID.Number })
 }

@@ -9,16 +9,10 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// CommandRevision is the Revision of new commands. Replicas replay the log from different
-// checkpoints, so it must rise whenever the effect of an existing command changes.
-const CommandRevision = 5
-
 // Command is one change in the log. The leader sets Now, so that applying it
 // reads no clock. At most one operation is set; with none, the command is a barrier.
 type Command struct {
 	Now fleet.Time
-	// Revision is the CommandRevision of the leader that logged the command.
-	Revision uint8 `cbor:",omitempty"`
 	// ClockEpoch is the epoch of Now, as in package clock, or 0 if the ground has already applied it.
 	ClockEpoch fleet.Time `cbor:",omitempty"`
 	// ClockOrigin accompanies ClockEpoch.

@@ -10,7 +10,7 @@ import "github.com/kovarra-orbital/passvpn/internal/fleet"
 func (t *transaction) cutConditionally(stream *Stream) bool {
 	out := &stream.Out
 	expiredEnd := out.findExpiredEnd(t.now)
-	if t.revision < 2 || t.revision < 3 && t.isGroundReply(stream) || expiredEnd == 0 || expiredEnd > out.SendLimit || stream.IsRetained || !out.MaySend() {
+	if expiredEnd == 0 || expiredEnd > out.SendLimit || stream.IsRetained || !out.MaySend() {
 		return false
 	}
 	if !t.isGroundReply(stream) { // The state and reason of a payload's stream describe its other direction.
@@ -41,7 +41,7 @@ func (t *transaction) reportConditionalExpiry(stream *Stream) {
 // buildReplyEvent returns the reply_expired event of a device's reply, which is being cut.
 func (t *transaction) buildReplyEvent(stream *Stream) Event {
 	event := stream.BuildEvent(EventReplyExpired)
-	if out := &stream.Out; t.revision >= 3 && out.Stop == StopNone {
+	if out := &stream.Out; out.Stop == StopNone {
 		event.InDoubtBytes = max(event.InDoubtBytes, out.SendLimit-out.Delivered)
 	}
 	return event
@@ -49,7 +49,7 @@ func (t *transaction) buildReplyEvent(stream *Stream) Event {
 
 // markReplyInDoubt counts the released bytes of a device's reply that is cut, until the spacecraft reports how its delivery ended.
 func (t *transaction) markReplyInDoubt(stream *Stream) {
-	if out := &stream.Out; t.revision >= 3 && t.isGroundReply(stream) && out.Cut != "" && out.Stop == StopNone {
+	if out := &stream.Out; t.isGroundReply(stream) && out.Cut != "" && out.Stop == StopNone {
 		out.InDoubtBytes = out.SendLimit - out.Delivered
 	}
 }
@@ -73,11 +73,6 @@ func (b *Buffer) findExpiredEnd(now fleet.Time) (end uint64) {
 
 // MaySend is IsSending, but also true during a conditional cut.
 func (o *Outbound) MaySend() bool { return o.IsSending() || o.ExpiredEnd != 0 }
-
-// maySend is MaySend, where commands before revision 3 used IsSending.
-func (t *transaction) maySend(stream *Stream) bool {
-	return stream.Out.IsSending() || t.revision >= 3 && stream.Out.MaySend()
-}
 
 // resolveConditionalCut revokes the cut, or makes it unconditional, once Delivered or Stop decides that.
 func (o *Outbound) resolveConditionalCut() {

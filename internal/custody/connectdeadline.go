@@ -8,21 +8,21 @@ import "time"
 
 // raiseConnectDeadline follows the save of a stream's first byte.
 func (t *transaction) raiseConnectDeadline(stream *Stream) {
-	if deadline := stream.Out.getDeadline(); t.revision >= 2 && !t.isDialledHere(stream) && stream.IsReleased && deadline > stream.Spec.ConnectDeadline {
+	if deadline := stream.Out.getDeadline(); !t.isDialledHere(stream) && stream.IsReleased && deadline > stream.Spec.ConnectDeadline {
 		stream.Spec.ConnectDeadline, stream.IsConnectDeadlineRaised = deadline, true
 	}
 }
 
 // postponeOverdueConnection precedes, on board, the expiry of the inbound direction.
 func (t *transaction) postponeOverdueConnection(stream *Stream) {
-	if t.revision >= 2 && t.isOnBoard && stream.In.isEmptyAndOpen() && isDue(t.getConnectDeadline(stream), t.now) {
+	if t.isOnBoard && stream.In.isEmptyAndOpen() && isDue(t.getConnectDeadline(stream), t.now) {
 		stream.IsConnectOverdue = true
 	}
 }
 
 // expireOverdueArrival follows a report on the ground. The leader's expiry timer would fire only after the device has been dialled.
 func (t *transaction) expireOverdueArrival(stream *Stream) {
-	if t.revision >= 3 && !t.isOnBoard && t.isDialledHere(stream) && !stream.isForInbox() && isDue(t.getConnectDeadline(stream), t.now) {
+	if !t.isOnBoard && t.isDialledHere(stream) && !stream.isForInbox() && isDue(t.getConnectDeadline(stream), t.now) {
 		t.updateStream(stream, func() { t.expireInbound(stream) })
 	}
 }

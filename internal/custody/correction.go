@@ -13,7 +13,7 @@ import (
 // After a reboot the step is not measured, and its upper bound, the time since the shard's last command, replaces it.
 // A positive bound is usually downtime, which counts towards a lifetime. It is therefore deferred: it only cancels backward steps.
 
-// unknownStepBound replaces the bound of the steps before revision 4.
+// unknownStepBound replaces the bound of the steps that an earlier release did not record.
 const unknownStepBound = 100 * 365 * 24 * time.Hour
 
 // deadlineCorrection is the effect of the steps since a stream or a datagram was saved.
@@ -32,7 +32,7 @@ type datagramCorrection struct {
 
 // correctionRecord is what a shard knows about the steps that led to its ClockEpoch.
 type correctionRecord struct {
-	// Origin is the last Command.ClockOrigin, resolved. It is the zero value until an epoch begins in revision 4.
+	// Origin is the last Command.ClockOrigin, resolved. It is the zero value until an epoch begins with one.
 	Origin fleet.ClockOrigin `cbor:",omitzero"`
 	// Datagrams ascends by EndIndex. Snapshots share the array.
 	Datagrams []datagramCorrection `cbor:",omitempty"`
@@ -94,7 +94,7 @@ func (m *Machine) measureStep(current fleet.ClockOrigin, now fleet.Time) timeSte
 	return timeStep{now.Sub(m.history.LatestTime), now, false}
 }
 
-// hasUnknownSteps reports whether the shard's epoch was recorded in revision 3.
+// hasUnknownSteps reports whether the shard's epoch was recorded without its origin.
 func (m *Machine) hasUnknownSteps() bool {
 	return m.history.Correction.Origin.Epoch == 0 && m.history.ClockEpoch != 0
 }
@@ -102,14 +102,12 @@ func (m *Machine) hasUnknownSteps() bool {
 // correctDeadlines must precede observeTime, which replaces the history's ClockEpoch.
 // It reports whether a measurement proves that link time has not gone back.
 func (t *transaction) correctDeadlines(command *Command) (isLinkTimeMonotonic bool) {
-	if t.revision < 4 || t.isOnBoard || command.ClockEpoch == 0 {
+	if t.isOnBoard || command.ClockEpoch == 0 {
 		return false
 	}
 	record, current := &t.history.Correction, command.ClockOrigin.ResolveEpoch(command.ClockEpoch)
 	step, hasUnknownSteps, previousOffset := t.measureStep(current, t.now), t.hasUnknownSteps(), record.Link.Offset
-	if t.revision >= 5 {
-		record.Link = t.computeLinkCorrection(step)
-	}
+	record.Link = t.computeLinkCorrection(step)
 	offsetShift := record.Link.Offset - previousOffset
 	record.Origin = current
 	for _, queue := range t.queues {
@@ -136,7 +134,7 @@ func (t *transaction) correctDeadlines(command *Command) (isLinkTimeMonotonic bo
 
 // limitFirstStep bounds the step to a shard's first epoch by the age of stream, since a shard of 73b1aa6 has no LatestTime.
 func (t *transaction) limitFirstStep(step timeStep, stream *Stream) timeStep {
-	if t.revision < 5 || t.history.LatestTime != 0 {
+	if t.history.LatestTime != 0 {
 		return step
 	}
 	earliest := min(stream.OpenedAt, stream.ActiveAt, t.now)

@@ -13,8 +13,7 @@ const (
 	// QuoteBytes is how much of a packet an ICMP error needs: the longest IPv4 header and 8 bytes.
 	QuoteBytes = 68
 	// maxDatagramMarks bounds the senders whose latest datagram a queue remembers. An edge process has one for each customer.
-	maxDatagramMarks       = 4096
-	revision0DatagramMarks = 256
+	maxDatagramMarks = 4096
 )
 
 // Class is the traffic of one customer at one priority.
@@ -111,15 +110,12 @@ func (q *Queue) setDatagrams(class Class, datagrams []Datagram) {
 
 // touchMark returns a sender's mark, and makes it the most recent one.
 func (t *transaction) touchMark(incarnation uint64) *datagramMark {
-	q, mark, maxCount := t.queue, datagramMark{Incarnation: incarnation}, maxDatagramMarks
-	if t.revision == 0 {
-		maxCount = revision0DatagramMarks
-	}
+	q, mark := t.queue, datagramMark{Incarnation: incarnation}
 	if index := slices.IndexFunc(q.datagramMarks, func(other datagramMark) bool { return other.Incarnation == incarnation }); index >= 0 {
 		mark = q.datagramMarks[index]
 		q.datagramMarks = slices.Delete(q.datagramMarks, index, index+1)
 	}
-	q.datagramMarks = append(q.datagramMarks[max(0, len(q.datagramMarks)+1-maxCount):], mark)
+	q.datagramMarks = append(q.datagramMarks[max(0, len(q.datagramMarks)+1-maxDatagramMarks):], mark)
 	return &q.datagramMarks[len(q.datagramMarks)-1]
 }
 

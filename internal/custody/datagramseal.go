@@ -65,10 +65,7 @@ func (t *transaction) sealDatagrams(seal DatagramSeal) {
 				t.expireDatagrams(class, math.MaxInt)
 			}
 		}
-		seal.LastIndex, seal.IndexSum = 0, 0 // Until a later boot inherits the seal, only the datagrams of an inherited one are in doubt.
-		if t.revision >= 5 {
-			seal.LastIndex = t.datagramSeal.LastIndex
-		}
+		seal.LastIndex, seal.IndexSum = t.datagramSeal.LastIndex, 0 // Until a later boot inherits the seal, only the datagrams of an inherited one are in doubt.
 	}
 	t.datagramSeal = seal
 }

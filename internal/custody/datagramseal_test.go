@@ -34,7 +34,7 @@ func startBoot(t *testing.T, id uint64, previous *testBoot) *testBoot {
 }
 
 func (b *testBoot) applyCommand(command Command, payloadBytes int) *Result {
-	command.Stream.Spacecraft, command.Revision, command.ProcessID = 1, CommandRevision, b.own.ID
+	command.Stream.Spacecraft, command.ProcessID = 1, b.own.ID
 	b.lastIndex++
 	return b.Apply(b.lastIndex, &command, payloadBytes)
 }
@@ -62,7 +62,7 @@ func runWithEachSeal(t *testing.T, test func(t *testing.T, isOpen bool)) {
 func (b *testBoot) startSession(ground *Machine, groundEpoch uint64) int {
 	b.own.GroundEpoch = groundEpoch
 	for range 2 { // A new leader saves the boot again.
-		ground.Apply(1, &Command{Stream: fleet.StreamID{Spacecraft: 1}, Revision: CommandRevision, SaveBoot: &KnownBoot{ID: b.own.ID}}, 0)
+		ground.Apply(1, &Command{Stream: fleet.StreamID{Spacecraft: 1}, SaveBoot: &KnownBoot{ID: b.own.ID}}, 0)
 	}
 	if b.HasSealedDatagrams(b.GetQueue(1)) {
 		b.applyCommand(Command{UnsealDatagrams: &PeerBoot{ID: ground.GetQueue(1).GetLastBoot().PreviousID, GroundEpoch: groundEpoch}}, 0)
@@ -166,7 +166,7 @@ func TestP4OpenSealCoversLaterDatagramsUntilTheNextUnlock(t *testing.T) {
 		first.applyCommand(Command{SealDatagrams: first.GetQueue(1).BuildOpenDatagramSeal(DatagramSeal{BootID: first.own.ID + 1, GroundEpoch: 1})}, 0)
 		first.saveDatagram(sealTestTime)
 		for _, unlock := range []DatagramUnlock{{first.own.ID, unlockCount}, {first.own.ID, 0}, {99, 5}} {
-			ground.Apply(1, &Command{Stream: fleet.StreamID{Spacecraft: 1}, Revision: CommandRevision, SaveDatagramUnlock: &unlock}, 0)
+			ground.Apply(1, &Command{Stream: fleet.StreamID{Spacecraft: 1}, SaveDatagramUnlock: &unlock}, 0)
 		}
 		first.startSession(ground, 1)
 		if count := startBoot(t, 20, first).startSession(ground, 1); count != expectedCount {

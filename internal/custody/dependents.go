@@ -1,6 +1,6 @@
 package custody
 
-// maxResolvedDependents bounds the dependents that one command resolves. Replay depends on it, so a change needs a new CommandRevision.
+// maxResolvedDependents bounds the dependents that one command resolves. The replay of a log depends on it.
 const maxResolvedDependents = 256
 
 // dependencyOutcome is the outcome of stream Number, for its dependents from NextSequence on. That stream may be archived before they are resolved.
@@ -9,7 +9,7 @@ type dependencyOutcome struct {
 	IsDelivered          bool
 }
 
-// satisfiesDependents requires a complete upload: revision 0 counted the prefix of an aborted one as delivered.
+// satisfiesDependents requires a complete upload: release 0.1 counted the prefix of an aborted one as delivered.
 func (s *Stream) satisfiesDependents() bool {
 	return s.State == StateDelivered && s.Out.End != EndReset
 }
@@ -27,7 +27,7 @@ func (q *Queue) findNextDependent(outcome dependencyOutcome) (stream *Stream) {
 
 func (t *transaction) resolveDependents(outcome dependencyOutcome) {
 	for stream := t.queue.findNextDependent(outcome); stream != nil; stream = t.queue.findNextDependent(outcome) {
-		if t.resolvedDependentCount >= maxResolvedDependents && t.revision > 0 {
+		if t.resolvedDependentCount >= maxResolvedDependents {
 			t.queue.pendingOutcomes = append(t.queue.pendingOutcomes, outcome)
 			return
 		}

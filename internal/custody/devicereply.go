@@ -4,7 +4,7 @@ package custody
 // The outcome of a payload's stream describes only its other direction. The bytes stay readable until their deadline.
 
 func (t *transaction) hasUndeliveredReply(stream *Stream) bool {
-	return t.revision >= 3 && t.isGroundReply(stream) && !stream.isForInbox() && stream.Out.Delivered < stream.Out.Saved
+	return t.isGroundReply(stream) && !stream.isForInbox() && stream.Out.Delivered < stream.Out.Saved
 }
 
 // reportForbiddenReply precedes a cut by the gateways. reportConditionalExpiry reports a reply whose cut was conditional.

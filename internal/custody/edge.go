@@ -31,7 +31,7 @@ func (t *transaction) openStream(open *Open, ownerEpoch uint64) {
 	}
 	stream := t.createStream(number, open)
 	t.updateStream(stream, func() {
-		stream.OwnerEpoch, stream.ExpectedBytes, stream.Out.IsHashed = ownerEpoch, open.ExpectedBytes, IsDurableKey(open.Key) && t.revision > 0
+		stream.OwnerEpoch, stream.ExpectedBytes, stream.Out.IsHashed = ownerEpoch, open.ExpectedBytes, IsDurableKey(open.Key)
 		stream.Spec.ConnectDeadline = t.latestNow.Add(open.Spec.Lifetime)
 		if dependency != nil {
 			dependency.HasDependents = true
@@ -84,7 +84,7 @@ func (t *transaction) appendBytes(stream *Stream, command *Append) {
 		return
 	}
 	if command.IsRefused {
-		out.End, out.IsRefused = EndReset, t.revision >= 2
+		out.End, out.IsRefused = EndReset, true
 		return
 	}
 	if out.DeferredStop != StopNone && command.Offset+t.payloadBytes > out.Saved {
@@ -93,7 +93,7 @@ func (t *transaction) appendBytes(stream *Stream, command *Append) {
 	}
 	// A repeat with the idempotency key may have other input than the bytes that an override has lost, and Hash does not cover those.
 	// A job's stream is exempt, because the agent verifies its digest.
-	if t.revision >= 3 && stream.MayHaveSentMore && out.IsHashed && !stream.belongsToJob() && command.Offset+t.payloadBytes > out.Saved {
+	if stream.MayHaveSentMore && out.IsHashed && !stream.belongsToJob() && command.Offset+t.payloadBytes > out.Saved {
 		t.cutOutbound(stream, StateFailed, reasonOverridden)
 		return
 	}
@@ -102,7 +102,7 @@ func (t *transaction) appendBytes(stream *Stream, command *Append) {
 	if t.savePayload(stream, &out.Buffer, command.Offset); wasEmpty {
 		t.raiseConnectDeadline(stream)
 	}
-	if t.revision >= 5 && wasDelivered && t.isPayloadKept {
+	if wasDelivered && t.isPayloadKept {
 		stream.EstimatedPassEnd = 0 // The estimate was for the delivered bytes, and its pass may have ended early.
 	}
 	out.Hash = command.EndHash
@@ -123,7 +123,7 @@ func (t *transaction) savePayload(stream *Stream, buffer *Buffer, offset uint64)
 func (t *transaction) attachEdge(stream *Stream, command *Attach, ownerEpoch uint64) {
 	stream.OwnerEpoch, stream.WasAttached = max(stream.OwnerEpoch, ownerEpoch), true
 	// The expiry timer may lag, above all when the clock has just been set or a leader elected.
-	if t.revision > 0 && (command.IsEstablished || stream.IsEstablished) {
+	if command.IsEstablished || stream.IsEstablished {
 		t.expireInbound(stream)
 	}
 	if t.isOnBoard && command.BootID != 0 && command.BootID != stream.ConnectBoot {
@@ -145,7 +145,7 @@ func (t *transaction) attachEdge(stream *Stream, command *Attach, ownerEpoch uin
 	case command.After != 0 && (t.queue.streams[command.After] == nil || !t.queue.streams[command.After].IsEstablished):
 		t.result.Failure = FailureConflict
 	case command.IsEstablished || !stream.IsEstablished:
-		stream.IsRetractable, stream.AwaitsAcceptance = t.revision > 0 && command.IsEstablished && !stream.IsEstablished, command.AwaitsAcceptance
+		stream.IsRetractable, stream.AwaitsAcceptance = command.IsEstablished && !stream.IsEstablished, command.AwaitsAcceptance
 		stream.Connection, stream.IsEstablished, stream.IsTentative = command.Connection, command.IsEstablished, false
 	}
 }
@@ -179,7 +179,7 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 	} else {
 		stream.IsDetached, stream.Connection = true, nil
 	}
-	if stream.Out.End == EndNone && (t.isOnBoard || t.maySend(stream)) {
+	if stream.Out.End == EndNone && (t.isOnBoard || stream.Out.MaySend()) {
 		stream.Out.End = EndReset
 	}
 	if command.Stop != StopComplete || stream.Out.End == EndReset {
@@ -195,10 +195,10 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 			in.Stop = StopStateLost
 		}
 		in.InDoubtBytes = max(min(command.Sent, in.Saved), in.Delivered) - in.Delivered
-	case command.Stop == StopRefused && stream.ID.IsFromSpace() && t.revision > 0:
+	case command.Stop == StopRefused && stream.ID.IsFromSpace():
 		t.setState(stream, StateFailed, stopReasons[StopRefused])
 	case stream.ID.IsFromSpace():
-		in.HasMissedFIN = t.revision >= 2 && stream.Out.End != EndFIN || t.revision >= 5 && command.StopDetail.IsAborted && command.StopDetail.IsFINUnacked
+		in.HasMissedFIN = stream.Out.End != EndFIN || command.StopDetail.IsAborted && command.StopDetail.IsFINUnacked
 		t.abandonDownlink(stream)
 	default:
 		in.IsAbandoned = command.Stop == StopReset

@@ -163,10 +163,7 @@ func (t *transaction) setEstimates(estimates []Estimate) {
 		if stream == nil {
 			continue
 		}
-		isWaiting, hasBaseline := stream.Out.CountPendingBytes() > 0, stream.EstimatedPassEnd != 0
-		if t.revision >= 4 {
-			hasBaseline = stream.GetBaselinePassEnd() != 0
-		}
+		isWaiting, hasBaseline := stream.Out.CountPendingBytes() > 0, stream.GetBaselinePassEnd() != 0
 		if estimate.IsOnBoard {
 			// An earlier estimate was only for the bytes that were saved before its pass ended.
 			savedAt := stream.GetOnboardWaitStart()

@@ -83,8 +83,7 @@ func (t *transaction) addEvent(event Event) {
 		return
 	}
 	event.Time, event.Count = cmp.Or(event.Time, t.now), max(event.Count, 1)
-	// Revision 0 used one sequence number for each repeat.
-	mayRepeat := (event.Kind == EventRefused || event.Kind == EventDatagramExpired) && t.revision > 0
+	mayRepeat := event.Kind == EventRefused || event.Kind == EventDatagramExpired
 	if !mayRepeat || !t.countRepeat(&event) {
 		t.publishEvent(event)
 	}

@@ -122,7 +122,7 @@ func (t *transaction) expireStream(stream *Stream) {
 	}
 	t.expireOutbound(stream)
 	t.expireInbound(stream)
-	if isDue(t.getIdleDeadline(stream), t.now) && (stream.hasConnection() || t.maySend(stream) || stream.In.IsReceiving()) {
+	if isDue(t.getIdleDeadline(stream), t.now) && (stream.hasConnection() || stream.Out.MaySend() || stream.In.IsReceiving()) {
 		t.expireIdleStream(stream)
 	}
 }
@@ -135,7 +135,7 @@ func (t *transaction) expireInbound(stream *Stream) {
 			t.reportDownlinkExpiry(stream)
 		}
 		// The client is about to be reset. The payload's RST must not wait for the confirmation of that.
-		if out := &stream.Out; t.revision >= 2 && !t.isOnBoard && stream.hasConnection() && out.End == EndNone && out.MaySend() {
+		if out := &stream.Out; !t.isOnBoard && stream.hasConnection() && out.End == EndNone && out.MaySend() {
 			out.End = EndReset
 		}
 	}
@@ -143,7 +143,7 @@ func (t *transaction) expireInbound(stream *Stream) {
 
 // expireIdleStream leaves a connection that it cuts to an edge, which has another idle timeout to deliver the RST.
 func (t *transaction) expireIdleStream(stream *Stream) {
-	needsReset := stream.hasConnection() && stream.IsEstablished && (t.maySend(stream) || stream.In.Stop == StopNone)
+	needsReset := stream.hasConnection() && stream.IsEstablished && (stream.Out.MaySend() || stream.In.Stop == StopNone)
 	if t.cutStream(stream, StateExpired, "idle_timeout"); needsReset {
 		stream.ActiveAt = t.now
 	} else {

@@ -10,7 +10,7 @@ func (t *transaction) forbidStream(stream *Stream) {
 	t.reportForbiddenReply(stream, reason)
 	t.cutOutbound(stream, StateFailed, reason)
 	t.reportDiscardedReply(stream, reason)
-	if t.revision >= 2 && stream.ID.IsFromSpace() && stream.In.IsReceiving() {
+	if stream.ID.IsFromSpace() && stream.In.IsReceiving() {
 		t.setState(stream, StateFailed, reason)
 	}
 	stream.In.endEarly()
@@ -42,7 +42,7 @@ func (t *transaction) withholdFromDevice(stream *Stream, reason string) {
 
 // reportDiscardedReply precedes the cut of a reply that has not arrived whole, if the stream's outcome has been reported without it.
 func (t *transaction) reportDiscardedReply(stream *Stream, reason string) {
-	if t.revision >= 2 && !stream.ID.IsFromSpace() && stream.State.IsOutcome() && stream.In.IsReceiving() {
+	if !stream.ID.IsFromSpace() && stream.State.IsOutcome() && stream.In.IsReceiving() {
 		event := stream.BuildEvent(EventReplyDiscarded)
 		event.Reason = reason
 		t.addEvent(event)

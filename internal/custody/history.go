@@ -38,8 +38,6 @@ type history struct {
 	// RestoredKeyCount counts the records that RestoreKeys commands have applied.
 	RestoredKeyCount int            `cbor:",omitempty"`
 	Override         overrideRecord `cbor:",omitzero"`
-	// HasRevision3 says that a command of revision 3 has been applied. Revisions 0 and 1 recorded no override, so the first record may be of an old one.
-	HasRevision3 bool `cbor:",omitempty"`
 	// LatestTime is, on the ground, the highest Command.Now since cluster time last stepped back. On board it is the last one other than 0, plus the uptime saved since.
 	LatestTime fleet.Time `cbor:",omitempty"`
 	// ClockEpoch is the last Command.ClockEpoch.
@@ -157,9 +155,6 @@ func hasFinishedEarlier(a, b *Stream) bool {
 func (m *Machine) insertFinished(stream Stream, finishedAt fleet.Time) {
 	queue := m.GetQueue(stream.ID.Spacecraft)
 	stream.FinishedAt, queue.finished[stream.ID.Number] = finishedAt, &stream
-	if m.eviction != nil {
-		m.eviction.getClass(&stream).ReplaceOrInsert(&stream)
-	}
 	if m.finished.ReplaceOrInsert(&stream); stream.Key != "" {
 		queue.streamsByKey[streamKey{stream.Engineer, stream.Key}] = &stream
 	}
@@ -167,9 +162,7 @@ func (m *Machine) insertFinished(stream Stream, finishedAt fleet.Time) {
 
 func (m *Machine) deleteFinished(stream *Stream) {
 	queue := m.GetQueue(stream.ID.Spacecraft)
-	if m.finished.Delete(stream); m.eviction != nil {
-		m.eviction.getClass(stream).Delete(stream)
-	}
+	m.finished.Delete(stream)
 	delete(queue.finished, stream.ID.Number)
 	delete(queue.streamsByKey, streamKey{stream.Engineer, stream.Key})
 }
@@ -202,7 +195,6 @@ func (t *transaction) storeFinishedStreams() {
 			}
 		}
 	}
-	t.replayEviction()
 }
 
 // recallStreams returns archived streams to memory. They are archived again, so each counts as an event.

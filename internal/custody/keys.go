@@ -76,7 +76,7 @@ func (t *transaction) restoreKeys(command *RestoreKeys) {
 		}
 		if stream.In.endEarly(); !info.State.IsOutcome() {
 			stream.Out.InDoubtBytes = info.SavedBytes - info.DeliveredBytes
-			if info.End == EndNone && t.revision >= 2 { // Any number of bytes may have followed the backup.
+			if info.End == EndNone { // Any number of bytes may have followed the backup.
 				stream.Out.InDoubtBytes = unknownInDoubtBytes
 			}
 			t.setState(&stream, StateFailed, reasonRestored)

@@ -151,14 +151,6 @@ func TestConnectLockIsComparedInLinkTime(t *testing.T) {
 	}
 }
 
-func TestCommandOfRevision4LeavesTheLinkOffset(t *testing.T) {
-	pair := newHeardPair(t)
-	now, origin := pair.now.Add(-time.Hour), fleet.ClockOrigin{Epoch: pair.ground.GetClockEpoch(), Step: -time.Hour}
-	if pair.ground.Apply(pair.ground.index+1, &Command{Now: now, Revision: 4, ClockEpoch: now, ClockOrigin: origin}, 0); pair.ground.GetLinkOffset() != 0 {
-		t.Errorf("the link offset is %s, expected 0", pair.ground.GetLinkOffset())
-	}
-}
-
 func TestRestoreKeepsTheLinkOffset(t *testing.T) {
 	original, restored := newHeardPair(t), newTestPair(t)
 	if records := original.ground.ListLinkOffsetRecords(); len(records) != 0 {
@@ -230,13 +222,11 @@ func TestOpenStreamKeepsTheLifetimesOfBytesSavedAfterABackwardStep(t *testing.T)
 func TestOverrideVoidsTheConnectLocksOfOtherBoots(t *testing.T) {
 	for name, test := range map[string]struct {
 		isNewEpoch, isNewBoot bool
-		revision              uint8
 		expectedState         State
 	}{
-		"unmeasured step": {true, true, CommandRevision, StateFailed},
-		"same boot":       {true, false, CommandRevision, StateActive},
-		"same epoch":      {false, true, CommandRevision, StateFailed},
-		"revision 4":      {true, true, 4, StateActive},
+		"unmeasured step": {true, true, StateFailed},
+		"same boot":       {true, false, StateActive},
+		"same epoch":      {false, true, StateFailed},
 	} {
 		pair := newHeardPair(t)
 		locked := lockedStream{pair, pair.saveUpload(100)}
@@ -244,7 +234,7 @@ func TestOverrideVoidsTheConnectLocksOfOtherBoots(t *testing.T) {
 		pair.exchangeReports(locked.number)
 		locked.renewLock(false)
 		pair.advanceTime(testLockDuration - time.Second) // After a lost backward correction, more time has passed on board.
-		command := Command{Now: pair.now, Revision: test.revision, RecordOverride: 1}
+		command := Command{Now: pair.now, RecordOverride: 1}
 		if test.isNewEpoch {
 			command.ClockEpoch = fleet.BuildClockEpoch(pair.now, false)
 		}

@@ -41,7 +41,6 @@ type Machine struct {
 	connections map[fleet.DeviceID]map[fleet.StreamID]*Stream
 	// finished has the finished streams that are not archived, by FinishedAt.
 	finished *btree.BTreeG[*Stream]
-	eviction evictionIndex
 }
 
 // NewMachine returns the initial state of a shard.
@@ -68,7 +67,6 @@ type transaction struct {
 	payloadBytes  uint64
 	loadedNumbers []uint64
 	isPayloadKept bool
-	revision      uint8
 	processID     uint64
 	isInContact   bool
 	// hasPublishedEvent says that no reader can have seen the last event.
@@ -88,7 +86,7 @@ func (m *Machine) Apply(index uint64, command *Command, payloadBytes int) *Resul
 func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payloadBytes int) {
 	*result = Result{Changed: result.Changed[:0], FreedPayloads: result.FreedPayloads[:0]}
 	t := transaction{
-		Machine: m, queue: m.GetQueue(command.Stream.Spacecraft), revision: command.Revision, isInContact: command.IsInContact, processID: command.ProcessID,
+		Machine: m, queue: m.GetQueue(command.Stream.Spacecraft), isInContact: command.IsInContact, processID: command.ProcessID,
 		now: command.Now, latestNow: command.Now.Add(command.MaxClockLag), index: index, payloadBytes: uint64(payloadBytes), result: result,
 	}
 	if t.now != 0 {
@@ -108,7 +106,7 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 	case command.WithdrawOpen != nil:
 		t.withdrawOpen(command.WithdrawOpen)
 	case command.SaveReports != nil:
-		t.queue.passLog.applyTallies(command.SaveReports.Tallies, t.revision)
+		t.queue.passLog.applyTallies(command.SaveReports.Tallies)
 		t.queue.lastBoot.Downlink.SegmentEnd = max(t.queue.lastBoot.Downlink.SegmentEnd, command.SaveReports.SegmentEnd)
 		for _, report := range command.SaveReports.Reports {
 			t.convertPeerReport(&report.Report)
@@ -168,7 +166,6 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.claimDevice(command.ClaimDevice)
 	}
 	t.storeFinishedStreams()
-	m.history.HasRevision3 = m.history.HasRevision3 || t.revision >= 3
 	if payloadBytes > 0 && !t.isPayloadKept {
 		t.result.FreedPayloads = append(t.result.FreedPayloads, index)
 	}

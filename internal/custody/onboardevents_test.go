@@ -15,7 +15,7 @@ func TestOnboardEventsReachTheGroundOnceAndStayBounded(t *testing.T) {
 			Kind: EventRefused, Customer: 1, Stream: id, PayloadAddress: netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(index)),
 			DeviceAddress: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 144, byte(index >> 8), byte(index)}), 1),
 		}
-		space.Apply(0, &Command{Stream: id, Revision: CommandRevision, ProcessID: 7, AddEvent: &event}, 0)
+		space.Apply(0, &Command{Stream: id, ProcessID: 7, AddEvent: &event}, 0)
 	}
 	space, err := RestoreMachine(1, true, space.Snapshot()())
 	if err != nil || len(space.outbox.Events) > 2*maxDetailedEventCount+1 {
@@ -23,8 +23,8 @@ func TestOnboardEventsReachTheGroundOnceAndStayBounded(t *testing.T) {
 	}
 	for batch := space.GetEventBatch(); len(batch) > 0; batch = space.GetEventBatch() {
 		for range 2 { // The link repeats a batch and its confirmation.
-			ground.Apply(0, &Command{Stream: id, Now: 1, Revision: CommandRevision, AddLocalEvents: batch}, 0)
-			space.Apply(0, &Command{Stream: id, Revision: CommandRevision, ConfirmEvents: new(batch[len(batch)-1].GetID())}, 0)
+			ground.Apply(0, &Command{Stream: id, Now: 1, AddLocalEvents: batch}, 0)
+			space.Apply(0, &Command{Stream: id, ConfirmEvents: new(batch[len(batch)-1].GetID())}, 0)
 		}
 	}
 	var count uint64
@@ -50,7 +50,7 @@ func TestOnlyLockedDatagramsOfTheSameBootSurviveARestart(t *testing.T) {
 	} {
 		machine, class := NewMachine(1, true), Class{Customer: 1}
 		applyCommand := func(command Command, payloadBytes int) *Result {
-			command.Stream.Spacecraft, command.Revision, command.ProcessID = 1, CommandRevision, 7
+			command.Stream.Spacecraft, command.ProcessID = 1, 7
 			return machine.Apply(1, &command, payloadBytes)
 		}
 		applyCommand(Command{ResumeDatagrams: new(uint64(bootID))}, 0)

@@ -60,11 +60,11 @@ func (s *Stream) getOrderPosition() uint64 { return cmp.Or(s.OrderPosition, s.ID
 // That one does not name it as its predecessor, so all the streams behind that one could overtake it.
 // A stream also moves if an older one has moved past it before it joined, so that the two keep their order.
 func (t *transaction) moveLateStream(stream *Stream, before, after orderKey) orderKey {
-	if t.revision == 0 || after.number == 0 || after.isReleased || before.class == after.class {
+	if after.number == 0 || after.isReleased || before.class == after.class {
 		return after
 	}
 	hasReleasedSuccessor := findNeighbor(t.queue.index.connectOrder.AscendGreaterOrEqual, orderKey{after.class, true, after.position, 0}) != 0
-	if !hasReleasedSuccessor && (t.revision < 5 || !t.queue.index.mustFollowMovedStream(before, after)) {
+	if !hasReleasedSuccessor && !t.queue.index.mustFollowMovedStream(before, after) {
 		return after
 	}
 	t.queue.lastSequence++
@@ -99,7 +99,7 @@ func (i *streamIndex) hasOlderSuccessor(key orderKey) (isFound bool) {
 // changePriority keeps a released stream in its orderClass. Reports on the link or in a spool name it as a
 // predecessor, so in another class it would let the later streams of both classes overtake the earlier ones.
 func (t *transaction) changePriority(stream *Stream, priority fleet.Priority) {
-	if stream.IsReleased && stream.OrderPriority == nil && t.revision > 0 {
+	if stream.IsReleased && stream.OrderPriority == nil {
 		stream.OrderPriority = new(stream.Spec.Priority)
 	}
 	stream.Spec.Priority = priority

@@ -18,7 +18,7 @@ var stopReasons = [StopCount]string{
 
 // cutOutbound stops sending, and asks the peer how far it got.
 func (t *transaction) cutOutbound(stream *Stream, outcome State, reason string) {
-	maySend := t.maySend(stream)
+	maySend := stream.Out.MaySend()
 	if stream.Out.ExpiredEnd = 0; !maySend {
 		return
 	}
@@ -77,9 +77,7 @@ func (t *transaction) settleOnBoard(stream *Stream) {
 	if stream.In.IsCut && !stream.IsEstablished {
 		t.detachEdge(stream, Detach{Stop: StopCut})
 	}
-	if t.revision > 0 {
-		stream.Out.recordLastDeadline(t.latestStart)
-	}
+	stream.Out.recordLastDeadline(t.latestStart)
 	stream.Out.freeBytesBelow(stream.Out.Durable, t.result)
 	if !stream.Out.MaySend() {
 		stream.Out.freeAllBytes(t.result)
@@ -123,8 +121,7 @@ func (t *transaction) settleInbox(stream *Stream) {
 	case out.End != EndNone:
 	case in.IsCut || in.End == EndReset:
 		t.cutStream(stream, StateFailed, stopReasons[StopReset])
-	case (t.revision >= 3 || t.revision == 2 && fleet.GetGeneration(stream.RegistryVersion) > 0) && t.GetInboxAnswer(stream) != nil:
-	case in.End == EndFIN && out.IsSending():
+	case in.End == EndFIN && out.IsSending() && t.GetInboxAnswer(stream) == nil:
 		out.End = EndFIN
 	}
 }
@@ -143,13 +140,13 @@ func (t *transaction) settleUplinkState(stream *Stream) {
 	switch {
 	case out.IsRefused && out.Delivered == out.Saved && wasConnected:
 		t.setState(stream, StateTruncated, ReasonNotInContact)
-	case out.End == EndReset && out.Delivered == out.Saved && wasConnected && t.revision > 0:
+	case out.End == EndReset && out.Delivered == out.Saved && wasConnected:
 		t.setState(stream, StateTruncated, reasonSenderAborted)
-	case out.End != EndNone && out.Delivered == out.Saved && wasConnected && (out.Stop == StopComplete || t.revision < 2):
+	case out.End != EndNone && out.Delivered == out.Saved && wasConnected && out.Stop == StopComplete:
 		t.setState(stream, StateDelivered, "")
 	case out.Stop == StopStateLost:
 		t.setState(stream, StateFailed, stopReasons[out.Stop])
-	case out.Cut != "" && (out.Stop != StopNone || out.Delivered == out.SendLimit && !t.mayHaveSentFIN(stream) && (!stream.MayHaveSentMore || stream.IsLinkDone)):
+	case out.Cut != "" && (out.Stop != StopNone || out.Delivered == out.SendLimit && !stream.mayHaveSentFIN() && (!stream.MayHaveSentMore || stream.IsLinkDone)):
 		t.setState(stream, out.Cut, stream.Reason)
 	case out.Cut != "":
 		t.setState(stream, StateUnconfirmed, stream.Reason)
@@ -166,11 +163,11 @@ func (t *transaction) settleUplinkState(stream *Stream) {
 
 func (t *transaction) settleDownlinkState(stream *Stream) {
 	switch in := &stream.In; {
-	case in.End == EndNone || in.Delivered < in.Saved, in.End == EndFIN && t.revision >= 2 && stream.awaitsFINDelivery():
+	case in.End == EndNone || in.Delivered < in.Saved, in.End == EndFIN && stream.awaitsFINDelivery():
 		t.setState(stream, StateActive, "")
 	case in.End == EndFIN && !in.HasMissedFIN:
 		t.setState(stream, StateDelivered, "")
-	case stream.Out.Stop == StopStateLost && t.revision >= 3:
+	case stream.Out.Stop == StopStateLost:
 		t.setState(stream, StateFailed, stopReasons[StopStateLost])
 	default:
 		t.setState(stream, StateFailed, stopReasons[StopReset])

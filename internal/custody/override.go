@@ -44,9 +44,7 @@ func (t *transaction) recordOverride(epoch uint64) {
 			h.LastSequence += (epoch - h.Override.Epoch) << epochSequenceShift
 		}
 		h.Override = overrideRecord{Epoch: epoch, EventSequence: h.LastSequence, Time: t.now}
-		if h.HasRevision3 {
-			t.overrideQueues()
-		}
+		t.overrideQueues()
 	}
 }
 
@@ -84,10 +82,8 @@ func (t *transaction) overrideStream(stream *Stream) {
 			t.withholdFromDevice(stream, reasonOverridden)
 		}
 	case !stream.IsLinkDone && !stream.IsTentative && stream.Out.IsSending():
-		if t.revision >= 5 {
-			stream.recordTrustedBoot(t.queue.lastBoot.CommittedID)
-			stream.skipLostLockEpochs(t.history.Override.Epoch)
-		}
+		stream.recordTrustedBoot(t.queue.lastBoot.CommittedID)
+		stream.skipLostLockEpochs(t.history.Override.Epoch)
 		if stream.IsOverridden = true; stream.Dependency == 0 {
 			t.releaseOverridden(stream)
 		}

@@ -46,7 +46,7 @@ func (p *testPair) rebootWithEmptyDisk() {
 func (s *testSide) apply(number uint64, command Command, payloadBytes int) *Result {
 	t := s.pair.t
 	t.Helper()
-	command.Now, command.Revision, command.Stream = s.pair.now, CommandRevision, fleet.StreamID{Spacecraft: 1, Number: number}
+	command.Now, command.Stream = s.pair.now, fleet.StreamID{Spacecraft: 1, Number: number}
 	var decoded Command
 	if _, err := wire.Decode(wire.Encode(&command), &decoded); err != nil {
 		t.Fatal(err)

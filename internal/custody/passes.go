@@ -293,16 +293,16 @@ func (t *transaction) observePasses(command *ObservePasses) {
 		if pass != nil && command.PlanVersion < pass.PlanVersion {
 			continue
 		}
-		if log.OpenCount++; pass == nil || t.revision >= 3 && !pass.overlapsContact(observation.Contact) ||
-			t.revision >= 5 && !wasOpen[pass.Contact.ID] && pass.endedBeforeRebooking(observation.Contact) {
+		if log.OpenCount++; pass == nil || !pass.overlapsContact(observation.Contact) ||
+			!wasOpen[pass.Contact.ID] && pass.endedBeforeRebooking(observation.Contact) {
 			log.Passes = append(log.Passes, PassRecord{FirstObservedAt: t.now})
 			if pass = &log.Passes[len(log.Passes)-1]; command.IsNewLeader {
 				pass.LeaderChangeCount++
 			}
-		} else if end := pass.Contact.End; t.revision >= 5 && end != observation.Contact.End && len(pass.FormerEnds) < maxLockCount {
+		} else if end := pass.Contact.End; end != observation.Contact.End && len(pass.FormerEnds) < maxLockCount {
 			pass.FormerEnds = append(slices.Clip(pass.FormerEnds), end)
 		}
-		if t.revision >= 5 && pass.mayHaveCarriedBytes() {
+		if pass.mayHaveCarriedBytes() {
 			pass.ReportedContact = pass.keepElapsedPlan(observation.Contact)
 		}
 		pass.IsUnheard = pass.IsUnheard || observation.IsCutOff && observation.StagedBytes > 0

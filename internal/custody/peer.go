@@ -88,7 +88,7 @@ func (t *transaction) releaseStream(stream *Stream, command *Release, sliceLengt
 	predecessors := t.listUnreleasedPredecessors(stream, sliceLength)
 	for _, earlier := range predecessors {
 		limit := command.getOpeningLimit(earlier)
-		t.raiseSendLimit(earlier, limit, command, limit == 0 && t.revision >= 2)
+		t.raiseSendLimit(earlier, limit, command, limit == 0)
 	}
 	if t.result.IsIncomplete = len(predecessors) == sliceLength; t.result.IsIncomplete {
 		return
@@ -116,7 +116,7 @@ func (t *transaction) applyRelease(stream *Stream, limit uint64, command *Releas
 	}
 	if stream.LastReleasedAt = t.now; stream.Out.SendLimit == 0 && !stream.IsOverridden {
 		stream.ReleasedAt, stream.ReleaseBoot, stream.ReleaseEpoch = t.now, command.BootID, command.GroundEpoch
-	} else if t.revision >= 2 && !t.isOnBoard && !stream.IsPeerKnown && command.BootID != stream.ReleaseBoot && stream.OtherReleaseBoot == 0 {
+	} else if !t.isOnBoard && !stream.IsPeerKnown && command.BootID != stream.ReleaseBoot && stream.OtherReleaseBoot == 0 {
 		stream.OtherReleaseBoot = command.BootID
 	}
 	if stream.Out.IsSending() {
@@ -148,7 +148,7 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 			return
 		}
 		// The inbox's collector and its agent recognize a repeat.
-		if report.IsConnected && !t.isOnBoard && !stream.isForInbox() && t.revision >= 3 {
+		if report.IsConnected && !t.isOnBoard && !stream.isForInbox() {
 			t.updateStream(stream, func() {
 				t.mergeReport(stream, &report.Report, peer)
 				t.withholdFromDevice(stream, reasonRestored)
@@ -187,7 +187,7 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 	in, out := &stream.In, &stream.Out
 	stream.IsPeerKnown, stream.IsReleased, stream.ConnectAfter = true, true, report.After
 	stream.ConnectFallback = report.Fallback
-	if report.Stop == StopStateLost && !t.isOnBoard && t.revision >= 3 {
+	if report.Stop == StopStateLost && !t.isOnBoard {
 		in.PeerSaved = max(in.PeerSaved, report.Saved) // The event counts the bytes that were lost on board.
 	}
 	// Reports show committed state, so a contradiction means that the spacecraft runs from an old disk.
@@ -206,8 +206,8 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 		} else if out.Stop != StopNone && report.InDoubtBytes != unknownInDoubtBytes {
 			stream.MayHaveSentMore = false
 		}
-		if out.resolveConditionalCut(); t.revision >= 2 && !t.isOnBoard {
-			out.interpretStop(report, t.revision)
+		if out.resolveConditionalCut(); !t.isOnBoard {
+			out.interpretStop(report)
 		}
 	}
 	in.PeerSaved, in.PeerEnd = max(in.PeerSaved, report.Saved), min(report.End, EndReset)
@@ -221,7 +221,7 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 	case in.IsReceiving() && (in.Saved < in.PeerSaved || in.PeerEnd != EndFIN):
 		in.endEarly()
 		t.reportDownlinkExpiry(stream)
-		if t.revision >= 2 && stream.ID.IsFromSpace() && !stream.IsEstablished && in.CountHeldBytes() == 0 {
+		if stream.ID.IsFromSpace() && !stream.IsEstablished && in.CountHeldBytes() == 0 {
 			t.cutInbound(stream) // Otherwise the device would be dialled after the deadline, only to get a RST.
 		}
 	}

@@ -14,11 +14,10 @@ import (
 const (
 	// Reports round deadlines up to DeadlineResolution, so that they change rarely.
 	DeadlineResolution = time.Second
-	// Above exactDeadlineMarkCount marks, or preciseDeadlineMarkCount in revision 3, a stream drops
+	// Above exactDeadlineMarkCount marks, a stream drops
 	// marks that cover few bytes, if that makes none later by more than 1/maxDeadlineMarkCount of the lifetime.
-	exactDeadlineMarkCount   = 192
-	preciseDeadlineMarkCount = 64
-	maxDeadlineMarkCount     = 100
+	exactDeadlineMarkCount = 192
+	maxDeadlineMarkCount   = 100
 )
 
 // DeadlineMark says that every byte below End expires at Deadline or earlier. The zero value says nothing.
@@ -79,7 +78,7 @@ func (s *Stream) ListOutboundDeadlines(start, end uint64, linkOffset time.Durati
 			break
 		}
 		if previous = (DeadlineMark{End: extent.End, Deadline: deadline}); deadline != 0 {
-			marks = insertDeadlineMark(marks, previous, s.Spec.Lifetime, CommandRevision)
+			marks = insertDeadlineMark(marks, previous, s.Spec.Lifetime)
 		}
 	}
 	return marks
@@ -87,11 +86,11 @@ func (s *Stream) ListOutboundDeadlines(start, end uint64, linkOffset time.Durati
 
 func (t *transaction) addPeerDeadlines(stream *Stream, marks ...DeadlineMark) {
 	if !stream.isForInbox() { // The inbox is the receiver, and has a retention of its own.
-		stream.In.addPeerDeadlines(marks, stream.Spec.Lifetime, t.revision)
+		stream.In.addPeerDeadlines(marks, stream.Spec.Lifetime)
 	}
 }
 
-func (i *Inbound) addPeerDeadlines(marks []DeadlineMark, lifetime time.Duration, revision uint8) {
+func (i *Inbound) addPeerDeadlines(marks []DeadlineMark, lifetime time.Duration) {
 	isShared := true
 	for _, added := range marks {
 		if !i.LacksPeerDeadline(added) {
@@ -100,7 +99,7 @@ func (i *Inbound) addPeerDeadlines(marks []DeadlineMark, lifetime time.Duration,
 		if isShared {
 			i.PeerDeadlines, isShared = slices.Clone(i.PeerDeadlines), false
 		}
-		i.PeerDeadlines = insertDeadlineMark(i.PeerDeadlines, added, lifetime, revision)
+		i.PeerDeadlines = insertDeadlineMark(i.PeerDeadlines, added, lifetime)
 	}
 }
 
@@ -116,22 +115,14 @@ func findDeadlineMark(marks []DeadlineMark, end uint64) int {
 	return index
 }
 
-// insertDeadlineMark modifies marks, none of which may imply added, and keeps them ascending in both fields. Before revision 4, it drops the preceding
-// mark if that is close to its neighbours, unless it is the first. Revision 3 also keeps one that covers a large extent, or is among preciseDeadlineMarkCount.
-func insertDeadlineMark(marks []DeadlineMark, added DeadlineMark, lifetime time.Duration, revision uint8) []DeadlineMark {
+// insertDeadlineMark modifies marks, none of which may imply added, and keeps them ascending in both fields.
+func insertDeadlineMark(marks []DeadlineMark, added DeadlineMark, lifetime time.Duration) []DeadlineMark {
 	end := findDeadlineMark(marks, added.End+1)
 	start := end
 	for start > 0 && marks[start-1].isImpliedBy(added) {
 		start--
 	}
-	if revision >= 4 {
-		return dropClosestDeadlineMark(slices.Replace(marks, start, end, added), lifetime)
-	}
-	if start > 1 && added.Deadline.Sub(marks[start-2].Deadline) <= lifetime/maxDeadlineMarkCount &&
-		(revision < 3 || len(marks)-(end-start) >= preciseDeadlineMarkCount && marks[start-1].End-marks[start-2].End < admission.LargeExtentBytes) {
-		start--
-	}
-	return slices.Replace(marks, start, end, added)
+	return dropClosestDeadlineMark(slices.Replace(marks, start, end, added), lifetime)
 }
 
 // dropClosestDeadlineMark removes, above exactDeadlineMarkCount, the mark of few bytes whose neighbours' deadlines differ least.

@@ -52,7 +52,7 @@ func TestPeerDeadlinesAreBoundedAndNeverEarly(t *testing.T) {
 	const byteCount = uint64(testLifetime / time.Second)
 	in, start := Inbound{}, newTestPair(t).now
 	for offset := range byteCount {
-		in.addPeerDeadlines([]DeadlineMark{{End: offset + 1, Deadline: start.Add(time.Duration(offset) * time.Second)}}, testLifetime, CommandRevision)
+		in.addPeerDeadlines([]DeadlineMark{{End: offset + 1, Deadline: start.Add(time.Duration(offset) * time.Second)}}, testLifetime)
 	}
 	if len(in.PeerDeadlines) > 2*maxDeadlineMarkCount {
 		t.Errorf("the stream has %d marks, expected at most %d", len(in.PeerDeadlines), 2*maxDeadlineMarkCount)
@@ -107,7 +107,7 @@ func TestP5ConnectionThatIsRebuiltAfterItsDeadlineGetsNoBytes(t *testing.T) {
 
 func TestP5BytesInTheMiddleOfATransferKeepTheirDeadline(t *testing.T) {
 	const interval = 2 * time.Second
-	for writeBytes, writeCount := range map[uint64]uint64{10: preciseDeadlineMarkCount / 2, admission.LargeExtentBytes: 3 * maxDeadlineMarkCount} {
+	for writeBytes, writeCount := range map[uint64]uint64{10: 32, admission.LargeExtentBytes: 3 * maxDeadlineMarkCount} {
 		pair := newTestPair(t)
 		number, deliveredCount := pair.space.openStream(0), writeCount-3
 		deadline := pair.now.Add(testLifetime + time.Duration(deliveredCount)*interval)

@@ -19,7 +19,7 @@ func (m *Machine) GetClockEpoch() fleet.Time { return m.history.ClockEpoch }
 // Gateways that start together can name one epoch by slightly different times. A positive offsetShift can have set link time back.
 func (t *transaction) observeTime(command *Command, offsetShift time.Duration, isLinkTimeMonotonic bool) {
 	h, clockEpoch := &t.history, command.ClockEpoch
-	if t.revision < 3 || t.now == 0 {
+	if t.now == 0 {
 		return
 	}
 	if t.isOnBoard {
@@ -32,7 +32,7 @@ func (t *transaction) observeTime(command *Command, offsetShift time.Duration, i
 	if hasStepped || isNewEpoch {
 		h.LatestTime = t.now
 		// The commands that a recovery override lost can have lowered the link offset, so link time can have gone back.
-		mayHaveLostOffset := t.revision >= 5 && command.RecordOverride > h.Override.Epoch && !isLinkTimeMonotonic
+		mayHaveLostOffset := command.RecordOverride > h.Override.Epoch && !isLinkTimeMonotonic
 		t.forgetTimes(hasStepped || fleet.IsClockCorrection(clockEpoch) || offsetShift > maxClockSkew, mayHaveLostOffset, isLinkTimeMonotonic)
 	}
 }
@@ -47,7 +47,7 @@ func (t *transaction) forgetTimes(isStepProven, mayHaveLostOffset, isLinkTimeMon
 			if lastBoot.UnconfirmedStepAt != 0 {
 				queue.lastBoot.UnconfirmedStepAt = min(lastBoot.UnconfirmedStepAt, t.now)
 			}
-			if mayHaveLostOffset || isStepProven && !isLinkTimeMonotonic && t.revision >= 5 {
+			if mayHaveLostOffset || isStepProven && !isLinkTimeMonotonic {
 				queue.lastBoot.UnconfirmedStepAt = t.now
 			}
 		}

@@ -8,7 +8,7 @@ import "github.com/kovarra-orbital/passvpn/internal/fleet"
 // reportLateArrival follows a rise of Out.Durable from previousDurable, and precedes countUplinkBytes.
 func (t *transaction) reportLateArrival(stream *Stream, previousDurable uint64) {
 	passEnd, out := stream.EstimatedPassEnd, &stream.Out
-	if t.revision < 3 || passEnd == 0 || t.now <= passEnd || out.Durable == previousDurable || out.Cut != "" {
+	if passEnd == 0 || t.now <= passEnd || out.Durable == previousDurable || out.Cut != "" {
 		return
 	}
 	// The estimate was only for the bytes that were saved before passEnd.
@@ -26,7 +26,7 @@ func (t *transaction) reportLateArrival(stream *Stream, previousDurable uint64) 
 			arrivedBytes = min(extent.End, out.Durable) - previousDurable
 		}
 	}
-	if arrivedBytes > 0 && t.queue.passLog.needsLaterPass(stream.Spec.Customer, arrivedBytes, Interval{savedAt, passEnd}, t.revision) {
+	if arrivedBytes > 0 && t.queue.passLog.needsLaterPass(stream.Spec.Customer, arrivedBytes, Interval{savedAt, passEnd}) {
 		event := stream.BuildEvent(EventDelayed)
 		event.EstimatedDelivery, stream.EstimatedPassEnd = t.now, 0
 		t.addEvent(event)
@@ -34,7 +34,7 @@ func (t *transaction) reportLateArrival(stream *Stream, previousDurable uint64) 
 }
 
 // needsLaterPass reports whether the passes that overlap interval cannot have carried byteCount uncounted bytes of customer, and a later one has some.
-func (l *passLog) needsLaterPass(customer fleet.CustomerID, byteCount uint64, interval Interval, revision uint8) bool {
+func (l *passLog) needsLaterPass(customer fleet.CustomerID, byteCount uint64, interval Interval) bool {
 	var earlierBytes, laterBytes uint64
 	for index := range l.Passes {
 		pass := &l.Passes[index]
@@ -45,7 +45,7 @@ func (l *passLog) needsLaterPass(customer fleet.CustomerID, byteCount uint64, in
 			}
 		}
 		end := pass.Contact.End
-		if revision >= 5 && pass.IsEnded && len(pass.Outages) == 0 {
+		if pass.IsEnded && len(pass.Outages) == 0 {
 			end = min(end, pass.AccountedAt) // A plan may have cut the pass, which only a cut-off station continues.
 		}
 		if pass.Contact.Start >= interval.End {

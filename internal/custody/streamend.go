@@ -11,9 +11,9 @@ type StopDetail struct {
 }
 
 // interpretStop decides, on the ground, whether the Stop of report fails the stream.
-func (o *Outbound) interpretStop(report *Report, revision uint8) {
+func (o *Outbound) interpretStop(report *Report) {
 	switch {
-	case revision >= 3 && o.mayResetFollowFIN(report):
+	case o.mayResetFollowFIN(report):
 		o.Stop = StopComplete
 	case o.isClosedByReceiver(report):
 		o.Stop, o.DeferredStop = StopNone, report.Stop
@@ -43,9 +43,8 @@ func (o *Outbound) resolveDeferredStop() {
 }
 
 // mayHaveSentFIN reports, on the ground, whether the payload can have been given every byte and the FIN.
-func (t *transaction) mayHaveSentFIN(stream *Stream) bool {
-	out := &stream.Out
-	return stream.IsReleased && !stream.IsOnlyOrdered && out.End == EndFIN && (out.Saved == 0 && t.revision > 0 || out.SendLimit == out.Saved && t.revision >= 2)
+func (s *Stream) mayHaveSentFIN() bool {
+	return s.IsReleased && !s.IsOnlyOrdered && s.Out.End == EndFIN && s.Out.SendLimit == s.Out.Saved
 }
 
 // awaitsFINDelivery reports whether the receiver of a payload's stream, which has every byte, has yet to get the FIN.

@@ -65,9 +65,9 @@ func (l *passLog) addUnobservedPass(contact *fleet.Contact) {
 	l.Passes = l.Passes[max(0, len(l.Passes)-MaxPassCount):]
 }
 
-// findTalliedPass returns the latest record that matches tally. From revision 5, it prefers one that has had the tally's ContactEnd.
-func (l *passLog) findTalliedPass(tally Tally, revision uint8) *PassRecord {
-	for index := len(l.Passes) - 1; index >= 0 && revision >= 5; index-- {
+// findTalliedPass returns the latest record that matches tally. It prefers one that has had the tally's ContactEnd.
+func (l *passLog) findTalliedPass(tally Tally) *PassRecord {
+	for index := len(l.Passes) - 1; index >= 0; index-- {
 		if pass := &l.Passes[index]; pass.hasHadEnd(tally.ContactEnd.Add(tally.LinkOffset)) && tally.MatchesContact(pass.Contact) {
 			return pass
 		}
@@ -76,7 +76,7 @@ func (l *passLog) findTalliedPass(tally Tally, revision uint8) *PassRecord {
 }
 
 // applyTallies runs before the reports that came with tallies.
-func (l *passLog) applyTallies(tallies []Tally, revision uint8) {
+func (l *passLog) applyTallies(tallies []Tally) {
 	for index := range l.Passes {
 		l.Passes[index].IsUnheard = false
 	}
@@ -84,7 +84,7 @@ func (l *passLog) applyTallies(tallies []Tally, revision uint8) {
 		if tally.Unobserved != nil && (l.findPass(tally.Unobserved.ID) == nil || tally.StationTag != 0 && l.findLatestPass(tally.MatchesContact) == nil) {
 			l.addUnobservedPass(tally.Unobserved)
 		}
-		pass := l.findTalliedPass(tally, revision)
+		pass := l.findTalliedPass(tally)
 		if pass == nil {
 			continue
 		}

@@ -46,17 +46,13 @@ func (q *Queue) computeUnsavedUptime(processID uint64, uptime time.Duration) tim
 }
 
 func (t *transaction) saveUptime(processID uint64, uptime time.Duration) {
-	if t.revision >= 5 && t.isOnBoard && t.now == 0 && t.history.LatestTime != 0 {
+	if t.isOnBoard && t.now == 0 && t.history.LatestTime != 0 {
 		t.history.LatestTime = t.history.LatestTime.Add(t.queue.computeUnsavedUptime(processID, uptime))
 	}
 	if previous := t.queue.savedUptime; previous.BootID != processID && previous.Uptime > 0 {
 		t.reduceRelativeStreamDeadlines(false, previous.Uptime)
-		if t.revision >= 5 {
-			t.reduceRelativeStreamDeadlines(true, previous.Uptime)
-		}
-		if t.revision >= 3 {
-			t.queue.reduceRelativeDatagramDeadlines(previous.Uptime)
-		}
+		t.reduceRelativeStreamDeadlines(true, previous.Uptime)
+		t.queue.reduceRelativeDatagramDeadlines(previous.Uptime)
 	}
 	t.queue.savedUptime = BootUptime{BootID: processID, Uptime: uptime}
 }

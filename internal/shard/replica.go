@@ -273,7 +273,7 @@ func (r *replica) submitProposal(proposal custody.Command, payload []byte, done 
 	if command.ClockEpoch = r.getNewClockEpoch(); command.ClockEpoch != 0 && r.host.config.GetClockOrigin != nil {
 		command.ClockOrigin = r.host.config.GetClockOrigin()
 	}
-	command.Now, command.MaxClockLag, command.Revision = r.host.config.Clock.Now(), r.host.getMaxClockLag(), custody.CommandRevision
+	command.Now, command.MaxClockLag = r.host.config.Clock.Now(), r.host.getMaxClockLag()
 	command.Uptime = r.host.getUptime()
 	if command.MayAddOnboardEvent() {
 		command.ProcessID = r.host.processID

@@ -13,6 +13,7 @@ import (
 var removedFields = map[string]string{
 	"snapshot.Events":             "frozen.RestoreMachine has moved the events of version 5 to History",
 	"snapshot.PackedVersion":      "the version is the snapshot's first byte",
+	"history.HasRevision3":        "an override that an earlier release did not record is applied once more, which is safe",
 	"queueSnapshot.FinishedCount": "0 in version 6",
 }
 

@@ -86,7 +86,7 @@ func (d *decodedCommand) isLossless(command *custody.Command, kind uint64, value
 	d.setOperation(kind, values)
 	rebuilt, rest := d.command, &d.command
 	*rest = *command
-	rest.Revision, rest.Now, rest.MaxClockLag, rest.Uptime, rest.Stream, rest.OwnerEpoch = 0, 0, 0, 0, fleet.StreamID{}, 0
+	rest.Now, rest.MaxClockLag, rest.Uptime, rest.Stream, rest.OwnerEpoch = 0, 0, 0, fleet.StreamID{}, 0
 	clearIfEqual(&rest.Append, rebuilt.Append)
 	clearIfEqual(&rest.Release, rebuilt.Release)
 	clearIfEqual(&rest.Receive, rebuilt.Receive)
@@ -104,7 +104,7 @@ func clearIfEqual[Operation comparable](field **Operation, rebuilt *Operation) {
 
 func appendCompact(buffer []byte, command *custody.Command, kind uint64, values operands) []byte {
 	buffer = wire.AppendVarints(buffer,
-		uint64(command.Revision), uint64(command.Now), uint64(command.MaxClockLag), uint64(command.Stream.Spacecraft), command.Stream.Number, command.OwnerEpoch)
+		uint64(command.Now), uint64(command.MaxClockLag), uint64(command.Stream.Spacecraft), command.Stream.Number, command.OwnerEpoch)
 	if kind != kindAppend {
 		buffer = wire.AppendVarints(buffer, uint64(command.Uptime))
 	}
@@ -114,7 +114,7 @@ func appendCompact(buffer []byte, command *custody.Command, kind uint64, values 
 func (d *decodedCommand) readCompact(reader *wire.Reader, kind uint64) {
 	readNumber := func() uint64 { return wire.ReadUnsigned[uint64](reader) }
 	command := &d.command
-	command.Revision, command.Now, command.MaxClockLag = wire.ReadUnsigned[uint8](reader), fleet.Time(readNumber()), time.Duration(readNumber())
+	command.Now, command.MaxClockLag = fleet.Time(readNumber()), time.Duration(readNumber())
 	command.Stream = fleet.StreamID{Spacecraft: wire.ReadUnsigned[fleet.SpacecraftID](reader), Number: readNumber()}
 	if command.OwnerEpoch = readNumber(); kind != kindAppend {
 		command.Uptime = time.Duration(readNumber())
