@@ -132,7 +132,7 @@ func (f *auditFixture) injectFault(fault auditFault, node cluster.ManifestNode, 
 		f.t.Errorf("%s %s: %v", fault.name, node.Name, err)
 	}
 	description := fmt.Sprintf("%.1f-%.1f s: %s %s", start.Seconds(), time.Since(f.GetStartTime()).Seconds(), fault.name, node.Name)
-	losesState := fault.name == auditWipeFault || fault.name == auditRollbackFault || *auditOmitsCounters && fault.name != auditPauseFault
+	losesState := fault.name == auditWipeFault || fault.name == auditRollbackFault
 	f.record.applyUpdate(func() {
 		if f.record.Faults = append(f.record.Faults, description); losesState && node.Role == fleet.RoleSpacecraft {
 			f.record.StateLosses = append(f.record.StateLosses, auditStateLoss{node.Name, startTime, time.Now()})

@@ -134,7 +134,7 @@ func startAuditFixture(t *testing.T) *auditFixture {
 	}
 	options := cluster.Options{
 		Directory: f.directory, Fleet: f.description, Network: network, Executable: getExecutable(t), LeadTime: 2 * time.Second,
-		TUNNames: map[string]string{}, OmitsCounterFiles: *auditOmitsCounters, IsRadioRecorded: true, PowerLossNodes: f.description.ListGateways(),
+		TUNNames: map[string]string{}, IsRadioRecorded: true, PowerLossNodes: f.description.ListGateways(),
 	}
 	for _, spacecraft := range f.description.Spacecraft {
 		options.PowerLossNodes = append(options.PowerLossNodes, spacecraft.Name)

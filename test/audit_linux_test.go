@@ -17,11 +17,10 @@ import (
 )
 
 var (
-	auditDuration      = flag.Duration("audit.duration", 25*time.Second, "the duration of traffic and faults")
-	auditSeed          = flag.Uint64("audit.seed", 1, "the seed of the plan, the traffic and the faults")
-	auditBurstCount    = flag.Int("audit.streams", 1000, "the number of streams that are queued in one burst")
-	auditDirectory     = flag.String("audit.directory", "", "a new directory in which to keep the cluster and record.json")
-	auditOmitsCounters = flag.Bool("audit.omit-counters", false, "configure the spacecraft without counter_file")
+	auditDuration   = flag.Duration("audit.duration", 25*time.Second, "the duration of traffic and faults")
+	auditSeed       = flag.Uint64("audit.seed", 1, "the seed of the plan, the traffic and the faults")
+	auditBurstCount = flag.Int("audit.streams", 1000, "the number of streams that are queued in one burst")
+	auditDirectory  = flag.String("audit.directory", "", "a new directory in which to keep the cluster and record.json")
 )
 
 // TestAuditOfPromises judges only what sockets, the API and the radio's record show. It shares no code with the benchmark's checker.
@@ -55,7 +54,7 @@ func rerunInNetworkNamespace(t *testing.T) {
 	findTool(t, "wireguard")
 	findTool(t, "wg")
 	arguments := []string{"-test.run=^" + t.Name() + "$", "-test.v", "-executable=" + getExecutable(t)}
-	for _, name := range []string{"test.timeout", "audit.duration", "audit.seed", "audit.streams", "audit.directory", "audit.omit-counters"} {
+	for _, name := range []string{"test.timeout", "audit.duration", "audit.seed", "audit.streams", "audit.directory"} {
 		arguments = append(arguments, "-"+name+"="+flag.Lookup(name).Value.String())
 	}
 	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)

@@ -179,7 +179,7 @@ func TestRecoveryOverrideKeepsSavedBytes(t *testing.T) {
 	d := startDeployment(t, 0)
 	d.requireEcho()
 	content := generateContent(500_000)
-	d.sendStream("sat-002:9000", content)
+	stream := d.sendStream("sat-002:9000", content)
 	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
 	d.startNodes("gateway", "gateway-2")
 	waitUntil(d.ctx, t, "status names the override", func() bool {
@@ -191,6 +191,7 @@ func TestRecoveryOverrideKeepsSavedBytes(t *testing.T) {
 	requireErrorMessage(t, d.runAsOperator(1, "cluster", "override-recovery", "gateway-2", "--dir", "absent"), "recovery_key")
 	d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")
 	d.addContact("gs-01", "sat-002")
+	d.retryAfterFailure(stream.ID)
 	d.waitForSinkContent(content)
 	d.requireEcho()
 }

@@ -27,7 +27,7 @@ func TestOverrideExceedsTheEpochOfAnEarlierOneWithALaterClock(t *testing.T) {
 	}
 	d.requireEcho()
 	content := generateContent(1000)
-	d.sendStream("sat-002:9000", content)
+	stream := d.sendStream("sat-002:9000", content)
 	d.stopNodes(syscall.SIGKILL, "gateway-1", "gateway-2")
 	d.startNodes("gateway", "gateway-2")
 	waitUntil(d.ctx, t, "gateway-2 waits only for gateway-1", func() bool {
@@ -44,6 +44,17 @@ func TestOverrideExceedsTheEpochOfAnEarlierOneWithALaterClock(t *testing.T) {
 		t.Errorf("ReserveOverrideEpoch = %d, %v, expected more than %d", next, err, result.Epoch)
 	}
 	d.addContact("gs-01", "sat-002")
+	d.retryAfterFailure(stream.ID)
 	d.waitForSinkContent(content)
 	d.requireEcho()
+}
+
+// retryAfterFailure is for a stream that an override puts in doubt, because the gateways had never heard its spacecraft.
+func (d *deployment) retryAfterFailure(id string) {
+	waitUntil(d.ctx, d.t, "the stream has failed", func() bool {
+		var stream api.Stream
+		d.runAsEngineer(&stream, "stream", "show", id)
+		return stream.State == api.StateFailed
+	})
+	d.runAsEngineer(new(any), "stream", "retry", id, "--in-doubt")
 }

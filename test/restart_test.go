@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -21,10 +20,7 @@ func TestStreamsForAPayloadThatIsOffSurviveSpacecraftRestarts(t *testing.T) {
 	var payload *tunnel.Host
 	var isOff atomic.Bool
 	isOff.Store(true)
-	f := startCluster(t, func(options *cluster.Options) {
-		options.OmitsCounterFiles = true // Connect locks are for a spacecraft without one.
-		attachSwitchedPayload(&payload, &isOff)(options)
-	})
+	f := startCluster(t, attachSwitchedPayload(&payload, &isOff))
 	f.openPass()
 	engineer := f.createClient(f.BuildProfile(cluster.DemoEngineer))
 	contents := [][]byte{[]byte("first command"), generateContent(100_000), []byte("last command")}
@@ -35,7 +31,6 @@ func TestStreamsForAPayloadThatIsOffSurviveSpacecraftRestarts(t *testing.T) {
 		_, err := engineer.Send(f.ctx, api.OpenStreamRequest{Target: "sat-001", Port: port}, bytes.NewReader(content))
 		requireSuccess(t, err)
 	}
-	time.Sleep(6 * time.Second) // A connect lock starts after 2 s, and no interface shows it.
 	for range 2 {
 		f.applyToNodes(f.KillNode, "sat-001")
 		f.applyToNodes(f.RestartNode, "sat-001")

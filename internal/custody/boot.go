@@ -1,29 +1,29 @@
 package custody
 
-import "github.com/kovarra-orbital/passvpn/internal/fleet"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
 
 // This file has what the ground needs to stage uplink bytes at a station.
 
 // KnownBoot is the result of a handshake. With it, a later leader can stage without a session of its own.
 type KnownBoot struct {
-	// ID, StartedBefore, HasCounter and HighestLostNumber are as in PeerBoot.
+	// ID and HighestLostNumber are as in PeerBoot.
 	ID                uint64
-	StartedBefore     fleet.Time
-	HasCounter        bool
 	HighestLostNumber uint64 `cbor:",omitempty"`
+	// StartedBefore, an upper bound on the start of the process, attributes bytes to passes. HasCounter is only reported.
+	StartedBefore fleet.Time
+	HasCounter    bool
 	// Secret is new for each process. Together with the ground's link key, it seals permits.
 	Secret          fleet.Key
 	LinkVersion     uint8
 	SoftwareVersion string
 	Downlink        KnownDownlink `cbor:",omitzero"`
-	// PreviousID is the ID plus the UnlockCount of the boot that was saved before this one, or 0. Command.SaveBoot sets it.
-	PreviousID uint64 `cbor:",omitempty"`
-	// UnlockCount is the highest DatagramUnlock.Count of the boot.
-	UnlockCount uint64 `cbor:",omitempty"`
-	// UnconfirmedStepAt, unless 0, is when link time may have gone back, if the spacecraft has confirmed no time since. Command.SaveBoot keeps it.
-	UnconfirmedStepAt fleet.Time `cbor:",omitempty"`
-	// CommittedID is the latest Command.ConfirmBoot. Command.SaveBoot keeps it.
-	CommittedID uint64 `cbor:",omitempty"`
+	// IsCommitted is set by Command.ConfirmBoot. A recovery override can also apply a SaveBoot that a deposed leader had only logged.
+	IsCommitted bool `cbor:",omitempty"`
 }
 
 // KnownDownlink lets a later leader open the session's downlink in a pass that permits no handshake.
@@ -37,7 +37,8 @@ type KnownDownlink struct {
 
 // GetPeer returns the part that custody's rules use.
 func (b KnownBoot) GetPeer() PeerBoot {
-	return PeerBoot{ID: b.ID, StartedBefore: b.StartedBefore, HasCounter: b.HasCounter, HighestLostNumber: b.HighestLostNumber}
+	digest := sha256.Sum256(b.Secret[:])
+	return PeerBoot{ID: b.ID, Process: binary.BigEndian.Uint64(digest[:]), HighestLostNumber: b.HighestLostNumber}
 }
 
 // GetLastBoot returns the spacecraft's latest boot, whose ID is 0 before the first handshake.
@@ -51,11 +52,12 @@ func (t *transaction) saveBoot(boot KnownBoot) {
 		}
 		q.oneWayProgress = nil
 	}
-	if boot.PreviousID, boot.UnlockCount = q.lastBoot.PreviousID, q.lastBoot.UnlockCount; boot.ID != q.lastBoot.ID {
-		boot.PreviousID, boot.UnlockCount = q.lastBoot.ID+q.lastBoot.UnlockCount, 0
-	}
-	boot.UnconfirmedStepAt, boot.CommittedID = q.lastBoot.UnconfirmedStepAt, q.lastBoot.CommittedID
+	boot.IsCommitted = q.lastBoot.IsCommitted && boot.Secret == q.lastBoot.Secret
 	q.lastBoot = boot
+}
+
+func (q *Queue) confirmBoot(process uint64) {
+	q.lastBoot.IsCommitted = q.lastBoot.IsCommitted || q.lastBoot.GetPeer().Process == process
 }
 
 // StreamPosition is a position of a stream, as in package spool.

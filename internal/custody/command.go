@@ -93,11 +93,8 @@ type Command struct {
 	TakeDatagrams      *TakeDatagrams    `cbor:",omitempty"`
 	SetEstimates       []Estimate        `cbor:",omitempty"`
 	ObservePasses      *ObservePasses    `cbor:",omitempty"`
-	UpdateLocks        *UpdateLocks      `cbor:",omitempty"`
 	Expire             bool              `cbor:",omitempty"`
-	// ConfirmTime, unless 0, is when the ground sent a time that the spacecraft has received.
-	ConfirmTime fleet.Time `cbor:",omitempty"`
-	// ConfirmBoot, unless 0, is the ID of a committed SaveBoot. A recovery override can also apply one that a deposed leader had only logged.
+	// ConfirmBoot, unless 0, is the PeerBoot.Process of a committed SaveBoot.
 	ConfirmBoot uint64 `cbor:",omitempty"`
 	// SaveUptime records Uptime, on board, for the process with this ID.
 	SaveUptime *uint64 `cbor:",omitempty"`
@@ -109,11 +106,6 @@ type Command struct {
 	ResumeDatagrams, LockDatagrams *uint64  `cbor:",omitempty"`
 	UnlockDatagrams                bool     `cbor:",omitempty"`
 	ConfirmEvents                  *EventID `cbor:",omitempty"`
-	// SealDatagrams and UnsealDatagrams are used on board without a counter. The latter has the boot that the ground heard before this one.
-	SealDatagrams   *DatagramSeal `cbor:",omitempty"`
-	UnsealDatagrams *PeerBoot     `cbor:",omitempty"`
-	// SaveDatagramUnlock is used on the ground.
-	SaveDatagramUnlock *DatagramUnlock `cbor:",omitempty"`
 
 	// RecordOverride, unless 0, is the fence epoch of a leader that follows a recovery override.
 	RecordOverride uint64 `cbor:",omitempty"`
@@ -201,9 +193,10 @@ type Detach struct {
 	IsRefusal bool `cbor:",omitempty"`
 }
 
-// Release raises the send limit. BootID is the peer's boot in the current session.
+// Release raises the send limit. BootID and Process are those of the current PeerBoot.
 type Release struct {
 	Limit, BootID uint64
+	Process       uint64 `cbor:",omitempty"`
 	// GroundEpoch is that of PeerBoot.
 	GroundEpoch uint64 `cbor:",omitempty"`
 	// StagedUntil, unless 0, is the end of the contact in whose spool the bytes will wait.

@@ -29,9 +29,6 @@ func (t *transaction) expireOverdueArrival(stream *Stream) {
 
 func (i *Inbound) isEmptyAndOpen() bool { return i.PeerSaved == 0 && i.PeerEnd == EndNone }
 
-// IsConnectLocked reports, on board, whether the stream must not be connected now.
-func (s *Stream) IsConnectLocked() bool { return s.ConnectLock.IsActive() || s.IsConnectOverdue }
-
 func (s *Stream) addConnectDeadline(report *Report, linkOffset time.Duration) {
 	if report.IsConnectOverdue = s.IsConnectOverdue; s.IsConnectDeadlineRaised && s.Out.Delivered == 0 && s.In.PeerSaved == 0 {
 		report.ConnectDeadline = s.computePeerDeadline(s.Spec.ConnectDeadline, linkOffset)

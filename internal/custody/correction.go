@@ -13,6 +13,25 @@ import (
 // After a reboot the step is not measured, and its upper bound, the time since the shard's last command, replaces it.
 // A positive bound is usually downtime, which counts towards a lifetime. It is therefore deferred: it only cancels backward steps.
 
+// maxClockSkew exceeds the difference between the clocks of two successive leaders.
+const maxClockSkew = time.Second
+
+// GetClockEpoch returns the last Command.ClockEpoch.
+func (m *Machine) GetClockEpoch() fleet.Time { return m.history.ClockEpoch }
+
+// observeTime maintains the history's LatestTime and ClockEpoch. Gateways that start together can name one epoch by slightly different times.
+func (t *transaction) observeTime(clockEpoch fleet.Time) {
+	h := &t.history
+	if t.now == 0 {
+		return
+	}
+	isNewEpoch := clockEpoch != 0 && h.ClockEpoch != 0 && clockEpoch.Sub(h.ClockEpoch).Abs() > maxClockSkew
+	if t.isOnBoard || isNewEpoch || t.now > h.LatestTime || h.LatestTime.Sub(t.now) > maxClockSkew {
+		h.LatestTime = t.now
+	}
+	h.ClockEpoch = cmp.Or(clockEpoch, h.ClockEpoch)
+}
+
 // unknownStepBound replaces the bound of the steps that an earlier release did not record.
 const unknownStepBound = 100 * 365 * 24 * time.Hour
 
@@ -100,10 +119,9 @@ func (m *Machine) hasUnknownSteps() bool {
 }
 
 // correctDeadlines must precede observeTime, which replaces the history's ClockEpoch.
-// It reports whether a measurement proves that link time has not gone back.
-func (t *transaction) correctDeadlines(command *Command) (isLinkTimeMonotonic bool) {
+func (t *transaction) correctDeadlines(command *Command) {
 	if t.isOnBoard || command.ClockEpoch == 0 {
-		return false
+		return
 	}
 	record, current := &t.history.Correction, command.ClockOrigin.ResolveEpoch(command.ClockEpoch)
 	step, hasUnknownSteps, previousOffset := t.measureStep(current, t.now), t.hasUnknownSteps(), record.Link.Offset
@@ -113,7 +131,7 @@ func (t *transaction) correctDeadlines(command *Command) (isLinkTimeMonotonic bo
 	for _, queue := range t.queues {
 		for _, stream := range queue.streams {
 			t.preserveStream(stream)
-			if hasUnknownSteps && (stream.IsOpenedInEarlierEpoch || stream.OpenedAt < t.history.ClockEpoch) {
+			if hasUnknownSteps && stream.OpenedAt < t.history.ClockEpoch {
 				stream.Correction.DeferredStep = unknownStepBound
 			}
 			previousReduction := stream.getLinkReduction()
@@ -129,7 +147,6 @@ func (t *transaction) correctDeadlines(command *Command) (isLinkTimeMonotonic bo
 		newest.Correction.DeferredStep = unknownStepBound
 	}
 	record.Datagrams = t.shiftDatagramDeadlines(append(slices.Clone(record.Datagrams), newest), step)
-	return step.isMeasured && offsetShift <= min(step.size, t.now.Sub(t.history.LatestTime), 0)+maxClockSkew
 }
 
 // limitFirstStep bounds the step to a shard's first epoch by the age of stream, since a shard of 73b1aa6 has no LatestTime.

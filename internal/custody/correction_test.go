@@ -8,6 +8,12 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
+// startClockEpoch moves the time by step, and commits a new epoch.
+func (p *testPair) startClockEpoch(step time.Duration) {
+	p.advanceTime(step)
+	p.ground.apply(0, Command{ClockEpoch: fleet.BuildClockEpoch(p.now, false)}, 0)
+}
+
 // correctClock moves the time by step, and commits an epoch that has measured it.
 func (p *testPair) correctClock(step time.Duration) {
 	origin := p.ground.history.Correction.Origin.ResolveEpoch(p.ground.GetClockEpoch())

@@ -6,7 +6,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
-// This file has the rules for a spacecraft with a rollback counter. Such a spacecraft keeps its boot ID across a
+// This file has the rules of the rollback counter. A spacecraft keeps its boot ID across a
 // restart if its log provably has every counted command. A stream that is waiting or absent on board was then never
 // connected or reported cut by any process of that boot. The rest of the log may still be old. See journal/rollback-counter.md.
 
@@ -65,7 +65,7 @@ func getGroundNumber(number uint64) uint64 {
 
 // isUnusedByEarlierBoots reports whether the boots since the stream's release shared one counter, and counted nothing for the stream.
 func (p PeerBoot) isUnusedByEarlierBoots(stream *Stream) bool {
-	return p.HasCounter && !stream.IsOverridden && p.ID-stream.ReleaseBoot <= maxRollbackCount && getGroundNumber(stream.ID.Number) > p.HighestLostNumber
+	return !stream.IsOverridden && p.ID-stream.ReleaseBoot <= maxRollbackCount && getGroundNumber(stream.ID.Number) > p.HighestLostNumber
 }
 
 // MarkRestart notes, on board, that the streams so far come from an earlier process. It is not part of the replicated state.
@@ -78,11 +78,4 @@ func (m *Machine) countReportedInDoubt(stream *Stream) uint64 {
 		return unknownInDoubtBytes
 	}
 	return stream.In.InDoubtBytes
-}
-
-// needsNewRelease reports whether a leader must commit a release before it asks a restarted process to create the stream.
-// A deposed leader cannot commit, and so cannot reopen a stream that was delivered and deleted without its knowledge.
-func (m *Machine) needsNewRelease(stream *Stream, peer PeerBoot) bool {
-	return !m.isOnBoard && m.mayOpen(stream, peer) && stream.Out.IsSending() && stream.Out.SendLimit > 0 &&
-		(max(stream.ReleasedAt, stream.LastReleasedAt) <= peer.StartedBefore || stream.ReleaseBoot != peer.ID && stream.OtherReleaseBoot == 0)
 }

@@ -4,8 +4,9 @@ import "testing"
 
 // restartWithCounter starts a process that continues the boot on disk.
 func (p *testPair) restartWithCounter(disk []byte) {
+	bootID := p.boot.ID
 	p.rebootWithDisk(disk)
-	p.boot.ID--
+	p.boot.ID = bootID
 	p.space.GetQueue(1).MarkRestart()
 }
 
@@ -67,9 +68,9 @@ func TestP5CounterLimitsTheStreamsThatAnEmptyDiskFails(t *testing.T) {
 		pair.ground.release(staged, 100)
 		pair.ground.transmit(connected, pair.space)
 		pair.deliverToPayload(connected, 100)
-		pair.rebootWithEmptyDisk()
-		if pair.boot.HasCounter, pair.boot.HighestLostNumber = true, connected; isCounterLost {
-			pair.boot.ID, pair.boot.HighestLostNumber = 1<<40, 0
+		bootID := pair.boot.ID
+		if pair.rebootWithEmptyDisk(); !isCounterLost {
+			pair.boot.ID, pair.boot.HighestLostNumber = bootID+1, connected
 		}
 		for _, number := range []uint64{connected, staged} {
 			pair.ground.release(number, 100)

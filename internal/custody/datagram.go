@@ -178,10 +178,6 @@ func (t *transaction) takeDatagrams(command *TakeDatagrams) {
 }
 
 func (t *transaction) reportDiscardedDatagram(class Class, datagram *Datagram, reason string) {
-	if t.isSealed(datagram) { // Another boot may have delivered it.
-		t.addDatagramEvent(class, datagram, EventOutcomeUnknown, ReasonSpacecraftRestarted)
-		return
-	}
 	t.result.ExpiredDatagrams = append(t.result.ExpiredDatagrams, *datagram)
 	t.addDatagramEvent(class, datagram, EventDatagramExpired, reason)
 }

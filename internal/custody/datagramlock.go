@@ -1,8 +1,6 @@
 package custody
 
-import "math"
-
-// This file lets waiting datagrams survive the restart of a spacecraft with a rollback counter.
+// This file lets waiting datagrams survive the restart of a spacecraft.
 //
 // A boot takes datagrams only after it has unlocked them, with a counted command. So if the log of the same
 // boot has them locked, it has the removal of every datagram that was transmitted, however old its disk is.
@@ -13,25 +11,23 @@ const ReasonSpacecraftRestarted = "spacecraft_restarted"
 // HasLockedDatagrams reports, on board, whether bootID has locked the datagrams.
 func (m *Machine) HasLockedDatagrams(bootID uint64) bool { return m.datagramLockBoot == bootID }
 
-// resumeDatagrams starts a process of bootID. Unless that boot has locked the datagrams, or the last one has sealed them, they are discarded.
+// resumeDatagrams starts a process of bootID. Unless that boot has locked the datagrams, they are discarded.
 func (t *transaction) resumeDatagrams(bootID uint64) {
 	if t.HasLockedDatagrams(bootID) {
 		return
 	}
-	if t.datagramLockBoot = bootID; !t.inheritDatagramSeal() {
-		t.discardDatagramsThrough(math.MaxUint64)
-	}
+	t.datagramLockBoot = bootID
+	t.discardDatagrams(ReasonSpacecraftRestarted)
 }
 
-// discardDatagramsThrough gives an unknown outcome to the datagrams whose Index is at most lastIndex.
-func (t *transaction) discardDatagramsThrough(lastIndex uint64) {
+// discardDatagrams gives an unknown outcome to all datagrams of the queue.
+func (t *transaction) discardDatagrams(reason string) {
 	for _, class := range t.queue.listDatagramClasses() {
-		datagrams := t.queue.datagrams[class]
-		for ; len(datagrams) > 0 && datagrams[0].Index <= lastIndex; datagrams = datagrams[1:] {
-			t.queue.chargeDatagram(class, &datagrams[0], -1)
-			t.result.FreedPayloads = append(t.result.FreedPayloads, datagrams[0].Index)
-			t.addDatagramEvent(class, &datagrams[0], EventOutcomeUnknown, ReasonSpacecraftRestarted)
+		for _, datagram := range t.queue.datagrams[class] {
+			t.queue.chargeDatagram(class, &datagram, -1)
+			t.result.FreedPayloads = append(t.result.FreedPayloads, datagram.Index)
+			t.addDatagramEvent(class, &datagram, EventOutcomeUnknown, reason)
 		}
-		t.queue.setDatagrams(class, datagrams)
+		t.queue.setDatagrams(class, nil)
 	}
 }

@@ -140,7 +140,7 @@ func (t *transaction) attachEdge(stream *Stream, command *Attach, ownerEpoch uin
 	case command.Connection == nil:
 	case stream.IsDetached || stream.In.IsCut || stream.replacesAcceptedConnection(command):
 		t.result.Failure = FailureCut
-	case command.IsEstablished && stream.IsConnectLocked():
+	case command.IsEstablished && stream.IsConnectOverdue:
 		t.result.Failure = FailureConnectLocked
 	case command.After != 0 && (t.queue.streams[command.After] == nil || !t.queue.streams[command.After].IsEstablished):
 		t.result.Failure = FailureConflict

@@ -84,7 +84,7 @@ func (m *Machine) convertPeerReport(report *Report) {
 		return
 	}
 	report.LastDeadline, report.OldestMark = m.ConvertPeerTime(report.LastDeadline), m.ConvertPeerMark(report.OldestMark)
-	if report.ConnectLock.Until = m.ConvertPeerTime(report.ConnectLock.Until); report.Spec != nil {
+	if report.Spec != nil {
 		report.Spec = new(*report.Spec)
 		report.Spec.ConnectDeadline = m.ConvertPeerTime(report.Spec.ConnectDeadline)
 	}

@@ -12,8 +12,7 @@ import (
 func newHeardPair(t *testing.T) *testPair {
 	pair := newTestPair(t)
 	pair.startClockEpoch(0)
-	pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: pair.boot.ID, StartedBefore: pair.boot.StartedBefore}}, 0)
-	pair.ground.apply(0, Command{ConfirmBoot: pair.boot.ID}, 0)
+	pair.commitBoot()
 	return pair
 }
 
@@ -121,36 +120,6 @@ func TestLinkTimeDoesNotStayIn1970(t *testing.T) {
 	}
 }
 
-func TestConnectLockIsComparedInLinkTime(t *testing.T) {
-	for name, test := range map[string]struct {
-		step, bootDelay time.Duration
-		isGroundDown    bool
-		expectedState   State
-	}{
-		"forward, boot within the lock": {time.Hour, testLockDuration - time.Second, false, StateActive},
-		"backward, boot after the lock": {-time.Hour, testLockDuration + time.Second, false, StateFailed},
-		"downtime leaves the offset":    {-time.Hour, testLockDuration + time.Second, true, StateFailed},
-		"downtime moves the offset":     {-testLockDuration, testLockDuration + time.Second, true, StateFailed},
-		"downtime within the lock":      {-time.Hour, testLockDuration - time.Second, true, StateActive},
-	} {
-		pair := newHeardPair(t)
-		pair.correctClock(test.step)
-		locked := lockedStream{pair, pair.saveUpload(100)}
-		pair.ground.release(locked.number, 100)
-		pair.exchangeReports(locked.number)
-		if pair.runInLinkTime(func() { locked.renewLock(false) }); test.isGroundDown {
-			pair.rebootGateways(test.bootDelay)
-		} else {
-			pair.advanceTime(test.bootDelay)
-		}
-		pair.rebootWithDisk(locked.copyDisk())
-		pair.exchangeReports(locked.number)
-		if actual := pair.ground.getStream(locked.number).State; actual != test.expectedState {
-			t.Errorf("%s: the stream is %s, expected %s", name, actual, test.expectedState)
-		}
-	}
-}
-
 func TestRestoreKeepsTheLinkOffset(t *testing.T) {
 	original, restored := newHeardPair(t), newTestPair(t)
 	if records := original.ground.ListLinkOffsetRecords(); len(records) != 0 {
@@ -161,35 +130,6 @@ func TestRestoreKeepsTheLinkOffset(t *testing.T) {
 	restored.ground.apply(0, Command{RestoreKeys: &RestoreKeys{Records: original.ground.ListLinkOffsetRecords()}}, 0)
 	if actual := restored.ground.GetLinkOffset(); actual != -time.Hour {
 		t.Errorf("the restored link offset is %s, expected -1h", actual)
-	}
-}
-
-func TestLockAfterAStepCountsOnlyOnceTheSpacecraftHasTheNewTime(t *testing.T) {
-	for name, test := range map[string]struct {
-		sentAfterStep []time.Duration
-		expectedState State
-	}{
-		"handshake only":       {nil, StateFailed},
-		"time before the step": {[]time.Duration{-time.Second}, StateFailed},
-		"time after the step":  {[]time.Duration{0}, StateActive},
-	} {
-		pair := newHeardPair(t)
-		pair.rebootGateways(time.Hour)
-		pair.correctClock(-time.Hour)
-		pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: pair.boot.ID, StartedBefore: pair.boot.StartedBefore}}, 0)
-		for _, delay := range test.sentAfterStep {
-			pair.ground.apply(0, Command{ConfirmTime: pair.now.Add(delay)}, 0)
-		}
-		locked := lockedStream{pair, pair.saveUpload(100)}
-		pair.ground.release(locked.number, 100)
-		pair.exchangeReports(locked.number)
-		locked.renewLock(false)
-		pair.advanceTime(testLockDuration - time.Second)
-		pair.rebootWithDisk(locked.copyDisk())
-		pair.exchangeReports(locked.number)
-		if actual := pair.ground.getStream(locked.number).State; actual != test.expectedState {
-			t.Errorf("%s: the stream is %s, expected %s", name, actual, test.expectedState)
-		}
 	}
 }
 
@@ -216,55 +156,5 @@ func TestOpenStreamKeepsTheLifetimesOfBytesSavedAfterABackwardStep(t *testing.T)
 	pair.correctClock(time.Hour)
 	if marks := pair.ground.getStream(number).In.PeerDeadlines; len(marks) != 1 || marks[0].Deadline != deadline {
 		t.Errorf("after the step is undone, the reply's marks are %v, expected the deadline %d", marks, deadline)
-	}
-}
-
-func TestOverrideVoidsTheConnectLocksOfOtherBoots(t *testing.T) {
-	for name, test := range map[string]struct {
-		isNewEpoch, isNewBoot bool
-		expectedState         State
-	}{
-		"unmeasured step": {true, true, StateFailed},
-		"same boot":       {true, false, StateActive},
-		"same epoch":      {false, true, StateFailed},
-	} {
-		pair := newHeardPair(t)
-		locked := lockedStream{pair, pair.saveUpload(100)}
-		pair.ground.release(locked.number, 100)
-		pair.exchangeReports(locked.number)
-		locked.renewLock(false)
-		pair.advanceTime(testLockDuration - time.Second) // After a lost backward correction, more time has passed on board.
-		command := Command{Now: pair.now, RecordOverride: 1}
-		if test.isNewEpoch {
-			command.ClockEpoch = fleet.BuildClockEpoch(pair.now, false)
-		}
-		pair.ground.index++
-		pair.ground.Apply(pair.ground.index, &command, 0)
-		if test.isNewBoot {
-			pair.rebootWithDisk(locked.copyDisk())
-		}
-		pair.exchangeReports(locked.number)
-		if actual := pair.ground.getStream(locked.number).State; actual != test.expectedState {
-			t.Errorf("%s: the stream is %s, expected %s", name, actual, test.expectedState)
-		}
-	}
-}
-
-func TestReceiptAfterAHiddenCorrectionConfirmsAnEarlierStep(t *testing.T) {
-	pair := newHeardPair(t)
-	pair.rebootGateways(-time.Hour)
-	pair.correctClock(-time.Hour)
-	if boot := pair.ground.GetQueue(1).GetLastBoot(); !boot.IsStepConfirmedBy(pair.now) || boot.IsStepConfirmedBy(pair.now.Add(-time.Second)) {
-		t.Errorf("UnconfirmedStepAt is %s, expected %s", boot.UnconfirmedStepAt, pair.now)
-	}
-}
-
-func TestOnlyABackwardStepAtARebootNeedsConfirmation(t *testing.T) {
-	for step, expected := range map[time.Duration]bool{time.Hour: false, -time.Hour: true} {
-		pair := newHeardPair(t)
-		pair.rebootGateways(step)
-		if actual := pair.ground.GetQueue(1).GetLastBoot().UnconfirmedStepAt != 0; actual != expected {
-			t.Errorf("after a step of %s, UnconfirmedStepAt != 0 is %t, expected %t", step, actual, expected)
-		}
 	}
 }

@@ -11,7 +11,7 @@
 //     above its read limit has been given to the receiver, so an outcome that excludes
 //     those bytes is true.
 //   - A stream reaches exactly one outcome, and produces one event for it.
-//   - One boot at a time may connect a stream on board (connectlock.go).
+//   - One boot at a time may connect a stream on board (restart.go).
 //
 // A Machine is not safe for concurrent use, except that a snapshot is encoded
 // concurrently with later commands (capture.go).
@@ -32,10 +32,9 @@ type Machine struct {
 	history   history
 	records   recordTable
 	captures  []*streamCapture
-	// outbox, datagramSeal and datagramLockBoot, which is 0 while the datagrams are unlocked, are used on board.
+	// outbox and datagramLockBoot, which is 0 while the datagrams are unlocked, are used on board.
 	outbox           eventOutbox
 	datagramLockBoot uint64
-	datagramSeal     DatagramSeal
 
 	// Derived from queues.
 	connections map[fleet.DeviceID]map[fleet.StreamID]*Stream
@@ -92,9 +91,8 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 	if t.now != 0 {
 		t.latestStart = t.latestNow.Add(-command.Uptime)
 	}
-	previousOffset := m.GetLinkOffset()
-	isLinkTimeMonotonic := t.correctDeadlines(command)
-	t.observeTime(command, m.GetLinkOffset()-previousOffset, isLinkTimeMonotonic)
+	t.correctDeadlines(command)
+	t.observeTime(command.ClockEpoch)
 	t.queue.advancePasses(command)
 	t.publishRepeats()
 	t.recallStreams(command.Recalled)
@@ -122,12 +120,6 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.datagramLockBoot = *command.LockDatagrams
 	case command.UnlockDatagrams:
 		t.datagramLockBoot = 0
-	case command.SealDatagrams != nil:
-		t.sealDatagrams(*command.SealDatagrams)
-	case command.SaveDatagramUnlock != nil:
-		t.saveDatagramUnlock(*command.SaveDatagramUnlock)
-	case command.UnsealDatagrams != nil:
-		t.unsealDatagrams(*command.UnsealDatagrams)
 	case command.ConfirmEvents != nil:
 		t.confirmEvents(*command.ConfirmEvents)
 	case command.SetEstimates != nil:
@@ -137,13 +129,9 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 	case command.SaveBoot != nil:
 		t.saveBoot(*command.SaveBoot)
 	case command.ConfirmBoot != 0:
-		t.queue.lastBoot.CommittedID = command.ConfirmBoot
-	case command.ConfirmTime != 0:
-		t.confirmTime(command.ConfirmTime)
+		t.queue.confirmBoot(command.ConfirmBoot)
 	case command.SaveOneWayProgress != nil:
 		t.queue.oneWayProgress = *command.SaveOneWayProgress
-	case command.UpdateLocks != nil:
-		t.updateLocks(command.UpdateLocks)
 	case command.SaveUptime != nil:
 		t.saveUptime(*command.SaveUptime, command.Uptime)
 	case command.Expire:

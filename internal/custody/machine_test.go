@@ -57,17 +57,6 @@ func TestP1StreamThatAnEarlierBootMayHaveRunIsNotSentAgain(t *testing.T) {
 	}
 }
 
-func TestStreamReleasedAfterTheBootBeganIsSent(t *testing.T) {
-	pair := newTestPair(t)
-	number, oldBootID := pair.saveUpload(100), pair.boot.ID
-	pair.rebootWithEmptyDisk()
-	pair.ground.apply(number, Command{Release: &Release{Limit: 100, BootID: oldBootID}}, 0)
-	pair.exchangeReports(number)
-	if delivered := pair.deliverToPayload(number, 100); delivered != 100 {
-		t.Fatalf("%d bytes were delivered", delivered)
-	}
-}
-
 func TestP1SpacecraftOnAnOldDiskDoesNotConnectAgain(t *testing.T) {
 	pair := newTestPair(t)
 	number := pair.saveUpload(100)
@@ -241,7 +230,8 @@ func TestP1OldDiskDoesNotRepeatADeliveryThatTheGroundNeverHeardOf(t *testing.T) 
 	pair.exchangeReports(number)
 	oldDisk, _ := RestoreMachine(1, true, pair.space.Snapshot()())
 	pair.deliverToPayload(number, 40)
-	pair.space.Machine, pair.boot = oldDisk, PeerBoot{ID: pair.boot.ID + 1, StartedBefore: pair.now + 1}
+	pair.space.Machine = oldDisk
+	pair.startProcess(pair.boot.ID + 2*maxRollbackCount)
 	pair.ground.transmit(number, pair.space)
 	if delivered := pair.deliverToPayload(number, 100); delivered != 0 {
 		t.Fatalf("%d bytes were delivered a second time", delivered)

@@ -38,8 +38,8 @@ func (m *Machine) GetEventBatch() []LocalEvent { return m.outbox.Events[:m.outbo
 
 // MayAddOnboardEvent reports whether the command needs ProcessID on board.
 func (c *Command) MayAddOnboardEvent() bool {
-	return c.Expire || c.AddEvent != nil || c.AddLocalEvents != nil || c.TakeDatagrams != nil || c.ResumeDatagrams != nil || c.UnsealDatagrams != nil ||
-		c.SealDatagrams != nil || c.SaveDatagram != nil && c.SaveDatagram.Refusal != nil
+	return c.Expire || c.AddEvent != nil || c.AddLocalEvents != nil || c.TakeDatagrams != nil || c.ResumeDatagrams != nil ||
+		c.SaveDatagram != nil && c.SaveDatagram.Refusal != nil
 }
 
 // addOnboardEvent ignores the outcomes of streams, which the ground derives from their reports.

@@ -15,8 +15,6 @@ const (
 	epochSequenceShift = 32
 	// clockEpochSequenceShift does so for 2^25 events in each second between two overrides.
 	clockEpochSequenceShift = 24
-	// lockEpochShift leaves room for 2^24 lost increments of a stream's ConnectLock.Epoch.
-	lockEpochShift = 24
 
 	reasonOverridden = "recovery_overridden"
 )
@@ -58,14 +56,7 @@ func (t *transaction) overrideQueues() {
 		}
 		t.storeFinishedStreams()
 		t.result.Changed, t.loadedNumbers = nil, nil // No queue has a leader before this command.
-		for _, class := range t.queue.listDatagramClasses() {
-			for _, datagram := range t.queue.datagrams[class] {
-				t.queue.chargeDatagram(class, &datagram, -1)
-				t.result.FreedPayloads = append(t.result.FreedPayloads, datagram.Index)
-				t.addDatagramEvent(class, &datagram, EventOutcomeUnknown, reasonOverridden)
-			}
-			t.queue.setDatagrams(class, nil)
-		}
+		t.discardDatagrams(reasonOverridden)
 	}
 }
 
@@ -82,36 +73,29 @@ func (t *transaction) overrideStream(stream *Stream) {
 			t.withholdFromDevice(stream, reasonOverridden)
 		}
 	case !stream.IsLinkDone && !stream.IsTentative && stream.Out.IsSending():
-		stream.recordTrustedBoot(t.queue.lastBoot.CommittedID)
-		stream.skipLostLockEpochs(t.history.Override.Epoch)
+		t.recordTrustedBoot(stream)
 		if stream.IsOverridden = true; stream.Dependency == 0 {
 			t.releaseOverridden(stream)
 		}
 	}
 }
 
-// recordTrustedBoot sets TrustedLockBoot if no boot before bootID connected the stream. The lost commands reached none of those boots.
-func (s *Stream) recordTrustedBoot(bootID uint64) {
-	if s.Out.SendLimit > 0 && s.ReleaseBoot == bootID || !s.IsReleased && !s.IsOverridden {
-		s.TrustedLockBoot = bootID
+// recordTrustedBoot moves the stream to the last committed boot, unless another may have connected it. The lost commands reached no earlier one.
+func (t *transaction) recordTrustedBoot(stream *Stream) {
+	if stream.IsOverridden {
+		return
 	}
+	last := t.queue.lastBoot.GetPeer()
+	if !t.queue.lastBoot.IsCommitted || t.mayHaveReachedOtherBoot(stream, last) {
+		last = PeerBoot{}
+	}
+	stream.moveToBoot(last.ID)
+	stream.OverrideProcess = last.Process
 }
 
-// skipLostLockEpochs voids every earlier connect lock, since a lost command may have unlocked it.
-// The new Epoch differs from UnlockEpoch, so that it unlocks nothing.
-func (s *Stream) skipLostLockEpochs(overrideEpoch uint64) {
-	s.UnlockEpoch = overrideEpoch << lockEpochShift
-	s.ConnectLock.Epoch = s.UnlockEpoch + 1
-}
-
-// releaseOverridden releases every saved byte, as if to an unknown boot when the stream was opened.
-// So only a process that has run since then is asked to create the stream, and it remembers those that it has closed.
+// releaseOverridden releases every saved byte, as the lost commands may have.
 func (t *transaction) releaseOverridden(stream *Stream) {
 	t.applyRelease(stream, stream.Out.Saved, &Release{}, false)
-	stream.ReleasedAt, stream.ReleaseBoot, stream.OtherReleaseBoot = stream.OpenedAt, 0, 0
-	if stream.IsOpenedInEarlierEpoch {
-		stream.ReleasedAt = 0
-	}
 }
 
 // countOverriddenInDoubt returns the inbound bytes that lost commands may have delivered.

@@ -22,6 +22,7 @@ func (p *testPair) overrideFrom(snapshot []byte) {
 
 func TestOverrideDeliversAStreamThatTheSpacecraftNeverSaw(t *testing.T) {
 	pair := newTestPair(t)
+	pair.commitBoot()
 	number := pair.saveUpload(100)
 	pair.overrideFrom(pair.ground.Snapshot()())
 	pair.ground.release(number, 100)
@@ -34,12 +35,13 @@ func TestOverrideDeliversAStreamThatTheSpacecraftNeverSaw(t *testing.T) {
 func TestOverrideSendsNoStreamThatALostLogMayHaveDelivered(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		pair := newTestPair(t)
+		pair.commitBoot()
 		number := pair.saveUpload(100)
 		dependent := pair.ground.openStream(number)
 		pair.ground.apply(dependent, Command{Append: &Append{IsFIN: true}}, 7)
 		snapshot := pair.ground.Snapshot()()
 		if isRestarted { // With a counter, the ID stays.
-			pair.boot.StartedBefore, pair.boot.HasCounter = pair.now+1, true
+			pair.startProcess(pair.boot.ID)
 		}
 		pair.now += 2
 		pair.overrideFrom(snapshot)
@@ -109,6 +111,7 @@ func TestLaterOverrideOfAnotherLogUsesHigherNumbers(t *testing.T) {
 func TestOverrideRefusesToExtendAKeyedUpload(t *testing.T) {
 	for _, lostBytes := range []uint64{0, 100} {
 		pair := newTestPair(t)
+		pair.commitBoot()
 		number := pair.ground.openStream(0)
 		pair.ground.getStream(number).Out.IsHashed = true
 		pair.ground.apply(number, Command{Append: &Append{}}, 100)
@@ -149,10 +152,11 @@ func TestOverrideAcceptsAnAppendThatCannotReplaceLostBytes(t *testing.T) {
 func TestOverrideOpensNoCompleteEmptyStreamAfterARestart(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		pair := newTestPair(t)
+		pair.commitBoot()
 		number := pair.saveUpload(0)
 		snapshot := pair.ground.Snapshot()()
 		if isRestarted {
-			pair.boot.StartedBefore, pair.boot.HasCounter = pair.now+1, true
+			pair.startProcess(pair.boot.ID)
 		}
 		pair.now += 2
 		pair.overrideFrom(snapshot)

@@ -25,6 +25,7 @@ type testPair struct {
 	t             testing.TB
 	now           fleet.Time
 	boot          PeerBoot
+	secret        fleet.Key
 	groundEpoch   uint64
 	ground, space *testSide
 }
@@ -36,9 +37,21 @@ func newTestPair(t testing.TB) *testPair {
 	return pair
 }
 
+func (p *testPair) startProcess(bootID uint64) {
+	p.secret[0]++
+	p.boot = KnownBoot{ID: bootID, Secret: p.secret}.GetPeer()
+}
+
+// commitBoot acts as the ground's handshake.
+func (p *testPair) commitBoot() {
+	p.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: p.boot.ID, Secret: p.secret}}, 0)
+	p.ground.apply(0, Command{ConfirmBoot: p.boot.Process}, 0)
+}
+
+// rebootWithEmptyDisk also loses the counter.
 func (p *testPair) rebootWithEmptyDisk() {
 	p.now++
-	p.boot = PeerBoot{ID: p.boot.ID + 1, StartedBefore: p.now}
+	p.startProcess(p.boot.ID + 2*maxRollbackCount)
 	p.space = &testSide{Machine: NewMachine(1, true), pair: p, retained: map[uint64]bool{}}
 	p.now++
 }
@@ -103,7 +116,7 @@ func (s *testSide) getPeer() PeerBoot {
 }
 
 func (s *testSide) release(number, limit uint64) {
-	s.apply(number, Command{Release: &Release{Limit: limit, BootID: s.pair.boot.ID, GroundEpoch: s.getPeer().GroundEpoch}}, 0)
+	s.apply(number, Command{Release: &Release{Limit: limit, BootID: s.pair.boot.ID, Process: s.pair.boot.Process, GroundEpoch: s.getPeer().GroundEpoch}}, 0)
 }
 
 // transmit sends a stream's report and released bytes, and returns any IsUnknown report.
@@ -114,7 +127,9 @@ func (s *testSide) transmit(number uint64, peer *testSide) {
 	}
 	view := s.BuildLinkStream(stream, s.getPeer())
 	if len(peer.saveReport(view.Report).Unknown) > 0 {
-		s.saveReport(Report{Number: number, IsUnknown: true, IsClosed: !peer.isOnBoard})
+		unknown := peer.GetQueue(1).BuildUnknownReport(number)
+		unknown.IsClosed = !peer.isOnBoard
+		s.saveReport(unknown)
 	} else if view.SendLimit > view.SendStart {
 		peer.apply(number, Command{Receive: &Receive{Offset: view.SendStart}}, int(view.SendLimit-view.SendStart))
 	}

@@ -4,25 +4,6 @@ import "github.com/kovarra-orbital/passvpn/internal/fleet"
 
 // This file synchronizes a stream with the other side of the link.
 
-// mayOpen reports whether the peer may still be asked to create the stream. If
-// an earlier boot of the spacecraft could have received bytes, sending them
-// again could run a command twice.
-func (m *Machine) mayOpen(stream *Stream, peer PeerBoot) bool {
-	return !stream.IsPeerKnown && !m.mayHaveReachedEarlierBoot(stream, peer)
-}
-
-func (m *Machine) mayHaveReachedEarlierBoot(stream *Stream, peer PeerBoot) bool {
-	hasReleasedOutput := stream.Out.SendLimit > 0 || stream.IsOverridden && stream.Out.Saved == 0 && stream.Out.End == EndFIN
-	return !m.isOnBoard && hasReleasedOutput && stream.ReleaseBoot != peer.ID && stream.ReleasedAt <= peer.StartedBefore &&
-		!peer.isUnusedByEarlierBoots(stream)
-}
-
-// mayHaveRunInEarlierBoot reports whether the peer's record of the stream, if it has one, may lack a connection.
-// TrustedLockBoot does not count for mayOpen, because that boot may have delivered the stream and deleted its record.
-func (m *Machine) mayHaveRunInEarlierBoot(stream *Stream, peer PeerBoot) bool {
-	return m.mayHaveReachedEarlierBoot(stream, peer) && (stream.TrustedLockBoot == 0 || stream.TrustedLockBoot != peer.ID)
-}
-
 // mayHaveReachedEarlierGround reports, on board, whether a log that the ground has since lost may have had the stream.
 func (s *Stream) mayHaveReachedEarlierGround(peer PeerBoot) bool {
 	return s.ReleaseEpoch != 0 && s.ReleaseEpoch != peer.GroundEpoch && !s.IsPeerKnown && (s.Out.SendLimit > 0 || s.Out.Saved == 0 && s.Out.End == EndFIN)
@@ -47,12 +28,13 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 		Report: Report{
 			Number: stream.ID.Number, After: m.findPredecessor(stream),
 			Saved: out.Saved, End: out.End, IsCut: out.Cut != "", ExpiredEnd: out.ExpiredEnd,
-			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.GetReadLimit() > 0 || m.mayHaveRunInEarlierBoot(stream, peer)) || stream.mayHaveReachedEarlierGround(peer),
+			IsConnected: !m.isOnBoard && (out.Delivered > 0 || in.GetReadLimit() > 0 || m.mayHaveReachedOtherBoot(stream, peer)) || stream.mayHaveReachedEarlierGround(peer),
 			Durable:     in.Saved, Delivered: in.Delivered, Stop: in.Stop, StopDetail: in.StopDetail, InDoubtBytes: m.countReportedInDoubt(stream),
-			IsClosed: !m.isOnBoard && stream.isClosed(), ConnectLock: m.buildLockReport(stream, peer),
+			IsClosed: !m.isOnBoard && stream.isClosed(),
 		},
 	}
 	if m.isOnBoard {
+		view.Report.ShutdownProof = stream.ShutdownProof
 		view.Report.LastDeadline, view.Report.OldestMark = out.LastDeadline, stream.findOldestMark(out.LastDeadline, linkOffset)
 	} else {
 		// The spacecraft has no use for the client's progress, and uplink bytes are scarce.
@@ -111,13 +93,8 @@ func (t *transaction) applyRelease(stream *Stream, limit uint64, command *Releas
 		stream.IsUnattended = stream.IsUnattended || t.now.Sub(stream.OpenedAt) > MaxLiveDelay
 		stream.Spec.ConnectDeadline = max(stream.Spec.ConnectDeadline, stream.Out.getDeadline())
 	}
-	if t.queue.lastBoot.UnconfirmedStepAt != 0 {
-		stream.IsReleasedInEarlierEpoch = true // The spacecraft can still lock it with the earlier epoch's time.
-	}
-	if stream.LastReleasedAt = t.now; stream.Out.SendLimit == 0 && !stream.IsOverridden {
+	if stream.ReleaseProcess = command.Process; stream.Out.SendLimit == 0 && !stream.IsOverridden {
 		stream.ReleasedAt, stream.ReleaseBoot, stream.ReleaseEpoch = t.now, command.BootID, command.GroundEpoch
-	} else if !t.isOnBoard && !stream.IsPeerKnown && command.BootID != stream.ReleaseBoot && stream.OtherReleaseBoot == 0 {
-		stream.OtherReleaseBoot = command.BootID
 	}
 	if stream.Out.IsSending() {
 		stream.Out.SendLimit = max(stream.Out.SendLimit, min(limit, stream.Out.Saved))
@@ -131,9 +108,6 @@ func (t *transaction) receiveBytes(stream *Stream, command *Receive) {
 }
 
 func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
-	if t.queue.stoppedBoot != 0 && t.queue.stoppedBoot == peer.ID {
-		return
-	}
 	stream := t.loadStream(report.Number)
 	isOpenedByPeer := fleet.StreamID{Number: report.Number}.IsFromSpace() != t.isOnBoard
 	if stream == nil && report.Spec != nil && report.Number != 0 && isOpenedByPeer && !t.hasTombstone(report.Number) {
@@ -171,10 +145,8 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 	case !report.IsUnknown:
 		t.updateStream(stream, func() { t.mergeReport(stream, &report.Report, peer) })
 		t.expireOverdueArrival(stream)
-	case !t.isOnBoard && !stream.IsOverridden && stream.isProvenUnreceived(report.ConnectLock, peer):
-		t.updateStream(stream, func() {
-			stream.ReleaseBoot, stream.OtherReleaseBoot, stream.ReleasedAt, stream.LastReleasedAt = peer.ID, 0, 0, 0
-		})
+	case !t.isOnBoard && !stream.IsPeerKnown && stream.isProvenUnconnected(&report.Report):
+		t.updateStream(stream, func() { stream.moveToBoot(peer.ID) })
 	case !t.isOnBoard && (stream.IsOverridden || !t.mayOpen(stream, peer)):
 		t.updateStream(stream, func() {
 			t.failLostStream(stream)
@@ -192,7 +164,7 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 	}
 	// Reports show committed state, so a contradiction means that the spacecraft runs from an old disk.
 	if report.Durable < out.Durable || report.Durable > out.SendLimit || report.Saved < in.PeerSaved || report.Stop >= StopCount ||
-		report.Stop == StopStateLost || !t.applyLockReport(stream, report, peer) {
+		report.Stop == StopStateLost || !t.applyBootReport(stream, report, peer) {
 		t.failLostStream(stream)
 		return
 	}
@@ -200,7 +172,7 @@ func (t *transaction) mergeReport(stream *Stream, report *Report, peer PeerBoot)
 		out.Durable, out.IsPaused, out.Stop = report.Durable, report.IsPaused, report.Stop
 		out.Delivered = max(out.Delivered, min(report.Delivered, report.Durable))
 		out.InDoubtBytes = min(report.InDoubtBytes, out.SendLimit-out.Delivered)
-		if out.Stop != StopNone && t.mayHaveReachedEarlierBoot(stream, peer) {
+		if out.Stop != StopNone && t.mayHaveReachedOtherBoot(stream, peer) {
 			// On an old disk, this boot does not know how much the earlier one delivered.
 			out.InDoubtBytes = out.SendLimit - out.Delivered
 		} else if out.Stop != StopNone && report.InDoubtBytes != unknownInDoubtBytes {

@@ -26,7 +26,7 @@ type Queue struct {
 	oneWayProgress []StreamPosition
 	// savedUptime is from the latest SaveUptime. Its BootID identifies a process.
 	savedUptime BootUptime
-	// stoppedBoot, on board, is the latest boot that heard the ground and then shut down, or 0.
+	// stoppedBoot, on board, is the ShutdownProof of the streams without a record.
 	stoppedBoot uint64
 	passLog     passLog
 	// restartSequence is the lastSequence at MarkRestart.

@@ -24,11 +24,10 @@ type Snapshot struct {
 	Devices          map[fleet.DeviceID]DeviceOwner
 	History          history
 	FinishedCount    int
-	Records          []Record     `cbor:",omitempty"`
-	Outbox           eventOutbox  `cbor:",omitzero"`
-	DatagramLockBoot uint64       `cbor:",omitempty"`
-	DatagramSeal     DatagramSeal `cbor:",omitzero"`
-	Finished         []*Stream    `cbor:"-"`
+	Records          []Record    `cbor:",omitempty"`
+	Outbox           eventOutbox `cbor:",omitzero"`
+	DatagramLockBoot uint64      `cbor:",omitempty"`
+	Finished         []*Stream   `cbor:"-"`
 }
 
 // QueueSnapshot is the stored form of a Queue.
@@ -51,7 +50,7 @@ type QueueSnapshot struct {
 func (m *Machine) Snapshot() (encode func() []byte) {
 	finished, records := m.finished.Clone(), m.records.byKey.Clone()
 	state := Snapshot{Devices: maps.Clone(m.devices), History: m.history.clone(), FinishedCount: finished.Len()}
-	state.Outbox, state.DatagramLockBoot, state.DatagramSeal = m.outbox.clone(), m.datagramLockBoot, m.datagramSeal
+	state.Outbox, state.DatagramLockBoot = m.outbox.clone(), m.datagramLockBoot
 	sizeBytes, capture := finished.Len()*typicalStreamBytes, m.startCapture()
 	for _, spacecraft := range m.ListSpacecraft() {
 		queue := m.queues[spacecraft]
@@ -110,7 +109,6 @@ func (state *Snapshot) BuildMachine(shard fleet.GroupID, isOnBoard bool) *Machin
 	machine := NewMachine(shard, isOnBoard)
 	maps.Copy(machine.devices, state.Devices)
 	machine.history, machine.outbox, machine.datagramLockBoot = state.History.clone(), state.Outbox, state.DatagramLockBoot
-	machine.datagramSeal = state.DatagramSeal
 	for _, record := range state.Records {
 		machine.records.insertRecord(&record)
 	}

@@ -68,15 +68,13 @@ type Stream struct {
 	// ReleasedAt and ReleaseBoot describe the first release that could carry a byte, or the boot to which the stream was moved.
 	ReleasedAt  fleet.Time `cbor:",omitempty"`
 	ReleaseBoot uint64     `cbor:",omitempty"`
+	// ReleaseProcess is the Release.Process of the latest release.
+	ReleaseProcess uint64 `cbor:",omitempty"`
+	// ShutdownProof, unless 0, is from an earlier release, in which a spacecraft without a counter recorded its orderly stop.
+	// If both sides have the same value, ReleaseBoot never connected the stream. It is used once, and only the migration sets it.
+	ShutdownProof uint64 `cbor:",omitempty"`
 	// ReleaseEpoch is, on board, the Release.GroundEpoch of the first release that could carry a byte.
 	ReleaseEpoch uint64 `cbor:",omitempty"`
-	// LastReleasedAt is the time of the latest release. No command's effect depends on it.
-	LastReleasedAt fleet.Time `cbor:",omitempty"`
-	// IsOpenedInEarlierEpoch says, on the ground, that OpenedAt is not comparable with the current cluster time.
-	// IsReleasedInEarlierEpoch says so of the Until of a connect lock that the spacecraft reports.
-	IsOpenedInEarlierEpoch, IsReleasedInEarlierEpoch bool `cbor:",omitempty"`
-	// TrustedLockBoot, unless 0, needs no lock after a recovery override, because the surviving log proves that no earlier boot connected the stream.
-	TrustedLockBoot uint64 `cbor:",omitempty"`
 	// Correction is, on the ground, the effect of the steps of cluster time on the stream's deadlines.
 	Correction deadlineCorrection `cbor:",omitzero"`
 	// OffsetReduction is the part of Correction.Reduction by which the link offset has moved too.
@@ -84,12 +82,7 @@ type Stream struct {
 	// BackwardStepOffset is, on the ground, Out.Saved when the deadlines last moved back in link time.
 	BackwardStepOffset uint64 `cbor:",omitempty"`
 	// ConnectBoot is, on board, the boot that the ground has allowed to connect the stream.
-	ConnectBoot uint64      `cbor:",omitempty"`
-	ConnectLock ConnectLock `cbor:",omitempty"`
-	// LockExtension prolongs ConnectLock for the boots after its own.
-	LockExtension BootUptime `cbor:",omitempty"`
-	// UnlockEpoch is, on the ground, the ConnectLock.Epoch of the latest unlock.
-	UnlockEpoch uint64 `cbor:",omitempty"`
+	ConnectBoot uint64 `cbor:",omitempty"`
 	// IsConnectDeadlineRaised says, on the ground, that the spacecraft may have an earlier Spec.ConnectDeadline.
 	IsConnectDeadlineRaised bool `cbor:",omitempty"`
 	// IsConnectOverdue is, on board, that of Report.

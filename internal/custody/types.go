@@ -78,8 +78,9 @@ type Report struct {
 	ExpiredEnd uint64 `cbor:",omitempty"`
 	// IsConnected says that the peer has delivered bytes, or an earlier boot may have, so it must make no new connection.
 	// From the spacecraft, it says that a ground with another log may have.
-	IsConnected bool        `cbor:",omitempty"`
-	ConnectLock ConnectLock `cbor:",omitempty"`
+	IsConnected bool `cbor:",omitempty"`
+	// ShutdownProof is that of the spacecraft's Stream.
+	ShutdownProof uint64 `cbor:",omitempty"`
 
 	// Durable and Delivered describe what the reporter receives.
 	Durable   uint64 `cbor:",omitempty"`
@@ -138,12 +139,10 @@ type LinkStream struct {
 
 // PeerBoot identifies the spacecraft process behind a link session. On board, it has only the own ID and GroundEpoch.
 type PeerBoot struct {
-	// ID is new for each process, unless a rollback counter lets it continue (counter.go).
+	// ID is the lineage of the rollback counter. It continues across a restart on an intact disk (counter.go).
 	ID uint64
-	// StartedBefore is an upper bound on when the process began.
-	StartedBefore fleet.Time
-	// HasCounter says that ID will continue across a restart on an intact disk.
-	HasCounter bool `cbor:",omitempty"`
+	// Process is new for each process.
+	Process uint64 `cbor:",omitempty"`
 	// HighestLostNumber bounds the ground-opened streams that earlier boots with this counter connected or stopped.
 	HighestLostNumber uint64 `cbor:",omitempty"`
 	// GroundEpoch is, on board, 1 above the Epoch of the session's fence, which changes with each restore and recovery override.

@@ -11,6 +11,12 @@ import (
 // meanwhile, so that the next process can subtract that from them, and does not start their lifetimes again.
 // The saved uptime also advances the last known time, which remains a lower bound on cluster time.
 
+// BootUptime is a time for which a process has run.
+type BootUptime struct {
+	BootID uint64        `cbor:",omitempty"`
+	Uptime time.Duration `cbor:",omitempty"`
+}
+
 // HasSavedUptime reports whether a new process must apply SaveUptime before it saves a byte.
 func (q *Queue) HasSavedUptime() bool { return q.savedUptime.Uptime > 0 }
 

@@ -7,6 +7,34 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
+const absoluteTestTime = fleet.Time(1 << 60)
+
+// testBoot is one process of a spacecraft.
+type testBoot struct {
+	*Machine
+	own       PeerBoot
+	lastIndex uint64
+}
+
+// startBoot starts boot id on a copy of the disk of previous, or on an empty disk.
+func startBoot(t *testing.T, id uint64, previous *testBoot) *testBoot {
+	boot := &testBoot{Machine: NewMachine(1, true), own: PeerBoot{ID: id}}
+	if previous != nil {
+		machine, err := RestoreMachine(1, true, previous.Snapshot()())
+		if err != nil {
+			t.Fatal(err)
+		}
+		boot.Machine, boot.lastIndex = machine, previous.lastIndex
+	}
+	return boot
+}
+
+func (b *testBoot) applyCommand(command Command, payloadBytes int) *Result {
+	command.Stream.Spacecraft, command.ProcessID = 1, b.own.ID
+	b.lastIndex++
+	return b.Apply(b.lastIndex, &command, payloadBytes)
+}
+
 func TestLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 	pair := newTestPair(t)
 	synchronizedAt := pair.now
@@ -26,7 +54,7 @@ func TestLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 
 func TestInboundLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 	boot, id := startBoot(t, 1, nil), fleet.StreamID{Spacecraft: 1, Number: 2}
-	report := Report{Number: id.Number, Saved: 10, Spec: &Spec{Lifetime: time.Hour, ConnectDeadline: sealTestTime}}
+	report := Report{Number: id.Number, Saved: 10, Spec: &Spec{Lifetime: time.Hour, ConnectDeadline: absoluteTestTime}}
 	boot.applyCommand(Command{SaveReports: &SaveReports{Reports: []PeerReport{{Report: report}}}}, 0)
 	boot.applyCommand(Command{Stream: id, Receive: &Receive{}}, 10)
 	for processID := uint64(1); processID <= 2; processID++ {
@@ -42,12 +70,28 @@ func TestInboundLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
 }
 
 func TestSavedUptimeAdvancesTheLastKnownTimeOnlyWithoutAClock(t *testing.T) {
-	for now, expected := range map[fleet.Time]fleet.Time{0: sealTestTime.Add(time.Hour), sealTestTime + 1: sealTestTime + 1} {
+	for now, expected := range map[fleet.Time]fleet.Time{0: absoluteTestTime.Add(time.Hour), absoluteTestTime + 1: absoluteTestTime + 1} {
 		boot := startBoot(t, 1, nil)
-		boot.applyCommand(Command{Now: sealTestTime, Expire: true}, 0)
+		boot.applyCommand(Command{Now: absoluteTestTime, Expire: true}, 0)
 		boot.applyCommand(Command{Now: now, SaveUptime: new(uint64(2)), Uptime: time.Hour}, 0)
 		if actual := boot.history.LatestTime; actual != expected {
 			t.Errorf("Now = %d: LatestTime is %d, expected %d", now, actual, expected)
 		}
+	}
+}
+
+func TestDatagramLifetimeContinuesAcrossRestartsWithoutAClock(t *testing.T) {
+	first, class := startBoot(t, 1, nil), Class{Customer: 1}
+	for index, deadline := range []fleet.Time{absoluteTestTime, fleet.Time(time.Hour)} {
+		first.applyCommand(Command{SaveDatagram: &SaveDatagram{Counter: uint64(index + 1), Class: class, Datagram: Datagram{Deadline: deadline}}}, 100)
+	}
+	if !first.GetQueue(1).HasRelativeDeadline() {
+		t.Error("HasRelativeDeadline is false")
+	}
+	first.applyCommand(Command{SaveUptime: new(uint64(10)), Uptime: 20 * time.Minute}, 0)
+	boot := startBoot(t, 1, first)
+	boot.applyCommand(Command{SaveUptime: new(uint64(11))}, 0)
+	if datagrams := boot.GetQueue(1).ListDatagrams(class); len(datagrams) != 2 || datagrams[0].Deadline != absoluteTestTime || datagrams[1].Deadline != fleet.Time(40*time.Minute) {
+		t.Errorf("the datagrams are %+v, expected the first unchanged, and 40 minutes for the second", datagrams)
 	}
 }

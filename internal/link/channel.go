@@ -62,8 +62,6 @@ type channel struct {
 	reporter    reporter
 	datagrams   datagramQueue
 	events      eventExchange
-	boots       bootExchange
-	unlocks     unlockExchange
 	disk        diskReport
 	flight      flight
 	nextNumber  uint64
@@ -84,13 +82,11 @@ type segmentAges struct {
 func newChannel(config *Config, established *session.Session, fence fleet.Fence, lastOrder *uint64) *channel {
 	config.Counters.Sessions++
 	eventStore, _ := config.Store.(EventStore)
-	bootStore, _ := config.Store.(BootStore)
-	unlockStore, _ := config.Store.(UnlockStore)
 	diskStore, _ := config.Store.(DiskStore)
 	return &channel{
 		config: config, session: established, fence: fence, lastOrder: lastOrder, receiptAt: airtime.Never,
 		reporter: reporter{streams: map[uint64]*reportState{}}, datagrams: datagramQueue{config: config, isStale: true},
-		events: eventExchange{store: eventStore}, boots: bootExchange{store: bootStore}, unlocks: unlockExchange{store: unlockStore}, disk: diskReport{store: diskStore},
+		events: eventExchange{store: eventStore}, disk: diskReport{store: diskStore},
 	}
 }
 
@@ -180,7 +176,7 @@ func (c *channel) getProbeDeadline(lane hop.Lane) time.Duration {
 }
 
 func (c *channel) getControlDeadline() time.Duration {
-	deadline := min(c.receiptAt, c.nextSyncAt, c.getProbeDeadline(hop.LaneControl), c.events.getDeadline(c.path), c.boots.getDeadline(c.path), c.unlocks.getDeadline(c.path))
+	deadline := min(c.receiptAt, c.nextSyncAt, c.getProbeDeadline(hop.LaneControl), c.events.getDeadline(c.path))
 	if len(c.reporter.due) > 0 {
 		deadline = min(deadline, c.nextReportsAt)
 	}
@@ -228,8 +224,6 @@ func (c *channel) sealControl(now time.Duration) []byte {
 		c.nextReportsAt = now + rate.ComputeTime(spacingBytes)
 	}
 	c.events.fillSegment(now, c.path, builder)
-	c.boots.fillSegment(now, c.path, builder)
-	c.unlocks.fillSegment(now, c.path, builder)
 	if now >= c.receiptAt || len(c.received) <= maxEarlyReceiptRanges {
 		if c.receiptAt != airtime.Never && len(c.received) > 0 {
 			builder.addReceipt(c.received)
@@ -253,9 +247,8 @@ func (c *channel) buildProbe(now time.Duration, record *sentSegment) probe {
 	}
 	if now >= c.nextSyncAt {
 		if c.nextSyncAt = now + max(timeSyncInterval, c.computeProgressInterval()); c.readTime != nil {
-			record.clusterTime = c.readTime()
 			next.timeOffset = c.config.Store.GetTimeOffset()
-			next.time, record.hasTime = max(record.clusterTime.Add(-next.timeOffset), 0), true
+			next.time, record.hasTime = max(c.readTime().Add(-next.timeOffset), 0), true
 		}
 	}
 	return next
@@ -281,8 +274,6 @@ func (c *channel) receiveSegment(now time.Duration, number uint64, received *con
 		c.config.Store.DeliverDatagram(datagram.Customer, slices.Clone(datagram.Packet))
 	}
 	c.events.receiveContent(received, c.config.OnWork)
-	c.boots.receiveContent(received)
-	c.unlocks.receiveContent(received)
 	if receiver.receiveContent(c.fence, received) {
 		c.received = c.received.addNumber(number)
 	} else {
@@ -306,19 +297,13 @@ func (c *channel) receiveReceipt(number uint64, receipt rangeSet) {
 	if c.session.MarkAcknowledged(receipt[0].end); c.tallies != nil {
 		c.tallies.applyReceipt(receipt)
 	}
-	latest, latestPath := c.flight.settleSegments(receipt, c.confirmTime, func(lost *sentSegment) {
+	latest, latestPath := c.flight.settleSegments(receipt, func(lost *sentSegment) {
 		c.config.Counters.LostSegments++
 		c.resendSegment(lost)
 		c.reportDatagrams(lost, false)
 	})
 	if c.isConfirmed = c.isConfirmed || latestPath == c.getFlightPath(); latest.sentAt > c.ages.receiptedAt {
 		c.ages.receiptedAt, c.ages.firstNumber = latest.sentAt, number
-	}
-}
-
-func (c *channel) confirmTime(received *sentSegment) {
-	if received.hasTime {
-		c.config.Store.ConfirmTime(received.clusterTime)
 	}
 }
 

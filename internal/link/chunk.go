@@ -30,8 +30,6 @@ const (
 	chunkEventConfirmation
 	// chunkDeadlines describes the stream bytes that precede it in the segment.
 	chunkDeadlines
-	chunkPreviousBootRequest
-	chunkPreviousBoot
 )
 
 const (
@@ -72,16 +70,14 @@ type content struct {
 	receipt []numberRange
 	probe   *probe
 	// order is higher in a segment whose reports were read from custody later.
-	order                uint64
-	reports              []custody.Report
-	tallies              []custody.Tally
-	sendLimits           []sendLimit
-	datagrams            []custody.TakenDatagram
-	data                 []streamData
-	events               []custody.LocalEvent
-	eventConfirmation    *custody.EventID
-	requestsPreviousBoot bool
-	previousBoot         *uint64
+	order             uint64
+	reports           []custody.Report
+	tallies           []custody.Tally
+	sendLimits        []sendLimit
+	datagrams         []custody.TakenDatagram
+	data              []streamData
+	events            []custody.LocalEvent
+	eventConfirmation *custody.EventID
 }
 
 // segmentBuilder encodes one segment.
@@ -221,10 +217,6 @@ func decodeSegment(plaintext []byte) (decoded content, err error) {
 			decoded.data = append(decoded.data, reader.readData())
 		case chunkDeadlines:
 			reader.readDeadlines(decoded.data)
-		case chunkPreviousBootRequest:
-			decoded.requestsPreviousBoot = true
-		case chunkPreviousBoot:
-			decoded.previousBoot = new(reader.ReadVarint(math.MaxUint64))
 		case chunkEvent:
 			decoded.events = append(decoded.events, reader.readEvent())
 			reader.RejectIf(len(decoded.events) > custody.MaxEventBatchLength)

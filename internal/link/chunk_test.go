@@ -23,7 +23,7 @@ func buildRandomReport(random *rand.Rand) custody.Report {
 		InDoubtBytes: drawOffset(), End: custody.End(random.IntN(3)), Stop: custody.Stop(random.IntN(int(custody.StopCount))),
 		IsCut: drawFlag(), IsConnected: drawFlag(), IsPaused: drawFlag(), IsUnknown: drawFlag(),
 		IsUnattended: drawFlag(), IsPortClosed: drawFlag(), LastDeadline: drawDeadline(), OldestMark: custody.DeadlineMark{End: drawOffset(), Deadline: drawDeadline()},
-		ConnectLock: custody.ConnectLock{Epoch: drawOffset(), Until: fleet.Time(drawOffset()), IsFinal: drawFlag(), IsUnlocked: drawFlag()},
+		ShutdownProof: drawOffset(),
 	}
 	if drawFlag() {
 		report.Spec = &custody.Spec{

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/hop"
 )
 
@@ -56,8 +55,6 @@ type sentSegment struct {
 	ranges  []byteRange
 	reports []sentReport
 	hasTime bool
-	// clusterTime is valid with hasTime.
-	clusterTime fleet.Time
 	// datagrams has those whose last fragment is in the segment, without their packets.
 	datagrams []custody.TakenDatagram
 	// directStream is 0 unless the segment is a direct one.
@@ -99,9 +96,9 @@ func (f *flight) getFloor(limit uint64) uint64 {
 	return limit
 }
 
-// settleSegments calls onReceived or onLost for each segment with content that receipt settles. It returns the
+// settleSegments calls onLost for each segment with content that receipt shows lost. It returns the
 // latest segment that receipt newly shows received and its path, which is 0 if there is none.
-func (f *flight) settleSegments(receipt rangeSet, onReceived, onLost func(*sentSegment)) (latest sentSegment, latestPath uint64) {
+func (f *flight) settleSegments(receipt rangeSet, onLost func(*sentSegment)) (latest sentSegment, latestPath uint64) {
 	overtakenCounts := make([]int, len(f.lanes))
 	for laneIndex, lane := range f.lanes {
 		for index := 0; index < len(lane.segments) && lane.segments[index].number < receipt[0].end; index++ {
@@ -119,9 +116,7 @@ func (f *flight) settleSegments(receipt rangeSet, onReceived, onLost func(*sentS
 				break
 			}
 			if segment.hasContent() {
-				if lane.contentCount--; receipt.containsNumber(segment.number) {
-					onReceived(segment)
-				} else {
+				if lane.contentCount--; !receipt.containsNumber(segment.number) {
 					onLost(segment)
 				}
 			}

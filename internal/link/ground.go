@@ -213,11 +213,11 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 		g.stagers, g.unconfirmed = nil, nil
 	}
 	for _, s := range g.stagers {
-		s.isRestartSuspected = false
+		s.isInterrupted = false
 	}
 	key := established.GetOpeningKey(g.config.Fence)
 	g.peer = custody.KnownBoot{
-		ID: answer.ID, StartedBefore: g.computeStartedBefore(answer.Boot),
+		ID: answer.ID, StartedBefore: g.config.Clock.Now().Add(answer.Uptime/uptimeDriftDivisor - answer.Uptime),
 		HasCounter: answer.HasCounter, HighestLostNumber: answer.HighestLostNumber,
 		Secret: answer.Secret, LinkVersion: answer.Version, SoftwareVersion: answer.SoftwareVersion,
 		Downlink: custody.KnownDownlink{Secret: key.Secret, PeerPublic: g.config.Keys.PeerPublic, FirstByte: key.FirstByte},
@@ -228,16 +228,6 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 	g.channel.readTime, g.unrefreshed = g.config.Clock.Now, g.config.Store.OpenCursor()
 	g.shareDownlink()
 	return nil
-}
-
-// computeStartedBefore keeps the lowest bound for one process. A slower handshake would
-// otherwise fail a stream whose opening an earlier session has already staged for that process.
-func (g *Ground) computeStartedBefore(boot session.Boot) fleet.Time {
-	bound := g.config.Clock.Now().Add(boot.Uptime/uptimeDriftDivisor - boot.Uptime)
-	if g.peer.ID == boot.ID && g.peer.Secret == boot.Secret {
-		return min(bound, g.peer.StartedBefore)
-	}
-	return bound
 }
 
 // ReceiveSegment processes a segment of the session, and takes ownership of it. Call Advance after a batch of them.

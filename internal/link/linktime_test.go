@@ -26,9 +26,6 @@ func TestSpacecraftGetsItsClockAndPermitsInLinkTime(t *testing.T) {
 		if actual, expected := selected.permits[0].End, p.contacts[0].End.Add(permitGrace-offset); actual != expected {
 			t.Errorf("offset %s: the permit ends at %s, expected %s", offset, actual, expected)
 		}
-		if actual := p.ground.store.ConfirmedTime; now.Sub(actual).Abs() > 5*time.Second {
-			t.Errorf("offset %s: the confirmed time is %s, expected about %s", offset, actual, now)
-		}
 		selected.state.NextListener = spool.Window{Start: now, End: now.Add(time.Minute)}
 		if hasListener, _ := p.spaceLink.updateListener(p.getTime()); !hasListener {
 			t.Errorf("offset %s: a receive-only contact at the current cluster time is not in progress", offset)

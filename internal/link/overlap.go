@@ -50,14 +50,14 @@ func (g *Ground) selectFasterOneWay(now time.Duration) *stager {
 	for _, s := range g.stagers {
 		if s.contact.IsLocked && s.contact.Rates.IsTwoWay() {
 			twoWayRate = max(twoWayRate, s.contact.Rates.Send)
-			isAnswered = isAnswered || s.status.Hop.IsAnswered && !s.isRestartSuspected
+			isAnswered = isAnswered || s.status.Hop.IsAnswered && !s.isInterrupted
 		}
 	}
 	for _, s := range g.stagers {
-		// Its own hop is never answered, so it waits only for a two-way route's answer, and only if a restart could fail a released stream.
+		// Its own hop is never answered.
 		isOneWay := s.contact.IsLocked && !s.contact.Rates.IsTwoWay()
-		if s.isUnanswerable = isOneWay && twoWayRate == 0; isOneWay && (isAnswered || g.peer.HasCounter) {
-			s.isRestartSuspected = false
+		if s.isUnanswerable = isOneWay && twoWayRate == 0; isOneWay {
+			s.isInterrupted = false
 		}
 		s.stall.setPaused(now, !isAnswered)
 	}
@@ -65,7 +65,7 @@ func (g *Ground) selectFasterOneWay(now time.Duration) *stager {
 		return nil
 	}
 	s := g.stagers[0]
-	if !s.contact.IsConnected || s.isOutOfSync || s.isRestartSuspected || !fleet.IsOneWayUplinkFaster(uint64(s.contact.Rates.Send), uint64(twoWayRate)) {
+	if !s.contact.IsConnected || s.isOutOfSync || s.isInterrupted || !fleet.IsOneWayUplinkFaster(uint64(s.contact.Rates.Send), uint64(twoWayRate)) {
 		return nil
 	}
 	if s.detectStall(now) {

@@ -35,20 +35,3 @@ func TestNothingArrivesAfterAConfirmedRecall(t *testing.T) {
 		}
 	}
 }
-
-func TestLockAloneReleasesNothingToASpacecraftWithoutCounter(t *testing.T) {
-	const number = 2
-	p := newPair(t, 2)
-	p.scheduler.RunFor(time.Second)
-	p.setCarrier(0, 0, 0)
-	p.scheduler.RunFor(time.Second)
-	p.ground.store.OpenStream(number, 1, fleet.PriorityNormal, 100)
-	p.routeFrame = func(*side, []byte) []time.Duration { return nil }
-	p.setCarrier(2, testRateBPS, testRateBPS)
-	if p.scheduler.RunFor(5 * time.Second); p.ground.store.Streams[number].IsReleased {
-		t.Error("the stream was released before the spacecraft answered")
-	}
-	p.restartSpacecraft()
-	p.routeFrame = deliverOnce
-	p.waitUntilDrained(3 * time.Second)
-}

@@ -68,7 +68,7 @@ func (f *specFields) buildSpec() *custody.Spec {
 // reportFields is the latest report of a segment. Its specFields are those of the latest that had any.
 type reportFields struct {
 	specFields
-	number, flags, durable, end, stop, inDoubtBytes, lockEpoch, lockedUntil, expiredEnd uint64
+	number, flags, durable, end, stop, inDoubtBytes, shutdownProof, expiredEnd uint64
 	// offset is Saved less the stream bytes in the chunk, undelivered is Durable less Delivered, and afterDistance is 0 or Number less After.
 	offset, undelivered, afterDistance uint64
 	// These deadlines are in units of custody.DeadlineResolution.
@@ -83,15 +83,15 @@ func (f *reportFields) listNumbers() []*uint64 {
 	return []*uint64{
 		&f.flags, &f.durable, &f.afterDistance, &f.device.low, &f.device.port, &f.engineer, &f.deadline,
 		&f.offset, &f.undelivered, &f.end, &f.stop, &f.payload.low, &f.payload.port, &f.customer,
-		&f.priority, &f.lifetime, &f.lastDeadline, &f.oldestEnd, &f.oldestDeadline, &f.inDoubtBytes, &f.lockEpoch,
-		&f.lockedUntil, &f.device.high, &f.payload.high, &f.expiredEnd, &f.connectDeadlineMS, &f.fallbackDeadlineMS, &f.fallbackDistance,
+		&f.priority, &f.lifetime, &f.lastDeadline, &f.oldestEnd, &f.oldestDeadline, &f.inDoubtBytes, &f.shutdownProof,
+		&f.device.high, &f.payload.high, &f.expiredEnd, &f.connectDeadlineMS, &f.fallbackDeadlineMS, &f.fallbackDistance,
 	}
 }
 
 func listReportFlags(r *custody.Report, hasSpec *bool) []*bool {
 	return []*bool{
 		&r.IsConnected, hasSpec, &r.IsUnattended, &r.IsUnknown, &r.IsPaused, &r.IsCut, &r.IsClosed,
-		&r.ConnectLock.IsUnlocked, &r.ConnectLock.IsFinal, &r.IsPortClosed, &r.IsConnectOverdue, &r.StopDetail.IsFINUnacked, &r.StopDetail.IsAborted,
+		&r.IsPortClosed, &r.IsConnectOverdue, &r.StopDetail.IsFINUnacked, &r.StopDetail.IsAborted,
 	}
 }
 
@@ -99,7 +99,7 @@ func (f *reportFields) setReport(r *custody.Report, dataBytes int) {
 	*f = reportFields{
 		specFields: f.specFields, number: r.Number, flags: wire.PackFlags(listReportFlags(r, new(r.Spec != nil))...),
 		offset: r.Saved - uint64(dataBytes), end: uint64(r.End), durable: r.Durable, undelivered: r.Durable - r.Delivered, expiredEnd: r.ExpiredEnd,
-		stop: uint64(r.Stop), inDoubtBytes: r.InDoubtBytes, lockEpoch: r.ConnectLock.Epoch, lockedUntil: uint64(r.ConnectLock.Until),
+		stop: uint64(r.Stop), inDoubtBytes: r.InDoubtBytes, shutdownProof: r.ShutdownProof,
 		lastDeadline: uint64(r.LastDeadline) / deadlineUnit, oldestEnd: r.OldestMark.End, oldestDeadline: uint64(r.OldestMark.Deadline) / deadlineUnit,
 	}
 	if f.connectDeadlineMS = roundUpToMilliseconds(int64(r.ConnectDeadline)); r.After != 0 {
@@ -116,7 +116,7 @@ func (f *reportFields) setReport(r *custody.Report, dataBytes int) {
 func (f *reportFields) buildReport(dataBytes int) (r custody.Report, isValid bool) {
 	r = custody.Report{
 		Number: f.number, Saved: f.offset + uint64(dataBytes), End: custody.End(f.end), Durable: f.durable, Delivered: f.durable - f.undelivered, ExpiredEnd: f.expiredEnd,
-		Stop: custody.Stop(f.stop), InDoubtBytes: f.inDoubtBytes, ConnectLock: custody.ConnectLock{Epoch: f.lockEpoch, Until: fleet.Time(f.lockedUntil)},
+		Stop: custody.Stop(f.stop), InDoubtBytes: f.inDoubtBytes, ShutdownProof: f.shutdownProof,
 		LastDeadline: fleet.Time(f.lastDeadline * deadlineUnit), OldestMark: custody.DeadlineMark{End: f.oldestEnd, Deadline: fleet.Time(f.oldestDeadline * deadlineUnit)},
 	}
 	r.ConnectDeadline = fleet.Time(time.Duration(f.connectDeadlineMS) * time.Millisecond)
@@ -134,7 +134,7 @@ func (f *reportFields) buildReport(dataBytes int) (r custody.Report, isValid boo
 		r.Spec = f.buildSpec()
 	}
 	return r, f.isValid() && f.number != 0 && f.end <= uint64(custody.EndReset) && f.stop < uint64(custody.StopCount) &&
-		max(f.offset, r.Saved, r.Durable, r.Delivered, r.InDoubtBytes, f.lockedUntil/2, f.oldestEnd, f.expiredEnd) <= maxOffset &&
+		max(f.offset, r.Saved, r.Durable, r.Delivered, r.InDoubtBytes, f.oldestEnd, f.expiredEnd) <= maxOffset &&
 		max(f.lastDeadline, f.oldestDeadline) <= 2*maxOffset/deadlineUnit && max(f.connectDeadlineMS, f.fallbackDeadlineMS) <= maxMilliseconds
 }
 

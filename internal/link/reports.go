@@ -80,8 +80,8 @@ func (r *reporter) updateStream(number uint64, view *custody.LinkStream) {
 	if current.ConnectDeadline == 0 {
 		sent.ConnectDeadline = 0
 	}
-	// A peer that did not know the stream has ignored a report without the Spec.
-	isReopened := current.Spec != nil && sent.Spec == nil
+	// A peer that did not know the stream has ignored a report without the Spec, and one that got IsConnected waits for its withdrawal.
+	isReopened := current.Spec != nil && sent.Spec == nil || sent.IsConnected && !current.IsConnected
 	sent.Saved, sent.Durable, sent.Delivered, sent.IsConnected, sent.Spec = current.Saved, current.Durable, current.Delivered, current.IsConnected, current.Spec
 	switch {
 	case !view.IsReleased:

@@ -47,10 +47,6 @@ type Contact struct {
 	ID      fleet.ContactID
 	Station string
 	End     fleet.Time
-	// EstimateTwoWayDelivery returns when byteCount bytes have arrived if they wait for the next two-way pass, or 0 if the plan lacks the volume. It may be nil.
-	EstimateTwoWayDelivery func(byteCount uint64) fleet.Time
-	// IsLockExpected says that it is uplink-only now, and that its station has had the time to lock since AOS.
-	IsLockExpected bool
 	// IsUplinkOnly says that no part of it has a planned downlink, and HasStarted that its planned AOS has passed.
 	IsUplinkOnly, HasStarted bool
 	// IsOverlapping says that another contact is in progress at its AOS.
@@ -92,12 +88,10 @@ type stager struct {
 	// isOutOfSync says that the next update must start a new epoch, at nextEpochAt or later.
 	isOutOfSync bool
 	nextEpochAt time.Duration
-	// isRestartSuspected stops live releases until the spacecraft answers, because a stream released around a restart can fail.
-	isRestartSuspected bool
-	// isUnanswerable says that the contact has a route, and that no route can bring that answer. Only listHeldCustomers wait then.
+	// isInterrupted stops live releases until the spacecraft answers, so that bytes which expire meanwhile are not in doubt.
+	isInterrupted bool
+	// isUnanswerable says that the contact has a route, and that no route can bring that answer.
 	isUnanswerable bool
-	// bootStartBound is the result of computeBootStartBound at the start of the latest lock.
-	bootStartBound fleet.Time
 	// postponedPresumptions are sent at the first lock.
 	postponedPresumptions []spool.Progress
 	// wasOneWay says that the contact's last route had no downlink.
@@ -126,10 +120,9 @@ func (s *stager) startEpoch(now time.Duration) {
 	s.outbox.segmentBytes, s.sessionStartCount = s.computeSegmentBytes(), 0
 }
 
-// isLive selects what must not wait in a spool. Without a counter, a restart
-// of the spacecraft fails every released stream that it has not yet reported.
+// isLive selects what must not wait in a spool.
 func (s *stager) isLive(view *custody.LinkStream) bool {
-	return view.StageableUntil <= s.contact.End || !s.ground.config.IsStagingEnabled || view.Report.Spec != nil && !s.ground.peer.HasCounter && !s.ground.isPreloading()
+	return view.StageableUntil <= s.contact.End || !s.ground.config.IsStagingEnabled
 }
 
 // computeSegmentBytes balances a segment's overhead against the half of one that LOS cuts off.
@@ -141,15 +134,10 @@ func (s *stager) computeSegmentBytes() int {
 }
 
 func (s *stager) setContact(contact Contact) {
-	if contact.IsLocked && !s.contact.IsLocked {
-		s.bootStartBound = s.ground.computeBootStartBound(&contact)
-	}
 	if contact.IsLocked {
 		s.wasOneWay = contact.Rates.Receive == 0
 	}
-	// The spacecraft may have stopped before AOS, or under an earlier leader.
-	isLockExpected := s.contact.IsLocked || contact.IsLockExpected && contact.IsConnected && !s.ground.peer.HasCounter
-	s.isRestartSuspected = s.isRestartSuspected || isLockExpected && !contact.IsLocked
+	s.isInterrupted = s.isInterrupted || s.contact.IsLocked && !contact.IsLocked
 	// A lost connection has probably lost an update, which the station would need a round trip to report.
 	s.contact, s.isOutOfSync = contact, s.isOutOfSync || !contact.IsConnected
 }
@@ -211,7 +199,7 @@ func (s *stager) receiveStatus(status *spool.Status) {
 	}
 	s.status, s.statusCount, s.committedUnheardBytes = *status, s.statusCount+1, int(min(s.ground.config.Store.CountUnheardBytes(), maxUnheardBytes))
 	s.status.Streams, s.isSpoolListed = nil, s.isSpoolListed || !status.HasMore
-	s.isRestartSuspected = status.Hop.IsSilent || s.isRestartSuspected && (!status.Hop.IsAnswered || !s.contact.IsLocked)
+	s.isInterrupted = status.Hop.IsSilent || s.isInterrupted && (!status.Hop.IsAnswered || !s.contact.IsLocked)
 	if status.UpdateCount >= s.sessionStartCount {
 		s.sessionStartCount = 0
 	}
@@ -281,51 +269,25 @@ func (s *stager) listUnconfirmed() (unconfirmed []spool.Progress) {
 }
 
 // mayGoLive reports whether traffic that is sent now is expected to arrive.
-// A modem can report lock without a spacecraft, and one without a counter would fail every stream that was released before its start.
 func (s *stager) mayGoLive() bool {
-	isAwaitingAnswer := !s.ground.peer.HasCounter && s.contact.Rates.IsTwoWay() && !s.status.Hop.IsAnswered
 	// No handshake can finish without a downlink, and a permit needs only the boot that an earlier leader has committed.
 	isAwaitingHandshake := s.ground.needsHandshake() && (!s.isUnanswerable || s.ground.channel != nil || s.ground.isPreloading() || s.ground.isRefused())
-	return s.contact.IsLocked && s.contact.Rates.Send > 0 && !isAwaitingAnswer && (!s.isRestartSuspected || s.isUnanswerable) && !isAwaitingHandshake &&
+	return s.contact.IsLocked && s.contact.Rates.Send > 0 && (!s.isInterrupted || s.isUnanswerable) && !isAwaitingHandshake &&
 		s.contact.End.Sub(s.ground.config.Clock.Now()) > s.contact.RoundTrip+endingTime
 }
 
-// listHeldCustomers returns the customers with a stream that needs a handshake, or with a new one that a suspected restart could fail, and that can wait for the next two-way pass.
+// listHeldCustomers returns the customers with a stream that needs a handshake.
 // Their other live streams wait too, because a release includes the openings of earlier streams.
 func (s *stager) listHeldCustomers() (customers []fleet.CustomerID) {
-	needsHandshake := s.ground.needsHandshake()
-	if !s.mayPrecedeBootStart() && !needsHandshake {
+	if !s.ground.needsHandshake() {
 		return nil
 	}
-	smallArrival, backlogArrival := s.estimateHeldDelivery()
-	isUrgent := s.findUrgentCustomers()
 	for _, c := range s.outbox.cursors {
-		view, arrival := c.view, backlogArrival
-		if view.SendEnd <= custody.OpeningBytes {
-			arrival = smallArrival
-		}
-		isNew := view.Report.Spec != nil && view.SendLimit == 0 && (!view.IsReleased || view.SendEnd > 0)
-		canWait := isNew && arrival != 0 && max(view.StageableUntil, view.Report.Spec.ConnectDeadline.Add(-view.DeadlineReduction)) > arrival
-		if (canWait && !isUrgent[view.Customer] || needsHandshake && view.NeedsHandshake) && !slices.Contains(customers, view.Customer) {
-			customers = append(customers, view.Customer)
+		if c.view.NeedsHandshake && !slices.Contains(customers, c.view.Customer) {
+			customers = append(customers, c.view.Customer)
 		}
 	}
 	return customers
-}
-
-// estimateHeldDelivery applies EstimateTwoWayDelivery to the small streams, which go first, and to all streams. Both results are 0 unless a restart is suspected.
-func (s *stager) estimateHeldDelivery() (smallArrival, backlogArrival fleet.Time) {
-	if !s.mayPrecedeBootStart() || s.contact.EstimateTwoWayDelivery == nil {
-		return 0, 0
-	}
-	var smallBytes, backlogBytes uint64
-	for _, c := range s.outbox.cursors {
-		byteCount := openingCostBytes + c.view.SendEnd - c.view.SendStart
-		if backlogBytes += byteCount; c.view.SendEnd <= custody.OpeningBytes {
-			smallBytes += byteCount
-		}
-	}
-	return s.contact.EstimateTwoWayDelivery(smallBytes), s.contact.EstimateTwoWayDelivery(backlogBytes)
 }
 
 func (s *stager) computeHorizon() (limits horizon) {

@@ -34,8 +34,6 @@ type Store interface {
 	CountUnheardBytes() uint64
 	// GetTimeOffset returns, on the ground, cluster time less link time. The spacecraft's clock, permits, reports and marks are in link time.
 	GetTimeOffset() time.Duration
-	// ConfirmTime says, on the ground, that the spacecraft has received the time that was sent at the cluster time sentAt.
-	ConfirmTime(sentAt fleet.Time)
 
 	// OpenCursor returns a cursor over the streams that the link has to serve, oldest first.
 	OpenCursor() StreamCursor

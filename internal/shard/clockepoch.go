@@ -25,13 +25,6 @@ func (s *linkStore) GetTimeOffset() time.Duration {
 	return s.shard.machine.GetLinkOffset()
 }
 
-// ConfirmTime implements link.Store.
-func (s *linkStore) ConfirmTime(sentAt fleet.Time) {
-	if s.queue.GetLastBoot().IsStepConfirmedBy(sentAt) {
-		s.proposeCommand(0, custody.Command{ConfirmTime: sentAt}, nil, nil)
-	}
-}
-
 // recordClockEpoch reports whether the clock's epoch is committed. If not, it commits it, and runs startServing again.
 // A leader compares stored times with its own before it proposes any other command.
 func (r *replica) recordClockEpoch() bool {

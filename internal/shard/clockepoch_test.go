@@ -52,20 +52,3 @@ func TestLeaderConvertsLinkTimeFromTheStepOnward(t *testing.T) {
 		t.Errorf("the events are %+v, expected one with times 1h before those of %+v", events, event)
 	}
 }
-
-func TestLeaderCommitsTheConfirmationOfAStep(t *testing.T) {
-	g := startGroundLeader(t, func(*Config) {})
-	g.RunFor(time.Second)
-	store := g.findQueueLeader(1).store
-	store.SaveBoot(custody.KnownBoot{ID: 1})
-	g.RunFor(time.Second)
-	g.clockOffset -= time.Hour
-	g.commitCommand(0, custody.Command{Expire: true})
-	if store.GetLastBoot().UnconfirmedStepAt == 0 {
-		t.Error("UnconfirmedStepAt is 0 before ConfirmTime")
-	}
-	store.ConfirmTime(g.config.Clock.Now())
-	if g.RunFor(time.Second); store.GetLastBoot().UnconfirmedStepAt != 0 {
-		t.Error("UnconfirmedStepAt is set after ConfirmTime")
-	}
-}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
@@ -29,6 +31,18 @@ const shutdownNotification rpc.Notification[string] = "shutdown"
 func (n *Node) DrainDatagrams() {
 	n.isDraining.Store(true)
 	time.Sleep(min(time.Duration(n.datagramsInFlightUntil.Load())-n.config.Loop.Now(), datagramDrainTime))
+}
+
+// PrepareShutdown commits, on board, the lock of the datagrams and the uptime. The edge must have stopped. It runs on the loop, and then calls done.
+func (h *Host) PrepareShutdown(spacecraft fleet.SpacecraftID, done func()) {
+	q := h.findQueueLeader(spacecraft)
+	if q == nil {
+		done()
+		return
+	}
+	h.isDraining.Store(true)
+	q.store.lockDatagrams()
+	q.proposeUptime(func(*custody.Result) { done() })
 }
 
 // AnnounceShutdown has the other gateways report the datagrams for this one's devices, instead of sending them. It blocks while some may be in flight.

@@ -24,10 +24,6 @@ type datagramStore struct {
 	taken map[custody.Class]*takenDatagrams
 	// lockTimer is armed while the datagrams are unlocked.
 	lockTimer loop.Timer
-	// sealTimer replaces lockTimer without a counter. It is nil until the ground has confirmed an unlock.
-	sealTimer loop.Timer
-	// isResuming says that the seal of an earlier boot awaits ResumeDatagrams.
-	isResuming bool
 }
 
 // takenDatagrams describes the datagrams of a class whose removal is under way.
@@ -38,7 +34,7 @@ type takenDatagrams struct {
 
 // ListDatagrams implements link.Store.
 func (d *datagramStore) ListDatagrams() []custody.DatagramBacklog {
-	if d.host.isDraining.Load() || d.host.groundUnlocks.isLocked() || d.isResuming || d.shard.machine.HasSealedDatagrams(d.queue) {
+	if d.host.isDraining.Load() {
 		return nil
 	}
 	backlog := d.queue.ListDatagramBacklog()
@@ -69,7 +65,7 @@ func (d *datagramStore) TakeDatagrams(customer fleet.CustomerID, priority fleet.
 		indexes, byteCount = append(indexes, datagram.Index), byteCount+datagram.Length
 		selected = append(selected, datagram)
 	}
-	if len(indexes) == 0 || d.host.groundUnlocks.isLocked() {
+	if len(indexes) == 0 {
 		d.host.config.Loop.Post(func() { done(nil) })
 		return
 	}

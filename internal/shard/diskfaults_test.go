@@ -134,7 +134,7 @@ func TestRestoredKeysIncludeARemovedSpacecraft(t *testing.T) {
 func TestHeldBackBytesLeaveTheGuaranteeForCommands(t *testing.T) {
 	const uploadCount, uploadBytes = 6, 512 << 10
 	for unreadBytes, expected := range map[uint64]bool{0: true, guaranteedReceiveBytes / uploadCount: false} {
-		l := startLocalLeader(1, nil, func(config *Config) { config.GetEarliestTime = config.Clock.Now })
+		l := startLocalLeader(1, nil)
 		l.addFlow()
 		l.group.store.StartSession(custody.PeerBoot{})
 		q, spec := l.replicas[1].queues[1], &custody.Spec{Customer: 1, Lifetime: fleet.DefaultStreamLifetime, ConnectDeadline: 1 << 60}

@@ -82,13 +82,8 @@ type Config struct {
 	StreamLimit int
 	// BootID is 0 on the ground.
 	BootID uint64
-	// GetEarliestTime and GetMaxClockLag are as in clock.Onboard. They are required on board.
-	GetEarliestTime func() fleet.Time
-	GetMaxClockLag  func() time.Duration
-	// HasUplink, unless nil, reports on the loop whether a spacecraft's modem is locked to an uplink.
-	HasUplink func() bool
-	// RestartWindow is the downtime after a crash that streams waiting on board survive. 0 means the default.
-	RestartWindow time.Duration
+	// GetMaxClockLag is as in clock.Onboard. It is required on board.
+	GetMaxClockLag func() time.Duration
 }
 
 // Host has the replicas and the clients of one partition of the shards. Its own methods and fields are used on its loop.
@@ -108,8 +103,6 @@ type Host struct {
 	index        *extentIndex
 	streamLimit  *streamLimiter
 	historyScans historyScanQueue
-	// groundUnlocks is used on board without a counter.
-	groundUnlocks groundUnlocks
 
 	// Client side.
 	writes      *writeScheduler

@@ -23,9 +23,8 @@ type linkStore struct {
 	*datagramStore
 	*receiver
 
-	peer          custody.PeerBoot
-	hasHadSession bool
-	downlink      sharedDownlink
+	peer     custody.PeerBoot
+	downlink sharedDownlink
 	// unknown has the latest streams that only the peer knows. They stay until
 	// they are displaced, because the report may have to wait for the next pass.
 	unknown         recentSet
@@ -53,8 +52,6 @@ func (s *linkStore) reportUnknown(number uint64) {
 }
 
 func (s *linkStore) StartSession(peer custody.PeerBoot) {
-	s.hasHadSession = true
-	s.host.groundUnlocks.sessionEpoch = peer.GroundEpoch
 	s.flushBuffers()
 	s.bulk.proposeAll()      // The reports of a new boot must be compared with all bytes of the previous one.
 	clear(s.requestedLimits) // A release that is still being committed may predate this boot.
@@ -63,8 +60,8 @@ func (s *linkStore) StartSession(peer custody.PeerBoot) {
 
 func (s *linkStore) SaveBoot(boot custody.KnownBoot) {
 	s.proposeCommand(0, custody.Command{SaveBoot: &boot}, nil, func(*custody.Result) {
-		if s.queue.GetLastBoot().CommittedID != boot.ID {
-			s.proposeCommand(0, custody.Command{ConfirmBoot: boot.ID}, nil, nil)
+		if !s.queue.GetLastBoot().IsCommitted {
+			s.proposeCommand(0, custody.Command{ConfirmBoot: boot.GetPeer().Process}, nil, nil)
 		}
 	})
 }
@@ -119,7 +116,7 @@ func (s *linkStore) StageStream(number, limit uint64, end fleet.Time) {
 	s.side.observeRelease(limit - min(limit, max(stream.Out.SendLimit, s.requestedLimits[number])))
 	s.requestedLimits[number] = limit
 	s.loadRanges(stream, stream.Out.SendLimit, limit)
-	s.proposeCommand(number, custody.Command{Release: &custody.Release{Limit: limit, BootID: s.peer.ID, GroundEpoch: s.peer.GroundEpoch, StagedUntil: end}}, nil, func(*custody.Result) {
+	s.proposeCommand(number, custody.Command{Release: &custody.Release{Limit: limit, BootID: s.peer.ID, Process: s.peer.Process, GroundEpoch: s.peer.GroundEpoch, StagedUntil: end}}, nil, func(*custody.Result) {
 		if s.requestedLimits[number] == limit {
 			delete(s.requestedLimits, number)
 		}

@@ -27,7 +27,6 @@ type onboardSide struct {
 	admission *admitter
 	pressure  *backpressure
 
-	locks *connectLocker
 	// tombstones has the streams deleted in this boot, which neither a delayed frame nor the ground after a recovery override may create again.
 	tombstones closedSet
 	// ingestReadyAt is when the throttled bytes granted so far are paid for.
@@ -39,7 +38,7 @@ type onboardSide struct {
 }
 
 func newOnboardSide(q *queueLeader) *onboardSide {
-	return &onboardSide{queueContext: q.queueContext, datagrams: q.store.datagramStore, admission: q.admission, pressure: q.receiver.pressure, locks: newConnectLocker(q.queueContext)}
+	return &onboardSide{queueContext: q.queueContext, datagrams: q.store.datagramStore, admission: q.admission, pressure: q.receiver.pressure}
 }
 
 func (o *onboardSide) startSide() {
@@ -52,15 +51,9 @@ func (o *onboardSide) startSide() {
 	}
 }
 
-func (o *onboardSide) observeResult(command *custody.Command, result *custody.Result) {
-	if command.Attach != nil {
-		o.locks.observeAttach(command.Stream.Number, result.Failure)
-	}
-}
+func (*onboardSide) observeResult(*custody.Command, *custody.Result) {}
 
-func (o *onboardSide) observeWaiting(number uint64, stream *custody.Stream, isWaiting bool) {
-	o.locks.observeWaiting(number, stream, isWaiting)
-}
+func (*onboardSide) observeWaiting(uint64, *custody.Stream, bool) {}
 
 func (*onboardSide) observeContacts() {}
 
@@ -150,8 +143,7 @@ func (o *onboardSide) buildUnknownReport(number uint64) custody.Report {
 	return o.queue.BuildUnknownReport(number)
 }
 
-func (o *onboardSide) completeReport(stream *custody.Stream, report custody.Report) custody.Report {
-	o.locks.addUnlockRequest(stream, &report)
+func (*onboardSide) completeReport(_ *custody.Stream, report custody.Report) custody.Report {
 	return report
 }
 

@@ -10,6 +10,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 )
 
+// The monotonic clock and cluster time differ in rate by at most 1/clockDriftDivisor.
+const clockDriftDivisor = 1000
+
 // onboardNode is the nodeSide of a spacecraft, which has one loop.
 type onboardNode struct {
 	config    *Config

@@ -67,7 +67,6 @@ func TestTrickleCountsTheUptimeOfEarlierProcesses(t *testing.T) {
 	for isOrderly, maxLateness := range map[bool]time.Duration{true: time.Second, false: remainingLifetime / 4} {
 		now := postponedSavedAt
 		l, _, w := restartWithHeldBytes(&now, time.Hour, time.Hour-remainingLifetime)
-		l.config.GetEarliestTime = l.config.Clock.Now
 		for elapsed := time.Duration(0); elapsed < 2*remainingLifetime; {
 			if elapsed%processUptime == 0 {
 				if isOrderly && elapsed > 0 {

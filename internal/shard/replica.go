@@ -49,9 +49,6 @@ type replica struct {
 	awaitsQueues bool
 	// barriers is nil unless a barrier of this leadership is in flight.
 	barriers *barrierQueue
-
-	// lastDatagramIndex is, on board, the highest reference of a datagram that this process has had, and at least 1.
-	lastDatagramIndex uint64
 }
 
 // NewStateMachine returns the replica of a shard, which replaces any earlier one.
@@ -83,9 +80,6 @@ func (r *replica) Apply(entry replication.Entry) any {
 func (r *replica) applyCommand(reference uint64, command *custody.Command, payloadBytes int, done func(*custody.Result)) {
 	result := &r.result
 	r.machine.ApplyInto(result, reference, command, payloadBytes)
-	if command.SaveDatagram != nil && payloadBytes > 0 {
-		r.lastDatagramIndex = reference
-	}
 	for _, released := range result.FreedPayloads {
 		r.log.FreePayload(released)
 	}

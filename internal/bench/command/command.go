@@ -83,7 +83,6 @@ func configureRun(command *cobra.Command, loadWorkload func(options *runner.Opti
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`directory` under which the nodes keep their data during the run (default: the output directory)")
 	flags.StringVar(&options.SpacecraftDataDirectory, "spacecraft-data-dir", "", "`directory` for the data of the spacecraft (default: --data-dir)")
 	flags.StringVar(&options.Executable, "binary", "", "passvpn `program` that the nodes run (default: this program)")
-	flags.BoolVar(&options.OmitsCounterFiles, "no-counter-file", false, "configure the spacecraft without counter_file")
 	flags.BoolVar(&options.IsProfiled, "pprof", false, "save CPU and heap profiles of the gateways every 10 s")
 	// It is off because it costs that memory, and needed from about ten saturated passes on 8 cores. See journal/scaling.md.
 	heapMiB := flags.Uint16("heap-mib", 0, "memory that the runner takes at its start, so that garbage collection does not stall it")

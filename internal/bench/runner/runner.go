@@ -46,8 +46,6 @@ type Options struct {
 	SpacecraftDataDirectory string
 	// Executable provides the node commands. It defaults to the running program.
 	Executable string
-	// OmitsCounterFiles is as in cluster.Options.
-	OmitsCounterFiles bool
 	// IsProfiled saves CPU and heap profiles of the gateways.
 	IsProfiled bool
 	// Logger gets progress. It defaults to slog.Default.
@@ -100,7 +98,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	err = r.runCluster(ctx, cluster.Options{
-		Directory: clusterDirectory, Fleet: description, Part: r.Part, Executable: r.Executable, OmitsCounterFiles: r.OmitsCounterFiles, AttachPayload: r.attachPayload,
+		Directory: clusterDirectory, Fleet: description, Part: r.Part, Executable: r.Executable, AttachPayload: r.attachPayload,
 		IsFirstRelease:  r.Executable != "" && exec.CommandContext(ctx, r.Executable, "version").Run() != nil, // It had no such command.
 		IsRadioRecorded: true, IsPprofEnabled: r.IsProfiled, Logger: r.Logger, SpacecraftDirectory: spacecraftDirectory,
 		PowerLossNodes: listPowerLossNodes(r.Workload),

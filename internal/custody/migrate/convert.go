@@ -1,6 +1,8 @@
 package migrate
 
 import (
+	"cmp"
+
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen"
 )
@@ -11,8 +13,33 @@ import (
 
 // convertStream completes a stream of a snapshot or of a history batch.
 func convertStream(old *frozen.Stream, stream *custody.Stream, isOnBoard bool) {
+	stream.ReleaseBoot = cmp.Or(old.ReleaseBoot, old.TrustedLockBoot)
+	if isOnBoard && old.ConnectLock.IsFinal && old.ConnectLock.IsActive() && !old.IsEstablished {
+		stream.ShutdownProof = old.ConnectBoot + old.ConnectLock.Epoch
+	} else if !isOnBoard && old.Out.SendLimit > 0 && !old.IsLinkDone && !old.IsOverridden && old.OtherReleaseBoot == 0 {
+		stream.ShutdownProof = old.ReleaseBoot + old.ConnectLock.Epoch // The epoch rose whenever a later boot could connect the stream.
+	}
 }
 
 // convertSnapshot runs after convertStream. state.Queues has the order of old.Queues.
 func convertSnapshot(old *frozen.Snapshot, state *custody.Snapshot, isOnBoard bool) {
+	if old.DatagramSeal.BootID != 0 {
+		state.DatagramLockBoot = 0 // Another boot may have sent the sealed datagrams.
+	}
+	for index := range state.Queues {
+		convertLastBoot(old.Queues[index].LastBoot, &state.Queues[index], isOnBoard)
+	}
+}
+
+func convertLastBoot(old frozen.KnownBoot, queue *custody.QueueSnapshot, isOnBoard bool) {
+	switch {
+	case isOnBoard:
+	case old.HasCounter:
+		queue.LastBoot.IsCommitted = old.CommittedID == old.ID
+		for _, stream := range queue.Streams {
+			stream.ShutdownProof = 0 // The boot continues, and may connect the stream.
+		}
+	default:
+		queue.LastBoot = custody.KnownBoot{} // That boot ended with the upgrade, so a stream that is staged for it would fail.
+	}
 }

@@ -11,14 +11,32 @@ import (
 
 // removedFields says why no information is lost with each field that release 0.3 stored and the current types lack.
 var removedFields = map[string]string{
-	"snapshot.Events":             "frozen.RestoreMachine has moved the events of version 5 to History",
-	"snapshot.PackedVersion":      "the version is the snapshot's first byte",
-	"history.HasRevision3":        "an override that an earlier release did not record is applied once more, which is safe",
-	"queueSnapshot.FinishedCount": "0 in version 6",
+	"snapshot.Events":                 "frozen.RestoreMachine has moved the events of version 5 to History",
+	"snapshot.PackedVersion":          "the version is the snapshot's first byte",
+	"history.HasRevision3":            "an override that an earlier release did not record is applied once more, which is safe",
+	"snapshot.DatagramSeal":           "its datagrams get an outcome_unknown event",
+	"Stream.ConnectLock":              "a final lock becomes ShutdownProof, and the stream of any other fails in doubt",
+	"Stream.LockExtension":            "part of a timed lock",
+	"Stream.UnlockEpoch":              "part of a timed lock",
+	"Stream.IsReleasedInEarlierEpoch": "part of a timed lock",
+	"Stream.IsOpenedInEarlierEpoch":   "no decision compares OpenedAt with the start of a boot",
+	"Stream.LastReleasedAt":           "replaced by ReleaseProcess",
+	"Stream.TrustedLockBoot":          "becomes ReleaseBoot",
+	"dialState.OtherReleaseBoot":      "voids the ShutdownProof",
+	"KnownBoot.PreviousID":            "part of the datagram seals",
+	"KnownBoot.UnlockCount":           "part of the datagram seals",
+	"KnownBoot.UnconfirmedStepAt":     "part of a timed lock",
+	"KnownBoot.CommittedID":           "becomes IsCommitted",
+	"queueSnapshot.FinishedCount":     "0 in version 6",
 }
 
 // addedFields says where each field that release 0.3 lacks gets its value from, or why zero is right.
-var addedFields = map[string]string{}
+var addedFields = map[string]string{
+	"Stream.ShutdownProof":      "convertStream",
+	"Stream.ReleaseProcess":     "zero asks for a new release, as any restart does",
+	"dialState.OverrideProcess": "zero, since the upgrade has ended every process",
+	"KnownBoot.IsCommitted":     "convertLastBoot",
+}
 
 // listFields returns the encoded fields of a struct by name, each as "DeclaringType.Name" and its type.
 func listFields(parent reflect.Type) map[string]reflect.StructField {

@@ -63,8 +63,6 @@ type Stream struct {
 // Store implements link.Store.
 type Store struct {
 	TimeOffset time.Duration
-	// ConfirmedTime is the argument of the last ConfirmTime.
-	ConfirmedTime fleet.Time
 	// DownlinkKey and ReceiveDirect are the arguments of the last ShareDownlink.
 	DownlinkKey   session.OpeningKey
 	ReceiveDirect func(time.Duration, session.OpenedFrame)
@@ -293,9 +291,6 @@ func (s *Store) applyReport(stream *Stream, report custody.Report) {
 
 // GetTimeOffset implements link.Store.
 func (s *Store) GetTimeOffset() time.Duration { return s.TimeOffset }
-
-// ConfirmTime implements link.Store.
-func (s *Store) ConfirmTime(sentAt fleet.Time) { s.ConfirmedTime = sentAt }
 
 // ListDeadlines implements link.Store.
 func (s *Store) ListDeadlines(number, start, end uint64) (marks []custody.DeadlineMark) {

@@ -24,6 +24,6 @@ func (r routeReports) describeCounters(status *api.Status) {
 	}
 	if slices.Sort(names); len(names) > 0 {
 		addProblem(status, api.SeverityWarning, "no_counter", "set counter_file on board, or make it writable, and restart the spacecraft's process",
-			"these spacecraft have no working counter_file, so their new streams are not staged, and a crash can fail streams: %s", strings.Join(slices.Compact(names), ", "))
+			"these spacecraft have no working counter_file, so each restart fails their released streams in doubt: %s", strings.Join(slices.Compact(names), ", "))
 	}
 }

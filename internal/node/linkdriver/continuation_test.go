@@ -71,7 +71,7 @@ func TestUplinkOnlyPassContinuesABacklog(t *testing.T) {
 		laterBytes uint64
 	}{
 		"large upload":               {defaultConditions, 24, 10_000, 6.5e6, 0},
-		"large upload, live":         {conditionsWithoutCounter, 40, 10_000, 7e6, 0},
+		"large upload, live":         {conditionsWithoutStaging, 40, 10_000, 7e6, 0},
 		"deadline before LOS":        {defaultConditions, 24, 46, 5e6, 0},
 		"upload that is still saved": {defaultConditions, 24, 10_000, 5e6, 1.5e6},
 	} {
@@ -99,7 +99,7 @@ func TestUplinkOnlyHandoverLeavesAirtimeForLaterTraffic(t *testing.T) {
 	}{
 		"overlap":   {defaultConditions, 26},
 		"handover":  {defaultConditions, 28},
-		"gap, live": {conditionsWithoutCounter, 40},
+		"gap, live": {conditionsWithoutStaging, 40},
 	} {
 		f := newFixtureWithConditions(t, 1, test.applied, earlierPass,
 			pass{"gs-1", 12, 28, uplinkBPS, 0, 10, 0}, pass{"gs-2", test.start, test.start + 24, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 9000, 9100))
@@ -115,8 +115,8 @@ func TestUplinkOnlyHandoverLeavesAirtimeForLaterTraffic(t *testing.T) {
 	}
 }
 
-func TestLiveUploadContinuesAfterTheHoldAtAnUplinkOnlyLock(t *testing.T) {
-	f := newFixtureWithConditions(t, 1, conditionsWithoutCounter, earlierPass,
+func TestLiveUploadContinuesInTheNextUplinkOnlyPass(t *testing.T) {
+	f := newFixtureWithConditions(t, 1, conditionsWithoutStaging, earlierPass,
 		pass{"gs-1", 12, 112, 256_000, 0, 10, 0}, pass{"gs-2", 130, 330, 256_000, 0, 10, 0}, buildPass("gs-1", 9000, 9100))
 	f.runUntil(11)
 	upload := f.openLiveStream(1, 7e6, 10_000)

@@ -35,7 +35,7 @@ func TestTwoWayPassRepairsAFadeThatAContinuedUploadSkipped(t *testing.T) {
 	}{
 		"overlap":   {defaultConditions, 24},
 		"handover":  {defaultConditions, 26},
-		"gap, live": {conditionsWithoutCounter, 40},
+		"gap, live": {conditionsWithoutStaging, 40},
 	} {
 		f := newFixtureWithConditions(t, 1, test.applied, earlierPass,
 			pass{"gs-1", 12, 26, uplinkBPS, 0, 10, 0}, pass{"gs-2", test.start, test.start + 30, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 90, 120))

@@ -82,22 +82,8 @@ func TestRebootedSpacecraftRequestsSession(t *testing.T) {
 	f.runUntil(6)
 	f.startSpacecraft(2)
 	f.assertRange("time to first byte", f.measureArrival(f.groundStore, f.openStream(f.spaceStore, 1, fleet.PriorityNormal, 100)), 0, 0.6)
-	if peer := f.groundStore.Peer; peer.ID != 2 || peer.StartedBefore < toTime(6) || peer.StartedBefore > toTime(6.2) {
+	if peer := f.groundStore.GetLastBoot(); peer.ID != 2 || peer.StartedBefore < toTime(6) || peer.StartedBefore > toTime(6.2) {
 		t.Errorf("peer is %+v, expected boot 2 and a time just after %s", peer, toTime(6))
-	}
-}
-
-// Without a counter, a stream that is released before PeerBoot.StartedBefore fails, because the earlier boot could have received it.
-func TestNothingIsReleasedToSessionOfEarlierBoot(t *testing.T) {
-	f := newFixtureWithConditions(t, 1, conditionsWithoutCounter, pass{"gs-1", 3, 30, uplinkBPS, downlinkBPS, 57, 0})
-	f.runUntil(5)
-	f.killNode("sat-1", f.spaceStore)
-	f.runUntil(6)
-	number := f.openStream(f.groundStore, 1, fleet.PriorityExpedited, 100)
-	f.startSpacecraft(2)
-	f.assertRange("time to release", f.measureDelay(func() bool { return f.groundStore.Streams[number].IsReleased }), 0, 0.8)
-	if f.groundStore.Peer.ID != 2 {
-		t.Errorf("the stream was released to boot %d, expected 2", f.groundStore.Peer.ID)
 	}
 }
 

@@ -46,15 +46,14 @@ func buildPass(stationName string, start, end float64) pass {
 
 // conditions apply to all passes of a fixture.
 type conditions struct {
-	backhaulDelay time.Duration
-	burstFrames   float64
-	// lacksCounter has new streams go live.
-	lacksCounter bool
+	backhaulDelay     time.Duration
+	burstFrames       float64
+	isStagingDisabled bool
 }
 
 var defaultConditions = conditions{backhaulDelay: 30 * time.Millisecond, burstFrames: 3}
 
-var conditionsWithoutCounter = conditions{backhaulDelay: 30 * time.Millisecond, burstFrames: 3, lacksCounter: true}
+var conditionsWithoutStaging = conditions{backhaulDelay: 30 * time.Millisecond, burstFrames: 3, isStagingDisabled: true}
 
 // fixture runs both drivers over the production backhaul, station and radio, in virtual time.
 type fixture struct {
@@ -122,7 +121,11 @@ func newFixtureWithConditions(t testing.TB, seed uint64, applied conditions, pas
 	for _, name := range f.ListGateways() {
 		nodeLoop, network := f.addNode(name, fleet.RoleGateway)
 		routes := backhaul.New(backhaul.Config{Loop: nodeLoop, Network: network, Clock: f, Control: f})
-		f.gateways[name] = NewGround(GroundConfig{Loop: nodeLoop, Clock: f, Control: f, Backhaul: routes, Keys: groundKeys, StagingLead: DefaultStagingLead})
+		config := GroundConfig{Loop: nodeLoop, Clock: f, Control: f, Backhaul: routes, Keys: groundKeys}
+		if !f.isStagingDisabled {
+			config.StagingLead = DefaultStagingLead
+		}
+		f.gateways[name] = NewGround(config)
 		routes.OnRouteChange(f.gateways[name].ObserveRoutes)
 		routes.OnDownlink(f.gateways[name].ReceiveDownlink)
 		routes.OnSpoolStatus(f.gateways[name].ReceiveSpoolStatus)
@@ -190,7 +193,7 @@ func (f *fixture) killNode(name string, store *linktest.Store) {
 func (f *fixture) startSpacecraft(bootID uint64) {
 	nodeLoop, network := f.addNode("sat-1", fleet.RoleSpacecraft)
 	modem := radio.NewSpacecraftModem(nodeLoop, network, "radio-1")
-	f.space = NewSpace(SpaceConfig{Loop: nodeLoop, Modem: modem, Keys: f.spaceKeys, BootID: bootID, HasCounter: !f.lacksCounter, Clock: clock.NewOnboard(nodeLoop)})
+	f.space = NewSpace(SpaceConfig{Loop: nodeLoop, Modem: modem, Keys: f.spaceKeys, BootID: bootID, Clock: clock.NewOnboard(nodeLoop)})
 	f.space.Start(nil, fleet.Fence{}, f.spaceStore)
 }
 

@@ -219,9 +219,6 @@ func (l *groundLink) listContacts() (contacts []link.Contact, idleTime time.Dura
 // maxWaitingContacts limits the spools that are filled ahead. Each further one would get the same bytes again.
 const maxWaitingContacts = 2
 
-// lockTimeout is the time from AOS after which a missing lock counts as an interruption of the pass.
-const lockTimeout = 3 * time.Second
-
 func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) link.Contact {
 	schedule, path := l.config.Control.GetPlan(), l.config.Backhaul.GetPath(planned.Station)
 	countVolume := func(from fleet.Time) int {
@@ -238,10 +235,7 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 		contact.PassBytes, contact.VolumeBytes = max(countVolume(planned.Start), 1), countVolume(now)
 	}
 	if slices.ContainsFunc(planned.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 && rate.DownlinkBPS == 0 }) {
-		contact.EstimateTwoWayDelivery = l.estimateTwoWayDelivery
 		contact.RepeatWindows = listRepeatWindows(planned, schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.End))
-		rate := planned.GetRate(now)
-		contact.IsLockExpected = now.Sub(planned.Start) > lockTimeout && rate.UplinkBPS > 0 && rate.DownlinkBPS == 0
 		contact.IsUplinkOnly = !slices.ContainsFunc(planned.Rates, func(rate fleet.RateSegment) bool { return rate.DownlinkBPS > 0 })
 	}
 	contact.HasStarted = now >= planned.Start
@@ -265,42 +259,6 @@ func listRepeatWindows(planned *fleet.Contact, overlapping []*fleet.Contact) (wi
 		}
 	}
 	return slices.DeleteFunc(append(windows, spool.Window{Start: start, End: planned.End}), func(window spool.Window) bool { return window.Start >= window.End })
-}
-
-// An estimate for held streams adds twoWayStartTime for the lock and the handshake, and 1/twoWayLossDivisor of their bytes for repairs.
-const (
-	twoWayStartTime   = 3 * time.Second
-	twoWayLossDivisor = 4
-)
-
-// estimateTwoWayDelivery implements link.Contact.EstimateTwoWayDelivery. It counts no contact of an unreachable station.
-func (l *groundLink) estimateTwoWayDelivery(byteCount uint64) (arrival fleet.Time) {
-	now, schedule := l.config.Clock.Now(), l.config.Control.GetPlan()
-	var reachable []*fleet.Contact
-	var unreachable []fleet.ContactID
-	for _, contact := range schedule.ListSpacecraftContacts(l.spacecraft.Name, now, now.Add(fleet.MaxLifetime)) {
-		if l.config.Backhaul.IsStationReachable(contact.Station) {
-			reachable = append(reachable, contact)
-		} else {
-			unreachable = append(unreachable, contact.ID)
-		}
-	}
-	if start := findNextTwoWayStart(reachable, now); start != 0 {
-		arrival, _ = schedule.OmitContacts(l.spacecraft.Name, unreachable).EstimateDelivery(l.spacecraft.Name, start.Add(twoWayStartTime), byteCount+byteCount/twoWayLossDivisor)
-	}
-	return arrival
-}
-
-// findNextTwoWayStart returns the earliest start of two-way rates after now, or 0.
-func findNextTwoWayStart(contacts []*fleet.Contact, now fleet.Time) (start fleet.Time) {
-	for _, contact := range contacts {
-		for _, rate := range contact.Rates {
-			if rate.Start > now && rate.UplinkBPS > 0 && rate.DownlinkBPS > 0 && (start == 0 || rate.Start < start) {
-				start = rate.Start
-			}
-		}
-	}
-	return start
 }
 
 // sendInitiations gives each station with an uplink the initiation that is due, and the next station one to hold until AOS.

@@ -134,7 +134,7 @@ func TestOpeningThatTheFasterOneWayStationLosesIsRepaired(t *testing.T) {
 }
 
 func TestLiveCommandPassesAfterAnUplinkOnlyPassIsInterrupted(t *testing.T) {
-	for _, applied := range []conditions{defaultConditions, conditionsWithoutCounter} {
+	for _, applied := range []conditions{defaultConditions, conditionsWithoutStaging} {
 		for _, cause := range []string{"carrier", "backhaul"} {
 			f := newFixtureWithConditions(t, 1, applied, earlierPass, pass{"gs-2", 12, 100, uplinkBPS, 0, 10, 0})
 			if cause == "carrier" {
@@ -183,33 +183,6 @@ func TestUplinkOnlyPassWithoutBackhaulIsStagedWhole(t *testing.T) {
 	f.assertRange("utilization", uplink/uplinkBPS, 0.84, 1)
 }
 
-func TestInterruptedUplinkOnlyPassRisksNoStreamThatOutlivesTheNextTwoWayPass(t *testing.T) {
-	for _, applied := range []conditions{defaultConditions, conditionsWithoutCounter} {
-		f := newFixtureWithConditions(t, 1, applied, earlierPass, pass{"gs-2", 12, 40, uplinkBPS, 0, 10, 0}, pass{"gs-1", 60, 100, uplinkBPS, 5e6, 10, 0})
-		f.runUntil(15)
-		f.cutBackhaul("gs-2")
-		f.runUntil(18)
-		delete(f.backhauls, "gs-2")
-		openCommand := func(customer fleet.CustomerID, deadline float64) uint64 {
-			number := f.openStream(f.groundStore, customer, fleet.PriorityNormal, 200)
-			f.groundStore.UpdateStream(number, func(stream *linktest.Stream) {
-				stream.StageableUntil, stream.Report.Spec.ConnectDeadline = 0, toTime(deadline)
-			})
-			return number
-		}
-		longLived, shortLived := openCommand(1, 70), openCommand(2, 50)
-		if f.runUntil(30); f.countDurableBytes(shortLived) != 200 {
-			t.Errorf("%+v: the command that expires before the two-way pass is not on board", applied)
-		}
-		if isReleased := f.groundStore.Streams[longLived].IsReleased; isReleased != (applied == defaultConditions) {
-			t.Errorf("%+v: IsReleased is %t for the command that outlives the gap", applied, isReleased)
-		}
-		if f.runUntil(65); f.countDurableBytes(longLived) != 200 {
-			t.Errorf("%+v: the command that outlives the gap is not on board", applied)
-		}
-	}
-}
-
 // addLockLoss loses the frames of one station from fadeStart, and also its lock from start, until end.
 func (f *fixture) addLockLoss(stationName string, fadeStart, start, end float64) {
 	outages := []channel.Condition{{Window: channel.Window{Station: stationName, Spacecraft: "sat-1", Start: toTime(start), End: toTime(end)}, DelayMS: 10, Loss: 1}}
@@ -229,35 +202,6 @@ func (f *fixture) openLiveStream(customer fleet.CustomerID, byteCount uint64, de
 	return number
 }
 
-func TestInterruptedUplinkOnlyPassCarriesWhatTheNextTwoWayPassCannot(t *testing.T) {
-	for name, uploadSizes := range map[string][]uint64{"one upload": {2e6}, "uploads that fit only separately": {40e3, 40e3, 40e3}} {
-		f := newFixtureWithConditions(t, 1, conditionsWithoutCounter, earlierPass, pass{"gs-2", 12, 40, uplinkBPS, 0, 10, 0}, pass{"gs-1", 60, 100, 64_000, 1e6, 10, 0})
-		f.addLockLoss("gs-2", 15, 15, 17)
-		f.runUntil(20)
-		var totalBytes float64
-		for _, byteCount := range uploadSizes {
-			f.openLiveStream(1, byteCount, 70)
-			totalBytes += float64(byteCount)
-		}
-		command := f.openLiveStream(2, 200, 70)
-		f.runUntil(40)
-		f.assertRange(name+": bytes on board", float64(f.spaceStore.ReceivedBytes), totalBytes, totalBytes)
-		if f.groundStore.Streams[command].IsReleased {
-			t.Errorf("%s: another customer's command was released, although the two-way pass can deliver it", name)
-		}
-	}
-}
-
-func TestInterruptedUplinkOnlyPassHoldsNoCommandForAnUnreachableStation(t *testing.T) {
-	f := newFixtureWithConditions(t, 1, conditionsWithoutCounter, earlierPass, pass{"gs-2", 12, 40, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 60, 100))
-	f.addLockLoss("gs-2", 15, 15, 17)
-	f.runUntil(20)
-	f.cutBackhaul("gs-1")
-	command := f.openLiveStream(1, 200, 70)
-	f.runUntil(40)
-	f.assertRange("bytes on board", f.countDurableBytes(command), 200, 200)
-}
-
 func TestFasterOneWayStationContinuesAfterAFadeOfTheTwoWayOne(t *testing.T) {
 	const fastBPS = 8e6
 	f := newFixture(t, 1, earlierPass, pass{"gs-1", 10, 80, 64_000, 1e6, 10, 0}, pass{"gs-2", 11, 80, fastBPS, 0, 10, 0})
@@ -269,7 +213,7 @@ func TestFasterOneWayStationContinuesAfterAFadeOfTheTwoWayOne(t *testing.T) {
 }
 
 func TestNewLeaderSendsLiveStreamsInAnUplinkOnlyPass(t *testing.T) {
-	for _, applied := range []conditions{defaultConditions, conditionsWithoutCounter} {
+	for _, applied := range []conditions{defaultConditions, conditionsWithoutStaging} {
 		for _, changeTime := range []float64{4, 15} {
 			f := newFixtureWithConditions(t, 1, applied, earlierPass, pass{"gs-2", 12, 40, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 60, 100))
 			f.runUntil(changeTime)
@@ -312,32 +256,16 @@ func TestUplinkOnlyStationRepeatsCommandsAfterALossOfLock(t *testing.T) {
 	f.assertRange("bytes of the command", f.countDurableBytes(command), 200, 200)
 }
 
-func TestOverdueLockHoldsStreamsThatCanWaitForTheNextTwoWayPass(t *testing.T) {
-	for name, test := range map[string]struct {
-		applied                 conditions
-		lossStart, lossEnd      float64
-		hasLeaderChange, isHeld bool
-	}{
-		"leader change without lock": {conditionsWithoutCounter, 15, 20, true, true},
-		"late first lock":            {conditionsWithoutCounter, 12, 20, false, true},
-		"first lock after 2 s":       {conditionsWithoutCounter, 12, 14, false, false},
-		"counter":                    {defaultConditions, 12, 20, true, false},
-	} {
-		f := newFixtureWithConditions(t, 1, test.applied, earlierPass, pass{"gs-2", 12, 40, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 60, 100))
-		f.addLockLoss("gs-2", test.lossStart, test.lossStart, test.lossEnd)
-		f.runUntil(test.lossStart + 1.5)
-		command, urgent := f.openLiveStream(1, 200, 90), f.openLiveStream(2, 200, 50)
+func TestInterruptedUplinkOnlyPassHoldsNoCommand(t *testing.T) {
+	for _, lossStart := range []float64{12, 15} {
+		f := newFixture(t, 1, earlierPass, pass{"gs-2", 12, 40, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 60, 100))
+		f.addLockLoss("gs-2", lossStart, lossStart, 20)
+		f.runUntil(lossStart + 1.5)
+		command := f.openLiveStream(1, 200, 90)
 		f.runUntil(17)
-		if test.hasLeaderChange {
-			f.changeLeader()
-		}
+		f.changeLeader()
 		f.runUntil(40)
-		if isReleased := f.groundStore.Streams[command].IsReleased; isReleased == test.isHeld {
-			t.Errorf("%s: IsReleased is %t after the uplink-only pass", name, isReleased)
-		}
-		f.assertRange(name+": bytes of the command that cannot wait", f.countDurableBytes(urgent), 200, 200)
-		f.runUntil(65)
-		f.assertRange(name+": bytes of the command that can wait", f.countDurableBytes(command), 200, 200)
+		f.assertRange(fmt.Sprintf("bytes on board after a loss of lock at %g s", lossStart), f.countDurableBytes(command), 200, 200)
 	}
 }
 

@@ -159,7 +159,7 @@ func TestFailedPassReleasesNothingThatMustGoLive(t *testing.T) {
 	for name, test := range map[string]struct {
 		conditions
 		stageableUntil fleet.Time
-	}{"opted out": {defaultConditions, 0}, "expires before LOS": {defaultConditions, toTime(11)}, "no counter": {conditionsWithoutCounter, toTime(1000)}} {
+	}{"opted out": {defaultConditions, 0}, "expires before LOS": {defaultConditions, toTime(11)}} {
 		f := newFixtureWithConditions(t, 1, test.conditions, earlierPass, pass{"gs-1", 9, 12, uplinkBPS, downlinkBPS, 57, 1}, buildPass("gs-2", 14, 16))
 		started := f.groundStore.Streams[f.openStream(f.groundStore, 1, fleet.PriorityNormal, 1e9)]
 		started.StageableUntil = 0
@@ -169,11 +169,7 @@ func TestFailedPassReleasesNothingThatMustGoLive(t *testing.T) {
 		if f.runUntil(14); f.groundStore.Streams[command].IsReleased || started.SendLimit != limit || limit == 0 {
 			t.Errorf("%s: a failed pass released the command, or raised SendLimit from %d to %d", name, limit, started.SendLimit)
 		}
-		answerSeconds := 0.0
-		if f.lacksCounter { // The release must follow the spacecraft's answer to the station.
-			answerSeconds = 2 * earlierPass.delayMS / 1000
-		}
-		f.assertRange(name+": delay in the next pass", f.measureArrival(f.spaceStore, command)-answerSeconds, 0, 0.2)
+		f.assertRange(name+": delay in the next pass", f.measureArrival(f.spaceStore, command), 0, 0.2)
 	}
 }
 

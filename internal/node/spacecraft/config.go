@@ -38,10 +38,10 @@ type Config struct {
 	Payloads           []PayloadConfig `json:"payloads"`
 	// TrickleIntervalMS is the time between held-back bytes of a paused upload. 0 means the default.
 	TrickleIntervalMS uint32 `json:"trickle_interval_ms,omitempty"`
-	// RestartWindowMS is the downtime after a crash that streams waiting for a payload survive. 0 means the default.
+	// RestartWindowMS has no effect. The files of earlier releases can have it.
 	RestartWindowMS uint32 `json:"restart_window_ms,omitempty"`
-	// CounterFile lets every stream survive a restart. It is off by default, because a snapshot of one device would roll it back
-	// together with DataDirectory. Set it if the computer has separate non-volatile memory. See journal/rollback-counter.md.
+	// CounterFile lets streams and datagrams survive a restart. It must never be restored to an earlier state, so it belongs on
+	// another device than DataDirectory. Without a usable one, each process starts as if its counter were lost. See journal/rollback-counter.md.
 	CounterFile string `json:"counter_file,omitempty"`
 }
 

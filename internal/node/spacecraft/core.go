@@ -5,7 +5,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/clock"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -68,12 +67,7 @@ func NewCore(environment CoreConfig) (*Core, error) {
 		GetRegistry:       func() *fleet.Registry { return registry },
 		GetFreeBytes:      func() uint64 { return core.Replication.GetFreeBytes() },
 		GetTotalFreeBytes: func() uint64 { return core.Replication.GetTotalFreeBytes() },
-		GetEarliestTime:   onboardClock.GetEarliestTime, GetMaxClockLag: onboardClock.GetMaxLag,
-		RestartWindow: time.Duration(config.RestartWindowMS) * time.Millisecond,
-		HasUplink: func() bool {
-			state := modem.GetLink()
-			return state.IsLocked && state.UplinkBPS > 0
-		},
+		GetMaxClockLag:    onboardClock.GetMaxLag,
 	})
 	var err error
 	core.Replication, err = replication.Open(replication.Config{

@@ -22,9 +22,9 @@ const (
 	kindCount
 )
 
-type operands [4]uint64
+type operands [5]uint64
 
-var operandCounts = [kindCount]int{kindAppend: 4, kindRelease: 4, kindReceive: 1, kindMerge: 2, kindMarkDelivered: 2, kindRaiseReadLimit: 1}
+var operandCounts = [kindCount]int{kindAppend: 4, kindRelease: 5, kindReceive: 1, kindMerge: 2, kindMarkDelivered: 2, kindRaiseReadLimit: 1}
 
 // decodedCommand has the storage of each operation that command may point to.
 type decodedCommand struct {
@@ -44,7 +44,7 @@ func listOperands(command *custody.Command) (kind uint64, _ operands) {
 	case write != nil:
 		return kindAppend, operands{write.Offset, wire.PackFlags(&write.IsFIN, &write.IsRefused), write.StartHash, write.EndHash}
 	case release != nil:
-		return kindRelease, operands{release.Limit, release.BootID, uint64(release.StagedUntil), uint64(command.SliceLength)}
+		return kindRelease, operands{release.Limit, release.BootID, uint64(release.StagedUntil), uint64(command.SliceLength), release.Process}
 	case command.Receive != nil:
 		return kindReceive, operands{command.Receive.Offset}
 	case command.Merge != nil:
@@ -65,7 +65,7 @@ func (d *decodedCommand) setOperation(kind uint64, values operands) {
 	case kindAppend:
 		command.Append, d.append = &d.append, custody.Append{Offset: values[0], IsFIN: values[1]&1 != 0, IsRefused: values[1]&2 != 0, StartHash: values[2], EndHash: values[3]}
 	case kindRelease:
-		command.Release, d.release = &d.release, custody.Release{Limit: values[0], BootID: values[1], StagedUntil: fleet.Time(values[2])}
+		command.Release, d.release = &d.release, custody.Release{Limit: values[0], BootID: values[1], StagedUntil: fleet.Time(values[2]), Process: values[4]}
 		command.SliceLength = int(values[3])
 	case kindReceive:
 		command.Receive, d.receive = &d.receive, custody.Receive{Offset: values[0]}

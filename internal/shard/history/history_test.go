@@ -32,7 +32,7 @@ func newArchive(t testing.TB, table Table) *archive {
 
 func (a *archive) applyCommand(command custody.Command, payload []byte) *custody.Result {
 	a.lastIndex++
-	command.Now = fleet.Time(1.8e18+a.lastIndex)
+	command.Now = fleet.Time(1.8e18 + a.lastIndex)
 	if len(payload) > 0 {
 		a.payloads[a.lastIndex] = payload
 	}

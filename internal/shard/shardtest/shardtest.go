@@ -73,7 +73,7 @@ func Start(t testing.TB, records fleet.Records) *Cluster {
 		registry := fleet.NewRegistry(onBoard)
 		cluster.Space[spacecraft.ID] = cluster.startHost(shard.Config{
 			Name: spacecraft.Name, BootID: bootID, GetRegistry: func() *fleet.Registry { return registry }, Links: linkSide{cluster.links, spaceSide},
-			GetEarliestTime: func() fleet.Time { return fleet.FromTime(time.Now()) }, GetMaxClockLag: func() time.Duration { return 0 },
+			GetMaxClockLag: func() time.Duration { return 0 },
 		})
 	}
 	// The loop outlives t.Context, which ends before the cleanups that still call the hosts.

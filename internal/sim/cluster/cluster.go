@@ -46,8 +46,6 @@ type Options struct {
 	TrickleInterval time.Duration
 	// PowerLossNodes names the nodes for which DiscardUnsyncedBytes works. Each of their fsync calls takes longer.
 	PowerLossNodes []string
-	// OmitsCounterFiles configures the spacecraft without counter_file.
-	OmitsCounterFiles bool
 	// IsFirstRelease leaves out the settings that an Executable of 90501a9 or earlier rejects.
 	IsFirstRelease bool
 	// IsRadioRecorded makes the radios write ListRadioRecordFiles, which grow without limit.

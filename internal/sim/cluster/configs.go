@@ -63,7 +63,7 @@ func (c *Cluster) listBucketNetworks() []netip.Prefix {
 
 // getCounterFile is outside the spacecraft's data directory, so that it outlasts a wipe or a rollback of that.
 func (c *Cluster) getCounterFile(name string) string {
-	if c.options.OmitsCounterFiles || c.options.IsFirstRelease {
+	if c.options.IsFirstRelease {
 		return ""
 	}
 	return filepath.Join(cmp.Or(c.options.SpacecraftDirectory, c.options.Directory), "rollback_counters", name)

@@ -26,7 +26,6 @@ type connection struct {
 	timer  loop.Timer
 
 	isEstablished, isCommitting, isClosed bool
-	wasLocked                             bool
 	isReading, hasReadFailed, isFINQueued bool
 	cancelRead                            func()
 	writeOffset, readOffset               uint64
@@ -79,8 +78,7 @@ func (c *connection) startConnection() {
 func (c *connection) saveConnection(isEstablished bool) {
 	c.isCommitting = true
 	c.handle.StartSaveConnection(custody.Attach{Connection: c.socket.record, IsEstablished: isEstablished}, func(err error) {
-		if c.isCommitting, c.wasLocked = false, errors.Is(err, shard.ErrConnectLocked); c.wasLocked {
-			c.simulation.result.Counts["handshake during a connect lock"]++
+		if c.isCommitting = false; errors.Is(err, shard.ErrConnectLocked) {
 			c.armTimer()
 			return
 		}
@@ -88,11 +86,8 @@ func (c *connection) saveConnection(isEstablished bool) {
 			c.failConnection(err)
 			return
 		}
-		if owner, outages := c.socket.transfer, c.node.outages; isEstablished && owner.lockedAt != 0 && len(outages) > 0 && outages[len(outages)-1].start > owner.lockedAt {
-			c.simulation.result.Counts["locked stream connected after a restart"]++
-		}
-		if c.isEstablished = isEstablished; isEstablished && c.node.firstConnectionAt <= c.node.lostStateAt {
-			c.node.firstConnectionAt = c.simulation.scheduler.Now()
+		if c.isEstablished = isEstablished; isEstablished {
+			c.node.endCounterLosses(c.simulation.scheduler.Now())
 		}
 		c.advanceConnection()
 	})
@@ -115,9 +110,6 @@ func (c *connection) advanceConnection() {
 		return
 	}
 	status, _ := c.handle.GetStatus()
-	if owner := c.socket.transfer; status.IsConnectLocked && owner.lockedAt == 0 {
-		owner.lockedAt = c.simulation.scheduler.Now()
-	}
 	if k := c.socket; c.isEstablished && k.abortStop != custody.StopNone && k.sentBytes+k.receivedBytes >= k.abortBytes {
 		k.stop = cmp.Or(k.stop, k.abortStop)
 	}
@@ -130,7 +122,7 @@ func (c *connection) advanceConnection() {
 	case status.IsReadCut || c.hasReadFailed:
 		c.ackedBytes = c.socket.receivedBytes
 		c.detachStream(custody.StopCut)
-	case c.wasLocked && status.IsConnectLocked:
+	case !c.isEstablished && status.IsConnectLocked:
 	case !c.isEstablished:
 		c.dialSocket()
 	default:

@@ -27,7 +27,7 @@ type downloadRun struct {
 
 func startDownloadRun(seed uint64, hasHandover bool) *downloadRun {
 	r := &downloadRun{simulation: newSimulation(Options{Seed: seed})}
-	r.scenario = &scenario{segmentBytes: 1 << 20, faultDuration: downloadEndTime, monitorInterval: time.Second, hasCounters: true}
+	r.scenario = &scenario{segmentBytes: 1 << 20, faultDuration: downloadEndTime, monitorInterval: time.Second}
 	passes := [][2]time.Duration{{8 * time.Second, time.Minute}}
 	if hasHandover {
 		passes = [][2]time.Duration{{8 * time.Second, downloadFaultTime + 2*time.Second}, {downloadFaultTime - time.Second, time.Minute}}

@@ -99,16 +99,6 @@ func (f fault) scheduleRepair(repair func()) {
 	f.scheduleWithinPhase(drawLogUniform(f.random, 100*time.Millisecond, 15*time.Second), repair)
 }
 
-// recordStall notes that the commits of target may be delayed from now until repair has run.
-func (f fault) recordStall(target *node, repair func()) {
-	index := len(target.stalls)
-	target.stalls = append(target.stalls, outage{start: f.scheduler.Now(), end: f.faultDuration})
-	f.scheduleRepair(func() {
-		target.stalls[index].end = f.scheduler.Now()
-		repair()
-	})
-}
-
 // isUndisturbedNow reports whether the cluster has had recoveryTime since its start and since the end of every fault.
 func (s *simulation) isUndisturbedNow() bool {
 	return s.scheduler.Now() > s.faults.activeUntil+recoveryTime
@@ -143,12 +133,7 @@ func (f fault) killOneNode() {
 		}
 	}
 	stopping.loop.Post(func() {
-		stopping.shards.GetHost(onboardShard).PrepareShutdown(f.seed.Records.Spacecraft[target.index].ID, func() {
-			if stopping.isRunning() {
-				stopProcess()
-				target.outages[len(target.outages)-1].isOrderly = true
-			}
-		})
+		stopping.shards.GetHost(onboardShard).PrepareShutdown(f.seed.Records.Spacecraft[target.index].ID, stopProcess)
 	})
 	f.scheduleWithinPhase(time.Second, stopProcess)
 }
@@ -182,7 +167,7 @@ func (f fault) pauseNode() {
 	target.node.logger.Info("paused", "is_whole_process", paused == target.loop)
 	target.isPaused = true
 	paused.Pause()
-	f.recordStall(target.node, func() {
+	f.scheduleRepair(func() {
 		target.node.logger.Info("resumed")
 		target.isPaused = false
 		paused.Resume()
@@ -251,7 +236,7 @@ func (f fault) eraseDisk() {
 	f.damageDisk(target, func() {
 		// A spacecraft loses its counter, its disk, or both.
 		if target.counterDisk != nil && f.random.drawBool(0.5) {
-			if target.counterDisk = vfs.NewMemory(); f.random.drawBool(0.5) {
+			if f.eraseCounter(target); f.random.drawBool(0.5) {
 				return
 			}
 		}
@@ -309,14 +294,14 @@ func (f fault) throttleDisk() {
 	target := f.drawNode()
 	target.setDiskDelay(drawLogUniform(f.random, 10*time.Millisecond, 4*time.Second))
 	target.logger.Info("disk slowed", "delay", target.diskDelay)
-	f.recordStall(target, func() { target.setDiskDelay(normalDiskDelay) })
+	f.scheduleRepair(func() { target.setDiskDelay(normalDiskDelay) })
 }
 
 func (f fault) fillDisk() {
 	target, freeBytes := f.drawNode(), drawLogUniform(f.random, 1024, 16*uint64(f.segmentBytes))-1024
 	target.logger.Info("disk filled", "free_bytes", freeBytes)
 	target.disk.SetCapacity(target.countDiskBytes() + freeBytes)
-	f.recordStall(target, func() { target.disk.SetCapacity(diskCapacityBytes) })
+	f.scheduleRepair(func() { target.disk.SetCapacity(diskCapacityBytes) })
 }
 
 func (f fault) submitCommand(gateway *process, command control.Command, onCommit func()) {

@@ -45,28 +45,25 @@ type node struct {
 	outages []outage
 
 	disk *vfs.Memory
-	// counterDisk holds a spacecraft's counter file, and is nil without one.
+	// counterDisk holds a spacecraft's counter file, and is nil on other nodes.
 	counterDisk *vfs.Memory
 	diskDelay   time.Duration
 	clockOffset time.Duration
 	isTampering bool
 	// clockState is that of a gateway's last process that had cluster time. Each start counts as a reboot, and resumes no time.
 	clockState clock.State
-	// stalls are the times in which a pause, or a slow or full disk, may have delayed commits.
-	stalls []outage
 	// lostStateAt is when a spacecraft last started from a damaged disk.
 	lostStateAt time.Duration
 	// damageTimes has every value of lostStateAt.
 	damageTimes []time.Duration
-	// firstConnectionAt, if after lostStateAt, is when the node first completed a dial since then.
-	firstConnectionAt time.Duration
+	// counterLosses last from a start without the counter until the ground has met a later process.
+	counterLosses      []outage
+	wasCounterUnusable bool
 }
 
-// outage is the time between two processes of a node, or that of a stall.
+// outage is the time between two processes of a node.
 type outage struct {
 	start, end time.Duration
-	// isOrderly says that the process had committed its shutdown.
-	isOrderly bool
 }
 
 // process is one run of a node's program.
@@ -106,9 +103,7 @@ func (s *simulation) createNodes() {
 	s.stations = createGroup(fleet.RoleStation, len(records.Stations))
 	s.spacecraft = createGroup(fleet.RoleSpacecraft, len(records.Spacecraft))
 	for _, target := range s.spacecraft {
-		if s.hasCounters {
-			target.counterDisk = vfs.NewMemory()
-		}
+		target.counterDisk = vfs.NewMemory()
 	}
 	registry := fleet.NewRegistry(*records)
 	for _, record := range records.Spacecraft {
@@ -224,7 +219,7 @@ func (s *simulation) startSpacecraft(started *process, endpoint transport.Networ
 	config := &spacecraft.Config{
 		ID: record.ID, Prefix: record.Prefix, Radio: radioName,
 		LinkPrivateKey: s.spacecraftKeys[target.index], GroundPublicKey: pki.DerivePublicKey(s.groundKey),
-		QueueLimitBytes: record.QueueLimitBytes, DownlinkLimitBytes: record.DownlinkLimitBytes, RestartWindowMS: uint32(s.restartWindow.Milliseconds()),
+		QueueLimitBytes: record.QueueLimitBytes, DownlinkLimitBytes: record.DownlinkLimitBytes,
 	}
 	config.Name = target.Name
 	for _, payload := range s.seed.Records.Payloads {
@@ -232,12 +227,8 @@ func (s *simulation) startSpacecraft(started *process, endpoint transport.Networ
 			config.Payloads = append(config.Payloads, spacecraft.PayloadConfig{Address: payload.Address, Customer: payload.Customer, PortRules: portRules})
 		}
 	}
-	counterFile := vfs.AtomicFile{Name: counterFileName}
-	if target.counterDisk != nil {
-		counterFile.FS = target.counterDisk
-	}
 	core, err := spacecraft.NewCore(spacecraft.CoreConfig{
-		CounterFile: counterFile,
+		CounterFile: s.prepareCounterFile(target),
 		Config:      config, Loop: s.shareLoop(started.loop), Network: endpoint, FS: target.disk, Random: target.random.Rand, Entropy: target.random, Logger: target.logger,
 		OnFatal: func(err error) { s.handleFatalError(started, err) }, SegmentBytes: s.segmentBytes,
 	})

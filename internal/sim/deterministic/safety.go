@@ -184,24 +184,8 @@ func (t *transfer) hasNoCutOfItsOwn() bool {
 }
 
 // mayBeInDoubt reports whether the ground may be unable to tell if an earlier boot connected the transfer:
-// after a restart while the stream had no connect lock, or after more downtime than the restart window.
-// With a counter, a restart matters only until the ground has met the boot that followed the latest damage.
-func (s *simulation) mayBeInDoubt(t *transfer) bool {
-	if metAt := t.spacecraft.firstConnectionAt; s.hasCounters && (t.spacecraft.lostStateAt == 0 || t.spacecraft.lostStateAt < metAt && metAt < t.startedAt) {
-		return t.mayHaveFailedWithDisk()
-	}
-	outages := slices.DeleteFunc(t.listOutages(), func(down outage) bool { return t.hasEndedBefore(down.start) })
-	if len(outages) == 1 && outages[0].isOrderly && t.spacecraft.lostStateAt == 0 && t.lockedAt == 0 && outages[0].end-outages[0].start <= s.restartWindow-clockTolerance {
-		return false
-	}
-	return slices.ContainsFunc(outages, func(down outage) bool {
-		// A stall up to the outage can keep the lock, or its renewal, from the disk.
-		isStalled := slices.ContainsFunc(t.spacecraft.stalls, func(stall outage) bool {
-			return stall.start < down.end+recoveryTime && down.start < stall.end+recoveryTime
-		})
-		return isStalled || t.lockedAt == 0 || down.start < t.lockedAt || down.start >= t.acceptAt || down.end-outages[0].start > s.restartWindow-clockTolerance
-	})
-}
+// after damage to the disk during the transfer, or a loss of the counter that the ground had not seen at its start.
+func (t *transfer) mayBeInDoubt() bool { return t.mayHaveFailedWithDisk() || t.mayHaveLostCounter() }
 
 func (s *simulation) checkOutcome(finished *transfer, event custody.Event) {
 	opener, acceptor := finished.opener, finished.acceptor
@@ -225,7 +209,7 @@ func (s *simulation) checkOutcome(finished *transfer, event custody.Event) {
 		report(PropertyOutcomes, "a cut stream is reported delivered")
 	case (event.Kind == custody.EventDelivered || event.Kind == custody.EventTruncated) && (event.DeliveredBytes != event.SavedBytes || receivedBytes < opener.ackedBytes):
 		report(PropertyDelivery, "a delivered stream is incomplete")
-	case event.Reason == "spacecraft_state_lost" && receivedBytes+acceptor.sentBytes == 0 && s.mayBeInDoubt(finished):
+	case event.Reason == "spacecraft_state_lost" && receivedBytes+acceptor.sentBytes == 0 && finished.mayBeInDoubt():
 		s.result.Counts["stream in doubt after a restart"]++
 	case finished.hadFailedOpen && event.SavedBytes == 0:
 		// The stream was committed after a refusal, and ended before its first byte.

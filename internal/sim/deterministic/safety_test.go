@@ -12,29 +12,25 @@ import (
 // newRuleFixture returns a simulation without nodes at 100 s, and a transfer that started at 50 s.
 func newRuleFixture() (*simulation, *transfer) {
 	s, started := newSimulation(Options{}), &transfer{spacecraft: &node{}, startedAt: 50 * time.Second, acceptAt: time.Hour}
-	s.scenario = &scenario{faultCount: 1, restartWindow: time.Minute}
+	s.scenario = &scenario{faultCount: 1}
 	s.workload.transfersByFlow = map[flow]*transfer{{}: started}
 	s.scheduler.RunFor(100 * time.Second)
 	return s, started
 }
 
-func TestOnlyANearbyStallOrACrashPutsAStreamInDoubt(t *testing.T) {
-	crash := outage{start: 60 * time.Second, end: 61 * time.Second}
-	shutdown := outage{start: crash.start, end: crash.end, isOrderly: true}
+func TestOnlyALossOfTheCounterThatTheGroundHasNotSeenPutsAStreamInDoubt(t *testing.T) {
 	for name, test := range map[string]struct {
-		down       outage
-		lockedAt   time.Duration
-		stall      outage
+		losses     []outage
 		isExpected bool
 	}{
-		"locked, after an old stall":   {crash, 55 * time.Second, outage{start: time.Second, end: 2 * time.Second}, false},
-		"locked, after a recent stall": {crash, 55 * time.Second, outage{start: 56 * time.Second, end: 59 * time.Second}, true},
-		"crash without a lock":         {down: crash, isExpected: true},
-		"shutdown without a lock":      {down: shutdown},
+		"crash":                 {},
+		"seen before the start": {[]outage{{time.Second, 49 * time.Second}}, false},
+		"seen after the start":  {[]outage{{time.Second, 51 * time.Second}}, true},
+		"after the outcome":     {[]outage{{80 * time.Second, 81 * time.Second}}, false},
 	} {
-		s, started := newRuleFixture()
-		started.lockedAt, started.spacecraft.outages, started.spacecraft.stalls = test.lockedAt, []outage{test.down}, []outage{test.stall}
-		if actual := s.mayBeInDoubt(started); actual != test.isExpected {
+		_, started := newRuleFixture()
+		started.endedAt, started.spacecraft.outages, started.spacecraft.counterLosses = 70*time.Second, []outage{{time.Minute, time.Minute}}, test.losses
+		if actual := started.mayBeInDoubt(); actual != test.isExpected {
 			t.Errorf("%s: mayBeInDoubt returned %t", name, actual)
 		}
 	}

@@ -31,14 +31,13 @@ type scenario struct {
 	groundKey      fleet.Key
 	spacecraftKeys []fleet.Key
 	segmentBytes   uint32
-	restartWindow  time.Duration
 	// demotionDelay is 0 for the default, which exceeds most outages of a run.
 	demotionDelay time.Duration
 	stagingLead   time.Duration
 	// hasUnstagedStreams makes a third of the streams from the ground opt out of staging.
 	hasUnstagedStreams bool
-	// hasCounters gives every spacecraft a counter file.
-	hasCounters bool
+	// losesCounters gives each start of a spacecraft a chance to find its counter lost or unusable.
+	losesCounters bool
 	// offProbability is the share of streams whose receiver is switched off at first.
 	offProbability float64
 	// modemStatusInterval is 0 for the default. Status messages are half of the cost of a long run.
@@ -98,8 +97,6 @@ func drawSmallScenario(random randomSource, lastPassExtension time.Duration) *sc
 		s.addExactPass(s.addContact(random.IntN(size.stationCount), spacecraft, s.faultDuration+lastGap, s.faultDuration+s.settleTimeout))
 	}
 	s.prepareSeed(random, size)
-	// These follow from earlier draws, so that a regression seed keeps its scenario.
-	s.restartWindow = []time.Duration{3 * time.Second, 20 * time.Second, 3 * time.Minute}[s.streamCount%3]
 	s.demotionDelay = []time.Duration{0, time.Second, 3 * time.Second}[s.datagramBurstCount%3]
 	s.stagingLead = []time.Duration{0, 5 * time.Second, 30 * time.Second, linkdriver.DefaultStagingLead, linkdriver.DefaultStagingLead}[s.streamCount%5]
 	s.hasUnstagedStreams = s.datagramBurstCount%4 == 1

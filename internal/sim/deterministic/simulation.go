@@ -58,8 +58,8 @@ type Options struct {
 	Fleet *FleetOptions
 	// Log, if not nil, receives the nodes' logs, the faults and the sockets' events.
 	Log io.Writer
-	// OmitsCounters runs the spacecraft without counter files.
-	OmitsCounters bool
+	// LosesCounters adds faults of the counter to the restarts of the spacecraft.
+	LosesCounters bool
 	// UsesRealEdge replaces the model edge (realedge.go). It is off by default, because the run then needs a synctest
 	// bubble and does not replay exactly. Set it to test package edge. See journal/simulated-edge.md.
 	UsesRealEdge bool
@@ -132,7 +132,7 @@ func Run(options Options) (result Result) {
 	} else if options.Seed >= FirstDownloadSeed {
 		s.hasLargeDownloads, s.maxDownlinkBytes, s.streamCount = true, 24<<20, 5+s.streamCount/4
 	}
-	s.hasCounters = !options.OmitsCounters
+	s.losesCounters = options.LosesCounters
 	s.network = newNetwork(s)
 	s.createNodes()
 	if options.UsesRealEdge {

@@ -42,10 +42,7 @@ func runSeed(t *testing.T, options Options) Result {
 	return result
 }
 
-// connectLockSeed is even, but needs connect locks to reproduce its failure.
-const connectLockSeed = FirstRestartSeed + 72
-
-// runSeeds runs seeds on all cores, and returns the sums of their counts. Odd seeds run without counter files.
+// runSeeds runs seeds on all cores, and returns the sums of their counts. Odd seeds lose counters.
 func runSeeds(t *testing.T, seeds []uint64) map[string]int {
 	t.Parallel()
 	var mutex sync.Mutex
@@ -54,7 +51,7 @@ func runSeeds(t *testing.T, seeds []uint64) map[string]int {
 	for _, seed := range seeds {
 		slots <- struct{}{}
 		workers.Go(func() {
-			result := runSeed(t, Options{Seed: seed, OmitsCounters: seed%2 == 1 || seed == connectLockSeed})
+			result := runSeed(t, Options{Seed: seed, LosesCounters: seed%2 == 1})
 			<-slots
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -99,7 +96,7 @@ func TestRealEdge(t *testing.T) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				logCounts(t, runSeed(t, Options{Seed: seed, OmitsCounters: seed%2 == 1, UsesRealEdge: true}).Counts)
+				logCounts(t, runSeed(t, Options{Seed: seed, LosesCounters: seed%2 == 1, UsesRealEdge: true}).Counts)
 			})
 		})
 	}

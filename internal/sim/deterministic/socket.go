@@ -36,8 +36,6 @@ type transfer struct {
 	// The acceptor is switched off until acceptAt, and then refuses the connection if isRefusing.
 	acceptAt                                          time.Duration
 	isRefusing, isCancelled, isRefused, hadFailedOpen bool
-	// lockedAt is when an edge first saw the stream locked, or 0.
-	lockedAt time.Duration
 	// endedAt is when the monitor first saw the outcome, or 0.
 	endedAt time.Duration
 	// earlierReceivedBytes is the most that an earlier connection of the acceptor received.

@@ -1,0 +1,52 @@
+package deterministic
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/vfs"
+)
+
+// This file has the faults of a spacecraft's rollback counter. None restores an earlier counter, which the promises exclude.
+
+// counterFaultProbability applies to each restart, after a crash, a stop or any damage to the disk.
+const counterFaultProbability = 0.4
+
+// prepareCounterFile returns the counter of a process that is starting. Its FS is nil if the device is unusable.
+func (s *simulation) prepareCounterFile(target *node) vfs.AtomicFile {
+	if target.wasCounterUnusable { // The ground knows the boot of that process, which no later one continues.
+		s.recordCounterLoss(target)
+	}
+	isFaulty := s.losesCounters && len(target.outages) > 0 && target.random.drawBool(counterFaultProbability)
+	if target.wasCounterUnusable = isFaulty && target.random.drawBool(0.5); target.wasCounterUnusable {
+		s.recordCounterLoss(target)
+		return vfs.AtomicFile{}
+	}
+	if isFaulty {
+		s.eraseCounter(target)
+	}
+	return vfs.AtomicFile{FS: target.counterDisk, Name: counterFileName}
+}
+
+func (s *simulation) eraseCounter(target *node) {
+	target.counterDisk = vfs.NewMemory()
+	s.recordCounterLoss(target)
+}
+
+func (s *simulation) recordCounterLoss(target *node) {
+	s.result.Counts["lost counter"]++
+	target.counterLosses = append(target.counterLosses, outage{start: s.scheduler.Now(), end: math.MaxInt64})
+}
+
+// endCounterLosses follows a dial, which needs a session with the ground.
+func (n *node) endCounterLosses(now time.Duration) {
+	for index := range n.counterLosses {
+		n.counterLosses[index].end = min(n.counterLosses[index].end, now)
+	}
+}
+
+// mayHaveLostCounter reports whether the transfer may have been released to a boot whose counter was lost.
+func (t *transfer) mayHaveLostCounter() bool {
+	return slices.ContainsFunc(t.spacecraft.counterLosses, func(loss outage) bool { return loss.end >= t.startedAt && !t.hasEndedBefore(loss.start) })
+}
