@@ -14,8 +14,8 @@ import (
 type replayedStream struct {
 	number uint64
 	rank   schedule.Rank
-	// Of unsentBytes, availableBytes have reached the link, and estimatedBytes complete the stream's estimate.
-	unsentBytes, availableBytes, estimatedBytes uint64
+	// Of unsentBytes, availableBytes have reached the link.
+	unsentBytes, availableBytes uint64
 }
 
 // linkInput says that byteCount bytes of item reached the link when it had a volume of startBytes behind it.
@@ -24,16 +24,9 @@ type linkInput struct {
 	startBytes, byteCount uint64
 }
 
-// ListCompletions returns, by stream number, the volume up to limitBytes at which the link can have carried
-// the bytes of the stream's estimate. It omits a stream unless they are all released. countVolumeBytes returns the volume before a time.
-func (v *View) ListCompletions(now fleet.Time, limitBytes uint64, countVolumeBytes func(fleet.Time) uint64) map[uint64]uint64 {
-	completions, _ := v.replayLink(now, limitBytes, countVolumeBytes)
-	return completions
-}
-
-// ListRemainingPositions is ListPositions without the bytes that the volume before now has carried.
+// ListRemainingPositions is ListPositions without the bytes that the volume before now has carried. countVolumeBytes returns the volume before a time.
 func (v *View) ListRemainingPositions(now fleet.Time, countVolumeBytes func(fleet.Time) uint64) []Position {
-	_, carriedBytes := v.replayLink(now, countVolumeBytes(now), countVolumeBytes)
+	carriedBytes := v.replayLink(now, countVolumeBytes)
 	return listPositions(func(yield func(*Stream) bool) {
 		for copied := range v.iterateCopies(v.pending) {
 			if copied.Out.Durable += carriedBytes[copied.ID.Number]; copied.Out.CountPendingBytes() > 0 && !yield(copied) {
@@ -43,8 +36,8 @@ func (v *View) ListRemainingPositions(now fleet.Time, countVolumeBytes func(flee
 	}, v.datagrams)
 }
 
-// replayLink returns the result of ListCompletions, and the bytes of each stream that were sent.
-func (v *View) replayLink(now fleet.Time, limitBytes uint64, countVolumeBytes func(fleet.Time) uint64) (completions, carriedBytes map[uint64]uint64) {
+// replayLink returns the bytes of each stream that were sent before now.
+func (v *View) replayLink(now fleet.Time, countVolumeBytes func(fleet.Time) uint64) map[uint64]uint64 {
 	var inputs []linkInput
 	for stream := range v.iterateCopies(v.pending) {
 		inputs = stream.appendLinkInputs(inputs, now, countVolumeBytes)
@@ -56,7 +49,7 @@ func (v *View) replayLink(now fleet.Time, limitBytes uint64, countVolumeBytes fu
 		rank.IsSmall, rank.IsShort = item.Value.unsentBytes <= OpeningBytes, item.Value.unsentBytes <= schedule.MaxShortBytes
 		scheduler.Update(item, rank, item.Value.availableBytes > 0)
 	}
-	completions, carriedBytes = map[uint64]uint64{}, map[uint64]uint64{}
+	carriedBytes, limitBytes := map[uint64]uint64{}, countVolumeBytes(now)
 	for sentBytes := uint64(0); sentBytes < limitBytes; {
 		for ; len(inputs) > 0 && inputs[0].startBytes <= sentBytes; inputs = inputs[1:] {
 			inputs[0].item.Value.availableBytes += inputs[0].byteCount
@@ -69,18 +62,14 @@ func (v *View) replayLink(now fleet.Time, limitBytes uint64, countVolumeBytes fu
 		if item := scheduler.Peek(); item != nil {
 			stream := &item.Value
 			stepBytes = min(stepBytes, stream.availableBytes, max(minStepBytes, sentBytes/stepDivisor))
-			if stream.estimatedBytes > 0 && stream.estimatedBytes <= stepBytes {
-				completions[stream.number] = sentBytes + stream.estimatedBytes
-			}
 			carriedBytes[stream.number] += stepBytes
 			scheduler.Charge(item.GetRank(), int(stepBytes))
 			stream.unsentBytes, stream.availableBytes = stream.unsentBytes-stepBytes, stream.availableBytes-stepBytes
-			stream.estimatedBytes -= min(stepBytes, stream.estimatedBytes)
 			updateItem(item)
 		}
 		sentBytes += stepBytes
 	}
-	return completions, carriedBytes
+	return carriedBytes
 }
 
 // appendLinkInputs starts a released byte at the later of its save and the stream's first release, and any other at now.
@@ -89,7 +78,7 @@ func (s *Stream) appendLinkInputs(inputs []linkInput, now fleet.Time, countVolum
 		number: s.ID.Number, unsentBytes: s.Out.CountPendingBytes(),
 		rank: schedule.Rank{Customer: s.Spec.Customer, Priority: s.Spec.Priority, Sequence: s.GetScheduleSequence()},
 	}}
-	offset, estimatedEnd, passEnd := s.Out.Durable, s.Out.Durable, s.GetBaselinePassEnd()
+	offset := s.Out.Durable
 	addInput := func(start fleet.Time, end uint64) {
 		if end <= offset {
 			return
@@ -101,13 +90,8 @@ func (s *Stream) appendLinkInputs(inputs []linkInput, now fleet.Time, countVolum
 		offset = end
 	}
 	for _, extent := range s.Out.FindExtents(offset) {
-		savedAt := extent.Deadline.Add(-s.Spec.Lifetime)
-		if addInput(max(savedAt, s.ReleasedAt), min(extent.End, s.Out.SendLimit)); passEnd == 0 || savedAt < passEnd {
-			estimatedEnd = extent.End
-		}
+		addInput(max(extent.Deadline.Add(-s.Spec.Lifetime), s.ReleasedAt), min(extent.End, s.Out.SendLimit))
 	}
-	if addInput(now, s.Out.Saved); estimatedEnd <= s.Out.SendLimit {
-		item.Value.estimatedBytes = estimatedEnd - s.Out.Durable
-	}
+	addInput(now, s.Out.Saved)
 	return inputs
 }

@@ -14,30 +14,23 @@ const (
 	minRetryDelay     = time.Second
 )
 
-// maxVolumeBytes keeps sums with a contact volume from overflowing.
-const maxVolumeBytes = 1 << 60
-
 // admitter decides how much new traffic a queue takes, and records the refusals.
 type admitter struct {
 	*queueContext
-	forecaster *forecaster
+	estimates *estimator
 
 	// creditedBytes sums the credit that writers have not used.
 	creditedBytes map[fleet.CustomerID]int64
 	// reserved sums the reservations, including those of the streams and datagrams whose command is in flight.
 	reserved map[fleet.CustomerID]admission.Usage
-	// pendingUsage is the buffer of sumPendingUsage.
-	pendingUsage map[fleet.CustomerID]*admission.Usage
+	// certainUsage is the buffer of sumCertainUsage.
+	certainUsage map[fleet.CustomerID]*admission.Usage
 	inherited    inheritedCredit
-	// reservations is reservationTable.byStream, and proposedUploads has the known lengths whose open or retry is in flight.
-	reservations    map[uint64]*reservation
-	proposedUploads map[*reservation]dueBytes
 }
 
-func newAdmitter(context *queueContext, forecaster *forecaster) *admitter {
+func newAdmitter(context *queueContext, estimates *estimator) *admitter {
 	return &admitter{
-		context, forecaster, map[fleet.CustomerID]int64{}, map[fleet.CustomerID]admission.Usage{}, map[fleet.CustomerID]*admission.Usage{}, inheritedCredit{},
-		map[uint64]*reservation{}, map[*reservation]dueBytes{},
+		context, estimates, map[fleet.CustomerID]int64{}, map[fleet.CustomerID]admission.Usage{}, map[fleet.CustomerID]*admission.Usage{}, inheritedCredit{},
 	}
 }
 
@@ -112,32 +105,6 @@ func (a *admitter) countFreeQueueBytes(spec *custody.Spec, smallBytes int64, cou
 	return freeBytes
 }
 
-// countFreeVolume is as in queueSide, for the uplink.
-func (a *admitter) countFreeVolume(spec *custody.Spec, smallBytes int64) (int64, bool) {
-	now, usage := a.host.config.Clock.Now(), a.sumPendingUsage()
-	volume, isKnown := a.host.config.GetPlan().GetUplinkVolume(a.spacecraft.Name, now, now.Add(spec.Lifetime))
-	if !isKnown {
-		return 0, false
-	}
-	carriedBytes := admission.CountCarriedBytes(usage, spec.Customer, spec.Priority, int64(min(volume, maxVolumeBytes)))
-	return max(carriedBytes-usage[spec.Customer].GetPending(spec.Priority), min(carriedBytes, smallBytes)), true
-}
-
-// sumPendingUsage returns each customer's saved and reserved bytes that need the link. The result is valid until the next call.
-func (a *admitter) sumPendingUsage() map[fleet.CustomerID]*admission.Usage {
-	sums := a.pendingUsage
-	for customer, saved := range a.queue.GetUsage() {
-		if sums[customer] == nil {
-			sums[customer] = &admission.Usage{}
-		}
-		*sums[customer] = a.reserved[customer]
-		for priority := fleet.PriorityBulk; priority <= fleet.PriorityExpedited; priority++ {
-			sums[customer].AddPending(priority, saved.GetPending(priority))
-		}
-	}
-	return sums
-}
-
 // findEventQuotaEnd returns when a customer's count of events next falls, or 0 if it is below its quota.
 func (a *admitter) findEventQuotaEnd(customer fleet.CustomerID) fleet.Time {
 	count, decreasesAt := a.shard.machine.CountEvents(a.spacecraft.ID, customer, a.host.config.Clock.Now())
@@ -156,7 +123,7 @@ func (a *admitter) buildRefusal(customer fleet.CustomerID, reason string) *Refus
 	if reason == ReasonStreamLimit && a.queue.GetCustomerUsage(customer).SumPending() == 0 { // No pass ends those streams.
 		return &RefusalError{Reason: reason, RetryAt: now.Add(defaultRetryDelay)}
 	}
-	retryAt, _ := a.forecaster.estimateDelivery(guaranteedWindowBytes)
+	retryAt, _ := a.estimates.forecaster.estimateDelivery(guaranteedWindowBytes)
 	return &RefusalError{Reason: reason, RetryAt: max(cmp.Or(retryAt, now.Add(defaultRetryDelay)), now.Add(minRetryDelay))}
 }
 
@@ -173,17 +140,6 @@ func (a *admitter) buildOpenRefusal(open *custody.Open, reason string) *RefusalE
 		}
 	}
 	return refusal
-}
-
-// estimateVolumeRetry returns when the backlog has shrunk so far that an open's length fits within its lifetime, or 0.
-func (a *admitter) estimateVolumeRetry(open *custody.Open) fleet.Time {
-	spec, usage := &open.Spec, a.sumPendingUsage()
-	ownBytes := usage[spec.Customer].GetPending(spec.Priority) + int64(open.ExpectedBytes)
-	linkBytes := admission.CountLinkBytes(usage, spec.Customer, spec.Priority, ownBytes)
-	if a.takesReservedVolume(spec, open.ExpectedBytes) {
-		linkBytes = a.sumPendingBytes() + int64(open.ExpectedBytes)
-	}
-	return a.host.config.GetPlan().FindVolumeWindow(a.spacecraft.Name, a.host.config.Clock.Now(), spec.Lifetime, uint64(linkBytes))
 }
 
 // logRefusal logs a refusal's event, and calls done, if not nil, once it is committed.
@@ -212,11 +168,7 @@ func (a *admitter) commitRefusal(event custody.Event, refusal *RefusalError, don
 
 // findRefusalReason returns why a new stream of expectedBytes, 0 if unknown, cannot be admitted, or "".
 func (a *admitter) findRefusalReason(spec *custody.Spec, expectedBytes uint64, isLiveOnly bool) string {
-	reason := a.findTrafficRefusalReason(spec, expectedBytes, isLiveOnly, a.isIndexFull(spec))
-	if reason == "" && a.takesReservedVolume(spec, expectedBytes) {
-		return ReasonContactVolume
-	}
-	return reason
+	return a.findTrafficRefusalReason(spec, expectedBytes, isLiveOnly, a.isIndexFull(spec))
 }
 
 // findDatagramRefusalReason is findRefusalReason for a datagram.

@@ -117,11 +117,11 @@ func (e *estimator) findDependencyRefusal(open *custody.Open) *RefusalError {
 
 // isRetryLate reports whether command retries a stream whose dependency leaves too little volume before its deadline.
 func (e *estimator) isRetryLate(failed *custody.Stream, command *custody.Command) bool {
-	due := buildDueBytes(failed, failed.Out.Saved)
-	if !command.Retry || command.IgnoresDependency || !failed.IsRetryable() || failed.RetriedAs != 0 || due.byteCount == 0 {
+	deadline := findLastDeadline(failed)
+	if !command.Retry || command.IgnoresDependency || !failed.IsRetryable() || failed.RetriedAs != 0 || deadline == 0 {
 		return false
 	}
 	number, _ := e.queue.FindLastAttempt(failed.Dependency)
-	_, isLate := e.checkDependency(&failed.Spec, number, failed.Out.Saved, due.deadline)
+	_, isLate := e.checkDependency(&failed.Spec, number, failed.Out.Saved, deadline)
 	return isLate
 }

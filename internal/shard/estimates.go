@@ -26,8 +26,11 @@ type estimator struct {
 	positions    map[uint64]custody.Position
 	carriedBytes uint64
 	isCurrent    bool
-	// progress is that of the latest update.
-	progress oneWayProgress
+	// progress and uncertain are those of the latest update.
+	progress  oneWayProgress
+	uncertain uncertainBytes
+	// uncertainCarriedBytes is the queue's GetCarriedBytes at that update.
+	uncertainCarriedBytes uint64
 	// reported holds the estimates that clients got for streams that have no logged one.
 	reported map[uint64]reportedEstimate
 }
@@ -86,7 +89,7 @@ func (e *estimator) buildPosition(stream *custody.Stream) custody.Position {
 
 func (e *estimator) updateEstimates() {
 	if e.queue.CountPendingStreams() == 0 {
-		e.positions, e.progress = nil, oneWayProgress{}
+		e.positions, e.progress, e.uncertain = nil, oneWayProgress{}, uncertainBytes{}
 		clear(e.reported)
 		return
 	}
@@ -94,32 +97,38 @@ func (e *estimator) updateEstimates() {
 		return
 	}
 	e.isUpdating = true
-	forecast, presumedBytes, presumedUntil := e.forecaster.sampleLastingForecast(), e.forecaster.countPresumedBytes(), e.queue.FindLastUnheardEnd()
-	oneWay, clientForecast := listOneWayPasses(e.queue, forecast.now), e.forecaster.getForecast()
-	progress := oneWay.buildProgress(e.queue, forecast.now)
+	contactPlan, forecast, clientForecast := e.host.config.GetPlan(), e.forecaster.sampleLastingForecast(), e.forecaster.getForecast()
+	progress := listOneWayPasses(e.queue, forecast.now).buildProgress(e.queue, forecast.now)
 	e.maintenance.addJob(func(view *custody.View) func() {
 		var changed []custody.Estimate
 		positions := view.ListPositions()
-		arrivals := oneWay.computeArrivals(view, forecast.now)
 		progress := progress.replayPasses(view, positions, forecast.now)
-		var laterBytes uint64 // of the streams so far that were in no presumed spool
 		for _, position := range positions {
-			mayBeDelivered := position.UnreleasedBytes == 0 && position.Bytes-laterBytes <= presumedBytes
-			if position.ReleasedAt >= presumedUntil || position.UnreleasedBytes >= position.PendingBytes {
-				mayBeDelivered, laterBytes = false, laterBytes+position.PendingBytes
-			}
-			mayBeDelivered = mayBeDelivered || progress.awaitsReport || arrivals.mayHaveDelivered(position.Number, position.EstimatedPassEnd)
-			if arrival, passEnd := progress.estimatePosition(forecast, position); passEnd != position.EstimatedPassEnd && !mayBeDelivered {
+			isOverdue := position.EstimatedPassEnd != 0 && position.EstimatedPassEnd <= forecast.now
+			if arrival, passEnd := progress.estimatePosition(forecast, position); passEnd != position.EstimatedPassEnd && (isOverdue || !progress.awaitsReport) {
 				changed = append(changed, custody.Estimate{Number: position.Number, Arrival: arrival, PassEnd: passEnd})
 			}
 		}
-		byNumber := indexPositions(positions)
+		byNumber, uncertain := indexPositions(positions), sumUncertainBytes(view, contactPlan, clientForecast, progress)
 		return func() {
 			e.positions, e.carriedBytes, e.isCurrent, e.progress = byNumber, view.CarriedBytes, false, progress
+			e.uncertain, e.uncertainCarriedBytes = uncertain, view.CarriedBytes
 			changed = slices.DeleteFunc(changed, func(estimate custody.Estimate) bool { return e.advancesToSilentPass(estimate, clientForecast) })
-			e.logEstimates(arrivals.mergeEstimates(e.takeReportedEstimates(forecast), changed))
+			e.logEstimates(append(e.takeReportedEstimates(forecast), changed...))
 		}
 	})
+}
+
+// countUncertainBytes returns an upper bound on the uncertainBytes of class.
+func (e *estimator) countUncertainBytes(class custody.Class) int64 {
+	switch now := e.host.config.Clock.Now(); {
+	case e.uncertain == nil && (e.queue.CountUnheardBytes() > 0 || len(listOneWayPasses(e.queue, now)) > 0): // This leader has yet to replay them.
+		return maxVolumeBytes
+	case e.queue.GetCarriedBytes() != e.uncertainCarriedBytes: // The spacecraft has reported since.
+		return 0
+	default:
+		return e.uncertain[class] + int64(e.progress.countFurtherBytes(now))
+	}
 }
 
 // advancesToSilentPass reports whether estimate is earlier than both the stream's baseline and what a client is told now.

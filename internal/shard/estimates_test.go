@@ -12,8 +12,8 @@ import (
 
 // fixedRoutes describes gs-1. Every other station is reachable.
 type fixedRoutes struct {
-	isReachable, hasLock, isConfirmed, hasRestarted bool
-	stagedBytes                                     uint64
+	isReachable, hasLock, isConfirmed bool
+	stagedBytes                       uint64
 }
 
 func (r fixedRoutes) ListSpools(fleet.StreamID) []custody.SpoolInfo {
@@ -23,8 +23,7 @@ func (r fixedRoutes) ListSpools(fleet.StreamID) []custody.SpoolInfo {
 func (r fixedRoutes) IsStationReachable(station string) bool {
 	return r.isReachable || station != "gs-1"
 }
-func (r fixedRoutes) MayHaveMissedContact(*fleet.Contact) bool { return r.hasRestarted }
-func (r fixedRoutes) IsLinkConfirmed(fleet.SpacecraftID) bool  { return r.isConfirmed }
+func (r fixedRoutes) IsLinkConfirmed(fleet.SpacecraftID) bool { return r.isConfirmed }
 func (r fixedRoutes) ListLocks(fleet.SpacecraftID) []Lock {
 	if r.hasLock {
 		return []Lock{{Contact: "gs-1", UplinkBPS: 8e6}}
@@ -163,21 +162,6 @@ func TestReportedEstimateSurvivesAChangeOfLeader(t *testing.T) {
 	}
 }
 
-func TestStreamThatWasStagedAtACrashedStationIsReportedDelayed(t *testing.T) {
-	for _, hasRestarted := range []bool{false, true} {
-		l, q := startEstimateLeader(t, 3*time.Second, fixedRoutes{stagedBytes: 4, hasRestarted: hasRestarted})
-		q.proposeCommand(saveUpload(l, q, 4).ID.Number, custody.Command{Release: &custody.Release{Limit: 4}}, nil, nil)
-		config, start := q.estimates.forecaster.config, l.Now()
-		config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
-		l.ObserveRoutes(1)
-		l.RunFor(10 * time.Minute)
-		events := l.replicas[1].machine.GetRecentHistory().Events
-		if isDelayed := len(events) == 1 && events[0].Kind == custody.EventDelayed; isDelayed != hasRestarted {
-			t.Errorf("the events are %v with hasRestarted %t", events, hasRestarted)
-		}
-	}
-}
-
 func TestSpoolOfADeadStationDoesNotHideTheSlipOfALaterStream(t *testing.T) {
 	l, q := startEstimateLeader(t, 3*time.Second, fixedRoutes{stagedBytes: 200_000})
 	q.proposeCommand(saveUpload(l, q, 200_000).ID.Number, custody.Command{Release: &custody.Release{Limit: 200_000}}, nil, nil)
@@ -192,7 +176,36 @@ func TestSpoolOfADeadStationDoesNotHideTheSlipOfALaterStream(t *testing.T) {
 	changed := config.GetPlan().OmitContacts("sat-1", []fleet.ContactID{"gs-2"})
 	config.GetPlan = func() *plan.Plan { return changed }
 	l.RunFor(3 * estimateInterval)
-	if events := l.replicas[1].machine.GetRecentHistory().Events; len(events) != 1 || events[0].Kind != custody.EventDelayed || events[0].Stream != later.ID {
-		t.Errorf("the events are %v, expected only a delayed event of stream %s", events, later.ID)
+	if count := countDelayedEvents(l, later); count != 1 {
+		t.Errorf("the later stream has %d delayed events, expected 1", count)
+	}
+}
+
+func TestDelayedFollowsEachEstimatedPassThatEndsUnconfirmed(t *testing.T) {
+	for name, test := range map[string]struct {
+		routes      fixedRoutes
+		downlinkBPS uint64
+	}{
+		"uplink-only":              {fixedRoutes{isReachable: true, hasLock: true}, 0},
+		"uplink-only without lock": {fixedRoutes{isReachable: true}, 0},
+		"no backhaul":              {fixedRoutes{stagedBytes: 4}, 8e6},
+	} {
+		for _, hasNewLeader := range []bool{false, true} {
+			l, q := startEstimateLeader(t, 3*time.Second, test.routes)
+			config, start, stream := q.estimates.forecaster.config, l.Now(), saveUpload(l, q, 4)
+			config.GetPlan().GetContact("sat-1", "gs-1").Rates[0].DownlinkBPS = test.downlinkBPS
+			config.Clock = fleet.ClockFunc(func() fleet.Time { return estimateTestTime.Add(l.Now() - start) })
+			q.proposeCommand(stream.ID.Number, custody.Command{Release: &custody.Release{Limit: 4}}, nil, nil)
+			l.ObserveRoutes(1)
+			if l.RunFor(8 * time.Minute); countDelayedEvents(l, stream) > 0 && test.routes != (fixedRoutes{isReachable: true}) {
+				t.Errorf("%s: the stream is delayed during its pass", name)
+			}
+			if hasNewLeader {
+				l.restartLeadership()
+			}
+			if l.RunFor(2 * time.Minute); countDelayedEvents(l, stream) != 1 {
+				t.Errorf("%s, hasNewLeader = %t: there are %d delayed events, expected 1", name, hasNewLeader, countDelayedEvents(l, stream))
+			}
+		}
 	}
 }

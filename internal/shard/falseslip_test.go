@@ -65,12 +65,10 @@ func TestFadeDelaysOnlyAStreamThatWasEstimatedBeforeIt(t *testing.T) {
 func TestLaterTrafficInAnUplinkOnlyPassDelaysOnlyWhatItOvertakes(t *testing.T) {
 	for name, test := range map[string]struct {
 		interval      time.Duration
-		isOwnWrite    bool
 		expectedCount int
 	}{
-		"expedited upload afterwards":  {interval: time.Minute},
-		"expedited upload meanwhile":   {interval: time.Second, expectedCount: 1},
-		"its own write after the pass": {interval: 10 * time.Minute, isOwnWrite: true},
+		"expedited upload afterwards": {interval: time.Minute},
+		"expedited upload meanwhile":  {interval: time.Second, expectedCount: 1},
 	} {
 		const firstBytes, laterBytes = 10_000, 600_000
 		l, q := startEstimateLeader(t, 0, fixedRoutes{isReachable: true, hasLock: true})
@@ -86,14 +84,11 @@ func TestLaterTrafficInAnUplinkOnlyPassDelaysOnlyWhatItOvertakes(t *testing.T) {
 		l.ObserveRoutes(1)
 		stream := saveUpload(l, q, firstBytes)
 		q.proposeCommand(stream.ID.Number, custody.Command{Release: &custody.Release{Limit: firstBytes}}, nil, nil)
-		if l.RunFor(time.Second + test.interval); test.isOwnWrite {
-			q.proposeCommand(stream.ID.Number, custody.Command{Append: &custody.Append{Offset: firstBytes}}, make([]byte, 4), nil)
-		} else {
-			number := saveUpload(l, q, laterBytes).ID.Number
-			q.proposeCommand(number, custody.Command{SetPriority: new(fleet.PriorityExpedited)}, nil, nil)
-			q.proposeCommand(number, custody.Command{Release: &custody.Release{Limit: laterBytes}}, nil, nil)
-		}
-		if l.RunFor(10 * time.Minute); countDelayedEvents(l, stream) != test.expectedCount {
+		l.RunFor(time.Second + test.interval)
+		number := saveUpload(l, q, laterBytes).ID.Number
+		q.proposeCommand(number, custody.Command{SetPriority: new(fleet.PriorityExpedited)}, nil, nil)
+		q.proposeCommand(number, custody.Command{Release: &custody.Release{Limit: laterBytes}}, nil, nil)
+		if l.RunFor(7 * time.Minute); countDelayedEvents(l, stream) != test.expectedCount {
 			t.Errorf("%s: there are %d delayed events, expected %d", name, countDelayedEvents(l, stream), test.expectedCount)
 		}
 	}

@@ -91,13 +91,6 @@ func (f *forecaster) estimateDelivery(byteCount uint64) (arrival, passEnd fleet.
 	return f.getForecast().estimateDelivery(byteCount)
 }
 
-// countPresumedBytes returns the unheard bytes of the stations that are not known to have lost their spools.
-func (f *forecaster) countPresumedBytes() uint64 {
-	return f.queue.CountUnheardBytesOf(func(contact *fleet.Contact) bool {
-		return f.config.Routes == nil || !f.config.Routes.MayHaveMissedContact(contact)
-	})
-}
-
 // sampleLastingForecast omits only the contacts that were silent in the previous call too, so that a fade causes no event.
 func (f *forecaster) sampleLastingForecast() forecast {
 	lasting := slices.DeleteFunc(slices.Clone(f.listSilentContacts()), func(id fleet.ContactID) bool { return !slices.Contains(f.sampled, id) })

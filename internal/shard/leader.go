@@ -74,11 +74,11 @@ type queueLeader struct {
 
 func newQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader {
 	context := newQueueContext(shard, spacecraft)
-	forecaster := &forecaster{config: &shard.host.config, spacecraft: spacecraft, queue: context.queue}
+	estimates := newEstimator(context, &forecaster{config: &shard.host.config, spacecraft: spacecraft, queue: context.queue})
 	q := &queueLeader{
-		queueContext: context, admission: newAdmitter(context, forecaster), changes: newChangeNotifier(context.loop),
+		queueContext: context, admission: newAdmitter(context, estimates), changes: newChangeNotifier(context.loop),
 		bulk: newBulkProposer(context, shard.writeWindow), isolation: &isolator{queueContext: context},
-		expiry: newExpirer(context), estimates: newEstimator(context, forecaster), queries: map[fleet.CustomerID]*scanner{},
+		expiry: newExpirer(context), estimates: estimates, queries: map[fleet.CustomerID]*scanner{},
 	}
 	q.receiver = newReceiver(context, q.changes, func(number uint64) { q.writers.publishWriter(number) })
 	q.writers, q.store = newWriterTable(q), newLinkStore(context, q.changes, q.receiver)

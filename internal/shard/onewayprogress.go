@@ -9,6 +9,35 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 )
 
+// oneWayPass is an uplink-only pass with lock that no complete two-way pass has followed.
+type oneWayPass struct {
+	contact *fleet.Contact
+	locks   []custody.Interval
+}
+
+func (p oneWayPass) getLockEnd() fleet.Time { return p.locks[len(p.locks)-1].End }
+
+type oneWayPasses []oneWayPass
+
+func listOneWayPasses(queue *custody.Queue, now fleet.Time) (passes oneWayPasses) {
+	for _, record := range queue.ListPasses(0, plan.MaxTime, now) {
+		contact, pass := record.Contact, oneWayPass{record.Contact, record.Locks}
+		hasDownlink := slices.ContainsFunc(contact.Rates, func(rate fleet.RateSegment) bool { return rate.DownlinkBPS > 0 })
+		hasUplink := custody.CountPlannedBits(contact, contact.Start, contact.End) > 0
+		switch {
+		case len(record.Locks) == 0 || !hasUplink:
+		case !hasDownlink:
+			if record.IsLocked && !record.IsEnded {
+				pass.locks[len(pass.locks)-1].End = contact.End
+			}
+			passes = append(passes, pass)
+		case record.IsEnded:
+			passes = slices.DeleteFunc(passes, func(earlier oneWayPass) bool { return earlier.getLockEnd() <= pass.getLockEnd() })
+		}
+	}
+	return passes
+}
+
 // oneWayProgress is what uplink-only passes have carried since the spacecraft could last report. Those bytes are still pending, and estimates must not count them again.
 type oneWayProgress struct {
 	spacecraft string
@@ -20,6 +49,8 @@ type oneWayProgress struct {
 	// carriedBytes has, by stream number, the part of its position that was carried when the passes had a volume of volumeBytes.
 	carriedBytes map[uint64]uint64
 	volumeBytes  uint64
+	// sentBytes has the part of carriedBytes that is the stream's own.
+	sentBytes map[uint64]uint64
 	// confirmedBytes is the queue's GetCarriedBytes at that time.
 	confirmedBytes uint64
 }
@@ -75,18 +106,24 @@ func (p oneWayProgress) replayPasses(view *custody.View, positions []custody.Pos
 		return p
 	}
 	remaining := indexPositions(view.ListRemainingPositions(now, p.countVolumeBytes))
-	p.carriedBytes, p.confirmedBytes = make(map[uint64]uint64, len(positions)), view.CarriedBytes
+	p.carriedBytes, p.sentBytes, p.confirmedBytes = make(map[uint64]uint64, len(positions)), make(map[uint64]uint64, len(positions)), view.CarriedBytes
 	for _, position := range positions {
 		p.carriedBytes[position.Number] = position.Bytes - min(position.Bytes, remaining[position.Number].Bytes)
+		p.sentBytes[position.Number] = position.PendingBytes - remaining[position.Number].PendingBytes
 	}
 	return p
+}
+
+// countFurtherBytes returns the volume between the replay and now.
+func (p oneWayProgress) countFurtherBytes(now fleet.Time) uint64 {
+	return max(p.countVolumeBytes(now), p.volumeBytes) - p.volumeBytes
 }
 
 // countRemainingBytes returns the part of a stream's positionBytes that the link has yet to carry at now.
 func (p oneWayProgress) countRemainingBytes(number, positionBytes uint64, now fleet.Time) uint64 {
 	carriedBytes, isKnown := p.carriedBytes[number]
 	if isKnown {
-		carriedBytes += max(p.countVolumeBytes(now), p.volumeBytes) - p.volumeBytes
+		carriedBytes += p.countFurtherBytes(now)
 	}
 	return positionBytes - min(positionBytes, carriedBytes)
 }

@@ -21,8 +21,6 @@ type Routes interface {
 	// ListLocks returns the contacts that have carrier lock, preferred route first.
 	ListLocks(spacecraft fleet.SpacecraftID) []Lock
 	IsStationReachable(station string) bool
-	// MayHaveMissedContact reports whether the station's process ended while it was cut off around contact.
-	MayHaveMissedContact(contact *fleet.Contact) bool
 	// IsLinkConfirmed reports whether the spacecraft acknowledges frames on the current route.
 	IsLinkConfirmed(spacecraft fleet.SpacecraftID) bool
 	// ListSpools describes what each station holds of a stream, or of the whole queue if its number is 0.

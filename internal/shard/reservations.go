@@ -7,7 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 )
 
-// An upload of known length is admitted whole: the leader reserves queue space and contact volume for its remainder.
+// An upload of known length is admitted whole: the leader reserves queue space for its remainder, and counts it against its customer's contact volume.
 // Reservations are not replicated. A new leader derives them from Stream.ExpectedBytes.
 
 // reservationTimeout ends the reservation of an upload that saves nothing. When it resumes, its remainder is admitted whole again.
@@ -33,7 +33,7 @@ type reservationTable struct {
 }
 
 func newReservationTable(admission *admitter, getCredit func(number uint64) uint64) *reservationTable {
-	return &reservationTable{admission.queueContext, admission, getCredit, admission.reservations}
+	return &reservationTable{admission.queueContext, admission, getCredit, map[uint64]*reservation{}}
 }
 
 // restoreReservation takes over the space that an earlier leader may have promised to a stream.
@@ -73,11 +73,7 @@ func (t *reservationTable) reserveForOpen(open *custody.Open, isRepeat bool) (fr
 		return func() {}
 	}
 	byteCount := int64(open.ExpectedBytes)
-	r := &reservation{unsavedBytes: byteCount, uncreditedBytes: byteCount, streamCount: 1}
-	if byteCount > 0 {
-		t.admission.proposedUploads[r] = dueBytes{t.host.config.Clock.Now().Add(open.Spec.Lifetime), byteCount}
-	}
-	return t.reserveForProposal(&open.Spec, r)
+	return t.reserveForProposal(&open.Spec, &reservation{unsavedBytes: byteCount, uncreditedBytes: byteCount, streamCount: 1})
 }
 
 // reserveForChange is reserveForOpen for a user's change of stream. Only a retry needs anything: volume, but no space.
@@ -85,11 +81,7 @@ func (t *reservationTable) reserveForChange(stream *custody.Stream, command *cus
 	if !command.Retry || !stream.IsRetryable() || stream.RetriedAs != 0 {
 		return func() {}
 	}
-	r := &reservation{unsavedBytes: int64(stream.Out.Saved)}
-	if stream.ExpectedBytes > 0 {
-		t.admission.proposedUploads[r] = buildDueBytes(stream, stream.Out.Saved)
-	}
-	return t.reserveForProposal(&stream.Spec, r)
+	return t.reserveForProposal(&stream.Spec, &reservation{unsavedBytes: int64(stream.Out.Saved)})
 }
 
 // reserveForDatagram is reserveForOpen for a datagram.
@@ -101,7 +93,7 @@ func (t *reservationTable) reserveForProposal(spec *custody.Spec, r *reservation
 	r.class = custody.Class{Customer: spec.Customer, Priority: spec.Priority}
 	t.chargeReservation(r, +1)
 	return func() {
-		if delete(t.admission.proposedUploads, r); !t.isStopped {
+		if !t.isStopped {
 			t.chargeReservation(r, -1)
 		}
 	}
@@ -170,9 +162,6 @@ func (t *reservationTable) countGrantableBytes(stream *custody.Stream, w *writer
 	case t.byStream[number] == nil:
 		if freeBytes < remainingBytes {
 			return 0, 0, reason
-		}
-		if t.admission.takesReservedVolume(&stream.Spec, uint64(remainingBytes)) {
-			return 0, 0, ReasonContactVolume
 		}
 		if t.admission.limitByInheritedCredit(&stream.Spec, w.credit, remainingBytes) < remainingBytes {
 			return freeBytes, 0, reason

@@ -6,7 +6,6 @@ import (
 	"hash/fnv"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 )
@@ -160,25 +159,9 @@ func (a *admitter) findChangeRefusalReason(stream *custody.Stream, command *cust
 		return ReasonNotInContact
 	case a.findEventQuotaEnd(spec.Customer) != 0:
 		return ReasonEventQuota
-	case !a.fitsVolume(stream, spec.Priority, stream.Out.Saved), a.displacesOtherUploads(spec, buildDueBytes(stream, stream.Out.Saved)):
+	case !a.fitsVolume(stream, spec.Priority, stream.Out.Saved):
 		return ReasonContactVolume
 	default:
 		return ""
 	}
-}
-
-// fitsVolume reports whether the plan carries byteCount bytes of stream at priority before their deadline, instead of its pending bytes.
-func (a *admitter) fitsVolume(stream *custody.Stream, priority fleet.Priority, byteCount uint64) bool {
-	extents, customer := stream.Out.Extents, stream.Spec.Customer
-	if byteCount == 0 || len(extents) == 0 {
-		return true
-	}
-	volume, isKnown := a.host.config.GetPlan().GetUplinkVolume(a.spacecraft.Name, a.host.config.Clock.Now(), extents[len(extents)-1].Deadline)
-	usage := a.sumPendingUsage()
-	usage[customer].AddPending(stream.Spec.Priority, -int64(stream.Out.CountPendingBytes()))
-	ownBytes := int64(byteCount)
-	if byteCount > admission.SmallStreamBytes {
-		ownBytes += usage[customer].GetPending(priority)
-	}
-	return !isKnown || uint64(admission.CountLinkBytes(usage, customer, priority, ownBytes)) <= volume
 }

@@ -23,11 +23,6 @@ type session struct {
 	station                     string
 	holdExpiry, roundTrip       time.Duration
 	expiryTimer, subscribeTimer loop.Timer
-	// incarnation is that of the latest update, which arrived at the cluster time heardAt.
-	incarnation uint64
-	heardAt     fleet.Time
-	// The station last restarted between these two cluster times.
-	restartedAfter, restartedBefore fleet.Time
 }
 
 // ListSessions returns one entry for each station of the registry, in its order.
@@ -53,14 +48,6 @@ func (b *Backhaul) IsStationReachable(station string) bool {
 	return b.sessions[station] != nil && b.config.Loop.Now() < b.sessions[station].holdExpiry
 }
 
-// MayHaveMissedContact reports whether contact's station has returned as a new process, and its previous one was not heard after LOS.
-func (b *Backhaul) MayHaveMissedContact(contact *fleet.Contact) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	current := b.sessions[contact.Station]
-	return current != nil && current.restartedAfter < contact.End && current.restartedBefore > contact.Start
-}
-
 func (b *Backhaul) applyUpdate(station string, update Update) {
 	current, now := b.sessions[station], b.config.Loop.Now()
 	if current == nil {
@@ -77,16 +64,11 @@ func (b *Backhaul) applyUpdate(station string, update Update) {
 	}
 	b.changeRoutes(func() {
 		b.sessions[station], current.holdExpiry = current, now+route.HoldTime
-		clusterNow := b.config.Clock.Now()
-		if current.heardAt != 0 && update.Incarnation != current.incarnation {
-			current.restartedAfter, current.restartedBefore = current.heardAt, clusterNow
-		}
-		current.incarnation, current.heardAt = update.Incarnation, clusterNow
 		// A longer sample measures a pause, not the path.
 		if sample := now - update.GatewayTime; update.GatewayTime != 0 && sample >= 0 && sample < route.HoldTime {
 			current.roundTrip = sample
 		}
-		b.table.ApplyUpdate(clusterNow, station, update.Update)
+		b.table.ApplyUpdate(b.config.Clock.Now(), station, update.Update)
 	})
 	b.sendSubscriptions(station)
 	b.streams.renewSubscriptions(station)

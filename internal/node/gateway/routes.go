@@ -29,10 +29,6 @@ func (t routeTable) IsStationReachable(station string) bool {
 	return t.backhaul.IsStationReachable(station)
 }
 
-func (t routeTable) MayHaveMissedContact(contact *fleet.Contact) bool {
-	return t.backhaul.MayHaveMissedContact(contact)
-}
-
 func (t routeTable) ListSpools(stream fleet.StreamID) []custody.SpoolInfo {
 	return t.links.ListSpools(stream)
 }
