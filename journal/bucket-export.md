@@ -28,3 +28,11 @@ Files were already in the inbox; the time runs from `bucket set` to the last `st
 | 1 x 512 MiB | Four concurrent 5 MiB parts | 0.57, 0.59, 0.81 | 147 to 212 |
 
 Reading, decompression and SHA-256 of one file remain sequential. An upload starts only when the file's last part has arrived.
+
+## Preconditions
+
+Google Cloud Storage documents `x-goog-if-generation-match: 0` as its create-only precondition. The first plan was to add that header. Several public reports of measurements say that it would have failed every upload:
+beside the `x-amz` headers of an AWS signature it gives 400 `ExcessHeaderValues`, while `If-None-Match` is accepted and ignored. So an upload to `*.googleapis.com` is renamed to `x-goog` headers, and signed with `GOOG4-HMAC-SHA256`.
+The signature equals that of curl for one request. The mock follows those reports; nothing was run against the service.
+
+S3 documents 409 `ConditionalRequestConflict` as "retry the upload", and for a multipart upload from its start. It counted as an existing object, so two of them gave the file a digest in its name. It is now repeated under its own.

@@ -29,3 +29,25 @@ deleted the other files. The agent now verifies each entry as it writes it. For 
 A file above 16 MiB is one stream for each part, and the agent records the confirmed ones. With the whole cluster restarted after 89 of 160 MiB,
 it repeated 80 MiB instead of 160. Those parts were already in the spacecraft's custody, so the link carried them twice. Avoiding that needs a question to the
 ground after each reboot, and a record there of files that have already been collected; it is not built.
+
+## A writer that the agent cannot see (old-15)
+
+Without a lease, a writer that kept its file open and paused for over an hour wrote to an unlinked inode. The agent now moves such a file to `.passvpn/sent`,
+and returns it to the outbox if its size or time changes. `TestLinuxUndetectedWriterLosesNoByte` fails without that.
+
+Two limits remain.
+
+- **Space.** Only removing the last name shows whether a process still has the inode, and that cannot be undone. So an agent without a lease either keeps every file for ever, or takes that risk.
+  It keeps 4 GiB, and at most as much as it leaves free, and logs each removal. A loss now needs a missing `CAP_LEASE`, a pause of over an hour, and that much later traffic within the pause.
+  Punching holes would keep the inode without its blocks, but needs write permission, which an agent that is not the owner usually lacks.
+- **A writer that closes and reopens.** In between, its file equals a finished one, and any longer delay fails for a longer pause. Its next append creates a new file, which is sent too.
+  The logger of the bug's script gave three files with all three lines. Joining them on the ground would corrupt the files of a payload that reuses a name.
+  Two pieces with the same bytes are stored once, as the repeat of a file after a reboot must be.
+
+## A stream in another format (growth-7)
+
+One line that a payload sent to the inbox address failed every later `receive`. The payload had got its FIN, so discarding it would lose confirmed bytes. It is now stored unchanged, as `stream-ID.raw`, and finished like a file.
+So are a batch with a bad entry, and parts that join to a wrong digest. `TestLostConnectionIsNoFormatError` cuts the connection at every offset, since a lost connection must not count as a bad stream.
+
+`TestCorruptContentIsNeverStored` and `TestBatchFileCountIsLimited` expected the lasting error. They now expect the raw file, and still no file under the corrupt name.
+`TestPartsWaitAlthoughOtherStreamsFinishOrFail` gets its failure from the destination instead.

@@ -160,6 +160,7 @@ func (l legacyImport) importRecord(ctx context.Context, stateDirectory string) (
 	}
 	// Whatever cannot be removed only takes space.
 	_, _ = l.owner.state.Remove(l.name), root.Remove(l.getPartialName())
+	removeAbandonedFiles(root, l.store.sources[l.sourceIndex].LocalName)
 	for _, id := range l.record.listStreamIDs() {
 		_, _ = l.api.CancelStream(ctx, id)
 		_, _, _ = l.owner.state.Remove(getSpoolName(id)), l.owner.state.Remove(getSpoolName(id)+".rest"), l.owner.state.Remove(getIndexName("checkpoint", l.name, id))

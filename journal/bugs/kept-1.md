@@ -1,5 +1,7 @@
 # kept-1: a repeat in a gap does not store a complete kept reply
 
+Fixed since, by [the redesign of pulls](../pulls.md). The rest describes 0.3.
+
 Status: open. The README lists it as [single-1](single-1.md), its case for one file.
 
 Found by a model tester of kept replies. It is a regression of the fix of [resumed-4](resumed-4.md), which stays because that bug lost data.

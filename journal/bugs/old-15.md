@@ -1,5 +1,7 @@
 # old-15: the outbox can delete a file that its writer reopens
 
+Now a limit: see [the outbox](../outbox.md#a-writer-that-the-agent-cannot-see-old-15). The rest describes 0.3.
+
 Status: open. No rule in the agent can fix it without breaking the outbox for other programs.
 
 Found by a model review, and reproduced by a model tester of the known bugs.

@@ -1,5 +1,7 @@
 # single-1: a pull of one file waits for the next pass although its kept reply is complete
 
+Fixed since, by [the redesign of pulls](../pulls.md). The rest describes 0.3.
+
 Open. It is [kept-1](kept-1.md) for one file, and a model tester of kept replies showed it on real processes.
 
 **Symptom.** A pull of a 12 MB file fails on a full disk, and keeps its complete reply. The payload rewrites the file.

@@ -1,5 +1,7 @@
 # tunnels-2: a `pull` of more than 64 sources queued only 64 requests
 
+Fixed since, by [the redesign of pulls](../pulls.md). The rest describes 0.3.
+
 Status: open (expected failure `tunnels-2`). The fix below and its test were removed, because it caused [redial-4](redial-4.md). The interruption message stays true.
 
 - **Found by:** a model tester of the clients and connectors.
