@@ -76,3 +76,4 @@ After the upgrade, with the payload's files deleted, each stored every byte.
 | `TestRepeatedPullRemovesTheTemporaryFilesOfAKilledOne` | `TestRepeatedPullRemovesThePartialFileOfARemovedOne`. A pull has no files with random names |
 | The zstd frame parser's test | `TestPullDecoderContinuesFromItsSavedState`, `FuzzPullMessages` |
 | Tests that made a file fail by the name `.passvpn/a` | A link that leaves the agent's directory. That name is now valid below a source |
+| `TestLinuxPullNeedsOnlyTheSpaceOfItsFile`, `TestLinuxPullCancelsARequestThatItCannotRecord` | The first has 9 MiB for its 8 instead of 12. The second requires that no stream is pending, since a failed call returns no stream |
