@@ -14,8 +14,8 @@ import (
 // Until then, its SYN may be a delayed duplicate, or another copy may have been refused, here or on another gateway.
 
 const (
-	// handshakeTimeout exceeds the 63 s for which Linux repeats a SYN-ACK.
-	handshakeTimeout = 90 * time.Second
+	// defaultHandshakeTimeout exceeds the 63 s for which Linux repeats a SYN-ACK.
+	defaultHandshakeTimeout = 90 * time.Second
 	// An unanswered handshake delays a device's later connections for up to confirmationOrderTimeout, in which it is repeated four times.
 	confirmationOrderTimeout = 3 * time.Second
 )
@@ -87,7 +87,7 @@ func (p *pump) startConfirmation() {
 	if !info.IsTentative {
 		return
 	}
-	p.conn.SetHandshakeTimeout(handshakeTimeout)
+	p.conn.SetHandshakeTimeout(p.peer.network.handshakeTimeout)
 	p.confirmation = &confirmation{class: confirmationClass{info.Spec.PayloadAddress.Addr(), info.Spec.Priority}, number: info.ID.Number, queueStep: p.queueStep}
 	if !p.peer.isPayload() {
 		p.peer.confirmations.addConfirmation(p.confirmation)

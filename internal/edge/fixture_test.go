@@ -47,6 +47,7 @@ type fixture struct {
 	firstServer       *tunnel.Server
 	listener          net.Listener
 	offerLog          offerLog
+	handshakeTimeout  time.Duration
 	// If floatingAddress is valid, the gateways listen on all addresses, and floatingHolder names one of them.
 	floatingAddress netip.Addr
 	floatingHolder  atomic.Value
@@ -125,6 +126,7 @@ func (f *fixture) startGateway(name string, service shard.Service) (*Edge, netip
 	}
 	edge := requireValue(NewGateway(GatewayConfig{
 		Name: name, Service: service, Registry: f.Registry.Load, Server: server, HoldsFloatingAddress: func() bool { return f.floatingHolder.Load() == name },
+		HandshakeTimeout: f.handshakeTimeout,
 	}))
 	f.closeAtEnd(edge)
 	return edge, netip.AddrPortFrom(loopback.Addr(), server.GetPort())

@@ -31,6 +31,8 @@ type GatewayConfig struct {
 	HoldsFloatingAddress func() bool
 	// CheckHealth, if set, enables the balancing of devices. It fails while this gateway should serve none.
 	CheckHealth func(context.Context) error
+	// HandshakeTimeout defaults to defaultHandshakeTimeout.
+	HandshakeTimeout time.Duration
 }
 
 type gateway struct {
@@ -98,6 +100,7 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 		lingerTimeout: 200 * time.Millisecond, maxLinger: 200 * time.Millisecond,
 	})
 	g.network = &netInterface{device: config.Server, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS, refusesAll: config.Server.HasUnverifiedPeers, deferSegment: g.deferSegment}
+	g.network.handshakeTimeout = config.HandshakeTimeout
 	if err := g.addInterface(g.network, tcpsplice.Config{IsInputAuthenticated: true}); err != nil {
 		return nil, errors.Join(err, g.Close(), config.Server.Close())
 	}

@@ -1,7 +1,9 @@
 package edge
 
 import (
+	"cmp"
 	"net/netip"
+	"time"
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
@@ -27,6 +29,8 @@ type netInterface struct {
 	serveLocally func(header.IPv4) bool
 	// refusesAll, if set, returns true while findPeer admits nobody, and senders must be told so.
 	refusesAll func() bool
+	// handshakeTimeout ends an accepted connection whose peer has never answered.
+	handshakeTimeout time.Duration
 }
 
 // addInterface completes network. The caller then sets receivePackets as its device's receiver.
@@ -48,7 +52,7 @@ func (e *Edge) addInterface(network *netInterface, config tcpsplice.Config) (err
 			dispatchSYN(request)
 		}
 	}
-	network.edge = e
+	network.edge, network.handshakeTimeout = e, cmp.Or(network.handshakeTimeout, defaultHandshakeTimeout)
 	if network.stack, err = tcpsplice.New(config); err == nil {
 		e.interfaces = append(e.interfaces, network)
 	}

@@ -48,8 +48,7 @@ func (p *pump) endWithReset(err error) {
 	if reset.Connection = info.Connection; isUnconfirmed && info.IsEstablished {
 		p.peer.saveReset(&info, reset)
 	}
-	p.endConnection(err)
-	if info.IsEstablished && (hasTimedOut || time.Since(startedAt) > unconfirmedResetDuration) {
+	if p.endConnection(err) && info.IsEstablished && (hasTimedOut || time.Since(startedAt) > unconfirmedResetDuration) {
 		p.peer.deferReset(reset)
 	}
 }

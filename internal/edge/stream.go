@@ -55,12 +55,12 @@ func (s *stream) serveConnection(err error) {
 	}
 }
 
-// endConnection commits that the connection has ended with err.
-func (s *stream) endConnection(err error) {
+// endConnection commits that the connection has ended with err. It returns false if the connection may continue, here or on another gateway.
+func (s *stream) endConnection(err error) (isDetached bool) {
 	s.ticket.Close()
 	if errors.Is(err, errProvisional) {
 		s.replaceAttachment()
-		return
+		return false
 	}
 	defer s.freeAttachment()
 	if errors.Is(err, shard.ErrFenced) {
@@ -89,11 +89,12 @@ func (s *stream) endConnection(err error) {
 		ctx = s.peer.edge.ctx
 	} else if cause != nil {
 		s.offerToOwner()
-		return
+		return false
 	}
-	if err := s.attachment.Detach(ctx, detachment); err != nil {
+	if err = s.attachment.Detach(ctx, detachment); err != nil {
 		slog.Debug("cannot detach", "stream", s.attachment.GetInfo().ID, "error", err)
 	}
+	return err == nil
 }
 
 // resetConnection sends a RST unless the connection or its peer has ended. On a gateway it returns only once the

@@ -63,8 +63,11 @@ func (m *machine) probePeer() {
 	p := &m.prober
 	p.unansweredTime += p.delay
 	mayTimeOut := m.phase == phaseSynchronizing || m.phase == phaseOpen && !m.config.IsEndHost
-	isHandshakeOverdue := m.handshakeTimeout > 0 && m.needsSYNACK() && p.unansweredTime >= m.handshakeTimeout
-	if mayTimeOut && p.unansweredTime >= m.config.PeerTimeout || isHandshakeOverdue {
+	if m.handshakeTimeout > 0 && m.needsSYNACK() && p.unansweredTime >= m.handshakeTimeout {
+		m.endConnection(ErrTimeout, false) // The peer may have answered a successor, whose connection a RST would end.
+		return
+	}
+	if mayTimeOut && p.unansweredTime >= m.config.PeerTimeout {
 		m.sendReset(m.sender.peerAck)
 		m.endConnection(ErrTimeout, true)
 		return
