@@ -52,6 +52,8 @@ type Job struct {
 	// StreamID is set if there is one target.
 	StreamID string      `json:"stream_id,omitempty"`
 	Targets  []JobTarget `json:"targets"`
+	// MissingTargetCount counts the targets whose records the gateways no longer keep. A list of jobs omits it.
+	MissingTargetCount int `json:"missing_target_count,omitempty"`
 }
 
 // JobTarget is a job on one payload. It takes one stream for each attempt, and its byte counts cover all of them.
@@ -80,7 +82,7 @@ type JobTarget struct {
 type JobUpload struct {
 	// Stream has an idempotency key only in a response to the attempt's sender.
 	Stream OpenStreamRequest `json:"stream"`
-	// Request is the message to the file agent with which the stream starts.
+	// Request is the message to the file agent with which the stream starts. Upload the one of the response, to which the gateways add the deadline.
 	Request []byte `json:"request"`
 	// ResumeOffset, in a response, is the offset in the body from which the next attempt should send.
 	ResumeOffset int64 `json:"resume_offset,omitempty"`
@@ -98,7 +100,7 @@ type CreateJobRequest struct {
 	ImageID string `json:"image_id,omitempty"`
 	// Signature lets a sender without a copy of this content make a delta from it.
 	Signature []byte `json:"signature,omitempty"`
-	// FileSizes has each file of a directory or image, by its path below the job's, for the manifest. It is ignored above MaxJobFileCount files or 64 KiB.
+	// FileSizes is ignored.
 	FileSizes map[string]int64 `json:"file_sizes,omitempty"`
 	// Targets need only upload. Those of an imported job may also have attempt, and a final state with its message and reply.
 	Targets []JobTarget `json:"targets"`
@@ -109,10 +111,9 @@ type StartAttemptRequest struct {
 	// Attempt is the target's current attempt, which a cancellation also raises. With any other, the request changes nothing.
 	Attempt int       `json:"attempt"`
 	Upload  JobUpload `json:"upload"`
+	// KeepsDeadline resumes the target within the lifetime of its earlier attempt, or ends it expired. Without it, the attempt is a retry, with a new lifetime.
+	KeepsDeadline bool `json:"keeps_deadline,omitempty"`
 }
-
-// MaxJobFileCount limits CreateJobRequest.FileSizes.
-const MaxJobFileCount = 2000
 
 // JobSignature holds the block hashes of a push's content.
 type JobSignature struct {
@@ -126,7 +127,7 @@ type DeleteFilesRequest struct {
 	IsRecursive bool `json:"is_recursive,omitempty"`
 }
 
-// Manifest is a payload's last listing, with the pushes and deletions that it has confirmed since.
+// Manifest is a payload's last listing, as its agent sent it.
 type Manifest struct {
 	Target string `json:"target"`
 	// ListedAt is absent before the first listing.
@@ -135,11 +136,22 @@ type Manifest struct {
 	// Message says why the listing is incomplete.
 	Message string       `json:"message,omitempty"`
 	Files   []RemoteFile `json:"files"`
+	// LaterJobs has the pushes and deletions, oldest first, that had not ended when the listing was requested, as far as the gateways still keep them.
+	LaterJobs []LaterJob `json:"later_jobs"`
+}
+
+// LaterJob is a job whose effect a listing may lack.
+type LaterJob struct {
+	ID        string `json:"job_id"`
+	Operation string `json:"operation"`
+	Path      string `json:"path"`
+	FileBytes int64  `json:"file_bytes"`
+	// State is absent until the job has an outcome.
+	State JobState `json:"state,omitempty"`
 }
 
 // RemoteFile is a file on a payload.
 type RemoteFile struct {
-	// Path ends with a slash for a directory or image that was pushed after the listing, and whose files are unknown.
 	Path       string    `json:"path"`
 	Bytes      int64     `json:"bytes"`
 	ModifiedAt time.Time `json:"modified_at"`

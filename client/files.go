@@ -12,6 +12,8 @@ func buildJobPath(id string) string { return "/v1/jobs/" + escapeSegment(id) }
 // JobFilter selects jobs, and their targets. The zero value selects the customer's latest 1,000.
 type JobFilter struct {
 	Target, Path string
+	// Search has space-separated terms. A job has each in its ID, operation, path or engineer, or in a target's name or state.
+	Search string
 	// IsInstalled selects the pushes that the agent has confirmed.
 	IsInstalled bool
 	Limit       int
@@ -20,7 +22,7 @@ type JobFilter struct {
 // ListJobs returns jobs, newest first.
 func (c *Client) ListJobs(ctx context.Context, filter JobFilter) (api.JobList, error) {
 	return callJSON[api.JobList](ctx, c, http.MethodGet, "/v1/jobs"+buildQuery(map[string]any{
-		"target": filter.Target, "path": filter.Path, "installed": filter.IsInstalled, "limit": filter.Limit,
+		"target": filter.Target, "path": filter.Path, "installed": filter.IsInstalled, "search": filter.Search, "limit": filter.Limit,
 	}), nil)
 }
 

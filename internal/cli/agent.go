@@ -50,6 +50,9 @@ func newAgentCommand() *cobra.Command {
 		return agent.Run(command.Context(), agent.Config{
 			Directory: config.Directory, BaseLimitBytes: config.BaseLimitBytes, Listener: listener, Logger: logger,
 			OutboxSettleTime: time.Duration(config.OutboxSettleSeconds) * time.Second,
+			DialUDP: func(address netip.AddrPort) (net.Conn, error) {
+				return net.DialUDP("udp", &net.UDPAddr{IP: config.Address.AsSlice()}, net.UDPAddrFromAddrPort(address))
+			},
 			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 				return dialer.DialContext(ctx, "tcp", address.String())
 			},

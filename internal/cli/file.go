@@ -97,13 +97,20 @@ func (s *session) printManifest(target, remotePath string) error {
 	}
 	return s.printResult(manifest, func(output *table) {
 		if manifest.ListedAt.IsZero() {
-			output.addRow(manifest.Target + " has sent no listing yet; these are its confirmed pushes")
+			output.addRow(manifest.Target + " has sent no listing yet")
 		} else {
 			output.addRow(fmt.Sprintf("%s, listed at %s (%s ago)", manifest.Target, display.FormatTime(manifest.ListedAt), time.Duration(manifest.AgeSeconds)*time.Second))
 		}
 		output.addRow("PATH", "SIZE", "MODIFIED")
 		for _, file := range manifest.Files {
 			output.addRow(file.Path, formatBytes(file.Bytes), file.ModifiedAt)
+		}
+		if len(manifest.LaterJobs) > 0 {
+			output.addRow("jobs that the listing may lack:")
+			output.addRow("PATH", "SIZE", "OPERATION", "STATE", "JOB")
+		}
+		for _, job := range manifest.LaterJobs {
+			output.addRow(job.Path, formatBytes(job.FileBytes), job.Operation, cmp.Or(job.State, "unfinished"), job.ID)
 		}
 		if manifest.Message != "" {
 			s.printNotice("warning: the listing is incomplete: %s", manifest.Message)

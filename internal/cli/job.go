@@ -75,7 +75,9 @@ func getJobError(job api.Job) error {
 	failures := slices.DeleteFunc(slices.Clone(job.Targets), func(target api.JobTarget) bool {
 		return target.State == api.JobInstalled || target.State == api.JobCompleted || !target.State.IsFinal() && !filetransfer.NeedsAttempt(target)
 	})
-	if len(failures) == 0 {
+	if len(failures) == 0 && job.MissingTargetCount > 0 {
+		return fmt.Errorf("the gateways no longer keep the records of %d other targets of job %s", job.MissingTargetCount, job.ID)
+	} else if len(failures) == 0 {
 		return nil
 	}
 	err := fmt.Errorf("not finished on %d of %d targets (%s)", len(failures), len(job.Targets), summarizeStates(failures))

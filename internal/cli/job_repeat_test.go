@@ -79,6 +79,7 @@ func TestRepeatedPushContinuesItsJobUnlessItsFilesChanged(t *testing.T) {
 // interruptPushWithCommand returns the queued job of a push that was stopped before its result.
 func interruptPushWithCommand(t *testing.T, f *transferFixture) api.Job {
 	writeRandomFile("table", 10, 1)
+	resetCommands(f)
 	ctx, cancel := context.WithCancel(t.Context())
 	exitCode := make(chan int)
 	go func() {

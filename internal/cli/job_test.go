@@ -76,8 +76,9 @@ func TestDirectoriesArePushedListedAndDeleted(t *testing.T) {
 	)
 	waitForFileCount(t, "payload/tables", 0)
 	f.SetContact(false)
-	if output := runCommandCases(t, commandCase{line: "file list sat-001 --cached --json", stdout: `"age_s"`}); strings.Contains(output, "tables") || !strings.Contains(output, `"later"`) {
-		t.Errorf("the manifest is %s, expected it to reflect the deletion and the push", output)
+	output := runCommandCases(t, commandCase{line: "file list sat-001 --cached --json", stdout: `"age_s"`})
+	if files, jobs, _ := strings.Cut(output, "later_jobs"); !strings.Contains(files, "tables/day/large") || !strings.Contains(jobs, `"delete"`) || !strings.Contains(jobs, `"later"`) {
+		t.Errorf("the manifest is %s, expected the stored listing, followed by the deletion and the push", output)
 	}
 }
 

@@ -100,7 +100,7 @@ func (p *pushProgress) updateTarget(changed api.JobTarget) {
 	if len(targets) == 1 && changed.Message != "" {
 		status += " (" + changed.Message + ")"
 	}
-	if !arrival.IsZero() {
+	if !arrival.IsZero() && !slices.ContainsFunc(targets, func(target api.JobTarget) bool { return target.State == api.JobSaving }) {
 		status += ", estimated arrival " + display.FormatTime(arrival)
 	}
 	p.updateBars(status, totalBytes, savedBytes, deliveredBytes)

@@ -58,11 +58,11 @@ func startTransferFixture(t *testing.T) *transferFixture {
 	hostEnd, edgeEnd := tunnel.NewPipe(tunnel.SocketMTU)
 	host := requireResult(tunnel.NewHost(hostEnd, address))
 	f.host, f.Listener = host, requireResult(host.ListenTCP(protocol.Port))
-	onBoard := requireResult(edge.NewSpacecraft(edge.SpacecraftConfig{Service: f.Space[1], Payloads: map[netip.Addr]tunnel.Device{address: edgeEnd}}))
+	onBoard := requireResult(edge.NewSpacecraft(edge.SpacecraftConfig{Service: f.Space[1], GetClusterTime: f.Space[1].GetClusterTime, Payloads: map[netip.Addr]tunnel.Device{address: edgeEnd}}))
 	stopped := make(chan error)
 	go func() {
 		stopped <- agent.Run(t.Context(), agent.Config{
-			Directory: "payload", Listener: f, OutboxSettleTime: 100 * time.Millisecond, Logger: slog.New(slog.DiscardHandler),
+			Directory: "payload", Listener: f, OutboxSettleTime: 100 * time.Millisecond, Logger: slog.New(slog.DiscardHandler), DialUDP: host.DialUDP,
 			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) { return host.DialTCP(ctx, address) },
 		})
 	}()

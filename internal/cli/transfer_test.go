@@ -187,6 +187,7 @@ func TestCommandFollowsInstallationOnce(t *testing.T) {
 		requireResult(connection.Write(append(requireResult(io.ReadAll(connection)), requireResult(os.ReadFile("payload/firmware"))...)))
 	}()
 	job := runForJob(t, "push firmware sat-001: --then 9001=activate --wait", "installed")
+	resetCommands(f)
 	runCommandCases(t,
 		commandCase{line: "job retry --wait " + job.ID, stdout: `activate\nversion 2`},
 		commandCase{line: "push firmware sat-001: --then 9001=activate --wait", code: exitFailure, stdout: "command_failed"},

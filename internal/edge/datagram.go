@@ -53,7 +53,9 @@ func (p *peer) forwardDatagram(packet header.IPv4) {
 		return
 	}
 	if !ipfragment.IsFragment(packet) {
-		p.saveDatagram(bytes.Clone(packet))
+		if !p.answerTimeQuery(packet) {
+			p.saveDatagram(bytes.Clone(packet))
+		}
 	} else if packet = p.fragments.AddFragment(packet, p.rejectIncompleteDatagram); packet != nil {
 		p.saveDatagram(packet)
 	}

@@ -28,6 +28,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
@@ -63,6 +64,8 @@ type policy struct {
 	waitForSession func(*peer) bool
 	// awaitsResetConfirmation keeps a connection's record in custody until the peer has confirmed its RST.
 	awaitsResetConfirmation bool
+	// getTime, if set, answers the queries to fleet.TimeAddress.
+	getTime func() fleet.Time
 	// trickleInterval, if not 0, enables hold-back.
 	trickleInterval time.Duration
 	// After the prefix of a cut stream, the RST waits until the peer has sent

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
@@ -20,6 +21,8 @@ type SpacecraftConfig struct {
 	Service shard.Service
 	// Records, unless nil, keeps unconfirmed RSTs for the next process.
 	Records shard.RecordStore
+	// GetClusterTime, unless nil, answers the payloads' queries to fleet.TimeAddress. It must not block.
+	GetClusterTime func() fleet.Time
 	// Payloads has each payload's own device, by address. The edge takes ownership of the devices.
 	Payloads map[netip.Addr]tunnel.Device
 	// TrickleInterval is the time between held-back bytes of a paused upload. The default is 20 s.
@@ -32,6 +35,7 @@ func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
 		// Only the ground knows the devices, so it authorizes the remote address.
 		isAllowed:       func(_, remote netip.Addr) bool { return config.Payloads[remote] == nil },
 		trickleInterval: cmp.Or(config.TrickleInterval, defaultTrickleInterval),
+		getTime:         config.GetClusterTime,
 		waitForSession:  waitForAttachment,
 		lingerTimeout:   2 * time.Second, maxLinger: 10 * time.Second,
 	})

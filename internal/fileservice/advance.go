@@ -66,11 +66,14 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 		t.IsInDoubt = false
 		return s.finishTransfer(ctx, t, outcome)
 	}
-	if info.Reason == protocol.ReasonDependencyFailed && !t.IsCancelled {
+	isHeld := receipt.Status == protocol.StatusIncomplete && receipt.Offset >= t.Request.BodyBytes && t.Request.After.Version != 0
+	if (isHeld || info.Reason == protocol.ReasonDependencyFailed) && !t.IsCancelled {
 		if dependency, err := s.findDependencyTransfer(ctx, t); err != nil {
 			return err
 		} else if dependency != nil {
-			t.endAttempt(0)
+			if t.endAttempt(info.DeliveredBytes); isHeld {
+				t.Request.Offset, t.ResumeOffset, t.IsInDoubt = t.Request.BodyBytes, t.Request.BodyBytes, false
+			}
 			t.IsAutomatic, t.IsAwaitingDependency, t.Message = true, true, "waiting for job "+dependency.JobID
 			return s.saveTransfer(ctx, t)
 		}
@@ -80,7 +83,7 @@ func (s *Service) settleAttempt(ctx context.Context, t *Transfer) error {
 
 // interpretReceipt returns no state if another attempt can finish the transfer.
 func (t *Transfer) interpretReceipt(receipt protocol.Receipt) Outcome {
-	outcome := Outcome{Message: fmt.Sprintf("%.2000s", receipt.Message), Reply: receipt.CommandReply, Sequence: receipt.Sequence}
+	outcome := Outcome{Message: fmt.Sprintf("%.2000s", receipt.Message), Reply: receipt.CommandReply}
 	switch receipt.Status {
 	case 0, protocol.StatusIncomplete:
 	case protocol.StatusOK:

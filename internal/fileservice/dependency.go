@@ -4,15 +4,16 @@ import (
 	"context"
 	"errors"
 
+	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
-// This file makes a dependency on the stream of a job follow that job to its later streams.
+// This file makes a dependency on the stream of a job wait for the outcome of that job.
 
-// findDependencyTransfer returns the transfer of the stream t.After, or nil if that stream is delivered or belongs to no job.
+// findDependencyTransfer returns the transfer of the stream t.After, or nil if that stream belongs to no job.
 func (s *Service) findDependencyTransfer(ctx context.Context, t *Transfer) (*Transfer, error) {
 	if t.After == 0 {
 		return nil, nil
@@ -21,7 +22,7 @@ func (s *Service) findDependencyTransfer(ctx context.Context, t *Transfer) (*Tra
 	if err != nil && !errors.Is(err, shard.ErrNotFound) {
 		return nil, err
 	}
-	if info.State == custody.StateDelivered || info.Spec.PayloadAddress.Port() != protocol.Port || info.Label == t.JobID {
+	if info.Spec.PayloadAddress.Port() != protocol.Port || info.Label == t.JobID {
 		return nil, nil
 	}
 	key := (&Transfer{JobID: info.Label, PayloadAddress: info.Spec.PayloadAddress.Addr()}).getKey()
@@ -43,25 +44,28 @@ func (s *Service) HasDependencyReachedAgent(ctx context.Context, info *custody.S
 	return dependency != nil && dependency.hasReachedAgent(), err
 }
 
-// resolveDependency returns the stream for which a new stream of t must wait, or 0.
+// resolveDependency returns the stream for which a new stream of t must wait, or 0. It sets t.Request.After, because a delivered job may still need another stream.
 func (s *Service) resolveDependency(ctx context.Context, t *Transfer) (uint64, error) {
-	switch dependency, err := s.findDependencyTransfer(ctx, t); {
-	case err != nil || dependency == nil:
+	t.Request.After = protocol.JobKey{}
+	dependency, err := s.findDependencyTransfer(ctx, t)
+	if err != nil || dependency == nil {
 		return t.After, err
-	case dependency.hasReachedAgent():
+	} else if dependency.hasReachedAgent() {
 		return 0, nil
-	case dependency.Stream != 0 && dependency.Request.Offset < dependency.Request.BodyBytes: // A stream without a body only asks for the agent's offset.
-		return dependency.Stream, nil
-	default:
-		return t.After, nil
 	}
+	request := dependency.Request
+	t.Request.After = protocol.JobKey{File: request.File, Operation: request.Operation, Version: request.Version, IsRecursive: request.IsRecursive}
+	if dependency.Stream != 0 && request.Offset < request.BodyBytes { // A stream without a body only asks for the agent's offset.
+		return dependency.Stream, nil
+	}
+	return t.After, nil
 }
 
-// waitForDependency returns once the job of the stream t.After has an outcome, or t.Deadline has passed.
+// waitForDependency returns once the job of the stream t.After has an outcome, or t.Deadline has passed. An interrupted job waits for its sender.
 func (s *Service) waitForDependency(ctx context.Context, t *Transfer) (hasFailed bool, err error) {
 	for s.getRemainingLifetime(t) > 0 {
 		dependency, err := s.findDependencyTransfer(ctx, t)
-		if err != nil || dependency == nil || dependency.State != "" {
+		if err != nil || dependency == nil || dependency.State != "" && dependency.State != api.JobInterrupted {
 			return dependency == nil || !dependency.hasReachedAgent(), err
 		}
 		if err := sleep.For(ctx, workPollInterval); err != nil {

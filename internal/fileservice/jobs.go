@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net/netip"
 	"time"
 
@@ -117,6 +118,8 @@ var ErrOtherSender = errors.New("only its sender or an administrator can replace
 // AttemptOptions describes the caller of StartAttempt.
 type AttemptOptions struct {
 	IsUnattended, IsAdministrator bool
+	// KeepsDeadline is api.StartAttemptRequest.KeepsDeadline.
+	KeepsDeadline bool
 	// BuildKey returns an attempt's idempotency key.
 	BuildKey func(attempt int) string
 }
@@ -132,7 +135,7 @@ func (s *Service) StartAttempt(ctx context.Context, next *Transfer, options Atte
 			return nil, err
 		}
 		progress, err := s.GetProgress(ctx, t)
-		isSameUpload := t.Stream != 0 && !t.IsCancelled && t.Sender == next.Sender && t.Request == next.Request
+		isSameUpload := t.Stream != 0 && !t.IsCancelled && t.Sender == next.Sender && t.Request.HasSameUpload(next.Request)
 		// The agent installs one version once, so an attempt may follow an unconfirmed one.
 		isUnconfirmed := progress.State == api.JobUnconfirmed
 		needsStream := progress.State.IsRetryable() || isUnconfirmed || progress.IsUploadIncomplete || progress.State == api.JobSaving && !isSameUpload
@@ -143,6 +146,14 @@ func (s *Service) StartAttempt(ctx context.Context, next *Transfer, options Atte
 		if isReplacement && t.Engineer != next.Engineer && !options.IsAdministrator {
 			return t, ErrOtherSender
 		}
+		keepsDeadline := options.KeepsDeadline && t.Deadline != 0
+		if keepsDeadline && s.getRemainingLifetime(t) <= 0 {
+			if t.State == api.JobInterrupted {
+				err = ignoreConflict(s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobExpired, Message: t.Message, ResumeOffset: t.ResumeOffset})))
+			}
+			stored, reloadErr := s.reloadTransfer(ctx, t)
+			return stored, cmp.Or(err, reloadErr)
+		}
 		t.IsInDoubt = t.IsInDoubt || isUnconfirmed
 		if t.Stream != 0 || t.State != "" {
 			t.freeBody()
@@ -151,23 +162,36 @@ func (s *Service) StartAttempt(ctx context.Context, next *Transfer, options Atte
 		t.Sender, t.StreamOptions, t.Request, t.IsAutomatic, t.StalledCount = next.Sender, next.StreamOptions, next.Request, false, 0
 		t.Outcome, t.IsCancelled, t.IsAwaitingDependency = Outcome{ResumeOffset: next.Request.Offset}, false, false
 		open := t.buildOpenRequest(options.BuildKey(t.Attempt))
-		open.ExpectedBytes, open.IsUnattended, open.IsRetained = uint64(t.Request.CountStreamBytes()), options.IsUnattended, true
 		if open.After, err = s.resolveDependency(ctx, t); err != nil {
 			return nil, err
 		}
+		if keepsDeadline {
+			open.Lifetime = max(s.getRemainingLifetime(t), 1) // 0 would select the default.
+		}
+		t.setCommandDeadline(math.MaxInt64) // The real one needs the stream's lifetime, and has the same encoded length.
+		open.ExpectedBytes, open.IsUnattended, open.IsRetained = uint64(t.Request.CountStreamBytes()), options.IsUnattended, true
 		attachment, err := s.Shards.OpenStream(recordCtx, open)
 		if err != nil {
 			return nil, err
 		}
 		info := attachment.GetInfo()
 		attachment.Close()
-		s.setDeadline(t, info.Spec.Lifetime)
+		if !keepsDeadline {
+			s.setDeadline(t, info.Spec.Lifetime)
+		}
+		t.setCommandDeadline(t.Deadline)
 		t.Body = retainedBody{info.ID.Number, t.Request.Offset, int64(len(protocol.EncodeMessage(t.Request)))}
 		if err := s.saveStream(recordCtx, t, info.ID); err == nil {
 			return s.reloadTransfer(ctx, t)
 		} else if !errors.Is(err, shard.ErrConflict) {
 			return nil, err
 		}
+	}
+}
+
+func (t *Transfer) setCommandDeadline(deadline fleet.Time) {
+	if t.Request.Deadline = 0; t.Request.Command.Port != 0 {
+		t.Request.Deadline = deadline
 	}
 }
 
@@ -193,21 +217,25 @@ func (s *Service) saveStream(ctx context.Context, t *Transfer, id fleet.StreamID
 	return err
 }
 
-// CancelTransfer stops a transfer unless the payload has all of it. It raises the attempt,
+// cancelTransfer stops a transfer unless the payload has all of it. It raises the attempt,
 // so that no sender can start one from what it saw before the cancellation.
-func (s *Service) CancelTransfer(ctx context.Context, t *Transfer) error {
+func (s *Service) cancelTransfer(ctx context.Context, t *Transfer, cancelledAt fleet.Time) error {
 	for {
 		progress, err := s.GetProgress(ctx, t)
-		switch t.Attempt++; {
-		case err != nil || progress.State.IsFinal() && !progress.State.IsRetryable():
+		isRepeat, hasStream := t.CancelledAt >= cancelledAt, t.isRunning() && t.Stream != 0
+		if err != nil || progress.State.IsFinal() && !progress.State.IsRetryable() || isRepeat && (!hasStream || !t.IsCancelled) {
 			return err
-		case t.State != "" && t.State != api.JobInterrupted:
-			err = s.saveTransfer(ctx, t)
-		case t.isRunning() && t.Stream != 0:
-			t.IsCancelled = true
-			if err = s.saveTransfer(ctx, t); err == nil && progress.State != api.JobDelivered && !progress.State.IsFinal() {
+		}
+		switch t.Attempt, t.CancelledAt = t.Attempt+1, cancelledAt; {
+		case hasStream:
+			if t.IsCancelled = true; !isRepeat {
+				err = s.saveTransfer(ctx, t)
+			}
+			if err == nil && progress.State != api.JobDelivered && !progress.State.IsFinal() {
 				_, err = s.Shards.CancelStream(ctx, t.GetStreamID(t.Stream))
 			}
+		case t.State != "" && t.State != api.JobInterrupted:
+			err = s.saveTransfer(ctx, t)
 		default:
 			err = s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobCancelled, ResumeOffset: t.ResumeOffset}))
 		}

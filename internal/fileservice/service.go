@@ -116,6 +116,9 @@ func (s *Service) updateTasks() {
 func (s *Service) startTransferTask(record custody.Record) taskKey {
 	key := taskKey{scope: record.RecordScope, version: record.Version}
 	s.startTask(key, func(ctx context.Context) error {
+		if record.Kind == kindIntent {
+			return s.applyIntent(ctx, record)
+		}
 		transfer, err := decodeTransfer(record)
 		if err != nil {
 			return err

@@ -55,7 +55,7 @@ func (s *Service) openAutomaticStream(ctx context.Context, t *Transfer) error {
 		} else if hasFailed {
 			return s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobFailed, Message: protocol.ReasonDependencyFailed, ResumeOffset: t.ResumeOffset}))
 		}
-		t.IsAwaitingDependency, t.Message = false, ""
+		t.IsAwaitingDependency, t.Message, t.Request.After = false, "", protocol.JobKey{}
 	}
 	open := t.buildOpenRequest(fmt.Sprintf("%s%s%d", custody.JobKeyPrefix, t.getKey(), t.Attempt))
 	if t.Attempt > 0 {

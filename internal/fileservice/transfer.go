@@ -20,14 +20,14 @@ import (
 const (
 	kindTransfer  = "transfer"  // JOB/PAYLOAD_ADDRESS/: a Transfer
 	kindSignature = "signature" // JOB/: api.CreateJobRequest.Signature
-	kindFileSizes = "filesizes" // JOB/: api.CreateJobRequest.FileSizes
+	kindIntent    = "intent"    // JOB/NAME/: zstd of an intent while it is pending
 	kindReply     = "reply"     // JOB/PAYLOAD_ADDRESS/: a command's reply of more than maxInlineReplyBytes
 	kindListing   = "listing"   // PAYLOAD_ADDRESS/: a listing
 	kindExport    = "export"    // a unique key, without a value, for the events of a bucket; or movedPartsKey
 )
 
 // limitBytesByKind is the history that one customer keeps on one spacecraft.
-var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindSignature: 1 << 20, kindFileSizes: 1 << 20, kindListing: 16 << 20, kindExport: 32 << 10}
+var limitBytesByKind = map[string]int{kindTransfer: 2 << 20, kindReply: 4 << 20, kindSignature: 1 << 20, kindIntent: 256 << 10, kindListing: 16 << 20, kindExport: 32 << 10}
 
 // unsyncedBytes estimates how many delivered bytes a payload can lose in a reboot.
 const unsyncedBytes = 1 << 20
@@ -53,7 +53,7 @@ type Outcome struct {
 	Reply   []byte       `cbor:",omitempty"`
 	// ResumeOffset is how much of the body the agent is known, or estimated, to have.
 	ResumeOffset int64 `cbor:",omitempty"`
-	// Sequence is that of the agent's receipt.
+	// Sequence has no effect.
 	Sequence protocol.Sequence `cbor:",omitzero"`
 }
 
@@ -69,6 +69,8 @@ type Transfer struct {
 	JobID          string
 	PayloadAddress netip.Addr
 	ImageID        string `cbor:",omitempty"`
+	// TargetCount is that of the job, or 0 for a single target or a job of release 0.3.
+	TargetCount int `cbor:",omitempty"`
 	Sender
 	StreamOptions
 	Outcome
@@ -82,11 +84,13 @@ type Transfer struct {
 	Body        retainedBody `cbor:",omitzero"`
 	// IsCancelled allows further automatic attempts only to ask for a lost receipt.
 	IsCancelled bool `cbor:",omitempty"`
+	// CancelledAt identifies the latest cancellation, so that its repeat does not stop a later retry.
+	CancelledAt fleet.Time `cbor:",omitempty"`
 	// IsInDoubt says that the agent may have got all bytes of an attempt whose receipt was lost.
 	IsInDoubt bool `cbor:",omitempty"`
-	// IsAwaitingDependency says that the stream After has failed, and that the next attempt waits for the outcome of that stream's job.
+	// IsAwaitingDependency says that the next attempt waits for the outcome of the job of the stream After.
 	IsAwaitingDependency bool `cbor:",omitempty"`
-	// Deadline ends the automatic attempts.
+	// Deadline ends all attempts, and the wait of the command on board. Only a retry sets a new one.
 	Deadline fleet.Time `cbor:",omitempty"`
 	// ClockOrigin is that of the epoch in which Deadline was set.
 	ClockOrigin fleet.ClockOrigin `cbor:",omitzero"`
@@ -219,6 +223,9 @@ func (s *Service) GetProgress(ctx context.Context, t *Transfer) (Progress, error
 		return Progress{Outcome: Outcome{State: api.JobFailed, Message: "the spacecraft was removed"}}, nil
 	}
 	progress.SavedBytes, progress.DeliveredBytes, progress.EstimatedDelivery = info.SavedBytes, info.DeliveredBytes, info.EstimatedDelivery
+	if info.SavedBytes < uint64(t.Request.CountStreamBytes()) {
+		progress.EstimatedDelivery = 0 // It covers only the saved bytes.
+	}
 	switch progress.ResumeOffset = t.estimateResumeOffset(info); info.State {
 	case custody.StateFailed, custody.StateTruncated:
 		progress.State = api.JobActive // The leader has yet to decide.

@@ -18,7 +18,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/filetransfer/image"
 )
 
 const (
@@ -244,31 +243,11 @@ func (c *Client) CreateJob(ctx context.Context, job api.Job) (api.Job, error) {
 	if err != nil {
 		return job, err
 	}
-	fileSizes, err := c.listFileSizes(request)
-	if err != nil {
-		return job, err
-	}
 	id := "job-" + strings.ToLower(rand.Text()[:10])
 	if err := c.markUnreported(id, request); err != nil {
 		return job, err
 	}
-	return c.api.CreateJob(ctx, api.CreateJobRequest{ID: id, ImageID: job.ImageID, Signature: signature, FileSizes: fileSizes, Targets: job.Targets})
-}
-
-// listFileSizes returns api.CreateJobRequest.FileSizes.
-func (c *Client) listFileSizes(request protocol.Request) (sizes map[string]int64, err error) {
-	switch request.Operation {
-	case protocol.OperationPushImage:
-		sizes, err = image.ListEntries(c.state, getContentName(request.Digest))
-	case protocol.OperationPushDirectory:
-		sizes, request.Path = map[string]int64{}, protocol.RootPath
-		err = c.visitBatchCopy(request, func(file protocol.File) { sizes[file.Path] = file.Bytes })
-	default:
-	}
-	if len(sizes) > api.MaxJobFileCount {
-		return nil, err
-	}
-	return sizes, err
+	return c.api.CreateJob(ctx, api.CreateJobRequest{ID: id, ImageID: job.ImageID, Signature: signature, Targets: job.Targets})
 }
 
 // EstimateDelivery sets each planned target's estimate from the free volume of its passes.

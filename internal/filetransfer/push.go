@@ -38,7 +38,7 @@ func (c *Client) QueueJob(ctx context.Context, job *api.Job, isWaiting bool, rep
 		if !NeedsAttempt(*target) {
 			return nil
 		}
-		return c.sendAttempt(ctx, job.ID, target, isWaiting, report)
+		return c.sendAttempt(ctx, job.ID, target, attemptOptions{isWaiting: isWaiting}, report)
 	})
 	if isWaiting && err == nil {
 		return c.refreshAfterOutage(ctx, job, report)
@@ -86,7 +86,9 @@ func (c *Client) buildNextRequest(ctx context.Context, target *api.JobTarget) (p
 	return request, err
 }
 
-func (c *Client) sendAttempt(ctx context.Context, jobID string, target *api.JobTarget, isWaiting bool, report func(api.JobTarget)) (err error) {
+type attemptOptions struct{ isWaiting, keepsDeadline bool }
+
+func (c *Client) sendAttempt(ctx context.Context, jobID string, target *api.JobTarget, options attemptOptions, report func(api.JobTarget)) (err error) {
 	defer func() {
 		if err != nil {
 			target.Message = err.Error()
@@ -97,16 +99,18 @@ func (c *Client) sendAttempt(ctx context.Context, jobID string, target *api.JobT
 		return err
 	}
 	upload := api.JobUpload{Stream: target.Upload.Stream, Request: protocol.EncodeMessage(request)}
-	upload.Stream.IsUnattended = !isWaiting
-	started, err := c.api.StartAttempt(ctx, jobID, api.StartAttemptRequest{Attempt: target.Attempt, Upload: upload})
+	upload.Stream.IsUnattended = !options.isWaiting
+	started, err := c.api.StartAttempt(ctx, jobID, api.StartAttemptRequest{Attempt: target.Attempt, Upload: upload, KeepsDeadline: options.keepsDeadline})
 	if err != nil {
 		return err
 	}
+	*target = started
+	uploaded := request
 	// Another process may have started an attempt of its own.
-	if *target = started; started.Upload.Stream.IdempotencyKey == "" || !bytes.Equal(started.Upload.Request, upload.Request) {
-		return nil
+	if request, err = decodeRequest(target); err != nil || started.Upload.Stream.IdempotencyKey == "" || !request.HasSameUpload(uploaded) {
+		return err
 	}
-	source := io.Reader(bytes.NewReader(upload.Request))
+	source := io.Reader(bytes.NewReader(started.Upload.Request))
 	if request.Offset < request.BodyBytes {
 		body, err := protocol.OpenForReading(c.state, c.getBodyName(request.Digest, request.Base))
 		if err != nil {
@@ -119,7 +123,7 @@ func (c *Client) sendAttempt(ctx context.Context, jobID string, target *api.JobT
 		target.SavedBytes = target.UplinkBytes - request.CountStreamBytes() + int64(savedBytes)
 		report(*target)
 	}))
-	if client.HasCode(err, api.CodeStreamCut) && isWaiting {
+	if client.HasCode(err, api.CodeStreamCut) && options.isWaiting {
 		return nil
 	} else if client.HasCode(err, api.CodeStreamCut) {
 		return c.waitForDecision(ctx, jobID, target)
@@ -173,7 +177,7 @@ func (c *Client) WaitForJob(ctx context.Context, job *api.Job, report func(api.J
 				return nil
 			}
 			runningCount.Add(1)
-			err := c.sendAttempt(ctx, job.ID, target, true, report)
+			err := c.sendAttempt(ctx, job.ID, target, attemptOptions{isWaiting: true, keepsDeadline: true}, report)
 			if err != nil {
 				state.stalledCount = maxStalledAttempts
 			}

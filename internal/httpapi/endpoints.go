@@ -66,7 +66,7 @@ var endpoints = []endpoint{
 	{"GET", "/v1/streams/{id}/reply", accessEngineer, "offset wait", (*request).readReply},
 	{"POST", "/v1/streams/{id}/reply/acknowledge", accessEngineer, "", (*request).acknowledgeReply},
 
-	{"GET", "/v1/jobs", accessEngineer, "target path installed limit", (*request).listJobs},
+	{"GET", "/v1/jobs", accessEngineer, "target path installed search limit", (*request).listJobs},
 	{"POST", "/v1/jobs", accessEngineer, "", (*request).createJob},
 	{"GET", "/v1/jobs/{id}", accessEngineer, "", (*request).getJob},
 	{"POST", "/v1/jobs/{id}/attempts", accessEngineer, "", (*request).startAttempt},

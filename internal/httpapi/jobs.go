@@ -4,27 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
-
-const maxConcurrentTransferCalls = 32
-
-func visitTransfers(transfers []*fileservice.Transfer, visit func(*fileservice.Transfer) error) error {
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentTransferCalls)
-	for _, transfer := range transfers {
-		group.Go(func() error { return visit(transfer) })
-	}
-	return group.Wait()
-}
 
 func (r *request) buildUploadKey(t *fileservice.Transfer, attempt int) string {
 	return fmt.Sprintf("%s/%s/%d/%d", t.JobID, r.getPayloadName(t.PayloadAddress), attempt, t.Request.Offset)
@@ -65,16 +53,19 @@ func (r *request) describeTransfer(t *fileservice.Transfer) (api.JobTarget, erro
 	return target, err
 }
 
+type jobKey struct {
+	customer fleet.CustomerID
+	id       string
+}
+
+func getJobKey(t *fileservice.Transfer) jobKey { return jobKey{t.GetScope().Customer, t.JobID} }
+
 // describeJobs returns the first limit jobs that transfers belong to.
 func (r *request) describeJobs(transfers []*fileservice.Transfer, limit int) ([]api.Job, error) {
-	type jobKey struct {
-		customer fleet.CustomerID
-		id       string
-	}
 	var selected, firstTransfers []*fileservice.Transfer
 	jobIndexes := map[jobKey]int{}
 	for _, t := range transfers {
-		key := jobKey{t.GetScope().Customer, t.JobID}
+		key := getJobKey(t)
 		if _, isKnown := jobIndexes[key]; isKnown {
 			selected = append(selected, t)
 		} else if len(firstTransfers) < limit {
@@ -83,11 +74,11 @@ func (r *request) describeJobs(transfers []*fileservice.Transfer, limit int) ([]
 	}
 	targets := make([][]api.JobTarget, len(firstTransfers))
 	var mutex sync.Mutex
-	err := visitTransfers(selected, func(t *fileservice.Transfer) error {
+	err := fileservice.VisitTransfers(selected, func(t *fileservice.Transfer) error {
 		target, err := r.describeTransfer(t)
 		mutex.Lock()
 		defer mutex.Unlock()
-		index := jobIndexes[jobKey{t.GetScope().Customer, t.JobID}]
+		index := jobIndexes[getJobKey(t)]
 		targets[index] = append(targets[index], target)
 		return err
 	})
@@ -107,7 +98,8 @@ func (r *request) listJobs() (any, error) {
 	}
 	var transfers []*fileservice.Transfer
 	var err error
-	if spacecraft == 0 && !isInstalled && !r.query.Has("path") {
+	terms := strings.Fields(strings.ToLower(r.query.Get("search")))
+	if spacecraft == 0 && !isInstalled && len(terms) == 0 && !r.query.Has("path") {
 		transfers, err = r.Files.ListLatestTransfers(r.ctx, r.account.Customer, limit)
 	} else {
 		transfers, err = r.Files.ListTransfers(r.ctx, r.account.Customer, spacecraft, "")
@@ -116,17 +108,42 @@ func (r *request) listJobs() (any, error) {
 		return nil, err
 	}
 	payload := r.findPayload(r.query.Get("target"))
-	jobs, err := r.describeJobs(slices.DeleteFunc(transfers, func(t *fileservice.Transfer) bool {
+	transfers = slices.DeleteFunc(transfers, func(t *fileservice.Transfer) bool {
 		return payload != nil && t.PayloadAddress != payload.Address || isInstalled && !t.State.IsInstalled() || r.query.Has("path") && t.Request.Path != r.query.Get("path")
-	}), limit)
+	})
+	if len(terms) > 0 {
+		if transfers, err = r.searchJobs(transfers, terms); err != nil {
+			return nil, err
+		}
+	}
+	jobs, err := r.describeJobs(transfers, limit)
 	return api.JobList{Jobs: jobs}, err
+}
+
+// searchJobs returns the transfers of the jobs that contain each of the lower-case terms.
+func (r *request) searchJobs(transfers []*fileservice.Transfer, terms []string) ([]*fileservice.Transfer, error) {
+	var mutex sync.Mutex
+	missingTerms := map[jobKey][]string{}
+	err := fileservice.VisitTransfers(transfers, func(t *fileservice.Transfer) error {
+		progress, err := r.Files.GetProgress(r.ctx, t)
+		text := strings.ToLower(fmt.Sprintln(t.JobID, t.Request.Operation.GetName(), t.Request.Path, r.getEngineerName(t.Engineer), r.getPayloadName(t.PayloadAddress), progress.State))
+		mutex.Lock()
+		defer mutex.Unlock()
+		missing, isKnown := missingTerms[getJobKey(t)]
+		if !isKnown {
+			missing = slices.Clone(terms)
+		}
+		missingTerms[getJobKey(t)] = slices.DeleteFunc(missing, func(term string) bool { return strings.Contains(text, term) })
+		return err
+	})
+	return slices.DeleteFunc(transfers, func(t *fileservice.Transfer) bool { return len(missingTerms[getJobKey(t)]) > 0 }), err
 }
 
 func (r *request) loadTransfers(jobID string) ([]*fileservice.Transfer, error) {
 	if !jobIDPattern.MatchString(jobID) {
 		return nil, newNotFoundError("job", jobID)
 	}
-	transfers, err := r.Files.ListTransfers(r.ctx, r.account.Customer, 0, jobID)
+	transfers, err := r.Files.LoadJob(r.ctx, r.account.Customer, jobID)
 	if err != nil || len(transfers) > 0 {
 		return transfers, err
 	}
@@ -142,6 +159,7 @@ func (r *request) buildJobResponse(jobID string) (any, error) {
 		return nil, err
 	}
 	jobs, err := r.describeJobs(transfers, 1)
+	jobs[0].MissingTargetCount = max(transfers[0].TargetCount-len(transfers), 0)
 	return jobs[0], err
 }
 
@@ -158,7 +176,7 @@ func (r *request) cancelJob() (any, error) {
 	if slices.ContainsFunc(transfers, func(t *fileservice.Transfer) bool { return t.GetScope().Customer != transfers[0].GetScope().Customer }) {
 		return nil, newError(api.CodeConflict, "several customers have a job %s; cancel its streams instead", transfers[0].JobID)
 	}
-	if err := visitTransfers(transfers, func(t *fileservice.Transfer) error { return r.Files.CancelTransfer(r.ctx, t) }); err != nil {
+	if err := r.Files.CancelJob(r.ctx, transfers[0]); err != nil {
 		return nil, err
 	}
 	return r.getJob()

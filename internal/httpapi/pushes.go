@@ -53,11 +53,6 @@ func (r *request) createJob() (any, error) {
 	if len(body.Targets) == 0 || len(body.Signature) > maxSignatureBytes {
 		return nil, newError(api.CodeInvalidRequest, "the job has %d targets and a signature of %d bytes, expected at least 1 and at most %d", len(body.Targets), len(body.Signature), maxSignatureBytes)
 	}
-	for name, byteCount := range body.FileSizes {
-		if cleaned, err := protocol.CleanPath(name); err != nil || cleaned != name || byteCount < 0 {
-			return nil, newError(api.CodeInvalidRequest, "file_sizes has %.200q with %d bytes, expected a clean relative path and a size of at least 0", name, byteCount)
-		}
-	}
 	var transfers []*fileservice.Transfer
 	for _, target := range body.Targets {
 		t, err := r.parseUpload(body.ID, target.Upload)
@@ -72,9 +67,8 @@ func (r *request) createJob() (any, error) {
 		}
 		transfers = append(transfers, t)
 	}
-	err = visitTransfers(transfers, func(t *fileservice.Transfer) error { return r.Files.CreateTransfer(r.ctx, t) })
-	if err == nil && len(body.FileSizes) > 0 {
-		err = visitTransfers(transfers, func(t *fileservice.Transfer) error { return r.Files.SaveFileSizes(r.ctx, t, body.FileSizes) })
+	if err = r.Files.CreateJob(r.ctx, transfers); errors.Is(err, fileservice.ErrJobTooLarge) {
+		return nil, newError(api.CodeInvalidRequest, "%v", err)
 	}
 	if err == nil && len(body.Signature) > 0 {
 		err = r.Files.SaveSignature(r.ctx, transfers[0], body.Signature)
@@ -97,7 +91,7 @@ func (r *request) startAttempt() (any, error) {
 	}
 	next.Attempt = body.Attempt
 	stored, err := r.Files.StartAttempt(r.ctx, next, fileservice.AttemptOptions{
-		IsUnattended: body.Upload.Stream.IsUnattended, IsAdministrator: r.isAdministrator(),
+		IsUnattended: body.Upload.Stream.IsUnattended, IsAdministrator: r.isAdministrator(), KeepsDeadline: body.KeepsDeadline,
 		BuildKey: func(attempt int) string { return clientKeyPrefix + r.buildUploadKey(next, attempt) },
 	})
 	if errors.Is(err, fileservice.ErrOtherSender) {

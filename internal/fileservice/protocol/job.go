@@ -27,9 +27,15 @@ func (r Request) Validate() error {
 	}
 }
 
-// HasSameEffect reports whether two requests differ only in the encoding and offset of their body.
+// HasSameEffect reports whether two requests differ only in the encoding and offset of their body, and in their Conditions.
 func (r Request) HasSameEffect(other Request) bool {
-	r.Base, r.BodyBytes, r.Offset = other.Base, other.BodyBytes, other.Offset
+	r.Base, r.BodyBytes, r.Offset, r.Conditions = other.Base, other.BodyBytes, other.Offset, other.Conditions
+	return r == other
+}
+
+// HasSameUpload reports whether two requests differ only in their Conditions.
+func (r Request) HasSameUpload(other Request) bool {
+	r.Conditions = other.Conditions
 	return r == other
 }
 

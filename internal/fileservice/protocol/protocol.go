@@ -26,6 +26,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -108,6 +109,23 @@ type Request struct {
 	CursorDigest Digest `cbor:",omitzero"`
 	// IsRecursive lets a deletion remove a directory.
 	IsRecursive bool `cbor:",omitempty"`
+	Conditions
+}
+
+// Conditions are the fields of a Request that the gateways set when they open its stream.
+type Conditions struct {
+	// Deadline is the cluster time from which Command is not sent. A job of release 0.3 has none.
+	Deadline fleet.Time `cbor:",omitempty"`
+	// After is a job that must precede the installation. Unless the agent has finished it, it only stores the body, and answers StatusIncomplete.
+	After JobKey `cbor:",omitzero"`
+}
+
+// JobKey has the fields of a Request by which an agent finds its receipt.
+type JobKey struct {
+	File
+	Operation   Operation
+	Version     int64
+	IsRecursive bool `cbor:",omitempty"`
 }
 
 // Command is text that the agent sends to a port of its payload, at most once, after it has installed a push.
@@ -127,10 +145,11 @@ const (
 	StatusCorrupt            // the body did not decode to the digest, and was discarded
 	StatusSuperseded         // a later push to the path is installed
 	StatusFailed
-	StatusCommandFailed // the file is installed, but its command got no complete reply
-	StatusBatch         // a batch follows
-	StatusPart          // Receipt.PartBytes of the file follow, from Receipt.Offset
-	StatusEnd           // a batch has no more files
+	StatusCommandFailed  // the file is installed, but its command got no complete reply
+	StatusBatch          // a batch follows
+	StatusPart           // Receipt.PartBytes of the file follow, from Receipt.Offset
+	StatusEnd            // a batch has no more files
+	StatusCommandPending // the file is installed, and its command is still to be sent; only the agent's records have it
 )
 
 // Receipt answers a Request.
@@ -150,7 +169,7 @@ type Receipt struct {
 	TransferID string `cbor:",omitempty"`
 	// IsCommandUnsent, with StatusSuperseded, says that no attempt has sent the push's command. An agent of 73b1aa6 cannot tell.
 	IsCommandUnsent bool `cbor:",omitempty"`
-	// Sequence is taken after a job has changed its files, or before a listing reads any. An agent of 73b1aa6 has none.
+	// Sequence has no effect.
 	Sequence Sequence `cbor:",omitzero"`
 }
 

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -56,8 +57,10 @@ type Config struct {
 	Listener net.Listener
 	// Dial connects to the inbox, or to the listener's address for a command. The connection must have
 	// a CloseWrite method, and TCP keepalive, which detects a spacecraft that has lost an outbox file.
-	Dial   func(context.Context, netip.AddrPort) (net.Conn, error)
-	Logger *slog.Logger
+	Dial func(context.Context, netip.AddrPort) (net.Conn, error)
+	// DialUDP opens a socket to the spacecraft, whose clock decides the deadline of a command.
+	DialUDP func(netip.AddrPort) (net.Conn, error)
+	Logger  *slog.Logger
 }
 
 type agent struct {
@@ -74,9 +77,8 @@ type agent struct {
 	requestedBytes atomic.Int64
 	// installMutex makes the version check, the rename and the command of a push one step.
 	installMutex sync.Mutex
-	// run and sequenceIndex give the Sequence of a receipt.
-	run           protocol.Sequence
-	sequenceIndex atomic.Uint64
+	// pendingCommands has the pushes whose command is being redialled. installMutex guards it.
+	pendingCommands map[protocol.Request]bool
 
 	pushMutex sync.Mutex
 	// pushes has the latest connection for each partial file.
@@ -101,11 +103,17 @@ func Run(ctx context.Context, config Config) error {
 	}
 	config.BaseLimitBytes, config.Logger = cmp.Or(config.BaseLimitBytes, defaultBaseLimitBytes), cmp.Or(config.Logger, slog.Default())
 	config.OutboxSettleTime = cmp.Or(config.OutboxSettleTime, defaultSettleTime)
-	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, codecSlots: make(chan struct{}, maxCodecCount)}
+	a := &agent{Config: config, root: root, pushes: map[string]*activePush{}, pendingCommands: map[protocol.Request]bool{}, codecSlots: make(chan struct{}, maxCodecCount)}
 	a.requestSlots, a.pullSlots = make(chan struct{}, maxConnectionCount), make(chan struct{}, maxConnectionCount)
-	unlock := lockPartialDirectory(root, a.removeTemporaryFiles)
-	defer unlock()
-	a.startRun()
+	lock, err := root.Open(partialDirectory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if !tryLock(lock) {
+		return fmt.Errorf("another agent uses the directory %s", config.Directory)
+	}
+	a.removeTemporaryFiles()
 	a.fillReserve()
 	if err := a.acceptConnections(ctx); ctx.Err() == nil {
 		return err
@@ -143,9 +151,10 @@ func (a *agent) serveRequest(ctx context.Context, connection net.Conn) error {
 	if err == nil && request.Operation == protocol.OperationPull {
 		return a.servePull(ctx, connection, request)
 	}
+	releaseSlot := sync.OnceFunc(func() { <-a.requestSlots })
 	select {
 	case a.requestSlots <- struct{}{}:
-		defer func() { <-a.requestSlots }()
+		defer releaseSlot()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -160,8 +169,12 @@ func (a *agent) serveRequest(ctx context.Context, connection net.Conn) error {
 	case request.Operation == protocol.OperationDelete:
 		receipt, err = a.deletePath(request)
 	case request.Operation.IsPush():
-		if receipt, err = a.receivePush(ctx, connection, request); errors.Is(err, errStoppedBeforeCommand) {
-			return err // Without a receipt, the gateways repeat the push.
+		if receipt, err = a.receivePush(ctx, connection, request); err == nil && receipt.Status == protocol.StatusCommandPending {
+			releaseSlot()
+			receipt, err = a.redialCommand(ctx, request)
+		}
+		if err == nil && receipt.Status == protocol.StatusCommandPending {
+			return ctx.Err() // Without a receipt, the gateways repeat the request.
 		}
 		receipt.IsCommandUnsent = receipt.Status == protocol.StatusSuperseded && request.Command.Port != 0
 	}

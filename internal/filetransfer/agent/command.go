@@ -1,84 +1,185 @@
 package agent
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/sleep"
 )
 
-// commandTimeout also limits how long a command delays the installation of other pushes.
-const commandTimeout = 5 * time.Minute
+// This file sends the command of an installed push: at most once, before its deadline, and only while its version is the newest at its path.
+// Until then, the record of the path has protocol.StatusCommandPending, so a repeat after a restart needs neither body nor base.
 
-var (
-	errCommandUnsent = errors.New("it was not sent")
-	// errStoppedBeforeCommand leaves a push without a receipt, so that its repeat installs it and sends the command.
-	errStoppedBeforeCommand = errors.New("the agent stopped before it sent the command")
+const (
+	// commandTimeout limits the redials of a command's port, and separately the wait for its reply, which delays other installations.
+	commandTimeout = 5 * time.Minute
+	dialTimeout    = 5 * time.Second
+	redialInterval = 500 * time.Millisecond
+	// timeQueryTimeout is short, because the query stays on board and its caller holds installMutex.
+	timeQueryTimeout = 250 * time.Millisecond
 )
+
+var errDeadlinePassed = errors.New("the job's lifetime has ended")
 
 func closeWrite(connection net.Conn) error {
 	return connection.(interface{ CloseWrite() error }).CloseWrite()
 }
 
-// runCommand returns the receipt of an installed push with a command. It dials once, because it holds installMutex
-// and does not know the push's lifetime.
-func (a *agent) runCommand(ctx context.Context, request protocol.Request, sequence protocol.Sequence) (protocol.Receipt, error) {
-	// This record outlasts a reboot, which the command itself may cause, and prevents a second run.
-	receipt := protocol.Receipt{Status: protocol.StatusCommandFailed, Message: "the agent restarted before the command's reply", Sequence: sequence}
-	err := a.saveVersion(request, receipt)
-	if err != nil {
+// redialCommand repeats tryCommand until the command has an outcome, or ctx ends.
+func (a *agent) redialCommand(ctx context.Context, request protocol.Request) (protocol.Receipt, error) {
+	for redialDeadline := time.Now().Add(commandTimeout); sleep.For(ctx, redialInterval) == nil; {
+		a.installMutex.Lock()
+		receipt, err := a.tryCommand(ctx, request, redialDeadline)
+		a.installMutex.Unlock()
+		if err != nil || receipt.Status != protocol.StatusCommandPending {
+			return receipt, err
+		}
+	}
+	return protocol.Receipt{Status: protocol.StatusCommandPending}, nil
+}
+
+// tryCommand dials at most once, and needs installMutex. With protocol.StatusCommandPending, the caller must call it again.
+func (a *agent) tryCommand(ctx context.Context, request protocol.Request, redialDeadline time.Time) (receipt protocol.Receipt, err error) {
+	a.pendingCommands[request] = true
+	defer func() {
+		if err != nil || receipt.Status != protocol.StatusCommandPending {
+			delete(a.pendingCommands, request)
+		}
+	}()
+	directories := a.newDirectoryVersions()
+	if receipt = a.findReceipt(request, directories); receipt.Status != protocol.StatusCommandPending {
+		return receipt, nil
+	}
+	if isNewest, err := a.isNewestVersion(request, directories); err != nil {
 		return protocol.Receipt{}, err
+	} else if !isNewest {
+		return a.finishCommand(request, protocol.Receipt{Status: protocol.StatusSuperseded})
 	}
-	switch receipt.CommandReply, err = a.sendCommand(ctx, request.Command); {
+	for other := range a.pendingCommands {
+		if other.Command.Port == request.Command.Port && other.Version < request.Version {
+			return receipt, nil // A server that starts late gets its commands in the order of their jobs.
+		}
+	}
+	connection, err := a.dialCommand(ctx, request)
+	switch {
 	case err == nil:
-		receipt.Status, receipt.Message = protocol.StatusOK, ""
-	case errors.Is(err, errCommandUnsent) && ctx.Err() != nil && a.canRebuildContent(request):
-		return protocol.Receipt{}, cmp.Or(a.saveVersion(request, protocol.Receipt{}), errStoppedBeforeCommand)
+		defer connection.Close()
+		return a.sendCommand(ctx, request, connection)
+	// A job of release 0.3 has no deadline, so it gets one dial.
+	case ctx.Err() != nil, errors.Is(err, errNoClock), !errors.Is(err, errDeadlinePassed) && request.Deadline != 0 && time.Now().Before(redialDeadline):
+		return receipt, nil
 	default:
-		receipt.Message = fmt.Sprintf("command to port %d: %v", request.Command.Port, err)
+		return a.finishCommand(request, protocol.Receipt{Status: protocol.StatusCommandFailed, Message: fmt.Sprintf("the command to port %d was not sent: %v", request.Command.Port, err)})
 	}
-	return receipt, nil
 }
 
-// canRebuildContent is false for a delta whose installation has replaced or evicted request.Base.
-func (a *agent) canRebuildContent(request protocol.Request) bool {
-	base := a.openBase(request)
-	if base == nil {
-		return request.Base.IsZero()
-	}
-	_ = base.Close()
-	return true
-}
-
-// sendCommand sends a push's command to a port of this payload, and returns the start of the reply.
-func (a *agent) sendCommand(ctx context.Context, command protocol.Command) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
-	defer cancel()
+// dialCommand returns a connection only before request.Deadline.
+func (a *agent) dialCommand(ctx context.Context, request protocol.Request) (net.Conn, error) {
 	listenAddress, err := netip.ParseAddrPort(a.Listener.Addr().String())
 	if err != nil {
 		return nil, err
 	}
-	connection, err := a.Dial(ctx, netip.AddrPortFrom(listenAddress.Addr(), command.Port))
+	timeout := dialTimeout
+	if request.Deadline != 0 {
+		now, err := a.queryClusterTime()
+		if err != nil {
+			a.Logger.Warn("a command waits for the spacecraft's clock", "path", request.Path, "error", err)
+			return nil, errNoClock
+		} else if timeout = min(timeout, request.Deadline.Sub(now)); timeout <= 0 {
+			return nil, errDeadlinePassed
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return a.Dial(ctx, netip.AddrPortFrom(listenAddress.Addr(), request.Command.Port))
+}
+
+var errNoClock = errors.New("the spacecraft has no clock")
+
+// queryClusterTime asks the spacecraft, because the payload's own clock may be wrong.
+func (a *agent) queryClusterTime() (fleet.Time, error) {
+	socket, err := a.DialUDP(fleet.TimeAddress)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errCommandUnsent, err)
+		return 0, err
 	}
-	defer connection.Close()
+	defer socket.Close()
+	query, answer := []byte(rand.Text()[:fleet.TimeQueryBytes]), make([]byte, fleet.TimeQueryBytes+8)
+	_ = socket.SetDeadline(time.Now().Add(timeQueryTimeout))
+	if _, err := socket.Write(query); err != nil {
+		return 0, err
+	}
+	byteCount, err := socket.Read(answer)
+	if now := fleet.Time(binary.BigEndian.Uint64(answer[len(query):])); err == nil && byteCount == len(answer) && bytes.HasPrefix(answer, query) && now != 0 {
+		return now, nil
+	}
+	return 0, cmp.Or(err, errNoClock)
+}
+
+// sendCommand returns a receipt with the start of the reply.
+func (a *agent) sendCommand(ctx context.Context, request protocol.Request, connection net.Conn) (protocol.Receipt, error) {
+	// This record outlasts a reboot, which the command itself may cause, and prevents a second run.
+	receipt := protocol.Receipt{Status: protocol.StatusCommandFailed, Message: "the agent restarted before the command's reply"}
+	if err := a.saveVersion(request, receipt); err != nil {
+		return protocol.Receipt{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
+	defer cancel()
+	_, err := io.WriteString(connection, request.Command.Text)
 	defer context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })()
-	if writtenBytes, err := io.WriteString(connection, command.Text); err != nil && writtenBytes == 0 {
-		return nil, fmt.Errorf("%w: %w", errCommandUnsent, err)
-	} else if err != nil {
-		return nil, err
+	if err == nil {
+		_ = closeWrite(connection) // The read reports a failure.
+		receipt.CommandReply, err = io.ReadAll(io.LimitReader(connection, protocol.MaxCommandBytes))
 	}
-	_ = closeWrite(connection) // The read reports a failure.
-	reply, err := io.ReadAll(io.LimitReader(connection, protocol.MaxCommandBytes))
 	if err == nil {
 		_, err = io.Copy(io.Discard, connection)
 	}
-	return reply, err
+	if receipt.Message = fmt.Sprintf("command to port %d: %v", request.Command.Port, err); err == nil {
+		receipt.Status, receipt.Message = protocol.StatusOK, ""
+	}
+	return a.finishCommand(request, receipt)
+}
+
+func (a *agent) finishCommand(request protocol.Request, receipt protocol.Receipt) (protocol.Receipt, error) {
+	if err := a.saveCommandRecord(getVersionName(request), installedVersion{request.Version, request.Digest, receipt}); err != nil {
+		return receipt, err
+	}
+	return receipt, a.saveVersion(request, receipt)
+}
+
+// isNewestVersion reports whether no later job has changed the path of an installed push, or a file of it.
+func (a *agent) isNewestVersion(request protocol.Request, directories directoryVersions) (bool, error) {
+	if isOvertaken, err := a.isOvertaken(request, directories); isOvertaken || err != nil {
+		return false, err
+	}
+	versions, err := directories.loadRecord(request.Path)
+	for name, version := range versions {
+		file := protocol.Request{File: protocol.File{Path: name}, Operation: protocol.OperationPush, Version: version}
+		if version > request.Version || version == request.Version && a.findReceipt(file, directories).Status == protocol.StatusSuperseded {
+			return false, nil
+		}
+	}
+	return true, err
+}
+
+// hasFinishedJob reports whether job, unless it is zero, has an outcome here.
+func (a *agent) hasFinishedJob(job protocol.JobKey) bool {
+	if job.Version == 0 {
+		return true
+	}
+	a.installMutex.Lock()
+	defer a.installMutex.Unlock()
+	receipt := a.compareVersion(protocol.Request{File: job.File, Operation: job.Operation, Version: job.Version, IsRecursive: job.IsRecursive})
+	return slices.Contains([]protocol.Status{protocol.StatusOK, protocol.StatusCommandFailed}, receipt.Status)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"net"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer/delta"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 // observedConnection calls onWrite for each command, and ends with the error of ctx.
@@ -68,11 +70,13 @@ func TestCommandRunsOnceAcrossAShutdown(t *testing.T) {
 		ctx, stopAgent := context.WithCancel(t.Context())
 		defer stopAgent()
 		commandCount := 0
-		config := Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Dial: func(ctx context.Context, _ netip.AddrPort) (net.Conn, error) {
+		config := Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Dial: func(dialCtx context.Context, _ netip.AddrPort) (net.Conn, error) {
+			connection := observedConnection{ctx: ctx, onWrite: func() { commandCount++; stopAgent() }}
 			if isStoppedInDial {
 				stopAgent()
+				connection.ctx = t.Context()
 			}
-			return observedConnection{ctx: ctx, onWrite: func() { commandCount++; stopAgent() }}, ctx.Err()
+			return connection, dialCtx.Err()
 		}}
 		request, body := buildPushWithCommand()
 		pushUntilShutdown(ctx, t, config, request, body)
@@ -85,7 +89,7 @@ func TestCommandRunsOnceAcrossAShutdown(t *testing.T) {
 	}
 }
 
-func TestClosedCommandPortEndsThePushAfterOneDial(t *testing.T) {
+func TestCommandWithoutADeadlineGetsOneDial(t *testing.T) {
 	dialCount := 0
 	config := Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Dial: func(context.Context, netip.AddrPort) (net.Conn, error) {
 		dialCount++
@@ -97,7 +101,7 @@ func TestClosedCommandPortEndsThePushAfterOneDial(t *testing.T) {
 	}
 }
 
-func TestShutdownKeepsTheReceiptOfADeltaThatReplacedItsBase(t *testing.T) {
+func TestCommandOfADeltaThatReplacedItsBaseOutlastsAShutdown(t *testing.T) {
 	ctx, stopAgent := context.WithCancel(t.Context())
 	defer stopAgent()
 	config := Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), Dial: func(context.Context, netip.AddrPort) (net.Conn, error) {
@@ -113,7 +117,51 @@ func TestShutdownKeepsTheReceiptOfADeltaThatReplacedItsBase(t *testing.T) {
 	}
 	request.Base, request.BodyBytes = sha256.Sum256(base), int64(body.Len())
 	pushUntilShutdown(ctx, t, config, request, body.Bytes())
-	if receipt := pushToNewAgent(t, config, request, body.Bytes()); receipt.Status != protocol.StatusCommandFailed || !strings.Contains(receipt.Message, errCommandUnsent.Error()) {
-		t.Errorf("the repeat gave status %d (%q), expected StatusCommandFailed with %q", receipt.Status, receipt.Message, errCommandUnsent)
+	commandCount := 0
+	config.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) {
+		return observedConnection{ctx: t.Context(), onWrite: func() { commandCount++ }}, nil
+	}
+	if receipt := pushToNewAgent(t, config, request, body.Bytes()); receipt.Status != protocol.StatusOK || commandCount != 1 {
+		t.Errorf("the repeat gave status %d (%q) after %d commands, expected StatusOK after 1", receipt.Status, receipt.Message, commandCount)
+	}
+}
+
+// dialClock returns a Config.DialUDP whose spacecraft answers with each of times, and then always with the last.
+func dialClock(times ...fleet.Time) func(netip.AddrPort) (net.Conn, error) {
+	return func(netip.AddrPort) (net.Conn, error) {
+		socket, spacecraft := net.Pipe()
+		go func(now fleet.Time) {
+			query := make([]byte, fleet.TimeQueryBytes)
+			_, _ = spacecraft.Read(query)
+			_, _ = spacecraft.Write(binary.BigEndian.AppendUint64(query, uint64(now)))
+		}(times[0])
+		times = times[min(1, len(times)-1):]
+		return socket, nil
+	}
+}
+
+func TestSpacecraftClockDecidesTheDeadlineOfACommand(t *testing.T) {
+	const deadline = fleet.Time(time.Hour)
+	for name, test := range map[string]struct {
+		times                  []fleet.Time
+		refusedCount, expected int
+	}{
+		"no clock, then in time": {[]fleet.Time{0, 1}, 0, 1},
+		"no clock, then late":    {[]fleet.Time{0, deadline}, 0, 0},
+		"server starts in time":  {[]fleet.Time{1}, 1, 1},
+		"server starts late":     {[]fleet.Time{1, deadline}, 1, 0},
+	} {
+		commandCount := 0
+		config := Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler), DialUDP: dialClock(test.times...), Dial: func(context.Context, netip.AddrPort) (net.Conn, error) {
+			if test.refusedCount--; test.refusedCount >= 0 {
+				return nil, syscall.ECONNREFUSED
+			}
+			return observedConnection{ctx: t.Context(), onWrite: func() { commandCount++ }}, nil
+		}}
+		request, body := buildPushWithCommand()
+		request.Deadline = deadline
+		if receipt := pushToNewAgent(t, config, request, body); (receipt.Status == protocol.StatusOK) != (test.expected == 1) || commandCount != test.expected {
+			t.Errorf("%s: got status %d (%q) after %d commands, expected %d", name, receipt.Status, receipt.Message, commandCount, test.expected)
+		}
 	}
 }

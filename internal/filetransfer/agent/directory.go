@@ -3,6 +3,7 @@ package agent
 import (
 	"bufio"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -57,6 +58,9 @@ func (a *agent) unpackDirectory(request protocol.Request, batchName string) erro
 	previousVersions := map[string]int64{}
 	for name := range versions {
 		previousVersions[name] = record[name]
+		if err := a.removePushedLinks(name, record); err != nil {
+			return err
+		}
 	}
 	if err := directories.saveVersions(request.Path, versions); err != nil {
 		return err
@@ -66,7 +70,7 @@ func (a *agent) unpackDirectory(request protocol.Request, batchName string) erro
 			return nil
 		}
 		if !a.hasFile(file) {
-			if err := protocol.WriteAtomically(a.root, partialDirectory, file.Path, file.Mode, protocol.CopyFrom(content)); err != nil {
+			if err := a.installEntry(file, content); err != nil {
 				return err
 			}
 		}
@@ -80,8 +84,11 @@ func (a *agent) unpackDirectory(request protocol.Request, batchName string) erro
 	return supersededErr
 }
 
-// hasFile reports whether the path has the file's content, and is executable if the file is.
+// hasFile reports whether the path has the file's content, and is executable, or a symbolic link, if the file is.
 func (a *agent) hasFile(expected protocol.File) bool {
+	if target, err := a.root.Readlink(expected.Path); err == nil || expected.Mode&fs.ModeSymlink != 0 {
+		return err == nil && expected.Mode&fs.ModeSymlink != 0 && sha256.Sum256([]byte(target)) == expected.Digest
+	}
 	file, actual, err := a.openDownload(protocol.Request{File: protocol.File{Path: expected.Path}})
 	if err != nil {
 		return false
@@ -122,7 +129,6 @@ func (a *agent) deletePath(request protocol.Request) (protocol.Receipt, error) {
 		restoreVersion()
 		return receipt, err
 	}
-	receipt.Sequence = a.allocateSequence()
 	a.freeSpaceAfterDeletion(request.Path)
 	return receipt, a.saveVersion(request, receipt)
 }
@@ -191,7 +197,7 @@ func (a *agent) isDeletedLater(push protocol.Request) bool {
 
 // sendListing sends the regular files outside the agent's state. It lists the rest after a directory that it cannot read.
 func (a *agent) sendListing(output io.Writer) error {
-	header := protocol.Receipt{Status: protocol.StatusOK, Sequence: a.allocateSequence(), ModifiedAt: time.Now().UnixNano()}
+	header := protocol.Receipt{Status: protocol.StatusOK, ModifiedAt: time.Now().UnixNano()}
 	if _, err := output.Write(protocol.EncodeMessage(header)); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/filetransfer/image"
@@ -40,14 +41,20 @@ func (a *agent) findReceipt(request protocol.Request, directories directoryVersi
 	} else if receipt.Status != 0 {
 		return receipt
 	}
-	isPushedLater, err := directories.isPushedLater(request.Path, request.Version)
+	isOvertaken, err := a.isOvertaken(request, directories)
 	if err != nil {
 		return protocol.BuildFailure(err)
 	}
-	if isPushedLater || a.isDeletedLater(request) || a.isAncestorReplacedLater(request) {
+	if isOvertaken {
 		receipt.Status = protocol.StatusSuperseded
 	}
 	return receipt
+}
+
+// isOvertaken reports whether a later job with another record has changed the request's path.
+func (a *agent) isOvertaken(request protocol.Request, directories directoryVersions) (bool, error) {
+	isPushedLater, err := directories.isPushedLater(request.Path, request.Version)
+	return isPushedLater || a.isDeletedLater(request) || a.isAncestorReplacedLater(request), err
 }
 
 // isReplacedLater reports whether a file or an image with a higher version was pushed to name.
@@ -126,7 +133,7 @@ func newVerifiedName() string { return path.Join(partialDirectory, rand.Text()) 
 
 // linkVerifiedArchive returns a new link to the archive that an earlier attempt has built from the whole body at bodyName, or "".
 func (a *agent) linkVerifiedArchive(request protocol.Request, bodyName string) (verifiedName string) {
-	if info, err := a.root.Lstat(bodyName); err != nil || min(info.Size(), request.Offset) < request.BodyBytes || request.Operation == protocol.OperationPush {
+	if info, err := a.root.Lstat(bodyName); err != nil || min(info.Size(), request.Offset) < request.BodyBytes || request.Operation == protocol.OperationPush || !a.hasFinishedJob(request.After) {
 		return ""
 	}
 	verifiedName = newVerifiedName()
@@ -157,25 +164,18 @@ func (a *agent) installVerifiedFile(ctx context.Context, request protocol.Reques
 	if receipt = a.findReceipt(request, a.newDirectoryVersions()); receipt.Status != 0 {
 		return receipt, nil
 	}
-	// The repeat builds a file again, so it needs the same base and free space. An archive is kept by replacePath.
-	if ctx.Err() != nil && request.Command.Port != 0 && request.Operation == protocol.OperationPush {
-		return receipt, errStoppedBeforeCommand
-	}
 	if err := a.replacePath(request, verifiedName); errors.Is(err, errSuperseded) {
 		return protocol.Receipt{Status: protocol.StatusSuperseded}, nil
 	} else if err != nil {
 		return receipt, err
 	}
-	receipt.Sequence = a.allocateSequence()
 	if receipt.Status = protocol.StatusOK; request.Command.Port != 0 {
-		if receipt, err = a.runCommand(ctx, request, receipt.Sequence); err != nil {
-			return receipt, err
-		}
-		if err := a.saveCommandRecord(getVersionName(request), installedVersion{request.Version, request.Digest, receipt}); err != nil {
-			return receipt, err
-		}
+		receipt.Status = protocol.StatusCommandPending
 	}
-	return receipt, a.saveVersion(request, receipt)
+	if err := a.saveVersion(request, receipt); err != nil || receipt.Status == protocol.StatusOK {
+		return receipt, err
+	}
+	return a.tryCommand(ctx, request, time.Now().Add(commandTimeout))
 }
 
 // errSuperseded reports that some of a push is not on board, because a later job has changed its path.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -113,34 +114,26 @@ func (l notifyingListener) Accept() (net.Conn, error) {
 	return l.Listener.Accept()
 }
 
-func TestLinuxStartKeepsTemporaryFilesOfARunningAgent(t *testing.T) {
+func TestLinuxSecondAgentOfADirectoryIsRefused(t *testing.T) {
 	directory := t.TempDir()
-	runAgent := func() (stopAgent func()) {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		requireSuccess(t, err)
-		ctx, cancel := context.WithCancel(t.Context())
-		started, result := make(chan struct{}), make(chan error, 1)
-		config := Config{Directory: directory, Listener: notifyingListener{listener, sync.OnceFunc(func() { close(started) })}}
-		go func() { result <- Run(ctx, config) }()
-		select {
-		case <-started:
-		case err := <-result:
-			t.Fatalf("Run returned %v before its first Accept", err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	runAgent := func(notifyAccept func()) error {
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+		if err != nil {
+			return err
 		}
-		return func() {
-			cancel()
-			requireSuccess(t, <-result)
-		}
+		return Run(ctx, Config{Directory: directory, Listener: notifyingListener{listener, sync.OnceFunc(notifyAccept)}})
 	}
-	stopAgent, name := runAgent(), filepath.Join(directory, newVerifiedName())
-	requireSuccess(t, os.WriteFile(name, nil, 0o600))
-	for index := range 2 {
-		stopNextAgent := runAgent()
-		if _, err := os.Stat(name); err != nil {
-			t.Errorf("overlapping start %d removed a temporary file: %v", index, err)
+	name := filepath.Join(directory, newVerifiedName())
+	requireSuccess(t, runAgent(func() {
+		defer cancel()
+		requireSuccess(t, os.WriteFile(name, nil, 0o600))
+		if err := runAgent(cancel); err == nil || !strings.Contains(err.Error(), "another agent") {
+			t.Errorf("the second agent gave %v, expected a refusal", err)
 		}
-		stopAgent()
-		stopAgent = stopNextAgent
+	}))
+	if _, err := os.Stat(name); err != nil {
+		t.Errorf("the second agent removed a temporary file: %v", err)
 	}
-	stopAgent()
 }

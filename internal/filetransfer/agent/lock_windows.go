@@ -2,8 +2,5 @@ package agent
 
 import "os"
 
-// lockPartialDirectory only calls cleanUp: LockFileEx does not lock a directory.
-func lockPartialDirectory(_ *os.Root, cleanUp func()) (unlock func()) {
-	cleanUp()
-	return func() {}
-}
+// tryLock always succeeds: LockFileEx does not lock a directory.
+func tryLock(*os.File) (isLocked bool) { return true }

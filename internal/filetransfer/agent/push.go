@@ -51,9 +51,9 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 	failedName := path.Join(partialDirectory, getFailedPrefix(request.Path)+path.Base(name))
 	_ = a.root.Rename(failedName, name) // It exists only for a retry.
 	defer func() {
-		if err != nil && !errors.Is(err, errStoppedBeforeCommand) {
+		if err != nil {
 			_ = a.root.Rename(name, failedName)
-		} else if receipt.Status == protocol.StatusOK || receipt.Status == protocol.StatusCommandFailed {
+		} else if receipt.Status == protocol.StatusOK || receipt.Status == protocol.StatusCommandFailed || receipt.Status == protocol.StatusCommandPending {
 			a.limitBases()
 		}
 	}()
@@ -83,7 +83,7 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 		return receipt, err
 	}
 	defer body.Close()
-	if storedBytes, err := storeBody(body, connection, request); err != nil || storedBytes < request.BodyBytes {
+	if storedBytes, err := storeBody(body, connection, request); err != nil || storedBytes < request.BodyBytes || !a.hasFinishedJob(request.After) {
 		return protocol.Receipt{Status: protocol.StatusIncomplete, Offset: storedBytes}, err
 	}
 	unlockSpace = a.lockSpace(request)
@@ -113,7 +113,7 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 
 // finishInstallation converts the result of an installation to that of its push, and removes the body unless a retry can use it.
 func (a *agent) finishInstallation(request protocol.Request, bodyName string, receipt protocol.Receipt, err error) (protocol.Receipt, error) {
-	if errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) || errors.Is(err, errStoppedBeforeCommand) {
+	if errors.As(err, new(*fs.PathError)) || errors.As(err, new(*os.LinkError)) {
 		return protocol.Receipt{Offset: request.BodyBytes}, err // The body is kept, so that a retry after a full disk sends nothing.
 	}
 	if _ = a.root.Remove(bodyName); err != nil {

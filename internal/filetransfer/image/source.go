@@ -140,9 +140,23 @@ func (s *source) findImage() (imageEntries, error) {
 		return imageEntries{}, cmp.Or(err, newImageCountError(len(images)))
 	}
 	if names := images[0].RepoTags; len(names) > 0 {
-		images[0].annotations = map[string]string{"io.containerd.image.name": names[0], tagAnnotation: names[0][strings.LastIndex(names[0], ":")+1:]}
+		images[0].annotations = map[string]string{"io.containerd.image.name": normalizeImageName(names[0]), tagAnnotation: names[0][strings.LastIndex(names[0], ":")+1:]}
 	}
 	return images[0], nil
+}
+
+// normalizeImageName adds the registry and namespace that docker omits, as reference.ParseNormalizedNamed does.
+func normalizeImageName(name string) string {
+	switch domain, remainder, hasSlash := strings.Cut(name, "/"); {
+	case hasSlash && (domain == "docker.io" || domain == "index.docker.io"):
+		name = remainder
+	case hasSlash && (strings.ContainsAny(domain, ".:") || domain == "localhost" || domain != strings.ToLower(domain)):
+		return name
+	}
+	if !strings.Contains(name, "/") {
+		name = "library/" + name
+	}
+	return "docker.io/" + name
 }
 
 func (s *source) findLayoutImage() (entries imageEntries, err error) {

@@ -66,7 +66,8 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	payloadEdge, err := edge.NewSpacecraft(edge.SpacecraftConfig{
-		Service: core.Shards, Records: core.Shards, Payloads: devices, TrickleInterval: time.Duration(config.TrickleIntervalMS) * time.Millisecond,
+		GetClusterTime: core.Shards.GetClusterTime,
+		Service:        core.Shards, Records: core.Shards, Payloads: devices, TrickleInterval: time.Duration(config.TrickleIntervalMS) * time.Millisecond,
 	})
 	if err != nil {
 		return err

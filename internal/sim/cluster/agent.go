@@ -31,7 +31,7 @@ func startFileAgent(host *tunnel.Host, directory string) (io.Closer, error) {
 	go func() {
 		defer close(running.result)
 		running.result <- agent.Run(ctx, agent.Config{
-			Directory: directory, Listener: listener, Logger: slog.New(slog.DiscardHandler),
+			Directory: directory, Listener: listener, Logger: slog.New(slog.DiscardHandler), DialUDP: host.DialUDP,
 			Dial: func(ctx context.Context, address netip.AddrPort) (net.Conn, error) {
 				connection, err := host.DialTCP(ctx, address)
 				if err == nil {

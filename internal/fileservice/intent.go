@@ -1,0 +1,156 @@
+package fileservice
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/wire"
+)
+
+// This file makes a change of a job's transfers, which are in several shards, all or nothing. One pending record has the
+// whole change before any transfer does. Its shard's leader finishes what an interrupted request has left.
+
+const (
+	maxIntentBytes             = 1 << 20
+	maxConcurrentTransferCalls = 32
+)
+
+// ErrJobTooLarge reports a job whose targets do not fit in one record.
+var ErrJobTooLarge = errors.New("the job is too large; split its targets")
+
+// intent is the value of a pending record of kindIntent, before compression.
+type intent struct {
+	// Creations has the transfers of a new job.
+	Creations []creation `cbor:",omitempty"`
+	// CancelledJobID names a job whose transfers are to be cancelled.
+	CancelledJobID string `cbor:",omitempty"`
+}
+
+type creation struct {
+	Spacecraft fleet.SpacecraftID
+	Transfer   []byte
+}
+
+// VisitTransfers calls visit concurrently, and returns the first error.
+func VisitTransfers(transfers []*Transfer, visit func(*Transfer) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentTransferCalls)
+	for _, t := range transfers {
+		group.Go(func() error { return visit(t) })
+	}
+	return group.Wait()
+}
+
+// CreateJob stores results of NewTransfer, which are all the targets of one job. A repeat changes nothing.
+func (s *Service) CreateJob(ctx context.Context, transfers []*Transfer) error {
+	if len(transfers) == 1 {
+		return s.CreateTransfer(ctx, transfers[0])
+	}
+	var change intent
+	targets := map[string]bool{}
+	for _, t := range transfers {
+		targets[t.getKey()] = true
+	}
+	for _, t := range transfers {
+		t.TargetCount = len(targets)
+		change.Creations = append(change.Creations, creation{t.scope.Spacecraft, wire.Encode(t)})
+	}
+	return s.commitIntent(ctx, transfers[0], "create", change)
+}
+
+// CancelJob cancels each transfer of the job that t belongs to.
+func (s *Service) CancelJob(ctx context.Context, t *Transfer) error {
+	return s.commitIntent(ctx, t, rand.Text(), intent{CancelledJobID: t.JobID})
+}
+
+// commitIntent stores change beside t, unless its job has a change with that name, and applies it.
+func (s *Service) commitIntent(ctx context.Context, t *Transfer, name string, change intent) error {
+	var compressed bytes.Buffer
+	if err := protocol.Compress(&compressed, zstd.SpeedFastest, func(encoder *zstd.Encoder) error {
+		return protocol.CopyFrom(bytes.NewReader(wire.Encode(change)))(encoder)
+	}); err != nil {
+		return err
+	} else if compressed.Len() > maxIntentBytes {
+		return fmt.Errorf("%w: they take %d bytes, expected at most %d", ErrJobTooLarge, compressed.Len(), maxIntentBytes)
+	}
+	record := custody.Record{RecordScope: t.scope, Key: t.JobID + "/" + name + "/", IsPending: true, Value: compressed.Bytes()}
+	record.Kind = kindIntent
+	if err := ignoreConflict(s.putRecord(ctx, record)); err != nil {
+		return err
+	}
+	record, err := s.getRecord(ctx, kindIntent, t.scope, record.Key)
+	if err != nil || !record.IsPending {
+		return err
+	}
+	return s.applyIntent(ctx, record)
+}
+
+// applyIntent may run any number of times, also after the record is settled.
+func (s *Service) applyIntent(ctx context.Context, record custody.Record) error {
+	var change intent
+	err := protocol.Decompress(bytes.NewReader(record.Value), func(input io.Reader) error {
+		encoded, readErr := io.ReadAll(input)
+		_, err := wire.DecodeStored(encoded, &change)
+		return cmp.Or(readErr, err)
+	})
+	if err != nil {
+		return err
+	}
+	if change.CancelledJobID != "" {
+		err = s.cancelTransfers(ctx, record, change.CancelledJobID)
+	} else {
+		err = s.createTransfers(ctx, record.Customer, change.Creations)
+	}
+	if err != nil {
+		return err
+	}
+	record.IsPending, record.Value = false, nil
+	return ignoreConflict(s.putRecord(ctx, record))
+}
+
+func (s *Service) createTransfers(ctx context.Context, customer fleet.CustomerID, creations []creation) (err error) {
+	transfers := make([]*Transfer, len(creations))
+	for index, created := range creations {
+		scope := custody.RecordScope{Kind: kindTransfer, Customer: customer, Spacecraft: created.Spacecraft}
+		if transfers[index], err = decodeTransfer(custody.Record{RecordScope: scope, Value: created.Transfer}); err != nil {
+			return err
+		}
+	}
+	return VisitTransfers(transfers, func(t *Transfer) error { return s.CreateTransfer(ctx, t) })
+}
+
+func (s *Service) cancelTransfers(ctx context.Context, record custody.Record, jobID string) error {
+	transfers, err := s.ListTransfers(ctx, record.Customer, 0, jobID)
+	if err != nil {
+		return err
+	}
+	return VisitTransfers(transfers, func(t *Transfer) error { return s.cancelTransfer(ctx, t, record.CreatedAt) })
+}
+
+// LoadJob returns the transfers of a job, in the order of their addresses. It first finishes a creation that is in progress.
+func (s *Service) LoadJob(ctx context.Context, customer fleet.CustomerID, jobID string) ([]*Transfer, error) {
+	transfers, err := s.ListTransfers(ctx, customer, 0, jobID)
+	if err == nil && (len(transfers) == 0 || len(transfers) < transfers[0].TargetCount) {
+		var record custody.Record
+		if record, err = s.getRecord(ctx, kindIntent, custody.RecordScope{Customer: customer}, jobID+"/create/"); err == nil && record.IsPending {
+			err = s.applyIntent(ctx, record)
+		}
+		if err == nil && record.Version != 0 {
+			transfers, err = s.ListTransfers(ctx, customer, 0, jobID)
+		}
+	}
+	slices.SortFunc(transfers, func(a, b *Transfer) int { return a.PayloadAddress.Compare(b.PayloadAddress) })
+	return transfers, err
+}

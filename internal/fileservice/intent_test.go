@@ -1,0 +1,142 @@
+package fileservice
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/shard"
+)
+
+// failingShards stores records with compare-and-swap, and fails every write after remainingPutCount.
+type failingShards struct {
+	recordingShards
+	mutex             sync.Mutex
+	records           []custody.Record
+	lastVersion       uint64
+	remainingPutCount int
+}
+
+func (s *failingShards) PutRecord(_ context.Context, put custody.PutRecord) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.remainingPutCount--; s.remainingPutCount < 0 {
+		return shard.ErrUnavailable
+	}
+	record := put.Record
+	index := slices.IndexFunc(s.records, func(stored custody.Record) bool {
+		return stored.RecordScope == record.RecordScope && stored.Key == record.Key
+	})
+	if index < 0 {
+		index, s.records = len(s.records), append(s.records, custody.Record{CreatedAt: fleet.Time(s.lastVersion + 1)})
+	}
+	if s.records[index].Version != record.Version {
+		return shard.ErrConflict
+	}
+	s.lastVersion++
+	record.Version, record.CreatedAt = s.lastVersion, s.records[index].CreatedAt
+	s.records[index] = record
+	return nil
+}
+
+func (s *failingShards) ListRecords(_ context.Context, filter custody.RecordFilter) ([]custody.Record, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.records), func(record custody.Record) bool {
+		return record.Kind != filter.Kind || !strings.HasPrefix(record.Key, filter.KeyPrefix)
+	}), nil
+}
+
+const fleetTargetCount = 20
+
+func newFleetJob(t *testing.T, putCount int) (*Service, *failingShards, []*Transfer) {
+	shards := &failingShards{remainingPutCount: putCount}
+	service := &Service{Config: Config{Shards: shards, Clock: shards, Logger: slog.New(slog.DiscardHandler)}, ctx: t.Context(), tasks: map[taskKey]*task{}}
+	var transfers []*Transfer
+	for index := range byte(fleetTargetCount) {
+		payload := &fleet.Payload{Spacecraft: fleet.SpacecraftID(index + 1), Address: netip.AddrFrom4([4]byte{10, 128, index, 2})}
+		transfers = append(transfers, NewTransfer("job", payload, Sender{}, protocol.Request{Operation: protocol.OperationPush}))
+	}
+	return service, shards, transfers
+}
+
+// runLeaderTasks restores the writes, runs the task of each pending intent as a leader does, and returns their records.
+func runLeaderTasks(t *testing.T, service *Service, shards *failingShards) []custody.Record {
+	listPending := func() []custody.Record {
+		records, _ := shards.ListRecords(t.Context(), custody.RecordFilter{RecordScope: custody.RecordScope{Kind: kindIntent}})
+		return slices.DeleteFunc(records, func(record custody.Record) bool { return !record.IsPending })
+	}
+	shards.remainingPutCount = 1000
+	records := listPending()
+	for _, record := range records {
+		service.startTransferTask(record)
+	}
+	for deadline := time.Now().Add(time.Minute); len(listPending()) > 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("timeout waiting for the leader to settle the intents")
+		}
+	}
+	return records
+}
+
+func countTransfers(t *testing.T, service *Service, state api.JobState) int {
+	transfers, err := service.ListTransfers(t.Context(), 0, 0, "job")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return len(slices.DeleteFunc(transfers, func(transfer *Transfer) bool { return transfer.State != state }))
+}
+
+func TestInterruptedCreationHasAllTargetsOrNone(t *testing.T) {
+	for putCount := range fleetTargetCount + 2 {
+		for _, isRead := range []bool{false, true} {
+			service, shards, transfers := newFleetJob(t, putCount)
+			if err := service.CreateJob(t.Context(), transfers); !errors.Is(err, shard.ErrUnavailable) {
+				t.Fatalf("the creation gave %v after %d writes, expected ErrUnavailable", err, putCount)
+			}
+			expected := min(putCount, 1) * fleetTargetCount
+			if shards.remainingPutCount = 1000; !isRead {
+				runLeaderTasks(t, service, shards)
+			} else if loaded, err := service.LoadJob(t.Context(), 0, "job"); err != nil || len(loaded) != expected {
+				t.Errorf("after %d writes, LoadJob gave %d targets and error %v, expected %d", putCount, len(loaded), err, expected)
+			}
+			if actual := countTransfers(t, service, ""); actual != expected {
+				t.Errorf("after %d writes, the job has %d targets, expected %d", putCount, actual, expected)
+			}
+		}
+	}
+}
+
+func TestInterruptedCancellationReachesAllTargetsOnce(t *testing.T) {
+	service, shards, transfers := newFleetJob(t, 1000)
+	if err := service.CreateJob(t.Context(), transfers); err != nil {
+		t.Fatal(err)
+	}
+	shards.remainingPutCount = 5
+	if err := service.CancelJob(t.Context(), transfers[0]); !errors.Is(err, shard.ErrUnavailable) {
+		t.Fatalf("the cancellation gave %v, expected ErrUnavailable", err)
+	}
+	records := runLeaderTasks(t, service, shards)
+	if actual := countTransfers(t, service, api.JobCancelled); actual != fleetTargetCount {
+		t.Fatalf("%d targets are cancelled, expected %d", actual, fleetTargetCount)
+	}
+	retried, err := service.reloadTransfer(t.Context(), transfers[3])
+	if err != nil {
+		t.Fatal(err)
+	}
+	retried.Outcome = Outcome{}
+	// A former leader repeats the cancellation after that retry.
+	if err := errors.Join(service.saveTransfer(t.Context(), retried), service.applyIntent(t.Context(), records[0])); err != nil || countTransfers(t, service, "") != 1 {
+		t.Errorf("%d targets run with error %v, expected the retried one", countTransfers(t, service, ""), err)
+	}
+}
