@@ -8,9 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
-	"github.com/kovarra-orbital/passvpn/internal/pki"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -40,22 +38,13 @@ func newClusterCommand() *cobra.Command {
 		newClientCommand("resume-access", "Admit all credentials again after stop-replay", resumeAccess), override)
 }
 
-// sendWithRecoveryKey signs the request if the gateway has another link key than directory, as during a rotation.
-// The derived key comes first, because a gateway of an earlier release accepts no other.
-func sendWithRecoveryKey(directory *deploy.Directory, gateway string, sendRequest func(recoveryKey string) error) error {
-	if err := sendRequest(pki.DeriveRecoveryKey(directory.LinkPrivateKey, gateway)); !client.HasCode(err, api.CodeForbidden) {
-		return err
-	}
-	signedKey, err := directory.Authority.SignRecoveryKey(gateway)
-	if err != nil {
-		return err
-	}
-	return sendRequest(signedKey)
-}
-
 // overrideWithReservedEpoch stores the epoch in directory before a gateway uses it, since the gateways of the next override may not know it.
-func overrideWithReservedEpoch(s *session, directory *deploy.Directory, recoveryKey string) (api.RecoveryOverride, error) {
+func overrideWithReservedEpoch(s *session, directory *deploy.Directory) (api.RecoveryOverride, error) {
 	gateway := s.arguments[0]
+	recoveryKey, err := directory.Authority.SignRecoveryKey(gateway)
+	if err != nil {
+		return api.RecoveryOverride{}, err
+	}
 	proposal, err := s.client.SendRecoveryOverride(s.ctx, gateway, api.RecoveryOverrideRequest{RecoveryKey: recoveryKey, IsDryRun: true})
 	if err != nil {
 		return proposal, err
@@ -79,10 +68,7 @@ func overrideRecovery(s *session, deploymentPath string) error {
 	var result api.RecoveryOverride
 	directory, err := deploy.OpenDirectory(deploymentPath)
 	if err == nil {
-		err = sendWithRecoveryKey(directory, s.arguments[0], func(recoveryKey string) (err error) {
-			result, err = overrideWithReservedEpoch(s, directory, recoveryKey)
-			return err
-		})
+		result, err = overrideWithReservedEpoch(s, directory)
 	} else if _, statErr := os.Stat(deploymentPath); statErr != nil { // A local cluster has no such directory.
 		result, err = s.client.OverrideRecovery(s.ctx, s.arguments[0], "")
 	}

@@ -62,7 +62,11 @@ func newStopReplayCommand() *cobra.Command {
 			return err
 		}
 		defer gatewayClient.Close()
-		if err := sendWithRecoveryKey(directory, gateway.Name, func(key string) error { return gatewayClient.StopReplay(s.ctx, key) }); err != nil {
+		recoveryKey, err := directory.Authority.SignRecoveryKey(gateway.Name)
+		if err == nil {
+			err = gatewayClient.StopReplay(s.ctx, recoveryKey)
+		}
+		if err != nil {
 			return err
 		}
 		_, err = fmt.Fprintln(guardBlockedWrites(s.ctx, s.stdout), "Only this profile works now. Repeat the revocations that passvpn fleet audit lacks, then run passvpn cluster resume-access.")

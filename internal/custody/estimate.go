@@ -40,9 +40,9 @@ type Position struct {
 	UnreleasedBytes uint64
 	// PendingBytes of the stream still need the link.
 	PendingBytes uint64
-	// EstimatedPassEnd is the stream's GetBaselinePassEnd, and ReleasedAt that of Stream.
-	EstimatedPassEnd, ReleasedAt fleet.Time
-	Wait                         DependencyWait
+	// EstimatedPassEnd is the stream's GetBaselinePassEnd.
+	EstimatedPassEnd fleet.Time
+	Wait             DependencyWait
 }
 
 // CountUnreleasedBytes returns how many outbound bytes are above the send limit. The opening counts as one.
@@ -118,7 +118,7 @@ func buildScheduler(pending iter.Seq[*Stream], datagrams []DatagramBacklog) (*sc
 	for stream := range pending {
 		position := &Position{
 			Number: stream.ID.Number, SavedBytes: stream.Out.Saved, UnreleasedBytes: stream.CountUnreleasedBytes(), PendingBytes: stream.Out.CountPendingBytes(),
-			EstimatedPassEnd: stream.GetBaselinePassEnd(), ReleasedAt: stream.ReleasedAt, Wait: DependencyWait{Root: stream.Dependency},
+			EstimatedPassEnd: stream.GetBaselinePassEnd(), Wait: DependencyWait{Root: stream.Dependency},
 		}
 		if stream.HasDependents {
 			dependents[stream.ID.Number] = nil

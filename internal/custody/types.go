@@ -234,7 +234,7 @@ const (
 	EventFailed          EventKind = "failed"
 	EventUnconfirmed     EventKind = "unconfirmed"
 	EventRefused         EventKind = "refused"
-	EventDelayed         EventKind = "delayed" // the estimate slipped to a later pass
+	EventDelayed         EventKind = "delayed" // the estimate slipped to a later pass, or its pass ended without a confirmation
 	EventReplyExpired    EventKind = "reply_expired"
 	EventDatagramExpired EventKind = "datagram_expired"
 	EventAbandoned       EventKind = "abandoned"       // the sender has gone, and its saved bytes are still to be delivered

@@ -76,8 +76,8 @@ type Config struct {
 	Control Control
 	Monitor Monitor
 	Clock   fleet.Clock
-	// RecoveryKey, unless empty, is required to override recovery, because a gateway without quorum may not know that a token is revoked.
-	RecoveryKey string
+	// RequiresRecoveryKey is false only in a local cluster, whose operator owns the machine. A gateway without quorum may not know that a token is revoked.
+	RequiresRecoveryKey bool
 	// WireGuardPublicKey is the key that profiles should have.
 	WireGuardPublicKey fleet.Key
 	LinkPublicKey      fleet.Key

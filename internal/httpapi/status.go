@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"crypto/subtle"
 	"encoding/json"
 	"slices"
 	"time"
@@ -93,8 +92,7 @@ func (r *request) readRecoveryRequest() (body api.RecoveryOverrideRequest, err e
 			return body, err
 		}
 	}
-	if r.RecoveryKey != "" && subtle.ConstantTimeCompare([]byte(body.RecoveryKey), []byte(r.RecoveryKey)) != 1 &&
-		!pki.IsRecoveryKeySigned(r.AuthorityCertificate, r.Gateway, body.RecoveryKey) {
+	if r.RequiresRecoveryKey && !pki.IsRecoveryKeySigned(r.AuthorityCertificate, r.Gateway, body.RecoveryKey) {
 		return body, newError(api.CodeForbidden, "recovery_key is missing or wrong; run the command beside the deployment directory, or pass --dir")
 	}
 	return body, nil
@@ -105,7 +103,7 @@ func (r *request) resolveAccess(required access) access {
 	switch {
 	case required != accessOverride:
 		return required
-	case r.registry.Version == 0 && r.RecoveryKey != "":
+	case r.registry.Version == 0 && r.RequiresRecoveryKey:
 		return accessPublic
 	}
 	return accessRecovery

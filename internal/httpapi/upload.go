@@ -162,8 +162,8 @@ func (u *upload) saveBody() error {
 			if data := u.takePending(status.Credit); len(data) > 0 {
 				u.attachment.Write(offset, data)
 			}
-			if len(u.pending) > 0 && info.ExpectedBytes > 0 && u.offset == info.ExpectedBytes {
-				u.attachment.ReportSurplusBytes()
+			if len(u.pending) > 0 && status.Saved >= u.offset {
+				u.attachment.ReportBlockedByte(u.offset)
 			}
 		}
 		if isDone, err := u.checkCompletion(status); isDone || err != nil {

@@ -1,24 +1,11 @@
 package pki
 
-import (
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/hex"
-
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
-)
-
-// DeriveRecoveryKey returns the proof, for one gateway, that an operator holds the cluster's keys.
-func DeriveRecoveryKey(linkPrivateKey fleet.Key, gateway string) string {
-	mac := hmac.New(sha256.New, linkPrivateKey[:])
-	mac.Write([]byte("passvpn override-recovery " + gateway))
-	return hex.EncodeToString(mac.Sum(nil))
-}
+import "encoding/hex"
 
 // recoveryText is no JSON, so that its signature cannot pass for that of a key update.
 const recoveryText = "override-recovery"
 
-// SignRecoveryKey returns a proof like that of DeriveRecoveryKey, which holds whichever link key the gateway has.
+// SignRecoveryKey returns the proof, for one gateway, that an operator holds the cluster's authority key.
 func (a Authority) SignRecoveryKey(gateway string) (string, error) {
 	signature, err := a.SignMessage(gateway, []byte(recoveryText))
 	return hex.EncodeToString(signature), err

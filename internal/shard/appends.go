@@ -139,8 +139,8 @@ func (r *replica) handleWatch(call *rpc.Incoming[watchRequest, streamReply]) {
 	}
 	w := q.writers.attachWriter(stream, key.Credit)
 	w.holders.addHandle(key.HandleID)
-	if w.watchCount++; call.Request.HasSurplusBytes {
-		w.hasSurplusBytes = true
+	if w.watchCount++; call.Request.BlockedEnd > w.blockedEnd {
+		w.blockedEnd = call.Request.BlockedEnd
 		q.writers.refreshWriter(key.Stream.Number)
 	}
 	stopWaiting := r.waitForStream(key.Stream, func() bool {

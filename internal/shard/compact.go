@@ -81,12 +81,12 @@ func (r *appendReplies) ReadFields(reader *wire.Reader) {
 }
 
 func (r *watchRequest) AppendFields(buffer []byte) []byte {
-	return wire.AppendVarints(r.Known.appendFields(r.Attachment.appendFields(buffer)), packFlags(&r.HasSurplusBytes))
+	return wire.AppendVarints(r.Known.appendFields(r.Attachment.appendFields(buffer)), r.BlockedEnd)
 }
 
 func (r *watchRequest) ReadFields(reader *wire.Reader) {
 	r.Attachment, r.Known = readAttachmentKey(reader), readStatusVersion(reader)
-	unpackFlags(readNumber(reader), &r.HasSurplusBytes)
+	r.BlockedEnd = readNumber(reader)
 }
 
 func (s *Status) listFlags() [12]*bool {

@@ -57,8 +57,8 @@ type writer struct {
 	version                uint64
 	// finalRefusal is the refusal that ends the direction.
 	finalRefusal *RefusalError
-	// hasSurplusBytes says that the sender has more than the stream's ExpectedBytes.
-	hasSurplusBytes bool
+	// blockedEnd is the highest watchRequest.BlockedEnd.
+	blockedEnd uint64
 	// awaitsInheritedCredit says that the writer has no credit, and that it is not yet known whether to refuse it.
 	awaitsInheritedCredit bool
 	// proposedEnd is the end of the bytes in the log, and parked has the appends that arrived ahead of it.
@@ -238,9 +238,9 @@ func (w *writer) isRefusalPending() bool {
 	return w.refusal != nil && w.loggedRefusal == nil || w.awaitsInheritedCredit
 }
 
-// hasCreditForExpectedBytes reports whether an upload of known length needs no further credit.
-func (w *writer) hasCreditForExpectedBytes(stream *custody.Stream) bool {
-	return stream.ExpectedBytes > 0 && w.credit >= stream.ExpectedBytes && stream.Out.Saved <= stream.ExpectedBytes && !w.hasSurplusBytes
+// needsCredit reports whether a lack of further credit refuses a byte. A TCP sender cannot say whether it has one, so its zero window always counts.
+func (w *writer) needsCredit(stream *custody.Stream) bool {
+	return stream.Spec.DeviceAddress.Port() != 0 || w.credit < max(stream.ExpectedBytes, w.blockedEnd)
 }
 
 func growWindow(initialBytes int64, savedBytes uint64) int64 {
@@ -282,7 +282,7 @@ func (t *writerTable) grantCredit(stream *custody.Stream, w *writer) {
 		t.starved.Add(stream.ID.Number)
 	}
 	switch {
-	case !isStarved || freeBytes > 0, w.hasCreditForExpectedBytes(stream):
+	case !isStarved || freeBytes > 0, !w.needsCredit(stream):
 		w.refusal = nil
 	case w.refusal == nil || w.status.Saved != stream.Out.Saved:
 		w.refusal = t.admission.logRefusal(stream.BuildEvent(custody.EventRefused), reason, func(logged *RefusalError) {

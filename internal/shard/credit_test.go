@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -17,20 +18,23 @@ func (g *groundLeader) writeUpTo(handle *Handle, endOffset uint64) {
 	}
 }
 
-func TestUploadOfKnownLengthIsRefusedOnlyItsSurplus(t *testing.T) {
+func TestUploadIsRefusedOnlyOnceItHasAByteWithoutCredit(t *testing.T) {
 	const length = 100_000
-	g := startGroundLeader(t)
-	g.config.GetRegistry().GetCustomer(1).Quota.QueueBytes, g.request.ExpectedBytes = length, length
-	handle, cursor := g.requireOpen(""), uint64(0)
-	g.writeUpTo(handle, length)
-	g.RunFor(2 * time.Second)
-	if count := g.countEvents(custody.EventRefused, &cursor); count != 0 || handle.status.Saved != length {
-		t.Fatalf("the upload has %d refusals and %+v, expected none and %d saved bytes", count, handle.status, length)
-	}
-	handle.ReportSurplusBytes()
-	g.RunFor(2 * time.Second)
-	if count := g.countEvents(custody.EventRefused, &cursor); count != 1 || handle.status.Refusal == nil {
-		t.Errorf("the surplus has %d refusals and %+v, expected 1", count, handle.status)
+	for _, expectedBytes := range []uint64{length, 0} {
+		g := startGroundLeader(t)
+		g.config.GetRegistry().GetCustomer(1).Quota.QueueBytes, g.request.ExpectedBytes = length, expectedBytes
+		g.request.DeviceAddress = netip.AddrPortFrom(g.request.DeviceAddress.Addr(), 0)
+		handle, cursor := g.requireOpen(""), uint64(0)
+		g.writeUpTo(handle, length)
+		g.RunFor(2 * time.Second)
+		if count := g.countEvents(custody.EventRefused, &cursor); count != 0 || handle.status.Saved != length {
+			t.Fatalf("with expectedBytes %d, the upload has %d refusals and %+v, expected none and %d saved bytes", expectedBytes, count, handle.status, length)
+		}
+		handle.ReportBlockedByte(length)
+		g.RunFor(2 * time.Second)
+		if count := g.countEvents(custody.EventRefused, &cursor); count != 1 || handle.status.Refusal == nil {
+			t.Errorf("with expectedBytes %d, the next byte has %d refusals and %+v, expected 1", expectedBytes, count, handle.status)
+		}
 	}
 }
 

@@ -36,15 +36,15 @@ type Handle struct {
 	afterChange func()
 
 	// The remaining fields belong to the loop.
-	version         statusVersion
-	subscriber      func()
-	isClosed        bool
-	calls           map[uint64]func()
-	lastCallID      uint64
-	writerDevice    fleet.DeviceID
-	hasSurplusBytes bool
-	writes          writeQueue
-	direct          directState
+	version      statusVersion
+	subscriber   func()
+	isClosed     bool
+	calls        map[uint64]func()
+	lastCallID   uint64
+	writerDevice fleet.DeviceID
+	blockedEnd   uint64
+	writes       writeQueue
+	direct       directState
 
 	sentProgress      custody.MarkDelivered
 	isProgressPending bool
@@ -162,15 +162,15 @@ func (h *Handle) acceptReply(reply streamReply, err error) {
 }
 
 func (h *Handle) watchStatus() {
-	callLeader(h, methodWatch, watchRequest{Attachment: h.buildKey(), Known: h.version, HasSurplusBytes: h.hasSurplusBytes}, h.watchStatus)
+	callLeader(h, methodWatch, watchRequest{Attachment: h.buildKey(), Known: h.version, BlockedEnd: h.blockedEnd}, h.watchStatus)
 }
 
-// ReportSurplusBytes implements Attachment. The watch in progress cannot say it, so one more does.
-func (h *Handle) ReportSurplusBytes() {
+// ReportBlockedByte implements Attachment. The watch in progress cannot say it, so one more does.
+func (h *Handle) ReportBlockedByte(offset uint64) {
 	h.host.config.Loop.Post(func() {
-		if !h.hasSurplusBytes {
-			h.hasSurplusBytes = true
-			callLeader(h, methodWatch, watchRequest{Attachment: h.buildKey(), Known: h.version, HasSurplusBytes: true}, func() {})
+		if offset >= h.blockedEnd {
+			h.blockedEnd = offset + 1
+			callLeader(h, methodWatch, watchRequest{Attachment: h.buildKey(), Known: h.version, BlockedEnd: h.blockedEnd}, func() {})
 		}
 	})
 }

@@ -131,8 +131,8 @@ type appendReply struct {
 type watchRequest struct {
 	Attachment attachmentKey
 	Known      statusVersion
-	// HasSurplusBytes follows Attachment.ReportSurplusBytes.
-	HasSurplusBytes bool
+	// BlockedEnd is 1 above the latest offset of Attachment.ReportBlockedByte, or 0.
+	BlockedEnd uint64
 }
 
 type getStreamRequest struct {

@@ -182,8 +182,8 @@ type Attachment interface {
 	Write(offset uint64, data []byte)
 	// SetWriterDevice names the device of later writes. The default is the one that opened the stream.
 	SetWriterDevice(device fleet.DeviceID)
-	// ReportSurplusBytes says that the sender has more than ExpectedBytes. Until then, a lack of credit beyond them is no refusal.
-	ReportSurplusBytes()
+	// ReportBlockedByte says that an API upload has a byte at offset, and no credit for it. Until then, a lack of credit beyond ExpectedBytes is no refusal.
+	ReportBlockedByte(offset uint64)
 	// GetClusterTime returns the time with which to compare Status.ReadDeadline, or 0. It does not block.
 	GetClusterTime() fleet.Time
 	// CloseWrite queues the FIN after length bytes.

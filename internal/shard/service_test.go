@@ -58,6 +58,8 @@ func (f *fixture) writeAll(attachment shard.Attachment, data []byte) shard.Statu
 			if offset = end; end == length {
 				attachment.CloseWrite(length)
 			}
+		} else if offset < length && status.Saved == offset {
+			attachment.ReportBlockedByte(offset)
 		}
 		select {
 		case <-changed:

@@ -102,14 +102,6 @@ func (c *Config) isLinkKeyCertified() bool {
 	return err == nil && certificate.PublicKey == pki.DerivePublicKey(c.LinkPrivateKey)
 }
 
-// getRecoveryKey returns "" in a local cluster, whose only operator owns the machine.
-func (c *Config) getRecoveryKey() string {
-	if c.Simulation.ControlSocket != "" {
-		return ""
-	}
-	return pki.DeriveRecoveryKey(c.LinkPrivateKey, c.Name)
-}
-
 func newMissingError(setting string) error {
 	return fmt.Errorf("invalid gateway configuration: %s is missing", setting)
 }

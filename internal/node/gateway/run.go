@@ -203,7 +203,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 		GetClockOrigin: func() fleet.ClockOrigin { return c.Clock.GetOrigin().ResolveEpoch(c.Clock.GetEpoch()) },
 	})
 	apiServer := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
-		Gateway: config.Name, Shards: c.Shards, Files: files, Control: c.Control, Monitor: c, Clock: c.Clock, Logger: runtime.Logger, RecoveryKey: config.getRecoveryKey(),
+		Gateway: config.Name, Shards: c.Shards, Files: files, Control: c.Control, Monitor: c, Clock: c.Clock, Logger: runtime.Logger, RequiresRecoveryKey: config.Simulation.ControlSocket == "",
 		InstallKeys: config.installKeys, WireGuardPublicKey: pki.DerivePublicKey(config.WireGuardPrivateKey), LinkPublicKey: pki.DerivePublicKey(config.LinkPrivateKey),
 		AuthorityCertificate: runtime.Identity.AuthorityCertificate,
 		ReadCounters: func(ctx context.Context) (metrics.Set, error) {
