@@ -42,7 +42,7 @@ type OpenStreamRequest struct {
 	IsUnattended bool `json:"is_unattended,omitempty"`
 	// IsUnstaged keeps the bytes on the gateways until a pass is in progress, so that a cancellation in a gap is final at once.
 	IsUnstaged bool `json:"is_unstaged,omitempty"`
-	// AwaitsUpload keeps the stream from the payload until an upload to it starts. Without one, it expires at the end of its lifetime.
+	// AwaitsUpload has no effect: every stream is kept from the payload until its first upload or read.
 	AwaitsUpload bool `json:"awaits_upload,omitempty"`
 }
 

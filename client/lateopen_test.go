@@ -1,16 +1,20 @@
 package client_test
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 )
 
@@ -62,14 +66,41 @@ func TestUploadWithoutBytesConnectsAStreamThatAwaitsIt(t *testing.T) {
 	}
 }
 
-func TestStreamThatAwaitsItsUploadIsListed(t *testing.T) {
-	c := apitest.Start(t).NewClient(apitest.Engineer)
-	stream, err := c.OpenStream(t.Context(), api.OpenStreamRequest{Target: "sat-001", Port: apitest.EchoPort, Label: "x", AwaitsUpload: true})
+func TestUnusedStreamIsNotListedButCanBeCancelledByFilter(t *testing.T) {
+	c, filter := apitest.Start(t).NewClient(apitest.Engineer), client.StreamFilter{Label: "x", IsPending: true}
+	stream, err := c.OpenStream(t.Context(), api.OpenStreamRequest{Target: "sat-001", Port: apitest.EchoPort, Label: "x"})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if list, err := c.ListStreams(t.Context(), client.StreamFilter{Label: "x", IsPending: true}); err != nil || len(list.Streams) != 1 {
-		t.Errorf("the list is %+v with error %v, expected stream %s", list, err, stream.ID)
+	if list, err := c.ListStreams(t.Context(), filter); err != nil || len(list.Streams) != 0 {
+		t.Errorf("the list is %+v with error %v, expected no stream", list, err)
+	}
+	if list, err := c.CancelStreams(t.Context(), filter); err != nil || len(list.Streams) != 1 {
+		t.Errorf("the cancelled streams are %+v with error %v, expected stream %s", list, err, stream.ID)
+	}
+	if _, err := c.Upload(t.Context(), stream.ID, 0, strings.NewReader("command")); !client.HasCode(err, api.CodeStreamCut) {
+		t.Errorf("Upload returned %v, expected %s", err, api.CodeStreamCut)
+	}
+}
+
+func TestStreamIsConnectedOnlyByItsFirstUse(t *testing.T) {
+	cluster := apitest.Start(t)
+	c := cluster.NewClient(apitest.Engineer)
+	cluster.SetContact(true)
+	banner, bannerErr := c.OpenStream(t.Context(), api.OpenStreamRequest{Target: "sat-001", Port: apitest.BannerPort})
+	agent, agentErr := c.OpenStream(t.Context(), api.OpenStreamRequest{Target: "sat-001", Port: protocol.Port})
+	_, readErr := c.ReadSavedReply(t.Context(), agent.ID, 0, io.Discard)
+	_, laterErr := c.WaitForOutcome(t.Context(), sendContent(t, c, []byte("later")))
+	if err := errors.Join(bannerErr, agentErr, readErr, laterErr); err != nil {
+		t.Fatal(err)
+	}
+	requireState(t, c, banner.ID, api.StateQueued)
+	requireState(t, c, agent.ID, api.StateQueued)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	reply := &hookedBuffer{onWrite: cancel}
+	if _, err := c.ReadReply(ctx, banner.ID, 0, reply); len(reply.data) == 0 {
+		t.Errorf("ReadReply returned %v, expected the banner", err)
 	}
 }
 

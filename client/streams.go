@@ -35,7 +35,7 @@ func buildQuery(parameters map[string]any) string {
 	return "?" + query.Encode()
 }
 
-// OpenStream commits a new, empty stream. Upload fills it.
+// OpenStream commits a new, empty stream. It is neither connected nor listed until its first Upload or read.
 // An error with api.CodeOutcomeUnknown means that the stream may exist. A repeat with the same IdempotencyKey returns it.
 func (c *Client) OpenStream(ctx context.Context, request api.OpenStreamRequest) (api.Stream, error) {
 	if ctx.Err() != nil {

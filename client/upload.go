@@ -58,7 +58,6 @@ func WithOpenHandler(handleOpen func(opened api.Stream) error) UploadOption {
 // call resumes it. Otherwise it is aborted: the payload gets the saved bytes, then a RST.
 // An error with api.CodeOutcomeUnknown means that more bytes, and the FIN, may yet be saved and delivered.
 func (c *Client) Send(ctx context.Context, request api.OpenStreamRequest, source io.Reader, options ...UploadOption) (api.Stream, error) {
-	request.AwaitsUpload = true
 	opened, err := c.OpenStream(ctx, request)
 	if err != nil {
 		return opened, err

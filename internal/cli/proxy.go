@@ -46,7 +46,6 @@ func (o *sendOptions) runProxy(s *session) (err error) {
 	// A write to a dead gateway raises SIGPIPE too, and must not end the session. A closed stdout gives EPIPE.
 	signal.Ignore(syscall.SIGPIPE)
 	input := guardPipeEnd(s.ctx, s.stdin)
-	o.request.AwaitsUpload = true
 	stream, err := s.client.OpenStream(s.ctx, o.request)
 	if err != nil {
 		return err

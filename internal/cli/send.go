@@ -199,7 +199,7 @@ func (s *session) receiveOutcome(stream *api.Stream, destination io.Writer, mayF
 		return cmp.Or(err, getOutcomeError(*stream))
 	}
 	stream.IsReplyComplete = true
-	s.printNotice("stream %s delivered", stream.ID)
+	s.printNotice("stream %s %s", stream.ID, formatState(*stream))
 	return nil
 }
 

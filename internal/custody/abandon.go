@@ -35,14 +35,14 @@ func (t *transaction) abandonStream(stream *Stream) {
 	}
 	// A reply proves that the payload has the connection. It can precede the first receipt, which the spacecraft commits lazily.
 	isLive := out.Delivered > 0 || stream.In.Saved > 0 || stream.In.End == EndFIN
-	// The last few bytes of a live session, such as ssh's disconnect message, arrive before anyone could cancel them.
-	if t.isInContact && isLive && out.Saved-out.Delivered <= admission.SmallStreamBytes {
-		return
-	}
-	t.reportAbandonment(stream)
 	// The kernel sends a FIN for a killed process too, so only the FIN of an API upload proves that it is whole.
 	isWhole := out.End == EndFIN && stream.Spec.DeviceAddress.Port() == 0
-	if isWhole || out.Saved-out.Durable <= admission.SmallStreamBytes {
+	isOnBoard := out.Saved-out.Durable <= admission.SmallStreamBytes
+	// The last bytes of a live session, such as ssh's disconnect message, arrive before anyone could cancel them.
+	if t.isInContact && isLive && (isWhole && isOnBoard || out.Saved-out.Delivered <= admission.SmallStreamBytes) {
+		return
+	}
+	if t.reportAbandonment(stream); isWhole || isOnBoard {
 		return
 	}
 	if stream.DemotedFrom = new(stream.Spec.Priority); out.End != EndFIN {

@@ -114,7 +114,7 @@ func TestSessionWhoseReplyPrecedesItsReceiptIsNotAbandoned(t *testing.T) {
 			pair := newTestPair(t)
 			number := pair.ground.openStream(0)
 			pair.ground.apply(number, Command{Append: &Append{IsFIN: true}}, test.savedBytes)
-			pair.ground.release(number, uint64(test.savedBytes))
+			pair.ground.release(number, min(uint64(test.savedBytes), OpeningBytes))
 			pair.exchangeReports(number)
 			pair.space.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
 			pair.space.apply(number, Command{Append: &Append{IsFIN: test.isFIN}}, test.replyBytes)
@@ -125,5 +125,24 @@ func TestSessionWhoseReplyPrecedesItsReceiptIsNotAbandoned(t *testing.T) {
 				t.Errorf("IsAbandoned is %t with %d bytes delivered, expected %t and 0", stream.IsAbandoned, stream.Out.Delivered, test.isAbandoned)
 			}
 		})
+	}
+}
+
+func TestWholeUploadOnBoardIsNotAbandonedForALateReceipt(t *testing.T) {
+	const savedBytes = 100_000
+	for releasedBytes, isAbandoned := range map[uint64]bool{savedBytes: false, savedBytes / 2: true} {
+		pair := newTestPair(t)
+		number := pair.ground.openStream(0)
+		pair.ground.apply(number, Command{Append: &Append{IsFIN: true}}, savedBytes)
+		pair.ground.release(number, releasedBytes)
+		pair.exchangeReports(number)
+		pair.space.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+		pair.space.apply(number, Command{Append: &Append{}}, 10)
+		pair.space.release(number, 10)
+		pair.exchangeReports(number)
+		pair.ground.apply(number, Command{Detach: &Detach{Stop: StopReset}, IsInContact: true}, 0)
+		if stream := pair.ground.getStream(number); stream.IsAbandoned != isAbandoned || stream.Out.Delivered != 0 {
+			t.Errorf("IsAbandoned is %t with %d bytes on board and %d delivered, expected %t", stream.IsAbandoned, stream.Out.Durable, stream.Out.Delivered, isAbandoned)
+		}
 	}
 }

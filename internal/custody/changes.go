@@ -29,6 +29,9 @@ func (c *CancelCondition) holdsFor(stream *Stream) bool {
 // cancelStream lets the repeat of a cancellation succeed, although the first one has made its condition false.
 func (t *transaction) cancelStream(stream *Stream, command *Command) {
 	if command.CancelIf == nil || command.CancelIf.holdsFor(stream) {
+		if stream.IsUnused() && !stream.State.IsOutcome() {
+			stream.confirmOpen()
+		}
 		t.cutStream(stream, StateCancelled, command.CancelReason)
 	} else if stream.Out.Cut != StateCancelled {
 		t.result.Failure = FailureConflict

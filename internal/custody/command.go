@@ -74,7 +74,7 @@ type Command struct {
 	EndLink bool `cbor:",omitempty"`
 	// ForbidDevice fails a payload's stream, but continues to collect its bytes.
 	ForbidDevice bool `cbor:",omitempty"`
-	// Confirm says that the client of a tentative stream was not refused. It gives FailureCut if the stream was withdrawn.
+	// Confirm says that the client of a tentative stream was not refused.
 	Confirm bool `cbor:",omitempty"`
 	// Abandon records that an upload's client has gone. Unlike after Detach, it can resume.
 	Abandon bool `cbor:",omitempty"`

@@ -13,8 +13,8 @@ func (t *transaction) openStream(open *Open, ownerEpoch uint64) {
 		t.result.Stream = existing
 		if existing.Spec.PayloadAddress != open.Spec.PayloadAddress {
 			t.result.Failure = FailureConflict
-		} else if existing.AwaitsConfirmation() && existing.OpenCallID != open.CallID {
-			t.updateStream(existing, func() { existing.OpenCallID, existing.ActiveAt = 0, t.now })
+		} else {
+			t.repeatOpen(existing, open)
 		}
 		return
 	}
@@ -158,7 +158,9 @@ func (t *transaction) markDelivered(stream *Stream, command MarkDelivered) {
 	if offset := min(command.Offset, in.GetReadLimit()); offset > in.Saved && in.IsReceiving() {
 		in.Saved, stream.ActiveAt = offset, t.now
 	}
-	in.HasMissedFIN = in.HasMissedFIN && min(command.Offset, in.Saved) <= in.Delivered
+	if min(command.Offset, in.Saved) > in.Delivered {
+		in.HasMissedFIN, in.IsFINUnconfirmed = false, false
+	}
 	in.Delivered = max(in.Delivered, min(command.Offset, in.Saved))
 	if command.IsComplete && in.End == EndFIN && in.Delivered == in.Saved {
 		in.Stop = StopComplete
@@ -199,6 +201,7 @@ func (t *transaction) detachEdge(stream *Stream, command Detach) {
 		t.setState(stream, StateFailed, stopReasons[StopRefused])
 	case stream.ID.IsFromSpace():
 		in.HasMissedFIN = stream.Out.End != EndFIN || command.StopDetail.IsAborted && command.StopDetail.IsFINUnacked
+		in.IsFINUnconfirmed = command.StopDetail.IsFINUnacked
 		t.abandonDownlink(stream)
 	default:
 		in.IsAbandoned = command.Stop == StopReset

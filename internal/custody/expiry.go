@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -20,7 +19,7 @@ func (m *Machine) GetNextDeadline(stream *Stream) fleet.Time {
 	}
 	return PickEarlier(
 		PickEarlier(stream.Out.getDeadline(), stream.In.getDeadline()),
-		PickEarlier(cmp.Or(stream.getConfirmationDeadline(), m.getConnectDeadline(stream)), m.getIdleDeadline(stream)))
+		PickEarlier(m.getConnectDeadline(stream), m.getIdleDeadline(stream)))
 }
 
 // FindNextDeadline returns when an Expire command would next change a queue, or 0.
@@ -117,9 +116,6 @@ func (t *transaction) expireDatagrams(class Class, sliceLength int) {
 }
 
 func (t *transaction) expireStream(stream *Stream) {
-	if isDue(stream.getConfirmationDeadline(), t.now) {
-		t.withdrawStream(stream)
-	}
 	t.expireOutbound(stream)
 	t.expireInbound(stream)
 	if isDue(t.getIdleDeadline(stream), t.now) && (stream.hasConnection() || stream.Out.MaySend() || stream.In.IsReceiving()) {

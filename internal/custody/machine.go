@@ -217,7 +217,7 @@ func (t *transaction) applyToStream(command *Command) {
 	case command.ForbidDevice:
 		t.updateStream(stream, func() { t.forbidDevice(stream) })
 	case command.Confirm:
-		t.updateStream(stream, func() { t.confirmStream(stream) })
+		t.updateStream(stream, stream.confirmOpen)
 	case command.Retry:
 		t.retryStream(stream, command)
 	}

@@ -143,7 +143,7 @@ func (t *transaction) settleUplinkState(stream *Stream) {
 	case out.End == EndReset && out.Delivered == out.Saved && wasConnected:
 		t.setState(stream, StateTruncated, reasonSenderAborted)
 	case out.End != EndNone && out.Delivered == out.Saved && wasConnected && out.Stop == StopComplete:
-		t.setState(stream, StateDelivered, "")
+		t.setDelivered(stream, out.DeferredStop != StopNone)
 	case out.Stop == StopStateLost:
 		t.setState(stream, StateFailed, stopReasons[out.Stop])
 	case out.Cut != "" && (out.Stop != StopNone || out.Delivered == out.SendLimit && !stream.mayHaveSentFIN() && (!stream.MayHaveSentMore || stream.IsLinkDone)):
@@ -166,7 +166,7 @@ func (t *transaction) settleDownlinkState(stream *Stream) {
 	case in.End == EndNone || in.Delivered < in.Saved, in.End == EndFIN && stream.awaitsFINDelivery():
 		t.setState(stream, StateActive, "")
 	case in.End == EndFIN && !in.HasMissedFIN:
-		t.setState(stream, StateDelivered, "")
+		t.setDelivered(stream, in.IsFINUnconfirmed)
 	case stream.Out.Stop == StopStateLost:
 		t.setState(stream, StateFailed, stopReasons[StopStateLost])
 	default:
@@ -183,7 +183,10 @@ func (t *transaction) setState(stream *Stream, state State, reason string) {
 	if state.IsOutcome() {
 		stream.EndedAt = t.now
 	}
-	if state != StateActive {
+	if state == StateExpired && stream.hasCarriedNothing() {
+		t.freeKey(stream)
+	}
+	if state != StateActive && !stream.IsUnused() {
 		t.addEvent(stream.BuildEvent(EventKind(state)))
 	}
 }

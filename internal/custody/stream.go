@@ -139,6 +139,8 @@ type Inbound struct {
 	IsCut bool `cbor:",omitempty"`
 	// HasMissedFIN says that the receiver's connection failed before the FIN, and that no byte has been read by ID since.
 	HasMissedFIN bool `cbor:",omitempty"`
+	// IsFINUnconfirmed says the same of any end of that connection without an ACK of the FIN, such as the receiver's own close.
+	IsFINUnconfirmed bool `cbor:",omitempty"`
 	// IsAbandoned says that the client reset its connection.
 	IsAbandoned bool `cbor:",omitempty"`
 }

@@ -2,7 +2,11 @@ package custody
 
 // This file decides when a FIN counts as delivered: once the receiver has acknowledged it, or has closed its own socket after the last byte.
 
-// StopDetail is what the edge adds to a Stop. An older spacecraft leaves it zero.
+// ReasonFINUnconfirmed is the reason of a delivered stream whose receiver acknowledged every byte and sent its own FIN, but not an ACK of the sender's.
+// A socket that was closed and deleted sends the same segments as one whose RST was lost, or whose host has rebooted.
+const ReasonFINUnconfirmed = "fin_unconfirmed"
+
+// StopDetail is what the edge adds to a Stop.
 type StopDetail struct {
 	// IsFINUnacked says that the receiver has not acknowledged the FIN, not even with its RST.
 	IsFINUnacked bool `cbor:",omitempty"`
@@ -40,6 +44,14 @@ func (o *Outbound) resolveDeferredStop() {
 	case o.End == EndReset || o.Cut != "":
 		o.Stop = o.DeferredStop
 	}
+}
+
+func (t *transaction) setDelivered(stream *Stream, isFINUnconfirmed bool) {
+	reason := ""
+	if isFINUnconfirmed {
+		reason = ReasonFINUnconfirmed
+	}
+	t.setState(stream, StateDelivered, reason)
 }
 
 // mayHaveSentFIN reports, on the ground, whether the payload can have been given every byte and the FIN.

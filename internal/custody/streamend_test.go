@@ -244,3 +244,37 @@ func TestDownlinkStreamFailsIfItsReceiverAbortsAfterAHalfClose(t *testing.T) {
 		})
 	}
 }
+
+func TestDeliveredUploadSaysWhetherItsFINWasAcknowledged(t *testing.T) {
+	for expected, detach := range map[string]Detach{"": {Stop: StopComplete}, ReasonFINUnconfirmed: {Stop: StopReset, StopDetail: StopDetail{IsFINUnacked: true}}} {
+		pair := newTestPair(t)
+		number := pair.deliverRequest()
+		pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: true}}, 0)
+		pair.space.apply(number, Command{Append: &Append{IsFIN: true}}, 0)
+		pair.exchangeReports(number)
+		detach.Delivered, detach.Sent = 100, 100
+		pair.space.apply(number, Command{Detach: &detach}, 0)
+		pair.exchangeReports(number)
+		pair.requireState(number, StateDelivered, 100, 0)
+		if events := pair.ground.GetRecentHistory().Events; len(events) != 1 || events[0].Reason != expected {
+			t.Errorf("the events are %+v, expected one with the reason %q", events, expected)
+		}
+	}
+}
+
+func TestDeliveredStreamOfAPayloadSaysWhetherItsFINWasAcknowledged(t *testing.T) {
+	for expected, detach := range map[string]Detach{"": {Stop: StopComplete}, ReasonFINUnconfirmed: {Stop: StopReset, StopDetail: StopDetail{IsFINUnacked: true}}} {
+		pair := newTestPair(t)
+		number := pair.saveDownlink(10)
+		pair.space.apply(number, Command{Append: &Append{Offset: 10, IsFIN: true}}, 0)
+		pair.space.release(number, 10)
+		pair.exchangeReports(number)
+		pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
+		pair.ground.apply(number, Command{Append: &Append{IsFIN: true}}, 0)
+		detach.Delivered = 10
+		pair.ground.apply(number, Command{Detach: &detach}, 0)
+		if stream := pair.ground.getStream(number); stream.State != StateDelivered || stream.Reason != expected {
+			t.Errorf("the stream is %s (%s), expected delivered with the reason %q", stream.State, stream.Reason, expected)
+		}
+	}
+}

@@ -1,52 +1,45 @@
 package custody
 
-import (
-	"time"
-
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
-)
-
-// An Open can commit after its client was refused. So an API client gets a stream's ID only once a second command
-// has confirmed the stream. Until then no client knows it, and it can be withdrawn: cancelled, with its key freed.
-
-// ConfirmationTimeout exceeds the time after which a gateway refuses an open.
-const ConfirmationTimeout = time.Minute
+// An Open can commit after its client was refused, or has died. So a stream of the API exists only from its first
+// upload, read, abort or cancellation. Until then it is neither released nor listed, and ends without an event.
 
 // ReasonNoQuorum is the reason of a withdrawn stream.
 const ReasonNoQuorum = "no_quorum"
 
-// AwaitsConfirmation reports whether the stream was opened through the API, and no client has been given its ID.
-func (s *Stream) AwaitsConfirmation() bool {
-	return s.IsTentative && !s.IsEstablished && s.State == StateQueued && !s.WasAttached && !s.HasDependents
+// IsUnused reports whether the stream was opened through the API, and no request has used it since.
+func (s *Stream) IsUnused() bool {
+	return s.IsTentative && !s.IsEstablished && !s.WasAttached && !s.HasDependents
 }
 
-// getConfirmationDeadline returns when the stream is withdrawn although its gateway has not asked for that, or 0.
-func (s *Stream) getConfirmationDeadline() fleet.Time {
-	if !s.AwaitsConfirmation() {
-		return 0
-	}
-	return min(s.ActiveAt.Add(ConfirmationTimeout), s.Spec.ConnectDeadline)
-}
+func (s *Stream) confirmOpen() { s.IsTentative, s.OpenCallID = false, 0 }
 
-func (t *transaction) confirmStream(stream *Stream) {
-	if stream.IsTentative && stream.Reason == ReasonNoQuorum {
-		t.result.Failure = FailureCut
-	} else {
-		stream.IsTentative, stream.OpenCallID = false, 0
+// repeatOpen gives the repeat's client a whole lifetime for its upload, and keeps the first call from withdrawing the stream.
+func (t *transaction) repeatOpen(stream *Stream, open *Open) {
+	if stream.IsUnused() && stream.OpenCallID != open.CallID {
+		t.updateStream(stream, func() {
+			stream.OpenCallID, stream.ActiveAt, stream.Spec.ConnectDeadline = 0, t.now, t.latestNow.Add(stream.Spec.Lifetime)
+		})
 	}
 }
 
-// withdrawOpen withdraws the stream that a refused call created, unless another call has repeated its key.
+// withdrawOpen cancels the stream that a refused call created, unless another call has repeated its key.
 func (t *transaction) withdrawOpen(command *WithdrawOpen) {
-	if stream := t.queue.GetStreamByKey(command.Engineer, command.Key); stream != nil && stream.AwaitsConfirmation() && stream.OpenCallID == command.CallID {
-		t.updateStream(stream, func() { t.withdrawStream(stream) })
+	if stream := t.queue.GetStreamByKey(command.Engineer, command.Key); stream != nil && stream.IsUnused() && stream.OpenCallID == command.CallID {
+		t.updateStream(stream, func() {
+			t.freeKey(stream)
+			t.cutStream(stream, StateCancelled, ReasonNoQuorum)
+		})
 	}
 }
 
-func (t *transaction) withdrawStream(stream *Stream) {
+// hasCarriedNothing reports whether a second stream with the key of this API stream would repeat no byte and no FIN.
+func (s *Stream) hasCarriedNothing() bool {
+	return !s.ID.IsFromSpace() && !s.IsEstablished && !s.IsOverridden && s.Out.Saved == 0 && s.Out.End == EndNone && s.In.PeerSaved == 0
+}
+
+func (t *transaction) freeKey(stream *Stream) {
 	delete(t.queue.streamsByKey, streamKey{stream.Engineer, stream.Key})
 	stream.Key = ""
-	t.cutStream(stream, StateCancelled, ReasonNoQuorum)
 }
 
 // deleteIfUnconfirmed deletes, on board, a stream whose handshake has failed. The ground does not know it, and so would never close it.

@@ -47,16 +47,32 @@ func TestOpenIsWithdrawnOnlyIfNoOtherCallUsedItsStream(t *testing.T) {
 	}
 }
 
-func TestWithdrawnStreamCannotBeConfirmed(t *testing.T) {
-	pair := newTestPair(t)
-	number := pair.ground.apply(0, Command{Open: &Open{Spec: Spec{Customer: 1, Lifetime: testLifetime}, Key: "key", IsTentative: true}}, 0).Stream.ID.Number
-	pair.advanceTime(ConfirmationTimeout - 1)
-	pair.requireState(number, StateQueued, 0, 0)
-	pair.advanceTime(1)
-	for range 2 {
-		if failure := pair.ground.apply(number, Command{Confirm: true}, 0).Failure; failure != FailureCut {
-			t.Errorf("Confirm gave failure %d, expected FailureCut", failure)
-		}
+func TestStreamThatExpiresEmptyFreesItsKey(t *testing.T) {
+	open := Command{Open: &Open{Spec: Spec{Customer: 1, Lifetime: testLifetime}, Engineer: 1, Key: "key", IsTentative: true}}
+	for name, test := range map[string]struct {
+		command           Command
+		byteCount         int
+		isFreed, isListed bool
+	}{
+		"unused":    {Command{}, 0, true, false},
+		"confirmed": {Command{Confirm: true}, 0, true, true},
+		"byte":      {Command{Append: &Append{}}, 1, false, true},
+		"FIN":       {Command{Append: &Append{IsFIN: true}}, 0, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			pair := newTestPair(t)
+			number := pair.ground.apply(0, open, 0).Stream.ID.Number
+			pair.ground.apply(number, test.command, test.byteCount)
+			pair.advanceTime(testLifetime - 1)
+			pair.requireState(number, StateQueued, 0, 0)
+			pair.advanceTime(1)
+			pair.requireState(number, StateExpired, 0, 0)
+			if events := pair.ground.GetRecentHistory().Events; (len(events) > 0) != test.isListed || pair.ground.getStream(number).IsUnused() == test.isListed {
+				t.Errorf("the events are %+v, expected isListed %t", events, test.isListed)
+			}
+			if repeat := pair.ground.apply(0, open, 0).Stream; (repeat.ID.Number != number) != test.isFreed {
+				t.Errorf("the repeat has stream %s, expected isFreed %t", repeat.ID, test.isFreed)
+			}
+		})
 	}
-	pair.requireState(number, StateCancelled, 0, 0)
 }

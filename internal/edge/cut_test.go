@@ -61,7 +61,7 @@ func TestRestartedSpacecraftTricklesAtOnce(t *testing.T) {
 	f.startPayload()
 	f.openThroughAPI(payloadService.Port(), data)
 	f.SetContact(true)
-	server, heldStart := f.acceptFrom(f.listener), len(data)-holdBackBytes
+	server, heldStart := f.acceptFrom(f.listener), requestHeaderBytes
 	f.expectBytes(server, data[:heldStart])
 	for index := range 3 {
 		restartEdge()

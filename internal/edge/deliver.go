@@ -102,7 +102,7 @@ func (p *pump) computeDeliveryLimit(status *shard.Status) (limit uint64, trickle
 			return limit, time.Time{}
 		}
 	case canTrickle && status.HasMore:
-		limit = max(status.Readable-custody.ComputeHoldBackBytes(status.Readable, d.lifetime), requestHeaderBytes)
+		limit = max(status.Readable-min(custody.ComputeHoldBackBytes(d.lifetime), status.Readable), requestHeaderBytes)
 	default:
 		return status.Readable, time.Time{}
 	}

@@ -41,7 +41,8 @@ func TestHeldBytesOutlastMissedPasses(t *testing.T) {
 		{1 << 20, 72 * time.Hour, 72 * time.Hour},
 		{1 << 20, 10 * time.Hour, 10 * time.Hour},
 		{1 << 30, 720 * time.Hour, 72 * time.Hour},
-		{32 << 10, 72 * time.Hour, 2 * holdBackBytes * defaultTrickleInterval},
+		{17 << 10, 72 * time.Hour, 72 * time.Hour},
+		{8192, 72 * time.Hour, (8192 - requestHeaderBytes) * defaultTrickleInterval},
 		{4096, 72 * time.Hour, holdBackBytes * defaultTrickleInterval},
 	} {
 		p := &pump{stream: &stream{peer: &peer{edge: &Edge{policy: policy{trickleInterval: time.Hour}}}}}

@@ -98,6 +98,7 @@ func (f *fixture) openThroughAPI(port uint16, data []byte) {
 	attachment.Write(0, data)
 	attachment.CloseWrite(uint64(len(data)))
 	f.t.Cleanup(attachment.Close)
+	f.waitUntil("the stream exists", func() bool { return !requireValue(f.Ground.GetStream(f.ctx, attachment.GetInfo().ID)).IsTentative })
 }
 
 func TestPayloadThatIsOffIsRetried(t *testing.T) {
@@ -273,8 +274,8 @@ func TestPausedUploadIsHeldBackAndTrickled(t *testing.T) {
 		savedBytes, expectedBytes int
 	}{
 		"headers": {time.Hour, 1000, 1000},
-		"held":    {time.Hour, 10_000, 10_000 - holdBackBytes},
-		"trickle": {time.Millisecond, 10_000, 10_000},
+		"held":    {time.Hour, 10_000, requestHeaderBytes},
+		"trickle": {time.Millisecond, 5000, 5000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, data := startSpaceSegment(t, shardtest.NewRecords()), generateBytes(test.savedBytes)

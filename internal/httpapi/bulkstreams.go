@@ -27,6 +27,7 @@ func (r *request) cancelStreams() (any, error) {
 	filter := r.parseStreamFilter()
 	// Without a state, a filter must not discard the reply of a delivered stream.
 	filter.IsPending = filter.IsPending || filter.State == ""
+	filter.IncludesUnused = filter.IsPending // Their uploads must not follow the cancellation.
 	isDryRun := r.parseBool("dry_run", false)
 	infos, isTruncated, err := r.selectStreams(&filter, r.isAdministrator())
 	if err != nil || isDryRun {

@@ -24,6 +24,13 @@ func (r *request) readReply() (any, error) {
 	if err := cmp.Or(r.parameterErr, err, checkOffset(offset, info.ReplySavedBytes)); err != nil {
 		return nil, err
 	}
+	if info.IsTentative && !info.IsEstablished && info.Engineer == r.account.ID && !info.State.IsOutcome() { // The server may speak first.
+		attachment, err := r.attachStream(actionRead)
+		if err != nil {
+			return nil, err
+		}
+		attachment.Close()
+	}
 	endOffset := uint64(math.MaxUint64)
 	if !awaitsEnd && info.ReplyEnd == custody.EndNone {
 		endOffset = info.ReplySavedBytes

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
@@ -96,7 +97,7 @@ func (r *request) parseOpenRequest(body api.OpenStreamRequest) (shard.OpenReques
 		return open, newError(api.CodeInvalidRequest, "idempotency_key is %q, expected valid UTF-8 without U+FFFD", body.IdempotencyKey)
 	}
 	open.DeviceAddress, open.PayloadAddress = netip.AddrPortFrom(device.Address, 0), netip.AddrPortFrom(payload.Address, body.Port)
-	open.Lifetime, open.IsUnattended, open.IsConfirmedLater = lifetime, body.IsUnattended, body.AwaitsUpload
+	open.Lifetime, open.IsUnattended = lifetime, body.IsUnattended
 	if body.Priority != "" {
 		open.Priority = &priority
 	}
@@ -230,7 +231,8 @@ func (r *request) attachStream(action streamAction) (shard.Attachment, error) {
 		return nil, err
 	}
 	attachment, err := r.Shards.Attach(r.ctx, info.ID, 0)
-	if err == nil && info.IsTentative { // The client has the stream's ID, so its open was not refused.
+	// The client has the stream's ID, so its open was not refused. The agent never speaks first, so only a byte connects it.
+	if err == nil && info.IsTentative && info.Spec.PayloadAddress.Port() != protocol.Port {
 		attachment.Confirm()
 	}
 	return attachment, err

@@ -103,10 +103,14 @@ func (o *outbox) updateStream(number uint64, view *custody.LinkStream) {
 		o.ensureCoalescer(view.Customer).recordWrite(c, view.SendEnd-c.view.SendEnd)
 	}
 	isRefillDue := c.view == nil || !o.isInPass || c.resetStaleRefill(view)
+	hasGrown := c.view == nil || view.SendEnd > c.view.SendEnd
 	c.view, c.isLoading = view, false
 	c.requested = min(c.requested, view.SendEnd) // SendEnd falls if the stream stops before a requested release commits.
 	if c.skipBytes(view.SendStart, view.SendStart); isRefillDue {
 		o.scheduleRefill(c)
+	}
+	if hasGrown {
+		o.extendFirstRefill(c)
 	}
 	for len(c.lost) > 0 && c.lost[0].end <= view.SendStart {
 		c.lost = c.lost[1:]

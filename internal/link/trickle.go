@@ -12,6 +12,13 @@ func (o *outbox) scheduleRefill(c *cursor) {
 	}
 }
 
+// extendFirstRefill follows a write to a stream that the payload may have connected before its opening was whole. Too little of an opening can be held for a missed pass.
+func (o *outbox) extendFirstRefill(c *cursor) {
+	if o.spoolEnd != 0 && !c.needsOpening() && c.next < custody.OpeningBytes {
+		c.refillEnd = custody.OpeningBytes + custody.HoldBackBytes
+	}
+}
+
 // resetStaleRefill forgets, once, a refill whose bytes were already on board, because the last pass ended before their report.
 func (c *cursor) resetStaleRefill(view *custody.LinkStream) (isReset bool) {
 	if isReset = !c.hasResetRefill && c.refillEnd != 0 && view.SendStart > c.next; isReset {

@@ -23,7 +23,7 @@ func TestQueuedUploadIsRefilledForEachBacklogAndPass(t *testing.T) {
 	p.ground.store.OpenStream(4, 1, fleet.PriorityNormal, 100)
 	p.waitForBytesOnBoard(4, 100)
 	p.ground.store.AppendBytes(4, uploadBytes)
-	p.waitForBytesOnBoard(4, custody.OpeningBytes)
+	p.waitForBytesOnBoard(4, 2*custody.OpeningBytes)
 	p.scheduler.RunFor(5 * time.Second)
 	firstPassBytes := p.space.store.Streams[4].Report.Durable
 	if firstPassBytes > 3*custody.OpeningBytes {

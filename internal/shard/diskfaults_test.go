@@ -143,7 +143,7 @@ func TestHeldBackBytesLeaveTheGuaranteeForCommands(t *testing.T) {
 			l.RunFor(time.Second)
 			q.receiver.SaveData(number, 0, make([]byte, uploadBytes))
 			l.RunFor(time.Second)
-			deliveredBytes := uploadBytes - custody.ComputeHoldBackBytes(uploadBytes, spec.Lifetime) - unreadBytes
+			deliveredBytes := uploadBytes - custody.ComputeHoldBackBytes(spec.Lifetime) - unreadBytes
 			q.proposeCommand(number, custody.Command{MarkDelivered: &custody.MarkDelivered{Offset: deliveredBytes}}, nil, nil)
 			l.RunFor(time.Second)
 		}

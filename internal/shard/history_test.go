@@ -90,10 +90,13 @@ func TestP5HistoryOutlastsABurstAndLastsForItsRetention(t *testing.T) {
 	g := startGroundLeader(t)
 	g.request.Lifetime = 10 * time.Second
 	first := g.requireOpen("api:first")
-	first.Close()
+	saveFIN := func(handle *Handle, _ error) { // Without it, the stream would expire without an event or a key.
+		handle.sendCommand(custody.Command{Append: &custody.Append{IsFIN: true}}, func(error) { handle.Close() })
+	}
+	saveFIN(first, nil)
 	for index := range streamCount - 1 {
 		g.request.Key = fmt.Sprint("api:", index)
-		g.StartOpen(g.request, func(handle *Handle, _ error) { handle.Close() })
+		g.StartOpen(g.request, saveFIN)
 	}
 	g.RunFor(time.Minute)
 	g.restartFromSnapshot()

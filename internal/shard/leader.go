@@ -82,7 +82,7 @@ func newQueueLeader(shard *replica, spacecraft *fleet.Spacecraft) *queueLeader {
 	}
 	q.receiver = newReceiver(context, q.changes, func(number uint64) { q.writers.publishWriter(number) })
 	q.writers, q.store = newWriterTable(q), newLinkStore(context, q.changes, q.receiver)
-	q.offers = newOfferer(context, q.writers)
+	q.offers = newOfferer(context, q.writers, q.receiver.pressure)
 	q.inbox = newInboxAnswerer(context)
 	q.side = q.host.newQueueSide(q)
 	return q

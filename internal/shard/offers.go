@@ -17,7 +17,8 @@ const (
 // offerer decides when the edge is asked to connect the streams that the far side opened.
 type offerer struct {
 	*queueContext
-	writers *writerTable
+	writers  *writerTable
+	pressure *backpressure
 
 	waiting map[uint64]*offer
 	// ordered has the streams that this boot offered after all of their predecessors.
@@ -30,13 +31,15 @@ type offerer struct {
 
 type offer struct {
 	wasSent bool
+	// awaitsTrickle says that only lacksTrickle delays the offer, so that a successor ends the delay.
+	awaitsTrickle bool
 	// blockers lists the keys of offerer.successors that have this stream.
 	blockers []uint64
 }
 
-func newOfferer(context *queueContext, writers *writerTable) *offerer {
+func newOfferer(context *queueContext, writers *writerTable, pressure *backpressure) *offerer {
 	o := &offerer{
-		queueContext: context, writers: writers, waiting: map[uint64]*offer{}, ordered: recentSet{capacity: maxOrderedCount}, successors: map[uint64][]uint64{},
+		queueContext: context, writers: writers, pressure: pressure, waiting: map[uint64]*offer{}, ordered: recentSet{capacity: maxOrderedCount}, successors: map[uint64][]uint64{},
 	}
 	o.candidates = loop.NewWorkQueue(o.loop, 0, func(number uint64) { o.sendOffer(number, false) })
 	o.repeats = loop.NewWorkQueue(o.loop, offerRepeatInterval, func(number uint64) { o.sendOffer(number, true) })
@@ -91,6 +94,9 @@ func (o *offerer) setBlockers(number uint64, blockers []uint64) {
 	}
 	for _, blocker := range blockers {
 		o.successors[blocker] = append(o.successors[blocker], number)
+		if earlier := o.waiting[blocker]; earlier != nil && earlier.awaitsTrickle {
+			o.candidates.Add(blocker)
+		}
 	}
 	entry.blockers = blockers
 }
@@ -157,7 +163,8 @@ func (o *offerer) sendOffer(number uint64, isRepeat bool) {
 		return
 	}
 	isDelayed := o.side.mustDelayOffer(stream)
-	if entry.wasSent || isDelayed {
+	entry.awaitsTrickle = !isDelayed && !entry.wasSent && len(o.successors[number]) == 0 && o.lacksTrickle(stream)
+	if isDelayed = isDelayed || entry.awaitsTrickle; entry.wasSent || isDelayed {
 		o.repeats.Add(number)
 	}
 	if isDelayed || !o.mayConnectStream(stream) {
@@ -176,6 +183,13 @@ func (o *offerer) sendOffer(number uint64, isRepeat bool) {
 	}
 	o.repeats.Add(number)
 	o.wakeSuccessors(number)
+}
+
+// lacksTrickle reports whether a connected server could time out before the rest of an upload arrives, as after a missed pass.
+// A stream that storage has paused gets no more bytes without its connection.
+func (o *offerer) lacksTrickle(stream *custody.Stream) bool {
+	in, heldBytes := &stream.In, o.shard.machine.GetHoldBackBytes(stream)
+	return heldBytes > 0 && in.IsReceiving() && in.Saved < min(in.PeerSaved, custody.OpeningBytes-custody.HoldBackBytes+heldBytes) && !o.pressure.isPausedForStorage(stream)
 }
 
 func buildOfferNotice(stream *custody.Stream) Notice {

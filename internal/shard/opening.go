@@ -3,14 +3,13 @@ package shard
 import (
 	"bytes"
 	"context"
-	"errors"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
 )
 
-// opening takes one open through its commits, or to its refusal for lack of a quorum.
+// opening takes one open through its commit, or to its refusal for lack of a quorum.
 // A stream that is committed after that refusal stays tentative, so the payload never sees it.
 type opening struct {
 	ctx        context.Context
@@ -22,7 +21,7 @@ type opening struct {
 	timeout    *quorumTimer
 	cancelCall func()
 
-	isConfirming, hasTimedOut bool
+	hasTimedOut bool
 }
 
 func (h *Host) startOpenCall(ctx context.Context, call openCall, request OpenRequest, options rpc.Options, done func(*Handle, error)) {
@@ -34,49 +33,13 @@ func (h *Host) startOpenCall(ctx context.Context, call openCall, request OpenReq
 
 func (o *opening) handleReply(reply streamReply, _ []byte, err error) {
 	handle, err := o.host.newHandle(reply, reply.getError(err), o.request.OwnerEpoch)
-	isTentative := err == nil && handle.info.IsTentative && !o.hasTimedOut
-	isSYN := o.request.IsConfirmedLater && o.request.Connection != nil
 	// A caller that has gone may have repeated the request elsewhere, and been refused. The owner of a SYN's device answers it.
-	if err := o.ctx.Err(); err != nil && isTentative && !isSYN {
+	if err == nil && o.ctx.Err() != nil && handle.info.IsTentative && !o.hasTimedOut && o.request.Connection == nil {
 		o.withdrawOpen()
 		handle.closeUnclaimed(o.request.Key == "")
-		o.finishOpen(nil, err)
-		return
+		handle, err = nil, o.ctx.Err()
 	}
-	if o.isConfirming = isTentative && !isSYN; !o.isConfirming {
-		o.finishOpen(handle, err)
-		return
-	}
-	o.claimStream(handle, func(err error) {
-		if err == nil {
-			handle.info.IsTentative = o.request.IsConfirmedLater
-			o.finishOpen(handle, nil)
-			return
-		}
-		if handle.closeOnLoop(); errors.Is(err, ErrCut) && !o.hasTimedOut {
-			o.timeout.stop()
-			o.refuseOpen()
-		} else {
-			o.finishOpen(nil, err)
-		}
-	})
-}
-
-// claimStream commits that the caller gets the stream's ID, after which the stream is listed and cannot be withdrawn.
-// done gets ErrCut if it has been withdrawn.
-func (o *opening) claimStream(handle *Handle, done func(error)) {
-	if !o.request.IsConfirmedLater {
-		handle.sendCommand(custody.Command{Confirm: true}, done)
-		return
-	}
-	// Unlike Confirm, Attach keeps the stream off the link.
-	command := custody.Command{Stream: handle.info.ID, OwnerEpoch: handle.ownerEpoch, Attach: &custody.Attach{}}
-	startFetchInfo(o.host, command.Stream, methodCommand, command, buildOptions(handle.info.Spec.Customer), func(info custody.StreamInfo, err error) {
-		if info.Reason == ReasonNoQuorum {
-			err = ErrCut
-		}
-		done(err)
-	})
+	o.finishOpen(handle, err)
 }
 
 func (o *opening) finishOpen(handle *Handle, err error) {
@@ -88,20 +51,12 @@ func (o *opening) finishOpen(handle *Handle, err error) {
 	handle.closeUnclaimed(o.request.Key == "" || isOwnSYN)
 }
 
-func (o *opening) buildEvent() custody.Event {
-	return buildRefusalEvent(&o.call.Open.Spec, o.call.Open.Engineer)
-}
-
 func (o *opening) handleTimeout() {
-	if o.hasTimedOut = true; o.isConfirming {
-		o.done(nil, o.host.localEvents.reportUnknownOutcome(o.call.Spacecraft, o.buildEvent()))
-		return
-	}
-	if o.call.Open.CallID != 0 {
+	if o.hasTimedOut = true; o.call.Open.CallID != 0 {
 		o.cancelCall()
 	}
 	o.withdrawOpen()
-	o.refuseOpen()
+	o.host.refuseWithoutQuorum(o.call.Spacecraft, buildRefusalEvent(&o.call.Open.Spec, o.call.Open.Engineer), func(refusal *RefusalError) { o.done(nil, refusal) })
 }
 
 func (o *opening) withdrawOpen() {
@@ -109,8 +64,4 @@ func (o *opening) withdrawOpen() {
 		withdrawal := &custody.WithdrawOpen{Engineer: open.Engineer, Key: open.Key, CallID: open.CallID}
 		o.host.sendCommand(custody.Command{Stream: fleet.StreamID{Spacecraft: o.call.Spacecraft}, WithdrawOpen: withdrawal}, o.options, func(streamReply, error) {})
 	}
-}
-
-func (o *opening) refuseOpen() {
-	o.host.refuseWithoutQuorum(o.call.Spacecraft, o.buildEvent(), func(refusal *RefusalError) { o.done(nil, refusal) })
 }

@@ -201,7 +201,7 @@ func (f StreamFilter) matchesStream(stream *custody.Stream) bool {
 		matchesUnlessZero(f.IsPending, !stream.State.IsOutcome()) && matchesUnlessZero(f.State, stream.State) &&
 		matchesUnlessZero(f.Port, stream.Spec.PayloadAddress.Port()) && matchesUnlessZero(f.IsAbandoned, stream.IsAbandoned) &&
 		matchesUnlessZero(f.Payload, stream.Spec.PayloadAddress.Addr()) && matchesUnlessZero(f.IsRetryable, stream.IsRetryable()) &&
-		matchesUnlessZero(f.IsFromGround, !stream.ID.IsFromSpace()) && !stream.AwaitsConfirmation()
+		matchesUnlessZero(f.IsFromGround, !stream.ID.IsFromSpace()) && (f.IncludesUnused || !stream.IsUnused())
 }
 
 func (f StreamFilter) getLimit() int { return cmp.Or(max(f.Limit, 0), defaultListLimit) }

@@ -29,7 +29,11 @@ func TestP3OpenThatCommitsAfterItsRefusalStaysOffTheLink(t *testing.T) {
 		request.DeviceAddress, request.PayloadAddress = l.addFlow()
 		l.group.isDeposed = true
 		var openErr error
-		l.StartOpen(request, func(_ *Handle, err error) { openErr = err })
+		l.StartOpen(request, func(handle *Handle, err error) {
+			if openErr = err; err == nil {
+				handle.Confirm()
+			}
+		})
 		l.RunFor(commitDelay)
 		l.group.isDeposed = false
 		for _, commit := range l.group.postponed {
@@ -81,49 +85,8 @@ func TestP3RefusedOpenIsNeverListedAndEndsWithoutItsGateway(t *testing.T) {
 	if infos := callLocalLeader(l, methodListStreams, StreamFilter{}); len(infos) != 0 {
 		t.Errorf("the listed streams are %+v, expected none", infos)
 	}
-	l.RunFor(2 * custody.ConfirmationTimeout)
-	if queue := l.replicas[1].queues[1].queue; queue.GetStream(2).State != custody.StateCancelled || queue.GetStreamByKey(1, "key") != nil {
-		t.Errorf("the stream is %+v, expected it to be cancelled without a key", queue.GetStream(2))
-	}
-}
-
-func TestOpenReturnsOnlyAConfirmedStream(t *testing.T) {
-	l, request := startLocalLeader(0, nil), OpenRequest{Key: "key"}
-	request.DeviceAddress, request.PayloadAddress = l.addFlow()
-	isConfirmed := false
-	l.StartOpen(request, func(handle *Handle, err error) {
-		isConfirmed = err == nil && !l.replicas[1].machine.GetStream(handle.GetInfo().ID).IsTentative
-	})
-	if l.RunFor(time.Second); !isConfirmed {
-		t.Error("StartOpen did not return a confirmed stream")
-	}
-}
-
-// commitPostponed applies the commands that are postponed now, and postpones those that follow from them.
-func (l *localLeader) commitPostponed() {
-	commits := l.group.postponed
-	l.group.postponed = nil
-	for _, commit := range commits {
-		l.group.loop.Post(commit)
-	}
-	l.RunFor(10 * time.Millisecond)
-}
-
-func TestP3OpenWhoseConfirmationMayCommitIsNotRefused(t *testing.T) {
-	l, request := startLocalLeader(0, nil), OpenRequest{Key: "key"}
-	request.DeviceAddress, request.PayloadAddress = l.addFlow()
-	l.group.isDeposed = true
-	var openErr error
-	l.StartOpen(request, func(_ *Handle, err error) { openErr = err })
-	l.RunFor(time.Second)
-	l.commitPostponed()
-	id := fleet.StreamID{Spacecraft: 1, Number: 2}
-	if stream := l.replicas[1].machine.GetStream(id); stream == nil || !stream.IsTentative {
-		t.Fatalf("the stream is %+v, expected a tentative one", stream)
-	}
-	l.RunFor(2 * slowLeaderTimeout)
-	l.commitPostponed()
-	if needsLink := l.replicas[1].machine.GetStream(id).NeedsLink(); !errors.Is(openErr, ErrOutcomeUnknown) || !needsLink {
-		t.Errorf("StartOpen gave %v and NeedsLink is %t, expected ErrOutcomeUnknown and true", openErr, needsLink)
+	l.RunFor(2 * spec.Lifetime)
+	if queue := l.replicas[1].queues[1].queue; queue.GetStream(2).State != custody.StateExpired || queue.GetStream(2).IsReleased || queue.GetStreamByKey(1, "key") != nil {
+		t.Errorf("the stream is %+v, expected it to be expired without a key or a release", queue.GetStream(2))
 	}
 }

@@ -155,7 +155,7 @@ type OpenRequest struct {
 	After uint64
 	// IsUnattended says that no client waits for the outcome, so that a refused SYN is repeated until the deadline.
 	IsUnattended bool
-	// IsConfirmedLater keeps the stream off the link until its first byte or Attachment.Confirm.
+	// IsConfirmedLater keeps the stream off the link until its first byte or Attachment.Confirm. A gateway does that with every stream.
 	IsConfirmedLater bool
 	// IsRetained keeps delivered bytes for ReadUndelivered until their deadline or CancelStream.
 	IsRetained bool
@@ -301,7 +301,9 @@ type StreamFilter struct {
 	// IsPending selects streams without an outcome. IsUnfinished also selects those that still hold bytes or a connection.
 	IsPending, IsUnfinished                bool
 	IsAbandoned, IsRetryable, IsFromGround bool
-	Limit                                  int
+	// IncludesUnused adds the streams that were opened through the API, and not used since.
+	IncludesUnused bool
+	Limit          int
 }
 
 // EventFilter selects events. A zero field matches everything.

@@ -79,3 +79,29 @@ func TestUploadIsNotOfferedWhileTheDiskCannotHoldItsOpening(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitingUploadIsOfferedOnlyWithItsTrickleOrForASuccessor(t *testing.T) {
+	const uploadNumber, commandNumber, lifetime = 4, 6, fleet.DefaultStreamLifetime
+	for name, endWait := range map[string]func(*onboardFixture, *custody.Spec){
+		"trickle": func(f *onboardFixture, _ *custody.Spec) {
+			f.leader.SaveData(uploadNumber, custody.OpeningBytes, make([]byte, lifetime/custody.DefaultTrickleInterval))
+		},
+		"successor": func(f *onboardFixture, spec *custody.Spec) {
+			f.leader.SaveReports([]custody.Report{{Number: commandNumber, After: uploadNumber, Spec: spec}})
+		},
+	} {
+		f := startOnboardFixture(time.Hour)
+		spec := &custody.Spec{Lifetime: lifetime, ConnectDeadline: f.getTime().Add(lifetime)}
+		f.leader.SaveReports([]custody.Report{{Number: uploadNumber, Saved: 1 << 20, Spec: spec}})
+		f.leader.SaveData(uploadNumber, 0, make([]byte, custody.OpeningBytes))
+		f.scheduler.RunFor(10*time.Second + offerRepeatInterval/4)
+		offer := f.host.findQueueLeader(1).offers.waiting[uploadNumber]
+		if offer.wasSent {
+			t.Errorf("%s: the upload was offered with only its opening", name)
+		}
+		endWait(f, spec)
+		if f.scheduler.RunFor(offerRepeatInterval / 2); !offer.wasSent {
+			t.Errorf("%s: the upload was not offered at once", name)
+		}
+	}
+}

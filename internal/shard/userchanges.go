@@ -79,7 +79,7 @@ func (s streamService) SetPriority(ctx context.Context, id fleet.StreamID, prior
 
 // matchesIdentity compares only the fields of stream, which may be nil, that never change.
 func (f StreamFilter) matchesIdentity(stream *custody.Stream) bool {
-	f.State, f.IsPending, f.IsAbandoned, f.IsRetryable = "", false, false, false
+	f.State, f.IsPending, f.IsAbandoned, f.IsRetryable, f.IncludesUnused = "", false, false, false, true
 	return stream != nil && matchesUnlessZero(f.Spacecraft, stream.ID.Spacecraft) && f.matchesStream(stream)
 }
 

@@ -32,6 +32,7 @@ var removedFields = map[string]string{
 
 // addedFields says where each field that release 0.3 lacks gets its value from, or why zero is right.
 var addedFields = map[string]string{
+	"Inbound.IsFINUnconfirmed":  "zero keeps the plain outcome of release 0.3",
 	"Stream.ShutdownProof":      "convertStream",
 	"Stream.ReleaseProcess":     "zero asks for a new release, as any restart does",
 	"dialState.OverrideProcess": "zero, since the upgrade has ended every process",
