@@ -187,6 +187,7 @@ func (a *agent) replacePath(request protocol.Request, verifiedName string) error
 		return err
 	}
 	a.keepBase(verifiedName, request.Digest)
+	a.evictBaseForUnpacking(request) // After a crash from here on, the repeat finds the verified archive.
 	defer protocol.PruneDirectory(a.root, baseDirectory, a.BaseLimitBytes, 0)
 	isReplaced := false
 	switch request.Operation {

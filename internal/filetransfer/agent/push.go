@@ -104,7 +104,6 @@ func (a *agent) receivePush(ctx context.Context, connection net.Conn, request pr
 		err := writeContent(output)
 		if err == nil && base != nil {
 			_ = base.Close() // An open file keeps its space.
-			a.evictBaseForUnpacking(request)
 		}
 		return err
 	})

@@ -156,7 +156,7 @@ func (a *agent) evictBaseForWholeFile(request protocol.Request) (isEvicted bool)
 func (a *agent) evictBaseForUnpacking(request protocol.Request) {
 	if freeBytes, isKnown := getFreeBytes(a.root); isKnown && request.Operation != protocol.OperationPush {
 		if files := a.listCachedFiles(baseDirectory, request.Base.String()); freeBytes+sumFileBytes(files) >= request.Bytes {
-			a.evictFiles(files, request.Bytes+reserveBytes-freeBytes) // The margin covers the archive's buffered bytes.
+			a.evictFiles(files, request.Bytes+reserveBytes-freeBytes) // The margin covers the records and directories.
 		}
 	}
 }

@@ -158,6 +158,13 @@ func TestLinuxBaseIsEvictedToUnpackItsDelta(t *testing.T) {
 			return delta.Encode(encoder, base, bytes.NewReader(archive.Bytes()))
 		}))
 		request.BodyBytes, base = int64(body.Len()), archive.Bytes()
+		// A directory in place of its record stops the first attempt between the delta and the link of its result, as a crash can.
+		requireSuccess(t, a.root.MkdirAll(getVersionName(request), 0o700))
+		if _, err := a.receivePush(t.Context(), bodyConnection{body: body}, request); err == nil {
+			t.Fatalf("version %d was installed without its record", version)
+		}
+		requireSuccess(t, a.root.Remove(getVersionName(request)))
+		request.Offset = request.BodyBytes
 		if receipt, err := a.receivePush(t.Context(), bodyConnection{body: body}, request); receipt.Status != protocol.StatusOK {
 			t.Fatalf("version %d gave %+v and error %v, expected its installation", version, receipt, err)
 		}
