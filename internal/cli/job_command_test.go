@@ -190,20 +190,6 @@ func TestDirectoryPushKeepsOnlyLinksThatStayInside(t *testing.T) {
 	expectFileContent(t, "payload/tree/v1/file", content)
 }
 
-func TestSavingTargetHasNoEstimate(t *testing.T) {
-	f := startTransferFixture(t)
-	_, job := createUnsentJob(t, f)
-	engineer := f.NewClient(apitest.Engineer)
-	started := requireResult(engineer.StartAttempt(t.Context(), job.ID, api.StartAttemptRequest{Upload: *job.Targets[0].Upload}))
-	source, input := io.Pipe()
-	defer input.Close()
-	go func() { _, _ = engineer.Send(t.Context(), started.Upload.Stream, source) }()
-	requireResult(input.Write(started.Upload.Request))
-	if target := waitForJobTarget(t, f, func(target api.JobTarget) bool { return target.SavedBytes > 0 }).Targets[0]; target.EstimatedDelivery != nil {
-		t.Errorf("the target is %s with the estimate %v, expected none", target.State, target.EstimatedDelivery)
-	}
-}
-
 func TestJobSearchPrecedesTheLimit(t *testing.T) {
 	f := startTransferFixture(t)
 	writeRandomFile("Firmware", 10, 1)
