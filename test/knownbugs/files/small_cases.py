@@ -1,28 +1,6 @@
 """Independent small cases of `push` and `pull`. Usage: small_cases.py [CASE...] [--control]. Each function's docstring names its trigger."""
-import io
-import tarfile
 
 from harness import *
-
-
-def write_image(path, layer):
-    config = json.dumps({"rootfs": {"type": "layers", "diff_ids": ["sha256:" + hash_bytes(layer)]}}).encode()
-    with tarfile.open(path, "w") as archive:
-        for name, content in {"layer.tar": layer, "config.json": config, "manifest.json": b'[{"Config":"config.json","Layers":["layer.tar"]}]'}.items():
-            header = tarfile.TarInfo(name)
-            header.size = len(content)
-            archive.addfile(header, io.BytesIO(content))
-
-
-def check_earlier_content(cluster):
-    """An image is pushed to a PATH that has a raw archive, and to one that has other files."""
-    write_image(cluster.get_path("image.tar"), os.urandom(1000))
-    if not IS_CONTROL:
-        cluster.run_json("push", "image.tar", "sat-001:images/first", "--raw", "--wait")
-        cluster.run_json("push", "image.tar", "sat-001:images/second/", "--raw", "--wait")
-    codes = [cluster.run_cli("push", "image.tar", "sat-001:images/" + name, "--wait").returncode for name in ("first", "second")]
-    has_old_file = os.path.exists(os.path.join(cluster.payload_directory, "images/second/image.tar"))
-    return any(codes) or has_old_file, f"exit codes {codes}; the earlier file stays: {has_old_file}"
 
 
 def check_delta_after_directory(cluster):
