@@ -2,12 +2,14 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"net"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/connect"
 )
 
@@ -72,8 +74,9 @@ func (o *connectOptions) runConnect(s *session) error {
 	if err != nil {
 		return err
 	}
-	// WireGuard ignores an unknown key, so only the API can report a revoked profile.
-	if _, err := s.client.GetStatus(s.ctx); err != nil {
+	// WireGuard ignores an unknown key, so only the API can report a revoked profile. Without a quorum it cannot, and the tunnel still gives refusals.
+	_, err = s.client.GetStatus(s.ctx)
+	if failure, _ := errors.AsType[*api.Error](err); err != nil && (failure == nil || failure.Reason != api.ReasonNoQuorum) {
 		return err
 	}
 	ignoreClosedLog()

@@ -189,3 +189,15 @@ func (r *request) parseSpacecraftFilter() fleet.SpacecraftID {
 	}
 	return spacecraft.ID
 }
+
+// requireQuorum guards an endpoint that answers from this gateway's own registry and plan, where no leader checks the token again.
+// A gateway without a quorum may not know of a revocation, so it answers only the operators who must repair it.
+func requireQuorum(serve func(*request) (any, error)) func(*request) (any, error) {
+	return func(r *request) (any, error) {
+		if !r.isOperator() && !r.Monitor.HasQuorum() {
+			message := r.Gateway + " has no quorum, so it cannot check the token; an operator's profile shows the cause"
+			return nil, &api.Error{Code: api.CodeUnavailable, Reason: api.ReasonNoQuorum, Message: message}
+		}
+		return serve(r)
+	}
+}

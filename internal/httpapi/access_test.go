@@ -130,6 +130,15 @@ func TestHealthNeedsQuorumButNoToken(t *testing.T) {
 	c.expectError(503, "GET /v1/health", "")
 }
 
+func TestGatewayWithoutQuorumShowsItsRegistryOnlyToOperators(t *testing.T) {
+	c := newCaller(t)
+	c.cluster.Gateways[0].HasNoQuorum.Store(true)
+	for _, name := range strings.Fields("status routes routes/sat-001 positions fleet fleet/gateways audit") {
+		c.withToken(apitest.Administrator).expectError(503, "GET /v1/"+name, "")
+		fetchJSON[map[string]any](c.withToken(apitest.Operator), 200, "GET /v1/"+name, "")
+	}
+}
+
 func TestRecoveryOverrideNeedsAnOperatorButNoQuorum(t *testing.T) {
 	const line = "POST /v1/cluster/override-recovery"
 	c := newCaller(t)

@@ -47,6 +47,8 @@ type Monitor interface {
 	// CheckHealth fails, within about half a second of the cause, while the
 	// gateway has no quorum, drains or stops. Clients poll it, so it must be cheap. Its error text is public.
 	CheckHealth(ctx context.Context) error
+	// HasQuorum is the first condition of CheckHealth.
+	HasQuorum() bool
 	// GetStatus fills in Problems, Gateways, Groups and Stations. It needs no quorum.
 	GetStatus(ctx context.Context) (api.Status, error)
 	ListRoutes(ctx context.Context) ([]api.Route, error)

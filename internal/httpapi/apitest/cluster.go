@@ -180,6 +180,9 @@ func (g *Gateway) CheckHealth(context.Context) error {
 	return nil
 }
 
+// HasQuorum implements httpapi.Monitor.
+func (g *Gateway) HasQuorum() bool { return !g.HasNoQuorum.Load() }
+
 // GetStatus implements httpapi.Monitor with one warning about sat-002.
 func (g *Gateway) GetStatus(context.Context) (api.Status, error) {
 	return api.Status{

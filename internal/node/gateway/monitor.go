@@ -29,7 +29,7 @@ func (c *Core) CheckHealth(context.Context) error {
 		return registry.GetGateway(name) != nil && !registry.GetGateway(name).IsDraining
 	}
 	switch {
-	case !c.hasQuorum():
+	case !c.HasQuorum():
 		return errors.New("no quorum")
 	case c.isStopping.Load():
 		return errors.New("stopping")
@@ -45,7 +45,8 @@ func (c *Core) CheckHealth(context.Context) error {
 	return nil
 }
 
-func (c *Core) hasQuorum() bool {
+// HasQuorum reports whether this gateway exchanges messages with a quorum of most groups.
+func (c *Core) HasQuorum() bool {
 	return c.Control.GetRegistry().HasQuorum(c.Router.ListTwoWayGateways())
 }
 

@@ -100,7 +100,7 @@ func (c *Core) runPlacement(ctx context.Context, deadTimeout time.Duration) {
 
 // updateDeadGateways counts no silence while this gateway lacks quorum, since it may be the one that is cut off.
 func (d *placementDriver) updateDeadGateways(live []string) (dead []string) {
-	previous, hasQuorum := d.silentSince, d.hasQuorum()
+	previous, hasQuorum := d.silentSince, d.HasQuorum()
 	d.silentSince = map[string]time.Time{}
 	for _, gateway := range d.Control.GetRegistry().Gateways {
 		if !hasQuorum || slices.Contains(live, gateway.Name) {

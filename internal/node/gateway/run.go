@@ -98,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	core.renewal = renewal.StartOnRuntime(runtime, config.DataDirectory, core.Clock, renewal.Config{Control: core.Control, HasQuorum: core.hasQuorum, Lifetime: lifetime})
+	core.renewal = renewal.StartOnRuntime(runtime, config.DataDirectory, core.Clock, renewal.Config{Control: core.Control, HasQuorum: core.HasQuorum, Lifetime: lifetime})
 	core.Control.OnChange(func() { spacecraftCount.Store(int64(len(core.Control.GetRegistry().Spacecraft))) })
 	guard := &rollbackGuard{name: config.Name, onFatal: stopLoop}
 	core.followPeers(runtime.Transport, config.Peers, guard)
@@ -115,7 +115,7 @@ func Run(ctx context.Context, config Config) error {
 		core.isStopping.Store(true)
 		clientDeadline := time.Now().Add(clientHandoverDelay)
 		core.Shards.DrainDatagrams()
-		if core.waitForGroups(loopContext, handoverTimeout, core.Replication.TransferLeadership); core.hasQuorum() {
+		if core.waitForGroups(loopContext, handoverTimeout, core.Replication.TransferLeadership); core.HasQuorum() {
 			time.Sleep(time.Until(clientDeadline))
 			core.waitForGroups(loopContext, demotionTimeout, core.Replication.CountPendingDemotions)
 		}
@@ -229,7 +229,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 func (c *Core) waitForGroups(ctx context.Context, timeout time.Duration, countGroups func() int) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for c.hasQuorum() {
+	for c.HasQuorum() {
 		if count, err := loop.Call(ctx, c.config.Loop, countGroups); err != nil || count == 0 {
 			return
 		}
