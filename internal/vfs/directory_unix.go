@@ -18,3 +18,9 @@ func readFreeInodeCount(path string) (freeCount uint64, isLimited bool) {
 	err := unix.Statfs(path, &stat)
 	return stat.Ffree, err == nil && stat.Files > 0
 }
+
+// IsSameDevice reports whether two paths exist on one file system.
+func IsSameDevice(first, second string) bool {
+	var firstStat, secondStat unix.Stat_t
+	return unix.Stat(first, &firstStat) == nil && unix.Stat(second, &secondStat) == nil && firstStat.Dev == secondStat.Dev
+}

@@ -1,6 +1,8 @@
 package vfs
 
 import (
+	"path/filepath"
+
 	"golang.org/x/sys/windows"
 )
 
@@ -14,3 +16,8 @@ func GetFreeBytes(path string) (freeBytes uint64, err error) {
 }
 
 func readFreeInodeCount(string) (freeCount uint64, isLimited bool) { return 0, false }
+
+// IsSameDevice reports whether two absolute paths have one volume.
+func IsSameDevice(first, second string) bool {
+	return filepath.VolumeName(first) == filepath.VolumeName(second)
+}

@@ -43,6 +43,8 @@ type Config struct {
 	// CounterFile lets streams and datagrams survive a restart. It must never be restored to an earlier state, so it belongs on
 	// another device than DataDirectory. Without a usable one, each process starts as if its counter were lost. See journal/rollback-counter.md.
 	CounterFile string `json:"counter_file,omitempty"`
+	// IsCounterOnDataDevice says that the operator never restores an image of that device.
+	IsCounterOnDataDevice bool `json:"counter_on_data_device,omitempty"`
 }
 
 // PayloadConfig describes one payload. Exactly one of TUNName and SocketPath is set.

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 
-	"github.com/kovarra-orbital/passvpn/internal/clock"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -31,6 +30,8 @@ type CoreConfig struct {
 	// CounterFile is Config.CounterFile. Its FS is nil without one.
 	CounterFile vfs.AtomicFile
 	Random      *rand.Rand
+	// MachineBootID changes whenever the monotonic time of Loop starts again. If it is empty, no process keeps the time of an earlier one.
+	MachineBootID string
 	// Entropy supplies key material.
 	Entropy io.Reader
 	Logger  *slog.Logger
@@ -52,7 +53,7 @@ type Core struct {
 // NewCore reads the spacecraft's disk and starts a new boot. Call it before the loop runs.
 func NewCore(environment CoreConfig) (*Core, error) {
 	config, nodeLoop := environment.Config, environment.Loop
-	registry, bootID, onboardClock := config.BuildRegistry(config.Name), max(environment.Random.Uint64(), 1), clock.NewOnboard(nodeLoop)
+	registry, bootID, onboardClock := config.BuildRegistry(config.Name), max(environment.Random.Uint64(), 1), openClock(&environment)
 	modem := radio.NewSpacecraftModem(nodeLoop, environment.Network, config.Radio)
 	core := &Core{modem: modem, Link: linkdriver.NewSpace(linkdriver.SpaceConfig{
 		Loop: nodeLoop, Modem: modem, BootID: bootID, Clock: onboardClock, SoftwareVersion: fleet.GetSoftwareVersion(),

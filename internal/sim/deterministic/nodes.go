@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -38,11 +39,12 @@ const (
 // node is a machine: what outlives its processes.
 type node struct {
 	transport.Peer
-	index   int
-	random  randomSource
-	logger  *slog.Logger
-	process *process // nil while the node is down
-	outages []outage
+	index          int
+	random         randomSource
+	logger         *slog.Logger
+	process        *process // nil while the node is down
+	outages        []outage
+	powerLossCount int
 
 	disk *vfs.Memory
 	// counterDisk holds a spacecraft's counter file, and is nil on other nodes.
@@ -228,8 +230,8 @@ func (s *simulation) startSpacecraft(started *process, endpoint transport.Networ
 		}
 	}
 	core, err := spacecraft.NewCore(spacecraft.CoreConfig{
-		CounterFile: s.prepareCounterFile(target),
-		Config:      config, Loop: s.shareLoop(started.loop), Network: endpoint, FS: target.disk, Random: target.random.Rand, Entropy: target.random, Logger: target.logger,
+		CounterFile: s.prepareCounterFile(target), MachineBootID: strconv.Itoa(target.powerLossCount),
+		Config: config, Loop: s.shareLoop(started.loop), Network: endpoint, FS: target.disk, Random: target.random.Rand, Entropy: target.random, Logger: target.logger,
 		OnFatal: func(err error) { s.handleFatalError(started, err) }, SegmentBytes: s.segmentBytes,
 	})
 	if err == nil {
@@ -272,6 +274,7 @@ func (s *simulation) killNode(target *node, isPowerLoss bool) {
 		target.process, target.outages = nil, append(target.outages, outage{start: s.scheduler.Now()})
 	}
 	if isPowerLoss {
+		target.powerLossCount++
 		target.disk = target.disk.CloneAfterCrash(target.random.Rand)
 		if target.counterDisk != nil {
 			target.counterDisk = target.counterDisk.CloneAfterCrash(target.random.Rand)
