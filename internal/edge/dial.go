@@ -264,10 +264,10 @@ func (s *stream) waitForCompletion(ctx context.Context, staleAt time.Time, stale
 	return cmp.Or(ctx.Err(), errRedial)
 }
 
-// saveHandshake commits record once it is the dial's turn, it has a slot, and the stream has no connect lock.
+// saveHandshake commits record once it is the dial's turn, it has a slot, and the stream is not overdue.
 func (s *stream) saveHandshake(ctx context.Context, record tcpsplice.Record, stale <-chan struct{}) error {
 	var redialDue <-chan time.Time
-	for wasLocked := false; ; {
+	for {
 		status, changed := s.attachment.GetStatus()
 		if !status.IsConnectLocked && !s.peer.edge.isStopping.Load() && s.order.mayCommit() {
 			if s.requeueDial() {
@@ -279,12 +279,6 @@ func (s *stream) saveHandshake(ctx context.Context, record tcpsplice.Record, sta
 		} else if s.commitDuration == 0 { // After a commit, later dials may hold all other slots.
 			s.ticket.FreeSlot()
 		}
-		if status.IsConnectLocked && !wasLocked {
-			if err := s.requestUnlock(ctx, record); err != nil {
-				return err
-			}
-		}
-		wasLocked = status.IsConnectLocked
 		if !s.order.mustRedial() {
 			redialDue = nil
 		} else if redialDue == nil {
@@ -326,13 +320,6 @@ func (s *stream) commitInTurn(ctx context.Context, record tcpsplice.Record) (isC
 		s.commitDuration = max(time.Since(startedAt), 1)
 	}
 	return err == nil, ignorePostponement(err)
-}
-
-// requestUnlock attempts a commit, which during a connect lock asks the ground for an unlock.
-// The commit depends on itself, so that it also fails if the lock has just ended.
-func (s *stream) requestUnlock(ctx context.Context, record tcpsplice.Record) error {
-	request := custody.Attach{Connection: record.Encode(), IsEstablished: true, After: s.attachment.GetInfo().ID.Number}
-	return ignorePostponement(s.attachment.SaveConnection(ctx, request))
 }
 
 func ignorePostponement(err error) error {

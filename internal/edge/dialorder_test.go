@@ -23,21 +23,22 @@ import (
 // lockedAttachment has a lock while isLocked is set, if it is the first stream. A later stream reports a commit during that time.
 type lockedAttachment struct {
 	shard.Attachment
-	t                           *testing.T
-	isFirst                     bool
-	isLocked, isUnlockRequested *atomic.Bool
+	t                    *testing.T
+	isFirst              bool
+	isLocked, isLockSeen *atomic.Bool
 }
 
 func (a lockedAttachment) GetStatus() (shard.Status, <-chan struct{}) {
 	status, changed := a.Attachment.GetStatus()
-	status.IsConnectLocked = a.isFirst && a.isLocked.Load()
+	if status.IsConnectLocked = a.isFirst && a.isLocked.Load(); status.IsConnectLocked {
+		a.isLockSeen.Store(true)
+	}
 	return status, changed
 }
 
 func (a lockedAttachment) SaveConnection(ctx context.Context, request custody.Attach) error {
 	if request.IsEstablished && a.isLocked.Load() {
 		if a.isFirst {
-			a.isUnlockRequested.Store(true)
 			return shard.ErrConnectLocked
 		}
 		a.t.Error("the second stream was committed as established while the first was locked")
@@ -51,17 +52,17 @@ func TestHandshakeIsNotCommittedBehindALockedStream(t *testing.T) {
 	f.openThroughAPI(1, []byte("first"))
 	firstID := f.getNewestStream().ID
 	f.openThroughAPI(2, []byte("second"))
-	var isLocked, isUnlockRequested atomic.Bool
+	var isLocked, isLockSeen atomic.Bool
 	isLocked.Store(true)
 	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
-		return lockedAttachment{inner, t, inner != nil && inner.GetInfo().ID == firstID, &isLocked, &isUnlockRequested}
+		return lockedAttachment{inner, t, inner != nil && inner.GetInfo().ID == firstID, &isLocked, &isLockSeen}
 	})
 	device := &ackRecorder{Device: tunnel.DialSocket(f.socketPath)}
 	payload := requireValue(tunnel.NewHost(device, payloadService.Addr()))
 	f.closeAtEnd(payload)
 	first, second := requireValue(payload.ListenTCP(1)), requireValue(payload.ListenTCP(2))
 	f.SetContact(true)
-	f.waitUntil("the first stream asks for an unlock", isUnlockRequested.Load)
+	f.waitUntil("the edge has seen the lock", isLockSeen.Load)
 	time.Sleep(500 * time.Millisecond) // The second SYN is answered meanwhile.
 	isLocked.Store(false)
 	f.expectBytes(f.acceptFrom(first), []byte("first"))
@@ -103,16 +104,17 @@ func (r *ackRecorder) SetReceiver(receive func([][]byte)) {
 func TestHalfOpenConnectionOfAnEarlierProcessKeepsItsPosition(t *testing.T) {
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	f.openThroughAPI(payloadService.Port(), []byte("first"))
-	var isLocked, isUnlockRequested atomic.Bool
+	var isLocked, isLockSeen atomic.Bool
 	isLocked.Store(true)
 	f.startPayload()
 	for range 2 {
 		f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
-			return lockedAttachment{inner, t, true, &isLocked, &isUnlockRequested}
+			return lockedAttachment{inner, t, true, &isLocked, &isLockSeen}
 		})
-		isUnlockRequested.Store(false)
+		isLockSeen.Store(false)
 		f.SetContact(true)
-		f.waitUntil("the stream asks for an unlock", isUnlockRequested.Load)
+		f.waitUntil("the edge has seen the lock", isLockSeen.Load)
+		time.Sleep(300 * time.Millisecond) // Its SYN is answered meanwhile.
 	}
 	time.Sleep(3100 * time.Millisecond)
 	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment { return inner })
@@ -261,17 +263,17 @@ func TestStreamWaitsOnlyForItsOwnEngineerAndPriority(t *testing.T) {
 	f := startSpaceSegment(t, records)
 	f.openThroughAPI(payloadService.Port(), []byte("locked"))
 	lockedID := f.getNewestStream().ID
-	var isLocked, isUnlockRequested atomic.Bool
+	var isLocked, isLockSeen atomic.Bool
 	isLocked.Store(true)
 	f.startPayload()
 	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
 		if inner == nil || inner.GetInfo().ID != lockedID {
 			return inner
 		}
-		return lockedAttachment{inner, t, true, &isLocked, &isUnlockRequested}
+		return lockedAttachment{inner, t, true, &isLocked, &isLockSeen}
 	})
 	f.SetContact(true)
-	f.waitUntil("the first stream asks for an unlock", isUnlockRequested.Load)
+	f.waitUntil("the edge has seen the lock", isLockSeen.Load)
 	bulk := fleet.PriorityBulk
 	for _, request := range []shard.OpenRequest{{DeviceAddress: colleague}, {DeviceAddress: netip.AddrPortFrom(deviceAddress, 0), Priority: &bulk}} {
 		request.PayloadAddress = payloadService
