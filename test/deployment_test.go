@@ -38,7 +38,7 @@ type deployment struct {
 }
 
 const fleetTemplate = `{
-  "version": 1, "data_root": %[1]q, "shard_count": 4, %[3]s,
+  "version": 1, "data_root": %[1]q, "counter_on_data_device": true, "shard_count": 4, %[3]s,
   "gateways": [{"name": "gateway-1", "host": "%[2]s1"}, {"name": "gateway-2", "host": "%[2]s2", "zone": "west"}, {"name": "gateway-3", "host": "%[2]s3"}],
   "radios": [{"name": "radio-1", "address": "%[2]s100:7401", "is_simulated": true}],
   "stations": [{"name": "gs-01"}],

@@ -18,7 +18,7 @@ import (
 var armExecutable = flag.String("arm-executable", "", "the absolute path of a 32-bit ARM passvpn, which qemu-arm runs on board in the modem tests")
 
 const modemFleetTemplate = `{
-  "version": 1, "data_root": %[1]q, "shard_count": 1,
+  "version": 1, "data_root": %[1]q, "counter_on_data_device": true, "shard_count": 1,
   "gateways": [{"name": "gateway-1", "host": "%[2]s1"}, {"name": "gateway-2", "host": "%[2]s2"}, {"name": "gateway-3", "host": "%[2]s3"}],
   "radios": [{"name": "gs-01-modem", "address": "%[2]s100:7401"}, {"name": "sat-001-modem", "address": "%[2]s101:7401"}],
   "stations": [{"name": "gs-01", "radios": ["gs-01-modem"]}],

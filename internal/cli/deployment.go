@@ -213,7 +213,7 @@ func newAddSpacecraftCommand() *cobra.Command {
 		isRegistered := d.registry.GetSpacecraftByName(name) != nil && !slices.ContainsFunc(customers, func(customer string) bool {
 			return d.registry.GetPayloadByName(deploy.FormatPayloadName(customer, name)) == nil
 		})
-		if err := d.prepareNode(name, strings.Fields(radio), isRegistered); err != nil {
+		if err := cmp.Or(d.prepareNode(name, strings.Fields(radio), isRegistered), d.directory.CheckCounter(name)); err != nil {
 			return err
 		}
 		if err := d.registerSpacecraft(name, customers); err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 	"github.com/kovarra-orbital/passvpn/internal/node/gateway"
+	"github.com/kovarra-orbital/passvpn/internal/node/spacecraft"
 )
 
 func requireSuccess(t testing.TB, err error) {
@@ -56,6 +57,7 @@ func TestInvalidFleetFileWritesNothing(t *testing.T) {
 		{"{", `{"accounts": [{"name": "engineer", "customer": "acme", "devices": ["../x"]}],`, "has device"},
 		{"{", `{"shard_count": -1,`, "shard_count"},
 		{"{", `{"data_root": "data",`, "absolute"},
+		{"/mnt/nvram/passvpn", "", "counter_on_data_device"},
 		{"/mnt/nvram/passvpn", "counters", "absolute"},
 		{"/mnt/nvram/passvpn", "/var/lib/passvpn/", "another device"},
 	} {
@@ -86,7 +88,7 @@ func TestRewrittenConfigurationKeepsTheOperatorsSettings(t *testing.T) {
 		{"gateway-1", "stream_limit", 5000.0},
 		{"gateway-2", "log_level", "DEBUG"},
 		{"gs-01", "metrics_address", "127.0.0.1:9100"},
-		{"sat-001", "restart_window_ms", 600000.0},
+		{"sat-001", "trickle_interval_ms", 5000.0},
 		{"sat-001", "downlink_limit_bytes", 1e9},
 		{"radio-1", "record_file", "record.jsonl"},
 	} {
@@ -113,6 +115,24 @@ func TestRewrittenConfigurationKeepsTheOperatorsSettings(t *testing.T) {
 	if config.LinkPrivateKey != directory.LinkPrivateKey || config.WireGuardPrivateKey != directory.WireGuardPrivateKey ||
 		config.PreviousWireGuardPrivateKey != (fleet.Key{}) {
 		t.Error("the configuration has a key from before the rotations")
+	}
+}
+
+func TestSpacecraftConfigurationNeedsACounter(t *testing.T) {
+	directory, err := initializeExample(t, t.TempDir(), `"counter_root": "/mnt/nvram/passvpn"`, `"counter_on_data_device": true`)
+	requireSuccess(t, err)
+	var config spacecraft.Config
+	path := filepath.Join(directory.GetNodePath("sat-001"), "config.json")
+	requireSuccess(t, node.ReadJSONFile(path, &config))
+	if err := config.Validate(); err != nil || config.CounterFile != "/var/lib/passvpn/_counters/sat-001/counter" || !config.IsCounterOnDataDevice {
+		t.Errorf("counter_file is %q with counter_on_data_device %t and error %v", config.CounterFile, config.IsCounterOnDataDevice, err)
+	}
+	directory.IsCounterOnDataDevice = false // as in the directory of an earlier release
+	requireSuccess(t, directory.WriteNode("sat-001"))
+	config.CounterFile = ""
+	requireSuccess(t, WriteJSONFile(path, config))
+	if err := directory.WriteNode("sat-001"); err == nil || !strings.Contains(err.Error(), "counter_root") {
+		t.Errorf("without a counter, WriteNode returned %v, expected an error that names counter_root", err)
 	}
 }
 

@@ -50,6 +50,8 @@ type Settings struct {
 	DataRoot string `json:"data_root,omitempty"`
 	// CounterRoot is the parent of a directory for each spacecraft's counter_file.
 	CounterRoot string `json:"counter_root,omitempty"`
+	// IsCounterOnDataDevice permits a counter on the device of DataRoot, of which the operator must never restore an image.
+	IsCounterOnDataDevice bool `json:"counter_on_data_device,omitempty"`
 	// FloatingAddress is the host:port that stock WireGuard clients use.
 	FloatingAddress string `json:"floating_address,omitempty"`
 	// DeadGatewayTimeoutSeconds is copied to every gateway's configuration.
@@ -145,6 +147,22 @@ func (s *Settings) validateSettings() error {
 	return checkAddress("floating_address", s.FloatingAddress)
 }
 
+// getCounterRoot returns "" if the settings give the spacecraft no counter.
+func (s *Settings) getCounterRoot() string {
+	if s.CounterRoot == "" && s.IsCounterOnDataDevice {
+		return path.Join(cmp.Or(s.DataRoot, defaultDataRoot), "_counters") // No node has this name.
+	}
+	return s.CounterRoot
+}
+
+func (s *Settings) requireCounterRoot() error {
+	if s.getCounterRoot() == "" {
+		return errors.New(`spacecraft need a rollback counter: set "counter_root" to a directory on their separate non-volatile memory, ` +
+			`or "counter_on_data_device" to true if an image of their disk is never restored`)
+	}
+	return nil
+}
+
 func (s *Settings) findRadio(name string) *Radio {
 	if index := slices.IndexFunc(s.Radios, func(radio Radio) bool { return radio.Name == name }); index >= 0 {
 		return &s.Radios[index]
@@ -193,6 +211,9 @@ func (f *FleetFile) buildDescription() (description Description, err error) {
 		description.Spacecraft = append(description.Spacecraft, entry.Spacecraft)
 	}
 	description.Gateways, err = buildGatewayRecords(f.Gateways)
+	if err == nil && len(f.Spacecraft) > 0 {
+		err = f.requireCounterRoot()
+	}
 	return description, cmp.Or(err, f.validateSettings(), f.checkCustomerReferences())
 }
 

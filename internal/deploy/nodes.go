@@ -168,7 +168,7 @@ func (d *Directory) writeSpacecraft(registry *fleet.Registry, record *fleet.Spac
 	if pki.DerivePublicKey(key) != record.LinkPublicKey {
 		return fmt.Errorf("%s does not hold the link key of spacecraft %q", d.getSecretsPath(), record.Name)
 	}
-	if err := d.checkRadios(record.Name); err != nil {
+	if err := cmp.Or(d.checkRadios(record.Name), d.CheckCounter(record.Name)); err != nil {
 		return err
 	}
 	radios := d.RadiosByNode[record.Name]
@@ -187,10 +187,20 @@ func (d *Directory) writeSpacecraft(registry *fleet.Registry, record *fleet.Spac
 		config.QueueLimitBytes, config.DownlinkLimitBytes = record.QueueLimitBytes, cmp.Or(record.DownlinkLimitBytes, config.DownlinkLimitBytes)
 		config.LinkPrivateKey, config.GroundPublicKey = key, d.FirstLinkPublicKey
 		config.LinkAuthorityPublicKey = session.DeriveAuthorityPublicKey(d.LinkAuthorityKey)
-		if config.CounterFile == "" && d.CounterRoot != "" {
-			config.CounterFile = path.Join(d.CounterRoot, record.Name, "counter")
+		if config.CounterFile == "" {
+			config.CounterFile, config.IsCounterOnDataDevice = path.Join(d.getCounterRoot(), record.Name, "counter"), d.IsCounterOnDataDevice
 		}
 	})
+}
+
+// CheckCounter fails unless the settings or its existing configuration give a spacecraft a counter_file.
+func (d *Directory) CheckCounter(name string) error {
+	var existing spacecraft.Config
+	_ = node.ReadJSONFile(filepath.Join(d.GetNodePath(name), "config.json"), &existing) // writeNodeFiles reports an invalid file.
+	if err := d.requireCounterRoot(); err != nil && existing.CounterFile == "" {
+		return fmt.Errorf("%s: %w", d.getSecretsPath(), err)
+	}
+	return nil
 }
 
 // checkRadios fails unless a station or spacecraft has radios, all of them known.
