@@ -210,7 +210,7 @@ func (t *writerTable) refreshWriter(number uint64) {
 func (t *writerTable) mustPostponeRead(stream *custody.Stream, readable uint64) bool {
 	in, now := &stream.In, t.host.config.Clock.Now()
 	if now == 0 {
-		return !t.side.passesThrough() && in.CountHeldBytes() > 0 && stream.Spec.Lifetime < fleet.DefaultStreamLifetime
+		return !t.side.passesThrough() && in.CountHeldBytes() > 0
 	}
 	return in.IsOverdue(now) || readable > in.Saved && len(in.PeerDeadlines) > 0 && in.PeerDeadlines[0].Deadline <= now
 }

@@ -116,7 +116,7 @@ func (o *onboardSide) mayAccept(stream *custody.Stream) bool {
 	return !o.isIncoming(stream.ID) || !o.host.hasOtherOwner(stream.Spec.PayloadAddress.Addr(), stream.Spec.Customer)
 }
 
-// mustDelayOffer covers the time from a restart until the next pass, when a spacecraft cannot tell whether a deadline that the sender chose has passed.
+// mustDelayOffer covers the time from a reboot until the next pass, when a spacecraft cannot tell whether a deadline has passed.
 // It also covers an opening that LOS has split or a fade has lost, and an upload that the disk cannot take, for which a server would time out.
 func (o *onboardSide) mustDelayOffer(stream *custody.Stream) bool {
 	in := &stream.In
@@ -124,7 +124,7 @@ func (o *onboardSide) mustDelayOffer(stream *custody.Stream) bool {
 	isOpeningIncomplete := in.IsReceiving() && in.Saved < min(in.PeerSaved, custody.OpeningBytes)
 	isCommand := in.PeerEnd != custody.EndNone && in.PeerSaved <= custody.OpeningBytes // It may free space.
 	lacksSpace := in.IsReceiving() && !isCommand && o.host.config.GetTotalFreeBytes() < minUploadFreeBytes
-	return isOpeningIncomplete && !needsReader || lacksSpace || o.host.config.Clock.Now() == 0 && stream.Spec.Lifetime < fleet.DefaultStreamLifetime
+	return isOpeningIncomplete && !needsReader || lacksSpace || o.host.config.Clock.Now() == 0
 }
 
 func (o *onboardSide) sendOffer(stream *custody.Stream, isAttached bool) bool {

@@ -42,11 +42,11 @@ func TestTrickleWithoutAClockLastsForTheRemainingLifetime(t *testing.T) {
 	}
 }
 
-func TestBytesWithAShortLifetimeAreNotDeliveredWithoutAClock(t *testing.T) {
+func TestBytesAreNotDeliveredWithoutAClock(t *testing.T) {
 	for _, test := range []struct {
 		lifetime, downtime time.Duration
 		isPostponed, isCut bool
-	}{{time.Hour, time.Minute, true, false}, {time.Hour, 2 * time.Hour, true, true}, {fleet.DefaultStreamLifetime, time.Minute, false, false}} {
+	}{{time.Hour, time.Minute, true, false}, {time.Hour, 2 * time.Hour, true, true}, {fleet.DefaultStreamLifetime, 2 * fleet.DefaultStreamLifetime, true, true}} {
 		now := postponedSavedAt
 		l, writers, w := restartWithHeldBytes(&now, test.lifetime, 0)
 		if l.RunFor(time.Second); w.status.IsReadPostponed != test.isPostponed {

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"path/filepath"
+	"os"
 	"sync"
 	"time"
 
@@ -19,7 +19,7 @@ import (
 )
 
 // At a stop, handshakeTimeout bounds the wait for the handshakes in progress, flushTimeout that for the last datagrams and their events, and shutdownTimeout that for the last commit.
-const handshakeTimeout, flushTimeout, shutdownTimeout = time.Second, time.Second, 4 * time.Second
+const handshakeTimeout, flushTimeout, shutdownTimeout = time.Second, 10 * time.Second, 20 * time.Second
 
 // Run runs a spacecraft until ctx ends.
 func Run(ctx context.Context, config Config) error {
@@ -33,20 +33,14 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer directory.Close()
-	var counterFile vfs.AtomicFile
-	if config.CounterFile != "" {
-		if counterDirectory, err := vfs.OpenDirectory(filepath.Dir(config.CounterFile)); err != nil {
-			runtime.Logger.Error(withoutCounterMessage, "error", err)
-		} else {
-			defer counterDirectory.Close()
-			counterFile = vfs.AtomicFile{FS: counterDirectory, Name: filepath.Base(config.CounterFile)}
-		}
-	}
+	counterFile, closeCounterFile := config.openCounterFile(runtime.Logger)
+	defer closeCounterFile()
+	machineBootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, each process waits for the ground's time.
 	loopContext, stopLoop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopLoop()
 	var fatalErr error
 	core, err := NewCore(CoreConfig{
-		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: directory, CounterFile: counterFile,
+		Config: &config, Loop: runtime.Loop, Network: runtime.Network, FS: directory, CounterFile: counterFile, MachineBootID: string(machineBootID),
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, WaitForDisk: buildDiskWait(ctx, runtime.Logger),
 		OnFatal: func(err error) {
 			fatalErr = err
