@@ -84,6 +84,9 @@ func (v *Virtual) NewChild() *Virtual {
 	return &Virtual{scheduler: v.scheduler, parent: v, origin: v.origin}
 }
 
+// ContinueClock gives a new loop the monotonic clock of earlier, like two processes in one boot of a machine.
+func (v *Virtual) ContinueClock(earlier *Virtual) { v.origin = earlier.origin }
+
 // Kill discards every pending and future callback, as SIGKILL does.
 func (v *Virtual) Kill() { v.isKilled, v.deferred = true, nil }
 

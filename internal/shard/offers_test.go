@@ -167,7 +167,7 @@ func TestCostOfAnOfferIsIndependentOfTheWaitingStreams(t *testing.T) {
 	}
 }
 
-func TestStreamWithAShortLifetimeIsNotOfferedWithoutAClock(t *testing.T) {
+func TestNoStreamIsOfferedWithoutAClock(t *testing.T) {
 	var now fleet.Time
 	l := startLocalLeader(1, nil, func(config *Config) { config.Clock = fleet.ClockFunc(func() fleet.Time { return now }) })
 	l.group.store.StartSession(custody.PeerBoot{})
@@ -175,12 +175,12 @@ func TestStreamWithAShortLifetimeIsNotOfferedWithoutAClock(t *testing.T) {
 		{Number: 2, Spec: &custody.Spec{Lifetime: fleet.DefaultStreamLifetime, ConnectDeadline: 1 << 60}},
 		{Number: 4, Spec: &custody.Spec{Lifetime: time.Hour, ConnectDeadline: 1 << 60}},
 	})
-	if l.RunFor(5 * time.Second); !slices.Contains(l.offered, 2) || slices.Contains(l.offered, 4) {
-		t.Errorf("offered streams are %v without a clock, expected only 2", l.offered)
+	if l.RunFor(5 * time.Second); len(l.offered) > 0 {
+		t.Errorf("offered streams are %v without a clock, expected none", l.offered)
 	}
 	now = 1
-	if l.RunFor(2 * offerRepeatInterval); !slices.Contains(l.offered, 4) {
-		t.Errorf("offered streams are %v with a clock, expected 4 too", l.offered)
+	if l.RunFor(2 * offerRepeatInterval); !slices.Contains(l.offered, 2) || !slices.Contains(l.offered, 4) {
+		t.Errorf("offered streams are %v with a clock, expected 2 and 4", l.offered)
 	}
 }
 

@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"slices"
@@ -39,11 +40,13 @@ const (
 // node is a machine: what outlives its processes.
 type node struct {
 	transport.Peer
-	index          int
-	random         randomSource
-	logger         *slog.Logger
-	process        *process // nil while the node is down
-	outages        []outage
+	index   int
+	random  randomSource
+	logger  *slog.Logger
+	process *process // nil while the node is down
+	outages []outage
+	// firstLoop is that of the first process since the last power loss. A spacecraft's later ones have its clock.
+	firstLoop      *loop.Virtual
 	powerLossCount int
 
 	disk *vfs.Memory
@@ -147,6 +150,9 @@ func (s *simulation) startNode(target *node) {
 	}
 	started := &process{node: target, loop: s.scheduler.NewLoop(), sessions: map[fleet.DeviceID]*session{}}
 	started.loop.MaxBackgroundDelay, target.process = target.diskDelay, started
+	if target.firstLoop = cmp.Or(target.firstLoop, started.loop); target.Role == fleet.RoleSpacecraft {
+		started.loop.ContinueClock(target.firstLoop)
+	}
 	s.network.RemoveNode(target.Name) // After a power loss, peers learn only now that their connections are gone.
 	endpoint := s.network.AddNode(target.Peer, started.loop)
 	if target.Role != fleet.RoleSpacecraft {
@@ -274,7 +280,7 @@ func (s *simulation) killNode(target *node, isPowerLoss bool) {
 		target.process, target.outages = nil, append(target.outages, outage{start: s.scheduler.Now()})
 	}
 	if isPowerLoss {
-		target.powerLossCount++
+		target.firstLoop, target.powerLossCount = nil, target.powerLossCount+1
 		target.disk = target.disk.CloneAfterCrash(target.random.Rand)
 		if target.counterDisk != nil {
 			target.counterDisk = target.counterDisk.CloneAfterCrash(target.random.Rand)
