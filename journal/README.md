@@ -43,6 +43,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Connection pacing](connection-pacing.md) | Pace handshakes by the server's replies, and dial closed ports again | 20 of 20 commands reach Python's default server, against 7 |
 | [Idle uploads](idle-uploads.md) | Hold back the last bytes, and send one every 20 s | 512 bytes cover a gap of 170 minutes |
 | [Edge faults](edge-faults.md) | Fixes to rebuilds, takeovers and handshakes. Its order rule was **replaced** by [connection order](connection-order.md) | Resets after a restart: 19 of 160 runs to 0 |
+| [Stream ends and stalled uploads](stream-ends-and-stalls.md) | Say when a FIN is unconfirmed, and connect an upload only if it can be kept alive | Trickle of a waiting upload: 170 minutes to its lifetime |
 
 ## WireGuard and clients
 
@@ -75,6 +76,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Downlink pass-through](downlink-pass-through.md) | Serve a client from memory, and store only late bytes | Written: 44 to 50 GB, then 12 to 15 |
 | [Direct downlink](direct-downlink.md) | The client's gateway takes large downloads from the station; late clients are paused under congestion | 17.3 CPU s/GB, then 15.3 |
 | [Stream limit](stream-limit.md) | A shared limit, then a guarantee for each payload | 131,072 streams for a gateway, where 9.8 million were possible |
+| [Unused streams](unused-streams.md) | An API stream exists from its first use | Empty connections after 10 late opens: 10 to 0 |
 
 ## Storage and replication
 

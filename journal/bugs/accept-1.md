@@ -1,5 +1,7 @@
 # accept-1: streams without a request can fill the agent's accept limit
 
+This page describes release 0.3. [A later decision](../unused-streams.md) closes what it leaves open.
+
 Status: open. It is the remainder of [idle-agent-connections](idle-agent-connections.md), which has the rejected fixes.
 
 - **Found by:** a model, by reading.

@@ -1,5 +1,7 @@
 # A complete download ended with a RST after the payload had closed its socket
 
+This page describes release 0.3. [A later decision](../stream-ends-and-stalls.md) closes what it leaves open.
+
 - **Found by:** model testers of the edge, of recorded histories (history-6) and of stress (stress-8).
 - **Symptom:** After a gap of over 80 s, a client got every byte and then a RST, and the stream ended `failed`.
 - **Cause:** Linux deletes a closed socket after 60 s, and answers the next probe with a RST. The ground took that for a failure of the uplink, and the edge withheld the FIN of a stream whose writes were cut.

@@ -1,5 +1,7 @@
 # An upload that kept up with the link got no trickle
 
+This page describes release 0.3. [A later decision](../stream-ends-and-stalls.md) closes what it leaves open.
+
 Status: open. A planned LOS is covered from 4 KiB/s, and an unplanned one from 16 KiB/s. A sender that pauses just before LOS, or has only just started, cannot be: it looks like one that has finished its request, whose answer a held byte would delay by a gap.
 
 - **Found by:** a model tester of recorded histories, and one of gaps of real length (longgap-2).

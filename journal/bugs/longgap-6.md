@@ -1,5 +1,7 @@
 # No pass refilled the trickle
 
+This page describes release 0.3. [A later decision](../stream-ends-and-stalls.md) closes what it leaves open.
+
 Status: open for an upload of which under about 30 kB is on board, such as one that waits behind others. Its held bytes last for one gap, and a pass that is missed refills nothing.
 
 - **Found by:** a model tester of gaps of real length.

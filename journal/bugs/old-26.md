@@ -1,5 +1,7 @@
 # A late repeat of an open or a SYN created an empty stream
 
+This page describes release 0.3. [A later decision](../unused-streams.md) closes what it leaves open.
+
 Status: open for API clients that omit `awaits_upload`. Their late open whose connection is still open gets a new, empty stream if its repeat was refused, if its stream finished over a day ago, or while the leader's history index is unavailable. Its client gets the stream's ID.
 With the field, that stream never reaches the payload, but stays pending until it expires ([awaits-1](awaits-1.md)).
 

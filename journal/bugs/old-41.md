@@ -1,5 +1,7 @@
 # A later connection overtook one whose last ACK was lost
 
+This page describes release 0.3. [A later decision](../stream-ends-and-stalls.md) closes what it leaves open.
+
 Status: open. A handshake that stays unanswered for 3 s is still overtaken. It looks like one whose client has gone, which would otherwise block the device until the handshake's timeout.
 
 - **Found by:** a model that reviewed earlier reports.

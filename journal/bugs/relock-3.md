@@ -1,5 +1,7 @@
 # relock-3: a keyed `send` that is killed before its upload cannot be repeated after its lifetime
 
+This page describes release 0.3. [A later decision](../unused-streams.md) closes what it leaves open.
+
 Open. Found by a model tester of `awaits_upload`. It is a regression of the fix of [old-26](old-26.md), with its commit 88385627.
 
 **Symptom.** In a pass, `send --idempotency-key` gets SIGKILL between its open and its upload.

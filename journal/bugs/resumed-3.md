@@ -1,5 +1,7 @@
 # resumed-3: an interrupted deletion leaves an empty stream without a job
 
+This page describes release 0.3. [A later decision](../unused-streams.md) closes what it leaves open.
+
 Found by a model tester of resumed file transfers. It is a regression of the change that refuses a deletion whose stream is refused.
 
 **Symptom.** After SIGINT of `file delete`, `stream list --pending` had an `active` stream whose job did not exist.

@@ -1,5 +1,7 @@
 # witness-1: commands with `--after` were connected out of saved order
 
+This page describes release 0.3. [A later decision](../stream-ends-and-stalls.md) closes what it leaves open.
+
 Status: open. It is fixed for the dependents of one stream. A later stream with no dependency, or with one that is delivered first, still overtakes a waiting dependent.
 
 Found by a model tester of recorded histories.

@@ -73,5 +73,8 @@ func DescribeFailure(reason string) string {
 	if reason == "connection_refused" {
 		return fmt.Sprintf("connection refused: passvpn agent does not run on port %d of the payload", Port)
 	}
+	if reason == "fin_unconfirmed" { // The agent has every byte, so this explains no failure.
+		return ""
+	}
 	return reason
 }

@@ -92,53 +92,6 @@ def check_faded_overlap(cluster, is_control):
         return count_downlink_bytes(cluster) < 1 << 20, f"the ground has {count_downlink_bytes(cluster)} of {1 << 20} bytes"
 
 
-def measure_longest_silence(connection, end_time):
-    longest_s, heard_at = 0, time.time()
-    connection.settimeout(0.2)
-    while time.time() < end_time:
-        with contextlib.suppress(TimeoutError):
-            if connection.recv(65536):
-                heard_at = time.time()
-        longest_s = max(longest_s, time.time() - heard_at)
-    return longest_s
-
-
-def check_upload_silence(cluster, gap_s, write_bytes):
-    """Returns whether the server of an upload hears nothing for 5 s, with a held-back byte every 40 ms. write_bytes takes the client and the time of LOS."""
-    edit_config(cluster, "sat-001", lambda config: config.update(trickle_interval_ms=40))
-    restart_node(cluster, "sat-001", signal.SIGTERM)
-    cluster.start_tunnel("a1")
-    listener = cluster.listen_tcp("sat-001", 80)
-    start_pass(cluster)
-    origin = plan_contacts(cluster, [("gs-01", 0, 8, 2_000_000, 50_000_000)])
-    with cluster.namespaces["a1"].create_socket() as client:
-        client.connect((cluster.payload_addresses["sat-001", "alpha"], 80))
-        start_thread(write_bytes, client, origin + 8)
-        listener.settimeout(10)
-        longest_s = measure_longest_silence(listener.accept()[0], origin + 8 + gap_s)
-    return longest_s > 5, f"the server heard nothing for {longest_s:.1f} s"
-
-
-def check_paused_sender(cluster, is_control):
-    """A steady upload pauses for 3 s (not with --control) just before LOS, and then continues."""
-    def write_bytes(client, los_time):
-        while time.time() < los_time + 3:
-            if is_control or not los_time - 3 < time.time() < los_time:
-                client.sendall(bytes(10_000))
-            time.sleep(0.2)
-
-    return check_upload_silence(cluster, 12, write_bytes)
-
-
-def check_missed_pass(cluster, is_control):
-    """A missed pass doubles the gap (not with --control), beyond the 512 bytes that are held back of an upload that waits behind another."""
-    def write_bytes(client, _):
-        send_stream(cluster, bytes(5_000_000), port=8999, priority="expedited")
-        client.sendall(bytes(5_000_000))
-
-    return check_upload_silence(cluster, 17 if is_control else 34, write_bytes)
-
-
 def check_stalled_logins(cluster, is_control):
     """Logins stall in their authentication (--control: in their key exchange), the spacecraft restarts, another login succeeds, and more stall."""
     cluster.start_tunnel("a1")
@@ -201,7 +154,7 @@ def check_gateway_failure_at_los(cluster, is_control):
 
 CASES = {"reboot": check_reboot, "fade": check_fade_with_backlog, "uplink-only": check_uplink_only_without_backhaul, "overlap": check_overlap_without_permit,
          "faded-overlap": check_faded_overlap,
-         "pause": check_paused_sender, "missed-pass": check_missed_pass, "logins": check_stalled_logins, "los": check_gateway_failure_at_los}
+         "logins": check_stalled_logins, "los": check_gateway_failure_at_los}
 
 
 def reproduce_bug(is_control):

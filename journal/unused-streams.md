@@ -1,0 +1,41 @@
+# Unused streams
+
+## Problem
+
+An open is a request of its own, and can outlive its client: in a paused gateway, after a refusal, or when the client or the job's gateway dies before the next step.
+Release 0.3 confirmed it with a second commit, unless it had `awaits_upload`. So a late open gave the payload an empty connection or stayed listed ([old-26](bugs/old-26.md), [resumed-3](bugs/resumed-3.md)),
+empty connections blocked the agent ([accept-1](bugs/accept-1.md)), and a stream that expired empty kept its key ([relock-3](bugs/relock-3.md)).
+
+**Invariant.** An API stream exists only after its first upload, read or abort. Only a client that has its ID can send those.
+
+## Decision
+
+Every open is tentative, and takes one commit. Until its first use the stream is neither released nor listed, and it ends without an event. The second commit, its `outcome_unknown`, the timeout of a minute and the branches for `awaits_upload` are deleted.
+
+- **A read counts**, because a server may speak first. That removes the objection in old-26, that a default would break clients which only read.
+- **An unused stream lasts for its lifetime.** A minute broke suspended clients ([awaits-1](bugs/awaits-1.md)). Its reservation ends after two minutes, as any idle one does, but it counts toward the stream limit until it expires.
+- **A cancellation by filter still finds it**, or its upload would follow the cancellation ([awaits-2](bugs/awaits-2.md)).
+- **The withdrawal of a refused open stays.** Deleting it would save about 50 lines, but a refused key would then keep its payload and port, which 0.3 promises to free.
+- **Any stream that expires without a byte, a FIN or a reply frees its key**, since a client can also die between the start of its upload and its first byte.
+- **Port 7070 needs a byte or a FIN**, because the agent never speaks first.
+
+Wrong guess: the first version hid unused streams in the filter that also guards changes by ID, so a change of priority got 404.
+
+| Script, once each | 0.3 | Now |
+|---|---|---|
+| 10 late opens after a refusal | 10 empty connections | None, and none listed |
+| A keyed `send`, killed after its open and repeated after its lifetime | Exit 4 | Delivered once |
+| A pull beside 300 opens to the agent | No reply in 20 s | Stored |
+| Gateways killed during deletions | 2 streams without a job | None |
+
+The figures for 0.3 are those of the bugs' pages. Tests: `TestStreamIsConnectedOnlyByItsFirstUse`, `TestUnusedStreamIsNotListedButCanBeCancelledByFilter`, `TestStreamThatExpiresEmptyFreesItsKey`.
+
+## Changed tests
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `TestOpenReturnsOnlyAConfirmedStream`, `TestWithdrawnStreamCannotBeConfirmed` | Removed | They tested the second commit and the timeout. No client gets the ID of a withdrawn stream, which `TestOpenIsWithdrawnOnlyIfNoOtherCallUsedItsStream` still checks |
+| `TestStreamThatAwaitsItsUploadIsListed` | Replaced | The new test expects no listing, and checks what the listing was for: the cancellation |
+| `TestP3RefusedOpenIsNeverListedAndEndsWithoutItsGateway` | Ends `expired` after its lifetime | It also checks that it was never released |
+| `TestP3OpenThatCommitsAfterItsRefusalStaysOffTheLink` | The accepted open is used | The refused case is unchanged |
+| `TestP5HistoryOutlastsABurstAndLastsForItsRetention`, the edge's `openThroughAPI` | The streams get a FIN; the fixture waits for the first write | Their checks are unchanged |
