@@ -182,7 +182,7 @@ func (c *Collector) collectStream(ctx context.Context, stream Stream) error {
 	err := c.readStream(ctx, stream, func(header protocol.Receipt, content io.Reader) (err error) {
 		switch header.Status {
 		case protocol.StatusBatch:
-			if _, err = protocol.ReadBatch(content, storeFile); err == nil && header.TransferID != "" && fileCount.Load() == 0 {
+			if err = protocol.ReadBatch(content, storeFile); err == nil && header.TransferID != "" && fileCount.Load() == 0 {
 				c.mutex.Lock()
 				defer c.mutex.Unlock()
 				c.abandonments[stream], isDeferred = header.TransferID, true

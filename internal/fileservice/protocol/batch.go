@@ -27,8 +27,8 @@ func WriteBatchEntry(batch io.Writer, entry Receipt, content io.ReaderAt) error 
 }
 
 // ReadBatch passes store each file of a decompressed batch, with a reader from NewVerifyingReader.
-// Small files are stored concurrently. lastPath is the file up to which all were stored, or "".
-func ReadBatch(input io.Reader, store func(Receipt, io.Reader) error) (lastPath string, err error) {
+// Small files are stored concurrently.
+func ReadBatch(input io.Reader, store func(Receipt, io.Reader) error) (err error) {
 	var group errgroup.Group
 	var hasFailed atomic.Bool
 	group.SetLimit(maxConcurrentStores)
@@ -44,14 +44,9 @@ func ReadBatch(input io.Reader, store func(Receipt, io.Reader) error) (lastPath 
 		if entry, err = ReadMessage[Receipt](input); err != nil || entry.Status == StatusEnd {
 			break
 		}
-		if err = storeEntry(entry, input, &group, storeFile); err == nil {
-			lastPath = entry.Path
-		}
+		err = storeEntry(entry, input, &group, storeFile)
 	}
-	if storeErr := group.Wait(); storeErr != nil {
-		return "", storeErr
-	}
-	return lastPath, err
+	return cmp.Or(group.Wait(), err)
 }
 
 func storeEntry(entry Receipt, input io.Reader, group *errgroup.Group, store func(Receipt, io.Reader) error) (err error) {

@@ -191,11 +191,8 @@ func BuildFailure(err error) Receipt {
 	return Receipt{Status: StatusFailed, Message: strings.ToValidUTF8(fmt.Sprintf("%.2000s", err), "?")}
 }
 
-// ErrPayloadReported marks a result of Receipt.BuildError.
-var ErrPayloadReported = errors.New("the payload reports")
-
 // BuildError returns the error of a receipt whose status is not the expected one.
-func (r Receipt) BuildError() error { return fmt.Errorf("%w: %s", ErrPayloadReported, r.Message) }
+func (r Receipt) BuildError() error { return errors.New("the payload reports: " + r.Message) }
 
 // EncodeMessage returns a Request or Receipt with its length.
 func EncodeMessage(message any) []byte {

@@ -88,7 +88,7 @@ func FuzzBatchAndListing(f *testing.F) {
 	entry := Receipt{Status: StatusOK, File: File{Path: "a", Bytes: 1, Digest: sha256.Sum256([]byte("x"))}}
 	f.Add(slices.Concat(EncodeMessage(entry), []byte("x"), EncodeMessage(Receipt{Status: StatusEnd})))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = ReadBatch(bytes.NewReader(data), func(entry Receipt, content io.Reader) error {
+		_ = ReadBatch(bytes.NewReader(data), func(entry Receipt, content io.Reader) error {
 			digest, _, err := CopyWithDigest(io.Discard, content)
 			if !filepath.IsLocal(entry.Path) || err == nil && digest != entry.Digest {
 				t.Errorf("entry %+v was accepted with digest %s", entry, digest)

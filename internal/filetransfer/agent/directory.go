@@ -25,7 +25,7 @@ func (a *agent) unpackDirectory(request protocol.Request, batchName string) erro
 	}
 	defer batch.Close()
 	visitFiles := func(visit func(protocol.File, io.Reader) error) error {
-		_, err := protocol.ReadBatch(bufio.NewReaderSize(io.NewSectionReader(batch, 0, request.Bytes), protocol.MaxSmallFileBytes), func(entry protocol.Receipt, content io.Reader) error {
+		err := protocol.ReadBatch(bufio.NewReaderSize(io.NewSectionReader(batch, 0, request.Bytes), protocol.MaxSmallFileBytes), func(entry protocol.Receipt, content io.Reader) error {
 			entry.Path = path.Join(request.Path, entry.Path)
 			return visit(entry.File, content)
 		})

@@ -100,7 +100,7 @@ func (o *outbox) sendLargeFile(ctx context.Context, file *outboxFile) (waitForCo
 	file.digest, header.Path = header.Digest, protocol.EncodePath(strings.TrimPrefix(file.name, outboxDirectory+"/"))
 	progress := o.loadProgress(ctx, file.name, header)
 	if header.Bytes > partBytes {
-		header.Status, header.TransferID, header.Message = protocol.StatusPart, progress.TransferID, "a part of a file, which needs a later passvpn"
+		header.Status, header.TransferID = protocol.StatusPart, progress.TransferID
 	}
 	confirmedOffsets, partCount := slices.Clone(progress.ConfirmedOffsets), max((header.Bytes+partBytes-1)/partBytes, 1)
 	var progressMutex sync.Mutex
