@@ -69,8 +69,9 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Stream outcomes](stream-outcomes.md) | Commit a send limit before transmitting; reserve a known length whole | Of six 1 MB uploads for a 3.4 MB pass, 3 are saved and 3 refused whole |
 | [True refusals](true-refusals.md) | A stream is tentative until it is known not to be refused | Neither of two refused connections arrived |
 | [Datagrams](datagrams.md) | Commit the removal, then seal once. Its repeated frame was **replaced** by [the hop's repair](station-staging.md) | Delivery: 0.975 to 0.999 |
-| [Spacecraft restart](spacecraft-restart.md) | Connect locks. **Replaced** by the [rollback counter](rollback-counter.md) where one is configured | Waiting streams survive 3 minutes of downtime |
+| [Spacecraft restart](spacecraft-restart.md) | Connect locks. **Replaced** by the [rollback counter](rollback-counter.md) | Waiting streams survive 3 minutes of downtime |
 | [Rollback counter](rollback-counter.md) | A counter on separate memory proves that the disk is current | Failed streams: 26 of 204 to 0 |
+| [One restart mechanism](one-restart-mechanism.md) | The counter alone decides, and no restart rule compares times | Twelve bugs closed by deleting 1,100 lines |
 | [History](history.md) | Events and finished streams in the log, with an index that is a cache | 172 µs to find a key among 200,000 streams |
 | [Delivery estimates](delivery-estimates.md) | Run the link's scheduler on the queue | The right pass for 97.3 % of streams, against a formula's 82.7 % |
 | [Downlink pass-through](downlink-pass-through.md) | Serve a client from memory, and store only late bytes | Written: 44 to 50 GB, then 12 to 15 |

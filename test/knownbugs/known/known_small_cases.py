@@ -135,22 +135,6 @@ def check_bucket_secret(cluster, is_control):
     return bool(paths), f"the secret is plain text in {paths}"
 
 
-def check_short_lifetime(cluster, is_control):
-    """Two commands, the first with a lifetime of one hour, wait on board for a payload that is off. It comes on in the gap, after a restart (not with --control)."""
-    server = RecordingServer(cluster, "sat-001", 9000)
-    start_pass(cluster)
-    end_outage = cluster.drop_packets("sat-001", "ip saddr 10.144.0.0/15")
-    send_stream(cluster, b"short", lifetime_s=3600)
-    send_stream(cluster, b"default")
-    time.sleep(2)
-    end_pass(cluster)
-    if not is_control:
-        restart_node(cluster, "sat-001", signal.SIGTERM)
-    end_outage()
-    wait_until(lambda: len(server.connections) == 2, 30)
-    return len(server.connections) < 2, f"{len(server.connections)} of 2 commands ran within 30 s of the payload coming on"
-
-
 def check_staged_cancellation(cluster, is_control):
     """A staged command's device is revoked 3 s before AOS, while the station is cut off (not with --control)."""
     server = RecordingServer(cluster, "sat-001", 9000)
@@ -294,20 +278,6 @@ def check_estimate(cluster, is_control):
     return len({offset_s > 50 for offset_s in offsets_s}) > 1, "passes are at 15 and 60 s; the dry run said %.0f s, the push %.0f s, and the file arrived at %.0f s" % offsets_s
 
 
-def check_lock_delay(cluster, is_control):
-    """Without a counter (--control: with one), a command on board waits for its connect lock after the payload has come on in a gap."""
-    server = RecordingServer(cluster, "sat-001", 9000)
-    start_pass(cluster)
-    end_outage = cluster.drop_packets("sat-001", "ip saddr 10.144.0.0/15")
-    send_stream(cluster, b"command")
-    time.sleep(5)
-    end_pass(cluster)
-    end_outage()
-    start_time = time.time()
-    wait_until(lambda: server.connections, 220)
-    return time.time() - start_time > 30, f"the command waited {time.time() - start_time:.0f} s after the payload came on"
-
-
 def check_delayed_syn(cluster, is_control):
     """A SYN whose client has gone (--control: and answers the SYN-ACK with a RST) leaves an empty stream."""
     cluster.start_tunnel("a1")
@@ -339,15 +309,15 @@ def check_first_contact(cluster, is_control):
     return not server.connections, f"the command ran {len(server.connections)} times in that pass"
 
 
-CASES = {"17-lock": check_lock_delay, "26-syn": check_delayed_syn, "L21": check_first_contact,
+CASES = {"26-syn": check_delayed_syn, "L21": check_first_contact,
          "6-override": check_override, "28": check_estimate, "37": check_reset_with_offline_client, "40": check_leader_failure_at_los, "abandoned": check_whole_stream_abandoned,
          "18": check_history_damage, "27": check_usage, "29": check_receive_only_fade, "41": check_connection_order, "46": check_revoked_status, "48": check_bucket_secret,
-         "L11": check_short_lifetime, "L22": check_downlink_without_backhaul, "L23": check_staged_cancellation}
+         "L22": check_downlink_without_backhaul, "L23": check_staged_cancellation}
 
 
 def reproduce_bug(is_control):
     os.environ["PASSVPN_STATE_DIR"] = "state"
-    with Cluster(has_counter=is_control or sys.argv[1] != "17-lock", engineers={"a1": "alpha", "b1": "beta"} if sys.argv[1] == "28" else None, gateway_settings={"bucket_networks": ["192.0.2.1/32"]}) as cluster:
+    with Cluster(engineers={"a1": "alpha", "b1": "beta"} if sys.argv[1] == "28" else None, gateway_settings={"bucket_networks": ["192.0.2.1/32"]}) as cluster:
         return CASES[sys.argv[1]](cluster, is_control)
 
 

@@ -2,6 +2,7 @@
 from mixedcluster import *
 
 FAST_BPS = 2_000_000
+NO_STAGING = {"staging_lead_s": 0}
 TWO_WAY_PASS = ("gs-01", 9000, 9500, FAST_BPS, 50_000_000)
 
 
@@ -22,8 +23,8 @@ def check_upload(server, expected_bytes, deadline):
 
 
 def check_fade_before_gap(is_control):
-    """The first of two passes fades for 1 s (not with --control). The second could carry the whole upload, which --no-counter makes live."""
-    with start_known_cluster(has_counter="--no-counter" not in sys.argv) as (cluster, server):
+    """The first of two passes fades for 1 s (not with --control). The second could carry the whole upload, which --no-staging makes live."""
+    with start_known_cluster(gateway_settings=NO_STAGING if "--no-staging" in sys.argv else None) as (cluster, server):
         origin = cluster.plan_contacts([("gs-01", 5, 19, FAST_BPS, 0), ("gs-02", 25, 53, FAST_BPS, 0), TWO_WAY_PASS])
         if not is_control:
             fade_station(cluster, "gs-01", origin + 14, origin + 15, loss=0.999)
@@ -32,8 +33,8 @@ def check_fade_before_gap(is_control):
 
 
 def check_live_continuation(is_control):
-    """7.1 MB are admitted for two passes of 7.2 MB, without a counter (--control: with one)."""
-    with start_known_cluster(has_counter=is_control) as (cluster, server):
+    """7.1 MB are admitted for two passes of 7.2 MB, without staging (--control: with it)."""
+    with start_known_cluster(gateway_settings=None if is_control else NO_STAGING) as (cluster, server):
         origin = cluster.plan_contacts([("gs-01", 5, 27, FAST_BPS, 0), ("gs-02", 33, 47, FAST_BPS, 0), TWO_WAY_PASS])
         send_stream(cluster, bytes(7_100_000), expected_bytes=7_100_000, lifetime_s=600)
         return check_upload(server, 7_100_000, origin + 50)
