@@ -33,6 +33,8 @@ The agent locks its directory (`partial-4`), and evicts a base only after it has
 ## Wrong guesses
 
 - Keeping links makes a later version dangerous: if it has a directory where the link was, its files would be written through the link. The agent first removes links that a push of that path installed.
+- The record of a directory's own path did not show a later push of an enclosing directory with equal files. Any overtaken file now supersedes a push with a command.
+- An agent whose time queries a firewall drops waited for ever. It now fails the job after 5 minutes, and a retry sends the command.
 - The first test of `growth-4`, through the CLI's fixture, also passed without the fix. It is now a test of `GetProgress`.
 
 ## Limits

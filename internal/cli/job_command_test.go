@@ -154,12 +154,16 @@ func TestOvertakenDirectorySendsNoCommandAlthoughItsFilesAreEqual(t *testing.T) 
 	f := startTransferFixture(t)
 	listCommands := recordCommands(t, f)
 	writeRandomFile("release/program", 10, 1)
-	firstID := queueCancelledJob(t, "push release sat-001:release --then 9001=first")
+	firstIDs := []string{queueCancelledJob(t, "push release sat-001:release --then 9001=first"), queueCancelledJob(t, "push release sat-001:apps/release --then 9001=first")}
 	writeRandomFile("release/patch", 10, 2)
+	writeRandomFile("settings", 10, 3)
 	f.SetContact(true)
 	runForJob(t, "push release sat-001:release --then 9001=second --wait", "installed")
-	runCommandCases(t, commandCase{line: "job retry --wait " + firstID, code: exitFailure, stdout: "superseded"})
-	expectCommands(t, listCommands(), "second")
+	runForJob(t, "push release settings sat-001:apps/ --then 9001=enclosing --wait", "installed")
+	for _, id := range firstIDs {
+		runCommandCases(t, commandCase{line: "job retry --wait " + id, code: exitFailure, stdout: "superseded"})
+	}
+	expectCommands(t, listCommands(), "second", "enclosing")
 }
 
 func TestDirectoryPushKeepsOnlyLinksThatStayInside(t *testing.T) {

@@ -10,5 +10,5 @@ Found by a model tester of interrupted file transfers. It is a regression of [re
 
 **Test.** `TestLinuxStartKeepsTemporaryFilesOfARunningAgent`. On real processes, the push was installed in 1 of 1 runs, against 0 of 1 before. A single killed agent still recovered its space.
 
-**Open** (`files/killed_agent_on_short_disk.py shared-directory`). A killed agent's temporary files stay until an agent starts alone, or for seven days, so its resumed push can fail with ENOSPC. No fix was attempted.
+The rest of this bug was fixed later; see [Jobs](../jobs.md).
 On Windows, on a file system without locks, and beside an agent of an earlier version, a start still removes them unconditionally.

@@ -15,5 +15,5 @@ The directory had 31 MiB on a disk of 110 MiB, and took 8 kB of uplink.
 
 **Cost.** None measured.
 
-**Open** (`files/killed_agent_on_short_disk.py evicted-base`). A kill between the eviction of the base and the link of its result still ends `interrupted`, and the retry sends the whole directory.
+The rest of this bug was fixed later; see [Jobs](../jobs.md).
 No data is lost, and the outcome is true. No fix was attempted: the eviction also makes space for the last buffered bytes of the result, so it must precede the link.

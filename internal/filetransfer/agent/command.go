@@ -31,7 +31,11 @@ const (
 	timeQueryTimeout = 250 * time.Millisecond
 )
 
-var errDeadlinePassed = errors.New("the job's lifetime has ended")
+var (
+	errDeadlinePassed = errors.New("the job's lifetime has ended")
+	errNoClock        = errors.New("the spacecraft has no clock")
+	errTimeQuery      = errors.New("the file is installed, but its command was not sent, because the spacecraft did not answer a time query")
+)
 
 func closeWrite(connection net.Conn) error {
 	return connection.(interface{ CloseWrite() error }).CloseWrite()
@@ -80,6 +84,8 @@ func (a *agent) tryCommand(ctx context.Context, request protocol.Request, redial
 	// A job of release 0.3 has no deadline, so it gets one dial.
 	case ctx.Err() != nil, errors.Is(err, errNoClock), !errors.Is(err, errDeadlinePassed) && request.Deadline != 0 && time.Now().Before(redialDeadline):
 		return receipt, nil
+	case errors.Is(err, errTimeQuery): // The record stays pending, so that a retry sends the command.
+		return protocol.Receipt{Offset: request.BodyBytes}, err
 	default:
 		return a.finishCommand(request, protocol.Receipt{Status: protocol.StatusCommandFailed, Message: fmt.Sprintf("the command to port %d was not sent: %v", request.Command.Port, err)})
 	}
@@ -95,7 +101,8 @@ func (a *agent) dialCommand(ctx context.Context, request protocol.Request) (net.
 	if request.Deadline != 0 {
 		now, err := a.queryClusterTime()
 		if err != nil {
-			a.Logger.Warn("a command waits for the spacecraft's clock", "path", request.Path, "error", err)
+			return nil, fmt.Errorf("%w at %s: %w", errTimeQuery, fleet.TimeAddress, err)
+		} else if now == 0 {
 			return nil, errNoClock
 		} else if timeout = min(timeout, request.Deadline.Sub(now)); timeout <= 0 {
 			return nil, errDeadlinePassed
@@ -106,9 +113,7 @@ func (a *agent) dialCommand(ctx context.Context, request protocol.Request) (net.
 	return a.Dial(ctx, netip.AddrPortFrom(listenAddress.Addr(), request.Command.Port))
 }
 
-var errNoClock = errors.New("the spacecraft has no clock")
-
-// queryClusterTime asks the spacecraft, because the payload's own clock may be wrong.
+// queryClusterTime asks the spacecraft, because the payload's own clock may be wrong. It returns 0 until a restarted spacecraft's next pass.
 func (a *agent) queryClusterTime() (fleet.Time, error) {
 	socket, err := a.DialUDP(fleet.TimeAddress)
 	if err != nil {
@@ -121,10 +126,10 @@ func (a *agent) queryClusterTime() (fleet.Time, error) {
 		return 0, err
 	}
 	byteCount, err := socket.Read(answer)
-	if now := fleet.Time(binary.BigEndian.Uint64(answer[len(query):])); err == nil && byteCount == len(answer) && bytes.HasPrefix(answer, query) && now != 0 {
-		return now, nil
+	if err != nil || byteCount != len(answer) || !bytes.HasPrefix(answer, query) {
+		return 0, cmp.Or(err, errors.New("the answer is malformed"))
 	}
-	return 0, cmp.Or(err, errNoClock)
+	return fleet.Time(binary.BigEndian.Uint64(answer[len(query):])), nil
 }
 
 // sendCommand returns a receipt with the start of the reply.

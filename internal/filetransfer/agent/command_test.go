@@ -165,3 +165,24 @@ func TestSpacecraftClockDecidesTheDeadlineOfACommand(t *testing.T) {
 		}
 	}
 }
+
+func TestUnansweredTimeQueryFailsAJobThatARetryFinishes(t *testing.T) {
+	a, commandCount := newTestOutbox(t).agent, 0
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireSuccess(t, err)
+	defer listener.Close()
+	request, _ := buildPushWithCommand()
+	request.Deadline, a.Listener, a.pendingCommands = 2, listener, map[protocol.Request]bool{}
+	a.DialUDP = func(netip.AddrPort) (net.Conn, error) { return nil, syscall.EPERM }
+	a.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) {
+		return observedConnection{ctx: t.Context(), onWrite: func() { commandCount++ }}, nil
+	}
+	requireSuccess(t, a.saveVersion(request, protocol.Receipt{Status: protocol.StatusCommandPending}))
+	if _, err := a.tryCommand(t.Context(), request, time.Time{}); !errors.Is(err, errTimeQuery) || commandCount != 0 {
+		t.Errorf("the last dial gave %v after %d commands, expected errTimeQuery after none", err, commandCount)
+	}
+	a.DialUDP = dialClock(1)
+	if receipt, err := a.tryCommand(t.Context(), request, time.Time{}); receipt.Status != protocol.StatusOK || commandCount != 1 {
+		t.Errorf("the retry gave %+v and error %v after %d commands, expected StatusOK after 1", receipt, err, commandCount)
+	}
+}

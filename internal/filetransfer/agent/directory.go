@@ -17,7 +17,7 @@ import (
 )
 
 // unpackDirectory installs each file of a verified batch, unless a later job has changed its path.
-// It fails with errSuperseded, after it has installed the rest, if such a path lacks the batch's content.
+// It fails with errSuperseded, after it has installed the rest, if such a path lacks the batch's content, or the push has a command.
 func (a *agent) unpackDirectory(request protocol.Request, batchName string) error {
 	batch, err := protocol.OpenForReading(a.root, batchName)
 	if err != nil {
@@ -43,7 +43,7 @@ func (a *agent) unpackDirectory(request protocol.Request, batchName string) erro
 		}
 		if receipt.Status != protocol.StatusSuperseded {
 			versions[file.Path] = request.Version
-		} else if !a.hasFile(file) {
+		} else if request.Command.Port != 0 || !a.hasFile(file) {
 			supersededErr = errSuperseded
 		}
 		return nil
