@@ -78,6 +78,8 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Direct downlink](direct-downlink.md) | The client's gateway takes large downloads from the station; late clients are paused under congestion | 17.3 CPU s/GB, then 15.3 |
 | [Stream limit](stream-limit.md) | A shared limit, then a guarantee for each payload | 131,072 streams for a gateway, where 9.8 million were possible |
 | [Unused streams](unused-streams.md) | An API stream exists from its first use | Empty connections after 10 late opens: 10 to 0 |
+| [Frozen migration](frozen-migration.md) | Replay old logs with a frozen copy, convert at a barrier, and refuse older peers | 79 revision branches can go |
+| [A refusal needs proof](admission-proof.md) | Count only bytes that are certain to need the link, and report every unconfirmed pass | Free volume after an uplink-only pass: 0.4 MB to over 1 MB |
 
 ## Storage and replication
 

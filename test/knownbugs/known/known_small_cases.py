@@ -100,18 +100,6 @@ def check_connection_order(cluster, is_control):
     return order != [b"0", b"1"], f"the payload accepted {order}"
 
 
-def check_revoked_status(cluster, is_control):
-    """A gateway is cut off (not with --control), and a device is revoked."""
-    plan_passes(cluster, [(100, 3000)])
-    if not is_control:
-        cluster.partition_node("gateway-3", ["gateway-1", "gateway-2"])
-    device_id = cluster.call_api("operator", "GET", "fleet")[1]["devices"][0]["id"]
-    require_result(cluster.call_api("operator", "DELETE", f"fleet/devices/{device_id}")[0] == 200, "the revocation failed")
-    time.sleep(30)
-    statuses = {path: cluster.call_api("a1", "GET", path, gateway="gateway-3")[0] for path in ("fleet", "status", "routes", "streams")}
-    return 200 in statuses.values(), f"30 s after the revocation, the token gets {statuses}"
-
-
 def check_bucket_secret(cluster, is_control):
     """A bucket's secret is plain text on the gateways' disks. --control sets no bucket."""
     class StoreHandler(http.server.BaseHTTPRequestHandler):
@@ -262,22 +250,6 @@ def check_whole_stream_abandoned(cluster, is_control):
     return state not in OUTCOMES, f"the device read {byte_count} of 100 bytes; the stream is {state}, with events {[event['kind'] for event in cluster.list_events('a1') if event.get('port') != 8999]}"
 
 
-def check_estimate(cluster, is_control):
-    """Another customer's expedited backlog (not with --control) fills the first pass. `push --dry-run` and `push` must name the pass that delivers the file."""
-    _other_server, server = RecordingServer(cluster, "sat-001", 9000), RecordingServer(cluster, "sat-001", 7070)
-    start_pass(cluster)
-    origin = plan_passes(cluster, [(15, 35), (60, 90), (3000, 3600)])
-    time.sleep(3)
-    if not is_control:
-        send_stream(cluster, bytes(12 << 20), "b1", priority="expedited")
-    with open(cluster.directory + "/firmware.bin", "wb") as file:
-        file.write(os.urandom(4 << 20))
-    times = [parse_time(run_json_command(cluster, "push", "firmware.bin", "sat-001:firmware.bin", *flags)["targets"][0]["estimated_delivery"]) for flags in (["--dry-run"], [])]
-    times.append(require_result(wait_until(lambda: server.connections and server.connections[0].get("ended_at"), 100), "the push was not delivered"))
-    offsets_s = tuple(value - origin for value in times)
-    return len({offset_s > 50 for offset_s in offsets_s}) > 1, "passes are at 15 and 60 s; the dry run said %.0f s, the push %.0f s, and the file arrived at %.0f s" % offsets_s
-
-
 def check_delayed_syn(cluster, is_control):
     """A SYN whose client has gone (--control: and answers the SYN-ACK with a RST) leaves an empty stream."""
     cluster.start_tunnel("a1")
@@ -310,14 +282,14 @@ def check_first_contact(cluster, is_control):
 
 
 CASES = {"26-syn": check_delayed_syn, "L21": check_first_contact,
-         "6-override": check_override, "28": check_estimate, "37": check_reset_with_offline_client, "40": check_leader_failure_at_los, "abandoned": check_whole_stream_abandoned,
-         "18": check_history_damage, "27": check_usage, "29": check_receive_only_fade, "41": check_connection_order, "46": check_revoked_status, "48": check_bucket_secret,
+         "6-override": check_override, "37": check_reset_with_offline_client, "40": check_leader_failure_at_los, "abandoned": check_whole_stream_abandoned,
+         "18": check_history_damage, "27": check_usage, "29": check_receive_only_fade, "41": check_connection_order, "48": check_bucket_secret,
          "L22": check_downlink_without_backhaul, "L23": check_staged_cancellation}
 
 
 def reproduce_bug(is_control):
     os.environ["PASSVPN_STATE_DIR"] = "state"
-    with Cluster(engineers={"a1": "alpha", "b1": "beta"} if sys.argv[1] == "28" else None, gateway_settings={"bucket_networks": ["192.0.2.1/32"]}) as cluster:
+    with Cluster(gateway_settings={"bucket_networks": ["192.0.2.1/32"]}) as cluster:
         return CASES[sys.argv[1]](cluster, is_control)
 
 
