@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-
-	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // streamCapture is copy-on-write for the streams of one snapshot that is being encoded on another
@@ -14,8 +12,6 @@ type streamCapture struct {
 	mutex sync.Mutex
 	// originals has the captured value of each stream that was modified since. It is nil once the snapshot is encoded.
 	originals map[*Stream]*Stream
-	// current is the encoder's copy, so that it allocates nothing while it holds the mutex.
-	current Stream
 }
 
 func (m *Machine) startCapture() *streamCapture {
@@ -38,16 +34,12 @@ func (m *Machine) preserveStream(stream *Stream) {
 	})
 }
 
-// copyStream returns the captured value of stream, which is valid until the next call.
-func (c *streamCapture) copyStream(stream *Stream) *Stream {
+// copyStream stores the captured value of stream in destination, and returns that.
+func (c *streamCapture) copyStream(destination, stream *Stream) *Stream {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.current = *cmp.Or(c.originals[stream], stream)
-	return &c.current
-}
-
-func (c *streamCapture) appendStream(encoded []byte, stream *Stream) []byte {
-	return wire.AppendEncoded(encoded, c.copyStream(stream))
+	*destination = *cmp.Or(c.originals[stream], stream)
+	return destination
 }
 
 func (c *streamCapture) finishCapture() {

@@ -119,7 +119,7 @@ func (m *Machine) CaptureConnections(spacecraft fleet.SpacecraftID, device fleet
 	return func() (infos []StreamInfo) {
 		defer capture.finishCapture()
 		for index, stream := range streams {
-			streams[index] = new(*capture.copyStream(stream))
+			streams[index] = capture.copyStream(&Stream{}, stream)
 		}
 		for _, stream := range sortConnections(slices.Values(streams), spacecraft) {
 			infos = append(infos, stream.BuildInfo())

@@ -68,10 +68,11 @@ func (m *Machine) Snapshot() (encode func() []byte) {
 		}
 		state.Records = collectRecords(records)
 		encoded := slices.Grow(wire.AppendEncoded([]byte{snapshotVersion}, &state), sizeBytes)
+		var current Stream
 		for _, queue := range state.Queues {
 			slices.SortFunc(queue.Streams, compareStreams)
 			for _, stream := range queue.Streams {
-				encoded = capture.appendStream(encoded, stream)
+				encoded = wire.AppendEncoded(encoded, capture.copyStream(&current, stream))
 			}
 		}
 		for stream := range (RecentHistory{streams: finished}).IterateStreams {

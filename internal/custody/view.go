@@ -26,14 +26,15 @@ func (m *Machine) OpenView(queue *Queue) *View {
 // Close may be called on any goroutine.
 func (v *View) Close() { v.capture.finishCapture() }
 
-// IterateStreams yields the unfinished streams, oldest first. Each is valid only until the next one is yielded.
+// IterateStreams yields the unfinished streams, oldest first. Each is valid only until this iteration yields the next.
 func (v *View) IterateStreams() iter.Seq[*Stream] { return v.iterateCopies(v.all) }
 
 func (v *View) iterateCopies(tree *btree.BTreeG[*Stream]) iter.Seq[*Stream] {
 	return func(yield func(*Stream) bool) {
+		var current Stream
 		tree.Ascend(func(stream *Stream) bool {
 			v.readCount++
-			return yield(v.capture.copyStream(stream))
+			return yield(v.capture.copyStream(&current, stream))
 		})
 	}
 }

@@ -209,3 +209,19 @@ func TestDelayedFollowsEachEstimatedPassThatEndsUnconfirmed(t *testing.T) {
 		}
 	}
 }
+
+func TestListingGivesEachStreamItsOwnEstimate(t *testing.T) {
+	l, q := startEstimateLeader(t, time.Minute, fixedRoutes{isReachable: true})
+	for _, byteCount := range []int{97_000, 970_000, 2 * 970_000} {
+		saveUpload(l, q, byteCount)
+	}
+	infos := callLocalLeader(&groundLeader{localLeader: l, t: t}, methodListStreams, StreamFilter{IsPending: true})
+	if len(infos) != 3 {
+		t.Fatalf("%d streams are listed, expected 3", len(infos))
+	}
+	for _, info := range infos {
+		if expected := q.estimates.describeStream(q.queue.GetStream(info.ID.Number)).EstimatedDelivery; info.EstimatedDelivery != expected {
+			t.Errorf("stream %s is listed with the estimate %s, expected %s", info.ID, info.EstimatedDelivery, expected)
+		}
+	}
+}
