@@ -126,6 +126,8 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.setEstimates(command.SetEstimates)
 	case command.ObservePasses != nil:
 		t.observePasses(command.ObservePasses)
+	case command.SetDownlinkSource != "":
+		t.queue.passLog.DownlinkSource = command.SetDownlinkSource
 	case command.SaveBoot != nil:
 		t.saveBoot(*command.SaveBoot)
 	case command.ConfirmBoot != 0:
@@ -234,7 +236,7 @@ func (t *transaction) updateStream(stream *Stream, modify func()) {
 	modify()
 	t.reportLateArrival(stream, uplinkBefore)
 	t.countUplinkBytes(stream.Spec.Customer, stream.Out.Durable-uplinkBefore)
-	t.countTraffic(Traffic{Customer: stream.Spec.Customer, DownlinkBytes: stream.In.Saved - downlinkBefore})
+	t.countDownlinkBytes(stream.Spec.Customer, stream.In.Saved-downlinkBefore)
 	t.queue.carriedBytes += stream.Out.Durable - uplinkBefore
 	t.settleStream(stream)
 	if t.markReplyInDoubt(stream); hadConditionalCut {

@@ -21,6 +21,8 @@ const (
 	dayLength = 24 * time.Hour
 	// maxLockCount limits PassRecord.Locks and Outages. Further ones extend the last interval.
 	maxLockCount = 32
+	// maxSaveDelay is how long downlink bytes can wait in a leader's memory.
+	maxSaveDelay = 3 * time.Second
 )
 
 // ObservePasses gives a spacecraft's planned contacts in progress, preferred route first.
@@ -73,8 +75,6 @@ type PassRecord struct {
 	IsAutonomous, IsUnheard bool `cbor:",omitempty"`
 	// UntalliedBytes is the most that the pass may have carried, unreported, to a process that has since lost its tallies.
 	UntalliedBytes uint64 `cbor:",omitempty"`
-	// FormerEnds are the earlier values of Contact.End, up to maxLockCount. Snapshots share the array.
-	FormerEnds []fleet.Time `cbor:",omitempty"`
 	// ReportedContact, unless nil, is Contact with the start and the elapsed rates that a change of the plan has replaced.
 	ReportedContact *fleet.Contact `cbor:",omitempty"`
 }
@@ -85,9 +85,8 @@ func (p *PassRecord) IsOfContact(contact *fleet.Contact) bool {
 }
 
 // endedBeforeRebooking reports whether the pass may have carried bytes, and ended before contact starts.
-// Bookings with the same end share their tallies, and so their record.
 func (p *PassRecord) endedBeforeRebooking(contact *fleet.Contact) bool {
-	return p.IsEnded && p.mayHaveCarriedBytes() && p.AccountedAt <= contact.Start && !p.hasHadEnd(contact.End)
+	return p.IsEnded && p.mayHaveCarriedBytes() && p.AccountedAt < contact.Start
 }
 
 func (p *PassRecord) mayHaveCarriedBytes() bool { return len(p.Locks)+len(p.Outages) > 0 }
@@ -115,12 +114,6 @@ func (p *PassRecord) keepElapsedPlan(replanned *fleet.Contact) *fleet.Contact {
 	return &merged
 }
 
-// hasHadEnd compares at the millisecond resolution of a tally.
-func (p *PassRecord) hasHadEnd(end fleet.Time) bool {
-	isEqual := func(own fleet.Time) bool { return own.Sub(end).Abs() < time.Millisecond }
-	return isEqual(p.Contact.End) || slices.ContainsFunc(p.FormerEnds, isEqual)
-}
-
 func (p *PassRecord) overlapsContact(contact *fleet.Contact) bool {
 	own := p.Contact
 	return own.ID == contact.ID && own.Spacecraft == contact.Spacecraft && own.Station == contact.Station && own.Start < contact.End && contact.Start < own.End
@@ -140,10 +133,12 @@ type passLog struct {
 	// Selected is the latest preferred route. Commits that follow its LOS still count toward it.
 	Selected  fleet.ContactID `cbor:",omitempty"`
 	OpenCount int             `cbor:",omitempty"`
+	// DownlinkSource is the contact that forwarded the latest new segment from the spacecraft.
+	DownlinkSource fleet.ContactID `cbor:",omitempty"`
 }
 
 func (l *passLog) clone() passLog {
-	return passLog{l.listPasses(func(*fleet.Contact) bool { return true }), slices.Clone(l.Usage), l.Selected, l.OpenCount}
+	return passLog{l.listPasses(func(*fleet.Contact) bool { return true }), slices.Clone(l.Usage), l.Selected, l.OpenCount, l.DownlinkSource}
 }
 
 func (l *passLog) listPasses(isSelected func(*fleet.Contact) bool) (passes []PassRecord) {
@@ -157,13 +152,10 @@ func (l *passLog) listPasses(isSelected func(*fleet.Contact) bool) (passes []Pas
 	return passes
 }
 
+// findPass returns the latest record with id, or nil.
 func (l *passLog) findPass(id fleet.ContactID) *PassRecord {
-	return l.findLatestPass(func(contact *fleet.Contact) bool { return contact.ID == id })
-}
-
-func (l *passLog) findLatestPass(isSelected func(*fleet.Contact) bool) *PassRecord {
 	for index := len(l.Passes) - 1; index >= 0; index-- {
-		if isSelected(l.Passes[index].Contact) {
+		if l.Passes[index].Contact.ID == id {
 			return &l.Passes[index]
 		}
 	}
@@ -264,10 +256,14 @@ func countBits(rateBPS uint64, duration time.Duration) uint64 {
 }
 
 // CountPlannedBits returns a contact's planned uplink volume between from and to.
-func CountPlannedBits(contact *fleet.Contact, from, to fleet.Time) (bitCount uint64) {
+func CountPlannedBits(contact *fleet.Contact, from, to fleet.Time) uint64 {
+	return countRateBits(contact, from, to, func(segment fleet.RateSegment) uint64 { return segment.UplinkBPS })
+}
+
+func countRateBits(contact *fleet.Contact, from, to fleet.Time, getRate func(fleet.RateSegment) uint64) (bitCount uint64) {
 	to = min(to, contact.End)
 	for _, segment := range slices.Backward(contact.Rates) {
-		bitCount += countBits(segment.UplinkBPS, to.Sub(max(from, segment.Start)))
+		bitCount += countBits(getRate(segment), to.Sub(max(from, segment.Start)))
 		to = min(to, segment.Start)
 	}
 	return bitCount
@@ -299,8 +295,6 @@ func (t *transaction) observePasses(command *ObservePasses) {
 			if pass = &log.Passes[len(log.Passes)-1]; command.IsNewLeader {
 				pass.LeaderChangeCount++
 			}
-		} else if end := pass.Contact.End; end != observation.Contact.End && len(pass.FormerEnds) < maxLockCount {
-			pass.FormerEnds = append(slices.Clip(pass.FormerEnds), end)
 		}
 		if pass.mayHaveCarriedBytes() {
 			pass.ReportedContact = pass.keepElapsedPlan(observation.Contact)
@@ -321,16 +315,55 @@ func (t *transaction) observePasses(command *ObservePasses) {
 
 // countTraffic adds to the pass of the preferred route.
 func (t *transaction) countTraffic(added Traffic) {
-	if added.UplinkBytes+added.DownlinkBytes == 0 {
-		return
-	}
-	log := &t.queue.passLog
-	if pass := log.findPass(log.Selected); pass != nil {
-		log.addTraffic(pass, t.now, added)
+	if log := &t.queue.passLog; added.UplinkBytes+added.DownlinkBytes > 0 {
+		log.addTraffic(log.findPass(log.Selected), t.now, added)
 	}
 }
 
+// countDownlinkBytes adds to the pass that forwarded them. The spacecraft transmits at the rate of the fastest contact
+// with lock, which a slower station may receive too. What exceeds the slower one's planned volume counts toward the faster.
+func (t *transaction) countDownlinkBytes(customer fleet.CustomerID, byteCount uint64) {
+	if byteCount == 0 {
+		return
+	}
+	log := &t.queue.passLog
+	source := log.findPass(log.DownlinkSource)
+	if source == nil {
+		t.countTraffic(Traffic{Customer: customer, DownlinkBytes: byteCount})
+		return
+	}
+	ownBytes := min(byteCount, source.countUnusedDownlinkBytes(t.now))
+	if log.addTraffic(source, t.now, Traffic{Customer: customer, DownlinkBytes: ownBytes}); ownBytes < byteCount {
+		log.addTraffic(log.findFastestDownlink(source, t.now), t.now, Traffic{Customer: customer, DownlinkBytes: byteCount - ownBytes})
+	}
+}
+
+// countUnusedDownlinkBytes returns the planned downlink volume before now, less the pass's traffic.
+func (p *PassRecord) countUnusedDownlinkBytes(now fleet.Time) uint64 {
+	contact := cmp.Or(p.ReportedContact, p.Contact)
+	byteCount := countRateBits(contact, contact.Start, now, func(segment fleet.RateSegment) uint64 { return segment.DownlinkBPS }) / 8
+	for _, traffic := range p.Traffic {
+		byteCount -= min(byteCount, traffic.DownlinkBytes)
+	}
+	return byteCount
+}
+
+// findFastestDownlink returns fastest, unless a pass with a higher downlink rate has had lock within maxSaveDelay before now.
+func (l *passLog) findFastestDownlink(fastest *PassRecord, now fleet.Time) *PassRecord {
+	getRate := func(pass *PassRecord) uint64 { return pass.Contact.GetRate(min(now, pass.Contact.End-1)).DownlinkBPS }
+	for index := range l.Passes {
+		if pass := &l.Passes[index]; len(pass.Locks) > 0 && now.Sub(pass.Locks[len(pass.Locks)-1].End) <= maxSaveDelay && getRate(pass) > getRate(fastest) {
+			fastest = pass
+		}
+	}
+	return fastest
+}
+
+// addTraffic does nothing if pass is nil, or added has no bytes.
 func (l *passLog) addTraffic(pass *PassRecord, carriedAt fleet.Time, added Traffic) {
+	if pass == nil || added.UplinkBytes+added.DownlinkBytes == 0 {
+		return
+	}
 	index := slices.IndexFunc(pass.Traffic, func(traffic Traffic) bool { return traffic.Customer == added.Customer })
 	if index < 0 {
 		index, pass.Traffic = len(pass.Traffic), append(pass.Traffic, Traffic{Customer: added.Customer})

@@ -18,6 +18,10 @@ func (p *testPair) newLockedPass(station string) PassObservation {
 	}}
 }
 
+func buildTally(contact *fleet.Contact, byteCount uint64) Tally {
+	return Tally{ContactTag: ComputeContactTag(contact.ID), StationTag: ComputeStationTag(contact.Station), ContactStart: contact.Start, Customer: 1, Bytes: byteCount}
+}
+
 func (p *testPair) observePasses(isNewLeader bool, passes ...PassObservation) {
 	p.ground.apply(0, Command{ObservePasses: &ObservePasses{Passes: passes, IsNewLeader: isNewLeader}}, 0)
 }
@@ -120,7 +124,8 @@ func TestTalliedBytesCountTowardTheirOwnPass(t *testing.T) {
 	pair.observePasses(false, pair.newLockedPass("gs-02"))
 	day := pair.now - pair.now%fleet.Time(dayLength)
 	queue.passLog.getUsage(day.Add(dayLength), "gs-03", 1)
-	tally := Tally{ContactTag: ComputeContactTag(cutOff.Contact.ID), Customer: 1, Bytes: 500, IsAutonomous: true}
+	tally := buildTally(cutOff.Contact, 500)
+	tally.IsAutonomous = true
 	pair.ground.apply(0, Command{SaveReports: &SaveReports{Tallies: []Tally{tally, tally, {ContactTag: 1, Customer: 1, Bytes: 9}}}}, 0)
 	pair.exchangeReports(number)
 	expected := []UsageRecord{{day, "gs-01", Traffic{1, 500, 0}}, {day, "gs-02", Traffic{1, 200, 0}}, {day.Add(dayLength), "gs-03", Traffic{Customer: 1}}}

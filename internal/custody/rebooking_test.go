@@ -9,11 +9,11 @@ import (
 )
 
 func TestRebookingBeforeTheFormerEndTakesNoEarlierBytes(t *testing.T) {
-	for _, isShortened := range []bool{false, true} {
+	for _, change := range []string{"another end", "shortened", "the same end"} {
 		pair := newTestPair(t)
 		number, first := pair.saveUpload(700), pair.newLockedPass("gs-01")
 		pair.ground.release(number, 700)
-		if pair.observePasses(false, first); isShortened {
+		if pair.observePasses(false, first); change == "shortened" {
 			shortened := pair.newLockedPass("gs-01")
 			shortened.Contact.End = pair.now.Add(10 * time.Second)
 			pair.observePasses(false, shortened)
@@ -22,11 +22,11 @@ func TestRebookingBeforeTheFormerEndTakesNoEarlierBytes(t *testing.T) {
 		pair.observePasses(false)
 		pair.now = pair.now.Add(5 * time.Second)
 		second := pair.newLockedPass("gs-01")
-		second.Contact.ID = first.Contact.ID
+		if second.Contact.ID = first.Contact.ID; change == "the same end" {
+			second.Contact.End = first.Contact.End
+		}
 		pair.observePasses(false, second)
-		earlier := Tally{ContactTag: ComputeContactTag(first.Contact.ID), Customer: 1, Bytes: 500, StationTag: ComputeStationTag("gs-01"), ContactEnd: first.Contact.End}
-		later := earlier
-		later.Bytes, later.ContactEnd = 200, second.Contact.End
+		earlier, later := buildTally(first.Contact, 500), buildTally(second.Contact, 200)
 		pair.ground.apply(0, Command{SaveReports: &SaveReports{Tallies: []Tally{earlier, later}}}, 0)
 		pair.exchangeReports(number)
 		var byteCounts []uint64
@@ -36,7 +36,7 @@ func TestRebookingBeforeTheFormerEndTakesNoEarlierBytes(t *testing.T) {
 			}
 		}
 		if expected := []uint64{500, 200}; !slices.Equal(byteCounts, expected) {
-			t.Errorf("with isShortened %t, the passes have %v bytes, expected %v", isShortened, byteCounts, expected)
+			t.Errorf("%s: the passes have %v bytes, expected %v", change, byteCounts, expected)
 		}
 	}
 }

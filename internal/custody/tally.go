@@ -3,7 +3,6 @@ package custody
 import (
 	"hash/crc32"
 	"slices"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
@@ -20,25 +19,22 @@ type Tally struct {
 	IsAutonomous bool `cbor:",omitempty"`
 	// Unobserved is added by the leader, if the contact has ended without a record.
 	Unobserved *fleet.Contact `cbor:",omitempty"`
-	// StationTag and ContactEnd are from the permit, and tell apart the bookings of one ID. An older spacecraft sends neither.
-	StationTag uint32     `cbor:",omitempty"`
-	ContactEnd fleet.Time `cbor:",omitempty"`
-	// LinkOffset is added by the leader. ContactEnd stays in link time, in which no step changes it.
-	LinkOffset time.Duration `cbor:",omitempty"`
+	// StationTag and ContactStart are from the permit, and tell apart the bookings of one ID.
+	StationTag   uint32
+	ContactStart fleet.Time
 }
 
-// MatchesContact reports whether contact can have carried the bytes.
+// MatchesContact reports whether contact has the tally's ID and station, and ends after its start.
 func (t Tally) MatchesContact(contact *fleet.Contact) bool {
-	return ComputeContactTag(contact.ID) == t.ContactTag &&
-		(t.StationTag == 0 || ComputeStationTag(contact.Station) == t.StationTag && contact.Start < t.ContactEnd.Add(t.LinkOffset))
+	return ComputeContactTag(contact.ID) == t.ContactTag && ComputeStationTag(contact.Station) == t.StationTag && t.ContactStart < contact.End
 }
 
 // TallyBalance is a Tally, and how many of its bytes are already in the pass's Traffic.
 type TallyBalance struct {
 	Customer                   fleet.CustomerID
 	TalliedBytes, CountedBytes uint64
-	// ContactEnd is that of the Tally. A contact has a further tally after each change of its end.
-	ContactEnd fleet.Time `cbor:",omitempty"`
+	// ContactStart is that of the Tally. A contact has a further tally after each change of its start.
+	ContactStart fleet.Time `cbor:",omitempty"`
 }
 
 // ComputeContactTag abbreviates a contact's ID for the radio.
@@ -49,7 +45,7 @@ func ComputeStationTag(station string) uint32 { return crc32.ChecksumIEEE([]byte
 
 // HasPassRecord reports whether the contact of tally has a record.
 func (q *Queue) HasPassRecord(tally Tally) bool {
-	return q.passLog.findLatestPass(tally.MatchesContact) != nil
+	return q.passLog.findTalliedPass(tally) != nil
 }
 
 // addUnobservedPass records a contact that its station ran while the shard had no leader.
@@ -65,14 +61,14 @@ func (l *passLog) addUnobservedPass(contact *fleet.Contact) {
 	l.Passes = l.Passes[max(0, len(l.Passes)-MaxPassCount):]
 }
 
-// findTalliedPass returns the latest record that matches tally. It prefers one that has had the tally's ContactEnd.
+// findTalliedPass returns the first matching pass that had not ended at the tally's ContactStart, or nil. A later booking starts after that pass has ended.
 func (l *passLog) findTalliedPass(tally Tally) *PassRecord {
-	for index := len(l.Passes) - 1; index >= 0; index-- {
-		if pass := &l.Passes[index]; pass.hasHadEnd(tally.ContactEnd.Add(tally.LinkOffset)) && tally.MatchesContact(pass.Contact) {
+	for index := range l.Passes {
+		if pass := &l.Passes[index]; tally.MatchesContact(pass.Contact) && (!pass.IsEnded || tally.ContactStart <= pass.AccountedAt) {
 			return pass
 		}
 	}
-	return l.findLatestPass(tally.MatchesContact)
+	return nil
 }
 
 // applyTallies runs before the reports that came with tallies.
@@ -81,7 +77,7 @@ func (l *passLog) applyTallies(tallies []Tally) {
 		l.Passes[index].IsUnheard = false
 	}
 	for _, tally := range tallies {
-		if tally.Unobserved != nil && (l.findPass(tally.Unobserved.ID) == nil || tally.StationTag != 0 && l.findLatestPass(tally.MatchesContact) == nil) {
+		if tally.Unobserved != nil && l.findTalliedPass(tally) == nil {
 			l.addUnobservedPass(tally.Unobserved)
 		}
 		pass := l.findTalliedPass(tally)
@@ -89,7 +85,7 @@ func (l *passLog) applyTallies(tallies []Tally) {
 			continue
 		}
 		if pass.findBalance(tally) == nil {
-			pass.Balances = append(pass.Balances, TallyBalance{Customer: tally.Customer, ContactEnd: tally.ContactEnd})
+			pass.Balances = append(pass.Balances, TallyBalance{Customer: tally.Customer, ContactStart: tally.ContactStart})
 		}
 		balance := pass.findBalance(tally)
 		balance.TalliedBytes, pass.IsAutonomous = max(balance.TalliedBytes, tally.Bytes), pass.IsAutonomous || tally.IsAutonomous
@@ -131,7 +127,7 @@ func (t *transaction) countUntalliedBytes(customer fleet.CustomerID, byteCount u
 
 func (p *PassRecord) findBalance(tally Tally) *TallyBalance {
 	for index := range p.Balances {
-		if balance := &p.Balances[index]; balance.Customer == tally.Customer && balance.ContactEnd == tally.ContactEnd {
+		if balance := &p.Balances[index]; balance.Customer == tally.Customer && balance.ContactStart == tally.ContactStart {
 			return balance
 		}
 	}

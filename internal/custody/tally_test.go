@@ -55,15 +55,49 @@ func TestTalliedBytesCountTowardTheirOwnBookingOfAContactID(t *testing.T) {
 		second := pair.newLockedPass(station)
 		second.Contact.ID = first.Contact.ID
 		pair.observePasses(false, second)
-		extended := Tally{ContactTag: ComputeContactTag(first.Contact.ID), Customer: 1, Bytes: 300, StationTag: ComputeStationTag("gs-01"), ContactEnd: first.Contact.End}
-		original := extended
-		original.Bytes, original.ContactEnd = 200, first.Contact.End.Add(-time.Second)
-		pair.ground.apply(0, Command{SaveReports: &SaveReports{Tallies: []Tally{original, extended, extended}}}, 0)
+		shifted, original := buildTally(first.Contact, 300), buildTally(first.Contact, 200)
+		original.ContactStart = first.Contact.Start.Add(-time.Second)
+		pair.ground.apply(0, Command{SaveReports: &SaveReports{Tallies: []Tally{original, shifted, shifted}}}, 0)
 		pair.exchangeReports(number)
 		for index, expectedBytes := range []uint64{500, 200} {
 			if traffic := pair.ground.GetQueue(1).passLog.Passes[index].Traffic; len(traffic) != 1 || traffic[0].UplinkBytes != expectedBytes {
 				t.Errorf("pass %d has %+v after a rebooking at %s, expected %d bytes", index, traffic, station, expectedBytes)
 			}
+		}
+	}
+}
+
+func TestDownlinkBytesCountTowardTheContactThatCarriedThem(t *testing.T) {
+	for name, test := range map[string]struct {
+		source         int
+		receiveOnlyBPS uint64
+		// sinceLOS, unless 0, is how long before the commit the receive-only contact lost lock.
+		sinceLOS time.Duration
+		expected [2]uint64
+	}{
+		"the preferred route hears nothing":  {1, 800, 0, [2]uint64{0, 500}},
+		"it hears the faster contact's rate": {0, 800, 0, [2]uint64{100, 400}},
+		"the faster contact has just ended":  {0, 800, time.Second, [2]uint64{100, 400}},
+		"that ended earlier":                 {0, 800, 9 * time.Second, [2]uint64{500, 0}},
+		"its radio exceeds the plan":         {0, 40, 0, [2]uint64{500, 0}},
+	} {
+		pair := newTestPair(t)
+		number, passes := pair.saveUpload(700), []PassObservation{pair.newLockedPass("gs-01"), pair.newLockedPass("gs-02")}
+		passes[0].Contact.Rates[0].DownlinkBPS, passes[1].Contact.Rates[0].DownlinkBPS = 80, test.receiveOnlyBPS
+		pair.observePasses(false, passes...)
+		if pair.now = pair.now.Add(10*time.Second - test.sinceLOS); test.sinceLOS > 0 {
+			pair.observePasses(false, passes[0])
+		}
+		pair.now = pair.now.Add(test.sinceLOS)
+		pair.ground.apply(0, Command{SetDownlinkSource: passes[test.source].Contact.ID}, 0)
+		pair.ground.apply(number, Command{Receive: &Receive{}}, 300)
+		pair.ground.apply(number, Command{Receive: &Receive{Offset: 300}}, 200)
+		actual := map[string]uint64{}
+		for _, usage := range pair.ground.GetQueue(1).ListUsageRecords() {
+			actual[usage.Station] = usage.DownlinkBytes
+		}
+		if [2]uint64{actual["gs-01"], actual["gs-02"]} != test.expected {
+			t.Errorf("%s: the usage is %v, expected %v", name, actual, test.expected)
 		}
 	}
 }

@@ -126,10 +126,7 @@ func (b *segmentBuilder) addProbe(sent probe) {
 
 func (b *segmentBuilder) addTally(sent custody.Tally) {
 	body := wire.AppendVarints(nil, uint64(sent.ContactTag), uint64(sent.Customer), sent.Bytes, wire.PackFlags(&sent.IsAutonomous))
-	if sent.StationTag != 0 {
-		body = wire.AppendVarints(body, uint64(sent.StationTag), min(uint64(sent.ContactEnd)/uint64(time.Millisecond), maxMilliseconds))
-	}
-	b.addChunk(chunkTally, body)
+	b.addChunk(chunkTally, wire.AppendVarints(body, uint64(sent.StationTag), min(uint64(sent.ContactStart)/uint64(time.Millisecond), maxMilliseconds)))
 }
 
 // addStream adds report, unless that is nil, and the concatenation of parts, which has length bytes.
@@ -179,9 +176,8 @@ func (r *chunkReader) readProbe() *probe {
 
 func (r *chunkReader) readTally() custody.Tally {
 	received := custody.Tally{ContactTag: uint32(r.ReadVarint(math.MaxUint32)), Customer: fleet.CustomerID(r.ReadVarint(math.MaxUint32)), Bytes: r.ReadVarint(maxOffset)}
-	if r.ReadFlags(&received.IsAutonomous); r.CountUnreadBytes() > 0 {
-		received.StationTag, received.ContactEnd = uint32(r.ReadVarint(math.MaxUint32)), fleet.Time(r.readMilliseconds())
-	}
+	r.ReadFlags(&received.IsAutonomous)
+	received.StationTag, received.ContactStart = uint32(r.ReadVarint(math.MaxUint32)), fleet.Time(r.readMilliseconds())
 	return received
 }
 

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"hash/crc32"
 	"slices"
 	"time"
 
@@ -230,18 +229,20 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 	return nil
 }
 
-// ReceiveSegment processes a segment of the session, and takes ownership of it. Call Advance after a batch of them.
-func (g *Ground) ReceiveSegment(now time.Duration, segment []byte) {
+// ReceiveSegment processes a segment of the session, and takes ownership of it. It reports whether that is authentic and new. Call Advance after a batch of them.
+func (g *Ground) ReceiveSegment(now time.Duration, segment []byte) (isNew bool) {
 	if g.channel == nil {
-		g.config.Counters.countError(g.receiveInheritedSegment(segment))
-		return
+		err := g.receiveInheritedSegment(segment)
+		g.config.Counters.countError(err)
+		return err == nil
 	}
 	plaintext, number, err := g.channel.session.Open(segment)
 	if g.config.Counters.countError(err); err != nil {
-		return
+		return false
 	}
 	g.initiator, g.lastHeardAt, g.unheardBytes = nil, now, 0 // The session works, so a hint that started a handshake was false.
 	g.receivePlaintext(now, number, plaintext)
+	return true
 }
 
 func (g *Ground) receivePlaintext(now time.Duration, number uint64, plaintext []byte) {
@@ -357,14 +358,14 @@ func (g *Ground) saveOneWayProgress() {
 func (g *Ground) ensureStager(existing []*stager, contact Contact) *stager {
 	permitEnd := contact.End.Add(permitGrace - g.config.Store.GetTimeOffset())
 	for _, s := range existing {
-		if s.contact.ID == contact.ID && s.contact.Station == contact.Station && s.permit.End >= permitEnd {
+		if s.contact.ID == contact.ID && s.contact.Station == contact.Station && s.permit.Start == contact.Start && s.permit.End >= permitEnd {
 			return s
 		}
 	}
 	if contact.PassBytes == 0 {
 		return nil
 	}
-	permit, err := g.config.Keys.SealPermit(session.Permit{Fence: g.config.Fence, End: permitEnd, Contact: contact.ID, StationTag: crc32.ChecksumIEEE([]byte(contact.Station))}, g.getVersion(), g.peer.Secret)
+	permit, err := g.config.Keys.SealPermit(session.Permit{Fence: g.config.Fence, Start: contact.Start, End: permitEnd, Contact: contact.ID, StationTag: custody.ComputeStationTag(contact.Station)}, g.getVersion(), g.peer.Secret)
 	if g.config.Counters.countError(err); err != nil {
 		return nil
 	}

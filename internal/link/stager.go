@@ -44,9 +44,9 @@ const (
 
 // Contact describes a contact that is in progress or near, and the backhaul to its station.
 type Contact struct {
-	ID      fleet.ContactID
-	Station string
-	End     fleet.Time
+	ID         fleet.ContactID
+	Station    string
+	Start, End fleet.Time
 	// IsUplinkOnly says that no part of it has a planned downlink, and HasStarted that its planned AOS has passed.
 	IsUplinkOnly, HasStarted bool
 	// IsOverlapping says that another contact is in progress at its AOS.

@@ -61,6 +61,8 @@ type Store interface {
 	SetSegmentEnd(end uint64)
 	// SaveTallies has the spacecraft's tallies committed with the next SaveReports.
 	SaveTallies(tallies []custody.Tally)
+	// SetDownlinkSource names, on the ground, the contact that has forwarded a new segment. Bytes that are saved later count toward it.
+	SetDownlinkSource(contact fleet.ContactID)
 	// SaveData commits at most 1 MiB of received bytes, and takes ownership of
 	// data. In a session, calls for a stream are contiguous from Report.Durable
 	// or earlier. The stream must be known, or its Spec already passed to SaveReports.

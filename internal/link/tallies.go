@@ -30,15 +30,11 @@ type tally struct {
 type tallySet struct{ tallies []*tally }
 
 func (s *tallySet) addBytes(from origin, customer fleet.CustomerID, byteCount int) {
-	var contactEnd fleet.Time
-	if from.permit.StationTag != 0 { // A ground that sends no tag expects one tally for each ID.
-		contactEnd = max(from.permit.End.Add(-permitGrace), 0)
-	}
 	index := slices.IndexFunc(s.tallies, func(t *tally) bool {
-		return t.Customer == customer && t.permit.Contact == from.permit.Contact && t.StationTag == from.permit.StationTag && t.ContactEnd == contactEnd
+		return t.Customer == customer && t.permit.Contact == from.permit.Contact && t.StationTag == from.permit.StationTag && t.ContactStart == from.permit.Start
 	})
 	if index < 0 {
-		added := &tally{Tally: custody.Tally{ContactTag: custody.ComputeContactTag(from.permit.Contact), Customer: customer, StationTag: from.permit.StationTag, ContactEnd: contactEnd}}
+		added := &tally{Tally: custody.Tally{ContactTag: custody.ComputeContactTag(from.permit.Contact), Customer: customer, StationTag: from.permit.StationTag, ContactStart: from.permit.Start}}
 		s.tallies = append(s.tallies[max(len(s.tallies)+1-maxTallyCount, 0):], added)
 		index = len(s.tallies) - 1
 	}

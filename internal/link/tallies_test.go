@@ -2,8 +2,6 @@ package link
 
 import (
 	"encoding/hex"
-	"math"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +11,7 @@ import (
 )
 
 func TestTallyIsRepeatedUntilItHasAReceipt(t *testing.T) {
-	const encoded = "0909c3fcdec50e07ac0201"
+	const encoded = "090bc3fcdec50e07ac02010000"
 	var set tallySet
 	expectSegment := func(number uint64, expected string) {
 		t.Helper()
@@ -38,11 +36,11 @@ func TestTallyIsRepeatedUntilItHasAReceipt(t *testing.T) {
 
 func TestTalliesTellApartTheBookingsOfOneContactID(t *testing.T) {
 	const hour = fleet.Time(time.Hour)
-	contacts := []*fleet.Contact{{ID: "a", Station: "gs-1", End: hour}, {ID: "a", Station: "gs-2", End: hour}, {ID: "a", Station: "gs-1", Start: hour, End: math.MaxInt64 - hour}}
+	contacts := []*fleet.Contact{{ID: "a", Station: "gs-1", End: hour}, {ID: "a", Station: "gs-2", End: hour}, {ID: "a", Station: "gs-1", Start: hour / 2, End: hour}}
 	var set tallySet
 	var builder segmentBuilder
 	for _, contact := range contacts {
-		set.addBytes(origin{permit: &session.Permit{Contact: contact.ID, StationTag: custody.ComputeStationTag(contact.Station), End: contact.End.Add(permitGrace)}}, 7, 300)
+		set.addBytes(origin{permit: &session.Permit{Contact: contact.ID, StationTag: custody.ComputeStationTag(contact.Station), Start: contact.Start, End: contact.End.Add(permitGrace)}}, 7, 300)
 	}
 	set.fillSegment(&builder, 1)
 	decoded, err := decodeSegment(builder.plaintext)
@@ -50,8 +48,8 @@ func TestTalliesTellApartTheBookingsOfOneContactID(t *testing.T) {
 		t.Fatalf("decodeSegment returned %+v and %v, expected %d tallies", decoded.tallies, err, len(contacts))
 	}
 	for index, received := range decoded.tallies {
-		if !received.MatchesContact(contacts[index]) || slices.ContainsFunc(contacts[index+1:], received.MatchesContact) {
-			t.Errorf("contact %d is not the latest match of %+v", index, received)
+		if !received.MatchesContact(contacts[index]) || received.ContactStart != contacts[index].Start {
+			t.Errorf("tally %+v is not that of contact %d", received, index)
 		}
 	}
 }

@@ -37,18 +37,11 @@ func TestLeaderConvertsLinkTimeFromTheStepOnward(t *testing.T) {
 	}
 	g.commitCommand(0, custody.Command{Expire: true})
 
-	contact := &fleet.Contact{ID: "contact", Station: "station", Start: linkTime.Add(-time.Hour)}
-	store.SaveTallies([]custody.Tally{{ContactTag: custody.ComputeContactTag(contact.ID), StationTag: custody.ComputeStationTag(contact.Station), ContactEnd: linkTime.Add(time.Minute)}})
-	later := &fleet.Contact{ID: contact.ID, Station: contact.Station, Start: contact.Start.Add(2 * time.Minute)}
-	if !store.tallies[0].MatchesContact(contact) || store.tallies[0].MatchesContact(later) {
-		t.Errorf("the tally %+v does not match only its contact", store.tallies[0])
-	}
-
 	payload := g.config.GetRegistry().GetPayloadByAddress(g.request.PayloadAddress.Addr())
 	event := custody.Event{Kind: custody.EventDatagramExpired, IsDatagram: true, Sequence: 1, Count: 1, Customer: payload.Customer, PayloadAddress: g.request.PayloadAddress, Time: linkTime, RetryAt: linkTime.Add(time.Minute)}
 	store.SaveEvents([]custody.LocalEvent{{Event: event, Incarnation: 1}}, func() {})
 	g.RunFor(time.Second)
-	if events := g.replicas[1].machine.GetRecentHistory().Events; len(events) != 1 || events[0].RetryAt != event.RetryAt.Add(-time.Hour) || events[0].Time != contact.Start {
+	if events := g.replicas[1].machine.GetRecentHistory().Events; len(events) != 1 || events[0].RetryAt != event.RetryAt.Add(-time.Hour) || events[0].Time != linkTime.Add(-time.Hour) {
 		t.Errorf("the events are %+v, expected one with times 1h before those of %+v", events, event)
 	}
 }

@@ -23,8 +23,9 @@ type linkStore struct {
 	*datagramStore
 	*receiver
 
-	peer     custody.PeerBoot
-	downlink sharedDownlink
+	peer           custody.PeerBoot
+	downlink       sharedDownlink
+	downlinkSource fleet.ContactID
 	// unknown has the latest streams that only the peer knows. They stay until
 	// they are displaced, because the report may have to wait for the next pass.
 	unknown         recentSet
@@ -125,11 +126,17 @@ func (s *linkStore) StageStream(number, limit uint64, end fleet.Time) {
 
 func (s *linkStore) SaveTallies(tallies []custody.Tally) {
 	for _, tally := range tallies {
-		tally.LinkOffset = s.GetTimeOffset()
 		tally.Unobserved = s.findUnobservedContact(tally)
 		if len(s.tallies) < maxPendingTallyCount && !slices.Contains(s.tallies, tally) {
 			s.tallies = append(s.tallies, tally)
 		}
+	}
+}
+
+func (s *linkStore) SetDownlinkSource(contact fleet.ContactID) {
+	if contact != s.downlinkSource {
+		s.downlinkSource = contact
+		s.proposeCommand(0, custody.Command{SetDownlinkSource: contact}, nil, nil)
 	}
 }
 

@@ -27,6 +27,8 @@ var removedFields = map[string]string{
 	"KnownBoot.UnlockCount":           "part of the datagram seals",
 	"KnownBoot.UnconfirmedStepAt":     "part of a timed lock",
 	"KnownBoot.CommittedID":           "becomes IsCommitted",
+	"PassRecord.FormerEnds":           "it matched tallies, which the upgrade's restart of the spacecraft discards",
+	"TallyBalance.ContactEnd":         "the same restart resets all balances",
 	"queueSnapshot.FinishedCount":     "0 in version 6",
 }
 
@@ -36,6 +38,8 @@ var addedFields = map[string]string{
 	"Stream.ShutdownProof":      "convertStream",
 	"Stream.ReleaseProcess":     "zero asks for a new release, as any restart does",
 	"dialState.OverrideProcess": "zero, since the upgrade has ended every process",
+	"TallyBalance.ContactStart": "the upgrade's restart of the spacecraft resets all balances",
+	"passLog.DownlinkSource":    "empty means the preferred route, as before",
 	"KnownBoot.IsCommitted":     "convertLastBoot",
 }
 

@@ -69,6 +69,8 @@ type Store struct {
 
 	// Tallies has every tally that was saved.
 	Tallies []custody.Tally
+	// DownlinkSource is the latest argument of SetDownlinkSource.
+	DownlinkSource fleet.ContactID
 	// CommitDelay must not be lowered while commits are pending. LoadDelay applies to each MiB that is read.
 	CommitDelay, LoadDelay time.Duration
 	// CongestionDelay is the result of GetCongestionDelay.
@@ -396,6 +398,9 @@ func (s *Store) GetStorageClass(_ fleet.CustomerID, number uint64, _ bool) admis
 
 // IsBufferFull implements link.Store.
 func (s *Store) IsBufferFull() bool { return s.HasFullBuffer }
+
+// SetDownlinkSource implements link.Store.
+func (s *Store) SetDownlinkSource(contact fleet.ContactID) { s.DownlinkSource = contact }
 
 // SaveTallies implements link.Store.
 func (s *Store) SaveTallies(tallies []custody.Tally) { s.Tallies = append(s.Tallies, tallies...) }

@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 
 	"github.com/flynn/noise"
 
@@ -13,19 +14,14 @@ import (
 // This file makes the keys of one contact without a round trip, so that a leader
 // that has never heard the spacecraft can stage segments.
 
-// permitContent is the payload of a one-way Noise Kpsk0 message. The pre-shared key is
-// Boot.Secret, so only that boot can open it. A later version may append fields.
-type permitContent struct {
-	Fence fleet.Fence
-	End   fleet.Time
-}
-
 // Permit lets one station carry segments to one boot of a spacecraft until End.
+// It is sealed in a one-way Noise Kpsk0 message, whose pre-shared key is Boot.Secret, so only that boot can open it.
 type Permit struct {
 	Fence   fleet.Fence
 	End     fleet.Time
 	Contact fleet.ContactID
-	// StationTag tells apart the stations of a contact that was moved. Unless it is 0, it follows permitContent.
+	// Start, the contact's planned AOS, and StationTag tell apart the bookings of one contact ID.
+	Start      fleet.Time
 	StationTag uint32
 	// Sealed is what the station transmits.
 	Sealed []byte
@@ -53,11 +49,8 @@ func (k *Keys) SealPermit(permit Permit, version uint8, bootSecret fleet.Key) (*
 	if err != nil {
 		return nil, err
 	}
-	var stationTag []byte
-	if permit.StationTag != 0 {
-		stationTag = binary.BigEndian.AppendUint32(nil, permit.StationTag)
-	}
-	sealed, channel, hop, err := writeMessage(state, header, &permitContent{permit.Fence, permit.End}, stationTag)
+	content := wire.AppendVarints(nil, permit.Fence.Epoch, permit.Fence.Term, uint64(permit.Start), uint64(permit.End), uint64(permit.StationTag))
+	sealed, channel, hop, err := writeMessage(state, header, &struct{}{}, content)
 	if err != nil {
 		return nil, err
 	}
@@ -82,17 +75,21 @@ func (k *Keys) OpenPermit(sealed []byte, bootSecret fleet.Key) (*Permit, error) 
 	if err != nil {
 		return nil, err
 	}
-	var content permitContent
-	rest, channel, hop, err := readMessage(state, message, &content)
+	content, channel, hop, err := readMessage(state, message, &struct{}{})
 	if err != nil {
 		return nil, err
 	}
-	var stationTag [4]byte
-	copy(stationTag[:], rest)
-	return &Permit{
-		Fence: content.Fence, End: content.End, Contact: fleet.ContactID(contact), StationTag: binary.BigEndian.Uint32(stationTag[:]), Sealed: bytes.Clone(sealed),
+	reader = wire.NewUnversionedReader(content)
+	readField := func() uint64 { return reader.ReadVarint(math.MaxUint64) }
+	permit := &Permit{
+		Fence: fleet.Fence{Epoch: readField(), Term: readField()}, Start: fleet.Time(readField()), End: fleet.Time(readField()), StationTag: uint32(readField()),
+		Contact: fleet.ContactID(contact), Sealed: bytes.Clone(sealed),
 		Channel: newChannel(channel.UnsafeKey(), tagBytes), HopKey: hop.UnsafeKey(), serial: ground.Serial, IsUnbound: bootSecret == fleet.Key{},
-	}, nil
+	}
+	if reader.HasFailed() {
+		return nil, ErrUnauthentic
+	}
+	return permit, nil
 }
 
 // IsRevoked reports, on board, whether the key that sealed permit has since been revoked.

@@ -54,6 +54,7 @@ type groundLink struct {
 	*link.Ground
 	config     *GroundConfig
 	spacecraft *fleet.Spacecraft
+	store      link.Store
 	timer      loop.Timer
 	isStopped  bool
 	// preloaded is the last contact whose station was given an initiation before AOS.
@@ -96,7 +97,7 @@ func (g *Ground) updateLink(id fleet.SpacecraftID, update func(*groundLink)) {
 func (g *Ground) Start(spacecraft *fleet.Spacecraft, fence fleet.Fence, store link.Store) {
 	keys := g.config.Keys
 	keys.PeerPublic = spacecraft.LinkPublicKey
-	served := &groundLink{config: &g.config, spacecraft: spacecraft}
+	served := &groundLink{config: &g.config, spacecraft: spacecraft, store: store}
 	served.timer, g.lastOrders[spacecraft.ID] = g.config.Loop.NewTimer(served.runLink), cmp.Or(g.lastOrders[spacecraft.ID], new(uint64))
 	served.Ground = link.NewGround(link.GroundConfig{
 		Config: link.Config{Keys: keys, Store: store, Counters: &g.Counters, OnWork: served.scheduleRun},
@@ -170,8 +171,8 @@ func (l *groundLink) receiveDownlink(downlink *backhaul.Downlink) {
 	for _, item := range downlink.Items {
 		if downlink.IsHandshake {
 			l.ReceiveFrame(now, item)
-		} else {
-			l.ReceiveSegment(now, item)
+		} else if l.ReceiveSegment(now, item) {
+			l.store.SetDownlinkSource(downlink.Contact)
 		}
 	}
 }
@@ -225,7 +226,7 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 		return int(min(schedule.GetMaxUplinkVolume(planned.Spacecraft, from, planned.End), 1<<30))
 	}
 	contact := link.Contact{
-		ID: planned.ID, Station: planned.Station, End: planned.End,
+		ID: planned.ID, Station: planned.Station, Start: planned.Start, End: planned.End,
 		IsConnected: path.IsConnected, RoundTrip: path.RoundTrip, QueuedBytes: path.QueuedBytes[transport.ClassUplink],
 	}
 	for _, rate := range planned.Rates {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 func TestNewLeaderLearnsWhatACutOffStationDelivered(t *testing.T) {
@@ -26,4 +27,15 @@ func TestNewLeaderLearnsWhatACutOffStationDelivered(t *testing.T) {
 		}
 	}
 	f.assertRange("tallied bytes", talliedBytes, max(expectedBytes, 1e6), expectedBytes)
+}
+
+func TestDownlinkSourceIsTheStationThatHearsTheSpacecraft(t *testing.T) {
+	f := newFixture(t, 1, pass{"gs-1", 1, 30, uplinkBPS, 2e6, 10, 0}, pass{"gs-2", 3, 30, 0, 2e6, 10, 0})
+	f.addFade("gs-1", 5, 15)
+	f.addBacklog(f.spaceStore, 1, 1e9)
+	for index, expected := range []fleet.ContactID{"contact-1", "contact-2", "contact-1"} {
+		if f.runUntil(float64(4 + 10*index)); f.groundStore.DownlinkSource != expected {
+			t.Errorf("at second %d, the source is %q, expected %q", 4+10*index, f.groundStore.DownlinkSource, expected)
+		}
+	}
 }
