@@ -167,17 +167,23 @@ func TestSpacecraftClockDecidesTheDeadlineOfACommand(t *testing.T) {
 }
 
 func TestUnansweredTimeQueryFailsAJobThatARetryFinishes(t *testing.T) {
-	a, commandCount := newTestOutbox(t).agent, 0
+	root, rootErr := os.OpenRoot(t.TempDir())
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireSuccess(t, err)
+	if err := errors.Join(rootErr, err); err != nil {
+		t.Fatal(err)
+	}
+	defer root.Close()
 	defer listener.Close()
+	a, commandCount := &agent{Config: Config{Listener: listener}, root: root, pendingCommands: map[protocol.Request]bool{}}, 0
 	request, _ := buildPushWithCommand()
-	request.Deadline, a.Listener, a.pendingCommands = 2, listener, map[protocol.Request]bool{}
+	request.Deadline = 2
 	a.DialUDP = func(netip.AddrPort) (net.Conn, error) { return nil, syscall.EPERM }
 	a.Dial = func(context.Context, netip.AddrPort) (net.Conn, error) {
 		return observedConnection{ctx: t.Context(), onWrite: func() { commandCount++ }}, nil
 	}
-	requireSuccess(t, a.saveVersion(request, protocol.Receipt{Status: protocol.StatusCommandPending}))
+	if err := errors.Join(root.MkdirAll(partialDirectory, 0o700), a.saveVersion(request, protocol.Receipt{Status: protocol.StatusCommandPending})); err != nil {
+		t.Fatal(err)
+	}
 	if _, err := a.tryCommand(t.Context(), request, time.Time{}); !errors.Is(err, errTimeQuery) || commandCount != 0 {
 		t.Errorf("the last dial gave %v after %d commands, expected errTimeQuery after none", err, commandCount)
 	}
