@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
 const (
@@ -14,7 +12,7 @@ const (
 	sourceSlewRate = 0.001
 	// followerSlewRate is higher, because a follower only corrects its own measurement error.
 	followerSlewRate = 0.05
-	// maxSlewedError is the largest difference that counts as drift. A larger one means that cluster time was set again.
+	// maxSlewedError is the largest difference that counts as drift. A larger one means that a clock was set or has stopped.
 	maxSlewedError = time.Second
 )
 
@@ -22,23 +20,25 @@ const (
 type reading struct {
 	gateway          string
 	offset, maxError time.Duration
-	epoch            epochRecord
 }
 
 // readings holds the best sample of each source, sorted by offset.
 type readings struct {
-	wall, cluster, resumed []reading
+	wall, cluster, resumed, stations []reading
+	// stored is that of a source with cluster time, or else the latest.
+	stored           storedState
+	hasSilentStation bool
 	// hasSynchronizedPeer is set even if that peer has too few samples for a reading.
 	hasSynchronizedPeer bool
 }
 
 func (c *Clock) collectReadings() readings {
-	var collected readings
+	collected := readings{stored: c.getStoredState()}
 	if c.isSource() {
 		offset := time.Duration(c.config.ReadWallClock().UnixNano()) - c.config.Loop.Now()
 		collected.wall = append(collected.wall, reading{gateway: c.config.Name, offset: offset})
 		if c.resumedOffset != 0 {
-			collected.resumed = append(collected.resumed, reading{gateway: c.config.Name, offset: c.resumedOffset, epoch: epochRecord{c.config.PreviousState.Epoch, c.config.PreviousState.Origin}})
+			collected.resumed = append(collected.resumed, reading{gateway: c.config.Name, offset: c.resumedOffset})
 		}
 	}
 	for _, name := range c.config.ListSources() {
@@ -51,19 +51,28 @@ func (c *Clock) collectReadings() readings {
 		}
 		best := selectBestSample(samples)
 		if best.hasWallTime {
-			collected.wall = append(collected.wall, reading{name, best.wallOffset, best.roundTrip / 2, epochRecord{}})
+			collected.wall = append(collected.wall, reading{name, best.wallOffset, best.roundTrip / 2})
 		}
 		if best.hasResumedTime {
-			collected.resumed = append(collected.resumed, reading{name, best.resumedOffset, best.roundTrip / 2, best.epoch})
+			collected.resumed = append(collected.resumed, reading{name, best.resumedOffset, best.roundTrip / 2})
+		}
+		if best.hasClusterTime || len(collected.cluster) == 0 && best.stored.Time > collected.stored.Time {
+			collected.stored = best.stored
 		}
 		if best.hasClusterTime {
-			collected.cluster = append(collected.cluster, reading{name, best.clusterOffset, best.roundTrip / 2, best.epoch})
+			collected.cluster = append(collected.cluster, reading{name, best.clusterOffset, best.roundTrip / 2})
 		}
 	}
-	compareOffsets := func(a, b reading) int { return cmp.Compare(a.offset, b.offset) }
-	slices.SortStableFunc(collected.wall, compareOffsets)
-	slices.SortStableFunc(collected.cluster, compareOffsets)
-	slices.SortStableFunc(collected.resumed, compareOffsets)
+	for _, name := range c.listProbedStations() {
+		if samples := c.listFreshSamples(name); len(samples) < minSampleCount {
+			collected.hasSilentStation = true
+		} else if best := selectBestSample(samples); best.hasClusterTime {
+			collected.stations = append(collected.stations, reading{name, best.clusterOffset, best.roundTrip / 2})
+		}
+	}
+	for _, list := range [][]reading{collected.wall, collected.cluster, collected.resumed, collected.stations} {
+		slices.SortStableFunc(list, func(a, b reading) int { return cmp.Compare(a.offset, b.offset) })
+	}
 	return collected
 }
 
@@ -99,29 +108,27 @@ func findMajority(sorted []reading, sourceCount int) (time.Duration, bool) {
 func (c *Clock) adjustTime() {
 	collected := c.collectReadings()
 	hasReference := len(collected.cluster) > 0
-	if hasReference && c.Now() == 0 {
-		c.startEpoch(getMedian(collected.cluster).epoch)
-	}
 	if c.isSource() {
 		hasReference = c.adjustSourceTime(collected)
 	} else if hasReference {
-		c.followCorrection(collected.cluster)
+		c.followRestart(collected)
 		median := getMedian(collected.cluster)
 		c.time.followOffset(median.offset, median.maxError)
 	}
-	c.followEpoch(collected.cluster)
 	c.publishStatus(collected, hasReference)
 }
 
-// followCorrection steps a follower back if a majority of its sources is far behind it.
-func (c *Clock) followCorrection(sorted []reading) {
-	index := len(c.config.ListSources()) / 2
-	if index >= len(sorted) {
+// followRestart steps a follower back if a majority of its sources is far behind it. If their wall clocks confirm
+// the follower's time, the sources were frozen, and step forward instead.
+func (c *Clock) followRestart(collected readings) {
+	sourceCount := len(c.config.ListSources())
+	current, _ := c.time.readOffset()
+	wall, hasWall := findMajority(collected.wall, sourceCount)
+	if sourceCount/2 >= len(collected.cluster) || hasWall && (wall-collected.stored.UTCOffset-current).Abs() <= maxSlewedError {
 		return
 	}
-	previous, timestamp := c.Now(), c.GetTimestamp()
-	if c.time.stepBack(sorted[index].offset, sorted[index].maxError) {
-		c.raiseTimestampFloor(timestamp)
+	previous, majority := c.Now(), collected.cluster[sourceCount/2]
+	if c.time.stepBack(majority.offset, majority.maxError) {
 		c.config.Logger.Warn("cluster time was set back", "previous_time", previous, "time", c.Now())
 		if c.config.OnStepBack != nil {
 			c.config.OnStepBack(fmt.Errorf("the control gateways have set cluster time back from %s to %s", previous, c.Now()))
@@ -131,39 +138,38 @@ func (c *Clock) followCorrection(sorted []reading) {
 
 // adjustSourceTime reports whether a majority of wall clocks agrees.
 func (c *Clock) adjustSourceTime(collected readings) bool {
-	majority, hasMajority := findMajority(collected.wall, len(c.config.ListSources()))
+	wall, hasMajority := findMajority(collected.wall, len(c.config.ListSources()))
 	current, isSet := c.time.readOffset()
 	switch {
 	case !isSet && len(collected.cluster) > 0:
 		// Running peers carry cluster time across this restart, whatever the wall clocks say.
+		c.intendedUTCOffset = collected.stored.UTCOffset
 		c.time.stepForward(getMedian(collected.cluster).offset)
 	case !isSet:
-		if offset, isKnown := c.selectStartOffset(collected); isKnown && !collected.hasSynchronizedPeer {
-			isCorrection := len(collected.resumed) > 0 || c.hasStationAhead(offset)
-			newEpoch := epochRecord{fleet.BuildClockEpoch(fleet.Time(c.config.Loop.Now()+offset), isCorrection), measureOrigin(collected.resumed, offset)}
-			if len(collected.resumed) == 0 {
-				if isConfirmed, isPending := c.confirmPreviousEpoch(offset); isConfirmed {
-					newEpoch = epochRecord{c.config.PreviousState.Epoch, c.config.PreviousState.Origin}
-				} else if isPending && c.config.Loop.Now() < c.startDeadline {
-					break
-				}
-			}
-			c.startEpoch(cmp.Or(findHighestEpoch(collected.resumed, offset), newEpoch))
-			c.time.stepForward(offset)
-		}
-	case !hasMajority:
+		c.startTime(collected)
+	case !hasMajority || c.requestCorrection(wall-current):
 		c.time.slewToward(current, 0)
 	default:
-		// A peer whose cluster time is already at the majority shows that this
-		// node's monotonic clock stopped, as in a frozen virtual machine.
-		for _, peer := range collected.cluster {
-			if earliest := min(peer.offset-peer.maxError, majority); (peer.offset-majority).Abs() <= AgreementBound && earliest > current+AgreementBound {
-				c.time.stepForward(earliest)
-			}
-		}
-		c.time.slewToward(majority, sourceSlewRate)
+		c.followWallClocks(collected, wall-c.config.GetUTCOffset())
 	}
 	return hasMajority
+}
+
+// followWallClocks slews toward the offset target. It steps forward if a peer or most stations are already there,
+// which shows that this node's monotonic clock has stopped, as in a frozen virtual machine.
+func (c *Clock) followWallClocks(collected readings, target time.Duration) {
+	current, _ := c.time.readOffset()
+	witnesses := slices.DeleteFunc(slices.Clone(collected.cluster), func(peer reading) bool { return (peer.offset - target).Abs() > AgreementBound })
+	if station, hasStation := c.findStationMajority(collected); hasStation && station.isNear(target) {
+		witnesses = append(witnesses, station)
+	}
+	for _, witness := range witnesses {
+		if earliest := min(witness.offset-witness.maxError, target); earliest > current+AgreementBound {
+			c.time.stepForward(earliest)
+		}
+	}
+	c.isBehindWallClocks = target > current+maxSlewedError
+	c.time.slewToward(target, sourceSlewRate)
 }
 
 func (c *Clock) publishStatus(collected readings, hasReference bool) {
@@ -177,7 +183,7 @@ func (c *Clock) publishStatus(collected readings, hasReference bool) {
 	}
 	status := &Status{IsSynchronized: true, IsHoldover: now-c.referencedAt > sampleLifetime}
 	for _, wall := range collected.wall {
-		if skew := wall.offset - current; skew.Abs() > AgreementBound+wall.maxError {
+		if skew := wall.offset - current - c.config.GetUTCOffset(); skew.Abs() > AgreementBound+wall.maxError {
 			status.SkewedGateways = append(status.SkewedGateways, Skew{wall.gateway, skew.Round(time.Millisecond)})
 		}
 	}

@@ -1,12 +1,11 @@
 // Package clock gives every node cluster time without trusting any one wall clock.
 //
-// Cluster time is the node's monotonic time plus an offset. On a control
-// gateway it never decreases: the offset slews, at a bounded rate, toward
-// the wall clocks of a majority of control gateways that agree within
-// AgreementBound; without such a majority it holds over. Other nodes follow the
-// control gateways' cluster time and never read a wall clock. A spacecraft gets
-// it over the link (Onboard). They step back only if their sources have restarted
-// with an earlier time.
+// Cluster time is the node's monotonic time plus an offset. It never decreases, and is never
+// corrected: UTC is cluster time plus the registry's UTC offset, and a correction changes only that.
+// On a control gateway it slews, at a bounded rate, toward the wall clocks of a majority of control
+// gateways that agree within AgreementBound; without such a majority it holds over. Other nodes follow
+// the control gateways' cluster time and never read a wall clock. A spacecraft gets it over the link
+// (Onboard). They step back only if their sources have restarted with no clock that kept running.
 //
 // Now and the Get methods are safe for concurrent use; the rest runs on the loop.
 package clock
@@ -46,14 +45,18 @@ type Config struct {
 	Network transport.Network
 	// ListSources returns the names of the control gateways. A station may list all gateways.
 	ListSources func() []string
-	// ListStations, if not nil, returns the names of the stations, whose clocks can confirm PreviousState.Epoch after a reboot.
+	// ListStations, if not nil, returns the names of the stations, whose clocks keep the time across a reboot.
 	ListStations func() []string
 	// ReadWallClock is nil on a station. It is read only while ListSources includes Name.
 	ReadWallClock func() time.Time
 	// ResumedTime, unless 0, is the time that the previous process's clock would read now.
 	ResumedTime fleet.Time
-	// PreviousState is the last that the previous process stored. Its Epoch is that of ResumedTime.
-	PreviousState State
+	// StoredTime, unless 0, is a time that cluster time has reached before this start, even on another boot.
+	StoredTime fleet.Time
+	// GetUTCOffset returns the registry's. It is safe for concurrent use.
+	GetUTCOffset func() time.Duration
+	// CorrectUTCOffset asks the control group to commit another. A control gateway repeats the call until it has.
+	CorrectUTCOffset func(time.Duration)
 	// OnStepBack, if not nil, is called after Now has decreased.
 	OnStepBack func(error)
 	// Logger defaults to slog.Default.
@@ -66,13 +69,13 @@ type Status struct {
 	// IsHoldover says that the node has no reference, and keeps its last offset.
 	IsHoldover bool
 	// SkewedGateways lists the control gateways whose wall clock differs from
-	// cluster time by more than AgreementBound.
+	// UTC by more than AgreementBound.
 	SkewedGateways []Skew
 	// DroppedMessageCount counts malformed, unauthorized and late messages.
 	DroppedMessageCount uint64
 }
 
-// Skew is a gateway's wall clock minus cluster time.
+// Skew is a gateway's wall clock minus UTC.
 type Skew struct {
 	Gateway string
 	Offset  time.Duration
@@ -92,9 +95,9 @@ type Clock struct {
 	startDeadline time.Duration
 	status        atomic.Pointer[Status]
 	droppedCount  atomic.Uint64
-	epoch         atomic.Pointer[epochRecord]
-	// timestampFloor is as in State.
-	timestampFloor atomic.Int64
+	// intendedUTCOffset is the UTC offset of the last start of all control gateways. It counts only while their wall clocks confirm it.
+	intendedUTCOffset  time.Duration
+	isBehindWallClocks bool
 }
 
 // message is a probe or its reply. SentAt is the prober's monotonic time.
@@ -103,11 +106,14 @@ type message struct {
 	SentAt                time.Duration
 	WallTime, ClusterTime fleet.Time
 	// ResumedTime is 0 once there is a ClusterTime.
-	ResumedTime fleet.Time `cbor:",omitempty"`
-	// Epoch is that of ClusterTime or ResumedTime. TimestampFloor is as in State, and is part of a probe too.
-	Epoch, TimestampFloor fleet.Time `cbor:",omitempty"`
-	// Origin is that of Epoch.
-	Origin fleet.ClockOrigin `cbor:",omitzero"`
+	ResumedTime fleet.Time  `cbor:",omitempty"`
+	Stored      storedState `cbor:",omitzero"`
+}
+
+// storedState is a source's Config.StoredTime and UTC offset. Once it has cluster time, UTCOffset is the intended one.
+type storedState struct {
+	Time      fleet.Time
+	UTCOffset time.Duration
 }
 
 // sample is one source's clocks minus the local monotonic time.
@@ -115,7 +121,7 @@ type sample struct {
 	receivedAt, roundTrip                       time.Duration
 	wallOffset, clusterOffset, resumedOffset    time.Duration
 	hasWallTime, hasClusterTime, hasResumedTime bool
-	epoch                                       epochRecord
+	stored                                      storedState
 }
 
 // New starts a clock, which handles transport.ProtocolClock.
@@ -126,8 +132,6 @@ func New(config Config) *Clock {
 		clock.resumedOffset = time.Duration(config.ResumedTime) - config.Loop.Now()
 	}
 	clock.status.Store(&Status{})
-	clock.epoch.Store(&epochRecord{})
-	clock.raiseTimestampFloor(config.PreviousState.TimestampFloor)
 	config.Network.SetHandler(transport.ProtocolClock, clock.handleMessage)
 	clock.timer = config.Loop.NewTimer(clock.probeSources)
 	clock.timer.Reset(0)
@@ -158,7 +162,7 @@ func (c *Clock) isSource() bool {
 }
 
 func (c *Clock) probeSources() {
-	for _, name := range slices.Concat(c.config.ListSources(), c.listWitnesses()) {
+	for _, name := range slices.Concat(c.config.ListSources(), c.listProbedStations()) {
 		if name != c.config.Name {
 			c.sendProbe(name)
 		}
@@ -174,7 +178,6 @@ func (c *Clock) probeSources() {
 func (c *Clock) sendProbe(to string) { c.sendMessage(to, message{SentAt: c.config.Loop.Now()}) }
 
 func (c *Clock) sendMessage(to string, value message) {
-	value.TimestampFloor = c.getTimestampFloor()
 	c.config.Network.Send(to, transport.ProtocolClock, transport.ClassUrgent, wire.Encode(value))
 }
 
@@ -184,28 +187,32 @@ func (c *Clock) handleMessage(from transport.Peer, data []byte) {
 		c.droppedCount.Add(1)
 		return
 	}
-	if from.Role == fleet.RoleGateway && c.config.ReadWallClock != nil {
-		c.raiseTimestampFloor(received.TimestampFloor)
-	}
 	if received.IsReply {
 		c.recordSample(from, received)
 		return
 	}
-	reply := message{IsReply: true, SentAt: received.SentAt, Epoch: c.GetEpoch(), Origin: c.GetOrigin(), ClusterTime: c.Now()}
+	reply := message{IsReply: true, SentAt: received.SentAt, ClusterTime: c.Now()}
 	if c.isSource() {
-		reply.WallTime = fleet.FromTime(c.config.ReadWallClock())
+		reply.WallTime, reply.Stored = fleet.FromTime(c.config.ReadWallClock()), c.getStoredState()
 		if reply.ClusterTime == 0 && c.resumedOffset != 0 {
-			reply.ResumedTime, reply.Epoch, reply.Origin = fleet.Time(c.config.Loop.Now()+c.resumedOffset), c.config.PreviousState.Epoch, c.config.PreviousState.Origin
+			reply.ResumedTime = fleet.Time(c.config.Loop.Now() + c.resumedOffset)
 		}
 	}
 	c.sendMessage(from.Name, reply)
+}
+
+func (c *Clock) getStoredState() storedState {
+	if c.Now() == 0 {
+		return storedState{c.config.StoredTime, c.config.GetUTCOffset()}
+	}
+	return storedState{c.config.StoredTime, c.intendedUTCOffset}
 }
 
 func (c *Clock) recordSample(from transport.Peer, reply message) {
 	now := c.config.Loop.Now()
 	roundTrip := now - reply.SentAt
 	isProbed := from.Role == fleet.RoleGateway && slices.Contains(c.config.ListSources(), from.Name) ||
-		from.Role == fleet.RoleStation && slices.Contains(c.listWitnesses(), from.Name) && !slices.Contains(c.config.ListSources(), from.Name)
+		from.Role == fleet.RoleStation && slices.Contains(c.listProbedStations(), from.Name) && !slices.Contains(c.config.ListSources(), from.Name)
 	if !isProbed || roundTrip < 0 || roundTrip > c.getPathRoundTrip(from.Name)+maxQueueDelay {
 		c.droppedCount.Add(1)
 		return
@@ -216,7 +223,7 @@ func (c *Clock) recordSample(from transport.Peer, reply message) {
 	}
 	midpoint := now - roundTrip/2
 	latest := sample{
-		receivedAt: now, roundTrip: roundTrip, epoch: epochRecord{reply.Epoch, reply.Origin},
+		receivedAt: now, roundTrip: roundTrip, stored: reply.Stored,
 		wallOffset: time.Duration(reply.WallTime) - midpoint, hasWallTime: reply.WallTime > 0,
 		clusterOffset: time.Duration(reply.ClusterTime) - midpoint, hasClusterTime: reply.ClusterTime > 0,
 		resumedOffset: time.Duration(reply.ResumedTime) - midpoint, hasResumedTime: reply.ResumedTime > 0,

@@ -2,6 +2,7 @@ package clock
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,15 +33,20 @@ type testCluster struct {
 	skews   map[string]time.Duration
 	// resumedTimes has each node's Config.ResumedTime for its next start.
 	resumedTimes map[string]fleet.Time
-	// states has each node's State when it was last killed.
-	states map[string]State
+	// storedTimes has each node's time when it was last killed.
+	storedTimes map[string]fleet.Time
+	// utcOffset is the registry's.
+	utcOffset time.Duration
 	// stationNames is the result of Config.ListStations.
 	stationNames []string
 }
 
 func newTestCluster(t *testing.T, skews map[string]time.Duration, names ...string) *testCluster {
 	scheduler := loop.NewScheduler(1)
-	cluster := &testCluster{scheduler, t, transport.NewMemory(scheduler), map[string]*stoppableLoop{}, map[string]*Clock{}, skews, map[string]fleet.Time{}, map[string]State{}, nil}
+	cluster := &testCluster{
+		Scheduler: scheduler, t: t, network: transport.NewMemory(scheduler), loops: map[string]*stoppableLoop{}, clocks: map[string]*Clock{}, skews: skews,
+		resumedTimes: map[string]fleet.Time{}, storedTimes: map[string]fleet.Time{}, stationNames: []string{stationName},
+	}
 	for _, name := range names {
 		cluster.startNode(name)
 	}
@@ -53,23 +59,24 @@ func (c *testCluster) startNode(name string) {
 	c.loops[name] = &stoppableLoop{Virtual: c.NewLoop()}
 	config := Config{Name: name, Loop: c.loops[name], ListSources: func() []string { return gatewayNames }, Logger: slog.New(slog.DiscardHandler)}
 	peer := transport.Peer{Name: name, Role: fleet.RoleStation}
-	if name != stationName {
+	if slices.Contains(gatewayNames, name) {
 		peer.Role, config.ReadWallClock = fleet.RoleGateway, func() time.Time { return c.getTrueTime().Add(c.skews[name]) }
 	}
-	config.ResumedTime, config.PreviousState = c.resumedTimes[name], c.states[name]
+	config.ResumedTime, config.StoredTime = c.resumedTimes[name], c.storedTimes[name]
+	config.GetUTCOffset, config.CorrectUTCOffset = func() time.Duration { return c.utcOffset }, func(offset time.Duration) { c.utcOffset = offset }
 	config.ListStations = func() []string { return c.stationNames }
 	config.Network = c.network.AddNode(peer, config.Loop)
 	c.clocks[name] = New(config)
 }
 
 func (c *testCluster) killNode(name string) {
-	c.states[name] = c.clocks[name].GetState()
+	c.storedTimes[name] = c.clocks[name].Now()
 	c.loops[name].Kill()
 	c.network.RemoveNode(name)
 	delete(c.clocks, name)
 }
 
-// runAndCheck asserts that no clock decreases, and that each ends within maxError of true time.
+// runAndCheck asserts that no clock decreases, and that each one's UTC ends within maxError of true time.
 func (c *testCluster) runAndCheck(duration, maxError time.Duration) {
 	c.t.Helper()
 	previous := map[string]fleet.Time{}
@@ -83,7 +90,7 @@ func (c *testCluster) runAndCheck(duration, maxError time.Duration) {
 		return false
 	})
 	for name, clock := range c.clocks {
-		if actual := clock.Now().Sub(fleet.FromTime(c.getTrueTime())); actual.Abs() > maxError {
+		if actual := clock.UTC().Now().Sub(fleet.FromTime(c.getTrueTime())); actual.Abs() > maxError {
 			c.t.Fatalf("error of %s = %s, expected at most %s", name, actual, maxError)
 		}
 	}

@@ -41,15 +41,101 @@ func TestRestartOfAllGatewaysResumesClusterTime(t *testing.T) {
 	}
 }
 
-func TestCorrectionOfAllWallClocksReachesFollowers(t *testing.T) {
-	for _, names := range [][]string{gatewayNames, {"a", "b"}} {
-		for _, skew := range []time.Duration{time.Hour, -time.Hour} {
-			cluster := newTestCluster(t, map[string]time.Duration{"a": skew, "b": skew, "c": skew}, "a", "b", "c", stationName)
-			cluster.RunFor(time.Second)
-			cluster.restartGateways(nil, names...)
-			cluster.RunFor(startTimeout + 3*time.Second)
-			cluster.runAndCheck(time.Second, time.Millisecond)
+// rebootGateways is restartGateways without a resumed time.
+func (c *testCluster) rebootGateways(skews map[string]time.Duration, names ...string) {
+	for _, name := range gatewayNames {
+		c.killNode(name)
+	}
+	c.skews = skews
+	clear(c.resumedTimes)
+	c.RunFor(30 * time.Second)
+	for _, name := range names {
+		c.startNode(name)
+	}
+}
+
+// requireElapsedTime checks that every clock has advanced by the true time, from origin.
+func (c *testCluster) requireElapsedTime(origin time.Duration) {
+	c.t.Helper()
+	for name, clock := range c.clocks {
+		if actual := time.Duration(clock.Now()) - c.Now() - origin; actual.Abs() > AgreementBound {
+			c.t.Errorf("%s has gained %s, expected at most %s", name, actual, AgreementBound)
 		}
+	}
+}
+
+func startSkewedCluster(t *testing.T, skew time.Duration) (cluster *testCluster, origin time.Duration) {
+	cluster = newTestCluster(t, map[string]time.Duration{"a": skew, "b": skew, "c": skew}, "a", "b", "c", stationName)
+	cluster.RunFor(time.Second)
+	return cluster, time.Duration(cluster.clocks["a"].Now()) - cluster.Now()
+}
+
+func TestCorrectionChangesOnlyUTC(t *testing.T) {
+	for _, restart := range []func(*testCluster, map[string]time.Duration, ...string){(*testCluster).restartGateways, (*testCluster).rebootGateways} {
+		for _, names := range [][]string{gatewayNames, {"a", "b"}} {
+			for _, skew := range []time.Duration{time.Hour, -time.Hour, 3 * time.Second, -1_799_999_000 * time.Second} {
+				cluster, origin := startSkewedCluster(t, skew)
+				restart(cluster, nil, names...)
+				cluster.RunFor(startTimeout + 3*time.Second)
+				cluster.runAndCheck(time.Minute, 2*time.Millisecond)
+				cluster.requireElapsedTime(origin)
+			}
+		}
+	}
+}
+
+func TestStationsSupplyTheTimeIfWallClocksDisagreeAfterAReboot(t *testing.T) {
+	cluster, origin := startSkewedCluster(t, 0)
+	cluster.rebootGateways(map[string]time.Duration{"a": time.Hour}, "a", "b")
+	cluster.RunFor(startTimeout + time.Second)
+	cluster.runAndCheck(time.Minute, time.Millisecond)
+	cluster.requireElapsedTime(origin)
+}
+
+func TestMinorityOfStationsSuppliesNoTime(t *testing.T) {
+	cluster, origin := startSkewedCluster(t, 0)
+	cluster.stationNames = []string{stationName, "silent"}
+	cluster.loops[stationName].lostTime = -time.Hour
+	cluster.rebootGateways(nil, gatewayNames...)
+	cluster.RunFor(startTimeout + 10*time.Second)
+	cluster.requireElapsedTime(origin)
+}
+
+func TestStationsAloneDoNotMoveRunningGateways(t *testing.T) {
+	cluster, origin := startSkewedCluster(t, 0)
+	cluster.loops[stationName].lostTime = -time.Hour
+	cluster.RunFor(time.Minute)
+	cluster.requireElapsedTime(origin)
+}
+
+func TestRebootOfEverythingLosesOnlyItsDowntime(t *testing.T) {
+	cluster, origin := startSkewedCluster(t, time.Hour)
+	cluster.killNode(stationName)
+	cluster.rebootGateways(nil, gatewayNames...)
+	cluster.startNode(stationName)
+	cluster.RunFor(3 * time.Second)
+	cluster.runAndCheck(time.Second, 2*time.Millisecond)
+	if lostTime := origin + cluster.Now() - time.Duration(cluster.clocks["a"].Now()); lostTime < 30*time.Second || lostTime > 31*time.Second {
+		t.Errorf("cluster time has lost %s, expected the 30 s of downtime", lostTime)
+	}
+}
+
+func TestFreezeOfAllGatewaysLosesNoTime(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		cluster, origin := startSkewedCluster(t, 0)
+		for _, name := range gatewayNames {
+			cluster.loops[name].Pause()
+		}
+		cluster.RunFor(time.Minute)
+		for _, name := range gatewayNames {
+			cluster.loops[name].lostTime = time.Minute
+			cluster.loops[name].Resume()
+		}
+		if isRestarted {
+			cluster.restartGateways(nil, gatewayNames...)
+		}
+		cluster.runAndCheck(10*time.Second, AgreementBound)
+		cluster.requireElapsedTime(origin)
 	}
 }
 

@@ -30,7 +30,9 @@ func (s *State) ListAuditEntries(customer fleet.CustomerID, limit int) (entries 
 	return entries
 }
 
+// addAuditEntry converts entry.Time from cluster time to UTC.
 func (s *State) addAuditEntry(entry AuditEntry) {
+	entry.Time = s.view.Registry.ConvertToUTC(entry.Time)
 	if s.auditLog = append(s.auditLog, entry); len(s.auditLog) <= maxAuditEntryCount {
 		return
 	}

@@ -56,7 +56,7 @@ type PlanResult struct {
 	Preview *plan.Plan `cbor:"-"`
 }
 
-// BuildResult returns the result of the change from its summary.
+// BuildResult returns the result of the change from its summary. now is in UTC, and elsewhere in cluster time.
 func (c PlanChange) BuildResult(version uint64, summary plan.Summary, now fleet.Time) PlanResult {
 	result := PlanResult{Version: version, AddedCount: len(summary.Added), ModifiedCount: len(summary.Modified), RemovedCount: len(summary.Removed)}
 	countIfLive := func(contact *fleet.Contact) {
@@ -81,15 +81,16 @@ func (c PlanChange) BuildResult(version uint64, summary plan.Summary, now fleet.
 // ResolvePlanChange returns the command that makes a change to this state, and its
 // result, whose Version only Apply can give. With an error the command is a barrier.
 func (s *State) ResolvePlanChange(requestID string, change PlanChange, now fleet.Time) (Command, PlanResult, error) {
+	utc := s.view.Registry.ConvertToUTC(now)
 	if first, isRepeat := s.findResult(requestID, true); isRepeat {
 		var summary plan.Summary
 		index := slices.IndexFunc(s.history.Versions, func(version PlanVersion) bool { return version.Version == first.PlanVersion })
 		if first.IsPlanChanged && index > 0 {
 			base := s.history.Plans[index-1]
-			now = s.history.Versions[index].Time
-			summary = base.SummarizeDiff(plan.ComputeDiff(base, s.history.Plans[index]), now)
+			utc = s.history.Versions[index].Time
+			summary = base.SummarizeDiff(plan.ComputeDiff(base, s.history.Plans[index]), utc)
 		}
-		return Command{PlanRequestID: requestID}, change.BuildResult(0, summary, now), nil
+		return Command{PlanRequestID: requestID}, change.BuildResult(0, summary, utc), nil
 	}
 	if change.RollbackVersion != 0 {
 		retained, err := s.history.GetPlan(change.RollbackVersion)
@@ -99,7 +100,7 @@ func (s *State) ResolvePlanChange(requestID string, change PlanChange, now fleet
 		change.Contacts, change.Horizon, change.IsMerge, change.IsForced = retained.CopyContacts(), retained.GetStatedHorizon(), false, true
 		registry := s.view.Registry
 		change.Contacts = slices.DeleteFunc(change.Contacts, func(contact fleet.Contact) bool {
-			return contact.End <= now && (registry.GetStation(contact.Station) == nil || registry.GetSpacecraftByName(contact.Spacecraft) == nil)
+			return contact.End <= utc && (registry.GetStation(contact.Station) == nil || registry.GetSpacecraftByName(contact.Spacecraft) == nil)
 		})
 		change.IsOverbookingAllowed = true
 	}
@@ -107,7 +108,7 @@ func (s *State) ResolvePlanChange(requestID string, change PlanChange, now fleet
 	if err != nil {
 		return Command{}, PlanResult{}, err
 	}
-	return Command{RequestID: requestID, Time: now, Plan: command}, change.BuildResult(0, summary, now), nil
+	return Command{RequestID: requestID, Time: now, Plan: command}, change.BuildResult(0, summary, utc), nil
 }
 
 // PlanVersion describes one version of the plan.
@@ -138,6 +139,7 @@ func (h History) GetPlan(version uint64) (*plan.Plan, error) {
 // PreparePlanChange validates a change against view and computes its diff. It
 // is the costly part of a change, so callers run it off the loop.
 func PreparePlanChange(view View, change PlanChange, now fleet.Time) (*PlanCommand, plan.Summary, error) {
+	now = view.Registry.ConvertToUTC(now)
 	if change.ExpectedVersion != 0 {
 		if err := checkVersion("plan", change.ExpectedVersion, view.Plan.GetVersion()); err != nil {
 			return nil, plan.Summary{}, err
@@ -180,7 +182,7 @@ func PreviewPlanChange(view View, change PlanChange, now fleet.Time) (PlanResult
 	if err != nil {
 		return PlanResult{}, err
 	}
-	result := change.BuildResult(view.Plan.GetVersion(), summary, now)
+	result := change.BuildResult(view.Plan.GetVersion(), summary, view.Registry.ConvertToUTC(now))
 	result.Preview, err = view.Plan.ApplyDiff(command.Diff)
 	return result, err
 }
@@ -266,7 +268,7 @@ func (s *State) applyPlanCommand(command PlanCommand, now fleet.Time) error {
 }
 
 func (s *State) recordPlan(next *plan.Plan, version PlanVersion) {
-	version.Version, version.ContactCount = next.GetVersion(), next.CountContacts()
+	version.Version, version.ContactCount, version.Time = next.GetVersion(), next.CountContacts(), s.view.Registry.ConvertToUTC(version.Time)
 	first, changeCount := max(0, len(s.history.Versions)-1), version.ChangeCount
 	for first > 0 && len(s.history.Versions)-first+1 < maxHistoryVersionCount {
 		if changeCount += s.history.Versions[first].ChangeCount; changeCount > maxHistoryChangeCount {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
@@ -35,6 +36,8 @@ type RegistryChange struct {
 	RenewedTokenHash string `cbor:",omitempty"`
 	// PrunesTokens deletes the expired tokens of each customer that gets a token.
 	PrunesTokens bool `cbor:",omitempty"`
+	// UTCOffset, if set, replaces that of the registry.
+	UTCOffset *time.Duration `cbor:",omitempty"`
 	// Recovery, if set, replaces all other fields but Author.
 	Recovery *RecoveryStep `cbor:",omitempty"`
 }
@@ -60,7 +63,7 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 		return added, err
 	}
 	change.Add, change.Update, change.Remove = cloneRecords(change.Add), cloneRecords(change.Update), cloneRecords(change.Remove)
-	if err := cmp.Or(checkUpdates(current, change.Update), checkRemovals(s.view, change.Remove, now), completeRecords(current, &change.Add, &lastIDs)); err != nil {
+	if err := cmp.Or(checkUpdates(current, change.Update), checkRemovals(s.view, change.Remove, current.ConvertToUTC(now)), completeRecords(current, &change.Add, &lastIDs)); err != nil {
 		return added, err
 	}
 	if change.RenewedTokenHash != "" {
@@ -72,6 +75,7 @@ func (s *State) applyRegistryChange(change RegistryChange, now fleet.Time) (adde
 		return added, err
 	}
 	records.Version++
+	records.UTCOffset = *cmp.Or(change.UTCOffset, &current.UTCOffset)
 	retireNodeNames(current, &records, change.Remove)
 	retirePayloads(current, &records, change.Remove.Payloads)
 	countRevocations(current, &records, change.Update.Devices)

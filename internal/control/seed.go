@@ -79,7 +79,7 @@ func (s *State) applySeed(seed Seed, now fleet.Time) error {
 
 // seedRegistry makes records the first version of their generation.
 func (s *State) seedRegistry(records fleet.Records, now fleet.Time) error {
-	if _, err := s.applyRegistryChange(RegistryChange{Add: records}, now); err != nil {
+	if _, err := s.applyRegistryChange(RegistryChange{Add: records, UTCOffset: &records.UTCOffset}, now); err != nil {
 		return err
 	}
 	s.view.Registry.Version += fleet.GetBaseVersion(fleet.GetGeneration(records.Version))

@@ -34,7 +34,8 @@ const RequestScopeSeparator = "#scope="
 // View is the registry and the plan at one point of the control group's log.
 type View struct {
 	Registry *fleet.Registry
-	Plan     *plan.Plan
+	// Plan is in UTC.
+	Plan *plan.Plan
 }
 
 // NewView returns the empty view, whose revision is 0.

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"time"
+
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 )
@@ -11,6 +13,7 @@ type Update struct {
 	RegistryVersion uint64
 	Registry        RegistryChange
 	Recovery        fleet.Recovery `cbor:",omitzero"`
+	UTCOffset       time.Duration  `cbor:",omitempty"`
 	Plan            plan.Diff
 }
 
@@ -28,7 +31,7 @@ func ComputeStationUpdate(base, target View, station string) Update {
 
 func selectStationRecords(registry *fleet.Registry, name string) *fleet.Records {
 	records := &fleet.Records{Version: registry.Version, Gateways: registry.Gateways, Groups: registry.Groups, Spacecraft: registry.Spacecraft, ChangeLog: registry.ChangeLog}
-	records.RetiredNames = registry.RetiredNames
+	records.RetiredNames, records.UTCOffset = registry.RetiredNames, registry.UTCOffset
 	if station := registry.GetStation(name); station != nil {
 		records.Stations = []fleet.Station{*station}
 	}
@@ -36,7 +39,7 @@ func selectStationRecords(registry *fleet.Registry, name string) *fleet.Records 
 }
 
 func buildUpdate(base, target *fleet.Records, diff plan.Diff) Update {
-	update := Update{BaseRevision: base.Version + diff.BaseVersion, RegistryVersion: target.Version, Recovery: target.Recovery, Plan: diff}
+	update := Update{BaseRevision: base.Version + diff.BaseVersion, RegistryVersion: target.Version, Recovery: target.Recovery, UTCOffset: target.UTCOffset, Plan: diff}
 	if base.Version != target.Version {
 		for _, kind := range tables {
 			kind.computeChange(base, target, &update.Registry)
@@ -64,6 +67,6 @@ func (v View) ApplyUpdate(update Update) (View, error) {
 	if err != nil {
 		return View{}, err
 	}
-	records.Version, records.Recovery = update.RegistryVersion, update.Recovery
+	records.Version, records.Recovery, records.UTCOffset = update.RegistryVersion, update.Recovery, update.UTCOffset
 	return View{Registry: v.Registry.DeriveRegistry(records), Plan: next}, nil
 }

@@ -63,7 +63,7 @@ func (s *Service) resolveDependency(ctx context.Context, t *Transfer) (uint64, e
 
 // waitForDependency returns once the job of the stream t.After has an outcome, or t.Deadline has passed. An interrupted job waits for its sender.
 func (s *Service) waitForDependency(ctx context.Context, t *Transfer) (hasFailed bool, err error) {
-	for s.getRemainingLifetime(t) > 0 {
+	for t.Deadline.Sub(s.Clock.Now()) > 0 {
 		dependency, err := s.findDependencyTransfer(ctx, t)
 		if err != nil || dependency == nil || dependency.State != "" && dependency.State != api.JobInterrupted {
 			return dependency == nil || !dependency.hasReachedAgent(), err

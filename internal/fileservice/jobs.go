@@ -42,7 +42,7 @@ func (s *Service) CreateTransfer(ctx context.Context, t *Transfer) error {
 	if !t.IsAutomatic {
 		return ignoreConflict(s.saveTransfer(ctx, t))
 	}
-	s.setDeadline(t, fleet.DefaultStreamLifetime)
+	t.Deadline = s.Clock.Now().Add(fleet.DefaultStreamLifetime)
 	if t.Request.Operation == protocol.OperationDelete {
 		return s.createDeletion(ctx, t)
 	}
@@ -147,7 +147,7 @@ func (s *Service) StartAttempt(ctx context.Context, next *Transfer, options Atte
 			return t, ErrOtherSender
 		}
 		keepsDeadline := options.KeepsDeadline && t.Deadline != 0
-		if keepsDeadline && s.getRemainingLifetime(t) <= 0 {
+		if keepsDeadline && t.Deadline.Sub(s.Clock.Now()) <= 0 {
 			if t.State == api.JobInterrupted {
 				err = ignoreConflict(s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobExpired, Message: t.Message, ResumeOffset: t.ResumeOffset})))
 			}
@@ -166,7 +166,7 @@ func (s *Service) StartAttempt(ctx context.Context, next *Transfer, options Atte
 			return nil, err
 		}
 		if keepsDeadline {
-			open.Lifetime = max(s.getRemainingLifetime(t), 1) // 0 would select the default.
+			open.Lifetime = max(t.Deadline.Sub(s.Clock.Now()), 1) // 0 would select the default.
 		}
 		t.setCommandDeadline(math.MaxInt64) // The real one needs the stream's lifetime, and has the same encoded length.
 		open.ExpectedBytes, open.IsUnattended, open.IsRetained = uint64(t.Request.CountStreamBytes()), options.IsUnattended, true
@@ -177,7 +177,7 @@ func (s *Service) StartAttempt(ctx context.Context, next *Transfer, options Atte
 		info := attachment.GetInfo()
 		attachment.Close()
 		if !keepsDeadline {
-			s.setDeadline(t, info.Spec.Lifetime)
+			t.Deadline = s.Clock.Now().Add(info.Spec.Lifetime)
 		}
 		t.setCommandDeadline(t.Deadline)
 		t.Body = retainedBody{info.ID.Number, t.Request.Offset, int64(len(protocol.EncodeMessage(t.Request)))}

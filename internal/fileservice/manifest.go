@@ -29,8 +29,8 @@ type listing struct {
 }
 
 // buildListing limits the time of header, which is that of the payload's clock, to the time in which the request's stream was open.
-func buildListing(request custody.StreamInfo, header protocol.Receipt, compressed []byte) listing {
-	answeredAt := min(max(fleet.FromTime(header.GetModificationTime()), request.OpenedAt), request.EndedAt)
+func (s *Service) buildListing(request custody.StreamInfo, header protocol.Receipt, compressed []byte) listing {
+	answeredAt := min(max(s.GetRegistry().ConvertFromUTC(fleet.FromTime(header.GetModificationTime())), request.OpenedAt), request.EndedAt)
 	return listing{RequestedAt: request.OpenedAt, ListedAt: request.EndedAt, AnsweredAt: answeredAt, Compressed: compressed}
 }
 
@@ -54,7 +54,7 @@ func isAtOrBelow(name, directory string) bool {
 	return directory == "" || directory == protocol.RootPath || name == directory || strings.HasPrefix(name, directory+"/")
 }
 
-// GetManifest returns a payload's stored listing at or below remotePath, which is empty or a result of protocol.CleanPath.
+// GetManifest returns, with ListedAt in cluster time, a payload's stored listing at or below remotePath, which is empty or a result of protocol.CleanPath.
 func (s *Service) GetManifest(ctx context.Context, payload *fleet.Payload, remotePath string) (api.Manifest, error) {
 	_, stored, listingErr := s.loadListing(ctx, custody.RecordScope{Customer: payload.Customer, Spacecraft: payload.Spacecraft}, payload.Address)
 	transfers, err := s.ListTransfers(ctx, payload.Customer, payload.Spacecraft, "")

@@ -38,8 +38,6 @@ type Config struct {
 	// GetRegistry returns nil while the registry may be out of date.
 	GetRegistry func() *fleet.Registry
 	Clock       fleet.Clock
-	// GetClockOrigin, unless nil, returns the resolved origin of the epoch of Clock.
-	GetClockOrigin func() fleet.ClockOrigin
 	// BucketNetworks are bucket.AddressPolicy.AllowedNetworks.
 	BucketNetworks []netip.Prefix
 	Logger         *slog.Logger

@@ -61,7 +61,7 @@ func (s *Service) openAutomaticStream(ctx context.Context, t *Transfer) error {
 	if t.Attempt > 0 {
 		open.Key = shard.ResumptionKeyPrefix + open.Key
 	}
-	if open.Lifetime, open.IsUnattended = s.getRemainingLifetime(t), true; open.Lifetime <= 0 {
+	if open.Lifetime, open.IsUnattended = t.Deadline.Sub(s.Clock.Now()), true; open.Lifetime <= 0 {
 		return s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobExpired, Message: t.Message, ResumeOffset: t.ResumeOffset}))
 	}
 	if t.Request.Offset < t.Request.BodyBytes {

@@ -92,8 +92,8 @@ type Transfer struct {
 	IsAwaitingDependency bool `cbor:",omitempty"`
 	// Deadline ends all attempts, and the wait of the command on board. Only a retry sets a new one.
 	Deadline fleet.Time `cbor:",omitempty"`
-	// ClockOrigin is that of the epoch in which Deadline was set.
-	ClockOrigin fleet.ClockOrigin `cbor:",omitzero"`
+	// ClockOrigin is written only by release 0.3, and has no effect.
+	ClockOrigin struct{ Epoch, Step int64 } `cbor:",omitzero"`
 	// StalledCount counts the automatic attempts since ResumeOffset last rose.
 	StalledCount int `cbor:",omitempty"`
 	// EarlierUplinkBytes counts what the earlier attempts delivered.

@@ -54,6 +54,8 @@ type Records struct {
 	Recovery  Recovery       `json:"recovery,omitzero"`
 	// Tombstones are in the order of removal.
 	Tombstones []Tombstone `json:"tombstones,omitempty"`
+	// UTCOffset is UTC minus cluster time. It is the sum of the corrections of the gateways' wall clocks.
+	UTCOffset time.Duration `json:"utc_offset_ns,omitempty"`
 }
 
 // Gateway is a gateway's registry record. Addresses are host:port.

@@ -2,10 +2,12 @@ package fleet
 
 import (
 	"fmt"
+	"math"
 	"time"
 )
 
 // Time is cluster time in nanoseconds since the Unix epoch. Zero means unset.
+// The stored plan, the audit log and certificates are in UTC instead; see Records.ConvertToUTC.
 type Time int64
 
 // Clock gives cluster time. Implementations are safe for concurrent use.
@@ -33,6 +35,14 @@ func (t Time) ToTime() time.Time {
 
 // Add returns t plus duration.
 func (t Time) Add(duration time.Duration) Time { return t + Time(duration) }
+
+// AddUnlessZero is Add for a time that may be unset or unbounded. The result stays positive, and does not overflow.
+func (t Time) AddUnlessZero(duration time.Duration) Time {
+	if t == 0 || t == math.MaxInt64 {
+		return t
+	}
+	return max(min(t, math.MaxInt64-Time(max(duration, 0))).Add(duration), 1)
+}
 
 // Sub returns t minus other.
 func (t Time) Sub(other Time) time.Duration { return time.Duration(t - other) }

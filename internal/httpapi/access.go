@@ -87,7 +87,7 @@ func (r *request) waitForToken(hash string) {
 	const timeout, pollInterval = 250 * time.Millisecond, 10 * time.Millisecond
 	for deadline := time.Now().Add(timeout); r.registry.GetToken(hash) == nil && time.Now().Before(deadline) && sleep.For(r.ctx, pollInterval) == nil; {
 		view := r.Control.GetView()
-		r.registry, r.plan = view.Registry, view.Plan
+		r.setView(view)
 	}
 }
 

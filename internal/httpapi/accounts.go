@@ -29,7 +29,7 @@ func (r *request) convertDevice(device fleet.Device) api.Device {
 func (r *request) convertToken(token fleet.Token) api.Token {
 	return api.Token{
 		ID: token.Hash[:min(len(token.Hash), tokenIDLength)], Name: token.Name, Engineer: r.getEngineerName(token.Engineer),
-		DeviceID: uint32(token.Device), ExpiresAt: token.Expiry.ToTime(), IsInvitation: token.IsInvitation, IsRenewable: token.IsRenewable,
+		DeviceID: uint32(token.Device), ExpiresAt: r.convertTime(token.Expiry), IsInvitation: token.IsInvitation, IsRenewable: token.IsRenewable,
 	}
 }
 
@@ -132,9 +132,9 @@ func (r *request) addToken() (any, error) {
 		return nil, newError(api.CodeNotFound, "engineer %q has no device %d", engineer.Name, body.DeviceID)
 	}
 	secret := api.GenerateToken()
-	token := fleet.Token{Hash: api.HashToken(secret), Name: body.Name, Engineer: engineer.ID, Device: fleet.DeviceID(body.DeviceID), Expiry: expiry}
+	token := fleet.Token{Hash: api.HashToken(secret), Name: body.Name, Engineer: engineer.ID, Device: fleet.DeviceID(body.DeviceID), Expiry: r.registry.ConvertFromUTC(expiry)}
 	if body.IsInvitation {
-		token.IsInvitation, token.Expiry = true, cmp.Or(expiry, r.Clock.Now().Add(defaultInvitationLifetime))
+		token.IsInvitation, token.Expiry = true, cmp.Or(token.Expiry, r.Clock.Now().Add(defaultInvitationLifetime))
 	} else if expiry == 0 {
 		token.Renew(r.Clock.Now())
 	}

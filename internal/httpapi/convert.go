@@ -90,7 +90,7 @@ func (r *request) convertStream(info custody.StreamInfo) api.Stream {
 		ReplySavedBytes: info.ReplySavedBytes, ReplyDeliveredBytes: info.ReplyDeliveredBytes,
 		IsReplyPaused: info.IsReplyPaused, IsNearStreamLimit: info.IsNearStreamLimit, DevicePort: info.Spec.DeviceAddress.Port(),
 		IsReplyComplete: info.ReplyEnd == custody.EndFIN, Spools: convertAll(info.Spools, convertSpool),
-		OpenedAt: info.OpenedAt.ToTime(), EndedAt: info.EndedAt.ToTime(), Deadline: info.Deadline.ToTime(),
+		OpenedAt: r.convertTime(info.OpenedAt), EndedAt: r.convertTime(info.EndedAt), Deadline: r.convertTime(info.Deadline),
 	}
 	if info.IsHashed && r.mayReadStream(&info) { // The CRC of a short command reveals its content.
 		stream.ContentHash = new(api.ContentHash(info.ContentHash))
@@ -98,24 +98,24 @@ func (r *request) convertStream(info custody.StreamInfo) api.Stream {
 	if info.State == custody.StateDelivered {
 		stream.EstimatedDelivery = &stream.EndedAt
 	} else if info.EstimatedDelivery != 0 {
-		stream.EstimatedDelivery = new(info.EstimatedDelivery.ToTime())
+		stream.EstimatedDelivery = new(r.convertTime(info.EstimatedDelivery))
 	}
 	return stream
 }
 
 func (r *request) convertEvent(event custody.Event) api.Event {
 	if event.Kind == custody.EventRestored {
-		return api.Event{Time: event.Time.ToTime(), Kind: string(event.Kind), Reason: event.Reason, Count: event.Count}
+		return api.Event{Time: r.convertTime(event.Time), Kind: string(event.Kind), Reason: event.Reason, Count: event.Count}
 	}
 	address := event.PayloadAddress
 	converted := api.Event{
-		Time: event.Time.ToTime(), Kind: string(event.Kind), Reason: event.Reason,
+		Time: r.convertTime(event.Time), Kind: string(event.Kind), Reason: event.Reason,
 		Spacecraft: r.getSpacecraftName(event.Stream.Spacecraft),
 		Payload:    r.getRecordedPayloadName(event.Stream.Spacecraft, address.Addr()), PayloadAddress: address.Addr(), Port: address.Port(),
 		DeviceAddress: event.DeviceAddress, IsDatagram: event.IsDatagram,
 		Customer: r.getCustomerName(event.Customer), Engineer: r.getEngineerName(event.Engineer),
 		SavedBytes: event.SavedBytes, DeliveredBytes: event.DeliveredBytes, InDoubtBytes: event.InDoubtBytes,
-		RetryAt: event.RetryAt.ToTime(), EstimatedDelivery: event.EstimatedDelivery.ToTime(), Count: event.Count,
+		RetryAt: r.convertTime(event.RetryAt), EstimatedDelivery: r.convertTime(event.EstimatedDelivery), Count: event.Count,
 		JobID: event.JobID, Path: event.Path, LagSeconds: event.Lag.Seconds(),
 	}
 	if event.Stream.Number != 0 {
@@ -138,7 +138,12 @@ func parseLifetime(seconds float64) (time.Duration, error) {
 	return time.Duration(seconds * float64(time.Second)), nil
 }
 
-// parseTime rejects times that do not fit a fleet.Time. The zero time gives 0.
+// convertTime returns the UTC of a cluster time. The API has no other times.
+func (r *request) convertTime(clusterTime fleet.Time) time.Time {
+	return r.registry.ConvertToUTC(clusterTime).ToTime()
+}
+
+// parseTime returns UTC. It rejects times that do not fit a fleet.Time. The zero time gives 0.
 func parseTime(name string, value time.Time) (parsed fleet.Time, err error) {
 	if value.IsZero() {
 		return 0, nil

@@ -7,10 +7,12 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
@@ -71,15 +73,21 @@ func newNotFoundError(kind, name string) error {
 	return newError(api.CodeNotFound, "%s %q not found", kind, name)
 }
 
+func (h *handler) convertToUTC(clusterTime fleet.Time) fleet.Time {
+	return h.Control.GetView().Registry.ConvertToUTC(clusterTime)
+}
+
 func (h *handler) convertError(err error) *api.Error {
 	if failure, ok := errors.AsType[*api.Error](err); ok {
 		return failure
 	}
 	if refusal, ok := errors.AsType[*shard.RefusalError](err); ok {
-		return &api.Error{Code: api.CodeRefused, Message: err.Error(), Reason: refusal.Reason, RetryAt: refusal.RetryAt.ToTime()}
+		inUTC := &shard.RefusalError{Reason: refusal.Reason, RetryAt: h.convertToUTC(refusal.RetryAt)}
+		return &api.Error{Code: api.CodeRefused, Message: strings.Replace(err.Error(), refusal.Error(), inUTC.Error(), 1), Reason: refusal.Reason, RetryAt: inUTC.RetryAt.ToTime()}
 	}
-	if _, ok := errors.AsType[*shard.KeyLossError](err); ok {
-		return &api.Error{Code: api.CodeKeyUnverifiable, Message: err.Error() + "; if it was not used before then, repeat with is_key_new (send --new-key)"}
+	if loss, ok := errors.AsType[*shard.KeyLossError](err); ok {
+		inUTC := &shard.KeyLossError{LostUntil: h.convertToUTC(loss.LostUntil)}
+		return &api.Error{Code: api.CodeKeyUnverifiable, Message: inUTC.Error() + "; if it was not used before then, repeat with is_key_new (send --new-key)"}
 	}
 	for _, entry := range codesByCause {
 		if errors.Is(err, entry.cause) {
@@ -97,7 +105,7 @@ func (h *handler) writeError(writer http.ResponseWriter, err error) {
 		if failure.Code == api.CodeRefused && failure.RetryAt.IsZero() {
 			break
 		}
-		delay := failure.RetryAt.Sub(h.Clock.Now().ToTime())
+		delay := failure.RetryAt.Sub(h.convertToUTC(h.Clock.Now()).ToTime())
 		writer.Header().Set("Retry-After", strconv.Itoa(int(max(1, math.Ceil(delay.Seconds())))))
 	case api.CodeUnauthenticated:
 		writer.Header().Set("WWW-Authenticate", "Bearer")

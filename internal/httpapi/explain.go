@@ -104,7 +104,7 @@ func (r *request) findRouteCause(spacecraft *fleet.Spacecraft, routes []api.Rout
 		} else if !isConfirmed {
 			return "no_reply", selected.Station + " has lock, but the spacecraft acknowledges nothing; check its process and its link key"
 		}
-		return "in_contact", fmt.Sprintf("%s has lock in a planned pass, which ends in %s", selected.Station, formatDelay(fleet.FromTime(selected.ExpiresAt)))
+		return "in_contact", fmt.Sprintf("%s has lock in a planned pass, which ends in %s", selected.Station, formatDelay(r.registry.ConvertFromUTC(fleet.FromTime(selected.ExpiresAt))))
 	}
 	contacts := r.plan.ListSpacecraftContacts(spacecraft.Name, now, plan.MaxTime)
 	if len(contacts) == 0 {
@@ -112,7 +112,7 @@ func (r *request) findRouteCause(spacecraft *fleet.Spacecraft, routes []api.Rout
 	}
 	switch next := contacts[0]; {
 	case next.Start > now:
-		return "between_passes", fmt.Sprintf("its next pass is over %s in %s, at %s", next.Station, formatDelay(next.Start), next.Start)
+		return "between_passes", fmt.Sprintf("its next pass is over %s in %s, at %s", next.Station, formatDelay(next.Start), r.registry.ConvertToUTC(next.Start))
 	case !slices.Contains(status.Stations, api.NodeStatus{Name: next.Station, IsReachable: true}):
 		return "station_unreachable", fmt.Sprintf("a pass over %s is in progress, but the leader of its shard does not hear that station; "+
 			"if it is running without its backhaul, it transmits what was staged", next.Station)

@@ -28,7 +28,11 @@ func (r *request) getManifest() (any, error) {
 	if err != nil || r.isOperator() {
 		return nil, cmp.Or(err, newError(api.CodeForbidden, "a payload's files belong to its customer; use an engineer's profile"))
 	}
-	return r.Files.GetManifest(r.ctx, payload, remotePath)
+	manifest, err := r.Files.GetManifest(r.ctx, payload, remotePath)
+	if !manifest.ListedAt.IsZero() {
+		manifest.ListedAt = r.convertTime(fleet.FromTime(manifest.ListedAt))
+	}
+	return manifest, err
 }
 
 func (r *request) refreshManifest() (any, error) {

@@ -30,7 +30,7 @@ func (r *request) describeTransfer(t *fileservice.Transfer) (api.JobTarget, erro
 		target.StreamID = t.GetStreamID(t.Stream).String()
 	}
 	if progress.EstimatedDelivery != 0 {
-		target.EstimatedDelivery = new(progress.EstimatedDelivery.ToTime())
+		target.EstimatedDelivery = new(r.convertTime(progress.EstimatedDelivery))
 	}
 	if r.isOperator() {
 		return target, err
@@ -85,6 +85,7 @@ func (r *request) describeJobs(transfers []*fileservice.Transfer, limit int) ([]
 	jobs := []api.Job{}
 	for index, t := range firstTransfers {
 		job := t.Request.DescribeJob(targets[index])
+		job.CreatedAt = r.convertTime(fleet.FromTime(job.CreatedAt))
 		job.ID, job.ImageID, job.Customer, job.Engineer = t.JobID, t.ImageID, r.getCustomerName(t.GetScope().Customer), r.getEngineerName(t.Engineer)
 		jobs = append(jobs, job)
 	}
@@ -148,7 +149,7 @@ func (r *request) loadTransfers(jobID string) ([]*fileservice.Transfer, error) {
 		return transfers, err
 	}
 	if restoredAt := r.registry.Recovery.RestoredAt; restoredAt != 0 {
-		return nil, newError(api.CodeNotFound, "job %s was not found; the restore at %s lost the jobs created after its backup", jobID, restoredAt.ToTime().Format(time.RFC3339))
+		return nil, newError(api.CodeNotFound, "job %s was not found; the restore at %s lost the jobs created after its backup", jobID, r.convertTime(restoredAt).Format(time.RFC3339))
 	}
 	return nil, newNotFoundError("job", jobID)
 }

@@ -91,7 +91,7 @@ func (r *request) addPassMetrics(ctx context.Context, set *metrics.Set) error {
 	now, counts := r.Clock.Now(), map[passClass]float64{}
 	records, err := r.Shards.ListPasses(ctx, shard.ReportFilter{From: now.Add(-time.Hour), To: now})
 	for index := range records {
-		switch report := buildPassReport(&records[index], 0, now); {
+		switch report := r.buildPassReport(&records[index], 0, now); {
 		case report.State == api.PassInProgress:
 		case report.State == api.PassCompleted && slices.ContainsFunc(report.Shortfalls, func(shortfall api.Shortfall) bool { return shortfall.IsFault }):
 			counts[passClass{report.Station, "degraded"}]++

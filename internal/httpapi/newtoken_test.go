@@ -13,6 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi"
+	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )
 
@@ -28,6 +29,8 @@ func (laggingControl) Now() fleet.Time { return fleet.FromTime(time.Now()) }
 func (laggingControl) FetchCurrentView(context.Context) (control.View, error) {
 	return control.View{}, shard.ErrUnavailable
 }
+
+func (laggingControl) GetPlan() *plan.Plan { return &plan.Plan{} }
 
 func (c laggingControl) GetView() control.View {
 	records := fleet.Records{Engineers: []fleet.Engineer{{ID: 1, Role: fleet.AccessOperator}}}

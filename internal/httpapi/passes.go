@@ -33,12 +33,12 @@ func (r *request) listPasses() (any, error) {
 	for _, spacecraft := range r.registry.Spacecraft {
 		queue := bySpacecraft[spacecraft.ID]
 		if (selected == 0 || selected == spacecraft.ID) && r.canSeeSpacecraft(&spacecraft) && (!isSilentOnly || len(queue.SilentContacts) > 0) {
-			passes = append(passes, buildPasses(r.plan, spacecraft.Name, now, r.countVisibleBacklog(queue), queue.SilentContacts, spacecraftLimit)...)
+			passes = append(passes, r.buildPasses(spacecraft.Name, now, r.countVisibleBacklog(queue), queue.SilentContacts, spacecraftLimit)...)
 		}
 	}
 	passes = slices.DeleteFunc(passes, func(pass api.Pass) bool { return isSilentOnly && len(pass.SilentStations) == 0 })
 	slices.SortStableFunc(passes, func(a, b api.Pass) int { return a.Start.Compare(b.Start) })
-	return api.PassList{Time: now.ToTime(), Passes: passes[:min(limit, len(passes))], IsTruncated: len(passes) > limit}, nil
+	return api.PassList{Time: r.convertTime(now), Passes: passes[:min(limit, len(passes))], IsTruncated: len(passes) > limit}, nil
 }
 
 // countVisibleBacklog counts another customer's bytes only as far as they share the link with
@@ -57,10 +57,10 @@ func (r *request) countVisibleBacklog(queue shard.QueueInfo) (byteCount uint64) 
 }
 
 // buildPasses joins a spacecraft's overlapping contacts, and charges backlogBytes to the earliest passes. A silent contact has no free volume.
-func buildPasses(contactPlan *plan.Plan, spacecraft string, now fleet.Time, backlogBytes uint64, silent []fleet.ContactID, limit int) []api.Pass {
+func (r *request) buildPasses(spacecraft string, now fleet.Time, backlogBytes uint64, silent []fleet.ContactID, limit int) []api.Pass {
 	var passes []api.Pass
-	usablePlan := contactPlan.OmitContacts(spacecraft, silent)
-	contacts := contactPlan.ListSpacecraftContacts(spacecraft, now, plan.MaxTime)
+	usablePlan := r.plan.OmitContacts(spacecraft, silent)
+	contacts := r.plan.ListSpacecraftContacts(spacecraft, now, plan.MaxTime)
 	for len(contacts) > 0 && len(passes) < limit {
 		start, end := contacts[0].Start, contacts[0].End
 		var stations, silentStations []string
@@ -70,12 +70,12 @@ func buildPasses(contactPlan *plan.Plan, spacecraft string, now fleet.Time, back
 				silentStations = append(silentStations, contacts[0].Station)
 			}
 		}
-		volumeBytes, _ := contactPlan.GetUplinkVolume(spacecraft, max(start, now), end)
+		volumeBytes, _ := r.plan.GetUplinkVolume(spacecraft, max(start, now), end)
 		usableBytes, _ := usablePlan.GetUplinkVolume(spacecraft, max(start, now), end)
 		usedBytes := min(usableBytes, backlogBytes)
 		backlogBytes -= usedBytes
 		passes = append(passes, api.Pass{
-			Spacecraft: spacecraft, Stations: stations, Start: start.ToTime(), End: end.ToTime(),
+			Spacecraft: spacecraft, Stations: stations, Start: r.convertTime(start), End: r.convertTime(end),
 			UplinkBytes: volumeBytes, FreeUplinkBytes: usableBytes - usedBytes, SilentStations: silentStations,
 		})
 	}

@@ -32,7 +32,7 @@ func (r *request) buildRequestID() string {
 }
 
 func (r *request) getPlan() (any, error) {
-	selected, version := r.plan, r.parseUint("version", math.MaxInt64)
+	selected, version := r.utcPlan, r.parseUint("version", math.MaxInt64)
 	err := r.parameterErr
 	if err == nil && version != 0 {
 		selected, err = r.Control.GetPlanVersion(r.ctx, version)
@@ -111,7 +111,7 @@ func (r *request) changePlan(isDryRun bool) (any, error) {
 	result, err := r.Control.ChangePlan(r.ctx, r.buildRequestID(), change)
 	diff, err := r.buildPlanDiff(result, err)
 	if err == nil && isDryRun {
-		diff.LateStreams, err = r.listLateStreams(result.Preview)
+		diff.LateStreams, err = r.listLateStreams(new(plan.Shifter).ShiftPlan(result.Preview, -r.registry.UTCOffset))
 	}
 	return diff, err
 }
@@ -126,7 +126,7 @@ func (r *request) rollbackPlan() (any, error) {
 }
 
 func (r *request) buildPlanDiff(result control.PlanResult, err error) (api.PlanDiff, error) {
-	diff, now := api.PlanDiff{Version: result.Version, Changes: []api.ContactChange{}}, r.Clock.Now()
+	diff, now := api.PlanDiff{Version: result.Version, Changes: []api.ContactChange{}}, r.registry.ConvertToUTC(r.Clock.Now())
 	diff.AddedCount, diff.ModifiedCount, diff.RemovedCount, diff.LiveCount = result.AddedCount, result.ModifiedCount, result.RemovedCount, result.LiveCount
 	diff.PreviousHorizon, diff.Horizon = result.Summary.PreviousHorizon.ToTime(), result.Summary.Horizon.ToTime()
 	for _, contact := range result.Summary.Removed {

@@ -21,7 +21,7 @@ func (r *request) listPositions() (any, error) {
 	if selected != 0 {
 		pointCount = targetTrackPointCount
 	}
-	list := api.PositionList{Time: r.Clock.Now().ToTime(), StepSeconds: trackStep.Seconds()}
+	list := api.PositionList{Time: r.convertTime(r.Clock.Now()), StepSeconds: trackStep.Seconds()}
 	list.Stations = convertAll(r.registry.Stations, func(station fleet.Station) api.Position {
 		if station.Latitude == 0 && station.Longitude == 0 {
 			return api.Position{Name: station.Name, Track: [][2]float64{}}

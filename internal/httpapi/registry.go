@@ -18,7 +18,7 @@ import (
 func (r *request) refreshView() error {
 	view, err := r.Control.FetchCurrentView(r.ctx)
 	if err == nil {
-		r.registry, r.plan = view.Registry, view.Plan
+		r.setView(view)
 	}
 	return err
 }

@@ -25,6 +25,7 @@ func (r *request) parseTimeParameter(name string, defaultValue fleet.Time) (valu
 	return value
 }
 
+// parseReportFilter returns From and To in UTC.
 func (r *request) parseReportFilter(defaultTo fleet.Time) (shard.ReportFilter, error) {
 	filter := shard.ReportFilter{
 		Customer: r.account.Customer, Spacecraft: r.parseSpacecraftFilter(), Limit: r.parseLimit(),
@@ -38,10 +39,11 @@ func (r *request) parseReportFilter(defaultTo fleet.Time) (shard.ReportFilter, e
 
 func (r *request) listPassReports() (any, error) {
 	now := r.Clock.Now()
-	filter, err := r.parseReportFilter(now)
+	filter, err := r.parseReportFilter(r.registry.ConvertToUTC(now))
 	if err != nil {
 		return nil, err
 	}
+	filter.From, filter.To = r.registry.ConvertFromUTC(filter.From), r.registry.ConvertFromUTC(filter.To)
 	records, err := r.Shards.ListPasses(r.ctx, filter)
 	if err != nil {
 		return nil, err
@@ -67,7 +69,7 @@ func (r *request) listPassReports() (any, error) {
 		return cmp.Or(cmp.Compare(a.Contact.Start, b.Contact.Start), cmp.Compare(a.Contact.ID, b.Contact.ID))
 	})
 	reports := convertAll(records[max(0, len(records)-filter.Limit):], func(record custody.PassRecord) api.PassReport {
-		return buildPassReport(&record, r.account.Customer, now)
+		return r.buildPassReport(&record, r.account.Customer, now)
 	})
 	return api.PassReportList{Reports: reports, IsTruncated: len(records) > filter.Limit}, nil
 }
@@ -137,6 +139,7 @@ func (r *request) listLatestEvents() (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	filter.From, filter.To = r.registry.ConvertFromUTC(filter.From), r.registry.ConvertFromUTC(filter.To)
 	events, err := r.Shards.ListLatestEvents(r.ctx, filter)
 	return api.EventList{Events: convertAll(events, r.convertEvent)}, err
 }

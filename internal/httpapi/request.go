@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
@@ -39,9 +40,10 @@ type request struct {
 	incoming *http.Request
 	query    url.Values
 	registry *fleet.Registry
-	plan     *plan.Plan
-	token    *fleet.Token
-	account  *fleet.Engineer
+	// plan is in cluster time.
+	plan, utcPlan *plan.Plan
+	token         *fleet.Token
+	account       *fleet.Engineer
 	// parameterErr is the first error of parseBool and parseUint.
 	parameterErr error
 	isStreaming  bool
@@ -49,11 +51,15 @@ type request struct {
 	contentLength string
 }
 
+func (r *request) setView(view control.View) {
+	r.registry, r.utcPlan, r.plan = view.Registry, view.Plan, r.Control.GetPlan()
+}
+
 func (h *handler) serveEndpoint(operation endpoint, writer http.ResponseWriter, incoming *http.Request) {
 	ctx, cancel := context.WithCancelCause(shard.WithRequestTime(incoming.Context(), h.Clock.Now()))
 	defer cancel(nil)
-	view := h.Control.GetView()
-	call := &request{handler: h, ctx: ctx, writer: writer, incoming: incoming, registry: view.Registry, plan: view.Plan}
+	call := &request{handler: h, ctx: ctx, writer: writer, incoming: incoming}
+	call.setView(h.Control.GetView())
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
 	writer.Header().Set("Cache-Control", "no-store")
 	err := call.runEndpoint(operation, cancel)

@@ -26,14 +26,14 @@ func (r *request) getBackup() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	backup := api.Backup{Version: api.BackupVersion, Time: r.Clock.Now().ToTime()}
+	backup := api.Backup{Version: api.BackupVersion, Time: r.convertTime(r.Clock.Now())}
 	if includesPlan {
 		if content.IdempotencyKeys, err = r.exportKeys(); err != nil {
 			return nil, err
 		}
-		registry := fleet.NewRegistry(content.Records) // It may be later than r.plan.
-		content.Horizon = r.plan.GetStatedHorizon()
-		for _, contact := range r.plan.ListContacts(r.Clock.Now(), plan.MaxTime) {
+		registry := fleet.NewRegistry(content.Records) // It may be later than r.utcPlan.
+		content.Horizon = r.utcPlan.GetStatedHorizon()
+		for _, contact := range r.utcPlan.ListContacts(fleet.FromTime(backup.Time), plan.MaxTime) {
 			if registry.GetStation(contact.Station) != nil && registry.GetSpacecraftByName(contact.Spacecraft) != nil {
 				content.Contacts = append(content.Contacts, *contact)
 			}

@@ -28,6 +28,8 @@ import (
 // Control reads and changes the plan and the registry. *controlplane.Service implements it.
 type Control interface {
 	GetView() control.View
+	// GetPlan returns the latest plan in cluster time.
+	GetPlan() *plan.Plan
 	// IsCurrent is false until the view has caught up after a restart.
 	IsCurrent() bool
 	ChangePlan(ctx context.Context, requestID string, change control.PlanChange) (control.PlanResult, error)

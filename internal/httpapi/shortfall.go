@@ -20,13 +20,13 @@ const (
 
 // buildPassReport describes a contact to a customer, or to an operator for customer 0.
 // A record with an AccountedAt of 0 has only its Contact.
-func buildPassReport(record *custody.PassRecord, customer fleet.CustomerID, now fleet.Time) api.PassReport {
+func (r *request) buildPassReport(record *custody.PassRecord, customer fleet.CustomerID, now fleet.Time) api.PassReport {
 	contact := record.Contact
 	report := api.PassReport{
 		ContactID: string(contact.ID), Spacecraft: contact.Spacecraft, Station: contact.Station, State: getPassState(record, now),
-		Start: contact.Start.ToTime(), End: contact.End.ToTime(), LeaderChangeCount: record.LeaderChangeCount,
+		Start: r.convertTime(contact.Start), End: r.convertTime(contact.End), LeaderChangeCount: record.LeaderChangeCount,
 		PlannedUplinkBytes: custody.CountPlannedBits(contact, contact.Start, contact.End) / 8,
-		Locks:              convertAll(record.Locks, convertInterval), AutonomousPeriods: convertAll(listAutonomousPeriods(record), convertInterval),
+		Locks:              convertAll(record.Locks, r.convertInterval), AutonomousPeriods: convertAll(listAutonomousPeriods(record), r.convertInterval),
 		Shortfalls: []api.Shortfall{},
 	}
 	if record.AccountedAt == 0 {
@@ -48,8 +48,8 @@ func buildPassReport(record *custody.PassRecord, customer fleet.CustomerID, now 
 	return report
 }
 
-func convertInterval(interval custody.Interval) api.Interval {
-	return api.Interval{Start: interval.Start.ToTime(), End: interval.End.ToTime()}
+func (r *request) convertInterval(interval custody.Interval) api.Interval {
+	return api.Interval{Start: r.convertTime(interval.Start), End: r.convertTime(interval.End)}
 }
 
 func listAutonomousPeriods(record *custody.PassRecord) []custody.Interval {

@@ -44,12 +44,12 @@ func TestShortfallsAddUpToPlannedVolume(t *testing.T) {
 	record.BackhaulBits, record.DownlinkLimitedFor = 4000, time.Minute
 	expected := map[string]uint64{"late_lock": 1000, "lock_interrupted": 1500, "early_loss": 3000, "plan_changed": 1000}
 
-	report := buildPassReport(record, 2, getPassTime(200))
+	report := (&request{registry: &fleet.Registry{}}).buildPassReport(record, 2, getPassTime(200))
 	if expectShortfalls(t, report, api.PassCompleted, expected); report.UplinkBytes != 1000 || report.UplinkYield != nil {
 		t.Errorf("customer 2 sees another customer's traffic: %+v", report)
 	}
 	expected["queue_empty"], expected["link_overhead"], expected["backhaul_uplink"], expected["backhaul_downlink"] = 1000, 1000, 500, 0
-	report = buildPassReport(record, 0, getPassTime(200))
+	report = (&request{registry: &fleet.Registry{}}).buildPassReport(record, 0, getPassTime(200))
 	if expectShortfalls(t, report, api.PassCompleted, expected); report.PlannedUplinkBytes != 15_000 || *report.UplinkYield != 0.4 {
 		t.Errorf("planned %d bytes with yield %g, expected 15000 and 0.4", report.PlannedUplinkBytes, *report.UplinkYield)
 	}
@@ -57,16 +57,16 @@ func TestShortfallsAddUpToPlannedVolume(t *testing.T) {
 
 func TestMissedPassNamesItsCause(t *testing.T) {
 	record := newEndedPass()
-	expectShortfalls(t, buildPassReport(record, 0, getPassTime(200)), api.PassMissed, map[string]uint64{"no_lock": 15_000})
+	expectShortfalls(t, (&request{registry: &fleet.Registry{}}).buildPassReport(record, 0, getPassTime(200)), api.PassMissed, map[string]uint64{"no_lock": 15_000})
 	record.IsStationReachable = false
-	expectShortfalls(t, buildPassReport(record, 0, getPassTime(200)), api.PassMissed, map[string]uint64{"station_unreachable": 15_000})
+	expectShortfalls(t, (&request{registry: &fleet.Registry{}}).buildPassReport(record, 0, getPassTime(200)), api.PassMissed, map[string]uint64{"station_unreachable": 15_000})
 }
 
 func TestUplinkOnlyPassIsNoFault(t *testing.T) {
 	record := newEndedPass()
 	record.Locks = []custody.Interval{{Start: getPassTime(0), End: getPassTime(100)}}
 	record.Contact.Rates[0].DownlinkBPS, record.Contact.Rates[1].DownlinkBPS = 0, 0
-	report := buildPassReport(record, 0, getPassTime(200))
+	report := (&request{registry: &fleet.Registry{}}).buildPassReport(record, 0, getPassTime(200))
 	if expectShortfalls(t, report, api.PassCompleted, map[string]uint64{"uplink_only": 15000}); report.Shortfalls[0].IsFault {
 		t.Error("the shortfall is a fault")
 	}

@@ -49,7 +49,7 @@ func (r *request) fetchStatus() (api.Status, error) {
 // fetchStatusWithProblems adds the problems of the plan and the registry to fetchStatus.
 func (r *request) fetchStatusWithProblems() (api.Status, error) {
 	status, err := r.fetchStatus()
-	status.Problems = append(status.Problems, listPlanProblems(r.plan, r.registry, r.Clock.Now())...)
+	status.Problems = append(status.Problems, listPlanProblems(r.utcPlan, r.registry, r.registry.ConvertToUTC(r.Clock.Now()))...)
 	if recovery := &r.registry.Recovery; recovery.IsSuspended() {
 		status.Problems = append(status.Problems, describeSuspension(recovery))
 	}
@@ -65,8 +65,8 @@ func (r *request) getStatus() (any, error) {
 			return api.Problem{Code: problem.Code, Severity: problem.Severity, Message: "an operator's profile shows the details"}
 		}))}
 	}
-	status.Gateway, status.Time, status.IsHealthy = r.Gateway, r.Clock.Now().ToTime(), isHealthy
-	status.PlanVersion, status.PlanHorizon, status.RegistryVersion = r.plan.GetVersion(), r.plan.GetHorizon().ToTime(), r.registry.Version
+	status.Gateway, status.Time, status.IsHealthy = r.Gateway, r.convertTime(r.Clock.Now()), isHealthy
+	status.PlanVersion, status.PlanHorizon, status.RegistryVersion = r.plan.GetVersion(), r.convertTime(r.plan.GetHorizon()), r.registry.Version
 	status.Problems = append([]api.Problem{}, status.Problems...)
 	return status, err
 }
@@ -166,12 +166,12 @@ func (r *request) listQueues() (any, error) {
 func (r *request) convertQueue(info shard.QueueInfo) api.Queue {
 	queue := api.Queue{Spacecraft: r.getSpacecraftName(info.Spacecraft), LimitBytes: info.LimitBytes, Spools: r.convertQueueSpools(info.Spools)}
 	if r.isOperator() {
-		queue.EstimatedDrain = info.EstimatedDrain.ToTime()
+		queue.EstimatedDrain = r.convertTime(info.EstimatedDrain)
 	}
 	for _, usage := range info.Customers {
 		if r.canSeeCustomer(usage.Customer) {
 			if !r.isOperator() {
-				queue.EstimatedDrain = usage.EstimatedDrain.ToTime()
+				queue.EstimatedDrain = r.convertTime(usage.EstimatedDrain)
 			}
 			queue.UplinkBytes += usage.UplinkBytes
 			queue.DownlinkBytes += usage.DownlinkBytes

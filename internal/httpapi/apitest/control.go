@@ -28,6 +28,8 @@ func (c *localControl) GetView() control.View {
 	return control.View{Registry: c.cluster.Registry.Load(), Plan: c.cluster.Plan.Load()}
 }
 
+func (c *localControl) GetPlan() *plan.Plan { return c.cluster.Plan.Load() }
+
 func (c *localControl) applyCommand(command control.Command) (control.Result, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

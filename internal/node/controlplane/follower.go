@@ -281,5 +281,5 @@ func applyEncodedUpdate(base control.View, encoded []byte) (view control.View, h
 		return view, false, err
 	}
 	view, err = base.ApplyUpdate(update)
-	return view, len(update.Plan.Changes) > 0 || !reflect.ValueOf(update.Registry).IsZero(), err
+	return view, len(update.Plan.Changes) > 0 || !reflect.ValueOf(update.Registry).IsZero() || update.UTCOffset != base.Registry.UTCOffset, err
 }

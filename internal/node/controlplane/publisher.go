@@ -3,6 +3,7 @@ package controlplane
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -22,17 +23,20 @@ type publisher struct {
 	// received is the latest view as it was committed. Until that is current, the published one also has startupMembership.
 	received          control.View
 	startupMembership control.Membership
+	shifter           plan.Shifter
 }
 
 type publication struct {
 	view control.View
+	// plan is that of view in cluster time.
+	plan *plan.Plan
 	// superseded is closed when a later view is published.
 	superseded chan struct{}
 }
 
 func newPublisher(nodeLoop loop.Loop, initial control.View) *publisher {
 	p := &publisher{received: initial}
-	p.latest.Store(&publication{initial, make(chan struct{})})
+	p.latest.Store(&publication{initial, initial.Plan, make(chan struct{})})
 	p.notifyTimer = nodeLoop.NewTimer(func() {
 		for _, callback := range p.callbacks {
 			callback()
@@ -47,8 +51,11 @@ func (p *publisher) GetView() control.View { return p.latest.Load().view }
 // GetRegistry returns the latest registry. It is never nil.
 func (p *publisher) GetRegistry() *fleet.Registry { return p.GetView().Registry }
 
-// GetPlan returns the latest plan. It is never nil.
-func (p *publisher) GetPlan() *plan.Plan { return p.GetView().Plan }
+// GetPlan returns the latest plan in cluster time. It is never nil.
+func (p *publisher) GetPlan() *plan.Plan { return p.latest.Load().plan }
+
+// GetUTCOffset returns that of the latest registry.
+func (p *publisher) GetUTCOffset() time.Duration { return p.GetRegistry().UTCOffset }
 
 // IsCurrent reports whether the view has caught up with the cluster since the process started. It then stays true.
 func (p *publisher) IsCurrent() bool { return p.isCurrent.Load() }
@@ -70,7 +77,7 @@ func (p *publisher) publishView(view control.View) {
 }
 
 func (p *publisher) replacePublication(view control.View) {
-	close(p.latest.Swap(&publication{view, make(chan struct{})}).superseded)
+	close(p.latest.Swap(&publication{view, p.shifter.ShiftPlan(view.Plan, -view.Registry.UTCOffset), make(chan struct{})}).superseded)
 	p.notifyTimer.Reset(0)
 }
 

@@ -52,9 +52,10 @@ type Config struct {
 // Service is a gateway's access to the plan and the registry.
 type Service struct {
 	*publisher
-	config      Config
-	machine     *machine
-	distributor *distributor
+	config          Config
+	machine         *machine
+	distributor     *distributor
+	isCorrectingUTC bool
 	// overrideBarrier is that of the highest epoch passed to IsOverrideReplayed.
 	overrideBarrier atomic.Pointer[overrideBarrier]
 	// recordedMembership is nil unless the latest recovery override has supplied one.
@@ -65,7 +66,7 @@ type Service struct {
 func New(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	initial := control.NewView()
-	initial.Registry = fleet.NewRegistry(fleet.Records{Gateways: config.Seed.Records.Gateways, Groups: config.Seed.Records.Groups})
+	initial.Registry = fleet.NewRegistry(fleet.Records{Gateways: config.Seed.Records.Gateways, Groups: config.Seed.Records.Groups, UTCOffset: config.Seed.Records.UTCOffset})
 	if config.IsSeedUsed {
 		initial = initial.ApplyMembership(config.Membership)
 	}
@@ -109,6 +110,21 @@ func (s *Service) GetNodeVersion(name string) string {
 	stored, _ := s.distributor.softwareVersions.Load(name)
 	version, _ := stored.(string)
 	return version
+}
+
+// CorrectUTCOffset commits offset, unless an earlier call is in progress.
+func (s *Service) CorrectUTCOffset(offset time.Duration) {
+	if s.isCorrectingUTC || !s.IsCurrent() {
+		return
+	}
+	s.isCorrectingUTC = true
+	previous := s.GetRegistry()
+	change := control.RegistryChange{ExpectedVersion: previous.Version, UTCOffset: &offset}
+	s.SubmitCommand(control.Command{Time: s.config.Clock.Now(), Registry: &change}, func(_ control.Result, err error) {
+		if s.isCorrectingUTC = false; err == nil {
+			s.config.Logger.Warn("UTC was corrected from the gateways' wall clocks", "step", offset-previous.UTCOffset)
+		}
+	})
 }
 
 // ListControlGateways returns the names of the control group's replicas.

@@ -56,10 +56,9 @@ type CoreConfig struct {
 	OnlyCopyMarker replication.MarkerFile
 	// OnHungLoop, if not nil, should restart the gateway. It is called when a data loop has been stalled for hungLoopTimeout.
 	OnHungLoop func(error)
-	// ResumedTime, PreviousClockState and OnStepBack are as in clock.Config. OnStepBack should restart the gateway, whose parts expect a time that never decreases.
-	ResumedTime        fleet.Time
-	PreviousClockState clock.State
-	OnStepBack         func(error)
+	// ResumedTime, StoredTime and OnStepBack are as in clock.Config. OnStepBack should restart the gateway, whose parts expect a time that never decreases.
+	ResumedTime, StoredTime fleet.Time
+	OnStepBack              func(error)
 	// ListIncompatiblePeers, unless nil, is that of transport.TLS.
 	ListIncompatiblePeers func() []string
 	// OnFatal, SegmentBytes and DemotionDelay are as in replication.Config.
@@ -102,10 +101,13 @@ func NewCore(config CoreConfig) (*Core, error) {
 		IsSeedUsed: config.IsSeedUsed, Membership: config.Membership,
 		GetShardLeader: func(id fleet.GroupID) string { return core.getRouter(id).GetLeader(id) },
 	})
+	if fleet.GetGeneration(config.Seed.Records.Version) > 0 { // After a restore, the stations may have kept the time.
+		config.StoredTime = max(config.StoredTime, 1)
+	}
 	core.Clock = clock.New(clock.Config{
 		Name: config.Name, Loop: config.Loop, Network: config.Network, Logger: config.Logger,
 		ListSources: core.Control.ListControlGateways, ReadWallClock: config.ReadWallClock, ResumedTime: config.ResumedTime, OnStepBack: config.OnStepBack,
-		PreviousState: config.PreviousClockState, ListStations: core.listStationNames,
+		StoredTime: config.StoredTime, ListStations: core.listStationNames, GetUTCOffset: core.Control.GetUTCOffset, CorrectUTCOffset: core.Control.CorrectUTCOffset,
 	})
 	core.Backhaul = backhaul.New(backhaul.Config{Loop: config.Loop, Network: core.Control.FilterStations(config.Network), Clock: core.Clock, Control: core.Control})
 	core.startPartitions()
@@ -133,7 +135,11 @@ func NewCore(config CoreConfig) (*Core, error) {
 }
 
 func (c *Core) listStationNames() (names []string) {
-	for _, station := range c.Control.GetRegistry().Stations {
+	records := &c.Control.GetRegistry().Records
+	if records.Version == 0 {
+		records = &c.config.Seed.Records
+	}
+	for _, station := range records.Stations {
 		names = append(names, station.Name)
 	}
 	return names

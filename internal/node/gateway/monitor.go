@@ -88,8 +88,8 @@ func (c *Core) computeOverrideEpoch(requestedEpoch uint64) uint64 {
 		return max(requestedEpoch, fleet.ComputeFirstEpoch(generation))
 	}
 	now := c.config.ReadWallClock()
-	if clusterTime := c.Clock.Now(); clusterTime != 0 {
-		now = clusterTime.ToTime()
+	if utc := c.Clock.UTC().Now(); utc != 0 {
+		now = utc.ToTime()
 	}
 	return fleet.ComputeOverrideEpoch(now, generation)
 }
@@ -226,7 +226,7 @@ func (c *Core) describeCertificates(status *api.Status) {
 }
 
 func (c *Core) describeClock(status *api.Status) {
-	const remedy = "check NTP on the gateways"
+	const remedy = "check NTP on the gateways; if all their clocks are right, stop all control gateways and start them again"
 	state := c.Clock.GetStatus()
 	if !state.IsSynchronized {
 		addProblem(status, api.SeverityError, "clock_unset", remedy, "no majority of gateways agrees on the time")
@@ -249,7 +249,7 @@ func (c *Core) ListRoutes(ctx context.Context) ([]api.Route, error) {
 			if spacecraft := c.Control.GetRegistry().GetSpacecraft(entry.Spacecraft); spacecraft != nil {
 				routes = append(routes, api.Route{
 					Spacecraft: spacecraft.Name, Prefix: entry.Prefix, Station: entry.Station, ContactID: string(entry.Contact),
-					IsSelected: entry.IsSelected, IsDraining: entry.State == route.StateDraining, ExpiresAt: entry.End.ToTime(),
+					IsSelected: entry.IsSelected, IsDraining: entry.State == route.StateDraining, ExpiresAt: c.Control.GetRegistry().ConvertToUTC(entry.End).ToTime(),
 					UplinkBPS: entry.UplinkBPS, DownlinkBPS: entry.DownlinkBPS, Reason: entry.Reason, IsTransmitting: entry.IsTransmitting, IsSilent: entry.IsSilent,
 				})
 			}

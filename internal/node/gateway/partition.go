@@ -62,7 +62,7 @@ func (c *Core) startPartitions() {
 func (c *Core) buildHostConfig(p *partition, random *rand.Rand) shard.Config {
 	config := &c.config
 	return shard.Config{
-		Name: config.Name, Loop: p.loop, Router: p.router, Clock: c.Clock, GetClockEpoch: c.Clock.GetEpoch, GetClockOrigin: c.Clock.GetOrigin, Random: random,
+		Name: config.Name, Loop: p.loop, Router: p.router, Clock: c.Clock, Random: random,
 		Links: p.links, GetRegistry: c.Control.GetRegistry, GetPlan: c.Control.GetPlan, IsInContact: c.Backhaul.IsInContact,
 		GetFreeBytes: func() uint64 { return c.Replication.GetFreeBytes() }, Routes: routeTable{c.Backhaul, p.links},
 		GetShardFreeBytes: func(id fleet.GroupID) uint64 { return c.Replication.GetGroupFreeBytes(id) },

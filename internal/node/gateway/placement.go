@@ -130,7 +130,7 @@ func (d *placementDriver) getRoundTrips(ctx context.Context) map[string]map[stri
 }
 
 func (d *placementDriver) runStep(ctx context.Context) {
-	state := control.ClusterState{View: d.Control.GetView(), Now: d.Clock.Now(), Live: d.Router.ListLiveGateways()}
+	state := control.ClusterState{View: d.Control.GetView(), Now: d.Clock.UTC().Now(), Live: d.Router.ListLiveGateways()}
 	state.Dead = d.updateDeadGateways(d.reports.selectWritable(state.Live))
 	leader, _ := loop.Call(ctx, d.config.Loop, func() string { return d.Router.GetLeader(fleet.ControlGroup) })
 	if leader != d.config.Name || !d.Control.IsCurrent() {

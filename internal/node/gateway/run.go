@@ -92,7 +92,7 @@ func Run(ctx context.Context, config Config) error {
 		Random: node.NewRandom(), Entropy: rand.Reader, Logger: runtime.Logger, Seed: startup.seed, LinkPrivateKey: config.LinkPrivateKey, OnFatal: stopLoop, OnHungLoop: restartGateway,
 		StagingLead: config.getStagingLead(), StreamLimit: int(config.StreamLimit), OpenHistoryTable: config.openHistoryTable, LinkCertificate: config.LinkCertificate,
 		IsSeedUsed: startup.isSeedUsed, RestoredKeys: startup.restoredKeys, Membership: startup.membership, GenerationFile: startup.generationFile, OnlyCopyMarker: startup.onlyCopyMarker,
-		ResumedTime: clockFile.readResumedTime(), PreviousClockState: clockFile.loadStoredTime().State, OnStepBack: restartGateway,
+		ResumedTime: clockFile.readResumedTime(), StoredTime: clockFile.loadStoredTime().Time, OnStepBack: restartGateway,
 		ListIncompatiblePeers: runtime.Transport.ListIncompatiblePeers,
 	})
 	if err != nil {
@@ -182,7 +182,7 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	}
 	server, err := tunnel.NewServer(tunnel.ServerConfig{
 		PrivateKey: config.WireGuardPrivateKey, PreviousPrivateKey: config.PreviousWireGuardPrivateKey,
-		Registry: c.GetCurrentRegistry, GetStaleRegistry: getStaleRegistry, Clock: fleet.ClockFunc(c.Clock.GetTimestamp), FloatingAddress: config.FloatingAddress,
+		Registry: c.GetCurrentRegistry, GetStaleRegistry: getStaleRegistry, Clock: c.Clock, FloatingAddress: config.FloatingAddress,
 		ListenAddress: netip.AddrPortFrom(cmp.Or(tunnelAddress.AddrPort().Addr().Unmap(), netip.IPv4Unspecified()), uint16(tunnelAddress.Port)),
 	})
 	if err != nil {
@@ -200,7 +200,6 @@ func (c *Core) startServices(ctx context.Context, config *Config, runtime *node.
 	filesContext, stopFiles := context.WithCancel(context.Background())
 	files := fileservice.Start(filesContext, fileservice.Config{
 		Shards: c.Shards, GetRegistry: c.GetCurrentRegistry, Clock: c.Clock, BucketNetworks: config.BucketNetworks, Logger: runtime.Logger,
-		GetClockOrigin: func() fleet.ClockOrigin { return c.Clock.GetOrigin().ResolveEpoch(c.Clock.GetEpoch()) },
 	})
 	apiServer := httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 		Gateway: config.Name, Shards: c.Shards, Files: files, Control: c.Control, Monitor: c, Clock: c.Clock, Logger: runtime.Logger, RequiresRecoveryKey: config.Simulation.ControlSocket == "",

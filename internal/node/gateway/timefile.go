@@ -23,16 +23,18 @@ const (
 	firstTimeCheckInterval = 10 * time.Millisecond
 	// maxStoredTimeError is well below clock.AgreementBound.
 	maxStoredTimeError = 20 * time.Millisecond
-	// timestampLease is how far the stored TimestampLimit is ahead. It is renewed when half of that remains.
-	timestampLease = 2 * time.Minute
+	// maxStoredTimeAge is how far cluster time can fall back if no clock keeps running, and the wall clocks are set back.
+	maxStoredTimeAge = 10 * time.Second
 )
 
 // storedTime has cluster time minus loop.ReadBootTime, during one boot of the machine.
 type storedTime struct {
 	BootID string
 	Offset time.Duration
-	// State stays valid after a reboot.
-	State clock.State `cbor:",omitzero"`
+	// Time is that of the save. It stays a lower bound after a reboot.
+	Time fleet.Time `cbor:",omitempty"`
+	// State is written only by release 0.3, and has no effect.
+	State any `cbor:",omitempty"`
 }
 
 type timeFile struct {
@@ -63,30 +65,24 @@ func (f timeFile) readResumedTime() fleet.Time {
 	return fleet.Time(loop.ReadBootTime() + stored.Offset)
 }
 
-func (f timeFile) saveOffset(offset time.Duration, state clock.State) error {
-	return f.file.Save(wire.EncodeFile(storedTime{f.bootID, offset, state}))
+func (f timeFile) saveOffset(offset time.Duration, now fleet.Time) error {
+	return f.file.Save(wire.EncodeFile(storedTime{BootID: f.bootID, Offset: offset, Time: now}))
 }
 
-// coversState reports whether saved is good for another half of timestampLease.
-func coversState(saved, current clock.State) bool {
-	return saved.Epoch == current.Epoch && saved.TimestampFloor == current.TimestampFloor && saved.TimestampLimit.Sub(current.TimestampLimit) > timestampLease/2
-}
-
-// followClock keeps the file within maxStoredTimeError of clusterClock, and ahead of its timestamps, until ctx ends.
+// followClock keeps the file within maxStoredTimeError and maxStoredTimeAge of clusterClock until ctx ends.
 func (f timeFile) followClock(ctx context.Context, clusterClock *clock.Clock, logger *slog.Logger) {
 	var savedOffset time.Duration
-	var savedState clock.State
+	var savedAt fleet.Time
 	var lastErr error
 	for interval := firstTimeCheckInterval; sleep.For(ctx, interval) == nil; {
-		state, now := clusterClock.GetState(), clusterClock.Now()
+		now := clusterClock.Now()
 		offset := time.Duration(now) - loop.ReadBootTime()
-		if state.TimestampLimit == 0 || (offset-savedOffset).Abs() <= maxStoredTimeError && coversState(savedState, state) {
+		if now == 0 || (offset-savedOffset).Abs() <= maxStoredTimeError && now.Sub(savedAt) < maxStoredTimeAge {
 			continue
 		}
-		state.TimestampLimit = state.TimestampLimit.Add(timestampLease)
-		err := f.saveOffset(offset, state)
+		err := f.saveOffset(offset, now)
 		if interval = timeCheckInterval; err == nil {
-			savedOffset, savedState = offset, state
+			savedOffset, savedAt = offset, now
 		} else if lastErr == nil {
 			logger.Warn("cannot save cluster time", "error", err)
 		}

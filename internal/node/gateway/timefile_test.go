@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/clock"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
@@ -16,11 +15,11 @@ func TestTimeFileResumesOnlyInTheSameBoot(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer directory.Close()
-	file, state := newTimeFile(directory), clock.State{Epoch: 1, TimestampFloor: 2, TimestampLimit: 3}
+	file, savedAt := newTimeFile(directory), fleet.Time(3)
 	if file.bootID = "first"; file.readResumedTime() != 0 {
 		t.Errorf("the time is %s without a file, expected 0", file.readResumedTime())
 	}
-	if err := file.saveOffset(time.Hour, state); err != nil {
+	if err := file.saveOffset(time.Hour, savedAt); err != nil {
 		t.Fatal(err)
 	}
 	earliest := fleet.Time(loop.ReadBootTime() + time.Hour)
@@ -30,7 +29,7 @@ func TestTimeFileResumesOnlyInTheSameBoot(t *testing.T) {
 	if file.bootID = "second"; file.readResumedTime() != 0 {
 		t.Errorf("the time is %s in another boot, expected 0", file.readResumedTime())
 	}
-	if actual := file.loadStoredTime().State; actual != state {
-		t.Errorf("the state is %+v in another boot, expected %+v", actual, state)
+	if actual := file.loadStoredTime().Time; actual != savedAt {
+		t.Errorf("the stored time is %s in another boot, expected %s", actual, savedAt)
 	}
 }

@@ -46,10 +46,11 @@ type Config struct {
 	Identity *pki.Identity
 	Loop     loop.Loop
 	Network  transport.Network
-	Clock    fleet.Clock
-	Store    Store
-	Logger   *slog.Logger
-	Control  interface {
+	// Clock gives UTC.
+	Clock   fleet.Clock
+	Store   Store
+	Logger  *slog.Logger
+	Control interface {
 		GetRegistry() *fleet.Registry
 		IsCurrent() bool
 	}
@@ -247,7 +248,8 @@ func (s *Service) CheckCredential(peer pki.Credential) error {
 		return fmt.Errorf("the lease of gateway %q is signed by %q, expected itself or the authority", peer.Name, peer.Signer)
 	}
 	// A removed gateway keeps its key, and can sign any dates. Its last legitimate lease ends one lifetime after its removal.
-	if removedAt := s.config.Control.GetRegistry().GetTombstone(fleet.TombstoneKey{Gateway: peer.Signer}).RemovedAt; removedAt != 0 {
+	registry := s.config.Control.GetRegistry()
+	if removedAt := registry.ConvertToUTC(registry.GetTombstone(fleet.TombstoneKey{Gateway: peer.Signer}).RemovedAt); removedAt != 0 {
 		if limit := removedAt.ToTime().Add(cmp.Or(s.config.Lifetime, pki.DefaultLifetime)); peer.ExpiresAt.After(limit) {
 			peer.ExpiresAt = limit
 		}

@@ -12,7 +12,7 @@ import (
 // StartOnRuntime completes config for a real node, and makes its transport refuse expired peers once cluster time is known.
 func StartOnRuntime(runtime *node.Runtime, dataDirectory string, clusterClock *clock.Clock, config Config) *Service {
 	config.Identity, config.Loop, config.Network, config.Logger = runtime.Identity, runtime.Loop, runtime.Network, runtime.Logger
-	config.Clock, config.Store = clusterClock, getLeaseFile(dataDirectory)
+	config.Clock, config.Store = clusterClock.UTC(), getLeaseFile(dataDirectory)
 	service := New(config)
 	clusterClock.OnReady(func() { runtime.Transport.SetCredentialCheck(service.CheckCredential) })
 	return service

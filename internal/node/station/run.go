@@ -98,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	follower.OnChange(followPeers)
 	followPeers()
 	clusterClock := clock.New(clock.Config{
-		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger, ListSources: follower.ListSources,
+		Name: config.Name, Loop: runtime.Loop, Network: runtime.Network, Logger: runtime.Logger, ListSources: follower.ListSources, GetUTCOffset: follower.GetUTCOffset,
 	})
 	renewal.StartOnRuntime(runtime, config.DataDirectory, clusterClock, renewal.Config{Control: follower})
 	// Without a limit, the collector lets the heap grow to twice the full spools.

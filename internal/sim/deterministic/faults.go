@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/clock"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
@@ -64,13 +63,18 @@ func (s *simulation) scheduleFaults() {
 	for index := range s.contacts {
 		s.faults.contactsByID[s.contacts[index].ID] = &s.contacts[index]
 	}
-	indexes := s.random.Perm(len(faultKinds))
+	kinds, firstTime := faultKinds, time.Duration(0)
+	if s.stepsClocks {
+		kinds, firstTime = clockFaultKinds, firstClockFaultTime
+		s.scheduleFirstCorrection()
+	}
+	indexes := s.random.Perm(len(kinds))
 	if !s.usesAllFaultKinds {
 		indexes = indexes[:s.random.drawInt(2, len(indexes))]
 	}
 	for range s.faultCount {
-		kind, random := faultKinds[drawElement(s.random, indexes...)], s.random.forkSource()
-		s.scheduler.Schedule(s.drawFaultTime(random), func() {
+		kind, random := kinds[drawElement(s.random, indexes...)], s.random.forkSource()
+		s.scheduler.Schedule(max(s.drawFaultTime(random), firstTime), func() {
 			s.logger.Info("fault", "kind", kind.name)
 			s.result.Counts["fault "+kind.name]++
 			kind.inject(fault{s, random})
@@ -240,7 +244,7 @@ func (f fault) eraseDisk() {
 				return
 			}
 		}
-		target.disk, target.clockState = vfs.NewMemory(), clock.State{}
+		target.disk, target.storedTime = vfs.NewMemory(), 0
 	})
 }
 
@@ -305,7 +309,7 @@ func (f fault) fillDisk() {
 }
 
 func (f fault) submitCommand(gateway *process, command control.Command, onCommit func()) {
-	command.RequestID, command.Time = fmt.Sprint(f.random.Uint64()), f.getTrueTime()
+	command.RequestID, command.Time = fmt.Sprint(f.random.Uint64()), f.getClusterTime()
 	gateway.loop.Post(func() {
 		gateway.gateway.Control.SubmitCommand(command, func(_ control.Result, err error) {
 			if err == nil {
@@ -318,11 +322,12 @@ func (f fault) submitCommand(gateway *process, command control.Command, onCommit
 
 // editPlan cancels, shortens or changes the rates of a pass in progress.
 func (f fault) editPlan() {
-	gateway, now := drawElement(f.random, f.gateways...).process, f.getTrueTime()
+	gateway, now := drawElement(f.random, f.gateways...).process, f.getClusterTime()
 	if gateway == nil || len(gateway.getPlan().ListContacts(now, now+1)) == 0 {
 		return
 	}
 	view := gateway.gateway.Control.GetView()
+	now = view.Registry.ConvertToUTC(f.getClusterTime())
 	edited, change := *drawElement(f.random, view.Plan.ListContacts(now, now+1)...), control.PlanChange{IsForced: true}
 	for _, contact := range view.Plan.ListContacts(0, view.Plan.GetHorizon()) {
 		if contact.ID != edited.ID {
@@ -338,7 +343,7 @@ func (f fault) editPlan() {
 		edited.Rates, onCommit = []fleet.RateSegment{drawRates(f.random, edited.Start)}, func() {}
 		change.Contacts = append(change.Contacts, edited)
 	}
-	command, _, err := control.PreparePlanChange(view, change, now)
+	command, _, err := control.PreparePlanChange(view, change, f.getClusterTime())
 	if err != nil {
 		panic(fmt.Sprintf("invalid edit of contact %s: %v", edited.ID, err))
 	}

@@ -117,7 +117,7 @@ func (s *simulation) checkForwarding(sender *node, id fleet.ContactID) {
 	original, now := s.faults.contactsByID[id], s.getTrueTime()
 	var end fleet.Time
 	if planned := sender.process.getPlan().GetContact(original.Spacecraft, id); planned != nil {
-		end = planned.End
+		end = planned.End.Add(-s.initialClockError)
 	}
 	if sender.Role == fleet.RoleStation {
 		end = min(end, s.realEnds[id])

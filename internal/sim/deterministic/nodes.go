@@ -55,8 +55,10 @@ type node struct {
 	diskDelay   time.Duration
 	clockOffset time.Duration
 	isTampering bool
-	// clockState is that of a gateway's last process that had cluster time. Each start counts as a reboot, and resumes no time.
-	clockState clock.State
+	// storedTime is that of a gateway's last process that had cluster time.
+	storedTime fleet.Time
+	// bootClockOffset, unless 0, is cluster time less the scheduler's. Only setAllClocks sets it; any other start counts as a reboot.
+	bootClockOffset time.Duration
 	// lostStateAt is when a spacecraft last started from a damaged disk.
 	lostStateAt time.Duration
 	// damageTimes has every value of lostStateAt.
@@ -213,7 +215,7 @@ func (s *simulation) startGateway(started *process, endpoint transport.Network) 
 		ReadWallClock: func() time.Time { return s.getTrueTime().Add(target.clockOffset).ToTime() },
 		Random:        target.random.Rand, Entropy: target.random, Seed: s.seed, LinkPrivateKey: s.groundKey, MinHistoryBatchLength: 1,
 		OnFatal: func(err error) { s.handleFatalError(started, err) }, SegmentBytes: s.segmentBytes, DemotionDelay: s.demotionDelay, StagingLead: s.stagingLead,
-		PreviousClockState: target.clockState,
+		StoredTime: target.storedTime, ResumedTime: fleet.Time(target.bootClockOffset).AddUnlessZero(s.scheduler.Now()),
 	})
 	if err == nil {
 		started.shards, started.replication, started.getPlan = started.gateway.Shards, started.gateway.Replication, started.gateway.Control.GetPlan
@@ -252,7 +254,9 @@ func (s *simulation) startStation(started *process, endpoint transport.Network) 
 		Name: target.Name, Loop: started.loop, Network: endpoint, Logger: target.logger,
 		Store: vfs.AtomicFile{FS: target.disk, Name: "view"}, Gateways: listNames(s.gateways),
 	})
-	clusterClock := clock.New(clock.Config{Name: target.Name, Loop: started.loop, Network: endpoint, Logger: target.logger, ListSources: follower.ListSources})
+	clusterClock := clock.New(clock.Config{
+		Name: target.Name, Loop: started.loop, Network: endpoint, Logger: target.logger, ListSources: follower.ListSources, GetUTCOffset: follower.GetUTCOffset,
+	})
 	started.station = station.NewCore(station.CoreConfig{
 		Name: target.Name, Loop: started.loop, Network: endpoint, Logger: target.logger,
 		Clock: clusterClock, Control: follower, Radios: []string{radioName}, Incarnation: target.random.Uint64(), Entropy: target.random,
@@ -273,14 +277,14 @@ func (s *simulation) killNode(target *node, isPowerLoss bool) {
 	if target.process != nil {
 		s.countDownlinkBytes(target.process)
 		if core := target.process.gateway; core != nil && core.Clock.Now() != 0 {
-			target.clockState = core.Clock.GetState()
+			target.storedTime = core.Clock.Now()
 		}
 		target.process.loop.Kill()
 		target.process.closeEdge()
 		target.process, target.outages = nil, append(target.outages, outage{start: s.scheduler.Now()})
 	}
 	if isPowerLoss {
-		target.firstLoop, target.powerLossCount = nil, target.powerLossCount+1
+		target.firstLoop, target.powerLossCount, target.bootClockOffset = nil, target.powerLossCount+1, 0
 		target.disk = target.disk.CloneAfterCrash(target.random.Rand)
 		if target.counterDisk != nil {
 			target.counterDisk = target.counterDisk.CloneAfterCrash(target.random.Rand)

@@ -60,7 +60,7 @@ func (s *simulation) checkLeaders() {
 	for _, machine := range s.listLeadingMachines() {
 		for _, id := range machine.ListSpacecraft() {
 			deadline := machine.FindNextDeadline(machine.GetQueue(id))
-			if deadline != 0 && s.isUndisturbedNow() && s.getTrueTime().Sub(deadline) > maxExpiryLag {
+			if deadline != 0 && s.isUndisturbedNow() && s.getClusterTime().Sub(deadline) > maxExpiryLag {
 				s.reportViolation(PropertyOutcomes, "the queue of spacecraft %d still holds traffic with deadline %s", id, deadline)
 			}
 			streams := machine.GetQueue(id).ListStreamsWithHistory(selectAll)

@@ -38,6 +38,9 @@ type scenario struct {
 	hasUnstagedStreams bool
 	// losesCounters gives each start of a spacecraft a chance to find its counter lost or unusable.
 	losesCounters bool
+	// stepsClocks selects the faults of clocksteps.go. initialClockError is that of all wall clocks at the start.
+	stepsClocks       bool
+	initialClockError time.Duration
 	// offProbability is the share of streams whose receiver is switched off at first.
 	offProbability float64
 	// modemStatusInterval is 0 for the default. Status messages are half of the cost of a long run.

@@ -65,6 +65,9 @@ type Options struct {
 	UsesRealEdge bool
 }
 
+// FirstClockSeed starts the seeds, up to FirstDownloadSeed, in which all wall clocks are wrong and are corrected, with restarts or reboots of all gateways.
+const FirstClockSeed = 250_000_000_000
+
 // FirstDownloadSeed starts the seeds, up to FirstRestartSeed, that have a few large downloads instead of many small streams.
 const FirstDownloadSeed = 500_000_000_000
 
@@ -131,6 +134,8 @@ func Run(options Options) (result Result) {
 		s.targetsSpacecraft, s.offProbability = true, 0.7
 	} else if options.Seed >= FirstDownloadSeed {
 		s.hasLargeDownloads, s.maxDownlinkBytes, s.streamCount = true, 24<<20, 5+s.streamCount/4
+	} else if options.Seed >= FirstClockSeed {
+		s.stepsClocks, s.targetsSpacecraft = true, true
 	}
 	s.losesCounters = options.LosesCounters
 	s.network = newNetwork(s)
@@ -202,6 +207,7 @@ func (s *simulation) runUntil(timeout time.Duration, condition func() bool) bool
 func (s *simulation) runMonitor() {
 	s.scheduler.Schedule(s.monitorInterval, s.runMonitor)
 	s.checkLeaders()
+	s.checkClusterTime()
 	if s.edges == nil {
 		s.reconnectDevices()
 	}

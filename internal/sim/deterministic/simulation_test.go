@@ -89,6 +89,15 @@ func TestPromises(t *testing.T) {
 	}
 }
 
+func TestCorrectionsOfAllClocksMoveNoDeadline(t *testing.T) {
+	counts := runSeeds(t, []uint64{FirstClockSeed, FirstClockSeed + 1, FirstClockSeed + 2, FirstClockSeed + 3})
+	for _, name := range []string{"fault step of all clocks", "event expired", "event delivered"} {
+		if counts[name] == 0 {
+			t.Errorf("the count of %s is 0", name)
+		}
+	}
+}
+
 func TestRealEdge(t *testing.T) {
 	t.Parallel()
 	for index := range uint64(*seedCount) {
