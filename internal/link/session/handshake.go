@@ -133,11 +133,9 @@ func NewInitiator(keys *Keys, initiation Initiation) (*Initiator, error) {
 // Finish reads the response. After a refusal the session is nil. Unless it returns an error, the initiator is spent.
 func (i *Initiator) Finish(frame []byte) (*Session, Answer, error) {
 	var header answerHeader
-	message, trailer := splitResponse(frame)
-	rest, uplink, downlink, err := readMessage(i.state, message, &header)
+	rest, uplink, downlink, err := readMessage(i.state, frame[min(len(frame), 1):], &header)
 	reader := wire.NewUnversionedReader(rest)
 	answer := Answer{header.Fence, header.Version, Boot{header.BootID, header.Uptime, header.HasCounter, 0, header.Secret, string(reader.ReadBytes())}}
-	answer.refreshUptime(trailer)
 	if reader.CountUnreadBytes() > 0 {
 		answer.HighestLostNumber = wire.ReadUnsigned[uint64](&reader)
 	}
@@ -165,7 +163,7 @@ type Responder struct {
 // describeBoot is called only for an authentic initiation.
 func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, describeBoot func() Boot) ([]byte, error) {
 	if r.response != nil && bytes.Equal(frame, r.initiation) {
-		return appendUptime(r.response, describeBoot()), nil
+		return bytes.Clone(r.response), nil
 	}
 	if len(frame) < initiationBytes {
 		return nil, ErrUnauthentic
@@ -210,5 +208,5 @@ func (r *Responder) Respond(keys *Keys, frame []byte, current *Session, describe
 		r.initiation, r.response = bytes.Clone(frame), response
 		r.Candidate, r.CandidateFence = newSession(r.index, downlink, uplink), initiation.Fence
 	}
-	return appendUptime(response, boot), err
+	return bytes.Clone(response), err
 }
