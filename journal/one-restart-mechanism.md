@@ -44,13 +44,14 @@ The time is now saved as an offset from the kernel's boot clock. After a reboot 
 ## Evidence
 
 The scripts of the bugs above hold with a counter, and those of old-L11, stops-4, old-23's downtime and old-21's slow stop as they were. recheck-4 needs gateways of an earlier release, which are now refused.
-In odd seeds, 40 % of the simulator's restarts find the counter erased or unusable, beside crashes and old, empty or damaged disks. 300 seeds that aim every fault at a spacecraft, with 528 lost counters, had no violation.
+In odd seeds, 40 % of the simulator's restarts find the counter erased or unusable, beside crashes and old, empty or damaged disks.
+600 seeds that aim every fault at a spacecraft, with 1,050 lost counters, had no violation, nor had 200 ordinary ones. A planted bug that trusts a boot after a lost counter delivered a stream twice in 2 of 100 seeds.
 
 ## Limits
 
 | Limit | Argument |
 |---|---|
-| After a lost counter, every stream that was released before the ground met the new process fails in doubt, even if it was sent after the restart (part of recheck-1) | The ground cannot order the release and the loss without comparing two clocks, which is what ran a command twice. The outcome is explicit, and the bytes stay for `stream retry --in-doubt`. It takes a failure of the counter's device |
+| After a lost counter, every stream that was released before the ground met the new process fails in doubt, even if it was sent after the restart (part of recheck-1) | The ground cannot order the release and the loss without comparing two clocks, which is what ran a command twice. The outcome is explicit, and the bytes stay for `stream retry --in-doubt`. It takes a failure of the counter's device, or a configuration of 0.3 without one. In 0.3 such a spacecraft kept the streams that were sent after its restart (link-3), so this is a real cost |
 | A counter that is restored with the disk can run a command twice (old-L9) | A command that ran in a gap left no other record. It is a stated assumption. The deployment must ask for a shared device, and the spacecraft logs one that was not asked for |
 | Bytes stay in doubt if the receiver closes while the spacecraft is down (old-19) | No commit is atomic with a transmission, and the later RST is the same whether or not the bytes were read. `failed` with its range in doubt is true |
 | A crash within 10 s of sending a datagram discards the waiting ones (old-21) | Otherwise each batch costs a write of the counter's flash. P4 allows the loss, and each has an `outcome_unknown` event |
@@ -69,4 +70,6 @@ In odd seeds, 40 % of the simulator's restarts find the counter erased or unusab
 | `TestRecoveryOverrideKeepsSavedBytes`, `TestOverrideExceedsTheEpochOfAnEarlierOneWithALaterClock` | Their spacecraft had never been heard, so the stream is now in doubt. They retry it, and demand the same bytes |
 | `TestNoStreamIsOfferedWithoutAClock`, `TestBytesAreNotDeliveredWithoutAClock` | Stricter: the default lifetime is no exception |
 | `TestStreamsForAPayloadThatIsOffSurviveSpacecraftRestarts` | Has a counter, and no longer waits for a lock before the kills |
+| `TestRepeatedResponseHasTheCurrentUptime` | Removed with the response's trailer. The uptime now only attributes bytes to passes |
+| `edge`: three tests of the order behind a locked stream | The stream is overdue instead, the only remaining reason to postpone a commit. They wait for its status, not for an unlock request |
 | The audit's `-audit.omit-counters`, the benchmark's `--no-counter-file` | Removed with the mode |

@@ -279,7 +279,7 @@ const (
 	FailureFenced
 	FailureConflict
 	FailureCut
-	FailureConnectLocked
+	FailureConnectOverdue
 	FailureMismatch
 	FailureFull
 	FailureDependency

@@ -141,7 +141,7 @@ func (t *transaction) attachEdge(stream *Stream, command *Attach, ownerEpoch uin
 	case stream.IsDetached || stream.In.IsCut || stream.replacesAcceptedConnection(command):
 		t.result.Failure = FailureCut
 	case command.IsEstablished && stream.IsConnectOverdue:
-		t.result.Failure = FailureConnectLocked
+		t.result.Failure = FailureConnectOverdue
 	case command.After != 0 && (t.queue.streams[command.After] == nil || !t.queue.streams[command.After].IsEstablished):
 		t.result.Failure = FailureConflict
 	case command.IsEstablished || !stream.IsEstablished:

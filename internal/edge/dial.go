@@ -269,7 +269,7 @@ func (s *stream) saveHandshake(ctx context.Context, record tcpsplice.Record, sta
 	var redialDue <-chan time.Time
 	for {
 		status, changed := s.attachment.GetStatus()
-		if !status.IsConnectLocked && !s.peer.edge.isStopping.Load() && s.order.mayCommit() {
+		if !status.IsConnectOverdue && !s.peer.edge.isStopping.Load() && s.order.mayCommit() {
 			if s.requeueDial() {
 				return errSuspended
 			}
@@ -323,7 +323,7 @@ func (s *stream) commitInTurn(ctx context.Context, record tcpsplice.Record) (isC
 }
 
 func ignorePostponement(err error) error {
-	if errors.Is(err, shard.ErrConnectLocked) || errors.Is(err, shard.ErrConflict) {
+	if errors.Is(err, shard.ErrConnectOverdue) || errors.Is(err, shard.ErrConflict) {
 		return nil
 	}
 	return err

@@ -20,51 +20,51 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
-// lockedAttachment has a lock while isLocked is set, if it is the first stream. A later stream reports a commit during that time.
-type lockedAttachment struct {
+// overdueAttachment is overdue while isOverdue is set, if it is the first stream. A later stream reports a commit during that time.
+type overdueAttachment struct {
 	shard.Attachment
-	t                    *testing.T
-	isFirst              bool
-	isLocked, isLockSeen *atomic.Bool
+	t                        *testing.T
+	isFirst                  bool
+	isOverdue, isOverdueSeen *atomic.Bool
 }
 
-func (a lockedAttachment) GetStatus() (shard.Status, <-chan struct{}) {
+func (a overdueAttachment) GetStatus() (shard.Status, <-chan struct{}) {
 	status, changed := a.Attachment.GetStatus()
-	if status.IsConnectLocked = a.isFirst && a.isLocked.Load(); status.IsConnectLocked {
-		a.isLockSeen.Store(true)
+	if status.IsConnectOverdue = a.isFirst && a.isOverdue.Load(); status.IsConnectOverdue {
+		a.isOverdueSeen.Store(true)
 	}
 	return status, changed
 }
 
-func (a lockedAttachment) SaveConnection(ctx context.Context, request custody.Attach) error {
-	if request.IsEstablished && a.isLocked.Load() {
+func (a overdueAttachment) SaveConnection(ctx context.Context, request custody.Attach) error {
+	if request.IsEstablished && a.isOverdue.Load() {
 		if a.isFirst {
-			return shard.ErrConnectLocked
+			return shard.ErrConnectOverdue
 		}
-		a.t.Error("the second stream was committed as established while the first was locked")
+		a.t.Error("the second stream was committed as established while the first was overdue")
 	}
 	return a.Attachment.SaveConnection(ctx, request)
 }
 
 // A restart would complete the later handshake first.
-func TestHandshakeIsNotCommittedBehindALockedStream(t *testing.T) {
+func TestHandshakeIsNotCommittedBehindAnOverdueStream(t *testing.T) {
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	f.openThroughAPI(1, []byte("first"))
 	firstID := f.getNewestStream().ID
 	f.openThroughAPI(2, []byte("second"))
-	var isLocked, isLockSeen atomic.Bool
-	isLocked.Store(true)
+	var isOverdue, isOverdueSeen atomic.Bool
+	isOverdue.Store(true)
 	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
-		return lockedAttachment{inner, t, inner != nil && inner.GetInfo().ID == firstID, &isLocked, &isLockSeen}
+		return overdueAttachment{inner, t, inner != nil && inner.GetInfo().ID == firstID, &isOverdue, &isOverdueSeen}
 	})
 	device := &ackRecorder{Device: tunnel.DialSocket(f.socketPath)}
 	payload := requireValue(tunnel.NewHost(device, payloadService.Addr()))
 	f.closeAtEnd(payload)
 	first, second := requireValue(payload.ListenTCP(1)), requireValue(payload.ListenTCP(2))
 	f.SetContact(true)
-	f.waitUntil("the edge has seen the lock", isLockSeen.Load)
+	f.waitUntil("the edge has seen the status", isOverdueSeen.Load)
 	time.Sleep(500 * time.Millisecond) // The second SYN is answered meanwhile.
-	isLocked.Store(false)
+	isOverdue.Store(false)
 	f.expectBytes(f.acceptFrom(first), []byte("first"))
 	f.expectBytes(f.acceptFrom(second), []byte("second"))
 	device.expectPorts(t, 1, 2)
@@ -104,16 +104,16 @@ func (r *ackRecorder) SetReceiver(receive func([][]byte)) {
 func TestHalfOpenConnectionOfAnEarlierProcessKeepsItsPosition(t *testing.T) {
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	f.openThroughAPI(payloadService.Port(), []byte("first"))
-	var isLocked, isLockSeen atomic.Bool
-	isLocked.Store(true)
+	var isOverdue, isOverdueSeen atomic.Bool
+	isOverdue.Store(true)
 	f.startPayload()
 	for range 2 {
 		f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
-			return lockedAttachment{inner, t, true, &isLocked, &isLockSeen}
+			return overdueAttachment{inner, t, true, &isOverdue, &isOverdueSeen}
 		})
-		isLockSeen.Store(false)
+		isOverdueSeen.Store(false)
 		f.SetContact(true)
-		f.waitUntil("the edge has seen the lock", isLockSeen.Load)
+		f.waitUntil("the edge has seen the status", isOverdueSeen.Load)
 		time.Sleep(300 * time.Millisecond) // Its SYN is answered meanwhile.
 	}
 	time.Sleep(3100 * time.Millisecond)
@@ -262,18 +262,18 @@ func TestStreamWaitsOnlyForItsOwnEngineerAndPriority(t *testing.T) {
 	records.Engineers[1].Customer = 1
 	f := startSpaceSegment(t, records)
 	f.openThroughAPI(payloadService.Port(), []byte("locked"))
-	lockedID := f.getNewestStream().ID
-	var isLocked, isLockSeen atomic.Bool
-	isLocked.Store(true)
+	overdueID := f.getNewestStream().ID
+	var isOverdue, isOverdueSeen atomic.Bool
+	isOverdue.Store(true)
 	f.startPayload()
 	f.restartSpacecraft(func(inner shard.Attachment) shard.Attachment {
-		if inner == nil || inner.GetInfo().ID != lockedID {
+		if inner == nil || inner.GetInfo().ID != overdueID {
 			return inner
 		}
-		return lockedAttachment{inner, t, true, &isLocked, &isLockSeen}
+		return overdueAttachment{inner, t, true, &isOverdue, &isOverdueSeen}
 	})
 	f.SetContact(true)
-	f.waitUntil("the edge has seen the lock", isLockSeen.Load)
+	f.waitUntil("the edge has seen the status", isOverdueSeen.Load)
 	bulk := fleet.PriorityBulk
 	for _, request := range []shard.OpenRequest{{DeviceAddress: colleague}, {DeviceAddress: netip.AddrPortFrom(deviceAddress, 0), Priority: &bulk}} {
 		request.PayloadAddress = payloadService

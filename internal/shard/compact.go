@@ -90,7 +90,7 @@ func (r *watchRequest) ReadFields(reader *wire.Reader) {
 }
 
 func (s *Status) listFlags() [12]*bool {
-	return [...]*bool{&s.IsFINSaved, &s.IsWriteCut, &s.IsUnconfirmed, &s.IsReadableFinal, &s.HasMore, &s.IsReadCut, &s.IsConnectLocked, &s.IsUnattended, &s.IsAnnouncedFinal, &s.IsWriteRefused, &s.IsReadPostponed, &s.MayTrickle}
+	return [...]*bool{&s.IsFINSaved, &s.IsWriteCut, &s.IsUnconfirmed, &s.IsReadableFinal, &s.HasMore, &s.IsReadCut, &s.IsConnectOverdue, &s.IsUnattended, &s.IsAnnouncedFinal, &s.IsWriteRefused, &s.IsReadPostponed, &s.MayTrickle}
 }
 
 func (s *Status) appendFields(buffer []byte) []byte {

@@ -40,18 +40,18 @@ const (
 )
 
 var failureErrors = map[failure]error{
-	failure(custody.FailureNotFound):      ErrNotFound,
-	failure(custody.FailureFenced):        ErrFenced,
-	failure(custody.FailureConflict):      ErrConflict,
-	failure(custody.FailureCut):           ErrCut,
-	failure(custody.FailureConnectLocked): ErrConnectLocked,
-	failure(custody.FailureMismatch):      ErrContentMismatch,
-	failure(custody.FailureFull):          ErrRecordLimit,
-	failure(custody.FailureDependency):    ErrDependency,
-	failure(custody.FailureSuperseded):    ErrUnavailable,
-	failureFreed:                          ErrFreed,
-	failureEOF:                            io.EOF,
-	failureRevoked:                        ErrRevoked,
+	failure(custody.FailureNotFound):       ErrNotFound,
+	failure(custody.FailureFenced):         ErrFenced,
+	failure(custody.FailureConflict):       ErrConflict,
+	failure(custody.FailureCut):            ErrCut,
+	failure(custody.FailureConnectOverdue): ErrConnectOverdue,
+	failure(custody.FailureMismatch):       ErrContentMismatch,
+	failure(custody.FailureFull):           ErrRecordLimit,
+	failure(custody.FailureDependency):     ErrDependency,
+	failure(custody.FailureSuperseded):     ErrUnavailable,
+	failureFreed:                           ErrFreed,
+	failureEOF:                             io.EOF,
+	failureRevoked:                         ErrRevoked,
 }
 
 var replyNotFound = streamReply{Failure: failure(custody.FailureNotFound)}

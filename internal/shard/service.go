@@ -15,15 +15,15 @@ import (
 
 // Errors of Service and Attachment, besides *RefusalError and context errors.
 var (
-	ErrNotFound      = errors.New("stream not found")
-	ErrForbidden     = errors.New("the device may not reach this payload")
-	ErrFenced        = errors.New("another gateway owns the device")
-	ErrConflict      = errors.New("the stream's state does not allow this")
-	ErrUnavailable   = rpc.ErrUnavailable
-	ErrRevoked       = rpc.ErrRevoked
-	ErrCut           = errors.New("the stream was cut")
-	ErrConnectLocked = errors.New("the stream must not be connected yet")
-	ErrFreed         = errors.New("the bytes are no longer in custody")
+	ErrNotFound       = errors.New("stream not found")
+	ErrForbidden      = errors.New("the device may not reach this payload")
+	ErrFenced         = errors.New("another gateway owns the device")
+	ErrConflict       = errors.New("the stream's state does not allow this")
+	ErrUnavailable    = rpc.ErrUnavailable
+	ErrRevoked        = rpc.ErrRevoked
+	ErrCut            = errors.New("the stream was cut")
+	ErrConnectOverdue = errors.New("the stream must not be connected yet")
+	ErrFreed          = errors.New("the bytes are no longer in custody")
 	// ErrOutcomeUnknown reports traffic that was not acknowledged, but may still be committed and delivered.
 	ErrOutcomeUnknown  = errors.New("the outcome is unknown because the gateway has no quorum")
 	ErrContentMismatch = errors.New("the idempotency key was used for other content")
@@ -201,7 +201,7 @@ type Attachment interface {
 	// SaveConnection commits the connection record of a stream that the far side
 	// opened: before its first SYN, and again with isEstablished before its
 	// first byte. It fails with ErrCut if the stream must no longer be connected,
-	// with ErrConnectLocked if the edge must wait for the end of Status.IsConnectLocked, and with ErrConflict for request.After.
+	// with ErrConnectOverdue if the edge must wait for the end of Status.IsConnectOverdue, and with ErrConflict for request.After.
 	SaveConnection(ctx context.Context, request custody.Attach) error
 	// Detach commits the end of the local connection, after queued writes, and
 	// closes the attachment. Saved bytes are still delivered; without a FIN, a RST follows them.
@@ -270,8 +270,8 @@ type Status struct {
 	ReadDeadline custody.DeadlineMark `cbor:",omitzero"`
 	// MayTrickle exempts the trickle of an upload from IsReadPostponed: only downtime could have made its bytes overdue.
 	MayTrickle bool `cbor:",omitempty"`
-	// IsConnectLocked says that the connection must not be established yet.
-	IsConnectLocked bool `cbor:",omitempty"`
+	// IsConnectOverdue says that the connection must not be established yet.
+	IsConnectOverdue bool `cbor:",omitempty"`
 	// IsUnattended says that the edge must repeat a refused SYN.
 	IsUnattended bool `cbor:",omitempty"`
 

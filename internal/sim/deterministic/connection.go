@@ -78,7 +78,7 @@ func (c *connection) startConnection() {
 func (c *connection) saveConnection(isEstablished bool) {
 	c.isCommitting = true
 	c.handle.StartSaveConnection(custody.Attach{Connection: c.socket.record, IsEstablished: isEstablished}, func(err error) {
-		if c.isCommitting = false; errors.Is(err, shard.ErrConnectLocked) {
+		if c.isCommitting = false; errors.Is(err, shard.ErrConnectOverdue) {
 			c.armTimer()
 			return
 		}
@@ -122,7 +122,7 @@ func (c *connection) advanceConnection() {
 	case status.IsReadCut || c.hasReadFailed:
 		c.ackedBytes = c.socket.receivedBytes
 		c.detachStream(custody.StopCut)
-	case !c.isEstablished && status.IsConnectLocked:
+	case !c.isEstablished && status.IsConnectOverdue:
 	case !c.isEstablished:
 		c.dialSocket()
 	default:
