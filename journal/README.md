@@ -100,6 +100,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Event loop](event-loop.md) | One loop for each node, which the simulator runs unchanged | About 0.5 µs for each of 40,000 frames a second |
 | [Figures of 90501a9](first-release-figures.md) | The first release's measurements | Uplink yield 0.98 on a perfect ground network |
 | [Cost of the fixes](fix-costs.md) | Run the fixed code beside 73b1aa6 | 3 to 6 % more gateway CPU time; no violation in five runs |
+| [Wrong answers under overload](overload-violations.md) | Reset a handshake only once its end is committed; a slow commit makes no port silent | Resets without an event: 13 to 0. Runs out of order: 12 of 150 to 0 |
 | [Standard workload](standard-workload.md) | The radio's queue follows observed lateness | Mean uplink yield: 0.903 to 0.978 |
 | [Gateway CPU](gateway-cpu.md) | Fewer wakeups and copies; one processor only as a setting | 30 to 20 CPU-seconds for each GB |
 | [Queue length](queue-length.md) | No event costs a whole queue's work | Uplink yield beside 400 polling clients: 0.30 to 0.979 |
@@ -120,6 +121,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Plan changes](plan-changes.md) | Log differences, which the leader computes in order of arrival | 30 simultaneous merges: 50 s to at most 2.2 s |
 | [Plan horizon](plan-horizon.md) | Derive a horizon for each spacecraft | None measured |
 | [Schedule import](schedule-import.md) | Parse in the command line, and name every unknown field | 250,000 CSV rows in 0.7 to 0.8 s |
+| [True listings](true-listings.md) | Page replies in the router; count bytes toward the booking and station that carried them | Downlink of a 256 kbit/s contact: 12 MB to 0.95 MB |
 | [Pass prediction](pass-prediction.md) | SGP4 once a minute, with cubic interpolation | 22 ms for a day of 20 spacecraft, against 1.1 s |
 | [Booking](booking.md) | A dynamic program for each spacecraft, then displacement | Shortfalls in a day: 826 to 383 |
 | [Cluster time](cluster-time.md) | Monotonic time that slews toward a majority of wall clocks | A station's error after a slow connection: 270 ms to under 1 ms |

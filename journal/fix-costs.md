@@ -70,7 +70,7 @@ The first 120 s and the drain of seed 601 ran once for each commit, with all nod
 | b2624549 | 6,419; 3; 1 | 0.977 | 0.30 | 6.8 | 152 | 1,411; 2,482 |
 
 Neither lost or repeated a saved byte. The P5 violations include an expiry that was not reported within 10 s, and 84 of 427 datagrams that vanished, which the missed packets may explain.
-One command was accepted 0.2 s before a push that had begun earlier. None was traced.
+One command was accepted 0.2 s before a push that had begun earlier. None was traced in these runs; [later ones](overload-violations.md) found causes for each symptom.
 
 ## Real gaps
 

@@ -16,3 +16,5 @@ With separate processes, `report passes` now has the 200,000 bytes in the pass t
 
 **Open** (the expected failure `console-7`). If the rebooking also keeps its former end, `report passes` has one row for both passes, with both locks.
 The spacecraft has one tally for both, because a permit lacks the contact's start. Adding that changes the link protocol, and was not attempted.
+
+**Closed** by [naming a booking by its start](../true-listings.md#a-contact-id-that-is-booked-again).
