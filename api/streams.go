@@ -82,6 +82,10 @@ type Stream struct {
 	IsDetached bool `json:"is_detached"`
 	// IsAbandoned says that the client went away before its saved bytes were delivered.
 	IsAbandoned bool `json:"is_abandoned,omitempty"`
+	// IsFINUnconfirmed says that the receiver of a delivered stream has every byte, but that its socket was gone before the FIN.
+	IsFINUnconfirmed bool `json:"is_fin_unconfirmed,omitempty"`
+	// After is the ID of the stream whose delivery this one awaits. Later streams overtake it meanwhile.
+	After string `json:"after,omitempty"`
 	// IsUnstaged says that the sender or a port rule opted out of staging.
 	IsUnstaged bool `json:"is_unstaged,omitempty"`
 
@@ -152,6 +156,8 @@ type Event struct {
 	// installed, job_completed, job_failed, stored or store_failed.
 	Kind   string `json:"kind"`
 	Reason string `json:"reason,omitempty"`
+	// IsFINUnconfirmed is that of the delivered Stream.
+	IsFINUnconfirmed bool `json:"is_fin_unconfirmed,omitempty"`
 	// StreamID is absent for a datagram or a refused connection.
 	StreamID          string         `json:"stream_id,omitempty"`
 	Spacecraft        string         `json:"spacecraft"`

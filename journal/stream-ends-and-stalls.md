@@ -5,7 +5,8 @@ Independent bugs of release 0.3, at the two places where the edge must guess: ho
 ## Ends
 
 **A FIN without an ACK** ([edge-1](bugs/edge-1.md)). A socket that was closed and deleted sends the same segments as one whose RST was lost. `failed` would be false for every download across a gap, and plain `delivered` is false for the other.
-The outcome is now `delivered` with the reason `fin_unconfirmed`, in both directions. A new state would break programs that wait for an outcome.
+The outcome is now `delivered` with `is_fin_unconfirmed`, in both directions. A new state would break programs that wait for an outcome.
+The first version gave it as a `reason`, which an earlier tester's script took for a failure in three of four complete downloads.
 `--after` counts it as delivered, since the receiver has every byte and has finished its reply. Tests: `TestDeliveredUploadSaysWhetherItsFINWasAcknowledged`, `TestDeliveredStreamOfAPayloadSaysWhetherItsFINWasAcknowledged`.
 
 **A false `abandoned`** ([logout-4](bugs/logout-4.md)). The rule counted bytes whose receipt was only late. For a complete API upload it now counts those that are not on board, which the spacecraft reports before it delivers them.
@@ -13,7 +14,7 @@ Deferring the event until LOS was not built: it needs a stored flag and a trigge
 Test: `TestWholeUploadOnBoardIsNotAbandonedForALateReceipt`.
 
 **A FIN that a SYN cookie validates.** After a lost RST, a FIN without bytes opened a second connection, also at its first transmission. So delaying only retransmissions until the cookie expires would miss half, and cost two minutes.
-Padding makes Linux answer `close` with a RST. An older ACK number fails the cookie, but recent kernels drop a segment that acknowledges less than was ever sent.
+Padding makes Linux answer `close` with a RST. An older ACK number fails the cookie, but RFC 5961 lets a receiver drop such a segment; it was not tried.
 Each transmission now follows the answer to a probe, which a listener resets. That costs one round trip where the two offsets are within 8 bytes. Test: `TestLinuxListenerDoesNotAcceptAFINAsANewConnection`.
 
 ## Stalls

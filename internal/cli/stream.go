@@ -35,6 +35,9 @@ func formatState(stream api.Stream) string {
 	if stream.EndedAt.IsZero() && (stream.IsDetached || stream.IsAbandoned) {
 		stream.Reason = cmp.Or(stream.Reason, selectText(stream.IsAbandoned, "abandoned", "detached"))
 	}
+	if stream.IsFINUnconfirmed {
+		stream.Reason = "FIN unconfirmed"
+	}
 	return string(stream.State) + selectText(stream.Reason != "", " ("+stream.Reason+")", "")
 }
 
@@ -125,6 +128,9 @@ func (s *session) printStream(stream api.Stream, err error) error {
 		output.addRow("saved bytes", humanize.Comma(int64(stream.SavedBytes))+selectText(stream.IsComplete, " (complete)", ""))
 		output.addRow("delivered bytes", humanize.Comma(int64(stream.DeliveredBytes)))
 		output.addRow("bytes in doubt", humanize.Comma(int64(stream.InDoubtBytes)))
+		if stream.After != "" {
+			output.addRow("after", stream.After)
+		}
 		if stream.IsUnstaged {
 			output.addRow("staging", "off")
 		}

@@ -77,10 +77,18 @@ func (r *request) getPayloadName(address netip.Addr) string {
 	return address.String()
 }
 
+// splitReason gives a delivery no reason, because programs take one for a failure.
+func splitReason(reason string) (remainder string, isFINUnconfirmed bool) {
+	if reason == custody.ReasonFINUnconfirmed {
+		return "", true
+	}
+	return reason, false
+}
+
 func (r *request) convertStream(info custody.StreamInfo) api.Stream {
 	address := info.Spec.PayloadAddress
 	stream := api.Stream{
-		ID: info.ID.String(), State: api.State(info.State), Reason: info.Reason,
+		ID: info.ID.String(), State: api.State(info.State),
 		Spacecraft: r.getSpacecraftName(info.ID.Spacecraft),
 		Payload:    r.getRecordedPayloadName(info.ID.Spacecraft, address.Addr()), PayloadAddress: address.Addr(), Port: address.Port(),
 		Customer: r.getCustomerName(info.Spec.Customer), Engineer: r.getEngineerName(info.Engineer),
@@ -91,6 +99,9 @@ func (r *request) convertStream(info custody.StreamInfo) api.Stream {
 		IsReplyPaused: info.IsReplyPaused, IsNearStreamLimit: info.IsNearStreamLimit, DevicePort: info.Spec.DeviceAddress.Port(),
 		IsReplyComplete: info.ReplyEnd == custody.EndFIN, Spools: convertAll(info.Spools, convertSpool),
 		OpenedAt: r.convertTime(info.OpenedAt), EndedAt: r.convertTime(info.EndedAt), Deadline: r.convertTime(info.Deadline),
+	}
+	if stream.Reason, stream.IsFINUnconfirmed = splitReason(info.Reason); info.Dependency != 0 {
+		stream.After = fleet.StreamID{Spacecraft: info.ID.Spacecraft, Number: info.Dependency}.String()
 	}
 	if info.IsHashed && r.mayReadStream(&info) { // The CRC of a short command reveals its content.
 		stream.ContentHash = new(api.ContentHash(info.ContentHash))
@@ -109,7 +120,7 @@ func (r *request) convertEvent(event custody.Event) api.Event {
 	}
 	address := event.PayloadAddress
 	converted := api.Event{
-		Time: r.convertTime(event.Time), Kind: string(event.Kind), Reason: event.Reason,
+		Time: r.convertTime(event.Time), Kind: string(event.Kind),
 		Spacecraft: r.getSpacecraftName(event.Stream.Spacecraft),
 		Payload:    r.getRecordedPayloadName(event.Stream.Spacecraft, address.Addr()), PayloadAddress: address.Addr(), Port: address.Port(),
 		DeviceAddress: event.DeviceAddress, IsDatagram: event.IsDatagram,
@@ -118,7 +129,7 @@ func (r *request) convertEvent(event custody.Event) api.Event {
 		RetryAt: r.convertTime(event.RetryAt), EstimatedDelivery: r.convertTime(event.EstimatedDelivery), Count: event.Count,
 		JobID: event.JobID, Path: event.Path, LagSeconds: event.Lag.Seconds(),
 	}
-	if event.Stream.Number != 0 {
+	if converted.Reason, converted.IsFINUnconfirmed = splitReason(event.Reason); event.Stream.Number != 0 {
 		converted.StreamID = event.Stream.String()
 	}
 	return converted

@@ -45,6 +45,8 @@ func FormatEvent(event api.Event) string {
 	line := fmt.Sprintf("%s %s %s:%d", FormatTime(event.Time), event.Kind, event.Payload, event.Port)
 	if event.Reason != "" {
 		line += " (" + event.Reason + ")"
+	} else if event.IsFINUnconfirmed {
+		line += " (FIN unconfirmed)"
 	}
 	switch {
 	case event.JobID != "":
