@@ -13,10 +13,6 @@ import (
 // reads no clock. At most one operation is set; with none, the command is a barrier.
 type Command struct {
 	Now fleet.Time
-	// ClockEpoch is the epoch of Now, as in package clock, or 0 if the ground has already applied it.
-	ClockEpoch fleet.Time `cbor:",omitempty"`
-	// ClockOrigin accompanies ClockEpoch.
-	ClockOrigin fleet.ClockOrigin `cbor:",omitzero"`
 	// MaxClockLag is how far Now may be behind, on board. Lifetimes start that much later, so that none ends early.
 	// While Now is 0 it equals Uptime, so that deadlines are relative to the start of the process.
 	MaxClockLag time.Duration `cbor:",omitempty"`

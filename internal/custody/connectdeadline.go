@@ -1,7 +1,5 @@
 package custody
 
-import "time"
-
 // A lifetime starts when a byte is saved, so a stream's first byte raises its ConnectDeadline, also after its release.
 // A spacecraft cannot tell whether the ground has saved one. At the deadline of an empty, open stream it therefore
 // only postpones the connection. The ground then either cuts the stream, or reports the later deadline.
@@ -29,9 +27,9 @@ func (t *transaction) expireOverdueArrival(stream *Stream) {
 
 func (i *Inbound) isEmptyAndOpen() bool { return i.PeerSaved == 0 && i.PeerEnd == EndNone }
 
-func (s *Stream) addConnectDeadline(report *Report, linkOffset time.Duration) {
+func (s *Stream) addConnectDeadline(report *Report) {
 	if report.IsConnectOverdue = s.IsConnectOverdue; s.IsConnectDeadlineRaised && s.Out.Delivered == 0 && s.In.PeerSaved == 0 {
-		report.ConnectDeadline = s.computePeerDeadline(s.Spec.ConnectDeadline, linkOffset)
+		report.ConnectDeadline = s.Spec.ConnectDeadline
 	}
 }
 

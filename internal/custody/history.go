@@ -38,11 +38,8 @@ type history struct {
 	// RestoredKeyCount counts the records that RestoreKeys commands have applied.
 	RestoredKeyCount int            `cbor:",omitempty"`
 	Override         overrideRecord `cbor:",omitzero"`
-	// LatestTime is, on the ground, the highest Command.Now since cluster time last stepped back. On board it is the last one other than 0, plus the uptime saved since.
+	// LatestTime is, on board, the last Command.Now other than 0, plus the uptime saved since.
 	LatestTime fleet.Time `cbor:",omitempty"`
-	// ClockEpoch is the last Command.ClockEpoch.
-	ClockEpoch fleet.Time       `cbor:",omitempty"`
-	Correction correctionRecord `cbor:",omitzero"`
 }
 
 // HistoryBatch identifies the log entry whose payload holds archived events and streams.

@@ -24,7 +24,7 @@ type KeyRecord struct {
 	Stream StreamInfo `json:"stream"`
 	// Job, if set, restores a job instead, whose ID is its key. Stream then names only the spacecraft.
 	Job *PutRecord `json:"job,omitempty"`
-	// LinkOffset, unless 0, restores Machine.GetLinkOffset instead. Stream then names only a spacecraft of the shard.
+	// LinkOffset marks a record of release 0.3 that describes no stream.
 	LinkOffset time.Duration `json:"link_offset_ns,omitempty"`
 }
 
@@ -55,7 +55,6 @@ func (t *transaction) restoreKeys(command *RestoreKeys) {
 	t.history.RestoredKeyCount += len(command.Records)
 	for _, record := range command.Records {
 		if record.LinkOffset != 0 {
-			t.history.Correction.Link.Offset = record.LinkOffset
 			continue
 		}
 		if record.Job != nil {

@@ -91,8 +91,9 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 	if t.now != 0 {
 		t.latestStart = t.latestNow.Add(-command.Uptime)
 	}
-	t.correctDeadlines(command)
-	t.observeTime(command.ClockEpoch)
+	if t.isOnBoard && t.now != 0 {
+		t.history.LatestTime = t.now
+	}
 	t.queue.advancePasses(command)
 	t.publishRepeats()
 	t.recallStreams(command.Recalled)
@@ -107,7 +108,6 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.queue.passLog.applyTallies(command.SaveReports.Tallies)
 		t.queue.lastBoot.Downlink.SegmentEnd = max(t.queue.lastBoot.Downlink.SegmentEnd, command.SaveReports.SegmentEnd)
 		for _, report := range command.SaveReports.Reports {
-			t.convertPeerReport(&report.Report)
 			t.applyReport(&report, command.SaveReports.Peer)
 		}
 	case command.SaveDatagram != nil:
@@ -194,7 +194,7 @@ func (t *transaction) applyToStream(command *Command) {
 	case command.Receive != nil:
 		t.updateStream(stream, func() { t.receiveBytes(stream, command.Receive) })
 	case command.SaveDeadlines != nil:
-		t.updateStream(stream, func() { t.addPeerDeadlines(stream, t.convertPeerMarks(command.SaveDeadlines)...) })
+		t.updateStream(stream, func() { t.addPeerDeadlines(stream, command.SaveDeadlines...) })
 	case command.Merge != nil:
 		merged := Extent{Index: t.index, Offset: command.Merge.Offset, End: command.Merge.Offset + t.payloadBytes}
 		t.updateStream(stream, func() { t.isPayloadKept = stream.GetBuffer(command.Merge.IsInbound).mergeExtents(merged, t.result) })

@@ -23,7 +23,7 @@ func (m *Machine) buildOrderFallback(spacecraft fleet.SpacecraftID, predecessor 
 			break
 		}
 		predecessor = m.findPredecessor(skipped)
-		fallback = OrderFallback{max(fallback.Deadline, skipped.computePeerDeadline(max(skipped.Spec.ConnectDeadline, skipped.Out.getDeadline()), m.GetLinkOffset())), predecessor}
+		fallback = OrderFallback{max(fallback.Deadline, max(skipped.Spec.ConnectDeadline, skipped.Out.getDeadline())), predecessor}
 	}
 	return fallback
 }

@@ -31,6 +31,8 @@ type ObservePasses struct {
 	// IsNewLeader says that the routes were not observed since the previous command.
 	IsNewLeader bool   `cbor:",omitempty"`
 	PlanVersion uint64 `cbor:",omitempty"`
+	// UTCOffset is that of the registry.
+	UTCOffset time.Duration `cbor:",omitempty"`
 }
 
 // PassObservation is the state of one contact. UplinkBPS is the radio's rate while locked.
@@ -135,10 +137,12 @@ type passLog struct {
 	OpenCount int             `cbor:",omitempty"`
 	// DownlinkSource is the contact that forwarded the latest new segment from the spacecraft.
 	DownlinkSource fleet.ContactID `cbor:",omitempty"`
+	// UTCOffset is that of the latest ObservePasses.
+	UTCOffset time.Duration `cbor:",omitempty"`
 }
 
 func (l *passLog) clone() passLog {
-	return passLog{l.listPasses(func(*fleet.Contact) bool { return true }), slices.Clone(l.Usage), l.Selected, l.OpenCount, l.DownlinkSource}
+	return passLog{l.listPasses(func(*fleet.Contact) bool { return true }), slices.Clone(l.Usage), l.Selected, l.OpenCount, l.DownlinkSource, l.UTCOffset}
 }
 
 func (l *passLog) listPasses(isSelected func(*fleet.Contact) bool) (passes []PassRecord) {
@@ -280,7 +284,7 @@ func (t *transaction) observePasses(command *ObservePasses) {
 			}
 		}
 	}
-	log.OpenCount = 0
+	log.OpenCount, log.UTCOffset = 0, command.UTCOffset
 	for _, observation := range slices.Backward(command.Passes) {
 		if observation.Contact == nil {
 			continue
@@ -368,13 +372,13 @@ func (l *passLog) addTraffic(pass *PassRecord, carriedAt fleet.Time, added Traff
 	if index < 0 {
 		index, pass.Traffic = len(pass.Traffic), append(pass.Traffic, Traffic{Customer: added.Customer})
 	}
-	for _, total := range [...]*Traffic{&pass.Traffic[index], l.getUsage(carriedAt, pass.Contact.Station, added.Customer)} {
+	for _, total := range [...]*Traffic{&pass.Traffic[index], l.getUsage(carriedAt.Add(l.UTCOffset), pass.Contact.Station, added.Customer)} {
 		total.UplinkBytes += added.UplinkBytes
 		total.DownlinkBytes += added.DownlinkBytes
 	}
 }
 
-// getUsage returns the counters of now's day, which it creates if needed.
+// getUsage returns the counters of the day of now, in UTC, which it creates if needed.
 func (l *passLog) getUsage(now fleet.Time, station string, customer fleet.CustomerID) *Traffic {
 	day := now - now%fleet.Time(dayLength)
 	for index := len(l.Usage) - 1; index >= 0 && l.Usage[index].Day >= day; index-- {

@@ -19,12 +19,11 @@ func (s *Stream) NeedsLink() bool { return !s.IsLinkDone && s.Dependency == 0 &&
 
 // BuildLinkStream returns the link's view of a stream that needs it.
 func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
-	in, out, linkOffset := &stream.In, &stream.Out, m.GetLinkOffset()
+	in, out := &stream.In, &stream.Out
 	view := LinkStream{
 		Customer: stream.Spec.Customer, Priority: stream.Spec.Priority, Sequence: stream.GetScheduleSequence(),
 		IsReleased: stream.IsReleased, IsPaused: out.IsPaused, IsReceiving: in.IsReceiving(),
 		SendStart: out.Durable, SendLimit: out.SendLimit, SendEnd: out.Saved, StageableUntil: stream.getStageableUntil(),
-		DeadlineReduction: stream.getDeadlineReduction() - linkOffset,
 		Report: Report{
 			Number: stream.ID.Number, After: m.findPredecessor(stream),
 			Saved: out.Saved, End: out.End, IsCut: out.Cut != "", ExpiredEnd: out.ExpiredEnd,
@@ -35,15 +34,15 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 	}
 	if m.isOnBoard {
 		view.Report.ShutdownProof = stream.ShutdownProof
-		view.Report.LastDeadline, view.Report.OldestMark = out.LastDeadline, stream.findOldestMark(out.LastDeadline, linkOffset)
+		view.Report.LastDeadline, view.Report.OldestMark = out.LastDeadline, stream.findOldestMark(out.LastDeadline)
 	} else {
 		// The spacecraft has no use for the client's progress, and uplink bytes are scarce.
 		view.Report.Delivered, view.NextWriteBy = in.Saved, stream.predictNextWrite()
 		view.MayWithholdLastByte = stream.mayWithholdLastByte()
-		stream.addUplinkDeadlines(&view.Report, linkOffset)
+		stream.addUplinkDeadlines(&view.Report)
 	}
 	view.Report.Fallback = m.buildOrderFallback(stream.ID.Spacecraft, view.Report.After)
-	stream.addConnectDeadline(&view.Report, linkOffset)
+	stream.addConnectDeadline(&view.Report)
 	m.addDialReport(stream, &view.Report)
 	if !out.IsSending() {
 		view.SendStart, view.SendEnd = out.SendLimit, out.SendLimit
@@ -59,7 +58,6 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 	}
 	if m.mayOpen(stream, peer) {
 		spec := stream.Spec
-		spec.ConnectDeadline = stream.computePeerDeadline(spec.ConnectDeadline, linkOffset)
 		spec.Priority = stream.getOrderPriority() // The spacecraft connects in order only within one priority.
 		spec.Engineer, view.Report.Spec = stream.Engineer, &spec
 	}

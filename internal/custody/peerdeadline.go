@@ -47,21 +47,21 @@ func (o *Outbound) recordLastDeadline(latestStart fleet.Time) {
 func (b *Buffer) getLastDeadline() fleet.Time { return b.Extents[len(b.Extents)-1].Deadline }
 
 // addUplinkDeadlines leaves out a small, new stream, for which its ConnectDeadline suffices.
-func (s *Stream) addUplinkDeadlines(report *Report, linkOffset time.Duration) {
+func (s *Stream) addUplinkDeadlines(report *Report) {
 	if out := &s.Out; out.CountPendingBytes() > 0 && len(out.Extents) > 0 && (s.IsPeerKnown || out.Saved > OpeningBytes) {
-		report.LastDeadline = roundDeadline(s.computePeerDeadline(out.getLastDeadline(), linkOffset))
-		report.OldestMark = s.findOldestMark(report.LastDeadline, linkOffset)
+		report.LastDeadline = roundDeadline(out.getLastDeadline())
+		report.OldestMark = s.findOldestMark(report.LastDeadline)
 	}
 }
 
 // findOldestMark describes the oldest bytes in custody, if they expire before the newest.
-func (s *Stream) findOldestMark(lastDeadline fleet.Time, linkOffset time.Duration) (mark DeadlineMark) {
-	deadline := roundDeadline(s.computePeerDeadline(s.Out.getDeadline(), linkOffset))
+func (s *Stream) findOldestMark(lastDeadline fleet.Time) (mark DeadlineMark) {
+	deadline := roundDeadline(s.Out.getDeadline())
 	if deadline == 0 || deadline == lastDeadline {
 		return mark
 	}
 	for _, extent := range s.Out.Extents {
-		if roundDeadline(s.computePeerDeadline(extent.Deadline, linkOffset)) != deadline {
+		if roundDeadline(extent.Deadline) != deadline {
 			break
 		}
 		mark = DeadlineMark{End: extent.End, Deadline: deadline}
@@ -69,11 +69,11 @@ func (s *Stream) findOldestMark(lastDeadline fleet.Time, linkOffset time.Duratio
 	return mark
 }
 
-// ListOutboundDeadlines returns the marks of the outbound bytes from start to end, in link time. The last mark can reach beyond end.
-func (s *Stream) ListOutboundDeadlines(start, end uint64, linkOffset time.Duration) (marks []DeadlineMark) {
+// ListOutboundDeadlines returns the marks of the outbound bytes from start to end. The last mark can reach beyond end.
+func (s *Stream) ListOutboundDeadlines(start, end uint64) (marks []DeadlineMark) {
 	var previous DeadlineMark
 	for _, extent := range s.Out.FindExtents(start) {
-		deadline := roundDeadline(s.computePeerDeadline(extent.Deadline, linkOffset))
+		deadline := roundDeadline(extent.Deadline)
 		if previous.End >= end && deadline != previous.Deadline {
 			break
 		}
@@ -106,7 +106,7 @@ func (i *Inbound) addPeerDeadlines(marks []DeadlineMark, lifetime time.Duration)
 // LacksPeerDeadline reports whether mark makes the deadline of an undelivered byte earlier.
 func (i *Inbound) LacksPeerDeadline(mark DeadlineMark) bool {
 	index := findDeadlineMark(i.PeerDeadlines, mark.End)
-	return mark.Deadline != 0 && mark.End > max(i.Delivered, i.ForwardStepOffset) && (index == len(i.PeerDeadlines) || !mark.isImpliedBy(i.PeerDeadlines[index]))
+	return mark.Deadline != 0 && mark.End > i.Delivered && (index == len(i.PeerDeadlines) || !mark.isImpliedBy(i.PeerDeadlines[index]))
 }
 
 // findDeadlineMark returns the index of the first mark whose End is at least end.

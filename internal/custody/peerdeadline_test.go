@@ -115,7 +115,7 @@ func TestP5BytesInTheMiddleOfATransferKeepTheirDeadline(t *testing.T) {
 			pair.space.apply(number, Command{Append: &Append{Offset: writeBytes * index}}, int(writeBytes))
 			pair.advanceTime(interval)
 		}
-		marks := pair.space.getStream(number).ListOutboundDeadlines(0, writeCount*writeBytes, 0)
+		marks := pair.space.getStream(number).ListOutboundDeadlines(0, writeCount*writeBytes)
 		pair.space.release(number, writeCount*writeBytes)
 		pair.exchangeReports(number)
 		pair.ground.apply(number, Command{SaveDeadlines: marks}, 0)
@@ -136,7 +136,7 @@ func TestDeadlinesOfSlowWritesAreLateByAFractionOfTheirDuration(t *testing.T) {
 		}
 		pair.ground.saveReport(Report{Number: 1, Spec: &sender.Spec, Saved: writeCount, LastDeadline: sender.Out.getLastDeadline()})
 		for start := uint64(0); start < writeCount; start += segmentBytes {
-			pair.ground.apply(1, Command{SaveDeadlines: sender.ListOutboundDeadlines(start, min(start+segmentBytes, writeCount), 0)}, 0)
+			pair.ground.apply(1, Command{SaveDeadlines: sender.ListOutboundDeadlines(start, min(start+segmentBytes, writeCount))}, 0)
 		}
 		marks, maxExcess := pair.ground.getStream(1).In.PeerDeadlines, time.Duration(0)
 		for _, extent := range sender.Out.Extents {

@@ -1,8 +1,6 @@
 package custody
 
 import (
-	"time"
-
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 
@@ -75,12 +73,6 @@ type Stream struct {
 	ShutdownProof uint64 `cbor:",omitempty"`
 	// ReleaseEpoch is, on board, the Release.GroundEpoch of the first release that could carry a byte.
 	ReleaseEpoch uint64 `cbor:",omitempty"`
-	// Correction is, on the ground, the effect of the steps of cluster time on the stream's deadlines.
-	Correction deadlineCorrection `cbor:",omitzero"`
-	// OffsetReduction is the part of Correction.Reduction by which the link offset has moved too.
-	OffsetReduction time.Duration `cbor:",omitempty"`
-	// BackwardStepOffset is, on the ground, Out.Saved when the deadlines last moved back in link time.
-	BackwardStepOffset uint64 `cbor:",omitempty"`
 	// ConnectBoot is, on board, the boot that the ground has allowed to connect the stream.
 	ConnectBoot uint64 `cbor:",omitempty"`
 	// IsConnectDeadlineRaised says, on the ground, that the spacecraft may have an earlier Spec.ConnectDeadline.
@@ -130,9 +122,6 @@ type Inbound struct {
 	StopDetail              StopDetail `cbor:",omitzero"`
 	// PeerDeadlines has, on the ground, the marks of undelivered bytes. Snapshots share the array.
 	PeerDeadlines []DeadlineMark `cbor:",omitempty"`
-	// ForwardStepOffset is, on the ground, Saved when the deadlines last moved in link time, or 0 if they moved back.
-	// Marks up to it are ignored, because the spacecraft repeats them with the earlier epoch's time.
-	ForwardStepOffset uint64 `cbor:",omitempty"`
 	// ReadLimit lets the receiver be given bytes that are not saved here. Its ACK of them advances Saved.
 	ReadLimit uint64 `cbor:",omitempty"`
 	// IsCut says that the edge must hand over no more bytes.

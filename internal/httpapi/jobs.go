@@ -85,7 +85,6 @@ func (r *request) describeJobs(transfers []*fileservice.Transfer, limit int) ([]
 	jobs := []api.Job{}
 	for index, t := range firstTransfers {
 		job := t.Request.DescribeJob(targets[index])
-		job.CreatedAt = r.convertTime(fleet.FromTime(job.CreatedAt))
 		job.ID, job.ImageID, job.Customer, job.Engineer = t.JobID, t.ImageID, r.getCustomerName(t.GetScope().Customer), r.getEngineerName(t.Engineer)
 		jobs = append(jobs, job)
 	}

@@ -53,8 +53,6 @@ type channel struct {
 	outbox   *outbox
 	tallies  *tallySet
 	preload  *preload
-	// timeOffset is, on board, that of the latest probe with a time.
-	timeOffset time.Duration
 
 	path path
 	// isConfirmed says that a segment has arrived over the current path.
@@ -247,8 +245,7 @@ func (c *channel) buildProbe(now time.Duration, record *sentSegment) probe {
 	}
 	if now >= c.nextSyncAt {
 		if c.nextSyncAt = now + max(timeSyncInterval, c.computeProgressInterval()); c.readTime != nil {
-			next.timeOffset = c.config.Store.GetTimeOffset()
-			next.time, record.hasTime = max(c.readTime().Add(-next.timeOffset), 0), true
+			next.time, record.hasTime = c.readTime(), true
 		}
 	}
 	return next
@@ -323,6 +320,5 @@ func (c *channel) receiveProbe(now time.Duration, number uint64, received *probe
 	if number >= c.ages.firstNumber {
 		builtAfter = c.ages.receiptedAt
 	}
-	c.timeOffset = received.timeOffset
 	c.setTime(now, received.time, now-builtAfter)
 }

@@ -55,11 +55,9 @@ type streamData struct {
 type probe struct {
 	// floor is the lowest segment number whose fate the sender does not know.
 	floor uint64
-	// isUrgent asks for it at once. time is the ground's link time, or 0.
+	// isUrgent asks for it at once. time is the ground's cluster time, or 0.
 	isUrgent bool
 	time     fleet.Time
-	// timeOffset is cluster time less time.
-	timeOffset time.Duration
 	// isDiskFull is valid with hasDiskState, which only a spacecraft sets.
 	hasDiskState, isDiskFull bool
 }
@@ -116,11 +114,7 @@ func (b *segmentBuilder) addReceipt(ranges []numberRange) {
 }
 
 func (b *segmentBuilder) addProbe(sent probe) {
-	hasOffset := sent.timeOffset != 0
-	body := wire.AppendVarints(nil, sent.floor, wire.PackFlags(&sent.isUrgent, &sent.hasDiskState, &sent.isDiskFull, &hasOffset), uint64(sent.time)/uint64(time.Millisecond))
-	if hasOffset {
-		body = binary.AppendVarint(body, sent.timeOffset.Milliseconds())
-	}
+	body := wire.AppendVarints(nil, sent.floor, wire.PackFlags(&sent.isUrgent, &sent.hasDiskState, &sent.isDiskFull), uint64(sent.time)/uint64(time.Millisecond))
 	b.addChunk(chunkProbe, body)
 }
 
@@ -166,11 +160,9 @@ func (r *chunkReader) readReceipt() []numberRange {
 }
 
 func (r *chunkReader) readProbe() *probe {
-	received, hasOffset := &probe{floor: r.ReadVarint(maxOffset)}, false
-	r.ReadFlags(&received.isUrgent, &received.hasDiskState, &received.isDiskFull, &hasOffset)
-	if received.time = fleet.Time(r.readMilliseconds()); hasOffset {
-		received.timeOffset = time.Duration(r.readDifference()) * time.Millisecond
-	}
+	received := &probe{floor: r.ReadVarint(maxOffset)}
+	r.ReadFlags(&received.isUrgent, &received.hasDiskState, &received.isDiskFull)
+	received.time = fleet.Time(r.readMilliseconds())
 	return received
 }
 

@@ -22,7 +22,7 @@ type postponedTime struct {
 }
 
 func (s *Space) receiveTime(now time.Duration, received fleet.Time, maxAge time.Duration) {
-	if s.timeOffset = s.channel.timeOffset; s.hasTime || maxAge <= maxFirstTimeAge {
+	if s.hasTime || maxAge <= maxFirstTimeAge {
 		s.setTime(received, maxAge)
 		return
 	}

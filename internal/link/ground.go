@@ -356,7 +356,7 @@ func (g *Ground) saveOneWayProgress() {
 
 // ensureStager returns nil if the contact has no uplink.
 func (g *Ground) ensureStager(existing []*stager, contact Contact) *stager {
-	permitEnd := contact.End.Add(permitGrace - g.config.Store.GetTimeOffset())
+	permitEnd := contact.End.Add(permitGrace)
 	for _, s := range existing {
 		if s.contact.ID == contact.ID && s.contact.Station == contact.Station && s.permit.Start == contact.Start && s.permit.End >= permitEnd {
 			return s

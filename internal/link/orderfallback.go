@@ -24,7 +24,7 @@ func (o *outbox) buildReport(c *cursor) *custody.Report {
 			break
 		}
 		deadline := skipped.Report.Spec.ConnectDeadline
-		if deadline.Add(-skipped.DeadlineReduction) > o.spoolEnd {
+		if deadline > o.spoolEnd {
 			break
 		}
 		// A released predecessor may be on board, and then a later deadline than custody's would only delay the stream.

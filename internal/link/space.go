@@ -28,7 +28,7 @@ type SpaceConfig struct {
 	HopCounters *hop.Counters
 	// DescribeBoot returns what a handshake tells the ground, apart from the secret.
 	DescribeBoot func() session.Boot
-	// SetTime receives the ground's link time, and an upper bound on its age. GetTimeBounds is valid after the first call.
+	// SetTime receives the ground's cluster time, and an upper bound on its age. GetTimeBounds is valid after the first call.
 	SetTime       func(received fleet.Time, maxAge time.Duration)
 	GetTimeBounds func() (earliest, latest fleet.Time)
 }
@@ -43,8 +43,6 @@ type Space struct {
 	// timeFence is that of the session that last gave the time.
 	timeFence   fleet.Fence
 	corrections []timeCorrection
-	// timeOffset is the stations' cluster time less the clock's link time.
-	timeOffset time.Duration
 	// postponedTime is nil unless the boot has received only imprecise times.
 	postponedTime *postponedTime
 	// inbox and tombstones outlive a session, because staged segments do.
@@ -270,9 +268,7 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 // updateListener reports whether an announced receive-only contact is certain to be in progress, and returns when to call it again.
 func (s *Space) updateListener(now time.Duration) (hasListener bool, deadline time.Duration) {
 	if s.selected != nil {
-		if s.nextListener = s.selected.state.NextListener; s.nextListener.End != 0 {
-			s.nextListener = spool.Window{Start: s.nextListener.Start.Add(-s.timeOffset), End: s.nextListener.End.Add(-s.timeOffset)}
-		}
+		s.nextListener = s.selected.state.NextListener
 		s.nextListener.End = min(s.nextListener.End, s.selected.permits[0].End) // A false state must not affect later passes.
 	}
 	if !s.hasTime || s.rates.Send == 0 || s.nextListener.End == 0 {

@@ -32,8 +32,6 @@ type Store interface {
 	GetOneWayProgress() []custody.StreamPosition
 	// CountUnheardBytes is that of custody.Queue.
 	CountUnheardBytes() uint64
-	// GetTimeOffset returns, on the ground, cluster time less link time. The spacecraft's clock, permits, reports and marks are in link time.
-	GetTimeOffset() time.Duration
 
 	// OpenCursor returns a cursor over the streams that the link has to serve, oldest first.
 	OpenCursor() StreamCursor

@@ -45,10 +45,6 @@ type Config struct {
 	Clock  fleet.Clock
 	Random *rand.Rand
 	Links  Links
-	// GetClockEpoch, which is nil on board, returns the epoch of Clock, as in package clock.
-	GetClockEpoch func() fleet.Time
-	// GetClockOrigin, unless nil, returns the origin of that epoch.
-	GetClockOrigin func() fleet.ClockOrigin
 	// On board, the registry has only the spacecraft itself, its payloads and their customers.
 	GetRegistry func() *fleet.Registry
 	// GetFreeBytes returns the disk space that new traffic may use.

@@ -61,7 +61,6 @@ func (r *replica) handleListRecentKeys(call *rpc.Incoming[struct{}, []custody.Ke
 	}
 	call.OnCancel(scanQueues(r, 0, 0, newJob, func(records []custody.KeyRecord) {
 		recent := r.machine.GetRecentHistory()
-		records = append(records, r.machine.ListLinkOffsetRecords()...)
 		call.ReplyInBackground(func() []custody.KeyRecord { return appendKeyRecords(records, recent.IterateStreams) })
 	}))
 }

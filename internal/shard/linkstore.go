@@ -153,7 +153,7 @@ func (s *linkStore) SaveReports(reports []custody.Report) {
 
 func (s *linkStore) ListDeadlines(number, start, end uint64) []custody.DeadlineMark {
 	if stream := s.queue.GetStream(number); stream != nil {
-		return stream.ListOutboundDeadlines(start, end, s.shard.machine.GetLinkOffset())
+		return stream.ListOutboundDeadlines(start, end)
 	}
 	return nil
 }
@@ -161,7 +161,7 @@ func (s *linkStore) ListDeadlines(number, start, end uint64) []custody.DeadlineM
 func (s *linkStore) SaveDeadlines(number uint64, marks []custody.DeadlineMark) {
 	stream := s.queue.GetStream(number)
 	isMissing := func(mark custody.DeadlineMark) bool {
-		return stream.In.LacksPeerDeadline(s.shard.machine.ConvertPeerMark(mark))
+		return stream.In.LacksPeerDeadline(mark)
 	}
 	if stream == nil || stream.In.IsReceiving() && stream.Device != fleet.InboxDevice && slices.ContainsFunc(marks, isMissing) {
 		s.proposeCommand(number, custody.Command{SaveDeadlines: marks}, nil, nil)

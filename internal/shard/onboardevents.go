@@ -33,7 +33,6 @@ func (s *linkStore) SaveEvents(events []custody.LocalEvent, done func()) {
 			continue
 		}
 		event.Stream.Spacecraft, event.Engineer = s.spacecraft.ID, s.host.findEngineer(event.DeviceAddress.Addr(), event.Customer)
-		event.Time, event.RetryAt = s.shard.machine.ConvertPeerTime(event.Time), s.shard.machine.ConvertPeerTime(event.RetryAt)
 		event.Time = min(cmp.Or(event.Time, now), now) // A spacecraft has no clock from a restart until its next pass.
 		if event.RetryAt != 0 {
 			event.RetryAt = max(event.RetryAt, event.Time)

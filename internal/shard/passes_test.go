@@ -24,7 +24,7 @@ func TestOldPlanOpensNoPass(t *testing.T) {
 	}
 	isCurrent := false
 	host := newManualHost(loop.NewScheduler(1), Config{
-		Clock: fleet.ClockFunc(func() fleet.Time { return 2 }), Routes: unlockedRoutes{},
+		Clock: fleet.ClockFunc(func() fleet.Time { return 2 }), Routes: unlockedRoutes{}, GetRegistry: func() *fleet.Registry { return &fleet.Registry{} },
 		GetPlan: func() *plan.Plan { return contacts }, IsPlanCurrent: func() bool { return isCurrent },
 	})
 	q, group := addManualShard(host)

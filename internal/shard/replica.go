@@ -165,7 +165,7 @@ func (r *replica) startServing() {
 		r.startTimer.Reset(clockPollInterval)
 		return
 	}
-	if !r.recordOverride() || !r.restoreKeys() || !r.recordClockEpoch() {
+	if !r.recordOverride() || !r.restoreKeys() {
 		return
 	}
 	r.queues, r.archiver = map[fleet.SpacecraftID]*queueLeader{}, startArchiver(r)
@@ -264,9 +264,6 @@ func (r *replica) proposeCommand(command custody.Command, payload []byte, done f
 func (r *replica) submitProposal(proposal custody.Command, payload []byte, done func(*custody.Result)) {
 	command := &r.proposal
 	*command = proposal
-	if command.ClockEpoch = r.getNewClockEpoch(); command.ClockEpoch != 0 && r.host.config.GetClockOrigin != nil {
-		command.ClockOrigin = r.host.config.GetClockOrigin()
-	}
 	command.Now, command.MaxClockLag = r.host.config.Clock.Now(), r.host.getMaxClockLag()
 	command.Uptime = r.host.getUptime()
 	if command.MayAddOnboardEvent() {

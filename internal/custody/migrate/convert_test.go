@@ -29,12 +29,19 @@ var removedFields = map[string]string{
 	"KnownBoot.CommittedID":           "becomes IsCommitted",
 	"PassRecord.FormerEnds":           "it matched tallies, which the upgrade's restart of the spacecraft discards",
 	"TallyBalance.ContactEnd":         "the same restart resets all balances",
+	"history.ClockEpoch":              "cluster time no longer steps",
+	"history.Correction":              "the ground's deadlines have already moved, and the spacecraft takes the earlier of two",
+	"Stream.Correction":               "as history.Correction",
+	"Stream.OffsetReduction":          "as history.Correction",
+	"Stream.BackwardStepOffset":       "as history.Correction",
+	"Inbound.ForwardStepOffset":       "as history.Correction",
 	"queueSnapshot.FinishedCount":     "0 in version 6",
 }
 
 // addedFields says where each field that release 0.3 lacks gets its value from, or why zero is right.
 var addedFields = map[string]string{
 	"Inbound.IsFINUnconfirmed":  "zero keeps the plain outcome of release 0.3",
+	"passLog.UTCOffset":         "zero until the first correction",
 	"Stream.ShutdownProof":      "convertStream",
 	"Stream.ReleaseProcess":     "zero asks for a new release, as any restart does",
 	"dialState.OverrideProcess": "zero, since the upgrade has ended every process",

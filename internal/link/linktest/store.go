@@ -62,7 +62,6 @@ type Stream struct {
 
 // Store implements link.Store.
 type Store struct {
-	TimeOffset time.Duration
 	// DownlinkKey and ReceiveDirect are the arguments of the last ShareDownlink.
 	DownlinkKey   session.OpeningKey
 	ReceiveDirect func(time.Duration, session.OpenedFrame)
@@ -290,9 +289,6 @@ func (s *Store) applyReport(stream *Stream, report custody.Report) {
 	stream.IsReleased, stream.Report.Spec = true, nil
 	s.onStream(report.Number)
 }
-
-// GetTimeOffset implements link.Store.
-func (s *Store) GetTimeOffset() time.Duration { return s.TimeOffset }
 
 // ListDeadlines implements link.Store.
 func (s *Store) ListDeadlines(number, start, end uint64) (marks []custody.DeadlineMark) {
