@@ -103,7 +103,7 @@ func (c *Client) PrepareJob(ctx context.Context, options PushOptions) (job api.J
 			err = c.selectBody(&request)
 		}
 		stream.Target, target.IsDelta, target.UplinkBytes = target.Target, !request.Base.IsZero(), request.CountStreamBytes()
-		target.Upload = &api.JobUpload{Stream: stream, Request: protocol.EncodeMessage(request)}
+		target.Upload = &api.JobUpload{Stream: stream, Request: protocol.EncodeMessage(request.StampVersion())}
 		return err
 	})
 	job = template.DescribeJob(job.Targets)

@@ -70,7 +70,7 @@ func (c *Client) importJob(ctx context.Context, directory string) error {
 			return err
 		}
 		local.Options.Target, job.ID, job.ImageID = local.Target, local.JobID, local.ImageID
-		upload := api.JobUpload{Stream: local.Options, Request: protocol.EncodeMessage(local.Request), ResumeOffset: local.Receipt.Offset}
+		upload := api.JobUpload{Stream: local.Options, Request: protocol.EncodeMessage(local.Request.StampVersion()), ResumeOffset: local.Receipt.Offset}
 		job.Targets = append(job.Targets, api.JobTarget{State: local.State, Message: local.Message, Reply: string(local.Receipt.CommandReply), Attempt: local.Attempt, Upload: &upload})
 		if !local.State.IsFinal() && local.Stream.ID != "" {
 			running = append(running, api.StartAttemptRequest{Attempt: local.Attempt, Upload: upload})

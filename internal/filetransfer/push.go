@@ -98,7 +98,7 @@ func (c *Client) sendAttempt(ctx context.Context, jobID string, target *api.JobT
 	if err != nil {
 		return err
 	}
-	upload := api.JobUpload{Stream: target.Upload.Stream, Request: protocol.EncodeMessage(request)}
+	upload := api.JobUpload{Stream: target.Upload.Stream, Request: protocol.EncodeMessage(request.StampVersion())}
 	upload.Stream.IsUnattended = !options.isWaiting
 	started, err := c.api.StartAttempt(ctx, jobID, api.StartAttemptRequest{Attempt: target.Attempt, Upload: upload, KeepsDeadline: options.keepsDeadline})
 	if err != nil {

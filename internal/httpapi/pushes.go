@@ -25,6 +25,9 @@ func (r *request) parseUpload(jobID string, upload *api.JobUpload) (*fileservice
 	if err := cmp.Or(err, message.Validate()); err != nil || !bytes.Equal(protocol.EncodeMessage(message), upload.Request) {
 		return nil, newError(api.CodeInvalidRequest, "request: %v", cmp.Or(err, errors.New("it has an unknown field or is not canonical")))
 	}
+	if message.ProtocolVersion != protocol.CurrentVersion {
+		return nil, newError(api.CodeInvalidRequest, "this client is from release 0.3 or earlier; install the gateways' release of passvpn")
+	}
 	return r.newTransfer(jobID, upload.Stream, message)
 }
 
@@ -35,7 +38,7 @@ func (r *request) newTransfer(jobID string, stream api.OpenStreamRequest, messag
 		return nil, err
 	}
 	sender := fileservice.Sender{Engineer: r.account.ID, DeviceAddress: open.DeviceAddress.Addr()}
-	transfer := fileservice.NewTransfer(jobID, r.registry.GetPayloadByAddress(open.PayloadAddress.Addr()), sender, message)
+	transfer := fileservice.NewTransfer(jobID, r.registry.GetPayloadByAddress(open.PayloadAddress.Addr()), sender, message.StampVersion())
 	transfer.StreamOptions = fileservice.StreamOptions{Priority: open.Priority, Lifetime: open.Lifetime, After: open.After, IsUnstaged: open.IsUnstaged}
 	return transfer, nil
 }

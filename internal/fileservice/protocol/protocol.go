@@ -114,6 +114,8 @@ type Request struct {
 
 // Conditions are the fields of a Request that the gateways set when they open its stream.
 type Conditions struct {
+	// ProtocolVersion is CurrentVersion, or 0 in a job of release 0.3.
+	ProtocolVersion uint8 `cbor:",omitempty"`
 	// Deadline is the cluster time from which Command is not sent. A job of release 0.3 has none.
 	Deadline fleet.Time `cbor:",omitempty"`
 	// After is a job that must precede the installation. Unless the agent has finished it, it only stores the body, and answers StatusIncomplete.
@@ -197,6 +199,9 @@ func (r Receipt) BuildError() error { return errors.New("the payload reports: " 
 // EncodeMessage returns a Request or Receipt with its length.
 func EncodeMessage(message any) []byte {
 	encoded := wire.Encode(message)
+	if request, isRequest := message.(Request); isRequest && request.ProtocolVersion != 0 {
+		encoded[0] = request.ProtocolVersion
+	}
 	return append(binary.BigEndian.AppendUint16(nil, uint16(len(encoded))), encoded...)
 }
 
@@ -207,8 +212,15 @@ func ReadMessage[Message Request | Receipt](input io.Reader) (message Message, e
 		return message, err
 	}
 	encoded := make([]byte, length)
-	if _, err = io.ReadFull(input, encoded); err == nil {
-		_, err = wire.Decode(encoded, &message)
+	if _, err = io.ReadFull(input, encoded); err != nil {
+		return message, err
+	}
+	if length > 0 && encoded[0] == CurrentVersion {
+		encoded[0] = wire.Version
+	}
+	_, err = wire.Decode(encoded, &message)
+	if receipt, isReceipt := any(&message).(*Receipt); isReceipt {
+		receipt.explainOldAgent()
 	}
 	return message, err
 }

@@ -49,7 +49,7 @@ func (f File) GetFingerprint() uint64 {
 func EncodePullRequest(request PullRequest) []byte {
 	request.Fingerprints = request.Fingerprints[:min(len(request.Fingerprints), maxFingerprintCount)] // The other files come down again.
 	body := wire.Encode(request)
-	return append(EncodeMessage(Request{Operation: OperationPull, BodyBytes: int64(len(body))}), body...)
+	return append(EncodeMessage(Request{Operation: OperationPull, BodyBytes: int64(len(body))}.StampVersion()), body...)
 }
 
 // ReadPullRequest reads the body that follows header.
