@@ -20,7 +20,7 @@ and five open bugs (`leads-7`, `outcome-1`, `recover-7`, `recheck-3`, `markers-1
 | Require an upgrade through 0.3, with a checkpoint | It ends the promise that the data of 0.1 and 0.2 opens, and a crash can still leave a tail |
 | **Replay old entries with a frozen copy, and convert at a committed barrier** | Chosen. It costs a copy that nobody has to read |
 
-`custody/migrate/frozen` is 0.3's `custody`, its log decoder, and the `fleet`, `admission` and `schedule` packages that they use. Only its import paths, `entry.go` and `export.go` differ.
+`custody/migrate/frozen` is 0.3's `custody`, its log decoder, and the `fleet`, `admission` and `schedule` packages that they use. Unreachable functions are left out; otherwise only its import paths, `entry.go` and `export.go` differ.
 The first byte tells the formats apart: entries have 1 or 2 before and 3 now, snapshots 1 and 7, history records 1 and 3.
 
 A replica is in one of three states (`shard/migration.go`).
@@ -55,6 +55,9 @@ The cost is one pause of a shard's loop at the barrier, for one snapshot and two
 The first plan was to raise only the replication protocol's version, as 0.3 did. That leaves stations unchecked, so the transport now refuses, and replication's own list of such peers is gone.
 A gateway remembers a spacecraft's link version from its last handshake. Sealing permits with that would have let an old spacecraft use a pass without a backhaul, so the saved version is raised to the lowest supported one.
 An old agent skips unknown fields, so a version *field* would not have stopped it from running a command after its deadline. Requests that 0.3 has queued keep their bytes, and the current agent serves them.
+
+The first version recognized the old agent's error by its last words, and so mistook a current agent's report of an unreadable record for it; an existing test caught that.
+All five refusals were seen with 0.3's executable beside the current one.
 
 An old client's plain API calls cannot be told from those of a user's program, and keep working. `markers-1` concerns files that a client of 0.2 has left for up to 30 days; the changelog has the step for it.
 

@@ -1,7 +1,6 @@
 package frozen
 
 import (
-	"reflect"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody/migrate/frozen/fleet"
@@ -38,27 +37,6 @@ type decodedCommand struct {
 	delivered MarkDelivered
 }
 
-func listOperands(command *Command) (kind uint64, _ operands) {
-	switch write, release := command.Append, command.Release; {
-	case write != nil:
-		return kindAppend, operands{write.Offset, wire.PackFlags(&write.IsFIN, &write.IsRefused), write.StartHash, write.EndHash}
-	case release != nil:
-		return kindRelease, operands{release.Limit, release.BootID, uint64(release.StagedUntil), uint64(command.SliceLength)}
-	case command.Receive != nil:
-		return kindReceive, operands{command.Receive.Offset}
-	case command.Merge != nil:
-		return kindMerge, operands{command.Merge.Offset, wire.PackFlags(&command.Merge.IsInbound)}
-	case command.MarkDelivered != nil:
-		return kindMarkDelivered, operands{command.MarkDelivered.Offset, wire.PackFlags(&command.MarkDelivered.IsComplete)}
-	case command.RaiseReadLimit != 0:
-		return kindRaiseReadLimit, operands{command.RaiseReadLimit}
-	case command.Confirm:
-		return kindConfirm, operands{}
-	default:
-		return kindValue, operands{}
-	}
-}
-
 func (d *decodedCommand) setOperation(kind uint64, values operands) {
 	switch command := &d.command; kind {
 	case kindAppend:
@@ -77,37 +55,6 @@ func (d *decodedCommand) setOperation(kind uint64, values operands) {
 	case kindConfirm:
 		command.Confirm = true
 	}
-}
-
-// isLossless reports whether the header and the operands have every field that command sets. It overwrites d.
-func (d *decodedCommand) isLossless(command *Command, kind uint64, values operands) bool {
-	d.command = Command{}
-	d.setOperation(kind, values)
-	rebuilt, rest := d.command, &d.command
-	*rest = *command
-	rest.Revision, rest.Now, rest.MaxClockLag, rest.Uptime, rest.Stream, rest.OwnerEpoch = 0, 0, 0, 0, fleet.StreamID{}, 0
-	clearIfEqual(&rest.Append, rebuilt.Append)
-	clearIfEqual(&rest.Release, rebuilt.Release)
-	clearIfEqual(&rest.Receive, rebuilt.Receive)
-	clearIfEqual(&rest.Merge, rebuilt.Merge)
-	clearIfEqual(&rest.MarkDelivered, rebuilt.MarkDelivered)
-	rest.SliceLength, rest.RaiseReadLimit, rest.Confirm = rest.SliceLength-rebuilt.SliceLength, rest.RaiseReadLimit-rebuilt.RaiseReadLimit, rest.Confirm != rebuilt.Confirm
-	return reflect.ValueOf(rest).Elem().IsZero()
-}
-
-func clearIfEqual[Operation comparable](field **Operation, rebuilt *Operation) {
-	if rebuilt != nil && **field == *rebuilt {
-		*field = nil
-	}
-}
-
-func appendCompact(buffer []byte, command *Command, kind uint64, values operands) []byte {
-	buffer = wire.AppendVarints(buffer,
-		uint64(command.Revision), uint64(command.Now), uint64(command.MaxClockLag), uint64(command.Stream.Spacecraft), command.Stream.Number, command.OwnerEpoch)
-	if kind != kindAppend {
-		buffer = wire.AppendVarints(buffer, uint64(command.Uptime))
-	}
-	return wire.AppendVarints(buffer, values[:operandCounts[kind]]...)
 }
 
 func (d *decodedCommand) readCompact(reader *wire.Reader, kind uint64) {

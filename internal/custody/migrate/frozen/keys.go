@@ -12,12 +12,6 @@ const reasonRestored = "restored_from_backup"
 // IsDurableKey reports whether a client chose key. Any other key starts with a NUL, and only covers the retries of one call.
 func IsDurableKey(key string) bool { return key != "" && !strings.HasPrefix(key, "\x00") }
 
-// transientKeyPrefix starts the key of an API request whose idempotency key has api.TransientKeyPrefix.
-const transientKeyPrefix = "\x00api:"
-
-// IsTransientKey reports whether key covers the retries of one API request, of which any can reach a gateway late.
-func IsTransientKey(key string) bool { return strings.HasPrefix(key, transientKeyPrefix) }
-
 // KeyRecord is a stream with a durable key, as a backup holds it.
 type KeyRecord struct {
 	Key    []byte     `json:"key"`

@@ -29,7 +29,6 @@ const (
 	extentIndexBytes   = 80
 	datagramIndexBytes = 260
 
-	reserveDivisor = 32
 	// ActiveReaderBytes exceeds the unread bytes of a stream whose reader keeps up. Its customer's backlog does not pause it.
 	ActiveReaderBytes = 256 << 10
 )
@@ -84,36 +83,11 @@ func getPriorityIndex(priority fleet.Priority) int {
 	return int(min(max(priority, fleet.PriorityBulk), fleet.PriorityExpedited) - fleet.PriorityBulk)
 }
 
-// CountGuaranteedStreams returns how many streams each customer may have on each of its spacecraft
-// although a gateway is full. The guarantees of the whole fleet sum to at most streamLimit, or to one for each payload.
-func CountGuaranteedStreams(streamLimit, payloadCount int) int {
-	return max(streamLimit/max(payloadCount, 1), 1)
-}
-
 // Queue is the state that admission by size depends on.
 type Queue struct {
 	LimitBytes int64
 	// UsedBytes has the held and the promised bytes of every customer on the spacecraft.
 	UsedBytes map[fleet.CustomerID]int64
-}
-
-// CountFreeBytes returns how many more bytes the customer may add.
-func (q Queue) CountFreeBytes(customer fleet.CustomerID, mayUseReserve bool) int64 {
-	customerCount := int64(max(len(q.UsedBytes), 1))
-	reserve := q.LimitBytes / reserveDivisor
-	share := (q.LimitBytes - reserve) / (2 * customerCount)
-	capacity, unused := q.LimitBytes-reserve, q.LimitBytes
-	for other, usedBytes := range q.UsedBytes {
-		unused -= usedBytes
-		if other != customer {
-			capacity -= max(usedBytes, share)
-		}
-	}
-	capacity = max(capacity, share)
-	if mayUseReserve {
-		capacity += reserve / customerCount
-	}
-	return max(min(capacity-q.UsedBytes[customer], unused), 0)
 }
 
 // Pressure says how full a customer's part of a receiving queue is.

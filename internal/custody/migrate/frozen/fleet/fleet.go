@@ -6,7 +6,6 @@ package fleet
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 )
 
@@ -44,11 +43,6 @@ const MaxFrameBytes = 1500
 // Fence orders the leaders of a shard. Moves and overrides raise Epoch; elections raise Term.
 type Fence struct{ Epoch, Term uint64 }
 
-// IsBelow reports whether f belongs to an earlier leader than other.
-func (f Fence) IsBelow(other Fence) bool {
-	return f.Epoch < other.Epoch || f.Epoch == other.Epoch && f.Term < other.Term
-}
-
 // StreamID identifies a stream. Number is even for a stream opened on the
 // ground. For one opened on board it is odd, and its high bits come from the boot ID.
 type StreamID struct {
@@ -61,17 +55,6 @@ type StreamID struct {
 func (id StreamID) IsFromSpace() bool { return id.Number&1 == 1 }
 
 func (id StreamID) String() string { return fmt.Sprintf("%d-%x", id.Spacecraft, id.Number) }
-
-// ParseStreamID is the inverse of StreamID.String.
-func ParseStreamID(text string) (StreamID, error) {
-	spacecraftText, numberText, _ := strings.Cut(text, "-")
-	spacecraft, spacecraftErr := strconv.ParseUint(spacecraftText, 10, 32)
-	number, numberErr := strconv.ParseUint(numberText, 16, 64)
-	if spacecraftErr != nil || numberErr != nil {
-		return StreamID{}, fmt.Errorf("invalid stream ID %q: expected a value such as 17-2a", text)
-	}
-	return StreamID{Spacecraft: SpacecraftID(spacecraft), Number: number}, nil
-}
 
 // Priority is a traffic class. A higher value is sent first; the zero value is normal.
 type Priority int8

@@ -17,9 +17,6 @@ type Clock interface {
 // ClockFunc adapts a function to Clock.
 type ClockFunc func() Time
 
-// Now implements Clock.
-func (f ClockFunc) Now() Time { return f() }
-
 // FromTime converts a time.Time between the years 1970 and 2261.
 func FromTime(value time.Time) Time { return Time(value.UnixNano()) }
 

@@ -37,11 +37,6 @@ func GetMinShareDivisor(waitingCount int) int64 {
 	return 2 * int64(waitingCount)
 }
 
-// CountAllowanceBytes returns how many bytes of one customer are served as expedited while the link sends linkBytes.
-func CountAllowanceBytes(linkBytes int64) int64 {
-	return maxAllowanceBytes + linkBytes/allowanceDivisor
-}
-
 // Item is something that waits to be sent. Change its Rank only through Scheduler.Update.
 type Item[T any] struct {
 	Value T
