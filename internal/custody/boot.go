@@ -22,8 +22,6 @@ type KnownBoot struct {
 	LinkVersion     uint8
 	SoftwareVersion string
 	Downlink        KnownDownlink `cbor:",omitzero"`
-	// IsCommitted is set by Command.ConfirmBoot. A recovery override can also apply a SaveBoot that a deposed leader had only logged.
-	IsCommitted bool `cbor:",omitempty"`
 }
 
 // KnownDownlink lets a later leader open the session's downlink in a pass that permits no handshake.
@@ -52,12 +50,7 @@ func (t *transaction) saveBoot(boot KnownBoot) {
 		}
 		q.oneWayProgress = nil
 	}
-	boot.IsCommitted = q.lastBoot.IsCommitted && boot.Secret == q.lastBoot.Secret
 	q.lastBoot = boot
-}
-
-func (q *Queue) confirmBoot(process uint64) {
-	q.lastBoot.IsCommitted = q.lastBoot.IsCommitted || q.lastBoot.GetPeer().Process == process
 }
 
 // StreamPosition is a position of a stream, as in package spool.

@@ -92,8 +92,6 @@ type Command struct {
 	Expire             bool              `cbor:",omitempty"`
 	// SetDownlinkSource, unless empty, is the contact toward which downlink bytes count from now on.
 	SetDownlinkSource fleet.ContactID `cbor:",omitempty"`
-	// ConfirmBoot, unless 0, is the PeerBoot.Process of a committed SaveBoot.
-	ConfirmBoot uint64 `cbor:",omitempty"`
 	// SaveUptime records Uptime, on board, for the process with this ID.
 	SaveUptime *uint64 `cbor:",omitempty"`
 	// CancelDatagrams discards the datagrams of a device.

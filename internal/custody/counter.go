@@ -65,7 +65,7 @@ func getGroundNumber(number uint64) uint64 {
 
 // isUnusedByEarlierBoots reports whether the boots since the stream's release shared one counter, and counted nothing for the stream.
 func (p PeerBoot) isUnusedByEarlierBoots(stream *Stream) bool {
-	return !stream.IsOverridden && p.ID-stream.ReleaseBoot <= maxRollbackCount && getGroundNumber(stream.ID.Number) > p.HighestLostNumber
+	return p.ID-stream.ReleaseBoot <= maxRollbackCount && getGroundNumber(stream.ID.Number) > p.HighestLostNumber
 }
 
 // MarkRestart notes, on board, that the streams so far come from an earlier process. It is not part of the replicated state.

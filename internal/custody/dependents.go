@@ -47,9 +47,7 @@ func (t *transaction) resumeDependents() {
 
 func (t *transaction) resolveDependency(stream *Stream, isDelivered bool) {
 	if isDelivered {
-		if stream.Dependency = 0; stream.IsOverridden && stream.Out.IsSending() {
-			t.releaseOverridden(stream)
-		}
+		stream.Dependency = 0
 	} else {
 		t.cutOutbound(stream, StateFailed, "dependency_not_delivered")
 	}

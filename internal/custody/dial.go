@@ -27,10 +27,8 @@ type dialState struct {
 	IsRetractable bool `cbor:",omitempty"`
 	// AwaitsAcceptance says that no edge has sent a byte or a FIN on Connection, so that any edge may retract it.
 	AwaitsAcceptance bool `cbor:",omitempty"`
-	// IsOverridden says that commands which a recovery override lost may have delivered the stream.
+	// IsOverridden says that commands which a recovery override lost may have delivered the stream. It is cut, and never opened again.
 	IsOverridden bool `cbor:",omitempty"`
-	// OverrideProcess is the only PeerBoot.Process that may then be asked to create it.
-	OverrideProcess uint64 `cbor:",omitempty"`
 	// MayHaveSentMore says that those commands may have delivered bytes beyond Out.Saved, and that no report has excluded it.
 	MayHaveSentMore bool `cbor:",omitempty"`
 	// MayHaveDeliveredMore says that they may have delivered bytes beyond In.GetReadLimit.

@@ -91,12 +91,6 @@ func (t *transaction) appendBytes(stream *Stream, command *Append) {
 		out.Stop = out.DeferredStop
 		return
 	}
-	// A repeat with the idempotency key may have other input than the bytes that an override has lost, and Hash does not cover those.
-	// A job's stream is exempt, because the agent verifies its digest.
-	if stream.MayHaveSentMore && out.IsHashed && !stream.belongsToJob() && command.Offset+t.payloadBytes > out.Saved {
-		t.cutOutbound(stream, StateFailed, reasonOverridden)
-		return
-	}
 	stream.IsTentative = false
 	wasEmpty, wasDelivered := out.Saved == 0, out.Saved > 0 && out.Delivered == out.Saved
 	if t.savePayload(stream, &out.Buffer, command.Offset); wasEmpty {

@@ -130,8 +130,6 @@ func (m *Machine) ApplyInto(result *Result, index uint64, command *Command, payl
 		t.queue.passLog.DownlinkSource = command.SetDownlinkSource
 	case command.SaveBoot != nil:
 		t.saveBoot(*command.SaveBoot)
-	case command.ConfirmBoot != 0:
-		t.queue.confirmBoot(command.ConfirmBoot)
 	case command.SaveOneWayProgress != nil:
 		t.queue.oneWayProgress = *command.SaveOneWayProgress
 	case command.SaveUptime != nil:

@@ -106,9 +106,7 @@ func (t *transaction) settleOnGround(stream *Stream) {
 		t.cutOutbound(stream, StateCancelled, "")
 	}
 	if out.Cut != "" && !stream.IsReleased {
-		if stream.IsLinkDone = true; stream.IsOverridden {
-			out.InDoubtBytes = out.Saved
-		}
+		stream.IsLinkDone = true
 		in.endEarly()
 	}
 	t.settleUplinkState(stream)

@@ -15,9 +15,10 @@ const (
 	epochSequenceShift = 32
 	// clockEpochSequenceShift does so for 2^25 events in each second between two overrides.
 	clockEpochSequenceShift = 24
-
-	reasonOverridden = "recovery_overridden"
 )
+
+// ReasonOverridden is the reason of the traffic that a recovery override has ended.
+const ReasonOverridden = "recovery_overridden"
 
 // overrideRecord describes a shard's latest recovery override.
 type overrideRecord struct {
@@ -31,7 +32,7 @@ func (m *Machine) GetOverrideEpoch() uint64 { return m.history.Override.Epoch }
 // GetOverrideEvent returns the event of the latest override, which is for every reader. Without one, its Sequence is 0.
 func (m *Machine) GetOverrideEvent() Event {
 	override := m.history.Override
-	return Event{Kind: EventRestored, Reason: reasonOverridden, Shard: m.shard, Sequence: override.EventSequence, Time: override.Time, Count: 1}
+	return Event{Kind: EventRestored, Reason: ReasonOverridden, Shard: m.shard, Sequence: override.EventSequence, Time: override.Time, Count: 1}
 }
 
 func (t *transaction) recordOverride(epoch uint64) {
@@ -43,59 +44,59 @@ func (t *transaction) recordOverride(epoch uint64) {
 		}
 		h.Override = overrideRecord{Epoch: epoch, EventSequence: h.LastSequence, Time: t.now}
 		t.overrideQueues()
+		t.records.markOverridden()
 	}
 }
 
-// overrideQueues treats all traffic in custody as possibly forwarded by the lost commands.
+// overrideQueues fails all pending uplink traffic, since the lost commands may have delivered or cancelled any of it.
 func (t *transaction) overrideQueues() {
 	for _, spacecraft := range slices.Sorted(maps.Keys(t.queues)) {
 		t.queue = t.queues[spacecraft]
-		for _, number := range slices.Sorted(maps.Keys(t.queue.streams)) {
+		// A dependent comes before its dependency, whose failure would report that no byte is in doubt.
+		for _, number := range slices.Backward(slices.Sorted(maps.Keys(t.queue.streams))) {
 			stream := t.queue.streams[number]
 			t.updateStream(stream, func() { t.overrideStream(stream) })
 		}
 		t.storeFinishedStreams()
 		t.result.Changed, t.loadedNumbers = nil, nil // No queue has a leader before this command.
-		t.discardDatagrams(reasonOverridden)
+		t.discardDatagrams(ReasonOverridden)
 	}
 }
 
+// overrideStream keeps the saved bytes, for a retry or a read, and still collects those that the payload has sent.
 func (t *transaction) overrideStream(stream *Stream) {
-	if !stream.IsLinkDone && !stream.IsTentative && !stream.isForInbox() && stream.Out.End == EndNone && stream.Out.IsSending() {
-		stream.MayHaveSentMore = true
-	}
-	if !stream.IsTentative && stream.In.Stop == StopNone && (stream.In.IsReceiving() || stream.In.Delivered < stream.In.Saved) {
+	in, out := &stream.In, &stream.Out
+	if in.Stop == StopNone && (in.IsReceiving() || in.Delivered < in.Saved) {
 		stream.MayHaveDeliveredMore = true
 	}
 	switch {
+	case stream.isForInbox():
 	case stream.ID.IsFromSpace():
-		if !stream.IsEstablished && !stream.isForInbox() && !stream.State.IsOutcome() {
-			t.withholdFromDevice(stream, reasonOverridden)
+		stream.MayHaveSentMore = stream.MayHaveSentMore || !stream.IsLinkDone && out.End == EndNone && out.IsSending()
+		if !stream.State.IsOutcome() || out.MaySend() {
+			t.withholdFromDevice(stream, ReasonOverridden)
 		}
-	case !stream.IsLinkDone && !stream.IsTentative && stream.Out.IsSending():
-		t.recordTrustedBoot(stream)
-		if stream.IsOverridden = true; stream.Dependency == 0 {
-			t.releaseOverridden(stream)
+	case !stream.IsLinkDone && out.Stop == StopNone:
+		stream.IsOverridden = true
+		if out.MaySend() {
+			stream.confirmOpen()
+			stream.MayHaveSentMore = out.End == EndNone
+			// The release transmits only the cut. It lets the spacecraft report every byte that the lost commands have released.
+			stream.IsReleased, stream.IsOnlyOrdered, out.SendLimit = stream.Dependency == 0, false, out.Saved
+			t.cutOutbound(stream, StateFailed, ReasonOverridden)
+			t.setState(stream, StateFailed, ReasonOverridden)
 		}
 	}
 }
 
-// recordTrustedBoot moves the stream to the last committed boot, unless another may have connected it. The lost commands reached no earlier one.
-func (t *transaction) recordTrustedBoot(stream *Stream) {
-	if stream.IsOverridden {
-		return
+// markOverridden sets Record.IsOverridden in every pending record. The new version refuses a write that was prepared without it.
+func (t *recordTable) markOverridden() {
+	for _, record := range collectRecords(t.pending.byAge) {
+		stored, _ := t.byKey.Get(&record)
+		t.deleteRecord(stored)
+		record.Version, record.IsOverridden = t.lastVersion+1, true
+		t.insertRecord(&record)
 	}
-	last := t.queue.lastBoot.GetPeer()
-	if !t.queue.lastBoot.IsCommitted || t.mayHaveReachedOtherBoot(stream, last) {
-		last = PeerBoot{}
-	}
-	stream.moveToBoot(last.ID)
-	stream.OverrideProcess = last.Process
-}
-
-// releaseOverridden releases every saved byte, as the lost commands may have.
-func (t *transaction) releaseOverridden(stream *Stream) {
-	t.applyRelease(stream, stream.Out.Saved, &Release{}, false)
 }
 
 // countOverriddenInDoubt returns the inbound bytes that lost commands may have delivered.

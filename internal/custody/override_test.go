@@ -20,53 +20,73 @@ func (p *testPair) overrideFrom(snapshot []byte) {
 	p.ground.apply(0, Command{RecordOverride: 1}, 0)
 }
 
-func TestOverrideDeliversAStreamThatTheSpacecraftNeverSaw(t *testing.T) {
-	pair := newTestPair(t)
-	pair.commitBoot()
-	number := pair.saveUpload(100)
-	pair.overrideFrom(pair.ground.Snapshot()())
-	pair.ground.release(number, 100)
-	pair.exchangeReports(number)
-	pair.deliverToPayload(number, 100)
-	pair.exchangeReports(number)
-	pair.requireState(number, StateDelivered, 100, 0)
-}
-
-func TestOverrideSendsNoStreamThatALostLogMayHaveDelivered(t *testing.T) {
-	for _, isRestarted := range []bool{false, true} {
+func TestOverrideTransmitsACancelledStreamOnlyAfterARetry(t *testing.T) {
+	for _, isReleased := range []bool{false, true} {
 		pair := newTestPair(t)
 		pair.commitBoot()
 		number := pair.saveUpload(100)
 		dependent := pair.ground.openStream(number)
 		pair.ground.apply(dependent, Command{Append: &Append{IsFIN: true}}, 7)
-		snapshot := pair.ground.Snapshot()()
-		if isRestarted { // With a counter, the ID stays.
-			pair.startProcess(pair.boot.ID)
+		if isReleased {
+			pair.ground.release(number, 50)
 		}
-		pair.now += 2
-		pair.overrideFrom(snapshot)
-		pair.ground.release(number, 100)
-		if spec := pair.ground.BuildLinkStream(pair.ground.getStream(number), pair.boot).Report.Spec; (spec == nil) != isRestarted {
-			t.Errorf("with isRestarted %t, the report has the spec %v", isRestarted, spec)
-		}
-		if !pair.ground.BuildLinkStream(pair.ground.getStream(number), pair.boot).NeedsHandshake {
-			t.Errorf("with isRestarted %t, NeedsHandshake is false", isRestarted)
-		}
-		pair.ground.saveReport(Report{Number: number, IsUnknown: true}) // Without a restart, its tombstone answers.
+		survivor := pair.ground.Snapshot()()
+		pair.ground.apply(number, Command{Cancel: true}, 0)
+		pair.overrideFrom(survivor)
 		pair.requireState(number, StateFailed, 0, 100)
 		pair.requireState(dependent, StateFailed, 0, 7)
+		pair.ground.release(number, 100)
+		if view := pair.ground.BuildLinkStream(pair.ground.getStream(number), pair.boot); view.Report.Spec != nil || view.SendStart != view.SendEnd || !view.Report.IsCut {
+			t.Fatalf("the link's view is %+v, expected only a cut", view)
+		}
+		pair.ground.saveReport(Report{Number: number, IsUnknown: true})
+		pair.requireState(number, StateFailed, 0, 100)
+
+		retry := pair.ground.apply(number, Command{Retry: true}, 0).Stream.ID.Number
+		if dependency := pair.ground.apply(dependent, Command{Retry: true}, 0).Stream.Dependency; dependency != retry {
+			t.Errorf("the dependent's retry follows stream %d, expected %d", dependency, retry)
+		}
+		waitingStream{pair, retry}.requireDelivery()
 	}
 }
 
-func TestOverrideConfirmsNoExpiry(t *testing.T) {
+func TestOverrideCutsAStreamThatWaitsOnBoard(t *testing.T) {
+	s := startWaitingStream(t, true)
+	s.overrideFrom(s.ground.Snapshot()())
+	s.exchangeReports(s.number)
+	if stream := s.space.getStream(s.number); stream != nil {
+		t.Errorf("the spacecraft still has the stream %+v", stream)
+	}
+	s.requireState(s.number, StateFailed, 0, 100)
+}
+
+func TestOverrideConfirmsNoExpiryAndNoCancellation(t *testing.T) {
 	pair := newTestPair(t)
-	number := pair.saveUpload(100)
+	expired, cancelled := pair.saveUpload(100), pair.saveUpload(100)
+	pair.ground.release(cancelled, 100)
+	pair.ground.apply(cancelled, Command{Cancel: true}, 0)
 	snapshot := pair.ground.Snapshot()()
 	pair.now = pair.now.Add(2 * testLifetime)
 	pair.overrideFrom(snapshot)
 	pair.advanceTime(1)
-	if state := pair.ground.getStream(number).State; state != StateUnconfirmed {
-		t.Errorf("the stream is %s, expected unconfirmed", state)
+	pair.requireState(expired, StateFailed, 0, 100)
+	if pair.ground.BuildLinkStream(pair.ground.getStream(cancelled), pair.boot).Report.Spec != nil {
+		t.Error("the cancelled stream is opened again, so the spacecraft would report that it has delivered nothing")
+	}
+}
+
+func TestOverrideMarksOnlyPendingRecords(t *testing.T) {
+	pair := newTestPair(t)
+	for key, isPending := range map[string]bool{"pending": true, "settled": false} {
+		pair.ground.apply(0, Command{PutRecord: &PutRecord{Record: Record{Key: key, IsPending: isPending}, LimitBytes: 1 << 20}}, 0)
+	}
+	before := pair.ground.GetRecordView().ListPendingRecords()[0]
+	pair.overrideFrom(pair.ground.Snapshot()())
+	if failure := pair.ground.apply(0, Command{PutRecord: &PutRecord{Record: before}}, 0).Failure; failure != FailureConflict {
+		t.Errorf("a write from before the override has the failure %v, expected a conflict", failure)
+	}
+	if records := pair.ground.GetRecordView().ListRecords(RecordFilter{}); len(records) != 2 || !records[0].IsOverridden || records[1].IsOverridden {
+		t.Errorf("the records are %+v, expected IsOverridden only in the pending one", records)
 	}
 }
 
@@ -79,8 +99,8 @@ func TestOverrideDiscardsQueuedDatagrams(t *testing.T) {
 	queue.chargeDatagram(class, &queue.datagrams[class][0], +1)
 	pair.ground.retained[1000] = true
 	pair.overrideFrom(pair.ground.Snapshot()())
-	if events := pair.ground.GetRecentHistory().Events; len(pair.ground.GetQueue(1).datagrams[class]) > 0 || len(events) != 1 || events[0].Kind != EventOutcomeUnknown {
-		t.Errorf("the events are %+v, expected outcome_unknown and no datagram", events)
+	if events := pair.ground.GetRecentHistory().Events; len(pair.ground.GetQueue(1).datagrams[class]) > 0 || len(events) != 2 || events[1].Kind != EventOutcomeUnknown {
+		t.Errorf("the events are %+v, expected failed, outcome_unknown and no datagram", events)
 	}
 }
 
@@ -108,61 +128,14 @@ func TestLaterOverrideOfAnotherLogUsesHigherNumbers(t *testing.T) {
 	}
 }
 
-func TestOverrideRefusesToExtendAKeyedUpload(t *testing.T) {
-	for _, lostBytes := range []uint64{0, 100} {
+func TestOverrideRefusesToExtendAnUpload(t *testing.T) {
+	for _, isTentative := range []bool{false, true} {
 		pair := newTestPair(t)
-		pair.commitBoot()
-		number := pair.ground.openStream(0)
-		pair.ground.getStream(number).Out.IsHashed = true
-		pair.ground.apply(number, Command{Append: &Append{}}, 100)
-		snapshot := pair.ground.Snapshot()()
-		pair.ground.apply(number, Command{Append: &Append{Offset: 100}}, int(lostBytes))
-		pair.ground.release(number, 100+lostBytes)
-		pair.ground.transmit(number, pair.space)
-		pair.deliverToPayload(number, 100+lostBytes)
-		pair.overrideFrom(snapshot)
-		if pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: true}}, 200).HasAppended {
-			t.Fatalf("with %d lost bytes, the append was saved", lostBytes)
-		}
-		pair.requireState(number, StateUnconfirmed, 0, unknownInDoubtBytes)
-		pair.exchangeReports(number)
-		if lostBytes > 0 {
-			pair.requireState(number, StateFailed, 0, unknownInDoubtBytes)
-			continue
-		}
-		pair.space.apply(number, Command{Detach: &Detach{Stop: StopCut, Delivered: 100}}, 0)
-		pair.exchangeReports(number)
-		pair.requireState(number, StateFailed, 100, 0)
-	}
-}
-
-func TestOverrideAcceptsAnAppendThatCannotReplaceLostBytes(t *testing.T) {
-	for isHashed, addedBytes := range map[bool]int{false: 100, true: 0} {
-		pair := newTestPair(t)
-		number := pair.ground.openStream(0)
-		pair.ground.getStream(number).Out.IsHashed = isHashed
-		pair.ground.apply(number, Command{Append: &Append{}}, 100)
+		number := pair.ground.apply(0, Command{Open: &Open{Spec: Spec{Lifetime: testLifetime}, IsTentative: isTentative}}, 0).Stream.ID.Number
 		pair.overrideFrom(pair.ground.Snapshot()())
-		if !pair.ground.apply(number, Command{Append: &Append{Offset: 100, IsFIN: true}}, addedBytes).HasAppended {
-			t.Errorf("with IsHashed %t, a FIN after %d bytes was refused", isHashed, addedBytes)
+		if pair.ground.apply(number, Command{Append: &Append{IsFIN: true}}, 200).HasAppended {
+			t.Errorf("with IsTentative %t, the append was saved", isTentative)
 		}
-	}
-}
-
-func TestOverrideOpensNoCompleteEmptyStreamAfterARestart(t *testing.T) {
-	for _, isRestarted := range []bool{false, true} {
-		pair := newTestPair(t)
-		pair.commitBoot()
-		number := pair.saveUpload(0)
-		snapshot := pair.ground.Snapshot()()
-		if isRestarted {
-			pair.startProcess(pair.boot.ID)
-		}
-		pair.now += 2
-		pair.overrideFrom(snapshot)
-		pair.ground.release(number, 0)
-		if spec := pair.ground.BuildLinkStream(pair.ground.getStream(number), pair.boot).Report.Spec; (spec == nil) != isRestarted {
-			t.Errorf("with isRestarted %t, the report has the spec %v", isRestarted, spec)
-		}
+		pair.requireState(number, StateFailed, 0, unknownInDoubtBytes)
 	}
 }

@@ -45,7 +45,6 @@ func (p *testPair) startProcess(bootID uint64) {
 // commitBoot acts as the ground's handshake.
 func (p *testPair) commitBoot() {
 	p.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: p.boot.ID, Secret: p.secret}}, 0)
-	p.ground.apply(0, Command{ConfirmBoot: p.boot.Process}, 0)
 }
 
 // rebootWithEmptyDisk also loses the counter.

@@ -50,9 +50,6 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 	if m.needsNewRelease(stream, peer) {
 		view.IsReleased, view.WasReleased, view.SendLimit = false, true, 0
 	}
-	if stream.IsOverridden && !stream.IsPeerKnown {
-		view.StageableUntil, view.NeedsHandshake = 0, true // A spool could outlast the process that remembers the stream.
-	}
 	if stream.IsOnlyOrdered && out.Saved == 0 && out.Cut == "" {
 		view.IsReleased = false // SendLimit does not stop the opening of an empty stream.
 	}
@@ -91,7 +88,7 @@ func (t *transaction) applyRelease(stream *Stream, limit uint64, command *Releas
 		stream.IsUnattended = stream.IsUnattended || t.now.Sub(stream.OpenedAt) > MaxLiveDelay
 		stream.Spec.ConnectDeadline = max(stream.Spec.ConnectDeadline, stream.Out.getDeadline())
 	}
-	if stream.ReleaseProcess = command.Process; stream.Out.SendLimit == 0 && !stream.IsOverridden {
+	if stream.ReleaseProcess = command.Process; stream.Out.SendLimit == 0 {
 		stream.ReleasedAt, stream.ReleaseBoot, stream.ReleaseEpoch = t.now, command.BootID, command.GroundEpoch
 	}
 	if stream.Out.IsSending() {
@@ -145,7 +142,7 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 		t.expireOverdueArrival(stream)
 	case !t.isOnBoard && !stream.IsPeerKnown && stream.isProvenUnconnected(&report.Report):
 		t.updateStream(stream, func() { stream.moveToBoot(peer.ID) })
-	case !t.isOnBoard && (stream.IsOverridden || !t.mayOpen(stream, peer)):
+	case !t.isOnBoard && !t.mayOpen(stream, peer):
 		t.updateStream(stream, func() {
 			t.failLostStream(stream)
 			stream.IsLinkDone = true

@@ -35,7 +35,9 @@ type Record struct {
 	CreatedAt, UpdatedAt fleet.Time
 	// IsPending says that the shard's leader has work to do. Such a record is never evicted.
 	IsPending bool `cbor:",omitempty"`
-	Value     []byte
+	// IsOverridden says that commands which a recovery override lost may have done or cancelled that work.
+	IsOverridden bool `cbor:",omitempty"`
+	Value        []byte
 }
 
 // PutRecord writes Record and publishes Events, if the stored record has Record.Version (0 for none).

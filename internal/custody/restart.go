@@ -7,18 +7,12 @@ package custody
 // an earlier boot of the spacecraft could have received bytes, sending them
 // again could run a command twice.
 func (m *Machine) mayOpen(stream *Stream, peer PeerBoot) bool {
-	// Lost commands may have delivered and closed the stream, which only the process that did so remembers.
-	mayBeForgotten := stream.IsOverridden && stream.hasReleasedOutput() && stream.OverrideProcess != peer.Process
-	return !stream.IsPeerKnown && !mayBeForgotten && !m.mayHaveReachedOtherBoot(stream, peer)
-}
-
-func (s *Stream) hasReleasedOutput() bool {
-	return s.Out.SendLimit > 0 || s.IsOverridden && s.Out.Saved == 0 && s.Out.End == EndFIN
+	return !stream.IsPeerKnown && !stream.IsOverridden && !m.mayHaveReachedOtherBoot(stream, peer)
 }
 
 // mayHaveReachedOtherBoot reports, on the ground, whether the peer's record of the stream, if it has one, may lack a connection.
 func (m *Machine) mayHaveReachedOtherBoot(stream *Stream, peer PeerBoot) bool {
-	return !m.isOnBoard && stream.hasReleasedOutput() && stream.ReleaseBoot != peer.ID && !peer.isUnusedByEarlierBoots(stream)
+	return !m.isOnBoard && stream.Out.SendLimit > 0 && stream.ReleaseBoot != peer.ID && !peer.isUnusedByEarlierBoots(stream)
 }
 
 // needsNewRelease reports whether a leader must commit a release before it asks a restarted process to create the stream.

@@ -97,47 +97,6 @@ func TestP5ShutdownProofOfAnEarlierReleaseIsUsedOnce(t *testing.T) {
 	}
 }
 
-func TestOverrideKeepsAStreamThatWaitsInTheCommittedBoot(t *testing.T) {
-	s := startWaitingStream(t, true)
-	s.restartWithCounter(s.space.Snapshot()())
-	s.overrideFrom(s.ground.Snapshot()())
-	s.requireDelivery()
-}
-
-func TestP1OverrideTrustsOnlyAnExistingRecordOfACommittedBoot(t *testing.T) {
-	for _, hasOldDisk := range []bool{false, true} {
-		pair := newTestPair(t)
-		pair.commitBoot()
-		s := waitingStream{pair, pair.saveUpload(100)}
-		if hasOldDisk { // The survivor is a deposed leader, which has logged a handshake with the next boot.
-			s.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: s.boot.ID + 2*maxRollbackCount}}, 0)
-		}
-		survivor := s.ground.Snapshot()()
-		s.ground.release(s.number, 100)
-		s.exchangeReports(s.number)
-		disk := s.space.Snapshot()()
-		if s.requireDelivery(); hasOldDisk {
-			s.rebootWithDisk(disk)
-		} else {
-			s.space.saveReport(Report{Number: s.number, IsClosed: true})
-			s.restartWithCounter(s.space.Snapshot()())
-		}
-		s.overrideFrom(survivor)
-		s.requireFailureInDoubt()
-	}
-}
-
-func TestP1OverrideTrustsNoBootAfterOneThatMayHaveConnected(t *testing.T) {
-	s := startWaitingStream(t, true)
-	disk := s.space.Snapshot()()
-	s.deliverToPayload(s.number, 100)
-	s.rebootWithDisk(disk)
-	s.commitBoot()
-	s.ground.release(s.number, 100)
-	s.overrideFrom(s.ground.Snapshot()())
-	s.requireFailureInDoubt()
-}
-
 func TestOnlyTheSameBootMayRetractAnUnacceptedHandshake(t *testing.T) {
 	for _, isSameBoot := range []bool{true, false} {
 		s := startWaitingStream(t, true)

@@ -206,6 +206,9 @@ func (s *Stream) BuildInfo() StreamInfo {
 	if s.State == StateUnconfirmed {
 		info.InDoubtBytes = s.Out.SendLimit - s.Out.Delivered
 	}
+	if s.IsOverridden && s.Reason == ReasonOverridden { // An old disk on board may understate the delivery.
+		info.InDoubtBytes = s.Out.Saved - s.Out.Delivered
+	}
 	if s.MayHaveSentMore && (s.State == StateUnconfirmed || s.State.IsOutcome() && s.State != StateDelivered) {
 		info.InDoubtBytes = unknownInDoubtBytes
 	}

@@ -113,8 +113,6 @@ type LinkStream struct {
 	IsReleased bool
 	// WasReleased says that IsReleased is false only because the spacecraft has restarted since the last release.
 	WasReleased bool
-	// NeedsHandshake says that an earlier process of the spacecraft may have delivered the stream, so it is opened only after a handshake has identified the current one.
-	NeedsHandshake bool
 	// The link may transmit bytes from SendStart, which the peer has durably,
 	// up to SendLimit. It asks for more to be released, up to SendEnd.
 	// SendStart equals SendEnd once nothing is left to send, as after a cut.

@@ -19,9 +19,13 @@ import (
 // maxStalledCount limits consecutive automatic attempts that bring no new byte to the payload.
 const maxStalledCount = 16
 
+const overriddenMessage = custody.ReasonOverridden + "; the job may have been finished or cancelled, and a retry gets its receipt or sends it"
+
 // advanceTransfer takes a pending transfer's next step, which ends with a write of its record.
 func (s *Service) advanceTransfer(ctx context.Context, t *Transfer) error {
 	switch {
+	case t.isOverridden && t.isRunning():
+		return s.failOverriddenTransfer(ctx, t)
 	case len(t.ObsoleteStreams) > 0:
 		for _, number := range t.ObsoleteStreams {
 			if _, err := s.Shards.CancelStream(ctx, t.GetStreamID(number)); err != nil && !errors.Is(err, shard.ErrNotFound) {
@@ -121,7 +125,7 @@ func (s *Service) resumeTransfer(ctx context.Context, t *Transfer, info custody.
 	t.IsInDoubt = receipt.Status == 0 && (t.IsInDoubt || info.DeliveredBytes+info.InDoubtBytes >= uint64(t.Request.CountStreamBytes()))
 	outcome := Outcome{Message: info.Reason, ResumeOffset: estimatedOffset}
 	switch {
-	case info.State == custody.StateCancelled || info.State == custody.StateExpired || !protocol.IsTransient(info.Reason):
+	case info.State == custody.StateCancelled || info.State == custody.StateExpired || info.Reason == custody.ReasonOverridden || !protocol.IsTransient(info.Reason):
 		outcome.State = api.JobState(info.State)
 		outcome = t.markDoubt(outcome)
 	case t.IsCancelled && !t.IsInDoubt:
@@ -136,6 +140,12 @@ func (s *Service) resumeTransfer(ctx context.Context, t *Transfer, info custody.
 		return s.saveTransfer(ctx, t)
 	}
 	return s.finishTransfer(ctx, t, outcome)
+}
+
+// failOverriddenTransfer treats t as a restore does. The commands that an override has lost may have finished or cancelled it.
+func (s *Service) failOverriddenTransfer(ctx context.Context, t *Transfer) error {
+	t.IsInDoubt = true
+	return s.finishTransfer(ctx, t, Outcome{State: api.JobFailed, Message: overriddenMessage, ResumeOffset: t.ResumeOffset})
 }
 
 func (t *Transfer) buildInterruption() Outcome {

@@ -111,7 +111,7 @@ func (s *Service) applyIntent(ctx context.Context, record custody.Record) error 
 	if change.CancelledJobID != "" {
 		err = s.cancelTransfers(ctx, record, change.CancelledJobID)
 	} else {
-		err = s.createTransfers(ctx, record.Customer, change.Creations)
+		err = s.createTransfers(ctx, record, change.Creations)
 	}
 	if err != nil {
 		return err
@@ -120,15 +120,20 @@ func (s *Service) applyIntent(ctx context.Context, record custody.Record) error 
 	return ignoreConflict(s.putRecord(ctx, record))
 }
 
-func (s *Service) createTransfers(ctx context.Context, customer fleet.CustomerID, creations []creation) (err error) {
+func (s *Service) createTransfers(ctx context.Context, record custody.Record, creations []creation) (err error) {
 	transfers := make([]*Transfer, len(creations))
 	for index, created := range creations {
-		scope := custody.RecordScope{Kind: kindTransfer, Customer: customer, Spacecraft: created.Spacecraft}
+		scope := custody.RecordScope{Kind: kindTransfer, Customer: record.Customer, Spacecraft: created.Spacecraft}
 		if transfers[index], err = decodeTransfer(custody.Record{RecordScope: scope, Value: created.Transfer}); err != nil {
 			return err
 		}
 	}
-	return VisitTransfers(transfers, func(t *Transfer) error { return s.CreateTransfer(ctx, t) })
+	return VisitTransfers(transfers, func(t *Transfer) error {
+		if record.IsOverridden {
+			return ignoreConflict(s.failOverriddenTransfer(ctx, t))
+		}
+		return s.CreateTransfer(ctx, t)
+	})
 }
 
 func (s *Service) cancelTransfers(ctx context.Context, record custody.Record, jobID string) error {

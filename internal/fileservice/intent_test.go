@@ -140,3 +140,26 @@ func TestInterruptedCancellationReachesAllTargetsOnce(t *testing.T) {
 		t.Errorf("%d targets run with error %v, expected the retried one", countTransfers(t, service, ""), err)
 	}
 }
+
+func TestOverrideFailsEveryTargetOfAPendingJobWithoutOpeningAStream(t *testing.T) {
+	service, shards, transfers := newFleetJob(t, 1)
+	for _, transfer := range transfers {
+		transfer.IsAutomatic = true
+	}
+	if err := service.CreateJob(t.Context(), transfers); !errors.Is(err, shard.ErrUnavailable) {
+		t.Fatalf("the creation gave %v, expected ErrUnavailable", err)
+	}
+	shards.remainingPutCount = 1
+	if err := service.saveTransfer(t.Context(), transfers[0]); err != nil {
+		t.Fatal(err)
+	}
+	shards.records[0].IsOverridden, shards.records[1].IsOverridden = true, true
+	runLeaderTasks(t, service, shards)
+	between, err := decodeTransfer(shards.records[1])
+	if err == nil {
+		err = service.advanceTransfer(t.Context(), between)
+	}
+	if count := countTransfers(t, service, api.JobFailed); err != nil || count != fleetTargetCount {
+		t.Errorf("%d targets have failed, with error %v; expected %d", count, err, fleetTargetCount)
+	}
+}

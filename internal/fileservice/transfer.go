@@ -106,8 +106,9 @@ type Transfer struct {
 	// ObsoleteStreams may still hold bytes, and are to be cancelled.
 	ObsoleteStreams []uint64 `cbor:",omitempty"`
 
-	scope   custody.RecordScope
-	version uint64
+	scope        custody.RecordScope
+	version      uint64
+	isOverridden bool
 }
 
 // NewTransfer returns a transfer that is not stored yet.
@@ -130,7 +131,7 @@ func (t *Transfer) getKey() string { return t.JobID + "/" + t.PayloadAddress.Str
 func (t *Transfer) isRunning() bool { return t.State == "" && (t.Stream != 0 || t.IsAutomatic) }
 
 func decodeTransfer(record custody.Record) (*Transfer, error) {
-	transfer := &Transfer{scope: record.RecordScope, version: record.Version}
+	transfer := &Transfer{scope: record.RecordScope, version: record.Version, isOverridden: record.IsOverridden}
 	_, err := wire.DecodeStored(record.Value, transfer)
 	return transfer, err
 }

@@ -44,8 +44,6 @@ type horizon struct {
 	unsealedBytes int
 	// leadTime is how long a release may take to reach the radio.
 	leadTime time.Duration
-	// heldCustomers have no live stream released.
-	heldCustomers []fleet.CustomerID
 }
 
 type classKey struct {
@@ -191,9 +189,7 @@ func (p *planner) selectClass(now time.Duration, limits horizon) (selected *clas
 	for _, candidate := range p.classes {
 		limitBytes := limits.stagedBytes
 		if candidate.isLive {
-			if limitBytes = limits.liveBytes; slices.Contains(limits.heldCustomers, candidate.customer) {
-				continue
-			}
+			limitBytes = limits.liveBytes
 		}
 		// A class with little in progress does not wait for the others' bytes to be sealed.
 		if candidate.waiting.Len() == 0 || p.unsealedBytes >= limits.unsealedBytes && candidate.unsealedBytes >= limits.unsealedBytes/schedule.MinShareDivisor {

@@ -276,20 +276,6 @@ func (s *stager) mayGoLive() bool {
 		s.contact.End.Sub(s.ground.config.Clock.Now()) > s.contact.RoundTrip+endingTime
 }
 
-// listHeldCustomers returns the customers with a stream that needs a handshake.
-// Their other live streams wait too, because a release includes the openings of earlier streams.
-func (s *stager) listHeldCustomers() (customers []fleet.CustomerID) {
-	if !s.ground.needsHandshake() {
-		return nil
-	}
-	for _, c := range s.outbox.cursors {
-		if c.view.NeedsHandshake && !slices.Contains(customers, c.view.Customer) {
-			customers = append(customers, c.view.Customer)
-		}
-	}
-	return customers
-}
-
 func (s *stager) computeHorizon() (limits horizon) {
 	if !s.hasAllStreams {
 		return limits // The most urgent stream may be unread.
@@ -297,7 +283,7 @@ func (s *stager) computeHorizon() (limits horizon) {
 	rate, aheadTime := s.contact.Rates.Send, computeLiveHorizon(s.ground.config.Store)+2*s.contact.RoundTrip
 	liveBytes := max(rate.CountBytes(aheadTime), 2*custody.OpeningBytes, 3*s.outbox.segmentBytes)
 	if limits.leadTime = aheadTime; s.mayGoLive() {
-		limits.liveBytes, limits.heldCustomers = liveBytes, s.listHeldCustomers()
+		limits.liveBytes = liveBytes
 	}
 	// Until the station has listed it, the spool may be full already, or without a route not exist.
 	if s.contact.IsLocked {

@@ -122,9 +122,8 @@ func (g *groundSide) estimateDelivery(stream *custody.Stream) fleet.Time {
 }
 
 // mayTransmit covers a new leader, which can resend released bytes before its first Expire command cuts the stream.
-// An override releases every stream, so the same holds for the cut of a forbidden one.
 func (g *groundSide) mayTransmit(stream *custody.Stream) bool {
-	return !stream.Out.IsPastDeadline(g.host.config.Clock.Now()) && (!stream.IsOverridden || g.findIsolationCut(stream) == nil)
+	return !stream.Out.IsPastDeadline(g.host.config.Clock.Now())
 }
 
 func (*groundSide) passesThrough() bool { return true }

@@ -60,11 +60,7 @@ func (s *linkStore) StartSession(peer custody.PeerBoot) {
 }
 
 func (s *linkStore) SaveBoot(boot custody.KnownBoot) {
-	s.proposeCommand(0, custody.Command{SaveBoot: &boot}, nil, func(*custody.Result) {
-		if !s.queue.GetLastBoot().IsCommitted {
-			s.proposeCommand(0, custody.Command{ConfirmBoot: boot.GetPeer().Process}, nil, nil)
-		}
-	})
+	s.proposeCommand(0, custody.Command{SaveBoot: &boot}, nil, nil)
 }
 
 func (s *linkStore) GetLastBoot() custody.KnownBoot { return s.queue.GetLastBoot() }

@@ -39,7 +39,7 @@ func TestOverrideIsReportedAndReusesNoStreamIDOrEventSequence(t *testing.T) {
 	}
 }
 
-func TestOverriddenShardSendsNothingThatTheReplayedRegistryForbids(t *testing.T) {
+func TestOverriddenShardAwaitsTheReplayAndFailsItsStreams(t *testing.T) {
 	isReplayed := false
 	g := startGroundLeader(t, func(config *Config) { config.IsOverrideReplayed = func(uint64) bool { return isReplayed } })
 	handle := g.requireOpen("api:key")
@@ -53,15 +53,8 @@ func TestOverriddenShardSendsNothingThatTheReplayedRegistryForbids(t *testing.T)
 	}
 	isReplayed = true
 	g.RunFor(time.Second)
-	q := g.findQueueLeader(id.Spacecraft)
-	if !q.side.mayTransmit(q.queue.GetStream(id.Number)) {
-		t.Fatal("mayTransmit is false for a permitted stream")
-	}
-	records := g.config.GetRegistry().Records
-	records.Payloads = nil
-	g.config.GetRegistry = func() *fleet.Registry { return fleet.NewRegistry(records) }
-	if q.side.mayTransmit(q.queue.GetStream(id.Number)) {
-		t.Error("mayTransmit is true for a forbidden stream whose cut is not yet committed")
+	if stream := g.findQueueLeader(id.Spacecraft).queue.GetStream(id.Number); stream.State != custody.StateFailed || stream.Out.CountHeldBytes() != 7 {
+		t.Errorf("the stream is %s with %d bytes held, expected failed with 7", stream.State, stream.Out.CountHeldBytes())
 	}
 }
 

@@ -14,6 +14,12 @@ import (
 // convertStream completes a stream of a snapshot or of a history batch.
 func convertStream(old *frozen.Stream, stream *custody.Stream, isOnBoard bool) {
 	stream.ReleaseBoot = cmp.Or(old.ReleaseBoot, old.TrustedLockBoot)
+	// Release 0.3 kept sending after an override. Only a stream that the spacecraft has reported since then continues.
+	if stream.IsOverridden = old.IsOverridden && !old.IsPeerKnown; stream.IsOverridden && !old.IsLinkDone && stream.Out.MaySend() {
+		stream.Out.Cut, stream.Out.ExpiredEnd = custody.StateFailed, 0
+		stream.State, stream.Reason = custody.StateUnconfirmed, custody.ReasonOverridden
+		stream.IsReleased, stream.Dependency, stream.Out.SendLimit = true, 0, old.Out.Saved
+	}
 	if isOnBoard && old.ConnectLock.IsFinal && old.ConnectLock.IsActive() && !old.IsEstablished {
 		stream.ShutdownProof = old.ConnectBoot + old.ConnectLock.Epoch
 	} else if !isOnBoard && old.Out.SendLimit > 0 && !old.IsLinkDone && !old.IsOverridden && old.OtherReleaseBoot == 0 {
@@ -35,7 +41,6 @@ func convertLastBoot(old frozen.KnownBoot, queue *custody.QueueSnapshot, isOnBoa
 	switch {
 	case isOnBoard:
 	case old.HasCounter:
-		queue.LastBoot.IsCommitted = old.CommittedID == old.ID
 		for _, stream := range queue.Streams {
 			stream.ShutdownProof = 0 // The boot continues, and may connect the stream.
 		}

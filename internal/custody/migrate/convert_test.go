@@ -26,7 +26,7 @@ var removedFields = map[string]string{
 	"KnownBoot.PreviousID":            "part of the datagram seals",
 	"KnownBoot.UnlockCount":           "part of the datagram seals",
 	"KnownBoot.UnconfirmedStepAt":     "part of a timed lock",
-	"KnownBoot.CommittedID":           "becomes IsCommitted",
+	"KnownBoot.CommittedID":           "an override now trusts no boot",
 	"PassRecord.FormerEnds":           "it matched tallies, which the upgrade's restart of the spacecraft discards",
 	"TallyBalance.ContactEnd":         "the same restart resets all balances",
 	"history.ClockEpoch":              "cluster time no longer steps",
@@ -44,10 +44,9 @@ var addedFields = map[string]string{
 	"passLog.UTCOffset":         "zero until the first correction",
 	"Stream.ShutdownProof":      "convertStream",
 	"Stream.ReleaseProcess":     "zero asks for a new release, as any restart does",
-	"dialState.OverrideProcess": "zero, since the upgrade has ended every process",
+	"Record.IsOverridden":       "release 0.3 let its jobs continue after an override",
 	"TallyBalance.ContactStart": "the upgrade's restart of the spacecraft resets all balances",
 	"passLog.DownlinkSource":    "empty means the preferred route, as before",
-	"KnownBoot.IsCommitted":     "convertLastBoot",
 }
 
 // listFields returns the encoded fields of a struct by name, each as "DeclaringType.Name" and its type.

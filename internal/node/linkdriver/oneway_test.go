@@ -218,16 +218,10 @@ func TestNewLeaderSendsLiveStreamsInAnUplinkOnlyPass(t *testing.T) {
 			f := newFixtureWithConditions(t, 1, applied, earlierPass, pass{"gs-2", 12, 40, uplinkBPS, 0, 10, 0}, buildPass("gs-1", 60, 100))
 			f.runUntil(changeTime)
 			f.changeLeader()
-			command, overridden := f.openLiveStream(1, 200, 90), f.openLiveStream(2, 200, 90)
-			f.groundStore.UpdateStream(overridden, func(stream *linktest.Stream) { stream.NeedsHandshake = true })
+			command := f.openLiveStream(1, 200, 90)
 			f.runUntil(40)
 			name := fmt.Sprintf("%+v, leader change at %g s: ", applied, changeTime)
 			f.assertRange(name+"bytes of the command", f.countDurableBytes(command), 200, 200)
-			if f.spaceStore.Streams[overridden] != nil {
-				t.Error(name + "a stream with NeedsHandshake was opened before a handshake")
-			}
-			f.runUntil(65)
-			f.assertRange(name+"bytes of the stream with NeedsHandshake", f.countDurableBytes(overridden), 200, 200)
 		}
 	}
 }
