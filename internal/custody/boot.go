@@ -21,7 +21,9 @@ type KnownBoot struct {
 	Secret          fleet.Key
 	LinkVersion     uint8
 	SoftwareVersion string
-	Downlink        KnownDownlink `cbor:",omitzero"`
+	// MinKeySerial is that of the ground's certificate in the handshake. The spacecraft has revoked the link keys below it.
+	MinKeySerial uint64        `cbor:",omitempty"`
+	Downlink     KnownDownlink `cbor:",omitzero"`
 }
 
 // KnownDownlink lets a later leader open the session's downlink in a pass that permits no handshake.

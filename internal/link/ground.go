@@ -218,7 +218,7 @@ func (g *Ground) receiveResponse(now time.Duration, frame []byte) error {
 	g.peer = custody.KnownBoot{
 		ID: answer.ID, StartedBefore: g.config.Clock.Now().Add(answer.Uptime/uptimeDriftDivisor - answer.Uptime),
 		HasCounter: answer.HasCounter, HighestLostNumber: answer.HighestLostNumber,
-		Secret: answer.Secret, LinkVersion: answer.Version, SoftwareVersion: answer.SoftwareVersion,
+		Secret: answer.Secret, LinkVersion: answer.Version, SoftwareVersion: answer.SoftwareVersion, MinKeySerial: g.config.Keys.GetCertifiedMinSerial(),
 		Downlink: custody.KnownDownlink{Secret: key.Secret, PeerPublic: g.config.Keys.PeerPublic, FirstByte: key.FirstByte},
 	}
 	g.config.Store.StartSession(g.peer.GetPeer())

@@ -18,6 +18,8 @@ type Status struct {
 	SoftwareVersion string
 	// LacksCounter says that the spacecraft had no rollback counter at that handshake.
 	LacksCounter bool
+	// MayAcceptOldKeys says that no handshake has told the spacecraft of the latest revocation of link keys.
+	MayAcceptOldKeys bool
 	// IsDiskFull is the spacecraft's latest DiskStore.IsDiskFull in this session.
 	IsDiskFull bool
 }
@@ -26,9 +28,9 @@ type Status struct {
 func (g *Ground) GetStatus() Status {
 	return Status{
 		HasSession: g.channel != nil, RefusingFence: g.refusingFence, RefusingVersion: g.refusingVersion, SoftwareVersion: g.peer.SoftwareVersion,
-		LacksCounter: g.peer.ID != 0 && !g.peer.HasCounter,
-		IsDiskFull:   g.channel != nil && g.channel.disk.isPeerFull,
-		IsConfirmed:  g.channel != nil && g.channel.isConfirmed && g.carrier != nil && g.carrier.status.Hop.IsAnswered,
+		LacksCounter: g.peer.ID != 0 && !g.peer.HasCounter, MayAcceptOldKeys: g.peer.MinKeySerial < g.config.Keys.GetCertifiedMinSerial(),
+		IsDiskFull:  g.channel != nil && g.channel.disk.isPeerFull,
+		IsConfirmed: g.channel != nil && g.channel.isConfirmed && g.carrier != nil && g.carrier.status.Hop.IsAnswered,
 	}
 }
 

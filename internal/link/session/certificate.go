@@ -43,6 +43,12 @@ func DecodeCertificate(encoded []byte) (certificate Certificate, err error) {
 	return certificate, err
 }
 
+// GetCertifiedMinSerial returns, on the ground, the MinSerial of its certificate, or 0 if it has none.
+func (k *Keys) GetCertifiedMinSerial() uint64 {
+	certificate, _ := DecodeCertificate(k.Certificate)
+	return certificate.MinSerial
+}
+
 // Authority is a spacecraft's knowledge of the link authority. Losing it revokes less, never more.
 type Authority struct {
 	PublicKey fleet.Key

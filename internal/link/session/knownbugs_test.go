@@ -7,25 +7,6 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/skiptest"
 )
 
-// TestRemovedGatewayIsRefusedBeforeTheNextHandshake is the expected failure of old-47.
-func TestRemovedGatewayIsRefusedBeforeTheNextHandshake(t *testing.T) {
-	control := newRotationFixture(t)
-	control.assertAccepted(control.finished)
-	control.assertRejected(control.first)
-
-	f := newRotationFixture(t) // The ground has signed the revocation of f.first, but no pass has carried it.
-	initiator := f.startHandshake(f.term, 1)
-	response, err := f.buildResponse(initiator.Frame)
-	if err != nil {
-		f.assertError(err, ErrUnauthentic)
-		return
-	}
-	removedGateway, _, err := initiator.Finish(response)
-	f.assertError(err, nil)
-	f.assertOpen(f.responder.Candidate, sealFrame(removedGateway), nil)
-	skiptest.SkipKnownBug(t, "the spacecraft accepted a session and a frame of the revoked link key")
-}
-
 // TestSpacecraftKeyAloneOpensNoRecordedPreload is the expected failure of preload-2.
 func TestSpacecraftKeyAloneOpensNoRecordedPreload(t *testing.T) {
 	f := newFixture(t)

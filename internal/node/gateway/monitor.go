@@ -65,6 +65,7 @@ func (c *Core) GetStatus(ctx context.Context) (api.Status, error) {
 		reports.describeLinks(&status)
 		c.describeCertificates(&status)
 		reports.describeCounters(&status)
+		reports.describeLinkKeys(&status)
 		reports.describeStalledLoops(&status)
 		reports.describeReplicaHealth(&status)
 		return status

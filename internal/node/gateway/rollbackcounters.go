@@ -5,17 +5,7 @@ import (
 	"strings"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/node/linkdriver"
 )
-
-func (c *Core) listSpacecraftWithoutCounter(links []linkdriver.LinkStatus) (names []string) {
-	for _, link := range links {
-		if spacecraft := c.Control.GetRegistry().GetSpacecraft(link.Spacecraft); spacecraft != nil && link.LacksCounter {
-			names = append(names, spacecraft.Name)
-		}
-	}
-	return names
-}
 
 func (r routeReports) describeCounters(status *api.Status) {
 	var names []string

@@ -45,9 +45,11 @@ type routeReport struct {
 	SpacecraftVersions map[string]string
 	// SpacecraftWithoutCounter lists those of them that have no rollback counter.
 	SpacecraftWithoutCounter []string
-	HasStalledLoop           bool `cbor:",omitempty"`
-	Replicas                 replicaHealth
-	SpacecraftWithFullDisk   []string `cbor:",omitempty"`
+	// SpacecraftWithOldKeys lists those that have not confirmed the revocation of the earlier link keys.
+	SpacecraftWithOldKeys  []string
+	HasStalledLoop         bool `cbor:",omitempty"`
+	Replicas               replicaHealth
+	SpacecraftWithFullDisk []string `cbor:",omitempty"`
 	// LinkProblems are those of the spacecraft that the gateway leads.
 	LinkProblems []api.Problem `cbor:",omitempty"`
 
@@ -92,8 +94,10 @@ func (c *Core) answerRouteRequest(request routeRequest) {
 	}
 	c.visitPartitions(func(p *partition) { c.addLinks(&report, p) }, func() {
 		slices.SortFunc(report.links, func(a, b linkdriver.LinkStatus) int { return cmp.Compare(a.Spacecraft, b.Spacecraft) })
-		report.SpacecraftVersions, report.SpacecraftWithoutCounter = c.listSpacecraftVersions(report.links), c.listSpacecraftWithoutCounter(report.links)
-		report.SpacecraftWithFullDisk, report.LinkProblems = c.listSpacecraftWithFullDisk(report.links), c.listLinkProblems(report.links)
+		report.SpacecraftVersions, report.LinkProblems = c.listSpacecraftVersions(report.links), c.listLinkProblems(report.links)
+		report.SpacecraftWithoutCounter = c.listSpacecraftNames(report.links, func(link *linkdriver.LinkStatus) bool { return link.LacksCounter })
+		report.SpacecraftWithFullDisk = c.listSpacecraftNames(report.links, func(link *linkdriver.LinkStatus) bool { return link.IsDiskFull })
+		report.SpacecraftWithOldKeys = c.listSpacecraftNames(report.links, func(link *linkdriver.LinkStatus) bool { return link.MayAcceptOldKeys })
 		routeReportNotification.Send(c.Router, request.From, report)
 	})
 }
@@ -216,4 +220,13 @@ func (r routeReports) mergeSpacecraftVersions() map[string]string {
 		maps.Copy(versions, report.SpacecraftVersions)
 	}
 	return versions
+}
+
+func (c *Core) listSpacecraftNames(links []linkdriver.LinkStatus, isSelected func(*linkdriver.LinkStatus) bool) (names []string) {
+	for index := range links {
+		if spacecraft := c.Control.GetRegistry().GetSpacecraft(links[index].Spacecraft); spacecraft != nil && isSelected(&links[index]) {
+			names = append(names, spacecraft.Name)
+		}
+	}
+	return names
 }

@@ -2,8 +2,6 @@ package admission
 
 // This file divides the resources that the customers of all spacecraft share on one node.
 
-const ()
-
 // Disk is the state that admission by disk space depends on.
 type Disk struct {
 	// UsedBytes sums the bytes of all customers, and FreeBytes is the rest.
