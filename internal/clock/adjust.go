@@ -140,14 +140,17 @@ func (c *Clock) followRestart(collected readings) {
 func (c *Clock) adjustSourceTime(collected readings) bool {
 	wall, hasMajority := findMajority(collected.wall, len(c.config.ListSources()))
 	current, isSet := c.time.readOffset()
+	if isSet {
+		c.isCorrecting.Store(hasMajority && c.requestCorrection(wall-current))
+	}
 	switch {
 	case !isSet && len(collected.cluster) > 0:
 		// Running peers carry cluster time across this restart, whatever the wall clocks say.
-		c.intendedUTCOffset = collected.stored.UTCOffset
+		c.setIntendedUTCOffset(collected.stored.UTCOffset)
 		c.time.stepForward(getMedian(collected.cluster).offset)
 	case !isSet:
 		c.startTime(collected)
-	case !hasMajority || c.requestCorrection(wall-current):
+	case !hasMajority || c.isCorrecting.Load():
 		c.time.slewToward(current, 0)
 	default:
 		c.followWallClocks(collected, wall-c.config.GetUTCOffset())

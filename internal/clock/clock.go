@@ -98,6 +98,8 @@ type Clock struct {
 	// intendedUTCOffset is the UTC offset of the last start of all control gateways. It counts only while their wall clocks confirm it.
 	intendedUTCOffset  time.Duration
 	isBehindWallClocks bool
+	// isCorrecting says that intendedUTCOffset awaits its commit.
+	isCorrecting atomic.Bool
 }
 
 // message is a probe or its reply. SentAt is the prober's monotonic time.

@@ -43,7 +43,7 @@ func (c *Clock) startTime(collected readings) {
 	if hasWall && !slices.ContainsFunc(collected.wall, func(other reading) bool { return other.isNear(offset + utcOffset) }) {
 		utcOffset = wall - offset
 	}
-	c.intendedUTCOffset = utcOffset
+	c.setIntendedUTCOffset(utcOffset)
 	c.time.stepForward(offset)
 }
 

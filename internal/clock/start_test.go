@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -81,6 +82,15 @@ func TestCorrectionChangesOnlyUTC(t *testing.T) {
 				cluster.requireElapsedTime(origin)
 			}
 		}
+	}
+}
+
+func TestTimeIsNotSettledBeforeItsCorrection(t *testing.T) {
+	cluster, _ := startSkewedCluster(t, time.Hour)
+	cluster.restartGateways(nil, gatewayNames...)
+	isSettled := func(name string) bool { return cluster.clocks[name].ReadSettledTime() != 0 }
+	if !cluster.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(gatewayNames, isSettled) }) || cluster.utcOffset == 0 {
+		t.Errorf("the UTC offset is %s when a gateway's time is first settled, expected -1h", cluster.utcOffset)
 	}
 }
 

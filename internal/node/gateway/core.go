@@ -101,7 +101,7 @@ func NewCore(config CoreConfig) (*Core, error) {
 		IsSeedUsed: config.IsSeedUsed, Membership: config.Membership,
 		GetShardLeader: func(id fleet.GroupID) string { return core.getRouter(id).GetLeader(id) },
 	})
-	if fleet.GetGeneration(config.Seed.Records.Version) > 0 { // After a restore, the stations may have kept the time.
+	if config.IsSeedUsed || fleet.GetGeneration(config.Seed.Records.Version) > 0 { // The cluster has run, so the stations may have kept its time.
 		config.StoredTime = max(config.StoredTime, 1)
 	}
 	core.Clock = clock.New(clock.Config{
