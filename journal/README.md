@@ -125,7 +125,8 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | [Pass prediction](pass-prediction.md) | SGP4 once a minute, with cubic interpolation | 22 ms for a day of 20 spacecraft, against 1.1 s |
 | [Booking](booking.md) | A dynamic program for each spacecraft, then displacement | Shortfalls in a day: 826 to 383 |
 | [Cluster time](cluster-time.md) | Monotonic time that slews toward a majority of wall clocks | A station's error after a slow connection: 270 ms to under 1 ms |
-| [Link time](link-time.md) | The ground hides backward corrections of cluster time from the spacecraft | Lifetimes on board survive a backward step of an hour |
+| [One clock](one-clock.md) | Cluster time is never corrected; UTC is an offset in the registry | Nine bugs and three mechanisms end |
+| [Link time](link-time.md) | The ground hid backward corrections of cluster time from the spacecraft. **Replaced** by [one clock](one-clock.md) | Lifetimes on board survive a backward step of an hour |
 | [Pass reports](pass-reports.md) | The shard counts the offsets that it commits. The uplink's attribution was **replaced** by [tallies](pass-attribution.md) | 16 reports unchanged after all gateways were killed |
 | [Pass attribution](pass-attribution.md) | Reports decide the amount, and the spacecraft's tally the pass | 300,000 of 300,000 staged bytes in the right report |
 | [Dashboard](dashboard.md) | Serve it on loopback, through the failover client | 3,000 spacecraft: 12 to about 46 frames a second |

@@ -34,6 +34,8 @@ It is never below the last stored time, which is at most 10 s old.
 - "The stored bound on WireGuard timestamps can be the floor." It was a lease of two minutes ahead, so a quick reboot would have stepped time forward. The floor is now a time that has passed.
 - "A job's version is cluster time." Clients take it from the API, so it is UTC. The test with 400 days showed a job created in the previous year.
 - "Stations can step back to frozen gateways, as before." They then no longer have the time that the gateways need. A station now holds while the gateways' wall clocks confirm it.
+- "The correction commits before anyone asks." For up to a second the API converted with the old offset, and tokens-1's script saw it. The API now waits for the commit.
+- "Without a time file, this is the first start." time-2's script deletes the files, and the gateways started before the station answered. A used bootstrap now also makes them wait.
 - A cluster that starts in 1970 would stay there for ever, and custody takes small times for durations. Cluster time therefore starts in 2017 at the earliest.
 
 ## The upgrade
