@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -142,4 +143,27 @@ func TestCancelledJobIsNotShownAsFailed(t *testing.T) {
 	tab.clickElement(`nav a[href="#/events"]`)
 	tab.waitForText("tbody .badge.muted", "job cancelled")
 	tab.expectNoText("failed")
+}
+
+// jobHistorySource has more jobs than one response holds. Only a search finds the oldest.
+type jobHistorySource struct{ dashboard.Source }
+
+func (s jobHistorySource) GetJSON(ctx context.Context, pathAndQuery string) (json.RawMessage, error) {
+	if !strings.HasPrefix(pathAndQuery, "/v1/jobs") {
+		return s.Source.GetJSON(ctx, pathAndQuery)
+	}
+	newer := api.Job{ID: "job-new", Path: "newer.bin", Targets: []api.JobTarget{{State: api.JobInstalled}}}
+	jobs := slices.Repeat([]api.Job{newer}, 200)
+	if strings.Contains(pathAndQuery, "search=oldest") {
+		jobs = []api.Job{{ID: "job-old", Path: "oldest.bin", Targets: []api.JobTarget{{State: api.JobQueued}}}}
+	}
+	return json.Marshal(api.JobList{Jobs: jobs})
+}
+
+func TestSearchFindsAJobBehindNewerOnes(t *testing.T) {
+	tab := startBrowser(t, startLocalServer(t, jobHistorySource{apitest.Start(t).NewClient(apitest.Engineer)}))
+	tab.clickElement(`nav a[href="#/jobs"]`)
+	tab.waitForPanelText("Jobs", "1–40 of 200")
+	tab.typeText("oldest")
+	tab.waitForPanelText("Jobs", "job-old")
 }

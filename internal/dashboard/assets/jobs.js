@@ -29,6 +29,6 @@ const COLUMNS = {
 export function createJobPanel(signal) {
   const table = new Table(COLUMNS, "No jobs yet.");
   table.pollRows(signal, { path: "jobs", getQuery: () => ({ limit: MAX_JOB_COUNT }), intervalMs: 5000 },
-    (/** @type {API.JobList} */ list) => list.jobs.flatMap((job) => job.targets.map((target) => ({ job, ...target }))));
-  return createPanel(`Jobs, the latest ${MAX_JOB_COUNT}`, 12, table.element);
+    (/** @type {API.JobList} */ list) => list.jobs.flatMap((job) => job.targets.map((target) => ({ job, ...target }))), true);
+  return createPanel(`Jobs, the latest ${MAX_JOB_COUNT} that match`, 12, table.element);
 }
