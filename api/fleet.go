@@ -109,4 +109,6 @@ type Token struct {
 // Removal gives the registry's version after a record was removed or revoked.
 type Removal struct {
 	Version uint64 `json:"version"`
+	// MissingStationCount is how many more stations must store the removal before no restore or recovery override can undo it.
+	MissingStationCount int `json:"missing_station_count,omitempty"`
 }

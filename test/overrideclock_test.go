@@ -39,6 +39,7 @@ func TestOverrideOfTwoOfFourControlGatewaysSetsClusterTime(t *testing.T) {
 	for _, name := range gateways[2:] {
 		d.runAsOperator(0, "cluster", "override-recovery", name)
 	}
+	d.resumeWithoutStations()
 	waitUntil(d.ctx, t, "cluster time is set, and access has resumed", func() bool {
 		var status api.Status
 		return d.fetchReport(&status, "status") && !slices.ContainsFunc(status.Problems, func(problem api.Problem) bool {

@@ -36,6 +36,7 @@ func TestOverrideKeepsAGatewayThatOnlyTheDeploymentDirectoryKnows(t *testing.T) 
 	d.waitForBlockedRecovery()
 	d.runAsOperator(0, "cluster", "override-recovery", "gateway-3")
 	d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")
+	d.resumeWithoutStations()
 	var state api.ClusterState
 	waitUntil(d.ctx, t, "access has resumed", func() bool {
 		return d.fetchReport(new(any), "fleet", "audit") && d.fetchReport(&state, "cluster", "show")

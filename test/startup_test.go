@@ -35,6 +35,13 @@ func (d *deployment) waitForBlockedRecovery() (status api.Status) {
 	return status
 }
 
+// resumeWithoutStations ends the suspension that follows an override while no station runs.
+func (d *deployment) resumeWithoutStations() {
+	d.waitForRestoreProblem("restore_replaying", "gs-01")
+	d.runAsOperator(0, "cluster", "stop-replay")
+	d.runAsOperator(0, "cluster", "resume-access")
+}
+
 func (d *deployment) waitForLocalPayload(gateway string, content []byte) {
 	waitUntil(d.ctx, d.t, gateway+" has logged the payload", func() bool {
 		paths, err := filepath.Glob(filepath.Join(d.root, "data", gateway, "*.log"))
@@ -96,6 +103,7 @@ func TestOverrideResumesRestartedGatewaysWithoutACheckpoint(t *testing.T) {
 			d.runAsOperator(1, "cluster", "override-recovery", "gateway-2", "--dir", "absent")
 			d.runAsOperator(0, "cluster", "override-recovery", "gateway-3")
 			d.runAsOperator(0, "cluster", "override-recovery", "gateway-2")
+			d.resumeWithoutStations()
 			waitUntil(d.ctx, t, "the saved stream is served", func() bool {
 				var served api.Stream
 				return d.fetchReport(&served, "stream", "show", stream.ID) && served.SavedBytes == stream.SavedBytes

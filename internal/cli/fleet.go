@@ -59,7 +59,7 @@ func (c collection[Record]) newChangeCommand(use, summary string, change func(*s
 
 func (c collection[Record]) newRemoveCommand(use, summary string) *cobra.Command {
 	return newReportCommand(use, summary, func(s *session) error {
-		removal, err := s.client.RemoveRecord(s.ctx, c.name, s.arguments[0])
+		removal, err := s.removeAccess(c.name, false)
 		if err != nil {
 			return err
 		}

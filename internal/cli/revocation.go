@@ -25,10 +25,15 @@ func newRetireDeviceCommand() *cobra.Command {
 }
 
 func (s *session) removeAccess(collectionName string, isRetirement bool) (api.Removal, error) {
+	removeRecord := s.client.RemoveRecord
 	if isRetirement {
-		return s.client.RetireRecord(s.ctx, collectionName, s.arguments[0])
+		removeRecord = s.client.RetireRecord
 	}
-	return s.client.RemoveRecord(s.ctx, collectionName, s.arguments[0])
+	removal, err := removeRecord(s.ctx, collectionName, s.arguments[0])
+	if removal.MissingStationCount > 0 {
+		s.printNotice("The removal is in effect, but a restore or a recovery override can undo it until %d more of the stations have connected and stored it.", removal.MissingStationCount)
+	}
+	return removal, err
 }
 
 // removeDevice prints the streams that are still pending afterwards. After a revocation, those may have been transmitted.

@@ -47,7 +47,6 @@ type RecordedMembership struct {
 // ExtractRecordedMembership returns the RecordedMembership of records.
 func ExtractRecordedMembership(records *fleet.Records) RecordedMembership {
 	recorded := RecordedMembership{Membership: ExtractMembership(records), SpacecraftShards: map[string]fleet.GroupID{}}
-	recorded.LastChangeDigest = "" // An override does not read it, and an older gateway rejects a request that has it.
 	for _, spacecraft := range records.Spacecraft {
 		recorded.SpacecraftShards[spacecraft.Name] = spacecraft.Shard
 	}
@@ -98,9 +97,9 @@ func (v View) ApplyMembership(membership Membership) View {
 // A gateway that later lacks stays registered as draining, because a log that survived may need its vote.
 // An invalid result is discarded. The caller raises the registry's version.
 // It restores added shards only with spacecraftShards, since they change what a replay allocates.
-func (s *State) mergeMembership(later Membership, spacecraftShards map[string]fleet.GroupID) {
+func (s *State) mergeMembership(later Membership, spacecraftShards map[string]fleet.GroupID, knownVersion uint64) {
 	current := s.view.Registry
-	if later.Version <= current.Version || fleet.GetGeneration(later.Version) != fleet.GetGeneration(current.Version) {
+	if later.Version <= knownVersion || fleet.GetGeneration(later.Version) != fleet.GetGeneration(current.Version) {
 		return
 	}
 	var change RegistryChange

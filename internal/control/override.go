@@ -26,14 +26,14 @@ func (s *State) recordOverride(command Command) {
 		return
 	}
 	if s.overrideEpoch = epoch; command.Membership != nil {
-		s.mergeMembership(*command.Membership, command.SpacecraftShards)
+		s.mergeMembership(*command.Membership, command.SpacecraftShards, s.view.Registry.Version)
 	}
 	recovery := s.deriveRecovery()
 	s.skipLostVersions()
 	switch {
 	case fleet.IsClockEpoch(epoch) && !recovery.IsSuspended() && recovery.LogKey != (fleet.Key{}):
 		recovery.Suspension, recovery.IsOverridden, recovery.AwaitedStations, recovery.ReportedVersion = fleet.SuspensionReplaying, true, nil, 0
-		recovery.ReplayEndVersion, recovery.AwaitedGateways = 0, nil
+		recovery.ReplayEndVersion, recovery.AwaitedGateways, recovery.ReportedStations, recovery.MembershipVersion = 0, nil, nil, command.MembershipVersion
 		for _, station := range s.view.Registry.Stations {
 			recovery.AwaitedStations = append(recovery.AwaitedStations, station.Name)
 		}
@@ -101,16 +101,27 @@ func (s *State) finishOverrideReplay() {
 	s.skipOverriddenIDs()
 }
 
-// IsOverrideWaiting reports whether access is suspended only because nodes have not reported since an override.
-func (s *State) IsOverrideWaiting() bool {
-	recovery := &s.view.Registry.Recovery
-	return recovery.IsOverridden && recovery.Suspension == fleet.SuspensionReplaying && recovery.ReplayEndVersion == 0 &&
-		recovery.ReportedVersion <= s.view.Registry.GetLastChange().Version
+// isReplayComplete reports whether the log has every change that a node has reported since the restore or the override.
+func (s *State) isReplayComplete() bool {
+	recovery, lastVersion := &s.view.Registry.Recovery, s.view.Registry.GetLastChange().Version
+	if recovery.Suspension != fleet.SuspensionReplaying {
+		return false
+	}
+	if recovery.IsOverridden { // The stations may lag behind the log that has survived.
+		return recovery.ReplayEndVersion == 0 && recovery.ReportedVersion <= lastVersion
+	}
+	return recovery.ReportedVersion != 0 && recovery.ReportedVersion == lastVersion
 }
 
-// endOverrideWait leaves the silent stations awaited, so that none carries traffic before checkLateStationLog, and the silent gateways too.
-func (s *State) endOverrideWait(now fleet.Time) {
-	if !s.IsOverrideWaiting() {
+// CanResumeAccess reports whether a read quorum of stations has reported, and all reported changes are replayed.
+func (s *State) CanResumeAccess() bool {
+	return s.isReplayComplete() && s.view.Registry.CountMissingReports() == 0
+}
+
+// endReportWait leaves the silent stations awaited, so that none carries traffic before checkLateStationLog, and the silent gateways too.
+// A restore then continues as an override does.
+func (s *State) endReportWait(step RecoveryStep, now fleet.Time) {
+	if !s.mayResumeAccess(step) {
 		return
 	}
 	before, endVersion := s.view.Registry.Recovery, max(s.view.Registry.GetLastChange().Version, 1)
@@ -118,11 +129,19 @@ func (s *State) endOverrideWait(now fleet.Time) {
 	if len(before.AwaitedStations) == 0 {
 		subject = "all changes that a station has stored are replayed; some gateways have not reported"
 	}
-	s.deriveRecovery()
-	s.finishOverrideReplay()
+	if s.deriveRecovery(); before.IsOverridden {
+		s.finishOverrideReplay()
+	} else if len(before.AwaitedStations) > 0 {
+		s.skipLostCustomerIDs()
+		s.skipLostIDs()
+	}
 	s.resumeAccess("", subject, now)
 	recovery := &s.view.Registry.Recovery
 	recovery.IsOverridden, recovery.AwaitedStations, recovery.AwaitedGateways, recovery.ReplayEndVersion = true, before.AwaitedStations, before.AwaitedGateways, endVersion
+}
+
+func (s *State) mayResumeAccess(step RecoveryStep) bool {
+	return s.CanResumeAccess() || step.Revision < quorumRevision && s.isReplayComplete()
 }
 
 // checkLateStationLog suspends access for a review if step.StationLog has a lost change, which can no longer be replayed.

@@ -28,7 +28,7 @@ type RecoveryStep struct {
 	ReviewerTokenHash string `cbor:",omitempty"`
 	// ResumesAccess ends the review.
 	ResumesAccess bool `cbor:",omitempty"`
-	// EndsOverrideWait resumes access after a recovery override, although some stations have not reported.
+	// EndsOverrideWait resumes access after a restore or a recovery override, although some nodes have not reported.
 	EndsOverrideWait bool `cbor:",omitempty"`
 	// Revision is RecoveryRevision in a new step. A logged step keeps the effect of its own revision.
 	Revision uint8 `cbor:",omitempty"`
@@ -41,13 +41,17 @@ type RecoveryStep struct {
 }
 
 // RecoveryRevision is the latest RecoveryStep.Revision.
-const RecoveryRevision = 3
+const RecoveryRevision = quorumRevision
+
+// From quorumRevision on, access resumes only after a read quorum of stations has reported.
+const quorumRevision = 4
 
 // StationLog is a part of the change log that a station has stored.
 type StationLog struct {
 	Station     string
 	Changes     []fleet.SealedChange
 	IsTruncated bool
+	Membership  *StationMembership `cbor:",omitempty"`
 }
 
 // SelectStationLog returns the changes after version. Unless truncated, the result ends with the last change, which shows where log ends.
@@ -72,11 +76,12 @@ func (s *State) applyRecoveryStep(step RecoveryStep, author string, now fleet.Ti
 			s.logChange(nil, now)
 		}
 	case step.EndsOverrideWait:
-		s.endOverrideWait(now)
+		s.endReportWait(step, now)
 	case step.StationLog != nil && current.ReplayEndVersion != 0:
 		s.checkLateStationLog(step)
 	case step.StationLog != nil:
 		if current.IsAwaited(step.StationLog.Station) && current.Suspension != fleet.SuspensionReseeded {
+			s.mergeStationMembership(step.StationLog.Membership)
 			s.applyStationLog(step, now)
 		}
 	case step.Gateway != "":
@@ -87,8 +92,7 @@ func (s *State) applyRecoveryStep(step RecoveryStep, author string, now fleet.Ti
 		recovery := s.deriveRecovery()
 		recovery.Suspension, recovery.AwaitedStations, recovery.ReviewerTokenHash = fleet.SuspensionReview, nil, step.ReviewerTokenHash
 		recovery.AwaitedGateways = nil
-		// A spacecraft may know customers that this registry has lost. Their IDs must not match a later customer's.
-		s.lastIDs.Customer = max(s.lastIDs.Customer, fleet.CustomerID(fleet.GetGeneration(s.view.Registry.Version)<<customerGenerationShift))
+		s.skipLostCustomerIDs()
 		if current.IsOverridden && current.Suspension == fleet.SuspensionReplaying {
 			s.finishOverrideReplay()
 		} else if step.Revision > 0 && current.Suspension == fleet.SuspensionReplaying {
@@ -102,6 +106,11 @@ func (s *State) applyRecoveryStep(step RecoveryStep, author string, now fleet.Ti
 		return fmt.Errorf("%w: this step does not apply in the restore state %q; see passvpn status", ErrConflict, current.Suspension)
 	}
 	return nil
+}
+
+// A spacecraft may know customers that this registry has lost. Their IDs must not match a later customer's.
+func (s *State) skipLostCustomerIDs() {
+	s.lastIDs.Customer = max(s.lastIDs.Customer, fleet.CustomerID(fleet.GetGeneration(s.view.Registry.Version)<<customerGenerationShift))
 }
 
 func (s *State) skipLostIDs() {
@@ -160,6 +169,9 @@ func (s *State) applyStationLog(step RecoveryStep, now fleet.Time) {
 	mustAskAgain := revision > 0 && hasReplayed && before.Recovery.ReportedVersion > previousVersion
 	recovery := s.deriveRecovery()
 	recovery.ReportedVersion, recovery.AwaitedStations = max(recovery.ReportedVersion, partVersion), nil
+	if revision >= quorumRevision && recovery.IsSuspended() && partVersion != 0 && (!log.IsTruncated || !hasReplayed) && !slices.Contains(recovery.ReportedStations, log.Station) {
+		recovery.ReportedStations = append(slices.Clip(recovery.ReportedStations), log.Station)
+	}
 	for _, station := range s.view.Registry.Stations {
 		hasReported := station.Name == log.Station && (!log.IsTruncated || !hasReplayed)
 		if before.GetStation(station.Name) == nil || (mustAskAgain || before.Recovery.IsAwaited(station.Name)) && !hasReported {
@@ -192,11 +204,7 @@ func (s *State) finishReport(recovery *fleet.Recovery, step RecoveryStep, now fl
 	if step.KnownVersion > lastVersion && (recovery.IsOverridden || fleet.GetGeneration(step.KnownVersion) < fleet.GetGeneration(s.view.Registry.Version)) {
 		recovery.ReportedVersion = max(recovery.ReportedVersion, step.KnownVersion)
 	}
-	isComplete := recovery.ReportedVersion != 0 && recovery.ReportedVersion == lastVersion
-	if recovery.IsOverridden { // The stations may lag behind the log that has survived.
-		isComplete = s.IsOverrideWaiting()
-	}
-	if recovery.Suspension == fleet.SuspensionReplaying && len(recovery.AwaitedStations)+len(recovery.AwaitedGateways) == 0 && isComplete {
+	if len(recovery.AwaitedStations)+len(recovery.AwaitedGateways) == 0 && s.mayResumeAccess(step) {
 		subject := "all changes made after the backup are replayed"
 		if step.Revision > 0 {
 			subject = "all changes that a station has stored are replayed"

@@ -53,7 +53,7 @@ func reportLog(t *testing.T, state *State, station string, source View) {
 	}
 	for state.view.Registry.Recovery.IsAwaited(station) && state.view.Registry.Recovery.Suspension != fleet.SuspensionReseeded {
 		log := SelectStationLog(view.Registry.ChangeLog, state.view.Registry.GetLastChange().Version)
-		log.Station = station
+		log.Station, log.Membership = station, ExtractStationMembership(&view.Registry.Records)
 		for range 2 { // Each gateway submits the part.
 			changeRegistry(t, state, RegistryChange{Recovery: &RecoveryStep{StationLog: &log, Revision: RecoveryRevision}})
 		}

@@ -60,6 +60,8 @@ type Command struct {
 	OverrideEpoch uint64 `cbor:",omitempty"`
 	// Membership accompanies OverrideEpoch if the leader has seen a later registry than that of its log.
 	Membership *Membership `cbor:",omitempty"`
+	// MembershipVersion accompanies OverrideEpoch. It is the version of Membership, or else of the log's registry.
+	MembershipVersion uint64 `cbor:",omitempty"`
 	// SpacecraftShards accompanies Membership if the leader has a registry with all its groups. The key is the spacecraft's name.
 	SpacecraftShards map[string]fleet.GroupID `cbor:",omitempty"`
 	// SupersededRevision, if not 0, is the revision of a gateway's view that an override has lost. It also excludes the other changes.

@@ -26,7 +26,11 @@ func ComputeUpdate(base, target View) Update {
 // contacts, the gateways, the retired names, the placement, the spacecraft and the sealed change log. It reveals nothing about customers.
 func ComputeStationUpdate(base, target View, station string) Update {
 	diff := plan.ComputeStationDiff(base.Plan, target.Plan, station)
-	return buildUpdate(selectStationRecords(base.Registry, station), selectStationRecords(target.Registry, station), diff)
+	records := selectStationRecords(target.Registry, station)
+	if key := target.Registry.Recovery.LogKey; key != (fleet.Key{}) && base.Registry.Version != records.Version {
+		records.Recovery.MembershipMAC = computeMembershipMAC(key, ExtractRecordedMembership(records))
+	}
+	return buildUpdate(selectStationRecords(base.Registry, station), records, diff)
 }
 
 func selectStationRecords(registry *fleet.Registry, name string) *fleet.Records {

@@ -50,11 +50,17 @@ type Recovery struct {
 	Suspension Suspension `json:"suspension,omitempty"`
 	// AwaitedStations have not reported their change log since the seed, and get no update or traffic until they do.
 	AwaitedStations []string `json:"awaited_stations,omitempty"`
+	// ReportedStations have returned an authentic change since the restore or the override. A station on an empty disk has not.
+	ReportedStations []string `json:"reported_stations,omitempty"`
+	// MembershipVersion is, during the replay of an override, the registry version that the gateways and placements are from.
+	MembershipVersion uint64 `json:"membership_version,omitempty"`
+	// MembershipMAC is set only in a station's view. It authenticates that view's gateways, placements and shards.
+	MembershipMAC Key `json:"membership_mac,omitzero"`
 	// ReportedVersion is that of the latest authentic change that a station or a gateway has reported.
 	ReportedVersion uint64 `json:"reported_version,omitempty"`
 	// ReviewerTokenHash identifies the only token that works during SuspensionReview.
 	ReviewerTokenHash string `json:"reviewer_token_hash,omitempty"`
-	// IsOverridden says that Suspension and AwaitedStations follow a recovery override, not a restore.
+	// IsOverridden says that Suspension and AwaitedStations follow a recovery override, or a restore that has resumed without some nodes.
 	IsOverridden bool `json:"is_overridden,omitempty"`
 	// ReplayEndVersion, unless 0, says that an override can replay no more changes. While access is resumed, it is that of the last change before.
 	ReplayEndVersion uint64 `json:"replay_end_version,omitempty"`
@@ -67,7 +73,7 @@ type Recovery struct {
 	RestoredAt Time `json:"restored_at,omitempty"`
 	// RestoredKeyCounts has the number of idempotency keys and jobs that each shard must restore before it serves.
 	RestoredKeyCounts map[GroupID]int `json:"restored_key_counts,omitempty"`
-	// AwaitedGateways have not reported the last change in their generation_file since the restore or the override. The replay of a restore does not end until they do.
+	// AwaitedGateways have not reported the last change in their generation_file since the restore or the override.
 	AwaitedGateways []string `json:"awaited_gateways,omitempty"`
 }
 
@@ -83,4 +89,18 @@ func (r *Records) GetLastChange() SealedChange {
 		return SealedChange{}
 	}
 	return r.ChangeLog[len(r.ChangeLog)-1]
+}
+
+// CountWriteQuorum returns the number of stations that must store a change for it to outlive a restore or an override.
+func (r *Records) CountWriteQuorum() int { return len(r.Stations)/2 + 1 }
+
+// CountMissingReports returns how many more stations must report before the reports intersect every write quorum.
+func (r *Registry) CountMissingReports() int {
+	count := len(r.Stations) - r.CountWriteQuorum() + 1
+	for _, name := range r.Recovery.ReportedStations {
+		if r.GetStation(name) != nil {
+			count--
+		}
+	}
+	return max(count, 0)
 }

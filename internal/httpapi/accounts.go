@@ -115,7 +115,7 @@ func (r *request) revokeRecords(records fleet.Records) (any, error) {
 		return nil, r.parameterErr
 	}
 	result, err := r.changeRegistry(r.buildRequestID(), control.RegistryChange{Remove: records, CancelsStreams: !isRetirement})
-	return api.Removal{Version: result.RegistryVersion}, err
+	return r.describeRemoval(result.RegistryVersion, err)
 }
 
 func (r *request) addToken() (any, error) {

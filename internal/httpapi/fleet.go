@@ -69,7 +69,7 @@ func (r *request) addRecords(records fleet.Records, convert func(added fleet.Rec
 
 func (r *request) removeRecords(records fleet.Records) (any, error) {
 	result, err := r.changeRegistry(r.buildRequestID(), control.RegistryChange{Remove: records})
-	return api.Removal{Version: result.RegistryVersion}, err
+	return r.describeRemoval(result.RegistryVersion, err)
 }
 
 func (r *request) resolveCustomer(name string) (*fleet.Customer, error) {

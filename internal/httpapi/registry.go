@@ -45,7 +45,7 @@ func makeRepeatable(remove func(*request) (any, error)) func(*request) (any, err
 		if errors.Is(repeatErr, control.ErrVersionMismatch) {
 			return nil, err
 		}
-		return api.Removal{Version: first.RegistryVersion}, repeatErr
+		return r.describeRemoval(first.RegistryVersion, repeatErr)
 	}
 }
 

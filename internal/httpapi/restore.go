@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"strings"
 
 	"github.com/kovarra-orbital/passvpn/api"
@@ -62,35 +63,42 @@ func (r *request) exportKeys() (json.RawMessage, error) {
 }
 
 // describeSuspension returns the problem of a registry whose credentials are suspended.
-func describeSuspension(recovery *fleet.Recovery) api.Problem {
+func describeSuspension(registry *fleet.Registry) api.Problem {
+	recovery, lastVersion := &registry.Recovery, registry.GetLastChange().Version
 	problem := api.Problem{Code: string(recovery.Suspension), Severity: api.SeverityError}
-	switch {
-	case recovery.IsOverridden && recovery.Suspension == fleet.SuspensionReview:
-		problem.Message = "the recovery override may have lost changes, so only one operator's token works"
-		problem.Remedy = "repeat the revocations, then run `passvpn cluster resume-access`"
-	case recovery.IsOverridden && len(recovery.AwaitedStations) > 0:
-		problem.Message = "the recovery override needs the change log of " + strings.Join(recovery.AwaitedStations, ", ")
-		problem.Remedy = "start them; only if they cannot return, run `passvpn cluster stop-replay`"
-	case recovery.IsOverridden:
-		problem.Message = "the stations cannot return all changes that the recovery override has lost"
-		problem.Remedy = "run `passvpn cluster stop-replay`"
+	switch missingCount := registry.CountMissingReports(); {
 	case recovery.Suspension == fleet.SuspensionReseeded:
 		problem.Message = "the gateways started empty from a bootstrap file that had been used before"
 		problem.Remedy = "stop them, move their data directories away, and run `passvpn cluster restore`"
 	case recovery.Suspension == fleet.SuspensionReview:
-		problem.Message = "changes made after the backup may be missing, so only one operator's token works"
+		problem.Message = "the recovery may have lost changes, so only one operator's token works"
 		problem.Remedy = "repeat the revocations, then run `passvpn cluster resume-access`"
-	case len(recovery.AwaitedStations)+len(recovery.AwaitedGateways) > 0:
-		problem.Message = "the restore needs the change log of " + strings.Join(recovery.AwaitedStations, ", ")
-		if len(recovery.AwaitedStations) == 0 {
-			problem.Message = "the restore needs the report of " + strings.Join(recovery.AwaitedGateways, ", ")
+	case len(recovery.AwaitedStations) > 0:
+		problem.Message = "the recovery waits for the change log of " + strings.Join(recovery.AwaitedStations, ", ")
+		if missingCount > 0 {
+			problem.Message += fmt.Sprintf(", and needs at least %d more to know the revocations", missingCount)
 		}
 		problem.Remedy = "start them; only if they cannot return, run `passvpn cluster stop-replay`"
+	case len(recovery.AwaitedGateways) > 0 && missingCount == 0 && (recovery.ReportedVersion == lastVersion || recovery.IsOverridden && recovery.ReportedVersion < lastVersion):
+		problem.Message = "the recovery waits for the report of " + strings.Join(recovery.AwaitedGateways, ", ")
+		problem.Remedy = "wait a few seconds"
+	case recovery.IsOverridden:
+		problem.Message = "the stations cannot return all changes that the recovery may have lost"
+		problem.Remedy = "run `passvpn cluster stop-replay`"
 	default:
-		problem.Message = "no station has all changes made after the backup"
+		problem.Message = "no station has all changes made after the backup, or too few stations have kept a change log to show it"
 		problem.Remedy = "restore a later backup, or run `passvpn cluster stop-replay`"
 	}
 	return problem
+}
+
+// describeRemoval waits until the removal that created version would outlive a restore or an override, and says so if it would not.
+func (r *request) describeRemoval(version uint64, commitErr error) (api.Removal, error) {
+	if commitErr != nil {
+		return api.Removal{}, commitErr
+	}
+	missingCount, err := r.Control.WaitForWriteQuorum(r.ctx, version)
+	return api.Removal{Version: version, MissingStationCount: missingCount}, err
 }
 
 // checkSuspension refuses a credential whose revocation a restore may have undone.

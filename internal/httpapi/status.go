@@ -50,8 +50,8 @@ func (r *request) fetchStatus() (api.Status, error) {
 func (r *request) fetchStatusWithProblems() (api.Status, error) {
 	status, err := r.fetchStatus()
 	status.Problems = append(status.Problems, listPlanProblems(r.utcPlan, r.registry, r.registry.ConvertToUTC(r.Clock.Now()))...)
-	if recovery := &r.registry.Recovery; recovery.IsSuspended() {
-		status.Problems = append(status.Problems, describeSuspension(recovery))
+	if r.registry.Recovery.IsSuspended() {
+		status.Problems = append(status.Problems, describeSuspension(r.registry))
 	}
 	return status, err
 }

@@ -106,3 +106,5 @@ func (c *localControl) ExportRegistry(context.Context) (control.Bootstrap, error
 }
 
 func (*localControl) GetNodeVersion(string) string { return "" }
+
+func (*localControl) WaitForWriteQuorum(context.Context, uint64) (int, error) { return 0, nil }

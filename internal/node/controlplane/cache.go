@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
@@ -35,8 +36,9 @@ type viewCache struct {
 	loop   loop.Loop
 	store  Store
 	logger *slog.Logger
-	// holdsChangeLog is set on a station. A restore needs its log, so the write of a new entry is not delayed.
-	holdsChangeLog bool
+	// onChangeStored is set on a station, and runs when storedChange has changed. A restore needs its log, so the write of a new entry is not delayed.
+	onChangeStored func()
+	storedChange   fleet.ChangeID
 	// saved is the view of the last write that started.
 	latest, saved control.View
 	isSaving      bool
@@ -88,13 +90,18 @@ func (c *viewCache) startDueWrite() {
 	if c.isSaving || c.latest == c.saved {
 		return
 	}
-	if c.delayTimer.IsArmed() && (!c.holdsChangeLog || c.latest.Registry.GetLastChange().Version == c.saved.Registry.GetLastChange().Version) {
+	if c.delayTimer.IsArmed() && (c.onChangeStored == nil || c.latest.Registry.GetLastChange().Version == c.saved.Registry.GetLastChange().Version) {
 		return
 	}
 	view := c.latest
 	c.isSaving, c.saved = true, view
 	var byteCount int
-	c.loop.RunInBackground(func() { byteCount = c.writeView(view) }, func() {
+	var isStored bool
+	c.loop.RunInBackground(func() { byteCount, isStored = c.writeView(view) }, func() {
+		if last := view.Registry.GetLastChange().ComputeID(); isStored && c.onChangeStored != nil && last != c.storedChange {
+			c.storedChange = last
+			c.onChangeStored()
+		}
 		c.isSaving = false
 		c.delayTimer.Reset(min(time.Duration(max(0, byteCount-maxUndelayedBytes))*saveDelayPerByte, maxSaveDelay))
 		c.startDueWrite()
@@ -102,11 +109,11 @@ func (c *viewCache) startDueWrite() {
 }
 
 // writeView blocks. It skips a view that is not later than the stored one.
-func (c *viewCache) writeView(view control.View) (byteCount int) {
+func (c *viewCache) writeView(view control.View) (byteCount int, isStored bool) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if view.GetRevision() <= c.writtenRevision {
-		return 0
+		return 0, false
 	}
 	body := wire.Encode(control.ComputeUpdate(control.NewView(), view))
 	digest := sha256.Sum256(body)
@@ -115,7 +122,7 @@ func (c *viewCache) writeView(view control.View) (byteCount int) {
 	} else {
 		c.writtenRevision = view.GetRevision()
 	}
-	return len(body)
+	return len(body), c.writtenRevision == view.GetRevision()
 }
 
 // FlushView stores a view whose write is delayed or has failed. Call it after the loop has stopped.

@@ -33,12 +33,14 @@ type messageKind uint8
 // A follower subscribes to a few gateways, and fetches from one
 // that gives notice of a later revision. A station also gets small differences unasked. Any message may be lost.
 const (
-	kindSubscribe  messageKind = iota + 1 // repeated
-	kindNotice                            // Revision is the gateway's; sent after a subscription and a change
-	kindFetch                             // Revision is the follower's
-	kindUpdate                            // an encoded control.Update follows
-	kindLogRequest                        // replaces the notice to an awaited station; Revision is the version of the gateway's last logged change
-	kindLog                               // an encoded control.StationLog follows
+	kindSubscribe   messageKind = iota + 1 // repeated
+	kindNotice                             // Revision is the gateway's; sent after a subscription and a change
+	kindFetch                              // Revision is the follower's
+	kindUpdate                             // an encoded control.Update follows
+	kindLogRequest                         // replaces the notice to an awaited station; Revision is the version of the gateway's last logged change
+	kindLog                                // an encoded control.StationLog follows
+	kindHolderQuery                        // between gateways; Change is a logged change
+	kindHolders                            // Stations have stored Change
 )
 
 type message struct {
@@ -61,12 +63,15 @@ type message struct {
 	// FetchNumber is the same in a fetch, its repeats and their answers. A repeat is answered by an update
 	// without a payload, which follows the first answer in its class, and so proves that one lost if it arrives alone.
 	FetchNumber uint64 `cbor:",omitempty"`
-	payload     []byte
+	// Change, in a station's subscription, is the last change of the log on its disk.
+	Change   fleet.ChangeID `cbor:",omitzero"`
+	Stations []string       `cbor:",omitempty"`
+	payload  []byte
 }
 
 func (p *publisher) decodeMessage(data []byte) (decoded message, isValid bool) {
 	payload, err := wire.Decode(data, &decoded)
-	if err != nil || decoded.Kind < kindSubscribe || decoded.Kind > kindLog {
+	if err != nil || decoded.Kind < kindSubscribe || decoded.Kind > kindHolders {
 		p.droppedCount.Add(1)
 		return message{}, false
 	}
@@ -76,6 +81,7 @@ func (p *publisher) decodeMessage(data []byte) (decoded message, isValid bool) {
 
 // distributor serves followers from a gateway's view, once that is current.
 type distributor struct {
+	name        string
 	loop        loop.Loop
 	network     transport.Network
 	clock       fleet.Clock
@@ -102,6 +108,8 @@ type subscriber struct {
 	heardAt time.Duration
 	// revision is that of its last message.
 	revision uint64
+	// storedChange is the message.Change of its last subscription.
+	storedChange fleet.ChangeID
 	// bases are the views that the subscriber may hold, oldest first.
 	bases []control.View
 	// pushed is the base of the next push. fetched is the result of the last fetch, until the subscriber has it.
@@ -171,7 +179,7 @@ func (d *distributor) handleMessage(from transport.Peer, received message) {
 	case received.Kind == kindSubscribe:
 		// An untrusted station chooses this text, which becomes a metric label.
 		d.softwareVersions.Store(from.Name, strings.ToValidUTF8(fmt.Sprintf("%.100s", received.SoftwareVersion), "?"))
-		target.acceptsPush = received.AcceptsPush
+		target.acceptsPush, target.storedChange = received.AcceptsPush, received.Change
 		d.sendNotice(target, received.SentAt, nil)
 	case received.Kind == kindLog:
 		d.submitStationLog(target, received.payload)

@@ -81,7 +81,8 @@ type Follower struct {
 func NewFollower(config FollowerConfig) *Follower {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	follower := startFollower(config, newPublisher(config.Loop, control.NewView()), nil)
-	follower.cache.holdsChangeLog, follower.acceptsPush = true, true
+	follower.acceptsPush, follower.cache.storedChange = true, follower.GetRegistry().GetLastChange().ComputeID()
+	follower.cache.onChangeStored = func() { follower.subscribeTimer.Reset(0) }
 	follower.listUpstream, follower.sources = follower.ListGateways, follower.ListGateways()
 	config.Network.SetHandler(transport.ProtocolControl, func(from transport.Peer, data []byte) {
 		if received, isValid := follower.decodeMessage(data); isValid {
@@ -152,6 +153,7 @@ func (f *Follower) selectSources() (sources, others []string) {
 func (f *Follower) sendSubscriptions() {
 	subscription := wire.Encode(message{
 		Kind: kindSubscribe, Revision: f.GetView().GetRevision(), SoftwareVersion: fleet.GetSoftwareVersion(), AcceptsPush: f.acceptsPush, SentAt: f.config.Loop.Now(),
+		Change: f.cache.storedChange,
 	})
 	var others []string
 	// Each round also asks one of the others, because all sources may be cut off from the control group.

@@ -20,8 +20,9 @@ const (
 	// historyMethod returns the list of retained versions for 0, or else that version as a plan.Diff in the payload,
 	// which both sides convert off the loop.
 	historyMethod rpc.Method[uint64, response] = "control.history"
-	// overrideReportTimeout is how long access waits for the reports of stations and gateways after a recovery override.
-	overrideReportTimeout = 5 * time.Second
+	// reportGracePeriod lets every running node report after a restore or an override, since a change may be on fewer stations than a write quorum.
+	reportGracePeriod  = 5 * time.Second
+	reportPollInterval = 250 * time.Millisecond
 )
 
 type response struct {
@@ -227,7 +228,7 @@ func (m *machine) serveIfCurrent() {
 		m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Seed: config.Seed, TracksJoins: true}), nil, nil)
 	}
 	m.checkRevision(m.service.GetView().GetRevision())
-	m.limitOverrideWait()
+	m.pollReports(0)
 	config.Router.Serve(fleet.ControlGroup, fence)
 }
 

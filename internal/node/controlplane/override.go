@@ -2,6 +2,7 @@ package controlplane
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -59,8 +60,8 @@ func (m *machine) buildOverrideCommand(epoch uint64) control.Command {
 		}
 		latest.Membership = config.Membership
 	}
-	if latest.Version > loggedVersion && latest.HasGateway(config.Name) {
-		command.Membership, command.SpacecraftShards = &latest.Membership, latest.SpacecraftShards
+	if command.MembershipVersion = loggedVersion; latest.Version > loggedVersion && latest.HasGateway(config.Name) {
+		command.Membership, command.SpacecraftShards, command.MembershipVersion = &latest.Membership, latest.SpacecraftShards, latest.Version
 	}
 	return command
 }
@@ -116,21 +117,23 @@ func (m *machine) checkStationRevision(station string, received message) {
 	}
 }
 
-// limitOverrideWait resumes access without the silent nodes. It repeats, since a late station may still return a change that a gateway has reported.
-func (m *machine) limitOverrideWait() {
-	recovery := &m.state.GetView().Registry.Recovery
-	if !recovery.IsOverridden || recovery.Suspension != fleet.SuspensionReplaying {
+// pollReports resumes access without the silent nodes once that has been possible for reportGracePeriod. readyTime is how long it has been so.
+func (m *machine) pollReports(readyTime time.Duration) {
+	if m.state.IsSeeded() && m.state.GetView().Registry.Recovery.Suspension != fleet.SuspensionReplaying {
 		return
 	}
 	config, queue := m.service.config, m.planQueue
 	config.Loop.NewTimer(func() {
-		if m.planQueue != queue { // The queue identifies the term.
-			return
-		}
-		if m.state.IsOverrideWaiting() {
-			change := control.RegistryChange{Recovery: &control.RecoveryStep{EndsOverrideWait: true}}
+		switch {
+		case m.planQueue != queue: // The queue identifies the term.
+		case !m.state.CanResumeAccess():
+			m.pollReports(0)
+		case readyTime < reportGracePeriod:
+			m.pollReports(readyTime + reportPollInterval)
+		default:
+			change := control.RegistryChange{Recovery: &control.RecoveryStep{EndsOverrideWait: true, Revision: control.RecoveryRevision}}
 			m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Registry: &change}), nil, nil)
+			m.pollReports(0)
 		}
-		m.limitOverrideWait()
-	}).Reset(overrideReportTimeout)
+	}).Reset(reportPollInterval)
 }

@@ -30,8 +30,8 @@ func TestOverrideIsReplayedOnlyAfterTheControlGroupHasResumedAccess(t *testing.T
 	cluster.leader.machine.StopLeading()
 	requireReplayed(2*callTimeout, false)
 	cluster.leader.machine.StartLeading(fleet.Fence{Epoch: epoch, Term: 1})
-	requireReplayed(overrideReportTimeout/2, false) // gs-1 is silent.
-	requireReplayed(overrideReportTimeout, true)
+	requireReplayed(reportGracePeriod/2, false) // gs-1 is silent.
+	requireReplayed(reportGracePeriod, true)
 }
 
 func TestRunningGatewayReportsALostChangeAndAccessResumesAfterItsLateReplay(t *testing.T) {
@@ -48,11 +48,11 @@ func TestRunningGatewayReportsALostChangeAndAccessResumesAfterItsLateReplay(t *t
 		t.Fatal(err)
 	}
 	machine.StartLeading(fleet.Fence{Epoch: fleet.ComputeOverrideEpoch(testNow.ToTime(), 1<<20), Term: 1})
-	if cluster.RunFor(3 * overrideReportTimeout); !cluster.leader.GetRegistry().Recovery.IsSuspended() {
+	if cluster.RunFor(3 * reportGracePeriod); !cluster.leader.GetRegistry().Recovery.IsSuspended() {
 		t.Fatal("access has resumed without the change that the gateway has seen")
 	}
 	cluster.restartStation()
-	cluster.RunFor(2 * overrideReportTimeout)
+	cluster.RunFor(2 * reportGracePeriod)
 	if registry := cluster.leader.GetRegistry(); registry.Recovery.IsSuspended() || len(registry.Customers) != 2 {
 		t.Errorf("the suspension is %q with %d customers, expected none and 2", registry.Recovery.Suspension, len(registry.Customers))
 	}
@@ -154,5 +154,28 @@ func TestStationLeavesASupersededViewThatItsLastChangeProves(t *testing.T) {
 				t.Errorf("the leader has revision %d and the station %d after %d, expected a skip to be %t", revision, cluster.station.GetView().GetRevision(), view.GetRevision(), isProven)
 			}
 		})
+	}
+}
+
+// overrideFromSnapshot continues the control group from snapshot.
+func (c *testCluster) overrideFromSnapshot(snapshot []byte) {
+	c.leader.machine.StopLeading()
+	if err := c.leader.machine.Restore(snapshot); err != nil {
+		c.t.Fatal(err)
+	}
+	c.leader.machine.StartLeading(fleet.Fence{Epoch: fleet.ComputeOverrideEpoch(testNow.ToTime(), 1<<20), Term: 1})
+}
+
+func TestOverrideAdmitsNobodyBeforeAReadQuorumOfStationsHasReported(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.startChangeLog()
+	cluster.stationLoop.Kill()
+	cluster.overrideFromSnapshot(cluster.leader.machine.Snapshot()())
+	if cluster.RunFor(time.Minute); !cluster.leader.GetRegistry().Recovery.IsSuspended() {
+		t.Fatal("access has resumed while every station is silent")
+	}
+	cluster.restartStation()
+	if cluster.RunFor(2 * reportGracePeriod); cluster.leader.GetRegistry().Recovery.IsSuspended() {
+		t.Fatal("access is suspended after one of two stations has reported")
 	}
 }

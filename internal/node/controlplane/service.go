@@ -56,6 +56,7 @@ type Service struct {
 	machine         *machine
 	distributor     *distributor
 	isCorrectingUTC bool
+	holderQueries   []*holderQuery
 	// overrideBarrier is that of the highest epoch passed to IsOverrideReplayed.
 	overrideBarrier atomic.Pointer[overrideBarrier]
 	// recordedMembership is nil unless the latest recovery override has supplied one.
@@ -76,7 +77,7 @@ func New(config Config) *Service {
 		service.publisher, service.listUpstreamGateways)
 	follower.isPreferredSource = service.isPreferredSource
 	distributor := newDistributor(config.Loop, config.Network, config.Clock, service.publisher)
-	service.distributor, distributor.knownChangeVersion = distributor, config.Membership.LastChangeVersion
+	service.distributor, distributor.name, distributor.knownChangeVersion = distributor, config.Name, config.Membership.LastChangeVersion
 	distributor.submitChange = func(change control.RegistryChange, done func()) {
 		service.SubmitCommand(control.Command{Time: config.Clock.Now(), Registry: &change}, func(control.Result, error) { done() })
 	}
@@ -87,6 +88,9 @@ func New(config Config) *Service {
 			}
 			if service.machine != nil && from.Role == fleet.RoleStation && distributor.isRegistered(from) && !isStationBlocked(service.GetRegistry(), from) {
 				service.machine.checkStationRevision(from.Name, received)
+			}
+			if from.Role == fleet.RoleGateway && distributor.isRegistered(from) {
+				service.handleHolderMessage(from.Name, received)
 			}
 			follower.handleMessage(from, received)
 			distributor.handleMessage(from, received)

@@ -11,6 +11,7 @@ import (
 
 func (f *Follower) sendStationLog(gateway string, version uint64) {
 	log := control.SelectStationLog(f.GetRegistry().ChangeLog, version)
+	log.Membership = control.ExtractStationMembership(&f.GetRegistry().Records)
 	f.config.Network.Send(gateway, transport.ProtocolControl, transport.ClassBulk, wire.Encode(message{Kind: kindLog}), wire.Encode(log))
 }
 
@@ -36,6 +37,10 @@ func (d *distributor) submitStationLog(target *subscriber, encoded []byte) {
 	if _, err := wire.Decode(encoded, &log); err != nil {
 		d.source.droppedCount.Add(1)
 		return
+	}
+	// An override continues from this gateway's replicas, so it ignores a membership that has removed them.
+	if log.Membership != nil && !log.Membership.Recorded.HasGateway(d.name) {
+		log.Membership = nil
 	}
 	log.Station, target.isSubmitting = target.peer.Name, true
 	step := &control.RecoveryStep{StationLog: &log, Revision: control.RecoveryRevision, KnownVersion: d.knownChangeVersion}
