@@ -268,6 +268,8 @@ type GroupStatus struct {
 	Awaited []string
 	// HasOnlyLog says that a recovering replica has a log, and waits because every voter has answered without one.
 	HasOnlyLog bool
+	// Diverged lists the running peers that are ignored because they continue from another override.
+	Diverged []string
 	// IsEmpty says that the replica has no log.
 	IsEmpty bool
 	// Lagging lists, on a leader, the members that are unreachable, catching up, repairing payloads, unable to write or shutting down.
@@ -284,6 +286,7 @@ func (h *Host) GetStatus() []GroupStatus {
 		status := GroupStatus{
 			Group: g.id, State: StateFollower, AppliedIndex: g.storage.appliedIndex, PayloadCount: g.storage.Payloads.tree.Len(),
 			Voters: h.listNames(members.Voters), Learners: h.listNames(members.Learners), IsEmpty: g.storage.getLast().Index == 0,
+			Diverged: h.listNames(g.listDivergedPeers()),
 		}
 		switch {
 		case g.node == nil:

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -70,5 +71,75 @@ func TestOverrideResumesFourVotersOfWhichTwoAreSilent(t *testing.T) {
 		c.commitCommands(0, 3, 1000, false)
 		c.startNodes(c.nodes[0], c.nodes[3])
 		c.requireConvergence()
+	}
+}
+
+// overrideFrom stops all nodes, and continues the group from the log of survivor and an empty disk of wiped.
+func (c *testCluster) overrideFrom(survivor, wiped *testNode, history []uint64, epoch uint64) {
+	c.crashNodes(c.listRunningNodes()...)
+	wiped.disk, c.histories[0], c.acknowledgedIDs[0] = vfs.NewMemory(), slices.Clone(history), nil
+	c.startNodes(survivor, wiped)
+	c.requireNoLeader()
+	survivor.host.OverrideRecovery(epoch)
+	wiped.host.OverrideRecovery(epoch)
+	c.waitForLeader()
+	c.commitCommands(0, 5, 1000, false)
+	c.RunFor(time.Second)
+}
+
+func TestSurvivorOfAnAbandonedOverrideErasesNothing(t *testing.T) {
+	const abandonedEpoch = 1 << 27
+	for seed := range *seedCount {
+		c := startCluster(t, seed, 1)
+		survivor, wiped, abandoned := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.commitCommands(0, 3, 1000, false)
+		c.requireConvergence()
+		common := slices.Clone(c.histories[0])
+		c.overrideFrom(abandoned, wiped, common, abandonedEpoch)
+		abandonedHistory := c.histories[0]
+		c.overrideFrom(survivor, wiped, common, abandonedEpoch-1000+seed%2*2000)
+
+		// Until it is emptied, the abandoned node applies its own history.
+		history := c.histories[0]
+		c.histories[0], abandoned.isIsolated = abandonedHistory, true
+		c.startNodes(abandoned)
+		c.RunFor(time.Second)
+		c.histories[0], abandoned.isIsolated, c.divergedNode = history, false, abandoned
+		c.RunFor(5 * time.Second)
+		if seed%4 >= 2 {
+			c.RunFor(time.Minute)
+			c.crashNodes(survivor, wiped)
+			c.startNodes(survivor, wiped)
+			c.RunFor(10 * time.Second)
+		}
+		for _, node := range []*testNode{survivor, wiped} {
+			if actual := node.machines[0].AppliedIDs; !slices.Equal(actual, history) {
+				c.failTest("%s has applied %v, expected %v", node.name, actual, history)
+			}
+		}
+		c.commitCommands(0, 3, 1000, false)
+		if diverged := slices.Concat(survivor.getStatus(0).Diverged, wiped.getStatus(0).Diverged, abandoned.getStatus(0).Diverged); len(diverged) == 0 {
+			c.failTest("no node reports Diverged")
+		}
+		c.crashNodes(abandoned)
+		abandoned.disk, c.divergedNode = vfs.NewMemory(), nil
+		c.startNodes(abandoned)
+		c.requireConvergence()
+		if diverged := slices.Concat(survivor.getStatus(0).Diverged, wiped.getStatus(0).Diverged); len(diverged) > 0 {
+			c.failTest("Diverged is %v after the rebuild, expected none", diverged)
+		}
+	}
+}
+
+func TestGatewayThatMissedASecondOverrideOfItsLogRejoins(t *testing.T) {
+	for seed := range *seedCount {
+		c := startCluster(t, seed, 1)
+		c.commitCommands(0, 3, 1000, false)
+		c.requireConvergence()
+		for epoch := range uint64(2) {
+			c.overrideFrom(c.nodes[0], c.nodes[1], c.histories[0], 1<<27+100*epoch)
+			c.startNodes(c.nodes[2])
+			c.requireConvergence()
+		}
 	}
 }

@@ -41,6 +41,7 @@ type recoveryState struct {
 	unjoinedIDs []uint64
 	// comparedEpoch is that of the last leader that has this replica's commits. uncomparedLeader has yet to say so.
 	comparedEpoch, uncomparedLeader uint64
+	lineage                         lineageState
 }
 
 type query struct {
@@ -74,6 +75,8 @@ type answer struct {
 	// LacksCommit says, on a leader, that its log does not have ComparedCommit, which is query.Commit.
 	ComparedCommit position `cbor:",omitzero"`
 	LacksCommit    bool     `cbor:",omitempty"`
+	// HasComparedEpoch says that the log has an entry in the epoch of ComparedCommit.
+	HasComparedEpoch bool `cbor:",omitempty"`
 }
 
 func (g *group) listPlacedIDs() []uint64 { return g.host.listPlacedIDs(g.id) }
@@ -169,10 +172,10 @@ func (g *group) isLogMissing() bool {
 func (g *group) tickRecovery() {
 	isRecovered := g.node != nil && !g.recovery.hasLostEntries && !g.writtenLast.isBefore(g.recovery.minLog) && !g.isOtherVoterLost() &&
 		g.recovery.uncomparedLeader == raft.None
-	if g.host.tickCount%heartbeatTicks != 0 || isRecovered && !g.host.isLeaving && slices.Contains(g.listPlacedIDs(), g.host.id) {
+	if g.host.tickCount%heartbeatTicks != 0 || isRecovered && !g.host.isLeaving && slices.Contains(g.listPlacedIDs(), g.host.id) && len(g.listIgnoredPeers()) == 0 {
 		return
 	}
-	ids := slices.Concat(append(g.listVoterSets(), g.listPlacedIDs(), g.storage.Members.Learners, []uint64{g.recovery.uncomparedLeader})...)
+	ids := slices.Concat(append(g.listVoterSets(), g.listPlacedIDs(), g.storage.Members.Learners, []uint64{g.recovery.uncomparedLeader}, g.listIgnoredPeers())...)
 	if g.node == nil && g.isLogMissing() {
 		ids = slices.Collect(maps.Keys(g.host.peers))
 	}
@@ -200,9 +203,9 @@ func (h *Host) answerQuery(from *peer, request *message) {
 		g = h.addGroup(request.Group, newStorage())
 	}
 	if g != nil {
-		if reply = g.buildAnswer(from.id); reply.IsLeader {
-			reply.ComparedCommit, reply.LacksCommit = request.Query.Commit, g.storage.lacksCommit(request.Query.Commit)
-		}
+		commit := request.Query.Commit
+		reply = g.buildAnswer(from.id)
+		reply.ComparedCommit, reply.LacksCommit, reply.HasComparedEpoch = commit, reply.IsLeader && g.storage.lacksCommit(commit), g.storage.hasEpoch(getEpoch(commit.Term))
 		if request.Query.IsLeaving {
 			g.observeLeavingMember(from.id)
 		}
@@ -246,7 +249,7 @@ func (g *group) handleAnswer(from uint64, reply *answer) {
 	for _, name := range reply.Names {
 		g.host.addPeer(name)
 	}
-	if reply.IsLeader && !g.compareWithLeader(reply) {
+	if !g.admitAnswer(from, reply) || reply.IsLeader && !g.compareWithLeader(reply) {
 		return
 	}
 	g.recovery.maxCommit = max(g.recovery.maxCommit, reply.Commit)

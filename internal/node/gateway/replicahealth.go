@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -23,6 +24,7 @@ type replicaHealth struct {
 	RebuildingGroups  []fleet.GroupID       `cbor:",omitempty"`
 	ReachableGateways []string              `cbor:",omitempty"`
 	SlowFollowers     []string              `cbor:",omitempty"`
+	DivergedGateways  []string              `cbor:",omitempty"`
 	LacksDescriptors  bool                  `cbor:",omitempty"`
 }
 
@@ -40,6 +42,7 @@ func (c *Core) getReplicaHealth() replicaHealth {
 	health := replicaHealth{Disk: c.Replication.GetDiskState(), ReachableGateways: c.Router.ListTwoWayGateways(), SlowFollowers: c.Replication.ListSlowFollowers()}
 	health.LacksDescriptors = lacksDescriptors()
 	for _, replica := range c.Replication.GetStatus() {
+		health.DivergedGateways = append(health.DivergedGateways, replica.Diverged...)
 		if replica.State == replication.StateRebuilding || replica.State == replication.StateRecovering && len(replica.Awaited) == 0 {
 			health.RebuildingGroups = append(health.RebuildingGroups, replica.Group)
 		}
@@ -65,6 +68,11 @@ func (r routeReports) describeReplicaHealth(status *api.Status) {
 		}
 		if groups := r[name].Replicas.RebuildingGroups; len(groups) > 0 {
 			addProblem(status, api.SeverityWarning, "rebuilding", "stop no other gateway until it finishes", "%s is catching up on groups %v", name, groups)
+		}
+		if diverged := slices.Compact(slices.Sorted(slices.Values(r[name].Replicas.DivergedGateways))); len(diverged) > 0 {
+			addProblem(status, api.SeverityError, "replica_diverged",
+				"stop the gateway that took no part in the latest override, move its data directory away, and start it; do not run override-recovery",
+				"%s ignores %s, whose logs may continue from another recovery override", name, strings.Join(diverged, ", "))
 		}
 		for _, follower := range r[name].Replicas.SlowFollowers {
 			addProblem(status, api.SeverityWarning, "follower_slow", "stop no other gateway meanwhile; if this lasts, repair its disk or network, or replace it",

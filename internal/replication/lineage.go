@@ -1,0 +1,85 @@
+package replication
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// Two overrides that share no gateway each continue the group, and only clocks order their epochs. The higher epoch may be
+// the abandoned one. A replica that has committed since an override therefore ignores a peer of a higher epoch until that
+// peer shows that its log continues from the replica's epoch. If it cannot, both keep their logs, and an operator chooses.
+
+// lineageState describes the peers whose terms have a higher epoch than this replica's last commit.
+type lineageState struct {
+	// admittedEpochs has the epoch of each peer's last admitted answer.
+	admittedEpochs map[uint64]uint64
+	ignoredPeers   map[uint64]ignoredPeer
+}
+
+type ignoredPeer struct {
+	heardAtTick int
+	// isDiverged is false until the peer has answered.
+	isDiverged bool
+}
+
+// needsLineageCheck reports whether term may be from an override that has not seen the one before this replica's commits.
+func (g *group) needsLineageCheck(term uint64) bool {
+	state, commitEpoch := &g.recovery, getEpoch(g.getCommitPosition().Term)
+	isSuperseded := state.isOverridden && (g.node == nil || commitEpoch < getEpoch(state.maxTerm))
+	return commitEpoch > 0 && !isSuperseded && getEpoch(term) > max(commitEpoch, state.comparedEpoch)
+}
+
+// admitTerm reports whether Raft may see term from peer. If not, tickRecovery asks that peer.
+func (g *group) admitTerm(peer, term uint64) bool {
+	lineage := &g.recovery.lineage
+	if !g.needsLineageCheck(term) || getEpoch(term) == lineage.admittedEpochs[peer] {
+		return true
+	}
+	g.ignorePeer(peer, lineage.ignoredPeers[peer].isDiverged)
+	return false
+}
+
+// admitAnswer returns false if peer must count as silent.
+func (g *group) admitAnswer(peer uint64, reply *answer) bool {
+	lineage, commitEpoch := &g.recovery.lineage, getEpoch(g.getCommitPosition().Term)
+	if g.needsLineageCheck(reply.Last.Term) {
+		if getEpoch(reply.ComparedCommit.Term) != commitEpoch {
+			return false
+		}
+		if !reply.HasComparedEpoch {
+			g.ignorePeer(peer, true)
+			delete(g.recovery.answers, peer)
+			return false
+		}
+	}
+	if delete(lineage.ignoredPeers, peer); lineage.admittedEpochs == nil {
+		lineage.admittedEpochs = map[uint64]uint64{}
+	}
+	lineage.admittedEpochs[peer] = getEpoch(reply.Term)
+	return true
+}
+
+func (g *group) ignorePeer(peer uint64, isDiverged bool) {
+	lineage := &g.recovery.lineage
+	if delete(lineage.admittedEpochs, peer); lineage.ignoredPeers == nil {
+		lineage.ignoredPeers = map[uint64]ignoredPeer{}
+	}
+	lineage.ignoredPeers[peer] = ignoredPeer{g.host.tickCount, isDiverged}
+}
+
+// listIgnoredPeers omits the peers that have become silent.
+func (g *group) listIgnoredPeers() []uint64 {
+	ignored := g.recovery.lineage.ignoredPeers
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(ignored)), func(id uint64) bool { return g.host.tickCount-ignored[id].heardAtTick > unreachableTicks })
+}
+
+func (g *group) listDivergedPeers() []uint64 {
+	return slices.DeleteFunc(g.listIgnoredPeers(), func(id uint64) bool { return !g.recovery.lineage.ignoredPeers[id].isDiverged })
+}
+
+// hasEpoch reports whether the log or its base has an entry of epoch.
+func (s *storage) hasEpoch(epoch uint64) bool {
+	_, isFound := slices.BinarySearchFunc(s.Log, epoch, func(entry logEntry, epoch uint64) int { return cmp.Compare(getEpoch(entry.Position.Term), epoch) })
+	return isFound || getEpoch(s.Base.Term) == epoch
+}
