@@ -93,10 +93,12 @@ func (s *Service) addHolders(change fleet.ChangeID, stations []string) {
 }
 
 func (s *Service) handleHolderMessage(gateway string, received message) {
-	if received.Kind == kindHolderQuery {
+	switch received.Kind {
+	case kindHolderQuery:
 		reply := message{Kind: kindHolders, Change: received.Change, Stations: s.listHolders(received.Change)}
 		s.config.Network.Send(gateway, transport.ProtocolControl, transport.ClassUrgent, wire.Encode(reply))
-	} else if received.Kind == kindHolders {
+	case kindHolders:
 		s.addHolders(received.Change, received.Stations)
+	default:
 	}
 }
