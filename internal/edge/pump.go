@@ -22,8 +22,8 @@ type pump struct {
 	cut       cutTimer
 	committed commitPoint
 	reported  tcpsplice.State
-	// readDeadline is the one that conn enforces.
-	readDeadline custody.DeadlineMark
+	// readDeadlines are those that conn enforces.
+	readDeadlines custody.ReadDeadlines
 	// finOffset is valid if isFINRead. isFINQueued says that custody has got that FIN.
 	finOffset              uint64
 	isFINRead, isFINQueued bool
@@ -93,8 +93,8 @@ func (p *pump) advanceConnection() (isEnded bool, err error) {
 		p.committed = point
 		p.conn.Commit(status.Saved, status.IsFINSaved, status.Credit)
 	}
-	if status.ReadDeadline != p.readDeadline && !status.IsReadCut { // The status of a cut stream has no deadline.
-		p.setReadDeadline(status.ReadDeadline)
+	if status.ReadDeadlines != p.readDeadlines && !status.IsReadCut { // The status of a cut stream has no deadline.
+		p.setReadDeadlines(status.ReadDeadlines)
 	}
 	state := p.conn.PeekState()
 	if p.confirmInTurn() {
@@ -129,15 +129,15 @@ func (p *pump) advanceConnection() (isEnded bool, err error) {
 	return false, nil
 }
 
-// setReadDeadline has conn transmit no byte below mark.End after mark.Deadline.
+// setReadDeadlines has conn transmit no byte while its oldest unacknowledged one is overdue.
 // The cluster clock has one mutex for all connections, so it is read only once the local clock shows the deadline.
-func (p *pump) setReadDeadline(mark custody.DeadlineMark) {
-	attachment, localDeadline := p.attachment, time.Now()
-	if now := attachment.GetClusterTime(); now != 0 {
-		localDeadline = localDeadline.Add(mark.Deadline.Sub(now))
-	}
-	p.readDeadline = mark
-	p.conn.SetSendExpiry(mark.End, func() bool { return time.Until(localDeadline) <= 0 && attachment.GetClusterTime() >= mark.Deadline })
+func (p *pump) setReadDeadlines(marks custody.ReadDeadlines) {
+	attachment, localTime, clusterTime := p.attachment, time.Now(), p.attachment.GetClusterTime()
+	p.readDeadlines = marks
+	p.conn.SetSendExpiry(func(offset uint64) bool {
+		deadline := marks.FindDeadline(offset)
+		return deadline != 0 && (clusterTime == 0 || time.Since(localTime) >= deadline.Sub(clusterTime)) && attachment.GetClusterTime() >= deadline
+	})
 }
 
 // setDeadline schedules a step for deadline, or none if that is zero.

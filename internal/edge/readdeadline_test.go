@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -14,7 +15,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 )
 
-// expiringAttachment gives the first 5 bytes the deadline 2, at which its leader orders no cut.
+// expiringAttachment gives the first 5 bytes the deadline 2, and later ones the deadline 3. Its leader orders no cut.
 type expiringAttachment struct {
 	shard.Attachment
 	clusterTime *atomic.Int64
@@ -24,7 +25,7 @@ func (a expiringAttachment) GetClusterTime() fleet.Time { return fleet.Time(a.cl
 
 func (a expiringAttachment) GetStatus() (shard.Status, <-chan struct{}) {
 	status, changed := a.Attachment.GetStatus()
-	status.ReadDeadline = custody.DeadlineMark{End: 5, Deadline: 2}
+	status.ReadDeadlines = custody.ReadDeadlines{{End: 5, Deadline: 2}, {End: math.MaxUint64, Deadline: 3}}
 	return status, changed
 }
 
@@ -44,9 +45,24 @@ func TestGatewayTransmitsNoOverdueBytesWithoutACut(t *testing.T) {
 	if count, err := client.Read(make([]byte, 5)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("the device read %d overdue bytes with the error %v, expected a timeout", count, err)
 	}
-	clusterTime.Store(1) // After a backward correction, the bytes are in time again.
+	clusterTime.Store(1) // The bytes were only suspended.
 	_ = client.SetReadDeadline(time.Now().Add(time.Minute))
 	f.expectBytes(client, []byte("alarm"))
+}
+
+func TestGatewayTransmitsTimelyBytesAfterTheDeadlineOfAcknowledgedOnes(t *testing.T) {
+	t.Parallel()
+	f, clusterTime := startSpaceSegment(t, shardtest.NewRecords()), &atomic.Int64{}
+	clusterTime.Store(1)
+	f.startPayload()
+	f.gateway, f.endpoint = f.startGateway(gatewayNames[0], expiringService{f.Ground, clusterTime})
+	f.startEngineer()
+	client, server := f.connectPair()
+	requireValue(server.Write([]byte("alarm")))
+	f.expectBytes(client, []byte("alarm"))
+	clusterTime.Store(2)
+	requireValue(server.Write([]byte("later")))
+	f.expectBytes(client, []byte("later"))
 }
 
 // expiringService opens each stream with an expiringAttachment.

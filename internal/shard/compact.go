@@ -96,7 +96,15 @@ func (s *Status) listFlags() [12]*bool {
 func (s *Status) appendFields(buffer []byte) []byte {
 	flags := s.listFlags()
 	buffer = wire.AppendVarints(buffer, s.Saved, s.Credit, s.Readable, uint64(s.ReadEnd), s.ReadLimit, s.Delivered, s.Announced, packFlags(flags[:]...))
-	return appendOptional(wire.AppendVarints(buffer, s.ReadDeadline.End, uint64(s.ReadDeadline.Deadline)), s.Refusal)
+	marks := s.ReadDeadlines[:]
+	for len(marks) > 0 && marks[len(marks)-1] == (custody.DeadlineMark{}) {
+		marks = marks[:len(marks)-1]
+	}
+	buffer = wire.AppendVarints(buffer, uint64(len(marks)))
+	for _, mark := range marks {
+		buffer = wire.AppendVarints(buffer, mark.End, uint64(mark.Deadline))
+	}
+	return appendOptional(buffer, s.Refusal)
 }
 
 func readStatus(reader *wire.Reader) Status {
@@ -106,7 +114,9 @@ func readStatus(reader *wire.Reader) Status {
 	}
 	flags := status.listFlags()
 	unpackFlags(readNumber(reader), flags[:]...)
-	status.ReadDeadline = custody.DeadlineMark{End: readNumber(reader), Deadline: fleet.Time(readNumber(reader))}
+	for index := range reader.ReadVarint(uint64(len(status.ReadDeadlines))) {
+		status.ReadDeadlines[index] = custody.DeadlineMark{End: readNumber(reader), Deadline: fleet.Time(readNumber(reader))}
+	}
 	status.Refusal = readOptional[RefusalError](reader)
 	return status
 }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"math"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/credit"
@@ -174,8 +173,8 @@ func (t *writerTable) refreshWriter(number uint64) {
 		Readable: readable, ReadLimit: in.GetReadLimit(), ReadEnd: in.End, HasMore: in.IsReceiving() && in.PeerSaved > readable,
 		IsReadableFinal: in.End != custody.EndNone || in.PeerEnd != custody.EndNone && readable >= in.PeerSaved,
 		Delivered:       in.Delivered, IsReadCut: in.IsCut, IsConnectOverdue: stream.IsConnectOverdue,
-		IsUnconfirmed: t.shard.machine.PostponesReset(stream),
-		IsUnattended:  t.side.isIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
+		IsUnconfirmed: t.shard.machine.PostponesReset(stream), ReadDeadlines: in.ListReadDeadlines(),
+		IsUnattended: t.side.isIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
 	}
 	if status.IsReadPostponed = t.mustPostponeRead(stream, readable); status.IsReadPostponed {
 		if t.host.config.Clock.Now() == 0 {
@@ -183,12 +182,6 @@ func (t *writerTable) refreshWriter(number uint64) {
 			t.saveUptimeIfDue()
 		}
 		t.starved.Add(number) // Nothing else refreshes the status when the clock is set.
-	}
-	if t.side.passesThrough() {
-		status.ReadDeadline = findReadDeadline(in, readable)
-	} else if deadline := in.GetReadDeadline(); deadline != 0 {
-		// No later byte expires earlier, so this deadline is safe for all. Committed delivery progress raises it.
-		status.ReadDeadline = custody.DeadlineMark{End: math.MaxInt64, Deadline: deadline}
 	}
 	if isWriteCut && stream.Out.IsRefused { // After any other cut, the event of finalRefusal may be uncommitted.
 		status.Refusal, status.IsWriteRefused = w.finalRefusal, true
@@ -213,19 +206,6 @@ func (t *writerTable) mustPostponeRead(stream *custody.Stream, readable uint64) 
 		return !t.side.passesThrough() && in.CountHeldBytes() > 0
 	}
 	return in.IsOverdue(now) || readable > in.Saved && len(in.PeerDeadlines) > 0 && in.PeerDeadlines[0].Deadline <= now
-}
-
-// findReadDeadline returns the mark of the last byte below readable that has one, or the zero value.
-// Without a leader nothing would raise an earlier deadline, and the next leader's cut would discard the bytes that it suspended.
-func findReadDeadline(in *custody.Inbound, readable uint64) (mark custody.DeadlineMark) {
-	if readable > in.Delivered {
-		for _, mark = range in.PeerDeadlines {
-			if mark.End >= readable {
-				break
-			}
-		}
-	}
-	return mark
 }
 
 func (t *writerTable) publishWriter(number uint64) {

@@ -31,17 +31,24 @@ func TestBytesThatArriveOverdueAreNeverReadable(t *testing.T) {
 	}
 }
 
-// An earlier deadline would suspend bytes that are in time while the shard has no leader.
-func TestStatusHasTheDeadlineOfTheLastReadableByte(t *testing.T) {
+// While the shard has no leader, one deadline would either suspend timely bytes or let overdue ones pass.
+func TestStatusHasTheDeadlineOfEachReadableByte(t *testing.T) {
 	for name, connection := range map[string][]byte{"passed through": {1}, "stored": nil} {
 		d := startDownload(t, connection)
-		for _, lifetime := range []time.Duration{time.Minute, 2 * time.Minute, 3 * time.Minute} {
-			if expected := d.receiveMarkedChunk(lifetime); d.handle.status.ReadDeadline != expected || d.handle.status.IsReadPostponed {
-				t.Errorf("%s: the status is %+v, expected readable bytes with the deadline %+v", name, d.handle.status, expected)
+		var marks []custody.DeadlineMark
+		for index := range len(custody.ReadDeadlines{}) + 2 {
+			marks = append(marks, d.receiveMarkedChunk(time.Duration(index+1)*time.Minute))
+		}
+		for index, mark := range marks {
+			expected := marks[min(index, len(custody.ReadDeadlines{})-1)].Deadline
+			for _, offset := range []uint64{mark.End - testChunkBytes, mark.End - 1} {
+				if actual := d.handle.status.ReadDeadlines.FindDeadline(offset); actual != expected || d.handle.status.IsReadPostponed {
+					t.Errorf("%s: the status is %+v, expected the deadline %v at offset %d", name, d.handle.status, expected, offset)
+				}
 			}
 		}
 		d.handle.MarkDelivered(d.receivedBytes, false)
-		if d.scheduler.RunFor(2 * progressInterval); d.handle.status.ReadDeadline != (custody.DeadlineMark{}) {
+		if d.scheduler.RunFor(2 * progressInterval); d.handle.status.ReadDeadlines != (custody.ReadDeadlines{}) {
 			t.Errorf("%s: the status is %+v after the delivery, expected no deadline", name, d.handle.status)
 		}
 	}
@@ -52,7 +59,7 @@ func TestStatusOnBoardHasTheDeadlineOfTheCut(t *testing.T) {
 	ownDeadline, groundDeadline := f.getTime().Add(time.Hour), f.getTime().Add(time.Minute)
 	f.scheduler.RunFor(time.Second)
 	getDeadline := func() fleet.Time {
-		return f.host.findQueueLeader(1).writers.attachWriter(f.leader.queue.GetStream(2), 0).status.ReadDeadline.Deadline
+		return f.host.findQueueLeader(1).writers.attachWriter(f.leader.queue.GetStream(2), 0).status.ReadDeadlines.FindDeadline(0)
 	}
 	if actual := getDeadline(); actual < ownDeadline || actual > ownDeadline.Add(time.Second) {
 		t.Errorf("the deadline without a mark is %v, expected at most 1 s after %v", actual, ownDeadline)

@@ -184,7 +184,7 @@ type Attachment interface {
 	SetWriterDevice(device fleet.DeviceID)
 	// ReportBlockedByte says that an API upload has a byte at offset, and no credit for it. Until then, a lack of credit beyond ExpectedBytes is no refusal.
 	ReportBlockedByte(offset uint64)
-	// GetClusterTime returns the time with which to compare Status.ReadDeadline, or 0. It does not block.
+	// GetClusterTime returns the time with which to compare Status.ReadDeadlines, or 0. It does not block.
 	GetClusterTime() fleet.Time
 	// CloseWrite queues the FIN after length bytes.
 	CloseWrite(length uint64)
@@ -266,8 +266,8 @@ type Status struct {
 	IsReadCut bool
 	// IsReadPostponed orders the edge to hand over no bytes for now, because their deadline may have passed.
 	IsReadPostponed bool `cbor:",omitempty"`
-	// ReadDeadline suspends the edge's transmissions even if no cut can be committed. It is zero without undelivered bytes, and from a leader of an earlier release.
-	ReadDeadline custody.DeadlineMark `cbor:",omitzero"`
+	// ReadDeadlines suspends the edge's transmissions while its oldest unacknowledged byte is overdue, even if no cut can be committed.
+	ReadDeadlines custody.ReadDeadlines `cbor:",omitzero"`
 	// MayTrickle exempts the trickle of an upload from IsReadPostponed: only downtime could have made its bytes overdue.
 	MayTrickle bool `cbor:",omitempty"`
 	// IsConnectOverdue says that the connection must not be established yet.

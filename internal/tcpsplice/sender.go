@@ -38,9 +38,8 @@ type sender struct {
 	awaitsWindow bool
 	// isFINWithheld says that a probe has taken the place of a FIN that a listener could accept.
 	isFINWithheld bool
-	// expiryEnd and isExpired are the arguments of SetSendExpiry.
-	expiryEnd int64
-	isExpired func() bool
+	// isExpired is the argument of SetSendExpiry.
+	isExpired func(offset uint64) bool
 	// flight is nil until there is something to send, which keeps a connection that waits for a pass small.
 	flight *flight
 }
@@ -184,14 +183,14 @@ func (c *Conn) CountWindowBytes(limit int) int {
 	return int(count)
 }
 
-// SetSendExpiry suspends all transmission of bytes while one below end is unacknowledged and isExpired returns true.
+// SetSendExpiry suspends all transmission of bytes while isExpired returns true for the oldest unacknowledged one.
 // Probes still ask the peer what it has received. isExpired must neither block nor use the connection.
-func (c *Conn) SetSendExpiry(end uint64, isExpired func() bool) {
-	c.runStep(func(m *machine) { m.sender.expiryEnd, m.sender.isExpired = int64(end), isExpired })
+func (c *Conn) SetSendExpiry(isExpired func(offset uint64) bool) {
+	c.runStep(func(m *machine) { m.sender.isExpired = isExpired })
 }
 
 func (s *sender) hasExpiredBytes() bool {
-	return s.isExpired != nil && s.peerAck < min(s.expiryEnd, s.finOffset) && s.isExpired()
+	return s.isExpired != nil && s.peerAck < s.finOffset && s.isExpired(uint64(max(s.peerAck, 0)))
 }
 
 // IsPacketExpired reports whether an earlier packet of Config.Output must no longer be sent:

@@ -11,7 +11,7 @@ func TestExpiredBytesAreReplacedByProbes(t *testing.T) {
 		conn := s.openConn(Progress{Credit: 4096})
 		var isExpired atomic.Bool
 		isExpired.Store(!wasTransmitted)
-		conn.SetSendExpiry(4, isExpired.Load)
+		conn.SetSendExpiry(func(offset uint64) bool { return offset < 4 && isExpired.Load() })
 		_, err := conn.Write(t.Context(), []byte("late"))
 		requireNoError(t, err)
 		if wasTransmitted {
@@ -38,7 +38,7 @@ func TestOnlyPacketsWithUnacknowledgedBytesExpire(t *testing.T) {
 	s := newScript(t, Config{})
 	conn := s.openConn(Progress{Credit: 4096})
 	var isExpired atomic.Bool
-	conn.SetSendExpiry(4, isExpired.Load)
+	conn.SetSendExpiry(func(offset uint64) bool { return offset < 4 && isExpired.Load() })
 	_, err := conn.Write(t.Context(), []byte("late"))
 	requireNoError(t, err)
 	data := s.waitForSegment()
