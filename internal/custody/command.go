@@ -177,6 +177,8 @@ type Attach struct {
 type MarkDelivered struct {
 	Offset     uint64
 	IsComplete bool `cbor:",omitempty"`
+	// OverdueAt, unless 0, says that Offset answers Machine.GetProgressRequest, which returned this value.
+	OverdueAt fleet.Time `cbor:",omitempty"`
 }
 
 // Detach records the end of the local connection.

@@ -159,6 +159,9 @@ func (t *transaction) markDelivered(stream *Stream, command MarkDelivered) {
 	if command.IsComplete && in.End == EndFIN && in.Delivered == in.Saved {
 		in.Stop = StopComplete
 	}
+	if command.OverdueAt != 0 && command.OverdueAt == t.GetProgressRequest(stream) {
+		t.cutExpiredInbound(stream)
+	}
 }
 
 func (t *transaction) detachEdge(stream *Stream, command Detach) {

@@ -10,6 +10,8 @@ import (
 const (
 	// A stream that carries nothing for this long, or for its lifetime if that is longer, is cut.
 	idleTimeout = 72 * time.Hour
+	// progressTimeout is how long the cut of overdue bytes waits for an edge, which may have to find the leader or take the device over.
+	progressTimeout = 10 * time.Second
 )
 
 // GetNextDeadline returns when an Expire command would next change the stream, or 0.
@@ -18,7 +20,7 @@ func (m *Machine) GetNextDeadline(stream *Stream) fleet.Time {
 		return 0
 	}
 	return PickEarlier(
-		PickEarlier(stream.Out.getDeadline(), stream.In.getDeadline()),
+		PickEarlier(stream.Out.getDeadline(), m.getInboundDeadline(stream)),
 		PickEarlier(m.getConnectDeadline(stream), m.getIdleDeadline(stream)))
 }
 
@@ -37,6 +39,28 @@ func (m *Machine) FindNextDeadline(queue *Queue) fleet.Time {
 		}
 	}
 	return deadline
+}
+
+// GetProgressRequest returns Inbound.OverdueAt while the cut of an overdue byte waits for the edge's progress, and otherwise 0.
+// Only the edge knows whether the device has acknowledged that byte, which it may have done while the shard had no leader.
+func (m *Machine) GetProgressRequest(stream *Stream) fleet.Time {
+	in := &stream.In
+	if !m.hasDeviceConnection(stream) || in.Delivered >= in.Saved || !isDue(in.findReadDeadline(in.Delivered).Deadline, in.OverdueAt) {
+		return 0
+	}
+	return in.OverdueAt
+}
+
+func (m *Machine) hasDeviceConnection(stream *Stream) bool {
+	return !m.isOnBoard && stream.hasConnection() && stream.IsEstablished && stream.In.Stop == StopNone
+}
+
+// getInboundDeadline returns when an Expire command would next act on the inbound bytes, or 0.
+func (m *Machine) getInboundDeadline(stream *Stream) fleet.Time {
+	if requestedAt := m.GetProgressRequest(stream); requestedAt != 0 {
+		return requestedAt.Add(progressTimeout)
+	}
+	return stream.In.getDeadline()
 }
 
 // getConnectDeadline applies on the ground only to a stream without bytes, which have their own deadlines.
@@ -125,15 +149,23 @@ func (t *transaction) expireStream(stream *Stream) {
 
 func (t *transaction) expireInbound(stream *Stream) {
 	t.postponeOverdueConnection(stream)
-	if stream.In.hasExpired(t.now, t.latestStart) || isDue(stream.In.getDeadline(), t.now) || t.isDialledHere(stream) && isDue(t.getConnectDeadline(stream), t.now) {
-		t.cutInbound(stream)
-		if !t.isOnBoard {
-			t.reportDownlinkExpiry(stream)
-		}
-		// The client is about to be reset. The payload's RST must not wait for the confirmation of that.
-		if out := &stream.Out; !t.isOnBoard && stream.hasConnection() && out.End == EndNone && out.MaySend() {
-			out.End = EndReset
-		}
+	stream.In.anchorDeadlinesIfRelative(0, t.latestStart)
+	if stream.In.IsOverdue(t.now) && t.hasDeviceConnection(stream) && t.GetProgressRequest(stream) == 0 {
+		stream.In.OverdueAt = t.now
+	}
+	if isDue(t.getInboundDeadline(stream), t.now) || t.isDialledHere(stream) && isDue(t.getConnectDeadline(stream), t.now) {
+		t.cutExpiredInbound(stream)
+	}
+}
+
+func (t *transaction) cutExpiredInbound(stream *Stream) {
+	t.cutInbound(stream)
+	if !t.isOnBoard {
+		t.reportDownlinkExpiry(stream)
+	}
+	// The client is about to be reset. The payload's RST must not wait for the confirmation of that.
+	if out := &stream.Out; !t.isOnBoard && stream.hasConnection() && out.End == EndNone && out.MaySend() {
+		out.End = EndReset
 	}
 }
 

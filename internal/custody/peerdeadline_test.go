@@ -100,7 +100,10 @@ func TestP5ConnectionThatIsRebuiltAfterItsDeadlineGetsNoBytes(t *testing.T) {
 	pair.exchangeReports(number)
 	pair.ground.apply(number, Command{Attach: &Attach{Connection: []byte{1}, IsEstablished: true}}, 0)
 	pair.now = pair.now.Add(testLifetime + DeadlineResolution)
-	if in := pair.ground.apply(number, Command{Attach: &Attach{}}, 0).Stream.In; !in.IsCut || in.CountHeldBytes() != 0 {
+	if in := pair.ground.apply(number, Command{Attach: &Attach{}}, 0).Stream.In; !in.IsOverdue(pair.now) {
+		t.Errorf("the inbound direction is %+v, expected overdue bytes, which no edge may read", in)
+	}
+	if in := pair.answerProgressRequest(number, 9).In; !in.IsCut || in.CountHeldBytes() != 0 {
 		t.Errorf("the inbound direction is %+v, expected a cut without bytes", in)
 	}
 }

@@ -124,6 +124,8 @@ type Inbound struct {
 	PeerDeadlines []DeadlineMark `cbor:",omitempty"`
 	// ReadLimit lets the receiver be given bytes that are not saved here. Its ACK of them advances Saved.
 	ReadLimit uint64 `cbor:",omitempty"`
+	// OverdueAt is when the ground last found the oldest byte of an established connection overdue.
+	OverdueAt fleet.Time `cbor:",omitempty"`
 	// IsCut says that the edge must hand over no more bytes.
 	IsCut bool `cbor:",omitempty"`
 	// HasMissedFIN says that the receiver's connection failed before the FIN, and that no byte has been read by ID since.

@@ -204,6 +204,7 @@ func TestExpiredReplyResetsThePayloadBeforeTheClientIsDetached(t *testing.T) {
 	pair.space.release(number, 50)
 	pair.exchangeReports(number)
 	pair.advanceBothSides(testLifetime)
+	pair.answerProgressRequest(number, 0)
 	if pair.exchangeReports(number); pair.space.getStream(number).In.End != EndReset {
 		t.Fatalf("the spacecraft has %+v, expected EndReset", pair.space.getStream(number).In)
 	}

@@ -100,7 +100,7 @@ func (s *Status) appendFields(buffer []byte) []byte {
 	for len(marks) > 0 && marks[len(marks)-1] == (custody.DeadlineMark{}) {
 		marks = marks[:len(marks)-1]
 	}
-	buffer = wire.AppendVarints(buffer, uint64(len(marks)))
+	buffer = wire.AppendVarints(buffer, uint64(s.OverdueAt), uint64(len(marks)))
 	for _, mark := range marks {
 		buffer = wire.AppendVarints(buffer, mark.End, uint64(mark.Deadline))
 	}
@@ -114,6 +114,7 @@ func readStatus(reader *wire.Reader) Status {
 	}
 	flags := status.listFlags()
 	unpackFlags(readNumber(reader), flags[:]...)
+	status.OverdueAt = fleet.Time(readNumber(reader))
 	for index := range reader.ReadVarint(uint64(len(status.ReadDeadlines))) {
 		status.ReadDeadlines[index] = custody.DeadlineMark{End: readNumber(reader), Deadline: fleet.Time(readNumber(reader))}
 	}

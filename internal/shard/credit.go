@@ -173,7 +173,7 @@ func (t *writerTable) refreshWriter(number uint64) {
 		Readable: readable, ReadLimit: in.GetReadLimit(), ReadEnd: in.End, HasMore: in.IsReceiving() && in.PeerSaved > readable,
 		IsReadableFinal: in.End != custody.EndNone || in.PeerEnd != custody.EndNone && readable >= in.PeerSaved,
 		Delivered:       in.Delivered, IsReadCut: in.IsCut, IsConnectOverdue: stream.IsConnectOverdue,
-		IsUnconfirmed: t.shard.machine.PostponesReset(stream), ReadDeadlines: in.ListReadDeadlines(),
+		IsUnconfirmed: t.shard.machine.PostponesReset(stream), ReadDeadlines: in.ListReadDeadlines(), OverdueAt: t.shard.machine.GetProgressRequest(stream),
 		IsUnattended: t.side.isIncoming(stream.ID) && (stream.IsUnattended || !stream.IsEstablished && stream.HasWaited(t.host.config.Clock.Now())),
 	}
 	if status.IsReadPostponed = t.mustPostponeRead(stream, readable); status.IsReadPostponed {

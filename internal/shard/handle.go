@@ -20,6 +20,9 @@ const (
 	progressBytes    = 4 << 20
 )
 
+// finalACKTimeout is how long the answer to Status.OverdueAt waits for the ACK of bytes that were transmitted in time.
+const finalACKTimeout = time.Second
+
 // Handle implements Attachment. Its Start and Subscribe methods are for code on the loop.
 type Handle struct {
 	host           *Host
@@ -156,6 +159,9 @@ func (h *Handle) acceptReply(reply streamReply, err error) {
 	case h.version.isBefore(reply.Version): // A new leader asks for another watch, with the current credit.
 		h.version = reply.Version
 	}
+	if status.OverdueAt != h.status.OverdueAt && status.OverdueAt != 0 {
+		h.host.config.Loop.NewTimer(func() { h.answerProgressRequest(status.OverdueAt) }).Reset(finalACKTimeout)
+	}
 	if h.publishStatus(status); err == nil && status.IsReadableFinal {
 		h.sendDueProgress() // The FIN waits for it.
 	}
@@ -218,6 +224,13 @@ func (h *Handle) sendDueProgress() {
 		h.isProgressPending = false
 		h.sendDueProgress()
 	})
+}
+
+func (h *Handle) answerProgressRequest(overdueAt fleet.Time) {
+	progress, _ := h.getProgress()
+	if progress.OverdueAt = overdueAt; overdueAt == h.status.OverdueAt {
+		callLeader(h, methodCommand, custody.Command{Stream: h.info.ID, OwnerEpoch: h.ownerEpoch, MarkDelivered: &progress}, func() {})
+	}
 }
 
 // StartSaveConnection is Attachment.SaveConnection for code on the loop.

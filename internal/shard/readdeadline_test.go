@@ -25,7 +25,7 @@ func TestBytesThatArriveOverdueAreNeverReadable(t *testing.T) {
 			}
 		})
 		d.receiveMarkedChunk(-time.Minute)
-		if d.scheduler.RunFor(2 * bufferTimeout); !d.handle.status.IsReadCut {
+		if d.scheduler.RunFor(2*bufferTimeout + finalACKTimeout); !d.handle.status.IsReadCut {
 			t.Errorf("%s: the status is %+v, expected a cut", name, d.handle.status)
 		}
 	}
@@ -52,6 +52,48 @@ func TestStatusHasTheDeadlineOfEachReadableByte(t *testing.T) {
 			t.Errorf("%s: the status is %+v after the delivery, expected no deadline", name, d.handle.status)
 		}
 	}
+}
+
+// startOverdueDownload stores two chunks, and runs until the leader has found the first overdue.
+func startOverdueDownload(t *testing.T) *download {
+	d := startDownload(t, []byte{1})
+	mark := d.receiveMarkedChunk(time.Minute)
+	d.receiveMarkedChunk(time.Hour)
+	d.scheduler.RunFor(mark.Deadline.Sub(d.host.config.Clock.Now()) + minExpiryInterval)
+	return d
+}
+
+func (d *download) requireCut(isExpected bool) {
+	d.t.Helper()
+	if in := d.getLeader().queue.GetStream(d.handle.info.ID.Number).In; in.IsCut != isExpected {
+		d.t.Fatalf("IsCut is %t with %d of %d bytes delivered, expected %t", in.IsCut, in.Delivered, in.Saved, isExpected)
+	}
+}
+
+func TestProgressThatReachesTheLeaderAfterTheDeadlinePreventsTheCut(t *testing.T) {
+	d := startOverdueDownload(t)
+	d.acknowledgeChunks(1)
+	d.scheduler.RunFor(time.Minute)
+	if d.requireCut(false); d.handle.status.IsReadPostponed {
+		t.Errorf("the status is %+v, expected readable bytes", d.handle.status)
+	}
+	d.requireChunk(1)
+}
+
+func TestEdgeThatLacksTheACKOfAnOverdueByteHasTheStreamCut(t *testing.T) {
+	d := startOverdueDownload(t)
+	d.handle.MarkDelivered(testChunkBytes-1, false)
+	d.scheduler.RunFor(finalACKTimeout + 2*deferralInterval)
+	d.requireCut(true)
+}
+
+func TestCutWaitsForAnAbsentEdgeOnlyUntilATimeout(t *testing.T) {
+	d := startOverdueDownload(t)
+	d.handle.closeOnLoop()
+	d.scheduler.RunFor(9 * time.Second)
+	d.requireCut(false)
+	d.scheduler.RunFor(2 * time.Second)
+	d.requireCut(true)
 }
 
 func TestStatusOnBoardHasTheDeadlineOfTheCut(t *testing.T) {

@@ -268,6 +268,8 @@ type Status struct {
 	IsReadPostponed bool `cbor:",omitempty"`
 	// ReadDeadlines suspends the edge's transmissions while its oldest unacknowledged byte is overdue, even if no cut can be committed.
 	ReadDeadlines custody.ReadDeadlines `cbor:",omitzero"`
+	// OverdueAt, unless 0, asks the attachment for its progress, which decides whether overdue bytes cut the stream.
+	OverdueAt fleet.Time `cbor:",omitempty"`
 	// MayTrickle exempts the trickle of an upload from IsReadPostponed: only downtime could have made its bytes overdue.
 	MayTrickle bool `cbor:",omitempty"`
 	// IsConnectOverdue says that the connection must not be established yet.
