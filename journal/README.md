@@ -66,6 +66,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 |---|---|---|
 | [Admission](admission.md) | Half of a queue in guaranteed shares, and a reserve for commands | Wrongful refusals: 157 to 0 |
 | [Custody reports](custody-reports.md) | Synchronize streams by their latest state, not by messages | An unseen rollback had delivered twice in 11 of 10,200 seeds |
+| [Read deadlines](read-deadlines.md) | Give the edge the marks of its bytes, and ask it before a cut | A timely stream survives an outage past its deadline |
 | [Stream outcomes](stream-outcomes.md) | Commit a send limit before transmitting; reserve a known length whole | Of six 1 MB uploads for a 3.4 MB pass, 3 are saved and 3 refused whole |
 | [True refusals](true-refusals.md) | A stream is tentative until it is known not to be refused | Neither of two refused connections arrived |
 | [Datagrams](datagrams.md) | Commit the removal, then seal once. Its repeated frame was **replaced** by [the hop's repair](station-staging.md) | Delivery: 0.975 to 0.999 |

@@ -1,6 +1,6 @@
 # audit-2: a gateway delivered a payload's bytes after their deadline
 
-Status: open while a shard has no leader.
+Status: fixed. [Read deadlines](../read-deadlines.md) has the last part.
 
 **Found by** `TestAuditOfPromises` with seed 42 and a duration of 4 minutes, once it checked the last byte ([old-53](old-53.md)). 733a6d77 fails that run with two such flows too.
 
