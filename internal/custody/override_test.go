@@ -139,3 +139,12 @@ func TestOverrideRefusesToExtendAnUpload(t *testing.T) {
 		pair.requireState(number, StateFailed, 0, unknownInDoubtBytes)
 	}
 }
+
+func TestOverrideForgetsTheDownlinkSession(t *testing.T) {
+	pair := newTestPair(t)
+	pair.ground.apply(0, Command{SaveBoot: &KnownBoot{ID: 1, Downlink: KnownDownlink{PeerPublic: fleet.Key{1}}}}, 0)
+	pair.overrideFrom(pair.ground.Snapshot()())
+	if downlink := pair.ground.GetQueue(1).GetLastBoot().Downlink; downlink != (KnownDownlink{}) {
+		t.Errorf("the session is %+v, expected none: it does not mark streams that may have been delivered", downlink)
+	}
+}

@@ -34,6 +34,8 @@ func (m *Machine) BuildLinkStream(stream *Stream, peer PeerBoot) LinkStream {
 	}
 	if m.isOnBoard {
 		view.Report.ShutdownProof = stream.ShutdownProof
+		// The ground may have lost the commit of its own stop, and would wait for the discarded bytes.
+		view.Report.IsCut = view.Report.IsCut || out.Stop == StopCut && out.Durable < out.Saved
 		view.Report.LastDeadline, view.Report.OldestMark = out.LastDeadline, stream.findOldestMark(out.LastDeadline)
 	} else {
 		// The spacecraft has no use for the client's progress, and uplink bytes are scarce.
@@ -107,20 +109,19 @@ func (t *transaction) applyReport(report *PeerReport, peer PeerBoot) {
 	isOpenedByPeer := fleet.StreamID{Number: report.Number}.IsFromSpace() != t.isOnBoard
 	if stream == nil && report.Spec != nil && report.Number != 0 && isOpenedByPeer && !t.hasTombstone(report.Number) {
 		stream = t.createStream(report.Number, &Open{Spec: *report.Spec, Engineer: report.Engineer, Device: report.Device, RegistryVersion: report.RegistryVersion})
+		// Lost commits may have delivered the stream, so no other outcome may come first. The inbox's collector and its agent recognize a repeat.
+		if report.IsConnected && !t.isOnBoard && !stream.isForInbox() {
+			t.updateStream(stream, func() {
+				stream.In.PeerSaved = report.Saved
+				t.withholdFromDevice(stream, reasonRestored)
+			})
+		}
 		if report.IsDeviceForbidden {
 			t.updateStream(stream, func() {
 				t.mergeReport(stream, &report.Report, peer)
 				if t.forbidDevice(stream); report.IsPayloadForbidden {
 					t.forbidStream(stream)
 				}
-			})
-			return
-		}
-		// The inbox's collector and its agent recognize a repeat.
-		if report.IsConnected && !t.isOnBoard && !stream.isForInbox() {
-			t.updateStream(stream, func() {
-				t.mergeReport(stream, &report.Report, peer)
-				t.withholdFromDevice(stream, reasonRestored)
 			})
 			return
 		}
