@@ -66,7 +66,7 @@ func (c *connection) startConnection() {
 		s.result.Counts["rebuild with the client ahead of the leader"]++
 	}
 	if status.Saved < c.socket.ackedBytes || status.ReadLimit < c.socket.receivedBytes || c.socket.isFINAcked && !status.IsFINSaved {
-		if !c.socket.isOnBoard() || !owner.mayHaveLostState() {
+		if (!c.socket.isOnBoard() || !owner.mayHaveLostState()) && !s.mayHaveLostCommits(owner) {
 			s.reportViolation(PropertyDelivery, "%s: %s has status %+v, but the socket had %d bytes acknowledged and %d received",
 				owner, c.node.Name, status, c.socket.ackedBytes, c.socket.receivedBytes)
 		}

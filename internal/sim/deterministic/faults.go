@@ -19,6 +19,8 @@ type faultState struct {
 	hasLatentDamage bool
 	// activeUntil is when the faults injected so far have all ended.
 	activeUntil time.Duration
+	// lostAt, unless 0, is when the disks with the latest commits were lost.
+	lostAt time.Duration
 	// endedAt is when the cancellation or the shortening of a contact in progress was confirmed.
 	endedAt map[fleet.ContactID]time.Duration
 }
@@ -62,6 +64,10 @@ func (s *simulation) scheduleFaults() {
 	s.faults = faultState{contactsByID: map[fleet.ContactID]*fleet.Contact{}, endedAt: map[fleet.ContactID]time.Duration{}, skewedGateway: drawElement(s.random, s.gateways...)}
 	for index := range s.contacts {
 		s.faults.contactsByID[s.contacts[index].ID] = &s.contacts[index]
+	}
+	if s.losesCommits {
+		s.scheduleOverride()
+		return
 	}
 	kinds, firstTime := faultKinds, time.Duration(0)
 	if s.stepsClocks {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
@@ -21,7 +22,10 @@ func (s *simulation) readEvents(shard fleet.GroupID) (expected []custody.Event, 
 		if err != nil {
 			return nil, err
 		}
-		if index > 0 && !slices.Equal(events, expected) || uint64(len(events)) != reader.Recent.LastSequence {
+		// An override skips sequences, and the later events continue from its own.
+		skippedTo := s.network.nodes[name].process.shards.GetReplicaMachine(shard).GetOverrideEvent().Sequence
+		earlierCount := sort.Search(len(events), func(index int) bool { return events[index].Sequence > skippedTo })
+		if index > 0 && !slices.Equal(events, expected) || skippedTo+uint64(len(events)-earlierCount) != reader.Recent.LastSequence {
 			return nil, fmt.Errorf("%s has %d events of shard %d up to sequence %d, and another replica has %d", name, len(events), shard, reader.Recent.LastSequence, len(expected))
 		}
 		expected = events

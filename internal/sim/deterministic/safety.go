@@ -147,7 +147,7 @@ func (s *simulation) checkHistory() {
 		switch {
 		case hasOutcome:
 			s.checkOutcome(finished, event)
-		case !finished.isRefused && (!finished.isFromSpace || !finished.mayHaveLostState()):
+		case !finished.isRefused && !s.mayHaveLostCommits(finished) && (!finished.isFromSpace || !finished.mayHaveLostState()):
 			s.reportViolation(PropertyOutcomes, "%s has no outcome event, with %d bytes acknowledged", finished, finished.opener.ackedBytes)
 		}
 	}
@@ -199,7 +199,7 @@ func (s *simulation) checkOutcome(finished *transfer, event custody.Event) {
 			event.Kind, event.Reason, event.SavedBytes, event.DeliveredBytes, event.InDoubtBytes)
 	}
 	switch {
-	case !finished.isFromSpace && event.SavedBytes < opener.ackedBytes:
+	case !finished.isFromSpace && event.SavedBytes < opener.ackedBytes && !s.mayHaveLostCommits(finished):
 		report(PropertyDelivery, "acknowledged bytes are not saved")
 	case receivedBytes < event.DeliveredBytes:
 		report(PropertyDelivery, "bytes reported delivered did not arrive")
@@ -211,6 +211,10 @@ func (s *simulation) checkOutcome(finished *transfer, event custody.Event) {
 		report(PropertyDelivery, "a delivered stream is incomplete")
 	case event.Reason == "spacecraft_state_lost" && receivedBytes+acceptor.sentBytes == 0 && finished.mayBeInDoubt():
 		s.result.Counts["stream in doubt after a restart"]++
+	case s.mayHaveLostCommits(finished):
+		s.result.Counts["stream "+string(event.Kind)+" across an override"]++
+	case s.losesCommits && finished.isFromSpace && event.Reason == "restored_from_backup":
+		// The spacecraft transmitted the stream in its session with a lost leader.
 	case finished.hadFailedOpen && event.SavedBytes == 0:
 		// The stream was committed after a refusal, and ended before its first byte.
 	case finished.isUndisturbed() && (event.Kind != custody.EventDelivered || !acceptor.hasReceivedFIN || !opener.hasReceivedFIN),

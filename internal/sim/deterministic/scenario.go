@@ -41,6 +41,8 @@ type scenario struct {
 	// stepsClocks selects the faults of clocksteps.go. initialClockError is that of all wall clocks at the start.
 	stepsClocks       bool
 	initialClockError time.Duration
+	// losesCommits replaces all faults with that of override.go.
+	losesCommits bool
 	// offProbability is the share of streams whose receiver is switched off at first.
 	offProbability float64
 	// modemStatusInterval is 0 for the default. Status messages are half of the cost of a long run.
@@ -73,14 +75,18 @@ type clusterSize struct {
 
 func formatName(role fleet.Role, index int) string { return fmt.Sprintf("%s-%d", role, index+1) }
 
-func drawSmallScenario(random randomSource, lastPassExtension time.Duration) *scenario {
+func drawSmallScenario(random randomSource, lastPassExtension time.Duration, losesCommits bool) *scenario {
 	size := clusterSize{
 		gatewayCount: drawElement(random, 3, 3, 3, 4, 5), shardCount: random.drawInt(1, 2),
 		stationCount: random.drawInt(1, 3), spacecraftCount: random.drawInt(1, 2),
 		customerCount: 2, engineerCount: 3, payloadsPerSpacecraft: 2,
 		queueLimitBytes: drawElement[uint64](random, 0, 0, 256<<10, 1<<20), downlinkLimitBytes: drawElement[uint64](random, 0, 0, 1<<20),
 	}
+	if losesCommits {
+		size.gatewayCount = 3
+	}
 	s := &scenario{
+		losesCommits: losesCommits,
 		segmentBytes: drawElement[uint32](random, 64<<10, 256<<10, 1<<20), modemStatusInterval: drawElement(random, 0, 100*time.Millisecond),
 		streamCount: random.drawInt(5, 50), datagramBurstCount: random.drawInt(0, 20), faultCount: drawElement(random, 0, 4, 8, 12, 16, 24, 40),
 		maxUplinkBytes: 512 << 10, maxDownlinkBytes: 2 << 20, maxShortLifetime: 40 * time.Second,

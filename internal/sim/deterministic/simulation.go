@@ -65,6 +65,9 @@ type Options struct {
 	UsesRealEdge bool
 }
 
+// FirstOverrideSeed starts the seeds, up to FirstClockSeed, in which a recovery override continues from an old disk.
+const FirstOverrideSeed = 125_000_000_000
+
 // FirstClockSeed starts the seeds, up to FirstDownloadSeed, in which all wall clocks are wrong and are corrected, with restarts or reboots of all gateways.
 const FirstClockSeed = 250_000_000_000
 
@@ -126,9 +129,9 @@ func Run(options Options) (result Result) {
 	if options.Fleet != nil {
 		s.scenario = buildFleetScenario(s.random, *options.Fleet)
 	} else if options.UsesRealEdge {
-		s.scenario = drawSmallScenario(s.random, edgeGapTimeout)
+		s.scenario = drawSmallScenario(s.random, edgeGapTimeout, false)
 	} else {
-		s.scenario = drawSmallScenario(s.random, 0)
+		s.scenario = drawSmallScenario(s.random, 0, options.Seed >= FirstOverrideSeed && options.Seed < FirstClockSeed)
 	}
 	if options.Seed >= FirstRestartSeed {
 		s.targetsSpacecraft, s.offProbability = true, 0.7

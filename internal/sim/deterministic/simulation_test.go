@@ -98,6 +98,15 @@ func TestCorrectionsOfAllClocksMoveNoDeadline(t *testing.T) {
 	}
 }
 
+func TestOverrideFromAnOldDiskRunsNoCancelledStream(t *testing.T) {
+	counts := runSeeds(t, []uint64{FirstOverrideSeed + 5, FirstOverrideSeed + 42, FirstOverrideSeed + 191, FirstOverrideSeed + 262, FirstOverrideSeed + 426})
+	for _, name := range []string{"cancellation before the loss", "stream failed across an override"} {
+		if counts[name] == 0 {
+			t.Errorf("the count of %s is 0", name)
+		}
+	}
+}
+
 func TestRealEdge(t *testing.T) {
 	t.Parallel()
 	for index := range uint64(*seedCount) {

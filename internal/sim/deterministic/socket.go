@@ -36,6 +36,8 @@ type transfer struct {
 	// The acceptor is switched off until acceptAt, and then refuses the connection if isRefusing.
 	acceptAt                                          time.Duration
 	isRefusing, isCancelled, isRefused, hadFailedOpen bool
+	// isCancelledUndelivered says that the stream ended cancelled with no byte delivered or in doubt, before commits were lost.
+	isCancelledUndelivered bool
 	// endedAt is when the monitor first saw the outcome, or 0.
 	endedAt time.Duration
 	// earlierReceivedBytes is the most that an earlier connection of the acceptor received.
@@ -142,6 +144,9 @@ func (s *simulation) receiveBytes(receiver *socket, offset uint64, data []byte) 
 	}
 	if receiver != owner.opener && receiver.receivedBytes == 0 && owner.earlierReceivedBytes > 0 {
 		s.reportViolation(PropertyDelivery, "%s: delivered on a second connection, after %d bytes on the first", owner, owner.earlierReceivedBytes)
+	}
+	if receiver != owner.opener && owner.isCancelledUndelivered {
+		s.reportViolation(PropertyOutcomes, "%s: %d bytes arrived after its cancellation was confirmed", owner, len(data))
 	}
 	s.result.Counts["delivered bytes"] += len(data)
 	receiver.receivedBytes += uint64(len(data))
