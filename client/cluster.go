@@ -25,14 +25,35 @@ func (c *Client) OverrideRecovery(ctx context.Context, gatewayName, recoveryKey 
 func (c *Client) SendRecoveryOverride(ctx context.Context, gatewayName string, request api.RecoveryOverrideRequest) (result api.RecoveryOverride, err error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	server, err := c.resolveGateway(ctx, gatewayName)
+	if err != nil {
+		return result, err
+	}
+	body, _ := json.Marshal(request) // Its fields always encode.
+	err = c.sendRequest(ctx, server, operation{method: http.MethodPost, path: "/v1/cluster/override-recovery", body: bytes.NewReader(body)}, decodeInto(&result))
+	return result, err
+}
+
+// resolveGateway asks the cluster for a gateway that was added after the profile was written.
+func (c *Client) resolveGateway(ctx context.Context, name string) (*gateway, error) {
 	for _, server := range c.getGateways() {
-		if server.Name == gatewayName {
-			body, _ := json.Marshal(request) // Its fields always encode.
-			err = c.sendRequest(ctx, server, operation{method: http.MethodPost, path: "/v1/cluster/override-recovery", body: bytes.NewReader(body)}, decodeInto(&result))
-			return result, err
+		if server.Name == name {
+			return server, nil
 		}
 	}
-	return result, fmt.Errorf("the profile has no gateway %q", gatewayName)
+	list, err := callJSON[api.GatewayList](ctx, c, http.MethodGet, gatewaysPath, nil)
+	if err != nil {
+		return nil, fmt.Errorf("the profile has no gateway %q, and the cluster's list is unavailable: %w", name, err)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, record := range list.Gateways {
+		if record.Name == name {
+			c.gateways = append(c.gateways, c.newGateway(record.BuildProfileEntry()))
+			return c.gateways[len(c.gateways)-1], nil
+		}
+	}
+	return nil, fmt.Errorf("neither the profile nor the cluster has a gateway %q", name)
 }
 
 // ListRoutes returns the current routes to target, or to all spacecraft if it is empty.

@@ -95,3 +95,26 @@ func TestSlowNameServerOnlyDelaysACall(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestOverrideReachesAGatewayThatTheProfileLacks(t *testing.T) {
+	t.Parallel()
+	cluster := apitest.Start(t)
+	added := api.Gateway{Name: "example.com", APIAddress: cluster.Gateways[0].Listener.Addr().String()}
+	original := httptest.NewTLSServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(writer).Encode(api.GatewayList{Gateways: []api.Gateway{{Name: "127.0.0.1"}, added}})
+	}))
+	defer original.Close()
+	profile := cluster.NewProfile(apitest.Operator)
+	profile.Gateways = []api.ProfileGateway{{Name: "127.0.0.1", APIURL: original.URL}}
+	c, err := client.New(profile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	if result, err := c.OverrideRecovery(t.Context(), added.Name, ""); err != nil || result.Gateway == "" {
+		t.Errorf("OverrideRecovery returned %+v and %v, expected the added gateway's result", result, err)
+	}
+	if _, err := c.OverrideRecovery(t.Context(), "unknown", ""); err == nil {
+		t.Error("OverrideRecovery accepted an unregistered gateway")
+	}
+}
