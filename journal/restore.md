@@ -34,7 +34,7 @@ The options were compared on paper; only the last was built.
 
 - The log is a table of the registry, so the existing updates carry it. Each entry names the digest of its predecessor: a station can withhold the end of the log, and nothing else.
 - A change is logged as it was proposed. Allocation is deterministic, so the replay gives the same IDs and addresses. An entry that fails stops the replay, since later IDs could shift.
-- The restore waits for every station, not a majority, because a change is acknowledged before any station has it and may have reached only one.
+- The restore waited for every station, because a change was acknowledged before any station had it. It now waits for [a quorum](station-quorum.md).
 - A station gets no update and carries no traffic until it has reported. Otherwise the restored cluster would overwrite the log that it needs.
 - The same report detects a reused seed: an authentic entry of the current generation at a station that this cluster has never served. A new cluster waits for nobody, which had been the objection to asking stations.
 - After `stop-replay`, customer IDs continue from the generation times 128, so a spacecraft can tell a new owner of an address from the lost one.

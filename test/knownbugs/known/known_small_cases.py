@@ -19,35 +19,6 @@ def queue_downlink(cluster, byte_count):
     return connection
 
 
-def check_history_damage(cluster, is_control):
-    """One history batch is damaged on all three replicas (--control: on two), and the indexes are lost."""
-    api_client, marker = ApiClient(cluster), os.urandom(8).hex()
-    for index in range(300):
-        api_client.require_api("POST", f"streams/{api_client.send_stream(b'x', idempotency_key=f'{marker}-{index}')}/cancel")
-    time.sleep(45)
-    for name in cluster.gateways:
-        cluster.stop_node(name)
-    for name in cluster.gateways[is_control:]:
-        damaged_count = 0
-        with open(max(glob.glob(f"{cluster.directory}/data/{name}/*.log")), "r+b") as file:
-            data, offset = file.read(), 0
-            while (offset := data.find(b"PVL\x01", offset)) >= 0:
-                metadata_bytes, payload_bytes = struct.unpack_from("<II", data, offset + 8)
-                offset += 24 + metadata_bytes + payload_bytes
-                if payload_bytes > 1000:
-                    file.seek(offset - 500)
-                    damaged_count += file.write(bytes([data[offset - 500] ^ 1]))
-        require_result(damaged_count, "no history batch was found")
-    for name in cluster.gateways:
-        for path in glob.glob(f"{cluster.directory}/data/{name}/history-*"):
-            os.remove(path)
-        cluster.start_node(name)
-    time.sleep(10)
-    status, body = cluster.call_api("a1", "POST", "streams", {"target": "sat-001", "port": 9000, "idempotency_key": "new"}, timeout_s=90)
-    event_count = len(cluster.list_events("a1"))
-    return status != 200, f"an open with a new key returned {status} {body.get('code', '')}; {event_count} of 300 events remain"
-
-
 def check_usage(cluster, is_control):
     """gs-01 delivers 1 MiB without a backhaul, the spacecraft restarts (not with --control), and gs-02 has the next pass."""
     server = RecordingServer(cluster, "sat-001", 9000)
@@ -283,7 +254,7 @@ def check_first_contact(cluster, is_control):
 
 CASES = {"26-syn": check_delayed_syn, "L21": check_first_contact,
          "6-override": check_override, "37": check_reset_with_offline_client, "40": check_leader_failure_at_los, "abandoned": check_whole_stream_abandoned,
-         "18": check_history_damage, "27": check_usage, "29": check_receive_only_fade, "41": check_connection_order, "48": check_bucket_secret,
+         "27": check_usage, "29": check_receive_only_fade, "41": check_connection_order, "48": check_bucket_secret,
          "L22": check_downlink_without_backhaul, "L23": check_staged_cancellation}
 
 

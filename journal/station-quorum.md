@@ -1,0 +1,54 @@
+# A quorum of stations after a restore or an override
+
+## Problem
+
+The stations hold the only copy of registry changes that outlives the gateways. Release 0.3 read it under two rules. A restore waited for every station and gateway, so one dead machine blocked it (restore-1).
+An override waited 5 s for anybody, so it admitted a revoked token while the stations were down (split-6). Neither rule was matched by one for writing.
+The stations returned no gateways or placements (keeper-2). And of two overrides that shared no gateway, the one with the later clock erased the other's commits (split-1).
+
+## Invariants and mechanisms
+
+**Nobody is served before the revocations are known.** Of N stations, a write quorum is N/2 + 1, and a read quorum is the rest plus one.
+A removal waits up to 2 s until a write quorum has written it to disk, and reports the shortfall. Both kinds of recovery resume only after a read quorum has returned an authentic change.
+They then wait 5 s for the other nodes, so a change with fewer copies still survives if its holder runs. After that a restore is in the same state as an override, and a late node with a lost change forces a review.
+
+**An override knows the latest membership of any station that it hears.** A station's view already had the gateways, placements and shards. It now has their MAC too.
+
+**No override erases the commits of one that it has not seen.** A replica that has committed since an override ignores a peer with a higher epoch, unless that peer's log has an entry of the replica's epoch.
+
+## Options
+
+Only the chosen ones were built.
+
+| Option | Assessment |
+|---|---|
+| Fail a revocation that lacks a write quorum | It is in effect, so an error would be false, and a stolen key must be revocable while stations are down |
+| Put the membership in the change log | Each move would add an entry of several kB, and push revocations out of the log's 2 MiB |
+| Take the next epoch from the stations | In split-1 the station is down for both overrides, and `stop-replay` must remain possible. **So the epoch does not strictly grow**, and no key may be derived from it alone |
+| Never erase a diverged replica | Every lost gateway would need an operator on its return. Now only one that has missed a second override can |
+| Only refuse the erasure | The abandoned replica would still win the election with its higher term, and stop the group |
+| Make a first start, and a sole gateway's start, wait for stations | It would close old-10 and storage-4, but stop a deployment whose stations come later, and a single gateway whose station is down. Both stay open |
+
+Little could be deleted. `control` replays old logs with its live code, so the earlier steps keep their effect. The deployment directory's membership and epoch still serve an override without stations.
+
+## Results
+
+`TestRecoveryKeepsEveryRevocationThatAWriteQuorumHasStored` tries all 672 combinations of 2 to 4 silent, empty, outdated and current stations, for both kinds of recovery.
+`TestSurvivorOfAnAbandonedOverrideErasesNothing` passed 200 seeds. Those two, `TestOverrideTakesOnlyAnAuthenticMembershipFromAStation` and `TestOverrideAdmitsNobodyBeforeAReadQuorumOfStationsHasReported` fail with their mechanism disabled.
+
+A wrong guess: the membership alone did not close keeper-2. The replacement gateway had the only logs of two shards and needed an override, but the old profile could not name it. The client now asks the cluster for its address.
+
+Not tested: a replica that takes the abandoned epoch as its term from a third, empty replica, and is then elected. The two logs would share an epoch, and the check would not separate them.
+
+## Limits
+
+- **A revocation without a write quorum** can be undone. The command says so. No recovery can distinguish it from one that was never made.
+- **Added stations.** If only a minority of the old stations stored their addition, a write quorum of the new set can miss a read quorum of the old. The revocation is then undone until one of its holders is registered and reports, or is repeated. A backup after the addition closes this for restores.
+- **old-3.** A shard with one failed and one slow replica saves nothing until the slow one has caught up. No byte is lost or acknowledged, and `status` warns beforehand. [Both fixes](bugs/old-3.md) traded this stall after two faults for lost passes or weaker recovery after one.
+- **old-18.** All six copies of the batch are destroyed. `key_unverifiable` is the true answer, and [accepting the key](bugs/old-18.md) could run a command twice. No stream's bytes are in a batch.
+
+## Changed tests
+
+- `TestOverrideResumesRestartedGatewaysWithoutACheckpoint`, `TestOverrideOfTwoOfFourControlGatewaysSetsClusterTime` and `TestOverrideKeepsAGatewayThatOnlyTheDeploymentDirectoryKnows` run no station, and so relied on split-6.
+  Each now also requires the suspension, and ends it with `stop-replay` and `resume-access`. Their other checks are unchanged.
+- The scripts of split-1 and split-6 relied on it too, and got the same steps, or the station's return. That of keeper-2 with `--removed` got the override on the replacement gateway that its other case already had.
