@@ -78,7 +78,7 @@ func overrideRecovery(s *session, deploymentPath string) error {
 	return s.printResult(result, func(output *table) {
 		output.addRow(fmt.Sprintf("%d replicas on %s stopped waiting", result.ReplicaCount, result.Gateway))
 		if result.ReplicaCount > 0 {
-			output.addRow("If their logs are old, recent stream cancellations are lost: have the senders repeat them before the next pass.")
+			output.addRow("Their pending streams and jobs fail: have the senders run stream retry --in-doubt and job retry for those that they still need.")
 			output.addRow("Recent idempotency keys may be lost too, so tell them that a new key needs send --new-key for 30 days.")
 		}
 	})
