@@ -149,6 +149,7 @@ below is that page's, under its conditions. [The manual](../README.md#documentat
 | Page | Decision | Main number |
 |---|---|---|
 | [Revocation](revocation.md) | The leader checks each call's credential, and cancels a revoked device's streams | Its first version raised command delay from 0.3 to 0.77 s |
+| [Traffic after an override](traffic-after-override.md) | Pending traffic fails in doubt, as after a restore | Simulated overrides with a violation: 19 of 100, then 0 of 1,500 |
 | [Station quorum](station-quorum.md) | A recovery resumes on a read quorum of stations, and sibling overrides erase nothing | A revocation waits up to 2 s |
 | [Restore](restore.md) | A new generation, and a replay of the changes that stations store | Longer stream numbers cost about 0.4 % of a frame |
 | [Certificate renewal](certificate-renewal.md) | A permanent identity, and a lease from any gateway | Tested with outages of up to twice the lifetime |

@@ -1,6 +1,6 @@
 # A second gateway fault soon after a first needs an override
 
-Status: open. Fixed after an orderly shutdown. Two cases remain:
+Status: fixed after an orderly shutdown. Two cases remain, as [a limit](../traffic-after-override.md#a-limit):
 
 - A is cut off or loses power, and B restarts within 50 s. B and C see the same messages as if C had been cut off while A and B committed, and B had returned on an old disk, so continuing could lose data.
   Only an earlier demotion shortens that interval, and it would stop the group whenever a partition moves from A to B.
