@@ -91,7 +91,7 @@ func openArchive(sourcePath string) (archiveFile, error) {
 		return err
 	})
 	if errors.Is(err, xz.ErrOptions) {
-		err = fmt.Errorf("%w: the image archive has an xz filter such as --arm64 or --riscv; compress it without that filter, or push it as a file with --raw", err)
+		err = fmt.Errorf("%w: the file has an xz filter such as --arm64 or --riscv; push it as a file with --raw, or compress an image without that filter", err)
 	}
 	if err != nil {
 		return expanded, cmp.Or(err, expanded.Close())

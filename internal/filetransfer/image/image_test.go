@@ -119,14 +119,14 @@ func TestXZArchiveMayHaveABranchFilter(t *testing.T) {
 	}
 }
 
-// The archives are from xz -T2 --block-size=700 --arm64 --lzma2=preset=0. Only the name of their second entry differs.
-func TestImageWithAnUnsupportedXZFilterIsRefused(t *testing.T) {
-	const imagePath, plainPath = "testdata/image-arm64.tar.xz", "testdata/plain-arm64.tar.xz"
-	if !IsImage(imagePath) || IsImage(plainPath) {
-		t.Errorf("IsImage is %t for %s and %t for %s, expected true and false", IsImage(imagePath), imagePath, IsImage(plainPath), plainPath)
+// The archive is from xz -T2 --block-size=700 --arm64 --lzma2=preset=0.
+func TestArchiveWithAnUnsupportedXZFilterIsRefused(t *testing.T) {
+	const path = "testdata/plain-arm64.tar.xz"
+	if !IsImage(path) {
+		t.Errorf("IsImage is false for %s, expected true, since its entries are unknown", path)
 	}
-	if _, err := Pack(io.Discard, imagePath); err == nil || !strings.Contains(err.Error(), "--arm64") {
-		t.Errorf("Pack gave %v, expected an error that names the filter", err)
+	if _, err := Pack(io.Discard, path); err == nil || !strings.Contains(err.Error(), "--arm64") || !strings.Contains(err.Error(), "--raw") {
+		t.Errorf("Pack gave %v, expected an error that names the filter and --raw", err)
 	}
 }
 

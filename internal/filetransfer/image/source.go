@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -68,13 +67,9 @@ func IsImage(sourcePath string) (isImage bool) {
 		}
 		return nil
 	}
-	// What cannot be read as an archive is a plain file.
-	if err := readDecompressed(file, findManifest); errors.Is(err, xz.ErrOptions) {
-		if content, err := newUnfilteredXZReader(io.NewSectionReader(file, 0, math.MaxInt64)); err == nil {
-			_ = findManifest(content) // Pack refuses such an image.
-		}
-	}
-	return isImage
+	// What cannot be read as an archive is a plain file. An unsupported xz filter can hide an image, so Pack gets such a file, and refuses it.
+	err = readDecompressed(file, findManifest)
+	return isImage || errors.Is(err, xz.ErrOptions)
 }
 
 func isDockerManifest(content io.Reader) bool {
