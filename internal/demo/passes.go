@@ -47,7 +47,7 @@ func (d *demo) startFirstPass() error {
 	spool, err := d.waitForSpool("the pass has begun and the upload is staged", func(stream api.Stream, spool api.Spool) bool {
 		// Staging can finish before AOS, and a station that is cut off by then announces no route.
 		hasRoute := len(d.result.Stations) > 0
-		// Until the first delivery, the spool can be a preload, which the first handshake replaces.
+		// A delivery shows that the spacecraft has the time, without which it takes no staged byte.
 		return hasRoute && stream.DeliveredBytes > 0 && (spool.StagedBytes >= minStagedBytes || stream.DeliveredBytes > fileBytes/4)
 	})
 	if err == nil {

@@ -47,12 +47,11 @@ type channel struct {
 	session   *session.Session
 	fence     fleet.Fence
 	lastOrder *uint64
-	// readTime is set on the ground. setTime, outbox, tallies and preload are set on board.
+	// readTime is set on the ground. setTime, outbox and tallies are set on board.
 	readTime func() fleet.Time
 	setTime  func(now time.Duration, received fleet.Time, maxAge time.Duration)
 	outbox   *outbox
 	tallies  *tallySet
-	preload  *preload
 
 	path path
 	// isConfirmed says that a segment has arrived over the current path.
@@ -204,9 +203,6 @@ func (c *channel) sealControl(now time.Duration) []byte {
 	}
 	builder, record := c.startSegment(), &sentSegment{}
 	needsProbe := now >= min(c.nextSyncAt, c.getProbeDeadline(hop.LaneControl))
-	if needsProbe && c.preload != nil {
-		c.preload.requestLimits(builder)
-	}
 	if needsProbe || c.outbox != nil && len(c.reporter.due) > 0 {
 		builder.addProbe(c.buildProbe(now, record))
 	}

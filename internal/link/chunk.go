@@ -25,7 +25,7 @@ const (
 	// chunkCustomer names the customer of the datagrams that follow it in the segment.
 	chunkCustomer
 	chunkTally
-	chunkSendLimit
+	_ // Release 0.3 used this number.
 	chunkEvent
 	chunkEventConfirmation
 	// chunkDeadlines describes the stream bytes that precede it in the segment.
@@ -71,7 +71,6 @@ type content struct {
 	order             uint64
 	reports           []custody.Report
 	tallies           []custody.Tally
-	sendLimits        []sendLimit
 	datagrams         []custody.TakenDatagram
 	data              []streamData
 	events            []custody.LocalEvent
@@ -99,10 +98,6 @@ func (b *segmentBuilder) addChunk(kind uint64, header []byte, parts ...[]byte) {
 	for _, part := range parts {
 		b.plaintext = append(b.plaintext, part...)
 	}
-}
-
-func (b *segmentBuilder) addSendLimit(released sendLimit) {
-	b.addChunk(chunkSendLimit, wire.AppendVarints(nil, released.number, released.limit))
 }
 
 func (b *segmentBuilder) addReceipt(ranges []numberRange) {
@@ -188,9 +183,6 @@ func decodeSegment(plaintext []byte) (decoded content, err error) {
 			decoded.receipt = reader.readReceipt()
 		case chunkProbe:
 			decoded.probe = reader.readProbe()
-		case chunkSendLimit:
-			decoded.sendLimits = append(decoded.sendLimits, sendLimit{reader.ReadVarint(math.MaxUint64), reader.ReadVarint(maxOffset)})
-			reader.RejectIf(len(decoded.sendLimits) > maxSegmentReports)
 		case chunkOrder:
 			decoded.order = reader.ReadVarint(maxOffset)
 		case chunkCloses:

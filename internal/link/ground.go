@@ -250,7 +250,6 @@ func (g *Ground) receivePlaintext(now time.Duration, number uint64, plaintext []
 	if g.config.Counters.countError(err); err == nil {
 		g.inbox.segmentEnd = max(g.inbox.segmentEnd, number+1)
 		g.channel.receiveSegment(now, number, &received, g.inbox)
-		g.releasePreloaded(received.sendLimits)
 	}
 }
 
@@ -354,7 +353,7 @@ func (g *Ground) saveOneWayProgress() {
 	}
 }
 
-// ensureStager returns nil if the contact has no uplink.
+// ensureStager returns nil if the contact has no uplink, or if the spacecraft was never heard, since a permit names one of its boots.
 func (g *Ground) ensureStager(existing []*stager, contact Contact) *stager {
 	permitEnd := contact.End.Add(permitGrace)
 	for _, s := range existing {
@@ -362,7 +361,7 @@ func (g *Ground) ensureStager(existing []*stager, contact Contact) *stager {
 			return s
 		}
 	}
-	if contact.PassBytes == 0 {
+	if contact.PassBytes == 0 || g.peer.ID == 0 {
 		return nil
 	}
 	permit, err := g.config.Keys.SealPermit(session.Permit{Fence: g.config.Fence, Start: contact.Start, End: permitEnd, Contact: contact.ID, StationTag: custody.ComputeStationTag(contact.Station)}, g.getVersion(), g.peer.Secret)

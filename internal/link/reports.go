@@ -12,13 +12,6 @@ type reportState struct {
 	// count identifies the latest transmission, whose loss alone matters.
 	count                uint64
 	isDue, isProgressDue bool
-	// The spacecraft holds preloaded bytes below requestedLimit, and was sent a permit for those below sentLimit.
-	requestedLimit, sentLimit uint64
-}
-
-// needsLimit reports whether the stream's reports must permit its preloaded bytes.
-func (s *reportState) needsLimit() bool {
-	return hasOutput(s.view) && s.view.IsReleased && s.view.SendStart < s.requestedLimit && s.requestedLimit <= s.view.SendLimit
 }
 
 // sentReport is a report in a segment.
@@ -85,8 +78,6 @@ func (r *reporter) updateStream(number uint64, view *custody.LinkStream) {
 	sent.Saved, sent.Durable, sent.Delivered, sent.IsConnected, sent.Spec = current.Saved, current.Durable, current.Delivered, current.IsConnected, current.Spec
 	switch {
 	case !view.IsReleased:
-	case s.needsLimit() && s.sentLimit != s.requestedLimit:
-		r.markDue(s)
 	case !isReportable(view):
 		if s.isSent = s.isSent && (!s.hasBaseline || current == sent); !s.isSent || !s.hasBaseline {
 			s.sent, s.hasBaseline = current, true
@@ -114,11 +105,8 @@ func (r *reporter) markProgressDue() (count int) {
 func (r *reporter) fillSegment(builder *segmentBuilder, maxBytes int) (sent []sentReport) {
 	for len(r.due) > 0 && len(builder.plaintext) < maxBytes && len(sent) < maxSegmentReports {
 		s := r.due[0]
-		if s.isDue, s.isProgressDue, r.due[0], r.due = false, false, nil, r.due[1:]; isReportable(s.view) || s.needsLimit() {
-			if builder.addReport(s.view.Report); s.needsLimit() {
-				s.sentLimit = s.requestedLimit
-				builder.addSendLimit(sendLimit{s.view.Report.Number, s.sentLimit})
-			}
+		if s.isDue, s.isProgressDue, r.due[0], r.due = false, false, nil, r.due[1:]; isReportable(s.view) {
+			builder.addReport(s.view.Report)
 			s.sent, s.hasBaseline, s.isSent, s.count = s.view.Report, true, true, s.count+1
 			sent = append(sent, sentReport{s, s.count})
 		}

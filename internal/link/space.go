@@ -48,7 +48,6 @@ type Space struct {
 	// inbox and tombstones outlive a session, because staged segments do.
 	inbox      *inbox
 	tombstones tombstones
-	preload    preload
 	// channel is nil until the first session.
 	channel   *channel
 	lastOrder uint64
@@ -84,7 +83,7 @@ type Space struct {
 
 // NewSpace returns a link in a gap.
 func NewSpace(config SpaceConfig) *Space {
-	s := &Space{config: config, fadeBroadcastAt: airtime.Never, preload: preload{streams: map[uint64][]streamData{}}, tombstones: tombstones{isClosed: map[uint64]bool{}}}
+	s := &Space{config: config, fadeBroadcastAt: airtime.Never, tombstones: tombstones{isClosed: map[uint64]bool{}}}
 	if _, err := io.ReadFull(config.Keys.Entropy, s.secret[:]); err != nil {
 		panic(fmt.Sprintf("read the boot's secret: %v", err))
 	}
@@ -184,7 +183,6 @@ func (s *Space) receiveSessionSegment(now time.Duration, segment []byte) error {
 	if err == nil {
 		s.tombstones.recordCloses(s.channel.fence, &received)
 		s.channel.receiveSegment(now, number, &received, s.inbox)
-		s.preload.permitStreams(received.sendLimits, &s.config.Keys)
 	}
 	return err
 }
@@ -201,7 +199,7 @@ func (s *Space) startSession(established *session.Session) {
 	s.channel.ages = segmentAges{sessionAt: s.respondedAt, receiptedAt: s.respondedAt}
 	s.channel.outbox = newOutbox(s.config.Store, 0, func(*custody.LinkStream) bool { return true })
 	earliest, _ := s.config.GetTimeBounds()
-	s.channel.tallies, s.channel.preload = &s.inbox.tallies, &s.preload
+	s.channel.tallies = &s.inbox.tallies
 	s.channel.tallies.startSession(earliest)
 	s.channel.setTime = s.receiveTime
 	s.unrefreshed = s.config.Store.OpenCursor()
@@ -239,9 +237,6 @@ func (s *Space) Advance(now time.Duration, rates airtime.Rates) (deadline time.D
 		s.readMessages(now, from)
 	}
 	s.selectStation(now)
-	if s.preload.fillInbox(s.inbox); s.channel != nil && len(s.stations) == 0 {
-		clear(s.preload.streams)
-	}
 	deadline = min(refreshNextStreams(now, &s.unrefreshed, s.refreshStream), s.inbox.flush(now), s.advancePostponedTime(now))
 	for _, listener := range s.stations {
 		deadline = min(deadline, listener.sendFeedback(now, rates.Send, listener == s.selected), listener.GetLastHeard()+stationRetention+rates.ComputeFrameQueueing())

@@ -109,7 +109,7 @@ func (s *stager) startEpoch(now time.Duration) {
 	*g.config.LastOrder++
 	s.pending = spool.Update{Contact: s.contact.ID, Fence: g.config.Fence, Epoch: *g.config.LastOrder, Grant: &spool.Grant{
 		KeyTag: g.config.Keys.DeriveKeyTag(g.peer.Secret), End: s.permit.End, Version: g.getVersion(), Permit: s.permit.Sealed, HopKey: s.permit.HopKey,
-		IsOverlapping: s.contact.IsOverlapping, IsUnbound: g.isPreloading(),
+		IsOverlapping: s.contact.IsOverlapping,
 	}}
 	s.pending.Recalls, s.pending.Transmitted = slices.Sorted(maps.Keys(s.recalls)), s.listTransmitted()
 	s.setPresumptions(g.unconfirmed)
@@ -144,9 +144,6 @@ func (s *stager) setContact(contact Contact) {
 
 // updateStream follows a change in custody.
 func (s *stager) updateStream(number uint64, view *custody.LinkStream) {
-	if s.ground.isPreloading() {
-		view = buildPreloadView(view)
-	}
 	view, s.outbox.isInPass = s.withholdLastByte(number, view), s.contact.IsLocked
 	if c := s.outbox.cursors[number]; c != nil && (c.isOpened || c.next > c.view.SendStart) {
 		if view != nil && view.Report.After != 0 && view.Report.After != c.view.Report.After {
@@ -271,7 +268,7 @@ func (s *stager) listUnconfirmed() (unconfirmed []spool.Progress) {
 // mayGoLive reports whether traffic that is sent now is expected to arrive.
 func (s *stager) mayGoLive() bool {
 	// No handshake can finish without a downlink, and a permit needs only the boot that an earlier leader has committed.
-	isAwaitingHandshake := s.ground.needsHandshake() && (!s.isUnanswerable || s.ground.channel != nil || s.ground.isPreloading() || s.ground.isRefused())
+	isAwaitingHandshake := s.ground.needsHandshake() && (!s.isUnanswerable || s.ground.channel != nil || s.ground.isRefused())
 	return s.contact.IsLocked && s.contact.Rates.Send > 0 && (!s.isInterrupted || s.isUnanswerable) && !isAwaitingHandshake &&
 		s.contact.End.Sub(s.ground.config.Clock.Now()) > s.contact.RoundTrip+endingTime
 }
@@ -293,9 +290,6 @@ func (s *stager) computeHorizon() (limits horizon) {
 		// Unheard bytes have a share of their own, because the spacecraft has probably received them.
 		newBytes := min(s.contact.VolumeBytes+s.contact.VolumeBytes/32, s.status.LimitBytes)
 		limits.stagedBytes = max(newBytes+min(max(s.ground.unheardBytes, s.committedUnheardBytes), s.status.LimitBytes), limits.liveBytes)
-	}
-	if s.ground.isPreloading() {
-		limits.stagedBytes = min(limits.stagedBytes, maxPreloadBytes)
 	}
 	limits.rate, limits.unsealedBytes = rate, max(liveBytes, min(stagingRateFactor*liveBytes, 2*maxQuantumBytes))
 	return limits

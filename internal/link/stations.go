@@ -205,7 +205,7 @@ func (s *Space) receiveHello(now time.Duration, frame []byte) error {
 			return known.ReceiveHello(now, hello)
 		}
 	}
-	permit, err := s.openPermit(hello.Permit)
+	permit, err := s.config.Keys.OpenPermit(hello.Permit, s.secret)
 	if err != nil {
 		s.isHintDue = true
 		return err
@@ -217,7 +217,7 @@ func (s *Space) receiveHello(now time.Duration, frame []byte) error {
 	isReplaced := func(old *station) bool {
 		return old.permits[0].Contact == permit.Contact && old.permits[0].StationTag == permit.StationTag
 	}
-	if index := slices.IndexFunc(s.stations, isReplaced); index >= 0 && now-s.stations[index].acceptedAt < minHopLifetime && s.stations[index].permits[0].IsUnbound == permit.IsUnbound {
+	if index := slices.IndexFunc(s.stations, isReplaced); index >= 0 && now-s.stations[index].acceptedAt < minHopLifetime {
 		return session.ErrReplayed // The station repeats its hello.
 	}
 	acceptor, err := hop.Accept(now, s.rates, s.config.HopCounters, s.config.Keys.Entropy, hello, permit.HopKey)
@@ -254,7 +254,7 @@ func (s *Space) receiveHopFrame(now time.Duration, frame []byte) error {
 // readMessages leaves staged segments in their lanes, without credit, while they could not be judged or saved.
 func (s *Space) readMessages(now time.Duration, from *station) {
 	for lane := range hop.LaneCount {
-		for from.CountReadyBytes(lane) > 0 && (lane == hop.LaneControl || s.hasTime && !s.inbox.isFull() || !from.hasState || from.state.IsDeaf || from.permits[0].IsUnbound) {
+		for from.CountReadyBytes(lane) > 0 && (lane == hop.LaneControl || s.hasTime && !s.inbox.isFull() || !from.hasState || from.state.IsDeaf) {
 			s.config.Counters.countError(s.receiveMessage(now, from, from.TakeMessage(lane)))
 		}
 		from.SetThrottled(lane, from.CountReadyBytes(lane) > maxSegmentBytes)
@@ -283,7 +283,7 @@ func (s *Space) receivePermit(from *station, body []byte) error {
 	if err != nil || from.permits[number] != nil {
 		return err
 	}
-	permit, err := s.openPermit(sealed)
+	permit, err := s.config.Keys.OpenPermit(sealed, s.secret)
 	if err != nil {
 		return err
 	}
@@ -308,10 +308,6 @@ func (s *Space) receiveStagedSegment(from *station, permit *session.Permit, segm
 	s.config.Counters.ReceivedSegments++
 	for index := range received.data {
 		received.data[index].origin = origin{permit, from.hasState && !from.state.HasGateway}
-	}
-	if permit.IsUnbound {
-		s.preload.addData(received.data)
-		return nil
 	}
 	if s.hasEndedBeforeCorrection(permit) {
 		from.refuseContent(&received)

@@ -132,18 +132,11 @@ func (r *Relay) applyGrant(now time.Duration, grant *spool.Grant) {
 	if bytes.Equal(previous.Permit, grant.Permit) {
 		return
 	}
-	var preloaded []spool.Progress
-	if previous.IsUnbound && !grant.IsUnbound && r.dialer != nil {
-		preloaded, r.presumedUntil = r.spool.ListTransmitted(), now+preloadTimeout
-	}
 	if previous.KeyTag != grant.KeyTag || r.getHopStatus(now).IsSilent {
 		r.closeHop()
 	}
 	if previous.KeyTag != grant.KeyTag || previous.End < grant.End {
 		r.spool = spool.New()
-	}
-	for _, progress := range preloaded {
-		r.spool.Presume(progress.Stream, progress.Position)
 	}
 	r.leader.grant = grant
 	r.openHop(now)

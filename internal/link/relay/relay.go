@@ -26,8 +26,6 @@ const (
 	takeoverSkipTime = 60 * time.Millisecond
 	// Feedback on that arrives within takeoverTimeout.
 	takeoverTimeout = 500 * time.Millisecond
-	// Feedback on preloaded bytes arrives within preloadTimeout of the first handshake.
-	preloadTimeout = time.Second
 	// Frames are presumed lost for this long before the radio reports a loss of lock.
 	lockLossDelay = 4 * time.Second
 	// A receive-only contact is announced from this long after its AOS until this long before its LOS.
@@ -86,9 +84,7 @@ type Relay struct {
 	takeoverBytes int
 	// presumedUntil is 0 if the next feedback ends the presumptions.
 	presumedUntil time.Duration
-	// mutedUntil pauses a preload after the first handshake, so that the commands that follow find the radio's queue empty.
-	mutedUntil time.Duration
-	sentState  State
+	sentState     State
 	// permits has the grants by their numbers, and lanePermits which of them each lane has carried.
 	permits          []*spool.Grant
 	lanePermits      [hop.LaneCount]map[int]bool
@@ -160,7 +156,7 @@ func (r *Relay) closeHop() {
 }
 
 func (r *Relay) discardDialer() {
-	r.dialer, r.mutedUntil, r.recalls = nil, 0, hopRecalls{}
+	r.dialer, r.recalls = nil, hopRecalls{}
 	r.spool.ResumeStreams()
 }
 
@@ -208,9 +204,6 @@ func (r *Relay) ReceiveFrame(now time.Duration, frame []byte) (isConsumed bool) 
 		r.broadcast, err = hop.ReceiveBroadcast(now, r.broadcast, r.conditions.Rates.Receive, &r.counters.Hop, frame)
 	case kind == session.KindResponse:
 		r.leader.sessionFence = r.GetFence()
-		if r.dialer != nil && r.leader.grant.IsUnbound && r.conditions.HasGateway {
-			r.mutedUntil = now + preloadTimeout
-		}
 		return false
 	case kind != session.KindWelcome && kind != session.KindData:
 		return false
@@ -300,7 +293,7 @@ func (r *Relay) applyFeedback(body []byte) {
 
 // AppendFrame appends the next frame to buffer, if there is anything to send. The radio can transmit remainingBytes before the planned LOS.
 func (r *Relay) AppendFrame(now time.Duration, buffer []byte, remainingBytes int) []byte {
-	if r.dialer == nil || !r.conditions.MayTransmit || now < r.mutedUntil {
+	if r.dialer == nil || !r.conditions.MayTransmit {
 		return buffer
 	}
 	// A spacecraft that has dropped the hop would refuse a hello with the permit of the shorter contact.
@@ -422,5 +415,5 @@ func (r *Relay) GetDeadline() time.Duration {
 	if r.dialer == nil || !r.conditions.MayTransmit {
 		return airtime.Never
 	}
-	return max(r.dialer.GetDeadline(), r.mutedUntil)
+	return r.dialer.GetDeadline()
 }

@@ -30,9 +30,6 @@ type Permit struct {
 	// HopKey is given to the station. It opens no segment.
 	HopKey fleet.Key
 
-	// IsUnbound says, on board, that any boot can open the permit, so its segments must cause nothing.
-	IsUnbound bool
-
 	serial uint64
 }
 
@@ -84,7 +81,7 @@ func (k *Keys) OpenPermit(sealed []byte, bootSecret fleet.Key) (*Permit, error) 
 	permit := &Permit{
 		Fence: fleet.Fence{Epoch: readField(), Term: readField()}, Start: fleet.Time(readField()), End: fleet.Time(readField()), StationTag: uint32(readField()),
 		Contact: fleet.ContactID(contact), Sealed: bytes.Clone(sealed),
-		Channel: newChannel(channel.UnsafeKey(), tagBytes), HopKey: hop.UnsafeKey(), serial: ground.Serial, IsUnbound: bootSecret == fleet.Key{},
+		Channel: newChannel(channel.UnsafeKey(), tagBytes), HopKey: hop.UnsafeKey(), serial: ground.Serial,
 	}
 	if reader.HasFailed() {
 		return nil, ErrUnauthentic

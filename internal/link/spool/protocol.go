@@ -77,8 +77,6 @@ type Grant struct {
 	Version uint8
 	Permit  []byte
 	HopKey  fleet.Key
-	// IsUnbound says that the entries cannot be delivered before a handshake.
-	IsUnbound bool `cbor:",omitempty"`
 	// IsOverlapping says that another station is expected to be transmitting at AOS, so this one listens first.
 	IsOverlapping bool `cbor:",omitempty"`
 }

@@ -188,16 +188,6 @@ func (s *Spool) PresumeEntry(entry *Stored) {
 	}
 }
 
-// ListTransmitted returns how far each stream was transmitted. It leaves out commands, for which a round trip costs more than a repeat.
-func (s *Spool) ListTransmitted() (transmitted []Progress) {
-	for _, q := range sortQueues(s.sent) {
-		if q.nextIndex > 0 && !q.isCommand() {
-			transmitted = append(transmitted, Progress{Stream: q.stream, Position: q.pieces[q.nextIndex-1].End})
-		}
-	}
-	return transmitted
-}
-
 // EndPresumptions has the presumed pieces transmitted, unless they were confirmed.
 func (s *Spool) EndPresumptions() {
 	for _, q := range s.presumed {

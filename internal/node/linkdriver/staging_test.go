@@ -266,28 +266,15 @@ func TestFirstPassBeginsWithoutBackhaul(t *testing.T) {
 	f.groundStore.UpdateStream(cancelled, func(*linktest.Stream) { delete(f.groundStore.Streams, cancelled) })
 	delete(f.backhauls, "gs-1")
 	f.runUntil(111)
-	f.assertRange("uplink yield", float64(f.spaceStore.ReceivedBytes)/(100*uplinkBPS/8*(1-defaultLoss)), 0.965, 1)
+	f.assertRange("uplink yield from the return of the backhaul", float64(f.spaceStore.ReceivedBytes)/(70*uplinkBPS/8*(1-defaultLoss)), 0.965, 1)
 	f.assertRange("cancelled bytes on board", f.countDurableBytes(cancelled), 0, 0)
 }
 
-func TestPreloadOfManyStreamsIsUsedByAnotherLeader(t *testing.T) {
-	measured := pass{"gs-1", 10, 70, uplinkBPS, 2e6, 57, 0}
-	f := newFixture(t, 1, measured)
-	f.addBacklog(f.groundStore, 400, 50e3)
-	f.runUntil(8)
-	f.cutBackhaul("gs-1")
-	f.changeLeader()
-	f.runUntil(40)
-	delete(f.backhauls, "gs-1")
-	f.runUntil(71)
-	f.assertRange("uplink yield", float64(f.spaceStore.ReceivedBytes)/(60*uplinkBPS/8), 0.965, 1)
-}
-
-func TestFirstHandshakeLeavesNoUplinkIdle(t *testing.T) {
+func TestUplinkIsIdleOnlyUntilTheFirstHandshake(t *testing.T) {
 	measured := pass{"gs-1", 3, 13, uplinkBPS, 2e6, 100, 0}
 	f := newFixture(t, 1, measured)
 	f.addBacklog(f.groundStore, 3, 1e9)
-	uplink, _ := f.measureYield(measured)
-	f.assertRange("uplink yield", uplink, 0.965, 1)
-	f.assertRange("idle time", f.measureIdleTime(3, 12), 0, 0.06)
+	f.runUntil(14)
+	f.assertRange("idle time in the first half second", f.measureIdleTime(3, 3.5), 0, 0.3)
+	f.assertRange("idle time afterwards", f.measureIdleTime(3.5, 12), 0, 0.06)
 }
