@@ -1,6 +1,6 @@
 # preload-1: the first handshake discards a preload, and a backhaul failure then wastes the pass
 
-Status: open. Nothing is lost: the leader keeps the bytes for the next pass.
+Status: closed by [the deletion of preloading](../station-staging.md#preloading-is-deleted). The rest describes release 0.3.
 
 **Found by** `passvpn demo`, which failed in 4 of 40 runs on a busy machine (733a6d77: 3 of 40).
 

@@ -1,6 +1,6 @@
 # preload-2: the spacecraft's key alone opens a recorded preload
 
-Status: open. It was part of [old-50](old-50.md).
+Status: closed by [the deletion of preloading](../station-staging.md#preloading-is-deleted). The rest describes release 0.3. It was part of [old-50](old-50.md).
 
 - **Found by:** a model reviewer, by reading.
 - **Symptom:** Whoever later gets the spacecraft's private key can decrypt a recording of the segments that preceded a boot's first session.
