@@ -224,9 +224,6 @@ func (c *Controller) computeWindowBytes() int {
 // GetSendTime returns the earliest time of the next transmission: now, or the start of the next burst.
 func (c *Controller) GetSendTime(now time.Duration) time.Duration { return c.pacer.getSendTime(now) }
 
-// GetPacingRate returns the current sending rate, in bytes a second.
-func (c *Controller) GetPacingRate() float64 { return c.pacer.rate }
-
 // GetDeliveryRate returns the highest recent delivery rate, in bytes a second.
 func (c *Controller) GetDeliveryRate() float64 { return c.model.getRate() }
 

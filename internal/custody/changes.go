@@ -114,7 +114,7 @@ func (t *transaction) retryStream(failed *Stream, command *Command) {
 	t.updateStream(stream, func() {
 		// The retry keeps the client's port, but no TCP connection has it.
 		stream.IsDetached = failed.Spec.DeviceAddress.Port() != 0
-		stream.ExpectedBytes = failed.ExpectedBytes // The leader reserves contact volume only for a known length.
+		stream.ExpectedBytes = failed.ExpectedBytes // The leader reserves space only for a known length.
 		stream.FirstAttempt = cmp.Or(failed.FirstAttempt, failed.ID.Number)
 		stream.recordDevices(append([]fleet.DeviceID{command.WriterDevice}, failed.OtherDevices...)...)
 		if stream.Out.Buffer = buffer; buffer.getDeadline() != 0 {

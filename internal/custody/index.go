@@ -87,12 +87,3 @@ func listRange(tree *btree.BTreeG[indexEntry], firstKey, lastKey uint64, limit i
 func iterateTree[Item any](tree *btree.BTreeG[Item]) iter.Seq[Item] {
 	return func(yield func(Item) bool) { tree.Ascend(yield) }
 }
-
-// ListStreamsAfter returns the first limit unfinished streams whose Sequence is above sequence.
-func (q *Queue) ListStreamsAfter(sequence uint64, limit int) (streams []*Stream) {
-	q.index.all.AscendGreaterOrEqual(&Stream{Sequence: sequence + 1}, func(stream *Stream) bool {
-		streams = append(streams, stream)
-		return len(streams) < limit
-	})
-	return streams
-}

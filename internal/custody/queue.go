@@ -186,13 +186,3 @@ func (q *Queue) chargeStream(stream *Stream, sign int) {
 	usage.InboundBytes += int64(sign) * int64(stream.In.CountHeldBytes())
 	usage.AddPending(stream.Spec.Priority, int64(sign)*int64(stream.Out.CountPendingBytes()))
 }
-
-// CountStreams returns the unfinished streams of all queues.
-func (m *Machine) CountStreams() (count int) {
-	for _, queue := range m.queues {
-		for _, usage := range queue.usage {
-			count += usage.StreamCount
-		}
-	}
-	return count
-}

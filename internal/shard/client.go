@@ -119,8 +119,8 @@ func (h *Host) awaitHandle(ctx context.Context, isUnreachable bool, start func(d
 	return handle, nil
 }
 
-func (h *Host) sendCommand(command custody.Command, options rpc.Options, done func(streamReply, error)) (cancel func()) {
-	return callForStream(h, command.Stream, methodCommand, command, options, done)
+func (h *Host) sendCommand(command custody.Command, options rpc.Options, done func(streamReply, error)) {
+	callForStream(h, command.Stream, methodCommand, command, options, done)
 }
 
 func callForStream[Request any](

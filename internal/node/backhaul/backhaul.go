@@ -13,7 +13,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/spool"
@@ -37,16 +36,9 @@ type Config struct {
 	Control Control
 }
 
-// Route is a path to a spacecraft. Its Contact identifies it.
-type Route struct {
-	route.Route
-	// RoundTrip is the latest round trip of a keepalive between this gateway and the station, or 0 before the first.
-	RoundTrip time.Duration
-}
-
 // RouteStatus is a route with the result of route selection.
 type RouteStatus struct {
-	Route
+	route.Route
 	IsSelected bool
 	Reason     string
 }
@@ -133,19 +125,19 @@ func (b *Backhaul) Unsubscribe(spacecraft fleet.SpacecraftID) {
 }
 
 // ListRoutes returns a spacecraft's active and draining routes, preferred first.
-func (b *Backhaul) ListRoutes(spacecraft fleet.SpacecraftID) []Route {
+func (b *Backhaul) ListRoutes(spacecraft fleet.SpacecraftID) []route.Route {
 	return b.selectRoutes(spacecraft, route.State.IsForwarding)
 }
 
 // ListPreparedRoutes returns the routes that wait for their first lock. Their
 // stations hold handshake frames, and transmit them at AOS.
-func (b *Backhaul) ListPreparedRoutes(spacecraft fleet.SpacecraftID) []Route {
+func (b *Backhaul) ListPreparedRoutes(spacecraft fleet.SpacecraftID) []route.Route {
 	return b.selectRoutes(spacecraft, func(state route.State) bool { return state == route.StatePrepared })
 }
 
 // IsInContact reports whether a spacecraft has an active or draining route with an uplink.
 func (b *Backhaul) IsInContact(spacecraft fleet.SpacecraftID) bool {
-	return slices.ContainsFunc(b.ListRoutes(spacecraft), func(listed Route) bool { return listed.UplinkBPS > 0 })
+	return slices.ContainsFunc(b.ListRoutes(spacecraft), func(listed route.Route) bool { return listed.UplinkBPS > 0 })
 }
 
 // ListAllRoutes returns the active and draining routes, by spacecraft ID and then by preference.
@@ -154,7 +146,7 @@ func (b *Backhaul) ListAllRoutes() []RouteStatus {
 	for _, spacecraft := range b.table.ListSpacecraft() {
 		routes := b.ListRoutes(spacecraft)
 		for index, listed := range routes {
-			_, reason := route.CompareRoutes(routes[0].Route, listed.Route)
+			_, reason := route.CompareRoutes(routes[0], listed)
 			statuses = append(statuses, RouteStatus{Route: listed, IsSelected: index == 0, Reason: cmp.Or(reason, "preferred")})
 		}
 	}
@@ -168,15 +160,10 @@ func (b *Backhaul) GetCounters() Counters {
 	return counters
 }
 
-func (b *Backhaul) selectRoutes(spacecraft fleet.SpacecraftID, matchState func(route.State) bool) []Route {
+func (b *Backhaul) selectRoutes(spacecraft fleet.SpacecraftID, matchState func(route.State) bool) []route.Route {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	var routes []Route
-	for _, selected := range b.table.ListRoutes(b.config.Clock.Now(), spacecraft, matchState) {
-		current := b.sessions[selected.Station]
-		routes = append(routes, Route{Route: selected, RoundTrip: current.roundTrip})
-	}
-	return routes
+	return b.table.ListRoutes(b.config.Clock.Now(), spacecraft, matchState)
 }
 
 func (b *Backhaul) handleMessage(station string, message []byte) (isValid bool) {

@@ -7,6 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/spool"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
+	"github.com/kovarra-orbital/passvpn/internal/route"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
@@ -56,7 +57,7 @@ func (b *Backhaul) receiveDownlink(station string, downlink *Downlink) {
 	_, isSubscribed := b.fences[spacecraft]
 	switch {
 	case spacecraft == 0 || downlink.Deadline <= now.Add(-MaxTransitTime) &&
-		!slices.ContainsFunc(b.ListRoutes(spacecraft), func(current Route) bool { return current.Contact == downlink.Contact }):
+		!slices.ContainsFunc(b.ListRoutes(spacecraft), func(current route.Route) bool { return current.Contact == downlink.Contact }):
 		b.counters.LateFrameCount += uint64(len(downlink.Items))
 	case downlink.IsDirect && b.streams.subscriptions[spacecraft].receive != nil:
 		b.streams.subscriptions[spacecraft].receive(downlink.Items)

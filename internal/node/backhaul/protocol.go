@@ -25,16 +25,12 @@ const (
 // Update is a station's announcements, and its session's keepalive.
 type Update struct {
 	route.Update
-	// GatewayTime is that of the last Subscriptions plus the time since their arrival, or 0.
-	GatewayTime time.Duration
 	// UnansweredFor is the age of the oldest Update to this gateway that no Subscriptions have followed.
 	UnansweredFor time.Duration `cbor:",omitempty"`
 }
 
 // Subscriptions replaces a gateway's subscriptions at a station.
 type Subscriptions struct {
-	// GatewayTime is the gateway's monotonic clock.
-	GatewayTime time.Duration
 	// Fences has an entry for each contact whose spacecraft the gateway serves.
 	Fences map[fleet.ContactID]fleet.Fence
 }

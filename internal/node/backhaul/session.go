@@ -14,14 +14,13 @@ import (
 type SessionStatus struct {
 	Station     string
 	IsReachable bool
-	RoundTrip   time.Duration
 }
 
 type session struct {
 	// Updates have arrived without a pause of route.HoldTime from heardSince to lastUpdateAt.
 	heardSince, lastUpdateAt    time.Duration
 	station                     string
-	holdExpiry, roundTrip       time.Duration
+	holdExpiry                  time.Duration
 	expiryTimer, subscribeTimer loop.Timer
 }
 
@@ -29,11 +28,7 @@ type session struct {
 func (b *Backhaul) ListSessions() []SessionStatus {
 	var statuses []SessionStatus
 	for _, station := range b.config.Control.GetRegistry().Stations {
-		status := SessionStatus{Station: station.Name}
-		if b.IsStationReachable(station.Name) {
-			status.IsReachable, status.RoundTrip = true, b.sessions[station.Name].roundTrip
-		}
-		statuses = append(statuses, status)
+		statuses = append(statuses, SessionStatus{Station: station.Name, IsReachable: b.IsStationReachable(station.Name)})
 	}
 	return statuses
 }
@@ -64,10 +59,6 @@ func (b *Backhaul) applyUpdate(station string, update Update) {
 	}
 	b.changeRoutes(func() {
 		b.sessions[station], current.holdExpiry = current, now+route.HoldTime
-		// A longer sample measures a pause, not the path.
-		if sample := now - update.GatewayTime; update.GatewayTime != 0 && sample >= 0 && sample < route.HoldTime {
-			current.roundTrip = sample
-		}
 		b.table.ApplyUpdate(b.config.Clock.Now(), station, update.Update)
 	})
 	b.sendSubscriptions(station)
@@ -105,7 +96,7 @@ func (b *Backhaul) scheduleSubscriptions(spacecraft fleet.SpacecraftID) {
 // sendSubscriptions covers the contacts that the station tracks, so the message does not grow with the fleet.
 func (b *Backhaul) sendSubscriptions(station string) {
 	now, registry := b.config.Clock.Now(), b.config.Control.GetRegistry()
-	message := Subscriptions{GatewayTime: b.config.Loop.Now(), Fences: map[fleet.ContactID]fleet.Fence{}}
+	message := Subscriptions{Fences: map[fleet.ContactID]fleet.Fence{}}
 	for _, contact := range b.config.Control.GetPlan().ListStationContacts(station, now.Add(-MaxTransitTime), now.Add(route.PrepareTime)) {
 		if spacecraft := registry.GetSpacecraftByName(contact.Spacecraft); spacecraft != nil {
 			if fence, isSubscribed := b.fences[spacecraft.ID]; isSubscribed {

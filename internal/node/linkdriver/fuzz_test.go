@@ -42,7 +42,7 @@ func FuzzStationValues(f *testing.F) {
 					UplinkBPS: fuzzinput.ReadValue[uint64](input), DownlinkBPS: fuzzinput.ReadValue[uint64](input),
 				}
 				update := route.Update{Incarnation: 2, SentAt: f.Now() + 1, Announcements: []route.Announcement{announcement}}
-				message = radio.EncodeValue(backhaul.KindUpdate, backhaul.Update{Update: update, GatewayTime: fuzzinput.ReadValue[time.Duration](input)})
+				message = radio.EncodeValue(backhaul.KindUpdate, backhaul.Update{Update: update, UnansweredFor: fuzzinput.ReadValue[time.Duration](input)})
 			} else {
 				status, stream := fuzzinput.ReadValue[spool.Status](input), fuzzinput.ReadValue[spool.StreamStatus](input)
 				stream.Stream, statusCount = number, statusCount+1

@@ -189,7 +189,7 @@ func (l *groundLink) listContacts() (contacts []link.Contact, idleTime time.Dura
 	now, schedule, lead := l.config.Clock.Now(), l.config.Control.GetPlan(), max(l.config.StagingLead, route.PrepareTime)
 	routes, idleTime := l.config.Backhaul.ListRoutes(l.spacecraft.ID), maxIdleInterval
 	findRoute := func(id fleet.ContactID) uint {
-		return uint(slices.IndexFunc(routes, func(candidate backhaul.Route) bool { return candidate.Contact == id }))
+		return uint(slices.IndexFunc(routes, func(candidate route.Route) bool { return candidate.Contact == id }))
 	}
 	for _, planned := range schedule.ListSpacecraftContacts(l.spacecraft.Name, now, now.Add(lead+maxIdleInterval)) {
 		if wait := planned.Start.Sub(now) - lead; wait > 0 {

@@ -80,8 +80,6 @@ type Core struct {
 	timer     loop.Timer
 	passes    []*pass
 	caches    []*contactCache
-	// gatewayOffsets holds each gateway's last GatewayTime minus the local time of its arrival.
-	gatewayOffsets map[string]time.Duration
 	// unansweredSince holds the time of the first update to each gateway since its last subscriptions.
 	unansweredSince map[string]time.Duration
 	counters        Counters
@@ -101,8 +99,7 @@ const defaultMaxAutonomy = 24 * time.Hour
 func NewCore(config CoreConfig) *Core {
 	config.Logger, config.SpoolLimitBytes = cmp.Or(config.Logger, slog.Default()), cmp.Or(config.SpoolLimitBytes, DefaultSpoolLimitBytes)
 	config.MaxAutonomy = cmp.Or(config.MaxAutonomy, defaultMaxAutonomy)
-	core := &Core{config: config, lastRunAt: config.Loop.Now(), announcer: route.NewAnnouncer(config.Incarnation), gatewayOffsets: map[string]time.Duration{}}
-	core.unansweredSince = map[string]time.Duration{}
+	core := &Core{config: config, lastRunAt: config.Loop.Now(), announcer: route.NewAnnouncer(config.Incarnation), unansweredSince: map[string]time.Duration{}}
 	core.modem = radio.NewStationModem(radio.StationConfig{
 		Loop: config.Loop, Network: config.Network, Radios: config.Radios,
 		HandleStatus: core.handleStatus, HandleFrames: core.receiveFrames,
@@ -117,7 +114,6 @@ func NewCore(config CoreConfig) *Core {
 		}
 	})
 	config.Network.OnDisconnect(func(peer transport.Peer) {
-		delete(core.gatewayOffsets, peer.Name)
 		for _, current := range core.passes {
 			current.removeSubscription(peer.Name)
 		}
@@ -265,9 +261,6 @@ func (c *Core) sendUpdates() {
 			c.unansweredSince[gateway] = monotonicNow
 		}
 		update := backhaul.Update{Update: announcements, UnansweredFor: monotonicNow - c.unansweredSince[gateway]}
-		if offset, isKnown := c.gatewayOffsets[gateway]; isKnown {
-			update.GatewayTime = c.config.Loop.Now() + offset
-		}
 		c.config.Network.Send(gateway, transport.ProtocolBackhaul, transport.ClassUrgent, radio.EncodeValue(backhaul.KindUpdate, update))
 	}
 }

@@ -102,8 +102,8 @@ func TestP2PartitionedStationFollowsItsPlan(t *testing.T) {
 	f.assertRoutesAt(3, "gs-1")
 	f.partitionedNode = "gs-1"
 	f.assertRoutesAt(4.6)
-	if sessions := f.gateways["gateway-1"].ListSessions(); sessions[0].IsReachable || sessions[1].RoundTrip != 2*backhaulDelay {
-		t.Errorf("sessions are %+v, expected only gs-2, with a round trip of 100 ms", sessions)
+	if sessions := f.gateways["gateway-1"].ListSessions(); sessions[0].IsReachable || !sessions[1].IsReachable {
+		t.Errorf("sessions are %+v, expected only gs-2", sessions)
 	}
 	f.partitionedNode = ""
 	f.assertRoutesAt(5, "gs-1")

@@ -34,7 +34,6 @@ func (c *Core) handleMessage(gateway string, message []byte) (isValid bool) {
 
 func (c *Core) applySubscriptions(gateway string, subscriptions backhaul.Subscriptions) {
 	now := c.config.Loop.Now()
-	c.gatewayOffsets[gateway] = subscriptions.GatewayTime - now
 	delete(c.unansweredSince, gateway)
 	for _, current := range c.passes {
 		if fence, isSubscribed := subscriptions.Fences[current.contact.ID]; isSubscribed {
