@@ -23,15 +23,25 @@ func (c *Client) OverrideRecovery(ctx context.Context, gatewayName, recoveryKey 
 
 // SendRecoveryOverride is OverrideRecovery with all fields of the request.
 func (c *Client) SendRecoveryOverride(ctx context.Context, gatewayName string, request api.RecoveryOverrideRequest) (result api.RecoveryOverride, err error) {
+	err = c.sendRecoveryRequest(ctx, gatewayName, "/v1/cluster/override-recovery", request, &result)
+	return result, err
+}
+
+// ResumeGateway makes a restarted single gateway serve without its stations' reports. recoveryKey is as in OverrideRecovery.
+func (c *Client) ResumeGateway(ctx context.Context, gatewayName, recoveryKey string) error {
+	return c.sendRecoveryRequest(ctx, gatewayName, "/v1/cluster/resume-access", api.RecoveryOverrideRequest{RecoveryKey: recoveryKey}, &struct{}{})
+}
+
+// sendRecoveryRequest also reaches a gateway that is not healthy.
+func (c *Client) sendRecoveryRequest(ctx context.Context, gatewayName, path string, request api.RecoveryOverrideRequest, result any) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	server, err := c.resolveGateway(ctx, gatewayName)
 	if err != nil {
-		return result, err
+		return err
 	}
 	body, _ := json.Marshal(request) // Its fields always encode.
-	err = c.sendRequest(ctx, server, operation{method: http.MethodPost, path: "/v1/cluster/override-recovery", body: bytes.NewReader(body)}, decodeInto(&result))
-	return result, err
+	return c.sendRequest(ctx, server, operation{method: http.MethodPost, path: path, body: bytes.NewReader(body)}, decodeInto(result))
 }
 
 // resolveGateway asks the cluster for a gateway that was added after the profile was written.

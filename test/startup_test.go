@@ -2,7 +2,9 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,10 +29,15 @@ func startGatewaysOnly(t *testing.T, gatewayCount int) *deployment {
 	return d
 }
 
-func (d *deployment) waitForBlockedRecovery() (status api.Status) {
+func (d *deployment) waitForBlockedRecovery() api.Status {
 	d.t.Helper()
-	waitUntil(d.ctx, d.t, "status reports recovery_blocked", func() bool {
-		return d.fetchReport(&status, "status") && slices.ContainsFunc(status.Problems, func(problem api.Problem) bool { return problem.Code == "recovery_blocked" })
+	return d.waitForProblem("recovery_blocked")
+}
+
+func (d *deployment) waitForProblem(code string) (status api.Status) {
+	d.t.Helper()
+	waitUntil(d.ctx, d.t, "status reports "+code, func() bool {
+		return d.fetchReport(&status, "status") && slices.ContainsFunc(status.Problems, func(problem api.Problem) bool { return problem.Code == code })
 	})
 	return status
 }
@@ -49,6 +56,58 @@ func (d *deployment) waitForLocalPayload(gateway string, content []byte) {
 	})
 }
 
+func TestRestartedSingleGatewayServesOnlyAfterItsStationHasConfirmedItsDisk(t *testing.T) {
+	t.Parallel()
+	d := startGatewaysOnly(t, 1)
+	requireRefusal := func(code string) {
+		t.Helper()
+		d.waitForProblem(code)
+		profile, err := api.LoadProfile(d.getProfilePath("engineer.1"))
+		requireSuccess(t, err)
+		_, content := callGateway(d.ctx, profile, profile.Gateways[0], "POST", "/v1/streams", `{"target": "sat-001", "port": 9000}`)
+		requireText(t, content, "waits for the stations")
+	}
+	addCustomer := func(name string) {
+		d.waitForReplicas("gateway-1")
+		d.runAsOperator(0, "fleet", "customer", "add", name)
+	}
+	d.startNodes("station", "gs-01")
+	addCustomer("first")
+	d.waitForStoredRemoval()
+	d.stopNodes(syscall.SIGTERM, "gateway-1", "gs-01")
+	paths := map[string]string{filepath.Join(d.root, "data", "gateway-1"): filepath.Join(d.root, "old-data"), filepath.Dir(d.getConfigPath("gateway-1")): filepath.Join(d.root, "old-config")}
+	for path, oldPath := range paths {
+		requireSuccess(t, os.CopyFS(oldPath, os.DirFS(path)))
+	}
+
+	d.startNodes("gateway", "gateway-1")
+	requireRefusal("stations_awaited")
+	d.runAsOperator(1, "cluster", "resume-access", "gateway-1", "--dir", "absent")
+	d.runAsOperator(0, "cluster", "resume-access", "gateway-1")
+	addCustomer("second")
+	d.stopNodes(syscall.SIGKILL, "gateway-1")
+	d.startNodes("gateway", "gateway-1")
+	d.startNodes("station", "gs-01")
+	addCustomer("third")
+	d.waitForStoredRemoval()
+
+	d.stopNodes(syscall.SIGKILL, "gateway-1")
+	for path, oldPath := range paths {
+		requireSuccess(t, errors.Join(os.RemoveAll(path), os.Rename(oldPath, path)))
+	}
+	d.startNodes("gateway", "gateway-1")
+	requireRefusal("gateway_rolled_back")
+}
+
+// waitForStoredRemoval returns once the stations have stored the current registry.
+func (d *deployment) waitForStoredRemoval() {
+	waitUntil(d.ctx, d.t, "the stations have stored a removal", func() bool {
+		name := fmt.Sprint("customer-", rand.Uint32())
+		d.runAsOperator(0, "fleet", "customer", "add", name)
+		return !strings.Contains(d.runAsOperator(0, "fleet", "customer", "remove", name).stderr.String(), "can undo")
+	})
+}
+
 func TestFirstGatewayWaitsForLaterOnesOnADiskFromBeforeThem(t *testing.T) {
 	t.Parallel()
 	d := startGatewaysOnly(t, 1)
@@ -56,6 +115,8 @@ func TestFirstGatewayWaitsForLaterOnesOnADiskFromBeforeThem(t *testing.T) {
 	d.stopNodes(syscall.SIGKILL, "gateway-1")
 	requireSuccess(t, os.CopyFS(oldPath, os.DirFS(dataPath)))
 	d.startNodes("gateway", "gateway-1")
+	d.waitForProblem("stations_awaited")
+	d.runAsOperator(0, "cluster", "resume-access", "gateway-1")
 	d.waitForReplicas("gateway-1")
 	for index, name := range deployedGateways[1:] {
 		d.runAsOperator(0, "cluster", "add-gateway", name, fmt.Sprint(d.hostPrefix, index+2))

@@ -35,7 +35,7 @@ func newClusterCommand() *cobra.Command {
 		newDeploymentCommand("install-keys", "Restart one gateway at a time with the keys of the deployment directory", installSharedKeys),
 		newClientCommand("backup FILE", "Save the registry, the audit log and the plan", writeBackup),
 		newClusterRestoreCommand(), newStopReplayCommand(),
-		newClientCommand("resume-access", "Admit all credentials again after stop-replay", resumeAccess), override)
+		newResumeAccessCommand(), override)
 }
 
 // overrideWithReservedEpoch stores the epoch in directory before a gateway uses it, since the gateways of the next override may not know it.

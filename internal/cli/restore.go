@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -76,4 +77,26 @@ func newStopReplayCommand() *cobra.Command {
 	return command
 }
 
-func resumeAccess(s *session) error { return s.client.ResumeAccess(s.ctx) }
+func newResumeAccessCommand() *cobra.Command {
+	var path string
+	command := newClientCommand("resume-access [GATEWAY]", "Admit all credentials again after stop-replay, or on a single GATEWAY that waits for its stations", func(s *session) error {
+		gateway := s.getArgument(0)
+		if gateway == "" {
+			return s.client.ResumeAccess(s.ctx)
+		}
+		if _, err := os.Stat(path); err != nil { // A local cluster has no such directory.
+			return s.client.ResumeGateway(s.ctx, gateway, "")
+		}
+		directory, err := deploy.OpenDirectory(path)
+		if err != nil {
+			return err
+		}
+		recoveryKey, err := directory.Authority.SignRecoveryKey(gateway)
+		if err != nil {
+			return err
+		}
+		return s.client.ResumeGateway(s.ctx, gateway, recoveryKey)
+	})
+	addDirectoryFlag(command, &path)
+	return command
+}

@@ -94,9 +94,20 @@ func (r *Records) GetLastChange() SealedChange {
 // CountWriteQuorum returns the number of stations that must store a change for it to outlive a restore or an override.
 func (r *Records) CountWriteQuorum() int { return len(r.Stations)/2 + 1 }
 
+// CountReadQuorum returns how many of stationCount stations intersect every write quorum.
+func CountReadQuorum(stationCount int) int { return stationCount - stationCount/2 }
+
+// StationWait is why a restarted sole voter does not serve yet.
+type StationWait struct {
+	// LaterStations have reported a revision that its disk lacks. SilentStations have reported none, or an empty disk.
+	LaterStations, SilentStations []string
+	// MissingCount is how many more reports a read quorum needs.
+	MissingCount int
+}
+
 // CountMissingReports returns how many more stations must report before the reports intersect every write quorum.
 func (r *Registry) CountMissingReports() int {
-	count := len(r.Stations) - r.CountWriteQuorum() + 1
+	count := CountReadQuorum(len(r.Stations))
 	for _, name := range r.Recovery.ReportedStations {
 		if r.GetStation(name) != nil {
 			count--

@@ -115,7 +115,7 @@ var endpoints = []endpoint{
 	{"GET", "/v1/cluster/backup", accessOperator, "plan", (*request).getBackup},
 	{"POST", "/v1/cluster/keys", accessOperator, "", (*request).installKeys},
 	{"POST", "/v1/cluster/stop-replay", accessRecovery, "", (*request).stopReplay},
-	{"POST", "/v1/cluster/resume-access", accessOperator, "", (*request).resumeAccess},
+	{"POST", "/v1/cluster/resume-access", accessRecovery, "", (*request).resumeAccess},
 }
 
 func (h *handler) buildMux() *http.ServeMux {

@@ -92,6 +92,23 @@ func describeSuspension(registry *fleet.Registry) api.Problem {
 	return problem
 }
 
+func describeStationWait(gateway string, wait *fleet.StationWait) api.Problem {
+	if len(wait.LaterStations) > 0 {
+		return api.Problem{
+			Code: "gateway_rolled_back", Severity: api.SeverityError,
+			Message: fmt.Sprintf("%s serves nothing, because its disk lacks changes that are stored on %s", gateway, strings.Join(wait.LaterStations, ", ")),
+			Remedy: "if the cluster has other gateways, empty its data_dir, and install the result of `passvpn cluster write-config " + gateway + "`; " +
+				"otherwise start it on its current disk, or run `passvpn cluster restore`",
+		}
+	}
+	return api.Problem{
+		Code: "stations_awaited", Severity: api.SeverityError,
+		Message: fmt.Sprintf("%s has restarted as the only voter, and serves nothing until %d more of %s have confirmed that its disk is current; a station on an empty disk cannot",
+			gateway, wait.MissingCount, strings.Join(wait.SilentStations, ", ")),
+		Remedy: "start them, or run `passvpn cluster resume-access " + gateway + "` if its machine was not rolled back",
+	}
+}
+
 // describeRemoval waits until the removal that created version would outlive a restore or an override, and says so if it would not.
 func (r *request) describeRemoval(version uint64, commitErr error) (api.Removal, error) {
 	if commitErr != nil {
@@ -117,7 +134,22 @@ func (r *request) stopReplay() (any, error) {
 	return r.commitRecoveryStep(control.RecoveryStep{ReviewerTokenHash: r.token.Hash, Revision: control.RecoveryRevision})
 }
 
+// resumeAccess needs the recovery key to end a StationWait, because the caller's token may be one whose revocation the disk lacks.
 func (r *request) resumeAccess() (any, error) {
+	if r.Control.GetStationWait() != nil {
+		if err := r.checkRecoveryKey(); err != nil {
+			return nil, err
+		}
+		r.Logger.Warn("access was resumed without the stations' reports", "account", r.account.Name)
+		r.Control.EndStationWait()
+		return struct{}{}, nil
+	}
+	if r.Clock.Now() == 0 || !r.Control.IsCurrent() {
+		return nil, r.newNotCurrentError()
+	}
+	if err := checkSuspension(r.registry, r.token.Hash); err != nil {
+		return nil, err
+	}
 	return r.commitRecoveryStep(control.RecoveryStep{ResumesAccess: true})
 }
 

@@ -32,6 +32,9 @@ type Control interface {
 	GetPlan() *plan.Plan
 	// IsCurrent is false until the view has caught up after a restart.
 	IsCurrent() bool
+	// GetStationWait returns nil unless IsCurrent lacks only the stations' reports. EndStationWait continues without them.
+	GetStationWait() *fleet.StationWait
+	EndStationWait()
 	ChangePlan(ctx context.Context, requestID string, change control.PlanChange) (control.PlanResult, error)
 	RollbackPlan(ctx context.Context, requestID string, version uint64, options control.PlanChange) (control.PlanResult, error)
 	GetPlanVersion(ctx context.Context, version uint64) (*plan.Plan, error)

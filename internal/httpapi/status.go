@@ -29,6 +29,8 @@ func (r *request) newNotCurrentError() error {
 		remedy = ", and has no registry; start the other gateways. If one is lost for good, or if this lasts while all of them run, " +
 			"run `passvpn cluster override-recovery GATEWAY` for each gateway that has kept its data. Name " + r.Gateway +
 			" last, and only if the cluster is still blocked. Run `passvpn cluster restore` only if every gateway's disk is lost"
+	} else if r.Control.GetStationWait() != nil {
+		remedy = ", and waits for the stations; an operator's `passvpn status` gives the remedy"
 	}
 	return newError(api.CodeUnavailable, "%s has not caught up with the cluster since it started%s", r.Gateway, remedy)
 }
@@ -52,6 +54,9 @@ func (r *request) fetchStatusWithProblems() (api.Status, error) {
 	status.Problems = append(status.Problems, listPlanProblems(r.utcPlan, r.registry, r.registry.ConvertToUTC(r.Clock.Now()))...)
 	if r.registry.Recovery.IsSuspended() {
 		status.Problems = append(status.Problems, describeSuspension(r.registry))
+	}
+	if wait := r.Control.GetStationWait(); wait != nil {
+		status.Problems = append(status.Problems, describeStationWait(r.Gateway, wait))
 	}
 	return status, err
 }

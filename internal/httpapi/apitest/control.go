@@ -24,6 +24,10 @@ func (*localControl) SetRecordedMembership(*control.RecordedMembership) {}
 
 func (c *localControl) IsCurrent() bool { return !c.isStale.Load() }
 
+func (*localControl) GetStationWait() *fleet.StationWait { return nil }
+
+func (*localControl) EndStationWait() {}
+
 func (c *localControl) GetView() control.View {
 	return control.View{Registry: c.cluster.Registry.Load(), Plan: c.cluster.Plan.Load()}
 }

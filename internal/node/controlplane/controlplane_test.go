@@ -63,7 +63,7 @@ func newContacts(firstMinute, count int) []fleet.Contact {
 	return contacts
 }
 
-func startService(t *testing.T, name string, nodeLoop loop.Loop, memory *transport.Memory) *Service {
+func startService(t *testing.T, name string, nodeLoop loop.Loop, memory *transport.Memory, beforeLeading ...func(*Service)) *Service {
 	t.Helper()
 	seed, err := control.PrepareSeed(control.Bootstrap{Contacts: newContacts(0, 200), Records: fleet.Records{
 		Gateways: []fleet.Gateway{{Name: leaderName}, {Name: outsideName}}, Groups: control.BuildPlacement([]string{leaderName}, 1),
@@ -82,6 +82,9 @@ func startService(t *testing.T, name string, nodeLoop loop.Loop, memory *transpo
 	if name == leaderName {
 		group := &localGroup{loop: nodeLoop}
 		group.machine = service.NewStateMachine(group)
+		for _, prepare := range beforeLeading {
+			prepare(service)
+		}
 		group.machine.StartLeading(fleet.Fence{Epoch: 1, Term: 1})
 	}
 	return service

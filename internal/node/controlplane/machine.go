@@ -225,6 +225,7 @@ func (m *machine) serveIfCurrent() {
 		return
 	}
 	if m.unservedFence = nil; !m.state.IsSeeded() {
+		m.service.stationRevisions = nil // The stations of a new cluster may be installed later.
 		m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Seed: config.Seed, TracksJoins: true}), nil, nil)
 	}
 	m.checkRevision(m.service.GetView().GetRevision())

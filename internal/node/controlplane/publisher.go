@@ -24,6 +24,8 @@ type publisher struct {
 	received          control.View
 	startupMembership control.Membership
 	shifter           plan.Shifter
+	// mayBecomeCurrent, unless nil, is a further condition of IsCurrent.
+	mayBecomeCurrent func() bool
 }
 
 type publication struct {
@@ -83,7 +85,7 @@ func (p *publisher) replacePublication(view control.View) {
 
 func (p *publisher) confirmRevision(revision uint64) {
 	p.confirmedRevision = max(p.confirmedRevision, revision)
-	if p.confirmedRevision > 0 && p.GetView().GetRevision() >= p.confirmedRevision && !p.IsCurrent() {
+	if p.confirmedRevision > 0 && p.GetView().GetRevision() >= p.confirmedRevision && !p.IsCurrent() && (p.mayBecomeCurrent == nil || p.mayBecomeCurrent()) {
 		p.startupMembership = control.Membership{}
 		p.replacePublication(p.received)
 		p.isCurrent.Store(true)

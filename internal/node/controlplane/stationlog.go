@@ -7,7 +7,24 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
-// This file collects each station's change log after a seed, before an update replaces it.
+// This file starts the change log, and collects each station's change log after a seed, before an update replaces it.
+
+// StartChangeLog commits key once the view is current, if the cluster has no change log. Call it before the loop runs.
+func (s *Service) StartChangeLog(key fleet.Key) {
+	var isSubmitting bool
+	var submitKey func()
+	submitKey = func() {
+		if recovery := &s.GetRegistry().Recovery; isSubmitting || !s.IsCurrent() || recovery.IsSuspended() || recovery.LogKey != (fleet.Key{}) {
+			return
+		}
+		isSubmitting = true
+		s.distributor.submitChange(control.RegistryChange{Recovery: &control.RecoveryStep{LogKey: &key}}, func() {
+			isSubmitting = false
+			s.config.Loop.NewTimer(submitKey).Reset(gatewayReportRetryDelay)
+		})
+	}
+	s.OnChange(submitKey)
+}
 
 func (f *Follower) sendStationLog(gateway string, version uint64) {
 	log := control.SelectStationLog(f.GetRegistry().ChangeLog, version)
@@ -49,17 +66,17 @@ func (d *distributor) submitStationLog(target *subscriber, encoded []byte) {
 
 // FilterStations returns network without the messages of blocked stations, so that no route of theirs carries traffic.
 func (s *Service) FilterStations(network transport.Network) transport.Network {
-	return stationFilter{network, s.publisher}
+	return stationFilter{network, s}
 }
 
 type stationFilter struct {
 	transport.Network
-	source *publisher
+	source *Service
 }
 
 func (f stationFilter) SetHandler(protocol transport.Protocol, handler transport.Handler) {
 	f.Network.SetHandler(protocol, func(from transport.Peer, data []byte) {
-		if !isStationBlocked(f.source.GetRegistry(), from) {
+		if !isStationBlocked(f.source.GetRegistry(), from) && !f.source.needsStationReports() {
 			handler(from, data)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
@@ -28,19 +29,16 @@ type holderQuery struct {
 
 // WaitForWriteQuorum waits up to writeQuorumTimeout until a write quorum of stations has stored the change of version, and returns how many it lacks.
 func (s *Service) WaitForWriteQuorum(ctx context.Context, version uint64) (missingCount int, err error) {
+	formerSets := control.ListFormerStationSets(s.GetRegistry())
 	return loop.Await(ctx, s.config.Loop, func(done func(int, error)) func() {
-		s.queryHolders(version, func(missingCount int) { done(missingCount, nil) })
+		s.queryHolders(version, formerSets, func(missingCount int) { done(missingCount, nil) })
 		return func() {}
 	})
 }
 
-func (s *Service) queryHolders(version uint64, done func(missingCount int)) {
+func (s *Service) queryHolders(version uint64, formerSets []control.StationSet, done func(missingCount int)) {
 	registry := s.GetRegistry()
-	if registry.Recovery.LogKey == (fleet.Key{}) { // No change is logged.
-		done(0)
-		return
-	}
-	if registry.Version < version || registry.Recovery.IsSuspended() || len(registry.Stations) == len(registry.Recovery.AwaitedStations) {
+	if registry.Recovery.LogKey == (fleet.Key{}) || registry.Version < version || registry.Recovery.IsSuspended() || len(registry.Stations) == len(registry.Recovery.AwaitedStations) {
 		done(registry.CountWriteQuorum())
 		return
 	}
@@ -51,7 +49,11 @@ func (s *Service) queryHolders(version uint64, done func(missingCount int)) {
 	var timer loop.Timer
 	timer = s.config.Loop.NewTimer(func() {
 		s.addHolders(query.change, s.listHolders(query.change))
-		if missingCount := max(registry.CountWriteQuorum()-len(query.holders), 0); missingCount == 0 || s.config.Loop.Now() >= deadline {
+		missingCount := max(registry.CountWriteQuorum()-len(query.holders), 0)
+		for _, set := range formerSets {
+			missingCount = max(missingCount, set.CountMissingHolders(query.holders))
+		}
+		if missingCount == 0 || s.config.Loop.Now() >= deadline {
 			s.holderQueries = slices.DeleteFunc(s.holderQueries, func(other *holderQuery) bool { return other == query })
 			done(missingCount)
 			return

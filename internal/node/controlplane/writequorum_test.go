@@ -32,7 +32,7 @@ func TestWriteQuorumCountsOnlyStationsThatHaveStoredTheChange(t *testing.T) {
 			missingCount := -1
 			change := control.RegistryChange{Add: fleet.Records{Customers: []fleet.Customer{{Name: "added"}}}}
 			cluster.leader.SubmitCommand(control.Command{Registry: &change}, func(result control.Result, _ error) {
-				cluster.leader.queryHolders(result.RegistryVersion, func(count int) { missingCount = count })
+				cluster.leader.queryHolders(result.RegistryVersion, nil, func(count int) { missingCount = count })
 			})
 			if cluster.RunFor(writeQuorumTimeout + time.Second); missingCount != test.expectedMissingCount || !outside.IsCurrent() {
 				t.Errorf("missingCount is %d and IsCurrent is %t, expected %d and true", missingCount, outside.IsCurrent(), test.expectedMissingCount)

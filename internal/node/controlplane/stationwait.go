@@ -1,0 +1,67 @@
+package controlplane
+
+import (
+	"slices"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// The only voter of the control group has no peer that could tell it that its machine was rolled back, so it asks the stations.
+
+// EnableStationWait keeps the view of a restarted sole voter from becoming current until a read quorum of stations has reported,
+// and no station has reported a later revision. Call it before the loop runs.
+func (s *Service) EnableStationWait() {
+	s.stationRevisions = map[string]uint64{}
+	s.mayBecomeCurrent = func() bool {
+		wait := s.computeStationWait()
+		if previous := s.stationWait.Swap(wait); wait != nil && len(wait.LaterStations) > 0 && (previous == nil || len(previous.LaterStations) == 0) {
+			s.config.Logger.Error("stations have a later registry or plan than this gateway's disk, so it serves nothing; see `passvpn status`", "stations", wait.LaterStations)
+		}
+		return wait == nil
+	}
+}
+
+// GetStationWait returns nil unless EnableStationWait keeps the view from becoming current. It is safe for concurrent use.
+func (s *Service) GetStationWait() *fleet.StationWait { return s.stationWait.Load() }
+
+// EndStationWait makes the view current without the stations' reports. It is safe for concurrent use.
+func (s *Service) EndStationWait() {
+	s.config.Loop.Post(func() {
+		s.stationRevisions = nil
+		s.confirmRevision(0)
+	})
+}
+
+// needsStationReports is false during a suspension, whose replay has its own read quorum.
+func (s *Service) needsStationReports() bool {
+	return s.stationRevisions != nil && !s.IsCurrent() && !s.GetRegistry().Recovery.IsSuspended() && slices.Equal(s.ListControlGateways(), []string{s.config.Name})
+}
+
+func (s *Service) recordStationRevision(station string, revision uint64) {
+	if s.needsStationReports() {
+		s.stationRevisions[station] = revision
+		s.confirmRevision(0)
+	}
+}
+
+func (s *Service) computeStationWait() *fleet.StationWait {
+	if !s.needsStationReports() {
+		return nil
+	}
+	view := s.GetView()
+	wait := &fleet.StationWait{MissingCount: fleet.CountReadQuorum(len(view.Registry.Stations))}
+	for _, station := range view.Registry.Stations {
+		switch revision, hasReported := s.stationRevisions[station.Name]; {
+		case revision > view.GetRevision():
+			wait.LaterStations = append(wait.LaterStations, station.Name)
+		case revision != 0 || hasReported && view.Registry.Recovery.IsAwaited(station.Name): // An awaited station may never have had a view.
+			wait.MissingCount--
+		default:
+			wait.SilentStations = append(wait.SilentStations, station.Name)
+		}
+	}
+	if wait.MissingCount <= 0 && len(wait.LaterStations) == 0 {
+		return nil
+	}
+	return wait
+}

@@ -1,0 +1,71 @@
+package controlplane
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/control"
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// restartLeader starts the only voter again from snapshot, with EnableStationWait.
+func (c *testCluster) restartLeader(snapshot []byte) {
+	c.leader.config.Loop.(interface{ Kill() }).Kill()
+	c.leader = startService(c.t, leaderName, c.NewLoop(), c.memory, func(service *Service) {
+		service.EnableStationWait()
+		if err := service.machine.Restore(snapshot); err != nil {
+			c.t.Fatal(err)
+		}
+	})
+	c.RunFor(time.Minute)
+}
+
+func TestRestartedSoleVoterIsCurrentOnlyAfterAReadQuorumOfStations(t *testing.T) {
+	for name, test := range map[string]struct {
+		applyFault            func(*testCluster)
+		isCurrent, isRollback bool
+	}{
+		"no fault":       {func(*testCluster) {}, true, false},
+		"silent station": {func(c *testCluster) { c.stationLoop.Kill() }, false, false},
+		"empty station":  {func(c *testCluster) { c.stationStore.data = nil; c.restartStation() }, false, false},
+		"rollback":       {(*testCluster).extendPlan, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t)
+			cluster.leader.machine.StartLeading(fleet.Fence{Epoch: 1, Term: 2}) // This records the epoch, so the restart is not an override.
+			cluster.RunFor(5 * time.Second)
+			snapshot := cluster.leader.machine.Snapshot()()
+			test.applyFault(cluster)
+			cluster.restartLeader(snapshot)
+			wait := cluster.leader.GetStationWait()
+			if cluster.leader.IsCurrent() != test.isCurrent || (wait == nil) != test.isCurrent || wait != nil && slices.Contains(wait.LaterStations, stationName) != test.isRollback {
+				t.Fatalf("IsCurrent is %t with the wait %+v, expected %t, and isRollback %t", cluster.leader.IsCurrent(), wait, test.isCurrent, test.isRollback)
+			}
+			cluster.leader.EndStationWait()
+			if cluster.RunFor(time.Second); !cluster.leader.IsCurrent() || cluster.leader.GetStationWait() != nil {
+				t.Error("the wait continues after EndStationWait")
+			}
+		})
+	}
+}
+
+func TestFirstStartWaitsForNoStation(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.stationLoop.Kill()
+	if cluster.restartLeader(nil); !cluster.leader.IsCurrent() {
+		t.Errorf("the first start waits for %+v", cluster.leader.GetStationWait())
+	}
+}
+
+func TestClusterWithoutAChangeLogStartsOne(t *testing.T) {
+	cluster := newTestCluster(t)
+	cluster.leader.StartChangeLog(fleet.Key{7})
+	cluster.extendPlan()
+	cluster.RunFor(time.Minute)
+	change := control.RegistryChange{Add: fleet.Records{Customers: []fleet.Customer{{Name: "added"}}}}
+	cluster.leader.SubmitCommand(control.Command{Registry: &change}, func(control.Result, error) {})
+	if cluster.RunFor(time.Minute); len(cluster.station.GetRegistry().ChangeLog) != 2 {
+		t.Errorf("the station has %d changes, expected 2", len(cluster.station.GetRegistry().ChangeLog))
+	}
+}
