@@ -150,6 +150,34 @@ func TestDependentPushWaitsForTheWholeFile(t *testing.T) {
 	expectCommands(t, listCommands(), "load", "start")
 }
 
+func TestDependentPushFailsUnlessItsDependencyIsInstalled(t *testing.T) {
+	for state, queueDependency := range map[string]func(*testing.T) api.Job{
+		"command_failed": func(t *testing.T) api.Job { return runForJob(t, "push table sat-001: --then 9001=load", "queued") },
+		"superseded": func(t *testing.T) api.Job {
+			job := runForJob(t, "push table sat-001: --then 9002=load", "queued") // The closed port keeps it without an outcome.
+			runForJob(t, "file delete sat-001:table", "queued")
+			return job
+		},
+	} {
+		t.Run(state, func(t *testing.T) {
+			f := startTransferFixture(t)
+			resetCommands(f)
+			writeRandomFile("table", 10, 1)
+			writeRandomFile("program", 10, 2)
+			first := queueDependency(t)
+			second := runForJob(t, "push program sat-001: --after "+first.StreamID, "queued")
+			f.SetContact(true)
+			for _, verb := range []string{"show", "retry"} {
+				runCommandCases(t, commandCase{line: "job " + verb + " --wait " + second.ID, code: exitFailure, stdout: first.ID + " ended " + state})
+			}
+			if _, err := os.Stat("payload/program"); !os.IsNotExist(err) {
+				t.Errorf("stat of the dependent file returned %v, expected that it does not exist", err)
+			}
+			runForJob(t, "push program sat-001: --wait", "installed")
+		})
+	}
+}
+
 func TestOvertakenDirectorySendsNoCommandAlthoughItsFilesAreEqual(t *testing.T) {
 	f := startTransferFixture(t)
 	listCommands := recordCommands(t, f)

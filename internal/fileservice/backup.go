@@ -15,10 +15,16 @@ import (
 
 const restoredMessage = "restored_from_backup; the payload may have finished since the backup, and a retry then gets its receipt"
 
-// dropSatisfiedDependency clears t.After if t may be retried and that stream is delivered, which a restored cluster cannot know.
+// dropSatisfiedDependency clears t.After if t may be retried and that stream is delivered or its job has succeeded, which a restored cluster cannot know.
 func (s *Service) dropSatisfiedDependency(ctx context.Context, t *Transfer) error {
 	if t.After == 0 || t.hasReachedAgent() {
 		return nil
+	}
+	if dependency, err := s.findDependencyTransfer(ctx, t); err != nil || dependency != nil {
+		if err == nil && dependency.hasSucceeded() {
+			t.After = 0
+		}
+		return err
 	}
 	info, err := s.Shards.GetStream(ctx, t.GetStreamID(t.After))
 	if errors.Is(err, shard.ErrNotFound) {

@@ -3,6 +3,7 @@ package fileservice
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
@@ -35,6 +36,11 @@ func (s *Service) findDependencyTransfer(ctx context.Context, t *Transfer) (*Tra
 
 func (t *Transfer) hasReachedAgent() bool { return t.State.IsFinal() && !t.State.IsRetryable() }
 
+// hasSucceeded reports whether a job that depends on t may be installed.
+func (t *Transfer) hasSucceeded() bool {
+	return t.State == api.JobInstalled || t.State == api.JobCompleted
+}
+
 // HasDependencyReachedAgent reports whether info follows an undelivered stream of a job, whose later streams have reached the agent.
 func (s *Service) HasDependencyReachedAgent(ctx context.Context, info *custody.StreamInfo) (bool, error) {
 	scope := custody.RecordScope{Customer: info.Spec.Customer, Spacecraft: info.ID.Spacecraft}
@@ -50,7 +56,7 @@ func (s *Service) resolveDependency(ctx context.Context, t *Transfer) (uint64, e
 	dependency, err := s.findDependencyTransfer(ctx, t)
 	if err != nil || dependency == nil {
 		return t.After, err
-	} else if dependency.hasReachedAgent() {
+	} else if dependency.hasSucceeded() {
 		return 0, nil
 	}
 	request := dependency.Request
@@ -62,15 +68,20 @@ func (s *Service) resolveDependency(ctx context.Context, t *Transfer) (uint64, e
 }
 
 // waitForDependency returns once the job of the stream t.After has an outcome, or t.Deadline has passed. An interrupted job waits for its sender.
-func (s *Service) waitForDependency(ctx context.Context, t *Transfer) (hasFailed bool, err error) {
+// failure is empty unless that job has ended without success.
+func (s *Service) waitForDependency(ctx context.Context, t *Transfer) (failure string, err error) {
 	for t.Deadline.Sub(s.Clock.Now()) > 0 {
-		dependency, err := s.findDependencyTransfer(ctx, t)
-		if err != nil || dependency == nil || dependency.State != "" && dependency.State != api.JobInterrupted {
-			return dependency == nil || !dependency.hasReachedAgent(), err
+		switch dependency, err := s.findDependencyTransfer(ctx, t); {
+		case err != nil || dependency == nil:
+			return protocol.ReasonDependencyFailed, err
+		case dependency.hasSucceeded():
+			return "", nil
+		case dependency.State != "" && dependency.State != api.JobInterrupted:
+			return fmt.Sprintf("%s: %s ended %s", protocol.ReasonDependencyFailed, dependency.JobID, dependency.State), nil
 		}
 		if err := sleep.For(ctx, workPollInterval); err != nil {
-			return false, err
+			return "", err
 		}
 	}
-	return false, nil
+	return "", nil
 }

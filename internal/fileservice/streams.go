@@ -50,10 +50,10 @@ func (s *Service) openAutomaticStream(ctx context.Context, t *Transfer) error {
 		return err
 	}
 	if t.IsAwaitingDependency {
-		if hasFailed, err := s.waitForDependency(ctx, t); err != nil {
+		if failure, err := s.waitForDependency(ctx, t); err != nil {
 			return err
-		} else if hasFailed {
-			return s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobFailed, Message: protocol.ReasonDependencyFailed, ResumeOffset: t.ResumeOffset}))
+		} else if failure != "" {
+			return s.finishTransfer(ctx, t, t.markDoubt(Outcome{State: api.JobFailed, Message: failure, ResumeOffset: t.ResumeOffset}))
 		}
 		t.IsAwaitingDependency, t.Message, t.Request.After = false, "", protocol.JobKey{}
 	}

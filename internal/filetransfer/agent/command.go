@@ -11,7 +11,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
@@ -178,7 +177,7 @@ func (a *agent) isNewestVersion(request protocol.Request, directories directoryV
 	return true, err
 }
 
-// hasFinishedJob reports whether job, unless it is zero, has an outcome here.
+// hasFinishedJob reports whether job, unless it is zero, has succeeded here, with its command.
 func (a *agent) hasFinishedJob(job protocol.JobKey) bool {
 	if job.Version == 0 {
 		return true
@@ -186,5 +185,5 @@ func (a *agent) hasFinishedJob(job protocol.JobKey) bool {
 	a.installMutex.Lock()
 	defer a.installMutex.Unlock()
 	receipt := a.compareVersion(protocol.Request{File: job.File, Operation: job.Operation, Version: job.Version, IsRecursive: job.IsRecursive})
-	return slices.Contains([]protocol.Status{protocol.StatusOK, protocol.StatusCommandFailed}, receipt.Status)
+	return receipt.Status == protocol.StatusOK
 }
