@@ -52,3 +52,15 @@ The agent locks its directory (`partial-4`), and evicts a base only after it has
 | `TestLinuxBaseIsEvictedToUnpackItsDelta` | Its first attempt is now interrupted |
 | Three CLI tests that got `command_failed` from a closed port | Their server now resets the connection |
 | The tests of the merged listing and of sequence numbers | Deleted with that code. `TestManifestHasTheStoredListingAndLaterJobsSeparately` requires the listing unchanged and every later job named |
+
+## Second reading
+
+By a model that wrote none of this code. On a cluster of separate processes, a command that waited for its port ran exactly once after a kill or a stop of the agent, and after a kill of the spacecraft.
+It did not run after its lifetime, a newer version or a deletion.
+
+- **`--after` was wrong, and is fixed.** With `--then 7002=stop` reset by its server, the dependent push was installed and sent `flash`, although the manual said that it fails with its dependency.
+  The same followed `superseded`, whose file may be deleted. A dependency now counts only as `installed` or `completed`, on the gateways and in the agent (`TestDependentPushFailsUnlessItsDependencyIsInstalled`).
+  A backup had the same fault: it dropped a dependency whose stream was delivered, whatever its job's state (`TestBackupDropsOnlyADependencyWhoseJobHasSucceeded`).
+- **`job cancel` during redials is true.** It shows `delivered`, never `cancelled`, and the job then ends `installed`. With the agent down, it ends `failed`, "may have finished". A deletion of the path stops the command.
+- **Both limits are accepted.** Each outcome is explicit, and no byte is lost.
+- **The changed tests are as strict**, for the behaviour that remains.

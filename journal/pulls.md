@@ -77,3 +77,11 @@ After the upgrade, with the payload's files deleted, each stored every byte.
 | The zstd frame parser's test | `TestPullDecoderContinuesFromItsSavedState`, `FuzzPullMessages` |
 | Tests that made a file fail by the name `.passvpn/a` | A link that leaves the agent's directory. That name is now valid below a source |
 | `TestLinuxPullNeedsOnlyTheSpaceOfItsFile`, `TestLinuxPullCancelsARequestThatItCannotRecord` | The first has 9 MiB for its 8 instead of 12. The second requires that no stream is pending, since a failed call returns no stream |
+
+## Second reading
+
+By a model that wrote none of this code, on a cluster of separate processes. It found no loss and no false exit code.
+
+- A pull of 30,000 files was killed four times, beside a gateway's kill. A pull to a full disk was completed in a gap. Links, a FIFO, a name that is not UTF-8 and a missing source were each stored or named.
+- If the user deletes `.passvpn-unfinished-*`, the repeat takes the directory for an existing parent, and says where it writes.
+- The removed tests required behaviour of the kept replies, which no longer exist. The changed ones are as strict, except that none checks `IsEarlierReply` for a request that is transmitted but not delivered.
