@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -80,6 +81,40 @@ func TestUnusedStreamIsNotListedButCanBeCancelledByFilter(t *testing.T) {
 	}
 	if _, err := c.Upload(t.Context(), stream.ID, 0, strings.NewReader("command")); !client.HasCode(err, api.CodeStreamCut) {
 		t.Errorf("Upload returned %v, expected %s", err, api.CodeStreamCut)
+	}
+}
+
+func TestStreamThatFailedBeforeItsFirstUseIsListedWithOneEvent(t *testing.T) {
+	c := apitest.Start(t).NewClient(apitest.Engineer)
+	dependency := sendContent(t, c, []byte("firmware"))
+	openDependent := func(after string) string {
+		stream, err := c.OpenStream(t.Context(), api.OpenStreamRequest{Target: "sat-001", Port: apitest.EchoPort, Label: "x", After: after})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return stream.ID
+	}
+	failedAfterOpen := openDependent(dependency)
+	if _, err := c.CancelStream(t.Context(), dependency); err != nil {
+		t.Fatal(err)
+	}
+	unused := openDependent(dependency)
+	used := []string{failedAfterOpen, openDependent(unused)}
+	for _, id := range slices.Repeat(used, 2) {
+		if _, err := c.Upload(t.Context(), id, 0, strings.NewReader("command")); !client.HasCode(err, api.CodeStreamCut) {
+			t.Fatalf("Upload returned %v, expected %s", err, api.CodeStreamCut)
+		}
+	}
+	page, eventsErr := c.ListEvents(t.Context(), client.EventFilter{})
+	list, listErr := c.ListStreams(t.Context(), client.StreamFilter{Label: "x"})
+	var reported []string
+	for _, event := range page.Events {
+		if event.Kind == string(api.StateFailed) {
+			reported = append(reported, event.StreamID)
+		}
+	}
+	if err := errors.Join(eventsErr, listErr); err != nil || !slices.Equal(reported, used) || len(list.Streams) != len(used) {
+		t.Errorf("streams %v have a failed event and %d are listed, with error %v, expected %v", reported, len(list.Streams), err, used)
 	}
 }
 

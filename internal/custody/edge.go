@@ -33,11 +33,10 @@ func (t *transaction) openStream(open *Open, ownerEpoch uint64) {
 	t.updateStream(stream, func() {
 		stream.OwnerEpoch, stream.ExpectedBytes, stream.Out.IsHashed = ownerEpoch, open.ExpectedBytes, IsDurableKey(open.Key)
 		stream.Spec.ConnectDeadline = t.latestNow.Add(open.Spec.Lifetime)
-		if dependency != nil {
+		if dependency != nil && dependency.State.IsOutcome() {
+			t.resolveDependency(stream, dependency.satisfiesDependents())
+		} else if dependency != nil {
 			dependency.HasDependents = true
-			if dependency.State.IsOutcome() {
-				t.resolveDependency(stream, dependency.satisfiesDependents())
-			}
 		}
 	})
 	t.result.Stream = stream

@@ -227,11 +227,13 @@ func (t *transaction) applyToStream(command *Command) {
 // Only HasDependents and EstimatedPassEnd, from which nothing is derived, change outside it.
 func (t *transaction) updateStream(stream *Stream, modify func()) {
 	t.preserveStream(stream)
-	hadOutcome, keysBefore := stream.State.IsOutcome(), t.buildIndexKeys(stream)
+	hadOutcome, wasUnused, keysBefore := stream.State.IsOutcome(), stream.IsUnused(), t.buildIndexKeys(stream)
 	hadConnection, hadConditionalCut, couldSend := stream.hasConnection(), stream.Out.ExpiredEnd != 0, stream.Out.MaySend()
 	t.queue.chargeStream(stream, -1)
 	uplinkBefore, downlinkBefore := stream.Out.Durable, stream.In.Saved
-	modify()
+	if modify(); hadOutcome && wasUnused && !stream.IsUnused() { // setState withheld this event.
+		t.addEvent(stream.BuildEvent(EventKind(stream.State)))
+	}
 	t.reportLateArrival(stream, uplinkBefore)
 	t.countUplinkBytes(stream.Spec.Customer, stream.Out.Durable-uplinkBefore)
 	t.countDownlinkBytes(stream.Spec.Customer, stream.In.Saved-downlinkBefore)

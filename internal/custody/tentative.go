@@ -1,7 +1,7 @@
 package custody
 
 // An Open can commit after its client was refused, or has died. So a stream of the API exists only from its first
-// upload, read, abort or cancellation. Until then it is neither released nor listed, and ends without an event.
+// upload, read, abort or cancellation. Until then it is neither released nor listed, and the event of an outcome is withheld.
 
 // ReasonNoQuorum is the reason of a withdrawn stream.
 const ReasonNoQuorum = "no_quorum"
