@@ -8,4 +8,4 @@ Status: open.
 - **Failed attempt:** In that comparison, the rate of a drained station counted only against another drained one. The stations then sent 0.35 and 2.60 MB.
   But admission and estimates still used the drained station's rate, so an admitted upload expired beside a slow station ([unlock-1](unlock-1.md)). That is worse, and the change was reverted.
   A fix needs contact volumes that account for drains, and a rule for what was admitted before the drain.
-- **Test:** `test/knownbugs/passes/drained_station_keeps_uplink.py`, an expected failure.
+- **Test:** `test/knownbugs/drained_station_keeps_uplink.py`, an expected failure.

@@ -10,4 +10,4 @@ Status: open. It is another trigger of [old-29](old-29.md). No byte is lost or d
 
 **Why it is open.** Without an uplink, the spacecraft cannot learn of the gap, so only the ground can close it. A station would have to keep the segments that it forwarded until they are committed, and forward them again to the next leader. That needs a commit report on the backhaul and a buffer at the station. It was not tried.
 
-**Test.** `test/knownbugs/link/overlap_with_loss.py leader-in-broadcast`.
+**Test.** `test/knownbugs/overlap_with_loss.py leader-in-broadcast`.

@@ -17,4 +17,4 @@ Status: open. No byte is lost or delivered twice.
 
 A fix needs separate selections for the staged uplink and for the session. That was not tried.
 
-**Test.** `test/knownbugs/link/overlap_with_loss.py cut-backhaul`.
+**Test.** `test/knownbugs/overlap_with_loss.py cut-backhaul`.

@@ -9,7 +9,7 @@
 **Failed attempt.** At a handover, and for live streams at the first lock after a gap, the leader sent no positions if the rest of the pass could carry the whole backlog.
 All 5 MB arrived, but the repeat took the airtime of uploads that were admitted later ([shifts-2](shifts-2.md)). That needs no fault, so it was undone.
 
-**Test.** The cases `fade`, `fade --no-counter` (2.78 of 5 MB) and `handover` (2.69 MB) of `test/knownbugs/passes/one_way_continuation.py` are expected failures.
+**Test.** The cases `fade`, `fade --no-counter` (2.78 of 5 MB) and `handover` (2.69 MB) of `test/knownbugs/one_way_continuation.py` are expected failures.
 Commit 733a6d77 passes the last two, because it always started again there ([parity-4](parity-4.md), [streams-2](streams-2.md)).
 
 **Open.** A station continues beyond a hole after a handover, a gap, an extension or its restart.

@@ -13,5 +13,5 @@
 **Cost.** As in [link-13](link-13.md), if the earlier pass lost a span, the later bytes are useless until the repeat ([parity-3](parity-3.md)).
 
 **Open.** After AOS the leader stages the skipped bytes first, at four times the uplink's rate, so a pass loses a quarter of their airtime.
-`test/knownbugs/passes/one_way_continuation.py live` delivers 6.62 of 7.1 admitted MB.
+`test/knownbugs/one_way_continuation.py live` delivers 6.62 of 7.1 admitted MB.
 A spool takes a stream's pieces only in order, so omitting those bytes would prevent their repeat. That was not tried.

@@ -8,4 +8,4 @@ Status: open. **Found by** a model tester of the fix of [streams-2](streams-2.md
 
 **Failed attempt.** In a spool, the last segment of a finished stream always had the report. The FIN arrived, but after a fade that report failed a saved upload ([shifts-1](shifts-1.md)), which is worse, so it was undone.
 
-**Test.** `test/knownbugs/passes/one_way_continuation.py fin`, an expected failure.
+**Test.** `test/knownbugs/one_way_continuation.py fin`, an expected failure.

@@ -11,4 +11,4 @@ On 733a6d77 both failed, but the first retry installed the newer (1 run).
 **Fix.** None was attempted. From reading, the whole file would not fit either: its body, its result and the installed version are also three copies.
 Removing the installed version first loses it if the agent is then killed. Skipping the older push omits its `--then` command, and leaves neither version if the newer fails.
 
-**Test.** `test/knownbugs/files/queued_versions_fill_disk.py`, an expected failure. Its `--control` passes.
+**Test.** `test/knownbugs/queued_versions_fill_disk.py`, an expected failure. Its `--control` passes.

@@ -6,4 +6,4 @@
 - **Fix:** None. No code was tried, for this reason: TCP does not reveal the peer's oldest unacknowledged byte, so the only evidence of a loss is a whole retransmission
   timeout in which the edge listened and got no retransmission. A healthy peer's retransmission can fall into any downtime, and then doubles its timeout.
   A saved start time, or a sum of uptimes, would therefore reset healthy connections after plain restarts, and lose their replies.
-- **Test:** `test/knownbugs/streams/restarts_postpone_gap_reset.py`.
+- **Test:** `test/knownbugs/restarts_postpone_gap_reset.py`.

@@ -3,7 +3,7 @@
 // A row of cases.tsv has the bug's ID, its set and a command. The set "slow" has the scripts that
 // take minutes or the whole machine. A script runs the executable in $PASSVPN as separate processes,
 // and most need root. It exits 1 if the bug shows, 0 if the promise holds, and 2 if its set-up failed.
-// With --control it leaves the trigger out. The scripts in packages/ run a Go test instead.
+// With --control it leaves the trigger out. gotest.py runs a Go test instead. harness/ has the shared set-up.
 //
 // A fix deletes its bug's rows, scripts and known issue, and adds its own test and a file in journal/bugs.
 package knownbugs
@@ -27,6 +27,8 @@ import (
 var selectedSet = flag.String("set", "", "run the scripts of this set of cases.tsv, quick or slow, on the executable in $PASSVPN")
 
 var timeoutBySet = map[string]time.Duration{"quick": 6 * time.Minute, "slow": 30 * time.Minute}
+
+var resultPattern = regexp.MustCompile(`(?m)^(OK|BUG): (.*)`)
 
 // bugCase is a row of cases.tsv.
 type bugCase struct{ id, set, command string }
@@ -70,7 +72,7 @@ func TestKnownIssuesMatchCases(t *testing.T) {
 	}
 }
 
-// TestKnownBugs prints one result for each script. None fails the test, because many triggers depend on timing.
+// TestKnownBugs prints one result for each script. It fails if a script has no result, but not if one passes, because many triggers depend on timing.
 func TestKnownBugs(t *testing.T) {
 	if *selectedSet == "" {
 		t.Skip("make test-known-bugs runs it")
@@ -105,15 +107,17 @@ func runScript(t *testing.T, bug bugCase) {
 	}
 	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
 
-	result, lineCount := "SET-UP FAILED", 8
-	switch exitCode := command.ProcessState.ExitCode(); {
+	// Python also exits 1 after an uncaught exception, so a result needs its line too.
+	output := readFile(t, log.Name())
+	lines := strings.Split(output, "\n")
+	lastLines := strings.Join(lines[max(len(lines)-12, 0):], "\n")
+	exitCode, match := command.ProcessState.ExitCode(), resultPattern.FindStringSubmatch(output)
+	switch {
 	case ctx.Err() != nil:
-		result = "TIMED OUT"
-	case exitCode == 0:
-		result, lineCount = "UNEXPECTED PASS", 1
-	case exitCode == 1:
-		result, lineCount = "expected failure", 1
+		t.Fatalf("%s timed out after %s:\n%s", bug.command, timeoutBySet[bug.set], lastLines)
+	case match == nil || exitCode != slices.Index([]string{"OK", "BUG"}, match[1]):
+		t.Fatalf("%s failed in its set-up, with exit code %d:\n%s", bug.command, exitCode, lastLines)
 	}
-	lines := strings.Split(readFile(t, log.Name()), "\n")
-	fmt.Printf("%s\t%s\t%s\t%.0f s\t%.1000s\n", result, bug.id, bug.command, time.Since(startedAt).Seconds(), strings.Join(lines[max(len(lines)-lineCount, 0):], "\n\t"))
+	result := [...]string{"UNEXPECTED PASS", "expected failure"}[exitCode]
+	fmt.Printf("%s\t%s\t%s\t%.0f s\t%.1000s\n", result, bug.id, bug.command, time.Since(startedAt).Seconds(), match[2])
 }

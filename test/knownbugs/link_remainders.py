@@ -1,0 +1,138 @@
+"""Short reproductions on the link. Usage: link_remainders.py CASE [--control], where CASE is a key of CASES."""
+import contextlib
+import signal
+import sys
+import time
+
+from harness.cluster import Cluster, edit_config, restart_node
+from harness.network import RecordingServer, count_received_bytes
+from harness.passes import LATE_PASS, end_pass, plan_contacts, plan_passes, start_pass
+from harness.script import format_time, run_reproduction, sleep_until, start_thread, wait_until
+from harness.streams import count_downlink_bytes, queue_downlink, send_stream
+
+
+def check_fade_with_backlog(cluster, is_control):
+    """A fade of 1 s (not with --control) in the first of two receive-only passes, which together cannot carry the backlog."""
+    start_pass(cluster)
+    end_pass(cluster)
+    with queue_downlink(cluster, 32 << 20):
+        origin = plan_contacts(cluster, [("gs-01", 5, 15, 0, 10_000_000), ("gs-01", 20, 30, 0, 10_000_000), LATE_PASS])
+        if not is_control:
+            cluster.set_radio_conditions([{"station": "gs-01", "spacecraft": "sat-001", "start": format_time(origin + 7), "end": format_time(origin + 8), "loss": 0.9, "burst_frames": 50}])
+        sleep_until(origin + 33)
+        return count_downlink_bytes(cluster) < 10_000_000, f"two passes of 12.5 MB carried {count_downlink_bytes(cluster)} bytes"
+
+
+def check_uplink_only_without_backhaul(cluster, is_control):
+    """The first of two uplink-only passes of 2.5 MB has no backhaul (not with --control), and 3 MB wait."""
+    server = RecordingServer(cluster, "sat-001", 9000)
+    start_pass(cluster)
+    origin = plan_contacts(cluster, [("gs-01", 10, 20, 2_000_000, 0), ("gs-02", 30, 40, 2_000_000, 0), LATE_PASS])
+    sleep_until(origin + 3)
+    send_stream(cluster, bytes(3_000_000))
+    sleep_until(origin + 8)
+    if not is_control:
+        cluster.partition_node("gs-01", cluster.gateways)
+    sleep_until(origin + 43)
+    byte_count = count_received_bytes(server)
+    return byte_count < 3_000_000, f"the payload has {byte_count} of 3000000 bytes"
+
+
+def check_overlap_without_permit(cluster, is_control):
+    """A two-way station that overlaps a receive-only pass is cut off before it gets a permit (--control: after that)."""
+    start_pass(cluster)
+    end_pass(cluster)
+    with queue_downlink(cluster, 1 << 20):
+        for name in cluster.gateways:
+            edit_config(cluster, name, lambda config: config.update(staging_lead_s=120 if is_control else 5))
+            restart_node(cluster, name, signal.SIGTERM)
+            time.sleep(3)
+        origin = plan_contacts(cluster, [("gs-01", 45, 62, 2_000_000, 50_000_000), ("gs-02", 47, 60, 0, 10_000_000), LATE_PASS])
+        sleep_until(origin + 5)
+        cluster.partition_node("gs-01", cluster.gateways)
+        sleep_until(origin + 64)
+        return count_downlink_bytes(cluster) < 1 << 20, f"the ground has {count_downlink_bytes(cluster)} of {1 << 20} bytes"
+
+
+def check_faded_overlap(cluster, is_control):
+    """A two-way station that overlaps a receive-only pass has lock, but is faded from its AOS (not with --control)."""
+    start_pass(cluster)
+    end_pass(cluster)
+    with queue_downlink(cluster, 1 << 20):
+        if not is_control:
+            cluster.set_radio_conditions([{"station": "gs-01", "spacecraft": "sat-001", "start": format_time(time.time()), "end": format_time(time.time() + 100), "loss": 0.9999}])
+        sleep_until(plan_contacts(cluster, [("gs-01", 5, 25, 2_000_000, 50_000_000), ("gs-02", 7, 23, 0, 10_000_000), LATE_PASS]) + 27)
+        return count_downlink_bytes(cluster) < 1 << 20, f"the ground has {count_downlink_bytes(cluster)} of {1 << 20} bytes"
+
+
+def check_stalled_logins(cluster, is_control):
+    """Logins stall in their authentication (--control: in their key exchange), the spacecraft restarts, another login succeeds, and more stall."""
+    cluster.start_tunnel("a1")
+    listener, accepted, clients = cluster.listen_tcp("sat-001", 22), [], []
+
+    def serve_connection(connection):
+        with contextlib.suppress(OSError):
+            while connection.recv(4096):
+                connection.sendall(b"SSH-2.0-server\r\n")
+
+    def accept_connections():
+        while True:
+            accepted.append(listener.accept()[0])
+            start_thread(serve_connection, accepted[-1])
+
+    def start_login(exchange_count):
+        clients.append(cluster.namespaces["a1"].create_socket())
+        clients[-1].connect((cluster.payload_addresses["sat-001", "alpha"], 22))
+        clients[-1].settimeout(20)
+        clients[-1].sendall(bytes(1000))
+        for _ in range(exchange_count):
+            clients[-1].recv(100)
+            clients[-1].sendall(bytes(100))
+
+    start_thread(accept_connections)
+    start_pass(cluster)
+    for _ in range(7):
+        start_login(1 if is_control else 4)
+    time.sleep(2)
+    restart_node(cluster, "sat-001", signal.SIGTERM)
+    start_login(9)
+    for _ in range(8):
+        start_login(0)
+    time.sleep(5)
+    return len(accepted) - 1 > 10, f"the server has {len(accepted) - 1} unfinished logins"
+
+
+def check_gateway_failure_at_los(cluster, is_control):
+    """A download reaches the ground 0.5 s before LOS, toward a client that is briefly offline. The gateways are killed at LOS, and restart (not with --control)."""
+    cluster.start_tunnel("a1")
+    server, connection = RecordingServer(cluster, "a1", 9000), cluster.namespaces["sat-001"].create_socket()
+    start_pass(cluster)
+    origin = plan_passes(cluster, [(0, 8), (3000, 3600)])
+    connection.connect((cluster.get_device_address("a1"), 9000))
+    connection.sendall(bytes(1 << 20))
+    sleep_until(origin + 7.4)
+    end_outage = cluster.drop_packets("a1", "tcp dport 9000")
+    sleep_until(origin + 7.5)
+    connection.sendall(bytes(1 << 19))
+    sleep_until(origin + 8)
+    if not is_control:
+        for name in cluster.gateways:
+            cluster.stop_node(name)
+        for name in cluster.gateways:
+            cluster.start_node(name)
+    end_outage()
+    wait_until(lambda: len(server.connections[0]["data"]) == 3 << 19, 20)
+    return len(server.connections[0]["data"]) < 3 << 19, f"in the gap, the client has {len(server.connections[0]['data'])} of {3 << 19} bytes"
+
+
+CASES = {"fade": check_fade_with_backlog, "uplink-only": check_uplink_only_without_backhaul, "overlap": check_overlap_without_permit,
+         "faded-overlap": check_faded_overlap,
+         "logins": check_stalled_logins, "los": check_gateway_failure_at_los}
+
+
+def reproduce_bug(is_control):
+    with Cluster() as cluster:
+        return CASES[sys.argv[1]](cluster, is_control)
+
+
+run_reproduction(reproduce_bug)
