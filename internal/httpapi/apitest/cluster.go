@@ -7,8 +7,11 @@ import (
 	"context"
 	"encoding/pem"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"slices"
@@ -79,8 +82,12 @@ func Start(t testing.TB) *Cluster {
 		t.Fatal(err)
 	}
 	for range 3 {
-		gateway := &Gateway{}
-		gateway.Server = httptest.NewUnstartedServer(nil)
+		// All clusters share a certificate and tokens, so on a common address a client could reach another at a killed gateway's port.
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		gateway := &Gateway{Server: &httptest.Server{Listener: listener}}
 		gateway.Config = httpapi.NewServer(httpapi.NewHandler(httpapi.Config{
 			Gateway: shardtest.GatewayName, Shards: failingService{cluster.Ground, cluster}, Control: controlGroup, Monitor: gateway, Clock: cluster,
 			AuthorityCertificate: []byte(authority.Certificate), WireGuardPublicKey: pki.DerivePublicKey(WireGuardPrivateKey),
@@ -90,6 +97,7 @@ func Start(t testing.TB) *Cluster {
 		}), nil)
 		gateway.Listener, gateway.EnableHTTP2 = pausableListener{gateway.Listener, gateway}, true
 		gateway.StartTLS()
+		gateway.Client().Transport.(*http.Transport).TLSClientConfig.ServerName = gateway.Certificate().DNSNames[0]
 		t.Cleanup(gateway.Kill)
 		cluster.Gateways = append(cluster.Gateways, gateway)
 	}
