@@ -159,6 +159,19 @@ func retryJSONCall[Response any](ctx context.Context, c *Client, method, path st
 	return response, isInDoubt, err
 }
 
+// CheckToken fails if the gateways reject the profile's token. It does not wait for a quorum, and returns nil without one.
+func (c *Client) CheckToken(ctx context.Context) error {
+	return c.retryCall(ctx, c.RetryTimeout, func(ctx context.Context, server *gateway, _ func()) error {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		err := c.sendRequest(ctx, server, operation{method: http.MethodGet, path: statusPath}, decodeInto(&api.Status{}))
+		if failure, _ := errors.AsType[*api.Error](err); failure != nil && failure.Reason == api.ReasonNoQuorum {
+			return nil
+		}
+		return err
+	})
+}
+
 func decodeInto(target any) func(io.Reader) error {
 	return func(body io.Reader) error { return json.NewDecoder(body).Decode(target) }
 }

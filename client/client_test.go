@@ -257,3 +257,20 @@ func TestSendSavesContentAtEachBufferBoundary(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckTokenDoesNotWaitForAQuorum(t *testing.T) {
+	cluster := apitest.Start(t)
+	if err := cluster.NewClient("unknown").CheckToken(t.Context()); !client.HasCode(err, api.CodeUnauthenticated) {
+		t.Errorf("an unknown token returned %v, expected the code %s", err, api.CodeUnauthenticated)
+	}
+	for _, gateway := range cluster.Gateways {
+		gateway.HasNoQuorum.Store(true)
+	}
+	engineer := cluster.NewClient(apitest.Engineer)
+	engineer.RetryTimeout = time.Hour
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if err := engineer.CheckToken(ctx); err != nil {
+		t.Errorf("CheckToken returned %v without a quorum, expected nil", err)
+	}
+}

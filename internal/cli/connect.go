@@ -2,14 +2,12 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"net"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/connect"
 )
 
@@ -75,8 +73,7 @@ func (o *connectOptions) runConnect(s *session) error {
 		return err
 	}
 	// WireGuard ignores an unknown key, so only the API can report a revoked profile. Without a quorum it cannot, and the tunnel still gives refusals.
-	_, err = s.client.GetStatus(s.ctx)
-	if failure, _ := errors.AsType[*api.Error](err); err != nil && (failure == nil || failure.Reason != api.ReasonNoQuorum) {
+	if err := s.client.CheckToken(s.ctx); err != nil {
 		return err
 	}
 	ignoreClosedLog()
