@@ -92,9 +92,6 @@ func (r *Receiver) getMarkerName(id string) string {
 
 // hasMarker reports whether any token has a marker for the stream id that is within the inbox's retention.
 func (r *Receiver) hasMarker(id string) bool {
-	if _, err := r.client.state.Stat(path.Join(receivedDirectory, protocol.HashNames(r.location, id))); err == nil {
-		return true // A marker of 733a6d77 or earlier does not name its cluster.
-	}
 	return slices.ContainsFunc(r.stateDirectories, func(directory string) bool {
 		info, err := os.Stat(filepath.Join(directory, r.getMarkerName(id)))
 		return err == nil && time.Since(info.ModTime()) < fleet.InboxRetention
