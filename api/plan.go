@@ -22,6 +22,8 @@ type PassList struct {
 	Time        time.Time `json:"time"`
 	Passes      []Pass    `json:"passes"`
 	IsTruncated bool      `json:"is_truncated"`
+	// UTCOffset is UTC minus cluster time, which is never corrected and orders the jobs.
+	UTCOffset time.Duration `json:"utc_offset_ns,omitempty"`
 }
 
 // Contact is one row of a plan. Adjacent rows of one link are one contact with a rate change.

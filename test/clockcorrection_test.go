@@ -9,16 +9,18 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/client"
 	"github.com/kovarra-orbital/passvpn/internal/node"
 )
 
 var datePattern = regexp.MustCompile(`\b\d{4}-\d\d-\d\d`)
 
-// TestCorrectionKeepsLifetimesAndGivesUTC starts with all wall clocks 400 days ahead, so any time that is not converted shows.
-func TestCorrectionKeepsLifetimesAndGivesUTC(t *testing.T) {
-	t.Parallel()
-	const clockError, lifetime = 400 * 24 * time.Hour, time.Hour
-	d := newDeployment(t)
+// clockError is large, so that any time that is not converted shows.
+const clockError = 400 * 24 * time.Hour
+
+// startWithWrongClocks returns a deployment whose gateways are ahead by clockError, and a function that corrects them.
+func startWithWrongClocks(t *testing.T) (d *deployment, engineer *client.Client, correctClocks func()) {
+	d = newDeployment(t)
 	writeFile(t, d.root, "fleet.json", fmt.Appendf(nil, fleetTemplate, filepath.Join(d.root, "data"), d.hostPrefix, `"dead_gateway_timeout_s": 0`))
 	d.runAsOperator(0, "cluster", "init", "fleet.json")
 	setWallClockOffsets := func(offset time.Duration) {
@@ -27,21 +29,30 @@ func TestCorrectionKeepsLifetimesAndGivesUTC(t *testing.T) {
 		}
 	}
 	setWallClockOffsets(clockError)
-	engineer := d.startGroundNodes()
+	engineer = d.startGroundNodes()
 	d.startSpacecraftWithAgent("sat-001")
+	return d, engineer, func() {
+		d.stopNodes(syscall.SIGTERM, goldenGateways...)
+		setWallClockOffsets(0)
+		d.startNodes("gateway", goldenGateways...)
+		waitUntil(d.ctx, t, "the status has the corrected time", func() bool {
+			status, err := engineer.GetStatus(d.ctx)
+			return err == nil && time.Until(status.Time).Abs() < time.Minute
+		})
+	}
+}
+
+func TestCorrectionKeepsLifetimesAndGivesUTC(t *testing.T) {
+	t.Parallel()
+	const lifetime = time.Hour
+	d, engineer, correctClocks := startWithWrongClocks(t)
 	var waiting api.Stream
 	startedAt := time.Now()
 	d.runAsEngineer(&waiting, "send", "sat-002:9000", writeFile(t, d.root, "command", []byte("command")), "--lifetime", lifetime.String())
 	_, err := d.operator.AddToken(d.ctx, api.Token{Name: "laptop", Engineer: "engineer", IsInvitation: true, ExpiresAt: waiting.Deadline})
 	requireSuccess(t, err)
 
-	d.stopNodes(syscall.SIGTERM, goldenGateways...)
-	setWallClockOffsets(0)
-	d.startNodes("gateway", goldenGateways...)
-	waitUntil(d.ctx, t, "the status has the corrected time", func() bool {
-		status, err := engineer.GetStatus(d.ctx)
-		return err == nil && time.Until(status.Time).Abs() < time.Minute
-	})
+	correctClocks()
 	d.addContact("gs-01", "sat-001")
 	d.runAsEngineer(new(any), "push", writeFile(t, d.root, "file", generateContent(1000)), "sat-001:file", "--wait")
 	d.runAsEngineer(new(any), "file", "list", "sat-001", "--wait")
@@ -74,5 +85,33 @@ func TestCorrectionKeepsLifetimesAndGivesUTC(t *testing.T) {
 		if len(dates) == 0 {
 			t.Errorf("%s has no date: %s", path, response)
 		}
+	}
+}
+
+// The backup has neither the correction, nor the job and the idempotency key that precede it.
+func TestRestoreOfABackupFromBeforeACorrection(t *testing.T) {
+	t.Parallel()
+	d, engineer, correctClocks := startWithWrongClocks(t)
+	d.runAsOperator(0, "cluster", "backup", "backup.json")
+	pushFile := func(content string) (job api.Job) {
+		d.runAsEngineer(&job, "push", writeFile(t, d.root, "file", []byte(content)), "sat-001:file", "--wait")
+		return job
+	}
+	d.addContactAt("gs-01", "sat-001", time.Now().Add(clockError))
+	pushFile("before the correction")
+	open := api.OpenStreamRequest{Target: "sat-002", Port: 9000, IdempotencyKey: "once"}
+	_, err := engineer.OpenStream(d.ctx, open)
+	requireSuccess(t, err)
+	correctClocks()
+	d.waitForStationUpdate()
+	d.restoreBackup()
+	d.waitForRestoreProblem("", "")
+
+	if _, err := engineer.OpenStream(d.ctx, open); !client.HasCode(err, api.CodeKeyUnverifiable) {
+		t.Errorf("the lost idempotency key returned %v, expected %s", err, api.CodeKeyUnverifiable)
+	}
+	d.addContact("gs-01", "sat-001")
+	if job := pushFile("after the restore"); job.Targets[0].State != api.JobInstalled || time.Until(job.CreatedAt).Abs() > time.Hour {
+		t.Errorf("the push is %s and was created at %s, expected %s and the current time", job.Targets[0].State, job.CreatedAt, api.JobInstalled)
 	}
 }

@@ -53,6 +53,15 @@ func PrepareSeed(bootstrap Bootstrap) (*Seed, error) {
 	return &Seed{Records: state.view.Registry.Records, Plan: command.Diff, History: bootstrap.History}, nil
 }
 
+// StampRestore returns a copy of the seed in which a restore has the cluster time now. The operator's machine cannot know
+// that time, because the backup can lack a correction.
+func (s Seed) StampRestore(now fleet.Time) *Seed {
+	if s.Records.Recovery.RestoredAt != 0 {
+		s.Records.Recovery.RestoredAt = now
+	}
+	return &s
+}
+
 // applySeed ignores every seed after the first.
 func (s *State) applySeed(seed Seed, now fleet.Time) error {
 	if s.IsSeeded() {

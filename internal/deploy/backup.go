@@ -108,7 +108,7 @@ func (d *Directory) RestoreBackup(path string, gateways []GatewayEntry) error {
 	generation := max(fleet.GetGeneration(max(sourceVersion, d.RestoredVersion))+1, fleet.ComputeNextGeneration(time.Now()), fleet.ComputeGenerationAbove(unusedEpoch))
 	records.Version, records.Groups = fleet.GetBaseVersion(generation), control.BuildZonedPlacement(records.Gateways, len(records.Groups)-1)
 	records.Recovery = fleet.Recovery{
-		LogKey: records.Recovery.LogKey, Suspension: fleet.SuspensionReplaying, AwaitedStations: listStationNames(records), RestoredAt: records.ConvertFromUTC(fleet.FromTime(time.Now())),
+		LogKey: records.Recovery.LogKey, Suspension: fleet.SuspensionReplaying, AwaitedStations: listStationNames(records), RestoredAt: fleet.FromTime(time.Now()),
 	}
 	for _, gateway := range records.Gateways {
 		records.Recovery.AwaitedGateways = append(records.Recovery.AwaitedGateways, gateway.Name)

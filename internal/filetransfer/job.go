@@ -73,7 +73,7 @@ func (c *Client) PrepareJob(ctx context.Context, options PushOptions) (job api.J
 		return job, err
 	}
 	protocol.PruneDirectory(c.state, contentDirectory, contentLimitBytes, minContentAge)
-	template := protocol.Request{Operation: options.Operation, Command: options.Command, Version: passes.Time.UnixMicro()}
+	template := protocol.Request{Operation: options.Operation, Command: options.Command}
 	var imageID string
 	if template.File, imageID, err = c.storeContent(options.SourcePaths, options.Operation); err != nil {
 		return job, err
@@ -91,7 +91,7 @@ func (c *Client) PrepareJob(ctx context.Context, options PushOptions) (job api.J
 	for _, name := range options.Targets {
 		job.Targets = append(job.Targets, api.JobTarget{Target: name, State: StatePlanned})
 	}
-	if template.Version, err = c.findNextVersion(ctx, &job, template.Version); err != nil {
+	if template.Version, err = c.findNextVersion(ctx, &job, passes); err != nil {
 		return job, err
 	}
 	err = visitTargets(&job, func(target *api.JobTarget) (err error) {
@@ -106,13 +106,14 @@ func (c *Client) PrepareJob(ctx context.Context, options PushOptions) (job api.J
 		target.Upload = &api.JobUpload{Stream: stream, Request: protocol.EncodeMessage(request.StampVersion())}
 		return err
 	})
-	job = template.DescribeJob(job.Targets)
+	job = template.DescribeJob(job.Targets, passes.UTCOffset)
 	job.ImageID = imageID
 	return job, err
 }
 
-// findNextVersion raises version above that of the latest job on each target of job, since cluster time may have been set back.
-func (c *Client) findNextVersion(ctx context.Context, job *api.Job, version int64) (int64, error) {
+// findNextVersion returns the cluster time of passes, raised above the version of the latest job on each target of job.
+func (c *Client) findNextVersion(ctx context.Context, job *api.Job, passes api.PassList) (int64, error) {
+	version := passes.Time.UnixMicro()
 	var mutex sync.Mutex
 	err := visitTargets(job, func(target *api.JobTarget) error {
 		latest, err := c.api.ListJobs(ctx, client.JobFilter{Target: target.Target, Limit: 1})
@@ -123,7 +124,7 @@ func (c *Client) findNextVersion(ctx context.Context, job *api.Job, version int6
 		}
 		return err
 	})
-	return version, err
+	return version - passes.UTCOffset.Microseconds(), err
 }
 
 // findRepeatedJob returns the job that a push continues, or the zero job. It fails if a new job might repeat a command against its

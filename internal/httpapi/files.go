@@ -56,7 +56,7 @@ func (r *request) deleteFiles() (any, error) {
 func (r *request) queueAgentRequest(message protocol.Request) (any, error) {
 	target, key := r.incoming.PathValue("target"), cmp.Or(r.incoming.Header.Get(api.IdempotencyKeyHeader), rand.Text())
 	jobID := "job-" + protocol.HashNames(r.account.Name, target, key, fmt.Sprint(message))[:12]
-	message.Version = r.convertTime(r.Clock.Now()).UnixMicro()
+	message.Version = r.Clock.Now().ToTime().UnixMicro()
 	transfer, err := r.newTransfer(jobID, api.OpenStreamRequest{Target: target}, message)
 	if err != nil {
 		return nil, err

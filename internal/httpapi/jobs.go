@@ -84,7 +84,7 @@ func (r *request) describeJobs(transfers []*fileservice.Transfer, limit int) ([]
 	})
 	jobs := []api.Job{}
 	for index, t := range firstTransfers {
-		job := t.Request.DescribeJob(targets[index])
+		job := t.Request.DescribeJob(targets[index], r.registry.UTCOffset)
 		job.ID, job.ImageID, job.Customer, job.Engineer = t.JobID, t.ImageID, r.getCustomerName(t.GetScope().Customer), r.getEngineerName(t.Engineer)
 		jobs = append(jobs, job)
 	}

@@ -38,7 +38,7 @@ func (r *request) listPasses() (any, error) {
 	}
 	passes = slices.DeleteFunc(passes, func(pass api.Pass) bool { return isSilentOnly && len(pass.SilentStations) == 0 })
 	slices.SortStableFunc(passes, func(a, b api.Pass) int { return a.Start.Compare(b.Start) })
-	return api.PassList{Time: r.convertTime(now), Passes: passes[:min(limit, len(passes))], IsTruncated: len(passes) > limit}, nil
+	return api.PassList{Time: r.convertTime(now), Passes: passes[:min(limit, len(passes))], IsTruncated: len(passes) > limit, UTCOffset: r.registry.UTCOffset}, nil
 }
 
 // countVisibleBacklog counts another customer's bytes only as far as they share the link with

@@ -45,8 +45,8 @@ func (r Request) CountStreamBytes() int64 {
 }
 
 // DescribeJob returns the fields of a job that follow from its request and its targets, which it sorts.
-func (r Request) DescribeJob(targets []api.JobTarget) api.Job {
-	job := api.Job{Operation: r.Operation.GetName(), CreatedAt: time.UnixMicro(r.Version).UTC(), Path: r.Path, FileBytes: r.Bytes, Targets: targets}
+func (r Request) DescribeJob(targets []api.JobTarget, utcOffset time.Duration) api.Job {
+	job := api.Job{Operation: r.Operation.GetName(), CreatedAt: time.UnixMicro(r.Version).Add(utcOffset).UTC(), Path: r.Path, FileBytes: r.Bytes, Targets: targets}
 	slices.SortFunc(targets, func(a, b api.JobTarget) int { return cmp.Compare(a.Target, b.Target) })
 	for _, target := range targets {
 		job.UplinkBytes += target.UplinkBytes

@@ -23,6 +23,7 @@ const (
 	// reportGracePeriod lets every running node report after a restore or an override, since a change may be on fewer stations than a write quorum.
 	reportGracePeriod  = 5 * time.Second
 	reportPollInterval = 250 * time.Millisecond
+	clockPollInterval  = 50 * time.Millisecond
 )
 
 type response struct {
@@ -224,9 +225,14 @@ func (m *machine) serveIfCurrent() {
 		}
 		return
 	}
+	now := config.Clock.Now()
+	if !m.state.IsSeeded() && config.Seed.Records.Recovery.RestoredAt != 0 && now == 0 { // StampRestore needs the time.
+		config.Loop.NewTimer(m.serveIfCurrent).Reset(clockPollInterval)
+		return
+	}
 	if m.unservedFence = nil; !m.state.IsSeeded() {
 		m.service.stationRevisions = nil // The stations of a new cluster may be installed later.
-		m.group.Propose(wire.Encode(control.Command{Time: config.Clock.Now(), Seed: config.Seed, TracksJoins: true}), nil, nil)
+		m.group.Propose(wire.Encode(control.Command{Time: now, Seed: config.Seed.StampRestore(now), TracksJoins: true}), nil, nil)
 	}
 	m.checkRevision(m.service.GetView().GetRevision())
 	m.pollReports(0)
