@@ -55,3 +55,13 @@ The price is an event for a stream that an uplink-only pass did deliver. It is t
 | `TestLaterTrafficInAnUplinkOnlyPassDelaysOnlyWhatItOvertakes` | Counts events during the pass only | After it, every stream has one |
 | `TestSpoolOfADeadStationDoesNotHideTheSlipOfALaterStream` | Counts the later stream's events | The earlier stream now has its own |
 | `TestUploadOfKnownLengthIsRefusedOnlyItsSurplus` | Renamed, and also run without a length | One more case |
+
+## Second reading
+
+A model that wrote none of this agrees with all the proposed limits: each outcome is explicit, and none loses a saved byte. The changed tests follow the changed promise, and are as strict for it.
+
+- Of six concurrent uploads of 1 MB, two were admitted to a pass of 2.5 MB. None was added just after the leader's death or a restart of all gateways, and an empty uplink-only pass made no difference.
+- Six pipes, whose lengths are unknown, saved 2.66 MB before all were refused; 0.3 saved 2.60 and 2.63 MB. Credit cannot be withdrawn, and is no proof of use, so this belongs to "storage, not airtime".
+- `delayed` followed a faded uplink-only pass, also across restarts of the leader, the station, the spacecraft and all gateways.
+- Without a quorum, `connect` took 30.5 s to start instead of 0.1 s, because it retried the 503 of `status`. `CheckToken` now returns at that answer.
+- A marker of 0.2 made `receive` skip a file of another store or cluster, and a line in the changelog was no fix. Such markers are now ignored, at the price of a second download.

@@ -39,3 +39,7 @@ The headers cost 8 bytes a second in each direction: 0.7 % at 9,600 bit/s.
 ## What remains a limit
 
 In a pass without a downlink nothing can show the queue, and a pass that is cut short gives no time to drain it.
+
+## Second reading
+
+A model that wrote none of this agrees with the limit. With real processes, modems at 50 % and 26 % of the configured rate stopped 0.6 s after LOS.

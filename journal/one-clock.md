@@ -32,7 +32,8 @@ It is never below the last stored time, which is at most 10 s old.
 ## Wrong guesses
 
 - "The stored bound on WireGuard timestamps can be the floor." It was a lease of two minutes ahead, so a quick reboot would have stepped time forward. The floor is now a time that has passed.
-- "A job's version is cluster time." Clients take it from the API, so it is UTC. The test with 400 days showed a job created in the previous year.
+- "A job's version is cluster time." Clients took it from the API, so it was UTC, and the test with 400 days showed a job created in the previous year.
+  "Then let it be UTC" was wrong too; see the second reading.
 - "Stations can step back to frozen gateways, as before." They then no longer have the time that the gateways need. A station now holds while the gateways' wall clocks confirm it.
 - "The correction commits before anyone asks." For up to a second the API converted with the old offset, and tokens-1's script saw it. The API now waits for the commit.
 - "Without a time file, this is the first start." time-2's script deletes the files, and the gateways started before the station answered. A used bootstrap now also makes them wait.
@@ -56,3 +57,17 @@ They check deadlines in true time, and that cluster time never moves.
 Removed with their mechanisms: the tests of epochs, origins and timestamps in `clock`, of deadline corrections and link time in `custody`, `link` and `shard`, and of a job's measured steps.
 They asserted how far a deadline moves at a step. Their replacements assert that there is no step, which implies each remaining lifetime that they checked.
 `TestCorrectionOfAllWallClocksReachesFollowers` became `TestCorrectionChangesOnlyUTC`, which also covers reboots.
+
+## Second reading
+
+A model that wrote none of this ran sequences of corrections on real processes: 3 s to 57 years in both directions, with one, three and five gateways, reboots, freezes, cut-off stations and restores.
+Lifetimes and passes held. Two times were still stored in UTC, and compared across a correction. `TestRestoreOfABackupFromBeforeACorrection` covers both.
+
+| Time | Effect after a backward correction of 400 days | Fix |
+|---|---|---|
+| That of a restore, which `cluster restore` converted with the offset of an earlier backup | The restore seemed 400 days old, so a lost idempotency key counted as new, and **a command ran twice** | The control leader stamps the seed, and waits for cluster time to do so |
+| A job's version | `created_at` stayed in the future. Once the earlier jobs' records were lost, a push ended `superseded`, and a deletion `completed` without deleting | It is cluster time again. `GET /v1/passes` gives the client the offset |
+
+The audit log and the plan's history keep the UTC that the cluster had when each entry was written.
+
+The replacement tests are as strict. The limit is unavoidable, since no clock has measured that outage: a single gateway that rebooted 7 s ahead, with its only station cut off, shortened each lifetime by 7.0 s, as stated.

@@ -9,3 +9,5 @@ Status: a limit. No fix is possible while staged bytes are transmitted without a
 **Why.** The station receives the same messages whether or not the plan has changed, and a pass without a backhaul is promised to deliver what is staged. `max_autonomy_s` limits how long it does so. See also [old-L23](old-L23.md).
 
 **Test.** `TestOperatorLimitsAutonomy`.
+
+**Second reading.** A model that did not write this agrees: no message reaches the station, the outcome is stated, and the operator can shorten the bound.
