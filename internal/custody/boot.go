@@ -14,7 +14,7 @@ type KnownBoot struct {
 	// ID and HighestLostNumber are as in PeerBoot.
 	ID                uint64
 	HighestLostNumber uint64 `cbor:",omitempty"`
-	// StartedBefore, an upper bound on the start of the process, attributes bytes to passes. HasCounter is only reported.
+	// StartedBefore, an upper bound on the start of the process, attributes bytes to passes. Without HasCounter, no new stream is staged.
 	StartedBefore fleet.Time
 	HasCounter    bool
 	// Secret is new for each process. Together with the ground's link key, it seals permits.

@@ -120,9 +120,9 @@ func (s *stager) startEpoch(now time.Duration) {
 	s.outbox.segmentBytes, s.sessionStartCount = s.computeSegmentBytes(), 0
 }
 
-// isLive selects what must not wait in a spool.
+// isLive selects what must not wait in a spool. Without a counter, a restart fails every released stream that the spacecraft has not reported.
 func (s *stager) isLive(view *custody.LinkStream) bool {
-	return view.StageableUntil <= s.contact.End || !s.ground.config.IsStagingEnabled
+	return view.StageableUntil <= s.contact.End || !s.ground.config.IsStagingEnabled || view.Report.Spec != nil && !s.ground.peer.HasCounter
 }
 
 // computeSegmentBytes balances a segment's overhead against the half of one that LOS cuts off.
@@ -267,9 +267,11 @@ func (s *stager) listUnconfirmed() (unconfirmed []spool.Progress) {
 
 // mayGoLive reports whether traffic that is sent now is expected to arrive.
 func (s *stager) mayGoLive() bool {
+	// A modem can report lock while the spacecraft is off. Only the process that the permit names can answer.
+	isAwaitingAnswer := !s.ground.peer.HasCounter && s.contact.Rates.IsTwoWay() && !s.status.Hop.IsAnswered
 	// No handshake can finish without a downlink, and a permit needs only the boot that an earlier leader has committed.
 	isAwaitingHandshake := s.ground.needsHandshake() && (!s.isUnanswerable || s.ground.channel != nil || s.ground.isRefused())
-	return s.contact.IsLocked && s.contact.Rates.Send > 0 && (!s.isInterrupted || s.isUnanswerable) && !isAwaitingHandshake &&
+	return s.contact.IsLocked && s.contact.Rates.Send > 0 && !isAwaitingAnswer && (!s.isInterrupted || s.isUnanswerable) && !isAwaitingHandshake &&
 		s.contact.End.Sub(s.ground.config.Clock.Now()) > s.contact.RoundTrip+endingTime
 }
 

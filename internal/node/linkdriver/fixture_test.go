@@ -49,6 +49,7 @@ type conditions struct {
 	backhaulDelay     time.Duration
 	burstFrames       float64
 	isStagingDisabled bool
+	lacksCounter      bool
 }
 
 var defaultConditions = conditions{backhaulDelay: 30 * time.Millisecond, burstFrames: 3}
@@ -193,7 +194,7 @@ func (f *fixture) killNode(name string, store *linktest.Store) {
 func (f *fixture) startSpacecraft(bootID uint64) {
 	nodeLoop, network := f.addNode("sat-1", fleet.RoleSpacecraft)
 	modem := radio.NewSpacecraftModem(nodeLoop, network, "radio-1")
-	f.space = NewSpace(SpaceConfig{Loop: nodeLoop, Modem: modem, Keys: f.spaceKeys, BootID: bootID, Clock: clock.NewOnboard(nodeLoop)})
+	f.space = NewSpace(SpaceConfig{Loop: nodeLoop, Modem: modem, Keys: f.spaceKeys, BootID: bootID, HasCounter: !f.lacksCounter, Clock: clock.NewOnboard(nodeLoop)})
 	f.space.Start(nil, fleet.Fence{}, f.spaceStore)
 }
 

@@ -278,3 +278,34 @@ func TestUplinkIsIdleOnlyUntilTheFirstHandshake(t *testing.T) {
 	f.assertRange("idle time in the first half second", f.measureIdleTime(3, 3.5), 0, 0.3)
 	f.assertRange("idle time afterwards", f.measureIdleTime(3.5, 12), 0, 0.06)
 }
+
+// The next process of a spacecraft without a counter may connect no stream that was released to the previous one.
+func TestNothingIsReleasedToAStoppedSpacecraftWithoutCounter(t *testing.T) {
+	applied := defaultConditions
+	applied.lacksCounter = true
+	for name, loss := range map[string]float64{"no lock": defaultLoss, "lock without an answer": fadeLoss} {
+		f := newFixtureWithConditions(t, 1, applied, earlierPass, pass{"gs-1", 9, 12, uplinkBPS, downlinkBPS, 57, loss}, buildPass("gs-2", 14, 18))
+		f.runUntil(3)
+		command := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 200)
+		if f.runUntil(8); loss == defaultLoss {
+			f.killNode("sat-1", f.spaceStore)
+		}
+		if f.runUntil(13); f.groundStore.Streams[command].IsReleased {
+			t.Errorf("%s: the command was released before the spacecraft answered", name)
+		}
+		f.killNode("sat-1", f.spaceStore)
+		f.startSpacecraft(2)
+		f.runUntil(14)
+		f.assertRange(name+": delay in the next pass", f.measureArrival(f.spaceStore, command), 0, 1.5)
+	}
+}
+
+func TestUplinkOnlyPassServesASpacecraftWithoutCounter(t *testing.T) {
+	applied := defaultConditions
+	applied.lacksCounter = true
+	f := newFixtureWithConditions(t, 1, applied, earlierPass, pass{"gs-1", 9, 12, uplinkBPS, 0, 57, 0})
+	f.runUntil(3)
+	command := f.openStream(f.groundStore, 1, fleet.PriorityNormal, 200)
+	f.runUntil(12)
+	f.assertRange("bytes on board", f.countDurableBytes(command), 200, 200)
+}
