@@ -70,3 +70,8 @@ An old client's plain API calls cannot be told from those of a user's program, a
 | `replication/version_test.go` | Replaced by `TestPeerOfAnEarlierReleaseIsListedUntilItIsUpgraded` | The refusal moved to the transport, and is tested over real sockets |
 | `client/oldergateway_test.go`, `TestSendWorksWithoutAwaitsUpload`, `TestRestoreRejectsNoPushOfTheFirstClient`, `TestStatusOfAnEarlierReleaseHasNoReadDeadline`, the derived recovery key's cases | Deleted | Their fallbacks are gone |
 | The audit's `-audit.upgrade`, and the scripts with an older spacecraft, agent or client | Deleted | No two releases run together |
+
+## Second reading
+
+This is a model's verdict, from one that wrote none of the code above. The removed tests covered only fallbacks that are gone, so their removal is sound.
+Five bugs planted in `convert.go` passed the package's tests, among them a shutdown proof after a crash. `migrate/restart_test.go` now covers them.

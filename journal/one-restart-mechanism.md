@@ -51,7 +51,7 @@ In odd seeds, 40 % of the simulator's restarts find the counter erased or unusab
 
 | Limit | Argument |
 |---|---|
-| After a lost counter, every stream that was released before the ground met the new process fails in doubt, even if it was sent after the restart (part of recheck-1) | The ground cannot order the release and the loss without comparing two clocks, which is what ran a command twice. The outcome is explicit, and the bytes stay for `stream retry --in-doubt`. It takes a failure of the counter's device, or a configuration of 0.3 without one. In 0.3 such a spacecraft kept the streams that were sent after its restart (link-3), so this is a real cost |
+| After a lost counter, every stream that was released before the ground met the new process fails in doubt, even if it was sent after the restart (part of recheck-1) | The ground cannot order the release and the loss without comparing two clocks, which is what ran a command twice. The outcome is explicit, and the bytes stay for `stream retry --in-doubt`. It takes a failure of the counter's device. A spacecraft that is known to have no counter gets no release in a gap (see the second reading) |
 | A counter that is restored with the disk can run a command twice (old-L9) | A command that ran in a gap left no other record. It is a stated assumption. The deployment must ask for a shared device, and the spacecraft logs one that was not asked for |
 | Bytes stay in doubt if the receiver closes while the spacecraft is down (old-19) | No commit is atomic with a transmission, and the later RST is the same whether or not the bytes were read. `failed` with its range in doubt is true |
 | A crash within 10 s of sending a datagram discards the waiting ones (old-21) | Otherwise each batch costs a write of the counter's flash. P4 allows the loss, and each has an `outcome_unknown` event |
@@ -73,3 +73,24 @@ In odd seeds, 40 % of the simulator's restarts find the counter erased or unusab
 | `TestRepeatedResponseHasTheCurrentUptime` | Removed with the response's trailer. The uptime now only attributes bytes to passes |
 | `edge`: three tests of the order behind a locked stream | The stream is overdue instead, the only remaining reason to postpone a commit. They wait for its status, not for an unlock request |
 | The audit's `-audit.omit-counters`, the benchmark's `--no-counter-file` | Removed with the mode |
+
+## Second reading
+
+This is a model's verdict, from one that wrote none of the code above.
+
+**A regression.** Two conditions on `HasCounter` in `link/stager.go` had been deleted with the locks, although they compare no times. The ground therefore staged new streams for a process that has no successor,
+and every restart in a gap failed them: link-3 delivered 0 of 5 commands. With both restored it delivers 5, and a counterless spacecraft that was restarted in five gaps got 170 of 170.
+`TestNothingIsReleasedToAStoppedSpacecraftWithoutCounter` fails without either. It replaces `TestNothingIsReleasedToSessionOfEarlierBoot`, for which the limit was no equal replacement.
+A default counter in `data_dir` was rejected, since 0.3 allowed its operator to restore an image. One in `/run` would not survive the power cycle of link-3.
+
+| Limit | Verdict |
+|---|---|
+| A lost counter | Fair, now that it takes the loss itself, or an uplink-only pass after a counterless restart. The outcome is explicit, and the bytes stay |
+| A restored counter; a receiver that closes in the downtime; a lifetime across a reboot | Unavoidable: no record, or no clock, exists |
+| Datagrams after a crash, or after a stop on a disk that needs over 10 s | Fair: P4 allows the loss, and the saved ones have an event |
+
+**Tests.** Six bugs planted in `restart.go` and `counter.go` each failed a test of `custody`. The stop's timeouts had no Go test, and now have `TestP4StoppedSpacecraftSavesItsDatagramsOnASlowDisk`.
+
+**A changed checker.** The fix moved seed 1000000072191 to this sequence: the counter is unusable for one process, the ground fails a waiting stream in doubt, and the counter returns beside an older disk. Its boot then connects the stream, once.
+The event was true, and nothing on board records the failure, but the checker excused a lost counter only if no byte ever arrived. It now also excuses a first connection that follows the outcome.
+It still demands that the received bytes are in doubt, and arrive once. `TestExemptionsNeedTheirFault` has the case.

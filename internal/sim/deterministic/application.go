@@ -50,7 +50,7 @@ func (s *simulation) acceptConnections(listener net.Listener) {
 			if owner.acceptor != nil {
 				owner.earlierReceivedBytes = max(owner.earlierReceivedBytes, owner.acceptor.receivedBytes)
 			}
-			owner.acceptor = s.newSocket(owner, owner.acceptorBehavior)
+			owner.acceptor, owner.acceptedAt = s.newSocket(owner, owner.acceptorBehavior), s.scheduler.Now()
 			s.startApplication(owner.acceptor, conn)
 		})
 	}

@@ -148,7 +148,7 @@ func (c *connection) dialSocket() {
 			owner.earlierReceivedBytes = max(owner.earlierReceivedBytes, previous.receivedBytes)
 			owner.hasSecondConnection = true
 		}
-		owner.acceptor = c.socket
+		owner.acceptor, owner.acceptedAt = c.socket, c.simulation.scheduler.Now()
 		c.saveConnection(true)
 	}
 }

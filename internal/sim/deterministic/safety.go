@@ -211,6 +211,9 @@ func (s *simulation) checkOutcome(finished *transfer, event custody.Event) {
 		report(PropertyDelivery, "a delivered stream is incomplete")
 	case event.Reason == "spacecraft_state_lost" && receivedBytes+acceptor.sentBytes == 0 && finished.mayBeInDoubt():
 		s.result.Counts["stream in doubt after a restart"]++
+	case event.Reason == "spacecraft_state_lost" && finished.earlierReceivedBytes == 0 && finished.hasEndedBefore(finished.acceptedAt) && finished.mayHaveLostCounter():
+		// The counter returned after the failure, and its boot had not heard of that. The bytes are in doubt.
+		s.result.Counts["stream connected after its failure in doubt"]++
 	case s.mayHaveLostCommits(finished):
 		s.result.Counts["stream "+string(event.Kind)+" across an override"]++
 	case s.losesCommits && finished.isFromSpace && event.Reason == "restored_from_backup":

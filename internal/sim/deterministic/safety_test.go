@@ -70,6 +70,16 @@ func TestExemptionsNeedTheirFault(t *testing.T) {
 			},
 			func(_ *simulation, started *transfer) { started.spacecraft.damageTimes = []time.Duration{time.Minute} },
 		},
+		"connection after a failure in doubt": {
+			func(s *simulation, started *transfer) {
+				started.opener, started.request.Lifetime, started.endedAt = &socket{}, fleet.DefaultStreamLifetime, 70*time.Second
+				started.acceptor, started.acceptedAt = &socket{receivedBytes: 1}, 80*time.Second
+				s.checkOutcome(started, custody.Event{Kind: custody.EventFailed, Reason: "spacecraft_state_lost", InDoubtBytes: 1})
+			},
+			func(_ *simulation, started *transfer) {
+				started.spacecraft.counterLosses = []outage{{time.Minute, 61 * time.Second}}
+			},
+		},
 		"unknown outcome": {
 			func(s *simulation, started *transfer) {
 				s.recordRefusal(&process{node: &node{}}, started.request.PayloadAddress, shard.ErrOutcomeUnknown)

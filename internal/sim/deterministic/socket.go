@@ -38,8 +38,8 @@ type transfer struct {
 	isRefusing, isCancelled, isRefused, hadFailedOpen bool
 	// isCancelledUndelivered says that the stream ended cancelled with no byte delivered or in doubt, before commits were lost.
 	isCancelledUndelivered bool
-	// endedAt is when the monitor first saw the outcome, or 0.
-	endedAt time.Duration
+	// endedAt is when the monitor first saw the outcome, and acceptedAt when acceptor was set. Each is 0 before.
+	endedAt, acceptedAt time.Duration
 	// earlierReceivedBytes is the most that an earlier connection of the acceptor received.
 	earlierReceivedBytes uint64
 	hasSecondConnection  bool
