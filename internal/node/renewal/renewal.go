@@ -5,6 +5,8 @@
 // expires because no gateway could sign, every other lease is more than half
 // used. A node that finds its own lease in that state accepts expired peers
 // until a third of a lifetime after its renewal: the grace period.
+// A large correction of UTC starts one too. During it a gateway keeps a lease that lies
+// in the future, since a station that has missed the correction accepts no other.
 //
 // CheckCredential and ListRefusedNodes are safe for concurrent use; the rest runs on the loop.
 package renewal
@@ -29,7 +31,7 @@ import (
 
 const (
 	retryInterval = 250 * time.Millisecond
-	// maxCheckInterval bounds the reaction to a step of cluster time or to a failed write.
+	// maxCheckInterval bounds the reaction to a step of the clock or to a failed write.
 	maxCheckInterval = time.Minute
 	// refusalRetention is how long ListRefusedNodes lists a node after its last attempt.
 	refusalRetention = 10 * time.Second
@@ -53,6 +55,7 @@ type Config struct {
 	Control interface {
 		GetRegistry() *fleet.Registry
 		IsCurrent() bool
+		OnChange(callback func())
 	}
 	// HasQuorum and Lifetime are set on a gateway, which signs leases.
 	HasQuorum func() bool
@@ -65,6 +68,9 @@ type Service struct {
 	timer              loop.Timer
 	requestCount       int
 	isDirty, isWriting bool
+	// utcOffset is the registry's at the last check. hasRegistry is false while a node with an empty disk catches up.
+	utcOffset   time.Duration
+	hasRegistry bool
 
 	mutex     sync.Mutex
 	graceEnd  fleet.Time
@@ -95,6 +101,12 @@ func New(config Config) *Service {
 	})
 	s.timer = config.Loop.NewTimer(s.checkOwnLease)
 	s.timer.Reset(0)
+	s.utcOffset, s.hasRegistry = config.Control.GetRegistry().UTCOffset, config.Control.GetRegistry().Version != 0
+	config.Control.OnChange(func() {
+		if config.Control.GetRegistry().UTCOffset != s.utcOffset || !s.hasRegistry {
+			s.timer.Reset(0)
+		}
+	})
 	return s
 }
 
@@ -149,12 +161,28 @@ func (s *Service) isOverdue() bool {
 	return now != 0 && age > lifetime/2
 }
 
+// followCorrection starts the grace period if UTC has changed by more than half of lifetime.
+func (s *Service) followCorrection(now fleet.Time, lifetime time.Duration) {
+	offset := s.config.Control.GetRegistry().UTCOffset
+	if s.hasRegistry && (offset-s.utcOffset).Abs() > lifetime/2 {
+		s.mutex.Lock()
+		s.graceEnd, s.isDirty = now.Add(lifetime/3), true
+		s.mutex.Unlock()
+	}
+	s.utcOffset, s.hasRegistry = offset, s.hasRegistry || s.config.Control.IsCurrent()
+}
+
 func (s *Service) checkOwnLease() {
-	s.saveLease()
 	now, identity := s.config.Clock.Now(), s.config.Identity
+	age, lifetime := s.measureOwnLease(now)
+	if now != 0 {
+		s.followCorrection(now, lifetime)
+	}
+	s.saveLease()
 	// A large negative age means that the lease was signed with a wrong clock.
-	if age, lifetime := s.measureOwnLease(now); now != 0 && age.Abs() < lifetime/3 {
-		s.timer.Reset(min(max(lifetime/3-age, time.Millisecond), maxCheckInterval))
+	isKept := age < 0 && identity.Role == fleet.RoleGateway && now < s.graceEnd && s.graceEnd.Sub(now) <= lifetime/3
+	if now != 0 && (age.Abs() < lifetime/3 || isKept) {
+		s.timer.Reset(min(max(lifetime/3-max(age, 0), time.Millisecond), maxCheckInterval))
 		return
 	}
 	s.timer.Reset(retryInterval)

@@ -1,6 +1,7 @@
 package renewal
 
 import (
+	"errors"
 	"io/fs"
 	"log/slog"
 	"testing"
@@ -25,6 +26,7 @@ type testCluster struct {
 	records          fleet.Records
 	clockOffset      time.Duration
 	hasQuorum        bool
+	callbacks        []func()
 	gateway, station *testNode
 }
 
@@ -37,6 +39,8 @@ type testNode struct {
 func (c *testCluster) Now() fleet.Time              { return testStart.Add(c.Scheduler.Now() + c.clockOffset) }
 func (c *testCluster) GetRegistry() *fleet.Registry { return fleet.NewRegistry(c.records) }
 func (c *testCluster) IsCurrent() bool              { return true }
+
+func (c *testCluster) OnChange(callback func()) { c.callbacks = append(c.callbacks, callback) }
 
 func (n *testNode) getCredential() pki.Credential { return n.config.Identity.GetCredential() }
 
@@ -120,6 +124,39 @@ func TestStepOfClusterTimeRefusesNoRunningNode(t *testing.T) {
 	}
 	if c.gateway.CheckCredential(pki.Credential{Name: "station", Role: fleet.RoleStation}) == nil {
 		t.Error("a station without a lease is accepted after the grace period")
+	}
+}
+
+// The station is cut off during the correction, so it has the earlier UTC, and its lease is valid only by that.
+func TestCorrectionRefusesNoStationThatMissedIt(t *testing.T) {
+	for _, step := range []time.Duration{1e5 * time.Hour, -1e5 * time.Hour} {
+		c := startCluster(t)
+		c.RunFor(testLifetime + 2*time.Second) // The station has just renewed.
+		c.station.timer.Stop()
+		c.callbacks, c.records.Version = nil, 1
+		c.station.config.Clock = fleet.ClockFunc(func() fleet.Time { return testStart.Add(c.Scheduler.Now()) })
+		if step > 0 { // The gateway's directory has a lease from a machine with the correct time.
+			pair, _ := c.authority.ReissueCertificate(c.gateway.pair, "gateway", fleet.RoleGateway, "192.0.2.1")
+			c.gateway.pair, _ = c.authority.AppendLease(pair, c.Now().Add(step).ToTime(), testLifetime)
+		}
+		c.restartNode(t, c.gateway)
+		c.clockOffset, c.records.UTCOffset = step, step
+		for _, callback := range c.callbacks {
+			callback()
+		}
+		c.RunFor(testLifetime / 4)
+		c.restartNode(t, c.gateway)
+		c.RunFor(time.Second)
+		if err := errors.Join(c.gateway.CheckCredential(c.station.getCredential()), c.station.CheckCredential(c.gateway.getCredential())); err != nil {
+			t.Errorf("after a step of %s: %v", step, err)
+		}
+		c.RunFor(testLifetime)
+		if remaining := c.gateway.getCredential().ExpiresAt.Sub(c.Now().ToTime()); remaining < 0 || remaining > testLifetime {
+			t.Errorf("after a step of %s, the gateway's lease ends in %s", step, remaining)
+		}
+		if c.gateway.CheckCredential(pki.Credential{Name: "station", Role: fleet.RoleStation}) == nil {
+			t.Errorf("after a step of %s, the grace period does not end", step)
+		}
 	}
 }
 
