@@ -68,6 +68,10 @@ Lifetimes and passes held. Two times were still stored in UTC, and compared acro
 | That of a restore, which `cluster restore` converted with the offset of an earlier backup | The restore seemed 400 days old, so a lost idempotency key counted as new, and **a command ran twice** | The control leader stamps the seed, and waits for cluster time to do so |
 | A job's version | `created_at` stayed in the future. Once the earlier jobs' records were lost, a push ended `superseded`, and a deletion `completed` without deleting | It is cluster time again. `GET /v1/passes` gives the client the offset |
 
+Leases are in UTC too. After a forward correction of 400 days, the gateways fell back to the valid lease of their directory, so they had no grace period, and refused every running station until its restart. 0.3 also lost that pass.
+After a backward one, a station that had missed it would refuse the gateways' new leases; only `TestCorrectionRefusesNoStationThatMissedIt` showed that, because a new cluster with wrong clocks starts in a grace period.
+A large correction now starts the grace period itself, and each correction makes a node check its lease at once instead of within a minute.
+
 The audit log and the plan's history keep the UTC that the cluster had when each entry was written.
 
 The replacement tests are as strict. The limit is unavoidable, since no clock has measured that outage: a single gateway that rebooted 7 s ahead, with its only station cut off, shortened each lifetime by 7.0 s, as stated.
