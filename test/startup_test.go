@@ -75,10 +75,7 @@ func TestRestartedSingleGatewayServesOnlyAfterItsStationHasConfirmedItsDisk(t *t
 	addCustomer("first")
 	d.waitForStoredRemoval()
 	d.stopNodes(syscall.SIGTERM, "gateway-1", "gs-01")
-	paths := map[string]string{filepath.Join(d.root, "data", "gateway-1"): filepath.Join(d.root, "old-data"), filepath.Dir(d.getConfigPath("gateway-1")): filepath.Join(d.root, "old-config")}
-	for path, oldPath := range paths {
-		requireSuccess(t, os.CopyFS(oldPath, os.DirFS(path)))
-	}
+	restartOnSnapshot := d.copyFirstMachine()
 
 	d.startNodes("gateway", "gateway-1")
 	requireRefusal("stations_awaited")
@@ -91,12 +88,43 @@ func TestRestartedSingleGatewayServesOnlyAfterItsStationHasConfirmedItsDisk(t *t
 	addCustomer("third")
 	d.waitForStoredRemoval()
 
-	d.stopNodes(syscall.SIGKILL, "gateway-1")
-	for path, oldPath := range paths {
-		requireSuccess(t, errors.Join(os.RemoveAll(path), os.Rename(oldPath, path)))
-	}
-	d.startNodes("gateway", "gateway-1")
+	restartOnSnapshot()
 	requireRefusal("gateway_rolled_back")
+}
+
+func TestRolledBackSingleGatewayExitsWhenALaterOneDialsIt(t *testing.T) {
+	t.Parallel()
+	d := startGatewaysOnly(t, 1)
+	d.stopNodes(syscall.SIGTERM, "gateway-1")
+	restartOnSnapshot := d.copyFirstMachine()
+	d.restartWithoutStations()
+	d.runAsOperator(0, "cluster", "add-gateway", "gateway-2", d.hostPrefix+"2")
+	d.startNodes("gateway", "gateway-2")
+	restartOnSnapshot()
+	waitUntil(d.ctx, t, "gateway-1 has exited", d.nodes["gateway-1"].hasExited)
+	requireText(t, d.nodes["gateway-1"].stderr.String(), "before the cluster grew")
+}
+
+// copyFirstMachine copies the data and the configuration directory of gateway-1, which is stopped.
+func (d *deployment) copyFirstMachine() (restartOnSnapshot func()) {
+	copyPaths := map[string]string{filepath.Join(d.root, "data", "gateway-1"): filepath.Join(d.root, "old-data"), filepath.Dir(d.getConfigPath("gateway-1")): filepath.Join(d.root, "old-config")}
+	for path, copyPath := range copyPaths {
+		requireSuccess(d.t, os.CopyFS(copyPath, os.DirFS(path)))
+	}
+	return func() {
+		d.stopNodes(syscall.SIGKILL, "gateway-1")
+		for path, copyPath := range copyPaths {
+			requireSuccess(d.t, errors.Join(os.RemoveAll(path), os.Rename(copyPath, path)))
+		}
+		d.startNodes("gateway", "gateway-1")
+	}
+}
+
+func (d *deployment) restartWithoutStations() {
+	d.startNodes("gateway", "gateway-1")
+	d.waitForProblem("stations_awaited")
+	d.runAsOperator(0, "cluster", "resume-access", "gateway-1")
+	d.waitForReplicas("gateway-1")
 }
 
 // waitForStoredRemoval returns once the stations have stored the current registry.
@@ -112,12 +140,10 @@ func TestFirstGatewayWaitsForLaterOnesOnADiskFromBeforeThem(t *testing.T) {
 	t.Parallel()
 	d := startGatewaysOnly(t, 1)
 	dataPath, oldPath := filepath.Join(d.root, "data", "gateway-1"), filepath.Join(d.root, "old-disk")
+	d.runAsOperator(0, "fleet", "customer", "add", "early") // Its entry has the seed's commit index, without which the old disk would know no token.
 	d.stopNodes(syscall.SIGKILL, "gateway-1")
 	requireSuccess(t, os.CopyFS(oldPath, os.DirFS(dataPath)))
-	d.startNodes("gateway", "gateway-1")
-	d.waitForProblem("stations_awaited")
-	d.runAsOperator(0, "cluster", "resume-access", "gateway-1")
-	d.waitForReplicas("gateway-1")
+	d.restartWithoutStations()
 	for index, name := range deployedGateways[1:] {
 		d.runAsOperator(0, "cluster", "add-gateway", name, fmt.Sprint(d.hostPrefix, index+2))
 		d.startNodes("gateway", name)

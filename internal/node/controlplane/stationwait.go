@@ -14,14 +14,18 @@ func (s *Service) EnableStationWait() {
 	s.stationRevisions = map[string]uint64{}
 	s.mayBecomeCurrent = func() bool {
 		wait := s.computeStationWait()
-		if previous := s.stationWait.Swap(wait); wait != nil && len(wait.LaterStations) > 0 && (previous == nil || len(previous.LaterStations) == 0) {
+		previous := s.stationWait.Swap(wait)
+		if wait != nil && previous == nil {
+			s.notifyTimer.Reset(0)
+		}
+		if wait != nil && len(wait.LaterStations) > 0 && (previous == nil || len(previous.LaterStations) == 0) {
 			s.config.Logger.Error("stations have a later registry or plan than this gateway's disk, so it serves nothing; see `passvpn status`", "stations", wait.LaterStations)
 		}
 		return wait == nil
 	}
 }
 
-// GetStationWait returns nil unless EnableStationWait keeps the view from becoming current. It is safe for concurrent use.
+// GetStationWait returns nil unless EnableStationWait keeps the view from becoming current. OnChange reports the start of a wait. It is safe for concurrent use.
 func (s *Service) GetStationWait() *fleet.StationWait { return s.stationWait.Load() }
 
 // EndStationWait makes the view current without the stations' reports. It is safe for concurrent use.

@@ -141,7 +141,8 @@ func Run(ctx context.Context, config Config) error {
 // followPeers dials the registry's gateways, and admits only registered nodes once the registry is current.
 func (c *Core) followPeers(network *transport.TLS, configured map[string]string, guard *rollbackGuard) {
 	update := func() {
-		registry, isCurrent, addresses := c.Control.GetRegistry(), c.Control.IsCurrent(), map[string]string{}
+		// A sole voter that waits for the stations has applied its whole log.
+		registry, isCurrent, addresses := c.Control.GetRegistry(), c.Control.IsCurrent() || c.Control.GetStationWait() != nil, map[string]string{}
 		for _, gateway := range registry.Gateways {
 			addresses[gateway.Name] = gateway.NodeAddress
 		}
