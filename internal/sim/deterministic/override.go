@@ -71,5 +71,5 @@ func (s *simulation) overrideUntilServed(survivor, erased, lost *node) {
 
 // mayHaveLostCommits reports whether the transfer started before the commits were lost.
 func (s *simulation) mayHaveLostCommits(target *transfer) bool {
-	return target.startedAt <= s.faults.lostAt
+	return s.faults.lostAt != 0 && target.startedAt <= s.faults.lostAt
 }
