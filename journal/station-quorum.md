@@ -27,7 +27,7 @@ Only the chosen ones were built.
 | Take the next epoch from the stations | In split-1 the station is down for both overrides, and `stop-replay` must remain possible. **So the epoch does not strictly grow**, and no key may be derived from it alone |
 | Never erase a diverged replica | Every lost gateway would need an operator on its return. Now only one that has missed a second override can |
 | Only refuse the erasure | The abandoned replica would still win the election with its higher term, and stop the group |
-| Make a first start, and a sole gateway's start, wait for stations | It would close old-10 and storage-4, but stop a deployment whose stations come later, and a single gateway whose station is down. Both stay open |
+| Make a first start, and a sole gateway's start, wait for stations | It would close old-10 and storage-4, but stop a deployment whose stations come later, and a single gateway whose station is down. The second reading changed this |
 
 Little could be deleted. `control` replays old logs with its live code, so the earlier steps keep their effect. The deployment directory's membership and epoch still serve an override without stations.
 
@@ -52,3 +52,30 @@ Not tested: a replica that takes the abandoned epoch as its term from a third, e
 - `TestOverrideResumesRestartedGatewaysWithoutACheckpoint`, `TestOverrideOfTwoOfFourControlGatewaysSetsClusterTime` and `TestOverrideKeepsAGatewayThatOnlyTheDeploymentDirectoryKnows` run no station, and so relied on split-6.
   Each now also requires the suspension, and ends it with `stop-replay` and `resume-access`. Their other checks are unchanged.
 - The scripts of split-1 and split-6 relied on it too, and got the same steps, or the station's return. That of keeper-2 with `--removed` got the override on the replacement gateway that its other case already had.
+
+## Second reading
+
+By a model that wrote none of the above. It then made three changes, which no other has read.
+
+**A restarted sole voter waits for the stations (storage-4).** Its view does not become current, so it admits nobody and hears no station's traffic, until a read quorum has subscribed with a revision that is not later than its own.
+The state is not replicated: a command in a rolled-back log would only raise its revision towards that of the stations. `resume-access GATEWAY` needs the recovery key, since the token may be one that the lost commits revoked.
+The revision is compared, not the membership, so a lost revocation is noticed too. It is not authenticated: a station can make a restart need the operator, and `status` names it.
+A first version exempted a cluster that no station had ever reported to. The script, which runs no station, then still lost 450 of 470 acknowledged streams. Without the exemption it lost none in 18 runs, with one added `resume-access`.
+In one more run, the two paused peers were found dead, and their logs were not kept. At that time a waiting gateway did not exit when a later one dialled it; it does now.
+Adding a gateway waits for no write quorum, so a growth that every reporting station has missed is still detected only by such a dial.
+
+**Every cluster starts its change log**, as soon as a gateway is current. An override from a disk that predates the key still waits for no station.
+
+**A write quorum covers the earlier station sets.** With gs-1 down, gs-2 and gs-3 added, and a device revoked, the command gave no notice, although a restore waits only for gs-1.
+A removal now also needs a holder in every read quorum of each set before an addition. The sets come from the change log, so nothing new is stored. Decrypting a full log took 47 ms on a busy machine, off the loop.
+The notice can be needless, if a station that is down now had stored the addition. A backup with no station at all is not covered. This replaces the limit "Added stations".
+
+| Limit | Verdict |
+|---|---|
+| A revocation without a write quorum | Agreed. The notice appeared exactly when a majority was down |
+| old-3 | Agreed: nothing is acknowledged or lost, and `status` warns. Its script was not run again |
+| old-18 | Agreed, by reading: no copy survives, and `key_unverifiable` is true |
+| old-10, a reinstallation without `cluster restore` | A limit, by this reader's argument alone. The files equal those of a first start, which must not wait. In the script, the revoked device's command was accepted but never ran, `status` named the restore, and the reader got `restored` |
+
+The three changed override tests are stricter than before. `TestFirstGatewayWaitsForLaterOnesOnADiskFromBeforeThem` now resumes its restarted gateway, and makes one change before it copies the disk.
+Without that change, 2 of 27 runs copied a disk whose seed had no commit index yet, so `status` knew no token.

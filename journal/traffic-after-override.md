@@ -56,3 +56,13 @@ Continuing could lose saved bytes silently. The outcome is explicit (`no_quorum`
 | `TestOverriddenShardSendsNothingThatTheReplayedRegistryForbids` | Renamed; expects a failed stream | A permitted stream is not transmitted either |
 | `TestNewLeaderSendsLiveStreamsInAnUplinkOnlyPass` | Lost its stream with `NeedsHandshake` | The field is gone |
 | The simulator's checks | In override seeds only, a stream from before the loss may be cut, forgotten or short of acknowledged bytes, and a payload's stream may fail in doubt. Event sequences may skip once | Content, single delivery and the counts of each outcome are still checked |
+
+## Second reading
+
+By a model that wrote none of this. The removed and replaced tests required or bounded an opening that is now always forbidden, so their replacements are as strict.
+One relaxation was too wide: `mayHaveLostCommits` held in every seed for a transfer that started at time 0. It now needs the loss.
+
+`old-6` is a fair limit: it refuses traffic, says so, and loses nothing unless the operator overrides.
+
+Nine runs of separate processes combined a restore, an override and two overrides with a two-way pass, an uplink-only one and one without a backhaul. Each had a staged pending stream, a cancelled one, a forgotten one and a job. None of those arrived.
+A new stream arrived once. After a restore it missed the uplink-only pass and the one without a backhaul, since the session is lost; `old-L21` now says so.

@@ -1,6 +1,6 @@
 # A restore or reinstallation can undo changes that no station has stored
 
-Status: open. The first three cases below remain if every gateway's `generation_file` is lost too, as does the reuse of a lost payload's address, or of IDs beyond those skipped.
+Status: closed, as a limit of [a quorum of stations](../station-quorum.md#second-reading). Before that, it was open. The first three cases below remain if every gateway's `generation_file` is lost too, as does the reuse of a lost payload's address, or of IDs beyond those skipped.
 
 **Found by** a model tester of the known bugs, from an entry of the journal.
 

@@ -1,6 +1,6 @@
 # The first gateway of a grown cluster led alone from an old disk
 
-Status: open. Only a gateway whose whole machine is rolled back, and which no later gateway can reach, still leads alone. No fix is possible: its files and its messages are then those of the single gateway that it was, which must serve.
+Status: closed, by [a quorum of stations](../station-quorum.md#second-reading). Before that, it was open. Only a gateway whose whole machine is rolled back, and which no later gateway can reach, still leads alone. No fix is possible: its files and its messages are then those of the single gateway that it was, which must serve.
 
 **Found by** a model tester of storage.
 
