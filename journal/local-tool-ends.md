@@ -48,3 +48,13 @@ and `TestSFTPSessionSurvivesAnInterruptOfItsProxy` fail there too. The last two 
 |---|---|---|
 | `TestProxySessionThatEndsLikeSSHIsDelivered` | Its session starts with `SSH-` | Without that, its steps are those of logout-1, and must end `truncated`. Its checks are unchanged |
 | `TestUpgradeRequestForwardsNoBytesAfterAPersistentResponse` | Replaced by `TestHTTPProxyForwardsBytesAfterAnUpgradeRequestOnlyIfTheServerSwitches` | That has the same case through the real proxy. The old test also expected the bug |
+
+## Second reading
+
+By a model that wrote none of this, with real processes. It found no bug.
+
+- 72 pipelines got SIGHUP, SIGINT or SIGTERM, alone or as a group, with the gateways killed, paused or without a quorum for 49 s, or with a full queue. The payload got a FIN only after a whole input.
+  No `proxy` exited in an outage. With a full queue it dropped unsaved input, exited 3 and ended its stream `truncated`, as the manual says.
+- rsync, sftp, scp and a multiplexed ssh finished across an outage. After signals, with and without one, no process and no open stream was left.
+- Of four `connect`s that started together with one profile, one ran, in five of five rounds.
+- The changed tests are as strict, and the three limits are true and unavoidable. An SSH session does get a FIN after a signal that kills ssh, as it does over plain TCP.

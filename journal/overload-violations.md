@@ -76,3 +76,13 @@ In three runs, no stream's first byte was delivered after its deadline. This is 
 
 - `TestHandshakeIsNotCommittedBehindALockedStream` checks the order of both handshakes, not only the first.
 - The drain waits longer than before. The checker is unchanged, and datagrams that stay queued through 30 s without progress still count as lost.
+
+## Second reading
+
+By a model that wrote none of this. It repeated the run of 45,000 streams on this release, with three gateways on one core for eight minutes.
+
+- There was no reset without an event, and no violation of P1, P5 or the order. Two `true_outcome` violations were second empty streams; the others were slow answers (`old-1`).
+- **That limit is a fair trade.** The client whose history was traced got a RST and a `refused` event, and its two streams ended `cancelled` without a byte or a connection to the payload.
+  The manual's definition of `cancelled` omitted a handshake that never completes, and now has it. Hiding the event would leave a client that did connect with an unexplained RST.
+  Copies of a SYN that were replayed during a connection, and 0 to 68 s after its end, left no stream on gateways that were not overloaded.
+- The checker is right to stay as it is: on gateways with enough CPU time, such a stream would be a bug. The changed tests are as strict.

@@ -41,3 +41,9 @@ Both outcomes count those bytes as in doubt.
 | `TestBytesThatArriveOverdueAreNeverReadable` | Runs 1 s longer, for the edge's answer, with the same checks |
 | `TestExpiredReplyResetsThePayloadBeforeTheClientIsDetached` | Adds that answer, with the same check |
 | `TestP5ConnectionThatIsRebuiltAfterItsDeadlineGetsNoBytes` | Requires overdue, and so unreadable, bytes at the attachment, and the same cut after an answer that lacks one byte |
+
+## Second reading
+
+By a model that wrote none of this. A payload made 11 writes to a device that was cut off, and each gateway in turn was killed around their first deadline.
+If the device returned in time, it got every byte and the stream continued, in three of three runs. If it returned 2.5 s late, it got none and a RST, in three of three.
+The changed tests are as strict. The limit is unavoidable, and its bytes are reported in doubt.

@@ -51,3 +51,11 @@ With the last three, the bug's server heard nothing for at most 2 s of a doubled
 | `TestHeldBytesOutlastMissedPasses`, `TestPausedUploadIsHeldBackAndTrickled`, the restart test in `edge/cut_test.go` | Expect more held bytes. The trickled upload has 5,000 bytes | The counts are still exact, and 1,416 bytes are trickled instead of 512 |
 | `TestQueuedUploadIsRefilledForEachBacklogAndPass` | Expects 8 KiB in the first pass | Its upper bound is unchanged |
 | `TestSessionWhoseReplyPrecedesItsReceiptIsNotAbandoned` | Its large upload is not on board | That case still expects the event. On board, it is logout-4 |
+
+## Second reading
+
+By a model that wrote none of this. It read the fixes of the stalls and of the SYN cookie, and wrote no new script for them.
+
+- The changed tests are as strict. `is_fin_unconfirmed` is a true outcome, and the earlier tester's script of four complete downloads holds unchanged.
+- The four limits are fair trades: each loses no saved byte, and ends in a true state.
+- With under 1 MiB free, a request that sends no FIN before its reply, such as curl's, also waits. `status` shows the cause, and `send` still reaches the server.

@@ -39,3 +39,16 @@ The figures for 0.3 are those of the bugs' pages. Tests: `TestStreamIsConnectedO
 | `TestP3RefusedOpenIsNeverListedAndEndsWithoutItsGateway` | Ends `expired` after its lifetime | It also checks that it was never released |
 | `TestP3OpenThatCommitsAfterItsRefusalStaysOffTheLink` | The accepted open is used | The refused case is unchanged |
 | `TestP5HistoryOutlastsABurstAndLastsForItsRetention`, the edge's `openThroughAPI` | The streams get a FIN; the fixture waits for the first write | Their checks are unchanged |
+
+## Second reading
+
+By a model that wrote none of this, with real processes. One script made 17 sequences of calls, and a restart of all gateways, on both 0.3 and this release.
+
+- **Found and fixed: a listed stream without an event.** If its `after` stream had failed before its first upload, it ended while unused, and the upload then listed it as `failed`.
+  A recorded load had 11 such streams, against none on 0.3. The first use now logs the withheld event, and a finished stream no longer counts as used for being named in `after`.
+  Test: `TestStreamThatFailedBeforeItsFirstUseIsListedWithOneEvent`.
+- **Found and stated: an open alone no longer holds a position.** The same load had 6 streams that overtook an open without an upload, and none that overtook a saved byte.
+  Holding the position would let an orphaned open block its engineer for a lifetime. It is a fair trade, and has an upgrade step now.
+- A client that polls `reply_saved_bytes` without a read never connects, and a read connects a stream with `awaits_upload`. Both follow from the invariant, and the changelog has them.
+- About 6,280 streams that were only read got their server's banner, through nine pauses and kills of gateways.
+- The changed tests are as strict. `TestP3OpenWhoseConfirmationMayCommitIsNotRefused` was removed too, rightly: it tested the second commit.
