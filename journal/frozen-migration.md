@@ -75,3 +75,5 @@ An old client's plain API calls cannot be told from those of a user's program, a
 
 This is a model's verdict, from one that wrote none of the code above. The removed tests covered only fallbacks that are gone, so their removal is sound.
 Five bugs planted in `convert.go` passed the package's tests, among them a shutdown proof after a crash. `migrate/restart_test.go` now covers them.
+Dropping the response's uptime trailer had made an old spacecraft's refusal unauthentic, so `status` named nothing while its passes were lost. The ground now also reads a response without its last 24 bytes.
+`TestRefusalOfAnEarlierReleaseNamesItsVersion` covers that. Six loaded upgrades from 0.3, with kills, a wiped or lagging gateway and crashes in the first start, delivered all 1,192 streams once.

@@ -130,10 +130,16 @@ func NewInitiator(keys *Keys, initiation Initiation) (*Initiator, error) {
 	return &Initiator{Frame: append(frame, keys.Certificate...), initiation: initiation, versions: versions, state: state}, err
 }
 
+// oldTrailerBytes follow the Noise message in a response of release 0.3 or earlier, which is read only to name its version.
+const oldTrailerBytes = 8 + tagBytes
+
 // Finish reads the response. After a refusal the session is nil. Unless it returns an error, the initiator is spent.
 func (i *Initiator) Finish(frame []byte) (*Session, Answer, error) {
 	var header answerHeader
 	rest, uplink, downlink, err := readMessage(i.state, frame[min(len(frame), 1):], &header)
+	if err != nil && len(frame) > oldTrailerBytes {
+		rest, uplink, downlink, err = readMessage(i.state, frame[1:len(frame)-oldTrailerBytes], &header)
+	}
 	reader := wire.NewUnversionedReader(rest)
 	answer := Answer{header.Fence, header.Version, Boot{header.BootID, header.Uptime, header.HasCounter, 0, header.Secret, string(reader.ReadBytes())}}
 	if reader.CountUnreadBytes() > 0 {

@@ -173,3 +173,15 @@ func FuzzInvalidFrame(fuzzer *testing.F) {
 		f.assertOpen(f.responder.Candidate, sealFrame(established), nil)
 	})
 }
+
+func TestRefusalOfAnEarlierReleaseNamesItsVersion(t *testing.T) {
+	f := newFixture(t)
+	f.spaceKeys.Versions = Versions{Min: 2, Max: 2}
+	initiator := f.startHandshake(5, 200)
+	response, err := f.buildResponse(initiator.Frame)
+	f.assertError(err, nil)
+	// Releases 0.2 and 0.3 append an uptime of 8 bytes and a tag of 16.
+	if established, answer, err := initiator.Finish(append(response, make([]byte, 24)...)); err != nil || established != nil || answer.Version != 2 {
+		t.Errorf("Finish returned the session %v, version %d and error %v, expected a refusal with version 2", established, answer.Version, err)
+	}
+}
