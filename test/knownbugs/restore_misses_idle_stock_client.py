@@ -33,6 +33,7 @@ def reproduce_bug(is_control):
                 shutil.rmtree(f"{cluster.directory}/data/{name}")
             require_result(cluster.run_command("operator", "cluster", "restore", "backup.json")[0] == 0, "cluster restore failed")
         for name in cluster.gateways:
+            cluster.install_node(name)
             cluster.start_node(name)
         require_result(wait_until(lambda: cluster.call_api("operator", "GET", "queues")[0] == 200, 40), "access did not resume")
         read_packets(receiver)

@@ -139,9 +139,6 @@ class Cluster:
         self.processes[name].send_signal(signal_number)
         return self.processes[name].wait(60)
 
-    def signal_node(self, name, signal_number):
-        self.processes[name].send_signal(signal_number)
-
     def drop_packets(self, name, match):
         """Drops the packets for node `name` that the nftables expression `match` selects. Returns the function that undoes it."""
         table = f"t{time.monotonic_ns()}"
