@@ -52,3 +52,5 @@ By a model that wrote none of this, with real processes. One script made 17 sequ
 - A client that polls `reply_saved_bytes` without a read never connects, and a read connects a stream with `awaits_upload`. Both follow from the invariant, and the changelog has them.
 - About 6,280 streams that were only read got their server's banner, through nine pauses and kills of gateways.
 - The changed tests are as strict. `TestP3OpenWhoseConfirmationMayCommitIsNotRefused` was removed too, rightly: it tested the second commit.
+- **Not traced.** In one of three recorded loads, a stream missed its estimated pass, which had no carrier, without a `delayed` event. Its leader was paused 0.2 s after the upload, while that pass's station was down.
+  Five runs that aimed at this had the event for all 138 streams.
