@@ -29,6 +29,8 @@ All were compared on paper; only the last of each group was built.
 At a start of all control gateways, the time comes from a gateway's boot clock, else from a majority of the stations, else from the wall clocks less the offset.
 It is never below the last stored time, which is at most 10 s old.
 
+150 simulator seeds with corrections passed, as did the scripts of the nine bugs.
+
 ## Wrong guesses
 
 - "The stored bound on WireGuard timestamps can be the floor." It was a lease of two minutes ahead, so a quick reboot would have stepped time forward. The floor is now a time that has passed.
