@@ -314,3 +314,11 @@ These changes remove [causes of occasional failures](continuous-integration.md#w
 
 A model tester, as second reader, found `TestOverrideVoidsTheConnectLocksOfOtherBoots` weaker than its predecessor.
 Its case "same epoch" now requires a failure instead of a delivery; the expected failure `voided-7` has the old requirement. By reading, "unmeasured step" no longer depends on `mayHaveLostOffset`.
+
+## Second reading of f5697316 and four small fixes
+
+By a model that wrote none of them.
+
+- `apitest` gives each gateway a random loopback address. No assertion changed, and the certificate is still verified, by name. It needs all of 127.0.0.0/8, which Linux has and macOS lacks by default.
+- The simulator's exemption for lost commits no longer applies to seeds that lose none, which is stricter.
+- `connect`'s token check, the ignored markers of 0.2, and a waiting sole voter's exit when a later gateway dials it are accepted. The tests of the first two were run.

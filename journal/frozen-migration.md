@@ -77,3 +77,5 @@ This is a model's verdict, from one that wrote none of the code above. The remov
 Five bugs planted in `convert.go` passed the package's tests, among them a shutdown proof after a crash. `migrate/restart_test.go` now covers them.
 Dropping the response's uptime trailer had made an old spacecraft's refusal unauthentic, so `status` named nothing while its passes were lost. The ground now also reads a response without its last 24 bytes.
 `TestRefusalOfAnEarlierReleaseNamesItsVersion` covers that. Six loaded upgrades from 0.3, with kills, a wiped or lagging gateway and crashes in the first start, delivered all 1,192 streams once.
+
+Another model read the second attempt without the trailer, and accepts it, since that message must still be authentic. It ran the test, but not 0.3's executable.

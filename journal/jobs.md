@@ -64,3 +64,5 @@ It did not run after its lifetime, a newer version or a deletion.
 - **`job cancel` during redials is true.** It shows `delivered`, never `cancelled`, and the job then ends `installed`. With the agent down, it ends `failed`, "may have finished". A deletion of the path stops the command.
 - **Both limits are accepted.** Each outcome is explicit, and no byte is lost.
 - **The changed tests are as strict**, for the behaviour that remains.
+
+Another model read the fix of `--after`, and accepts it: the gateways, the backup and the agent now all require success. It ran both tests.

@@ -77,3 +77,5 @@ A large correction now starts the grace period itself, and each correction makes
 The audit log and the plan's history keep the UTC that the cluster had when each entry was written.
 
 The replacement tests are as strict. The limit is unavoidable, since no clock has measured that outage: a single gateway that rebooted 7 s ahead, with its only station cut off, shortened each lifetime by 7.0 s, as stated.
+
+Another model read the second reader's fixes of the restore's time, job versions and the grace period, and accepts them. It ran their tests, and no clock sequence of its own.

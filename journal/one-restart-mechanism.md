@@ -94,3 +94,8 @@ A default counter in `data_dir` was rejected, since 0.3 allowed its operator to 
 **A changed checker.** The fix moved seed 1000000072191 to this sequence: the counter is unusable for one process, the ground fails a waiting stream in doubt, and the counter returns beside an older disk. Its boot then connects the stream, once.
 The event was true, and nothing on board records the failure, but the checker excused a lost counter only if no byte ever arrived. It now also excuses a first connection that follows the outcome.
 It still demands that the received bytes are in doubt, and arrive once. `TestExemptionsNeedTheirFault` has the case.
+
+## Third reading
+
+By another model. The changed checker is accepted. Its new case follows the checks of saved, delivered and in-doubt bytes, so it excuses only the failure's cause.
+It needs a lost counter, no earlier received byte, and a connection after the outcome. The release rule for a spacecraft without a counter is accepted too; its two tests pass, and the page on staging now has it.

@@ -79,3 +79,21 @@ The notice can be needless, if a station that is down now had stored the additio
 
 The three changed override tests are stricter than before. `TestFirstGatewayWaitsForLaterOnesOnADiskFromBeforeThem` now resumes its restarted gateway, and makes one change before it copies the disk.
 Without that change, 2 of 27 runs copied a disk whose seed had no commit index yet, so `status` knew no token.
+
+## Third reading
+
+By another model, of the second reader's three changes. They are accepted: their tests pass, and the wait needs a read quorum, counts no empty station, and ends otherwise only with the recovery key.
+
+**The undetected rollback of a single gateway is no limit, and is open as `rollback-1`.** Losing what only that disk had is unavoidable. But the gateway also takes its stream numbers from the old disk, and nothing warns.
+
+| After the rollback | This release | 0.3 |
+|---|---|---|
+| New saved streams with reused numbers stay `active` in a usable pass. One run waited for their deadline, and they became `unconfirmed` | Every run in which lost streams had reached the spacecraft | The same |
+| A new stream continues a lost one's open connection: `OLD-` and `new-command-2` arrive as `OLD-command-2` | 3 of 5 runs | 0 of 6 runs |
+| A command is delivered, although the recall of its cancellation was confirmed | 1 of 1 runs in a gap | Not run |
+
+A restart on the current disk shows none of this. Why only some runs join two streams was not traced, so that effect may be a regression.
+A fix was not built. Each start of a sole voter could take stream numbers that no earlier start can have used, as a restore does. The lost cancellation would remain.
+
+**The reinstallation without `cluster restore` is a fair limit.** It needs the loss of every gateway and a step that the manual forbids, and its files equal those of a first start.
+In one more run both sends exited 0, the revoked device's command never ran, `status` named the restore, and the valid sender got `restored`. A station on an empty disk was not tried.

@@ -54,3 +54,9 @@ By a model that wrote none of this, with real processes. One script made 17 sequ
 - The changed tests are as strict. `TestP3OpenWhoseConfirmationMayCommitIsNotRefused` was removed too, rightly: it tested the second commit.
 - **Not traced.** In one of three recorded loads, a stream missed its estimated pass, which had no carrier, without a `delayed` event. Its leader was paused 0.2 s after the upload, while that pass's station was down.
   Five runs that aimed at this had the event for all 138 streams.
+
+## Third reading
+
+By another model. The first use's event is accepted: it is added only as a finished stream stops being unused, so only once, and its test passes.
+The recorded load's order check now starts an API stream's position at the answer to its first upload, not its open. That is weaker by exactly the stated limit, and it does not check a position that a read alone takes.
+One more load of 21 faults passed the unchanged check of the order too. Its only four lines came from a bound that counts the expiry events of downlink datagrams against uplink ones; with both directions counted, it has none.
