@@ -89,10 +89,11 @@ By another model, of the second reader's three changes. They are accepted: their
 | After the rollback | This release | 0.3 |
 |---|---|---|
 | New saved streams with reused numbers stay `active` in a usable pass. One run waited for their deadline, and they became `unconfirmed` | Every run in which lost streams had reached the spacecraft | The same |
-| A new stream continues a lost one's open connection: `OLD-` and `new-command-2` arrive as `OLD-command-2` | 3 of 5 runs | 0 of 6 runs |
+| A new stream continues a lost one's open connection: `OLD-` and `new-command-2` arrive as `OLD-command-2` | 4 of 6 runs | 0 of 8 runs |
 | A command is delivered, although the recall of its cancellation was confirmed | 1 of 1 runs in a gap | Not run |
 
-A restart on the current disk shows none of this. Why only some runs join two streams was not traced, so that effect may be a regression.
+A restart on the current disk shows none of this. Joining two streams is probably a regression: it showed in 0 of 12 runs on commits up to 14ba5207, and in 2 of 4 on 3cdbae26 and its parent.
+The wait for the stations (8e084964) lies between those and changes the timing of a start, but the cause was not traced.
 A fix was not built. Each start of a sole voter could take stream numbers that no earlier start can have used, as a restore does. The lost cancellation would remain.
 
 **The reinstallation without `cluster restore` is a fair limit.** It needs the loss of every gateway and a step that the manual forbids, and its files equal those of a first start.
