@@ -32,7 +32,7 @@ test-race:
 	go test -race -vet off -count 1 -run '$(RACE_TESTS)' $(TEST_FLAGS) ./test
 
 # Flight computers are often 32-bit. The packages that count bytes run natively as 386, and the ARM executable runs under qemu-arm.
-ONBOARD_PACKAGES := link custody shard wal replication tcpsplice filetransfer node/modem
+ONBOARD_PACKAGES := link hop segmentcache custody admission shard history wal replication tcp filetransfer agent node/modem
 
 test-32bit:
 	GOARCH=386 go test -p $(PARALLELISM) $(TEST_FLAGS) $(ONBOARD_PACKAGES:%=./internal/%/...)
@@ -41,7 +41,7 @@ test-32bit:
 
 # The tests with Linux in their names run again on Debian's kernel, under QEMU.
 GUEST_KERNEL ?= $(HOME)/.cache/passvpn/guest-kernel
-GUEST_TESTS ?= -run Linux ./internal/tcpsplice ./internal/edge ./internal/connect
+GUEST_TESTS ?= -run Linux ./internal/tcp ./internal/edge ./internal/connect
 
 test-guest:
 	go test -count 1 -exec 'go run $(MODULE)/internal/guest $(GUEST_KERNEL)' $(TEST_FLAGS) $(GUEST_TESTS)

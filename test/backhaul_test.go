@@ -9,8 +9,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/node"
-	"github.com/kovarra-orbital/passvpn/internal/node/station"
 	"github.com/kovarra-orbital/passvpn/internal/sim/cluster"
+	"github.com/kovarra-orbital/passvpn/internal/station"
 )
 
 func TestPassWorksOverTheLongestBackhaul(t *testing.T) {

@@ -21,8 +21,8 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/node"
-	"github.com/kovarra-orbital/passvpn/internal/node/spacecraft"
 	"github.com/kovarra-orbital/passvpn/internal/sim/payload"
+	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 

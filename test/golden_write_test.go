@@ -26,9 +26,9 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
+	"github.com/kovarra-orbital/passvpn/internal/agent"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/filetransfer/agent"
 )
 
 // This file writes a golden archive: every file of a stopped deployment that has work in each state.

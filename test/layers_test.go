@@ -14,18 +14,18 @@ import (
 
 // layers lists the packages from the top layer down. An entry includes its subpackages.
 var layers = [][]string{
-	{"cmd", "client", "cli", "connect", "filetransfer", "demo", "bench", "sim", "examples", "guest"},
+	{"cmd", "client", "cli", "connect", "filetransfer", "agent", "demo", "bench", "sim", "examples", "guest"},
 	{"deploy"},
-	{"node", "httpapi", "dashboard"},
-	{"edge", "shard", "fileservice"},
-	{"custody", "link", "route", "forwarder", "control", "plan", "planfile", "orbit"},
-	{"replication", "rpc", "wal", "credit", "tunnel", "tcpsplice", "radio", "transport", "clock"},
+	{"gateway", "station", "spacecraft", "node", "backhaul", "httpapi", "dashboard"},
+	{"edge", "shard", "history", "fileservice"},
+	{"custody", "admission", "link", "hop", "segmentcache", "route", "forwarder", "control", "plan", "planfile", "orbit"},
+	{"replication", "rpc", "wal", "credit", "tunnel", "tcp", "radio", "transport", "clock"},
 	{"fleet", "wire", "pki", "vfs", "loop", "sleep", "rawio", "congestion", "connlimit"},
 	{"api"},
 }
 
 // deterministicPackages take time, disk, network and randomness as parameters.
-var deterministicPackages = []string{"custody", "link", "route", "forwarder", "control", "plan", "replication", "rpc", "wal", "clock", "credit", "congestion", "transport/datagram"}
+var deterministicPackages = []string{"custody", "admission", "link", "hop", "segmentcache", "route", "forwarder", "control", "plan", "replication", "rpc", "wal", "clock", "credit", "congestion", "transport/udpsession"}
 
 var (
 	ioImports        = []string{"os", "os/exec", "net", "net/http", "crypto/rand", "golang.org/x/sys/unix"}

@@ -44,7 +44,7 @@ var mutations = []mutation{
 		"overfull-queue", check.PromiseP3, "without a refused event",
 	},
 	{
-		"the queue has no limit", "custody/admission", "(q Queue) CountFreeBytes", "return 1 << 40",
+		"the queue has no limit", "admission", "(q Queue) CountFreeBytes", "return 1 << 40",
 		"overfull-queue", check.PromiseP3, "over its limit",
 	},
 	{
@@ -66,7 +66,7 @@ var mutations = []mutation{
 		"wrong-plan", check.PromiseOutcome, "was reported delivered",
 	},
 	{
-		"bulk traffic is always refused", "custody/admission", "(q Queue) CountFreeBytes", "if !mayUseReserve { return 0 }",
+		"bulk traffic is always refused", "admission", "(q Queue) CountFreeBytes", "if !mayUseReserve { return 0 }",
 		"link-120ms", check.PromiseRefusal, "with quorum, queue space and contact volume",
 	},
 	{

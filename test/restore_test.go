@@ -15,9 +15,9 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/deploy"
+	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/node"
-	"github.com/kovarra-orbital/passvpn/internal/node/gateway"
-	"github.com/kovarra-orbital/passvpn/internal/node/spacecraft"
+	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
 )
 
 var deployedGateways = []string{"gateway-1", "gateway-2", "gateway-3"}

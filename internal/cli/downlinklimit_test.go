@@ -13,7 +13,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/client"
-	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
+	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 )

@@ -10,12 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/node"
-	"github.com/kovarra-orbital/passvpn/internal/node/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/node/modem"
-	"github.com/kovarra-orbital/passvpn/internal/node/spacecraft"
-	"github.com/kovarra-orbital/passvpn/internal/node/station"
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
+	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
+	"github.com/kovarra-orbital/passvpn/internal/station"
 )
 
 func newNodeCommands() []*cobra.Command {

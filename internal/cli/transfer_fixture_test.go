@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/api"
+	"github.com/kovarra-orbital/passvpn/internal/agent"
 	"github.com/kovarra-orbital/passvpn/internal/edge"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/filetransfer/agent"
 	"github.com/kovarra-orbital/passvpn/internal/httpapi/apitest"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )

@@ -1,7 +1,7 @@
 package custody
 
 import (
-	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
+	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
+	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
+	"github.com/kovarra-orbital/passvpn/internal/admission"
 )
 
 // saveOnBoard opens a payload's stream, and saves 10 bytes at the start of each of count intervals.

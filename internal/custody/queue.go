@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
+	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 )
 

@@ -11,9 +11,9 @@ import (
 	"github.com/kovarra-orbital/passvpn/api"
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/node"
-	"github.com/kovarra-orbital/passvpn/internal/node/gateway"
-	"github.com/kovarra-orbital/passvpn/internal/node/spacecraft"
+	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
 )
 
 func requireSuccess(t testing.TB, err error) {

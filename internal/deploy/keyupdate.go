@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 
 	"github.com/kovarra-orbital/passvpn/api"
-	"github.com/kovarra-orbital/passvpn/internal/node/gateway"
+	"github.com/kovarra-orbital/passvpn/internal/gateway"
 )
 
 // SignKeyUpdate returns the request that installs the deployment's shared keys on one gateway.

@@ -15,12 +15,12 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/control"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/node"
-	"github.com/kovarra-orbital/passvpn/internal/node/gateway"
-	"github.com/kovarra-orbital/passvpn/internal/node/spacecraft"
-	"github.com/kovarra-orbital/passvpn/internal/node/station"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
+	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
+	"github.com/kovarra-orbital/passvpn/internal/station"
 )
 
 const bootstrapFile = "bootstrap.json"

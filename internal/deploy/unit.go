@@ -12,9 +12,9 @@ import (
 	"strings"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/node"
-	"github.com/kovarra-orbital/passvpn/internal/node/gateway"
-	"github.com/kovarra-orbital/passvpn/internal/node/spacecraft"
+	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
 )
 
 // unitTemplate has no PrivateTmp, which deletes everything under /tmp and /var/tmp at each stop.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // This file accepts or refuses a peer's SYN. The peer's next repeat may be a minute away,
@@ -18,7 +18,7 @@ import (
 // flowReuseTimeout is how long a committed SYN waits for the end of its flow's earlier connection.
 const flowReuseTimeout = 30 * time.Second
 
-func (p *peer) handleSYN(request *tcpsplice.Request) bool {
+func (p *peer) handleSYN(request *tcp.Request) bool {
 	if !p.edge.policy.isAllowed(p.address, request.Flow.Local.Addr()) {
 		p.edge.incrementCounter(forbiddenPackets)
 		request.Reset()
@@ -27,7 +27,7 @@ func (p *peer) handleSYN(request *tcpsplice.Request) bool {
 	return p.workers.startTask(func() { p.acceptConnection(request) })
 }
 
-func (p *peer) acceptConnection(request *tcpsplice.Request) {
+func (p *peer) acceptConnection(request *tcp.Request) {
 	defer request.Ignore()
 	epoch, mayOpen := p.waitForEpoch()
 	if !mayOpen {
@@ -57,7 +57,7 @@ func (p *peer) acceptConnection(request *tcpsplice.Request) {
 	case bytes.Equal(info.Connection, encoded):
 		s.conn, err = request.Accept(status.Credit)
 		// A takeover may have rebuilt the flow's earlier connection meanwhile. The peer resets that one at its next probe.
-		for deadline := time.Now().Add(flowReuseTimeout); errors.Is(err, tcpsplice.ErrFlowInUse) && time.Now().Before(deadline) && sleep.For(p.ctx, retryInterval) == nil; {
+		for deadline := time.Now().Add(flowReuseTimeout); errors.Is(err, tcp.ErrFlowInUse) && time.Now().Before(deadline) && sleep.For(p.ctx, retryInterval) == nil; {
 			s.conn, err = request.Accept(status.Credit)
 		}
 		s.serveConnection(err)
@@ -68,7 +68,7 @@ func (p *peer) acceptConnection(request *tcpsplice.Request) {
 }
 
 // refuseOrForward sends the RST once transmission is allowed, or forwards the SYN if the peer is fenced first.
-func (p *peer) refuseOrForward(request *tcpsplice.Request) {
+func (p *peer) refuseOrForward(request *tcp.Request) {
 	switch mayTransmit := p.waitForTransmission(); {
 	case mayTransmit && p.isPayload(): // Its next connection may have the same port and ISN, and take a repeated RST for its own.
 		request.Reset()
@@ -111,7 +111,7 @@ func (p *peer) waitForEpoch() (epoch uint64, mayOpen bool) {
 	return p.epoch.Load(), p.ctx.Err() == nil || p.isFenced()
 }
 
-func (p *peer) openStream(record tcpsplice.Record, encoded []byte, epoch uint64) (attachment shard.Attachment, isReserved bool, err error) {
+func (p *peer) openStream(record tcp.Record, encoded []byte, epoch uint64) (attachment shard.Attachment, isReserved bool, err error) {
 	p.mutex.Lock()
 	p.opening[record] = true
 	p.mutex.Unlock()
@@ -136,7 +136,7 @@ func (p *peer) openStream(record tcpsplice.Record, encoded []byte, epoch uint64)
 }
 
 // buildStreamKey returns the idempotency key that all copies of a SYN share.
-func buildStreamKey(record *tcpsplice.Record) string {
+func buildStreamKey(record *tcp.Record) string {
 	key := record.Flow.Peer.AppendTo(append(make([]byte, 0, 64), "\x00tcp-"...))
 	key = record.Flow.Local.AppendTo(append(key, '-'))
 	return string(strconv.AppendUint(append(key, '-'), uint64(record.PeerISN), 16))

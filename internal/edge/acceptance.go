@@ -6,7 +6,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // This file covers a dialled connection from the last ACK of its handshake to its first byte.
@@ -15,9 +15,9 @@ import (
 var errNotAccepted = errors.New("the handshake ended before the peer had shown a socket")
 
 // commitAcceptance waits for the peer's socket, and then commits that bytes may be sent.
-func (s *stream) commitAcceptance(ctx context.Context, record tcpsplice.Record) error {
+func (s *stream) commitAcceptance(ctx context.Context, record tcp.Record) error {
 	err := s.conn.WaitForAcceptance(ctx)
-	if errors.Is(err, tcpsplice.ErrReset) || errors.Is(err, tcpsplice.ErrTimeout) {
+	if errors.Is(err, tcp.ErrReset) || errors.Is(err, tcp.ErrTimeout) {
 		s.retractHandshake(record)
 		return errNotAccepted
 	}
@@ -31,7 +31,7 @@ func (s *stream) commitAcceptance(ctx context.Context, record tcpsplice.Record) 
 // resumeHandshake completes the handshake that an earlier edge committed. After errNotAccepted, the stream may be dialled.
 func (s *stream) resumeHandshake(ctx context.Context) error {
 	info := s.attachment.GetInfo()
-	record, err := tcpsplice.DecodeRecord(info.Connection)
+	record, err := tcp.DecodeRecord(info.Connection)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (s *stream) resumeHandshake(ctx context.Context) error {
 }
 
 // rebuildOrRetract rebuilds the connection in its turn, or returns errNotAccepted if that takes maxCommittedDuration.
-func (s *stream) rebuildOrRetract(ctx context.Context, record tcpsplice.Record) error {
+func (s *stream) rebuildOrRetract(ctx context.Context, record tcp.Record) error {
 	if s.order == nil || !s.order.isRecovered {
 		s.order.leaveQueue()
 		s.order = nil

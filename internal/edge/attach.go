@@ -8,7 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // This file attaches to an existing stream, and rebuilds its connection.
@@ -83,13 +83,13 @@ func (s *stream) rebuildInTurn() error {
 
 // rebuildConnection sets s.conn, or resets a connection that was refused or is now forbidden.
 func (s *stream) rebuildConnection() error {
-	record, err := tcpsplice.DecodeRecord(s.attachment.GetInfo().Connection)
+	record, err := tcp.DecodeRecord(s.attachment.GetInfo().Connection)
 	if err != nil {
 		return err
 	}
 	status, _ := s.attachment.GetStatus()
 	stack, isRefused := s.peer.network.stack, s.attachment.GetInfo().IsRefused
-	progress := tcpsplice.Progress{
+	progress := tcp.Progress{
 		Saved: status.Saved, IsFINSaved: status.IsFINSaved, Credit: status.Credit, Delivered: status.Delivered,
 	}
 	if !s.attachment.GetInfo().AwaitsAcceptance {
@@ -102,7 +102,7 @@ func (s *stream) rebuildConnection() error {
 			_ = stack.Reset(s.peer.ctx, record, progress, isRefused) // If the flow is in use, the peer has replaced this connection.
 		}
 		if isRefused {
-			return tcpsplice.ErrReset
+			return tcp.ErrReset
 		}
 		return shard.ErrForbidden
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
@@ -75,7 +75,7 @@ func startScriptedClient(t testing.TB) *scriptedClient {
 	device, other := tunnel.NewPipe(tunnel.MTU)
 	c := &scriptedClient{network: &netInterface{device: device}, answers: make(chan uint32, 16), packets: [][]byte{make([]byte, tunnel.MTU)}}
 	c.network.sendPackets = func(packets [][]byte) { c.answers <- header.TCP(header.IPv4(packets[0]).Payload()).SequenceNumber() }
-	requireValue(0, edge.addInterface(c.network, tcpsplice.Config{IsInputAuthenticated: true}))
+	requireValue(0, edge.addInterface(c.network, tcp.Config{IsInputAuthenticated: true}))
 	owned := newPeer(c.network, deviceAddress, 1)
 	owned.epoch.Store(1)
 	close(owned.claimed)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
@@ -36,12 +36,12 @@ type cutTimer struct {
 }
 
 // isFINPending reports whether the peer has yet to acknowledge a FIN. Custody may commit ReadEnd only after the last byte's ACK.
-func isFINPending(status *shard.Status, state tcpsplice.State) bool {
+func isFINPending(status *shard.Status, state tcp.State) bool {
 	return status.IsReadableFinal && status.ReadEnd != custody.EndReset && !state.IsFINAcked
 }
 
 // mayHaveUnackedFIN reports whether the peer may have read the FIN, and so the whole stream. Only its ACK makes the outcome delivered.
-func mayHaveUnackedFIN(status *shard.Status, state tcpsplice.State) bool {
+func mayHaveUnackedFIN(status *shard.Status, state tcp.State) bool {
 	return status.ReadEnd == custody.EndFIN && state.Acked >= status.Readable && !state.IsFINAcked
 }
 
@@ -51,7 +51,7 @@ func (c *cutTimer) mayBlockWriter(status *shard.Status) bool {
 }
 
 // computeDeadline returns the time and cause of the RST, or the zero time if none is due.
-func (c *cutTimer) computeDeadline(now time.Time, status *shard.Status, state tcpsplice.State) (deadline time.Time, cause error) {
+func (c *cutTimer) computeDeadline(now time.Time, status *shard.Status, state tcp.State) (deadline time.Time, cause error) {
 	phase := phaseLingering
 	switch {
 	case status.IsReadCut:
@@ -77,7 +77,7 @@ func (c *cutTimer) computeDeadline(now time.Time, status *shard.Status, state tc
 	case phase == phaseLingering:
 		return c.enteredAt.Add(min(c.progressedAt.Sub(c.enteredAt)+c.policy.lingerTimeout, c.policy.maxLinger)), nil
 	case phase == phaseDraining && status.IsWriteCut && state.Acked < status.Readable && c.mayBlockWriter(status):
-		return c.progressedAt.Add(blockedWriterTimeout), tcpsplice.ErrTimeout
+		return c.progressedAt.Add(blockedWriterTimeout), tcp.ErrTimeout
 	default:
 		return time.Time{}, nil
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
@@ -123,7 +123,7 @@ func TestPausedReaderIsResetOnlyIfItsWriteIsBlocked(t *testing.T) {
 	now, status := time.Now(), shard.Status{Saved: 20, Credit: 16_000, IsWriteCut: true, Readable: 1000}
 	for receivedEnd, expected := range map[uint64]time.Time{20: {}, 21: now.Add(blockedWriterTimeout)} {
 		timer := cutTimer{policy: &policy{}, receivedEnd: receivedEnd}
-		if deadline, _ := timer.computeDeadline(now, &status, tcpsplice.State{Acked: 10}); !deadline.Equal(expected) {
+		if deadline, _ := timer.computeDeadline(now, &status, tcp.State{Acked: 10}); !deadline.Equal(expected) {
 			t.Errorf("with receivedEnd %d, the deadline is %s, expected %s", receivedEnd, deadline, expected)
 		}
 	}
@@ -131,7 +131,7 @@ func TestPausedReaderIsResetOnlyIfItsWriteIsBlocked(t *testing.T) {
 
 func TestLiveOnlyConnectionIsResetWhileOutputWaitsOnBoard(t *testing.T) {
 	timer, status := cutTimer{policy: &policy{}}, shard.Status{IsWriteCut: true, IsWriteRefused: true, HasMore: true, Readable: 10}
-	if deadline, _ := timer.computeDeadline(time.Now(), &status, tcpsplice.State{Acked: 10}); deadline.IsZero() {
+	if deadline, _ := timer.computeDeadline(time.Now(), &status, tcp.State{Acked: 10}); deadline.IsZero() {
 		t.Error("no RST is due")
 	}
 }

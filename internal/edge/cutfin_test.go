@@ -6,20 +6,20 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 func TestCutWaitsForTheACKOfAFINThatMayHaveBeenSent(t *testing.T) {
 	now := time.Now()
 	for name, test := range map[string]struct {
 		end      custody.End
-		state    tcpsplice.State
+		state    tcp.State
 		expected time.Time
 	}{
-		"unacknowledged FIN": {custody.EndFIN, tcpsplice.State{Acked: 10, Sent: 10}, now.Add(cutACKTimeout)},
-		"acknowledged FIN":   {custody.EndFIN, tcpsplice.State{Acked: 10, Sent: 10, IsFINAcked: true}, now},
-		"unsent bytes":       {custody.EndFIN, tcpsplice.State{Acked: 5, Sent: 5}, now},
-		"no FIN":             {custody.EndNone, tcpsplice.State{Acked: 10, Sent: 10}, now},
+		"unacknowledged FIN": {custody.EndFIN, tcp.State{Acked: 10, Sent: 10}, now.Add(cutACKTimeout)},
+		"acknowledged FIN":   {custody.EndFIN, tcp.State{Acked: 10, Sent: 10, IsFINAcked: true}, now},
+		"unsent bytes":       {custody.EndFIN, tcp.State{Acked: 5, Sent: 5}, now},
+		"no FIN":             {custody.EndNone, tcp.State{Acked: 10, Sent: 10}, now},
 	} {
 		timer, status := cutTimer{policy: &policy{}}, shard.Status{IsReadCut: true, Readable: 10, ReadEnd: test.end}
 		if deadline, _ := timer.computeDeadline(now, &status, test.state); !deadline.Equal(test.expected) {

@@ -13,7 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 const (
@@ -92,15 +92,15 @@ func (s *stream) waitForCut(ctx context.Context) error {
 }
 
 // sendFirstSYN dials from the far side's own port if that is known and free, and otherwise from a random one.
-func (s *stream) sendFirstSYN(ctx context.Context) (tcpsplice.Flow, error) {
+func (s *stream) sendFirstSYN(ctx context.Context) (tcp.Flow, error) {
 	info, stack := s.attachment.GetInfo(), s.peer.network.stack
-	record, err := tcpsplice.DecodeRecord(info.Connection)
+	record, err := tcp.DecodeRecord(info.Connection)
 	if err != nil { // No earlier edge has dialled.
-		var flow tcpsplice.Flow
+		var flow tcp.Flow
 		flow.Peer, flow.Local = s.peer.orderAddresses(info.Spec.DeviceAddress, info.Spec.PayloadAddress)
 		record = stack.NewDialRecord(flow)
 	}
-	record = tcpsplice.Record{Flow: record.Flow, IsActive: true, LocalISN: record.LocalISN, LocalTimestamp: record.LocalTimestamp} // without a retracted answer
+	record = tcp.Record{Flow: record.Flow, IsActive: true, LocalISN: record.LocalISN, LocalTimestamp: record.LocalTimestamp} // without a retracted answer
 	s.ticket = s.peer.pacer.NewTicket(record.Flow.Peer.Port(), s.order.dial.Wake)
 	for attempt := 0; ; attempt++ {
 		flow := record.Flow
@@ -111,7 +111,7 @@ func (s *stream) sendFirstSYN(ctx context.Context) (tcpsplice.Flow, error) {
 			if !s.order.waitUntil(ctx, s.order.maySendSYN) {
 				return flow, ctx.Err()
 			}
-			if err := s.dialRecord(record); !errors.Is(err, tcpsplice.ErrFlowInUse) {
+			if err := s.dialRecord(record); !errors.Is(err, tcp.ErrFlowInUse) {
 				return flow, err
 			}
 		}
@@ -127,7 +127,7 @@ func chooseEphemeralPort(address netip.Addr) netip.AddrPort {
 	return netip.AddrPortFrom(address, firstEphemeralPort+rand.N[uint16](1<<16-firstEphemeralPort))
 }
 
-func (s *stream) dialRecord(record tcpsplice.Record) error {
+func (s *stream) dialRecord(record tcp.Record) error {
 	status, _ := s.attachment.GetStatus()
 	now := time.Now()
 	s.ticket.RecordSYN()
@@ -191,7 +191,7 @@ func (s *stream) pollAcceptQueue(ctx context.Context) bool {
 
 // acknowledgeAnswer commits record and sends the handshake's last ACK, each in its turn.
 // It returns errRedial after a wait in which the peer may have dropped its half-open connection.
-func (s *stream) acknowledgeAnswer(ctx context.Context, record tcpsplice.Record) error {
+func (s *stream) acknowledgeAnswer(ctx context.Context, record tcp.Record) error {
 	staleAt := time.Now().Add(maxHalfOpenDuration)
 	halfOpen, cancel := context.WithDeadline(ctx, staleAt)
 	defer cancel()
@@ -217,7 +217,7 @@ func (s *stream) acknowledgeAnswer(ctx context.Context, record tcpsplice.Record)
 
 // retractHandshake precedes the reset of a committed handshake.
 // A payload's later handshakes are retracted with it, since they would overtake it after a restart.
-func (s *stream) retractHandshake(record tcpsplice.Record) {
+func (s *stream) retractHandshake(record tcp.Record) {
 	request := custody.Attach{Connection: record.Encode(), IsRetracted: true}
 	if s.peer.isPayload() && s.order != nil {
 		if s.order.commits.Acquire(s.peer.ctx, retractionWeight) != nil {
@@ -265,7 +265,7 @@ func (s *stream) waitForCompletion(ctx context.Context, staleAt time.Time, stale
 }
 
 // saveHandshake commits record once it is the dial's turn, it has a slot, and the stream is not overdue.
-func (s *stream) saveHandshake(ctx context.Context, record tcpsplice.Record, stale <-chan struct{}) error {
+func (s *stream) saveHandshake(ctx context.Context, record tcp.Record, stale <-chan struct{}) error {
 	var redialDue <-chan time.Time
 	for {
 		status, changed := s.attachment.GetStatus()
@@ -296,7 +296,7 @@ func (s *stream) saveHandshake(ctx context.Context, record tcpsplice.Record, sta
 }
 
 // commitInTurn returns false without an error if the commit must be tried again after a change.
-func (s *stream) commitInTurn(ctx context.Context, record tcpsplice.Record) (isCommitted bool, err error) {
+func (s *stream) commitInTurn(ctx context.Context, record tcp.Record) (isCommitted bool, err error) {
 	if !s.ticket.AcquireSlot() {
 		return false, nil
 	}
@@ -331,7 +331,7 @@ func ignorePostponement(err error) error {
 
 // leaveQueueIfAccepted lets the next handshake complete once a payload has acknowledged or sent a byte or a FIN, which
 // proves that it got this one's last ACK. A stream with nothing to deliver can get no such proof, and a device needs none.
-func (s *stream) leaveQueueIfAccepted(status *shard.Status, state tcpsplice.State) {
+func (s *stream) leaveQueueIfAccepted(status *shard.Status, state tcp.State) {
 	if s.order == nil {
 		return
 	}

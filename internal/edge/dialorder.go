@@ -12,7 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // orderClass is a set of one peer's streams that are connected in order. A device has one class.
@@ -35,7 +35,7 @@ func (p *peer) getDialQueue(class orderClass) *dialQueue {
 	defer p.mutex.Unlock()
 	if p.dials[class] == nil {
 		p.dials[class] = &dialQueue{
-			commits: semaphore.NewWeighted(retractionWeight), conns: map[*dialorder.Dial]*tcpsplice.Conn{}, interrupts: map[*dialorder.Dial]context.CancelFunc{},
+			commits: semaphore.NewWeighted(retractionWeight), conns: map[*dialorder.Dial]*tcp.Conn{}, interrupts: map[*dialorder.Dial]context.CancelFunc{},
 		}
 	}
 	return p.dials[class]
@@ -57,7 +57,7 @@ type dialQueue struct {
 
 	mutex sync.Mutex
 	order dialorder.Queue
-	conns map[*dialorder.Dial]*tcpsplice.Conn
+	conns map[*dialorder.Dial]*tcp.Conn
 	// interrupts end each dial's latest wait for a SYN-ACK.
 	interrupts map[*dialorder.Dial]context.CancelFunc
 }
@@ -75,7 +75,7 @@ type queuedDial struct {
 	completingCount *atomic.Int64
 }
 
-func buildTarget(flow tcpsplice.Flow) dialorder.Target {
+func buildTarget(flow tcp.Flow) dialorder.Target {
 	return dialorder.Target{Source: flow.Local.Addr(), Port: flow.Peer.Port()}
 }
 
@@ -92,7 +92,7 @@ func (q *dialQueue) appendDial(id fleet.StreamID) *queuedDial {
 	return d
 }
 
-func (q *dialQueue) appendCommitted(id fleet.StreamID, flow tcpsplice.Flow) *queuedDial {
+func (q *dialQueue) appendCommitted(id fleet.StreamID, flow tcp.Flow) *queuedDial {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	d := q.newDial(id)
@@ -119,7 +119,7 @@ func (d *queuedDial) leaveQueue() {
 }
 
 // setConn names the connection that sends the dial's probes.
-func (d *queuedDial) setConn(conn *tcpsplice.Conn) {
+func (d *queuedDial) setConn(conn *tcp.Conn) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.conns[d.dial] = conn
@@ -143,7 +143,7 @@ func (q *dialQueue) interruptSilentDials() {
 }
 
 // findAwaitedConn returns the earliest dial's connection if this dial must redial for it, or nil.
-func (d *queuedDial) findAwaitedConn() *tcpsplice.Conn {
+func (d *queuedDial) findAwaitedConn() *tcp.Conn {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if !d.order.MustRedial(d.dial) {
@@ -168,7 +168,7 @@ func (d *queuedDial) maySendSYN() bool {
 	return d.order.MaySendSYN(d.dial)
 }
 
-func (d *queuedDial) recordSYN(flow tcpsplice.Flow, sentAfter time.Time) {
+func (d *queuedDial) recordSYN(flow tcp.Flow, sentAfter time.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.order.RecordSYN(d.dial, buildTarget(flow), sentAfter)
@@ -199,7 +199,7 @@ func (d *queuedDial) needsHostProbe() bool {
 
 // sendProbes repeats the handshakes that listDials returns under the mutex.
 func (d *queuedDial) sendProbes(listDials func() []*dialorder.Dial) {
-	var conns []*tcpsplice.Conn
+	var conns []*tcp.Conn
 	d.mutex.Lock()
 	for _, earlier := range listDials() {
 		if conn := d.conns[earlier]; conn != nil { // A rebuild without one is about to send its first probe.

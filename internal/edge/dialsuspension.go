@@ -8,7 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // This file bounds the cost of streams to many closed or silent ports, as after a port scan. Such a dial may be overtaken by those to other
@@ -25,7 +25,7 @@ const (
 var errSuspended = errors.New("the dial waits as an offer")
 
 // waitForAnswer is WaitForHandshake, but returns errSuspended if the dial was proven silent and has been suspended.
-func (s *stream) waitForAnswer(ctx context.Context) (tcpsplice.Record, error) {
+func (s *stream) waitForAnswer(ctx context.Context) (tcp.Record, error) {
 	for {
 		attempt, interrupt := context.WithCancel(ctx)
 		s.order.setInterrupt(interrupt)

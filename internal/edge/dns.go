@@ -8,7 +8,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 const (
@@ -21,7 +21,7 @@ func (g *gateway) serveDNS(packet header.IPv4) bool {
 	if getDestination(packet) != fleet.DNSAddress {
 		return false
 	}
-	if reply := tcpsplice.BuildEchoReply(packet); reply != nil { // A client measures its path MTU with pings.
+	if reply := tcp.BuildEchoReply(packet); reply != nil { // A client measures its path MTU with pings.
 		g.sendPackets([][]byte{reply})
 		return true
 	}

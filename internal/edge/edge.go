@@ -15,8 +15,8 @@
 //
 // Each device or payload is a peer, whose context ends all of its goroutines.
 // An established connection has one only while it delivers bytes (pump.go). Callbacks from
-// packet devices, tcpsplice and the node's loop never block. No mutex of this
-// package is held while calling tcpsplice.
+// packet devices, tcp and the node's loop never block. No mutex of this
+// package is held while calling tcp.
 package edge
 
 import (

@@ -14,7 +14,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
@@ -101,7 +101,7 @@ func NewGateway(config GatewayConfig) (*Edge, error) {
 	})
 	g.network = &netInterface{device: config.Server, findPeer: g.recordActivity, sendPackets: g.sendPackets, serveLocally: g.serveDNS, refusesAll: config.Server.HasUnverifiedPeers, deferSegment: g.deferSegment}
 	g.network.handshakeTimeout = config.HandshakeTimeout
-	if err := g.addInterface(g.network, tcpsplice.Config{IsInputAuthenticated: true}); err != nil {
+	if err := g.addInterface(g.network, tcp.Config{IsInputAuthenticated: true}); err != nil {
 		return nil, errors.Join(err, g.Close(), config.Server.Close())
 	}
 	g.startInputQueues()

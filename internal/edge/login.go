@@ -5,16 +5,16 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialpace"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // This file saves the exchange count of an SSH login, so that the next process can tell a stalled login from an idle session.
-// The count is one byte after the connection's record, which tcpsplice.DecodeRecord ignores.
+// The count is one byte after the connection's record, which tcp.DecodeRecord ignores.
 
 // savedLogin is the connection record of a login to a payload, and the latest count that was saved with it.
 type savedLogin struct {
-	record        tcpsplice.Record
+	record        tcp.Record
 	exchangeCount int
 	// isSSH is false until the port or a banner has shown the protocol.
 	isSSH    bool
@@ -26,7 +26,7 @@ func (l *savedLogin) encodeConnection() []byte {
 }
 
 // encodeAcceptedConnection sets s.login if the connection may be a login to a payload.
-func (s *stream) encodeAcceptedConnection(record tcpsplice.Record) []byte {
+func (s *stream) encodeAcceptedConnection(record tcp.Record) []byte {
 	if s.peer.isPayload() {
 		s.login = &savedLogin{record: record, isSSH: s.peer.pacer.IsSSHPort(record.Flow.Peer.Port())}
 	}
@@ -39,7 +39,7 @@ func (s *stream) encodeAcceptedConnection(record tcpsplice.Record) []byte {
 // adoptLogin has the pacer count a connection that an earlier process dialled.
 func (s *stream) adoptLogin() {
 	info := s.attachment.GetInfo()
-	var record tcpsplice.Record
+	var record tcp.Record
 	if suffix, err := wire.Decode(info.Connection, &record); err == nil && len(suffix) > 0 {
 		s.login = &savedLogin{record: record, exchangeCount: int(suffix[0]), isSSH: true}
 	}

@@ -7,7 +7,7 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
@@ -18,7 +18,7 @@ const inputBatchCount = 64
 type netInterface struct {
 	edge   *Edge
 	device tunnel.Device
-	stack  *tcpsplice.Stack
+	stack  *tcp.Stack
 	// findPeer returns the peer that may send from source, or nil.
 	findPeer func(source netip.Addr) *peer
 	// sendPackets retains no packet.
@@ -34,9 +34,9 @@ type netInterface struct {
 }
 
 // addInterface completes network. The caller then sets receivePackets as its device's receiver.
-func (e *Edge) addInterface(network *netInterface, config tcpsplice.Config) (err error) {
-	dispatchTo := func(handle func(*peer, *tcpsplice.Request) bool) func(*tcpsplice.Request) {
-		return func(request *tcpsplice.Request) {
+func (e *Edge) addInterface(network *netInterface, config tcp.Config) (err error) {
+	dispatchTo := func(handle func(*peer, *tcp.Request) bool) func(*tcp.Request) {
+		return func(request *tcp.Request) {
 			if peer := network.findPeer(request.Flow.Peer.Addr()); peer == nil || !handle(peer, request) {
 				request.Ignore()
 			}
@@ -45,7 +45,7 @@ func (e *Edge) addInterface(network *netInterface, config tcpsplice.Config) (err
 	config.MTU, config.Output = network.device.GetMTU(), network.sendPackets
 	dispatchSYN := dispatchTo((*peer).handleSYN)
 	config.OnUnknownFlow = dispatchTo((*peer).handleUnknownFlow)
-	config.OnSYN = func(request *tcpsplice.Request) {
+	config.OnSYN = func(request *tcp.Request) {
 		if network.isRefusing() {
 			network.refuseSYN(request)
 		} else {
@@ -53,7 +53,7 @@ func (e *Edge) addInterface(network *netInterface, config tcpsplice.Config) (err
 		}
 	}
 	network.edge, network.handshakeTimeout = e, cmp.Or(network.handshakeTimeout, defaultHandshakeTimeout)
-	if network.stack, err = tcpsplice.New(config); err == nil {
+	if network.stack, err = tcp.New(config); err == nil {
 		e.interfaces = append(e.interfaces, network)
 	}
 	return err

@@ -10,7 +10,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialpace"
 	"github.com/kovarra-orbital/passvpn/internal/edge/reassembly"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 const (
@@ -58,11 +58,11 @@ type peer struct {
 	mutex sync.Mutex
 	dials map[orderClass]*dialQueue
 	// streams has the streams that a goroutine serves, each with its flow once that is known.
-	streams map[fleet.StreamID]tcpsplice.Flow
-	flows   map[tcpsplice.Flow]fleet.StreamID
+	streams map[fleet.StreamID]tcp.Flow
+	flows   map[tcp.Flow]fleet.StreamID
 	// opening has the records of SYNs whose OpenStream call is in progress.
-	opening         map[tcpsplice.Record]bool
-	unknownFlows    []*tcpsplice.Request
+	opening         map[tcp.Record]bool
+	unknownFlows    []*tcp.Request
 	isLookupRunning bool
 	deferredResets  []pendingReset
 }
@@ -71,7 +71,7 @@ func newPeer(network *netInterface, address netip.Addr, device fleet.DeviceID) *
 	p := &peer{
 		edge: network.edge, network: network, address: address, device: device,
 		claimed: make(chan struct{}), listed: make(chan struct{}), dials: map[orderClass]*dialQueue{},
-		streams: map[fleet.StreamID]tcpsplice.Flow{}, flows: map[tcpsplice.Flow]fleet.StreamID{}, opening: map[tcpsplice.Record]bool{},
+		streams: map[fleet.StreamID]tcp.Flow{}, flows: map[tcp.Flow]fleet.StreamID{}, opening: map[tcp.Record]bool{},
 		isLookupRunning: true, // by recoverConnections
 	}
 	p.offers, p.outputFragments.IsOfLink = newOfferQueue(), true
@@ -112,13 +112,13 @@ func (p *peer) reserveStream(id fleet.StreamID) bool {
 	defer p.mutex.Unlock()
 	_, isServed := p.streams[id]
 	if !isServed {
-		p.streams[id] = tcpsplice.Flow{}
+		p.streams[id] = tcp.Flow{}
 	}
 	return !isServed
 }
 
 // reserveFlow replaces the flow of a reserved stream. It returns false if another stream has that flow.
-func (p *peer) reserveFlow(id fleet.StreamID, flow tcpsplice.Flow) bool {
+func (p *peer) reserveFlow(id fleet.StreamID, flow tcp.Flow) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if owner, isTaken := p.flows[flow]; isTaken {

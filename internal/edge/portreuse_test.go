@@ -9,16 +9,16 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
 // startStackPayload restarts the spacecraft's edge with a payload whose source ports and ISNs the test chooses.
-func (f *fixture) startStackPayload(service shard.Service) (*tcpsplice.Stack, tcpsplice.Record) {
+func (f *fixture) startStackPayload(service shard.Service) (*tcp.Stack, tcp.Record) {
 	payloadEnd, edgeEnd := tunnel.NewPipe(tunnel.SocketMTU)
-	stack := requireValue(tcpsplice.New(tcpsplice.Config{
+	stack := requireValue(tcp.New(tcp.Config{
 		MTU: tunnel.SocketMTU, IsEndHost: true, Output: func(packets [][]byte) { payloadEnd.Send(tunnel.ClonePackets(packets)) },
-		OnSYN: (*tcpsplice.Request).Reset, OnUnknownFlow: (*tcpsplice.Request).Reset,
+		OnSYN: (*tcp.Request).Reset, OnUnknownFlow: (*tcp.Request).Reset,
 	}))
 	payloadEnd.SetReceiver(stack.Input)
 	f.closeAtEnd(payloadEnd)
@@ -26,7 +26,7 @@ func (f *fixture) startStackPayload(service shard.Service) (*tcpsplice.Stack, tc
 	_ = f.onBoard.Close()
 	f.onBoard = requireValue(NewSpacecraft(SpacecraftConfig{Service: service, Payloads: map[netip.Addr]tunnel.Device{payloadService.Addr(): edgeEnd}}))
 	f.closeAtEnd(f.onBoard)
-	return stack, stack.NewDialRecord(tcpsplice.Flow{Local: payloadService, Peer: alertService})
+	return stack, stack.NewDialRecord(tcp.Flow{Local: payloadService, Peer: alertService})
 }
 
 func TestPayloadMayRepeatItsPortAndInitialSequenceNumber(t *testing.T) {
@@ -60,7 +60,7 @@ func TestSYNWaitsForTheEarlierConnectionOfItsFlow(t *testing.T) {
 	f := startSpaceSegment(t, shardtest.NewRecords())
 	stack, record := f.startStackPayload(interceptedService{f.Space[1], sync.OnceFunc(func() {
 		edgeStack := f.onBoard.interfaces[0].stack
-		earlier := requireValue(edgeStack.Dial(edgeStack.NewDialRecord(tcpsplice.Flow{Local: alertService, Peer: payloadService}), 0))
+		earlier := requireValue(edgeStack.Dial(edgeStack.NewDialRecord(tcp.Flow{Local: alertService, Peer: payloadService}), 0))
 		time.AfterFunc(retryInterval, earlier.Drop)
 	})})
 	requireValue(requireValue(stack.Dial(record, 4096)).WaitForHandshake(f.ctx))

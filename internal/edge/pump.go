@@ -8,7 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // pump moves bytes and acknowledgements between an established connection and custody. It takes a step at
@@ -21,7 +21,7 @@ type pump struct {
 	timer     *time.Timer
 	cut       cutTimer
 	committed commitPoint
-	reported  tcpsplice.State
+	reported  tcp.State
 	// readDeadlines are those that conn enforces.
 	readDeadlines custody.ReadDeadlines
 	// finOffset is valid if isFINRead. isFINQueued says that custody has got that FIN.
@@ -34,7 +34,7 @@ type pump struct {
 	delivery     delivery
 }
 
-// commitPoint holds the arguments of tcpsplice.Conn.Commit.
+// commitPoint holds the arguments of tcp.Conn.Commit.
 type commitPoint struct {
 	saved, credit uint64
 	isFINSaved    bool

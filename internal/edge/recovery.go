@@ -13,7 +13,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 // prefetchDelay exceeds the duration of a claim within one site.
 const prefetchDelay = 20 * time.Millisecond
 
-func (p *peer) handleUnknownFlow(request *tcpsplice.Request) bool {
+func (p *peer) handleUnknownFlow(request *tcp.Request) bool {
 	if p.resolveListedFlow(request) {
 		return true
 	}
@@ -34,7 +34,7 @@ func (p *peer) handleUnknownFlow(request *tcpsplice.Request) bool {
 	if p.ctx.Err() != nil {
 		return false
 	}
-	p.unknownFlows = append(p.unknownFlows, request) // tcpsplice bounds the unresolved requests.
+	p.unknownFlows = append(p.unknownFlows, request) // tcp bounds the unresolved requests.
 	if !p.isLookupRunning {
 		p.isLookupRunning = p.workers.startTask(p.resolveUnknownFlows)
 	}
@@ -47,7 +47,7 @@ func (p *peer) hasUnknownFlows() bool {
 	return len(p.unknownFlows) > 0
 }
 
-func (p *peer) takeUnknownFlows() []*tcpsplice.Request {
+func (p *peer) takeUnknownFlows() []*tcp.Request {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	requests := p.unknownFlows
@@ -117,7 +117,7 @@ func (p *peer) resolveUnknownFlows() {
 		if requests = slices.DeleteFunc(requests, p.resolveListedFlow); len(requests) == 0 {
 			continue
 		}
-		isRecorded := map[tcpsplice.Flow]bool{}
+		isRecorded := map[tcp.Flow]bool{}
 		err := p.lookUpConnections(func(infos []custody.StreamInfo) { maps.Copy(isRecorded, p.rebuildConnections(infos, false)) })
 		for _, request := range requests {
 			if err == nil && !isRecorded[request.Flow] {
@@ -131,7 +131,7 @@ func (p *peer) resolveUnknownFlows() {
 }
 
 // resolveListedFlow returns true if an earlier lookup has found the request's flow. The peer is active, so none of its rebuilds stays deferred.
-func (p *peer) resolveListedFlow(request *tcpsplice.Request) bool {
+func (p *peer) resolveListedFlow(request *tcp.Request) bool {
 	if _, isDeferred := p.deferredFlows.Load(request.Flow); isDeferred {
 		for _, connection := range p.deferredFlows.Range {
 			p.startRebuild(connection.(recordedConnection))
@@ -149,7 +149,7 @@ func (p *peer) resolveListedFlow(request *tcpsplice.Request) bool {
 // recordedConnection is an established connection that custody has listed.
 type recordedConnection struct {
 	stream fleet.StreamID
-	record tcpsplice.Record
+	record tcp.Record
 	// mayBeHalfOpen says that custody has no proof that a payload has accepted the connection.
 	mayBeHalfOpen bool
 	class         orderClass
@@ -157,8 +157,8 @@ type recordedConnection struct {
 
 // rebuildConnections serves the peer's established connections among infos, and returns all of its recorded flows.
 // If isPaced is set, the streams that wait for a pass follow in the background.
-func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool) map[tcpsplice.Flow]bool {
-	isRecorded := map[tcpsplice.Flow]bool{}
+func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool) map[tcp.Flow]bool {
+	isRecorded := map[tcp.Flow]bool{}
 	var queued []recordedConnection
 	if p.isPayload() {
 		slices.SortFunc(infos, func(a, b custody.StreamInfo) int { return cmp.Compare(a.ID.Number, b.ID.Number) })
@@ -167,7 +167,7 @@ func (p *peer) rebuildConnections(infos []custody.StreamInfo, isPaced bool) map[
 		p.workers.startTask(*connect)
 	}
 	for _, info := range infos {
-		record, err := tcpsplice.DecodeRecord(info.Connection)
+		record, err := tcp.DecodeRecord(info.Connection)
 		if err != nil {
 			slog.Warn("cannot decode connection record", "stream", info.ID, "error", err)
 		}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // This file dials again after a refused SYN, or a handshake that was not accepted. Neither has delivered anything.
@@ -18,12 +18,12 @@ const (
 	redialSpacing = time.Millisecond
 )
 
-// repeatRefusedHandshake is completeHandshake that returns tcpsplice.ErrRefused only if the stream has a live client.
-func (s *stream) repeatRefusedHandshake(ctx context.Context, flow tcpsplice.Flow) error {
+// repeatRefusedHandshake is completeHandshake that returns tcp.ErrRefused only if the stream has a live client.
+func (s *stream) repeatRefusedHandshake(ctx context.Context, flow tcp.Flow) error {
 	startedAt, isReported := time.Now(), false
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay+time.Duration(s.ticket.CountDials())*redialSpacing) {
 		err := s.completeHandshake(ctx)
-		isRefused := errors.Is(err, tcpsplice.ErrRefused)
+		isRefused := errors.Is(err, tcp.ErrRefused)
 		switch {
 		case isRefused:
 			s.ticket.FreeSlot()
@@ -50,7 +50,7 @@ func (s *stream) repeatRefusedHandshake(ctx context.Context, flow tcpsplice.Flow
 		if err := sleep.For(ctx, delay); err != nil {
 			return err
 		}
-		if err := s.dialRecord(s.peer.network.stack.NewDialRecord(flow)); err != nil && !errors.Is(err, tcpsplice.ErrFlowInUse) {
+		if err := s.dialRecord(s.peer.network.stack.NewDialRecord(flow)); err != nil && !errors.Is(err, tcp.ErrFlowInUse) {
 			return err
 		}
 	}

@@ -3,7 +3,7 @@ package edge
 import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // A gateway that restarts without a quorum may have missed a revocation, so its sessions reach no custody.
@@ -18,7 +18,7 @@ func (n *netInterface) refuseDatagram(packet header.IPv4) {
 	}
 }
 
-func (n *netInterface) refuseSYN(request *tcpsplice.Request) {
+func (n *netInterface) refuseSYN(request *tcp.Request) {
 	n.edge.incrementCounter(refusedConnections)
 	request.Reset()
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -25,7 +25,7 @@ const (
 	resetRecordLimitBytes = 256 << 10
 )
 
-// pendingReset has the arguments of tcpsplice.Stack.Reset. On board it is the value of a custody.Record.
+// pendingReset has the arguments of tcp.Stack.Reset. On board it is the value of a custody.Record.
 type pendingReset struct {
 	Connection             []byte
 	Saved, Delivered, Sent uint64
@@ -37,7 +37,7 @@ type pendingReset struct {
 func (p *pump) endWithReset(err error) {
 	state, startedAt := p.conn.PeekState(), time.Now()
 	reset := pendingReset{Saved: p.committed.saved, IsFINSaved: p.committed.isFINSaved, Delivered: state.Acked, Sent: state.Sent}
-	hasTimedOut := errors.Is(state.Err, tcpsplice.ErrTimeout)
+	hasTimedOut := errors.Is(state.Err, tcp.ErrTimeout)
 	isUnconfirmed := p.peer.isPayload() && p.peer.ctx.Err() == nil && !state.IsComplete && state.Err == nil && !errors.Is(err, shard.ErrFenced) && !p.tryReset()
 	info := p.attachment.GetInfo()
 	if !info.IsEstablished && (hasTimedOut || isUnconfirmed) {
@@ -101,11 +101,11 @@ func (p *peer) resumeResets(keyPrefix string) {
 
 // repeatReset returns once the peer has confirmed the RST, or counts as gone.
 func (p *peer) repeatReset(reset pendingReset) {
-	record, err := tcpsplice.DecodeRecord(reset.Connection)
+	record, err := tcp.DecodeRecord(reset.Connection)
 	if err != nil || p.ctx.Err() != nil {
 		return
 	}
-	progress, startedAt := tcpsplice.Progress{Saved: reset.Saved, IsFINSaved: reset.IsFINSaved, Credit: reset.Saved, Delivered: reset.Delivered, Sent: reset.Sent}, time.Now()
+	progress, startedAt := tcp.Progress{Saved: reset.Saved, IsFINSaved: reset.IsFINSaved, Credit: reset.Saved, Delivered: reset.Delivered, Sent: reset.Sent}, time.Now()
 	_ = p.network.stack.Reset(p.ctx, record, progress, false) // If the flow is in use, the peer has replaced this connection.
 	if time.Since(startedAt) > unconfirmedResetDuration && !reset.wasDeferred {
 		p.deferReset(reset)

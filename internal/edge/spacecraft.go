@@ -9,7 +9,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 
@@ -50,7 +50,7 @@ func NewSpacecraft(config SpacecraftConfig) (*Edge, error) {
 			peers[address].sendDeferredResets()
 			return peers[address]
 		}}
-		if err := edge.addInterface(network, tcpsplice.Config{GapTimeout: gapTimeout}); err != nil {
+		if err := edge.addInterface(network, tcp.Config{GapTimeout: gapTimeout}); err != nil {
 			return nil, errors.Join(fmt.Errorf("attach payload %s: %w", address, err), edge.Close())
 		}
 		peers[address] = newPeer(network, address, 0)

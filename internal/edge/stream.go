@@ -10,14 +10,14 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialpace"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // stream joins a custody stream to a TCP connection.
 type stream struct {
 	peer       *peer
 	attachment shard.Attachment
-	conn       *tcpsplice.Conn
+	conn       *tcp.Conn
 	// tasks has the goroutines that the pump has started.
 	tasks sync.WaitGroup
 	// order is nil unless the peer has yet to accept the connection.
@@ -116,9 +116,9 @@ func classifyEnd(err error) custody.Stop {
 		return custody.StopComplete
 	case errors.Is(err, shard.ErrCut), errors.Is(err, shard.ErrFreed):
 		return custody.StopCut
-	case errors.Is(err, tcpsplice.ErrRefused):
+	case errors.Is(err, tcp.ErrRefused):
 		return custody.StopRefused
-	case errors.Is(err, tcpsplice.ErrReset), errors.Is(err, shard.ErrRevoked):
+	case errors.Is(err, tcp.ErrReset), errors.Is(err, shard.ErrRevoked):
 		return custody.StopReset
 	case errors.Is(err, shard.ErrForbidden):
 		return custody.StopForbidden

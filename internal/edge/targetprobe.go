@@ -12,7 +12,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/edge/dialorder"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/sleep"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // This file keeps a class live while unanswered dials fill its limit. The targets that wait get probes: SYNs that belong to no stream.
@@ -34,13 +34,13 @@ type probe struct {
 	peer *peer
 	id   fleet.StreamID
 	// conn is nil if no SYN was sent.
-	conn *tcpsplice.Conn
+	conn *tcp.Conn
 }
 
 // startProbe must be followed by waitForAnswer.
 func (p *peer) startProbe(target dialorder.Target) probe {
 	started := probe{peer: p, id: fleet.StreamID{Number: probeCount.Add(1)}} // No stream has spacecraft 0.
-	flow := tcpsplice.Flow{Local: chooseEphemeralPort(target.Source), Peer: netip.AddrPortFrom(p.address, target.Port)}
+	flow := tcp.Flow{Local: chooseEphemeralPort(target.Source), Peer: netip.AddrPortFrom(p.address, target.Port)}
 	if _, isDeferred := p.deferredFlows.Load(flow); !isDeferred && p.edge.policy.isAllowed(p.address, target.Source) && p.reserveFlow(started.id, flow) {
 		started.conn, _ = p.network.stack.Dial(p.network.stack.NewDialRecord(flow), 0) // A failure counts as no answer.
 	}
@@ -56,7 +56,7 @@ func (p probe) waitForAnswer(ctx context.Context) (isAnswered, isOpen bool) {
 	defer p.conn.Drop()
 	_, err := p.conn.WaitForHandshake(ctx)
 	p.conn.ResetHalfOpen()
-	return err == nil || errors.Is(err, tcpsplice.ErrRefused), err == nil
+	return err == nil || errors.Is(err, tcp.ErrRefused), err == nil
 }
 
 // needsProbes reports whether the class's dials keep an offer from starting, or a suspended dial from resuming.

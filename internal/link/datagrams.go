@@ -8,11 +8,11 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/ipfragment"
 	"github.com/kovarra-orbital/passvpn/internal/link/schedule"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -135,7 +135,7 @@ func (q *datagramQueue) chargeAirtime(rank schedule.Rank, rate airtime.Rate, byt
 
 // yieldAirtime follows a status of a station whose repairs leave it less airtime than the datagrams take.
 func (q *datagramQueue) yieldAirtime() {
-	q.scheduledUntil = max(q.scheduledUntil, q.lastCallAt+spool.StatusInterval)
+	q.scheduledUntil = max(q.scheduledUntil, q.lastCallAt+segmentcache.StatusInterval)
 }
 
 func (q *datagramQueue) selectTurn(backlogs []custody.DatagramBacklog, competitors []*class) (rank schedule.Rank, isDatagram bool) {

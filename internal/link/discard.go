@@ -7,7 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 // This file empties the spools that have no stager, as after a contact was postponed. No recall would reach them.
@@ -28,7 +28,7 @@ func (g *Ground) startDiscard(contact fleet.ContactID, station string) {
 	}
 }
 
-func (g *Ground) receiveDiscardStatus(status *spool.Status) {
+func (g *Ground) receiveDiscardStatus(status *segmentcache.Status) {
 	if status.Epoch == 0 {
 		g.startDiscard(status.Contact, g.config.FindStation(status.Contact))
 	}
@@ -46,7 +46,7 @@ func (g *Ground) sendDiscards(now time.Duration) time.Duration {
 		}
 		if now >= d.dueAt {
 			d.dueAt = now + idleUpdateInterval
-			g.config.SendUpdate(d.station, &spool.Update{Contact: d.contact, Fence: g.config.Fence, Epoch: d.epoch, Grant: &spool.Grant{}})
+			g.config.SendUpdate(d.station, &segmentcache.Update{Contact: d.contact, Fence: g.config.Fence, Epoch: d.epoch, Grant: &segmentcache.Grant{}})
 		}
 		deadline = min(deadline, d.dueAt)
 		return g.config.FindStation(d.contact) != d.station

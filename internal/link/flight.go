@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 )
 
 // This file finds the session's segments that were lost beyond the hop's repair. It has no

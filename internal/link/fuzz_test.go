@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/wire/fuzzinput"
 )
 
@@ -50,7 +50,7 @@ func FuzzStationMessages(f *testing.F) {
 
 // FuzzSpacecraftMessages gives a station any hop messages and frames.
 func FuzzSpacecraftMessages(f *testing.F) {
-	progress := []spool.Progress{{Stream: 2, Position: 1e5, IsPaused: true}, {Stream: 4, Position: spool.Finished}, {Stream: 6, IsRefused: true}}
+	progress := []segmentcache.Progress{{Stream: 2, Position: 1e5, IsPaused: true}, {Stream: 4, Position: segmentcache.Finished}, {Stream: 6, IsRefused: true}}
 	f.Add(relay.Feedback{HasDropped: true, Progress: progress}.Encode(), []byte{byte(session.KindBroadcast), session.SupportedVersions.Max, 0, 0, 0, 0})
 	f.Add([]byte{relay.KindDirect, 3, 64}, []byte{})
 	f.Add([]byte{relay.KindDirect, 255}, []byte{})
@@ -74,28 +74,28 @@ func FuzzSpoolMessages(f *testing.F) {
 		readFlag := func() bool { return input.ReadIndex(2) == 1 }
 		readStream := func() uint64 { return 2 * uint64(input.ReadIndex(5)) }
 		readPosition := func() uint64 {
-			return [...]uint64{0, 1, 2, 201, 1e5, 1e6, spool.Finished, math.MaxUint64}[input.ReadIndex(8)]
+			return [...]uint64{0, 1, 2, 201, 1e5, 1e6, segmentcache.Finished, math.MaxUint64}[input.ReadIndex(8)]
 		}
 		runFaultyContact(t, func(p *pair) {
 			for len(input.Data) > 0 {
 				s := p.groundLink.stagers[0]
 				switch update := &s.pending; input.ReadIndex(7) {
 				case 0:
-					entry := spool.Entry{Priority: fleet.Priority(input.ReadIndex(5) - 2), IsLive: readFlag(), Segment: make([]byte, input.ReadIndex(3))}
+					entry := segmentcache.Entry{Priority: fleet.Priority(input.ReadIndex(5) - 2), IsLive: readFlag(), Segment: make([]byte, input.ReadIndex(3))}
 					for range input.ReadIndex(4) {
-						entry.Pieces = append(entry.Pieces, spool.Piece{Stream: readStream(), Start: readPosition(), End: readPosition(), SavedBytes: readPosition(), After: readStream()})
+						entry.Pieces = append(entry.Pieces, segmentcache.Piece{Stream: readStream(), Start: readPosition(), End: readPosition(), SavedBytes: readPosition(), After: readStream()})
 					}
 					update.Entries = append(update.Entries, entry)
 				case 1:
 					update.Recalls = append(update.Recalls, readStream())
 				case 2:
-					update.Confirmed = append(update.Confirmed, spool.Progress{Stream: readStream(), Position: readPosition()})
+					update.Confirmed = append(update.Confirmed, segmentcache.Progress{Stream: readStream(), Position: readPosition()})
 				case 3:
-					update.Orders = append(update.Orders, spool.Order{Stream: readStream(), After: readStream()})
+					update.Orders = append(update.Orders, segmentcache.Order{Stream: readStream(), After: readStream()})
 				case 4:
-					status := fuzzinput.ReadValue[spool.Status](input)
+					status := fuzzinput.ReadValue[segmentcache.Status](input)
 					status.Contact, status.Fence, status.Epoch, status.Number = update.Contact, update.Fence, update.Epoch, s.statusCount
-					status.Streams = append(status.Streams, spool.StreamStatus{Stream: readStream(), End: readPosition(), Departed: readPosition(), IsLost: readFlag()})
+					status.Streams = append(status.Streams, segmentcache.StreamStatus{Stream: readStream(), End: readPosition(), Departed: readPosition(), IsLost: readFlag()})
 					p.groundLink.ReceiveStatus(&status)
 				case 5:
 					s.sendUpdate(p.getTime())

@@ -6,10 +6,10 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 const (
@@ -31,7 +31,7 @@ type GroundConfig struct {
 	// IsStagingEnabled is false if all traffic goes live.
 	IsStagingEnabled bool
 	// SendUpdate reports false if it dropped the update. It must not keep the pointer.
-	SendUpdate func(station string, update *spool.Update) bool
+	SendUpdate func(station string, update *segmentcache.Update) bool
 	// FindStation returns the station that may hold a spool for a planned contact, or "".
 	FindStation func(contact fleet.ContactID) string
 }
@@ -52,10 +52,10 @@ type Ground struct {
 	// unrefreshed, unless nil, has the streams that the latest session or epoch has yet to read.
 	unrefreshed StreamCursor
 	// unconfirmed is what the last pass transmitted too late for a report. Most of it has arrived.
-	unconfirmed         []spool.Progress
+	unconfirmed         []segmentcache.Progress
 	isUnconfirmedOneWay bool
-	// unheardBytes is what stations without a backhaul may have delivered since the spacecraft was last heard.
-	unheardBytes int
+	// unreportedBytes is what stations without a backhaul may have delivered since the spacecraft was last heard.
+	unreportedBytes int
 	// carrier is the stager that takes the session's segments, in the epoch carrierEpoch.
 	carrier              *stager
 	carrierEpoch, pathID uint64
@@ -80,7 +80,7 @@ type routeKey struct {
 func NewGround(config GroundConfig) *Ground {
 	g := &Ground{config: config, peer: config.Store.GetLastBoot()}
 	for _, saved := range config.Store.GetOneWayProgress() {
-		g.unconfirmed, g.isUnconfirmedOneWay = append(g.unconfirmed, spool.Progress{Stream: saved.Stream, Position: saved.Position}), true
+		g.unconfirmed, g.isUnconfirmedOneWay = append(g.unconfirmed, segmentcache.Progress{Stream: saved.Stream, Position: saved.Position}), true
 	}
 	config.Store.Subscribe(func(number uint64) {
 		if g.inbox != nil || len(g.stagers) > 0 {
@@ -240,7 +240,7 @@ func (g *Ground) ReceiveSegment(now time.Duration, segment []byte) (isNew bool) 
 	if g.config.Counters.countError(err); err != nil {
 		return false
 	}
-	g.initiator, g.lastHeardAt, g.unheardBytes = nil, now, 0 // The session works, so a hint that started a handshake was false.
+	g.initiator, g.lastHeardAt, g.unreportedBytes = nil, now, 0 // The session works, so a hint that started a handshake was false.
 	g.receivePlaintext(now, number, plaintext)
 	return true
 }
@@ -254,7 +254,7 @@ func (g *Ground) receivePlaintext(now time.Duration, number uint64, plaintext []
 }
 
 // ReceiveStatus processes the status of a station's spool.
-func (g *Ground) ReceiveStatus(status *spool.Status) {
+func (g *Ground) ReceiveStatus(status *segmentcache.Status) {
 	g.receiveDiscardStatus(status)
 	for _, s := range g.stagers {
 		if s.contact.ID == status.Contact {
@@ -319,7 +319,7 @@ func (g *Ground) endStager(ended *stager) {
 		g.startDiscard(ended.contact.ID, ended.contact.Station)
 	}
 	if !ended.contact.IsConnected && ended.contact.End <= g.config.Clock.Now() {
-		g.unheardBytes = min(g.unheardBytes+min(ended.contact.PassBytes, ended.countSpooledBytes()), maxUnheardBytes)
+		g.unreportedBytes = min(g.unreportedBytes+min(ended.contact.PassBytes, ended.countSpooledBytes()), maxUnheardBytes)
 	}
 	if ended.status.Hop.IsSelected || ended.wasOneWay {
 		g.unconfirmed, g.isUnconfirmedOneWay = ended.listUnconfirmed(), ended.wasOneWay

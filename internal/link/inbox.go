@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 const (
@@ -86,14 +86,14 @@ func newInbox(store Store, onProgress func(*inboundStream)) *inbox {
 	return &inbox{store: store, onProgress: onProgress, streams: map[uint64]*inboundStream{}, orphans: map[uint64][]streamData{}}
 }
 
-func (s *inboundStream) getProgress() spool.Progress {
+func (s *inboundStream) getProgress() segmentcache.Progress {
 	if s.isRefused {
-		return spool.Progress{Stream: s.number, IsRefused: true}
+		return segmentcache.Progress{Stream: s.number, IsRefused: true}
 	}
 	if !s.isReceiving {
-		return spool.Progress{Stream: s.number, Position: spool.Finished}
+		return segmentcache.Progress{Stream: s.number, Position: segmentcache.Finished}
 	}
-	return spool.Progress{Stream: s.number, Position: 1 + s.contiguousEnd, IsPaused: s.isPaused}
+	return segmentcache.Progress{Stream: s.number, Position: 1 + s.contiguousEnd, IsPaused: s.isPaused}
 }
 
 // mayYetOpen reports whether view only answers a report on a stream that the peer could still open.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 )
 
 func TestNewLeaderUsesAReceiveOnlyPassButNoOldReport(t *testing.T) {

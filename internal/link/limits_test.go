@@ -6,10 +6,10 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 // This file tests the link at its limits, and with a faulty station or peer.
@@ -58,7 +58,7 @@ func TestPausedStreamsOnAFullSpacecraftLeaveTheUplinkToOthers(t *testing.T) {
 func TestRefusedUpdatesDoNotStartAnEpochForEachEvent(t *testing.T) {
 	p := newConnectedPair(t)
 	updateCount := 0
-	p.groundLink.config.SendUpdate = func(string, *spool.Update) bool {
+	p.groundLink.config.SendUpdate = func(string, *segmentcache.Update) bool {
 		updateCount++
 		return false
 	}
@@ -101,7 +101,7 @@ func TestRecallIsUnconfirmedUntilTheStationHasDroppedTheStream(t *testing.T) {
 	for _, beforeChange := range []func(*pair){cutStream, func(*pair) {}} {
 		p := newPairWithLargeSpool(t, beforeChange)
 		isRecalled := false
-		p.observeUpdate = func(update *spool.Update) { isRecalled = isRecalled || len(update.Recalls) > 0 }
+		p.observeUpdate = func(update *segmentcache.Update) { isRecalled = isRecalled || len(update.Recalls) > 0 }
 		cutStream(p)
 		p.waitUntil(2*time.Second, "the confirmation", func() bool { return len(p.groundLink.ListSpools(lastSpooledStream)) == 0 })
 		if !isRecalled {
@@ -116,7 +116,7 @@ func TestFalseStatusesDoNotReleaseTheBacklog(t *testing.T) {
 	p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, 1e9)
 	for range 200 {
 		s := p.groundLink.stagers[0]
-		s.applyStreamStatus(spool.StreamStatus{Stream: 2, End: spool.Finished, Departed: spool.Finished})
+		s.applyStreamStatus(segmentcache.StreamStatus{Stream: 2, End: segmentcache.Finished, Departed: segmentcache.Finished})
 		p.scheduler.RunFor(tickInterval)
 	}
 	if limit := p.ground.store.Streams[2].SendLimit; limit > 10e6 {

@@ -8,7 +8,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/schedule"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 const (
@@ -207,14 +207,14 @@ func (c *cursor) countRemainingBytes() int { return int(min(c.view.SendEnd-c.dep
 
 // fillSegment adds the next bytes of one stream, or all remaining bytes of several of one class.
 // The entry has no pieces if nothing is ready.
-func (o *outbox) fillSegment(builder *segmentBuilder) (entry spool.Entry, ranges []byteRange) {
+func (o *outbox) fillSegment(builder *segmentBuilder) (entry segmentcache.Entry, ranges []byteRange) {
 	var rank schedule.Rank
 	for c := o.peekCursor(); c != nil && len(ranges) < maxSegmentReports; c = o.peekCursor() {
 		roomBytes := o.segmentBytes - len(builder.plaintext)
 		isWhole := c.countRemainingBytes() <= roomBytes && len(c.lost) == 0
 		if len(ranges) == 0 {
 			rank = c.item.GetRank()
-			entry = spool.Entry{CustomerTag: rank.Customer, Priority: rank.Priority, Sequence: rank.Sequence, IsLive: c.class.isLive}
+			entry = segmentcache.Entry{CustomerTag: rank.Customer, Priority: rank.Priority, Sequence: rank.Sequence, IsLive: c.class.isLive}
 			entry.IsRefill = len(c.lost) == 0 && o.isRefill(c, c.next)
 		} else if !isWhole || c.next < c.directEnd || c.view.Customer != rank.Customer || c.view.Priority != rank.Priority || c.class.isLive != entry.IsLive {
 			break
@@ -249,16 +249,16 @@ func (o *outbox) countBytesToBoundary(offset uint64) int {
 }
 
 // addPiece adds a stream's first lost range, or else new bytes. The piece is zero while they are loaded from disk.
-func (o *outbox) addPiece(builder *segmentBuilder, c *cursor, maxBytes int) (spool.Piece, byteRange) {
+func (o *outbox) addPiece(builder *segmentBuilder, c *cursor, maxBytes int) (segmentcache.Piece, byteRange) {
 	added, report := byteRange{c.number, c.next, c.getSendEnd()}, &c.view.Report
 	if len(c.lost) > 0 {
 		added = byteRange{c.number, max(c.lost[0].start, c.view.SendStart), c.lost[0].end}
 	}
 	parts, length := o.readBytes(c, added.start, int(min(added.end-added.start, uint64(maxBytes))))
 	if added.end = added.start + uint64(length); c.isLoading && length == 0 {
-		return spool.Piece{}, added
+		return segmentcache.Piece{}, added
 	}
-	piece := spool.Piece{Stream: c.number, Start: 1 + added.start, End: 1 + added.end, SavedBytes: report.Saved}
+	piece := segmentcache.Piece{Stream: c.number, Start: 1 + added.start, End: 1 + added.end, SavedBytes: report.Saved}
 	if c.needsOpening() {
 		piece.Start, piece.After = 0, report.After
 	}

@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 const (
@@ -47,7 +47,7 @@ type pair struct {
 	// receiveDirect, unless nil, takes the direct segments instead of the leader.
 	receiveDirect func(stream uint64, sealed []byte)
 	// observeUpdate, unless nil, sees each update before the station.
-	observeUpdate func(*spool.Update)
+	observeUpdate func(*segmentcache.Update)
 	onTime        func(received fleet.Time, maxAge time.Duration)
 }
 
@@ -85,7 +85,7 @@ func newConnectedPair(t testing.TB) *pair {
 	return p
 }
 
-func (p *pair) applyUpdate(_ string, update *spool.Update) bool {
+func (p *pair) applyUpdate(_ string, update *segmentcache.Update) bool {
 	if p.observeUpdate != nil {
 		p.observeUpdate(update)
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 // This file seals a small pass's segments a second time, in parts. A segment is useful only whole, and
@@ -35,7 +35,7 @@ func (s *stager) needsParts(segment []byte) bool {
 }
 
 // sealParts returns the parts of an entry, if it needs any.
-func (s *stager) sealParts(entry *spool.Entry, plaintext []byte) []spool.Part {
+func (s *stager) sealParts(entry *segmentcache.Entry, plaintext []byte) []segmentcache.Part {
 	if !s.needsParts(entry.Segment) {
 		return nil
 	}
@@ -55,7 +55,7 @@ func (s *stager) sealParts(entry *spool.Entry, plaintext []byte) []spool.Part {
 }
 
 // splitStreams seals streams in up to partCount parts with equal numbers of stream bytes.
-func (s *stager) splitStreams(order uint64, streams []streamPart) (parts []spool.Part) {
+func (s *stager) splitStreams(order uint64, streams []streamPart) (parts []segmentcache.Part) {
 	dataBytes := 0
 	for _, stream := range streams {
 		dataBytes += len(stream.data)
@@ -89,12 +89,12 @@ func cutStreams(streams []streamPart, maxBytes int) (taken, rest []streamPart) {
 }
 
 // sealPart gives its reports the order that they have in the whole segment.
-func (s *stager) sealPart(order uint64, streams []streamPart) (part spool.Part) {
+func (s *stager) sealPart(order uint64, streams []streamPart) (part segmentcache.Part) {
 	builder := &segmentBuilder{lastOrder: new(order - 1)}
 	for _, stream := range streams {
 		builder.addStream(stream.number, stream.report, stream.offset, len(stream.data), [][]byte{stream.data})
 		builder.addDeadlines(byteRange{stream.number, stream.offset, stream.offset + uint64(len(stream.data))}, stream.deadlines)
-		part.Ends = append(part.Ends, spool.Progress{Stream: stream.number, Position: stream.end})
+		part.Ends = append(part.Ends, segmentcache.Progress{Stream: stream.number, Position: stream.end})
 	}
 	part.Segment = s.sealSegment(builder)
 	return part

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
+	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 )

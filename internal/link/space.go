@@ -9,11 +9,11 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 const (
@@ -60,7 +60,7 @@ type Space struct {
 	// carrierAt is when the carrier was acquired. A station that has not been heard since may belong to the last pass.
 	carrierAt time.Duration
 	// nextListener is that of the last selected station, whose hop it outlives.
-	nextListener spool.Window
+	nextListener segmentcache.Window
 	// broadcast is set while no station can answer.
 	broadcast    *hop.Connection
 	nextRepeatAt time.Duration
@@ -164,7 +164,7 @@ func (s *Space) receiveInitiation(now time.Duration, frame []byte) error {
 }
 
 func (s *Space) hasTwoWayHop(now time.Duration) bool {
-	return s.rates.Send > 0 && s.selected != nil && !s.selected.state.IsDeaf && !s.selected.IsPeerSilent(now) && s.selected.GetLastHeard() >= s.carrierAt
+	return s.rates.Send > 0 && s.selected != nil && !s.selected.state.IsUplinkOnly && !s.selected.IsPeerSilent(now) && s.selected.GetLastHeard() >= s.carrierAt
 }
 
 func (s *Space) receiveSessionSegment(now time.Duration, segment []byte) error {
@@ -278,7 +278,7 @@ func (s *Space) updateListener(now time.Duration) (hasListener bool, deadline ti
 
 // selectOutput leaves the downlink on board while no station could forward it.
 func (s *Space) selectOutput(now time.Duration, hasListener bool) {
-	isOneWay := s.rates.Send > 0 && (s.rates.Receive == 0 || s.selected != nil && (s.selected.state.IsDeaf || s.selected.state.HasListener))
+	isOneWay := s.rates.Send > 0 && (s.rates.Receive == 0 || s.selected != nil && (s.selected.state.IsUplinkOnly || s.selected.state.HasListener))
 	if isOneWay {
 		s.repeatFadeBroadcast()
 	} else if hasListener && !s.hasTwoWayHop(now) {
@@ -331,7 +331,7 @@ func (s *Space) AppendFrame(now time.Duration, buffer []byte) []byte {
 	// The other stations need only acknowledgements and repairs, so they go first.
 	for _, isOutput := range [...]bool{false, true} {
 		for _, listener := range s.stations {
-			if (listener.Connection == s.output) != isOutput || listener.state.IsDeaf {
+			if (listener.Connection == s.output) != isOutput || listener.state.IsUplinkOnly {
 				continue
 			}
 			if extended := listener.AppendFrame(now, buffer); len(extended) > len(buffer) {
@@ -393,7 +393,7 @@ func (s *Space) fillLanes(now time.Duration) {
 		builder := c.startSegment()
 		if entry, ranges := c.outbox.fillSegment(builder); len(ranges) > 0 {
 			if s.sendSegment(lane, c.sealSegment(now, lane, builder, &sentSegment{ranges: ranges})); entry.IsKeystroke() {
-				s.interactiveUntil = now + spool.InteractiveTime
+				s.interactiveUntil = now + segmentcache.InteractiveTime
 			}
 		}
 	}
@@ -415,7 +415,7 @@ func (s *Space) GetSendDeadline() time.Duration {
 		deadline = min(deadline, s.channel.getDeadline())
 	}
 	for _, listener := range s.stations {
-		if !listener.state.IsDeaf {
+		if !listener.state.IsUplinkOnly {
 			deadline = min(deadline, listener.GetDeadline())
 		}
 	}

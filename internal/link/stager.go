@@ -11,7 +11,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 const (
@@ -52,7 +52,7 @@ type Contact struct {
 	// IsOverlapping says that another contact is in progress at its AOS.
 	IsOverlapping bool
 	// Listeners and RepeatWindows are as in spool.Update.
-	Listeners, RepeatWindows []spool.Window
+	Listeners, RepeatWindows []segmentcache.Window
 	// IsLocked says that it has a route. Rates has the route's rates, or else the planned ones.
 	IsLocked bool
 	Rates    airtime.Rates
@@ -72,12 +72,12 @@ type stager struct {
 	permit  *session.Permit
 	outbox  *outbox
 	// pending collects the next update.
-	pending   spool.Update
+	pending   segmentcache.Update
 	confirmed map[uint64]uint64
 	// recalls has, for each stream, the number of the update with its recall, until the station can transmit no more of it.
 	recalls map[uint64]uint64
 	// status is the station's latest, apart from its streams.
-	status      spool.Status
+	status      segmentcache.Status
 	statusCount uint64
 	// sessionStartCount, unless 0, is the UpdateCount at which the station will have the first segment of the session.
 	sessionStartCount uint64
@@ -93,7 +93,7 @@ type stager struct {
 	// isUnanswerable says that the contact has a route, and that no route can bring that answer.
 	isUnanswerable bool
 	// postponedPresumptions are sent at the first lock.
-	postponedPresumptions []spool.Progress
+	postponedPresumptions []segmentcache.Progress
 	// wasOneWay says that the contact's last route had no downlink.
 	wasOneWay bool
 	// transmitted has the position up to which a one-way hop has transmitted each stream and its parity. It outlives an epoch.
@@ -107,7 +107,7 @@ func (s *stager) startEpoch(now time.Duration) {
 	g := s.ground
 	s.nextEpochAt, s.hasAllStreams, s.isSpoolListed = max(s.nextEpochAt, now-epochBurstCount*epochInterval)+epochInterval, false, false
 	*g.config.LastOrder++
-	s.pending = spool.Update{Contact: s.contact.ID, Fence: g.config.Fence, Epoch: *g.config.LastOrder, Grant: &spool.Grant{
+	s.pending = segmentcache.Update{Contact: s.contact.ID, Fence: g.config.Fence, Epoch: *g.config.LastOrder, Grant: &segmentcache.Grant{
 		KeyTag: g.config.Keys.DeriveKeyTag(g.peer.Secret), End: s.permit.End, Version: g.getVersion(), Permit: s.permit.Sealed, HopKey: s.permit.HopKey,
 		IsOverlapping: s.contact.IsOverlapping,
 	}}
@@ -147,13 +147,13 @@ func (s *stager) updateStream(number uint64, view *custody.LinkStream) {
 	view, s.outbox.isInPass = s.withholdLastByte(number, view), s.contact.IsLocked
 	if c := s.outbox.cursors[number]; c != nil && (c.isOpened || c.next > c.view.SendStart) {
 		if view != nil && view.Report.After != 0 && view.Report.After != c.view.Report.After {
-			s.pending.Orders = append(s.pending.Orders, spool.Order{Stream: number, After: view.Report.After})
+			s.pending.Orders = append(s.pending.Orders, segmentcache.Order{Stream: number, After: view.Report.After})
 		}
 		switch before := c.view; {
 		case view != nil && view.Report.IsCut:
 			s.recallStream(number)
 		case !hasOutput(view):
-			s.confirmed[number] = spool.Finished
+			s.confirmed[number] = segmentcache.Finished
 		case view.Priority != before.Priority || view.Sequence != before.Sequence || view.Report.Spec != nil && before.Report.Spec == nil:
 			s.recallStream(number)
 		case view.Report.Spec != nil && view.Report.After != before.Report.After && s.isCut(before.Report.After):
@@ -187,7 +187,7 @@ func (s *stager) recallStream(number uint64) {
 	s.outbox.updateStream(number, nil)
 }
 
-func (s *stager) receiveStatus(status *spool.Status) {
+func (s *stager) receiveStatus(status *segmentcache.Status) {
 	if status.Fence != s.pending.Fence || status.Epoch != s.pending.Epoch || s.isOutOfSync {
 		return
 	}
@@ -212,7 +212,7 @@ func (s *stager) receiveStatus(status *spool.Status) {
 }
 
 // applyStreamStatus also adopts what an earlier leader or epoch left in the spool. A false status costs only this contact.
-func (s *stager) applyStreamStatus(status spool.StreamStatus) {
+func (s *stager) applyStreamStatus(status segmentcache.StreamStatus) {
 	if !s.hasAllStreams {
 		s.ground.refreshStream(status.Stream)
 	}
@@ -221,7 +221,7 @@ func (s *stager) applyStreamStatus(status spool.StreamStatus) {
 		if view := readStream(s.ground.config.Store, status.Stream); view != nil && view.Report.IsCut {
 			s.recallStream(status.Stream)
 		} else if !hasOutput(view) {
-			s.confirmed[status.Stream] = spool.Finished
+			s.confirmed[status.Stream] = segmentcache.Finished
 		}
 		return
 	}
@@ -250,18 +250,18 @@ func (s *stager) countSpooledBytes() (byteCount int) {
 }
 
 // listUnconfirmed leaves out expedited streams, for which a round trip costs more than a repeat.
-func (s *stager) listUnconfirmed() (unconfirmed []spool.Progress) {
-	unreportedBytes := uint64(s.contact.Rates.Send.CountBytes(spool.StatusInterval + s.contact.RoundTrip/2)) // They followed the last status.
+func (s *stager) listUnconfirmed() (unconfirmed []segmentcache.Progress) {
+	unreportedBytes := uint64(s.contact.Rates.Send.CountBytes(segmentcache.StatusInterval + s.contact.RoundTrip/2)) // They followed the last status.
 	for number, c := range s.outbox.cursors {
 		switch {
 		case c.departed <= c.view.SendStart || c.view.Priority == fleet.PriorityExpedited:
 		case !s.wasOneWay:
-			unconfirmed = append(unconfirmed, spool.Progress{Stream: number, Position: 2 + min(c.departed+unreportedBytes, c.next)})
+			unconfirmed = append(unconfirmed, segmentcache.Progress{Stream: number, Position: 2 + min(c.departed+unreportedBytes, c.next)})
 		case c.view.SendEnd > custody.OpeningBytes: // No feedback may correct a guess, so commands are always repeated.
-			unconfirmed = append(unconfirmed, spool.Progress{Stream: number, Position: 1 + c.departed})
+			unconfirmed = append(unconfirmed, segmentcache.Progress{Stream: number, Position: 1 + c.departed})
 		}
 	}
-	slices.SortFunc(unconfirmed, func(a, b spool.Progress) int { return cmp.Compare(a.Stream, b.Stream) })
+	slices.SortFunc(unconfirmed, func(a, b segmentcache.Progress) int { return cmp.Compare(a.Stream, b.Stream) })
 	return unconfirmed
 }
 
@@ -291,7 +291,7 @@ func (s *stager) computeHorizon() (limits horizon) {
 	if s.isSpoolListed {
 		// Unheard bytes have a share of their own, because the spacecraft has probably received them.
 		newBytes := min(s.contact.VolumeBytes+s.contact.VolumeBytes/32, s.status.LimitBytes)
-		limits.stagedBytes = max(newBytes+min(max(s.ground.unheardBytes, s.committedUnheardBytes), s.status.LimitBytes), limits.liveBytes)
+		limits.stagedBytes = max(newBytes+min(max(s.ground.unreportedBytes, s.committedUnheardBytes), s.status.LimitBytes), limits.liveBytes)
 	}
 	limits.rate, limits.unsealedBytes = rate, max(liveBytes, min(stagingRateFactor*liveBytes, 2*maxQuantumBytes))
 	return limits
@@ -356,12 +356,12 @@ func (s *stager) sealSegment(builder *segmentBuilder) []byte {
 
 func (s *stager) sendUpdate(now time.Duration) {
 	for _, number := range slices.Sorted(maps.Keys(s.confirmed)) {
-		s.pending.Confirmed = append(s.pending.Confirmed, spool.Progress{Stream: number, Position: s.confirmed[number]})
+		s.pending.Confirmed = append(s.pending.Confirmed, segmentcache.Progress{Stream: number, Position: s.confirmed[number]})
 	}
 	clear(s.confirmed)
 	carrier, faster := s.ground.carrier, s.ground.fasterOneWay
 	s.pending.IsStandby = carrier != nil && carrier != s && carrier.status.Hop.IsSelected && faster != s
 	s.pending.IsYielding, s.pending.Listeners, s.pending.RepeatWindows = faster != nil && faster != s, s.contact.Listeners, s.contact.RepeatWindows
 	s.isOutOfSync, s.lastSentAt = !s.ground.config.SendUpdate(s.contact.Station, &s.pending), now
-	s.pending = spool.Update{Contact: s.pending.Contact, Fence: s.pending.Fence, Epoch: s.pending.Epoch, Number: s.pending.Number + 1}
+	s.pending = segmentcache.Update{Contact: s.pending.Contact, Fence: s.pending.Fence, Epoch: s.pending.Epoch, Number: s.pending.Number + 1}
 }

@@ -3,8 +3,8 @@ package link
 import (
 	"testing"
 
+	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
-	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
 )
 
 // BenchmarkListUnconfirmed has a pass that transmitted every stream of a full gateway, and heard no acknowledgement.

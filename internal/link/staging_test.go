@@ -13,29 +13,29 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
 // recordOpening delivers stream 2, and returns an update with which any station could transmit its opening again.
-func (p *pair) recordOpening() (replay spool.Update) {
-	p.observeUpdate = func(update *spool.Update) {
+func (p *pair) recordOpening() (replay segmentcache.Update) {
+	p.observeUpdate = func(update *segmentcache.Update) {
 		replay.Grant, replay.Entries = cmp.Or(update.Grant, replay.Grant), append(replay.Entries, update.Entries...)
 	}
 	p.setCarrier(2, testRateBPS, testRateBPS)
 	p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, 200)
 	p.waitUntilDrained(2 * time.Second)
-	p.observeUpdate, replay.Entries[0].Pieces = nil, []spool.Piece{{Stream: 99, End: 1}}
+	p.observeUpdate, replay.Entries[0].Pieces = nil, []segmentcache.Piece{{Stream: 99, End: 1}}
 	return replay
 }
 
-func (p *pair) replayUpdate(replay spool.Update) {
+func (p *pair) replayUpdate(replay segmentcache.Update) {
 	p.contacts = nil
 	p.restartStation()
 	transmittedBytes := p.stationCounters.Spool.TransmittedBytes
@@ -133,8 +133,8 @@ func TestGoldenFrames(t *testing.T) {
 	staged, _ := permit.Channel.Seal(nil, []byte("staged"))
 	station := relay.New(&relay.Counters{}, groundKeys.Entropy)
 	station.SetConditions(time.Hour, relay.Conditions{Rates: rates, HasGateway: true, IsEnding: true, MayTransmit: true})
-	station.ApplyUpdate(time.Hour, &spool.Update{
-		Grant: &spool.Grant{Version: version, Permit: permit.Sealed, HopKey: permit.HopKey}, Entries: []spool.Entry{{Pieces: []spool.Piece{{End: 1}}, Segment: staged}},
+	station.ApplyUpdate(time.Hour, &segmentcache.Update{
+		Grant: &segmentcache.Grant{Version: version, Permit: permit.Sealed, HopKey: permit.HopKey}, Entries: []segmentcache.Entry{{Pieces: []segmentcache.Piece{{End: 1}}, Segment: staged}},
 	}, math.MaxInt)
 	frames := [][]byte{initiator.Frame, response, noSessionHint, segment}
 	for range 3 {
@@ -143,7 +143,7 @@ func TestGoldenFrames(t *testing.T) {
 	hello, _ := hop.ParseHello(bytes.Clone(frames[4]))
 	acceptor, _ := hop.Accept(time.Hour, rates, &hop.Counters{}, spaceKeys.Entropy, hello, permit.HopKey)
 	_ = acceptor.ReceiveFrame(time.Hour, bytes.Clone(frames[5]))
-	acceptor.Send(hop.LaneControl, relay.Feedback{IsSelected: true, Progress: []spool.Progress{{Stream: 2, Position: 9, IsPaused: true}}}.Encode())
+	acceptor.Send(hop.LaneControl, relay.Feedback{IsSelected: true, Progress: []segmentcache.Progress{{Stream: 2, Position: 9, IsPaused: true}}}.Encode())
 	broadcast := hop.NewBroadcast(time.Hour, rates.Send, &hop.Counters{}, spaceKeys.Entropy, version)
 	broadcast.Send(hop.LaneBulk, []byte("broadcast"))
 	frames = append(frames, acceptor.AppendFrame(time.Hour, nil), acceptor.AppendFrame(time.Hour, nil), broadcast.AppendFrame(time.Hour, nil), broadcast.AppendFrame(2*time.Hour, nil))
@@ -178,7 +178,7 @@ func TestEpochStartsWithTheFirstUpdateAfterADisconnection(t *testing.T) {
 	p.contacts[0].IsConnected = false
 	p.scheduler.RunFor(time.Second)
 	var numbers []uint64
-	p.observeUpdate, p.contacts[0].IsConnected = func(update *spool.Update) { numbers = append(numbers, update.Number) }, true
+	p.observeUpdate, p.contacts[0].IsConnected = func(update *segmentcache.Update) { numbers = append(numbers, update.Number) }, true
 	if p.scheduler.RunFor(tickInterval); len(numbers) == 0 || numbers[0] != 0 {
 		t.Errorf("the updates have numbers %v, expected 0 first", numbers)
 	}

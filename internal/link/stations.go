@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/relay"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
@@ -52,7 +52,7 @@ type station struct {
 	isFeedbackDue, hasDropped bool
 	// isTakingOver is as in relay.Feedback.
 	isTakingOver bool
-	// isUnresponsive is the latest result of IsPeerDeaf.
+	// isUnresponsive is the latest result of IsPeerUnresponsive.
 	isUnresponsive bool
 	// changed lists the streams whose progress it has not been sent.
 	changed        []uint64
@@ -103,7 +103,7 @@ func (h *lossHoldDown) allowsHandover(now time.Duration, isHandoverDue bool) boo
 }
 
 func (s *station) markChanged(stream *inboundStream) {
-	if s.state.IsDeaf {
+	if s.state.IsUplinkOnly {
 		return
 	}
 	if s.changedStreams[stream.number] == nil {
@@ -114,7 +114,7 @@ func (s *station) markChanged(stream *inboundStream) {
 
 // sendFeedback returns when to call it again.
 func (s *station) sendFeedback(now time.Duration, rate airtime.Rate, isSelected bool) time.Duration {
-	if !s.hasState || s.state.IsDeaf || rate == 0 || !s.NeedsMessage(hop.LaneControl) {
+	if !s.hasState || s.state.IsUplinkOnly || rate == 0 || !s.NeedsMessage(hop.LaneControl) {
 		return airtime.Never
 	}
 	if s.isFeedbackDue || (len(s.changed) > 0 || s.hasDropped) && now >= s.nextFeedbackAt {
@@ -137,8 +137,8 @@ func (s *station) sendFeedback(now time.Duration, rate airtime.Rate, isSelected 
 	return s.nextFeedbackAt
 }
 
-// listMerits returns what makes a station preferable to other, most important first.
-func (s *station) listMerits(now time.Duration, rates airtime.Rates, other *station, isLossIgnored bool) []uint64 {
+// buildRankKey returns what makes a station preferable to other, most important first.
+func (s *station) buildRankKey(now time.Duration, rates airtime.Rates, other *station, isLossIgnored bool) []uint64 {
 	rate := uint64(s.state.UplinkRate)
 	// Its best sample is compared with the other's worst, so that neither one fade nor noise causes a handover.
 	if ratio, otherRatio := 1-slices.Min(s.loss.samples[:]), 1-slices.Max(other.loss.samples[:]); !isLossIgnored && ratio < deliveryRatioThreshold*otherRatio {
@@ -147,7 +147,7 @@ func (s *station) listMerits(now time.Duration, rates airtime.Rates, other *stat
 	if s.state.UplinkRate > 0 {
 		rates.Receive = min(rates.Receive, s.state.UplinkRate) // The carrier has the rate of the fastest station.
 	}
-	isHeard, isStaying, isListening, isActive := now-s.GetLastHeard() <= stationTimeout+rates.ComputeFrameQueueing(), !s.state.IsEnding, !s.state.IsDeaf, !s.state.IsDraining
+	isHeard, isStaying, isListening, isActive := now-s.GetLastHeard() <= stationTimeout+rates.ComputeFrameQueueing(), !s.state.IsEnding, !s.state.IsUplinkOnly, !s.state.IsDraining
 	isResponsive := !s.isUnresponsive
 	return []uint64{wire.PackFlags(&isActive, &s.state.HasBacklog, &s.state.HasGateway, &isListening, &isStaying, &isResponsive, &isHeard), rate}
 }
@@ -155,7 +155,7 @@ func (s *station) listMerits(now time.Duration, rates airtime.Rates, other *stat
 // findBestStation prefers best among equals, and ignores the loss of exempt. Both may be nil.
 func (s *Space) findBestStation(now time.Duration, best, exempt *station) *station {
 	for _, candidate := range s.stations {
-		if candidate.hasState && candidate != best && (best == nil || slices.Compare(candidate.listMerits(now, s.rates, best, candidate == exempt), best.listMerits(now, s.rates, candidate, best == exempt)) > 0) {
+		if candidate.hasState && candidate != best && (best == nil || slices.Compare(candidate.buildRankKey(now, s.rates, best, candidate == exempt), best.buildRankKey(now, s.rates, candidate, best == exempt)) > 0) {
 			best = candidate
 		}
 	}
@@ -174,8 +174,8 @@ func (s *Space) selectStation(now time.Duration) {
 	for _, candidate := range s.stations {
 		candidate.loss.updateSamples(now, candidate.Connection)
 		// The acknowledgement of this feedback shows when the station hears again.
-		candidate.isFeedbackDue = candidate.isFeedbackDue || candidate.IsPeerDeaf() && !candidate.isUnresponsive
-		candidate.isUnresponsive = candidate.IsPeerDeaf() && !candidate.state.IsDeaf
+		candidate.isFeedbackDue = candidate.isFeedbackDue || candidate.IsPeerUnresponsive() && !candidate.isUnresponsive
+		candidate.isUnresponsive = candidate.IsPeerUnresponsive() && !candidate.state.IsUplinkOnly
 	}
 	bestWithLoss := s.findBestStation(now, best, nil)
 	if best = s.findBestStation(now, best, best); s.holdDown.allowsHandover(now, bestWithLoss != best) {
@@ -254,7 +254,7 @@ func (s *Space) receiveHopFrame(now time.Duration, frame []byte) error {
 // readMessages leaves staged segments in their lanes, without credit, while they could not be judged or saved.
 func (s *Space) readMessages(now time.Duration, from *station) {
 	for lane := range hop.LaneCount {
-		for from.CountReadyBytes(lane) > 0 && (lane == hop.LaneControl || s.hasTime && !s.inbox.isFull() || !from.hasState || from.state.IsDeaf) {
+		for from.CountReadyBytes(lane) > 0 && (lane == hop.LaneControl || s.hasTime && !s.inbox.isFull() || !from.hasState || from.state.IsUplinkOnly) {
 			s.config.Counters.countError(s.receiveMessage(now, from, from.TakeMessage(lane)))
 		}
 		from.SetThrottled(lane, from.CountReadyBytes(lane) > maxSegmentBytes)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 func TestTimeFromADelayedFrameComesWithABound(t *testing.T) {
@@ -94,7 +94,7 @@ func TestSpacecraftFollowsACorrectionAndKeepsPermitsEnded(t *testing.T) {
 	p.ground.store.OpenStream(2, 1, fleet.PriorityNormal, 100)
 	p.routeFrame = func(*side, []byte) []time.Duration { return nil }
 	var keptSegment []byte
-	p.observeUpdate = func(update *spool.Update) {
+	p.observeUpdate = func(update *segmentcache.Update) {
 		if len(update.Entries) > 0 {
 			keptSegment = update.Entries[0].Segment
 		}

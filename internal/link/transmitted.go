@@ -6,12 +6,12 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 // This file lets a station continue after a one-way hop that may have ended without its last parity.
 
-func (s *stager) recordTransmitted(status spool.StreamStatus) {
+func (s *stager) recordTransmitted(status segmentcache.StreamStatus) {
 	if s.wasOneWay && status.Departed > s.status.UnprotectedBytes+1+custody.OpeningBytes {
 		s.transmitted[status.Stream] = status.Departed - s.status.UnprotectedBytes
 	} else {
@@ -20,10 +20,10 @@ func (s *stager) recordTransmitted(status spool.StreamStatus) {
 }
 
 // listTransmitted leaves out commands, which are always repeated.
-func (s *stager) listTransmitted() (transmitted []spool.Progress) {
+func (s *stager) listTransmitted() (transmitted []segmentcache.Progress) {
 	for _, number := range slices.Sorted(maps.Keys(s.transmitted)) {
 		if view := readStream(s.ground.config.Store, number); hasOutput(view) && view.Priority != fleet.PriorityExpedited {
-			transmitted = append(transmitted, spool.Progress{Stream: number, Position: s.transmitted[number]})
+			transmitted = append(transmitted, segmentcache.Progress{Stream: number, Position: s.transmitted[number]})
 		}
 	}
 	return transmitted
@@ -31,7 +31,7 @@ func (s *stager) listTransmitted() (transmitted []spool.Progress) {
 
 // setPresumptions replaces the presumptions that the station has yet to get.
 // Live streams have no entries before AOS, so after an uplink-only pass theirs wait for sendPostponedPresumptions.
-func (s *stager) setPresumptions(presumed []spool.Progress) {
+func (s *stager) setPresumptions(presumed []segmentcache.Progress) {
 	isOneWay := s.ground.isUnconfirmedOneWay
 	s.pending.Presumed, s.pending.IsPresumedOneWay, s.postponedPresumptions = nil, isOneWay, nil
 	isBeforeAOS := isOneWay && s.contact.IsUplinkOnly && !s.contact.HasStarted

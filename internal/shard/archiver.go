@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
-	"github.com/kovarra-orbital/passvpn/internal/shard/history"
 )
 
 const (

@@ -21,10 +21,10 @@ type forecast struct {
 	spacecraft string
 	now        fleet.Time
 	// Stations that are cut off are expected to deliver autonomousBytes from their spools. Of those,
-	// unheardBytes were in passes that have ended, and the rest are in the contacts of autonomousPlan from autonomousStart on.
-	autonomousBytes, unheardBytes uint64
-	autonomousPlan                *plan.Plan
-	autonomousStart               fleet.Time
+	// unreportedBytes were in passes that have ended, and the rest are in the contacts of autonomousPlan from autonomousStart on.
+	autonomousBytes, unreportedBytes uint64
+	autonomousPlan                   *plan.Plan
+	autonomousStart                  fleet.Time
 	// isLowerBound omits the time that the report of a delivery needs before LOS.
 	isLowerBound bool
 }
@@ -39,10 +39,10 @@ func (f forecast) estimateDelivery(byteCount uint64) (arrival, passEnd fleet.Tim
 
 // estimateQueued is estimateDelivery for the first byteCount bytes of the queue, of which unreleasedBytes are in no spool.
 func (f forecast) estimateQueued(byteCount, unreleasedBytes uint64) (arrival, passEnd fleet.Time) {
-	if unreleasedBytes > 0 || byteCount > f.autonomousBytes || byteCount <= f.unheardBytes {
+	if unreleasedBytes > 0 || byteCount > f.autonomousBytes || byteCount <= f.unreportedBytes {
 		return f.estimateDelivery(max(byteCount-min(byteCount, f.autonomousBytes), min(byteCount, unreleasedBytes)))
 	}
-	arrival, passEnd = f.autonomousPlan.EstimateDelivery(f.spacecraft, f.autonomousStart, byteCount-f.unheardBytes)
+	arrival, passEnd = f.autonomousPlan.EstimateDelivery(f.spacecraft, f.autonomousStart, byteCount-f.unreportedBytes)
 	if arrival != 0 {
 		arrival = max(arrival, f.now)
 	}
@@ -71,8 +71,8 @@ func (f *forecaster) getForecast() forecast {
 
 // buildForecast takes the plan without the silent contacts.
 func (f *forecaster) buildForecast(usable *plan.Plan, silent []fleet.ContactID) forecast {
-	name, now, unheardBytes := f.spacecraft.Name, f.config.Clock.Now(), f.queue.CountUnheardBytes()
-	result := forecast{plan: usable, spacecraft: name, now: now, autonomousBytes: unheardBytes, unheardBytes: unheardBytes, autonomousStart: now}
+	name, now, unreportedBytes := f.spacecraft.Name, f.config.Clock.Now(), f.queue.CountUnheardBytes()
+	result := forecast{plan: usable, spacecraft: name, now: now, autonomousBytes: unreportedBytes, unreportedBytes: unreportedBytes, autonomousStart: now}
 	for _, spool := range f.config.listSpools(fleet.StreamID{Spacecraft: f.spacecraft.ID}) {
 		if !spool.IsCutOff || spool.Bytes == 0 || !slices.Contains(silent, spool.Contact) {
 			continue

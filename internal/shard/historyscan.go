@@ -2,8 +2,8 @@ package shard
 
 import (
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
-	"github.com/kovarra-orbital/passvpn/internal/shard/history"
 )
 
 // historyScanQueue runs one scan of the history at a time for each customer, so that its listings delay only each other.

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/kovarra-orbital/passvpn/internal/custody/admission"
+	"github.com/kovarra-orbital/passvpn/internal/admission"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/shard/shardtest"
 )

@@ -8,8 +8,8 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
-	"github.com/kovarra-orbital/passvpn/internal/shard/history"
 )
 
 // Reporter answers the monitoring queries of the HTTP API. It is safe for

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
+	"github.com/kovarra-orbital/passvpn/internal/history"
 	"github.com/kovarra-orbital/passvpn/internal/rpc"
-	"github.com/kovarra-orbital/passvpn/internal/shard/history"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/rawio"
-	"github.com/kovarra-orbital/passvpn/internal/transport/datagram"
+	"github.com/kovarra-orbital/passvpn/internal/transport/udpsession"
 )
 
 const (
@@ -25,7 +25,7 @@ var packetBuffers = sync.Pool{New: func() any { return new([rawio.MaxSegmentedBy
 // the poller each send what is due, so a busy loop delays no acknowledgement.
 type udpSession struct {
 	connection *connection
-	id         datagram.ID
+	id         udpsession.ID
 	socket     *rawio.Datagram
 	reader     *socketReader
 	// confirmed is closed once packets have passed in both directions.
@@ -33,7 +33,7 @@ type udpSession struct {
 
 	// mutex guards the following fields. It is taken before network.mutex.
 	mutex      sync.Mutex
-	session    *datagram.Session
+	session    *udpsession.Session
 	assemblers [ClassCount]messageAssembler
 	violation  error
 	// peerAddress is zero at the dialer, and until a packet has arrived.
@@ -49,7 +49,7 @@ type udpSession struct {
 // startUDPSession derives a session from the connection's TLS handshake. It ends with the connection.
 func (c *connection) startUDPSession() error {
 	state := c.readSession.stream.ConnectionState()
-	secret, err := state.ExportKeyingMaterial(udpSecretLabel, nil, len(datagram.Config{}.Secret))
+	secret, err := state.ExportKeyingMaterial(udpSecretLabel, nil, len(udpsession.Config{}.Secret))
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (c *connection) startUDPSession() error {
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.session = datagram.NewSession(rawio.ReadTime(), datagram.Config{
+	u.session = udpsession.NewSession(rawio.ReadTime(), udpsession.Config{
 		Secret: [32]byte(secret), IsDialer: c.isDialed, RoundTrip: c.roundTrip, BufferBytes: u.socket.ReceiveBufferBytes, Receive: u.receiveBytes,
 	})
 	u.id = u.session.GetID()
@@ -141,7 +141,7 @@ func (u *udpSession) finishInput() {
 	u.sendPackets()
 }
 
-func (u *udpSession) isUnresponsive(status datagram.Status) bool {
+func (u *udpSession) isUnresponsive(status udpsession.Status) bool {
 	return u.isCarrying && status.Silence > getUnresponsiveTimeout(status.RoundTrip)
 }
 

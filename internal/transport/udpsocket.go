@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/kovarra-orbital/passvpn/internal/rawio"
-	"github.com/kovarra-orbital/passvpn/internal/transport/datagram"
+	"github.com/kovarra-orbital/passvpn/internal/transport/udpsession"
 )
 
 const (
@@ -145,7 +145,7 @@ func (r *socketReader) readPackets() {
 func (r *socketReader) receiveMessage(message rawio.Message) {
 	r.readBytes += len(message.Data) + messageOverheadBytes
 	// The kernel coalesces only the datagrams of one flow, which belong to one session.
-	id := datagram.ParseID(message.Data)
+	id := udpsession.ParseID(message.Data)
 	index := slices.IndexFunc(r.receivers, func(receiver *udpSession) bool { return receiver.id == id })
 	if index < 0 {
 		found, isKnown := r.network.udpSessions.Load(id)

@@ -13,7 +13,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // This file implements ClientConfig.SelectNextEndpoint. Silence is more often a delay than a lost
@@ -47,7 +47,7 @@ func (p *port) enableRecovery(client recoveringClient, repeater *handshakeRepeat
 }
 
 func (r *clientRecovery) sendPing(source tcpip.Address) {
-	r.client.Send([][]byte{tcpsplice.BuildICMP(source, tcpip.AddrFrom4(fleet.DNSAddress.As4()), header.ICMPv4Echo, 0, 0, nil)})
+	r.client.Send([][]byte{tcp.BuildICMP(source, tcpip.AddrFrom4(fleet.DNSAddress.As4()), header.ICMPv4Echo, 0, 0, nil)})
 }
 
 // handleTimeout tries no other gateway while this one completes handshakes, because it also withholds answers during an election.

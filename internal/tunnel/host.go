@@ -22,13 +22,13 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/transport/udp"
 	"gvisor.dev/gvisor/pkg/waiter"
 
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 const hostNIC = 1
 
 // Host is a user-space IPv4 host with one address. It answers ping.
-// Its TCP is that of package tcpsplice, and its other protocols are netstack's.
+// Its TCP is that of package tcp, and its other protocols are netstack's.
 type Host struct {
 	address     netip.Addr
 	device      Device
@@ -36,7 +36,7 @@ type Host struct {
 	cancel      context.CancelFunc
 	stack       *stack.Stack
 	link        hostLink
-	tcp         *tcpsplice.Stack
+	tcp         *tcp.Stack
 	portCounter atomic.Uint32
 
 	mutex       sync.Mutex

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 const (
@@ -27,8 +27,8 @@ const (
 // TCPConn is a connection of a Host. It has no idle timeout. A reset is reported
 // as syscall.ECONNRESET, never as io.EOF.
 type TCPConn struct {
-	flow             tcpsplice.Flow
-	conn             *tcpsplice.Conn
+	flow             tcp.Flow
+	conn             *tcp.Conn
 	isClosed         atomic.Bool
 	reading, writing deadline
 
@@ -38,7 +38,7 @@ type TCPConn struct {
 }
 
 // newTCPConn returns a connection that acknowledges the bytes below ackLimit on arrival.
-func newTCPConn(flow tcpsplice.Flow, conn *tcpsplice.Conn, ackLimit uint64) *TCPConn {
+func newTCPConn(flow tcp.Flow, conn *tcp.Conn, ackLimit uint64) *TCPConn {
 	conn.SetSendBufferBytes(initialBufferBytes)
 	conn.Commit(ackLimit, false, initialBufferBytes)
 	return &TCPConn{flow: flow, conn: conn}
@@ -117,7 +117,7 @@ func (c *TCPConn) runOperation(limit *deadline, operation func(context.Context) 
 			return os.ErrDeadlineExceeded
 		case c.IsReset():
 			return syscall.ECONNRESET
-		case errors.Is(err, tcpsplice.ErrClosed):
+		case errors.Is(err, tcp.ErrClosed):
 			return syscall.EPIPE
 		default:
 			return err

@@ -12,7 +12,7 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 
 func (h *Host) startTCP() (err error) {
 	getLoopback := sync.OnceValue(h.startLoopback)
-	h.tcp, err = tcpsplice.New(tcpsplice.Config{
+	h.tcp, err = tcp.New(tcp.Config{
 		MTU: h.device.GetMTU(), IsEndHost: true, IsInputAuthenticated: true, PeerTimeout: halfOpenTimeout,
 		Output: func(packets [][]byte) {
 			if header.IPv4(packets[0]).DestinationAddress().As4() == h.address.As4() {
@@ -33,7 +33,7 @@ func (h *Host) startTCP() (err error) {
 				h.device.Send(ClonePackets(packets))
 			}
 		},
-		OnSYN: h.handleSYN, OnOpen: h.queueAcceptedConn, OnUnknownFlow: (*tcpsplice.Request).Reset,
+		OnSYN: h.handleSYN, OnOpen: h.queueAcceptedConn, OnUnknownFlow: (*tcp.Request).Reset,
 	})
 	return err
 }
@@ -53,8 +53,8 @@ func (h *Host) bindPort(port uint16, bind func(port uint16) error) error {
 	if port != 0 {
 		return bind(port)
 	}
-	err := tcpsplice.ErrFlowInUse
-	for attempt := 0; attempt < ephemeralPortCount && errors.Is(err, tcpsplice.ErrFlowInUse); attempt++ {
+	err := tcp.ErrFlowInUse
+	for attempt := 0; attempt < ephemeralPortCount && errors.Is(err, tcp.ErrFlowInUse); attempt++ {
 		err = bind(uint16(firstEphemeralPort + h.portCounter.Add(1)%ephemeralPortCount))
 	}
 	return err
@@ -76,8 +76,8 @@ func (h *Host) DialTCPWithManualACK(ctx context.Context, remote netip.AddrPort) 
 }
 
 func (h *Host) dialTCP(ctx context.Context, localPort uint16, remote netip.AddrPort, ackLimit uint64) (*TCPConn, error) {
-	var conn *tcpsplice.Conn
-	flow := tcpsplice.Flow{Peer: netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())}
+	var conn *tcp.Conn
+	flow := tcp.Flow{Peer: netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())}
 	err := h.bindPort(localPort, func(port uint16) (err error) {
 		flow.Local = netip.AddrPortFrom(h.address, port)
 		conn, err = h.tcp.Dial(h.tcp.NewDialRecord(flow), initialBufferBytes)
@@ -88,9 +88,9 @@ func (h *Host) dialTCP(ctx context.Context, localPort uint16, remote netip.AddrP
 	}
 	connection := newTCPConn(flow, conn, ackLimit)
 	switch _, err = conn.WaitForHandshake(ctx); {
-	case err == nil, errors.Is(err, tcpsplice.ErrReset): // A reset after the handshake is for Read to report, after any data.
+	case err == nil, errors.Is(err, tcp.ErrReset): // A reset after the handshake is for Read to report, after any data.
 		return connection, nil
-	case errors.Is(err, tcpsplice.ErrRefused):
+	case errors.Is(err, tcp.ErrRefused):
 		err = syscall.ECONNREFUSED
 	}
 	conn.Drop()
@@ -104,7 +104,7 @@ func (h *Host) ListenTCP(port uint16) (net.Listener, error) {
 	listener := &tcpListener{host: h, ready: make(chan struct{}, 1)}
 	err := h.bindPort(port, func(port uint16) error {
 		if h.listeners[port] != nil {
-			return tcpsplice.ErrFlowInUse
+			return tcp.ErrFlowInUse
 		}
 		h.listeners[port], listener.port = listener, port
 		return nil
@@ -116,7 +116,7 @@ func (h *Host) ListenTCP(port uint16) (net.Listener, error) {
 	return listener, nil
 }
 
-func (h *Host) handleSYN(request *tcpsplice.Request) {
+func (h *Host) handleSYN(request *tcp.Request) {
 	h.mutex.Lock()
 	listener := h.listeners[request.Flow.Local.Port()]
 	isFull := listener != nil && len(listener.queue) >= listenBacklog
@@ -132,7 +132,7 @@ func (h *Host) handleSYN(request *tcpsplice.Request) {
 }
 
 // queueAcceptedConn runs at a handshake's last ACK, so Accept returns connections in that order.
-func (h *Host) queueAcceptedConn(flow tcpsplice.Flow, conn *tcpsplice.Conn) {
+func (h *Host) queueAcceptedConn(flow tcp.Flow, conn *tcp.Conn) {
 	connection := newTCPConn(flow, conn, noACKLimit)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

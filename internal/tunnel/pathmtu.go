@@ -11,7 +11,7 @@ import (
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 const (
@@ -73,7 +73,7 @@ func (d *pathMTUDevice) Send(packets [][]byte) {
 			signalChannel(d.largePacketSent)
 		}
 		if len(packet) > mtu && ip.IsValid(len(packet)) && ip.Flags()&header.IPv4FlagDontFragment != 0 {
-			d.port.Send([][]byte{tcpsplice.BuildICMP(ip.DestinationAddress(), ip.SourceAddress(),
+			d.port.Send([][]byte{tcp.BuildICMP(ip.DestinationAddress(), ip.SourceAddress(),
 				header.ICMPv4DstUnreachable, header.ICMPv4FragmentationNeeded, uint32(mtu), packet[:quotedBytes])})
 		}
 	}
@@ -124,7 +124,7 @@ func (d *pathMTUDevice) probeSizes(sizes []int) (largest int) {
 		<-d.replySizes
 	}
 	for _, size := range slices.Repeat(sizes, 2) {
-		d.client.Send([][]byte{tcpsplice.BuildICMP(tcpip.AddrFrom4(d.address.As4()), tcpip.AddrFrom4(fleet.DNSAddress.As4()),
+		d.client.Send([][]byte{tcp.BuildICMP(tcpip.AddrFrom4(d.address.As4()), tcpip.AddrFrom4(fleet.DNSAddress.As4()),
 			header.ICMPv4Echo, 0, uint32(d.echoID)<<16, make([]byte, size-header.IPv4MinimumSize-header.ICMPv4MinimumSize))})
 	}
 	for timeout := time.After(mtuProbeTimeout); largest < MTU; {

@@ -9,7 +9,7 @@ import (
 
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 func TestPathMTUIsFoundReportedAndRaisedAgain(t *testing.T) {
@@ -19,7 +19,7 @@ func TestPathMTUIsFoundReportedAndRaisedAgain(t *testing.T) {
 		defer gateway.Close()
 		gateway.SetReceiver(func(packets [][]byte) {
 			for _, packet := range packets {
-				if reply := tcpsplice.BuildEchoReply(packet); reply != nil && int64(len(packet)) <= pathMTU.Load() {
+				if reply := tcp.BuildEchoReply(packet); reply != nil && int64(len(packet)) <= pathMTU.Load() {
 					gateway.Send([][]byte{reply})
 				}
 			}

@@ -11,7 +11,7 @@ import (
 	"golang.zx2c4.com/wireguard/device"
 	"gvisor.dev/gvisor/pkg/tcpip/header"
 
-	"github.com/kovarra-orbital/passvpn/internal/tcpsplice"
+	"github.com/kovarra-orbital/passvpn/internal/tcp"
 )
 
 // requireConnection fails if the connection needs one of WireGuard's own timers.
@@ -145,7 +145,7 @@ func (c *pingedClient) cancelHandshake()            {}
 func (c *pingedClient) watchHandshake() func() bool { return c.isClosed }
 
 func (c *pingedClient) Send(packets [][]byte) {
-	if reply := tcpsplice.BuildEchoReply(packets[0]); reply != nil && c.isReachable.Load() {
+	if reply := tcp.BuildEchoReply(packets[0]); reply != nil && c.isReachable.Load() {
 		c.deliverPackets([][]byte{reply})
 	}
 }

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 // This file keeps the spool in step with the leader.
@@ -21,9 +21,9 @@ const maxStatusStreams = 2048
 const stagingTimeout = 2 * time.Second
 
 type leaderState struct {
-	grant *spool.Grant
+	grant *segmentcache.Grant
 	// status is the last one that was sent, apart from UpdateCount.
-	status spool.Status
+	status segmentcache.Status
 	// sessionFence is that of the last leader that was answered, or sent a segment of its session.
 	sessionFence fleet.Fence
 	isStatusDue  bool
@@ -34,7 +34,7 @@ type leaderState struct {
 	hadControlGap bool
 	// These are as in the latest spool.Update that had them.
 	isStandby, isYielding, isPresumedOneWay bool
-	listeners, repeatWindows                []spool.Window
+	listeners, repeatWindows                []segmentcache.Window
 }
 
 // GetFence returns that of the leader whose updates the spool follows.
@@ -46,11 +46,11 @@ func (r *Relay) HasSession(fence fleet.Fence) bool {
 }
 
 // ApplyUpdate returns false if an earlier update is missing. The spool takes entries until it holds limitBytes.
-func (r *Relay) ApplyUpdate(now time.Duration, update *spool.Update, limitBytes int) (isInSync bool) {
+func (r *Relay) ApplyUpdate(now time.Duration, update *segmentcache.Update, limitBytes int) (isInSync bool) {
 	status, isFirstUpdate := &r.leader.status, r.leader.grant == nil
 	if update.Number == 0 && update.Grant != nil {
 		r.applyGrant(now, update.Grant)
-		*status, r.leader.nextStatusAt = spool.Status{Contact: update.Contact, Fence: update.Fence, Epoch: update.Epoch}, 0
+		*status, r.leader.nextStatusAt = segmentcache.Status{Contact: update.Contact, Fence: update.Fence, Epoch: update.Epoch}, 0
 		r.spool.MarkAllChanged()
 		for index := range r.recalls.pending {
 			r.recalls.pending[index].updateNumber = 0
@@ -99,7 +99,7 @@ func (r *Relay) ApplyUpdate(now time.Duration, update *spool.Update, limitBytes 
 }
 
 // applyPresumptions ignores those that a new epoch repeats to a spool that is being transmitted.
-func (r *Relay) applyPresumptions(now time.Duration, update *spool.Update) {
+func (r *Relay) applyPresumptions(now time.Duration, update *segmentcache.Update) {
 	isNew := update.Number > 0 || r.spool.CountBytes() == 0
 	switch {
 	case update.IsPresumedOneWay && (r.dialer == nil || r.dialer.IsOneWay() && isNew):
@@ -112,7 +112,7 @@ func (r *Relay) applyPresumptions(now time.Duration, update *spool.Update) {
 	}
 }
 
-func (r *Relay) skipTransmitted(now time.Duration, transmitted []spool.Progress) {
+func (r *Relay) skipTransmitted(now time.Duration, transmitted []segmentcache.Progress) {
 	for _, progress := range transmitted {
 		r.spool.SkipPieces(progress.Stream, progress.Position)
 		r.leader.isPresumedOneWay, r.leader.stagingUntil = true, now+stagingTimeout
@@ -127,8 +127,8 @@ func (r *Relay) countUnprotectedBytes() uint64 {
 	return r.dialer.GetPosition()[hop.LaneBulk] - r.dialer.GetSettledPosition()[hop.LaneBulk]
 }
 
-func (r *Relay) applyGrant(now time.Duration, grant *spool.Grant) {
-	previous := cmp.Or(r.leader.grant, &spool.Grant{})
+func (r *Relay) applyGrant(now time.Duration, grant *segmentcache.Grant) {
+	previous := cmp.Or(r.leader.grant, &segmentcache.Grant{})
 	if bytes.Equal(previous.Permit, grant.Permit) {
 		return
 	}
@@ -136,7 +136,7 @@ func (r *Relay) applyGrant(now time.Duration, grant *spool.Grant) {
 		r.closeHop()
 	}
 	if previous.KeyTag != grant.KeyTag || previous.End < grant.End {
-		r.spool = spool.New()
+		r.spool = segmentcache.New()
 	}
 	r.leader.grant = grant
 	r.openHop(now)
@@ -146,22 +146,22 @@ func (r *Relay) isControlLaneFree() bool {
 	return r.dialer == nil || r.dialer.NeedsMessage(hop.LaneControl)
 }
 
-func (r *Relay) getHopStatus(now time.Duration) spool.HopStatus {
+func (r *Relay) getHopStatus(now time.Duration) segmentcache.HopStatus {
 	if r.dialer == nil {
-		return spool.HopStatus{}
+		return segmentcache.HopStatus{}
 	}
 	isAnswered := r.dialer.IsAnswered(now)
-	return spool.HopStatus{IsAnswered: isAnswered, IsSilent: r.dialer.IsPeerSilent(now), IsSelected: r.isSelected && isAnswered && !r.dialer.IsStandby()}
+	return segmentcache.HopStatus{IsAnswered: isAnswered, IsSilent: r.dialer.IsPeerSilent(now), IsSelected: r.isSelected && isAnswered && !r.dialer.IsStandby()}
 }
 
 // TakeStatus returns the status that is due, or nil, and when to call it again.
-func (r *Relay) TakeStatus(now time.Duration) (due *spool.Status, deadline time.Duration) {
+func (r *Relay) TakeStatus(now time.Duration) (due *segmentcache.Status, deadline time.Duration) {
 	leader, hopStatus := &r.leader, r.getHopStatus(now)
 	if count := r.settleRecalls(now); count != leader.status.UnsettledCount {
 		leader.status.UnsettledCount, leader.isStatusDue = count, true
 	}
 	if leader.grant != nil && (hopStatus != leader.status.Hop || now >= leader.nextStatusAt && (leader.isStatusDue || r.spool.HasChanges())) {
-		leader.status.Hop, leader.isStatusDue, leader.nextStatusAt = hopStatus, false, now+spool.StatusInterval
+		leader.status.Hop, leader.isStatusDue, leader.nextStatusAt = hopStatus, false, now+segmentcache.StatusInterval
 		due = new(leader.status)
 		due.Streams = r.spool.TakeChanges(maxStatusStreams)
 		due.HasMore, due.UnprotectedBytes = r.spool.HasChanges(), r.countUnprotectedBytes()

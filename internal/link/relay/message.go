@@ -7,7 +7,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -42,17 +42,17 @@ type State struct {
 	// IsEnding says that the planned LOS is near, and IsDraining that the operator is moving traffic off the station.
 	IsEnding, IsDraining bool
 	HasBacklog           bool
-	// IsDeaf says that the station has no downlink.
-	IsDeaf bool
+	// IsUplinkOnly says that the station has no downlink.
+	IsUplinkOnly bool
 	// HasListener says that the station has no gateway, and that another one has a receive-only contact.
 	HasListener bool
 	UplinkRate  airtime.Rate
 	// NextListener is the current or next time in which another station has a receive-only contact, or zero.
-	NextListener spool.Window
+	NextListener segmentcache.Window
 }
 
 func (s *State) listFlags() []*bool {
-	return []*bool{&s.HasGateway, &s.IsEnding, &s.IsDraining, &s.HasBacklog, &s.IsDeaf, &s.HasListener}
+	return []*bool{&s.HasGateway, &s.IsEnding, &s.IsDraining, &s.HasBacklog, &s.IsUplinkOnly, &s.HasListener}
 }
 
 const millisecond = fleet.Time(time.Millisecond)
@@ -87,7 +87,7 @@ type Feedback struct {
 	IsTakingOver bool
 	// HasDropped asks for every unconfirmed segment again.
 	HasDropped bool
-	Progress   []spool.Progress
+	Progress   []segmentcache.Progress
 }
 
 // Encode returns the message.
@@ -95,7 +95,7 @@ func (f Feedback) Encode() []byte {
 	message := wire.AppendVarints(nil, KindFeedback, wire.PackFlags(&f.IsSelected, &f.HasDropped, &f.IsTakingOver), uint64(len(f.Progress)))
 	for _, progress := range f.Progress {
 		// Finished becomes 0, which is shorter, and a refusal 1.
-		message = wire.AppendVarints(message, progress.Stream, progress.Position%spool.Finished<<1|wire.PackFlags(new(progress.IsPaused || progress.IsRefused)))
+		message = wire.AppendVarints(message, progress.Stream, progress.Position%segmentcache.Finished<<1|wire.PackFlags(new(progress.IsPaused || progress.IsRefused)))
 	}
 	return message
 }
@@ -104,10 +104,10 @@ func decodeFeedback(body []byte) (feedback Feedback, err error) {
 	reader := wire.NewUnversionedReader(body)
 	reader.ReadFlags(&feedback.IsSelected, &feedback.HasDropped, &feedback.IsTakingOver)
 	for range reader.ReadCount() {
-		stream, value := wire.ReadUnsigned[uint64](&reader), reader.ReadVarint(spool.Finished)
-		progress := spool.Progress{Stream: stream, IsRefused: value == 1}
+		stream, value := wire.ReadUnsigned[uint64](&reader), reader.ReadVarint(segmentcache.Finished)
+		progress := segmentcache.Progress{Stream: stream, IsRefused: value == 1}
 		if !progress.IsRefused {
-			progress.Position, progress.IsPaused = cmp.Or(value>>1, spool.Finished), value&1 != 0
+			progress.Position, progress.IsPaused = cmp.Or(value>>1, segmentcache.Finished), value&1 != 0
 		}
 		feedback.Progress = append(feedback.Progress, progress)
 	}

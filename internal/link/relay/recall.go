@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 )
 
 // This file completes a recall for the segments that have left the spool for the hop.

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/wire"
 )
 
@@ -68,7 +68,7 @@ type Conditions struct {
 type Relay struct {
 	counters *Counters
 	entropy  io.Reader
-	spool    *spool.Spool
+	spool    *segmentcache.Spool
 	leader   leaderState
 
 	conditions Conditions
@@ -86,7 +86,7 @@ type Relay struct {
 	presumedUntil time.Duration
 	sentState     State
 	// permits has the grants by their numbers, and lanePermits which of them each lane has carried.
-	permits          []*spool.Grant
+	permits          []*segmentcache.Grant
 	lanePermits      [hop.LaneCount]map[int]bool
 	interactiveUntil time.Duration
 	// nextRepeatAt is the earliest start of a round of repeats, and nextCommandAt the earliest transmission while yielding.
@@ -97,7 +97,7 @@ type Relay struct {
 
 // New returns a relay with an empty spool.
 func New(counters *Counters, entropy io.Reader) *Relay {
-	return &Relay{counters: counters, entropy: entropy, spool: spool.New()}
+	return &Relay{counters: counters, entropy: entropy, spool: segmentcache.New()}
 }
 
 // CountSpoolBytes returns the memory that the spool takes.
@@ -130,7 +130,7 @@ func (r *Relay) openHop(now time.Duration) {
 		return
 	}
 	r.dialer = hop.Dial(now, r.conditions.Rates, &r.counters.Hop, r.entropy, min(grant.Version, session.SupportedVersions.Max), grant.Permit, grant.HopKey)
-	r.isSelected, r.sentState, r.permits = !grant.IsOverlapping || r.dialer.IsOneWay(), State{}, []*spool.Grant{grant}
+	r.isSelected, r.sentState, r.permits = !grant.IsOverlapping || r.dialer.IsOneWay(), State{}, []*segmentcache.Grant{grant}
 	r.recalls.streamEnds = map[uint64]hop.Position{}
 	r.resetLanePermits()
 	if !r.dialer.IsOneWay() {
@@ -163,7 +163,7 @@ func (r *Relay) discardDialer() {
 func (r *Relay) sendState() {
 	current := &r.conditions
 	state := State{
-		HasGateway: current.HasGateway, IsEnding: current.IsEnding, IsDraining: current.IsDraining, IsDeaf: r.dialer.IsOneWay(), UplinkRate: current.Rates.Send,
+		HasGateway: current.HasGateway, IsEnding: current.IsEnding, IsDraining: current.IsDraining, IsUplinkOnly: r.dialer.IsOneWay(), UplinkRate: current.Rates.Send,
 		HasBacklog:  !current.HasGateway && current.MayTransmit && r.spool.Peek() != nil,
 		HasListener: !current.HasGateway && r.hasListener(), NextListener: r.findNextListener(),
 	}
@@ -175,23 +175,23 @@ func (r *Relay) sendState() {
 
 // hasListener reports whether a receive-only contact is in progress, with a margin for its lock.
 func (r *Relay) hasListener() bool {
-	return slices.ContainsFunc(r.leader.listeners, func(window spool.Window) bool {
+	return slices.ContainsFunc(r.leader.listeners, func(window segmentcache.Window) bool {
 		return r.conditions.ClusterTime >= window.Start.Add(listenerStartMargin) && r.conditions.ClusterTime < window.End.Add(-listenerEndMargin)
 	})
 }
 
 // findNextListener returns State.NextListener, with the margins of hasListener. It joins contacts that follow each other without a gap.
-func (r *Relay) findNextListener() (next spool.Window) {
+func (r *Relay) findNextListener() (next segmentcache.Window) {
 	for _, window := range r.leader.listeners {
 		switch end := window.End.Add(-listenerEndMargin); {
 		case next.End != 0 && window.Start <= next.End.Add(listenerEndMargin):
 			next.End = max(next.End, end)
 		case next.End <= r.conditions.ClusterTime:
-			next = spool.Window{Start: window.Start.Add(listenerStartMargin), End: end}
+			next = segmentcache.Window{Start: window.Start.Add(listenerStartMargin), End: end}
 		}
 	}
 	if next.End <= r.conditions.ClusterTime {
-		return spool.Window{}
+		return segmentcache.Window{}
 	}
 	return next
 }
@@ -378,13 +378,13 @@ func (r *Relay) sendEntry(now time.Duration, remainingBytes int) bool {
 		r.dialer.RepeatQueued(lane)
 	}
 	if entry.IsKeystroke() {
-		r.interactiveUntil = now + spool.InteractiveTime
+		r.interactiveUntil = now + segmentcache.InteractiveTime
 	}
 	r.spool.MarkSent(entry)
 	return true
 }
 
-func (r *Relay) sendSegments(lane hop.Lane, entry *spool.Stored, remainingBytes int) {
+func (r *Relay) sendSegments(lane hop.Lane, entry *segmentcache.Stored, remainingBytes int) {
 	segments, byteCount := r.spool.ListSegments(entry, remainingBytes)
 	for _, segment := range segments {
 		r.dialer.Send(lane, wire.AppendVarints(nil, KindStaged+r.sendPermit(lane, entry.Grant)), segment)
@@ -398,7 +398,7 @@ func (r *Relay) sendSegments(lane hop.Lane, entry *spool.Stored, remainingBytes 
 }
 
 // sendPermit returns the number of a grant's permit, which it sends if the lane has not carried it.
-func (r *Relay) sendPermit(lane hop.Lane, grant *spool.Grant) uint64 {
+func (r *Relay) sendPermit(lane hop.Lane, grant *segmentcache.Grant) uint64 {
 	index := slices.Index(r.permits, grant)
 	if index < 0 {
 		index, r.permits = len(r.permits), append(r.permits, grant)

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 )
 
 // This file fills the idle time of a one-way hop with repeats, because no feedback says what a fade has lost.
@@ -53,15 +53,15 @@ func (r *Relay) sendRepeat(now time.Duration, remainingBytes int) bool {
 
 // truncatedRepeat is a repeat that continues at firstPartIndex. retryCount counts its attempts without progress.
 type truncatedRepeat struct {
-	entry                      *spool.Stored
+	entry                      *segmentcache.Stored
 	firstPartIndex, retryCount int
 }
 
 // sendPreemptibleRepeat sends an entry in its parts, if it has any, so that a preemption wastes at most one.
-func (r *Relay) sendPreemptibleRepeat(entry *spool.Stored, remainingBytes int) {
+func (r *Relay) sendPreemptibleRepeat(entry *segmentcache.Stored, remainingBytes int) {
 	source, parts, attempt := r.spool, entry.Parts, truncatedRepeat{entry: entry}
 	if len(parts) == 0 {
-		parts = []spool.Part{{Segment: entry.Segment}}
+		parts = []segmentcache.Part{{Segment: entry.Segment}}
 	}
 	if r.truncated.entry == entry {
 		attempt, r.truncated = r.truncated, truncatedRepeat{}
@@ -80,7 +80,7 @@ func (r *Relay) sendPreemptibleRepeat(entry *spool.Stored, remainingBytes int) {
 	}
 	r.dialer.SendPreemptible(hop.Preemption{ResumeMessage: r.sentState.encode(), OnTruncate: restoreRepeat}, func() {
 		for _, part := range parts[attempt.firstPartIndex:] {
-			r.sendSegments(hop.LaneBulk, &spool.Stored{Entry: spool.Entry{Segment: part.Segment, Pieces: entry.Pieces}, Grant: entry.Grant}, remainingBytes)
+			r.sendSegments(hop.LaneBulk, &segmentcache.Stored{Entry: segmentcache.Entry{Segment: part.Segment, Pieces: entry.Pieces}, Grant: entry.Grant}, remainingBytes)
 		}
 	})
 }
@@ -88,7 +88,7 @@ func (r *Relay) sendPreemptibleRepeat(entry *spool.Stored, remainingBytes int) {
 // hasRepeatTime reports whether byteCount bytes can be transmitted within the current repeat window.
 func (r *Relay) hasRepeatTime(byteCount int) bool {
 	start := r.conditions.ClusterTime
-	return slices.ContainsFunc(r.leader.repeatWindows, func(window spool.Window) bool {
+	return slices.ContainsFunc(r.leader.repeatWindows, func(window segmentcache.Window) bool {
 		return start >= window.Start && start.Add(r.conditions.Rates.Send.ComputeTime(byteCount)) < window.End
 	})
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
-	"github.com/kovarra-orbital/passvpn/internal/node/station"
+	"github.com/kovarra-orbital/passvpn/internal/station"
 )
 
 func TestUplinkOnlyUploadContinuesInANewSpool(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
-	"github.com/kovarra-orbital/passvpn/internal/node/station"
+	"github.com/kovarra-orbital/passvpn/internal/station"
 )
 
 // datagramEventStore adds link.EventStore to a store, and records the IDs of the unconfirmed datagrams.

@@ -8,16 +8,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/clock"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
-	"github.com/kovarra-orbital/passvpn/internal/node/backhaul"
-	"github.com/kovarra-orbital/passvpn/internal/node/station"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
+	"github.com/kovarra-orbital/passvpn/internal/station"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 

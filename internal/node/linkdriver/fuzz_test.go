@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
-	"github.com/kovarra-orbital/passvpn/internal/node/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
 	"github.com/kovarra-orbital/passvpn/internal/route"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/wire/fuzzinput"
 )
@@ -25,11 +25,11 @@ func FuzzStationValues(f *testing.F) {
 		f.runUntil(2)
 		f.loops["gs-1"].Kill()
 		_, network := f.addNode("gs-1", fleet.RoleStation)
-		var last spool.Update
+		var last segmentcache.Update
 		var statusCount uint64
 		network.SetHandler(transport.ProtocolBackhaul, func(_ transport.Peer, message []byte) {
 			if radio.GetKind(message) == backhaul.KindSpoolUpdate {
-				if last, _ = radio.DecodeValue[spool.Update](message); last.Number == 0 {
+				if last, _ = radio.DecodeValue[segmentcache.Update](message); last.Number == 0 {
 					statusCount = 0
 				}
 			}
@@ -44,7 +44,7 @@ func FuzzStationValues(f *testing.F) {
 				update := route.Update{Incarnation: 2, SentAt: f.Now() + 1, Announcements: []route.Announcement{announcement}}
 				message = radio.EncodeValue(backhaul.KindUpdate, backhaul.Update{Update: update, UnansweredFor: fuzzinput.ReadValue[time.Duration](input)})
 			} else {
-				status, stream := fuzzinput.ReadValue[spool.Status](input), fuzzinput.ReadValue[spool.StreamStatus](input)
+				status, stream := fuzzinput.ReadValue[segmentcache.Status](input), fuzzinput.ReadValue[segmentcache.StreamStatus](input)
 				stream.Stream, statusCount = number, statusCount+1
 				status.Contact, status.Fence, status.Epoch, status.Number, status.Streams = last.Contact, last.Fence, last.Epoch, statusCount-1, append(status.Streams, stream)
 				message = radio.EncodeValue(backhaul.KindSpoolStatus, status)

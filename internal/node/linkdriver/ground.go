@@ -9,15 +9,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link"
 	"github.com/kovarra-orbital/passvpn/internal/link/airtime"
 	"github.com/kovarra-orbital/passvpn/internal/link/session"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
-	"github.com/kovarra-orbital/passvpn/internal/node/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/route"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
@@ -75,7 +75,7 @@ func (g *Ground) ReceiveDownlink(id fleet.SpacecraftID, downlink *backhaul.Downl
 }
 
 // ReceiveSpoolStatus is the callback of Backhaul.OnSpoolStatus.
-func (g *Ground) ReceiveSpoolStatus(id fleet.SpacecraftID, status *spool.Status) {
+func (g *Ground) ReceiveSpoolStatus(id fleet.SpacecraftID, status *segmentcache.Status) {
 	g.updateLink(id, func(served *groundLink) { served.ReceiveStatus(status) })
 }
 
@@ -245,21 +245,21 @@ func (l *groundLink) describeContact(now fleet.Time, planned *fleet.Contact) lin
 	})
 	for _, other := range schedule.ListSpacecraftContacts(planned.Spacecraft, planned.Start, planned.End) {
 		if other.ID != planned.ID && !slices.ContainsFunc(other.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 }) {
-			contact.Listeners = append(contact.Listeners, spool.Window{Start: other.Start, End: other.End})
+			contact.Listeners = append(contact.Listeners, segmentcache.Window{Start: other.Start, End: other.End})
 		}
 	}
 	return contact
 }
 
 // listRepeatWindows returns the parts of planned without another contact that has an uplink. overlapping is sorted by Start.
-func listRepeatWindows(planned *fleet.Contact, overlapping []*fleet.Contact) (windows []spool.Window) {
+func listRepeatWindows(planned *fleet.Contact, overlapping []*fleet.Contact) (windows []segmentcache.Window) {
 	start := planned.Start
 	for _, other := range overlapping {
 		if other.ID != planned.ID && slices.ContainsFunc(other.Rates, func(rate fleet.RateSegment) bool { return rate.UplinkBPS > 0 }) {
-			windows, start = append(windows, spool.Window{Start: start, End: other.Start}), max(start, other.End)
+			windows, start = append(windows, segmentcache.Window{Start: start, End: other.Start}), max(start, other.End)
 		}
 	}
-	return slices.DeleteFunc(append(windows, spool.Window{Start: start, End: planned.End}), func(window spool.Window) bool { return window.Start >= window.End })
+	return slices.DeleteFunc(append(windows, segmentcache.Window{Start: start, End: planned.End}), func(window segmentcache.Window) bool { return window.Start >= window.End })
 }
 
 // sendInitiations gives each station with an uplink the initiation that is due, and the next station one to hold until AOS.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/node/station"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
+	"github.com/kovarra-orbital/passvpn/internal/station"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 

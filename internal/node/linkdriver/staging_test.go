@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
 	"github.com/kovarra-orbital/passvpn/internal/link/linktest"
-	"github.com/kovarra-orbital/passvpn/internal/node/backhaul"
-	"github.com/kovarra-orbital/passvpn/internal/node/station"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
+	"github.com/kovarra-orbital/passvpn/internal/station"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 

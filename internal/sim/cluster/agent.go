@@ -8,8 +8,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/agent"
 	"github.com/kovarra-orbital/passvpn/internal/fileservice/protocol"
-	"github.com/kovarra-orbital/passvpn/internal/filetransfer/agent"
 	"github.com/kovarra-orbital/passvpn/internal/tunnel"
 )
 

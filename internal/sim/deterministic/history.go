@@ -8,7 +8,7 @@ import (
 
 	"github.com/kovarra-orbital/passvpn/internal/custody"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/shard/history"
+	"github.com/kovarra-orbital/passvpn/internal/history"
 )
 
 // readEvents returns a shard's events, archived or not. It fails unless every replica has the same ones.

@@ -5,10 +5,10 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
-	"github.com/kovarra-orbital/passvpn/internal/node/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
@@ -31,7 +31,7 @@ type network struct {
 	// recordedFrames is a sample of both directions of every link, for a tampering station to replay.
 	recordedFrames [][]byte
 	// recordedEntries is a sample of the staged segments, each in an update with its grant.
-	recordedEntries []spool.Update
+	recordedEntries []segmentcache.Update
 	traceBuffer     []byte
 }
 

@@ -12,17 +12,17 @@ import (
 	"github.com/kovarra-orbital/passvpn/internal/clock"
 	"github.com/kovarra-orbital/passvpn/internal/edge"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
+	"github.com/kovarra-orbital/passvpn/internal/gateway"
 	"github.com/kovarra-orbital/passvpn/internal/loop"
 	"github.com/kovarra-orbital/passvpn/internal/node/controlplane"
-	"github.com/kovarra-orbital/passvpn/internal/node/gateway"
-	"github.com/kovarra-orbital/passvpn/internal/node/spacecraft"
-	"github.com/kovarra-orbital/passvpn/internal/node/station"
 	"github.com/kovarra-orbital/passvpn/internal/pki"
 	"github.com/kovarra-orbital/passvpn/internal/plan"
 	"github.com/kovarra-orbital/passvpn/internal/replication"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/shard"
 	"github.com/kovarra-orbital/passvpn/internal/sim/channel"
+	"github.com/kovarra-orbital/passvpn/internal/spacecraft"
+	"github.com/kovarra-orbital/passvpn/internal/station"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 	"github.com/kovarra-orbital/passvpn/internal/transport/relay"
 	"github.com/kovarra-orbital/passvpn/internal/vfs"
@@ -167,7 +167,7 @@ func (s *simulation) startNode(target *node) {
 	case fleet.RoleSpacecraft:
 		err = s.startSpacecraft(started, endpoint)
 	default:
-		s.startStation(started, &tamperingNetwork{Network: endpoint, simulation: s, station: target, grants: map[fleet.ContactID]*spool.Grant{}})
+		s.startStation(started, &tamperingNetwork{Network: endpoint, simulation: s, station: target, grants: map[fleet.ContactID]*segmentcache.Grant{}})
 	}
 	if err != nil {
 		s.handleFatalError(started, err)

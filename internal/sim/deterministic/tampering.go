@@ -5,11 +5,11 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/kovarra-orbital/passvpn/internal/backhaul"
 	"github.com/kovarra-orbital/passvpn/internal/fleet"
-	"github.com/kovarra-orbital/passvpn/internal/link/hop"
-	"github.com/kovarra-orbital/passvpn/internal/link/spool"
-	"github.com/kovarra-orbital/passvpn/internal/node/backhaul"
+	"github.com/kovarra-orbital/passvpn/internal/hop"
 	"github.com/kovarra-orbital/passvpn/internal/radio"
+	"github.com/kovarra-orbital/passvpn/internal/segmentcache"
 	"github.com/kovarra-orbital/passvpn/internal/transport"
 )
 
@@ -18,7 +18,7 @@ type tamperingNetwork struct {
 	transport.Network
 	simulation *simulation
 	station    *node
-	grants     map[fleet.ContactID]*spool.Grant
+	grants     map[fleet.ContactID]*segmentcache.Grant
 }
 
 func (t *tamperingNetwork) Send(to string, protocol transport.Protocol, class transport.Class, parts ...[]byte) bool {
@@ -67,7 +67,7 @@ func (t *tamperingNetwork) SetHandler(protocol transport.Protocol, handler trans
 			handler(from, message)
 			return
 		}
-		update, _ := radio.DecodeValue[spool.Update](message)
+		update, _ := radio.DecodeValue[segmentcache.Update](message)
 		for _, altered := range t.alterUpdate(update) {
 			handler(from, radio.EncodeValue(backhaul.KindSpoolUpdate, altered))
 		}
@@ -76,16 +76,16 @@ func (t *tamperingNetwork) SetHandler(protocol transport.Protocol, handler trans
 
 // alterUpdate makes the station withhold and reorder staged segments, and transmit
 // old ones of any station and leader with their permits. It spares the last pass, which must be good.
-func (t *tamperingNetwork) alterUpdate(update spool.Update) []spool.Update {
+func (t *tamperingNetwork) alterUpdate(update segmentcache.Update) []segmentcache.Update {
 	s, random := t.simulation, t.station.random
 	t.grants[update.Contact] = cmp.Or(update.Grant, t.grants[update.Contact])
 	for _, entry := range update.Entries {
 		if grant := t.grants[update.Contact]; grant != nil && entry.Pieces[0].Start == 0 {
-			s.network.recordedEntries = addSample(random, s.network.recordedEntries, spool.Update{Grant: grant, Entries: []spool.Entry{entry}})
+			s.network.recordedEntries = addSample(random, s.network.recordedEntries, segmentcache.Update{Grant: grant, Entries: []segmentcache.Entry{entry}})
 		}
 	}
 	if !t.station.isTampering || s.faults.contactsByID[update.Contact].Start > startTime.Add(s.faultDuration) {
-		return []spool.Update{update}
+		return []segmentcache.Update{update}
 	}
 	if count := len(update.Entries); count > 0 && random.drawBool(0.3) {
 		s.result.Counts["withheld or reordered segment"]++
@@ -93,13 +93,13 @@ func (t *tamperingNetwork) alterUpdate(update spool.Update) []spool.Update {
 		first.Segment, second.Segment = second.Segment, drawElement(random, first.Segment, []byte{0})
 	}
 	if len(s.network.recordedEntries) == 0 || random.drawBool(0.8) {
-		return []spool.Update{update}
+		return []segmentcache.Update{update}
 	}
 	s.result.Counts["replayed segment"]++
 	recorded := drawElement(random, s.network.recordedEntries...)
 	entry := recorded.Entries[0]
-	entry.IsLive, entry.Pieces = false, []spool.Piece{{Stream: random.Uint64(), End: 1}}
-	return []spool.Update{update, {Contact: update.Contact, Fence: update.Fence, Epoch: random.Uint64(), Grant: recorded.Grant, Entries: []spool.Entry{entry}}}
+	entry.IsLive, entry.Pieces = false, []segmentcache.Piece{{Stream: random.Uint64(), End: 1}}
+	return []segmentcache.Update{update, {Contact: update.Contact, Fence: update.Fence, Epoch: random.Uint64(), Grant: recorded.Grant, Entries: []segmentcache.Entry{entry}}}
 }
 
 func forgeFrame(random randomSource, current, recorded []byte) []byte {

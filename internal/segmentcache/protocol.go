@@ -1,0 +1,161 @@
+package segmentcache
+
+import (
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// A position counts a stream's opening, its bytes and its end, as TCP's sequence numbers do.
+// It is 0 before the opening, and 1 + n after n bytes.
+
+// Finished is the position of a stream of which the spacecraft needs nothing more.
+const Finished = 1 << 62
+
+// Piece is the positions from Start up to End of one stream.
+type Piece struct {
+	Stream, Start, End uint64
+	// SavedBytes is the stream's length so far.
+	SavedBytes uint64
+	// After is the stream that must connect before this one, or 0.
+	After uint64 `cbor:",omitempty"`
+}
+
+// Entry is a sealed segment, and what a station needs to schedule it.
+type Entry struct {
+	// CustomerTag only tells the spacecraft's customers apart.
+	CustomerTag fleet.CustomerID
+	Priority    fleet.Priority
+	// Sequence orders streams by age.
+	Sequence uint64
+	// IsRefill gives the segment the turn of a small stream, because the payload's server waits for its bytes.
+	IsRefill bool `cbor:",omitempty"`
+	// IsLive forbids transmitting the segment while the station has no gateway.
+	IsLive  bool `cbor:",omitempty"`
+	Pieces  []Piece
+	Segment []byte
+	// Parts, unless empty, together have the content of Segment.
+	Parts []Part `cbor:",omitempty"`
+}
+
+// Part is a segment with some of the content of a larger one.
+type Part struct {
+	// A spacecraft that has all of Ends does not need it.
+	Ends    []Progress
+	Segment []byte
+	Parts   []Part `cbor:",omitempty"`
+}
+
+// A further write of at most maxKeystrokeBytes to a stream makes the link interactive for InteractiveTime.
+const (
+	maxKeystrokeBytes = 128
+	InteractiveTime   = 5 * time.Second
+)
+
+// IsKeystroke reports whether the entry starts with a small write to an open stream.
+func (e *Entry) IsKeystroke() bool {
+	piece := &e.Pieces[0]
+	return e.Priority > fleet.PriorityBulk && piece.Start > 1 && piece.End-piece.Start <= maxKeystrokeBytes && piece.End == 1+piece.SavedBytes
+}
+
+// Progress says that the spacecraft has a stream up to Position.
+type Progress struct {
+	Stream, Position uint64
+	IsPaused         bool `cbor:",omitempty"`
+	// IsRefused, which has no Position, says that the opening is too old to be trusted, and must be sealed again.
+	IsRefused bool `cbor:",omitempty"`
+}
+
+// Order says that Stream cannot connect before After does.
+type Order struct{ Stream, After uint64 }
+
+// Grant lets a station open a hop to the spacecraft, and transmit the entries that follow.
+type Grant struct {
+	// A grant for another boot or end makes all earlier entries useless. So does another link key, which revokes theirs.
+	KeyTag  uint64
+	End     fleet.Time
+	Version uint8
+	Permit  []byte
+	HopKey  fleet.Key
+	// IsOverlapping says that another station is expected to be transmitting at AOS, so this one listens first.
+	IsOverlapping bool `cbor:",omitempty"`
+}
+
+// IsEmpty reports whether the grant permits nothing, and so only has the station discard its spool and close its hop.
+func (g *Grant) IsEmpty() bool { return len(g.Permit) == 0 }
+
+// Window is the cluster time from Start to End.
+type Window struct{ Start, End fleet.Time }
+
+// Update goes from a leader to a station. The updates of one Fence and Epoch are numbered from 0, and the first has the Grant.
+type Update struct {
+	Contact       fleet.ContactID
+	Fence         fleet.Fence
+	Epoch, Number uint64
+	Grant         *Grant `cbor:",omitempty"`
+	// IsStandby says that the spacecraft has selected another station. One without a downlink cannot hear that.
+	IsStandby bool `cbor:",omitempty"`
+	// IsYielding says that a faster station without a downlink is transmitting, which the spacecraft cannot select.
+	IsYielding bool `cbor:",omitempty"`
+	// Listeners has the receive-only contacts that overlap this one.
+	Listeners []Window `cbor:",omitempty"`
+	// RepeatWindows has the times at which no other contact has an uplink, so that repeats take no airtime from one.
+	RepeatWindows []Window `cbor:",omitempty"`
+	// The station applies these in order.
+	Recalls   []uint64   `cbor:",omitempty"`
+	Confirmed []Progress `cbor:",omitempty"`
+	// Orders has the changes since the streams were opened.
+	Orders []Order `cbor:",omitempty"`
+	// Awaited has the streams for whose opening a later stream waits on board.
+	Awaited []uint64 `cbor:",omitempty"`
+	// Presumed is what an earlier station transmitted just before its LOS. It is skipped until the spacecraft has answered.
+	Presumed []Progress `cbor:",omitempty"`
+	// IsPresumedOneWay says that a station without a downlink transmitted it, with parity. Another such station repeats it only after all else.
+	IsPresumedOneWay bool `cbor:",omitempty"`
+	// Transmitted is what this station has transmitted in this contact, without a downlink and with parity. It applies only after a restart.
+	Transmitted []Progress `cbor:",omitempty"`
+	Entries     []Entry    `cbor:",omitempty"`
+	// Segments belong to the session. They are transmitted at once, or never.
+	Segments [][]byte `cbor:",omitempty"`
+}
+
+// StreamStatus describes one stream in a spool.
+type StreamStatus struct {
+	// The spool was given the stream up to End, and has nothing below Departed left to transmit.
+	Stream, End, Departed uint64
+	// IsLost says that the spool dropped some of it. It stays set until the stream is recalled.
+	IsLost bool `cbor:",omitempty"`
+}
+
+// HopStatus describes a station's hop.
+type HopStatus struct {
+	// IsAnswered says that the spacecraft is heard, and IsSilent that it should have been by now.
+	IsAnswered, IsSilent bool `cbor:",omitempty"`
+	// IsSelected says that the spacecraft has named this station to transmit.
+	IsSelected bool `cbor:",omitempty"`
+}
+
+// StatusInterval is how often a station reports progress alone.
+const StatusInterval = 100 * time.Millisecond
+
+// Status goes from a station to the leader. The statuses of one Fence and Epoch are numbered from 0.
+// One without an Epoch says only that the station holds a spool that no leader updates.
+type Status struct {
+	Contact                    fleet.ContactID
+	Fence                      fleet.Fence
+	Epoch, Number, UpdateCount uint64
+	// UnsettledCount is the number of last updates whose recalled segments the hop may still deliver.
+	UnsettledCount uint64 `cbor:",omitempty"`
+	// IsOutOfSync says that an update is missing, so the leader must start a new epoch.
+	IsOutOfSync bool `cbor:",omitempty"`
+	Hop         HopStatus
+	// IsStarved says that Update.Segments have occupied the hop since the previous status.
+	IsStarved bool `cbor:",omitempty"`
+	// UnprotectedBytes have departed to a one-way hop that has yet to send their parity.
+	UnprotectedBytes uint64 `cbor:",omitempty"`
+	// LimitBytes is how much the spool may hold.
+	LimitBytes int
+	// Streams has those that changed. The first statuses of an epoch have all, up to the first without HasMore.
+	Streams []StreamStatus `cbor:",omitempty"`
+	HasMore bool           `cbor:",omitempty"`
+}

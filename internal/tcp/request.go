@@ -1,0 +1,148 @@
+package tcp
+
+import (
+	"net/netip"
+	"time"
+)
+
+const (
+	maxRequests        = 16384
+	maxRequestsPerPeer = 2048
+	// A refusal is repeated at doubling delays between these, which covers the longest interval between the SYNs of Linux.
+	minRefusalDelay, maxRefusalDelay = 500 * time.Millisecond, 32 * time.Second
+)
+
+// Request is a flow that has no connection. Further segments of the flow are
+// dropped until Accept, Reset, Ignore or Stack.Rebuild resolves the request.
+type Request struct {
+	Flow Flow
+	// Record is set for a SYN. The caller commits it before Accept.
+	Record Record
+
+	stack *Stack
+	// first is the segment that raised the request, without its payload.
+	first segment
+}
+
+// Accept sends the SYN-ACK, with a window of at most credit bytes.
+func (r *Request) Accept(credit uint64) (*Conn, error) {
+	defer r.Ignore()
+	return r.stack.startConn(r.Record, Progress{Credit: credit}, false)
+}
+
+// Reset answers with a RST, unless the request is already resolved.
+func (r *Request) Reset() {
+	if r.stack.resolveRequest(r) {
+		r.stack.sendSegment(new(r.first.buildReset()))
+	}
+}
+
+// Refuse is Reset for a SYN. The peer cannot confirm that RST, and may send its next
+// SYN only a minute later, so the RST is repeated until the flow is used again.
+func (r *Request) Refuse() {
+	if !r.stack.resolveRequest(r) {
+		return
+	}
+	r.stack.sendSegment(new(r.first.buildReset()))
+	r.stack.mutex.Lock()
+	defer r.stack.mutex.Unlock()
+	if len(r.stack.refusals) < maxRequests {
+		r.stack.refusals[r.Flow] = r
+		r.scheduleRefusal(minRefusalDelay)
+	}
+}
+
+func (r *Request) scheduleRefusal(delay time.Duration) {
+	time.AfterFunc(delay, func() {
+		r.stack.mutex.Lock()
+		isCurrent := r.stack.refusals[r.Flow] == r
+		if isCurrent && delay < maxRefusalDelay {
+			r.scheduleRefusal(2 * delay)
+		} else if isCurrent {
+			delete(r.stack.refusals, r.Flow)
+		}
+		if r.stack.mutex.Unlock(); isCurrent {
+			r.stack.sendSegment(new(r.first.buildReset()))
+		}
+	})
+}
+
+// Ignore resolves the request silently. The flow's next segment raises a new one.
+func (r *Request) Ignore() {
+	r.stack.resolveRequest(r)
+}
+
+// EncodeSYN returns the request's SYN as a packet, for ImportSYN of another Stack.
+func (r *Request) EncodeSYN() []byte { return r.first.encodePacket() }
+
+// ImportSYN returns the request for a SYN of peer, instead of passing it to OnSYN. It returns
+// nil if packet is anything else, or if its flow has a request or a connection.
+func (s *Stack) ImportSYN(peer netip.Addr, packet []byte) *Request {
+	var syn segment
+	if !syn.parsePacket(packet, true) || !syn.hasFlag(flagSYN) || syn.hasFlag(flagACK|flagRST) || syn.source.Addr() != peer {
+		s.malformedPackets.Add(1)
+		return nil
+	}
+	request := s.addRequest(&syn)
+	if request != nil {
+		request.Record = s.newRecord(request.Flow).applySYN(&syn)
+	}
+	return request
+}
+
+// raiseRequest reports a segment that has no connection.
+func (s *Stack) raiseRequest(inbound *segment) {
+	if inbound.hasFlag(flagRST) || !inbound.hasFlag(flagSYN|flagACK) {
+		s.rejectedSegments.Add(1)
+		return
+	}
+	request := s.addRequest(inbound)
+	switch {
+	case request == nil:
+	case inbound.hasFlag(flagACK):
+		s.config.OnUnknownFlow(request)
+	default:
+		request.Record = s.newRecord(request.Flow).applySYN(inbound)
+		s.config.OnSYN(request)
+	}
+}
+
+// addRequest returns nil if the flow has a request or a connection, or at a limit.
+func (s *Stack) addRequest(inbound *segment) *Request {
+	flow := inbound.getInboundFlow()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed || s.requests[flow] != nil || s.conns[flow] != nil {
+		return nil
+	}
+	if len(s.requests) >= maxRequests || s.requestCountByPeer[flow.Peer.Addr()] >= maxRequestsPerPeer {
+		s.requestDrops.Add(1)
+		return nil
+	}
+	request := &Request{Flow: flow, stack: s, first: *inbound}
+	request.first.payload = nil
+	s.requests[flow] = request
+	delete(s.refusals, flow)
+	s.requestCountByPeer[flow.Peer.Addr()]++
+	return request
+}
+
+// resolveRequest returns false if request was already resolved.
+func (s *Stack) resolveRequest(request *Request) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.requests[request.Flow] != request {
+		return false
+	}
+	s.deleteRequest(request)
+	return true
+}
+
+// deleteRequest requires s.mutex.
+func (s *Stack) deleteRequest(request *Request) {
+	delete(s.requests, request.Flow)
+	peer := request.Flow.Peer.Addr()
+	if s.requestCountByPeer[peer]--; s.requestCountByPeer[peer] == 0 {
+		delete(s.requestCountByPeer, peer)
+	}
+}

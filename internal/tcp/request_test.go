@@ -1,0 +1,44 @@
+package tcp
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func (s *script) sendSYN() *Request {
+	s.sendSegments(s.buildSegment(flagSYN, -1, 0, ""))
+	return <-s.requests
+}
+
+func TestRefusalIsRepeatedUntilItsFlowIsUsedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScript(t, Config{})
+		s.sendSYN().Refuse()
+		time.Sleep(time.Hour)
+		expectEqual(t, "RST count", len(s.output), 8)
+		expectEqual(t, "flags", s.waitForSegment().flags, flagRST|flagACK)
+		s.sendSYN().Refuse()
+		s.sendSYN().Ignore()
+		s.discardOutput()
+		time.Sleep(time.Hour)
+		s.expectNoOutput()
+	})
+}
+
+func TestHandshakeTimeoutEndsOnlyAnUnansweredHandshake(t *testing.T) {
+	for expected, isAnswered := range map[error]bool{ErrTimeout: false, nil: true} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScript(t, Config{})
+			request := s.sendSYN()
+			conn, err := request.Accept(4096)
+			requireNoError(t, err)
+			conn.SetHandshakeTimeout(time.Minute)
+			if s.record = request.Record; isAnswered {
+				s.sendData(0, "")
+			}
+			time.Sleep(5 * time.Minute)
+			expectEqual(t, "Err", conn.PeekState().Err, expected)
+		})
+	}
+}

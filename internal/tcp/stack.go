@@ -1,0 +1,310 @@
+package tcp
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The causes of a connection's end, and ErrFlowInUse.
+var (
+	ErrRefused   = errors.New("connection refused by the peer")
+	ErrReset     = errors.New("connection reset by the peer")
+	ErrTimeout   = errors.New("connection timed out")
+	ErrClosed    = errors.New("connection closed locally")
+	ErrFlowInUse = errors.New("another connection has the same addresses and ports")
+)
+
+const (
+	minMTU                   = 576
+	defaultMemoryBudgetBytes = 128 << 20
+	defaultKeepaliveInterval = time.Minute
+	defaultPeerTimeout       = 15 * time.Minute
+)
+
+// Config configures a Stack.
+type Config struct {
+	// MTU is the largest IP packet on the path to the peers.
+	MTU int
+	// IsInputAuthenticated saves the CPU time of checksum verification. It is off by default, because a corrupt
+	// segment would enter custody. Set it only behind WireGuard. See journal/tcp-termination.md.
+	IsInputAuthenticated bool
+	// MemoryBudgetBytes bounds the unacknowledged and uncommitted bytes of all
+	// connections together. Beyond it, a connection may hold only 32 KiB in each
+	// direction. The default is 128 MiB.
+	MemoryBudgetBytes int64
+	// KeepaliveInterval is the idle time after which a peer is probed. The default is 1 minute.
+	KeepaliveInterval time.Duration
+	// PeerTimeout is how long probes may go unanswered. The default is 15 minutes.
+	PeerTimeout time.Duration
+	// GapTimeout, if not 0, resets a rebuilt connection whose peer sends only beyond Progress.Saved for that
+	// long. The bytes before were then acknowledged and lost with a disk, so the peer never retransmits them.
+	// It is off by default, because a replicated log loses no such byte. Set it on a spacecraft. See journal/spacecraft-restart.md.
+	GapTimeout time.Duration
+	// IsEndHost selects the behaviour of an application's TCP whose peer is an edge. A dial needs no Establish,
+	// an open connection has no timeout and by default no keepalive, and a RST is sent once.
+	IsEndHost bool
+
+	// Output gets packets for one peer, and must not retain them. It is called concurrently
+	// and with locks held, so it must not wait for the peer or call this package.
+	Output func(packets [][]byte)
+	// OnSYN reports a new connection, and OnUnknownFlow any other segment that has
+	// no connection. Input calls them without locks, once for each Request. They must not block.
+	OnSYN, OnUnknownFlow func(*Request)
+	// OnOpen, if set, gets each accepted or rebuilt connection once its peer has answered. The rules of OnSYN apply.
+	OnOpen func(Flow, *Conn)
+}
+
+func (c *Config) getMSS() int { return min(c.MTU-minHeaderBytes, maxMSS) }
+
+// Counters describes a Stack's load and what it has dropped.
+type Counters struct {
+	OpenConnections, TimeWaitConnections, BufferedBytes int64
+	// MalformedPackets failed parsing or a checksum.
+	MalformedPackets uint64
+	// RejectedSegments had sequence or ACK numbers that do not fit their connection.
+	RejectedSegments uint64
+	// BufferDrops are segments dropped at a memory limit.
+	BufferDrops uint64
+	// RequestDrops are segments dropped at the limit on unresolved Requests.
+	RequestDrops uint64
+}
+
+// Stack holds the connections of one packet device.
+type Stack struct {
+	sharedState
+	startedAt time.Time
+	isnSeed   maphash.Seed
+
+	malformedPackets, requestDrops atomic.Uint64
+
+	mutex              sync.RWMutex
+	isClosed           bool
+	conns              map[Flow]*Conn
+	requests           map[Flow]*Request
+	requestCountByPeer map[netip.Addr]int
+	// refusals has the requests whose RST is being repeated.
+	refusals map[Flow]*Request
+}
+
+// New returns a Stack without connections.
+func New(config Config) (*Stack, error) {
+	if config.MTU < minMTU {
+		return nil, fmt.Errorf("tcp: MTU %d, expected at least %d", config.MTU, minMTU)
+	}
+	if config.Output == nil || config.OnSYN == nil || config.OnUnknownFlow == nil {
+		return nil, errors.New("tcp: Output, OnSYN and OnUnknownFlow must not be nil")
+	}
+	config.KeepaliveInterval = cmp.Or(config.KeepaliveInterval, defaultKeepaliveInterval)
+	config.PeerTimeout = cmp.Or(config.PeerTimeout, defaultPeerTimeout)
+	return &Stack{
+		sharedState:        sharedState{config: config, budget: memoryBudget{limitBytes: cmp.Or(config.MemoryBudgetBytes, defaultMemoryBudgetBytes)}},
+		startedAt:          time.Now(),
+		isnSeed:            maphash.MakeSeed(),
+		conns:              map[Flow]*Conn{},
+		requests:           map[Flow]*Request{},
+		refusals:           map[Flow]*Request{},
+		requestCountByPeer: map[netip.Addr]int{},
+	}, nil
+}
+
+// Close drops every connection silently, so that another process can rebuild it.
+func (s *Stack) Close() {
+	s.mutex.Lock()
+	wasClosed := s.isClosed
+	s.isClosed = true
+	conns := slices.Collect(maps.Values(s.conns))
+	clear(s.requests)
+	clear(s.refusals)
+	s.mutex.Unlock()
+	if wasClosed {
+		return
+	}
+	for _, conn := range conns {
+		conn.Drop()
+		conn.runStep((*machine).endTimeWait)
+	}
+}
+
+// GetCounters returns the current counters.
+func (s *Stack) GetCounters() Counters {
+	return Counters{
+		OpenConnections:     s.openCount.Load(),
+		TimeWaitConnections: s.timeWaitCount.Load(),
+		BufferedBytes:       s.budget.usedBytes.Load(),
+		MalformedPackets:    s.malformedPackets.Load(),
+		RejectedSegments:    s.rejectedSegments.Load(),
+		BufferDrops:         s.bufferDrops.Load(),
+		RequestDrops:        s.requestDrops.Load(),
+	}
+}
+
+// maxRunSegments is about 64 KiB at the tunnel's MTU, as with generic receive offload.
+const maxRunSegments = 48
+
+var runPool = sync.Pool{New: func() any { return new([maxRunSegments]segment) }}
+
+// Input processes IPv4 TCP packets from peers, and neither changes nor retains
+// them. A run of consecutive packets of one flow shares a lock, a buffer and an ACK.
+func (s *Stack) Input(packets [][]byte) {
+	storage, _ := runPool.Get().(*[maxRunSegments]segment)
+	defer runPool.Put(storage)
+	run := storage[:0]
+	for _, packet := range packets {
+		var next segment
+		if !next.parsePacket(packet, !s.config.IsInputAuthenticated) {
+			s.malformedPackets.Add(1)
+			continue
+		}
+		if len(run) == maxRunSegments || len(run) > 0 && !canShareRun(&run[0], &next) {
+			s.dispatchRun(run)
+			run = run[:0]
+		}
+		run = append(run, next)
+	}
+	if len(run) > 0 {
+		s.dispatchRun(run)
+	}
+}
+
+func canShareRun(first, next *segment) bool {
+	return first.getInboundFlow() == next.getInboundFlow() && !first.hasFlag(flagSYN|flagRST) && !next.hasFlag(flagSYN|flagRST)
+}
+
+func (s *Stack) dispatchRun(run []segment) {
+	isHandled := false
+	if conn := s.findConn(run[0].getInboundFlow()); conn != nil {
+		conn.runStep(func(m *machine) { isHandled = m.handleRun(run) })
+	}
+	if !isHandled {
+		s.raiseRequest(&run[0])
+	}
+	clear(run)
+}
+
+func (s *Stack) findConn(flow Flow) *Conn {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.conns[flow]
+}
+
+func (s *Stack) sendSegment(outbound *segment) {
+	s.config.Output([][]byte{outbound.encodePacket()})
+}
+
+func (s *Stack) getTime() time.Duration { return time.Since(s.startedAt) }
+
+// newRecord chooses an ISN (RFC 6528) and a timestamp above those of the flow's
+// previous connection, so that a peer in TIME-WAIT accepts them.
+func (s *Stack) newRecord(flow Flow) Record {
+	now := time.Now()
+	record := Record{
+		Flow:           flow,
+		LocalISN:       uint32(maphash.Comparable(s.isnSeed, flow)) + uint32(now.UnixNano()>>6),
+		LocalTimestamp: uint32(now.UnixMilli()),
+	}
+	if previous := s.findConn(flow); previous != nil {
+		record.LocalISN = previous.getSuccessorISN()
+	}
+	return record
+}
+
+// NewDialRecord returns the record to commit before Dial.
+func (s *Stack) NewDialRecord(flow Flow) Record {
+	record := s.newRecord(flow)
+	record.IsActive = true
+	return record
+}
+
+// Dial sends the SYN of a record from NewDialRecord, of this or an earlier
+// process, and repeats it until the peer answers or the connection is ended.
+// The caller continues with Conn.WaitForHandshake.
+func (s *Stack) Dial(record Record, credit uint64) (*Conn, error) {
+	if record.IsEstablished {
+		return nil, fmt.Errorf("dial %v: the record has IsEstablished, so it needs Rebuild", record.Flow)
+	}
+	return s.startConn(record, Progress{Credit: credit}, false)
+}
+
+// Rebuild continues an established connection without blocking, and resolves
+// the Request of its flow, if there is one.
+func (s *Stack) Rebuild(record Record, progress Progress) (*Conn, error) {
+	if !record.IsEstablished {
+		return nil, fmt.Errorf("rebuild %v: the record lacks IsEstablished, so it needs Dial", record.Flow)
+	}
+	return s.startConn(record, progress, true)
+}
+
+func (s *Stack) startConn(record Record, progress Progress, isRecovered bool) (*Conn, error) {
+	conn, err := s.addLockedConn(record, progress, isRecovered)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.finishStep()
+	conn.machine.probePeer()
+	return conn, nil
+}
+
+// Reset is Conn.AbortAndWait for an established record that has no Conn. If isRefusal is set,
+// a peer that still waits for the SYN-ACK sees its connection refused.
+func (s *Stack) Reset(ctx context.Context, record Record, progress Progress, isRefusal bool) error {
+	conn, err := s.addLockedConn(record, progress, true)
+	if err != nil {
+		return err
+	}
+	defer conn.finishStep()
+	conn.machine.aborting.isRefusal = isRefusal
+	conn.runAbort(ctx)
+	return nil
+}
+
+// addLockedConn returns a connection that has sent nothing, in a step that the caller finishes.
+func (s *Stack) addLockedConn(record Record, progress Progress, isRecovered bool) (*Conn, error) {
+	if err := record.validateFields(); err != nil {
+		return nil, err
+	}
+	if previous := s.findConn(record.Flow); previous != nil {
+		previous.runStep((*machine).endTimeWait)
+	}
+	conn := &Conn{stack: s, machine: newMachine(&s.sharedState, s.getTime(), record, progress, isRecovered), timerDeadline: noDeadline}
+	conn.mutex.Lock()
+	if err := s.addConn(conn); err != nil {
+		conn.mutex.Unlock()
+		return nil, err
+	}
+	conn.timer = time.AfterFunc(noDeadline, conn.handleTimer)
+	return conn, nil
+}
+
+func (s *Stack) addConn(conn *Conn) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	flow := conn.machine.record.Flow
+	if s.isClosed {
+		return ErrClosed
+	}
+	if s.conns[flow] != nil {
+		return ErrFlowInUse
+	}
+	if request := s.requests[flow]; request != nil {
+		s.deleteRequest(request)
+	}
+	s.conns[flow] = conn
+	delete(s.refusals, flow)
+	s.openCount.Add(1)
+	return nil
+}
+
+func (s *Stack) removeConn(flow Flow) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.conns, flow)
+}
