@@ -23,6 +23,8 @@ const (
 	KindFeedback
 	// KindDirect is a stream's number and a segment of the session that has only its bytes, from the spacecraft.
 	KindDirect
+	// KindData is a data segment of package segment, from the spacecraft.
+	KindData
 	// KindStaged plus a permit's number is a segment of that permit.
 	KindStaged = 16
 )
@@ -46,19 +48,23 @@ type State struct {
 	IsUplinkOnly bool
 	// HasListener says that the station has no gateway, and that another one has a receive-only contact.
 	HasListener bool
-	UplinkRate  airtime.Rate
+	// IsBehind says that the site's backhaul has a backlog of data segments.
+	IsBehind   bool
+	UplinkRate airtime.Rate
+	// RecorderTag is the segment.ComputeHolderTag of the recorder that takes the station's data segments now, or 0.
+	RecorderTag uint32
 	// NextListener is the current or next time in which another station has a receive-only contact, or zero.
 	NextListener segmentcache.Window
 }
 
 func (s *State) listFlags() []*bool {
-	return []*bool{&s.HasGateway, &s.IsEnding, &s.IsDraining, &s.HasBacklog, &s.IsUplinkOnly, &s.HasListener}
+	return []*bool{&s.HasGateway, &s.IsEnding, &s.IsDraining, &s.HasBacklog, &s.IsUplinkOnly, &s.HasListener, &s.IsBehind}
 }
 
 const millisecond = fleet.Time(time.Millisecond)
 
 func (s State) encode() []byte {
-	message := wire.AppendVarints(nil, KindState, wire.PackFlags(s.listFlags()...), uint64(s.UplinkRate))
+	message := wire.AppendVarints(nil, KindState, wire.PackFlags(s.listFlags()...), uint64(s.UplinkRate), uint64(s.RecorderTag))
 	if s.NextListener.End != 0 {
 		message = wire.AppendVarints(message, uint64(s.NextListener.Start/millisecond), uint64(s.NextListener.End/millisecond))
 	}
@@ -69,7 +75,7 @@ func (s State) encode() []byte {
 func DecodeState(body []byte) (state State, err error) {
 	reader := wire.NewUnversionedReader(body)
 	reader.ReadFlags(state.listFlags()...)
-	state.UplinkRate = wire.ReadUnsigned[airtime.Rate](&reader)
+	state.UplinkRate, state.RecorderTag = wire.ReadUnsigned[airtime.Rate](&reader), wire.ReadUnsigned[uint32](&reader)
 	if reader.CountUnreadBytes() > 0 {
 		for _, field := range [...]*fleet.Time{&state.NextListener.Start, &state.NextListener.End} {
 			*field = fleet.Time(reader.ReadVarint(math.MaxInt64/uint64(millisecond))) * millisecond

@@ -1,0 +1,101 @@
+package segment
+
+import (
+	"hash/crc32"
+	"time"
+
+	"github.com/kovarra-orbital/passvpn/internal/fleet"
+)
+
+// This file has the messages between a holder and the gateways.
+
+const (
+	// OfferInterval separates a holder's offers to a gateway. The holder is unreachable after OfferTimeout without one.
+	OfferInterval = time.Second
+	OfferTimeout  = 3 * OfferInterval
+	// RenewalInterval is the most that separates the requests of a subscription.
+	RenewalInterval = 250 * time.Millisecond
+	// A subscription ends this long after its last request. That of a client's gateway keeps streams from the leader, so it ends sooner.
+	LeaderTimeout = 3 * time.Second
+	ClientTimeout = 3 * RenewalInterval
+	// MaxRangeCount bounds the ranges of a Query, and the positions of a Request.
+	MaxRangeCount = 2048
+)
+
+// ComputeHolderTag abbreviates a holder's node name for the radio. The result is never 0.
+func ComputeHolderTag(name string) uint32 { return max(crc32.ChecksumIEEE([]byte(name)), 1) }
+
+// Offer goes from a holder to every gateway, also when it is empty, and at once when it gains a spacecraft.
+type Offer struct {
+	// Spacecraft lists those of which the holder has segments, or is about to receive some.
+	Spacecraft []fleet.SpacecraftID
+}
+
+// Request starts, renews and changes a gateway's subscription to one spacecraft's segments at one holder.
+//
+// A subscription has a cursor for each stream, which starts at 0. The holder sends the segments that end
+// beyond the cursor, in order and across any gaps, and moves the cursor to the end of each. It keeps a sent segment until that is committed.
+// The leader's subscription has all streams except those that a client's gateway has. When one returns, its cursor is the last Position.Committed.
+type Request struct {
+	Spacecraft fleet.SpacecraftID
+	// Number 0 starts the subscription Epoch, which replaces the gateway's last one of the same IsLeader. Later numbers are consecutive.
+	Epoch, Number uint64
+	// IsLeader says that the gateway leads the spacecraft's shard. Among leaders, the highest live Fence wins.
+	IsLeader bool
+	Fence    fleet.Fence
+	// KeyID selects the segments. Those under another key than the leader's will never be opened.
+	KeyID uint32
+	// LimitBytes is the credit: the holder starts no segment once it has sent that many sealed bytes in this Epoch.
+	LimitBytes uint64
+	// Positions has the streams that have changed. A client's gateway lists all of its streams in each request.
+	Positions []Position `cbor:",omitempty"`
+}
+
+// Position is a gateway's progress in one stream.
+type Position struct {
+	_      struct{} `cbor:",toarray"`
+	Stream uint64
+	// Committed releases the segments that end at or below it. It is Finished if the stream needs nothing more.
+	Committed uint64
+	// Next is the first position that the gateway lacks. It raises the cursor.
+	Next uint64
+	// IsRewound sets the cursor to Next. The holder then skips no gap until it has sent the segment that contains its cursor.
+	IsRewound bool
+	// IsPaused withholds the stream until a Position without it.
+	IsPaused bool
+	// OwnerEpoch is that of the attachment of a client's gateway. Among those that list the stream, the highest wins.
+	OwnerEpoch uint64
+}
+
+// Delivery has the next segments of a subscription. A holder that has sent none for RenewalInterval answers a request with an empty one.
+// All of one subscription keep their order.
+type Delivery struct {
+	Spacecraft fleet.SpacecraftID
+	Epoch      uint64
+	IsLeader   bool
+	// IsOutOfSync answers a request that follows a missing one, or has an unknown Epoch. The gateway starts a new subscription.
+	IsOutOfSync bool
+	// RequestCount is the number of requests that were applied when the segments were selected.
+	RequestCount uint64
+	// SentBytes is the length of the segments in the earlier deliveries of this Epoch, so that a lost one is noticed.
+	SentBytes uint64
+	// Contact carried the segments.
+	Contact  fleet.ContactID
+	Segments [][]byte
+}
+
+// Query asks a holder which parts of Ranges it has. It needs no subscription.
+type Query struct {
+	Spacecraft fleet.SpacecraftID
+	ID         uint64
+	KeyID      uint32
+	Ranges     []Range
+}
+
+// Inventory answers a Query. What it omits is lost, or was committed.
+type Inventory struct {
+	Spacecraft fleet.SpacecraftID
+	QueryID    uint64
+	// Ranges joins adjacent segments, and has at most 4 * MaxRangeCount elements.
+	Ranges []Range
+}
